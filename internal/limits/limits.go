@@ -1,0 +1,18 @@
+// Package limits holds the size limits of requests, which clients and servers both enforce.
+package limits
+
+import "github.com/telwick/telwick/position"
+
+const (
+	// MaxKeySize is the largest key, in bytes.
+	MaxKeySize = position.MaxKeySize
+	// MaxValueSize is the largest value, in bytes.
+	MaxValueSize = 1 << 20
+	// MaxBatchMutations is the largest number of mutations in a user's batch.
+	MaxBatchMutations = 10_000
+	// MaxBatchSize is the largest sum of key and value bytes in a user's batch.
+	MaxBatchSize = 16 << 20
+	// MaxWriteRequestSize is the largest sum of key and value bytes in one request to one
+	// partition, and so bounds a Raft entry. It admits one mutation of the largest size.
+	MaxWriteRequestSize = MaxKeySize + MaxValueSize
+)
