@@ -1,0 +1,98 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"net"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+)
+
+const (
+	defaultEndpoint = "127.0.0.1:7400"
+	defaultTimeout  = 30 * time.Second
+)
+
+// clientFlags holds the flags that every client command takes.
+type clientFlags struct {
+	endpoints      addressList
+	timeout        time.Duration
+	certsDirectory string
+}
+
+// addClientFlags adds --endpoints, --timeout and --certs-dir to command. It sets command.PreRunE,
+// so the result is complete and valid when command.RunE starts.
+func addClientFlags(command *cobra.Command) *clientFlags {
+	flags := &clientFlags{}
+	command.Flags().Var(&flags.endpoints, "endpoints", "--listen addresses of any nodes (default $TELWICK_ENDPOINTS, or "+defaultEndpoint+")")
+	command.Flags().DurationVar(&flags.timeout, "timeout", defaultTimeout, "how long the command may go without progress")
+	command.Flags().StringVar(&flags.certsDirectory, "certs-dir", "", "directory of the CA and client certificates (default $TELWICK_CERTS_DIR, or no TLS)")
+	command.PreRunE = func(*cobra.Command, []string) error { return flags.complete() }
+	return flags
+}
+
+// complete fills in the defaults from the environment, and validates the flags.
+func (f *clientFlags) complete() error {
+	if f.timeout <= 0 {
+		return fmt.Errorf("--timeout is %s; it must be positive", f.timeout)
+	}
+	f.certsDirectory = cmp.Or(f.certsDirectory, os.Getenv("TELWICK_CERTS_DIR"))
+	if len(f.endpoints) == 0 {
+		if err := f.endpoints.Set(cmp.Or(os.Getenv("TELWICK_ENDPOINTS"), defaultEndpoint)); err != nil {
+			return fmt.Errorf("TELWICK_ENDPOINTS: %w", err)
+		}
+	}
+	return nil
+}
+
+// addressList is a flag that holds comma-separated HOST:PORT addresses. It may be repeated.
+type addressList []string
+
+func (l *addressList) Set(text string) error {
+	count := len(*l)
+	for address := range strings.SplitSeq(text, ",") {
+		if address = strings.TrimSpace(address); address == "" {
+			continue
+		}
+		_, port, err := net.SplitHostPort(address)
+		if _, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil {
+			return fmt.Errorf("address %q is not HOST:PORT", address)
+		}
+		*l = append(*l, address)
+	}
+	if len(*l) == count {
+		return errors.New("expected at least one HOST:PORT")
+	}
+	return nil
+}
+
+func (l *addressList) String() string { return strings.Join(*l, ",") }
+func (*addressList) Type() string     { return "HOST:PORT,..." }
+
+// sizeValue is a flag that holds a number of bytes, written as 4096, 64MiB or 2GB.
+type sizeValue int64
+
+func (s *sizeValue) Set(text string) error {
+	size, err := humanize.ParseBytes(text)
+	if err != nil || size > math.MaxInt64 {
+		return fmt.Errorf("%q is not a size such as 64MiB", text)
+	}
+	*s = sizeValue(size)
+	return nil
+}
+
+func (s *sizeValue) String() string {
+	if *s == 0 {
+		return "0"
+	}
+	return strings.ReplaceAll(humanize.IBytes(uint64(*s)), " ", "")
+}
+
+func (*sizeValue) Type() string { return "SIZE" }
