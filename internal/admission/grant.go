@@ -1,0 +1,34 @@
+package admission
+
+import "context"
+
+// maxWaitingPages bounds the page requests that wait for memory.
+const maxWaitingPages = 1024
+
+// Grant is a part of the memory budget. It belongs to one goroutine at a time.
+type Grant struct {
+	memory *fairSemaphore
+	size   int64
+}
+
+// AcquirePage waits for size bytes of the memory budget, or for the whole budget if that is
+// smaller. Waiting requests are served round-robin among client IDs. When too many wait, a request
+// of the client with the most fails with OVERLOADED and a retry delay.
+func (s *Scheduler) AcquirePage(ctx context.Context, clientID uint64, size int64) (*Grant, error) {
+	size = min(max(size, 0), s.memory.capacity)
+	if err := s.memory.acquire(ctx, clientID, size); err != nil {
+		return nil, err
+	}
+	return &Grant{memory: s.memory, size: size}, nil
+}
+
+// Shrink returns all but size bytes to the budget. A larger size has no effect.
+func (g *Grant) Shrink(size int64) {
+	if size = max(size, 0); size < g.size {
+		g.memory.release(g.size - size)
+		g.size = size
+	}
+}
+
+// Release returns the rest of the grant. Further calls have no effect.
+func (g *Grant) Release() { g.Shrink(0) }
