@@ -142,16 +142,104 @@ func (x *Identity) GetAddress() string {
 	return ""
 }
 
+// Handshake follows the 4-byte preamble in each direction. The dialer speaks first.
+type Handshake struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The dialer sends the newest protocol version that it speaks, and the listener answers with
+	// the version that both use.
+	Version  uint32    `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Identity *Identity `protobuf:"bytes,2,opt,name=identity,proto3" json:"identity,omitempty"`
+	// From the dialer.
+	Channel Channel `protobuf:"varint,3,opt,name=channel,proto3,enum=telwick.internal.Channel" json:"channel,omitempty"`
+	// From the dialer: the node that it expects to reach, or 0 for any.
+	ExpectedNodeId uint64 `protobuf:"varint,4,opt,name=expected_node_id,json=expectedNodeId,proto3" json:"expected_node_id,omitempty"`
+	// From the listener: why it refuses the connection.
+	Error         *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Handshake) Reset() {
+	*x = Handshake{}
+	mi := &file_internal_pb_handshake_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Handshake) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Handshake) ProtoMessage() {}
+
+func (x *Handshake) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_handshake_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Handshake.ProtoReflect.Descriptor instead.
+func (*Handshake) Descriptor() ([]byte, []int) {
+	return file_internal_pb_handshake_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Handshake) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Handshake) GetIdentity() *Identity {
+	if x != nil {
+		return x.Identity
+	}
+	return nil
+}
+
+func (x *Handshake) GetChannel() Channel {
+	if x != nil {
+		return x.Channel
+	}
+	return Channel_CHANNEL_CALL
+}
+
+func (x *Handshake) GetExpectedNodeId() uint64 {
+	if x != nil {
+		return x.ExpectedNodeId
+	}
+	return 0
+}
+
+func (x *Handshake) GetError() *Error {
+	if x != nil {
+		return x.Error
+	}
+	return nil
+}
+
 var File_internal_pb_handshake_proto protoreflect.FileDescriptor
 
 const file_internal_pb_handshake_proto_rawDesc = "" +
 	"\n" +
-	"\x1binternal/pb/handshake.proto\x12\x10telwick.internal\"\\\n" +
+	"\x1binternal/pb/handshake.proto\x12\x10telwick.internal\x1a\x1binternal/pb/partition.proto\"\\\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress*U\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xeb\x01\n" +
+	"\tHandshake\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x126\n" +
+	"\bidentity\x18\x02 \x01(\v2\x1a.telwick.internal.IdentityR\bidentity\x123\n" +
+	"\achannel\x18\x03 \x01(\x0e2\x19.telwick.internal.ChannelR\achannel\x12(\n" +
+	"\x10expected_node_id\x18\x04 \x01(\x04R\x0eexpectedNodeId\x12-\n" +
+	"\x05error\x18\x05 \x01(\v2\x17.telwick.internal.ErrorR\x05error*U\n" +
 	"\aChannel\x12\x10\n" +
 	"\fCHANNEL_CALL\x10\x00\x12\x10\n" +
 	"\fCHANNEL_PAGE\x10\x01\x12\x10\n" +
@@ -171,17 +259,22 @@ func file_internal_pb_handshake_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_handshake_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_pb_handshake_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_pb_handshake_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_pb_handshake_proto_goTypes = []any{
-	(Channel)(0),     // 0: telwick.internal.Channel
-	(*Identity)(nil), // 1: telwick.internal.Identity
+	(Channel)(0),      // 0: telwick.internal.Channel
+	(*Identity)(nil),  // 1: telwick.internal.Identity
+	(*Handshake)(nil), // 2: telwick.internal.Handshake
+	(*Error)(nil),     // 3: telwick.internal.Error
 }
 var file_internal_pb_handshake_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: telwick.internal.Handshake.identity:type_name -> telwick.internal.Identity
+	0, // 1: telwick.internal.Handshake.channel:type_name -> telwick.internal.Channel
+	3, // 2: telwick.internal.Handshake.error:type_name -> telwick.internal.Error
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_handshake_proto_init() }
@@ -189,13 +282,14 @@ func file_internal_pb_handshake_proto_init() {
 	if File_internal_pb_handshake_proto != nil {
 		return
 	}
+	file_internal_pb_partition_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_handshake_proto_rawDesc), len(file_internal_pb_handshake_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   1,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

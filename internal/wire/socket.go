@@ -1,0 +1,154 @@
+package wire
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"syscall"
+)
+
+// errWouldBlock ends a burst of input. It is a temporary net.Error, so crypto/tls keeps a partial
+// record and resumes it on the next Read.
+var errWouldBlock error = syscall.EAGAIN
+
+// socket lies between a connection and crypto/tls. It lets both directions work without blocking.
+type socket struct {
+	net.Conn
+	// raw is nil on a network without file descriptors.
+	raw syscall.RawConn
+
+	// burst belongs to the goroutine in poll.
+	burst struct {
+		isActive, isExhausted bool
+		fd                    uintptr
+	}
+
+	// attempt holds the arguments and results of tryWrite's callback, to save an allocation.
+	attempt struct {
+		callback func(fd uintptr)
+		data     []byte
+		count    int
+		err      error
+	}
+
+	// isCapturing makes Write collect TLS records, so that many leave in one system call. It is
+	// set once, after the TLS handshake.
+	isCapturing bool
+	captureMu   sync.Mutex
+	captured    *[]byte
+}
+
+func newSocket(conn net.Conn) *socket {
+	s := &socket{Conn: conn}
+	if tcp, ok := conn.(*net.TCPConn); ok {
+		s.raw, _ = tcp.SyscallConn()
+	}
+	s.attempt.callback = func(fd uintptr) { s.attempt.count, s.attempt.err = writeDescriptor(fd, s.attempt.data) }
+	return s
+}
+
+// poll calls consume whenever input may be available, until it returns an error other than
+// errWouldBlock. On a network without file descriptors, Read blocks instead.
+//
+// A short read proves that the socket is empty, which saves the read that would return EAGAIN.
+// That is only safe inside one RawConn.Read, because starting another discards a readiness event
+// that arrived in between. An end of stream that arrives together with the last bytes goes
+// unnoticed until the next write provokes a reset, so protocols in frame mode send pings.
+func (s *socket) poll(consume func() error) error {
+	if s.raw == nil {
+		return consume()
+	}
+	var consumeErr error
+	s.burst.isActive = true
+	err := s.raw.Read(func(fd uintptr) bool {
+		s.burst.fd, s.burst.isExhausted = fd, false
+		consumeErr = consume()
+		return !errors.Is(consumeErr, errWouldBlock)
+	})
+	s.burst.isActive = false
+	if err != nil {
+		return err
+	}
+	return consumeErr
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	if !s.burst.isActive {
+		return s.Conn.Read(p)
+	}
+	for !s.burst.isExhausted {
+		n, err := readDescriptor(s.burst.fd, p)
+		switch {
+		case n > 0:
+			s.burst.isExhausted = n < len(p)
+			return n, nil
+		case err == nil:
+			return 0, io.EOF
+		case errors.Is(err, syscall.EAGAIN):
+			s.burst.isExhausted = true
+		case !errors.Is(err, syscall.EINTR):
+			return 0, os.NewSyscallError("read", err)
+		}
+	}
+	return 0, errWouldBlock
+}
+
+func (s *socket) Write(p []byte) (int, error) {
+	if !s.isCapturing {
+		return s.Conn.Write(p)
+	}
+	s.captureMu.Lock()
+	defer s.captureMu.Unlock()
+	if s.captured == nil {
+		s.captured = getBuffer()
+	}
+	*s.captured = append(*s.captured, p...)
+	return len(p), nil
+}
+
+// takeCaptured returns the collected records in a pooled buffer.
+func (s *socket) takeCaptured() *[]byte {
+	s.captureMu.Lock()
+	defer s.captureMu.Unlock()
+	captured := s.captured
+	s.captured = nil
+	if captured == nil {
+		return getBuffer()
+	}
+	return captured
+}
+
+// tryWrite writes as much of p as the socket accepts at once, and returns the rest.
+func (s *socket) tryWrite(p []byte) ([]byte, error) {
+	if s.raw == nil {
+		return p, nil
+	}
+	s.attempt.data = p
+	err := s.raw.Control(s.attempt.callback)
+	s.attempt.data = nil
+	switch {
+	case err != nil:
+		return nil, err
+	case s.attempt.err == nil:
+		return p[s.attempt.count:], nil
+	case errors.Is(s.attempt.err, syscall.EAGAIN), errors.Is(s.attempt.err, syscall.EINTR):
+		return p, nil
+	}
+	return nil, os.NewSyscallError("write", s.attempt.err)
+}
+
+// chunkSize is the most that one step encrypts, or copies from a file.
+const chunkSize = 128 << 10
+
+var bufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+func getBuffer() *[]byte { return bufferPool.Get().(*[]byte) }
+
+func putBuffer(buffer *[]byte) {
+	if cap(*buffer) <= 2*chunkSize {
+		*buffer = (*buffer)[:0]
+		bufferPool.Put(buffer)
+	}
+}
