@@ -3,3 +3,6 @@ plugins:
   - local: protoc-gen-go
     out: .
     opt: module=github.com/telwick/telwick
+  - local: protoc-gen-go-grpc
+    out: .
+    opt: module=github.com/telwick/telwick

@@ -1,5 +1,6 @@
 version: v2
 modules:
   - path: .
-    includes:
-      - internal/pb
+    excludes:
+      - proto
+  - path: proto

@@ -1,0 +1,180 @@
+// Package localcluster runs a cluster of real server processes on this machine, for `telwick dev`,
+// benchmarks and tests. The processes end when their parent does, however it ends.
+package localcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	minNodeCount = 3
+	// maxJoinCount bounds the --join list, which holds the first nodes.
+	maxJoinCount = 5
+	// maxConcurrentStarts bounds the nodes that start at one time.
+	maxConcurrentStarts = 32
+	// startTimeout bounds each wait for a process to answer or for the cluster to initialize.
+	startTimeout = 2 * time.Minute
+)
+
+// Config describes a local cluster.
+type Config struct {
+	// Binary is the path of the telwick executable.
+	Binary    string
+	NodeCount int
+	// Directory holds the data directory nodeI and the log nodeI.log of each node I, counted from 1.
+	// A cluster that already exists there is restarted, which needs the same BasePort.
+	Directory string
+	// BasePort is the --listen port of the first node; later nodes count up from it. The HTTP port of
+	// a node is 100 higher in a cluster of up to 50 nodes. 0 selects free ports.
+	BasePort int
+	// PartitionCount is the initial number of partitions; 0 selects the default of `cluster init`.
+	PartitionCount int
+	// Zones are assigned to the nodes in rotation.
+	Zones []string
+	// CertsDirectory enables TLS. It must hold node and admin certificates for 127.0.0.1.
+	CertsDirectory string
+	// ExtraArguments are appended to the command line of each server.
+	ExtraArguments []string
+	// WrapCommand, if set, returns a command that precedes the command line of the node with index,
+	// counted from 0. The command must execute the server in its own process, as taskset does.
+	WrapCommand func(index int) []string
+	// SkipInit leaves the nodes running without a cluster; see Cluster.Init.
+	SkipInit bool
+}
+
+// Cluster is a set of server processes. Its methods are safe for concurrent use.
+type Cluster struct {
+	config     Config
+	httpClient *http.Client
+	// joinAddresses is constant once Start has created the first nodes.
+	joinAddresses []string
+
+	mutex sync.Mutex
+	nodes []*Node
+}
+
+// Start starts the nodes, initializes the cluster, and returns when every node is ready.
+func Start(ctx context.Context, config Config) (*Cluster, error) {
+	if config.NodeCount < minNodeCount {
+		return nil, fmt.Errorf("node count is %d; a cluster needs at least %d", config.NodeCount, minNodeCount)
+	}
+	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	httpClient, err := newHTTPClient(config.CertsDirectory)
+	if err != nil {
+		return nil, err
+	}
+	cluster := &Cluster{config: config, httpClient: httpClient}
+	if err := cluster.start(ctx); err != nil {
+		return nil, errors.Join(err, cluster.Close())
+	}
+	return cluster, nil
+}
+
+func (c *Cluster) start(ctx context.Context) error {
+	for range c.config.NodeCount {
+		if _, err := c.createNode(); err != nil {
+			return err
+		}
+	}
+	c.joinAddresses = c.Endpoints()[:min(c.config.NodeCount, maxJoinCount)]
+	if err := c.forEachNode(ctx, (*Node).Start); err != nil || c.config.SkipInit {
+		return err
+	}
+	return c.Init(ctx)
+}
+
+// Init runs `cluster init`, and returns when every node is ready. It accepts a cluster that exists.
+func (c *Cluster) Init(ctx context.Context) error {
+	const exitAlreadyInitialized = 1
+	arguments := []string{"cluster", "init", "--timeout", startTimeout.String()}
+	if c.config.PartitionCount != 0 {
+		arguments = append(arguments, "--partitions", strconv.Itoa(c.config.PartitionCount))
+	}
+	command := c.NewCommand(ctx, arguments...)
+	if output, err := command.CombinedOutput(); err != nil && command.ProcessState.ExitCode() != exitAlreadyInitialized {
+		return fmt.Errorf("cluster init: %w: %s", err, output)
+	}
+	return c.forEachNode(ctx, (*Node).WaitUntilReady)
+}
+
+// NewCommand returns a telwick command whose environment names the endpoints and the certificates.
+func (c *Cluster) NewCommand(ctx context.Context, arguments ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, c.config.Binary, arguments...)
+	command.Env = append(os.Environ(),
+		"TELWICK_ENDPOINTS="+strings.Join(c.Endpoints(), ","), "TELWICK_CERTS_DIR="+c.config.CertsDirectory)
+	return command
+}
+
+// Nodes returns every node, running or not, in the order of creation.
+func (c *Cluster) Nodes() []*Node {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.Clone(c.nodes)
+}
+
+// Endpoints returns the --listen address of every node.
+func (c *Cluster) Endpoints() []string {
+	var endpoints []string
+	for _, node := range c.Nodes() {
+		endpoints = append(endpoints, node.Address)
+	}
+	return endpoints
+}
+
+// AddNode starts one more node, and returns when it has joined.
+func (c *Cluster) AddNode(ctx context.Context) (*Node, error) {
+	node, err := c.createNode()
+	if err != nil {
+		return nil, err
+	}
+	if err := node.Start(ctx); err != nil {
+		return nil, err
+	}
+	return node, node.WaitUntilReady(ctx)
+}
+
+// Close kills every node, and keeps the directory.
+func (c *Cluster) Close() error {
+	return c.forEachNode(context.Background(), func(node *Node, _ context.Context) error { return node.Kill() })
+}
+
+func (c *Cluster) createNode() (*Node, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := len(c.nodes)
+	address, httpAddress, err := c.chooseAddresses(index)
+	if err != nil {
+		return nil, err
+	}
+	dataDirectory := filepath.Join(c.config.Directory, fmt.Sprintf("node%d", index+1))
+	node := &Node{
+		Address: address, HTTPAddress: httpAddress, DataDirectory: dataDirectory, LogPath: dataDirectory + ".log",
+		cluster: c, index: index,
+	}
+	c.nodes = append(c.nodes, node)
+	return node, nil
+}
+
+func (c *Cluster) forEachNode(ctx context.Context, action func(*Node, context.Context) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentStarts)
+	for _, node := range c.Nodes() {
+		group.Go(func() error { return action(node, ctx) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,60 @@
+package localcluster
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"strconv"
+	"sync/atomic"
+)
+
+// Free ports are taken below the ephemeral range, so that no outgoing connection occupies the port
+// of a node while the node is stopped.
+const (
+	firstFreePort = 10_000
+	freePortCount = 22_000
+)
+
+// nextPortIndex starts at random, so that concurrent processes use different ports, and only
+// increases, so that clusters of one process do.
+var nextPortIndex atomic.Int64
+
+func init() { nextPortIndex.Store(rand.Int64N(freePortCount)) }
+
+// FindFreeAddress returns a loopback address on which nothing listens.
+func FindFreeAddress() (string, error) {
+	for range freePortCount {
+		if address, err := probePort(firstFreePort + int(nextPortIndex.Add(1)%freePortCount)); err == nil {
+			return address, nil
+		}
+	}
+	return "", errors.New("no free loopback port")
+}
+
+// probePort returns the loopback address of port, or an error if it cannot be bound.
+func probePort(port int) (string, error) {
+	address := net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return "", err
+	}
+	return address, listener.Close()
+}
+
+func (c *Cluster) chooseAddresses(index int) (address, httpAddress string, err error) {
+	if c.config.BasePort == 0 {
+		if address, err = FindFreeAddress(); err == nil {
+			httpAddress, err = FindFreeAddress()
+		}
+		return address, httpAddress, err
+	}
+	httpOffset := max(100, 2*c.config.NodeCount)
+	if index >= httpOffset {
+		return "", "", fmt.Errorf("base port %d has room for %d nodes", c.config.BasePort, httpOffset)
+	}
+	if address, err = probePort(c.config.BasePort + index); err == nil {
+		httpAddress, err = probePort(c.config.BasePort + httpOffset + index)
+	}
+	return address, httpAddress, err
+}
