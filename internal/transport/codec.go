@@ -1,0 +1,184 @@
+package transport
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// An encoded envelope is a payload kind, three IDs and the payload. Integers are varints, and
+// byte strings have a length prefix.
+const (
+	payloadControl = iota
+	// payloadCompact is a Raft message without a snapshot or responses, field by field. It decodes
+	// with two allocations, where raftpb's optional fields cost one each.
+	payloadCompact
+	// payloadProto is any other Raft message, in raftpb's own encoding.
+	payloadProto
+)
+
+// maxMessageEntries bounds what the decoder allocates for one message.
+const maxMessageEntries = 1 << 17
+
+var errMalformed = errors.New("malformed envelope")
+
+func appendEnvelope(buffer []byte, e Envelope) ([]byte, error) {
+	m := e.Raft
+	switch {
+	case m == nil:
+		return appendBytes(appendIntegers(buffer, payloadControl, e.PartitionID, e.FromReplicaID, e.ToReplicaID), e.Control), nil
+	case len(m.Entries) > maxMessageEntries:
+		return buffer, fmt.Errorf("message has %d entries; the limit is %d", len(m.Entries), maxMessageEntries)
+	case m.Snapshot != nil || len(m.Responses) > 0:
+		encoded, err := proto.Marshal(m)
+		if err != nil {
+			return buffer, err
+		}
+		return appendBytes(appendIntegers(buffer, payloadProto, e.PartitionID, e.FromReplicaID, e.ToReplicaID), encoded), nil
+	}
+	var reject uint64
+	if m.GetReject() {
+		reject = 1
+	}
+	buffer = appendIntegers(buffer, payloadCompact, e.PartitionID, e.FromReplicaID, e.ToReplicaID,
+		uint64(m.GetType()), m.GetTo(), m.GetFrom(), m.GetTerm(), m.GetLogTerm(), m.GetIndex(), m.GetCommit(), m.GetVote(),
+		reject, m.GetRejectHint(), uint64(len(m.Entries)))
+	for _, entry := range m.Entries {
+		buffer = appendBytes(appendIntegers(buffer, uint64(entry.GetType()), entry.GetTerm(), entry.GetIndex()), entry.GetData())
+	}
+	return appendBytes(buffer, m.Context), nil
+}
+
+// estimateSize returns about the encoded size of e.
+func estimateSize(e Envelope) int {
+	size := 32 + len(e.Control) + len(e.Raft.GetContext()) + len(e.Raft.GetSnapshot().GetData())
+	for _, entry := range e.Raft.GetEntries() {
+		size += 12 + len(entry.GetData())
+	}
+	return size
+}
+
+func appendIntegers(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = binary.AppendUvarint(buffer, value)
+	}
+	return buffer
+}
+
+func appendBytes(buffer, data []byte) []byte {
+	return append(binary.AppendUvarint(buffer, uint64(len(data))), data...)
+}
+
+// decodeEnvelopes appends the envelopes of data to envelopes. They alias data.
+func decodeEnvelopes(envelopes []Envelope, data []byte) ([]Envelope, error) {
+	d := decoder{data: data}
+	for len(d.data) > 0 {
+		kind := d.readInteger()
+		e := Envelope{PartitionID: d.readInteger(), FromReplicaID: d.readInteger(), ToReplicaID: d.readInteger()}
+		switch kind {
+		case payloadControl:
+			if e.Control = d.readBytes(); e.Control == nil {
+				e.Control = []byte{}
+			}
+		case payloadCompact:
+			e.Raft = d.readMessage()
+		case payloadProto:
+			e.Raft = &raftpb.Message{}
+			if proto.Unmarshal(d.readBytes(), e.Raft) != nil {
+				d.fail()
+			}
+		default:
+			d.fail()
+		}
+		if d.hasFailed {
+			return envelopes, errMalformed
+		}
+		envelopes = append(envelopes, e)
+	}
+	return envelopes, nil
+}
+
+// decoder yields zero values after a failure.
+type decoder struct {
+	data      []byte
+	hasFailed bool
+}
+
+func (d *decoder) fail() { d.data, d.hasFailed = nil, true }
+
+func (d *decoder) readInteger() uint64 {
+	value, n := binary.Uvarint(d.data)
+	if n <= 0 {
+		d.fail()
+		return 0
+	}
+	d.data = d.data[n:]
+	return value
+}
+
+// readBytes returns nil for an empty string.
+func (d *decoder) readBytes() []byte {
+	size := d.readInteger()
+	if size > uint64(len(d.data)) {
+		d.fail()
+	}
+	if size == 0 || d.hasFailed {
+		return nil
+	}
+	data := d.data[:size:size]
+	d.data = d.data[size:]
+	return data
+}
+
+// messageStorage holds a message and the targets of its pointer fields.
+type messageStorage struct {
+	message     raftpb.Message
+	messageType raftpb.MessageType
+	reject      bool
+
+	to, from, term, logTerm, index, commit, vote, rejectHint uint64
+}
+
+// entryStorage holds an entry and the targets of its pointer fields.
+type entryStorage struct {
+	entry       raftpb.Entry
+	entryType   raftpb.EntryType
+	term, index uint64
+}
+
+func (d *decoder) readMessage() *raftpb.Message {
+	s := &messageStorage{}
+	s.messageType = raftpb.MessageType(d.readInteger())
+	s.to, s.from, s.term, s.logTerm = d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger()
+	s.index, s.commit, s.vote = d.readInteger(), d.readInteger(), d.readInteger()
+	s.reject, s.rejectHint = d.readInteger() != 0, d.readInteger()
+	m := &s.message
+	m.Type, m.To, m.From, m.Term, m.LogTerm = &s.messageType, &s.to, &s.from, &s.term, &s.logTerm
+	m.Index, m.Commit, m.Vote, m.Reject, m.RejectHint = &s.index, &s.commit, &s.vote, &s.reject, &s.rejectHint
+	m.Entries = d.readEntries()
+	m.Context = d.readBytes()
+	return m
+}
+
+func (d *decoder) readEntries() []*raftpb.Entry {
+	const minEntrySize = 4
+	count := d.readInteger()
+	if count > uint64(min(len(d.data)/minEntrySize, maxMessageEntries)) {
+		d.fail()
+	}
+	if count == 0 || d.hasFailed {
+		return nil
+	}
+	entries := make([]*raftpb.Entry, count)
+	storage := make([]entryStorage, count)
+	for i := range storage {
+		s := &storage[i]
+		s.entryType, s.term, s.index = raftpb.EntryType(d.readInteger()), d.readInteger(), d.readInteger()
+		s.entry.Type, s.entry.Term, s.entry.Index, s.entry.Data = &s.entryType, &s.term, &s.index, d.readBytes()
+		entries[i] = &s.entry
+	}
+	return entries
+}
