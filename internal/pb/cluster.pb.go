@@ -85,7 +85,10 @@ type NodeRecord struct {
 	Zone        string                 `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	Membership  Membership             `protobuf:"varint,5,opt,name=membership,proto3,enum=telwick.internal.Membership" json:"membership,omitempty"`
 	// The controller has had no recent report from the node.
-	IsDown        bool `protobuf:"varint,6,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
+	IsDown bool `protobuf:"varint,6,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
+	// Drawn at random when the data directory is first used. It makes joining idempotent, and
+	// distinguishes an empty disk from the member that had the same address.
+	StoreId       uint64 `protobuf:"fixed64,7,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +163,13 @@ func (x *NodeRecord) GetIsDown() bool {
 		return x.IsDown
 	}
 	return false
+}
+
+func (x *NodeRecord) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
 }
 
 type DirectoryRequest struct {
@@ -285,11 +295,886 @@ func (x *DirectoryUpdate) GetSettings() map[string]string {
 	return nil
 }
 
+// NodeDescription is what a node says about itself, also before it has joined.
+type NodeDescription struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty, and node.id is 0, until the node has joined.
+	ClusterId string      `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Node      *NodeRecord `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// The cluster for which the node is reserved.
+	ReservedClusterId string `protobuf:"bytes,3,opt,name=reserved_cluster_id,json=reservedClusterId,proto3" json:"reserved_cluster_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *NodeDescription) Reset() {
+	*x = NodeDescription{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeDescription) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeDescription) ProtoMessage() {}
+
+func (x *NodeDescription) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeDescription.ProtoReflect.Descriptor instead.
+func (*NodeDescription) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *NodeDescription) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *NodeDescription) GetNode() *NodeRecord {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *NodeDescription) GetReservedClusterId() string {
+	if x != nil {
+		return x.ReservedClusterId
+	}
+	return ""
+}
+
+// Reservation is the first phase of `cluster init`: the node promises to found no other cluster
+// until the coordinator has founded this one or has let its own reservation expire.
+type Reservation struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId          string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	CoordinatorAddress string                 `protobuf:"bytes,2,opt,name=coordinator_address,json=coordinatorAddress,proto3" json:"coordinator_address,omitempty"`
+	IsCoordinator      bool                   `protobuf:"varint,3,opt,name=is_coordinator,json=isCoordinator,proto3" json:"is_coordinator,omitempty"`
+	// The request fails if the node has another store ID.
+	StoreId       uint64 `protobuf:"fixed64,4,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reservation) Reset() {
+	*x = Reservation{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservation) ProtoMessage() {}
+
+func (x *Reservation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
+func (*Reservation) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Reservation) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *Reservation) GetCoordinatorAddress() string {
+	if x != nil {
+		return x.CoordinatorAddress
+	}
+	return ""
+}
+
+func (x *Reservation) GetIsCoordinator() bool {
+	if x != nil {
+		return x.IsCoordinator
+	}
+	return false
+}
+
+func (x *Reservation) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+// Founding is the second phase of `cluster init`. It determines the first directory.
+type Founding struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId      string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Nodes          []*NodeRecord          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	PartitionCount uint32                 `protobuf:"varint,3,opt,name=partition_count,json=partitionCount,proto3" json:"partition_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Founding) Reset() {
+	*x = Founding{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Founding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Founding) ProtoMessage() {}
+
+func (x *Founding) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Founding.ProtoReflect.Descriptor instead.
+func (*Founding) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Founding) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *Founding) GetNodes() []*NodeRecord {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *Founding) GetPartitionCount() uint32 {
+	if x != nil {
+		return x.PartitionCount
+	}
+	return 0
+}
+
+// JoinResponse holds exactly one of founding, for a founder, and directory.
+type JoinResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Founding      *Founding              `protobuf:"bytes,2,opt,name=founding,proto3" json:"founding,omitempty"`
+	Directory     *DirectoryUpdate       `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JoinResponse) Reset() {
+	*x = JoinResponse{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JoinResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JoinResponse) ProtoMessage() {}
+
+func (x *JoinResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
+func (*JoinResponse) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *JoinResponse) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *JoinResponse) GetFounding() *Founding {
+	if x != nil {
+		return x.Founding
+	}
+	return nil
+}
+
+func (x *JoinResponse) GetDirectory() *DirectoryUpdate {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
+// MemberState is the content of a node's identity file.
+type MemberState struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	StoreId     uint64                 `protobuf:"fixed64,1,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	ClusterId   string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	NodeId      uint64                 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Reservation *Reservation           `protobuf:"bytes,4,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	// Kept by founders, so that each can complete an interrupted `cluster init` for the others.
+	Founding *Founding `protobuf:"bytes,5,opt,name=founding,proto3" json:"founding,omitempty"`
+	// The founder has yet to create its replicas.
+	NeedsBootstrap bool `protobuf:"varint,6,opt,name=needs_bootstrap,json=needsBootstrap,proto3" json:"needs_bootstrap,omitempty"`
+	// Sorted. The set only grows.
+	LostNodeIds   []uint64 `protobuf:"varint,7,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberState) Reset() {
+	*x = MemberState{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberState) ProtoMessage() {}
+
+func (x *MemberState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberState.ProtoReflect.Descriptor instead.
+func (*MemberState) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *MemberState) GetStoreId() uint64 {
+	if x != nil {
+		return x.StoreId
+	}
+	return 0
+}
+
+func (x *MemberState) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *MemberState) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *MemberState) GetReservation() *Reservation {
+	if x != nil {
+		return x.Reservation
+	}
+	return nil
+}
+
+func (x *MemberState) GetFounding() *Founding {
+	if x != nil {
+		return x.Founding
+	}
+	return nil
+}
+
+func (x *MemberState) GetNeedsBootstrap() bool {
+	if x != nil {
+		return x.NeedsBootstrap
+	}
+	return false
+}
+
+func (x *MemberState) GetLostNodeIds() []uint64 {
+	if x != nil {
+		return x.LostNodeIds
+	}
+	return nil
+}
+
+// Gossip is exchanged in both directions, and needs no system quorum.
+type Gossip struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	NodeId        uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	LostNodeIds   []uint64               `protobuf:"varint,4,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gossip) Reset() {
+	*x = Gossip{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gossip) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gossip) ProtoMessage() {}
+
+func (x *Gossip) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gossip.ProtoReflect.Descriptor instead.
+func (*Gossip) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Gossip) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *Gossip) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *Gossip) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Gossip) GetLostNodeIds() []uint64 {
+	if x != nil {
+		return x.LostNodeIds
+	}
+	return nil
+}
+
+type NodeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeRequest) Reset() {
+	*x = NodeRequest{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeRequest) ProtoMessage() {}
+
+func (x *NodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeRequest.ProtoReflect.Descriptor instead.
+func (*NodeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *NodeRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+type SettingRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Value         string                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SettingRequest) Reset() {
+	*x = SettingRequest{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingRequest) ProtoMessage() {}
+
+func (x *SettingRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingRequest.ProtoReflect.Descriptor instead.
+func (*SettingRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *SettingRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *SettingRequest) GetValue() string {
+	if x != nil {
+		return x.Value
+	}
+	return ""
+}
+
+// NodeReport is a node's periodic message to the controller.
+type NodeReport struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Node             *NodeRecord            `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	DirectoryVersion uint64                 `protobuf:"varint,2,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	// The system partition's replica included.
+	ReplicaCount uint32 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// The lost nodes that the sender's directory does not yet list as lost.
+	LostNodeIds []uint64 `protobuf:"varint,4,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	// The partitions that changed since the last report that this controller acknowledged.
+	Partitions []*PartitionReport `protobuf:"bytes,5,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	// The node has a recovering replica or an alarm, and so receives no replicas or leaders.
+	IsImpaired    bool `protobuf:"varint,6,opt,name=is_impaired,json=isImpaired,proto3" json:"is_impaired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *NodeReport) Reset() {
+	*x = NodeReport{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeReport) ProtoMessage() {}
+
+func (x *NodeReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
+func (*NodeReport) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *NodeReport) GetNode() *NodeRecord {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *NodeReport) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
+}
+
+func (x *NodeReport) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
+func (x *NodeReport) GetLostNodeIds() []uint64 {
+	if x != nil {
+		return x.LostNodeIds
+	}
+	return nil
+}
+
+func (x *NodeReport) GetPartitions() []*PartitionReport {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
+func (x *NodeReport) GetIsImpaired() bool {
+	if x != nil {
+		return x.IsImpaired
+	}
+	return false
+}
+
+type PartitionReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
+	// Set only by the leader.
+	Load          *PartitionLoad `protobuf:"bytes,2,opt,name=load,proto3" json:"load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartitionReport) Reset() {
+	*x = PartitionReport{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartitionReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartitionReport) ProtoMessage() {}
+
+func (x *PartitionReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartitionReport.ProtoReflect.Descriptor instead.
+func (*PartitionReport) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PartitionReport) GetRoute() *Route {
+	if x != nil {
+		return x.Route
+	}
+	return nil
+}
+
+func (x *PartitionReport) GetLoad() *PartitionLoad {
+	if x != nil {
+		return x.Load
+	}
+	return nil
+}
+
+type PartitionLoad struct {
+	state                   protoimpl.MessageState `protogen:"open.v1"`
+	Size                    uint64                 `protobuf:"varint,1,opt,name=size,proto3" json:"size,omitempty"`
+	ScannedRecordsPerSecond float32                `protobuf:"fixed32,2,opt,name=scanned_records_per_second,json=scannedRecordsPerSecond,proto3" json:"scanned_records_per_second,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
+}
+
+func (x *PartitionLoad) Reset() {
+	*x = PartitionLoad{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartitionLoad) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartitionLoad) ProtoMessage() {}
+
+func (x *PartitionLoad) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartitionLoad.ProtoReflect.Descriptor instead.
+func (*PartitionLoad) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PartitionLoad) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *PartitionLoad) GetScannedRecordsPerSecond() float32 {
+	if x != nil {
+		return x.ScannedRecordsPerSecond
+	}
+	return 0
+}
+
+type ReportResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// When it changes, the controller has restarted and the node reports every partition again.
+	ControllerId     uint64 `protobuf:"fixed64,1,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
+	DirectoryVersion uint64 `protobuf:"varint,2,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	SystemRoute      *Route `protobuf:"bytes,3,opt,name=system_route,json=systemRoute,proto3" json:"system_route,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ReportResponse) Reset() {
+	*x = ReportResponse{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportResponse) ProtoMessage() {}
+
+func (x *ReportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
+func (*ReportResponse) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReportResponse) GetControllerId() uint64 {
+	if x != nil {
+		return x.ControllerId
+	}
+	return 0
+}
+
+func (x *ReportResponse) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
+}
+
+func (x *ReportResponse) GetSystemRoute() *Route {
+	if x != nil {
+		return x.SystemRoute
+	}
+	return nil
+}
+
+// NodeSurvey is a node's current state, from which `cluster status` is computed.
+type NodeSurvey struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Node             *NodeRecord            `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	DirectoryVersion uint64                 `protobuf:"varint,2,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	// The replicas that lead, know no leader, or are recovering.
+	Replicas    []*ReplicaReport `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Alarms      []string         `protobuf:"bytes,4,rep,name=alarms,proto3" json:"alarms,omitempty"`
+	LostNodeIds []uint64         `protobuf:"varint,5,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	// Totals over the node's replicas of data partitions.
+	Size                    uint64  `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
+	WritesPerSecond         float32 `protobuf:"fixed32,7,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
+	ScannedRecordsPerSecond float32 `protobuf:"fixed32,8,opt,name=scanned_records_per_second,json=scannedRecordsPerSecond,proto3" json:"scanned_records_per_second,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
+}
+
+func (x *NodeSurvey) Reset() {
+	*x = NodeSurvey{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *NodeSurvey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*NodeSurvey) ProtoMessage() {}
+
+func (x *NodeSurvey) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use NodeSurvey.ProtoReflect.Descriptor instead.
+func (*NodeSurvey) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *NodeSurvey) GetNode() *NodeRecord {
+	if x != nil {
+		return x.Node
+	}
+	return nil
+}
+
+func (x *NodeSurvey) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
+}
+
+func (x *NodeSurvey) GetReplicas() []*ReplicaReport {
+	if x != nil {
+		return x.Replicas
+	}
+	return nil
+}
+
+func (x *NodeSurvey) GetAlarms() []string {
+	if x != nil {
+		return x.Alarms
+	}
+	return nil
+}
+
+func (x *NodeSurvey) GetLostNodeIds() []uint64 {
+	if x != nil {
+		return x.LostNodeIds
+	}
+	return nil
+}
+
+func (x *NodeSurvey) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *NodeSurvey) GetWritesPerSecond() float32 {
+	if x != nil {
+		return x.WritesPerSecond
+	}
+	return 0
+}
+
+func (x *NodeSurvey) GetScannedRecordsPerSecond() float32 {
+	if x != nil {
+		return x.ScannedRecordsPerSecond
+	}
+	return 0
+}
+
 var File_internal_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\x19internal/pb/cluster.proto\x12\x10telwick.internal\x1a\x1binternal/pb/partition.proto\"\xc4\x01\n" +
+	"\x19internal/pb/cluster.proto\x12\x10telwick.internal\x1a\x1binternal/pb/partition.proto\"\xdf\x01\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -299,7 +1184,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x05 \x01(\x0e2\x1c.telwick.internal.MembershipR\n" +
 	"membership\x12\x17\n" +
-	"\ais_down\x18\x06 \x01(\bR\x06isDown\"7\n" +
+	"\ais_down\x18\x06 \x01(\bR\x06isDown\x12\x19\n" +
+	"\bstore_id\x18\a \x01(\x06R\astoreId\"7\n" +
 	"\x10DirectoryRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xb9\x02\n" +
 	"\x0fDirectoryUpdate\x12\x1d\n" +
@@ -311,7 +1197,78 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\bsettings\x18\x05 \x03(\v2/.telwick.internal.DirectoryUpdate.SettingsEntryR\bsettings\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01*p\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x01\n" +
+	"\x0fNodeDescription\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x120\n" +
+	"\x04node\x18\x02 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12.\n" +
+	"\x13reserved_cluster_id\x18\x03 \x01(\tR\x11reservedClusterId\"\x9f\x01\n" +
+	"\vReservation\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12/\n" +
+	"\x13coordinator_address\x18\x02 \x01(\tR\x12coordinatorAddress\x12%\n" +
+	"\x0eis_coordinator\x18\x03 \x01(\bR\risCoordinator\x12\x19\n" +
+	"\bstore_id\x18\x04 \x01(\x06R\astoreId\"\x86\x01\n" +
+	"\bFounding\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x122\n" +
+	"\x05nodes\x18\x02 \x03(\v2\x1c.telwick.internal.NodeRecordR\x05nodes\x12'\n" +
+	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\"\xa0\x01\n" +
+	"\fJoinResponse\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x126\n" +
+	"\bfounding\x18\x02 \x01(\v2\x1a.telwick.internal.FoundingR\bfounding\x12?\n" +
+	"\tdirectory\x18\x03 \x01(\v2!.telwick.internal.DirectoryUpdateR\tdirectory\"\xa6\x02\n" +
+	"\vMemberState\x12\x19\n" +
+	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x17\n" +
+	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\x12?\n" +
+	"\vreservation\x18\x04 \x01(\v2\x1d.telwick.internal.ReservationR\vreservation\x126\n" +
+	"\bfounding\x18\x05 \x01(\v2\x1a.telwick.internal.FoundingR\bfounding\x12'\n" +
+	"\x0fneeds_bootstrap\x18\x06 \x01(\bR\x0eneedsBootstrap\x12\"\n" +
+	"\rlost_node_ids\x18\a \x03(\x04R\vlostNodeIds\"~\n" +
+	"\x06Gossip\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\"\n" +
+	"\rlost_node_ids\x18\x04 \x03(\x04R\vlostNodeIds\"&\n" +
+	"\vNodeRequest\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\":\n" +
+	"\x0eSettingRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x98\x02\n" +
+	"\n" +
+	"NodeReport\x120\n" +
+	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12+\n" +
+	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12#\n" +
+	"\rreplica_count\x18\x03 \x01(\rR\freplicaCount\x12\"\n" +
+	"\rlost_node_ids\x18\x04 \x03(\x04R\vlostNodeIds\x12A\n" +
+	"\n" +
+	"partitions\x18\x05 \x03(\v2!.telwick.internal.PartitionReportR\n" +
+	"partitions\x12\x1f\n" +
+	"\vis_impaired\x18\x06 \x01(\bR\n" +
+	"isImpaired\"u\n" +
+	"\x0fPartitionReport\x12-\n" +
+	"\x05route\x18\x01 \x01(\v2\x17.telwick.internal.RouteR\x05route\x123\n" +
+	"\x04load\x18\x02 \x01(\v2\x1f.telwick.internal.PartitionLoadR\x04load\"`\n" +
+	"\rPartitionLoad\x12\x12\n" +
+	"\x04size\x18\x01 \x01(\x04R\x04size\x12;\n" +
+	"\x1ascanned_records_per_second\x18\x02 \x01(\x02R\x17scannedRecordsPerSecond\"\x9e\x01\n" +
+	"\x0eReportResponse\x12#\n" +
+	"\rcontroller_id\x18\x01 \x01(\x06R\fcontrollerId\x12+\n" +
+	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12:\n" +
+	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\"\xe1\x02\n" +
+	"\n" +
+	"NodeSurvey\x120\n" +
+	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12+\n" +
+	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12;\n" +
+	"\breplicas\x18\x03 \x03(\v2\x1f.telwick.internal.ReplicaReportR\breplicas\x12\x16\n" +
+	"\x06alarms\x18\x04 \x03(\tR\x06alarms\x12\"\n" +
+	"\rlost_node_ids\x18\x05 \x03(\x04R\vlostNodeIds\x12\x12\n" +
+	"\x04size\x18\x06 \x01(\x04R\x04size\x12*\n" +
+	"\x11writes_per_second\x18\a \x01(\x02R\x0fwritesPerSecond\x12;\n" +
+	"\x1ascanned_records_per_second\x18\b \x01(\x02R\x17scannedRecordsPerSecond*p\n" +
 	"\n" +
 	"Membership\x12\x15\n" +
 	"\x11MEMBERSHIP_ACTIVE\x10\x00\x12\x17\n" +
@@ -332,25 +1289,52 @@ func file_internal_pb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_pb_cluster_proto_goTypes = []any{
 	(Membership)(0),          // 0: telwick.internal.Membership
 	(*NodeRecord)(nil),       // 1: telwick.internal.NodeRecord
 	(*DirectoryRequest)(nil), // 2: telwick.internal.DirectoryRequest
 	(*DirectoryUpdate)(nil),  // 3: telwick.internal.DirectoryUpdate
-	nil,                      // 4: telwick.internal.DirectoryUpdate.SettingsEntry
-	(*Route)(nil),            // 5: telwick.internal.Route
+	(*NodeDescription)(nil),  // 4: telwick.internal.NodeDescription
+	(*Reservation)(nil),      // 5: telwick.internal.Reservation
+	(*Founding)(nil),         // 6: telwick.internal.Founding
+	(*JoinResponse)(nil),     // 7: telwick.internal.JoinResponse
+	(*MemberState)(nil),      // 8: telwick.internal.MemberState
+	(*Gossip)(nil),           // 9: telwick.internal.Gossip
+	(*NodeRequest)(nil),      // 10: telwick.internal.NodeRequest
+	(*SettingRequest)(nil),   // 11: telwick.internal.SettingRequest
+	(*NodeReport)(nil),       // 12: telwick.internal.NodeReport
+	(*PartitionReport)(nil),  // 13: telwick.internal.PartitionReport
+	(*PartitionLoad)(nil),    // 14: telwick.internal.PartitionLoad
+	(*ReportResponse)(nil),   // 15: telwick.internal.ReportResponse
+	(*NodeSurvey)(nil),       // 16: telwick.internal.NodeSurvey
+	nil,                      // 17: telwick.internal.DirectoryUpdate.SettingsEntry
+	(*Route)(nil),            // 18: telwick.internal.Route
+	(*ReplicaReport)(nil),    // 19: telwick.internal.ReplicaReport
 }
 var file_internal_pb_cluster_proto_depIdxs = []int32{
-	0, // 0: telwick.internal.NodeRecord.membership:type_name -> telwick.internal.Membership
-	1, // 1: telwick.internal.DirectoryUpdate.nodes:type_name -> telwick.internal.NodeRecord
-	5, // 2: telwick.internal.DirectoryUpdate.routes:type_name -> telwick.internal.Route
-	4, // 3: telwick.internal.DirectoryUpdate.settings:type_name -> telwick.internal.DirectoryUpdate.SettingsEntry
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	0,  // 0: telwick.internal.NodeRecord.membership:type_name -> telwick.internal.Membership
+	1,  // 1: telwick.internal.DirectoryUpdate.nodes:type_name -> telwick.internal.NodeRecord
+	18, // 2: telwick.internal.DirectoryUpdate.routes:type_name -> telwick.internal.Route
+	17, // 3: telwick.internal.DirectoryUpdate.settings:type_name -> telwick.internal.DirectoryUpdate.SettingsEntry
+	1,  // 4: telwick.internal.NodeDescription.node:type_name -> telwick.internal.NodeRecord
+	1,  // 5: telwick.internal.Founding.nodes:type_name -> telwick.internal.NodeRecord
+	6,  // 6: telwick.internal.JoinResponse.founding:type_name -> telwick.internal.Founding
+	3,  // 7: telwick.internal.JoinResponse.directory:type_name -> telwick.internal.DirectoryUpdate
+	5,  // 8: telwick.internal.MemberState.reservation:type_name -> telwick.internal.Reservation
+	6,  // 9: telwick.internal.MemberState.founding:type_name -> telwick.internal.Founding
+	1,  // 10: telwick.internal.NodeReport.node:type_name -> telwick.internal.NodeRecord
+	13, // 11: telwick.internal.NodeReport.partitions:type_name -> telwick.internal.PartitionReport
+	18, // 12: telwick.internal.PartitionReport.route:type_name -> telwick.internal.Route
+	14, // 13: telwick.internal.PartitionReport.load:type_name -> telwick.internal.PartitionLoad
+	18, // 14: telwick.internal.ReportResponse.system_route:type_name -> telwick.internal.Route
+	1,  // 15: telwick.internal.NodeSurvey.node:type_name -> telwick.internal.NodeRecord
+	19, // 16: telwick.internal.NodeSurvey.replicas:type_name -> telwick.internal.ReplicaReport
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_cluster_proto_init() }
@@ -365,7 +1349,7 @@ func file_internal_pb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_cluster_proto_rawDesc), len(file_internal_pb_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

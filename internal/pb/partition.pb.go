@@ -497,6 +497,8 @@ type Error struct {
 	RetryAfterMs uint32 `protobuf:"varint,4,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// With REQUEST_EXPIRED: an issued_at that the partition accepts now.
 	PartitionTime int64 `protobuf:"varint,5,opt,name=partition_time,json=partitionTime,proto3" json:"partition_time,omitempty"`
+	// With PERMISSION_DENIED: the caller's node ID, which was declared lost.
+	LostNodeId    uint64 `protobuf:"varint,6,opt,name=lost_node_id,json=lostNodeId,proto3" json:"lost_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -562,6 +564,13 @@ func (x *Error) GetRetryAfterMs() uint32 {
 func (x *Error) GetPartitionTime() int64 {
 	if x != nil {
 		return x.PartitionTime
+	}
+	return 0
+}
+
+func (x *Error) GetLostNodeId() uint64 {
+	if x != nil {
+		return x.LostNodeId
 	}
 	return 0
 }
@@ -1788,13 +1797,15 @@ const file_internal_pb_partition_proto_rawDesc = "" +
 	"\x05Route\x12:\n" +
 	"\tpartition\x18\x01 \x01(\v2\x1c.telwick.internal.DescriptorR\tpartition\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xcb\x01\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xed\x01\n" +
 	"\x05Error\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.telwick.internal.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +
 	"\x06routes\x18\x03 \x03(\v2\x17.telwick.internal.RouteR\x06routes\x12$\n" +
 	"\x0eretry_after_ms\x18\x04 \x01(\rR\fretryAfterMs\x12%\n" +
-	"\x0epartition_time\x18\x05 \x01(\x03R\rpartitionTime\"\xca\x01\n" +
+	"\x0epartition_time\x18\x05 \x01(\x03R\rpartitionTime\x12 \n" +
+	"\flost_node_id\x18\x06 \x01(\x04R\n" +
+	"lostNodeId\"\xca\x01\n" +
 	"\bMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
