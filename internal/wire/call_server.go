@@ -2,8 +2,10 @@ package wire
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"time"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
 
@@ -116,7 +118,13 @@ func (c *serverConn) FinishBurst() {
 // queueResult buffers the outcome of a call, and reports whether the caller must flush.
 func (c *serverConn) queueResult(callID uint64, response proto.Message, err error) bool {
 	if err != nil {
-		return c.queueReply(kindError, callID, pb.ToError(err))
+		failure := pb.ToError(err)
+		if !utf8.ValidString(failure.Message) {
+			// A message that quotes a key need not be UTF-8, which a protobuf string must be.
+			failure = proto.CloneOf(failure)
+			failure.Message = strings.ToValidUTF8(failure.Message, "?")
+		}
+		return c.queueReply(kindError, callID, failure)
 	}
 	return c.queueReply(kindResponse, callID, response)
 }

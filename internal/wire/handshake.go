@@ -115,11 +115,13 @@ func classifyDialError(err error) pb.Code {
 	return pb.Code_CODE_UNAVAILABLE
 }
 
-// adaptTLS returns a copy of config that offers protocols and sends full records from the start.
+// adaptTLS returns a copy of config that offers protocols, sends full records from the start and,
+// on a server, requires a client certificate.
 func adaptTLS(config *tls.Config, protocols ...string) *tls.Config {
 	config = config.Clone()
 	config.NextProtos = protocols
 	config.DynamicRecordSizingDisabled = true
+	config.ClientAuth = tls.RequireAndVerifyClientCert
 	if getConfig := config.GetConfigForClient; getConfig != nil {
 		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
 			current, err := getConfig(hello)

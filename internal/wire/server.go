@@ -25,7 +25,7 @@ const (
 
 // ServerConfig configures a Server. Every field may be nil.
 type ServerConfig struct {
-	// TLS must verify client certificates; a caller without a verified one has no role.
+	// TLS supplies the certificate and ClientCAs. Every caller needs a client certificate.
 	TLS *tls.Config
 	// Identity returns the node's current identity.
 	Identity func() *pb.Identity
