@@ -1,0 +1,90 @@
+package raftlog
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+)
+
+// maxRewriteDivisor permits rewriting the entries that pin the oldest segment if they are at most
+// this fraction of the log, which bounds write amplification.
+const maxRewriteDivisor = 4
+
+// Reclaim releases the oldest segments beyond Options.RetainedSize; their files are freed after
+// the next Sync. It reports true if it needs newer SetDurableApplied values to go on. A group that
+// applies nothing does not pin the log: its entries are rewritten to the newest segment.
+func (l *Log) Reclaim() (needsFlush bool) {
+	l.rotateIfFull()
+	l.cache.evict(l.writer.syncedAddress.Load())
+	// Rewrites add to the log, so the limit is fixed first.
+	limitAddress := l.writer.endAddress - l.retainedSize
+	for len(l.segments) > 1 && l.segments[1].startAddress <= limitAddress {
+		if l.computePinningSize(l.segments[1].startAddress) > l.GetSize()/maxRewriteDivisor {
+			return true
+		}
+		if err := l.releaseOldestSegment(); err != nil {
+			l.writer.fail(fmt.Errorf("reclaim raft log segment %d: %w", l.segments[0].sequence, err))
+			break
+		}
+	}
+	return false
+}
+
+// computePinningSize returns the bytes to rewrite in order to free everything before address.
+func (l *Log) computePinningSize(address int64) (size int64) {
+	for _, group := range l.groups {
+		if appliedCount := group.countDurableApplied(); appliedCount < group.countBefore(address) {
+			for _, entry := range group.locations[appliedCount:] {
+				size += int64(entry.size) + entryEncodingOverhead
+			}
+		}
+	}
+	return size
+}
+
+func (l *Log) releaseOldestSegment() error {
+	oldest, next := l.segments[0], l.segments[1]
+	for _, id := range l.ListGroups() {
+		if err := l.groups[id].vacateSegmentsBefore(next); err != nil {
+			return err
+		}
+	}
+	l.writer.add(record{kind: kindRelease, index: next.sequence}, nil, nil)
+	l.writer.release(oldest)
+	l.segments = slices.Delete(l.segments, 0, 1)
+	return nil
+}
+
+// vacateSegmentsBefore writes the records after which recovery needs no segment before next.
+func (g *Group) vacateSegmentsBefore(next *segment) error {
+	oldCount, appliedCount := g.countBefore(next.startAddress), g.countDurableApplied()
+	if oldCount <= appliedCount {
+		if oldCount > 0 || g.baseSequence != 0 && g.baseSequence < next.sequence {
+			g.discardFirst(oldCount)
+			g.writeBase(kindTruncate, nil)
+		}
+		return nil
+	}
+	g.discardFirst(appliedCount)
+	entries, err := g.Entries(g.baseIndex+1, g.getLastIndex()+1, math.MaxUint64)
+	if err != nil {
+		return err
+	}
+	g.locations, g.cached = nil, nil
+	g.writeBase(kindReset, entries)
+	return nil
+}
+
+// countBefore returns the number of entries that are stored before address.
+func (g *Group) countBefore(address int64) int {
+	count, _ := slices.BinarySearchFunc(g.locations, address, func(l location, address int64) int {
+		return cmp.Compare(l.address, address)
+	})
+	return count
+}
+
+// countDurableApplied returns the number of entries that may be discarded.
+func (g *Group) countDurableApplied() int {
+	return int(min(max(g.durableAppliedIndex, g.baseIndex), g.getLastIndex()) - g.baseIndex)
+}

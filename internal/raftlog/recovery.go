@@ -1,0 +1,206 @@
+package raftlog
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// recovery rebuilds the groups from the segments, oldest first.
+//
+// Released segments are gone, so a group's records can start in the middle of its log, and refer
+// to entries that a later record discards. Continuity is therefore checked only at the end.
+type recovery struct {
+	groups map[GroupID]*recoveredGroup
+	end    logEnd
+	// lastWrittenSequence is the last segment with an intact batch, or 0.
+	lastWrittenSequence uint64
+	// firstNeededSequence comes from the last kindRelease record.
+	firstNeededSequence uint64
+}
+
+type recoveredGroup struct {
+	Group
+	// previousIndex precedes locations[0]. In a complete log it equals baseIndex.
+	previousIndex uint64
+}
+
+// recoverSegments sets l.segments and l.groups. On an error, the caller closes l.segments.
+func (l *Log) recoverSegments(files directory) (logEnd, error) {
+	sequences, err := prepareDirectory(files, min(initialSegmentCapacity, roundUpToBlock(l.retainedSize/8)))
+	if err != nil {
+		return logEnd{}, err
+	}
+	r := recovery{groups: map[GroupID]*recoveredGroup{}, end: logEnd{address: segmentHeaderSize}, firstNeededSequence: 1}
+	var data []byte
+	for i, sequence := range sequences {
+		if expected := sequences[0] + uint64(i); sequence != expected {
+			return logEnd{}, fmt.Errorf("%w: segment %d is missing", ErrCorrupt, expected)
+		}
+		file, err := files.fs.OpenReadWrite(files.getPath(sequence, segmentSuffix), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return logEnd{}, err
+		}
+		s := &segment{file: file, sequence: sequence}
+		if i > 0 {
+			s.startAddress = r.end.address
+		}
+		l.segments = append(l.segments, s)
+		if data, err = s.readAll(data); err == nil {
+			err = r.replaySegment(s, data)
+		}
+		if err != nil {
+			return logEnd{}, fmt.Errorf("segment %d: %w", sequence, err)
+		}
+	}
+	if sequences[0] > r.firstNeededSequence {
+		return logEnd{}, fmt.Errorf("%w: segment %d is missing", ErrCorrupt, sequences[0]-1)
+	}
+	if err := r.installGroups(l); err != nil {
+		return logEnd{}, err
+	}
+	if err := l.removeEmptySegments(files, r.lastWrittenSequence); err != nil {
+		return logEnd{}, err
+	}
+	// After a process crash, the last batch may be readable and yet not durable.
+	return r.end, l.getLastSegment().file.SyncData()
+}
+
+// prepareDirectory removes spare files, creates the first segment of a new log, and returns the
+// sequences of the segments.
+func prepareDirectory(files directory, initialCapacity int64) ([]uint64, error) {
+	if err := files.create(); err != nil {
+		return nil, err
+	}
+	spares, err := files.listSequences(spareSuffix)
+	if err != nil {
+		return nil, err
+	}
+	for _, sequence := range spares {
+		if err := files.fs.Remove(files.getPath(sequence, spareSuffix)); err != nil {
+			return nil, err
+		}
+	}
+	sequences, err := files.listSequences(segmentSuffix)
+	if err != nil || len(sequences) > 0 {
+		return sequences, errors.Join(err, files.sync())
+	}
+	first, err := files.createSegment(files.getPath(1, spareSuffix), 1, initialCapacity)
+	if err != nil {
+		return nil, err
+	}
+	return []uint64{1}, first.file.Close()
+}
+
+// readAll reads the file into buffer, and sets the capacity.
+func (s *segment) readAll(buffer []byte) ([]byte, error) {
+	info, err := s.file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	s.capacity = info.Size()
+	buffer = slices.Grow(buffer[:0], int(s.capacity))[:s.capacity]
+	if size, err := s.file.ReadAt(buffer, 0); size < len(buffer) {
+		return nil, err
+	}
+	return buffer, nil
+}
+
+// removeEmptySegments deletes the segments that were prepared and never written, except the first.
+func (l *Log) removeEmptySegments(files directory, lastWrittenSequence uint64) error {
+	for len(l.segments) > 1 && l.getLastSegment().sequence > lastWrittenSequence {
+		last := l.getLastSegment()
+		l.segments = l.segments[:len(l.segments)-1]
+		if err := errors.Join(last.file.Close(), files.fs.Remove(files.getPath(last.sequence, segmentSuffix)), files.sync()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *recovery) replaySegment(s *segment, data []byte) (err error) {
+	if s.marker, err = decodeSegmentHeader(data, s.sequence); err != nil {
+		return err
+	}
+	offset := segmentHeaderSize
+	for {
+		batch, isIntact := decodeBatch(data[offset:], s.marker)
+		if !isIntact {
+			break
+		}
+		if r.lastWrittenSequence != 0 && batch.previousChecksum != r.end.checksum {
+			return fmt.Errorf("%w: the batch before offset %d is damaged or missing", ErrCorrupt, offset)
+		}
+		if s.startAddress > 0 && r.lastWrittenSequence == 0 {
+			return fmt.Errorf("%w: the previous segment has no intact batch", ErrCorrupt)
+		}
+		offset += batchHeaderSize + len(batch.records)
+		r.end = logEnd{address: s.startAddress + int64(offset), checksum: batch.checksum}
+		r.lastWrittenSequence = s.sequence
+		if err := r.replayBatch(s.sequence, recordDecoder{remaining: batch.records, endAddress: r.end.address}); err != nil {
+			return err
+		}
+	}
+	// A later batch, even a torn one, proves that the batch at offset had been synced.
+	if bytes.Contains(data[min(offset+1, len(data)):], binary.LittleEndian.AppendUint64(nil, s.marker)) {
+		return fmt.Errorf("%w: the batch at offset %d is damaged, and is not the last", ErrCorrupt, offset)
+	}
+	return nil
+}
+
+func (r *recovery) replayBatch(sequence uint64, decoder recordDecoder) error {
+	var locations []location
+	for len(decoder.remaining) > 0 {
+		change, entries, err := decoder.readRecord(locations[:0])
+		if err != nil {
+			return err
+		}
+		locations = entries
+		switch change.kind {
+		case kindRelease:
+			r.firstNeededSequence = change.index
+		case kindDrop:
+			delete(r.groups, change.group)
+		default:
+			if r.groups[change.group] == nil {
+				r.groups[change.group] = &recoveredGroup{}
+			}
+			r.groups[change.group].replay(sequence, change, entries)
+		}
+	}
+	return nil
+}
+
+func (g *recoveredGroup) replay(sequence uint64, change record, entries []location) {
+	g.state = change.state
+	if change.kind != kindAppend {
+		g.baseIndex, g.baseTerm, g.baseSequence = change.index, change.logTerm, sequence
+	}
+	count := uint64(len(g.locations))
+	switch {
+	case change.kind == kindTruncate:
+		if change.index > g.previousIndex {
+			g.locations = g.locations[min(change.index-g.previousIndex, count):]
+			g.previousIndex = change.index
+		}
+	case change.kind == kindAppend && change.index >= g.previousIndex && change.index-g.previousIndex <= count:
+		g.locations = append(g.locations[:change.index-g.previousIndex], entries...)
+	default:
+		g.locations, g.previousIndex = append(g.locations[:0], entries...), change.index
+	}
+}
+
+func (r *recovery) installGroups(l *Log) error {
+	for id, recovered := range r.groups {
+		if recovered.baseSequence == 0 || recovered.previousIndex != recovered.baseIndex {
+			return fmt.Errorf("%w: group %v lacks the records before index %d", ErrCorrupt, id, recovered.previousIndex+1)
+		}
+		recovered.log, recovered.id = l, id
+		l.groups[id] = &recovered.Group
+	}
+	return nil
+}
