@@ -115,6 +115,21 @@ func (t *Table) LocateInterval(p position.Position) (*pb.Route, position.Interva
 func (t *Table) LocateKey(hash uint64, key []byte) *pb.Route {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
+	return t.locateKeyLocked(hash, key)
+}
+
+// LocateKeys returns LocateKey(getKey(i)) for each i below count, all from one state of the table.
+func (t *Table) LocateKeys(count int, getKey func(i int) (hash uint64, key []byte)) []*pb.Route {
+	routes := make([]*pb.Route, count)
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	for i := range routes {
+		routes[i] = t.locateKeyLocked(getKey(i))
+	}
+	return routes
+}
+
+func (t *Table) locateKeyLocked(hash uint64, key []byte) *pb.Route {
 	segments := t.routes.segments
 	index := sort.Search(len(segments), func(i int) bool { return segments[i].start.CompareKey(hash, key) > 0 }) - 1
 	return segments[index].entry.getRoute()

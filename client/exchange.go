@@ -1,0 +1,268 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/retry"
+	"github.com/telwick/telwick/internal/wire"
+)
+
+type requestKind int
+
+const (
+	kindWrite requestKind = iota
+	kindGet
+	kindPage
+)
+
+// maxPendingAttempts bounds the unanswered attempts of one request.
+const maxPendingAttempts = pb.ReplicationFactor
+
+var (
+	// errDivided ends an exchange whose keys no longer belong to one partition.
+	errDivided = errors.New("the keys of the request belong to several partitions")
+	// errDeferred ends an exchange whose worker should try other work first.
+	errDeferred = errors.New("the partition is unavailable")
+)
+
+// retryState is the part of a call's history that outlives one exchange.
+type retryState struct {
+	deadline time.Time
+	backoff  retry.Backoff
+	// lastErr is the most recent retryable failure.
+	lastErr error
+	// mayHaveEffect is set once an attempt has ended without proof that it had no effect.
+	mayHaveEffect bool
+	// deferAfter, unless zero, is the time after which repeated failures give errDeferred.
+	deferAfter time.Time
+}
+
+func (c *Client) newRetryState() retryState { return retryState{deadline: time.Now().Add(c.timeout)} }
+
+// getAttemptTimeout returns how long an attempt stays pending. Hedging, not this timeout, handles
+// a silent node.
+func (c *Client) getAttemptTimeout() time.Duration { return max(10*time.Second, c.timeout/3) }
+
+// checkInterruption returns the error for a call that must end without an answer, or nil.
+func (c *Client) checkInterruption(ctx context.Context, state *retryState) error {
+	switch {
+	case ctx.Err() != nil:
+		return newInterruptedError(context.Cause(ctx), state.lastErr)
+	case c.lifetime.Err() != nil:
+		return ErrClosed
+	case time.Until(state.deadline) <= 0:
+		return newInterruptedError(c.newTimeoutError(), state.lastErr)
+	}
+	return nil
+}
+
+type attemptResult[Response any] struct {
+	target   wire.Target
+	response Response
+	err      error
+}
+
+type pendingAttempt struct {
+	nodeID    uint64
+	route     *pb.Route
+	startTime time.Time
+}
+
+// exchange delivers one request to one partition. It is the client's only retry layer.
+//
+// An unanswered attempt is not cancelled when another replica is asked, because its node may
+// only be slow. The first success wins: reads have no effect, and writes are deduplicated.
+type exchange[Response any] struct {
+	client *Client
+	kind   requestKind
+	state  *retryState
+	// locate returns the current route, which is nil if none is known, or errDivided.
+	locate func() (*pb.Route, error)
+	// send starts one attempt, and calls done exactly once.
+	send func(partitionID uint64, target wire.Target, done func(Response, error))
+
+	results chan attemptResult[Response]
+	pending []pendingAttempt
+	// failureCounts makes the attempts rotate over the replicas. Its key is a node ID.
+	failureCounts map[uint64]int
+	// awaitedNodeID is the node of the latest attempt while that attempt is unanswered.
+	awaitedNodeID uint64
+}
+
+// run returns the first successful response.
+func (e *exchange[Response]) run(ctx context.Context) (response Response, err error) {
+	e.results = make(chan attemptResult[Response], maxPendingAttempts)
+	defer func() { e.state.mayHaveEffect = e.state.mayHaveEffect || len(e.pending) > 0 }()
+	delay, err := e.startAttempt(ctx)
+	if err != nil {
+		return response, err
+	}
+	timer := time.NewTimer(min(delay, time.Until(e.state.deadline)))
+	defer timer.Stop()
+	for {
+		select {
+		case result := <-e.results:
+			attempt := e.finishAttempt(result)
+			if result.err == nil {
+				return result.response, nil
+			}
+			delay, err = e.handleFailure(attempt, result.err)
+		case <-timer.C:
+			delay, err = e.startAttempt(ctx)
+		case <-ctx.Done():
+			err = e.client.checkInterruption(ctx, e.state)
+		case <-e.client.lifetime.Done():
+			err = ErrClosed
+		}
+		if err != nil {
+			return response, err
+		}
+		timer.Reset(min(delay, time.Until(e.state.deadline)))
+	}
+}
+
+// startAttempt sends the request to one more replica if it can, and returns the delay until the
+// next attempt.
+func (e *exchange[Response]) startAttempt(ctx context.Context) (time.Duration, error) {
+	c := e.client
+	route, err := e.waitForRoute(ctx)
+	if err != nil {
+		return 0, err
+	}
+	if e.shouldDefer() {
+		return 0, errDeferred
+	}
+	if e.awaitedNodeID != 0 {
+		c.health.recordSilence(e.awaitedNodeID)
+		c.startLookup()
+		e.awaitedNodeID = 0
+	}
+	candidates := e.appendCandidates(make([]candidate, 0, pb.ReplicationFactor+1), route)
+	if len(candidates) == 0 || len(e.pending) == maxPendingAttempts {
+		if len(e.pending) == 0 {
+			e.state.lastErr = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no replica of partition %d has a known address", route.Partition.PartitionId)
+		}
+		return silentHedgeDelay, nil
+	}
+	node, delay := c.health.chooseReplica(e.kind, candidates)
+	target, results := wire.Target{Address: node.Address, NodeID: node.Id}, e.results
+	e.pending = append(e.pending, pendingAttempt{nodeID: node.Id, route: route, startTime: time.Now()})
+	e.awaitedNodeID = node.Id
+	c.counters.requests.Add(1)
+	e.send(route.Partition.PartitionId, target, func(response Response, err error) {
+		results <- attemptResult[Response]{target: target, response: response, err: err}
+	})
+	return delay, nil
+}
+
+func (e *exchange[Response]) waitForRoute(ctx context.Context) (*pb.Route, error) {
+	if err := e.client.checkInterruption(ctx, e.state); err != nil {
+		return nil, err
+	}
+	for {
+		if route, err := e.locate(); route != nil || err != nil {
+			return route, err
+		}
+		if err := e.client.waitForLookup(ctx, e.state); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// shouldDefer reports whether two replicas have failed and the worker's time for them is over.
+// Slow attempts do not count: abandoning them could starve every page of a saturated cluster.
+func (e *exchange[Response]) shouldDefer() bool {
+	return len(e.failureCounts) >= 2 && !e.state.deferAfter.IsZero() && time.Now().After(e.state.deferAfter) &&
+		!pb.HasCode(e.state.lastErr, pb.Code_CODE_OVERLOADED)
+}
+
+// appendCandidates appends the voters of route that have no pending attempt.
+func (e *exchange[Response]) appendCandidates(candidates []candidate, route *pb.Route) []candidate {
+	for _, member := range route.Partition.Members {
+		isLeader := member.NodeId == route.LeaderNodeId
+		if member.Role == pb.Role_ROLE_LEARNER && !isLeader || e.findPending(member.NodeId) >= 0 {
+			continue
+		}
+		if node := e.client.table.GetNode(member.NodeId); node != nil {
+			candidates = append(candidates, candidate{node: node, isLeader: isLeader, failureCount: e.failureCounts[node.Id]})
+		} else {
+			e.client.startLookup()
+		}
+	}
+	return candidates
+}
+
+func (e *exchange[Response]) findPending(nodeID uint64) int {
+	return slices.IndexFunc(e.pending, func(attempt pendingAttempt) bool { return attempt.nodeID == nodeID })
+}
+
+func (e *exchange[Response]) finishAttempt(result attemptResult[Response]) pendingAttempt {
+	index := e.findPending(result.target.NodeID)
+	attempt := e.pending[index]
+	e.pending = slices.Delete(e.pending, index, index+1)
+	if e.awaitedNodeID == attempt.nodeID {
+		e.awaitedNodeID = 0
+	}
+	e.client.health.recordResult(attempt.nodeID, e.kind, time.Since(attempt.startTime), result.err)
+	return attempt
+}
+
+// handleFailure returns the delay until the next attempt, or the error that ends the exchange.
+func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (time.Duration, error) {
+	c, coded := e.client, pb.ToError(err)
+	// The next attempt follows from this failure, and so says nothing about an awaited node.
+	e.awaitedNodeID = 0
+	if (coded.Code == pb.Code_CODE_UNAVAILABLE || coded.Code == pb.Code_CODE_INTERNAL) && !wire.IsNotSent(err) {
+		e.state.mayHaveEffect = true
+	}
+	err = fmt.Errorf("partition %d on node %d: %w", attempt.route.Partition.PartitionId, attempt.nodeID, err)
+	if coded.Code == pb.Code_CODE_REQUEST_EXPIRED {
+		return 0, err
+	}
+	// An internal error belongs to one node, so another replica can succeed.
+	if !coded.IsRetryable() && coded.Code != pb.Code_CODE_INTERNAL {
+		return 0, classifyError(err)
+	}
+	e.state.lastErr = err
+	if coded.Code == pb.Code_CODE_NOT_OWNER || coded.Code == pb.Code_CODE_NOT_LEADER {
+		c.counters.redirects.Add(1)
+	}
+	isRefusal := coded.Code == pb.Code_CODE_OVERLOADED || coded.Code == pb.Code_CODE_DISK_FULL
+	if e.kind != kindWrite || !isRefusal {
+		if e.failureCounts == nil {
+			e.failureCounts = map[uint64]int{}
+		}
+		e.failureCounts[attempt.nodeID]++
+	}
+	c.table.MergeRoutes(coded.Routes)
+	if hasNewRoute, locateErr := e.checkForNewRoute(attempt.route); hasNewRoute || locateErr != nil {
+		return 0, locateErr
+	}
+	if !isRefusal {
+		c.startLookup()
+	}
+	return e.state.backoff.NextDelay(c.budget, err), nil
+}
+
+// checkForNewRoute reports whether any worker has learned a newer descriptor or another leader
+// since used was read. Only then is a retry free of backoff.
+func (e *exchange[Response]) checkForNewRoute(used *pb.Route) (bool, error) {
+	current, err := e.locate()
+	if current == nil {
+		return false, err
+	}
+	hasNewLeader := current.LeaderNodeId != 0 && (current.LeaderNodeId != used.LeaderNodeId || current.Term != used.Term)
+	if hasNewLeader {
+		e.client.health.recordElection(current.LeaderNodeId)
+	}
+	if !hasNewLeader && current.Partition == used.Partition {
+		return false, nil
+	}
+	delete(e.failureCounts, current.LeaderNodeId)
+	return true, nil
+}

@@ -1,0 +1,148 @@
+package client
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/retry"
+	"github.com/telwick/telwick/internal/wire"
+)
+
+const (
+	// unreachablePeriod outlasts an election, so that a write spends no attempt on a crashed leader.
+	unreachablePeriod = time.Second
+	// healthSampleLifetime is how long silence or a page latency counts against a node.
+	healthSampleLifetime = 3 * time.Second
+	// A replica is slow if its page latency exceeds slowFactor times the best alternative plus
+	// slowMargin. Both are generous, because a second replica needs its own cache space.
+	slowFactor = 4
+	slowMargin = 25 * time.Millisecond
+
+	// hedgeDelay is how long an attempt may go unanswered before another replica is asked too.
+	hedgeDelay = time.Second
+	// silentHedgeDelay replaces hedgeDelay for a node that has just left an attempt unanswered.
+	silentHedgeDelay = 250 * time.Millisecond
+)
+
+// nodeState is what recent attempts showed about one node.
+type nodeState struct {
+	unreachableUntil time.Time
+	silentUntil      time.Time
+	overloadedUntil  time.Time
+	// pageLatency is a moving average, valid until pageLatencyUntil.
+	pageLatency      time.Duration
+	pageLatencyUntil time.Time
+}
+
+// nodeHealth ranks the replicas of a partition. It affects speed only.
+type nodeHealth struct {
+	mu    sync.Mutex
+	nodes map[uint64]nodeState
+	// typicalPageLatency stands in for nodes with no recent page. It falls quickly and rises
+	// slowly, so that a slow node does not become the norm.
+	typicalPageLatency time.Duration
+}
+
+// recordResult notes how an attempt of kind on nodeID ended, after latency.
+func (h *nodeHealth) recordResult(nodeID uint64, kind requestKind, latency time.Duration, err error) {
+	now := time.Now()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	state := h.nodes[nodeID]
+	switch {
+	case err == nil:
+		state.unreachableUntil, state.silentUntil = time.Time{}, time.Time{}
+		if kind == kindPage {
+			h.addPageLatency(&state, latency, now)
+		}
+	case wire.IsNotSent(err):
+		state.unreachableUntil = now.Add(unreachablePeriod)
+	case kind == kindPage && pb.HasCode(err, pb.Code_CODE_OVERLOADED):
+		state.overloadedUntil = now.Add(retry.GetRequestedDelay(err))
+	}
+	h.nodes[nodeID] = state
+}
+
+func (h *nodeHealth) addPageLatency(state *nodeState, latency time.Duration, now time.Time) {
+	if now.After(state.pageLatencyUntil) {
+		state.pageLatency = latency
+	}
+	state.pageLatency += (latency - state.pageLatency) / 4
+	state.pageLatencyUntil = now.Add(healthSampleLifetime)
+	if latency < h.typicalPageLatency {
+		h.typicalPageLatency += (latency - h.typicalPageLatency) / 4
+	} else {
+		h.typicalPageLatency += (latency - h.typicalPageLatency) / 32
+	}
+}
+
+// recordSilence notes that nodeID has left an attempt unanswered for its hedge delay.
+func (h *nodeHealth) recordSilence(nodeID uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	state := h.nodes[nodeID]
+	state.silentUntil = time.Now().Add(healthSampleLifetime)
+	h.nodes[nodeID] = state
+}
+
+// recordElection notes that nodeID has just become a leader, and so is reachable.
+func (h *nodeHealth) recordElection(nodeID uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	delete(h.nodes, nodeID)
+}
+
+// candidate is a replica that the next attempt can go to.
+type candidate struct {
+	node     *pb.NodeRecord
+	isLeader bool
+	// failureCount counts the failures of this request on the node.
+	failureCount int
+}
+
+// chooseReplica returns the best of candidates, and how long to wait for its answer alone.
+// Every client prefers the leader, so that one replica of each partition fills its cache.
+func (h *nodeHealth) chooseReplica(kind requestKind, candidates []candidate) (*pb.NodeRecord, time.Duration) {
+	now := time.Now()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	bestLatency := h.getPageLatency(candidates[0].node.Id, now)
+	for _, c := range candidates[1:] {
+		bestLatency = min(bestLatency, h.getPageLatency(c.node.Id, now))
+	}
+	computeRank := func(c candidate) [4]int {
+		state := h.nodes[c.node.Id]
+		// Only the leader can serve a write, however slow it is.
+		isDegraded := kind != kindWrite && (c.node.IsDown || now.Before(state.silentUntil))
+		isSlow := kind == kindPage && (now.Before(state.overloadedUntil) || h.getPageLatency(c.node.Id, now) > slowFactor*bestLatency+slowMargin)
+		return [4]int{toInt(now.Before(state.unreachableUntil)), c.failureCount, toInt(isDegraded || isSlow), toInt(!c.isLeader)}
+	}
+	chosen := slices.MinFunc(candidates, func(a, b candidate) int {
+		rankA, rankB := computeRank(a), computeRank(b)
+		return slices.Compare(rankA[:], rankB[:])
+	}).node
+	switch {
+	case kind == kindPage:
+		// On a saturated cluster every page is late, and hedging would only add load.
+		return chosen, max(hedgeDelay, 2*slowFactor*max(bestLatency, h.typicalPageLatency))
+	case now.Before(h.nodes[chosen.Id].silentUntil):
+		return chosen, silentHedgeDelay
+	}
+	return chosen, hedgeDelay
+}
+
+func (h *nodeHealth) getPageLatency(nodeID uint64, now time.Time) time.Duration {
+	if state := h.nodes[nodeID]; now.Before(state.pageLatencyUntil) {
+		return state.pageLatency
+	}
+	return h.typicalPageLatency
+}
+
+func toInt(condition bool) int {
+	if condition {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,230 @@
+package client
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/wire"
+	"github.com/telwick/telwick/position"
+)
+
+// ScanOptions selects the records of a scan and bounds its pages. The zero value reads everything.
+type ScanOptions struct {
+	// Interval is the range to read. Nil means the whole order.
+	Interval *position.Interval
+	// Prefix selects the keys that start with it. If it contains a whole {tag}, only that tag's
+	// positions are read; any other prefix filters the whole range.
+	Prefix []byte
+	// KeysOnly omits values.
+	KeysOnly bool
+	// PageRecords and PageBytes are upper bounds on the records of a page and on their key and
+	// value bytes. Zero leaves the choice to the server. A page admits one record of any size.
+	PageRecords, PageBytes int
+	// JobID names the job to which the pages count when a node shares its capacity among jobs.
+	// Zero means one ID for the whole Client.
+	JobID uint64
+}
+
+func (o *ScanOptions) getInterval() position.Interval {
+	if o.Interval == nil {
+		return position.All()
+	}
+	return *o.Interval
+}
+
+func (o *ScanOptions) validate() error {
+	switch interval := o.getInterval(); {
+	case interval.End.Less(interval.Start):
+		return wrapf(ErrInvalidArgument, "the interval %v ends before it starts", interval)
+	case len(o.Prefix) > MaxKeySize:
+		return wrapf(ErrTooLarge, "prefix has %d bytes; the limit is %d", len(o.Prefix), MaxKeySize)
+	case o.PageRecords < 0 || o.PageBytes < 0:
+		return wrapf(ErrInvalidArgument, "negative page limit: %d records, %d bytes", o.PageRecords, o.PageBytes)
+	}
+	return nil
+}
+
+// Page holds exactly the matching records that were live in Interval at one moment during the
+// call, in position order. A page can be empty and still advance.
+type Page struct {
+	// Interval ends at the position where the scan resumes; see Position.Token.
+	Interval position.Interval
+	Records  []Record
+	// Done reports that Interval reaches the end of the requested range. ScanParallel never sets
+	// it, because its pages have no order.
+	Done      bool
+	ClusterID string
+	// Worker is the index of the ScanParallel worker that read the page.
+	Worker int
+
+	client *Client
+	buffer *pageBuffer
+	job    *scanJob
+}
+
+// pageBuffer is the memory that the records of one page refer to.
+type pageBuffer struct {
+	body    []byte
+	decoder page.Decoder
+}
+
+// Release lets the client reuse the memory of Records, which nobody may read afterwards. Calling
+// it is optional, and saves allocation.
+func (p *Page) Release() {
+	if p.buffer != nil {
+		p.client.pageBuffers.Put(p.buffer)
+	}
+	p.buffer, p.Records = nil, nil
+}
+
+// ReadPage returns the page that starts at from, which must be in the requested range or at its
+// end. The caller owns the page. Only Page.Done ends a scan.
+func (c *Client) ReadPage(ctx context.Context, from position.Position, options ScanOptions) (*Page, error) {
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	requested := options.getInterval()
+	if from.Less(requested.Start) || requested.End.Less(from) {
+		return nil, wrapf(ErrInvalidArgument, "the position %v is outside the requested range %v", from, requested)
+	}
+	state := c.newRetryState()
+	result, err := c.readPage(ctx, position.Interval{Start: from, End: requested.End}, &options, &state)
+	if err != nil {
+		return nil, err
+	}
+	result.Done = result.Interval.End == requested.End
+	return result, nil
+}
+
+// readPage returns the first page of unread.
+func (c *Client) readPage(ctx context.Context, unread position.Interval, options *ScanOptions, state *retryState) (*Page, error) {
+	// No key outside matching has the prefix, so a page also covers the rest of unread on either side.
+	matching := unread.Intersect(position.OfPrefix(options.Prefix))
+	if matching.IsEmpty() {
+		clusterID, err := c.GetClusterID(ctx)
+		return &Page{Interval: unread, ClusterID: clusterID}, err
+	}
+	attemptsCtx, cancelAttempts := context.WithCancel(context.Background())
+	defer cancelAttempts()
+	fetch := &pageFetch{client: c, interval: matching, options: *options}
+	// An attempt can outlive this call, and with it the caller's slice.
+	fetch.options.Prefix = bytes.Clone(options.Prefix)
+	e := exchange[*Page]{
+		client: c, kind: kindPage, state: state,
+		locate: func() (*pb.Route, error) { return c.table.Locate(matching.Start), nil },
+		send: func(_ uint64, target wire.Target, done func(*Page, error)) {
+			c.counters.pageRequests.Add(1)
+			go func() { done(fetch.fetchFrom(attemptsCtx, target)) }()
+		},
+	}
+	result, err := e.run(ctx)
+	if err != nil {
+		return nil, err
+	}
+	c.counters.pages.Add(1)
+	result.Interval.Start = unread.Start
+	if result.Interval.End == matching.End {
+		result.Interval.End = unread.End
+	}
+	return result, nil
+}
+
+// pageFetch is what the attempts to read one page share. Each attempt has its own buffer, so the
+// caller sees the records and the token of one reply, or nothing of it.
+type pageFetch struct {
+	client   *Client
+	interval position.Interval
+	options  ScanOptions
+	// sawCorruption makes the server verify its stored bytes, so that a damaged replica notices.
+	sawCorruption atomic.Bool
+}
+
+func (f *pageFetch) newRequest() *pb.PageRequest {
+	return &pb.PageRequest{
+		From:       f.interval.Start.Encode(),
+		End:        f.interval.End.Encode(),
+		Prefix:     f.options.Prefix,
+		KeysOnly:   f.options.KeysOnly,
+		MaxRecords: uint32(min(f.options.PageRecords, math.MaxInt32)),
+		MaxBytes:   uint32(min(f.options.PageBytes, math.MaxInt32)),
+		ClientId:   cmp.Or(f.options.JobID, f.client.id),
+		Verify:     f.sawCorruption.Load(),
+	}
+}
+
+// fetchFrom makes one attempt, and a second on the same node after a checksum failure.
+func (f *pageFetch) fetchFrom(ctx context.Context, target wire.Target) (*Page, error) {
+	ctx, cancel := context.WithTimeout(ctx, f.client.getAttemptTimeout())
+	defer cancel()
+	result := &Page{client: f.client, buffer: f.client.pageBuffers.Get().(*pageBuffer)}
+	request := f.newRequest()
+	err := f.transfer(ctx, target, request, result)
+	if errors.Is(err, page.ErrChecksum) && !request.Verify {
+		f.sawCorruption.Store(true)
+		f.client.counters.requests.Add(1)
+		f.client.counters.pageRequests.Add(1)
+		err = f.transfer(ctx, target, f.newRequest(), result)
+	}
+	if err != nil {
+		result.Release()
+		return nil, err
+	}
+	return result, nil
+}
+
+// transfer sends request, and fills in result from a reply whose claim is valid.
+func (f *pageFetch) transfer(ctx context.Context, target wire.Target, request *pb.PageRequest, result *Page) error {
+	header, buffer := &pb.PageHeader{}, result.buffer
+	err := f.client.pageConns.use(ctx, target, func(conn *wire.Conn) error {
+		if err := conn.WriteMessage(request); err != nil {
+			return err
+		}
+		if err := conn.ReadMessage(header); err != nil || header.Error != nil {
+			return err
+		}
+		if header.BodySize > page.MaxBodySize {
+			return fmt.Errorf("the body has %d bytes; the limit is %d", header.BodySize, page.MaxBodySize)
+		}
+		buffer.body = slices.Grow(buffer.body[:0], int(header.BodySize))[:header.BodySize]
+		_, err := io.ReadFull(conn, buffer.body)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if header.Error != nil {
+		return header.Error
+	}
+	f.client.counters.pageWireBytes.Add(uint64(header.BodySize))
+	if result.Interval, err = f.checkClaim(header); err != nil {
+		return err
+	}
+	f.client.table.MergeRoutes(header.Routes)
+	result.ClusterID = header.ClusterId
+	result.Records, err = buffer.decoder.Decode(buffer.body, result.Interval)
+	return err
+}
+
+// checkClaim returns the interval that header claims, if that answers the request.
+func (f *pageFetch) checkClaim(header *pb.PageHeader) (position.Interval, error) {
+	if err := f.client.checkClusterID(header.ClusterId); err != nil {
+		return position.Interval{}, err
+	}
+	claimed, err := pb.DecodeInterval(header.From, header.Next)
+	if err != nil {
+		return position.Interval{}, fmt.Errorf("page header: %w", err)
+	}
+	if claimed.Start != f.interval.Start || claimed.IsEmpty() || f.interval.End.Less(claimed.End) {
+		return position.Interval{}, fmt.Errorf("the page claims %v, which is not a non-empty first part of %v", claimed, f.interval)
+	}
+	return claimed, nil
+}

@@ -1,0 +1,132 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/wire"
+	"github.com/telwick/telwick/position"
+)
+
+// maxRenewals bounds how often one write takes a new request ID after REQUEST_EXPIRED.
+const maxRenewals = 8
+
+// WriteOption makes a write conditional. A write takes at most one.
+type WriteOption struct {
+	condition pb.Condition
+	version   uint64
+}
+
+// IfVersion applies the write only if the key is present with version.
+func IfVersion(version uint64) WriteOption {
+	return WriteOption{condition: pb.Condition_CONDITION_VERSION, version: version}
+}
+
+// IfAbsent applies the write only if the key is absent.
+func IfAbsent() WriteOption { return WriteOption{condition: pb.Condition_CONDITION_ABSENT} }
+
+// Put stores value under key, and returns the new version once a majority of replicas has it on
+// disk. See ErrConditionFailed and ErrOutcomeUnknown.
+func (c *Client) Put(ctx context.Context, key, value []byte, options ...WriteOption) (version uint64, err error) {
+	o := &operation{mutation: pb.Mutation{Key: key, Value: value}}
+	if err := executeWrite(ctx, &c.puts, o, options); err != nil {
+		return 0, err
+	}
+	return o.version, nil
+}
+
+// Delete removes key. Without a condition, it succeeds whether or not the key is present.
+func (c *Client) Delete(ctx context.Context, key []byte, options ...WriteOption) error {
+	return executeWrite(ctx, &c.deletes, &operation{mutation: pb.Mutation{Key: key, Delete: true}}, options)
+}
+
+func executeWrite(ctx context.Context, b *batcher, o *operation, options []WriteOption) error {
+	if err := pb.ValidateRecord(o.mutation.Key, o.mutation.Value); err != nil {
+		return classifyError(err)
+	}
+	if len(options) > 1 {
+		return wrapf(ErrInvalidArgument, "a write takes one condition, not %d", len(options))
+	}
+	for _, option := range options {
+		o.mutation.Condition, o.mutation.ExpectedVersion = option.condition, option.version
+	}
+	o.hash = position.HashKey(o.mutation.Key)
+	return b.execute(ctx, o)
+}
+
+// requestID identifies a write for deduplication, together with the client's ID.
+type requestID struct {
+	sequence   uint64
+	issuedAtMs int64
+}
+
+func (c *Client) newRequestID() requestID {
+	return requestID{sequence: c.lastSequence.Add(1), issuedAtMs: time.Now().UnixMilli() + c.clockOffsetMs.Load()}
+}
+
+// sendWrites sends operations as one request, and sets the result of each.
+func (c *Client) sendWrites(ctx context.Context, operations []*operation, state retryState) {
+	for i, o := range operations {
+		o.mutation.Ordinal = uint32(i)
+	}
+	c.sendWritePart(ctx, c.newRequestID(), operations, state)
+}
+
+// sendWritePart sends the operations of request id that one partition owns. After a split, both
+// halves inherit the deduplication table, so the parts keep id and their ordinals.
+func (c *Client) sendWritePart(ctx context.Context, id requestID, operations []*operation, state retryState) {
+	for renewalCount := 0; ; renewalCount++ {
+		response, err := c.exchangeWrites(ctx, id, operations, &state)
+		if err == nil {
+			recordWriteResults(operations, response)
+			return
+		}
+		if errors.Is(err, errDivided) {
+			c.sendDivided(operations, state, func(part []*operation, state retryState) { c.sendWritePart(ctx, id, part, state) })
+			return
+		}
+		isExpired := pb.HasCode(err, pb.Code_CODE_REQUEST_EXPIRED)
+		if isExpired {
+			c.clockOffsetMs.Store(pb.ToError(err).PartitionTime - time.Now().UnixMilli())
+			err = classifyError(err)
+		}
+		// Under a new ID, the write would take effect again if an earlier attempt already has.
+		if state.mayHaveEffect {
+			err = newOutcomeUnknownError(err)
+		} else if isExpired && renewalCount < maxRenewals {
+			id = c.newRequestID()
+			continue
+		}
+		failOperations(operations, err)
+		return
+	}
+}
+
+func (c *Client) exchangeWrites(ctx context.Context, id requestID, operations []*operation, state *retryState) (*pb.WriteResponse, error) {
+	request := &pb.WriteRequest{ClientId: c.id, Sequence: id.sequence, IssuedAt: id.issuedAtMs, Mutations: make([]*pb.Mutation, len(operations))}
+	for i, o := range operations {
+		request.Mutations[i] = &o.mutation
+	}
+	e := exchange[*pb.WriteResponse]{
+		client: c, kind: kindWrite, state: state,
+		locate: func() (*pb.Route, error) { return c.locateOperations(operations) },
+		send: func(partitionID uint64, target wire.Target, done func(*pb.WriteResponse, error)) {
+			request.PartitionId = partitionID
+			wire.MethodWrite.Start(c.calls, target, request, c.getAttemptTimeout(), done)
+		},
+	}
+	return e.run(ctx)
+}
+
+func recordWriteResults(operations []*operation, response *pb.WriteResponse) {
+	for _, o := range operations {
+		if slices.Contains(response.FailedOrdinals, o.mutation.Ordinal) {
+			o.err = ErrConditionFailed
+		} else {
+			o.version = response.BaseVersion + uint64(o.mutation.Ordinal)
+		}
+	}
+}
