@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"math"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+
+	"github.com/telwick/telwick/client"
 )
 
 const (
@@ -50,6 +53,34 @@ func (f *clientFlags) complete() error {
 		}
 	}
 	return nil
+}
+
+// loadTLS returns the TLS configuration for --certs-dir, or nil without one.
+func (f *clientFlags) loadTLS() (*tls.Config, error) {
+	if f.certsDirectory == "" {
+		return nil, nil
+	}
+	config, err := client.LoadTLS(f.certsDirectory)
+	return config, withExitCode(exitInvalid, err)
+}
+
+// newClient returns a client for --endpoints, which the caller must close.
+func (f *clientFlags) newClient() (*client.Client, error) {
+	tlsConfig, err := f.loadTLS()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(client.Config{Endpoints: f.endpoints, TLS: tlsConfig, Timeout: f.timeout})
+}
+
+// useClient calls use with a new client, and closes it.
+func (f *clientFlags) useClient(use func(*client.Client) error) error {
+	store, err := f.newClient()
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	return use(store)
 }
 
 // addressList is a flag that holds comma-separated HOST:PORT addresses. It may be repeated.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"os"
 	"os/exec"
@@ -44,7 +45,7 @@ type Config struct {
 	PartitionCount int
 	// Zones are assigned to the nodes in rotation.
 	Zones []string
-	// CertsDirectory enables TLS. It must hold node and admin certificates for 127.0.0.1.
+	// CertsDirectory enables TLS. It is a directory from `telwick certs create`.
 	CertsDirectory string
 	// ExtraArguments are appended to the command line of each server.
 	ExtraArguments []string
@@ -54,6 +55,19 @@ type Config struct {
 	// SkipInit leaves the nodes running without a cluster; see Cluster.Init.
 	SkipInit bool
 }
+
+// Validate checks the node count and the ports.
+func (c Config) Validate() error {
+	if c.NodeCount < minNodeCount {
+		return fmt.Errorf("node count is %d; a cluster needs at least %d", c.NodeCount, minNodeCount)
+	}
+	if maxBasePort := math.MaxUint16 + 1 - c.getHTTPPortOffset() - c.NodeCount; c.BasePort < 0 || c.BasePort > maxBasePort {
+		return fmt.Errorf("base port is %d; for %d nodes it must be from 0 to %d", c.BasePort, c.NodeCount, maxBasePort)
+	}
+	return nil
+}
+
+func (c Config) getHTTPPortOffset() int { return max(100, 2*c.NodeCount) }
 
 // Cluster is a set of server processes. Its methods are safe for concurrent use.
 type Cluster struct {
@@ -68,8 +82,8 @@ type Cluster struct {
 
 // Start starts the nodes, initializes the cluster, and returns when every node is ready.
 func Start(ctx context.Context, config Config) (*Cluster, error) {
-	if config.NodeCount < minNodeCount {
-		return nil, fmt.Errorf("node count is %d; a cluster needs at least %d", config.NodeCount, minNodeCount)
+	if err := config.Validate(); err != nil {
+		return nil, err
 	}
 	if err := os.MkdirAll(config.Directory, 0o700); err != nil {
 		return nil, err

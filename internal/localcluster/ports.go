@@ -49,7 +49,7 @@ func (c *Cluster) chooseAddresses(index int) (address, httpAddress string, err e
 		}
 		return address, httpAddress, err
 	}
-	httpOffset := max(100, 2*c.config.NodeCount)
+	httpOffset := c.config.getHTTPPortOffset()
 	if index >= httpOffset {
 		return "", "", fmt.Errorf("base port %d has room for %d nodes", c.config.BasePort, httpOffset)
 	}

@@ -1,0 +1,132 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/zeebo/xxh3"
+
+	"github.com/telwick/telwick/internal/admission"
+	"github.com/telwick/telwick/internal/pb"
+)
+
+const (
+	// transferTimeout bounds the transfer of one request or response body.
+	transferTimeout = time.Minute
+	// A transfer is aborted early if other requests wait for its memory, and it has taken longer
+	// than its size needs at minTransferRate bytes per second, and than minTransferTime.
+	minTransferRate = 1 << 20
+	minTransferTime = time.Second
+	// memoryWaitTimeout bounds the wait for memory.
+	memoryWaitTimeout = 5 * time.Second
+)
+
+// budget bounds the memory of bodies in transfer. A peer that stops reading or writing would hold
+// its part for a whole timeout, so the budget aborts slow transfers while other requests wait.
+//
+// It is separate from the node's page budget: a request that holds one while it waits for the
+// other could otherwise deadlock.
+type budget struct {
+	scheduler  *admission.Scheduler
+	capacity   int64
+	abortCount prometheus.Counter
+	// userCount counts the leases and the waiters.
+	userCount, waiterCount atomic.Int64
+}
+
+func newBudget(capacity int64, abortCount prometheus.Counter) *budget {
+	return &budget{scheduler: admission.New(admission.Config{MemoryBudget: capacity}), capacity: capacity, abortCount: abortCount}
+}
+
+func (b *budget) close() { b.scheduler.Close() }
+
+// getFairShare returns the capacity divided among the current users and one more.
+func (b *budget) getFairShare() int64 { return b.capacity / (b.userCount.Load() + 1) }
+
+// acquire waits for size bytes. Its errors are retryable.
+func (b *budget) acquire(ctx context.Context, caller string, size int64) (*lease, error) {
+	b.userCount.Add(1)
+	b.waiterCount.Add(1)
+	defer b.waiterCount.Add(-1)
+	waitCtx, cancel := context.WithTimeout(ctx, memoryWaitTimeout)
+	defer cancel()
+	grant, err := b.scheduler.AcquirePage(waitCtx, xxh3.HashString(caller), size)
+	if err == nil {
+		return &lease{budget: b, grant: grant}, nil
+	}
+	b.userCount.Add(-1)
+	if waitCtx.Err() != nil && ctx.Err() == nil {
+		err = pb.Errorf(pb.Code_CODE_OVERLOADED, "no memory became free within %s", memoryWaitTimeout)
+	}
+	return nil, err
+}
+
+// lease is a part of a budget. Its methods are safe for concurrent use.
+type lease struct {
+	budget *budget
+
+	mutex sync.Mutex
+	grant *admission.Grant // nil after release.
+	timer *time.Timer      // nil outside a transfer.
+}
+
+// shrink returns all but size bytes to the budget.
+func (l *lease) shrink(size int) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.grant.Shrink(int64(size))
+}
+
+// beginTransfer watches a transfer of size bytes until endTransfer or release. If the transfer is
+// too slow, the lease calls abort, which must make it fail without blocking, and releases itself.
+func (l *lease) beginTransfer(size int, abort func()) {
+	start := time.Now()
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.timer = time.AfterFunc(max(minTransferTime, time.Duration(size)*time.Second/minTransferRate), func() {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		switch {
+		case l.timer == nil:
+		case l.budget.waiterCount.Load() == 0 && time.Since(start) < transferTimeout:
+			l.timer.Reset(minTransferTime / 4)
+		default:
+			abort()
+			l.budget.abortCount.Inc()
+			l.releaseLocked()
+		}
+	})
+}
+
+// endTransfer guarantees that abort is not called afterwards.
+func (l *lease) endTransfer() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.stopTimerLocked()
+}
+
+// release ends the transfer and returns the memory. Further calls have no effect.
+func (l *lease) release() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.releaseLocked()
+}
+
+func (l *lease) stopTimerLocked() {
+	if l.timer != nil {
+		l.timer.Stop()
+		l.timer = nil
+	}
+}
+
+func (l *lease) releaseLocked() {
+	l.stopTimerLocked()
+	if l.grant != nil {
+		l.grant.Release()
+		l.grant = nil
+		l.budget.userCount.Add(-1)
+	}
+}

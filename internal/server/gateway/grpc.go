@@ -1,0 +1,152 @@
+package gateway
+
+import (
+	"context"
+	"net"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/reflection"
+
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/limits"
+	"github.com/telwick/telwick/internal/wire"
+	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
+)
+
+const (
+	// maxGRPCRequestSize leaves room above the largest batch, so that a batch that is slightly too
+	// large gets INVALID_ARGUMENT with the limit, and not gRPC's RESOURCE_EXHAUSTED.
+	maxGRPCRequestSize = limits.MaxBatchSize + 8<<20
+	maxGRPCStreams     = 1024
+	grpcPingInterval   = time.Minute
+	// minClientPingInterval is below the shortest interval that gRPC clients allow.
+	minClientPingInterval = 5 * time.Second
+)
+
+// GRPCServer serves the KeyValue service, with reflection and the standard health service.
+type GRPCServer struct {
+	server *grpc.Server
+	health *health.Server
+}
+
+// NewGRPCServer returns a server whose health is NOT_SERVING.
+func (g *Gateway) NewGRPCServer() *GRPCServer {
+	s := &GRPCServer{health: health.NewServer(), server: grpc.NewServer(
+		grpc.MaxRecvMsgSize(maxGRPCRequestSize),
+		grpc.MaxConcurrentStreams(maxGRPCStreams),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: grpcPingInterval}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minClientPingInterval, PermitWithoutStream: true}),
+		grpc.ForceServerCodecV2(newLeasingCodec()),
+		grpc.UnaryInterceptor(g.interceptCall),
+		grpc.WaitForHandlers(true),
+	)}
+	telwickv1.RegisterKeyValueServer(s.server, grpcService{gateway: g})
+	grpc_health_v1.RegisterHealthServer(s.server, s.health)
+	reflection.Register(s.server)
+	s.SetServing(false)
+	return s
+}
+
+// Serve serves the connections of a wire.Server's GRPCListener until Stop.
+func (s *GRPCServer) Serve(listener net.Listener) error {
+	return s.server.Serve(abortableListener{listener})
+}
+
+// SetServing sets the answer of the health service.
+func (s *GRPCServer) SetServing(isServing bool) {
+	status := grpc_health_v1.HealthCheckResponse_NOT_SERVING
+	if isServing {
+		status = grpc_health_v1.HealthCheckResponse_SERVING
+	}
+	s.health.SetServingStatus("", status)
+	s.health.SetServingStatus(telwickv1.KeyValue_ServiceDesc.ServiceName, status)
+}
+
+// Stop lets the calls in progress finish until ctx ends, then closes every connection.
+func (s *GRPCServer) Stop(ctx context.Context) {
+	defer context.AfterFunc(ctx, s.server.Stop)()
+	s.server.GracefulStop()
+}
+
+// grpcMethods lists the methods that need a role. Health and reflection need none.
+var grpcMethods = map[string]struct {
+	operation string
+	role      wire.Role
+}{
+	telwickv1.KeyValue_Get_FullMethodName:    {"get", wire.RoleRead},
+	telwickv1.KeyValue_Put_FullMethodName:    {"put", wire.RoleWrite},
+	telwickv1.KeyValue_Delete_FullMethodName: {"delete", wire.RoleWrite},
+	telwickv1.KeyValue_Batch_FullMethodName:  {"batch", wire.RoleWrite},
+	telwickv1.KeyValue_Scan_FullMethodName:   {"scan", wire.RoleRead},
+}
+
+// interceptCall authorizes and measures a call, and converts its error. It serves Scan itself,
+// because the generated interface cannot pass a lease to the codec.
+func (g *Gateway) interceptCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
+	method, ok := grpcMethods[info.FullMethod]
+	if !ok {
+		return handler(ctx, request)
+	}
+	start := time.Now()
+	caller, _ := peer.FromContext(ctx)
+	if err = authorizeRole(wire.GetAddressRole(caller.Addr), method.role, method.operation); err == nil {
+		if scanRequest, ok := request.(*telwickv1.ScanRequest); ok {
+			response, err = g.callScan(ctx, caller, scanRequest)
+		} else {
+			response, err = handler(ctx, request)
+		}
+	}
+	g.metrics.observeRequest("grpc", method.operation, start, err)
+	if err != nil {
+		return nil, convertToGRPCError(err)
+	}
+	return response, nil
+}
+
+func (g *Gateway) callScan(ctx context.Context, caller *peer.Peer, request *telwickv1.ScanRequest) (leasedResponse, error) {
+	result, err := g.scan(ctx, caller.Addr.String(), request)
+	if err != nil {
+		return leasedResponse{}, err
+	}
+	records := make([]telwickv1.Record, len(result.Records))
+	response := &telwickv1.ScanResponse{
+		Records: make([]*telwickv1.Record, len(records)), NextToken: result.Interval.End.Token(), Done: result.Done, ClusterId: result.ClusterID,
+	}
+	for i, record := range result.Records {
+		records[i].Key, records[i].Value, records[i].Version = record.Key, record.Value, record.Version
+		response.Records[i] = &records[i]
+	}
+	return leasedResponse{response, result, caller.LocalAddr.(connectionAddress).conn}, nil
+}
+
+type grpcService struct {
+	telwickv1.UnimplementedKeyValueServer
+	gateway *Gateway
+}
+
+func (s grpcService) Get(ctx context.Context, request *telwickv1.GetRequest) (*telwickv1.GetResponse, error) {
+	record, err := s.gateway.get(ctx, request.Key)
+	return &telwickv1.GetResponse{Value: record.Value, Version: record.Version}, err
+}
+
+func (s grpcService) Put(ctx context.Context, request *telwickv1.PutRequest) (*telwickv1.PutResponse, error) {
+	version, err := s.gateway.put(ctx, request.Key, request.Value, condition{request.IfVersion, request.IfAbsent})
+	return &telwickv1.PutResponse{Version: version}, err
+}
+
+func (s grpcService) Delete(ctx context.Context, request *telwickv1.DeleteRequest) (*telwickv1.DeleteResponse, error) {
+	return &telwickv1.DeleteResponse{}, s.gateway.delete(ctx, request.Key, condition{request.IfVersion, request.IfAbsent})
+}
+
+func (s grpcService) Batch(ctx context.Context, request *telwickv1.BatchRequest) (*telwickv1.BatchResponse, error) {
+	mutations := make([]client.Mutation, len(request.Mutations))
+	for i, mutation := range request.Mutations {
+		mutations[i] = client.Mutation{Key: mutation.Key, Value: mutation.Value, Delete: mutation.Delete}
+	}
+	return &telwickv1.BatchResponse{}, s.gateway.batch(ctx, mutations)
+}

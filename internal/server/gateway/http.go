@@ -1,0 +1,222 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"os"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/telwick/telwick/internal/limits"
+	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/wire"
+)
+
+const (
+	keyPathPrefix   = "/v1/kv/"
+	jsonContentType = "application/json"
+	// maxUnleasedBodySize is the largest request body that needs no lease.
+	maxUnleasedBodySize = 16 << 10
+)
+
+type httpRoute struct {
+	operation string
+	role      wire.Role
+	// serve writes the response only if it returns nil.
+	serve func(*Gateway, http.ResponseWriter, *http.Request) error
+}
+
+// httpRoutes is indexed by path and method. http.ServeMux cannot route keys: it cleans paths.
+var httpRoutes = map[string]map[string]httpRoute{
+	keyPathPrefix: {
+		http.MethodGet:    {"get", wire.RoleRead, (*Gateway).serveGet},
+		http.MethodHead:   {"get", wire.RoleRead, (*Gateway).serveGet},
+		http.MethodPut:    {"put", wire.RoleWrite, (*Gateway).servePut},
+		http.MethodDelete: {"delete", wire.RoleWrite, (*Gateway).serveDelete},
+	},
+	"/v1/batch": {http.MethodPost: {"batch", wire.RoleWrite, (*Gateway).serveBatch}},
+	"/v1/scan":  {http.MethodGet: {"scan", wire.RoleRead, (*Gateway).serveScan}},
+}
+
+// NewHTTPHandler returns a handler that serves the data API, and passes other paths to fallback.
+func (g *Gateway) NewHTTPHandler(fallback http.Handler) http.Handler {
+	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		path := request.URL.Path
+		if strings.HasPrefix(path, keyPathPrefix) {
+			path = keyPathPrefix
+		}
+		methods := httpRoutes[path]
+		if methods == nil {
+			fallback.ServeHTTP(response, request)
+			return
+		}
+		route, ok := methods[request.Method]
+		if !ok {
+			allowed := strings.Join(slices.Sorted(maps.Keys(methods)), ", ")
+			response.Header().Set("Allow", allowed)
+			WriteError(response, fmt.Errorf("%w: %s accepts %s", errMethodNotAllowed, path, allowed))
+			return
+		}
+		start := time.Now()
+		err := Authorize(request, route.role, route.operation)
+		if err == nil {
+			err = route.serve(g, response, request)
+		}
+		if err != nil {
+			WriteError(response, err)
+		}
+		g.metrics.observeRequest("http", route.operation, start, err)
+	})
+}
+
+// Authorize returns an error unless the client certificate of request has the required role.
+// Without TLS every request is authorized.
+func Authorize(request *http.Request, required wire.Role, operation string) error {
+	return authorizeRole(wire.GetRole(request.TLS), required, operation)
+}
+
+func authorizeRole(role, required wire.Role, operation string) error {
+	if role == wire.RoleNone {
+		return pb.Errorf(pb.Code_CODE_UNAUTHENTICATED, "%s needs a client certificate with the %s role", operation, required)
+	}
+	return role.Authorize(required, operation)
+}
+
+func getKey(request *http.Request) []byte { return []byte(request.URL.Path[len(keyPathPrefix):]) }
+
+// parseWrite returns the key and the condition of a PUT or a DELETE.
+func parseWrite(request *http.Request) (key []byte, result condition, err error) {
+	if values := request.Header.Values("If-None-Match"); len(values) > 0 {
+		if text := strings.Join(values, ","); text != "*" {
+			return nil, result, newInvalidError("If-None-Match is %q; a write accepts only *", text)
+		}
+		result.ifAbsent = true
+	}
+	if values := request.Header.Values("If-Match"); len(values) > 0 {
+		text := strings.Join(values, ",")
+		version, err := strconv.ParseUint(strings.Trim(text, `"`), 10, 64)
+		if err != nil {
+			return nil, result, newInvalidError(`If-Match is %q; expected one version, such as "42"`, text)
+		}
+		result.ifVersion = &version
+	}
+	return getKey(request), result, nil
+}
+
+func formatETag(version uint64) string { return `"` + strconv.FormatUint(version, 10) + `"` }
+
+func (g *Gateway) serveGet(response http.ResponseWriter, request *http.Request) error {
+	record, err := g.get(request.Context(), getKey(request))
+	if err != nil {
+		return err
+	}
+	response.Header()["ETag"] = []string{formatETag(record.Version)}
+	if len(record.Value) <= maxUnleasedBodySize {
+		writeBody(response, "application/octet-stream", record.Value)
+		return nil
+	}
+	lease, err := g.bodies.acquire(request.Context(), request.RemoteAddr, int64(len(record.Value)))
+	if err != nil {
+		return err
+	}
+	writeLeasedBody(response, "application/octet-stream", record.Value, lease)
+	return nil
+}
+
+func (g *Gateway) servePut(response http.ResponseWriter, request *http.Request) error {
+	key, condition, err := parseWrite(request)
+	if err != nil {
+		return err
+	}
+	return g.useBody(response, request, limits.MaxValueSize, func(value []byte) error {
+		version, err := g.put(request.Context(), key, value, condition)
+		if err == nil {
+			etag := formatETag(version)
+			response.Header()["ETag"] = []string{etag}
+			writeBody(response, jsonContentType, []byte(`{"version":`+etag+"}\n"))
+		}
+		return err
+	})
+}
+
+func (g *Gateway) serveDelete(response http.ResponseWriter, request *http.Request) error {
+	key, condition, err := parseWrite(request)
+	if err == nil {
+		err = g.delete(request.Context(), key, condition)
+	}
+	if err == nil {
+		writeBody(response, jsonContentType, []byte("{}\n"))
+	}
+	return err
+}
+
+// useBody reads a request body of at most limit bytes, and calls use while its memory is leased.
+func (g *Gateway) useBody(response http.ResponseWriter, request *http.Request, limit int64, use func([]byte) error) error {
+	newTooLargeError := func() error {
+		return pb.Errorf(pb.Code_CODE_TOO_LARGE, "request body is larger than the limit of %d bytes", limit)
+	}
+	size := request.ContentLength
+	if size > limit {
+		discardBody(request)
+		return newTooLargeError()
+	} else if size < 0 {
+		size = limit
+	}
+	if encoding := request.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
+		return newInvalidError("Content-Encoding %q is not supported", encoding)
+	}
+	endTransfer := func() {}
+	if size > maxUnleasedBodySize {
+		// The body and the requests made from it are in memory together.
+		lease, err := g.bodies.acquire(request.Context(), request.RemoteAddr, 2*size)
+		if err != nil {
+			return err
+		}
+		defer lease.release()
+		lease.beginTransfer(int(size), func() { _ = http.NewResponseController(response).SetReadDeadline(time.Now()) })
+		endTransfer = lease.endTransfer
+	}
+	body := bytes.NewBuffer(make([]byte, 0, max(request.ContentLength, 0)+bytes.MinRead))
+	_, err := body.ReadFrom(io.LimitReader(request.Body, limit+1))
+	endTransfer()
+	switch {
+	case errors.Is(err, os.ErrDeadlineExceeded):
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "request body arrived too slowly")
+	case err != nil:
+		return newInvalidError("read request body: %v", err)
+	case int64(body.Len()) > limit:
+		discardBody(request)
+		return newTooLargeError()
+	}
+	return use(body.Bytes())
+}
+
+// discardBody reads the rest of a refused body, up to a bound, because many clients see no
+// response until they have sent everything. It does not ask for a body that awaits 100 Continue.
+func discardBody(request *http.Request) {
+	const maxDiscardSize = 4 * maxBatchBodySize
+	if request.Header.Get("Expect") == "" && request.ContentLength <= maxDiscardSize {
+		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardSize)
+	}
+}
+
+// writeBody answers with status 200. A write error means that the peer has gone.
+func writeBody(response http.ResponseWriter, contentType string, body []byte) {
+	response.Header().Set("Content-Type", contentType)
+	response.Header().Set("Content-Length", strconv.Itoa(len(body)))
+	_, _ = response.Write(body)
+}
+
+// writeLeasedBody is writeBody for a body that lease covers. It releases lease.
+func writeLeasedBody(response http.ResponseWriter, contentType string, body []byte, lease *lease) {
+	defer lease.release()
+	lease.shrink(cap(body))
+	lease.beginTransfer(len(body), func() { _ = http.NewResponseController(response).SetWriteDeadline(time.Now()) })
+	writeBody(response, contentType, body)
+}

@@ -1,0 +1,114 @@
+package gateway
+
+import (
+	"cmp"
+	"encoding/base64"
+	"errors"
+	"net/http"
+	"net/url"
+	"strconv"
+
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/jsonl"
+	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
+)
+
+func (g *Gateway) serveScan(response http.ResponseWriter, request *http.Request) error {
+	scanRequest, err := parseScanQuery(request.URL.RawQuery)
+	if err != nil {
+		return err
+	}
+	result, err := g.scan(request.Context(), request.RemoteAddr, scanRequest)
+	if err != nil {
+		return err
+	}
+	buffer := responseBuffers.Get(estimateJSONSize(result.Page))
+	defer responseBuffers.Put(buffer)
+	body := appendJSONPage((*buffer)[:0], result.Page, scanRequest.KeysOnly)
+	result.Release()
+	writeLeasedBody(response, jsonContentType, body, result.lease)
+	return nil
+}
+
+// parseScanQuery refuses unknown and repeated parameters, because a misspelled token or segment
+// would otherwise select other records without notice. An empty value has the default.
+func parseScanQuery(query string) (*telwickv1.ScanRequest, error) {
+	parameters, err := url.ParseQuery(query)
+	if err != nil {
+		return nil, newInvalidError("query: %v", err)
+	}
+	request := &telwickv1.ScanRequest{}
+	for name, values := range parameters {
+		if len(values) > 1 {
+			return nil, newInvalidError("parameter %.40q is given %d times", name, len(values))
+		}
+		if err := setScanParameter(request, name, values[0]); err != nil {
+			return nil, newInvalidError("parameter %.40q with the value %.40q: %v", name, values[0], err)
+		}
+	}
+	return request, nil
+}
+
+func setScanParameter(request *telwickv1.ScanRequest, name, value string) (err error) {
+	switch name {
+	case "token":
+		request.Token = value
+	case "end":
+		request.End = value
+	case "segment":
+		request.Segment = value
+	case "prefix":
+		request.Prefix = []byte(value)
+	case "limit":
+		request.Limit, err = parseUpperBound(value)
+	case "max_bytes":
+		request.MaxBytes, err = parseUpperBound(value)
+	case "keys_only":
+		if request.KeysOnly, err = strconv.ParseBool(cmp.Or(value, "false")); err != nil {
+			err = errors.New("expected true or false")
+		}
+	default:
+		err = errors.New("expected token, end, segment, prefix, limit, max_bytes or keys_only")
+	}
+	return err
+}
+
+// parseUpperBound parses a positive integer, and lowers one that is too large.
+func parseUpperBound(text string) (uint32, error) {
+	bound, err := strconv.ParseUint(text, 10, 32)
+	if text != "" && (bound == 0 || err != nil && !errors.Is(err, strconv.ErrRange)) {
+		return 0, errors.New("expected a positive integer")
+	}
+	return uint32(bound), nil
+}
+
+// estimateJSONSize returns an upper bound of the size of appendJSONPage's output.
+func estimateJSONSize(page *client.Page) int {
+	const recordSyntaxSize = len(`{"key":"===","value":"===","version":"18446744073709551615"},`)
+	size := 256 + len(page.ClusterID) + 2*len(page.Interval.End.Key())
+	for _, record := range page.Records {
+		size += recordSyntaxSize + (len(record.Key)+len(record.Value))*4/3
+	}
+	return size
+}
+
+// appendJSONPage encodes a page directly: no field needs escapes, and encoding/json would copy the
+// page twice more.
+func appendJSONPage(dst []byte, page *client.Page, keysOnly bool) []byte {
+	dst = append(dst, `{"records":[`...)
+	for i, record := range page.Records {
+		if i > 0 {
+			dst = append(dst, ',')
+		}
+		dst = base64.StdEncoding.AppendEncode(append(dst, `{"key":"`...), record.Key)
+		if !keysOnly {
+			dst = base64.StdEncoding.AppendEncode(append(dst, `","value":"`...), record.Value)
+		}
+		dst = strconv.AppendUint(append(dst, `","version":"`...), record.Version, 10)
+		dst = append(dst, `"}`...)
+	}
+	dst = append(append(dst, `],"next_token":"`...), page.Interval.End.Token()...)
+	dst = strconv.AppendBool(append(dst, `","done":`...), page.Done)
+	dst = jsonl.AppendField(append(dst, ','), "cluster_id", []byte(page.ClusterID))
+	return append(dst, "}\n"...)
+}
