@@ -4,8 +4,22 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
+	"slices"
 
 	"github.com/zeebo/xxh3"
+)
+
+// The offsets of the fields of a body's header.
+const (
+	offsetVersion     = 0
+	offsetChecksum    = 1 // XXH3 of the rest of the header and the rows.
+	offsetRowCount    = 9
+	offsetRowsSize    = 13
+	offsetRawSize     = 17
+	offsetBlockDigest = 21
+	headerSize        = 29
+
+	formatVersion = 1
 )
 
 // File is a stored file that a Writer may send without copying it.
@@ -20,10 +34,32 @@ type Writer interface {
 	WriteFile(file File, offset, length int64) error
 }
 
-// Body is an encoded page. Build it with AppendRow and Seal, and call Release exactly once.
+// BlockRange is a run of consecutive blocks in a stored file.
+type BlockRange struct {
+	File         File
+	Offset, Size int64
+	RecordCount  int
+	// RawSize is the sum of BlockHeader.RawSize.
+	RawSize int
+	// Digest is ExtendDigest over the checksums that the server expects the blocks to have. It
+	// exposes a block that is intact but misplaced or missing.
+	Digest uint64
+	// Release is called once. hasSendFailed is true if the range may be unreadable.
+	Release func(hasSendFailed bool)
+}
+
+// ExtendDigest returns the digest of a run of blocks after one more block. An empty run has 0.
+func ExtendDigest(digest uint64, blockChecksum uint32) uint64 {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	return (digest + uint64(blockChecksum) + 1) * oddMultiplier
+}
+
+// Body is an encoded page. Build it with AppendRow, SetBlocks and Seal, and call Release once.
 type Body struct {
-	buffer   *buffer
-	rowCount int
+	buffer        *buffer
+	rowCount      int
+	blocks        BlockRange
+	hasSendFailed bool
 }
 
 // NewBody returns an empty body with capacity for about sizeHint bytes of rows.
@@ -33,42 +69,68 @@ func NewBody(sizeHint int) *Body {
 	return body
 }
 
-// ComputeRowSize returns the wire size of a row.
-func ComputeRowSize(key, value []byte) int { return rowHeaderSize + len(key) + len(value) }
-
-// AppendRow copies one record into the body. Rows must be appended in position order.
+// AppendRow copies a record, or a deletion marker with version 0, into the body. Rows must be in
+// position order and inside the page's interval.
 func (b *Body) AppendRow(hash uint64, key, value []byte, version uint64) {
 	b.buffer = b.buffer.reserve(ComputeRowSize(key, value))
-	data := binary.LittleEndian.AppendUint64(b.buffer.data, hash)
-	data = binary.LittleEndian.AppendUint64(data, version)
-	data = binary.LittleEndian.AppendUint16(data, uint16(len(key)))
-	data = binary.LittleEndian.AppendUint32(data, uint32(len(value)))
-	b.buffer.data = append(append(data, key...), value...)
+	b.buffer.data = AppendRow(b.buffer.data, hash, key, value, version)
 	b.rowCount++
 }
+
+// Mark is a point in the rows of a body.
+type Mark struct{ size, rowCount int }
+
+// GetMark returns the point after the last row.
+func (b *Body) GetMark() Mark { return Mark{size: len(b.buffer.data), rowCount: b.rowCount} }
+
+// Truncate removes the rows after mark.
+func (b *Body) Truncate(mark Mark) {
+	b.buffer.data, b.rowCount = b.buffer.data[:mark.size], mark.rowCount
+}
+
+// SetBlocks attaches the blocks that the rows apply to. The body releases them.
+func (b *Body) SetBlocks(blocks BlockRange) { b.blocks = blocks }
 
 // Seal writes the header. The body must not change afterwards.
 func (b *Body) Seal() {
 	data := b.buffer.data
-	data[0] = formatVersion
-	binary.LittleEndian.PutUint32(data[1:], uint32(b.rowCount))
-	binary.LittleEndian.PutUint64(data[5:], xxh3.Hash(data[headerSize:]))
+	data[offsetVersion] = formatVersion
+	binary.LittleEndian.PutUint32(data[offsetRowCount:], uint32(b.rowCount))
+	binary.LittleEndian.PutUint32(data[offsetRowsSize:], uint32(len(data)-headerSize))
+	binary.LittleEndian.PutUint32(data[offsetRawSize:], uint32(b.blocks.RawSize))
+	binary.LittleEndian.PutUint64(data[offsetBlockDigest:], b.blocks.Digest)
+	binary.LittleEndian.PutUint64(data[offsetChecksum:], xxh3.Hash(data[offsetRowCount:]))
 }
 
 // Size returns the number of bytes that Send writes.
-func (b *Body) Size() int { return len(b.buffer.data) }
+func (b *Body) Size() int { return len(b.buffer.data) + int(b.blocks.Size) }
 
-// RecordCount returns an estimate of the number of records, for statistics.
-func (b *Body) RecordCount() int { return b.rowCount }
+// RecordCount returns an upper bound on the number of records, for statistics.
+func (b *Body) RecordCount() int { return b.rowCount + b.blocks.RecordCount }
 
 // Send writes the body to w.
-func (b *Body) Send(w Writer) error { return w.WriteBuffers(net.Buffers{b.buffer.data}) }
+func (b *Body) Send(w Writer) error {
+	if err := w.WriteBuffers(net.Buffers{b.buffer.data}); err != nil || b.blocks.Size == 0 {
+		return err
+	}
+	err := w.WriteFile(b.blocks.File, b.blocks.Offset, b.blocks.Size)
+	b.hasSendFailed = err != nil
+	return err
+}
 
 // Encode returns a copy of the bytes that Send writes.
-func (b *Body) Encode() ([]byte, error) { return append([]byte(nil), b.buffer.data...), nil }
+func (b *Body) Encode() ([]byte, error) {
+	encoded := slices.Grow(slices.Clone(b.buffer.data), int(b.blocks.Size))[:b.Size()]
+	_, err := io.ReadFull(io.NewSectionReader(b.blocks.File, b.blocks.Offset, b.blocks.Size), encoded[len(b.buffer.data):])
+	b.hasSendFailed = err != nil
+	return encoded, err
+}
 
 // Release frees the resources of the body.
 func (b *Body) Release() {
 	b.buffer.release()
 	b.buffer = nil
+	if b.blocks.Release != nil {
+		b.blocks.Release(b.hasSendFailed)
+	}
 }

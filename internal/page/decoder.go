@@ -3,47 +3,150 @@ package page
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
 	"github.com/telwick/telwick/position"
 )
 
-// Decoder decodes bodies and reuses its memory between calls. The zero value is ready for use.
-// It is not safe for concurrent use.
-type Decoder struct {
-	records []Record
+// CleanBlock is a block whose records all appear, consecutively, in the result of Decode. It holds
+// nothing superseded, deleted or outside the page's interval, so an export may store it as it is.
+type CleanBlock struct {
+	FirstIndex, RecordCount int
+	Data                    []byte
 }
 
-// Decode returns the records of body, which claims interval, in position order. They alias body
-// and d until the next call. Damage is reported as ErrChecksum.
+// Decoder decodes bodies and reuses its memory between calls. The zero value is ready for use. It
+// is not safe for concurrent use, and must stay in one synctest bubble.
+type Decoder struct {
+	blockDecoder BlockDecoder
+	rows         []Row
+	records      []Record
+	cleanBlocks  []CleanBlock
+}
+
+// Decode returns the live records of body in interval, in position order. They alias body and d
+// until the next call. Damage is reported as ErrChecksum.
 func (d *Decoder) Decode(body []byte, interval position.Interval) ([]Record, error) {
+	d.records, d.cleanBlocks = d.records[:0], d.cleanBlocks[:0]
 	if len(body) < headerSize {
 		return nil, fmt.Errorf("%w: body of %d bytes has no header", ErrChecksum, len(body))
 	}
-	if body[0] != formatVersion {
-		return nil, fmt.Errorf("page format version %d is not supported: expected %d", body[0], formatVersion)
+	if body[offsetVersion] != formatVersion {
+		return nil, fmt.Errorf("page format version %d is not supported: expected %d", body[offsetVersion], formatVersion)
 	}
-	rows := body[headerSize:]
-	if xxh3.Hash(rows) != binary.LittleEndian.Uint64(body[5:]) {
-		return nil, fmt.Errorf("%w: row checksum mismatch", ErrChecksum)
+	rowsEnd := headerSize + int(binary.LittleEndian.Uint32(body[offsetRowsSize:]))
+	if rowsEnd > len(body) || xxh3.Hash(body[offsetRowCount:rowsEnd]) != binary.LittleEndian.Uint64(body[offsetChecksum:]) {
+		return nil, fmt.Errorf("%w: checksum mismatch in the rows", ErrChecksum)
 	}
-	d.records = d.records[:0]
-	for len(rows) >= rowHeaderSize {
-		keyEnd := rowHeaderSize + int(binary.LittleEndian.Uint16(rows[16:]))
-		valueEnd := keyEnd + int(binary.LittleEndian.Uint32(rows[18:]))
-		if valueEnd > len(rows) {
-			break
-		}
-		key := rows[rowHeaderSize:keyEnd:keyEnd]
-		if !interval.ContainsKey(binary.LittleEndian.Uint64(rows), key) {
-			return nil, fmt.Errorf("%w: row %d is outside the interval %v", ErrChecksum, len(d.records), interval)
-		}
-		d.records = append(d.records, Record{Key: key, Value: rows[keyEnd:valueEnd:valueEnd], Version: binary.LittleEndian.Uint64(rows[8:])})
-		rows = rows[valueEnd:]
+	if err := d.parseRows(body[headerSize:rowsEnd], int(binary.LittleEndian.Uint32(body[offsetRowCount:])), interval); err != nil {
+		return nil, err
 	}
-	if expectedCount := int(binary.LittleEndian.Uint32(body[1:])); len(rows) != 0 || len(d.records) != expectedCount {
-		return nil, fmt.Errorf("%w: %d rows and %d trailing bytes, expected %d rows", ErrChecksum, len(d.records), len(rows), expectedCount)
+	expected := BlockRange{
+		RawSize: int(binary.LittleEndian.Uint32(body[offsetRawSize:])),
+		Digest:  binary.LittleEndian.Uint64(body[offsetBlockDigest:]),
+	}
+	if err := d.mergeBlocks(body[rowsEnd:], expected, interval); err != nil {
+		return nil, err
 	}
 	return d.records, nil
+}
+
+// CleanBlocks returns the clean blocks of the last decoded body. They alias it.
+func (d *Decoder) CleanBlocks() []CleanBlock { return d.cleanBlocks }
+
+func (d *Decoder) parseRows(data []byte, expectedCount int, interval position.Interval) (err error) {
+	d.rows = slices.Grow(d.rows[:0], min(expectedCount, len(data)/rowHeaderSize))
+	for len(data) > 0 {
+		var row Row
+		if data, err = row.Parse(data); err != nil {
+			return err
+		}
+		if !interval.ContainsKey(row.Hash, row.Key) {
+			return fmt.Errorf("%w: row %d is outside the interval %v", ErrChecksum, len(d.rows), interval)
+		}
+		d.rows = append(d.rows, row)
+	}
+	if len(d.rows) != expectedCount {
+		return fmt.Errorf("%w: %d rows, expected %d", ErrChecksum, len(d.rows), expectedCount)
+	}
+	return nil
+}
+
+// mergeBlocks decodes the blocks in data, and merges them with d.rows into d.records.
+func (d *Decoder) mergeBlocks(data []byte, expected BlockRange, interval position.Interval) error {
+	if expected.RawSize > MaxRawSize {
+		return fmt.Errorf("%w: blocks claim %d raw bytes", ErrChecksum, expected.RawSize)
+	}
+	decoder := &d.blockDecoder
+	decoder.arena, decoder.arenaSizeHint = decoder.arena[:0], expected.RawSize
+	var actual BlockRange
+	newerRows := d.rows
+	for len(data) > 0 && actual.RawSize <= expected.RawSize {
+		if err := decoder.appendKeys(data); err != nil {
+			return err
+		}
+		if err := decoder.DecodeValues(data); err != nil {
+			return err
+		}
+		header := decoder.Header()
+		actual.RawSize += header.RawSize()
+		actual.Digest = ExtendDigest(actual.Digest, uint32(header.Checksum))
+		newerRows = d.mergeBlock(data[:header.Size()], newerRows, interval)
+		data = data[header.Size():]
+	}
+	if actual.RawSize != expected.RawSize || actual.Digest != expected.Digest {
+		return fmt.Errorf("%w: the blocks are not the ones that the server indexed", ErrChecksum)
+	}
+	for i := range newerRows {
+		d.appendIfLive(&newerRows[i])
+	}
+	return nil
+}
+
+// mergeBlock appends the decoded block and the newer rows up to its last record, and returns the
+// remaining newer rows.
+func (d *Decoder) mergeBlock(block []byte, newerRows []Row, interval position.Interval) []Row {
+	blockRows := TrimRows(d.blockDecoder.rows, interval)
+	isClean := len(blockRows) > 0 && len(blockRows) == len(d.blockDecoder.rows)
+	for i := range blockRows {
+		row := &blockRows[i]
+		for len(newerRows) > 0 && newerRows[0].Hash <= row.Hash {
+			order := newerRows[0].Compare(row)
+			if order > 0 {
+				break
+			}
+			newer := &newerRows[0]
+			newerRows = newerRows[1:]
+			if order == 0 {
+				row, isClean = newer, false
+				break
+			}
+			isClean = isClean && (i == 0 || newer.Version == 0)
+			d.appendIfLive(newer)
+		}
+		d.appendIfLive(row)
+	}
+	if isClean {
+		d.cleanBlocks = append(d.cleanBlocks, CleanBlock{FirstIndex: len(d.records) - len(blockRows), RecordCount: len(blockRows), Data: block})
+	}
+	return newerRows
+}
+
+func (d *Decoder) appendIfLive(row *Row) {
+	if row.Version != 0 {
+		d.records = append(d.records, row.Record)
+	}
+}
+
+// TrimRows returns the part of sorted rows that is inside interval.
+func TrimRows(rows []Row, interval position.Interval) []Row {
+	for len(rows) > 0 && interval.Start.CompareKey(rows[0].Hash, rows[0].Key) > 0 {
+		rows = rows[1:]
+	}
+	for len(rows) > 0 && interval.End.CompareKey(rows[len(rows)-1].Hash, rows[len(rows)-1].Key) <= 0 {
+		rows = rows[:len(rows)-1]
+	}
+	return rows
 }

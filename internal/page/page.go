@@ -1,7 +1,11 @@
 // Package page encodes the body of a scan page on the server and decodes it on the client.
 //
-// A body is a header followed by rows in position order. The package imports no storage code,
-// because the client links it.
+// A body is a header, uncompressed rows, and compressed blocks exactly as the server stores them.
+// The rows are newer than the blocks: they replace or delete records. The blocks at either end may
+// reach outside the page's interval. The client merges and trims, so that the server neither
+// decompresses nor copies the bulk of a page.
+//
+// The package imports no storage code, because the client links it.
 package page
 
 import (
@@ -27,11 +31,6 @@ const (
 	// MaxBodySize bounds the wire size of a body: the target, one record of the largest size, and
 	// framing.
 	MaxBodySize = TargetBodySize + limits.MaxKeySize + limits.MaxValueSize + 128<<10
-
-	formatVersion = 1
-	// A header holds the format version (1 byte), the row count (4) and the XXH3 of the rows (8).
-	headerSize = 13
-	// A row holds the hash (8 bytes), version (8), key size (2) and value size (4), then the key
-	// and the value.
-	rowHeaderSize = 22
+	// MaxRawSize bounds the uncompressed size of the blocks in a body.
+	MaxRawSize = 4 << 20
 )

@@ -1,0 +1,88 @@
+package page
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
+)
+
+const (
+	// maxRecordFraming bounds the bytes that a record takes in a block besides its key and value.
+	maxRecordFraming = hashSize + binary.MaxVarintLen64 + 2 + 3
+	// After a value column that does not compress, the encoder stores this many more without trying.
+	incompressibleSkipCount = 7
+)
+
+// BlockEncoder builds blocks. The zero value is ready for use. It is not safe for concurrent use.
+type BlockEncoder struct {
+	Codec Codec
+	// TargetSize is at most TargetBlockSize, which 0 stands for.
+	TargetSize int
+
+	hashes, keys, values []byte
+	skipCount            int
+	zstd                 *zstd.Encoder
+}
+
+// RecordCount returns the number of records added since the last Finish.
+func (e *BlockEncoder) RecordCount() int { return len(e.hashes) / hashSize }
+
+// CanAdd reports whether a record fits in the current block. An empty block admits any record.
+func (e *BlockEncoder) CanAdd(key, value []byte) bool {
+	targetSize := e.TargetSize
+	if targetSize == 0 {
+		targetSize = TargetBlockSize
+	}
+	size := len(e.hashes) + len(e.keys) + len(e.values)
+	return size == 0 || size+maxRecordFraming+len(key)+len(value) <= targetSize
+}
+
+// Add copies a record into the current block. It requires CanAdd and position order.
+func (e *BlockEncoder) Add(hash uint64, key, value []byte, version uint64) {
+	e.hashes = binary.LittleEndian.AppendUint64(e.hashes, hash)
+	e.keys = binary.AppendUvarint(e.keys, version)
+	e.keys = binary.AppendUvarint(e.keys, uint64(len(key)))
+	e.keys = binary.AppendUvarint(e.keys, uint64(len(value)))
+	e.keys = append(e.keys, key...)
+	e.values = append(e.values, value...)
+}
+
+// Finish appends the current block to dst, and starts the next one.
+func (e *BlockEncoder) Finish(dst []byte) ([]byte, BlockHeader) {
+	header := BlockHeader{RecordCount: e.RecordCount()}
+	start := len(dst)
+	dst = append(append(dst, make([]byte, BlockHeaderSize)...), e.hashes...)
+	dst, header.keys = e.appendColumn(dst, e.keys, e.Codec)
+	if e.skipCount > 0 {
+		e.skipCount--
+		dst, header.values = e.appendColumn(dst, e.values, CodecNone)
+	} else if dst, header.values = e.appendColumn(dst, e.values, e.Codec); header.values.codec == CodecNone {
+		e.skipCount = incompressibleSkipCount
+	}
+	header.seal(dst[start:])
+	e.hashes, e.keys, e.values = e.hashes[:0], e.keys[:0], e.values[:0]
+	return dst, header
+}
+
+// appendColumn compresses raw, unless that saves less than an eighth.
+func (e *BlockEncoder) appendColumn(dst, raw []byte, codec Codec) ([]byte, column) {
+	start := len(dst)
+	switch codec {
+	case CodecZstd:
+		if e.zstd == nil {
+			// NewWriter fails only for invalid options. Higher levels save 2% for 5 times the CPU.
+			e.zstd, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+				zstd.WithEncoderCRC(false), zstd.WithWindowSize(2*TargetBlockSize))
+		}
+		dst = e.zstd.EncodeAll(raw, dst)
+	case CodecS2:
+		dst = slices.Grow(dst, s2.MaxEncodedLen(len(raw)))
+		dst = dst[:start+len(s2.Encode(dst[start:cap(dst)], raw))]
+	}
+	if storedSize := len(dst) - start; storedSize == 0 || storedSize >= len(raw)-len(raw)/8 {
+		dst, codec = append(dst[:start], raw...), CodecNone
+	}
+	return dst, column{codec: codec, storedSize: len(dst) - start, rawSize: len(raw)}
+}
