@@ -35,8 +35,8 @@ type Codec uint8
 const (
 	// CodecZstd gives the smallest blocks.
 	CodecZstd Codec = iota
-	// CodecS2 encodes about four times as fast as CodecZstd, into 1.5 times the bytes.
-	CodecS2
+	// CodecMinLZ encodes about four times as fast as CodecZstd, into 1.5 times the bytes.
+	CodecMinLZ
 	// CodecNone is also what the encoder chooses for a column that does not compress.
 	CodecNone
 )
@@ -71,8 +71,8 @@ func (h *BlockHeader) RawSize() int { return h.keys.rawSize + h.values.rawSize }
 // seal writes the header, with both checksums, into a block whose columns are complete.
 func (h *BlockHeader) seal(block []byte) {
 	h.valueChecksum = xxh3.Hash(block[h.KeySectionSize():])
-	dst := append(block[:8], blockFormatVersion)
-	dst = binary.LittleEndian.AppendUint16(dst, uint16(h.RecordCount))
+	block[8] = blockFormatVersion
+	dst := binary.LittleEndian.AppendUint16(block[:9], uint16(h.RecordCount))
 	for _, c := range [...]column{h.keys, h.values} {
 		dst = append(dst, byte(c.codec))
 		dst = binary.LittleEndian.AppendUint32(dst, uint32(c.storedSize))

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
+	"github.com/minio/minlz"
 )
 
 // decodeSlack is spare capacity after a column, which lets zstd copy in whole vectors.
@@ -109,10 +109,10 @@ func (d *BlockDecoder) decompress(data []byte, c column) (raw []byte, err error)
 				zstd.WithDecodeAllCapLimit(true), zstd.WithDecoderMaxMemory(2*MaxBlockSize))
 		}
 		raw, err = d.zstd.DecodeAll(stored, d.allocate(c.rawSize))
-	case CodecS2:
+	case CodecMinLZ:
 		// Decode would allocate whatever size the input claims.
-		if size, _ := s2.DecodedLen(stored); size == c.rawSize {
-			raw, err = s2.Decode(d.allocate(c.rawSize), stored)
+		if size, _ := minlz.DecodedLen(stored); size == c.rawSize {
+			raw, err = minlz.Decode(d.allocate(c.rawSize), stored)
 		}
 	default:
 		err = fmt.Errorf("unknown codec %d", c.codec)

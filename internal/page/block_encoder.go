@@ -4,8 +4,8 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/klauspost/compress/s2"
 	"github.com/klauspost/compress/zstd"
+	"github.com/minio/minlz"
 )
 
 const (
@@ -77,9 +77,11 @@ func (e *BlockEncoder) appendColumn(dst, raw []byte, codec Codec) ([]byte, colum
 				zstd.WithEncoderCRC(false), zstd.WithWindowSize(2*TargetBlockSize))
 		}
 		dst = e.zstd.EncodeAll(raw, dst)
-	case CodecS2:
-		dst = slices.Grow(dst, s2.MaxEncodedLen(len(raw)))
-		dst = dst[:start+len(s2.Encode(dst[start:cap(dst)], raw))]
+	case CodecMinLZ:
+		dst = slices.Grow(dst, minlz.MaxEncodedLen(len(raw)))
+		// Encode fails only for an input larger than any block.
+		encoded, _ := minlz.Encode(dst[start:cap(dst)], raw, minlz.LevelFastest)
+		dst = append(dst, encoded...)
 	}
 	if storedSize := len(dst) - start; storedSize == 0 || storedSize >= len(raw)-len(raw)/8 {
 		dst, codec = append(dst[:start], raw...), CodecNone

@@ -21,7 +21,7 @@ type memoryFile struct{ *bytes.Reader }
 func (memoryFile) Fd() uintptr { return ^uintptr(0) }
 
 func encodeBlocks(encoder *BlockEncoder, rows []Row) BlockRange {
-	var data []byte
+	data := make([]byte, 0, 1<<10*len(rows))
 	var blocks BlockRange
 	for i, row := range rows {
 		encoder.Add(row.Hash, row.Key, row.Value, row.Version)
@@ -190,7 +190,7 @@ func FuzzDecode(f *testing.F) {
 
 func BenchmarkBlocks(b *testing.B) {
 	rows := buildPhotoRows(3000)
-	for codec, name := range []string{"zstd", "s2", "none"} {
+	for codec, name := range []string{"zstd", "minlz", "none"} {
 		for _, size := range []int{16 << 10, 32 << 10, 64 << 10} {
 			encoder := &BlockEncoder{Codec: Codec(codec), TargetSize: size}
 			body := encodeBody(b, encodeBlocks(encoder, rows), nil)
