@@ -26,6 +26,7 @@ import (
 	"github.com/telwick/telwick/internal/pb"
 	"github.com/telwick/telwick/internal/retry"
 	"github.com/telwick/telwick/internal/wire"
+	"github.com/telwick/telwick/position"
 )
 
 // DefaultTimeout is the default of Config.Timeout.
@@ -135,6 +136,12 @@ func (c *Client) GetClusterID(ctx context.Context) (string, error) {
 		}
 	}
 	return c.table.GetClusterID(), nil
+}
+
+// LocateLeader returns the ID of the node that, as far as the client knows, leads the partition of
+// key, or 0. It sends no request.
+func (c *Client) LocateLeader(key []byte) uint64 {
+	return c.table.LocateKey(position.HashKey(key), key).GetLeaderNodeId()
 }
 
 // Stats counts the work of a Client since New.

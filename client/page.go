@@ -10,6 +10,7 @@ import (
 	"math"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/telwick/telwick/internal/page"
 	"github.com/telwick/telwick/internal/pb"
@@ -63,6 +64,9 @@ type Page struct {
 	// it, because its pages have no order.
 	Done      bool
 	ClusterID string
+	// RequestTime is when the attempt that produced the page was sent. The page reflects every
+	// write acknowledged before it.
+	RequestTime time.Time
 	// Worker is the index of the ScanParallel worker that read the page.
 	Worker int
 
@@ -111,7 +115,7 @@ func (c *Client) readPage(ctx context.Context, unread position.Interval, options
 	matching := unread.Intersect(position.OfPrefix(options.Prefix))
 	if matching.IsEmpty() {
 		clusterID, err := c.GetClusterID(ctx)
-		return &Page{Interval: unread, ClusterID: clusterID}, err
+		return &Page{Interval: unread, ClusterID: clusterID, RequestTime: time.Now()}, err
 	}
 	attemptsCtx, cancelAttempts := context.WithCancel(context.Background())
 	defer cancelAttempts()
@@ -184,6 +188,7 @@ func (f *pageFetch) fetchFrom(ctx context.Context, target wire.Target) (*Page, e
 // transfer sends request, and fills in result from a reply whose claim is valid.
 func (f *pageFetch) transfer(ctx context.Context, target wire.Target, request *pb.PageRequest, result *Page) error {
 	header, buffer := &pb.PageHeader{}, result.buffer
+	result.RequestTime = time.Now()
 	err := f.client.pageConns.use(ctx, target, func(conn *wire.Conn) error {
 		if err := conn.WriteMessage(request); err != nil {
 			return err
