@@ -23,3 +23,46 @@ func (d *Descriptor) ListVoterNodeIDs() []uint64 {
 	}
 	return nodeIDs
 }
+
+// NewLostError returns the error that tells a node that its identity was declared lost.
+func NewLostError(nodeID uint64) *Error {
+	err := Errorf(Code_CODE_PERMISSION_DENIED, "node %d was declared lost, and its identity is no longer accepted", nodeID)
+	err.LostNodeId = nodeID
+	return err
+}
+
+// MaxInitialPartitionCount bounds the partitions that a cluster is founded with.
+const MaxInitialPartitionCount = 100_000
+
+// Validate returns an INVALID_ARGUMENT error unless a cluster can be founded as f describes.
+func (f *Founding) Validate() error {
+	// maxReplicasPerFounder bounds the Raft groups, and so the memory, that a node starts with.
+	const maxReplicasPerFounder = 10_000
+	if f.ClusterId == "" || len(f.Nodes) < ReplicationFactor {
+		return Errorf(Code_CODE_INVALID_ARGUMENT, "cluster %q has %d nodes; it needs an ID and at least %d nodes", f.ClusterId, len(f.Nodes), ReplicationFactor)
+	}
+	if limit := min(MaxInitialPartitionCount, len(f.Nodes)*maxReplicasPerFounder/ReplicationFactor); f.PartitionCount == 0 || int(f.PartitionCount) > limit {
+		return Errorf(Code_CODE_INVALID_ARGUMENT, "the partition count is %d; with %d nodes it must be from 1 to %d", f.PartitionCount, len(f.Nodes), limit)
+	}
+	isUsed := map[string]bool{}
+	for i, node := range f.Nodes {
+		if node.Id != uint64(i+1) {
+			return Errorf(Code_CODE_INVALID_ARGUMENT, "founder %d has the ID %d", i+1, node.Id)
+		}
+		if isUsed[node.Address] {
+			return Errorf(Code_CODE_INVALID_ARGUMENT, "two nodes advertise the address %s; give each its own --advertise", node.Address)
+		}
+		isUsed[node.Address] = true
+	}
+	return nil
+}
+
+// GetMoveNodeIDs returns the nodes that the move in progress adds and removes. Either may be 0.
+func (d *Descriptor) GetMoveNodeIDs() (addedNodeID, removedNodeID uint64) {
+	return d.FindMember(d.GetMove().GetAddedReplicaId()).GetNodeId(), d.FindMember(d.GetMove().GetRemovedReplicaId()).GetNodeId()
+}
+
+// NewAnsweringError returns the refusal to declare a node lost that still answers.
+func NewAnsweringError(nodeID uint64, address string) *Error {
+	return Errorf(Code_CODE_FAILED_PRECONDITION, "node %d answers at %s; stop it first, or use `telwick node decommission`", nodeID, address)
+}

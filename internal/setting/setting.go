@@ -38,15 +38,16 @@ type Setting[Value any] struct {
 
 // The settings.
 var (
-	Balancer  = define("balancer", "on", "whether replicas and leaders are rebalanced: on or off; repair continues when off", parseSwitch)
-	DeadAfter = define("dead-after", "5m", "how long a node is down before its replicas are replaced", parseDuration)
-	MaxMoves  = define("max-moves-per-node", "2", "how many replicas a node receives at once, and how many it sends", parseMoveCount)
-	SplitSize = define("split-size", "256MiB", "the size of keys and values above which a partition splits", parseSize)
+	Balancer      = define("balancer", "on", "whether replicas and leaders are rebalanced and busy partitions split: on or off; repair continues when off", parseSwitch)
+	CheckInterval = define("check-interval", "24h", "how often the replicas of each partition are compared in the background", parseDuration)
+	DeadAfter     = define("dead-after", "5m", "how long a node is down before its replicas are replaced", parseDuration)
+	MaxMoves      = define("max-moves-per-node", "2", "how many replicas a node receives at once, and how many it sends", parseMoveCount)
+	SplitSize     = define("split-size", "256MiB", "the size of keys and values above which a partition splits", parseSize)
 )
 
 // List returns every setting, ordered by name.
 func List() []Definition {
-	return []Definition{Balancer.Definition, DeadAfter.Definition, MaxMoves.Definition, SplitSize.Definition}
+	return []Definition{Balancer.Definition, CheckInterval.Definition, DeadAfter.Definition, MaxMoves.Definition, SplitSize.Definition}
 }
 
 func define[Value any](name, defaultText, description string, parse func(string) (Value, error)) Setting[Value] {
@@ -58,7 +59,9 @@ func define[Value any](name, defaultText, description string, parse func(string)
 }
 
 // GetText returns the current value as text.
-func (d Definition) GetText(source Source) string { return cmp.Or(source.GetSetting(d.Name), d.Default) }
+func (d Definition) GetText(source Source) string {
+	return cmp.Or(source.GetSetting(d.Name), d.Default)
+}
 
 // Get returns the current value, or the default if this version cannot parse it.
 func (s Setting[Value]) Get(source Source) Value {

@@ -44,7 +44,9 @@ type Dialer struct {
 func (d *Dialer) Dial(ctx context.Context, target Target, channel pb.Channel) (*Conn, error) {
 	conn, err := d.dial(ctx, target, channel)
 	if err != nil {
-		return nil, notSentError{pb.Errorf(classifyDialError(err), "connect to %s: %v", target.Address, err)}
+		failure := pb.Errorf(classifyDialError(err), "connect to %s: %v", target.Address, err)
+		failure.LostNodeId = pb.ToError(err).LostNodeId
+		return nil, notSentError{failure}
 	}
 	return conn, nil
 }

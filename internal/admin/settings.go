@@ -1,0 +1,36 @@
+package admin
+
+import (
+	"context"
+	"strings"
+
+	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/setting"
+	"github.com/telwick/telwick/internal/wire"
+)
+
+// SetSetting stores a setting. It needs a system quorum.
+func (c *Client) SetSetting(ctx context.Context, name, value string) error {
+	request := &pb.SettingRequest{Name: name, Value: strings.TrimSpace(value)}
+	if err := setting.Validate(request.Name, request.Value); err != nil {
+		return err
+	}
+	return c.run(ctx, func(o *operation) error {
+		return o.retry(func() error {
+			_, err := callLeader(o, pb.SystemPartitionID, wire.MethodSetSetting, request)
+			return err
+		})
+	})
+}
+
+// GetSettings returns every setting by name, defaults included. It needs no quorum.
+func (c *Client) GetSettings(ctx context.Context) (map[string]string, error) {
+	return runOperation(ctx, c, func(o *operation) (map[string]string, error) {
+		o.refreshFromController()
+		values := map[string]string{}
+		for _, definition := range setting.List() {
+			values[definition.Name] = definition.GetText(o.router.Table)
+		}
+		return values, nil
+	})
+}
