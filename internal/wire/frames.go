@@ -67,7 +67,7 @@ func (r *frameReader) advance(n int) error {
 	case len(rest) == len(input):
 		r.buffer = input
 	default:
-		r.buffer = append(input[:0], rest...)
+		r.buffer = input[:copy(input, rest)]
 	}
 	return nil
 }
