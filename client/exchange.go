@@ -243,6 +243,9 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 	if hasNewRoute, locateErr := e.checkForNewRoute(attempt.route); hasNewRoute || locateErr != nil {
 		return 0, locateErr
 	}
+	if e.kind != kindWrite {
+		c.health.recordReadFailure(attempt.nodeID, err)
+	}
 	if !isRefusal {
 		c.startLookup()
 	}

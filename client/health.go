@@ -13,7 +13,7 @@ import (
 const (
 	// unreachablePeriod outlasts an election, so that a write spends no attempt on a crashed leader.
 	unreachablePeriod = time.Second
-	// healthSampleLifetime is how long silence or a page latency counts against a node.
+	// healthSampleLifetime is how long silence, a failed read or a page latency counts against a node.
 	healthSampleLifetime = 3 * time.Second
 	// A replica is slow if its page latency exceeds slowFactor times the best alternative plus
 	// slowMargin. Both are generous, because a second replica needs its own cache space.
@@ -30,7 +30,8 @@ const (
 type nodeState struct {
 	unreachableUntil time.Time
 	silentUntil      time.Time
-	overloadedUntil  time.Time
+	// refusesReadsUntil keeps each later page from paying for the same refusal.
+	refusesReadsUntil time.Time
 	// pageLatency is a moving average, valid until pageLatencyUntil.
 	pageLatency      time.Duration
 	pageLatencyUntil time.Time
@@ -59,8 +60,6 @@ func (h *nodeHealth) recordResult(nodeID uint64, kind requestKind, latency time.
 		}
 	case wire.IsNotSent(err):
 		state.unreachableUntil = now.Add(unreachablePeriod)
-	case kind == kindPage && pb.HasCode(err, pb.Code_CODE_OVERLOADED):
-		state.overloadedUntil = now.Add(retry.GetRequestedDelay(err))
 	}
 	h.nodes[nodeID] = state
 }
@@ -84,6 +83,19 @@ func (h *nodeHealth) recordSilence(nodeID uint64) {
 	defer h.mu.Unlock()
 	state := h.nodes[nodeID]
 	state.silentUntil = time.Now().Add(healthSampleLifetime)
+	h.nodes[nodeID] = state
+}
+
+// recordReadFailure notes that nodeID failed a read with err and supplied no better route.
+func (h *nodeHealth) recordReadFailure(nodeID uint64, err error) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	state := h.nodes[nodeID]
+	state.refusesReadsUntil = time.Now().Add(healthSampleLifetime)
+	if pb.HasCode(err, pb.Code_CODE_OVERLOADED) {
+		// The client sleeps for the requested delay first.
+		state.refusesReadsUntil = time.Now().Add(4 * retry.GetRequestedDelay(err))
+	}
 	h.nodes[nodeID] = state
 }
 
@@ -115,8 +127,8 @@ func (h *nodeHealth) chooseReplica(kind requestKind, candidates []candidate) (*p
 	computeRank := func(c candidate) [4]int {
 		state := h.nodes[c.node.Id]
 		// Only the leader can serve a write, however slow it is.
-		isDegraded := kind != kindWrite && (c.node.IsDown || now.Before(state.silentUntil))
-		isSlow := kind == kindPage && (now.Before(state.overloadedUntil) || h.getPageLatency(c.node.Id, now) > slowFactor*bestLatency+slowMargin)
+		isDegraded := kind != kindWrite && (c.node.IsDown || now.Before(state.silentUntil) || now.Before(state.refusesReadsUntil))
+		isSlow := kind == kindPage && h.getPageLatency(c.node.Id, now) > slowFactor*bestLatency+slowMargin
 		return [4]int{toInt(now.Before(state.unreachableUntil)), c.failureCount, toInt(isDegraded || isSlow), toInt(!c.isLeader)}
 	}
 	chosen := slices.MinFunc(candidates, func(a, b candidate) int {

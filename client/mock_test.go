@@ -1,0 +1,338 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/directory"
+	"github.com/telwick/telwick/internal/limits"
+	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/simnet"
+	"github.com/telwick/telwick/internal/wire"
+	"github.com/telwick/telwick/position"
+)
+
+const (
+	mockClusterID   = "mock-cluster"
+	mockPageRecords = 100
+	mockLatency     = time.Millisecond
+)
+
+// mockCluster is a set of wire servers over one in-memory store.
+// It follows the protocol's rules for ownership, leadership and deduplication.
+type mockCluster struct {
+	network    *simnet.Network
+	clientHost *simnet.Host
+	hosts      map[uint64]*simnet.Host
+	servers    map[uint64]*wire.Server
+	// routes is the truth, which wrong-owner replies carry. The directory stays as first published.
+	routes    *directory.Table
+	published *pb.DirectoryUpdate
+
+	// The hooks are set before the client's first call. An error of intercept replaces the reply.
+	intercept  func(ctx context.Context, nodeID uint64, request proto.Message) error
+	afterWrite func(request *pb.WriteRequest) error
+	sendPage   func(conn *wire.Conn, request *pb.PageRequest, header *pb.PageHeader, body []byte) error
+
+	mu            sync.Mutex
+	records       map[position.Position]page.Record
+	sorted        []position.Position
+	lastVersion   uint64
+	appliedCounts map[string]int
+	// responses holds a deduplication table for each partition ID.
+	responses     map[uint64]map[uint64]*pb.WriteResponse
+	requestCounts map[uint64]int
+}
+
+func getAddress(nodeID uint64) string { return fmt.Sprintf("node%d:7400", nodeID) }
+
+// startMockCluster gives partition i+2 the leader i%nodeCount+1, and the next two nodes.
+func startMockCluster(nodeCount, partitionCount uint64) *mockCluster {
+	m := &mockCluster{
+		network: simnet.New(1), hosts: map[uint64]*simnet.Host{}, servers: map[uint64]*wire.Server{}, routes: directory.New(),
+		published: &pb.DirectoryUpdate{ClusterId: mockClusterID, Version: 1},
+		records:   map[position.Position]page.Record{}, appliedCounts: map[string]int{},
+		responses: map[uint64]map[uint64]*pb.WriteResponse{}, requestCounts: map[uint64]int{},
+		intercept:  func(context.Context, uint64, proto.Message) error { return nil },
+		afterWrite: func(*pb.WriteRequest) error { return nil },
+		sendPage: func(conn *wire.Conn, _ *pb.PageRequest, header *pb.PageHeader, body []byte) error {
+			return writePage(conn, header, body)
+		},
+	}
+	for i := range partitionCount {
+		nodeIDs := []uint64{i%nodeCount + 1, (i+1)%nodeCount + 1, (i+2)%nodeCount + 1}
+		route := &pb.Route{Partition: pb.NewDescriptor(i+2, position.Segment(i, partitionCount), nodeIDs), LeaderNodeId: nodeIDs[0], Term: 1}
+		m.published.Routes = append(m.published.Routes, route)
+		m.responses[i+2] = map[uint64]*pb.WriteResponse{}
+	}
+	for nodeID := uint64(1); nodeID <= nodeCount; nodeID++ {
+		m.published.Nodes = append(m.published.Nodes, &pb.NodeRecord{Id: nodeID, Address: getAddress(nodeID)})
+		m.startNode(nodeID)
+	}
+	m.routes.Apply(m.published)
+	m.clientHost = m.network.StartHost("client")
+	return m
+}
+
+func (m *mockCluster) startNode(nodeID uint64) {
+	server := wire.NewServer(wire.ServerConfig{Identity: func() *pb.Identity { return &pb.Identity{ClusterId: mockClusterID, NodeId: nodeID} }})
+	wire.MethodDirectory.Handle(server, func(ctx context.Context, request *pb.DirectoryRequest) (*pb.DirectoryUpdate, error) {
+		return m.published, m.intercept(ctx, nodeID, request)
+	})
+	wire.MethodWrite.Handle(server, func(ctx context.Context, request *pb.WriteRequest) (*pb.WriteResponse, error) {
+		if err := m.receiveRequest(ctx, nodeID, request); err != nil {
+			return nil, err
+		}
+		response, err := m.applyWrite(nodeID, request)
+		if err != nil {
+			return nil, err
+		}
+		return response, m.afterWrite(request)
+	})
+	wire.MethodGet.Handle(server, func(ctx context.Context, request *pb.GetRequest) (*pb.GetResponse, error) {
+		if err := m.receiveRequest(ctx, nodeID, request); err != nil {
+			return nil, err
+		}
+		return m.readKeys(nodeID, request)
+	})
+	server.HandleChannel(pb.Channel_CHANNEL_PAGE, wire.RoleRead, func(ctx context.Context, conn *wire.Conn) {
+		for request := (&pb.PageRequest{}); conn.ReadMessage(request) == nil; request = (&pb.PageRequest{}) {
+			if m.servePage(ctx, nodeID, conn, request) != nil {
+				return
+			}
+		}
+	})
+	m.hosts[nodeID], m.servers[nodeID] = m.network.StartHost(fmt.Sprint("node", nodeID)), server
+	listener, err := m.hosts[nodeID].Listen(getAddress(nodeID))
+	if err != nil {
+		panic(err)
+	}
+	go func() { _ = server.Serve(listener) }()
+}
+
+func (m *mockCluster) close() {
+	for _, server := range m.servers {
+		server.Close()
+	}
+}
+
+// runWithMockCluster runs test on virtual time.
+func runWithMockCluster(t *testing.T, nodeCount, partitionCount uint64, test func(*testing.T, *mockCluster)) {
+	synctest.Test(t, func(t *testing.T) {
+		m := startMockCluster(nodeCount, partitionCount)
+		t.Cleanup(m.close)
+		test(t, m)
+	})
+}
+
+func (m *mockCluster) getConfig() client.Config {
+	return client.Config{Endpoints: []string{getAddress(1), getAddress(2)}, Network: m.clientHost}
+}
+
+// newClient returns a client that has read the directory.
+func (m *mockCluster) newClient(t *testing.T) *client.Client {
+	c, err := client.New(m.getConfig())
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, c.Close()) })
+	_, err = c.GetClusterID(t.Context())
+	require.NoError(t, err)
+	return c
+}
+
+func (m *mockCluster) receiveRequest(ctx context.Context, nodeID uint64, request proto.Message) error {
+	m.mu.Lock()
+	m.requestCounts[nodeID]++
+	m.mu.Unlock()
+	if err := sleep(ctx, mockLatency); err != nil {
+		return err
+	}
+	return m.intercept(ctx, nodeID, request)
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (m *mockCluster) getRequestCounts() map[uint64]int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return maps.Clone(m.requestCounts)
+}
+
+func (m *mockCluster) checkOwner(nodeID, partitionID uint64, p position.Position) error {
+	if route := m.routes.Locate(p); route.Partition.PartitionId != partitionID || route.Partition.FindMemberOnNode(nodeID) == nil {
+		return &pb.Error{Code: pb.Code_CODE_NOT_OWNER, Message: "not the owner", Routes: []*pb.Route{route, m.routes.GetRoute(partitionID)}}
+	}
+	return nil
+}
+
+func (m *mockCluster) applyWrite(nodeID uint64, request *pb.WriteRequest) (*pb.WriteResponse, error) {
+	if err := request.Validate(); err != nil {
+		return nil, err
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, mutation := range request.Mutations {
+		if err := m.checkOwner(nodeID, request.PartitionId, position.OfKey(mutation.Key)); err != nil {
+			return nil, err
+		}
+	}
+	if route := m.routes.GetRoute(request.PartitionId); route.LeaderNodeId != nodeID {
+		return nil, &pb.Error{Code: pb.Code_CODE_NOT_LEADER, Message: "not the leader", Routes: []*pb.Route{route}}
+	}
+	requestID := request.ClientId + request.Sequence
+	if response := m.responses[request.PartitionId][requestID]; response != nil {
+		return response, nil
+	}
+	response := &pb.WriteResponse{BaseVersion: m.lastVersion + 1}
+	m.lastVersion += limits.MaxBatchMutations
+	m.responses[request.PartitionId][requestID], m.sorted = response, nil
+	for _, mutation := range request.Mutations {
+		p := position.OfKey(mutation.Key)
+		if mutation.Condition != pb.Condition_CONDITION_NONE && m.records[p].Version != mutation.ExpectedVersion {
+			response.FailedOrdinals = append(response.FailedOrdinals, mutation.Ordinal)
+			continue
+		}
+		m.appliedCounts[string(mutation.Key)]++
+		m.records[p] = page.Record{Key: mutation.Key, Value: mutation.Value, Version: response.BaseVersion + uint64(mutation.Ordinal)}
+		if mutation.Delete {
+			delete(m.records, p)
+		}
+	}
+	return response, nil
+}
+
+func (m *mockCluster) getAppliedCount(key []byte) int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.appliedCounts[string(key)]
+}
+
+// readKeys answers at most three keys, as a server does whose response is full.
+func (m *mockCluster) readKeys(nodeID uint64, request *pb.GetRequest) (*pb.GetResponse, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	response := &pb.GetResponse{}
+	for _, key := range request.Keys[:min(len(request.Keys), 3)] {
+		if err := m.checkOwner(nodeID, request.PartitionId, position.OfKey(key)); err != nil {
+			return nil, err
+		}
+		record := m.records[position.OfKey(key)]
+		response.Results = append(response.Results, &pb.GetResult{Version: record.Version, Value: record.Value})
+	}
+	return response, nil
+}
+
+func (m *mockCluster) servePage(ctx context.Context, nodeID uint64, conn *wire.Conn, request *pb.PageRequest) error {
+	interval, err := pb.DecodeInterval(request.From, request.End)
+	if err == nil {
+		err = m.receiveRequest(ctx, nodeID, request)
+	}
+	owner := m.routes.Locate(interval.Start).Partition
+	if err == nil {
+		err = m.checkOwner(nodeID, owner.PartitionId, interval.Start)
+	}
+	if err != nil {
+		return conn.WriteMessage(&pb.PageHeader{Error: pb.ToError(err)})
+	}
+	body, next := m.buildPage(interval.Intersect(owner.Interval()), request)
+	return m.sendPage(conn, request, &pb.PageHeader{ClusterId: mockClusterID, From: request.From, Next: next.Encode(), BodySize: uint32(len(body))}, body)
+}
+
+// buildPage counts filtered keys as work, and so gives empty pages that advance.
+func (m *mockCluster) buildPage(interval position.Interval, request *pb.PageRequest) ([]byte, position.Position) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.sorted == nil {
+		m.sorted = slices.SortedFunc(maps.Keys(m.records), position.Position.Compare)
+	}
+	first, _ := slices.BinarySearchFunc(m.sorted, interval.Start, position.Position.Compare)
+	limit, _ := slices.BinarySearchFunc(m.sorted, interval.End, position.Position.Compare)
+	maxRecords, next := mockPageRecords, interval.End
+	if request.MaxRecords > 0 {
+		maxRecords = min(maxRecords, int(request.MaxRecords))
+	}
+	if limit > first+maxRecords {
+		limit = first + maxRecords
+		next = position.FindSeparator(m.sorted[limit-1], m.sorted[limit])
+	}
+	body := page.NewBody(0)
+	defer body.Release()
+	for _, p := range m.sorted[first:limit] {
+		if record := m.records[p]; bytes.HasPrefix(record.Key, request.Prefix) {
+			body.AppendRow(p.Hash(), record.Key, record.Value, record.Version)
+		}
+	}
+	body.Seal()
+	encoded, _ := body.Encode()
+	return encoded, next
+}
+
+func writePage(conn *wire.Conn, header *pb.PageHeader, body []byte) error {
+	if err := conn.WriteMessage(header); err != nil {
+		return err
+	}
+	_, err := conn.Write(body)
+	return err
+}
+
+// loadKeys stores count keys, each with itself as the value, and returns them in position order.
+func (m *mockCluster) loadKeys(prefix string, count int) []string {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	keys := make([]string, count)
+	for i := range keys {
+		key := fmt.Appendf(nil, "%s%d", prefix, i)
+		keys[i], m.records[position.OfKey(key)], m.sorted = string(key), page.Record{Key: key, Value: key, Version: 1}, nil
+	}
+	slices.SortFunc(keys, func(a, b string) int { return position.OfKey([]byte(a)).Compare(position.OfKey([]byte(b))) })
+	return keys
+}
+
+// newRoute returns a route with nodeIDs, led by the first, that is newer than parent.
+func newRoute(parent *pb.Route, partitionID uint64, interval position.Interval, nodeIDs ...uint64) *pb.Route {
+	descriptor := pb.NewDescriptor(partitionID, interval, nodeIDs)
+	descriptor.Epoch = parent.Partition.Epoch + 1
+	return &pb.Route{Partition: descriptor, LeaderNodeId: nodeIDs[0], Term: parent.Term + 1}
+}
+
+// movePartition gives the partition that contains p to nodeIDs, led by the first.
+func (m *mockCluster) movePartition(p position.Position, nodeIDs ...uint64) {
+	route := m.routes.Locate(p)
+	m.routes.MergeRoutes([]*pb.Route{newRoute(route, route.Partition.PartitionId, route.Partition.Interval(), nodeIDs...)})
+}
+
+// splitPartition splits at p, and gives the right half to nodeIDs, led by the first.
+func (m *mockCluster) splitPartition(p position.Position, nodeIDs ...uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	parent := m.routes.Locate(p)
+	left, rightID := proto.CloneOf(parent), uint64(len(m.responses)+2)
+	left.Partition.End = p.Encode()
+	left.Partition.Epoch++
+	m.responses[rightID] = maps.Clone(m.responses[parent.Partition.PartitionId])
+	m.routes.MergeRoutes([]*pb.Route{left, newRoute(parent, rightID, position.Interval{Start: p, End: parent.Partition.Interval().End}, nodeIDs...)})
+}
+
+// electLeader changes the leader of the partition that contains p, and not its descriptor.
+func (m *mockCluster) electLeader(p position.Position, nodeID uint64) {
+	route := m.routes.Locate(p)
+	m.routes.MergeRoutes([]*pb.Route{{Partition: route.Partition, LeaderNodeId: nodeID, Term: route.Term + 1}})
+}

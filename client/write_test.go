@@ -1,0 +1,281 @@
+package client_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/position"
+)
+
+var (
+	testKey, testValue = []byte("key"), []byte("value")
+	errUnavailable     = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no quorum")
+)
+
+func runConcurrently(count int, run func(index int)) {
+	var group sync.WaitGroup
+	for index := range count {
+		group.Go(func() { run(index) })
+	}
+	group.Wait()
+}
+
+// interceptAll handles every request of one type.
+func interceptAll[Request proto.Message](m *mockCluster, handle func(ctx context.Context, nodeID uint64, request Request) error) {
+	m.intercept = func(ctx context.Context, nodeID uint64, message proto.Message) error {
+		if request, ok := message.(Request); ok {
+			return handle(ctx, nodeID, request)
+		}
+		return nil
+	}
+}
+
+func TestPointOperationsAndConditions(t *testing.T) {
+	runWithMockCluster(t, 3, 4, func(t *testing.T, m *mockCluster) {
+		c, ctx := m.newClient(t), t.Context()
+		_, err := c.Get(ctx, testKey)
+		require.ErrorIs(t, err, client.ErrNotFound)
+
+		startTime := time.Now()
+		version, err := c.Put(ctx, testKey, testValue, client.IfAbsent())
+		require.NoError(t, err)
+		require.Equal(t, mockLatency, time.Since(startTime), "an idle client added a delay")
+		record, err := c.Get(ctx, testKey)
+		require.NoError(t, err)
+		require.Equal(t, client.Record{Key: testKey, Value: testValue, Version: version}, record)
+
+		_, err = c.Put(ctx, testKey, nil, client.IfAbsent())
+		require.ErrorIs(t, err, client.ErrConditionFailed)
+		require.ErrorIs(t, c.Delete(ctx, testKey, client.IfVersion(version+1)), client.ErrConditionFailed)
+		require.NoError(t, c.Delete(ctx, testKey, client.IfVersion(version)))
+		_, err = c.Get(ctx, testKey)
+		require.ErrorIs(t, err, client.ErrNotFound)
+		require.Equal(t, client.Stats{Requests: 7, DirectoryLookups: 1}, c.Stats())
+
+		require.NoError(t, c.Close())
+		_, err = c.Put(ctx, testKey, testValue)
+		require.ErrorIs(t, err, client.ErrClosed)
+	})
+}
+
+func TestInvalidCallsSendNothing(t *testing.T) {
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		c, ctx := m.newClient(t), t.Context()
+		put := func(key, value []byte, options ...client.WriteOption) error {
+			_, err := c.Put(ctx, key, value, options...)
+			return err
+		}
+		sendBatch := func(count int, mutation client.Mutation) error {
+			mutations := []client.Mutation{{Key: testKey}}
+			for range count {
+				mutations = append(mutations, mutation)
+			}
+			_, err := c.Batch(ctx, mutations)
+			return err
+		}
+		for name, test := range map[string]struct{ actual, expected error }{
+			"empty key":           {put(nil, testValue), client.ErrInvalidArgument},
+			"large key":           {put(make([]byte, client.MaxKeySize+1), nil), client.ErrTooLarge},
+			"large value":         {put(testKey, make([]byte, client.MaxValueSize+1)), client.ErrTooLarge},
+			"two conditions":      {put(testKey, nil, client.IfAbsent(), client.IfVersion(1)), client.ErrInvalidArgument},
+			"batch key":           {sendBatch(1, client.Mutation{}), client.ErrInvalidArgument},
+			"delete with a value": {sendBatch(1, client.Mutation{Key: testKey, Value: testValue, Delete: true}), client.ErrInvalidArgument},
+			"batch count":         {sendBatch(client.MaxBatchMutations, client.Mutation{Key: testKey}), client.ErrTooLarge},
+			"batch size":          {sendBatch(16, client.Mutation{Key: testKey, Value: make([]byte, client.MaxValueSize)}), client.ErrTooLarge},
+		} {
+			require.ErrorIs(t, test.actual, test.expected, name)
+			require.False(t, client.IsRetryable(test.actual), name)
+		}
+		require.Zero(t, c.Stats().Requests)
+	})
+}
+
+func TestConcurrentCallsShareRequestsAndGetTheirOwnResults(t *testing.T) {
+	runWithMockCluster(t, 3, 2, func(t *testing.T, m *mockCluster) {
+		const writerCount = 2000
+		c := m.newClient(t)
+		versions := make([]uint64, writerCount)
+		runConcurrently(writerCount, func(i int) {
+			var err error
+			if key := fmt.Append(nil, i); i%2 == 0 {
+				versions[i], err = c.Put(t.Context(), key, key)
+				assert.NoError(t, err)
+			} else {
+				_, err = c.Put(t.Context(), key, key, client.IfVersion(1))
+				assert.ErrorIs(t, err, client.ErrConditionFailed)
+			}
+		})
+		require.Less(t, c.Stats().Requests, uint64(20))
+		m.splitPartition(position.New(1<<62, nil), 2, 3, 1)
+		runConcurrently(writerCount, func(i int) {
+			key := fmt.Append(nil, i)
+			if record, err := c.Get(t.Context(), key); i%2 == 0 {
+				assert.Equal(t, client.Record{Key: key, Value: key, Version: versions[i]}, record, "error: %v", err)
+			} else {
+				assert.ErrorIs(t, err, client.ErrNotFound)
+			}
+		})
+	})
+}
+
+func TestBatchKeepsLastMutationOfEachKey(t *testing.T) {
+	runWithMockCluster(t, 3, 2, func(t *testing.T, m *mockCluster) {
+		c := m.newClient(t)
+		m.loadKeys("present", 1)
+		mutations := []client.Mutation{{Key: []byte("present0"), IfAbsent: true}}
+		for i := range 3000 {
+			mutations = append(mutations, client.Mutation{Key: fmt.Appendf(nil, "{%d}%d", i%4, i%1500), Value: fmt.Append(nil, i)})
+		}
+		for i := range 10 {
+			mutations = append(mutations, client.Mutation{Key: fmt.Append(nil, "large", i%5), Value: bytes.Repeat([]byte{byte(i)}, client.MaxValueSize)})
+		}
+		result, err := c.Batch(t.Context(), mutations)
+		require.NoError(t, err)
+		require.Equal(t, 1, result.SkippedCount)
+		expected := map[string]client.Record{}
+		for i, mutation := range mutations[1:] {
+			expected[string(mutation.Key)] = client.Record{Key: mutation.Key, Value: mutation.Value, Version: result.Versions[i+1]}
+		}
+		for _, record := range expected {
+			actual, err := c.Get(t.Context(), record.Key)
+			require.NoError(t, err)
+			require.Equal(t, record, actual)
+		}
+	})
+}
+
+func TestRetryAcrossSplitTakesEffectOnce(t *testing.T) {
+	for _, isAppliedFirst := range []bool{false, true} {
+		runWithMockCluster(t, 5, 1, func(t *testing.T, m *mockCluster) {
+			var hasSplit atomic.Bool
+			splitOnce := func(*pb.WriteRequest) error {
+				if hasSplit.Swap(true) {
+					return nil
+				}
+				m.splitPartition(position.New(1<<62, nil), 4, 5, 1)
+				m.splitPartition(position.New(1<<63, nil), 5, 4, 3)
+				return errUnavailable
+			}
+			if isAppliedFirst {
+				m.afterWrite = splitOnce
+			} else {
+				interceptAll(m, func(_ context.Context, _ uint64, request *pb.WriteRequest) error { return splitOnce(request) })
+			}
+			c := m.newClient(t)
+			mutations := make([]client.Mutation, 100)
+			for i := range mutations {
+				mutations[i] = client.Mutation{Key: fmt.Append(nil, i), IfAbsent: true}
+			}
+			result, err := c.Batch(t.Context(), mutations)
+			require.NoError(t, err)
+			require.Zero(t, result.SkippedCount)
+			for i, mutation := range mutations {
+				record, err := c.Get(t.Context(), mutation.Key)
+				require.NoError(t, err)
+				require.Equal(t, result.Versions[i], record.Version)
+				require.Equal(t, 1, m.getAppliedCount(mutation.Key))
+			}
+		})
+	}
+}
+
+func TestExpiredRequestIsRenewedWithPartitionTime(t *testing.T) {
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		partitionTime := time.Now().Add(time.Hour).UnixMilli()
+		var sequences []uint64
+		interceptAll(m, func(_ context.Context, _ uint64, request *pb.WriteRequest) error {
+			if sequences = append(sequences, request.Sequence); request.IssuedAt < partitionTime {
+				return &pb.Error{Code: pb.Code_CODE_REQUEST_EXPIRED, PartitionTime: partitionTime}
+			}
+			return nil
+		})
+		c := m.newClient(t)
+		for range 2 {
+			_, err := c.Put(t.Context(), testKey, testValue)
+			require.NoError(t, err)
+		}
+		require.Equal(t, []uint64{1, 2, 3}, sequences)
+	})
+}
+
+func TestExpiryAfterUnansweredAttemptIsUnknownOutcome(t *testing.T) {
+	for name, loseReply := range map[string]func(context.Context) error{
+		"failed attempt":  func(context.Context) error { return errUnavailable },
+		"pending attempt": func(ctx context.Context) error { return sleep(ctx, time.Hour) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+				var attemptCount atomic.Int32
+				interceptAll(m, func(ctx context.Context, _ uint64, _ *pb.WriteRequest) error {
+					if attemptCount.Add(1) == 1 {
+						return loseReply(ctx)
+					}
+					return pb.Errorf(pb.Code_CODE_REQUEST_EXPIRED, "expired")
+				})
+				_, err := m.newClient(t).Put(t.Context(), testKey, testValue)
+				require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+				require.EqualValues(t, 2, attemptCount.Load())
+			})
+		})
+	}
+}
+
+func TestTimeoutErrorTellsWhetherWriteMayHaveEffect(t *testing.T) {
+	for code, expected := range map[pb.Code]error{
+		pb.Code_CODE_UNAVAILABLE:       client.ErrOutcomeUnknown,
+		pb.Code_CODE_INTERNAL:          client.ErrOutcomeUnknown,
+		pb.Code_CODE_NOT_LEADER:        client.ErrUnavailable,
+		pb.Code_CODE_OVERLOADED:        client.ErrOverloaded,
+		pb.Code_CODE_DISK_FULL:         client.ErrDiskFull,
+		pb.Code_CODE_PERMISSION_DENIED: client.ErrPermissionDenied,
+	} {
+		t.Run(code.String(), func(t *testing.T) {
+			runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+				interceptAll(m, func(context.Context, uint64, *pb.WriteRequest) error { return pb.Errorf(code, "the cause") })
+				_, err := m.newClient(t).Put(t.Context(), testKey, testValue)
+				require.ErrorIs(t, err, expected)
+				require.ErrorContains(t, err, "the cause")
+				require.Equal(t, code != pb.Code_CODE_PERMISSION_DENIED, client.IsRetryable(err))
+				if code != pb.Code_CODE_UNAVAILABLE && code != pb.Code_CODE_INTERNAL {
+					require.NotErrorIs(t, err, client.ErrOutcomeUnknown)
+				}
+			})
+		})
+	}
+}
+
+func TestCancelledCallerLeavesSharedRequest(t *testing.T) {
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		interceptAll(m, func(ctx context.Context, _ uint64, _ *pb.WriteRequest) error { return sleep(ctx, 100*time.Millisecond) })
+		c := m.newClient(t)
+		// Four callers fill the partition's requests. The next three share one that starts at 101 ms.
+		timeouts := []time.Duration{time.Hour, time.Hour, time.Hour, time.Hour, 50 * time.Millisecond, 150 * time.Millisecond, time.Hour}
+		errs := make([]error, len(timeouts))
+		runConcurrently(len(timeouts), func(i int) {
+			time.Sleep(time.Duration(i) * time.Microsecond)
+			ctx, cancel := context.WithTimeout(t.Context(), timeouts[i])
+			defer cancel()
+			key := []byte{byte(i)}
+			_, errs[i] = c.Put(ctx, key, nil)
+			key[0] = 0xff
+		})
+		require.ErrorIs(t, errs[4], context.DeadlineExceeded)
+		require.NotErrorIs(t, errs[4], client.ErrOutcomeUnknown)
+		require.Zero(t, m.getAppliedCount([]byte{4}))
+		require.ErrorIs(t, errs[5], client.ErrOutcomeUnknown)
+		require.NoError(t, errs[6])
+		require.Equal(t, 1, m.getAppliedCount([]byte{6}))
+		require.Zero(t, m.getAppliedCount([]byte{0xff}))
+	})
+}
