@@ -1,0 +1,84 @@
+// Package blob stores immutable, named files in a directory or in S3-compatible object storage.
+//
+// A file appears atomically and durably, and never replaces another one. An export builds its
+// commit log and its fencing on those two properties.
+package blob
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/telwick/telwick/internal/pb"
+)
+
+// ErrLocked reports that another process holds the lock of a store.
+var ErrLocked = errors.New("locked by another process")
+
+// Store is a flat set of files. It is safe for concurrent use.
+type Store interface {
+	// Create starts a file, which is invisible until Writer.Commit.
+	Create(name string) (Writer, error)
+	// Open returns the content of a file, or an error that wraps fs.ErrNotExist.
+	Open(ctx context.Context, name string) (io.ReadSeekCloser, error)
+	// List returns the size of each file by name. Its error wraps fs.ErrNotExist if the directory
+	// or the bucket does not exist.
+	List(ctx context.Context) (map[string]int64, error)
+	// Delete removes a file, if it exists.
+	Delete(ctx context.Context, name string) error
+	// Lock prepares the store for writing, and excludes the other processes of this machine until
+	// the lock is closed or the process ends. It returns a nil lock if the store has no such
+	// mechanism, and ErrLocked if another process holds it.
+	Lock() (io.Closer, error)
+	// String returns the absolute path or URL.
+	String() string
+}
+
+// Writer is a file under construction. The caller ends it with one call of Commit or Abort.
+type Writer interface {
+	io.Writer
+	// Commit publishes the file durably. Its error wraps fs.ErrExist if the name is taken.
+	Commit(ctx context.Context) error
+	Abort()
+}
+
+// IsURL reports whether location is a URL rather than a path.
+func IsURL(location string) bool { return strings.Contains(location, "://") }
+
+// Open returns the store at location: a path, file://PATH or s3://BUCKET/PREFIX. A request to
+// object storage fails once it has made no progress for timeout.
+func Open(ctx context.Context, location string, timeout time.Duration) (Store, error) {
+	switch path := strings.TrimPrefix(location, "file://"); {
+	case strings.HasPrefix(location, "s3://"):
+		return openBucket(ctx, location, timeout)
+	case path == "" || IsURL(path):
+		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "location %q is neither a directory nor s3://BUCKET/PREFIX", location)
+	default:
+		return openDirectory(path)
+	}
+}
+
+// WriteFile creates a file that holds content.
+func WriteFile(ctx context.Context, store Store, name string, content []byte) error {
+	writer, err := store.Create(name)
+	if err != nil {
+		return err
+	}
+	if _, err := writer.Write(content); err != nil {
+		writer.Abort()
+		return err
+	}
+	return writer.Commit(ctx)
+}
+
+// ReadFile returns the content of a file.
+func ReadFile(ctx context.Context, store Store, name string) ([]byte, error) {
+	file, err := store.Open(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}

@@ -1,0 +1,166 @@
+package blob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+)
+
+// temporaryPattern matches the files that are not yet committed.
+const temporaryPattern = ".telwick-*.tmp"
+
+type directory string
+
+func openDirectory(path string) (Store, error) {
+	absolutePath, err := filepath.Abs(path)
+	return directory(absolutePath), err
+}
+
+func (d directory) String() string { return string(d) }
+
+func (d directory) getPath(name string) string { return filepath.Join(string(d), name) }
+
+func (d directory) Create(name string) (Writer, error) {
+	file, err := os.CreateTemp(string(d), temporaryPattern)
+	if err != nil {
+		return nil, err
+	}
+	return &directoryWriter{File: file, path: d.getPath(name)}, nil
+}
+
+func (d directory) Open(_ context.Context, name string) (io.ReadSeekCloser, error) {
+	return os.Open(d.getPath(name))
+}
+
+func (d directory) List(context.Context) (map[string]int64, error) {
+	entries, err := os.ReadDir(string(d))
+	if err != nil {
+		return nil, err
+	}
+	sizes := make(map[string]int64, len(entries))
+	for _, entry := range entries {
+		info, err := os.Stat(d.getPath(entry.Name()))
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		sizes[entry.Name()] = info.Size()
+	}
+	return sizes, nil
+}
+
+func (d directory) Delete(_ context.Context, name string) error {
+	if err := os.Remove(d.getPath(name)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// Lock locks the directory itself, so that no lock file remains in a finished export. It also
+// removes the temporary files of killed processes.
+func (d directory) Lock() (io.Closer, error) {
+	if err := createDirectory(string(d)); err != nil {
+		return nil, err
+	}
+	file, err := os.Open(string(d))
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		file.Close()
+		if errors.Is(err, unix.EWOULDBLOCK) {
+			return nil, ErrLocked
+		}
+		return nil, fmt.Errorf("lock %s: %w", d, err)
+	}
+	names, _ := fs.Glob(os.DirFS(string(d)), temporaryPattern)
+	for _, name := range names {
+		_ = os.Remove(d.getPath(name)) // A remaining temporary file only wastes space.
+	}
+	return file, nil
+}
+
+type directoryWriter struct {
+	*os.File
+	path string
+}
+
+func (w *directoryWriter) Commit(context.Context) error {
+	return w.publish(func(temporaryPath, path string) error {
+		err := os.Link(temporaryPath, path)
+		if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, unix.EPERM) {
+			// Without hard links, as on exFAT, only the directory lock makes the name exclusive.
+			if _, err := os.Lstat(path); err == nil {
+				return &fs.PathError{Op: "create", Path: path, Err: fs.ErrExist}
+			}
+			return os.Rename(temporaryPath, path)
+		}
+		return err
+	})
+}
+
+// publish syncs the file, names it with assignName, and syncs that name.
+func (w *directoryWriter) publish(assignName func(temporaryPath, path string) error) error {
+	err := errors.Join(w.Sync(), w.Close())
+	if err == nil {
+		err = assignName(w.Name(), w.path)
+	}
+	_ = os.Remove(w.Name()) // It is already gone after a rename.
+	if err != nil {
+		return err
+	}
+	return syncDirectory(filepath.Dir(w.path))
+}
+
+func (w *directoryWriter) Abort() {
+	w.Close()
+	_ = os.Remove(w.Name()) // The next Lock removes a remaining temporary file.
+}
+
+// ReplaceFile makes the file at path hold content, atomically and durably. It creates missing
+// parent directories.
+func ReplaceFile(path string, content []byte) error {
+	if err := createDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return err
+	}
+	writer := &directoryWriter{File: file, path: path}
+	if _, err := writer.Write(content); err != nil {
+		writer.Abort()
+		return err
+	}
+	return writer.publish(os.Rename)
+}
+
+// createDirectory is a durable os.MkdirAll.
+func createDirectory(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := createDirectory(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(path, 0o750); err != nil {
+		return err
+	}
+	return syncDirectory(filepath.Dir(path))
+}
+
+func syncDirectory(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return file.Sync()
+}

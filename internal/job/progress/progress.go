@@ -1,0 +1,117 @@
+// Package progress reports the progress of a long command: a bar on a terminal, and periodic log
+// lines anywhere else.
+package progress
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/vbauerster/mpb/v8"
+	"github.com/vbauerster/mpb/v8/decor"
+	"golang.org/x/term"
+)
+
+const (
+	logInterval = 5 * time.Second
+	// barDelay keeps a short command free of a bar.
+	barDelay    = 500 * time.Millisecond
+	barInterval = 200 * time.Millisecond
+	barSteps    = 10_000
+)
+
+// Meter measures one phase of a command. It is safe for concurrent use.
+type Meter struct {
+	name            string
+	startTime       time.Time
+	initialFraction float64
+	stop, stopped   chan struct{}
+
+	mutex       sync.Mutex
+	fraction    float64
+	recordCount int64
+}
+
+// Start reports to output, which may be nil, until Stop. initialFraction is the share of the work
+// that earlier runs did.
+func Start(output io.Writer, name string, initialFraction float64) *Meter {
+	meter := &Meter{
+		name: name, startTime: time.Now(), initialFraction: initialFraction, fraction: initialFraction,
+		stop: make(chan struct{}), stopped: make(chan struct{}),
+	}
+	go func() {
+		defer close(meter.stopped)
+		if file, ok := output.(*os.File); ok && term.IsTerminal(int(file.Fd())) {
+			meter.drawBar(output)
+		} else if output != nil {
+			for meter.wait(logInterval) {
+				fmt.Fprintf(output, "%s %s: %s\n", time.Now().UTC().Format(time.RFC3339), name, meter.formatStatus())
+			}
+		}
+	}()
+	return meter
+}
+
+// Add records a finished share of the work, and the records in it.
+func (m *Meter) Add(fraction float64, recordCount int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.fraction = min(m.fraction+fraction, 1)
+	m.recordCount += int64(recordCount)
+}
+
+// Stop ends the reports, and removes the bar.
+func (m *Meter) Stop() {
+	close(m.stop)
+	<-m.stopped
+}
+
+// GetTotals returns the finished share of the work, and the number of records of this run.
+func (m *Meter) GetTotals() (fraction float64, recordCount int64) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.fraction, m.recordCount
+}
+
+// wait reports whether the meter still runs after duration.
+func (m *Meter) wait(duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-m.stop:
+		return false
+	}
+}
+
+func (m *Meter) drawBar(output io.Writer) {
+	if !m.wait(barDelay) {
+		return
+	}
+	display := mpb.New(mpb.WithOutput(output), mpb.WithWidth(20))
+	bar := display.AddBar(barSteps+1,
+		mpb.PrependDecorators(decor.Name(m.name)),
+		mpb.AppendDecorators(decor.Any(func(decor.Statistics) string { return m.formatStatus() })))
+	for m.wait(barInterval) {
+		fraction, _ := m.GetTotals()
+		bar.SetCurrent(int64(fraction * barSteps))
+	}
+	bar.Abort(true)
+	display.Wait()
+}
+
+func (m *Meter) formatStatus() string {
+	fraction, recordCount := m.GetTotals()
+	elapsed := time.Since(m.startTime)
+	status := fmt.Sprintf("%.1f%%", 100*fraction)
+	if recordCount > 0 {
+		status += fmt.Sprintf(", %s records/s", humanize.Comma(int64(float64(recordCount)/elapsed.Seconds())))
+	}
+	// The threshold keeps the estimate within the range of a Duration.
+	if finished := fraction - m.initialFraction; finished > 1e-5 {
+		status += fmt.Sprintf(", %s left", time.Duration(float64(elapsed)*(1-fraction)/finished).Round(time.Second))
+	}
+	return status
+}
