@@ -1,0 +1,166 @@
+// Package textfile reads records and legal holds from JSON Lines and CSV files, in the forms in
+// which editors and spreadsheets save them. An error in the content has the code INVALID_ARGUMENT
+// or TOO_LARGE, and names the line.
+package textfile
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"regexp"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/telwick/telwick/internal/jsonl"
+	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/internal/pb"
+)
+
+// headSize is how much of a file is examined for its format and its header.
+const headSize = 64 << 10
+
+// jsonStart matches a line that starts a JSON object, or an array of objects.
+var jsonStart = regexp.MustCompile(`(?m)^[\s\[]*\{\s*["}']`)
+
+// RecordReader yields the records of a file in the order of its lines.
+type RecordReader interface {
+	// Read returns the next record, which is valid until the next call, or io.EOF.
+	Read() (page.Record, error)
+}
+
+// NewRecordReader tells JSON Lines from CSV by the content of source.
+func NewRecordReader(source io.Reader) (RecordReader, error) {
+	text, head, err := openText(source)
+	if err != nil {
+		return nil, err
+	}
+	header := findHeader(head, isRecordHeader)
+	jsonIndexes := jsonStart.FindIndex(head)
+	if len(bytes.TrimSpace(head)) == 0 || jsonIndexes != nil && (header == nil || jsonIndexes[0] < header.endOffset) {
+		return jsonl.NewReader(text), nil
+	}
+	if header == nil {
+		return nil, newMissingHeaderError(head, `JSON Lines, or CSV with a header that names a "key" and a "value" column`)
+	}
+	table, err := newTable(text, header, "key", "value")
+	return recordTable{table}, err
+}
+
+func isRecordHeader(header *header) bool { return header.hasColumn("key") && header.hasColumn("value") }
+
+type recordTable struct{ *table }
+
+func (t recordTable) Read() (record page.Record, err error) {
+	if err := t.readRow(); err != nil {
+		return record, err
+	}
+	key, err := t.getCell("key")
+	if err != nil {
+		return record, err
+	}
+	value, err := t.getCell("value")
+	switch {
+	case err != nil:
+		return record, err
+	case !value.isPresent:
+		return record, t.newRowError("the row has %d cells and ends before the value column", len(t.cells))
+	case key.isPadded():
+		return record, t.newRowError("key %q starts or ends with white space: remove it, or quote the cell to keep it", key.content)
+	}
+	if err := pb.ValidateRecord(key.content, value.content); err != nil {
+		return record, t.newRowError("%v", err)
+	}
+	return page.Record{Key: key.content, Value: value.content}, nil
+}
+
+// Hold is one key, or one prefix of keys, that is under legal hold.
+type Hold struct {
+	Key      []byte
+	IsPrefix bool
+	// LineNumber counts from 1.
+	LineNumber int
+}
+
+// ReadHolds reads CSV with a key column, a prefix column or both. It ignores other columns and
+// empty cells, and trims unquoted cells.
+func ReadHolds(source io.Reader) ([]Hold, error) {
+	text, head, err := openText(source)
+	if err != nil {
+		return nil, err
+	}
+	header := findHeader(head, func(header *header) bool { return header.hasColumn("key") || header.hasColumn("prefix") })
+	if header == nil {
+		return nil, newMissingHeaderError(head, `CSV with a header that names a "key" or a "prefix" column`)
+	}
+	table, err := newTable(text, header, "key", "prefix")
+	if err != nil {
+		return nil, err
+	}
+	var holds []Hold
+	for {
+		if err := table.readRow(); errors.Is(err, io.EOF) {
+			return holds, nil
+		} else if err != nil {
+			return nil, err
+		}
+		for _, column := range [...]string{"key", "prefix"} {
+			cell, err := table.getCell(column)
+			if err != nil {
+				return nil, err
+			}
+			if cell.isPadded() {
+				cell.content = bytes.TrimSpace(cell.content)
+			}
+			if len(bytes.TrimSpace(cell.content)) == 0 {
+				continue
+			}
+			if err := pb.ValidateKey(cell.content); err != nil {
+				return nil, table.newRowError("%v", err)
+			}
+			holds = append(holds, Hold{Key: cell.content, IsPrefix: column == "prefix", LineNumber: table.getLineNumber()})
+		}
+	}
+}
+
+// openText returns source as UTF-8 with line feeds, and a copy of its first headSize bytes.
+func openText(source io.Reader) (*bufio.Reader, []byte, error) {
+	text := bufio.NewReaderSize(transform.NewReader(bufio.NewReaderSize(source, headSize), unicode.BOMOverride(transform.Nop)), headSize)
+	head, err := text.Peek(headSize)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, nil, err
+	}
+	head = bytes.Clone(head)
+	// The first line end decides, because a quoted cell can hold another kind.
+	if index := bytes.IndexAny(head, "\r\n"); index >= 0 && index < headSize-1 && head[index] == '\r' && !bytes.HasPrefix(bytes.TrimLeft(head[index:], "\r"), []byte("\n")) {
+		replaceCarriageReturns(head)
+		text = bufio.NewReader(carriageReturnReader{text})
+	}
+	return text, head, nil
+}
+
+// carriageReturnReader reads a file whose lines end with a carriage return alone.
+type carriageReturnReader struct{ source io.Reader }
+
+func (r carriageReturnReader) Read(buffer []byte) (int, error) {
+	size, err := r.source.Read(buffer)
+	replaceCarriageReturns(buffer[:size])
+	return size, err
+}
+
+func replaceCarriageReturns(text []byte) {
+	for i, character := range text {
+		if character == '\r' {
+			text[i] = '\n'
+		}
+	}
+}
+
+func newMissingHeaderError(head []byte, expected string) error {
+	firstLine, _, _ := bytes.Cut(head, []byte("\n"))
+	if bytes.IndexByte(firstLine, 0) >= 0 {
+		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "line 1: the file is binary (compressed, a workbook, or UTF-16 without a byte-order mark); expected %s, in UTF-8", expected)
+	}
+	return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "line 1: expected %s, but the file starts with %q", expected, firstLine[:min(len(firstLine), 80)])
+}

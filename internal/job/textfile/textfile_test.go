@@ -1,0 +1,142 @@
+package textfile
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+	"pgregory.net/rapid"
+
+	"github.com/telwick/telwick/internal/jsonl"
+	"github.com/telwick/telwick/internal/limits"
+	"github.com/telwick/telwick/internal/pb"
+)
+
+// readRecords returns each record of content as "key=value".
+func readRecords(content string) (records []string, err error) {
+	reader, err := NewRecordReader(strings.NewReader(content))
+	for err == nil {
+		record, readErr := reader.Read()
+		if errors.Is(readErr, io.EOF) {
+			break
+		} else if err = readErr; err == nil {
+			records = append(records, string(record.Key)+"="+string(record.Value))
+		}
+	}
+	return records, err
+}
+
+func TestSavedFormsGiveTheSameRecords(t *testing.T) {
+	const clean = "key,value\n{u1}/é,\"x, y\"\nb,\n"
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
+	require.NoError(t, err)
+	for name, content := range map[string]string{
+		"clean":           clean,
+		"byte-order mark": "\ufeff" + clean,
+		"UTF-16":          utf16,
+		"CRLF":            strings.ReplaceAll(clean, "\n", "\r\n"),
+		"CR":              strings.ReplaceAll(clean, "\n", "\r"),
+		"title":           "sep=,\nPhotos, by key\n\n" + clean,
+		"semicolons":      "Value ;KEY;note\nx, y;{u1}/é;n\n;;\n  \n;b;",
+		"tabs":            "key\tvalue\n{u1}/é\tx, y\nb\t\t\n",
+		"spaced":          "key, value\n{u1}/é, \"x, y\"\nb, \n",
+		"base64":          "key,key_base64,value_base64\n{u1}/é,,eCwgeQ==\n,Yg==,\n",
+		"JSON Lines":      "\ufeff\r\n" + `{"value":"x, y","Key":"{u1}/\u00e9","version":7}` + "\r\n \r\n" + `{"key_base64":"Yg==","value":"","note":[1]}`,
+	} {
+		actual, err := readRecords(content)
+		if assert.NoError(t, err, name) {
+			assert.Equal(t, []string{"{u1}/é=x, y", "b="}, actual, name)
+		}
+	}
+}
+
+func TestCSVKeepsDeliberateWhiteSpace(t *testing.T) {
+	actual, err := readRecords("value,key\n\n\"a\nb\",\" c\"\n d ,e\n\"{\"\"f\"\":1}\",g\n")
+	require.NoError(t, err)
+	assert.Equal(t, []string{" c=a\nb", "e= d ", `g={"f":1}`}, actual)
+}
+
+func TestErrorsNameTheLineAndTheCause(t *testing.T) {
+	const firstLine = `{"key":"a","value":"b"}` + "\n"
+	for content, expected := range map[string]string{
+		firstLine + `{"key":"a"}`:                             `line 2: expected one "value"`,
+		firstLine + `{"key":"a","key_base64":"","value":""}`:  `line 2: expected one "key"`,
+		firstLine + `{"key":"","value":"b"}`:                  "line 2: key is empty",
+		firstLine + `{"key":"a","value":{"b":1}}`:             `line 2: field "value" must be a JSON string`,
+		firstLine + `{"key":"a","value":null}`:                `line 2: field "value" must be a JSON string`,
+		firstLine + `{"key":"a","value":"\ud800 and more"}`:   "surrogate",
+		firstLine + "{\"key\":\"caf\xe9\",\"value\":\"\"}":    "invalid UTF-8",
+		firstLine + `{"key":"a","value_base64":"!"}`:          `line 2: field "value_base64"`,
+		firstLine + `{"key":"a","value":"b"},`:                `line 2: unexpected ","`,
+		firstLine + `{"key":"a","val`:                         "line 2: the JSON object is incomplete",
+		firstLine + strings.Repeat("x", jsonl.MaxLineSize+1):  "line 2: longer than the limit",
+		"[\n  " + firstLine + "]":                             "line 1: expected one JSON object on each line",
+		"a,b\n":                                               `line 1: expected JSON Lines, or CSV with a header`,
+		"\x1f\x8b\x08\x00":                                    "the file is binary",
+		"key,value,Key\n":                                     `line 1: the header has two "key" columns`,
+		"title\nkey,value\na,b,c\n":                           "line 3: the row has 3 cells",
+		"key,value\na\n":                                      "line 2: the row has 1 cells and ends before the value",
+		"key,value\n,b\n":                                     "line 2: key is empty",
+		"key,value\na ,b\n":                                   "line 2: key \"a \" starts or ends with white space",
+		"key,value\na,caf\xe9\n":                              "line 2: the value is not UTF-8",
+		"key,value\na,b\nc,\"d\ne,f\n":                        "line 3: extraneous or missing \"",
+		"key,value\na,\"" + strings.Repeat("x\n", 5<<20):      "line 2: the row exceeds the limit",
+		"key,value\na," + strings.Repeat("x", 1<<20+1) + "\n": "line 2: value has 1048577 bytes",
+	} {
+		_, err := readRecords(content)
+		if assert.ErrorContains(t, err, expected) {
+			assert.Contains(t, []pb.Code{pb.Code_CODE_INVALID_ARGUMENT, pb.Code_CODE_TOO_LARGE}, pb.ToError(err).Code, expected)
+		}
+	}
+}
+
+func TestJSONLinesRoundTrip(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		content := rapid.OneOf(rapid.SliceOf(rapid.Byte()), rapid.Map(rapid.String(), func(text string) []byte { return []byte(text) }))
+		key, value := append(content.Draw(t, "key"), 'k'), content.Draw(t, "value")
+		actual, err := readRecords(string(jsonl.AppendRecord(nil, key, value, 1)))
+		require.NoError(t, err)
+		assert.Equal(t, []string{string(key) + "=" + string(value)}, actual)
+	})
+}
+
+func TestLargestRecordIsAccepted(t *testing.T) {
+	actual, err := readRecords(string(jsonl.AppendRecord(nil, make([]byte, limits.MaxKeySize), make([]byte, limits.MaxValueSize), 1)))
+	require.NoError(t, err)
+	assert.Len(t, actual, 1)
+}
+
+func TestReadHolds(t *testing.T) {
+	actual, err := ReadHolds(strings.NewReader("Legal holds\r\nCase;KEY;Prefix\r\ncaf\xe9; a ;\r\n2;;{u1}\r\n;;\r\n3;\"b \";p\r\n4\r\n"))
+	require.NoError(t, err)
+	assert.Equal(t, []Hold{
+		{Key: []byte("a"), LineNumber: 3},
+		{Key: []byte("{u1}"), IsPrefix: true, LineNumber: 4},
+		{Key: []byte("b "), LineNumber: 6},
+		{Key: []byte("p"), IsPrefix: true, LineNumber: 6},
+	}, actual)
+
+	for _, content := range []string{"", "photo/1\nphoto/2\n"} {
+		_, err = ReadHolds(strings.NewReader(content))
+		assert.ErrorContains(t, err, `names a "key" or a "prefix" column`)
+	}
+}
+
+func FuzzRead(f *testing.F) {
+	f.Add([]byte("key,value\n\"a\n\",b\r\n"))
+	f.Add([]byte(`{"key":"a","value_base64":"AA=="}`))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		_, recordErr := readRecords(string(content))
+		_, holdErr := ReadHolds(bytes.NewReader(content))
+		for _, err := range []error{recordErr, holdErr} {
+			if err != nil {
+				assert.Regexp(t, `^line \d+: `, err.Error())
+			}
+		}
+	})
+}
