@@ -1,0 +1,155 @@
+package node
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/replica"
+)
+
+// appliedWrite is a write whose reply waits for the commit of the storage batch.
+type appliedWrite struct {
+	proposal *proposal
+	outcome  replica.Outcome
+}
+
+// applyEntries applies committed entries. It may stop the group.
+func (g *group) applyEntries(entries []*raftpb.Entry, responses []*raftpb.Message) {
+	for _, entry := range entries {
+		if err := g.applyEntry(entry); err != nil {
+			g.abandonBatch(err)
+		}
+		if g.isStopped {
+			return
+		}
+	}
+	g.commitBatch()
+	g.deliverResponses(responses)
+	g.advanceMove()
+}
+
+func (g *group) applyEntry(entry *raftpb.Entry) error {
+	own, isOwn := g.takeInflightCommand(entry)
+	if entry.GetType() != raftpb.EntryNormal {
+		return g.applyConfChange(entry)
+	}
+	command := own.command
+	if !isOwn {
+		command = &pb.Command{}
+		if err := proto.Unmarshal(entry.Data, command); err != nil {
+			return fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
+		}
+	}
+	if command.Split != nil {
+		g.applySplit(entry, command.Split)
+		return nil
+	}
+	for _, p := range own.proposals {
+		g.proposals.applied = append(g.proposals.applied, appliedWrite{proposal: p})
+	}
+	ownWrites := g.proposals.applied[len(g.proposals.applied)-len(own.proposals):]
+	for i, request := range command.Writes {
+		outcome, err := g.state.ApplyWrite(g.node.batch, request, command.Time)
+		if err != nil {
+			return err
+		}
+		if isOwn {
+			ownWrites[i].outcome = outcome
+		}
+		g.load.recordWrite(request)
+	}
+	g.size.writtenSize += int64(len(entry.Data))
+	g.state.SetApplied(entry.GetIndex(), entry.GetTerm())
+	if command.CheckId != 0 {
+		g.commitBatch()
+		g.startChecksum(command.CheckId)
+	}
+	return nil
+}
+
+// commitBatch commits the applied entries with the group's state, and answers their writes.
+func (g *group) commitBatch() {
+	g.state.Store(g.node.batch)
+	if err := g.node.batch.Commit(); err != nil {
+		panic(fatalError{fmt.Errorf("apply entries of partition %d: %w", g.partitionID, err)})
+	}
+	for _, write := range g.proposals.applied {
+		if write.outcome.Rejection != nil {
+			write.proposal.done(nil, write.outcome.Rejection)
+		} else {
+			write.proposal.done(write.outcome.Response, nil)
+		}
+	}
+	g.proposals.applied = deleteFirst(g.proposals.applied, len(g.proposals.applied))
+}
+
+// abandonBatch discards the entries applied since the last commit, which other replicas do apply,
+// and takes the replica out of service.
+func (g *group) abandonBatch(cause error) {
+	g.node.batch = g.node.config.Engine.NewBatch()
+	for _, write := range g.proposals.applied {
+		write.proposal.done(nil, g.newError(pb.Code_CODE_UNAVAILABLE, "the replica failed to apply the write: %v", cause))
+	}
+	g.proposals.applied = nil
+	g.markDamaged(cause)
+}
+
+func (g *group) applyConfChange(entry *raftpb.Entry) error {
+	change, next, previous := &raftpb.ConfChangeV2{}, &pb.Descriptor{}, g.state.Descriptor()
+	if err := proto.Unmarshal(entry.Data, change); err != nil {
+		return fmt.Errorf("decode the configuration change at index %d: %w", entry.GetIndex(), err)
+	}
+	if err := proto.Unmarshal(change.Context, next); err != nil {
+		return fmt.Errorf("decode the descriptor at index %d: %w", entry.GetIndex(), err)
+	}
+	if next.Epoch == previous.Epoch+1 && next.FindMember(g.replicaID) == nil {
+		// The stored descriptor always names this replica, so a restart finds its log.
+		g.commitBatch()
+		g.observeDescriptor(next)
+		return nil
+	}
+	g.state.SetApplied(entry.GetIndex(), entry.GetTerm())
+	if !g.state.ApplyDescriptor(next) {
+		return nil
+	}
+	g.commitBatch()
+	g.raft.ApplyConfChange(change)
+	g.finishDescriptorChange()
+	g.notifyDescriptorWaiters(nil)
+	g.logger.Debug("membership changed", "epoch", next.Epoch, "members", next.Members)
+	for _, member := range previous.Members {
+		if g.isLeader() && next.FindMember(member.ReplicaId) == nil {
+			g.sendControl(member, &pb.ReplicaControl{Kind: &pb.ReplicaControl_Removal{Removal: g.getRoute()}})
+		}
+	}
+	return nil
+}
+
+// applySplit commits both sides in one batch, and shrinks the left side before the right side
+// exists. No view therefore holds the old bounds together with a write from after the split.
+func (g *group) applySplit(entry *raftpb.Entry, split *pb.Split) {
+	n := g.node
+	g.state.SetApplied(entry.GetIndex(), entry.GetTerm())
+	rightState := g.state.ApplySplit(split)
+	if rightState == nil {
+		return
+	}
+	rightState.Store(n.batch)
+	// The right route is published first, so that every rejection by the left side carries it.
+	n.routes.MergeRoutes([]*pb.Route{{Partition: rightState.Descriptor(), LeaderNodeId: g.getRoute().LeaderNodeId, Term: rightState.AppliedTerm()}})
+	g.commitBatch()
+	g.finishDescriptorChange()
+	g.size, g.load = sizeTracker{size: g.size.size / 2, isOutdated: true}, loadTracker{}
+	right := n.newGroup(rightState, g.newSplitFence(entry.GetIndex()))
+	right.size = g.size
+	right.start()
+	if g.isLeader() {
+		n.metrics.splits.Inc()
+		g.logger.Info("partition split", "right_partition", right.partitionID, "position", rightState.Span().Interval.Start)
+		right.campaign()
+	}
+	g.notifyDescriptorWaiters(nil)
+}

@@ -1,0 +1,148 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/replica"
+)
+
+// maxCaughtUpLag is how many committed entries a replica may lack and still take over a vote or
+// the leadership, which delays writes until it has them.
+const maxCaughtUpLag = 64
+
+func (g *group) getProgress() map[uint64]tracker.Progress {
+	progress := make(map[uint64]tracker.Progress, len(g.state.Descriptor().Members))
+	g.raft.WithProgress(func(replicaID uint64, _ raft.ProgressType, follower tracker.Progress) { progress[replicaID] = follower })
+	return progress
+}
+
+// tickLeader ticks Raft, which sends a heartbeat and counts toward the quorum check, if needed.
+func (g *group) tickLeader() {
+	if g.node.isUnfitToLead() {
+		g.handOverLeadership()
+	}
+	needsHeartbeat := g.election.needsHeartbeat || (g.node.tick+g.partitionID)%idleHeartbeatTicks == 0 || g.state.Descriptor().Move != nil
+	if g.election.hasActivity && g.inspectFollowers() {
+		needsHeartbeat = true
+	}
+	if needsHeartbeat {
+		g.election.needsHeartbeat = false
+		g.raft.Tick()
+		g.markDirty()
+	}
+}
+
+// inspectFollowers starts the snapshots that followers need, and reports whether Raft must tick:
+// a live follower has stalled, the quorum is gone, or a leadership transfer may time out.
+func (g *group) inspectFollowers() (needsTick bool) {
+	descriptor, progress, lastIndex := g.state.Descriptor(), g.getProgress(), g.getLastIndex()
+	needsTick = !replica.HasQuorum(descriptor, g.node.isAlive) || g.raft.BasicStatus().LeadTransferee != raft.None
+	g.election.hasActivity = needsTick
+	for _, member := range descriptor.Members {
+		if member.ReplicaId == g.replicaID || !g.node.isAlive(member) {
+			continue
+		}
+		follower, followerLink := progress[member.ReplicaId], g.links[member.ReplicaId]
+		if follower.Next < g.getFirstIndex() && follower.RecentActive {
+			g.sendSnapshot(member)
+		}
+		isProbing := follower.State != tracker.StateReplicate
+		if isProbing || follower.Match < g.election.tickLastIndex && follower.Match == followerLink.tickMatchIndex {
+			needsTick = true
+		}
+		if isProbing || follower.Match < lastIndex {
+			g.election.hasActivity = true
+		}
+		followerLink.tickMatchIndex = follower.Match
+	}
+	g.election.tickLastIndex = lastIndex
+	return needsTick
+}
+
+// isCaughtUp reports whether member is alive, follows this leader and has nearly all its entries.
+func (g *group) isCaughtUp(member *pb.Member, progress map[uint64]tracker.Progress) bool {
+	follower := progress[member.ReplicaId]
+	return g.node.isAlive(member) && follower.State == tracker.StateReplicate && follower.Match+maxCaughtUpLag >= g.state.AppliedIndex()
+}
+
+func (n *Node) isUnfitToLead() bool { return n.isDraining || n.isSyncStalled() }
+
+// handOverLeadership starts a transfer to a voter that stays in the group and has caught up. It
+// prefers the one that a move adds, so that moves keep the balance of leaders. It reports whether
+// a transfer is in progress.
+func (g *group) handOverLeadership() bool {
+	if g.raft.BasicStatus().LeadTransferee != raft.None {
+		return true
+	}
+	progress := g.getProgress()
+	var candidates []*pb.Member
+	for _, voter := range g.state.Descriptor().ListVoters() {
+		switch {
+		case voter.ReplicaId == g.replicaID || voter.Role == pb.Role_ROLE_OUTGOING_VOTER || !g.isCaughtUp(voter, progress):
+		case voter.Role == pb.Role_ROLE_INCOMING_VOTER:
+			g.transferLeadership(voter)
+			return true
+		default:
+			candidates = append(candidates, voter)
+		}
+	}
+	if len(candidates) > 0 {
+		// Each attempt and each partition picks another candidate.
+		g.node.lastID++
+		g.transferLeadership(candidates[(g.node.lastID+g.node.tick)%uint64(len(candidates))])
+	}
+	return len(candidates) > 0
+}
+
+func (g *group) transferLeadership(target *pb.Member) {
+	g.raft.TransferLeader(target.ReplicaId)
+	g.election.hasActivity = true
+	g.markDirty()
+}
+
+// transferLeader starts a transfer of a partition's leadership. The directory shows the result.
+func (n *Node) transferLeader(ctx context.Context, request *pb.TransferLeaderRequest) (*pb.Empty, error) {
+	return callGroup(ctx, n, request.PartitionId, func(g *group, done func(*pb.Empty, error)) {
+		target := g.state.Descriptor().FindMemberOnNode(request.NodeId)
+		switch {
+		case !g.isLeader():
+			done(nil, g.newNotLeaderError())
+		case target == nil || target.Role != pb.Role_ROLE_VOTER:
+			done(nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "partition %d has no voter on node %d", g.partitionID, request.NodeId))
+		case !g.isCaughtUp(target, g.getProgress()):
+			done(nil, g.newError(pb.Code_CODE_UNAVAILABLE, "the replica on node %d has not caught up", request.NodeId))
+		default:
+			g.transferLeadership(target)
+			done(&pb.Empty{}, nil)
+		}
+	})
+}
+
+// Drain hands over every leadership that has a successor, and waits for the writes in progress.
+// The node does not campaign afterwards.
+func (n *Node) Drain(ctx context.Context) {
+	ticker := time.NewTicker(tickInterval / 5)
+	defer ticker.Stop()
+	for queryLoop(n, n.advanceDrain) {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+	}
+}
+
+func (n *Node) advanceDrain() (isInProgress bool) {
+	n.isDraining = true
+	for _, g := range n.groups.running {
+		if g.isLeader() && g.handOverLeadership() || len(g.proposals.inflight) > 0 {
+			isInProgress = true
+		}
+	}
+	return isInProgress
+}

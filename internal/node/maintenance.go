@@ -1,0 +1,115 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/telwick/telwick/internal/replica"
+	"github.com/telwick/telwick/internal/storage"
+)
+
+// sizeRefreshTicks is how often a group that takes few writes has its size estimated.
+const sizeRefreshTicks = 10 * ticksPerSecond
+
+// sizeTracker decides when a group's size is estimated, so that an idle group costs nothing.
+type sizeTracker struct {
+	size int64
+	// writtenSize is the size of the entries applied since estimateTick.
+	writtenSize  int64
+	estimateTick uint64
+	isOutdated   bool
+	isSplitting  bool
+}
+
+func (t *sizeTracker) needsEstimate(tick uint64) bool {
+	return t.isOutdated || t.writtenSize > t.size/16 || t.writtenSize > 0 && tick-t.estimateTick >= sizeRefreshTicks
+}
+
+// runMaintenance does the periodic work that reads or flushes storage, outside the loop.
+func (n *Node) runMaintenance() {
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	hasOrphanedLogs := true
+	for second := 1; ; second++ {
+		select {
+		case <-n.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		if err := n.reclaimLog(); err != nil {
+			n.fail(fmt.Errorf("truncate the Raft log: %w", err))
+			return
+		}
+		n.updateSizes()
+		if second%loadWindowSeconds == 0 {
+			n.post(n.endLoadWindow)
+			hasOrphanedLogs = hasOrphanedLogs && !queryLoop(n, n.dropOrphanedLogs)
+		}
+	}
+}
+
+// reclaimLog frees log space, and flushes storage only if what is already durable is not enough.
+func (n *Node) reclaimLog() error {
+	if !queryLoop(n, n.config.Log.Reclaim) {
+		return nil
+	}
+	if err := n.updateDurableIndexes(); err != nil || !queryLoop(n, n.config.Log.Reclaim) {
+		return err
+	}
+	if err := n.config.Engine.Flush(); err != nil {
+		return err
+	}
+	return n.updateDurableIndexes()
+}
+
+func (n *Node) updateDurableIndexes() error {
+	// The groups are listed first, so that no group gets the index of the one that it replaced.
+	groups := queryLoop(n, n.groups.listRunning)
+	indexes, err := replica.ReadDurableIndexes(n.config.Engine)
+	if err != nil {
+		return err
+	}
+	n.post(func() {
+		for _, g := range groups {
+			if index, ok := indexes[g.partitionID]; ok && !g.isStopped {
+				g.log.SetDurableApplied(index)
+			}
+		}
+	})
+	return nil
+}
+
+// updateSizes estimates the sizes that may have changed, and splits partitions that are too large.
+func (n *Node) updateSizes() {
+	for g, span := range queryLoop(n, n.takeSpansToEstimate) {
+		size, err := n.config.Engine.EstimateSize(span)
+		n.post(func() {
+			switch {
+			case err != nil:
+				g.markDamaged(err)
+			case !g.isStopped && g.state.Span() == span:
+				g.size.size = size
+				g.splitIfTooLarge()
+			}
+		})
+	}
+}
+
+func (n *Node) takeSpansToEstimate() map[*group]storage.Span {
+	spans := map[*group]storage.Span{}
+	for _, g := range n.groups.running {
+		if g.size.needsEstimate(n.tick) {
+			spans[g] = g.state.Span()
+			g.size.isOutdated, g.size.writtenSize, g.size.estimateTick = false, 0, n.tick
+		} else {
+			g.splitIfTooLarge()
+		}
+	}
+	return spans
+}
+
+func (g *group) splitIfTooLarge() {
+	if g.isLeader() && g.size.size > g.node.config.Cluster.GetSplitSize() {
+		g.startSplit(nil)
+	}
+}

@@ -1,0 +1,182 @@
+// Package node runs the replicas of one node: their Raft groups, reads, splits, moves and repair.
+//
+// One event loop owns every group, so groups need no locks, and messages, syncs and replies are
+// batched across partitions. The loop does no network or log I/O itself. Timers count the loop's
+// ticks and affect only liveness: no safety property depends on a clock.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/telwick/telwick/internal/admission"
+	"github.com/telwick/telwick/internal/directory"
+	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/raftlog"
+	"github.com/telwick/telwick/internal/storage"
+	"github.com/telwick/telwick/internal/transport"
+	"github.com/telwick/telwick/internal/wire"
+	"github.com/telwick/telwick/position"
+)
+
+// Cluster is what a node knows about the other nodes. Its methods are cheap and thread-safe.
+type Cluster interface {
+	FindAddress(nodeID uint64) (string, bool)
+	// IsLost reports whether the node's disk is known never to return.
+	IsLost(nodeID uint64) bool
+	// FindRoutes returns the directory's routes for the data partitions that overlap interval.
+	FindRoutes(interval position.Interval) []*pb.Route
+	GetSplitSize() int64
+	IsBalancerOn() bool
+	// GetCheckInterval returns the period of each partition's background replica comparison.
+	GetCheckInterval() time.Duration
+}
+
+// Config holds a node's dependencies. The caller closes them after the node.
+type Config struct {
+	NodeID    uint64
+	Engine    *storage.Engine
+	Log       *raftlog.Log
+	Dialer    *wire.Dialer
+	Pool      *wire.Pool
+	Scheduler *admission.Scheduler
+	Cluster   Cluster
+	// IsDiskFull reports whether to refuse puts and snapshots. It must be cheap.
+	IsDiskFull func() bool
+	// OnFatal is called once if the node stops because its log or its store failed. It must not block.
+	OnFatal func(error)
+	// Now stamps log entries. It defaults to time.Now.
+	Now func() time.Time
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+	Logger  *slog.Logger
+}
+
+// Node is the set of replicas on one node.
+type Node struct {
+	config    Config
+	server    *wire.Server
+	transport *transport.Transport
+	metrics   *metrics
+	// routes holds the newest routes of the partitions that are or were on this node.
+	routes *directory.Table
+	// nonce distinguishes this process's probes and read barriers from those before a restart.
+	nonce uint64
+
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	events     chan func()
+	changes    chan struct{}
+
+	pendingWriteSize atomic.Int64
+	// systemTerm is the term in which this node leads the system partition, or 0.
+	systemTerm atomic.Uint64
+
+	// The event loop owns the remaining fields.
+	tick        uint64
+	groups      groupSet
+	dirtyGroups []*group
+	peers       peerSet
+	syncer      syncer
+	batch       *storage.Batch
+	// lastID numbers proposals and read barriers.
+	lastID uint64
+	// earlyVotes holds, by partition, a vote request that arrived before the replica could answer.
+	earlyVotes map[uint64]receivedEnvelope
+	snapshots  snapshotSet
+	checks     map[uint64]*check
+	alarms     []string
+	isDraining bool
+}
+
+var errStopped = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node is stopping")
+
+// Start loads the node's replicas and serves them on server.
+func Start(config Config, server *wire.Server) (*Node, error) {
+	if config.Now == nil {
+		config.Now = time.Now
+	}
+	n := &Node{
+		config:     config,
+		server:     server,
+		metrics:    newMetrics(config.Metrics),
+		routes:     directory.New(),
+		nonce:      rand.Uint64(),
+		events:     make(chan func(), maxQueuedEvents),
+		changes:    make(chan struct{}, 1),
+		groups:     newGroupSet(),
+		peers:      peerSet{byID: map[uint64]*peer{}},
+		syncer:     syncer{requests: make(chan struct{}, 1)},
+		batch:      config.Engine.NewBatch(),
+		earlyVotes: map[uint64]receivedEnvelope{},
+		snapshots:  snapshotSet{incoming: map[uint64]*pb.Descriptor{}},
+		checks:     map[uint64]*check{},
+	}
+	n.ctx, n.cancel = context.WithCancelCause(context.Background())
+	n.transport = transport.New(transport.Config{
+		Dialer: config.Dialer, FindAddress: config.Cluster.FindAddress, Handler: transportHandler{n}, Logger: config.Logger,
+	})
+	if err := catchFatalError(n.loadGroups); err != nil {
+		n.Close()
+		return nil, fmt.Errorf("load replicas: %w", err)
+	}
+	n.goroutines.Go(n.runLoop)
+	n.goroutines.Go(n.runSyncer)
+	n.goroutines.Go(n.runMaintenance)
+	n.goroutines.Go(n.runBackgroundChecks)
+	n.transport.Register(server)
+	n.registerHandlers()
+	return n, nil
+}
+
+// Close stops the node. Requests in progress fail with a retryable error.
+func (n *Node) Close() {
+	n.cancel(errStopped)
+	n.goroutines.Wait()
+	n.transport.Close()
+}
+
+// fail stops the node after an error of its log or its store.
+func (n *Node) fail(err error) {
+	n.cancel(err)
+	if errors.Is(context.Cause(n.ctx), err) {
+		n.config.OnFatal(err)
+	}
+}
+
+// fatalError carries a log or store failure out of Raft's callbacks, which cannot return one.
+type fatalError struct{ error }
+
+func catchFatalError(run func() error) (err error) {
+	defer func() {
+		switch recovered := recover().(type) {
+		case nil:
+		case fatalError:
+			err = recovered.error
+		default:
+			panic(recovered)
+		}
+	}()
+	return run()
+}
+
+// Changes signals that a descriptor or a leader has changed. It has one consumer.
+func (n *Node) Changes() <-chan struct{} { return n.changes }
+
+// findTarget returns where to call nodeID.
+func (n *Node) findTarget(nodeID uint64) (wire.Target, error) {
+	address, ok := n.config.Cluster.FindAddress(nodeID)
+	if !ok {
+		return wire.Target{}, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node %d has no known address", nodeID)
+	}
+	return wire.Target{Address: address, NodeID: nodeID}, nil
+}

@@ -1,0 +1,55 @@
+package node
+
+import (
+	"context"
+	"slices"
+
+	"github.com/telwick/telwick/internal/pb"
+)
+
+func (g *group) buildReport() *pb.ReplicaReport {
+	last := g.getLastEntryID()
+	report := &pb.ReplicaReport{
+		Route:                   g.getRoute(),
+		IsLeader:                g.isLeader(),
+		Size:                    uint64(g.size.size),
+		WritesPerSecond:         g.load.writesPerSecond,
+		ScannedRecordsPerSecond: g.load.scannedRecordsPerSecond,
+		IsRecovering:            g.isRecovering(),
+		AppliedIndex:            g.state.AppliedIndex(),
+		LastIndex:               last.index,
+		LastTerm:                last.term,
+	}
+	if g.fence.stage == fenceProbing {
+		report.AwaitedNodeIds = g.listAwaitedNodes()
+	}
+	return report
+}
+
+func (n *Node) getReplica(ctx context.Context, request *pb.PartitionRequest) (*pb.ReplicaReport, error) {
+	return callGroup(ctx, n, request.PartitionId, func(g *group, done func(*pb.ReplicaReport, error)) { done(g.buildReport(), nil) })
+}
+
+// ListReplicas reports on each replica that is in service or recovering.
+func (n *Node) ListReplicas() []*pb.ReplicaReport {
+	return queryLoop(n, func() []*pb.ReplicaReport {
+		reports := make([]*pb.ReplicaReport, 0, len(n.groups.running))
+		for _, g := range n.groups.running {
+			reports = append(reports, g.buildReport())
+		}
+		return reports
+	})
+}
+
+// ListAlarms returns the recent events since the start that need an operator's attention.
+func (n *Node) ListAlarms() []string {
+	return queryLoop(n, func() []string { return slices.Clone(n.alarms) })
+}
+
+// IsReady reports whether the node runs and no replica is recovering, so that another node may
+// stop without any partition having to wait.
+func (n *Node) IsReady() bool {
+	return queryLoop(n, func() bool {
+		return !n.isDraining && !slices.ContainsFunc(n.groups.listRunning(), (*group).isRecovering)
+	})
+}

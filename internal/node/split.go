@@ -1,0 +1,179 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/replica"
+	"github.com/telwick/telwick/position"
+)
+
+// A new partition's ID is random, so that a split needs no other node. It is below 2^53, which
+// every JSON parser reads exactly, and above the IDs of a cluster's first partitions.
+const (
+	minSplitPartitionID = 1 << 32
+	maxSplitPartitionID = 1 << 53
+)
+
+func (n *Node) split(ctx context.Context, request *pb.SplitRequest) (*pb.SplitResponse, error) {
+	split := &pb.Split{Epoch: request.Epoch, Position: request.Position, RightPartitionId: minSplitPartitionID + rand.Uint64N(maxSplitPartitionID-minSplitPartitionID)}
+	if len(split.Position) == 0 {
+		median, err := n.findMedian(ctx, request)
+		if err != nil {
+			return nil, err
+		}
+		split.Position = median.Encode()
+	}
+	return callGroup(ctx, n, request.PartitionId, func(g *group, done func(*pb.SplitResponse, error)) {
+		if err := g.proposeSplit(split); err != nil {
+			done(nil, err)
+			return
+		}
+		g.waitForChange(func(left *pb.Descriptor) bool { return bytes.Equal(left.End, split.Position) }, func(err error) {
+			done(&pb.SplitResponse{Left: g.getRoute(), Right: n.routes.Locate(g.state.Span().Interval.End)}, err)
+		})
+	})
+}
+
+func (g *group) proposeSplit(split *pb.Split) error {
+	if err := g.checkChangeRequest(split.Epoch); err != nil {
+		return err
+	}
+	if err := replica.ValidateSplit(g.state.Descriptor(), split.Position); err != nil {
+		return err
+	}
+	return g.proposeUntracked(&pb.Command{Split: split})
+}
+
+// proposeUntracked proposes a command whose effect the caller waits for by other means.
+func (g *group) proposeUntracked(command *pb.Command) error {
+	if g.raft.Propose(pb.Marshal(command)) != nil {
+		return g.newNotLeaderError()
+	}
+	g.markDirty()
+	return nil
+}
+
+// findMedian returns the median of the partition's records, or of its hashes if it has too few.
+func (n *Node) findMedian(ctx context.Context, request *pb.SplitRequest) (position.Position, error) {
+	var interval position.Interval
+	reader, err := callGroup(ctx, n, request.PartitionId, func(g *group, done func(*Reader, error)) {
+		interval = g.state.Span().Interval
+		done(&Reader{node: n, group: g}, g.checkChangeRequest(request.Epoch))
+	})
+	if err != nil {
+		return position.Position{}, err
+	}
+	view, _, err := reader.openView(interval)
+	if err != nil {
+		return position.Position{}, err
+	}
+	median, isFound, err := view.FindMedian()
+	if err = errors.Join(err, view.Close()); err != nil {
+		return position.Position{}, reader.reportReadError(err)
+	}
+	if !isFound {
+		if median, isFound = interval.FindMidpoint(); !isFound {
+			return position.Position{}, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "partition %d, %v, has too few records to split", request.PartitionId, interval)
+		}
+	}
+	return median, nil
+}
+
+const (
+	loadWindowSeconds = 5
+	loadSampleCount   = 32
+	// A partition is split by load if, for two windows, it takes at least hotOperationRate and
+	// hotShare of its node's operations. Evenly spread load therefore splits nothing.
+	hotOperationRate = 500
+	hotShare         = 0.6
+	hotWindowCount   = 2
+)
+
+// loadTracker counts a group's operations in the current window, and samples their positions.
+type loadTracker struct {
+	operationCount, writeCount int
+	// samples is a reservoir over requestCount requests.
+	samples      []position.Position
+	requestCount int
+	hotCount     int
+
+	writesPerSecond, scannedRecordsPerSecond float32
+}
+
+func (t *loadTracker) recordWrite(request *pb.WriteRequest) {
+	t.writeCount += len(request.Mutations)
+	t.recordOperations(len(request.Mutations), func() position.Position {
+		return position.OfKey(request.Mutations[rand.IntN(len(request.Mutations))].Key)
+	})
+}
+
+func (t *loadTracker) recordOperations(count int, getPosition func() position.Position) {
+	t.operationCount += count
+	t.requestCount++
+	if len(t.samples) < loadSampleCount {
+		t.samples = append(t.samples, getPosition())
+	} else if index := rand.IntN(t.requestCount); index < loadSampleCount {
+		t.samples[index] = getPosition()
+	}
+}
+
+// findSplitPosition returns a bound with at least a quarter of the samples on each side. One hot
+// key has none, and splitting would not spread its load.
+func (t *loadTracker) findSplitPosition() (position.Position, bool) {
+	if len(t.samples) < loadSampleCount {
+		return position.Position{}, false
+	}
+	slices.SortFunc(t.samples, position.Position.Compare)
+	for distance := range loadSampleCount/4 + 1 {
+		for _, index := range []int{loadSampleCount/2 - distance, loadSampleCount/2 + distance} {
+			if t.samples[index-1] != t.samples[index] {
+				return position.FindSeparator(t.samples[index-1], t.samples[index]), true
+			}
+		}
+	}
+	return position.Position{}, false
+}
+
+// endLoadWindow updates each group's rates, and splits the partition that dominates the node.
+func (n *Node) endLoadWindow() {
+	totalCount := 0
+	for _, g := range n.groups.running {
+		totalCount += g.load.operationCount
+	}
+	for _, g := range n.groups.running {
+		load := &g.load
+		load.hotCount++
+		if load.operationCount < hotOperationRate*loadWindowSeconds || float64(load.operationCount) < hotShare*float64(totalCount) {
+			load.hotCount = 0
+		}
+		if load.hotCount >= hotWindowCount && g.isLeader() && n.config.Cluster.IsBalancerOn() {
+			if bound, ok := load.findSplitPosition(); ok {
+				n.metrics.loadSplits.Inc()
+				g.startSplit(bound.Encode())
+			}
+		}
+		load.writesPerSecond = (load.writesPerSecond + float32(load.writeCount)/loadWindowSeconds) / 2
+		load.scannedRecordsPerSecond = (load.scannedRecordsPerSecond + float32(g.scannedRecordCount.Swap(0))/loadWindowSeconds) / 2
+		load.operationCount, load.writeCount, load.requestCount, load.samples = 0, 0, 0, load.samples[:0]
+	}
+}
+
+// startSplit splits the partition in the background, at encodedPosition or, if empty, the median.
+func (g *group) startSplit(encodedPosition []byte) {
+	n, descriptor := g.node, g.state.Descriptor()
+	if g.size.isSplitting || descriptor.IsSystem() || descriptor.Move != nil {
+		return
+	}
+	g.size.isSplitting = true
+	n.goroutines.Go(func() {
+		if _, err := n.split(n.ctx, &pb.SplitRequest{PartitionId: g.partitionID, Epoch: descriptor.Epoch, Position: encodedPosition}); err != nil {
+			g.logger.Debug("automatic split failed", "error", err)
+		}
+		n.post(func() { g.size.isSplitting = false })
+	})
+}
