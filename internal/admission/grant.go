@@ -32,3 +32,9 @@ func (g *Grant) Shrink(size int64) {
 
 // Release returns the rest of the grant. Further calls have no effect.
 func (g *Grant) Release() { g.Shrink(0) }
+
+// IsMemoryContended reports whether a request is waiting for the memory budget.
+func (s *Scheduler) IsMemoryContended() bool {
+	_, waiterCount := s.memory.getUsage()
+	return waiterCount > 0
+}

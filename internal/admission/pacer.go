@@ -2,39 +2,174 @@ package admission
 
 import (
 	"context"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
 )
 
 const (
-	latencyTarget = 10 * time.Millisecond
-	minSendRate   = 64 << 20
-	maxSendRate   = 8 << 30
-	sendBurstSize = 1 << 20
+	// controlInterval is the shortest time between two changes of the send rate.
+	controlInterval = 50 * time.Millisecond
+	// slowWriteLatency leaves time for the client's own round trip within the 10 ms target.
+	slowWriteLatency = 7 * time.Millisecond
+	// queueingThreshold is the extra round-trip time above which bulk data may be delaying writes.
+	queueingThreshold = time.Millisecond
+	// standingQueueThreshold is the extra round-trip time that proves the link to be saturated.
+	standingQueueThreshold = 10 * time.Millisecond
+
+	// MinSendRate is the lowest limit on bulk sends, in bytes per second.
+	MinSendRate = 1 << 20
+	// minLinkShare is the part of the link's measured capacity that bulk sends always keep.
+	minLinkShare = 0.25
+	// initialSendRate grows within a second to what the link carries.
+	initialSendRate = 32 << 20
+
+	// burstDuration exceeds the resolution of timers, so that a paced sender reaches its rate.
+	burstDuration = 1500 * time.Microsecond
+	minBurstSize  = 32 << 10
+
+	maxDelaySamples = 32
 )
 
-// pacer limits the rate of bulk sends: a slow write lowers it, and a fast one raises it.
+// pacer limits the rate of a node's bulk sends, so that they build no queue ahead of writes.
 type pacer struct {
 	limiter *rate.Limiter
+
+	writeCount, slowWriteCount atomic.Int64
+
+	mu            sync.Mutex
+	controller    rateController
+	intervalStart time.Time
+	sentSize      int64
+	wasLimited    bool
+	delays        []time.Duration
 }
 
-func newPacer() *pacer { return &pacer{limiter: rate.NewLimiter(maxSendRate, sendBurstSize)} }
+func newPacer() *pacer {
+	p := &pacer{controller: newRateController(), intervalStart: time.Now()}
+	p.limiter = rate.NewLimiter(initialSendRate, computeBurstSize(initialSendRate))
+	return p
+}
 
+func computeBurstSize(sendRate float64) int {
+	return max(int(sendRate*burstDuration.Seconds()), minBurstSize)
+}
+
+// wait takes size bytes from the token bucket, a burst at a time.
 func (p *pacer) wait(ctx context.Context, size int) error {
-	for ; size > 0; size -= sendBurstSize {
-		if err := p.limiter.WaitN(ctx, min(size, sendBurstSize)); err != nil {
-			return err
+	for size > 0 {
+		step := min(size, p.limiter.Burst())
+		reservation := p.limiter.ReserveN(time.Now(), step)
+		if !reservation.OK() {
+			continue // The burst has just shrunk.
 		}
+		delay := reservation.Delay()
+		if delay > 0 {
+			select {
+			case <-time.After(delay):
+			case <-ctx.Done():
+				reservation.Cancel()
+				return ctx.Err()
+			}
+		}
+		p.countSent(step, delay > 0 || step < size)
+		size -= step
 	}
-	return nil
+	return ctx.Err()
 }
 
-func (p *pacer) observe(latency time.Duration) {
-	limit := p.limiter.Limit()
-	if latency > latencyTarget {
-		p.limiter.SetLimit(max(limit*0.95, minSendRate))
-	} else if limit < maxSendRate {
-		p.limiter.SetLimit(limit * 1.001)
+// tryTake takes size bytes from the token bucket if it has them.
+func (p *pacer) tryTake(size int) bool {
+	if !p.limiter.AllowN(time.Now(), size) {
+		return false
 	}
+	p.countSent(size, false)
+	return true
+}
+
+func (p *pacer) observeWrite(latency time.Duration) {
+	p.writeCount.Add(1)
+	if latency > slowWriteLatency {
+		p.slowWriteCount.Add(1)
+	}
+}
+
+func (p *pacer) observeDelay(delay time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.delays) < maxDelaySamples {
+		p.delays = append(p.delays, delay)
+	}
+}
+
+// countSent also runs the controller when an interval has passed, so an idle node has no timer.
+func (p *pacer) countSent(size int, isLimited bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.sentSize += int64(size)
+	p.wasLimited = p.wasLimited || isLimited
+	now := time.Now()
+	elapsed := now.Sub(p.intervalStart)
+	if elapsed < controlInterval {
+		return
+	}
+	sample := intervalSample{
+		duration: elapsed, sentRate: float64(p.sentSize) / elapsed.Seconds(), wasLimited: p.wasLimited,
+		writeCount: p.writeCount.Swap(0), slowWriteCount: p.slowWriteCount.Swap(0),
+	}
+	if len(p.delays) > 0 {
+		// A queue at this node delays every connection, and one at a client only some.
+		slices.Sort(p.delays)
+		sample.queueingDelay = p.delays[len(p.delays)/4]
+	}
+	p.intervalStart, p.sentSize, p.wasLimited, p.delays = now, 0, false, p.delays[:0]
+	p.controller.update(sample)
+	p.limiter.SetLimitAt(now, rate.Limit(p.controller.limit))
+	p.limiter.SetBurstAt(now, computeBurstSize(p.controller.limit))
+}
+
+// intervalSample is what the pacer observed since the last change of its limit.
+type intervalSample struct {
+	duration                   time.Duration
+	sentRate                   float64
+	wasLimited                 bool
+	writeCount, slowWriteCount int64
+	queueingDelay              time.Duration
+}
+
+// rateController chooses the limit on bulk sends. It lowers the limit only when writes are slow
+// and bulk connections see a queue, so a slow disk alone throttles nothing.
+type rateController struct {
+	limit float64
+	// capacity is the highest recent rate that left no standing queue.
+	capacity float64
+	// uncongestedTime is the time since the last decrease.
+	uncongestedTime time.Duration
+}
+
+func newRateController() rateController {
+	return rateController{limit: initialSendRate, uncongestedTime: time.Minute}
+}
+
+func (c *rateController) update(s intervalSample) {
+	isCongested := s.slowWriteCount > 0 && s.queueingDelay > queueingThreshold
+	switch {
+	case isCongested && s.queueingDelay > standingQueueThreshold:
+		c.limit = max(min(c.limit, s.sentRate)*0.8, c.limit/2)
+		c.capacity = min(c.capacity, c.limit)
+	case isCongested:
+		c.limit *= 0.98 - 0.2*float64(s.slowWriteCount)/float64(max(s.writeCount, s.slowWriteCount))
+	case s.wasLimited:
+		c.capacity = max(c.capacity, s.sentRate)
+		// Growth is slow just after congestion, and doubles every two seconds without it.
+		c.limit *= 1 + min(0.002*math.Exp2(c.uncongestedTime.Seconds()/2), 0.3)
+	}
+	if c.uncongestedTime = min(c.uncongestedTime+s.duration, time.Minute); isCongested {
+		c.uncongestedTime = 0
+	}
+	c.limit = max(c.limit, min(c.capacity*minLinkShare, initialSendRate), MinSendRate)
 }

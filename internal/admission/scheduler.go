@@ -1,17 +1,21 @@
 // Package admission schedules a node's background work (pages, repair, compaction and replica
 // checks) so that it does not delay writes. It bounds the memory of pages, runs CPU and disk work
-// in short slices, and paces bulk sends by the latency that writes observe.
+// in short slices between which all foreground work runs, and paces bulk sends below the capacity
+// of the link.
 package admission
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
+	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/telwick/telwick/internal/pb"
 )
 
-// Class is a kind of background work. Classes with waiting work share the node equally.
+// Class is a kind of background work. Classes with waiting work take turns.
 type Class uint8
 
 // The classes of background work.
@@ -20,10 +24,16 @@ const (
 	ClassRepair
 	ClassCompaction
 	ClassCheck
+	classCount
 )
+
+func (c Class) String() string { return [classCount]string{"page", "repair", "compaction", "check"}[c] }
 
 // DefaultMemoryBudget applies when Config.MemoryBudget is 0.
 const DefaultMemoryBudget = 32 << 20
+
+// maxSendStepSize takes about one yieldInterval to read, encrypt and write.
+const maxSendStepSize = 256 << 10
 
 // ErrClosed is returned by calls that wait when or after the scheduler closes. It is retryable.
 var ErrClosed = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node is shutting down")
@@ -32,56 +42,79 @@ var ErrClosed = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node is shutting down")
 type Config struct {
 	// MemoryBudget bounds the bytes of pages that are being built or sent.
 	MemoryBudget int64
-	Logger       *slog.Logger
+	// YieldsToNetwork makes the runtime poll its sockets between slices, through a descriptor of
+	// the operating system. Set it on a real network, and not in a simulation.
+	YieldsToNetwork bool
+	Logger          *slog.Logger
 }
 
 // Scheduler admits all background work of one node. It is safe for concurrent use.
 type Scheduler struct {
 	memory *fairSemaphore
-	slices *fairSemaphore
-	pacer  *pacer
+	// slices has one unit for each element of workers.
+	slices   *fairSemaphore
+	workers  chan *worker
+	yielders []*yielder
+	// senders admits one caller at a time to the pacer.
+	senders   *fairSemaphore
+	pacer     *pacer
+	busyTimes [classCount]atomic.Int64
 }
 
-// New returns a scheduler, which the caller must close.
+// New returns a scheduler, which the caller must close. It runs slices on all processors but one.
 func New(config Config) *Scheduler {
-	if config.MemoryBudget <= 0 {
-		config.MemoryBudget = DefaultMemoryBudget
+	workerCount := max(runtime.GOMAXPROCS(0)-1, 1)
+	s := &Scheduler{
+		memory:  newFairSemaphore(cmp.Or(config.MemoryBudget, DefaultMemoryBudget), maxWaitingPages),
+		slices:  newFairSemaphore(int64(workerCount), maxWaitingSlices),
+		workers: make(chan *worker, workerCount),
+		senders: newFairSemaphore(1, maxWaitingSlices),
+		pacer:   newPacer(),
 	}
-	return &Scheduler{
-		memory: newFairSemaphore(config.MemoryBudget, maxWaitingPages),
-		slices: newFairSemaphore(1, maxWaitingSlices),
-		pacer:  newPacer(),
+	for range workerCount {
+		w := &worker{}
+		if config.YieldsToNetwork {
+			var err error
+			if w.yielder, err = newYielder(); err != nil {
+				cmp.Or(config.Logger, slog.Default()).Warn("background work cannot yield to the network, and may delay writes", "error", err)
+			} else {
+				s.yielders = append(s.yielders, w.yielder)
+			}
+		}
+		s.workers <- w
 	}
+	return s
 }
 
 // Close fails all waiting and later calls with ErrClosed.
 func (s *Scheduler) Close() {
 	s.memory.close()
 	s.slices.close()
-}
-
-// maxWaitingSlices exceeds the number of goroutines that can call Run: the memory budget bounds
-// those that build pages, and each other class has a few.
-const maxWaitingSlices = 1 << 16
-
-// Run calls slice, about 1 ms of CPU or disk work, at background priority and waits for it. If it
-// returns an error, slice was not called. slice may run on another goroutine. It must not call
-// Run, or wait for the network or for other background work.
-func (s *Scheduler) Run(ctx context.Context, class Class, slice func()) error {
-	if err := s.slices.acquire(ctx, uint64(class), 1); err != nil {
-		return err
+	s.senders.close()
+	for _, y := range s.yielders {
+		y.close()
 	}
-	defer s.slices.release(1)
-	slice()
-	return nil
 }
 
 // WaitToSend waits until the node may send size bytes of bulk data.
-func (s *Scheduler) WaitToSend(ctx context.Context, _ Class, size int) error {
+func (s *Scheduler) WaitToSend(ctx context.Context, class Class, size int) error {
+	if err := s.senders.acquire(ctx, uint64(class), 1); err != nil {
+		return err
+	}
+	defer s.senders.release(1)
 	return s.pacer.wait(ctx, size)
 }
 
+// TryToSend is WaitToSend if that would not wait, and otherwise reports false.
+func (s *Scheduler) TryToSend(size int) bool { return s.pacer.tryTake(size) }
+
+// GetSendStepSize returns how many bytes to send at a time, so that one step fills neither the
+// link nor the CPU for long.
+func (s *Scheduler) GetSendStepSize() int { return min(s.pacer.limiter.Burst(), maxSendStepSize) }
+
 // ObserveForeground reports the latency of one write.
-func (s *Scheduler) ObserveForeground(latency time.Duration) {
-	s.pacer.observe(latency)
-}
+func (s *Scheduler) ObserveForeground(latency time.Duration) { s.pacer.observeWrite(latency) }
+
+// ObserveQueueingDelay reports by how much the round-trip time of a connection that is sending
+// bulk data exceeds its minimum. Without such reports, sends are not slowed.
+func (s *Scheduler) ObserveQueueingDelay(delay time.Duration) { s.pacer.observeDelay(delay) }

@@ -156,3 +156,9 @@ func (s *fairSemaphore) close() {
 		s.dequeueLocked(s.queues[0], 0).result <- ErrClosed
 	}
 }
+
+func (s *fairSemaphore) getUsage() (used int64, waiterCount int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.used, s.waiterCount
+}

@@ -1,0 +1,56 @@
+package admission
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// maxWaitingSlices exceeds the number of goroutines that can call Run: the memory budget
+	// bounds those that serve pages, and each other class has a few.
+	maxWaitingSlices = 1 << 16
+	// yieldInterval is the background work after which foreground work gets the CPU. A write waits
+	// for it, and for the rest of a slice, at each of about five wakeups.
+	yieldInterval = 250 * time.Microsecond
+)
+
+// worker is the right to run slices on one core.
+type worker struct {
+	// yielder is nil unless Config.YieldsToNetwork is set.
+	yielder *yielder
+	// busyTime is the background work since the last yield.
+	busyTime time.Duration
+}
+
+// Run calls slice, at most about 1 ms of CPU or disk work, at background priority. If it returns an
+// error, slice was not called. slice must not call Run, or wait for the network or for other
+// background work.
+func (s *Scheduler) Run(ctx context.Context, class Class, slice func()) error {
+	return s.RunSteps(ctx, class, func() bool {
+		slice()
+		return false
+	})
+}
+
+// RunSteps is Run for work whose steps share data in the CPU's caches: it calls step until that
+// returns false, and lets foreground work, but no other background work, run between the calls.
+// All steps together should take a few milliseconds at most.
+func (s *Scheduler) RunSteps(ctx context.Context, class Class, step func() (hasMore bool)) error {
+	if err := s.slices.acquire(ctx, uint64(class), 1); err != nil {
+		return err
+	}
+	defer s.slices.release(1)
+	w := <-s.workers
+	defer func() { s.workers <- w }()
+	for hasMore := true; hasMore; {
+		start := time.Now()
+		hasMore = step()
+		elapsed := time.Since(start)
+		s.busyTimes[class].Add(int64(elapsed))
+		if w.busyTime += elapsed; w.busyTime >= yieldInterval && w.yielder != nil {
+			w.busyTime = 0
+			w.yielder.yield()
+		}
+	}
+	return nil
+}

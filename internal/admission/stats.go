@@ -1,0 +1,26 @@
+package admission
+
+import "time"
+
+// Stats describes a scheduler at one moment.
+type Stats struct {
+	// GrantedMemory is the used part of the memory budget, in bytes.
+	GrantedMemory int64
+	// WaitingPageCount wait for memory, and WaitingSliceCount for the CPU.
+	WaitingPageCount, WaitingSliceCount int
+	// SendRateLimit is in bytes per second.
+	SendRateLimit float64
+	// BusyTimes holds the total duration of the slices of each Class.
+	BusyTimes [classCount]time.Duration
+}
+
+// GetStats returns the current statistics.
+func (s *Scheduler) GetStats() Stats {
+	stats := Stats{SendRateLimit: float64(s.pacer.limiter.Limit())}
+	stats.GrantedMemory, stats.WaitingPageCount = s.memory.getUsage()
+	_, stats.WaitingSliceCount = s.slices.getUsage()
+	for class := range stats.BusyTimes {
+		stats.BusyTimes[class] = time.Duration(s.busyTimes[class].Load())
+	}
+	return stats
+}

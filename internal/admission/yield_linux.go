@@ -1,0 +1,54 @@
+package admission
+
+import (
+	"encoding/binary"
+	"os"
+	"runtime"
+
+	"golang.org/x/sys/unix"
+)
+
+// yielder lets everything else on the node run between slices.
+//
+// runtime.Gosched alone is not enough: while any goroutine is runnable, the runtime polls the
+// network only every 10 ms. Blocking on an event descriptor that is already readable makes it
+// poll at once. Nor does the kernel always preempt a running thread for one that wakes from a sync.
+type yielder struct {
+	event  *os.File
+	signal func(fd uintptr) bool
+	read   func(func(fd uintptr) bool) error
+	// isSignalled alternates: the first call of signal blocks, and the second returns.
+	isSignalled bool
+}
+
+func newYielder() (*yielder, error) {
+	fd, err := unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
+	if err != nil {
+		return nil, os.NewSyscallError("eventfd", err)
+	}
+	y := &yielder{event: os.NewFile(uintptr(fd), "eventfd")}
+	raw, err := y.event.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	one := binary.NativeEndian.AppendUint64(nil, 1)
+	y.read = raw.Read
+	y.signal = func(fd uintptr) bool {
+		if y.isSignalled = !y.isSignalled; !y.isSignalled {
+			return true
+		}
+		// Every write is a new edge for the poller, so the counter is never read.
+		_, err := unix.Write(int(fd), one)
+		return err != nil
+	}
+	return y, nil
+}
+
+func (y *yielder) yield() {
+	unix.RawSyscallNoError(unix.SYS_SCHED_YIELD, 0, 0, 0)
+	y.isSignalled = false
+	_ = y.read(y.signal)
+	runtime.Gosched()
+}
+
+func (y *yielder) close() { _ = y.event.Close() }
