@@ -95,7 +95,8 @@ func (o *operation) attemptInit(clusterIDs *[]string, partitionCount int) error 
 	if _, err := reserve(coordinator); err != nil {
 		return err
 	}
-	if _, errs := routing.CallEach(founders, reserve); cmp.Or(errs...) != nil {
+	others := slices.DeleteFunc(founders, func(f founder) bool { return f == coordinator })
+	if _, errs := routing.CallEach(others, reserve); cmp.Or(errs...) != nil {
 		return cmp.Or(errs...)
 	}
 	_, err = wire.MethodFound.Call(o.ctx, o.router.Pool, wire.Target{Address: coordinator.endpoint}, founding)

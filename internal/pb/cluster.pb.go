@@ -649,11 +649,13 @@ func (x *MemberState) GetLostNodeIds() []uint64 {
 
 // Gossip is exchanged in both directions, and needs no system quorum.
 type Gossip struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	NodeId        uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	LostNodeIds   []uint64               `protobuf:"varint,4,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId   string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	NodeId      uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Address     string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	LostNodeIds []uint64               `protobuf:"varint,4,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	// Addresses at which the sender has met nodes, and that its directory lacks.
+	NewAddresses  []string `protobuf:"bytes,5,rep,name=new_addresses,json=newAddresses,proto3" json:"new_addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -712,6 +714,13 @@ func (x *Gossip) GetAddress() string {
 func (x *Gossip) GetLostNodeIds() []uint64 {
 	if x != nil {
 		return x.LostNodeIds
+	}
+	return nil
+}
+
+func (x *Gossip) GetNewAddresses() []string {
+	if x != nil {
+		return x.NewAddresses
 	}
 	return nil
 }
@@ -823,7 +832,7 @@ type NodeReport struct {
 	LostNodeIds []uint64 `protobuf:"varint,4,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	// The partitions that changed since the last report that this controller acknowledged.
 	Partitions []*PartitionReport `protobuf:"bytes,5,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	// The node has a recovering replica or an alarm, and so receives no replicas or leaders.
+	// The node has a recovering replica or an alarm, and so is a target only as a last resort.
 	IsImpaired    bool `protobuf:"varint,6,opt,name=is_impaired,json=isImpaired,proto3" json:"is_impaired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1226,13 +1235,14 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\vreservation\x18\x04 \x01(\v2\x1d.telwick.internal.ReservationR\vreservation\x126\n" +
 	"\bfounding\x18\x05 \x01(\v2\x1a.telwick.internal.FoundingR\bfounding\x12'\n" +
 	"\x0fneeds_bootstrap\x18\x06 \x01(\bR\x0eneedsBootstrap\x12\"\n" +
-	"\rlost_node_ids\x18\a \x03(\x04R\vlostNodeIds\"~\n" +
+	"\rlost_node_ids\x18\a \x03(\x04R\vlostNodeIds\"\xa3\x01\n" +
 	"\x06Gossip\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\"\n" +
-	"\rlost_node_ids\x18\x04 \x03(\x04R\vlostNodeIds\"&\n" +
+	"\rlost_node_ids\x18\x04 \x03(\x04R\vlostNodeIds\x12#\n" +
+	"\rnew_addresses\x18\x05 \x03(\tR\fnewAddresses\"&\n" +
 	"\vNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\":\n" +
 	"\x0eSettingRequest\x12\x12\n" +

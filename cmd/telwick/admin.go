@@ -1,0 +1,62 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+
+	"github.com/telwick/telwick/internal/admin"
+)
+
+// setAdminAction adds the client flags to command, and makes it call action with a connected client.
+func setAdminAction(command *cobra.Command, action func(ctx context.Context, client *admin.Client, arguments []string) error) *cobra.Command {
+	flags := addClientFlags(command)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		tlsConfig, err := flags.loadTLS()
+		if err != nil {
+			return err
+		}
+		client := admin.New(admin.Config{Endpoints: flags.endpoints, TLS: tlsConfig, Timeout: flags.timeout})
+		defer client.Close()
+		return action(command.Context(), client, arguments)
+	}
+	return command
+}
+
+// setIDAction is setAdminAction for a command whose one argument is the ID of a node or partition.
+func setIDAction(command *cobra.Command, action func(ctx context.Context, client *admin.Client, id uint64) error) *cobra.Command {
+	command.Args = cobra.ExactArgs(1)
+	return setAdminAction(command, func(ctx context.Context, client *admin.Client, arguments []string) error {
+		id, err := strconv.ParseUint(strings.TrimSpace(arguments[0]), 10, 64)
+		if err != nil || id == 0 {
+			return withExitCode(exitInvalid, fmt.Errorf("%s ID %q is not a positive integer", command.Parent().Name(), arguments[0]))
+		}
+		return action(ctx, client, id)
+	})
+}
+
+func addJSONFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("json", false, "print JSON")
+}
+
+// printTable prints rows of tab-separated cells in aligned columns.
+func printTable(output io.Writer, rows []string) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	for _, row := range rows {
+		fmt.Fprintln(table, row)
+	}
+	return table.Flush()
+}
+
+func formatIDs(ids []uint64) string {
+	texts := make([]string, len(ids))
+	for i, id := range ids {
+		texts[i] = strconv.FormatUint(id, 10)
+	}
+	return strings.Join(texts, ",")
+}

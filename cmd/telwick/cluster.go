@@ -1,0 +1,189 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
+
+	"github.com/telwick/telwick/internal/admin"
+	"github.com/telwick/telwick/internal/setting"
+)
+
+func init() { registerCommand(newClusterCommand) }
+
+func newClusterCommand() *cobra.Command {
+	command := &cobra.Command{Use: "cluster", Short: "Create, inspect and configure a cluster"}
+	command.AddCommand(newClusterInitCommand(), newClusterStatusCommand(), newClusterSetCommand(), newClusterGetCommand(), newClusterCheckCommand())
+	return command
+}
+
+func newClusterInitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Create the cluster on the 3 or more nodes in --endpoints",
+		Long:  "Create the cluster on the 3 or more nodes in --endpoints, and wait until it serves.\nA second call changes nothing and exits 1.",
+		Args:  cobra.NoArgs,
+	}
+	partitionCount := command.Flags().Int("partitions", 0, fmt.Sprintf("number of partitions (default %d for each node)", admin.DefaultPartitionsPerNode))
+	return setAdminAction(command, func(ctx context.Context, client *admin.Client, _ []string) error {
+		if command.Flags().Changed("partitions") && *partitionCount < 1 {
+			return withExitCode(exitInvalid, fmt.Errorf("--partitions is %d; it must be positive", *partitionCount))
+		}
+		if err := client.Init(ctx, *partitionCount); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintln(command.OutOrStdout(), "the cluster is initialized and serving")
+		return err
+	})
+}
+
+func newClusterStatusCommand() *cobra.Command {
+	command := &cobra.Command{Use: "status", Short: "Show the nodes and the health of the partitions; needs no quorum", Args: cobra.NoArgs}
+	isJSON := addJSONFlag(command)
+	return setAdminAction(command, func(ctx context.Context, client *admin.Client, _ []string) error {
+		status, err := client.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			return printJSON(command.OutOrStdout(), status)
+		}
+		return printStatus(command.OutOrStdout(), status)
+	})
+}
+
+func printStatus(output io.Writer, status *admin.Status) error {
+	rows := []string{"ID\tADDRESS\tZONE\tSTATE\tREPLICAS\tLEADERS\tSIZE"}
+	var alarms []string
+	for _, node := range status.Nodes {
+		state := node.State
+		if state != node.Membership && node.Membership != "active" {
+			state += " (" + node.Membership + ")"
+		}
+		rows = append(rows, fmt.Sprintf("%d\t%s\t%s\t%s\t%d\t%d\t%s", node.ID, node.Address, cmp.Or(node.Zone, "-"), state, node.ReplicaCount, node.LeaderCount, humanize.IBytes(node.Size)))
+		for _, alarm := range node.Alarms {
+			alarms = append(alarms, fmt.Sprintf("Alarm on node %d: %s", node.ID, alarm))
+		}
+	}
+	rows = append(rows, "", "Cluster: "+status.ClusterID,
+		fmt.Sprintf("Partitions: %d (%d unavailable, %d under-replicated, %d moving)",
+			status.PartitionCount, status.UnavailablePartitionCount, status.UnderReplicatedPartitionCount, status.MovingPartitionCount),
+		describeSystemPartition(status.SystemPartition))
+	if len(status.UnavailablePartitionIDs) > 0 {
+		rows = append(rows, "Unavailable partitions: "+formatIDs(status.UnavailablePartitionIDs))
+	}
+	if len(status.AwaitedNodeIDs) > 0 {
+		rows = append(rows, fmt.Sprintf("Recovering replicas wait for nodes %s. Restart them, or use `telwick node declare-lost` if they will never return.", formatIDs(status.AwaitedNodeIDs)))
+	}
+	return printTable(output, append(rows, alarms...))
+}
+
+func describeSystemPartition(system admin.SystemStatus) string {
+	health := fmt.Sprintf("controller on node %d", system.Leader)
+	if !system.IsAvailable {
+		health = "unavailable"
+	} else if system.IsUnderReplicated {
+		health += ", under-replicated"
+	}
+	return fmt.Sprintf("System partition (ID %d): on nodes %s, %s", system.ID, formatIDs(system.Replicas), health)
+}
+
+func newClusterSetCommand() *cobra.Command {
+	var help strings.Builder
+	help.WriteString("Change a setting of the whole cluster.\n\nSettings:")
+	for _, definition := range setting.List() {
+		fmt.Fprintf(&help, "\n  %-19s %s (default %s)", definition.Name, definition.Description, definition.Default)
+	}
+	command := &cobra.Command{Use: "set NAME VALUE", Short: "Change a setting", Long: help.String(), Args: cobra.ExactArgs(2)}
+	return setAdminAction(command, func(ctx context.Context, client *admin.Client, arguments []string) error {
+		return client.SetSetting(ctx, arguments[0], arguments[1])
+	})
+}
+
+func newClusterGetCommand() *cobra.Command {
+	command := &cobra.Command{Use: "get [NAME]", Short: "Print every setting, or the value of one", Args: cobra.MaximumNArgs(1)}
+	isJSON := addJSONFlag(command)
+	return setAdminAction(command, func(ctx context.Context, client *admin.Client, names []string) error {
+		for _, name := range names {
+			if _, err := setting.Find(name); err != nil {
+				return err
+			}
+		}
+		values, err := client.GetSettings(ctx)
+		output := command.OutOrStdout()
+		switch {
+		case err != nil:
+			return err
+		case len(names) == 1 && *isJSON:
+			return printJSON(output, map[string]string{names[0]: values[names[0]]})
+		case len(names) == 1:
+			return printTable(output, []string{values[names[0]]})
+		case *isJSON:
+			return printJSON(output, values)
+		}
+		var rows []string
+		for _, definition := range setting.List() {
+			rows = append(rows, definition.Name+"\t"+values[definition.Name])
+		}
+		return printTable(output, rows)
+	})
+}
+
+func newClusterCheckCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "check",
+		Short: "Compare the replicas of every partition",
+		Long:  "Compare the checksums of the replicas of every partition.\nIt exits 1 on a difference, and otherwise 3 if some replica could not be compared.",
+		Args:  cobra.NoArgs,
+	}
+	isJSON := addJSONFlag(command)
+	return setAdminAction(command, func(ctx context.Context, client *admin.Client, _ []string) error {
+		logLimiter := rate.Sometimes{Interval: 5 * time.Second}
+		logLimiter.Do(func() {}) // A short check prints no progress.
+		report, err := client.CheckCluster(ctx, func(checkedCount, totalCount int) {
+			logLimiter.Do(func() { fmt.Fprintf(command.ErrOrStderr(), "checked %d of %d partitions\n", checkedCount, totalCount) })
+		})
+		if err != nil {
+			return err
+		}
+		if *isJSON {
+			err = printJSON(command.OutOrStdout(), report)
+		} else {
+			err = printCheckReport(command.OutOrStdout(), report)
+		}
+		switch {
+		case len(report.Differences) > 0:
+			return withExitCode(exitNegative, errors.Join(fmt.Errorf("the replicas of %d partitions differ", len(report.Differences)), err))
+		case len(report.Incomplete) > 0:
+			return withExitCode(exitIncomplete, errors.Join(fmt.Errorf("%d partitions were not fully compared", len(report.Incomplete)), err))
+		}
+		return err
+	})
+}
+
+func printCheckReport(output io.Writer, report *admin.CheckReport) error {
+	var rows []string
+	appendChecks := func(checks []admin.PartitionCheck, verdict string) {
+		for _, check := range checks {
+			rows = append(rows, strings.TrimSpace(fmt.Sprintf("partition %d %s: %s", check.PartitionID, verdict, check.Failure)))
+			for _, replica := range check.Replicas {
+				rows = append(rows, fmt.Sprintf("  node %d: %s", replica.NodeID, cmp.Or(replica.Failure, fmt.Sprintf("%d records, checksum %s", replica.RecordCount, replica.Checksum))))
+			}
+			if len(check.MinorityNodeIDs) > 0 {
+				rows = append(rows, "  taken out of service and set aside on nodes "+formatIDs(check.MinorityNodeIDs))
+			}
+		}
+	}
+	appendChecks(report.Differences, "differs")
+	appendChecks(report.Incomplete, "was not fully compared")
+	return printTable(output, append(rows, fmt.Sprintf("checked %d partitions with %d records: %d differ, %d incomplete",
+		report.PartitionCount, report.RecordCount, len(report.Differences), len(report.Incomplete))))
+}
