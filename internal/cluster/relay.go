@@ -1,0 +1,219 @@
+package cluster
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/wakeup"
+	"github.com/telwick/telwick/internal/wire"
+)
+
+const (
+	// relayFanout gives 1,000 nodes a tree of depth 3.
+	relayFanout = 10
+	// watchTimeout is how long a node holds a watch without a change.
+	watchTimeout = 30 * time.Second
+	// stallTimeout is how long a node waits for its parent to deliver a version that the controller has.
+	stallTimeout = 700 * time.Millisecond
+	// fallbackDelay spaces the attempts of a node that reaches none of its ancestors.
+	fallbackDelay = 250 * time.Millisecond
+)
+
+// applyUpdate merges an update of this cluster's directory, and passes it on.
+func (m *Member) applyUpdate(update *pb.DirectoryUpdate) {
+	var lostNodeIDs []uint64
+	for _, record := range update.Nodes {
+		if record.IsLost() {
+			lostNodeIDs = append(lostNodeIDs, record.Id)
+		}
+	}
+	m.markLost(lostNodeIDs)
+	systemLeaderID := m.getSystemLeaderID()
+	m.table.Apply(update)
+
+	m.mu.Lock()
+	if len(update.Nodes) > 0 {
+		m.refreshNodesLocked(update.Nodes)
+	}
+	close(m.versionSignal)
+	m.versionSignal = make(chan struct{})
+	node := m.node
+	m.mu.Unlock()
+
+	m.saveSignal.Notify()
+	if m.getSystemLeaderID() != systemLeaderID {
+		m.reportSignal.Notify()
+	}
+	if node != nil && len(update.Routes) > 0 {
+		node.ObserveDescriptors(listDescriptors(update.Routes))
+	}
+}
+
+func (m *Member) refreshNodesLocked(changed []*pb.NodeRecord) {
+	m.nodeIDs = nil
+	for _, record := range m.table.ListNodes() {
+		if !record.IsRemoved() {
+			m.nodeIDs = append(m.nodeIDs, record.Id)
+		}
+	}
+	for _, record := range changed {
+		if m.addressHints[record.Id].address == record.Address {
+			delete(m.addressHints, record.Id)
+		}
+	}
+}
+
+func (m *Member) getSystemLeaderID() uint64 {
+	return m.table.GetRoute(pb.SystemPartitionID).GetLeaderNodeId()
+}
+
+// checkDirectory returns a retryable error if the node has no directory.
+func (m *Member) checkDirectory() error {
+	if m.table.GetVersion() > 0 {
+		return nil
+	}
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node at %s has not joined a cluster; a new cluster needs `telwick cluster init`", m.config.Address)
+}
+
+// handleDirectory answers a client. It adds what this node knows about other nodes and the
+// controller has yet to record.
+func (m *Member) handleDirectory(_ context.Context, request *pb.DirectoryRequest) (*pb.DirectoryUpdate, error) {
+	if err := m.checkDirectory(); err != nil {
+		return nil, err
+	}
+	update := m.table.ExportSince(request.KnownVersion)
+	for _, nodeID := range slices.Concat(m.listUnrecordedLosses(), m.listHintedNodeIDs(), []uint64{m.state.Load().NodeId}) {
+		record := proto.CloneOf(m.table.GetNode(nodeID))
+		address, _ := m.FindAddress(nodeID)
+		if record == nil || record.Address == address && record.IsLost() == m.IsLost(nodeID) {
+			continue
+		}
+		if record.Address = address; m.IsLost(nodeID) {
+			record.Membership = pb.Membership_MEMBERSHIP_LOST
+		}
+		update.Nodes = append(slices.DeleteFunc(update.Nodes, func(other *pb.NodeRecord) bool { return other.Id == nodeID }), record)
+	}
+	return update, nil
+}
+
+// handleWatch answers when this node has a newer version than the caller, or after watchTimeout.
+func (m *Member) handleWatch(ctx context.Context, request *pb.DirectoryRequest) (*pb.DirectoryUpdate, error) {
+	if err := m.checkDirectory(); err != nil {
+		return nil, err
+	}
+	timeout := time.After(watchTimeout)
+	for {
+		m.mu.RLock()
+		versionSignal := m.versionSignal
+		m.mu.RUnlock()
+		if m.table.GetVersion() > request.KnownVersion {
+			return m.table.ExportSince(request.KnownVersion), nil
+		}
+		select {
+		case <-versionSignal:
+		case <-timeout:
+			return &pb.DirectoryUpdate{}, nil
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// listAncestors returns the path from selfID to the root of the relay tree, both excluded. nodeIDs
+// is the tree in breadth-first order, and its root is the controller, wherever that runs. A node
+// that joins or goes down changes no other node's position.
+func listAncestors(nodeIDs []uint64, selfID uint64) (ancestors []uint64) {
+	index, _ := slices.BinarySearch(nodeIDs, selfID)
+	for index >= relayFanout {
+		index = index/relayFanout - 1
+		ancestors = append(ancestors, nodeIDs[index])
+	}
+	return ancestors
+}
+
+// listSources returns the nodes to watch, best first: the ancestors that are up, and the controller.
+func (m *Member) listSources() []uint64 {
+	selfID := m.state.Load().NodeId
+	return slices.DeleteFunc(append(listAncestors(m.getNodeIDs(), selfID), m.getSystemLeaderID()), func(nodeID uint64) bool {
+		record := m.table.GetNode(nodeID)
+		return record == nil || record.IsDown || nodeID == selfID || m.IsLost(nodeID)
+	})
+}
+
+// chooseRandomTarget returns a --join address or a member, with equal probability.
+func (m *Member) chooseRandomTarget() (target wire.Target, ok bool) {
+	nodeIDs := m.getNodeIDs()
+	if len(m.config.Join) > 0 && (len(nodeIDs) == 0 || rand.N(2) == 0) {
+		return wire.Target{Address: m.config.Join[rand.N(len(m.config.Join))]}, true
+	}
+	if len(nodeIDs) == 0 {
+		return target, false
+	}
+	target.NodeID = nodeIDs[rand.N(len(nodeIDs))]
+	target.Address, ok = m.FindAddress(target.NodeID)
+	return target, ok && target.Address != m.config.Address
+}
+
+// followDirectory watches the best source that works, or any node if none does.
+func (m *Member) followDirectory(ctx context.Context) {
+	for failureCount := 0; ctx.Err() == nil; {
+		sources := m.listSources()
+		var target wire.Target
+		var ok bool
+		if failureCount < len(sources) {
+			target.NodeID = sources[failureCount]
+			target.Address, ok = m.FindAddress(target.NodeID)
+		} else if wakeup.Sleep(ctx, fallbackDelay) == nil && slices.Equal(sources, m.listSources()) {
+			target, ok = m.chooseRandomTarget()
+		}
+		if ok && m.watch(ctx, target, sources) || !slices.Equal(sources, m.listSources()) {
+			failureCount = 0
+		} else {
+			failureCount++
+		}
+	}
+}
+
+// watch reports whether target answered. It gives up when the sources change, or when the
+// controller has had a newer version for stallTimeout.
+func (m *Member) watch(ctx context.Context, target wire.Target, sources []uint64) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*watchTimeout)
+	defer cancel()
+	knownVersion := m.table.GetVersion()
+	done := make(chan error, 1)
+	var update *pb.DirectoryUpdate
+	go func() {
+		var err error
+		update, err = wire.MethodWatch.Call(ctx, m.router.Pool, target, &pb.DirectoryRequest{KnownVersion: knownVersion})
+		done <- err
+	}()
+	var stall <-chan time.Time
+	for {
+		if stall == nil && m.controllerVersion.Load() > m.table.GetVersion() {
+			stall = time.After(stallTimeout)
+		}
+		select {
+		case <-stall:
+			cancel()
+		case <-m.progressSignal:
+			if !slices.Equal(sources, m.listSources()) {
+				cancel()
+			}
+		case err := <-done:
+			m.checkForOwnLoss(err)
+			if err != nil || update.Version == 0 {
+				return err == nil
+			}
+			if update.ClusterId != m.state.Load().ClusterId {
+				return false
+			}
+			m.applyUpdate(update)
+			return true
+		}
+	}
+}

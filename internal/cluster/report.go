@@ -1,0 +1,165 @@
+package cluster
+
+import (
+	"context"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/telwick/telwick/internal/controller"
+	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/routing"
+	"github.com/telwick/telwick/internal/wakeup"
+	"github.com/telwick/telwick/internal/wire"
+)
+
+const (
+	// Reports of changes are spaced so that all nodes together send at most 4,000 a second.
+	minReportSpacing     = 10 * time.Millisecond
+	reportSpacingPerNode = 250 * time.Microsecond
+	// reportRetryFactor times the spacing is the delay after a failed report.
+	reportRetryFactor = 20
+
+	// A partition is reported again when its size or scan rate changes by these fractions.
+	sizeReportThreshold     = 0.01
+	scanRateReportThreshold = 0.5
+	// minScanRateChange is in records per second.
+	minScanRateChange = 500
+)
+
+// watchReplicas follows the node's replicas, and sets the pace of reports. It never waits for the
+// network, so that this node's own routes stay current while the controller is down.
+func (m *Member) watchReplicas(ctx context.Context, node Node) {
+	ticker := time.NewTicker(controller.ReportInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-node.Changes():
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		m.refreshReplicas(node)
+		if wakeup.Sleep(ctx, minReportSpacing) != nil {
+			return
+		}
+	}
+}
+
+func (m *Member) refreshReplicas(node Node) {
+	replicas := node.ListReplicas()
+	routes := make([]*pb.Route, len(replicas))
+	for i, replica := range replicas {
+		routes[i] = replica.Route
+	}
+	m.table.MergeRoutes(routes)
+	m.replicas.Store(&replicas)
+	m.reportSignal.Notify()
+	if _, isLeader := node.GetSystemTerm(); isLeader || m.controller.Load() != nil {
+		m.hostSignal.Notify()
+	}
+}
+
+// speaksForPartition reports whether replica leads, or knows of no leader that could report instead.
+func speaksForPartition(replica *pb.ReplicaReport) bool {
+	return replica.IsLeader || replica.Route.GetLeaderNodeId() == 0
+}
+
+// reporter holds what one controller has acknowledged.
+type reporter struct {
+	controllerID uint64
+	acknowledged map[uint64]*pb.PartitionReport
+}
+
+func (m *Member) runReports(ctx context.Context, node Node) {
+	var r reporter
+	for ctx.Err() == nil {
+		spacing := max(minReportSpacing, time.Duration(len(m.getNodeIDs()))*reportSpacingPerNode)
+		err := m.sendReport(ctx, node, &r)
+		m.isReporting.Store(err == nil)
+		m.progressSignal.Notify()
+		timeout := 2 * controller.ReportInterval
+		if err != nil {
+			m.logger.Debug("cannot report to the controller", "error", err)
+			m.checkForOwnLoss(err)
+			m.gossipSignal.Notify()
+			timeout = spacing * reportRetryFactor
+		}
+		if wakeup.Sleep(ctx, spacing) == nil {
+			_ = m.reportSignal.Wait(ctx, timeout) // The loop's condition checks ctx.
+		}
+	}
+}
+
+func (m *Member) sendReport(ctx context.Context, node Node, r *reporter) error {
+	replicas := *m.replicas.Load()
+	changed, current := r.findChanges(replicas)
+	report := &pb.NodeReport{
+		Node: m.describeSelf(), DirectoryVersion: m.table.GetVersion(), ReplicaCount: uint32(len(replicas)), LostNodeIds: m.listUnrecordedLosses(), Partitions: changed,
+		IsImpaired: len(node.ListAlarms()) > 0 || slices.ContainsFunc(replicas, (*pb.ReplicaReport).GetIsRecovering),
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
+	defer cancel()
+	response, err := routing.CallLeader(ctx, m.router, pb.SystemPartitionID, wire.MethodReport, report)
+	if err != nil {
+		return err
+	}
+	if response.ControllerId != r.controllerID && len(changed) < len(current) {
+		current = nil
+		m.reportSignal.Notify()
+	}
+	r.controllerID, r.acknowledged = response.ControllerId, current
+	m.table.MergeRoutes([]*pb.Route{response.SystemRoute})
+	m.controllerVersion.Store(response.DirectoryVersion)
+	m.expireAddressHints()
+	return nil
+}
+
+// findChanges returns the reports to send, and what the controller knows once it has them.
+func (r *reporter) findChanges(replicas []*pb.ReplicaReport) (changed []*pb.PartitionReport, current map[uint64]*pb.PartitionReport) {
+	current = make(map[uint64]*pb.PartitionReport, len(r.acknowledged))
+	for _, replica := range replicas {
+		if !speaksForPartition(replica) {
+			continue
+		}
+		partitionID := replica.Route.GetPartition().GetPartitionId()
+		report := r.acknowledged[partitionID]
+		if report == nil || hasChanged(report, replica) {
+			report = &pb.PartitionReport{Route: replica.Route}
+			if replica.IsLeader {
+				report.Load = &pb.PartitionLoad{Size: replica.Size, ScannedRecordsPerSecond: replica.ScannedRecordsPerSecond}
+			}
+			changed = append(changed, report)
+		}
+		current[partitionID] = report
+	}
+	return changed, current
+}
+
+func hasChanged(known *pb.PartitionReport, replica *pb.ReplicaReport) bool {
+	if known.Route.GetPartition().GetEpoch() != replica.Route.GetPartition().GetEpoch() || replica.IsLeader != (known.Load != nil) {
+		return true
+	}
+	if !replica.IsLeader {
+		return false
+	}
+	knownSize, knownRate := float64(known.Load.Size), float64(known.Load.ScannedRecordsPerSecond)
+	hasNewLoad := math.Abs(float64(replica.Size)-knownSize) > knownSize*sizeReportThreshold ||
+		math.Abs(float64(replica.ScannedRecordsPerSecond)-knownRate) > max(knownRate*scanRateReportThreshold, minScanRateChange)
+	return known.Route.Term != replica.Route.Term || hasNewLoad && !replica.Route.Partition.IsSystem()
+}
+
+func (m *Member) survey(node Node) *pb.NodeSurvey {
+	survey := &pb.NodeSurvey{Node: m.describeSelf(), DirectoryVersion: m.table.GetVersion(), Alarms: node.ListAlarms(), LostNodeIds: m.listUnrecordedLosses()}
+	for _, replica := range node.ListReplicas() {
+		if speaksForPartition(replica) || replica.IsRecovering {
+			survey.Replicas = append(survey.Replicas, replica)
+		}
+		if !replica.Route.GetPartition().IsSystem() {
+			survey.Size += replica.Size
+			survey.WritesPerSecond += replica.WritesPerSecond
+			survey.ScannedRecordsPerSecond += replica.ScannedRecordsPerSecond
+		}
+	}
+	return survey
+}
