@@ -1,0 +1,77 @@
+// Package testhook lets a simulation reach rare states of a node: it shrinks sizes, steps the clock
+// and widens race windows. Production passes a nil *Hooks, which changes nothing.
+package testhook
+
+import "time"
+
+// Point is a place where a goroutine holds no lock, and where a delay opens a race.
+type Point uint8
+
+// The points.
+const (
+	// LoopRound precedes each round of the event loop.
+	LoopRound Point = iota
+	// ReadAfterBarrier lies between a read barrier and the ownership check.
+	ReadAfterBarrier
+	// PageAfterView lies between opening a page's view and reading it.
+	PageAfterView
+	// SnapshotAfterView lies between opening a snapshot's view and sending it.
+	SnapshotAfterView
+	// BeforeReplace and AfterReplace surround the installation or deletion of a replica's data.
+	BeforeReplace
+	AfterReplace
+	// RewriteBeforeInstall lies between writing a data file and making it current.
+	RewriteBeforeInstall
+)
+
+// Size is a limit that a simulation may lower.
+type Size uint8
+
+// The sizes.
+const (
+	// LogRetainedSize is the bytes of Raft log kept for lagging followers.
+	LogRetainedSize Size = iota
+	// LogCacheSize is the bytes of Raft entries kept in memory.
+	LogCacheSize
+	// MemtableSize is the bytes of one memtable.
+	MemtableSize
+	// RewriteSize is the least bytes of recent writes for which a data file is rewritten.
+	RewriteSize
+	// DataBlockSize and DataFileSize are the target bytes of a stored block and of a data file.
+	DataBlockSize
+	DataFileSize
+	// RequestTableSize is the number of requests that a partition remembers for deduplication.
+	RequestTableSize
+)
+
+// Hooks holds a simulation's overrides for one node. Every field is optional.
+type Hooks struct {
+	// OnPoint may sleep.
+	OnPoint func(Point)
+	Sizes   map[Size]int64
+	// ClockOffset is added to the wall clock.
+	ClockOffset func() time.Duration
+}
+
+// Reach marks point.
+func (h *Hooks) Reach(point Point) {
+	if h != nil && h.OnPoint != nil {
+		h.OnPoint(point)
+	}
+}
+
+// GetSize returns the override of size, or else productionValue.
+func (h *Hooks) GetSize(size Size, productionValue int64) int64 {
+	if h != nil && h.Sizes[size] > 0 {
+		return h.Sizes[size]
+	}
+	return productionValue
+}
+
+// Now returns the node's wall clock.
+func (h *Hooks) Now() time.Time {
+	if h != nil && h.ClockOffset != nil {
+		return time.Now().Add(h.ClockOffset())
+	}
+	return time.Now()
+}
