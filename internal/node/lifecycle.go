@@ -9,6 +9,7 @@ import (
 	"github.com/telwick/telwick/internal/raftlog"
 	"github.com/telwick/telwick/internal/replica"
 	"github.com/telwick/telwick/internal/storage"
+	"github.com/telwick/telwick/internal/testhook"
 )
 
 const (
@@ -144,10 +145,11 @@ func (n *Node) rewriteStorage(replaced *group, replacement storage.Replacement, 
 	if replaced != nil {
 		replaced.isRewriting = true
 		if replaced.damage != nil {
-			asideName = fmt.Sprintf("partition-%d-replica-%d-%d", replaced.partitionID, replaced.replicaID, n.config.Now().UnixMilli())
+			asideName = fmt.Sprintf("partition-%d-replica-%d-%d", replaced.partitionID, replaced.replicaID, n.config.Hooks.Now().UnixMilli())
 		}
 	}
 	n.goroutines.Go(func() {
+		n.config.Hooks.Reach(testhook.BeforeReplace)
 		err := n.setDataAside(replacement.Clear, asideName)
 		if err == nil {
 			if err := n.config.Engine.Replace(replacement); err != nil {
@@ -157,6 +159,7 @@ func (n *Node) rewriteStorage(replaced *group, replacement storage.Replacement, 
 		} else if replacement.Staged != nil {
 			replacement.Staged.Discard()
 		}
+		n.config.Hooks.Reach(testhook.AfterReplace)
 		n.post(func() {
 			if err != nil {
 				replaced.isRewriting = false

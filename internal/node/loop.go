@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/testhook"
 )
 
 const (
@@ -34,6 +35,7 @@ func (n *Node) processEvents() error {
 	immediately := make(chan struct{})
 	close(immediately)
 	for {
+		n.config.Hooks.Reach(testhook.LoopRound)
 		var hasWork <-chan struct{}
 		if len(n.dirtyGroups) > 0 {
 			hasWork = immediately

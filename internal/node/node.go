@@ -22,6 +22,7 @@ import (
 	"github.com/telwick/telwick/internal/pb"
 	"github.com/telwick/telwick/internal/raftlog"
 	"github.com/telwick/telwick/internal/storage"
+	"github.com/telwick/telwick/internal/testhook"
 	"github.com/telwick/telwick/internal/transport"
 	"github.com/telwick/telwick/internal/wire"
 	"github.com/telwick/telwick/position"
@@ -53,8 +54,8 @@ type Config struct {
 	IsDiskFull func() bool
 	// OnFatal is called once if the node stops because its log or its store failed. It must not block.
 	OnFatal func(error)
-	// Now stamps log entries. It defaults to time.Now.
-	Now func() time.Time
+	// Hooks is nil outside simulations.
+	Hooks *testhook.Hooks
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 	Logger  *slog.Logger
@@ -102,9 +103,6 @@ var errStopped = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node is stopping")
 
 // Start loads the node's replicas and serves them on server.
 func Start(config Config, server *wire.Server) (*Node, error) {
-	if config.Now == nil {
-		config.Now = time.Now
-	}
 	n := &Node{
 		config:     config,
 		server:     server,

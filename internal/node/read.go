@@ -9,6 +9,7 @@ import (
 	"github.com/telwick/telwick/internal/page"
 	"github.com/telwick/telwick/internal/pb"
 	"github.com/telwick/telwick/internal/storage"
+	"github.com/telwick/telwick/internal/testhook"
 	"github.com/telwick/telwick/position"
 )
 
@@ -82,12 +83,14 @@ func (r *Reader) openView(interval position.Interval) (*storage.View, storage.Sp
 // ReadPage returns the records in [interval.Start, next), where next is at most the end of the
 // interval and of the partition. A page that ends at the partition's end comes with routes.
 func (r *Reader) ReadPage(interval position.Interval, options storage.PageOptions) (body *page.Body, next position.Position, routes []*pb.Route, err error) {
+	r.node.config.Hooks.Reach(testhook.ReadAfterBarrier)
 	view, span, err := r.openView(interval)
 	if pb.HasCode(err, pb.Code_CODE_NOT_OWNER) {
 		r.node.metrics.pagesRefusedAfterBarrier.Inc()
 		return nil, next, nil, r.node.newNotOwnerError(interval.Start)
 	}
 	if err == nil {
+		r.node.config.Hooks.Reach(testhook.PageAfterView)
 		body, next, err = view.ReadPage(options)
 		if closeErr := view.Close(); err == nil && closeErr != nil {
 			body.Release()
@@ -161,6 +164,7 @@ func validateGet(request *pb.GetRequest) error {
 // readKeys checks ownership after each read, so that no lock is held during I/O. Ownership only
 // shrinks, so a key that is owned afterwards was owned throughout.
 func (r *Reader) readKeys(keys [][]byte) (*pb.GetResponse, error) {
+	r.node.config.Hooks.Reach(testhook.ReadAfterBarrier)
 	response := &pb.GetResponse{Results: make([]*pb.GetResult, 0, len(keys))}
 	for size := 0; len(response.Results) < len(keys) && size <= limits.MaxValueSize; {
 		key := keys[len(response.Results)]

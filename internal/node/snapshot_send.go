@@ -12,6 +12,7 @@ import (
 
 	"github.com/telwick/telwick/internal/pb"
 	"github.com/telwick/telwick/internal/storage"
+	"github.com/telwick/telwick/internal/testhook"
 	"github.com/telwick/telwick/internal/wire"
 )
 
@@ -118,6 +119,7 @@ func (g *group) transferSnapshot(recipient *pb.Member, state *pb.ReplicaState, v
 	if err := stream.exchange(&pb.SnapshotHeader{State: state}); err != nil {
 		return err
 	}
+	n.config.Hooks.Reach(testhook.SnapshotAfterView)
 	if err := view.WriteSnapshot(n.ctx, stream); err != nil {
 		if stream.writeError == nil && n.ctx.Err() == nil {
 			n.post(func() { g.markDamaged(err) })

@@ -76,7 +76,7 @@ func (n *Node) WriteSystem(ctx context.Context, term uint64, mutations []*pb.Mut
 	}
 	response, err := callGroup(ctx, n, pb.SystemPartitionID, func(g *group, done func(*pb.WriteResponse, error)) {
 		n.lastID++
-		request.Sequence, request.IssuedAt = n.lastID, g.state.GetPartitionTime(n.config.Now().UnixMilli())
+		request.Sequence, request.IssuedAt = n.lastID, g.state.GetPartitionTime(n.config.Hooks.Now().UnixMilli())
 		n.queueProposal(&proposal{request: request, size: computeWriteSize(request), requiredTerm: term, done: done})
 	})
 	if err == nil && len(response.FailedOrdinals) > 0 {

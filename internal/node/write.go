@@ -174,7 +174,7 @@ func (g *group) canAcceptWrites() bool {
 func (g *group) proposeCommand(term uint64) bool {
 	n, queued := g.node, g.proposals.queued
 	n.lastID++
-	command := &pb.Command{ProposalId: n.lastID, Time: n.config.Now().UnixMilli()}
+	command := &pb.Command{ProposalId: n.lastID, Time: n.config.Hooks.Now().UnixMilli()}
 	for size := 0; len(command.Writes) < len(queued) && size < maxCommandSize; {
 		p := queued[len(command.Writes)]
 		command.Writes, size = append(command.Writes, p.request), size+p.size

@@ -40,8 +40,6 @@ const (
 	// DataBlockSize and DataFileSize are the target bytes of a stored block and of a data file.
 	DataBlockSize
 	DataFileSize
-	// RequestTableSize is the number of requests that a partition remembers for deduplication.
-	RequestTableSize
 )
 
 // Hooks holds a simulation's overrides for one node. Every field is optional.
