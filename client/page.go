@@ -90,6 +90,15 @@ func (p *Page) Release() {
 	p.buffer, p.Records = nil, nil
 }
 
+// CleanBlocks returns the compressed blocks that hold consecutive Records and nothing else, so
+// that an export can store them without encoding them again. They are valid as long as Records.
+func (p *Page) CleanBlocks() []page.CleanBlock {
+	if p.buffer == nil {
+		return nil
+	}
+	return p.buffer.decoder.CleanBlocks()
+}
+
 // ReadPage returns the page that starts at from, which must be in the requested range or at its
 // end. The caller owns the page. Only Page.Done ends a scan.
 func (c *Client) ReadPage(ctx context.Context, from position.Position, options ScanOptions) (*Page, error) {

@@ -106,6 +106,9 @@ func (m *Meter) formatStatus() string {
 	fraction, recordCount := m.GetTotals()
 	elapsed := time.Since(m.startTime)
 	status := fmt.Sprintf("%.1f%%", 100*fraction)
+	if fraction == 0 && recordCount > 0 { // The size of the input is unknown.
+		status = humanize.Comma(recordCount) + " records"
+	}
 	if recordCount > 0 {
 		status += fmt.Sprintf(", %s records/s", humanize.Comma(int64(float64(recordCount)/elapsed.Seconds())))
 	}

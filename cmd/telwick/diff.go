@@ -1,0 +1,67 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/job"
+	"github.com/telwick/telwick/internal/job/archive"
+)
+
+func init() { registerCommand(newDiffCommand) }
+
+const clusterScheme = "telwick://"
+
+func newDiffCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "diff A B",
+		Short: "Print the keys that differ between two exports or clusters",
+		Long: `Print the keys that were added, removed or changed from A to B, in position order.
+
+Each of A and B is an export or telwick://HOST:PORT,... Values are compared, versions are not.
+It exits 1 if there is a difference.`,
+		Args: cobra.ExactArgs(2),
+	}
+	flags := addClientFlags(command)
+	command.Flags().Lookup("endpoints").Hidden = true
+	var options job.DiffOptions
+	addWorkersFlag(command, &options.Workers, client.DefaultWorkers)
+	secondCertsDirectory := command.Flags().String("to-certs-dir", "", "certificates for cluster B (default --certs-dir)")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		var sources [2]job.Source
+		for i, certsDirectory := range []string{flags.certsDirectory, *secondCertsDirectory} {
+			var err error
+			if sources[i], err = openSource(command.Context(), arguments[i], flags.withCertsDirectory(certsDirectory)); err != nil {
+				return err
+			}
+			if cluster := sources[i].Cluster; cluster != nil {
+				defer cluster.Close()
+			}
+		}
+		options.Progress = command.ErrOrStderr()
+		differenceCount, err := job.Diff(command.Context(), sources[0], sources[1], command.OutOrStdout(), options)
+		if err == nil && differenceCount > 0 {
+			return withExitCode(exitNegative, fmt.Errorf("differences: %d", differenceCount))
+		}
+		return classifyJobError(err, "The comparison is incomplete.")
+	}
+	return command
+}
+
+func openSource(ctx context.Context, location string, flags clientFlags) (source job.Source, err error) {
+	endpoints, isCluster := strings.CutPrefix(location, clusterScheme)
+	if !isCluster {
+		source.Export, err = archive.OpenComplete(ctx, location, flags.timeout)
+		return source, err
+	}
+	flags.endpoints = nil
+	if err := flags.endpoints.Set(strings.TrimSuffix(endpoints, "/")); err != nil {
+		return source, withExitCode(exitInvalid, fmt.Errorf("%s: %w", location, err))
+	}
+	source.Cluster, err = flags.newClient()
+	return source, err
+}

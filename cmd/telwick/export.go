@@ -1,0 +1,53 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/job"
+	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/blob"
+)
+
+func init() { registerCommand(newExportCommand) }
+
+func newExportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export --output DIR_OR_URL",
+		Short: "Back up every record to a directory or to object storage",
+		Long: `Back up every record to a directory or to s3://BUCKET/PREFIX.
+
+The same command resumes an export after any interruption. manifest.json appears last. A
+destination that already holds a finished export is refused.`,
+		Args: cobra.NoArgs,
+	}
+	flags := addClientFlags(command)
+	var options job.ExportOptions
+	location := command.Flags().String("output", "", "a directory, or s3://BUCKET/PREFIX[?endpoint=URL&region=NAME]")
+	command.Flags().StringVar((*string)(&options.Format), "format", string(archive.FormatNative), "native or jsonl")
+	addWorkersFlag(command, &options.Workers, client.DefaultWorkers)
+	addRateFlag(command, &options.MaxRate)
+	addCheckpointAgeFlag(command, &options.MaxCheckpointAge)
+	requireFlags(command, "output")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		if !options.Format.IsValid() {
+			return withExitCode(exitInvalid, fmt.Errorf("--format is %q: expected native or jsonl", options.Format))
+		}
+		store, err := blob.Open(command.Context(), *location, flags.timeout)
+		if err != nil {
+			return err
+		}
+		options.Progress = command.ErrOrStderr()
+		return flags.useClient(func(cluster *client.Client) error {
+			manifest, err := job.Export(command.Context(), cluster, store, options)
+			if err != nil {
+				return classifyJobError(err, resumeAdvice)
+			}
+			_, err = fmt.Fprintf(command.OutOrStdout(), "exported %d records\n", manifest.RecordCount)
+			return err
+		})
+	}
+	return command
+}

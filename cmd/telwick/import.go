@@ -1,0 +1,103 @@
+package main
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/job"
+	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/pb"
+)
+
+func init() { registerCommand(newImportCommand) }
+
+func newImportCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import PATH",
+		Short: "Load an export, or a JSON Lines or CSV file",
+		Long: `Load an export, or a JSON Lines or CSV file. PATH is - for standard input.
+
+A file or an export is checked before the first write, and the same command resumes its import. A
+CSV file needs a header with a key and a value column. The last line of a repeated key wins.`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags := addClientFlags(command)
+	var options job.ImportOptions
+	key := command.Flags().String("key", "", "import only this key, and exit 1 if the input lacks it")
+	prefix := command.Flags().String("prefix", "", "import only keys with this prefix; with a whole {tag}, only its files are read")
+	command.Flags().BoolVar(&options.IfAbsent, "if-absent", false, "leave existing keys as they are")
+	command.Flags().BoolVar(&options.AllowPartial, "allow-partial", false, "import the intact files of an unfinished or damaged export, and list the missing intervals")
+	command.Flags().StringVar(&options.CheckpointPath, "checkpoint", "", "`FILE` that records progress (default in the user's cache directory)")
+	addWorkersFlag(command, &options.Workers, client.DefaultWorkers)
+	addCheckpointAgeFlag(command, &options.MaxCheckpointAge)
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		options.Key, options.Prefix, options.Progress = []byte(*key), []byte(*prefix), command.ErrOrStderr()
+		if err := pb.ValidateKey(options.Key); err != nil && command.Flags().Changed("key") {
+			return fmt.Errorf("--key: %w", err)
+		}
+		return flags.useClient(func(cluster *client.Client) error {
+			result, err := importLocation(command, cluster, arguments[0], flags, options)
+			if err != nil {
+				return err
+			}
+			if err := printImportResult(command.OutOrStdout(), result); err != nil {
+				return err
+			}
+			if *key != "" && result.Written+result.Skipped == 0 && !result.IsResumed {
+				return withExitCode(exitNegative, fmt.Errorf("key %q not found in %s", *key, arguments[0]))
+			}
+			return nil
+		})
+	}
+	return command
+}
+
+func importLocation(command *cobra.Command, cluster *client.Client, location string, flags *clientFlags, options job.ImportOptions) (result job.ImportResult, err error) {
+	ctx := command.Context()
+	if info, err := os.Stat(location); location != "-" && (blob.IsURL(location) || filepath.Base(location) == archive.ManifestName || err == nil && info.IsDir()) {
+		export, err := archive.Open(ctx, location, flags.timeout)
+		if err == nil {
+			result, err = job.ImportExport(ctx, cluster, export, options)
+		}
+		return result, classifyJobError(err, resumeAdvice)
+	}
+	input, name, advice := command.InOrStdin(), "standard input", "Import the whole input again."
+	if location != "-" {
+		file, err := os.Open(location)
+		if err != nil {
+			return result, withExitCode(exitInvalid, err)
+		}
+		defer file.Close()
+		input, name, advice = file, location, resumeAdvice
+	}
+	if result, err = job.ImportText(ctx, cluster, input, options); err != nil {
+		err = fmt.Errorf("%s: %w", name, err)
+		if location == "-" && getExitCode(err) == exitInvalid {
+			err = fmt.Errorf("%w; earlier lines may have been imported", err)
+		}
+	}
+	return result, classifyJobError(err, advice)
+}
+
+func printImportResult(output io.Writer, result job.ImportResult) error {
+	buffered := bufio.NewWriter(output)
+	fmt.Fprintf(buffered, "imported %d records", result.Written)
+	if result.Skipped > 0 {
+		fmt.Fprintf(buffered, ", skipped %d existing keys", result.Skipped)
+	}
+	if result.IsResumed {
+		fmt.Fprint(buffered, " after resuming")
+	}
+	fmt.Fprintln(buffered)
+	for _, interval := range result.Missing {
+		fmt.Fprintf(buffered, "missing interval %s\n", archive.FormatInterval(interval))
+	}
+	return buffered.Flush()
+}

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/telwick/telwick/client"
+)
+
+// positiveValue is a flag that holds a number above zero and up to limit.
+type positiveValue[Number int | time.Duration] struct {
+	target   *Number
+	limit    Number
+	typeName string
+	parse    func(string) (Number, error)
+}
+
+func (v positiveValue[Number]) Set(text string) error {
+	value, err := v.parse(text)
+	if err == nil && (value <= 0 || value > v.limit) {
+		err = fmt.Errorf("expected a value above 0 and up to %v", v.limit)
+	}
+	*v.target = value
+	return err
+}
+
+func (v positiveValue[Number]) String() string { return fmt.Sprint(*v.target) }
+func (v positiveValue[Number]) Type() string   { return v.typeName }
+
+func addWorkersFlag(command *cobra.Command, workers *int, defaultCount int) {
+	*workers = defaultCount
+	command.Flags().Var(positiveValue[int]{workers, client.MaxWorkers, "N", strconv.Atoi}, "workers", "intervals to process in parallel")
+}
+
+func addCheckpointAgeFlag(command *cobra.Command, maxAge *time.Duration) {
+	*maxAge = client.DefaultMaxCheckpointAge
+	command.Flags().Var(positiveValue[time.Duration]{maxAge, math.MaxInt64, "DURATION", time.ParseDuration},
+		"max-checkpoint-age", "refuse to resume a job that started longer ago")
+}
+
+// rateValue is a flag that holds records per second. Zero means no limit.
+type rateValue float64
+
+func (r *rateValue) Set(text string) error {
+	rate, err := strconv.ParseFloat(text, 64)
+	if err != nil || rate < 0 || math.IsNaN(rate) || math.IsInf(rate, 0) {
+		return errors.New("expected a number of records per second")
+	}
+	*r = rateValue(rate)
+	return nil
+}
+
+func (r *rateValue) String() string { return fmt.Sprint(float64(*r)) }
+func (*rateValue) Type() string     { return "RECORDS_PER_SECOND" }
+
+func addRateFlag(command *cobra.Command, maxRate *float64) {
+	command.Flags().Var((*rateValue)(maxRate), "max-rate", "limit the whole job to this rate (default no limit)")
+}
+
+// classifyJobError keeps exit code 1 for results: a job that failed has either refused its input
+// or could not finish. In the second case it adds advice, if there is any.
+func classifyJobError(err error, advice string) error {
+	switch {
+	case err == nil || getExitCode(err) == exitInvalid:
+		return err
+	case advice != "":
+		err = fmt.Errorf("%w\n%s", err, advice)
+	}
+	return withExitCode(exitIncomplete, err)
+}
+
+const resumeAdvice = "Run the same command to resume."
+
+// requireFlags makes command refuse to run unless the flags are given.
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name)) // It fails only for an unknown name.
+	}
+}
+
+// withCertsDirectory returns the flags for a second cluster, which may have its own authority.
+func (f *clientFlags) withCertsDirectory(certsDirectory string) clientFlags {
+	return clientFlags{endpoints: f.endpoints, timeout: f.timeout, certsDirectory: cmp.Or(certsDirectory, f.certsDirectory)}
+}

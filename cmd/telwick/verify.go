@@ -1,0 +1,52 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/telwick/telwick/internal/job"
+	"github.com/telwick/telwick/internal/job/archive"
+)
+
+func init() { registerCommand(newVerifyCommand) }
+
+func newVerifyCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify EXPORT",
+		Short: "Check an export offline, and print its record count",
+		Long: `Check the checksums, the order and the coverage of an export, and print its record count.
+
+It needs no cluster. It exits 1 after naming each missing interval and damaged file.`,
+		Args: cobra.ExactArgs(1),
+	}
+	// Scripts pass the client flags to every command. Only --timeout matters here.
+	flags := addClientFlags(command)
+	for _, name := range []string{"endpoints", "certs-dir"} {
+		command.Flags().Lookup(name).Hidden = true
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		return verifyExport(command, arguments[0], flags.timeout)
+	}
+	return command
+}
+
+func verifyExport(command *cobra.Command, location string, timeout time.Duration) error {
+	export, err := archive.Open(command.Context(), location, timeout)
+	if errors.Is(err, archive.ErrDamaged) {
+		return withExitCode(exitNegative, err)
+	} else if err != nil {
+		return err
+	}
+	problems, err := job.Verify(command.Context(), export, command.ErrOrStderr())
+	if err != nil {
+		return classifyJobError(err, "")
+	}
+	if len(problems) > 0 {
+		return withExitCode(exitNegative, fmt.Errorf("verification failed:\n%w", errors.Join(problems...)))
+	}
+	_, err = fmt.Fprintln(command.OutOrStdout(), export.RecordCount)
+	return err
+}

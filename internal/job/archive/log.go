@@ -1,0 +1,107 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/telwick/telwick/internal/job/blob"
+)
+
+// maxStoreRequests bounds the small requests that are in flight to a store.
+const maxStoreRequests = 32
+
+var checkpointName = regexp.MustCompile(`^checkpoint-(\d{8,15})\.json$`)
+
+func formatCheckpointName(sequence int) string { return fmt.Sprintf("checkpoint-%08d.json", sequence) }
+
+// checkpoint is one entry of the log. It adds durable files to the export, and shows that its run
+// was alive.
+type checkpoint struct {
+	Header
+	Owner owner `json:"owner"`
+	// IsReleased marks the last checkpoint of a run that stopped in an orderly way.
+	IsReleased bool   `json:"released,omitempty"`
+	Files      []File `json:"files,omitempty"`
+}
+
+// owner identifies the process of a run.
+type owner struct {
+	Host      string `json:"host"`
+	ProcessID int    `json:"process_id"`
+	// Nonce tells the run's own checkpoint from a rival's.
+	Nonce string `json:"nonce"`
+}
+
+// checkpointLog is the sum of the checkpoints in a store.
+type checkpointLog struct {
+	last         *checkpoint // nil if there is none.
+	lastSequence int
+	files        []File
+}
+
+func readLog(ctx context.Context, store blob.Store, listing map[string]int64) (*checkpointLog, error) {
+	var sequences []int
+	for name := range listing {
+		if sequence, ok := parseNumber(checkpointName, name); ok {
+			sequences = append(sequences, sequence)
+		}
+	}
+	slices.Sort(sequences)
+	checkpoints := make([]*checkpoint, len(sequences))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxStoreRequests)
+	for i, sequence := range sequences {
+		reads.Go(func() error {
+			content, err := blob.ReadFile(ctx, store, formatCheckpointName(sequence))
+			if err == nil {
+				checkpoints[i], err = decodeDocument[checkpoint](formatCheckpointName(sequence), content)
+			}
+			return err
+		})
+	}
+	if err := reads.Wait(); err != nil {
+		return nil, err
+	}
+	log := &checkpointLog{}
+	for i, entry := range checkpoints {
+		log.last, log.lastSequence, log.files = entry, sequences[i], append(log.files, entry.Files...)
+	}
+	return log, nil
+}
+
+// selectPresentFiles omits the committed files that have since been removed or truncated, so that
+// their intervals are exported again.
+func (l *checkpointLog) selectPresentFiles(listing map[string]int64) []File {
+	return slices.DeleteFunc(slices.Clone(l.files), func(file File) bool {
+		size, isPresent := listing[file.Name]
+		return !isPresent || size != file.Size
+	})
+}
+
+// deleteFiles deletes the files for which isObsolete returns true.
+func deleteFiles(ctx context.Context, store blob.Store, isObsolete func(name string) bool) error {
+	listing, err := store.List(ctx)
+	if err != nil {
+		return err
+	}
+	deletes, ctx := errgroup.WithContext(ctx)
+	deletes.SetLimit(maxStoreRequests)
+	for name := range listing {
+		if isObsolete(name) {
+			deletes.Go(func() error { return store.Delete(ctx, name) })
+		}
+	}
+	return deletes.Wait()
+}
+
+func collectNames(files []File) map[string]bool {
+	names := make(map[string]bool, len(files))
+	for _, file := range files {
+		names[file.Name] = true
+	}
+	return names
+}

@@ -1,0 +1,146 @@
+// Package archive reads, writes and verifies exports. docs/export-format.md defines the format.
+//
+// An export is a set of immutable data files, each with exactly the records of one interval. A log
+// of checkpoints names the files of an unfinished export, and a manifest those of a finished one.
+package archive
+
+import (
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/position"
+)
+
+const (
+	// ManifestName is the file whose presence marks a finished export.
+	ManifestName  = "manifest.json"
+	formatVersion = 1
+)
+
+// Test for these errors with errors.Is. Both have the code of invalid input.
+var (
+	// ErrDamaged reports content that is missing, or contradicts its checksum or the format.
+	ErrDamaged error = pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "damaged export")
+	// ErrUnfinished reports an export without a manifest.
+	ErrUnfinished error = pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "unfinished export")
+)
+
+// Format is the encoding of data files.
+type Format string
+
+// The formats, which are also the extensions of their data files.
+const (
+	FormatNative    Format = "native"
+	FormatJSONLines Format = "jsonl"
+)
+
+// IsValid reports whether f is a known format.
+func (f Format) IsValid() bool { return f == FormatNative || f == FormatJSONLines }
+
+// Header identifies an export across all of its runs.
+type Header struct {
+	FormatVersion int       `json:"format_version"`
+	Format        Format    `json:"format"`
+	ClusterID     string    `json:"cluster_id"`
+	StartTime     time.Time `json:"start_time"`
+}
+
+// Manifest describes a finished export.
+type Manifest struct {
+	Header
+	EndTime     time.Time `json:"end_time"`
+	RecordCount int64     `json:"record_count"`
+	// Files is in position order.
+	Files []File `json:"files"`
+}
+
+// File describes one data file.
+type File struct {
+	Name        string            `json:"name"`
+	Interval    position.Interval `json:"interval"`
+	RecordCount int64             `json:"record_count"`
+	Size        int64             `json:"size"`
+	// Checksum is "xxh128:" and the hexadecimal XXH3-128 of the file.
+	Checksum string `json:"checksum"`
+}
+
+// A data file is named after the run that wrote it, so two runs never choose the same name.
+var dataFileName = regexp.MustCompile(`^data-(\d{8,15})-\d{6,}\.(native|jsonl)$`)
+
+func formatDataFileName(run, index int, format Format) string {
+	return fmt.Sprintf("data-%08d-%06d.%s", run, index, format)
+}
+
+// parseNumber returns the first group of pattern in name.
+func parseNumber(pattern *regexp.Regexp, name string) (int, bool) {
+	match := pattern.FindStringSubmatch(name)
+	if match == nil {
+		return 0, false
+	}
+	number, err := strconv.Atoi(match[1])
+	return number, err == nil
+}
+
+// decodeDocument decodes the manifest or checkpoint called name.
+func decodeDocument[Document Manifest | checkpoint](name string, content []byte) (*Document, error) {
+	// The version comes first, because a newer document may not fit Document.
+	var version struct {
+		FormatVersion int `json:"format_version"`
+	}
+	if json.Unmarshal(content, &version) == nil && version.FormatVersion > formatVersion {
+		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "%s has format version %d, and this program reads only version %d: upgrade it", name, version.FormatVersion, formatVersion)
+	}
+	document := new(Document)
+	if err := json.Unmarshal(content, document); err != nil {
+		return nil, newDamageError(name, "%v", err)
+	}
+	return document, nil
+}
+
+// validate sorts the files, and checks everything but their coverage and their content.
+func (m *Manifest) validate(name string) error {
+	if m.FormatVersion != formatVersion || !m.Format.IsValid() || m.ClusterID == "" || m.StartTime.IsZero() {
+		return newDamageError(name, "format_version, format, cluster_id or start_time is missing or invalid")
+	}
+	slices.SortFunc(m.Files, func(a, b File) int { return a.Interval.Start.Compare(b.Interval.Start) })
+	for i, file := range m.Files {
+		if !dataFileName.MatchString(file.Name) || file.Interval.IsEmpty() {
+			return newDamageError(name, "file %q has an invalid name or an empty interval", file.Name)
+		}
+		if i > 0 && m.Files[i-1].Interval.Overlaps(file.Interval) {
+			return newDamageError(name, "the intervals of %s and %s overlap", m.Files[i-1].Name, file.Name)
+		}
+	}
+	return nil
+}
+
+// FindMissing returns the positions that none of files holds.
+func FindMissing(files []File) *position.Set {
+	intervals := make([]position.Interval, len(files))
+	for i, file := range files {
+		intervals[i] = file.Interval
+	}
+	return position.NewSet(intervals...).Complement(position.All())
+}
+
+// CountRecords returns the number of records in files.
+func CountRecords(files []File) (recordCount int64) {
+	for _, file := range files {
+		recordCount += file.RecordCount
+	}
+	return recordCount
+}
+
+// FormatInterval names an interval by its tokens, which a scan accepts.
+func FormatInterval(interval position.Interval) string {
+	return fmt.Sprintf("[%s, %s) (%.3g%% of the order)", interval.Start.Token(), interval.End.Token(), 100*interval.Fraction())
+}
+
+func newDamageError(name, format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s: %s", ErrDamaged, name, fmt.Sprintf(format, arguments...))
+}

@@ -1,0 +1,239 @@
+package archive
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/telwick/telwick/internal/jsonl"
+	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/position"
+)
+
+const readBufferSize = 64 << 10
+
+// openFile returns the content of file once its size and checksum match, so that no record of a
+// damaged file is ever delivered.
+func (e *Export) openFile(ctx context.Context, file File) (io.ReadCloser, error) {
+	if err := context.Cause(ctx); err != nil {
+		return nil, err
+	}
+	content, err := e.Store.Open(ctx, file.Name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, e.newFileError(file, errors.New("the file is missing"))
+	} else if err != nil {
+		return nil, err
+	}
+	checksum := xxh3.New()
+	size, err := io.Copy(checksum, content)
+	switch {
+	case err != nil:
+	case size != file.Size:
+		err = e.newFileError(file, fmt.Errorf("%d bytes, expected %d", size, file.Size))
+	case formatChecksum(checksum) != file.Checksum:
+		err = e.newFileError(file, errors.New("checksum mismatch"))
+	default:
+		_, err = content.Seek(0, io.SeekStart)
+	}
+	if err != nil {
+		content.Close()
+		return nil, err
+	}
+	return content, nil
+}
+
+func (e *Export) newFileError(file File, cause error) error {
+	return newDamageError(e.Store.String()+"/"+file.Name, "%v; it holds the interval %s", cause, FormatInterval(file.Interval))
+}
+
+// CheckFile compares the size and checksum of file, without decoding it.
+func (e *Export) CheckFile(ctx context.Context, file File) error {
+	content, err := e.openFile(ctx, file)
+	if err != nil {
+		return err
+	}
+	return content.Close()
+}
+
+// Cursor reads the records of an interval in position order, one file at a time. It checks the
+// order, the interval and the record count of each file.
+type Cursor struct {
+	export   *Export
+	interval position.Interval
+	// files[0] is being read if content is not nil.
+	files       []File
+	content     io.ReadCloser
+	decoder     rowDecoder
+	previous    page.Row
+	recordCount int64
+}
+
+// rowDecoder decodes the files of one format.
+type rowDecoder interface {
+	reset(content io.Reader) error
+	// next returns io.EOF at the end of the file.
+	next() (*page.Row, error)
+}
+
+// NewCursor returns a cursor over interval, which opens only the files that overlap it.
+func (e *Export) NewCursor(interval position.Interval) *Cursor {
+	cursor := &Cursor{export: e, interval: interval, files: e.FindFiles(interval), decoder: &nativeDecoder{}}
+	if e.Format == FormatJSONLines {
+		cursor.decoder = &lineDecoder{}
+	}
+	return cursor
+}
+
+// Next returns the next record, which is valid until the next call, or nil after the last one.
+func (c *Cursor) Next(ctx context.Context) (*page.Row, error) {
+	for len(c.files) > 0 {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		row, err := c.readRow(ctx)
+		switch {
+		case err != nil:
+			return nil, err
+		case row == nil:
+			c.Close()
+			c.files = c.files[1:]
+		case c.interval.End.CompareKey(row.Hash, row.Key) <= 0:
+			c.files = nil
+		case c.interval.Start.CompareKey(row.Hash, row.Key) <= 0:
+			return row, nil
+		}
+	}
+	return nil, nil
+}
+
+// readRow returns the next row of files[0], or nil at its end.
+func (c *Cursor) readRow(ctx context.Context) (row *page.Row, err error) {
+	file := &c.files[0]
+	if c.content == nil {
+		if c.content, err = c.export.openFile(ctx, *file); err != nil {
+			return nil, err
+		}
+		c.recordCount, err = 0, c.decoder.reset(c.content)
+	}
+	if err == nil {
+		row, err = c.decoder.next()
+	}
+	switch {
+	case err == nil:
+		err = c.checkRow(row, file)
+	case errors.As(err, new(*fs.PathError)):
+		return nil, err // An I/O error says nothing about the content.
+	case errors.Is(err, io.EOF) && c.recordCount == file.RecordCount:
+		return nil, nil
+	case errors.Is(err, io.EOF):
+		err = fmt.Errorf("%d records, expected %d", c.recordCount, file.RecordCount)
+	}
+	if err != nil {
+		return nil, c.export.newFileError(*file, err)
+	}
+	return row, nil
+}
+
+func (c *Cursor) checkRow(row *page.Row, file *File) error {
+	c.recordCount++
+	switch {
+	case row.Hash != position.HashKey(row.Key):
+		return fmt.Errorf("record %d has another hash than its key %q", c.recordCount, row.Key)
+	case !file.Interval.ContainsKey(row.Hash, row.Key):
+		return fmt.Errorf("record %d, with key %q, is outside the file's interval", c.recordCount, row.Key)
+	case c.recordCount > 1 && c.previous.Compare(row) >= 0:
+		return fmt.Errorf("record %d, with key %q, is repeated or out of order", c.recordCount, row.Key)
+	}
+	c.previous.Hash, c.previous.Key = row.Hash, append(c.previous.Key[:0], row.Key...)
+	return pb.ValidateRecord(row.Key, row.Value)
+}
+
+// Close releases the open file.
+func (c *Cursor) Close() {
+	if c.content != nil {
+		c.content.Close()
+		c.content = nil
+	}
+}
+
+type lineDecoder struct {
+	reader *jsonl.Reader
+	row    page.Row
+}
+
+func (d *lineDecoder) reset(content io.Reader) error {
+	d.reader = jsonl.NewReader(content)
+	return nil
+}
+
+func (d *lineDecoder) next() (_ *page.Row, err error) {
+	d.row.Record, err = d.reader.Read()
+	d.row.Hash = position.HashKey(d.row.Key)
+	return &d.row, err
+}
+
+type nativeDecoder struct {
+	content *bufio.Reader
+	block   []byte
+	decoder page.BlockDecoder
+	rows    []page.Row
+}
+
+func (d *nativeDecoder) reset(content io.Reader) error {
+	d.content, d.block, d.rows = bufio.NewReaderSize(content, readBufferSize), d.block[:0], nil
+	if err := d.extendBlock(len(nativeMagic)); err != nil {
+		return err
+	}
+	if string(d.block) != nativeMagic {
+		return fmt.Errorf("starts with %q, expected %q", d.block, nativeMagic)
+	}
+	return nil
+}
+
+func (d *nativeDecoder) next() (*page.Row, error) {
+	for len(d.rows) == 0 {
+		if _, err := d.content.Peek(1); err != nil {
+			return nil, err
+		}
+		if err := d.decodeBlock(); err != nil {
+			return nil, err
+		}
+	}
+	row := &d.rows[0]
+	d.rows = d.rows[1:]
+	return row, nil
+}
+
+func (d *nativeDecoder) decodeBlock() error {
+	d.block = d.block[:0]
+	if err := d.extendBlock(page.BlockHeaderSize); err != nil {
+		return err
+	}
+	header, err := page.ParseBlockHeader(d.block)
+	if err != nil {
+		return err
+	}
+	if err := d.extendBlock(header.Size()); err != nil {
+		return err
+	}
+	d.rows, err = d.decoder.Decode(d.block)
+	return err
+}
+
+// extendBlock reads until d.block has size bytes.
+func (d *nativeDecoder) extendBlock(size int) error {
+	start := len(d.block)
+	d.block = slices.Grow(d.block, size-start)[:size]
+	_, err := io.ReadFull(d.content, d.block[start:])
+	if errors.Is(err, io.EOF) {
+		return io.ErrUnexpectedEOF
+	}
+	return err
+}

@@ -1,0 +1,107 @@
+package archive
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/jsonl"
+	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/position"
+)
+
+const (
+	// nativeMagic starts a native file. Its last byte is the format version.
+	nativeMagic = "TELWICK\x01"
+	// flushSize keeps the output buffer in the processor's cache.
+	flushSize = 256 << 10
+)
+
+// FileWriter writes one data file from consecutive pages. It is not safe for concurrent use.
+type FileWriter struct {
+	file         File
+	format       Format
+	output       blob.Writer
+	checksum     *xxh3.Hasher
+	creationTime time.Time
+}
+
+// Encoder holds the buffers of FileWriter.Append, so that memory follows the number of workers
+// and not of open files. The zero value is ready for use. It is not safe for concurrent use.
+type Encoder struct {
+	blocks page.BlockEncoder
+	buffer []byte
+}
+
+// Size returns the number of bytes written.
+func (w *FileWriter) Size() int64 { return w.file.Size }
+
+// Age returns the time since the file was created.
+func (w *FileWriter) Age() time.Duration { return time.Since(w.creationTime) }
+
+// Append extends the file's interval to end, with the records up to there. A native file stores
+// cleanBlocks as they are, in place of their records. After an error, the caller must Abort.
+func (w *FileWriter) Append(encoder *Encoder, end position.Position, records []page.Record, cleanBlocks []page.CleanBlock) error {
+	// MinLZ encodes three times as fast as zstd, into 1.5 times the bytes; see journal/export-format.md.
+	encoder.blocks.Codec, encoder.buffer = page.CodecMinLZ, encoder.buffer[:0]
+	if w.format == FormatNative && w.file.Size == 0 {
+		encoder.buffer = append(encoder.buffer, nativeMagic...)
+	}
+	for index := 0; index < len(records); {
+		switch record := &records[index]; {
+		case w.format == FormatJSONLines:
+			encoder.buffer = jsonl.AppendRecord(encoder.buffer, record.Key, record.Value, record.Version)
+			index++
+		case len(cleanBlocks) > 0 && cleanBlocks[0].FirstIndex == index:
+			encoder.finishBlock()
+			encoder.buffer = append(encoder.buffer, cleanBlocks[0].Data...)
+			index, cleanBlocks = index+cleanBlocks[0].RecordCount, cleanBlocks[1:]
+		default:
+			if !encoder.blocks.CanAdd(record.Key, record.Value) {
+				encoder.finishBlock()
+			}
+			encoder.blocks.Add(position.HashKey(record.Key), record.Key, record.Value, record.Version)
+			index++
+		}
+		if len(encoder.buffer) >= flushSize {
+			if err := w.flush(encoder); err != nil {
+				return err
+			}
+		}
+	}
+	encoder.finishBlock()
+	w.file.Interval.End = end
+	w.file.RecordCount += int64(len(records))
+	return w.flush(encoder)
+}
+
+func (e *Encoder) finishBlock() {
+	if e.blocks.RecordCount() > 0 {
+		e.buffer, _ = e.blocks.Finish(e.buffer)
+	}
+}
+
+func (w *FileWriter) flush(encoder *Encoder) error {
+	data := encoder.buffer
+	encoder.buffer = data[:0]
+	w.file.Size += int64(len(data))
+	_, _ = w.checksum.Write(data) // A hash never fails.
+	_, err := w.output.Write(data)
+	return err
+}
+
+// Finish makes the file durable. It belongs to the export only after Run.Commit.
+func (w *FileWriter) Finish(ctx context.Context) (File, error) {
+	w.file.Checksum = formatChecksum(w.checksum)
+	return w.file, w.output.Commit(ctx)
+}
+
+// Abort discards the file.
+func (w *FileWriter) Abort() { w.output.Abort() }
+
+func formatChecksum(checksum *xxh3.Hasher) string {
+	return fmt.Sprintf("xxh128:%x", checksum.Sum128().Bytes())
+}

@@ -1,0 +1,207 @@
+package job
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/progress"
+	"github.com/telwick/telwick/internal/job/textfile"
+	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/position"
+)
+
+const (
+	// DefaultAuditWorkers is high because scattered holds cost one round trip each.
+	DefaultAuditWorkers = 16
+	// auditSegmentCount divides an audit that reads no baseline.
+	auditSegmentCount = 256
+	// maxExpectedKeys bounds the held keys that a worker collects before it reads the cluster.
+	maxExpectedKeys = 4096
+	// maxConfirmations bounds the point reads that a worker has in flight.
+	maxConfirmations = 64
+)
+
+// AuditOptions configures Audit.
+type AuditOptions struct {
+	// Baseline, which may be nil, must be complete.
+	Baseline *archive.Export
+	// CheckValues also compares the values of held keys with the baseline.
+	CheckValues bool
+	Workers     int
+	// Progress may be nil.
+	Progress io.Writer
+}
+
+// expectedKey is a held key, and what the audit found out about it.
+type expectedKey struct {
+	position position.Position
+	// keyHold is nil if only prefixes hold the key.
+	keyHold      *hold
+	isInBaseline bool
+	// valueDigest is the SHA-256 of the baseline's value, if isValueKnown is set.
+	valueDigest  [sha256.Size]byte
+	isValueKnown bool
+
+	isMissing, isChanged bool
+}
+
+func (k *expectedKey) differsFrom(value []byte) bool {
+	return k.isValueKnown && sha256.Sum256(value) != k.valueDigest
+}
+
+type auditor struct {
+	cluster *client.Client
+	holds   *holdIndex
+	options AuditOptions
+	meter   *progress.Meter
+
+	// resultMutex guards output, totals and the counts of the holds.
+	resultMutex sync.Mutex
+	output      io.Writer
+	totals      HoldCounts
+}
+
+// Audit writes one line to output for each finding about the holds in holdsFile. The report is
+// not nil once the input has been accepted, and is marked incomplete if there is an error.
+func Audit(ctx context.Context, cluster *client.Client, holdsFile io.Reader, output io.Writer, options AuditOptions) (*AuditReport, error) {
+	digest := sha256.New()
+	holds, err := textfile.ReadHolds(io.TeeReader(holdsFile, digest))
+	if err != nil {
+		return nil, fmt.Errorf("holds: %w", err)
+	}
+	a := &auditor{cluster: cluster, holds: newHoldIndex(holds), options: options, output: output}
+	if options.Baseline == nil && options.CheckValues {
+		return nil, newInputError("--check-values needs --baseline, which supplies the expected values")
+	}
+	for _, hold := range a.holds.inFileOrder {
+		if options.Baseline == nil && hold.isPrefix {
+			return nil, newInputError("holds: line %d: the prefix %q needs --baseline, which says what keys it holds", hold.lineNumber, hold.position.Key())
+		}
+	}
+	report := newAuditReport(fmt.Sprintf("%x", digest.Sum(nil)), a.holds, options)
+	if report.ClusterID, err = cluster.GetClusterID(ctx); err == nil {
+		err = a.checkHolds(ctx)
+	}
+	if err == nil {
+		report.UnmatchedHoldCount, err = a.reportUnmatchedHolds()
+	}
+	report.EndTime, report.IsComplete, report.Totals = time.Now().UTC(), err == nil, a.totals
+	return report, err
+}
+
+func (a *auditor) checkHolds(ctx context.Context) error {
+	a.meter = progress.Start(a.options.Progress, "audit", 0)
+	defer a.meter.Stop()
+	// With the files of the baseline as parts, each file is read at most once.
+	parts := splitOrder(auditSegmentCount)
+	if a.options.CheckValues || len(a.holds.prefixes) > 0 {
+		parts = nil
+		for _, file := range a.options.Baseline.Files {
+			parts = append(parts, file.Interval)
+		}
+	}
+	return processConcurrently(ctx, cmp.Or(a.options.Workers, DefaultAuditWorkers), parts, a.checkPart)
+}
+
+// checkPart merges the key holds and the baseline in part into held keys, and looks those up.
+func (a *auditor) checkPart(ctx context.Context, part position.Interval) error {
+	keyHolds := a.holds.newKeyCursor(part)
+	var baseline cursor = &keyHoldCursor{}
+	if a.holds.prefixIntervals.Overlaps(part) || a.options.CheckValues && len(keyHolds.remaining) > 0 {
+		baseline = a.options.Baseline.NewCursor(part)
+	}
+	var expected []expectedKey
+	tracker := intervalTracker{meter: a.meter, remaining: part}
+	err := mergeCursors(ctx, keyHolds, baseline, func(keyHoldRow, baselineRow *page.Row) error {
+		row := cmp.Or(baselineRow, keyHoldRow)
+		tracker.advance(row)
+		if keyHoldRow == nil && !a.holds.hasPrefixOf(row.Key) {
+			return nil
+		}
+		key := expectedKey{position: row.Position(), isInBaseline: baselineRow != nil}
+		if keyHoldRow != nil {
+			key.keyHold = keyHolds.current
+		}
+		if key.isValueKnown = a.options.CheckValues && key.isInBaseline; key.isValueKnown {
+			key.valueDigest = sha256.Sum256(row.Value)
+		}
+		if expected = append(expected, key); len(expected) < maxExpectedKeys {
+			return nil
+		}
+		defer func() { expected = expected[:0] }()
+		return a.checkKeys(ctx, expected)
+	})
+	if err == nil {
+		err = a.checkKeys(ctx, expected)
+	}
+	tracker.finish()
+	return err
+}
+
+// checkKeys reads the pages that hold keys, confirms each discrepancy with a point read, and then
+// reports and counts keys.
+func (a *auditor) checkKeys(ctx context.Context, keys []expectedKey) error {
+	suspects, err := findDiscrepancies(ctx, a.cluster, keys, a.options.CheckValues)
+	if err != nil {
+		return err
+	}
+	err = processConcurrently(ctx, maxConfirmations, suspects, func(ctx context.Context, key *expectedKey) error {
+		record, err := a.cluster.Get(ctx, []byte(key.position.Key()))
+		if key.isMissing = errors.Is(err, client.ErrNotFound); key.isMissing {
+			return nil
+		}
+		key.isChanged = err == nil && key.differsFrom(record.Value)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return a.recordResults(keys)
+}
+
+func (a *auditor) recordResults(keys []expectedKey) error {
+	a.resultMutex.Lock()
+	defer a.resultMutex.Unlock()
+	var lines []byte
+	for i := range keys {
+		key := &keys[i]
+		a.totals.add(key)
+		if key.keyHold != nil {
+			key.keyHold.counts.add(key)
+		}
+		if key.isInBaseline {
+			for hold := range a.holds.findPrefixesOf([]byte(key.position.Key())) {
+				hold.counts.add(key)
+			}
+		}
+		switch {
+		case key.isMissing:
+			lines = appendResultLine(lines, []byte(key.position.Key()), "finding", "missing")
+		case key.isChanged:
+			lines = appendResultLine(lines, []byte(key.position.Key()), "finding", "changed")
+		}
+	}
+	_, err := a.output.Write(lines)
+	return err
+}
+
+func (a *auditor) reportUnmatchedHolds() (count int64, err error) {
+	var lines bytes.Buffer
+	for _, hold := range a.holds.inFileOrder {
+		if hold.isPrefix && hold.counts.Checked == 0 {
+			lines.Write(appendResultLine(lines.AvailableBuffer(), []byte(hold.position.Key()), "finding", "unmatched_hold"))
+			count++
+		}
+	}
+	_, err = lines.WriteTo(a.output)
+	return count, err
+}

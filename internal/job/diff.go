@@ -1,0 +1,118 @@
+package job
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"io"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/job/progress"
+	"github.com/telwick/telwick/internal/jsonl"
+	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/position"
+)
+
+const (
+	// A segment that is ahead of the output waits once it holds maxPendingChunks chunks.
+	diffChunkSize    = 64 << 10
+	maxPendingChunks = 16
+	// progressStep is the number of records between two updates of a meter.
+	progressStep = 4096
+)
+
+// DiffOptions configures Diff.
+type DiffOptions struct {
+	Workers int
+	// Progress may be nil.
+	Progress io.Writer
+}
+
+// Diff writes one line for each key that was added, removed or changed from before to after, in
+// position order, and returns their number. It compares values, not versions.
+func Diff(ctx context.Context, before, after Source, output io.Writer, options DiffOptions) (differenceCount int64, err error) {
+	meter := progress.Start(options.Progress, "diff", 0)
+	defer meter.Stop()
+	workers, ctx := errgroup.WithContext(ctx)
+	var segments []chan []byte
+	for _, interval := range splitOrder(cmp.Or(options.Workers, client.DefaultWorkers)) {
+		chunks := make(chan []byte, maxPendingChunks)
+		segments = append(segments, chunks)
+		workers.Go(func() error {
+			defer close(chunks)
+			return diffSegment(ctx, before, after, interval, meter, chunks)
+		})
+	}
+	workers.Go(func() error {
+		for _, chunks := range segments {
+			for chunk := range chunks {
+				differenceCount += int64(bytes.Count(chunk, []byte("\n")))
+				if _, err := output.Write(chunk); err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	})
+	err = workers.Wait()
+	return differenceCount, err
+}
+
+func diffSegment(ctx context.Context, before, after Source, interval position.Interval, meter *progress.Meter, chunks chan<- []byte) error {
+	var chunk []byte
+	sendChunk := func() error {
+		select {
+		case chunks <- chunk:
+			chunk = nil
+			return nil
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	tracker := intervalTracker{meter: meter, remaining: interval}
+	err := mergeCursors(ctx, before.newCursor(interval), after.newCursor(interval), func(beforeRow, afterRow *page.Row) error {
+		tracker.advance(cmp.Or(beforeRow, afterRow))
+		switch {
+		case beforeRow == nil:
+			chunk = appendResultLine(chunk, afterRow.Key, "change", "added")
+		case afterRow == nil:
+			chunk = appendResultLine(chunk, beforeRow.Key, "change", "removed")
+		case !bytes.Equal(beforeRow.Value, afterRow.Value):
+			chunk = appendResultLine(chunk, afterRow.Key, "change", "changed")
+		}
+		if len(chunk) < diffChunkSize {
+			return nil
+		}
+		return sendChunk()
+	})
+	if err != nil {
+		return err
+	}
+	tracker.finish()
+	return sendChunk()
+}
+
+// appendResultLine appends {"key": key, name: value} and a newline to dst.
+func appendResultLine(dst, key []byte, name, value string) []byte {
+	dst = jsonl.AppendField(append(dst, '{'), "key", key)
+	return append(jsonl.AppendField(append(dst, ','), name, []byte(value)), "}\n"...)
+}
+
+// intervalTracker reports a pass over an interval to a meter.
+type intervalTracker struct {
+	meter       *progress.Meter
+	remaining   position.Interval
+	recordCount int
+}
+
+func (t *intervalTracker) advance(row *page.Row) {
+	if t.recordCount++; t.recordCount == progressStep {
+		passed := position.Interval{Start: t.remaining.Start, End: row.Position()}
+		t.meter.Add(passed.Fraction(), t.recordCount)
+		t.remaining.Start, t.recordCount = passed.End, 0
+	}
+}
+
+func (t *intervalTracker) finish() { t.meter.Add(t.remaining.Fraction(), t.recordCount) }

@@ -1,0 +1,177 @@
+package job
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/job/progress"
+	"github.com/telwick/telwick/position"
+)
+
+const (
+	// targetFileSize bounds what the restore of one key reads.
+	targetFileSize = 64 << 20
+	// A file stays open for at most fileAgeInSaves save intervals and is committed by the next
+	// save, so a killed export loses at most 5 s of work.
+	fileAgeInSaves = 3
+)
+
+// ExportOptions configures Export.
+type ExportOptions struct {
+	Format  archive.Format
+	Workers int
+	// MaxRate is in records per second. Zero means no limit.
+	MaxRate          float64
+	MaxCheckpointAge time.Duration
+	// Progress may be nil.
+	Progress io.Writer
+}
+
+// exporter turns pages into files, and commits them.
+type exporter struct {
+	// ctx is never cancelled, so that an interrupted export still saves what it has read.
+	ctx       context.Context
+	run       *archive.Run
+	startTime time.Time
+	encoders  []archive.Encoder
+	uploads   errgroup.Group
+
+	mutex sync.Mutex
+	// idle holds the open files to which no page is being appended, by the end of their interval.
+	idle map[position.Position]*archive.FileWriter
+	// finished holds the durable files that no checkpoint names yet.
+	finished  []archive.File
+	uploadErr error
+}
+
+// Export writes every record of cluster to store, or resumes doing so.
+func Export(ctx context.Context, cluster *client.Client, store blob.Store, options ExportOptions) (*archive.Manifest, error) {
+	checkpoint, err := cluster.NewCheckpoint(ctx, client.ScanOptions{})
+	if err != nil {
+		return nil, err
+	}
+	header := archive.Header{Format: options.Format, ClusterID: checkpoint.ClusterID, StartTime: checkpoint.StartTime}
+	run, err := archive.StartRun(ctx, store, header, func(existing archive.Header) error {
+		if existing.Format != header.Format {
+			return newInputError("cannot resume the export in %s: it has the format %s, not %s", store, existing.Format, header.Format)
+		}
+		checkpoint.ClusterID, checkpoint.StartTime = existing.ClusterID, existing.StartTime
+		return checkpoint.Validate(header.ClusterID, client.ScanOptions{}, options.MaxCheckpointAge)
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer run.Close()
+	checkpoint.Unread = archive.FindMissing(run.Files).Intervals()
+	meter := progress.Start(options.Progress, "export", checkpoint.Progress())
+	defer meter.Stop()
+
+	workerCount := cmp.Or(options.Workers, client.DefaultWorkers)
+	e := &exporter{
+		ctx: context.WithoutCancel(ctx), run: run, startTime: time.Now(),
+		encoders: make([]archive.Encoder, workerCount), idle: map[position.Position]*archive.FileWriter{},
+	}
+	e.uploads.SetLimit(workerCount)
+	scan := client.ParallelOptions{Workers: workerCount, Checkpoint: checkpoint, MaxCheckpointAge: options.MaxCheckpointAge, MaxRate: options.MaxRate}
+	return e.finish(runWithCheckpoints(ctx, func(ctx context.Context) error {
+		return cluster.ScanParallel(ctx, scan, func(_ context.Context, page *client.Page) error {
+			meter.Add(page.Interval.Fraction(), len(page.Records))
+			return e.appendPage(page)
+		})
+	}, e.saveProgress))
+}
+
+// appendPage continues the file that ends where page starts, or starts a new one.
+func (e *exporter) appendPage(page *client.Page) (err error) {
+	e.mutex.Lock()
+	file := e.idle[page.Interval.Start]
+	delete(e.idle, page.Interval.Start)
+	e.mutex.Unlock()
+	if file == nil {
+		if file, err = e.run.CreateFile(page.Interval.Start); err != nil {
+			return err
+		}
+	}
+	if err := file.Append(&e.encoders[page.Worker], page.Interval.End, page.Records, page.CleanBlocks()); err != nil {
+		file.Abort()
+		return err
+	}
+	e.mutex.Lock()
+	// A file whose worker has moved on waits for a page that never comes, so their number is bounded.
+	isKeptOpen := !e.isDue(file) && len(e.idle) < 4*len(e.encoders)
+	if isKeptOpen {
+		e.idle[page.Interval.End] = file
+	}
+	e.mutex.Unlock()
+	if !isKeptOpen {
+		e.uploads.Go(func() error { return e.finishFile(file) })
+	}
+	return nil
+}
+
+func (e *exporter) isDue(file *archive.FileWriter) bool {
+	return file.Size() >= targetFileSize || file.Age() >= fileAgeInSaves*getSaveInterval(e.startTime)
+}
+
+func (e *exporter) finishFile(file *archive.FileWriter) error {
+	finished, err := file.Finish(e.ctx)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if err == nil {
+		e.finished = append(e.finished, finished)
+	}
+	e.uploadErr = cmp.Or(e.uploadErr, err)
+	return err
+}
+
+// saveProgress never waits for an upload, because its commits also keep the export's lease.
+func (e *exporter) saveProgress() error {
+	e.mutex.Lock()
+	for end, file := range e.idle {
+		if e.isDue(file) && e.uploads.TryGo(func() error { return e.finishFile(file) }) {
+			delete(e.idle, end)
+		}
+	}
+	files, uploadErr := e.finished, e.uploadErr
+	e.finished = nil
+	e.mutex.Unlock()
+	return cmp.Or(e.run.Commit(e.ctx, files), uploadErr)
+}
+
+// finish ends the run once no page and no save is in progress.
+func (e *exporter) finish(scanErr, saveErr error) (*archive.Manifest, error) {
+	for _, file := range e.idle {
+		if saveErr != nil {
+			file.Abort()
+		} else {
+			e.uploads.Go(func() error { return e.finishFile(file) })
+		}
+	}
+	scanErr = cmp.Or(scanErr, e.uploads.Wait())
+	switch {
+	case saveErr != nil:
+	case scanErr != nil:
+		saveErr = e.run.Release(e.ctx, e.finished)
+	default:
+		if saveErr = e.run.Commit(e.ctx, e.finished); saveErr == nil {
+			return e.run.Finish(e.ctx)
+		}
+	}
+	if errors.Is(saveErr, archive.ErrFenced) {
+		return nil, errors.Join(saveErr, e.run.DiscardFiles(e.ctx))
+	}
+	if saveErr != nil {
+		saveErr = fmt.Errorf("save progress: %w", saveErr)
+	}
+	return nil, errors.Join(scanErr, saveErr)
+}

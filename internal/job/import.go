@@ -1,0 +1,128 @@
+package job
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"os/user"
+	"path/filepath"
+	"time"
+
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/position"
+)
+
+// ImportOptions configures ImportExport and ImportText.
+type ImportOptions struct {
+	// Key, unless it is empty, and Prefix select the records to import.
+	Key, Prefix []byte
+	// IfAbsent leaves existing keys as they are.
+	IfAbsent bool
+	// AllowPartial imports the intact files of an unfinished or damaged export.
+	AllowPartial bool
+	Workers      int
+	// CheckpointPath defaults to a file in the user's cache directory. A finished import removes it.
+	CheckpointPath   string
+	MaxCheckpointAge time.Duration
+	// Progress may be nil.
+	Progress io.Writer
+}
+
+// ImportResult describes one run of an import.
+type ImportResult struct {
+	WriteCounts
+	IsResumed bool
+	// Missing holds the selected intervals that AllowPartial left out.
+	Missing []position.Interval
+}
+
+func (o *ImportOptions) getWorkerCount() int { return cmp.Or(o.Workers, client.DefaultWorkers) }
+
+func (o *ImportOptions) isSelected(key []byte) bool {
+	return bytes.HasPrefix(key, o.Prefix) && (len(o.Key) == 0 || bytes.Equal(key, o.Key))
+}
+
+// getInterval returns the smallest interval known to hold the selected keys.
+func (o *ImportOptions) getInterval() position.Interval {
+	if len(o.Key) == 0 {
+		return position.OfPrefix(o.Prefix)
+	}
+	start := position.OfKey(o.Key)
+	return position.Interval{Start: start, End: start.Successor()}
+}
+
+// importCheckpoint is the checkpoint of one input, one cluster and one selection.
+type importCheckpoint struct {
+	checkpointFile
+	isResumed bool
+}
+
+// openImportCheckpoint starts or resumes the import of the input that inputID identifies.
+func openImportCheckpoint(ctx context.Context, cluster *client.Client, inputID string, options ImportOptions) (*importCheckpoint, error) {
+	scan := client.ParallelOptions{ScanOptions: client.ScanOptions{Interval: new(options.getInterval())}, MaxCheckpointAge: options.MaxCheckpointAge}
+	start, err := cluster.NewCheckpoint(ctx, scan.ScanOptions)
+	if err != nil {
+		return nil, err
+	}
+	job := fmt.Sprintf("import(%s, key=%q, prefix=%q, if-absent=%t)", inputID, options.Key, options.Prefix, options.IfAbsent)
+	checkpoint := &importCheckpoint{checkpointFile: checkpointFile{Job: job, Scan: start, path: options.CheckpointPath}}
+	if checkpoint.path == "" {
+		if checkpoint.path, err = prepareDefaultCheckpointPath(start.ClusterID + job); err != nil {
+			printNotice(options.Progress, "import cannot be resumed unless --checkpoint is given: %v", err)
+			return checkpoint, nil
+		}
+	}
+	if err := checkpoint.resume(scan); err != nil {
+		return nil, err
+	}
+	if checkpoint.isResumed = checkpoint.Scan != start; checkpoint.isResumed {
+		printNotice(options.Progress, "resuming from %s", checkpoint.path)
+	}
+	return checkpoint, nil
+}
+
+// prepareDefaultCheckpointPath returns a path for jobID in a directory that exists.
+func prepareDefaultCheckpointPath(jobID string) (string, error) {
+	directory, err := os.UserCacheDir()
+	if err != nil { // A scheduler may set no environment.
+		account, err := user.Current()
+		if err != nil {
+			return "", err
+		}
+		directory = filepath.Join(account.HomeDir, ".cache")
+	}
+	directory = filepath.Join(directory, "telwick")
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return "", err
+	}
+	digest := sha256.Sum256([]byte(jobID))
+	return filepath.Join(directory, fmt.Sprintf("import-%x.json", digest[:16])), nil
+}
+
+// run runs work with periodic calls of save. It removes the checkpoint if work succeeds, so that
+// the same command then imports everything again.
+func (c *importCheckpoint) run(ctx context.Context, work func(context.Context) error, save func() error) error {
+	workErr, saveErr := runWithCheckpoints(ctx, work, save)
+	if saveErr != nil {
+		return saveErr
+	}
+	if workErr != nil {
+		return errors.Join(workErr, save())
+	}
+	if err := os.Remove(c.path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+func printNotice(output io.Writer, format string, arguments ...any) {
+	if output != nil {
+		fmt.Fprintf(output, format+"\n", arguments...)
+	}
+}

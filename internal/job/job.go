@@ -1,0 +1,66 @@
+// Package job implements export, import, verify, diff, audit and copy.
+//
+// Clusters and exports share one order, so every job is a pass over intervals of positions in
+// bounded memory, and its checkpoint is the set of intervals that remain. A refusal of the input
+// has the code INVALID_ARGUMENT.
+package job
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/telwick/telwick/internal/pb"
+)
+
+const (
+	minSaveInterval = 200 * time.Millisecond
+	maxSaveInterval = time.Second
+)
+
+// getSaveInterval returns the time until the next checkpoint of a run that began at startTime. It
+// starts short, so that a job makes progress even if it is killed soon after every start.
+func getSaveInterval(startTime time.Time) time.Duration {
+	return min(max(time.Since(startTime)/4, minSaveInterval), maxSaveInterval)
+}
+
+// runWithCheckpoints runs work, and meanwhile calls save periodically. An error of save ends the
+// work. No call of save is in progress on return.
+func runWithCheckpoints(ctx context.Context, work func(context.Context) error, save func() error) (workErr, saveErr error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	result := make(chan error, 1)
+	go func() { result <- work(ctx) }()
+	for startTime := time.Now(); ; {
+		select {
+		case workErr = <-result:
+			return workErr, nil
+		case <-time.After(getSaveInterval(startTime)):
+		}
+		if saveErr = save(); saveErr != nil {
+			cancel(saveErr)
+			<-result
+			return nil, saveErr
+		}
+	}
+}
+
+// processConcurrently calls process for each item, on at most workerCount goroutines, until one fails.
+func processConcurrently[Item any](ctx context.Context, workerCount int, items []Item, process func(context.Context, Item) error) error {
+	workers, workerCtx := errgroup.WithContext(ctx)
+	workers.SetLimit(workerCount)
+	for _, item := range items {
+		workers.Go(func() error {
+			if err := context.Cause(workerCtx); err != nil {
+				return err
+			}
+			return process(workerCtx, item)
+		})
+	}
+	return workers.Wait()
+}
+
+func newInputError(format string, arguments ...any) error {
+	return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, format, arguments...)
+}

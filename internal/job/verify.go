@@ -1,0 +1,71 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/progress"
+)
+
+// Verify decodes every record of export, and returns every problem that it finds. An export
+// without problems has exactly export.RecordCount records, which cover the whole order.
+func Verify(ctx context.Context, export *archive.Export, progressOutput io.Writer) (problems []error, err error) {
+	if err := export.CheckComplete(); err != nil {
+		problems = append(problems, err)
+	}
+	for _, interval := range archive.FindMissing(export.Files).Intervals() {
+		problems = append(problems, fmt.Errorf("missing interval %s", archive.FormatInterval(interval)))
+	}
+	if export.IsFinished() {
+		names, err := export.FindStrayFiles(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range names {
+			problems = append(problems, fmt.Errorf("the manifest does not list the data file %s", name))
+		}
+	}
+	meter := progress.Start(progressOutput, "verify", 0)
+	defer meter.Stop()
+	_, damage, err := checkFiles(ctx, runtime.GOMAXPROCS(0), export.Files, func(ctx context.Context, file archive.File) error {
+		defer meter.Add(file.Interval.Fraction(), int(file.RecordCount))
+		cursor := export.NewCursor(file.Interval)
+		defer cursor.Close()
+		for {
+			if row, err := cursor.Next(ctx); row == nil {
+				return err
+			}
+		}
+	})
+	return append(problems, damage...), err
+}
+
+// checkFiles returns the files that pass check, and the errors of those that are damaged.
+func checkFiles(ctx context.Context, workerCount int, files []archive.File, check func(context.Context, archive.File) error) (intact []archive.File, damage []error, err error) {
+	var mutex sync.Mutex
+	damageByName := map[string]error{}
+	err = processConcurrently(ctx, workerCount, files, func(ctx context.Context, file archive.File) error {
+		err := check(ctx, file)
+		if !errors.Is(err, archive.ErrDamaged) {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		damageByName[file.Name] = err
+		return nil
+	})
+	intact = slices.DeleteFunc(slices.Clone(files), func(file archive.File) bool {
+		err, isDamaged := damageByName[file.Name]
+		if isDamaged {
+			damage = append(damage, err)
+		}
+		return isDamaged
+	})
+	return intact, damage, err
+}
