@@ -171,7 +171,7 @@ func (c *Cluster) createNode() (*Node, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	index := len(c.nodes)
-	address, httpAddress, err := c.chooseAddresses(index)
+	address, httpAddress, err := c.config.chooseAddresses(index)
 	if err != nil {
 		return nil, err
 	}

@@ -32,6 +32,24 @@ func FindFreeAddress() (string, error) {
 	return "", errors.New("no free loopback port")
 }
 
+// FindFreeBasePort returns a Config.BasePort at which a cluster of nodeCount nodes finds its ports free.
+func FindFreeBasePort(nodeCount int) (int, error) {
+	const maxAttempts = 100
+	config := Config{NodeCount: nodeCount}
+	portCount := int64(config.getHTTPPortOffset() + nodeCount)
+	for range maxAttempts {
+		config.BasePort = firstFreePort + int((nextPortIndex.Add(portCount)-portCount+1)%freePortCount)
+		var err error
+		for index := 0; index < nodeCount && err == nil; index++ {
+			_, _, err = config.chooseAddresses(index)
+		}
+		if err == nil {
+			return config.BasePort, nil
+		}
+	}
+	return 0, fmt.Errorf("no free loopback ports for %d nodes", nodeCount)
+}
+
 // probePort returns the loopback address of port, or an error if it cannot be bound.
 func probePort(port int) (string, error) {
 	address := net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
@@ -42,19 +60,19 @@ func probePort(port int) (string, error) {
 	return address, listener.Close()
 }
 
-func (c *Cluster) chooseAddresses(index int) (address, httpAddress string, err error) {
-	if c.config.BasePort == 0 {
+func (c Config) chooseAddresses(index int) (address, httpAddress string, err error) {
+	if c.BasePort == 0 {
 		if address, err = FindFreeAddress(); err == nil {
 			httpAddress, err = FindFreeAddress()
 		}
 		return address, httpAddress, err
 	}
-	httpOffset := c.config.getHTTPPortOffset()
+	httpOffset := c.getHTTPPortOffset()
 	if index >= httpOffset {
-		return "", "", fmt.Errorf("base port %d has room for %d nodes", c.config.BasePort, httpOffset)
+		return "", "", fmt.Errorf("base port %d has room for %d nodes", c.BasePort, httpOffset)
 	}
-	if address, err = probePort(c.config.BasePort + index); err == nil {
-		httpAddress, err = probePort(c.config.BasePort + httpOffset + index)
+	if address, err = probePort(c.BasePort + index); err == nil {
+		httpAddress, err = probePort(c.BasePort + httpOffset + index)
 	}
 	return address, httpAddress, err
 }

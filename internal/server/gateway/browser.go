@@ -24,7 +24,7 @@ func GuardAgainstBrowsers(next http.Handler, requireLoopbackHost bool) http.Hand
 		switch {
 		case requireLoopbackHost && request.Host != "" && !IsLoopbackHost((&url.URL{Host: request.Host}).Hostname()):
 			WriteError(response, pb.Errorf(pb.Code_CODE_PERMISSION_DENIED,
-				"Host %q is not a loopback address; use localhost or 127.0.0.1, or run the node with --certs-dir or --insecure", request.Host))
+				"Host %q is not a loopback address; use localhost or 127.0.0.1", request.Host))
 		case isCrossOrigin(request):
 			WriteError(response, pb.Errorf(pb.Code_CODE_PERMISSION_DENIED, "requests from the pages of another origin are refused"))
 		default:

@@ -29,14 +29,11 @@ const (
 )
 
 // GRPCServer serves the KeyValue service, with reflection and the standard health service.
-type GRPCServer struct {
-	server *grpc.Server
-	health *health.Server
-}
+type GRPCServer struct{ server *grpc.Server }
 
-// NewGRPCServer returns a server whose health is NOT_SERVING.
-func (g *Gateway) NewGRPCServer() *GRPCServer {
-	s := &GRPCServer{health: health.NewServer(), server: grpc.NewServer(
+// NewGRPCServer returns a server whose health is SERVING while isReady returns true.
+func (g *Gateway) NewGRPCServer(isReady func() bool) *GRPCServer {
+	s := &GRPCServer{server: grpc.NewServer(
 		grpc.MaxRecvMsgSize(maxGRPCRequestSize),
 		grpc.MaxConcurrentStreams(maxGRPCStreams),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: grpcPingInterval}),
@@ -46,25 +43,14 @@ func (g *Gateway) NewGRPCServer() *GRPCServer {
 		grpc.WaitForHandlers(true),
 	)}
 	telwickv1.RegisterKeyValueServer(s.server, grpcService{gateway: g})
-	grpc_health_v1.RegisterHealthServer(s.server, s.health)
+	grpc_health_v1.RegisterHealthServer(s.server, healthService{health.NewServer(), isReady})
 	reflection.Register(s.server)
-	s.SetServing(false)
 	return s
 }
 
 // Serve serves the connections of a wire.Server's GRPCListener until Stop.
 func (s *GRPCServer) Serve(listener net.Listener) error {
 	return s.server.Serve(abortableListener{listener})
-}
-
-// SetServing sets the answer of the health service.
-func (s *GRPCServer) SetServing(isServing bool) {
-	status := grpc_health_v1.HealthCheckResponse_NOT_SERVING
-	if isServing {
-		status = grpc_health_v1.HealthCheckResponse_SERVING
-	}
-	s.health.SetServingStatus("", status)
-	s.health.SetServingStatus(telwickv1.KeyValue_ServiceDesc.ServiceName, status)
 }
 
 // Stop lets the calls in progress finish until ctx ends, then closes every connection.

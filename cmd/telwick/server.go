@@ -1,0 +1,86 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/spf13/cobra"
+
+	"github.com/telwick/telwick/internal/server"
+)
+
+func init() { registerCommand(newServerCommand) }
+
+func newServerCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "server",
+		Short: "Run one node",
+		Long: `Run one node. The same command line serves for the first start, a restart, and a restart on an
+empty or old disk. The node joins a cluster through --join, or waits for 'telwick cluster init'.
+On SIGTERM it hands its leaderships over before it exits.`,
+		Args: cobra.NoArgs,
+	}
+	var config server.Config
+	flags := command.Flags()
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory of the node's data (required)")
+	flags.StringVar(&config.Listen, "listen", defaultEndpoint, "address for nodes, Go clients and gRPC")
+	flags.StringVar(&config.HTTPListen, "http-listen", "127.0.0.1:7500", "address for HTTP, metrics and the status page")
+	flags.StringVar(&config.Advertise, "advertise", "", "address at which others reach --listen (default --listen)")
+	flags.Var((*addressList)(&config.Join), "join", "--listen addresses of some nodes of the cluster, which may include this one")
+	flags.StringVar(&config.Zone, "zone", "", "failure domain; the replicas of a partition go to distinct zones")
+	flags.Var((*sizeValue)(&config.Memory), "memory", "memory of the whole process (default half of the machine or cgroup, at most 4GiB)")
+	flags.StringVar(&config.CertsDirectory, "certs-dir", "", "use TLS with this directory from 'telwick certs create'")
+	flags.BoolVar(&config.Insecure, "insecure", false, "listen on a non-loopback address without TLS")
+	logFormat := flags.String("log-format", "text", "text or json")
+	logLevel := flags.String("log-level", "info", "debug, info, warn or error")
+	exitOnStdinClose := flags.Bool("exit-on-stdin-close", false, "shut down when standard input closes, as it does when a parent process ends")
+
+	command.RunE = func(command *cobra.Command, _ []string) (err error) {
+		if config.Logger, err = newServerLogger(command.ErrOrStderr(), *logFormat, *logLevel); err != nil {
+			return withExitCode(exitInvalid, err)
+		}
+		ctx, cancel := context.WithCancel(command.Context())
+		defer cancel()
+		if *exitOnStdinClose {
+			go func() {
+				_, _ = io.Copy(io.Discard, command.InOrStdin())
+				cancel()
+			}()
+		}
+		return runServer(ctx, config)
+	}
+	return command
+}
+
+func runServer(ctx context.Context, config server.Config) error {
+	config.Memory = cmp.Or(config.Memory, server.GetDefaultMemory())
+	server.ConfigureRuntime(config.Memory)
+	config.Registry = prometheus.NewRegistry()
+	config.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	err := server.Run(ctx, config)
+	if errors.Is(err, server.ErrInvalidConfig) {
+		return withExitCode(exitInvalid, err)
+	}
+	return withExitCode(exitIncomplete, err)
+}
+
+func newServerLogger(output io.Writer, format, levelName string) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(levelName)); err != nil {
+		return nil, fmt.Errorf("--log-level is %q; expected debug, info, warn or error", levelName)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch format {
+	case "text":
+		return slog.New(slog.NewTextHandler(output, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(output, options)), nil
+	}
+	return nil, fmt.Errorf("--log-format is %q; expected text or json", format)
+}

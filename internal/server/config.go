@@ -1,0 +1,118 @@
+package server
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/dustin/go-humanize"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/telwick/telwick/internal/server/gateway"
+	"github.com/telwick/telwick/internal/wire"
+)
+
+// ErrInvalidConfig marks an error of Run that only another configuration can fix.
+var ErrInvalidConfig = errors.New("invalid configuration")
+
+// Config configures a node. Its first fields are the flags of `telwick server`.
+type Config struct {
+	DataDirectory string
+	Listen        string
+	// HTTPListen may be empty, for a node without HTTP.
+	HTTPListen string
+	// Advertise defaults to Listen.
+	Advertise string
+	Zone      string
+	Join      []string
+	// Memory is divided among the node's caches and budgets. It defaults to MinMemory.
+	// See also ConfigureRuntime.
+	Memory         int64
+	CertsDirectory string
+	Insecure       bool
+
+	// FS and Network default to those of the operating system.
+	FS      vfs.FS
+	Network wire.Network
+	// Registry receives the node's metrics, and is served on /metrics. It defaults to a new one.
+	Registry *prometheus.Registry
+	// Logger defaults to discarding everything.
+	Logger *slog.Logger
+}
+
+func (c *Config) setDefaults() {
+	c.Advertise = cmp.Or(c.Advertise, c.Listen)
+	c.Memory = cmp.Or(c.Memory, MinMemory)
+	c.FS = cmp.Or(c.FS, vfs.Default)
+	c.Network = cmp.Or[wire.Network](c.Network, wire.TCP{})
+	c.Registry = cmp.Or(c.Registry, prometheus.NewRegistry())
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+}
+
+func (c *Config) validate() error {
+	if err := c.validateListener("--listen", c.Listen); err != nil {
+		return err
+	}
+	if c.HTTPListen != "" {
+		if err := c.validateListener("--http-listen", c.HTTPListen); err != nil {
+			return err
+		}
+	}
+	switch {
+	case c.DataDirectory == "":
+		return errors.New("--data-dir is required")
+	case c.CertsDirectory != "" && c.Insecure:
+		return errors.New("--certs-dir and --insecure exclude each other")
+	case c.Memory < MinMemory:
+		return fmt.Errorf("--memory is %s; the minimum is %s", humanize.IBytes(uint64(c.Memory)), humanize.IBytes(MinMemory))
+	case isWildcard(c.Advertise) && slices.ContainsFunc(c.Join, isRemote):
+		return fmt.Errorf("other machines cannot reach this node at %s; pass --advertise HOST:PORT", c.Advertise)
+	}
+	return validateAddress("--advertise", c.Advertise)
+}
+
+func (c *Config) validateListener(flag, address string) error {
+	if err := validateAddress(flag, address); err != nil {
+		return err
+	}
+	if !isLoopback(address) && c.CertsDirectory == "" && !c.Insecure {
+		return fmt.Errorf("%s %s is not a loopback address: pass --certs-dir with a directory from `telwick certs create`, "+
+			"or --insecure to let anyone who can connect read and change everything", flag, address)
+	}
+	return nil
+}
+
+func validateAddress(flag, address string) error {
+	_, portText, err := net.SplitHostPort(address)
+	if port, portErr := strconv.ParseUint(portText, 10, 16); err != nil || portErr != nil || port == 0 {
+		return fmt.Errorf("%s is %q; expected HOST:PORT with a port from 1 to 65535", flag, address)
+	}
+	return nil
+}
+
+// getAdvertisedHTTPAddress replaces a wildcard in HTTPListen with the advertised host.
+func (c *Config) getAdvertisedHTTPAddress() string {
+	if _, port, err := net.SplitHostPort(c.HTTPListen); err == nil && isWildcard(c.HTTPListen) {
+		return net.JoinHostPort(getHost(c.Advertise), port)
+	}
+	return c.HTTPListen
+}
+
+func getHost(address string) string {
+	host, _, _ := net.SplitHostPort(address)
+	return host
+}
+
+func isLoopback(address string) bool { return gateway.IsLoopbackHost(getHost(address)) }
+
+func isWildcard(address string) bool {
+	host := getHost(address)
+	return host == "" || net.ParseIP(host).IsUnspecified()
+}
+
+func isRemote(address string) bool { return !isLoopback(address) && !isWildcard(address) }

@@ -1,0 +1,104 @@
+package server
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// layoutVersion names the subdirectory that holds all state, so that one rename sets it aside.
+// A version in a name, unlike one in a file, cannot be damaged.
+const layoutVersion = 1
+
+// The subdirectories of the state directory.
+const (
+	memberDirectory = "member"
+	storeDirectory  = "store"
+	logDirectory    = "log"
+)
+
+// dataDirectory is a locked --data-dir.
+type dataDirectory struct {
+	fs   vfs.FS
+	path string
+	lock io.Closer
+}
+
+func openDataDirectory(fs vfs.FS, path string) (*dataDirectory, error) {
+	if err := createDirectory(fs, path); err != nil {
+		return nil, fmt.Errorf("create data directory: %w", err)
+	}
+	lock, err := fs.Lock(fs.PathJoin(path, "LOCK"))
+	if err != nil {
+		return nil, fmt.Errorf("lock data directory %s, which another server may be using: %w", path, err)
+	}
+	directory := &dataDirectory{fs, path, lock}
+	if err := directory.checkLayoutVersion(); err != nil {
+		return nil, errors.Join(err, lock.Close())
+	}
+	return directory, nil
+}
+
+func (d *dataDirectory) checkLayoutVersion() error {
+	names, err := d.fs.List(d.path)
+	for _, name := range names {
+		digits, hasPrefix := strings.CutPrefix(name, "v")
+		if version, err := strconv.Atoi(digits); hasPrefix && err == nil && version > layoutVersion {
+			return fmt.Errorf("data directory %s has format version %d, which is newer than version %d; upgrade telwick", d.path, version, layoutVersion)
+		}
+	}
+	return err
+}
+
+// getStatePath returns the path of the state directory, or of one of its subdirectories.
+func (d *dataDirectory) getStatePath(subdirectory string) string {
+	return d.fs.PathJoin(d.path, "v"+strconv.Itoa(layoutVersion), subdirectory)
+}
+
+func (d *dataDirectory) createState() error {
+	for _, name := range []string{memberDirectory, storeDirectory, logDirectory} {
+		if err := createDirectory(d.fs, d.getStatePath(name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// setStateAside atomically moves all state, the identity included, to a directory that nothing
+// deletes, and returns its path.
+func (d *dataDirectory) setStateAside() (string, error) {
+	path := d.fs.PathJoin(d.path, "set-aside-"+time.Now().UTC().Format("20060102T150405.000Z"))
+	if err := d.fs.Rename(d.getStatePath(""), path); err != nil {
+		return "", err
+	}
+	return path, syncDirectory(d.fs, d.path)
+}
+
+// createDirectory creates path and its missing parents so that they survive a power loss.
+func createDirectory(fs vfs.FS, path string) error {
+	parent := fs.PathDir(path)
+	if _, err := fs.Stat(path); !errors.Is(err, os.ErrNotExist) || parent == path {
+		return err
+	}
+	if err := createDirectory(fs, parent); err != nil {
+		return err
+	}
+	if err := fs.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncDirectory(fs, parent)
+}
+
+func syncDirectory(fs vfs.FS, path string) error {
+	directory, err := fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}

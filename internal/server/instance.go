@@ -1,0 +1,253 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/admin"
+	"github.com/telwick/telwick/internal/admission"
+	"github.com/telwick/telwick/internal/cluster"
+	"github.com/telwick/telwick/internal/node"
+	"github.com/telwick/telwick/internal/pageserver"
+	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/raftlog"
+	"github.com/telwick/telwick/internal/server/gateway"
+	"github.com/telwick/telwick/internal/storage"
+	"github.com/telwick/telwick/internal/wire"
+)
+
+const (
+	// drainTimeout bounds the handover of leaderships, and requestTimeout the wait for the gateway
+	// requests that are in progress after it.
+	drainTimeout   = 5 * time.Second
+	requestTimeout = 2 * time.Second
+	// closeTimeout bounds the closing of an instance, which a stalled disk can block.
+	closeTimeout = time.Minute
+	// statusTimeout bounds the survey of all nodes for the status page.
+	statusTimeout = 10 * time.Second
+)
+
+var errCloseTimeout = fmt.Errorf("the node did not close within %s", closeTimeout)
+
+// instance is one opening of the data directory, with everything that depends on its identity.
+// Its fields are set before the server publishes it.
+type instance struct {
+	server *server
+	// ctx ends, with the cause, when the instance fails or closes.
+	ctx  context.Context
+	fail context.CancelCauseFunc
+
+	registry   *prometheus.Registry
+	listener   net.Listener
+	scheduler  *admission.Scheduler
+	member     *cluster.Member
+	engine     *storage.Engine
+	log        *raftlog.Log
+	dialer     *wire.Dialer
+	pool       *wire.Pool
+	wireServer *wire.Server
+	grpcServer *gateway.GRPCServer
+	client     *client.Client
+	admin      *admin.Client
+
+	// node is nil until the instance has joined.
+	node       atomic.Pointer[node.Node]
+	isDraining atomic.Bool
+	goroutines sync.WaitGroup
+	// closers release what open acquired, last first.
+	closers []func() error
+}
+
+// runInstance runs an instance until it fails or ctx ends, and closes it.
+func (s *server) runInstance(ctx context.Context) (hasOpened bool, err error) {
+	i := &instance{server: s, registry: prometheus.NewRegistry()}
+	i.ctx, i.fail = context.WithCancelCause(context.Background())
+	if err := i.open(); err != nil {
+		i.fail(err)
+		return false, errors.Join(err, i.release())
+	}
+	s.instance.Store(i)
+	i.runUntilFailure(func() error { return i.wireServer.Serve(i.listener) })
+	i.runUntilFailure(func() error { return i.grpcServer.Serve(i.wireServer.GRPCListener()) })
+	i.runUntilFailure(i.runNode)
+	select {
+	case <-i.ctx.Done():
+	case <-ctx.Done():
+		i.drain()
+		i.fail(ctx.Err())
+	}
+	s.instance.Store(nil)
+
+	closed := make(chan error, 1)
+	go func() { closed <- i.close() }()
+	select {
+	case err := <-closed:
+		if err != nil {
+			s.config.Logger.Warn("closing the data failed", "error", err)
+		}
+		return true, context.Cause(i.ctx)
+	case <-time.After(closeTimeout):
+		return true, fmt.Errorf("%w, after: %w", errCloseTimeout, context.Cause(i.ctx))
+	}
+}
+
+// runUntilFailure runs a part of the instance in the background. An error fails the instance.
+func (i *instance) runUntilFailure(run func() error) {
+	i.goroutines.Go(func() {
+		if err := run(); err != nil {
+			i.fail(err)
+		}
+	})
+}
+
+func (i *instance) open() (err error) {
+	s := i.server
+	if i.listener, err = s.config.Network.Listen(s.config.Listen); err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	i.addCloser(func() { _ = i.listener.Close() })
+	if err := i.openData(); err != nil {
+		return err
+	}
+	i.client, err = client.New(client.Config{
+		Endpoints: []string{s.config.Advertise}, TLS: s.clientTLS, Timeout: gateway.ClientTimeout, Network: s.config.Network,
+	})
+	if err != nil {
+		return err
+	}
+	i.admin = admin.New(admin.Config{Endpoints: []string{s.config.Advertise}, TLS: s.clientTLS, Timeout: statusTimeout, Network: s.config.Network})
+	i.addCloser(i.admin.Close)
+	i.registerMetrics()
+	i.dialer = &wire.Dialer{Network: s.config.Network, TLS: s.clientTLS, Identity: i.member.Identity}
+	i.pool = wire.NewPool(i.dialer)
+	i.addCloser(i.pool.Close)
+	i.wireServer = wire.NewServer(wire.ServerConfig{TLS: s.serverTLS, Identity: i.member.Identity, Admit: i.member.Admit, Logger: s.config.Logger})
+	i.grpcServer = s.gateway.NewGRPCServer(s.isReady)
+	return nil
+}
+
+func (i *instance) openData() (err error) {
+	s, fs, logger := i.server, i.server.disk.FS(), i.server.config.Logger
+	if err := s.directory.createState(); err != nil {
+		return err
+	}
+	i.member, err = cluster.Open(cluster.Config{
+		FS: fs, Directory: s.directory.getStatePath(memberDirectory), Logger: logger,
+		Address: s.config.Advertise, HTTPAddress: s.config.getAdvertisedHTTPAddress(), Zone: s.config.Zone, Join: s.config.Join,
+	})
+	if err != nil {
+		return fmt.Errorf("open the identity: %w", err)
+	}
+	i.log, err = raftlog.Open(raftlog.Options{FS: fs, Directory: s.directory.getStatePath(logDirectory), CacheSize: s.memory.logCache, Logger: logger})
+	if err != nil {
+		return fmt.Errorf("open the log: %w", err)
+	}
+	i.closers = append(i.closers, i.log.Close)
+	_, isTCP := s.config.Network.(wire.TCP)
+	i.scheduler = admission.New(admission.Config{MemoryBudget: s.memory.pages, YieldsToNetwork: isTCP, Logger: logger})
+	i.addCloser(i.scheduler.Close)
+	i.engine, err = storage.Open(storage.Options{
+		FS: fs, Directory: s.directory.getStatePath(storeDirectory), MemorySize: s.memory.storage, Scheduler: i.scheduler,
+		OnFatal: i.fail, OnDamage: i.reportDamage, Logger: logger,
+	})
+	if err != nil {
+		return fmt.Errorf("open the store: %w", err)
+	}
+	i.closers = append(i.closers, i.engine.Close)
+	return nil
+}
+
+func (i *instance) addCloser(closeResource func()) {
+	i.closers = append(i.closers, func() error {
+		closeResource()
+		return nil
+	})
+}
+
+func (i *instance) reportDamage(span storage.Span, err error) {
+	if running := i.node.Load(); running != nil {
+		running.ReportDamage(span, err)
+	}
+}
+
+// runNode joins the cluster and runs the replicas until the instance ends.
+func (i *instance) runNode() error {
+	if err := i.member.Join(i.ctx, i.wireServer, i.pool, i.engine); err != nil {
+		return err
+	}
+	identity := i.member.Identity()
+	logger := i.server.config.Logger.With("node", identity.NodeId)
+	running, err := node.Start(node.Config{
+		NodeID: identity.NodeId, Engine: i.engine, Log: i.log, Dialer: i.dialer, Pool: i.pool, Scheduler: i.scheduler, Cluster: i.member,
+		IsDiskFull: i.server.disk.IsFull, OnFatal: i.fail, Metrics: i.registry, Logger: logger,
+	}, i.wireServer)
+	if err != nil {
+		return err
+	}
+	// The replicas stop at once, even if a stalled disk blocks the member.
+	i.goroutines.Go(func() {
+		<-i.ctx.Done()
+		running.Close()
+	})
+	pageserver.Register(i.wireServer, pageserver.Config{
+		ClusterID: identity.ClusterId, Scheduler: i.scheduler, Source: pageserver.NewSource(running.WaitForBarrier), Metrics: i.registry,
+	})
+	i.node.Store(running)
+	logger.Info("serving", "cluster", identity.ClusterId)
+	return i.member.Run(i.ctx, running)
+}
+
+func (i *instance) checkReadiness() error {
+	running := i.node.Load()
+	switch {
+	case i.isDraining.Load():
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node is shutting down")
+	case running == nil || !i.member.IsReady():
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node is connecting to its cluster")
+	case !running.IsReady():
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "a replica is recovering; `telwick cluster status` names any node that it waits for")
+	}
+	return nil
+}
+
+// drain hands the leaderships over, then lets the gateway requests in progress finish.
+func (i *instance) drain() {
+	i.server.config.Logger.Info("shutting down")
+	i.isDraining.Store(true)
+	if running := i.node.Load(); running != nil {
+		ctx, cancel := context.WithTimeout(i.ctx, drainTimeout)
+		defer cancel()
+		running.Drain(ctx)
+	}
+	ctx, cancel := context.WithTimeout(i.ctx, requestTimeout)
+	defer cancel()
+	var gateways sync.WaitGroup
+	gateways.Go(func() { i.server.stopHTTP(ctx) })
+	i.grpcServer.Stop(ctx)
+	gateways.Wait()
+}
+
+// close stops an instance that has opened. Its context must have ended.
+func (i *instance) close() error {
+	clientErr := i.client.Close()
+	i.grpcServer.Stop(i.ctx)
+	i.wireServer.Close()
+	i.goroutines.Wait()
+	return errors.Join(clientErr, i.release())
+}
+
+func (i *instance) release() (err error) {
+	for _, closeResource := range slices.Backward(i.closers) {
+		err = errors.Join(err, closeResource())
+	}
+	return err
+}

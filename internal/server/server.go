@@ -1,0 +1,187 @@
+// Package server assembles one node from its parts, and keeps it running.
+//
+// The parts that depend on the data directory form an instance. When an instance fails, the server
+// starts another in the same process: on the same data if the failure may be transient, and on an
+// empty directory, under a new identity, if the data is corrupt or its identity was declared lost.
+// Data is set aside, never deleted. The HTTP listener outlives instances.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/admin"
+	"github.com/telwick/telwick/internal/certs"
+	"github.com/telwick/telwick/internal/cluster"
+	"github.com/telwick/telwick/internal/diskmonitor"
+	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/raftlog"
+	"github.com/telwick/telwick/internal/server/gateway"
+	"github.com/telwick/telwick/internal/storage"
+	"github.com/telwick/telwick/internal/version"
+)
+
+const (
+	// The delay before each new instance doubles from minRestartDelay. Run gives up after
+	// maxRestartCount instances in a row that each ran for less than stableRunTime.
+	minRestartDelay = 250 * time.Millisecond
+	maxRestartCount = 8
+	stableRunTime   = time.Minute
+)
+
+type server struct {
+	config               Config
+	memory               memoryPlan
+	serverTLS, clientTLS *tls.Config
+	directory            *dataDirectory
+	disk                 *diskmonitor.Monitor
+	gateway              *gateway.Gateway
+	metrics              serverMetrics
+	// instance is nil between instances.
+	instance atomic.Pointer[instance]
+	// stopHTTP lets the HTTP requests in progress finish until its context ends.
+	stopHTTP func(context.Context)
+}
+
+// Run runs a node until ctx ends, and then hands its leaderships over and returns nil. It returns
+// an error if the node cannot start or keeps failing. It changes no process-wide setting.
+func Run(ctx context.Context, config Config) error {
+	config.setDefaults()
+	s := &server{config: config, memory: planMemory(config.Memory)}
+	if err := s.loadConfig(); err != nil {
+		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
+	}
+	var err error
+	if s.directory, err = openDataDirectory(config.FS, config.DataDirectory); err != nil {
+		return err
+	}
+	defer s.directory.lock.Close()
+	config.Logger.Info("starting", "version", version.Get(), "listen", config.Listen, "http_listen", config.HTTPListen,
+		"advertise", config.Advertise, "data_directory", config.DataDirectory, "memory_bytes", config.Memory, "tls", s.serverTLS != nil)
+
+	s.metrics = s.registerMetrics()
+	s.disk = diskmonitor.New(config.FS, config.DataDirectory, config.Registry, config.Logger)
+	monitorCtx, stopMonitor := context.WithCancel(context.WithoutCancel(ctx))
+	var monitor sync.WaitGroup
+	defer monitor.Wait()
+	defer stopMonitor()
+	monitor.Go(func() { s.disk.Run(monitorCtx, s.failInstance) })
+
+	s.gateway = gateway.New(gateway.Config{GetClient: s.getClient, MemoryBudget: s.memory.gateway, Metrics: config.Registry})
+	defer s.gateway.Close()
+	closeHTTP, err := s.startHTTP()
+	if err != nil {
+		return err
+	}
+	defer closeHTTP()
+	return s.runInstances(ctx)
+}
+
+func (s *server) loadConfig() error {
+	if err := s.config.validate(); err != nil || s.config.CertsDirectory == "" {
+		return err
+	}
+	store, err := certs.LoadNode(s.config.CertsDirectory, s.config.Logger)
+	if err != nil {
+		return err
+	}
+	s.serverTLS, s.clientTLS = store.ServerTLS(), store.ClientTLS()
+	s.registerGauge("telwick_certificate_expiry_timestamp_seconds", "When the node's certificate or its CA expires.",
+		func() float64 { return float64(store.GetExpiry().Unix()) })
+	return nil
+}
+
+func (s *server) runInstances(ctx context.Context) error {
+	restartCount := 0
+	for isFirst := true; ; isFirst = false {
+		startTime := time.Now()
+		hasOpened, err := s.runInstance(ctx)
+		switch {
+		case errors.Is(err, errCloseTimeout):
+			return err
+		case ctx.Err() != nil:
+			s.config.Logger.Info("stopped")
+			return nil
+		case isStateUnusable(err):
+			path, moveErr := s.directory.setStateAside()
+			if moveErr != nil {
+				return fmt.Errorf("set the data aside: %w, after: %w", moveErr, err)
+			}
+			s.metrics.setAsideCount.Inc()
+			s.config.Logger.Error("data set aside; the node starts empty with a new identity", "path", path, "error", err)
+		case isFirst && !hasOpened:
+			return err // An occupied port, a newer format or a permission needs the operator.
+		}
+		if time.Since(startTime) >= stableRunTime {
+			restartCount = 0
+		}
+		if restartCount == maxRestartCount {
+			return fmt.Errorf("the node failed %d times in a row: %w", restartCount+1, err)
+		}
+		delay := minRestartDelay << restartCount
+		restartCount++
+		s.metrics.restartCount.Inc()
+		s.config.Logger.Error("node is out of service; reopening", "delay", delay, "error", err)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(delay):
+		}
+	}
+}
+
+// isStateUnusable reports whether err proves that reopening the same data cannot help.
+func isStateUnusable(err error) bool {
+	return errors.Is(err, storage.ErrCorrupt) || errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, cluster.ErrIdentityLost)
+}
+
+func (s *server) failInstance(err error) {
+	if current := s.instance.Load(); current != nil {
+		current.fail(err)
+	}
+}
+
+// getJoinedInstance returns the instance, or a retryable error unless it belongs to a cluster.
+func (s *server) getJoinedInstance() (*instance, error) {
+	current := s.instance.Load()
+	switch {
+	case current == nil:
+		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node is opening its data")
+	case current.member.Identity().GetClusterId() == "":
+		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node has not joined a cluster; a new cluster needs `telwick cluster init`")
+	}
+	return current, nil
+}
+
+func (s *server) getClient() (*client.Client, error) {
+	current, err := s.getJoinedInstance()
+	if err != nil {
+		return nil, err
+	}
+	return current.client, nil
+}
+
+func (s *server) getStatus(ctx context.Context) (*admin.Status, error) {
+	current, err := s.getJoinedInstance()
+	if err != nil {
+		return nil, err
+	}
+	return current.admin.GetStatus(ctx)
+}
+
+// checkReadiness returns why the node is not ready, or nil.
+func (s *server) checkReadiness() error {
+	current, err := s.getJoinedInstance()
+	if err != nil {
+		return err
+	}
+	return current.checkReadiness()
+}
+
+func (s *server) isReady() bool { return s.checkReadiness() == nil }
