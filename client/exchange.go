@@ -111,7 +111,9 @@ func (e *exchange[Response]) run(ctx context.Context) (response Response, err er
 			if result.err == nil {
 				return result.response, nil
 			}
-			delay, err = e.handleFailure(attempt, result.err)
+			if delay, err = e.handleFailure(attempt, result.err); err == nil && delay == 0 {
+				delay, err = e.startAttempt(ctx)
+			}
 		case <-timer.C:
 			delay, err = e.startAttempt(ctx)
 		case <-ctx.Done():

@@ -168,8 +168,12 @@ func (j *scanJob) deliverPage(ctx context.Context, pages chan<- *Page, p *Page) 
 	j.mu.Unlock()
 	for remaining := len(p.Records); j.limiter != nil && remaining > 0; remaining -= j.limiter.Burst() {
 		// Limiter.WaitN would fail before the deadline of ctx, with an error of its own.
+		delay := j.limiter.ReserveN(time.Now(), min(remaining, j.limiter.Burst())).Delay()
+		if delay == 0 {
+			continue
+		}
 		select {
-		case <-time.After(j.limiter.ReserveN(time.Now(), min(remaining, j.limiter.Burst())).Delay()):
+		case <-time.After(delay):
 		case <-ctx.Done():
 			return newInterruptedError(context.Cause(ctx), nil)
 		}

@@ -169,9 +169,14 @@ func (h *Host) Dial(ctx context.Context, targetAddress string) (net.Conn, error)
 	delay := n.drawDelayLocked() + n.drawDelayLocked()
 	n.mu.Unlock()
 	for ; ; delay = retransmissionDelay {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
+		// Concurrent receives from expired timers crash Go 1.26's race detector under synctest.
+		if delay > 0 {
+			select {
+			case <-time.After(delay):
+			case <-ctx.Done():
+			}
+		}
+		if ctx.Err() != nil {
 			return nil, fmt.Errorf("dial %s: %w", targetAddress, ctx.Err())
 		}
 		if c, err := h.connect(targetAddress); err != nil {

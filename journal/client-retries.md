@@ -1,0 +1,69 @@
+# Retries in the Go client
+
+## Problem
+
+Four requirements pull the retry policy in different directions:
+
+1. Without a quorum, a worker sends at most 5 requests a second.
+2. Writes resume within 1 s of a leader's crash, and within 3 s of its silent loss.
+3. A move costs a scanner at most 2 extra requests.
+4. A retried write never takes effect twice, and a slow cluster still makes progress.
+
+The figures below come from the package's tests, on virtual time against mock servers, or from
+arithmetic where stated.
+
+## One layer
+
+`client/exchange.go` is the only loop that sends a request again. The connection pools, the
+batcher and the gateways do not retry, so attempts cannot multiply between layers. A retry is
+immediate only if the route changed since the attempt was sent, whichever worker learned the change.
+Since the table accepts only higher epochs and terms, immediate retries are bounded by real
+changes in the cluster. Every other retry waits.
+
+## The backoff cap
+
+Delays double from 5 ms to 250 ms, plus up to a third of jitter: 3.4 requests a second on average
+and never more than 4. A client's shared directory lookup adds at most 1 a second. A cap of 200 ms
+would exceed the limit together with the lookup. A cap of 500 ms could by itself miss the 1 s target
+after a 600 ms election.
+
+Rotating over all three replicas would spend every third delay on the crashed leader. A node that
+refuses a connection is therefore ranked last for 1 s, and the followers are polled instead.
+
+The budget, 1,000 retries a second for a whole client, delays a retry and does not refuse it. A
+budget that refuses would turn a short outage into failed writes.
+
+## A silent node
+
+| Option | Result, by arithmetic |
+| --- | --- |
+| Cancel the attempt after 1 s and rotate | The followers still name the old leader, so the client returns to it and loses another second. An election that ends at 2.2 s gives a write at 3.2 s. A leader that needs over 1 s never answers in time, and receives the write once a second |
+| The same, with a growing timeout | Slow leaders work, but failover takes longer still |
+| Keep the attempt pending, and ask the other replicas meanwhile | Chosen. The first success wins |
+
+With the third option, a leader that takes 5 s receives the write once. With an election at 2.5 s
+after a power loss or a pause, the last of 24 staggered writers finishes before 3 s. That needs one
+more rule: once a node has been silent, later attempts on it wait only 250 ms before they also ask
+elsewhere. Otherwise a write that starts just before the election waits a full second after it.
+
+## Request IDs
+
+- After a split, the parts of a request keep its ID and their ordinals, because both halves inherit
+  the deduplication table. The division reads one state of the routing table. If a route arrived
+  halfway through, two parts could reach one partition, which would drop the second as a duplicate.
+- `REQUEST_EXPIRED` leads to a new ID only if every earlier attempt is proven to have had no effect.
+  A pending attempt counts as unproven. Otherwise the caller gets `ErrOutcomeUnknown`.
+
+## What failed
+
+The first version counted failures per request only. In the test where a lagging replica keeps
+naming former owners, every page asked that replica first, because the routing table still named
+it as leader: 31 wasted requests and lookups in a scan of 30 pages. Reads now avoid a node for 3 s
+after it fails without supplying a better route, which leaves at most 2.
+
+## Choosing a replica for pages
+
+All clients prefer the leader. That choice needs no coordination, the balancer already spreads
+leaders evenly, and one replica of each partition fills its cache. A client moves to another replica
+when the leader's page latency exceeds four times the alternative's plus 25 ms. With a leader
+that takes 200 ms against 1 ms, a scan of 200 pages sends it one.
