@@ -17,7 +17,7 @@ func (g *group) advance() {
 	ready := g.raft.Ready()
 	term, leaderID := g.term, g.leaderID
 	if ready.HardState != nil {
-		term = ready.HardState.GetTerm()
+		term = ready.GetTerm()
 	}
 	if ready.SoftState != nil {
 		leaderID = ready.Lead

@@ -156,7 +156,10 @@ func (g *group) proposeQueuedWrites() {
 		}
 		return isOutdated
 	})
-	for len(g.proposals.queued) > 0 && g.proposeCommand(term) {
+	for len(g.proposals.queued) > 0 {
+		if !g.proposeCommand(term) {
+			return
+		}
 	}
 }
 

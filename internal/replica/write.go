@@ -19,12 +19,12 @@ type Outcome struct {
 func (s *State) ApplyWrite(batch *storage.Batch, request *pb.WriteRequest, commandTime int64) (Outcome, error) {
 	// The request may have been proposed before a split.
 	if rejection := s.CheckOwnership(request); rejection != nil {
-		return Outcome{Rejection: rejection}, nil
+		return Outcome{Rejection: rejection}, nil //nolint:nilerr // A rejection is an outcome.
 	}
 	record := s.requests.findRecord(request)
 	if record == nil {
 		if rejection := s.checkIssueTime(request, commandTime); rejection != nil {
-			return Outcome{Rejection: rejection}, nil
+			return Outcome{Rejection: rejection}, nil //nolint:nilerr // A rejection is an outcome.
 		}
 		var err error
 		if record, err = s.applyMutations(batch, request); err != nil {

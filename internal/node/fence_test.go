@@ -1,0 +1,130 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/wire"
+)
+
+// requireNoService requires that nodeIDs answer no read and apply no write for a minute.
+func (c *testCluster) requireNoService(key string, nodeIDs ...uint64) {
+	c.t.Helper()
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(time.Second) {
+		for _, nodeID := range nodeIDs {
+			result, err := c.tryGet(nodeID, key)
+			require.Error(c.t, err, "node %d returned %q", nodeID, result.GetValue())
+			require.False(c.t, c.getReport(nodeID, firstPartitionID).GetIsLeader(), "node %d leads", nodeID)
+		}
+	}
+}
+
+func TestOldDiskAndLaggingReplicaRefuseToServe(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.write(c.newPut("key", "old"))
+		leaderID, followers := c.waitForLeader(firstPartitionID).LeaderNodeId, c.listFollowers()
+		restoredID, laggingID := followers[0], followers[1]
+		time.Sleep(time.Second)
+		oldDisk := c.copyDisk(restoredID)
+		c.isolateNode(laggingID)
+		c.write(c.newPut("key", "new"))
+
+		c.crashNode(restoredID)
+		c.network.ResetConnections(formatHost(laggingID))
+		c.network.Heal()
+		c.isolateNode(leaderID)
+		c.nodes[restoredID].disk = oldDisk
+		c.startNode(restoredID)
+		c.requireNoService("key", restoredID, laggingID)
+		require.Equal(t, []uint64{leaderID}, c.getReport(restoredID, firstPartitionID).AwaitedNodeIds)
+
+		c.network.Heal()
+		for nodeID := range c.nodes {
+			require.Equal(t, "new", c.getValue(nodeID, "key"))
+		}
+	})
+}
+
+// The restored replica has every answer, and then loses the only voter that has the write.
+func TestOldDiskVotesOnlyForLogsThatReachItsFloor(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.write(c.newPut("key", "old"))
+		leaderID, followers := c.waitForLeader(firstPartitionID).LeaderNodeId, c.listFollowers()
+		restoredID, laggingID := followers[0], followers[1]
+		time.Sleep(time.Second)
+		oldDisk := c.copyDisk(restoredID)
+		c.network.Block(formatHost(leaderID), formatHost(laggingID))
+		c.write(c.newPut("key", "new"))
+
+		c.crashNode(restoredID)
+		c.nodes[restoredID].disk = oldDisk
+		c.startNode(restoredID)
+		c.waitUntil("the probes are answered", func() bool { return len(c.getReport(restoredID, firstPartitionID).AwaitedNodeIds) == 0 })
+		c.isolateNode(leaderID)
+		c.requireNoService("key", restoredID, laggingID)
+
+		c.network.Heal()
+		require.Equal(t, "new", c.getValue(restoredID, "key"))
+	})
+}
+
+func TestOldDiskCatchesUpUnderTheSameLeader(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		keys := c.putKeys("first", 5)
+		restoredID := c.listFollowers()[0]
+		oldDisk := c.copyDisk(restoredID)
+		keys = append(keys, c.putKeys("second", 20)...)
+		c.splitPartition(firstPartitionID)
+		keys = append(keys, c.putKeys("third", 20)...)
+		c.crashNode(restoredID)
+		c.nodes[restoredID].disk = oldDisk
+		c.startNode(restoredID)
+		c.requireKeys(keys, restoredID)
+		c.waitUntil("the node is ready", c.nodes[restoredID].IsReady)
+	})
+}
+
+func TestSecondRestartWaitsUntilFirstNodeIsDeclaredLost(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		keys := c.putKeys("key", 5)
+		c.crashNode(1)
+		c.crashNode(2)
+		c.startNode(2)
+		c.requireNoService(keys[0], 2, 3)
+		c.lostNodes.Store(uint64(1), true)
+		c.requireKeys(keys, 2, 3)
+		c.startMove(firstPartitionID, 4, 1)
+		require.ElementsMatch(t, []uint64{2, 3, 4}, c.waitForMove(firstPartitionID))
+	})
+}
+
+func TestRecoverRebuildsPartitionFromOneSurvivor(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, c *testCluster) {
+		keys := c.putKeys("key", 10)
+		oldVersion := c.write(c.newPut("versioned", "")).BaseVersion
+		survivorID, request := c.listFollowers()[0], &pb.PartitionRequest{PartitionId: firstPartitionID}
+		time.Sleep(5 * time.Millisecond) // The survivor has the last entry, and not its commit index.
+		_, err := wire.MethodRecover.Call(t.Context(), c.pool, c.getTarget(survivorID), request)
+		require.True(t, pb.HasCode(err, pb.Code_CODE_FAILED_PRECONDITION), "error: %v", err)
+		for _, nodeID := range []uint64{1, 2, 3} {
+			if nodeID != survivorID {
+				c.crashNode(nodeID)
+				c.lostNodes.Store(nodeID, true)
+			}
+		}
+		_, err = wire.MethodRecover.Call(t.Context(), c.pool, c.getTarget(survivorID), request)
+		require.NoError(t, err)
+		c.requireKeys(keys, survivorID)
+		_, err = c.tryWrite(c.newPut("unreplicated", ""))
+		require.Error(t, err, "a write with one replica")
+		for _, nodeID := range []uint64{4, 5} {
+			c.startMove(firstPartitionID, nodeID, 0)
+			c.waitForMove(firstPartitionID)
+		}
+		require.Greater(t, c.write(c.newPut("versioned", "")).BaseVersion, oldVersion)
+		c.requireKeys(keys, 4, 5)
+	})
+}
