@@ -86,12 +86,6 @@ type modelRun struct {
 	releaseCount int
 }
 
-func (r *modelRun) open(disk *vfs.MemFS) *Log {
-	log, err := Open(Options{FS: disk, Directory: "node/raft", RetainedSize: 32 << 10, CacheSize: 4 << 10})
-	require.NoError(r.t, err)
-	return log
-}
-
 func cloneWithPartialWrites(disk *vfs.MemFS) *vfs.MemFS {
 	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: rand.IntN(3) * 50, RNG: rand.New(rand.NewPCG(rand.Uint64(), 0))})
 }
@@ -108,13 +102,11 @@ func (r *modelRun) restart(disk *vfs.MemFS) {
 		}
 		return nil
 	})
-	log, err := Open(Options{FS: errorfs.Wrap(disk, injector), Directory: "node/raft", RetainedSize: 32 << 10, CacheSize: 4 << 10})
-	require.NoError(r.t, err)
-	r.disk, r.log, r.history = disk, log, []model{recovered}
+	r.disk, r.log, r.history = disk, requireOpen(r.t, errorfs.Wrap(disk, injector)), []model{recovered}
 }
 
 func (r *modelRun) findRecoveredModel(disk *vfs.MemFS) model {
-	log := r.open(disk.CrashClone(vfs.CrashCloneCfg{}))
+	log := requireOpen(r.t, disk.CrashClone(vfs.CrashCloneCfg{}))
 	defer func() { require.NoError(r.t, log.Close()) }()
 	var mismatches error
 	for _, candidate := range slices.Backward(r.history) {

@@ -1,0 +1,90 @@
+package raftlog
+
+import (
+	"math"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3"
+)
+
+func measureDirectory(t *testing.T, disk vfs.FS) (size int64) {
+	names, err := disk.List("node/raft")
+	require.NoError(t, err)
+	for _, name := range names {
+		info, err := disk.Stat(disk.PathJoin("node/raft", name))
+		require.NoError(t, err)
+		size += info.Size()
+	}
+	return size
+}
+
+func TestIdleAndStuckGroupsPinNoSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewMem()
+		log := requireOpen(t, disk)
+		idleID, stuckID := GroupID{PartitionID: 1}, GroupID{PartitionID: 2}
+		idleState := hardState{term: 3, vote: 2, commit: 10}
+		log.OpenGroup(idleID).Reset(10, 3, newHardState(idleState))
+		appendAndSync(t, log.OpenGroup(stuckID), 5)
+		busy := log.OpenGroup(testGroupID)
+		for range 200 {
+			appendAndSync(t, busy, 10)
+			busy.SetDurableApplied(busy.getLastIndex())
+			require.False(t, log.Reclaim())
+			require.Less(t, measureDirectory(t, disk), int64(4*testRetainedSize))
+			require.LessOrEqual(t, len(busy.cached), 8)
+		}
+		require.Greater(t, len(busy.locations), 40, "applied entries are retained for lagging followers")
+		require.NoError(t, log.Close())
+
+		log = requireOpen(t, disk)
+		defer log.Close()
+		expected := model{
+			idleID:      {state: idleState, baseIndex: 10, baseTerm: 3, appliedIndex: 10},
+			stuckID:     {entries: newEntries(1, 1, 5, 500)},
+			testGroupID: {entries: newEntries(1, 1, 2000, 500), appliedIndex: 2000},
+		}
+		require.NoError(t, expected.compare(log))
+	})
+}
+
+func TestReclaimWaitsForFlush(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := requireOpen(t, vfs.NewMem())
+		defer log.Close()
+		group := log.OpenGroup(testGroupID)
+		appendAndSync(t, group, 200)
+		require.True(t, log.Reclaim())
+		require.Zero(t, group.baseIndex)
+		group.SetDurableApplied(190)
+		require.False(t, log.Reclaim())
+		require.Positive(t, group.baseIndex)
+	})
+}
+
+func TestEntriesBounds(t *testing.T) {
+	log := requireOpen(t, vfs.NewMem())
+	defer log.Close()
+	group := log.OpenGroup(testGroupID)
+	group.Reset(10, 1, nil)
+	group.Append(nil, newEntries(9, 2, 7, 1000))
+	require.Greater(t, log.GetUnsyncedSize(), int64(5000))
+	for maxSize, expectedCount := range map[uint64]int{0: 1, 2500: 2, math.MaxUint64: 5} {
+		entries, err := group.Entries(11, 16, maxSize)
+		require.NoError(t, err)
+		require.Len(t, entries, expectedCount)
+	}
+	// Raft compares these errors with ==.
+	_, err := group.Entries(11, 17, 0)
+	require.Same(t, raft.ErrUnavailable, err)
+	_, err = group.Term(16)
+	require.Same(t, raft.ErrUnavailable, err)
+	_, err = group.Term(9)
+	require.Same(t, raft.ErrCompacted, err)
+	require.Panics(t, func() { group.Append(nil, newEntries(17, 2, 1, 0)) })
+	require.NoError(t, log.Sync())
+	require.Zero(t, log.GetUnsyncedSize())
+}
