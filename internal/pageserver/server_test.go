@@ -75,9 +75,9 @@ func startServer(t *testing.T, serverNetwork, clientNetwork wire.Network, addres
 	return f
 }
 
-func startSimulatedServer(t *testing.T, config admission.Config, replica *mockReplica) *fixture {
+func startSimulatedServer(t *testing.T, replica *mockReplica) *fixture {
 	network := simnet.New(1)
-	return startServer(t, network.StartHost("node"), network.StartHost("client"), "node:1", config, replica)
+	return startServer(t, network.StartHost("node"), network.StartHost("client"), "node:1", admission.Config{}, replica)
 }
 
 func (f *fixture) dial() *wire.Conn {
@@ -158,7 +158,7 @@ func TestRefusalKeepsConnectionUsable(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				f := startSimulatedServer(t, admission.Config{}, &mockReplica{barrierErr: test.barrierErr, readErr: test.readErr})
+				f := startSimulatedServer(t, &mockReplica{barrierErr: test.barrierErr, readErr: test.readErr})
 				conn := f.dial()
 				for range 2 {
 					header, err := fetchPage(conn, test.request, io.Discard)
@@ -176,7 +176,7 @@ func TestRefusalKeepsConnectionUsable(t *testing.T) {
 
 func TestPausedClientKeepsItsPageWhileMemoryIsFree(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := startSimulatedServer(t, admission.Config{}, &mockReplica{})
+		f := startSimulatedServer(t, &mockReplica{})
 		conn := f.dial()
 		require.NoError(t, conn.WriteMessage(newRequest(1)))
 		time.Sleep(30 * time.Second)
@@ -194,7 +194,7 @@ func TestPausedClientKeepsItsPageWhileMemoryIsFree(t *testing.T) {
 
 func TestRequestIsRefusedWhenMemoryStaysInUse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := startSimulatedServer(t, admission.Config{}, &mockReplica{})
+		f := startSimulatedServer(t, &mockReplica{})
 		grant, err := f.scheduler.AcquirePage(t.Context(), 0, admission.DefaultMemoryBudget)
 		require.NoError(t, err)
 		defer grant.Release()
@@ -207,7 +207,7 @@ func TestRequestIsRefusedWhenMemoryStaysInUse(t *testing.T) {
 func TestScannersProgressWhenHalfStopReading(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const scannerCount, pageCount = 400, 2
-		f := startSimulatedServer(t, admission.Config{}, &mockReplica{})
+		f := startSimulatedServer(t, &mockReplica{})
 		var readers sync.WaitGroup
 		start := time.Now()
 		for clientID := range uint64(scannerCount) {

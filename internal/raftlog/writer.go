@@ -3,6 +3,7 @@ package raftlog
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -68,7 +69,7 @@ func (w *writer) add(r record, entries []*raftpb.Entry, locations []location) []
 
 func (w *writer) openBatchLocked() *pendingBatch {
 	if count := len(w.pending); count == 0 || w.pending[count-1].segment != w.segment || len(w.pending[count-1].data) >= maxBatchSize {
-		data := append(w.spareBuffer[:0], make([]byte, batchHeaderSize)...)
+		data := slices.Grow(w.spareBuffer[:0], batchHeaderSize)[:batchHeaderSize]
 		w.spareBuffer = nil
 		w.pending = append(w.pending, pendingBatch{segment: w.segment, address: w.endAddress, data: data})
 	}
