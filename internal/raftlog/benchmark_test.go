@@ -13,30 +13,16 @@ import (
 
 const benchmarkGroupCount = 32
 
-type benchmarkGroup interface {
-	Append(*raftpb.HardState, []*raftpb.Entry)
-	SetDurableApplied(uint64)
-}
-
-type benchmarkLog[G benchmarkGroup] interface {
-	OpenGroup(GroupID) G
-	Sync() error
-	Reclaim() bool
-	Close() error
-}
-
-func BenchmarkSegments(b *testing.B) { runBenchmarks(b, Open) }
-
-// runBenchmarks measures one sync for each write at 1,500 writes/s, and one for every 64 writes
+// BenchmarkAppend measures one sync for each write at 1,500 writes/s, and one for every 64 writes
 // at full speed. The log is full before the measurement, so that it includes reclamation.
-func runBenchmarks[G benchmarkGroup, L benchmarkLog[G]](b *testing.B, open func(Options) (L, error)) {
+func BenchmarkAppend(b *testing.B) {
 	for _, shape := range []struct {
 		name       string
 		writeCount int
 		interval   time.Duration
 	}{{"rate=1500", 1, time.Second / 1500}, {"peak", 64, 0}} {
 		b.Run(shape.name, func(b *testing.B) {
-			log, err := open(Options{Directory: b.TempDir()})
+			log, err := Open(Options{Directory: b.TempDir()})
 			require.NoError(b, err)
 			defer log.Close()
 			write := newBenchmarkWriter(b, log)
@@ -64,7 +50,7 @@ func runBenchmarks[G benchmarkGroup, L benchmarkLog[G]](b *testing.B, open func(
 }
 
 // newBenchmarkWriter returns a function that appends count entries of 1 KB and syncs.
-func newBenchmarkWriter[G benchmarkGroup](b *testing.B, log benchmarkLog[G]) func(count int) {
+func newBenchmarkWriter(b *testing.B, log *Log) func(count int) {
 	data := make([]byte, 1000)
 	_, _ = rand.Read(data)
 	writeCount := uint64(0)
