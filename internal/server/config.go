@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/telwick/telwick/internal/server/gateway"
+	"github.com/telwick/telwick/internal/testhook"
 	"github.com/telwick/telwick/internal/wire"
 )
 
@@ -43,6 +44,8 @@ type Config struct {
 	Registry *prometheus.Registry
 	// Logger defaults to discarding everything.
 	Logger *slog.Logger
+	// Hooks is nil outside simulations.
+	Hooks *testhook.Hooks
 }
 
 func (c *Config) setDefaults() {

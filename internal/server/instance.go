@@ -22,6 +22,7 @@ import (
 	"github.com/telwick/telwick/internal/raftlog"
 	"github.com/telwick/telwick/internal/server/gateway"
 	"github.com/telwick/telwick/internal/storage"
+	"github.com/telwick/telwick/internal/testhook"
 	"github.com/telwick/telwick/internal/wire"
 )
 
@@ -147,7 +148,11 @@ func (i *instance) openData() (err error) {
 	if err != nil {
 		return fmt.Errorf("open the identity: %w", err)
 	}
-	i.log, err = raftlog.Open(raftlog.Options{FS: fs, Directory: s.directory.getStatePath(logDirectory), CacheSize: s.memory.logCache, Logger: logger})
+	i.log, err = raftlog.Open(raftlog.Options{
+		FS: fs, Directory: s.directory.getStatePath(logDirectory), Logger: logger,
+		RetainedSize: s.config.Hooks.GetSize(testhook.LogRetainedSize, raftlog.DefaultRetainedSize),
+		CacheSize:    s.config.Hooks.GetSize(testhook.LogCacheSize, s.memory.logCache),
+	})
 	if err != nil {
 		return fmt.Errorf("open the log: %w", err)
 	}
@@ -188,7 +193,7 @@ func (i *instance) runNode() error {
 	logger := i.server.config.Logger.With("node", identity.NodeId)
 	running, err := node.Start(node.Config{
 		NodeID: identity.NodeId, Engine: i.engine, Log: i.log, Dialer: i.dialer, Pool: i.pool, Scheduler: i.scheduler, Cluster: i.member,
-		IsDiskFull: i.server.disk.IsFull, OnFatal: i.fail, Metrics: i.registry, Logger: logger,
+		IsDiskFull: i.server.disk.IsFull, OnFatal: i.fail, Hooks: i.server.config.Hooks, Metrics: i.registry, Logger: logger,
 	}, i.wireServer)
 	if err != nil {
 		return err
