@@ -41,12 +41,11 @@ type testCluster struct {
 
 type testNode struct {
 	*Node
-	disk       *vfs.MemFS
-	host       *simnet.Host
-	isDiskFull atomic.Bool
-	// injectFault, if set, runs before each file operation.
-	injectFault atomic.Pointer[func(errorfs.Op) error]
-	close       func()
+	disk                *vfs.MemFS
+	host                *simnet.Host
+	isDiskFull          atomic.Bool
+	beforeFileOperation atomic.Pointer[func(errorfs.Op)]
+	close               func()
 }
 
 func runCluster(t *testing.T, nodeCount uint64, test func(t *testing.T, c *testCluster)) {
@@ -98,8 +97,8 @@ func (c *testCluster) startNode(nodeID uint64, bootstrapped ...*pb.Descriptor) {
 		logger = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("on", nodeID)
 	}
 	fs := errorfs.Wrap(node.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if inject := node.injectFault.Load(); inject != nil {
-			return (*inject)(operation)
+		if hook := node.beforeFileOperation.Load(); hook != nil {
+			(*hook)(operation)
 		}
 		return nil
 	}))
@@ -273,10 +272,10 @@ func (c *testCluster) requireKeys(keys []string, nodeIDs ...uint64) {
 	}
 }
 
-func (c *testCluster) splitPartition(partitionID uint64) (response *pb.SplitResponse) {
+func (c *testCluster) splitFirstPartition() *pb.SplitResponse {
 	c.t.Helper()
-	route := c.waitForLeader(partitionID)
-	response, err := wire.MethodSplit.Call(c.t.Context(), c.pool, c.getTarget(route.LeaderNodeId), &pb.SplitRequest{PartitionId: partitionID, Epoch: route.Partition.Epoch})
+	route := c.waitForLeader(firstPartitionID)
+	response, err := wire.MethodSplit.Call(c.t.Context(), c.pool, c.getTarget(route.LeaderNodeId), &pb.SplitRequest{PartitionId: firstPartitionID, Epoch: route.Partition.Epoch})
 	require.NoError(c.t, err)
 	return response
 }

@@ -72,12 +72,12 @@ func TestOldDiskVotesOnlyForLogsThatReachItsFloor(t *testing.T) {
 }
 
 func TestOldDiskCatchesUpUnderTheSameLeader(t *testing.T) {
-	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+	runCluster(t, 3, func(_ *testing.T, c *testCluster) {
 		keys := c.putKeys("first", 5)
 		restoredID := c.listFollowers()[0]
 		oldDisk := c.copyDisk(restoredID)
 		keys = append(keys, c.putKeys("second", 20)...)
-		c.splitPartition(firstPartitionID)
+		c.splitFirstPartition()
 		keys = append(keys, c.putKeys("third", 20)...)
 		c.crashNode(restoredID)
 		c.nodes[restoredID].disk = oldDisk

@@ -21,7 +21,7 @@ func TestMoveEndsAfterLossOfAnyParticipantAtAnyStage(t *testing.T) {
 		for _, removedID := range []uint64{1, 2} { // Node 1 leads.
 			for lostID := uint64(1); lostID <= 4; lostID++ {
 				t.Run(fmt.Sprintf("stage=%d/removed=%d/lost=%d", stage, removedID, lostID), func(t *testing.T) {
-					runCluster(t, 4, func(t *testing.T, c *testCluster) { interruptMove(c, stage, removedID, lostID) })
+					runCluster(t, 4, func(_ *testing.T, c *testCluster) { interruptMove(c, stage, removedID, lostID) })
 				})
 			}
 		}
@@ -80,7 +80,7 @@ func TestPageAfterSplitEndsAtTheNewBound(t *testing.T) {
 		node := c.nodes[c.waitForLeader(firstPartitionID).LeaderNodeId]
 		reader, err := node.WaitForBarrier(t.Context(), position.Start())
 		require.NoError(t, err)
-		bound := c.splitPartition(firstPartitionID).Left.Partition.Interval().End
+		bound := c.splitFirstPartition().Left.Partition.Interval().End
 		for from := position.Start(); from != bound; {
 			body, next, _, err := reader.ReadPage(position.Interval{Start: from, End: position.End()}, storage.PageOptions{})
 			require.NoError(t, err)

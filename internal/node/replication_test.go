@@ -15,9 +15,9 @@ import (
 )
 
 func TestAcknowledgedWritesSurvivePowerLossOnAllNodes(t *testing.T) {
-	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+	runCluster(t, 3, func(_ *testing.T, c *testCluster) {
 		keys := c.putKeys("before", 20)
-		c.splitPartition(firstPartitionID)
+		c.splitFirstPartition()
 		keys = append(keys, c.putKeys("after", 20)...)
 		for nodeID := range c.nodes {
 			c.nodes[nodeID].host.PowerOff()
@@ -40,7 +40,7 @@ func TestRetryAppliesOnceAcrossSplitMoveAndRestart(t *testing.T) {
 			requests[i] = c.newPut(fmt.Sprint("key", i), "first")
 			versions[i] = c.write(requests[i]).BaseVersion
 		}
-		rightID := c.splitPartition(firstPartitionID).Right.Partition.PartitionId
+		rightID := c.splitFirstPartition().Right.Partition.PartitionId
 		removedID := c.waitForLeader(rightID).LeaderNodeId
 		c.startMove(rightID, 4, removedID)
 		c.waitForMove(rightID)
@@ -105,11 +105,10 @@ func TestIsolatedLeaderServesNoStaleRead(t *testing.T) {
 func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		leaderID, resume := c.waitForLeader(firstPartitionID).LeaderNodeId, make(chan struct{})
-		c.nodes[leaderID].injectFault.Store(new(func(operation errorfs.Op) error {
+		c.nodes[leaderID].beforeFileOperation.Store(new(func(operation errorfs.Op) {
 			if strings.HasPrefix(operation.Path, "log") && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite {
 				<-resume
 			}
-			return nil
 		}))
 		keys := c.putKeys("key", 3)
 		require.NotEqual(t, leaderID, c.waitForLeader(firstPartitionID).LeaderNodeId)
@@ -138,7 +137,7 @@ func TestLaggingReplicaTakesSnapshotAcrossSplit(t *testing.T) {
 		keys := c.putKeys("before", 20)
 		laggingID := c.listFollowers()[0]
 		c.crashNode(laggingID)
-		c.splitPartition(firstPartitionID)
+		c.splitFirstPartition()
 		for i := range 64 { // Far more than the log retains.
 			c.write(c.newPut(fmt.Sprint("large", i%16), strings.Repeat("x", 256<<10)))
 			time.Sleep(200 * time.Millisecond)

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/pb"
 	"github.com/telwick/telwick/internal/storage"
 	"github.com/telwick/telwick/internal/testhook"
@@ -153,12 +154,13 @@ func (g *group) confirmLearner(replicaID uint64) (uint64, error) {
 // snapshotStream is a connection whose deadline follows its progress.
 type snapshotStream struct {
 	conn       *wire.Conn
+	scheduler  *admission.Scheduler
 	stopClose  func() bool
 	writeError error
 }
 
 func (n *Node) newSnapshotStream(conn *wire.Conn) *snapshotStream {
-	return &snapshotStream{conn: conn, stopClose: context.AfterFunc(n.ctx, func() { _ = conn.Close() })}
+	return &snapshotStream{conn: conn, scheduler: n.config.Scheduler, stopClose: context.AfterFunc(n.ctx, func() { _ = conn.Close() })}
 }
 
 func (s *snapshotStream) close() {
@@ -176,6 +178,7 @@ func (s *snapshotStream) Read(p []byte) (int, error) { return s.extendDeadline()
 
 func (s *snapshotStream) Write(p []byte) (count int, err error) {
 	count, s.writeError = s.extendDeadline().Write(p)
+	s.scheduler.ObserveQueueingDelay(s.conn.MeasureQueueingDelay())
 	return count, s.writeError
 }
 
