@@ -68,6 +68,7 @@ type NodeStatus struct {
 	Size                    uint64   `json:"size"`
 	WritesPerSecond         float32  `json:"writes_per_second"`
 	ScannedRecordsPerSecond float32  `json:"scanned_records_per_second"`
+	WriteP99Seconds         float32  `json:"write_p99_seconds"`
 	RecoveringReplicaCount  int      `json:"recovering_replica_count"`
 	Alarms                  []string `json:"alarms,omitempty"`
 }
@@ -260,6 +261,7 @@ func (s *survey) describeNode(record *pb.NodeRecord) NodeStatus {
 		ID: record.Id, Address: record.Address, HTTPAddress: record.HttpAddress, Zone: record.Zone, State: StateUp,
 		Membership: formatMembership(membership),
 		Size:       answer.GetSize(), WritesPerSecond: answer.GetWritesPerSecond(), ScannedRecordsPerSecond: answer.GetScannedRecordsPerSecond(), Alarms: answer.GetAlarms(),
+		WriteP99Seconds: answer.GetWriteP99Seconds(),
 	}
 	switch {
 	case record.IsRemoved() || s.isLost[record.Id]:

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/durable"
 )
 
 // A file is fileMagic, the format version and the CRC-32C of the rest as big-endian 32-bit
@@ -23,7 +25,8 @@ const (
 )
 
 var (
-	errDamagedFile = errors.New("the file is damaged")
+	// ErrDamagedFile marks a stored file that fails its checksum.
+	ErrDamagedFile = errors.New("the file is damaged")
 	checksumTable  = crc32.MakeTable(crc32.Castagnoli)
 )
 
@@ -39,16 +42,16 @@ func encodeFile(message proto.Message) ([]byte, error) {
 
 func decodeFile(content []byte, message proto.Message) error {
 	if len(content) < fileHeaderSize || !bytes.HasPrefix(content, []byte(fileMagic)) {
-		return fmt.Errorf("%w: it has no valid header", errDamagedFile)
+		return fmt.Errorf("%w: it has no valid header", ErrDamagedFile)
 	}
 	if version := binary.BigEndian.Uint32(content[len(fileMagic):]); version != fileFormatVersion {
 		return fmt.Errorf("the file has format version %d, and this build reads version %d; run a newer telwick", version, fileFormatVersion)
 	}
 	if binary.BigEndian.Uint32(content[fileHeaderSize-crc32.Size:]) != crc32.Checksum(content[fileHeaderSize:], checksumTable) {
-		return fmt.Errorf("%w: checksum mismatch", errDamagedFile)
+		return fmt.Errorf("%w: checksum mismatch", ErrDamagedFile)
 	}
 	if err := proto.Unmarshal(content[fileHeaderSize:], message); err != nil {
-		return fmt.Errorf("%w: %w", errDamagedFile, err)
+		return fmt.Errorf("%w: %w", ErrDamagedFile, err)
 	}
 	return nil
 }
@@ -90,13 +93,5 @@ func (m *Member) writeFile(name string, message proto.Message) error {
 	if err := fs.Rename(path+".tmp", path); err != nil {
 		return err
 	}
-	return syncDirectory(fs, m.config.Directory)
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	file, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return durable.SyncDirectory(fs, m.config.Directory)
 }

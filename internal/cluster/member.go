@@ -53,6 +53,7 @@ type Node interface {
 	controller.Store
 	ListReplicas() []*pb.ReplicaReport
 	ListAlarms() []string
+	GetWriteP99() float64
 	Changes() <-chan struct{}
 	ObserveDescriptors([]*pb.Descriptor)
 	GetSystemTerm() (term uint64, isLeader bool)

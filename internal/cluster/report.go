@@ -151,6 +151,7 @@ func hasChanged(known *pb.PartitionReport, replica *pb.ReplicaReport) bool {
 
 func (m *Member) survey(node Node) *pb.NodeSurvey {
 	survey := &pb.NodeSurvey{Node: m.describeSelf(), DirectoryVersion: m.table.GetVersion(), Alarms: node.ListAlarms(), LostNodeIds: m.listUnrecordedLosses()}
+	survey.WriteP99Seconds = float32(node.GetWriteP99())
 	for _, replica := range node.ListReplicas() {
 		if speaksForPartition(replica) || replica.IsRecovering {
 			survey.Replicas = append(survey.Replicas, replica)

@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/telwick/telwick/internal/durable"
 	"github.com/telwick/telwick/internal/pb"
 	"github.com/telwick/telwick/internal/wakeup"
 )
@@ -35,10 +36,7 @@ func (m *Member) loadState() error {
 }
 
 func (m *Member) createIdentityFile(state *pb.MemberState) error {
-	if err := m.config.FS.MkdirAll(m.config.Directory, 0o750); err != nil {
-		return err
-	}
-	if err := syncDirectory(m.config.FS, m.config.FS.PathDir(m.config.Directory)); err != nil {
+	if err := durable.CreateDirectory(m.config.FS, m.config.Directory); err != nil {
 		return err
 	}
 	return m.writeFile(identityFileName, state)
@@ -73,7 +71,7 @@ func (m *Member) loadDirectory() error {
 	update := &pb.DirectoryUpdate{}
 	err := m.readFile(directoryFileName, update)
 	switch {
-	case errors.Is(err, errDamagedFile):
+	case errors.Is(err, ErrDamagedFile):
 		m.logger.Warn("ignoring the saved directory", "error", err)
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err

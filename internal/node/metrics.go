@@ -10,6 +10,7 @@ import (
 )
 
 type metrics struct {
+	recentWrites                          latencyWindow
 	writeSeconds, getSeconds, syncSeconds prometheus.Histogram
 	errors                                *prometheus.CounterVec
 

@@ -1089,8 +1089,10 @@ type NodeSurvey struct {
 	Size                    uint64  `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
 	WritesPerSecond         float32 `protobuf:"fixed32,7,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
 	ScannedRecordsPerSecond float32 `protobuf:"fixed32,8,opt,name=scanned_records_per_second,json=scannedRecordsPerSecond,proto3" json:"scanned_records_per_second,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// Of the recent writes that the node served as leader; 0 if there were none.
+	WriteP99Seconds float32 `protobuf:"fixed32,15,opt,name=write_p99_seconds,json=writeP99Seconds,proto3" json:"write_p99_seconds,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeSurvey) Reset() {
@@ -1175,6 +1177,13 @@ func (x *NodeSurvey) GetWritesPerSecond() float32 {
 func (x *NodeSurvey) GetScannedRecordsPerSecond() float32 {
 	if x != nil {
 		return x.ScannedRecordsPerSecond
+	}
+	return 0
+}
+
+func (x *NodeSurvey) GetWriteP99Seconds() float32 {
+	if x != nil {
+		return x.WriteP99Seconds
 	}
 	return 0
 }
@@ -1268,7 +1277,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x0eReportResponse\x12#\n" +
 	"\rcontroller_id\x18\x01 \x01(\x06R\fcontrollerId\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12:\n" +
-	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\"\xe1\x02\n" +
+	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\"\x8d\x03\n" +
 	"\n" +
 	"NodeSurvey\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12+\n" +
@@ -1278,7 +1287,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\rlost_node_ids\x18\x05 \x03(\x04R\vlostNodeIds\x12\x12\n" +
 	"\x04size\x18\x06 \x01(\x04R\x04size\x12*\n" +
 	"\x11writes_per_second\x18\a \x01(\x02R\x0fwritesPerSecond\x12;\n" +
-	"\x1ascanned_records_per_second\x18\b \x01(\x02R\x17scannedRecordsPerSecond*p\n" +
+	"\x1ascanned_records_per_second\x18\b \x01(\x02R\x17scannedRecordsPerSecond\x12*\n" +
+	"\x11write_p99_seconds\x18\x0f \x01(\x02R\x0fwriteP99Seconds*p\n" +
 	"\n" +
 	"Membership\x12\x15\n" +
 	"\x11MEMBERSHIP_ACTIVE\x10\x00\x12\x17\n" +

@@ -4,12 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/telwick/telwick/internal/durable"
 )
 
 // layoutVersion names the subdirectory that holds all state, so that one rename sets it aside.
@@ -31,7 +32,7 @@ type dataDirectory struct {
 }
 
 func openDataDirectory(fs vfs.FS, path string) (*dataDirectory, error) {
-	if err := createDirectory(fs, path); err != nil {
+	if err := durable.CreateDirectory(fs, path); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
 	lock, err := fs.Lock(fs.PathJoin(path, "LOCK"))
@@ -61,9 +62,10 @@ func (d *dataDirectory) getStatePath(subdirectory string) string {
 	return d.fs.PathJoin(d.path, "v"+strconv.Itoa(layoutVersion), subdirectory)
 }
 
-func (d *dataDirectory) createState() error {
+// prepareState creates the subdirectories that are missing.
+func (d *dataDirectory) prepareState() error {
 	for _, name := range []string{memberDirectory, storeDirectory, logDirectory} {
-		if err := createDirectory(d.fs, d.getStatePath(name)); err != nil {
+		if err := durable.CreateDirectory(d.fs, d.getStatePath(name)); err != nil {
 			return err
 		}
 	}
@@ -77,28 +79,5 @@ func (d *dataDirectory) setStateAside() (string, error) {
 	if err := d.fs.Rename(d.getStatePath(""), path); err != nil {
 		return "", err
 	}
-	return path, syncDirectory(d.fs, d.path)
-}
-
-// createDirectory creates path and its missing parents so that they survive a power loss.
-func createDirectory(fs vfs.FS, path string) error {
-	parent := fs.PathDir(path)
-	if _, err := fs.Stat(path); !errors.Is(err, os.ErrNotExist) || parent == path {
-		return err
-	}
-	if err := createDirectory(fs, parent); err != nil {
-		return err
-	}
-	if err := fs.MkdirAll(path, 0o700); err != nil {
-		return err
-	}
-	return syncDirectory(fs, parent)
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return path, durable.SyncDirectory(d.fs, d.path)
 }

@@ -1,13 +1,14 @@
 package server
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"net/http"
 	"net/http/pprof"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -28,36 +29,56 @@ const (
 	httpTimeout = 2 * time.Minute
 )
 
-// startHTTP serves --http-listen until the returned function is called.
-func (s *server) startHTTP() (closeHTTP func(), err error) {
-	httpServer := &http.Server{
-		Handler:        gateway.GuardAgainstBrowsers(s.gateway.NewHTTPHandler(s.newOperatorHandler()), s.serverTLS == nil && isLoopback(s.config.HTTPListen)),
+// httpServer serves --http-listen. Its listener is nil if the node has no HTTP address.
+type httpServer struct {
+	*http.Server
+	listener  net.Listener
+	startOnce sync.Once
+	serving   sync.WaitGroup
+}
+
+func (s *server) listenHTTP() (*httpServer, error) {
+	requireLoopbackHost := s.serverTLS == nil && isLoopback(s.config.HTTPListen)
+	result := &httpServer{Server: &http.Server{
+		Handler:        gateway.GuardAgainstBrowsers(s.gateway.NewHTTPHandler(s.newOperatorHandler()), requireLoopbackHost),
 		MaxHeaderBytes: maxHeaderSize, ReadHeaderTimeout: headerTimeout, ReadTimeout: httpTimeout, WriteTimeout: httpTimeout, IdleTimeout: httpTimeout,
 		ErrorLog: slog.NewLogLogger(s.config.Logger.Handler(), slog.LevelWarn),
-	}
-	s.stopHTTP = func(ctx context.Context) { _ = httpServer.Shutdown(ctx) }
+	}}
 	if s.config.HTTPListen == "" {
-		return func() {}, nil
+		return result, nil
 	}
 	listener, err := s.config.Network.Listen(s.config.HTTPListen)
 	if err != nil {
 		return nil, fmt.Errorf("--http-listen: %w", err)
 	}
-	listener = netutil.LimitListener(listener, maxHTTPConnections)
+	result.listener = netutil.LimitListener(listener, maxHTTPConnections)
 	if s.serverTLS != nil {
-		listener = tls.NewListener(listener, s.serverTLS)
+		result.listener = tls.NewListener(result.listener, s.serverTLS)
 	}
-	served := make(chan struct{})
-	go func() {
-		defer close(served)
-		if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-			s.config.Logger.Error("HTTP listener failed", "error", err)
-		}
-	}()
-	return func() {
-		_ = httpServer.Close()
-		<-served
-	}, nil
+	return result, nil
+}
+
+// start begins to answer requests; further calls have no effect. The server calls it once the data
+// has opened, so that /healthz never vouches for a process that is about to refuse its data.
+func (h *httpServer) start() {
+	if h.listener == nil {
+		return
+	}
+	h.startOnce.Do(func() {
+		h.serving.Go(func() {
+			if err := h.Serve(h.listener); !errors.Is(err, http.ErrServerClosed) {
+				h.ErrorLog.Printf("HTTP listener failed: %v", err)
+			}
+		})
+	})
+}
+
+func (h *httpServer) close() {
+	if h.listener != nil {
+		_ = h.Close()
+		_ = h.listener.Close() // Close covers it only after start.
+		h.serving.Wait()
+	}
 }
 
 // newOperatorHandler serves everything but the data API.

@@ -37,7 +37,10 @@ const (
 	statusTimeout = 10 * time.Second
 )
 
-var errCloseTimeout = fmt.Errorf("the node did not close within %s", closeTimeout)
+var (
+	errCloseTimeout    = fmt.Errorf("the node did not close within %s", closeTimeout)
+	errIdentityMissing = errors.New("the data directory holds replicas but no identity")
+)
 
 // instance is one opening of the data directory, with everything that depends on its identity.
 // Its fields are set before the server publishes it.
@@ -77,6 +80,7 @@ func (s *server) runInstance(ctx context.Context) (hasOpened bool, err error) {
 		return false, errors.Join(err, i.release())
 	}
 	s.instance.Store(i)
+	s.http.start()
 	i.runUntilFailure(func() error { return i.wireServer.Serve(i.listener) })
 	i.runUntilFailure(func() error { return i.grpcServer.Serve(i.wireServer.GRPCListener()) })
 	i.runUntilFailure(i.runNode)
@@ -138,7 +142,7 @@ func (i *instance) open() (err error) {
 
 func (i *instance) openData() (err error) {
 	s, fs, logger := i.server, i.server.disk.FS(), i.server.config.Logger
-	if err := s.directory.createState(); err != nil {
+	if err := s.directory.prepareState(); err != nil {
 		return err
 	}
 	i.member, err = cluster.Open(cluster.Config{
@@ -168,7 +172,19 @@ func (i *instance) openData() (err error) {
 		return fmt.Errorf("open the store: %w", err)
 	}
 	i.closers = append(i.closers, i.engine.Close)
-	return nil
+	return i.checkIdentity()
+}
+
+// checkIdentity keeps replicas whose identity file has gone from being served under a new one.
+func (i *instance) checkIdentity() error {
+	if i.member.Identity().GetNodeId() != 0 {
+		return nil
+	}
+	metadata, err := i.engine.LoadMetadata()
+	if len(metadata) > 0 {
+		return errIdentityMissing
+	}
+	return err
 }
 
 func (i *instance) addCloser(closeResource func()) {
@@ -236,7 +252,7 @@ func (i *instance) drain() {
 	ctx, cancel := context.WithTimeout(i.ctx, requestTimeout)
 	defer cancel()
 	var gateways sync.WaitGroup
-	gateways.Go(func() { i.server.stopHTTP(ctx) })
+	gateways.Go(func() { _ = i.server.http.Shutdown(ctx) })
 	i.grpcServer.Stop(ctx)
 	gateways.Wait()
 }

@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,11 +43,10 @@ type server struct {
 	directory            *dataDirectory
 	disk                 *diskmonitor.Monitor
 	gateway              *gateway.Gateway
+	http                 *httpServer
 	metrics              serverMetrics
 	// instance is nil between instances.
 	instance atomic.Pointer[instance]
-	// stopHTTP lets the HTTP requests in progress finish until its context ends.
-	stopHTTP func(context.Context)
 }
 
 // Run runs a node until ctx ends, and then hands its leaderships over and returns nil. It returns
@@ -75,11 +75,10 @@ func Run(ctx context.Context, config Config) error {
 
 	s.gateway = gateway.New(gateway.Config{GetClient: s.getClient, MemoryBudget: s.memory.gateway, Metrics: config.Registry})
 	defer s.gateway.Close()
-	closeHTTP, err := s.startHTTP()
-	if err != nil {
+	if s.http, err = s.listenHTTP(); err != nil {
 		return err
 	}
-	defer closeHTTP()
+	defer s.http.close()
 	return s.runInstances(ctx)
 }
 
@@ -138,7 +137,8 @@ func (s *server) runInstances(ctx context.Context) error {
 
 // isStateUnusable reports whether err proves that reopening the same data cannot help.
 func isStateUnusable(err error) bool {
-	return errors.Is(err, storage.ErrCorrupt) || errors.Is(err, raftlog.ErrCorrupt) || errors.Is(err, cluster.ErrIdentityLost)
+	causes := []error{storage.ErrCorrupt, raftlog.ErrCorrupt, cluster.ErrDamagedFile, cluster.ErrIdentityLost, errIdentityMissing}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 func (s *server) failInstance(err error) {

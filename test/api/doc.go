@@ -1,0 +1,2 @@
+// Package api tests the public interfaces (HTTP, gRPC and the command line) on real processes.
+package api
