@@ -113,6 +113,11 @@ const (
 	Undecided Rule = "undecided"
 )
 
+// ListRules returns every rule.
+func ListRules() []Rule {
+	return []Rule{Missed, Repeated, Stale, Resurrected, Damaged, Misplaced, NotTiled, NotLinearizable, Undecided}
+}
+
 // Violation is one failed check.
 type Violation struct {
 	Rule   Rule   `json:"rule"`

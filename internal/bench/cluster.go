@@ -1,0 +1,151 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/admin"
+	"github.com/telwick/telwick/internal/bench/workload"
+	"github.com/telwick/telwick/internal/certs"
+	"github.com/telwick/telwick/internal/localcluster"
+)
+
+// Run runs the benchmark on config.Endpoints, or on a local cluster that it starts. config must be
+// valid. A failed gate is not an error.
+func Run(ctx context.Context, config Config) (report *Report, err error) {
+	directory, err := os.MkdirTemp(config.Directory, "telwick-bench-")
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		hasFailed := ctx.Err() == nil && (err != nil || report.ViolationCount > 0)
+		if config.KeepDirectory || hasFailed && len(config.Endpoints) == 0 {
+			config.Logger.Info("the servers' data and logs remain", "directory", directory)
+		} else {
+			err = errors.Join(err, os.RemoveAll(directory))
+		}
+	}()
+	if len(config.Endpoints) > 0 {
+		return runOnCluster(ctx, config, Target{Directory: directory}, nil)
+	}
+	return runLocally(ctx, config, directory)
+}
+
+func runLocally(ctx context.Context, config Config, directory string) (_ *Report, err error) {
+	config.TLS, config.CertsDirectory = nil, ""
+	if config.UseTLS {
+		config.CertsDirectory = filepath.Join(directory, "certs")
+		if err := certs.Create(config.CertsDirectory, nil, certs.DefaultLifetime); err != nil {
+			return nil, err
+		}
+		if config.TLS, err = client.LoadTLS(config.CertsDirectory); err != nil {
+			return nil, err
+		}
+	}
+	placement := PlanPlacement(config.NodeCount, config.CoresPerNode, config.Logger)
+	limits, err := CreateMemoryLimits(config.CgroupParent, config.NodeCount, config.MemoryLimit)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, limits.Remove()) }()
+
+	config.Logger.Info("starting a local cluster", "nodes", config.NodeCount, "directory", directory)
+	local, err := localcluster.Start(ctx, localcluster.Config{
+		Binary: config.Binary, NodeCount: config.NodeCount, Directory: directory, PartitionCount: config.PartitionCount,
+		CertsDirectory: config.CertsDirectory, ExtraArguments: config.ServerArguments,
+		WrapCommand: func(index int) []string { return slices.Concat(limits.LimitServer(index), placement.PinServer(index)) },
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, local.Close()) }()
+	config.Endpoints = local.Endpoints()
+	return runOnCluster(ctx, config, Target{Directory: directory, Placement: placement}, local)
+}
+
+// runOnCluster completes target for the cluster at config.Endpoints. local is nil unless Run started it.
+func runOnCluster(ctx context.Context, config Config, target Target, local *localcluster.Cluster) (*Report, error) {
+	view := &clusterView{admin: admin.New(admin.Config{Endpoints: config.Endpoints, TLS: config.TLS, Timeout: config.ScanTimeout})}
+	defer view.admin.Close()
+	status, err := view.getStatus(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	config.NodeCount, config.UseTLS = len(listUpNodes(status)), config.TLS != nil
+	config.resolve()
+	if local == nil {
+		if config.HasForeignKeys, err = deleteLeftovers(ctx, &config); err != nil {
+			return nil, fmt.Errorf("delete the records of earlier runs: %w", err)
+		}
+	}
+
+	target.WorkerCommand = []string{"env", "TELWICK_CERTS_DIR=" + config.CertsDirectory, config.Binary, "bench", "worker", "--endpoints", strings.Join(config.Endpoints, ",")}
+	if local != nil && runtime.GOOS == "linux" {
+		target.UsageInterval = ProcessUsageInterval
+		target.ReadUsage = func(context.Context) map[string]Usage { return ReadProcessUsage(listPIDs(local)) }
+	} else {
+		scraper := newMetricsScraper(config.TLS)
+		target.UsageInterval = scrapeInterval
+		target.ReadUsage = func(ctx context.Context) map[string]Usage { return scraper.readUsage(ctx, view.listHTTPAddresses(ctx)) }
+	}
+	target.Disturb = func(ctx, stop context.Context) (Disturbances, error) {
+		changer := &partitionChanger{view: view, logger: config.Logger}
+		injector := newFaultInjector(&config, local, view)
+		var group sync.WaitGroup
+		changing, stopChanging := context.WithCancel(stop)
+		group.Go(func() { changer.run(changing, config.ChangeInterval, config.Seed) })
+		err := injector.run(ctx, stop)
+		stopChanging()
+		group.Wait()
+		changer.counts.Faults = injector.counts
+		return changer.counts, err
+	}
+	return RunWorkload(ctx, config, target)
+}
+
+func listPIDs(local *localcluster.Cluster) []int {
+	var pids []int
+	for _, node := range local.Nodes() {
+		pids = append(pids, node.PID())
+	}
+	return pids
+}
+
+// deleteLeftovers deletes the benchmark records of an existing cluster that loading does not
+// replace, and reports whether the cluster holds other keys, which it leaves alone.
+func deleteLeftovers(ctx context.Context, config *Config) (hasForeignKeys bool, err error) {
+	store, err := client.New(client.Config{Endpoints: config.Endpoints, TLS: config.TLS, Timeout: config.ScanTimeout})
+	if err != nil {
+		return false, err
+	}
+	defer store.Close()
+	const workerCount, pageRecords = 32, 5000
+	layout := workload.NewLayout(config.KeyCount, max(1, len(config.WriterAddresses)))
+	var sawForeignKey atomic.Bool
+	options := client.ParallelOptions{ScanOptions: client.ScanOptions{KeysOnly: true, PageRecords: pageRecords}, Workers: workerCount}
+	err = store.ScanParallel(ctx, options, func(ctx context.Context, page *client.Page) error {
+		var deletes []client.Mutation
+		for _, record := range page.Records {
+			if isLeftover, isForeign := layout.IsLeftover(record.Key); isLeftover {
+				deletes = append(deletes, client.Mutation{Key: record.Key, Delete: true})
+			} else if isForeign {
+				sawForeignKey.Store(true)
+			}
+		}
+		if len(deletes) == 0 {
+			return nil
+		}
+		_, err := store.Batch(ctx, deletes)
+		return err
+	})
+	return sawForeignKey.Load(), err
+}

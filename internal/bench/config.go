@@ -1,0 +1,143 @@
+// Package bench runs the nightly pass against a cluster, checks it and reports its cost.
+//
+// This package is the coordinator: it starts or finds the servers and the workers of package
+// workload, steps the workers through the phases of a run, splits and moves partitions, injects
+// faults, and samples the servers' resource use.
+package bench
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/telwick/telwick/internal/bench/workload"
+)
+
+// Automatic selects the default of a Config field that depends on other fields.
+const Automatic = -1
+
+// The ratios of a production night.
+const (
+	writeRatePerNode     = 500
+	keysPerNodePerSecond = 463
+	changesPerScan       = 80
+	readsPerWrite        = 0.1
+)
+
+// faultScanTimeout is the least time that a job waits for an unavailable partition under faults.
+const faultScanTimeout = 5 * time.Minute
+
+// Config describes one run.
+type Config struct {
+	// KeyCount, WriteRate and ReadRate may be Automatic.
+	workload.Parameters
+	// Duration is the least length of the measured phase, which also lasts until every job has
+	// completed a pass.
+	Duration time.Duration `json:"duration_ns"`
+	// WriteOnlyDuration is the length of the phase without jobs that precedes it.
+	WriteOnlyDuration time.Duration `json:"write_only_duration_ns"`
+	// SettleTimeout bounds the wait for the background work that loading causes.
+	SettleTimeout time.Duration `json:"settle_timeout_ns"`
+	// ChangeInterval separates the moves and splits. It may be Automatic, or 0 for none.
+	ChangeInterval time.Duration `json:"change_interval_ns"`
+
+	// MaxWriteP99 and MaxRequestsPerPage are gates; 0 disables one.
+	MaxWriteP99        time.Duration `json:"max_write_p99_ns"`
+	MaxRequestsPerPage float64       `json:"max_requests_per_page"`
+
+	Faults        []string      `json:"faults"`
+	FaultInterval time.Duration `json:"fault_interval_ns"`
+	// MaxFaultCount limits the injected faults; 0 means no limit.
+	MaxFaultCount int `json:"max_faults"`
+	// ExternalFaults tolerates the unavailability that another program causes.
+	ExternalFaults bool `json:"external_faults"`
+
+	// These describe the local cluster.
+	NodeCount      int `json:"nodes"`
+	PartitionCount int `json:"partitions"`
+	// CoresPerNode pins each server to that many CPUs, and the workers to the others; 0 pins nothing.
+	CoresPerNode int `json:"cores_per_node"`
+	// MemoryLimit bounds each server with its page cache; 0 means no limit.
+	MemoryLimit     int64    `json:"memory_limit"`
+	CgroupParent    string   `json:"-"`
+	UseTLS          bool     `json:"tls"`
+	ServerArguments []string `json:"server_arguments"`
+
+	// Endpoints, if set, names an existing cluster, and TLS and CertsDirectory its credentials.
+	Endpoints      []string    `json:"-"`
+	TLS            *tls.Config `json:"-"`
+	CertsDirectory string      `json:"-"`
+	// WriterAddresses and ScannerAddresses name running workers. If they are empty, the run starts one of each.
+	WriterAddresses  []string `json:"-"`
+	ScannerAddresses []string `json:"-"`
+
+	Profile string `json:"-"`
+	// Binary is the executable of the servers.
+	Binary string `json:"-"`
+	// Directory is where the run creates its own directory, which it removes unless KeepDirectory is
+	// set or the run fails.
+	Directory     string       `json:"-"`
+	KeepDirectory bool         `json:"-"`
+	Logger        *slog.Logger `json:"-"`
+}
+
+// Validate returns an error that names the first invalid parameter.
+func (c *Config) Validate() error {
+	isLocal := len(c.Endpoints) == 0
+	lowestCount := min(c.DeletedKeyCount, c.ClosedLoopWriters, c.JobCount, c.WorkersPerJob, c.PageRecords, c.PageBytes, c.MaxFaultCount, c.PartitionCount, c.CoresPerNode)
+	lowestDuration := min(c.ScanDuration, c.Stagger, c.WriteOnlyDuration, c.SettleTimeout, c.MaxWriteP99)
+	lowestShare := min(c.InsertShare, c.DeleteShare, c.ConditionalShare, c.HotKeyShare, c.LargeValueShare)
+	for _, check := range []struct {
+		isValid bool
+		message string
+	}{
+		{lowestCount >= 0 && lowestDuration >= 0, "counts and durations must not be negative"},
+		{c.KeyCount >= max(1, len(c.WriterAddresses)) || c.KeyCount == Automatic && c.ScanDuration > 0, "--keys must be at least the number of writers, unless --scan-duration determines it"},
+		{(c.WriteRate >= 0 || c.WriteRate == Automatic) && (c.ReadRate >= 0 || c.ReadRate == Automatic), "--write-rate and --read-rate must not be negative"},
+		{c.ChangeInterval >= 0 || c.ChangeInterval == Automatic, "--change-interval must not be negative"},
+		{c.Duration > 0 && c.OperationTimeout > 0 && c.FaultInterval > 0, "--duration, --operation-timeout and --fault-interval must be positive"},
+		{c.ZipfExponent >= 0 && c.ZipfExponent < 1, "--zipf must be at least 0 and below 1"},
+		{lowestShare >= 0 && c.SumShares() <= 1, "the shares of writes must not be negative, and with the reinserts must not exceed 1"},
+		{!isLocal || c.NodeCount >= 3, "--nodes must be at least 3"},
+		{isLocal || len(c.Faults) == 0, "--faults needs a local cluster; with --endpoints, inject faults yourself and pass --external-faults"},
+		{isLocal || c.MemoryLimit == 0, "--memory-limit needs a local cluster"},
+		{isLocal || !c.UseTLS || c.TLS != nil, "--tls with --endpoints needs --certs-dir"},
+		{(len(c.WriterAddresses) == 0) == (len(c.ScannerAddresses) == 0), "--writers and --scanners must be given together"},
+		{!isLocal || len(c.WriterAddresses) == 0, "--writers and --scanners need --endpoints"},
+	} {
+		if !check.isValid {
+			return errors.New(check.message)
+		}
+	}
+	for _, name := range c.Faults {
+		if !slices.Contains(ListFaults(), name) {
+			return fmt.Errorf("unknown fault %q; expected one of %v", name, ListFaults())
+		}
+	}
+	return nil
+}
+
+// resolve replaces each Automatic value.
+func (c *Config) resolve() {
+	if c.WriteRate == Automatic {
+		c.WriteRate = writeRatePerNode * float64(c.NodeCount)
+	}
+	if c.ReadRate == Automatic {
+		c.ReadRate = readsPerWrite * c.WriteRate
+	}
+	if c.KeyCount == Automatic {
+		c.KeyCount = max(1, int(keysPerNodePerSecond*float64(c.NodeCount)*c.ScanDuration.Seconds()))
+	}
+	if c.ChangeInterval == Automatic {
+		c.ChangeInterval = c.ScanDuration / changesPerScan
+	}
+	if c.hasFaults() {
+		c.CheckLinearizability = true
+		c.ScanTimeout = max(c.ScanTimeout, faultScanTimeout)
+	}
+}
+
+func (c *Config) hasFaults() bool { return len(c.Faults) > 0 || c.ExternalFaults }

@@ -1,0 +1,110 @@
+package bench
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/pflag"
+)
+
+// profiles holds the flags that each profile sets, unless the command line does.
+var profiles = map[string]string{
+	"quick": "--nodes=5 --keys=50000 --write-rate=500 --conditional-share=0.05 --scan-duration=15s --duration=15s --stagger=3s " +
+		"--write-only-duration=2s --settle-timeout=0s --change-interval=1s --faults=kill --max-faults=1 --max-write-p99=0s",
+	"paced":      "--nodes=9 --scan-duration=60s --stagger=10s --max-requests-per-page=1.05",
+	"throughput": "--nodes=3 --cores-per-node=1 --keys=1000000 --change-interval=5s",
+	"cold":       "--nodes=4 --cores-per-node=1 --keys=3000000 --write-rate=1500 --change-interval=5s --random-values=true --memory-limit=512MiB",
+	"writes":     "--nodes=3 --cores-per-node=1 --keys=1000000 --jobs=0 --read-rate=0 --write-only-duration=0s --duration=30s",
+	"faults": "--nodes=5 --keys=100000 --write-rate=1000 --conditional-share=0.05 --scan-duration=30s --duration=5m --page-records=200 " +
+		"--write-only-duration=0s --change-interval=2s --operation-timeout=5s --faults=kill,kill-all,restart,pause,old-disk,empty-disk",
+}
+
+// localFlags only describe a local cluster, so a profile leaves them unset for an existing one.
+var localFlags = []string{"nodes", "cores-per-node", "memory-limit", "faults"}
+
+// AddFlags binds the parameters of the workload, of the local cluster and of the gates to flags.
+// ApplyProfile must follow their parsing. The caller adds --memory-limit.
+func (c *Config) AddFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&c.Profile, "profile", "quick", "defaults of the other flags: "+strings.Join(slices.Sorted(maps.Keys(profiles)), ", "))
+	flags.DurationVar(&c.Duration, "duration", time.Minute, "least length of the measured phase, which also lasts until every job has completed a pass")
+	flags.DurationVar(&c.WriteOnlyDuration, "write-only-duration", 10*time.Second, "length of the preceding phase without scans")
+	flags.DurationVar(&c.SettleTimeout, "settle-timeout", 30*time.Second, "longest wait after loading for the servers to become idle")
+	flags.Uint64Var(&c.Seed, "seed", 1, "seed of the choices of keys, changes and faults")
+	c.addWriteFlags(flags)
+	c.addScanFlags(flags)
+	c.addClusterFlags(flags)
+	flags.DurationVar(&c.MaxWriteP99, "max-write-p99", 10*time.Millisecond, "gate of a run without faults; 0 disables it")
+	flags.Float64Var(&c.MaxRequestsPerPage, "max-requests-per-page", 0, "gate of a run without faults; 0 disables it")
+	flags.BoolVar(&c.CheckLinearizability, "linearizability", false, "read every key at the end, and check its linearizability (always done with faults)")
+}
+
+func (c *Config) addWriteFlags(flags *pflag.FlagSet) {
+	flags.IntVar(&c.KeyCount, "keys", Automatic, "keys to load; -1 means 463 for each node and second of --scan-duration")
+	flags.IntVar(&c.DeletedKeyCount, "deleted-keys", 0, "length of a run of adjacent keys that is loaded and then deleted")
+	flags.BoolVar(&c.RandomValues, "random-values", false, "write incompressible values instead of photo metadata")
+	flags.Float64Var(&c.WriteRate, "write-rate", Automatic, "open-loop writes per second; -1 means 500 a node")
+	flags.Float64Var(&c.ReadRate, "read-rate", Automatic, "open-loop point reads per second; -1 means a tenth of --write-rate")
+	flags.IntVar(&c.ClosedLoopWriters, "closed-loop-writers", 0, "keep this many writes in flight instead of following --write-rate")
+	flags.Float64Var(&c.ZipfExponent, "zipf", 0.99, "skew of overwrites and reads; 0 is uniform")
+	flags.Float64Var(&c.InsertShare, "insert-share", 0.05, "share of writes that insert a new key")
+	flags.Float64Var(&c.DeleteShare, "delete-share", 0.05, "share of writes that delete; 4 in 5 deleted keys are reinserted")
+	flags.Float64Var(&c.ConditionalShare, "conditional-share", 0, "share of writes that are conditional")
+	flags.Float64Var(&c.HotKeyShare, "hot-key-share", 0, "share of each writer's writes that go to one key")
+	flags.Float64Var(&c.LargeValueShare, "large-value-share", 0, "share of writes with a value of 1 MiB")
+	flags.DurationVar(&c.OperationTimeout, "operation-timeout", 30*time.Second, "how long a write or point read may go without progress")
+}
+
+func (c *Config) addScanFlags(flags *pflag.FlagSet) {
+	flags.IntVar(&c.JobCount, "jobs", 40, "concurrent scans of the whole keyspace")
+	flags.IntVar(&c.WorkersPerJob, "workers-per-job", 2, "parallel workers of each job")
+	flags.IntVar(&c.PageRecords, "page-records", 0, "most records in a page; 0 lets the server choose")
+	flags.IntVar(&c.PageBytes, "page-bytes", 0, "most key and value bytes in a page; 0 lets the server choose")
+	flags.DurationVar(&c.ScanDuration, "scan-duration", 0, "pace each pass to last this long; 0 is unpaced")
+	flags.DurationVar(&c.Stagger, "stagger", 2*time.Second, "time over which the jobs start")
+}
+
+func (c *Config) addClusterFlags(flags *pflag.FlagSet) {
+	flags.IntVar(&c.NodeCount, "nodes", 3, "nodes of the local cluster")
+	flags.IntVar(&c.PartitionCount, "partitions", 0, "initial partitions of the local cluster; 0 is the default of cluster init")
+	flags.IntVar(&c.CoresPerNode, "cores-per-node", 0, "pin each local server to this many CPUs, and the load to the others")
+	flags.StringVar(&c.CgroupParent, "cgroup-parent", "", "cgroup directory under which --memory-limit creates its own")
+	flags.BoolVar(&c.UseTLS, "tls", false, "run the local cluster with mutual TLS")
+	flags.StringArrayVar(&c.ServerArguments, "server-argument", nil, "further argument of each local server; may be repeated")
+	flags.StringVar(&c.Directory, "directory", "", "where to create the directory of data and logs (default: the temporary directory)")
+	flags.BoolVar(&c.KeepDirectory, "keep", false, "keep that directory after a correct run")
+	flags.DurationVar(&c.ChangeInterval, "change-interval", Automatic, "time between moves or splits; 0 means none, and -1ns means --scan-duration / 80")
+	flags.StringSliceVar(&c.Faults, "faults", nil, "faults to inject at random into the local cluster: "+strings.Join(ListFaults(), ", "))
+	flags.DurationVar(&c.FaultInterval, "fault-interval", 5*time.Second, "mean time from the repair of one fault to the next fault")
+	flags.IntVar(&c.MaxFaultCount, "max-faults", 0, "most faults to inject; 0 means no limit")
+	flags.BoolVar(&c.ExternalFaults, "external-faults", false, "tolerate unavailability caused by another program, and check everything")
+}
+
+// ApplyProfile sets each flag of c.Profile that the command line has not set.
+func (c *Config) ApplyProfile(flags *pflag.FlagSet) error {
+	settings, ok := profiles[c.Profile]
+	if !ok {
+		return fmt.Errorf("unknown profile %q; expected one of %v", c.Profile, slices.Sorted(maps.Keys(profiles)))
+	}
+	for setting := range strings.FieldsSeq(settings) {
+		name, value, _ := strings.Cut(strings.TrimPrefix(setting, "--"), "=")
+		if flags.Changed(name) || len(c.Endpoints) > 0 && slices.Contains(localFlags, name) {
+			continue
+		}
+		if err := flags.Set(name, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// DescribeProfiles returns one line for each profile, with the flags that it sets.
+func DescribeProfiles() string {
+	var text strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(profiles)) {
+		fmt.Fprintf(&text, "  %-10s  %s\n", name, profiles[name])
+	}
+	return text.String()
+}

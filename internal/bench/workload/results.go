@@ -1,0 +1,150 @@
+package workload
+
+import (
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+
+	"github.com/telwick/telwick/internal/checker"
+)
+
+// maxExampleCount bounds the violations and errors that are kept in full.
+const maxExampleCount = 10
+
+// Counters are the totals of a worker since it was configured.
+type Counters struct {
+	CPUSeconds                                 float64
+	LoadedKeys, Writes                         int64
+	Records, Pages, PageRequests, PageWireSize int64
+	// FinishedJobs counts the jobs that have completed a pass.
+	FinishedJobs int64
+}
+
+// Add adds other, multiplied by sign, to c.
+func (c *Counters) Add(other Counters, sign int64) {
+	c.CPUSeconds += float64(sign) * other.CPUSeconds
+	c.LoadedKeys += sign * other.LoadedKeys
+	c.Writes += sign * other.Writes
+	c.Records += sign * other.Records
+	c.Pages += sign * other.Pages
+	c.PageRequests += sign * other.PageRequests
+	c.PageWireSize += sign * other.PageWireSize
+	c.FinishedJobs += sign * other.FinishedJobs
+}
+
+// Findings counts violations by rule, and keeps the first ones.
+type Findings struct {
+	Counts   map[checker.Rule]int64
+	Examples []checker.Violation
+}
+
+func (f *Findings) add(violation checker.Violation) {
+	f.Merge(Findings{map[checker.Rule]int64{violation.Rule: 1}, []checker.Violation{violation}})
+}
+
+// Merge adds other to f.
+func (f *Findings) Merge(other Findings) {
+	if f.Counts == nil {
+		f.Counts = map[checker.Rule]int64{}
+	}
+	for rule, count := range other.Counts {
+		f.Counts[rule] += count
+	}
+	f.Examples = appendExamples(f.Examples, other.Examples...)
+}
+
+func appendExamples[Example any](examples []Example, more ...Example) []Example {
+	return append(examples, more[:min(len(more), maxExampleCount-len(examples))]...)
+}
+
+// Histogram is a distribution of durations with a precision of 1%. The zero value is empty.
+type Histogram struct{ microseconds *hdrhistogram.Histogram }
+
+// Record adds one duration.
+func (h *Histogram) Record(duration time.Duration) {
+	// The value is within the histogram's range, so this cannot fail.
+	_ = h.getOrCreate().RecordValue(min(max(duration, 0), time.Hour).Microseconds())
+}
+
+// Merge adds the durations of other.
+func (h *Histogram) Merge(other Histogram) { h.getOrCreate().Merge(other.getOrCreate()) }
+
+// Count returns the number of durations.
+func (h *Histogram) Count() int64 { return h.getOrCreate().TotalCount() }
+
+// GetPercentile returns the given percentile, from 0 to 100, in milliseconds.
+func (h *Histogram) GetPercentile(percentile float64) float64 {
+	return float64(h.getOrCreate().ValueAtPercentile(percentile)) / 1000
+}
+
+// GobEncode implements gob.GobEncoder.
+func (h Histogram) GobEncode() ([]byte, error) {
+	return h.getOrCreate().Encode(hdrhistogram.V2CompressedEncodingCookieBase)
+}
+
+// GobDecode implements gob.GobDecoder.
+func (h *Histogram) GobDecode(encoded []byte) (err error) {
+	h.microseconds, err = hdrhistogram.Decode(encoded)
+	return err
+}
+
+func (h *Histogram) getOrCreate() *hdrhistogram.Histogram {
+	if h.microseconds == nil {
+		h.microseconds = hdrhistogram.New(1, time.Hour.Microseconds(), 2)
+	}
+	return h.microseconds
+}
+
+// Result is what one phase measured. A latency starts at the scheduled send time, and is recorded
+// for failed operations too.
+type Result struct {
+	// WriteLatency excludes the writes of large values.
+	WriteLatency, LargeWriteLatency, ReadLatency Histogram
+	WriteLatencyByLeader                         map[uint64]Histogram
+	// Lateness is the delay from the scheduled time of a write to its call.
+	Lateness Histogram
+	// LongestWriteGap is the longest time in which one writer had no write acknowledged.
+	LongestWriteGap time.Duration
+	// UnsentWrites were due when the phase ended, but still waited behind maxInFlight others.
+	UnsentWrites, UnknownWrites, FailedWrites, FailedReads int64
+	Errors                                                 []string
+
+	PassDuration Histogram
+	// LastJobTime is when the last job completed its first pass, from the start of the phase.
+	LastJobTime time.Duration
+
+	// AuditedKeys counts the keys that Audit read.
+	AuditedKeys int64
+	Findings    Findings
+}
+
+// Merge adds the result of another worker.
+func (r *Result) Merge(other *Result) {
+	r.WriteLatency.Merge(other.WriteLatency)
+	r.LargeWriteLatency.Merge(other.LargeWriteLatency)
+	r.ReadLatency.Merge(other.ReadLatency)
+	for nodeID, latency := range other.WriteLatencyByLeader {
+		r.getLeaderLatency(nodeID).Merge(latency)
+	}
+	r.Lateness.Merge(other.Lateness)
+	r.LongestWriteGap = max(r.LongestWriteGap, other.LongestWriteGap)
+	r.UnsentWrites += other.UnsentWrites
+	r.UnknownWrites += other.UnknownWrites
+	r.FailedWrites += other.FailedWrites
+	r.FailedReads += other.FailedReads
+	r.Errors = appendExamples(r.Errors, other.Errors...)
+	r.PassDuration.Merge(other.PassDuration)
+	r.LastJobTime = max(r.LastJobTime, other.LastJobTime)
+	r.AuditedKeys += other.AuditedKeys
+	r.Findings.Merge(other.Findings)
+}
+
+func (r *Result) getLeaderLatency(nodeID uint64) *Histogram {
+	if r.WriteLatencyByLeader == nil {
+		r.WriteLatencyByLeader = map[uint64]Histogram{}
+	}
+	latency := r.WriteLatencyByLeader[nodeID]
+	latency.getOrCreate()
+	r.WriteLatencyByLeader[nodeID] = latency
+	return &latency
+}

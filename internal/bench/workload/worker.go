@@ -1,0 +1,197 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/rpc"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+var errNotWriter = errors.New("the worker is not configured as a writer")
+
+// Serve runs one worker for one benchmark run. It returns when the coordinator that configured it
+// disconnects, or when ctx ends. Callers send parameters and results only: the worker reaches the
+// store through openStore.
+func Serve(ctx context.Context, listener net.Listener, openStore OpenStore) error {
+	runContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(runContext, func() { listener.Close() })
+	w := &worker{ctx: runContext, openStore: openStore, clock: clock{origin: time.Now()}, checkSlots: make(chan struct{}, maxConcurrentChecks)}
+	for {
+		conn, err := listener.Accept()
+		if runContext.Err() != nil {
+			return ctx.Err()
+		} else if err != nil {
+			return err
+		}
+		context.AfterFunc(runContext, func() { conn.Close() })
+		session := &session{worker: w, Conn: conn, endRun: cancel}
+		server := rpc.NewServer()
+		if err := server.RegisterName(serviceName, session); err != nil {
+			return err
+		}
+		go server.ServeConn(session)
+	}
+}
+
+// maxConcurrentChecks leaves a writer's other threads free to send writes on time.
+const maxConcurrentChecks = 2
+
+// worker is the state that the sessions of one process share.
+type worker struct {
+	ctx        context.Context
+	openStore  OpenStore
+	clock      clock
+	checkSlots chan struct{}
+
+	// Configure sets one of writer and scanner.
+	isConfigured atomic.Bool
+	writer       atomic.Pointer[writer]
+	scanner      atomic.Pointer[scanner]
+
+	mutex sync.Mutex
+	phase *phase
+}
+
+// phase is one run of the worker's load. result and err are set before done is closed.
+type phase struct {
+	stop   context.CancelFunc
+	done   chan struct{}
+	result *Result
+	err    error
+}
+
+// session is one connection, and the net/rpc receiver of its calls. Remote documents the methods.
+type session struct {
+	*worker
+	net.Conn
+	endRun        context.CancelFunc
+	isCoordinator atomic.Bool
+}
+
+func (s *session) Read(buffer []byte) (int, error) {
+	size, err := s.Conn.Read(buffer)
+	if err != nil && s.isCoordinator.Load() {
+		s.endRun()
+	}
+	return size, err
+}
+
+func (s *session) Configure(assignment Assignment, _ *bool) error {
+	if s.isConfigured.Swap(true) {
+		return errors.New("the worker already serves a run")
+	}
+	s.isCoordinator.Store(true)
+	if !assignment.IsWriter {
+		scanner := &scanner{Assignment: assignment, clock: s.clock}
+		err := scanner.connect(s.ctx, s.openStore)
+		context.AfterFunc(s.ctx, func() { _ = scanner.close() })
+		s.scanner.Store(scanner)
+		return err
+	}
+	store, err := s.openStore(0, assignment.OperationTimeout)
+	if err == nil {
+		context.AfterFunc(s.ctx, func() { store.Close() })
+		s.writer.Store(newWriter(assignment, store, s.clock))
+	}
+	return err
+}
+
+func (s *session) ReadClock(_ bool, reading *int64) error {
+	*reading = s.clock.read()
+	return nil
+}
+
+func (s *session) ReadCounters(_ bool, counters *Counters) error {
+	if current := s.getPhase(); current != nil {
+		select {
+		case <-current.done:
+			if current.err != nil {
+				return current.err
+			}
+		default:
+		}
+	}
+	if writer := s.writer.Load(); writer != nil {
+		*counters = writer.readCounters()
+	} else if scanner := s.scanner.Load(); scanner != nil {
+		*counters = scanner.readCounters()
+	}
+	var usage syscall.Rusage
+	err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	counters.CPUSeconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
+	return err
+}
+
+func (s *session) LoadKeys(_ bool, _ *bool) error {
+	if writer := s.writer.Load(); writer != nil {
+		return writer.load(s.ctx)
+	}
+	return errNotWriter
+}
+
+func (s *session) StartPhase(_ bool, _ *bool) error {
+	var run func(ctx, stop context.Context) (*Result, error)
+	if writer := s.writer.Load(); writer != nil {
+		run = writer.run
+	} else if scanner := s.scanner.Load(); scanner != nil {
+		run = scanner.run
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if run == nil || s.phase != nil {
+		return errors.New("the worker is not configured, or a phase is running")
+	}
+	stopContext, stop := context.WithCancel(s.ctx)
+	started := &phase{stop: stop, done: make(chan struct{})}
+	s.phase = started
+	go func() {
+		defer close(started.done)
+		started.result, started.err = run(s.ctx, stopContext)
+	}()
+	return nil
+}
+
+func (s *session) StopPhase(_ bool, result *Result) error {
+	current := s.getPhase()
+	if current == nil {
+		return errors.New("no phase is running")
+	}
+	current.stop()
+	<-current.done
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.phase, *result = nil, *current.result
+	return current.err
+}
+
+func (s *session) CheckPass(pass *ShardPass, findings *Findings) (err error) {
+	writer := s.writer.Load()
+	if writer == nil {
+		return errNotWriter
+	}
+	s.checkSlots <- struct{}{}
+	defer func() { <-s.checkSlots }()
+	*findings, err = writer.shard.checkPass(pass)
+	return err
+}
+
+func (s *session) AuditKeys(_ bool, result *Result) error {
+	writer := s.writer.Load()
+	if writer == nil {
+		return errNotWriter
+	}
+	audited, err := writer.audit(s.ctx)
+	*result = *audited
+	return err
+}
+
+func (w *worker) getPhase() *phase {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.phase
+}

@@ -1,0 +1,217 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/checker"
+	"github.com/telwick/telwick/internal/limits"
+	"github.com/telwick/telwick/internal/photo"
+)
+
+// maxInFlight bounds the open-loop writes of one writer, and separately its reads.
+const maxInFlight = 8192
+
+// writer loads, changes and reads the keys of one shard.
+type writer struct {
+	Assignment
+	store Store
+	shard *shard
+	mix   *operationMix
+
+	loadedKeyCount, writeCount atomic.Int64
+
+	mutex            sync.Mutex
+	result           *Result
+	lastAcknowledged time.Time
+}
+
+func newWriter(assignment Assignment, store Store, clock clock) *writer {
+	layout := NewLayout(assignment.KeyCount, len(assignment.WriterAddresses))
+	w := &writer{Assignment: assignment, store: store, shard: newShard(layout, assignment.Index, clock), result: &Result{}}
+	w.mix = &operationMix{
+		parameters: &w.Parameters, loadedCount: w.shard.loadedCount, shardSize: layout.shardSize,
+		random: rand.New(rand.NewPCG(w.Seed, uint64(w.Index))),
+	}
+	return w
+}
+
+func (w *writer) readCounters() Counters {
+	return Counters{LoadedKeys: w.loadedKeyCount.Load(), Writes: w.writeCount.Load()}
+}
+
+// run sends operations until stop ends, and then waits for their replies unless ctx ends.
+func (w *writer) run(ctx, stop context.Context) (*Result, error) {
+	w.result, w.lastAcknowledged = &Result{}, time.Now()
+	writerCount := len(w.WriterAddresses)
+	var group sync.WaitGroup
+	for range computeShare(w.ClosedLoopWriters, w.Index, writerCount) {
+		group.Go(func() {
+			for stop.Err() == nil {
+				w.write(ctx, time.Now())
+			}
+		})
+	}
+	group.Go(func() {
+		runOpenLoop(stop, w.ReadRate/float64(writerCount), func(scheduled time.Time) { w.read(ctx, scheduled) })
+	})
+	if w.ClosedLoopWriters == 0 {
+		unsent := runOpenLoop(stop, w.WriteRate/float64(writerCount), func(scheduled time.Time) { w.write(ctx, scheduled) })
+		w.mutex.Lock()
+		w.result.UnsentWrites = unsent.Count()
+		w.result.WriteLatency.Merge(unsent)
+		w.mutex.Unlock()
+	}
+	group.Wait()
+	return w.result, ctx.Err()
+}
+
+// runOpenLoop starts operate at Poisson arrival times until stop ends, and waits for every call. It
+// returns how long each operation had been due that it could not start by then.
+func runOpenLoop(stop context.Context, rate float64, operate func(scheduled time.Time)) (unsent Histogram) {
+	if rate == 0 {
+		return unsent
+	}
+	drawGap := func() time.Duration { return time.Duration(rand.ExpFloat64() / rate * float64(time.Second)) }
+	var group sync.WaitGroup
+	defer group.Wait()
+	slots := make(chan struct{}, maxInFlight)
+	next := time.Now().Add(drawGap())
+	for sleepUntil(stop, next) {
+		select {
+		case slots <- struct{}{}:
+		case <-stop.Done():
+			continue
+		}
+		scheduled := next
+		group.Go(func() {
+			operate(scheduled)
+			<-slots
+		})
+		next = next.Add(drawGap())
+	}
+	for now := time.Now(); len(slots) > maxInFlight/2 && next.Before(now); next = next.Add(drawGap()) {
+		unsent.Record(now.Sub(next))
+	}
+	return unsent
+}
+
+func (w *writer) write(ctx context.Context, scheduled time.Time) {
+	plan := w.mix.planWrite()
+	key := w.shard.formatKey(plan.offset)
+	lateness := time.Since(scheduled)
+	write := w.shard.beginWrite(plan.offset, plan.kind, plan.isConditional)
+	var err error
+	write.Version, err = w.sendWrite(ctx, key, plan, write)
+	write.End, write.Outcome = w.shard.clock.read(), classifyWrite(err)
+	latency := time.Since(scheduled)
+	w.shard.finishWrite(plan.offset, write)
+	leaderID := w.store.LocateLeader(key)
+
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.result.Lateness.Record(lateness)
+	if plan.isLarge {
+		w.result.LargeWriteLatency.Record(latency)
+	} else {
+		w.result.WriteLatency.Record(latency)
+		w.result.getLeaderLatency(leaderID).Record(latency)
+	}
+	w.countOutcomeLocked(write.Outcome, err)
+}
+
+func (w *writer) sendWrite(ctx context.Context, key []byte, plan plannedWrite, write checker.Operation) (version uint64, err error) {
+	var options []client.WriteOption
+	if write.IfAbsent {
+		options = append(options, client.IfAbsent())
+	} else if write.IfVersion != 0 {
+		options = append(options, client.IfVersion(write.IfVersion))
+	}
+	switch index := w.shard.getIndex(plan.offset); {
+	case plan.kind == checker.Delete:
+		return 0, w.store.Delete(ctx, key, options...)
+	case plan.isLarge:
+		value := photo.AppendRandomValue(make([]byte, 0, limits.MaxValueSize), index, write.ValueID, limits.MaxValueSize)
+		return w.store.Put(ctx, key, value, options...)
+	default:
+		return w.store.Put(ctx, key, w.generateValue(index, write.ValueID), options...)
+	}
+}
+
+func classifyWrite(err error) checker.Outcome {
+	switch {
+	case err == nil:
+		return checker.Succeeded
+	case errors.Is(err, client.ErrOutcomeUnknown):
+		return checker.Unknown
+	case errors.Is(err, client.ErrConditionFailed):
+		return checker.ConditionFailed
+	}
+	return checker.Rejected
+}
+
+func (w *writer) countOutcomeLocked(outcome checker.Outcome, err error) {
+	now := time.Now()
+	w.result.LongestWriteGap = max(w.result.LongestWriteGap, now.Sub(w.lastAcknowledged))
+	switch outcome {
+	case checker.Unknown:
+		w.result.UnknownWrites++
+	case checker.Rejected:
+		w.result.FailedWrites++
+	default:
+		w.writeCount.Add(1)
+		w.lastAcknowledged = now
+		return
+	}
+	w.result.Errors = appendExamples(w.result.Errors, "write: "+err.Error())
+}
+
+func (w *writer) read(ctx context.Context, scheduled time.Time) {
+	err := w.checkKey(ctx, w.mix.planRead(), "point read")
+	latency := time.Since(scheduled)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.result.ReadLatency.Record(latency)
+	if err != nil {
+		w.result.FailedReads++
+		w.result.Errors = appendExamples(w.result.Errors, "read: "+err.Error())
+	}
+}
+
+// checkKey reads one key and compares the reply with its history.
+func (w *writer) checkKey(ctx context.Context, offset int, source string) error {
+	read := checker.Operation{Window: checker.Window{Start: w.shard.clock.read()}, Kind: checker.Get, Outcome: checker.NotFound}
+	record, err := w.store.Get(ctx, w.shard.formatKey(offset))
+	read.End = w.shard.clock.read()
+	if err != nil && !errors.Is(err, client.ErrNotFound) {
+		return err
+	}
+	var findings Findings
+	if err == nil {
+		revision, ok := parseRevision(&record, w.shard.getIndex(offset))
+		read.Outcome, read.ValueID, read.Version = checker.Succeeded, uint64(revision), record.Version
+		if !ok {
+			findings.add(describeDamage(&record, source))
+		}
+	}
+	if findings.Counts == nil {
+		w.shard.checkObservation(offset, read.ToObservation(), source, &findings)
+	}
+	if findings.Counts != nil {
+		w.addFindings(findings)
+	} else if w.CheckLinearizability && w.shard.histories[offset].Load() != nil {
+		w.shard.recordRead(offset, read)
+	}
+	return nil
+}
+
+func (w *writer) addFindings(findings Findings) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.result.Findings.Merge(findings)
+}
