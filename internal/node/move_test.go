@@ -52,7 +52,7 @@ func interruptMove(c *testCluster, stage replica.MoveStage, removedID, lostID ui
 }
 
 func TestReplicaMovesAwayAndBack(t *testing.T) {
-	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+	runCluster(t, 4, func(_ *testing.T, c *testCluster) {
 		keys := c.putKeys("key", 10)
 		for _, move := range [][2]uint64{{4, 1}, {1, 4}, {4, 2}, {2, 3}} {
 			c.startMove(firstPartitionID, move[0], move[1])
@@ -164,7 +164,7 @@ func TestCheckRebuildsTheMinorityReplicaAndKeepsItsData(t *testing.T) {
 }
 
 func TestBackgroundCheckFindsALostKey(t *testing.T) {
-	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+	runCluster(t, 3, func(_ *testing.T, c *testCluster) {
 		keys := c.putKeys("key", 10)
 		c.requireKeys(keys, 3)
 		c.loseKey(3, keys[0])
