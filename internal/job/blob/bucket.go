@@ -72,7 +72,7 @@ func newS3Client(ctx context.Context, parameters url.Values, timeout time.Durati
 	// user never named, and delays the error about missing credentials.
 	metadataState := imds.ClientDisabled
 	if switches["use_instance_metadata"] {
-		metadataState = imds.ClientEnabled
+		metadataState = imds.ClientDefaultEnableState
 	}
 	settings, err := config.LoadDefaultConfig(ctx,
 		config.WithEC2IMDSClientEnableState(metadataState),

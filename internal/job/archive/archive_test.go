@@ -1,0 +1,237 @@
+package archive
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/limits"
+	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/position"
+)
+
+const testTimeout = 30 * time.Second
+
+var formats = []Format{FormatNative, FormatJSONLines}
+
+// makeRecords returns tagged, binary, empty and large records, in position order.
+func makeRecords() []page.Record {
+	records := []page.Record{
+		{Key: []byte("\xff\x00"), Value: []byte("\xfe"), Version: 1},
+		{Key: bytes.Repeat([]byte("k"), limits.MaxKeySize), Value: make([]byte, limits.MaxValueSize), Version: 2},
+	}
+	for i := range 600 {
+		records = append(records, page.Record{Key: fmt.Appendf(nil, "{%d}/%d", i%50, i), Value: bytes.Repeat([]byte{'a'}, i), Version: uint64(i + 1)})
+	}
+	slices.SortFunc(records, func(a, b page.Record) int { return position.OfKey(a.Key).Compare(position.OfKey(b.Key)) })
+	return records
+}
+
+func selectRecords(records []page.Record, interval position.Interval) []page.Record {
+	return slices.DeleteFunc(slices.Clone(records), func(record page.Record) bool { return !interval.Contains(position.OfKey(record.Key)) })
+}
+
+func formatRecords(records []page.Record) (lines []string) {
+	for _, record := range records {
+		lines = append(lines, fmt.Sprintf("%q=%s@%d", record.Key, record.Value, record.Version))
+	}
+	return lines
+}
+
+func openStore(t testing.TB, location string) blob.Store {
+	store, err := blob.Open(t.Context(), location, testTimeout)
+	require.NoError(t, err)
+	return store
+}
+
+func tryStartRun(t testing.TB, store blob.Store, format Format) (*Run, error) {
+	run, err := StartRun(t.Context(), store, Header{Format: format, ClusterID: "cluster", StartTime: time.Now()}, func(Header) error { return nil })
+	if err == nil {
+		t.Cleanup(run.Close)
+	}
+	return run, err
+}
+
+func startRun(t testing.TB, store blob.Store, format Format) *Run {
+	run, err := tryStartRun(t, store, format)
+	require.NoError(t, err)
+	return run
+}
+
+func writeFile(t testing.TB, run *Run, interval position.Interval, records []page.Record, cleanBlocks ...page.CleanBlock) File {
+	writer, err := run.CreateFile(interval.Start)
+	require.NoError(t, err)
+	require.NoError(t, writer.Append(&Encoder{}, interval.End, records, cleanBlocks))
+	file, err := writer.Finish(t.Context())
+	require.NoError(t, err)
+	return file
+}
+
+func finishRun(t testing.TB, run *Run, files ...File) *Export {
+	require.NoError(t, run.Commit(t.Context(), files))
+	_, err := run.Finish(t.Context())
+	require.NoError(t, err)
+	export, err := readManifest(t.Context(), run.store)
+	require.NoError(t, err)
+	return export
+}
+
+// writeExport writes records into four files in a new directory.
+func writeExport(t testing.TB, format Format, records []page.Record) *Export {
+	run := startRun(t, openStore(t, t.TempDir()), format)
+	var files []File
+	for _, index := range []uint64{2, 0, 3, 1} {
+		interval := position.Segment(index, 4)
+		files = append(files, writeFile(t, run, interval, selectRecords(records, interval)))
+	}
+	return finishRun(t, run, files...)
+}
+
+func readInterval(t testing.TB, export *Export, interval position.Interval) (lines []string, err error) {
+	cursor := export.NewCursor(interval)
+	defer cursor.Close()
+	for {
+		row, err := cursor.Next(t.Context())
+		if row == nil {
+			return lines, err
+		}
+		lines = append(lines, formatRecords([]page.Record{row.Record})...)
+	}
+}
+
+func TestCursorReadsAnyInterval(t *testing.T) {
+	records := makeRecords()
+	for _, format := range formats {
+		export := writeExport(t, format, records)
+		require.NoError(t, export.CheckComplete())
+		assert.EqualValues(t, len(records), export.RecordCount)
+		for _, interval := range []position.Interval{position.All(), position.Segment(1, 3), position.Segment(1, 4), position.OfPrefix([]byte("{7}/1"))} {
+			actual, err := readInterval(t, export, interval)
+			require.NoError(t, err)
+			require.NotEmpty(t, actual)
+			assert.True(t, slices.Equal(formatRecords(selectRecords(records, interval)), actual), "%s %v", format, interval)
+		}
+	}
+}
+
+func TestCleanBlocksAreStoredAsTheyAre(t *testing.T) {
+	records := selectRecords(makeRecords(), position.OfPrefix([]byte("{7}")))
+	var encoder page.BlockEncoder
+	for _, record := range records[2:6] {
+		encoder.Add(position.HashKey(record.Key), record.Key, record.Value, record.Version)
+	}
+	block, _ := encoder.Finish(nil)
+	run := startRun(t, openStore(t, t.TempDir()), FormatNative)
+	export := finishRun(t, run, writeFile(t, run, position.All(), records, page.CleanBlock{FirstIndex: 2, RecordCount: 4, Data: block}))
+
+	actual, err := readInterval(t, export, position.All())
+	require.NoError(t, err)
+	assert.Equal(t, formatRecords(records), actual)
+	content, err := blob.ReadFile(t.Context(), export.Store, export.Files[0].Name)
+	require.NoError(t, err)
+	assert.True(t, bytes.Contains(content, block))
+}
+
+func TestDamagedFileYieldsNoRecord(t *testing.T) {
+	for _, format := range formats {
+		for expected, damage := range map[string]func(path string, content []byte) error{
+			"the file is missing": func(path string, _ []byte) error { return os.Remove(path) },
+			"bytes, expected":     func(path string, content []byte) error { return os.Truncate(path, int64(len(content)-1)) },
+			"checksum mismatch": func(path string, content []byte) error {
+				content[len(content)-5] ^= 1
+				return os.WriteFile(path, content, 0o600)
+			},
+		} {
+			export := writeExport(t, format, makeRecords())
+			file := export.Files[1]
+			path := filepath.Join(export.Store.String(), file.Name)
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.NoError(t, damage(path, content))
+
+			actual, err := readInterval(t, export, file.Interval)
+			assert.Empty(t, actual)
+			assert.ErrorIs(t, err, ErrDamaged)
+			assert.ErrorContains(t, err, expected)
+			assert.ErrorContains(t, err, file.Name)
+			_, err = readInterval(t, export, export.Files[2].Interval)
+			assert.NoError(t, err, "other files stay readable")
+		}
+	}
+}
+
+func TestWrongContentUnderAValidChecksumIsDamage(t *testing.T) {
+	records := selectRecords(makeRecords(), position.Segment(0, 2))
+	for _, format := range formats {
+		for expected, content := range map[string][]page.Record{
+			"out of order":        {records[1], records[0]},
+			"is repeated":         {records[0], records[0]},
+			"outside the file's":  selectRecords(makeRecords(), position.Segment(1, 2))[:2],
+			"records, expected 2": records[:1],
+		} {
+			run := startRun(t, openStore(t, t.TempDir()), format)
+			file := writeFile(t, run, position.Segment(0, 2), content)
+			file.RecordCount = 2
+			_, err := readInterval(t, finishRun(t, run, file, writeFile(t, run, position.Segment(1, 2), nil)), position.All())
+			assert.ErrorIs(t, err, ErrDamaged)
+			assert.ErrorContains(t, err, expected)
+		}
+	}
+}
+
+func TestAlteredManifestIsRefused(t *testing.T) {
+	original := writeExport(t, FormatNative, makeRecords())
+	for expected, alter := range map[string]func(*Manifest){
+		"no file holds the interval [" + original.Files[1].Interval.Start.Token(): func(m *Manifest) { m.Files = slices.Delete(m.Files, 1, 2) },
+
+		"overlap":           func(m *Manifest) { m.Files[0].Interval.End = m.Files[1].Interval.End },
+		"records, expected": func(m *Manifest) { m.Files[2].Interval.End, m.Files = position.End(), m.Files[:3] },
+		"invalid name":      func(m *Manifest) { m.Files[0].Name = "../" + m.Files[0].Name },
+		"format version 2":  func(m *Manifest) { m.FormatVersion = 2 },
+		"cluster_id":        func(m *Manifest) { m.ClusterID = "" },
+	} {
+		manifest := original.Manifest
+		manifest.Files = slices.Clone(manifest.Files)
+		alter(&manifest)
+		content, err := json.Marshal(manifest)
+		require.NoError(t, err)
+		path := filepath.Join(original.Store.String(), ManifestName)
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		_, err = OpenComplete(t.Context(), path, testTimeout)
+		assert.ErrorContains(t, err, expected)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, format := range formats {
+		export := writeExport(f, format, selectRecords(makeRecords(), position.OfPrefix([]byte("{7}"))))
+		for _, name := range []string{ManifestName, export.FindFiles(position.OfPrefix([]byte("{7}")))[0].Name} {
+			content, err := blob.ReadFile(f.Context(), export.Store, name)
+			require.NoError(f, err)
+			f.Add(content)
+		}
+	}
+	f.Fuzz(func(t *testing.T, content []byte) {
+		if manifest, err := decodeDocument[Manifest](ManifestName, content); err == nil && manifest.validate(ManifestName) == nil {
+			for _, file := range manifest.Files {
+				assert.False(t, strings.Contains(file.Name, "/"))
+			}
+		}
+		for _, decoder := range []rowDecoder{&nativeDecoder{}, &lineDecoder{}} {
+			for rowCount, err := 0, decoder.reset(bytes.NewReader(content)); err == nil; rowCount++ {
+				require.LessOrEqual(t, rowCount, len(content))
+				_, err = decoder.next()
+			}
+		}
+	})
+}

@@ -1,0 +1,205 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/job/blob/blobtest"
+	"github.com/telwick/telwick/position"
+)
+
+var firstHalf, secondHalf = position.Segment(0, 2), position.Segment(1, 2)
+
+// unlockedStore is a directory as two machines see it.
+type unlockedStore struct{ blob.Store }
+
+func (unlockedStore) Lock() (io.Closer, error) { return nil, nil }
+
+func assertOnlyListedFilesRemain(t *testing.T, export *Export) {
+	listing, err := export.Store.List(t.Context())
+	require.NoError(t, err)
+	assert.ElementsMatch(t, append(slices.Collect(maps.Keys(collectNames(export.Files))), ManifestName), slices.Collect(maps.Keys(listing)))
+}
+
+func TestResumeKeepsOnlyCommittedFiles(t *testing.T) {
+	blobtest.RunOnEachStore(t, func(t *testing.T, location string) {
+		store := openStore(t, location)
+		first := startRun(t, store, FormatJSONLines)
+		committed := writeFile(t, first, firstHalf, nil)
+		writeFile(t, first, secondHalf, nil)
+		require.NoError(t, first.Release(t.Context(), []File{committed}))
+		_, err := first.Finish(t.Context())
+		require.ErrorContains(t, err, "no committed file holds the interval")
+		first.Close()
+
+		unfinished, err := OpenComplete(t.Context(), location, testTimeout)
+		require.ErrorIs(t, err, ErrUnfinished)
+		assert.Equal(t, []File{committed}, unfinished.Files)
+
+		second := startRun(t, store, FormatJSONLines)
+		assert.Equal(t, []File{committed}, second.Files)
+		assert.True(t, first.Header.StartTime.Equal(second.Header.StartTime))
+		assertOnlyListedFilesRemain(t, finishRun(t, second, writeFile(t, second, secondHalf, nil)))
+		second.Close()
+		_, err = tryStartRun(t, store, FormatJSONLines)
+		assert.ErrorContains(t, err, "already holds a finished export")
+	})
+}
+
+func TestResumeExportsALostFileAgain(t *testing.T) {
+	store := openStore(t, t.TempDir())
+	first := startRun(t, store, FormatNative)
+	truncated, intact := writeFile(t, first, firstHalf, nil), writeFile(t, first, secondHalf, nil)
+	require.NoError(t, first.Commit(t.Context(), []File{truncated, intact}))
+	first.Close()
+	require.NoError(t, os.Truncate(filepath.Join(store.String(), truncated.Name), 1))
+
+	second := startRun(t, store, FormatNative)
+	assert.Equal(t, []File{intact}, second.Files)
+	assertOnlyListedFilesRemain(t, finishRun(t, second, writeFile(t, second, firstHalf, nil)))
+}
+
+func TestLiveRunIsNotTakenOver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := unlockedStore{openStore(t, t.TempDir())}
+		first := startRun(t, store, FormatNative)
+		time.AfterFunc(2*MaxCommitInterval, func() { assert.NoError(t, first.Commit(t.Context(), nil)) })
+		_, err := tryStartRun(t, store, FormatNative)
+		assert.ErrorContains(t, err, "another export is writing")
+		synctest.Wait()
+		assert.NoError(t, first.Commit(t.Context(), nil))
+	})
+}
+
+func TestPausedRunIsFenced(t *testing.T) {
+	for _, wakesAfterFinish := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			store := unlockedStore{openStore(t, t.TempDir())}
+			paused := startRun(t, store, FormatJSONLines)
+			require.NoError(t, paused.Commit(t.Context(), []File{writeFile(t, paused, firstHalf, nil)}))
+			successor := startRun(t, store, FormatJSONLines)
+			file := writeFile(t, successor, secondHalf, nil)
+			var export *Export
+			if wakesAfterFinish {
+				export = finishRun(t, successor, file)
+			}
+
+			require.NoError(t, paused.deleteUncommittedFiles(t.Context()))
+			require.ErrorIs(t, paused.Commit(t.Context(), []File{writeFile(t, paused, secondHalf, nil)}), ErrFenced)
+			require.NoError(t, paused.DiscardFiles(t.Context()))
+			if !wakesAfterFinish {
+				export = finishRun(t, successor, file)
+			}
+			assertOnlyListedFilesRemain(t, export)
+		})
+	}
+}
+
+// faultyStore passes each commit of a file through intercept.
+type faultyStore struct {
+	blob.Store
+	intercept func(name string, commit func() error) error
+}
+
+func (s faultyStore) Create(name string) (blob.Writer, error) {
+	writer, err := s.Store.Create(name)
+	return faultyWriter{writer, s, name}, err
+}
+
+type faultyWriter struct {
+	blob.Writer
+	store faultyStore
+	name  string
+}
+
+func (w faultyWriter) Commit(ctx context.Context) error {
+	return w.store.intercept(w.name, func() error { return w.Writer.Commit(ctx) })
+}
+
+// A crash just before or just after any write leaves an export that resumes to the same records.
+func TestCrashAtEveryWrite(t *testing.T) {
+	records, errCrash := makeRecords()[:50], errors.New("crash")
+	writeRemainder := func(store blob.Store) error {
+		run, err := tryStartRun(t, store, FormatNative)
+		if err != nil {
+			return err
+		}
+		defer run.Close()
+		for _, interval := range []position.Interval{position.Segment(1, 32), position.Segment(0, 32), {Start: position.Segment(2, 32).Start, End: position.End()}} {
+			if !FindMissing(run.Files).Overlaps(interval) {
+				continue
+			}
+			writer, err := run.CreateFile(interval.Start)
+			require.NoError(t, err)
+			require.NoError(t, writer.Append(&Encoder{}, interval.End, selectRecords(records, interval), nil))
+			file, err := writer.Finish(t.Context())
+			if err == nil {
+				err = run.Commit(t.Context(), []File{file})
+			}
+			if err != nil {
+				return err
+			}
+		}
+		_, err = run.Finish(t.Context())
+		return err
+	}
+	for crashPoint, hasCrashed := 0, true; hasCrashed; crashPoint++ {
+		store, stepCount := openStore(t, t.TempDir()), 0
+		err := writeRemainder(faultyStore{store, func(_ string, commit func() error) error {
+			if stepCount += 2; crashPoint == stepCount-2 {
+				return errCrash
+			}
+			if err := commit(); crashPoint != stepCount-1 {
+				return err
+			}
+			return errCrash
+		}})
+		if hasCrashed = err != nil; hasCrashed {
+			require.ErrorIs(t, err, errCrash)
+			if err := writeRemainder(store); err != nil {
+				require.ErrorContains(t, err, "already holds a finished export")
+			}
+		} else {
+			require.Greater(t, crashPoint, 16)
+		}
+		export, err := OpenComplete(t.Context(), store.String(), testTimeout)
+		require.NoError(t, err)
+		actual, err := readInterval(t, export, position.All())
+		require.NoError(t, err)
+		require.True(t, slices.Equal(formatRecords(records), actual), "crash point %d", crashPoint)
+		strayNames, err := export.FindStrayFiles(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, strayNames)
+	}
+}
+
+func TestStoreThatReplacesFilesIsRefused(t *testing.T) {
+	store := openStore(t, t.TempDir())
+	_, err := tryStartRun(t, faultyStore{store, func(name string, commit func() error) error {
+		require.NoError(t, store.Delete(t.Context(), name))
+		return commit()
+	}}, FormatNative)
+	assert.ErrorContains(t, err, "needs conditional writes")
+}
+
+func TestForeignFilesAreNeverAdoptedOrDeleted(t *testing.T) {
+	for _, name := range []string{"records.jsonl", formatDataFileName(1, 1, FormatNative)} {
+		store := openStore(t, t.TempDir())
+		require.NoError(t, blob.WriteFile(t.Context(), store, name, nil))
+		_, err := tryStartRun(t, store, FormatNative)
+		assert.ErrorContains(t, err, name)
+		assert.FileExists(t, filepath.Join(store.String(), name))
+	}
+}

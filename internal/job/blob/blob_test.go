@@ -1,0 +1,132 @@
+package blob_test
+
+import (
+	"fmt"
+	"io/fs"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/job/blob/blobtest"
+	"github.com/telwick/telwick/internal/pb"
+)
+
+func openStore(t *testing.T, location string) blob.Store {
+	store, err := blob.Open(t.Context(), location, 30*time.Second)
+	require.NoError(t, err)
+	lock, err := store.Lock()
+	require.NoError(t, err)
+	if lock != nil {
+		t.Cleanup(func() { lock.Close() })
+	}
+	return store
+}
+
+func TestFileAppearsOnCommit(t *testing.T) {
+	blobtest.RunOnEachStore(t, func(t *testing.T, location string) {
+		store := openStore(t, location)
+		writer, err := store.Create("a")
+		require.NoError(t, err)
+		_, err = writer.Write([]byte("content"))
+		require.NoError(t, err)
+		_, err = blob.ReadFile(t.Context(), store, "a")
+		require.ErrorIs(t, err, fs.ErrNotExist)
+
+		require.NoError(t, writer.Commit(t.Context()))
+		require.NoError(t, blob.WriteFile(t.Context(), store, "empty", nil))
+		content, err := blob.ReadFile(t.Context(), store, "a")
+		require.NoError(t, err)
+		assert.Equal(t, "content", string(content))
+		listing, err := store.List(t.Context())
+		require.NoError(t, err)
+		assert.Equal(t, map[string]int64{"a": 7, "empty": 0}, listing)
+
+		for range 2 {
+			require.NoError(t, store.Delete(t.Context(), "a"))
+		}
+		_, err = blob.ReadFile(t.Context(), store, "a")
+		assert.ErrorIs(t, err, fs.ErrNotExist)
+	})
+}
+
+func TestOneOfConcurrentWritersCreatesTheFile(t *testing.T) {
+	blobtest.RunOnEachStore(t, func(t *testing.T, location string) {
+		store := openStore(t, location)
+		for round := range 10 {
+			name := fmt.Sprint("file", round)
+			winners := make(chan byte, 8)
+			var writers sync.WaitGroup
+			for index := range byte(cap(winners)) {
+				writers.Go(func() {
+					if err := blob.WriteFile(t.Context(), store, name, []byte{index}); err == nil {
+						winners <- index
+					} else {
+						assert.ErrorIs(t, err, fs.ErrExist)
+					}
+				})
+			}
+			writers.Wait()
+			require.Len(t, winners, 1)
+			content, err := blob.ReadFile(t.Context(), store, name)
+			require.NoError(t, err)
+			assert.Equal(t, []byte{<-winners}, content)
+		}
+	})
+}
+
+func TestDirectoryLockExcludesAndRemovesTemporaryFiles(t *testing.T) {
+	path := t.TempDir()
+	store, err := blob.Open(t.Context(), "file://"+path, time.Second)
+	require.NoError(t, err)
+	lock, err := store.Lock()
+	require.NoError(t, err)
+	writer, err := store.Create("abandoned")
+	require.NoError(t, err)
+	defer writer.Abort()
+	_, err = store.Lock()
+	require.ErrorIs(t, err, blob.ErrLocked)
+
+	require.NoError(t, lock.Close())
+	openStore(t, path)
+	entries, err := os.ReadDir(path)
+	require.NoError(t, err)
+	assert.Empty(t, entries)
+}
+
+func TestStalledDownloadIsRepeated(t *testing.T) {
+	var requestCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		response.Header().Set("Content-Length", "7")
+		fmt.Fprint(response, "con")
+		response.(http.Flusher).Flush()
+		if requestCount.Add(1) == 1 {
+			<-request.Context().Done()
+		}
+		fmt.Fprint(response, "tent")
+	}))
+	defer server.Close()
+	blobtest.IsolateCredentials()
+	store, err := blob.Open(t.Context(), "s3://bucket/prefix?endpoint="+server.URL, time.Second)
+	require.NoError(t, err)
+	content, err := blob.ReadFile(t.Context(), store, "a")
+	require.NoError(t, err)
+	assert.Equal(t, "content", string(content))
+	assert.Greater(t, requestCount.Load(), int32(1))
+}
+
+func TestInvalidLocationsAreRefused(t *testing.T) {
+	blobtest.IsolateCredentials()
+	for _, location := range []string{"", "gs://bucket", "s3:///prefix", "s3://user:secret@bucket", "s3://bucket?unknown=1", "s3://bucket?use_path_style=maybe"} {
+		_, err := blob.Open(t.Context(), location, time.Second)
+		require.True(t, pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT), "%q: %v", location, err)
+		assert.NotContains(t, err.Error(), "secret")
+	}
+}
