@@ -59,7 +59,7 @@ type Client struct {
 	timeout   time.Duration
 
 	table     *directory.Table
-	lookups   lookupState
+	lookups   *lookupState
 	health    nodeHealth
 	budget    *retry.Budget
 	calls     *wire.Pool
@@ -88,7 +88,7 @@ func New(config Config) (*Client, error) {
 		endpoints: slices.Clone(config.Endpoints),
 		timeout:   cmp.Or(config.Timeout, DefaultTimeout),
 		table:     directory.New(),
-		lookups:   lookupState{limiter: newLookupLimiter()},
+		lookups:   newLookupState(),
 		health:    nodeHealth{nodes: map[uint64]nodeState{}},
 		budget:    retry.NewBudget(),
 	}
@@ -154,7 +154,7 @@ type Stats struct {
 	Pages uint64
 	// Redirects counts the replies of nodes that were not the owner or not the leader.
 	Redirects uint64
-	// DirectoryLookups counts requests for the directory.
+	// DirectoryLookups counts the requests for the directory that reached a connection.
 	DirectoryLookups uint64
 	// PageWireBytes counts the bytes of page bodies received.
 	PageWireBytes uint64

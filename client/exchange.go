@@ -141,7 +141,7 @@ func (e *exchange[Response]) startAttempt(ctx context.Context) (time.Duration, e
 	}
 	if e.awaitedNodeID != 0 {
 		c.health.recordSilence(e.awaitedNodeID)
-		c.startLookup()
+		c.refreshDirectory()
 		e.awaitedNodeID = 0
 	}
 	candidates := e.appendCandidates(make([]candidate, 0, pb.ReplicationFactor+1), route)
@@ -249,7 +249,7 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 		c.health.recordReadFailure(attempt.nodeID, err)
 	}
 	if !isRefusal {
-		c.startLookup()
+		c.refreshDirectory()
 	}
 	return e.state.backoff.NextDelay(c.budget, err), nil
 }

@@ -23,7 +23,9 @@ const (
 
 // lookupState lets all workers of a client share one directory lookup at a time.
 type lookupState struct {
-	limiter *rate.Limiter
+	// limiter paces every lookup. refreshLimiter drops most of those that no call waits for.
+	limiter, refreshLimiter *rate.Limiter
+
 	mu      sync.Mutex
 	current *lookup
 }
@@ -33,7 +35,16 @@ type lookup struct {
 	err  error
 }
 
-func newLookupLimiter() *rate.Limiter { return rate.NewLimiter(rate.Every(time.Second), 3) }
+func newLookupState() *lookupState {
+	return &lookupState{limiter: rate.NewLimiter(rate.Every(time.Second), 3), refreshLimiter: rate.NewLimiter(rate.Every(2*time.Second), 1)}
+}
+
+// refreshDirectory looks for newer routes in the background, after an attempt that taught nothing.
+func (c *Client) refreshDirectory() {
+	if c.lookups.refreshLimiter.Allow() {
+		c.startLookup()
+	}
+}
 
 // startLookup returns the lookup in progress, and starts one if there is none.
 func (c *Client) startLookup() *lookup {
@@ -84,8 +95,10 @@ func (c *Client) fetchDirectory() (err error) {
 		if startedCount < len(targets) {
 			target := targets[startedCount]
 			startedCount++
-			c.counters.directoryLookups.Add(1)
 			wire.MethodDirectory.Start(c.calls, target, request, c.getAttemptTimeout(), func(update *pb.DirectoryUpdate, err error) {
+				if !wire.IsNotSent(err) {
+					c.counters.directoryLookups.Add(1)
+				}
 				results <- attemptResult[*pb.DirectoryUpdate]{target: target, response: update, err: err}
 			})
 		}

@@ -23,8 +23,9 @@ changes in the cluster. Every other retry waits.
 ## The backoff cap
 
 Delays double from 5 ms to 250 ms, plus up to a third of jitter: 3.4 requests a second on average
-and never more than 4. A client's shared directory lookup adds at most 1 a second. A cap of 200 ms
-would exceed the limit together with the lookup. A cap of 500 ms could by itself miss the 1 s target
+and never more than 4. A client's shared directory lookup adds one every 2 s. With one lookup a
+second, a scanner on real processes measured 5.0 requests a second, which left no margin.
+A cap of 200 ms would exceed the limit together with the lookups. A cap of 500 ms could by itself miss the 1 s target
 after a 600 ms election.
 
 Rotating over all three replicas would spend every third delay on the crashed leader. A node that
