@@ -54,3 +54,18 @@ func (s *Scheduler) RunSteps(ctx context.Context, class Class, step func() (hasM
 	}
 	return nil
 }
+
+// Yield waits for the turn of class, and lets foreground work run. It is for background work that
+// cannot be divided into calls of Run, and that calls Yield about every yieldInterval instead.
+func (s *Scheduler) Yield(ctx context.Context, class Class) error {
+	if err := s.slices.acquire(ctx, uint64(class), 1); err != nil {
+		return err
+	}
+	defer s.slices.release(1)
+	w := <-s.workers
+	if w.yielder != nil {
+		w.yielder.yield()
+	}
+	s.workers <- w
+	return nil
+}

@@ -113,10 +113,11 @@ func (b *Body) Send(w Writer) error {
 	if err := w.WriteBuffers(net.Buffers{b.buffer.data}); err != nil || b.blocks.Size == 0 {
 		return err
 	}
-	err := w.WriteFile(b.blocks.File, b.blocks.Offset, b.blocks.Size)
-	b.hasSendFailed = err != nil
-	return err
+	return w.WriteFile(b.blocks.File, b.blocks.Offset, b.blocks.Size)
 }
+
+// MarkSendFailed records that the body did not leave in full, perhaps because its file is unreadable.
+func (b *Body) MarkSendFailed() { b.hasSendFailed = true }
 
 // Encode returns a copy of the bytes that Send writes.
 func (b *Body) Encode() ([]byte, error) {

@@ -123,6 +123,9 @@ func (c *connection) serveRequest(ctx context.Context) error {
 	r := response{connection: c, reader: reader, grant: grant, interval: interval}
 	err = r.buildAndSend(ctx)
 	isBuilt := r.body != nil
+	if isBuilt && err != nil {
+		r.body.MarkSendFailed()
+	}
 	r.release()
 	if !isBuilt {
 		return c.sendError(err)

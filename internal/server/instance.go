@@ -166,7 +166,7 @@ func (i *instance) openData() (err error) {
 	i.addCloser(i.scheduler.Close)
 	i.engine, err = storage.Open(storage.Options{
 		FS: fs, Directory: s.directory.getStatePath(storeDirectory), MemorySize: s.memory.storage, Scheduler: i.scheduler,
-		OnFatal: i.fail, OnDamage: i.reportDamage, Logger: logger,
+		OnFatal: i.fail, OnDamage: i.reportDamage, Logger: logger, Metrics: i.registry, Hooks: s.config.Hooks,
 	})
 	if err != nil {
 		return fmt.Errorf("open the store: %w", err)

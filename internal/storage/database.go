@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 
 	minMemtableSize = 4 << 20
 	maxMemtableSize = 64 << 20
@@ -19,28 +19,23 @@ const (
 	stallMemtableCount = 6
 	stallSublevelCount = 24
 
-	tableBlockSize = 64 << 10
+	tableBlockSize = 32 << 10
 )
-
-func (e *Engine) getMemtableSize() int64 {
-	return min(max(e.options.MemorySize/16, minMemtableSize), maxMemtableSize)
-}
 
 func (e *Engine) buildDatabaseOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:         errorfs.Wrap(e.options.FS, errorfs.InjectorFunc(e.refuseWriteAfterFailure)),
+		FS:         errorfs.Wrap(e.options.FS, errorfs.InjectorFunc(e.admitOperation)),
 		DisableWAL: true,
-		// Pebble charges memtables to the cache.
+		// Pebble charges memtables to the cache. The other half is for block indexes and buffers.
 		CacheSize:                   max(e.options.MemorySize/2, 3*minMemtableSize),
-		MemTableSize:                uint64(e.getMemtableSize()),
+		MemTableSize:                uint64(e.sizes.memtable),
 		MemTableStopWritesThreshold: stallMemtableCount,
 		L0StopWritesThreshold:       stallSublevelCount,
-		LBaseMaxBytes:               8 * e.getMemtableSize(),
+		LBaseMaxBytes:               8 * e.sizes.memtable,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		Logger:                      databaseLogger{e},
 		EventListener:               e.buildEventListener(),
 	}
-	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Experimental.FileCacheShards = 1
 	// Scans must not trigger compactions.
 	options.Experimental.ReadSamplingMultiplier = -1

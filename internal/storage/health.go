@@ -2,14 +2,21 @@ package storage
 
 import (
 	"fmt"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/telwick/telwick/internal/admission"
 )
 
-// maxFlushFailures is the number of consecutive failed flushes that fails the engine.
-const maxFlushFailures = 10
+const (
+	// maxFlushFailures is the number of consecutive failed flushes that fails the engine.
+	maxFlushFailures = 10
+	// tableWritesPerSlice is about a quarter of a millisecond of a flush or a compaction.
+	tableWritesPerSlice = 8
+)
 
 // health follows Pebble's background work without taking its locks.
 type health struct {
@@ -17,6 +24,7 @@ type health struct {
 	committedBytes, flushingBytes, flushedBytes atomic.Int64
 	sublevelCount                               atomic.Int32
 	flushFailureCount                           atomic.Int32
+	tableWriteCount                             atomic.Uint32
 	failure                                     atomic.Pointer[error]
 	// changed wakes monitorHealth after a flush or a compaction.
 	changed chan struct{}
@@ -30,9 +38,12 @@ func (h *health) signalChange() {
 }
 
 // IsBacklogged reports that flushes or compactions are behind, well before Commit would stall.
-func (e *Engine) IsBacklogged() bool {
-	unflushedBytes := e.health.committedBytes.Load() - e.health.flushedBytes.Load()
-	return unflushedBytes > stallMemtableCount/2*e.getMemtableSize() || e.health.sublevelCount.Load() > stallSublevelCount/2
+func (e *Engine) IsBacklogged() bool { return e.isBackloggedBy(1) }
+
+// isBackloggedBy reports a backlog of more than the given share of the one that refuses writes.
+func (e *Engine) isBackloggedBy(share float64) bool {
+	memtableCount := float64(e.health.committedBytes.Load()-e.health.flushedBytes.Load()) / float64(e.sizes.memtable)
+	return memtableCount > share*stallMemtableCount/2 || float64(e.health.sublevelCount.Load()) > share*stallSublevelCount/2
 }
 
 // fail makes the engine unusable. Pebble's locks may be held.
@@ -44,14 +55,22 @@ func (e *Engine) fail(err error) {
 	}
 }
 
-// refuseWriteAfterFailure freezes the disk once the engine has failed. Pebble expects its Fatalf
-// to end the process, and must not persist anything after that call returns.
-func (e *Engine) refuseWriteAfterFailure(operation errorfs.Op) error {
-	failure := e.health.failure.Load()
-	if failure == nil || operation.Kind.ReadOrWrite() == errorfs.OpIsRead || operation.Kind == errorfs.OpFileClose {
+// admitOperation precedes each file operation of Pebble.
+func (e *Engine) admitOperation(operation errorfs.Op) error {
+	if operation.Kind.ReadOrWrite() == errorfs.OpIsRead || operation.Kind == errorfs.OpFileClose {
 		return nil
 	}
-	return *failure
+	// Pebble expects its Fatalf to end the process, and must not persist anything after it returns.
+	if failure := e.health.failure.Load(); failure != nil {
+		return *failure
+	}
+	// Pebble has no hook that paces both flushes and compactions, but holds no lock in these writes.
+	isTableWrite := operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, ".sst")
+	if isTableWrite && e.options.Scheduler != nil && e.health.tableWriteCount.Add(1)%tableWritesPerSlice == 0 {
+		// An error means shutdown, and the write then proceeds at once.
+		_ = e.options.Scheduler.Yield(e.ctx, admission.ClassCompaction)
+	}
+	return nil
 }
 
 func (e *Engine) monitorHealth() {
@@ -79,7 +98,13 @@ func (e *Engine) buildEventListener() *pebble.EventListener {
 				e.fail(fmt.Errorf("flush: %w", info.Err))
 			}
 		},
-		CompactionEnd: func(pebble.CompactionInfo) { h.signalChange() },
+		CompactionEnd: func(info pebble.CompactionInfo) {
+			// A corrupt table that is never dropped whole blocks compactions, and then all writes.
+			if info.Err != nil && pebble.IsCorruptionError(info.Err) && e.IsBacklogged() {
+				e.fail(fmt.Errorf("compaction: %w", info.Err))
+			}
+			h.signalChange()
+		},
 		BackgroundError: func(err error) {
 			if h.failure.Load() == nil {
 				e.options.Logger.Warn("storage background work failed", "error", err)

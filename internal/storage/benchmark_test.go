@@ -1,0 +1,88 @@
+package storage
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/photo"
+	"github.com/telwick/telwick/position"
+)
+
+const benchmarkRecordCount = 200_000
+
+// putPhotos writes every stride-th photo record.
+func putPhotos(b *testing.B, engine *Engine, stride, revision uint64) {
+	batch := engine.NewBatch()
+	var key, value []byte
+	for index := uint64(0); index < benchmarkRecordCount; index += stride {
+		key, value = photo.AppendKey(key[:0], index), photo.AppendValue(value[:0], index, revision)
+		batch.Put(KeyspaceData, position.HashKey(key), key, value, revision<<32+index)
+		if index/stride%100 == 0 {
+			require.NoError(b, batch.Commit())
+		}
+	}
+	require.NoError(b, batch.Commit())
+}
+
+// BenchmarkReads times the server's side of reads, without the network, with 2% of the records in deltas.
+func BenchmarkReads(b *testing.B) {
+	engine, err := Open(Options{Directory: b.TempDir()})
+	require.NoError(b, err)
+	defer engine.Close()
+	putPhotos(b, engine, 1, 1)
+	moveToFiles(b, engine)
+	// Maintenance would merge the deltas.
+	defer acquireLock(engine.rewriteLock)()
+	putPhotos(b, engine, 50, 2)
+
+	var key []byte
+	b.Run("Get", func(b *testing.B) {
+		for b.Loop() {
+			key = photo.AppendKey(key[:0], rand.Uint64N(benchmarkRecordCount))
+			_, _, err := engine.Get(KeyspaceData, position.HashKey(key), key)
+			require.NoError(b, err)
+		}
+	})
+	b.Run("GetVersion", func(b *testing.B) {
+		batch := engine.NewBatch()
+		for b.Loop() {
+			key = photo.AppendKey(key[:0], rand.Uint64N(benchmarkRecordCount))
+			_, err := batch.GetVersion(KeyspaceData, position.HashKey(key), key)
+			require.NoError(b, err)
+		}
+	})
+	for _, options := range []PageOptions{{}, {KeysOnly: true}, {MaxRecords: 10}, {MaxRecords: 100}, {MaxRecords: 1000}} {
+		b.Run(fmt.Sprintf("Page/keysOnly=%t/maxRecords=%d", options.KeysOnly, options.MaxRecords), func(b *testing.B) {
+			recordCount, span := 0, allData
+			for b.Loop() {
+				view, err := engine.OpenView(span)
+				require.NoError(b, err)
+				body, next, err := view.ReadPage(options)
+				require.NoError(b, err)
+				require.NoError(b, view.Close())
+				recordCount += body.RecordCount()
+				body.Release()
+				if span.Interval.Start = next; next.IsEnd() {
+					span = allData
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed())/float64(recordCount), "ns/record")
+		})
+	}
+}
+
+func BenchmarkRewrite(b *testing.B) {
+	engine, err := Open(Options{Directory: b.TempDir()})
+	require.NoError(b, err)
+	defer engine.Close()
+	putPhotos(b, engine, 1, 1)
+	moveToFiles(b, engine)
+	for b.Loop() {
+		putPhotos(b, engine, 1000, 2)
+		moveToFiles(b, engine)
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N*benchmarkRecordCount), "ns/record")
+}

@@ -1,0 +1,128 @@
+package storage
+
+import (
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/position"
+)
+
+// rowOverheadBytes is the fixed cost of a row, expressed in bytes.
+const rowOverheadBytes = 64
+
+// computeRowWork returns the cost of handling a row, in bytes.
+func computeRowWork(row *page.Row) int64 {
+	return int64(rowOverheadBytes + len(row.Key) + row.ValueSize)
+}
+
+// mergeInput is a source with its next row.
+type mergeInput struct {
+	source source
+	row    *page.Row
+	// isPending is true if row has not been returned or superseded. A nil pending row is the end.
+	isPending bool
+}
+
+// cursor yields the newest row of each key in an interval of a view, deletion markers included.
+// A view has one open cursor at a time.
+type cursor struct {
+	view     *View
+	interval position.Interval
+	// skipsFiles restricts the cursor to the deltas.
+	skipsFiles bool
+	// remaining are the segments after the current one.
+	remaining []*segment
+
+	// inputs are the sources of the current segment, newest first.
+	inputs  []mergeInput
+	current source
+	deltas  [2]deltaSource
+	blocks  blockSource
+	reader  *blockReader
+}
+
+func (v *View) openCursor(interval position.Interval) *cursor {
+	first, limit := findOverlap(v.segments, interval)
+	return &cursor{view: v, interval: interval, remaining: v.segments[first:limit], inputs: make([]mergeInput, 0, 3)}
+}
+
+func (v *View) openDeltaCursor(interval position.Interval) *cursor {
+	c := v.openCursor(interval)
+	c.skipsFiles = true
+	return c
+}
+
+func (c *cursor) close() {
+	if c.reader != nil {
+		c.view.engine.blockReaders.Put(c.reader)
+	}
+}
+
+// next returns the next row, or nil at the end. Its value is set only after loadValue.
+func (c *cursor) next() (*page.Row, error) {
+	for {
+		row, err := c.mergeNext()
+		if row != nil || err != nil || len(c.remaining) == 0 {
+			return row, err
+		}
+		if err := c.enterSegment(c.remaining[0]); err != nil {
+			return nil, err
+		}
+		c.remaining = c.remaining[1:]
+	}
+}
+
+func (c *cursor) loadValue() error { return c.current.loadValue() }
+
+func (c *cursor) mergeNext() (*page.Row, error) {
+	var least *mergeInput
+	for i := range c.inputs {
+		input := &c.inputs[i]
+		if !input.isPending {
+			var err error
+			if input.row, err = input.source.next(); err != nil {
+				return nil, err
+			}
+			input.isPending = true
+		}
+		if input.row != nil && (least == nil || input.row.Compare(least.row) < 0) {
+			least = input
+		}
+	}
+	if least == nil {
+		return nil, nil
+	}
+	for i := range c.inputs {
+		if input := &c.inputs[i]; input == least || input.row != nil && input.row.Compare(least.row) == 0 {
+			input.isPending = false
+		}
+	}
+	c.current = least.source
+	return least.row, nil
+}
+
+func (c *cursor) enterSegment(s *segment) (err error) {
+	interval := c.interval.Intersect(s.span.Interval)
+	c.inputs = c.inputs[:0]
+	iterators := &c.view.iterators
+	for i, d := range s.listDeltas() {
+		if iterators[i] == nil {
+			if iterators[i], err = iterators[0].Clone(pebble.CloneOptions{}); err != nil {
+				return err
+			}
+		}
+		c.deltas[i].reset(iterators[i], d, interval)
+		c.inputs = append(c.inputs, mergeInput{source: &c.deltas[i]})
+	}
+	if s.file == nil || c.skipsFiles {
+		return nil
+	}
+	if c.reader == nil {
+		c.reader = c.view.engine.acquireBlockReader()
+	}
+	c.inputs = append(c.inputs, mergeInput{source: &c.blocks})
+	return c.blocks.reset(c.reader, s.file, interval)
+}
+
+// getDeltaReadBytes returns the size of the delta rows read in the current segment.
+func (c *cursor) getDeltaReadBytes() int64 { return c.deltas[0].readBytes + c.deltas[1].readBytes }

@@ -1,0 +1,150 @@
+package storage
+
+import (
+	"errors"
+
+	"github.com/telwick/telwick/internal/admission"
+	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/position"
+)
+
+const (
+	// minIndexedBlocks is the number of blocks from which an index describes a span well enough.
+	minIndexedBlocks = 32
+	// maxMeasurements bounds the measurements that a segment remembers.
+	maxMeasurements = 1024
+)
+
+// measurement is the size of a part of a segment when its deltas had the given statistics.
+type measurement struct{ size, changedBytes, addedBytes int64 }
+
+// EstimateSize returns the approximate key and value bytes in span. Recent overwrites count as
+// growth, up to half of the size.
+func (e *Engine) EstimateSize(span Span) (size int64, err error) {
+	view, err := e.OpenView(span)
+	if err != nil {
+		return 0, err
+	}
+	for _, s := range view.segments {
+		partSize, partErr := view.estimatePart(s, s.span.Interval.Intersect(span.Interval))
+		size, err = size+partSize, errors.Join(err, partErr)
+	}
+	return size, errors.Join(err, view.Close())
+}
+
+// estimatePart extrapolates from the index or from the last measurement. It measures again only
+// after writes of half the size, so that its cost is proportional to the writes.
+func (v *View) estimatePart(s *segment, interval position.Interval) (int64, error) {
+	changedBytes, addedBytes := s.sumDeltaBytes()
+	s.measurementMutex.Lock()
+	last, isKnown := s.measurements[interval]
+	s.measurementMutex.Unlock()
+	var err error
+	if !isKnown {
+		if last.size, err = s.sumFileBytes(interval); err != nil {
+			return 0, err
+		}
+		isKnown = last.size >= minIndexedBlocks*v.engine.sizes.block
+	}
+	if isKnown && changedBytes-last.changedBytes <= last.size/2 {
+		return max(0, last.size+int64(float64(addedBytes-last.addedBytes)*s.computeShare(interval))), nil
+	}
+	size, err := v.measureSize(interval)
+	if err != nil {
+		return 0, err
+	}
+	s.measurementMutex.Lock()
+	defer s.measurementMutex.Unlock()
+	if s.measurements == nil || len(s.measurements) == maxMeasurements {
+		s.measurements = map[position.Interval]measurement{}
+	}
+	s.measurements[interval] = measurement{size: size, changedBytes: changedBytes, addedBytes: addedBytes}
+	return size, nil
+}
+
+// sumFileBytes returns the raw size of the blocks that overlap interval.
+func (s *segment) sumFileBytes(interval position.Interval) (int64, error) {
+	if s.file == nil || interval == s.span.Interval {
+		return s.fileBytes, nil
+	}
+	contents, err := s.file.open()
+	if err != nil {
+		return 0, err
+	}
+	return contents.index.sumRawSize(contents.index.findRange(interval)), nil
+}
+
+// visitSizes calls visit for each live record in interval, without decompressing values.
+func (v *View) visitSizes(interval position.Interval, visit func(row *page.Row, size int64) error) error {
+	return v.openCursor(interval).walk(v.engine.ctx, walker{class: admission.ClassCheck, visit: func(row *page.Row) error {
+		if row.Version == 0 {
+			return nil
+		}
+		return visit(row, int64(len(row.Key)+row.ValueSize))
+	}})
+}
+
+func (v *View) measureSize(interval position.Interval) (total int64, err error) {
+	err = v.visitSizes(interval, func(_ *page.Row, size int64) error {
+		total += size
+		return nil
+	})
+	return total, err
+}
+
+// FindMedian returns a bound inside the span that divides its bytes about evenly. It reports
+// false if a small span holds fewer than two records.
+func (v *View) FindMedian() (median position.Position, isFound bool, err error) {
+	const minIndexedBytes = 4 * minIndexedBlocks * page.TargetBlockSize
+	fileBytes := make([]int64, len(v.segments))
+	var totalFileBytes, totalChangedBytes int64
+	for i, s := range v.segments {
+		if fileBytes[i], err = s.sumFileBytes(s.span.Interval.Intersect(v.span.Interval)); err != nil {
+			return median, false, err
+		}
+		changedBytes, _ := s.sumDeltaBytes()
+		totalFileBytes, totalChangedBytes = totalFileBytes+fileBytes[i], totalChangedBytes+changedBytes
+	}
+	if totalFileBytes < minIndexedBytes || totalChangedBytes > totalFileBytes/2 {
+		return v.findMedianRecord()
+	}
+	i, remainingBytes := 0, totalFileBytes/2
+	for ; fileBytes[i] < remainingBytes; i++ {
+		remainingBytes -= fileBytes[i]
+	}
+	s := v.segments[i]
+	contents, err := s.file.open()
+	if err != nil {
+		return median, false, err
+	}
+	first, limit := contents.index.findRange(s.span.Interval.Intersect(v.span.Interval))
+	block := first
+	for block+1 < limit && contents.index.sumRawSize(first, block) < remainingBytes {
+		block++
+	}
+	median = position.Max(contents.index.getBound(block), s.span.Interval.Start)
+	return median, v.span.Interval.Start.Less(median), nil
+}
+
+func (v *View) findMedianRecord() (median position.Position, isFound bool, err error) {
+	remainingBytes, err := v.measureSize(v.span.Interval)
+	if err != nil {
+		return median, false, err
+	}
+	errFound := errors.New("median found")
+	var previous page.Row
+	var visitedBytes int64
+	err = v.visitSizes(v.span.Interval, func(row *page.Row, size int64) error {
+		if visitedBytes > 0 && (visitedBytes+size >= remainingBytes || size == remainingBytes) {
+			median = position.FindSeparator(previous.Position(), row.Position())
+			return errFound
+		}
+		previous.Hash, previous.Key = row.Hash, append(previous.Key[:0], row.Key...)
+		visitedBytes, remainingBytes = visitedBytes+size, remainingBytes-size
+		return nil
+	})
+	if errors.Is(err, errFound) {
+		return median, true, nil
+	}
+	return median, false, err
+}

@@ -1,0 +1,35 @@
+package storage
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/telwick/telwick/position"
+)
+
+type metrics struct {
+	rewrites, rewrittenBytes, pagesDuringRewrite prometheus.Counter
+}
+
+func (e *Engine) registerMetrics() {
+	factory := promauto.With(e.options.Metrics)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
+	}
+	e.metrics = metrics{
+		rewrites:           newCounter("telwick_storage_rewrites_total", "Segments rewritten."),
+		rewrittenBytes:     newCounter("telwick_storage_rewritten_bytes_total", "Uncompressed input of segment rewrites, estimated."),
+		pagesDuringRewrite: newCounter("telwick_pages_during_rewrite_total", "Pages read from a file that a rewrite replaced meanwhile."),
+	}
+	newSumGauge := func(name, help string, getValue func(*segment) int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() (sum float64) {
+			for _, s := range e.listSegments(Span{Keyspace: KeyspaceData, Interval: position.All()}) {
+				sum += float64(getValue(s))
+			}
+			return sum
+		})
+	}
+	newSumGauge("telwick_storage_segments", "Segments of the data keyspace.", func(*segment) int64 { return 1 })
+	newSumGauge("telwick_storage_file_bytes", "Uncompressed bytes in block files.", func(s *segment) int64 { return s.fileBytes })
+	newSumGauge("telwick_storage_stale_bytes", "Bytes that rewrites have yet to merge or drop, estimated.", (*segment).computeStaleBytes)
+}

@@ -1,0 +1,211 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"math"
+
+	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/position"
+)
+
+const (
+	// maxPageRecords bounds the memory that the client needs for a page of small records.
+	maxPageRecords = 16384
+	// maxPageRows and maxPageWorkBytes bound the rows that the server reads for a page, skipped
+	// ones included.
+	maxPageRows      = 4096
+	maxPageWorkBytes = 2 << 20
+	// A page of fewer records, or of fewer blocks' bytes, is decoded on the server: whole blocks
+	// would leave it much shorter than its limit.
+	minBlockPageRecords = 256
+	minBlockPageBlocks  = 4
+)
+
+// PageOptions selects and bounds the records of a page.
+type PageOptions struct {
+	Prefix   []byte
+	KeysOnly bool
+	// Verify checks stored blocks before they are sent. Otherwise only the client checks them.
+	Verify bool
+	// MaxRecords and MaxBytes bound the records and their key and value bytes; 0 means no bound.
+	// A page admits one record of any size.
+	MaxRecords, MaxBytes int
+}
+
+// pageUsage is what a page has consumed of its limits.
+type pageUsage struct {
+	recordCount, recordBytes, wireBytes int
+	rowCount                            int
+	workBytes                           int64
+}
+
+func (u *pageUsage) addRecord(key []byte, valueSize int) {
+	u.recordCount++
+	u.recordBytes += len(key) + valueSize
+	u.wireBytes += page.ComputeRowSize(key, nil) + valueSize
+}
+
+func (u *pageUsage) addWork(row *page.Row) {
+	u.rowCount++
+	u.workBytes += computeRowWork(row)
+}
+
+func (u *pageUsage) exceedsSize(options *PageOptions) bool {
+	return u.recordCount > options.MaxRecords || u.recordBytes > options.MaxBytes || u.wireBytes > page.TargetBodySize
+}
+
+func (u *pageUsage) exceedsWork() bool {
+	return u.rowCount > maxPageRows || u.workBytes > maxPageWorkBytes
+}
+
+// ReadPage returns the live records in [start, next), where start is the start of the span and
+// start < next <= its end. The body outlives the view.
+func (v *View) ReadPage(options PageOptions) (body *page.Body, next position.Position, err error) {
+	options.MaxRecords = min(cmp.Or(max(options.MaxRecords, 0), math.MaxInt), maxPageRecords)
+	options.MaxBytes = min(cmp.Or(max(options.MaxBytes, 0), math.MaxInt), page.MaxRawSize)
+	// A page stays in one segment, so that its blocks are one range of one file.
+	s := v.segments[0]
+	b := pageBuilder{view: v, options: options, segment: s, interval: v.span.Interval.Intersect(s.span.Interval), body: page.NewBody(0)}
+	next = b.interval.Start
+	if b.canSendBlocks() {
+		next, err = b.addBlocks()
+	}
+	if err == nil && next == b.interval.Start {
+		next, err = b.addRows()
+	}
+	if err != nil {
+		b.body.Release()
+		return nil, position.Position{}, fmt.Errorf("read page of %v: %w", v.span, classifyError(err))
+	}
+	b.body.Seal()
+	if s.file != nil && s.file.isRewritten.Load() && v.engine.listSegments(v.span)[0].file != s.file {
+		v.engine.metrics.pagesDuringRewrite.Inc()
+	}
+	return b.body, next, nil
+}
+
+type pageBuilder struct {
+	view     *View
+	options  PageOptions
+	segment  *segment
+	interval position.Interval
+	body     *page.Body
+}
+
+func (b *pageBuilder) canSendBlocks() bool {
+	return b.segment.file != nil && !b.options.KeysOnly && len(b.options.Prefix) == 0 &&
+		b.options.MaxRecords >= minBlockPageRecords && int64(b.options.MaxBytes) >= minBlockPageBlocks*b.view.engine.sizes.block
+}
+
+// closeCursor charges the delta rows that the page has read to its segment.
+func (b *pageBuilder) closeCursor(c *cursor) {
+	b.segment.scannedBytes.Add(c.getDeltaReadBytes())
+	c.close()
+}
+
+// addBlocks adds as many whole blocks, each with the delta rows between its bounds, as fit. Every
+// record of a block counts against the limits, even if the client will drop it. It returns the
+// start of the interval if not even one block fits.
+func (b *pageBuilder) addBlocks() (next position.Position, err error) {
+	contents, err := b.segment.file.open()
+	if err != nil {
+		return next, err
+	}
+	index := &contents.index
+	deltas := b.view.openDeltaCursor(b.interval)
+	defer b.closeCursor(deltas)
+	row, err := deltas.next()
+	var usage pageUsage
+	next = b.interval.Start
+	first, limit := index.findRange(b.interval)
+	block := first
+	for ; block < limit && err == nil; block++ {
+		usage.recordCount += index.sumRecordCount(block, block+1)
+		usage.recordBytes += int(index.sumRawSize(block, block+1))
+		usage.wireBytes += index.sumSize(block, block+1)
+		end, mark := position.Min(index.getBound(block+1), b.interval.End), b.body.GetMark()
+		isFull := usage.exceedsSize(&b.options)
+		for !isFull && row != nil && end.CompareKey(row.Hash, row.Key) > 0 {
+			usage.addRecord(row.Key, row.ValueSize)
+			usage.addWork(row)
+			if isFull = usage.exceedsSize(&b.options) || usage.exceedsWork(); !isFull {
+				b.body.AppendRow(row.Hash, row.Key, row.Value, row.Version)
+				row, err = deltas.next()
+			}
+		}
+		if isFull {
+			b.body.Truncate(mark)
+			break
+		}
+		next = end
+	}
+	if err != nil || block == first {
+		return next, err
+	}
+	return next, b.attachBlocks(contents, first, block)
+}
+
+func (b *pageBuilder) attachBlocks(contents *fileContents, first, limit int) error {
+	file, index := b.segment.file, &contents.index
+	offset := int64(index.entries[first].Offset)
+	// A failed send cannot tell the disk from the network, so the retry of that page finds out.
+	if b.options.Verify || file.suspectOffset.Load() == offset+1 {
+		reader := b.view.engine.acquireBlockReader()
+		defer b.view.engine.blockReaders.Put(reader)
+		if _, err := reader.readChecked(contents, first, limit); err != nil {
+			return fmt.Errorf("blocks %d to %d of %s: %w", first, limit-1, file.path, err)
+		}
+		file.suspectOffset.CompareAndSwap(offset+1, 0)
+	}
+	blocks := page.BlockRange{
+		File: contents.handle, Offset: offset, Size: int64(index.sumSize(first, limit)),
+		RecordCount: index.sumRecordCount(first, limit), RawSize: int(index.sumRawSize(first, limit)),
+		Release: func(hasSendFailed bool) {
+			if hasSendFailed {
+				file.suspectOffset.Store(offset + 1)
+			}
+			file.release()
+		},
+	}
+	for _, entry := range index.entries[first:limit] {
+		blocks.Digest = page.ExtendDigest(blocks.Digest, entry.Checksum)
+	}
+	file.acquire()
+	b.body.SetBlocks(blocks)
+	return nil
+}
+
+// addRows merges and filters on the server, and adds only the records that the client asked for.
+func (b *pageBuilder) addRows() (next position.Position, err error) {
+	c := b.view.openCursor(b.interval)
+	defer b.closeCursor(c)
+	var usage pageUsage
+	var previous page.Row
+	for {
+		row, err := c.next()
+		if row == nil {
+			return b.interval.End, err
+		}
+		usage.addWork(row)
+		isSelected := row.Version != 0 && bytes.HasPrefix(row.Key, b.options.Prefix)
+		if isSelected && b.options.KeysOnly {
+			usage.addRecord(row.Key, 0)
+		} else if isSelected {
+			usage.addRecord(row.Key, row.ValueSize)
+		}
+		if usage.recordCount > 1 && usage.exceedsSize(&b.options) || usage.rowCount > 1 && usage.exceedsWork() {
+			return position.FindSeparator(previous.Position(), row.Position()), nil
+		}
+		if isSelected && b.options.KeysOnly {
+			b.body.AppendRow(row.Hash, row.Key, nil, row.Version)
+		} else if isSelected {
+			if err := c.loadValue(); err != nil {
+				return next, err
+			}
+			b.body.AppendRow(row.Hash, row.Key, row.Value, row.Version)
+		}
+		previous.Hash, previous.Key = row.Hash, append(previous.Key[:0], row.Key...)
+	}
+}

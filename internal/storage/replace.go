@@ -1,0 +1,86 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/telwick/telwick/position"
+)
+
+// Replacement describes the installation or the removal of a replica.
+type Replacement struct {
+	// Clear is emptied. It may be empty itself.
+	Clear Span
+	// Staged is nil, or the new records of a span inside Clear.
+	Staged      *Staged
+	PartitionID uint64
+	// Metadata replaces all metadata of the partition.
+	Metadata map[string][]byte
+}
+
+// Replace applies a replacement atomically. It is durable on return, with every earlier commit.
+// The caller must not write or open views in replacement.Clear meanwhile.
+func (e *Engine) Replace(replacement Replacement) error {
+	cleared, staged := replacement.Clear, replacement.Staged
+	if err := e.checkUsable(); err != nil {
+		return err
+	}
+	if staged != nil && (staged.isConsumed || staged.span.Keyspace != cleared.Keyspace || cleared.Interval.Intersect(staged.span.Interval) != staged.span.Interval) {
+		return fmt.Errorf("replace %v: staged %v is outside it or already used", cleared, staged.span)
+	}
+	writes := e.db.NewBatch()
+	lower, upper := encodeMetadataBounds(replacement.PartitionID)
+	err := writes.DeleteRange(lower, upper, nil)
+	for name, value := range replacement.Metadata {
+		err = errors.Join(err, writes.Set(appendMetadataKey(nil, replacement.PartitionID, name), value, nil))
+	}
+	if err == nil {
+		err = e.replaceSpan(writes, cleared, staged)
+	}
+	if err != nil {
+		return fmt.Errorf("replace %v: %w", cleared, err)
+	}
+	return e.flushAndReleaseFiles()
+}
+
+// replaceSpan commits writes together with the new segments of cleared. A segment that reaches
+// outside cleared is cut, which copies no data.
+func (e *Engine) replaceSpan(writes *pebble.Batch, cleared Span, staged *Staged) (err error) {
+	defer acquireLock(e.commitLock)()
+	removed := e.findSegments(cleared)
+	if len(removed) == 0 {
+		return e.commit(writes)
+	}
+	for _, s := range removed {
+		for _, d := range s.listDeltas() {
+			err = errors.Join(err, deleteRows(writes, d.generation, s.span.Interval.Intersect(cleared.Interval)))
+		}
+	}
+	var added []*segment
+	addPart := func(s *segment, interval position.Interval) {
+		if !interval.IsEmpty() {
+			added = append(added, s.cut(interval))
+		}
+	}
+	first, last := removed[0], removed[len(removed)-1]
+	empty, remaining := &segment{span: cleared, active: e.newDelta()}, cleared.Interval
+	addPart(first, position.Interval{Start: first.span.Interval.Start, End: remaining.Start})
+	if staged != nil {
+		addPart(empty, position.Interval{Start: remaining.Start, End: staged.span.Interval.Start})
+		added, remaining.Start = append(added, staged.segments...), staged.span.Interval.End
+		err = errors.Join(err, writes.Delete(encodeStagedKey(staged.generation), nil))
+	}
+	addPart(empty, remaining)
+	addPart(last, position.Interval{Start: remaining.End, End: last.span.Interval.End})
+	if err != nil {
+		return err
+	}
+	if err := e.replaceSegments(writes, removed, added); err != nil || staged == nil {
+		return err
+	}
+	staged.isConsumed = true
+	releaseFiles(staged.segments)
+	return nil
+}

@@ -1,0 +1,135 @@
+package storage
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/telwick/telwick/internal/admission"
+	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/position"
+)
+
+// A snapshot is a sequence of frames. For each segment in order, it has frames of blocks exactly
+// as they are stored, then frames of delta rows, then one frame that ends the segment. It ends
+// with the segment that reaches the end of the span.
+//
+// A frame is the checksum (8 bytes), format version (1), kind (1), payload size (4) and payload.
+// The checksum is the XXH3 of the rest of the frame, seeded with the frame's index.
+const (
+	frameChecksumSize = 8
+	frameHeaderSize   = 14
+	maxFrameSize      = page.MaxBodySize
+)
+
+type frameKind uint8
+
+const (
+	// frameBlocks holds, for each block, the size of its lower bound (2), the bound and the block.
+	frameBlocks frameKind = iota
+	// frameRows holds uncompressed rows.
+	frameRows
+	// frameSegmentEnd holds the size of the segment's start (2), the start and the end.
+	frameSegmentEnd
+)
+
+// WriteSnapshot writes the contents of the view to w, paced by the scheduler. It verifies stored
+// blocks and does not decompress them.
+func (v *View) WriteSnapshot(ctx context.Context, w io.Writer) error {
+	sender := snapshotSender{view: v, writer: w, frame: make([]byte, frameHeaderSize)}
+	for _, s := range v.segments {
+		if err := sender.sendSegment(ctx, s); err != nil {
+			return fmt.Errorf("write snapshot of %v: %w", v.span, err)
+		}
+	}
+	return nil
+}
+
+type snapshotSender struct {
+	view       *View
+	writer     io.Writer
+	frame      []byte
+	frameIndex uint64
+}
+
+func (s *snapshotSender) sendSegment(ctx context.Context, source *segment) error {
+	interval := source.span.Interval.Intersect(s.view.span.Interval)
+	if source.file != nil {
+		if err := s.sendBlocks(ctx, source.file, interval); err != nil {
+			return err
+		}
+	}
+	err := s.view.openDeltaCursor(interval).walk(ctx, walker{
+		class: admission.ClassRepair,
+		visit: func(row *page.Row) error {
+			if row.Version != 0 || source.file != nil {
+				s.frame = page.AppendRow(s.frame, row.Hash, row.Key, row.Value, row.Version)
+			}
+			return nil
+		},
+		afterSlice: func() error { return s.sendFrame(ctx, frameRows) },
+	})
+	if err != nil {
+		return err
+	}
+	s.appendBound(interval.Start)
+	s.frame = interval.End.AppendEncoded(s.frame)
+	return s.sendFrame(ctx, frameSegmentEnd)
+}
+
+func (s *snapshotSender) sendBlocks(ctx context.Context, file *blockFile, interval position.Interval) error {
+	contents, err := file.open()
+	if err != nil {
+		return err
+	}
+	engine, index := s.view.engine, &contents.index
+	reader := engine.acquireBlockReader()
+	defer engine.blockReaders.Put(reader)
+	block, limit := index.findRange(interval)
+	fillFrame := func() error {
+		readLimit := index.findReadLimit(block, limit, maxReadSize)
+		data, err := reader.readChecked(contents, block, readLimit)
+		// Long bounds can fill a frame before the blocks do.
+		for ; err == nil && block < readLimit && len(s.frame) < page.TargetBodySize; block++ {
+			size := index.sumSize(block, block+1)
+			s.appendBound(index.getBound(block))
+			s.frame, data = append(s.frame, data[:size]...), data[size:]
+		}
+		return err
+	}
+	for block < limit {
+		if err := engine.runSlice(ctx, s.view.span.Keyspace, admission.ClassRepair, fillFrame); err != nil {
+			return fmt.Errorf("%s: %w", file.path, err)
+		}
+		if err := s.sendFrame(ctx, frameBlocks); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *snapshotSender) appendBound(bound position.Position) {
+	encoded := bound.Encode()
+	s.frame = append(binary.LittleEndian.AppendUint16(s.frame, uint16(len(encoded))), encoded...)
+}
+
+// sendFrame sends the frame unless it is empty, and starts the next one.
+func (s *snapshotSender) sendFrame(ctx context.Context, kind frameKind) error {
+	frame := s.frame
+	if len(frame) == frameHeaderSize {
+		return nil
+	}
+	binary.LittleEndian.AppendUint32(append(frame[:frameChecksumSize], formatVersion, byte(kind)), uint32(len(frame)-frameHeaderSize))
+	binary.LittleEndian.PutUint64(frame, xxh3.HashSeed(frame[frameChecksumSize:], s.frameIndex))
+	s.frame, s.frameIndex = frame[:frameHeaderSize], s.frameIndex+1
+	if scheduler := s.view.engine.options.Scheduler; scheduler != nil {
+		if err := scheduler.WaitToSend(ctx, admission.ClassRepair, len(frame)); err != nil {
+			return err
+		}
+	}
+	_, err := s.writer.Write(frame)
+	return err
+}

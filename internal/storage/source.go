@@ -1,0 +1,145 @@
+package storage
+
+import (
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/position"
+)
+
+// maxReadSize bounds one read of a block file. Reads start at one block and double up to it, so
+// that a small page reads little and a cold scan reads much.
+const maxReadSize = 512 << 10
+
+// unreadableError names the interval that a failed read could not cover.
+type unreadableError struct {
+	interval position.Interval
+	cause    error
+}
+
+func newUnreadableError(interval position.Interval, cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return &unreadableError{interval: interval, cause: classifyError(cause)}
+}
+
+func (e *unreadableError) Error() string { return fmt.Sprintf("read %v: %v", e.interval, e.cause) }
+
+func (e *unreadableError) Unwrap() error { return e.cause }
+
+// source yields rows in position order.
+type source interface {
+	// next returns the next row, or nil at the end. The row is valid until the following call.
+	next() (*page.Row, error)
+	// loadValue sets the value of the last row.
+	loadValue() error
+}
+
+// deltaSource yields the rows of one delta.
+type deltaSource struct {
+	iterator  *pebble.Iterator
+	interval  position.Interval
+	isStarted bool
+	row       page.Row
+	readBytes int64
+}
+
+func (s *deltaSource) reset(iterator *pebble.Iterator, d *delta, interval position.Interval) {
+	iterator.SetBounds(encodeRowBounds(d.generation, interval))
+	*s = deltaSource{iterator: iterator, interval: interval}
+}
+
+func (s *deltaSource) next() (*page.Row, error) {
+	var isValid bool
+	if s.isStarted {
+		isValid = s.iterator.Next()
+	} else {
+		isValid, s.isStarted = s.iterator.First(), true
+	}
+	if !isValid {
+		return nil, newUnreadableError(s.interval, s.iterator.Error())
+	}
+	if err := decodeIteratorRow(s.iterator, &s.row); err != nil {
+		return nil, newUnreadableError(s.interval, err)
+	}
+	s.readBytes += computeRowWork(&s.row)
+	return &s.row, nil
+}
+
+func (*deltaSource) loadValue() error { return nil }
+
+// blockSource yields the records of a file. It decompresses values only for blocks that need them.
+type blockSource struct {
+	reader   *blockReader
+	contents *fileContents
+	path     string
+	interval position.Interval
+	// block is the current block, and limit follows the last one.
+	block, limit int
+	// data holds the current block and any that were read with it.
+	data      []byte
+	readSize  int
+	rows      []page.Row
+	hasValues bool
+}
+
+func (s *blockSource) reset(reader *blockReader, file *blockFile, interval position.Interval) error {
+	contents, err := file.open()
+	if err != nil {
+		return newUnreadableError(interval, err)
+	}
+	first, limit := contents.index.findRange(interval)
+	*s = blockSource{reader: reader, contents: contents, path: file.path, interval: interval, block: first - 1, limit: limit}
+	return nil
+}
+
+func (s *blockSource) next() (*page.Row, error) {
+	for len(s.rows) == 0 {
+		if s.block+1 == s.limit {
+			return nil, nil
+		}
+		if err := s.advanceBlock(); err != nil {
+			return nil, s.wrapError(err)
+		}
+	}
+	row := &s.rows[0]
+	s.rows = s.rows[1:]
+	return row, nil
+}
+
+func (s *blockSource) advanceBlock() (err error) {
+	index := &s.contents.index
+	if len(s.data) > 0 {
+		s.data = s.data[index.sumSize(s.block, s.block+1):]
+	}
+	s.block++
+	if len(s.data) == 0 {
+		size := index.sumSize(s.block, index.findReadLimit(s.block, s.limit, s.readSize))
+		s.readSize = min(2*size, maxReadSize)
+		if s.data, err = s.reader.read(s.contents, s.block, size); err != nil {
+			return err
+		}
+	}
+	rows, err := s.reader.decodeKeys(s.contents, s.block, s.data)
+	s.rows, s.hasValues = page.TrimRows(rows, s.interval), false
+	return err
+}
+
+func (s *blockSource) loadValue() error {
+	if s.hasValues {
+		return nil
+	}
+	if err := s.reader.decoder.DecodeValues(s.data); err != nil {
+		return s.wrapError(err)
+	}
+	s.hasValues = true
+	return nil
+}
+
+func (s *blockSource) wrapError(err error) error {
+	bounds := position.Interval{Start: s.contents.index.getBound(s.block), End: s.contents.index.getBound(s.block + 1)}
+	return newUnreadableError(bounds.Intersect(s.interval), fmt.Errorf("block %d of %s: %w", s.block, s.path, err))
+}

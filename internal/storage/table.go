@@ -1,0 +1,203 @@
+package storage
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/telwick/telwick/position"
+)
+
+// The table lists the segments of each keyspace in order. They cover the keyspace exactly. It is
+// stored in Pebble, so that it changes atomically with the deltas and the metadata.
+
+// errSegmentChanged reports that another operation replaced a segment first.
+var errSegmentChanged = errors.New("segment has been replaced")
+
+// storedSegment is the start of a segment's value in Pebble. The encoded end of its span follows.
+type storedSegment struct {
+	// FrozenGeneration and File.Number are 0 if absent.
+	ActiveGeneration, FrozenGeneration uint64
+	FileBytes                          int64
+	File                               fileSummary
+}
+
+func encodeSegmentKey(span Span) []byte {
+	return span.Interval.Start.AppendEncoded([]byte{prefixSegment, byte(span.Keyspace)})
+}
+
+func (s *segment) encode() ([]byte, error) {
+	stored := storedSegment{ActiveGeneration: s.active.generation, FileBytes: s.fileBytes}
+	if s.frozen != nil {
+		stored.FrozenGeneration = s.frozen.generation
+	}
+	if s.file != nil {
+		stored.File = s.file.fileSummary
+	}
+	encoded, err := binary.Append(nil, binary.LittleEndian, stored)
+	return s.span.Interval.End.AppendEncoded(encoded), err
+}
+
+func decodeSegment(key, value []byte) (span Span, stored storedSegment, err error) {
+	if len(key) < 2 || Keyspace(key[1]) >= keyspaceCount {
+		return span, stored, fmt.Errorf("%w: segment key %x", ErrCorrupt, key)
+	}
+	size, storedErr := binary.Decode(value, binary.LittleEndian, &stored)
+	start, startErr := position.Decode(key[2:])
+	end, endErr := position.Decode(value[size:])
+	if err := errors.Join(storedErr, startErr, endErr); err != nil {
+		return span, stored, fmt.Errorf("%w: segment %x: %w", ErrCorrupt, key, err)
+	}
+	return Span{Keyspace: Keyspace(key[1]), Interval: position.Interval{Start: start, End: end}}, stored, nil
+}
+
+// loadTable reads the table. A keyspace that has never been rewritten has no stored segment.
+func (e *Engine) loadTable() error {
+	e.lastGeneration.Store(uint64(keyspaceCount))
+	err := e.visitPrefix(prefixSegment, pebble.IterOptions{}, func(key, value []byte) error {
+		span, stored, err := decodeSegment(key, value)
+		if err == nil {
+			e.loadSegment(span, stored)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	for keyspace := range keyspaceCount {
+		if len(e.table[keyspace]) == 0 {
+			e.loadSegment(Span{Keyspace: keyspace, Interval: position.All()}, storedSegment{ActiveGeneration: 1 + uint64(keyspace)})
+		}
+		if !isCovering(e.table[keyspace], position.All()) {
+			return fmt.Errorf("%w: the segments of keyspace %d do not cover it", ErrCorrupt, keyspace)
+		}
+	}
+	return nil
+}
+
+// isCovering reports whether segments are consecutive, not empty, and cover exactly interval.
+func isCovering(segments []*segment, interval position.Interval) bool {
+	for _, s := range segments {
+		if s.span.Interval.Start != interval.Start || s.span.Interval.IsEmpty() {
+			return false
+		}
+		interval.Start = s.span.Interval.End
+	}
+	return interval.Start == interval.End
+}
+
+func (e *Engine) loadSegment(span Span, stored storedSegment) {
+	s := &segment{span: span, fileBytes: stored.FileBytes, active: e.loadDelta(stored.ActiveGeneration, span.Interval)}
+	if stored.FrozenGeneration != 0 {
+		s.frozen = e.loadDelta(stored.FrozenGeneration, span.Interval)
+	}
+	if stored.File.Number != 0 {
+		s.file = e.files.acquireStored(stored.File)
+	}
+	e.table[span.Keyspace] = append(e.table[span.Keyspace], s)
+}
+
+// loadDelta restores the statistics of a delta from the size of its tables. An unreadable delta
+// counts as not empty: reads of its span will fail, and the rest of the store stays in service.
+func (e *Engine) loadDelta(generation uint64, interval position.Interval) *delta {
+	e.lastGeneration.Store(max(e.lastGeneration.Load(), generation))
+	d := &delta{generation: generation}
+	lower, upper := encodeRowBounds(generation, interval)
+	if iterator, err := e.db.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper}); err == nil {
+		if hasRows := iterator.First(); iterator.Close() == nil && !hasRows {
+			return d
+		}
+	}
+	size, _ := e.db.EstimateDiskUsage(lower, upper)
+	d.changedBytes.Store(max(int64(size), 1))
+	d.addedBytes.Store(int64(size))
+	return d
+}
+
+// locateSegment returns the segment that holds a key. The caller holds a lock of the table.
+func (e *Engine) locateSegment(keyspace Keyspace, hash uint64, key []byte) *segment {
+	segments := e.table[keyspace]
+	return segments[sort.Search(len(segments), func(i int) bool { return segments[i].span.Interval.End.CompareKey(hash, key) > 0 })]
+}
+
+// findOverlap returns the range of segments that overlap a non-empty interval.
+func findOverlap(segments []*segment, interval position.Interval) (first, limit int) {
+	first = sort.Search(len(segments), func(i int) bool { return interval.Start.Less(segments[i].span.Interval.End) })
+	limit = sort.Search(len(segments), func(i int) bool { return !segments[i].span.Interval.Start.Less(interval.End) })
+	return first, limit
+}
+
+// findSegments returns the segments that overlap span. The caller holds a lock of the table. The
+// result stays valid, because the table is copied on change.
+func (e *Engine) findSegments(span Span) []*segment {
+	if span.Interval.IsEmpty() {
+		return nil
+	}
+	first, limit := findOverlap(e.table[span.Keyspace], span.Interval)
+	return e.table[span.Keyspace][first:limit:limit]
+}
+
+func (e *Engine) listSegments(span Span) []*segment {
+	e.tableMutex.RLock()
+	defer e.tableMutex.RUnlock()
+	return e.findSegments(span)
+}
+
+// replaceSegments replaces consecutive segments with others that cover the same span, atomically
+// with writes. The caller holds the commit lock.
+func (e *Engine) replaceSegments(writes *pebble.Batch, removed, added []*segment) error {
+	keyspace := removed[0].span.Keyspace
+	interval := position.Interval{Start: removed[0].span.Interval.Start, End: removed[len(removed)-1].span.Interval.End}
+	table := e.table[keyspace]
+	first, limit := findOverlap(table, interval)
+	if !slices.Equal(table[first:limit], removed) {
+		return errSegmentChanged
+	}
+	if !isCovering(added, interval) {
+		return fmt.Errorf("%d new segments do not cover %v", len(added), interval)
+	}
+	err := e.checkUsable()
+	for _, s := range removed {
+		err = errors.Join(err, writes.Delete(encodeSegmentKey(s.span), nil))
+	}
+	for _, s := range added {
+		value, encodeErr := s.encode()
+		err = errors.Join(err, encodeErr, writes.Set(encodeSegmentKey(s.span), value, nil))
+	}
+	if err != nil {
+		return err
+	}
+	acquireFiles(added)
+	// The table changes first, so that no view of the old table sees the deletions in writes.
+	e.tableMutex.Lock()
+	e.table[keyspace] = slices.Concat(table[:first], added, table[limit:])
+	e.tableMutex.Unlock()
+	if err := e.commit(writes); err != nil {
+		return err
+	}
+	e.files.retire(removed)
+	return nil
+}
+
+// mergeEmptySegments joins neighbouring empty segments, which removed replicas leave behind.
+func (e *Engine) mergeEmptySegments() error {
+	defer acquireLock(e.commitLock)()
+	for keyspace := range keyspaceCount {
+		for i := len(e.table[keyspace]) - 1; i > 0; i-- {
+			pair := e.table[keyspace][i-1 : i+1]
+			if !pair[0].isEmpty() || !pair[1].isEmpty() {
+				continue
+			}
+			interval := position.Interval{Start: pair[0].span.Interval.Start, End: pair[1].span.Interval.End}
+			merged := &segment{span: Span{Keyspace: keyspace, Interval: interval}, active: e.newDelta()}
+			if err := e.replaceSegments(e.db.NewBatch(), pair, []*segment{merged}); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
