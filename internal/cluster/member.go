@@ -32,8 +32,9 @@ import (
 // callTimeout bounds a small request between nodes.
 const callTimeout = 3 * time.Second
 
-// ErrIdentityLost reports that the cluster has declared this node lost. Its data must not be used again.
-var ErrIdentityLost = errors.New("this node's identity was declared lost")
+// ErrIdentityLost reports that the cluster has declared this node lost, or that its identity file is
+// damaged. Its data must not be used again.
+var ErrIdentityLost = errors.New("this node's identity is lost")
 
 // Config configures a Member.
 type Config struct {
@@ -125,7 +126,7 @@ func (m *Member) Run(ctx context.Context, node Node) error {
 	defer loops.Wait()
 	defer cancel()
 	loops.Go(func() { m.watchReplicas(ctx, node) })
-	loops.Go(func() { m.runReports(ctx, node) })
+	loops.Go(func() { m.runReports(ctx) })
 	loops.Go(func() { m.hostController(ctx, node) })
 	loops.Go(func() { m.followDirectory(ctx) })
 	loops.Go(func() { m.runGossip(ctx) })

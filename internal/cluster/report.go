@@ -71,11 +71,11 @@ type reporter struct {
 	acknowledged map[uint64]*pb.PartitionReport
 }
 
-func (m *Member) runReports(ctx context.Context, node Node) {
+func (m *Member) runReports(ctx context.Context) {
 	var r reporter
 	for ctx.Err() == nil {
 		spacing := max(minReportSpacing, time.Duration(len(m.getNodeIDs()))*reportSpacingPerNode)
-		err := m.sendReport(ctx, node, &r)
+		err := m.sendReport(ctx, &r)
 		m.isReporting.Store(err == nil)
 		m.progressSignal.Notify()
 		timeout := 2 * controller.ReportInterval
@@ -91,12 +91,12 @@ func (m *Member) runReports(ctx context.Context, node Node) {
 	}
 }
 
-func (m *Member) sendReport(ctx context.Context, node Node, r *reporter) error {
+func (m *Member) sendReport(ctx context.Context, r *reporter) error {
 	replicas := *m.replicas.Load()
 	changed, current := r.findChanges(replicas)
 	report := &pb.NodeReport{
 		Node: m.describeSelf(), DirectoryVersion: m.table.GetVersion(), ReplicaCount: uint32(len(replicas)), LostNodeIds: m.listUnrecordedLosses(), Partitions: changed,
-		IsImpaired: len(node.ListAlarms()) > 0 || slices.ContainsFunc(replicas, (*pb.ReplicaReport).GetIsRecovering),
+		IsRecovering: slices.ContainsFunc(replicas, (*pb.ReplicaReport).GetIsRecovering),
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
 	defer cancel()

@@ -26,8 +26,10 @@ type nodeState struct {
 	hasReported    bool
 	// isDead means that the node has been silent for dead-after.
 	isDead       bool
-	isImpaired   bool
+	isRecovering bool
 	replicaCount uint32
+	// impairedUntil follows a move to the node that was rolled back, as when its disk is full.
+	impairedUntil time.Time
 }
 
 func (c *Controller) addNodeLocked(record *pb.NodeRecord) {
@@ -159,12 +161,12 @@ func (c *Controller) updateNodeLocked(report *pb.NodeReport) error {
 		c.setNodeLocked(sender)
 		c.config.Logger.Info("node is up", "node_id", sender.Id, "address", sender.Address, "zone", sender.Zone)
 	}
-	if !node.hasReported || node.isImpaired != report.IsImpaired || !known.IsActive() && node.replicaCount != report.ReplicaCount {
+	if !node.hasReported || node.isRecovering != report.IsRecovering || !known.IsActive() && node.replicaCount != report.ReplicaCount {
 		c.isPlanStale = true
 		c.planSignal.Notify()
 	}
 	node.lastReportTime, node.hasReported, node.isDead = time.Now(), true, false
-	node.isImpaired, node.replicaCount = report.IsImpaired, report.ReplicaCount
+	node.isRecovering, node.replicaCount = report.IsRecovering, report.ReplicaCount
 	return nil
 }
 
@@ -197,8 +199,11 @@ func (c *Controller) finishDrainsLocked() {
 			drained[nodeID] = node
 		}
 	}
-	for i := 0; i < len(c.partitions) && len(drained) > 0; i++ {
-		for _, member := range c.partitions[i].route.Partition.Members {
+	if len(drained) == 0 {
+		return
+	}
+	for _, route := range c.table.Export().Routes {
+		for _, member := range route.Partition.Members {
 			delete(drained, member.NodeId)
 		}
 	}

@@ -12,6 +12,8 @@ import (
 const (
 	// pinDuration is how long the balancer leaves a partition alone after an operator's move.
 	pinDuration = time.Minute
+	// impairmentDuration is how long a node is avoided after a move to it was rolled back.
+	impairmentDuration = 20 * time.Second
 	// scanRateTimeConstant smooths scan rates, so that one job's visit does not make a partition hot.
 	scanRateTimeConstant = time.Minute
 )
@@ -68,9 +70,12 @@ func (c *Controller) mergeRouteLocked(route *pb.Route) {
 	if partition := c.partitionsByID[partitionID]; partition == nil {
 		c.addPartitionLocked(route)
 	} else {
-		previousNodeIDs := partition.nodeIDs
+		previousNodeIDs, previousTarget := partition.nodeIDs, c.nodes[partition.move.AddNodeID]
 		partition.setRoute(route)
 		partition.pinAfterManualMove(previousNodeIDs)
+		if previousTarget != nil && route.Partition.FindMemberOnNode(previousTarget.record.Id) == nil {
+			partition.blockedUntil, previousTarget.impairedUntil = time.Now().Add(blockDuration), time.Now().Add(impairmentDuration)
+		}
 	}
 	c.uncommitted.routes[partitionID] = route
 	c.noteChangeLocked()

@@ -81,14 +81,13 @@ func (l *planLoop) captureState(stallDuration time.Duration) (state planner.Stat
 		hasAllReports = hasAllReports && (node.hasReported || isDown)
 		state.Nodes = append(state.Nodes, planner.Node{
 			ID: nodeID, Zone: node.record.Zone, IsDown: isDown, IsEvacuated: node.isDead || !node.record.IsActive(),
-			IsImpaired: node.isImpaired || !node.hasReported,
+			IsImpaired: node.isRecovering || !node.hasReported || now.Before(node.impairedUntil),
 		})
 	}
 	slices.SortFunc(state.Nodes, func(a, b planner.Node) int { return cmp.Compare(a.ID, b.ID) })
 	state.Partitions = l.describePartitionsLocked(now)
 	state.MaxMovesPerNode = setting.MaxMoves.Get(l.table)
-	isBalancing := hasAllReports && setting.Balancer.Get(l.table) && l.checkSizeStability(state.Partitions, now)
-	state.BalanceReplicas, state.BalanceLeaders = isBalancing, isBalancing
+	state.IsBalancing = hasAllReports && setting.Balancer.Get(l.table) && l.checkSizeStability(state.Partitions, now)
 	return state, true
 }
 

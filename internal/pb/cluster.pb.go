@@ -832,8 +832,8 @@ type NodeReport struct {
 	LostNodeIds []uint64 `protobuf:"varint,4,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	// The partitions that changed since the last report that this controller acknowledged.
 	Partitions []*PartitionReport `protobuf:"bytes,5,rep,name=partitions,proto3" json:"partitions,omitempty"`
-	// The node has a recovering replica or an alarm, and so is a target only as a last resort.
-	IsImpaired    bool `protobuf:"varint,6,opt,name=is_impaired,json=isImpaired,proto3" json:"is_impaired,omitempty"`
+	// Some replica is recovering.
+	IsRecovering  bool `protobuf:"varint,6,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -903,9 +903,9 @@ func (x *NodeReport) GetPartitions() []*PartitionReport {
 	return nil
 }
 
-func (x *NodeReport) GetIsImpaired() bool {
+func (x *NodeReport) GetIsRecovering() bool {
 	if x != nil {
-		return x.IsImpaired
+		return x.IsRecovering
 	}
 	return false
 }
@@ -1256,7 +1256,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\":\n" +
 	"\x0eSettingRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\x98\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x9c\x02\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12+\n" +
@@ -1265,9 +1265,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\rlost_node_ids\x18\x04 \x03(\x04R\vlostNodeIds\x12A\n" +
 	"\n" +
 	"partitions\x18\x05 \x03(\v2!.telwick.internal.PartitionReportR\n" +
-	"partitions\x12\x1f\n" +
-	"\vis_impaired\x18\x06 \x01(\bR\n" +
-	"isImpaired\"u\n" +
+	"partitions\x12#\n" +
+	"\ris_recovering\x18\x06 \x01(\bR\fisRecovering\"u\n" +
 	"\x0fPartitionReport\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.telwick.internal.RouteR\x05route\x123\n" +
 	"\x04load\x18\x02 \x01(\v2\x1f.telwick.internal.PartitionLoadR\x04load\"`\n" +

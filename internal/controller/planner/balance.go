@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -11,7 +12,61 @@ const (
 	// gainMargin is how much the gap between two nodes must exceed the weight that moves between
 	// them. The margin keeps errors in size estimates from reversing a move.
 	gainMargin = 1.25
+	// maxFailedSearches ends a pass that has found some moves. The next plan continues it.
+	maxFailedSearches = 64
 )
+
+// balancePass holds the rules of one pass over the nodes.
+type balancePass struct {
+	*model
+	tolerance float64
+	peerLimit int
+	// isDirect only moves replicas from above the mean to below it, so that no node both gains and loses.
+	isDirect bool
+	// byLoad holds the live nodes in ascending order of their load when the pass began.
+	byLoad []*node
+}
+
+// planByteBalance fills the nodes below the tolerance, and relieves those above it. Each pass
+// permits more than the one before, and runs only when the cluster is nearly at rest, since the
+// earlier pass may merely be waiting for busy nodes.
+func (m *model) planByteBalance() {
+	byLoad := slices.SortedFunc(slices.Values(m.liveNodes), func(a, b *node) int { return cmp.Compare(a.load, b.load) })
+	for _, pass := range []balancePass{
+		{tolerance: loadTolerance, peerLimit: PeerLimit, isDirect: true},
+		{tolerance: loadTolerance * 1.25, peerLimit: PeerLimit},
+		{tolerance: loadTolerance * 1.5, peerLimit: relaxedPeerLimit},
+	} {
+		pass.model, pass.byLoad = m, byLoad
+		pass.run()
+		if m.movingCount > m.nodeCount/50 {
+			return
+		}
+	}
+}
+
+func (b *balancePass) run() {
+	actionCount, failureCount := len(b.actions), 0
+	search := func(isNeeded func() bool, find func() candidate, reason string) {
+		for isNeeded() && (failureCount < maxFailedSearches || len(b.actions) == actionCount) {
+			c := find()
+			if c.partition == nil {
+				failureCount++
+				return
+			}
+			b.move(c.partition, c.from, c.to, reason)
+		}
+	}
+	for _, to := range b.byLoad {
+		isUnderfull := func() bool { return to.load < b.meanLoad*(1-b.tolerance) && to.isTarget() && b.canReceive(to) }
+		search(isUnderfull, func() candidate { return b.findMoveTo(to) }, "underfull node")
+	}
+	failureCount = 0
+	for _, from := range slices.Backward(b.byLoad) {
+		isOverfull := func() bool { return from.load > b.meanLoad*(1+b.tolerance) }
+		search(isOverfull, func() candidate { return b.findMoveFrom(from) }, "overfull node")
+	}
+}
 
 // candidate is a possible optional move.
 type candidate struct {
@@ -22,87 +77,79 @@ type candidate struct {
 
 // isBetter prefers fewer new peers, and then the wider gap between the nodes.
 func (c candidate) isBetter(other candidate) bool {
-	return other.partition == nil ||
-		cmp.Or(cmp.Compare(c.newPeerCount, other.newPeerCount), cmp.Compare(other.from.load-other.to.load, c.from.load-c.to.load)) < 0
+	return other.partition == nil || c.newPeerCount < other.newPeerCount ||
+		c.newPeerCount == other.newPeerCount && c.from.load-c.to.load > other.from.load-other.to.load
 }
 
-// planByteBalance fills the nodes below the tolerance, and relieves those above it. A replica only
-// moves from above the mean to below it, so no node both gains and loses.
-func (m *model) planByteBalance() {
-	byLoad := slices.SortedFunc(slices.Values(m.targets), func(a, b *node) int { return cmp.Compare(a.load, b.load) })
-	for _, to := range byLoad {
-		for to.load < m.meanLoad*(1-loadTolerance) && m.canReceive(to) && m.apply(m.findMoveTo(to, byLoad), "underfull node") {
-		}
-	}
-	for _, from := range slices.Backward(byLoad) {
-		for from.load > m.meanLoad*(1+loadTolerance) && m.apply(m.findMoveFrom(from, byLoad), "overfull node") {
-		}
-	}
-}
-
-func (m *model) apply(c candidate, reason string) bool {
-	if c.partition != nil {
-		m.move(c.partition, c.from, c.to, reason)
-	}
-	return c.partition != nil
-}
-
-// consider replaces best with the move of p if that move is allowed and better.
-func (m *model) consider(best *candidate, p *partition, from, to *node) {
-	isGain := from.load-to.load > p.weight*gainMargin && from.load > m.meanLoad && to.load < m.meanLoad
-	if !isGain || !m.canBalance(p) || p.hasVoter(to) || p.countZoneConflicts(from, to) > p.countZoneConflicts(from, from) {
+// consider replaces best with a move out of c, if one is allowed and better.
+func (b *balancePass) consider(best *candidate, c *copyset, from, to *node) {
+	gap := from.load - to.load
+	if gap <= 0 || b.isDirect && (from.load <= b.meanLoad || to.load >= b.meanLoad) || !b.canReplace(c, from, to) {
 		return
 	}
-	newPeerCount, exceedsLimit := p.countNewPeers(from, to)
-	if c := (candidate{p, from, to, newPeerCount}); !exceedsLimit && c.isBetter(*best) {
-		*best = c
+	newPeerCount, exceedsLimit := c.countNewPeers(from, to, b.peerLimit)
+	if next := (candidate{nil, from, to, newPeerCount}); !exceedsLimit && next.isBetter(*best) {
+		if next.partition = b.findMovablePartition(c, gap/gainMargin); next.partition != nil {
+			*best = next
+		}
 	}
 }
 
-// findMoveTo searches the partitions of the peers of `to`, and then those of the fullest nodes.
-func (m *model) findMoveTo(to *node, byLoad []*node) (best candidate) {
+// canReplace reports whether an optional move out of c may replace from with `to`.
+func (m *model) canReplace(c *copyset, from, to *node) bool {
+	return len(c.partitions) > 0 && to.isTarget() && m.canReceive(to) && !c.hasVoter(to) &&
+		c.countVotersInZone(from, to.zone) <= c.countVotersInZone(from, from.zone) && c.isHealthy()
+}
+
+// findMovablePartition returns the partition of c whose weight is below maxWeight and nearest to
+// half of it, which closes the gap best, or nil.
+func (m *model) findMovablePartition(c *copyset, maxWeight float64) (best *partition) {
+	for _, p := range c.partitions {
+		if p.weight < maxWeight && m.canSend(p) && !p.IsPinned && (best == nil || math.Abs(p.weight-maxWeight/2) < math.Abs(best.weight-maxWeight/2)) {
+			best = p
+		}
+	}
+	return best
+}
+
+// findMoveTo searches the copysets of the peers of `to`, and then those of the fullest nodes.
+func (b *balancePass) findMoveTo(to *node) (best candidate) {
 	for _, known := range to.getPeers() {
-		for _, p := range known.node.replicas {
-			for _, from := range p.voters {
-				m.consider(&best, p, from, to)
+		for _, c := range known.node.copysets {
+			for _, from := range c.voters {
+				if from != known.node {
+					b.consider(&best, c, from, to)
+				}
 			}
 		}
 	}
-	for _, from := range slices.Backward(byLoad) {
-		if best.partition != nil {
+	for _, from := range slices.Backward(b.byLoad) {
+		if best.partition != nil || len(to.getPeers())+replicationFactor-1 > b.peerLimit {
 			break
 		}
-		for _, p := range from.replicas {
-			m.consider(&best, p, from, to)
+		for _, c := range from.copysets {
+			b.consider(&best, c, from, to)
 		}
 	}
 	return best
 }
 
 // findMoveFrom searches the peers of the voters that stay, and then the emptiest nodes.
-func (m *model) findMoveFrom(from *node, byLoad []*node) (best candidate) {
-	for _, p := range from.replicas {
-		for _, voter := range p.voters {
+func (b *balancePass) findMoveFrom(from *node) (best candidate) {
+	for _, c := range from.copysets {
+		for _, voter := range c.voters {
 			for _, known := range voter.getPeers() {
-				if known.node.isTarget() && m.canReceive(known.node) {
-					m.consider(&best, p, from, known.node)
-				}
+				b.consider(&best, c, from, known.node)
 			}
 		}
 	}
-	for _, to := range byLoad {
+	for _, to := range b.byLoad {
 		if best.partition != nil {
 			break
 		}
-		if m.canReceive(to) {
-			for _, p := range from.replicas {
-				m.consider(&best, p, from, to)
-			}
+		for _, c := range from.copysets {
+			b.consider(&best, c, from, to)
 		}
 	}
 	return best
-}
-
-// planPeerReduction brings the nodes that repairs took above PeerLimit back under it.
-func (m *model) planPeerReduction() {
 }

@@ -5,7 +5,7 @@ import "slices"
 const (
 	// leaderTolerance is the relative distance from the mean leader load within which a node needs
 	// no transfer.
-	leaderTolerance = 0.1
+	leaderTolerance = 0.06
 	// maxTransfersPerNode bounds the transfers of one plan from or to a node, since each delays writes.
 	maxTransfersPerNode = 4
 	// A partition is hot if its scan rate exceeds hotScanFactor times the mean, which counts as at
@@ -20,12 +20,12 @@ func (m *model) planLeaderBalance() {
 	weights, meanLeaderLoad := m.computeLeaderWeights()
 	for i, p := range m.partitions {
 		from := p.leader
-		if p.isBusy || weights[i] == 0 || from.leadershipTransferCount >= maxTransfersPerNode {
+		if p.isBusy || weights[i] == 0 || from.transferCount >= maxTransfersPerNode {
 			continue
 		}
 		var to *node
 		for _, n := range p.voters {
-			if n.isTarget() && n.leadershipTransferCount < maxTransfersPerNode && (to == nil || n.leaderLoad < to.leaderLoad) {
+			if n.isTarget() && n.transferCount < maxTransfersPerNode && (to == nil || n.leaderLoad < to.leaderLoad) {
 				to = n
 			}
 		}
@@ -36,8 +36,8 @@ func (m *model) planLeaderBalance() {
 		if from.leaderLoad-to.leaderLoad > meanLeaderLoad*leaderTolerance {
 			from.leaderLoad -= weights[i]
 			to.leaderLoad += weights[i]
-			from.leadershipTransferCount++
-			to.leadershipTransferCount++
+			from.transferCount++
+			to.transferCount++
 			m.actions = append(m.actions, Action{PartitionID: p.ID, LeaderNodeID: to.ID, Reason: "leader balance"})
 		}
 	}
@@ -53,12 +53,12 @@ func (m *model) computeLeaderWeights() (weights []float64, meanLeaderLoad float6
 	}
 	weights = make([]float64, len(m.partitions))
 	for i, p := range m.partitions {
-		if p.isSystem() || p.leader == nil || p.leader.IsDown || !slices.Contains(p.voters, p.leader) {
+		if p.isSystem || p.leader == nil || p.leader.IsDown || !slices.Contains(p.voters, p.leader) {
 			continue
 		}
 		weights[i] = 1 + p.weight/meanWeight + max(0, p.ScanRate/max(meanScanRate, minMeanScanRate)-hotScanFactor)
 		p.leader.leaderLoad += weights[i]
-		meanLeaderLoad += weights[i] / float64(max(len(m.targets), 1))
+		meanLeaderLoad += weights[i] / float64(max(len(m.liveNodes), 1))
 	}
 	return weights, meanLeaderLoad
 }

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/telwick/telwick/internal/pb"
@@ -12,42 +13,58 @@ const MinWeight = 16 << 10
 
 // model is the cluster as it will be when the moves in progress and the planned actions have ended.
 type model struct {
-	nodes      []*node
-	partitions []*partition
-	// targets holds the nodes that can receive replicas.
-	targets []*node
+	nodeCount int
+	// liveNodes holds the nodes that can receive replicas.
+	liveNodes []*node
+	// liveZones holds zones of live nodes: all, or more than any partition has voters.
+	liveZones []int
 	// retainedCount is the number of nodes that are not evacuated.
 	retainedCount int
+	partitions    []*partition
 	// meanLoad is the mean load of the nodes that are not evacuated, once they hold every replica.
 	meanLoad float64
 	maxMoves int
-	actions  []Action
+	// movingCount is the number of moves that are planned, or in progress with a quorum.
+	movingCount int
+	actions     []Action
 }
 
 type node struct {
 	Node
 	// zone is equal for two nodes exactly if they share a zone.
 	zone int
-	// replicas holds the data partitions, and load the sum of their weights.
-	replicas []*partition
+	// copysets holds the node's data partitions, and load the sum of their weights.
+	copysets []*copyset
 	load     float64
-	// peers counts the data partitions shared with each other node. getPeers computes it on demand.
-	peers                   []peer
-	hasPeers                bool
-	incomingCount           int
-	outgoingCount           int
-	leaderLoad              float64
-	leadershipTransferCount int
+	// peers is valid while hasPeers is true; see getPeers.
+	peers                        []peer
+	hasPeers                     bool
+	incomingCount, outgoingCount int
+	leaderLoad                   float64
+	transferCount                int
 }
 
+// peer counts the data partitions that a node shares with another.
 type peer struct {
 	node        *node
 	sharedCount int
 }
 
+// copyset holds the partitions that have the same voters. Searches visit copysets, because there
+// are about ten for each node however many partitions it has.
+type copyset struct {
+	// voters is ordered by ID, and never modified.
+	voters     []*node
+	partitions []*partition
+	// isSystem marks the system partition's own copyset, which no node lists.
+	isSystem bool
+	// isDeferred means that the best target for these partitions is busy, or that there is none.
+	isDeferred bool
+}
+
 type partition struct {
 	*Partition
-	voters []*node
+	*copyset
 	leader *node
 	weight float64
 	// isBusy excludes the partition from further actions.
@@ -55,24 +72,29 @@ type partition struct {
 }
 
 func newModel(state State) *model {
-	m := &model{maxMoves: state.MaxMovesPerNode}
+	m := &model{maxMoves: state.MaxMovesPerNode, nodeCount: len(state.Nodes), partitions: make([]*partition, 0, len(state.Partitions))}
 	nodesByID := m.addNodes(state.Nodes)
 	partitions := make([]partition, len(state.Partitions))
-	voters := make([]*node, 0, replicationFactor*len(state.Partitions))
+	var voters []*node
 	for i := range state.Partitions {
 		input, p := &state.Partitions[i], &partitions[i]
-		start := len(voters)
+		voters = voters[:0]
 		for _, nodeID := range input.NodeIDs {
-			if n := nodesByID[nodeID]; n != nil {
-				voters = append(voters, n)
-			}
+			voters = append(voters, nodesByID[nodeID])
 		}
-		*p = partition{Partition: input, voters: slices.Clip(voters[start:]), leader: nodesByID[input.LeaderNodeID]}
-		p.isBusy = input.IsBlocked || input.Move != Move{} || len(p.voters) != len(input.NodeIDs)
-		if input.Move.AddNodeID != 0 {
-			countMove(p.leader, nodesByID[input.Move.AddNodeID])
+		if len(voters) == 0 || slices.Contains(voters, nil) {
+			continue
 		}
-		m.addPartition(p)
+		*p = partition{Partition: input, leader: nodesByID[input.LeaderNodeID], isBusy: input.IsBlocked || input.Move != Move{}}
+		if p.ID != pb.SystemPartitionID {
+			p.weight = float64(max(p.Size, MinWeight))
+		}
+		p.enterCopyset(voters)
+		m.partitions = append(m.partitions, p)
+		m.meanLoad += p.weight * replicationFactor / float64(max(m.retainedCount, 1))
+		if input.Move != (Move{}) && p.hasQuorum() {
+			m.countMove(p, nodesByID[input.Move.AddNodeID])
+		}
 	}
 	return m
 }
@@ -86,67 +108,75 @@ func (m *model) addNodes(inputs []Node) map[uint64]*node {
 		}
 		n := &node{Node: input, zone: zones[input.Zone]}
 		nodesByID[n.ID] = n
-		m.nodes = append(m.nodes, n)
 		if !n.IsEvacuated {
 			m.retainedCount++
 		}
-		if n.isTarget() {
-			m.targets = append(m.targets, n)
+		if n.isLive() {
+			m.liveNodes = append(m.liveNodes, n)
+			if len(m.liveZones) <= maxSystemVoters && !slices.Contains(m.liveZones, n.zone) {
+				m.liveZones = append(m.liveZones, n.zone)
+			}
 		}
 	}
 	return nodesByID
 }
 
-func (m *model) addPartition(p *partition) {
-	m.partitions = append(m.partitions, p)
-	if p.isSystem() {
+// enterCopyset sorts voters, and does not keep the slice.
+func (p *partition) enterCopyset(voters []*node) {
+	slices.SortFunc(voters, func(a, b *node) int { return cmp.Compare(a.ID, b.ID) })
+	if p.ID == pb.SystemPartitionID {
+		p.copyset = &copyset{voters: slices.Clone(voters), isSystem: true}
 		return
 	}
-	p.weight = float64(max(p.Size, MinWeight))
-	m.meanLoad += p.weight * replicationFactor / float64(max(m.retainedCount, 1))
-	for _, n := range p.voters {
-		n.replicas = append(n.replicas, p)
-		n.load += p.weight
+	if index := slices.IndexFunc(voters[0].copysets, func(c *copyset) bool { return slices.Equal(c.voters, voters) }); index >= 0 {
+		p.copyset = voters[0].copysets[index]
+	} else {
+		p.copyset = &copyset{voters: slices.Clone(voters)}
+		for _, n := range voters {
+			n.copysets = append(n.copysets, p.copyset)
+		}
+	}
+	p.partitions = append(p.partitions, p)
+	for _, n := range voters {
+		n.load, n.hasPeers = n.load+p.weight, false
 	}
 }
 
-// countMove records that sender streams a snapshot to receiver. Either may be nil.
-func countMove(sender, receiver *node) {
-	if sender != nil {
-		sender.outgoingCount++
+func (p *partition) leaveCopyset() {
+	p.partitions = slices.DeleteFunc(p.partitions, func(other *partition) bool { return other == p })
+	for _, n := range p.voters {
+		n.load, n.hasPeers = n.load-p.weight, false
 	}
-	if receiver != nil {
-		receiver.incomingCount++
+}
+
+// countMove records a move of p, whose leader streams a snapshot to receiver unless that is nil.
+func (m *model) countMove(p *partition, receiver *node) {
+	m.movingCount++
+	if receiver == nil {
+		return
+	}
+	receiver.incomingCount++
+	if p.leader != nil {
+		p.leader.outgoingCount++
 	}
 }
 
 // move plans a move of p, and updates the model. Either node may be nil.
 func (m *model) move(p *partition, from, to *node, reason string) {
 	action := Action{PartitionID: p.ID, Reason: reason}
-	for _, n := range p.voters {
-		n.hasPeers = false
-	}
+	voters := slices.DeleteFunc(slices.Clone(p.voters), func(n *node) bool { return n == from })
 	if from != nil {
 		action.Move.RemoveNodeID = from.ID
-		p.voters = slices.DeleteFunc(p.voters, func(n *node) bool { return n == from })
-		from.replicas = slices.DeleteFunc(from.replicas, func(other *partition) bool { return other == p })
-		from.load -= p.weight
 	}
 	if to != nil {
-		action.Move.AddNodeID = to.ID
-		countMove(p.leader, to)
-		p.voters = append(p.voters, to)
-		if !p.isSystem() {
-			to.replicas = append(to.replicas, p)
-		}
-		to.load += p.weight
-		to.hasPeers = false
+		action.Move.AddNodeID, voters = to.ID, append(voters, to)
 	}
+	p.leaveCopyset()
+	p.enterCopyset(voters)
 	p.isBusy = true
+	m.countMove(p, to)
 	m.actions = append(m.actions, action)
 }
-
-func (n *node) isTarget() bool { return !n.IsDown && !n.IsEvacuated && !n.IsImpaired }
 
 func (m *model) canReceive(n *node) bool { return n.incomingCount < m.maxMoves }
 
@@ -155,26 +185,27 @@ func (m *model) canSend(p *partition) bool {
 	return !p.isBusy && (p.leader == nil || p.leader.outgoingCount < m.maxMoves)
 }
 
-// canBalance reports whether p can start an optional move.
-func (m *model) canBalance(p *partition) bool {
-	return m.canSend(p) && !p.IsPinned && p.isHealthy()
-}
+func (n *node) isLive() bool { return !n.IsDown && !n.IsEvacuated }
 
-// getPeers omits evacuated nodes, whose replicas are about to be replaced.
+// isTarget reports whether an optional action may choose n.
+func (n *node) isTarget() bool { return n.isLive() && !n.IsImpaired }
+
+// getPeers omits evacuated nodes, whose replicas are about to be replaced. A later change of the
+// model does not modify the result.
 func (n *node) getPeers() []peer {
 	if n.hasPeers {
 		return n.peers
 	}
-	n.peers, n.hasPeers = nil, true
-	for _, p := range n.replicas {
-		for _, other := range p.voters {
-			if other == n || other.IsEvacuated {
+	n.peers, n.hasPeers = make([]peer, 0, PeerLimit), true
+	for _, c := range n.copysets {
+		for _, other := range c.voters {
+			if other == n || other.IsEvacuated || len(c.partitions) == 0 {
 				continue
 			}
 			if index := n.findPeer(other); index >= 0 {
-				n.peers[index].sharedCount++
+				n.peers[index].sharedCount += len(c.partitions)
 			} else {
-				n.peers = append(n.peers, peer{other, 1})
+				n.peers = append(n.peers, peer{other, len(c.partitions)})
 			}
 		}
 	}
@@ -190,29 +221,26 @@ func (n *node) findPeer(other *node) int {
 	return -1
 }
 
-func (p *partition) isSystem() bool { return p.ID == pb.SystemPartitionID }
+func (c *copyset) hasVoter(n *node) bool { return slices.Contains(c.voters, n) }
 
-func (p *partition) hasVoter(n *node) bool { return slices.Contains(p.voters, n) }
-
-func (p *partition) isHealthy() bool {
-	return len(p.voters) >= replicationFactor && !slices.ContainsFunc(p.voters, func(n *node) bool { return n.IsDown || n.IsEvacuated })
+func (c *copyset) isHealthy() bool {
+	return len(c.voters) >= replicationFactor && !slices.ContainsFunc(c.voters, func(n *node) bool { return !n.isLive() })
 }
 
-func (p *partition) hasQuorum() bool {
+func (c *copyset) hasQuorum() bool {
 	upCount := 0
-	for _, n := range p.voters {
+	for _, n := range c.voters {
 		if !n.IsDown {
 			upCount++
 		}
 	}
-	return upCount > len(p.voters)/2
+	return upCount > len(c.voters)/2
 }
 
-// countZoneConflicts returns how many voters that stay, when from leaves, share a zone with n.
-func (p *partition) countZoneConflicts(from, n *node) int {
-	count := 0
-	for _, other := range p.voters {
-		if other != from && other != n && !other.IsEvacuated && other.zone == n.zone {
+// countVotersInZone counts the voters in zone that stay when from leaves.
+func (c *copyset) countVotersInZone(from *node, zone int) (count int) {
+	for _, other := range c.voters {
+		if other != from && !other.IsEvacuated && other.zone == zone {
 			count++
 		}
 	}
@@ -220,17 +248,14 @@ func (p *partition) countZoneConflicts(from, n *node) int {
 }
 
 // countNewPeers returns how many peers `to` gains by replacing from, and whether that takes any
-// node above PeerLimit.
-func (p *partition) countNewPeers(from, to *node) (count int, exceedsLimit bool) {
-	if p.isSystem() {
-		return 0, false
-	}
-	for _, other := range p.voters {
-		if other == from || other.IsEvacuated || to.findPeer(other) >= 0 {
+// node above peerLimit.
+func (c *copyset) countNewPeers(from, to *node, peerLimit int) (count int, exceedsLimit bool) {
+	for _, other := range c.voters {
+		if c.isSystem || other == from || other.IsEvacuated || other.findPeer(to) >= 0 {
 			continue
 		}
 		count++
-		exceedsLimit = exceedsLimit || len(other.getPeers()) >= PeerLimit
+		exceedsLimit = exceedsLimit || len(other.getPeers()) >= peerLimit
 	}
-	return count, exceedsLimit || count > 0 && len(to.getPeers())+count > PeerLimit
+	return count, exceedsLimit || count > 0 && len(to.getPeers())+count > peerLimit
 }

@@ -2,8 +2,8 @@
 // cluster's state: it has no clock, no I/O and no memory of earlier plans.
 //
 // In order of priority, a plan replaces the replicas of evacuated nodes and corrects voter counts,
-// separates zones, evens out bytes, reduces peer counts, and evens out leaders. Every optional
-// step strictly improves the measure that it addresses, so repeated planning reaches a fixed point.
+// separates zones, evens out bytes, and evens out leaders. Every optional step strictly improves
+// its own measure and worsens no earlier one, so repeated planning reaches a fixed point.
 package planner
 
 import "github.com/telwick/telwick/internal/pb"
@@ -13,8 +13,10 @@ const (
 	// maxSystemVoters lets the system partition survive two failures.
 	maxSystemVoters = 5
 	// PeerLimit bounds the number of nodes with which one node shares data partitions, and so its
-	// heartbeats and connections. Only a repair that has no other target exceeds it.
+	// heartbeats and connections. A repair exceeds it if it has no other target.
 	PeerLimit = 32
+	// relaxedPeerLimit replaces PeerLimit for a node that cannot be balanced otherwise.
+	relaxedPeerLimit = 40
 )
 
 // Node is the state of one node.
@@ -25,7 +27,7 @@ type Node struct {
 	IsDown bool
 	// IsEvacuated marks a node whose replicas must be replaced: it is draining, dead or lost.
 	IsEvacuated bool
-	// IsImpaired marks a node that must receive no replicas or leaders.
+	// IsImpaired marks a node that is a target only for a repair that has no other.
 	IsImpaired bool
 }
 
@@ -58,8 +60,8 @@ type State struct {
 	Partitions []Partition
 	// MaxMovesPerNode bounds the moves in progress that one node receives, and those that it sends.
 	MaxMovesPerNode int
-	// BalanceReplicas and BalanceLeaders enable the optional steps.
-	BalanceReplicas, BalanceLeaders bool
+	// IsBalancing enables the optional steps, which are all but repair.
+	IsBalancing bool
 }
 
 // Action is either a move or a leadership transfer.
@@ -76,12 +78,9 @@ type Action struct {
 func Plan(state State) []Action {
 	m := newModel(state)
 	m.planRepairs()
-	if state.BalanceReplicas {
+	if state.IsBalancing {
 		m.planZoneSeparation()
 		m.planByteBalance()
-		m.planPeerReduction()
-	}
-	if state.BalanceLeaders {
 		m.planLeaderBalance()
 	}
 	return m.actions

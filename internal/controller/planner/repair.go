@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 )
 
@@ -14,7 +15,7 @@ func (m *model) planRepairs() {
 			continue
 		}
 		priority := 2
-		if p.isSystem() {
+		if p.isSystem {
 			priority = 0
 		} else if len(p.voters) < replicationFactor || slices.ContainsFunc(p.voters, func(n *node) bool { return n.IsDown }) {
 			priority = 1
@@ -27,7 +28,7 @@ func (m *model) planRepairs() {
 }
 
 func (m *model) getVoterCount(p *partition) int {
-	if p.isSystem() {
+	if p.isSystem {
 		return countSystemVoters(m.retainedCount)
 	}
 	return replicationFactor
@@ -38,7 +39,7 @@ func (m *model) planRepair(p *partition) {
 		m.move(p, p.findSurplusVoter(), nil, "surplus voter")
 		return
 	}
-	if !m.canSend(p) {
+	if !m.canSend(p) || p.isDeferred {
 		return
 	}
 	from, reason := p.findEvacuatedVoter(), "evacuation"
@@ -47,6 +48,8 @@ func (m *model) planRepair(p *partition) {
 	}
 	if to := m.findTarget(p, from); to != nil && m.canReceive(to) {
 		m.move(p, from, to, reason)
+	} else {
+		p.isDeferred = true
 	}
 }
 
@@ -65,84 +68,90 @@ func (p *partition) findEvacuatedVoter() *node {
 // to a draining one, so that the voters that remain have a quorum.
 func (p *partition) findSurplusVoter() *node {
 	return slices.MaxFunc(p.voters, func(a, b *node) int {
-		return cmp.Or(compareBools(a.IsDown, b.IsDown), compareBools(a.IsEvacuated, b.IsEvacuated),
-			cmp.Compare(p.countZoneConflicts(nil, a), p.countZoneConflicts(nil, b)), cmp.Compare(a.load, b.load))
+		return cmp.Or(toInt(a.IsDown)-toInt(b.IsDown), toInt(a.IsEvacuated)-toInt(b.IsEvacuated),
+			cmp.Compare(p.countVotersInZone(a, a.zone), p.countVotersInZone(b, b.zone)), cmp.Compare(a.load, b.load))
 	})
 }
 
 // planZoneSeparation moves voters out of the zones that they share with other voters.
 func (m *model) planZoneSeparation() {
-	var zoneMembers []*node
-	for _, n := range m.targets {
-		// One zone more than a partition has voters always includes a zone without a conflict.
-		if len(zoneMembers) <= maxSystemVoters && !slices.ContainsFunc(zoneMembers, func(other *node) bool { return other.zone == n.zone }) {
-			zoneMembers = append(zoneMembers, n)
-		}
-	}
 	for _, p := range m.partitions {
-		if !m.canBalance(p) {
+		hasConflict := slices.ContainsFunc(p.voters, func(n *node) bool { return m.hasBetterZone(p, n, n) })
+		if !hasConflict || !m.canSend(p) || p.IsPinned || p.isDeferred || !p.isHealthy() {
 			continue
 		}
 		from := p.findSurplusVoter()
-		conflictCount := p.countZoneConflicts(from, from)
-		hasBetterZone := slices.ContainsFunc(zoneMembers, func(n *node) bool {
-			return p.countZoneConflicts(from, &node{zone: n.zone}) < conflictCount
-		})
-		if !hasBetterZone {
-			continue
-		}
-		if to := m.findTarget(p, from); to != nil && m.canReceive(to) && p.countZoneConflicts(from, to) < conflictCount {
+		if to := m.findTarget(p, from); to != nil && to.isTarget() && m.canReceive(to) && p.countVotersInZone(from, to.zone) < p.countVotersInZone(from, from.zone) {
 			m.move(p, from, to, "zone separation")
+		} else {
+			p.isDeferred = true
 		}
 	}
 }
 
-// targetCost ranks the nodes that could receive a replica. Its fields are in order of importance.
+// targetCost ranks the nodes that could receive a replica, first by penalty and then by load.
 type targetCost struct {
-	zoneConflictCount int
-	exceedsPeerLimit  bool
-	isFull            bool
-	newPeerCount      int
-	isBusy            bool
-	load              float64
+	penalty int
+	load    float64
 }
 
+// The terms of a penalty. Each outweighs all the later ones.
+const (
+	zoneConflictPenalty = 1 << 8
+	impairedPenalty     = 1 << 7
+	peerLimitPenalty    = 1 << 6
+	fullPenalty         = 1 << 5
+	newPeerPenalty      = 1 << 1
+	busyPenalty         = 1
+)
+
 func (c targetCost) isLess(other targetCost) bool {
-	return cmp.Or(cmp.Compare(c.zoneConflictCount, other.zoneConflictCount), compareBools(c.exceedsPeerLimit, other.exceedsPeerLimit),
-		compareBools(c.isFull, other.isFull), cmp.Compare(c.newPeerCount, other.newPeerCount),
-		compareBools(c.isBusy, other.isBusy), cmp.Compare(c.load, other.load)) < 0
+	return c.penalty < other.penalty || c.penalty == other.penalty && c.load < other.load
 }
 
 // findTarget returns the best node to replace from, or nil. The node may be busy: waiting for it
-// is cheaper than a second move.
-func (m *model) findTarget(p *partition, from *node) *node {
-	var best *node
-	var bestCost targetCost
-	for _, n := range m.targets {
-		if p.hasVoter(n) {
-			continue
-		}
-		cost := targetCost{zoneConflictCount: p.countZoneConflicts(from, n), isBusy: !m.canReceive(n), load: n.load}
-		cost.isFull = n.load+p.weight/2 > m.meanLoad*(1+loadTolerance/2)
+// is cheaper than a new peer or a second move.
+func (m *model) findTarget(p *partition, from *node) (best *node) {
+	bestCost := targetCost{penalty: math.MaxInt}
+	consider := func(n *node) {
+		cost := targetCost{load: n.load, penalty: p.countVotersInZone(from, n.zone)*zoneConflictPenalty + toInt(n.IsImpaired)*impairedPenalty +
+			toInt(n.load+p.weight/2 > m.meanLoad*(1+loadTolerance/2))*fullPenalty + toInt(!m.canReceive(n))*busyPenalty}
 		// The peer terms are the expensive ones, and only raise the cost.
-		if best != nil && !cost.isLess(bestCost) {
-			continue
+		if !cost.isLess(bestCost) || !n.isLive() || p.hasVoter(n) {
+			return
 		}
-		cost.newPeerCount, cost.exceedsPeerLimit = p.countNewPeers(from, n)
-		if best == nil || cost.isLess(bestCost) {
+		newPeerCount, exceedsLimit := p.countNewPeers(from, n, PeerLimit)
+		if cost.penalty += newPeerCount*newPeerPenalty + toInt(exceedsLimit)*peerLimitPenalty; cost.isLess(bestCost) {
 			best, bestCost = n, cost
+		}
+	}
+	stayingCount := 0
+	for _, voter := range p.voters {
+		if voter != from && !voter.IsEvacuated {
+			stayingCount++
+			for _, known := range voter.getPeers() {
+				consider(known.node)
+			}
+		}
+	}
+	// Any other node gains every voter that stays as a peer.
+	if bestCost.penalty%zoneConflictPenalty >= stayingCount*newPeerPenalty || p.isSystem || best == nil || m.hasBetterZone(p, from, best) {
+		for _, n := range m.liveNodes {
+			consider(n)
 		}
 	}
 	return best
 }
 
-// compareBools orders false before true.
-func compareBools(a, b bool) int {
-	switch {
-	case a == b:
-		return 0
-	case a:
+// hasBetterZone reports whether some zone has fewer of the voters that stay than the zone of n.
+func (m *model) hasBetterZone(p *partition, from, n *node) bool {
+	count := p.countVotersInZone(from, n.zone)
+	return count > 0 && slices.ContainsFunc(m.liveZones, func(zone int) bool { return p.countVotersInZone(from, zone) < count })
+}
+
+func toInt(value bool) int {
+	if value {
 		return 1
 	}
-	return -1
+	return 0
 }

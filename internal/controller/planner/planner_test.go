@@ -1,0 +1,215 @@
+package planner
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func TestInitialPlacementIsEvenAndSeparatesZones(t *testing.T) {
+	for _, nodeCount := range []int{3, 4, 5, 6, 9, 16, 96, 600} {
+		t.Run(fmt.Sprintf("nodes=%d", nodeCount), func(t *testing.T) {
+			var zones []string
+			if nodeCount%3 == 0 {
+				zones = []string{"a", "b", "c"}
+			}
+			s := newSimulation(1, nodeCount, 6*nodeCount, zones...)
+			assert.Equal(t, slices.Repeat([]float64{18}, nodeCount), s.listReplicaCounts())
+			assert.LessOrEqual(t, slices.Max(s.listLeaderCounts()), 7.0)
+			assert.GreaterOrEqual(t, slices.Min(s.listLeaderCounts()), 5.0)
+			assert.LessOrEqual(t, s.getMaxPeerCount(), 2*initialCopysetsPerNode)
+			assert.Len(t, s.Partitions[0].NodeIDs, countSystemVoters(nodeCount))
+			if zones != nil {
+				assert.Equal(t, 3, s.countZones())
+			}
+			for i := range s.Partitions {
+				s.Partitions[i].Size = 0
+			}
+			s.settle(t)
+			assert.Zero(t, s.moveCount, "moves in a new cluster")
+		})
+	}
+}
+
+// Founders that run different builds must agree, so this result must never change.
+func TestInitialPlacementIsStable(t *testing.T) {
+	nodes := []Node{{ID: 1, Zone: "a"}, {ID: 2, Zone: "b"}, {ID: 3, Zone: "c"}, {ID: 4, Zone: "a"}, {ID: 5}}
+	assert.Equal(t, "GOLDEN", fmt.Sprint(PlaceSystemPartition(nodes), PlacePartitions(nodes, 4)))
+}
+
+func TestLargeClusterGrowsAndLosesAZone(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(1, 667, 50_000, "a", "b", "c")
+	s.MaxMovesPerNode = 8
+	checkSettled := func(event string, maxMovedShare float64) {
+		s.settle(t)
+		s.log(t, event)
+		assert.Less(t, computeDeviation(s.listSizes()), 0.1, event)
+		assert.Less(t, computeDeviation(s.listLeaderCounts()), 0.15, event)
+		assert.LessOrEqual(t, s.getMaxPeerCount(), relaxedPeerLimit, event)
+		assert.Less(t, s.movedSize/s.getTotalSize(), maxMovedShare, event)
+		assert.Zero(t, s.countEvacuatedReplicas(), event)
+	}
+	checkSettled("founding", 0.01)
+	// Each event must move a third of the bytes.
+	s.addNodes(333)
+	checkSettled("growth by half to 1,000 nodes", 0.36)
+	assert.Equal(t, 3, s.countZones())
+	s.destroyZone("a")
+	checkSettled("loss of a zone", 0.37)
+	assert.Equal(t, 2, s.countZones())
+}
+
+func TestPeerCountsStayBoundedWhileNodesAreReplaced(t *testing.T) {
+	t.Parallel()
+	s := newSimulation(1, 60, 1200, "a", "b", "c")
+	s.MaxMovesPerNode = 8
+	for nodeID := uint64(1); nodeID <= 90; nodeID++ {
+		s.destroyNode(nodeID)
+		s.settle(t)
+		s.addNodes(1)
+		s.settle(t)
+		require.LessOrEqual(t, s.getMaxPeerCount(), PeerLimit+2, "after replacing node %d", nodeID)
+		require.Less(t, computeDeviation(s.listSizes()), 0.1, "after replacing node %d", nodeID)
+	}
+	assert.Equal(t, 3, s.countZones())
+}
+
+func TestNewZoneReceivesOneReplicaOfEachPartition(t *testing.T) {
+	s := newSimulation(1, 8, 200, "a", "b")
+	s.zones = []string{"c"}
+	s.addNodes(4)
+	s.settle(t)
+	assert.Equal(t, 3, s.countZones())
+	assert.Less(t, computeDeviation(s.listSizes()), 0.1)
+}
+
+func TestRepairRunsWithoutTheBalancerAndWaitsForEvacuation(t *testing.T) {
+	s := newSimulation(1, 6, 36)
+	s.IsBalancing = false
+	s.addNodes(1)
+	s.getNode(1).IsDown = true
+	s.settle(t)
+	assert.Zero(t, s.moveCount+s.transferCount)
+
+	s.destroyNode(1)
+	expectedCount := s.countEvacuatedReplicas()
+	s.settle(t)
+	assert.Equal(t, expectedCount, s.moveCount)
+	assert.Zero(t, s.countEvacuatedReplicas())
+}
+
+func TestRepairNeedsAQuorumAndATarget(t *testing.T) {
+	s := newSimulation(1, 3, 6)
+	s.destroyNode(1)
+	assert.Empty(t, Plan(State{Nodes: s.Nodes, Partitions: s.Partitions, MaxMovesPerNode: 2}), "no target")
+	s.addNodes(1)
+	s.getNode(2).IsDown = true
+	assert.Empty(t, Plan(s.State), "no quorum")
+}
+
+func TestRepairUsesAnImpairedNodeOnlyIfThereIsNoOther(t *testing.T) {
+	s := newSimulation(1, 3, 6)
+	s.addNodes(2)
+	s.destroyNode(1)
+	s.getNode(4).IsImpaired = true
+	s.settle(t)
+	assert.Equal(t, []float64{6, 6, 0, 6}, s.listReplicaCounts())
+	s.destroyNode(2)
+	s.settle(t)
+	assert.Equal(t, []float64{6, 6, 6}, s.listReplicaCounts())
+}
+
+func TestVoterCountsAreCorrected(t *testing.T) {
+	s := newSimulation(1, 4, 2)
+	s.Partitions[1].NodeIDs, s.Partitions[2].NodeIDs = []uint64{2}, []uint64{1, 2, 3, 4}
+	s.settle(t)
+	for _, p := range s.Partitions {
+		assert.Len(t, p.NodeIDs, 3, "partition %d", p.ID)
+	}
+	s.addNodes(1)
+	s.settle(t)
+	assert.Len(t, s.Partitions[0].NodeIDs, 5)
+	s.destroyNode(1)
+	s.settle(t)
+	assert.Len(t, s.Partitions[0].NodeIDs, 3)
+	assert.Zero(t, s.countEvacuatedReplicas())
+}
+
+func TestPinnedPartitionsAreRepairedButNotBalanced(t *testing.T) {
+	s := newSimulation(1, 3, 18)
+	for i := range s.Partitions {
+		s.Partitions[i].IsPinned = true
+	}
+	s.addNodes(1)
+	s.settle(t)
+	assert.Zero(t, s.moveCount)
+	s.getNode(1).IsEvacuated = true
+	s.settle(t)
+	assert.Zero(t, s.countEvacuatedReplicas())
+}
+
+func TestHotPartitionsGetSeparateLeaders(t *testing.T) {
+	s := newSimulation(1, 3, 18)
+	hot := s.Partitions[1:4]
+	for i := range hot {
+		hot[i].LeaderNodeID, hot[i].ScanRate = 1, 1e6
+	}
+	s.settle(t)
+	assert.ElementsMatch(t, []uint64{1, 2, 3}, []uint64{hot[0].LeaderNodeID, hot[1].LeaderNodeID, hot[2].LeaderNodeID})
+}
+
+func TestNoiseInSizesDoesNotKeepReplicasMoving(t *testing.T) {
+	s := newSimulation(1, 30, 600)
+	s.addNodes(15)
+	s.settle(t)
+	sizes := slices.Clone(s.Partitions)
+	moveCount := 0
+	for round := range 60 {
+		for i := range s.Partitions {
+			s.Partitions[i].Size = uint64(float64(sizes[i].Size) * (0.97 + 0.06*s.random.Float64()))
+		}
+		if s.settle(t); round >= 30 {
+			moveCount += s.moveCount
+		}
+	}
+	assert.LessOrEqual(t, moveCount, 3, "moves in the last 30 rounds")
+}
+
+func TestAnyClusterSettlesWithEveryReplicaOnALiveNode(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		zones := rapid.SliceOfN(rapid.SampledFrom([]string{"", "a", "b", "c", "d"}), 0, 6).Draw(t, "zones")
+		s := newSimulation(rapid.Uint64().Draw(t, "seed"), rapid.IntRange(4, 20).Draw(t, "nodes"), rapid.IntRange(1, 100).Draw(t, "partitions"), zones...)
+		for i := range s.Partitions {
+			s.Partitions[i].Size >>= s.random.UintN(rapid.SampledFrom([]uint{1, 4, 30}).Draw(t, "skew"))
+		}
+		s.addNodes(rapid.IntRange(0, 10).Draw(t, "added"))
+		s.destroyNode(1)
+		s.settle(t)
+		require.Zero(t, s.countEvacuatedReplicas())
+		for _, p := range s.getDataPartitions() {
+			require.Len(t, p.NodeIDs, replicationFactor)
+		}
+	})
+}
+
+func BenchmarkPlan(b *testing.B) {
+	s := newSimulation(1, 1000, 50_000, "a", "b", "c")
+	s.settle(b)
+	run := func(b *testing.B) {
+		for b.Loop() {
+			Plan(s.State)
+		}
+	}
+	b.Run("settled", run)
+	s.destroyZone("a")
+	s.electLeaders()
+	b.Run("zone-lost", run)
+	s = newSimulation(1, 667, 50_000, "a", "b", "c")
+	s.addNodes(333)
+	b.Run("growing", run)
+}
