@@ -32,9 +32,8 @@ import (
 // callTimeout bounds a small request between nodes.
 const callTimeout = 3 * time.Second
 
-// ErrIdentityLost reports that the cluster has declared this node lost, or that its identity file is
-// damaged. Its data must not be used again.
-var ErrIdentityLost = errors.New("this node's identity is lost")
+// ErrIdentityLost reports that the cluster has declared this node lost. Its data must not be used again.
+var ErrIdentityLost = errors.New("this node's identity was declared lost")
 
 // Config configures a Member.
 type Config struct {

@@ -3,7 +3,6 @@ package cluster
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"time"
@@ -31,8 +30,6 @@ func (m *Member) loadState() error {
 	if errors.Is(err, fs.ErrNotExist) {
 		state.StoreId = rand.Uint64()
 		err = m.createIdentityFile(state)
-	} else if errors.Is(err, errDamagedFile) {
-		err = fmt.Errorf("%w: %w", ErrIdentityLost, err)
 	}
 	m.state.Store(state)
 	return err

@@ -38,7 +38,7 @@ func TestInitialPlacementIsEvenAndSeparatesZones(t *testing.T) {
 // Founders that run different builds must agree, so this result must never change.
 func TestInitialPlacementIsStable(t *testing.T) {
 	nodes := []Node{{ID: 1, Zone: "a"}, {ID: 2, Zone: "b"}, {ID: 3, Zone: "c"}, {ID: 4, Zone: "a"}, {ID: 5}}
-	assert.Equal(t, "GOLDEN", fmt.Sprint(PlaceSystemPartition(nodes), PlacePartitions(nodes, 4)))
+	assert.Equal(t, "[1 2 3 5 4] [[4 5 2] [3 1 5] [2 3 4] [1 2 3]]", fmt.Sprint(PlaceSystemPartition(nodes), PlacePartitions(nodes, 4)))
 }
 
 func TestLargeClusterGrowsAndLosesAZone(t *testing.T) {
