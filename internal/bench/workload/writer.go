@@ -8,14 +8,20 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/checker"
 	"github.com/telwick/telwick/internal/limits"
 	"github.com/telwick/telwick/internal/photo"
 )
 
-// maxInFlight bounds the open-loop writes of one writer, and separately its reads.
-const maxInFlight = 8192
+const (
+	// maxInFlight bounds the open-loop writes of one writer, and separately its reads.
+	maxInFlight = 8192
+	// minUnsentDelay separates a backlog from the operations that became due as the phase ended.
+	minUnsentDelay = 10 * time.Millisecond
+)
 
 // writer loads, changes and reads the keys of one shard.
 type writer struct {
@@ -80,22 +86,16 @@ func runOpenLoop(stop context.Context, rate float64, operate func(scheduled time
 	drawGap := func() time.Duration { return time.Duration(rand.ExpFloat64() / rate * float64(time.Second)) }
 	var group sync.WaitGroup
 	defer group.Wait()
-	slots := make(chan struct{}, maxInFlight)
+	slots := semaphore.NewWeighted(maxInFlight)
 	next := time.Now().Add(drawGap())
-	for sleepUntil(stop, next) {
-		select {
-		case slots <- struct{}{}:
-		case <-stop.Done():
-			continue
-		}
+	for ; sleepUntil(stop, next) && slots.Acquire(stop, 1) == nil; next = next.Add(drawGap()) {
 		scheduled := next
 		group.Go(func() {
+			defer slots.Release(1)
 			operate(scheduled)
-			<-slots
 		})
-		next = next.Add(drawGap())
 	}
-	for now := time.Now(); len(slots) > maxInFlight/2 && next.Before(now); next = next.Add(drawGap()) {
+	for now := time.Now(); now.Sub(next) > minUnsentDelay; next = next.Add(drawGap()) {
 		unsent.Record(now.Sub(next))
 	}
 	return unsent

@@ -1,0 +1,94 @@
+package bench
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spf13/pflag"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/bench/workload"
+	"github.com/telwick/telwick/internal/checker"
+)
+
+func parseConfig(t *testing.T, commandLine string) *Config {
+	config, flags := &Config{}, pflag.NewFlagSet("bench", pflag.ContinueOnError)
+	config.AddFlags(flags)
+	flags.String("memory-limit", "", "")
+	require.NoError(t, flags.Parse(strings.Fields(commandLine)))
+	require.NoError(t, config.ApplyProfile(flags))
+	return config
+}
+
+func TestEveryProfileIsValid(t *testing.T) {
+	for name := range profiles {
+		assert.NoError(t, parseConfig(t, "--profile "+name).Validate(), name)
+	}
+}
+
+func TestPacedProfileKeepsItsRatiosWhenResized(t *testing.T) {
+	config := parseConfig(t, "--profile paced --nodes 20 --scan-duration 160s")
+	config.resolve()
+	assert.Equal(t, 20*463*160, config.KeyCount)
+	assert.InDelta(t, 10_000, config.WriteRate, 0)
+	assert.Equal(t, 2*time.Second, config.ChangeInterval)
+}
+
+func TestValidateNamesTheInvalidFlag(t *testing.T) {
+	for commandLine, expected := range map[string]string{
+		"--keys 0": "--keys", "--zipf 1": "--zipf", "--nodes 2": "--nodes", "--faults fire": `"fire"`, "--write-rate NaN": "--write-rate",
+		"--delete-share 0.6": "shares", "--jobs -1": "negative", "--duration 0s": "--duration",
+	} {
+		assert.ErrorContains(t, parseConfig(t, commandLine).Validate(), expected, commandLine)
+	}
+}
+
+func TestGates(t *testing.T) {
+	slowWrites := func(m *measurement) { m.WriteLatency.Record(11 * time.Millisecond) }
+	failedWrite := func(m *measurement) { m.UnknownWrites++ }
+	for name, testCase := range map[string]struct {
+		flags        string
+		probeP99     float64
+		alter        func(*measurement)
+		expectedGate string
+		isPass       bool
+	}{
+		"good run":                  {"", 1, func(*measurement) {}, gateMet, true},
+		"slow writes":               {"", 1, slowWrites, gateMissed, false},
+		"slow writes, slow machine": {"", 6, slowWrites, gateInconclusive, true},
+		"slow writes under faults":  {"--external-faults", 1, slowWrites, gateDisabled, true},
+		"failed write":              {"", 1, failedWrite, gateMet, false},
+		"failed write under faults": {"--faults kill", 1, failedWrite, gateDisabled, true},
+		"retry storm":               {"", 1, func(m *measurement) { m.scanners.PageRequests = 106 }, gateMet, false},
+		"violation under faults": {"--faults kill", 6, func(m *measurement) {
+			m.Findings.Counts = map[checker.Rule]int64{checker.Missed: 1}
+		}, gateDisabled, false},
+	} {
+		nightly := &measurement{duration: time.Second}
+		nightly.servers.CPUSeconds, nightly.scanners = 2, workload.Counters{Records: 1000, Pages: 100, PageRequests: 104, CPUSeconds: 3}
+		testCase.alter(nightly)
+		report := &Report{Parameters: *parseConfig(t, "--profile paced "+testCase.flags), Probe: Latency{P99: testCase.probeP99}}
+		report.fill(&measurement{}, nightly, &workload.Result{})
+		assert.Equal(t, testCase.expectedGate, report.LatencyGate, name)
+		assert.Equal(t, testCase.isPass, report.HasPassed, name)
+		assert.Equal(t, [2]float64{500, 200}, [2]float64{report.RecordsPerServerCPUSecond, report.RecordsPerTotalCPUSecond})
+	}
+}
+
+func TestUsageMeterKeepsTheUseOfEndedProcesses(t *testing.T) {
+	current := map[string]Usage{"first": {CPUSeconds: 5, ResidentSize: 900}}
+	meter := newUsageMeter(func(context.Context) map[string]Usage { return current })
+	meter.sample(t.Context())
+	meter.resetPeak()
+	current = map[string]Usage{"restarted": {CPUSeconds: 1, ResidentSize: 100}}
+	assert.Equal(t, Usage{CPUSeconds: 6, ResidentSize: 100}, meter.sample(t.Context()))
+}
+
+func TestDivideCPUsUsesOnlyAllowedOnes(t *testing.T) {
+	expected := Placement{serverCPUs: [][]uint64{{4}, {5}, {9}}, WriterCPUs: []uint64{10}, ScannerCPUs: []uint64{11, 12}}
+	assert.Equal(t, expected, divideCPUs([]uint64{4, 5, 9, 10, 11, 12}, 3, 1))
+	assert.False(t, divideCPUs([]uint64{0, 1}, 3, 1).IsPinned())
+}

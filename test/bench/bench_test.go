@@ -1,0 +1,78 @@
+package bench
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/bench"
+	"github.com/telwick/telwick/internal/localcluster"
+)
+
+func TestBench(t *testing.T) {
+	binary, err := localcluster.BuildBinary(t.TempDir())
+	require.NoError(t, err)
+	t.Run("quick profile", func(t *testing.T) { testQuickProfile(t, binary) })
+	t.Run("workers on an existing cluster", func(t *testing.T) { testExistingCluster(t, binary) })
+}
+
+func runNightly(t *testing.T, binary string, expectedExitCode int, arguments string) bench.Report {
+	command := exec.CommandContext(t.Context(), binary, append([]string{"bench", "nightly", "--json", "--directory", t.TempDir()}, strings.Fields(arguments)...)...)
+	var log bytes.Buffer
+	command.Stderr = &log
+	output, err := command.Output()
+	require.Equal(t, expectedExitCode, command.ProcessState.ExitCode(), "%v\n%s\n%s", err, &log, output)
+	var report bench.Report
+	require.NoError(t, json.Unmarshal(output, &report))
+	assert.Zero(t, report.ViolationCount, "%v", report.ViolationExamples)
+	assert.Positive(t, report.RecordsPerServerCPUSecond)
+	return report
+}
+
+func testQuickProfile(t *testing.T, binary string) {
+	report := runNightly(t, binary, 0, "")
+	assert.GreaterOrEqual(t, report.PassCount, int64(40))
+	assert.Greater(t, report.RecordCount, int64(39*report.Parameters.KeyCount))
+	assert.Greater(t, report.AuditedKeyCount, int64(report.Parameters.KeyCount))
+	assert.Equal(t, map[string]int{"kill": 1}, report.Faults)
+	assert.Positive(t, report.Moves)
+	assert.Positive(t, report.Splits)
+}
+
+func testExistingCluster(t *testing.T, binary string) {
+	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Binary: binary, NodeCount: 4, Directory: t.TempDir()})
+	require.NoError(t, err)
+	defer cluster.Close()
+	require.NoError(t, cluster.NewCommand(t.Context(), "put", "photo/mine", "kept").Run())
+	startWorkers := func() string { return startWorker(t, cluster) + "," + startWorker(t, cluster) }
+	common := "--jobs 3 --scan-duration 0s --duration 2s --stagger 0s --write-only-duration 0s --endpoints " + strings.Join(cluster.Endpoints(), ",")
+
+	report := runNightly(t, binary, 0, common+" --keys 9000 --external-faults --deleted-keys 500 --writers "+startWorkers()+" --scanners "+startWorkers())
+	assert.Equal(t, 4, report.Parameters.NodeCount)
+	assert.Greater(t, report.AuditedKeyCount, int64(9000))
+
+	// A smaller run must not see the records of the first. No run can meet its gate.
+	report = runNightly(t, binary, 1, common+" --keys 2000 --max-requests-per-page 0.5")
+	assert.Contains(t, report.FailedGates[0], "--max-requests-per-page")
+
+	value, err := cluster.NewCommand(t.Context(), "get", "photo/mine").Output()
+	require.NoError(t, err)
+	assert.Equal(t, "kept", string(value))
+}
+
+func startWorker(t *testing.T, cluster *localcluster.Cluster) (address string) {
+	command := cluster.NewCommand(t.Context(), "bench", "worker")
+	output, err := command.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	t.Cleanup(func() { _ = command.Wait() })
+	line, err := bufio.NewReader(output).ReadString('\n')
+	require.NoError(t, err)
+	return strings.TrimSpace(line)
+}

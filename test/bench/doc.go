@@ -1,0 +1,2 @@
+// Package bench tests `telwick bench` on real processes.
+package bench
