@@ -36,6 +36,7 @@ CSV file needs a header with a key and a value column. The last line of a repeat
 	command.Flags().BoolVar(&options.AllowPartial, "allow-partial", false, "import the intact files of an unfinished or damaged export, and list the missing intervals")
 	command.Flags().StringVar(&options.CheckpointPath, "checkpoint", "", "`FILE` that records progress (default in the user's cache directory)")
 	addWorkersFlag(command, &options.Workers, client.DefaultWorkers)
+	addRateFlag(command, &options.MaxRate)
 	addCheckpointAgeFlag(command, &options.MaxCheckpointAge)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		options.Key, options.Prefix, options.Progress = []byte(*key), []byte(*prefix), command.ErrOrStderr()

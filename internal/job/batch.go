@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	"github.com/telwick/telwick/client"
 )
 
@@ -11,14 +13,12 @@ import (
 type batch struct {
 	mutations []client.Mutation
 	data      []byte
+	maxCount  int
 }
-
-// newBatch returns a batch that is full at size bytes.
-func newBatch(size int) *batch { return &batch{data: make([]byte, 0, size)} }
 
 // canAdd reports whether a record fits. An empty batch admits any record.
 func (b *batch) canAdd(key, value []byte) bool {
-	return len(b.mutations) == 0 || len(b.mutations) < client.MaxBatchMutations && len(b.data)+len(key)+len(value) <= cap(b.data)
+	return len(b.mutations) == 0 || len(b.mutations) < b.maxCount && len(b.data)+len(key)+len(value) <= cap(b.data)
 }
 
 // add copies mutation into the batch.
@@ -41,10 +41,28 @@ type WriteCounts struct {
 // batchWriter writes batches and counts their mutations. It is safe for concurrent use.
 type batchWriter struct {
 	cluster                   *client.Client
+	limiter                   *rate.Limiter
 	written, deleted, skipped atomic.Int64
 }
 
+// newBatchWriter returns a writer of at most maxRate mutations a second, or of any rate if it is 0.
+func newBatchWriter(cluster *client.Client, maxRate float64) *batchWriter {
+	if maxRate == 0 {
+		return &batchWriter{cluster: cluster, limiter: rate.NewLimiter(rate.Inf, client.MaxBatchMutations)}
+	}
+	// Batches of a tenth of a second keep the checkpoint close to the writes.
+	return &batchWriter{cluster: cluster, limiter: rate.NewLimiter(rate.Limit(maxRate), int(min(max(maxRate/10, 1), client.MaxBatchMutations)))}
+}
+
+// newBatch returns a batch that is full at size bytes, or at the burst of the rate limit.
+func (w *batchWriter) newBatch(size int) *batch {
+	return &batch{data: make([]byte, 0, size), maxCount: w.limiter.Burst()}
+}
+
 func (w *batchWriter) write(ctx context.Context, mutations []client.Mutation) error {
+	if err := w.limiter.WaitN(ctx, len(mutations)); err != nil {
+		return err
+	}
 	result, err := w.cluster.Batch(ctx, mutations)
 	if err != nil {
 		return err

@@ -49,7 +49,7 @@ func Copy(ctx context.Context, source, destination *client.Client, options CopyO
 	meter := progress.Start(options.Progress, "copy", scan.Checkpoint.Progress())
 	defer meter.Stop()
 	remaining := newRemainingSet(checkpoint)
-	writer := &batchWriter{cluster: destination}
+	writer := newBatchWriter(destination, 0)
 	copyErr, saveErr := runWithCheckpoints(ctx, func(ctx context.Context) error {
 		return source.ScanParallel(ctx, scan, func(ctx context.Context, sourcePage *client.Page) error {
 			if err := copyPage(ctx, sourcePage, writer, options.Delete); err != nil {

@@ -27,6 +27,8 @@ type ImportOptions struct {
 	// AllowPartial imports the intact files of an unfinished or damaged export.
 	AllowPartial bool
 	Workers      int
+	// MaxRate is in records per second. Zero means no limit.
+	MaxRate float64
 	// CheckpointPath defaults to a file in the user's cache directory. A finished import removes it.
 	CheckpointPath   string
 	MaxCheckpointAge time.Duration

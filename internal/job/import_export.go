@@ -44,7 +44,7 @@ func ImportExport(ctx context.Context, cluster *client.Client, export *archive.E
 	rand.Shuffle(len(parts), func(i, j int) { parts[i], parts[j] = parts[j], parts[i] })
 
 	r := &restorer{
-		export: export, options: options, writer: batchWriter{cluster: cluster}, remaining: newRemainingSet(&checkpoint.checkpointFile),
+		export: export, options: options, writer: newBatchWriter(cluster, options.MaxRate), remaining: newRemainingSet(&checkpoint.checkpointFile),
 		meter: progress.Start(options.Progress, "import", checkpoint.Scan.Progress()),
 	}
 	defer r.meter.Stop()
@@ -82,7 +82,7 @@ func findIntactFiles(ctx context.Context, export *archive.Export, unread *positi
 type restorer struct {
 	export    *archive.Export
 	options   ImportOptions
-	writer    batchWriter
+	writer    *batchWriter
 	remaining *remainingSet
 	meter     *progress.Meter
 	// freeBatches bounds the batches that are being filled or written.
@@ -94,7 +94,7 @@ func (r *restorer) restoreParts(ctx context.Context, parts []position.Interval) 
 	workerCount := r.options.getWorkerCount()
 	r.freeBatches = make(chan *batch, 4*workerCount)
 	for range cap(r.freeBatches) {
-		r.freeBatches <- newBatch(restoreBatchSize)
+		r.freeBatches <- r.writer.newBatch(restoreBatchSize)
 	}
 	r.tasks, ctx = errgroup.WithContext(ctx)
 	r.tasks.Go(func() error {

@@ -27,7 +27,7 @@ const textBatchSize = 2 << 20
 // A regular *os.File is checked completely before the first write, and its import resumes. Any
 // other source is read once, so an error in it can follow writes.
 func ImportText(ctx context.Context, cluster *client.Client, source io.Reader, options ImportOptions) (ImportResult, error) {
-	importer := &textImporter{options: options, writer: batchWriter{cluster: cluster}}
+	importer := &textImporter{options: options, writer: newBatchWriter(cluster, options.MaxRate)}
 	if file, ok := source.(*os.File); ok && file != os.Stdin {
 		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
 			return importer.importFile(ctx, file, info)
@@ -54,7 +54,7 @@ func ImportText(ctx context.Context, cluster *client.Client, source io.Reader, o
 // which it shares a key.
 type textImporter struct {
 	options ImportOptions
-	writer  batchWriter
+	writer  *batchWriter
 	meter   *progress.Meter
 	// totalCount is the number of records in the input, or 0 if that is unknown.
 	totalCount int64
@@ -166,7 +166,7 @@ func (t *textImporter) writeRecords(ctx context.Context, source io.Reader) error
 
 func (t *textImporter) takeBatch() *textBatch {
 	if len(t.free) == 0 {
-		return &textBatch{batch: newBatch(textBatchSize), indexes: map[uint64]int{}, result: make(chan error, 1)}
+		return &textBatch{batch: t.writer.newBatch(textBatchSize), indexes: map[uint64]int{}, result: make(chan error, 1)}
 	}
 	taken := t.free[len(t.free)-1]
 	t.free = t.free[:len(t.free)-1]
@@ -191,7 +191,7 @@ func (t *textImporter) startBatch(ctx context.Context, pending *textBatch, endCo
 	for waitCount > max(len(t.inFlight)+1-t.options.getWorkerCount(), 0) && !pending.sharesKey(t.inFlight[waitCount-1]) {
 		waitCount--
 	}
-	for range waitCount {
+	for ; waitCount > 0 || len(t.inFlight) > 0 && len(t.inFlight[0].result) > 0; waitCount-- {
 		if err := t.waitForOldest(); err != nil {
 			return err
 		}

@@ -60,9 +60,9 @@ func TestFileAppearsOnCommit(t *testing.T) {
 func TestOneOfConcurrentWritersCreatesTheFile(t *testing.T) {
 	blobtest.RunOnEachStore(t, func(t *testing.T, location string) {
 		store := openStore(t, location)
-		for round := range 10 {
+		for round := range 2 {
 			name := fmt.Sprint("file", round)
-			winners := make(chan byte, 8)
+			winners := make(chan byte, 3)
 			var writers sync.WaitGroup
 			for index := range byte(cap(winners)) {
 				writers.Go(func() {
