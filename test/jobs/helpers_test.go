@@ -39,7 +39,7 @@ func TestMain(m *testing.M) {
 	defer os.RemoveAll(directory)
 	// Imports keep their checkpoints in the cache directory, on Linux and on macOS.
 	for _, name := range []string{"XDG_CACHE_HOME", "HOME"} {
-		os.Setenv(name, directory)
+		os.Setenv(name, filepath.Join(directory, "home"))
 	}
 	blobtest.IsolateCredentials()
 	m.Run()
