@@ -24,7 +24,7 @@ const (
 
 func (e *Engine) buildDatabaseOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:         errorfs.Wrap(e.options.FS, errorfs.InjectorFunc(e.admitOperation)),
+		FS:         absorbingFS{errorfs.Wrap(e.options.FS, errorfs.InjectorFunc(e.admitOperation)), e},
 		DisableWAL: true,
 		// Pebble charges memtables to the cache. The other half is for block indexes and buffers.
 		CacheSize:                   max(e.options.MemorySize/2, 3*minMemtableSize),
@@ -37,6 +37,9 @@ func (e *Engine) buildDatabaseOptions() *pebble.Options {
 		EventListener:               e.buildEventListener(),
 	}
 	options.Experimental.FileCacheShards = 1
+	// With one compaction at a time, the default scheduler's timer has nothing to grant, and a failed
+	// Open would leak its goroutine.
+	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	// Scans must not trigger compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.TargetFileSizes[0] = 8 << 20
@@ -49,6 +52,11 @@ func (e *Engine) buildDatabaseOptions() *pebble.Options {
 func (e *Engine) openDatabase() (err error) {
 	e.health.changed = make(chan struct{}, 1)
 	e.db, err = pebble.Open(e.options.FS.PathJoin(e.options.Directory, "pebble"), e.buildDatabaseOptions())
+	if failure := e.checkUsable(); failure != nil && err == nil {
+		return errors.Join(failure, e.db.Close())
+	} else if failure != nil {
+		return failure
+	}
 	return err
 }
 

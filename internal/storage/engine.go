@@ -187,7 +187,10 @@ func (e *Engine) Flush() error {
 	if err := e.checkUsable(); err != nil {
 		return err
 	}
+	// AsyncFlush can wait for an earlier flush while it holds the mutex that commits need.
+	release := acquireLock(e.commitLock)
 	flushed, err := e.db.AsyncFlush()
+	release()
 	if err != nil {
 		return fmt.Errorf("flush: %w", err)
 	}

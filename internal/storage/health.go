@@ -2,8 +2,8 @@ package storage
 
 import (
 	"fmt"
-	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -14,6 +14,8 @@ import (
 const (
 	// maxFlushFailures is the number of consecutive failed flushes that fails the engine.
 	maxFlushFailures = 10
+	// backgroundRetryDelay follows each failure of Pebble's background work.
+	backgroundRetryDelay = 100 * time.Millisecond
 	// tableWritesPerSlice is about a quarter of a millisecond of a flush or a compaction.
 	tableWritesPerSlice = 8
 )
@@ -25,6 +27,7 @@ type health struct {
 	sublevelCount                               atomic.Int32
 	flushFailureCount                           atomic.Int32
 	tableWriteCount                             atomic.Uint32
+	hasBackgroundError                          atomic.Bool
 	failure                                     atomic.Pointer[error]
 	// changed wakes monitorHealth after a flush or a compaction.
 	changed chan struct{}
@@ -57,6 +60,12 @@ func (e *Engine) fail(err error) {
 
 // admitOperation precedes each file operation of Pebble.
 func (e *Engine) admitOperation(operation errorfs.Op) error {
+	// Pebble retries failed flushes, compactions and table statistics at once. Each of them soon
+	// creates or reads a table, with no lock held.
+	isTableAccess := operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpOpen || operation.Kind == errorfs.OpFileReadAt
+	if isTableAccess && isTablePath(operation.Path) && e.health.hasBackgroundError.Load() && e.health.hasBackgroundError.Swap(false) {
+		time.Sleep(backgroundRetryDelay)
+	}
 	if operation.Kind.ReadOrWrite() == errorfs.OpIsRead || operation.Kind == errorfs.OpFileClose {
 		return nil
 	}
@@ -65,7 +74,7 @@ func (e *Engine) admitOperation(operation errorfs.Op) error {
 		return *failure
 	}
 	// Pebble has no hook that paces both flushes and compactions, but holds no lock in these writes.
-	isTableWrite := operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, ".sst")
+	isTableWrite := operation.Kind == errorfs.OpFileWrite && isTablePath(operation.Path)
 	if isTableWrite && e.options.Scheduler != nil && e.health.tableWriteCount.Add(1)%tableWritesPerSlice == 0 {
 		// An error means shutdown, and the write then proceeds at once.
 		_ = e.options.Scheduler.Yield(e.ctx, admission.ClassCompaction)
@@ -106,6 +115,7 @@ func (e *Engine) buildEventListener() *pebble.EventListener {
 			h.signalChange()
 		},
 		BackgroundError: func(err error) {
+			h.hasBackgroundError.Store(true)
 			if h.failure.Load() == nil {
 				e.options.Logger.Warn("storage background work failed", "error", err)
 			}
