@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"errors"
 
 	"github.com/telwick/telwick/internal/pb"
 	"github.com/telwick/telwick/internal/replica"
@@ -9,11 +10,17 @@ import (
 	"github.com/telwick/telwick/internal/wire"
 )
 
+// errReplicaIsCurrent reports a replica that needs no snapshot. A leader that has truncated the
+// entries after the replica's match index has no other way to learn that.
+var errReplicaIsCurrent = errors.New("the replica has already applied the snapshot's index")
+
 func (n *Node) serveSnapshot(ctx context.Context, conn *wire.Conn) {
 	stream := n.newSnapshotStream(conn)
 	defer stream.close()
 	reply := &pb.SnapshotReply{}
-	if err := n.receiveSnapshot(ctx, stream); err != nil {
+	if err := n.receiveSnapshot(ctx, stream); errors.Is(err, errReplicaIsCurrent) {
+		reply.IsCurrent = true
+	} else if err != nil {
 		n.config.Logger.Debug("snapshot not installed", "from", conn.Remote().GetNodeId(), "error", err)
 		reply.Error = pb.ToError(err)
 	}
@@ -86,10 +93,14 @@ func (n *Node) checkSnapshot(state *replica.State) error {
 			return refuse("overlaps a snapshot of", partitionID)
 		}
 	}
-	if g := n.groups.findGroup(descriptor.PartitionId); g != nil && !g.isReplaceableBy(state) {
+	switch g := n.groups.findGroup(descriptor.PartitionId); {
+	case g == nil || g.isReplaceableBy(state):
+		return nil
+	case !g.isStopped && descriptor.FindMember(g.replicaID) != nil:
+		return errReplicaIsCurrent
+	default:
 		return refuse("does not succeed the replica of", g.partitionID)
 	}
-	return nil
 }
 
 // isReplaceableBy reports whether state may replace the group's. A damaged replica may go back to

@@ -85,6 +85,11 @@ func (g *group) sendSnapshot(recipient *pb.Member) {
 }
 
 func (g *group) finishSnapshot(recipient *pb.Member, index uint64, err error) {
+	if err == nil {
+		g.node.metrics.snapshotsSent.Inc()
+	} else if errors.Is(err, errReplicaIsCurrent) {
+		err = nil
+	}
 	if err == nil || pb.HasCode(err, pb.Code_CODE_OVERLOADED) {
 		g.change.progressTick = g.node.tick
 	}
@@ -93,7 +98,6 @@ func (g *group) finishSnapshot(recipient *pb.Member, index uint64, err error) {
 		g.change.isLearnerFull = pb.HasCode(err, pb.Code_CODE_DISK_FULL)
 		return
 	}
-	g.node.metrics.snapshotsSent.Inc()
 	if g.isLeader() {
 		// The recipient durably holds the committed log up to index, which is true in any term.
 		g.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(recipient.ReplicaId), To: new(g.replicaID), Term: new(g.term), Index: &index})
@@ -193,6 +197,9 @@ func (s *snapshotStream) exchange(message proto.Message) error {
 	}
 	if reply.Error != nil {
 		return reply.Error
+	}
+	if reply.IsCurrent {
+		return errReplicaIsCurrent
 	}
 	return nil
 }

@@ -20,9 +20,15 @@ const (
 )
 
 func (n *Node) split(ctx context.Context, request *pb.SplitRequest) (*pb.SplitResponse, error) {
+	return n.splitWithFallback(ctx, request, position.Interval.FindMidpoint)
+}
+
+// splitWithFallback uses findFallback for a request without a position, if the partition has too
+// few records for a median.
+func (n *Node) splitWithFallback(ctx context.Context, request *pb.SplitRequest, findFallback func(position.Interval) (position.Position, bool)) (*pb.SplitResponse, error) {
 	split := &pb.Split{Epoch: request.Epoch, Position: request.Position, RightPartitionId: minSplitPartitionID + rand.Uint64N(maxSplitPartitionID-minSplitPartitionID)}
 	if len(split.Position) == 0 {
-		median, err := n.findMedian(ctx, request)
+		median, err := n.findMedian(ctx, request, findFallback)
 		if err != nil {
 			return nil, err
 		}
@@ -58,8 +64,8 @@ func (g *group) proposeUntracked(command *pb.Command) error {
 	return nil
 }
 
-// findMedian returns the median of the partition's records, or of its hashes if it has too few.
-func (n *Node) findMedian(ctx context.Context, request *pb.SplitRequest) (position.Position, error) {
+// findMedian returns the median of the partition's records.
+func (n *Node) findMedian(ctx context.Context, request *pb.SplitRequest, findFallback func(position.Interval) (position.Position, bool)) (position.Position, error) {
 	var interval position.Interval
 	reader, err := callGroup(ctx, n, request.PartitionId, func(g *group, done func(*Reader, error)) {
 		interval = g.state.Span().Interval
@@ -77,7 +83,7 @@ func (n *Node) findMedian(ctx context.Context, request *pb.SplitRequest) (positi
 		return position.Position{}, reader.reportReadError(err)
 	}
 	if !isFound {
-		if median, isFound = interval.FindMidpoint(); !isFound {
+		if median, isFound = findFallback(interval); !isFound {
 			return position.Position{}, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "partition %d, %v, has too few records to split", request.PartitionId, interval)
 		}
 	}
@@ -171,7 +177,10 @@ func (g *group) startSplit(encodedPosition []byte) {
 	}
 	g.size.isSplitting = true
 	n.goroutines.Go(func() {
-		if _, err := n.split(n.ctx, &pb.SplitRequest{PartitionId: g.partitionID, Epoch: descriptor.Epoch, Position: encodedPosition}); err != nil {
+		// Halving the hashes around one record above split-size would create 64 empty partitions.
+		findNothing := func(position.Interval) (position.Position, bool) { return position.Position{}, false }
+		request := &pb.SplitRequest{PartitionId: g.partitionID, Epoch: descriptor.Epoch, Position: encodedPosition}
+		if _, err := n.splitWithFallback(n.ctx, request, findNothing); err != nil {
 			g.logger.Debug("automatic split failed", "error", err)
 		}
 		n.post(func() { g.size.isSplitting = false })

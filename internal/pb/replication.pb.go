@@ -723,8 +723,10 @@ func (x *SnapshotTrailer) GetLearnerBarrierIndex() uint64 {
 }
 
 type SnapshotReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Error         *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Error *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
+	// The recipient has already applied the snapshot's index, so the transfer ends with success.
+	IsCurrent     bool `protobuf:"varint,2,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -764,6 +766,13 @@ func (x *SnapshotReply) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *SnapshotReply) GetIsCurrent() bool {
+	if x != nil {
+		return x.IsCurrent
+	}
+	return false
 }
 
 type ChecksumRequest struct {
@@ -924,9 +933,11 @@ const file_internal_pb_replication_proto_rawDesc = "" +
 	"\x0eSnapshotHeader\x124\n" +
 	"\x05state\x18\x01 \x01(\v2\x1e.telwick.internal.ReplicaStateR\x05state\"E\n" +
 	"\x0fSnapshotTrailer\x122\n" +
-	"\x15learner_barrier_index\x18\x01 \x01(\x04R\x13learnerBarrierIndex\">\n" +
+	"\x15learner_barrier_index\x18\x01 \x01(\x04R\x13learnerBarrierIndex\"]\n" +
 	"\rSnapshotReply\x12-\n" +
-	"\x05error\x18\x01 \x01(\v2\x17.telwick.internal.ErrorR\x05error\",\n" +
+	"\x05error\x18\x01 \x01(\v2\x17.telwick.internal.ErrorR\x05error\x12\x1d\n" +
+	"\n" +
+	"is_current\x18\x02 \x01(\bR\tisCurrent\",\n" +
 	"\x0fChecksumRequest\x12\x19\n" +
 	"\bcheck_id\x18\x01 \x01(\x06R\acheckId\"m\n" +
 	"\x11QuarantineRequest\x12!\n" +
