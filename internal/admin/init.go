@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/retry"
 	"github.com/telwick/telwick/internal/routing"
 	"github.com/telwick/telwick/internal/wire"
 )
@@ -87,19 +88,31 @@ func (o *operation) attemptInit(clusterIDs *[]string, partitionCount int) error 
 	if err := founding.Validate(); err != nil {
 		return err
 	}
+	return o.found(founding, founders)
+}
+
+func (o *operation) found(founding *pb.Founding, founders []founder) error {
 	coordinator := slices.MinFunc(founders, func(a, b founder) int { return cmp.Compare(a.record.StoreId, b.record.StoreId) })
-	reserve := func(f founder) (*pb.Empty, error) {
+	reserve := func(f founder) error {
 		reservation := &pb.Reservation{ClusterId: founding.ClusterId, CoordinatorAddress: coordinator.record.Address, IsCoordinator: f == coordinator, StoreId: f.record.StoreId}
-		return wire.MethodReserve.Call(o.ctx, o.router.Pool, wire.Target{Address: f.endpoint}, reservation)
+		_, err := wire.MethodReserve.Call(o.ctx, o.router.Pool, wire.Target{Address: f.endpoint}, reservation)
+		return err
 	}
-	if _, err := reserve(coordinator); err != nil {
+	if err := reserve(coordinator); err != nil {
 		return err
 	}
 	others := slices.DeleteFunc(founders, func(f founder) bool { return f == coordinator })
-	if _, errs := routing.CallEach(others, reserve); cmp.Or(errs...) != nil {
-		return cmp.Or(errs...)
+	// A new attempt must wait for the coordinator's reservation to expire, so this one outlasts a
+	// node that is still dropping the reservation of an interrupted call.
+	retryContext, cancel := context.WithTimeout(o.ctx, nodeTimeout)
+	defer cancel()
+	_, errs := routing.CallEach(others, func(f founder) (struct{}, error) {
+		return struct{}{}, retry.Do(retryContext, o.budget, func() error { return reserve(f) })
+	})
+	if err := cmp.Or(errs...); err != nil {
+		return err
 	}
-	_, err = wire.MethodFound.Call(o.ctx, o.router.Pool, wire.Target{Address: coordinator.endpoint}, founding)
+	_, err := wire.MethodFound.Call(o.ctx, o.router.Pool, wire.Target{Address: coordinator.endpoint}, founding)
 	return err
 }
 

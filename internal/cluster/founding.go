@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/telwick/telwick/internal/controller"
 	"github.com/telwick/telwick/internal/controller/planner"
 	"github.com/telwick/telwick/internal/node"
@@ -65,7 +67,8 @@ func (m *Member) handleReserve(ctx context.Context, request *pb.Reservation) (*p
 		if state.ClusterId != "" || state.StoreId != request.StoreId {
 			return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node at %s has changed since it was described", m.config.Address)
 		}
-		if m.getReservationLocked(state) != nil {
+		// Renewing a coordinator's reservation would be unsafe, but repeating another's is not.
+		if held := m.getReservationLocked(state); held != nil && (request.IsCoordinator || !proto.Equal(held, request)) {
 			return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "another `cluster init` has reserved the node at %s", m.config.Address)
 		}
 		state.Reservation, m.reservationDeadline = request, time.Now().Add(reservationTimeout)

@@ -43,7 +43,8 @@ type Cluster struct {
 	Client *client.Client
 }
 
-// Start starts a cluster that ends with the test. It sets Binary and Directory in config.
+// Start starts a cluster that ends with the test. It sets Binary and Directory in config. With
+// SkipInit, the result has no Client.
 func Start(t testing.TB, config localcluster.Config) *Cluster {
 	t.Helper()
 	config.Binary, config.Directory = binary, t.TempDir()
@@ -59,6 +60,9 @@ func Start(t testing.TB, config localcluster.Config) *Cluster {
 			}
 		}
 	})
+	if config.SkipInit {
+		return c
+	}
 	require.NoError(t, c.Admin.SetSetting(t.Context(), "balancer", "off"))
 	c.Client = c.NewClient(t, client.Config{})
 	return c

@@ -1,0 +1,2 @@
+// Package control tests the control plane and its commands on clusters of real processes.
+package control
