@@ -24,6 +24,9 @@ const (
 	logDirectory    = "log"
 )
 
+// errStateIncomplete reports that a part of the state was deleted.
+var errStateIncomplete = errors.New("the data directory is incomplete")
+
 // dataDirectory is a locked --data-dir.
 type dataDirectory struct {
 	fs   vfs.FS
@@ -67,6 +70,20 @@ func (d *dataDirectory) prepareState() error {
 	for _, name := range []string{memberDirectory, storeDirectory, logDirectory} {
 		if err := durable.CreateDirectory(d.fs, d.getStatePath(name)); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// checkStateIsComplete fails if the log or the store is gone. Both exist before a node first joins.
+func (d *dataDirectory) checkStateIsComplete() error {
+	for _, name := range []string{storeDirectory, logDirectory} {
+		files, err := d.fs.List(d.getStatePath(name))
+		if err != nil {
+			return err
+		}
+		if len(files) == 0 {
+			return fmt.Errorf("%w: %s is empty", errStateIncomplete, d.getStatePath(name))
 		}
 	}
 	return nil

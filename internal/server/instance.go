@@ -38,8 +38,8 @@ const (
 )
 
 var (
-	errCloseTimeout    = fmt.Errorf("the node did not close within %s", closeTimeout)
-	errIdentityMissing = errors.New("the data directory holds replicas but no identity")
+	errShutDown     = errors.New("the node has shut down")
+	errCloseTimeout = fmt.Errorf("the node did not close within %s", closeTimeout)
 )
 
 // instance is one opening of the data directory, with everything that depends on its identity.
@@ -88,7 +88,7 @@ func (s *server) runInstance(ctx context.Context) (hasOpened bool, err error) {
 	case <-i.ctx.Done():
 	case <-ctx.Done():
 		i.drain()
-		i.fail(ctx.Err())
+		i.fail(errShutDown)
 	}
 	s.instance.Store(nil)
 
@@ -152,6 +152,11 @@ func (i *instance) openData() (err error) {
 	if err != nil {
 		return fmt.Errorf("open the identity: %w", err)
 	}
+	if i.member.Identity().GetNodeId() != 0 {
+		if err := s.directory.checkStateIsComplete(); err != nil {
+			return err
+		}
+	}
 	i.log, err = raftlog.Open(raftlog.Options{
 		FS: fs, Directory: s.directory.getStatePath(logDirectory), Logger: logger,
 		RetainedSize: s.config.Hooks.GetSize(testhook.LogRetainedSize, raftlog.DefaultRetainedSize),
@@ -182,7 +187,7 @@ func (i *instance) checkIdentity() error {
 	}
 	metadata, err := i.engine.LoadMetadata()
 	if len(metadata) > 0 {
-		return errIdentityMissing
+		return fmt.Errorf("%w: it holds replicas but no identity", errStateIncomplete)
 	}
 	return err
 }

@@ -104,7 +104,7 @@ func (s *server) runInstances(ctx context.Context) error {
 		switch {
 		case errors.Is(err, errCloseTimeout):
 			return err
-		case ctx.Err() != nil:
+		case errors.Is(err, errShutDown):
 			s.config.Logger.Info("stopped")
 			return nil
 		case isStateUnusable(err):
@@ -137,7 +137,7 @@ func (s *server) runInstances(ctx context.Context) error {
 
 // isStateUnusable reports whether err proves that reopening the same data cannot help.
 func isStateUnusable(err error) bool {
-	causes := []error{storage.ErrCorrupt, raftlog.ErrCorrupt, cluster.ErrDamagedFile, cluster.ErrIdentityLost, errIdentityMissing}
+	causes := []error{storage.ErrCorrupt, raftlog.ErrCorrupt, cluster.ErrDamagedFile, cluster.ErrIdentityLost, errStateIncomplete}
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 

@@ -1,0 +1,55 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/pb"
+)
+
+const testCapacity = 1 << 20
+
+// holdBudget returns a budget and a lease of all of it, in a transfer that counts its aborts.
+func holdBudget(t *testing.T) (*budget, *lease, *atomic.Int32) {
+	b := newBudget(testCapacity, newMetrics(nil).abortedTransfers)
+	t.Cleanup(b.close)
+	held, err := b.acquire(t.Context(), "slow", testCapacity)
+	require.NoError(t, err)
+	abortCount := new(atomic.Int32)
+	held.beginTransfer(testCapacity, func() { abortCount.Add(1) })
+	return b, held, abortCount
+}
+
+func TestSlowTransferIsAbortedOnlyForAWaiterOrAtTheTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, _, abortCount := holdBudget(t)
+		time.Sleep(transferTimeout / 2)
+		require.Zero(t, abortCount.Load())
+		next, err := b.acquire(t.Context(), "other", 1)
+		require.NoError(t, err)
+		require.EqualValues(t, 1, abortCount.Load())
+
+		next.beginTransfer(1, func() { abortCount.Add(1) })
+		time.Sleep(transferTimeout + time.Second)
+		require.EqualValues(t, 2, abortCount.Load())
+		require.EqualValues(t, testCapacity, b.getFairShare())
+	})
+}
+
+func TestWaiterIsRefusedWhileFinishedTransferKeepsItsLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, held, abortCount := holdBudget(t)
+		held.endTransfer()
+		_, err := b.acquire(t.Context(), "other", 1)
+		require.True(t, pb.HasCode(err, pb.Code_CODE_OVERLOADED), err)
+		require.Zero(t, abortCount.Load())
+
+		held.release()
+		held.release()
+		require.EqualValues(t, testCapacity, b.getFairShare())
+	})
+}

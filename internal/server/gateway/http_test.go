@@ -1,0 +1,67 @@
+package gateway
+
+import (
+	"encoding/json"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/scanrange"
+	"github.com/telwick/telwick/position"
+)
+
+func TestJSONPageRoundTripsWithinItsEstimate(t *testing.T) {
+	data := rapid.SliceOf(rapid.Byte())
+	record := rapid.Custom(func(t *rapid.T) client.Record {
+		return client.Record{Key: data.Draw(t, "key"), Value: data.Draw(t, "value"), Version: rapid.Uint64().Draw(t, "version")}
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		next := position.New(1, make([]byte, rapid.IntRange(0, position.MaxKeySize).Draw(t, "bound size")))
+		page := &client.Page{Records: rapid.SliceOf(record).Draw(t, "records"), Interval: position.Interval{End: next}, ClusterID: "id"}
+		encoded := appendJSONPage(nil, page, false)
+		require.LessOrEqual(t, len(encoded), estimateJSONSize(page))
+
+		var actual struct {
+			Records []struct {
+				Key, Value []byte
+				Version    uint64 `json:",string"`
+			}
+			Next position.Position `json:"next_token"`
+		}
+		require.NoError(t, json.Unmarshal(encoded, &actual))
+		require.Equal(t, next, actual.Next)
+		require.Len(t, actual.Records, len(page.Records))
+		for i, expected := range page.Records {
+			require.Equal(t, expected, client.Record(actual.Records[i]))
+		}
+	})
+}
+
+func FuzzDecodeBatch(f *testing.F) {
+	f.Add([]byte(`{"mutations": [{"key": "YQ==", "value": ""}, {"key": "Yg==", "delete": true}]}`))
+	f.Add([]byte(`{"mutations": [{"key": [1]}]} x`))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		mutations, err := decodeBatch(body)
+		if err != nil {
+			require.False(t, classifyError(err).isRetryable, err)
+		}
+		for _, mutation := range mutations {
+			require.True(t, mutation.Delete || mutation.Value != nil)
+		}
+	})
+}
+
+func FuzzParseScanQuery(f *testing.F) {
+	f.Add("token=" + position.Segment(1, 2).Start.Token() + "&segment=1/2&prefix=%7Ba%7D&limit=5&max_bytes=9&keys_only=1")
+	f.Fuzz(func(t *testing.T, query string) {
+		request, err := parseScanQuery(query)
+		if err == nil {
+			_, err = scanrange.Parameters{Token: request.Token, End: request.End, Segment: request.Segment, Prefix: request.Prefix}.Resolve()
+		}
+		if err != nil {
+			require.False(t, classifyError(err).isRetryable, err)
+		}
+	})
+}
