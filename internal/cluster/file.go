@@ -15,7 +15,8 @@ import (
 )
 
 // A file is fileMagic, the format version and the CRC-32C of the rest as big-endian 32-bit
-// numbers, and one Protobuf message.
+// numbers, and one Protobuf message. The CRC starts from the version minus 1, so that a damaged
+// version does not pass for a newer one.
 const (
 	fileMagic         = "TWKM"
 	fileFormatVersion = 1
@@ -36,19 +37,23 @@ func encodeFile(message proto.Message) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	binary.BigEndian.PutUint32(content[fileHeaderSize-crc32.Size:], crc32.Checksum(content[fileHeaderSize:], checksumTable))
+	binary.BigEndian.PutUint32(content[fileHeaderSize-crc32.Size:], computeFileChecksum(content))
 	return content, nil
+}
+
+func computeFileChecksum(content []byte) uint32 {
+	return crc32.Update(binary.BigEndian.Uint32(content[len(fileMagic):])-1, checksumTable, content[fileHeaderSize:])
 }
 
 func decodeFile(content []byte, message proto.Message) error {
 	if len(content) < fileHeaderSize || !bytes.HasPrefix(content, []byte(fileMagic)) {
 		return fmt.Errorf("%w: it has no valid header", ErrDamagedFile)
 	}
+	if binary.BigEndian.Uint32(content[fileHeaderSize-crc32.Size:]) != computeFileChecksum(content) {
+		return fmt.Errorf("%w: checksum mismatch", ErrDamagedFile)
+	}
 	if version := binary.BigEndian.Uint32(content[len(fileMagic):]); version != fileFormatVersion {
 		return fmt.Errorf("the file has format version %d, and this build reads version %d; run a newer telwick", version, fileFormatVersion)
-	}
-	if binary.BigEndian.Uint32(content[fileHeaderSize-crc32.Size:]) != crc32.Checksum(content[fileHeaderSize:], checksumTable) {
-		return fmt.Errorf("%w: checksum mismatch", ErrDamagedFile)
 	}
 	if err := proto.Unmarshal(content[fileHeaderSize:], message); err != nil {
 		return fmt.Errorf("%w: %w", ErrDamagedFile, err)

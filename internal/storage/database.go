@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -51,13 +53,30 @@ func (e *Engine) buildDatabaseOptions() *pebble.Options {
 
 func (e *Engine) openDatabase() (err error) {
 	e.health.changed = make(chan struct{}, 1)
-	e.db, err = pebble.Open(e.options.FS.PathJoin(e.options.Directory, "pebble"), e.buildDatabaseOptions())
-	if failure := e.checkUsable(); failure != nil && err == nil {
+	directory := e.options.FS.PathJoin(e.options.Directory, "pebble")
+	e.removeOptionsFiles(directory)
+	e.db, err = pebble.Open(directory, e.buildDatabaseOptions())
+	switch failure := e.checkUsable(); {
+	case failure != nil && err == nil:
 		return errors.Join(failure, e.db.Close())
-	} else if failure != nil {
+	case failure != nil:
 		return failure
+	case errors.Is(err, os.ErrNotExist):
+		// Pebble takes a damaged manifest record for the end, and then misses the tables of an old state.
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err
+}
+
+// removeOptionsFiles deletes Pebble's record of its last options. It holds nothing that this
+// package needs, and has no checksum, so damage to it would look like a wrong configuration.
+func (e *Engine) removeOptionsFiles(directory string) {
+	names, _ := e.options.FS.List(directory) // Open reports what is wrong with the directory.
+	for _, name := range names {
+		if strings.HasPrefix(name, "OPTIONS-") {
+			_ = e.options.FS.Remove(e.options.FS.PathJoin(directory, name))
+		}
+	}
 }
 
 // checkFormatVersion refuses a store of another format, and marks a new store.
