@@ -1,0 +1,82 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/telwick/telwick/internal/simnet"
+	"github.com/telwick/telwick/internal/testhook"
+)
+
+// faultDuration is the virtual time for which faults and the workload run together.
+const faultDuration = 30 * time.Second
+
+// config is what a seed chooses. Each run enables a random subset of the faults, because a few
+// kinds that recur reach deeper states than all kinds at once.
+type config struct {
+	NodeCount, PartitionCount int
+	Settings                  map[string]string
+	Sizes                     map[testhook.Size]int64
+	Network                   simnet.Conditions
+	// MaxDiskDelay bounds an ordinary disk operation, and MaxPointDelay the delay at a testhook.Point.
+	MaxDiskDelay, MaxPointDelay time.Duration
+
+	StableKeyCount, ChurnKeyCount, TagCount int
+	MaxValueSize                            int
+	ClientTimeout                           time.Duration
+
+	FaultNames                   []string
+	FaultInterval, AdminInterval time.Duration
+}
+
+func drawConfig(random *rand.Rand) config {
+	c := config{
+		NodeCount:      pick(random, 3, 4, 4, 5, 5, 6),
+		PartitionCount: pick(random, 1, 2, 4),
+		Settings: map[string]string{
+			"split-size":     pick(random, "4KiB", "32KiB", "256MiB", "256MiB"),
+			"balancer":       pick(random, "on", "off"),
+			"dead-after":     pick(random, "2s", "6s", "5m"),
+			"check-interval": pick(random, "5s", "24h"),
+		},
+		Sizes: map[testhook.Size]int64{
+			testhook.LogRetainedSize: pick[int64](random, 32<<10, 32<<10, 256<<10),
+			testhook.LogCacheSize:    pick[int64](random, 1<<10, 1<<20),
+			testhook.MemtableSize:    pick[int64](random, 64<<10, 256<<10),
+			testhook.RewriteSize:     pick[int64](random, 256, 256, 4<<10),
+			testhook.DataBlockSize:   pick[int64](random, 300, 2<<10),
+			testhook.DataFileSize:    pick[int64](random, 4<<10, 64<<10),
+		},
+		Network: simnet.Conditions{
+			MinDelay: 100 * time.Microsecond, MaxDelay: pick[time.Duration](random, 1, 5, 20) * time.Millisecond,
+			StallProbability: pick(random, 0, 0.001, 0.01), MaxStall: 400 * time.Millisecond,
+			ResetProbability: pick(random, 0, 0.0005, 0.003),
+		},
+		MaxDiskDelay:   pick[time.Duration](random, 1, 5, 30) * time.Millisecond,
+		MaxPointDelay:  pick[time.Duration](random, 0, 50, 500, 2000) * time.Millisecond,
+		StableKeyCount: pick(random, 40, 200),
+		ChurnKeyCount:  pick(random, 12, 40, 120),
+		TagCount:       pick(random, 1, 3),
+		MaxValueSize:   pick(random, 100, 1000, 1000, 50_000),
+		ClientTimeout:  pick[time.Duration](random, 2, 10, 30) * time.Second,
+		FaultInterval:  pick[time.Duration](random, 1, 2, 5) * time.Second,
+		AdminInterval:  pick[time.Duration](random, 300, 1000, 3000) * time.Millisecond,
+	}
+	for len(c.FaultNames) == 0 {
+		for _, f := range faults {
+			if random.IntN(3) == 0 {
+				c.FaultNames = append(c.FaultNames, f.name)
+			}
+		}
+	}
+	return c
+}
+
+func pick[Value any](random *rand.Rand, values ...Value) Value {
+	return values[random.IntN(len(values))]
+}
+
+// drawDuration returns a duration from 0 to limit.
+func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
+	return time.Duration(random.Int64N(int64(limit) + 1))
+}

@@ -1,0 +1,57 @@
+package simulation
+
+import (
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+// counters holds the counts of injected faults and of client outcomes, and the nodes' Prometheus
+// counters.
+type counters map[string]float64
+
+// requiredCounters must be positive after the default seeds: they prove that the rare races ran.
+var requiredCounters = []string{
+	"telwick_pages_during_split_total",
+	"telwick_pages_during_removal_total",
+	"telwick_pages_refused_after_barrier_total",
+	"telwick_pages_during_rewrite_total",
+	"telwick_snapshots_across_split_total",
+	"telwick_followers_regressed_total",
+	"telwick_move_rollbacks_total",
+	"telwick_request_errors_total request_expired",
+	"complete scans",
+}
+
+func (c counters) addAll(other counters) {
+	for name, value := range other {
+		c[name] += value
+	}
+}
+
+func (s *simulation) count(name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.counters[name]++
+}
+
+// collectCounters adds the counters of a process that is about to end.
+func (s *simulation) collectCounters(registry *prometheus.Registry) {
+	families, err := registry.Gather()
+	if err != nil {
+		s.reportFailure("gather metrics: %v", err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, family := range families {
+		for _, metric := range family.Metric {
+			name := family.GetName()
+			for _, label := range metric.Label {
+				name += " " + label.GetValue()
+			}
+			if strings.HasPrefix(name, "telwick_") && metric.Counter != nil {
+				s.counters[name] += metric.Counter.GetValue()
+			}
+		}
+	}
+}

@@ -1,0 +1,167 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/telwick/telwick/internal/server"
+	"github.com/telwick/telwick/internal/simnet"
+	"github.com/telwick/telwick/internal/testhook"
+)
+
+// machine is a host and a disk, on which one process at a time runs a node. Only the goroutine
+// that has reserved a machine changes it.
+type machine struct {
+	simulation    *simulation
+	name, address string
+	disk          *vfs.MemFS
+	// process is nil while the machine is down.
+	process     *process
+	clockOffset atomic.Int64
+	reservation sync.Mutex
+}
+
+// process is one server.Run. A goroutine cannot be killed, so a crash gives the machine a copy of
+// the disk, cuts the process off from the network, and lets it shut down unobserved.
+type process struct {
+	simulation *simulation
+	host       *simnet.Host
+	registry   *prometheus.Registry
+	cancel     context.CancelFunc
+	exited     chan struct{}
+	isKilled   atomic.Bool
+	// resumed is set during a pause, and closed at its end.
+	resumed   atomic.Pointer[chan struct{}]
+	diskFault atomic.Pointer[diskFault]
+}
+
+func newMachine(s *simulation, index int) *machine {
+	name := fmt.Sprintf("n%d", index+1)
+	return &machine{simulation: s, name: name, address: name + ":7400", disk: vfs.NewCrashableMem()}
+}
+
+func (m *machine) start() {
+	s := m.simulation
+	ctx, cancel := context.WithCancel(context.Background())
+	p := &process{simulation: s, host: s.network.StartHost(m.name), registry: prometheus.NewRegistry(), cancel: cancel, exited: make(chan struct{})}
+	m.process = p
+	logger := slog.New(processLogHandler{s.logger.Handler(), p}).With("host", m.name)
+	config := server.Config{
+		DataDirectory: dataDirectory, Listen: m.address, Join: s.listEndpoints(), Insecure: true,
+		FS: p.wrapDisk(m.disk), Network: p.host, Registry: p.registry, Logger: logger,
+		Hooks: &testhook.Hooks{OnPoint: p.delayAtPoint, Sizes: s.config.Sizes, ClockOffset: func() time.Duration { return time.Duration(m.clockOffset.Load()) }},
+	}
+	s.goroutines.Go(func() {
+		defer close(p.exited)
+		if err := server.Run(ctx, config); err != nil {
+			logger.Error("process exited", "error", err)
+		}
+	})
+}
+
+type crashKind int
+
+const (
+	// crashKill is SIGKILL: connections close, and the disk keeps every write.
+	crashKill crashKind = iota
+	// crashPowerLoss leaves connections silent, and drops some or all unsynced writes.
+	crashPowerLoss
+)
+
+func (m *machine) crash(kind crashKind) {
+	s, p := m.simulation, m.process
+	if p == nil {
+		return
+	}
+	s.logger.Info("FAULT crash", "host", m.name, "is_power_loss", kind == crashPowerLoss)
+	keptPercent := 100
+	if kind == crashPowerLoss {
+		keptPercent = pick(s.random, 0, 0, 50)
+		p.host.PowerOff()
+	} else {
+		p.host.Kill()
+	}
+	m.disk = m.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: s.random})
+	p.isKilled.Store(true)
+	p.resume()
+	s.collectCounters(p.registry)
+	p.cancel()
+	m.process = nil
+}
+
+// terminate is SIGTERM.
+func (m *machine) terminate() {
+	m.simulation.collectCounters(m.process.registry)
+	m.process.cancel()
+	<-m.process.exited
+	m.process.host.Kill()
+	m.process = nil
+}
+
+// restartIfExited does what a service manager does for a process that gave up.
+func (m *machine) restartIfExited() {
+	select {
+	case <-m.process.exited:
+		m.simulation.count("process exits")
+		m.crash(crashKill)
+		m.start()
+	default:
+	}
+}
+
+// pause stops the event loop, the disk and the network of the process. Its other timers run on.
+func (p *process) pause() {
+	p.resumed.Store(new(make(chan struct{})))
+	p.host.SetPaused(true)
+}
+
+func (p *process) resume() {
+	if resumed := p.resumed.Swap(nil); resumed != nil {
+		p.host.SetPaused(false)
+		close(*resumed)
+	}
+}
+
+func (p *process) waitWhilePaused() {
+	if resumed := p.resumed.Load(); resumed != nil {
+		<-*resumed
+	}
+}
+
+func (p *process) delayAtPoint(point testhook.Point) {
+	s := p.simulation
+	p.waitWhilePaused()
+	limit, oneIn := s.config.MaxPointDelay, 2
+	switch point {
+	case testhook.LoopRound:
+		limit, oneIn = limit/20, 200
+	case testhook.ReadAfterBarrier:
+		oneIn = 20
+	case testhook.PageAfterView:
+		oneIn = 8
+	}
+	if s.random.IntN(oneIn) == 0 && !p.isKilled.Load() {
+		time.Sleep(drawDuration(s.random, limit))
+	}
+}
+
+// processLogHandler keeps a killed process out of the trace.
+type processLogHandler struct {
+	slog.Handler
+	process *process
+}
+
+func (h processLogHandler) Enabled(context.Context, slog.Level) bool {
+	return !h.process.isKilled.Load()
+}
+
+func (h processLogHandler) WithAttrs(attributes []slog.Attr) slog.Handler {
+	return processLogHandler{h.Handler.WithAttrs(attributes), h.process}
+}

@@ -1,0 +1,236 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/telwick/telwick/internal/admin"
+	"github.com/telwick/telwick/internal/simnet"
+	"github.com/telwick/telwick/internal/wakeup"
+)
+
+// recoveryTimeout is the virtual time in which a cluster must become healthy once faults stop.
+const recoveryTimeout = 90 * time.Second
+
+// simulation is one run.
+type simulation struct {
+	t      *testing.T
+	config config
+	// random is safe for concurrent use.
+	random   *rand.Rand
+	logger   *slog.Logger
+	network  *simnet.Network
+	machines []*machine
+	admin    *admin.Client
+	workload *workload
+	// goroutines holds the processes of the machines, including the killed ones.
+	goroutines sync.WaitGroup
+
+	mu       sync.Mutex
+	counters counters
+}
+
+type lockedSource struct {
+	mu     sync.Mutex
+	source rand.Source
+}
+
+func (s *lockedSource) Uint64() uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.source.Uint64()
+}
+
+func newSimulation(t *testing.T, seed uint64) *simulation {
+	s := &simulation{t: t, random: rand.New(&lockedSource{source: rand.NewPCG(seed, seed)}), network: simnet.New(seed), counters: counters{}}
+	s.config = drawConfig(s.random)
+	startTime := time.Now()
+	s.logger = slog.New(slog.NewTextHandler(os.Stdout, &slog.HandlerOptions{
+		Level: slog.LevelDebug,
+		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+			if attribute.Key == slog.TimeKey && attribute.Value.Kind() == slog.KindTime {
+				return slog.String("t", fmt.Sprintf("%.4f", attribute.Value.Time().Sub(startTime).Seconds()))
+			}
+			return attribute
+		},
+	}))
+	s.logger.Info("simulating", "seed", seed, "config", fmt.Sprintf("%+v", s.config))
+	for index := range s.config.NodeCount {
+		s.machines = append(s.machines, newMachine(s, index))
+	}
+	s.admin = admin.New(admin.Config{Endpoints: s.listEndpoints(), Network: s.network.StartHost("admin"), Timeout: 10 * time.Second})
+	s.workload = newWorkload(s)
+	return s
+}
+
+func (s *simulation) listEndpoints() []string {
+	var endpoints []string
+	for _, m := range s.machines {
+		endpoints = append(endpoints, m.address)
+	}
+	return endpoints
+}
+
+func (s *simulation) reportFailure(format string, arguments ...any) {
+	fmt.Printf(failurePrefix+format+"\n", arguments...)
+	s.t.Fail()
+}
+
+func (s *simulation) run() {
+	defer s.stop()
+	calm := simnet.Conditions{MinDelay: s.config.Network.MinDelay, MaxDelay: s.config.Network.MaxDelay}
+	s.network.SetConditions(calm)
+	if err := s.startCluster(); err != nil {
+		s.reportFailure("start without faults: %v", err)
+		return
+	}
+
+	s.network.SetConditions(s.config.Network)
+	ctx, cancel := context.WithTimeout(s.t.Context(), faultDuration)
+	defer cancel()
+	var actors sync.WaitGroup
+	s.workload.start(ctx, &actors)
+	for range 2 {
+		actors.Go(func() { s.runAdministrator(ctx) })
+	}
+	newInjector(s).run(ctx)
+	s.network.SetConditions(calm)
+	s.logger.Info("faults have stopped")
+	actors.Wait()
+
+	if err := s.checkRecovery(); err != nil {
+		s.reportFailure("after faults stopped: %v", err)
+	}
+}
+
+func (s *simulation) startCluster() error {
+	ctx := s.t.Context()
+	for _, m := range s.machines {
+		m.start()
+	}
+	if err := s.admin.Init(ctx, s.config.PartitionCount); err != nil {
+		return fmt.Errorf("init: %w", err)
+	}
+	for name, value := range s.config.Settings {
+		if err := s.admin.SetSetting(ctx, name, value); err != nil {
+			return fmt.Errorf("set %s: %w", name, err)
+		}
+	}
+	return s.workload.loadKeys(ctx)
+}
+
+// checkRecovery checks liveness: with no operator, the cluster repairs itself, serves every key
+// and has equal replicas.
+func (s *simulation) checkRecovery() error {
+	ctx := s.t.Context()
+	startTime := time.Now()
+	for err := s.checkHealth(ctx); err != nil; err = s.checkHealth(ctx) {
+		if time.Since(startTime) > recoveryTimeout {
+			return fmt.Errorf("not healthy after %v: %w", recoveryTimeout, err)
+		}
+		for _, m := range s.machines {
+			m.restartIfExited()
+		}
+		time.Sleep(time.Second)
+	}
+	s.logger.Info("healthy", "recovery_time", time.Since(startTime))
+	if err := s.workload.checkEveryKey(ctx); err != nil {
+		return err
+	}
+	report, err := s.admin.CheckCluster(ctx, nil)
+	if err == nil && len(report.Differences) > 0 {
+		err = fmt.Errorf("replicas differ: %+v", report.Differences)
+	}
+	return err
+}
+
+// checkHealth returns nil if every machine is up and every partition has all its replicas.
+func (s *simulation) checkHealth(ctx context.Context) error {
+	status, err := s.admin.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	upCount := 0
+	for _, node := range status.Nodes {
+		if node.State == admin.StateUp && node.RecoveringReplicaCount == 0 {
+			upCount++
+		}
+	}
+	system := status.SystemPartition
+	if upCount == len(s.machines) && status.UnavailablePartitionCount+status.UnderReplicatedPartitionCount == 0 && system.IsAvailable && !system.IsUnderReplicated {
+		return nil
+	}
+	s.logger.Debug("not healthy", "status", fmt.Sprintf("%+v", status))
+	return fmt.Errorf("%d of %d nodes are ready, partitions %v are unavailable and %d under-replicated, awaited nodes are %v, system partition: available %t, under-replicated %t",
+		upCount, len(s.machines), status.UnavailablePartitionIDs, status.UnderReplicatedPartitionCount, status.AwaitedNodeIDs, system.IsAvailable, system.IsUnderReplicated)
+}
+
+// runAdministrator keeps splitting partitions and moving replicas and leaderships. Under faults, any
+// request may fail.
+func (s *simulation) runAdministrator(ctx context.Context) {
+	for sleep(ctx, drawDuration(s.random, 2*s.config.AdminInterval)) {
+		status, err := s.admin.GetStatus(ctx)
+		if err != nil || len(status.Partitions) == 0 {
+			continue
+		}
+		p := pick(s.random, status.Partitions...)
+		if s.random.IntN(8) == 0 {
+			p = status.SystemPartition.Partition
+		}
+		if len(p.Replicas) == 0 {
+			continue
+		}
+		from, to := pick(s.random, p.Replicas...), pickOtherNode(s.random, status, p)
+		action := pick(s.random, "split", "split", "move", "move", "move", "transfer")
+		s.logger.Info("admin "+action, "partition", p.ID, "from", from, "to", to)
+		switch {
+		case action == "split":
+			_, err = s.admin.SplitPartition(ctx, p.ID)
+		case action == "transfer":
+			err = s.admin.TransferLeader(ctx, p.ID, from)
+		case to != 0:
+			_, err = s.admin.MovePartition(ctx, p.ID, from, to)
+		default:
+			err = errors.New("no node lacks a replica")
+		}
+		s.logger.Info("admin "+action+" ended", "partition", p.ID, "error", err)
+		if err == nil {
+			s.count("admin " + action)
+		}
+	}
+}
+
+// pickOtherNode returns a node that is up and has no replica of p, or 0.
+func pickOtherNode(random *rand.Rand, status *admin.Status, p admin.Partition) uint64 {
+	for _, index := range random.Perm(len(status.Nodes)) {
+		if node := status.Nodes[index]; node.State == admin.StateUp && !slices.Contains(p.Replicas, node.ID) {
+			return node.ID
+		}
+	}
+	return 0
+}
+
+// stop ends every goroutine; synctest fails the run if one remains.
+func (s *simulation) stop() {
+	s.workload.close()
+	s.admin.Close()
+	for _, m := range s.machines {
+		m.crash(crashKill)
+	}
+	s.goroutines.Wait()
+	// Let delayed dials and writes of closed connections end.
+	time.Sleep(time.Minute)
+}
+
+// sleep returns false if ctx has ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	return wakeup.Sleep(ctx, duration) == nil
+}
