@@ -23,10 +23,11 @@ type PendingPage struct {
 	header *pb.PageHeader
 }
 
-// smallWindowNetwork keeps most of an unread page in the server instead of in the client's kernel.
-type smallWindowNetwork struct{ wire.TCP }
+// SmallWindowNetwork keeps most of an unread page in the server instead of in the client's kernel.
+type SmallWindowNetwork struct{ wire.TCP }
 
-func (n smallWindowNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+// Dial implements wire.Network.
+func (n SmallWindowNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
 	conn, err := n.TCP.Dial(ctx, address)
 	if err != nil {
 		return nil, err
@@ -36,7 +37,7 @@ func (n smallWindowNetwork) Dial(ctx context.Context, address string) (net.Conn,
 
 // Connect opens a connection for one page.
 func (r ReplicaReader) Connect(ctx context.Context) (*PendingPage, error) {
-	conn, err := (&wire.Dialer{Network: smallWindowNetwork{}}).Dial(ctx, wire.Target{Address: r.Node.Address}, pb.Channel_CHANNEL_PAGE)
+	conn, err := (&wire.Dialer{Network: SmallWindowNetwork{}}).Dial(ctx, wire.Target{Address: r.Node.Address}, pb.Channel_CHANNEL_PAGE)
 	if err != nil {
 		return nil, err
 	}

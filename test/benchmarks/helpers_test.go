@@ -1,0 +1,62 @@
+package benchmarks
+
+import (
+	"flag"
+	"io"
+	"net/http"
+	"os"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/localcluster"
+	"github.com/telwick/telwick/internal/photo"
+	"github.com/telwick/telwick/test/testcluster"
+)
+
+func TestMain(m *testing.M) {
+	// The package has no tests, so without -bench it need not build the server.
+	if flag.Parse(); flag.Lookup("test.bench").Value.String() == "" {
+		return
+	}
+	os.Exit(testcluster.Main(m))
+}
+
+// makeValue returns size bytes of photo metadata, which is text that compresses about threefold.
+func makeValue(index, size int) []byte {
+	var value []byte
+	for revision := uint64(0); len(value) < size; revision++ {
+		value = photo.AppendValue(value, uint64(index)*1000+revision, revision)
+	}
+	return []byte(strings.ToValidUTF8(string(value[:size]), "?"))
+}
+
+// readMetrics returns the metrics of node by name and labels.
+func readMetrics(node *localcluster.Node) (map[string]float64, error) {
+	response, err := http.Get(node.GetURL("/metrics"))
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(response.Body)
+	metrics := map[string]float64{}
+	for line := range strings.Lines(string(text)) {
+		name, valueText, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if value, err := strconv.ParseFloat(valueText, 64); err == nil {
+			metrics[name] = value
+		}
+	}
+	return metrics, err
+}
+
+func sumServerCPUSeconds(b *testing.B, cluster *testcluster.Cluster) (seconds float64) {
+	for _, node := range cluster.Nodes() {
+		metrics, err := readMetrics(node)
+		require.NoError(b, err)
+		require.Contains(b, metrics, "process_cpu_seconds_total")
+		seconds += metrics["process_cpu_seconds_total"]
+	}
+	return seconds
+}
