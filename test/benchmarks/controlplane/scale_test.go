@@ -1,0 +1,210 @@
+package controlplane
+
+import (
+	"cmp"
+	"context"
+	"flag"
+	"fmt"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/admin"
+	"github.com/telwick/telwick/internal/localcluster"
+	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/routing"
+	"github.com/telwick/telwick/internal/wire"
+	"github.com/telwick/telwick/test/testcluster"
+)
+
+var (
+	nodeCount      = flag.Int("nodes", 50, "number of server processes")
+	partitionCount = flag.Int("partitions", 1000, "number of partitions")
+	coreCount      = flag.Int("cores", 1, "GOMAXPROCS of each server")
+	idleDuration   = flag.Duration("idle", 20*time.Second, "duration of the measurement at idle")
+	basePort       = flag.Int("base-port", 0, "first port; 0 selects free ports")
+	losesZone      = flag.Bool("lose-zone", true, "finish by killing one zone of three, and waiting for the repair")
+)
+
+const (
+	settleDuration = 10 * time.Second
+	sampleCount    = 10
+)
+
+func TestMain(m *testing.M) { os.Exit(testcluster.Main(m)) }
+
+type cluster struct {
+	*testcluster.Cluster
+	b *testing.B
+}
+
+// BenchmarkControlPlane runs once, and prints each figure as soon as it has it.
+func BenchmarkControlPlane(b *testing.B) {
+	start := time.Now()
+	c := &cluster{b: b, Cluster: testcluster.Start(b, localcluster.Config{
+		NodeCount: *nodeCount, PartitionCount: *partitionCount, Zones: []string{"a", "b", "c"}, BasePort: *basePort,
+		ExtraArguments: []string{"--memory", "1GiB"},
+		WrapCommand:    func(int) []string { return []string{"env", fmt.Sprint("GOMAXPROCS=", *coreCount)} },
+	})}
+	c.report("start-and-init-s", time.Since(start).Seconds())
+	require.NoError(b, c.Admin.SetSetting(b.Context(), "balancer", "on"))
+	time.Sleep(settleDuration)
+
+	c.measureIdle()
+	c.reportDurations("client-start", c.measureClientStart)
+	c.reportDurations("status", func(int) { c.getStatus() })
+	c.measurePropagation()
+	if *losesZone {
+		c.measureZoneLoss()
+	}
+	b.ReportMetric(0, "ns/op")
+}
+
+func (c *cluster) report(unit string, value float64) {
+	fmt.Fprintf(os.Stderr, "%10.2f %s\n", value, unit)
+	c.b.ReportMetric(value, unit)
+}
+
+func (c *cluster) reportDistribution(name, unit string, values []float64) {
+	slices.Sort(values)
+	c.report(name+"-median-"+unit, values[len(values)/2])
+	c.report(name+"-max-"+unit, values[len(values)-1])
+}
+
+func (c *cluster) reportDurations(name string, run func(index int)) {
+	var durations []float64
+	for index := range sampleCount {
+		start := time.Now()
+		run(index)
+		durations = append(durations, time.Since(start).Seconds()*1000)
+	}
+	c.reportDistribution(name, "ms", durations)
+}
+
+func (c *cluster) getStatus() *admin.Status {
+	status, err := c.Admin.GetStatus(c.b.Context())
+	require.NoError(c.b, err)
+	return status
+}
+
+func (c *cluster) readStat(node *localcluster.Node) procfs.ProcStat {
+	process, err := procfs.NewProc(node.PID())
+	require.NoError(c.b, err)
+	stat, err := process.Stat()
+	require.NoError(c.b, err)
+	return stat
+}
+
+// measureCPU returns the percentage of a core that each of nodes uses while run runs.
+func (c *cluster) measureCPU(nodes []*localcluster.Node, run func()) []float64 {
+	percentages, start := make([]float64, len(nodes)), time.Now()
+	for i, node := range nodes {
+		percentages[i] = c.readStat(node).CPUTime()
+	}
+	run()
+	duration := time.Since(start)
+	for i, node := range nodes {
+		percentages[i] = 100 * (c.readStat(node).CPUTime() - percentages[i]) / duration.Seconds()
+	}
+	return percentages
+}
+
+func (c *cluster) measureIdle() {
+	controllerIndex := int(c.getStatus().SystemPartition.Leader - 1)
+	percentages := c.measureCPU(c.Nodes(), func() { time.Sleep(*idleDuration) })
+	var sizes []float64
+	for _, node := range c.Nodes() {
+		sizes = append(sizes, float64(c.readStat(node).ResidentMemory())/(1<<20))
+	}
+	c.report("idle-controller-%core", percentages[controllerIndex])
+	c.reportDistribution("idle-node", "%core", slices.Delete(percentages, controllerIndex, controllerIndex+1))
+	c.reportDistribution("rss", "MiB", sizes)
+	status := c.getStatus()
+	require.Equal(c.b, uint64(controllerIndex+1), status.SystemPartition.Leader, "the controller moved during the measurement")
+	require.Zero(c.b, status.UnavailablePartitionCount+status.UnderReplicatedPartitionCount)
+}
+
+// measureClientStart creates a client that knows one endpoint, and completes one read.
+func (c *cluster) measureClientStart(index int) {
+	created, err := client.New(client.Config{Endpoints: []string{c.Endpoints()[index%*nodeCount]}})
+	require.NoError(c.b, err)
+	defer created.Close()
+	_, err = created.Get(c.b.Context(), fmt.Append(nil, index))
+	require.ErrorIs(c.b, err, client.ErrNotFound)
+}
+
+// measurePropagation times from the request of a split until the last node has the new descriptor.
+func (c *cluster) measurePropagation() {
+	pool := wire.NewPool(&wire.Dialer{})
+	defer pool.Close()
+	ctx, cancel := context.WithTimeout(c.b.Context(), testcluster.Timeout)
+	defer cancel()
+	partitions := c.getStatus().Partitions
+	var durations []float64
+	for index := range sampleCount {
+		partition := partitions[index*len(partitions)/sampleCount]
+		surveys, errs := routing.CallEach(c.Endpoints(), func(address string) (*pb.NodeSurvey, error) {
+			return wire.MethodSurvey.Call(ctx, pool, wire.Target{Address: address}, &pb.Empty{})
+		})
+		require.NoError(c.b, cmp.Or(errs...))
+		start, done := time.Now(), make(chan error, len(surveys))
+		for _, survey := range surveys {
+			go func() { done <- waitForSplit(ctx, pool, survey, partition) }()
+		}
+		_, err := c.Admin.SplitPartition(ctx, partition.ID)
+		require.NoError(c.b, err)
+		for range surveys {
+			require.NoError(c.b, <-done)
+		}
+		durations = append(durations, time.Since(start).Seconds()*1000)
+	}
+	c.reportDistribution("propagation", "ms", durations)
+}
+
+// waitForSplit returns when the directory of the surveyed node has a smaller interval for partition.
+func waitForSplit(ctx context.Context, pool *wire.Pool, survey *pb.NodeSurvey, partition admin.Partition) error {
+	for version := survey.DirectoryVersion; ; {
+		update, err := wire.MethodWatch.Call(ctx, pool, wire.Target{Address: survey.Node.Address}, &pb.DirectoryRequest{KnownVersion: version})
+		if err != nil {
+			return err
+		}
+		for _, route := range update.Routes {
+			if route.Partition.PartitionId == partition.ID && route.Partition.Interval().End != partition.End {
+				return nil
+			}
+		}
+		version = max(version, update.Version)
+	}
+}
+
+// measureZoneLoss kills a zone that does not hold the controller, so that one process is measured throughout.
+func (c *cluster) measureZoneLoss() {
+	require.NoError(c.b, c.Admin.SetSetting(c.b.Context(), "dead-after", "10s"))
+	status := c.getStatus()
+	controller := status.Nodes[status.SystemPartition.Leader-1]
+	lostZone := status.Nodes[int(controller.ID)%len(status.Nodes)].Zone
+	start := time.Now()
+	percentages := c.measureCPU(c.Nodes()[controller.ID-1:controller.ID], func() {
+		for i, node := range c.Nodes() {
+			if status.Nodes[i].Zone == lostZone {
+				require.NoError(c.b, node.Kill())
+			}
+		}
+		for lowestCount := status.PartitionCount + 1; lowestCount > 0; {
+			time.Sleep(5 * time.Second)
+			status = c.getStatus()
+			fmt.Fprintf(os.Stderr, "after %.0f s: %d partitions under-replicated, %d unavailable; controller on node %d\n",
+				time.Since(start).Seconds(), status.UnderReplicatedPartitionCount, status.UnavailablePartitionCount, status.SystemPartition.Leader)
+			lowestCount = min(lowestCount, status.UnderReplicatedPartitionCount)
+			require.Less(c.b, time.Since(start), 10*testcluster.Timeout, "the repair did not finish")
+		}
+	})
+	c.report("zone-repair-s", time.Since(start).Seconds())
+	require.Equal(c.b, controller.ID, status.SystemPartition.Leader, "the controller moved during the measurement")
+	c.report("repair-controller-%core", percentages[0])
+}
