@@ -12,8 +12,8 @@ import (
 
 // profiles holds the flags that each profile sets, unless the command line does.
 var profiles = map[string]string{
-	"quick": "--nodes=5 --keys=50000 --write-rate=500 --conditional-share=0.05 --scan-duration=15s --duration=15s --stagger=3s " +
-		"--write-only-duration=2s --settle-timeout=0s --change-interval=1s --faults=kill --max-faults=1 --max-write-p99=0s",
+	"quick": "--nodes=5 --keys=20000 --write-rate=200 --conditional-share=0.05 --scan-duration=15s --duration=15s --stagger=3s " +
+		"--write-only-duration=2s --settle-timeout=0s --change-interval=1500ms --faults=kill --max-faults=1 --max-write-p99=0s",
 	"paced":      "--nodes=9 --scan-duration=60s --stagger=10s --max-requests-per-page=1.05",
 	"throughput": "--nodes=3 --cores-per-node=1 --keys=1000000 --change-interval=5s",
 	"cold":       "--nodes=4 --cores-per-node=1 --keys=3000000 --write-rate=1500 --change-interval=5s --random-values=true --memory-limit=512MiB",
