@@ -46,6 +46,8 @@ func (n *Node) processEvents() error {
 		case <-hasWork:
 		case event := <-n.events:
 			event()
+		case <-n.syncer.timer.C:
+			n.syncer.isTimerSet = false
 		case <-ticker.C:
 			n.advanceTick()
 		}

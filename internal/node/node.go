@@ -113,7 +113,7 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 		changes:    make(chan struct{}, 1),
 		groups:     newGroupSet(),
 		peers:      peerSet{byID: map[uint64]*peer{}},
-		syncer:     syncer{requests: make(chan struct{}, 1)},
+		syncer:     syncer{requests: make(chan struct{}, 1), timer: time.NewTimer(0)},
 		batch:      config.Engine.NewBatch(),
 		earlyVotes: map[uint64]receivedEnvelope{},
 		snapshots:  snapshotSet{incoming: map[uint64]*pb.Descriptor{}},

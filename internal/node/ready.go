@@ -53,6 +53,7 @@ func (g *group) appendToLog(ready raft.Ready, responses []*raftpb.Message) {
 		g.log.Append(ready.HardState, ready.Entries)
 	}
 	if ready.MustSync {
+		g.node.syncer.pacer.entryCount += len(ready.Entries)
 		g.requireSync()
 	}
 	if len(responses) > 0 {

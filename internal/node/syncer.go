@@ -19,6 +19,11 @@ type syncer struct {
 	requestedCount, startedCount, finishedCount uint64
 	startTick                                   uint64
 	waitingGroups                               []*group
+
+	pacer syncPacer
+	// timer wakes the loop when a held sync is due.
+	timer      *time.Timer
+	isTimerSet bool
 }
 
 // deferredResponses are Raft messages that must not take effect before a sync has finished.
@@ -48,11 +53,26 @@ func (g *group) respondWhenDurable(messages []*raftpb.Message) {
 }
 
 func (n *Node) startSync() {
-	if syncer := &n.syncer; syncer.requestedCount > syncer.startedCount && syncer.startedCount == syncer.finishedCount {
-		syncer.startedCount++
-		syncer.startTick = n.tick
-		syncer.requests <- struct{}{}
+	syncer := &n.syncer
+	if syncer.requestedCount == syncer.startedCount || syncer.startedCount > syncer.finishedCount {
+		return
 	}
+	now := time.Now()
+	if delay := syncer.pacer.getDelay(now, n.config.Log.GetUnsyncedSize()); delay > 0 {
+		if !syncer.isTimerSet {
+			syncer.isTimerSet = true
+			syncer.timer.Reset(delay)
+		}
+		return
+	}
+	if syncer.isTimerSet {
+		syncer.isTimerSet = false
+		syncer.timer.Stop()
+	}
+	syncer.pacer.recordStart(now)
+	syncer.startedCount++
+	syncer.startTick = n.tick
+	syncer.requests <- struct{}{}
 }
 
 func (n *Node) isSyncStalled() bool {
