@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/pb"
@@ -16,9 +17,48 @@ type appliedWrite struct {
 	outcome  replica.Outcome
 }
 
-// applyEntries applies committed entries. It may stop the group.
-func (g *group) applyEntries(entries []*raftpb.Entry, responses []*raftpb.Message) {
+// maxHeldSize bounds the committed entries that a follower holds back.
+const maxHeldSize = 64 << 10
+
+// heldEntries are committed and not applied. A follower that no read waits for applies its writes
+// once a tick, because one storage batch costs much less than one for each entry.
+type heldEntries struct {
+	entries   []*raftpb.Entry
+	responses []*raftpb.Message
+	size      int
+	// isUrgent is true if an entry is not a write.
+	isUrgent bool
+}
+
+func (g *group) holdEntries(entries []*raftpb.Entry, responses []*raftpb.Message) {
+	held := &g.held
+	held.entries, held.responses = append(held.entries, entries...), append(held.responses, responses...)
 	for _, entry := range entries {
+		held.size += len(entry.Data)
+		held.isUrgent = held.isUrgent || !isWriteEntry(entry)
+	}
+}
+
+func (g *group) canHoldEntries() bool {
+	return !g.held.isUrgent && g.held.size < maxHeldSize && !g.isLeader() && !g.isRecovering() &&
+		len(g.barriers.waiting) == 0 && len(g.proposals.inflight) == 0 && g.election.takeOver == nil
+}
+
+// isWriteEntry reports whether entry starts with a proposal ID, which only commands with writes have.
+func isWriteEntry(entry *raftpb.Entry) bool {
+	const proposalIDField = 1
+	field, _, _ := protowire.ConsumeTag(entry.Data)
+	return entry.GetType() == raftpb.EntryNormal && field == proposalIDField
+}
+
+// applyHeldEntries may stop the group.
+func (g *group) applyHeldEntries() {
+	held := g.held
+	if len(held.entries) == 0 || g.isStopped {
+		return
+	}
+	g.held = heldEntries{}
+	for _, entry := range held.entries {
 		if err := g.applyEntry(entry); err != nil {
 			g.abandonBatch(err)
 		}
@@ -27,7 +67,7 @@ func (g *group) applyEntries(entries []*raftpb.Entry, responses []*raftpb.Messag
 		}
 	}
 	g.commitBatch()
-	g.deliverResponses(responses)
+	g.deliverResponses(held.responses)
 	g.advanceMove()
 }
 

@@ -33,6 +33,19 @@ type election struct {
 	needsHeartbeat bool
 	// tickLastIndex is the leader's last index at its previous tick.
 	tickLastIndex uint64
+	// transferTick is when the leader last started a leadership transfer.
+	transferTick uint64
+	// takeOver is the leader's request that this follower campaign.
+	takeOver *raftpb.Message
+}
+
+// takeOverLeadership passes a pending request on once the log is applied. Raft ignores it while a
+// membership change is committed and not applied, which is the usual state during a move.
+func (g *group) takeOverLeadership() {
+	if message := g.election.takeOver; message != nil && g.state.AppliedIndex() >= g.commitIndex {
+		g.election.takeOver = nil
+		g.stepRaft(message)
+	}
 }
 
 // setLeader records Raft's term and leader.
@@ -40,7 +53,7 @@ func (g *group) setLeader(term, leaderID uint64) {
 	if term == g.term && leaderID == g.leaderID {
 		return
 	}
-	g.term, g.leaderID = term, leaderID
+	g.term, g.leaderID, g.election.takeOver = term, leaderID, nil
 	for _, other := range g.links {
 		other.heldAppend, other.acknowledgedIndex = nil, 0
 	}

@@ -38,14 +38,16 @@ type group struct {
 	isDirty          bool
 	isStopped        bool
 
-	// term and leaderID are Raft's values as of the last Ready.
-	term     uint64
-	leaderID uint64
+	// commitIndex, term and leaderID are Raft's values as of the last Ready.
+	commitIndex uint64
+	term        uint64
+	leaderID    uint64
 	// links has an entry for each replica that has been a member or has sent a message.
 	links map[uint64]*link
 
 	requiredSyncNumber uint64
 	deferred           []deferredResponses
+	held               heldEntries
 
 	fence     *fence
 	election  election
@@ -156,7 +158,7 @@ func (g *group) restartRaft() {
 	if err != nil {
 		panic(fmt.Sprintf("create the Raft instance of partition %d: %v", g.partitionID, err))
 	}
-	g.raft, g.deferred = rawNode, nil
+	g.raft, g.deferred, g.held = rawNode, nil, heldEntries{}
 	g.setLeader(g.log.HardState().GetTerm(), raft.None)
 	g.markDirty()
 }
@@ -192,6 +194,7 @@ func (g *group) isEstablishedLeader() bool { return g.isLeader() && g.state.Appl
 
 func (g *group) advanceTick() {
 	g.releaseHeldAppends(withNextFlush)
+	g.applyHeldEntries()
 	g.tickFence()
 	g.tickElection()
 	g.tickProposals()

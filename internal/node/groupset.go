@@ -17,17 +17,21 @@ type groupSet struct {
 	// offline groups have stopped and still have data in storage.
 	offline map[uint64]*group
 
+	// missing holds the partitions that the directory gives a voter here, and that have no running group.
+	missing map[uint64]*pb.Descriptor
+
 	// ordered holds the running data groups by position, unless isOrderOutdated.
 	ordered         []*group
 	isOrderOutdated bool
 }
 
 func newGroupSet() groupSet {
-	return groupSet{running: map[uint64]*group{}, offline: map[uint64]*group{}}
+	return groupSet{running: map[uint64]*group{}, offline: map[uint64]*group{}, missing: map[uint64]*pb.Descriptor{}}
 }
 
 func (s *groupSet) addRunning(g *group) {
 	delete(s.offline, g.partitionID)
+	delete(s.missing, g.partitionID)
 	s.running[g.partitionID], s.isOrderOutdated = g, true
 }
 

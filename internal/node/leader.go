@@ -15,6 +15,9 @@ import (
 // the leadership, which delays writes until it has them.
 const maxCaughtUpLag = 64
 
+// transferTimeoutTicks bounds a leadership transfer, during which the partition takes no writes.
+const transferTimeoutTicks = 3
+
 func (g *group) getProgress() map[uint64]tracker.Progress {
 	progress := make(map[uint64]tracker.Progress, len(g.state.Descriptor().Members))
 	g.raft.WithProgress(func(replicaID uint64, _ raft.ProgressType, follower tracker.Progress) { progress[replicaID] = follower })
@@ -23,12 +26,12 @@ func (g *group) getProgress() map[uint64]tracker.Progress {
 
 // tickLeader ticks Raft, which sends a heartbeat and counts toward the quorum check, if needed.
 func (g *group) tickLeader() {
-	if g.node.isUnfitToLead() {
-		g.handOverLeadership()
-	}
 	needsHeartbeat := g.election.needsHeartbeat || (g.node.tick+g.partitionID)%idleHeartbeatTicks == 0 || g.state.Descriptor().Move != nil
 	if g.election.hasActivity && g.inspectFollowers() {
 		needsHeartbeat = true
+	}
+	if g.node.isUnfitToLead() {
+		g.handOverLeadership()
 	}
 	if needsHeartbeat {
 		g.election.needsHeartbeat = false
@@ -38,11 +41,16 @@ func (g *group) tickLeader() {
 }
 
 // inspectFollowers starts the snapshots that followers need, and reports whether Raft must tick:
-// a live follower has stalled, the quorum is gone, or a leadership transfer may time out.
+// a live follower has stalled, or the quorum is gone.
 func (g *group) inspectFollowers() (needsTick bool) {
 	descriptor, progress, lastIndex := g.state.Descriptor(), g.getProgress(), g.getLastIndex()
-	needsTick = !replica.HasQuorum(descriptor, g.node.isAlive) || g.raft.BasicStatus().LeadTransferee != raft.None
-	g.election.hasActivity = needsTick
+	needsTick = !replica.HasQuorum(descriptor, g.node.isAlive)
+	isTransferring := g.raft.BasicStatus().LeadTransferee != raft.None
+	if isTransferring && g.node.tick-g.election.transferTick >= transferTimeoutTicks {
+		g.raft.TransferLeader(g.replicaID) // This cancels the transfer.
+		g.markDirty()
+	}
+	g.election.hasActivity = needsTick || isTransferring
 	for _, member := range descriptor.Members {
 		if member.ReplicaId == g.replicaID || !g.node.isAlive(member) {
 			continue
@@ -101,7 +109,7 @@ func (g *group) handOverLeadership() bool {
 
 func (g *group) transferLeadership(target *pb.Member) {
 	g.raft.TransferLeader(target.ReplicaId)
-	g.election.hasActivity = true
+	g.election.hasActivity, g.election.transferTick = true, g.node.tick
 	g.markDirty()
 }
 

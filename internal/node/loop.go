@@ -57,6 +57,7 @@ func (n *Node) processEvents() error {
 		n.server.HoldReplies()
 		n.advanceGroups()
 		n.flushUrgentPeers()
+		n.hedgeLateAppends()
 		n.server.FlushReplies()
 		n.startSync()
 	}

@@ -88,7 +88,9 @@ type Node struct {
 	dirtyGroups []*group
 	peers       peerSet
 	syncer      syncer
-	batch       *storage.Batch
+	// standbyAppends is in order of deadline.
+	standbyAppends []standbyAppend
+	batch          *storage.Batch
 	// lastID numbers proposals and read barriers.
 	lastID uint64
 	// earlyVotes holds, by partition, a vote request that arrived before the replica could answer.

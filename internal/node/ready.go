@@ -11,13 +11,26 @@ import (
 func (g *group) advance() {
 	g.proposeQueuedWrites()
 	g.requestReadIndex()
-	if !g.raft.HasReady() {
+	if g.raft.HasReady() {
+		g.handleReady(g.raft.Ready())
+	}
+	if !g.canHoldEntries() {
+		g.applyHeldEntries()
+	}
+	if g.isStopped {
 		return
 	}
-	ready := g.raft.Ready()
+	g.releaseBarriers()
+	g.takeOverLeadership()
+	if g.raft.HasReady() {
+		g.markDirty()
+	}
+}
+
+func (g *group) handleReady(ready raft.Ready) {
 	term, leaderID := g.term, g.leaderID
 	if ready.HardState != nil {
-		term = ready.GetTerm()
+		term, g.commitIndex = ready.GetTerm(), ready.GetCommit()
 	}
 	if ready.SoftState != nil {
 		leaderID = ready.Lead
@@ -25,23 +38,15 @@ func (g *group) advance() {
 	g.setLeader(term, leaderID)
 	g.election.hasActivity = true
 	g.confirmBarriers(ready.ReadStates)
-	// Raft puts the append before the apply, and the apply, which may stop the group, last.
 	for _, message := range ready.Messages {
 		switch message.GetTo() {
 		case raft.LocalAppendThread:
 			g.appendToLog(ready, message.Responses)
 		case raft.LocalApplyThread:
-			g.applyEntries(message.Entries, message.Responses)
+			g.holdEntries(message.Entries, message.Responses)
 		default:
 			g.sendMessage(message)
 		}
-	}
-	if g.isStopped {
-		return
-	}
-	g.releaseBarriers()
-	if g.raft.HasReady() {
-		g.markDirty()
 	}
 }
 
@@ -92,6 +97,9 @@ func (g *group) sendMessage(message *raftpb.Message) {
 		if isCommitOnly {
 			recipient.heldAppend = message
 			return
+		}
+		if len(message.Entries) > 0 && g.deferToStandby(message, recipient) {
+			when = withNextFlush
 		}
 	case raftpb.MsgAppResp:
 		if !message.GetReject() && message.GetIndex() == recipient.acknowledgedIndex {

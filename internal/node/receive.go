@@ -118,6 +118,10 @@ func (g *group) receiveRaftMessage(received receivedEnvelope) {
 		if !g.isEstablishedLeader() && len(g.state.Descriptor().ListVoters()) == 1 {
 			return
 		}
+	case raftpb.MsgTimeoutNow:
+		g.election.takeOver = message
+		g.markDirty()
+		return
 	case raftpb.MsgSnap, raftpb.MsgProp:
 		return
 	}

@@ -46,10 +46,11 @@ func (n *Node) ListAlarms() []string {
 	return queryLoop(n, func() []string { return slices.Clone(n.alarms) })
 }
 
-// IsReady reports whether the node runs and no replica is recovering, so that another node may
-// stop without any partition having to wait.
+// IsReady reports whether the node runs and no replica is recovering, damaged or missing, so that
+// another node may stop without any partition having to wait.
 func (n *Node) IsReady() bool {
 	return queryLoop(n, func() bool {
-		return !n.isDraining && !slices.ContainsFunc(n.groups.listRunning(), (*group).isRecovering)
+		isUnready := func(g *group) bool { return g.isRecovering() || g.damage != nil }
+		return !n.isDraining && len(n.groups.missing) == 0 && !slices.ContainsFunc(n.groups.listGroups(), isUnready)
 	})
 }

@@ -106,8 +106,21 @@ func (n *Node) ObserveDescriptors(descriptors []*pb.Descriptor) {
 	n.post(func() {
 		for _, descriptor := range descriptors {
 			n.observeRoute(&pb.Route{Partition: descriptor})
+			n.trackMissingVoter(descriptor)
 		}
 	})
+}
+
+// trackMissingVoter notes a voter that waits for a snapshot, as after a restart on an old disk.
+func (n *Node) trackMissingVoter(descriptor *pb.Descriptor) {
+	partitionID, member := descriptor.PartitionId, descriptor.FindMemberOnNode(n.config.NodeID)
+	switch {
+	case descriptor.Epoch < n.groups.missing[partitionID].GetEpoch():
+	case member == nil || member.Role == pb.Role_ROLE_LEARNER:
+		delete(n.groups.missing, partitionID)
+	case n.groups.running[partitionID] == nil && descriptor.Epoch >= n.routes.GetRoute(partitionID).GetPartition().GetEpoch():
+		n.groups.missing[partitionID] = descriptor
+	}
 }
 
 func (n *Node) observeRoute(route *pb.Route) {

@@ -7,7 +7,7 @@ import (
 
 const (
 	// syncInterval is the longest that a sync is held after the start of the previous one.
-	syncInterval = 3 * time.Millisecond
+	syncInterval = 2 * time.Millisecond
 	// A sync that covers amortizedEntryCount entries or amortizedSize bytes is never held.
 	amortizedEntryCount = 12
 	amortizedSize       = 32 << 10
@@ -40,6 +40,9 @@ func (p *syncPacer) getDelay(now time.Time, unsyncedSize int64) time.Duration {
 	}
 	return syncInterval - now.Sub(p.lastStartTime)
 }
+
+// isBatching reports whether writes arrive independently of each other, and often enough to batch.
+func (p *syncPacer) isBatching() bool { return slices.Max(p.collectedCounts[:]) > 1 }
 
 func (p *syncPacer) isExploring() bool { return p.syncCount%explorationPeriod == 0 }
 
