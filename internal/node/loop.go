@@ -57,7 +57,6 @@ func (n *Node) processEvents() error {
 		n.server.HoldReplies()
 		n.advanceGroups()
 		n.flushUrgentPeers()
-		n.hedgeLateAppends()
 		n.server.FlushReplies()
 		n.startSync()
 	}

@@ -172,3 +172,20 @@ func TestBackgroundCheckFindsALostKey(t *testing.T) {
 		c.requireKeys(keys, 3)
 	})
 }
+
+// The duration is virtual, so it is exact on any machine.
+func TestMovingTheLeaderBarelyDelaysWrites(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		for addedID := uint64(4); c.sequence.Load() < 400; {
+			removedID := c.waitForLeader(firstPartitionID).LeaderNodeId
+			c.startMove(firstPartitionID, addedID, removedID)
+			for range 40 {
+				startTime := time.Now()
+				c.write(c.newPut("key", "value"))
+				require.Less(t, time.Since(startTime), tickInterval)
+			}
+			c.waitForRemoval(removedID, firstPartitionID)
+			addedID = removedID
+		}
+	})
+}

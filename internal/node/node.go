@@ -88,9 +88,7 @@ type Node struct {
 	dirtyGroups []*group
 	peers       peerSet
 	syncer      syncer
-	// standbyAppends is in order of deadline.
-	standbyAppends []standbyAppend
-	batch          *storage.Batch
+	batch       *storage.Batch
 	// lastID numbers proposals and read barriers.
 	lastID uint64
 	// earlyVotes holds, by partition, a vote request that arrived before the replica could answer.

@@ -22,8 +22,6 @@ type peer struct {
 	isUrgent    bool
 	receiveTick uint64
 	flushTick   uint64
-	// slowUntilTick is when the peer may be a preferred follower again.
-	slowUntilTick uint64
 }
 
 type peerSet struct {

@@ -98,9 +98,6 @@ func (g *group) sendMessage(message *raftpb.Message) {
 			recipient.heldAppend = message
 			return
 		}
-		if len(message.Entries) > 0 && g.deferToStandby(message, recipient) {
-			when = withNextFlush
-		}
 	case raftpb.MsgAppResp:
 		if !message.GetReject() && message.GetIndex() == recipient.acknowledgedIndex {
 			when = withNextFlush

@@ -41,9 +41,6 @@ func (p *syncPacer) getDelay(now time.Time, unsyncedSize int64) time.Duration {
 	return syncInterval - now.Sub(p.lastStartTime)
 }
 
-// isBatching reports whether writes arrive independently of each other, and often enough to batch.
-func (p *syncPacer) isBatching() bool { return slices.Max(p.collectedCounts[:]) > 1 }
-
 func (p *syncPacer) isExploring() bool { return p.syncCount%explorationPeriod == 0 }
 
 func (p *syncPacer) recordStart(now time.Time) {
