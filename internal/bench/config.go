@@ -37,6 +37,8 @@ type Config struct {
 	// Duration is the least length of the measured phase, which also lasts until every job has
 	// completed a pass.
 	Duration time.Duration `json:"duration_ns"`
+	// PartialPasses ends the measured phase after Duration, even if some job has completed no pass.
+	PartialPasses bool `json:"partial_passes"`
 	// WriteOnlyDuration is the length of the phase without jobs that precedes it.
 	WriteOnlyDuration time.Duration `json:"write_only_duration_ns"`
 	// SettleTimeout bounds the wait for the background work that loading causes.

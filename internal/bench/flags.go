@@ -30,6 +30,7 @@ var localFlags = []string{"nodes", "cores-per-node", "memory-limit", "faults"}
 func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&c.Profile, "profile", "quick", "defaults of the other flags: "+strings.Join(slices.Sorted(maps.Keys(profiles)), ", "))
 	flags.DurationVar(&c.Duration, "duration", time.Minute, "least length of the measured phase, which also lasts until every job has completed a pass")
+	flags.BoolVar(&c.PartialPasses, "partial-passes", false, "end that phase after --duration, even if some job has completed no pass")
 	flags.DurationVar(&c.WriteOnlyDuration, "write-only-duration", 10*time.Second, "length of the preceding phase without scans")
 	flags.DurationVar(&c.SettleTimeout, "settle-timeout", 30*time.Second, "longest wait after loading for the servers to become idle")
 	flags.Uint64Var(&c.Seed, "seed", 1, "seed of the choices of keys, changes and faults")

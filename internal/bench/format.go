@@ -39,7 +39,9 @@ func (r *Report) writeScanRows(table io.Writer) {
 	fmt.Fprintf(table, "Records per server CPU-second\t%s (%s with client CPU)\n", formatCount(r.RecordsPerServerCPUSecond), formatCount(r.RecordsPerTotalCPUSecond))
 	fmt.Fprintf(table, "Verified records\t%s in %d complete passes; %s/s, %s/s a node\n",
 		formatCount(r.RecordCount), r.PassCount, formatCount(r.RecordsPerSecond), formatCount(r.RecordsPerSecondPerNode))
-	fmt.Fprintf(table, "Last job finished\tafter %.1f s; the median pass took %.1f s\n", r.LastJobSeconds, r.MedianPassSeconds)
+	if r.LastJobSeconds > 0 {
+		fmt.Fprintf(table, "Last job finished\tafter %.1f s; the median pass took %.1f s\n", r.LastJobSeconds, r.MedianPassSeconds)
+	}
 	fmt.Fprintf(table, "Per record\t%.2f µs of client CPU, %.0f B on the wire, %.0f B read from disk, %.0f B written\n",
 		r.ClientMicrosPerRecord, r.WireBytesPerRecord, r.DiskReadBytesPerRecord, r.DiskWrittenBytesPerRecord)
 	fmt.Fprintf(table, "Per scan\t%.2f writes a key, %.1f moves and splits, %.4f requests a page\n", r.WritesPerKeyPerScan, r.ChangesPerScan, r.RequestsPerPage)

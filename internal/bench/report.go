@@ -137,7 +137,10 @@ func (r *Report) fillThroughput(m *measurement) {
 	r.RecordsPerTotalCPUSecond = divide(recordCount, r.ServerCPUSeconds+m.scanners.CPUSeconds+m.writers.CPUSeconds)
 	r.RecordsPerSecond = divide(recordCount, r.Seconds)
 	r.RecordsPerSecondPerNode = divide(r.RecordsPerSecond, nodeCount)
-	r.LastJobSeconds, r.MedianPassSeconds = m.LastJobTime.Seconds(), m.PassDuration.GetPercentile(50)/millisecondsPerSecond
+	r.MedianPassSeconds = m.PassDuration.GetPercentile(50) / millisecondsPerSecond
+	if m.scanners.FinishedJobs == int64(r.Parameters.JobCount) {
+		r.LastJobSeconds = m.LastJobTime.Seconds()
+	}
 	r.ClientMicrosPerRecord = divide(m.scanners.CPUSeconds*microsecondsPerSecond, recordCount)
 	r.WireBytesPerRecord = divide(m.scanners.PageWireSize, recordCount)
 	r.DiskReadBytesPerRecord = divide(m.servers.DiskReadSize, recordCount)
