@@ -1,0 +1,60 @@
+#!/usr/bin/env bash
+# Runs Telwick and its peers in turn on the same cores, and prints a summary of every report in
+# DIRECTORY/results. Needs Linux, Go and micromamba.
+#
+#   compare.sh DIRECTORY [FLAG...]
+#
+# Each FLAG is passed to every run. SCENARIOS, SYSTEMS and RUN_COUNT select the runs; with
+# RUN_COUNT=0 the script only installs and builds. As root, DIRECTORY must be readable by everyone.
+set -euo pipefail
+
+directory=$(realpath -m "${1:?usage: compare.sh DIRECTORY [FLAG...]}")
+shift
+read -ra scenarios <<<"${SCENARIOS:-warm warm-tls cold cold-tls peak peak-tls}"
+read -ra systems <<<"${SYSTEMS:-telwick valkey postgresql mongodb}"
+declare -A packages=([valkey]=valkey-server=9.1.0 [postgresql]=postgresql=18.6 [mongodb]=mongodb=8.3.7)
+declare -A scenario_flags=(
+  [warm]="--profile throughput"
+  [cold]="--profile cold --nodes 3 --keys 2300000 --partial-passes"
+  [peak]="--profile writes --closed-loop-writers 256"
+)
+
+mkdir -p "$directory"/{bin,install,results}
+cd "$(dirname "$0")"
+go build -C ../.. -buildvcs=false -o "$directory/bin/telwick" ./cmd/telwick
+go build -mod=mod -buildvcs=false -o "$directory/bin/peers" .
+for system in "${systems[@]}"; do
+  if [[ $system != telwick && ! -d $directory/install/$system ]]; then
+    micromamba create --quiet --yes --prefix "$directory/install/$system" --channel conda-forge "${packages[$system]}"
+  fi
+done
+
+# run_scenario SCENARIO SYSTEM [FLAG...] keeps the report of a run that finishes, whatever its gates say.
+run_scenario() {
+  local scenario=$1 system=$2 flags command output
+  shift 2
+  read -ra flags <<<"${scenario_flags[${scenario%-tls}]}"
+  [[ $scenario != *-tls ]] || flags+=(--tls)
+  command=("$directory/bin/peers" run "$system" "$directory/install/$system/bin")
+  [[ $system != telwick ]] || command=("$directory/bin/telwick" bench nightly --json)
+  output=$directory/results/$scenario.$system.$(date +%s)
+  "${command[@]}" "${flags[@]}" --directory "$directory" "$@" >"$output.json" 2>"$output.log" || true
+  if [[ ! -s $output.json ]]; then
+    rm "$output.json"
+    echo "$scenario on $system did not finish; see $output.log" >&2
+    status=1
+  fi
+}
+
+status=0
+for ((run = 0; run < ${RUN_COUNT:-3}; run++)); do
+  for scenario in "${scenarios[@]}"; do
+    for system in "${systems[@]}"; do
+      [[ $scenario != cold* || $system != valkey ]] || continue # Valkey keeps every record in memory.
+      echo "$(date +%T) $scenario on $system" >&2
+      run_scenario "$scenario" "$system" "$@"
+    done
+  done
+done
+((run == 0)) || "$directory/bin/peers" summarize "$directory"/results/*.json
+exit $status

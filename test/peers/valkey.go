@@ -1,0 +1,123 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/redis/go-redis/v9"
+
+	"github.com/telwick/telwick/client"
+)
+
+const valkeySessionCount = 256
+
+func startValkey(ctx context.Context, d *deployment) error {
+	if d.memoryLimit > 0 {
+		return errors.New("valkey keeps every record in memory, so it has no cold run")
+	}
+	for index := range serverCount {
+		arguments := []string{
+			d.getProgram("valkey-server"), "--bind", "127.0.0.1", "--dir", d.getDataDirectory(index), "--port", d.getPort(index),
+			"--save", "", "--appendonly", "yes", "--appendfsync", "always", "--auto-aof-rewrite-min-size", "3gb",
+			"--repl-diskless-sync-delay", "0", "--repl-backlog-size", "64mb", "--client-output-buffer-limit", "replica 1gb 0 0",
+		}
+		if d.tls != nil {
+			arguments = append(arguments, "--port", "0", "--tls-port", d.getPort(index), "--tls-replication", "yes",
+				"--tls-cert-file", d.getCertsFile("node.crt"), "--tls-key-file", d.getCertsFile("node.key"), "--tls-ca-cert-file", d.getCertsFile("ca.crt"))
+		}
+		if index > 0 {
+			arguments = append(arguments, "--replicaof", "127.0.0.1", d.getPort(0))
+		}
+		if err := d.startServer(ctx, arguments...); err != nil {
+			return err
+		}
+	}
+	primary := newValkeyDriver(&d.connection, 0)
+	defer primary.Close()
+	return retryUntilSuccess(ctx, func(ctx context.Context) error {
+		return primary.writeDurably(ctx, serverCount-1, func(pipeline redis.Pipeliner) {
+			pipeline.Set(ctx, "probe", "", 0)
+			pipeline.Del(ctx, "probe")
+		})
+	})
+}
+
+type valkeyDriver struct{ *redis.Client }
+
+func openValkey(c *connection, serverIndex int) (driver, error) {
+	return newValkeyDriver(c, serverIndex), nil
+}
+
+func newValkeyDriver(c *connection, serverIndex int) valkeyDriver {
+	return valkeyDriver{redis.NewClient(&redis.Options{
+		Addr: c.Addresses[serverIndex], TLSConfig: c.tls, Protocol: 2, PoolSize: cmp.Or(c.SessionCount, valkeySessionCount),
+		PoolTimeout: startTimeout, ReadTimeout: -1, MaxRetries: -1, ContextTimeoutEnabled: true, ReadBufferSize: 256 << 10,
+	})}
+}
+
+// writeDurably waits until the primary and replicaCount replicas have synced what queueWrite sends.
+func (d valkeyDriver) writeDurably(ctx context.Context, replicaCount int64, queueWrite func(redis.Pipeliner)) error {
+	const waitTimeoutMilliseconds = 30_000
+	pipeline := d.Pipeline()
+	queueWrite(pipeline)
+	wait := pipeline.Do(ctx, "WAITAOF", 1, replicaCount, waitTimeoutMilliseconds)
+	if _, err := pipeline.Exec(ctx); err != nil {
+		return err
+	}
+	counts, err := wait.Int64Slice()
+	if err == nil && (counts[0] < 1 || counts[1] < replicaCount) {
+		return fmt.Errorf("WAITAOF returned %v; expected the primary and %d replicas", counts, replicaCount)
+	}
+	return err
+}
+
+func (d valkeyDriver) insertRecords(ctx context.Context, records []client.Mutation) error {
+	return d.writeDurably(ctx, serverCount-1, func(pipeline redis.Pipeliner) {
+		for _, record := range records {
+			pipeline.Set(ctx, string(record.Key), record.Value, 0)
+		}
+	})
+}
+
+func (d valkeyDriver) putRecord(ctx context.Context, key, value []byte) error {
+	return d.writeDurably(ctx, 1, func(pipeline redis.Pipeliner) { pipeline.Set(ctx, string(key), value, 0) })
+}
+
+func (d valkeyDriver) deleteRecord(ctx context.Context, key []byte) error {
+	return d.writeDurably(ctx, 1, func(pipeline redis.Pipeliner) { pipeline.Del(ctx, string(key)) })
+}
+
+func (d valkeyDriver) getValue(ctx context.Context, key []byte) ([]byte, error) {
+	value, err := d.Get(ctx, string(key)).Bytes()
+	if errors.Is(err, redis.Nil) {
+		return nil, client.ErrNotFound
+	}
+	return value, err
+}
+
+func (d valkeyDriver) scanRecords(ctx context.Context, _ string, pages *pageWriter) error {
+	for cursor, isFirst := uint64(0), true; isFirst || cursor != 0; isFirst = false {
+		keys, next, err := d.Scan(ctx, cursor, "", int64(pages.limit)).Result()
+		if err != nil {
+			return err
+		}
+		if cursor = next; len(keys) == 0 {
+			continue
+		}
+		values, err := d.MGet(ctx, keys...).Result()
+		if err != nil {
+			return err
+		}
+		for index, reply := range values {
+			if value, isPresent := reply.(string); isPresent {
+				addRecord(pages, keys[index], value)
+			}
+		}
+		if err := pages.flushPage(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
