@@ -40,12 +40,11 @@ type partitionState struct {
 	pinnedUntil  time.Time
 }
 
-func (c *Controller) addPartitionLocked(route *pb.Route) *partitionState {
+func (c *Controller) addPartitionLocked(route *pb.Route) {
 	partition := &partitionState{}
 	partition.setRoute(route)
 	c.partitions = append(c.partitions, partition)
 	c.partitionsByID[route.Partition.PartitionId] = partition
-	return partition
 }
 
 func (c *Controller) updatePartitionLocked(report *pb.PartitionReport) {
