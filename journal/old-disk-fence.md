@@ -43,8 +43,9 @@ Details that each closed a hole:
 
 ## What the fence made unnecessary
 
-A replica that lost its state is now always safe, so there are no uninitialized replicas and no
-tombstones. A message never creates a replica. A damaged replica is rebuilt under its own ID.
+A replica that lost its state is now always safe, so there are no uninitialized replicas. A message
+never creates a replica. A damaged replica is rebuilt under its own ID. Tombstones seemed unnecessary
+too, until the simulation lost a write without them: see `simulation.md`.
 
 ## Availability that is not won back
 

@@ -5,6 +5,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/replica"
 )
 
 const probeIntervalTicks = 3
@@ -100,7 +101,7 @@ func (g *group) advanceFence() {
 			g.sendControl(voter, &pb.ReplicaControl{Kind: &pb.ReplicaControl_ProbeNonce{ProbeNonce: g.fence.nonce}})
 		}
 	}
-	if len(g.listAwaitedNodes()) > 0 {
+	if len(g.listAwaitedNodes()) > 0 || !g.hasSurvivingQuorum() {
 		return
 	}
 	term, floor := uint64(0), entryID{}
@@ -136,6 +137,19 @@ func (g *group) listOtherVoters() []*pb.Member {
 		}
 	}
 	return voters
+}
+
+// hasSurvivingQuorum reports whether the voters that are not lost form a quorum. Otherwise the lost
+// ones may have been replaced, and nobody whom the fence asks would know by whom.
+func (g *group) hasSurvivingQuorum() bool {
+	return replica.HasQuorum(g.fence.descriptor, func(voter *pb.Member) bool { return !g.node.config.Cluster.IsLost(voter.NodeId) })
+}
+
+// probeUnknownSender asks a replica that is newer than the fence's descriptor for a newer one.
+func (g *group) probeUnknownSender(received receivedEnvelope) {
+	if g.isRecovering() && received.FromReplicaID >= g.fence.descriptor.GetNextReplicaId() {
+		g.node.reply(received, &pb.ReplicaControl{Kind: &pb.ReplicaControl_ProbeNonce{ProbeNonce: g.fence.nonce}})
+	}
 }
 
 // listAwaitedNodes returns the nodes whose answers the fence lacks.

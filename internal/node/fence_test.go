@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -69,6 +70,42 @@ func TestOldDiskVotesOnlyForLogsThatReachItsFloor(t *testing.T) {
 		c.network.Heal()
 		require.Equal(t, "new", c.getValue(restoredID, "key"))
 	})
+}
+
+// The old disk names two voters that have been replaced, so neither can vouch for it.
+func TestOldDiskWithReplacedPeersRefusesToServe(t *testing.T) {
+	for _, lostIDs := range [][]uint64{nil, {1}, {1, 2}} {
+		runCluster(t, 5, func(t *testing.T, c *testCluster) {
+			const restoredID, witnessID, laggingID = 3, 4, 5
+			c.write(c.newPut("key", "old"))
+			oldDisk := c.copyDisk(restoredID)
+			for _, formerID := range []uint64{1, 2} {
+				c.startMove(firstPartitionID, formerID+3, formerID)
+				c.waitForMove(firstPartitionID)
+				c.waitForRemoval(formerID, firstPartitionID)
+				c.crashNode(formerID)
+				if slices.Contains(lostIDs, formerID) {
+					c.lostNodes.Store(formerID, true)
+				} else {
+					c.startNode(formerID)
+				}
+			}
+			time.Sleep(time.Second)
+			c.isolateNode(laggingID)
+			c.write(c.newPut("key", "new"))
+
+			c.crashNode(restoredID)
+			c.network.ResetConnections(formatHost(laggingID))
+			c.network.Heal()
+			c.isolateNode(witnessID)
+			c.nodes[restoredID].disk = oldDisk
+			c.startNode(restoredID)
+			c.requireNoService("key", restoredID, laggingID)
+
+			c.network.Heal()
+			require.Equal(t, "new", c.getValue(restoredID, "key"))
+		})
+	}
 }
 
 func TestOldDiskCatchesUpUnderTheSameLeader(t *testing.T) {

@@ -33,8 +33,13 @@ func (n *Node) loadGroups() error {
 	if err != nil {
 		return err
 	}
-	for _, metadata := range stored {
-		if err := n.loadGroup(metadata); err != nil {
+	for partitionID, metadata := range stored {
+		if tombstone, isRemoved := metadata[tombstoneName]; isRemoved && len(metadata) == 1 {
+			err = n.loadTombstone(partitionID, tombstone)
+		} else {
+			err = n.loadGroup(metadata)
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -126,7 +131,8 @@ func (g *group) remove() {
 	}
 	n := g.node
 	g.stop(n.newMissingError(g.partitionID))
-	n.rewriteStorage(g, storage.Replacement{Clear: g.state.Span(), PartitionID: g.partitionID}, func(err error) {
+	n.tombstones[g.partitionID] = g.replicaID
+	n.rewriteStorage(g, storage.Replacement{Clear: g.state.Span(), PartitionID: g.partitionID, Metadata: encodeTombstone(g.replicaID)}, func(err error) {
 		if err != nil {
 			return
 		}

@@ -93,6 +93,8 @@ type Node struct {
 	lastID uint64
 	// earlyVotes holds, by partition, a vote request that arrived before the replica could answer.
 	earlyVotes map[uint64]receivedEnvelope
+	// tombstones holds, by partition, the ID of the last replica that was removed from this node.
+	tombstones map[uint64]uint64
 	snapshots  snapshotSet
 	checks     map[uint64]*check
 	alarms     []string
@@ -115,6 +117,7 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 		peers:      peerSet{byID: map[uint64]*peer{}},
 		syncer:     syncer{requests: make(chan struct{}, 1), timer: time.NewTimer(0)},
 		batch:      config.Engine.NewBatch(),
+		tombstones: map[uint64]uint64{},
 		earlyVotes: map[uint64]receivedEnvelope{},
 		snapshots:  snapshotSet{incoming: map[uint64]*pb.Descriptor{}},
 		checks:     map[uint64]*check{},

@@ -96,6 +96,7 @@ func (g *group) receiveRaftMessage(received receivedEnvelope) {
 		return
 	}
 	if !g.admitThroughFence(message) {
+		g.probeUnknownSender(received)
 		g.node.keepEarlyVote(received)
 		return
 	}

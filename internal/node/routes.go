@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/telwick/telwick/internal/pb"
 	"github.com/telwick/telwick/position"
@@ -145,10 +146,13 @@ func (g *group) observeDescriptor(descriptor *pb.Descriptor) {
 
 // consultDirectory looks for a newer descriptor, for a group whose peers may all have moved away.
 func (g *group) consultDirectory() {
-	routes := g.node.findRoutesAt(g.state.Span().Interval.Start)
-	for _, route := range append(routes, g.node.routes.GetRoute(g.partitionID)) {
-		if route.GetPartition().GetPartitionId() == g.partitionID {
-			g.observeDescriptor(route.Partition)
-		}
+	for _, route := range g.node.listKnownRoutes(g.state.Descriptor()) {
+		g.observeDescriptor(route.Partition)
 	}
+}
+
+// listKnownRoutes returns the routes that this node has for the partition of descriptor.
+func (n *Node) listKnownRoutes(descriptor *pb.Descriptor) []*pb.Route {
+	routes := append(n.findRoutesAt(descriptor.Interval().Start), n.routes.GetRoute(descriptor.PartitionId))
+	return slices.DeleteFunc(routes, func(route *pb.Route) bool { return route.GetPartition().GetPartitionId() != descriptor.PartitionId })
 }

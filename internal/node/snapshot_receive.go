@@ -78,6 +78,9 @@ func (n *Node) reserveSpan(state *replica.State) error {
 // checkSnapshot returns an error if state must not be installed now.
 func (n *Node) checkSnapshot(state *replica.State) error {
 	descriptor := state.Descriptor()
+	if err := n.checkMembership(descriptor); err != nil {
+		return err
+	}
 	refuse := func(reason string, partitionID uint64) error {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node %d refuses a snapshot of partition %d: it %s partition %d", n.config.NodeID, descriptor.PartitionId, reason, partitionID)
 	}

@@ -96,6 +96,9 @@ func (g *group) finishSnapshot(recipient *pb.Member, index uint64, err error) {
 	if err != nil {
 		g.logger.Debug("snapshot not sent", "node", recipient.NodeId, "error", err)
 		g.change.isLearnerFull = pb.HasCode(err, pb.Code_CODE_DISK_FULL)
+		for _, route := range pb.ToError(err).Routes {
+			g.node.observeRoute(route)
+		}
 		return
 	}
 	if g.isLeader() {

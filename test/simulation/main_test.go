@@ -124,6 +124,7 @@ func simulateSeed(t *testing.T, seed uint64) {
 		s.run()
 	})
 	watchdog.Stop()
+	s.t = t // The T of the bubble has completed.
 	for _, violation := range checker.Check(s.workload.history, s.workload.scans) {
 		s.reportFailure("%v", violation)
 	}
