@@ -26,7 +26,7 @@ var ErrAlreadyInitialized = pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "the clu
 // partitionCount of 0 it creates DefaultPartitionsPerNode for each node.
 //
 // It reserves every node, and then founds the cluster with one request to the coordinator, the
-// node with the lowest store ID. The others learn the outcome from the coordinator, so an
+// node with the lowest store ID. The others can learn the outcome from the coordinator, so an
 // interrupted call either completes or expires by itself.
 func (c *Client) Init(ctx context.Context, partitionCount int) error {
 	if partitionCount < 0 || partitionCount > pb.MaxInitialPartitionCount {
@@ -112,8 +112,14 @@ func (o *operation) found(founding *pb.Founding, founders []founder) error {
 	if err := cmp.Or(errs...); err != nil {
 		return err
 	}
-	_, err := wire.MethodFound.Call(o.ctx, o.router.Pool, wire.Target{Address: coordinator.endpoint}, founding)
-	return err
+	announce := func(f founder) (*pb.Empty, error) {
+		return wire.MethodFound.Call(o.ctx, o.router.Pool, wire.Target{Address: f.endpoint}, founding)
+	}
+	if _, err := announce(coordinator); err != nil {
+		return err
+	}
+	routing.CallEach(others, announce) // A node that misses this asks the coordinator.
+	return nil
 }
 
 // describeFounders returns the distinct nodes at the endpoints, or the cluster to which one belongs.

@@ -8,6 +8,7 @@ import (
 	"github.com/telwick/telwick/internal/directory"
 	"github.com/telwick/telwick/internal/pb"
 	"github.com/telwick/telwick/internal/routing"
+	"github.com/telwick/telwick/internal/wakeup"
 	"github.com/telwick/telwick/internal/wire"
 	"github.com/telwick/telwick/position"
 )
@@ -17,6 +18,8 @@ const (
 	// that the directory lists as down.
 	nodeTimeout     = 3 * time.Second
 	downNodeTimeout = 500 * time.Millisecond
+	// surveySpacingPerNode spaces the surveys of one operation.
+	surveySpacingPerNode = 2 * time.Millisecond
 )
 
 // The values of NodeStatus.State.
@@ -143,6 +146,10 @@ type replicaKey struct{ partitionID, nodeID uint64 }
 
 // surveyNodes asks every node that is not removed, and merges the routes into the directory.
 func (o *operation) surveyNodes() *survey {
+	_ = wakeup.Sleep(o.ctx, time.Until(o.nextSurveyTime)) // After a timeout, no node answers below.
+	defer func() {
+		o.nextSurveyTime = time.Now().Add(time.Duration(len(o.router.Table.ListNodes())) * surveySpacingPerNode)
+	}()
 	o.refreshFromController()
 	s := &survey{o.router.Table, map[uint64]*pb.NodeSurvey{}, map[uint64]*pb.ReplicaReport{}, map[uint64]bool{}, map[replicaKey]bool{}}
 	records := slices.DeleteFunc(s.table.ListNodes(), (*pb.NodeRecord).IsRemoved)

@@ -62,13 +62,13 @@ func (m *Member) handleReserve(ctx context.Context, request *pb.Reservation) (*p
 			return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node that %s reaches at %s does not hold the reservation", m.config.Address, request.CoordinatorAddress)
 		}
 	}
-	defer m.joinSignal.Notify()
 	return &pb.Empty{}, m.updateState(func(state *pb.MemberState) error {
 		if state.ClusterId != "" || state.StoreId != request.StoreId {
 			return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node at %s has changed since it was described", m.config.Address)
 		}
 		// Renewing a coordinator's reservation would be unsafe, but repeating another's is not.
 		if held := m.getReservationLocked(state); held != nil && (request.IsCoordinator || !proto.Equal(held, request)) {
+			m.joinSignal.Notify() // The reservation may be stale.
 			return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "another `cluster init` has reserved the node at %s", m.config.Address)
 		}
 		state.Reservation, m.reservationDeadline = request, time.Now().Add(reservationTimeout)
@@ -76,7 +76,8 @@ func (m *Member) handleReserve(ctx context.Context, request *pb.Reservation) (*p
 	})
 }
 
-// handleFound is the commit point of `cluster init`.
+// handleFound is, on the coordinator, the commit point of `cluster init`. The others receive the
+// request afterwards, which spares them asking.
 func (m *Member) handleFound(_ context.Context, founding *pb.Founding) (*pb.Empty, error) {
 	if err := founding.Validate(); err != nil {
 		return nil, err
@@ -84,7 +85,7 @@ func (m *Member) handleFound(_ context.Context, founding *pb.Founding) (*pb.Empt
 	defer m.joinSignal.Notify()
 	return &pb.Empty{}, m.updateState(func(state *pb.MemberState) error {
 		reservation, record := m.getReservationLocked(state), findFounder(founding, state.StoreId)
-		if !reservation.GetIsCoordinator() || reservation.ClusterId != founding.ClusterId || record == nil {
+		if reservation.GetClusterId() != founding.ClusterId || record == nil {
 			return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the reservation of the node at %s has expired", m.config.Address)
 		}
 		adoptIdentity(state, &pb.JoinResponse{NodeId: record.Id, Founding: founding})

@@ -18,8 +18,10 @@ import (
 // quorum can depend on them, so they also spread from node to node until the directory has them.
 
 const (
-	gossipInterval = 500 * time.Millisecond
-	gossipTimeout  = time.Second
+	// All nodes together start at most 200 exchanges a second, half of them with the --join nodes.
+	minGossipInterval     = 500 * time.Millisecond
+	gossipIntervalPerNode = 5 * time.Millisecond
+	gossipTimeout         = time.Second
 	// hintTimeout is how long an address overrides the directory while the controller is reachable.
 	hintTimeout = 10 * time.Second
 	// maxAddressHints is several times the largest supported cluster.
@@ -153,7 +155,7 @@ func (m *Member) runGossip(ctx context.Context) {
 			response, _ := m.exchangeGossip(ctx, target) // The next round tries another node.
 			m.visitNewAddresses(ctx, response.GetNewAddresses())
 		}
-		_ = wakeup.Sleep(ctx, gossipInterval) // The loop's condition checks ctx.
+		_ = wakeup.Sleep(ctx, m.scaleInterval(minGossipInterval, gossipIntervalPerNode)) // The loop's condition checks ctx.
 	}
 }
 

@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	minJoinDelay = 20 * time.Millisecond
-	maxJoinDelay = 500 * time.Millisecond
+	minJoinDelay = 50 * time.Millisecond
+	maxJoinDelay = 2 * time.Second
 	// joinTimeout covers the member's own calls to the joining node and to the controller.
 	joinTimeout = 4 * callTimeout
 	// maxSeedsPerRound bounds the addresses of a long --join list that one round tries.
@@ -63,7 +63,7 @@ func (m *Member) registerHandlers(server *wire.Server) {
 
 func (m *Member) waitForIdentity(ctx context.Context) error {
 	logLimiter := rate.Sometimes{Interval: joinLogInterval}
-	for delay := minJoinDelay; m.state.Load().ClusterId == ""; delay = min(2*delay, maxJoinDelay) {
+	for delay := minJoinDelay; m.state.Load().ClusterId == ""; delay = min(delay*5/4, maxJoinDelay) {
 		err := m.attemptJoin(ctx)
 		if err == nil {
 			break
@@ -71,9 +71,6 @@ func (m *Member) waitForIdentity(ctx context.Context) error {
 		logLimiter.Do(func() {
 			m.logger.Info("waiting for `telwick cluster init` or for a member at a --join address", "reason", err)
 		})
-		if m.state.Load().Reservation != nil {
-			delay = min(delay, maxJoinDelay/8)
-		}
 		if err := m.joinSignal.Wait(ctx, delay); err != nil {
 			return err
 		}

@@ -81,6 +81,8 @@ type Member struct {
 	isReporting atomic.Bool
 
 	joinSignal, reportSignal, hostSignal, gossipSignal, saveSignal, lostSignal wakeup.Signal
+	// leaderSignal follows a directory update with a new leader of the system partition.
+	leaderSignal wakeup.Signal
 	// progressSignal follows a change of controllerVersion, the version in the last report's response.
 	progressSignal    wakeup.Signal
 	controllerVersion atomic.Uint64
@@ -103,7 +105,7 @@ func Open(config Config) (*Member, error) {
 		config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), table: directory.New(),
 		stateLock: make(chan struct{}, 1), versionSignal: make(chan struct{}), addressHints: map[uint64]addressHint{},
 		joinSignal: wakeup.NewSignal(), reportSignal: wakeup.NewSignal(), hostSignal: wakeup.NewSignal(), gossipSignal: wakeup.NewSignal(),
-		saveSignal: wakeup.NewSignal(), lostSignal: wakeup.NewSignal(), progressSignal: wakeup.NewSignal(),
+		saveSignal: wakeup.NewSignal(), lostSignal: wakeup.NewSignal(), leaderSignal: wakeup.NewSignal(), progressSignal: wakeup.NewSignal(),
 	}
 	m.router = &routing.Router{Table: m.table, FindAddress: m.FindAddress}
 	if err := m.loadState(); err != nil {
@@ -203,6 +205,11 @@ func (m *Member) getNodeIDs() []uint64 {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	return m.nodeIDs
+}
+
+// scaleInterval returns an interval that bounds the rate of an action over all nodes.
+func (m *Member) scaleInterval(minInterval, intervalPerNode time.Duration) time.Duration {
+	return max(minInterval, time.Duration(len(m.getNodeIDs()))*intervalPerNode)
 }
 
 func listDescriptors(routes []*pb.Route) []*pb.Descriptor {

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/pb"
-	"github.com/telwick/telwick/internal/wakeup"
 	"github.com/telwick/telwick/internal/wire"
 )
 
@@ -20,8 +19,9 @@ const (
 	watchTimeout = 30 * time.Second
 	// stallTimeout is how long a node waits for its parent to deliver a version that the controller has.
 	stallTimeout = 700 * time.Millisecond
-	// fallbackDelay spaces the attempts of a node that reaches none of its ancestors.
-	fallbackDelay = 250 * time.Millisecond
+	// The fallback delay spaces the attempts of a node that reaches none of its ancestors.
+	minFallbackDelay     = 250 * time.Millisecond
+	fallbackDelayPerNode = 2 * time.Millisecond
 )
 
 // applyUpdate merges an update of this cluster's directory, and passes it on.
@@ -48,6 +48,7 @@ func (m *Member) applyUpdate(update *pb.DirectoryUpdate) {
 	m.saveSignal.Notify()
 	if m.getSystemLeaderID() != systemLeaderID {
 		m.reportSignal.Notify()
+		m.leaderSignal.Notify()
 	}
 	if node != nil && len(update.Routes) > 0 {
 		node.ObserveDescriptors(listDescriptors(update.Routes))
@@ -168,7 +169,7 @@ func (m *Member) followDirectory(ctx context.Context) {
 		if failureCount < len(sources) {
 			target.NodeID = sources[failureCount]
 			target.Address, ok = m.FindAddress(target.NodeID)
-		} else if wakeup.Sleep(ctx, fallbackDelay) == nil && slices.Equal(sources, m.listSources()) {
+		} else if m.progressSignal.Wait(ctx, m.scaleInterval(minFallbackDelay, fallbackDelayPerNode)) == nil && slices.Equal(sources, m.listSources()) {
 			target, ok = m.chooseRandomTarget()
 		}
 		if ok && m.watch(ctx, target, sources) || !slices.Equal(sources, m.listSources()) {

@@ -17,8 +17,11 @@ const (
 	// Reports of changes are spaced so that all nodes together send at most 4,000 a second.
 	minReportSpacing     = 10 * time.Millisecond
 	reportSpacingPerNode = 250 * time.Microsecond
-	// reportRetryFactor times the spacing is the delay after a failed report.
-	reportRetryFactor = 20
+
+	minReportRetryDelay     = 100 * time.Millisecond
+	reportRetryDelayPerNode = 5 * time.Millisecond
+	// maxReportRetryDelay is below the time after which a new controller marks a node down.
+	maxReportRetryDelay = 2 * controller.ReportInterval
 
 	// A partition is reported again when its size or scan rate changes by these fractions.
 	sizeReportThreshold     = 0.01
@@ -74,21 +77,26 @@ type reporter struct {
 func (m *Member) runReports(ctx context.Context) {
 	var r reporter
 	for ctx.Err() == nil {
-		spacing := max(minReportSpacing, time.Duration(len(m.getNodeIDs()))*reportSpacingPerNode)
 		err := m.sendReport(ctx, &r)
 		m.isReporting.Store(err == nil)
 		m.progressSignal.Notify()
-		timeout := 2 * controller.ReportInterval
 		if err != nil {
 			m.logger.Debug("cannot report to the controller", "error", err)
 			m.checkForOwnLoss(err)
 			m.gossipSignal.Notify()
-			timeout = spacing * reportRetryFactor
-		}
-		if wakeup.Sleep(ctx, spacing) == nil {
-			_ = m.reportSignal.Wait(ctx, timeout) // The loop's condition checks ctx.
+			_ = m.leaderSignal.Wait(ctx, m.getReportRetryDelay()) // The loop's condition checks ctx.
+		} else if wakeup.Sleep(ctx, m.scaleInterval(minReportSpacing, reportSpacingPerNode)) == nil {
+			_ = m.reportSignal.Wait(ctx, 2*controller.ReportInterval)
 		}
 	}
+}
+
+// getReportRetryDelay lets the top of the relay tree search for a new controller, and tell the rest.
+func (m *Member) getReportRetryDelay() time.Duration {
+	if len(listAncestors(m.getNodeIDs(), m.state.Load().NodeId)) == 0 {
+		return minReportRetryDelay
+	}
+	return min(m.scaleInterval(minReportRetryDelay, reportRetryDelayPerNode), maxReportRetryDelay)
 }
 
 func (m *Member) sendReport(ctx context.Context, r *reporter) error {
