@@ -10,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/telwick/telwick/internal/testhook"
 )
 
 const (
@@ -29,7 +31,7 @@ func (e *Engine) buildDatabaseOptions() *pebble.Options {
 		FS:         absorbingFS{errorfs.Wrap(e.options.FS, errorfs.InjectorFunc(e.admitOperation)), e},
 		DisableWAL: true,
 		// Pebble charges memtables to the cache. The other half is for block indexes and buffers.
-		CacheSize:                   max(e.options.MemorySize/2, 3*minMemtableSize),
+		CacheSize:                   e.options.Hooks.GetSize(testhook.TableCacheSize, max(e.options.MemorySize/2, 3*minMemtableSize)),
 		MemTableSize:                uint64(e.sizes.memtable),
 		MemTableStopWritesThreshold: stallMemtableCount,
 		L0StopWritesThreshold:       stallSublevelCount,

@@ -35,6 +35,8 @@ const (
 	LogCacheSize
 	// MemtableSize is the bytes of one memtable.
 	MemtableSize
+	// TableCacheSize is the bytes of the cache in front of the tables of recent writes.
+	TableCacheSize
 	// RewriteSize is the least bytes of recent writes for which a data file is rewritten.
 	RewriteSize
 	// DataBlockSize and DataFileSize are the target bytes of a stored block and of a data file.

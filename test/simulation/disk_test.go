@@ -84,7 +84,7 @@ func (m *machine) corruptFile() error {
 	}
 	defer file.Close()
 	info, err := file.Stat()
-	if err != nil {
+	if err != nil || info.Size() == 0 {
 		return err
 	}
 	offset, content := s.random.Int64N(info.Size()), make([]byte, 1)

@@ -26,6 +26,8 @@ var faults = []fault{
 	{"old disk", (*injector).restoreOldDisk},
 	{"old disk while the leader is cut off", (*injector).restoreOldDiskInPartition},
 	{"empty disk", (*injector).replaceDisk},
+	{"declared lost", (*injector).declareLost},
+	{"decommission", (*injector).decommission},
 	{"corrupt file", (*injector).corruptDisk},
 	{"disk errors", (*injector).failDiskOperations},
 	{"disk stall", (*injector).stallDisk},
@@ -41,7 +43,8 @@ type injector struct {
 	*simulation
 	hasUnrepairedLoss atomic.Bool
 	// networkMu reserves the network for one partition at a time.
-	networkMu sync.Mutex
+	networkMu         sync.Mutex
+	isDecommissioning atomic.Bool
 	// backups holds earlier images of each machine's disk, guarded by the machine's reservation.
 	backups map[*machine]*[]*vfs.MemFS
 }
@@ -133,98 +136,12 @@ func (i *injector) restartMachine(ctx context.Context, m *machine) bool {
 	return true
 }
 
-// loseDisk restarts m on disk, which lacks data that m has acknowledged.
-func (i *injector) loseDisk(ctx context.Context, m *machine, disk *vfs.MemFS) {
-	m.crash(i.drawCrashKind())
-	m.disk = disk
-	i.waitDuringFault(ctx)
-	m.start()
-}
-
-// watchRepair permits the next disk loss once the cluster has been healthy twice in a row.
-func (i *injector) watchRepair(ctx context.Context) {
-	i.goroutines.Go(func() {
-		for healthyCount := 0; sleep(ctx, time.Second); {
-			if healthyCount++; i.checkHealth(ctx) != nil {
-				healthyCount = 0
-			} else if healthyCount == 2 {
-				i.logger.Info("disk loss is repaired")
-				i.hasUnrepairedLoss.Store(false)
-				return
-			}
-		}
-	})
-}
-
-func (i *injector) restoreOldDisk(ctx context.Context, m *machine) bool {
-	if i.hasUnrepairedLoss.Swap(true) {
-		return false
-	}
-	backup := pick(i.random, *i.backups[m]...)
-	sleep(ctx, drawDuration(i.random, time.Second))
-	i.loseDisk(ctx, m, backup.CrashClone(vfs.CrashCloneCfg{}))
-	i.watchRepair(ctx)
-	return true
-}
-
-// restoreOldDiskInPartition builds the case that the fence exists for. Only m and one witness
-// receive some writes. Then m forgets them, and can reach every node but the witness.
-func (i *injector) restoreOldDiskInPartition(ctx context.Context, m *machine) bool {
-	witness := pick(i.random, i.machines...)
-	if witness == m || !i.networkMu.TryLock() {
-		return false
-	}
-	defer i.networkMu.Unlock()
-	if i.hasUnrepairedLoss.Swap(true) {
-		return false
-	}
-	backup := pick(i.random, *i.backups[m]...)
-	i.blockBetween([]*machine{m, witness})
-	sleep(ctx, 4*time.Second)
-	m.crash(crashPowerLoss)
-	i.network.Heal()
-	i.blockBetween([]*machine{witness})
-	// Otherwise the writes in transit would reach the other nodes.
-	i.network.ResetConnections(m.name)
-	i.network.ResetConnections(witness.name)
-	m.disk = backup.CrashClone(vfs.CrashCloneCfg{})
-	m.start()
-	sleep(ctx, 6*time.Second)
-	i.network.Heal()
-	i.watchRepair(ctx)
-	return true
-}
-
-func (i *injector) replaceDisk(ctx context.Context, m *machine) bool {
-	if i.hasUnrepairedLoss.Swap(true) {
-		return false
-	}
-	i.loseDisk(ctx, m, vfs.NewCrashableMem())
-	i.watchRepair(ctx)
-	return true
-}
-
-// corruptDisk counts as a loss that is never repaired, because the damage can stay unnoticed.
-func (i *injector) corruptDisk(ctx context.Context, m *machine) bool {
-	if i.hasUnrepairedLoss.Swap(true) {
-		return false
-	}
-	m.crash(i.drawCrashKind())
-	for range pick(i.random, 1, 3, 10) {
-		if err := m.corruptFile(); err != nil {
-			i.reportFailure("corrupt a file: %v", err)
-		}
-	}
-	i.waitDuringFault(ctx)
-	m.start()
-	return true
-}
-
 func (i *injector) failDiskOperations(ctx context.Context, m *machine) bool {
 	share := pick(i.random, 0.01, 0.1, 1)
 	m.process.diskFault.Store(pick(i.random, &diskFault{readErrorShare: share}, &diskFault{readErrorShare: share}, &diskFault{writeErrorShare: share}))
 	i.waitDuringFault(ctx)
 	m.process.diskFault.Store(nil)
+	m.restartIfExited()
 	return true
 }
 

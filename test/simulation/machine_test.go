@@ -143,7 +143,7 @@ func (p *process) delayAtPoint(point testhook.Point) {
 	case testhook.LoopRound:
 		limit, oneIn = limit/20, 200
 	case testhook.ReadAfterBarrier:
-		oneIn = 20
+		oneIn = 12
 	case testhook.PageAfterView:
 		oneIn = 8
 	}
