@@ -57,14 +57,16 @@ func (e *Engine) openDatabase() (err error) {
 	e.health.changed = make(chan struct{}, 1)
 	directory := e.options.FS.PathJoin(e.options.Directory, "pebble")
 	e.removeOptionsFiles(directory)
-	e.db, err = pebble.Open(directory, e.buildDatabaseOptions())
+	if err = e.checkManifest(directory); err == nil {
+		e.db, err = pebble.Open(directory, e.buildDatabaseOptions())
+	}
 	switch failure := e.checkUsable(); {
 	case failure != nil && err == nil:
 		return errors.Join(failure, e.db.Close())
 	case failure != nil:
 		return failure
 	case errors.Is(err, os.ErrNotExist):
-		// Pebble takes a damaged manifest record for the end, and then misses the tables of an old state.
+		// The manifest is missing, or names a table that is.
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err
