@@ -14,6 +14,8 @@ import (
 const (
 	// maxFlushFailures is the number of consecutive failed flushes that fails the engine.
 	maxFlushFailures = 10
+	// maxBackgroundCorruptions is the number of checksum errors in background work that fails it.
+	maxBackgroundCorruptions = 50
 	// backgroundRetryDelay follows each failure of Pebble's background work.
 	backgroundRetryDelay = 100 * time.Millisecond
 	// tableWritesPerSlice is about a quarter of a millisecond of a flush or a compaction.
@@ -27,8 +29,11 @@ type health struct {
 	sublevelCount                               atomic.Int32
 	flushFailureCount                           atomic.Int32
 	tableWriteCount                             atomic.Uint32
-	hasBackgroundError                          atomic.Bool
-	failure                                     atomic.Pointer[error]
+	// backgroundCorruption is the last of corruptionCount checksum errors in background work.
+	backgroundCorruption atomic.Pointer[error]
+	corruptionCount      atomic.Int32
+	hasBackgroundError   atomic.Bool
+	failure              atomic.Pointer[error]
 	// changed wakes monitorHealth after a flush or a compaction.
 	changed chan struct{}
 }
@@ -85,6 +90,11 @@ func (e *Engine) admitOperation(operation errorfs.Op) error {
 func (e *Engine) monitorHealth() {
 	for {
 		e.health.sublevelCount.Store(e.db.Metrics().Levels[0].Sublevels)
+		// Pebble stops compacting around a corrupt table, or keeps reading it. Unless rebuilding its
+		// replicas drops the table whole, flushes and then all writes stall.
+		if cause := e.health.backgroundCorruption.Load(); cause != nil && (e.IsBacklogged() || e.health.corruptionCount.Load() >= maxBackgroundCorruptions) {
+			e.fail(fmt.Errorf("background work: %w", *cause))
+		}
 		select {
 		case <-e.health.changed:
 		case <-e.ctx.Done():
@@ -107,15 +117,14 @@ func (e *Engine) buildEventListener() *pebble.EventListener {
 				e.fail(fmt.Errorf("flush: %w", info.Err))
 			}
 		},
-		CompactionEnd: func(info pebble.CompactionInfo) {
-			// A corrupt table that is never dropped whole blocks compactions, and then all writes.
-			if info.Err != nil && pebble.IsCorruptionError(info.Err) && e.IsBacklogged() {
-				e.fail(fmt.Errorf("compaction: %w", info.Err))
-			}
-			h.signalChange()
-		},
+		CompactionEnd: func(pebble.CompactionInfo) { h.signalChange() },
 		BackgroundError: func(err error) {
 			h.hasBackgroundError.Store(true)
+			if pebble.IsCorruptionError(err) {
+				h.backgroundCorruption.Store(&err)
+				h.corruptionCount.Add(1)
+				h.signalChange()
+			}
 			if h.failure.Load() == nil {
 				e.options.Logger.Warn("storage background work failed", "error", err)
 			}

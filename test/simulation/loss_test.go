@@ -128,6 +128,8 @@ func (i *injector) decommission(ctx context.Context, m *machine) bool {
 	}
 	m.crash(crashKill)
 	m.disk = vfs.NewCrashableMem()
+	// An earlier image holds the decommissioned identity, which rightly never serves again.
+	*i.backups[m] = nil
 	m.start()
 	return true
 }
