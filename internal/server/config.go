@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/telwick/telwick/internal/server/gateway"
+	"github.com/telwick/telwick/internal/osfs"
 	"github.com/telwick/telwick/internal/testhook"
 	"github.com/telwick/telwick/internal/wire"
 )
@@ -51,7 +52,7 @@ type Config struct {
 func (c *Config) setDefaults() {
 	c.Advertise = cmp.Or(c.Advertise, c.Listen)
 	c.Memory = cmp.Or(c.Memory, MinMemory)
-	c.FS = cmp.Or(c.FS, vfs.Default)
+	c.FS = cmp.Or(c.FS, osfs.New())
 	c.Network = cmp.Or[wire.Network](c.Network, wire.TCP{})
 	c.Registry = cmp.Or(c.Registry, prometheus.NewRegistry())
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
