@@ -5,10 +5,10 @@ import "context"
 // maxWaitingPages bounds the page requests that wait for memory.
 const maxWaitingPages = 1024
 
-// Grant is a part of the memory budget. It belongs to one goroutine at a time.
+// Grant is a part of the memory budget, or a turn. It belongs to one goroutine at a time.
 type Grant struct {
-	memory *fairSemaphore
-	size   int64
+	semaphore *fairSemaphore
+	size      int64
 }
 
 // AcquirePage waits for size bytes of the memory budget, or for the whole budget if that is
@@ -19,13 +19,13 @@ func (s *Scheduler) AcquirePage(ctx context.Context, clientID uint64, size int64
 	if err := s.memory.acquire(ctx, clientID, size); err != nil {
 		return nil, err
 	}
-	return &Grant{memory: s.memory, size: size}, nil
+	return &Grant{semaphore: s.memory, size: size}, nil
 }
 
 // Shrink returns all but size bytes to the budget. A larger size has no effect.
 func (g *Grant) Shrink(size int64) {
 	if size = max(size, 0); size < g.size {
-		g.memory.release(g.size - size)
+		g.semaphore.release(g.size - size)
 		g.size = size
 	}
 }
@@ -37,4 +37,15 @@ func (g *Grant) Release() { g.Shrink(0) }
 func (s *Scheduler) IsMemoryContended() bool {
 	_, waiterCount := s.memory.getUsage()
 	return waiterCount > 0
+}
+
+// AcquireTurn waits until the node may start a page. Few pages have a turn at a time, round-robin
+// among client IDs, so however slow the CPU or the link is, a page that has started finishes soon,
+// and a request that cannot start in time is refused before it has cost anything. A page gives up
+// its turn when it waits for its client. The queue overflows as that of AcquirePage does.
+func (s *Scheduler) AcquireTurn(ctx context.Context, clientID uint64) (*Grant, error) {
+	if err := s.turns.acquire(ctx, clientID, 1); err != nil {
+		return nil, err
+	}
+	return &Grant{semaphore: s.turns, size: 1}, nil
 }

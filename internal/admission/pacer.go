@@ -2,7 +2,6 @@ package admission
 
 import (
 	"context"
-	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -14,19 +13,6 @@ import (
 const (
 	// controlInterval is the shortest time between two changes of the send rate.
 	controlInterval = 50 * time.Millisecond
-	// slowWriteLatency leaves time for the client's own round trip within the 10 ms target.
-	slowWriteLatency = 7 * time.Millisecond
-	// queueingThreshold is the extra round-trip time above which bulk data may be delaying writes.
-	queueingThreshold = time.Millisecond
-	// standingQueueThreshold is the extra round-trip time that proves the link to be saturated.
-	standingQueueThreshold = 10 * time.Millisecond
-
-	// MinSendRate is the lowest limit on bulk sends, in bytes per second.
-	MinSendRate = 1 << 20
-	// minLinkShare is the part of the link's measured capacity that bulk sends always keep.
-	minLinkShare = 0.25
-	// initialSendRate grows within a second to what the link carries.
-	initialSendRate = 32 << 20
 
 	// burstDuration exceeds the resolution of timers, so that a paced sender reaches its rate.
 	burstDuration = 1500 * time.Microsecond
@@ -130,46 +116,4 @@ func (p *pacer) countSent(size int, isLimited bool) {
 	p.controller.update(sample)
 	p.limiter.SetLimitAt(now, rate.Limit(p.controller.limit))
 	p.limiter.SetBurstAt(now, computeBurstSize(p.controller.limit))
-}
-
-// intervalSample is what the pacer observed since the last change of its limit.
-type intervalSample struct {
-	duration                   time.Duration
-	sentRate                   float64
-	wasLimited                 bool
-	writeCount, slowWriteCount int64
-	queueingDelay              time.Duration
-}
-
-// rateController chooses the limit on bulk sends. It lowers the limit only when writes are slow
-// and bulk connections see a queue, so a slow disk alone throttles nothing.
-type rateController struct {
-	limit float64
-	// capacity is the highest recent rate that left no standing queue.
-	capacity float64
-	// uncongestedTime is the time since the last decrease.
-	uncongestedTime time.Duration
-}
-
-func newRateController() rateController {
-	return rateController{limit: initialSendRate, uncongestedTime: time.Minute}
-}
-
-func (c *rateController) update(s intervalSample) {
-	isCongested := s.slowWriteCount > 0 && s.queueingDelay > queueingThreshold
-	switch {
-	case isCongested && s.queueingDelay > standingQueueThreshold:
-		c.limit = max(min(c.limit, s.sentRate)*0.8, c.limit/2)
-		c.capacity = min(c.capacity, c.limit)
-	case isCongested:
-		c.limit *= 0.98 - 0.2*float64(s.slowWriteCount)/float64(max(s.writeCount, s.slowWriteCount))
-	case s.wasLimited:
-		c.capacity = max(c.capacity, s.sentRate)
-		// Growth is slow just after congestion, and doubles every two seconds without it.
-		c.limit *= 1 + min(0.002*math.Exp2(c.uncongestedTime.Seconds()/2), 0.3)
-	}
-	if c.uncongestedTime = min(c.uncongestedTime+s.duration, time.Minute); isCongested {
-		c.uncongestedTime = 0
-	}
-	c.limit = max(c.limit, min(c.capacity*minLinkShare, initialSendRate), MinSendRate)
 }

@@ -50,22 +50,24 @@ type Config struct {
 
 // Scheduler admits all background work of one node. It is safe for concurrent use.
 type Scheduler struct {
-	memory *fairSemaphore
+	memory, turns *fairSemaphore
 	// slices has one unit for each element of workers.
 	slices   *fairSemaphore
 	workers  chan *worker
 	yielders []*yielder
 	// senders admits one caller at a time to the pacer.
-	senders   *fairSemaphore
-	pacer     *pacer
-	busyTimes [classCount]atomic.Int64
+	senders        *fairSemaphore
+	pacer          *pacer
+	slowWriteCount atomic.Int64
+	busyTimes      [classCount]atomic.Int64
 }
 
 // New returns a scheduler, which the caller must close. It runs slices on all processors but one.
 func New(config Config) *Scheduler {
-	workerCount := max(runtime.GOMAXPROCS(0)-1, 1)
+	workerCount := max(min(runtime.GOMAXPROCS(0), runtime.NumCPU())-1, 1)
 	s := &Scheduler{
 		memory:  newFairSemaphore(cmp.Or(config.MemoryBudget, DefaultMemoryBudget), maxWaitingPages),
+		turns:   newFairSemaphore(int64(workerCount+1), maxWaitingPages),
 		slices:  newFairSemaphore(int64(workerCount), maxWaitingSlices),
 		workers: make(chan *worker, workerCount),
 		senders: newFairSemaphore(1, maxWaitingSlices),
@@ -89,6 +91,7 @@ func New(config Config) *Scheduler {
 // Close fails all waiting and later calls with ErrClosed.
 func (s *Scheduler) Close() {
 	s.memory.close()
+	s.turns.close()
 	s.slices.close()
 	s.senders.close()
 	for _, y := range s.yielders {
@@ -113,7 +116,12 @@ func (s *Scheduler) TryToSend(size int) bool { return s.pacer.tryTake(size) }
 func (s *Scheduler) GetSendStepSize() int { return min(s.pacer.limiter.Burst(), maxSendStepSize) }
 
 // ObserveForeground reports the latency of one write.
-func (s *Scheduler) ObserveForeground(latency time.Duration) { s.pacer.observeWrite(latency) }
+func (s *Scheduler) ObserveForeground(latency time.Duration) {
+	if latency > slowWriteLatency {
+		s.slowWriteCount.Add(1)
+	}
+	s.pacer.observeWrite(latency)
+}
 
 // ObserveQueueingDelay reports by how much the round-trip time of a connection that is sending
 // bulk data exceeds its minimum. Without such reports, sends are not slowed.

@@ -12,6 +12,10 @@ const (
 	// yieldInterval is the background work after which foreground work gets the CPU. A write waits
 	// for it, and for the rest of a slice, at each of about five wakeups.
 	yieldInterval = 250 * time.Microsecond
+	// MinCPUShare is the share of a core that background work keeps under foreground overload, as
+	// long as the foreground lets it run at least every 40 ms.
+	MinCPUShare = 1.0 / 8
+	maxOwedTime = 5 * time.Millisecond
 )
 
 // worker is the right to run slices on one core.
@@ -20,6 +24,10 @@ type worker struct {
 	yielder *yielder
 	// busyTime is the background work since the last yield.
 	busyTime time.Duration
+	// owedTime is the work that makes up MinCPUShare of the last yield.
+	owedTime  time.Duration
+	thread    *idleThread
+	dutyCycle dutyCycle
 }
 
 // Run calls slice, at most about 1 ms of CPU or disk work, at background priority. If it returns an
@@ -42,16 +50,19 @@ func (s *Scheduler) RunSteps(ctx context.Context, class Class, step func() (hasM
 	defer s.slices.release(1)
 	w := <-s.workers
 	defer func() { s.workers <- w }()
-	for hasMore := true; hasMore; {
-		start := time.Now()
-		hasMore = step()
-		elapsed := time.Since(start)
-		s.busyTimes[class].Add(int64(elapsed))
-		if w.busyTime += elapsed; w.busyTime >= yieldInterval && w.yielder != nil {
-			w.busyTime = 0
-			w.yielder.yield()
+	w.runSteps(func() {
+		for hasMore := true; hasMore; {
+			start := time.Now()
+			hasMore = step()
+			elapsed := time.Since(start)
+			s.busyTimes[class].Add(int64(elapsed))
+			if w.busyTime += elapsed; w.busyTime >= max(w.owedTime, yieldInterval) && w.yielder != nil {
+				yieldStart := time.Now()
+				w.giveWay(s.slowWriteCount.Load())
+				w.busyTime, w.owedTime = 0, min(time.Since(yieldStart)/(1/MinCPUShare-1), maxOwedTime)
+			}
 		}
-	}
+	})
 	return nil
 }
 

@@ -4,8 +4,14 @@ import (
 	"encoding/binary"
 	"os"
 	"runtime"
+	"time"
 
 	"golang.org/x/sys/unix"
+)
+
+const (
+	longCoreYield          = time.Millisecond
+	coreYieldBackoffFactor = 20
 )
 
 // yielder lets everything else on the node run between slices.
@@ -18,7 +24,8 @@ type yielder struct {
 	signal func(fd uintptr) bool
 	read   func(func(fd uintptr) bool) error
 	// isSignalled alternates: the first call of signal blocks, and the second returns.
-	isSignalled bool
+	isSignalled   bool
+	nextCoreYield time.Time
 }
 
 func newYielder() (*yielder, error) {
@@ -45,10 +52,23 @@ func newYielder() (*yielder, error) {
 }
 
 func (y *yielder) yield() {
-	unix.RawSyscallNoError(unix.SYS_SCHED_YIELD, 0, 0, 0)
+	if policy != "poll" {
+		y.yieldCore()
+	}
 	y.isSignalled = false
 	_ = y.read(y.signal)
 	runtime.Gosched()
+}
+
+// yieldCore lets other threads run. If one keeps the core for long, the core is shared with a busy
+// process, to which yielding would give the foreground's time too, so it stops for a while.
+func (y *yielder) yieldCore() {
+	if start := time.Now(); start.After(y.nextCoreYield) {
+		unix.RawSyscallNoError(unix.SYS_SCHED_YIELD, 0, 0, 0)
+		if elapsed := time.Since(start); elapsed > longCoreYield {
+			y.nextCoreYield = start.Add(min(coreYieldBackoffFactor*elapsed, time.Second))
+		}
+	}
 }
 
 func (y *yielder) close() { _ = y.event.Close() }

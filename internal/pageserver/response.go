@@ -1,6 +1,7 @@
 package pageserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"os"
@@ -14,6 +15,13 @@ import (
 )
 
 const (
+	// admissionTimeout bounds the wait for the barrier, a turn and memory, so that the server
+	// refuses a request before the client abandons it.
+	admissionTimeout = 5 * time.Second
+	// A request that has waited longer than longQueueTime gets at most shortPageBytes of keys and
+	// values, so that an overloaded node gives every job some progress, and its queue stays short.
+	longQueueTime  = 500 * time.Millisecond
+	shortPageBytes = 512 << 10
 	// stallTimeout is how long a client may accept nothing while other requests wait for memory.
 	stallTimeout = time.Second
 	// maxStallTime is how long a client may accept nothing otherwise.
@@ -23,9 +31,10 @@ const (
 // response builds and sends one page.
 type response struct {
 	*connection
-	reader   Reader
-	grant    *admission.Grant
 	interval position.Interval
+
+	reader       Reader
+	turn, memory *admission.Grant
 
 	body *page.Body
 	// unpaidSize is the part of the body that the pacer has not admitted, and credit the bytes
@@ -33,6 +42,31 @@ type response struct {
 	unpaidSize, credit int
 	isBlocked          bool
 	err                error
+}
+
+// waitForAdmission passes the barrier first, so that a partition without a quorum holds nothing.
+func (r *response) waitForAdmission(ctx context.Context) (err error) {
+	start := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
+	defer cancel()
+	if r.reader, err = r.Source(ctx, r.interval.Start); err != nil {
+		return err
+	}
+	queueStart := time.Now()
+	if r.turn, err = r.Scheduler.AcquireTurn(ctx, r.request.ClientId); err == nil {
+		r.memory, err = r.Scheduler.AcquirePage(ctx, r.request.ClientId, page.MaxBodySize)
+	}
+	r.metrics.admissionSeconds.Observe(time.Since(start).Seconds())
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		return newOverloadError("node could not start the page within %d s", int(admissionTimeout.Seconds()))
+	case err != nil || time.Since(queueStart) <= longQueueTime:
+		return err
+	case r.conn.IsClosedByPeer():
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "client closed the connection while its request waited")
+	}
+	r.request.MaxBytes = min(cmp.Or(r.request.MaxBytes, shortPageBytes), shortPageBytes)
+	return nil
 }
 
 // buildAndSend does all CPU work in scheduler slices, and all waiting outside them. If neither the
@@ -43,6 +77,7 @@ func (r *response) buildAndSend(ctx context.Context) error {
 			return errors.Join(err, r.err)
 		}
 		if r.isBlocked {
+			r.turn.Release()
 			r.err = r.waitForClient()
 		}
 		switch {
@@ -99,7 +134,7 @@ func (r *response) build() error {
 		return err
 	}
 	r.body = body
-	r.grant.Shrink(int64(body.Size()))
+	r.memory.Shrink(int64(body.Size()))
 	header := &pb.PageHeader{ClusterId: r.ClusterID, From: r.request.From, Next: next.Encode(), BodySize: uint32(body.Size()), Routes: routes}
 	err = errors.Join(r.conn.QueueMessage(header), body.Send(r.transfer))
 	r.unpaidSize = r.transfer.GetQueuedSize()
@@ -126,5 +161,9 @@ func (r *response) release() {
 	if r.body != nil {
 		r.body.Release()
 	}
-	r.grant.Release()
+	for _, grant := range []*admission.Grant{r.memory, r.turn} {
+		if grant != nil {
+			grant.Release()
+		}
+	}
 }

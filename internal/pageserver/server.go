@@ -1,7 +1,7 @@
 // Package pageserver serves scan pages on the PAGE channel.
 //
 // A connection carries one request at a time. A request passes the read barrier, waits for its
-// part of the memory budget, and is built and sent at background priority. While it waits it holds
+// turn and its part of the memory budget, and is built and sent at background priority. While it waits it holds
 // no buffer and no view, and between requests the server holds nothing.
 package pageserver
 
@@ -27,9 +27,6 @@ const (
 	maxConnections = 4096
 	// idleTimeout closes a connection without a request. Clients drop theirs sooner.
 	idleTimeout = 2 * time.Minute
-	// admissionTimeout bounds the wait for the barrier and for memory, so that the server refuses
-	// a request before the client abandons it.
-	admissionTimeout = 5 * time.Second
 	// overloadRetryDelayMs is the delay that a refused request is told to wait.
 	overloadRetryDelayMs = 200
 	// maxUnsentBytes bounds the kernel's memory for a client that does not read.
@@ -110,18 +107,14 @@ func (c *connection) readRequest(timeout time.Duration) error {
 
 // serveRequest answers c.request. An error ends the connection.
 func (c *connection) serveRequest(ctx context.Context) error {
-	start := time.Now()
 	interval, err := validateRequest(&c.request)
 	if err != nil {
 		return c.sendError(err)
 	}
-	reader, grant, err := c.admitRequest(ctx, interval.Start)
-	if err != nil {
-		return c.sendError(err)
+	r := response{connection: c, interval: interval}
+	if err = r.waitForAdmission(ctx); err == nil {
+		err = r.buildAndSend(ctx)
 	}
-	c.metrics.admissionSeconds.Observe(time.Since(start).Seconds())
-	r := response{connection: c, reader: reader, grant: grant, interval: interval}
-	err = r.buildAndSend(ctx)
 	isBuilt := r.body != nil
 	if isBuilt && err != nil {
 		r.body.MarkSendFailed()
@@ -144,21 +137,6 @@ func validateRequest(request *pb.PageRequest) (position.Interval, error) {
 		return interval, pb.Errorf(pb.Code_CODE_TOO_LARGE, "prefix has %d bytes; the limit is %d", len(request.Prefix), limits.MaxKeySize)
 	}
 	return interval, nil
-}
-
-// admitRequest passes the barrier first, so that a partition without a quorum holds no memory.
-func (c *connection) admitRequest(ctx context.Context, from position.Position) (Reader, *admission.Grant, error) {
-	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
-	defer cancel()
-	reader, err := c.Source(ctx, from)
-	if err != nil {
-		return nil, nil, err
-	}
-	grant, err := c.Scheduler.AcquirePage(ctx, c.request.ClientId, page.MaxBodySize)
-	if errors.Is(err, context.DeadlineExceeded) {
-		err = newOverloadError("node had no memory for the page within %d s", int(admissionTimeout.Seconds()))
-	}
-	return reader, grant, err
 }
 
 func (c *connection) sendError(cause error) error {

@@ -214,3 +214,15 @@ func (t *Transfer) fillVector(limit int) (size int) {
 	}
 	return size
 }
+
+// IsClosedByPeer reports, without reading or waiting, whether the other end has closed the
+// connection. It reports false on a network without file descriptors.
+func (c *Conn) IsClosedByPeer() (isClosed bool) {
+	if c.socket.raw != nil {
+		_ = c.socket.raw.Control(func(fd uintptr) {
+			size, _, err := unix.Recvfrom(int(fd), make([]byte, 1), unix.MSG_PEEK)
+			isClosed = err == nil && size == 0 || errors.Is(err, syscall.ECONNRESET)
+		})
+	}
+	return isClosed
+}
