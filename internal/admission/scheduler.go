@@ -56,10 +56,9 @@ type Scheduler struct {
 	workers  chan *worker
 	yielders []*yielder
 	// senders admits one caller at a time to the pacer.
-	senders        *fairSemaphore
-	pacer          *pacer
-	slowWriteCount atomic.Int64
-	busyTimes      [classCount]atomic.Int64
+	senders   *fairSemaphore
+	pacer     *pacer
+	busyTimes [classCount]atomic.Int64
 }
 
 // New returns a scheduler, which the caller must close. It runs slices on all processors but one.
@@ -116,12 +115,7 @@ func (s *Scheduler) TryToSend(size int) bool { return s.pacer.tryTake(size) }
 func (s *Scheduler) GetSendStepSize() int { return min(s.pacer.limiter.Burst(), maxSendStepSize) }
 
 // ObserveForeground reports the latency of one write.
-func (s *Scheduler) ObserveForeground(latency time.Duration) {
-	if latency > slowWriteLatency {
-		s.slowWriteCount.Add(1)
-	}
-	s.pacer.observeWrite(latency)
-}
+func (s *Scheduler) ObserveForeground(latency time.Duration) { s.pacer.observeWrite(latency) }
 
 // ObserveQueueingDelay reports by how much the round-trip time of a connection that is sending
 // bulk data exceeds its minimum. Without such reports, sends are not slowed.

@@ -25,9 +25,7 @@ type worker struct {
 	// busyTime is the background work since the last yield.
 	busyTime time.Duration
 	// owedTime is the work that makes up MinCPUShare of the last yield.
-	owedTime  time.Duration
-	thread    *idleThread
-	dutyCycle dutyCycle
+	owedTime time.Duration
 }
 
 // Run calls slice, at most about 1 ms of CPU or disk work, at background priority. If it returns an
@@ -50,19 +48,17 @@ func (s *Scheduler) RunSteps(ctx context.Context, class Class, step func() (hasM
 	defer s.slices.release(1)
 	w := <-s.workers
 	defer func() { s.workers <- w }()
-	w.runSteps(func() {
-		for hasMore := true; hasMore; {
-			start := time.Now()
-			hasMore = step()
-			elapsed := time.Since(start)
-			s.busyTimes[class].Add(int64(elapsed))
-			if w.busyTime += elapsed; w.busyTime >= max(w.owedTime, yieldInterval) && w.yielder != nil {
-				yieldStart := time.Now()
-				w.giveWay(s.slowWriteCount.Load())
-				w.busyTime, w.owedTime = 0, min(time.Since(yieldStart)/(1/MinCPUShare-1), maxOwedTime)
-			}
+	for hasMore := true; hasMore; {
+		start := time.Now()
+		hasMore = step()
+		elapsed := time.Since(start)
+		s.busyTimes[class].Add(int64(elapsed))
+		if w.busyTime += elapsed; w.busyTime >= max(w.owedTime, yieldInterval) && w.yielder != nil {
+			yieldStart := time.Now()
+			w.yielder.yield()
+			w.busyTime, w.owedTime = 0, min(time.Since(yieldStart)/(1/MinCPUShare-1), maxOwedTime)
 		}
-	})
+	}
 	return nil
 }
 

@@ -52,9 +52,7 @@ func newYielder() (*yielder, error) {
 }
 
 func (y *yielder) yield() {
-	if policy != "poll" {
-		y.yieldCore()
-	}
+	y.yieldCore()
 	y.isSignalled = false
 	_ = y.read(y.signal)
 	runtime.Gosched()
