@@ -22,7 +22,16 @@ const (
 	// The fallback delay spaces the attempts of a node that reaches none of its ancestors.
 	minFallbackDelay     = 250 * time.Millisecond
 	fallbackDelayPerNode = 2 * time.Millisecond
+	// maxDeltaRouteCount keeps a node from retaining a second copy of the whole directory.
+	maxDeltaRouteCount = 4096
 )
+
+// delta is an update that was applied at baseVersion. A child at that version receives it as it is,
+// which takes no pass over the directory.
+type delta struct {
+	baseVersion uint64
+	update      *pb.DirectoryUpdate
+}
 
 // applyUpdate merges an update of this cluster's directory, and passes it on.
 func (m *Member) applyUpdate(update *pb.DirectoryUpdate) {
@@ -33,10 +42,14 @@ func (m *Member) applyUpdate(update *pb.DirectoryUpdate) {
 		}
 	}
 	m.markLost(lostNodeIDs)
-	systemLeaderID := m.getSystemLeaderID()
+	systemLeaderID, baseVersion := m.getSystemLeaderID(), m.table.GetVersion()
 	m.table.Apply(update)
 
 	m.mu.Lock()
+	m.lastDelta = delta{}
+	if baseVersion > 0 && len(update.Routes) <= maxDeltaRouteCount {
+		m.lastDelta = delta{baseVersion, update}
+	}
 	if len(update.Nodes) > 0 {
 		m.refreshNodesLocked(update.Nodes)
 	}
@@ -110,8 +123,11 @@ func (m *Member) handleWatch(ctx context.Context, request *pb.DirectoryRequest) 
 	timeout := time.After(watchTimeout)
 	for {
 		m.mu.RLock()
-		versionSignal := m.versionSignal
+		versionSignal, last := m.versionSignal, m.lastDelta
 		m.mu.RUnlock()
+		if last.baseVersion == request.KnownVersion && last.update.GetVersion() > request.KnownVersion {
+			return last.update, nil
+		}
 		if m.table.GetVersion() > request.KnownVersion {
 			return m.table.ExportSince(request.KnownVersion), nil
 		}

@@ -21,7 +21,8 @@ type balancePass struct {
 	*model
 	tolerance float64
 	peerLimit int
-	// isDirect only moves replicas from above the mean to below it, so that no node both gains and loses.
+	// isDirect only moves replicas from above the mean to below it, and takes neither node past the
+	// tolerance on the other side, so that no node both gains and loses.
 	isDirect bool
 	// byLoad holds the live nodes in ascending order of their load when the pass began.
 	byLoad []*node
@@ -83,13 +84,16 @@ func (c candidate) isBetter(other candidate) bool {
 
 // consider replaces best with a move out of c, if one is allowed and better.
 func (b *balancePass) consider(best *candidate, c *copyset, from, to *node) {
-	gap := from.load - to.load
-	if gap <= 0 || b.isDirect && (from.load <= b.meanLoad || to.load >= b.meanLoad) || !b.canReplace(c, from, to) {
+	maxWeight := (from.load - to.load) / gainMargin
+	if b.isDirect {
+		maxWeight = min(maxWeight, from.load-b.meanLoad*(1-b.tolerance), b.meanLoad*(1+b.tolerance)-to.load)
+	}
+	if maxWeight <= 0 || b.isDirect && (from.load <= b.meanLoad || to.load >= b.meanLoad) || !b.canReplace(c, from, to) {
 		return
 	}
 	newPeerCount, exceedsLimit := c.countNewPeers(from, to, b.peerLimit)
 	if next := (candidate{nil, from, to, newPeerCount}); !exceedsLimit && next.isBetter(*best) {
-		if next.partition = b.findMovablePartition(c, gap/gainMargin); next.partition != nil {
+		if next.partition = b.findMovablePartition(c, maxWeight); next.partition != nil {
 			*best = next
 		}
 	}

@@ -213,3 +213,14 @@ func BenchmarkPlan(b *testing.B) {
 	s.addNodes(333)
 	b.Run("growing", run)
 }
+
+func TestSmallClusterMovesOnlyWhatItMust(t *testing.T) {
+	s := newSimulation(1, 3, 18)
+	for i := range s.Partitions {
+		s.Partitions[i].Size = 0
+	}
+	s.addNodes(2)
+	s.settle(t)
+	assert.ElementsMatch(t, []float64{10, 11, 11, 11, 11}, s.listReplicaCounts())
+	assert.LessOrEqual(t, s.moveCount, 2+22, "2 voters of the system partition, and at most 22 replicas")
+}
