@@ -7,7 +7,7 @@ import (
 
 // initialCopysetsPerNode gives a founder at most twice as many peers, which leaves room under
 // PeerLimit for later moves.
-const initialCopysetsPerNode = 9
+const initialCopysetsPerNode = 6
 
 // PlaceSystemPartition returns the nodes of the system partition's first voters.
 func PlaceSystemPartition(nodes []Node) []uint64 {

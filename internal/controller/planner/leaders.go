@@ -1,10 +1,7 @@
 package planner
 
-import "slices"
-
 const (
-	// leaderTolerance is the relative distance from the mean leader load within which a node needs
-	// no transfer.
+	// leaderTolerance is the gap between two nodes, relative to the mean, that needs no transfer.
 	leaderTolerance = 0.06
 	// maxTransfersPerNode bounds the transfers of one plan from or to a node, since each delays writes.
 	maxTransfersPerNode = 4
@@ -14,51 +11,63 @@ const (
 	minMeanScanRate = 1000
 )
 
-// planLeaderBalance evens out the work of leaders: writes, which follow the partition count, and
-// scans, which follow the size, or the measured rate of a hot partition.
-func (m *model) planLeaderBalance() {
-	weights, meanLeaderLoad := m.computeLeaderWeights()
-	for i, p := range m.partitions {
-		from := p.leader
-		if p.isBusy || weights[i] == 0 || from.transferCount >= maxTransfersPerNode {
-			continue
-		}
-		var to *node
-		for _, n := range p.voters {
-			if n.isTarget() && n.transferCount < maxTransfersPerNode && (to == nil || n.leaderLoad < to.leaderLoad) {
-				to = n
-			}
-		}
-		if to == nil || from.leaderLoad-to.leaderLoad <= weights[i]*gainMargin {
-			continue
-		}
-		// The gap condition lets a surplus spread through nodes that are within the tolerance.
-		if from.leaderLoad-to.leaderLoad > meanLeaderLoad*leaderTolerance {
-			from.leaderLoad -= weights[i]
-			to.leaderLoad += weights[i]
-			from.transferCount++
-			to.transferCount++
-			m.actions = append(m.actions, Action{PartitionID: p.ID, LeaderNodeID: to.ID, Reason: "leader balance"})
-		}
-	}
+// leadership is the work of leading one partition, in units of which an average partition has two.
+type leadership struct {
+	*partition
+	work float64
 }
 
-// computeLeaderWeights sets each node's leaderLoad. The weight of the system partition, and of a
-// partition without a live leader, is 0.
-func (m *model) computeLeaderWeights() (weights []float64, meanLeaderLoad float64) {
+// planLeaderBalance evens out the work of leaders: writes, which follow the partition count, and
+// scans, which follow the size, or the measured rate of a hot partition. It spreads the hot
+// partitions among themselves, and then fills the gaps with the others.
+func (m *model) planLeaderBalance() {
 	var meanWeight, meanScanRate float64
 	for _, p := range m.partitions {
 		meanWeight += p.weight / float64(len(m.partitions))
 		meanScanRate += p.ScanRate / float64(len(m.partitions))
 	}
-	weights = make([]float64, len(m.partitions))
-	for i, p := range m.partitions {
-		if p.isSystem || p.leader == nil || p.leader.IsDown || !slices.Contains(p.voters, p.leader) {
+	var hot []leadership
+	others := make([]leadership, 0, len(m.partitions))
+	for _, p := range m.partitions {
+		if p.isSystem || p.leader == nil || p.leader.IsDown || !p.hasVoter(p.leader) {
 			continue
 		}
-		weights[i] = 1 + p.weight/meanWeight + max(0, p.ScanRate/max(meanScanRate, minMeanScanRate)-hotScanFactor)
-		p.leader.leaderLoad += weights[i]
-		meanLeaderLoad += weights[i] / float64(max(len(m.liveNodes), 1))
+		work := 1 + p.weight/meanWeight
+		if excess := p.ScanRate/max(meanScanRate, minMeanScanRate) - hotScanFactor; excess > 0 {
+			hot = append(hot, leadership{p, work + excess})
+		} else {
+			others = append(others, leadership{p, work})
+		}
 	}
-	return weights, meanLeaderLoad
+	m.spreadLeaderships(hot)
+	m.spreadLeaderships(others)
+}
+
+// spreadLeaderships adds leaderships to their leaders' loads, and plans transfers among them.
+func (m *model) spreadLeaderships(leaderships []leadership) {
+	var meanLoad float64
+	for _, l := range leaderships {
+		l.leader.leaderLoad += l.work
+		meanLoad += l.work / float64(max(len(m.liveNodes), 1))
+	}
+	for _, l := range leaderships {
+		from := l.leader
+		if l.isBusy || from.transferCount >= maxTransfersPerNode {
+			continue
+		}
+		var to *node
+		for _, n := range l.voters {
+			if n.isTarget() && (to == nil || n.leaderLoad < to.leaderLoad) {
+				to = n
+			}
+		}
+		// Comparing the two nodes, not each with the mean, lets a surplus spread beyond a node's peers.
+		if to == nil || to.transferCount >= maxTransfersPerNode || from.leaderLoad-to.leaderLoad <= max(l.work*gainMargin, meanLoad*leaderTolerance) {
+			continue
+		}
+		from.leaderLoad, to.leaderLoad = from.leaderLoad-l.work, to.leaderLoad+l.work
+		from.transferCount++
+		to.transferCount++
+		m.actions = append(m.actions, Action{PartitionID: l.ID, LeaderNodeID: to.ID, Reason: "leader balance"})
+	}
 }

@@ -49,7 +49,7 @@ func BenchmarkControlPlane(b *testing.B) {
 	c := &cluster{b: b, Cluster: testcluster.Start(b, localcluster.Config{
 		NodeCount: *nodeCount, PartitionCount: *partitionCount, Zones: []string{"a", "b", "c"}, BasePort: *basePort,
 		ExtraArguments: []string{"--memory", "1GiB"},
-		WrapCommand:    func(int) []string { return []string{"env", fmt.Sprint("GOMAXPROCS=", *coreCount)} },
+		WrapCommand:    wrapCommand,
 	})}
 	c.report("start-and-init-s", time.Since(start).Seconds())
 	require.NoError(b, c.Admin.SetSetting(b.Context(), "balancer", "on"))
@@ -63,6 +63,17 @@ func BenchmarkControlPlane(b *testing.B) {
 		c.measureZoneLoss()
 	}
 	b.ReportMetric(0, "ns/op")
+}
+
+// wrapCommand favors the first nodes, which hold the system partition and are the --join list. An
+// equal share of this machine would give them a hundredth of the core that each has in production.
+func wrapCommand(index int) []string {
+	const favoredCount = 5
+	command := []string{"env", fmt.Sprint("GOMAXPROCS=", *coreCount)}
+	if index >= favoredCount {
+		command = append(command, "nice", "-n", "19")
+	}
+	return command
 }
 
 func (c *cluster) report(unit string, value float64) {
