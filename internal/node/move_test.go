@@ -63,7 +63,7 @@ func TestReplicaMovesAwayAndBack(t *testing.T) {
 
 func TestPageAfterRemovalIsRefused(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testCluster) {
-		c.putKeys("key", 10)
+		keys := c.putKeys("key", 10)
 		reader, err := c.nodes[2].WaitForBarrier(t.Context(), position.Start())
 		require.NoError(t, err)
 		c.startMove(firstPartitionID, 4, 2)
@@ -71,6 +71,8 @@ func TestPageAfterRemovalIsRefused(t *testing.T) {
 		_, _, _, err = reader.ReadPage(position.All(), storage.PageOptions{})
 		require.True(t, pb.HasCode(err, pb.Code_CODE_NOT_OWNER), "error: %v", err)
 		require.Nil(t, pb.ToError(err).Routes[0].Partition.FindMemberOnNode(2))
+		_, err = reader.readKeys([][]byte{[]byte(keys[0])})
+		require.True(t, pb.HasCode(err, pb.Code_CODE_NOT_OWNER), "error of a point read: %v", err)
 	})
 }
 
@@ -103,6 +105,15 @@ func TestPartitionSplitsBySize(t *testing.T) {
 		reports := c.nodes[1].ListReplicas()
 		require.GreaterOrEqual(t, len(reports), 4)
 		require.LessOrEqual(t, len(reports), 12)
+	})
+}
+
+func TestOneRecordAboveSplitSizeSplitsNothing(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.splitSize.Store(1 << 10)
+		c.write(c.newPut("key", strings.Repeat("v", 8<<10)))
+		time.Sleep(time.Minute)
+		require.Len(t, c.nodes[1].ListReplicas(), 1)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -26,7 +27,7 @@ const (
 	tableBlockSize = 32 << 10
 )
 
-func (e *Engine) buildDatabaseOptions() *pebble.Options {
+func (e *Engine) buildDatabaseOptions(compactions pebble.CompactionScheduler) *pebble.Options {
 	options := &pebble.Options{
 		FS:         absorbingFS{errorfs.Wrap(e.options.FS, errorfs.InjectorFunc(e.admitOperation)), e},
 		DisableWAL: true,
@@ -41,9 +42,7 @@ func (e *Engine) buildDatabaseOptions() *pebble.Options {
 		EventListener:               e.buildEventListener(),
 	}
 	options.Experimental.FileCacheShards = 1
-	// With one compaction at a time, the default scheduler's timer has nothing to grant, and a failed
-	// Open would leak its goroutine.
-	options.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
+	options.Experimental.CompactionScheduler = compactions
 	// Scans must not trigger compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.TargetFileSizes[0] = 8 << 20
@@ -57,8 +56,11 @@ func (e *Engine) openDatabase() (err error) {
 	e.health.changed = make(chan struct{}, 1)
 	directory := e.options.FS.PathJoin(e.options.Directory, "pebble")
 	e.removeOptionsFiles(directory)
+	// With one compaction at a time, the default scheduler's timer has nothing to grant, and a failed
+	// Open would leak its goroutine.
+	compactions := &gatedScheduler{CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
 	if err = e.checkManifest(directory); err == nil {
-		e.db, err = pebble.Open(directory, e.buildDatabaseOptions())
+		e.db, err = pebble.Open(directory, e.buildDatabaseOptions(compactions))
 	}
 	switch failure := e.checkUsable(); {
 	case failure != nil && err == nil:
@@ -68,8 +70,32 @@ func (e *Engine) openDatabase() (err error) {
 	case errors.Is(err, os.ErrNotExist):
 		// The manifest is missing, or names a table that is.
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	case err == nil:
+		compactions.open()
 	}
 	return err
+}
+
+// gatedScheduler starts no compaction before pebble.Open has succeeded. An Open that fails closes
+// the file cache under a running compaction, which then panics.
+type gatedScheduler struct {
+	pebble.CompactionScheduler
+	isOpen atomic.Bool
+}
+
+func (s *gatedScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
+	if !s.isOpen.Load() {
+		return false, nil
+	}
+	return s.CompactionScheduler.TrySchedule()
+}
+
+func (s *gatedScheduler) open() {
+	s.isOpen.Store(true)
+	// Returning a grant starts the compaction that was refused.
+	if isGranted, grant := s.TrySchedule(); isGranted {
+		grant.Done()
+	}
 }
 
 // removeOptionsFiles deletes Pebble's record of its last options. It holds nothing that this

@@ -61,7 +61,9 @@ func (s *Staged) Discard() {
 	if s.engine.checkUsable() == nil {
 		// These fail only with the engine, and then the next Open drops the rows.
 		writes := s.engine.db.NewBatch()
+		release := acquireLock(s.engine.commitLock)
 		_ = errors.Join(deleteStagedDelta(writes, s.generation), s.engine.commit(writes))
+		release()
 	}
 }
 
@@ -202,6 +204,7 @@ func (r *snapshotReceiver) commitRows(ctx context.Context) error {
 		}
 	}
 	defer r.writes.Reset()
+	defer acquireLock(e.commitLock)()
 	return e.commit(r.writes)
 }
 
