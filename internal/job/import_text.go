@@ -159,7 +159,7 @@ func (t *textImporter) writeRecords(ctx context.Context, source io.Reader) error
 	}
 	cancel()
 	for _, abandoned := range t.inFlight {
-		<-abandoned.result
+		_ = <-abandoned.result // err is the first error.
 	}
 	return err
 }

@@ -40,7 +40,7 @@ func runWithCheckpoints(ctx context.Context, work func(context.Context) error, s
 		}
 		if saveErr = save(); saveErr != nil {
 			cancel(saveErr)
-			<-result
+			_ = <-result // The work fails with saveErr.
 			return nil, saveErr
 		}
 	}

@@ -85,7 +85,7 @@ type testCluster struct {
 	client *client.Client
 }
 
-func startCluster(t *testing.T, nodeCount, partitionCount int) *testCluster {
+func startCluster(t testing.TB, nodeCount, partitionCount int) *testCluster {
 	processes, err := localcluster.Start(t.Context(), localcluster.Config{Binary: binary, NodeCount: nodeCount, PartitionCount: partitionCount, Directory: t.TempDir()})
 	require.NoError(t, err)
 	connection, err := client.New(client.Config{Endpoints: processes.Endpoints(), Timeout: testTimeout})
@@ -105,7 +105,7 @@ func startCluster(t *testing.T, nodeCount, partitionCount int) *testCluster {
 func (c *testCluster) getEndpoints() string { return strings.Join(c.Endpoints(), ",") }
 func (c *testCluster) getURL() string       { return "telwick://" + c.getEndpoints() }
 
-func (c *testCluster) putRecords(t *testing.T, records recordMap) {
+func (c *testCluster) putRecords(t testing.TB, records recordMap) {
 	for keys := range slices.Chunk(slices.Collect(maps.Keys(records)), 2000) {
 		var mutations []client.Mutation
 		for _, key := range keys {
@@ -134,7 +134,7 @@ func (c *testCluster) readRecords(t *testing.T) recordMap {
 type commandResult struct{ stdout, stderr string }
 
 // run runs telwick against c, and requires expectedCode.
-func (c *testCluster) run(t *testing.T, expectedCode int, arguments ...string) commandResult {
+func (c *testCluster) run(t testing.TB, expectedCode int, arguments ...string) commandResult {
 	t.Helper()
 	return startCommand(t, c.NewCommand(t.Context(), arguments...)).wait(t, expectedCode)
 }
@@ -144,7 +144,7 @@ type runningCommand struct {
 	stdout, stderr bytes.Buffer
 }
 
-func startCommand(t *testing.T, command *exec.Cmd) *runningCommand {
+func startCommand(t testing.TB, command *exec.Cmd) *runningCommand {
 	running := &runningCommand{Cmd: command}
 	command.Stdout, command.Stderr = &running.stdout, &running.stderr
 	require.NoError(t, command.Start())
@@ -152,7 +152,7 @@ func startCommand(t *testing.T, command *exec.Cmd) *runningCommand {
 }
 
 // wait requires expectedCode, which is -1 for a signal.
-func (c *runningCommand) wait(t *testing.T, expectedCode int) commandResult {
+func (c *runningCommand) wait(t testing.TB, expectedCode int) commandResult {
 	t.Helper()
 	_ = c.Wait() // The exit code tells the outcome.
 	require.Equal(t, expectedCode, c.ProcessState.ExitCode(), "%v\nstdout: %.2000s\nstderr: %s", c.Args[1:], &c.stdout, &c.stderr)
@@ -214,7 +214,7 @@ func readExport(t *testing.T, export *archive.Export, files []archive.File) reco
 	return records
 }
 
-func writeTemporaryFile(t *testing.T, name, content string) string {
+func writeTemporaryFile(t testing.TB, name, content string) string {
 	path := filepath.Join(t.TempDir(), name)
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return path

@@ -1,0 +1,206 @@
+package jobs
+
+import (
+	"bufio"
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/job"
+	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/jsonl"
+	"github.com/telwick/telwick/internal/photo"
+)
+
+// Run the benchmarks with -benchtime 1x. Each alternates its contenders, and logs every run.
+var (
+	recordCount = flag.Int("records", 1_000_000, "photo records in each benchmark")
+	roundCount  = flag.Int("rounds", 3, "runs of each contender")
+)
+
+const benchmarkPartitionCount = 12
+
+// loadPhotos writes the photo records from first up to limit.
+func loadPhotos(b *testing.B, cluster *testCluster, first, limit int) {
+	const batchSize = 2000
+	var writers errgroup.Group
+	writers.SetLimit(8)
+	for start := first; start < limit; start += batchSize {
+		writers.Go(func() error {
+			var mutations []client.Mutation
+			for index := uint64(start); index < uint64(min(start+batchSize, limit)); index++ {
+				mutations = append(mutations, client.Mutation{Key: photo.AppendKey(nil, index), Value: photo.AppendValue(nil, index, 1)})
+			}
+			_, err := cluster.client.Batch(b.Context(), mutations)
+			return err
+		})
+	}
+	require.NoError(b, writers.Wait())
+}
+
+// scanAll is the bare scanner: it decodes every record and does nothing with it.
+func scanAll(b *testing.B, cluster *testCluster) {
+	var counts [client.DefaultWorkers]int
+	require.NoError(b, cluster.client.ScanParallel(b.Context(), client.ParallelOptions{}, func(_ context.Context, page *client.Page) error {
+		counts[page.Worker] += len(page.Records)
+		return nil
+	}))
+	total := 0
+	for _, count := range counts {
+		total += count
+	}
+	require.Equal(b, *recordCount, total)
+}
+
+// startLoadedCluster returns once the nodes have had time to rewrite the loaded records into blocks.
+func startLoadedCluster(b *testing.B) *testCluster {
+	cluster := startCluster(b, 3, benchmarkPartitionCount)
+	loadPhotos(b, cluster, 0, *recordCount)
+	for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(time.Second) {
+		scanAll(b, cluster)
+	}
+	return cluster
+}
+
+// rateTable collects the records per second of each run, by contender.
+type rateTable map[string][]float64
+
+func (r rateTable) measure(name string, run func()) {
+	startTime := time.Now()
+	run()
+	r[name] = append(r[name], float64(*recordCount)/time.Since(startTime).Seconds())
+}
+
+func (r rateTable) report(b *testing.B) {
+	for name, rates := range r {
+		b.Logf("%s: %.0f records/s", name, rates)
+		b.ReportMetric(slices.Sorted(slices.Values(rates))[len(rates)/2], name+"-records/s")
+	}
+}
+
+func BenchmarkExportAgainstScanner(b *testing.B) {
+	cluster := startLoadedCluster(b)
+	compare := func(b *testing.B) {
+		rates := rateTable{}
+		for range *roundCount {
+			rates.measure("scan", func() { scanAll(b, cluster) })
+			for _, format := range []archive.Format{archive.FormatNative, archive.FormatJSONLines} {
+				store, err := blob.Open(b.Context(), b.TempDir(), testTimeout)
+				require.NoError(b, err)
+				var manifest *archive.Manifest
+				rates.measure(string(format), func() {
+					manifest, err = job.Export(b.Context(), cluster.client, store, job.ExportOptions{Format: format})
+				})
+				require.NoError(b, err)
+				require.EqualValues(b, *recordCount, manifest.RecordCount)
+				size := int64(0)
+				for _, file := range manifest.Files {
+					size += file.Size
+				}
+				b.ReportMetric(float64(size)/float64(*recordCount), string(format)+"-B/record")
+				require.NoError(b, os.RemoveAll(store.String()))
+			}
+		}
+		rates.report(b)
+	}
+	b.Run("idle", compare)
+	// Uniform overwrites of 5% of the keys leave almost no block that an export can keep as it is.
+	var mutations []client.Mutation
+	for range *recordCount / 20 {
+		index := rand.Uint64N(uint64(*recordCount))
+		mutations = append(mutations, client.Mutation{Key: photo.AppendKey(nil, index), Value: photo.AppendValue(nil, index, 2)})
+	}
+	for batch := range slices.Chunk(mutations, 2000) {
+		_, err := cluster.client.Batch(b.Context(), batch)
+		require.NoError(b, err)
+	}
+	b.Run("overwritten", compare)
+}
+
+func BenchmarkCopyOverDelay(b *testing.B) {
+	source := startLoadedCluster(b)
+	rates := rateTable{}
+	for range *roundCount {
+		for _, roundTrip := range []time.Duration{0, 80 * time.Millisecond} {
+			destination := startCluster(b, 3, benchmarkPartitionCount)
+			proxy := startDelayProxy(b, destination.Endpoints(), roundTrip/2)
+			remote, err := client.New(client.Config{Endpoints: destination.Endpoints(), Network: proxy})
+			require.NoError(b, err)
+			for _, pass := range []string{"first", "repeat"} {
+				var counts job.WriteCounts
+				name, previousSize := fmt.Sprintf("%s-%v", pass, roundTrip), proxy.forwardedSize.Load()
+				rates.measure(name, func() {
+					counts, err = job.Copy(b.Context(), source.client, remote, job.CopyOptions{CheckpointPath: filepath.Join(b.TempDir(), "checkpoint")})
+				})
+				require.NoError(b, err)
+				require.EqualValues(b, *recordCount, map[string]int64{"first": counts.Written, "repeat": counts.Skipped}[pass])
+				b.ReportMetric(float64(proxy.forwardedSize.Load()-previousSize)/float64(*recordCount), pass+"-B/record")
+			}
+			remote.Close()
+			destination.discard(b)
+		}
+	}
+	rates.report(b)
+}
+
+// discard stops the cluster and frees its disk space.
+func (c *testCluster) discard(b *testing.B) {
+	require.NoError(b, c.Close())
+	for _, node := range c.Nodes() {
+		require.NoError(b, os.RemoveAll(node.DataDirectory))
+	}
+}
+
+func writeLines(b *testing.B, header string, count int, appendLine func(dst []byte, index uint64) []byte) string {
+	file, err := os.Create(filepath.Join(b.TempDir(), "lines"))
+	require.NoError(b, err)
+	defer file.Close()
+	output := bufio.NewWriter(file)
+	_, _ = output.WriteString(header) // Flush reports the error.
+	for index := range uint64(count) {
+		_, _ = output.Write(appendLine(output.AvailableBuffer(), index))
+	}
+	require.NoError(b, output.Flush())
+	return file.Name()
+}
+
+// BenchmarkMemory logs the time and peak memory of each command at a tenth of the records and at
+// all of them. The audit holds every key.
+func BenchmarkMemory(b *testing.B) {
+	for _, count := range []int{*recordCount / 10, *recordCount} {
+		source, destination := startCluster(b, 3, benchmarkPartitionCount), startCluster(b, 3, benchmarkPartitionCount)
+		records := writeLines(b, "", count, func(dst []byte, index uint64) []byte {
+			return jsonl.AppendRecord(dst, photo.AppendKey(nil, index), photo.AppendValue(nil, index, 1), 1)
+		})
+		holds := writeLines(b, "key\n", count, func(dst []byte, index uint64) []byte { return append(photo.AppendKey(dst, index), '\n') })
+		export := b.TempDir()
+		measure := func(name string, arguments ...string) {
+			startTime := time.Now()
+			command := startCommand(b, source.NewCommand(b.Context(), arguments...))
+			command.wait(b, 0)
+			fmt.Printf("%8d records, %-15s %6.2f s, %4d MiB\n", count, name, time.Since(startTime).Seconds(), command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss>>10)
+		}
+		measure("import JSON", "import", records)
+		measure("export", "export", "--output", export)
+		measure("verify", "verify", export)
+		measure("diff", "diff", export, source.getURL())
+		measure("audit a prefix", "audit", "--holds", writeTemporaryFile(b, "holds", "prefix\nphoto/\n"), "--baseline", export)
+		measure("audit each key", "audit", "--holds", holds, "--report", filepath.Join(b.TempDir(), "report"))
+		measure("copy", "copy", "--to", destination.getEndpoints(), "--checkpoint", filepath.Join(b.TempDir(), "checkpoint"))
+		measure("import export", "import", export, "--endpoints", destination.getEndpoints())
+		source.discard(b)
+		destination.discard(b)
+	}
+}

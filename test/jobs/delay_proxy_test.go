@@ -1,0 +1,78 @@
+package jobs
+
+import (
+	"context"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/wire"
+)
+
+// proxyWindow is the bytes in flight on one connection, as under Linux's default TCP buffer limit.
+const (
+	proxyWindow    = 4 << 20
+	proxyChunkSize = 64 << 10
+)
+
+// delayProxy is a network that reaches each node through a loopback proxy, which delays both
+// directions. The traffic between the nodes is not delayed.
+type delayProxy struct {
+	wire.TCP
+	delay          time.Duration
+	proxyAddresses map[string]string
+	forwardedSize  atomic.Int64
+}
+
+func startDelayProxy(t testing.TB, addresses []string, delay time.Duration) *delayProxy {
+	proxy := &delayProxy{delay: delay, proxyAddresses: map[string]string{}}
+	for _, address := range addresses {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		t.Cleanup(func() { listener.Close() })
+		proxy.proxyAddresses[address] = listener.Addr().String()
+		go func() {
+			for downstream, err := listener.Accept(); err == nil; downstream, err = listener.Accept() {
+				if upstream, err := net.Dial("tcp", address); err != nil {
+					downstream.Close()
+				} else {
+					go proxy.forward(upstream, downstream)
+					go proxy.forward(downstream, upstream)
+				}
+			}
+		}()
+	}
+	return proxy
+}
+
+func (p *delayProxy) Dial(ctx context.Context, address string) (net.Conn, error) {
+	time.Sleep(2 * p.delay) // The TCP handshake.
+	return p.TCP.Dial(ctx, p.proxyAddresses[address])
+}
+
+func (p *delayProxy) forward(destination, source net.Conn) {
+	type chunk struct {
+		data    []byte
+		dueTime time.Time
+	}
+	// A chunk waits for one delay here, but occupies a real window for a whole round trip.
+	chunks := make(chan chunk, proxyWindow/proxyChunkSize/2)
+	go func() {
+		defer close(chunks)
+		buffer := make([]byte, proxyChunkSize)
+		for size, err := source.Read(buffer); err == nil; size, err = source.Read(buffer) {
+			p.forwardedSize.Add(int64(size))
+			chunks <- chunk{append([]byte(nil), buffer[:size]...), time.Now().Add(p.delay)}
+		}
+	}()
+	defer destination.Close()
+	for chunk := range chunks {
+		time.Sleep(time.Until(chunk.dueTime))
+		if _, err := destination.Write(chunk.data); err != nil {
+			source.Close()
+		}
+	}
+}
