@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
@@ -44,8 +45,8 @@ type retryState struct {
 
 func (c *Client) newRetryState() retryState { return retryState{deadline: time.Now().Add(c.timeout)} }
 
-// getAttemptTimeout returns how long an attempt stays pending. Hedging, not this timeout, handles
-// a silent node.
+// getAttemptTimeout returns how long an attempt stays pending without input. Hedging, not this
+// timeout, handles a silent node.
 func (c *Client) getAttemptTimeout() time.Duration { return max(10*time.Second, c.timeout/3) }
 
 // checkInterruption returns the error for a call that must end without an answer, or nil.
@@ -85,6 +86,8 @@ type exchange[Response any] struct {
 	locate func() (*pb.Route, error)
 	// send starts one attempt, and calls done exactly once.
 	send func(partitionID uint64, target wire.Target, done func(Response, error))
+	// isReceiving, if not nil, reports whether a response is arriving, which outlasts the deadline.
+	isReceiving func() bool
 
 	results chan attemptResult[Response]
 	pending []pendingAttempt
@@ -115,6 +118,9 @@ func (e *exchange[Response]) run(ctx context.Context) (response Response, err er
 				delay, err = e.startAttempt(ctx)
 			}
 		case <-timer.C:
+			if e.isReceiving != nil && time.Until(e.state.deadline) <= 0 && e.isReceiving() {
+				continue
+			}
 			delay, err = e.startAttempt(ctx)
 		case <-ctx.Done():
 			err = e.client.checkInterruption(ctx, e.state)
@@ -176,11 +182,15 @@ func (e *exchange[Response]) waitForRoute(ctx context.Context) (*pb.Route, error
 	}
 }
 
-// shouldDefer reports whether two replicas have failed and the worker's time for them is over.
-// Slow attempts do not count: abandoning them could starve every page of a saturated cluster.
+// shouldDefer reports whether the replicas refuse the request and the worker's time for them is
+// over. Slowness does not count: abandoning slow attempts would starve a saturated cluster.
 func (e *exchange[Response]) shouldDefer() bool {
-	return len(e.failureCounts) >= 2 && !e.state.deferAfter.IsZero() && time.Now().After(e.state.deferAfter) &&
-		!pb.HasCode(e.state.lastErr, pb.Code_CODE_OVERLOADED)
+	if e.state.deferAfter.IsZero() || time.Now().Before(e.state.deferAfter) || len(e.failureCounts) < 2 {
+		return false
+	}
+	isFirstOnNode := func(attempt pendingAttempt) bool { return e.failureCounts[attempt.nodeID] == 0 }
+	return !slices.ContainsFunc(e.pending, isFirstOnNode) &&
+		!pb.HasCode(e.state.lastErr, pb.Code_CODE_OVERLOADED) && !errors.Is(e.state.lastErr, os.ErrDeadlineExceeded)
 }
 
 // appendCandidates appends the voters of route that have no pending attempt.

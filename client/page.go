@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -138,6 +139,7 @@ func (c *Client) readPage(ctx context.Context, unread position.Interval, options
 			c.counters.pageRequests.Add(1)
 			go func() { done(fetch.fetchFrom(attemptsCtx, target)) }()
 		},
+		isReceiving: func() bool { return fetch.receivingCount.Load() > 0 },
 	}
 	result, err := e.run(ctx)
 	if err != nil {
@@ -159,6 +161,10 @@ type pageFetch struct {
 	options  ScanOptions
 	// sawCorruption makes the server verify its stored bytes, so that a damaged replica notices.
 	sawCorruption atomic.Bool
+	// sawTimeout lengthens later attempts, which a slow node could otherwise never answer in time.
+	sawTimeout atomic.Bool
+	// receivingCount counts the attempts that have a header and are reading its body.
+	receivingCount atomic.Int32
 }
 
 func (f *pageFetch) newRequest() *pb.PageRequest {
@@ -176,8 +182,6 @@ func (f *pageFetch) newRequest() *pb.PageRequest {
 
 // fetchFrom makes one attempt, and a second on the same node after a checksum failure.
 func (f *pageFetch) fetchFrom(ctx context.Context, target wire.Target) (*Page, error) {
-	ctx, cancel := context.WithTimeout(ctx, f.client.getAttemptTimeout())
-	defer cancel()
 	result := &Page{client: f.client, buffer: f.client.pageBuffers.Get().(*pageBuffer)}
 	request := f.newRequest()
 	err := f.transfer(ctx, target, request, result)
@@ -198,20 +202,10 @@ func (f *pageFetch) fetchFrom(ctx context.Context, target wire.Target) (*Page, e
 func (f *pageFetch) transfer(ctx context.Context, target wire.Target, request *pb.PageRequest, result *Page) error {
 	header, buffer := &pb.PageHeader{}, result.buffer
 	result.RequestTime = time.Now()
-	err := f.client.pageConns.use(ctx, target, func(conn *wire.Conn) error {
-		if err := conn.WriteMessage(request); err != nil {
-			return err
-		}
-		if err := conn.ReadMessage(header); err != nil || header.Error != nil {
-			return err
-		}
-		if header.BodySize > page.MaxBodySize {
-			return fmt.Errorf("the body has %d bytes; the limit is %d", header.BodySize, page.MaxBodySize)
-		}
-		buffer.body = slices.Grow(buffer.body[:0], int(header.BodySize))[:header.BodySize]
-		_, err := io.ReadFull(conn, buffer.body)
-		return err
-	})
+	err := f.client.pageConns.use(ctx, target, func(conn *wire.Conn) error { return f.readReply(conn, request, header, buffer) })
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		f.sawTimeout.Store(true)
+	}
 	if err != nil {
 		return err
 	}
@@ -226,6 +220,38 @@ func (f *pageFetch) transfer(ctx context.Context, target wire.Target, request *p
 	result.ClusterID = header.ClusterId
 	result.Records, err = buffer.decoder.Decode(buffer.body, result.Interval)
 	return err
+}
+
+// readReply sends request and reads its reply. Only a pause in the input is a timeout, so a page
+// that arrives slowly is never requested again from its start.
+func (f *pageFetch) readReply(conn *wire.Conn, request *pb.PageRequest, header *pb.PageHeader, buffer *pageBuffer) error {
+	timeout := f.client.getAttemptTimeout()
+	if f.sawTimeout.Load() {
+		timeout *= 2
+	}
+	if err := errors.Join(conn.SetDeadline(time.Now().Add(timeout)), conn.WriteMessage(request)); err != nil {
+		return err
+	}
+	if err := conn.ReadMessage(header); err != nil || header.Error != nil {
+		return err
+	}
+	if header.BodySize > page.MaxBodySize {
+		return fmt.Errorf("the body has %d bytes; the limit is %d", header.BodySize, page.MaxBodySize)
+	}
+	f.receivingCount.Add(1)
+	defer f.receivingCount.Add(-1)
+	buffer.body = slices.Grow(buffer.body[:0], int(header.BodySize))[:header.BodySize]
+	for unread := buffer.body; len(unread) > 0; {
+		if err := conn.SetReadDeadline(time.Now().Add(min(timeout, f.client.timeout))); err != nil {
+			return err
+		}
+		size, err := io.ReadAtLeast(conn, unread, 1)
+		if err != nil {
+			return err
+		}
+		unread = unread[size:]
+	}
+	return nil
 }
 
 // checkClaim returns the interval that header claims, if that answers the request.

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -67,7 +68,7 @@ func (p *pageConnPool) use(ctx context.Context, target wire.Target, transfer fun
 		// The node may have restarted, which broke its other connections too.
 		p.closeIdle(func(idle idlePageConn) bool { return idle.target == target })
 	}
-	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "page from %s: %v", target.Address, err)
+	return fmt.Errorf("%w: %w", pb.Errorf(pb.Code_CODE_UNAVAILABLE, "page from %s", target.Address), err)
 }
 
 func (p *pageConnPool) takeIdle(target wire.Target) *wire.Conn {

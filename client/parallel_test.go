@@ -16,6 +16,7 @@ import (
 
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/wire"
 	"github.com/telwick/telwick/position"
 )
 
@@ -209,4 +210,41 @@ func TestCancelledScanNeverSucceeds(t *testing.T) {
 		err := m.newClient(t).ScanParallel(ctx, client.ParallelOptions{}, func(context.Context, *client.Page) error { cancel(); return nil })
 		require.ErrorIs(t, err, context.Canceled)
 	})
+}
+
+// A client that abandons a slow attempt and starts again never finishes here.
+func TestScanOfSaturatedClusterProgresses(t *testing.T) {
+	for name, slowDown := range map[string]func(*mockCluster){
+		"header after 15 s": func(m *mockCluster) {
+			interceptAll(m, func(ctx context.Context, _ uint64, _ *pb.PageRequest) error { return sleep(ctx, 15*time.Second) })
+		},
+		"slow leader and failing followers": func(m *mockCluster) {
+			interceptAll(m, func(ctx context.Context, nodeID uint64, _ *pb.PageRequest) error {
+				if nodeID != 1 {
+					return errUnavailable
+				}
+				return sleep(ctx, 5*time.Second)
+			})
+		},
+		"body over a minute": func(m *mockCluster) {
+			m.sendPage = func(conn *wire.Conn, _ *pb.PageRequest, header *pb.PageHeader, body []byte) error {
+				err := conn.WriteMessage(header)
+				for chunk := range slices.Chunk(body, len(body)/20) {
+					if err == nil {
+						time.Sleep(3 * time.Second)
+						_, err = conn.Write(chunk)
+					}
+				}
+				return err
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+				expected := m.loadKeys("key", 3*mockPageRecords)
+				slowDown(m)
+				requireSameKeys(t, expected, scanKeysInParallel(t, m.newClient(t), client.ParallelOptions{}))
+			})
+		})
+	}
 }

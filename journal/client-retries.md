@@ -62,6 +62,13 @@ naming former owners, every page asked that replica first, because the routing t
 it as leader: 31 wasted requests and lookups in a scan of 30 pages. Reads now avoid a node for 3 s
 after it fails without supplying a better route, which leaves at most 2.
 
+The first version also limited a whole page attempt to 10 s. On servers starved of CPU, all 40 jobs of
+the `throughput` benchmark then stopped for 30 s and failed: each attempt was cancelled while it was
+being served, and its retry joined the back of the queue. The parallel scanner had the same defect in
+another form, since it left an interval after two replicas failed, and cancelled the attempt on the
+third. Now only a pause in the input is a timeout, the timeout doubles once it has expired, a body that
+is arriving outlasts the call's deadline, and a worker leaves an interval only after refusals.
+
 ## Choosing a replica for pages
 
 All clients prefer the leader. That choice needs no coordination, the balancer already spreads
