@@ -63,7 +63,11 @@ CSV file needs a header with a key and a value column. The last line of a repeat
 func importLocation(command *cobra.Command, cluster *client.Client, location string, flags *clientFlags, options job.ImportOptions) (result job.ImportResult, err error) {
 	ctx := command.Context()
 	if info, err := os.Stat(location); location != "-" && (blob.IsURL(location) || filepath.Base(location) == archive.ManifestName || err == nil && info.IsDir()) {
-		export, err := archive.Open(ctx, location, flags.timeout)
+		openExport := archive.Open
+		if options.AllowPartial {
+			openExport = archive.OpenPartial
+		}
+		export, err := openExport(ctx, location, flags.timeout)
 		if err == nil {
 			result, err = job.ImportExport(ctx, cluster, export, options)
 		}

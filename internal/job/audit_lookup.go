@@ -22,7 +22,7 @@ const (
 // Each page starts at the first key that is still unresolved. Pages grow while keys are dense and
 // shrink while they are sparse, so the cost follows the number of keys and not the cluster's size.
 func findDiscrepancies(ctx context.Context, cluster *client.Client, keys []expectedKey, readValues bool) (suspects []*expectedKey, err error) {
-	options := client.ScanOptions{KeysOnly: !readValues, PageRecords: minLookupRecords}
+	options := client.ScanOptions{KeysOnly: !readValues, PageRecords: minLookupRecords, PageBytes: pageSize}
 	for len(keys) > 0 {
 		options.Interval = &position.Interval{Start: keys[0].position, End: keys[findLastToRead(keys)].position.Successor()}
 		page, err := cluster.ReadPage(ctx, keys[0].position, options)

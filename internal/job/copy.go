@@ -14,12 +14,9 @@ import (
 	"github.com/telwick/telwick/internal/page"
 )
 
-const (
-	// DefaultCopyWorkers keeps about 32 MiB in flight, which fills 1.5 Gbit/s at a round trip of
-	// 80 ms: a page takes two round trips, to compare and to write.
-	DefaultCopyWorkers = 32
-	copyPageSize       = 1 << 20
-)
+// DefaultCopyWorkers keeps about 32 MiB in flight, which fills 1.5 Gbit/s at a round trip of 80 ms:
+// a page takes two round trips, to compare and to write.
+const DefaultCopyWorkers = 32
 
 // CopyOptions configures Copy.
 type CopyOptions struct {
@@ -38,7 +35,7 @@ type CopyOptions struct {
 // doing so.
 func Copy(ctx context.Context, source, destination *client.Client, options CopyOptions) (WriteCounts, error) {
 	scan := client.ParallelOptions{
-		ScanOptions: client.ScanOptions{PageBytes: copyPageSize},
+		ScanOptions: client.ScanOptions{PageBytes: pageSize},
 		Workers:     cmp.Or(options.Workers, DefaultCopyWorkers), MaxRate: options.MaxRate, MaxCheckpointAge: options.MaxCheckpointAge,
 	}
 	checkpoint, err := openCopyCheckpoint(ctx, source, destination, options, scan)
@@ -100,7 +97,8 @@ func copyPage(ctx context.Context, sourcePage *client.Page, writer *batchWriter,
 		mutations, size = mutations[:0], 0
 		return err
 	}
-	existing := Source{Cluster: writer.cluster}.newCursor(sourcePage.Interval)
+	// The destination's pages have no smaller limit, so that one round trip covers the interval.
+	existing := &clusterCursor{cluster: writer.cluster, unread: sourcePage.Interval}
 	err := mergeCursors(ctx, &clusterCursor{records: sourcePage.Records}, existing, func(sourceRow, existingRow *page.Row) error {
 		switch {
 		case sourceRow == nil && !shouldDelete:

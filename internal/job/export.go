@@ -82,7 +82,10 @@ func Export(ctx context.Context, cluster *client.Client, store blob.Store, optio
 		encoders: make([]archive.Encoder, workerCount), idle: map[position.Position]*archive.FileWriter{},
 	}
 	e.uploads.SetLimit(workerCount)
-	scan := client.ParallelOptions{Workers: workerCount, Checkpoint: checkpoint, MaxCheckpointAge: options.MaxCheckpointAge, MaxRate: options.MaxRate}
+	scan := client.ParallelOptions{
+		ScanOptions: client.ScanOptions{PageBytes: pageSize},
+		Workers:     workerCount, Checkpoint: checkpoint, MaxCheckpointAge: options.MaxCheckpointAge, MaxRate: options.MaxRate,
+	}
 	return e.finish(runWithCheckpoints(ctx, func(ctx context.Context) error {
 		return cluster.ScanParallel(ctx, scan, func(_ context.Context, page *client.Page) error {
 			meter.Add(page.Interval.Fraction(), len(page.Records))

@@ -23,7 +23,7 @@ func ImportExport(ctx context.Context, cluster *client.Client, export *archive.E
 	if err := export.CheckComplete(); err != nil && !options.AllowPartial {
 		return result, newPartialExportError(err)
 	}
-	inputID := fmt.Sprintf("export of %s at %v", export.ClusterID, export.StartTime.UTC())
+	inputID := fmt.Sprintf("%s, exported from %q at %v", export.Store, export.ClusterID, export.StartTime.UTC())
 	checkpoint, err := openImportCheckpoint(ctx, cluster, inputID, options)
 	if err != nil {
 		return result, err

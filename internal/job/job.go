@@ -15,6 +15,10 @@ import (
 )
 
 const (
+	// pageSize bounds the key and value bytes of a page, and so the memory of a worker. The server's
+	// own limit is four times as large.
+	pageSize = 1 << 20
+
 	minSaveInterval = 200 * time.Millisecond
 	maxSaveInterval = time.Second
 )

@@ -48,7 +48,7 @@ func formatRecords(records []page.Record) (lines []string) {
 	return lines
 }
 
-func openStore(t testing.TB, location string) blob.Store {
+func openTestStore(t testing.TB, location string) blob.Store {
 	store, err := blob.Open(t.Context(), location, testTimeout)
 	require.NoError(t, err)
 	return store
@@ -88,7 +88,7 @@ func finishRun(t testing.TB, run *Run, files ...File) *Export {
 
 // writeExport writes records into four files in a new directory.
 func writeExport(t testing.TB, format Format, records []page.Record) *Export {
-	run := startRun(t, openStore(t, t.TempDir()), format)
+	run := startRun(t, openTestStore(t, t.TempDir()), format)
 	var files []File
 	for _, index := range []uint64{2, 0, 3, 1} {
 		interval := position.Segment(index, 4)
@@ -131,7 +131,7 @@ func TestCleanBlocksAreStoredAsTheyAre(t *testing.T) {
 		encoder.Add(position.HashKey(record.Key), record.Key, record.Value, record.Version)
 	}
 	block, _ := encoder.Finish(nil)
-	run := startRun(t, openStore(t, t.TempDir()), FormatNative)
+	run := startRun(t, openTestStore(t, t.TempDir()), FormatNative)
 	export := finishRun(t, run, writeFile(t, run, position.All(), records, page.CleanBlock{FirstIndex: 2, RecordCount: 4, Data: block}))
 
 	actual, err := readInterval(t, export, position.All())
@@ -179,7 +179,7 @@ func TestWrongContentUnderAValidChecksumIsDamage(t *testing.T) {
 			"outside the file's":  selectRecords(makeRecords(), position.Segment(1, 2))[:2],
 			"records, expected 2": records[:1],
 		} {
-			run := startRun(t, openStore(t, t.TempDir()), format)
+			run := startRun(t, openTestStore(t, t.TempDir()), format)
 			file := writeFile(t, run, position.Segment(0, 2), content)
 			file.RecordCount = 2
 			_, err := readInterval(t, finishRun(t, run, file, writeFile(t, run, position.Segment(1, 2), nil)), position.All())
@@ -209,6 +209,26 @@ func TestAlteredManifestIsRefused(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, content, 0o600))
 		_, err = OpenComplete(t.Context(), path, testTimeout)
 		assert.ErrorContains(t, err, expected)
+	}
+}
+
+func TestDataFilesAreReadableWithoutAManifest(t *testing.T) {
+	records := makeRecords()
+	for _, format := range formats {
+		original := writeExport(t, format, records)
+		location, truncated := original.Store.String(), original.Files[2]
+		require.NoError(t, os.Truncate(filepath.Join(location, truncated.Name), truncated.Size-5))
+		expected := slices.DeleteFunc(slices.Clone(records), func(record page.Record) bool { return truncated.Interval.Contains(position.OfKey(record.Key)) })
+		for _, damage := range []func(string) error{func(path string) error { return os.Truncate(path, 100) }, os.Remove} {
+			require.NoError(t, damage(filepath.Join(location, ManifestName)))
+			export, err := OpenPartial(t.Context(), location, testTimeout)
+			require.NoError(t, err)
+			assert.ErrorIs(t, export.CheckComplete(), ErrUnfinished)
+			assert.True(t, FindMissing(export.Files).Covers(truncated.Interval))
+			actual, err := readInterval(t, export, position.All())
+			require.NoError(t, err)
+			assert.True(t, slices.Equal(formatRecords(expected), actual))
+		}
 	}
 }
 

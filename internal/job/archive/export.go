@@ -31,10 +31,7 @@ type Export struct {
 // Open reads the manifest at location, or else the checkpoints. location may also name the
 // manifest itself.
 func Open(ctx context.Context, location string, timeout time.Duration) (*Export, error) {
-	if !blob.IsURL(location) && filepath.Base(location) == ManifestName {
-		location = filepath.Dir(location)
-	}
-	store, err := blob.Open(ctx, location, timeout)
+	store, err := openStore(ctx, location, timeout)
 	if err != nil {
 		return nil, err
 	}
@@ -46,6 +43,13 @@ func Open(ctx context.Context, location string, timeout time.Duration) (*Export,
 		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "no export at %s: %v", store, err)
 	}
 	return export, err
+}
+
+func openStore(ctx context.Context, location string, timeout time.Duration) (blob.Store, error) {
+	if !blob.IsURL(location) && filepath.Base(location) == ManifestName {
+		location = filepath.Dir(location)
+	}
+	return blob.Open(ctx, location, timeout)
 }
 
 func readManifest(ctx context.Context, store blob.Store) (*Export, error) {

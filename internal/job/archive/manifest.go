@@ -107,7 +107,7 @@ func (m *Manifest) validate(name string) error {
 	if m.FormatVersion != formatVersion || !m.Format.IsValid() || m.ClusterID == "" || m.StartTime.IsZero() {
 		return newDamageError(name, "format_version, format, cluster_id or start_time is missing or invalid")
 	}
-	slices.SortFunc(m.Files, func(a, b File) int { return a.Interval.Start.Compare(b.Interval.Start) })
+	sortFiles(m.Files)
 	for i, file := range m.Files {
 		if !dataFileName.MatchString(file.Name) || file.Interval.IsEmpty() {
 			return newDamageError(name, "file %q has an invalid name or an empty interval", file.Name)
@@ -117,6 +117,10 @@ func (m *Manifest) validate(name string) error {
 		}
 	}
 	return nil
+}
+
+func sortFiles(files []File) {
+	slices.SortFunc(files, func(a, b File) int { return a.Interval.Start.Compare(b.Interval.Start) })
 }
 
 // FindMissing returns the positions that none of files holds.

@@ -128,8 +128,8 @@ func (c *Cursor) readRow(ctx context.Context) (row *page.Row, err error) {
 	switch {
 	case err == nil:
 		err = c.checkRow(row, file)
-	case errors.As(err, new(*fs.PathError)):
-		return nil, err // An I/O error says nothing about the content.
+	case isIOError(err):
+		return nil, err
 	case errors.Is(err, io.EOF) && c.recordCount == file.RecordCount:
 		return nil, nil
 	case errors.Is(err, io.EOF):
@@ -140,6 +140,9 @@ func (c *Cursor) readRow(ctx context.Context) (row *page.Row, err error) {
 	}
 	return row, nil
 }
+
+// isIOError reports an error of a decoder that says nothing about the content.
+func isIOError(err error) bool { return errors.As(err, new(*fs.PathError)) }
 
 func (c *Cursor) checkRow(row *page.Row, file *File) error {
 	c.recordCount++

@@ -35,7 +35,7 @@ func assertOnlyListedFilesRemain(t *testing.T, export *Export) {
 
 func TestResumeKeepsOnlyCommittedFiles(t *testing.T) {
 	blobtest.RunOnEachStore(t, func(t *testing.T, location string) {
-		store := openStore(t, location)
+		store := openTestStore(t, location)
 		first := startRun(t, store, FormatJSONLines)
 		committed := writeFile(t, first, firstHalf, nil)
 		writeFile(t, first, secondHalf, nil)
@@ -59,7 +59,7 @@ func TestResumeKeepsOnlyCommittedFiles(t *testing.T) {
 }
 
 func TestResumeExportsALostFileAgain(t *testing.T) {
-	store := openStore(t, t.TempDir())
+	store := openTestStore(t, t.TempDir())
 	first := startRun(t, store, FormatNative)
 	truncated, intact := writeFile(t, first, firstHalf, nil), writeFile(t, first, secondHalf, nil)
 	require.NoError(t, first.Commit(t.Context(), []File{truncated, intact}))
@@ -73,7 +73,7 @@ func TestResumeExportsALostFileAgain(t *testing.T) {
 
 func TestLiveRunIsNotTakenOver(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store := unlockedStore{openStore(t, t.TempDir())}
+		store := unlockedStore{openTestStore(t, t.TempDir())}
 		first := startRun(t, store, FormatNative)
 		time.AfterFunc(2*MaxCommitInterval, func() { assert.NoError(t, first.Commit(t.Context(), nil)) })
 		_, err := tryStartRun(t, store, FormatNative)
@@ -86,7 +86,7 @@ func TestLiveRunIsNotTakenOver(t *testing.T) {
 func TestPausedRunIsFenced(t *testing.T) {
 	for _, wakesAfterFinish := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
-			store := unlockedStore{openStore(t, t.TempDir())}
+			store := unlockedStore{openTestStore(t, t.TempDir())}
 			paused := startRun(t, store, FormatJSONLines)
 			require.NoError(t, paused.Commit(t.Context(), []File{writeFile(t, paused, firstHalf, nil)}))
 			successor := startRun(t, store, FormatJSONLines)
@@ -156,7 +156,7 @@ func TestCrashAtEveryWrite(t *testing.T) {
 		return err
 	}
 	for crashPoint, hasCrashed := 0, true; hasCrashed; crashPoint++ {
-		store, stepCount := openStore(t, t.TempDir()), 0
+		store, stepCount := openTestStore(t, t.TempDir()), 0
 		err := writeRemainder(faultyStore{store, func(_ string, commit func() error) error {
 			if stepCount += 2; crashPoint == stepCount-2 {
 				return errCrash
@@ -186,7 +186,7 @@ func TestCrashAtEveryWrite(t *testing.T) {
 }
 
 func TestStoreThatReplacesFilesIsRefused(t *testing.T) {
-	store := openStore(t, t.TempDir())
+	store := openTestStore(t, t.TempDir())
 	_, err := tryStartRun(t, faultyStore{store, func(name string, commit func() error) error {
 		require.NoError(t, store.Delete(t.Context(), name))
 		return commit()
@@ -196,7 +196,7 @@ func TestStoreThatReplacesFilesIsRefused(t *testing.T) {
 
 func TestForeignFilesAreNeverAdoptedOrDeleted(t *testing.T) {
 	for _, name := range []string{"records.jsonl", formatDataFileName(1, 1, FormatNative)} {
-		store := openStore(t, t.TempDir())
+		store := openTestStore(t, t.TempDir())
 		require.NoError(t, blob.WriteFile(t.Context(), store, name, nil))
 		_, err := tryStartRun(t, store, FormatNative)
 		assert.ErrorContains(t, err, name)

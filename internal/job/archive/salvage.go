@@ -1,0 +1,86 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/telwick/telwick/position"
+)
+
+// OpenPartial is Open, except that it falls back on the data files alone if the manifest or the
+// checkpoints are damaged or lost. The export then counts as unfinished, and each file claims only
+// the interval from its first to its last record. JSON Lines files lose their checksum that way.
+func OpenPartial(ctx context.Context, location string, timeout time.Duration) (*Export, error) {
+	export, err := Open(ctx, location, timeout)
+	if !errors.Is(err, ErrDamaged) && (err != nil || len(export.Files) > 0) {
+		return export, err
+	}
+	store, err := openStore(ctx, location, timeout)
+	if err != nil {
+		return nil, err
+	}
+	listing, err := store.List(ctx)
+	if err != nil {
+		return nil, err
+	}
+	export = &Export{Store: store}
+	var covered position.Set
+	// Where an uncommitted file overlaps its replacement, the later run wins.
+	for _, name := range slices.Backward(slices.Sorted(maps.Keys(listing))) {
+		if !dataFileName.MatchString(name) {
+			continue
+		}
+		export.Format = Format(path.Ext(name)[1:])
+		file, err := export.describeFile(ctx, name)
+		if err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		if err == nil && file.RecordCount > 0 && !covered.Overlaps(file.Interval) {
+			covered.Add(file.Interval)
+			export.Files = append(export.Files, file)
+		}
+	}
+	sortFiles(export.Files)
+	return export, nil
+}
+
+// describeFile derives the manifest entry of a data file from its content.
+func (e *Export) describeFile(ctx context.Context, name string) (File, error) {
+	content, err := e.Store.Open(ctx, name)
+	if err != nil {
+		return File{}, err
+	}
+	defer content.Close()
+	file, checksum := File{Name: name, Interval: position.All()}, xxh3.New()
+	cursor := e.NewCursor(position.All())
+	err = cursor.decoder.reset(io.TeeReader(content, checksum))
+	for err == nil && ctx.Err() == nil {
+		row, nextErr := cursor.decoder.next()
+		if err = nextErr; err == nil {
+			if cursor.recordCount == 0 {
+				file.Interval.Start = row.Position()
+			}
+			err = cursor.checkRow(row, &file)
+		}
+	}
+	switch {
+	case err == nil:
+		return File{}, context.Cause(ctx)
+	case isIOError(err):
+		return File{}, err
+	case !errors.Is(err, io.EOF):
+		return File{}, newDamageError(name, "%v", err)
+	}
+	file.Interval.End = cursor.previous.Position().Successor()
+	file.RecordCount, file.Checksum = cursor.recordCount, formatChecksum(checksum)
+	file.Size, err = content.Seek(0, io.SeekCurrent)
+	return file, err
+}
