@@ -171,7 +171,8 @@ func (m *Member) handleJoin(ctx context.Context, request *pb.NodeRecord) (*pb.Jo
 		m.announceLosses(ctx, m.findPredecessors(request))
 		return nil, fmt.Errorf("register with the controller: %w", err)
 	}
-	return &pb.JoinResponse{NodeId: record.Id, Directory: m.table.Export()}, nil
+	whole, err := m.exportSince(ctx, 0)
+	return &pb.JoinResponse{NodeId: record.Id, Directory: whole}, err
 }
 
 // findPredecessors returns the members, not yet known as lost, whose address successor has taken.

@@ -74,6 +74,10 @@ type Member struct {
 	// reservationDeadline is when a coordinator's reservation expires. stateLock guards it.
 	reservationDeadline time.Time
 
+	// exportLock is held by each export for a caller, and after a large one for a while longer.
+	exportLock   chan struct{}
+	watcherCount atomic.Int64
+
 	controller atomic.Pointer[controller.Controller]
 	// replicas is the node's latest list of replicas.
 	replicas atomic.Pointer[[]*pb.ReplicaReport]
@@ -104,7 +108,7 @@ func Open(config Config) (*Member, error) {
 	config.Join = slices.DeleteFunc(slices.Clone(config.Join), func(address string) bool { return address == config.Address })
 	m := &Member{
 		config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), table: directory.New(),
-		stateLock: make(chan struct{}, 1), versionSignal: make(chan struct{}), addressHints: map[uint64]addressHint{},
+		exportLock: make(chan struct{}, 1), stateLock: make(chan struct{}, 1), versionSignal: make(chan struct{}), addressHints: map[uint64]addressHint{},
 		joinSignal: wakeup.NewSignal(), reportSignal: wakeup.NewSignal(), hostSignal: wakeup.NewSignal(), gossipSignal: wakeup.NewSignal(),
 		saveSignal: wakeup.NewSignal(), lostSignal: wakeup.NewSignal(), leaderSignal: wakeup.NewSignal(), progressSignal: wakeup.NewSignal(),
 	}

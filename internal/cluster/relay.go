@@ -18,11 +18,17 @@ const (
 	// watchTimeout is how long a node holds a watch without a change.
 	watchTimeout = 30 * time.Second
 	// stallTimeout is how long a node waits for its parent to deliver a version that the controller has.
-	stallTimeout = 700 * time.Millisecond
+	// It doubles after each failure, since the cause may be a large update or this node's own slowness.
+	stallTimeout      = 700 * time.Millisecond
+	maxStallDoublings = 4
 	// The fallback delay spaces the attempts of a node that reaches none of its ancestors.
 	minFallbackDelay     = 250 * time.Millisecond
 	fallbackDelayPerNode = 2 * time.Millisecond
-	// maxDeltaRouteCount keeps a node from retaining a second copy of the whole directory.
+	// maxWatcherCount leaves room for the children of relays that are down.
+	maxWatcherCount = 5 * relayFanout
+	// exportSpacingPerRoute is about twice the time to list and encode a route.
+	exportSpacingPerRoute = 2 * time.Microsecond
+	// maxDeltaRouteCount separates the small updates, which are retained and not spaced, from the large.
 	maxDeltaRouteCount = 4096
 )
 
@@ -94,13 +100,32 @@ func (m *Member) checkDirectory() error {
 	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node at %s has not joined a cluster; a new cluster needs `telwick cluster init`", m.config.Address)
 }
 
+// exportSince makes exports take turns, so that many large ones cannot starve the node's Raft groups.
+func (m *Member) exportSince(ctx context.Context, knownVersion uint64) (*pb.DirectoryUpdate, error) {
+	select {
+	case m.exportLock <- struct{}{}:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	update := m.table.ExportSince(knownVersion)
+	if len(update.Routes) <= maxDeltaRouteCount {
+		<-m.exportLock
+	} else {
+		time.AfterFunc(time.Duration(len(update.Routes))*exportSpacingPerRoute, func() { <-m.exportLock })
+	}
+	return update, nil
+}
+
 // handleDirectory answers a client. It adds what this node knows about other nodes and the
 // controller has yet to record.
-func (m *Member) handleDirectory(_ context.Context, request *pb.DirectoryRequest) (*pb.DirectoryUpdate, error) {
+func (m *Member) handleDirectory(ctx context.Context, request *pb.DirectoryRequest) (*pb.DirectoryUpdate, error) {
 	if err := m.checkDirectory(); err != nil {
 		return nil, err
 	}
-	update := m.table.ExportSince(request.KnownVersion)
+	update, err := m.exportSince(ctx, request.KnownVersion)
+	if err != nil {
+		return nil, err
+	}
 	for _, nodeID := range slices.Concat(m.listUnrecordedLosses(), m.listHintedNodeIDs(), []uint64{m.state.Load().NodeId}) {
 		record := proto.CloneOf(m.table.GetNode(nodeID))
 		address, _ := m.FindAddress(nodeID)
@@ -120,6 +145,10 @@ func (m *Member) handleWatch(ctx context.Context, request *pb.DirectoryRequest) 
 	if err := m.checkDirectory(); err != nil {
 		return nil, err
 	}
+	defer m.watcherCount.Add(-1)
+	if m.watcherCount.Add(1) > maxWatcherCount {
+		return nil, pb.Errorf(pb.Code_CODE_OVERLOADED, "the node at %s already has %d watchers", m.config.Address, maxWatcherCount)
+	}
 	timeout := time.After(watchTimeout)
 	for {
 		m.mu.RLock()
@@ -129,7 +158,7 @@ func (m *Member) handleWatch(ctx context.Context, request *pb.DirectoryRequest) 
 			return last.update, nil
 		}
 		if m.table.GetVersion() > request.KnownVersion {
-			return m.table.ExportSince(request.KnownVersion), nil
+			return m.exportSince(ctx, request.KnownVersion)
 		}
 		select {
 		case <-versionSignal:
@@ -153,10 +182,17 @@ func listAncestors(nodeIDs []uint64, selfID uint64) (ancestors []uint64) {
 	return ancestors
 }
 
-// listSources returns the nodes to watch, best first: the ancestors that are up, and the controller.
+// listSources returns the nodes to watch that are up, best first: the ancestors, two other nodes at
+// the top of the tree, and the controller.
 func (m *Member) listSources() []uint64 {
-	selfID := m.state.Load().NodeId
-	return slices.DeleteFunc(append(listAncestors(m.getNodeIDs(), selfID), m.getSystemLeaderID()), func(nodeID uint64) bool {
+	selfID, nodeIDs := m.state.Load().NodeId, m.getNodeIDs()
+	sources := listAncestors(nodeIDs, selfID)
+	if len(sources) > 0 {
+		topIndex := slices.Index(nodeIDs, sources[len(sources)-1])
+		offset := int(selfID % (relayFanout - 2))
+		sources = append(sources, nodeIDs[(topIndex+offset+1)%relayFanout], nodeIDs[(topIndex+offset+2)%relayFanout])
+	}
+	return slices.DeleteFunc(append(sources, m.getSystemLeaderID()), func(nodeID uint64) bool {
 		record := m.table.GetNode(nodeID)
 		return record == nil || record.IsDown || nodeID == selfID || m.IsLost(nodeID)
 	})
@@ -188,7 +224,7 @@ func (m *Member) followDirectory(ctx context.Context) {
 		} else if m.progressSignal.Wait(ctx, m.scaleInterval(minFallbackDelay, fallbackDelayPerNode)) == nil && slices.Equal(sources, m.listSources()) {
 			target, ok = m.chooseRandomTarget()
 		}
-		if ok && m.watch(ctx, target, sources) || !slices.Equal(sources, m.listSources()) {
+		if ok && m.watch(ctx, target, sources, stallTimeout<<min(failureCount, maxStallDoublings)) || !slices.Equal(sources, m.listSources()) {
 			failureCount = 0
 		} else {
 			failureCount++
@@ -197,8 +233,8 @@ func (m *Member) followDirectory(ctx context.Context) {
 }
 
 // watch reports whether target answered. It gives up when the sources change, or when the
-// controller has had a newer version for stallTimeout.
-func (m *Member) watch(ctx context.Context, target wire.Target, sources []uint64) bool {
+// controller has had a newer version for timeout.
+func (m *Member) watch(ctx context.Context, target wire.Target, sources []uint64, timeout time.Duration) bool {
 	ctx, cancel := context.WithTimeout(ctx, 2*watchTimeout)
 	defer cancel()
 	knownVersion := m.table.GetVersion()
@@ -212,7 +248,7 @@ func (m *Member) watch(ctx context.Context, target wire.Target, sources []uint64
 	var stall <-chan time.Time
 	for {
 		if stall == nil && m.controllerVersion.Load() > m.table.GetVersion() {
-			stall = time.After(stallTimeout)
+			stall = time.After(timeout)
 		}
 		select {
 		case <-stall:

@@ -87,7 +87,9 @@ func Load(ctx context.Context, config Config) (*Controller, error) {
 	if err != nil {
 		return nil, err
 	}
-	stored, err := decodeDirectory(records)
+	// Publishing only what the host lacks keeps a failover from sending every node the whole directory.
+	hostVersion := config.Router.Table.GetVersion()
+	stored, missing, err := decodeDirectory(records, hostVersion)
 	if err != nil {
 		return nil, err
 	}
@@ -100,16 +102,12 @@ func Load(ctx context.Context, config Config) (*Controller, error) {
 
 	// Recovery of the system partition can lose its latest versions. Starting from the clock keeps
 	// their numbers from being used again, and HandleReport covers a clock that is behind.
-	hostVersion := config.Router.Table.GetVersion()
 	c.version = max(stored.Version, hostVersion, uint64(time.Now().UnixMicro())) + 1
 	if err := writeDirectory(ctx, config, &pb.DirectoryUpdate{Version: c.version}); err != nil {
 		return nil, err
 	}
-	if hostVersion == stored.Version {
-		stored = &pb.DirectoryUpdate{}
-	}
-	stored.Version = c.version
-	config.Publish(stored)
+	missing.Version = c.version
+	config.Publish(missing)
 	return c, nil
 }
 
@@ -146,7 +144,7 @@ func (c *Controller) runCommits(ctx context.Context) error {
 			return ctx.Err()
 		}
 		c.mu.Lock()
-		changes, nodeCount := c.uncommitted, len(c.nodes)
+		changes, nodeCount := c.uncommitted, c.countRetainedNodesLocked()
 		c.uncommitted = newChangeSet()
 		c.version++
 		update := &pb.DirectoryUpdate{

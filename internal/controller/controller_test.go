@@ -178,8 +178,19 @@ func TestReportsRestoreWhatARecoveryOfTheSystemPartitionLost(t *testing.T) {
 	})
 }
 
+func TestHostLacksOnlyTheRecordsOfLaterVersions(t *testing.T) {
+	store := newStore(t)
+	require.NoError(t, writeDirectory(t.Context(), Config{Store: store}, &pb.DirectoryUpdate{Version: 2, Nodes: []*pb.NodeRecord{makeRecord(4)}}))
+	for knownVersion, expectedCount := range []int{5, 1, 0} {
+		whole, missing, err := decodeDirectory(slices.Collect(maps.Values(store.records)), uint64(knownVersion))
+		require.NoError(t, err)
+		assert.Len(t, whole.Nodes, 4)
+		assert.Equal(t, expectedCount, len(missing.Nodes)+len(missing.Routes), "known version %d", knownVersion)
+	}
+}
+
 func TestNewerFormatIsRefused(t *testing.T) {
-	_, err := decodeDirectory([]page.Record{{Key: []byte(formatKey), Value: []byte("2")}})
+	_, _, err := decodeDirectory([]page.Record{{Key: []byte(formatKey), Value: []byte("2")}}, 0)
 	assert.ErrorContains(t, err, "upgrade this node")
 }
 
@@ -188,7 +199,7 @@ func FuzzDecodeDirectory(f *testing.F) {
 		f.Add(record.Key, record.Value)
 	}
 	f.Fuzz(func(t *testing.T, key, value []byte) {
-		if update, err := decodeDirectory([]page.Record{{Key: key, Value: value}}); err == nil {
+		if update, _, err := decodeDirectory([]page.Record{{Key: key, Value: value}}, 0); err == nil {
 			_, err = EncodeDirectory(update)
 			require.NoError(t, err)
 		}

@@ -13,9 +13,11 @@ import (
 const (
 	// ReportInterval is the period of each node's report.
 	ReportInterval = time.Second
-	// downTimeout is the time without a report after which a node is down. It lets a node time out
-	// on a silent controller, and find the new one.
-	downTimeout = 4 * ReportInterval
+	// A node is down after minDownTimeout without a report, which lets it time out on a silent
+	// controller and find the new one. In a large cluster, where that takes longer and a false alarm
+	// costs every node a message, downTimeoutPerNode governs.
+	minDownTimeout     = 4 * ReportInterval
+	downTimeoutPerNode = 10 * time.Millisecond
 )
 
 type nodeState struct {
@@ -174,6 +176,7 @@ func (c *Controller) updateNodeLocked(report *pb.NodeReport) error {
 // stallDuration, which counts against no node.
 func (c *Controller) detectFailuresLocked(stallDuration time.Duration) {
 	now, deadAfter := time.Now(), setting.DeadAfter.Get(c.table)
+	downTimeout := max(minDownTimeout, time.Duration(c.countRetainedNodesLocked())*downTimeoutPerNode)
 	for _, node := range c.nodes {
 		silence := max(now.Sub(node.lastReportTime)-stallDuration, 0)
 		node.lastReportTime = now.Add(-silence)
@@ -187,6 +190,15 @@ func (c *Controller) detectFailuresLocked(stallDuration time.Duration) {
 			node.isDead, c.isPlanStale = isDead, true
 		}
 	}
+}
+
+func (c *Controller) countRetainedNodesLocked() (count int) {
+	for _, node := range c.nodes {
+		if !node.record.IsRemoved() {
+			count++
+		}
+	}
+	return count
 }
 
 // finishDrainsLocked decommissions the draining nodes that hold nothing.

@@ -66,9 +66,14 @@ func (c *Controller) mergeRouteLocked(route *pb.Route) {
 	}
 	partitionID := route.Partition.PartitionId
 	route = c.table.GetRoute(partitionID)
-	if partition := c.partitionsByID[partitionID]; partition == nil {
+	switch partition := c.partitionsByID[partitionID]; {
+	case partition == nil:
 		c.addPartitionLocked(route)
-	} else {
+	case route.Partition == partition.route.Partition && route.LeaderNodeId == partition.route.LeaderNodeId:
+		// A new term with the same leader, as after founding or a restart, changes no routing.
+		partition.route = route
+		return
+	default:
 		previousNodeIDs, previousTarget := partition.nodeIDs, c.nodes[partition.move.AddNodeID]
 		partition.setRoute(route)
 		partition.pinAfterManualMove(previousNodeIDs)

@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -35,9 +36,10 @@ func EncodeDirectory(update *pb.DirectoryUpdate) ([]*pb.Mutation, error) {
 		{Key: []byte(versionKey), Value: strconv.AppendUint(nil, update.Version, 10)},
 		{Key: []byte(formatKey), Value: strconv.AppendUint(nil, formatVersion, 10)},
 	}
+	suffix := pb.Marshal(&pb.StoredVersion{Version: update.Version})
 	appendMessage := func(prefix string, id uint64, message proto.Message) error {
 		value, err := proto.MarshalOptions{Deterministic: true}.Marshal(message)
-		mutations = append(mutations, &pb.Mutation{Key: strconv.AppendUint([]byte(prefix), id, 10), Value: value})
+		mutations = append(mutations, &pb.Mutation{Key: strconv.AppendUint([]byte(prefix), id, 10), Value: append(value, suffix...)})
 		return err
 	}
 	for _, record := range update.Nodes {
@@ -75,18 +77,32 @@ func writeDirectory(ctx context.Context, config Config, update *pb.DirectoryUpda
 	return nil
 }
 
-// decodeDirectory is the inverse of EncodeDirectory. It ignores records with unknown keys.
-func decodeDirectory(records []page.Record) (*pb.DirectoryUpdate, error) {
-	update := &pb.DirectoryUpdate{Settings: map[string]string{}}
+// decodeDirectory is the inverse of EncodeDirectory. It also returns the part that a holder of
+// knownVersion lacks. It ignores records with unknown keys.
+func decodeDirectory(records []page.Record, knownVersion uint64) (whole, missing *pb.DirectoryUpdate, err error) {
+	whole, missing = &pb.DirectoryUpdate{Settings: map[string]string{}}, &pb.DirectoryUpdate{}
 	for _, record := range records {
-		if err := decodeRecord(update, string(record.Key), record.Value); err != nil {
-			return nil, fmt.Errorf("system record %q: %w", record.Key, err)
+		nodeCount, routeCount := len(whole.Nodes), len(whole.Routes)
+		version, err := decodeRecord(whole, string(record.Key), record.Value)
+		if err != nil {
+			return nil, nil, fmt.Errorf("system record %q: %w", record.Key, err)
+		}
+		if version > knownVersion || knownVersion == 0 {
+			missing.Nodes = append(missing.Nodes, whole.Nodes[nodeCount:]...)
+			missing.Routes = append(missing.Routes, whole.Routes[routeCount:]...)
 		}
 	}
-	return update, nil
+	missing.Settings = whole.Settings
+	return whole, missing, nil
 }
 
-func decodeRecord(update *pb.DirectoryUpdate, key string, value []byte) (err error) {
+// decodeRecord adds a record to update and, for a node or route, returns the version that wrote it.
+func decodeRecord(update *pb.DirectoryUpdate, key string, value []byte) (version uint64, err error) {
+	decodeMessage := func(message proto.Message) (uint64, error) {
+		stored, options := &pb.StoredVersion{}, proto.UnmarshalOptions{DiscardUnknown: true}
+		err := errors.Join(options.Unmarshal(value, message), options.Unmarshal(value, stored))
+		return stored.Version, err
+	}
 	switch {
 	case key == formatKey && string(value) != strconv.Itoa(formatVersion):
 		err = fmt.Errorf("the directory has format version %q, and this build reads version %d; upgrade this node", value, formatVersion)
@@ -94,15 +110,16 @@ func decodeRecord(update *pb.DirectoryUpdate, key string, value []byte) (err err
 		update.Version, err = strconv.ParseUint(string(value), 10, 64)
 	case strings.HasPrefix(key, nodePrefix):
 		record := &pb.NodeRecord{}
-		update.Nodes, err = append(update.Nodes, record), proto.Unmarshal(value, record)
+		update.Nodes = append(update.Nodes, record)
+		version, err = decodeMessage(record)
 	case strings.HasPrefix(key, routePrefix):
 		route := &pb.Route{}
-		update.Routes, err = append(update.Routes, route), proto.Unmarshal(value, route)
-		if err == nil && route.Partition.Interval().IsEmpty() {
+		update.Routes = append(update.Routes, route)
+		if version, err = decodeMessage(route); err == nil && route.Partition.Interval().IsEmpty() {
 			err = fmt.Errorf("partition %d has no valid bounds", route.Partition.GetPartitionId())
 		}
 	case strings.HasPrefix(key, settingPrefix):
 		update.Settings[strings.TrimPrefix(key, settingPrefix)] = string(value)
 	}
-	return err
+	return version, err
 }

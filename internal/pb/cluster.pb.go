@@ -1188,6 +1188,53 @@ func (x *NodeSurvey) GetWriteP99Seconds() float32 {
 	return 0
 }
 
+// StoredVersion follows the encoding of a NodeRecord or Route in the system partition. Its field
+// number is one that neither of them uses.
+type StoredVersion struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The directory version that last changed the record.
+	Version       uint64 `protobuf:"varint,1000,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredVersion) Reset() {
+	*x = StoredVersion{}
+	mi := &file_internal_pb_cluster_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredVersion) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredVersion) ProtoMessage() {}
+
+func (x *StoredVersion) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_cluster_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredVersion.ProtoReflect.Descriptor instead.
+func (*StoredVersion) Descriptor() ([]byte, []int) {
+	return file_internal_pb_cluster_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *StoredVersion) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
 var File_internal_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_pb_cluster_proto_rawDesc = "" +
@@ -1287,7 +1334,9 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04size\x18\x06 \x01(\x04R\x04size\x12*\n" +
 	"\x11writes_per_second\x18\a \x01(\x02R\x0fwritesPerSecond\x12;\n" +
 	"\x1ascanned_records_per_second\x18\b \x01(\x02R\x17scannedRecordsPerSecond\x12*\n" +
-	"\x11write_p99_seconds\x18\x0f \x01(\x02R\x0fwriteP99Seconds*p\n" +
+	"\x11write_p99_seconds\x18\x0f \x01(\x02R\x0fwriteP99Seconds\"*\n" +
+	"\rStoredVersion\x12\x19\n" +
+	"\aversion\x18\xe8\a \x01(\x04R\aversion*p\n" +
 	"\n" +
 	"Membership\x12\x15\n" +
 	"\x11MEMBERSHIP_ACTIVE\x10\x00\x12\x17\n" +
@@ -1308,7 +1357,7 @@ func file_internal_pb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_pb_cluster_proto_goTypes = []any{
 	(Membership)(0),          // 0: telwick.internal.Membership
 	(*NodeRecord)(nil),       // 1: telwick.internal.NodeRecord
@@ -1327,15 +1376,16 @@ var file_internal_pb_cluster_proto_goTypes = []any{
 	(*PartitionLoad)(nil),    // 14: telwick.internal.PartitionLoad
 	(*ReportResponse)(nil),   // 15: telwick.internal.ReportResponse
 	(*NodeSurvey)(nil),       // 16: telwick.internal.NodeSurvey
-	nil,                      // 17: telwick.internal.DirectoryUpdate.SettingsEntry
-	(*Route)(nil),            // 18: telwick.internal.Route
-	(*ReplicaReport)(nil),    // 19: telwick.internal.ReplicaReport
+	(*StoredVersion)(nil),    // 17: telwick.internal.StoredVersion
+	nil,                      // 18: telwick.internal.DirectoryUpdate.SettingsEntry
+	(*Route)(nil),            // 19: telwick.internal.Route
+	(*ReplicaReport)(nil),    // 20: telwick.internal.ReplicaReport
 }
 var file_internal_pb_cluster_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.NodeRecord.membership:type_name -> telwick.internal.Membership
 	1,  // 1: telwick.internal.DirectoryUpdate.nodes:type_name -> telwick.internal.NodeRecord
-	18, // 2: telwick.internal.DirectoryUpdate.routes:type_name -> telwick.internal.Route
-	17, // 3: telwick.internal.DirectoryUpdate.settings:type_name -> telwick.internal.DirectoryUpdate.SettingsEntry
+	19, // 2: telwick.internal.DirectoryUpdate.routes:type_name -> telwick.internal.Route
+	18, // 3: telwick.internal.DirectoryUpdate.settings:type_name -> telwick.internal.DirectoryUpdate.SettingsEntry
 	1,  // 4: telwick.internal.NodeDescription.node:type_name -> telwick.internal.NodeRecord
 	1,  // 5: telwick.internal.Founding.nodes:type_name -> telwick.internal.NodeRecord
 	6,  // 6: telwick.internal.JoinResponse.founding:type_name -> telwick.internal.Founding
@@ -1344,11 +1394,11 @@ var file_internal_pb_cluster_proto_depIdxs = []int32{
 	6,  // 9: telwick.internal.MemberState.founding:type_name -> telwick.internal.Founding
 	1,  // 10: telwick.internal.NodeReport.node:type_name -> telwick.internal.NodeRecord
 	13, // 11: telwick.internal.NodeReport.partitions:type_name -> telwick.internal.PartitionReport
-	18, // 12: telwick.internal.PartitionReport.route:type_name -> telwick.internal.Route
+	19, // 12: telwick.internal.PartitionReport.route:type_name -> telwick.internal.Route
 	14, // 13: telwick.internal.PartitionReport.load:type_name -> telwick.internal.PartitionLoad
-	18, // 14: telwick.internal.ReportResponse.system_route:type_name -> telwick.internal.Route
+	19, // 14: telwick.internal.ReportResponse.system_route:type_name -> telwick.internal.Route
 	1,  // 15: telwick.internal.NodeSurvey.node:type_name -> telwick.internal.NodeRecord
-	19, // 16: telwick.internal.NodeSurvey.replicas:type_name -> telwick.internal.ReplicaReport
+	20, // 16: telwick.internal.NodeSurvey.replicas:type_name -> telwick.internal.ReplicaReport
 	17, // [17:17] is the sub-list for method output_type
 	17, // [17:17] is the sub-list for method input_type
 	17, // [17:17] is the sub-list for extension type_name
@@ -1368,7 +1418,7 @@ func file_internal_pb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_cluster_proto_rawDesc), len(file_internal_pb_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
