@@ -17,10 +17,10 @@ const (
 	MinLinkShare = 1.0 / 3
 	// MinSendRate is the lowest limit on bulk sends, in bytes per second.
 	MinSendRate     = 1 << 20
-	initialSendRate = 32 << 20
+	initialSendRate = 8 << 20
 
 	// The first startupIntervalCount intervals at the limit measure the capacity of the link.
-	startupIntervalCount = 20
+	startupIntervalCount = 24
 	startupGrowth        = 0.25
 	// A link that is full for this many intervals at MinLinkShare has less capacity than measured.
 	persistentSaturationCount = 4
@@ -70,7 +70,7 @@ func (c *rateController) update(s intervalSample) {
 		c.startupCount, c.uncongestedTime = 0, 0
 	case c.startupCount > 0:
 		if s.wasLimited {
-			c.limit *= 1 + startupGrowth
+			c.limit = max(c.limit, min(c.limit*(1+startupGrowth), 2*s.sentRate))
 			c.startupCount--
 		}
 	case slowShare > 0 && s.queueingDelay > queueingThreshold:

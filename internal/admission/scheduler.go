@@ -32,8 +32,8 @@ func (c Class) String() string { return [classCount]string{"page", "repair", "co
 // DefaultMemoryBudget applies when Config.MemoryBudget is 0.
 const DefaultMemoryBudget = 32 << 20
 
-// maxSendStepSize takes about one yieldInterval to read, encrypt and write.
-const maxSendStepSize = 256 << 10
+// MaxSendStepSize takes about one yieldInterval to read, encrypt and write.
+const MaxSendStepSize = 256 << 10
 
 // ErrClosed is returned by calls that wait when or after the scheduler closes. It is retryable.
 var ErrClosed = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node is shutting down")
@@ -51,10 +51,10 @@ type Config struct {
 // Scheduler admits all background work of one node. It is safe for concurrent use.
 type Scheduler struct {
 	memory, turns *fairSemaphore
-	// slices has one unit for each element of workers.
-	slices   *fairSemaphore
-	workers  chan *worker
-	yielders []*yielder
+	slices        *fairSemaphore
+	// yielder and timeSlicer are nil unless Config.YieldsToNetwork is set.
+	yielder    *yielder
+	timeSlicer *timeSlicer
 	// senders admits one caller at a time to the pacer.
 	senders   *fairSemaphore
 	pacer     *pacer
@@ -68,21 +68,16 @@ func New(config Config) *Scheduler {
 		memory:  newFairSemaphore(cmp.Or(config.MemoryBudget, DefaultMemoryBudget), maxWaitingPages),
 		turns:   newFairSemaphore(int64(workerCount+1), maxWaitingPages),
 		slices:  newFairSemaphore(int64(workerCount), maxWaitingSlices),
-		workers: make(chan *worker, workerCount),
 		senders: newFairSemaphore(1, maxWaitingSlices),
 		pacer:   newPacer(),
 	}
-	for range workerCount {
-		w := &worker{}
-		if config.YieldsToNetwork {
-			var err error
-			if w.yielder, err = newYielder(); err != nil {
-				cmp.Or(config.Logger, slog.Default()).Warn("background work cannot yield to the network, and may delay writes", "error", err)
-			} else {
-				s.yielders = append(s.yielders, w.yielder)
-			}
+	if config.YieldsToNetwork {
+		var err error
+		if s.yielder, err = newYielder(); err == nil {
+			s.timeSlicer = &timeSlicer{yield: s.yielder.yield}
+		} else {
+			cmp.Or(config.Logger, slog.Default()).Warn("background work cannot yield to the network, and may delay writes", "error", err)
 		}
-		s.workers <- w
 	}
 	return s
 }
@@ -93,8 +88,8 @@ func (s *Scheduler) Close() {
 	s.turns.close()
 	s.slices.close()
 	s.senders.close()
-	for _, y := range s.yielders {
-		y.close()
+	if s.yielder != nil {
+		s.yielder.close()
 	}
 }
 
@@ -112,7 +107,7 @@ func (s *Scheduler) TryToSend(size int) bool { return s.pacer.tryTake(size) }
 
 // GetSendStepSize returns how many bytes to send at a time, so that one step fills neither the
 // link nor the CPU for long.
-func (s *Scheduler) GetSendStepSize() int { return min(s.pacer.limiter.Burst(), maxSendStepSize) }
+func (s *Scheduler) GetSendStepSize() int { return min(s.pacer.limiter.Burst(), MaxSendStepSize) }
 
 // ObserveForeground reports the latency of one write.
 func (s *Scheduler) ObserveForeground(latency time.Duration) { s.pacer.observeWrite(latency) }

@@ -1,7 +1,3 @@
-// Package osfs is the operating system's file system, for a process with few processors.
-//
-// A goroutine in an ordinary system call keeps its processor until the runtime's monitor thread
-// takes it away, which can take 20 ms. With GOMAXPROCS=1 the whole node would stop for every sync.
-// The calls that always wait for the disk therefore hand their processor over first.
-// journal/background-scheduler.md has the measurements.
+// Package osfs is the operating system's file system, on which a goroutine that waits for the disk
+// does not stop the others (see package blockingio), and large writes do not delay the log's sync.
 package osfs

@@ -5,36 +5,15 @@ import (
 	"os"
 	"runtime"
 	"sync"
-	"syscall"
-	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"golang.org/x/sys/unix"
+
+	"github.com/telwick/telwick/internal/blockingio"
 )
 
-// The runtime exports these two for other packages, and promises to keep their signatures.
-
-//go:linkname enterBlockingCall runtime.entersyscallblock
-func enterBlockingCall()
-
-//go:linkname exitCall runtime.exitsyscall
-func exitCall()
-
-// callBlocking makes a system call without a processor. The stack must not grow in between.
-//
-//go:nosplit
-//go:norace
-//go:uintptrescapes
-func callBlocking(number, a1, a2, a3 uintptr) syscall.Errno {
-	for {
-		enterBlockingCall()
-		_, _, errno := syscall.RawSyscall6(number, a1, a2, a3, 0, 0, 0)
-		exitCall()
-		if errno != syscall.EINTR {
-			return errno
-		}
-	}
-}
+// writebackSize bounds the dirty bytes of a file. The log's sync waits for the disk to finish the
+// writes ahead of it, so a large file must not reach the disk all at once.
+const writebackSize = 512 << 10
 
 // New returns the file system.
 func New() vfs.FS { return &fileSystem{FS: vfs.Default} }
@@ -44,7 +23,7 @@ type fileSystem struct {
 
 	mu sync.Mutex
 	// thread runs while logFileCount is positive.
-	thread       *syncThread
+	thread       *blockingio.SyncThread
 	logFileCount int
 }
 
@@ -63,12 +42,12 @@ func (fs *fileSystem) OpenReadWrite(name string, category vfs.DiskWriteCategory,
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	if fs.thread == nil {
-		if fs.thread, err = startSyncThread(); err != nil {
+		if fs.thread, err = blockingio.StartSyncThread(); err != nil {
 			return nil, errors.Join(err, inner.Close())
 		}
 	}
 	fs.logFileCount++
-	return &logFile{file: file{inner}, fs: fs, thread: fs.thread}, nil
+	return &logFile{file: file{File: inner}, fs: fs, thread: fs.thread}, nil
 }
 
 func (fs *fileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -77,46 +56,70 @@ func (fs *fileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWr
 
 func (fs *fileSystem) OpenDir(name string) (vfs.File, error) { return wrapFile(fs.FS.OpenDir(name)) }
 
-// Remove can take many milliseconds, to free the pages and blocks of a large file.
+func (fs *fileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	return wrapFile(fs.FS.Open(name, options...))
+}
+
 func (fs *fileSystem) Remove(name string) error {
-	path, err := syscall.BytePtrFromString(name)
-	workingDirectory := unix.AT_FDCWD
-	if err == nil && callBlocking(unix.SYS_UNLINKAT, uintptr(workingDirectory), uintptr(unsafe.Pointer(path)), 0) == 0 {
+	if blockingio.Unlink(name) == nil {
 		return nil
 	}
 	// This removes a directory, or returns the usual error.
 	return fs.FS.Remove(name)
 }
 
-type file struct{ vfs.File }
+type file struct {
+	vfs.File
+	dirtySize int
+}
 
 func wrapFile(inner vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return file{inner}, nil
+	return &file{File: inner}, nil
 }
 
-func (f file) Sync() error     { return f.sync(unix.SYS_FSYNC, "fsync") }
-func (f file) SyncData() error { return f.sync(unix.SYS_FDATASYNC, "fdatasync") }
+func (f *file) ReadAt(p []byte, offset int64) (int, error) {
+	size := blockingio.ReadAt(f.Fd(), p, offset)
+	rest, err := f.File.ReadAt(p[size:], offset+int64(size))
+	return size + rest, err
+}
 
-func (f file) sync(number uintptr, name string) error {
-	defer runtime.KeepAlive(f.File)
-	if errno := callBlocking(number, f.Fd(), 0, 0); errno != 0 {
-		return os.NewSyscallError(name, errno)
+func (f *file) Write(p []byte) (int, error) {
+	size, err := f.File.Write(p)
+	if f.dirtySize += size; f.dirtySize >= writebackSize && err == nil {
+		f.dirtySize = 0
+		// An I/O error is reported only once, so it must not be left for Sync.
+		if err = blockingio.StartWriteback(f.Fd()); errors.Is(err, errors.ErrUnsupported) {
+			err = nil
+		}
 	}
-	return nil
+	return size, err
+}
+
+// SyncTo is only a request for writeback, which Write has made already.
+func (f *file) SyncTo(int64) (fullSync bool, err error) { return false, nil }
+
+func (f *file) Sync() error {
+	defer runtime.KeepAlive(f.File)
+	return blockingio.Sync(f.Fd())
+}
+
+func (f *file) SyncData() error {
+	defer runtime.KeepAlive(f.File)
+	return blockingio.SyncData(f.Fd())
 }
 
 type logFile struct {
 	file
 	fs     *fileSystem
-	thread *syncThread
+	thread *blockingio.SyncThread
 }
 
 func (f *logFile) SyncData() error {
 	defer runtime.KeepAlive(f.File)
-	if isDone, err := f.thread.trySync(f.Fd()); isDone {
+	if isDone, err := f.thread.TrySync(f.Fd()); isDone {
 		return err
 	}
 	return f.file.SyncData()
@@ -138,5 +141,5 @@ func (fs *fileSystem) releaseThread() error {
 	}
 	thread := fs.thread
 	fs.thread = nil
-	return thread.stop()
+	return thread.Stop()
 }

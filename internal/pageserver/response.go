@@ -73,7 +73,7 @@ func (r *response) waitForAdmission(ctx context.Context) (err error) {
 // pacer nor the client makes it wait, a page is sent while it is still in the CPU's cache.
 func (r *response) buildAndSend(ctx context.Context) error {
 	for {
-		if err := r.Scheduler.RunSteps(ctx, admission.ClassPage, r.runStep); err != nil || r.err != nil {
+		if err := r.Scheduler.Run(ctx, admission.ClassPage, r.runSteps); err != nil || r.err != nil {
 			return errors.Join(err, r.err)
 		}
 		if r.isBlocked {
@@ -98,6 +98,12 @@ func (r *response) buildAndSend(ctx context.Context) error {
 	}
 }
 
+func (r *response) runSteps() {
+	for r.runStep() {
+		r.Scheduler.YieldIfDue()
+	}
+}
+
 // runStep builds the page or sends a part of it, and reports whether it can go on without waiting.
 func (r *response) runStep() (hasMore bool) {
 	if r.body == nil {
@@ -113,7 +119,7 @@ func (r *response) runStep() (hasMore bool) {
 		r.addCredit(size)
 	}
 	var sentSize int
-	sentSize, r.isBlocked, r.err = r.transfer.Advance(r.credit)
+	sentSize, r.isBlocked, r.err = r.transfer.Advance(min(r.credit, admission.MaxSendStepSize))
 	r.credit -= sentSize
 	return r.err == nil && !r.isBlocked && !r.transfer.IsDone()
 }
@@ -137,7 +143,9 @@ func (r *response) build() error {
 	r.memory.Shrink(int64(body.Size()))
 	header := &pb.PageHeader{ClusterId: r.ClusterID, From: r.request.From, Next: next.Encode(), BodySize: uint32(body.Size()), Routes: routes}
 	err = errors.Join(r.conn.QueueMessage(header), body.Send(r.transfer))
-	r.unpaidSize = r.transfer.GetQueuedSize()
+	if r.unpaidSize = r.transfer.GetQueuedSize(); r.conn.IsLoopback() {
+		r.addCredit(r.unpaidSize)
+	}
 	return err
 }
 

@@ -21,7 +21,7 @@ type memoryPlan struct {
 func planMemory(total int64) memoryPlan {
 	return memoryPlan{
 		storage:  total / 4,
-		logCache: min(total/32, 32<<20),
+		logCache: min(total/32, 8<<20),
 		pages:    min(total/16, 32<<20),
 		gateway:  min(total/16, 32<<20),
 	}

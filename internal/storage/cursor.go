@@ -23,6 +23,9 @@ type mergeInput struct {
 	isPending bool
 }
 
+// rowsPerYieldCheck rows take a small part of a time slice, and make the check negligible.
+const rowsPerYieldCheck = 8
+
 // cursor yields the newest row of each key in an interval of a view, deletion markers included.
 // A view has one open cursor at a time.
 type cursor struct {
@@ -39,6 +42,8 @@ type cursor struct {
 	deltas  [2]deltaSource
 	blocks  blockSource
 	reader  *blockReader
+	// rowCount counts the calls of next.
+	rowCount int
 }
 
 func (v *View) openCursor(interval position.Interval) *cursor {
@@ -60,6 +65,10 @@ func (c *cursor) close() {
 
 // next returns the next row, or nil at the end. Its value is set only after loadValue.
 func (c *cursor) next() (*page.Row, error) {
+	if scheduler := c.view.engine.options.Scheduler; scheduler != nil && c.rowCount%rowsPerYieldCheck == 0 {
+		scheduler.YieldIfDue()
+	}
+	c.rowCount++
 	for {
 		row, err := c.mergeNext()
 		if row != nil || err != nil || len(c.remaining) == 0 {

@@ -10,6 +10,8 @@ import (
 	"syscall"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/telwick/telwick/internal/blockingio"
 )
 
 // maxVectorLength is the most buffers that one writev takes.
@@ -189,7 +191,7 @@ func (t *Transfer) writeDirectly(limit int) (size int, isBlocked bool, err error
 			return
 		}
 		requestedSize = int(min(first.length, int64(limit)))
-		if size, err = unix.Sendfile(int(fd), int(first.file.Fd()), &first.offset, requestedSize); size == 0 && err == nil {
+		if size, err = blockingio.Sendfile(fd, first.file.Fd(), first.offset, requestedSize); size == 0 && err == nil {
 			err = io.ErrUnexpectedEOF
 		}
 	})
@@ -213,6 +215,12 @@ func (t *Transfer) fillVector(limit int) (size int) {
 		size += len(data)
 	}
 	return size
+}
+
+// IsLoopback reports whether the other end is a loopback address, so that no link lies in between.
+func (c *Conn) IsLoopback() bool {
+	remote, ok := c.socket.RemoteAddr().(*net.TCPAddr)
+	return ok && remote.IP.IsLoopback()
 }
 
 // IsClosedByPeer reports, without reading or waiting, whether the other end has closed the

@@ -1,9 +1,15 @@
 package osfs_test
 
 import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"io"
 	"io/fs"
+	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"syscall"
 	"testing"
 
@@ -11,7 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
+	"github.com/telwick/telwick/internal/blockingio"
 	"github.com/telwick/telwick/internal/osfs"
 )
 
@@ -46,9 +54,6 @@ func TestSyncReportsError(t *testing.T) {
 }
 
 func TestSyncThreadReportsError(t *testing.T) {
-	if runtime.GOOS != "linux" {
-		t.Skip("only Linux has the thread")
-	}
 	path := filepath.Join(t.TempDir(), "pipe")
 	require.NoError(t, syscall.Mkfifo(path, 0o600))
 	pipe, err := osfs.New().OpenReadWrite(path, vfs.WriteCategoryUnspecified)
@@ -68,4 +73,49 @@ func TestRemove(t *testing.T) {
 	require.NoError(t, disk.Remove(path))
 	require.ErrorIs(t, disk.Remove(path), fs.ErrNotExist)
 	require.NoError(t, disk.Remove(directory))
+}
+
+func TestReadAtReturnsWhatWasWritten(t *testing.T) {
+	disk, path, expected := osfs.New(), filepath.Join(t.TempDir(), "file"), make([]byte, 3<<20)
+	_, _ = rand.Read(expected)
+	writer, err := disk.Create(path, vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	for chunk := range slices.Chunk(expected, 100_000) {
+		_, err = writer.Write(chunk)
+		require.NoError(t, err)
+	}
+	require.NoError(t, errors.Join(writer.Sync(), writer.Close()))
+	reader, err := disk.Open(path)
+	require.NoError(t, err)
+	defer reader.Close()
+	for _, evictedOffset := range []int64{int64(len(expected)), 2 << 20, 0} {
+		evictFrom(t, reader, evictedOffset)
+		actual := make([]byte, len(expected))
+		size, err := reader.ReadAt(actual, 5)
+		require.ErrorIs(t, err, io.EOF)
+		require.True(t, bytes.Equal(expected[5:], actual[:size]))
+	}
+}
+
+func evictFrom(t *testing.T, file vfs.File, offset int64) {
+	require.NoError(t, unix.Fadvise(int(file.Fd()), offset, 0, unix.FADV_DONTNEED))
+}
+
+func TestSendfileOfUncachedRange(t *testing.T) {
+	file, err := osfs.New().Create(filepath.Join(t.TempDir(), "file"), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	defer file.Close()
+	_, err = file.Write([]byte("skipped, sent"))
+	require.NoError(t, errors.Join(err, file.Sync()))
+	evictFrom(t, file, 0)
+	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
+	require.NoError(t, err)
+	receiver := os.NewFile(uintptr(sockets[1]), "receiver")
+	defer receiver.Close()
+	size, err := blockingio.Sendfile(uintptr(sockets[0]), file.Fd(), 9, 4)
+	require.NoError(t, errors.Join(err, unix.Close(sockets[0])))
+	require.Equal(t, 4, size)
+	actual, err := io.ReadAll(receiver)
+	require.NoError(t, err)
+	require.Equal(t, "sent", string(actual))
 }

@@ -1,4 +1,4 @@
-package osfs
+package blockingio
 
 import (
 	"encoding/binary"
@@ -22,13 +22,13 @@ const (
 	syncTimeSlice = 100 * time.Microsecond
 )
 
-// syncThread calls fdatasync on a thread that does nothing else, and that never needs a processor
+// SyncThread calls fdatasync on a thread that does nothing else, and that never needs a processor
 // of the runtime.
 //
 // A sync sleeps twice, for the write and for the cache flush. An ordinary thread of the runtime
 // has used up its share of a busy core, and would wait for a scheduler tick after each sleep. This
 // one gets the core at once. Requests and results are the values of two event descriptors.
-type syncThread struct {
+type SyncThread struct {
 	requests    int
 	results     *os.File
 	resultsConn syscall.RawConn
@@ -36,7 +36,8 @@ type syncThread struct {
 	stopped     chan struct{}
 }
 
-func startSyncThread() (*syncThread, error) {
+// StartSyncThread returns a thread, which the caller must stop.
+func StartSyncThread() (*SyncThread, error) {
 	requests, err := unix.Eventfd(0, unix.EFD_CLOEXEC)
 	if err != nil {
 		return nil, os.NewSyscallError("eventfd", err)
@@ -45,7 +46,7 @@ func startSyncThread() (*syncThread, error) {
 	if err != nil {
 		return nil, errors.Join(os.NewSyscallError("eventfd", err), unix.Close(requests))
 	}
-	t := &syncThread{requests: requests, results: os.NewFile(uintptr(results), "eventfd"), stopped: make(chan struct{})}
+	t := &SyncThread{requests: requests, results: os.NewFile(uintptr(results), "eventfd"), stopped: make(chan struct{})}
 	t.resultsConn, _ = t.results.SyscallConn() // It fails only for a nil file.
 	go func() {
 		defer close(t.stopped)
@@ -90,8 +91,8 @@ func transferEvent(number, fd uintptr, value *uint64) syscall.Errno {
 	return errno
 }
 
-// trySync syncs the data of fd, unless the thread is busy with another file.
-func (t *syncThread) trySync(fd uintptr) (isDone bool, err error) {
+// TrySync syncs the data of fd, unless the thread is busy with another file.
+func (t *SyncThread) TrySync(fd uintptr) (isDone bool, err error) {
 	if !t.isBusy.CompareAndSwap(false, true) {
 		return false, nil
 	}
@@ -114,7 +115,8 @@ func (t *syncThread) trySync(fd uintptr) (isDone bool, err error) {
 	return true, os.NewSyscallError("fdatasync", err)
 }
 
-func (t *syncThread) stop() error {
+// Stop ends the thread. No TrySync may be in progress.
+func (t *SyncThread) Stop() error {
 	if _, err := unix.Write(t.requests, binary.NativeEndian.AppendUint64(nil, stopRequest)); err != nil {
 		return os.NewSyscallError("write", err)
 	}

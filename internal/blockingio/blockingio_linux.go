@@ -1,0 +1,87 @@
+package blockingio
+
+import (
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// The runtime exports these two for other packages, and promises to keep their signatures.
+
+//go:linkname enterBlockingCall runtime.entersyscallblock
+func enterBlockingCall()
+
+//go:linkname exitCall runtime.exitsyscall
+func exitCall()
+
+// call makes a system call without a processor. The stack must not grow in between.
+//
+//go:nosplit
+//go:norace
+//go:uintptrescapes
+func call(number, a1, a2, a3, a4 uintptr) (int, error) {
+	for {
+		enterBlockingCall()
+		result, _, errno := syscall.RawSyscall6(number, a1, a2, a3, a4, 0, 0)
+		exitCall()
+		if errno == 0 {
+			return int(result), nil
+		}
+		if errno != syscall.EINTR {
+			return 0, errno
+		}
+	}
+}
+
+// Sync is fsync.
+func Sync(fd uintptr) error {
+	_, err := call(unix.SYS_FSYNC, fd, 0, 0, 0)
+	return os.NewSyscallError("fsync", err)
+}
+
+// SyncData is fdatasync.
+func SyncData(fd uintptr) error {
+	_, err := call(unix.SYS_FDATASYNC, fd, 0, 0, 0)
+	return os.NewSyscallError("fdatasync", err)
+}
+
+// StartWriteback waits for the file's earlier writeback, and starts writing its dirty pages. It
+// makes nothing durable.
+func StartWriteback(fd uintptr) error {
+	_, err := call(unix.SYS_SYNC_FILE_RANGE, fd, 0, 0, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
+	return os.NewSyscallError("sync_file_range", err)
+}
+
+// Unlink removes a file, which for a large one takes many milliseconds.
+func Unlink(name string) error {
+	path, err := syscall.BytePtrFromString(name)
+	if workingDirectory := unix.AT_FDCWD; err == nil {
+		_, err = call(unix.SYS_UNLINKAT, uintptr(workingDirectory), uintptr(unsafe.Pointer(path)), 0, 0)
+	}
+	return os.NewSyscallError("unlinkat", err)
+}
+
+// ReadAt fills as much of p as it can from offset, and returns how much. The caller finds the
+// reason for a short result with an ordinary read.
+func ReadAt(fd uintptr, p []byte, offset int64) int {
+	size, err := unix.Preadv2(int(fd), [][]byte{p}, offset, unix.RWF_NOWAIT)
+	if size = max(size, 0); size == len(p) || err != nil && err != syscall.EAGAIN { //nolint:errorlint // An errno is not wrapped.
+		return size
+	}
+	rest, _ := call(unix.SYS_PREAD64, fd, uintptr(unsafe.Pointer(&p[size])), uintptr(len(p)-size), uintptr(offset)+uintptr(size))
+	return size + rest
+}
+
+// Sendfile sends up to size bytes of source from offset to a non-blocking socket.
+func Sendfile(socket, source uintptr, offset int64, size int) (int, error) {
+	var status unix.Cachestat_t
+	// Before Linux 6.5 this fails, and the range counts as cached.
+	err := unix.Cachestat(uint(source), &unix.CachestatRange{Off: uint64(offset), Len: uint64(size)}, &status, 0)
+	pageSize := int64(os.Getpagesize())
+	if pageCount := (offset+int64(size)-1)/pageSize - offset/pageSize + 1; err != nil || int64(status.Cache) >= pageCount {
+		return unix.Sendfile(int(socket), int(source), &offset, size)
+	}
+	return call(unix.SYS_SENDFILE, socket, source, uintptr(unsafe.Pointer(new(offset))), uintptr(size))
+}

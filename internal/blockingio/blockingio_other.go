@@ -1,0 +1,10 @@
+//go:build !linux
+
+package blockingio
+
+import "golang.org/x/sys/unix"
+
+// Sendfile sends up to size bytes of source from offset to a non-blocking socket.
+func Sendfile(socket, source uintptr, offset int64, size int) (int, error) {
+	return unix.Sendfile(int(socket), int(source), &offset, size)
+}
