@@ -57,7 +57,7 @@ type testMember struct {
 	done chan error
 }
 
-func startMembers(t *testing.T, count int) (*simnet.Network, []*testMember) {
+func startMembers(t *testing.T, count int) []*testMember {
 	network, founding := simnet.New(1), &pb.Founding{ClusterId: "test", PartitionCount: 1}
 	for nodeID := uint64(1); nodeID <= uint64(count); nodeID++ {
 		founding.Nodes = append(founding.Nodes, &pb.NodeRecord{Id: nodeID, Address: fmt.Sprintf("n%d:7400", nodeID), StoreId: nodeID})
@@ -75,7 +75,7 @@ func startMembers(t *testing.T, count int) (*simnet.Network, []*testMember) {
 		members = append(members, startMember(t, network, record, first, node))
 	}
 	time.Sleep(2 * time.Second)
-	return network, members
+	return members
 }
 
 func startMember(t *testing.T, network *simnet.Network, record *pb.NodeRecord, first *pb.DirectoryUpdate, node Node) *testMember {
@@ -116,10 +116,13 @@ func countStaleMembers(t *testing.T, members []*testMember, splitSize int64, tim
 
 func TestChangesBypassADeadOrSilentRelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		network, members := startMembers(t, 150)
+		members := startMembers(t, 150)
 		assert.Zero(t, countStaleMembers(t, members, 1<<20, 100*time.Millisecond))
-		// The watches of its children, its own watch, and its report.
-		assert.LessOrEqual(t, network.CountConnections("n11"), relayFanout+2)
+		// The controller's node is both the root and a relay, and itself watches one node at random.
+		assert.Equal(t, int64(2*relayFanout-1), members[0].watcherCount.Load())
+		for _, member := range members[1:] {
+			assert.LessOrEqual(t, member.watcherCount.Load(), int64(relayFanout+1), "node %d", member.Identity().NodeId)
+		}
 
 		members[10].host.Kill()
 		assert.Equal(t, 1, countStaleMembers(t, members, 2<<20, 100*time.Millisecond))
@@ -136,7 +139,7 @@ func TestChangesBypassADeadOrSilentRelay(t *testing.T) {
 
 func TestLossSpreadsWithoutTheController(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		_, members := startMembers(t, 30)
+		members := startMembers(t, 30)
 		members[0].host.Kill()
 		members[4].markLost([]uint64{7})
 		time.Sleep(10 * time.Second)
