@@ -55,7 +55,8 @@ func (s *deltaSource) reset(iterator *pebble.Iterator, d *delta, interval positi
 func (s *deltaSource) next() (*page.Row, error) {
 	var isValid bool
 	if s.isStarted {
-		isValid = s.iterator.Next()
+		// The whole key is its prefix. Unlike Next, this seeks past the old versions of a hot key.
+		isValid = s.iterator.NextPrefix()
 	} else {
 		isValid, s.isStarted = s.iterator.First(), true
 	}
