@@ -20,10 +20,11 @@ type BlockEncoder struct {
 	Codec Codec
 	// TargetSize is at most TargetBlockSize, which 0 stands for.
 	TargetSize int
+	// AppendZstd, if set, replaces the built-in zstd encoder. It appends nothing if it fails.
+	AppendZstd func(dst, raw []byte) []byte
 
 	hashes, keys, values []byte
 	skipCount            int
-	zstd                 *zstd.Encoder
 }
 
 // RecordCount returns the number of records added since the last Finish.
@@ -71,12 +72,13 @@ func (e *BlockEncoder) appendColumn(dst, raw []byte, codec Codec) ([]byte, colum
 	start := len(dst)
 	switch codec {
 	case CodecZstd:
-		if e.zstd == nil {
+		if e.AppendZstd == nil {
 			// NewWriter fails only for invalid options. Higher levels save 2% for 5 times the CPU.
-			e.zstd, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+			encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
 				zstd.WithEncoderCRC(false), zstd.WithWindowSize(2*TargetBlockSize))
+			e.AppendZstd = func(dst, raw []byte) []byte { return encoder.EncodeAll(raw, dst) }
 		}
-		dst = e.zstd.EncodeAll(raw, dst)
+		dst = e.AppendZstd(dst, raw)
 	case CodecMinLZ:
 		dst = slices.Grow(dst, minlz.MaxEncodedLen(len(raw)))
 		// Encode fails only for an input larger than any block.

@@ -138,8 +138,9 @@ type Engine struct {
 
 	files        fileSet
 	blockReaders sync.Pool
-	// rewriteLock admits one rewrite at a time.
+	// rewriteLock admits one rewrite at a time, and guards appendZstd.
 	rewriteLock chan struct{}
+	appendZstd  func(dst, raw []byte) []byte
 }
 
 // Open opens the store in options.Directory, and creates it if it does not exist.

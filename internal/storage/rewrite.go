@@ -45,8 +45,11 @@ func (e *Engine) rewriteSegment(s *segment) error {
 	if err != nil {
 		return err
 	}
+	if e.appendZstd == nil {
+		e.appendZstd = newZstdEncoder()
+	}
 	r := rewriter{
-		engine: e, writer: e.newFileWriter(), encoder: page.BlockEncoder{TargetSize: int(e.sizes.block)},
+		engine: e, writer: e.newFileWriter(), encoder: page.BlockEncoder{TargetSize: int(e.sizes.block), AppendZstd: e.appendZstd},
 		remaining: s.span, targetBytes: e.computeFileTarget(s),
 	}
 	defer func() {
