@@ -1,0 +1,87 @@
+#!/usr/bin/env python3
+"""Write every record to a JSON Lines file, and resume after any interruption."""
+
+import argparse
+import http.client
+import json
+import os
+import random
+import sys
+import time
+import urllib.error
+import urllib.parse
+import urllib.request
+
+MAX_ATTEMPTS = 20
+REQUEST_TIMEOUT_SECONDS = 30
+
+
+def read_page(url, token, limit):
+    """Return the page at token. A retry sends the same token, so it can neither skip nor repeat."""
+    query = urllib.parse.urlencode({"token": token, "limit": limit})
+    for attempt in range(MAX_ATTEMPTS):
+        try:
+            with urllib.request.urlopen(f"{url}/v1/scan?{query}", timeout=REQUEST_TIMEOUT_SECONDS) as response:
+                return json.load(response)
+        except urllib.error.HTTPError as error:
+            failure = error.read().decode()
+            if error.code not in (429, 503):
+                sys.exit(failure)
+        except (OSError, http.client.HTTPException) as error:
+            failure = error
+        time.sleep(random.uniform(0.5, 1) * min(0.1 * 2**attempt, 10))
+    sys.exit(f"no page after {MAX_ATTEMPTS} attempts: {failure}")
+
+
+def write_durably(file, data):
+    file.write(data)
+    file.flush()
+    os.fsync(file.fileno())
+
+
+def load_checkpoint(path):
+    """Return the checkpoint: the first output_size bytes of the output hold the records before token."""
+    try:
+        with open(path, "rb") as file:
+            return json.load(file)
+    except FileNotFoundError:
+        return {"token": "", "cluster_id": "", "output_size": 0}
+
+
+def save_checkpoint(path, checkpoint):
+    with open(path + ".tmp", "wb") as file:
+        write_durably(file, json.dumps(checkpoint).encode())
+    os.replace(path + ".tmp", path)
+
+
+def scan_to_file(url, output_path, limit):
+    checkpoint_path = output_path + ".checkpoint"
+    checkpoint = load_checkpoint(checkpoint_path)
+    with open(output_path, "ab") as output:
+        if output.tell() < checkpoint["output_size"]:
+            sys.exit(f"{output_path} is shorter than its checkpoint says")
+        output.truncate(checkpoint["output_size"])
+        is_done = False
+        while not is_done:
+            page = read_page(url, checkpoint["token"], limit)
+            if checkpoint["cluster_id"] not in ("", page["cluster_id"]):
+                sys.exit(f"the checkpoint is of another cluster, {checkpoint['cluster_id']}")
+            lines = "".join(json.dumps(record) + "\n" for record in page["records"]).encode()
+            write_durably(output, lines)
+            checkpoint = {
+                "token": page["next_token"],
+                "cluster_id": page["cluster_id"],
+                "output_size": checkpoint["output_size"] + len(lines),
+            }
+            save_checkpoint(checkpoint_path, checkpoint)
+            is_done = page["done"]  # An empty page is not the end.
+    os.remove(checkpoint_path)
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("url", help="HTTP address of any node, such as http://127.0.0.1:7500")
+    parser.add_argument("output")
+    parser.add_argument("page_records", nargs="?", type=int, default=1000)
+    arguments = parser.parse_args()
+    scan_to_file(arguments.url.rstrip("/"), arguments.output, arguments.page_records)

@@ -1,0 +1,94 @@
+package operations
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/localcluster"
+	"github.com/telwick/telwick/test/testcluster"
+)
+
+// startUnreliableProxy returns the URL of a proxy to node that answers its second request with 503.
+func startUnreliableProxy(t *testing.T, node *localcluster.Node) string {
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node.HTTPAddress})
+	var requestCount atomic.Int32
+	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if requestCount.Add(1) == 2 {
+			http.Error(response, `{"error": {"code": "unavailable", "message": "injected", "retryable": true}}`, http.StatusServiceUnavailable)
+			return
+		}
+		proxy.ServeHTTP(response, request)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func TestExamplesResumeAfterAKill(t *testing.T) {
+	t.Parallel()
+	for name, tools := range map[string][]string{"go": {"go"}, "python/scan.py": {"python3"}, "curl/scan.sh": {"curl", "jq", "truncate"}} {
+		t.Run(name, func(t *testing.T) {
+			requireTools(t, tools...)
+			program := filepath.Join(repository, "examples", name)
+			getAddress := func(node *localcluster.Node) string { return startUnreliableProxy(t, node) }
+			if name == "go" {
+				source := program
+				program = filepath.Join(t.TempDir(), "scan")
+				runCommand(t, exec.Command("go", "build", "-buildvcs=false", "-o", program, source))
+				getAddress = func(node *localcluster.Node) string { return node.Address }
+			}
+			checkExample(t, program, getAddress)
+		})
+	}
+}
+
+func checkExample(t *testing.T, program string, getAddress func(*localcluster.Node) string) {
+	// Nearly all keys share a tag, so most partitions yield an empty page.
+	cluster := testcluster.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: 12})
+	expectedKeys := testcluster.SortKeys(testcluster.MakeKeys("{tag}\xff", 5000), testcluster.MakeKeys("key", 4))
+	cluster.PutKeys(t, expectedKeys, func(int) []byte { return []byte("value") })
+	outputPath := filepath.Join(t.TempDir(), "records.jsonl")
+
+	interrupted := exec.CommandContext(t.Context(), program, getAddress(cluster.Nodes()[0]), outputPath, "1")
+	interrupted.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	require.NoError(t, interrupted.Start())
+	testcluster.WaitUntil(t, "the example has written some pages", func() bool {
+		output, _ := os.ReadFile(outputPath)
+		return strings.Count(string(output), "\n") >= 3
+	})
+	require.NoError(t, syscall.Kill(-interrupted.Process.Pid, syscall.SIGKILL))
+	require.Error(t, interrupted.Wait())
+	partial, err := os.ReadFile(outputPath)
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(outputPath, append(partial, `{"key": "torn`...), 0o600))
+	cluster.DeleteKeys(t, expectedKeys[:1]) // An example that started over would lack this key.
+
+	other := testcluster.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: 1})
+	output, err := exec.CommandContext(t.Context(), program, getAddress(other.Nodes()[0]), outputPath).CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "another cluster")
+
+	runCommand(t, exec.CommandContext(t.Context(), program, getAddress(cluster.Nodes()[1]), outputPath))
+	output, err = os.ReadFile(outputPath)
+	require.NoError(t, err)
+	var actualKeys []string
+	for line := range strings.Lines(string(output)) {
+		var record struct{ Key, Value []byte }
+		require.NoError(t, json.Unmarshal([]byte(line), &record), line)
+		require.Equal(t, "value", string(record.Value))
+		actualKeys = append(actualKeys, string(record.Key))
+	}
+	require.Equal(t, expectedKeys, actualKeys)
+	require.NoFileExists(t, outputPath+".checkpoint")
+}
