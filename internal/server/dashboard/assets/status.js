@@ -112,9 +112,12 @@ function renderMap() {
   const rowHeight = Math.max(6, Math.floor(48 / rowCount));
   getElement("map").style.height = `${rowCount * rowHeight}px`;
   const { context, width } = prepareCanvas("map");
-  for (const [color, intervals] of Object.entries(groupPartitionsByColor())) {
+  const groups = groupPartitionsByColor();
+  // Healthy partitions that are too narrow to tell apart become one band.
+  if (report.partitions.length * 4 > width * rowCount) Object.assign(groups, { "up": [], "up-alternate": [[0, 1]] });
+  for (const [color, intervals] of Object.entries(groups)) {
     context.fillStyle = getColor(color);
-    const minWidth = color.startsWith("up") ? 1 : 2;
+    const minWidth = color.startsWith("up") ? 1 : 3;
     for (const [start, end] of intervals) {
       for (let row = Math.floor(start * rowCount); row <= end * rowCount; row++) {
         const left = Math.max(start * rowCount - row, 0) * width;
