@@ -16,7 +16,7 @@ const (
 	fileSuffix = ".blocks"
 	// Maintenance flushes, so that it can remove retired files, at this age or size.
 	maxRetiredAge      = 30 * time.Second
-	maxRetiredSegments = 10
+	maxRetiredSegments = 4
 )
 
 // fileSet tracks the block files in the directory, and removes those without references.

@@ -19,7 +19,7 @@ const (
 	rewriteBudget  = 5 << 20
 	maxStaleShare  = 2.0
 	minStaleShare  = 1.0 / 16
-	idleStaleShare = 1.0 / 256
+	idleStaleShare = 1.0 / 64
 	// scanPaybackFactor is about how many times more it costs to rewrite a byte than to serve it
 	// from a delta. A segment is rewritten once pages have spent that much on its delta.
 	scanPaybackFactor = 4
