@@ -39,13 +39,16 @@ func BenchmarkReads(b *testing.B) {
 	putPhotos(b, engine, 50, 2)
 
 	var key []byte
-	b.Run("Get", func(b *testing.B) {
-		for b.Loop() {
-			key = photo.AppendKey(key[:0], rand.Uint64N(benchmarkRecordCount))
-			_, _, err := engine.Get(KeyspaceData, position.HashKey(key), key)
-			require.NoError(b, err)
-		}
-	})
+	zipf := rand.NewZipf(rand.New(rand.NewPCG(1, 2)), 1.01, 1, benchmarkRecordCount-1)
+	for name, pickIndex := range map[string]func() uint64{"uniform": func() uint64 { return rand.Uint64N(benchmarkRecordCount) }, "zipf": zipf.Uint64} {
+		b.Run("Get/"+name, func(b *testing.B) {
+			for b.Loop() {
+				key = photo.AppendKey(key[:0], pickIndex())
+				_, _, err := engine.Get(KeyspaceData, position.HashKey(key), key)
+				require.NoError(b, err)
+			}
+		})
+	}
 	b.Run("GetVersion", func(b *testing.B) {
 		batch := engine.NewBatch()
 		for b.Loop() {

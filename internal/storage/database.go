@@ -31,7 +31,8 @@ func (e *Engine) buildDatabaseOptions(compactions pebble.CompactionScheduler) *p
 	options := &pebble.Options{
 		FS:         absorbingFS{errorfs.Wrap(e.options.FS, errorfs.InjectorFunc(e.admitOperation)), e},
 		DisableWAL: true,
-		// Pebble charges memtables to the cache. The other half is for block indexes and buffers.
+		// Pebble charges memtables to the cache. The other half is for the record cache, block
+		// indexes and buffers.
 		CacheSize:                   e.options.Hooks.GetSize(testhook.TableCacheSize, max(e.options.MemorySize/2, 3*minMemtableSize)),
 		MemTableSize:                uint64(e.sizes.memtable),
 		MemTableStopWritesThreshold: stallMemtableCount,

@@ -137,6 +137,7 @@ type Engine struct {
 	writtenBytes atomic.Int64
 
 	files        fileSet
+	records      recordCache
 	blockReaders sync.Pool
 	// rewriteLock admits one rewrite at a time, and guards appendZstd.
 	rewriteLock chan struct{}
@@ -149,6 +150,7 @@ func Open(options Options) (*Engine, error) {
 	e := &Engine{options: options, sizes: options.computeSizes(), commitLock: make(chan struct{}, 1), rewriteLock: make(chan struct{}, 1)}
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.files = fileSet{fs: options.FS, directory: options.FS.PathJoin(options.Directory, "blocks"), byNumber: map[uint64]*blockFile{}}
+	e.records = newRecordCache(options.MemorySize / 8)
 	e.blockReaders.New = func() any { return new(blockReader) }
 	if err := e.openDatabase(); err != nil {
 		e.cancel(ErrClosed)

@@ -341,3 +341,19 @@ func FuzzDecodeStored(f *testing.F) {
 		}
 	})
 }
+
+func TestCachedRecordsFollowWritesAndBelongToCaller(t *testing.T) {
+	engine := startEngine(t, vfs.NewMem())
+	for version := range uint64(3) {
+		expected := loadRecords(t, engine, 300, 200, version+1)
+		moveToFiles(t, engine)
+		for at, record := range expected {
+			for range 3 {
+				value, version, err := engine.Get(KeyspaceData, at.Hash(), record.Key)
+				require.NoError(t, err)
+				require.Equal(t, record, page.Record{Key: record.Key, Value: value, Version: version})
+				clear(value)
+			}
+		}
+	}
+}

@@ -63,6 +63,12 @@ func findInDeltas(iterator *pebble.Iterator, s *segment, hash uint64, key []byte
 
 // findInFile reads only the key section of a block unless it needs the value.
 func (e *Engine) findInFile(file *blockFile, hash uint64, key []byte, value *[]byte) (uint64, error) {
+	if cached := e.records.get(file.Number, hash, key); cached != nil {
+		if value != nil {
+			*value = bytes.Clone(cached.Value)
+		}
+		return cached.Version, nil
+	}
 	contents, err := file.open()
 	if err != nil {
 		return 0, err
@@ -88,8 +94,11 @@ func (e *Engine) findInFile(file *blockFile, hash uint64, key []byte, value *[]b
 		return 0, nil
 	}
 	if value != nil {
-		err = reader.decoder.DecodeValues(data)
+		if err := reader.decoder.DecodeValues(data); err != nil {
+			return 0, err
+		}
 		*value = bytes.Clone(rows[i].Value)
+		e.records.add(file.Number, &rows[i])
 	}
-	return rows[i].Version, err
+	return rows[i].Version, nil
 }
