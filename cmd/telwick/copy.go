@@ -37,6 +37,7 @@ further pass needs a new one.`,
 		if options.CheckpointPath == "" {
 			return withExitCode(exitInvalid, errors.New("--checkpoint is empty"))
 		}
+		reduceHeapGrowth()
 		destinationFlags := flags.withCertsDirectory(*destinationCertsDirectory)
 		destinationFlags.endpoints, options.Progress = destinationEndpoints, command.ErrOrStderr()
 		return flags.useClient(func(source *client.Client) error {

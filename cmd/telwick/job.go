@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"os"
+	"runtime/debug"
 	"strconv"
 	"time"
 
@@ -73,6 +75,14 @@ func classifyJobError(err error, advice string) error {
 		err = fmt.Errorf("%w\n%s", err, advice)
 	}
 	return withExitCode(exitIncomplete, err)
+}
+
+// reduceHeapGrowth keeps the peak memory of a job near its live buffers, unless GOGC is set. Those
+// buffers hold no pointers, so the extra collections cost little.
+func reduceHeapGrowth() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(30)
+	}
 }
 
 const resumeAdvice = "Run the same command to resume."

@@ -1,0 +1,57 @@
+# How an export commits, and who owns it
+
+## Problem
+
+An export runs for hours and may be killed at any point. After a resume each record must be in the
+output once, with any worker count, in a directory and on S3. Two exports must not write to one
+destination, yet the same command must resume a killed one at once.
+
+## Output and checkpoint
+
+| Option | Outcome |
+| --- | --- |
+| Append to one file a worker, with a separate checkpoint of offsets | S3 cannot append, and a checkpoint can get ahead of the data. Not built |
+| Put the interval in the file name, so that the listing is the checkpoint | A bound inside a tag holds up to 4 KiB of key, and a name only 255 bytes. Not built |
+| Rewrite one checkpoint file with compare-and-swap | Quadratic: a four-hour export has about 40,000 files, so 10 MB would be rewritten every second. Not built |
+| **Immutable files, named by an append-only log of small checkpoints** | Linear, and needs one primitive, create-if-absent. Chosen |
+
+A page continues the open file that ends where the page starts, so the exporter knows nothing of the
+scanner's work stealing. A file closes at 64 MiB or after 3 s, and the next checkpoint, at most 1 s
+later, commits it. Both periods start at a fifth of that and grow with the run's age. With fixed
+periods, a job that is killed within a second of every start would never advance.
+
+`TestCrashAtEveryWrite` crashes before and after each write to the store.
+
+## Ownership
+
+A lock object with a lease blocks a resume until it expires, and does not stop a paused owner that
+wakes up. So the log is the lock: whoever creates checkpoint N + 1 owns the export, and the earlier
+owner fails its next commit. The lease only decides whether to try. A newcomer skips it if the last
+checkpoint says "released", or if its owner was on this host and is dead (the directory's `flock` is
+free, or the process ID is gone). Otherwise it watches the log for 5 s.
+
+Working through pauses found four holes, each now closed:
+
+- A paused owner that deletes uncommitted files would delete its successor's. File names carry the
+  run's number, and a run never deletes files of a later run.
+- A finished export deletes its log, which frees the name that fenced the old owner. Each commit
+  therefore also checks that no manifest exists.
+- The SDK repeats a PUT whose reply was lost, and the repeat fails its own precondition. A run reads
+  the object back, and accepts its own bytes.
+- A server can ignore `If-None-Match` silently. A run writes its first checkpoint twice, and refuses
+  the store unless the second write fails.
+
+One window remains. An owner that was taken over, uploads one more file and is then killed before
+its next commit leaves a file that the manifest does not list. `import` and `diff` ignore it and
+`verify` names it, but a reader that globs `*.jsonl` would see its records twice.
+
+SeaweedFS 4.18 honours the precondition, but serializes writers of one key with a lock that it polls
+about once a second: ten rounds of eight rival writers took over three minutes. An export has rival
+writers only at a takeover.
+
+## Libraries
+
+Only five S3 calls are needed, so the AWS SDK is used directly; `gocloud.dev/blob` would add a layer
+over the same SDK. Files pass through an unlinked temporary file in both directions. That makes every
+request repeatable in constant memory, and lets a reader check a file's checksum before it delivers
+any record.
