@@ -24,11 +24,12 @@ var ErrCheckpointMismatch = fmt.Errorf("%w: cannot resume from the checkpoint", 
 // of workers. Store it with encoding/json.
 type Checkpoint struct {
 	ClusterID string `json:"cluster_id"`
-	// Interval, Prefix and KeysOnly are the options of the scan.
-	Interval  position.Interval `json:"interval"`
-	Prefix    []byte            `json:"prefix"`
-	KeysOnly  bool              `json:"keys_only"`
-	StartTime time.Time         `json:"start_time"`
+	// Interval, Prefix, KeysOnly and ValueDigests are the options of the scan.
+	Interval     position.Interval `json:"interval"`
+	Prefix       []byte            `json:"prefix"`
+	KeysOnly     bool              `json:"keys_only"`
+	ValueDigests bool              `json:"value_digests,omitempty"`
+	StartTime    time.Time         `json:"start_time"`
 	// Unread holds the positions that remain.
 	Unread []position.Interval `json:"unread"`
 }
@@ -43,12 +44,13 @@ func (c *Client) NewCheckpoint(ctx context.Context, options ScanOptions) (*Check
 		return nil, err
 	}
 	return &Checkpoint{
-		ClusterID: clusterID,
-		Interval:  options.getInterval(),
-		Prefix:    bytes.Clone(options.Prefix),
-		KeysOnly:  options.KeysOnly,
-		StartTime: time.Now().UTC(),
-		Unread:    position.NewSet(options.getInterval()).Intervals(),
+		ClusterID:    clusterID,
+		Interval:     options.getInterval(),
+		Prefix:       bytes.Clone(options.Prefix),
+		KeysOnly:     options.KeysOnly,
+		ValueDigests: options.ValueDigests,
+		StartTime:    time.Now().UTC(),
+		Unread:       position.NewSet(options.getInterval()).Intervals(),
 	}, nil
 }
 
@@ -76,6 +78,8 @@ func (c *Checkpoint) Validate(clusterID string, options ScanOptions, maxAge time
 		return wrapf(ErrCheckpointMismatch, "it has the prefix %q, not %q", c.Prefix, options.Prefix)
 	case c.KeysOnly != options.KeysOnly:
 		return wrapf(ErrCheckpointMismatch, "it has keys-only %t, not %t", c.KeysOnly, options.KeysOnly)
+	case c.ValueDigests != options.ValueDigests:
+		return wrapf(ErrCheckpointMismatch, "it has value digests %t, not %t", c.ValueDigests, options.ValueDigests)
 	case age > maxAge:
 		return wrapf(ErrCheckpointMismatch, "its scan started %v ago; the limit is %v", age.Round(time.Second), maxAge)
 	}

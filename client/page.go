@@ -28,6 +28,9 @@ type ScanOptions struct {
 	Prefix []byte
 	// KeysOnly omits values.
 	KeysOnly bool
+	// ValueDigests replaces each value of 32 bytes or more with its SHA-256, so that values can be
+	// compared over a slow link.
+	ValueDigests bool
 	// PageRecords and PageBytes are upper bounds on the records of a page and on their key and
 	// value bytes. Zero leaves the choice to the server. A page admits one record of any size.
 	PageRecords, PageBytes int
@@ -169,14 +172,15 @@ type pageFetch struct {
 
 func (f *pageFetch) newRequest() *pb.PageRequest {
 	return &pb.PageRequest{
-		From:       f.interval.Start.Encode(),
-		End:        f.interval.End.Encode(),
-		Prefix:     f.options.Prefix,
-		KeysOnly:   f.options.KeysOnly,
-		MaxRecords: uint32(min(f.options.PageRecords, math.MaxInt32)),
-		MaxBytes:   uint32(min(f.options.PageBytes, math.MaxInt32)),
-		ClientId:   cmp.Or(f.options.JobID, f.client.id),
-		Verify:     f.sawCorruption.Load(),
+		From:         f.interval.Start.Encode(),
+		End:          f.interval.End.Encode(),
+		Prefix:       f.options.Prefix,
+		KeysOnly:     f.options.KeysOnly,
+		ValueDigests: f.options.ValueDigests,
+		MaxRecords:   uint32(min(f.options.PageRecords, math.MaxInt32)),
+		MaxBytes:     uint32(min(f.options.PageBytes, math.MaxInt32)),
+		ClientId:     cmp.Or(f.options.JobID, f.client.id),
+		Verify:       f.sawCorruption.Load(),
 	}
 }
 

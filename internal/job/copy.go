@@ -97,8 +97,8 @@ func copyPage(ctx context.Context, sourcePage *client.Page, writer *batchWriter,
 		mutations, size = mutations[:0], 0
 		return err
 	}
-	// The destination's pages have no smaller limit, so that one round trip covers the interval.
-	existing := &clusterCursor{cluster: writer.cluster, unread: sourcePage.Interval}
+	existing := &clusterCursor{cluster: writer.cluster, unread: sourcePage.Interval, options: client.ScanOptions{ValueDigests: true}}
+	digest := make([]byte, 0, page.ValueDigestSize)
 	err := mergeCursors(ctx, &clusterCursor{records: sourcePage.Records}, existing, func(sourceRow, existingRow *page.Row) error {
 		switch {
 		case sourceRow == nil && !shouldDelete:
@@ -106,7 +106,7 @@ func copyPage(ctx context.Context, sourcePage *client.Page, writer *batchWriter,
 		case sourceRow == nil:
 			// The destination's page is released before the batch is sent; the source's is not.
 			mutations, size = append(mutations, client.Mutation{Key: bytes.Clone(existingRow.Key), Delete: true}), size+len(existingRow.Key)
-		case existingRow != nil && bytes.Equal(sourceRow.Value, existingRow.Value):
+		case existingRow != nil && bytes.Equal(page.AppendValueDigest(digest, sourceRow.Value), existingRow.Value):
 			writer.skipped.Add(1)
 		default:
 			mutations, size = append(mutations, client.Mutation{Key: sourceRow.Key, Value: sourceRow.Value}), size+len(sourceRow.Key)+len(sourceRow.Value)

@@ -27,17 +27,17 @@ func (s Source) newCursor(interval position.Interval) cursor {
 	if s.Export != nil {
 		return s.Export.NewCursor(interval)
 	}
-	return &clusterCursor{cluster: s.Cluster, unread: interval, pageSize: pageSize}
+	return &clusterCursor{cluster: s.Cluster, unread: interval, options: client.ScanOptions{PageBytes: pageSize}}
 }
 
 // clusterCursor yields records, and then the pages of unread.
 type clusterCursor struct {
-	cluster  *client.Client
-	unread   position.Interval
-	pageSize int
-	page     *client.Page
-	records  []page.Record
-	row      page.Row
+	cluster *client.Client
+	unread  position.Interval
+	options client.ScanOptions
+	page    *client.Page
+	records []page.Record
+	row     page.Row
 }
 
 func (c *clusterCursor) Next(ctx context.Context) (_ *page.Row, err error) {
@@ -45,7 +45,8 @@ func (c *clusterCursor) Next(ctx context.Context) (_ *page.Row, err error) {
 		if c.Close(); c.unread.IsEmpty() {
 			return nil, nil
 		}
-		if c.page, err = c.cluster.ReadPage(ctx, c.unread.Start, client.ScanOptions{Interval: &c.unread, PageBytes: c.pageSize}); err != nil {
+		c.options.Interval = &c.unread
+		if c.page, err = c.cluster.ReadPage(ctx, c.unread.Start, c.options); err != nil {
 			return nil, err
 		}
 		c.unread.Start, c.records = c.page.Interval.End, c.page.Records

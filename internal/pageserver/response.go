@@ -133,7 +133,7 @@ func (r *response) addCredit(size int) {
 
 func (r *response) build() error {
 	body, next, routes, err := r.reader.ReadPage(r.interval, storage.PageOptions{
-		Prefix: r.request.Prefix, KeysOnly: r.request.KeysOnly, Verify: r.request.Verify,
+		Prefix: r.request.Prefix, KeysOnly: r.request.KeysOnly, ValueDigests: r.request.ValueDigests, Verify: r.request.Verify,
 		MaxRecords: int(r.request.MaxRecords), MaxBytes: int(r.request.MaxBytes),
 	})
 	if err != nil {

@@ -961,7 +961,9 @@ type PageRequest struct {
 	// Waiting requests are served fairly among client IDs.
 	ClientId uint64 `protobuf:"fixed64,7,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
 	// Set after a page failed its checksum: the server verifies stored bytes before it sends them.
-	Verify        bool `protobuf:"varint,8,opt,name=verify,proto3" json:"verify,omitempty"`
+	Verify bool `protobuf:"varint,8,opt,name=verify,proto3" json:"verify,omitempty"`
+	// Replaces each value with page.AppendValueDigest of it.
+	ValueDigests  bool `protobuf:"varint,9,opt,name=value_digests,json=valueDigests,proto3" json:"value_digests,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1048,6 +1050,13 @@ func (x *PageRequest) GetClientId() uint64 {
 func (x *PageRequest) GetVerify() bool {
 	if x != nil {
 		return x.Verify
+	}
+	return false
+}
+
+func (x *PageRequest) GetValueDigests() bool {
+	if x != nil {
+		return x.ValueDigests
 	}
 	return false
 }
@@ -1830,7 +1839,7 @@ const file_internal_pb_partition_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"D\n" +
 	"\vGetResponse\x125\n" +
-	"\aresults\x18\x01 \x03(\v2\x1b.telwick.internal.GetResultR\aresults\"\xdb\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x1b.telwick.internal.GetResultR\aresults\"\x80\x02\n" +
 	"\vPageRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
@@ -1840,7 +1849,8 @@ const file_internal_pb_partition_proto_rawDesc = "" +
 	"maxRecords\x12\x1b\n" +
 	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x12\x1b\n" +
 	"\tclient_id\x18\a \x01(\x06R\bclientId\x12\x16\n" +
-	"\x06verify\x18\b \x01(\bR\x06verify\"\xd0\x01\n" +
+	"\x06verify\x18\b \x01(\bR\x06verify\x12#\n" +
+	"\rvalue_digests\x18\t \x01(\bR\fvalueDigests\"\xd0\x01\n" +
 	"\n" +
 	"PageHeader\x12-\n" +
 	"\x05error\x18\x01 \x01(\v2\x17.telwick.internal.ErrorR\x05error\x12\x1d\n" +

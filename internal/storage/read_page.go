@@ -27,6 +27,8 @@ const (
 type PageOptions struct {
 	Prefix   []byte
 	KeysOnly bool
+	// ValueDigests replaces each value with its digest, unless KeysOnly is set.
+	ValueDigests bool
 	// Verify checks stored blocks before they are sent. Otherwise only the client checks them.
 	Verify bool
 	// MaxRecords and MaxBytes bound the records and their key and value bytes; 0 means no bound.
@@ -95,7 +97,7 @@ type pageBuilder struct {
 }
 
 func (b *pageBuilder) canSendBlocks() bool {
-	return b.segment.file != nil && !b.options.KeysOnly && len(b.options.Prefix) == 0 &&
+	return b.segment.file != nil && !b.options.KeysOnly && !b.options.ValueDigests && len(b.options.Prefix) == 0 &&
 		b.options.MaxRecords >= minBlockPageRecords && int64(b.options.MaxBytes) >= minBlockPageBlocks*b.view.engine.sizes.block
 }
 
@@ -190,22 +192,42 @@ func (b *pageBuilder) addRows() (next position.Position, err error) {
 		}
 		usage.addWork(row)
 		isSelected := row.Version != 0 && bytes.HasPrefix(row.Key, b.options.Prefix)
-		if isSelected && b.options.KeysOnly {
-			usage.addRecord(row.Key, 0)
-		} else if isSelected {
-			usage.addRecord(row.Key, row.ValueSize)
+		if isSelected {
+			usage.addRecord(row.Key, b.getSentValueSize(row))
 		}
 		if usage.recordCount > 1 && usage.exceedsSize(&b.options) || usage.rowCount > 1 && usage.exceedsWork() {
 			return position.FindSeparator(previous.Position(), row.Position()), nil
 		}
-		if isSelected && b.options.KeysOnly {
-			b.body.AppendRow(row.Hash, row.Key, nil, row.Version)
-		} else if isSelected {
-			if err := c.loadValue(); err != nil {
+		if isSelected {
+			if err := b.appendRow(c, row); err != nil {
 				return next, err
 			}
-			b.body.AppendRow(row.Hash, row.Key, row.Value, row.Version)
 		}
 		previous.Hash, previous.Key = row.Hash, append(previous.Key[:0], row.Key...)
 	}
+}
+
+func (b *pageBuilder) getSentValueSize(row *page.Row) int {
+	switch {
+	case b.options.KeysOnly:
+		return 0
+	case b.options.ValueDigests:
+		return min(row.ValueSize, page.ValueDigestSize)
+	}
+	return row.ValueSize
+}
+
+// appendRow adds row, which is the current row of c, in the form that the client asked for.
+func (b *pageBuilder) appendRow(c *cursor, row *page.Row) error {
+	var value []byte
+	if !b.options.KeysOnly {
+		if err := c.loadValue(); err != nil {
+			return err
+		}
+		if value = row.Value; b.options.ValueDigests {
+			value = page.AppendValueDigest(make([]byte, 0, page.ValueDigestSize), value)
+		}
+	}
+	b.body.AppendRow(row.Hash, row.Key, value, row.Version)
+	return nil
 }

@@ -136,16 +136,17 @@ func TestDiffAndCatchUpCopy(t *testing.T) {
 	assertSameRecords(t, records, destination.readRecords(t))
 
 	source.deleteKeys(t, "binary/\xff\x00")
-	source.putRecords(t, recordMap{"new": "", "empty": "x", "large": records["large"]})
+	edited := photo.FormatKey(1)
+	source.putRecords(t, recordMap{"new": "", "empty": "x", "large": records["large"], edited: strings.TrimSuffix(records[edited], "}") + "]"})
 	source.run(t, 0, "export", "--output", after)
 	assert.Contains(t, copyWith(2, "first").stderr, "has finished")
 	for _, sides := range [][2]string{{before, after}, {before, source.getURL()}, {destination.getURL(), after}, {destination.getURL(), source.getURL()}} {
-		assert.Equal(t, recordMap{"binary/\xff\x00": "removed", "new": "added", "empty": "changed"}, parseLines(t, source.run(t, 1, "diff", sides[0], sides[1]).stdout))
+		assert.Equal(t, recordMap{"binary/\xff\x00": "removed", "new": "added", "empty": "changed", edited: "changed"}, parseLines(t, source.run(t, 1, "diff", sides[0], sides[1]).stdout))
 	}
 
 	unchanged, err := destination.client.Get(t.Context(), []byte("large"))
 	require.NoError(t, err)
-	assert.Equal(t, "copied 2 records, deleted 0, left 2998 unchanged\n", copyWith(0, "second").stdout)
+	assert.Equal(t, "copied 3 records, deleted 0, left 2997 unchanged\n", copyWith(0, "second").stdout)
 	assert.Equal(t, "copied 0 records, deleted 1, left 3000 unchanged\n", copyWith(0, "third", "--delete").stdout)
 	actual, err := destination.client.Get(t.Context(), []byte("large"))
 	require.NoError(t, err)
