@@ -171,10 +171,12 @@ func TestReportsHoldOnlyChanges(t *testing.T) {
 	countChanges := func(epoch, term, leaderNodeID, size uint64) int {
 		route := &pb.Route{Partition: &pb.Descriptor{PartitionId: 2, Epoch: epoch}, Term: term, LeaderNodeId: leaderNodeID}
 		var changed []*pb.PartitionReport
-		changed, r.acknowledged = r.findChanges([]*pb.ReplicaReport{{Route: route, IsLeader: leaderNodeID == 1, Size: size}})
+		changed, r.acknowledged = r.findChanges([]*pb.ReplicaReport{{Route: route, IsLeader: leaderNodeID == 1, Size: size, HasSize: size > 0}})
 		return len(changed)
 	}
-	assert.Equal(t, 1, countChanges(1, 1, 1, 1000), "first report")
+	assert.Equal(t, 1, countChanges(1, 1, 1, 0), "first report")
+	assert.Nil(t, r.acknowledged[2].Load, "a new replica must not report the size 0")
+	assert.Equal(t, 1, countChanges(1, 1, 1, 1000), "first estimate")
 	assert.Equal(t, 0, countChanges(1, 1, 1, 1008), "small growth")
 	assert.Equal(t, 1, countChanges(1, 1, 1, 1016), "small growth that has added up")
 	assert.Equal(t, 1, countChanges(2, 1, 1, 1016), "new epoch")

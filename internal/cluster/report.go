@@ -134,7 +134,7 @@ func (r *reporter) findChanges(replicas []*pb.ReplicaReport) (changed []*pb.Part
 		report := r.acknowledged[partitionID]
 		if report == nil || hasChanged(report, replica) {
 			report = &pb.PartitionReport{Route: replica.Route}
-			if replica.IsLeader {
+			if replica.IsLeader && replica.HasSize {
 				report.Load = &pb.PartitionLoad{Size: replica.Size, ScannedRecordsPerSecond: replica.ScannedRecordsPerSecond}
 			}
 			changed = append(changed, report)
@@ -145,16 +145,20 @@ func (r *reporter) findChanges(replicas []*pb.ReplicaReport) (changed []*pb.Part
 }
 
 func hasChanged(known *pb.PartitionReport, replica *pb.ReplicaReport) bool {
-	if known.Route.GetPartition().GetEpoch() != replica.Route.GetPartition().GetEpoch() || replica.IsLeader != (known.Load != nil) {
+	route := replica.Route
+	if known.Route.GetPartition().GetEpoch() != route.GetPartition().GetEpoch() || known.Route.GetLeaderNodeId() != route.GetLeaderNodeId() ||
+		replica.IsLeader && known.Route.Term != route.Term {
 		return true
 	}
-	if !replica.IsLeader {
+	if !replica.IsLeader || !replica.HasSize || route.Partition.IsSystem() {
 		return false
 	}
+	if known.Load == nil {
+		return true
+	}
 	knownSize, knownRate := float64(known.Load.Size), float64(known.Load.ScannedRecordsPerSecond)
-	hasNewLoad := math.Abs(float64(replica.Size)-knownSize) > knownSize*sizeReportThreshold ||
+	return math.Abs(float64(replica.Size)-knownSize) > knownSize*sizeReportThreshold ||
 		math.Abs(float64(replica.ScannedRecordsPerSecond)-knownRate) > max(knownRate*scanRateReportThreshold, minScanRateChange)
-	return known.Route.Term != replica.Route.Term || hasNewLoad && !replica.Route.Partition.IsSystem()
 }
 
 func (m *Member) survey(node Node) *pb.NodeSurvey {

@@ -17,6 +17,7 @@ type sizeTracker struct {
 	// writtenSize is the size of the entries applied since estimateTick.
 	writtenSize  int64
 	estimateTick uint64
+	isEstimated  bool
 	isOutdated   bool
 	isSplitting  bool
 }
@@ -88,7 +89,7 @@ func (n *Node) updateSizes() {
 			case err != nil:
 				g.markDamaged(err)
 			case !g.isStopped && g.state.Span() == span:
-				g.size.size = size
+				g.size.size, g.size.isEstimated = size, true
 				g.splitIfTooLarge()
 			}
 		})

@@ -13,6 +13,7 @@ func (g *group) buildReport() *pb.ReplicaReport {
 		Route:                   g.getRoute(),
 		IsLeader:                g.isLeader(),
 		Size:                    uint64(g.size.size),
+		HasSize:                 g.size.isEstimated,
 		WritesPerSecond:         g.load.writesPerSecond,
 		ScannedRecordsPerSecond: g.load.scannedRecordsPerSecond,
 		IsRecovering:            g.isRecovering(),

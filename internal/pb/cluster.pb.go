@@ -913,7 +913,7 @@ func (x *NodeReport) GetIsRecovering() bool {
 type PartitionReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
-	// Set only by the leader.
+	// Set only by a leader that has estimated its size.
 	Load          *PartitionLoad `protobuf:"bytes,2,opt,name=load,proto3" json:"load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -1448,8 +1448,10 @@ type ReplicaReport struct {
 	AppliedIndex   uint64   `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	LastIndex      uint64   `protobuf:"varint,9,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LastTerm       uint64   `protobuf:"varint,10,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// False for up to a second after the replica starts or splits, while size is a guess.
+	HasSize       bool `protobuf:"varint,11,opt,name=has_size,json=hasSize,proto3" json:"has_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -1550,6 +1552,13 @@ func (x *ReplicaReport) GetLastTerm() uint64 {
 		return x.LastTerm
 	}
 	return 0
+}
+
+func (x *ReplicaReport) GetHasSize() bool {
+	if x != nil {
+		return x.HasSize
+	}
+	return false
 }
 
 type ReplicaChecksum struct {
@@ -1876,7 +1885,7 @@ const file_internal_pb_partition_proto_rawDesc = "" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"5\n" +
 	"\x10PartitionRequest\x12!\n" +
-	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"\x88\x03\n" +
+	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"\xa3\x03\n" +
 	"\rReplicaReport\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.telwick.internal.RouteR\x05route\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
@@ -1889,7 +1898,8 @@ const file_internal_pb_partition_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\t \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\n" +
-	" \x01(\x04R\blastTerm\"\x83\x01\n" +
+	" \x01(\x04R\blastTerm\x12\x19\n" +
+	"\bhas_size\x18\v \x01(\bR\ahasSize\"\x83\x01\n" +
 	"\x0fReplicaChecksum\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12!\n" +
