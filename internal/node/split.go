@@ -9,6 +9,7 @@ import (
 
 	"github.com/telwick/telwick/internal/pb"
 	"github.com/telwick/telwick/internal/replica"
+	"github.com/telwick/telwick/internal/testhook"
 	"github.com/telwick/telwick/position"
 )
 
@@ -147,14 +148,14 @@ func (t *loadTracker) findSplitPosition() (position.Position, bool) {
 
 // endLoadWindow updates each group's rates, and splits the partition that dominates the node.
 func (n *Node) endLoadWindow() {
-	totalCount := 0
+	totalCount, hotOperationCount := 0, int(n.config.Hooks.GetSize(testhook.HotOperationRate, hotOperationRate))*loadWindowSeconds
 	for _, g := range n.groups.running {
 		totalCount += g.load.operationCount
 	}
 	for _, g := range n.groups.running {
 		load := &g.load
 		load.hotCount++
-		if load.operationCount < hotOperationRate*loadWindowSeconds || float64(load.operationCount) < hotShare*float64(totalCount) {
+		if load.operationCount < hotOperationCount || float64(load.operationCount) < hotShare*float64(totalCount) {
 			load.hotCount = 0
 		}
 		if load.hotCount >= hotWindowCount && g.isLeader() && n.config.Cluster.IsBalancerOn() {

@@ -11,6 +11,7 @@ import (
 )
 
 func measureDirectory(t *testing.T, disk vfs.FS) (size int64) {
+	synctest.Wait() // The allocator renames files in the background.
 	names, err := disk.List("node/raft")
 	require.NoError(t, err)
 	for _, name := range names {

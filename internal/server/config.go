@@ -13,8 +13,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/telwick/telwick/internal/server/gateway"
 	"github.com/telwick/telwick/internal/osfs"
+	"github.com/telwick/telwick/internal/server/gateway"
 	"github.com/telwick/telwick/internal/testhook"
 	"github.com/telwick/telwick/internal/wire"
 )

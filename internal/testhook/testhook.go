@@ -42,6 +42,8 @@ const (
 	// DataBlockSize and DataFileSize are the target bytes of a stored block and of a data file.
 	DataBlockSize
 	DataFileSize
+	// HotOperationRate is the operations per second from which a partition splits by load.
+	HotOperationRate
 )
 
 // Hooks holds a simulation's overrides for one node. Every field is optional.

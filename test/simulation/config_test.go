@@ -40,13 +40,14 @@ func drawConfig(random *rand.Rand) config {
 			"check-interval": pick(random, "5s", "24h"),
 		},
 		Sizes: map[testhook.Size]int64{
-			testhook.LogRetainedSize: pick[int64](random, 32<<10, 32<<10, 256<<10),
-			testhook.LogCacheSize:    pick[int64](random, 1<<10, 1<<20),
-			testhook.MemtableSize:    pick[int64](random, 64<<10, 256<<10),
-			testhook.TableCacheSize:  pick[int64](random, 1, 1, 1<<20),
-			testhook.RewriteSize:     pick[int64](random, 256, 256, 4<<10, 1<<20),
-			testhook.DataBlockSize:   pick[int64](random, 300, 2<<10),
-			testhook.DataFileSize:    pick[int64](random, 4<<10, 64<<10),
+			testhook.LogRetainedSize:  pick[int64](random, 32<<10, 32<<10, 256<<10),
+			testhook.LogCacheSize:     pick[int64](random, 1<<10, 1<<20),
+			testhook.MemtableSize:     pick[int64](random, 64<<10, 256<<10),
+			testhook.TableCacheSize:   pick[int64](random, 1, 1, 1<<20),
+			testhook.HotOperationRate: 5,
+			testhook.RewriteSize:      pick[int64](random, 256, 256, 4<<10, 1<<20),
+			testhook.DataBlockSize:    pick[int64](random, 300, 2<<10),
+			testhook.DataFileSize:     pick[int64](random, 4<<10, 64<<10),
 		},
 		Network: simnet.Conditions{
 			MinDelay: 100 * time.Microsecond, MaxDelay: pick[time.Duration](random, 1, 5, 20) * time.Millisecond,
@@ -61,7 +62,7 @@ func drawConfig(random *rand.Rand) config {
 		MaxValueSize:   pick(random, 100, 1000, 1000, 50_000),
 		ClientTimeout:  pick[time.Duration](random, 2, 10, 30) * time.Second,
 		FaultInterval:  pick[time.Duration](random, 1, 2, 5) * time.Second,
-		AdminInterval:  pick[time.Duration](random, 300, 1000, 3000) * time.Millisecond,
+		AdminInterval:  pick[time.Duration](random, 300, 1000, 3000, 10_000) * time.Millisecond,
 	}
 	for len(c.FaultNames) == 0 {
 		for _, f := range faults {

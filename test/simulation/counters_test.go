@@ -19,6 +19,8 @@ var requiredCounters = []string{
 	"telwick_snapshots_across_split_total",
 	"telwick_followers_regressed_total",
 	"telwick_move_rollbacks_total",
+	"telwick_load_splits_started_total",
+	"telwick_replicas_damaged_total",
 	"telwick_request_errors_total request_expired",
 	"complete scans",
 }

@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	defaultSeedCount = 24
+	defaultSeedCount = 40
 	// These are in real time. Virtual time stands still in a busy loop, and while a goroutine waits
 	// for a sync.Mutex.
 	runTimeout        = 5 * time.Minute

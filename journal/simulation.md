@@ -1,0 +1,62 @@
+# The simulation, and what it found
+
+## Problem
+
+The promises break in interleavings that tests on real processes reach about once a day: a power loss
+in the middle of a move, an old disk behind a network partition. They need thousands of runs.
+
+## Design
+
+| Option | Outcome |
+| --- | --- |
+| One goroutine that delivers every event in seeded order | Exact replay, but Pebble, the client and the control plane would have to be left out or rewritten |
+| **The unmodified `server.Run` under `testing/synctest`** | Chosen. No exact replay, so every run writes a full trace. About 3 CPU-seconds for 30 virtual seconds |
+
+- **A crash is a copy of the disk.** A goroutine cannot be killed. The machine continues with a crash
+  clone of the disk, and the old process, cut off from the network, shuts down unobserved. That also
+  tests shutdown at arbitrary moments.
+- **One process for each seed.** A panic in a node would otherwise lose the seed and the trace.
+- **Races need time.** A page is built in zero virtual time, so no split could overlap it.
+  `internal/testhook` marks the windows, and the simulation sleeps there.
+- **A watchdog in real time.** Virtual time stands still in a busy loop or behind a `sync.Mutex`. The
+  first runs hung because syncs inside `pebble.Open` were delayed under Pebble's mutex. The watchdog
+  then found three real busy loops.
+- **Directed faults beside random ones.** The lost write below came from the one scripted fault: two
+  nodes are cut off, take writes, and then one of them is rolled back and isolated from the other.
+
+## Bugs found
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| **An acknowledged write was lost**, once in 700 runs | See below | Tombstones; the fence needs a quorum of voters that are not lost |
+| Panic in a compaction after one flipped bit | Pebble takes any invalid manifest record for a torn end. It opened an older state and reused sequence numbers, which could also have hidden writes | `checkManifest` before Open |
+| A partition stayed under-replicated | The leader had truncated its log past a follower's match index, and the follower, being current, refused every snapshot | The refusal counts as an acknowledgement |
+| 128 partitions for 260 KB | One record above `split-size` has no median, so the split halved the hash range, 64 times | Automatic splits need a median |
+| Partitions stayed unavailable after a table was corrupted | Pebble skips compactions around a corrupt table, so the check after a failed compaction never ran. Level 0 filled, and the flush that installs the repairing snapshot stalled | The health monitor fails the store, and the node rebuilds |
+| Busy loops on a failing disk | Pebble retries flushes, compactions and table statistics without a delay. After a manifest error, `pebble.Open` never returned | A delay after each failure; `absorbingFS` turns manifest errors into a failed store |
+| Panic on a failed directory sync | Pebble's marker code panics | `absorbingFS` |
+| Panic, and a leaked goroutine, after a failed Open | Open started a compaction and a scheduler timer, and then closed the file cache | No compaction before Open returns; no timer |
+| A node exited at every start after one flipped bit | A damaged version in the identity file passed for a newer format. Damage to Pebble's options file or a missing table was not classified as corruption | The checksum covers the version; both now set the data aside and rebuild |
+
+One failure was the test's: it restored the disk of a decommissioned identity and expected it to serve.
+
+### The lost write
+
+A partition had the voters 1, 2 and 3. Node 1 lost its disk and was replaced by 5, and replica 2 moved
+to 4. Later 3 and 4 acknowledged writes that 5 lacked, 4 was cut off, and 3 restarted on a disk from
+before all of this.
+
+Replica 3 probed the voters of its old descriptor. Node 1 was lost, so it did not count. Node 2 answered
+that it had no such replica, which is also how a damaged replica asks for a snapshot. So 3 sent its old
+state to 2, the resurrected replica answered the probe, and 3 passed its fence on its own evidence. It
+then voted for 5. With both old peers merely moved away, it would have resurrected both.
+
+A removed replica now leaves a tombstone with its ID, written atomically with the deletion, and a
+snapshot for that ID is refused with the newer route. Reading the fence again showed a second way in: with
+both old peers lost, there was nobody to ask and the fence lifted at once. It now waits until it learns
+a descriptor in which the voters that are not lost form a quorum, from the directory or from any newer
+replica that contacts it.
+
+What remains: one old peer is lost, and the other never learned of any later change, has no newer
+directory, and still holds its outdated replica. The restored replica then trusts that one. It takes two
+disk losses and a replica that stayed cut off through the repair of the first.
