@@ -1,0 +1,99 @@
+package formats
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/admin"
+	"github.com/telwick/telwick/internal/server"
+	"github.com/telwick/telwick/internal/simnet"
+	"github.com/telwick/telwick/test/testcluster"
+)
+
+// The files of a set of fixtures. Each export is in a directory named after its format.
+const (
+	dataArchive    = "data.tar.gz"
+	checkpointFile = "checkpoint.json"
+	// tokenFile holds the token that follows the first tokenRecordCount records of taggedPrefix.
+	tokenFile        = "token"
+	tokenRecordCount = 10
+	taggedPrefix     = "{u42}/"
+)
+
+var exportFormats = []string{"native", "jsonl"}
+
+func TestMain(m *testing.M) { os.Exit(testcluster.Main(m)) }
+
+// buildRecords returns the content of every fixture. Committed fixtures depend on it.
+func buildRecords() map[string]string {
+	records := map[string]string{"empty": "", "binary\x00\xff": "\xfe\x00"}
+	for i := range 30 {
+		records[fmt.Sprintf("%sphoto/%02d", taggedPrefix, i)] = fmt.Sprintf(`{"width": %d}`, i)
+		records[fmt.Sprint("key", i)] = strings.Repeat("value ", i)
+	}
+	return records
+}
+
+func scanRecords(t *testing.T, store *client.Client, options client.ScanOptions) map[string]string {
+	t.Helper()
+	records := map[string]string{}
+	for record, err := range store.Scan(t.Context(), options) {
+		require.NoError(t, err)
+		records[string(record.Key)] = string(record.Value)
+	}
+	return records
+}
+
+// storedCluster is three nodes with real directories and a simulated network, whose addresses are
+// the same on every machine.
+type storedCluster struct {
+	store *client.Client
+	admin *admin.Client
+	stop  func()
+}
+
+func startStoredCluster(t *testing.T, directory string) *storedCluster {
+	network, endpoints := simnet.New(1), []string{"node1:7400", "node2:7400", "node3:7400"}
+	ctx, cancel := context.WithCancel(t.Context())
+	var servers sync.WaitGroup
+	for _, address := range endpoints {
+		host, _, _ := strings.Cut(address, ":")
+		config := server.Config{DataDirectory: filepath.Join(directory, host), Listen: address, Join: endpoints, Insecure: true, Network: network.StartHost(host)}
+		servers.Go(func() { assert.NoError(t, server.Run(ctx, config)) })
+	}
+	operator := network.StartHost("operator")
+	store, err := client.New(client.Config{Endpoints: endpoints, Network: operator})
+	require.NoError(t, err)
+	cluster := &storedCluster{store: store, admin: admin.New(admin.Config{Endpoints: endpoints, Network: operator})}
+	cluster.stop = sync.OnceFunc(func() {
+		_ = store.Close()
+		cluster.admin.Close()
+		cancel()
+		servers.Wait()
+	})
+	t.Cleanup(cluster.stop)
+	return cluster
+}
+
+func runTar(t *testing.T, arguments ...string) {
+	t.Helper()
+	output, err := exec.Command("tar", arguments...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+func listFiles(t *testing.T, pattern string) []string {
+	t.Helper()
+	paths, err := filepath.Glob(pattern)
+	require.NoError(t, err)
+	return paths
+}
