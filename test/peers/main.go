@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 	"time"
 
@@ -87,6 +88,8 @@ func newWorkerCommand() *cobra.Command {
 	return &cobra.Command{
 		Use: "worker CONNECTION_JSON", Args: cobra.ExactArgs(1), Hidden: true,
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			// The peers' drivers allocate for every record, and would collect a small heap constantly.
+			debug.SetGCPercent(800)
 			var target connection
 			if err := json.Unmarshal([]byte(arguments[0]), &target); err != nil {
 				return err
