@@ -1,13 +1,12 @@
 package storage
 
 import (
+	"bytes"
 	"encoding/binary"
+	"errors"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/telwick/telwick/internal/limits"
-	"github.com/telwick/telwick/internal/page"
 )
 
 // Batch collects writes that commit atomically. It is not safe for concurrent use.
@@ -30,23 +29,22 @@ func (b *Batch) Put(keyspace Keyspace, hash uint64, key, value []byte, version u
 	if version == 0 {
 		b.err = fmt.Errorf("put key %q: version is 0", key)
 	}
-	b.addRow(keyspace, hash, key, value, version)
+	b.addRow(keyspace, row{hash: hash, key: key, value: value, version: version})
 }
 
 // Delete removes a record. The engine does not keep the version of a deletion.
 func (b *Batch) Delete(keyspace Keyspace, hash uint64, key []byte, _ uint64) {
-	b.addRow(keyspace, hash, key, nil, 0)
+	b.addRow(keyspace, row{hash: hash, key: key})
 }
 
-// addRow stores the keyspace as the generation of the row. Commit replaces it, because a rewrite
-// may start a new generation until then.
-func (b *Batch) addRow(keyspace Keyspace, hash uint64, key, value []byte, version uint64) {
-	if keyspace >= keyspaceCount || len(key) > limits.MaxKeySize || len(value) > limits.MaxValueSize {
-		b.recordError(fmt.Errorf("write to keyspace %d: key of %d bytes or value of %d bytes is out of range", keyspace, len(key), len(value)))
-	}
-	b.keyBuffer = appendRowKey(b.keyBuffer[:0], uint64(keyspace), hash, key)
-	b.versions[string(b.keyBuffer)] = version
-	b.recordError(setRow(b.writes, b.keyBuffer, value, version))
+func (b *Batch) addRow(keyspace Keyspace, r row) {
+	b.keyBuffer = appendRowKey(b.keyBuffer[:0], keyspace, r.hash, r.key)
+	b.versions[string(b.keyBuffer)] = r.version
+	operation := b.writes.SetDeferred(len(b.keyBuffer), versionSize+len(r.value))
+	copy(operation.Key, b.keyBuffer)
+	binary.LittleEndian.PutUint64(operation.Value, r.version)
+	copy(operation.Value[versionSize:], r.value)
+	b.recordError(operation.Finish())
 }
 
 func (b *Batch) recordError(err error) {
@@ -57,11 +55,12 @@ func (b *Batch) recordError(err error) {
 
 // GetVersion returns the version of a record, or 0 if it is absent. It sees the batch's writes.
 func (b *Batch) GetVersion(keyspace Keyspace, hash uint64, key []byte) (uint64, error) {
-	b.keyBuffer = appendRowKey(b.keyBuffer[:0], uint64(keyspace), hash, key)
+	b.keyBuffer = appendRowKey(b.keyBuffer[:0], keyspace, hash, key)
 	if version, ok := b.versions[string(b.keyBuffer)]; ok {
 		return version, nil
 	}
-	return b.engine.findRecord(keyspace, hash, key, nil)
+	_, version, err := b.engine.Get(keyspace, hash, key)
+	return version, err
 }
 
 // SetMetadata sets one named value of a partition.
@@ -81,43 +80,12 @@ func (b *Batch) DeleteMetadata(partitionID uint64, name string) {
 func (b *Batch) Commit() error {
 	err := b.err
 	if err == nil {
-		err = b.engine.commitToActiveDeltas(b.writes)
+		err = b.engine.commit(b.writes)
 	}
 	b.writes.Reset()
 	clear(b.versions)
 	b.err = nil
 	return err
-}
-
-// commitToActiveDeltas routes each row of writes to the active delta of its segment, and commits.
-func (e *Engine) commitToActiveDeltas(writes *pebble.Batch) error {
-	defer acquireLock(e.commitLock)()
-	var row page.Row
-	for reader := writes.Reader(); ; {
-		_, key, value, ok, err := reader.Next()
-		if err != nil {
-			return err
-		}
-		if !ok {
-			return e.commit(writes)
-		}
-		if key[0] != prefixRow {
-			continue
-		}
-		if err := decodeRow(key, value, &row); err != nil {
-			return err
-		}
-		// The key aliases the batch.
-		s := e.locateSegment(Keyspace(binary.BigEndian.Uint64(key[1:])), row.Hash, row.Key)
-		binary.BigEndian.PutUint64(key[1:], s.active.generation)
-		e.writtenBytes.Add(s.countWrite(&row))
-	}
-}
-
-// acquireLock locks a channel with a capacity of 1, and returns the function that unlocks it.
-func acquireLock(lock chan struct{}) (release func()) {
-	lock <- struct{}{}
-	return func() { <-lock }
 }
 
 func (e *Engine) commit(writes *pebble.Batch) error {
@@ -130,4 +98,27 @@ func (e *Engine) commit(writes *pebble.Batch) error {
 		e.fail(err)
 	}
 	return e.checkUsable()
+}
+
+// Get returns a copy of the value of a record, and its version. The version is 0 if it is absent.
+func (e *Engine) Get(keyspace Keyspace, hash uint64, key []byte) (value []byte, version uint64, err error) {
+	if err := e.checkUsable(); err != nil {
+		return nil, 0, err
+	}
+	storedKey := appendRowKey(nil, keyspace, hash, key)
+	storedValue, closer, err := e.db.Get(storedKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, 0, nil
+	}
+	if err != nil {
+		return nil, 0, classifyError(err)
+	}
+	found, err := decodeRow(storedKey, storedValue)
+	if found.version != 0 {
+		value = bytes.Clone(found.value)
+	}
+	if err = errors.Join(err, closer.Close()); err != nil {
+		return nil, 0, classifyError(err)
+	}
+	return value, found.version, nil
 }

@@ -4,19 +4,14 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"os"
-	"strings"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"github.com/telwick/telwick/internal/testhook"
 )
 
 const (
-	formatVersion = 2
+	formatVersion = 1
 
 	minMemtableSize = 4 << 20
 	maxMemtableSize = 64 << 20
@@ -24,25 +19,29 @@ const (
 	stallMemtableCount = 6
 	stallSublevelCount = 24
 
-	tableBlockSize = 32 << 10
+	tableBlockSize = 64 << 10
 )
 
-func (e *Engine) buildDatabaseOptions(compactions pebble.CompactionScheduler) *pebble.Options {
+func (e *Engine) getMemtableSize() int64 {
+	return min(max(e.options.MemorySize/16, minMemtableSize), maxMemtableSize)
+}
+
+func (e *Engine) buildDatabaseOptions() *pebble.Options {
 	options := &pebble.Options{
-		FS:         absorbingFS{errorfs.Wrap(e.options.FS, errorfs.InjectorFunc(e.admitOperation)), e},
+		FS:         errorfs.Wrap(e.options.FS, errorfs.InjectorFunc(e.refuseWriteAfterFailure)),
 		DisableWAL: true,
-		// Pebble charges memtables to the cache. The other half is for block indexes and buffers.
-		CacheSize:                   e.options.Hooks.GetSize(testhook.TableCacheSize, max(e.options.MemorySize/2, 3*minMemtableSize)),
-		MemTableSize:                uint64(e.sizes.memtable),
+		// Pebble charges memtables to the cache.
+		CacheSize:                   max(e.options.MemorySize/2, 3*minMemtableSize),
+		MemTableSize:                uint64(e.getMemtableSize()),
 		MemTableStopWritesThreshold: stallMemtableCount,
 		L0StopWritesThreshold:       stallSublevelCount,
-		LBaseMaxBytes:               8 * e.sizes.memtable,
+		LBaseMaxBytes:               8 * e.getMemtableSize(),
 		FormatMajorVersion:          pebble.FormatValueSeparation,
 		Logger:                      databaseLogger{e},
 		EventListener:               e.buildEventListener(),
 	}
+	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	options.Experimental.FileCacheShards = 1
-	options.Experimental.CompactionScheduler = compactions
 	// Scans must not trigger compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
 	options.TargetFileSizes[0] = 8 << 20
@@ -54,59 +53,8 @@ func (e *Engine) buildDatabaseOptions(compactions pebble.CompactionScheduler) *p
 
 func (e *Engine) openDatabase() (err error) {
 	e.health.changed = make(chan struct{}, 1)
-	directory := e.options.FS.PathJoin(e.options.Directory, "pebble")
-	e.removeOptionsFiles(directory)
-	// With one compaction at a time, the default scheduler's timer has nothing to grant, and a failed
-	// Open would leak its goroutine.
-	compactions := &gatedScheduler{CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
-	if err = e.checkManifest(directory); err == nil {
-		e.db, err = pebble.Open(directory, e.buildDatabaseOptions(compactions))
-	}
-	switch failure := e.checkUsable(); {
-	case failure != nil && err == nil:
-		return errors.Join(failure, e.db.Close())
-	case failure != nil:
-		return failure
-	case errors.Is(err, os.ErrNotExist):
-		// The manifest is missing, or names a table that is.
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	case err == nil:
-		compactions.open()
-	}
+	e.db, err = pebble.Open(e.options.FS.PathJoin(e.options.Directory, "pebble"), e.buildDatabaseOptions())
 	return err
-}
-
-// gatedScheduler starts no compaction before pebble.Open has succeeded. An Open that fails closes
-// the file cache under a running compaction, which then panics.
-type gatedScheduler struct {
-	pebble.CompactionScheduler
-	isOpen atomic.Bool
-}
-
-func (s *gatedScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
-	if !s.isOpen.Load() {
-		return false, nil
-	}
-	return s.CompactionScheduler.TrySchedule()
-}
-
-func (s *gatedScheduler) open() {
-	s.isOpen.Store(true)
-	// Returning a grant starts the compaction that was refused.
-	if isGranted, grant := s.TrySchedule(); isGranted {
-		grant.Done()
-	}
-}
-
-// removeOptionsFiles deletes Pebble's record of its last options. It holds nothing that this
-// package needs, and has no checksum, so damage to it would look like a wrong configuration.
-func (e *Engine) removeOptionsFiles(directory string) {
-	names, _ := e.options.FS.List(directory) // Open reports what is wrong with the directory.
-	for _, name := range names {
-		if strings.HasPrefix(name, "OPTIONS-") {
-			_ = e.options.FS.Remove(e.options.FS.PathJoin(directory, name))
-		}
-	}
 }
 
 // checkFormatVersion refuses a store of another format, and marks a new store.

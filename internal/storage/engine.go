@@ -3,11 +3,6 @@
 // The engine knows nothing of partitions: callers name spans of the order, so a split touches no
 // data. Commits are not synced, because the Raft log is the write-ahead log. A crash keeps a
 // prefix of the commits, and Flush makes all of them durable.
-//
-// The engine divides each keyspace into segments of its own. A segment is an immutable file of
-// compressed blocks plus a delta of recent writes in Pebble. A page is a range of the file, sent
-// without decoding, plus the delta. A background rewrite merges a grown delta into a new file.
-// docs/storage-format.md describes the stored bytes.
 package storage
 
 import (
@@ -23,7 +18,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/telwick/telwick/internal/admission"
-	"github.com/telwick/telwick/internal/page"
 	"github.com/telwick/telwick/internal/testhook"
 	"github.com/telwick/telwick/position"
 )
@@ -54,10 +48,7 @@ var (
 	ErrClosed = errors.New("storage engine is closed")
 )
 
-const (
-	defaultMemorySize  = 256 << 20
-	defaultSegmentSize = 48 << 20
-)
+const defaultMemorySize = 256 << 20
 
 // Options configures an Engine. Only Directory is required.
 type Options struct {
@@ -69,13 +60,12 @@ type Options struct {
 	Scheduler *admission.Scheduler
 	// OnFatal is called once, on its own goroutine, when the whole store becomes unusable.
 	OnFatal func(error)
-	// OnDamage is called when background work finds a span corrupt. It must not block.
+	// OnDamage is called when background work finds a span unreadable.
 	OnDamage func(Span, error)
 	Logger   *slog.Logger
-	// Metrics may be nil.
+	// Metrics and Hooks are unused.
 	Metrics prometheus.Registerer
-	// Hooks is nil outside tests.
-	Hooks *testhook.Hooks
+	Hooks   *testhook.Hooks
 }
 
 func (o *Options) setDefaults() {
@@ -96,27 +86,9 @@ func (o *Options) setDefaults() {
 	}
 }
 
-// sizes are the engine's size parameters, in uncompressed bytes.
-type sizes struct {
-	block, segment, memtable int64
-	// minRewrite is the least stale size for which a segment is rewritten before maxStaleAge.
-	minRewrite int64
-}
-
-func (o *Options) computeSizes() sizes {
-	return sizes{
-		block:      o.Hooks.GetSize(testhook.DataBlockSize, page.TargetBlockSize),
-		segment:    o.Hooks.GetSize(testhook.DataFileSize, defaultSegmentSize),
-		memtable:   o.Hooks.GetSize(testhook.MemtableSize, min(max(o.MemorySize/16, minMemtableSize), maxMemtableSize)),
-		minRewrite: o.Hooks.GetSize(testhook.RewriteSize, page.TargetBlockSize/2),
-	}
-}
-
 // Engine is the store of one node. It is safe for concurrent use.
 type Engine struct {
 	options Options
-	sizes   sizes
-	metrics metrics
 	db      *pebble.DB
 	health  health
 	// ctx ends when the engine fails or closes, with the reason as its cause.
@@ -124,43 +96,23 @@ type Engine struct {
 	cancel     context.CancelCauseFunc
 	background sync.WaitGroup
 	closeOnce  sync.Once
-
-	// commitLock orders commits with changes of the table. It is a channel because its holder may
-	// wait for a flush, which a mutex must not do under virtual time.
-	commitLock chan struct{}
-	// tableMutex makes the table and a new Pebble iterator one consistent view. Changing the
-	// table requires both locks, and reading it either.
-	tableMutex     sync.RWMutex
-	table          [keyspaceCount][]*segment
-	lastGeneration atomic.Uint64
-	// writtenBytes counts committed records, for the rewrite policy.
-	writtenBytes atomic.Int64
-
-	files        fileSet
-	blockReaders sync.Pool
-	// rewriteLock admits one rewrite at a time.
-	rewriteLock chan struct{}
+	// nextStagedNumber names the tables of received snapshots.
+	nextStagedNumber atomic.Uint64
 }
 
 // Open opens the store in options.Directory, and creates it if it does not exist.
 func Open(options Options) (*Engine, error) {
 	options.setDefaults()
-	e := &Engine{options: options, sizes: options.computeSizes(), commitLock: make(chan struct{}, 1), rewriteLock: make(chan struct{}, 1)}
+	e := &Engine{options: options}
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
-	e.files = fileSet{fs: options.FS, directory: options.FS.PathJoin(options.Directory, "blocks"), byNumber: map[uint64]*blockFile{}}
-	e.blockReaders.New = func() any { return new(blockReader) }
 	if err := e.openDatabase(); err != nil {
 		e.cancel(ErrClosed)
 		return nil, fmt.Errorf("open storage in %s: %w", options.Directory, classifyError(err))
 	}
-	for _, step := range []func() error{e.checkFormatVersion, e.loadTable, e.dropStagedDeltas, e.openBlockDirectory} {
-		if err := step(); err != nil {
-			return nil, errors.Join(fmt.Errorf("open storage in %s: %w", options.Directory, classifyError(err)), e.Close())
-		}
+	if err := errors.Join(e.checkFormatVersion(), e.resetStagingDirectory()); err != nil {
+		return nil, errors.Join(fmt.Errorf("open storage in %s: %w", options.Directory, classifyError(err)), e.Close())
 	}
-	e.registerMetrics()
 	e.background.Go(e.monitorHealth)
-	e.background.Go(e.runMaintenance)
 	return e, nil
 }
 
@@ -169,7 +121,7 @@ func (e *Engine) Close() (err error) {
 	e.closeOnce.Do(func() {
 		e.cancel(ErrClosed)
 		e.background.Wait()
-		err = errors.Join(e.db.Close(), e.files.closeAll())
+		err = e.db.Close()
 	})
 	return err
 }
@@ -187,10 +139,7 @@ func (e *Engine) Flush() error {
 	if err := e.checkUsable(); err != nil {
 		return err
 	}
-	// AsyncFlush can wait for an earlier flush while it holds the mutex that commits need.
-	release := acquireLock(e.commitLock)
 	flushed, err := e.db.AsyncFlush()
-	release()
 	if err != nil {
 		return fmt.Errorf("flush: %w", err)
 	}
@@ -202,12 +151,12 @@ func (e *Engine) Flush() error {
 	return e.checkUsable()
 }
 
-// runSlice runs a short slice of background work. The control plane never waits for scans.
-func (e *Engine) runSlice(ctx context.Context, keyspace Keyspace, class admission.Class, work func() error) error {
+// runSlice runs about a millisecond of background work.
+func (e *Engine) runSlice(ctx context.Context, class admission.Class, work func() error) error {
 	if err := errors.Join(ctx.Err(), e.checkUsable()); err != nil {
 		return err
 	}
-	if e.options.Scheduler == nil || keyspace == KeyspaceSystem {
+	if e.options.Scheduler == nil {
 		return work()
 	}
 	var workErr error
@@ -217,9 +166,9 @@ func (e *Engine) runSlice(ctx context.Context, keyspace Keyspace, class admissio
 	return workErr
 }
 
-// classifyError makes every checksum failure match ErrCorrupt.
+// classifyError makes Pebble's corruption errors match ErrCorrupt.
 func classifyError(err error) error {
-	if err != nil && !errors.Is(err, ErrCorrupt) && (pebble.IsCorruptionError(err) || errors.Is(err, page.ErrChecksum)) {
+	if err != nil && pebble.IsCorruptionError(err) && !errors.Is(err, ErrCorrupt) {
 		return fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
 	return err

@@ -3,24 +3,13 @@ package storage
 import (
 	"fmt"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
-
-	"github.com/telwick/telwick/internal/admission"
 )
 
-const (
-	// maxFlushFailures is the number of consecutive failed flushes that fails the engine.
-	maxFlushFailures = 10
-	// maxBackgroundCorruptions is the number of checksum errors in background work that fails it.
-	maxBackgroundCorruptions = 50
-	// backgroundRetryDelay follows each failure of Pebble's background work.
-	backgroundRetryDelay = 100 * time.Millisecond
-	// tableWritesPerSlice is about a quarter of a millisecond of a flush or a compaction.
-	tableWritesPerSlice = 8
-)
+// maxFlushFailures is the number of consecutive failed flushes that fails the engine.
+const maxFlushFailures = 10
 
 // health follows Pebble's background work without taking its locks.
 type health struct {
@@ -28,12 +17,7 @@ type health struct {
 	committedBytes, flushingBytes, flushedBytes atomic.Int64
 	sublevelCount                               atomic.Int32
 	flushFailureCount                           atomic.Int32
-	tableWriteCount                             atomic.Uint32
-	// backgroundCorruption is the last of corruptionCount checksum errors in background work.
-	backgroundCorruption atomic.Pointer[error]
-	corruptionCount      atomic.Int32
-	hasBackgroundError   atomic.Bool
-	failure              atomic.Pointer[error]
+	failure                                     atomic.Pointer[error]
 	// changed wakes monitorHealth after a flush or a compaction.
 	changed chan struct{}
 }
@@ -46,12 +30,9 @@ func (h *health) signalChange() {
 }
 
 // IsBacklogged reports that flushes or compactions are behind, well before Commit would stall.
-func (e *Engine) IsBacklogged() bool { return e.isBackloggedBy(1) }
-
-// isBackloggedBy reports a backlog of more than the given share of the one that refuses writes.
-func (e *Engine) isBackloggedBy(share float64) bool {
-	memtableCount := float64(e.health.committedBytes.Load()-e.health.flushedBytes.Load()) / float64(e.sizes.memtable)
-	return memtableCount > share*stallMemtableCount/2 || float64(e.health.sublevelCount.Load()) > share*stallSublevelCount/2
+func (e *Engine) IsBacklogged() bool {
+	unflushedBytes := e.health.committedBytes.Load() - e.health.flushedBytes.Load()
+	return unflushedBytes > stallMemtableCount/2*e.getMemtableSize() || e.health.sublevelCount.Load() > stallSublevelCount/2
 }
 
 // fail makes the engine unusable. Pebble's locks may be held.
@@ -63,38 +44,19 @@ func (e *Engine) fail(err error) {
 	}
 }
 
-// admitOperation precedes each file operation of Pebble.
-func (e *Engine) admitOperation(operation errorfs.Op) error {
-	// Pebble retries failed flushes, compactions and table statistics at once. Each of them soon
-	// creates or reads a table, with no lock held.
-	isTableAccess := operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpOpen || operation.Kind == errorfs.OpFileReadAt
-	if isTableAccess && isTablePath(operation.Path) && e.health.hasBackgroundError.Load() && e.health.hasBackgroundError.Swap(false) {
-		time.Sleep(backgroundRetryDelay)
-	}
-	if operation.Kind.ReadOrWrite() == errorfs.OpIsRead || operation.Kind == errorfs.OpFileClose {
+// refuseWriteAfterFailure freezes the disk once the engine has failed. Pebble expects its Fatalf
+// to end the process, and must not persist anything after that call returns.
+func (e *Engine) refuseWriteAfterFailure(operation errorfs.Op) error {
+	failure := e.health.failure.Load()
+	if failure == nil || operation.Kind.ReadOrWrite() == errorfs.OpIsRead || operation.Kind == errorfs.OpFileClose {
 		return nil
 	}
-	// Pebble expects its Fatalf to end the process, and must not persist anything after it returns.
-	if failure := e.health.failure.Load(); failure != nil {
-		return *failure
-	}
-	// Pebble has no hook that paces both flushes and compactions, but holds no lock in these writes.
-	isTableWrite := operation.Kind == errorfs.OpFileWrite && isTablePath(operation.Path)
-	if isTableWrite && e.options.Scheduler != nil && e.health.tableWriteCount.Add(1)%tableWritesPerSlice == 0 {
-		// An error means shutdown, and the write then proceeds at once.
-		_ = e.options.Scheduler.Yield(e.ctx, admission.ClassCompaction)
-	}
-	return nil
+	return *failure
 }
 
 func (e *Engine) monitorHealth() {
 	for {
 		e.health.sublevelCount.Store(e.db.Metrics().Levels[0].Sublevels)
-		// Pebble stops compacting around a corrupt table, or keeps reading it. Unless rebuilding its
-		// replicas drops the table whole, flushes and then all writes stall.
-		if cause := e.health.backgroundCorruption.Load(); cause != nil && (e.IsBacklogged() || e.health.corruptionCount.Load() >= maxBackgroundCorruptions) {
-			e.fail(fmt.Errorf("background work: %w", *cause))
-		}
 		select {
 		case <-e.health.changed:
 		case <-e.ctx.Done():
@@ -119,12 +81,6 @@ func (e *Engine) buildEventListener() *pebble.EventListener {
 		},
 		CompactionEnd: func(pebble.CompactionInfo) { h.signalChange() },
 		BackgroundError: func(err error) {
-			h.hasBackgroundError.Store(true)
-			if pebble.IsCorruptionError(err) {
-				h.backgroundCorruption.Store(&err)
-				h.corruptionCount.Add(1)
-				h.signalChange()
-			}
 			if h.failure.Load() == nil {
 				e.options.Logger.Warn("storage background work failed", "error", err)
 			}

@@ -9,13 +9,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
 	"github.com/telwick/telwick/internal/page"
-	"github.com/telwick/telwick/internal/testhook"
 	"github.com/telwick/telwick/position"
 )
 
@@ -25,14 +23,8 @@ var allData = Span{Keyspace: KeyspaceData, Interval: position.All()}
 
 const testDirectory = "node/storage"
 
-// buildTestOptions selects small blocks and segments.
-func buildTestOptions(fs vfs.FS) Options {
-	sizes := map[testhook.Size]int64{testhook.DataBlockSize: 2 << 10, testhook.DataFileSize: 64 << 10, testhook.RewriteSize: 1 << 10}
-	return Options{FS: fs, Directory: testDirectory, MemorySize: 32 << 20, Hooks: &testhook.Hooks{Sizes: sizes}}
-}
-
 func openEngine(t require.TestingT, fs vfs.FS) *Engine {
-	engine, err := Open(buildTestOptions(fs))
+	engine, err := Open(Options{FS: fs, Directory: testDirectory, MemorySize: 32 << 20})
 	require.NoError(t, err)
 	return engine
 }
@@ -192,30 +184,4 @@ func stageSnapshot(t require.TestingT, engine *Engine, span Span, stream []byte)
 // moveToDisk takes every record out of the memtables.
 func moveToDisk(t require.TestingT, engine *Engine) {
 	require.NoError(t, engine.Flush())
-}
-
-// moveToFiles merges every delta into files.
-func moveToFiles(t require.TestingT, engine *Engine) {
-	require.NoError(t, engine.Rewrite(allData))
-}
-
-func listBlockFiles(t require.TestingT, engine *Engine) []string {
-	names, err := engine.files.fs.List(engine.files.directory)
-	require.NoError(t, err)
-	return names
-}
-
-func countDeltaRows(t require.TestingT, engine *Engine) (rowCount int) {
-	require.NoError(t, engine.visitPrefix(prefixRow, pebble.IterOptions{}, func(_, _ []byte) error {
-		rowCount++
-		return nil
-	}))
-	return rowCount
-}
-
-func sumStaleBytes(engine *Engine) (staleBytes int64) {
-	for _, s := range engine.listSegments(allData) {
-		staleBytes += s.computeStaleBytes()
-	}
-	return staleBytes
 }

@@ -41,8 +41,7 @@ func (e *Engine) ReadDurableMetadata(name string) (map[uint64][]byte, error) {
 			values[partitionID] = bytes.Clone(value)
 		}
 	})
-	// After a failure, Pebble reports flushes that never reached the disk.
-	return values, errors.Join(err, e.checkUsable())
+	return values, err
 }
 
 func (e *Engine) visitMetadata(options pebble.IterOptions, visit func(partitionID uint64, name, value []byte)) error {

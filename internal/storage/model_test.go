@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"errors"
 	"maps"
 	"math"
 	"testing"
@@ -82,11 +81,11 @@ func (m *engineMachine) Get(t *rapid.T) {
 func (m *engineMachine) Scan(t *rapid.T) {
 	interval := intervalGenerator.Draw(t, "interval")
 	options := PageOptions{
-		Prefix:     []byte(rapid.SampledFrom([]string{"", "", "", "", "a", "\xffb"}).Draw(t, "prefix")),
-		KeysOnly:   rapid.IntRange(0, 3).Draw(t, "keysOnly") == 3,
+		Prefix:     []byte(rapid.SampledFrom([]string{"", "", "a", "\xffb"}).Draw(t, "prefix")),
+		KeysOnly:   rapid.Bool().Draw(t, "keysOnly"),
 		Verify:     rapid.Bool().Draw(t, "verify"),
-		MaxRecords: rapid.SampledFrom([]int{0, 0, 0, 1, 2, 7, 50, minBlockPageRecords}).Draw(t, "maxRecords"),
-		MaxBytes:   rapid.SampledFrom([]int{0, 0, 0, 1, 6000, 12_000, 50_000}).Draw(t, "maxBytes"),
+		MaxRecords: rapid.SampledFrom([]int{0, 0, 1, 2, 7, 50}).Draw(t, "maxRecords"),
+		MaxBytes:   rapid.SampledFrom([]int{0, 0, 1, 6000, 50_000}).Draw(t, "maxBytes"),
 	}
 	actual, err := scanPages(t, m.engine, interval, options)
 	require.NoError(t, err)
@@ -108,25 +107,6 @@ func (m *engineMachine) FindMedian(t *rapid.T) {
 }
 
 func (m *engineMachine) MoveToDisk(t *rapid.T) { moveToDisk(t, m.engine) }
-
-func (m *engineMachine) Rewrite(t *rapid.T) {
-	require.NoError(t, m.engine.Rewrite(Span{Keyspace: KeyspaceData, Interval: intervalGenerator.Draw(t, "interval")}))
-}
-
-// Freeze leaves a segment as an interrupted rewrite does.
-func (m *engineMachine) Freeze(t *rapid.T) {
-	segments := m.engine.listSegments(allData)
-	_, err := m.engine.freezeDelta(segments[rapid.IntRange(0, 100).Draw(t, "segment")%len(segments)])
-	if !errors.Is(err, errSegmentChanged) {
-		require.NoError(t, err)
-	}
-}
-
-func (m *engineMachine) Reclaim(t *rapid.T) {
-	require.NoError(t, m.engine.mergeEmptySegments())
-	require.NoError(t, m.engine.flushAndReleaseFiles())
-	require.NoError(t, m.engine.files.removeUnreferenced())
-}
 
 // Replace clears an interval, and may install a snapshot of a part of it.
 func (m *engineMachine) Replace(t *rapid.T) {
