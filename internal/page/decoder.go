@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/xxh3"
 
 	"github.com/telwick/telwick/position"
@@ -22,6 +23,8 @@ type CleanBlock struct {
 type Decoder struct {
 	blockDecoder BlockDecoder
 	rows         []Row
+	valueDecoder *zstd.Decoder
+	values       []byte
 	records      []Record
 	cleanBlocks  []CleanBlock
 }
@@ -58,6 +61,10 @@ func (d *Decoder) CleanBlocks() []CleanBlock { return d.cleanBlocks }
 
 func (d *Decoder) parseRows(data []byte, expectedCount int, interval position.Interval) (err error) {
 	d.rows = slices.Grow(d.rows[:0], min(expectedCount, len(data)/rowHeaderSize))
+	if d.valueDecoder == nil {
+		d.valueDecoder = newValueDecoder()
+	}
+	d.values = slices.Grow(d.values[:0], 3*len(data))
 	for len(data) > 0 {
 		var row Row
 		if data, err = row.Parse(data); err != nil {
@@ -65,6 +72,9 @@ func (d *Decoder) parseRows(data []byte, expectedCount int, interval position.In
 		}
 		if !interval.ContainsKey(row.Hash, row.Key) {
 			return fmt.Errorf("%w: row %d is outside the interval %v", ErrChecksum, len(d.rows), interval)
+		}
+		if row.Value, d.values, err = decompressValue(d.valueDecoder, d.values, row.Value); err != nil {
+			return err
 		}
 		d.rows = append(d.rows, row)
 	}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/telwick/telwick/internal/page"
 )
 
 // Batch collects writes that commit atomically. It is not safe for concurrent use.
@@ -14,9 +16,9 @@ type Batch struct {
 	engine *Engine
 	writes *pebble.Batch
 	// versions holds the last version that the batch wrote, by row key.
-	versions  map[string]uint64
-	keyBuffer []byte
-	err       error
+	versions               map[string]uint64
+	keyBuffer, valueBuffer []byte
+	err                    error
 }
 
 // NewBatch returns an empty batch, which is reusable after Commit.
@@ -29,7 +31,8 @@ func (b *Batch) Put(keyspace Keyspace, hash uint64, key, value []byte, version u
 	if version == 0 {
 		b.err = fmt.Errorf("put key %q: version is 0", key)
 	}
-	b.addRow(keyspace, row{hash: hash, key: key, value: value, version: version})
+	b.valueBuffer = page.CompressValue(b.valueBuffer[:0], value)
+	b.addRow(keyspace, row{hash: hash, key: key, value: b.valueBuffer, version: version})
 }
 
 // Delete removes a record. The engine does not keep the version of a deletion.
@@ -115,7 +118,7 @@ func (e *Engine) Get(keyspace Keyspace, hash uint64, key []byte) (value []byte, 
 	}
 	found, err := decodeRow(storedKey, storedValue)
 	if found.version != 0 {
-		value = bytes.Clone(found.value)
+		value, _, err = page.DecompressValue(nil, bytes.Clone(found.value))
 	}
 	if err = errors.Join(err, closer.Close()); err != nil {
 		return nil, 0, classifyError(err)

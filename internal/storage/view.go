@@ -127,7 +127,13 @@ func computeSizeHint(options PageOptions) int {
 // Iterate calls visit for every live record in order, at background priority. The arguments are
 // valid only during the call, which must not block.
 func (v *View) Iterate(ctx context.Context, visit func(hash uint64, key, value []byte, version uint64) error) error {
-	return v.visitInSlices(ctx, admission.ClassCheck, func(r row) error { return visit(r.hash, r.key, r.value, r.version) }, nil)
+	return v.visitInSlices(ctx, admission.ClassCheck, func(r row) error {
+		value, _, err := page.DecompressValue(nil, r.value)
+		if err != nil {
+			return err
+		}
+		return visit(r.hash, r.key, value, r.version)
+	}, nil)
 }
 
 // visitInSlices calls visit for every live row inside scheduler slices, and afterSlice, if it is
