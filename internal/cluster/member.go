@@ -3,7 +3,7 @@
 // while the node leads the system partition.
 //
 // Nothing on the data path waits for it. The cost to an idle node does not depend on the size of
-// the cluster: one report a second, one watch of a parent in the relay tree, and the watches of at
+// the cluster: at most one report a second, one watch of a parent in the relay tree, and the watches of at
 // most relayFanout children.
 package cluster
 

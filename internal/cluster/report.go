@@ -14,14 +14,14 @@ import (
 )
 
 const (
-	// Reports of changes are spaced so that all nodes together send at most 4,000 a second.
+	// Reports of changes are spaced so that all nodes together send at most 2,000 a second.
 	minReportSpacing     = 10 * time.Millisecond
-	reportSpacingPerNode = 250 * time.Microsecond
+	reportSpacingPerNode = 500 * time.Microsecond
 
 	minReportRetryDelay     = 100 * time.Millisecond
 	reportRetryDelayPerNode = 5 * time.Millisecond
 	// maxReportRetryDelay is below the time after which a new controller marks a node down.
-	maxReportRetryDelay = 2 * controller.ReportInterval
+	maxReportRetryDelay = 2 * controller.MinReportInterval
 
 	// A partition is reported again when its size or scan rate changes by these fractions.
 	sizeReportThreshold     = 0.01
@@ -33,7 +33,7 @@ const (
 // watchReplicas follows the node's replicas, and sets the pace of reports. It never waits for the
 // network, so that this node's own routes stay current while the controller is down.
 func (m *Member) watchReplicas(ctx context.Context, node Node) {
-	ticker := time.NewTicker(controller.ReportInterval)
+	ticker := time.NewTicker(controller.MinReportInterval)
 	defer ticker.Stop()
 	for {
 		select {
@@ -72,6 +72,9 @@ func speaksForPartition(replica *pb.ReplicaReport) bool {
 type reporter struct {
 	controllerID uint64
 	acknowledged map[uint64]*pb.PartitionReport
+	// lastTime is when the node with leaderID last acknowledged a report.
+	lastTime time.Time
+	leaderID uint64
 }
 
 func (m *Member) runReports(ctx context.Context) {
@@ -86,7 +89,7 @@ func (m *Member) runReports(ctx context.Context) {
 			m.gossipSignal.Notify()
 			_ = m.leaderSignal.Wait(ctx, m.getReportRetryDelay()) // The loop's condition checks ctx.
 		} else if wakeup.Sleep(ctx, m.scaleInterval(minReportSpacing, reportSpacingPerNode)) == nil {
-			_ = m.reportSignal.Wait(ctx, 2*controller.ReportInterval)
+			_ = m.reportSignal.Wait(ctx, 2*controller.MinReportInterval)
 		}
 	}
 }
@@ -106,6 +109,11 @@ func (m *Member) sendReport(ctx context.Context, r *reporter) error {
 		Node: m.describeSelf(), DirectoryVersion: m.table.GetVersion(), ReplicaCount: uint32(len(replicas)), LostNodeIds: m.listUnrecordedLosses(), Partitions: changed,
 		IsRecovering: slices.ContainsFunc(replicas, (*pb.ReplicaReport).GetIsRecovering),
 	}
+	// The ticks that prompt reports are MinReportInterval apart, so half of that absorbs their jitter.
+	isDue := time.Since(r.lastTime) > m.scaleInterval(0, controller.ReportIntervalPerNode)-controller.MinReportInterval/2
+	if !isDue && len(changed)+len(report.LostNodeIds) == 0 && m.isReporting.Load() && r.leaderID == m.getSystemLeaderID() {
+		return nil
+	}
 	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
 	defer cancel()
 	response, err := routing.CallLeader(ctx, m.router, pb.SystemPartitionID, wire.MethodReport, report)
@@ -118,6 +126,7 @@ func (m *Member) sendReport(ctx context.Context, r *reporter) error {
 	}
 	r.controllerID, r.acknowledged = response.ControllerId, current
 	m.table.MergeRoutes([]*pb.Route{response.SystemRoute})
+	r.lastTime, r.leaderID = time.Now(), m.getSystemLeaderID()
 	m.controllerVersion.Store(response.DirectoryVersion)
 	m.expireAddressHints()
 	return nil

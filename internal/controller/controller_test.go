@@ -150,7 +150,7 @@ func TestSilentNodeIsDownUntilItReports(t *testing.T) {
 		report := func(record *pb.NodeRecord) {
 			_, err := c.HandleReport(t.Context(), &pb.NodeReport{Node: record})
 			require.NoError(t, err)
-			time.Sleep(ReportInterval)
+			time.Sleep(MinReportInterval)
 		}
 		for range 5 {
 			assert.False(t, table.GetNode(2).IsDown)

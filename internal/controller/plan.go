@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// planSpacingFactor limits planning to about a tenth of a core at any cluster size.
-	planSpacingFactor = 10
+	// planSpacingFactor limits planning to about 6% of a core at any cluster size.
+	planSpacingFactor = 15
 	minPlanSpacing    = 20 * time.Millisecond
 	// maxPlanAge forces a plan when only time has passed, since pins expire.
 	maxPlanAge = 10 * time.Second
@@ -50,11 +50,11 @@ func (c *Controller) runPlans(ctx context.Context) error {
 	defer loop.actions.Wait()
 	for {
 		waitStart := time.Now()
-		if err := c.planSignal.Wait(ctx, ReportInterval/2); err != nil {
+		if err := c.planSignal.Wait(ctx, MinReportInterval/2); err != nil {
 			return err
 		}
 		start := time.Now()
-		if state, isDue := loop.captureState(max(start.Sub(waitStart)-ReportInterval, 0)); isDue {
+		if state, isDue := loop.captureState(max(start.Sub(waitStart)-MinReportInterval, 0)); isDue {
 			loop.startActions(ctx, planner.Plan(state))
 		}
 		if err := wakeup.Sleep(ctx, min(max(minPlanSpacing, time.Since(start)*planSpacingFactor), maxPlanAge)); err != nil {

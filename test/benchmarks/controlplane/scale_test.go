@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/client"
@@ -26,15 +27,13 @@ var (
 	nodeCount      = flag.Int("nodes", 50, "number of server processes")
 	partitionCount = flag.Int("partitions", 1000, "number of partitions")
 	coreCount      = flag.Int("cores", 1, "GOMAXPROCS of each server")
+	settleDuration = flag.Duration("settle", 10*time.Second, "wait before the first measurement")
 	idleDuration   = flag.Duration("idle", 20*time.Second, "duration of the measurement at idle")
 	basePort       = flag.Int("base-port", 0, "first port; 0 selects free ports")
 	losesZone      = flag.Bool("lose-zone", true, "finish by killing one zone of three, and waiting for the repair")
 )
 
-const (
-	settleDuration = 10 * time.Second
-	sampleCount    = 10
-)
+const sampleCount = 10
 
 func TestMain(m *testing.M) { os.Exit(testcluster.Main(m)) }
 
@@ -53,7 +52,7 @@ func BenchmarkControlPlane(b *testing.B) {
 	})}
 	c.report("start-and-init-s", time.Since(start).Seconds())
 	require.NoError(b, c.Admin.SetSetting(b.Context(), "balancer", "on"))
-	time.Sleep(settleDuration)
+	time.Sleep(*settleDuration)
 
 	c.measureIdle()
 	c.reportDurations("client-start", c.measureClientStart)
@@ -136,8 +135,8 @@ func (c *cluster) measureIdle() {
 	c.reportDistribution("idle-node", "%core", slices.Delete(percentages, controllerIndex, controllerIndex+1))
 	c.reportDistribution("rss", "MiB", sizes)
 	status := c.getStatus()
-	require.Equal(c.b, uint64(controllerIndex+1), status.SystemPartition.Leader, "the controller moved during the measurement")
-	require.Zero(c.b, status.UnavailablePartitionCount+status.UnderReplicatedPartitionCount)
+	assert.Equal(c.b, uint64(controllerIndex+1), status.SystemPartition.Leader, "the controller moved during the measurement")
+	assert.Zero(c.b, status.UnavailablePartitionCount+status.UnderReplicatedPartitionCount)
 }
 
 // measureClientStart creates a client that knows one endpoint, and completes one read.
