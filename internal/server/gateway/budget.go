@@ -77,7 +77,9 @@ type lease struct {
 func (l *lease) shrink(size int) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.grant.Shrink(int64(size))
+	if l.grant != nil {
+		l.grant.Shrink(int64(size))
+	}
 }
 
 // beginTransfer watches a transfer of size bytes until endTransfer or release. If the transfer is

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 	"net"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc/keepalive"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/reflection"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/limits"
@@ -22,8 +24,10 @@ const (
 	// maxGRPCRequestSize leaves room above the largest batch, so that a batch that is slightly too
 	// large gets INVALID_ARGUMENT with the limit, and not gRPC's RESOURCE_EXHAUSTED.
 	maxGRPCRequestSize = limits.MaxBatchSize + 8<<20
-	maxGRPCStreams     = 1024
-	grpcPingInterval   = time.Minute
+	// grpcStreamWindowSize bounds what a request that waits for memory can have sent.
+	grpcStreamWindowSize = 1 << 20
+	maxGRPCStreams       = 1024
+	grpcPingInterval     = time.Minute
 	// minClientPingInterval is below the shortest interval that gRPC clients allow.
 	minClientPingInterval = 5 * time.Second
 )
@@ -35,6 +39,8 @@ type GRPCServer struct{ server *grpc.Server }
 func (g *Gateway) NewGRPCServer(isReady func() bool) *GRPCServer {
 	s := &GRPCServer{server: grpc.NewServer(
 		grpc.MaxRecvMsgSize(maxGRPCRequestSize),
+		grpc.StaticStreamWindowSize(grpcStreamWindowSize),
+		grpc.StaticConnWindowSize(4*grpcStreamWindowSize),
 		grpc.MaxConcurrentStreams(maxGRPCStreams),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: grpcPingInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minClientPingInterval, PermitWithoutStream: true}),
@@ -42,7 +48,11 @@ func (g *Gateway) NewGRPCServer(isReady func() bool) *GRPCServer {
 		grpc.UnaryInterceptor(g.interceptCall),
 		grpc.WaitForHandlers(true),
 	)}
-	telwickv1.RegisterKeyValueServer(s.server, grpcService{gateway: g})
+	description := telwickv1.KeyValue_ServiceDesc
+	description.Methods = slices.Clone(description.Methods)
+	batch := &description.Methods[slices.IndexFunc(description.Methods, func(method grpc.MethodDesc) bool { return method.MethodName == "Batch" })]
+	batch.Handler = g.leaseRequestMemory(batch.Handler)
+	s.server.RegisterService(&description, grpcService{gateway: g})
 	grpc_health_v1.RegisterHealthServer(s.server, healthService{health.NewServer(), isReady})
 	reflection.Register(s.server)
 	return s
@@ -69,6 +79,26 @@ var grpcMethods = map[string]struct {
 	telwickv1.KeyValue_Delete_FullMethodName: {"delete", wire.RoleWrite},
 	telwickv1.KeyValue_Batch_FullMethodName:  {"batch", wire.RoleWrite},
 	telwickv1.KeyValue_Scan_FullMethodName:   {"scan", wire.RoleRead},
+}
+
+// leaseRequestMemory makes handler wait for memory before it receives its request. The size is not
+// known until then, so the lease starts as half of the budget.
+func (g *Gateway) leaseRequestMemory(handler grpc.MethodHandler) grpc.MethodHandler {
+	return func(service any, ctx context.Context, receive func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
+		caller, _ := peer.FromContext(ctx)
+		lease, err := g.bodies.acquire(ctx, caller.Addr.String(), g.bodies.capacity/2)
+		if err != nil {
+			return nil, convertToGRPCError(err)
+		}
+		defer lease.release()
+		return handler(service, ctx, func(request any) error {
+			lease.beginTransfer(limits.MaxBatchSize, getAbort(caller))
+			err := receive(request)
+			lease.endTransfer()
+			lease.shrink(2 * proto.Size(request.(proto.Message)))
+			return err
+		}, interceptor)
+	}
 }
 
 // interceptCall authorizes and measures a call, and converts its error. It serves Scan itself,
@@ -107,7 +137,7 @@ func (g *Gateway) callScan(ctx context.Context, caller *peer.Peer, request *telw
 		records[i].Key, records[i].Value, records[i].Version = record.Key, record.Value, record.Version
 		response.Records[i] = &records[i]
 	}
-	return leasedResponse{response, result, caller.LocalAddr.(connectionAddress).conn}, nil
+	return leasedResponse{response, result, getAbort(caller)}, nil
 }
 
 type grpcService struct {

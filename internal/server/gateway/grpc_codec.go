@@ -6,6 +6,7 @@ import (
 	"google.golang.org/grpc/encoding"
 	grpcproto "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -19,7 +20,7 @@ var responseBuffers = mem.NewTieredBufferPool(
 type leasedResponse struct {
 	proto.Message
 	scanResult
-	conn net.Conn
+	abort func()
 }
 
 // leasingCodec is the standard codec, extended to leasedResponse.
@@ -40,9 +41,7 @@ func (c leasingCodec) Marshal(value any) (mem.BufferSlice, error) {
 	}
 	response.lease.shrink(cap(*buffer))
 	// gRPC never frees the buffers of a connection that closed, so the timeout also ends their leases.
-	// Closing a TLS connection can block.
-	conn := response.conn
-	response.lease.beginTransfer(len(*buffer), func() { go conn.Close() })
+	response.lease.beginTransfer(len(*buffer), response.abort)
 	return mem.BufferSlice{mem.NewBuffer(buffer, leasedBufferPool{responseBuffers, response.lease})}, nil
 }
 
@@ -65,6 +64,12 @@ type abortableConn struct{ net.Conn }
 type connectionAddress struct {
 	net.Addr
 	conn net.Conn
+}
+
+// getAbort returns a function that closes the connection of caller. Closing TLS can block.
+func getAbort(caller *peer.Peer) func() {
+	conn := caller.LocalAddr.(connectionAddress).conn
+	return func() { go conn.Close() }
 }
 
 func (l abortableListener) Accept() (net.Conn, error) {

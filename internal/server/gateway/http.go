@@ -176,6 +176,7 @@ func (g *Gateway) useBody(response http.ResponseWriter, request *http.Request, l
 		// The body and the requests made from it are in memory together.
 		lease, err := g.bodies.acquire(request.Context(), request.RemoteAddr, 2*size)
 		if err != nil {
+			discardBody(request)
 			return err
 		}
 		defer lease.release()

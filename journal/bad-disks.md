@@ -1,0 +1,34 @@
+# What a node does when its disk fails
+
+## Detecting a stall
+
+The first plan was Pebble's `vfs.WithDiskHealthChecks`. Its source ruled it out:
+
+- Files from `OpenReadWrite` get a threshold of 0, which disables the check. The Raft log opens its
+  segments that way after a restart, and its sync is the operation that matters most.
+- It measures wall time, so a process that is paused during a sync can report a stall on resuming.
+
+`internal/diskmonitor` instead counts the pending operations by the tick in which they began, and
+checks the counter of 10 s ago. Ticks stop while the process is paused. An operation costs two atomic
+additions. The threshold is long on purpose: a node hands its leaderships over after 1 s by itself, and
+a reopen fences every replica, which costs availability if another node is down.
+
+## Reopen, set aside or exit
+
+| Option | Problem |
+| --- | --- |
+| Exit on every fatal error | A corrupt store then needs an operator, or restarts forever |
+| Start empty on every fatal error | One transient error on two nodes, such as a full disk, would destroy a quorum |
+| Classify | Chosen: only a checksum failure, a missing part or a lost identity sets data aside. Anything else reopens with a bounded backoff, and then exits |
+
+All state is under one directory, `v1`, so setting it aside is one atomic rename, and a crash cannot
+leave an old identity beside an empty store. The layout's version is that name, which corruption
+cannot change.
+
+## A wrong guess
+
+A node that had lost only its `store` directory was expected to behave like one with an old disk. It
+did get snapshots, but for the second before them it had no replica that could be recovering, so
+`/readyz` answered 200 and `cluster status` showed no problem. The test stopped another node in that
+second, and the partitions waited for it. A joined identity beside an empty store or log now counts as
+corruption.
