@@ -35,7 +35,10 @@ require (
 
 require github.com/kylelemons/godebug v1.1.0 // indirect
 
-require github.com/pbnjay/memory v0.0.0-20210728143218-7b4eea64cf58 // indirect
+require (
+	github.com/pbnjay/memory v0.0.0-20210728143218-7b4eea64cf58 // indirect
+	go.uber.org/automaxprocs v1.6.0 // indirect
+)
 
 require (
 	github.com/DataDog/zstd v1.5.7

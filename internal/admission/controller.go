@@ -24,6 +24,8 @@ const (
 	startupGrowth        = 0.25
 	// A link that is full for this many intervals at MinLinkShare has less capacity than measured.
 	persistentSaturationCount = 4
+	// capacityRecovery doubles a lowered capacity in two minutes, in case the cause has passed.
+	capacityRecovery = 1.0003
 )
 
 // intervalSample is what the pacer observed since the last change of its limit.
@@ -48,6 +50,8 @@ type rateController struct {
 	startupCount int
 	// saturatedCount counts consecutive saturated intervals at the minimum share.
 	saturatedCount int
+	// saturatedDelay is the queueing delay in the first of them.
+	saturatedDelay time.Duration
 	// uncongestedTime is the time since the last decrease.
 	uncongestedTime time.Duration
 }
@@ -86,15 +90,28 @@ func (c *rateController) update(s intervalSample) {
 
 func (c *rateController) estimateCapacity(s intervalSample, isSaturated bool) {
 	c.averageRate += (s.sentRate - c.averageRate) / 8
+	if isSaturated && c.startupCount > 0 {
+		// The average lags behind the growth of the startup.
+		c.averageRate = max(c.averageRate, 0.7*s.sentRate)
+	}
 	if c.averageRate > c.peakRate {
 		c.peakRate, c.capacity = c.averageRate, c.averageRate
 	}
-	if !isSaturated {
-		c.saturatedCount = 0
-		c.capacity = min(max(c.capacity*1.002, c.averageRate), c.peakRate)
-	} else if c.limit <= c.capacity*MinLinkShare*1.01 {
-		if c.saturatedCount++; c.saturatedCount >= persistentSaturationCount {
-			c.capacity = max(c.capacity*0.8, MinSendRate)
+	switch {
+	case !isSaturated:
+		if s.writeCount > 0 {
+			c.saturatedCount = 0
+		}
+		c.capacity = min(max(c.capacity*capacityRecovery, c.averageRate), c.peakRate)
+	case c.limit <= c.capacity*MinLinkShare*1.01:
+		if c.saturatedCount == 0 {
+			c.saturatedDelay = s.queueingDelay
+		}
+		if c.saturatedCount++; c.saturatedCount > persistentSaturationCount {
+			// A queue that is draining was left by an earlier, higher limit.
+			if c.saturatedCount = 0; s.queueingDelay > c.saturatedDelay-saturationThreshold {
+				c.capacity = max(c.capacity/2, MinSendRate)
+			}
 		}
 	}
 }

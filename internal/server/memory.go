@@ -42,6 +42,8 @@ func GetDefaultMemory() int64 {
 // ConfigureRuntime tunes the Go runtime for a process that runs one node with Config.Memory equal
 // to memory. It leaves alone each setting that its environment variable sets.
 func ConfigureRuntime(memory int64) {
+	limitProcessorsToQuota()
+	growDescriptorTable()
 	if os.Getenv("GOMEMLIMIT") == "" {
 		// The executable's own pages are outside the runtime's accounts.
 		const executableSize = 32 << 20

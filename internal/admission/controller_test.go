@@ -1,0 +1,69 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// modelLink is one queue that bulk data and writes share, fed by senders with unlimited data.
+type modelLink struct {
+	controller rateController
+	capacity   float64
+	// diskLatency is a write's latency on an empty link, and jitter is the measured queueing delay on it.
+	diskLatency, jitter time.Duration
+	queuedSize          float64
+}
+
+// run returns the share of the capacity that was used, and the share of intervals that had a
+// queue of more than 10 ms.
+func (l *modelLink) run(duration time.Duration) (utilization, queuedShare float64) {
+	const writeCount, maxQueuedSize = 25, 8 << 20
+	intervalCount, seconds := int(duration/controlInterval), controlInterval.Seconds()
+	for range intervalCount {
+		sentSize := min(l.controller.limit*seconds, l.capacity*seconds+maxQueuedSize-l.queuedSize)
+		l.queuedSize = max(l.queuedSize+sentSize-l.capacity*seconds, 0)
+		delay := time.Duration(l.queuedSize / l.capacity * float64(time.Second))
+		sample := intervalSample{duration: controlInterval, sentRate: sentSize / seconds, wasLimited: true, writeCount: writeCount, queueingDelay: delay + l.jitter}
+		if delay+l.diskLatency > slowWriteLatency {
+			sample.slowWriteCount = writeCount
+		}
+		l.controller.update(sample)
+		utilization += sample.sentRate / l.capacity / float64(intervalCount)
+		if delay > 10*time.Millisecond {
+			queuedShare += 1 / float64(intervalCount)
+		}
+	}
+	return utilization, queuedShare
+}
+
+func TestRateSettlesBelowLinkCapacity(t *testing.T) {
+	for _, capacity := range []float64{4e6, 12e6, 125e6, 1250e6} {
+		link := modelLink{controller: newRateController(), capacity: capacity, diskLatency: 3 * time.Millisecond}
+		link.run(20 * time.Second)
+		utilization, queuedShare := link.run(5 * time.Minute)
+		require.Greater(t, utilization, 0.7, "capacity %g", capacity)
+		require.Less(t, queuedShare, 0.01, "capacity %g", capacity)
+	}
+}
+
+func TestRateFollowsChangesOfCapacity(t *testing.T) {
+	link := modelLink{controller: newRateController(), diskLatency: 3 * time.Millisecond}
+	for _, link.capacity = range []float64{500e6, 10e6, 500e6} {
+		link.run(30 * time.Second)
+		utilization, queuedShare := link.run(2 * time.Minute)
+		require.Greater(t, utilization, 0.7, "capacity %g", link.capacity)
+		require.Less(t, queuedShare, 0.01, "capacity %g", link.capacity)
+	}
+}
+
+func TestSlowDiskLeavesBulkSendsTheirShare(t *testing.T) {
+	// Without jitter, the controller can tell that the link is not the cause.
+	for jitter, expected := range map[time.Duration]float64{0: 0.6, 4 * time.Millisecond: 0.8 * MinLinkShare} {
+		link := modelLink{controller: newRateController(), capacity: 125e6, diskLatency: time.Second, jitter: jitter}
+		link.run(time.Minute)
+		utilization, _ := link.run(5 * time.Minute)
+		require.Greater(t, utilization, expected, "jitter %v", jitter)
+	}
+}
