@@ -51,16 +51,21 @@ func (n *Node) runMaintenance() {
 
 // reclaimLog frees log space, and flushes storage only if what is already durable is not enough.
 func (n *Node) reclaimLog() error {
-	if !queryLoop(n, n.config.Log.Reclaim) {
+	if !queryLoop(n, n.config.Log.ReclaimApplied) {
 		return nil
 	}
-	if err := n.updateDurableIndexes(); err != nil || !queryLoop(n, n.config.Log.Reclaim) {
+	if err := n.updateDurableIndexes(); err != nil || !queryLoop(n, n.config.Log.ReclaimApplied) {
 		return err
 	}
 	if err := n.config.Engine.Flush(); err != nil {
 		return err
 	}
-	return n.updateDurableIndexes()
+	if err := n.updateDurableIndexes(); err != nil {
+		return err
+	}
+	// Only a group that applies nothing can still pin the log.
+	queryLoop(n, n.config.Log.Reclaim)
+	return nil
 }
 
 func (n *Node) updateDurableIndexes() error {

@@ -11,16 +11,22 @@ import (
 // this fraction of the log, which bounds write amplification.
 const maxRewriteDivisor = 4
 
-// Reclaim releases the oldest segments beyond Options.RetainedSize; their files are freed after
-// the next Sync. It reports true if it needs newer SetDurableApplied values to go on. A group that
-// applies nothing does not pin the log: its entries are rewritten to the newest segment.
-func (l *Log) Reclaim() (needsFlush bool) {
+// ReclaimApplied releases the oldest segments beyond Options.RetainedSize; their files are freed
+// after the next Sync. It reports true if it needs newer SetDurableApplied values to go on.
+func (l *Log) ReclaimApplied() (needsFlush bool) { return l.reclaim(0) }
+
+// Reclaim is ReclaimApplied, except that a group that applies nothing does not pin the log: its
+// entries are rewritten to the newest segment. It requires current SetDurableApplied values. With
+// stale ones, busy groups would be rewritten in turn, each time with all entries since then.
+func (l *Log) Reclaim() (needsFlush bool) { return l.reclaim(l.GetSize() / maxRewriteDivisor) }
+
+func (l *Log) reclaim(maxRewriteSize int64) (needsFlush bool) {
 	l.rotateIfFull()
 	l.cache.evict(l.writer.syncedAddress.Load())
 	// Rewrites add to the log, so the limit is fixed first.
 	limitAddress := l.writer.endAddress - l.retainedSize
 	for len(l.segments) > 1 && l.segments[1].startAddress <= limitAddress {
-		if l.computePinningSize(l.segments[1].startAddress) > l.GetSize()/maxRewriteDivisor {
+		if l.computePinningSize(l.segments[1].startAddress) > maxRewriteSize {
 			return true
 		}
 		if err := l.releaseOldestSegment(); err != nil {

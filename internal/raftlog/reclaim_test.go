@@ -66,6 +66,24 @@ func TestReclaimWaitsForFlush(t *testing.T) {
 	})
 }
 
+func TestReclaimAppliedNeverRewritesEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log := requireOpen(t, vfs.NewMem())
+		defer log.Close()
+		// The small group looks stuck only because its durable index is stale.
+		small, large := log.OpenGroup(GroupID{PartitionID: 2}), log.OpenGroup(testGroupID)
+		appendAndSync(t, small, 5)
+		appendAndSync(t, large, 200)
+		large.SetDurableApplied(200)
+		expectedSize := log.GetSize()
+		require.True(t, log.ReclaimApplied())
+		require.InDelta(t, expectedSize, log.GetSize(), 499, "no entry of 500 bytes is added or freed")
+		small.SetDurableApplied(5)
+		require.False(t, log.ReclaimApplied())
+		require.Less(t, log.GetSize(), expectedSize)
+	})
+}
+
 func TestEntriesBounds(t *testing.T) {
 	log := requireOpen(t, vfs.NewMem())
 	defer log.Close()
