@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -63,7 +62,7 @@ func Copy(ctx context.Context, source, destination *client.Client, options CopyO
 	if saveErr == nil && checkpoint.Scan.IsDone() {
 		copyErr = nil // An interruption came too late to matter, and a rerun would be refused.
 	}
-	return writer.getCounts(), errors.Join(copyErr, saveErr)
+	return writer.getCounts(), cmp.Or(saveErr, copyErr)
 }
 
 func openCopyCheckpoint(ctx context.Context, source, destination *client.Client, options CopyOptions, scan client.ParallelOptions) (*checkpointFile, error) {

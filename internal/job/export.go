@@ -174,7 +174,7 @@ func (e *exporter) finish(scanErr, saveErr error) (*archive.Manifest, error) {
 		return nil, errors.Join(saveErr, e.run.DiscardFiles(e.ctx))
 	}
 	if saveErr != nil {
-		saveErr = fmt.Errorf("save progress: %w", saveErr)
+		return nil, fmt.Errorf("save progress: %w", saveErr)
 	}
-	return nil, errors.Join(scanErr, saveErr)
+	return nil, scanErr
 }

@@ -2,6 +2,7 @@ package job
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -159,7 +160,7 @@ func (t *textImporter) writeRecords(ctx context.Context, source io.Reader) error
 	}
 	cancel()
 	for _, abandoned := range t.inFlight {
-		_ = <-abandoned.result // err is the first error.
+		err = cmp.Or(err, <-abandoned.result)
 	}
 	return err
 }

@@ -30,7 +30,7 @@ func getSaveInterval(startTime time.Time) time.Duration {
 }
 
 // runWithCheckpoints runs work, and meanwhile calls save periodically. An error of save ends the
-// work. No call of save is in progress on return.
+// work, which then fails with that error or a cancellation. No call of save is in progress on return.
 func runWithCheckpoints(ctx context.Context, work func(context.Context) error, save func() error) (workErr, saveErr error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -44,8 +44,7 @@ func runWithCheckpoints(ctx context.Context, work func(context.Context) error, s
 		}
 		if saveErr = save(); saveErr != nil {
 			cancel(saveErr)
-			_ = <-result // The work fails with saveErr.
-			return nil, saveErr
+			return <-result, saveErr
 		}
 	}
 }
