@@ -4,14 +4,11 @@ import (
 	"bufio"
 	"crypto/tls"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"net"
-	"os"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -190,58 +187,6 @@ func (c *Conn) writeEncrypted(buffers net.Buffers) error {
 func (c *Conn) encrypt(p []byte) (*[]byte, error) {
 	_, err := c.tls.Write(p)
 	return c.socket.takeCaptured(), err
-}
-
-// File is a source for WriteFile. Fd returns ^uintptr(0) if the file has no descriptor.
-type File = interface {
-	io.ReaderAt
-	Fd() uintptr
-}
-
-// WriteFile writes length bytes of file from offset, without a copy on plain TCP. A file that ends
-// early is an error.
-func (c *Conn) WriteFile(file File, offset, length int64) error {
-	if c.tls == nil && c.socket.raw != nil && file.Fd() != ^uintptr(0) {
-		if err := c.WriteBuffers(nil); err != nil {
-			return err
-		}
-		return c.sendFile(file.Fd(), offset, offset+length)
-	}
-	buffer := getBuffer()
-	defer putBuffer(buffer)
-	*buffer = slices.Grow(*buffer, chunkSize)
-	for end := offset + length; offset < end; {
-		chunk := (*buffer)[:min(end-offset, chunkSize)]
-		if n, err := file.ReadAt(chunk, offset); n < len(chunk) {
-			return fmt.Errorf("read %d bytes at file offset %d: %w", len(chunk), offset, err)
-		}
-		if _, err := c.Write(chunk); err != nil {
-			return err
-		}
-		offset += int64(len(chunk))
-	}
-	return c.WriteBuffers(nil)
-}
-
-func (c *Conn) sendFile(source uintptr, offset, end int64) error {
-	var sendErr error
-	err := c.socket.raw.Write(func(fd uintptr) bool {
-		for offset < end && sendErr == nil {
-			// Linux advances the offset argument and Darwin does not, so pass a copy.
-			n, err := unix.Sendfile(int(fd), int(source), new(offset), int(end-offset))
-			offset += int64(max(n, 0))
-			switch {
-			case errors.Is(err, syscall.EAGAIN):
-				return false
-			case err == nil && n == 0:
-				sendErr = fmt.Errorf("file ends at offset %d, before %d: %w", offset, end, io.ErrUnexpectedEOF)
-			case !errors.Is(err, syscall.EINTR):
-				sendErr = os.NewSyscallError("sendfile", err)
-			}
-		}
-		return true
-	})
-	return errors.Join(err, sendErr)
 }
 
 func decodeFrameSize(header []byte, maxSize int) (int, error) {

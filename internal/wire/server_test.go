@@ -7,8 +7,6 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
-	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 
@@ -172,20 +170,11 @@ func TestGRPCSharesThePort(t *testing.T) {
 func TestBulkWritesArriveInOrder(t *testing.T) {
 	content := make([]byte, 8<<20)
 	_, _ = rand.Read(content)
-	path := filepath.Join(t.TempDir(), "content")
-	require.NoError(t, os.WriteFile(path, content, 0o600))
-	file, err := os.Open(path)
-	require.NoError(t, err)
-	defer file.Close()
-
 	runWithAndWithoutTLS(t, func(t *testing.T, f *fixture) {
 		f.server.HandleChannel(pb.Channel_CHANNEL_PAGE, wire.RoleRead, func(_ context.Context, conn *wire.Conn) {
 			assert.NoError(t, conn.QueueMessage(&pb.PageHeader{From: content[:300_000]}))
-			assert.NoError(t, conn.WriteFile(file, 0, 10))
-			buffers := append(slices.Collect(slices.Chunk(content[10:500_000], 333)), nil, content[500_000:1<<20], nil)
+			buffers := append(slices.Collect(slices.Chunk(content[:500_000], 333)), nil, content[500_000:], nil)
 			assert.NoError(t, conn.WriteBuffers(buffers))
-			assert.NoError(t, conn.WriteFile(file, 1<<20, 7<<20))
-			assert.Error(t, conn.WriteFile(file, 8<<20, 1), "the range is past the end of the file")
 		})
 		conn, err := f.dialer.Dial(t.Context(), f.target, pb.Channel_CHANNEL_PAGE)
 		require.NoError(t, err)

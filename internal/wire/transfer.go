@@ -17,6 +17,12 @@ import (
 // maxVectorLength is the most buffers that one writev takes.
 const maxVectorLength = 512
 
+// File is a source for Transfer.WriteFile. Fd returns ^uintptr(0) if the file has no descriptor.
+type File = interface {
+	io.ReaderAt
+	Fd() uintptr
+}
+
 // Transfer is a bulk write that advances in steps that never wait for the network, so that a
 // scheduler decides when each step uses the CPU and the link. WriteBuffers and WriteFile only
 // queue their arguments, which must stay valid until Reset. Nothing else may write to the
