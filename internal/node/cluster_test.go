@@ -304,10 +304,10 @@ func (c *testCluster) waitForMove(partitionID uint64) (nodeIDs []uint64) {
 	return nodeIDs
 }
 
-func (c *testCluster) waitForRemoval(nodeID, partitionID uint64) {
+func (c *testCluster) waitForRemoval(nodeID uint64) {
 	c.t.Helper()
 	node := c.nodes[nodeID]
 	c.waitUntil("the replica is deleted", func() bool {
-		return queryLoop(node.Node, func() bool { return node.groups.findGroup(partitionID) == nil })
+		return queryLoop(node.Node, func() bool { return node.groups.findGroup(firstPartitionID) == nil })
 	})
 }

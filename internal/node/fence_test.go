@@ -82,7 +82,7 @@ func TestOldDiskWithReplacedPeersRefusesToServe(t *testing.T) {
 			for _, formerID := range []uint64{1, 2} {
 				c.startMove(firstPartitionID, formerID+3, formerID)
 				c.waitForMove(firstPartitionID)
-				c.waitForRemoval(formerID, firstPartitionID)
+				c.waitForRemoval(formerID)
 				c.crashNode(formerID)
 				if slices.Contains(lostIDs, formerID) {
 					c.lostNodes.Store(formerID, true)

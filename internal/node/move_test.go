@@ -46,7 +46,7 @@ func interruptMove(c *testCluster, stage replica.MoveStage, removedID, lostID ui
 	c.requireKeys(keys, members...)
 	for nodeID := range c.nodes {
 		if !slices.Contains(members, nodeID) {
-			c.waitForRemoval(nodeID, firstPartitionID)
+			c.waitForRemoval(nodeID)
 		}
 	}
 }
@@ -67,7 +67,7 @@ func TestPageAfterRemovalIsRefused(t *testing.T) {
 		reader, err := c.nodes[2].WaitForBarrier(t.Context(), position.Start())
 		require.NoError(t, err)
 		c.startMove(firstPartitionID, 4, 2)
-		c.waitForRemoval(2, firstPartitionID)
+		c.waitForRemoval(2)
 		_, _, _, err = reader.ReadPage(position.All(), storage.PageOptions{})
 		require.True(t, pb.HasCode(err, pb.Code_CODE_NOT_OWNER), "error: %v", err)
 		require.Nil(t, pb.ToError(err).Routes[0].Partition.FindMemberOnNode(2))
@@ -195,7 +195,7 @@ func TestMovingTheLeaderBarelyDelaysWrites(t *testing.T) {
 				c.write(c.newPut("key", "value"))
 				require.Less(t, time.Since(startTime), tickInterval)
 			}
-			c.waitForRemoval(removedID, firstPartitionID)
+			c.waitForRemoval(removedID)
 			addedID = removedID
 		}
 	})
