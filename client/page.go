@@ -31,6 +31,9 @@ type ScanOptions struct {
 	// ValueDigests replaces each value of 32 bytes or more with its SHA-256, so that values can be
 	// compared over a slow link.
 	ValueDigests bool
+	// SkipCleanValues leaves Value nil in the records of Page.CleanBlocks, which saves most of the
+	// CPU of a job that stores those blocks as they are.
+	SkipCleanValues bool
 	// PageRecords and PageBytes are upper bounds on the records of a page and on their key and
 	// value bytes. Zero leaves the choice to the server. A page admits one record of any size.
 	PageRecords, PageBytes int
@@ -222,6 +225,7 @@ func (f *pageFetch) transfer(ctx context.Context, target wire.Target, request *p
 	}
 	f.client.table.MergeRoutes(header.Routes)
 	result.ClusterID = header.ClusterId
+	buffer.decoder.SkipsCleanValues = f.options.SkipCleanValues
 	result.Records, err = buffer.decoder.Decode(buffer.body, result.Interval)
 	return err
 }

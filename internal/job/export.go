@@ -83,7 +83,7 @@ func Export(ctx context.Context, cluster *client.Client, store blob.Store, optio
 	}
 	e.uploads.SetLimit(workerCount)
 	scan := client.ParallelOptions{
-		ScanOptions: client.ScanOptions{PageBytes: pageSize},
+		ScanOptions: client.ScanOptions{PageBytes: pageSize, SkipCleanValues: options.Format == archive.FormatNative},
 		Workers:     workerCount, Checkpoint: checkpoint, MaxCheckpointAge: options.MaxCheckpointAge, MaxRate: options.MaxRate,
 	}
 	return e.finish(runWithCheckpoints(ctx, func(ctx context.Context) error {

@@ -20,6 +20,10 @@ type CleanBlock struct {
 // Decoder decodes bodies and reuses its memory between calls. The zero value is ready for use. It
 // is not safe for concurrent use, and must stay in one synctest bubble.
 type Decoder struct {
+	// SkipsCleanValues checks the values of clean blocks without decompressing them, and leaves the
+	// Value of their records nil.
+	SkipsCleanValues bool
+
 	blockDecoder BlockDecoder
 	rows         []Row
 	records      []Record
@@ -87,13 +91,13 @@ func (d *Decoder) mergeBlocks(data []byte, expected BlockRange, interval positio
 		if err := decoder.appendKeys(data); err != nil {
 			return err
 		}
-		if err := decoder.DecodeValues(data); err != nil {
+		var err error
+		if newerRows, err = d.decodeAndMergeBlock(data, newerRows, interval); err != nil {
 			return err
 		}
 		header := decoder.Header()
 		actual.RawSize += header.RawSize()
 		actual.Digest = ExtendDigest(actual.Digest, uint32(header.Checksum))
-		newerRows = d.mergeBlock(data[:header.Size()], newerRows, interval)
 		data = data[header.Size():]
 	}
 	if actual.RawSize != expected.RawSize || actual.Digest != expected.Digest {
@@ -103,6 +107,22 @@ func (d *Decoder) mergeBlocks(data []byte, expected BlockRange, interval positio
 		d.appendIfLive(&newerRows[i])
 	}
 	return nil
+}
+
+// decodeAndMergeBlock is mergeBlock for the block at the start of data, whose keys are decoded.
+func (d *Decoder) decodeAndMergeBlock(data []byte, newerRows []Row, interval position.Interval) ([]Row, error) {
+	header := d.blockDecoder.Header()
+	if d.SkipsCleanValues && header.checkValueColumn(data) == nil {
+		recordCount, cleanCount := len(d.records), len(d.cleanBlocks)
+		if remaining := d.mergeBlock(data[:header.Size()], newerRows, interval); len(d.cleanBlocks) > cleanCount {
+			return remaining, nil
+		}
+		d.records = d.records[:recordCount]
+	}
+	if err := d.blockDecoder.DecodeValues(data); err != nil {
+		return nil, err
+	}
+	return d.mergeBlock(data[:header.Size()], newerRows, interval), nil
 }
 
 // mergeBlock appends the decoded block and the newer rows up to its last record, and returns the

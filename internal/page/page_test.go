@@ -99,17 +99,22 @@ func TestDecodeMergesAndTrims(t *testing.T) {
 				expected = append(expected, row.Record)
 			}
 		}
+		decoder.SkipsCleanValues = rapid.Bool().Draw(t, "skipsCleanValues")
 		actual, err := decoder.Decode(body, interval)
 		require.NoError(t, err)
-		require.Equal(t, formatRecords(expected), formatRecords(actual))
 		for _, clean := range decoder.CleanBlocks() {
 			rows, err := new(BlockDecoder).Decode(clean.Data)
 			require.NoError(t, err)
 			require.Len(t, rows, clean.RecordCount)
 			for i, row := range rows {
+				if record := &actual[clean.FirstIndex+i]; decoder.SkipsCleanValues {
+					require.Nil(t, record.Value)
+					record.Value = row.Value
+				}
 				require.Equal(t, actual[clean.FirstIndex+i], row.Record)
 			}
 		}
+		require.Equal(t, formatRecords(expected), formatRecords(actual))
 	})
 }
 
@@ -127,6 +132,8 @@ func TestDecodeDetectsEveryChangedByteAndTruncation(t *testing.T) {
 		body[offset] ^= 0x10
 		_, err = decoder.Decode(body, position.All())
 		require.ErrorIs(t, err, ErrChecksum, "changed at %d", offset)
+		_, err = (&Decoder{SkipsCleanValues: true}).Decode(body, position.All())
+		require.ErrorIs(t, err, ErrChecksum, "changed at %d, without decompression", offset)
 		body[offset] ^= 0x10
 	}
 	body[offsetVersion]++

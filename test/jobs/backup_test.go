@@ -18,6 +18,7 @@ import (
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob/blobtest"
+	"github.com/telwick/telwick/internal/photo"
 	"github.com/telwick/telwick/position"
 )
 
@@ -119,6 +120,32 @@ func TestRestoreFromADamagedExport(t *testing.T) {
 	destination.putRecords(t, recordMap{"large": "newer"})
 	assert.Contains(t, destination.run(t, 0, "import", location, "--allow-partial", "--if-absent").stdout, archive.FormatInterval(damaged.Interval))
 	assertSameRecords(t, intact, destination.readRecords(t))
+}
+
+func TestExportOfStoredBlocksOmitsSupersededBytes(t *testing.T) {
+	t.Parallel()
+	records := makeStableRecords(6000)
+	cluster := startCluster(t, 3, 1)
+	cluster.putRecords(t, records)
+	waitUntil(t, "the records are stored in blocks", func() bool {
+		cleanCount := 0
+		for page, err := range cluster.client.ScanPages(t.Context(), client.ScanOptions{}) {
+			require.NoError(t, err)
+			cleanCount += len(page.CleanBlocks())
+		}
+		return cleanCount > 50
+	})
+	deleted, overwritten := photo.FormatKey(1), photo.FormatKey(2)
+	delete(records, deleted)
+	records[overwritten], records["inserted"] = "new", "new"
+	cluster.deleteKeys(t, deleted)
+	cluster.putRecords(t, recordMap{overwritten: "new", "inserted": "new"})
+
+	// A cursor yields every row of every block, so equal records leave no room for other bytes.
+	location := t.TempDir()
+	cluster.run(t, 0, "export", "--output", location)
+	export := openExport(t, location)
+	assertSameRecords(t, records, readExport(t, export, export.Files))
 }
 
 func TestFewKeysInManyPartitions(t *testing.T) {
