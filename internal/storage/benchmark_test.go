@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -75,6 +76,32 @@ func BenchmarkReads(b *testing.B) {
 			b.ReportMetric(float64(b.Elapsed())/float64(recordCount), "ns/record")
 		})
 	}
+}
+
+// BenchmarkEstimateSize times the estimates of 16 partitions during a bulk load.
+func BenchmarkEstimateSize(b *testing.B) {
+	const partitionCount, roundCount = 16, 20
+	var elapsed time.Duration
+	for b.Loop() {
+		engine, err := Open(Options{Directory: b.TempDir()})
+		require.NoError(b, err)
+		release := acquireLock(engine.rewriteLock)
+		batch, value := engine.NewBatch(), make([]byte, 1000)
+		for index := uint64(1); index <= benchmarkRecordCount; index++ {
+			key := photo.AppendKey(nil, index)
+			batch.Put(KeyspaceData, position.HashKey(key), key, value, index)
+			require.NoError(b, batch.Commit())
+			start := time.Now()
+			for i := uint64(0); i < partitionCount && index%(benchmarkRecordCount/roundCount) == 0; i++ {
+				_, err := engine.EstimateSize(Span{Keyspace: KeyspaceData, Interval: position.Segment(i, partitionCount)})
+				require.NoError(b, err)
+			}
+			elapsed += time.Since(start)
+		}
+		release()
+		require.NoError(b, engine.Close())
+	}
+	b.ReportMetric(float64(elapsed)/float64(b.N*benchmarkRecordCount), "ns/record")
 }
 
 func BenchmarkRewrite(b *testing.B) {

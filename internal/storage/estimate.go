@@ -11,6 +11,7 @@ import (
 const (
 	// minIndexedBlocks is the number of blocks from which an index describes a span well enough.
 	minIndexedBlocks = 32
+	minWriteShare    = 1.0 / 8
 	// maxMeasurements bounds the measurements that a segment remembers.
 	maxMeasurements = 1024
 )
@@ -44,10 +45,15 @@ func (v *View) estimatePart(s *segment, interval position.Interval) (int64, erro
 		if last.size, err = s.sumFileBytes(interval); err != nil {
 			return 0, err
 		}
-		isKnown = last.size >= minIndexedBlocks*v.engine.sizes.block
 	}
-	if isKnown && changedBytes-last.changedBytes <= last.size/2 {
-		return max(0, last.size+int64(float64(addedBytes-last.addedBytes)*s.computeShare(interval))), nil
+	share, newBytes := s.computeShare(interval), changedBytes-last.changedBytes
+	if last.size >= minIndexedBlocks*v.engine.sizes.block {
+		// A large part is costly to measure, so only its share of the segment's writes counts. The
+		// floor covers a tag, which takes writes but has no share of the hashes.
+		isKnown, newBytes = true, int64(float64(newBytes)*max(share, minWriteShare))
+	}
+	if isKnown && newBytes <= last.size/2 {
+		return max(0, last.size+int64(float64(addedBytes-last.addedBytes)*share)), nil
 	}
 	size, err := v.measureSize(interval)
 	if err != nil {
