@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -59,4 +60,16 @@ func sumServerCPUSeconds(b *testing.B, cluster *testcluster.Cluster) (seconds fl
 		seconds += metrics["process_cpu_seconds_total"]
 	}
 	return seconds
+}
+
+// waitUntilIdle waits for the background work that follows a load or a restart, for a limited time.
+func waitUntilIdle(b *testing.B, cluster *testcluster.Cluster) {
+	const maxIdleCPUSeconds, maxWaitSeconds = 0.15, 30
+	for range maxWaitSeconds {
+		startSeconds := sumServerCPUSeconds(b, cluster)
+		if time.Sleep(time.Second); sumServerCPUSeconds(b, cluster)-startSeconds <= maxIdleCPUSeconds {
+			return
+		}
+	}
+	b.Log("the servers are still busy")
 }

@@ -48,6 +48,7 @@ func BenchmarkInterfaces(b *testing.B) {
 				f.values = append(f.values, makeValue(i, f.valueSize))
 			}
 			f.cluster.PutKeys(b, f.keys, func(i int) []byte { return makeValue(i, f.valueSize) })
+			waitUntilIdle(b, f.cluster)
 			for _, limit := range []int{10, 100, 1000, 10_000} {
 				f.runOnEachInterface(b, fmt.Sprint("page=", limit), 1, f.newPageReader(limit))
 			}

@@ -20,17 +20,15 @@ const (
 	residentMemoryMetric = "process_resident_memory_bytes"
 	pageMemoryMetric     = "telwick_admission_memory_bytes"
 	sampleInterval       = 50 * time.Millisecond
-	// settleTime lets restarted nodes finish replaying their logs and rewriting their files.
-	settleTime = 10 * time.Second
 )
 
 // startLoadedCluster restarts the nodes after the load, so that its garbage hides no growth.
 func startLoadedCluster(b *testing.B, keyCount int, makeValue func(index int) []byte) *fixture {
 	f := &fixture{cluster: testcluster.Start(b, localcluster.Config{NodeCount: 3, PartitionCount: 6}), keys: testcluster.MakeKeys("key", keyCount)}
 	f.cluster.PutKeys(b, f.keys, makeValue)
-	time.Sleep(settleTime)
+	waitUntilIdle(b, f.cluster)
 	f.cluster.RestartAll(b)
-	time.Sleep(settleTime / 2)
+	waitUntilIdle(b, f.cluster)
 	return f
 }
 

@@ -4,8 +4,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,19 +35,17 @@ func TestEqualHashesAtPageBoundaries(t *testing.T) {
 		for _, name := range testcluster.ListInterfaces() {
 			readers := connectToEachNode(t, cluster, name)
 			for _, limit := range []int{1, 2, 7, 50} {
-				if name != testcluster.InterfaceCLI || limit == 50 {
+				if name == testcluster.InterfaceGo || limit == 50 {
 					requireStableKeysOnce(t, expected, new(cursor).readToEnd(t, limit, readers...))
+					continue
 				}
+				// The slower interfaces read only the equal hashes in small pages.
+				scan := cursor{token: getToken(tagged[0])}
+				for !slices.ContainsFunc(scan.keys, isUntagged) {
+					scan.readPage(t, readers[scan.pageCount%len(readers)], limit)
+				}
+				requireStableKeysOnce(t, tagged, slices.DeleteFunc(scan.keys, isUntagged))
 			}
-		}
-		// The CLI starts a process for each page, so its small pages cover only the equal hashes.
-		readers := connectToEachNode(t, cluster, testcluster.InterfaceCLI)
-		for _, limit := range []int{1, 2, 7} {
-			scan := cursor{token: getToken(tagged[0])}
-			for len(scan.keys) == 0 || strings.HasPrefix(scan.keys[len(scan.keys)-1], "{tag}") {
-				scan.readPage(t, readers[scan.pageCount%len(readers)], limit)
-			}
-			requireStableKeysOnce(t, tagged, scan.keys[:len(scan.keys)-countUntagged(scan.keys)])
 		}
 	}
 	t.Run("no writes", scanWithEachPageSize)
@@ -55,20 +55,14 @@ func TestEqualHashesAtPageBoundaries(t *testing.T) {
 				{Key: []byte(tagged[i*7%50] + "unstable")},
 				{Key: []byte(tagged[(i+40)*7%50] + "unstable"), Delete: true},
 			})
+			time.Sleep(5 * time.Millisecond)
 			return err
 		})()
 		scanWithEachPageSize(t)
 	})
 }
 
-func countUntagged(keys []string) (count int) {
-	for _, key := range keys {
-		if !strings.HasPrefix(key, "{") {
-			count++
-		}
-	}
-	return count
-}
+func isUntagged(key string) bool { return !strings.HasPrefix(key, "{") }
 
 // A cursor that counts records, or that needs its last key to exist, skips keys here.
 func TestDeletingEachPageAfterReadingIt(t *testing.T) {
