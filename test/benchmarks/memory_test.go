@@ -22,11 +22,15 @@ const (
 	sampleInterval       = 50 * time.Millisecond
 )
 
-// startLoadedCluster restarts the nodes after the load, so that its garbage hides no growth.
+// startLoadedCluster restarts the nodes after the load, so that its garbage hides no growth. The
+// stop is graceful, because replaying the log would leave as much.
 func startLoadedCluster(b *testing.B, keyCount int, makeValue func(index int) []byte) *fixture {
 	f := &fixture{cluster: testcluster.Start(b, localcluster.Config{NodeCount: 3, PartitionCount: 6}), keys: testcluster.MakeKeys("key", keyCount)}
 	f.cluster.PutKeys(b, f.keys, makeValue)
 	waitUntilIdle(b, f.cluster)
+	for _, node := range f.cluster.Nodes() {
+		require.NoError(b, node.Terminate())
+	}
 	f.cluster.RestartAll(b)
 	waitUntilIdle(b, f.cluster)
 	return f
