@@ -118,26 +118,38 @@ func (p *recordPrinter) printRecords(records []client.Record) (err error) {
 		buffer = new([]byte)
 	}
 	defer p.buffers.Put(buffer)
-	*buffer = p.appendLines((*buffer)[:0], records)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.count += len(records)
-	if len(*buffer) > 0 {
-		_, err = p.output.Write(*buffer)
+	for len(records) > 0 && err == nil {
+		var count int
+		*buffer, count = p.appendLines((*buffer)[:0], records)
+		records, err = records[count:], p.writeLines(*buffer, count)
 	}
 	return err
 }
 
-func (p *recordPrinter) appendLines(dst []byte, records []client.Record) []byte {
-	if p.flags.countOnly {
-		return dst
+func (p *recordPrinter) writeLines(lines []byte, count int) (err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.count += count
+	if len(lines) > 0 {
+		_, err = p.output.Write(lines)
 	}
-	for _, record := range records {
-		if p.flags.keysOnly {
+	return err
+}
+
+// appendLines appends the lines of the first count records. With one worker it stops at the capacity
+// of a pipe, so that the reader of the output works while the next lines are encoded. Several workers
+// overlap anyway, and would lose more by passing the mutex around.
+func (p *recordPrinter) appendLines(dst []byte, records []client.Record) (lines []byte, count int) {
+	const pipeSize = 60 << 10
+	if p.flags.countOnly {
+		return dst, len(records)
+	}
+	for ; count < len(records) && (p.flags.workers > 1 || len(dst) < pipeSize); count++ {
+		if record := records[count]; p.flags.keysOnly {
 			dst = jsonl.AppendKey(dst, record.Key, record.Version)
 		} else {
 			dst = jsonl.AppendRecord(dst, record.Key, record.Value, record.Version)
 		}
 	}
-	return dst
+	return dst, count
 }

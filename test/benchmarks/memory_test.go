@@ -3,7 +3,10 @@ package benchmarks
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
+	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -22,10 +25,16 @@ const (
 	sampleInterval       = 50 * time.Millisecond
 )
 
+// Buffer pools keep memory for each processor, so scan memory depends on their number.
+var nodeProcessorCount = flag.Int("node-processors", 2, "GOMAXPROCS of the nodes whose memory is measured")
+
 // startLoadedCluster restarts the nodes after the load, so that its garbage hides no growth. The
 // stop is graceful, because replaying the log would leave as much.
 func startLoadedCluster(b *testing.B, keyCount int, makeValue func(index int) []byte) *fixture {
-	f := &fixture{cluster: testcluster.Start(b, localcluster.Config{NodeCount: 3, PartitionCount: 6}), keys: testcluster.MakeKeys("key", keyCount)}
+	config := localcluster.Config{NodeCount: 3, PartitionCount: 6, WrapCommand: func(int) []string {
+		return []string{"env", fmt.Sprint("GOMAXPROCS=", *nodeProcessorCount)}
+	}}
+	f := &fixture{cluster: testcluster.Start(b, config), keys: testcluster.MakeKeys("key", keyCount)}
 	f.cluster.PutKeys(b, f.keys, makeValue)
 	waitUntilIdle(b, f.cluster)
 	for _, node := range f.cluster.Nodes() {
@@ -37,7 +46,8 @@ func startLoadedCluster(b *testing.B, keyCount int, makeValue func(index int) []
 }
 
 // measureMemory reports, for the worst node, the growth of resident memory during run, and the
-// peak of the memory that the scheduler granted to pages.
+// peak of the memory that the scheduler granted to pages. Resident memory includes garbage, and
+// excludes the free heap that start-up leaves, which would hide as much growth.
 func measureMemory(b *testing.B, cluster *testcluster.Cluster, run func() error) {
 	idleSizes := map[*localcluster.Node]float64{}
 	var idleSize, growth, pageMemory float64
@@ -47,11 +57,19 @@ func measureMemory(b *testing.B, cluster *testcluster.Cluster, run func() error)
 			require.NoError(b, err)
 			require.Contains(b, metrics, residentMemoryMetric)
 			require.Contains(b, metrics, pageMemoryMetric)
+			size := metrics[residentMemoryMetric] - metrics["go_memstats_heap_idle_bytes"] + metrics["go_memstats_heap_released_bytes"]
 			if idleSizes[node] == 0 {
-				idleSizes[node], idleSize = metrics[residentMemoryMetric], max(idleSize, metrics[residentMemoryMetric])
+				idleSizes[node], idleSize = size, max(idleSize, size)
 			}
-			growth, pageMemory = max(growth, metrics[residentMemoryMetric]-idleSizes[node]), max(pageMemory, metrics[pageMemoryMetric])
+			growth, pageMemory = max(growth, size-idleSizes[node]), max(pageMemory, metrics[pageMemoryMetric])
 		}
+	}
+	// The second collection empties the pools.
+	for _, node := range slices.Repeat(cluster.Nodes(), 2) {
+		response, err := http.Get(node.GetURL("/debug/pprof/heap?gc=1"))
+		require.NoError(b, err)
+		require.NoError(b, response.Body.Close())
+		require.Equal(b, http.StatusOK, response.StatusCode)
 	}
 	takeSample()
 	for b.Loop() {
@@ -62,8 +80,8 @@ func measureMemory(b *testing.B, cluster *testcluster.Cluster, run func() error)
 		}
 		require.NoError(b, <-result)
 	}
-	b.ReportMetric(idleSize/(1<<20), "idle-RSS-MiB")
-	b.ReportMetric(growth/(1<<20), "RSS-growth-MiB")
+	b.ReportMetric(idleSize/(1<<20), "idle-MiB")
+	b.ReportMetric(growth/(1<<20), "growth-MiB")
 	b.ReportMetric(pageMemory/(1<<20), "page-memory-MiB")
 }
 
