@@ -46,6 +46,22 @@ func (m *Member) Join(ctx context.Context, server *wire.Server, pool *wire.Pool,
 			return fmt.Errorf("create the first replicas: %w", err)
 		}
 	}
+	return m.checkForOriginal(ctx)
+}
+
+// checkForOriginal refuses to run a copy of a data directory whose original still answers at the
+// recorded address. Two processes with one identity could vote twice in a term.
+func (m *Member) checkForOriginal(ctx context.Context) error {
+	self := m.describeSelf()
+	recorded := m.table.GetNode(self.Id)
+	if recorded == nil || recorded.Address == self.Address {
+		return nil
+	}
+	description, _ := m.describe(ctx, wire.Target{Address: recorded.Address}) // Silence is the usual case.
+	if other := description.GetNode(); other.GetStoreId() == self.StoreId && other.Address != self.Address {
+		return fmt.Errorf("%w: %s is a copy of the data of node %d, which runs at %s; start this node on an empty data directory",
+			ErrDuplicateIdentity, m.config.Directory, self.Id, other.Address)
+	}
 	return nil
 }
 

@@ -35,6 +35,9 @@ const callTimeout = 3 * time.Second
 // ErrIdentityLost reports that the cluster has declared this node lost. Its data must not be used again.
 var ErrIdentityLost = errors.New("this node's identity was declared lost")
 
+// ErrDuplicateIdentity reports that another process runs on a copy of this node's data. It needs the operator.
+var ErrDuplicateIdentity = errors.New("another process has this node's identity")
+
 // Config configures a Member.
 type Config struct {
 	// FS is the operating system's if nil.

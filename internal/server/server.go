@@ -102,7 +102,7 @@ func (s *server) runInstances(ctx context.Context) error {
 		startTime := time.Now()
 		hasOpened, err := s.runInstance(ctx)
 		switch {
-		case errors.Is(err, errCloseTimeout):
+		case errors.Is(err, errCloseTimeout), errors.Is(err, cluster.ErrDuplicateIdentity):
 			return err
 		case errors.Is(err, errShutDown):
 			s.config.Logger.Info("stopped")

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"os"
 	"path/filepath"
 	"strconv"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/telwick/telwick/internal/admin"
 	"github.com/telwick/telwick/internal/localcluster"
 	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/test/testcluster"
 )
 
 func TestReplicasOfADeadControllerAreReplaced(t *testing.T) {
@@ -124,6 +126,23 @@ func TestRecoverRebuildsEveryPartitionFromOneSurvivor(t *testing.T) {
 	c.putKeys("later", 100)
 	c.requireKeys()
 	c.run("cluster check")
+}
+
+func TestCopyOfARunningNodeRefusesToStart(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 4, PartitionCount: 1}, 10)
+	original, duplicate := c.getNode(1), c.getNode(4)
+	copyDirectory := filepath.Join(t.TempDir(), "copy")
+	c.kill(1)
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(original.DataDirectory)))
+	c.start(1)
+	testcluster.WaitUntilReady(t, original)
+
+	c.kill(4)
+	duplicate.DataDirectory = copyDirectory
+	_ = duplicate.Start(t.Context()) // It can answer /healthz before it exits.
+	require.ErrorContains(t, duplicate.WaitUntilReady(t.Context()), "is a copy of the data of node 1")
+	assert.Equal(t, []string{"up", "up", "up", "down"}, listStates(c.getStatus()))
+	c.requireKeys()
 }
 
 func TestNodesRestartAtNewAddresses(t *testing.T) {
