@@ -58,5 +58,7 @@ each entry again in flushes and compactions. Its peak alone is below the target 
 - **No waiting for a segment.** A goroutine prepares the next file when the current one is half full. If it is late or fails, the
   current file grows. Segments start at 64 KiB and double up to 8 MiB, so a thousand idle nodes take 64 MiB.
 - **Idle and stuck groups.** Releasing a segment writes a record of about 20 bytes for each group that still depends on it. Entries that are not
-  durably applied are copied forward if they are at most a quarter of the log; otherwise the log asks for a flush.
+  durably applied are copied forward if they are at most a quarter of the log; otherwise the log asks for a flush. At first that rule applied on every call, with durable
+  indexes that were refreshed only after a flush. Under a bulk load every busy group then looked stuck and was copied in turn, until writes
+  stalled. Copying now happens only just after a flush.
 - **Writes are padded to a block**, so that the kernel need not read a block of a recycled file that has left the page cache.

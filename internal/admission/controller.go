@@ -22,6 +22,9 @@ const (
 	// The first startupIntervalCount intervals at the limit measure the capacity of the link.
 	startupIntervalCount = 24
 	startupGrowth        = 0.25
+	// The startup is repeated after this many intervals at the minimum share, about five minutes,
+	// because a passing delay may have ended it early.
+	remeasureIntervalCount = 6000
 	// A link that is full for this many intervals at MinLinkShare has less capacity than measured.
 	persistentSaturationCount = 4
 	// capacityRecovery doubles a lowered capacity in two minutes, in case the cause has passed.
@@ -48,6 +51,8 @@ type rateController struct {
 	averageRate, peakRate, capacity float64
 	// startupCount is the number of startup intervals left.
 	startupCount int
+	// minShareCount counts the intervals at the minimum share since the last startup.
+	minShareCount int
 	// saturatedCount counts consecutive saturated intervals at the minimum share.
 	saturatedCount int
 	// saturatedDelay is the queueing delay in the first of them.
@@ -85,7 +90,12 @@ func (c *rateController) update(s intervalSample) {
 		// Growth is slow just after congestion, and doubles every two seconds without it.
 		c.limit *= 1 + min(0.002*math.Exp2(c.uncongestedTime.Seconds()/2), startupGrowth)
 	}
-	c.limit = max(c.limit, c.capacity*MinLinkShare, MinSendRate)
+	if minLimit := max(c.capacity*MinLinkShare, MinSendRate); c.limit <= minLimit {
+		c.limit = minLimit
+		if c.minShareCount++; c.minShareCount >= remeasureIntervalCount {
+			c.minShareCount, c.startupCount = 0, startupIntervalCount
+		}
+	}
 }
 
 func (c *rateController) estimateCapacity(s intervalSample, isSaturated bool) {

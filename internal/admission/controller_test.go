@@ -67,3 +67,13 @@ func TestSlowDiskLeavesBulkSendsTheirShare(t *testing.T) {
 		require.Greater(t, utilization, expected, "jitter %v", jitter)
 	}
 }
+
+func TestCapacityIsMeasuredAgainAfterMisleadingStartup(t *testing.T) {
+	link := modelLink{controller: newRateController(), capacity: 10e6, diskLatency: time.Second, jitter: 4 * time.Millisecond}
+	link.run(10 * time.Second)
+	link.capacity = 125e6
+	link.run(6 * time.Minute)
+	utilization, queuedShare := link.run(30 * time.Minute)
+	require.Greater(t, utilization, 0.8*MinLinkShare)
+	require.Less(t, queuedShare, 0.01)
+}
