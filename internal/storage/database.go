@@ -19,8 +19,7 @@ const (
 	formatVersion = 2
 
 	minMemtableSize = 4 << 20
-	// A larger memtable makes each insertion and each page miss the CPU caches more often.
-	maxMemtableSize = 16 << 20
+	maxMemtableSize = 64 << 20
 	// Pebble stalls writes at these thresholds. IsBacklogged reports half of them.
 	stallMemtableCount = 6
 	stallSublevelCount = 24

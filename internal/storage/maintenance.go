@@ -22,7 +22,7 @@ const (
 	idleStaleShare = 1.0 / 64
 	// scanPaybackFactor is about how many times more it costs to rewrite a byte than to serve it
 	// from a delta. A segment is rewritten once pages have spent that much on its delta.
-	scanPaybackFactor = 2
+	scanPaybackFactor = 3
 )
 
 // maintainer decides when to rewrite, and reclaims space.
