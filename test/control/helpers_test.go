@@ -121,6 +121,11 @@ func (c *cluster) waitForStatus(description string, condition func(*admin.Status
 	defer func() {
 		if c.t.Failed() {
 			c.t.Logf("last status: %+v", status)
+			for _, node := range c.Nodes() {
+				if node.PID() == 0 {
+					c.t.Log(node.WaitUntilReady(c.t.Context())) // The error gives the exit status.
+				}
+			}
 		}
 	}()
 	testcluster.WaitUntil(c.t, description, func() bool {
