@@ -30,9 +30,21 @@ Rows in Pebble, on tmpfs, one run each; p99 without scans 5.0 ms:
 | Idle thread | 2 | 292,000 | 16.4 |
 | Feedback duty cycle | 1 | 264,000 | 15.1 |
 
+Block files on a disk, `bench nightly --profile throughput --keys 200000 --duration 15s`, all exact, one run each on a busy host. The
+writer's own lateness, which the latency includes, had a p99 of 1.0 to 4.3 ms:
+
+| Policy | Records per server CPU-second | Records/s a node | Write p50; p99, ms | p99 without scans, ms |
+| --- | --- | --- | --- | --- |
+| Feedback duty cycle | 699,000 | 419,000 | 3.6; 12.9 | 9.5 |
+| Idle thread | 1,394,000 | 1,299,000 | 2.9; 12.2 | 8.6 |
+| Slices that yield | 1,788,000 | 1,578,000 | 4.4; 17.0 | 6.7 |
+| The same, with the later changes below (kept) | 1,940,000 | 1,674,000 | 3.3; 11.0 | 6.8 |
+
+The idle thread had the better latency until slices also yielded inside pages and rewrites. No policy met 10 ms in this series.
+
 The idle thread also has no minimum share, and cannot get its priority back without privileges: on a core shared with a busy process it would starve while it holds
 a processor, and stall every garbage collection. The duty cycle wastes the core, and it reacts to the wrong cause: on a noisy disk it cut
-scans to 90,000–280,000 records/s from over 2 million, and p99 stayed at 13 ms. A second processor costs a third of the throughput on one core, so a one-core node runs with
+scans to 90,000–280,000 records/s from over 2 million, and p99 stayed at 13 ms. A second processor cost a third of the records per CPU-second in the first table, so a one-core node runs with
 `GOMAXPROCS=1`, Go's default when pinned, and the server also sets it under a cgroup quota of one core.
 
 A wrong turn: one series set `GOMAXPROCS=2` in an environment that the scanners inherited, which halved the offered load. In it the idle thread had the best
