@@ -83,6 +83,9 @@ func (c *cursor) next() (*page.Row, error) {
 
 func (c *cursor) loadValue() error { return c.current.loadValue() }
 
+// isAtActiveDelta reports whether the last row came from the active delta of its segment.
+func (c *cursor) isAtActiveDelta() bool { return c.current == &c.deltas[0] }
+
 func (c *cursor) mergeNext() (*page.Row, error) {
 	var least *mergeInput
 	for i := range c.inputs {

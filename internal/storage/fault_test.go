@@ -242,6 +242,33 @@ func TestFailedRewriteKeepsRecordsAndIsRetried(t *testing.T) {
 	})
 }
 
+// fullFS reports a disk without free space.
+type fullFS struct{ vfs.FS }
+
+func (fullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 30, UsedBytes: 1 << 30}, nil
+}
+
+func TestDeletionsFreeDiskThatIsTooFullForRewrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine := startEngine(t, fullFS{vfs.NewMem()})
+		expected := loadRecords(t, engine, 5000, 1000, 1)
+		moveToDisk(t, engine)
+		time.Sleep(10 * time.Second)
+		require.NotNil(t, engine.listSegments(allData)[0].frozen)
+		loadedBytes := engine.db.Metrics().Total().TablesSize
+
+		batch := engine.NewBatch()
+		for at := range expected {
+			expected.delete(batch, at)
+		}
+		require.NoError(t, batch.Commit())
+		time.Sleep(rewriteRetryDelay + 2*maxRetiredAge)
+		require.Zero(t, countDeltaRows(t, engine))
+		require.Less(t, engine.db.Metrics().Total().TablesSize, loadedBytes/10)
+	})
+}
+
 func TestFailedFlushIsFatal(t *testing.T) {
 	for _, pathPart := range []string{".sst", "MANIFEST"} {
 		var isFailing atomic.Bool

@@ -82,8 +82,14 @@ func (s *fileSet) retire(segments []*segment) {
 	}
 	for _, retired := range segments {
 		if retired.file != nil {
-			s.retired = append(s.retired, retired)
 			s.retiredBytes += int64(retired.file.IndexOffset)
+		}
+		// Pebble frees a dropped delta only after a flush too.
+		if retired.frozen != nil {
+			s.retiredBytes += retired.frozen.changedBytes.Load()
+		}
+		if retired.file != nil || retired.frozen != nil {
+			s.retired = append(s.retired, retired)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
@@ -49,6 +50,9 @@ func (w *fileWriter) write(size int) error {
 	if size == 0 {
 		return nil
 	}
+	if err := w.checkFreeSpace(); err != nil {
+		return err
+	}
 	if w.file == nil {
 		w.file = w.files.acquireNew()
 		handle, err := w.files.fs.Create(w.file.path, vfs.WriteCategoryUnspecified)
@@ -60,6 +64,17 @@ func (w *fileWriter) write(size int) error {
 	_, err := w.handle.Write(w.pending[:size])
 	w.pending = w.pending[:copy(w.pending, w.pending[size:])]
 	return err
+}
+
+// checkFreeSpace keeps a block file from taking the last of the disk, which the Raft log and Pebble
+// cannot do without. A file system that does not report its usage passes.
+func (w *fileWriter) checkFreeSpace() error {
+	const maxReservedBytes = 256 << 20
+	usage, err := w.files.fs.GetDiskUsage(w.files.directory)
+	if reservedBytes := min(usage.TotalBytes/16, maxReservedBytes); err == nil && usage.AvailBytes < reservedBytes {
+		return fmt.Errorf("disk has %d free bytes, and block files leave %d", usage.AvailBytes, reservedBytes)
+	}
+	return nil
 }
 
 // finishFile makes the file durable and starts the next one. It returns the segment that the file

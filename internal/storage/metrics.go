@@ -18,7 +18,7 @@ func (e *Engine) registerMetrics() {
 	}
 	e.metrics = metrics{
 		rewrites:           newCounter("telwick_storage_rewrites_total", "Segments rewritten."),
-		rewrittenBytes:     newCounter("telwick_storage_rewritten_bytes_total", "Uncompressed input of segment rewrites, estimated."),
+		rewrittenBytes:     newCounter("telwick_storage_rewritten_bytes_total", "Uncompressed bytes that segment rewrites have written."),
 		pagesDuringRewrite: newCounter("telwick_pages_during_rewrite_total", "Pages read from a file that a rewrite replaced meanwhile."),
 	}
 	newSumGauge := func(name, help string, getValue func(*segment) int64) {

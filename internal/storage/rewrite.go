@@ -28,13 +28,15 @@ func (e *Engine) Rewrite(span Span) error {
 				continue
 			}
 		}
-		remaining.Interval.Start = s.span.Interval.End
+		// A rewrite may have ended inside s.
+		remaining.Interval.Start = position.Min(s.span.Interval.End, e.listSegments(remaining)[0].span.Interval.End)
 	}
 	return nil
 }
 
-// rewriteSegment merges the file and the frozen delta of s into one or more new segments. Writes
-// and reads continue meanwhile.
+// rewriteSegment merges the file and the frozen delta of s into one new file. If they do not fit,
+// the rest stays as a frozen segment for the next rewrite, so that a rewrite needs free space for
+// one file only. Writes and reads continue meanwhile.
 func (e *Engine) rewriteSegment(s *segment) error {
 	defer acquireLock(e.rewriteLock)()
 	s, err := e.freezeDelta(s)
@@ -49,23 +51,22 @@ func (e *Engine) rewriteSegment(s *segment) error {
 		e.appendZstd = newZstdEncoder()
 	}
 	r := rewriter{
-		engine: e, writer: e.newFileWriter(), encoder: page.BlockEncoder{TargetSize: int(e.sizes.block), AppendZstd: e.appendZstd},
-		remaining: s.span, targetBytes: e.computeFileTarget(s),
+		writer: e.newFileWriter(), encoder: page.BlockEncoder{TargetSize: int(e.sizes.block), AppendZstd: e.appendZstd},
+		remainingBytes: e.computeFileTarget(s),
 	}
-	defer func() {
-		r.writer.abort()
-		releaseFiles(r.outputs)
-	}()
+	defer r.writer.abort()
+	var output *segment
 	if err = errSegmentChanged; len(view.segments) == 1 && view.segments[0] == s {
-		// The active delta stays in Pebble, so the rewrite reads a segment without it.
-		view.segments = []*segment{{span: s.span, file: s.file, active: s.frozen}}
-		err = r.writeFiles(view)
+		output, err = r.writeFile(view)
+	}
+	if output != nil {
+		defer output.file.release()
 	}
 	if err = errors.Join(err, view.Close()); err != nil {
 		return fmt.Errorf("rewrite %v: %w", s.span, err)
 	}
 	e.options.Hooks.Reach(testhook.RewriteBeforeInstall)
-	return e.installRewrite(s, r.outputs)
+	return e.installRewrite(s, output)
 }
 
 // freezeDelta directs new writes of s to a new generation, and returns the segment that replaces
@@ -90,90 +91,80 @@ func (e *Engine) computeFileTarget(s *segment) int64 {
 	return expectedBytes / (expectedBytes/segmentSize + 1) * 9 / 8
 }
 
-func (e *Engine) installRewrite(s *segment, outputs []*segment) error {
+// installRewrite replaces the start of s with output.
+func (e *Engine) installRewrite(s, output *segment) error {
 	writes := e.db.NewBatch()
-	if err := deleteRows(writes, s.frozen.generation, s.span.Interval); err != nil {
+	if err := deleteRows(writes, s.frozen.generation, output.span.Interval); err != nil {
 		return err
 	}
 	defer acquireLock(e.commitLock)()
-	for _, output := range outputs {
-		output.active = s.active.scale(1 / float64(len(outputs)))
+	output.active = s.active.scale(s.computeShare(output.span.Interval))
+	added := []*segment{output}
+	if rest := (position.Interval{Start: output.span.Interval.End, End: s.span.Interval.End}); !rest.IsEmpty() {
+		added = append(added, s.cut(rest))
 	}
-	if err := e.replaceSegments(writes, []*segment{s}, outputs); err != nil {
+	if err := e.replaceSegments(writes, []*segment{s}, added); err != nil {
 		return err
 	}
 	e.metrics.rewrites.Inc()
-	e.metrics.rewrittenBytes.Add(float64(s.fileBytes + s.frozen.changedBytes.Load()))
+	e.metrics.rewrittenBytes.Add(float64(output.fileBytes))
 	if s.file != nil {
 		s.file.isRewritten.Store(true)
 	}
 	return nil
 }
 
-// rewriter encodes records into blocks and files.
-type rewriter struct {
-	engine      *Engine
-	writer      *fileWriter
-	encoder     page.BlockEncoder
-	targetBytes int64
-	outputs     []*segment
-	// remaining is the span that outputs do not cover yet.
-	remaining Span
+// errFileFull ends the walk of a rewrite.
+var errFileFull = errors.New("file is full")
 
-	previous page.Row
+// rewriter encodes records into the blocks of one file.
+type rewriter struct {
+	writer  *fileWriter
+	encoder page.BlockEncoder
+	// remainingBytes is the work of the records that the file still admits.
+	remainingBytes int64
+	previous       page.Row
 	// blockBound is the lower bound of the block in the encoder.
 	blockBound position.Position
-	// fileBytes is the work of the records in the current file. isFileFull ends it at blockBound.
-	fileBytes  int64
-	isFileFull bool
 }
 
-func (r *rewriter) writeFiles(view *View) error {
-	c := view.openCursor(view.span.Interval)
-	err := c.walk(r.engine.ctx, walker{
-		class: admission.ClassCompaction, sliceBytes: rewriteSliceBytes,
-		visit: c.visitRecords(r.addRecord), afterSlice: r.writePending,
+// writeFile returns a segment that covers the start of the view's only segment, which is frozen.
+func (r *rewriter) writeFile(view *View) (*segment, error) {
+	span := view.span
+	c := view.openCursor(span.Interval)
+	addRecord := c.visitRecords(r.addRecord)
+	err := c.walk(view.engine.ctx, walker{
+		class: admission.ClassCompaction, sliceBytes: rewriteSliceBytes, afterSlice: r.writer.writeChunks,
+		visit: func(row *page.Row) error {
+			// A row of the active delta stays in Pebble, and is durable no later than the new file. What
+			// it hides is dropped now, so that deletions free a disk that is too full for the old records.
+			if c.isAtActiveDelta() {
+				return nil
+			}
+			return addRecord(row)
+		},
 	})
-	if err != nil {
-		return err
-	}
-	if r.encoder.RecordCount() > 0 {
+	switch {
+	case errors.Is(err, errFileFull):
+		span.Interval.End = r.blockBound
+	case err != nil:
+		return nil, err
+	case r.encoder.RecordCount() > 0:
 		r.writer.finishBlock(r.blockBound, &r.encoder)
 	}
-	return r.finishFile(r.remaining.Interval.End)
+	return r.writer.finishFile(span)
 }
 
 func (r *rewriter) addRecord(row *page.Row) error {
 	if !r.encoder.CanAdd(row.Key, row.Value) {
 		r.writer.finishBlock(r.blockBound, &r.encoder)
 		r.blockBound = position.FindSeparator(r.previous.Position(), row.Position())
-		if r.isFileFull = r.fileBytes >= r.targetBytes; r.isFileFull {
-			r.fileBytes = 0
+		if r.remainingBytes <= 0 {
+			return errFileFull
 		}
 	}
 	r.encoder.Add(row.Hash, row.Key, row.Value, row.Version)
-	r.fileBytes += computeRowWork(row)
+	r.remainingBytes -= computeRowWork(row)
 	r.previous.Hash, r.previous.Key = row.Hash, append(r.previous.Key[:0], row.Key...)
-	if r.isFileFull {
-		return errEndSlice
-	}
 	return nil
-}
-
-func (r *rewriter) writePending() error {
-	if r.isFileFull {
-		r.isFileFull = false
-		return r.finishFile(r.blockBound)
-	}
-	return r.writer.writeChunks()
-}
-
-func (r *rewriter) finishFile(end position.Position) error {
-	span := r.remaining
-	span.Interval.End, r.remaining.Interval.Start = end, end
-	output, err := r.writer.finishFile(span)
-	if err == nil {
-		r.outputs = append(r.outputs, output)
-	}
-	return err
 }

@@ -77,9 +77,6 @@ func (c *cursor) visitRecords(visit func(*page.Row) error) func(*page.Row) error
 	}
 }
 
-// errEndSlice is returned by a walker's visit to end the current slice early.
-var errEndSlice = errors.New("end of slice")
-
 // walker consumes a cursor in scheduler slices.
 type walker struct {
 	class admission.Class
@@ -112,9 +109,6 @@ func (c *cursor) walk(ctx context.Context, w walker) error {
 	}
 	for !isDone {
 		err := c.view.engine.runSlice(ctx, c.view.span.Keyspace, w.class, visitSlice)
-		if errors.Is(err, errEndSlice) {
-			err = nil
-		}
 		if err == nil && w.afterSlice != nil {
 			err = w.afterSlice()
 		}
