@@ -43,8 +43,8 @@ write path weighs on its figure. A also loaded half as fast (7 s against 3 to 4 
 replica compresses every value while it applies the write. Write p99 was 12 to 36 ms in the six
 warm runs and 72 to 140 ms in the cold ones, with a bare probe at 2 to 11 ms. None met 10 ms, and they
 are too noisy to rank the designs on latency. In the cold run B was the worst on p99, and took 38 s to
-load against 16 to 19 s. These commits predate the scheduler's handling of uncached reads and a fix
-of log reclamation under bulk loads. `paced`, and `cold` with TLS, were not compared.
+load against 16 to 19 s. These commits predate the scheduler's handling of uncached reads and the
+readahead change below. The slow load persisted in later runs (35 s), and is unexplained. `paced`, and `cold` with TLS, were not compared.
 
 A's first run showed 23 µs of client CPU a record. That was the prototype's fault: all workers shared
 one zstd decoder. With a decoder each it fell to the figure above.
@@ -109,6 +109,7 @@ needs only the key column.
 | The reference zstd encoder when built with cgo | Encoding 3.76 to 2.02 µs a record at the same size; a whole rewrite 8.3 to 5.7 µs (runs at different times) |
 | A cache of records for point reads | Zipf reads take 46 µs, against 107 µs uncached; uniform reads are unchanged |
 | Size estimates count only a span's share of its segment's writes | 12.1 to 17.8 µs a loaded record before, 5.2 to 6.0 after (`BenchmarkEstimateSize`, three alternating runs). Before, 16 partitions in one segment each read their whole span on almost every estimate |
+| No kernel readahead on block files (the disk's was 8 MiB); one explicit readahead of each page's range | `cold`, one run each: 329,000 to 457,000 records per CPU-second, 860 to 261 bytes read from disk a record, write p99 75 to 20 ms. Much of that is a better hit rate, so colder data will gain less. Its cost on cached data was not measured |
 | Seeking past old versions of a hot key (`NextPrefix`) | Not measured by itself |
 
 Two guesses were wrong or did not matter:
@@ -118,6 +119,10 @@ Two guesses were wrong or did not matter:
   and flushes and compactions cost more with the smaller one. They stay at up to 64 MiB.
 - **The scan trigger's factor.** At 4, rewrites took 7 to 10% of the server and delta reads 14%. One
   grows as the other shrinks, so the sum is nearly flat. It is now 3, by calculation only.
+
+One failure was found on a real full disk. A rewrite wrote all its files before it freed anything,
+and ignored the deletions made since it froze the delta, so deleting every key freed nothing. It now
+installs one file at a time, drops records that the active delta hides, and leaves free space for the log.
 
 ## Not done
 

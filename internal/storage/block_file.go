@@ -72,7 +72,8 @@ func (f *blockFile) open() (*fileContents, error) {
 	if contents := f.contents.Load(); contents != nil {
 		return contents, nil
 	}
-	handle, err := f.fs.Open(f.path)
+	// Readers size their own reads. The kernel's readahead would be evicted before it is used.
+	handle, err := f.fs.Open(f.path, vfs.RandomReadsOption)
 	if errors.Is(err, os.ErrNotExist) {
 		err = fmt.Errorf("%w: %w", ErrCorrupt, err)
 	}
