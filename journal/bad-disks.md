@@ -32,3 +32,11 @@ did get snapshots, but for the second before them it had no replica that could b
 `/readyz` answered 200 and `cluster status` showed no problem. The test stopped another node in that
 second, and the partitions waited for it. A joined identity beside an empty store or log now counts as
 corruption.
+
+## A real full disk
+
+The simulated full disk only flips a flag, so three nodes were also run on small tmpfs mounts, filled
+with random values of 1 MB until puts were refused, and then emptied with deletes. With 1,500 MB, puts
+resumed within seconds. With 500 MB they never did: a 250 MB delta had to be rewritten whole before
+any space was freed, and the reserve was 100 MB. Since rewrites commit one file at a time and drop
+what newer deletions hide, the 500 MB case recovers too, after about 13 s.

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/telwick/telwick/internal/durable"
 )
 
 const (
@@ -61,7 +63,7 @@ func (s *fileSet) acquireLocked(summary fileSummary) *blockFile {
 // openBlockDirectory creates the directory, and lists the files that a crash left unreferenced.
 func (e *Engine) openBlockDirectory() error {
 	s := &e.files
-	if err := errors.Join(s.fs.MkdirAll(s.directory, 0o755), syncDirectory(s.fs, e.options.Directory)); err != nil {
+	if err := errors.Join(s.fs.MkdirAll(s.directory, 0o755), durable.SyncDirectory(s.fs, e.options.Directory)); err != nil {
 		return err
 	}
 	names, err := s.fs.List(s.directory)
@@ -140,12 +142,4 @@ func (s *fileSet) closeAll() (err error) {
 		err = errors.Join(err, file.close())
 	}
 	return err
-}
-
-func syncDirectory(fs vfs.FS, path string) error {
-	directory, err := fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
+	"github.com/telwick/telwick/internal/durable"
 	"github.com/telwick/telwick/internal/page"
 	"github.com/telwick/telwick/position"
 )
@@ -88,7 +89,7 @@ func (w *fileWriter) finishFile(span Span) (*segment, error) {
 	if err = errors.Join(err, w.write(len(w.pending))); err != nil {
 		return nil, err
 	}
-	err = errors.Join(w.handle.Sync(), w.handle.Close(), syncDirectory(w.files.fs, w.files.directory))
+	err = errors.Join(w.handle.Sync(), w.handle.Close(), durable.SyncDirectory(w.files.fs, w.files.directory))
 	if w.handle = nil; err != nil {
 		return nil, err
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/telwick/telwick/internal/admission"
+	"github.com/telwick/telwick/internal/durable"
 	"github.com/telwick/telwick/internal/jsonl"
 	"github.com/telwick/telwick/internal/page"
 )
@@ -26,7 +27,7 @@ func (e *Engine) SetAside(span Span, name string) (path string, err error) {
 	}
 	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writeChunkSize})
 	err = e.writeReadableRecords(span, file)
-	return path, errors.Join(err, file.Sync(), file.Close(), syncDirectory(fs, directory), syncDirectory(fs, e.options.Directory))
+	return path, errors.Join(err, file.Sync(), file.Close(), durable.SyncDirectory(fs, directory), durable.SyncDirectory(fs, e.options.Directory))
 }
 
 func (e *Engine) writeReadableRecords(span Span, w io.Writer) error {
