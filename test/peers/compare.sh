@@ -38,9 +38,11 @@ run_scenario() {
   command=("$directory/bin/peers" run "$system" "$directory/install/$system/bin")
   [[ $system != telwick ]] || command=("$directory/bin/telwick" bench nightly --json)
   output=$directory/results/$scenario.$system.$(date +%s)
-  "${command[@]}" "${flags[@]}" --directory "$directory" "$@" >"$output.json" 2>"$output.log" || true
-  if [[ ! -s $output.json ]]; then
-    rm "$output.json"
+  "${command[@]}" "${flags[@]}" --directory "$directory" "$@" >"$output.partial" 2>"$output.log" || true
+  if [[ -s $output.partial ]]; then
+    mv "$output.partial" "$output.json"
+  else
+    rm "$output.partial"
     echo "$scenario on $system did not finish; see $output.log" >&2
     status=1
   fi

@@ -75,6 +75,8 @@ func finishMongoDBLoad(ctx context.Context, d *deployment) error {
 		return err
 	}
 	defer primary.Close()
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
 	marker := primary.collection.Database().Collection("marker", options.Collection().SetWriteConcern(&writeconcern.WriteConcern{W: serverCount}))
 	_, err = marker.InsertOne(ctx, bson.M{})
 	return err
