@@ -60,3 +60,19 @@ replica that contacts it.
 What remains: one old peer is lost, and the other never learned of any later change, has no newer
 directory, and still holds its outdated replica. The restored replica then trusts that one. It takes two
 disk losses and a replica that stayed cut off through the repair of the first.
+
+## Result
+
+After these fixes, 6,500 runs in three batches had no failure: seeds 10,000 to 11,999 at commit
+`44395f1`, 1 to 2,000 at `922c7e2`, and 20,000 to 22,499 at `42032be`. The second batch took 75
+CPU-minutes. It checked 5.4 million answered calls, 2.1 million pages and 73,013 complete scans,
+across 22,632 splits and about 20,000 faults.
+
+| Race | Times in that batch |
+| --- | --- |
+| A split during a page | 800 |
+| A replica's removal during a page | 470 |
+| Ownership lost between a page's barrier and its view | 3,986 |
+| A file rewrite during a page | 5,201 |
+| A snapshot across a split | 1,169 |
+| A follower that had lost acknowledged entries | 1,358 |
