@@ -25,8 +25,8 @@ var unknownOffset = ClockOffset{Min: math.MinInt64 / 2, Max: math.MaxInt64 / 2}
 
 // refine narrows the bounds with a reading of the writer's clock that was taken during call.
 func (o ClockOffset) refine(call checker.Window, reading int64) ClockOffset {
-	drift := (call.End - o.Time) / driftDivisor
-	return ClockOffset{Min: max(o.Min-drift, reading-call.End), Max: min(o.Max+drift, reading-call.Start), Time: call.End}
+	drift, callDrift := (call.End-o.Time)/driftDivisor, (call.End-call.Start)/driftDivisor
+	return ClockOffset{Min: max(o.Min-drift, reading-call.End), Max: min(o.Max+drift, reading-call.Start+callDrift), Time: call.End}
 }
 
 // convert returns a window on the writer's clock that contains window, which ended before Time.
