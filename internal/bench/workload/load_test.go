@@ -86,7 +86,7 @@ func TestMixFollowsItsShares(t *testing.T) {
 func TestOpenLoopCountsTheOperationsThatAStalledStoreKeptUnsent(t *testing.T) {
 	stop, cancel := context.WithCancel(t.Context())
 	var startedCount atomic.Int64
-	unsent := runOpenLoop(stop, 1e6, func(time.Time) {
+	unsent := RunOpenLoop(stop, 1e6, func(time.Time) {
 		if startedCount.Add(1) == maxInFlight {
 			time.AfterFunc(50*time.Millisecond, cancel)
 		}

@@ -64,10 +64,10 @@ func (w *writer) run(ctx, stop context.Context) (*Result, error) {
 		})
 	}
 	group.Go(func() {
-		runOpenLoop(stop, w.ReadRate/float64(writerCount), func(scheduled time.Time) { w.read(ctx, scheduled) })
+		RunOpenLoop(stop, w.ReadRate/float64(writerCount), func(scheduled time.Time) { w.read(ctx, scheduled) })
 	})
 	if w.ClosedLoopWriters == 0 {
-		unsent := runOpenLoop(stop, w.WriteRate/float64(writerCount), func(scheduled time.Time) { w.write(ctx, scheduled) })
+		unsent := RunOpenLoop(stop, w.WriteRate/float64(writerCount), func(scheduled time.Time) { w.write(ctx, scheduled) })
 		w.mutex.Lock()
 		w.result.UnsentWrites = unsent.Count()
 		w.result.WriteLatency.Merge(unsent)
@@ -77,9 +77,9 @@ func (w *writer) run(ctx, stop context.Context) (*Result, error) {
 	return w.result, ctx.Err()
 }
 
-// runOpenLoop starts operate at Poisson arrival times until stop ends, and waits for every call. It
+// RunOpenLoop starts operate at Poisson arrival times until stop ends, and waits for every call. It
 // returns how long each operation had been due that it could not start by then.
-func runOpenLoop(stop context.Context, rate float64, operate func(scheduled time.Time)) (unsent Histogram) {
+func RunOpenLoop(stop context.Context, rate float64, operate func(scheduled time.Time)) (unsent Histogram) {
 	if rate == 0 {
 		return unsent
 	}
