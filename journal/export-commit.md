@@ -41,9 +41,27 @@ Working through pauses found four holes, each now closed:
 - A server can ignore `If-None-Match` silently. A run writes its first checkpoint twice, and refuses
   the store unless the second write fails.
 
-One window remains. An owner that was taken over, uploads one more file and is then killed before
-its next commit leaves a file that the manifest does not list. `import` and `diff` ignore it and
-`verify` names it, but a reader that globs `*.jsonl` would see its records twice.
+## Files that the manifest does not list
+
+At first a data file got its name before its checkpoint. An owner that was taken over, uploaded one
+more file and was then killed left a file beside the finished export, and so could a killed owner's
+last PUT that reached the server late. A reader that globs `*.jsonl` saw those records twice. No
+cleanup closes this window, because the file can arrive after every cleanup.
+
+| Option | Outcome |
+| --- | --- |
+| Reserve names in a checkpoint; a successor occupies the unused ones with empty files | The empty files must stay for ever. Not built |
+| Upload as `NAME.pending`, commit, then copy to the name | Every byte is copied again inside the commit loop, and a versioned bucket keeps both. Not built |
+| Stage as a multipart upload, commit, complete; a successor aborts what is not complete | Needs the server to order an abort against a completion that is in flight. Not built |
+| **The same, but a successor completes every upload that a checkpoint lists** | A name only ever appears for a listed file, whoever completes it and whenever. Chosen |
+
+It costs two more small requests a file, and in a directory a rename in place of a link. A late request
+can still leave a staged file, which no listing of objects and no `*.jsonl` glob shows.
+`TestLateRequestsAddNoFileToAFinishedExport` delays such requests until after the manifest. Temporary
+files are now removed after the takeover, not when the directory is locked: on a shared file system
+whose locks are local, a second export that was then refused had deleted the first one's files.
+
+## Contention
 
 SeaweedFS 4.18 honours the precondition, but serializes writers of one key with a lock that it polls
 about once a second: ten rounds of eight rival writers took over three minutes. An export has rival
@@ -51,7 +69,7 @@ writers only at a takeover.
 
 ## Libraries
 
-Only five S3 calls are needed, so the AWS SDK is used directly; `gocloud.dev/blob` would add a layer
+Only nine S3 calls are needed, so the AWS SDK is used directly; `gocloud.dev/blob` would add a layer
 over the same SDK. Files pass through an unlinked temporary file in both directions. That makes every
 request repeatable in constant memory, and lets a reader check a file's checksum before it delivers
 any record.

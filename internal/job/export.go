@@ -49,8 +49,8 @@ type exporter struct {
 	mutex sync.Mutex
 	// idle holds the open files to which no page is being appended, by the end of their interval.
 	idle map[position.Position]*archive.FileWriter
-	// finished holds the durable files that no checkpoint names yet.
-	finished  []archive.File
+	// finished holds the staged files that no checkpoint names yet.
+	finished  []archive.StagedFile
 	uploadErr error
 }
 

@@ -68,7 +68,7 @@ func startRun(t testing.TB, store blob.Store, format Format) *Run {
 	return run
 }
 
-func writeFile(t testing.TB, run *Run, interval position.Interval, records []page.Record, cleanBlocks ...page.CleanBlock) File {
+func writeFile(t testing.TB, run *Run, interval position.Interval, records []page.Record, cleanBlocks ...page.CleanBlock) StagedFile {
 	writer, err := run.CreateFile(interval.Start)
 	require.NoError(t, err)
 	require.NoError(t, writer.Append(&Encoder{}, interval.End, records, cleanBlocks))
@@ -77,7 +77,7 @@ func writeFile(t testing.TB, run *Run, interval position.Interval, records []pag
 	return file
 }
 
-func finishRun(t testing.TB, run *Run, files ...File) *Export {
+func finishRun(t testing.TB, run *Run, files ...StagedFile) *Export {
 	require.NoError(t, run.Commit(t.Context(), files))
 	_, err := run.Finish(t.Context())
 	require.NoError(t, err)
@@ -89,7 +89,7 @@ func finishRun(t testing.TB, run *Run, files ...File) *Export {
 // writeExport writes records into four files in a new directory.
 func writeExport(t testing.TB, format Format, records []page.Record) *Export {
 	run := startRun(t, openTestStore(t, t.TempDir()), format)
-	var files []File
+	var files []StagedFile
 	for _, index := range []uint64{2, 0, 3, 1} {
 		interval := position.Segment(index, 4)
 		files = append(files, writeFile(t, run, interval, selectRecords(records, interval)))

@@ -24,8 +24,14 @@ type checkpoint struct {
 	Header
 	Owner owner `json:"owner"`
 	// IsReleased marks the last checkpoint of a run that stopped in an orderly way.
-	IsReleased bool   `json:"released,omitempty"`
-	Files      []File `json:"files,omitempty"`
+	IsReleased bool         `json:"released,omitempty"`
+	Files      []StagedFile `json:"files,omitempty"`
+}
+
+// StagedFile is a durable data file that stays invisible until a checkpoint lists it.
+type StagedFile struct {
+	File
+	StagingID string `json:"staging_id"`
 }
 
 // owner identifies the process of a run.
@@ -40,7 +46,7 @@ type owner struct {
 type checkpointLog struct {
 	last         *checkpoint // nil if there is none.
 	lastSequence int
-	files        []File
+	files        []StagedFile
 }
 
 func readLog(ctx context.Context, store blob.Store, listing map[string]int64) (*checkpointLog, error) {
@@ -73,21 +79,34 @@ func readLog(ctx context.Context, store blob.Store, listing map[string]int64) (*
 	return log, nil
 }
 
-// selectPresentFiles omits the committed files that have since been removed or truncated, so that
-// their intervals are exported again.
-func (l *checkpointLog) selectPresentFiles(listing map[string]int64) []File {
-	return slices.DeleteFunc(slices.Clone(l.files), func(file File) bool {
-		size, isPresent := listing[file.Name]
-		return !isPresent || size != file.Size
-	})
+// selectPresentFiles omits the committed files that are still staged, or have since been removed or
+// truncated.
+func (l *checkpointLog) selectPresentFiles(listing map[string]int64) (files []File) {
+	for _, file := range l.files {
+		if file.isIn(listing) {
+			files = append(files, file.File)
+		}
+	}
+	return files
 }
 
-// deleteFiles deletes the files for which isObsolete returns true.
-func deleteFiles(ctx context.Context, store blob.Store, isObsolete func(name string) bool) error {
-	listing, err := store.List(ctx)
-	if err != nil {
-		return err
+func (f *File) isIn(listing map[string]int64) bool {
+	size, isPresent := listing[f.Name]
+	return isPresent && size == f.Size
+}
+
+// publishFiles requires that a checkpoint lists each of files.
+func publishFiles(ctx context.Context, store blob.Store, files []StagedFile) error {
+	requests, ctx := errgroup.WithContext(ctx)
+	requests.SetLimit(maxStoreRequests)
+	for _, file := range files {
+		requests.Go(func() error { return store.Publish(ctx, file.Name, file.StagingID) })
 	}
+	return requests.Wait()
+}
+
+// deleteFiles deletes the files of listing for which isObsolete returns true.
+func deleteFiles(ctx context.Context, store blob.Store, listing map[string]int64, isObsolete func(name string) bool) error {
 	deletes, ctx := errgroup.WithContext(ctx)
 	deletes.SetLimit(maxStoreRequests)
 	for name := range listing {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -38,6 +39,9 @@ var ErrFenced = errors.New("another export has taken over the destination")
 // Whoever creates the next checkpoint owns the export. A store never replaces a file, so a run
 // that was taken over fails its next commit, however long it was paused. The lease only decides
 // when a takeover is attempted; correctness depends on no clock.
+//
+// A data file becomes visible only after a checkpoint lists it, and every later run keeps it. So
+// no request of a killed or paused run, however late, adds a file that the manifest does not list.
 //
 // CreateFile is safe for concurrent use. The other methods are not.
 type Run struct {
@@ -110,7 +114,10 @@ func (r *Run) takeOver(ctx context.Context, checkResume func(Header) error) erro
 	if err := r.Commit(ctx, nil); err != nil {
 		return err
 	}
-	return r.adoptFiles(ctx, log)
+	if err := r.checkConditionalWrites(ctx); err != nil {
+		return err
+	}
+	return r.adoptFiles(ctx, log, listing)
 }
 
 // checkForeignFiles refuses files that a reader would take for a part of the export.
@@ -144,13 +151,23 @@ func (r *Run) waitForLease(ctx context.Context, last *checkpoint) error {
 	return nil
 }
 
-// adoptFiles sets r.Files, once no earlier run can commit any more.
-func (r *Run) adoptFiles(ctx context.Context, log *checkpointLog) error {
-	// A server that ignores If-None-Match would let two runs commit side by side.
+// checkConditionalWrites refuses a server that ignores If-None-Match, on which two runs could
+// commit side by side.
+func (r *Run) checkConditionalWrites(ctx context.Context) error {
 	name := formatCheckpointName(r.number)
 	if err := blob.WriteFile(ctx, r.store, name, r.encodeCheckpoint(nil, false)); err == nil {
 		return newRefusal("%s replaced %s despite If-None-Match: an export needs conditional writes", r.store, name)
 	} else if !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return nil
+}
+
+// adoptFiles sets r.Files, once no earlier run can commit any more. It publishes the files that an
+// earlier run only committed, and leaves the intervals of lost files to be exported again.
+func (r *Run) adoptFiles(ctx context.Context, log *checkpointLog, earlierListing map[string]int64) error {
+	unpublished := slices.DeleteFunc(slices.Clone(log.files), func(file StagedFile) bool { return file.isIn(earlierListing) })
+	if err := publishFiles(ctx, r.store, unpublished); err != nil {
 		return err
 	}
 	listing, err := r.store.List(ctx)
@@ -158,16 +175,22 @@ func (r *Run) adoptFiles(ctx context.Context, log *checkpointLog) error {
 		return err
 	}
 	r.Files = log.selectPresentFiles(listing)
-	return r.deleteUncommittedFiles(ctx)
+	return r.deleteUncommittedFiles(ctx, listing)
 }
 
 // deleteUncommittedFiles spares the files of later runs, in case this one has been taken over.
-func (r *Run) deleteUncommittedFiles(ctx context.Context) error {
+func (r *Run) deleteUncommittedFiles(ctx context.Context, listing map[string]int64) error {
 	isCommitted := collectNames(r.Files)
-	return deleteFiles(ctx, r.store, func(name string) bool {
+	isObsoleteData := func(name string) bool {
 		run, isData := parseNumber(dataFileName, name)
 		return isData && run <= r.number && !isCommitted[name]
+	}
+	// Staged files only take space, so a store that cannot list them does not fail the export.
+	_ = r.store.DiscardStaged(ctx, func(name string) bool {
+		sequence, isCheckpoint := parseNumber(checkpointName, name)
+		return isObsoleteData(name) || isCheckpoint && sequence <= r.lastSequence
 	})
+	return deleteFiles(ctx, r.store, listing, isObsoleteData)
 }
 
 // CreateFile starts a data file whose interval begins at start.
@@ -181,18 +204,22 @@ func (r *Run) CreateFile(start position.Position) (*FileWriter, error) {
 	return &FileWriter{file: file, format: r.Header.Format, output: output, checksum: xxh3.New(), creationTime: time.Now()}, nil
 }
 
-// Commit adds finished files to the export, atomically. After an error the run must end.
-func (r *Run) Commit(ctx context.Context, files []File) error { return r.commit(ctx, files, false) }
+// Commit adds staged files to the export, atomically. After an error the run must end.
+func (r *Run) Commit(ctx context.Context, files []StagedFile) error {
+	return r.commit(ctx, files, false)
+}
 
 // Release is the last Commit of an interrupted run. It lets any machine resume without delay.
-func (r *Run) Release(ctx context.Context, files []File) error { return r.commit(ctx, files, true) }
+func (r *Run) Release(ctx context.Context, files []StagedFile) error {
+	return r.commit(ctx, files, true)
+}
 
-func (r *Run) encodeCheckpoint(files []File, isReleased bool) []byte {
+func (r *Run) encodeCheckpoint(files []StagedFile, isReleased bool) []byte {
 	content, _ := json.Marshal(checkpoint{Header: r.Header, Owner: r.owner, IsReleased: isReleased, Files: files}) // No field can fail.
 	return content
 }
 
-func (r *Run) commit(ctx context.Context, files []File, isReleased bool) error {
+func (r *Run) commit(ctx context.Context, files []StagedFile, isReleased bool) error {
 	name := formatCheckpointName(r.lastSequence + 1)
 	if err := r.createExclusively(ctx, name, r.encodeCheckpoint(files, isReleased)); err != nil {
 		return err
@@ -204,8 +231,10 @@ func (r *Run) commit(ctx context.Context, files []File, isReleased bool) error {
 		return err
 	}
 	r.lastSequence++
-	r.Files = append(r.Files, files...)
-	return nil
+	for _, file := range files {
+		r.Files = append(r.Files, file.File)
+	}
+	return publishFiles(ctx, r.store, files)
 }
 
 // createExclusively returns ErrFenced if name holds other content. Equal content means that a
@@ -222,19 +251,12 @@ func (r *Run) createExclusively(ctx context.Context, name string, content []byte
 	return err
 }
 
-// DiscardFiles deletes what this run wrote but could not commit. It requires that Commit returned
+// DiscardFiles discards what this run staged but could not commit. It requires that Commit returned
 // ErrFenced, because after any other error the checkpoint may exist.
 func (r *Run) DiscardFiles(ctx context.Context) error {
-	files := r.Files
-	if export, err := readManifest(ctx, r.store); err == nil {
-		files = export.Files
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	isCommitted := collectNames(files)
-	return deleteFiles(ctx, r.store, func(name string) bool {
+	return r.store.DiscardStaged(ctx, func(name string) bool {
 		run, isData := parseNumber(dataFileName, name)
-		return isData && run == r.number && !isCommitted[name]
+		return isData && run == r.number
 	})
 }
 
@@ -247,7 +269,14 @@ func (r *Run) Finish(ctx context.Context) (*Manifest, error) {
 	if missing := FindMissing(r.Files); !missing.IsEmpty() {
 		return nil, fmt.Errorf("no committed file holds the interval %s", FormatInterval(missing.Intervals()[0]))
 	}
-	if err := r.deleteUncommittedFiles(ctx); err != nil {
+	listing, err := r.store.List(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if index := slices.IndexFunc(r.Files, func(file File) bool { return !file.isIn(listing) }); index >= 0 {
+		return nil, fmt.Errorf("%s/%s was removed or truncated during the export", r.store, r.Files[index].Name)
+	}
+	if err := r.deleteUncommittedFiles(ctx, listing); err != nil {
 		return nil, err
 	}
 	content, _ := json.MarshalIndent(manifest, "", "  ") // No field can fail.
@@ -255,7 +284,8 @@ func (r *Run) Finish(ctx context.Context) (*Manifest, error) {
 		return nil, err
 	}
 	// The export is finished whatever happens now: readers ignore checkpoints beside a manifest.
-	_ = deleteFiles(ctx, r.store, checkpointName.MatchString)
+	_ = r.store.DiscardStaged(ctx, func(name string) bool { return name == ManifestName })
+	_ = deleteFiles(ctx, r.store, listing, checkpointName.MatchString)
 	return manifest, nil
 }
 

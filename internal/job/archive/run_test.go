@@ -27,9 +27,14 @@ type unlockedStore struct{ blob.Store }
 
 func (unlockedStore) Lock() (io.Closer, error) { return nil, nil }
 
-func assertOnlyListedFilesRemain(t *testing.T, export *Export) {
-	listing, err := export.Store.List(t.Context())
+func listFiles(t *testing.T, store blob.Store) map[string]int64 {
+	listing, err := store.List(t.Context())
 	require.NoError(t, err)
+	return listing
+}
+
+func assertOnlyListedFilesRemain(t *testing.T, export *Export) {
+	listing := listFiles(t, export.Store)
 	assert.ElementsMatch(t, append(slices.Collect(maps.Keys(collectNames(export.Files))), ManifestName), slices.Collect(maps.Keys(listing)))
 }
 
@@ -39,17 +44,17 @@ func TestResumeKeepsOnlyCommittedFiles(t *testing.T) {
 		first := startRun(t, store, FormatJSONLines)
 		committed := writeFile(t, first, firstHalf, nil)
 		writeFile(t, first, secondHalf, nil)
-		require.NoError(t, first.Release(t.Context(), []File{committed}))
+		require.NoError(t, first.Release(t.Context(), []StagedFile{committed}))
 		_, err := first.Finish(t.Context())
 		require.ErrorContains(t, err, "no committed file holds the interval")
 		first.Close()
 
 		unfinished, err := OpenComplete(t.Context(), location, testTimeout)
 		require.ErrorIs(t, err, ErrUnfinished)
-		assert.Equal(t, []File{committed}, unfinished.Files)
+		assert.Equal(t, []File{committed.File}, unfinished.Files)
 
 		second := startRun(t, store, FormatJSONLines)
-		assert.Equal(t, []File{committed}, second.Files)
+		assert.Equal(t, []File{committed.File}, second.Files)
 		assert.True(t, first.Header.StartTime.Equal(second.Header.StartTime))
 		assertOnlyListedFilesRemain(t, finishRun(t, second, writeFile(t, second, secondHalf, nil)))
 		second.Close()
@@ -62,12 +67,12 @@ func TestResumeExportsALostFileAgain(t *testing.T) {
 	store := openTestStore(t, t.TempDir())
 	first := startRun(t, store, FormatNative)
 	truncated, intact := writeFile(t, first, firstHalf, nil), writeFile(t, first, secondHalf, nil)
-	require.NoError(t, first.Commit(t.Context(), []File{truncated, intact}))
+	require.NoError(t, first.Commit(t.Context(), []StagedFile{truncated, intact}))
 	first.Close()
 	require.NoError(t, os.Truncate(filepath.Join(store.String(), truncated.Name), 1))
 
 	second := startRun(t, store, FormatNative)
-	assert.Equal(t, []File{intact}, second.Files)
+	assert.Equal(t, []File{intact.File}, second.Files)
 	assertOnlyListedFilesRemain(t, finishRun(t, second, writeFile(t, second, firstHalf, nil)))
 }
 
@@ -88,7 +93,7 @@ func TestPausedRunIsFenced(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			store := unlockedStore{openTestStore(t, t.TempDir())}
 			paused := startRun(t, store, FormatJSONLines)
-			require.NoError(t, paused.Commit(t.Context(), []File{writeFile(t, paused, firstHalf, nil)}))
+			require.NoError(t, paused.Commit(t.Context(), []StagedFile{writeFile(t, paused, firstHalf, nil)}))
 			successor := startRun(t, store, FormatJSONLines)
 			file := writeFile(t, successor, secondHalf, nil)
 			var export *Export
@@ -96,8 +101,8 @@ func TestPausedRunIsFenced(t *testing.T) {
 				export = finishRun(t, successor, file)
 			}
 
-			require.NoError(t, paused.deleteUncommittedFiles(t.Context()))
-			require.ErrorIs(t, paused.Commit(t.Context(), []File{writeFile(t, paused, secondHalf, nil)}), ErrFenced)
+			require.NoError(t, paused.deleteUncommittedFiles(t.Context(), listFiles(t, store)))
+			require.ErrorIs(t, paused.Commit(t.Context(), []StagedFile{writeFile(t, paused, secondHalf, nil)}), ErrFenced)
 			require.NoError(t, paused.DiscardFiles(t.Context()))
 			if !wakesAfterFinish {
 				export = finishRun(t, successor, file)
@@ -107,15 +112,61 @@ func TestPausedRunIsFenced(t *testing.T) {
 	}
 }
 
-// faultyStore passes each commit of a file through intercept.
+// A run that is killed after it wakes cannot clean up, and neither can the finished successor.
+func TestLateRequestsAddNoFileToAFinishedExport(t *testing.T) {
+	blobtest.RunOnEachStore(t, func(t *testing.T, location string) {
+		store, records := openTestStore(t, location), makeRecords()
+		var delayed []func() error
+		paused := startRun(t, faultyStore{store, func(name string, request func() error) error {
+			if !dataFileName.MatchString(name) {
+				return request()
+			}
+			delayed = append(delayed, request)
+			return nil
+		}}, FormatJSONLines)
+		committed := writeFile(t, paused, firstHalf, selectRecords(records, firstHalf))
+		require.NoError(t, paused.Release(t.Context(), []StagedFile{committed}))
+
+		successor := startRun(t, unlockedStore{store}, FormatJSONLines)
+		require.Equal(t, []File{committed.File}, successor.Files, "the successor publishes a committed file")
+		export := finishRun(t, successor, writeFile(t, successor, secondHalf, selectRecords(records, secondHalf)))
+		assertOnlyListedFilesRemain(t, export)
+
+		require.ErrorIs(t, paused.Commit(t.Context(), []StagedFile{writeFile(t, paused, secondHalf, selectRecords(records, secondHalf))}), ErrFenced)
+		require.Len(t, delayed, 1)
+		require.NoError(t, delayed[0]())
+		strayNames, err := export.FindStrayFiles(t.Context())
+		require.NoError(t, err)
+		assert.Empty(t, strayNames)
+		actual, err := readInterval(t, export, position.All())
+		require.NoError(t, err)
+		assert.True(t, slices.Equal(formatRecords(records), actual))
+	})
+}
+
+func TestFileLostDuringARunPreventsTheManifest(t *testing.T) {
+	store := openTestStore(t, t.TempDir())
+	run := startRun(t, store, FormatNative)
+	file := writeFile(t, run, position.All(), nil)
+	require.NoError(t, store.DiscardStaged(t.Context(), dataFileName.MatchString))
+	require.NoError(t, run.Commit(t.Context(), []StagedFile{file}))
+	_, err := run.Finish(t.Context())
+	assert.ErrorContains(t, err, file.Name)
+}
+
+// faultyStore passes each request that makes a file visible through intercept.
 type faultyStore struct {
 	blob.Store
-	intercept func(name string, commit func() error) error
+	intercept func(name string, request func() error) error
 }
 
 func (s faultyStore) Create(name string) (blob.Writer, error) {
 	writer, err := s.Store.Create(name)
 	return faultyWriter{writer, s, name}, err
+}
+
+func (s faultyStore) Publish(ctx context.Context, name, stagingID string) error {
+	return s.intercept(name, func() error { return s.Store.Publish(context.WithoutCancel(ctx), name, stagingID) })
 }
 
 type faultyWriter struct {
@@ -146,7 +197,7 @@ func TestCrashAtEveryWrite(t *testing.T) {
 			require.NoError(t, writer.Append(&Encoder{}, interval.End, selectRecords(records, interval), nil))
 			file, err := writer.Finish(t.Context())
 			if err == nil {
-				err = run.Commit(t.Context(), []File{file})
+				err = run.Commit(t.Context(), []StagedFile{file})
 			}
 			if err != nil {
 				return err
@@ -179,9 +230,8 @@ func TestCrashAtEveryWrite(t *testing.T) {
 		actual, err := readInterval(t, export, position.All())
 		require.NoError(t, err)
 		require.True(t, slices.Equal(formatRecords(records), actual), "crash point %d", crashPoint)
-		strayNames, err := export.FindStrayFiles(t.Context())
-		require.NoError(t, err)
-		require.Empty(t, strayNames)
+		require.NoError(t, deleteFiles(t.Context(), store, listFiles(t, store), checkpointName.MatchString)) // A crash can follow the manifest.
+		assertOnlyListedFilesRemain(t, export)
 	}
 }
 

@@ -33,7 +33,7 @@ func OpenPartial(ctx context.Context, location string, timeout time.Duration) (*
 	}
 	export = &Export{Store: store}
 	var covered position.Set
-	// Where an uncommitted file overlaps its replacement, the later run wins.
+	// Where a truncated file overlaps its replacement, the later run wins.
 	for _, name := range slices.Backward(slices.Sorted(maps.Keys(listing))) {
 		if !dataFileName.MatchString(name) {
 			continue

@@ -93,10 +93,11 @@ func (w *FileWriter) flush(encoder *Encoder) error {
 	return err
 }
 
-// Finish makes the file durable. It belongs to the export only after Run.Commit.
-func (w *FileWriter) Finish(ctx context.Context) (File, error) {
+// Finish stages the file. It belongs to the export only after Run.Commit.
+func (w *FileWriter) Finish(ctx context.Context) (StagedFile, error) {
 	w.file.Checksum = formatChecksum(w.checksum)
-	return w.file, w.output.Commit(ctx)
+	stagingID, err := w.output.Stage(ctx)
+	return StagedFile{File: w.file, StagingID: stagingID}, err
 }
 
 // Abort discards the file.

@@ -1,13 +1,15 @@
 // Package blob stores immutable, named files in a directory or in S3-compatible object storage.
 //
 // A file appears atomically and durably, and never replaces another one. An export builds its
-// commit log and its fencing on those two properties.
+// commit log and its fencing on those two properties. A file can also be staged: stored durably
+// but invisibly, until any process publishes it.
 package blob
 
 import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"strings"
 	"time"
 
@@ -19,8 +21,13 @@ var ErrLocked = errors.New("locked by another process")
 
 // Store is a flat set of files. It is safe for concurrent use.
 type Store interface {
-	// Create starts a file, which is invisible until Writer.Commit.
+	// Create starts a file, which is invisible until Writer.Commit or Publish.
 	Create(name string) (Writer, error)
+	// Publish makes a staged file visible, durably. It does nothing if the file is no longer
+	// staged, because it has been published or discarded.
+	Publish(ctx context.Context, name, stagingID string) error
+	// DiscardStaged discards the staged and the incomplete files for which isObsolete returns true.
+	DiscardStaged(ctx context.Context, isObsolete func(name string) bool) error
 	// Open returns the content of a file, or an error that wraps fs.ErrNotExist.
 	Open(ctx context.Context, name string) (io.ReadSeekCloser, error)
 	// List returns the size of each file by name. Its error wraps fs.ErrNotExist if the directory
@@ -36,11 +43,13 @@ type Store interface {
 	String() string
 }
 
-// Writer is a file under construction. The caller ends it with one call of Commit or Abort.
+// Writer is a file under construction. The caller ends it with one call of Commit, Stage or Abort.
 type Writer interface {
 	io.Writer
 	// Commit publishes the file durably. Its error wraps fs.ErrExist if the name is taken.
 	Commit(ctx context.Context) error
+	// Stage stores the file for Store.Publish. No other writer may use the same name.
+	Stage(ctx context.Context) (stagingID string, err error)
 	Abort()
 }
 
@@ -81,4 +90,11 @@ func ReadFile(ctx context.Context, store Store, name string) ([]byte, error) {
 	}
 	defer file.Close()
 	return io.ReadAll(file)
+}
+
+func ignoreNotExist(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }

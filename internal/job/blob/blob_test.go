@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
-	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -19,9 +18,14 @@ import (
 	"github.com/telwick/telwick/internal/pb"
 )
 
-func openStore(t *testing.T, location string) blob.Store {
+func openStoreWithoutLock(t *testing.T, location string) blob.Store {
 	store, err := blob.Open(t.Context(), location, 30*time.Second)
 	require.NoError(t, err)
+	return store
+}
+
+func openStore(t *testing.T, location string) blob.Store {
+	store := openStoreWithoutLock(t, location)
 	lock, err := store.Lock()
 	require.NoError(t, err)
 	if lock != nil {
@@ -57,6 +61,38 @@ func TestFileAppearsOnCommit(t *testing.T) {
 	})
 }
 
+func TestStagedFileAppearsOnlyWhenPublished(t *testing.T) {
+	blobtest.RunOnEachStore(t, func(t *testing.T, location string) {
+		store, contents := openStore(t, location), map[string]string{"a": "content", "empty": "", "discarded": "content"}
+		stagingIDs := map[string]string{}
+		for name, content := range contents {
+			writer, err := store.Create(name)
+			require.NoError(t, err)
+			_, err = writer.Write([]byte(content))
+			require.NoError(t, err)
+			stagingIDs[name], err = writer.Stage(t.Context())
+			require.NoError(t, err)
+			_, err = blob.ReadFile(t.Context(), store, name)
+			require.ErrorIs(t, err, fs.ErrNotExist)
+		}
+
+		other := openStoreWithoutLock(t, location)
+		require.NoError(t, other.DiscardStaged(t.Context(), func(name string) bool { return name == "discarded" }))
+		for _, publisher := range []blob.Store{other, store} {
+			for name, stagingID := range stagingIDs {
+				require.NoError(t, publisher.Publish(t.Context(), name, stagingID), name)
+			}
+			require.NoError(t, publisher.DiscardStaged(t.Context(), func(string) bool { return true }))
+			listing, err := store.List(t.Context())
+			require.NoError(t, err)
+			assert.Equal(t, map[string]int64{"a": 7, "empty": 0}, listing)
+			content, err := blob.ReadFile(t.Context(), store, "a")
+			require.NoError(t, err)
+			assert.Equal(t, "content", string(content))
+		}
+	})
+}
+
 func TestOneOfConcurrentWritersCreatesTheFile(t *testing.T) {
 	blobtest.RunOnEachStore(t, func(t *testing.T, location string) {
 		store := openStore(t, location)
@@ -82,23 +118,17 @@ func TestOneOfConcurrentWritersCreatesTheFile(t *testing.T) {
 	})
 }
 
-func TestDirectoryLockExcludesAndRemovesTemporaryFiles(t *testing.T) {
+func TestDirectoryLockExcludes(t *testing.T) {
 	path := t.TempDir()
 	store, err := blob.Open(t.Context(), "file://"+path, time.Second)
 	require.NoError(t, err)
 	lock, err := store.Lock()
 	require.NoError(t, err)
-	writer, err := store.Create("abandoned")
-	require.NoError(t, err)
-	defer writer.Abort()
 	_, err = store.Lock()
 	require.ErrorIs(t, err, blob.ErrLocked)
 
 	require.NoError(t, lock.Close())
 	openStore(t, path)
-	entries, err := os.ReadDir(path)
-	require.NoError(t, err)
-	assert.Empty(t, entries)
 }
 
 func TestStalledDownloadIsRepeated(t *testing.T) {

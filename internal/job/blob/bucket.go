@@ -186,10 +186,7 @@ func (b *bucket) List(ctx context.Context) (map[string]int64, error) {
 
 func (b *bucket) Delete(ctx context.Context, name string) error {
 	_, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: new(b.prefix + name)})
-	if err = b.wrapError(name, err); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return ignoreNotExist(b.wrapError(name, err))
 }
 
 func (b *bucket) Create(name string) (Writer, error) {
@@ -208,17 +205,23 @@ type bucketWriter struct {
 
 func (w *bucketWriter) Commit(ctx context.Context) error {
 	defer w.Close()
-	size, err := w.Seek(0, io.SeekCurrent)
+	body, err := w.getBody()
 	if err != nil {
 		return err
 	}
 	_, err = w.bucket.client.PutObject(ctx, &s3.PutObjectInput{
 		Bucket:      &w.bucket.name,
 		Key:         new(w.bucket.prefix + w.name),
-		Body:        io.NewSectionReader(w.File, 0, size),
+		Body:        body,
 		IfNoneMatch: new("*"),
 	})
 	return w.bucket.wrapError(w.name, err)
+}
+
+// getBody returns the written bytes, in a form that the SDK can rewind and cannot close.
+func (w *bucketWriter) getBody() (io.ReadSeeker, error) {
+	size, err := w.Seek(0, io.SeekCurrent)
+	return io.NewSectionReader(w.File, 0, size), err
 }
 
 func (w *bucketWriter) Abort() { w.Close() }
@@ -240,7 +243,7 @@ func spool(source io.Reader) (*os.File, error) {
 }
 
 func createUnlinkedFile() (*os.File, error) {
-	file, err := os.CreateTemp("", temporaryPattern)
+	file, err := os.CreateTemp("", ".telwick-*.tmp")
 	if err != nil {
 		return nil, err
 	}

@@ -8,12 +8,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 
 	"golang.org/x/sys/unix"
 )
 
-// temporaryPattern matches the files that are not yet committed.
-const temporaryPattern = ".telwick-*.tmp"
+// temporaryName matches a file that is incomplete or staged, and captures its final name.
+var temporaryName = regexp.MustCompile(`^\.([^/]+)\.\d+\.tmp$`)
 
 type directory string
 
@@ -26,12 +27,26 @@ func (d directory) String() string { return string(d) }
 
 func (d directory) getPath(name string) string { return filepath.Join(string(d), name) }
 
-func (d directory) Create(name string) (Writer, error) {
-	file, err := os.CreateTemp(string(d), temporaryPattern)
-	if err != nil {
-		return nil, err
+func (d directory) Create(name string) (Writer, error) { return createWriter(d.getPath(name)) }
+
+func (d directory) Publish(_ context.Context, name, stagingID string) error {
+	if match := temporaryName.FindStringSubmatch(stagingID); match == nil || match[1] != name {
+		return fmt.Errorf("%q is not a staged form of %s", stagingID, d.getPath(name))
 	}
-	return &directoryWriter{File: file, path: d.getPath(name)}, nil
+	if err := ignoreNotExist(os.Rename(d.getPath(stagingID), d.getPath(name))); err != nil {
+		return err
+	}
+	return syncDirectory(string(d))
+}
+
+func (d directory) DiscardStaged(ctx context.Context, isObsolete func(name string) bool) error {
+	entries, err := os.ReadDir(string(d))
+	for _, entry := range entries {
+		if match := temporaryName.FindStringSubmatch(entry.Name()); err == nil && match != nil && isObsolete(match[1]) {
+			err = d.Delete(ctx, entry.Name())
+		}
+	}
+	return err
 }
 
 func (d directory) Open(_ context.Context, name string) (io.ReadSeekCloser, error) {
@@ -57,14 +72,10 @@ func (d directory) List(context.Context) (map[string]int64, error) {
 }
 
 func (d directory) Delete(_ context.Context, name string) error {
-	if err := os.Remove(d.getPath(name)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return ignoreNotExist(os.Remove(d.getPath(name)))
 }
 
-// Lock locks the directory itself, so that no lock file remains in a finished export. It also
-// removes the temporary files of killed processes.
+// Lock locks the directory itself, so that no lock file remains in a finished export.
 func (d directory) Lock() (io.Closer, error) {
 	if err := createDirectory(string(d)); err != nil {
 		return nil, err
@@ -80,16 +91,22 @@ func (d directory) Lock() (io.Closer, error) {
 		}
 		return nil, fmt.Errorf("lock %s: %w", d, err)
 	}
-	names, _ := fs.Glob(os.DirFS(string(d)), temporaryPattern)
-	for _, name := range names {
-		_ = os.Remove(d.getPath(name)) // A remaining temporary file only wastes space.
-	}
 	return file, nil
 }
 
 type directoryWriter struct {
 	*os.File
 	path string
+}
+
+func createWriter(path string) (*directoryWriter, error) {
+	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*.tmp")
+	return &directoryWriter{File: file, path: path}, err
+}
+
+// Stage leaves the temporary name unsynced: the file that records it is in the same directory.
+func (w *directoryWriter) Stage(context.Context) (string, error) {
+	return filepath.Base(w.Name()), errors.Join(w.Sync(), w.Close())
 }
 
 func (w *directoryWriter) Commit(context.Context) error {
@@ -121,7 +138,7 @@ func (w *directoryWriter) publish(assignName func(temporaryPath, path string) er
 
 func (w *directoryWriter) Abort() {
 	w.Close()
-	_ = os.Remove(w.Name()) // The next Lock removes a remaining temporary file.
+	_ = os.Remove(w.Name()) // DiscardStaged removes a remaining temporary file.
 }
 
 // ReplaceFile makes the file at path hold content, atomically and durably. It creates missing
@@ -130,11 +147,10 @@ func ReplaceFile(path string, content []byte) error {
 	if err := createDirectory(filepath.Dir(path)); err != nil {
 		return err
 	}
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	writer, err := createWriter(path)
 	if err != nil {
 		return err
 	}
-	writer := &directoryWriter{File: file, path: path}
 	if _, err := writer.Write(content); err != nil {
 		writer.Abort()
 		return err
