@@ -99,7 +99,7 @@ type Member struct {
 	node Node
 	// versionSignal is closed and replaced when the table's version rises.
 	versionSignal chan struct{}
-	lastDelta     delta
+	deltas        deltaLog
 	// nodeIDs holds the nodes that are not removed, in order. It is replaced, never modified.
 	nodeIDs      []uint64
 	addressHints map[uint64]addressHint

@@ -28,16 +28,7 @@ const (
 	maxWatcherCount = 5 * relayFanout
 	// exportSpacingPerRoute is about twice the time to list and encode a route.
 	exportSpacingPerRoute = 2 * time.Microsecond
-	// maxDeltaRouteCount separates the small updates, which are retained and not spaced, from the large.
-	maxDeltaRouteCount = 4096
 )
-
-// delta is an update that was applied at baseVersion. A child at that version receives it as it is,
-// which takes no pass over the directory.
-type delta struct {
-	baseVersion uint64
-	update      *pb.DirectoryUpdate
-}
 
 // applyUpdate merges an update of this cluster's directory, and passes it on.
 func (m *Member) applyUpdate(update *pb.DirectoryUpdate) {
@@ -52,9 +43,11 @@ func (m *Member) applyUpdate(update *pb.DirectoryUpdate) {
 	m.table.Apply(update)
 
 	m.mu.Lock()
-	m.lastDelta = delta{}
-	if baseVersion > 0 && len(update.Routes) <= maxDeltaRouteCount {
-		m.lastDelta = delta{baseVersion, update}
+	// Most nodes have no children, and need not encode the update.
+	if hasChildren(m.nodeIDs, m.state.Load().NodeId) || m.controller.Load() != nil {
+		m.deltas = m.deltas.add(baseVersion, update)
+	} else {
+		m.deltas = nil
 	}
 	if len(update.Nodes) > 0 {
 		m.refreshNodesLocked(update.Nodes)
@@ -152,10 +145,10 @@ func (m *Member) handleWatch(ctx context.Context, request *pb.DirectoryRequest) 
 	timeout := time.After(watchTimeout)
 	for {
 		m.mu.RLock()
-		versionSignal, last := m.versionSignal, m.lastDelta
+		versionSignal, deltas := m.versionSignal, m.deltas
 		m.mu.RUnlock()
-		if last.baseVersion == request.KnownVersion && last.update.GetVersion() > request.KnownVersion {
-			return last.update, nil
+		if update := deltas.mergeSince(request.KnownVersion); update != nil {
+			return update, nil
 		}
 		if m.table.GetVersion() > request.KnownVersion {
 			return m.exportSince(ctx, request.KnownVersion)
@@ -180,6 +173,11 @@ func listAncestors(nodeIDs []uint64, selfID uint64) (ancestors []uint64) {
 		ancestors = append(ancestors, nodeIDs[index])
 	}
 	return ancestors
+}
+
+func hasChildren(nodeIDs []uint64, selfID uint64) bool {
+	index, _ := slices.BinarySearch(nodeIDs, selfID)
+	return (index+1)*relayFanout < len(nodeIDs)
 }
 
 // listSources returns the nodes to watch that are up, best first: the ancestors, two other nodes at

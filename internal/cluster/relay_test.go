@@ -184,3 +184,15 @@ func TestReportsHoldOnlyChanges(t *testing.T) {
 	assert.Equal(t, 0, countChanges(3, 3, 2, 1016), "follower")
 	assert.Equal(t, 1, countChanges(4, 3, 0, 1016), "no leader")
 }
+
+func TestOnlyRoutingChangesAreUrgent(t *testing.T) {
+	buildReport := func(partitionID, epoch, leaderNodeID uint64, move *pb.Move) *pb.PartitionReport {
+		return &pb.PartitionReport{Route: &pb.Route{Partition: &pb.Descriptor{PartitionId: partitionID, Epoch: epoch, Move: move}, LeaderNodeId: leaderNodeID}}
+	}
+	r := reporter{acknowledged: map[uint64]*pb.PartitionReport{2: buildReport(2, 1, 1, nil)}}
+	assert.False(t, r.isUrgent(buildReport(2, 1, 1, nil)), "new load")
+	assert.False(t, r.isUrgent(buildReport(2, 2, 1, &pb.Move{})), "step of a move")
+	assert.True(t, r.isUrgent(buildReport(2, 3, 1, nil)), "split, or end of a move")
+	assert.True(t, r.isUrgent(buildReport(2, 1, 0, nil)), "no leader")
+	assert.True(t, r.isUrgent(buildReport(3, 1, 1, nil)), "new partition")
+}

@@ -111,7 +111,7 @@ func (m *Member) sendReport(ctx context.Context, r *reporter) error {
 	}
 	// The ticks that prompt reports are MinReportInterval apart, so half of that absorbs their jitter.
 	isDue := time.Since(r.lastTime) > m.scaleInterval(0, controller.ReportIntervalPerNode)-controller.MinReportInterval/2
-	if !isDue && len(changed)+len(report.LostNodeIds) == 0 && m.isReporting.Load() && r.leaderID == m.getSystemLeaderID() {
+	if !isDue && len(report.LostNodeIds) == 0 && !slices.ContainsFunc(changed, r.isUrgent) && m.isReporting.Load() && r.leaderID == m.getSystemLeaderID() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*callTimeout)
@@ -151,6 +151,13 @@ func (r *reporter) findChanges(replicas []*pb.ReplicaReport) (changed []*pb.Part
 		current[partitionID] = report
 	}
 	return changed, current
+}
+
+// isUrgent reports whether report changes where clients send requests, or ends a move. A new load
+// and the intermediate steps of a move wait for the periodic report.
+func (r *reporter) isUrgent(report *pb.PartitionReport) bool {
+	known, route := r.acknowledged[report.Route.GetPartition().GetPartitionId()].GetRoute(), report.Route
+	return known == nil || known.LeaderNodeId != route.LeaderNodeId || known.Partition.GetEpoch() != route.Partition.GetEpoch() && route.Partition.GetMove() == nil
 }
 
 func hasChanged(known *pb.PartitionReport, replica *pb.ReplicaReport) bool {

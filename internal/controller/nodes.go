@@ -13,13 +13,13 @@ import (
 const (
 	// MinReportInterval is the period of each node's report in a small cluster.
 	MinReportInterval = time.Second
-	// ReportIntervalPerNode lengthens it, so that the controller receives at most 500 periodic reports a second.
-	ReportIntervalPerNode = 2 * time.Millisecond
+	// ReportIntervalPerNode lengthens it, so that the controller receives about 250 periodic reports a second.
+	ReportIntervalPerNode = 4 * time.Millisecond
 	// A node is down after minDownTimeout without a report, which lets it time out on a silent
 	// controller and find the new one. In a large cluster, where that takes longer and a false alarm
 	// costs every node a message, downTimeoutPerNode governs.
 	minDownTimeout     = 4 * MinReportInterval
-	downTimeoutPerNode = 5 * ReportIntervalPerNode
+	downTimeoutPerNode = 3 * ReportIntervalPerNode
 )
 
 type nodeState struct {

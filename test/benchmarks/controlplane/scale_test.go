@@ -30,6 +30,8 @@ var (
 	settleDuration = flag.Duration("settle", 10*time.Second, "wait before the first measurement")
 	idleDuration   = flag.Duration("idle", 20*time.Second, "duration of the measurement at idle")
 	basePort       = flag.Int("base-port", 0, "first port; 0 selects free ports")
+	addedCount     = flag.Int("add-nodes", 25, "number of nodes to add after the measurement at idle")
+	maxMoveTime    = flag.Duration("max-move-time", 10*time.Minute, "time after which the measurement of a rebalance or a repair ends unfinished")
 	losesZone      = flag.Bool("lose-zone", true, "finish by killing one zone of three, and waiting for the repair")
 )
 
@@ -58,6 +60,9 @@ func BenchmarkControlPlane(b *testing.B) {
 	c.reportDurations("client-start", c.measureClientStart)
 	c.reportDurations("status", func(int) { c.getStatus() })
 	c.measurePropagation()
+	if *addedCount > 0 {
+		c.measureGrowth()
+	}
 	if *losesZone {
 		c.measureZoneLoss()
 	}
@@ -190,31 +195,4 @@ func waitForSplit(ctx context.Context, pool *wire.Pool, survey *pb.NodeSurvey, p
 		}
 		version = max(version, update.Version)
 	}
-}
-
-// measureZoneLoss kills a zone that does not hold the controller, so that one process is measured throughout.
-func (c *cluster) measureZoneLoss() {
-	require.NoError(c.b, c.Admin.SetSetting(c.b.Context(), "dead-after", "10s"))
-	status := c.getStatus()
-	controller := status.Nodes[status.SystemPartition.Leader-1]
-	lostZone := status.Nodes[int(controller.ID)%len(status.Nodes)].Zone
-	start := time.Now()
-	percentages := c.measureCPU(c.Nodes()[controller.ID-1:controller.ID], func() {
-		for i, node := range c.Nodes() {
-			if status.Nodes[i].Zone == lostZone {
-				require.NoError(c.b, node.Kill())
-			}
-		}
-		for lowestCount := status.PartitionCount + 1; lowestCount > 0; {
-			time.Sleep(5 * time.Second)
-			status = c.getStatus()
-			fmt.Fprintf(os.Stderr, "after %.0f s: %d partitions under-replicated, %d unavailable; controller on node %d\n",
-				time.Since(start).Seconds(), status.UnderReplicatedPartitionCount, status.UnavailablePartitionCount, status.SystemPartition.Leader)
-			lowestCount = min(lowestCount, status.UnderReplicatedPartitionCount)
-			require.Less(c.b, time.Since(start), 10*testcluster.Timeout, "the repair did not finish")
-		}
-	})
-	c.report("zone-repair-s", time.Since(start).Seconds())
-	require.Equal(c.b, controller.ID, status.SystemPartition.Leader, "the controller moved during the measurement")
-	c.report("repair-controller-%core", percentages[0])
 }

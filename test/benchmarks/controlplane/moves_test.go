@@ -1,0 +1,74 @@
+package controlplane
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/telwick/telwick/internal/admin"
+)
+
+// sampleInterval is the period of the status and of the CPU samples while replicas move.
+const sampleInterval = 5 * time.Second
+
+// measureGrowth adds nodes, and waits until each has 90% of the mean number of replicas.
+func (c *cluster) measureGrowth() {
+	var joins errgroup.Group
+	joins.SetLimit(10)
+	c.measureMoves("growth", func() {
+		for range *addedCount {
+			joins.Go(func() error {
+				_, err := c.AddNode(c.b.Context())
+				return err
+			})
+		}
+		require.NoError(c.b, joins.Wait())
+	}, func(status *admin.Status) (missingCount int) {
+		minCount := status.PartitionCount * 3 * 9 / 10 / len(status.Nodes)
+		for _, node := range status.Nodes {
+			missingCount += max(minCount-node.ReplicaCount, 0)
+		}
+		return missingCount
+	})
+}
+
+// measureZoneLoss kills a zone that does not hold the controller, so that one process is measured throughout.
+func (c *cluster) measureZoneLoss() {
+	require.NoError(c.b, c.Admin.SetSetting(c.b.Context(), "dead-after", "10s"))
+	status := c.getStatus()
+	lostZone := status.Nodes[int(status.SystemPartition.Leader)%*nodeCount].Zone
+	c.measureMoves("repair", func() {
+		for _, node := range status.Nodes {
+			if node.Zone == lostZone {
+				require.NoError(c.b, c.Nodes()[slices.Index(c.Endpoints(), node.Address)].Kill())
+			}
+		}
+	}, func(status *admin.Status) int { return status.UnderReplicatedPartitionCount })
+}
+
+// measureMoves calls change, and then samples the controller's CPU until countRemaining returns 0.
+func (c *cluster) measureMoves(name string, change func(), countRemaining func(*admin.Status) int) {
+	controllerID := c.getStatus().SystemPartition.Leader
+	controller, start := c.Nodes()[controllerID-1:controllerID], time.Now()
+	var maxPercentage float64
+	var remainingCount int
+	total := c.measureCPU(controller, func() {
+		change()
+		for isFirst := true; isFirst || remainingCount > 0 && time.Since(start) < *maxMoveTime; isFirst = false {
+			percentage := c.measureCPU(controller, func() { time.Sleep(sampleInterval) })[0]
+			status := c.getStatus()
+			remainingCount, maxPercentage = countRemaining(status), max(maxPercentage, percentage)
+			fmt.Fprintf(os.Stderr, "%s after %.0f s: %d moves remain, %d in progress, %d partitions unavailable; controller at %.1f%% of a core\n",
+				name, time.Since(start).Seconds(), remainingCount, status.MovingPartitionCount, status.UnavailablePartitionCount, percentage)
+			require.Equal(c.b, controllerID, status.SystemPartition.Leader, "the controller moved during the measurement")
+		}
+	})
+	c.report(name+"-s", time.Since(start).Seconds())
+	c.report(name+"-remaining-moves", float64(remainingCount))
+	c.report(name+"-controller-mean-%core", total[0])
+	c.report(name+"-controller-max-%core", maxPercentage)
+}
