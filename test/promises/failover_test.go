@@ -1,0 +1,129 @@
+package promises
+
+import (
+	"context"
+	"crypto/rand"
+	"fmt"
+	mathrand "math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/localcluster"
+	"github.com/telwick/telwick/test/testcluster"
+)
+
+// peakLoad is a closed loop of puts of 1 KB that saturates a cluster.
+type peakLoad struct {
+	cluster *testcluster.Cluster
+
+	mu         sync.Mutex
+	maxLatency time.Duration
+	putCount   int
+}
+
+func startPeakLoad(b *testing.B) *peakLoad {
+	const clientCount, writerCount = 4, 512
+	load := &peakLoad{cluster: testcluster.Start(b, localcluster.Config{NodeCount: 3, ExtraArguments: []string{"--memory", "1GiB"}})}
+	ctx, cancel := context.WithCancel(context.Background())
+	var writers sync.WaitGroup
+	for range clientCount {
+		goClient := load.cluster.NewClient(b, client.Config{})
+		for range writerCount / clientCount {
+			writers.Go(func() { load.writeKeys(ctx, b, goClient) })
+		}
+	}
+	b.Cleanup(func() { cancel(); writers.Wait() })
+	return load
+}
+
+func (l *peakLoad) writeKeys(ctx context.Context, b *testing.B, goClient *client.Client) {
+	value := make([]byte, 1000)
+	_, _ = rand.Read(value[:len(value)/4])
+	for {
+		start := time.Now()
+		if _, err := goClient.Put(ctx, fmt.Appendf(nil, "photo/%d", mathrand.N(200_000)), value); err != nil {
+			if ctx.Err() == nil {
+				b.Errorf("a put failed: %v", err)
+			}
+			return
+		}
+		l.mu.Lock()
+		l.maxLatency, l.putCount = max(l.maxLatency, time.Since(start)), l.putCount+1
+		l.mu.Unlock()
+	}
+}
+
+// measurePuts prints the rate of the puts that end during action, and returns their largest latency.
+func (l *peakLoad) measurePuts(phase string, action func()) time.Duration {
+	l.mu.Lock()
+	l.maxLatency, l.putCount = 0, 0
+	l.mu.Unlock()
+	start := time.Now()
+	action()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	fmt.Printf("%s: %.0f puts/s for %.1f s, slowest %.3f s\n", phase, float64(l.putCount)/time.Since(start).Seconds(), time.Since(start).Seconds(), l.maxLatency.Seconds())
+	return l.maxLatency
+}
+
+// spreadLeaders gives each node a third of the leaderships, as the balancer does more slowly.
+func (l *peakLoad) spreadLeaders(b *testing.B) {
+	testcluster.WaitUntil(b, "the leaders are spread", func() bool {
+		partitions, err := l.cluster.Admin.ListPartitions(b.Context())
+		require.NoError(b, err)
+		isSpread := true
+		for index, partition := range partitions {
+			if nodeID := uint64(1 + index%len(partition.Replicas)); partition.Leader != nodeID {
+				isSpread = false
+				_ = l.cluster.Admin.TransferLeader(b.Context(), partition.ID, nodeID) // The next poll shows the result.
+			}
+		}
+		return isSpread
+	})
+}
+
+// BenchmarkFailover reports the slowest put across the failure of a node that leads a third of the
+// partitions. Every writer soon waits for one of those, so that put spans the whole interruption.
+// Each iteration fails the next node, so "rolling restart" is one. Any failed put fails the benchmark.
+func BenchmarkFailover(b *testing.B) {
+	// observationTime exceeds the targets, so that the node's return cannot help to meet them.
+	const observationTime = 4 * time.Second
+	restartNode := func(node *localcluster.Node) error { return node.Start(context.Background()) }
+	for _, failure := range []struct {
+		name            string
+		cause, end      func(*localcluster.Node) error
+		observationTime time.Duration
+	}{
+		{"SIGKILL", (*localcluster.Node).Kill, restartNode, observationTime},
+		{"SIGSTOP", (*localcluster.Node).Pause, (*localcluster.Node).Resume, observationTime},
+		{"rolling restart", (*localcluster.Node).Terminate, restartNode, 0},
+	} {
+		b.Run(failure.name, func(b *testing.B) {
+			load := startPeakLoad(b)
+			var latencies []time.Duration
+			for b.Loop() {
+				node := load.cluster.Nodes()[len(latencies)%len(load.cluster.Nodes())]
+				if failure.observationTime > 0 {
+					load.spreadLeaders(b)
+					load.measurePuts("before", func() { time.Sleep(2 * time.Second) })
+				}
+				latency := load.measurePuts(failure.name, func() {
+					require.NoError(b, failure.cause(node))
+					time.Sleep(failure.observationTime)
+				})
+				returnLatency := load.measurePuts("return", func() {
+					require.NoError(b, failure.end(node))
+					testcluster.WaitUntilReady(b, node)
+				})
+				latencies = append(latencies, max(latency, returnLatency))
+			}
+			b.ReportMetric(slices.Max(latencies).Seconds(), "max-s")
+			b.ReportMetric(slices.Sorted(slices.Values(latencies))[len(latencies)/2].Seconds(), "median-s")
+		})
+	}
+}

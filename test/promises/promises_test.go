@@ -1,0 +1,140 @@
+package promises
+
+import (
+	"context"
+	"flag"
+	"maps"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/credentials/insecure"
+
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/localcluster"
+	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
+	"github.com/telwick/telwick/test/testcluster"
+)
+
+// roundDuration is how long one cluster of a long run lives, which bounds its history.
+const roundDuration = time.Minute
+
+var duration = flag.Duration("duration", 0, "inject random faults for this long, on a new cluster each minute, instead of each fault once")
+
+func TestMain(m *testing.M) { os.Exit(testcluster.Main(m)) }
+
+func TestPromises(t *testing.T) {
+	totals := map[string]int{}
+	if *duration == 0 {
+		totals = runRound(t, 4, 300*time.Millisecond, slices.Values(faults))
+	}
+	for start := time.Now(); time.Since(start) < *duration; {
+		t.Run("round", func(t *testing.T) {
+			deadline := time.Now().Add(min(roundDuration, *duration))
+			counts := runRound(t, pickRandom(3, 4, 4, 5, 6), pickRandom(300*time.Millisecond, 3*time.Second), func(yield func(fault) bool) {
+				for time.Now().Before(deadline) && yield(pickRandom(faults...)) {
+					time.Sleep(rand.N(time.Second))
+				}
+			})
+			for name, count := range counts {
+				totals[name] += count
+			}
+		})
+	}
+	for _, name := range slices.Sorted(maps.Keys(totals)) {
+		t.Logf("%10d %s", totals[name], name)
+	}
+	for _, name := range []string{"go", "http", "grpc"} {
+		for _, call := range []string{"get ok", "write ok", "conditional write ok", "conditional write condition_failed", "page ok"} {
+			assert.Positive(t, totals[name+" "+call], "%s %s", name, call)
+		}
+	}
+	assert.Positive(t, totals["splits"]+totals["moves"], "splits and moves")
+}
+
+// runRound checks one cluster under schedule, and returns the counts of what happened.
+func runRound(t *testing.T, nodeCount int, maxFaultDuration time.Duration, schedule func(func(fault) bool)) map[string]int {
+	cluster := testcluster.Start(t, localcluster.Config{NodeCount: nodeCount, PartitionCount: 4, ExtraArguments: []string{"--memory", "128MiB"}})
+	t.Cleanup(func() { saveLogs(t, cluster) })
+	require.NoError(t, cluster.Admin.SetSetting(t.Context(), "balancer", pickRandom("on", "off")))
+	require.NoError(t, cluster.Admin.SetSetting(t.Context(), "dead-after", pickRandom("1s", "5m")))
+	w := newWorkload(t, cluster)
+	for keys := range slices.Chunk(w.keys, 2000) {
+		require.Equal(t, outcomeOK, w.writeBatch(t.Context(), goStore{cluster.Client}, keys, 0))
+	}
+	t.Logf("%d nodes; the clock starts at %s", nodeCount, w.origin.Format(time.RFC3339Nano))
+	// A cluster that does not recover ends the test, and its history is still checked.
+	defer func() {
+		for _, violation := range w.checkKeys() {
+			t.Error(violation)
+		}
+	}()
+
+	ctx, cancel := context.WithCancel(t.Context())
+	var changes sync.WaitGroup
+	changes.Go(func() { changePartitions(ctx, cluster.Admin, w.history) })
+	stopLoad := w.startLoad()
+	stopAll := func() { cancel(); changes.Wait(); stopLoad() }
+	defer stopAll()
+	i := &injector{t: t, cluster: cluster, maxFaultDuration: maxFaultDuration, images: map[*localcluster.Node][]string{}}
+	for f := range schedule {
+		t.Logf("%s: %s", w.readClock(), f.name)
+		i.injectFault(f)
+		w.addCount("fault: "+f.name, 1)
+	}
+	stopAll()
+
+	ctx, cancel = context.WithTimeout(t.Context(), testcluster.Timeout)
+	defer cancel()
+	require.True(t, w.scanInOrder(ctx, scanOptions{segmentCount: 1}), "the final scan finishes")
+	report, err := cluster.Admin.CheckCluster(t.Context(), nil)
+	require.NoError(t, err)
+	assert.Empty(t, report.Differences)
+	return w.copyCounts()
+}
+
+func newWorkload(t *testing.T, cluster *testcluster.Cluster) *workload {
+	w := &workload{history: newHistory(listKeyNames()), stores: make([][]store, 3)}
+	for _, index := range rand.Perm(len(w.keys))[:len(w.keys)/mutableKeyStride] {
+		w.mutableKeys = append(w.mutableKeys, w.keys[index])
+	}
+	var err error
+	w.clusterID, err = cluster.Client.GetClusterID(t.Context())
+	require.NoError(t, err)
+	httpClient := &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: pointWorkerCount}}
+	t.Cleanup(httpClient.CloseIdleConnections)
+	for _, node := range cluster.Nodes() {
+		goClient := cluster.NewClient(t, client.Config{Endpoints: []string{node.Address}})
+		connection, err := grpc.NewClient(node.Address, grpc.WithTransportCredentials(insecure.NewCredentials()),
+			grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: errorDelay, MaxDelay: errorDelay}, MinConnectTimeout: callTimeout}))
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = connection.Close() })
+		w.goClients = append(w.goClients, goClient)
+		for index, s := range []store{goStore{goClient}, httpStore{httpClient, node.HTTPAddress}, grpcStore{telwickv1.NewKeyValueClient(connection)}} {
+			w.stores[index] = append(w.stores[index], s)
+		}
+	}
+	return w
+}
+
+// saveLogs keeps the whole log of each node of a failed round.
+func saveLogs(t *testing.T, cluster *testcluster.Cluster) {
+	if !t.Failed() {
+		return
+	}
+	directory, err := os.MkdirTemp("", "telwick-promises-")
+	require.NoError(t, err)
+	for _, node := range cluster.Nodes() {
+		require.NoError(t, os.Rename(node.LogPath, filepath.Join(directory, filepath.Base(node.LogPath))))
+	}
+	t.Logf("the logs of the nodes are in %s", directory)
+}
