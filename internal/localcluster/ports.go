@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"sync"
 	"sync/atomic"
 )
 
@@ -22,10 +23,27 @@ var nextPortIndex atomic.Int64
 
 func init() { nextPortIndex.Store(rand.Int64N(freePortCount)) }
 
-// FindFreeAddress returns a loopback address on which nothing listens.
+// reservations keeps the sockets of reservePort open. Its keys are *net.UDPConn.
+var reservations sync.Map
+
+// reservePort binds the UDP port with the number port until this process ends, so that no other
+// process chooses the TCP port while its node is stopped.
+func reservePort(port int) bool {
+	socket, err := net.ListenUDP("udp", &net.UDPAddr{IP: net.IPv4(127, 0, 0, 1), Port: port})
+	if err == nil {
+		reservations.Store(socket, nil)
+	}
+	return err == nil
+}
+
+// FindFreeAddress returns a loopback address on which nothing listens, and that no other call returns.
 func FindFreeAddress() (string, error) {
 	for range freePortCount {
-		if address, err := probePort(firstFreePort + int(nextPortIndex.Add(1)%freePortCount)); err == nil {
+		port := firstFreePort + int(nextPortIndex.Add(1)%freePortCount)
+		if !reservePort(port) {
+			continue
+		}
+		if address, err := probePort(port); err == nil {
 			return address, nil
 		}
 	}
