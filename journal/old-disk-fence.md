@@ -44,8 +44,35 @@ Details that each closed a hole:
 ## What the fence made unnecessary
 
 A replica that lost its state is now always safe, so there are no uninitialized replicas. A message
-never creates a replica. A damaged replica is rebuilt under its own ID. Tombstones seemed unnecessary
-too, until the simulation lost a write without them: see `simulation.md`.
+never creates a replica. A damaged replica is rebuilt under its own ID.
+
+Tombstones seemed unnecessary too, and that was wrong: the simulation lost a write without them (see
+`simulation.md`). A removed replica leaves a tombstone with its ID, and a snapshot for that ID is refused.
+
+## A lost voter may have been the only witness
+
+Of the old voters {1, 2, 3}, node 2 is cut off and replaced by 4. Later 1 is lost and replaced by 5, and the
+partition is healthy again. Then 3 starts on a disk from before all this, and reaches 2. It skips 1, and
+2 confirms the old descriptor. `TestOldDiskAndOutdatedReplicaDoNotReviveOldVoters` then read a stale value.
+
+This lies inside the promise, because only one disk is bad at a time. It also needed no lasting network
+fault. The news of the loss could simply arrive before the new descriptor, in three ways:
+
+- Gossip carried lost nodes and no directory.
+- A directory update made its losses durable at once, and its routes up to 1.5 s later.
+- The fence consulted the directory on a timer, and not before it accepted its answers.
+
+| Option | Outcome |
+| --- | --- |
+| Never skip a lost voter | An empty disk and one restart would stop a partition for good |
+| A read barrier on the system partition first | Puts the controller on the data path, and its own partition has the same problem |
+| Store the informer's directory version with the loss, and wait for that version | After a crash of all nodes, perhaps no copy has that version, and the system partition cannot start |
+| **A loss is accepted only with a directory as new as the informer's** | Chosen. A gossip response brings the missing changes, the directory is saved before the loss, and the fence reads it last |
+
+It costs each node one directory save for each loss. What remains is an informer whose own directory
+predates the move, such as node 2 after an operator has sent it `declare-lost`. Nodes 2 and 3 then have
+the same evidence as in a cluster where no move happened, in which they must continue. No rule can
+tell the two apart, so `docs/guarantees.md` states it as a limit.
 
 ## Availability that is not won back
 

@@ -57,9 +57,8 @@ both old peers lost, there was nobody to ask and the fence lifted at once. It no
 a descriptor in which the voters that are not lost form a quorum, from the directory or from any newer
 replica that contacts it.
 
-What remains: one old peer is lost, and the other never learned of any later change, has no newer
-directory, and still holds its outdated replica. The restored replica then trusts that one. It takes two
-disk losses and a replica that stayed cut off through the repair of the first.
+A third way remained: one old peer is lost, and the other never learned of any later change and still
+holds its outdated replica. `old-disk-fence.md` has its fix, and the limit of that fix.
 
 ## Result
 

@@ -16,6 +16,10 @@ import (
 
 // Losses and new addresses normally spread through the directory. The system partition's own
 // quorum can depend on them, so they also spread from node to node until the directory has them.
+//
+// A node never knows of a loss without a directory as new as its informer's. The fence of a
+// restarted replica does not wait for a lost voter, which may be the only voter of an outdated
+// descriptor that knew its successor.
 
 const (
 	// All nodes together start at most 200 exchanges a second, half of them with the --join nodes.
@@ -71,12 +75,13 @@ func (m *Member) listHintedNodeIDs() []uint64 {
 	return slices.Collect(maps.Keys(m.addressHints))
 }
 
-// markLost records losses, durably if the disk permits: a loss stays true either way.
+// markLost records losses after the directory, durably if the disk permits: a loss stays true either way.
 func (m *Member) markLost(nodeIDs []uint64) {
 	nodeIDs = slices.DeleteFunc(slices.Clone(nodeIDs), m.IsLost)
 	if len(nodeIDs) == 0 {
 		return
 	}
+	m.saveDirectory()
 	defer m.lockState()()
 	state := proto.CloneOf(m.state.Load())
 	state.LostNodeIds = append(state.LostNodeIds, nodeIDs...)
@@ -179,16 +184,22 @@ func (m *Member) exchangeGossip(ctx context.Context, target wire.Target) (*pb.Go
 	return response, m.acceptGossip(response)
 }
 
-func (m *Member) handleGossip(_ context.Context, request *pb.Gossip) (*pb.Gossip, error) {
+func (m *Member) handleGossip(ctx context.Context, request *pb.Gossip) (response *pb.Gossip, err error) {
 	if err := m.acceptGossip(request); err != nil {
 		return nil, err
 	}
-	return m.buildGossip(), nil
+	response = m.buildGossip()
+	isUnknownToCaller := func(nodeID uint64) bool { return !slices.Contains(request.LostNodeIds, nodeID) }
+	if response.DirectoryVersion > request.DirectoryVersion && slices.ContainsFunc(response.LostNodeIds, isUnknownToCaller) {
+		response.Directory, err = m.exportSince(ctx, request.DirectoryVersion)
+	}
+	return response, err
 }
 
 func (m *Member) buildGossip() *pb.Gossip {
 	state := m.state.Load()
 	gossip := &pb.Gossip{ClusterId: state.ClusterId, NodeId: state.NodeId, Address: m.config.Address, LostNodeIds: state.LostNodeIds}
+	gossip.DirectoryVersion = m.table.GetVersion()
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	for _, hint := range m.addressHints {
@@ -206,6 +217,11 @@ func (m *Member) acceptGossip(gossip *pb.Gossip) error {
 		return pb.NewLostError(gossip.NodeId)
 	}
 	m.learnAddress(gossip.NodeId, gossip.Address)
-	m.markLost(gossip.LostNodeIds)
+	if gossip.Directory != nil {
+		m.applyUpdate(gossip.Directory)
+	}
+	if m.table.GetVersion() >= gossip.DirectoryVersion {
+		m.markLost(gossip.LostNodeIds)
+	}
 	return nil
 }

@@ -70,8 +70,8 @@ type Member struct {
 	router *routing.Router
 	server *wire.Server
 
-	// state is replaced, never modified. stateLock is held from reading it to storing its successor;
-	// it is a channel because the holder waits for the disk.
+	// state is replaced, never modified. stateLock is held from reading it to storing its successor,
+	// and while the directory is saved; it is a channel because the holder waits for the disk.
 	state     atomic.Pointer[pb.MemberState]
 	stateLock chan struct{}
 	// reservationDeadline is when a coordinator's reservation expires. stateLock guards it.
@@ -196,6 +196,9 @@ func (m *Member) IsLost(nodeID uint64) bool {
 func (m *Member) FindRoutes(interval position.Interval) []*pb.Route {
 	return m.table.FindRoutes(interval)
 }
+
+// GetRoute returns the newest known route of a partition, or nil.
+func (m *Member) GetRoute(partitionID uint64) *pb.Route { return m.table.GetRoute(partitionID) }
 
 // GetSplitSize returns the setting split-size.
 func (m *Member) GetSplitSize() int64 { return setting.SplitSize.Get(m.table) }

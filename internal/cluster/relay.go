@@ -38,9 +38,9 @@ func (m *Member) applyUpdate(update *pb.DirectoryUpdate) {
 			lostNodeIDs = append(lostNodeIDs, record.Id)
 		}
 	}
-	m.markLost(lostNodeIDs)
 	systemLeaderID, baseVersion := m.getSystemLeaderID(), m.table.GetVersion()
 	m.table.Apply(update)
+	m.markLost(lostNodeIDs)
 
 	m.mu.Lock()
 	// Most nodes have no children, and need not encode the update.

@@ -152,6 +152,25 @@ func TestLossSpreadsWithoutTheController(t *testing.T) {
 	})
 }
 
+func TestLossIsNeverKnownWithoutTheDirectoryOfItsInformer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		members := startMembers(t, 5)
+		informer, outdated := members[1], members[2]
+		members[0].host.Kill()
+		version := informer.table.GetVersion() + 1
+		informer.table.Apply(&pb.DirectoryUpdate{ClusterId: "test", Version: version}) // No watcher is woken.
+		informer.announceLosses(t.Context(), []uint64{5})
+		for deadline := time.Now().Add(time.Minute); !outdated.IsLost(5); time.Sleep(time.Millisecond) {
+			require.True(t, time.Now().Before(deadline), "node 3 learns of the loss")
+		}
+		assert.Equal(t, version, outdated.table.GetVersion())
+		restarted, err := Open(outdated.config)
+		require.NoError(t, err)
+		assert.True(t, restarted.IsLost(5))
+		assert.Equal(t, version, restarted.table.GetVersion())
+	})
+}
+
 func TestRelayTreeIsShallowAndNarrow(t *testing.T) {
 	var nodeIDs []uint64
 	for index := range uint64(1000) {

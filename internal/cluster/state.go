@@ -87,6 +87,7 @@ func (m *Member) loadDirectory() error {
 
 // saveDirectory returns the number of routes. A failure costs only a longer catch-up after a restart.
 func (m *Member) saveDirectory() int {
+	defer m.lockState()()
 	update := m.table.Export()
 	if err := m.writeFile(directoryFileName, update); err != nil {
 		m.logger.Warn("cannot save the directory", "error", err)

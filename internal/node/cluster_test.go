@@ -28,15 +28,17 @@ import (
 // firstPartitionID is the partition that a test cluster starts with, on nodes 1, 2 and 3.
 const firstPartitionID = 2
 
-// testCluster runs nodes on virtual time, without a controller or a directory.
+// testCluster runs nodes on virtual time, without a controller.
 type testCluster struct {
 	t         *testing.T
 	network   *simnet.Network
 	nodes     map[uint64]*testNode
 	pool      *wire.Pool
 	lostNodes sync.Map
-	splitSize atomic.Int64
-	sequence  atomic.Uint64
+	// directoryRoute is the only route in the directory, or nil.
+	directoryRoute atomic.Pointer[pb.Route]
+	splitSize      atomic.Int64
+	sequence       atomic.Uint64
 }
 
 type testNode struct {
@@ -81,6 +83,7 @@ func (c *testCluster) IsLost(nodeID uint64) bool {
 }
 
 func (c *testCluster) FindRoutes(position.Interval) []*pb.Route { return nil }
+func (c *testCluster) GetRoute(uint64) *pb.Route                { return c.directoryRoute.Load() }
 func (c *testCluster) GetSplitSize() int64                      { return c.splitSize.Load() }
 func (c *testCluster) IsBalancerOn() bool                       { return true }
 func (c *testCluster) GetCheckInterval() time.Duration          { return 10 * time.Minute }

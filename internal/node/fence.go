@@ -104,6 +104,11 @@ func (g *group) advanceFence() {
 	if len(g.listAwaitedNodes()) > 0 || !g.hasSurvivingQuorum() {
 		return
 	}
+	// A lost voter may have known a newer descriptor. The directory is updated before a loss is known.
+	answered := g.fence.descriptor
+	if g.consultDirectory(); g.isStopped || g.fence.descriptor != answered {
+		return
+	}
 	term, floor := uint64(0), entryID{}
 	for _, voter := range g.listOtherVoters() {
 		answer := g.fence.answers[voter.ReplicaId]

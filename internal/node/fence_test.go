@@ -108,6 +108,69 @@ func TestOldDiskWithReplacedPeersRefusesToServe(t *testing.T) {
 	}
 }
 
+// The old disk names a voter that is lost, and one that was cut off before it was replaced. That one
+// confirms the old descriptor, and only the directory contradicts it.
+func TestOldDiskAndOutdatedReplicaDoNotReviveOldVoters(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, c *testCluster) {
+		const lostID, outdatedID, restoredID = 1, 2, 3
+		c.write(c.newPut("key", "old"))
+		time.Sleep(time.Second)
+		oldDisk := c.copyDisk(restoredID)
+		c.isolateNode(outdatedID)
+		time.Sleep(5 * time.Second)
+		c.startMove(firstPartitionID, 4, outdatedID)
+		c.waitForMove(firstPartitionID)
+		c.crashNode(lostID)
+		c.lostNodes.Store(uint64(lostID), true)
+		c.startMove(firstPartitionID, 5, lostID)
+		c.waitForMove(firstPartitionID)
+		c.write(c.newPut("key", "new"))
+		route := c.waitForLeader(firstPartitionID)
+
+		c.crashNode(restoredID)
+		c.network.ResetConnections(formatHost(outdatedID))
+		c.network.Heal()
+		c.isolateNode(4)
+		c.isolateNode(5)
+		c.nodes[restoredID].disk = oldDisk
+		c.startNode(restoredID)
+		c.directoryRoute.Store(route)
+		c.requireNoService("key", restoredID)
+
+		c.network.Heal()
+		require.Equal(t, "new", c.getValue(restoredID, "key"))
+	})
+}
+
+func TestNodeIsNotReadyWhileAVoterIsRecoveringOrMissing(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		requireReadyOnlyAfterHealing := func(nodeID uint64) {
+			for range 100 {
+				require.False(t, c.nodes[nodeID].IsReady(), "node %d", nodeID)
+				time.Sleep(tickInterval)
+			}
+			c.network.Heal()
+			c.waitUntil("the node is ready", c.nodes[nodeID].IsReady)
+			require.NotNil(t, c.getReport(nodeID, firstPartitionID))
+			require.False(t, c.getReport(nodeID, firstPartitionID).IsRecovering)
+		}
+		c.crashNode(2)
+		c.isolateNode(2)
+		c.startNode(2)
+		requireReadyOnlyAfterHealing(2)
+
+		diskWithoutReplica := c.copyDisk(4)
+		c.startMove(firstPartitionID, 4, 1)
+		c.waitForMove(firstPartitionID)
+		c.crashNode(4)
+		c.isolateNode(4)
+		c.nodes[4].disk = diskWithoutReplica
+		c.startNode(4)
+		c.nodes[4].ObserveDescriptors([]*pb.Descriptor{c.waitForLeader(firstPartitionID).Partition})
+		requireReadyOnlyAfterHealing(4)
+	})
+}
+
 func TestOldDiskCatchesUpUnderTheSameLeader(t *testing.T) {
 	runCluster(t, 3, func(_ *testing.T, c *testCluster) {
 		keys := c.putKeys("first", 5)

@@ -35,6 +35,8 @@ type Cluster interface {
 	IsLost(nodeID uint64) bool
 	// FindRoutes returns the directory's routes for the data partitions that overlap interval.
 	FindRoutes(interval position.Interval) []*pb.Route
+	// GetRoute returns the directory's route of a partition, or nil.
+	GetRoute(partitionID uint64) *pb.Route
 	GetSplitSize() int64
 	IsBalancerOn() bool
 	// GetCheckInterval returns the period of each partition's background replica comparison.

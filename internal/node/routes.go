@@ -153,6 +153,6 @@ func (g *group) consultDirectory() {
 
 // listKnownRoutes returns the routes that this node has for the partition of descriptor.
 func (n *Node) listKnownRoutes(descriptor *pb.Descriptor) []*pb.Route {
-	routes := append(n.findRoutesAt(descriptor.Interval().Start), n.routes.GetRoute(descriptor.PartitionId))
+	routes := append(n.findRoutesAt(descriptor.Interval().Start), n.routes.GetRoute(descriptor.PartitionId), n.config.Cluster.GetRoute(descriptor.PartitionId))
 	return slices.DeleteFunc(routes, func(route *pb.Route) bool { return route.GetPartition().GetPartitionId() != descriptor.PartitionId })
 }

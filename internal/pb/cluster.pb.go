@@ -655,7 +655,11 @@ type Gossip struct {
 	Address     string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	LostNodeIds []uint64               `protobuf:"varint,4,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	// Addresses at which the sender has met nodes, and that its directory lacks.
-	NewAddresses  []string `protobuf:"bytes,5,rep,name=new_addresses,json=newAddresses,proto3" json:"new_addresses,omitempty"`
+	NewAddresses []string `protobuf:"bytes,5,rep,name=new_addresses,json=newAddresses,proto3" json:"new_addresses,omitempty"`
+	// A recipient with an older directory ignores lost_node_ids.
+	DirectoryVersion uint64 `protobuf:"varint,6,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	// In a response, the changes that the caller needs in order to accept lost_node_ids.
+	Directory     *DirectoryUpdate `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -721,6 +725,20 @@ func (x *Gossip) GetLostNodeIds() []uint64 {
 func (x *Gossip) GetNewAddresses() []string {
 	if x != nil {
 		return x.NewAddresses
+	}
+	return nil
+}
+
+func (x *Gossip) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
+}
+
+func (x *Gossip) GetDirectory() *DirectoryUpdate {
+	if x != nil {
+		return x.Directory
 	}
 	return nil
 }
@@ -1291,14 +1309,16 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\vreservation\x18\x04 \x01(\v2\x1d.telwick.internal.ReservationR\vreservation\x126\n" +
 	"\bfounding\x18\x05 \x01(\v2\x1a.telwick.internal.FoundingR\bfounding\x12'\n" +
 	"\x0fneeds_bootstrap\x18\x06 \x01(\bR\x0eneedsBootstrap\x12\"\n" +
-	"\rlost_node_ids\x18\a \x03(\x04R\vlostNodeIds\"\xa3\x01\n" +
+	"\rlost_node_ids\x18\a \x03(\x04R\vlostNodeIds\"\x91\x02\n" +
 	"\x06Gossip\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\"\n" +
 	"\rlost_node_ids\x18\x04 \x03(\x04R\vlostNodeIds\x12#\n" +
-	"\rnew_addresses\x18\x05 \x03(\tR\fnewAddresses\"&\n" +
+	"\rnew_addresses\x18\x05 \x03(\tR\fnewAddresses\x12+\n" +
+	"\x11directory_version\x18\x06 \x01(\x04R\x10directoryVersion\x12?\n" +
+	"\tdirectory\x18\a \x01(\v2!.telwick.internal.DirectoryUpdateR\tdirectory\"&\n" +
 	"\vNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\":\n" +
 	"\x0eSettingRequest\x12\x12\n" +
@@ -1392,18 +1412,19 @@ var file_internal_pb_cluster_proto_depIdxs = []int32{
 	3,  // 7: telwick.internal.JoinResponse.directory:type_name -> telwick.internal.DirectoryUpdate
 	5,  // 8: telwick.internal.MemberState.reservation:type_name -> telwick.internal.Reservation
 	6,  // 9: telwick.internal.MemberState.founding:type_name -> telwick.internal.Founding
-	1,  // 10: telwick.internal.NodeReport.node:type_name -> telwick.internal.NodeRecord
-	13, // 11: telwick.internal.NodeReport.partitions:type_name -> telwick.internal.PartitionReport
-	19, // 12: telwick.internal.PartitionReport.route:type_name -> telwick.internal.Route
-	14, // 13: telwick.internal.PartitionReport.load:type_name -> telwick.internal.PartitionLoad
-	19, // 14: telwick.internal.ReportResponse.system_route:type_name -> telwick.internal.Route
-	1,  // 15: telwick.internal.NodeSurvey.node:type_name -> telwick.internal.NodeRecord
-	20, // 16: telwick.internal.NodeSurvey.replicas:type_name -> telwick.internal.ReplicaReport
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	3,  // 10: telwick.internal.Gossip.directory:type_name -> telwick.internal.DirectoryUpdate
+	1,  // 11: telwick.internal.NodeReport.node:type_name -> telwick.internal.NodeRecord
+	13, // 12: telwick.internal.NodeReport.partitions:type_name -> telwick.internal.PartitionReport
+	19, // 13: telwick.internal.PartitionReport.route:type_name -> telwick.internal.Route
+	14, // 14: telwick.internal.PartitionReport.load:type_name -> telwick.internal.PartitionLoad
+	19, // 15: telwick.internal.ReportResponse.system_route:type_name -> telwick.internal.Route
+	1,  // 16: telwick.internal.NodeSurvey.node:type_name -> telwick.internal.NodeRecord
+	20, // 17: telwick.internal.NodeSurvey.replicas:type_name -> telwick.internal.ReplicaReport
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_cluster_proto_init() }
