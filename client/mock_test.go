@@ -187,9 +187,13 @@ func (m *mockCluster) applyWrite(nodeID uint64, request *pb.WriteRequest) (*pb.W
 	if err := request.Validate(); err != nil {
 		return nil, err
 	}
+	mutations, err := m.listMutations(nodeID, request)
+	if err != nil {
+		return nil, err
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	for _, mutation := range request.Mutations {
+	for _, mutation := range mutations {
 		if err := m.checkOwner(nodeID, request.PartitionId, position.OfKey(mutation.Key)); err != nil {
 			return nil, err
 		}
@@ -204,7 +208,7 @@ func (m *mockCluster) applyWrite(nodeID uint64, request *pb.WriteRequest) (*pb.W
 	response := &pb.WriteResponse{BaseVersion: m.lastVersion + 1}
 	m.lastVersion += limits.MaxBatchMutations
 	m.responses[request.PartitionId][requestID], m.sorted = response, nil
-	for _, mutation := range request.Mutations {
+	for _, mutation := range mutations {
 		p := position.OfKey(mutation.Key)
 		if mutation.Condition != pb.Condition_CONDITION_NONE && m.records[p].Version != mutation.ExpectedVersion {
 			response.FailedOrdinals = append(response.FailedOrdinals, mutation.Ordinal)
@@ -217,6 +221,33 @@ func (m *mockCluster) applyWrite(nodeID uint64, request *pb.WriteRequest) (*pb.W
 		}
 	}
 	return response, nil
+}
+
+// listMutations returns the mutations of request, or those that its run stands for.
+func (m *mockCluster) listMutations(nodeID uint64, request *pb.WriteRequest) (mutations []*pb.Mutation, err error) {
+	run := request.Run
+	if run == nil {
+		return request.Mutations, nil
+	}
+	if err := m.checkOwner(nodeID, request.PartitionId, run.Interval().Start); err != nil {
+		return nil, err
+	}
+	if m.routes.Locate(run.Interval().Start).Partition.Interval().End.Less(run.Interval().End) {
+		return nil, &pb.Error{Code: pb.Code_CODE_NOT_OWNER, Message: "not the owner", Routes: m.routes.FindRoutes(run.Interval())}
+	}
+	var decoder page.BlockDecoder
+	if err := decoder.CheckRun(run.Blocks, run.Interval(), int(run.RecordCount)); err != nil {
+		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "%v", err)
+	}
+	err = decoder.VisitRecords(run.Blocks, func(row *page.Row) error {
+		mutation := &pb.Mutation{Key: bytes.Clone(row.Key), Value: bytes.Clone(row.Value), Ordinal: uint32(len(mutations))}
+		if run.IfAbsent {
+			mutation.Condition = pb.Condition_CONDITION_ABSENT
+		}
+		mutations = append(mutations, mutation)
+		return nil
+	})
+	return mutations, err
 }
 
 func (m *mockCluster) getAppliedCount(key []byte) int {

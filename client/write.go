@@ -78,15 +78,36 @@ func (c *Client) sendWrites(ctx context.Context, operations []*operation, state 
 // sendWritePart sends the operations of request id that one partition owns. After a split, both
 // halves inherit the deduplication table, so the parts keep id and their ordinals.
 func (c *Client) sendWritePart(ctx context.Context, id requestID, operations []*operation, state retryState) {
+	request := &pb.WriteRequest{Mutations: make([]*pb.Mutation, len(operations))}
+	for i, o := range operations {
+		request.Mutations[i] = &o.mutation
+	}
+	response, err := c.sendWriteRequest(ctx, request, &id, &state, func() (*pb.Route, error) { return c.locateOperations(operations) })
+	switch {
+	case err == nil:
+		recordWriteResults(operations, response)
+	case errors.Is(err, errDivided):
+		c.sendDivided(operations, state, func(part []*operation, state retryState) { c.sendWritePart(ctx, id, part, state) })
+	default:
+		failOperations(operations, err)
+	}
+}
+
+// sendWriteRequest sends request under id, which it replaces if that has expired without effect.
+// It returns errDivided if locate does.
+func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest, id *requestID, state *retryState, locate func() (*pb.Route, error)) (*pb.WriteResponse, error) {
 	for renewalCount := 0; ; renewalCount++ {
-		response, err := c.exchangeWrites(ctx, id, operations, &state)
-		if err == nil {
-			recordWriteResults(operations, response)
-			return
+		request.ClientId, request.Sequence, request.IssuedAt = c.id, id.sequence, id.issuedAtMs
+		e := exchange[*pb.WriteResponse]{
+			client: c, kind: kindWrite, state: state, locate: locate,
+			send: func(partitionID uint64, target wire.Target, done func(*pb.WriteResponse, error)) {
+				request.PartitionId = partitionID
+				wire.MethodWrite.Start(c.calls, target, request, c.getAttemptTimeout(), done)
+			},
 		}
-		if errors.Is(err, errDivided) {
-			c.sendDivided(operations, state, func(part []*operation, state retryState) { c.sendWritePart(ctx, id, part, state) })
-			return
+		response, err := e.run(ctx)
+		if err == nil || errors.Is(err, errDivided) {
+			return response, err
 		}
 		isExpired := pb.HasCode(err, pb.Code_CODE_REQUEST_EXPIRED)
 		if isExpired {
@@ -95,30 +116,13 @@ func (c *Client) sendWritePart(ctx context.Context, id requestID, operations []*
 		}
 		// Under a new ID, the write would take effect again if an earlier attempt already has.
 		if state.mayHaveEffect {
-			err = newOutcomeUnknownError(err)
-		} else if isExpired && renewalCount < maxRenewals {
-			id = c.newRequestID()
-			continue
+			return nil, newOutcomeUnknownError(err)
 		}
-		failOperations(operations, err)
-		return
+		if !isExpired || renewalCount == maxRenewals {
+			return nil, err
+		}
+		*id = c.newRequestID()
 	}
-}
-
-func (c *Client) exchangeWrites(ctx context.Context, id requestID, operations []*operation, state *retryState) (*pb.WriteResponse, error) {
-	request := &pb.WriteRequest{ClientId: c.id, Sequence: id.sequence, IssuedAt: id.issuedAtMs, Mutations: make([]*pb.Mutation, len(operations))}
-	for i, o := range operations {
-		request.Mutations[i] = &o.mutation
-	}
-	e := exchange[*pb.WriteResponse]{
-		client: c, kind: kindWrite, state: state,
-		locate: func() (*pb.Route, error) { return c.locateOperations(operations) },
-		send: func(partitionID uint64, target wire.Target, done func(*pb.WriteResponse, error)) {
-			request.PartitionId = partitionID
-			wire.MethodWrite.Start(c.calls, target, request, c.getAttemptTimeout(), done)
-		},
-	}
-	return e.run(ctx)
 }
 
 func recordWriteResults(operations []*operation, response *pb.WriteResponse) {

@@ -59,4 +59,4 @@ Restore misses its target of 2 by a factor of five. The tool uses 7 µs of CPU a
 the three replicas 27 to 30 µs, spread over the Raft log, the memtable, flushes, compactions, size
 estimates and the rewrite into blocks. Two workers were as fast as eight, so the tool is not the limit.
 Reaching the target needs a path that replicates the export's blocks and installs them as block files,
-with new versions, and not as single writes. That is not built.
+with new versions, and not as single writes. `bulk-load.md` describes that path, which came later.

@@ -7,6 +7,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/position"
 )
 
 // batch collects mutations, and owns their bytes.
@@ -75,6 +76,20 @@ func (w *batchWriter) write(ctx context.Context, mutations []client.Mutation) er
 	}
 	w.written.Add(int64(len(mutations) - deleteCount - result.SkippedCount))
 	w.deleted.Add(int64(deleteCount))
+	w.skipped.Add(int64(result.SkippedCount))
+	return nil
+}
+
+// writeRun writes run, whose records are in interval and within the burst of the rate limit.
+func (w *batchWriter) writeRun(ctx context.Context, run *client.Run, interval position.Interval, options ...client.WriteOption) error {
+	if err := w.limiter.WaitN(ctx, run.RecordCount()); err != nil {
+		return err
+	}
+	result, err := w.cluster.PutRun(ctx, run, interval, options...)
+	if err != nil {
+		return err
+	}
+	w.written.Add(int64(run.RecordCount() - result.SkippedCount))
 	w.skipped.Add(int64(result.SkippedCount))
 	return nil
 }

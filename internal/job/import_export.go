@@ -14,9 +14,6 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// restoreBatchSize fills two write requests to one partition.
-const restoreBatchSize = 512 << 10
-
 // ImportExport writes the selected records of export to cluster, or resumes doing so. It checks
 // every file that it needs before the first write, so a refusal changes nothing.
 func ImportExport(ctx context.Context, cluster *client.Client, export *archive.Export, options ImportOptions) (result ImportResult, err error) {
@@ -85,16 +82,16 @@ type restorer struct {
 	writer    *batchWriter
 	remaining *remainingSet
 	meter     *progress.Meter
-	// freeBatches bounds the batches that are being filled or written.
-	freeBatches chan *batch
-	tasks       *errgroup.Group
+	// freeRuns bounds the runs that are being filled or written.
+	freeRuns chan *client.Run
+	tasks    *errgroup.Group
 }
 
 func (r *restorer) restoreParts(ctx context.Context, parts []position.Interval) error {
 	workerCount := r.options.getWorkerCount()
-	r.freeBatches = make(chan *batch, 4*workerCount)
-	for range cap(r.freeBatches) {
-		r.freeBatches <- r.writer.newBatch(restoreBatchSize)
+	r.freeRuns = make(chan *client.Run, 2*workerCount)
+	for range cap(r.freeRuns) {
+		r.freeRuns <- new(client.Run)
 	}
 	r.tasks, ctx = errgroup.WithContext(ctx)
 	r.tasks.Go(func() error {
@@ -104,43 +101,69 @@ func (r *restorer) restoreParts(ctx context.Context, parts []position.Interval) 
 	return r.tasks.Wait()
 }
 
-// restorePart cuts part into batches, and starts their writes.
+// restorePart cuts part into runs with consecutive intervals, and starts their writes.
 func (r *restorer) restorePart(ctx context.Context, part position.Interval) error {
 	cursor := r.export.NewCursor(part)
 	defer cursor.Close()
-	row, err := cursor.Next(ctx)
+	maxRunRecords := r.writer.limiter.Burst()
+	maxBlockRecords := maxRunRecords
+	if len(r.options.Key) > 0 || len(r.options.Prefix) > 0 {
+		maxBlockRecords = 1
+	}
+	chunk, err := cursor.NextChunk(ctx, maxBlockRecords)
 	for err == nil && !part.IsEmpty() {
-		var pending *batch
+		var run *client.Run
 		select {
-		case pending = <-r.freeBatches:
+		case run = <-r.freeRuns:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		for ; row != nil && pending.canAdd(row.Key, row.Value); row, err = cursor.Next(ctx) {
-			if r.options.isSelected(row.Key) {
-				pending.add(client.Mutation{Key: row.Key, Value: row.Value, IfAbsent: r.options.IfAbsent})
-			}
+		var last position.Position
+		for err == nil && chunk.First != nil && (!r.options.isSelected(chunk.First.Key) || addChunk(run, chunk, maxRunRecords)) {
+			last = chunk.Last
+			chunk, err = cursor.NextChunk(ctx, maxBlockRecords)
 		}
 		if err != nil {
 			return err
 		}
 		covered := part
-		if row != nil {
-			covered.End = row.Position()
+		if chunk.First != nil {
+			covered.End = position.FindSeparator(last, chunk.First.Position())
 		}
 		part.Start = covered.End
-		r.tasks.Go(func() error { return r.writeBatch(ctx, pending, covered) })
+		r.tasks.Go(func() error { return r.writeRun(ctx, run, covered) })
 	}
 	return err
 }
 
-func (r *restorer) writeBatch(ctx context.Context, pending *batch, covered position.Interval) error {
-	if err := r.writer.write(ctx, pending.mutations); err != nil {
+// addChunk reports false, and adds nothing, if run is full.
+func addChunk(run *client.Run, chunk archive.Chunk, maxRunRecords int) bool {
+	recordCount, size := 1, len(chunk.First.Key)+chunk.First.ValueSize
+	if chunk.Block != nil {
+		recordCount, size = chunk.Header.RecordCount, chunk.Header.RawSize()
+	}
+	switch {
+	case !run.CanAdd(recordCount, size) || run.RecordCount()+recordCount > maxRunRecords:
+		return false
+	case chunk.Block != nil:
+		run.AddBlock(chunk.Block, chunk.Header)
+	default:
+		run.Add(chunk.First.Key, chunk.First.Value)
+	}
+	return true
+}
+
+func (r *restorer) writeRun(ctx context.Context, run *client.Run, covered position.Interval) error {
+	var options []client.WriteOption
+	if r.options.IfAbsent {
+		options = append(options, client.IfAbsent())
+	}
+	if err := r.writer.writeRun(ctx, run, covered, options...); err != nil {
 		return err
 	}
 	r.remaining.remove(covered)
-	r.meter.Add(covered.Fraction(), len(pending.mutations))
-	pending.reset()
-	r.freeBatches <- pending
+	r.meter.Add(covered.Fraction(), run.RecordCount())
+	run.Reset()
+	r.freeRuns <- run
 	return nil
 }

@@ -87,6 +87,9 @@ func (g *group) applyEntry(entry *raftpb.Entry) error {
 		g.applySplit(entry, command.Split)
 		return nil
 	}
+	if hasRun(command) {
+		g.commitBatch()
+	}
 	for _, p := range own.proposals {
 		g.proposals.applied = append(g.proposals.applied, appliedWrite{proposal: p})
 	}
@@ -103,8 +106,10 @@ func (g *group) applyEntry(entry *raftpb.Entry) error {
 	}
 	g.size.writtenSize += int64(len(entry.Data))
 	g.state.SetApplied(entry.GetIndex(), entry.GetTerm())
-	if command.CheckId != 0 {
+	if hasRun(command) || command.CheckId != 0 {
 		g.commitBatch()
+	}
+	if command.CheckId != 0 {
 		g.startChecksum(command.CheckId)
 	}
 	return nil

@@ -19,6 +19,7 @@ import (
 
 	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/directory"
+	"github.com/telwick/telwick/internal/page"
 	"github.com/telwick/telwick/internal/pb"
 	"github.com/telwick/telwick/internal/raftlog"
 	"github.com/telwick/telwick/internal/storage"
@@ -81,6 +82,7 @@ type Node struct {
 	changes    chan struct{}
 
 	pendingWriteSize atomic.Int64
+	blockDecoders    sync.Pool
 	// systemTerm is the term in which this node leads the system partition, or 0.
 	systemTerm atomic.Uint64
 
@@ -124,6 +126,7 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 		snapshots:  snapshotSet{incoming: map[uint64]*pb.Descriptor{}},
 		checks:     map[uint64]*check{},
 	}
+	n.blockDecoders.New = func() any { return new(page.BlockDecoder) }
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())
 	n.transport = transport.New(transport.Config{
 		Dialer: config.Dialer, FindAddress: config.Cluster.FindAddress, Handler: transportHandler{n}, Logger: config.Logger,

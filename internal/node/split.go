@@ -113,7 +113,11 @@ type loadTracker struct {
 }
 
 func (t *loadTracker) recordWrite(request *pb.WriteRequest) {
-	t.writeCount += len(request.Mutations)
+	t.writeCount += request.CountRecords()
+	// A bulk load moves along the order, so a split by its samples would not spread it.
+	if request.Run != nil {
+		return
+	}
 	t.recordOperations(len(request.Mutations), func() position.Position {
 		return position.OfKey(request.Mutations[rand.IntN(len(request.Mutations))].Key)
 	})

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/telwick/telwick/internal/page"
 	"github.com/telwick/telwick/internal/pb"
 )
 
@@ -53,7 +54,7 @@ type proposalQueue struct {
 }
 
 func computeWriteSize(request *pb.WriteRequest) int {
-	size := proposalOverhead
+	size := proposalOverhead + len(request.Run.GetBlocks())
 	for _, mutation := range request.Mutations {
 		size += mutationOverhead + len(mutation.Key) + len(mutation.Value)
 	}
@@ -71,7 +72,7 @@ func (n *Node) write(request *pb.WriteRequest, reply func(*pb.WriteResponse, err
 		n.pendingWriteSize.Add(-int64(size))
 		if err != nil {
 			n.metrics.countError(err)
-			reply(nil, n.addKeyRoutes(err, listKeys(request)...))
+			reply(nil, n.addWriteRoutes(err, request))
 			return
 		}
 		reply(response, nil)
@@ -89,9 +90,9 @@ func (n *Node) write(request *pb.WriteRequest, reply func(*pb.WriteResponse, err
 
 func (n *Node) observeWrite(request *pb.WriteRequest, latency time.Duration) {
 	n.metrics.writeSeconds.Observe(latency.Seconds())
-	n.metrics.mutations.Add(float64(len(request.Mutations)))
+	n.metrics.mutations.Add(float64(request.CountRecords()))
 	// A large write is slow because of its size, which says nothing about background work.
-	if computeWriteSize(request) <= maxCommandSize {
+	if request.Run == nil && computeWriteSize(request) <= maxCommandSize {
 		n.config.Scheduler.ObserveForeground(latency)
 	}
 }
@@ -102,18 +103,44 @@ func (n *Node) checkWrite(request *pb.WriteRequest) error {
 		return errSystemPartition
 	case n.ctx.Err() != nil:
 		return errStopped
-	case n.config.IsDiskFull() && slices.ContainsFunc(request.Mutations, func(mutation *pb.Mutation) bool { return !mutation.Delete }):
+	case n.config.IsDiskFull() && hasPuts(request):
 		return pb.Errorf(pb.Code_CODE_DISK_FULL, "the disk of node %d is nearly full: it refuses puts and accepts deletes", n.config.NodeID)
 	}
-	return request.Validate()
+	if err := request.Validate(); err != nil || request.Run == nil {
+		return err
+	}
+	return n.checkRun(request.Run)
 }
 
-func listKeys(request *pb.WriteRequest) [][]byte {
+func hasPuts(request *pb.WriteRequest) bool {
+	return request.Run != nil || slices.ContainsFunc(request.Mutations, func(mutation *pb.Mutation) bool { return !mutation.Delete })
+}
+
+// checkRun decodes all of run before it enters the log, so that no replica has to.
+func (n *Node) checkRun(run *pb.Run) error {
+	if n.config.Engine.IsIngestionBacklogged() {
+		return n.newOverloadError("earlier runs are not yet synced and merged")
+	}
+	decoder := n.blockDecoders.Get().(*page.BlockDecoder)
+	defer n.blockDecoders.Put(decoder)
+	if err := decoder.CheckRun(run.Blocks, run.Interval(), int(run.RecordCount)); err != nil {
+		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "invalid run: %v", err)
+	}
+	return nil
+}
+
+// addWriteRoutes returns err, with the routes for request if it is a routing error.
+func (n *Node) addWriteRoutes(err error, request *pb.WriteRequest) error {
+	if request.Run != nil && pb.HasCode(err, pb.Code_CODE_NOT_OWNER) {
+		routed := pb.Errorf(pb.Code_CODE_NOT_OWNER, "%v", err)
+		routed.Routes = n.findRoutes(request.Run.Interval())
+		return routed
+	}
 	keys := make([][]byte, len(request.Mutations))
 	for i, mutation := range request.Mutations {
 		keys[i] = mutation.Key
 	}
-	return keys
+	return n.addKeyRoutes(err, keys...)
 }
 
 func (n *Node) newOverloadError(reason string) *pb.Error {
@@ -180,6 +207,10 @@ func (g *group) proposeCommand(term uint64) bool {
 	command := &pb.Command{ProposalId: n.lastID, Time: n.config.Hooks.Now().UnixMilli()}
 	for size := 0; len(command.Writes) < len(queued) && size < maxCommandSize; {
 		p := queued[len(command.Writes)]
+		// A run has an entry to itself, because it needs a storage batch to itself.
+		if len(command.Writes) > 0 && (p.request.Run != nil || hasRun(command)) {
+			break
+		}
 		command.Writes, size = append(command.Writes, p.request), size+p.size
 	}
 	data := pb.Marshal(command)
@@ -191,6 +222,8 @@ func (g *group) proposeCommand(term uint64) bool {
 	g.proposals.queued = deleteFirst(queued, count)
 	return true
 }
+
+func hasRun(command *pb.Command) bool { return len(command.Writes) > 0 && command.Writes[0].Run != nil }
 
 // takeInflightCommand returns the command that this replica proposed as entry, if it did.
 func (g *group) takeInflightCommand(entry *raftpb.Entry) (inflightCommand, bool) {

@@ -42,20 +42,49 @@ func (e *BlockEncoder) CanAdd(key, value []byte) bool {
 
 // Add copies a record into the current block. It requires CanAdd and position order.
 func (e *BlockEncoder) Add(hash uint64, key, value []byte, version uint64) {
+	e.addKey(hash, key, len(value), version)
+	e.values = append(e.values, value...)
+}
+
+func (e *BlockEncoder) addKey(hash uint64, key []byte, valueSize int, version uint64) {
 	e.hashes = binary.LittleEndian.AppendUint64(e.hashes, hash)
 	e.keys = binary.AppendUvarint(e.keys, version)
 	e.keys = binary.AppendUvarint(e.keys, uint64(len(key)))
-	e.keys = binary.AppendUvarint(e.keys, uint64(len(value)))
+	e.keys = binary.AppendUvarint(e.keys, uint64(valueSize))
 	e.keys = append(e.keys, key...)
-	e.values = append(e.values, value...)
+}
+
+// AppendRenumbered appends to dst the block whose keys source has just decoded, with consecutive
+// versions from firstVersion. It verifies and copies the value column without decompressing it.
+// The encoder must be empty.
+func (e *BlockEncoder) AppendRenumbered(dst, block []byte, source *BlockDecoder, firstVersion uint64) ([]byte, BlockHeader, error) {
+	if err := source.header.checkValueColumn(block); err != nil {
+		return dst, BlockHeader{}, err
+	}
+	for i := range source.rows {
+		row := &source.rows[i]
+		e.addKey(row.Hash, row.Key, row.ValueSize, firstVersion+uint64(i))
+	}
+	start := len(dst)
+	dst, header := e.appendKeySection(dst)
+	dst, header.values = append(dst, block[source.header.KeySectionSize():source.header.Size()]...), source.header.values
+	header.seal(dst[start:])
+	return dst, header, nil
+}
+
+// appendKeySection moves the keys of the current block to dst, after a blank header.
+func (e *BlockEncoder) appendKeySection(dst []byte) ([]byte, BlockHeader) {
+	header := BlockHeader{RecordCount: e.RecordCount()}
+	dst = append(append(dst, make([]byte, BlockHeaderSize)...), e.hashes...)
+	dst, header.keys = e.appendColumn(dst, e.keys, e.Codec)
+	e.hashes, e.keys = e.hashes[:0], e.keys[:0]
+	return dst, header
 }
 
 // Finish appends the current block to dst, and starts the next one.
 func (e *BlockEncoder) Finish(dst []byte) ([]byte, BlockHeader) {
-	header := BlockHeader{RecordCount: e.RecordCount()}
 	start := len(dst)
-	dst = append(append(dst, make([]byte, BlockHeaderSize)...), e.hashes...)
-	dst, header.keys = e.appendColumn(dst, e.keys, e.Codec)
+	dst, header := e.appendKeySection(dst)
 	if e.skipCount > 0 {
 		e.skipCount--
 		dst, header.values = e.appendColumn(dst, e.values, CodecNone)
@@ -63,7 +92,7 @@ func (e *BlockEncoder) Finish(dst []byte) ([]byte, BlockHeader) {
 		e.skipCount = incompressibleSkipCount
 	}
 	header.seal(dst[start:])
-	e.hashes, e.keys, e.values = e.hashes[:0], e.keys[:0], e.values[:0]
+	e.values = e.values[:0]
 	return dst, header
 }
 

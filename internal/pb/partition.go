@@ -74,3 +74,9 @@ func (d *Descriptor) ListVoters() []*Member {
 	}
 	return voters
 }
+
+// Interval returns the interval of the run, which is empty if its bounds are malformed.
+func (r *Run) Interval() position.Interval {
+	interval, _ := DecodeInterval(r.Start, r.End)
+	return interval
+}

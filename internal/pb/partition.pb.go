@@ -670,8 +670,10 @@ type WriteRequest struct {
 	ClientId    uint64                 `protobuf:"fixed64,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
 	Sequence    uint64                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// Unix milliseconds. It only orders eviction from the deduplication table.
-	IssuedAt      int64       `protobuf:"varint,4,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`
-	Mutations     []*Mutation `protobuf:"bytes,5,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	IssuedAt  int64       `protobuf:"varint,4,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`
+	Mutations []*Mutation `protobuf:"bytes,5,rep,name=mutations,proto3" json:"mutations,omitempty"`
+	// A request has either mutations or a run.
+	Run           *Run `protobuf:"bytes,6,opt,name=run,proto3" json:"run,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -741,6 +743,93 @@ func (x *WriteRequest) GetMutations() []*Mutation {
 	return nil
 }
 
+func (x *WriteRequest) GetRun() *Run {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+// Run puts records that are already sorted and compressed. Its effect is that of one mutation for
+// each record, whose ordinal is its index, and after a split a retry may take that form.
+type Run struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The partition must own all of [start, end), which contains the records.
+	Start []byte `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// See page.Run.
+	Blocks        []byte `protobuf:"bytes,3,opt,name=blocks,proto3" json:"blocks,omitempty"`
+	RecordCount   uint32 `protobuf:"varint,4,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	IfAbsent      bool   `protobuf:"varint,5,opt,name=if_absent,json=ifAbsent,proto3" json:"if_absent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Run) Reset() {
+	*x = Run{}
+	mi := &file_internal_pb_partition_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Run) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Run) ProtoMessage() {}
+
+func (x *Run) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_partition_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Run.ProtoReflect.Descriptor instead.
+func (*Run) Descriptor() ([]byte, []int) {
+	return file_internal_pb_partition_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Run) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Run) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *Run) GetBlocks() []byte {
+	if x != nil {
+		return x.Blocks
+	}
+	return nil
+}
+
+func (x *Run) GetRecordCount() uint32 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
+func (x *Run) GetIfAbsent() bool {
+	if x != nil {
+		return x.IfAbsent
+	}
+	return false
+}
+
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An applied mutation has the version base_version + ordinal.
@@ -753,7 +842,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_internal_pb_partition_proto_msgTypes[7]
+	mi := &file_internal_pb_partition_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -765,7 +854,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_partition_proto_msgTypes[7]
+	mi := &file_internal_pb_partition_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -778,7 +867,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_partition_proto_rawDescGZIP(), []int{7}
+	return file_internal_pb_partition_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriteResponse) GetBaseVersion() uint64 {
@@ -806,7 +895,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_internal_pb_partition_proto_msgTypes[8]
+	mi := &file_internal_pb_partition_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +907,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_partition_proto_msgTypes[8]
+	mi := &file_internal_pb_partition_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +920,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_partition_proto_rawDescGZIP(), []int{8}
+	return file_internal_pb_partition_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetRequest) GetPartitionId() uint64 {
@@ -859,7 +948,7 @@ type GetResult struct {
 
 func (x *GetResult) Reset() {
 	*x = GetResult{}
-	mi := &file_internal_pb_partition_proto_msgTypes[9]
+	mi := &file_internal_pb_partition_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +960,7 @@ func (x *GetResult) String() string {
 func (*GetResult) ProtoMessage() {}
 
 func (x *GetResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_partition_proto_msgTypes[9]
+	mi := &file_internal_pb_partition_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +973,7 @@ func (x *GetResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResult.ProtoReflect.Descriptor instead.
 func (*GetResult) Descriptor() ([]byte, []int) {
-	return file_internal_pb_partition_proto_rawDescGZIP(), []int{9}
+	return file_internal_pb_partition_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetResult) GetVersion() uint64 {
@@ -912,7 +1001,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_internal_pb_partition_proto_msgTypes[10]
+	mi := &file_internal_pb_partition_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -924,7 +1013,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_partition_proto_msgTypes[10]
+	mi := &file_internal_pb_partition_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -937,7 +1026,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_partition_proto_rawDescGZIP(), []int{10}
+	return file_internal_pb_partition_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetResponse) GetResults() []*GetResult {
@@ -970,7 +1059,7 @@ type PageRequest struct {
 
 func (x *PageRequest) Reset() {
 	*x = PageRequest{}
-	mi := &file_internal_pb_partition_proto_msgTypes[11]
+	mi := &file_internal_pb_partition_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1071,7 @@ func (x *PageRequest) String() string {
 func (*PageRequest) ProtoMessage() {}
 
 func (x *PageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_partition_proto_msgTypes[11]
+	mi := &file_internal_pb_partition_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1084,7 @@ func (x *PageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
 func (*PageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_partition_proto_rawDescGZIP(), []int{11}
+	return file_internal_pb_partition_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PageRequest) GetFrom() []byte {
@@ -1078,7 +1167,7 @@ type PageHeader struct {
 
 func (x *PageHeader) Reset() {
 	*x = PageHeader{}
-	mi := &file_internal_pb_partition_proto_msgTypes[12]
+	mi := &file_internal_pb_partition_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1090,7 +1179,7 @@ func (x *PageHeader) String() string {
 func (*PageHeader) ProtoMessage() {}
 
 func (x *PageHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_partition_proto_msgTypes[12]
+	mi := &file_internal_pb_partition_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1103,7 +1192,7 @@ func (x *PageHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageHeader.ProtoReflect.Descriptor instead.
 func (*PageHeader) Descriptor() ([]byte, []int) {
-	return file_internal_pb_partition_proto_rawDescGZIP(), []int{12}
+	return file_internal_pb_partition_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PageHeader) GetError() *Error {
@@ -1162,7 +1251,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_internal_pb_partition_proto_msgTypes[13]
+	mi := &file_internal_pb_partition_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1263,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_partition_proto_msgTypes[13]
+	mi := &file_internal_pb_partition_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1276,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_partition_proto_rawDescGZIP(), []int{13}
+	return file_internal_pb_partition_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SplitRequest) GetPartitionId() uint64 {
@@ -1221,7 +1310,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_internal_pb_partition_proto_msgTypes[14]
+	mi := &file_internal_pb_partition_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1233,7 +1322,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_partition_proto_msgTypes[14]
+	mi := &file_internal_pb_partition_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1246,7 +1335,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_partition_proto_rawDescGZIP(), []int{14}
+	return file_internal_pb_partition_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SplitResponse) GetLeft() *Route {
@@ -1279,7 +1368,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_internal_pb_partition_proto_msgTypes[15]
+	mi := &file_internal_pb_partition_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1380,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_partition_proto_msgTypes[15]
+	mi := &file_internal_pb_partition_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1393,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_partition_proto_rawDescGZIP(), []int{15}
+	return file_internal_pb_partition_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *MoveRequest) GetPartitionId() uint64 {
@@ -1345,7 +1434,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_internal_pb_partition_proto_msgTypes[16]
+	mi := &file_internal_pb_partition_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1446,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_partition_proto_msgTypes[16]
+	mi := &file_internal_pb_partition_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1459,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_partition_proto_rawDescGZIP(), []int{16}
+	return file_internal_pb_partition_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TransferLeaderRequest) GetPartitionId() uint64 {
@@ -1396,7 +1485,7 @@ type PartitionRequest struct {
 
 func (x *PartitionRequest) Reset() {
 	*x = PartitionRequest{}
-	mi := &file_internal_pb_partition_proto_msgTypes[17]
+	mi := &file_internal_pb_partition_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1408,7 +1497,7 @@ func (x *PartitionRequest) String() string {
 func (*PartitionRequest) ProtoMessage() {}
 
 func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_partition_proto_msgTypes[17]
+	mi := &file_internal_pb_partition_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1421,7 +1510,7 @@ func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRequest.ProtoReflect.Descriptor instead.
 func (*PartitionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_pb_partition_proto_rawDescGZIP(), []int{17}
+	return file_internal_pb_partition_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PartitionRequest) GetPartitionId() uint64 {
@@ -1456,7 +1545,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_pb_partition_proto_msgTypes[18]
+	mi := &file_internal_pb_partition_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1468,7 +1557,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_partition_proto_msgTypes[18]
+	mi := &file_internal_pb_partition_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1481,7 +1570,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_pb_partition_proto_rawDescGZIP(), []int{18}
+	return file_internal_pb_partition_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplicaReport) GetRoute() *Route {
@@ -1574,7 +1663,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_internal_pb_partition_proto_msgTypes[19]
+	mi := &file_internal_pb_partition_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1586,7 +1675,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_partition_proto_msgTypes[19]
+	mi := &file_internal_pb_partition_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1599,7 +1688,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_internal_pb_partition_proto_rawDescGZIP(), []int{19}
+	return file_internal_pb_partition_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplicaChecksum) GetNodeId() uint64 {
@@ -1644,7 +1733,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_internal_pb_partition_proto_msgTypes[20]
+	mi := &file_internal_pb_partition_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1656,7 +1745,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_partition_proto_msgTypes[20]
+	mi := &file_internal_pb_partition_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1669,7 +1758,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_partition_proto_rawDescGZIP(), []int{20}
+	return file_internal_pb_partition_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckResponse) GetIndex() uint64 {
@@ -1712,7 +1801,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_pb_partition_proto_msgTypes[21]
+	mi := &file_internal_pb_partition_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1724,7 +1813,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_partition_proto_msgTypes[21]
+	mi := &file_internal_pb_partition_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1737,7 +1826,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_partition_proto_rawDescGZIP(), []int{21}
+	return file_internal_pb_partition_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RecoverResponse) GetRoute() *Route {
@@ -1762,7 +1851,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_pb_partition_proto_msgTypes[22]
+	mi := &file_internal_pb_partition_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1774,7 +1863,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_partition_proto_msgTypes[22]
+	mi := &file_internal_pb_partition_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1787,7 +1876,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_pb_partition_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_partition_proto_rawDescGZIP(), []int{23}
 }
 
 var File_internal_pb_partition_proto protoreflect.FileDescriptor
@@ -1830,13 +1919,20 @@ const file_internal_pb_partition_proto_rawDesc = "" +
 	"\x06delete\x18\x03 \x01(\bR\x06delete\x129\n" +
 	"\tcondition\x18\x04 \x01(\x0e2\x1b.telwick.internal.ConditionR\tcondition\x12)\n" +
 	"\x10expected_version\x18\x05 \x01(\x04R\x0fexpectedVersion\x12\x18\n" +
-	"\aordinal\x18\x06 \x01(\rR\aordinal\"\xc1\x01\n" +
+	"\aordinal\x18\x06 \x01(\rR\aordinal\"\xea\x01\n" +
 	"\fWriteRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\x06R\bclientId\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1b\n" +
 	"\tissued_at\x18\x04 \x01(\x03R\bissuedAt\x128\n" +
-	"\tmutations\x18\x05 \x03(\v2\x1a.telwick.internal.MutationR\tmutations\"[\n" +
+	"\tmutations\x18\x05 \x03(\v2\x1a.telwick.internal.MutationR\tmutations\x12'\n" +
+	"\x03run\x18\x06 \x01(\v2\x15.telwick.internal.RunR\x03run\"\x85\x01\n" +
+	"\x03Run\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
+	"\x06blocks\x18\x03 \x01(\fR\x06blocks\x12!\n" +
+	"\frecord_count\x18\x04 \x01(\rR\vrecordCount\x12\x1b\n" +
+	"\tif_absent\x18\x05 \x01(\bR\bifAbsent\"[\n" +
 	"\rWriteResponse\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12'\n" +
 	"\x0ffailed_ordinals\x18\x02 \x03(\rR\x0efailedOrdinals\"C\n" +
@@ -1954,7 +2050,7 @@ func file_internal_pb_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_pb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_pb_partition_proto_goTypes = []any{
 	(Role)(0),                     // 0: telwick.internal.Role
 	(Code)(0),                     // 1: telwick.internal.Code
@@ -1966,22 +2062,23 @@ var file_internal_pb_partition_proto_goTypes = []any{
 	(*Error)(nil),                 // 7: telwick.internal.Error
 	(*Mutation)(nil),              // 8: telwick.internal.Mutation
 	(*WriteRequest)(nil),          // 9: telwick.internal.WriteRequest
-	(*WriteResponse)(nil),         // 10: telwick.internal.WriteResponse
-	(*GetRequest)(nil),            // 11: telwick.internal.GetRequest
-	(*GetResult)(nil),             // 12: telwick.internal.GetResult
-	(*GetResponse)(nil),           // 13: telwick.internal.GetResponse
-	(*PageRequest)(nil),           // 14: telwick.internal.PageRequest
-	(*PageHeader)(nil),            // 15: telwick.internal.PageHeader
-	(*SplitRequest)(nil),          // 16: telwick.internal.SplitRequest
-	(*SplitResponse)(nil),         // 17: telwick.internal.SplitResponse
-	(*MoveRequest)(nil),           // 18: telwick.internal.MoveRequest
-	(*TransferLeaderRequest)(nil), // 19: telwick.internal.TransferLeaderRequest
-	(*PartitionRequest)(nil),      // 20: telwick.internal.PartitionRequest
-	(*ReplicaReport)(nil),         // 21: telwick.internal.ReplicaReport
-	(*ReplicaChecksum)(nil),       // 22: telwick.internal.ReplicaChecksum
-	(*CheckResponse)(nil),         // 23: telwick.internal.CheckResponse
-	(*RecoverResponse)(nil),       // 24: telwick.internal.RecoverResponse
-	(*Empty)(nil),                 // 25: telwick.internal.Empty
+	(*Run)(nil),                   // 10: telwick.internal.Run
+	(*WriteResponse)(nil),         // 11: telwick.internal.WriteResponse
+	(*GetRequest)(nil),            // 12: telwick.internal.GetRequest
+	(*GetResult)(nil),             // 13: telwick.internal.GetResult
+	(*GetResponse)(nil),           // 14: telwick.internal.GetResponse
+	(*PageRequest)(nil),           // 15: telwick.internal.PageRequest
+	(*PageHeader)(nil),            // 16: telwick.internal.PageHeader
+	(*SplitRequest)(nil),          // 17: telwick.internal.SplitRequest
+	(*SplitResponse)(nil),         // 18: telwick.internal.SplitResponse
+	(*MoveRequest)(nil),           // 19: telwick.internal.MoveRequest
+	(*TransferLeaderRequest)(nil), // 20: telwick.internal.TransferLeaderRequest
+	(*PartitionRequest)(nil),      // 21: telwick.internal.PartitionRequest
+	(*ReplicaReport)(nil),         // 22: telwick.internal.ReplicaReport
+	(*ReplicaChecksum)(nil),       // 23: telwick.internal.ReplicaChecksum
+	(*CheckResponse)(nil),         // 24: telwick.internal.CheckResponse
+	(*RecoverResponse)(nil),       // 25: telwick.internal.RecoverResponse
+	(*Empty)(nil),                 // 26: telwick.internal.Empty
 }
 var file_internal_pb_partition_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.Member.role:type_name -> telwick.internal.Role
@@ -1992,19 +2089,20 @@ var file_internal_pb_partition_proto_depIdxs = []int32{
 	6,  // 5: telwick.internal.Error.routes:type_name -> telwick.internal.Route
 	2,  // 6: telwick.internal.Mutation.condition:type_name -> telwick.internal.Condition
 	8,  // 7: telwick.internal.WriteRequest.mutations:type_name -> telwick.internal.Mutation
-	12, // 8: telwick.internal.GetResponse.results:type_name -> telwick.internal.GetResult
-	7,  // 9: telwick.internal.PageHeader.error:type_name -> telwick.internal.Error
-	6,  // 10: telwick.internal.PageHeader.routes:type_name -> telwick.internal.Route
-	6,  // 11: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
-	6,  // 12: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
-	6,  // 13: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
-	22, // 14: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
-	6,  // 15: telwick.internal.RecoverResponse.route:type_name -> telwick.internal.Route
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	10, // 8: telwick.internal.WriteRequest.run:type_name -> telwick.internal.Run
+	13, // 9: telwick.internal.GetResponse.results:type_name -> telwick.internal.GetResult
+	7,  // 10: telwick.internal.PageHeader.error:type_name -> telwick.internal.Error
+	6,  // 11: telwick.internal.PageHeader.routes:type_name -> telwick.internal.Route
+	6,  // 12: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
+	6,  // 13: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
+	6,  // 14: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
+	23, // 15: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
+	6,  // 16: telwick.internal.RecoverResponse.route:type_name -> telwick.internal.Route
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_partition_proto_init() }
@@ -2018,7 +2116,7 @@ func file_internal_pb_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_partition_proto_rawDesc), len(file_internal_pb_partition_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -21,10 +21,11 @@ func ValidateRecord(key, value []byte) error {
 	return ValidateKey(key)
 }
 
-// Validate returns a non-retryable error if the request is malformed or too large.
+// Validate returns a non-retryable error if the request is malformed or too large. It does not
+// examine a run.
 func (r *WriteRequest) Validate() error {
-	if len(r.Mutations) == 0 {
-		return Errorf(Code_CODE_INVALID_ARGUMENT, "write request has no mutations")
+	if (len(r.Mutations) == 0) == (r.Run == nil) {
+		return Errorf(Code_CODE_INVALID_ARGUMENT, "write request must have either mutations or a run")
 	}
 	size := 0
 	for i, mutation := range r.Mutations {
@@ -44,3 +45,6 @@ func (r *WriteRequest) Validate() error {
 	}
 	return nil
 }
+
+// CountRecords returns the number of records that the request puts or deletes.
+func (r *WriteRequest) CountRecords() int { return len(r.Mutations) + int(r.Run.GetRecordCount()) }

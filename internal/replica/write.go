@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/telwick/telwick/internal/pb"
 	"github.com/telwick/telwick/internal/storage"
@@ -15,7 +16,8 @@ type Outcome struct {
 }
 
 // ApplyWrite adds the effects of request to batch. commandTime is the leader's clock in the
-// entry. After an error, which comes from storage, the state and the batch must be discarded.
+// entry. A request with a run needs a batch to itself. After an error, which comes from storage,
+// the state and the batch must be discarded.
 func (s *State) ApplyWrite(batch *storage.Batch, request *pb.WriteRequest, commandTime int64) (Outcome, error) {
 	// The request may have been proposed before a split.
 	if rejection := s.CheckOwnership(request); rejection != nil {
@@ -26,8 +28,13 @@ func (s *State) ApplyWrite(batch *storage.Batch, request *pb.WriteRequest, comma
 		if rejection := s.checkIssueTime(request, commandTime); rejection != nil {
 			return Outcome{Rejection: rejection}, nil //nolint:nilerr // A rejection is an outcome.
 		}
+		record = &pb.RequestRecord{ClientId: request.ClientId, Sequence: request.Sequence, IssuedAt: request.IssuedAt, BaseVersion: s.applied.NextVersion}
+		apply := s.applyMutations
+		if request.Run != nil {
+			apply = s.applyRun
+		}
 		var err error
-		if record, err = s.applyMutations(batch, request); err != nil {
+		if record.FailedOrdinals, err = apply(batch, request); err != nil {
 			return Outcome{}, err
 		}
 		s.applied.WriteTime = commandTime
@@ -37,14 +44,22 @@ func (s *State) ApplyWrite(batch *storage.Batch, request *pb.WriteRequest, comma
 	return Outcome{Response: &pb.WriteResponse{BaseVersion: record.BaseVersion, FailedOrdinals: record.FailedOrdinals}}, nil
 }
 
-// CheckOwnership returns NOT_OWNER if a key of request is outside the partition.
+// CheckOwnership returns NOT_OWNER if a key or the run of request reaches outside the partition.
 func (s *State) CheckOwnership(request *pb.WriteRequest) *pb.Error {
-	for _, mutation := range request.Mutations {
-		if !s.span.Interval.ContainsKey(position.HashKey(mutation.Key), mutation.Key) {
-			return pb.Errorf(pb.Code_CODE_NOT_OWNER, "partition %d at epoch %d does not own every key of the request", s.descriptor.PartitionId, s.descriptor.Epoch)
-		}
+	if s.isOwner(request) {
+		return nil
 	}
-	return nil
+	return pb.Errorf(pb.Code_CODE_NOT_OWNER, "partition %d at epoch %d does not own every key of the request", s.descriptor.PartitionId, s.descriptor.Epoch)
+}
+
+func (s *State) isOwner(request *pb.WriteRequest) bool {
+	if request.Run != nil {
+		interval := request.Run.Interval()
+		return s.span.Interval.Intersect(interval) == interval
+	}
+	return !slices.ContainsFunc(request.Mutations, func(mutation *pb.Mutation) bool {
+		return !s.span.Interval.ContainsKey(position.HashKey(mutation.Key), mutation.Key)
+	})
 }
 
 // checkIssueTime rejects a request whose record may have been evicted, and one from so far in the
@@ -60,24 +75,36 @@ func (s *State) checkIssueTime(request *pb.WriteRequest, commandTime int64) *pb.
 	return rejection
 }
 
-func (s *State) applyMutations(batch *storage.Batch, request *pb.WriteRequest) (*pb.RequestRecord, error) {
-	record := &pb.RequestRecord{ClientId: request.ClientId, Sequence: request.Sequence, IssuedAt: request.IssuedAt, BaseVersion: s.applied.NextVersion}
+func (s *State) applyMutations(batch *storage.Batch, request *pb.WriteRequest) (failedOrdinals []uint32, err error) {
+	baseVersion := s.applied.NextVersion
 	for _, mutation := range request.Mutations {
-		hash, version := position.HashKey(mutation.Key), record.BaseVersion+uint64(mutation.Ordinal)
+		hash, version := position.HashKey(mutation.Key), baseVersion+uint64(mutation.Ordinal)
 		s.applied.NextVersion = version + 1
 		isSatisfied, err := s.evaluateCondition(batch, hash, mutation)
 		switch {
 		case err != nil:
 			return nil, fmt.Errorf("evaluate a condition in partition %d: %w", s.descriptor.PartitionId, err)
 		case !isSatisfied:
-			record.FailedOrdinals = append(record.FailedOrdinals, mutation.Ordinal)
+			failedOrdinals = append(failedOrdinals, mutation.Ordinal)
 		case mutation.Delete:
 			batch.Delete(s.span.Keyspace, hash, mutation.Key, version)
 		default:
 			batch.Put(s.span.Keyspace, hash, mutation.Key, mutation.Value, version)
 		}
 	}
-	return record, nil
+	return failedOrdinals, nil
+}
+
+func (s *State) applyRun(batch *storage.Batch, request *pb.WriteRequest) (failedOrdinals []uint32, err error) {
+	run := storage.Run{
+		Span:   storage.Span{Keyspace: s.span.Keyspace, Interval: request.Run.Interval()},
+		Blocks: request.Run.Blocks, FirstVersion: s.applied.NextVersion, IfAbsent: request.Run.IfAbsent,
+	}
+	s.applied.NextVersion += uint64(request.Run.RecordCount)
+	if failedOrdinals, err = batch.PutRun(run); err != nil {
+		return nil, fmt.Errorf("apply a run in partition %d: %w", s.descriptor.PartitionId, err)
+	}
+	return failedOrdinals, nil
 }
 
 func (s *State) evaluateCondition(batch *storage.Batch, hash uint64, mutation *pb.Mutation) (bool, error) {

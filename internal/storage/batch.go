@@ -18,6 +18,9 @@ type Batch struct {
 	versions  map[string]uint64
 	keyBuffer []byte
 	err       error
+	// ingested is nil, or the segment that PutRun has prepared. The batch then takes no more records.
+	ingested *segment
+	ingester ingester
 }
 
 // NewBatch returns an empty batch, which is reusable after Commit.
@@ -44,6 +47,9 @@ func (b *Batch) addRow(keyspace Keyspace, hash uint64, key, value []byte, versio
 	if keyspace >= keyspaceCount || len(key) > limits.MaxKeySize || len(value) > limits.MaxValueSize {
 		b.recordError(fmt.Errorf("write to keyspace %d: key of %d bytes or value of %d bytes is out of range", keyspace, len(key), len(value)))
 	}
+	if b.ingested != nil {
+		b.recordError(errBatchHasRun)
+	}
 	b.keyBuffer = appendRowKey(b.keyBuffer[:0], uint64(keyspace), hash, key)
 	b.versions[string(b.keyBuffer)] = version
 	b.recordError(setRow(b.writes, b.keyBuffer, value, version))
@@ -57,6 +63,9 @@ func (b *Batch) recordError(err error) {
 
 // GetVersion returns the version of a record, or 0 if it is absent. It sees the batch's writes.
 func (b *Batch) GetVersion(keyspace Keyspace, hash uint64, key []byte) (uint64, error) {
+	if b.ingested != nil {
+		return 0, errBatchHasRun
+	}
 	b.keyBuffer = appendRowKey(b.keyBuffer[:0], uint64(keyspace), hash, key)
 	if version, ok := b.versions[string(b.keyBuffer)]; ok {
 		return version, nil
@@ -80,12 +89,19 @@ func (b *Batch) DeleteMetadata(partitionID uint64, name string) {
 // after the next flush.
 func (b *Batch) Commit() error {
 	err := b.err
-	if err == nil {
+	switch {
+	case err != nil:
+	case b.ingested != nil:
+		err = b.engine.commitIngestion(b.writes, b.ingested)
+	default:
 		err = b.engine.commitToActiveDeltas(b.writes)
+	}
+	if b.ingested != nil {
+		b.ingested.file.release()
 	}
 	b.writes.Reset()
 	clear(b.versions)
-	b.err = nil
+	b.err, b.ingested = nil, nil
 	return err
 }
 

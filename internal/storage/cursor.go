@@ -69,6 +69,11 @@ func (c *cursor) next() (*page.Row, error) {
 		scheduler.YieldIfDue()
 	}
 	c.rowCount++
+	return c.nextWithoutYield()
+}
+
+// nextWithoutYield is next for foreground work.
+func (c *cursor) nextWithoutYield() (*page.Row, error) {
 	for {
 		row, err := c.mergeNext()
 		if row != nil || err != nil || len(c.remaining) == 0 {

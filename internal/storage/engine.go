@@ -137,6 +137,7 @@ type Engine struct {
 	writtenBytes atomic.Int64
 
 	files        fileSet
+	ingestion    ingestion
 	records      recordCache
 	blockReaders sync.Pool
 	// rewriteLock admits one rewrite at a time, and guards appendZstd.
@@ -150,6 +151,7 @@ func Open(options Options) (*Engine, error) {
 	e := &Engine{options: options, sizes: options.computeSizes(), commitLock: make(chan struct{}, 1), rewriteLock: make(chan struct{}, 1)}
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.files = fileSet{fs: options.FS, directory: options.FS.PathJoin(options.Directory, "blocks"), byNumber: map[uint64]*blockFile{}}
+	e.ingestion.initialize()
 	e.records = newRecordCache(options.MemorySize / 8)
 	e.blockReaders.New = func() any { return new(blockReader) }
 	if err := e.openDatabase(); err != nil {
@@ -164,6 +166,7 @@ func Open(options Options) (*Engine, error) {
 	e.registerMetrics()
 	e.background.Go(e.monitorHealth)
 	e.background.Go(e.runMaintenance)
+	e.background.Go(e.runIngestionSyncs)
 	return e, nil
 }
 
@@ -172,6 +175,7 @@ func (e *Engine) Close() (err error) {
 	e.closeOnce.Do(func() {
 		e.cancel(ErrClosed)
 		e.background.Wait()
+		e.syncIngestedFiles()
 		err = errors.Join(e.db.Close(), e.files.closeAll())
 	})
 	return err

@@ -36,6 +36,15 @@ func (w *fileWriter) addEncodedBlock(bound position.Position, block []byte, head
 	w.index.addBlock(bound, header)
 }
 
+// addFirstBlock adds the verified block at the start of data, and returns the rest of data.
+func (w *fileWriter) addFirstBlock(bound position.Position, data []byte) (rest []byte, err error) {
+	header, err := page.ParseBlockHeader(data)
+	if err == nil {
+		w.addEncodedBlock(bound, data[:header.Size()], &header)
+	}
+	return data[header.Size():], err
+}
+
 func (w *fileWriter) finishBlock(bound position.Position, encoder *page.BlockEncoder) {
 	var header page.BlockHeader
 	w.pending, header = encoder.Finish(w.pending)
@@ -84,20 +93,37 @@ func (w *fileWriter) finishFile(span Span) (*segment, error) {
 	if w.index.getBlockCount() == 0 {
 		return &segment{span: span}, nil
 	}
+	finished, handle, err := w.finishUnsyncedFile(span)
+	if err != nil {
+		return nil, err
+	}
+	if err := w.files.syncAndClose(handle); err != nil {
+		finished.file.release()
+		return nil, err
+	}
+	return finished, nil
+}
+
+// syncAndClose makes new files durable.
+func (s *fileSet) syncAndClose(handles ...vfs.File) (err error) {
+	for _, handle := range handles {
+		err = errors.Join(err, handle.Sync(), handle.Close())
+	}
+	return errors.Join(err, durable.SyncDirectory(s.fs, s.directory))
+}
+
+// finishUnsyncedFile is finishFile for a file with blocks, but leaves syncAndClose to the caller.
+func (w *fileWriter) finishUnsyncedFile(span Span) (*segment, vfs.File, error) {
 	encodedIndex, err := w.index.appendEncoded(nil)
 	w.pending = append(w.pending, encodedIndex...)
 	if err = errors.Join(err, w.write(len(w.pending))); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	err = errors.Join(w.handle.Sync(), w.handle.Close(), durable.SyncDirectory(w.files.fs, w.files.directory))
-	if w.handle = nil; err != nil {
-		return nil, err
-	}
-	file, totals := w.file, w.index.getTotals()
+	file, handle, totals := w.file, w.handle, w.index.getTotals()
 	file.IndexChecksum, file.IndexOffset, file.IndexSize = xxh3.Hash(encodedIndex), totals.Offset, uint32(len(encodedIndex))
 	file.BlockCount, file.RecordCount, file.RawSize = uint32(w.index.getBlockCount()), totals.RecordOffset, totals.RawOffset
-	w.file, w.index = nil, newBlockIndex()
-	return &segment{span: span, file: file, fileBytes: int64(file.RawSize)}, nil
+	w.file, w.handle, w.index = nil, nil, newBlockIndex()
+	return &segment{span: span, file: file, fileBytes: int64(file.RawSize)}, handle, nil
 }
 
 // abort discards an unfinished file, if there is one.
@@ -107,5 +133,5 @@ func (w *fileWriter) abort() {
 		_ = w.handle.Close()
 	}
 	w.file.release()
-	w.file, w.handle = nil, nil
+	w.file, w.handle, w.index, w.pending = nil, nil, newBlockIndex(), w.pending[:0]
 }

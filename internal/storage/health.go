@@ -74,6 +74,10 @@ func (e *Engine) admitOperation(operation errorfs.Op) error {
 	if operation.Kind.ReadOrWrite() == errorfs.OpIsRead || operation.Kind == errorfs.OpFileClose {
 		return nil
 	}
+	// A flush may make the segments of ingested files durable, and creates a table first.
+	if operation.Kind == errorfs.OpCreate && isTablePath(operation.Path) {
+		e.syncIngestedFiles()
+	}
 	// Pebble expects its Fatalf to end the process, and must not persist anything after it returns.
 	if failure := e.health.failure.Load(); failure != nil {
 		return *failure

@@ -50,7 +50,8 @@ func (e *Engine) runMaintenance() {
 	}
 }
 
-// runStep reclaims space and rewrites at most one segment. It reports whether it rewrote one.
+// runStep reclaims space, merges small segments and rewrites at most one. It reports whether it
+// merged or rewrote any.
 func (m *maintainer) runStep() bool {
 	e := m.engine
 	m.sampleWriteRate()
@@ -60,20 +61,24 @@ func (m *maintainer) runStep() bool {
 	}
 	m.logFailure("reclaiming storage space failed", errors.Join(err, e.files.removeUnreferenced()))
 
+	hasMerged := m.mergeSmallSegments()
 	s := m.pickSegment()
-	if s == nil {
-		return false
-	}
-	err = e.rewriteSegment(s)
+	return s != nil && m.checkRewrite(s.span, e.rewriteSegment(s)) || hasMerged
+}
+
+// checkRewrite reports whether a rewrite or a merge of span has made progress. After a failure, it
+// delays the next attempt.
+func (m *maintainer) checkRewrite(span Span, err error) bool {
 	if err == nil || errors.Is(err, errSegmentChanged) {
 		return true
 	}
+	e := m.engine
 	m.logFailure("segment rewrite failed", err)
-	for _, current := range e.listSegments(s.span) {
+	for _, current := range e.listSegments(span) {
 		current.retryTime = time.Now().Add(rewriteRetryDelay)
 	}
 	if unreadable, ok := errors.AsType[*unreadableError](err); ok && errors.Is(err, ErrCorrupt) {
-		e.options.OnDamage(Span{Keyspace: s.span.Keyspace, Interval: unreadable.interval}, err)
+		e.options.OnDamage(Span{Keyspace: span.Keyspace, Interval: unreadable.interval}, err)
 	}
 	return false
 }

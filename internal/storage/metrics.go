@@ -9,6 +9,7 @@ import (
 
 type metrics struct {
 	rewrites, rewrittenBytes, pagesDuringRewrite prometheus.Counter
+	ingestedRuns, decodedRuns, merges            prometheus.Counter
 }
 
 func (e *Engine) registerMetrics() {
@@ -19,6 +20,9 @@ func (e *Engine) registerMetrics() {
 	e.metrics = metrics{
 		rewrites:           newCounter("telwick_storage_rewrites_total", "Segments rewritten."),
 		rewrittenBytes:     newCounter("telwick_storage_rewritten_bytes_total", "Uncompressed bytes that segment rewrites have written."),
+		ingestedRuns:       newCounter("telwick_storage_ingested_runs_total", "Runs of a bulk write that were stored as files."),
+		decodedRuns:        newCounter("telwick_storage_decoded_runs_total", "Runs of a bulk write that were stored record by record."),
+		merges:             newCounter("telwick_storage_merges_total", "Files written by joining small ones."),
 		pagesDuringRewrite: newCounter("telwick_pages_during_rewrite_total", "Pages read from a file that a rewrite replaced meanwhile."),
 	}
 	newSumGauge := func(name, help string, getValue func(*segment) int64) {

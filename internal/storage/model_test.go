@@ -5,7 +5,9 @@ import (
 	"errors"
 	"maps"
 	"math"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -71,6 +73,44 @@ func (m *engineMachine) Write(t *rapid.T) {
 	m.history[m.version] = maps.Clone(m.expected)
 }
 
+// PutRun clears half of the intervals first, so that runs often become files.
+func (m *engineMachine) PutRun(t *rapid.T) {
+	span := Span{Keyspace: KeyspaceData, Interval: intervalGenerator.Draw(t, "interval")}
+	if rapid.Bool().Draw(t, "clear") {
+		m.replace(t, span, Span{})
+	}
+	positions := rapid.SliceOfNDistinct(positionGenerator, 20, 40, rapid.ID).Draw(t, "positions")
+	positions = slices.DeleteFunc(positions, func(at position.Position) bool { return !span.Interval.Contains(at) })
+	slices.SortFunc(positions, position.Position.Compare)
+	ifAbsent := rapid.Bool().Draw(t, "ifAbsent")
+	// Two runs with consecutive intervals leave segments to merge.
+	for part := range slices.Chunk(positions, (len(positions)+2)/2) {
+		run := Run{Span: span, FirstVersion: m.version + 1, IfAbsent: ifAbsent}
+		if last := part[len(part)-1]; last != positions[len(positions)-1] {
+			run.Span.Interval.End = last.Successor()
+		}
+		span.Interval.Start = run.Span.Interval.End
+		batch := m.engine.NewBatch()
+		m.expected.putRun(t, batch, run, part)
+		m.version += uint64(len(part))
+		batch.SetMetadata(testPartitionID, "version", encodeVersion(m.version))
+		require.NoError(t, batch.Commit())
+		m.history[m.version] = maps.Clone(m.expected)
+	}
+}
+
+// Merge may write between planning a merge and running it.
+func (m *engineMachine) Merge(t *rapid.T) {
+	for _, sources := range m.engine.planMerges(time.Now().Add(mergeDelay)) {
+		if rapid.Bool().Draw(t, "write") {
+			m.Write(t)
+		}
+		if err := m.engine.mergeSegments(sources); !errors.Is(err, errSegmentChanged) {
+			require.NoError(t, err)
+		}
+	}
+}
+
 func (m *engineMachine) Get(t *rapid.T) {
 	at := positionGenerator.Draw(t, "position")
 	value, version, err := m.engine.Get(KeyspaceData, at.Hash(), []byte(at.Key()))
@@ -132,6 +172,10 @@ func (m *engineMachine) Reclaim(t *rapid.T) {
 func (m *engineMachine) Replace(t *rapid.T) {
 	cleared := Span{Keyspace: KeyspaceData, Interval: intervalGenerator.Draw(t, "cleared")}
 	installed := Span{Keyspace: KeyspaceData, Interval: cleared.Interval.Intersect(intervalGenerator.Draw(t, "installed"))}
+	m.replace(t, cleared, installed)
+}
+
+func (m *engineMachine) replace(t *rapid.T, cleared, installed Span) {
 	m.version++
 	replacement := Replacement{Clear: cleared, PartitionID: testPartitionID, Metadata: map[string][]byte{"version": encodeVersion(m.version)}}
 	if !installed.Interval.IsEmpty() {

@@ -59,25 +59,22 @@ func (e *Engine) replaceSpan(writes *pebble.Batch, cleared Span, staged *Staged)
 		}
 	}
 	var added []*segment
-	addPart := func(s *segment, interval position.Interval) {
+	empty, remaining := &segment{span: cleared, active: e.newDelta()}, cleared.Interval
+	addEmptyPart := func(interval position.Interval) {
 		if !interval.IsEmpty() {
-			added = append(added, s.cut(interval))
+			added = append(added, empty.cut(interval))
 		}
 	}
-	first, last := removed[0], removed[len(removed)-1]
-	empty, remaining := &segment{span: cleared, active: e.newDelta()}, cleared.Interval
-	addPart(first, position.Interval{Start: first.span.Interval.Start, End: remaining.Start})
 	if staged != nil {
-		addPart(empty, position.Interval{Start: remaining.Start, End: staged.span.Interval.Start})
+		addEmptyPart(position.Interval{Start: remaining.Start, End: staged.span.Interval.Start})
 		added, remaining.Start = append(added, staged.segments...), staged.span.Interval.End
 		err = errors.Join(err, writes.Delete(encodeStagedKey(staged.generation), nil))
 	}
-	addPart(empty, remaining)
-	addPart(last, position.Interval{Start: remaining.End, End: last.span.Interval.End})
+	addEmptyPart(remaining)
 	if err != nil {
 		return err
 	}
-	if err := e.replaceSegments(writes, removed, added); err != nil || staged == nil {
+	if err := e.replaceSegments(writes, removed, addRemainders(removed, added)); err != nil || staged == nil {
 		return err
 	}
 	staged.isConsumed = true

@@ -31,6 +31,8 @@ type segment struct {
 
 	// scannedBytes is the size of the delta rows that pages have read.
 	scannedBytes atomic.Int64
+	// ingestTime is set if PutRun created the segment.
+	ingestTime time.Time
 	// dirtyTime and retryTime belong to the maintenance goroutine.
 	dirtyTime, retryTime time.Time
 	measurementMutex     sync.Mutex

@@ -147,11 +147,30 @@ func (e *Engine) listSegments(span Span) []*segment {
 	return e.findSegments(span)
 }
 
+// joinSpans returns the span of consecutive segments.
+func joinSpans(segments []*segment) Span {
+	span := segments[0].span
+	span.Interval.End = segments[len(segments)-1].span.Interval.End
+	return span
+}
+
+// addRemainders returns added between the parts of removed that it does not cover. The caller
+// holds the commit lock.
+func addRemainders(removed, added []*segment) []*segment {
+	outer, inner := joinSpans(removed).Interval, joinSpans(added).Interval
+	if before := (position.Interval{Start: outer.Start, End: inner.Start}); !before.IsEmpty() {
+		added = slices.Insert(added, 0, removed[0].cut(before))
+	}
+	if after := (position.Interval{Start: inner.End, End: outer.End}); !after.IsEmpty() {
+		added = append(added, removed[len(removed)-1].cut(after))
+	}
+	return added
+}
+
 // replaceSegments replaces consecutive segments with others that cover the same span, atomically
 // with writes. The caller holds the commit lock.
 func (e *Engine) replaceSegments(writes *pebble.Batch, removed, added []*segment) error {
-	keyspace := removed[0].span.Keyspace
-	interval := position.Interval{Start: removed[0].span.Interval.Start, End: removed[len(removed)-1].span.Interval.End}
+	keyspace, interval := removed[0].span.Keyspace, joinSpans(removed).Interval
 	table := e.table[keyspace]
 	first, limit := findOverlap(table, interval)
 	if !slices.Equal(table[first:limit], removed) {
@@ -192,8 +211,7 @@ func (e *Engine) mergeEmptySegments() error {
 			if !pair[0].isEmpty() || !pair[1].isEmpty() {
 				continue
 			}
-			interval := position.Interval{Start: pair[0].span.Interval.Start, End: pair[1].span.Interval.End}
-			merged := &segment{span: Span{Keyspace: keyspace, Interval: interval}, active: e.newDelta()}
+			merged := &segment{span: joinSpans(pair), active: e.newDelta()}
 			if err := e.replaceSegments(e.db.NewBatch(), pair, []*segment{merged}); err != nil {
 				return err
 			}

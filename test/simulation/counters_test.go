@@ -22,6 +22,9 @@ var requiredCounters = []string{
 	"telwick_load_splits_started_total",
 	"telwick_replicas_damaged_total",
 	"telwick_request_errors_total request_expired",
+	"telwick_storage_ingested_runs_total",
+	"telwick_storage_decoded_runs_total",
+	"telwick_storage_merges_total",
 	"complete scans",
 }
 

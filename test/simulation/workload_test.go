@@ -105,6 +105,7 @@ func (w *workload) start(ctx context.Context, actors *sync.WaitGroup) {
 		}
 		actors.Go(func() { w.runScans(ctx, c) })
 	}
+	actors.Go(func() { w.runBulkLoad(ctx) })
 }
 
 func (w *workload) runOperation(ctx context.Context, c *client.Client) {

@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/telwick/telwick/internal/jsonl"
+	"github.com/telwick/telwick/internal/limits"
 	"github.com/telwick/telwick/internal/page"
 	"github.com/telwick/telwick/internal/pb"
 	"github.com/telwick/telwick/position"
@@ -80,6 +81,10 @@ type rowDecoder interface {
 	reset(content io.Reader) error
 	// next returns io.EOF at the end of the file.
 	next() (*page.Row, error)
+	// loadValue sets the value of the last row.
+	loadValue() error
+	// getBlock returns the block that the last row starts, with its rows, or nil.
+	getBlock() (data []byte, header *page.BlockHeader, rows []page.Row)
 }
 
 // NewCursor returns a cursor over interval, which opens only the files that overlap it.
@@ -93,6 +98,50 @@ func (e *Export) NewCursor(interval position.Interval) *Cursor {
 
 // Next returns the next record, which is valid until the next call, or nil after the last one.
 func (c *Cursor) Next(ctx context.Context) (*page.Row, error) {
+	row, err := c.nextKey(ctx)
+	if row == nil {
+		return nil, err
+	}
+	return row, c.loadValue()
+}
+
+func (c *Cursor) loadValue() error {
+	if err := c.decoder.loadValue(); err != nil {
+		return c.export.newFileError(c.files[0], err)
+	}
+	return nil
+}
+
+// Chunk is one record, or a whole block that is still compressed.
+type Chunk struct {
+	// First has its value only if Block is nil. It is nil after the last record.
+	First  *page.Row
+	Last   position.Position
+	Block  []byte
+	Header *page.BlockHeader
+}
+
+// NextChunk is Next, but returns a block whole if it is inside the interval and has at most
+// maxBlockRecords records.
+func (c *Cursor) NextChunk(ctx context.Context, maxBlockRecords int) (Chunk, error) {
+	first, err := c.nextKey(ctx)
+	if first == nil {
+		return Chunk{}, err
+	}
+	data, header, rows := c.decoder.getBlock()
+	if data == nil || len(rows) > maxBlockRecords || !c.interval.Contains(rows[len(rows)-1].Position()) {
+		return Chunk{First: first, Last: first.Position()}, c.loadValue()
+	}
+	for range len(rows) - 1 {
+		if _, err := c.readRow(ctx); err != nil {
+			return Chunk{}, err
+		}
+	}
+	return Chunk{First: first, Last: rows[len(rows)-1].Position(), Block: data, Header: header}, nil
+}
+
+// nextKey is Next without the value.
+func (c *Cursor) nextKey(ctx context.Context) (*page.Row, error) {
 	for len(c.files) > 0 {
 		if err := ctx.Err(); err != nil {
 			return nil, err
@@ -153,9 +202,11 @@ func (c *Cursor) checkRow(row *page.Row, file *File) error {
 		return fmt.Errorf("record %d, with key %q, is outside the file's interval", c.recordCount, row.Key)
 	case c.recordCount > 1 && c.previous.Compare(row) >= 0:
 		return fmt.Errorf("record %d, with key %q, is repeated or out of order", c.recordCount, row.Key)
+	case row.ValueSize > limits.MaxValueSize:
+		return fmt.Errorf("record %d, with key %q, has a value of %d bytes; the limit is %d", c.recordCount, row.Key, row.ValueSize, limits.MaxValueSize)
 	}
 	c.previous.Hash, c.previous.Key = row.Hash, append(c.previous.Key[:0], row.Key...)
-	return pb.ValidateRecord(row.Key, row.Value)
+	return pb.ValidateKey(row.Key)
 }
 
 // Close releases the open file.
@@ -178,19 +229,26 @@ func (d *lineDecoder) reset(content io.Reader) error {
 
 func (d *lineDecoder) next() (_ *page.Row, err error) {
 	d.row.Record, err = d.reader.Read()
-	d.row.Hash = position.HashKey(d.row.Key)
+	d.row.Hash, d.row.ValueSize = position.HashKey(d.row.Key), len(d.row.Value)
 	return &d.row, err
 }
+
+func (*lineDecoder) loadValue() error { return nil }
+
+func (*lineDecoder) getBlock() ([]byte, *page.BlockHeader, []page.Row) { return nil, nil, nil }
 
 type nativeDecoder struct {
 	content *bufio.Reader
 	block   []byte
 	decoder page.BlockDecoder
 	rows    []page.Row
+	// readCount is the number of rows that next has returned.
+	readCount int
+	hasValues bool
 }
 
 func (d *nativeDecoder) reset(content io.Reader) error {
-	d.content, d.block, d.rows = bufio.NewReaderSize(content, readBufferSize), d.block[:0], nil
+	d.content, d.block, d.rows, d.readCount = bufio.NewReaderSize(content, readBufferSize), d.block[:0], nil, 0
 	if err := d.extendBlock(len(nativeMagic)); err != nil {
 		return err
 	}
@@ -201,7 +259,7 @@ func (d *nativeDecoder) reset(content io.Reader) error {
 }
 
 func (d *nativeDecoder) next() (*page.Row, error) {
-	for len(d.rows) == 0 {
+	for d.readCount == len(d.rows) {
 		if _, err := d.content.Peek(1); err != nil {
 			return nil, err
 		}
@@ -209,9 +267,23 @@ func (d *nativeDecoder) next() (*page.Row, error) {
 			return nil, err
 		}
 	}
-	row := &d.rows[0]
-	d.rows = d.rows[1:]
-	return row, nil
+	d.readCount++
+	return &d.rows[d.readCount-1], nil
+}
+
+func (d *nativeDecoder) loadValue() (err error) {
+	if !d.hasValues {
+		err = d.decoder.DecodeValues(d.block)
+		d.hasValues = err == nil
+	}
+	return err
+}
+
+func (d *nativeDecoder) getBlock() ([]byte, *page.BlockHeader, []page.Row) {
+	if d.readCount != 1 {
+		return nil, nil, nil
+	}
+	return d.block, d.decoder.Header(), d.rows
 }
 
 func (d *nativeDecoder) decodeBlock() error {
@@ -226,7 +298,8 @@ func (d *nativeDecoder) decodeBlock() error {
 	if err := d.extendBlock(header.Size()); err != nil {
 		return err
 	}
-	d.rows, err = d.decoder.Decode(d.block)
+	d.rows, err = d.decoder.DecodeKeys(d.block)
+	d.readCount, d.hasValues = 0, false
 	return err
 }
 
