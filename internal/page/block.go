@@ -35,7 +35,7 @@ type Codec uint8
 const (
 	// CodecZstd gives the smallest blocks.
 	CodecZstd Codec = iota
-	// CodecMinLZ encodes about four times as fast as CodecZstd, into 1.5 times the bytes.
+	// CodecMinLZ encodes and decodes at least twice as fast as CodecZstd, into about 6% more bytes.
 	CodecMinLZ
 	// CodecNone is also what the encoder chooses for a column that does not compress.
 	CodecNone

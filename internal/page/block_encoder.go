@@ -13,6 +13,8 @@ const (
 	maxRecordFraming = hashSize + binary.MaxVarintLen64 + 2 + 3
 	// After a value column that does not compress, the encoder stores this many more without trying.
 	incompressibleSkipCount = 7
+	// In a smaller MinLZ column, such as most key columns, Huffman tables cost five times the CPU.
+	minHuffmanColumnSize = 8 << 10
 )
 
 // BlockEncoder builds blocks. The zero value is ready for use. It is not safe for concurrent use.
@@ -111,7 +113,11 @@ func (e *BlockEncoder) appendColumn(dst, raw []byte, codec Codec) ([]byte, colum
 	case CodecMinLZ:
 		dst = slices.Grow(dst, minlz.MaxEncodedLen(len(raw)))
 		// Encode fails only for an input larger than any block.
-		encoded, _ := minlz.Encode(dst[start:cap(dst)], raw, minlz.LevelFastest)
+		level := minlz.LevelSuperFastSIMD
+		if len(raw) < minHuffmanColumnSize {
+			level = minlz.LevelFastest
+		}
+		encoded, _ := minlz.Encode(dst[start:cap(dst)], raw, level)
 		dst = append(dst, encoded...)
 	}
 	if storedSize := len(dst) - start; storedSize == 0 || storedSize >= len(raw)-len(raw)/8 {

@@ -5,10 +5,12 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -50,27 +52,33 @@ func loadPhotos(b *testing.B, cluster *testCluster, first, limit int) {
 	require.NoError(b, writers.Wait())
 }
 
-// scanAll is the bare scanner: it decodes every record and does nothing with it.
-func scanAll(b *testing.B, cluster *testCluster) {
-	var counts [client.DefaultWorkers]int
+// scanAll is the bare scanner: it decodes every record and does nothing with it. It returns the
+// share of the records that arrived in clean blocks.
+func scanAll(b *testing.B, cluster *testCluster) (cleanShare float64) {
+	var totalCount, cleanCount atomic.Int64
 	require.NoError(b, cluster.client.ScanParallel(b.Context(), client.ParallelOptions{}, func(_ context.Context, page *client.Page) error {
-		counts[page.Worker] += len(page.Records)
+		totalCount.Add(int64(len(page.Records)))
+		for _, block := range page.CleanBlocks() {
+			cleanCount.Add(int64(block.RecordCount))
+		}
 		return nil
 	}))
-	total := 0
-	for _, count := range counts {
-		total += count
-	}
-	require.Equal(b, *recordCount, total)
+	require.EqualValues(b, *recordCount, totalCount.Load())
+	return float64(cleanCount.Load()) / float64(*recordCount)
 }
 
-// startLoadedCluster returns once the nodes have had time to rewrite the loaded records into blocks.
+// waitForRewrites returns once the nodes have rewritten nearly all recent writes into blocks.
+func waitForRewrites(b *testing.B, cluster *testCluster) {
+	for deadline := time.Now().Add(5 * time.Minute); scanAll(b, cluster) < 0.95; {
+		require.True(b, time.Now().Before(deadline), "timeout while waiting for rewrites")
+	}
+	time.Sleep(5 * time.Second) // The replicas that serve no pages rewrite last.
+}
+
 func startLoadedCluster(b *testing.B) *testCluster {
 	cluster := startCluster(b, 3, benchmarkPartitionCount)
 	loadPhotos(b, cluster, 0, *recordCount)
-	for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(time.Second) {
-		scanAll(b, cluster)
-	}
+	waitForRewrites(b, cluster)
 	return cluster
 }
 
@@ -84,49 +92,60 @@ func (r rateTable) measure(name string, run func()) {
 }
 
 func (r rateTable) report(b *testing.B) {
-	for name, rates := range r {
-		b.Logf("%s: %.0f records/s", name, rates)
-		b.ReportMetric(slices.Sorted(slices.Values(rates))[len(rates)/2], name+"-records/s")
+	for _, name := range slices.Sorted(maps.Keys(r)) {
+		median := slices.Sorted(slices.Values(r[name]))[len(r[name])/2]
+		fmt.Printf("%-20s median %8.0f records/s, of %.0f\n", name, median, r[name])
+		b.ReportMetric(median, name+"-records/s")
 	}
 }
 
+// BenchmarkExportAgainstScanner measures an idle cluster, and one just after uniform overwrites of
+// 5% of the keys, which leave almost no block that an export can keep as it is.
 func BenchmarkExportAgainstScanner(b *testing.B) {
-	cluster := startLoadedCluster(b)
-	compare := func(b *testing.B) {
-		rates := rateTable{}
-		for range *roundCount {
-			rates.measure("scan", func() { scanAll(b, cluster) })
-			for _, format := range []archive.Format{archive.FormatNative, archive.FormatJSONLines} {
-				store, err := blob.Open(b.Context(), b.TempDir(), testTimeout)
-				require.NoError(b, err)
-				var manifest *archive.Manifest
-				rates.measure(string(format), func() {
-					manifest, err = job.Export(b.Context(), cluster.client, store, job.ExportOptions{Format: format})
-				})
-				require.NoError(b, err)
-				require.EqualValues(b, *recordCount, manifest.RecordCount)
-				size := int64(0)
-				for _, file := range manifest.Files {
-					size += file.Size
-				}
-				b.ReportMetric(float64(size)/float64(*recordCount), string(format)+"-B/record")
-				require.NoError(b, os.RemoveAll(store.String()))
-			}
+	cluster, rates := startLoadedCluster(b), rateTable{}
+	for range *roundCount {
+		waitForRewrites(b, cluster)
+		rates.measure("idle-scan", func() { scanAll(b, cluster) })
+		measureExport(b, cluster, rates, "idle-native", archive.FormatNative)
+		measureExport(b, cluster, rates, "idle-jsonl", archive.FormatJSONLines)
+
+		overwritePhotos(b, cluster, *recordCount/20)
+		for range 3 {
+			rates.measure("overwritten-scan", func() { scanAll(b, cluster) })
+			measureExport(b, cluster, rates, "overwritten-native", archive.FormatNative)
 		}
-		rates.report(b)
+		b.Logf("%.0f%% of the records were in clean blocks after the last export", 100*scanAll(b, cluster))
 	}
-	b.Run("idle", compare)
-	// Uniform overwrites of 5% of the keys leave almost no block that an export can keep as it is.
-	var mutations []client.Mutation
-	for range *recordCount / 20 {
+	rates.report(b)
+}
+
+func measureExport(b *testing.B, cluster *testCluster, rates rateTable, name string, format archive.Format) {
+	store, err := blob.Open(b.Context(), b.TempDir(), testTimeout)
+	require.NoError(b, err)
+	var manifest *archive.Manifest
+	rates.measure(name, func() {
+		manifest, err = job.Export(b.Context(), cluster.client, store, job.ExportOptions{Format: format})
+	})
+	require.NoError(b, err)
+	require.EqualValues(b, *recordCount, manifest.RecordCount)
+	size := int64(0)
+	for _, file := range manifest.Files {
+		size += file.Size
+	}
+	b.ReportMetric(float64(size)/float64(*recordCount), name+"-B/record")
+	require.NoError(b, os.RemoveAll(store.String()))
+}
+
+func overwritePhotos(b *testing.B, cluster *testCluster, count int) {
+	mutations := make([]client.Mutation, count)
+	for i := range mutations {
 		index := rand.Uint64N(uint64(*recordCount))
-		mutations = append(mutations, client.Mutation{Key: photo.AppendKey(nil, index), Value: photo.AppendValue(nil, index, 2)})
+		mutations[i] = client.Mutation{Key: photo.AppendKey(nil, index), Value: photo.AppendValue(nil, index, 2)}
 	}
 	for batch := range slices.Chunk(mutations, 2000) {
 		_, err := cluster.client.Batch(b.Context(), batch)
 		require.NoError(b, err)
 	}
-	b.Run("overwritten", compare)
 }
 
 func BenchmarkCopyOverDelay(b *testing.B) {

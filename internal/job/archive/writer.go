@@ -45,7 +45,7 @@ func (w *FileWriter) Age() time.Duration { return time.Since(w.creationTime) }
 // Append extends the file's interval to end, with the records up to there. A native file stores
 // cleanBlocks as they are, in place of their records. After an error, the caller must Abort.
 func (w *FileWriter) Append(encoder *Encoder, end position.Position, records []page.Record, cleanBlocks []page.CleanBlock) error {
-	// MinLZ encodes three times as fast as zstd, into 1.5 times the bytes; see journal/export-format.md.
+	// MinLZ encodes three times as fast as the Go zstd encoder; see journal/export-format.md.
 	encoder.blocks.Codec, encoder.buffer = page.CodecMinLZ, encoder.buffer[:0]
 	if w.format == FormatNative && w.file.Size == 0 {
 		encoder.buffer = append(encoder.buffer, nativeMagic...)
