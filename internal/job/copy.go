@@ -1,21 +1,25 @@
 package job
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/job/progress"
 	"github.com/telwick/telwick/internal/page"
 )
 
-// DefaultCopyWorkers keeps about 32 MiB in flight, which fills 1.5 Gbit/s at a round trip of 80 ms:
-// a page takes two round trips, to compare and to write.
-const DefaultCopyWorkers = 32
+const (
+	// DefaultCopyWorkers keeps 128 pages in flight, which is 1.6 GB/s of compared records at a round
+	// trip of 80 ms.
+	DefaultCopyWorkers = 32
+	pagesPerCopyWorker = 4
+)
 
 // CopyOptions configures Copy.
 type CopyOptions struct {
@@ -34,7 +38,8 @@ type CopyOptions struct {
 // doing so.
 func Copy(ctx context.Context, source, destination *client.Client, options CopyOptions) (WriteCounts, error) {
 	scan := client.ParallelOptions{
-		ScanOptions: client.ScanOptions{PageBytes: pageSize},
+		// Each page fits in one run.
+		ScanOptions: client.ScanOptions{PageBytes: pageSize, PageRecords: page.TargetRunRecords, SkipCleanValues: true},
 		Workers:     cmp.Or(options.Workers, DefaultCopyWorkers), MaxRate: options.MaxRate, MaxCheckpointAge: options.MaxCheckpointAge,
 	}
 	checkpoint, err := openCopyCheckpoint(ctx, source, destination, options, scan)
@@ -45,24 +50,18 @@ func Copy(ctx context.Context, source, destination *client.Client, options CopyO
 	meter := progress.Start(options.Progress, "copy", scan.Checkpoint.Progress())
 	defer meter.Stop()
 	remaining := newRemainingSet(checkpoint)
-	writer := newBatchWriter(destination, 0)
-	copyErr, saveErr := runWithCheckpoints(ctx, func(ctx context.Context) error {
-		return source.ScanParallel(ctx, scan, func(ctx context.Context, sourcePage *client.Page) error {
-			if err := copyPage(ctx, sourcePage, writer, options.Delete); err != nil {
-				return fmt.Errorf("destination: %w", err)
-			}
-			remaining.remove(sourcePage.Interval)
-			meter.Add(sourcePage.Interval.Fraction(), len(sourcePage.Records))
-			return nil
-		})
-	}, remaining.save)
+	c := &copier{
+		writer: newBatchWriter(destination, 0), shouldDelete: options.Delete, remaining: remaining, meter: meter,
+		writeBytes: semaphore.NewWeighted(max(int64(scan.Workers)*pageSize, client.MaxBatchSize)),
+	}
+	copyErr, saveErr := runWithCheckpoints(ctx, func(ctx context.Context) error { return c.copyPages(ctx, source, scan) }, remaining.save)
 	if saveErr == nil {
 		saveErr = remaining.save()
 	}
 	if saveErr == nil && checkpoint.Scan.IsDone() {
 		copyErr = nil // An interruption came too late to matter, and a rerun would be refused.
 	}
-	return writer.getCounts(), cmp.Or(saveErr, copyErr)
+	return c.writer.getCounts(), cmp.Or(saveErr, copyErr)
 }
 
 func openCopyCheckpoint(ctx context.Context, source, destination *client.Client, options CopyOptions, scan client.ParallelOptions) (*checkpointFile, error) {
@@ -85,38 +84,4 @@ func openCopyCheckpoint(ctx context.Context, source, destination *client.Client,
 		return nil, newInputError("the copy of checkpoint %s has finished: name a new --checkpoint for another pass", options.CheckpointPath)
 	}
 	return checkpoint, checkpoint.save()
-}
-
-// copyPage makes the destination agree with sourcePage in its interval.
-func copyPage(ctx context.Context, sourcePage *client.Page, writer *batchWriter, shouldDelete bool) error {
-	var mutations []client.Mutation
-	size := 0
-	flush := func() error {
-		err := writer.write(ctx, mutations)
-		mutations, size = mutations[:0], 0
-		return err
-	}
-	existing := &clusterCursor{cluster: writer.cluster, unread: sourcePage.Interval, options: client.ScanOptions{ValueDigests: true}}
-	digest := make([]byte, 0, page.ValueDigestSize)
-	err := mergeCursors(ctx, &clusterCursor{records: sourcePage.Records}, existing, func(sourceRow, existingRow *page.Row) error {
-		switch {
-		case sourceRow == nil && !shouldDelete:
-			return nil
-		case sourceRow == nil:
-			// The destination's page is released before the batch is sent; the source's is not.
-			mutations, size = append(mutations, client.Mutation{Key: bytes.Clone(existingRow.Key), Delete: true}), size+len(existingRow.Key)
-		case existingRow != nil && bytes.Equal(page.AppendValueDigest(digest, sourceRow.Value), existingRow.Value):
-			writer.skipped.Add(1)
-		default:
-			mutations, size = append(mutations, client.Mutation{Key: sourceRow.Key, Value: sourceRow.Value}), size+len(sourceRow.Key)+len(sourceRow.Value)
-		}
-		if len(mutations) < client.MaxBatchMutations && size < client.MaxBatchSize/2 {
-			return nil
-		}
-		return flush()
-	})
-	if err != nil {
-		return err
-	}
-	return flush()
 }

@@ -6,8 +6,6 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/progress"
@@ -82,23 +80,16 @@ type restorer struct {
 	writer    *batchWriter
 	remaining *remainingSet
 	meter     *progress.Meter
-	// freeRuns bounds the runs that are being filled or written.
-	freeRuns chan *client.Run
-	tasks    *errgroup.Group
+	pipeline  *runPipeline
 }
 
 func (r *restorer) restoreParts(ctx context.Context, parts []position.Interval) error {
 	workerCount := r.options.getWorkerCount()
-	r.freeRuns = make(chan *client.Run, 2*workerCount)
-	for range cap(r.freeRuns) {
-		r.freeRuns <- new(client.Run)
-	}
-	r.tasks, ctx = errgroup.WithContext(ctx)
-	r.tasks.Go(func() error {
+	r.pipeline, ctx = newRunPipeline(ctx, 2*workerCount)
+	return r.pipeline.run(func() error {
 		// The writes outlive the reader of their part, so they must not use its context.
 		return processConcurrently(ctx, workerCount, parts, func(_ context.Context, part position.Interval) error { return r.restorePart(ctx, part) })
 	})
-	return r.tasks.Wait()
 }
 
 // restorePart cuts part into runs with consecutive intervals, and starts their writes.
@@ -113,10 +104,8 @@ func (r *restorer) restorePart(ctx context.Context, part position.Interval) erro
 	chunk, err := cursor.NextChunk(ctx, maxBlockRecords)
 	for err == nil && !part.IsEmpty() {
 		var run *client.Run
-		select {
-		case run = <-r.freeRuns:
-		case <-ctx.Done():
-			return context.Cause(ctx)
+		if run, err = r.pipeline.takeRun(ctx); err != nil {
+			return err
 		}
 		var last position.Position
 		for err == nil && chunk.First != nil && (!r.options.isSelected(chunk.First.Key) || addChunk(run, chunk, maxRunRecords)) {
@@ -131,7 +120,7 @@ func (r *restorer) restorePart(ctx context.Context, part position.Interval) erro
 			covered.End = position.FindSeparator(last, chunk.First.Position())
 		}
 		part.Start = covered.End
-		r.tasks.Go(func() error { return r.writeRun(ctx, run, covered) })
+		r.pipeline.startWrite(run, func() error { return r.writeRun(ctx, run, covered) })
 	}
 	return err
 }
@@ -163,7 +152,5 @@ func (r *restorer) writeRun(ctx context.Context, run *client.Run, covered positi
 	}
 	r.remaining.remove(covered)
 	r.meter.Add(covered.Fraction(), run.RecordCount())
-	run.Reset()
-	r.freeRuns <- run
 	return nil
 }

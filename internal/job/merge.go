@@ -3,6 +3,7 @@ package job
 import (
 	"bytes"
 	"context"
+	"sync"
 
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/job/archive"
@@ -30,7 +31,7 @@ func (s Source) newCursor(interval position.Interval) cursor {
 	return &clusterCursor{cluster: s.Cluster, unread: interval, options: client.ScanOptions{PageBytes: pageSize}}
 }
 
-// clusterCursor yields records, and then the pages of unread.
+// clusterCursor yields the records of unread, one page at a time.
 type clusterCursor struct {
 	cluster *client.Client
 	unread  position.Interval
@@ -40,16 +41,24 @@ type clusterCursor struct {
 	row     page.Row
 }
 
-func (c *clusterCursor) Next(ctx context.Context) (_ *page.Row, err error) {
+// fillRecords leaves c.records empty only at the end of the interval.
+func (c *clusterCursor) fillRecords(ctx context.Context) (err error) {
 	for len(c.records) == 0 {
 		if c.Close(); c.unread.IsEmpty() {
-			return nil, nil
+			return nil
 		}
 		c.options.Interval = &c.unread
 		if c.page, err = c.cluster.ReadPage(ctx, c.unread.Start, c.options); err != nil {
-			return nil, err
+			return err
 		}
 		c.unread.Start, c.records = c.page.Interval.End, c.page.Records
+	}
+	return nil
+}
+
+func (c *clusterCursor) Next(ctx context.Context) (*page.Row, error) {
+	if err := c.fillRecords(ctx); err != nil || len(c.records) == 0 {
+		return nil, err
 	}
 	c.row.Record, c.records = c.records[0], c.records[1:]
 	c.row.Hash = position.HashKey(c.row.Key)
@@ -62,6 +71,37 @@ func (c *clusterCursor) Close() {
 		c.page = nil
 	}
 }
+
+// blockDecoders lets many waiting runs share the memory of the few that are being decoded.
+var blockDecoders = sync.Pool{New: func() any { return new(page.BlockDecoder) }}
+
+// blockCursor yields the records of consecutive blocks.
+type blockCursor struct {
+	decoder *page.BlockDecoder
+	unread  []byte
+	rows    []page.Row
+}
+
+func newBlockCursor(blocks []byte) *blockCursor {
+	return &blockCursor{decoder: blockDecoders.Get().(*page.BlockDecoder), unread: blocks}
+}
+
+func (c *blockCursor) Next(context.Context) (_ *page.Row, err error) {
+	for len(c.rows) == 0 {
+		if len(c.unread) == 0 {
+			return nil, nil
+		}
+		if c.rows, err = c.decoder.Decode(c.unread); err != nil {
+			return nil, err
+		}
+		c.unread = c.unread[c.decoder.Header().Size():]
+	}
+	row := &c.rows[0]
+	c.rows = c.rows[1:]
+	return row, nil
+}
+
+func (c *blockCursor) Close() { blockDecoders.Put(c.decoder) }
 
 // mergeCursors calls visit for each key of either cursor, in position order, with nil for the side
 // that lacks it. It closes both cursors.

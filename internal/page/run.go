@@ -10,8 +10,8 @@ import (
 // A run is a sequence of blocks that holds records in position order. It is the unit of a bulk
 // write: a node stores its value columns as they arrive, and ignores its versions.
 
-// targetRunRecords bounds the time for which a run of small records occupies a replica.
-const targetRunRecords = 4096
+// TargetRunRecords bounds the time for which a run of small records occupies a replica.
+const TargetRunRecords = 4096
 
 // Run builds a run from records and whole blocks, which must arrive in position order. The zero
 // value is an empty run. It is not safe for concurrent use.
@@ -27,7 +27,7 @@ func (r *Run) RecordCount() int { return r.recordCount }
 // CanAdd reports whether recordCount records with size bytes of keys and values fit. An empty run
 // admits any record or block.
 func (r *Run) CanAdd(recordCount, size int) bool {
-	return r.recordCount == 0 || r.recordCount+recordCount <= targetRunRecords && r.size+size <= limits.MaxWriteRequestSize
+	return r.recordCount == 0 || r.recordCount+recordCount <= TargetRunRecords && r.size+size <= limits.MaxWriteRequestSize
 }
 
 // Add compresses a record into the run. It requires CanAdd.
@@ -49,6 +49,7 @@ func (r *Run) AddBlock(block []byte, header *BlockHeader) {
 
 func (r *Run) finishBlock() {
 	if r.encoder.RecordCount() > 0 {
+		r.encoder.Codec = CodecMinLZ
 		r.blocks, _ = r.encoder.Finish(r.blocks)
 	}
 }

@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"flag"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/job"
@@ -28,8 +30,9 @@ import (
 
 // Run the benchmarks with -benchtime 1x. Each alternates its contenders, and logs every run.
 var (
-	recordCount = flag.Int("records", 1_000_000, "photo records in each benchmark")
-	roundCount  = flag.Int("rounds", 3, "runs of each contender")
+	recordCount  = flag.Int("records", 1_000_000, "photo records in each benchmark")
+	roundCount   = flag.Int("rounds", 3, "runs of each contender")
+	linkMegabits = flag.Float64("link-mbit", 0, "Mbit/s of the link in BenchmarkCopyOverDelay; 0 means no limit")
 )
 
 const benchmarkPartitionCount = 12
@@ -149,15 +152,19 @@ func overwritePhotos(b *testing.B, cluster *testCluster, count int) {
 }
 
 func BenchmarkCopyOverDelay(b *testing.B) {
+	linkRate := cmp.Or(rate.Limit(*linkMegabits*1e6/8), rate.Inf)
 	source := startLoadedCluster(b)
 	rates := rateTable{}
 	for range *roundCount {
 		for _, roundTrip := range []time.Duration{0, 80 * time.Millisecond} {
 			destination := startCluster(b, 3, benchmarkPartitionCount)
-			proxy := startDelayProxy(b, destination.Endpoints(), roundTrip/2)
+			proxy := startDelayProxy(b, destination.Endpoints(), roundTrip/2, linkRate)
 			remote, err := client.New(client.Config{Endpoints: destination.Endpoints(), Network: proxy})
 			require.NoError(b, err)
 			for _, pass := range []string{"first", "repeat"} {
+				if pass == "repeat" {
+					waitForRewrites(b, destination)
+				}
 				var counts job.WriteCounts
 				name, previousSize := fmt.Sprintf("%s-%v", pass, roundTrip), proxy.forwardedSize.Load()
 				rates.measure(name, func() {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
 
 	"github.com/telwick/telwick/internal/wire"
 )
@@ -27,7 +28,9 @@ type delayProxy struct {
 	forwardedSize  atomic.Int64
 }
 
-func startDelayProxy(t testing.TB, addresses []string, delay time.Duration) *delayProxy {
+// startDelayProxy limits each direction of all connections together to bytesPerSecond.
+func startDelayProxy(t testing.TB, addresses []string, delay time.Duration, bytesPerSecond rate.Limit) *delayProxy {
+	upstreamLink, downstreamLink := rate.NewLimiter(bytesPerSecond, 4*proxyChunkSize), rate.NewLimiter(bytesPerSecond, 4*proxyChunkSize)
 	proxy := &delayProxy{delay: delay, proxyAddresses: map[string]string{}}
 	for _, address := range addresses {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -39,8 +42,8 @@ func startDelayProxy(t testing.TB, addresses []string, delay time.Duration) *del
 				if upstream, err := net.Dial("tcp", address); err != nil {
 					downstream.Close()
 				} else {
-					go proxy.forward(upstream, downstream)
-					go proxy.forward(downstream, upstream)
+					go proxy.forward(upstream, downstream, upstreamLink)
+					go proxy.forward(downstream, upstream, downstreamLink)
 				}
 			}
 		}()
@@ -53,7 +56,7 @@ func (p *delayProxy) Dial(ctx context.Context, address string) (net.Conn, error)
 	return p.TCP.Dial(ctx, p.proxyAddresses[address])
 }
 
-func (p *delayProxy) forward(destination, source net.Conn) {
+func (p *delayProxy) forward(destination, source net.Conn, link *rate.Limiter) {
 	type chunk struct {
 		data    []byte
 		dueTime time.Time
@@ -64,6 +67,7 @@ func (p *delayProxy) forward(destination, source net.Conn) {
 		defer close(chunks)
 		buffer := make([]byte, proxyChunkSize)
 		for size, err := source.Read(buffer); err == nil; size, err = source.Read(buffer) {
+			time.Sleep(link.ReserveN(time.Now(), size).Delay())
 			p.forwardedSize.Add(int64(size))
 			chunks <- chunk{append([]byte(nil), buffer[:size]...), time.Now().Add(p.delay)}
 		}

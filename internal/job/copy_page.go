@@ -1,0 +1,121 @@
+package job
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/job/progress"
+	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/position"
+)
+
+// copier applies the pages of the source to the destination. A page waits for the link as a
+// compressed run, so that a long link takes many pages and little memory.
+type copier struct {
+	writer       *batchWriter
+	shouldDelete bool
+	remaining    *remainingSet
+	meter        *progress.Meter
+	// writeBytes bounds the runs that queue for the link, which would time out on a slow one.
+	writeBytes *semaphore.Weighted
+}
+
+func (c *copier) copyPages(ctx context.Context, source *client.Client, scan client.ParallelOptions) error {
+	runCount := pagesPerCopyWorker * scan.Workers
+	if scan.MaxRate > 0 {
+		runCount = scan.Workers // One page for each worker is the burst of one second.
+	}
+	pipeline, ctx := newRunPipeline(ctx, runCount)
+	return pipeline.run(func() error {
+		return source.ScanParallel(ctx, scan, func(_ context.Context, sourcePage *client.Page) error {
+			run, err := pipeline.takeRun(ctx)
+			if err == nil {
+				err = fillRun(run, sourcePage)
+			}
+			if err != nil {
+				return err
+			}
+			interval := sourcePage.Interval
+			pipeline.startWrite(run, func() error {
+				if err := c.copyRun(ctx, run, interval); err != nil {
+					return fmt.Errorf("destination: %w", err)
+				}
+				c.remaining.remove(interval)
+				c.meter.Add(interval.Fraction(), run.RecordCount())
+				return nil
+			})
+			return nil
+		})
+	})
+}
+
+func fillRun(run *client.Run, sourcePage *client.Page) error {
+	blocks := sourcePage.CleanBlocks()
+	for index := 0; index < len(sourcePage.Records); index = run.RecordCount() {
+		if len(blocks) == 0 || blocks[0].FirstIndex != index {
+			run.Add(sourcePage.Records[index].Key, sourcePage.Records[index].Value)
+			continue
+		}
+		header, err := page.ParseBlockHeader(blocks[0].Data)
+		if err != nil {
+			return err
+		}
+		run.AddBlock(blocks[0].Data, &header)
+		blocks = blocks[1:]
+	}
+	return nil
+}
+
+// copyRun makes the destination agree with run in interval.
+func (c *copier) copyRun(ctx context.Context, run *client.Run, interval position.Interval) error {
+	blocks := run.Encode()
+	existing := &clusterCursor{cluster: c.writer.cluster, unread: interval, options: client.ScanOptions{ValueDigests: true}}
+	if err := existing.fillRecords(ctx); err != nil {
+		return err
+	}
+	if len(existing.records) > 0 {
+		var err error
+		if run, err = c.compareRun(ctx, blocks, existing); err != nil {
+			return err
+		}
+	}
+	size := int64(len(run.Encode()))
+	if size == 0 {
+		return nil
+	}
+	if err := c.writeBytes.Acquire(ctx, size); err != nil {
+		return err
+	}
+	defer c.writeBytes.Release(size)
+	return c.writer.writeRun(ctx, run, interval)
+}
+
+// compareRun returns the records of blocks that existing lacks or has with another digest. With
+// shouldDelete, it deletes the keys that only existing has.
+func (c *copier) compareRun(ctx context.Context, blocks []byte, existing cursor) (*client.Run, error) {
+	changed, extra := new(client.Run), c.writer.newBatch(0)
+	digest := make([]byte, 0, page.ValueDigestSize)
+	err := mergeCursors(ctx, newBlockCursor(blocks), existing, func(sourceRow, existingRow *page.Row) error {
+		switch {
+		case sourceRow == nil && c.shouldDelete:
+			if extra.add(client.Mutation{Key: existingRow.Key, Delete: true}); len(extra.mutations) == extra.maxCount || len(extra.data) >= pageSize {
+				defer extra.reset()
+				return c.writer.write(ctx, extra.mutations)
+			}
+		case sourceRow == nil:
+		case existingRow != nil && bytes.Equal(page.AppendValueDigest(digest, sourceRow.Value), existingRow.Value):
+			c.writer.skipped.Add(1)
+		default:
+			changed.Add(sourceRow.Key, sourceRow.Value)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return changed, c.writer.write(ctx, extra.mutations)
+}

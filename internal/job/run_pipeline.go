@@ -1,0 +1,53 @@
+package job
+
+import (
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/telwick/telwick/client"
+)
+
+// runPipeline lets readers fill runs while earlier runs are being written, and bounds their number.
+type runPipeline struct {
+	freeRuns chan *client.Run
+	tasks    *errgroup.Group
+}
+
+// newRunPipeline also returns the context for readers and writes, which the first error cancels.
+func newRunPipeline(ctx context.Context, runCount int) (*runPipeline, context.Context) {
+	p := &runPipeline{freeRuns: make(chan *client.Run, runCount)}
+	for range runCount {
+		p.freeRuns <- new(client.Run)
+	}
+	p.tasks, ctx = errgroup.WithContext(ctx)
+	return p, ctx
+}
+
+// run returns the first error, once read and every write that it started have ended.
+func (p *runPipeline) run(read func() error) error {
+	p.tasks.Go(read)
+	return p.tasks.Wait()
+}
+
+// takeRun waits for an empty run.
+func (p *runPipeline) takeRun(ctx context.Context) (*client.Run, error) {
+	select {
+	case run := <-p.freeRuns:
+		return run, nil
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+// startWrite calls write in the background, and then frees run.
+func (p *runPipeline) startWrite(run *client.Run, write func() error) {
+	p.tasks.Go(func() error {
+		if err := write(); err != nil {
+			return err
+		}
+		run.Reset()
+		p.freeRuns <- run
+		return nil
+	})
+}
