@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -95,6 +96,8 @@ type exchange[Response any] struct {
 	failureCounts map[uint64]int
 	// awaitedNodeID is the node of the latest attempt while that attempt is unanswered.
 	awaitedNodeID uint64
+	// refusingNodeID is the first node that refused a connection with a non-retryable error.
+	refusingNodeID uint64
 }
 
 // run returns the first successful response.
@@ -236,9 +239,11 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 	if coded.Code == pb.Code_CODE_REQUEST_EXPIRED {
 		return 0, err
 	}
-	// An internal error belongs to one node, so another replica can succeed.
-	if !coded.IsRetryable() && coded.Code != pb.Code_CODE_INTERNAL {
+	if !coded.IsRetryable() && !e.isFaultOfOneNode(attempt.nodeID, err) {
 		return 0, classifyError(err)
+	}
+	if !coded.IsRetryable() && wire.IsNotSent(err) {
+		err = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%v", err)
 	}
 	e.state.lastErr = err
 	if coded.Code == pb.Code_CODE_NOT_OWNER || coded.Code == pb.Code_CODE_NOT_LEADER {
@@ -262,6 +267,17 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 		c.refreshDirectory()
 	}
 	return e.state.backoff.NextDelay(c.budget, err), nil
+}
+
+// isFaultOfOneNode reports whether another replica can succeed after the non-retryable err. A refused
+// connection counts until a second node refuses, because a process of another cluster can take the
+// address of a dead node.
+func (e *exchange[Response]) isFaultOfOneNode(nodeID uint64, err error) bool {
+	if !wire.IsNotSent(err) {
+		return pb.ToError(err).Code == pb.Code_CODE_INTERNAL
+	}
+	e.refusingNodeID = cmp.Or(e.refusingNodeID, nodeID)
+	return e.refusingNodeID == nodeID
 }
 
 // checkForNewRoute reports whether any worker has learned a newer descriptor or another leader

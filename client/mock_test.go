@@ -56,7 +56,7 @@ type mockCluster struct {
 	requestCounts map[uint64]int
 }
 
-func getAddress(nodeID uint64) string { return fmt.Sprintf("node%d:7400", nodeID) }
+func getAddress(nodeID uint64) string { return fmt.Sprintf("db%d:7400", nodeID) }
 
 // startMockCluster gives partition i+2 the leader i%nodeCount+1, and the next two nodes.
 func startMockCluster(nodeCount, partitionCount uint64) *mockCluster {
@@ -79,15 +79,15 @@ func startMockCluster(nodeCount, partitionCount uint64) *mockCluster {
 	}
 	for nodeID := uint64(1); nodeID <= nodeCount; nodeID++ {
 		m.published.Nodes = append(m.published.Nodes, &pb.NodeRecord{Id: nodeID, Address: getAddress(nodeID)})
-		m.startNode(nodeID)
+		m.startNode(mockClusterID, nodeID)
 	}
 	m.routes.Apply(m.published)
 	m.clientHost = m.network.StartHost("client")
 	return m
 }
 
-func (m *mockCluster) startNode(nodeID uint64) {
-	server := wire.NewServer(wire.ServerConfig{Identity: func() *pb.Identity { return &pb.Identity{ClusterId: mockClusterID, NodeId: nodeID} }})
+func (m *mockCluster) startNode(clusterID string, nodeID uint64) {
+	server := wire.NewServer(wire.ServerConfig{Identity: func() *pb.Identity { return &pb.Identity{ClusterId: clusterID, NodeId: nodeID} }})
 	wire.MethodDirectory.Handle(server, func(ctx context.Context, request *pb.DirectoryRequest) (*pb.DirectoryUpdate, error) {
 		return m.published, m.intercept(ctx, nodeID, request)
 	})
@@ -114,7 +114,7 @@ func (m *mockCluster) startNode(nodeID uint64) {
 			}
 		}
 	})
-	m.hosts[nodeID], m.servers[nodeID] = m.network.StartHost(fmt.Sprint("node", nodeID)), server
+	m.hosts[nodeID], m.servers[nodeID] = m.network.StartHost(fmt.Sprint("db", nodeID)), server
 	listener, err := m.hosts[nodeID].Listen(getAddress(nodeID))
 	if err != nil {
 		panic(err)

@@ -89,7 +89,7 @@ func TestRequestRateWithoutQuorum(t *testing.T) {
 	}
 }
 
-// Case F9: node 1 lags, and always names the first owners.
+// Node 1 lags, and always names the first owners.
 func TestOldRedirectNeverReplacesNewerRoute(t *testing.T) {
 	runWithMockCluster(t, 6, 1, func(t *testing.T, m *mockCluster) {
 		const scannerCount = 40
@@ -116,6 +116,27 @@ func TestOldRedirectNeverReplacesNewerRoute(t *testing.T) {
 	})
 }
 
+func TestAnotherClusterAtTheAddressOfADeadNode(t *testing.T) {
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		expected, c := m.loadKeys("key", 10), m.newClient(t)
+		replaceNode := func(nodeID uint64) {
+			m.hosts[nodeID].Kill()
+			m.servers[nodeID].Close()
+			m.startNode("another", nodeID)
+			time.Sleep(time.Second)
+		}
+		replaceNode(1)
+		m.electLeader(position.Start(), 2)
+		require.Equal(t, expected, scanKeys(t, c, client.ScanOptions{}))
+		require.NoError(t, c.Delete(t.Context(), testKey))
+
+		replaceNode(2)
+		replaceNode(3)
+		_, err := c.Get(t.Context(), testKey)
+		require.ErrorIs(t, err, client.ErrWrongCluster)
+	})
+}
+
 func TestWorkersShareOneLookup(t *testing.T) {
 	runWithMockCluster(t, 3, 8, func(t *testing.T, m *mockCluster) {
 		interceptAll(m, func(ctx context.Context, nodeID uint64, _ *pb.DirectoryRequest) error {
@@ -135,7 +156,7 @@ func TestWorkersShareOneLookup(t *testing.T) {
 }
 
 func TestNewRefusesInvalidConfig(t *testing.T) {
-	for _, config := range []client.Config{{}, {Endpoints: []string{"no-port"}}, {Endpoints: []string{"node1:7400"}, Timeout: -1}} {
+	for _, config := range []client.Config{{}, {Endpoints: []string{"no-port"}}, {Endpoints: []string{"db1:7400"}, Timeout: -1}} {
 		_, err := client.New(config)
 		require.ErrorIs(t, err, client.ErrInvalidArgument)
 	}

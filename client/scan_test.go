@@ -39,7 +39,6 @@ func listKeys(records []client.Record) []string {
 	return keys
 }
 
-// Case F2.
 func TestScanContinuesAcrossUnknownSplit(t *testing.T) {
 	for name, splitIndex := range map[string]int{"before the cursor": 5, "at the cursor": 10, "after the cursor": 15} {
 		t.Run(name, func(t *testing.T) {
@@ -56,7 +55,7 @@ func TestScanContinuesAcrossUnknownSplit(t *testing.T) {
 	}
 }
 
-// Case F6: most partitions are empty, and the prefix empties most pages of the others.
+// Most partitions are empty, and the prefix empties most pages of the others.
 func TestEmptyPagesDoNotEndScan(t *testing.T) {
 	runWithMockCluster(t, 3, 200, func(t *testing.T, m *mockCluster) {
 		expected, c := m.loadKeys("key", 3), m.newClient(t)
@@ -68,7 +67,7 @@ func TestEmptyPagesDoNotEndScan(t *testing.T) {
 	})
 }
 
-// Case F10, and replies whose claim is false. Keys are inserted between the attempts.
+// Replies are cut off, or their claim is false. Keys are inserted between the attempts.
 func TestFaultyReplyDeliversNothing(t *testing.T) {
 	type sendFunc = func(conn *wire.Conn, header *pb.PageHeader, body []byte) error
 	changeHeader := func(change func(*pb.PageHeader)) sendFunc {

@@ -155,7 +155,8 @@ func (o *operation) refreshDirectory() error {
 		}
 		select {
 		case err := <-results:
-			if err == nil || !pb.ToError(err).IsRetryable() {
+			// Another cluster can take the address of a dead endpoint.
+			if err == nil || !pb.ToError(err).IsRetryable() && !pb.HasCode(err, pb.Code_CODE_WRONG_CLUSTER) {
 				return err
 			}
 			errs = append(errs, err)

@@ -40,6 +40,9 @@ func CallNode[Request, Response proto.Message](ctx context.Context, r *Router, n
 		return response, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the address of node %d is unknown", nodeID)
 	}
 	response, err = method.Call(ctx, r.Pool, wire.Target{Address: address, NodeID: nodeID}, request)
+	if pb.HasCode(err, pb.Code_CODE_WRONG_CLUSTER) {
+		return response, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "another process has the address of node %d: %v", nodeID, err)
+	}
 	if err != nil {
 		r.Table.MergeRoutes(pb.ToError(err).Routes)
 	}
@@ -57,7 +60,7 @@ func CallLeader[Request, Response proto.Message](ctx context.Context, r *Router,
 			return response, failure
 		}
 		response, err = CallNode(ctx, r, nodeID, method, request)
-		if err == nil || ctx.Err() != nil || !pb.ToError(err).IsRetryable() {
+		if err == nil || ctx.Err() != nil || !pb.ToError(err).IsRetryable() && !wire.IsNotSent(err) {
 			return response, err
 		}
 		// A follower's NOT_LEADER explains less than the leader's failure.
