@@ -14,7 +14,7 @@ func BuildBinary(directory string) (string, error) {
 		return filepath.Abs(binary)
 	}
 	binary := filepath.Join(directory, "telwick")
-	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", binary, "github.com/telwick/telwick/cmd/telwick").CombinedOutput()
+	output, err := exec.Command("go", "build", "-buildvcs=false", "-ldflags=-w", "-o", binary, "github.com/telwick/telwick/cmd/telwick").CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("build telwick: %w: %s", err, output)
 	}

@@ -117,10 +117,10 @@ func TestNewerDataTokenAndCheckpointAreRefused(t *testing.T) {
 		_, err := position.ParseToken("t999." + payload)
 		require.ErrorContains(t, err, "format version")
 
-		dataDirectory := filepath.Join(directory, "node1")
+		dataDirectory := filepath.Join(directory, "db1")
 		require.NoError(t, os.Rename(listFiles(t, filepath.Join(dataDirectory, "v*"))[0], filepath.Join(dataDirectory, "v999")))
 		expectedFiles := listFiles(t, filepath.Join(dataDirectory, "*"))
-		err = server.Run(t.Context(), server.Config{DataDirectory: dataDirectory, Listen: "node1:7400", Insecure: true, Network: simnet.New(1).StartHost("node1")})
+		err = server.Run(t.Context(), server.Config{DataDirectory: dataDirectory, Listen: "db1:7400", Insecure: true, Network: simnet.New(1).StartHost("db1")})
 		require.ErrorContains(t, err, "version 999")
 		require.Equal(t, expectedFiles, listFiles(t, filepath.Join(dataDirectory, "*")))
 	})

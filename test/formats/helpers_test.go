@@ -63,7 +63,7 @@ type storedCluster struct {
 }
 
 func startStoredCluster(t *testing.T, directory string) *storedCluster {
-	network, endpoints := simnet.New(1), []string{"node1:7400", "node2:7400", "node3:7400"}
+	network, endpoints := simnet.New(1), []string{"db1:7400", "db2:7400", "db3:7400"}
 	ctx, cancel := context.WithCancel(t.Context())
 	var servers sync.WaitGroup
 	for _, address := range endpoints {

@@ -82,5 +82,5 @@ func writeDataFixtures(t *testing.T, directory string) {
 	})
 	require.EqualError(t, err, errStopped.Error())
 	cluster.stop()
-	runTar(t, "-czf", filepath.Join(directory, dataArchive), "-C", dataDirectory, "node1", "node2", "node3")
+	runTar(t, "-czf", filepath.Join(directory, dataArchive), "-C", dataDirectory, "db1", "db2", "db3")
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -20,19 +21,18 @@ import (
 // Timeout bounds every wait. It is not a speed target.
 const Timeout = time.Minute
 
-var binary string
+// buildBinary builds the server at its first call, so that a run that starts no cluster does not.
+var buildBinary func() (string, error)
 
-// Main builds the server, runs the tests, and returns the exit code for TestMain.
+// Main runs the tests, and returns the exit code for TestMain.
 func Main(m *testing.M) int {
 	directory, err := os.MkdirTemp("", "telwick-test-")
-	if err == nil {
-		defer os.RemoveAll(directory)
-		binary, err = localcluster.BuildBinary(directory)
-	}
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
 		return 1
 	}
+	defer os.RemoveAll(directory)
+	buildBinary = sync.OnceValues(func() (string, error) { return localcluster.BuildBinary(directory) })
 	return m.Run()
 }
 
@@ -47,6 +47,8 @@ type Cluster struct {
 // SkipInit, the result has no Client.
 func Start(t testing.TB, config localcluster.Config) *Cluster {
 	t.Helper()
+	binary, err := buildBinary()
+	require.NoError(t, err)
 	config.Binary, config.Directory = binary, t.TempDir()
 	processes, err := localcluster.Start(context.Background(), config)
 	require.NoError(t, err)
