@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"bytes"
 	"context"
 	"flag"
 	"maps"
@@ -99,7 +100,20 @@ func runRound(t *testing.T, nodeCount int, maxFaultDuration time.Duration, sched
 	report, err := cluster.Admin.CheckCluster(t.Context(), nil)
 	require.NoError(t, err)
 	assert.Empty(t, report.Differences)
+	countLogEvents(t, cluster, w.history)
 	return w.copyCounts()
+}
+
+// countLogEvents shows that the faults had an effect on the nodes.
+func countLogEvents(t *testing.T, cluster *testcluster.Cluster, h *history) {
+	for _, node := range cluster.Nodes() {
+		log, err := os.ReadFile(node.LogPath)
+		require.NoError(t, err)
+		for _, event := range []string{"left service", "lost acknowledged entries", "snapshot installed", "replica removed", "set-aside-"} {
+			h.addCount("log: "+event, bytes.Count(log, []byte(event)))
+		}
+		assert.NotContains(t, string(log), "\npanic: ")
+	}
 }
 
 func newWorkload(t *testing.T, cluster *testcluster.Cluster) *workload {
