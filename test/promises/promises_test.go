@@ -22,6 +22,7 @@ import (
 
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/localcluster"
+	"github.com/telwick/telwick/position"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 	"github.com/telwick/telwick/test/testcluster"
 )
@@ -69,9 +70,6 @@ func runRound(t *testing.T, nodeCount int, maxFaultDuration time.Duration, sched
 	require.NoError(t, cluster.Admin.SetSetting(t.Context(), "balancer", pickRandom("on", "off")))
 	require.NoError(t, cluster.Admin.SetSetting(t.Context(), "dead-after", pickRandom("1s", "5m")))
 	w := newWorkload(t, cluster)
-	for keys := range slices.Chunk(w.keys, 2000) {
-		require.Equal(t, outcomeOK, w.writeBatch(t.Context(), goStore{cluster.Client}, keys, 0))
-	}
 	t.Logf("%d nodes; the clock starts at %s", nodeCount, w.origin.Format(time.RFC3339Nano))
 	// A cluster that does not recover ends the test, and its history is still checked.
 	defer func() {
@@ -116,10 +114,15 @@ func countLogEvents(t *testing.T, cluster *testcluster.Cluster, h *history) {
 	}
 }
 
+// newWorkload loads the keys, and connects to each node through each interface.
 func newWorkload(t *testing.T, cluster *testcluster.Cluster) *workload {
 	w := &workload{history: newHistory(listKeyNames()), stores: make([][]store, 3)}
-	for _, index := range rand.Perm(len(w.keys))[:len(w.keys)/mutableKeyStride] {
-		w.mutableKeys = append(w.mutableKeys, w.keys[index])
+	w.runKeys = w.listKeys(position.All(), []byte(runPrefix))
+	loadedKeys := slices.DeleteFunc(slices.Clone(w.keys), func(k *keyHistory) bool { return bytes.HasPrefix(k.key, []byte(runPrefix)) })
+	rand.Shuffle(len(loadedKeys), func(a, b int) { loadedKeys[a], loadedKeys[b] = loadedKeys[b], loadedKeys[a] })
+	w.mutableKeys = loadedKeys[:mutableKeyCount]
+	for keys := range slices.Chunk(loadedKeys, 2000) {
+		require.Equal(t, outcomeOK, w.writeBatch(t.Context(), goStore{cluster.Client}, keys, 0))
 	}
 	var err error
 	w.clusterID, err = cluster.Client.GetClusterID(t.Context())

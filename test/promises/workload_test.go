@@ -2,6 +2,7 @@ package promises
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
@@ -17,18 +18,20 @@ import (
 )
 
 const (
-	keyCount = 12_000
-	// Of the keys, every mutableKeyStride-th is written after the load. The others are stable.
-	mutableKeyStride = 2
-	hotKeyCount      = 64
-	pointWorkerCount = 24
-	scannerCount     = 4
+	// Of the keyCount keys that are loaded, mutableKeyCount are written again. The others are stable.
+	keyCount, mutableKeyCount = 12_000, 6000
+	hotKeyCount               = 64
+	pointWorkerCount          = 24
+	scannerCount              = 4
+	// The keys with runPrefix start absent, so that nodes can store runs of them as files.
+	runPrefix               = "{run}/"
+	runCount, recordsPerRun = 40, 100
 	// callTimeout outlasts a failover, so that most calls in progress during one have a known outcome.
 	callTimeout = 4 * time.Second
 	errorDelay  = 20 * time.Millisecond
 )
 
-var prefixes = []string{"{t1}", "{t2}/1", "{t3", "{", "photo/1", "\x00", "none"}
+var prefixes = []string{"{t1}", "{t2}/1", "{t3", "{", "photo/1", "\x00", "none", runPrefix}
 
 // listKeyNames mixes plain keys, tags with hundreds of equal hashes, malformed tags, bytes that
 // need escaping, and keys that are prefixes of each other.
@@ -37,6 +40,9 @@ func listKeyNames() (keys []string) {
 	for i := range keyCount {
 		keys = append(keys, fmt.Sprintf(formats[i%len(formats)], i/len(formats)))
 	}
+	for i := range runCount * recordsPerRun {
+		keys = append(keys, fmt.Sprint(runPrefix, i))
+	}
 	return append(keys, "{t1}", "t1", "{t1}/"+strings.Repeat("\xff", client.MaxKeySize-len("{t1}/")))
 }
 
@@ -44,9 +50,10 @@ type workload struct {
 	*history
 	clusterID string
 	// stores holds the stores of each interface.
-	stores      [][]store
-	goClients   []*client.Client
-	mutableKeys []*keyHistory
+	stores    [][]store
+	goClients []*client.Client
+	// runKeys is in position order, and disjoint from mutableKeys.
+	mutableKeys, runKeys []*keyHistory
 }
 
 func pickRandom[T any](choices ...T) T { return choices[rand.N(len(choices))] }
@@ -160,6 +167,34 @@ func (w *workload) writeBatch(ctx context.Context, s store, keys []*keyHistory, 
 	return result
 }
 
+// writeRun puts consecutive keys with PutRun, and then writes one of them alone.
+func (w *workload) writeRun(ctx context.Context) {
+	const randomSize = 300
+	ctx, cancel := newCallContext(ctx)
+	defer cancel()
+	s, keys := goStore{pickRandom(w.goClients...)}, w.runKeys[rand.N(runCount)*recordsPerRun:][:recordsPerRun]
+	var run client.Run
+	mutations := mapSlice(keys, func(k *keyHistory) mutation {
+		value := append(binary.BigEndian.AppendUint64(nil, uint64(w.readClock())), make([]byte, randomSize)...)
+		_, _ = cryptorand.Read(value[timestampSize:])
+		run.Add(k.key, value)
+		return mutation{Key: k.key, Value: value}
+	})
+	options, start := pickRandom(nil, []client.WriteOption{client.IfAbsent()}), w.readClock()
+	response, err := s.PutRun(ctx, &run, position.Interval{Start: keys[0].position, End: keys[len(keys)-1].position.Successor()}, options...)
+	end, result := w.readClock(), w.classifyOutcome(s, "run", classifyGoError(err))
+	for i, k := range keys {
+		write := newWrite(mutations[i], 0, result, start, end)
+		if write.ifAbsent = len(options) > 0; err == nil {
+			if write.version = response.Versions[i]; write.version == 0 {
+				write.outcome = outcomeConditionFailed
+			}
+		}
+		k.recordOperation(write)
+	}
+	w.writeKey(ctx, w.pickStore(), pickRandom(keys...))
+}
+
 func (w *workload) callOnce(ctx context.Context) outcome {
 	ctx, cancel := newCallContext(ctx)
 	defer cancel()
@@ -270,6 +305,11 @@ func (w *workload) startLoad() (stopLoad func()) {
 			}
 		})
 	}
+	workers.Go(func() {
+		for ; ctx.Err() == nil; sleepFor(ctx, 500*time.Millisecond) {
+			w.writeRun(ctx)
+		}
+	})
 	for range scannerCount {
 		workers.Go(func() {
 			for ; ctx.Err() == nil; sleepFor(ctx, 50*time.Millisecond) {
