@@ -22,18 +22,28 @@ const (
 	syncTimeSlice = 100 * time.Microsecond
 )
 
-// SyncThread calls fdatasync on a thread that does nothing else, and that never needs a processor
+// SyncThread writes and calls fdatasync on a thread that does nothing else, and that never needs a processor
 // of the runtime.
 //
 // A sync sleeps twice, for the write and for the cache flush. An ordinary thread of the runtime
 // has used up its share of a busy core, and would wait for a scheduler tick after each sleep. This
 // one gets the core at once. Requests and results are the values of two event descriptors.
+//
+// The write is part of the request, because any system call that the runtime sees wakes its
+// monitor thread, which then polls every 20 µs.
 type SyncThread struct {
+	write       pendingWrite
 	requests    int
 	results     *os.File
 	resultsConn syscall.RawConn
 	isBusy      atomic.Bool
 	stopped     chan struct{}
+}
+
+// pendingWrite is what the thread writes before its next sync.
+type pendingWrite struct {
+	data   []byte
+	offset int64
 }
 
 // StartSyncThread returns a thread, which the caller must stop.
@@ -56,7 +66,7 @@ func StartSyncThread() (*SyncThread, error) {
 			attributes.Runtime = uint64(syncTimeSlice)
 			_ = unix.SchedSetAttr(0, attributes, 0)
 		}
-		serveRequests(uintptr(requests), uintptr(results))
+		serveRequests(uintptr(requests), uintptr(results), &t.write)
 	}()
 	return t, nil
 }
@@ -65,7 +75,7 @@ func StartSyncThread() (*SyncThread, error) {
 //
 //go:nosplit
 //go:norace
-func serveRequests(requests, results uintptr) {
+func serveRequests(requests, results uintptr, write *pendingWrite) {
 	var value uint64
 	enterBlockingCall()
 	for {
@@ -76,13 +86,33 @@ func serveRequests(requests, results uintptr) {
 		if errno != 0 || value == stopRequest {
 			break
 		}
-		for errno = syscall.EINTR; errno == syscall.EINTR; {
-			_, _, errno = syscall.RawSyscall6(unix.SYS_FDATASYNC, uintptr(value-1), 0, 0, 0, 0, 0)
-		}
-		value = uint64(errno) + 1
+		value = uint64(writeAndSync(uintptr(value-1), write)) + 1
 		_, _, _ = syscall.RawSyscall6(unix.SYS_WRITE, results, uintptr(unsafe.Pointer(&value)), 8, 0, 0, 0)
 	}
 	exitCall()
+}
+
+//go:nosplit
+//go:norace
+func writeAndSync(fd uintptr, write *pendingWrite) syscall.Errno {
+	for written := 0; written < len(write.data); {
+		size, _, errno := syscall.RawSyscall6(unix.SYS_PWRITE64, fd, uintptr(unsafe.Pointer(&write.data[written])),
+			uintptr(len(write.data)-written), uintptr(write.offset)+uintptr(written), 0, 0)
+		switch {
+		case errno == syscall.EINTR:
+		case errno != 0:
+			return errno
+		case size == 0:
+			return syscall.EIO
+		default:
+			written += int(size)
+		}
+	}
+	for {
+		if _, _, errno := syscall.RawSyscall6(unix.SYS_FDATASYNC, fd, 0, 0, 0, 0, 0); errno != syscall.EINTR {
+			return errno
+		}
+	}
 }
 
 // transferEvent reads or writes an event descriptor that does not block.
@@ -91,12 +121,14 @@ func transferEvent(number, fd uintptr, value *uint64) syscall.Errno {
 	return errno
 }
 
-// TrySync syncs the data of fd, unless the thread is busy with another file.
-func (t *SyncThread) TrySync(fd uintptr) (isDone bool, err error) {
+// TryWriteAndSync writes data, which may be empty, at offset and syncs the data of fd, unless the
+// thread is busy with another file.
+func (t *SyncThread) TryWriteAndSync(fd uintptr, data []byte, offset int64) (isDone bool, err error) {
 	if !t.isBusy.CompareAndSwap(false, true) {
 		return false, nil
 	}
 	defer t.isBusy.Store(false)
+	t.write = pendingWrite{data: data, offset: offset}
 	value, isSent, errno := uint64(fd)+1, false, syscall.Errno(0)
 	err = t.resultsConn.Read(func(results uintptr) bool {
 		if !isSent {
@@ -107,15 +139,15 @@ func (t *SyncThread) TrySync(fd uintptr) (isDone bool, err error) {
 		return errno != syscall.EAGAIN
 	})
 	if err == nil && errno == 0 {
-		errno = syscall.Errno(value - 1)
+		t.write, errno = pendingWrite{}, syscall.Errno(value-1)
 	}
 	if errno != 0 {
 		err = errno
 	}
-	return true, os.NewSyscallError("fdatasync", err)
+	return true, os.NewSyscallError("pwrite or fdatasync", err)
 }
 
-// Stop ends the thread. No TrySync may be in progress.
+// Stop ends the thread. No TryWriteAndSync may be in progress.
 func (t *SyncThread) Stop() error {
 	if _, err := unix.Write(t.requests, binary.NativeEndian.AppendUint64(nil, stopRequest)); err != nil {
 		return os.NewSyscallError("write", err)

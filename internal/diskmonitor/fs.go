@@ -4,6 +4,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/telwick/telwick/internal/durable"
 )
 
 // watchedFS reports the operations that write to the disk. Reads pass through unchanged.
@@ -60,6 +62,12 @@ func (f *watchedFile) WriteAt(data []byte, offset int64) (int, error) {
 	defer f.monitor.beginOperation().Add(-1)
 	f.monitor.writtenBytes.Add(float64(len(data)))
 	return f.File.WriteAt(data, offset)
+}
+
+// WriteAtAndSync implements durable.SyncWriter.
+func (f *watchedFile) WriteAtAndSync(data []byte, offset int64) error {
+	f.monitor.writtenBytes.Add(float64(len(data)))
+	return f.timeSync(func() error { return durable.WriteAt(f.File, data, offset) })
 }
 
 func (f *watchedFile) Preallocate(offset, length int64) error {

@@ -1,4 +1,4 @@
-// Package durable makes changes to directories survive a power loss.
+// Package durable makes changes to files and directories survive a power loss.
 package durable
 
 import (
@@ -30,4 +30,20 @@ func SyncDirectory(fs vfs.FS, path string) error {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// SyncWriter is a file that writes and syncs more cheaply in one call than in two.
+type SyncWriter interface {
+	WriteAtAndSync(data []byte, offset int64) error
+}
+
+// WriteAt writes data at offset, and makes the data of file durable.
+func WriteAt(file vfs.File, data []byte, offset int64) error {
+	if writer, ok := file.(SyncWriter); ok {
+		return writer.WriteAtAndSync(data, offset)
+	}
+	if _, err := file.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return file.SyncData()
 }

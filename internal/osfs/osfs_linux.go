@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/telwick/telwick/internal/blockingio"
+	"github.com/telwick/telwick/internal/durable"
 )
 
 // writebackSize bounds the dirty bytes of a file. The log's sync waits for the disk to finish the
@@ -33,7 +34,7 @@ func (fs *fileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	return wrapFile(fs.FS.Create(name, category))
 }
 
-// OpenReadWrite is how the Raft log opens its files, so their syncs get the dedicated thread.
+// OpenReadWrite is how the Raft log opens its files, so WriteAtAndSync gets the dedicated thread.
 func (fs *fileSystem) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
 	inner, err := fs.FS.OpenReadWrite(name, category, options...)
 	if err != nil {
@@ -117,12 +118,13 @@ type logFile struct {
 	thread *blockingio.SyncThread
 }
 
-func (f *logFile) SyncData() error {
+// WriteAtAndSync implements durable.SyncWriter.
+func (f *logFile) WriteAtAndSync(data []byte, offset int64) error {
 	defer runtime.KeepAlive(f.File)
-	if isDone, err := f.thread.TrySync(f.Fd()); isDone {
+	if isDone, err := f.thread.TryWriteAndSync(f.Fd(), data, offset); isDone {
 		return err
 	}
-	return f.file.SyncData()
+	return durable.WriteAt(&f.file, data, offset)
 }
 
 func (f *logFile) Close() error {

@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/telwick/telwick/internal/blockingio"
+	"github.com/telwick/telwick/internal/durable"
 	"github.com/telwick/telwick/internal/osfs"
 )
 
@@ -28,21 +29,29 @@ func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
 func TestSyncsRunBesideGarbageCollection(t *testing.T) {
 	disk := osfs.New()
 	var group errgroup.Group
+	var files []vfs.File
 	for range 4 {
 		file, err := disk.OpenReadWrite(filepath.Join(t.TempDir(), "file"), vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
 		defer file.Close()
 		group.Go(func() (err error) {
 			for i := 0; i < 20 && err == nil; i++ {
-				if _, err = file.Write([]byte("data")); err == nil {
-					err = file.SyncData()
-				}
+				err = durable.WriteAt(file, bytes.Repeat([]byte{byte(i)}, 4), int64(4*i))
 				runtime.GC()
 			}
 			return err
 		})
+		files = append(files, file)
 	}
 	require.NoError(t, group.Wait())
+	for _, file := range files {
+		actual, err := io.ReadAll(file)
+		require.NoError(t, err)
+		require.Len(t, actual, 80)
+		for offset, value := range actual {
+			require.EqualValues(t, offset/4, value)
+		}
+	}
 }
 
 func TestSyncReportsError(t *testing.T) {
@@ -58,7 +67,8 @@ func TestSyncThreadReportsError(t *testing.T) {
 	require.NoError(t, syscall.Mkfifo(path, 0o600))
 	pipe, err := osfs.New().OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
-	require.ErrorIs(t, pipe.SyncData(), syscall.EINVAL)
+	require.ErrorIs(t, durable.WriteAt(pipe, nil, 0), syscall.EINVAL)
+	require.ErrorIs(t, durable.WriteAt(pipe, []byte("data"), 0), syscall.ESPIPE)
 	require.NoError(t, pipe.Close())
 	require.Error(t, pipe.Close())
 }

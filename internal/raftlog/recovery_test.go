@@ -12,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/durable"
 )
 
 var testGroupID = GroupID{PartitionID: 7, ReplicaID: 1}
@@ -178,7 +180,7 @@ func FuzzReplay(f *testing.F) {
 		require.NoError(t, disk.MkdirAll("node/raft", 0o700))
 		file, err := disk.Create(getSegmentPath(1), vfs.WriteCategoryUnspecified)
 		require.NoError(t, err)
-		require.NoError(t, errors.Join(writeAndSync(file, append(encodeSegmentHeader(1, 0x0123456789abcdef), batch...), 0), file.Close()))
+		require.NoError(t, errors.Join(durable.WriteAt(file, append(encodeSegmentHeader(1, 0x0123456789abcdef), batch...), 0), file.Close()))
 		log, err := openTestLog(disk)
 		if err != nil {
 			require.ErrorIs(t, err, ErrCorrupt)

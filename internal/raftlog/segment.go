@@ -10,6 +10,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/telwick/telwick/internal/durable"
 )
 
 const (
@@ -54,13 +56,6 @@ func closeSegments(segments []*segment) (err error) {
 }
 
 func roundUpToBlock(size int64) int64 { return (size + blockSize - 1) / blockSize * blockSize }
-
-func writeAndSync(file vfs.File, data []byte, offset int64) error {
-	if _, err := file.WriteAt(data, offset); err != nil {
-		return err
-	}
-	return file.SyncData()
-}
 
 // directory creates, renames and lists the files of a log.
 type directory struct {
@@ -146,9 +141,9 @@ func (s *segment) initialize() error {
 	offset := info.Size()
 	zeros := make([]byte, max(min(s.capacity-offset, zeroFillChunkSize), 0))
 	for ; offset < s.capacity; offset += zeroFillChunkSize {
-		if err := writeAndSync(s.file, zeros[:min(s.capacity-offset, zeroFillChunkSize)], offset); err != nil {
+		if err := durable.WriteAt(s.file, zeros[:min(s.capacity-offset, zeroFillChunkSize)], offset); err != nil {
 			return err
 		}
 	}
-	return writeAndSync(s.file, encodeSegmentHeader(s.sequence, s.marker), 0)
+	return durable.WriteAt(s.file, encodeSegmentHeader(s.sequence, s.marker), 0)
 }

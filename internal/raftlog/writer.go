@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/telwick/telwick/internal/durable"
 )
 
 const (
@@ -140,7 +142,7 @@ func (w *writer) writeBatch(batch *pendingBatch) error {
 	offset, size := batch.address-batch.segment.startAddress, int64(len(batch.data))
 	// Without padding, the kernel would read the last block if it is not cached.
 	batch.data = append(batch.data, make([]byte, roundUpToBlock(offset+size)-offset-size)...)
-	if err := writeAndSync(batch.segment.file, batch.data, offset); err != nil {
+	if err := durable.WriteAt(batch.segment.file, batch.data, offset); err != nil {
 		return fmt.Errorf("write raft log segment %d at offset %d: %w", batch.segment.sequence, offset, err)
 	}
 	w.syncedAddress.Store(batch.address + size)
