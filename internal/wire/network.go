@@ -25,11 +25,14 @@ type Network interface {
 type TCP struct{}
 
 // Listen implements Network.
-func (TCP) Listen(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+func (TCP) Listen(address string) (net.Listener, error) {
+	config := net.ListenConfig{Control: selectCongestionControl}
+	return config.Listen(context.Background(), "tcp", address)
+}
 
 // Dial implements Network.
 func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
-	var dialer net.Dialer
+	dialer := net.Dialer{Control: selectCongestionControl}
 	return dialer.DialContext(ctx, "tcp", address)
 }
 
