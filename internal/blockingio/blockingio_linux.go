@@ -63,6 +63,12 @@ func Unlink(name string) error {
 	return os.NewSyscallError("unlinkat", err)
 }
 
+// Truncate is ftruncate.
+func Truncate(fd uintptr, size int64) error {
+	_, err := call(unix.SYS_FTRUNCATE, fd, uintptr(size), 0, 0)
+	return os.NewSyscallError("ftruncate", err)
+}
+
 // ReadAt fills as much of p as it can from offset, and returns how much. The caller finds the
 // reason for a short result with an ordinary read.
 func ReadAt(fd uintptr, p []byte, offset int64) int {

@@ -14,13 +14,18 @@ import (
 
 // writebackSize bounds the dirty bytes of a file. The log's sync waits for the disk to finish the
 // writes ahead of it, so a large file must not reach the disk all at once.
-const writebackSize = 512 << 10
+const writebackSize = 256 << 10
 
 // New returns the file system.
-func New() vfs.FS { return &fileSystem{FS: vfs.Default} }
+func New() vfs.FS {
+	pacer := newDiskPacer()
+	return &fileSystem{FS: vfs.Default, pacer: pacer, remover: remover{pacer: pacer}}
+}
 
 type fileSystem struct {
 	vfs.FS
+	pacer   *diskPacer
+	remover remover
 
 	mu sync.Mutex
 	// thread runs while logFileCount is positive.
@@ -31,7 +36,7 @@ type fileSystem struct {
 func (fs *fileSystem) Unwrap() vfs.FS { return fs.FS }
 
 func (fs *fileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return wrapFile(fs.FS.Create(name, category))
+	return fs.wrapFile(fs.FS.Create(name, category))
 }
 
 // OpenReadWrite is how the Raft log opens its files, so WriteAtAndSync gets the dedicated thread.
@@ -48,21 +53,21 @@ func (fs *fileSystem) OpenReadWrite(name string, category vfs.DiskWriteCategory,
 		}
 	}
 	fs.logFileCount++
-	return &logFile{file: file{File: inner}, fs: fs, thread: fs.thread}, nil
+	return &logFile{file: file{File: inner, pacer: fs.pacer}, fs: fs, thread: fs.thread}, nil
 }
 
 func (fs *fileSystem) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return wrapFile(fs.FS.ReuseForWrite(oldName, newName, category))
+	return fs.wrapFile(fs.FS.ReuseForWrite(oldName, newName, category))
 }
 
-func (fs *fileSystem) OpenDir(name string) (vfs.File, error) { return wrapFile(fs.FS.OpenDir(name)) }
+func (fs *fileSystem) OpenDir(name string) (vfs.File, error) { return fs.wrapFile(fs.FS.OpenDir(name)) }
 
 func (fs *fileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	return wrapFile(fs.FS.Open(name, options...))
+	return fs.wrapFile(fs.FS.Open(name, options...))
 }
 
 func (fs *fileSystem) Remove(name string) error {
-	if blockingio.Unlink(name) == nil {
+	if fs.remover.unlink(name) == nil {
 		return nil
 	}
 	// This removes a directory, or returns the usual error.
@@ -71,14 +76,15 @@ func (fs *fileSystem) Remove(name string) error {
 
 type file struct {
 	vfs.File
+	pacer     *diskPacer
 	dirtySize int
 }
 
-func wrapFile(inner vfs.File, err error) (vfs.File, error) {
+func (fs *fileSystem) wrapFile(inner vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &file{File: inner}, nil
+	return &file{File: inner, pacer: fs.pacer}, nil
 }
 
 func (f *file) ReadAt(p []byte, offset int64) (int, error) {
@@ -90,6 +96,7 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 func (f *file) Write(p []byte) (int, error) {
 	size, err := f.File.Write(p)
 	if f.dirtySize += size; f.dirtySize >= writebackSize && err == nil {
+		f.pacer.wait(f.dirtySize)
 		f.dirtySize = 0
 		// An I/O error is reported only once, so it must not be left for Sync.
 		if err = blockingio.StartWriteback(f.Fd()); errors.Is(err, errors.ErrUnsupported) {
@@ -120,6 +127,7 @@ type logFile struct {
 
 // WriteAtAndSync implements durable.SyncWriter.
 func (f *logFile) WriteAtAndSync(data []byte, offset int64) error {
+	f.pacer.countLogWrite(len(data))
 	defer runtime.KeepAlive(f.File)
 	if isDone, err := f.thread.TryWriteAndSync(f.Fd(), data, offset); isDone {
 		return err

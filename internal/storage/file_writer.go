@@ -14,7 +14,7 @@ import (
 
 // writeChunkSize is the size and alignment of writes to a block file. Writeback starts after each
 // one, so that a sync of the Raft log never queues behind a whole file.
-const writeChunkSize = 512 << 10
+const writeChunkSize = 256 << 10
 
 // fileWriter creates one block file at a time. Adding blocks does no I/O, so that a scheduler
 // slice never waits for writeback.
