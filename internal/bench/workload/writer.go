@@ -85,19 +85,23 @@ func RunOpenLoop(stop context.Context, rate float64, operate func(scheduled time
 	}
 	drawGap := func() time.Duration { return time.Duration(rand.ExpFloat64() / rate * float64(time.Second)) }
 	var group sync.WaitGroup
-	defer group.Wait()
 	slots := semaphore.NewWeighted(maxInFlight)
-	next := time.Now().Add(drawGap())
-	for ; sleepUntil(stop, next) && slots.Acquire(stop, 1) == nil; next = next.Add(drawGap()) {
-		scheduled := next
-		group.Go(func() {
+	// The goroutine that has slept runs the operation itself, and a new one waits for the next. The
+	// reverse would add the wakeup of a second thread to each latency.
+	var runAt func(scheduled time.Time)
+	runAt = func(scheduled time.Time) {
+		if sleepUntil(stop, scheduled) && slots.Acquire(stop, 1) == nil {
 			defer slots.Release(1)
+			group.Go(func() { runAt(scheduled.Add(drawGap())) })
 			operate(scheduled)
-		})
+			return
+		}
+		for now := time.Now(); now.Sub(scheduled) > minUnsentDelay; scheduled = scheduled.Add(drawGap()) {
+			unsent.Record(now.Sub(scheduled))
+		}
 	}
-	for now := time.Now(); now.Sub(next) > minUnsentDelay; next = next.Add(drawGap()) {
-		unsent.Record(now.Sub(next))
-	}
+	runAt(time.Now().Add(drawGap()))
+	group.Wait()
 	return unsent
 }
 
