@@ -22,9 +22,8 @@ type BlockEncoder struct {
 	Codec Codec
 	// TargetSize is at most TargetBlockSize, which 0 stands for.
 	TargetSize int
-	// AppendZstd, if set, replaces the built-in zstd encoder. It appends nothing if it fails.
-	AppendZstd func(dst, raw []byte) []byte
 
+	zstdEncoder          *zstd.Encoder
 	hashes, keys, values []byte
 	skipCount            int
 }
@@ -103,13 +102,12 @@ func (e *BlockEncoder) appendColumn(dst, raw []byte, codec Codec) ([]byte, colum
 	start := len(dst)
 	switch codec {
 	case CodecZstd:
-		if e.AppendZstd == nil {
+		if e.zstdEncoder == nil {
 			// NewWriter fails only for invalid options. Higher levels save 2% for 5 times the CPU.
-			encoder, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+			e.zstdEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
 				zstd.WithEncoderCRC(false), zstd.WithWindowSize(2*TargetBlockSize))
-			e.AppendZstd = func(dst, raw []byte) []byte { return encoder.EncodeAll(raw, dst) }
 		}
-		dst = e.AppendZstd(dst, raw)
+		dst = e.zstdEncoder.EncodeAll(raw, dst)
 	case CodecMinLZ:
 		dst = slices.Grow(dst, minlz.MaxEncodedLen(len(raw)))
 		// Encode fails only for an input larger than any block.

@@ -140,9 +140,8 @@ type Engine struct {
 	ingestion    ingestion
 	records      recordCache
 	blockReaders sync.Pool
-	// rewriteLock admits one rewrite at a time, and guards appendZstd.
+	// rewriteLock admits one rewrite at a time.
 	rewriteLock chan struct{}
-	appendZstd  func(dst, raw []byte) []byte
 }
 
 // Open opens the store in options.Directory, and creates it if it does not exist.

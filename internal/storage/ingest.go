@@ -161,7 +161,7 @@ func (e *Engine) canIngest(run *Run) bool {
 // writeRunFile returns a segment, without deltas, that holds a reference to a new file.
 func (b *Batch) writeRunFile(run *Run) (*segment, error) {
 	if b.ingester.writer == nil {
-		b.ingester.writer, b.ingester.encoder.AppendZstd = b.engine.newFileWriter(), newZstdEncoder()
+		b.ingester.writer, b.ingester.encoder.Codec = b.engine.newFileWriter(), blockCodec
 	}
 	w, decoder, version := b.ingester.writer, &b.ingester.decoder, run.FirstVersion
 	defer w.abort()

@@ -10,8 +10,11 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// rewriteSliceBytes is the size of the records that take about half a millisecond to compress.
+// rewriteSliceBytes is the size of the records that take about a quarter of a millisecond to compress.
 const rewriteSliceBytes = 64 << 10
+
+// blockCodec compresses new blocks. journal/write-latency.md compares it with zstd.
+const blockCodec = page.CodecMinLZ
 
 // Rewrite merges every earlier write in span into files now. Maintenance does so by itself when it
 // pays; tests and benchmarks call Rewrite to reach that state at a known time.
@@ -47,11 +50,8 @@ func (e *Engine) rewriteSegment(s *segment) error {
 	if err != nil {
 		return err
 	}
-	if e.appendZstd == nil {
-		e.appendZstd = newZstdEncoder()
-	}
 	r := rewriter{
-		writer: e.newFileWriter(), encoder: page.BlockEncoder{TargetSize: int(e.sizes.block), AppendZstd: e.appendZstd},
+		writer: e.newFileWriter(), encoder: page.BlockEncoder{Codec: blockCodec, TargetSize: int(e.sizes.block)},
 		remainingBytes: e.computeFileTarget(s),
 	}
 	defer r.writer.abort()

@@ -1,6 +1,0 @@
-//go:build !cgo
-
-package storage
-
-// newZstdEncoder returns nil, which selects the Go encoder.
-func newZstdEncoder() func(dst, raw []byte) []byte { return nil }
