@@ -80,13 +80,18 @@ func ReadAt(fd uintptr, p []byte, offset int64) int {
 	return size + rest
 }
 
+// CheckCached reports whether a range of a file is in the page cache, or is being read into it.
+// Before Linux 6.5 it fails.
+func CheckCached(fd uintptr, offset, size int64) (bool, error) {
+	var status unix.Cachestat_t
+	err := unix.Cachestat(uint(fd), &unix.CachestatRange{Off: uint64(offset), Len: uint64(size)}, &status, 0)
+	pageSize := int64(os.Getpagesize())
+	return int64(status.Cache) > (offset+size-1)/pageSize-offset/pageSize, err
+}
+
 // Sendfile sends up to size bytes of source from offset to a non-blocking socket.
 func Sendfile(socket, source uintptr, offset int64, size int) (int, error) {
-	var status unix.Cachestat_t
-	// Before Linux 6.5 this fails, and the range counts as cached.
-	err := unix.Cachestat(uint(source), &unix.CachestatRange{Off: uint64(offset), Len: uint64(size)}, &status, 0)
-	pageSize := int64(os.Getpagesize())
-	if pageCount := (offset+int64(size)-1)/pageSize - offset/pageSize + 1; err != nil || int64(status.Cache) >= pageCount {
+	if isCached, err := CheckCached(source, offset, int64(size)); isCached || err != nil {
 		return unix.Sendfile(int(socket), int(source), &offset, size)
 	}
 	return call(unix.SYS_SENDFILE, socket, source, uintptr(unsafe.Pointer(new(offset))), uintptr(size))

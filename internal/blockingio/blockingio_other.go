@@ -2,7 +2,14 @@
 
 package blockingio
 
-import "golang.org/x/sys/unix"
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
+
+// CheckCached always fails.
+func CheckCached(uintptr, int64, int64) (bool, error) { return false, errors.ErrUnsupported }
 
 // Sendfile sends up to size bytes of source from offset to a non-blocking socket.
 func Sendfile(socket, source uintptr, offset int64, size int) (int, error) {

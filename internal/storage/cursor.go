@@ -65,8 +65,8 @@ func (c *cursor) close() {
 
 // next returns the next row, or nil at the end. Its value is set only after loadValue.
 func (c *cursor) next() (*page.Row, error) {
-	if scheduler := c.view.engine.options.Scheduler; scheduler != nil && c.rowCount%rowsPerYieldCheck == 0 {
-		scheduler.YieldIfDue()
+	if c.rowCount%rowsPerYieldCheck == 0 {
+		c.view.engine.yieldIfDue()
 	}
 	c.rowCount++
 	return c.nextWithoutYield()

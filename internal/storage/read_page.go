@@ -161,8 +161,7 @@ func (b *pageBuilder) attachBlocks(contents *fileContents, first, limit int) err
 		}
 		file.suspectOffset.CompareAndSwap(offset+1, 0)
 	}
-	// One large read starts now if the range is not cached. It is only a hint.
-	_ = contents.handle.Prefetch(offset, int64(index.sumSize(first, limit)))
+	b.view.engine.loadRange(contents.handle, offset, int64(index.sumSize(first, limit)))
 	blocks := page.BlockRange{
 		File: contents.handle, Offset: offset, Size: int64(index.sumSize(first, limit)),
 		RecordCount: index.sumRecordCount(first, limit), RawSize: int(index.sumRawSize(first, limit)),
