@@ -12,6 +12,7 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -128,4 +129,39 @@ func TestSendfileOfUncachedRange(t *testing.T) {
 	actual, err := io.ReadAll(receiver)
 	require.NoError(t, err)
 	require.Equal(t, "sent", string(actual))
+}
+
+func TestRemoveKeepsContentsThatAreStillReachable(t *testing.T) {
+	disk, directory, expected := osfs.New(), t.TempDir(), bytes.Repeat([]byte("data"), 2<<20)
+	createFile := func(name string) string {
+		path := filepath.Join(directory, name)
+		require.NoError(t, os.WriteFile(path, expected, 0o600))
+		return path
+	}
+	linkedPath, openPath, linkPath := createFile("linked"), createFile("open"), filepath.Join(directory, "link")
+	require.NoError(t, os.Link(linkedPath, linkPath))
+	reader, err := os.Open(openPath)
+	require.NoError(t, err)
+	defer reader.Close()
+	// An O_PATH descriptor shows the size, and does not count as a reader.
+	unusedPath := createFile("unused")
+	unused, err := os.OpenFile(unusedPath, unix.O_PATH, 0)
+	require.NoError(t, err)
+	defer unused.Close()
+
+	// Files are freed in order, so once the last is empty the others would be too.
+	for _, path := range []string{linkedPath, openPath, unusedPath} {
+		require.NoError(t, disk.Remove(path))
+		require.NoFileExists(t, path)
+	}
+	require.Eventually(t, func() bool {
+		info, err := unused.Stat()
+		return err == nil && info.Size() == 0
+	}, time.Minute, time.Millisecond)
+	actual, err := io.ReadAll(reader)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, actual), "the open file changed")
+	actual, err = os.ReadFile(linkPath)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(expected, actual), "the linked file changed")
 }
