@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/telwick/telwick/internal/pb"
@@ -235,7 +236,9 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 	if (coded.Code == pb.Code_CODE_UNAVAILABLE || coded.Code == pb.Code_CODE_INTERNAL) && !wire.IsNotSent(err) {
 		e.state.mayHaveEffect = true
 	}
-	err = fmt.Errorf("partition %d on node %d: %w", attempt.route.Partition.PartitionId, attempt.nodeID, err)
+	if prefix := fmt.Sprintf("partition %d on node %d: ", attempt.route.Partition.PartitionId, attempt.nodeID); !strings.HasPrefix(err.Error(), prefix) {
+		err = fmt.Errorf("%s%w", prefix, err)
+	}
 	if coded.Code == pb.Code_CODE_REQUEST_EXPIRED {
 		return 0, err
 	}

@@ -25,9 +25,11 @@ func newRootCommand() *cobra.Command {
 through and resumed on any node, without missing or repeating a key.
 
 Exit codes: 0 success; 1 negative result; 2 invalid usage or input; 3 could not finish.`,
+		Version:       describeBuild(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
+	root.SetVersionTemplate("{{.Version}}\n")
 	for _, constructor := range commandConstructors {
 		root.AddCommand(constructor())
 	}

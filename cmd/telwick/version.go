@@ -17,8 +17,12 @@ func newVersionCommand() *cobra.Command {
 		Short: "Print the version",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			_, err := fmt.Fprintf(command.OutOrStdout(), "telwick %s %s %s/%s\n", version.Get(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
+			_, err := fmt.Fprintln(command.OutOrStdout(), describeBuild())
 			return err
 		},
 	}
+}
+
+func describeBuild() string {
+	return fmt.Sprintf("telwick %s %s %s/%s", version.Get(), runtime.Version(), runtime.GOOS, runtime.GOARCH)
 }

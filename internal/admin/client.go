@@ -200,6 +200,17 @@ func callLeader[Request, Response proto.Message](o *operation, partitionID uint6
 	return response, err
 }
 
+// callController repeats a request until the controller answers it, and discards the response.
+func callController[Request, Response proto.Message](o *operation, method wire.Method[Request, Response], request Request) error {
+	return o.retry(func() error {
+		_, err := callLeader(o, pb.SystemPartitionID, method, request)
+		if err != nil && pb.ToError(err).IsRetryable() {
+			return fmt.Errorf("the controller does not answer; `telwick cluster status` shows whether the system partition has a quorum: %w", err)
+		}
+		return err
+	})
+}
+
 // findNode returns the record of a node, or a NOT_FOUND error.
 func (o *operation) findNode(nodeID uint64) (*pb.NodeRecord, error) {
 	if o.router.Table.GetNode(nodeID) == nil {

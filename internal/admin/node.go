@@ -19,11 +19,7 @@ func formatMembership(membership pb.Membership) string {
 // number of replicas left changes. The cluster continues the drain if ctx ends.
 func (c *Client) Decommission(ctx context.Context, nodeID uint64, onProgress func(replicaCount int)) error {
 	return c.run(ctx, func(o *operation) error {
-		err := o.retry(func() error {
-			_, err := callLeader(o, pb.SystemPartitionID, wire.MethodDrain, &pb.NodeRequest{NodeId: nodeID})
-			return err
-		})
-		if err != nil {
+		if err := callController(o, wire.MethodDrain, &pb.NodeRequest{NodeId: nodeID}); err != nil {
 			return err
 		}
 		previousCount := -1

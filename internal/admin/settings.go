@@ -16,10 +16,7 @@ func (c *Client) SetSetting(ctx context.Context, name, value string) error {
 		return err
 	}
 	return c.run(ctx, func(o *operation) error {
-		return o.retry(func() error {
-			_, err := callLeader(o, pb.SystemPartitionID, wire.MethodSetSetting, request)
-			return err
-		})
+		return callController(o, wire.MethodSetSetting, request)
 	})
 }
 

@@ -93,7 +93,7 @@ func (m *Member) checkDirectory() error {
 	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node at %s has not joined a cluster; a new cluster needs `telwick cluster init`", m.config.Address)
 }
 
-// exportSince makes exports take turns, so that many large ones cannot starve the node's Raft groups.
+// exportSince serializes exports, so that many large ones cannot starve the node's Raft groups.
 func (m *Member) exportSince(ctx context.Context, knownVersion uint64) (*pb.DirectoryUpdate, error) {
 	select {
 	case m.exportLock <- struct{}{}:

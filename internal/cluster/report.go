@@ -63,8 +63,8 @@ func (m *Member) refreshReplicas(node Node) {
 	}
 }
 
-// speaksForPartition reports whether replica leads, or knows of no leader that could report instead.
-func speaksForPartition(replica *pb.ReplicaReport) bool {
+// isReporterOfPartition reports whether replica leads, or knows of no leader that could report instead.
+func isReporterOfPartition(replica *pb.ReplicaReport) bool {
 	return replica.IsLeader || replica.Route.GetLeaderNodeId() == 0
 }
 
@@ -136,7 +136,7 @@ func (m *Member) sendReport(ctx context.Context, r *reporter) error {
 func (r *reporter) findChanges(replicas []*pb.ReplicaReport) (changed []*pb.PartitionReport, current map[uint64]*pb.PartitionReport) {
 	current = make(map[uint64]*pb.PartitionReport, len(r.acknowledged))
 	for _, replica := range replicas {
-		if !speaksForPartition(replica) {
+		if !isReporterOfPartition(replica) {
 			continue
 		}
 		partitionID := replica.Route.GetPartition().GetPartitionId()
@@ -181,7 +181,7 @@ func (m *Member) survey(node Node) *pb.NodeSurvey {
 	survey := &pb.NodeSurvey{Node: m.describeSelf(), DirectoryVersion: m.table.GetVersion(), Alarms: node.ListAlarms(), LostNodeIds: m.listUnrecordedLosses()}
 	survey.WriteP99Seconds = float32(node.GetWriteP99())
 	for _, replica := range node.ListReplicas() {
-		if speaksForPartition(replica) || replica.IsRecovering {
+		if isReporterOfPartition(replica) || replica.IsRecovering {
 			survey.Replicas = append(survey.Replicas, replica)
 		}
 		if !replica.Route.GetPartition().IsSystem() {

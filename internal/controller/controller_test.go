@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/directory"
 	"github.com/telwick/telwick/internal/page"
@@ -203,5 +204,25 @@ func FuzzDecodeDirectory(f *testing.F) {
 			_, err = EncodeDirectory(update)
 			require.NoError(t, err)
 		}
+	})
+}
+
+// FuzzHandleReport checks that no report makes the controller panic, or store what its successor cannot load.
+func FuzzHandleReport(f *testing.F) {
+	partition := &pb.PartitionReport{Route: makeRoute(2, position.All()), Load: &pb.PartitionLoad{Size: 1}}
+	partition.Route.Partition.Move = &pb.Move{AddedReplicaId: 3, RemovedReplicaId: 1}
+	f.Add(pb.Marshal(&pb.NodeReport{Node: makeRecord(1), LostNodeIds: []uint64{3}, Partitions: []*pb.PartitionReport{partition}}))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		report := &pb.NodeReport{}
+		if proto.Unmarshal(encoded, report) != nil {
+			return
+		}
+		synctest.Test(t, func(t *testing.T) {
+			store := newStore(t)
+			c, _ := startController(t, store)
+			_, _ = c.HandleReport(t.Context(), report) // A malformed report may be refused.
+			time.Sleep(maxPlanAge)
+			startController(t, store)
+		})
 	})
 }

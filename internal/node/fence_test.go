@@ -72,7 +72,7 @@ func TestOldDiskVotesOnlyForLogsThatReachItsFloor(t *testing.T) {
 	})
 }
 
-// The old disk names two voters that have been replaced, so neither can vouch for it.
+// The old disk names two voters that have been replaced, so neither can confirm its log.
 func TestOldDiskWithReplacedPeersRefusesToServe(t *testing.T) {
 	for _, lostIDs := range [][]uint64{nil, {1}, {1, 2}} {
 		runCluster(t, 5, func(t *testing.T, c *testCluster) {

@@ -59,7 +59,7 @@ func (s *server) listenHTTP() (*httpServer, error) {
 }
 
 // start begins to answer requests; further calls have no effect. The server calls it once the data
-// has opened, so that /healthz never vouches for a process that is about to refuse its data.
+// has opened, so that /healthz never succeeds in a process that is about to refuse its data.
 func (h *httpServer) start() {
 	if h.listener == nil {
 		return

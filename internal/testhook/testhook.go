@@ -4,7 +4,7 @@ package testhook
 
 import "time"
 
-// Point is a place where a goroutine holds no lock, and where a delay opens a race.
+// Point is a code location where a goroutine holds no lock, and where a delay opens a race.
 type Point uint8
 
 // The points.

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// protocolVersion is the newest version that this build speaks, and minProtocolVersion the oldest.
+	// protocolVersion is the newest version that this build supports, and minProtocolVersion the oldest.
 	protocolVersion    = 1
 	minProtocolVersion = 1
 
@@ -65,7 +65,7 @@ func (d *Dialer) dial(ctx context.Context, target Target, channel pb.Channel) (*
 	stop := context.AfterFunc(ctx, func() { _ = stream.Close() })
 	conn, err := d.startConn(stream, target, channel)
 	if !stop() {
-		err = fmt.Errorf("handshake: %w", ctx.Err())
+		err = fmt.Errorf("no handshake, as from a paused node or an --http-listen address: %w", ctx.Err())
 	}
 	if err != nil {
 		_ = stream.Close()
@@ -145,7 +145,7 @@ func getIdentity(get func() *pb.Identity) *pb.Identity {
 
 func checkVersion(version uint32) error {
 	if version < minProtocolVersion || version > protocolVersion {
-		return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "the peer speaks protocol version %d; this build speaks versions %d to %d",
+		return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "the peer uses protocol version %d; this build supports versions %d to %d",
 			version, minProtocolVersion, protocolVersion)
 	}
 	return nil

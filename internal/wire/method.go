@@ -25,9 +25,6 @@ func NewMethod[Request, Response proto.Message](id uint8, name string, role Role
 	return Method[Request, Response]{id: id, name: name, role: role}
 }
 
-// Name returns the method's name for messages and metrics.
-func (m Method[Request, Response]) Name() string { return m.name }
-
 // Call sends request once and waits for the response. Its error wraps a *pb.Error: the handler's,
 // the dial's, or UNAVAILABLE for a lost connection or an ended ctx (whose error it also wraps).
 // See IsNotSent.
@@ -63,7 +60,7 @@ func (m Method[Request, Response]) Start(pool *Pool, target Target, request Requ
 }
 
 // Handle serves the method with a goroutine for each request. The context ends when the caller
-// gives up or the connection closes, and supports GetCaller.
+// gives up or the connection closes.
 func (m Method[Request, Response]) Handle(server *Server, handle func(context.Context, Request) (Response, error)) {
 	m.register(server, func(conn *serverConn, callID uint64, request Request) error {
 		return conn.runHandler(callID, func(ctx context.Context) (proto.Message, error) { return handle(ctx, request) })

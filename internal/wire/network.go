@@ -1,4 +1,4 @@
-// Package wire is the framed protocol that nodes and the Go client speak on a node's --listen
+// Package wire is the framed protocol that nodes and the Go client use on a node's --listen
 // port, which it shares with the public gRPC service.
 //
 // A connection starts with a handshake that exchanges identities and selects a channel. The CALL

@@ -5,8 +5,10 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -148,13 +150,17 @@ func (s *Server) serveStream(stream net.Conn) {
 	case isGRPC:
 		s.grpc.offer(conn)
 	default:
-		ctx, cancel := context.WithCancel(context.WithValue(s.ctx, callerKey{}, conn.remote))
+		ctx, cancel := context.WithCancel(s.ctx)
 		defer cancel()
 		defer conn.Close()
 		defer context.AfterFunc(s.ctx, func() { _ = conn.Close() })()
 		handler.serve(ctx, conn)
 	}
 }
+
+const wrongPortMessage = "this port serves plaintext gRPC and Telwick clients; HTTP is on --http-listen"
+
+var httpMethodPrefixes = []string{"GET ", "HEAD", "PUT ", "POST", "DELE"}
 
 // identifyProtocol completes TLS, if the server has it, and tells gRPC from this protocol.
 func (s *Server) identifyProtocol(stream net.Conn) (conn *Conn, isGRPC bool, err error) {
@@ -175,8 +181,12 @@ func (s *Server) identifyProtocol(stream net.Conn) (conn *Conn, isGRPC bool, err
 	if err != nil || string(start) == preamble || string(start) == grpcPreamble {
 		return conn, string(start) == grpcPreamble, err
 	}
+	if slices.Contains(httpMethodPrefixes, string(start)) {
+		_, _ = io.WriteString(stream, "HTTP/1.0 400 Bad Request\r\n\r\n"+wrongPortMessage+"\n")
+		return nil, false, errors.New("HTTP request")
+	}
 	// The preamble tells a dialer with TLS that the node has none.
-	_ = conn.writeHandshake(&pb.Handshake{Error: pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "this port serves plaintext gRPC and Telwick clients; HTTP is on --http-listen")})
+	_ = conn.writeHandshake(&pb.Handshake{Error: pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, wrongPortMessage)})
 	return nil, false, fmt.Errorf("unknown protocol starting with %q", start)
 }
 
@@ -223,12 +233,4 @@ func (s *Server) checkHandshake(conn *Conn, request, response *pb.Handshake, han
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node does not serve %s yet", request.Channel)
 	}
 	return nil
-}
-
-type callerKey struct{}
-
-// GetCaller returns the identity of the caller, given the context of a handler.
-func GetCaller(ctx context.Context) *pb.Identity {
-	caller, _ := ctx.Value(callerKey{}).(*pb.Identity)
-	return caller
 }

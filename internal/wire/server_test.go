@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"net/http"
 	"slices"
 	"testing"
 
@@ -36,15 +37,12 @@ func TestHandshakeChecksIdentities(t *testing.T) {
 	}
 	var identity *pb.Identity
 	f := startFixture(t, wire.TCP{}, "127.0.0.1:0", config, &wire.Dialer{Identity: func() *pb.Identity { return identity }})
-	wire.MethodGetReplica.Handle(f.server, func(ctx context.Context, _ *pb.PartitionRequest) (*pb.ReplicaReport, error) {
-		return &pb.ReplicaReport{Size: wire.GetCaller(ctx).NodeId}, nil
+	wire.MethodGetReplica.Handle(f.server, func(context.Context, *pb.PartitionRequest) (*pb.ReplicaReport, error) {
+		return &pb.ReplicaReport{}, nil
 	})
 	call := func(caller *pb.Identity, expectedNodeID uint64) error {
 		identity = caller
-		report, err := wire.MethodGetReplica.Call(t.Context(), f.pool, wire.Target{Address: f.target.Address, NodeID: expectedNodeID}, &pb.PartitionRequest{})
-		if err == nil {
-			require.Equal(t, caller.GetNodeId(), report.Size)
-		}
+		_, err := wire.MethodGetReplica.Call(t.Context(), f.pool, wire.Target{Address: f.target.Address, NodeID: expectedNodeID}, &pb.PartitionRequest{})
 		return err
 	}
 	require.NoError(t, call(nil, 1))
@@ -186,4 +184,14 @@ func TestBulkWritesArriveInOrder(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(content, actual))
 	})
+}
+
+func TestHTTPRequestLearnsOfTheOtherPort(t *testing.T) {
+	response, err := http.Get("http://" + startLoopback(t, nil, nil).target.Address + "/healthz")
+	require.NoError(t, err)
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusBadRequest, response.StatusCode)
+	require.Contains(t, string(body), "--http-listen")
 }
