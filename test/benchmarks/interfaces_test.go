@@ -3,6 +3,7 @@ package benchmarks
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"sync/atomic"
@@ -24,6 +25,8 @@ const (
 	// writtenValueCount is the number of distinct values that writes cycle through.
 	writtenValueCount = 1000
 )
+
+var errWrongRecords = errors.New("wrong records")
 
 // fixture is a cluster of three nodes that holds keys with values of one size.
 type fixture struct {
@@ -50,7 +53,10 @@ func BenchmarkInterfaces(b *testing.B) {
 			f.cluster.PutKeys(b, f.keys, func(i int) []byte { return makeValue(i, f.valueSize) })
 			waitUntilIdle(b, f.cluster)
 			for _, limit := range []int{10, 100, 1000, 10_000} {
-				f.runOnEachInterface(b, fmt.Sprint("page=", limit), 1, f.newPageReader(limit))
+				readPage := f.newPageReader(limit)
+				f.runOnEachInterface(b, fmt.Sprint("page=", limit), 1, func(ctx context.Context, store testcluster.Store, _ int) (int, error) {
+					return readPage(ctx, store)
+				})
 			}
 			b.Run("scan/go", func(b *testing.B) { f.measure(b, 1, f.scanWithGo) })
 			b.Run("scan/cli", func(b *testing.B) { f.measure(b, 1, f.scanWithCLI) })
@@ -136,16 +142,16 @@ func (f *fixture) putBatch(ctx context.Context, store testcluster.Store, index i
 }
 
 // newPageReader returns a call that reads the next page of an endless scan, and checks its keys.
-func (f *fixture) newPageReader(limit int) callFunc {
+func (f *fixture) newPageReader(limit int) func(context.Context, testcluster.PageReader) (int, error) {
 	token, readCount := "", 0
-	return func(ctx context.Context, store testcluster.Store, _ int) (int, error) {
-		page, err := store.ReadPage(ctx, token, limit)
+	return func(ctx context.Context, reader testcluster.PageReader) (int, error) {
+		page, err := reader.ReadPage(ctx, token, limit)
 		if err != nil {
 			return 0, err
 		}
 		for i, record := range page.Records {
 			if expected := f.keys[readCount+i]; string(record.Key) != expected {
-				return 0, fmt.Errorf("record %d has the key %q, expected %q", readCount+i, record.Key, expected)
+				return 0, fmt.Errorf("%w: record %d has the key %q, expected %q", errWrongRecords, readCount+i, record.Key, expected)
 			}
 		}
 		if token, readCount = page.NextToken, readCount+len(page.Records); page.Done {
@@ -158,7 +164,7 @@ func (f *fixture) newPageReader(limit int) callFunc {
 
 func (f *fixture) checkCount(count int) error {
 	if count != len(f.keys) {
-		return fmt.Errorf("the scan returned %d records, expected %d", count, len(f.keys))
+		return fmt.Errorf("%w: the scan returned %d, expected %d", errWrongRecords, count, len(f.keys))
 	}
 	return nil
 }

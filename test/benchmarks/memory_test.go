@@ -12,29 +12,40 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/localcluster"
 	"github.com/telwick/telwick/internal/photo"
+	"github.com/telwick/telwick/internal/wire"
+	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
 const (
 	residentMemoryMetric = "process_resident_memory_bytes"
 	pageMemoryMetric     = "telwick_admission_memory_bytes"
+	retryDelay           = 100 * time.Millisecond
 	sampleInterval       = 50 * time.Millisecond
 )
 
-// Buffer pools keep memory for each processor, so scan memory depends on their number.
-var nodeProcessorCount = flag.Int("node-processors", 2, "GOMAXPROCS of the nodes whose memory is measured")
+var (
+	nodeProcessorCount = flag.Int("node-processors", 2, "GOMAXPROCS of the nodes whose memory is measured")
+	nodeMemory         = flag.String("node-memory", "4GiB", "--memory of the nodes whose memory is measured")
+)
+
+func startMeasuredCluster(b *testing.B) *testcluster.Cluster {
+	return testcluster.Start(b, localcluster.Config{
+		NodeCount: 3, PartitionCount: 6, ExtraArguments: []string{"--memory", *nodeMemory},
+		WrapCommand: func(int) []string { return []string{"env", fmt.Sprint("GOMAXPROCS=", *nodeProcessorCount)} },
+	})
+}
 
 // startLoadedCluster restarts the nodes after the load, so that its garbage hides no growth. The
 // stop is graceful, because replaying the log would leave as much.
 func startLoadedCluster(b *testing.B, keyCount int, makeValue func(index int) []byte) *fixture {
-	config := localcluster.Config{NodeCount: 3, PartitionCount: 6, WrapCommand: func(int) []string {
-		return []string{"env", fmt.Sprint("GOMAXPROCS=", *nodeProcessorCount)}
-	}}
-	f := &fixture{cluster: testcluster.Start(b, config), keys: testcluster.MakeKeys("key", keyCount)}
+	f := &fixture{cluster: startMeasuredCluster(b), keys: testcluster.MakeKeys("key", keyCount)}
 	f.cluster.PutKeys(b, f.keys, makeValue)
 	waitUntilIdle(b, f.cluster)
 	for _, node := range f.cluster.Nodes() {
@@ -46,8 +57,8 @@ func startLoadedCluster(b *testing.B, keyCount int, makeValue func(index int) []
 }
 
 // measureMemory reports, for the worst node, the growth of resident memory during run, and the
-// peak of the memory that the scheduler granted to pages. Resident memory includes garbage, and
-// excludes the free heap that start-up leaves, which would hide as much growth.
+// peak of the memory that the scheduler granted to pages. Resident memory includes garbage. The idle
+// size excludes the free heap that start-up leaves, which would hide as much growth.
 func measureMemory(b *testing.B, cluster *testcluster.Cluster, run func() error) {
 	idleSizes := map[*localcluster.Node]float64{}
 	var idleSize, growth, pageMemory float64
@@ -57,8 +68,9 @@ func measureMemory(b *testing.B, cluster *testcluster.Cluster, run func() error)
 			require.NoError(b, err)
 			require.Contains(b, metrics, residentMemoryMetric)
 			require.Contains(b, metrics, pageMemoryMetric)
-			size := metrics[residentMemoryMetric] - metrics["go_memstats_heap_idle_bytes"] + metrics["go_memstats_heap_released_bytes"]
+			size := metrics[residentMemoryMetric]
 			if idleSizes[node] == 0 {
+				size -= metrics["go_memstats_heap_idle_bytes"] - metrics["go_memstats_heap_released_bytes"]
 				idleSizes[node], idleSize = size, max(idleSize, size)
 			}
 			growth, pageMemory = max(growth, size-idleSizes[node]), max(pageMemory, metrics[pageMemoryMetric])
@@ -111,44 +123,91 @@ func BenchmarkScanMemoryByKeyCount(b *testing.B) {
 	}
 }
 
-// BenchmarkScanMemoryWithStalledScanners has 400 scanners, of which half request a page and never
-// read it. One value in 1,000 has the largest size, and none compresses.
+// BenchmarkScanMemoryWithStalledScanners has 400 scanners use one interface of one node. Half of them
+// request pages and never read. One value in 1,000 has the largest size, and none compresses.
 func BenchmarkScanMemoryWithStalledScanners(b *testing.B) {
-	const scannerCount, keyCount = 400, 30_000
-	for _, interfaceName := range []string{testcluster.InterfaceGo, testcluster.InterfaceHTTP} {
-		b.Run("stalled="+interfaceName, func(b *testing.B) {
+	const scannerCount, keyCount, duration = 400, 30_000, 15 * time.Second
+	for _, interfaceName := range []string{testcluster.InterfaceGo, testcluster.InterfaceGRPC, testcluster.InterfaceHTTP} {
+		b.Run(interfaceName, func(b *testing.B) {
 			f := startLoadedCluster(b, keyCount, func(i int) []byte {
 				if i%1000 == 0 {
 					return photo.AppendRandomValue(nil, uint64(i), 1, client.MaxValueSize)
 				}
 				return photo.AppendRandomValue(nil, uint64(i), 1, 1000)
 			})
-			measureMemory(b, f.cluster, func() error {
-				ctx, cancel := context.WithCancel(b.Context())
-				defer cancel()
-				for i := range scannerCount / 2 {
-					if err := stallScanner(ctx, interfaceName, f.cluster.Nodes()[i%3]); err != nil {
-						return err
-					}
+			node := f.cluster.Nodes()[0]
+			scanners := make([]endlessScanner, scannerCount/2)
+			for i := range scanners {
+				scanners[i].read = f.newPageReader(0)
+				if scanners[i].reader = (testcluster.ReplicaReader{Node: node}); interfaceName != testcluster.InterfaceGo {
+					scanners[i].reader = f.cluster.Connect(b, interfaceName, node, wire.TCP{})
 				}
-				return f.runScanners(ctx, scannerCount/2, 1, 1)
+			}
+			measureMemory(b, f.cluster, func() error {
+				ctx, cancel := context.WithTimeout(b.Context(), duration)
+				defer cancel()
+				var group errgroup.Group
+				for i := range scanners {
+					group.Go(func() error { return stallScanner(ctx, interfaceName, node) })
+					group.Go(func() error { return scanners[i].run(ctx) })
+				}
+				return group.Wait()
 			})
-			b.ReportMetric(float64(b.N*scannerCount/2*keyCount)/b.Elapsed().Seconds(), "records/s")
-			stats := f.cluster.Client.Stats()
-			b.ReportMetric(float64(stats.PageRequests)/float64(stats.Pages), "requests/page")
+			var recordCount, failureCount int
+			for _, scanner := range scanners {
+				recordCount, failureCount = recordCount+scanner.recordCount, failureCount+scanner.failureCount
+			}
+			slowest := slices.MinFunc(scanners, func(a, b endlessScanner) int { return a.recordCount - b.recordCount })
+			require.Positive(b, slowest.recordCount, "a scanner made no progress")
+			b.ReportMetric(float64(recordCount)/b.Elapsed().Seconds(), "records/s")
+			b.ReportMetric(float64(slowest.recordCount), "records-of-slowest")
+			b.ReportMetric(float64(failureCount), "failed-requests")
 		})
 	}
 }
 
-// stallScanner requests a page from node, and keeps the connection open until ctx ends.
+// endlessScanner repeats a scan, and retries failed requests.
+type endlessScanner struct {
+	reader                    testcluster.PageReader
+	read                      func(context.Context, testcluster.PageReader) (int, error)
+	recordCount, failureCount int
+}
+
+func (s *endlessScanner) run(ctx context.Context) error {
+	for ctx.Err() == nil {
+		count, err := s.read(ctx, s.reader)
+		if errors.Is(err, errWrongRecords) {
+			return err
+		} else if err != nil && ctx.Err() == nil {
+			s.failureCount++
+			time.Sleep(retryDelay)
+		}
+		s.recordCount += count
+	}
+	return nil
+}
+
+// stallScanner requests pages from node, and keeps the connection open until ctx ends.
 func stallScanner(ctx context.Context, interfaceName string, node *localcluster.Node) error {
-	if interfaceName == testcluster.InterfaceGo {
+	switch interfaceName {
+	case testcluster.InterfaceGo:
 		pending, err := testcluster.ReplicaReader{Node: node}.Connect(ctx)
 		if err != nil {
 			return err
 		}
 		context.AfterFunc(ctx, func() { _ = pending.Close() })
 		return pending.SendRequest("", 0)
+	case testcluster.InterfaceGRPC:
+		conn, err := grpc.NewClient(node.Address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
+		if err != nil {
+			return err
+		}
+		context.AfterFunc(ctx, func() { _ = conn.Close() })
+		stream, err := conn.NewStream(ctx, &grpc.StreamDesc{}, telwickv1.KeyValue_Scan_FullMethodName)
+		if err != nil {
+			return err
+		}
+		return stream.SendMsg(&telwickv1.ScanRequest{})
 	}
 	conn, err := testcluster.SmallWindowNetwork{}.Dial(ctx, node.HTTPAddress)
 	if err != nil {
