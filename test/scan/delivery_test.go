@@ -55,28 +55,35 @@ func (c *faultyConn) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
+var deliveryFaults = map[string]func() error{
+	"cut":     func() error { return io.EOF },
+	"delayed": func() error { time.Sleep(2 * time.Second); return nil },
+}
+
+// insertKeysBefore returns a fault that first changes the page which is in transit.
+func insertKeysBefore(t *testing.T, cluster *testcluster.Cluster, finishFault func() error) func() error {
+	return func() error {
+		var inserts []client.Mutation
+		for _, key := range testcluster.MakeKeys("unstable/"+t.Name(), 50) {
+			inserts = append(inserts, client.Mutation{Key: []byte(key)})
+		}
+		_, err := cluster.Client.Batch(context.Background(), inserts)
+		assert.NoError(t, err)
+		return finishFault()
+	}
+}
+
 // A client that delivers part of a page and then retries it repeats keys here.
 func TestRetryAfterPartOfPageArrived(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 3, 1)
 	expected := testcluster.MakeKeys("key", 500)
 	cluster.PutKeys(t, expected, makeRandomValues(1000))
-	for fault, finishFault := range map[string]func() error{
-		"cut":     func() error { return io.EOF },
-		"delayed": func() error { time.Sleep(2 * time.Second); return nil },
-	} {
+	for fault, finishFault := range deliveryFaults {
 		for _, name := range []string{testcluster.InterfaceGo, testcluster.InterfaceGRPC, testcluster.InterfaceHTTP} {
 			t.Run(fault+"/"+name, func(t *testing.T) {
 				// Pages have about 100 KB, so the fault falls inside the second or third.
-				network := &faultyNetwork{faultOffset: 180_000, injectFault: func() error {
-					var inserts []client.Mutation
-					for _, key := range testcluster.MakeKeys("unstable/"+t.Name(), 50) {
-						inserts = append(inserts, client.Mutation{Key: []byte(key)})
-					}
-					_, err := cluster.Client.Batch(context.Background(), inserts)
-					assert.NoError(t, err)
-					return finishFault()
-				}}
+				network := &faultyNetwork{faultOffset: 180_000, injectFault: insertKeysBefore(t, cluster, finishFault)}
 				reader := cluster.Connect(t, name, cluster.Nodes()[0], network)
 				var scan cursor
 				for deadline := time.Now().Add(testcluster.Timeout); !scan.isDone; {
