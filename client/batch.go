@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/telwick/telwick/internal/limits"
 	"github.com/telwick/telwick/internal/pb"
@@ -25,8 +26,12 @@ const (
 	MaxBatchSize = limits.MaxBatchSize
 )
 
-// maxBatchRequests bounds the requests that one Batch call has in flight.
-const maxBatchRequests = 64
+// One Batch call has at most maxBatchRequests in flight, with maxBatchInflightSize bytes that it has
+// encoded a second time.
+const (
+	maxBatchRequests     = 64
+	maxBatchInflightSize = 4 << 20
+)
 
 // Mutation is one put or delete of a batch.
 type Mutation struct {
@@ -122,11 +127,16 @@ func (c *Client) sendBatch(ctx context.Context, operations []*operation) error {
 	var mayHaveEffect atomic.Bool
 	requests, ctx := errgroup.WithContext(ctx)
 	requests.SetLimit(maxBatchRequests)
+	inflight := semaphore.NewWeighted(maxBatchInflightSize)
 	for _, group := range c.groupByPartition(operations) {
 		for len(group) > 0 {
-			request := group[:countRequestOperations(group)]
-			group = group[len(request):]
+			count, size := measureRequest(group)
+			request := group[:count]
+			group = group[count:]
+			// Without a context this cannot fail, and the requests in flight end with ctx.
+			_ = inflight.Acquire(context.Background(), int64(size))
 			requests.Go(func() (err error) {
+				defer inflight.Release(int64(size))
 				c.sendWrites(ctx, request, c.newRetryState())
 				for _, o := range request {
 					if o.err == nil || errors.Is(o.err, ErrOutcomeUnknown) {
@@ -147,13 +157,10 @@ func (c *Client) sendBatch(ctx context.Context, operations []*operation) error {
 	return err
 }
 
-// countRequestOperations returns how many of the first operations fit in one request.
-func countRequestOperations(operations []*operation) int {
-	count, size := 0, 0
-	for ; count < len(operations) && !isRequestFull(count, size); count++ {
-		if size += operations[count].getSize(); size > limits.MaxWriteRequestSize {
-			break
-		}
+// measureRequest returns how many of the first operations fit in one request, and their size.
+func measureRequest(operations []*operation) (count, size int) {
+	for count < len(operations) && !isRequestFull(count, size) && size+operations[count].getSize() <= limits.MaxWriteRequestSize {
+		count, size = count+1, size+operations[count].getSize()
 	}
-	return count
+	return count, size
 }

@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/telwick/telwick/internal/bufferpool"
 	"github.com/telwick/telwick/internal/directory"
 	"github.com/telwick/telwick/internal/page"
 	"github.com/telwick/telwick/internal/pb"
@@ -31,6 +32,9 @@ import (
 
 // DefaultTimeout is the default of Config.Timeout.
 const DefaultTimeout = 30 * time.Second
+
+// DefaultIdleBufferSize is the default of Config.IdleBufferSize.
+const DefaultIdleBufferSize = 64 << 20
 
 // Record is a key with its value and version.
 type Record = page.Record
@@ -47,6 +51,9 @@ type Config struct {
 	TLS *tls.Config
 	// Timeout limits how long a call may go without progress. Zero means DefaultTimeout.
 	Timeout time.Duration
+	// IdleBufferSize limits the bytes of released pages that the client keeps for reuse. Zero means
+	// DefaultIdleBufferSize.
+	IdleBufferSize int
 	// Network replaces TCP if it is not nil.
 	Network Network
 }
@@ -71,6 +78,7 @@ type Client struct {
 	// clockOffsetMs is added to the local clock to give an issue time that partitions accept.
 	clockOffsetMs atomic.Int64
 	pageBuffers   sync.Pool
+	buffers       *bufferpool.Pool
 	counters      counters
 
 	// lifetime ends on Close, with the cause ErrClosed.
@@ -91,6 +99,7 @@ func New(config Config) (*Client, error) {
 		lookups:   newLookupState(),
 		health:    nodeHealth{nodes: map[uint64]nodeState{}},
 		budget:    retry.NewBudget(),
+		buffers:   bufferpool.New(cmp.Or(config.IdleBufferSize, DefaultIdleBufferSize)),
 	}
 	dialer := &wire.Dialer{Network: config.Network, TLS: config.TLS, Identity: func() *pb.Identity {
 		return &pb.Identity{ClusterId: c.table.GetClusterID()}
@@ -99,7 +108,7 @@ func New(config Config) (*Client, error) {
 	c.puts.initialize(c, kindWrite, c.sendWrites)
 	c.deletes.initialize(c, kindWrite, c.sendWrites)
 	c.gets.initialize(c, kindGet, c.sendGets)
-	c.pageBuffers.New = func() any { return &pageBuffer{} }
+	c.pageBuffers.New = func() any { return &pageBuffer{decoder: page.Decoder{Buffers: c.buffers}} }
 	c.lifetime, c.endLifetime = context.WithCancelCause(context.Background())
 	return c, nil
 }
@@ -112,6 +121,9 @@ func (config Config) validate() error {
 		if _, _, err := net.SplitHostPort(endpoint); err != nil {
 			return wrapf(ErrInvalidArgument, "endpoint %q is not HOST:PORT", endpoint)
 		}
+	}
+	if config.IdleBufferSize < 0 {
+		return wrapf(ErrInvalidArgument, "idle buffer size %d is negative", config.IdleBufferSize)
 	}
 	if config.Timeout < 0 {
 		return wrapf(ErrInvalidArgument, "timeout %v is negative", config.Timeout)

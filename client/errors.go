@@ -28,6 +28,8 @@ var (
 	ErrUnavailable error = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "unavailable")
 	// ErrOverloaded reports that nodes refused the call until it timed out.
 	ErrOverloaded error = pb.Errorf(pb.Code_CODE_OVERLOADED, "overloaded")
+	// ErrNotReserved reports that GetReserving has dropped a value, or has not read it.
+	ErrNotReserved error = pb.Errorf(pb.Code_CODE_OVERLOADED, "no memory was reserved for the value")
 	// ErrDiskFull reports that a full disk refused a put until it timed out.
 	ErrDiskFull error = pb.Errorf(pb.Code_CODE_DISK_FULL, "disk full")
 	// ErrOutcomeUnknown reports a write that may have taken effect, or may yet. It wraps the cause.

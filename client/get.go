@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/telwick/telwick/internal/pb"
 	"github.com/telwick/telwick/internal/wire"
@@ -12,10 +13,18 @@ import (
 // Get returns the record of key, or ErrNotFound. It sees every write that was acknowledged before
 // the call.
 func (c *Client) Get(ctx context.Context, key []byte) (Record, error) {
+	return c.GetReserving(ctx, key, nil)
+}
+
+// GetReserving is Get for a caller that bounds the memory of many concurrent calls. If reserve
+// returns false when the value arrives, the client drops the value and returns ErrNotReserved, also
+// to the GetReserving calls that share the request and are still unanswered.
+// reserve must not block. It may run on another goroutine, even after an interrupted call.
+func (c *Client) GetReserving(ctx context.Context, key []byte, reserve func(valueSize int) bool) (Record, error) {
 	if err := pb.ValidateKey(key); err != nil {
 		return Record{}, classifyError(err)
 	}
-	o := &operation{hash: position.HashKey(key), mutation: pb.Mutation{Key: key}}
+	o := &operation{hash: position.HashKey(key), mutation: pb.Mutation{Key: key}, reserve: reserve}
 	if err := c.gets.execute(ctx, o); err != nil {
 		return Record{}, err
 	}
@@ -35,11 +44,36 @@ func (c *Client) sendGets(ctx context.Context, operations []*operation, state re
 			return
 		}
 		for i, result := range results {
-			if operations[i].version, operations[i].value = result.Version, result.Value; result.Version == 0 {
-				operations[i].err = ErrNotFound
-			}
+			operations[i].setGetResult(result)
 		}
-		operations = operations[len(results):]
+		isDropped := func(o *operation) bool { return errors.Is(o.err, ErrNotReserved) }
+		hasDropped := slices.ContainsFunc(operations[:len(results)], isDropped)
+		if operations = operations[len(results):]; hasDropped {
+			operations = dropReservingOperations(operations)
+		}
+	}
+}
+
+// dropReservingOperations fails the operations whose values would be dropped too, and returns the others.
+func dropReservingOperations(operations []*operation) (others []*operation) {
+	for _, o := range operations {
+		if o.reserve == nil {
+			others = append(others, o)
+		} else {
+			o.err = ErrNotReserved
+		}
+	}
+	return others
+}
+
+func (o *operation) setGetResult(result *pb.GetResult) {
+	switch {
+	case result.Version == 0:
+		o.err = ErrNotFound
+	case o.reserve != nil && !o.reserve(len(result.Value)):
+		o.err = ErrNotReserved
+	default:
+		o.version, o.value = result.Version, result.Value
 	}
 }
 

@@ -11,6 +11,8 @@ type operation struct {
 	hash uint64
 	// mutation holds the key of a get too.
 	mutation pb.Mutation
+	// reserve, if not nil, may refuse the value of a get.
+	reserve func(valueSize int) bool
 
 	version uint64
 	value   []byte

@@ -9,7 +9,6 @@ import (
 	"io"
 	"math"
 	"os"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -84,7 +83,7 @@ type Page struct {
 
 // pageBuffer is the memory that the records of one page refer to.
 type pageBuffer struct {
-	body    []byte
+	body    *[]byte
 	decoder page.Decoder
 }
 
@@ -92,6 +91,9 @@ type pageBuffer struct {
 // it is optional, and saves allocation.
 func (p *Page) Release() {
 	if p.buffer != nil {
+		p.buffer.decoder.Release()
+		p.client.buffers.Put(p.buffer.body)
+		p.buffer.body = nil
 		p.client.pageBuffers.Put(p.buffer)
 	}
 	p.buffer, p.Records = nil, nil
@@ -226,7 +228,7 @@ func (f *pageFetch) transfer(ctx context.Context, target wire.Target, request *p
 	f.client.table.MergeRoutes(header.Routes)
 	result.ClusterID = header.ClusterId
 	buffer.decoder.SkipsCleanValues = f.options.SkipCleanValues
-	result.Records, err = buffer.decoder.Decode(buffer.body, result.Interval)
+	result.Records, err = buffer.decoder.Decode(*buffer.body, result.Interval)
 	return err
 }
 
@@ -248,8 +250,9 @@ func (f *pageFetch) readReply(conn *wire.Conn, request *pb.PageRequest, header *
 	}
 	f.receivingCount.Add(1)
 	defer f.receivingCount.Add(-1)
-	buffer.body = slices.Grow(buffer.body[:0], int(header.BodySize))[:header.BodySize]
-	for unread := buffer.body; len(unread) > 0; {
+	f.client.buffers.Put(buffer.body)
+	buffer.body = f.client.buffers.Get(int(header.BodySize))
+	for unread := *buffer.body; len(unread) > 0; {
 		if err := conn.SetReadDeadline(time.Now().Add(min(timeout, f.client.timeout))); err != nil {
 			return err
 		}

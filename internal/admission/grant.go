@@ -22,6 +22,14 @@ func (s *Scheduler) AcquirePage(ctx context.Context, clientID uint64, size int64
 	return &Grant{semaphore: s.memory, size: size}, nil
 }
 
+// TryAcquirePage is AcquirePage if that would not wait, and otherwise returns nil.
+func (s *Scheduler) TryAcquirePage(size int64) *Grant {
+	if !s.memory.tryAcquire(size) {
+		return nil
+	}
+	return &Grant{semaphore: s.memory, size: size}
+}
+
 // Shrink returns all but size bytes to the budget. A larger size has no effect.
 func (g *Grant) Shrink(size int64) {
 	if size = max(size, 0); size < g.size {

@@ -61,6 +61,20 @@ func (s *fairSemaphore) acquire(ctx context.Context, key uint64, size int64) err
 	}
 }
 
+func (s *fairSemaphore) tryAcquire(size int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.isClosed && s.tryAcquireLocked(size)
+}
+
+func (s *fairSemaphore) tryAcquireLocked(size int64) bool {
+	isFree := s.waiterCount == 0 && s.used+size <= s.capacity
+	if isFree {
+		s.used += size
+	}
+	return isFree
+}
+
 // acquireOrEnqueue returns a waiter only if the caller must wait.
 func (s *fairSemaphore) acquireOrEnqueue(key uint64, size int64) (*waiter, error) {
 	s.mu.Lock()
@@ -68,8 +82,7 @@ func (s *fairSemaphore) acquireOrEnqueue(key uint64, size int64) (*waiter, error
 	if s.isClosed {
 		return nil, ErrClosed
 	}
-	if s.waiterCount == 0 && s.used+size <= s.capacity {
-		s.used += size
+	if s.tryAcquireLocked(size) {
 		return nil, nil
 	}
 	queue := s.queuesByKey[key]

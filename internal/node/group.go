@@ -147,7 +147,7 @@ func (g *group) restartRaft() {
 		MaxCommittedSizePerReady:  maxApplySize,
 		MaxInflightMsgs:           maxInflightMessages,
 		MaxInflightBytes:          maxInflightSize,
-		MaxUncommittedEntriesSize: maxPendingWriteSize,
+		MaxUncommittedEntriesSize: uint64(g.node.config.WriteMemory),
 		CheckQuorum:               true,
 		PreVote:                   true,
 		ReadOnlyOption:            raft.ReadOnlySafe,

@@ -6,6 +6,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -53,6 +54,9 @@ type Config struct {
 	Pool      *wire.Pool
 	Scheduler *admission.Scheduler
 	Cluster   Cluster
+	// WriteMemory bounds the bytes of the writes that the node has accepted and not answered. It
+	// defaults to 32 MiB.
+	WriteMemory int64
 	// IsDiskFull reports whether to refuse puts and snapshots. It must be cheap.
 	IsDiskFull func() bool
 	// OnFatal is called once if the node stops because its log or its store failed. It must not block.
@@ -109,6 +113,7 @@ var errStopped = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node is stopping")
 
 // Start loads the node's replicas and serves them on server.
 func Start(config Config, server *wire.Server) (*Node, error) {
+	config.WriteMemory = cmp.Or(config.WriteMemory, defaultWriteMemory)
 	n := &Node{
 		config:     config,
 		server:     server,

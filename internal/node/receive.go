@@ -10,8 +10,9 @@ import (
 
 const (
 	maxEarlyVotes = 4096
-	// maxUnsyncedSize bounds the log's buffer while the disk stalls. Leaders send dropped entries again.
-	maxUnsyncedSize = 64 << 20
+	// unsyncedSizeFactor times Config.WriteMemory bounds the log's buffer while the disk stalls.
+	// Leaders send dropped entries again.
+	unsyncedSizeFactor = 2
 )
 
 type receivedEnvelope struct {
@@ -104,7 +105,7 @@ func (g *group) receiveRaftMessage(received receivedEnvelope) {
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		g.recordLeaderContact(message)
-		if len(message.Entries) > 0 && g.node.config.Log.GetUnsyncedSize() > maxUnsyncedSize {
+		if len(message.Entries) > 0 && g.node.config.Log.GetUnsyncedSize() > unsyncedSizeFactor*g.node.config.WriteMemory {
 			return
 		}
 	case raftpb.MsgPreVote:

@@ -13,8 +13,7 @@ import (
 )
 
 const (
-	// maxPendingWriteSize bounds the bytes of the writes that a node has accepted and not answered.
-	maxPendingWriteSize = 32 << 20
+	defaultWriteMemory = 32 << 20
 	// proposalOverhead and mutationOverhead are the memory that a write takes beside its data.
 	proposalOverhead = 512
 	mutationOverhead = 128
@@ -78,7 +77,7 @@ func (n *Node) write(request *pb.WriteRequest, reply func(*pb.WriteResponse, err
 		reply(response, nil)
 		n.observeWrite(request, time.Since(startTime))
 	}}
-	if n.pendingWriteSize.Add(int64(size)) <= maxPendingWriteSize {
+	if n.pendingWriteSize.Add(int64(size)) <= n.config.WriteMemory {
 		select {
 		case n.events <- func() { n.queueProposal(p) }:
 			return

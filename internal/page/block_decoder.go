@@ -7,6 +7,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/minio/minlz"
+
+	"github.com/telwick/telwick/internal/bufferpool"
 )
 
 // decodeSlack is spare capacity after a column, which lets zstd copy in whole vectors.
@@ -15,10 +17,15 @@ const decodeSlack = 64
 // BlockDecoder decodes one block at a time and reuses its memory. The zero value is ready for use.
 // It is not safe for concurrent use. It holds a channel, so it must stay in one synctest bubble.
 type BlockDecoder struct {
+	// Buffers, if not nil, supplies the memory of decompressed columns until Release.
+	Buffers *bufferpool.Pool
+
 	header BlockHeader
 	rows   []Row
 	// arena holds decompressed columns. When it is full it is replaced, so old slices stay valid.
 	arena []byte
+	// pooledArena is the latest arena from Buffers.
+	pooledArena *[]byte
 	// arenaSizeHint is the least size of a new arena.
 	arenaSizeHint int
 	zstd          *zstd.Decoder
@@ -37,8 +44,18 @@ func (d *BlockDecoder) Decode(data []byte) ([]Row, error) {
 // DecodeKeys is Decode without values. It needs only the key section of the block.
 func (d *BlockDecoder) DecodeKeys(data []byte) ([]Row, error) {
 	d.arena = d.arena[:0]
+	d.arenaSizeHint = TargetBlockSize
 	err := d.appendKeys(data)
 	return d.rows, err
+}
+
+// Release returns memory to Buffers, and drops every reference to the last block and its rows.
+func (d *BlockDecoder) Release() {
+	if d.pooledArena != nil {
+		d.Buffers.Put(d.pooledArena)
+		d.arena, d.pooledArena = nil, nil
+	}
+	clear(d.rows[:cap(d.rows)])
 }
 
 // Header returns the header of the last decoded block.
@@ -129,7 +146,13 @@ func (d *BlockDecoder) decompress(data []byte, c column) (raw []byte, err error)
 // allocate reserves size bytes of the arena, and returns them as an empty slice with slack.
 func (d *BlockDecoder) allocate(size int) []byte {
 	if len(d.arena)+size+decodeSlack > cap(d.arena) {
-		d.arena = make([]byte, 0, max(d.arenaSizeHint, len(d.arena)+size)*9/8+decodeSlack)
+		capacity := max(d.arenaSizeHint, len(d.arena)+size) + decodeSlack
+		if d.Buffers == nil {
+			d.arena = make([]byte, 0, capacity*9/8)
+		} else {
+			d.pooledArena = d.Buffers.Get(capacity)
+			d.arena = (*d.pooledArena)[:0]
+		}
 	}
 	start := len(d.arena)
 	d.arena = d.arena[:start+size]

@@ -7,6 +7,8 @@ import (
 	"slices"
 
 	"github.com/zeebo/xxh3"
+
+	"github.com/telwick/telwick/internal/bufferpool"
 )
 
 // The offsets of the fields of a body's header.
@@ -54,9 +56,14 @@ func ExtendDigest(digest uint64, blockChecksum uint32) uint64 {
 	return (digest + uint64(blockChecksum) + 1) * oddMultiplier
 }
 
+// rowBuffers holds the rows of bodies.
+var rowBuffers = bufferpool.New(4 << 20)
+
 // Body is an encoded page. Build it with AppendRow, SetBlocks and Seal, and call Release once.
 type Body struct {
-	buffer        *buffer
+	// data is the used part of buffer.
+	data          []byte
+	buffer        *[]byte
 	rowCount      int
 	blocks        BlockRange
 	hasSendFailed bool
@@ -64,16 +71,20 @@ type Body struct {
 
 // NewBody returns an empty body with capacity for about sizeHint bytes of rows.
 func NewBody(sizeHint int) *Body {
-	body := &Body{buffer: acquireBuffer(max(sizeHint, headerSize))}
-	body.buffer.data = body.buffer.data[:headerSize]
-	return body
+	buffer := rowBuffers.Get(max(sizeHint, headerSize))
+	return &Body{data: (*buffer)[:headerSize], buffer: buffer}
 }
 
 // AppendRow copies a record, or a deletion marker with version 0, into the body. Rows must be in
 // position order and inside the page's interval.
 func (b *Body) AppendRow(hash uint64, key, value []byte, version uint64) {
-	b.buffer = b.buffer.reserve(ComputeRowSize(key, value))
-	b.buffer.data = AppendRow(b.buffer.data, hash, key, value, version)
+	if size := len(b.data) + ComputeRowSize(key, value); size > cap(b.data) {
+		larger := rowBuffers.Get(max(size, min(2*cap(b.data), TargetBodySize)))
+		b.data = append((*larger)[:0], b.data...)
+		rowBuffers.Put(b.buffer)
+		b.buffer = larger
+	}
+	b.data = AppendRow(b.data, hash, key, value, version)
 	b.rowCount++
 }
 
@@ -81,11 +92,11 @@ func (b *Body) AppendRow(hash uint64, key, value []byte, version uint64) {
 type Mark struct{ size, rowCount int }
 
 // GetMark returns the point after the last row.
-func (b *Body) GetMark() Mark { return Mark{size: len(b.buffer.data), rowCount: b.rowCount} }
+func (b *Body) GetMark() Mark { return Mark{size: len(b.data), rowCount: b.rowCount} }
 
 // Truncate removes the rows after mark.
 func (b *Body) Truncate(mark Mark) {
-	b.buffer.data, b.rowCount = b.buffer.data[:mark.size], mark.rowCount
+	b.data, b.rowCount = b.data[:mark.size], mark.rowCount
 }
 
 // SetBlocks attaches the blocks that the rows apply to. The body releases them.
@@ -93,7 +104,7 @@ func (b *Body) SetBlocks(blocks BlockRange) { b.blocks = blocks }
 
 // Seal writes the header. The body must not change afterwards.
 func (b *Body) Seal() {
-	data := b.buffer.data
+	data := b.data
 	data[offsetVersion] = formatVersion
 	binary.LittleEndian.PutUint32(data[offsetRowCount:], uint32(b.rowCount))
 	binary.LittleEndian.PutUint32(data[offsetRowsSize:], uint32(len(data)-headerSize))
@@ -103,14 +114,14 @@ func (b *Body) Seal() {
 }
 
 // Size returns the number of bytes that Send writes.
-func (b *Body) Size() int { return len(b.buffer.data) + int(b.blocks.Size) }
+func (b *Body) Size() int { return len(b.data) + int(b.blocks.Size) }
 
 // RecordCount returns an upper bound on the number of records, for statistics.
 func (b *Body) RecordCount() int { return b.rowCount + b.blocks.RecordCount }
 
 // Send writes the body to w.
 func (b *Body) Send(w Writer) error {
-	if err := w.WriteBuffers(net.Buffers{b.buffer.data}); err != nil || b.blocks.Size == 0 {
+	if err := w.WriteBuffers(net.Buffers{b.data}); err != nil || b.blocks.Size == 0 {
 		return err
 	}
 	return w.WriteFile(b.blocks.File, b.blocks.Offset, b.blocks.Size)
@@ -121,16 +132,16 @@ func (b *Body) MarkSendFailed() { b.hasSendFailed = true }
 
 // Encode returns a copy of the bytes that Send writes.
 func (b *Body) Encode() ([]byte, error) {
-	encoded := slices.Grow(slices.Clone(b.buffer.data), int(b.blocks.Size))[:b.Size()]
-	_, err := io.ReadFull(io.NewSectionReader(b.blocks.File, b.blocks.Offset, b.blocks.Size), encoded[len(b.buffer.data):])
+	encoded := slices.Grow(slices.Clone(b.data), int(b.blocks.Size))[:b.Size()]
+	_, err := io.ReadFull(io.NewSectionReader(b.blocks.File, b.blocks.Offset, b.blocks.Size), encoded[len(b.data):])
 	b.hasSendFailed = err != nil
 	return encoded, err
 }
 
 // Release frees the resources of the body.
 func (b *Body) Release() {
-	b.buffer.release()
-	b.buffer = nil
+	rowBuffers.Put(b.buffer)
+	b.data, b.buffer = nil, nil
 	if b.blocks.Release != nil {
 		b.blocks.Release(b.hasSendFailed)
 	}

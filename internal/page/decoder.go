@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/telwick/telwick/internal/bufferpool"
 	"github.com/telwick/telwick/position"
 )
 
@@ -23,6 +24,8 @@ type Decoder struct {
 	// SkipsCleanValues checks the values of clean blocks without decompressing them, and leaves the
 	// Value of their records nil.
 	SkipsCleanValues bool
+	// Buffers, if not nil, supplies the memory of decompressed blocks until Release.
+	Buffers *bufferpool.Pool
 
 	blockDecoder BlockDecoder
 	rows         []Row
@@ -57,6 +60,14 @@ func (d *Decoder) Decode(body []byte, interval position.Interval) ([]Record, err
 	return d.records, nil
 }
 
+// Release returns memory to Buffers, and drops every reference to the last body and its records.
+func (d *Decoder) Release() {
+	d.blockDecoder.Release()
+	clear(d.rows)
+	clear(d.records)
+	clear(d.cleanBlocks)
+}
+
 // CleanBlocks returns the clean blocks of the last decoded body. They alias it.
 func (d *Decoder) CleanBlocks() []CleanBlock { return d.cleanBlocks }
 
@@ -84,6 +95,7 @@ func (d *Decoder) mergeBlocks(data []byte, expected BlockRange, interval positio
 		return fmt.Errorf("%w: blocks claim %d raw bytes", ErrChecksum, expected.RawSize)
 	}
 	decoder := &d.blockDecoder
+	decoder.Buffers = d.Buffers
 	decoder.arena, decoder.arenaSizeHint = decoder.arena[:0], expected.RawSize
 	var actual BlockRange
 	newerRows := d.rows

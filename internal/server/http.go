@@ -21,9 +21,10 @@ import (
 )
 
 const (
-	maxHTTPConnections = 4096
+	// excessConnectionCount is the number of connections over the limit that get a refusal at a time.
+	excessConnectionCount = 64
 	// maxHeaderSize admits the longest scan query, and keys far enough over their limit.
-	maxHeaderSize = 256 << 10
+	maxHeaderSize = 64 << 10
 	headerTimeout = 10 * time.Second
 	// httpTimeout bounds the reading of a request, the writing of a response, and an idle connection.
 	httpTimeout = 2 * time.Minute
@@ -51,7 +52,7 @@ func (s *server) listenHTTP() (*httpServer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--http-listen: %w", err)
 	}
-	result.listener = netutil.LimitListener(listener, maxHTTPConnections)
+	result.listener = s.gateway.CountConnections(netutil.LimitListener(listener, int(s.memory.connectionCount)+excessConnectionCount))
 	if s.serverTLS != nil {
 		result.listener = tls.NewListener(result.listener, s.serverTLS)
 	}

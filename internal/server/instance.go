@@ -125,6 +125,7 @@ func (i *instance) open() (err error) {
 	}
 	i.client, err = client.New(client.Config{
 		Endpoints: []string{s.config.Advertise}, TLS: s.clientTLS, Timeout: gateway.ClientTimeout, Network: s.config.Network,
+		IdleBufferSize: int(s.memory.gateway / 8),
 	})
 	if err != nil {
 		return err
@@ -135,7 +136,10 @@ func (i *instance) open() (err error) {
 	i.dialer = &wire.Dialer{Network: s.config.Network, TLS: s.clientTLS, Identity: i.member.Identity}
 	i.pool = wire.NewPool(i.dialer)
 	i.addCloser(i.pool.Close)
-	i.wireServer = wire.NewServer(wire.ServerConfig{TLS: s.serverTLS, Identity: i.member.Identity, Admit: i.member.Admit, Logger: s.config.Logger})
+	i.wireServer = wire.NewServer(wire.ServerConfig{
+		TLS: s.serverTLS, Identity: i.member.Identity, Admit: i.member.Admit, Logger: s.config.Logger,
+		MaxClientConnections: s.memory.connectionCount, CallMemory: s.memory.calls,
+	})
 	i.grpcServer = s.gateway.NewGRPCServer(s.isReady)
 	return nil
 }
@@ -214,7 +218,8 @@ func (i *instance) runNode() error {
 	logger := i.server.config.Logger.With("node", identity.NodeId)
 	running, err := node.Start(node.Config{
 		NodeID: identity.NodeId, Engine: i.engine, Log: i.log, Dialer: i.dialer, Pool: i.pool, Scheduler: i.scheduler, Cluster: i.member,
-		IsDiskFull: i.server.disk.IsFull, OnFatal: i.fail, Hooks: i.server.config.Hooks, Metrics: i.registry, Logger: logger,
+		WriteMemory: i.server.memory.writes,
+		IsDiskFull:  i.server.disk.IsFull, OnFatal: i.fail, Hooks: i.server.config.Hooks, Metrics: i.registry, Logger: logger,
 	}, i.wireServer)
 	if err != nil {
 		return err

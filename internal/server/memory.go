@@ -15,15 +15,24 @@ const (
 
 // memoryPlan divides Config.Memory. The rest is for requests, connections, Raft state and garbage.
 type memoryPlan struct {
-	storage, logCache, pages, gateway int64
+	storage, logCache, pages int64
+	// gateway is the size of each of its two budgets, and calls that of the two of wire.Server.
+	gateway, calls int64
+	// writes counts each accepted write once, though the log and the peers' queues copy it.
+	writes int64
+	// connectionCount limits the gateway's connections, and separately those of Go clients.
+	connectionCount int64
 }
 
 func planMemory(total int64) memoryPlan {
 	return memoryPlan{
-		storage:  total / 4,
-		logCache: min(total/32, 8<<20),
-		pages:    min(total/16, 32<<20),
-		gateway:  min(total/16, 32<<20),
+		storage:         total / 4,
+		logCache:        min(total/32, 8<<20),
+		pages:           min(total/16, 32<<20),
+		gateway:         min(total/16, 32<<20),
+		calls:           min(total/32, 64<<20),
+		writes:          min(total/32, 32<<20),
+		connectionCount: min(total/(256<<10), 8192),
 	}
 }
 
@@ -44,9 +53,10 @@ func GetDefaultMemory() int64 {
 func ConfigureRuntime(memory int64) {
 	limitProcessorsToQuota()
 	growDescriptorTable()
+	configureAllocator()
 	if os.Getenv("GOMEMLIMIT") == "" {
 		// The executable's own pages are outside the runtime's accounts.
-		const executableSize = 32 << 20
+		const executableSize = 40 << 20
 		limit := memory - executableSize
 		if isStorageOffHeap {
 			limit -= planMemory(memory).storage

@@ -73,7 +73,7 @@ func Run(ctx context.Context, config Config) error {
 	defer stopMonitor()
 	monitor.Go(func() { s.disk.Run(monitorCtx, s.failInstance) })
 
-	s.gateway = gateway.New(gateway.Config{GetClient: s.getClient, MemoryBudget: s.memory.gateway, Metrics: config.Registry})
+	s.gateway = gateway.New(gateway.Config{GetClient: s.getClient, MemoryBudget: s.memory.gateway, MaxConnections: s.memory.connectionCount, Metrics: config.Registry})
 	defer s.gateway.Close()
 	if s.http, err = s.listenHTTP(); err != nil {
 		return err

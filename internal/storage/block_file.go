@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -121,16 +120,28 @@ func readFullAt(handle vfs.File, buffer []byte, offset int64) error {
 
 // blockReader is the pooled memory for reading and decoding blocks.
 type blockReader struct {
-	buffer  []byte
+	buffer  *[]byte
 	decoder page.BlockDecoder
 }
 
 func (e *Engine) acquireBlockReader() *blockReader { return e.blockReaders.Get().(*blockReader) }
 
+// releaseBlockReader returns the buffers separately, because sync.Pool does not bound their sum.
+func (e *Engine) releaseBlockReader(r *blockReader) {
+	r.decoder.Release()
+	r.decoder.Buffers.Put(r.buffer)
+	r.buffer = nil
+	e.blockReaders.Put(r)
+}
+
 // read returns size bytes from the start of a block. They are valid until the next call.
 func (r *blockReader) read(contents *fileContents, block, size int) ([]byte, error) {
-	r.buffer = slices.Grow(r.buffer[:0], size)[:size]
-	return r.buffer, readFullAt(contents.handle, r.buffer, int64(contents.index.entries[block].Offset))
+	if r.buffer == nil || cap(*r.buffer) < size {
+		r.decoder.Buffers.Put(r.buffer)
+		r.buffer = r.decoder.Buffers.Get(size)
+	}
+	data := (*r.buffer)[:size]
+	return data, readFullAt(contents.handle, data, int64(contents.index.entries[block].Offset))
 }
 
 // readChecked returns the blocks in [first, limit) after verifying their checksums.

@@ -59,7 +59,7 @@ func (v *View) openDeltaCursor(interval position.Interval) *cursor {
 
 func (c *cursor) close() {
 	if c.reader != nil {
-		c.view.engine.blockReaders.Put(c.reader)
+		c.view.engine.releaseBlockReader(c.reader)
 	}
 }
 

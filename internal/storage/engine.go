@@ -23,6 +23,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/telwick/telwick/internal/admission"
+	"github.com/telwick/telwick/internal/bufferpool"
 	"github.com/telwick/telwick/internal/page"
 	"github.com/telwick/telwick/internal/testhook"
 	"github.com/telwick/telwick/position"
@@ -55,8 +56,9 @@ var (
 )
 
 const (
-	defaultMemorySize  = 256 << 20
-	defaultSegmentSize = 48 << 20
+	maxIdleReadBufferSize = 4 << 20
+	defaultMemorySize     = 256 << 20
+	defaultSegmentSize    = 48 << 20
 )
 
 // Options configures an Engine. Only Directory is required.
@@ -152,7 +154,8 @@ func Open(options Options) (*Engine, error) {
 	e.files = fileSet{fs: options.FS, directory: options.FS.PathJoin(options.Directory, "blocks"), byNumber: map[uint64]*blockFile{}}
 	e.ingestion.initialize()
 	e.records = newRecordCache(options.MemorySize / 8)
-	e.blockReaders.New = func() any { return new(blockReader) }
+	readBuffers := bufferpool.New(int(min(options.MemorySize/16, maxIdleReadBufferSize)))
+	e.blockReaders.New = func() any { return &blockReader{decoder: page.BlockDecoder{Buffers: readBuffers}} }
 	if err := e.openDatabase(); err != nil {
 		e.cancel(ErrClosed)
 		return nil, fmt.Errorf("open storage in %s: %w", options.Directory, classifyError(err))

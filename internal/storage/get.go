@@ -79,7 +79,7 @@ func (e *Engine) findInFile(file *blockFile, hash uint64, key []byte, value *[]b
 		size = contents.index.sumSize(block, block+1)
 	}
 	reader := e.acquireBlockReader()
-	defer e.blockReaders.Put(reader)
+	defer e.releaseBlockReader(reader)
 	data, err := reader.read(contents, block, size)
 	if err != nil {
 		return 0, err

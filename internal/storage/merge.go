@@ -109,7 +109,7 @@ func (e *Engine) copyBlocks(writer *fileWriter, s *segment) error {
 		return newUnreadableError(s.span.Interval, err)
 	}
 	index, reader := &contents.index, e.acquireBlockReader()
-	defer e.blockReaders.Put(reader)
+	defer e.releaseBlockReader(reader)
 	block := 0
 	copySlice := func() error {
 		limit := index.findReadLimit(block, index.getBlockCount(), maxReadSize)

@@ -155,7 +155,7 @@ func (b *pageBuilder) attachBlocks(contents *fileContents, first, limit int) err
 	// A failed send cannot tell the disk from the network, so the retry of that page finds out.
 	if b.options.Verify || file.suspectOffset.Load() == offset+1 {
 		reader := b.view.engine.acquireBlockReader()
-		defer b.view.engine.blockReaders.Put(reader)
+		defer b.view.engine.releaseBlockReader(reader)
 		if _, err := reader.readChecked(contents, first, limit); err != nil {
 			return fmt.Errorf("blocks %d to %d of %s: %w", first, limit-1, file.path, err)
 		}

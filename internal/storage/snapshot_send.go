@@ -87,7 +87,7 @@ func (s *snapshotSender) sendBlocks(ctx context.Context, file *blockFile, interv
 	}
 	engine, index := s.view.engine, &contents.index
 	reader := engine.acquireBlockReader()
-	defer engine.blockReaders.Put(reader)
+	defer engine.releaseBlockReader(reader)
 	block, limit := index.findRange(interval)
 	fillFrame := func() error {
 		readLimit := index.findReadLimit(block, limit, maxReadSize)

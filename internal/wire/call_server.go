@@ -32,12 +32,17 @@ type serverConn struct {
 	// deadlineTime and pingTime belong to the reader goroutine.
 	deadlineTime, pingTime time.Time
 	hasFrame               bool
+	// admittedSize is the part of Server.requestSize for the frame that is arriving.
+	admittedSize int64
 
 	// isHeld is guarded by the server's replyGate.
 	isHeld bool
 
 	mu     sync.Mutex
 	output []byte
+	// sendingSize is the size of a large output that the sender has taken, and countedSize the part of
+	// Server.responseSize for both.
+	sendingSize, countedSize int64
 	// isInBurst delays writes until the reader has handled all the requests that it has read.
 	isInBurst bool
 	callCount int
@@ -49,6 +54,10 @@ func (s *Server) serveCalls(ctx context.Context, conn *Conn) {
 	c.sender = NewSender(conn, c.takeOutput)
 	_ = conn.SetReadDeadline(time.Now().Add(serverIdleTimeout))
 	err := conn.ReadFrames(c)
+	c.releaseFrame()
+	c.mu.Lock()
+	c.countOutputLocked()
+	c.mu.Unlock()
 	s.config.Logger.Debug("call connection ended", "remote_node_id", conn.remote.NodeId, "error", err)
 }
 
@@ -56,8 +65,13 @@ func (c *serverConn) takeOutput(spare []byte) ([]byte, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	output := c.output
-	c.output = spare
-	return output, false
+	c.output, c.sendingSize = spare, 0
+	if len(output) > largeFrameSize {
+		c.sendingSize = int64(len(output))
+	}
+	c.countOutputLocked()
+	// The sender then calls again once it has written output, which ends the count.
+	return output, c.sendingSize > 0
 }
 
 // HandleFrame implements FrameHandler.
@@ -67,6 +81,7 @@ func (c *serverConn) HandleFrame(frame []byte) error {
 		return err
 	}
 	c.hasFrame = true
+	c.releaseFrame()
 	if kind == kindCancel {
 		c.cancelCall(callID)
 		return nil
@@ -142,6 +157,11 @@ func (c *serverConn) queueReply(kind uint8, callID uint64, message proto.Message
 	if kind == kindResponse && len(c.output) > maxCallBacklog {
 		kind, message = kindError, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "response dropped: the connection has more than %d bytes of unread responses", maxCallBacklog)
 	}
+	if kind == kindResponse && c.isOutOfResponseMemoryLocked() && proto.Size(message) > largeFrameSize {
+		// Only reads have responses of this size, so the call has had no effect.
+		kind, message = kindError, newOverloadError("the node has no memory for more large responses")
+	}
+	defer c.countOutputLocked()
 	var err error
 	if c.output, err = appendCallFrame(c.output, kind, callID, message); err != nil {
 		c.output, _ = appendCallFrame(c.output, kindError, callID, pb.Errorf(pb.Code_CODE_INTERNAL, "response: %v", err))

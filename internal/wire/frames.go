@@ -9,6 +9,9 @@ import (
 // maxReadBufferSize bounds the read buffer between frames that need more.
 const maxReadBufferSize = 128 << 10
 
+// largeFrameSize is the size above which a frame of a call counts against ServerConfig.CallMemory.
+const largeFrameSize = 64 << 10
+
 // FrameHandler receives the input of a connection in frame mode.
 type FrameHandler interface {
 	// HandleFrame receives a frame without its length prefix, valid until it returns. An error
@@ -16,6 +19,13 @@ type FrameHandler interface {
 	HandleFrame(frame []byte) error
 	// FinishBurst follows the frames, possibly none, that one read completed.
 	FinishBurst()
+}
+
+// frameAdmitter is a FrameHandler that bounds the memory of frames over largeFrameSize.
+type frameAdmitter interface {
+	// admitFrame receives at least callHeaderSize bytes of a frame that is arriving. If it returns
+	// true, that frame is the next for HandleFrame. Otherwise the frame is skipped.
+	admitFrame(prefix []byte, size int) bool
 }
 
 // ReadFrames passes all further input to handler until the connection fails, is closed or passes
@@ -46,6 +56,9 @@ type frameReader struct {
 	// buffer holds the start of an incomplete frame, and always has spare capacity.
 	buffer  []byte
 	handler FrameHandler
+	// isAdmitted describes the incomplete frame, and skipSize is the rest of a refused one.
+	isAdmitted bool
+	skipSize   int
 }
 
 // advance consumes n bytes that were read into the spare capacity of the buffer.
@@ -59,6 +72,8 @@ func (r *frameReader) advance(n int) error {
 	}
 	capacity := cap(input)
 	switch {
+	case r.isAdmitted && capacity <= neededSize:
+		r.buffer = append(make([]byte, 0, neededSize+1), rest...)
 	case len(input) == capacity && (capacity < maxReadBufferSize || len(rest) == capacity):
 		// The buffer grows with the bytes that arrive, not with the size that the peer claims.
 		r.buffer = slices.Grow(slices.Clip(rest), min(4*capacity, max(neededSize, maxReadBufferSize))-len(rest)+1)
@@ -75,6 +90,8 @@ func (r *frameReader) advance(n int) error {
 // dispatch handles the complete frames of input. It returns the rest, and the size that the rest
 // must reach to be a complete frame, if known.
 func (r *frameReader) dispatch(input []byte) (rest []byte, neededSize int, err error) {
+	skippedSize := min(r.skipSize, len(input))
+	input, r.skipSize = input[skippedSize:], r.skipSize-skippedSize
 	for len(input) >= FrameHeaderSize {
 		size, err := decodeFrameSize(input, MaxFrameSize)
 		if err != nil {
@@ -82,8 +99,15 @@ func (r *frameReader) dispatch(input []byte) (rest []byte, neededSize int, err e
 		}
 		end := FrameHeaderSize + size
 		if len(input) < end {
+			if admitter, ok := r.handler.(frameAdmitter); ok && size > largeFrameSize && !r.isAdmitted && len(input) >= FrameHeaderSize+callHeaderSize {
+				if r.isAdmitted = admitter.admitFrame(input[FrameHeaderSize:], size); !r.isAdmitted {
+					r.skipSize = end - len(input)
+					return nil, 0, nil
+				}
+			}
 			return input, end, nil
 		}
+		r.isAdmitted = false
 		if err := r.handler.HandleFrame(input[FrameHeaderSize:end:end]); err != nil {
 			return nil, 0, err
 		}

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -25,7 +26,7 @@ const (
 	handshakeTimeout     = 10 * time.Second
 )
 
-// ServerConfig configures a Server. Every field may be nil.
+// ServerConfig configures a Server. Every field may be zero.
 type ServerConfig struct {
 	// TLS supplies the certificate and ClientCAs. Every caller needs a client certificate.
 	TLS *tls.Config
@@ -34,6 +35,11 @@ type ServerConfig struct {
 	// Admit may refuse a connection from the given identity, which is never nil.
 	Admit  func(*pb.Identity) error
 	Logger *slog.Logger
+	// MaxClientConnections bounds the connections from callers that are not nodes.
+	MaxClientConnections int64
+	// CallMemory bounds the bytes of large requests that are arriving, and separately those of
+	// unsent responses, over all connections.
+	CallMemory int64
 }
 
 // Server accepts connections on a node's --listen port. Handlers may be registered while it
@@ -46,8 +52,9 @@ type Server struct {
 	methods [256]atomic.Pointer[methodHandler]
 	replies replyGate
 
-	connectionCount, handlerCount atomic.Int32
-	goroutines                    sync.WaitGroup
+	connectionCount, handlerCount          atomic.Int32
+	clientCount, requestSize, responseSize atomic.Int64
+	goroutines                             sync.WaitGroup
 
 	mu       sync.Mutex
 	channels map[pb.Channel]channelHandler
@@ -63,6 +70,8 @@ func NewServer(config ServerConfig) *Server {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
+	config.MaxClientConnections = cmp.Or(config.MaxClientConnections, maxServerConnections)
+	config.CallMemory = cmp.Or(config.CallMemory, 4*maxCallBacklog)
 	if config.TLS != nil {
 		config.TLS = adaptTLS(config.TLS, applicationProtocol, "h2")
 	}
@@ -153,6 +162,10 @@ func (s *Server) serveStream(stream net.Conn) {
 		ctx, cancel := context.WithCancel(s.ctx)
 		defer cancel()
 		defer conn.Close()
+		if conn.remote.NodeId == 0 {
+			s.clientCount.Add(1)
+			defer s.clientCount.Add(-1)
+		}
 		defer context.AfterFunc(s.ctx, func() { _ = conn.Close() })()
 		handler.serve(ctx, conn)
 	}
@@ -228,6 +241,9 @@ func (s *Server) checkHandshake(conn *Conn, request, response *pb.Handshake, han
 		if err := s.config.Admit(remote); err != nil {
 			return err
 		}
+	}
+	if remote.NodeId == 0 && s.clientCount.Load() >= s.config.MaxClientConnections {
+		return newOverloadError(fmt.Sprintf("the node has reached its limit of %d client connections", s.config.MaxClientConnections))
 	}
 	if handler.serve == nil {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node does not serve %s yet", request.Channel)

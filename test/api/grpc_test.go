@@ -88,6 +88,7 @@ func TestGRPCBadInputChangesNothing(t *testing.T) {
 		"empty key in batch": sendBatch(valid, &telwickv1.Mutation{}),
 		"value with delete":  sendBatch(valid, &telwickv1.Mutation{Key: []byte("k"), Value: key, Delete: true}),
 		"many mutations":     sendBatch(slices.Repeat([]*telwickv1.Mutation{{Key: key}}, limits.MaxBatchMutations+1)...),
+		"huge batch":         sendBatch(slices.Repeat([]*telwickv1.Mutation{valid}, 32)...),
 		"large batch":        sendBatch(slices.Repeat([]*telwickv1.Mutation{valid}, 16)...),
 	} {
 		require.Equal(t, codes.InvalidArgument, actual, name)

@@ -154,6 +154,13 @@ func TestHTTPBatchAppliesTheLastMutationOfEachKey(t *testing.T) {
 	})
 }
 
+func TestHTTPBatchAcceptsBase64WithLineBreaks(t *testing.T) {
+	t.Parallel()
+	c := getSharedCluster(t, false)
+	c.send(t, http.MethodPost, "/v1/batch", encodeBatch(strings.Replace(encodePut(t.Name(), "abcdef"), "YWJj", `YWJj\n`, 1))).requireOK(t)
+	c.requireValue(t, t.Name(), "abcdef")
+}
+
 func TestHTTPBatchAcceptsItsLimits(t *testing.T) {
 	t.Parallel()
 	c, prefix := getSharedCluster(t, false), "{"+t.Name()+"}"

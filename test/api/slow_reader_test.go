@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 
-	"github.com/telwick/telwick/internal/localcluster"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )
 
@@ -50,7 +49,7 @@ func TestReadersThatStopDoNotBlockOtherScans(t *testing.T) {
 	} {
 		t.Run(protocol, func(t *testing.T) {
 			t.Parallel()
-			c := startCluster(t, localcluster.Config{ExtraArguments: []string{"--memory", "128MiB"}})
+			c := startSmallCluster(t)
 			c.loadRecords(t, "{large}", 1, 1_000_000)
 			expected := listKeysInPositionOrder(c.loadRecords(t, "small", 100, 100))
 			for range readerCount {

@@ -61,7 +61,7 @@ func startLoadedCluster(b *testing.B, keyCount int, makeValue func(index int) []
 // size excludes the free heap that start-up leaves, which would hide as much growth.
 func measureMemory(b *testing.B, cluster *testcluster.Cluster, run func() error) {
 	idleSizes := map[*localcluster.Node]float64{}
-	var idleSize, growth, pageMemory float64
+	var idleSize, growth, liveHeapSize, pageMemory float64
 	takeSample := func() {
 		for _, node := range cluster.Nodes() {
 			metrics, err := readMetrics(node)
@@ -73,6 +73,8 @@ func measureMemory(b *testing.B, cluster *testcluster.Cluster, run func() error)
 				size -= metrics["go_memstats_heap_idle_bytes"] - metrics["go_memstats_heap_released_bytes"]
 				idleSizes[node], idleSize = size, max(idleSize, size)
 			}
+			// The collector aims at twice the heap that it last found live.
+			liveHeapSize = max(liveHeapSize, metrics["go_memstats_next_gc_bytes"]/2)
 			growth, pageMemory = max(growth, size-idleSizes[node]), max(pageMemory, metrics[pageMemoryMetric])
 		}
 	}
@@ -94,6 +96,7 @@ func measureMemory(b *testing.B, cluster *testcluster.Cluster, run func() error)
 	}
 	b.ReportMetric(idleSize/(1<<20), "idle-MiB")
 	b.ReportMetric(growth/(1<<20), "growth-MiB")
+	b.ReportMetric(liveHeapSize/(1<<20), "live-heap-MiB")
 	b.ReportMetric(pageMemory/(1<<20), "page-memory-MiB")
 }
 
@@ -126,7 +129,7 @@ func BenchmarkScanMemoryByKeyCount(b *testing.B) {
 // BenchmarkScanMemoryWithStalledScanners has 400 scanners use one interface of one node. Half of them
 // request pages and never read. One value in 1,000 has the largest size, and none compresses.
 func BenchmarkScanMemoryWithStalledScanners(b *testing.B) {
-	const scannerCount, keyCount, duration = 400, 30_000, 15 * time.Second
+	const scannerCount, keyCount, duration = 400, 30_000, 30 * time.Second
 	for _, interfaceName := range []string{testcluster.InterfaceGo, testcluster.InterfaceGRPC, testcluster.InterfaceHTTP} {
 		b.Run(interfaceName, func(b *testing.B) {
 			f := startLoadedCluster(b, keyCount, func(i int) []byte {

@@ -63,7 +63,10 @@ func (c *Cluster) Connect(t testing.TB, name string, node *localcluster.Node, ne
 	t.Helper()
 	switch name {
 	case InterfaceGo:
-		return goStore{c.NewClient(t, client.Config{Endpoints: []string{node.Address}, Network: network})}
+		store, err := client.New(client.Config{Endpoints: []string{node.Address}, Network: network, Timeout: Timeout})
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = store.Close() })
+		return goStore{store}
 	case InterfaceGRPC:
 		conn, err := grpc.NewClient("passthrough:///"+node.Address, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithContextDialer(network.Dial))
 		require.NoError(t, err)

@@ -10,7 +10,6 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/telwick/telwick/internal/admission"
-	"github.com/telwick/telwick/internal/pb"
 )
 
 const (
@@ -22,6 +21,8 @@ const (
 	minTransferTime = time.Second
 	// memoryWaitTimeout bounds the wait for memory.
 	memoryWaitTimeout = 5 * time.Second
+	// maxUnleasedSize is the largest body that needs no lease.
+	maxUnleasedSize = 16 << 10
 )
 
 // budget bounds the memory of bodies in transfer. A peer that stops reading or writing would hold
@@ -30,15 +31,16 @@ const (
 // It is separate from the node's page budget: a request that holds one while it waits for the
 // other could otherwise deadlock.
 type budget struct {
-	scheduler  *admission.Scheduler
-	capacity   int64
-	abortCount prometheus.Counter
+	scheduler                *admission.Scheduler
+	capacity, maxWaiterCount int64
+	abortCount               prometheus.Counter
 	// userCount counts the leases and the waiters.
 	userCount, waiterCount atomic.Int64
 }
 
-func newBudget(capacity int64, abortCount prometheus.Counter) *budget {
-	return &budget{scheduler: admission.New(admission.Config{MemoryBudget: capacity}), capacity: capacity, abortCount: abortCount}
+func newBudget(capacity, maxWaiterCount int64, abortCount prometheus.Counter) *budget {
+	scheduler := admission.New(admission.Config{MemoryBudget: capacity})
+	return &budget{scheduler: scheduler, capacity: capacity, maxWaiterCount: maxWaiterCount, abortCount: abortCount}
 }
 
 func (b *budget) close() { b.scheduler.Close() }
@@ -48,9 +50,11 @@ func (b *budget) getFairShare() int64 { return b.capacity / (b.userCount.Load() 
 
 // acquire waits for size bytes. Its errors are retryable.
 func (b *budget) acquire(ctx context.Context, caller string, size int64) (*lease, error) {
-	b.userCount.Add(1)
-	b.waiterCount.Add(1)
 	defer b.waiterCount.Add(-1)
+	if b.waiterCount.Add(1) > b.maxWaiterCount {
+		return nil, newOverloadError("%d requests are waiting for memory", b.maxWaiterCount)
+	}
+	b.userCount.Add(1)
 	waitCtx, cancel := context.WithTimeout(ctx, memoryWaitTimeout)
 	defer cancel()
 	grant, err := b.scheduler.AcquirePage(waitCtx, xxh3.HashString(caller), size)
@@ -59,18 +63,32 @@ func (b *budget) acquire(ctx context.Context, caller string, size int64) (*lease
 	}
 	b.userCount.Add(-1)
 	if waitCtx.Err() != nil && ctx.Err() == nil {
-		err = pb.Errorf(pb.Code_CODE_OVERLOADED, "no memory became free within %s", memoryWaitTimeout)
+		err = newOverloadError("no memory became free within %s", memoryWaitTimeout)
 	}
 	return nil, err
 }
 
-// lease is a part of a budget. Its methods are safe for concurrent use.
+// lease is a part of a budget, which may be empty. Its methods are safe for concurrent use.
 type lease struct {
 	budget *budget
 
-	mutex sync.Mutex
-	grant *admission.Grant // nil after release.
-	timer *time.Timer      // nil outside a transfer.
+	mutex      sync.Mutex
+	isReleased bool
+	grant      *admission.Grant // nil while the lease is empty.
+	timer      *time.Timer      // nil outside a transfer.
+}
+
+// tryReserve makes an empty lease cover size bytes, unless it would have to wait or is released.
+func (l *lease) tryReserve(size int) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.isReleased {
+		return false
+	}
+	if l.grant = l.budget.scheduler.TryAcquirePage(int64(size)); l.grant != nil {
+		l.budget.userCount.Add(1)
+	}
+	return l.grant != nil
 }
 
 // shrink returns all but size bytes to the budget.
@@ -126,7 +144,7 @@ func (l *lease) stopTimerLocked() {
 
 func (l *lease) releaseLocked() {
 	l.stopTimerLocked()
-	if l.grant != nil {
+	if l.isReleased = true; l.grant != nil {
 		l.grant.Release()
 		l.grant = nil
 		l.budget.userCount.Add(-1)

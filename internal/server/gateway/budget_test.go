@@ -15,7 +15,7 @@ const testCapacity = 1 << 20
 
 // holdBudget returns a budget and a lease of all of it, in a transfer that counts its aborts.
 func holdBudget(t *testing.T) (*budget, *lease, *atomic.Int32) {
-	b := newBudget(testCapacity, newMetrics(nil).abortedTransfers)
+	b := newBudget(testCapacity, 1, newMetrics(nil).abortedTransfers)
 	t.Cleanup(b.close)
 	held, err := b.acquire(t.Context(), "slow", testCapacity)
 	require.NoError(t, err)
@@ -38,6 +38,28 @@ func TestSlowTransferIsAbortedOnlyForAWaiterOrAtTheTimeout(t *testing.T) {
 		require.EqualValues(t, 2, abortCount.Load())
 		require.EqualValues(t, testCapacity, b.getFairShare())
 	})
+}
+
+func TestRequestBeyondTheWaiterLimitIsRefusedAtOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		b, _, _ := holdBudget(t)
+		go func() { _, _ = b.acquire(t.Context(), "first", 1) }()
+		synctest.Wait()
+		start := time.Now()
+		_, err := b.acquire(t.Context(), "second", 1)
+		require.True(t, pb.HasCode(err, pb.Code_CODE_OVERLOADED), err)
+		require.Zero(t, time.Since(start))
+	})
+}
+
+func TestReleasedLeaseReservesNothing(t *testing.T) {
+	b, held, _ := holdBudget(t)
+	late := &lease{budget: b}
+	require.False(t, late.tryReserve(1))
+	held.release()
+	late.release()
+	require.False(t, late.tryReserve(1))
+	require.True(t, (&lease{budget: b}).tryReserve(testCapacity))
 }
 
 func TestWaiterIsRefusedWhileFinishedTransferKeepsItsLease(t *testing.T) {

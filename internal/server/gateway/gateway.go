@@ -6,12 +6,14 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/zeebo/xxh3"
 
 	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/bufferpool"
 	"github.com/telwick/telwick/internal/limits"
 	"github.com/telwick/telwick/internal/pb"
 	"github.com/telwick/telwick/internal/scanrange"
@@ -35,17 +37,22 @@ type Config struct {
 	// GetClient returns the embedded client, or a retryable error while the node has none.
 	GetClient func() (*client.Client, error)
 	// MemoryBudget bounds the bytes of pages until they are sent, and separately those of large
-	// HTTP request bodies.
+	// requests and values.
 	MemoryBudget int64
+	// MaxConnections bounds the HTTP and gRPC connections together, and separately the gRPC calls in
+	// progress.
+	MaxConnections int64
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }
 
 // Gateway is the service behind both interfaces.
 type Gateway struct {
-	getClient          func() (*client.Client, error)
-	pageMemory, bodies *budget
-	metrics            metrics
+	getClient              func() (*client.Client, error)
+	pageMemory, bodies     *budget
+	buffers                *bufferpool.Pool
+	connections, grpcCalls countLimit
+	metrics                metrics
 }
 
 // New returns a gateway, which the caller must close.
@@ -53,9 +60,13 @@ func New(config Config) *Gateway {
 	metrics := newMetrics(config.Metrics)
 	return &Gateway{
 		getClient:  config.GetClient,
-		pageMemory: newBudget(config.MemoryBudget, metrics.abortedTransfers),
-		bodies:     newBudget(config.MemoryBudget, metrics.abortedTransfers),
-		metrics:    metrics,
+		pageMemory: newBudget(config.MemoryBudget, config.MaxConnections, metrics.abortedTransfers),
+		// A gRPC request that waits may already have sent a window of data.
+		bodies:      newBudget(config.MemoryBudget, config.MemoryBudget/grpcStreamWindowSize, metrics.abortedTransfers),
+		buffers:     bufferpool.New(int(config.MemoryBudget / 8)),
+		connections: countLimit{limit: config.MaxConnections, subject: "HTTP and gRPC connections"},
+		grpcCalls:   countLimit{limit: config.MaxConnections, subject: "gRPC calls in progress"},
+		metrics:     metrics,
 	}
 }
 
@@ -68,6 +79,16 @@ func (g *Gateway) Close() {
 func newInvalidError(format string, arguments ...any) error {
 	return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, format, arguments...)
 }
+
+func newTooLargeError(format string, arguments ...any) error {
+	return pb.Errorf(pb.Code_CODE_TOO_LARGE, format, arguments...)
+}
+
+func newOverloadError(format string, arguments ...any) error {
+	return pb.Errorf(pb.Code_CODE_OVERLOADED, "the node is overloaded: "+format, arguments...)
+}
+
+var errTooManyMutations = newTooLargeError("batch has more than the limit of %d mutations", limits.MaxBatchMutations)
 
 // condition is the precondition of a put or a delete.
 type condition struct {
@@ -87,12 +108,40 @@ func (c condition) getOptions() ([]client.WriteOption, error) {
 	return nil, nil
 }
 
-func (g *Gateway) get(ctx context.Context, key []byte) (client.Record, error) {
+// leaseRequest waits for the memory of a request of size bytes, and starts to watch its transfer.
+func (g *Gateway) leaseRequest(ctx context.Context, caller string, size int64, abort func()) (*lease, error) {
+	if size <= maxUnleasedSize {
+		return &lease{budget: g.bodies}, nil
+	}
+	// The request and the writes that are made from it are in memory together.
+	lease, err := g.bodies.acquire(ctx, caller, 2*size)
+	if err == nil {
+		lease.beginTransfer(int(size), abort)
+	}
+	return lease, err
+}
+
+// get returns a record, and the lease of its value if that is large. The size is unknown until the
+// value arrives, so without free memory the value is dropped, and read again after the wait.
+func (g *Gateway) get(ctx context.Context, caller string, key []byte) (client.Record, *lease, error) {
 	store, err := g.getClient()
 	if err != nil {
-		return client.Record{}, err
+		return client.Record{}, nil, err
 	}
-	return store.Get(ctx, key)
+	immediate := &lease{budget: g.bodies}
+	record, err := store.GetReserving(ctx, key, func(size int) bool { return size <= maxUnleasedSize || immediate.tryReserve(2*size) })
+	valueLease := immediate
+	if errors.Is(err, client.ErrNotReserved) {
+		if valueLease, err = g.bodies.acquire(ctx, caller, 2*limits.MaxValueSize); err != nil {
+			return client.Record{}, nil, err
+		}
+		record, err = store.Get(ctx, key)
+	}
+	if err != nil || len(record.Value) <= maxUnleasedSize {
+		valueLease.release()
+		return record, nil, err
+	}
+	return record, valueLease, nil
 }
 
 func (g *Gateway) put(ctx context.Context, key, value []byte, condition condition) (uint64, error) {
@@ -156,8 +205,8 @@ func (g *Gateway) scan(ctx context.Context, caller string, request *telwickv1.Sc
 		PageBytes:   lowerLimit(request.MaxBytes, pageSize),
 		JobID:       xxh3.HashString(caller),
 	}
-	// A page can be one record of the largest size, whatever PageBytes is.
-	lease, err := g.pageMemory.acquire(ctx, caller, int64(options.PageBytes+limits.MaxWriteRequestSize))
+	// A page can be one record of the largest size, whatever PageBytes is, and is encoded into a copy.
+	lease, err := g.pageMemory.acquire(ctx, caller, 2*limits.MaxWriteRequestSize)
 	if err != nil {
 		return scanResult{}, err
 	}

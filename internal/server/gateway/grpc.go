@@ -21,37 +21,47 @@ import (
 )
 
 const (
-	// maxGRPCRequestSize leaves room above the largest batch, so that a batch that is slightly too
-	// large gets INVALID_ARGUMENT with the limit, and not gRPC's RESOURCE_EXHAUSTED.
-	maxGRPCRequestSize = limits.MaxBatchSize + 8<<20
-	// grpcStreamWindowSize bounds what a request that waits for memory can have sent.
-	grpcStreamWindowSize = 1 << 20
-	maxGRPCStreams       = 1024
-	grpcPingInterval     = time.Minute
+	// maxGRPCRequestSize admits the largest batch with its field headers.
+	maxGRPCRequestSize = limits.MaxBatchSize + 1<<20
+	// grpcStreamWindowSize bounds what a request that waits for memory can have sent. The window
+	// opens to the size of a message once the handler reads it.
+	grpcStreamWindowSize     = 64 << 10
+	grpcConnectionWindowSize = 4 << 20
+	// grpcReadBufferSize is kept for each connection. Larger frames bypass the buffer.
+	grpcReadBufferSize = 4 << 10
+	maxGRPCHeaderSize  = 16 << 10
+	maxGRPCStreams     = 1024
+	grpcPingInterval   = time.Minute
 	// minClientPingInterval is below the shortest interval that gRPC clients allow.
 	minClientPingInterval = 5 * time.Second
 )
 
 // GRPCServer serves the KeyValue service, with reflection and the standard health service.
-type GRPCServer struct{ server *grpc.Server }
+type GRPCServer struct {
+	server  *grpc.Server
+	gateway *Gateway
+}
 
 // NewGRPCServer returns a server whose health is SERVING while isReady returns true.
 func (g *Gateway) NewGRPCServer(isReady func() bool) *GRPCServer {
-	s := &GRPCServer{server: grpc.NewServer(
-		grpc.MaxRecvMsgSize(maxGRPCRequestSize),
+	s := &GRPCServer{gateway: g, server: grpc.NewServer(
+		grpc.MaxRecvMsgSize(maxUnleasedSize), // For health and reflection.
+		grpc.MaxHeaderListSize(maxGRPCHeaderSize),
+		grpc.ReadBufferSize(grpcReadBufferSize),
 		grpc.StaticStreamWindowSize(grpcStreamWindowSize),
-		grpc.StaticConnWindowSize(4*grpcStreamWindowSize),
+		grpc.StaticConnWindowSize(grpcConnectionWindowSize),
 		grpc.MaxConcurrentStreams(maxGRPCStreams),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: grpcPingInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: minClientPingInterval, PermitWithoutStream: true}),
-		grpc.ForceServerCodecV2(newLeasingCodec()),
+		grpc.ForceServerCodecV2(newLeasingCodec(g.buffers)),
 		grpc.UnaryInterceptor(g.interceptCall),
 		grpc.WaitForHandlers(true),
 	)}
 	description := telwickv1.KeyValue_ServiceDesc
 	description.Methods = slices.Clone(description.Methods)
-	batch := &description.Methods[slices.IndexFunc(description.Methods, func(method grpc.MethodDesc) bool { return method.MethodName == "Batch" })]
-	batch.Handler = g.leaseRequestMemory(batch.Handler)
+	for i := range description.Methods {
+		description.Methods[i].Handler = g.boundRequestMemory(description.Methods[i].Handler)
+	}
 	s.server.RegisterService(&description, grpcService{gateway: g})
 	grpc_health_v1.RegisterHealthServer(s.server, healthService{health.NewServer(), isReady})
 	reflection.Register(s.server)
@@ -60,7 +70,7 @@ func (g *Gateway) NewGRPCServer(isReady func() bool) *GRPCServer {
 
 // Serve serves the connections of a wire.Server's GRPCListener until Stop.
 func (s *GRPCServer) Serve(listener net.Listener) error {
-	return s.server.Serve(abortableListener{listener})
+	return s.server.Serve(grpcListener{s.gateway.CountConnections(listener)})
 }
 
 // Stop lets the calls in progress finish until ctx ends, then closes every connection.
@@ -81,28 +91,8 @@ var grpcMethods = map[string]struct {
 	telwickv1.KeyValue_Scan_FullMethodName:   {"scan", wire.RoleRead},
 }
 
-// leaseRequestMemory makes handler wait for memory before it receives its request. The size is not
-// known until then, so the lease starts as half of the budget.
-func (g *Gateway) leaseRequestMemory(handler grpc.MethodHandler) grpc.MethodHandler {
-	return func(service any, ctx context.Context, receive func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
-		caller, _ := peer.FromContext(ctx)
-		lease, err := g.bodies.acquire(ctx, caller.Addr.String(), g.bodies.capacity/2)
-		if err != nil {
-			return nil, convertToGRPCError(err)
-		}
-		defer lease.release()
-		return handler(service, ctx, func(request any) error {
-			lease.beginTransfer(limits.MaxBatchSize, getAbort(caller))
-			err := receive(request)
-			lease.endTransfer()
-			lease.shrink(2 * proto.Size(request.(proto.Message)))
-			return err
-		}, interceptor)
-	}
-}
-
-// interceptCall authorizes and measures a call, and converts its error. It serves Scan itself,
-// because the generated interface cannot pass a lease to the codec.
+// interceptCall authorizes and measures a call, and converts its error. It serves Get and Scan
+// itself, because the generated interface cannot pass a lease to the codec.
 func (g *Gateway) interceptCall(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (response any, err error) {
 	method, ok := grpcMethods[info.FullMethod]
 	if !ok {
@@ -111,9 +101,12 @@ func (g *Gateway) interceptCall(ctx context.Context, request any, info *grpc.Una
 	start := time.Now()
 	caller, _ := peer.FromContext(ctx)
 	if err = authorizeRole(wire.GetAddressRole(caller.Addr), method.role, method.operation); err == nil {
-		if scanRequest, ok := request.(*telwickv1.ScanRequest); ok {
-			response, err = g.callScan(ctx, caller, scanRequest)
-		} else {
+		switch typed := request.(type) {
+		case *telwickv1.GetRequest:
+			response, err = g.callGet(ctx, caller, typed)
+		case *telwickv1.ScanRequest:
+			response, err = g.callScan(ctx, caller, typed)
+		default:
 			response, err = handler(ctx, request)
 		}
 	}
@@ -122,6 +115,15 @@ func (g *Gateway) interceptCall(ctx context.Context, request any, info *grpc.Una
 		return nil, convertToGRPCError(err)
 	}
 	return response, nil
+}
+
+func (g *Gateway) callGet(ctx context.Context, caller *peer.Peer, request *telwickv1.GetRequest) (proto.Message, error) {
+	record, lease, err := g.get(ctx, caller.Addr.String(), request.Key)
+	response := &telwickv1.GetResponse{Value: record.Value, Version: record.Version}
+	if lease == nil {
+		return response, err
+	}
+	return leasedResponse{Message: response, lease: lease, conn: getConnection(caller)}, nil
 }
 
 func (g *Gateway) callScan(ctx context.Context, caller *peer.Peer, request *telwickv1.ScanRequest) (leasedResponse, error) {
@@ -137,17 +139,12 @@ func (g *Gateway) callScan(ctx context.Context, caller *peer.Peer, request *telw
 		records[i].Key, records[i].Value, records[i].Version = record.Key, record.Value, record.Version
 		response.Records[i] = &records[i]
 	}
-	return leasedResponse{response, result, getAbort(caller)}, nil
+	return leasedResponse{response, result.Page, result.lease, getConnection(caller)}, nil
 }
 
 type grpcService struct {
 	telwickv1.UnimplementedKeyValueServer
 	gateway *Gateway
-}
-
-func (s grpcService) Get(ctx context.Context, request *telwickv1.GetRequest) (*telwickv1.GetResponse, error) {
-	record, err := s.gateway.get(ctx, request.Key)
-	return &telwickv1.GetResponse{Value: record.Value, Version: record.Version}, err
 }
 
 func (s grpcService) Put(ctx context.Context, request *telwickv1.PutRequest) (*telwickv1.PutResponse, error) {

@@ -2,82 +2,98 @@ package gateway
 
 import (
 	"net"
+	"slices"
+	"sync/atomic"
 
 	"google.golang.org/grpc/encoding"
 	grpcproto "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
-)
 
-// responseBuffers holds the buffers of encoded pages. Its smallest size is above 1 KiB, up to which
-// gRPC does not return buffers to their pool.
-var responseBuffers = mem.NewTieredBufferPool(
-	4<<10, 16<<10, 48<<10, 64<<10, 96<<10, 128<<10, 192<<10, 256<<10, 384<<10, 512<<10, 768<<10, 1152<<10, 1536<<10, 2304<<10)
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/bufferpool"
+)
 
 // leasedResponse is a response whose lease lasts until gRPC has written it. A handler returns as
 // soon as its response is queued, so a lease that ended with the handler would bound nothing.
 type leasedResponse struct {
 	proto.Message
-	scanResult
-	abort func()
+	// page, if not nil, holds the memory that Message refers to.
+	page  *client.Page
+	lease *lease
+	conn  net.Conn
 }
 
 // leasingCodec is the standard codec, extended to leasedResponse.
-type leasingCodec struct{ encoding.CodecV2 }
+type leasingCodec struct {
+	encoding.CodecV2
+	buffers *bufferpool.Pool
+}
 
-func newLeasingCodec() leasingCodec { return leasingCodec{encoding.GetCodecV2(grpcproto.Name)} }
+func newLeasingCodec(buffers *bufferpool.Pool) leasingCodec {
+	return leasingCodec{encoding.GetCodecV2(grpcproto.Name), buffers}
+}
 
 func (c leasingCodec) Marshal(value any) (mem.BufferSlice, error) {
 	response, ok := value.(leasedResponse)
 	if !ok {
 		return c.CodecV2.Marshal(value)
 	}
-	defer response.Release()
-	buffer := responseBuffers.Get(proto.Size(response.Message))
+	if response.page != nil {
+		defer response.page.Release()
+	}
+	buffer := c.buffers.Get(proto.Size(response.Message))
 	if _, err := (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend((*buffer)[:0], response.Message); err != nil {
 		response.lease.release()
 		return nil, err
 	}
 	response.lease.shrink(cap(*buffer))
+	result := &responseBuffer{Buffer: mem.SliceBuffer(nil), size: len(*buffer), pool: c.buffers, lease: response.lease}
+	result.data.Store(buffer)
+	result.Ref()
 	// gRPC never frees the buffers of a connection that closed, so the timeout also ends their leases.
-	response.lease.beginTransfer(len(*buffer), response.abort)
-	return mem.BufferSlice{mem.NewBuffer(buffer, leasedBufferPool{responseBuffers, response.lease})}, nil
+	conn := response.conn
+	response.lease.beginTransfer(len(*buffer), func() { go result.revoke(conn) })
+	return mem.BufferSlice{result}, nil
 }
 
-// leasedBufferPool releases a lease when gRPC frees its buffer.
-type leasedBufferPool struct {
-	mem.BufferPool
-	lease *lease
+// responseBuffer is a mem.Buffer that releases a lease when gRPC frees it, and can be revoked.
+// Stopped timers keep a closed gRPC connection reachable for seconds, and with it its responses.
+type responseBuffer struct {
+	// Buffer supplies the methods that gRPC calls only on buffers that it receives.
+	mem.Buffer
+	// data is nil once the buffer is freed or revoked.
+	data           atomic.Pointer[[]byte]
+	size           int
+	referenceCount atomic.Int32
+	pool           *bufferpool.Pool
+	lease          *lease
 }
 
-func (p leasedBufferPool) Put(buffer *[]byte) {
-	p.BufferPool.Put(buffer)
-	p.lease.release()
+// revoke closes conn, which can block under TLS, and then leaves the data to the garbage collector.
+func (b *responseBuffer) revoke(conn net.Conn) {
+	_ = conn.Close()
+	b.data.Store(nil)
 }
 
-// abortableListener lets a handler find its connection, through the local address of its peer.
-type abortableListener struct{ net.Listener }
-
-type abortableConn struct{ net.Conn }
-
-type connectionAddress struct {
-	net.Addr
-	conn net.Conn
-}
-
-// getAbort returns a function that closes the connection of caller. Closing TLS can block.
-func getAbort(caller *peer.Peer) func() {
-	conn := caller.LocalAddr.(connectionAddress).conn
-	return func() { go conn.Close() }
-}
-
-func (l abortableListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+func (b *responseBuffer) ReadOnlyData() []byte {
+	if data := b.data.Load(); data != nil {
+		return *data
 	}
-	return abortableConn{conn}, nil
+	return make([]byte, b.size) // The connection is closed, so these bytes go nowhere.
 }
 
-func (c abortableConn) LocalAddr() net.Addr { return connectionAddress{c.Conn.LocalAddr(), c.Conn} }
+func (b *responseBuffer) Slice(start, end int) mem.Buffer {
+	return mem.SliceBuffer(slices.Clone(b.ReadOnlyData()[start:end]))
+}
+
+func (b *responseBuffer) Len() int { return b.size }
+
+func (b *responseBuffer) Ref() { b.referenceCount.Add(1) }
+
+func (b *responseBuffer) Free() {
+	if b.referenceCount.Add(-1) == 0 {
+		b.pool.Put(b.data.Swap(nil))
+		b.lease.release()
+	}
+}

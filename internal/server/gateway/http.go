@@ -2,12 +2,10 @@ package gateway
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
 	"net/http"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -21,8 +19,6 @@ import (
 const (
 	keyPathPrefix   = "/v1/kv/"
 	jsonContentType = "application/json"
-	// maxUnleasedBodySize is the largest request body that needs no lease.
-	maxUnleasedBodySize = 16 << 10
 )
 
 type httpRoute struct {
@@ -47,6 +43,9 @@ var httpRoutes = map[string]map[string]httpRoute{
 // NewHTTPHandler returns a handler that serves the data API, and passes other paths to fallback.
 func (g *Gateway) NewHTTPHandler(fallback http.Handler) http.Handler {
 	return http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
+		if refuseExcessConnection(response, request) {
+			return
+		}
 		path := request.URL.Path
 		if strings.HasPrefix(path, keyPathPrefix) {
 			path = keyPathPrefix
@@ -112,20 +111,16 @@ func parseWrite(request *http.Request) (key []byte, result condition, err error)
 func formatETag(version uint64) string { return `"` + strconv.FormatUint(version, 10) + `"` }
 
 func (g *Gateway) serveGet(response http.ResponseWriter, request *http.Request) error {
-	record, err := g.get(request.Context(), getKey(request))
+	record, lease, err := g.get(request.Context(), request.RemoteAddr, getKey(request))
 	if err != nil {
 		return err
 	}
 	response.Header()["ETag"] = []string{formatETag(record.Version)}
-	if len(record.Value) <= maxUnleasedBodySize {
+	if lease == nil {
 		writeBody(response, "application/octet-stream", record.Value)
-		return nil
+	} else {
+		writeLeasedBody(response, "application/octet-stream", record.Value, lease)
 	}
-	lease, err := g.bodies.acquire(request.Context(), request.RemoteAddr, int64(len(record.Value)))
-	if err != nil {
-		return err
-	}
-	writeLeasedBody(response, "application/octet-stream", record.Value, lease)
 	return nil
 }
 
@@ -134,15 +129,23 @@ func (g *Gateway) servePut(response http.ResponseWriter, request *http.Request) 
 	if err != nil {
 		return err
 	}
-	return g.useBody(response, request, limits.MaxValueSize, func(value []byte) error {
-		version, err := g.put(request.Context(), key, value, condition)
-		if err == nil {
-			etag := formatETag(version)
-			response.Header()["ETag"] = []string{etag}
-			writeBody(response, jsonContentType, []byte(`{"version":`+etag+"}\n"))
-		}
+	var value bytes.Buffer
+	lease, err := g.readBody(response, request, limits.MaxValueSize, func(body io.Reader) error {
+		value.Grow(int(max(request.ContentLength, 0)) + bytes.MinRead)
+		_, err := value.ReadFrom(body)
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	defer lease.release()
+	version, err := g.put(request.Context(), key, value.Bytes(), condition)
+	if err == nil {
+		etag := formatETag(version)
+		response.Header()["ETag"] = []string{etag}
+		writeBody(response, jsonContentType, []byte(`{"version":`+etag+"}\n"))
+	}
+	return err
 }
 
 func (g *Gateway) serveDelete(response http.ResponseWriter, request *http.Request) error {
@@ -154,57 +157,6 @@ func (g *Gateway) serveDelete(response http.ResponseWriter, request *http.Reques
 		writeBody(response, jsonContentType, []byte("{}\n"))
 	}
 	return err
-}
-
-// useBody reads a request body of at most limit bytes, and calls use while its memory is leased.
-func (g *Gateway) useBody(response http.ResponseWriter, request *http.Request, limit int64, use func([]byte) error) error {
-	newTooLargeError := func() error {
-		return pb.Errorf(pb.Code_CODE_TOO_LARGE, "request body is larger than the limit of %d bytes", limit)
-	}
-	size := request.ContentLength
-	if size > limit {
-		discardBody(request)
-		return newTooLargeError()
-	} else if size < 0 {
-		size = limit
-	}
-	if encoding := request.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
-		return newInvalidError("Content-Encoding %q is not supported", encoding)
-	}
-	endTransfer := func() {}
-	if size > maxUnleasedBodySize {
-		// The body and the requests made from it are in memory together.
-		lease, err := g.bodies.acquire(request.Context(), request.RemoteAddr, 2*size)
-		if err != nil {
-			discardBody(request)
-			return err
-		}
-		defer lease.release()
-		lease.beginTransfer(int(size), func() { _ = http.NewResponseController(response).SetReadDeadline(time.Now()) })
-		endTransfer = lease.endTransfer
-	}
-	body := bytes.NewBuffer(make([]byte, 0, max(request.ContentLength, 0)+bytes.MinRead))
-	_, err := body.ReadFrom(io.LimitReader(request.Body, limit+1))
-	endTransfer()
-	switch {
-	case errors.Is(err, os.ErrDeadlineExceeded):
-		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "request body arrived too slowly")
-	case err != nil:
-		return newInvalidError("read request body: %v", err)
-	case int64(body.Len()) > limit:
-		discardBody(request)
-		return newTooLargeError()
-	}
-	return use(body.Bytes())
-}
-
-// discardBody reads the rest of a refused body, up to a bound, because many clients see no
-// response until they have sent everything. It does not ask for a body that awaits 100 Continue.
-func discardBody(request *http.Request) {
-	const maxDiscardSize = 4 * maxBatchBodySize
-	if request.Header.Get("Expect") == "" && request.ContentLength <= maxDiscardSize {
-		_, _ = io.CopyN(io.Discard, request.Body, maxDiscardSize)
-	}
 }
 
 // writeBody answers with status 200. A write error means that the peer has gone.

@@ -1,69 +1,85 @@
 package gateway
 
 import (
-	"bytes"
-	"encoding/json"
+	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
+	jsonv1 "github.com/go-json-experiment/json/v1"
+
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/limits"
-	"github.com/telwick/telwick/internal/pb"
 )
 
-// maxBatchBodySize admits the largest batch in base64, with its JSON syntax and white space.
-const maxBatchBodySize = 2 * limits.MaxBatchSize
+const (
+	// maxBatchBodySize admits the largest batch in base64, with its JSON syntax and white space.
+	maxBatchBodySize = 2 * limits.MaxBatchSize
+	batchReadSize    = 16 << 10
+	byteOrderMark    = "\uFEFF"
+)
+
+// The loose base64 option admits the line breaks that the base64 command inserts.
+var batchOptions = json.JoinOptions(json.RejectUnknownMembers(true), json.MatchCaseInsensitiveNames(true), jsonv1.ParseBytesWithLooseRFC4648(true))
 
 func (g *Gateway) serveBatch(response http.ResponseWriter, request *http.Request) error {
-	return g.useBody(response, request, maxBatchBodySize, func(body []byte) error {
-		mutations, err := decodeBatch(body)
-		if err == nil {
-			err = g.batch(request.Context(), mutations)
-		}
-		if err == nil {
-			writeBody(response, jsonContentType, []byte("{}\n"))
-		}
+	var mutations []client.Mutation
+	lease, err := g.readBody(response, request, maxBatchBodySize, func(body io.Reader) (err error) {
+		mutations, err = decodeBatch(body)
 		return err
 	})
+	if err != nil {
+		return err
+	}
+	defer lease.release()
+	if err = g.batch(request.Context(), mutations); err == nil {
+		writeBody(response, jsonContentType, []byte("{}\n"))
+	}
+	return err
 }
 
-// decodeBatch decodes one mutation at a time, so that it stops at the limit on their number.
-func decodeBatch(body []byte) ([]client.Mutation, error) {
-	const shape = `expected {"mutations": [...]}`
-	decoder := json.NewDecoder(bytes.NewReader(bytes.TrimPrefix(body, []byte("\uFEFF"))))
-	decoder.DisallowUnknownFields()
-	if err := expectTokens(decoder, json.Delim('{'), "mutations", json.Delim('[')); err != nil {
-		return nil, newInvalidError("request body: %v; %s", err, shape)
+// decodeBatch decodes one mutation at a time, so that it never holds the text of the whole body,
+// and stops at the limit on their number.
+func decodeBatch(body io.Reader) ([]client.Mutation, error) {
+	reader := bufio.NewReaderSize(body, batchReadSize)
+	if prefix, _ := reader.Peek(len(byteOrderMark)); string(prefix) == byteOrderMark {
+		_, _ = reader.Discard(len(prefix))
+	}
+	decoder := jsontext.NewDecoder(reader, batchOptions)
+	if err := expectTokens(decoder, jsontext.BeginObject, jsontext.String("mutations"), jsontext.BeginArray); err != nil {
+		return nil, err
 	}
 	var mutations []client.Mutation
-	for decoder.More() {
+	for decoder.PeekKind() != ']' {
 		if len(mutations) == limits.MaxBatchMutations {
-			return nil, pb.Errorf(pb.Code_CODE_TOO_LARGE, "batch has more than the limit of %d mutations", limits.MaxBatchMutations)
+			return nil, errTooManyMutations
 		}
 		mutation, err := decodeMutation(decoder)
 		if err != nil {
-			return nil, newInvalidError("mutation %d: %v", len(mutations), err)
+			return nil, fmt.Errorf("mutation %d: %w", len(mutations), err)
 		}
 		mutations = append(mutations, mutation)
 	}
-	if err := expectTokens(decoder, json.Delim(']'), json.Delim('}')); err != nil {
-		return nil, newInvalidError("request body: %v; %s", err, shape)
+	if err := expectTokens(decoder, jsontext.EndArray, jsontext.EndObject); err != nil {
+		return nil, err
 	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return nil, newInvalidError("request body continues after its JSON object")
+	if _, err := decoder.ReadToken(); !errors.Is(err, io.EOF) {
+		return nil, cmp.Or(err, errors.New("more text follows the JSON object"))
 	}
 	return mutations, nil
 }
 
-func decodeMutation(decoder *json.Decoder) (client.Mutation, error) {
+func decodeMutation(decoder *jsontext.Decoder) (client.Mutation, error) {
 	var mutation struct {
 		Key    []byte `json:"key"`
 		Value  []byte `json:"value"`
 		Delete bool   `json:"delete"`
 	}
-	if err := decoder.Decode(&mutation); err != nil {
+	if err := json.UnmarshalDecode(decoder, &mutation); err != nil {
 		return client.Mutation{}, fmt.Errorf("%w (key and value are strings in standard base64)", err)
 	}
 	if mutation.Value == nil && !mutation.Delete {
@@ -72,14 +88,14 @@ func decodeMutation(decoder *json.Decoder) (client.Mutation, error) {
 	return client.Mutation{Key: mutation.Key, Value: mutation.Value, Delete: mutation.Delete}, nil
 }
 
-func expectTokens(decoder *json.Decoder, tokens ...json.Token) error {
+func expectTokens(decoder *jsontext.Decoder, tokens ...jsontext.Token) error {
 	for _, expected := range tokens {
-		actual, err := decoder.Token()
-		if err != nil {
-			return err
+		actual, err := decoder.ReadToken()
+		if err == nil && (actual.Kind() != expected.Kind() || actual.String() != expected.String()) {
+			err = fmt.Errorf("unexpected %.40q before offset %d", actual.String(), decoder.InputOffset())
 		}
-		if actual != expected {
-			return fmt.Errorf("unexpected %.40q before offset %d", fmt.Sprint(actual), decoder.InputOffset())
+		if err != nil {
+			return fmt.Errorf(`%w; expected {"mutations": [...]}`, err)
 		}
 	}
 	return nil

@@ -22,8 +22,8 @@ func (g *Gateway) serveScan(response http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	buffer := responseBuffers.Get(estimateJSONSize(result.Page))
-	defer responseBuffers.Put(buffer)
+	buffer := g.buffers.Get(estimateJSONSize(result.Page))
+	defer g.buffers.Put(buffer)
 	body := appendJSONPage((*buffer)[:0], result.Page, scanRequest.KeysOnly)
 	result.Release()
 	writeLeasedBody(response, jsonContentType, body, result.lease)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"encoding/json"
 	"testing"
 
@@ -8,8 +9,10 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/limits"
 	"github.com/telwick/telwick/internal/scanrange"
 	"github.com/telwick/telwick/position"
+	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )
 
 func TestJSONPageRoundTripsWithinItsEstimate(t *testing.T) {
@@ -43,13 +46,26 @@ func FuzzDecodeBatch(f *testing.F) {
 	f.Add([]byte(`{"mutations": [{"key": "YQ==", "value": ""}, {"key": "Yg==", "delete": true}]}`))
 	f.Add([]byte(`{"mutations": [{"key": [1]}]} x`))
 	f.Fuzz(func(t *testing.T, body []byte) {
-		mutations, err := decodeBatch(body)
+		mutations, err := decodeBatch(bytes.NewReader(body))
 		if err != nil {
-			require.False(t, classifyError(err).isRetryable, err)
+			require.False(t, classifyError(classifyBodyError(err)).isRetryable, err)
 		}
 		for _, mutation := range mutations {
 			require.True(t, mutation.Delete || mutation.Value != nil)
 		}
+	})
+}
+
+func FuzzDecodeGRPCBatch(f *testing.F) {
+	const emptyMutation = "\x0a\x00"
+	f.Add([]byte(emptyMutation + "\x0a\x03\x0a\x01k"))
+	f.Add(bytes.Repeat([]byte(emptyMutation), limits.MaxBatchMutations+1))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		request := &telwickv1.BatchRequest{}
+		if err := decodeRequest(data, request); err != nil {
+			require.False(t, classifyError(err).isRetryable, err)
+		}
+		require.LessOrEqual(t, len(request.Mutations), limits.MaxBatchMutations)
 	})
 }
 

@@ -3,3 +3,5 @@
 package server
 
 const isStorageOffHeap = false
+
+func configureAllocator() {}
