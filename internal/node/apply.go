@@ -11,17 +11,21 @@ import (
 	"github.com/telwick/telwick/internal/replica"
 )
 
-// appliedWrite is a write whose reply waits for the commit of the storage batch.
+// appliedWrite is a write whose reply waits for the entries that are applied with it.
 type appliedWrite struct {
 	proposal *proposal
 	outcome  replica.Outcome
 }
 
-// maxHeldSize bounds the committed entries that a follower holds back.
-const maxHeldSize = 64 << 10
+const (
+	// maxHeldSize bounds the committed entries that a follower holds back.
+	maxHeldSize = 64 << 10
+	// maxPendingBatchSize bounds the applied records that a group holds back from storage.
+	maxPendingBatchSize = 128 << 10
+)
 
 // heldEntries are committed and not applied. A follower that no read waits for applies its writes
-// once a tick, because one storage batch costs much less than one for each entry.
+// once a tick, because one pass costs much less than one for each entry.
 type heldEntries struct {
 	entries   []*raftpb.Entry
 	responses []*raftpb.Message
@@ -66,7 +70,10 @@ func (g *group) applyHeldEntries() {
 			return
 		}
 	}
-	g.commitBatch()
+	if g.isBatchPending = true; g.batch.Size() >= maxPendingBatchSize {
+		g.commitBatch()
+	}
+	g.answerAppliedWrites()
 	g.deliverResponses(held.responses)
 	g.advanceMove()
 }
@@ -95,7 +102,7 @@ func (g *group) applyEntry(entry *raftpb.Entry) error {
 	}
 	ownWrites := g.proposals.applied[len(g.proposals.applied)-len(own.proposals):]
 	for i, request := range command.Writes {
-		outcome, err := g.state.ApplyWrite(g.node.batch, request, command.Time)
+		outcome, err := g.state.ApplyWrite(g.batch, request, command.Time)
 		if err != nil {
 			return err
 		}
@@ -115,12 +122,26 @@ func (g *group) applyEntry(entry *raftpb.Entry) error {
 	return nil
 }
 
+// commitPendingBatch makes storage hold every applied entry. It must precede each read of the
+// group's records. Writes do not wait for it, because the log has made them durable, and it
+// otherwise runs once a tick: one large batch costs much less than many, and stores a hot key once.
+func (g *group) commitPendingBatch() {
+	if g.isBatchPending && !g.isStopped {
+		g.commitBatch()
+	}
+}
+
 // commitBatch commits the applied entries with the group's state, and answers their writes.
 func (g *group) commitBatch() {
-	g.state.Store(g.node.batch)
-	if err := g.node.batch.Commit(); err != nil {
+	g.state.Store(g.batch)
+	if err := g.batch.Commit(); err != nil {
 		panic(fatalError{fmt.Errorf("apply entries of partition %d: %w", g.partitionID, err)})
 	}
+	g.isBatchPending = false
+	g.answerAppliedWrites()
+}
+
+func (g *group) answerAppliedWrites() {
 	for _, write := range g.proposals.applied {
 		if write.outcome.Rejection != nil {
 			write.proposal.done(nil, write.outcome.Rejection)
@@ -131,10 +152,10 @@ func (g *group) commitBatch() {
 	g.proposals.applied = deleteFirst(g.proposals.applied, len(g.proposals.applied))
 }
 
-// abandonBatch discards the entries applied since the last commit, which other replicas do apply,
+// abandonBatch discards the entries applied since the last commit, which stay in the log,
 // and takes the replica out of service.
 func (g *group) abandonBatch(cause error) {
-	g.node.batch = g.node.config.Engine.NewBatch()
+	g.batch, g.isBatchPending = g.node.config.Engine.NewBatch(), false
 	for _, write := range g.proposals.applied {
 		write.proposal.done(nil, g.newError(pb.Code_CODE_UNAVAILABLE, "the replica failed to apply the write: %v", cause))
 	}
@@ -182,7 +203,7 @@ func (g *group) applySplit(entry *raftpb.Entry, split *pb.Split) {
 	if rightState == nil {
 		return
 	}
-	rightState.Store(n.batch)
+	rightState.Store(g.batch)
 	// The right route is published first, so that every rejection by the left side carries it.
 	n.routes.MergeRoutes([]*pb.Route{{Partition: rightState.Descriptor(), LeaderNodeId: g.getRoute().LeaderNodeId, Term: rightState.AppliedTerm()}})
 	g.commitBatch()

@@ -79,6 +79,7 @@ func (g *group) releaseBarriers() {
 	queue := &g.barriers
 	count := 0
 	for ; count < queue.confirmedCount && queue.waiting[count].index <= g.state.AppliedIndex(); count++ {
+		g.commitPendingBatch()
 		queue.waiting[count].done(&Reader{node: g.node, group: g}, nil)
 	}
 	queue.waiting, queue.confirmedCount = deleteFirst(queue.waiting, count), queue.confirmedCount-count

@@ -200,7 +200,7 @@ func (n *Node) quarantine(ctx context.Context, request *pb.QuarantineRequest) (*
 			done(struct{}{}, n.newMissingError(request.PartitionId))
 			return
 		}
-		n.batch.SetMetadata(g.partitionID, quarantineName, []byte(request.Reason))
+		g.batch.SetMetadata(g.partitionID, quarantineName, []byte(request.Reason))
 		g.commitBatch()
 		g.takeOffline(&damage{isQuarantined: true}, request.Reason)
 		done(struct{}{}, nil)

@@ -11,6 +11,7 @@ import (
 	"github.com/telwick/telwick/internal/pb"
 	"github.com/telwick/telwick/internal/raftlog"
 	"github.com/telwick/telwick/internal/replica"
+	"github.com/telwick/telwick/internal/storage"
 )
 
 const (
@@ -48,6 +49,10 @@ type group struct {
 	requiredSyncNumber uint64
 	deferred           []deferredResponses
 	held               heldEntries
+	// batch holds the records of applied entries until commitBatch. isBatchPending is true while
+	// state is ahead of storage.
+	batch          *storage.Batch
+	isBatchPending bool
 
 	fence     *fence
 	election  election
@@ -89,6 +94,7 @@ func (n *Node) newGroup(state *replica.State, fence *fence) *group {
 		partitionID: descriptor.PartitionId,
 		replicaID:   descriptor.FindMemberOnNode(n.config.NodeID).GetReplicaId(),
 		state:       state,
+		batch:       n.config.Engine.NewBatch(),
 		ownership:   &ownership{},
 		startTick:   n.tick,
 		links:       map[uint64]*link{},
@@ -195,6 +201,7 @@ func (g *group) isEstablishedLeader() bool { return g.isLeader() && g.state.Appl
 func (g *group) advanceTick() {
 	g.releaseHeldAppends(withNextFlush)
 	g.applyHeldEntries()
+	g.commitPendingBatch()
 	g.tickFence()
 	g.tickElection()
 	g.tickProposals()

@@ -87,6 +87,7 @@ func spansOverlap(a, b storage.Span) bool {
 }
 
 func (g *group) takeOffline(cause *damage, reason string) {
+	g.commitPendingBatch()
 	g.damage = cause
 	g.stop(g.newError(pb.Code_CODE_UNAVAILABLE, "the replica is out of service: %s", reason))
 	g.node.metrics.damagedReplicas.Inc()

@@ -105,6 +105,7 @@ func (n *Node) takeSpansToEstimate() map[*group]storage.Span {
 	spans := map[*group]storage.Span{}
 	for _, g := range n.groups.running {
 		if g.size.needsEstimate(n.tick) {
+			g.commitPendingBatch()
 			spans[g] = g.state.Span()
 			g.size.isOutdated, g.size.writtenSize, g.size.estimateTick = false, 0, n.tick
 		} else {

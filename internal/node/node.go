@@ -96,7 +96,6 @@ type Node struct {
 	dirtyGroups []*group
 	peers       peerSet
 	syncer      syncer
-	batch       *storage.Batch
 	// lastID numbers proposals and read barriers.
 	lastID uint64
 	// earlyVotes holds, by partition, a vote request that arrived before the replica could answer.
@@ -125,7 +124,6 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 		groups:     newGroupSet(),
 		peers:      peerSet{byID: map[uint64]*peer{}},
 		syncer:     syncer{requests: make(chan struct{}, 1), timer: time.NewTimer(0)},
-		batch:      config.Engine.NewBatch(),
 		tombstones: map[uint64]uint64{},
 		earlyVotes: map[uint64]receivedEnvelope{},
 		snapshots:  snapshotSet{incoming: map[uint64]*pb.Descriptor{}},

@@ -41,6 +41,7 @@ func (g *group) advanceRecovery(done func(*pb.RecoverResponse, error)) {
 		done(nil, nil)
 		return
 	}
+	g.commitPendingBatch()
 	state, err := g.state.Recover(g.state.Descriptor().FindMember(g.replicaID), knownEpoch)
 	if err != nil {
 		done(nil, err)

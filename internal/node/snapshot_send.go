@@ -65,6 +65,7 @@ func (g *group) sendSnapshot(recipient *pb.Member) {
 		return
 	}
 	// Only the loop changes the group, so the view and the state belong to one log index.
+	g.commitPendingBatch()
 	view, err := n.config.Engine.OpenView(g.state.Span())
 	if err != nil {
 		panic(fatalError{fmt.Errorf("open a view of partition %d: %w", g.partitionID, err)})

@@ -69,6 +69,7 @@ func (g *group) proposeUntracked(command *pb.Command) error {
 func (n *Node) findMedian(ctx context.Context, request *pb.SplitRequest, findFallback func(position.Interval) (position.Position, bool)) (position.Position, error) {
 	var interval position.Interval
 	reader, err := callGroup(ctx, n, request.PartitionId, func(g *group, done func(*Reader, error)) {
+		g.commitPendingBatch()
 		interval = g.state.Span().Interval
 		done(&Reader{node: n, group: g}, g.checkChangeRequest(request.Epoch))
 	})

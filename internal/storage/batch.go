@@ -1,8 +1,11 @@
 package storage
 
 import (
-	"encoding/binary"
+	"bytes"
+	"cmp"
+	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -10,28 +13,52 @@ import (
 	"github.com/telwick/telwick/internal/page"
 )
 
-// Batch collects writes that commit atomically. It is not safe for concurrent use.
+// maxReusedRows bounds the memory of an empty batch.
+const maxReusedRows = 512
+
+// Batch collects writes that commit atomically. It keeps references to their keys and values until
+// Commit, and stores only the last write of each key. It is not safe for concurrent use.
 type Batch struct {
-	engine *Engine
-	writes *pebble.Batch
-	// versions holds the last version that the batch wrote, by row key.
-	versions  map[string]uint64
-	keyBuffer []byte
-	err       error
+	engine   *Engine
+	rows     []batchRow
+	metadata []metadataChange
+	size     int
+	// versions holds the last version of each key in rows[:indexedCount]. Only GetVersion needs it.
+	versions     map[rowID]uint64
+	indexedCount int
 	// ingested is nil, or the segment that PutRun has prepared. The batch then takes no more records.
 	ingested *segment
-	ingester ingester
+	err      error
+}
+
+type batchRow struct {
+	page.Row
+	keyspace Keyspace
+	// index is the row's index in the order of addition.
+	index int32
+}
+
+type rowID struct {
+	keyspace Keyspace
+	hash     uint64
+	key      string
+}
+
+type metadataChange struct {
+	key, value []byte
+	isDeletion bool
 }
 
 // NewBatch returns an empty batch, which is reusable after Commit.
-func (e *Engine) NewBatch() *Batch {
-	return &Batch{engine: e, writes: e.db.NewBatch(), versions: map[string]uint64{}}
-}
+func (e *Engine) NewBatch() *Batch { return &Batch{engine: e} }
 
-// Put copies a record into the batch. The version must not be 0.
+// Size returns about the bytes of the records in the batch.
+func (b *Batch) Size() int { return b.size }
+
+// Put adds a record to the batch. The version must not be 0.
 func (b *Batch) Put(keyspace Keyspace, hash uint64, key, value []byte, version uint64) {
 	if version == 0 {
-		b.err = fmt.Errorf("put key %q: version is 0", key)
+		b.recordError(fmt.Errorf("put key %q: version is 0", key))
 	}
 	b.addRow(keyspace, hash, key, value, version)
 }
@@ -41,8 +68,6 @@ func (b *Batch) Delete(keyspace Keyspace, hash uint64, key []byte, _ uint64) {
 	b.addRow(keyspace, hash, key, nil, 0)
 }
 
-// addRow stores the keyspace as the generation of the row. Commit replaces it, because a rewrite
-// may start a new generation until then.
 func (b *Batch) addRow(keyspace Keyspace, hash uint64, key, value []byte, version uint64) {
 	if keyspace >= keyspaceCount || len(key) > limits.MaxKeySize || len(value) > limits.MaxValueSize {
 		b.recordError(fmt.Errorf("write to keyspace %d: key of %d bytes or value of %d bytes is out of range", keyspace, len(key), len(value)))
@@ -50,9 +75,9 @@ func (b *Batch) addRow(keyspace Keyspace, hash uint64, key, value []byte, versio
 	if b.ingested != nil {
 		b.recordError(errBatchHasRun)
 	}
-	b.keyBuffer = appendRowKey(b.keyBuffer[:0], uint64(keyspace), hash, key)
-	b.versions[string(b.keyBuffer)] = version
-	b.recordError(setRow(b.writes, b.keyBuffer, value, version))
+	row := page.Row{Record: page.Record{Key: key, Value: value, Version: version}, Hash: hash, ValueSize: len(value)}
+	b.rows = append(b.rows, batchRow{Row: row, keyspace: keyspace, index: int32(len(b.rows))})
+	b.size += int(computeRowWork(&row))
 }
 
 func (b *Batch) recordError(err error) {
@@ -66,8 +91,14 @@ func (b *Batch) GetVersion(keyspace Keyspace, hash uint64, key []byte) (uint64, 
 	if b.ingested != nil {
 		return 0, errBatchHasRun
 	}
-	b.keyBuffer = appendRowKey(b.keyBuffer[:0], uint64(keyspace), hash, key)
-	if version, ok := b.versions[string(b.keyBuffer)]; ok {
+	if b.versions == nil {
+		b.versions = map[rowID]uint64{}
+	}
+	for ; b.indexedCount < len(b.rows); b.indexedCount++ {
+		row := &b.rows[b.indexedCount]
+		b.versions[rowID{row.keyspace, row.Hash, string(row.Key)}] = row.Version
+	}
+	if version, ok := b.versions[rowID{keyspace, hash, string(key)}]; ok {
 		return version, nil
 	}
 	return b.engine.findRecord(keyspace, hash, key, nil)
@@ -75,59 +106,84 @@ func (b *Batch) GetVersion(keyspace Keyspace, hash uint64, key []byte) (uint64, 
 
 // SetMetadata sets one named value of a partition.
 func (b *Batch) SetMetadata(partitionID uint64, name string, value []byte) {
-	b.keyBuffer = appendMetadataKey(b.keyBuffer[:0], partitionID, name)
-	b.recordError(b.writes.Set(b.keyBuffer, value, nil))
+	b.metadata = append(b.metadata, metadataChange{key: appendMetadataKey(nil, partitionID, name), value: value})
 }
 
 // DeleteMetadata removes one named value of a partition.
 func (b *Batch) DeleteMetadata(partitionID uint64, name string) {
-	b.keyBuffer = appendMetadataKey(b.keyBuffer[:0], partitionID, name)
-	b.recordError(b.writes.Delete(b.keyBuffer, nil))
+	b.metadata = append(b.metadata, metadataChange{key: appendMetadataKey(nil, partitionID, name), isDeletion: true})
 }
 
 // Commit applies the batch atomically and empties it. The writes are visible at once, and durable
 // after the next flush.
 func (b *Batch) Commit() error {
-	err := b.err
-	switch {
-	case err != nil:
-	case b.ingested != nil:
-		err = b.engine.commitIngestion(b.writes, b.ingested)
-	default:
-		err = b.engine.commitToActiveDeltas(b.writes)
+	defer b.reset()
+	if b.err != nil {
+		return b.err
 	}
+	rows, e := selectLastRows(b.rows), b.engine
+	defer acquireLock(e.commitLock)()
+	defer e.writes.Reset()
+	if err := errors.Join(e.addToActiveDeltas(e.writes, rows), addMetadata(e.writes, b.metadata)); err != nil {
+		return err
+	}
+	if b.ingested != nil {
+		return e.commitIngestion(e.writes, b.ingested)
+	}
+	return e.commit(e.writes)
+}
+
+func (b *Batch) reset() {
 	if b.ingested != nil {
 		b.ingested.file.release()
 	}
-	b.writes.Reset()
-	clear(b.versions)
-	b.err, b.ingested = nil, nil
-	return err
+	clear(b.rows)
+	if cap(b.rows) > maxReusedRows {
+		b.rows = nil
+	}
+	*b = Batch{engine: b.engine, rows: b.rows[:0]}
 }
 
-// commitToActiveDeltas routes each row of writes to the active delta of its segment, and commits.
-func (e *Engine) commitToActiveDeltas(writes *pebble.Batch) error {
-	defer acquireLock(e.commitLock)()
-	var row page.Row
-	for reader := writes.Reader(); ; {
-		_, key, value, ok, err := reader.Next()
-		if err != nil {
+// selectLastRows returns the last row of each key, in position order. In that order, each
+// insertion into the memtable finds most of its path in the processor's cache.
+func selectLastRows(rows []batchRow) []batchRow {
+	slices.SortFunc(rows, func(a, b batchRow) int {
+		if a.Hash != b.Hash {
+			return cmp.Compare(a.Hash, b.Hash)
+		}
+		return cmp.Or(bytes.Compare(a.Key, b.Key), cmp.Compare(a.keyspace, b.keyspace), cmp.Compare(b.index, a.index))
+	})
+	return slices.CompactFunc(rows, func(a, b batchRow) bool {
+		return a.Hash == b.Hash && a.keyspace == b.keyspace && bytes.Equal(a.Key, b.Key)
+	})
+}
+
+// addToActiveDeltas adds each row to writes, in the active delta of its segment. The caller holds
+// the commit lock until it has committed writes, because a rewrite starts a new generation.
+func (e *Engine) addToActiveDeltas(writes *pebble.Batch, rows []batchRow) error {
+	var keyStorage [128]byte
+	key := keyStorage[:0]
+	for i := range rows {
+		row := &rows[i]
+		s := e.locateSegment(row.keyspace, row.Hash, row.Key)
+		key = appendRowKey(key[:0], s.active.generation, row.Hash, row.Key)
+		if err := setRow(writes, key, row.Value, row.Version); err != nil {
 			return err
 		}
-		if !ok {
-			return e.commit(writes)
-		}
-		if key[0] != prefixRow {
-			continue
-		}
-		if err := decodeRow(key, value, &row); err != nil {
-			return err
-		}
-		// The key aliases the batch.
-		s := e.locateSegment(Keyspace(binary.BigEndian.Uint64(key[1:])), row.Hash, row.Key)
-		binary.BigEndian.PutUint64(key[1:], s.active.generation)
-		e.writtenBytes.Add(s.countWrite(&row))
+		e.writtenBytes.Add(s.countWrite(&row.Row))
 	}
+	return nil
+}
+
+func addMetadata(writes *pebble.Batch, changes []metadataChange) (err error) {
+	for _, change := range changes {
+		if change.isDeletion {
+			err = errors.Join(err, writes.Delete(change.key, nil))
+		} else {
+			err = errors.Join(err, writes.Set(change.key, change.value, nil))
+		}
+	}
+	return err
 }
 
 // acquireLock locks a channel with a capacity of 1, and returns the function that unlocks it.

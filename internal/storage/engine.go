@@ -130,6 +130,8 @@ type Engine struct {
 	// commitLock orders commits with changes of the table. It is a channel because its holder may
 	// wait for a flush, which a mutex must not do under virtual time.
 	commitLock chan struct{}
+	// writes is the memory that each Batch.Commit reuses. commitLock guards it.
+	writes *pebble.Batch
 	// tableMutex makes the table and a new Pebble iterator one consistent view. Changing the
 	// table requires both locks, and reading it either.
 	tableMutex     sync.RWMutex
@@ -152,7 +154,7 @@ func Open(options Options) (*Engine, error) {
 	e := &Engine{options: options, sizes: options.computeSizes(), commitLock: make(chan struct{}, 1), rewriteLock: make(chan struct{}, 1)}
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.files = fileSet{fs: options.FS, directory: options.FS.PathJoin(options.Directory, "blocks"), byNumber: map[uint64]*blockFile{}}
-	e.ingestion.initialize()
+	e.ingestion.initialize(e)
 	e.records = newRecordCache(options.MemorySize / 8)
 	readBuffers := bufferpool.New(int(min(options.MemorySize/16, maxIdleReadBufferSize)))
 	e.blockReaders.New = func() any { return &blockReader{decoder: page.BlockDecoder{Buffers: readBuffers}} }
@@ -165,6 +167,7 @@ func Open(options Options) (*Engine, error) {
 			return nil, errors.Join(fmt.Errorf("open storage in %s: %w", options.Directory, classifyError(err)), e.Close())
 		}
 	}
+	e.writes = e.db.NewBatch()
 	e.registerMetrics()
 	e.background.Go(e.monitorHealth)
 	e.background.Go(e.runMaintenance)

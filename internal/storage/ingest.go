@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"sync"
@@ -46,10 +47,14 @@ type ingestion struct {
 	// unsyncedCount includes the files that are being synced. unmergedCount counts the files
 	// ingested since maintenance last looked for segments to merge.
 	unsyncedCount, unmergedCount atomic.Int32
+	ingesters                    sync.Pool
 }
 
-func (i *ingestion) initialize() {
+func (i *ingestion) initialize(e *Engine) {
 	i.syncLock, i.added = make(chan struct{}, 1), make(chan struct{}, 1)
+	i.ingesters.New = func() any {
+		return &ingester{encoder: page.BlockEncoder{Codec: blockCodec}, writer: e.newFileWriter()}
+	}
 }
 
 func (i *ingestion) addFile(handle vfs.File) {
@@ -99,7 +104,7 @@ func (e *Engine) syncIngestedFiles() {
 	i.unsyncedCount.Add(-int32(len(handles)))
 }
 
-// ingester is the memory that a batch reuses for runs.
+// ingester is the pooled memory for storing runs.
 type ingester struct {
 	decoder page.BlockDecoder
 	encoder page.BlockEncoder
@@ -114,26 +119,28 @@ func (b *Batch) PutRun(run Run) (skippedIndexes []uint32, err error) {
 	if b.ingested != nil {
 		return nil, errBatchHasRun
 	}
-	if len(b.versions) == 0 && b.engine.canIngest(&run) {
-		if b.ingested, err = b.writeRunFile(&run); err == nil {
+	pooled := b.engine.ingestion.ingesters.Get().(*ingester)
+	defer b.engine.ingestion.ingesters.Put(pooled)
+	if len(b.rows) == 0 && b.engine.canIngest(&run) {
+		if b.ingested, err = b.engine.writeRunFile(pooled, &run); err == nil {
 			b.engine.metrics.ingestedRuns.Inc()
 			return nil, nil
 		}
 		b.engine.options.Logger.Debug("storing a run as rows", "span", run.Span, "error", err)
 	}
 	b.engine.metrics.decodedRuns.Inc()
-	return b.putRunRecords(&run)
+	return b.putRunRecords(&pooled.decoder, &run)
 }
 
-func (b *Batch) putRunRecords(run *Run) (skippedIndexes []uint32, err error) {
+func (b *Batch) putRunRecords(decoder *page.BlockDecoder, run *Run) (skippedIndexes []uint32, err error) {
 	var index uint32
-	err = b.ingester.decoder.VisitRecords(run.Blocks, func(row *page.Row) (err error) {
+	err = decoder.VisitRecords(run.Blocks, func(row *page.Row) (err error) {
 		var presentVersion uint64
 		if run.IfAbsent {
 			presentVersion, err = b.GetVersion(run.Span.Keyspace, row.Hash, row.Key)
 		}
 		if presentVersion == 0 {
-			b.Put(run.Span.Keyspace, row.Hash, row.Key, row.Value, run.FirstVersion+uint64(index))
+			b.Put(run.Span.Keyspace, row.Hash, bytes.Clone(row.Key), bytes.Clone(row.Value), run.FirstVersion+uint64(index))
 		} else {
 			skippedIndexes = append(skippedIndexes, index)
 		}
@@ -159,16 +166,13 @@ func (e *Engine) canIngest(run *Run) bool {
 }
 
 // writeRunFile returns a segment, without deltas, that holds a reference to a new file.
-func (b *Batch) writeRunFile(run *Run) (*segment, error) {
-	if b.ingester.writer == nil {
-		b.ingester.writer, b.ingester.encoder.Codec = b.engine.newFileWriter(), blockCodec
-	}
-	w, decoder, version := b.ingester.writer, &b.ingester.decoder, run.FirstVersion
+func (e *Engine) writeRunFile(pooled *ingester, run *Run) (*segment, error) {
+	w, decoder, version := pooled.writer, &pooled.decoder, run.FirstVersion
 	defer w.abort()
 	var previous position.Position
 	err := decoder.VisitBlocks(run.Blocks, func(block []byte, rows []page.Row) (err error) {
 		var header page.BlockHeader
-		if w.pending, header, err = b.ingester.encoder.AppendRenumbered(w.pending, block, decoder, version); err != nil {
+		if w.pending, header, err = pooled.encoder.AppendRenumbered(w.pending, block, decoder, version); err != nil {
 			return err
 		}
 		w.index.addBlock(position.FindSeparator(previous, rows[0].Position()), &header)
@@ -183,13 +187,13 @@ func (b *Batch) writeRunFile(run *Run) (*segment, error) {
 		return nil, err
 	}
 	ingested.ingestTime = time.Now()
-	b.engine.ingestion.addFile(handle)
+	e.ingestion.addFile(handle)
 	return ingested, nil
 }
 
-// commitIngestion commits writes together with ingested, whose span has no rows.
+// commitIngestion commits writes together with ingested, whose span has no rows. The caller holds
+// the commit lock.
 func (e *Engine) commitIngestion(writes *pebble.Batch, ingested *segment) error {
-	defer acquireLock(e.commitLock)()
 	removed := e.findSegments(ingested.span)
 	// Neighbours that share a generation can merge without moving their rows.
 	ingested.active = &delta{generation: removed[0].active.generation}
