@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/telwick/telwick/internal/limits"
 	"github.com/telwick/telwick/internal/pb"
 	"github.com/telwick/telwick/internal/replica"
 )
@@ -111,7 +112,9 @@ func (g *group) applyEntry(entry *raftpb.Entry) error {
 		}
 		g.load.recordWrite(request)
 	}
-	g.size.writtenSize += int64(len(entry.Data))
+	if g.size.writtenSize += int64(len(entry.Data)); hasRun(command) {
+		g.size.writtenSize += limits.MaxWriteRequestSize
+	}
 	g.state.SetApplied(entry.GetIndex(), entry.GetTerm())
 	if hasRun(command) || command.CheckId != 0 {
 		g.commitBatch()

@@ -8,13 +8,17 @@ import (
 	"github.com/telwick/telwick/internal/storage"
 )
 
-// sizeRefreshTicks is how often a group that takes few writes has its size estimated.
-const sizeRefreshTicks = 10 * ticksPerSecond
+const (
+	// sizeRefreshTicks is how often a group that takes writes has its size estimated, at least.
+	sizeRefreshTicks = 10 * ticksPerSecond
+	// A group below minSettledSize is cheap to measure.
+	minSettledSize = 4 << 20
+)
 
 // sizeTracker decides when a group's size is estimated, so that an idle group costs nothing.
 type sizeTracker struct {
 	size int64
-	// writtenSize is the size of the entries applied since estimateTick.
+	// writtenSize bounds the bytes of the records applied since estimateTick.
 	writtenSize  int64
 	estimateTick uint64
 	isEstimated  bool
@@ -22,8 +26,11 @@ type sizeTracker struct {
 	isSplitting  bool
 }
 
-func (t *sizeTracker) needsEstimate(tick uint64) bool {
-	return t.isOutdated || t.writtenSize > t.size/16 || t.writtenSize > 0 && tick-t.estimateTick >= sizeRefreshTicks
+// needsEstimate lets writes hasten an estimate only if the group is small, or may be due for a split.
+// An estimate after many overwrites reads every key.
+func (t *sizeTracker) needsEstimate(tick uint64, splitSize int64) bool {
+	isUrgent := t.writtenSize > t.size/16 && (t.size < minSettledSize || t.size+t.writtenSize > splitSize)
+	return t.isOutdated || isUrgent || t.writtenSize > 0 && tick-t.estimateTick >= sizeRefreshTicks
 }
 
 // runMaintenance does the periodic work that reads or flushes storage, outside the loop.
@@ -104,7 +111,7 @@ func (n *Node) updateSizes() {
 func (n *Node) takeSpansToEstimate() map[*group]storage.Span {
 	spans := map[*group]storage.Span{}
 	for _, g := range n.groups.running {
-		if g.size.needsEstimate(n.tick) {
+		if g.size.needsEstimate(n.tick, n.config.Cluster.GetSplitSize()) {
 			g.commitPendingBatch()
 			spans[g] = g.state.Span()
 			g.size.isOutdated, g.size.writtenSize, g.size.estimateTick = false, 0, n.tick

@@ -11,7 +11,9 @@ import (
 const (
 	// minIndexedBlocks is the number of blocks from which an index describes a span well enough.
 	minIndexedBlocks = 32
-	minWriteShare    = 1.0 / 8
+	// minWholeFileBlocks is the same for a whole segment, of whose blocks few or none reach outside.
+	minWholeFileBlocks = 8
+	minWriteShare      = 1.0 / 8
 	// maxMeasurements bounds the measurements that a segment remembers.
 	maxMeasurements = 1024
 )
@@ -47,7 +49,7 @@ func (v *View) estimatePart(s *segment, interval position.Interval) (int64, erro
 		}
 	}
 	share, newBytes := s.computeShare(interval), changedBytes-last.changedBytes
-	if last.size >= minIndexedBlocks*v.engine.sizes.block {
+	if blockCount := last.size / v.engine.sizes.block; blockCount >= minIndexedBlocks || blockCount >= minWholeFileBlocks && interval == s.span.Interval {
 		// A large part is costly to measure, so only its share of the segment's writes counts. The
 		// floor covers a tag, which takes writes but has no share of the hashes.
 		isKnown, newBytes = true, int64(float64(newBytes)*max(share, minWriteShare))
