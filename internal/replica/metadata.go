@@ -52,7 +52,7 @@ func (s *State) encodeChanges(setMetadata func(name string, value []byte)) {
 	setMetadata(appliedName, pb.Marshal(s.applied))
 	if table := &s.requests; table.storedCount < len(table.records) {
 		end := s.applied.EvictedCount + uint64(len(table.records))
-		setMetadata(formatChunkName(end), pb.Marshal(&pb.RequestChunk{Records: table.records[table.storedCount:]}))
+		setMetadata(formatChunkName(end), pb.Marshal(&pb.RequestChunk{Records: table.exportRecords(table.storedCount)}))
 		table.storedCount, table.chunkEnds = len(table.records), append(table.chunkEnds, end)
 	}
 }

@@ -47,7 +47,7 @@ func Import(exported *pb.ReplicaState) *State {
 
 // Export returns a description of the state that later changes do not affect.
 func (s *State) Export() *pb.ReplicaState {
-	return &pb.ReplicaState{Partition: s.descriptor, Applied: proto.CloneOf(s.applied), Requests: s.requests.listRecords()}
+	return &pb.ReplicaState{Partition: s.descriptor, Applied: proto.CloneOf(s.applied), Requests: s.requests.exportRecords(0)}
 }
 
 // GetSpan returns the records that descriptor owns.

@@ -23,25 +23,25 @@ func (s *State) ApplyWrite(batch *storage.Batch, request *pb.WriteRequest, comma
 	if rejection := s.CheckOwnership(request); rejection != nil {
 		return Outcome{Rejection: rejection}, nil //nolint:nilerr // A rejection is an outcome.
 	}
-	record := s.requests.findRecord(request)
-	if record == nil {
-		if rejection := s.checkIssueTime(request, commandTime); rejection != nil {
-			return Outcome{Rejection: rejection}, nil //nolint:nilerr // A rejection is an outcome.
-		}
-		record = &pb.RequestRecord{ClientId: request.ClientId, Sequence: request.Sequence, IssuedAt: request.IssuedAt, BaseVersion: s.applied.NextVersion}
-		apply := s.applyMutations
-		if request.Run != nil {
-			apply = s.applyRun
-		}
-		var err error
-		if record.FailedOrdinals, err = apply(batch, request); err != nil {
-			return Outcome{}, err
-		}
-		s.applied.WriteTime = commandTime
-		s.requests.addRecord(record)
-		s.requests.evictRecords(s.applied)
+	record := requestRecord{requestID{request.ClientId, request.Sequence}, request.IssuedAt, s.applied.NextVersion}
+	if response := s.requests.findResponse(record.id); response != nil {
+		return Outcome{Response: response}, nil
 	}
-	return Outcome{Response: &pb.WriteResponse{BaseVersion: record.BaseVersion, FailedOrdinals: record.FailedOrdinals}}, nil
+	if rejection := s.checkIssueTime(request, commandTime); rejection != nil {
+		return Outcome{Rejection: rejection}, nil //nolint:nilerr // A rejection is an outcome.
+	}
+	apply := s.applyMutations
+	if request.Run != nil {
+		apply = s.applyRun
+	}
+	failedOrdinals, err := apply(batch, request)
+	if err != nil {
+		return Outcome{}, err
+	}
+	s.applied.WriteTime = commandTime
+	s.requests.addRecord(record, failedOrdinals)
+	s.requests.evictRecords(s.applied)
+	return Outcome{Response: &pb.WriteResponse{BaseVersion: record.baseVersion, FailedOrdinals: failedOrdinals}}, nil
 }
 
 // CheckOwnership returns NOT_OWNER if a key or the run of request reaches outside the partition.
