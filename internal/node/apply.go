@@ -86,8 +86,8 @@ func (g *group) applyEntry(entry *raftpb.Entry) error {
 	}
 	command := own.command
 	if !isOwn {
-		command = &pb.Command{}
-		if err := proto.Unmarshal(entry.Data, command); err != nil {
+		var err error
+		if command, err = pb.DecodeCommand(entry.Data); err != nil {
 			return fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
 		}
 	}
