@@ -125,6 +125,30 @@ func (g *group) applyEntry(entry *raftpb.Entry) error {
 	return nil
 }
 
+// tickStorage leaves the group's entries to a round of their own, unless they have waited for a
+// whole tick. Storing those of all groups at once would delay writes by milliseconds.
+func (g *group) tickStorage() {
+	if g.isStoreDue {
+		g.storeEntries()
+	} else if g.isBatchPending || len(g.held.entries) > 0 {
+		g.isStoreDue, g.node.dueGroups = true, append(g.node.dueGroups, g)
+	}
+}
+
+func (n *Node) storeNextDueGroup() {
+	if last := len(n.dueGroups) - 1; last >= 0 {
+		g := n.dueGroups[last]
+		n.dueGroups[last], n.dueGroups = nil, n.dueGroups[:last]
+		g.storeEntries()
+	}
+}
+
+func (g *group) storeEntries() {
+	g.isStoreDue = false
+	g.applyHeldEntries()
+	g.commitPendingBatch()
+}
+
 // commitPendingBatch makes storage hold every applied entry. It must precede each read of the
 // group's records. Writes do not wait for it, because the log has made them durable, and it
 // otherwise runs once a tick: one large batch costs much less than many, and stores a hot key once.

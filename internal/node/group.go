@@ -53,6 +53,8 @@ type group struct {
 	// state is ahead of storage.
 	batch          *storage.Batch
 	isBatchPending bool
+	// isStoreDue is true from a tick that found entries in held or batch until storeEntries.
+	isStoreDue bool
 
 	fence     *fence
 	election  election
@@ -200,8 +202,7 @@ func (g *group) isEstablishedLeader() bool { return g.isLeader() && g.state.Appl
 
 func (g *group) advanceTick() {
 	g.releaseHeldAppends(withNextFlush)
-	g.applyHeldEntries()
-	g.commitPendingBatch()
+	g.tickStorage()
 	g.tickFence()
 	g.tickElection()
 	g.tickProposals()

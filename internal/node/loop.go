@@ -59,6 +59,7 @@ func (n *Node) processEvents() error {
 		n.flushUrgentPeers()
 		n.server.FlushReplies()
 		n.startSync()
+		n.storeNextDueGroup()
 	}
 }
 
@@ -77,6 +78,7 @@ func (n *Node) advanceGroups() {
 
 func (n *Node) advanceTick() {
 	n.tick++
+	n.dueGroups = deleteFirst(n.dueGroups, len(n.dueGroups))
 	for _, g := range n.groups.running {
 		g.advanceTick()
 	}

@@ -142,6 +142,7 @@ func TestPartitionSplitsByLoad(t *testing.T) {
 func (c *testCluster) loseKey(nodeID uint64, key string) {
 	node := c.nodes[nodeID]
 	require.NoError(c.t, queryLoop(node.Node, func() error {
+		node.groups.running[firstPartitionID].commitPendingBatch()
 		batch := node.config.Engine.NewBatch()
 		batch.Delete(storage.KeyspaceData, position.HashKey([]byte(key)), []byte(key), 1<<50)
 		return batch.Commit()

@@ -94,8 +94,10 @@ type Node struct {
 	tick        uint64
 	groups      groupSet
 	dirtyGroups []*group
-	peers       peerSet
-	syncer      syncer
+	// dueGroups holds the groups whose isStoreDue the last tick set.
+	dueGroups []*group
+	peers     peerSet
+	syncer    syncer
 	// lastID numbers proposals and read barriers.
 	lastID uint64
 	// earlyVotes holds, by partition, a vote request that arrived before the replica could answer.
