@@ -106,12 +106,12 @@ func (b *Batch) GetVersion(keyspace Keyspace, hash uint64, key []byte) (uint64, 
 
 // SetMetadata sets one named value of a partition.
 func (b *Batch) SetMetadata(partitionID uint64, name string, value []byte) {
-	b.metadata = append(b.metadata, metadataChange{key: appendMetadataKey(nil, partitionID, name), value: value})
+	b.metadata = append(b.metadata, metadataChange{key: encodeMetadataKey(partitionID, name), value: value})
 }
 
 // DeleteMetadata removes one named value of a partition.
 func (b *Batch) DeleteMetadata(partitionID uint64, name string) {
-	b.metadata = append(b.metadata, metadataChange{key: appendMetadataKey(nil, partitionID, name), isDeletion: true})
+	b.metadata = append(b.metadata, metadataChange{key: encodeMetadataKey(partitionID, name), isDeletion: true})
 }
 
 // Commit applies the batch atomically and empties it. The writes are visible at once, and durable

@@ -11,14 +11,15 @@ import (
 
 const metadataNameOffset = 9
 
-func appendMetadataKey(dst []byte, partitionID uint64, name string) []byte {
-	return append(binary.BigEndian.AppendUint64(append(dst, prefixMetadata), partitionID), name...)
+func encodeMetadataKey(partitionID uint64, name string) []byte {
+	key := append(make([]byte, 0, metadataNameOffset+len(name)), prefixMetadata)
+	return append(binary.BigEndian.AppendUint64(key, partitionID), name...)
 }
 
 // encodeMetadataBounds returns the key range of one partition's metadata. Names are UTF-8, which
 // has no 0xff byte.
 func encodeMetadataBounds(partitionID uint64) (lower, upper []byte) {
-	return appendMetadataKey(nil, partitionID, ""), appendMetadataKey(nil, partitionID, "\xff")
+	return encodeMetadataKey(partitionID, ""), encodeMetadataKey(partitionID, "\xff")
 }
 
 // LoadMetadata returns the metadata of every partition, by partition ID and name.

@@ -34,7 +34,7 @@ func (e *Engine) Replace(replacement Replacement) error {
 	lower, upper := encodeMetadataBounds(replacement.PartitionID)
 	err := writes.DeleteRange(lower, upper, nil)
 	for name, value := range replacement.Metadata {
-		err = errors.Join(err, writes.Set(appendMetadataKey(nil, replacement.PartitionID, name), value, nil))
+		err = errors.Join(err, writes.Set(encodeMetadataKey(replacement.PartitionID, name), value, nil))
 	}
 	if err == nil {
 		err = e.replaceSpan(writes, cleared, staged)
