@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/directory"
@@ -57,6 +58,9 @@ type Config struct {
 	// WriteMemory bounds the bytes of the writes that the node has accepted and not answered. It
 	// defaults to 32 MiB.
 	WriteMemory int64
+	// MaxConcurrentGets bounds the get requests that read storage at a time, each of which can take
+	// 4 MiB. It defaults to 64.
+	MaxConcurrentGets int64
 	// IsDiskFull reports whether to refuse puts and snapshots. It must be cheap.
 	IsDiskFull func() bool
 	// OnFatal is called once if the node stops because its log or its store failed. It must not block.
@@ -76,6 +80,8 @@ type Node struct {
 	metrics   *metrics
 	// routes holds the newest routes of the partitions that are or were on this node.
 	routes *directory.Table
+	// getSlots admits Config.MaxConcurrentGets.
+	getSlots *semaphore.Weighted
 	// nonce distinguishes this process's probes and read barriers from those before a restart.
 	nonce uint64
 
@@ -120,6 +126,7 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 		server:     server,
 		metrics:    newMetrics(config.Metrics),
 		routes:     directory.New(),
+		getSlots:   semaphore.NewWeighted(cmp.Or(config.MaxConcurrentGets, defaultMaxConcurrentGets)),
 		nonce:      rand.Uint64(),
 		events:     make(chan func(), maxQueuedEvents),
 		changes:    make(chan struct{}, 1),

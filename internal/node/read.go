@@ -13,6 +13,8 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
+const defaultMaxConcurrentGets = 64
+
 // ownership is the span that a group may read, for use outside the loop. A split changes it, and
 // a removal or a snapshot revokes it, before any record changes.
 type ownership struct {
@@ -136,7 +138,7 @@ func (n *Node) get(ctx context.Context, request *pb.GetRequest) (*pb.GetResponse
 	})
 	var response *pb.GetResponse
 	if err == nil {
-		response, err = reader.readKeys(request.Keys)
+		response, err = reader.readKeys(ctx, request.Keys)
 	}
 	if err != nil {
 		n.metrics.countError(err)
@@ -163,8 +165,12 @@ func validateGet(request *pb.GetRequest) error {
 
 // readKeys checks ownership after each read, so that no lock is held during I/O. Ownership only
 // shrinks, so a key that is owned afterwards was owned throughout.
-func (r *Reader) readKeys(keys [][]byte) (*pb.GetResponse, error) {
+func (r *Reader) readKeys(ctx context.Context, keys [][]byte) (*pb.GetResponse, error) {
 	r.node.config.Hooks.Reach(testhook.ReadAfterBarrier)
+	if err := r.node.getSlots.Acquire(ctx, 1); err != nil {
+		return nil, r.node.newOverloadError("the get was abandoned while it waited for other gets")
+	}
+	defer r.node.getSlots.Release(1)
 	response := &pb.GetResponse{Results: make([]*pb.GetResult, 0, len(keys))}
 	for size := 0; len(response.Results) < len(keys) && size <= limits.MaxValueSize; {
 		key := keys[len(response.Results)]

@@ -218,8 +218,8 @@ func (i *instance) runNode() error {
 	logger := i.server.config.Logger.With("node", identity.NodeId)
 	running, err := node.Start(node.Config{
 		NodeID: identity.NodeId, Engine: i.engine, Log: i.log, Dialer: i.dialer, Pool: i.pool, Scheduler: i.scheduler, Cluster: i.member,
-		WriteMemory: i.server.memory.writes,
-		IsDiskFull:  i.server.disk.IsFull, OnFatal: i.fail, Hooks: i.server.config.Hooks, Metrics: i.registry, Logger: logger,
+		WriteMemory: i.server.memory.writes, MaxConcurrentGets: i.server.memory.getCount,
+		IsDiskFull: i.server.disk.IsFull, OnFatal: i.fail, Hooks: i.server.config.Hooks, Metrics: i.registry, Logger: logger,
 	}, i.wireServer)
 	if err != nil {
 		return err

@@ -20,6 +20,8 @@ type memoryPlan struct {
 	gateway, calls int64
 	// writes counts each accepted write once, though the log and the peers' queues copy it.
 	writes int64
+	// getCount limits the gets that read storage at a time.
+	getCount int64
 	// connectionCount limits the gateway's connections, and separately those of Go clients.
 	connectionCount int64
 }
@@ -32,6 +34,7 @@ func planMemory(total int64) memoryPlan {
 		gateway:         min(total/16, 32<<20),
 		calls:           min(total/32, 64<<20),
 		writes:          min(total/32, 32<<20),
+		getCount:        total / (32 << 20),
 		connectionCount: min(total/(256<<10), 8192),
 	}
 }

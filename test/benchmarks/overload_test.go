@@ -103,7 +103,7 @@ func (o *overload) run(b *testing.B, stores []testcluster.Store) {
 					successCount.Add(1)
 				} else if time.Until(deadline) > retryDelay {
 					failures.add(err, time.Since(start))
-					time.Sleep(retryDelay)
+					time.Sleep(time.Second) // As Retry-After asks.
 				}
 			}
 		})
