@@ -1,19 +1,23 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/wakeup"
+	"github.com/telwick/telwick/position"
 )
 
 const (
 	loadBatchSize    = 1000
 	loadConcurrency  = 6
+	runConcurrency   = 12
 	auditChunkSize   = 64
 	auditConcurrency = 256
 	auditRetryDelay  = 200 * time.Millisecond
@@ -21,10 +25,7 @@ const (
 
 // load writes revision 0 of the shard's keys, and its part of the deleted run.
 func (w *writer) load(ctx context.Context) error {
-	err := w.writeBatches(ctx, w.shard.loadedCount, func(offset int) client.Mutation {
-		w.loadedKeyCount.Add(1)
-		return client.Mutation{Key: w.shard.formatKey(offset), Value: w.generateValue(w.shard.getIndex(offset), 0)}
-	})
+	err := w.loadKeys(ctx)
 	if err != nil {
 		return err
 	}
@@ -39,6 +40,66 @@ func (w *writer) load(ctx context.Context) error {
 	return w.writeBatches(ctx, runLength, func(offset int) client.Mutation {
 		return client.Mutation{Key: formatKey(offset), Delete: true}
 	})
+}
+
+// loadKeys uses runs if it can. The keys of several writers interleave, so their runs would overlap.
+func (w *writer) loadKeys(ctx context.Context) error {
+	createMutation := func(offset int) client.Mutation {
+		w.loadedKeyCount.Add(1)
+		return client.Mutation{Key: w.shard.formatKey(offset), Value: w.generateValue(w.shard.getIndex(offset), 0)}
+	}
+	cluster, isTelwick := w.store.(*client.Client)
+	if !isTelwick || len(w.WriterAddresses) > 1 {
+		return w.writeBatches(ctx, w.shard.loadedCount, createMutation)
+	}
+	keys := make([]hashedOffset, w.shard.loadedCount)
+	for offset := range keys {
+		keys[offset] = hashedOffset{position.HashKey(w.shard.formatKey(offset)), offset}
+	}
+	getPosition := func(key hashedOffset) position.Position { return position.New(key.hash, w.shard.formatKey(key.offset)) }
+	slices.SortFunc(keys, func(a, b hashedOffset) int {
+		if a.hash != b.hash {
+			return cmp.Compare(a.hash, b.hash)
+		}
+		return getPosition(a).Compare(getPosition(b))
+	})
+	getBound := func(index int) position.Position {
+		switch index {
+		case 0:
+			return position.Start()
+		case len(keys):
+			return position.End()
+		}
+		return position.FindSeparator(getPosition(keys[index-1]), getPosition(keys[index]))
+	}
+	return forEachChunk(ctx, len(keys), len(keys)/runConcurrency+1, runConcurrency, func(ctx context.Context, start, end int) error {
+		return writeRuns(ctx, cluster, start, end, getBound, func(index int) client.Mutation { return createMutation(keys[index].offset) })
+	})
+}
+
+type hashedOffset struct {
+	hash   uint64
+	offset int
+}
+
+// writeRuns puts the sorted records in [start, end). getBound returns the bound before a record.
+func writeRuns(ctx context.Context, cluster *client.Client, start, end int, getBound func(int) position.Position, createMutation func(int) client.Mutation) error {
+	var run client.Run
+	putRun := func(limit int) error {
+		defer run.Reset()
+		_, err := cluster.PutRun(ctx, &run, position.Interval{Start: getBound(limit - run.RecordCount()), End: getBound(limit)})
+		return err
+	}
+	for index := start; index < end; index++ {
+		mutation := createMutation(index)
+		if !run.CanAdd(1, len(mutation.Key)+len(mutation.Value)) {
+			if err := putRun(index); err != nil {
+				return err
+			}
+		}
+		run.Add(mutation.Key, mutation.Value)
+	}
+	return putRun(end)
 }
 
 // writeBatches fails on an unknown outcome, after which a late write could change the loaded state.
