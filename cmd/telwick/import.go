@@ -24,8 +24,9 @@ func newImportCommand() *cobra.Command {
 		Short: "Load an export, or a JSON Lines or CSV file",
 		Long: `Load an export, or a JSON Lines or CSV file. PATH is - for standard input.
 
-A file or an export is checked before the first write, and the same command resumes its import. A
-CSV file needs a header with a key and a value column. The last line of a repeated key wins.`,
+A file or an export is checked before the first write, and the same command resumes its import.
+An import from standard input or a pipe cannot resume. A CSV file needs a header with a key and a
+value column. The last line of a repeated key wins.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addClientFlags(command)

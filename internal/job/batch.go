@@ -43,16 +43,18 @@ type WriteCounts struct {
 type batchWriter struct {
 	cluster                   *client.Client
 	limiter                   *rate.Limiter
+	window                    *writeWindow
 	written, deleted, skipped atomic.Int64
 }
 
 // newBatchWriter returns a writer of at most maxRate mutations a second, or of any rate if it is 0.
 func newBatchWriter(cluster *client.Client, maxRate float64) *batchWriter {
-	if maxRate == 0 {
-		return &batchWriter{cluster: cluster, limiter: rate.NewLimiter(rate.Inf, client.MaxBatchMutations)}
+	limiter := rate.NewLimiter(rate.Inf, client.MaxBatchMutations)
+	if maxRate > 0 {
+		// Batches of a tenth of a second keep the checkpoint close to the writes.
+		limiter = rate.NewLimiter(rate.Limit(maxRate), int(min(max(maxRate/10, 1), client.MaxBatchMutations)))
 	}
-	// Batches of a tenth of a second keep the checkpoint close to the writes.
-	return &batchWriter{cluster: cluster, limiter: rate.NewLimiter(rate.Limit(maxRate), int(min(max(maxRate/10, 1), client.MaxBatchMutations)))}
+	return &batchWriter{cluster: cluster, limiter: limiter, window: newWriteWindow()}
 }
 
 // newBatch returns a batch that is full at size bytes, or at the burst of the rate limit.
@@ -61,37 +63,37 @@ func (w *batchWriter) newBatch(size int) *batch {
 }
 
 func (w *batchWriter) write(ctx context.Context, mutations []client.Mutation) error {
-	if err := w.limiter.WaitN(ctx, len(mutations)); err != nil {
-		return err
-	}
-	result, err := w.cluster.Batch(ctx, mutations)
-	if err != nil {
-		return err
-	}
-	deleteCount := 0
-	for i := range mutations {
-		if mutations[i].Delete {
+	deleteCount, size := 0, 0
+	for _, mutation := range mutations {
+		if size += len(mutation.Key) + len(mutation.Value); mutation.Delete {
 			deleteCount++
 		}
 	}
-	w.written.Add(int64(len(mutations) - deleteCount - result.SkippedCount))
-	w.deleted.Add(int64(deleteCount))
-	w.skipped.Add(int64(result.SkippedCount))
-	return nil
+	return w.send(ctx, len(mutations)-deleteCount, deleteCount, size, func() (client.BatchResult, error) { return w.cluster.Batch(ctx, mutations) })
 }
 
 // writeRun writes run, whose records are in interval and within the burst of the rate limit.
 func (w *batchWriter) writeRun(ctx context.Context, run *client.Run, interval position.Interval, options ...client.WriteOption) error {
-	if err := w.limiter.WaitN(ctx, run.RecordCount()); err != nil {
+	return w.send(ctx, run.RecordCount(), 0, len(run.Encode()), func() (client.BatchResult, error) { return w.cluster.PutRun(ctx, run, interval, options...) })
+}
+
+// send calls write, which sends size bytes, once the rate limit and the window admit it.
+func (w *batchWriter) send(ctx context.Context, putCount, deleteCount, size int, write func() (client.BatchResult, error)) error {
+	if size == 0 {
+		return nil
+	}
+	if err := w.limiter.WaitN(ctx, putCount+deleteCount); err != nil {
 		return err
 	}
-	result, err := w.cluster.PutRun(ctx, run, interval, options...)
-	if err != nil {
+	return w.window.send(size, func() error {
+		result, err := write()
+		if err == nil {
+			w.written.Add(int64(putCount - result.SkippedCount))
+			w.deleted.Add(int64(deleteCount))
+			w.skipped.Add(int64(result.SkippedCount))
+		}
 		return err
-	}
-	w.written.Add(int64(run.RecordCount() - result.SkippedCount))
-	w.skipped.Add(int64(result.SkippedCount))
-	return nil
+	})
 }
 
 func (w *batchWriter) getCounts() WriteCounts {

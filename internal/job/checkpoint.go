@@ -8,16 +8,20 @@ import (
 	"sync"
 
 	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/position"
 )
 
+const checkpointFormatVersion = 1
+
 // checkpointFile is the progress of an import or a copy. Both only repeat idempotent writes when
 // they resume, so it may lag behind the acknowledged work, but never leads it.
 type checkpointFile struct {
+	FormatVersion int `json:"format_version"`
 	// Job describes everything besides Scan that must be equal on a resume.
 	Job string `json:"job"`
-	// Scan holds the format version, the cluster, the start time and the remaining intervals.
+	// Scan holds the cluster, the start time and the remaining intervals.
 	Scan *client.Checkpoint `json:"scan"`
 	// RecordCount is the number of leading records of a text file that are imported.
 	RecordCount int64 `json:"record_count,omitempty"`
@@ -33,10 +37,13 @@ func (c *checkpointFile) resume(options client.ParallelOptions) error {
 	} else if err != nil {
 		return newInputError("checkpoint: %v", err)
 	}
+	if err := archive.CheckFormatVersion("checkpoint "+c.path, content, checkpointFormatVersion); err != nil {
+		return err
+	}
 	stored := checkpointFile{path: c.path}
 	switch err = json.Unmarshal(content, &stored); {
 	case err != nil:
-	case stored.Scan == nil:
+	case stored.Scan == nil || stored.FormatVersion != checkpointFormatVersion || stored.RecordCount < 0:
 		err = errors.New("it is not a checkpoint")
 	case stored.Job != c.Job:
 		err = errors.New("it belongs to the job " + stored.Job + ", not " + c.Job)
@@ -55,6 +62,7 @@ func (c *checkpointFile) save() error {
 	if c.path == "" {
 		return nil
 	}
+	c.FormatVersion = checkpointFormatVersion
 	content, err := json.Marshal(c)
 	if err != nil {
 		return err

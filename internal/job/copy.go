@@ -7,8 +7,6 @@ import (
 	"io"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/job/progress"
 	"github.com/telwick/telwick/internal/page"
@@ -50,10 +48,7 @@ func Copy(ctx context.Context, source, destination *client.Client, options CopyO
 	meter := progress.Start(options.Progress, "copy", scan.Checkpoint.Progress())
 	defer meter.Stop()
 	remaining := newRemainingSet(checkpoint)
-	c := &copier{
-		writer: newBatchWriter(destination, 0), shouldDelete: options.Delete, remaining: remaining, meter: meter,
-		writeBytes: semaphore.NewWeighted(max(int64(scan.Workers)*pageSize, client.MaxBatchSize)),
-	}
+	c := &copier{writer: newBatchWriter(destination, 0), shouldDelete: options.Delete, remaining: remaining, meter: meter}
 	copyErr, saveErr := runWithCheckpoints(ctx, func(ctx context.Context) error { return c.copyPages(ctx, source, scan) }, remaining.save)
 	if saveErr == nil {
 		saveErr = remaining.save()

@@ -5,8 +5,6 @@ import (
 	"context"
 	"fmt"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/job/progress"
 	"github.com/telwick/telwick/internal/page"
@@ -20,8 +18,6 @@ type copier struct {
 	shouldDelete bool
 	remaining    *remainingSet
 	meter        *progress.Meter
-	// writeBytes bounds the runs that queue for the link, which would time out on a slow one.
-	writeBytes *semaphore.Weighted
 }
 
 func (c *copier) copyPages(ctx context.Context, source *client.Client, scan client.ParallelOptions) error {
@@ -83,14 +79,6 @@ func (c *copier) copyRun(ctx context.Context, run *client.Run, interval position
 			return err
 		}
 	}
-	size := int64(len(run.Encode()))
-	if size == 0 {
-		return nil
-	}
-	if err := c.writeBytes.Acquire(ctx, size); err != nil {
-		return err
-	}
-	defer c.writeBytes.Release(size)
 	return c.writer.writeRun(ctx, run, interval)
 }
 

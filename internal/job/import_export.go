@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -18,7 +19,8 @@ func ImportExport(ctx context.Context, cluster *client.Client, export *archive.E
 	if err := export.CheckComplete(); err != nil && !options.AllowPartial {
 		return result, newPartialExportError(err)
 	}
-	inputID := fmt.Sprintf("%s, exported from %q at %v", export.Store, export.ClusterID, export.StartTime.UTC())
+	// An export keeps its identity when it is moved, unless its manifest is lost.
+	inputID := fmt.Sprintf("export of %s at %v", cmp.Or(export.ClusterID, export.Store.String()), export.StartTime.UTC())
 	checkpoint, err := openImportCheckpoint(ctx, cluster, inputID, options)
 	if err != nil {
 		return result, err

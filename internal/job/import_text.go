@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -77,14 +76,11 @@ type textBatch struct {
 }
 
 func (t *textImporter) importFile(ctx context.Context, file *os.File, info os.FileInfo) (result ImportResult, err error) {
-	if t.totalCount, err = countRecords(ctx, io.NewSectionReader(file, 0, info.Size()), t.options.Progress); err != nil {
+	var checksum xxh3.Uint128
+	if t.totalCount, checksum, err = countRecords(ctx, io.NewSectionReader(file, 0, info.Size()), t.options.Progress); err != nil {
 		return result, err
 	}
-	path, err := filepath.Abs(file.Name())
-	if err != nil {
-		return result, err
-	}
-	inputID := fmt.Sprintf("%q of %d bytes, modified at %v", path, info.Size(), info.ModTime().UTC())
+	inputID := fmt.Sprintf("text with the checksum xxh128:%x", checksum.Bytes())
 	checkpoint, err := openImportCheckpoint(ctx, t.writer.cluster, inputID, t.options)
 	if err != nil {
 		return result, err
@@ -119,11 +115,12 @@ func readRecords(ctx context.Context, source io.Reader, visit func(page.Record) 
 }
 
 // countRecords checks every line of source.
-func countRecords(ctx context.Context, source *io.SectionReader, progressOutput io.Writer) (recordCount int64, err error) {
+func countRecords(ctx context.Context, source *io.SectionReader, progressOutput io.Writer) (recordCount int64, checksum xxh3.Uint128, err error) {
 	meter := progress.Start(progressOutput, "check", 0)
 	defer meter.Stop()
 	var reportedOffset int64
-	err = readRecords(ctx, source, func(page.Record) error {
+	hasher := xxh3.New()
+	err = readRecords(ctx, io.TeeReader(source, hasher), func(page.Record) error {
 		if recordCount++; recordCount%progressStep == 0 {
 			offset, _ := source.Seek(0, io.SeekCurrent) // It cannot fail.
 			meter.Add(float64(offset-reportedOffset)/float64(source.Size()), progressStep)
@@ -131,7 +128,7 @@ func countRecords(ctx context.Context, source *io.SectionReader, progressOutput 
 		}
 		return nil
 	})
-	return recordCount, err
+	return recordCount, hasher.Sum128(), err
 }
 
 func (t *textImporter) writeRecords(ctx context.Context, source io.Reader) error {

@@ -35,6 +35,7 @@ func TestWriteFixtures(t *testing.T) {
 		_, _, err := cluster.RunCommand(t.Context(), nil, "export", "--format", format, "--workers", "1", "--output", filepath.Join(directory, format))
 		require.NoError(t, err)
 	}
+	writeJobFixtures(t, directory)
 }
 
 func putRecords(t *testing.T, store *client.Client, records map[string]string) {

@@ -202,31 +202,37 @@ func writeLines(b *testing.B, header string, count int, appendLine func(dst []by
 	return file.Name()
 }
 
-// BenchmarkMemory logs the time and peak memory of each command at a tenth of the records and at
-// all of them. The audit holds every key.
+// BenchmarkMemory prints the time and peak memory of each command at 1%, 10% and all of the records.
 func BenchmarkMemory(b *testing.B) {
-	for _, count := range []int{*recordCount / 10, *recordCount} {
-		source, destination := startCluster(b, 3, benchmarkPartitionCount), startCluster(b, 3, benchmarkPartitionCount)
-		records := writeLines(b, "", count, func(dst []byte, index uint64) []byte {
-			return jsonl.AppendRecord(dst, photo.AppendKey(nil, index), photo.AppendValue(nil, index, 1), 1)
-		})
-		holds := writeLines(b, "key\n", count, func(dst []byte, index uint64) []byte { return append(photo.AppendKey(dst, index), '\n') })
-		export := b.TempDir()
+	for _, count := range []int{*recordCount / 100, *recordCount / 10, *recordCount} {
+		source, export := startCluster(b, 3, benchmarkPartitionCount), b.TempDir()
 		measure := func(name string, arguments ...string) {
 			startTime := time.Now()
 			command := startCommand(b, source.NewCommand(b.Context(), arguments...))
 			command.wait(b, 0)
 			fmt.Printf("%8d records, %-15s %6.2f s, %4d MiB\n", count, name, time.Since(startTime).Seconds(), command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss>>10)
 		}
+		records := writeLines(b, "", count, func(dst []byte, index uint64) []byte {
+			return jsonl.AppendRecord(dst, photo.AppendKey(nil, index), photo.AppendValue(nil, index, 1), 1)
+		})
 		measure("import JSON", "import", records)
+		require.NoError(b, os.Remove(records))
 		measure("export", "export", "--output", export)
 		measure("verify", "verify", export)
 		measure("diff", "diff", export, source.getURL())
 		measure("audit a prefix", "audit", "--holds", writeTemporaryFile(b, "holds", "prefix\nphoto/\n"), "--baseline", export)
-		measure("audit each key", "audit", "--holds", holds, "--report", filepath.Join(b.TempDir(), "report"))
-		measure("copy", "copy", "--to", destination.getEndpoints(), "--checkpoint", filepath.Join(b.TempDir(), "checkpoint"))
-		measure("import export", "import", export, "--endpoints", destination.getEndpoints())
-		source.discard(b)
+		holdCount := min(count, 1_000_000)
+		holds := writeLines(b, "key\n", holdCount, func(dst []byte, index uint64) []byte { return append(photo.AppendKey(dst, index), '\n') })
+		measure(fmt.Sprintf("audit %d keys", holdCount), "audit", "--holds", holds, "--report", filepath.Join(b.TempDir(), "report"))
+
+		destination := startCluster(b, 3, benchmarkPartitionCount)
+		for _, name := range []string{"copy", "repeat copy"} {
+			measure(name, "copy", "--to", destination.getEndpoints(), "--checkpoint", filepath.Join(b.TempDir(), "checkpoint"))
+		}
 		destination.discard(b)
+		source.discard(b)
+		source = startCluster(b, 3, benchmarkPartitionCount)
+		measure("import export", "import", export)
+		source.discard(b)
 	}
 }

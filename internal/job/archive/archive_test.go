@@ -232,6 +232,10 @@ func TestDataFilesAreReadableWithoutAManifest(t *testing.T) {
 	}
 }
 
+func TestNewerNativeFileIsRefused(t *testing.T) {
+	assert.ErrorContains(t, new(nativeDecoder).reset(strings.NewReader("TELWICK\x02")), "format version 2")
+}
+
 func FuzzDecode(f *testing.F) {
 	for _, format := range formats {
 		export := writeExport(f, format, selectRecords(makeRecords(), position.OfPrefix([]byte("{7}"))))

@@ -86,14 +86,22 @@ func parseNumber(pattern *regexp.Regexp, name string) (int, bool) {
 	return number, err == nil
 }
 
-// decodeDocument decodes the manifest or checkpoint called name.
-func decodeDocument[Document Manifest | checkpoint](name string, content []byte) (*Document, error) {
-	// The version comes first, because a newer document may not fit Document.
-	var version struct {
+// CheckFormatVersion refuses the JSON document called name if its format_version is above
+// supportedVersion. Call it first, because a newer document may not decode at all.
+func CheckFormatVersion(name string, content []byte, supportedVersion int) error {
+	var header struct {
 		FormatVersion int `json:"format_version"`
 	}
-	if json.Unmarshal(content, &version) == nil && version.FormatVersion > formatVersion {
-		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "%s has format version %d, and this program reads only version %d: upgrade it", name, version.FormatVersion, formatVersion)
+	if json.Unmarshal(content, &header) == nil && header.FormatVersion > supportedVersion {
+		return newRefusal("%s has format version %d, and this program reads only version %d: upgrade it", name, header.FormatVersion, supportedVersion)
+	}
+	return nil
+}
+
+// decodeDocument decodes the manifest or checkpoint called name.
+func decodeDocument[Document Manifest | checkpoint](name string, content []byte) (*Document, error) {
+	if err := CheckFormatVersion(name, content, formatVersion); err != nil {
+		return nil, err
 	}
 	document := new(Document)
 	if err := json.Unmarshal(content, document); err != nil {

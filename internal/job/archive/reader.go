@@ -2,6 +2,7 @@ package archive
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -251,6 +252,9 @@ func (d *nativeDecoder) reset(content io.Reader) error {
 	d.content, d.block, d.rows, d.readCount = bufio.NewReaderSize(content, readBufferSize), d.block[:0], nil, 0
 	if err := d.extendBlock(len(nativeMagic)); err != nil {
 		return err
+	}
+	if version, ok := bytes.CutPrefix(d.block, []byte(nativeMagic[:len(nativeMagic)-1])); ok && version[0] > formatVersion {
+		return fmt.Errorf("has format version %d, and this program reads only version %d", version[0], formatVersion)
 	}
 	if string(d.block) != nativeMagic {
 		return fmt.Errorf("starts with %q, expected %q", d.block, nativeMagic)
