@@ -1,6 +1,8 @@
 package pb
 
 import (
+	"cmp"
+
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 )
@@ -12,7 +14,7 @@ func DecodeCommand(data []byte) (*Command, error) {
 	if decodeFields(data, command.decodeField) {
 		return command, nil
 	}
-	// The command is malformed, or has a field that plain writes do not use.
+	// The command is malformed, or has a field that writes do not use.
 	return command, proto.Unmarshal(data, command)
 }
 
@@ -84,6 +86,9 @@ func (r *WriteRequest) decodeField(f field) bool {
 		mutation := &Mutation{}
 		r.Mutations = append(r.Mutations, mutation)
 		return decodeFields(f.bytes, mutation.decodeField)
+	case 6<<3 | bytesTag:
+		r.Run = cmp.Or(r.Run, &Run{})
+		return decodeFields(f.bytes, r.Run.decodeField)
 	default:
 		return false
 	}
@@ -104,6 +109,24 @@ func (m *Mutation) decodeField(f field) bool {
 		m.ExpectedVersion = f.integer
 	case 6<<3 | varintTag:
 		m.Ordinal = uint32(f.integer)
+	default:
+		return false
+	}
+	return true
+}
+
+func (r *Run) decodeField(f field) bool {
+	switch f.tag {
+	case 1<<3 | bytesTag:
+		r.Start = f.bytes
+	case 2<<3 | bytesTag:
+		r.End = f.bytes
+	case 3<<3 | bytesTag:
+		r.Blocks = f.bytes
+	case 4<<3 | varintTag:
+		r.RecordCount = uint32(f.integer)
+	case 5<<3 | varintTag:
+		r.IfAbsent = f.integer != 0
 	default:
 		return false
 	}

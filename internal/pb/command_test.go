@@ -13,6 +13,7 @@ var testCommand = &Command{ProposalId: 1, Time: -2, Writes: []*WriteRequest{
 		{Key: []byte("other"), Delete: true, Ordinal: 8},
 	}},
 	{Mutations: []*Mutation{{}}},
+	{Run: &Run{Start: []byte("start"), End: []byte("end"), Blocks: []byte("blocks"), RecordCount: 9, IfAbsent: true}},
 }}
 
 func TestDecodeCommandDoesNotCopyValues(t *testing.T) {
@@ -26,7 +27,6 @@ func TestDecodeCommandDoesNotCopyValues(t *testing.T) {
 func FuzzDecodeCommand(f *testing.F) {
 	f.Add(Marshal(testCommand))
 	f.Add(Marshal(testCommand)[:20])
-	f.Add(Marshal(&Command{ProposalId: 1, Writes: []*WriteRequest{{Sequence: 2, Run: &Run{Blocks: []byte("blocks")}}}}))
 	f.Add(Marshal(&Command{Split: &Split{Epoch: 1}, CheckId: 2}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		expected := &Command{}

@@ -15,7 +15,8 @@ import (
 const (
 	// maxBatchSize ends a batch after the record that passes it, so that its size fits the header.
 	maxBatchSize = 64 << 20
-	// maxReusedBufferSize bounds the buffer that is kept between batches.
+	// Two buffers are kept between batches, because one fills while the other is synced.
+	maxSpareBuffers     = 2
 	maxReusedBufferSize = 4 << 20
 )
 
@@ -33,9 +34,9 @@ type writer struct {
 
 	syncedAddress atomic.Int64
 
-	mu          sync.Mutex
-	pending     []pendingBatch
-	spareBuffer []byte
+	mu           sync.Mutex
+	pending      []pendingBatch
+	spareBuffers [][]byte
 	// released holds the segments that are unneeded once pending is durable.
 	released []*segment
 	err      error
@@ -71,8 +72,11 @@ func (w *writer) add(r record, entries []*raftpb.Entry, locations []location) []
 
 func (w *writer) openBatchLocked() *pendingBatch {
 	if count := len(w.pending); count == 0 || w.pending[count-1].segment != w.segment || len(w.pending[count-1].data) >= maxBatchSize {
-		data := slices.Grow(w.spareBuffer[:0], batchHeaderSize)[:batchHeaderSize]
-		w.spareBuffer = nil
+		var data []byte
+		if last := len(w.spareBuffers) - 1; last >= 0 {
+			data, w.spareBuffers = w.spareBuffers[last], slices.Delete(w.spareBuffers, last, last+1)
+		}
+		data = slices.Grow(data[:0], batchHeaderSize)[:batchHeaderSize]
 		w.pending = append(w.pending, pendingBatch{segment: w.segment, address: w.endAddress, data: data})
 	}
 	return &w.pending[len(w.pending)-1]
@@ -127,8 +131,8 @@ func (w *writer) sync() error {
 
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if buffer != nil && cap(buffer) <= maxReusedBufferSize {
-		w.spareBuffer = buffer
+	if buffer != nil && cap(buffer) <= maxReusedBufferSize && len(w.spareBuffers) < maxSpareBuffers {
+		w.spareBuffers = append(w.spareBuffers, buffer)
 	}
 	if releasedCount > 0 {
 		w.allocator.recycle(w.released[:releasedCount])
