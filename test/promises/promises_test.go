@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync"
 	"testing"
@@ -102,6 +103,8 @@ func runRound(t *testing.T, nodeCount int, maxFaultDuration time.Duration, sched
 	return w.copyCounts()
 }
 
+var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
+
 // countLogEvents shows that the faults had an effect on the nodes.
 func countLogEvents(t *testing.T, cluster *testcluster.Cluster, h *history) {
 	for _, node := range cluster.Nodes() {
@@ -110,7 +113,7 @@ func countLogEvents(t *testing.T, cluster *testcluster.Cluster, h *history) {
 		for _, event := range []string{"left service", "lost acknowledged entries", "snapshot installed", "replica removed", "set-aside-"} {
 			h.addCount("log: "+event, bytes.Count(log, []byte(event)))
 		}
-		assert.NotContains(t, string(log), "\npanic: ")
+		assert.Empty(t, string(crashPattern.Find(log)), node.LogPath)
 	}
 }
 
