@@ -68,6 +68,37 @@ The idle node is cheaper among 1,000, probably because busy CPUs handle several 
 Most of an idle node's time is Raft heartbeats, and the propagation time is mostly deliberate spacing: up
 to 500 ms between reports and 200 ms between commits.
 
-The loss of a zone was not measured at 1,000 processes: in run 5 the repair saturated the 16 cores, and
-had started 3,000 of 20,000 moves after a minute. With 50 nodes and 1,000 partitions it took 21 s, of
-which 10 s were `dead-after`, and the controller's process used 20% of a core.
+With 50 nodes and 1,000 partitions the loss of a zone took 21 s to repair, of which 10 s were `dead-after`,
+and the controller's process used 20% of a core.
+
+## The controller while replicas move
+
+The limit of 25% of a core must also hold during a rebalance. These runs have 1,000 processes and 20,000
+empty partitions on 32 cores that other work shared. They add 100 nodes, and then kill a zone and watch the
+first 60 to 70 s of its repair. Each figure is the controller's whole process, in % of a core, as the mean and
+the worst 5 s. There is one run of each version, because a run takes the whole machine.
+
+| Version | Idle | Growth | Time to fill the new nodes | Repair | Repair moves a second |
+| --- | --- | --- | --- | --- | --- |
+| As above | 14.0 | 24.6, 30.2 | 50 s | 38.0, 48.2 | 270 |
+| Relays keep encoded updates; loads and the steps of a move wait for the periodic report | 16.2 | 23.7, 31.8 | Not in 63 s | Did not start | |
+| Also 250 periodic reports a second, not 500 | 6.6 | 21.3, 26.0 | 49 s | 30.6, 34.4 | 280 |
+| Also at most 150 actions a second | Not measured | 15.3, 17.6 | About 55 s | 17.1, 19.4 | 140 |
+
+- The second run shared the cores with far more work than the others, and shows nothing. The change stays on the
+  evidence of a profile: a relay spent 8% of a core, half of it in encoding the same update for each child, and a
+  tenth in searching the routes for a child that was two versions behind.
+- After that the controller's profile was flat: 22% system calls, 17% planning, 13% starting moves. Its cost follows
+  the rate of moves, and so does every node's, since each move sends every node up to three routes. Hence the limit.
+  Empty partitions move at once; 150 moves of 200 MB a second are 45 MB/s for each of 667 surviving nodes.
+- With the limit, the leaders of a cluster that was founded under overload took over 33 s to even out, so that run's
+  "idle" figure of 18.5 was a rebalance, and so was its propagation time of 843 ms, at most 1,559 ms. The benchmark now
+  waits until no leader changes.
+- One more run of the last version ended early: the controller's process, with `GOMAXPROCS=1`, did not run for 1.5 s
+  at its first burst of moves, and another node took over 0.8 s later. I did not find the cause.
+
+## An address that another cluster takes
+
+`TestGrowthAndZoneLossSettleWhileScansStayExact` failed in 3 of about 280 runs. The one failure whose log I have was a scan
+that ended with "wrong cluster": another test's node had taken the port of a killed one. That can happen wherever addresses
+are reused. A refused connection now counts against that one node, and a call fails only when a second node refuses too.

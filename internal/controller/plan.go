@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"github.com/telwick/telwick/internal/controller/planner"
 	"github.com/telwick/telwick/internal/pb"
 	"github.com/telwick/telwick/internal/routing"
@@ -22,6 +24,9 @@ const (
 	minPlanSpacing    = 20 * time.Millisecond
 	// maxPlanAge forces a plan when only time has passed, since pins expire.
 	maxPlanAge = 10 * time.Second
+	// maxActionsPerSecond bounds the work of the controller, and the directory changes that every node
+	// receives. Moves of full partitions reach it only at about 30 GB/s.
+	maxActionsPerSecond = 150
 	// actionTimeout bounds the request that starts an action, not the move itself.
 	actionTimeout = 10 * time.Second
 	// blockDuration is how long a partition is left alone after a failure or a leadership transfer.
@@ -35,7 +40,8 @@ const (
 // planLoop is the state of the one goroutine that plans.
 type planLoop struct {
 	*Controller
-	actions sync.WaitGroup
+	actions       sync.WaitGroup
+	actionLimiter *rate.Limiter
 	// partitionInputs is reused from plan to plan.
 	partitionInputs []planner.Partition
 	// dueTime is when to plan even if no input has changed.
@@ -46,7 +52,7 @@ type planLoop struct {
 }
 
 func (c *Controller) runPlans(ctx context.Context) error {
-	loop := &planLoop{Controller: c, referenceTime: time.Now()}
+	loop := &planLoop{Controller: c, referenceTime: time.Now(), actionLimiter: rate.NewLimiter(maxActionsPerSecond, maxActionsPerSecond)}
 	defer loop.actions.Wait()
 	for {
 		waitStart := time.Now()
@@ -136,7 +142,8 @@ func (l *planLoop) schedulePlan(dueTime time.Time) {
 	}
 }
 
-// startActions skips the partitions whose members changed while the planner ran.
+// startActions skips the partitions whose members changed while the planner ran. Actions are in
+// order of priority, and those beyond the rate limit are left to the next plan.
 func (l *planLoop) startActions(ctx context.Context, actions []planner.Action) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -144,6 +151,10 @@ func (l *planLoop) startActions(ctx context.Context, actions []planner.Action) {
 		partition := l.partitionsByID[action.PartitionID]
 		if partition.route.Partition.Epoch != partition.plannedEpoch {
 			continue
+		}
+		if !l.actionLimiter.Allow() {
+			l.isPlanStale = true
+			return
 		}
 		partition.requested, partition.isRequesting = action, true
 		epoch := partition.plannedEpoch

@@ -27,7 +27,7 @@ var (
 	nodeCount      = flag.Int("nodes", 50, "number of server processes")
 	partitionCount = flag.Int("partitions", 1000, "number of partitions")
 	coreCount      = flag.Int("cores", 1, "GOMAXPROCS of each server")
-	settleDuration = flag.Duration("settle", 10*time.Second, "wait before the first measurement")
+	settleDuration = flag.Duration("settle", 5*time.Second, "time without a change of leader before the first measurement")
 	idleDuration   = flag.Duration("idle", 20*time.Second, "duration of the measurement at idle")
 	basePort       = flag.Int("base-port", 0, "first port; 0 selects free ports")
 	addedCount     = flag.Int("add-nodes", 25, "number of nodes to add after the measurement at idle")
@@ -54,7 +54,7 @@ func BenchmarkControlPlane(b *testing.B) {
 	})}
 	c.report("start-and-init-s", time.Since(start).Seconds())
 	require.NoError(b, c.Admin.SetSetting(b.Context(), "balancer", "on"))
-	time.Sleep(*settleDuration)
+	c.waitUntilSettled()
 
 	c.measureIdle()
 	c.reportDurations("client-start", c.measureClientStart)
@@ -105,6 +105,17 @@ func (c *cluster) getStatus() *admin.Status {
 	status, err := c.Admin.GetStatus(c.b.Context())
 	require.NoError(c.b, err)
 	return status
+}
+
+func (c *cluster) waitUntilSettled() {
+	for previous := c.getStatus().Partitions; ; {
+		time.Sleep(*settleDuration)
+		current := c.getStatus().Partitions
+		if slices.EqualFunc(previous, current, func(a, b admin.Partition) bool { return a.Leader == b.Leader && a.Epoch == b.Epoch }) {
+			return
+		}
+		previous = current
+	}
 }
 
 func (c *cluster) readStat(node *localcluster.Node) procfs.ProcStat {
