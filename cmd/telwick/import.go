@@ -74,22 +74,25 @@ func importLocation(command *cobra.Command, cluster *client.Client, location str
 		}
 		return result, classifyJobError(err, resumeAdvice)
 	}
-	input, name, advice := command.InOrStdin(), "standard input", "Import the whole input again."
+	input, name := command.InOrStdin(), "standard input"
 	if location != "-" {
 		file, err := os.Open(location)
 		if err != nil {
 			return result, withExitCode(exitInvalid, err)
 		}
 		defer file.Close()
-		input, name, advice = file, location, resumeAdvice
+		input, name = file, location
 	}
-	if result, err = job.ImportText(ctx, cluster, input, options); err != nil {
-		err = fmt.Errorf("%s: %w", name, err)
-		if location == "-" && getExitCode(err) == exitInvalid {
-			err = fmt.Errorf("%w; earlier lines may have been imported", err)
-		}
+	if result, err = job.ImportText(ctx, cluster, input, options); err == nil {
+		return result, nil
 	}
-	return result, classifyJobError(err, advice)
+	if err = fmt.Errorf("%s: %w", name, err); job.IsResumable(input) {
+		return result, classifyJobError(err, resumeAdvice)
+	}
+	if getExitCode(err) == exitInvalid {
+		err = fmt.Errorf("%w; earlier lines may have been imported", err)
+	}
+	return result, classifyJobError(err, "An import from a pipe or standard input cannot resume: send the whole input again.")
 }
 
 func printImportResult(output io.Writer, result job.ImportResult) error {

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 
@@ -83,7 +84,7 @@ func (w *batchWriter) send(ctx context.Context, putCount, deleteCount, size int,
 		return nil
 	}
 	if err := w.limiter.WaitN(ctx, putCount+deleteCount); err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	return w.window.send(size, func() error {
 		result, err := write()

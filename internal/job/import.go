@@ -110,6 +110,9 @@ func prepareDefaultCheckpointPath(jobID string) (string, error) {
 // run runs work with periodic calls of save. It removes the checkpoint if work succeeds, so that
 // the same command then imports everything again.
 func (c *importCheckpoint) run(ctx context.Context, work func(context.Context) error, save func() error) error {
+	if err := save(); err != nil {
+		return newInputError("cannot write the checkpoint %s: %v", c.path, err)
+	}
 	workErr, saveErr := runWithCheckpoints(ctx, work, save)
 	if saveErr != nil {
 		return saveErr

@@ -24,14 +24,12 @@ const textBatchSize = 2 << 20
 // ImportText writes the selected records of JSON Lines or CSV to cluster, with the result of
 // writing them in the order of their lines.
 //
-// A regular *os.File is checked completely before the first write, and its import resumes. Any
-// other source is read once, so an error in it can follow writes.
+// A source that passes IsResumable is checked completely before the first write. Any other source
+// is read once, so an error in it can follow writes.
 func ImportText(ctx context.Context, cluster *client.Client, source io.Reader, options ImportOptions) (ImportResult, error) {
 	importer := &textImporter{options: options, writer: newBatchWriter(cluster, options.MaxRate)}
-	if file, ok := source.(*os.File); ok && file != os.Stdin {
-		if info, err := file.Stat(); err == nil && info.Mode().IsRegular() {
-			return importer.importFile(ctx, file, info)
-		}
+	if IsResumable(source) {
+		return importer.importFile(ctx, source.(*os.File))
 	}
 	if _, err := cluster.GetClusterID(ctx); err != nil {
 		return ImportResult{}, err
@@ -48,6 +46,16 @@ func ImportText(ctx context.Context, cluster *client.Client, source io.Reader, o
 	defer importer.meter.Stop()
 	err := importer.writeRecords(ctx, pipeReader)
 	return ImportResult{WriteCounts: importer.writer.getCounts()}, err
+}
+
+// IsResumable reports whether source is a regular file other than standard input.
+func IsResumable(source io.Reader) bool {
+	file, ok := source.(*os.File)
+	if !ok || file == os.Stdin {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular()
 }
 
 // textImporter writes batches concurrently, except that a batch waits for every earlier one with
@@ -75,7 +83,11 @@ type textBatch struct {
 	result   chan error
 }
 
-func (t *textImporter) importFile(ctx context.Context, file *os.File, info os.FileInfo) (result ImportResult, err error) {
+func (t *textImporter) importFile(ctx context.Context, file *os.File) (result ImportResult, err error) {
+	info, err := file.Stat()
+	if err != nil {
+		return result, err
+	}
 	var checksum xxh3.Uint128
 	if t.totalCount, checksum, err = countRecords(ctx, io.NewSectionReader(file, 0, info.Size()), t.options.Progress); err != nil {
 		return result, err

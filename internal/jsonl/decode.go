@@ -72,6 +72,8 @@ func (r *Reader) parseLine(line []byte) error {
 	r.decoder.Reset(&r.line)
 	if err := r.parseObject(); errors.Is(err, io.ErrUnexpectedEOF) {
 		return errors.New("the JSON object is incomplete: each record must be on one line")
+	} else if syntaxErr, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		return fmt.Errorf("invalid JSON at byte %d: %w", syntaxErr.ByteOffset+1, syntaxErr.Err)
 	} else if err != nil {
 		return err
 	}

@@ -174,6 +174,10 @@ func TestImportText(t *testing.T) {
 	invalid := writeTemporaryFile(t, "invalid.csv", header+content.String()+"a;b;c\r\n")
 	assert.Contains(t, cluster.run(t, 2, "import", invalid).stderr, "line 30003: the row has 3 cells")
 	cluster.run(t, 2, "import", filepath.Join(t.TempDir(), "absent.csv"))
+	danglingLink := filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink("absent", danglingLink))
+	valid := writeTemporaryFile(t, "valid.csv", header+"a;b\r\n")
+	assert.Contains(t, cluster.run(t, 2, "import", valid, "--checkpoint", filepath.Join(danglingLink, "checkpoint")).stderr, "cannot write the checkpoint")
 	assert.Empty(t, cluster.readRecords(t))
 
 	path := writeTemporaryFile(t, "records.csv", header+content.String())
@@ -189,6 +193,10 @@ func TestImportText(t *testing.T) {
 	command.Stdin = strings.NewReader(`{"key":"new1","value_base64":"/w=="}` + "\n" + `{"key":"k5","value":""}`)
 	assert.Equal(t, "imported 1 records\n", startCommand(t, command).wait(t, 0).stdout)
 	assert.Equal(t, recordMap{"new1": "\xff"}, cluster.readRecords(t).selectPrefix("new"))
+
+	command = cluster.NewCommand(t.Context(), "import", "/dev/stdin")
+	command.Stdin = strings.NewReader(header + "a;b;c\r\n")
+	assert.Contains(t, startCommand(t, command).wait(t, 2).stderr, "earlier lines may have been imported")
 
 	interrupted := startCommand(t, cluster.NewCommand(t.Context(), "import", path, "--max-rate", "500"))
 	waitUntil(t, "the import has started", func() bool { return cluster.readRecords(t)["k500"] == "500" })

@@ -131,12 +131,20 @@ func measureExport(b *testing.B, cluster *testCluster, rates rateTable, name str
 	})
 	require.NoError(b, err)
 	require.EqualValues(b, *recordCount, manifest.RecordCount)
-	size := int64(0)
-	for _, file := range manifest.Files {
-		size += file.Size
-	}
-	b.ReportMetric(float64(size)/float64(*recordCount), name+"-B/record")
+	b.ReportMetric(measureBytesPerRecord(b, store.String()), name+"-B/record")
 	require.NoError(b, os.RemoveAll(store.String()))
+}
+
+func measureBytesPerRecord(b *testing.B, directory string) float64 {
+	store, err := blob.Open(b.Context(), directory, testTimeout)
+	require.NoError(b, err)
+	listing, err := store.List(b.Context())
+	require.NoError(b, err)
+	totalSize := int64(0)
+	for _, size := range listing {
+		totalSize += size
+	}
+	return float64(totalSize) / float64(*recordCount)
 }
 
 func overwritePhotos(b *testing.B, cluster *testCluster, count int) {

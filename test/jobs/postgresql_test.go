@@ -80,8 +80,9 @@ func (p *postgres) loadPhotos(b *testing.B) {
 	require.NoError(b, os.Remove(rows))
 }
 
-// BenchmarkAgainstPostgreSQL needs the programs of PostgreSQL 16 or later on PATH. Both systems
-// keep three copies, and share the cores of this process with their tools.
+// BenchmarkAgainstPostgreSQL needs the programs of PostgreSQL 16 or later on PATH, which
+// test/peers/compare-backup.sh installs. Both systems keep three copies, and share the cores of this
+// process with their tools.
 func BenchmarkAgainstPostgreSQL(b *testing.B) {
 	if _, err := exec.LookPath("pg_ctl"); err != nil {
 		b.Skip(err)
@@ -91,16 +92,22 @@ func BenchmarkAgainstPostgreSQL(b *testing.B) {
 	source := startLoadedCluster(b)
 	rates := rateTable{}
 	for range *roundCount {
-		export := b.TempDir()
+		waitForRewrites(b, source)
+		export, overwrittenExport := b.TempDir(), b.TempDir()
 		rates.measure("export", func() { source.run(b, 0, "export", "--output", export) })
-		for _, compression := range []string{"zstd:1", "lz4"} {
+		overwritePhotos(b, source, *recordCount/20)
+		rates.measure("export-overwritten", func() { source.run(b, 0, "export", "--output", overwrittenExport) })
+		require.NoError(b, os.RemoveAll(overwrittenExport))
+		waitForRewrites(b, source) // They would take CPU from the peer.
+		for _, compression := range []string{"gzip", "zstd:1", "lz4"} {
 			require.NoError(b, os.RemoveAll(filepath.Join(peer.directory, "dump")))
 			rates.measure("pg_dump-"+compression, func() { peer.run(b, "pg_dump", "-Fd", "-j8", "-Z", compression, "-f", "dump") })
+			b.ReportMetric(measureBytesPerRecord(b, filepath.Join(peer.directory, "dump")), "pg_dump-"+compression+"-B/record")
 		}
 
 		destination := startCluster(b, 3, benchmarkPartitionCount)
 		rates.measure("import", func() { destination.run(b, 0, "import", export) })
-		scanAll(b, destination)
+		destination.run(b, 0, "diff", export, destination.getURL())
 		destination.discard(b)
 		require.NoError(b, os.RemoveAll(export))
 

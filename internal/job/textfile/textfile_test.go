@@ -73,6 +73,7 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 		firstLine + "{\"key\":\"caf\xe9\",\"value\":\"\"}":    "invalid UTF-8",
 		firstLine + `{"key":"a","value_base64":"!"}`:          `line 2: field "value_base64"`,
 		firstLine + `{"key":"a","value":"b"},`:                `line 2: unexpected ","`,
+		firstLine + `{"key":"a","value":"b",}`:                "line 2: invalid JSON at byte 23",
 		firstLine + `{"key":"a","val`:                         "line 2: the JSON object is incomplete",
 		firstLine + strings.Repeat("x", jsonl.MaxLineSize+1):  "line 2: longer than the limit",
 		"[\n  " + firstLine + "]":                             "line 1: expected one JSON object on each line",
