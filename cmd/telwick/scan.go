@@ -1,16 +1,16 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"sync"
+	"math"
 
 	"github.com/spf13/cobra"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/jsonl"
 	"github.com/telwick/telwick/internal/scanrange"
 	"github.com/telwick/telwick/position"
 )
@@ -62,94 +62,53 @@ func (f *scanFlags) run(ctx context.Context, store *client.Client, stdout, stder
 		return err
 	}
 	options := client.ScanOptions{Interval: &unread, Prefix: f.parameters.Prefix, KeysOnly: f.keysOnly || f.countOnly}
-	printer := &recordPrinter{flags: f, output: stdout}
+	printer := startRecordPrinter(f, stdout)
+	// next is where an ordered scan resumes.
+	next := unread.Start
 	if f.limit == 0 && (f.workers > 1 || f.workers == 0 && f.countOnly) {
 		err = store.ScanParallel(ctx, client.ParallelOptions{ScanOptions: options, Workers: f.workers},
 			func(_ context.Context, page *client.Page) error { return printer.printRecords(page.Records) })
 	} else {
-		err = f.scanInOrder(ctx, store, options, printer, stderr)
+		next, err = f.scanInOrder(ctx, store, options, printer)
+	}
+	// A token is valid only once the records before it are written.
+	if writeErr := printer.finish(); writeErr != nil {
+		return writeErr
+	}
+	count := int(printer.count.Load())
+	if err != nil && count > 0 && next != unread.Start && !f.countOnly {
+		return fmt.Errorf("%w; resume with --token %s", err, next.Token())
+	}
+	if err == nil && f.limit > 0 && count == f.limit {
+		_, err = fmt.Fprintln(stderr, next.Token())
 	}
 	if err == nil && f.countOnly {
-		_, err = fmt.Fprintln(stdout, printer.count)
+		_, err = fmt.Fprintln(stdout, count)
 	}
 	return err
 }
 
-func (f *scanFlags) scanInOrder(ctx context.Context, store *client.Client, options client.ScanOptions, printer *recordPrinter, stderr io.Writer) error {
+// scanInOrder returns the position after the records that it has passed to printer.
+func (f *scanFlags) scanInOrder(ctx context.Context, store *client.Client, options client.ScanOptions, printer *recordPrinter) (position.Position, error) {
 	options.PageRecords = f.limit
-	next := options.Interval.Start
+	next, remaining := options.Interval.Start, cmp.Or(f.limit, math.MaxInt)
 	for page, err := range store.ScanPages(ctx, options) {
-		if err != nil && printer.count > 0 && !f.countOnly {
-			return fmt.Errorf("%w; resume with --token %s", err, next.Token())
-		} else if err != nil {
-			return err
+		if err != nil {
+			return next, err
 		}
 		records := page.Records
 		next = page.Interval.End
-		if remaining := f.limit - printer.count; f.limit > 0 && len(records) > remaining {
+		if len(records) > remaining {
 			next = position.FindSeparator(position.OfKey(records[remaining-1].Key), position.OfKey(records[remaining].Key))
 			records = records[:remaining]
 		}
 		if err := printer.printRecords(records); err != nil {
-			return err
+			return next, err
 		}
 		page.Release()
-		if f.limit > 0 && printer.count == f.limit {
-			_, err := fmt.Fprintln(stderr, next.Token())
-			return err
+		if remaining -= len(records); remaining == 0 {
+			break
 		}
 	}
-	return nil
-}
-
-// recordPrinter counts records and writes whole lines, for concurrent callers.
-type recordPrinter struct {
-	flags   *scanFlags
-	buffers sync.Pool
-
-	mutex  sync.Mutex
-	output io.Writer
-	count  int
-}
-
-func (p *recordPrinter) printRecords(records []client.Record) (err error) {
-	buffer, _ := p.buffers.Get().(*[]byte)
-	if buffer == nil {
-		buffer = new([]byte)
-	}
-	defer p.buffers.Put(buffer)
-	for len(records) > 0 && err == nil {
-		var count int
-		*buffer, count = p.appendLines((*buffer)[:0], records)
-		records, err = records[count:], p.writeLines(*buffer, count)
-	}
-	return err
-}
-
-func (p *recordPrinter) writeLines(lines []byte, count int) (err error) {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.count += count
-	if len(lines) > 0 {
-		_, err = p.output.Write(lines)
-	}
-	return err
-}
-
-// appendLines appends the lines of the first count records. With one worker it stops at the capacity
-// of a pipe, so that the reader of the output works while the next lines are encoded. Several workers
-// overlap anyway, and would lose more by passing the mutex around.
-func (p *recordPrinter) appendLines(dst []byte, records []client.Record) (lines []byte, count int) {
-	const pipeSize = 60 << 10
-	if p.flags.countOnly {
-		return dst, len(records)
-	}
-	for ; count < len(records) && (p.flags.workers > 1 || len(dst) < pipeSize); count++ {
-		if record := records[count]; p.flags.keysOnly {
-			dst = jsonl.AppendKey(dst, record.Key, record.Version)
-		} else {
-			dst = jsonl.AppendRecord(dst, record.Key, record.Value, record.Version)
-		}
-	}
-	return dst, count
+	return next, nil
 }

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strconv"
 	"unicode/utf8"
+
+	"github.com/go-json-experiment/json/jsontext"
 )
 
 // AppendRecord appends the line of one record, with its newline, to dst.
@@ -41,57 +43,88 @@ func appendVersion(dst []byte, version uint64) []byte {
 	return append(dst, "\"}\n"...)
 }
 
-// appendEscaped appends valid UTF-8 text as the content of a JSON string. Escaping is most of the
-// cost of a JSON Lines scan or export, so it examines eight bytes at a time.
-func appendEscaped(dst, text []byte) []byte {
-	const maxEscapeSize = len(`\u0000`)
-	for len(text) > 0 {
-		chunk := text[:min(len(text), 4096)]
-		text = text[len(chunk):]
-		dst = slices.Grow(dst, len(chunk)*maxEscapeSize)
-		output, size := dst[:cap(dst)], len(dst)
-		for len(chunk) > 0 {
-			if len(chunk) >= 8 {
-				word := binary.LittleEndian.Uint64(chunk)
-				binary.LittleEndian.PutUint64(output[size:], word)
-				plainCount := countPlainBytes(word)
-				size, chunk = size+plainCount, chunk[plainCount:]
-				if plainCount == 8 {
-					continue
-				}
-			}
-			size += putCharacter(output[size:], chunk[0])
-			chunk = chunk[1:]
+const (
+	// blockSize is the number of bytes whose escapes one bit mask locates.
+	blockSize = 64
+	// copySize is the size of a copy that needs no loop. Most runs between two escapes are shorter.
+	copySize = 32
+	// windowSize is a power of two that exceeds the encoding of a block, at 6 bytes for an escape.
+	windowSize = 512
+)
+
+// An inputBlock and an outputWindow have room for a copy that starts at their end.
+type (
+	inputBlock   [2 * blockSize]byte
+	outputWindow [windowSize + blockSize]byte
+)
+
+// escapeTable holds the encoding of each byte in a JSON string, with its size in the highest byte.
+var escapeTable = func() (table [256]uint64) {
+	for character := range table {
+		encoding := []byte{byte(character)}
+		if character < utf8.RuneSelf {
+			quoted, _ := jsontext.AppendQuote(nil, encoding) // ASCII is valid UTF-8.
+			encoding = quoted[1 : len(quoted)-1]
 		}
-		dst = output[:size]
+		word := [8]byte{7: byte(len(encoding))}
+		copy(word[:], encoding)
+		table[character] = binary.LittleEndian.Uint64(word[:])
+	}
+	return table
+}()
+
+// appendEscaped appends valid UTF-8 text as the content of a JSON string. Escaping is most of the
+// cost of a JSON Lines scan or export, so it avoids an unpredictable branch for each quote.
+func appendEscaped(dst, text []byte) []byte {
+	var tail [3 * blockSize]byte
+	for isInTail := false; len(text) > 0; {
+		if len(text) < len(inputBlock{}) && !isInTail {
+			text, isInTail = tail[:copy(tail[:], text)], true
+		}
+		size := min(len(text), blockSize)
+		dst = slices.Grow(dst, len(outputWindow{}))
+		encodedSize := encodeBlock((*outputWindow)(dst[len(dst):cap(dst)]), (*inputBlock)(text[:cap(text)]), uint(size))
+		dst, text = dst[:len(dst)+int(encodedSize)], text[size:]
 	}
 	return dst
 }
 
-// countPlainBytes returns how many low-order bytes of word precede the first one that needs an
-// escape. A borrow can only set a flag above a byte that is itself flagged.
-func countPlainBytes(word uint64) int {
-	const ones, highBits = 0x0101010101010101, 0x8080808080808080
-	quotes, backslashes := word^('"'*ones), word^('\\'*ones)
-	flags := ((word - ' '*ones) | (quotes - ones) | (backslashes - ones)) &^ word & highBits
-	return bits.TrailingZeros64(flags) / 8
+// encodeBlock encodes the first size bytes of input. The remainders only remove bounds checks.
+func encodeBlock(output *outputWindow, input *inputBlock, size uint) (written uint) {
+	mask := locateEscapes(input[0:]) | locateEscapes(input[8:])<<8 | locateEscapes(input[16:])<<16 | locateEscapes(input[24:])<<24 |
+		locateEscapes(input[32:])<<32 | locateEscapes(input[40:])<<40 | locateEscapes(input[48:])<<48 | locateEscapes(input[56:])<<56
+	read := uint(0)
+	for mask &= 1<<size - 1; mask != 0; mask &= mask - 1 {
+		next := uint(bits.TrailingZeros64(mask))
+		source, target := read%blockSize, written%windowSize
+		copyRun(output[target:], input[source:])
+		if next-read > copySize {
+			copyRun(output[target+copySize:], input[source+copySize:])
+		}
+		target = (written + next - read) % windowSize
+		entry := escapeTable[input[next%blockSize]]
+		binary.LittleEndian.PutUint64(output[target:], entry)
+		read, written = next+1, target+uint(entry>>56)
+	}
+	source, target := read%blockSize, written%windowSize
+	copyRun(output[target:], input[source:])
+	copyRun(output[target+copySize:], input[source+copySize:])
+	return written + size - read
 }
 
-// putCharacter writes one byte of a JSON string to output, and returns the size written.
-func putCharacter(output []byte, character byte) int {
-	const hexDigits = "0123456789abcdef"
-	switch {
-	case character == '"' || character == '\\':
-		output[0], output[1] = '\\', character
-		return 2
-	case character == '\n':
-		return copy(output, `\n`)
-	case character < ' ':
-		copy(output, `\u00`)
-		output[4], output[5] = hexDigits[character>>4], hexDigits[character&0xf]
-		return 6
-	default:
-		output[0] = character
-		return 1
-	}
+// copyRun copies copySize bytes in halves, which the compiler moves without a call.
+func copyRun(target, source []byte) {
+	to, from := (*[copySize]byte)(target), (*[copySize]byte)(source)
+	*(*[copySize / 2]byte)(to[:]) = [copySize / 2]byte(from[:])
+	*(*[copySize / 2]byte)(to[copySize/2:]) = [copySize / 2]byte(from[copySize/2:])
+}
+
+// locateEscapes returns a bit for each of the first 8 bytes of text that needs an escape.
+func locateEscapes(text []byte) uint64 {
+	const ones, lowBits, highBits = 0x0101010101010101, 0x7f7f7f7f7f7f7f7f, 0x8080808080808080
+	word := binary.LittleEndian.Uint64(text)
+	// Flipping bit 1 maps the quote to 0x20 and keeps the control characters below it. No sum carries.
+	low := word & lowBits
+	isPlain := ((low^2*ones)+(0x7f-0x20)*ones)&((low^'\\'*ones)+lowBits) | word
+	return (^isPlain & highBits) * 0x0002040810204081 >> 56
 }

@@ -6,8 +6,11 @@ import (
 	"testing"
 	"unicode/utf8"
 
+	"github.com/go-json-experiment/json/jsontext"
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
+
+	"github.com/telwick/telwick/internal/photo"
 )
 
 func TestAppendRecordMatchesStandardDecoder(t *testing.T) {
@@ -34,15 +37,38 @@ func TestAppendRecordMatchesStandardDecoder(t *testing.T) {
 	})
 }
 
+func TestEachCharacterIsEscapedAtEachOffset(t *testing.T) {
+	for character := range byte(utf8.RuneSelf) {
+		for offset := range 3 * blockSize {
+			text := append(bytes.Repeat([]byte("a"), offset), character, 'b')
+			expected, err := jsontext.AppendQuote(nil, text)
+			require.NoError(t, err)
+			require.Equal(t, string(expected[1:len(expected)-1]), string(appendEscaped(nil, text)))
+		}
+	}
+}
+
 func TestAppendKeyOmitsValue(t *testing.T) {
 	require.Equal(t, `{"key_base64":"/w==","version":"7"}`+"\n", string(AppendKey(nil, []byte{0xff}, 7)))
 }
 
+// The values differ, because a processor learns the branches of a single one.
 func BenchmarkAppendRecord(b *testing.B) {
-	value := bytes.Repeat([]byte(`{"camera":"Model X100","width":6000},`), 28)
-	var line []byte
-	b.SetBytes(int64(len(value)))
-	for b.Loop() {
-		line = AppendRecord(line[:0], []byte("{u42}/photo/1"), value, 1)
+	for name, makeValue := range map[string]func(index uint64) []byte{
+		"json": func(index uint64) []byte { return photo.AppendValue(nil, index, 0) },
+		"plain": func(index uint64) []byte {
+			return bytes.ReplaceAll(photo.AppendValue(nil, index, 0), []byte(`"`), []byte("'"))
+		},
+	} {
+		values := make([][]byte, 1000)
+		for i := range values {
+			values[i] = makeValue(uint64(i))
+		}
+		b.Run(name, func(b *testing.B) {
+			var line []byte
+			for i := 0; b.Loop(); i++ {
+				line = AppendRecord(line[:0], []byte("{u42}/photo/1"), values[i%len(values)], 1)
+			}
+		})
 	}
 }
