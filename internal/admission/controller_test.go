@@ -14,6 +14,9 @@ type modelLink struct {
 	// diskLatency is a write's latency on an empty link, and jitter is the measured queueing delay on it.
 	diskLatency, jitter time.Duration
 	queuedSize          float64
+	// hasStaleRoundTrips makes connections report no queue, as those do that were idle.
+	hasStaleRoundTrips bool
+	maxDelay           time.Duration
 }
 
 // run returns the share of the capacity that was used, and the share of intervals that had a
@@ -26,6 +29,10 @@ func (l *modelLink) run(duration time.Duration) (utilization, queuedShare float6
 		l.queuedSize = max(l.queuedSize+sentSize-l.capacity*seconds, 0)
 		delay := time.Duration(l.queuedSize / l.capacity * float64(time.Second))
 		sample := intervalSample{duration: controlInterval, sentRate: sentSize / seconds, wasLimited: true, writeCount: writeCount, queueingDelay: delay + l.jitter}
+		sample.meanWriteLatency, l.maxDelay = delay+l.diskLatency, max(l.maxDelay, delay)
+		if l.hasStaleRoundTrips {
+			sample.queueingDelay = l.jitter
+		}
 		if delay+l.diskLatency > slowWriteLatency {
 			sample.slowWriteCount = writeCount
 		}
@@ -68,7 +75,7 @@ func TestSlowDiskLeavesBulkSendsTheirShare(t *testing.T) {
 	}
 }
 
-func TestCapacityIsMeasuredAgainAfterMisleadingStartup(t *testing.T) {
+func TestCapacityIsMeasuredAgainAfterMisleadingRamp(t *testing.T) {
 	link := modelLink{controller: newRateController(), capacity: 10e6, diskLatency: time.Second, jitter: 4 * time.Millisecond}
 	link.run(10 * time.Second)
 	link.capacity = 125e6
@@ -76,4 +83,26 @@ func TestCapacityIsMeasuredAgainAfterMisleadingStartup(t *testing.T) {
 	utilization, queuedShare := link.run(30 * time.Minute)
 	require.Greater(t, utilization, 0.8*MinLinkShare)
 	require.Less(t, queuedShare, 0.01)
+}
+
+func TestShareReturnsWithinAMinuteOfAFault(t *testing.T) {
+	link := modelLink{controller: newRateController(), diskLatency: 8 * time.Millisecond, jitter: 4 * time.Millisecond}
+	for _, link.capacity = range []float64{125e6, 2e6, 125e6} {
+		link.run(30 * time.Second)
+	}
+	link.run(30 * time.Second)
+	utilization, _ := link.run(10 * time.Second)
+	require.Greater(t, utilization, 0.8*MinLinkShare)
+}
+
+func TestRampBuildsAShortQueueOnASlowLink(t *testing.T) {
+	link := modelLink{controller: newRateController(), capacity: 12e6, diskLatency: 3 * time.Millisecond, hasStaleRoundTrips: true}
+	link.run(time.Second)
+	require.Less(t, link.maxDelay, 150*time.Millisecond)
+}
+
+func TestFullLinksOfClientsDoNotLowerTheShare(t *testing.T) {
+	link := modelLink{controller: newRateController(), capacity: 125e6, diskLatency: 8 * time.Millisecond, jitter: 30 * time.Millisecond}
+	utilization, _ := link.run(20 * time.Second)
+	require.Greater(t, utilization, 0.9*MinLinkShare)
 }

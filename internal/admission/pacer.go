@@ -25,7 +25,7 @@ const (
 type pacer struct {
 	limiter *rate.Limiter
 
-	writeCount, slowWriteCount atomic.Int64
+	writeCount, slowWriteCount, totalWriteLatency atomic.Int64
 
 	mu            sync.Mutex
 	controller    rateController
@@ -79,6 +79,7 @@ func (p *pacer) tryTake(size int) bool {
 
 func (p *pacer) observeWrite(latency time.Duration) {
 	p.writeCount.Add(1)
+	p.totalWriteLatency.Add(int64(latency))
 	if latency > slowWriteLatency {
 		p.slowWriteCount.Add(1)
 	}
@@ -107,6 +108,7 @@ func (p *pacer) countSent(size int, isLimited bool) {
 		duration: elapsed, sentRate: float64(p.sentSize) / elapsed.Seconds(), wasLimited: p.wasLimited,
 		writeCount: p.writeCount.Swap(0), slowWriteCount: p.slowWriteCount.Swap(0),
 	}
+	sample.meanWriteLatency = time.Duration(p.totalWriteLatency.Swap(0) / max(sample.writeCount, 1))
 	if len(p.delays) > 0 {
 		// A queue at this node delays every connection, and one at a client only some.
 		slices.Sort(p.delays)
