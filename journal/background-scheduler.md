@@ -99,7 +99,7 @@ What replaced it:
 | 100 Mbit/s, a quieter period, the final pacer | Paced | 13,000 | 222 (23–28 each second after the first 5 s); 19 |
 
 The target of 74,000 records/s a node is met. A p99 of 10 ms is not, with or without scans, on these machines. Because their writes are always slow by
-that measure, the pacer stays at its minimum share. Its first measurement of a slow link delays writes by up to a second for a few seconds; that is unsolved.
+that measure, the pacer stays at its minimum share. Its first measurement of a slow link delays writes by up to a second for a few seconds; `scaling.md` describes the pacer that replaced this one.
 
 A model of a link, now a test, found two more faults: draining the startup's queue lowered the estimate, and a link that had become slower was filled again every few seconds.
 
