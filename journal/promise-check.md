@@ -1,0 +1,49 @@
+# An independent check of the promises
+
+## Problem
+
+The simulation and the benchmark share `internal/checker`, use only the Go client, and were written together
+with the system. A wrong assumption in one would be in all three. `test/promises` was written afterwards from
+the documents, with its own recorder, model, workload and order function.
+
+## The promises, and how each is checked
+
+| Promise | Check |
+| --- | --- |
+| A read returns the last acknowledged write; a retry applies once; conditions hold; versions increase | Porcupine for each key, on value hash and version. Pages count as reads of every key that they cover, omitted ones included |
+| An error that claims "no effect" had none | Such a write is not recorded, so any read of its value fails the check |
+| A valid call never gets a non-retryable error | Each interface's errors are mapped as its documents say; any other is a violation |
+| The last mutation of a batch wins; a run equals a batch | Only that mutation is recorded. Runs go to empty intervals, so that they become files |
+| A stable key exactly once, any other at most once; the end only after the whole range | Records are ordered and inside their page, and each key lies in exactly one page of a finished scan |
+| A token resumes anywhere | Each page of an ordered scan goes to a random node and interface |
+| A checkpoint resumes exactly | Parallel scans are interrupted, and resume from JSON on another client |
+| A page shows one moment | No record of a page was written after another had been overwritten. A check for each key cannot see this |
+| Prefix, keys-only, segment, limits; tags | Drawn at random. Thousands of keys share one of three hashes |
+| The cluster recovers without an operator | It is healthy within a minute of each fault, and `cluster check` finds equal replicas |
+| An acknowledgement follows a sync on a majority | `strace` delays `fdatasync` on two nodes, and every put must take that long |
+| Failover times; a rolling restart fails no write | `BenchmarkFailover` |
+
+A page reads thousands of keys, so the history keeps only two of each run of equal reads: the first to end and the last to
+start. A cluster lives for one minute, which keeps the check of its history at a few seconds.
+
+Not covered here: power loss and network partitions (the simulation has both), TLS, the jobs, and
+the promises about memory and request rates.
+
+## That it can fail
+
+`TestCheckerJudgesKeyHistories` and `TestCheckerJudgesScans` feed it 20 wrong histories and 4 right ones.
+`planted-bugs.md` lists the bugs in the server that it catches.
+
+## Findings
+
+| Finding | Found by | Outcome |
+| --- | --- | --- |
+| An old disk, a lost voter and an outdated replica gave a stale read | Reading the fence, then a directed test | Fixed, with a stated limit: `old-disk-fence.md` |
+| No test failed when the thread that syncs the log skipped `fdatasync`: the simulation replaces the file system, and SIGKILL keeps the page cache | Reading a change to that thread | `TestAcknowledgementWaitsForSyncOnMajority` |
+| No test showed that a node with a missing or recovering voter is not ready | Searching the tests | `TestNodeIsNotReadyWhileAVoterIsRecoveringOrMissing`. The code was right |
+| The two tests cited for bounded page cost and scan memory asserted neither bound | Reading every cited test | The guarantees cite the tests that do |
+| Another test process took the port of a killed node | A failure of `TestRequestRateWithoutQuorum` | `localcluster` reserves its ports |
+
+The benchmark's allowance for clock drift during an offset measurement is no looser than it must be. If the writer reads its
+clock at the start of a call of length d, and that clock runs fast by r, the offset at the end exceeds the
+measured one by exactly r × d: 0.5 µs for a call of 1 ms. `TestClockOffsetBoundsAreAttained` shows both bounds to be tight.
