@@ -5,7 +5,6 @@
 package jsonl
 
 import (
-	"encoding/base64"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -13,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json/jsontext"
+	"github.com/segmentio/asm/base64"
 )
 
 // AppendRecord appends the line of one record, with its newline, to dst.
@@ -33,9 +33,17 @@ func AppendField(dst []byte, name string, data []byte) []byte {
 	if utf8.Valid(data) {
 		dst = appendEscaped(append(dst, `":"`...), data)
 	} else {
-		dst = base64.StdEncoding.AppendEncode(append(dst, `_base64":"`...), data)
+		dst = AppendBase64(append(dst, `_base64":"`...), data)
 	}
 	return append(dst, '"')
+}
+
+// AppendBase64 appends data in standard base64. It uses vector instructions, unlike encoding/base64.
+func AppendBase64(dst, data []byte) []byte {
+	size := base64.StdEncoding.EncodedLen(len(data))
+	dst = slices.Grow(dst, size)[:len(dst)+size]
+	base64.StdEncoding.Encode(dst[len(dst)-size:], data)
+	return dst
 }
 
 func appendVersion(dst []byte, version uint64) []byte {

@@ -29,9 +29,11 @@ const (
 	grpcConnectionWindowSize = 4 << 20
 	// grpcReadBufferSize is kept for each connection. Larger frames bypass the buffer.
 	grpcReadBufferSize = 4 << 10
-	maxGRPCHeaderSize  = 16 << 10
-	maxGRPCStreams     = 1024
-	grpcPingInterval   = time.Minute
+	// grpcWriteBufferSize is held only during a write.
+	grpcWriteBufferSize = 128 << 10
+	maxGRPCHeaderSize   = 16 << 10
+	maxGRPCStreams      = 1024
+	grpcPingInterval    = time.Minute
 	// minClientPingInterval is below the shortest interval that gRPC clients allow.
 	minClientPingInterval = 5 * time.Second
 )
@@ -48,6 +50,7 @@ func (g *Gateway) NewGRPCServer(isReady func() bool) *GRPCServer {
 		grpc.MaxRecvMsgSize(maxUnleasedSize), // For health and reflection.
 		grpc.MaxHeaderListSize(maxGRPCHeaderSize),
 		grpc.ReadBufferSize(grpcReadBufferSize),
+		grpc.WriteBufferSize(grpcWriteBufferSize),
 		grpc.StaticStreamWindowSize(grpcStreamWindowSize),
 		grpc.StaticConnWindowSize(grpcConnectionWindowSize),
 		grpc.MaxConcurrentStreams(maxGRPCStreams),

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"encoding/base64"
 	"errors"
 	"net/http"
 	"net/url"
@@ -100,9 +99,9 @@ func appendJSONPage(dst []byte, page *client.Page, keysOnly bool) []byte {
 		if i > 0 {
 			dst = append(dst, ',')
 		}
-		dst = base64.StdEncoding.AppendEncode(append(dst, `{"key":"`...), record.Key)
+		dst = jsonl.AppendBase64(append(dst, `{"key":"`...), record.Key)
 		if !keysOnly {
-			dst = base64.StdEncoding.AppendEncode(append(dst, `","value":"`...), record.Value)
+			dst = jsonl.AppendBase64(append(dst, `","value":"`...), record.Value)
 		}
 		dst = strconv.AppendUint(append(dst, `","version":"`...), record.Version, 10)
 		dst = append(dst, `"}`...)
