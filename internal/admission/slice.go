@@ -48,20 +48,33 @@ func (s *Scheduler) YieldIfDue() {
 	}
 }
 
+// AwaitYield is YieldIfDue for background work outside Run. Such work gets the processor while a
+// slice is yielding, so it waits for that yield to end instead of relying on it.
+func (s *Scheduler) AwaitYield() {
+	if s.timeSlicer != nil {
+		s.timeSlicer.mu.Lock()
+		defer s.timeSlicer.mu.Unlock()
+		s.timeSlicer.yieldIfDueLocked()
+	}
+}
+
 // timeSlicer decides when background work yields. The longer foreground work keeps the CPU, the
 // longer background work runs before it yields again.
 type timeSlicer struct {
-	// mu is only ever tried: while one goroutine yields, the others need not.
+	// mu is held during a yield. Slices only try it: while one of them yields, the others need not.
 	mu        sync.Mutex
 	yield     func()
 	nextYield time.Time
 }
 
 func (t *timeSlicer) yieldIfDue() {
-	if !t.mu.TryLock() {
-		return
+	if t.mu.TryLock() {
+		defer t.mu.Unlock()
+		t.yieldIfDueLocked()
 	}
-	defer t.mu.Unlock()
+}
+
+func (t *timeSlicer) yieldIfDueLocked() {
 	if time.Until(t.nextYield) > 0 {
 		return
 	}

@@ -4,12 +4,12 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/telwick/telwick/internal/blockingio"
-	"github.com/telwick/telwick/internal/durable"
 )
 
 // writebackSize bounds the dirty bytes of a file. The log's sync waits for the disk to finish the
@@ -93,8 +93,22 @@ func (f *file) ReadAt(p []byte, offset int64) (int, error) {
 	return size + rest, err
 }
 
-func (f *file) Write(p []byte) (int, error) {
-	size, err := f.File.Write(p)
+func (f *file) Write(p []byte) (size int, err error) {
+	for chunk := range slices.Chunk(p, writebackSize) {
+		chunkSize, err := f.writeBack(f.File.Write(chunk))
+		if size += chunkSize; err != nil {
+			return size, err
+		}
+	}
+	return size, nil
+}
+
+func (f *file) WriteAt(p []byte, offset int64) (int, error) {
+	return f.writeBack(f.File.WriteAt(p, offset))
+}
+
+// writeBack takes the result of a write, and starts a paced writeback if enough is dirty.
+func (f *file) writeBack(size int, err error) (int, error) {
 	if f.dirtySize += size; f.dirtySize >= writebackSize && err == nil {
 		f.pacer.wait(f.dirtySize)
 		f.dirtySize = 0
@@ -132,7 +146,10 @@ func (f *logFile) WriteAtAndSync(data []byte, offset int64) error {
 	if isDone, err := f.thread.TryWriteAndSync(f.Fd(), data, offset); isDone {
 		return err
 	}
-	return durable.WriteAt(&f.file, data, offset)
+	if _, err := f.File.WriteAt(data, offset); err != nil {
+		return err
+	}
+	return f.SyncData()
 }
 
 func (f *logFile) Close() error {

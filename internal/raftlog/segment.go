@@ -18,7 +18,7 @@ const (
 	blockSize              = 4096
 	initialSegmentCapacity = 64 << 10
 	maxSegmentCapacity     = 8 << 20
-	// zeroFillChunkSize bounds the dirty data that a sync of the log can find ahead of it.
+	// zeroFillChunkSize is written at a time, so that the file system can pace its writeback.
 	zeroFillChunkSize = 256 << 10
 
 	// A file has segmentSuffix only while its header is durable. Other files have spareSuffix.
@@ -141,7 +141,7 @@ func (s *segment) initialize() error {
 	offset := info.Size()
 	zeros := make([]byte, max(min(s.capacity-offset, zeroFillChunkSize), 0))
 	for ; offset < s.capacity; offset += zeroFillChunkSize {
-		if err := durable.WriteAt(s.file, zeros[:min(s.capacity-offset, zeroFillChunkSize)], offset); err != nil {
+		if _, err := s.file.WriteAt(zeros[:min(s.capacity-offset, zeroFillChunkSize)], offset); err != nil {
 			return err
 		}
 	}

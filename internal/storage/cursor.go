@@ -23,8 +23,8 @@ type mergeInput struct {
 	isPending bool
 }
 
-// rowsPerYieldCheck rows take a small part of a time slice, and make the check negligible.
-const rowsPerYieldCheck = 8
+// workPerYieldCheck bytes take a small part of a time slice, and make the check negligible.
+const workPerYieldCheck = 8 << 10
 
 // cursor yields the newest row of each key in an interval of a view, deletion markers included.
 // A view has one open cursor at a time.
@@ -42,8 +42,8 @@ type cursor struct {
 	deltas  [2]deltaSource
 	blocks  blockSource
 	reader  *blockReader
-	// rowCount counts the calls of next.
-	rowCount int
+	// uncheckedWork is the work of the rows that next has returned since it last checked for a yield.
+	uncheckedWork int64
 }
 
 func (v *View) openCursor(interval position.Interval) *cursor {
@@ -65,11 +65,15 @@ func (c *cursor) close() {
 
 // next returns the next row, or nil at the end. Its value is set only after loadValue.
 func (c *cursor) next() (*page.Row, error) {
-	if c.rowCount%rowsPerYieldCheck == 0 {
+	if c.uncheckedWork >= workPerYieldCheck {
+		c.uncheckedWork = 0
 		c.view.engine.yieldIfDue()
 	}
-	c.rowCount++
-	return c.nextWithoutYield()
+	row, err := c.nextWithoutYield()
+	if row != nil {
+		c.uncheckedWork += computeRowWork(row)
+	}
+	return row, err
 }
 
 // nextWithoutYield is next for foreground work.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/telwick/telwick/internal/testhook"
@@ -29,7 +30,7 @@ const (
 
 func (e *Engine) buildDatabaseOptions(compactions pebble.CompactionScheduler) *pebble.Options {
 	options := &pebble.Options{
-		FS:         absorbingFS{errorfs.Wrap(e.options.FS, errorfs.InjectorFunc(e.admitOperation)), e},
+		FS:         absorbingFS{errorfs.Wrap(compactionFS{e.options.FS, e}, errorfs.InjectorFunc(e.admitOperation)), e},
 		DisableWAL: true,
 		// Pebble charges memtables to the cache. The other half is for the record cache, block
 		// indexes and buffers.
@@ -42,6 +43,9 @@ func (e *Engine) buildDatabaseOptions(compactions pebble.CompactionScheduler) *p
 		Logger:                      databaseLogger{e},
 		EventListener:               e.buildEventListener(),
 	}
+	// Only compactions open a table for sequential reads, which is how compactionFS knows them.
+	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	options.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)
 	options.Experimental.FileCacheShards = 1
 	options.Experimental.CompactionScheduler = compactions
 	// Scans must not trigger compactions.

@@ -84,7 +84,12 @@ func (e *Engine) admitOperation(operation errorfs.Op) error {
 	}
 	// Pebble has no hook that paces both flushes and compactions, but holds no lock in these writes.
 	isTableWrite := operation.Kind == errorfs.OpFileWrite && isTablePath(operation.Path)
-	if isTableWrite && e.options.Scheduler != nil && e.health.tableWriteCount.Add(1)%tableWritesPerSlice == 0 {
+	if !isTableWrite || e.options.Scheduler == nil {
+		return nil
+	}
+	// One write can be a value of 1 MiB.
+	e.options.Scheduler.AwaitYield()
+	if e.health.tableWriteCount.Add(1)%tableWritesPerSlice == 0 {
 		// An error means shutdown, and the write then proceeds at once.
 		_ = e.options.Scheduler.Yield(e.ctx, admission.ClassCompaction)
 	}
