@@ -16,7 +16,7 @@ import (
 )
 
 // writerEnvironment keeps garbage collection and pass checks from delaying a local writer's sends.
-var writerEnvironment = []string{"GOMAXPROCS=6", "GOGC=400"}
+var writerEnvironment = []string{"GOMAXPROCS=6", "GOGC=1600", "GOMEMLIMIT=2GiB"}
 
 // workerSet holds the connections to the workers, and the processes of the local ones.
 type workerSet struct {

@@ -11,6 +11,7 @@ const (
 	// MinMemory is the smallest Config.Memory.
 	MinMemory        = 128 << 20
 	maxDefaultMemory = 4 << 30
+	maxBallastSize   = 32 << 20
 )
 
 // memoryPlan divides Config.Memory. The rest is for requests, connections, Raft state and garbage.
@@ -51,12 +52,19 @@ func GetDefaultMemory() int64 {
 	return max(int64(available/2), MinMemory)
 }
 
+// heapBallast is never touched, so it is not resident. It lets as much more garbage accumulate
+// between collections, each of which delays writes: the live heap alone is only about 20 MiB.
+var heapBallast []byte //nolint:unused // Only its size matters.
+
 // ConfigureRuntime tunes the Go runtime for a process that runs one node with Config.Memory equal
 // to memory. It leaves alone each setting that its environment variable sets.
 func ConfigureRuntime(memory int64) {
 	limitProcessorsToQuota()
 	growDescriptorTable()
 	configureAllocator()
+	if os.Getenv("GOGC") == "" {
+		heapBallast = make([]byte, min(memory/64, maxBallastSize))
+	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		// The executable's own pages are outside the runtime's accounts.
 		const executableSize = 40 << 20

@@ -38,6 +38,11 @@ type source interface {
 	loadValue() error
 }
 
+// Most of what a page spends on a delta row does not depend on its size, and a large value costs
+// little more to send from a delta than from a file. Beyond largeRowWork, only one byte in
+// largeRowDiscount counts towards a rewrite.
+const largeRowWork, largeRowDiscount = 4 << 10, 16
+
 // deltaSource yields the rows of one delta.
 type deltaSource struct {
 	iterator  *pebble.Iterator
@@ -66,7 +71,8 @@ func (s *deltaSource) next() (*page.Row, error) {
 	if err := decodeIteratorRow(s.iterator, &s.row); err != nil {
 		return nil, newUnreadableError(s.interval, err)
 	}
-	s.readBytes += computeRowWork(&s.row)
+	work := computeRowWork(&s.row)
+	s.readBytes += min(work, largeRowWork+work/largeRowDiscount)
 	return &s.row, nil
 }
 
