@@ -74,7 +74,7 @@ func New(config Config) *Scheduler {
 	if config.YieldsToNetwork {
 		var err error
 		if s.yielder, err = newYielder(); err == nil {
-			s.timeSlicer = &timeSlicer{yield: s.yielder.yield}
+			s.timeSlicer = &timeSlicer{yield: s.yielder.yield, isExclusive: workerCount == 1}
 		} else {
 			cmp.Or(config.Logger, slog.Default()).Warn("background work cannot yield to the network, and may delay writes", "error", err)
 		}

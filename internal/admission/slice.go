@@ -41,40 +41,32 @@ func (s *Scheduler) Yield(ctx context.Context, class Class) error {
 }
 
 // YieldIfDue lets all waiting foreground work run, unless it has just run. It is cheap enough to
-// call every 10 µs. The caller must hold no lock that foreground work takes.
+// call every 10 µs. The caller need not be in a slice, and must hold no lock that foreground work takes.
 func (s *Scheduler) YieldIfDue() {
 	if s.timeSlicer != nil {
 		s.timeSlicer.yieldIfDue()
 	}
 }
 
-// AwaitYield is YieldIfDue for background work outside Run. Such work gets the processor while a
-// slice is yielding, so it waits for that yield to end instead of relying on it.
-func (s *Scheduler) AwaitYield() {
-	if s.timeSlicer != nil {
-		s.timeSlicer.mu.Lock()
-		defer s.timeSlicer.mu.Unlock()
-		s.timeSlicer.yieldIfDueLocked()
-	}
-}
-
 // timeSlicer decides when background work yields. The longer foreground work keeps the CPU, the
 // longer background work runs before it yields again.
 type timeSlicer struct {
-	// mu is held during a yield. Slices only try it: while one of them yields, the others need not.
-	mu        sync.Mutex
-	yield     func()
-	nextYield time.Time
+	// mu is held during a yield.
+	mu sync.Mutex
+	// isExclusive makes other background work wait for a yield, which it would otherwise take the
+	// processor from. With several workers, one that yields is enough.
+	isExclusive bool
+	yield       func()
+	nextYield   time.Time
 }
 
 func (t *timeSlicer) yieldIfDue() {
-	if t.mu.TryLock() {
-		defer t.mu.Unlock()
-		t.yieldIfDueLocked()
+	if t.isExclusive {
+		t.mu.Lock()
+	} else if !t.mu.TryLock() {
+		return
 	}
-}
-
-func (t *timeSlicer) yieldIfDueLocked() {
+	defer t.mu.Unlock()
 	if time.Until(t.nextYield) > 0 {
 		return
 	}

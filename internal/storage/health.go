@@ -88,7 +88,7 @@ func (e *Engine) admitOperation(operation errorfs.Op) error {
 		return nil
 	}
 	// One write can be a value of 1 MiB.
-	e.options.Scheduler.AwaitYield()
+	e.options.Scheduler.YieldIfDue()
 	if e.health.tableWriteCount.Add(1)%tableWritesPerSlice == 0 {
 		// An error means shutdown, and the write then proceeds at once.
 		_ = e.options.Scheduler.Yield(e.ctx, admission.ClassCompaction)

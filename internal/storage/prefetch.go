@@ -71,7 +71,7 @@ type compactionInput struct {
 func (f *compactionInput) ReadAt(p []byte, offset int64) (int, error) {
 	// A page may hold a slice while it waits for this block, so this must not wait for a slice.
 	if f.scheduler != nil {
-		f.scheduler.AwaitYield()
+		f.scheduler.YieldIfDue()
 	}
 	if offset+int64(len(p)) > f.prefetchEnd {
 		f.prefetchEnd = offset + prefetchStepSize
