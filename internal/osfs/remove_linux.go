@@ -15,6 +15,8 @@ const (
 	truncationSize = 2 << 20
 	// truncationCost is the size of a write that occupies the disk for about as long as one step.
 	truncationCost = 512 << 10
+	// minPacedSize exempts markers and other metadata, whose removal may hold a lock.
+	minPacedSize = 64 << 10
 	// maxPendingRemovalSize bounds the disk space that removed files still occupy.
 	maxPendingRemovalSize = 512 << 20
 )
@@ -38,7 +40,12 @@ type unlinkedFile struct {
 
 // unlink removes the name at once, and frees a large file's blocks later.
 func (r *remover) unlink(name string) error {
-	if info, err := os.Lstat(name); err != nil || !info.Mode().IsRegular() || info.Size() <= truncationSize {
+	info, err := os.Lstat(name)
+	if err != nil || !info.Mode().IsRegular() || info.Size() < minPacedSize {
+		return blockingio.Unlink(name)
+	}
+	if info.Size() <= truncationSize {
+		r.pacer.wait(truncationCost / 4)
 		return blockingio.Unlink(name)
 	}
 	handle, err := os.OpenFile(name, os.O_WRONLY|unix.O_NOFOLLOW, 0)
