@@ -94,6 +94,7 @@ the worst 5 s. There is one run of each version, because a run takes the whole m
 - With the limit, the leaders of a cluster that was founded under overload took over 33 s to even out, so that run's
   "idle" figure of 18.5 was a rebalance, and so was its propagation time of 843 ms, at most 1,559 ms. The benchmark now
   waits until no leader changes.
+- During the last run's growth, an unrelated client wrote about 160,000 small records to the cluster for 20 s.
 - One more run of the last version ended early: the controller's process, with `GOMAXPROCS=1`, did not run for 1.5 s
   at its first burst of moves, and another node took over 0.8 s later. I did not find the cause.
 
