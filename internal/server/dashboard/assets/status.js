@@ -195,7 +195,7 @@ function renderScatter() {
   const nodes = report.nodes.filter((node) => getLatencyMs(node) > 0);
   const latencyLimit = findAxisLimit(findMax(nodes, getLatencyMs));
   const rateLimit = findAxisLimit(findMax(nodes, getScanRate));
-  const { context, toX, toY } = drawAxes("scatter", latencyLimit, (fraction) => `${formatCount(fraction * rateLimit)} records/s`);
+  const { context, toX, toY } = drawAxes("scatter", latencyLimit, (fraction) => `${formatCount(fraction * rateLimit)}/s`);
   const [withinTargetColor, aboveTargetColor] = [getColor("latency"), getColor("down")];
   context.globalAlpha = 0.7;
   for (const node of nodes) {
