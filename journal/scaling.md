@@ -1,0 +1,76 @@
+# Scaling on separate machines
+
+## Problem
+
+Scan throughput a node must stay within 20% from 6 to 96 nodes, with exact results and a write p99 of 10 ms. Servers
+were 2-core virtual machines. Their network runs in tunnels on the same cores, carries about 130 MB/s a node, and has a
+median round trip of 2.3 to 3.8 ms. `docs/performance.md` has the method and the current figures.
+
+## These machines cannot reach 10 ms
+
+Telwick's p99 was 16 to 24 ms even without scans, and I had blamed the write path, because the benchmark's probe showed
+3 to 7 ms. That probe sends one request at a time on an idle system. `test/benchmarks/bareprobe` has the shape and rate
+of the real load, and no store: a client, a leader, two followers, and one sync on each.
+
+| Six servers, two clients; each client's figure | p50, ms | p99, ms |
+| --- | --- | --- |
+| One round trip, 500 requests/s a node | 2.3; 3.1 | 5.8; 9.9 |
+| One round trip and a sync | 2.9; 4.6 | 7.6; 11.2 |
+| A replicated write, 50/s a node | 6.0; 6.0 | 10.4; 11.7 |
+| A replicated write, 500/s a node, two runs | 5.3; 6.8 and 6.5; 7.7 | 12.2; 14.8 and 16.0; 18.7 |
+| The same with one follower instead of two | 6.2; 6.3 | 14.6; 15.9 |
+| Telwick without scans, both clients: 50/s a node; 500/s | 6.7; 7.5 | 12.7; 18.2 |
+
+During the probe, one server spent 43% of a core in the tunnel, and the host withheld 12% of its CPU time. Later, the probe's
+p99 was 9 ms on 6 nodes, 18 on 12, 19 on 24, 15 on 48 and 17 on 96. So two round trips and a sync exceed the limit before any
+store or scan runs. A protocol of one round trip would start from 8 to 11 ms, so I did not build one.
+
+| Attempt, on two clusters of 12 nodes, 15 s each | Thousand records/s a node | Write p99, ms | Without scans, ms |
+| --- | --- | --- | --- |
+| The kernel's default, BBR | 86; 87 | 32; 34 | 18; 24 |
+| CUBIC on every connection | 86; 83 | 31; 31 | 20; 23 |
+| A fixed limit of 10 MB/s, CUBIC | 25; 25 | 20; 20 | 16; 16 |
+| 30 MB/s, CUBIC | 71; 71 | 27; 27 | 20; 17 |
+| 30 MB/s, BBR | 71; 71 | 25; 29 | 18; 18 |
+| 60 MB/s, CUBIC | 134; 134 | 34; 42 | 16; 24 |
+
+The congestion control makes no difference. Scans add latency at any rate, because the tunnel's work competes for the cores.
+`write-path.md` has the attempts with the sync hold and with a standby follower.
+
+**The run on 600 machines was not made.** It was to follow once the 10 ms limit held on 96, and here it cannot hold.
+
+## The bottleneck: estimating the link
+
+On these machines some writes are always slow, so every node sends at its minimum share, a third of its link. The scan rate
+is then the estimate of the link, and a job is as slow as the lowest estimates. The pacer measured the link by filling it
+at the start of the first scan.
+
+| Pacer | Result |
+| --- | --- |
+| Fill the link; stop at the first interval with a queue | Limits of 6 to 46 MB/s on equal machines. After 9 minutes of faults they were 1.4 to 8.2 MB/s, and jobs paced to 30 s took 98 s |
+| Stop at the second interval, and average over 3 | Sockets accept bursts faster than the link: estimates reached 215 MB/s. On 12 nodes, 134,000 records/s a node against 88,000, but a p99 of 39 ms against 31 |
+| Also stop when the rate no longer rises | On 96 nodes, **41,000** records/s a node. The jobs' own links filled first, servers took that queue for theirs, and some kept 2 MB/s |
+| **Assume 1 Gbit/s, and lower it only if writes slow down sharply** (kept) | On 96 nodes, **84,000**. Every node's median limit was 42 MB/s |
+
+Three versions failed for one reason: a measurement of one second, taken while 40 jobs start, was kept for minutes. The
+last version measures nothing unless the assumption hurts. It is also the shortest.
+
+Its cost is that a link of 10 Gbit/s whose writes are always slow gets a third of 1 Gbit/s. With healthy writes the limit
+rises past the assumption, and the minimum share follows.
+
+On a node limited to 100 Mbit/s, the first scan used to delay writes for 5 s, because an idle connection reports the round trip
+of its previous page. Write latency shows the queue at once. With that signal, in the second version, the ramp ended after 0.4 s.
+
+## Adding and destroying nodes
+
+One run at a night's ratios: 84 nodes, 5.8 million keys, 42,000 writes/s, and 40 jobs paced to 150 s, which gave 1.11 writes a key and 81
+moves and splits in each scan. Twelve nodes joined after 30 s. Three machines were destroyed, 50 s apart, among them the controller's, with `dead-after` at 15 s.
+
+No key was missed or repeated, no write failed, and 6.4 million keys were read back with linearizable histories. Jobs made 1.009 requests
+a page and kept their pace throughout. At the end no partition was under-replicated, and the new nodes held 174 to 187 MiB
+each, beside 174 to 191 MiB on a sample of the old ones. The slowest write took 3.3 s.
+
+## Left alone
+
+In one 48-node run, one node's writes had a median of 38 ms and a p99 of 520 ms, while the others were normal. Its log was not kept.
+The pacer lowers the minimum share only for a full link, and nothing moves leaders away from a node that is slow but alive.
