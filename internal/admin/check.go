@@ -91,7 +91,7 @@ func (c *Client) checkPartition(ctx context.Context, partitionID uint64) (respon
 	err = c.runWithTimeout(ctx, func(o *operation) error {
 		attemptCount := 0
 		return o.retry(func() error {
-			if _, err := o.askLeader(partitionID); err != nil {
+			if _, err := o.queryLeader(partitionID); err != nil {
 				return err
 			}
 			// A comparison takes time in proportion to the partition's size, and the call fails by

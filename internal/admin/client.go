@@ -101,7 +101,7 @@ func (c *Client) runWithTimeout(ctx context.Context, run func(*operation) error)
 	return run(&operation{Client: c, ctx: ctx, timer: timer, deadline: time.Now().Add(timeout)})
 }
 
-func (o *operation) noteProgress() { o.resetTimeout(o.config.Timeout) }
+func (o *operation) recordProgress() { o.resetTimeout(o.config.Timeout) }
 
 func (o *operation) resetTimeout(timeout time.Duration) {
 	o.deadline = time.Now().Add(timeout)

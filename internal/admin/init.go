@@ -48,7 +48,7 @@ func (c *Client) Init(ctx context.Context, partitionCount int) error {
 		if err := o.retry(func() error { return o.attemptInit(&clusterIDs, partitionCount) }); err != nil {
 			return err
 		}
-		o.noteProgress()
+		o.recordProgress()
 		return o.waitUntilServing()
 	})
 }
@@ -150,7 +150,7 @@ func (o *operation) waitUntilServing() error {
 		count := status.UnavailablePartitionCount + status.UnderReplicatedPartitionCount
 		if lowestCount < 0 || count < lowestCount {
 			lowestCount = count
-			o.noteProgress()
+			o.recordProgress()
 		}
 		if count > 0 || !status.SystemPartition.IsAvailable || status.SystemPartition.IsUnderReplicated {
 			return newPendingError("%d partitions are unavailable and %d under-replicated", status.UnavailablePartitionCount, status.UnderReplicatedPartitionCount)

@@ -30,7 +30,7 @@ func (c *Client) Decommission(ctx context.Context, nodeID uint64, onProgress fun
 			count := o.countReplicas(nodeID)
 			if count != previousCount {
 				previousCount = count
-				o.noteProgress()
+				o.recordProgress()
 				if onProgress != nil {
 					onProgress(count)
 				}
@@ -56,8 +56,8 @@ func (o *operation) countReplicas(nodeID uint64) (count int) {
 		}
 	}
 	if moving != nil {
-		if leader, _ := o.askLeader(moving.PartitionId); leader.GetRoute().GetPartition().GetMove() != nil {
-			o.noteMoveProgress(leader.Route.Partition)
+		if leader, _ := o.queryLeader(moving.PartitionId); leader.GetRoute().GetPartition().GetMove() != nil {
+			o.recordMoveProgress(leader.Route.Partition)
 		}
 	}
 	return count

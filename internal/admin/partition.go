@@ -10,9 +10,9 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// askLeader returns the report of a partition's leader, or a retryable error if it has none. The
+// queryLeader returns the report of a partition's leader, or a retryable error if it has none. The
 // routes of every replica that answers are merged into the directory.
-func (o *operation) askLeader(partitionID uint64) (*pb.ReplicaReport, error) {
+func (o *operation) queryLeader(partitionID uint64) (*pb.ReplicaReport, error) {
 	var askedNodeIDs []uint64
 	for {
 		nodeID := o.router.ChooseMember(partitionID, askedNodeIDs)
@@ -21,7 +21,7 @@ func (o *operation) askLeader(partitionID uint64) (*pb.ReplicaReport, error) {
 			return nil, newPendingError("partition %d has no leader that answers", partitionID)
 		}
 		askedNodeIDs = append(askedNodeIDs, nodeID)
-		report, err := o.askReplica(partitionID, nodeID)
+		report, err := o.queryReplica(partitionID, nodeID)
 		if err != nil && !pb.ToError(err).IsRetryable() && !pb.HasCode(err, pb.Code_CODE_NOT_FOUND) {
 			return nil, err
 		}
@@ -32,7 +32,7 @@ func (o *operation) askLeader(partitionID uint64) (*pb.ReplicaReport, error) {
 	}
 }
 
-func (o *operation) askReplica(partitionID, nodeID uint64) (*pb.ReplicaReport, error) {
+func (o *operation) queryReplica(partitionID, nodeID uint64) (*pb.ReplicaReport, error) {
 	report, err := routing.CallNode(o.ctx, o.router, nodeID, wire.MethodGetReplica, &pb.PartitionRequest{PartitionId: partitionID})
 	if err == nil {
 		o.router.Table.MergeRoutes([]*pb.Route{report.Route})
@@ -40,10 +40,10 @@ func (o *operation) askReplica(partitionID, nodeID uint64) (*pb.ReplicaReport, e
 	return report, err
 }
 
-// waitForLeader is askLeader with retries.
+// waitForLeader is queryLeader with retries.
 func (o *operation) waitForLeader(partitionID uint64) (report *pb.ReplicaReport, err error) {
 	err = o.retry(func() error {
-		report, err = o.askLeader(partitionID)
+		report, err = o.queryLeader(partitionID)
 		return err
 	})
 	return report, err
@@ -69,7 +69,7 @@ func (c *Client) LocatePartition(ctx context.Context, key []byte) (Partition, er
 	return runOperation(ctx, c, func(o *operation) (partition Partition, err error) {
 		err = o.retry(func() error {
 			partitionID := o.router.Table.Locate(keyPosition).GetPartition().GetPartitionId()
-			leader, _ := o.askLeader(partitionID) // A partition without a leader still has a location.
+			leader, _ := o.queryLeader(partitionID) // A partition without a leader still has a location.
 			descriptor := o.router.Table.GetRoute(partitionID).GetPartition()
 			if !descriptor.Interval().Contains(keyPosition) {
 				o.surveyNodes()
@@ -100,7 +100,7 @@ func (c *Client) SplitPartition(ctx context.Context, partitionID uint64) ([]Part
 		if err != nil {
 			return nil, err
 		}
-		o.noteProgress()
+		o.recordProgress()
 		var halves []Partition
 		for _, id := range []uint64{partitionID, rightID} {
 			leader, err := o.waitForLeader(id)
@@ -116,7 +116,7 @@ func (c *Client) SplitPartition(ctx context.Context, partitionID uint64) ([]Part
 // attemptSplit returns the ID of the right half. It sets original at the first request, so that a
 // later attempt recognizes a split whose response was lost.
 func (o *operation) attemptSplit(partitionID uint64, original **pb.Descriptor) (rightID uint64, err error) {
-	leader, err := o.askLeader(partitionID)
+	leader, err := o.queryLeader(partitionID)
 	if err != nil {
 		return 0, err
 	}
@@ -142,16 +142,16 @@ func (o *operation) attemptSplit(partitionID uint64, original **pb.Descriptor) (
 
 // awaitMove returns the retryable error for a partition whose leader has a move in progress.
 func (o *operation) awaitMove(descriptor *pb.Descriptor) error {
-	o.noteMoveProgress(descriptor)
+	o.recordMoveProgress(descriptor)
 	addedNodeID, removedNodeID := descriptor.GetMoveNodeIDs()
 	return newPendingError("partition %d is moving a replica from node %d to node %d", descriptor.PartitionId, removedNodeID, addedNodeID)
 }
 
-// noteMoveProgress counts a leader's move as progress while its target answers. A large snapshot
+// recordMoveProgress counts a leader's move as progress while its target answers. A large snapshot
 // outlasts any timeout, and the leader rolls back a move that stalls.
-func (o *operation) noteMoveProgress(descriptor *pb.Descriptor) {
+func (o *operation) recordMoveProgress(descriptor *pb.Descriptor) {
 	if addedNodeID, _ := descriptor.GetMoveNodeIDs(); addedNodeID != 0 && o.isAnswering(addedNodeID) {
-		o.noteProgress()
+		o.recordProgress()
 	}
 }
 
@@ -160,7 +160,7 @@ func (o *operation) classifyRefusal(descriptor *pb.Descriptor, err error) error 
 	if !pb.HasCode(err, pb.Code_CODE_FAILED_PRECONDITION) {
 		return err
 	}
-	if leader, _ := o.askLeader(descriptor.PartitionId); leader.GetRoute().GetPartition().GetEpoch() != descriptor.Epoch {
+	if leader, _ := o.queryLeader(descriptor.PartitionId); leader.GetRoute().GetPartition().GetEpoch() != descriptor.Epoch {
 		return newPendingError("%v", err)
 	}
 	return err
@@ -178,7 +178,7 @@ func (c *Client) MovePartition(ctx context.Context, partitionID, fromNodeID, toN
 		}
 		m := &move{operation: o, request: &pb.MoveRequest{PartitionId: partitionID, AddNodeId: toNodeID, RemoveNodeId: fromNodeID}}
 		err = o.retry(func() error {
-			leader, err := o.askLeader(partitionID)
+			leader, err := o.queryLeader(partitionID)
 			if err != nil {
 				return err
 			}
@@ -256,7 +256,7 @@ func (c *Client) TransferLeader(ctx context.Context, partitionID, nodeID uint64)
 			return err
 		}
 		return o.retry(func() error {
-			leader, err := o.askLeader(partitionID)
+			leader, err := o.queryLeader(partitionID)
 			if err != nil || leader.Route.LeaderNodeId == nodeID {
 				return err
 			}

@@ -58,7 +58,7 @@ func (c *Client) RecoverPartition(ctx context.Context, partitionID uint64) (*Rec
 		if err != nil {
 			return nil, err
 		}
-		o.noteProgress()
+		o.recordProgress()
 		_, err = o.waitForLeader(partitionID)
 		return recovery, err
 	})
@@ -93,7 +93,7 @@ func (o *operation) chooseSurvivor(partitionID uint64, s *survey) (*Recovery, er
 	}
 	var newest *pb.ReplicaReport
 	for _, nodeID := range survivorNodeIDs {
-		report, err := o.askReplica(partitionID, nodeID)
+		report, err := o.queryReplica(partitionID, nodeID)
 		if err != nil {
 			return nil, newPendingError("node %d is not lost and may have the newest log of partition %d: %v", nodeID, partitionID, err)
 		}

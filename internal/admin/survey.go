@@ -45,14 +45,14 @@ func (o *operation) surveyNodes() *survey {
 	o.refreshFromController()
 	s := &survey{o.router.Table, map[uint64]*pb.NodeSurvey{}, map[uint64]*pb.ReplicaReport{}, map[uint64]bool{}, map[replicaKey]bool{}}
 	records := slices.DeleteFunc(s.table.ListNodes(), (*pb.NodeRecord).IsRemoved)
-	o.askNodes(s, records, nodeTimeout)
+	o.queryNodes(s, records, nodeTimeout)
 	// Connecting to hundreds of nodes at once can make a busy caller miss its own timeouts.
-	o.askNodes(s, slices.DeleteFunc(records, func(record *pb.NodeRecord) bool { return record.IsDown || s.answers[record.Id] != nil }), retryNodeTimeout)
+	o.queryNodes(s, slices.DeleteFunc(records, func(record *pb.NodeRecord) bool { return record.IsDown || s.answers[record.Id] != nil }), retryNodeTimeout)
 	return s
 }
 
-// askNodes adds to s the answers of the nodes that answer within timeout.
-func (o *operation) askNodes(s *survey, records []*pb.NodeRecord, timeout time.Duration) {
+// queryNodes adds to s the answers of the nodes that answer within timeout.
+func (o *operation) queryNodes(s *survey, records []*pb.NodeRecord, timeout time.Duration) {
 	answers, _ := routing.CallEach(records, func(record *pb.NodeRecord) (*pb.NodeSurvey, error) {
 		ctx, cancel := context.WithTimeout(o.ctx, min(timeout, getNodeTimeout(record)))
 		defer cancel()

@@ -184,8 +184,8 @@ func (c *Controller) commit(ctx context.Context, change func() error) error {
 	}
 }
 
-// noteChangeLocked schedules a commit and a plan.
-func (c *Controller) noteChangeLocked() {
+// scheduleCommitLocked schedules a commit and a plan.
+func (c *Controller) scheduleCommitLocked() {
 	c.isPlanStale = true
 	c.commitSignal.Notify()
 }

@@ -47,7 +47,7 @@ func (c *Controller) setNodeLocked(record *pb.NodeRecord) {
 	}
 	c.nodes[record.Id].record = record
 	c.uncommitted.nodes[record.Id] = record
-	c.noteChangeLocked()
+	c.scheduleCommitLocked()
 }
 
 func (c *Controller) setMembershipLocked(node *nodeState, membership pb.Membership) {
@@ -118,7 +118,7 @@ func (c *Controller) SetSetting(ctx context.Context, request *pb.SettingRequest)
 	return &pb.Empty{}, c.commit(ctx, func() error {
 		c.table.Apply(&pb.DirectoryUpdate{Settings: map[string]string{request.Name: request.Value}})
 		c.uncommitted.settings[request.Name] = request.Value
-		c.noteChangeLocked()
+		c.scheduleCommitLocked()
 		return nil
 	})
 }
@@ -144,7 +144,7 @@ func (c *Controller) HandleReport(_ context.Context, report *pb.NodeReport) (*pb
 	}
 	if report.DirectoryVersion > c.version {
 		c.version = report.DirectoryVersion
-		c.noteChangeLocked()
+		c.scheduleCommitLocked()
 	}
 	return &pb.ReportResponse{ControllerId: c.id, DirectoryVersion: c.config.Router.Table.GetVersion(), SystemRoute: c.table.GetRoute(pb.SystemPartitionID)}, nil
 }

@@ -82,7 +82,7 @@ func (c *Controller) mergeRouteLocked(route *pb.Route) {
 		}
 	}
 	c.uncommitted.routes[partitionID] = route
-	c.noteChangeLocked()
+	c.scheduleCommitLocked()
 }
 
 func (p *partitionState) setRoute(route *pb.Route) {

@@ -152,7 +152,7 @@ func (n *Node) checkPartition(ctx context.Context, request *pb.PartitionRequest)
 	}
 	response.Index = own.index
 	n.metrics.checks.Inc()
-	n.judgeChecksums(ctx, request.PartitionId, voters, response)
+	n.compareChecksums(ctx, request.PartitionId, voters, response)
 	return response, nil
 }
 
@@ -165,8 +165,8 @@ func (n *Node) fetchChecksum(ctx context.Context, nodeID, checkID uint64) *pb.Re
 	return checksum
 }
 
-// judgeChecksums fills in the verdict of response, whose replicas correspond to voters.
-func (n *Node) judgeChecksums(ctx context.Context, partitionID uint64, voters []*pb.Member, response *pb.CheckResponse) {
+// compareChecksums fills in the verdict of response, whose replicas correspond to voters.
+func (n *Node) compareChecksums(ctx context.Context, partitionID uint64, voters []*pb.Member, response *pb.CheckResponse) {
 	counts, majorityChecksum := map[string]int{}, ""
 	for _, result := range response.Replicas {
 		if result.Failure == "" {

@@ -16,7 +16,7 @@ const probeIntervalTicks = 3
 // have lost votes and acknowledged entries. Whatever it promised, it promised to another voter:
 //
 //  1. Until every other voter that is not lost has answered a probe, it drops all Raft messages.
-//  2. It then moves to the largest term among the answers and spends its vote in that term, so
+//  2. It then moves to the largest term among the answers and votes for itself in that term, so
 //     it neither votes twice in a term nor acknowledges a deposed leader.
 //  3. Until its own log reaches the most up-to-date answer, the floor, it does not campaign and
 //     votes only for a candidate that has reached the floor. No committed entry can be lost.
@@ -120,7 +120,7 @@ func (g *group) advanceFence() {
 	if g.fence.stage == fenceProbing {
 		g.fence.stage, g.fence.floor = fenceCatchingUp, floor
 		g.fence.floorIndex = max(g.fence.floorIndex, g.getLastIndex())
-		g.spendVote(term)
+		g.voteForSelf(term)
 		g.replayEarlyVote()
 	} else if floor.isBefore(g.fence.floor) {
 		g.fence.floor = floor
@@ -168,8 +168,8 @@ func (g *group) listAwaitedNodes() []uint64 {
 	return nodeIDs
 }
 
-// spendVote moves to term, if it is not behind, with a vote for this replica unless one is stored.
-func (g *group) spendVote(term uint64) {
+// voteForSelf moves to term, if it is not behind, with a vote for this replica unless one is stored.
+func (g *group) voteForSelf(term uint64) {
 	stored := g.log.HardState()
 	if term > stored.GetTerm() || term == stored.GetTerm() && stored.GetVote() == raft.None {
 		g.log.Append(newHardState(term, g.replicaID, stored.GetCommit()), nil)

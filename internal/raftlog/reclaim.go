@@ -52,7 +52,7 @@ func (l *Log) computePinningSize(address int64) (size int64) {
 func (l *Log) releaseOldestSegment() error {
 	oldest, next := l.segments[0], l.segments[1]
 	for _, id := range l.ListGroups() {
-		if err := l.groups[id].vacateSegmentsBefore(next); err != nil {
+		if err := l.groups[id].relocateFromSegmentsBefore(next); err != nil {
 			return err
 		}
 	}
@@ -62,8 +62,8 @@ func (l *Log) releaseOldestSegment() error {
 	return nil
 }
 
-// vacateSegmentsBefore writes the records after which recovery needs no segment before next.
-func (g *Group) vacateSegmentsBefore(next *segment) error {
+// relocateFromSegmentsBefore writes the records after which recovery needs no segment before next.
+func (g *Group) relocateFromSegmentsBefore(next *segment) error {
 	oldCount, appliedCount := g.countBefore(next.startAddress), g.countDurableApplied()
 	if oldCount <= appliedCount {
 		if oldCount > 0 || g.baseSequence != 0 && g.baseSequence < next.sequence {
