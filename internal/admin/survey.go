@@ -127,24 +127,26 @@ func (s *survey) summarize() *Status {
 }
 
 func (s *survey) assess(partition Partition) (isAvailable, isUnderReplicated bool) {
-	upCount, healthyCount := 0, 0
+	upCount, stayingCount, healthyCount := 0, 0, 0
 	for _, nodeID := range partition.Replicas {
-		if s.answers[nodeID] != nil && !s.isLost[nodeID] {
+		isUp := s.answers[nodeID] != nil && !s.isLost[nodeID]
+		if isUp {
 			upCount++
-			if !s.isRecovering[replicaKey{partition.ID, nodeID}] {
-				healthyCount++
-			}
+		}
+		if partition.isLeavingVoter(nodeID) {
+			continue
+		}
+		if stayingCount++; isUp && !s.isRecovering[replicaKey{partition.ID, nodeID}] {
+			healthyCount++
 		}
 	}
-	return partition.Leader != 0 && upCount*2 > len(partition.Replicas), healthyCount < max(pb.ReplicationFactor, partition.getVoterCount())
+	return partition.Leader != 0 && upCount*2 > len(partition.Replicas), healthyCount < max(pb.ReplicationFactor, stayingCount)
 }
 
-// getVoterCount discounts the voter that leaves, while both halves of a joint configuration vote.
-func (p Partition) getVoterCount() int {
-	if p.Move != nil && slices.Contains(p.Replicas, p.Move.From) && slices.Contains(p.Replicas, p.Move.To) {
-		return len(p.Replicas) - 1
-	}
-	return len(p.Replicas)
+// isLeavingVoter reports whether nodeID votes only in the old half of a joint configuration. Its
+// replica is about to go, so it cannot stand in for a failed one.
+func (p Partition) isLeavingVoter(nodeID uint64) bool {
+	return p.Move != nil && p.Move.From == nodeID && slices.Contains(p.Replicas, p.Move.To)
 }
 
 func (s *survey) listAwaitedNodeIDs() []uint64 {
