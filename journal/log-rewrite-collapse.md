@@ -26,3 +26,17 @@ out of the retained window.
 `ReclaimApplied` never rewrites. The node calls it, refreshes the indexes, flushes, and only then calls
 `Reclaim`. The same import then held 15,000 to 24,000 records/s to the end, where it had reached 49%
 after 45 s.
+
+## The same rewrite, on followers that lag
+
+The memory benchmark later showed single allocations of 38 MB in `Reclaim`. Followers whose storage was
+backlogged had committed 200 large entries and not applied them, so a flush did not help, and their tails
+were rewritten again and again. A first fix, skipping `Reclaim` when that round's flush freed a segment,
+changed nothing: a lagging group often frees none in one round. `Reclaim` now runs only after five rounds
+in which the log's start has not moved. `MemoryUnderOverload/large-keys/grpc` with `--memory 256MiB`, three
+alternating runs of 8 s:
+
+| | Batches of 2 MB | Peak RSS, MiB |
+| --- | --- | --- |
+| Before | 263, 130, 276 | 220, 210, 261 |
+| After | 391, 424, 391 | 199, 213, 203 |

@@ -13,6 +13,8 @@ const (
 	sizeRefreshTicks = 10 * ticksPerSecond
 	// A group below minSettledSize is cheap to measure.
 	minSettledSize = 4 << 20
+	// pinnedRoundLimit is the number of flushes that must free nothing before entries are rewritten.
+	pinnedRoundLimit = 5
 )
 
 // sizeTracker decides when a group's size is estimated, so that an idle group costs nothing.
@@ -38,13 +40,14 @@ func (n *Node) runMaintenance() {
 	ticker := time.NewTicker(time.Second)
 	defer ticker.Stop()
 	hasOrphanedLogs := true
+	var pin logPin
 	for second := 1; ; second++ {
 		select {
 		case <-n.ctx.Done():
 			return
 		case <-ticker.C:
 		}
-		if err := n.reclaimLog(); err != nil {
+		if err := n.reclaimLog(&pin); err != nil {
 			n.fail(fmt.Errorf("truncate the Raft log: %w", err))
 			return
 		}
@@ -56,8 +59,22 @@ func (n *Node) runMaintenance() {
 	}
 }
 
+// logPin counts the rounds of maintenance for which the log has started at address.
+type logPin struct {
+	address    int64
+	roundCount int
+}
+
+func (p *logPin) recordRound(address int64) (roundCount int) {
+	if address != p.address {
+		*p = logPin{address: address}
+	}
+	p.roundCount++
+	return p.roundCount
+}
+
 // reclaimLog frees log space, and flushes storage only if what is already durable is not enough.
-func (n *Node) reclaimLog() error {
+func (n *Node) reclaimLog(pin *logPin) error {
 	if !queryLoop(n, n.config.Log.ReclaimApplied) {
 		return nil
 	}
@@ -70,8 +87,11 @@ func (n *Node) reclaimLog() error {
 	if err := n.updateDurableIndexes(); err != nil {
 		return err
 	}
-	// Only a group that applies nothing can still pin the log.
-	queryLoop(n, n.config.Log.Reclaim)
+	// A follower that is behind its storage releases the log by itself. Rewriting its entries would
+	// take tens of MiB of memory and stop the loop, so that is left for a group that applies nothing.
+	queryLoop(n, func() bool {
+		return n.config.Log.ReclaimApplied() && pin.recordRound(n.config.Log.GetStartAddress()) >= pinnedRoundLimit && n.config.Log.Reclaim()
+	})
 	return nil
 }
 

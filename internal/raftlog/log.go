@@ -109,6 +109,9 @@ func (l *Log) GetUnsyncedSize() int64 { return l.writer.endAddress - l.writer.sy
 // GetSize returns the bytes of all segments that are in use.
 func (l *Log) GetSize() int64 { return l.writer.endAddress - l.segments[0].startAddress }
 
+// GetStartAddress returns a number that increases whenever a segment is released.
+func (l *Log) GetStartAddress() int64 { return l.segments[0].startAddress }
+
 func (l *Log) getLastSegment() *segment { return l.segments[len(l.segments)-1] }
 
 // findSegment returns the segment that holds address.
