@@ -24,8 +24,8 @@ const (
 // follower needs attention.
 type election struct {
 	// campaignTick is when a group without a leader campaigns next.
-	campaignTick uint64
-	attemptCount int
+	campaignTick, lastCampaignTick uint64
+	attemptCount                   int
 	// contactTick is when a follower last heard from its leader.
 	contactTick uint64
 	// hasActivity is true if the leader's followers may be behind.
@@ -129,6 +129,7 @@ func (g *group) campaign() {
 		}
 		return
 	}
+	g.election.lastCampaignTick = g.node.tick
 	_ = g.raft.Campaign() // Raft returns no error for this local message.
 	g.markDirty()
 }
@@ -138,6 +139,7 @@ func (g *group) forgetLeader() {
 	formerLeaderID := g.leaderID
 	g.clearLeader()
 	g.startElection(formerLeaderID)
+	g.replayEarlyVote()
 }
 
 func (g *group) clearLeader() {
@@ -151,14 +153,27 @@ func (g *group) recordLeaderContact(message *raftpb.Message) {
 	}
 }
 
-// handleCampaign is called before Raft sees a pre-vote request.
-func (g *group) handleCampaign(candidateID uint64) {
+// admitPreVote reports whether Raft may see a pre-vote request. With one of three voters gone, the
+// other two must agree, so it removes each reason for which they would wait for a timeout.
+func (g *group) admitPreVote(received receivedEnvelope) bool {
+	request, status := received.Raft, g.raft.BasicStatus()
+	own, offered := g.getLastEntryID(), entryID{request.GetLogTerm(), request.GetIndex()}
 	switch {
 	case g.isLeader():
 		g.election.needsHeartbeat = true
-	case candidateID == g.leaderID:
+	case request.GetFrom() == status.Lead:
 		g.clearLeader()
+	case status.Lead != raft.None:
+		// Raft ignores the request, but this node may be about to suspect the leader too.
+		g.node.keepEarlyVote(received)
+	case request.GetTerm() <= status.GetTerm():
+	case offered.isBefore(own) && g.election.attemptCount == 0:
+		g.campaign()
+	case offered == own && status.RaftState == raft.StatePreCandidate:
+		// If two simultaneous candidates granted each other's requests, each would vote for itself.
+		return request.GetFrom() < g.replicaID || g.node.tick > g.election.lastCampaignTick+1
 	}
+	return true
 }
 
 func (g *group) handlePeerFailure(nodeID uint64) {

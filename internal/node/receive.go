@@ -109,7 +109,9 @@ func (g *group) receiveRaftMessage(received receivedEnvelope) {
 			return
 		}
 	case raftpb.MsgPreVote:
-		g.handleCampaign(message.GetFrom())
+		if !g.admitPreVote(received) {
+			return
+		}
 	case raftpb.MsgAppResp:
 		if g.hasFollowerRegressed(message) {
 			g.startNewTerm(message.GetFrom())
@@ -131,7 +133,8 @@ func (g *group) receiveRaftMessage(received receivedEnvelope) {
 }
 
 // keepEarlyVote keeps a pre-vote request for a replica that is about to exist, because its split
-// is about to apply, or about to pass its fence. Dropping it would cost an election timeout.
+// is about to apply, or about to pass its fence or to forget its leader. Dropping it would cost an
+// election timeout.
 func (n *Node) keepEarlyVote(received receivedEnvelope) {
 	if received.Raft.GetType() == raftpb.MsgPreVote && len(n.earlyVotes) < maxEarlyVotes {
 		n.earlyVotes[received.PartitionID] = received

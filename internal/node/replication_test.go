@@ -2,12 +2,14 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/pb"
@@ -147,4 +149,32 @@ func TestLaggingReplicaTakesSnapshotAcrossSplit(t *testing.T) {
 		c.requireKeys(keys, laggingID)
 		require.Equal(t, 1.0, testutil.ToFloat64(c.nodes[laggingID].metrics.snapshotsAcrossSplit))
 	})
+}
+
+// Either survivor may lack the leader's last entry, and either may suspect the leader first.
+func TestElectionAfterSilentLossNeedsNoTimeout(t *testing.T) {
+	for _, test := range []struct {
+		cutOffIndex int
+		cutOffTime  time.Duration
+		hasWrite    bool
+	}{{0, 0, false}, {0, heartbeatTicks * tickInterval, false}, {1, heartbeatTicks * tickInterval, false}, {0, 0, true}, {1, 0, true}, {0, heartbeatTicks * tickInterval, true}} {
+		runCluster(t, 3, func(t *testing.T, c *testCluster) {
+			c.putKeys("key", 3)
+			time.Sleep(time.Second)
+			leaderID, followers := c.waitForLeader(firstPartitionID).LeaderNodeId, c.listFollowers()
+			c.network.Block(formatHost(leaderID), formatHost(followers[test.cutOffIndex]))
+			time.Sleep(test.cutOffTime)
+			if test.hasWrite {
+				c.write(c.newPut("key", "value"))
+			}
+			c.nodes[leaderID].host.PowerOff()
+			c.stopNode(leaderID)
+			c.waitUntil("both survivors suspect the leader", func() bool {
+				return !slices.ContainsFunc(followers, func(nodeID uint64) bool { return c.getReport(nodeID, firstPartitionID).Route.LeaderNodeId == leaderID })
+			})
+			startTime := time.Now()
+			c.waitForLeader(firstPartitionID)
+			assert.Less(t, time.Since(startTime), tickInterval/2, "%+v", test)
+		})
+	}
 }
