@@ -157,6 +157,9 @@ func (p *ShardPass) decodePages() ([]checker.Page, error) {
 	return pages, nil
 }
 
+// observationsPerYield observations take about 100 µs to check.
+const observationsPerYield = 128
+
 // checkPass compares every key of the shard that a page of pass covers with its history.
 func (s *shard) checkPass(pass *ShardPass) (Findings, error) {
 	var findings Findings
@@ -168,7 +171,11 @@ func (s *shard) checkPass(pass *ShardPass) (Findings, error) {
 		return findings, err
 	}
 	var key []byte
+	observedCount := 0
 	observe := func(offset int, observation checker.Observation) {
+		if observedCount++; observedCount%observationsPerYield == 0 {
+			yieldThread()
+		}
 		key = photo.AppendKey(key[:0], s.getIndex(offset))
 		if page := checker.FindPage(pages, key); page != nil {
 			observation.Window, observation.HasValue = page.Window, observation.IsPresent

@@ -39,7 +39,7 @@ func Serve(ctx context.Context, listener net.Listener, openStore OpenStore) erro
 }
 
 // maxConcurrentChecks leaves a writer's other threads free to send writes on time.
-const maxConcurrentChecks = 1
+const maxConcurrentChecks = 2
 
 // worker is the state that the sessions of one process share.
 type worker struct {
