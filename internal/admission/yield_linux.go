@@ -10,8 +10,11 @@ import (
 )
 
 const (
-	longCoreYield          = time.Millisecond
-	coreYieldBackoffFactor = 20
+	// The node's own threads take less than 1/ownThreadDivisor of the core. After other threads have
+	// taken maxExcessTime beyond that, the core is not yielded for coreYieldPause.
+	ownThreadDivisor = 3
+	maxExcessTime    = 20 * time.Millisecond
+	coreYieldPause   = time.Second
 )
 
 // yielder lets everything else on the node run between slices.
@@ -26,6 +29,7 @@ type yielder struct {
 	// isSignalled alternates: the first call of signal blocks, and the second returns.
 	isSignalled   bool
 	nextCoreYield time.Time
+	excessTime    time.Duration
 }
 
 func newYielder() (*yielder, error) {
@@ -58,14 +62,18 @@ func (y *yielder) yield() {
 	runtime.Gosched()
 }
 
-// yieldCore lets other threads run. If one keeps the core for long, the core is shared with a busy
+// yieldCore lets other threads run. If they keep taking much of it, the core is shared with a busy
 // process, to which yielding would give the foreground's time too, so it stops for a while.
 func (y *yielder) yieldCore() {
-	if start := time.Now(); start.After(y.nextCoreYield) {
-		unix.RawSyscallNoError(unix.SYS_SCHED_YIELD, 0, 0, 0)
-		if elapsed := time.Since(start); elapsed > longCoreYield {
-			y.nextCoreYield = start.Add(min(coreYieldBackoffFactor*elapsed, time.Second))
-		}
+	start := time.Now()
+	if start.Before(y.nextCoreYield) {
+		return
+	}
+	unix.RawSyscallNoError(unix.SYS_SCHED_YIELD, 0, 0, 0)
+	end := time.Now()
+	y.excessTime = max(y.excessTime+end.Sub(start)-end.Sub(y.nextCoreYield)/ownThreadDivisor, 0)
+	if y.nextCoreYield = end; y.excessTime > maxExcessTime {
+		y.nextCoreYield, y.excessTime = end.Add(coreYieldPause), 0
 	}
 }
 
