@@ -11,7 +11,7 @@ const (
 	// MinMemory is the smallest Config.Memory.
 	MinMemory        = 128 << 20
 	maxDefaultMemory = 4 << 30
-	maxBallastSize   = 32 << 20
+	maxGCHeadroom    = 56 << 20
 )
 
 // memoryPlan divides Config.Memory. The rest is for requests, connections, Raft state and garbage.
@@ -32,7 +32,7 @@ func planMemory(total int64) memoryPlan {
 		storage:         total / 4,
 		logCache:        min(total/32, 8<<20),
 		pages:           min(total/16, 32<<20),
-		gateway:         min(total/16, 32<<20),
+		gateway:         min(total/16, 24<<20),
 		calls:           min(total/32, 64<<20),
 		writes:          min(total/32, 32<<20),
 		getCount:        total / (32 << 20),
@@ -52,10 +52,6 @@ func GetDefaultMemory() int64 {
 	return max(int64(available/2), MinMemory)
 }
 
-// heapBallast is never touched, so it is not resident. It lets as much more garbage accumulate
-// between collections, each of which delays writes: the live heap alone is only about 20 MiB.
-var heapBallast []byte //nolint:unused // Only its size matters.
-
 // ConfigureRuntime tunes the Go runtime for a process that runs one node with Config.Memory equal
 // to memory. It leaves alone each setting that its environment variable sets.
 func ConfigureRuntime(memory int64) {
@@ -63,12 +59,13 @@ func ConfigureRuntime(memory int64) {
 	growDescriptorTable()
 	configureAllocator()
 	if os.Getenv("GOGC") == "" {
-		heapBallast = make([]byte, min(memory/64, maxBallastSize))
+		(&gcTuner{minHeadroom: uint64(min(memory/16, maxGCHeadroom)), percent: defaultGCPercent}).tune()
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
 		// The executable's own pages are outside the runtime's accounts.
 		const executableSize = 40 << 20
-		limit := memory - executableSize
+		// The heap overshoots its limit while a collection runs. The smallest nodes cannot spare a margin.
+		limit := memory - executableSize - (memory-MinMemory)/8
 		if isStorageOffHeap {
 			limit -= planMemory(memory).storage
 		}

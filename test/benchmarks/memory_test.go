@@ -73,8 +73,7 @@ func measureMemory(b *testing.B, cluster *testcluster.Cluster, run func() error)
 				size -= metrics["go_memstats_heap_idle_bytes"] - metrics["go_memstats_heap_released_bytes"]
 				idleSizes[node], idleSize = size, max(idleSize, size)
 			}
-			// The collector aims at twice the heap that it last found live.
-			liveHeapSize = max(liveHeapSize, metrics["go_memstats_next_gc_bytes"]/2)
+			liveHeapSize = max(liveHeapSize, metrics["go_memstats_next_gc_bytes"]/(1+metrics["go_gc_gogc_percent"]/100))
 			growth, pageMemory = max(growth, size-idleSizes[node]), max(pageMemory, metrics[pageMemoryMetric])
 		}
 	}

@@ -16,7 +16,7 @@ const (
 	// transferTimeout bounds the transfer of one request or response body.
 	transferTimeout = time.Minute
 	// A transfer is aborted early if other requests wait for its memory, and it has taken longer
-	// than its size needs at minTransferRate bytes per second, and than minTransferTime.
+	// than the whole seconds that its size needs at minTransferRate bytes per second, and than minTransferTime.
 	minTransferRate = 1 << 20
 	minTransferTime = time.Second
 	// memoryWaitTimeout bounds the wait for memory.
@@ -106,7 +106,7 @@ func (l *lease) beginTransfer(size int, abort func()) {
 	start := time.Now()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.timer = time.AfterFunc(max(minTransferTime, time.Duration(size)*time.Second/minTransferRate), func() {
+	l.timer = time.AfterFunc(max(minTransferTime, time.Duration(size/minTransferRate)*time.Second), func() {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		switch {

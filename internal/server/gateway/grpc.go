@@ -30,7 +30,7 @@ const (
 	// grpcReadBufferSize is kept for each connection. Larger frames bypass the buffer.
 	grpcReadBufferSize = 4 << 10
 	// grpcWriteBufferSize is held only during a write.
-	grpcWriteBufferSize = 128 << 10
+	grpcWriteBufferSize = 64 << 10
 	maxGRPCHeaderSize   = 16 << 10
 	maxGRPCStreams      = 1024
 	grpcPingInterval    = time.Minute
