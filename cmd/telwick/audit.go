@@ -32,7 +32,7 @@ FILE is CSV with a key column, a prefix column or both. A prefix holds every key
 not be compared.`,
 		Args: cobra.NoArgs,
 	}
-	flags := &auditFlags{clientFlags: addClientFlags(command)}
+	flags := &auditFlags{clientFlags: addJobFlags(command)}
 	command.Flags().StringVar(&flags.holdsPath, "holds", "", "CSV `FILE` of held keys and prefixes, or - for standard input")
 	command.Flags().StringVar(&flags.baselineLocation, "baseline", "", "`EXPORT` taken when the holds were placed")
 	command.Flags().BoolVar(&flags.options.CheckValues, "check-values", false, "also report values that differ from the baseline")

@@ -22,14 +22,15 @@ The same command resumes a copy after any interruption. A finished checkpoint is
 further pass needs a new one.`,
 		Args: cobra.NoArgs,
 	}
-	flags := addClientFlags(command)
+	flags := addJobFlags(command)
 	var options job.CopyOptions
 	var destinationEndpoints addressList
 	command.Flags().Var(&destinationEndpoints, "to", "--listen addresses of any nodes of the destination")
 	destinationCertsDirectory := command.Flags().String("to-certs-dir", "", "certificates for the destination (default --certs-dir)")
 	command.Flags().StringVar(&options.CheckpointPath, "checkpoint", "", "`FILE` that records the progress of this pass")
 	command.Flags().BoolVar(&options.Delete, "delete", false, "also remove the keys that the source lacks")
-	addWorkersFlag(command, &options.Workers, job.DefaultCopyWorkers)
+	addWorkersFlag(command, &options.Workers, 0)
+	command.Flags().Lookup("workers").Usage += " (default 6 to 32, by the round trip)"
 	addRateFlag(command, &options.MaxRate)
 	addCheckpointAgeFlag(command, &options.MaxCheckpointAge)
 	requireFlags(command, "to", "checkpoint")
@@ -37,7 +38,6 @@ further pass needs a new one.`,
 		if options.CheckpointPath == "" {
 			return withExitCode(exitInvalid, errors.New("--checkpoint is empty"))
 		}
-		reduceHeapGrowth()
 		destinationFlags := flags.withCertsDirectory(*destinationCertsDirectory)
 		destinationFlags.endpoints, options.Progress = destinationEndpoints, command.ErrOrStderr()
 		return flags.useClient(func(source *client.Client) error {

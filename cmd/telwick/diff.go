@@ -26,7 +26,7 @@ Each of A and B is an export or telwick://HOST:PORT,... Values are compared, ver
 It exits 1 if there is a difference.`,
 		Args: cobra.ExactArgs(2),
 	}
-	flags := addClientFlags(command)
+	flags := addJobFlags(command)
 	command.Flags().Lookup("endpoints").Hidden = true
 	var options job.DiffOptions
 	addWorkersFlag(command, &options.Workers, client.DefaultWorkers)

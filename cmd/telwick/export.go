@@ -23,7 +23,7 @@ The same command resumes an export after any interruption. manifest.json appears
 destination that already holds a finished export is refused.`,
 		Args: cobra.NoArgs,
 	}
-	flags := addClientFlags(command)
+	flags := addJobFlags(command)
 	var options job.ExportOptions
 	location := command.Flags().String("output", "", "a directory, or s3://BUCKET/PREFIX[?endpoint=URL&region=NAME]")
 	command.Flags().StringVar((*string)(&options.Format), "format", string(archive.FormatNative), "native or jsonl")

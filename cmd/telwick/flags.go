@@ -28,6 +28,8 @@ type clientFlags struct {
 	endpoints      addressList
 	timeout        time.Duration
 	certsDirectory string
+	// idleBufferSize is client.Config.IdleBufferSize.
+	idleBufferSize int
 }
 
 // addClientFlags adds --endpoints, --timeout and --certs-dir to command. It sets command.PreRunE,
@@ -70,7 +72,7 @@ func (f *clientFlags) newClient() (*client.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return client.New(client.Config{Endpoints: f.endpoints, TLS: tlsConfig, Timeout: f.timeout})
+	return client.New(client.Config{Endpoints: f.endpoints, TLS: tlsConfig, Timeout: f.timeout, IdleBufferSize: f.idleBufferSize})
 }
 
 // useClient calls use with a new client, and closes it.

@@ -29,7 +29,7 @@ An import from standard input or a pipe cannot resume. A CSV file needs a header
 value column. The last line of a repeated key wins.`,
 		Args: cobra.ExactArgs(1),
 	}
-	flags := addClientFlags(command)
+	flags := addJobFlags(command)
 	var options job.ImportOptions
 	key := command.Flags().String("key", "", "import only this key, and exit 1 if the input lacks it")
 	prefix := command.Flags().String("prefix", "", "import only keys with this prefix; with a whole {tag}, only its files are read")

@@ -77,12 +77,19 @@ func classifyJobError(err error, advice string) error {
 	return withExitCode(exitIncomplete, err)
 }
 
-// reduceHeapGrowth keeps the peak memory of a job near its live buffers, unless GOGC is set. Those
-// buffers hold no pointers, so the extra collections cost little.
-func reduceHeapGrowth() {
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(30)
+// addJobFlags is addClientFlags for a job. It also keeps the job's peak memory near its live
+// buffers, so that a long run needs no more than a short one: it limits idle buffers, and collects
+// garbage early unless GOGC is set. The buffers hold no pointers, so collections cost little.
+func addJobFlags(command *cobra.Command) *clientFlags {
+	flags := addClientFlags(command)
+	flags.idleBufferSize = 12 << 20
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if os.Getenv("GOGC") == "" {
+			debug.SetGCPercent(20)
+		}
+		return flags.complete()
 	}
+	return flags
 }
 
 const resumeAdvice = "Run the same command to resume."
@@ -96,5 +103,7 @@ func requireFlags(command *cobra.Command, names ...string) {
 
 // withCertsDirectory returns the flags for a second cluster, which may have its own authority.
 func (f *clientFlags) withCertsDirectory(certsDirectory string) clientFlags {
-	return clientFlags{endpoints: f.endpoints, timeout: f.timeout, certsDirectory: cmp.Or(certsDirectory, f.certsDirectory)}
+	second := *f
+	second.certsDirectory = cmp.Or(certsDirectory, f.certsDirectory)
+	return second
 }

@@ -23,7 +23,7 @@ It needs no cluster. It exits 1 after naming each missing interval and damaged f
 		Args: cobra.ExactArgs(1),
 	}
 	// Scripts pass the client flags to every command. Only --timeout matters here.
-	flags := addClientFlags(command)
+	flags := addJobFlags(command)
 	for _, name := range []string{"endpoints", "certs-dir"} {
 		command.Flags().Lookup(name).Hidden = true
 	}

@@ -12,18 +12,22 @@ import (
 	"github.com/telwick/telwick/internal/page"
 )
 
+// Each worker reads one page of the source at a time, and keeps several in flight to the destination.
+// The most pages carry 1.6 GB/s of records at a round trip of 80 ms; the fewest fill a local link.
 const (
-	// DefaultCopyWorkers keeps 128 pages in flight, which is 1.6 GB/s of compared records at a round
-	// trip of 80 ms.
-	DefaultCopyWorkers = 32
 	pagesPerCopyWorker = 4
+	minCopyWorkers     = 6
+	maxCopyWorkers     = 32
+	// setupTimePerWorker is a share of the first request to a cluster, which takes two or more round trips.
+	setupTimePerWorker = 4 * time.Millisecond
 )
 
 // CopyOptions configures Copy.
 type CopyOptions struct {
 	CheckpointPath string
 	// Delete also removes the keys that the source lacks.
-	Delete  bool
+	Delete bool
+	// Workers is 0 to follow the round trips to both clusters, which needs clients that are not yet connected.
 	Workers int
 	// MaxRate is in source records per second. Zero means no limit.
 	MaxRate          float64
@@ -35,10 +39,18 @@ type CopyOptions struct {
 // Copy writes the records of source that destination lacks or has with another value, or resumes
 // doing so.
 func Copy(ctx context.Context, source, destination *client.Client, options CopyOptions) (WriteCounts, error) {
+	sourceWorkers, err := estimateCopyWorkers(ctx, source)
+	if err != nil {
+		return WriteCounts{}, fmt.Errorf("source: %w", err)
+	}
+	destinationWorkers, err := estimateCopyWorkers(ctx, destination)
+	if err != nil {
+		return WriteCounts{}, fmt.Errorf("destination: %w", err)
+	}
 	scan := client.ParallelOptions{
 		// Each page fits in one run.
 		ScanOptions: client.ScanOptions{PageBytes: pageSize, PageRecords: page.TargetRunRecords, SkipCleanValues: true},
-		Workers:     cmp.Or(options.Workers, DefaultCopyWorkers), MaxRate: options.MaxRate, MaxCheckpointAge: options.MaxCheckpointAge,
+		Workers:     cmp.Or(options.Workers, sourceWorkers), MaxRate: options.MaxRate, MaxCheckpointAge: options.MaxCheckpointAge,
 	}
 	checkpoint, err := openCopyCheckpoint(ctx, source, destination, options, scan)
 	if err != nil {
@@ -49,7 +61,12 @@ func Copy(ctx context.Context, source, destination *client.Client, options CopyO
 	defer meter.Stop()
 	remaining := newRemainingSet(checkpoint)
 	c := &copier{writer: newBatchWriter(destination, 0), shouldDelete: options.Delete, remaining: remaining, meter: meter}
-	copyErr, saveErr := runWithCheckpoints(ctx, func(ctx context.Context) error { return c.copyPages(ctx, source, scan) }, remaining.save)
+	runCount := pagesPerCopyWorker * cmp.Or(options.Workers, destinationWorkers)
+	if scan.MaxRate > 0 {
+		scan.Workers = max(scan.Workers, runCount/pagesPerCopyWorker)
+		runCount = scan.Workers // One page for each worker is the burst of one second.
+	}
+	copyErr, saveErr := runWithCheckpoints(ctx, func(ctx context.Context) error { return c.copyPages(ctx, source, scan, runCount) }, remaining.save)
 	if saveErr == nil {
 		saveErr = remaining.save()
 	}
@@ -59,14 +76,21 @@ func Copy(ctx context.Context, source, destination *client.Client, options CopyO
 	return c.writer.getCounts(), cmp.Or(saveErr, copyErr)
 }
 
+// estimateCopyWorkers connects to cluster. Only a distant one needs many pages, and their memory.
+func estimateCopyWorkers(ctx context.Context, cluster *client.Client) (int, error) {
+	startTime := time.Now()
+	_, err := cluster.GetClusterID(ctx)
+	return min(max(int(time.Since(startTime)/setupTimePerWorker), minCopyWorkers), maxCopyWorkers), err
+}
+
 func openCopyCheckpoint(ctx context.Context, source, destination *client.Client, options CopyOptions, scan client.ParallelOptions) (*checkpointFile, error) {
 	start, err := source.NewCheckpoint(ctx, scan.ScanOptions)
 	if err != nil {
-		return nil, fmt.Errorf("source: %w", err)
+		return nil, err
 	}
 	destinationID, err := destination.GetClusterID(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("destination: %w", err)
+		return nil, err
 	}
 	if destinationID == start.ClusterID {
 		return nil, newInputError("the source and the destination are the same cluster, %s", destinationID)

@@ -20,11 +20,7 @@ type copier struct {
 	meter        *progress.Meter
 }
 
-func (c *copier) copyPages(ctx context.Context, source *client.Client, scan client.ParallelOptions) error {
-	runCount := pagesPerCopyWorker * scan.Workers
-	if scan.MaxRate > 0 {
-		runCount = scan.Workers // One page for each worker is the burst of one second.
-	}
+func (c *copier) copyPages(ctx context.Context, source *client.Client, scan client.ParallelOptions, runCount int) error {
 	pipeline, ctx := newRunPipeline(ctx, runCount)
 	return pipeline.run(func() error {
 		return source.ScanParallel(ctx, scan, func(_ context.Context, sourcePage *client.Page) error {

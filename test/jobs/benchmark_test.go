@@ -167,12 +167,12 @@ func BenchmarkCopyOverDelay(b *testing.B) {
 		for _, roundTrip := range []time.Duration{0, 80 * time.Millisecond} {
 			destination := startCluster(b, 3, benchmarkPartitionCount)
 			proxy := startDelayProxy(b, destination.Endpoints(), roundTrip/2, linkRate)
-			remote, err := client.New(client.Config{Endpoints: destination.Endpoints(), Network: proxy})
-			require.NoError(b, err)
 			for _, pass := range []string{"first", "repeat"} {
 				if pass == "repeat" {
 					waitForRewrites(b, destination)
 				}
+				remote, err := client.New(client.Config{Endpoints: destination.Endpoints(), Network: proxy})
+				require.NoError(b, err)
 				var counts job.WriteCounts
 				name, previousSize := fmt.Sprintf("%s-%v", pass, roundTrip), proxy.forwardedSize.Load()
 				rates.measure(name, func() {
@@ -181,8 +181,8 @@ func BenchmarkCopyOverDelay(b *testing.B) {
 				require.NoError(b, err)
 				require.EqualValues(b, *recordCount, map[string]int64{"first": counts.Written, "repeat": counts.Skipped}[pass])
 				b.ReportMetric(float64(proxy.forwardedSize.Load()-previousSize)/float64(*recordCount), pass+"-B/record")
+				remote.Close()
 			}
-			remote.Close()
 			destination.discard(b)
 		}
 	}
