@@ -198,7 +198,9 @@ func (m *Member) handleGossip(ctx context.Context, request *pb.Gossip) (response
 
 func (m *Member) buildGossip() *pb.Gossip {
 	state := m.state.Load()
-	gossip := &pb.Gossip{ClusterId: state.ClusterId, NodeId: state.NodeId, Address: m.config.Address, LostNodeIds: state.LostNodeIds}
+	gossip := &pb.Gossip{ClusterId: state.ClusterId, NodeId: state.NodeId, Address: m.config.Address}
+	// A node learns of its own loss from a refusal, which carries no directory, so it must not pass that on.
+	gossip.LostNodeIds = slices.DeleteFunc(slices.Clone(state.LostNodeIds), func(nodeID uint64) bool { return nodeID == state.NodeId })
 	gossip.DirectoryVersion = m.table.GetVersion()
 	m.mu.RLock()
 	defer m.mu.RUnlock()
