@@ -30,7 +30,7 @@ const (
 
 func (e *Engine) buildDatabaseOptions(compactions pebble.CompactionScheduler) *pebble.Options {
 	options := &pebble.Options{
-		FS:         absorbingFS{errorfs.Wrap(compactionFS{e.options.FS, e}, errorfs.InjectorFunc(e.admitOperation)), e},
+		FS:         absorbingFS{errorfs.Wrap(e.options.FS, errorfs.InjectorFunc(e.admitOperation)), e},
 		DisableWAL: true,
 		// Pebble charges memtables to the cache. The other half is for the record cache, block
 		// indexes and buffers.
@@ -43,17 +43,21 @@ func (e *Engine) buildDatabaseOptions(compactions pebble.CompactionScheduler) *p
 		Logger:                      databaseLogger{e},
 		EventListener:               e.buildEventListener(),
 	}
-	// Only compactions open a table for sequential reads, which is how compactionFS knows them.
+	// The kernel's own readahead can put many MiB ahead of a sync of the log.
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
-	options.Local.ReadaheadConfig.Set(objstorageprovider.FadviseSequential, objstorageprovider.SysReadahead)
+	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
 	options.Experimental.FileCacheShards = 1
 	options.Experimental.CompactionScheduler = compactions
 	// Scans must not trigger compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
-	options.TargetFileSizes[0] = 8 << 20
-	options.Levels[0] = pebble.LevelOptions{BlockSize: tableBlockSize, FilterPolicy: bloom.FilterPolicy(10)}
+	// The filter of a table is built without a yield, so tables do not grow with their level.
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = 8 << 20
+	}
+	options.Levels[0] = pebble.LevelOptions{BlockSize: tableBlockSize, FilterPolicy: yieldingFilterPolicy{bloom.FilterPolicy(10), e}}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	options.EnsureDefaults()
+	e.yieldBeforeBlocks(options)
 	return options
 }
 
