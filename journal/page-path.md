@@ -80,7 +80,8 @@ record, and `Decoder.Decode` took 2.09, 1.87 and 1.43 µs, with no allocation pe
 decode in 0.05 µs. We chose zstd at 64 KiB, because the link is the limit between real machines and
 MinLZ sends 53% more bytes. **It misses the target of 0.7 µs a record for the client**: with warm
 caches and the best of 15 runs, zstd alone takes 0.79 µs in Go and 0.62 µs in C, which is too small
-a gain to put cgo in the client. Exports may use MinLZ, where encoding speed matters more.
+a gain to put cgo in the client. Exports may use MinLZ, where encoding speed matters more. (Block files
+later moved to MinLZ's Huffman level; see [write-latency.md](write-latency.md).)
 
 The price of 64 KiB is the point read: 107 µs from a file, against 20 µs for a version alone, which
 needs only the key column.
