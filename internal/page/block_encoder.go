@@ -12,6 +12,7 @@ const (
 	// maxRecordFraming bounds the bytes that a record takes in a block besides its key and value.
 	maxRecordFraming = hashSize + binary.MaxVarintLen64 + 2 + 3
 	// After a value column that does not compress, the encoder stores this many more without trying.
+	// A small column does not count, because a single record seldom compresses.
 	incompressibleSkipCount = 7
 	// In a smaller MinLZ column, such as most key columns, Huffman tables cost five times the CPU.
 	minHuffmanColumnSize = 8 << 10
@@ -89,7 +90,7 @@ func (e *BlockEncoder) Finish(dst []byte) ([]byte, BlockHeader) {
 	if e.skipCount > 0 {
 		e.skipCount--
 		dst, header.values = e.appendColumn(dst, e.values, CodecNone)
-	} else if dst, header.values = e.appendColumn(dst, e.values, e.Codec); header.values.codec == CodecNone {
+	} else if dst, header.values = e.appendColumn(dst, e.values, e.Codec); header.values.codec == CodecNone && len(e.values) >= minHuffmanColumnSize {
 		e.skipCount = incompressibleSkipCount
 	}
 	header.seal(dst[start:])

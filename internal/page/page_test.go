@@ -151,6 +151,15 @@ func TestDecodeDetectsMisplacedBlock(t *testing.T) {
 	require.ErrorIs(t, err, ErrChecksum)
 }
 
+func TestSmallBlockDoesNotStopCompression(t *testing.T) {
+	encoder := BlockEncoder{Codec: CodecMinLZ}
+	for _, valueSize := range []int{1, TargetBlockSize / 2} {
+		encoder.Add(0, []byte("key"), make([]byte, valueSize), 1)
+		block, _ := encoder.Finish(nil)
+		require.Less(t, len(block), 1<<10)
+	}
+}
+
 func TestLargestIncompressibleRecordIsStoredRaw(t *testing.T) {
 	record := Record{Key: make([]byte, limits.MaxKeySize), Value: make([]byte, limits.MaxValueSize), Version: 1}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(record.Value)
