@@ -2,6 +2,7 @@ package osfs
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -9,7 +10,7 @@ import (
 
 const (
 	// While the log is written, other files get minBulkRate bytes per second, plus bulkBytesPerLogByte
-	// for each byte of the log. That exceeds the write amplification, so pacing builds no backlog.
+	// for each byte of the log. Compactions of several GB of deltas need more; see SuspendPacing.
 	minBulkRate         = 48 << 20
 	bulkBytesPerLogByte = 8
 	maxBulkBurst        = 512 << 10
@@ -21,7 +22,8 @@ const (
 // diskPacer spreads the disk requests of flushes, compactions, rewrites and removals over time, so
 // that a sync of the log rarely finds one ahead of it.
 type diskPacer struct {
-	limiter *rate.Limiter
+	limiter     *rate.Limiter
+	isSuspended atomic.Bool
 
 	mu                       sync.Mutex
 	windowStart, lastLogTime time.Time
@@ -49,7 +51,7 @@ func (p *diskPacer) wait(size int) {
 	p.mu.Lock()
 	isLogActive := time.Since(p.lastLogTime) < logWindow
 	p.mu.Unlock()
-	if isLogActive {
+	if isLogActive && !p.isSuspended.Load() {
 		time.Sleep(p.limiter.ReserveN(time.Now(), min(size, maxBulkBurst)).Delay())
 	}
 }
