@@ -58,6 +58,7 @@ func (c *clientConn) run(ctx context.Context) {
 	if err == nil {
 		stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
 		sender := NewSender(conn, c.takeOutput)
+		sender.largeBatches = c.pool.largeBatches
 		c.mu.Lock()
 		c.sender, c.isWatching = sender, true
 		c.watchdog = time.AfterFunc(pingInterval, c.checkLiveness)
@@ -118,6 +119,7 @@ func (c *clientConn) start(methodID uint8, request proto.Message, timeout time.D
 	}
 	c.lastCallID++
 	id := c.lastCallID
+	c.reserveOutputLocked(FrameHeaderSize + callHeaderSize + proto.Size(request))
 	if c.output, err = appendCallFrame(c.output, methodID, id, request); err != nil {
 		return 0, notSentError{pb.ToError(err)}
 	}
@@ -131,6 +133,14 @@ func (c *clientConn) start(methodID uint8, request proto.Message, timeout time.D
 		c.watchdog.Reset(pingInterval)
 	}
 	return id, nil
+}
+
+// reserveOutputLocked moves the output to a pooled buffer if size more bytes make it a large batch.
+func (c *clientConn) reserveOutputLocked(size int) {
+	if total := len(c.output) + size; total > max(cap(c.output), maxKeptBatchSize) {
+		// The spare capacity keeps a growing backlog from being copied for every request.
+		c.output = append((*c.pool.largeBatches.Get(total + len(c.output)))[:0], c.output...)
+	}
 }
 
 func (c *clientConn) takeCall(callID uint64) (pendingCall, bool) {

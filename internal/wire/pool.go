@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/telwick/telwick/internal/bufferpool"
 	"github.com/telwick/telwick/internal/pb"
 )
 
@@ -22,6 +23,9 @@ const (
 
 var errPoolClosed = notSentError{pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the connection pool is closed")}
 
+// maxIdleBatchSize bounds the large request buffers that a Pool keeps between uses.
+const maxIdleBatchSize = 4 << 20
+
 // Pool keeps one CALL connection for each target. It dials on demand, and drops a connection that
 // is idle, that stays silent while calls wait, or that is the least recently used of too many.
 type Pool struct {
@@ -29,6 +33,8 @@ type Pool struct {
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
+	// largeBatches spares a bulk load an allocation for each request.
+	largeBatches *bufferpool.Pool
 
 	mu       sync.Mutex
 	conns    map[poolKey]*clientConn
@@ -45,7 +51,7 @@ type poolKey struct {
 
 // NewPool returns an empty pool.
 func NewPool(dialer *Dialer) *Pool {
-	p := &Pool{dialer: dialer, conns: map[poolKey]*clientConn{}}
+	p := &Pool{dialer: dialer, conns: map[poolKey]*clientConn{}, largeBatches: bufferpool.New(maxIdleBatchSize)}
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	return p
 }

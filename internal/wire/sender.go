@@ -3,11 +3,14 @@ package wire
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/telwick/telwick/internal/bufferpool"
 )
 
 const (
 	// maxInlineWrites bounds the work that one Flush does on its caller's goroutine.
-	maxInlineWrites = 2
+	maxInlineWrites  = 2
+	maxKeptBatchSize = 2 * chunkSize
 	// writeTimeout is how long a peer may take to accept chunkSize bytes.
 	writeTimeout = 20 * time.Second
 )
@@ -27,6 +30,8 @@ type Sender struct {
 	conn  *Conn
 	take  TakeFunc
 	state atomic.Int32
+	// largeBatches, if not nil, receives the batches that are too large to keep.
+	largeBatches *bufferpool.Pool
 
 	// The remaining fields belong to the goroutine that moved state from senderIdle.
 	batch   []byte
@@ -84,7 +89,10 @@ func (s *Sender) prepare() bool {
 	s.records, s.encoded = nil, nil
 	for len(s.plaintext) == 0 {
 		s.plaintext = nil
-		if cap(s.batch) > 2*chunkSize {
+		if cap(s.batch) > maxKeptBatchSize {
+			if s.largeBatches != nil {
+				s.largeBatches.Put(new(s.batch))
+			}
 			s.batch = nil
 		}
 		if !s.hasMore && s.state.CompareAndSwap(senderWriting, senderIdle) {
