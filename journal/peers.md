@@ -44,6 +44,8 @@ Cold is 2,300,000 random values on each server, under a limit of 512 MiB. A p99 
 | Cold; with TLS | 2.3; 2.6 | 2 | |
 | Peak writes | **1.8, missed** | 2 | 4 |
 
+Later work raised peak writes to 2.7 times Valkey's; see `write-path.md`.
+
 **Only two of Telwick's six scan runs met the 10 ms limit**, the first warm one and the one with TLS, so the other four do not count as passing runs. In the second and third warm runs the scanners used about 17 CPUs, the guest waited 43 s and 82 s for its host's CPUs (15 s in the first), and the writer's own lateness had a p99 of 3.0 and 3.8 ms, which the latency includes. The cold runs had no such wait.
 
 Telwick's client spends 1.9 µs a record, against 1.0 µs at `baseline`: it decompresses what the server no longer touches. That is why the advantage shrinks once client CPU counts.
