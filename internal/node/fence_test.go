@@ -228,3 +228,18 @@ func TestRecoverRebuildsPartitionFromOneSurvivor(t *testing.T) {
 		c.requireKeys(keys, 4, 5)
 	})
 }
+
+func TestRecoverKeepsWritesThatStorageHasNotReceived(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		leaderID, followerIDs := c.waitForLeader(firstPartitionID).LeaderNodeId, c.listFollowers()
+		keys := c.putKeys("key", 3)
+		for _, nodeID := range followerIDs {
+			c.lostNodes.Store(nodeID, true)
+		}
+		leader := c.nodes[leaderID].Node
+		require.True(t, queryLoop(leader, func() bool { return leader.groups.running[firstPartitionID].isBatchPending }))
+		_, err := wire.MethodRecover.Call(t.Context(), c.pool, c.getTarget(leaderID), &pb.PartitionRequest{PartitionId: firstPartitionID})
+		require.NoError(t, err)
+		c.requireKeys(keys, leaderID)
+	})
+}
