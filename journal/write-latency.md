@@ -12,7 +12,7 @@ which the jobs skipped decoding, so that two CPUs could saturate three servers. 
 
 ## The benchmark was a third of the tail
 
-On the idle machine, half of the slow writes had been sent late, and rewrites and compactions had no more than their share of them.
+On the idle machine, a quarter to a half of the slow writes had been sent late, and rewrites and compactions had no more than their share of them.
 
 - **Pass checks.** A writer's thread that woke on the CPU of a check waited for a scheduler tick, up to 7 ms, although other CPUs were idle.
   Giving checks `SCHED_BATCH` and a 100 ms slice changed nothing. A `sched_yield` every 100 µs took the lateness p99 from 3.7 to 0.4 ms, and the write p99 from 7.9 to 4.4 ms (shared, one CPU for the writer).
@@ -35,14 +35,14 @@ No change in the server removes that. A cheaper client does reduce it, which is 
 | A cold page's `readahead` kept the processor for 1.5 ms, and `sendfile` then waited for the disk, because `cachestat` counts pages that are still being read | Read 256 KiB at a time with yields, and wait without the processor | These two calls held the processor for 28% of the time in stretches over 0.7 ms. `cold` went from 28 and 14 ms to 5.6 and 7.9 ms, with different key counts and the rows above |
 | A compaction that drops merged deltas finds their blocks in the cache and writes nothing, so it ran for 20–40 ms without a yield | Yield before each block, and between the keys of the output | A million deleted keys on tmpfs: worst node's p99 27.5 → 5.9 ms, longest write 92 → 22 ms. Yielding between output keys alone gave 21.8 ms. Yielding in file reads did not help |
 | One `sched_yield` of over 1 ms suspended the next ones for 20 times as long, although the node's own threads had caused it | Suspend them only after a sustained loss | Large values, shared, alternating: 16.3, 21.2, 17.3 → 15.0, 16.9, 14.4 ms. Beside a busy process on the same core, 16.5 → 21.0 ms |
-| A collection every 1.2 s marks for 10 ms, in slices of up to 3 ms | More headroom (`server/gc.go`) | Half as many collections. `GOGC=400` took large values from 38 to 32 ms; no change in `throughput` was resolved |
+| A collection every 1.2 s marks for 10 ms, in slices of up to 3 ms | More headroom (`server/gc.go`) | About 40% fewer collections. `GOGC=400` took large values from 38 to 32 ms; no change in `throughput` was resolved |
 
 A mistake on the way: Pebble's goroutines at first yielded under a lock that pages only tried. While one of them waited for the poller,
 pages did not yield at all, and the p99 with large values rose to 33 ms. Making pages wait for the lock gave 12 ms.
 
 ## Values of 1 MiB still miss
 
-With `--large-value-share 0.005` the p99 is 15 to 22 ms, and 8 to 12 ms without scans. A large write takes about 12 ms: it is copied about ten times on one
+With `--large-value-share 0.005` the p99 is 15 to 22 ms, and 8 to 12 ms without scans. A large write takes about 12 ms: it is copied several times on one
 core, faults in 256 memtable pages, and three nodes write it to one disk. Small writes share its connection, its peer streams and its
 sync, and at 7.5 a second it is in flight for a tenth of the time. Yielding by bytes instead of rows, pacing the zero-filling of the log, and counting a large row
 less towards a rewrite (rewrites ran 63% of the time instead of 97%) did not resolve in the p99. Meeting 10 ms needs large values to bypass the
@@ -57,7 +57,7 @@ One core, a cgroup of 370 MiB, a file of 1.5 GiB sent over loopback; ms of CPU a
 | 0.27–0.30 | 1.12–1.15 | 0.38–0.41 | 0.24–0.28 |
 
 The default `cold` run sends 973 bytes a record and reads 475 of them from the disk, which is 0.65 µs. Writes take 0.27 of the core, so the CPU's limit is 1.1 million records per
-CPU-second. The disk gives 1.3 GB/s to one reader, which is 0.7 million records/s for each of four nodes. The run reached 515,000: 46% of the first limit, and it read at 70% of the second.
+CPU-second. The run reached 515,000, or 46% of that. Its four nodes read 0.9 GB/s from one disk, on which that direct reader, waiting for each MiB, got 1.3 GB/s.
 
 Allocating and reclaiming 4 KiB pages is a fifth of the server, and the last two columns avoid it. Neither was built. Direct reads would lose the half of
 the bytes that jobs now share in the cache, and so halve the disk's limit. A folio of 2 MiB occupies the disk for over 1 ms, and each sync makes three requests behind the reads of four nodes, with 2 ms of margin left.
