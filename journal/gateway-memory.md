@@ -39,9 +39,4 @@ In one gRPC run at a load average over 300, the readers themselves were starved 
 no record in 12 s, and 4,268 requests failed. The rule cannot tell a reader that needs over a second
 for a page from one that has stopped.
 
-## Request bodies
-
-Twenty clients that sent 16 MiB HTTP batches took a node with `--memory 256MiB` to 295 MiB, although the
-budget admitted one batch at a time and refused the others with 429. The limit is soft at that size.
-`encoding/json` was 43% of the gateway node's CPU in such a run, so bulk loads should use gRPC or the
-Go client. A gRPC batch waits for memory before it is received, because its size is unknown until then.
+Later measurements, and the bounds on requests, are in [process memory](process-memory.md).

@@ -1,11 +1,10 @@
-# The cost of each interface, and the memory of scans
+# The cost of each interface
 
 ## Interfaces
 
-`go test ./test/benchmarks -bench Interfaces -benchtime 300ms`, one run. Three nodes and the client
-shared 16 CPUs of a virtual machine and one disk, without TLS. The machine's other CPUs and its disk
-were busy, and waking a thread was slow: a get took 0.9 ms. Compare the columns, and treat differences
-under a third as noise.
+`TMPDIR=/dev/shm go test ./test/benchmarks -bench Interfaces -benchtime 300ms`, the median of three runs. Three
+nodes and the client shared 5 CPUs of a virtual machine, with data on tmpfs and without TLS. The machine's other
+CPUs were busy, and waking a thread was slow. Compare the columns, and treat differences under a third as noise.
 
 Each cell is records a second, and in parentheses the CPU time of all servers in µs a record,
 background work included. Values are photo metadata. A batch has 1,000 records, or 41 of 100 KB. Pages
@@ -14,52 +13,53 @@ and HTTP. gRPC and HTTP go to one node. The CLI starts a process for each call.
 
 | Values of 100 B | Go | gRPC | HTTP | CLI |
 | --- | --- | --- | --- | --- |
-| Get, 1 caller | 1,100 (1,200) | 770 (2,000) | 750 (1,800) | 32 (5,000) |
-| Get, 64 callers | 44,000 (180) | 22,000 (330) | 26,000 (300) |  |
-| Put, 1 caller | 580 (2,400) | 410 (3,900) | 390 (3,500) | 30 (10,000) |
-| Put, 64 callers | 9,100 (220) | 13,000 (410) | 11,000 (510) |  |
-| Batch | 100,000 (34) | 88,000 (32) | 62,000 (50) | 19,000 (33) |
-| Pages of 10 | 9,900 (150) | 5,100 (320) | 4,800 (280) | 320 (1,000) |
-| Pages of 100 | 87,000 (15) | 54,000 (29) | 42,000 (27) | 3,000 (100) |
-| Pages of 1,000 | 350,000 (2.6) | 210,000 (6.4) | 110,000 (7.7) | 26,000 (11) |
-| Pages of 10,000 | 1,200,000 (0.34) | 640,000 (1.4) | 210,000 (1.4) | 100,000 (1.5) |
-| Whole scan, 8 workers | 16,000,000 (0.12) |  |  | 1,100,000 (0.23) |
+| Get, 1 caller | 1,700 (800) | 930 (1,500) | 1,200 (1,200) | 44 (4,000) |
+| Get, 64 callers | 27,000 (130) | 16,000 (210) | 16,000 (200) |  |
+| Put, 1 caller | 610 (1,300) | 500 (2,000) | 550 (2,500) | 51 (3,800) |
+| Put, 64 callers | 19,000 (67) | 16,000 (170) | 14,000 (190) |  |
+| Batch | 140,000 (18) | 130,000 (18) | 97,000 (21) | 19,000 (27) |
+| Pages of 10 | 12,000 (110) | 10,000 (140) | 9,200 (140) | 480 (500) |
+| Pages of 100 | 140,000 (8.7) | 88,000 (15) | 51,000 (22) | 4,300 (54) |
+| Pages of 1,000 | 490,000 (2) | 250,000 (4.6) | 140,000 (5.4) | 33,000 (9) |
+| Pages of 10,000 | 1,600,000 (0.22) | 810,000 (0.84) | 250,000 (0.99) | 140,000 (1.4) |
+| Whole scan, 8 workers | 18,000,000 (0.085) |  |  | 2,300,000 (0.13) |
 
 | Values of 1 KB | Go | gRPC | HTTP | CLI |
 | --- | --- | --- | --- | --- |
-| Get, 1 caller | 1,200 (1,100) | 720 (2,100) | 680 (1,900) | 33 (9,200) |
-| Get, 64 callers | 41,000 (180) | 20,000 (350) | 18,000 (350) |  |
-| Put, 1 caller | 460 (2,800) | 320 (4,200) | 320 (4,000) | 31 (10,000) |
-| Put, 64 callers | 10,000 (300) | 9,400 (550) | 8,600 (750) |  |
-| Batch | 60,000 (74) | 35,000 (100) | 28,000 (84) | 15,000 (72) |
-| Pages of 10 | 11,000 (320) | 4,900 (340) | 4,500 (300) | 300 (1,000) |
-| Pages of 100 | 59,000 (21) | 30,000 (47) | 21,000 (48) | 2,900 (100) |
-| Pages of 1,000 | 180,000 (3.6) | 130,000 (10) | 36,000 (17) | 15,000 (12) |
-| Pages of 10,000 | 270,000 (1.6) | 110,000 (9.6) | 36,000 (13) | 28,000 (4) |
-| Whole scan, 8 workers | 2,400,000 (0.71) |  |  | 200,000 (1.3) |
+| Get, 1 caller | 1,700 (760) | 890 (1,500) | 850 (1,600) | 43 (4,400) |
+| Get, 64 callers | 31,000 (110) | 19,000 (180) | 16,000 (200) |  |
+| Put, 1 caller | 550 (1,600) | 530 (2,300) | 510 (2,200) | 42 (5,000) |
+| Put, 64 callers | 23,000 (110) | 14,000 (220) | 13,000 (240) |  |
+| Batch | 72,000 (43) | 58,000 (68) | 44,000 (51) | 16,000 (58) |
+| Pages of 10 | 15,000 (170) | 6,200 (520) | 4,800 (240) | 410 (600) |
+| Pages of 100 | 79,000 (15) | 48,000 (27) | 25,000 (32) | 3,700 (69) |
+| Pages of 1,000 | 400,000 (1.9) | 170,000 (5.8) | 47,000 (6) | 22,000 (7.1) |
+| Pages of 10,000 | 560,000 (0.87) | 180,000 (5.5) | 48,000 (5.6) | 39,000 (3) |
+| Whole scan, 8 workers | 3,500,000 (0.41) |  |  | 600,000 (0.7) |
 
 | Values of 100 KB | Go | gRPC | HTTP | CLI |
 | --- | --- | --- | --- | --- |
-| Get, 1 caller | 840 (1,500) | 440 (3,500) | 450 (3,100) | 36 (6,700) |
-| Get, 64 callers | 12,000 (690) | 6,300 (1,300) | 6,400 (1,400) |  |
-| Put, 1 caller | 300 (7,800) | 230 (11,000) | 230 (9,500) | 29 (22,000) |
-| Put, 64 callers | 950 (6,800) | 1,600 (5,700) | 1,400 (5,600) |  |
-| Batch | 1,100 (6,800) | 770 (10,000) | 340 (15,000) | 340 (5,700) |
-| Pages of 10 | 2,700 (780) | 1,400 (1,000) | 340 (1,500) | 170 (2,000) |
-| Pages of 100 | 2,900 (410) | 1,400 (980) | 460 (1,600) | 420 (900) |
-| Pages of 1,000 | 4,300 (110) | 2,000 (630) | 480 (1,100) | 490 (230) |
-| Pages of 10,000 | 4,900 (120) | 1,800 (690) | 470 (1,000) | 450 (240) |
-| Whole scan, 8 workers | 25,000 (70) |  |  | 2,000 (130) |
+| Get, 1 caller | 1,100 (1,200) | 640 (2,100) | 650 (1,900) | 44 (4,300) |
+| Get, 64 callers | 12,000 (280) | 5,300 (640) | 5,900 (570) |  |
+| Put, 1 caller | 810 (3,100) | 510 (3,600) | 490 (5,800) | 45 (5,300) |
+| Put, 64 callers | 1,700 (2,300) | 1,400 (3,100) | 1,600 (2,700) |  |
+| Batch | 1,300 (3,300) | 1,300 (2,800) | 840 (4,000) | 480 (3,200) |
+| Pages of 10 | 3,800 (760) | 2,200 (580) | 560 (720) | 230 (1,100) |
+| Pages of 100 | 4,100 (300) | 2,400 (540) | 610 (690) | 610 (450) |
+| Pages of 1,000 | 12,000 (57) | 2,700 (440) | 630 (630) | 620 (150) |
+| Pages of 10,000 | 9,500 (76) | 2,800 (440) | 640 (500) | 620 (140) |
+| Whole scan, 8 workers | 42,000 (38) |  |  | 5,500 (70) |
 
 What the table shows:
 
 - Point calls through gRPC and HTTP cost about twice the server CPU of the Go client, for the
   gateway's extra hop. An in-process path to local replicas would help one request in N on N nodes, so
   it was not built.
-- Large pages through gRPC and HTTP cost the servers 4 to 8 times as much as through Go, because the
+- Large pages through gRPC and HTTP cost the servers 4 to 7 times as much as through Go, because the
   gateway decompresses and encodes again. HTTP's rate is lower still: the benchmark's own
   `encoding/json` decoding runs between the requests.
-- A CLI call costs about 30 ms, most of it process start: `telwick version` took 29 ms on the same machine.
+- A CLI call costs about 25 ms, nearly all of it process start, as `telwick version` shows. Half of that is the
+  kernel's, and no package's initialization takes over 1 ms, so it was left alone.
 - A page of 10 records costs the read barrier's round trip, as a get does.
 
 ### The worst gap: a whole scan through the CLI
@@ -77,7 +77,50 @@ into a pipe, three alternating runs each:
 Small writes let the reader work while the next lines are encoded. With 8 workers they lost more than
 that by passing the output's mutex between threads, so only the ordered scan keeps them. I expected the
 larger pipe to help, but output to `/dev/null` took 0.9 s too, so the pipe was not the limit, and that
-change was dropped. Most of the gap remains; a native export avoids it.
+change was dropped. Most of the gap remained.
+
+The second attempt started with the escapes. Their microbenchmark had repeated one value, whose branches the
+processor learned. With 1,000 photo values of about 130 quotes each, in ns a record, sorted, six alternating runs:
+
+| Escaping | JSON values | Values without quotes |
+| --- | --- | --- |
+| Eight bytes at a time, with a branch at each quote | 1,668 to 1,938 | 913 to 1,109 |
+| A table lookup for every byte of a block that has an escape | 850 to 1,618 | 419 to 644 |
+| A bit mask of the escapes in 64 bytes (kept) | 979 to 1,183 | 426 to 581 |
+
+Then seconds for 1,000,000 records into `wc -l`, three alternating runs. `cat` of the same lines took 1.8 s in one run.
+
+| Change | 1 worker | 8 workers |
+| --- | --- | --- |
+| Before | 3.0, 3.0, 2.9 | 1.13, 1.23, 1.16 |
+| The bit mask | 2.3, 2.4, 2.3 | 1.08, 1.22, 1.08 |
+| Also chunks encoded in parallel, one writer, and a pipe of 1 MiB | 1.8, 2.0, 1.2 | 0.99, 0.99, 0.92 |
+
+A writer goroutine alone gained a tenth into a pipe and nothing into `/dev/null`, because encoding was the limit.
+The larger pipe alone gained about a tenth with 8 workers (1.09 to 1.39 s against 1.22 to 1.53 s) and nothing with one.
+In the table's benchmark the scan went from 250,000 to 340,000 records/s to 440,000 to 620,000, a sixth of the Go
+client's rate. The Go client's handler there touches no record, while the command's rate is that of the pipe.
+
+### HTTP and gRPC
+
+Three alternating runs each. The page figures are server µs for a record of 100 KB.
+
+| Change | Before | After |
+| --- | --- | --- |
+| Base64 with vector instructions, HTTP pages | 513, 641, 691 | 434, 479, 518 |
+| A gRPC write buffer of 128 KiB instead of 32 KiB | 347, 463, 489 | 322, 402, 425 |
+| HTTP batches decoded as a stream with `jsontext`: records of 1 KB a second, with all other changes | 35,000, 38,000, 39,000 | 38,000, 44,000, 52,000 |
+
+The write buffer was then halved to 64 KiB for the memory of stalled scanners, and not timed again by itself.
+`telwick import` of JSON Lines is still limited by one goroutine, in which the JSON library's two passes over each
+string take half of the command's CPU.
+
+### The client's CPU in a scan
+
+`bench nightly --profile throughput --keys 400000 --duration 8s --partial-passes` with one CPU for all jobs, three
+alternating runs: 1.86, 1.82 and 1.92 µs a record with zstd blocks, and 0.76, 1.24 and 1.00 µs with MinLZ, for 6% more
+wire bytes. A profile then gave 38% to decompression, 10% to the kernel's copy, about 35% to the benchmark's own
+checks, and 4% to parsing and merging. Allocation did not show. No checksum is computed twice, and nothing more was changed.
 
 ## Batching in the Go client
 
@@ -93,31 +136,6 @@ nodes with 18 partitions. Thousand writes a second, two runs each:
 
 The policy matters little, because the leader combines requests into one entry as well. On the disk the
 servers were a quarter idle, waiting for syncs.
-
-## Scan memory
-
-`go test ./test/benchmarks -bench ScanMemory -benchtime 1x`, one run, with `GOMAXPROCS=2` on each node.
-Growth is the worst node's resident memory over its idle size, garbage included.
-
-| Case | Growth, MiB | Peak granted to pages, MiB |
-| --- | --- | --- |
-| 40 jobs, 100,000 keys, ten passes | 7.5 | 14 |
-| 40 jobs, 1,000,000 keys, one pass | 8.2 | 6 |
-| 400 scanners, 200 of them stalled on page connections | 90 | 32 |
-| 400 scanners, 200 of them stalled on HTTP | 116 | 13 |
-
-Granted memory can exceed the growth, because it counts file ranges that the kernel sends. In the
-stalled cases the values are incompressible, one in 1,000 has 1 MiB, and the other 200 scanners read over
-500,000 records a second with at most 1.02 requests a page.
-
-Both stalled cases are under the limit of 128 MiB and over the aim of 64 MiB. With 16 processors a node,
-earlier runs grew by 90 to 104 MiB and by 168 to 229 MiB, so stalled HTTP clients exceed the limit on a
-large machine. The heap profile shows page and response buffers, which `sync.Pool` keeps for each
-processor and in powers of two. Bounded free lists would be the next step.
-
-The first measurement compared plain resident sizes after a SIGKILL, and was misleading: replaying the log
-left 1.1 GiB resident, in which a scan could have grown unseen. The benchmark now stops the nodes
-gracefully, and subtracts the free heap.
 
 ## Client start-up
 

@@ -1,0 +1,73 @@
+# Making `--memory` a bound
+
+All runs had three nodes and the clients on 5 CPUs of a busy virtual machine, with data on tmpfs. A figure is one
+run unless several are given.
+
+## Scan memory
+
+`go test ./test/benchmarks -bench Stalled -benchtime 1x -node-processors 32` sends 400 scanners to one node through
+one interface, and 200 of them never read. The first record has 1 MiB, so each stalled scanner holds the most that
+it can. The figure is the growth of resident memory in MiB, garbage and cache fill included, with `--memory 4GiB`.
+
+An earlier version spread the scanners over three nodes and subtracted the free heap from the peak. It reported 90
+and 116 MiB with 2 processors, and understated the problem. Forty jobs that do read grew a node by 8 MiB in that
+version, with 100,000 keys as with 1,000,000.
+
+| Change, in order | Page connections | gRPC | HTTP |
+| --- | --- | --- | --- |
+| Before | 248 | 466 | 251 |
+| Bounded free lists for rows, client pages and responses | 158 | 172 | 121 |
+| The same for block readers; a lease covers a page and its encoding; 24 MiB | 100 | 153 | 86 |
+| Revocable gRPC buffers; 32 MiB | | 112 | 97 |
+| A heap ballast of 32 MiB, added for write latency | 140 | 145 | 134 |
+| A least headroom for the collector instead | 100 | 132 | 112 |
+| A gateway budget of 24 MiB | 104 | 121 | 99 |
+| A gRPC write buffer of 64 KiB | | 113, 113 | |
+| The final code with `--memory 128MiB` and 2 processors | 29 | 46 | 40 |
+
+- `sync.Pool` keeps one private buffer for each processor, and its contents count as live, which the collector doubles.
+- After an abort, gRPC's responses stayed reachable for about 5 s, so the live heap rose by a whole budget every
+  second. The likely holders are stopped timers that refer to the closed connection. The codec now hands gRPC a buffer
+  whose data can be taken away once the connection is closed.
+- The live heap of the whole process peaks at 43 to 54 MiB. The aim of 64 MiB of resident growth is missed on a
+  large node, because the collector's headroom doubles that.
+
+Every live scanner progressed in each run. The weak case is HTTP: a stalled page of 1.4 MiB is dropped after a second,
+so 200 of them take 12 s to clear with 24 MiB and 40 s with 8 MiB. With 128 MiB the others read only 3,600 records/s
+during the 30 s run. A shorter timeout was not tried, because it would drop live readers on a slow link.
+
+## Overload
+
+`go test ./test/benchmarks -bench MemoryUnderOverload -benchtime 1x -node-memory 128MiB` reports the worst node's peak
+resident size in MiB, of which 38 MiB are pages of the executable. Cells are Go, gRPC and HTTP. A dash means that no
+call finished within the run's 8 s: twenty Go batches share the cluster, while the gateway runs them in turn.
+
+| Load | Before, 128 MiB | After, 128 MiB | After, 256 MiB |
+| --- | --- | --- | --- |
+| 20 batches of 16 values of 1 MiB | –, 254, 174 | –, 148, 146 | 211, 200, 192 |
+| 20 batches of 10,000 mutations and 16 MiB | –, 234, 168 | –, 129, 136 | 213, 219, 204 |
+| 50 batches of 4 KiB keys | 281, 171, 137 | 126, 110, 111 | 208, 198, 177 |
+| 500 puts of 1 MiB | 331, 941, 215 | 153, 140, 164 | 225, 215, 217 |
+| 500 gets of 1 MiB | 256, 422, 441 | 116, 125, 108 | 167, 220, 163 |
+| 500 pages of 1 MiB | 124, 131, 121 | 105, 109, 110 | 130, 176, 148 |
+| 4,000 connections | 160, 259, 212 | 110, 104, 108 | 157, 166, 153 |
+
+| Cause | Change |
+| --- | --- |
+| gRPC shows a request's size only after buffering it | The handler reads the message header from the transport stream, waits for memory, and then reads the message. The stream window is 64 KiB |
+| A value's size is unknown until it arrives | The gateway reserves memory on arrival, or drops the value, waits and reads it again |
+| One read barrier released hundreds of gets | A bound on the gets that read storage |
+| Each connection could hold 32 MiB of responses, and any number could be receiving a large request | Two budgets for the whole server |
+| Pending writes and the unsynced log had fixed sizes | Both follow `--memory` |
+| glibc kept freed memtables and cache blocks | One arena and a fixed mapping threshold. Three alternating runs of HTTP batches at 256 MiB: 250, 260, 247 before; 211, 198, 200 after. Batches of 1 KB records ran at the same rate |
+| The Raft log rewrote the tails of lagging followers | See [the log rewrite](log-rewrite-collapse.md) |
+
+## What failed
+
+- The first count of unsent responses ended only at a connection's next write, so idle connections kept the budget. A test found it.
+- Dropping one value at a time made the gateway read, and drop, all the values of a combined request: 31 gRPC gets
+  succeeded in 8 s. It now fails the rest of such a request unread.
+- At 128 MiB, large writes still exceed the bound by up to 28%. The live heap is then 40 of the 56 MiB that Go may use,
+  largely working copies of 1 MiB values in Pebble's table writers and in the log, and the collector runs continuously.
+- A Go client that is refused sends its whole request again. With 500 puts of 1 MiB at 128 MiB, 62 succeeded in 8 s,
+  against about 200 through the gateway, which queues them.
