@@ -34,11 +34,11 @@ func newWriteWindow() *writeWindow {
 	return w
 }
 
-// send calls write once the window is not full. It needs no context, because it only waits for
+// send calls write once it fits, or is alone. It needs no context, because it only waits for
 // other writes.
 func (w *writeWindow) send(size int, write func() error) error {
 	w.mutex.Lock()
-	for float64(w.inFlightSize) > w.size {
+	for w.inFlightSize > 0 && float64(w.inFlightSize+size) > w.size {
 		w.released.Wait()
 	}
 	w.inFlightSize += size
