@@ -28,3 +28,7 @@ audit, and a misread value is a damaged record.
 
 Of 123 variants (separators, line ends, title rows, letter case, quoting and so on), none was misread.
 Eight malformed ones were refused with their line, as was the padded import key above.
+
+A second series of 166, through the commands against a cluster, again stored no wrong record. In a holds
+file of one column, a line of three backticks around the list is read as a key, which gives a visible
+false finding. A holds file with only its header is an audit of no holds: it says so, and exits 0.
