@@ -34,6 +34,7 @@ type peakLoad struct {
 	lastPutTimes map[int]time.Time
 	// maxGap is the longest time for which one partition acknowledged nothing.
 	maxGap, maxLatency time.Duration
+	maxGapStart        time.Time
 	putCount           int
 }
 
@@ -75,8 +76,8 @@ func (l *peakLoad) recordPut(at position.Position, start time.Time) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
-	if last, hasPut := l.lastPutTimes[index]; hasPut {
-		l.maxGap = max(l.maxGap, now.Sub(last))
+	if last, hasPut := l.lastPutTimes[index]; hasPut && now.Sub(last) > l.maxGap {
+		l.maxGap, l.maxGapStart = now.Sub(last), last
 	}
 	l.lastPutTimes[index], l.maxLatency, l.putCount = now, max(l.maxLatency, now.Sub(start)), l.putCount+1
 }
@@ -90,8 +91,8 @@ func (l *peakLoad) measurePuts(phase string, action func()) time.Duration {
 	action()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	fmt.Printf("%s: %.0f puts/s for %.1f s, slowest %.3f s, longest gap %.3f s\n",
-		phase, float64(l.putCount)/time.Since(start).Seconds(), time.Since(start).Seconds(), l.maxLatency.Seconds(), l.maxGap.Seconds())
+	fmt.Printf("%s: %.0f puts/s for %.1f s, slowest %.3f s, longest gap %.3f s from %.2f s\n",
+		phase, float64(l.putCount)/time.Since(start).Seconds(), time.Since(start).Seconds(), l.maxLatency.Seconds(), l.maxGap.Seconds(), l.maxGapStart.Sub(start).Seconds())
 	return l.maxGap
 }
 
