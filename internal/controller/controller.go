@@ -8,6 +8,7 @@ package controller
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -83,6 +84,11 @@ func newChangeSet() *changeSet {
 
 // Load reads the directory from the system partition, and publishes it under a new version.
 func Load(ctx context.Context, config Config) (*Controller, error) {
+	// A write that timed out earlier in this term may still commit. If it did so after the read, it
+	// would have an older version than the one published here, and no controller would publish it.
+	if err := config.Store.WriteSystem(ctx, config.Term, []*pb.Mutation{{Key: []byte(barrierKey), Delete: true}}); err != nil {
+		return nil, fmt.Errorf("wait for earlier writes of the directory: %w", err)
+	}
 	records, err := config.Store.ReadSystem(ctx)
 	if err != nil {
 		return nil, err

@@ -30,6 +30,8 @@ type memoryStore struct {
 	mu      sync.Mutex
 	term    uint64
 	records map[string]page.Record
+	// uncommitted is in the log after a timeout, and so applies before the next write.
+	uncommitted []*pb.Mutation
 }
 
 func (s *memoryStore) ReadSystem(context.Context) ([]page.Record, error) {
@@ -50,9 +52,10 @@ func (s *memoryStore) WriteSystem(_ context.Context, term uint64, mutations []*p
 	if err := (&pb.WriteRequest{Mutations: mutations}).Validate(); err != nil {
 		return err
 	}
-	for _, mutation := range mutations {
+	for _, mutation := range slices.Concat(s.uncommitted, mutations) {
 		s.records[string(mutation.Key)] = page.Record{Key: mutation.Key, Value: mutation.Value}
 	}
+	s.uncommitted = nil
 	return nil
 }
 
@@ -224,5 +227,16 @@ func FuzzHandleReport(f *testing.F) {
 			time.Sleep(maxPlanAge)
 			startController(t, store)
 		})
+	})
+}
+
+func TestLoadPublishesAWriteThatTimedOutAndCommitsLater(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newStore(t)
+		var err error
+		store.uncommitted, err = EncodeDirectory(&pb.DirectoryUpdate{Version: 2, Nodes: []*pb.NodeRecord{makeRecord(4)}})
+		require.NoError(t, err)
+		_, table := startController(t, store)
+		assert.NotNil(t, table.GetNode(4))
 	})
 }

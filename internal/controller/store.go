@@ -23,6 +23,8 @@ const (
 	nodePrefix    = "node/"
 	routePrefix   = "route/"
 	settingPrefix = "setting/"
+	// barrierKey is never stored. Deleting it is a write that changes nothing.
+	barrierKey = "barrier"
 
 	formatVersion = 1
 )
