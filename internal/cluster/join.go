@@ -179,6 +179,12 @@ func (m *Member) handleJoin(ctx context.Context, request *pb.NodeRecord) (*pb.Jo
 	if description.Node.GetStoreId() != request.StoreId {
 		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "another node answers at the advertised address %s", request.Address)
 	}
+	// A disk from just before a join lacks its ID, and the system partition may be waiting for that node.
+	for _, record := range m.table.ListNodes() {
+		if record.StoreId == request.StoreId {
+			return m.buildJoinResponse(ctx, record.Id)
+		}
+	}
 	registerContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	record, err := routing.CallLeader(registerContext, m.router, pb.SystemPartitionID, wire.MethodRegister, request)
@@ -187,8 +193,12 @@ func (m *Member) handleJoin(ctx context.Context, request *pb.NodeRecord) (*pb.Jo
 		m.announceLosses(ctx, m.findPredecessors(request))
 		return nil, fmt.Errorf("register with the controller: %w", err)
 	}
+	return m.buildJoinResponse(ctx, record.Id)
+}
+
+func (m *Member) buildJoinResponse(ctx context.Context, nodeID uint64) (*pb.JoinResponse, error) {
 	whole, err := m.exportSince(ctx, 0)
-	return &pb.JoinResponse{NodeId: record.Id, Directory: whole}, err
+	return &pb.JoinResponse{NodeId: nodeID, Directory: whole}, err
 }
 
 // findPredecessors returns the members, not yet known as lost, whose address successor has taken.

@@ -171,6 +171,16 @@ func TestLossIsNeverKnownWithoutTheDirectoryOfItsInformer(t *testing.T) {
 	})
 }
 
+func TestRegisteredStoreLearnsItsIDWithoutTheController(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		members := startMembers(t, 3)
+		members[0].host.Kill()
+		response, err := members[1].handleJoin(t.Context(), members[2].describeSelf())
+		require.NoError(t, err)
+		assert.Equal(t, uint64(3), response.NodeId)
+	})
+}
+
 func TestRelayTreeIsShallowAndNarrow(t *testing.T) {
 	var nodeIDs []uint64
 	for index := range uint64(1000) {
