@@ -144,6 +144,20 @@ func (g *group) advanceMove() {
 	}
 }
 
+// updateOutdatedVoter lets a demoted replica that stays without a leader send its state to a voter
+// that is still in the joint configuration. That voter may need this replica's vote, which Raft
+// refuses if this log is longer, and a learner cannot campaign itself.
+func (g *group) updateOutdatedVoter(replicaID uint64, answer *pb.ProbeAnswer) {
+	descriptor := g.state.Descriptor()
+	if g.isStopped || g.leaderID != raft.None || g.election.attemptCount <= maxElectionDoublings || replica.GetMoveStage(descriptor) != replica.StageDemoted {
+		return
+	}
+	voter := descriptor.FindMember(replicaID)
+	if voter != nil && descriptor.Move.RemovedReplicaId == g.replicaID && answer.Partition.GetEpoch() < descriptor.Epoch {
+		g.sendSnapshot(voter)
+	}
+}
+
 func (g *group) advanceLearner(descriptor *pb.Descriptor) {
 	n, learner := g.node, descriptor.FindMember(descriptor.Move.AddedReplicaId)
 	learnerLink, progress := g.links[learner.ReplicaId], g.getProgress()

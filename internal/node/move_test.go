@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/pb"
@@ -15,6 +16,35 @@ import (
 	"github.com/telwick/telwick/internal/wire"
 	"github.com/telwick/telwick/position"
 )
+
+// Node 1 has the longest log, and alone knows that it has become a learner. Node 3 is lost, so nodes
+// 2 and 4 have no majority of the old voters without node 1.
+func TestDemotedReplicaEndsTheJointConfigurationOfTheOthers(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		moving, err := replica.StartMove(pb.NewDescriptor(firstPartitionID, position.All(), []uint64{1, 2, 3}), 4, 1)
+		require.NoError(t, err)
+		joint := replica.EnterJoint(moving)
+		for nodeID := range c.nodes {
+			c.crashNode(nodeID)
+		}
+		c.lostNodes.Store(uint64(3), true)
+		for _, nodeID := range []uint64{1, 2, 4} {
+			c.nodes[nodeID].disk = vfs.NewCrashableMem()
+			state := replica.New(joint)
+			if nodeID == 1 {
+				require.True(t, state.ApplyDescriptor(replica.LeaveJoint(joint)))
+				state.SetApplied(state.AppliedIndex()+1, state.AppliedTerm())
+			}
+			engine, err := storage.Open(storage.Options{FS: c.nodes[nodeID].disk, Directory: "store", MemorySize: 16 << 20})
+			require.NoError(t, err)
+			require.NoError(t, engine.Replace(storage.Replacement{PartitionID: firstPartitionID, Metadata: state.EncodeMetadata()}))
+			require.NoError(t, engine.Close())
+			c.startNode(nodeID)
+		}
+		require.ElementsMatch(t, []uint64{2, 3, 4}, c.waitForMove(firstPartitionID))
+		c.requireKeys(c.putKeys("key", 3), 2, 4)
+	})
+}
 
 func TestMoveEndsAfterLossOfAnyParticipantAtAnyStage(t *testing.T) {
 	for _, stage := range []replica.MoveStage{replica.StageCatchingUp, replica.StageJoint, replica.StageDemoted} {

@@ -86,6 +86,7 @@ func (g *group) receiveControl(received receivedEnvelope, control *pb.ReplicaCon
 		g.answerProbe(received, kind.ProbeNonce)
 	case *pb.ReplicaControl_ProbeAnswer:
 		g.recordProbeAnswer(received.FromReplicaID, kind.ProbeAnswer)
+		g.updateOutdatedVoter(received.FromReplicaID, kind.ProbeAnswer)
 	case *pb.ReplicaControl_Missing:
 		g.handleMissingReplica(received.FromReplicaID)
 	}
