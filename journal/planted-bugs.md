@@ -29,3 +29,23 @@ copy of the tree with the block-file storage. Then the simulation's fixed seeds 
   so a read error rarely meets them. The storage test is the guard there.
 - The simulated network takes a whole page at once, so a body never outlives a rewrite of its file in
   the simulation. The storage test is the guard there too.
+
+## Repeated at `6df4bf6`
+
+Each bug was planted again after the changes to the write path and storage. `osfs` joined the unit tests, and the default run of
+`test/promises` is new. Every bug fails at least one test.
+
+| Planted bug | A unit test that fails | Simulation seeds of 40 | `test/promises` |
+| --- | --- | --- | --- |
+| Ownership check of a page | `TestPageAfterRemovalIsRefused` | 21 | Fails |
+| Ownership check of a write | `TestWriteProposedBeforeSplitIsRejected` | 35 | Fails |
+| Iterator error check | `TestDamagedFilesFailReadsUntilReplaced` | 2 | Passes |
+| The same for block files | `TestReadErrorsNeverGiveShortPageOrFalseNotFound` | 1 | Passes |
+| Key tiebreak | `TestCollidingHashesAcrossPagesBlocksAndFiles` | 40 | Fails |
+| Log sync | `TestAcknowledgedWritesSurvivePowerLossOnAllNodes` | 12 | Fails |
+| The sync thread skips `fdatasync` | `TestSyncThreadReportsError` | 0 | Fails |
+| Deduplication | `TestRetryAppliesOnceAcrossSplitMoveAndRestart` | 26 | Fails |
+| Old-disk fence | `TestOldDiskAndLaggingReplicaRefuseToServe` | 3 | Passes; it failed in one earlier run |
+| A page against a file rewrite | `TestViewAndBodyOutliveRewriteAndReplace` | 0 | Passes |
+| The same, while the page is sent | `TestViewAndBodyOutliveRewriteAndReplace` | 0 | Passes |
+| Read barrier | `TestOldDiskAndLaggingReplicaRefuseToServe` | 40 | Fails |

@@ -39,7 +39,7 @@ the promises about memory and request rates.
 | Finding | Found by | Outcome |
 | --- | --- | --- |
 | An old disk, a lost voter and an outdated replica gave a stale read | Reading the fence, then a directed test | Fixed, with a stated limit: `old-disk-fence.md` |
-| No test failed when the thread that syncs the log skipped `fdatasync`: the simulation replaces the file system, and SIGKILL keeps the page cache | Reading a change to that thread | `TestAcknowledgementWaitsForSyncOnMajority` |
+| No test showed that an acknowledgement waits for the real `fdatasync`: the simulation replaces the file system, and SIGKILL keeps the page cache | Reading a change to that thread | `TestAcknowledgementWaitsForSyncOnMajority` |
 | No test showed that a node with a missing or recovering voter is not ready | Searching the tests | `TestNodeIsNotReadyWhileAVoterIsRecoveringOrMissing`. The code was right |
 | The two tests cited for bounded page cost and scan memory asserted neither bound | Reading every cited test | The guarantees cite the tests that do |
 | Another test process took the port of a killed node | A failure of `TestRequestRateWithoutQuorum` | `localcluster` reserves its ports |
@@ -47,3 +47,27 @@ the promises about memory and request rates.
 The benchmark's allowance for clock drift during an offset measurement is no looser than it must be. If the writer reads its
 clock at the start of a call of length d, and that clock runs fast by r, the offset at the end exceeds the
 measured one by exactly r × d: 0.5 µs for a call of 1 ms. `TestClockOffsetBoundsAreAttained` shows both bounds to be tight.
+
+## Results
+
+| Commit | Run | Faults | Answered calls | Records in pages | Finished scans | Violations |
+| --- | --- | --- | --- | --- | --- | --- |
+| `6df4bf6` | 10 minutes | 259 | 892,336 | 11.7 million | 1,892 | 0 |
+| `32abbdf` | Three at once, of 3 minutes each | 188 | 390,313 | 5.5 million | 867 | 0 |
+
+Eight other runs of 4 to 12 minutes on commits from `72417aa` to `d8238e5`, one with the race detector in the servers, also passed.
+The simulation found three faults of liveness at the same time: see `simulation.md`.
+
+`BenchmarkFailover` at `73665ab`: 3 nodes and 4,096 closed-loop writers of 1 KB share 5 cores and a busy disk, at 18,000 to 59,000 puts/s
+before each failure. A figure is the longest gap in one partition's acknowledgements, in the 4 s after the failure. No put failed.
+
+| Failure | Limit | Gaps in seconds |
+| --- | --- | --- |
+| SIGKILL | 1 | 0.12, 0.97, **1.14**, 0.38, 0.65, 0.50; and ten more from 0.15 to 0.94 |
+| SIGSTOP | 3 | 1.72, 1.66, 1.62, 1.66, 1.67, 1.91 |
+| Rolling restart, until the node is ready | No failed write | 0.06 to 0.24 for six nodes |
+
+At this load, gaps of up to 1.6 s also occur without a failure, the longest just after leaderships move to a node that has restarted.
+In the ten later runs, the longest gap began at the kill three times (0.15 to 0.54 s), and otherwise 1.8 s or more after it.
+The cause of those stalls was not isolated. With 8,192 writers, one of nine gaps after SIGKILL was 1.5 s, and none of six
+exceeded 0.57 s on tmpfs. With 512 writers, no put took over 0.21 s in the 4 s after SIGKILL.

@@ -75,3 +75,17 @@ across 22,632 splits and about 20,000 faults.
 | A file rewrite during a page | 5,201 |
 | A snapshot across a split | 1,169 |
 | A follower that had lost acknowledged entries | 1,358 |
+
+## Three rare faults of liveness
+
+Seeds 1 to 2,400 had one failure at `6df4bf6` and two others at `d8238e5`, after 3,300 runs on earlier commits had none.
+None gave a wrong answer, but no cluster recovered by itself. Each now has a directed test that fails without its fix.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A joined node was missing from the directory | A controller restarted in the same term, and read before a write that had timed out was committed. That write had an older version than the next one, so nobody published it | A controller writes before it reads |
+| A partition had no leader | The outgoing replica had applied its demotion and had the longest log, and another old voter was lost. The others were still joint and needed its vote, and a learner cannot campaign | The demoted replica sends them a snapshot |
+| A whole cluster waited for one node | Its disk was a copy from just before it joined. It needed the system partition to learn its ID, and that partition waited for it | Any member answers a registered store |
+
+At `32abbdf`, with all three fixes, seeds 1 to 2,080 had no failure: 5.8 million answered calls, 2.2 million pages and 53,503 complete
+scans. A seed does not replay, and each fault above appeared once in about 8,000 runs, so others as rare may remain.
