@@ -42,10 +42,10 @@ pages did not yield at all, and the p99 with large values rose to 33 ms. Making 
 
 ## Values of 1 MiB still miss
 
-With `--large-value-share 0.005` the p99 is 15 to 22 ms, and 8 to 12 ms without scans. A large write takes about 12 ms: it is copied several times on one
+With `--large-value-share 0.005` the p99 is 12 to 22 ms, and 6 to 12 ms without scans. A large write takes about 12 ms: it is copied several times on one
 core, faults in 256 memtable pages, and three nodes write it to one disk. Small writes share its connection, its peer streams and its
 sync, and at 7.5 a second it is in flight for a tenth of the time. Yielding by bytes instead of rows, pacing the zero-filling of the log, and counting a large row
-less towards a rewrite (rewrites ran 63% of the time instead of 97%) did not resolve in the p99. Meeting 10 ms needs large values to bypass the
+less towards a rewrite (rewrites ran 63% of the time instead of 97%) did not resolve in the p99. Nor did pausing background work for 8 ms after each large entry (five alternating runs: 12.8–18.9 ms without, 13.4–18.8 ms with), so that was dropped. Meeting 10 ms probably needs large values to bypass the
 shared stream and the shared log, which is a change of the format.
 
 ## The limit of cold scans
@@ -57,7 +57,7 @@ One core, a cgroup of 370 MiB, a file of 1.5 GiB sent over loopback; ms of CPU a
 | 0.27–0.30 | 1.12–1.15 | 0.38–0.41 | 0.24–0.28 |
 
 The default `cold` run sends 973 bytes a record and reads 475 of them from the disk, which is 0.65 µs. Writes take 0.27 of the core, so the CPU's limit is 1.1 million records per
-CPU-second. The run reached 515,000, or 46% of that. Its four nodes read 0.9 GB/s from one disk, on which that direct reader, waiting for each MiB, got 1.3 GB/s.
+CPU-second. The run reached 515,000, or 46% of that, and 617,000 in the final series. Its four nodes read 0.9 GB/s from one disk, on which that direct reader, waiting for each MiB, got 1.3 GB/s.
 
 Allocating and reclaiming 4 KiB pages is a fifth of the server, and the last two columns avoid it. Neither was built. Direct reads would lose the half of
 the bytes that jobs now share in the cache, and so halve the disk's limit. A folio of 2 MiB occupies the disk for over 1 ms, and each sync makes three requests behind the reads of four nodes, with 2 ms of margin left.
