@@ -75,3 +75,12 @@ All clients prefer the leader. That choice needs no coordination, the balancer a
 leaders evenly, and one replica of each partition fills its cache. A client moves to another replica
 when the leader's page latency exceeds four times the alternative's plus 25 ms. With a leader
 that takes 200 ms against 1 ms, a scan of 200 pages sends it one.
+
+## Pages carry recent route changes
+
+`paced` had made 1.035 requests a page at `baseline`, and later failed its gate of 1.05 with 1.059, 1.066, 1.056 and 1.078. A job learned of each move
+only from the former owner's refusal. I did not isolate what had raised the ratio; compressed pages hold more records, so a pass has fewer of them.
+
+Smaller pages, or a periodic directory lookup that the ratio does not count, would improve the figure and save no request. Instead, a page that ends a partition
+now carries the routes of the 8 partitions that changed last in the node's directory. Three runs then gave 1.024, 1.030 and 1.035, all exact. They ran at the same
+time on a busy machine, with `--memory 1GiB`, and were not alternated with the old version.

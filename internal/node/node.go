@@ -79,7 +79,8 @@ type Node struct {
 	transport *transport.Transport
 	metrics   *metrics
 	// routes holds the newest routes of the partitions that are or were on this node.
-	routes *directory.Table
+	routes        *directory.Table
+	recentChanges recentChanges
 	// getSlots admits Config.MaxConcurrentGets.
 	getSlots *semaphore.Weighted
 	// nonce distinguishes this process's probes and read barriers from those before a restart.

@@ -105,6 +105,7 @@ func (r *Reader) ReadPage(interval position.Interval, options storage.PageOption
 	r.countPage(span, body.RecordCount())
 	if next == span.Interval.End && next != interval.End {
 		routes = r.node.routes.FindRoutes(position.Interval{Start: interval.Start, End: next.Successor()})
+		routes = r.node.recentChanges.appendRoutes(routes, r.node.config.Cluster.GetRoute)
 	}
 	return body, next, routes, nil
 }

@@ -104,6 +104,7 @@ func (n *Node) newMissingError(partitionID uint64) *pb.Error {
 
 // ObserveDescriptors removes the replicas that descriptors show to be no longer members.
 func (n *Node) ObserveDescriptors(descriptors []*pb.Descriptor) {
+	n.recentChanges.add(descriptors)
 	n.post(func() {
 		for _, descriptor := range descriptors {
 			n.observeRoute(&pb.Route{Partition: descriptor})
