@@ -71,3 +71,19 @@ At this load, gaps of up to 1.6 s also occur without a failure, the longest just
 In the ten later runs, the longest gap began at the kill three times (0.15 to 0.54 s), and otherwise 1.8 s or more after it.
 The cause of those stalls was not isolated. With 8,192 writers, one of nine gaps after SIGKILL was 1.5 s, and none of six
 exceeded 0.57 s on tmpfs. With 512 writers, no put took over 0.21 s in the 4 s after SIGKILL.
+
+## Faults on separate machines
+
+`bench nightly --profile faults --external-faults` on six 2-core machines at 3,000 writes/s, with a fault about every 13 s: power loss on one node and on all, two-way and
+one-way partitions, pauses and a slow disk.
+
+| Commit | Length | Result |
+| --- | --- | --- |
+| `72417aa`, with packet loss too | 9 minutes | 0 violations |
+| `24d1fe9`, with a destroyed node: three clusters under one schedule of faults | 10 minutes each | 0, 0 and **2** violations |
+
+The first of the two was `undecided`: the search for a linearization of 203 operations timed out. That cluster had 326 writes of unknown outcome, against 1 and 6 in the others.
+The report was not kept, so the second one's rule is unknown. Afterwards `cluster check` found the replicas of every partition equal in all three. That run is not a pass, and no
+continuous run of 30 minutes has been made.
+
+After pages began to carry recent routes, 200 more simulation seeds and 2 minutes of `test/promises` passed.

@@ -202,7 +202,7 @@ func TestWorkersAcceptACorrectStore(t *testing.T) {
 	assert.Empty(t, result.Findings.Examples)
 	assert.Greater(t, result.PassDuration.Count(), int64(5))
 	assert.Greater(t, result.WriteLatency.Count(), int64(600))
-	assert.Equal(t, result.WriteLatency.Count(), result.getLeaderLatency(1).Count())
+	assert.Equal(t, result.WriteLatency.Count()-result.UnsentWrites, result.getLeaderLatency(1).Count(), "only a sent write has a leader")
 	assert.Greater(t, result.AuditedKeys, int64(401))
 }
 
