@@ -26,6 +26,8 @@ var requiredCounters = []string{
 	"telwick_storage_decoded_runs_total",
 	"telwick_storage_merges_total",
 	"complete scans",
+	"fault: permanent loss of 1",
+	"admin recover",
 }
 
 func (c counters) addAll(other counters) {

@@ -42,6 +42,8 @@ var faults = []fault{
 type injector struct {
 	*simulation
 	hasUnrepairedLoss atomic.Bool
+	// hasCorruption means that a disk may have damage that nothing has read.
+	hasCorruption atomic.Bool
 	// networkMu reserves the network for one partition at a time.
 	networkMu         sync.Mutex
 	isDecommissioning atomic.Bool

@@ -139,6 +139,7 @@ func (i *injector) corruptDisk(ctx context.Context, m *machine) bool {
 	if i.hasUnrepairedLoss.Swap(true) {
 		return false
 	}
+	i.hasCorruption.Store(true)
 	if i.random.IntN(2) == 0 {
 		m.crash(i.drawCrashKind())
 		defer m.start()

@@ -66,6 +66,8 @@ func (m *machine) start() {
 	})
 }
 
+func (m *machine) hasWrongClock() bool { return m.clockOffset.Load() != 0 }
+
 type crashKind int
 
 const (

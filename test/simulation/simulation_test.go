@@ -99,15 +99,20 @@ func (s *simulation) run() {
 	var actors sync.WaitGroup
 	s.workload.start(ctx, &actors)
 	for range 2 {
-		actors.Go(func() { s.runAdministrator(ctx) })
+		actors.Go(func() { s.runAdministrator(ctx, s.config.AdminInterval) })
 	}
-	newInjector(s).run(ctx)
+	injector := newInjector(s)
+	injector.run(ctx)
 	s.network.SetConditions(calm)
 	s.logger.Info("faults have stopped")
 	actors.Wait()
 
-	if err := s.checkRecovery(); err != nil {
+	if err := s.checkRecovery(func() {}); err != nil {
 		s.reportFailure("after faults stopped: %v", err)
+	} else if !injector.hasCorruption.Load() {
+		if err := injector.checkPermanentFailure(); err != nil {
+			s.reportFailure("after a permanent failure: %v", err)
+		}
 	}
 }
 
@@ -127,9 +132,9 @@ func (s *simulation) startCluster() error {
 	return s.workload.loadKeys(ctx)
 }
 
-// checkRecovery checks liveness: with no operator, the cluster repairs itself, serves every key
-// and has equal replicas.
-func (s *simulation) checkRecovery() error {
+// checkRecovery checks liveness: the cluster repairs itself, serves every key and has equal
+// replicas. Until it is healthy, intervene does the operator's part once a second.
+func (s *simulation) checkRecovery(intervene func()) error {
 	ctx := s.t.Context()
 	startTime := time.Now()
 	for err := s.checkHealth(ctx); err != nil; err = s.checkHealth(ctx) {
@@ -139,6 +144,7 @@ func (s *simulation) checkRecovery() error {
 		for _, m := range s.machines {
 			m.restartIfExited()
 		}
+		intervene()
 		time.Sleep(time.Second)
 	}
 	s.logger.Info("healthy", "recovery_time", time.Since(startTime))
@@ -175,8 +181,8 @@ func (s *simulation) checkHealth(ctx context.Context) error {
 
 // runAdministrator keeps splitting partitions and moving replicas and leaderships. Under faults, any
 // request may fail.
-func (s *simulation) runAdministrator(ctx context.Context) {
-	for sleep(ctx, drawDuration(s.random, 2*s.config.AdminInterval)) {
+func (s *simulation) runAdministrator(ctx context.Context, meanInterval time.Duration) {
+	for sleep(ctx, drawDuration(s.random, 2*meanInterval)) {
 		status, err := s.admin.GetStatus(ctx)
 		if err != nil || len(status.Partitions) == 0 {
 			continue
