@@ -37,7 +37,25 @@ A plain register model makes Porcupine exponential in the number of overlapping 
 - Values are unique, so every read of a value precedes the next write.
 - A put with an unknown outcome either was read, and then took effect before that read ended, or matters only to a later conditional write.
 
-Histories are also cut at puts that overlap nothing, since the search's memory is quadratic in their length. Forty random histories of 2,000 operations, up to 30 of them overlapping, are decided in 0.4 s together. A real run in which the shared disk stalled for over a minute had 112,755 unknown outcomes, and every key was decided. A timeout fails the run as `undecided`.
+Histories are also cut at puts that overlap nothing, since the search's memory is quadratic in their length. A timeout fails the run as `undecided`.
+
+### Writes of unknown outcome
+
+That version ended a fault run on separate machines as `undecided`, on a key with only 203 operations. An unread write of unknown outcome never ends, so it prevented every later
+cut, and each one doubled the search. The model was also too lenient: after such a put, it accepted a swap of any version.
+
+| Option | Outcome |
+| --- | --- |
+| End an unknown write after 30 s | Assumes what the check should test |
+| Offer every unknown write to each segment anew | Accepts a write that takes effect twice |
+| A search of my own, which orders reads eagerly | Short, but the verdict would no longer rest on a library that others use |
+| **Keep unknown writes in pools, and pass what is left from segment to segment** | Chosen |
+
+Unread writes of one kind differ only in their start, so they take effect in that order, and only just before an operation that needs one. If a segment needs a write that an earlier
+one used, the two are searched together, so the result stays exact. Two more reductions remove reads and failed conditions that other operations imply.
+
+Twenty-four generated histories of 100,000 operations, with outages in which 2,000 overlap and 800 get no answer, are decided in 0.3 to 7 s each. With dozens of
+concurrent unconditional deletes of one key, 7 of 20 still time out; the benchmark sends none such.
 
 ## Smaller findings
 

@@ -146,6 +146,12 @@ func (o *Operation) isConditional() bool { return o.IfAbsent || o.IfVersion != 0
 
 func (o *Operation) mayTakeEffect() bool { return o.Outcome == Succeeded || o.Outcome == Unknown }
 
+func (o *Operation) isAppliedWrite() bool { return o.Kind != Get && o.Outcome == Succeeded }
+
+func (o *Operation) isVersionedPut() bool {
+	return o.Kind == Put && o.Outcome == Succeeded && o.Version != 0
+}
+
 // getLatestEffectTime returns the last time at which the operation can have taken effect.
 func (o *Operation) getLatestEffectTime() int64 {
 	if o.Outcome == Unknown {
