@@ -232,6 +232,22 @@ func TestDataFilesAreReadableWithoutAManifest(t *testing.T) {
 	}
 }
 
+func TestFileWithDamagedValuesIsMissingWithoutAManifest(t *testing.T) {
+	original := writeExport(t, FormatNative, makeRecords())
+	location, damaged := original.Store.String(), original.Files[2]
+	content, err := blob.ReadFile(t.Context(), original.Store, damaged.Name)
+	require.NoError(t, err)
+	content[len(content)-1] ^= 1
+	require.NoError(t, os.WriteFile(filepath.Join(location, damaged.Name), content, 0o600))
+	require.NoError(t, os.Remove(filepath.Join(location, ManifestName)))
+
+	export, err := OpenPartial(t.Context(), location, testTimeout)
+	require.NoError(t, err)
+	assert.True(t, FindMissing(export.Files).Covers(damaged.Interval))
+	_, err = readInterval(t, export, position.All())
+	require.NoError(t, err)
+}
+
 func TestNewerNativeFileIsRefused(t *testing.T) {
 	assert.ErrorContains(t, new(nativeDecoder).reset(strings.NewReader("TELWICK\x02")), "format version 2")
 }

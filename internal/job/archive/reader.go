@@ -97,13 +97,17 @@ func (e *Export) NewCursor(interval position.Interval) *Cursor {
 	return cursor
 }
 
-// Next returns the next record, which is valid until the next call, or nil after the last one.
+// Next returns the next record, which is valid until the next call, or nil after the last one
+// and with an error.
 func (c *Cursor) Next(ctx context.Context) (*page.Row, error) {
 	row, err := c.nextKey(ctx)
-	if row == nil {
+	if row != nil {
+		err = c.loadValue()
+	}
+	if err != nil {
 		return nil, err
 	}
-	return row, c.loadValue()
+	return row, nil
 }
 
 func (c *Cursor) loadValue() error {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -68,7 +69,7 @@ func (e *Export) describeFile(ctx context.Context, name string) (File, error) {
 			if cursor.recordCount == 0 {
 				file.Interval.Start = row.Position()
 			}
-			err = cursor.checkRow(row, &file)
+			err = cmp.Or(cursor.checkRow(row, &file), cursor.decoder.loadValue())
 		}
 	}
 	switch {
