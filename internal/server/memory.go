@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	// MinMemory is the smallest Config.Memory.
-	MinMemory        = 128 << 20
+	// MinMemory is the smallest Config.Memory. With half of it, the executable and the working copies
+	// of the largest values exceed the bound; see journal/process-memory.md.
+	MinMemory        = 256 << 20
 	maxDefaultMemory = 4 << 30
 	maxGCHeadroom    = 56 << 20
 )
@@ -64,8 +65,9 @@ func ConfigureRuntime(memory int64) {
 	if os.Getenv("GOMEMLIMIT") == "" {
 		// The executable's own pages are outside the runtime's accounts.
 		const executableSize = 40 << 20
-		// The heap overshoots its limit while a collection runs. The smallest nodes cannot spare a margin.
-		limit := memory - executableSize - (memory-MinMemory)/8
+		// The heap overshoots its limit while a collection runs.
+		margin := memory/8 - 16<<20
+		limit := memory - executableSize - margin
 		if isStorageOffHeap {
 			limit -= planMemory(memory).storage
 		}

@@ -17,12 +17,12 @@ import (
 )
 
 func startSmallCluster(t *testing.T) *testCluster {
-	return startCluster(t, localcluster.Config{ExtraArguments: []string{"--memory", "128MiB"}})
+	return startCluster(t, localcluster.Config{ExtraArguments: []string{"--memory", "256MiB"}})
 }
 
 func TestConnectionsOverTheLimitAreRefusedUntilOthersClose(t *testing.T) {
 	t.Parallel()
-	const connectionLimit = 512
+	const connectionLimit = 1024
 	c := startSmallCluster(t)
 	conns := make([]net.Conn, connectionLimit)
 	for i := range conns {
@@ -37,7 +37,7 @@ func TestConnectionsOverTheLimitAreRefusedUntilOthersClose(t *testing.T) {
 		require.NoError(t, err)
 		conns = append(conns, conn)
 	}
-	require.Contains(t, c.send(t, http.MethodPut, "/v1/kv/a", "b").requireError(t, http.StatusTooManyRequests), "limit of 512")
+	require.Contains(t, c.send(t, http.MethodPut, "/v1/kv/a", "b").requireError(t, http.StatusTooManyRequests), "limit of 1024")
 	c.send(t, http.MethodGet, "/healthz", "").requireOK(t)
 	store := telwickv1.NewKeyValueClient(c.dialGRPC(t, 0))
 	require.Equal(t, codes.Unavailable, getCode(store.Get(t.Context(), &telwickv1.GetRequest{Key: []byte("a")})))
@@ -50,12 +50,12 @@ func TestConnectionsOverTheLimitAreRefusedUntilOthersClose(t *testing.T) {
 	})
 }
 
-// Together, the values are several times the gateway's budget, which is 8 MiB here.
+// Together, the values are several times the gateway's budget, which is 16 MiB here.
 func TestConcurrentLargeValuesAreExactOrRefused(t *testing.T) {
 	t.Parallel()
 	store := telwickv1.NewKeyValueClient(startSmallCluster(t).dialGRPC(t, 0))
 	var callers errgroup.Group
-	values := make([][]byte, 32)
+	values := make([][]byte, 64)
 	for i := range values {
 		callers.Go(func() (err error) {
 			key := []byte{byte(i)}

@@ -114,7 +114,7 @@ func TestServerRefusesUnsafeOrInvalidFlags(t *testing.T) {
 	}
 	for flags, expectedMessage := range map[string]string{
 		"--data-dir=": "--data-dir", "--listen 7400": "HOST:PORT", "--advertise node": "--advertise", "--join node": "HOST:PORT",
-		"--memory 1MiB": "128 MiB", "--memory much": "64MiB", "--certs-dir " + t.TempDir(): "certs create",
+		"--memory 255MiB": "the minimum is 256 MiB", "--memory much": "64MiB", "--certs-dir " + t.TempDir(): "certs create",
 		"--insecure --certs-dir x": "exclude", "--log-format xml": "--log-format",
 	} {
 		runServer(flags).requireFailure(t, 2, expectedMessage)

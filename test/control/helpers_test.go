@@ -28,7 +28,7 @@ type cluster struct {
 
 const valueRepeatCount = 100
 
-var smallMemory = []string{"--memory", "128MiB"}
+var smallMemory = []string{"--memory", "256MiB"}
 
 // startCluster starts a cluster whose balancer is off, with keyCount keys.
 func startCluster(t *testing.T, config localcluster.Config, keyCount int) *cluster {

@@ -66,7 +66,7 @@ func TestPromises(t *testing.T) {
 
 // runRound checks one cluster under schedule, and returns the counts of what happened.
 func runRound(t *testing.T, nodeCount int, maxFaultDuration time.Duration, schedule func(func(fault) bool)) map[string]int {
-	cluster := testcluster.Start(t, localcluster.Config{NodeCount: nodeCount, PartitionCount: 4, ExtraArguments: []string{"--memory", "128MiB"}})
+	cluster := testcluster.Start(t, localcluster.Config{NodeCount: nodeCount, PartitionCount: 4, ExtraArguments: []string{"--memory", "256MiB"}})
 	t.Cleanup(func() { saveLogs(t, cluster) })
 	require.NoError(t, cluster.Admin.SetSetting(t.Context(), "balancer", pickRandom("on", "off")))
 	require.NoError(t, cluster.Admin.SetSetting(t.Context(), "dead-after", pickRandom("1s", "5m")))
