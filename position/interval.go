@@ -76,7 +76,7 @@ func ParseSegment(text string) (Interval, error) {
 	index, indexErr := strconv.ParseUint(indexText, 10, 64)
 	count, countErr := strconv.ParseUint(countText, 10, 64)
 	if indexErr != nil || countErr != nil || index >= count {
-		return Interval{}, fmt.Errorf("invalid segment %q: expected I/N with 0 <= I < N", text)
+		return Interval{}, fmt.Errorf("invalid segment %.80q: expected I/N with 0 <= I < N", text)
 	}
 	return Segment(index, count), nil
 }

@@ -14,13 +14,17 @@ import (
 
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/limits"
+	"github.com/telwick/telwick/internal/pb"
 )
 
 const (
 	// maxBatchBodySize admits the largest batch in base64, with its JSON syntax and white space.
 	maxBatchBodySize = 2 * limits.MaxBatchSize
-	batchReadSize    = 16 << 10
-	byteOrderMark    = "\uFEFF"
+	// maxMutationTextSize admits the largest mutation with line breaks and escapes. The decoder needs
+	// several times the size of a string, which the lease of the request does not cover.
+	maxMutationTextSize = 4 << 20
+	batchReadSize       = 16 << 10
+	byteOrderMark       = "\uFEFF"
 )
 
 // The loose base64 option admits the line breaks that the base64 command inserts.
@@ -43,17 +47,17 @@ func (g *Gateway) serveBatch(response http.ResponseWriter, request *http.Request
 }
 
 // decodeBatch decodes one mutation at a time, so that it never holds the text of the whole body,
-// and stops at the limit on their number.
-func decodeBatch(body io.Reader) ([]client.Mutation, error) {
+// and stops at the limits on their number and size.
+func decodeBatch(body io.Reader) (mutations []client.Mutation, err error) {
 	reader := bufio.NewReaderSize(body, batchReadSize)
 	if prefix, _ := reader.Peek(len(byteOrderMark)); string(prefix) == byteOrderMark {
 		_, _ = reader.Discard(len(prefix))
 	}
-	decoder := jsontext.NewDecoder(reader, batchOptions)
+	text := &mutationTextReader{source: reader}
+	decoder := jsontext.NewDecoder(text, batchOptions)
 	if err := expectTokens(decoder, jsontext.BeginObject, jsontext.String("mutations"), jsontext.BeginArray); err != nil {
 		return nil, err
 	}
-	var mutations []client.Mutation
 	for decoder.PeekKind() != ']' {
 		if len(mutations) == limits.MaxBatchMutations {
 			return nil, errTooManyMutations
@@ -62,7 +66,7 @@ func decodeBatch(body io.Reader) ([]client.Mutation, error) {
 		if err != nil {
 			return nil, fmt.Errorf("mutation %d: %w", len(mutations), err)
 		}
-		mutations = append(mutations, mutation)
+		mutations, text.size = append(mutations, mutation), 0
 	}
 	if err := expectTokens(decoder, jsontext.EndArray, jsontext.EndObject); err != nil {
 		return nil, err
@@ -73,14 +77,33 @@ func decodeBatch(body io.Reader) ([]client.Mutation, error) {
 	return mutations, nil
 }
 
-func decodeMutation(decoder *jsontext.Decoder) (client.Mutation, error) {
-	var mutation struct {
-		Key    []byte `json:"key"`
-		Value  []byte `json:"value"`
-		Delete bool   `json:"delete"`
+// mutationTextReader fails once size, which the caller resets after each mutation, exceeds the limit.
+type mutationTextReader struct {
+	source io.Reader
+	size   int
+}
+
+func (r *mutationTextReader) Read(buffer []byte) (int, error) {
+	if r.size > maxMutationTextSize {
+		return 0, newTooLargeError("more than %d bytes of JSON hold no complete mutation; the limit of a value is %d", maxMutationTextSize, limits.MaxValueSize)
 	}
-	if err := json.UnmarshalDecode(decoder, &mutation); err != nil {
-		return client.Mutation{}, fmt.Errorf("%w (key and value are strings in standard base64)", err)
+	size, err := r.source.Read(buffer)
+	r.size += size
+	return size, err
+}
+
+type jsonMutation struct {
+	Key    []byte `json:"key"`
+	Value  []byte `json:"value"`
+	Delete bool   `json:"delete"`
+}
+
+func decodeMutation(decoder *jsontext.Decoder) (client.Mutation, error) {
+	var mutation jsonMutation
+	if err := json.UnmarshalDecode(decoder, &mutation); pb.HasCode(err, pb.Code_CODE_TOO_LARGE) {
+		return client.Mutation{}, pb.ToError(err)
+	} else if err != nil {
+		return client.Mutation{}, fmt.Errorf("%.400w (key and value are strings in standard base64)", err)
 	}
 	if mutation.Value == nil && !mutation.Delete {
 		return client.Mutation{}, errors.New(`expected "value", or "delete": true`)

@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"bytes"
+	"encoding/base64"
 	"encoding/json"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -40,6 +42,34 @@ func TestJSONPageRoundTripsWithinItsEstimate(t *testing.T) {
 			require.Equal(t, expected, client.Record(actual.Records[i]))
 		}
 	})
+}
+
+func TestBatchDecoderStopsEarlyInALongToken(t *testing.T) {
+	filler := strings.Repeat("1", maxBatchBodySize)
+	for _, start := range []string{`{"`, `{"mutations": [{"`, `{"mutations": [{"value": "`, `{"mutations": [{"delete": `, `{"mutations": []} "`} {
+		body := strings.NewReader(start + filler)
+		_, err := decodeBatch(body)
+		require.Equal(t, "too_large", classifyError(classifyBodyError(err)).name, "%s: %.200v", start, err)
+		require.LessOrEqual(t, int(body.Size())-body.Len(), 3*maxMutationTextSize, start)
+	}
+}
+
+func TestBatchDecoderAdmitsLargestMutationsWithEscapes(t *testing.T) {
+	encode := func(size int) string {
+		return strings.ReplaceAll(base64.StdEncoding.EncodeToString(bytes.Repeat([]byte{0xff}, size)), "/", `\/`)
+	}
+	mutation := `{"key": "` + encode(limits.MaxKeySize) + `", "value": "` + encode(limits.MaxValueSize) + `"}`
+	mutations, err := decodeBatch(strings.NewReader(`{"mutations": [` + strings.Repeat(mutation+",", 4) + mutation + "]}"))
+	require.NoError(t, err)
+	require.Len(t, mutations, 5)
+}
+
+func TestErrorsQuoteOnlyTheStartOfLongInput(t *testing.T) {
+	long := strings.Repeat("x", limits.MaxValueSize)
+	_, batchErr := decodeBatch(strings.NewReader(`{"mutations": [{"` + long + `": 1}]}`))
+	_, segmentErr := scanrange.Parameters{Segment: long}.Resolve()
+	require.Less(t, len(batchErr.Error()), 1000)
+	require.Less(t, len(segmentErr.Error()), 1000)
 }
 
 func FuzzDecodeBatch(f *testing.F) {
