@@ -25,6 +25,8 @@ import (
 const (
 	// maxConnections bounds the PAGE connections of a node. It exceeds the scheduler's wait queue.
 	maxConnections = 4096
+	// maxRequestSize admits two positions and a prefix. No budget covers requests.
+	maxRequestSize = 4 * limits.MaxKeySize
 	// idleTimeout closes a connection without a request. Clients drop theirs sooner.
 	idleTimeout = 2 * time.Minute
 	// overloadRetryDelayMs is the delay that a refused request is told to wait.
@@ -102,7 +104,7 @@ type connection struct {
 }
 
 func (c *connection) readRequest(timeout time.Duration) error {
-	return errors.Join(c.conn.SetReadDeadline(time.Now().Add(timeout)), c.conn.ReadMessage(&c.request))
+	return errors.Join(c.conn.SetReadDeadline(time.Now().Add(timeout)), c.conn.ReadBoundedMessage(&c.request, maxRequestSize))
 }
 
 // serveRequest answers c.request. An error ends the connection.

@@ -142,6 +142,19 @@ func TestPagesOverTCP(t *testing.T) {
 	require.Equal(t, &storage.PageOptions{Prefix: []byte("k"), Verify: true, MaxRecords: 3, MaxBytes: 4}, replica.lastOptions.Load())
 }
 
+func TestLargestRequestIsServedAndALargerOneEndsTheConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		conn, key := startSimulatedServer(t, &mockReplica{}).dial(), make([]byte, limits.MaxKeySize)
+		request := &pb.PageRequest{From: position.New(1, key).Successor().Encode(), End: position.New(2, key).Successor().Encode(), Prefix: key}
+		_, err := fetchPage(conn, request, io.Discard)
+		require.NoError(t, err)
+		request.Prefix = largeValue
+		header, err := fetchPage(conn, request, io.Discard)
+		require.Error(t, err)
+		require.Nil(t, header)
+	})
+}
+
 func TestRefusalKeepsConnectionUsable(t *testing.T) {
 	start, end := position.Start().Encode(), position.End().Encode()
 	notOwner := &pb.Error{Code: pb.Code_CODE_NOT_OWNER, Routes: []*pb.Route{{Term: 4}}}
@@ -152,7 +165,7 @@ func TestRefusalKeepsConnectionUsable(t *testing.T) {
 	}{
 		"malformed position": {request: &pb.PageRequest{From: []byte{1, 2}, End: end}, expected: pb.Code_CODE_INVALID_ARGUMENT},
 		"empty interval":     {request: &pb.PageRequest{From: end, End: start}, expected: pb.Code_CODE_INVALID_ARGUMENT},
-		"long prefix":        {request: &pb.PageRequest{From: start, End: end, Prefix: largeValue}, expected: pb.Code_CODE_TOO_LARGE},
+		"long prefix":        {request: &pb.PageRequest{From: start, End: end, Prefix: make([]byte, limits.MaxKeySize+1)}, expected: pb.Code_CODE_TOO_LARGE},
 		"at the barrier":     {request: newRequest(1), barrierErr: notOwner, expected: pb.Code_CODE_NOT_OWNER},
 		"after the barrier":  {request: newRequest(1), readErr: notOwner, expected: pb.Code_CODE_NOT_OWNER},
 	} {

@@ -3,6 +3,7 @@ package pb
 import (
 	"fmt"
 
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -14,4 +15,16 @@ func Marshal(message proto.Message) []byte {
 		panic(fmt.Sprintf("encode %T: %v", message, err))
 	}
 	return encoded
+}
+
+// CountFields returns the number of top-level fields in an encoded message, up to a malformed one.
+// It lets a receiver bound the memory of decoding: an empty element takes 2 bytes, and 100 decoded.
+func CountFields(data []byte) (count int) {
+	for ; ; count++ {
+		_, _, size := protowire.ConsumeField(data)
+		if size < 0 {
+			return count
+		}
+		data = data[size:]
+	}
 }

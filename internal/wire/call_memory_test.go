@@ -2,12 +2,14 @@ package wire_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/limits"
 	"github.com/telwick/telwick/internal/pb"
 	"github.com/telwick/telwick/internal/simnet"
 	"github.com/telwick/telwick/internal/wire"
@@ -92,3 +94,13 @@ func TestConnectionLimitRefusesClientsAndAdmitsNodes(t *testing.T) {
 }
 
 func waitForDelivery() { time.Sleep(time.Second) }
+
+func TestRequestWithTooManyFieldsIsRefusedUndecoded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startLimitedFixture(t, wire.ServerConfig{})
+		_, err := wire.MethodGet.Call(t.Context(), f.pool, f.target, &pb.GetRequest{Keys: make([][]byte, 100_000)})
+		requireCode(t, pb.Code_CODE_TOO_LARGE, err)
+		_, err = wire.MethodGet.Call(t.Context(), f.pool, f.target, &pb.GetRequest{Keys: slices.Repeat([][]byte{[]byte("key")}, limits.MaxBatchMutations)})
+		require.NoError(t, err)
+	})
+}

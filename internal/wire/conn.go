@@ -94,9 +94,12 @@ func (c *Conn) LimitUnsentBytes(size int) {
 func (c *Conn) Read(p []byte) (int, error) { return c.reader.Read(p) }
 
 // ReadMessage reads one frame into message.
-func (c *Conn) ReadMessage(message proto.Message) error { return c.readMessage(message, MaxFrameSize) }
+func (c *Conn) ReadMessage(message proto.Message) error {
+	return c.ReadBoundedMessage(message, MaxFrameSize)
+}
 
-func (c *Conn) readMessage(message proto.Message, maxSize int) error {
+// ReadBoundedMessage is ReadMessage for a frame of at most maxSize bytes.
+func (c *Conn) ReadBoundedMessage(message proto.Message, maxSize int) error {
 	header, err := c.reader.Peek(FrameHeaderSize)
 	if err != nil {
 		return err

@@ -165,7 +165,7 @@ func (c *Conn) readHandshake() (*pb.Handshake, error) {
 		return nil, fmt.Errorf("the peer sent %q instead of a handshake; is this a node's --listen address?", start)
 	}
 	handshake := &pb.Handshake{}
-	if err := c.readMessage(handshake, maxHandshakeSize); err != nil {
+	if err := c.ReadBoundedMessage(handshake, maxHandshakeSize); err != nil {
 		return nil, fmt.Errorf("handshake: %w", err)
 	}
 	if c.remote = handshake.Identity; c.remote == nil {

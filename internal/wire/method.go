@@ -10,6 +10,9 @@ import (
 	"github.com/telwick/telwick/internal/pb"
 )
 
+// maxRequestFields bounds the keys or mutations in the request of a client, and so its decoded size.
+const maxRequestFields = 16384
+
 // Method is a remote procedure on the CALL channel.
 type Method[Request, Response proto.Message] struct {
 	id   uint8
@@ -85,6 +88,9 @@ func (m Method[Request, Response]) register(server *Server, start func(*serverCo
 	handler := methodHandler(func(conn *serverConn, callID uint64, body []byte) error {
 		if err := conn.conn.role.Authorize(m.role, m.name); err != nil {
 			return err
+		}
+		if m.role < RoleNode && len(body) > 2*maxRequestFields && pb.CountFields(body) > maxRequestFields {
+			return pb.Errorf(pb.Code_CODE_TOO_LARGE, "%s request has more than the limit of %d fields", m.name, maxRequestFields)
 		}
 		request, err := decodeMessage[Request](body)
 		if err != nil {

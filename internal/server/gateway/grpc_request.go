@@ -8,10 +8,10 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/peer"
-	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/limits"
+	"github.com/telwick/telwick/internal/pb"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )
 
@@ -83,24 +83,13 @@ func (g *Gateway) readMessage(stream messageStream, size int, request proto.Mess
 	return decodeRequest(*buffer, request)
 }
 
-// decodeRequest counts the mutations of a batch first: an empty one takes 2 bytes, and 100 decoded.
+// decodeRequest counts the mutations of a batch before it allocates them.
 func decodeRequest(data []byte, request proto.Message) error {
-	if _, isBatch := request.(*telwickv1.BatchRequest); isBatch && countFields(data) > limits.MaxBatchMutations {
+	if _, isBatch := request.(*telwickv1.BatchRequest); isBatch && pb.CountFields(data) > limits.MaxBatchMutations {
 		return errTooManyMutations
 	}
 	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(data, request); err != nil {
 		return newInvalidError("decode request: %v", err)
 	}
 	return nil
-}
-
-// countFields stops at the end of data or at a malformed field.
-func countFields(data []byte) (count int) {
-	for ; ; count++ {
-		_, _, size := protowire.ConsumeField(data)
-		if size < 0 {
-			return count
-		}
-		data = data[size:]
-	}
 }
