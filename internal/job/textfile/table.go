@@ -34,7 +34,9 @@ type header struct {
 func findHeader(head []byte, isHeader func(*header) bool) *header {
 	lineNumber, endOffset := 0, 0
 	for line := range strings.Lines(string(head)) {
-		lineNumber, endOffset = lineNumber+1, endOffset+len(line)
+		if lineNumber, endOffset = lineNumber+1, endOffset+len(line); endOffset == headSize && !strings.HasSuffix(line, "\n") {
+			break // The line continues after head.
+		}
 		for _, separator := range separators {
 			candidate := &header{separator: separator, lineNumber: lineNumber, endOffset: endOffset}
 			separatorCount := strings.Count(line, string(separator))
@@ -77,7 +79,7 @@ func newTable(text *bufio.Reader, header *header, columns ...string) (*table, er
 	if _, err := text.Discard(header.endOffset); err != nil {
 		return nil, err
 	}
-	t := &table{header: header, source: &rowRecorder{source: text}}
+	t := &table{header: header, source: &rowRecorder{source: text, separator: string(header.separator)}}
 	t.parser = csv.NewReader(t.source)
 	t.parser.Comma, t.parser.TrimLeadingSpace = header.separator, header.isSpaced
 	t.parser.FieldsPerRecord, t.parser.ReuseRecord = -1, true
@@ -108,8 +110,8 @@ func (t *table) describeParseError(err error) error {
 	if parseErr, ok := errors.AsType[*csv.ParseError](err); ok {
 		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, `line %d: %v: enclose the whole cell in quotes, and double each quote in it`, t.header.lineNumber+parseErr.StartLine, parseErr.Err)
 	}
-	if errors.Is(err, errRowTooLong) {
-		return pb.Errorf(pb.Code_CODE_TOO_LARGE, "line %d: the row exceeds the limit of %d bytes, or a quote is never closed", t.header.lineNumber+t.source.takenLineCount+1, jsonl.MaxLineSize)
+	if errors.Is(err, errRowTooLong) || errors.Is(err, errRowTooWide) {
+		return pb.Errorf(pb.Code_CODE_TOO_LARGE, "line %d: %v", t.header.lineNumber+t.source.takenLineCount+1, err)
 	}
 	return err
 }
@@ -168,30 +170,57 @@ func (t *table) isQuoted(index int) bool {
 	return column <= len(text) && text[column-1] == '"'
 }
 
-var errRowTooLong = errors.New("row is too long")
+// maxCellCount exceeds the columns of any header. The parser needs 40 bytes for even an empty cell.
+const maxCellCount = headSize
+
+var (
+	errRowTooLong = fmt.Errorf("the row exceeds the limit of %d bytes, or a quote is never closed", jsonl.MaxLineSize)
+	errRowTooWide = fmt.Errorf("the row exceeds the limit of %d cells", maxCellCount)
+)
 
 // rowRecorder keeps the bytes that the CSV parser has read, until they are taken. It bounds
 // them, and with them the memory of the parser.
 type rowRecorder struct {
+	separator      string
 	source         io.Reader
 	pending        bytes.Buffer
 	takenSize      int64
 	takenLineCount int
+	// countedSize is the size of pending at the last countSeparators of this row.
+	countedSize int
 }
 
 func (r *rowRecorder) Read(buffer []byte) (int, error) {
 	if r.pending.Len() > jsonl.MaxLineSize {
 		return 0, errRowTooLong
 	}
+	// Counting each time that the row has doubled keeps the cost linear.
+	if r.pending.Len() > max(2*r.countedSize, maxCellCount) {
+		if r.countedSize = r.pending.Len(); r.countSeparators() >= maxCellCount {
+			return 0, errRowTooWide
+		}
+	}
 	size, err := r.source.Read(buffer)
 	r.pending.Write(buffer[:size])
 	return size, err
 }
 
+// countSeparators counts the pending separators that are outside quotes.
+func (r *rowRecorder) countSeparators() (count int) {
+	isQuoted := false
+	for text := range bytes.SplitSeq(r.pending.Bytes(), []byte(`"`)) {
+		if !isQuoted {
+			count += bytes.Count(text, []byte(r.separator))
+		}
+		isQuoted = !isQuoted
+	}
+	return count
+}
+
 // takeUntil returns the bytes up to offset, which are valid until the next Read.
 func (r *rowRecorder) takeUntil(offset int64) []byte {
 	taken := r.pending.Next(int(offset - r.takenSize))
-	r.takenSize = offset
+	r.takenSize, r.countedSize = offset, 0
 	r.takenLineCount += bytes.Count(taken, []byte("\n"))
 	return taken
 }

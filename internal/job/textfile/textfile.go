@@ -162,5 +162,5 @@ func newMissingHeaderError(head []byte, expected string) error {
 	if bytes.IndexByte(firstLine, 0) >= 0 {
 		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "line 1: the file is binary (compressed, a workbook, or UTF-16 without a byte-order mark); expected %s, in UTF-8", expected)
 	}
-	return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "line 1: expected %s, but the file starts with %q", expected, firstLine[:min(len(firstLine), 80)])
+	return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "line 1: expected %s, within the first %d KiB, but the file starts with %.80q", expected, headSize>>10, firstLine)
 }

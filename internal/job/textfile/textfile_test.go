@@ -64,30 +64,32 @@ func TestCSVKeepsDeliberateWhiteSpace(t *testing.T) {
 func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 	const firstLine = `{"key":"a","value":"b"}` + "\n"
 	for content, expected := range map[string]string{
-		firstLine + `{"key":"a"}`:                             `line 2: expected one "value"`,
-		firstLine + `{"key":"a","key_base64":"","value":""}`:  `line 2: expected one "key"`,
-		firstLine + `{"key":"","value":"b"}`:                  "line 2: key is empty",
-		firstLine + `{"key":"a","value":{"b":1}}`:             `line 2: field "value" must be a JSON string`,
-		firstLine + `{"key":"a","value":null}`:                `line 2: field "value" must be a JSON string`,
-		firstLine + `{"key":"a","value":"\ud800 and more"}`:   "surrogate",
-		firstLine + "{\"key\":\"caf\xe9\",\"value\":\"\"}":    "invalid UTF-8",
-		firstLine + `{"key":"a","value_base64":"!"}`:          `line 2: field "value_base64"`,
-		firstLine + `{"key":"a","value":"b"},`:                `line 2: unexpected ","`,
-		firstLine + `{"key":"a","value":"b",}`:                "line 2: invalid JSON at byte 23",
-		firstLine + `{"key":"a","val`:                         "line 2: the JSON object is incomplete",
-		firstLine + strings.Repeat("x", jsonl.MaxLineSize+1):  "line 2: longer than the limit",
-		"[\n  " + firstLine + "]":                             "line 1: expected one JSON object on each line",
-		"a,b\n":                                               `line 1: expected JSON Lines, or CSV with a header`,
-		"\x1f\x8b\x08\x00":                                    "the file is binary",
-		"key,value,Key\n":                                     `line 1: the header has two "key" columns`,
-		"title\nkey,value\na,b,c\n":                           "line 3: the row has 3 cells",
-		"key,value\na\n":                                      "line 2: the row has 1 cells and ends before the value",
-		"key,value\n,b\n":                                     "line 2: key is empty",
-		"key,value\na ,b\n":                                   "line 2: key \"a \" starts or ends with white space",
-		"key,value\na,caf\xe9\n":                              "line 2: the value is not UTF-8",
-		"key,value\na,b\nc,\"d\ne,f\n":                        "line 3: extraneous or missing \"",
-		"key,value\na,\"" + strings.Repeat("x\n", 5<<20):      "line 2: the row exceeds the limit",
-		"key,value\na," + strings.Repeat("x", 1<<20+1) + "\n": "line 2: value has 1048577 bytes",
+		firstLine + `{"key":"a"}`:                                         `line 2: expected one "value"`,
+		firstLine + `{"key":"a","key_base64":"","value":""}`:              `line 2: expected one "key"`,
+		firstLine + `{"key":"","value":"b"}`:                              "line 2: key is empty",
+		firstLine + `{"key":"a","value":{"b":1}}`:                         `line 2: field "value" must be a JSON string`,
+		firstLine + `{"key":"a","value":null}`:                            `line 2: field "value" must be a JSON string`,
+		firstLine + `{"key":"a","value":"\ud800 and more"}`:               "surrogate",
+		firstLine + "{\"key\":\"caf\xe9\",\"value\":\"\"}":                "invalid UTF-8",
+		firstLine + `{"key":"a","value_base64":"!"}`:                      `line 2: field "value_base64"`,
+		firstLine + `{"key":"a","value":"b"},`:                            `line 2: unexpected ","`,
+		firstLine + `{"key":"a","value":"b",}`:                            "line 2: invalid JSON at byte 23",
+		firstLine + `{"key":"a","val`:                                     "line 2: the JSON object is incomplete",
+		firstLine + strings.Repeat("x", jsonl.MaxLineSize+1):              "line 2: longer than the limit",
+		"[\n  " + firstLine + "]":                                         "line 1: expected one JSON object on each line",
+		"a,b\n":                                                           `line 1: expected JSON Lines, or CSV with a header`,
+		"\x1f\x8b\x08\x00":                                                "the file is binary",
+		"key,value,Key\n":                                                 `line 1: the header has two "key" columns`,
+		"title\nkey,value\na,b,c\n":                                       "line 3: the row has 3 cells",
+		"key,value\na,b" + strings.Repeat(",", 1<<20):                     "line 2: the row exceeds the limit of 65536 cells",
+		strings.Repeat("x", headSize-10) + "\nkey,value_base64\na,Yg==\n": "within the first 64 KiB",
+		"key,value\na\n":                                                  "line 2: the row has 1 cells and ends before the value",
+		"key,value\n,b\n":                                                 "line 2: key is empty",
+		"key,value\na ,b\n":                                               "line 2: key \"a \" starts or ends with white space",
+		"key,value\na,caf\xe9\n":                                          "line 2: the value is not UTF-8",
+		"key,value\na,b\nc,\"d\ne,f\n":                                    "line 3: extraneous or missing \"",
+		"key,value\na,\"" + strings.Repeat("x\n", 5<<20):                  "line 2: the row exceeds the limit",
+		"key,value\na," + strings.Repeat("x", 1<<20+1) + "\n":             "line 2: value has 1048577 bytes",
 	} {
 		_, err := readRecords(content)
 		if assert.ErrorContains(t, err, expected) {
@@ -110,6 +112,13 @@ func TestLargestRecordIsAccepted(t *testing.T) {
 	actual, err := readRecords(string(jsonl.AppendRecord(nil, make([]byte, limits.MaxKeySize), make([]byte, limits.MaxValueSize), 1)))
 	require.NoError(t, err)
 	assert.Len(t, actual, 1)
+}
+
+func TestQuotedSeparatorsAreNotCountedAsCells(t *testing.T) {
+	value := strings.Repeat(`,",`, limits.MaxValueSize/3)
+	actual, err := readRecords("key,value\na,\"" + strings.ReplaceAll(value, `"`, `""`) + "\"\n")
+	require.NoError(t, err)
+	assert.True(t, len(actual) == 1 && actual[0] == "a="+value)
 }
 
 func TestReadHolds(t *testing.T) {
