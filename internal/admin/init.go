@@ -64,6 +64,8 @@ func checkFounderCount(count int) error {
 type founder struct {
 	endpoint string
 	record   *pb.NodeRecord
+	// maxReplicaCount is 0 for no limit.
+	maxReplicaCount int
 }
 
 func (o *operation) attemptInit(clusterIDs *[]string, partitionCount int) error {
@@ -85,10 +87,21 @@ func (o *operation) attemptInit(clusterIDs *[]string, partitionCount int) error 
 		f.record.Id = uint64(i + 1)
 		founding.Nodes = append(founding.Nodes, f.record)
 	}
-	if err := founding.Validate(); err != nil {
+	if err := cmp.Or(founding.Validate(), checkReplicaCount(founders, int(founding.PartitionCount))); err != nil {
 		return err
 	}
 	return o.found(founding, founders)
+}
+
+// checkReplicaCount refuses more partitions than the founders' memory admits, since they never merge.
+func checkReplicaCount(founders []founder, partitionCount int) error {
+	for _, f := range founders {
+		if limit := f.maxReplicaCount * len(founders) / pb.ReplicationFactor; limit > 0 && partitionCount > limit {
+			return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the partition count is %d; the --memory of the node at %s admits %d replicas, so with %d nodes the limit is %d",
+				partitionCount, f.endpoint, f.maxReplicaCount, len(founders), limit)
+		}
+	}
+	return nil
 }
 
 func (o *operation) found(founding *pb.Founding, founders []founder) error {
@@ -133,7 +146,7 @@ func (o *operation) describeFounders() (founders []founder, clusterID string, er
 		}
 		isKnown := slices.ContainsFunc(founders, func(f founder) bool { return f.record.StoreId == description.GetNode().GetStoreId() })
 		if errs[i] == nil && !isKnown {
-			founders = append(founders, founder{o.config.Endpoints[i], description.Node})
+			founders = append(founders, founder{o.config.Endpoints[i], description.Node, int(description.MaxInitialReplicaCount)})
 		}
 	}
 	return founders, "", cmp.Or(cmp.Or(errs...), checkFounderCount(len(founders)))

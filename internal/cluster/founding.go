@@ -26,7 +26,7 @@ func (m *Member) handleDescribe(context.Context, *pb.Empty) (*pb.NodeDescription
 		defer m.lockState()()
 	}
 	state := m.state.Load()
-	description := &pb.NodeDescription{ClusterId: state.ClusterId, Node: m.describeSelf()}
+	description := &pb.NodeDescription{ClusterId: state.ClusterId, Node: m.describeSelf(), MaxInitialReplicaCount: m.config.MaxInitialReplicaCount}
 	if state.ClusterId == "" {
 		description.ReservedClusterId = m.getReservationLocked(state).GetClusterId()
 	}

@@ -47,8 +47,10 @@ type Config struct {
 	// Address and HTTPAddress are the advertised addresses.
 	Address, HTTPAddress, Zone string
 	// Join holds addresses of other nodes, and may include Address.
-	Join   []string
-	Logger *slog.Logger
+	Join []string
+	// MaxInitialReplicaCount is 0 for no limit.
+	MaxInitialReplicaCount uint32
+	Logger                 *slog.Logger
 }
 
 // Node is the set of replicas in this process. *node.Node implements it.

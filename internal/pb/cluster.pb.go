@@ -303,8 +303,10 @@ type NodeDescription struct {
 	Node      *NodeRecord `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	// The cluster for which the node is reserved.
 	ReservedClusterId string `protobuf:"bytes,3,opt,name=reserved_cluster_id,json=reservedClusterId,proto3" json:"reserved_cluster_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The most replicas that the node's memory admits at `cluster init`, or 0 for no limit.
+	MaxInitialReplicaCount uint32 `protobuf:"varint,4,opt,name=max_initial_replica_count,json=maxInitialReplicaCount,proto3" json:"max_initial_replica_count,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *NodeDescription) Reset() {
@@ -356,6 +358,13 @@ func (x *NodeDescription) GetReservedClusterId() string {
 		return x.ReservedClusterId
 	}
 	return ""
+}
+
+func (x *NodeDescription) GetMaxInitialReplicaCount() uint32 {
+	if x != nil {
+		return x.MaxInitialReplicaCount
+	}
+	return 0
 }
 
 // Reservation is the first phase of `cluster init`: the node promises to found no other cluster
@@ -1280,12 +1289,13 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\bsettings\x18\x05 \x03(\v2/.telwick.internal.DirectoryUpdate.SettingsEntryR\bsettings\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcd\x01\n" +
 	"\x0fNodeDescription\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x120\n" +
 	"\x04node\x18\x02 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12.\n" +
-	"\x13reserved_cluster_id\x18\x03 \x01(\tR\x11reservedClusterId\"\x9f\x01\n" +
+	"\x13reserved_cluster_id\x18\x03 \x01(\tR\x11reservedClusterId\x129\n" +
+	"\x19max_initial_replica_count\x18\x04 \x01(\rR\x16maxInitialReplicaCount\"\x9f\x01\n" +
 	"\vReservation\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12/\n" +

@@ -153,6 +153,7 @@ func (i *instance) openData() (err error) {
 	i.member, err = cluster.Open(cluster.Config{
 		FS: fs, Directory: s.directory.getStatePath(memberDirectory), Logger: logger,
 		Address: s.config.Advertise, HTTPAddress: s.config.getAdvertisedHTTPAddress(), Zone: s.config.Zone, Join: s.config.Join,
+		MaxInitialReplicaCount: s.memory.initialReplicaCount,
 	})
 	if err != nil {
 		return fmt.Errorf("open the identity: %w", err)

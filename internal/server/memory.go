@@ -1,6 +1,7 @@
 package server
 
 import (
+	"math"
 	"os"
 	"runtime/debug"
 
@@ -26,18 +27,21 @@ type memoryPlan struct {
 	getCount int64
 	// connectionCount limits the gateway's connections, and separately those of Go clients.
 	connectionCount int64
+	// initialReplicaCount limits the replicas at `cluster init`. An idle one takes about 10 KiB.
+	initialReplicaCount uint32
 }
 
 func planMemory(total int64) memoryPlan {
 	return memoryPlan{
-		storage:         total / 4,
-		logCache:        min(total/32, 8<<20),
-		pages:           min(total/16, 32<<20),
-		gateway:         min(total/16, 24<<20),
-		calls:           min(total/32, 64<<20),
-		writes:          min(total/32, 32<<20),
-		getCount:        total / (32 << 20),
-		connectionCount: min(total/(256<<10), 8192),
+		storage:             total / 4,
+		logCache:            min(total/32, 8<<20),
+		pages:               min(total/16, 32<<20),
+		gateway:             min(total/16, 24<<20),
+		calls:               min(total/32, 64<<20),
+		writes:              min(total/32, 32<<20),
+		getCount:            total / (32 << 20),
+		connectionCount:     min(total/(256<<10), 8192),
+		initialReplicaCount: uint32(min(total/(128<<10), math.MaxUint32)),
 	}
 }
 

@@ -89,6 +89,7 @@ func TestInitInterruptedAfterItsCommitCompletesByItself(t *testing.T) {
 
 func TestInitSpreadsReplicasOverNodesAndZones(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 6, Zones: []string{"a", "b", "c"}, SkipInit: true}, 0)
+	c.requireFailure(2, "admits 2048 replicas, so with 6 nodes the limit is 4096", "cluster init --partitions 4097")
 	c.run("cluster init")
 	status := runJSON[admin.Status](c, "cluster status")
 	assert.True(t, isHealthy(&status))
