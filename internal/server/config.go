@@ -8,6 +8,9 @@ import (
 	"net"
 	"slices"
 	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/dustin/go-humanize"
@@ -18,6 +21,9 @@ import (
 	"github.com/telwick/telwick/internal/testhook"
 	"github.com/telwick/telwick/internal/wire"
 )
+
+// maxZoneSize bounds a name that every copy of the directory holds for every node.
+const maxZoneSize = 255
 
 // ErrInvalidConfig marks an error of Run that only another configuration can fix.
 var ErrInvalidConfig = errors.New("invalid configuration")
@@ -74,6 +80,8 @@ func (c *Config) validate() error {
 		return errors.New("--certs-dir and --insecure exclude each other")
 	case c.Memory < MinMemory:
 		return fmt.Errorf("--memory is %s; the minimum is %s", humanize.IBytes(uint64(c.Memory)), humanize.IBytes(MinMemory))
+	case len(c.Zone) > maxZoneSize || !utf8.ValidString(c.Zone) || strings.ContainsFunc(c.Zone, unicode.IsControl):
+		return fmt.Errorf("--zone is %.80q; expected up to %d bytes of UTF-8 without control characters", c.Zone, maxZoneSize)
 	case isWildcard(c.Advertise) && slices.ContainsFunc(c.Join, isRemote):
 		return fmt.Errorf("other machines cannot reach this node at %s; pass --advertise HOST:PORT", c.Advertise)
 	}
