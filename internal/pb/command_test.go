@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 )
 
 var testCommand = &Command{ProposalId: 1, Time: -2, Writes: []*WriteRequest{
@@ -22,6 +23,41 @@ func TestDecodeCommandDoesNotCopyValues(t *testing.T) {
 	require.NoError(t, err)
 	clear(data)
 	require.Equal(t, make([]byte, len("value")), command.Writes[0].Mutations[0].Value)
+}
+
+// populate sets every field of message, at any depth, to a value of its own.
+func populate(t *testing.T, message protoreflect.Message) {
+	fields := message.Descriptor().Fields()
+	for i := range fields.Len() {
+		field := fields.Get(i)
+		value, isScalar := map[protoreflect.Kind]protoreflect.Value{
+			protoreflect.BoolKind:    protoreflect.ValueOfBool(true),
+			protoreflect.EnumKind:    protoreflect.ValueOfEnum(1),
+			protoreflect.Uint32Kind:  protoreflect.ValueOfUint32(uint32(field.Number())),
+			protoreflect.Int64Kind:   protoreflect.ValueOfInt64(-int64(field.Number())),
+			protoreflect.Uint64Kind:  protoreflect.ValueOfUint64(uint64(field.Number()) << 40),
+			protoreflect.Fixed64Kind: protoreflect.ValueOfUint64(uint64(field.Number()) << 40),
+			protoreflect.BytesKind:   protoreflect.ValueOfBytes([]byte(field.Name())),
+		}[field.Kind()]
+		switch {
+		case field.Message() != nil && field.IsList():
+			populate(t, message.Mutable(field).List().AppendMutable().Message())
+		case field.Message() != nil:
+			populate(t, message.Mutable(field).Message())
+		default:
+			require.True(t, isScalar && !field.IsList(), "populate and decodeField must handle %s", field.FullName())
+			message.Set(field, value)
+		}
+	}
+}
+
+// A field that decodeField lacks would silently send every write through proto.Unmarshal.
+func TestDecodeFieldHandlesEveryFieldOfAWrite(t *testing.T) {
+	expected, actual := &Command{}, &Command{}
+	populate(t, expected.ProtoReflect())
+	expected.Split, expected.CheckId = nil, 0
+	require.True(t, decodeFields(Marshal(expected), actual.decodeField), "decodeField lacks a field of %v", expected)
+	require.True(t, proto.Equal(expected, actual), "expected %v, actual %v", expected, actual)
 }
 
 func FuzzDecodeCommand(f *testing.F) {
