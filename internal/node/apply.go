@@ -76,6 +76,7 @@ func (g *group) applyHeldEntries() {
 	}
 	g.answerAppliedWrites()
 	g.deliverResponses(held.responses)
+	g.releaseAcknowledgement()
 	g.advanceMove()
 }
 
@@ -145,7 +146,7 @@ func (n *Node) storeNextDueGroup() {
 
 func (g *group) storeEntries() {
 	g.isStoreDue = false
-	g.applyHeldEntries()
+	g.applyOrWaitForTurn()
 	g.commitPendingBatch()
 }
 

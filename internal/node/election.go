@@ -53,7 +53,7 @@ func (g *group) setLeader(term, leaderID uint64) {
 	if term == g.term && leaderID == g.leaderID {
 		return
 	}
-	g.term, g.leaderID, g.election.takeOver = term, leaderID, nil
+	g.term, g.leaderID, g.election.takeOver, g.withheldAcknowledgement = term, leaderID, nil, nil
 	for _, other := range g.links {
 		other.heldAppend, other.acknowledgedIndex = nil, 0
 	}

@@ -49,6 +49,8 @@ type group struct {
 	requiredSyncNumber uint64
 	deferred           []deferredResponses
 	held               heldEntries
+	// withheldAcknowledgement is the newest answer to the leader's appends, while apply lags.
+	withheldAcknowledgement *raftpb.Message
 	// batch holds the records of applied entries until commitBatch. isBatchPending is true while
 	// state is ahead of storage.
 	batch          *storage.Batch

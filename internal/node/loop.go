@@ -37,7 +37,7 @@ func (n *Node) processEvents() error {
 	for {
 		n.config.Hooks.Reach(testhook.LoopRound)
 		var hasWork <-chan struct{}
-		if len(n.dirtyGroups) > 0 {
+		if len(n.dirtyGroups) > 0 || n.throttle.hasDueTurn() {
 			hasWork = immediately
 		}
 		select {
@@ -55,6 +55,7 @@ func (n *Node) processEvents() error {
 			(<-n.events)()
 		}
 		n.server.HoldReplies()
+		n.advanceThrottle()
 		n.advanceGroups()
 		n.flushUrgentPeers()
 		n.server.FlushReplies()

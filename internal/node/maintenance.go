@@ -81,6 +81,10 @@ func (n *Node) reclaimLog(pin *logPin) error {
 	if err := n.updateDurableIndexes(); err != nil || !queryLoop(n, n.config.Log.ReclaimApplied) {
 		return err
 	}
+	// An early flush would add a sublevel to the backlog, and can block commits behind a stalled flush.
+	if n.config.Engine.IsBacklogged() {
+		return nil
+	}
 	if err := n.config.Engine.Flush(); err != nil {
 		return err
 	}

@@ -105,6 +105,7 @@ type Node struct {
 	dueGroups []*group
 	peers     peerSet
 	syncer    syncer
+	throttle  throttle
 	// lastID numbers proposals and read barriers.
 	lastID uint64
 	// earlyVotes holds, by partition, a vote request that arrived before the replica could answer.

@@ -15,7 +15,7 @@ func (g *group) advance() {
 		g.handleReady(g.raft.Ready())
 	}
 	if !g.canHoldEntries() {
-		g.applyHeldEntries()
+		g.applyOrWaitForTurn()
 	}
 	if g.isStopped {
 		return
@@ -99,6 +99,9 @@ func (g *group) sendMessage(message *raftpb.Message) {
 			return
 		}
 	case raftpb.MsgAppResp:
+		if !message.GetReject() && g.withholdAcknowledgement(message) {
+			return
+		}
 		if !message.GetReject() && message.GetIndex() == recipient.acknowledgedIndex {
 			when = withNextFlush
 		}

@@ -163,18 +163,31 @@ func (n *Node) queueProposal(p *proposal) {
 
 // proposeQueuedWrites puts the queued writes into as few entries as possible.
 func (g *group) proposeQueuedWrites() {
-	if len(g.proposals.queued) == 0 {
+	term, canPropose := g.prepareProposals()
+	if canPropose && g.isThrottled() {
+		g.node.throttle.proposals.add(g)
 		return
+	}
+	for canPropose {
+		canPropose = g.proposeCommand(term) > 0 && len(g.proposals.queued) > 0
+	}
+}
+
+// prepareProposals fails the queued writes that this replica will not propose, and reports whether
+// it can propose others now.
+func (g *group) prepareProposals() (term uint64, canPropose bool) {
+	if len(g.proposals.queued) == 0 {
+		return 0, false
 	}
 	status := g.raft.BasicStatus()
 	if g.fence.stage == fenceProbing || status.Lead == g.leaderID && g.leaderID != raft.None && !g.isLeader() {
 		g.failQueuedProposals(len(g.proposals.queued), g.newNotLeaderError())
-		return
+		return 0, false
 	}
 	if status.RaftState != raft.StateLeader || status.LeadTransferee != raft.None || !g.canAcceptWrites() {
-		return
+		return 0, false
 	}
-	term := status.GetTerm()
+	term = status.GetTerm()
 	g.proposals.queued = slices.DeleteFunc(g.proposals.queued, func(p *proposal) bool {
 		isOutdated := p.requiredTerm != 0 && p.requiredTerm != term
 		if isOutdated {
@@ -182,25 +195,18 @@ func (g *group) proposeQueuedWrites() {
 		}
 		return isOutdated
 	})
-	for len(g.proposals.queued) > 0 {
-		if !g.proposeCommand(term) {
-			return
-		}
-	}
+	return term, len(g.proposals.queued) > 0
 }
 
-// canAcceptWrites is false while storage is behind, and for a data partition with one voter,
-// whose writes would not survive the loss of a node.
+// canAcceptWrites is false for a data partition with one voter, whose writes would not survive the
+// loss of a node.
 func (g *group) canAcceptWrites() bool {
 	descriptor := g.state.Descriptor()
-	if descriptor.IsSystem() {
-		return true
-	}
-	return !g.node.config.Engine.IsBacklogged() && (len(descriptor.Members) >= pb.ReplicationFactor || len(descriptor.ListVoters()) > 1)
+	return descriptor.IsSystem() || len(descriptor.Members) >= pb.ReplicationFactor || len(descriptor.ListVoters()) > 1
 }
 
-// proposeCommand proposes the first queued writes, and reports whether Raft accepted them.
-func (g *group) proposeCommand(term uint64) bool {
+// proposeCommand proposes the first queued writes. It returns the entry's size, or 0 if Raft refused it.
+func (g *group) proposeCommand(term uint64) (entrySize int) {
 	n, queued := g.node, g.proposals.queued
 	n.lastID++
 	command := &pb.Command{ProposalId: n.lastID, Time: n.config.Hooks.Now().UnixMilli()}
@@ -214,12 +220,12 @@ func (g *group) proposeCommand(term uint64) bool {
 	}
 	data := pb.Marshal(command)
 	if g.raft.Propose(data) != nil {
-		return false
+		return 0
 	}
 	count := len(command.Writes)
 	g.proposals.inflight = append(g.proposals.inflight, inflightCommand{term, data, command, slices.Clone(queued[:count]), n.tick + commitTimeoutTicks})
 	g.proposals.queued = deleteFirst(queued, count)
-	return true
+	return len(data)
 }
 
 func hasRun(command *pb.Command) bool { return len(command.Writes) > 0 && command.Writes[0].Run != nil }

@@ -76,6 +76,16 @@ func (g *Group) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	return entries, nil
 }
 
+// ExceedsSize reports whether the stored entries in [low, high) take more than maxSize bytes. It
+// does no I/O, and stops counting at maxSize.
+func (g *Group) ExceedsSize(low, high, maxSize uint64) bool {
+	size := uint64(0)
+	for index := max(low, g.baseIndex+1); index < min(high, g.getLastIndex()+1) && size <= maxSize; index++ {
+		size += uint64(g.locations[index-g.baseIndex-1].size) + entryEncodingOverhead
+	}
+	return size > maxSize
+}
+
 func (g *Group) readEntry(index uint64) (*raftpb.Entry, error) {
 	if laterCount := int(g.getLastIndex() - index); laterCount < len(g.cached) {
 		return g.cached[len(g.cached)-1-laterCount], nil

@@ -20,7 +20,7 @@ const (
 	backgroundRetryDelay = 100 * time.Millisecond
 	// tableWritesPerSlice is about a quarter of a millisecond of a flush or a compaction.
 	tableWritesPerSlice = 8
-	// warningBacklogShare is the part of the backlog that refuses writes at which to prevent it.
+	// warningBacklogShare is the part of the backlog that slows writes at which to prevent it.
 	warningBacklogShare = 0.5
 )
 
@@ -50,10 +50,9 @@ func (h *health) signalChange() {
 // IsBacklogged reports that flushes or compactions are behind, well before Commit would stall.
 func (e *Engine) IsBacklogged() bool { return e.isBackloggedBy(1) }
 
-// isBackloggedBy reports a backlog of more than the given share of the one that refuses writes.
+// isBackloggedBy reports a backlog of more than the given share of the one that slows writes.
 func (e *Engine) isBackloggedBy(share float64) bool {
-	memtableCount := float64(e.health.committedBytes.Load()-e.health.flushedBytes.Load()) / float64(e.sizes.memtable)
-	return memtableCount > share*stallMemtableCount/2 || float64(e.health.sublevelCount.Load()) > share*stallSublevelCount/2
+	return e.countUnflushedMemtables() > share*stallMemtableCount/2 || float64(e.health.sublevelCount.Load()) > share*stallSublevelCount/2
 }
 
 // fail makes the engine unusable. Pebble's locks may be held.
