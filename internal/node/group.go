@@ -36,8 +36,10 @@ type group struct {
 	startTick   uint64
 	// startCommitIndex is the commit index when the group started. Entries up to it are replayed.
 	startCommitIndex uint64
-	isDirty          bool
-	isStopped        bool
+	// behindUntilTick is in the future while the replica is known to lack many committed entries.
+	behindUntilTick uint64
+	isDirty         bool
+	isStopped       bool
 
 	// commitIndex, term and leaderID are Raft's values as of the last Ready.
 	commitIndex uint64

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -76,6 +77,18 @@ func (g *group) inspectFollowers() (needsTick bool) {
 func (g *group) isCaughtUp(member *pb.Member, progress map[uint64]tracker.Progress) bool {
 	follower := progress[member.ReplicaId]
 	return g.node.isAlive(member) && follower.State == tracker.StateReplicate && follower.Match+maxCaughtUpLag >= g.state.AppliedIndex()
+}
+
+// hasFollowerCatchingUp reports whether this leader sends a live follower a snapshot or old entries.
+func (g *group) hasFollowerCatchingUp() bool {
+	if !g.isLeader() {
+		return false
+	}
+	progress := g.getProgress()
+	return slices.ContainsFunc(g.state.Descriptor().Members, func(member *pb.Member) bool {
+		isInLog := progress[member.ReplicaId].Next >= g.getFirstIndex()
+		return g.links[member.ReplicaId].isSendingSnapshot || isInLog && g.node.isAlive(member) && !g.isCaughtUp(member, progress)
+	})
 }
 
 func (n *Node) isUnfitToLead() bool { return n.isDraining || n.isSyncStalled() }

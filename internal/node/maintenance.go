@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/telwick/telwick/internal/replica"
@@ -75,7 +76,7 @@ func (p *logPin) recordRound(address int64) (roundCount int) {
 
 // reclaimLog frees log space, and flushes storage only if what is already durable is not enough.
 func (n *Node) reclaimLog(pin *logPin) error {
-	if !queryLoop(n, n.config.Log.ReclaimApplied) {
+	if queryLoop(n, n.shouldKeepLog) || !queryLoop(n, n.config.Log.ReclaimApplied) {
 		return nil
 	}
 	if err := n.updateDurableIndexes(); err != nil || !queryLoop(n, n.config.Log.ReclaimApplied) {
@@ -97,6 +98,12 @@ func (n *Node) reclaimLog(pin *logPin) error {
 		return n.config.Log.ReclaimApplied() && pin.recordRound(n.config.Log.GetStartAddress()) >= pinnedRoundLimit && n.config.Log.Reclaim()
 	})
 	return nil
+}
+
+// shouldKeepLog reports whether a follower is catching up, and the log may grow meanwhile. At a high
+// write rate, each snapshot would otherwise be older than the log when it is installed.
+func (n *Node) shouldKeepLog() bool {
+	return n.config.Log.CanPostponeReclaim() && !n.config.IsDiskFull() && slices.ContainsFunc(n.groups.listRunning(), (*group).hasFollowerCatchingUp)
 }
 
 func (n *Node) updateDurableIndexes() error {

@@ -116,6 +116,8 @@ type Node struct {
 	checks     map[uint64]*check
 	alarms     []string
 	isDraining bool
+	// wasReady is true once IsReady has returned true.
+	wasReady bool
 }
 
 var errStopped = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node is stopping")

@@ -106,6 +106,9 @@ func (g *group) receiveRaftMessage(received receivedEnvelope) {
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		g.recordLeaderContact(message)
+		if message.GetType() == raftpb.MsgApp {
+			g.observeAppend(message)
+		}
 		if len(message.Entries) > 0 && g.node.config.Log.GetUnsyncedSize() > unsyncedSizeFactor*g.node.config.WriteMemory {
 			return
 		}

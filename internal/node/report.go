@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/telwick/telwick/internal/pb"
 )
 
@@ -48,10 +50,30 @@ func (n *Node) ListAlarms() []string {
 }
 
 // IsReady reports whether the node runs and no replica is recovering, damaged or missing, so that
-// another node may stop without any partition having to wait.
+// another node may stop without any partition having to wait. After a start, the replicas must also
+// catch up. Later lag does not count, because overload could then make every node unready at once.
 func (n *Node) IsReady() bool {
 	return queryLoop(n, func() bool {
-		isUnready := func(g *group) bool { return g.isRecovering() || g.damage != nil }
-		return !n.isDraining && len(n.groups.missing) == 0 && !slices.ContainsFunc(n.groups.listGroups(), isUnready)
+		isUnready := func(g *group) bool { return g.isRecovering() || g.damage != nil || !n.wasReady && g.isBehind() }
+		isReady := !n.isDraining && len(n.groups.missing) == 0 && !slices.ContainsFunc(n.groups.listGroups(), isUnready)
+		n.wasReady = n.wasReady || isReady
+		return isReady
 	})
+}
+
+// isBehind reports whether the replica is catching up by a snapshot or from its leader's log.
+func (g *group) isBehind() bool {
+	return g.node.tick < g.behindUntilTick || g.node.snapshots.incoming[g.partitionID] != nil || g.isApplyLagging()
+}
+
+// markBehind expires by itself, so that no lost message keeps the node unready.
+func (g *group) markBehind() { g.behindUntilTick = g.node.tick + ticksPerSecond }
+
+// observeAppend compares the end of a leader's append with its commit index.
+func (g *group) observeAppend(message *raftpb.Message) {
+	if message.GetIndex()+uint64(len(message.Entries))+maxCaughtUpLag < message.GetCommit() {
+		g.markBehind()
+	} else {
+		g.behindUntilTick = 0
+	}
 }

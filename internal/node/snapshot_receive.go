@@ -62,6 +62,9 @@ func (n *Node) receiveSnapshot(ctx context.Context, stream *snapshotStream) erro
 func (n *Node) reserveSpan(state *replica.State) error {
 	descriptor := state.Descriptor()
 	n.observeRoute(&pb.Route{Partition: descriptor})
+	if g := n.groups.running[descriptor.PartitionId]; g != nil {
+		g.markBehind()
+	}
 	switch {
 	case n.snapshots.incoming[descriptor.PartitionId] != nil || len(n.snapshots.incoming) >= maxSnapshotTransfers:
 		return n.newOverloadError("other snapshots are being received")
@@ -146,6 +149,7 @@ func (n *Node) installSnapshot(state *replica.State, staged *storage.Staged, lea
 			g := n.newGroup(state, fence)
 			g.logger.Info("snapshot installed", "index", state.AppliedIndex(), "epoch", state.Descriptor().Epoch)
 			g.start()
+			g.markBehind()
 			// Responses that the replaced group deferred are gone, but its entries may be unsynced.
 			g.requireSync()
 		}

@@ -11,6 +11,12 @@ import (
 // this fraction of the log, which bounds write amplification.
 const maxRewriteDivisor = 4
 
+// maxRetentionFactor times Options.RetainedSize bounds a log whose reclamation is postponed.
+const maxRetentionFactor = 4
+
+// CanPostponeReclaim reports whether the log is small enough to keep all its entries for now.
+func (l *Log) CanPostponeReclaim() bool { return l.GetSize() < maxRetentionFactor*l.retainedSize }
+
 // ReclaimApplied releases the oldest segments beyond Options.RetainedSize; their files are freed
 // after the next Sync. It reports true if it needs newer SetDurableApplied values to go on.
 func (l *Log) ReclaimApplied() (needsFlush bool) { return l.reclaim(0) }

@@ -28,7 +28,11 @@ func (e *Engine) GetWriteRateLimit() float64 {
 	case severity >= 1:
 		return 0
 	}
-	return maxLimitedWriteRate * float64(e.sizes.memtable) * math.Exp2(-rateHalvingCount*severity)
+	return e.getMaxLimitedWriteRate() * math.Exp2(-rateHalvingCount*severity)
+}
+
+func (e *Engine) getMaxLimitedWriteRate() float64 {
+	return maxLimitedWriteRate * float64(e.sizes.memtable)
 }
 
 // computeSeverity maps count linearly from [startCount, fullCount] to [0, 1].

@@ -88,6 +88,9 @@ func (e *Engine) ReceiveSnapshot(ctx context.Context, span Span, reader io.Reade
 }
 
 type snapshotReceiver struct {
+	// credit is the bytes that commitRows may commit during a backlog.
+	credit float64
+
 	staged *Staged
 	reader io.Reader
 	frame  []byte
@@ -192,11 +195,17 @@ func (r *snapshotReceiver) addRows(payload []byte) (err error) {
 	return err
 }
 
-// commitRows waits for Pebble to catch up, so that a snapshot does not make the node refuse writes.
+// commitRows waits for Pebble to catch up, so that a snapshot does not slow writes. Under a lasting
+// backlog it keeps minRateShare of the write rate limit.
 func (r *snapshotReceiver) commitRows(ctx context.Context) error {
-	const pollInterval, maxBacklogShare = 10 * time.Millisecond, 0.75
+	const pollInterval, maxBacklogShare, minRateShare = 10 * time.Millisecond, 0.75, 1.0 / 8
 	e := r.staged.engine
-	for e.isBackloggedBy(maxBacklogShare) && e.checkUsable() == nil {
+	for r.credit -= float64(r.writes.Len()); r.credit < 0 && e.checkUsable() == nil; {
+		if !e.isBackloggedBy(maxBacklogShare) {
+			r.credit = 0
+			break
+		}
+		r.credit += min(e.GetWriteRateLimit(), e.getMaxLimitedWriteRate()) * minRateShare * pollInterval.Seconds()
 		select {
 		case <-time.After(pollInterval):
 		case <-ctx.Done():
