@@ -34,6 +34,7 @@ func (g *group) tickLeader() {
 	if g.node.isUnfitToLead() {
 		g.handOverLeadership()
 	}
+	g.handOverIfSlow()
 	if needsHeartbeat {
 		g.election.needsHeartbeat = false
 		g.raft.Tick()
@@ -93,10 +94,15 @@ func (g *group) hasFollowerCatchingUp() bool {
 
 func (n *Node) isUnfitToLead() bool { return n.isDraining || n.isSyncStalled() }
 
-// handOverLeadership starts a transfer to a voter that stays in the group and has caught up. It
+// handOverLeadership is transferToAny for every voter.
+func (g *group) handOverLeadership() bool {
+	return g.transferToAny(func(*pb.Member) bool { return true })
+}
+
+// transferToAny starts a transfer to an eligible voter that stays in the group and has caught up. It
 // prefers the one that a move adds, so that moves keep the balance of leaders. It reports whether
 // a transfer is in progress.
-func (g *group) handOverLeadership() bool {
+func (g *group) transferToAny(isEligible func(*pb.Member) bool) bool {
 	if g.raft.BasicStatus().LeadTransferee != raft.None {
 		return true
 	}
@@ -104,7 +110,7 @@ func (g *group) handOverLeadership() bool {
 	var candidates []*pb.Member
 	for _, voter := range g.state.Descriptor().ListVoters() {
 		switch {
-		case voter.ReplicaId == g.replicaID || voter.Role == pb.Role_ROLE_OUTGOING_VOTER || !g.isCaughtUp(voter, progress):
+		case voter.ReplicaId == g.replicaID || voter.Role == pb.Role_ROLE_OUTGOING_VOTER || !g.isCaughtUp(voter, progress) || !isEligible(voter):
 		case voter.Role == pb.Role_ROLE_INCOMING_VOTER:
 			g.transferLeadership(voter)
 			return true
@@ -135,6 +141,8 @@ func (n *Node) transferLeader(ctx context.Context, request *pb.TransferLeaderReq
 			done(nil, g.newNotLeaderError())
 		case target == nil || target.Role != pb.Role_ROLE_VOTER:
 			done(nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "partition %d has no voter on node %d", g.partitionID, request.NodeId))
+		case n.isMuchSlower(request.NodeId, n.config.NodeID):
+			done(nil, g.newError(pb.Code_CODE_FAILED_PRECONDITION, "node %d is slow, and would hand the leadership back", request.NodeId))
 		case !g.isCaughtUp(target, g.getProgress()):
 			done(nil, g.newError(pb.Code_CODE_UNAVAILABLE, "the replica on node %d has not caught up", request.NodeId))
 		default:

@@ -83,6 +83,7 @@ func (n *Node) advanceTick() {
 	for _, g := range n.groups.running {
 		g.advanceTick()
 	}
+	n.tickHealth()
 	n.tickPeers()
 	if n.tick%ticksPerSecond == 0 {
 		n.expireEarlyVotes()

@@ -106,6 +106,7 @@ type Node struct {
 	peers     peerSet
 	syncer    syncer
 	throttle  throttle
+	health    healthTracker
 	// lastID numbers proposals and read barriers.
 	lastID uint64
 	// earlyVotes holds, by partition, a vote request that arrived before the replica could answer.

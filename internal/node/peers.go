@@ -22,6 +22,9 @@ type peer struct {
 	isUrgent    bool
 	receiveTick uint64
 	flushTick   uint64
+	// health is the peer's last notice, which holds until healthUntilTick.
+	health          pb.NodeHealth
+	healthUntilTick uint64
 }
 
 type peerSet struct {

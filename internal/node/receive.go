@@ -33,8 +33,12 @@ func (n *Node) receiveEnvelope(fromNodeID uint64, envelope transport.Envelope) {
 			n.config.Logger.Warn("dropped a malformed replica message", "from", fromNodeID, "error", err)
 			return
 		}
-		if removal := control.GetRemoval(); removal != nil {
-			n.observeRoute(removal)
+		switch kind := control.Kind.(type) {
+		case *pb.ReplicaControl_Removal:
+			n.observeRoute(kind.Removal)
+			return
+		case *pb.ReplicaControl_Health:
+			n.recordPeerHealth(fromNodeID, kind.Health)
 			return
 		}
 	}

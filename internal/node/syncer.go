@@ -100,6 +100,7 @@ func (n *Node) runSyncer() {
 func (n *Node) finishSync() {
 	syncer := &n.syncer
 	syncer.finishedCount++
+	n.health.current.recordSync(time.Since(syncer.pacer.lastStartTime))
 	stillWaiting := syncer.waitingGroups[:0]
 	for _, g := range syncer.waitingGroups {
 		deliveredCount := 0

@@ -23,6 +23,57 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type NodeHealth int32
+
+const (
+	NodeHealth_NODE_HEALTH_NORMAL NodeHealth = 0
+	// The node should not take leaderships from a slow one.
+	NodeHealth_NODE_HEALTH_BUSY NodeHealth = 1
+	// The node hands its leaderships to nodes whose health is normal.
+	NodeHealth_NODE_HEALTH_SLOW NodeHealth = 2
+)
+
+// Enum value maps for NodeHealth.
+var (
+	NodeHealth_name = map[int32]string{
+		0: "NODE_HEALTH_NORMAL",
+		1: "NODE_HEALTH_BUSY",
+		2: "NODE_HEALTH_SLOW",
+	}
+	NodeHealth_value = map[string]int32{
+		"NODE_HEALTH_NORMAL": 0,
+		"NODE_HEALTH_BUSY":   1,
+		"NODE_HEALTH_SLOW":   2,
+	}
+)
+
+func (x NodeHealth) Enum() *NodeHealth {
+	p := new(NodeHealth)
+	*p = x
+	return p
+}
+
+func (x NodeHealth) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (NodeHealth) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_pb_replication_proto_enumTypes[0].Descriptor()
+}
+
+func (NodeHealth) Type() protoreflect.EnumType {
+	return &file_internal_pb_replication_proto_enumTypes[0]
+}
+
+func (x NodeHealth) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use NodeHealth.Descriptor instead.
+func (NodeHealth) EnumDescriptor() ([]byte, []int) {
+	return file_internal_pb_replication_proto_rawDescGZIP(), []int{0}
+}
+
 // Command is the data of a normal Raft entry. It holds writes, a split or a check. The context of
 // a configuration change is the next Descriptor.
 type Command struct {
@@ -445,6 +496,7 @@ type ReplicaControl struct {
 	//	*ReplicaControl_ProbeAnswer
 	//	*ReplicaControl_Missing
 	//	*ReplicaControl_Removal
+	//	*ReplicaControl_Health
 	Kind          isReplicaControl_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -523,6 +575,15 @@ func (x *ReplicaControl) GetRemoval() *Route {
 	return nil
 }
 
+func (x *ReplicaControl) GetHealth() NodeHealth {
+	if x != nil {
+		if x, ok := x.Kind.(*ReplicaControl_Health); ok {
+			return x.Health
+		}
+	}
+	return NodeHealth_NODE_HEALTH_NORMAL
+}
+
 type isReplicaControl_Kind interface {
 	isReplicaControl_Kind()
 }
@@ -546,6 +607,11 @@ type ReplicaControl_Removal struct {
 	Removal *Route `protobuf:"bytes,4,opt,name=removal,proto3,oneof"`
 }
 
+type ReplicaControl_Health struct {
+	// The health of the sending node, unless it is normal. Its envelope names no replica.
+	Health NodeHealth `protobuf:"varint,5,opt,name=health,proto3,enum=telwick.internal.NodeHealth,oneof"`
+}
+
 func (*ReplicaControl_ProbeNonce) isReplicaControl_Kind() {}
 
 func (*ReplicaControl_ProbeAnswer) isReplicaControl_Kind() {}
@@ -553,6 +619,8 @@ func (*ReplicaControl_ProbeAnswer) isReplicaControl_Kind() {}
 func (*ReplicaControl_Missing) isReplicaControl_Kind() {}
 
 func (*ReplicaControl_Removal) isReplicaControl_Kind() {}
+
+func (*ReplicaControl_Health) isReplicaControl_Kind() {}
 
 type ProbeAnswer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -915,13 +983,14 @@ const file_internal_pb_replication_proto_rawDesc = "" +
 	"\fReplicaState\x12:\n" +
 	"\tpartition\x18\x01 \x01(\v2\x1c.telwick.internal.DescriptorR\tpartition\x128\n" +
 	"\aapplied\x18\x02 \x01(\v2\x1e.telwick.internal.AppliedStateR\aapplied\x12;\n" +
-	"\brequests\x18\x03 \x03(\v2\x1f.telwick.internal.RequestRecordR\brequests\"\xe9\x01\n" +
+	"\brequests\x18\x03 \x03(\v2\x1f.telwick.internal.RequestRecordR\brequests\"\xa1\x02\n" +
 	"\x0eReplicaControl\x12!\n" +
 	"\vprobe_nonce\x18\x01 \x01(\x06H\x00R\n" +
 	"probeNonce\x12B\n" +
 	"\fprobe_answer\x18\x02 \x01(\v2\x1d.telwick.internal.ProbeAnswerH\x00R\vprobeAnswer\x123\n" +
 	"\amissing\x18\x03 \x01(\v2\x17.telwick.internal.EmptyH\x00R\amissing\x123\n" +
-	"\aremoval\x18\x04 \x01(\v2\x17.telwick.internal.RouteH\x00R\aremovalB\x06\n" +
+	"\aremoval\x18\x04 \x01(\v2\x17.telwick.internal.RouteH\x00R\aremoval\x126\n" +
+	"\x06health\x18\x05 \x01(\x0e2\x1c.telwick.internal.NodeHealthH\x00R\x06healthB\x06\n" +
 	"\x04kind\"\xaf\x01\n" +
 	"\vProbeAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
@@ -944,7 +1013,12 @@ const file_internal_pb_replication_proto_rawDesc = "" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x02 \x01(\x04R\treplicaId\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reasonB(Z&github.com/telwick/telwick/internal/pbb\x06proto3"
+	"\x06reason\x18\x03 \x01(\tR\x06reason*P\n" +
+	"\n" +
+	"NodeHealth\x12\x16\n" +
+	"\x12NODE_HEALTH_NORMAL\x10\x00\x12\x14\n" +
+	"\x10NODE_HEALTH_BUSY\x10\x01\x12\x14\n" +
+	"\x10NODE_HEALTH_SLOW\x10\x02B(Z&github.com/telwick/telwick/internal/pbb\x06proto3"
 
 var (
 	file_internal_pb_replication_proto_rawDescOnce sync.Once
@@ -958,45 +1032,48 @@ func file_internal_pb_replication_proto_rawDescGZIP() []byte {
 	return file_internal_pb_replication_proto_rawDescData
 }
 
+var file_internal_pb_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_pb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_pb_replication_proto_goTypes = []any{
-	(*Command)(nil),           // 0: telwick.internal.Command
-	(*Split)(nil),             // 1: telwick.internal.Split
-	(*AppliedState)(nil),      // 2: telwick.internal.AppliedState
-	(*RequestRecord)(nil),     // 3: telwick.internal.RequestRecord
-	(*RequestChunk)(nil),      // 4: telwick.internal.RequestChunk
-	(*ReplicaState)(nil),      // 5: telwick.internal.ReplicaState
-	(*ReplicaControl)(nil),    // 6: telwick.internal.ReplicaControl
-	(*ProbeAnswer)(nil),       // 7: telwick.internal.ProbeAnswer
-	(*SnapshotHeader)(nil),    // 8: telwick.internal.SnapshotHeader
-	(*SnapshotTrailer)(nil),   // 9: telwick.internal.SnapshotTrailer
-	(*SnapshotReply)(nil),     // 10: telwick.internal.SnapshotReply
-	(*ChecksumRequest)(nil),   // 11: telwick.internal.ChecksumRequest
-	(*QuarantineRequest)(nil), // 12: telwick.internal.QuarantineRequest
-	(*WriteRequest)(nil),      // 13: telwick.internal.WriteRequest
-	(*Descriptor)(nil),        // 14: telwick.internal.Descriptor
-	(*Empty)(nil),             // 15: telwick.internal.Empty
-	(*Route)(nil),             // 16: telwick.internal.Route
-	(*Error)(nil),             // 17: telwick.internal.Error
+	(NodeHealth)(0),           // 0: telwick.internal.NodeHealth
+	(*Command)(nil),           // 1: telwick.internal.Command
+	(*Split)(nil),             // 2: telwick.internal.Split
+	(*AppliedState)(nil),      // 3: telwick.internal.AppliedState
+	(*RequestRecord)(nil),     // 4: telwick.internal.RequestRecord
+	(*RequestChunk)(nil),      // 5: telwick.internal.RequestChunk
+	(*ReplicaState)(nil),      // 6: telwick.internal.ReplicaState
+	(*ReplicaControl)(nil),    // 7: telwick.internal.ReplicaControl
+	(*ProbeAnswer)(nil),       // 8: telwick.internal.ProbeAnswer
+	(*SnapshotHeader)(nil),    // 9: telwick.internal.SnapshotHeader
+	(*SnapshotTrailer)(nil),   // 10: telwick.internal.SnapshotTrailer
+	(*SnapshotReply)(nil),     // 11: telwick.internal.SnapshotReply
+	(*ChecksumRequest)(nil),   // 12: telwick.internal.ChecksumRequest
+	(*QuarantineRequest)(nil), // 13: telwick.internal.QuarantineRequest
+	(*WriteRequest)(nil),      // 14: telwick.internal.WriteRequest
+	(*Descriptor)(nil),        // 15: telwick.internal.Descriptor
+	(*Empty)(nil),             // 16: telwick.internal.Empty
+	(*Route)(nil),             // 17: telwick.internal.Route
+	(*Error)(nil),             // 18: telwick.internal.Error
 }
 var file_internal_pb_replication_proto_depIdxs = []int32{
-	13, // 0: telwick.internal.Command.writes:type_name -> telwick.internal.WriteRequest
-	1,  // 1: telwick.internal.Command.split:type_name -> telwick.internal.Split
-	3,  // 2: telwick.internal.RequestChunk.records:type_name -> telwick.internal.RequestRecord
-	14, // 3: telwick.internal.ReplicaState.partition:type_name -> telwick.internal.Descriptor
-	2,  // 4: telwick.internal.ReplicaState.applied:type_name -> telwick.internal.AppliedState
-	3,  // 5: telwick.internal.ReplicaState.requests:type_name -> telwick.internal.RequestRecord
-	7,  // 6: telwick.internal.ReplicaControl.probe_answer:type_name -> telwick.internal.ProbeAnswer
-	15, // 7: telwick.internal.ReplicaControl.missing:type_name -> telwick.internal.Empty
-	16, // 8: telwick.internal.ReplicaControl.removal:type_name -> telwick.internal.Route
-	14, // 9: telwick.internal.ProbeAnswer.partition:type_name -> telwick.internal.Descriptor
-	5,  // 10: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
-	17, // 11: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	14, // 0: telwick.internal.Command.writes:type_name -> telwick.internal.WriteRequest
+	2,  // 1: telwick.internal.Command.split:type_name -> telwick.internal.Split
+	4,  // 2: telwick.internal.RequestChunk.records:type_name -> telwick.internal.RequestRecord
+	15, // 3: telwick.internal.ReplicaState.partition:type_name -> telwick.internal.Descriptor
+	3,  // 4: telwick.internal.ReplicaState.applied:type_name -> telwick.internal.AppliedState
+	4,  // 5: telwick.internal.ReplicaState.requests:type_name -> telwick.internal.RequestRecord
+	8,  // 6: telwick.internal.ReplicaControl.probe_answer:type_name -> telwick.internal.ProbeAnswer
+	16, // 7: telwick.internal.ReplicaControl.missing:type_name -> telwick.internal.Empty
+	17, // 8: telwick.internal.ReplicaControl.removal:type_name -> telwick.internal.Route
+	0,  // 9: telwick.internal.ReplicaControl.health:type_name -> telwick.internal.NodeHealth
+	15, // 10: telwick.internal.ProbeAnswer.partition:type_name -> telwick.internal.Descriptor
+	6,  // 11: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
+	18, // 12: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_replication_proto_init() }
@@ -1010,19 +1087,21 @@ func file_internal_pb_replication_proto_init() {
 		(*ReplicaControl_ProbeAnswer)(nil),
 		(*ReplicaControl_Missing)(nil),
 		(*ReplicaControl_Removal)(nil),
+		(*ReplicaControl_Health)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_replication_proto_rawDesc), len(file_internal_pb_replication_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
 		GoTypes:           file_internal_pb_replication_proto_goTypes,
 		DependencyIndexes: file_internal_pb_replication_proto_depIdxs,
+		EnumInfos:         file_internal_pb_replication_proto_enumTypes,
 		MessageInfos:      file_internal_pb_replication_proto_msgTypes,
 	}.Build()
 	File_internal_pb_replication_proto = out.File

@@ -1,0 +1,114 @@
+package node
+
+import (
+	"time"
+
+	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/transport"
+)
+
+const (
+	// A second is busy if its log syncs take busySyncDuration on average, or the store limits writes.
+	busySyncDuration = 10 * time.Millisecond
+	// A second is slow if they take slowSyncDuration, or groups wait for the throttle most of the time.
+	slowSyncDuration = 25 * time.Millisecond
+	// minSlowSecondCount consecutive slow seconds make a node slow.
+	minSlowSecondCount = 3
+	// healthMemoryTicks is how long a node stays busy or slow afterwards. It bounds how often
+	// leaderships can move between two nodes.
+	healthMemoryTicks = 30 * ticksPerSecond
+	// peerHealthTicks is how long a peer's notice holds. Peers repeat it every second.
+	peerHealthTicks = 3 * ticksPerSecond
+)
+
+// healthTracker decides whether this node is too slow to lead. Leaderships move only from a slow
+// node to a healthy one, so a cluster that is overloaded as a whole keeps its leaders.
+type healthTracker struct {
+	current                      healthSample
+	slowSecondCount              int
+	busyUntilTick, slowUntilTick uint64
+}
+
+// healthSample covers one second.
+type healthSample struct {
+	// syncTime includes the wait for the loop, so it also shows a lack of CPU.
+	syncTime                           time.Duration
+	syncCount                          int
+	limitedTickCount, waitingTickCount uint64
+}
+
+func (s *healthSample) recordSync(duration time.Duration) {
+	s.syncTime, s.syncCount = s.syncTime+duration, s.syncCount+1
+}
+
+func (t *healthTracker) finishSecond(tick uint64) {
+	sample := t.current
+	t.current = healthSample{}
+	meanSyncDuration := sample.syncTime / time.Duration(max(sample.syncCount, 1))
+	if meanSyncDuration >= busySyncDuration || sample.limitedTickCount > 0 {
+		t.busyUntilTick = tick + healthMemoryTicks
+	}
+	if meanSyncDuration < slowSyncDuration && sample.waitingTickCount <= ticksPerSecond/2 {
+		t.slowSecondCount = 0
+	} else if t.slowSecondCount++; t.slowSecondCount >= minSlowSecondCount {
+		t.slowUntilTick = tick + healthMemoryTicks
+	}
+}
+
+// getHealth returns the health of this node or of a peer.
+func (n *Node) getHealth(nodeID uint64) pb.NodeHealth {
+	switch p := n.peers.byID[nodeID]; {
+	case p != nil && n.tick < p.healthUntilTick:
+		return p.health
+	case nodeID == n.config.NodeID && n.tick < n.health.slowUntilTick:
+		return pb.NodeHealth_NODE_HEALTH_SLOW
+	case nodeID == n.config.NodeID && n.tick < n.health.busyUntilTick:
+		return pb.NodeHealth_NODE_HEALTH_BUSY
+	}
+	return pb.NodeHealth_NODE_HEALTH_NORMAL
+}
+
+// isMuchSlower reports whether leaderships belong on otherNodeID and not on nodeID.
+func (n *Node) isMuchSlower(nodeID, otherNodeID uint64) bool {
+	return n.getHealth(nodeID) == pb.NodeHealth_NODE_HEALTH_SLOW && n.getHealth(otherNodeID) == pb.NodeHealth_NODE_HEALTH_NORMAL
+}
+
+func (n *Node) tickHealth() {
+	if n.throttle.isLimiting() {
+		n.health.current.limitedTickCount++
+		if len(n.throttle.proposals.waiting)+len(n.throttle.applies.waiting) > 0 {
+			n.health.current.waitingTickCount++
+		}
+	}
+	if n.tick%ticksPerSecond == 0 {
+		n.health.finishSecond(n.tick)
+		n.announceHealth()
+	}
+}
+
+func (n *Node) announceHealth() {
+	health := n.getHealth(n.config.NodeID)
+	if health == pb.NodeHealth_NODE_HEALTH_NORMAL {
+		return
+	}
+	envelope := transport.Envelope{Control: pb.Marshal(&pb.ReplicaControl{Kind: &pb.ReplicaControl_Health{Health: health}})}
+	for _, p := range n.peers.byID {
+		if p.isShared {
+			n.sendEnvelope(p.id, envelope, withNextFlush)
+		}
+	}
+}
+
+func (n *Node) recordPeerHealth(nodeID uint64, health pb.NodeHealth) {
+	p := n.getPeer(nodeID)
+	p.health, p.healthUntilTick = health, n.tick+peerHealthTicks
+}
+
+// handOverIfSlow tries once a second to transfer the leadership of a slow node to a healthy one.
+func (g *group) handOverIfSlow() {
+	n := g.node
+	if n.tick >= n.health.slowUntilTick || (n.tick+g.partitionID)%ticksPerSecond != 0 || g.state.Descriptor().Move != nil {
+		return
+	}
+	g.transferToAny(func(voter *pb.Member) bool { return n.isMuchSlower(n.config.NodeID, voter.NodeId) })
+}
