@@ -198,7 +198,8 @@ func TestRestartedReplicaNeedsOneSnapshotAndIsReadyOnceCaughtUp(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		c.startNode(followerID)
 		follower := c.nodes[followerID]
-		c.delayFileOperations(followerID, errorfs.OpCreate, ".sst", func() { time.Sleep(6 * time.Second) })
+		// A flush writes two tables, and so takes 6 s.
+		c.delayFileOperations(followerID, errorfs.OpCreate, ".sst", func() { time.Sleep(3 * time.Second) })
 		c.waitUntil("the node is ready", follower.IsReady)
 		require.Equal(t, 1.0, testutil.ToFloat64(follower.metrics.snapshotsInstalled))
 		require.InDelta(t, c.getReport(leaderID, firstPartitionID).LastIndex, c.getReport(followerID, firstPartitionID).LastIndex, 2*maxCaughtUpLag)

@@ -13,7 +13,7 @@ const (
 )
 
 // GetWriteRateLimit returns the bytes per second that callers should commit at most: +Inf without
-// a backlog, and 0 just before Commit would stall. In between, it halves with each sublevel, so
+// a backlog, and 0 just before Commit would stall. In between, it falls exponentially, so
 // writes settle at the rate that compactions sustain, whatever that is.
 func (e *Engine) GetWriteRateLimit() float64 {
 	memtableCount := e.countUnflushedMemtables()

@@ -1,8 +1,6 @@
 package storage
 
 import (
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/telwick/telwick/internal/page"
 	"github.com/telwick/telwick/position"
 )
@@ -39,7 +37,7 @@ type cursor struct {
 	// inputs are the sources of the current segment, newest first.
 	inputs  []mergeInput
 	current source
-	deltas  [2]deltaSource
+	deltas  []deltaSource
 	blocks  blockSource
 	reader  *blockReader
 	// uncheckedWork is the work of the rows that next has returned since it last checked for a yield.
@@ -122,17 +120,16 @@ func (c *cursor) mergeNext() (*page.Row, error) {
 	return least.row, nil
 }
 
-func (c *cursor) enterSegment(s *segment) (err error) {
+func (c *cursor) enterSegment(s *segment) error {
 	interval := c.interval.Intersect(s.span.Interval)
 	c.inputs = c.inputs[:0]
-	iterators := &c.view.iterators
+	c.deltas = make([]deltaSource, 1+len(s.sealed))
 	for i, d := range s.listDeltas() {
-		if iterators[i] == nil {
-			if iterators[i], err = iterators[0].Clone(pebble.CloneOptions{}); err != nil {
-				return err
-			}
+		iterator, err := c.view.getIterator(i)
+		if err != nil {
+			return err
 		}
-		c.deltas[i].reset(iterators[i], d, interval)
+		c.deltas[i].reset(iterator, d, interval)
 		c.inputs = append(c.inputs, mergeInput{source: &c.deltas[i]})
 	}
 	if s.file == nil || c.skipsFiles {
@@ -146,4 +143,9 @@ func (c *cursor) enterSegment(s *segment) (err error) {
 }
 
 // getDeltaReadBytes returns the size of the delta rows read in the current segment.
-func (c *cursor) getDeltaReadBytes() int64 { return c.deltas[0].readBytes + c.deltas[1].readBytes }
+func (c *cursor) getDeltaReadBytes() (readBytes int64) {
+	for i := range c.deltas {
+		readBytes += c.deltas[i].readBytes
+	}
+	return readBytes
+}

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -17,13 +18,15 @@ import (
 )
 
 const (
-	formatVersion = 2
+	formatVersion = 3
 
 	minMemtableSize = 4 << 20
 	maxMemtableSize = 64 << 20
 	// Pebble stalls writes at these thresholds. IsBacklogged reports half of them.
 	stallMemtableCount = 6
-	stallSublevelCount = 24
+	stallSublevelCount = 48
+	// compactionSublevelCount flushes are merged into the earlier tables of their epoch at a time.
+	compactionSublevelCount = 8
 
 	tableBlockSize = 32 << 10
 )
@@ -38,21 +41,25 @@ func (e *Engine) buildDatabaseOptions(compactions pebble.CompactionScheduler) *p
 		MemTableSize:                uint64(e.sizes.memtable),
 		MemTableStopWritesThreshold: stallMemtableCount,
 		L0StopWritesThreshold:       stallSublevelCount,
-		LBaseMaxBytes:               8 * e.sizes.memtable,
-		FormatMajorVersion:          pebble.FormatValueSeparation,
-		Logger:                      databaseLogger{e},
-		EventListener:               e.buildEventListener(),
+		// Pebble compacts at half of this threshold.
+		L0CompactionThreshold: 2 * compactionSublevelCount,
+		// Epochs do not overlap, so one level below level 0 holds them all.
+		LBaseMaxBytes:      math.MaxInt64 / 2,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		Logger:             databaseLogger{e},
+		EventListener:      e.buildEventListener(),
 	}
 	// The kernel's own readahead can put many MiB ahead of a sync of the log.
 	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
 	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
 	options.Experimental.FileCacheShards = 1
+	options.Experimental.SpanPolicyFunc = findTableLimit
 	options.Experimental.CompactionScheduler = compactions
 	// Scans must not trigger compactions.
 	options.Experimental.ReadSamplingMultiplier = -1
 	// The filter of a table is built without a yield, so tables do not grow with their level.
 	for level := range options.TargetFileSizes {
-		options.TargetFileSizes[level] = 8 << 20
+		options.TargetFileSizes[level] = min(max(e.sizes.memtable/4, 1<<20), 8<<20)
 	}
 	options.Levels[0] = pebble.LevelOptions{BlockSize: tableBlockSize, FilterPolicy: yieldingFilterPolicy{bloom.FilterPolicy(10), e}}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })

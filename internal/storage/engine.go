@@ -147,6 +147,7 @@ type Engine struct {
 
 	files        fileSet
 	ingestion    ingestion
+	compactor    epochCompactor
 	records      recordCache
 	blockReaders sync.Pool
 	// rewriteLock admits one rewrite at a time.
@@ -167,7 +168,7 @@ func Open(options Options) (*Engine, error) {
 		e.cancel(ErrClosed)
 		return nil, fmt.Errorf("open storage in %s: %w", options.Directory, classifyError(err))
 	}
-	for _, step := range []func() error{e.checkFormatVersion, e.loadTable, e.dropStagedDeltas, e.openBlockDirectory} {
+	for _, step := range []func() error{e.checkFormatVersion, e.loadTable, e.loadEpoch, e.dropStagedDeltas, e.openBlockDirectory} {
 		if err := step(); err != nil {
 			return nil, errors.Join(fmt.Errorf("open storage in %s: %w", options.Directory, classifyError(err)), e.Close())
 		}
@@ -176,6 +177,7 @@ func Open(options Options) (*Engine, error) {
 	e.registerMetrics()
 	e.background.Go(e.monitorHealth)
 	e.background.Go(e.runMaintenance)
+	e.background.Go(e.runEpochCompactions)
 	e.background.Go(e.runIngestionSyncs)
 	return e, nil
 }

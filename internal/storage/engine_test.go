@@ -191,12 +191,11 @@ func TestScansMakeRewriteDue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		engine := startEngine(t, vfs.NewMem())
 		expected := loadFilesAndDeltas(t, engine)
-		busy := maintainer{engine: engine, writeRate: rewriteBudget}
-		require.Nil(t, busy.pickSegment())
+		require.Nil(t, engine.computePolicy(rewriteBudget).pickSegment())
 		for range 5 * scanPaybackFactor {
 			requireContents(t, engine, expected)
 		}
-		require.NotNil(t, busy.pickSegment())
+		require.NotNil(t, engine.computePolicy(rewriteBudget).pickSegment())
 	})
 }
 
@@ -324,12 +323,12 @@ func FuzzDecodeStored(f *testing.F) {
 	index.addBlock(position.New(1, []byte("key")), &page.BlockHeader{RecordCount: 1})
 	encodedIndex, err := index.appendEncoded(nil)
 	require.NoError(f, err)
-	encodedSegment, err := (&segment{span: allData, active: &delta{}}).encode()
+	encodedSegment, err := (&segment{span: allData, active: &delta{}, sealed: []*delta{{}}}).encode()
 	require.NoError(f, err)
 	f.Add(encodeSegmentKey(allData), encodedSegment)
 	f.Add([]byte("ab"), encodedIndex)
 	f.Fuzz(func(t *testing.T, key, value []byte) {
-		if span, _, err := decodeSegment(key, value); err == nil {
+		if span, _, _, err := decodeSegment(key, value); err == nil {
 			require.Equal(t, key[1:], encodeSegmentKey(span)[1:])
 		}
 		if index, err := decodeBlockIndex(value, len(key)); err == nil {

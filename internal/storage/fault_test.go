@@ -110,32 +110,29 @@ func TestDamagedFilesFailReadsUntilReplaced(t *testing.T) {
 		}
 	}
 	for name, test := range map[string]struct {
-		directory, suffix string
-		edit              func([]byte) []byte
+		directory string
+		listFiles func(require.TestingT, *Engine) []string
+		edit      func([]byte) []byte
 	}{
-		"block keys":   {"blocks", fileSuffix, flipByte(func(int) int { return page.BlockHeaderSize })},
-		"block values": {"blocks", fileSuffix, flipByte(func(int) int { return 600 })},
-		"index":        {"blocks", fileSuffix, flipByte(func(size int) int { return size - 40 })},
-		"truncation":   {"blocks", fileSuffix, func(data []byte) []byte { return data[:len(data)/2] }},
-		"delta":        {"pebble", ".sst", flipByte(func(size int) int { return size / 2 })},
+		"block keys":   {"blocks", listBlockFiles, flipByte(func(int) int { return page.BlockHeaderSize })},
+		"block values": {"blocks", listBlockFiles, flipByte(func(int) int { return 600 })},
+		"index":        {"blocks", listBlockFiles, flipByte(func(size int) int { return size - 40 })},
+		"truncation":   {"blocks", listBlockFiles, func(data []byte) []byte { return data[:len(data)/2] }},
+		"delta":        {"pebble", listRowTables, flipByte(func(size int) int { return size / 2 })},
 	} {
 		t.Run(name, func(t *testing.T) {
 			fs := vfs.NewMem()
 			engine := openEngine(t, fs)
 			expected := loadFilesAndDeltas(t, engine)
 			snapshot := writeSnapshot(t, engine, allData)
+			names := test.listFiles(t, engine)
 			require.NoError(t, engine.Close())
-			directory := fs.PathJoin(testDirectory, test.directory)
-			names, err := fs.List(directory)
-			require.NoError(t, err)
 			for _, name := range names {
-				if strings.HasSuffix(name, test.suffix) {
-					editFile(t, fs, fs.PathJoin(directory, name), test.edit)
-				}
+				editFile(t, fs, fs.PathJoin(testDirectory, test.directory, name), test.edit)
 			}
 
 			engine = startEngine(t, fs)
-			_, err = scanPages(t, engine, position.All(), PageOptions{})
+			_, err := scanPages(t, engine, position.All(), PageOptions{})
 			require.True(t, errors.Is(err, ErrCorrupt) || errors.Is(err, page.ErrChecksum), "error: %v", err)
 			_, err = scanPages(t, engine, position.All(), PageOptions{Verify: true})
 			require.ErrorIs(t, err, ErrCorrupt)
@@ -230,7 +227,7 @@ func TestFailedRewriteKeepsRecordsAndIsRetried(t *testing.T) {
 		isFull.Store(true)
 		expected := loadRecords(t, engine, 900, 200, 1)
 		time.Sleep(10 * time.Second)
-		require.NotNil(t, engine.listSegments(allData)[0].frozen)
+		require.True(t, engine.listSegments(allData)[0].isFrozen)
 		maps.Copy(expected, loadRecords(t, engine, 300, 200, 2))
 		requireContents(t, engine, expected)
 		require.Empty(t, listBlockFiles(t, engine))
@@ -255,7 +252,7 @@ func TestDeletionsFreeDiskThatIsTooFullForRewrite(t *testing.T) {
 		expected := loadRecords(t, engine, 5000, 1000, 1)
 		moveToDisk(t, engine)
 		time.Sleep(10 * time.Second)
-		require.NotNil(t, engine.listSegments(allData)[0].frozen)
+		require.True(t, engine.listSegments(allData)[0].isFrozen)
 		loadedBytes := engine.db.Metrics().Total().TablesSize
 
 		batch := engine.NewBatch()

@@ -87,10 +87,10 @@ func (s *fileSet) retire(segments []*segment) {
 			s.retiredBytes += int64(retired.file.IndexOffset)
 		}
 		// Pebble frees a dropped delta only after a flush too.
-		if retired.frozen != nil {
-			s.retiredBytes += retired.frozen.changedBytes.Load()
+		if retired.isFrozen {
+			s.retiredBytes += retired.sumSealedBytes()
 		}
-		if retired.file != nil || retired.frozen != nil {
+		if retired.file != nil || retired.isFrozen {
 			s.retired = append(s.retired, retired)
 		}
 	}

@@ -40,9 +40,10 @@ type health struct {
 	changed chan struct{}
 }
 
-func (h *health) signalChange() {
+// signal wakes the receiver of a channel with a capacity of 1, and does not block.
+func signal(channel chan struct{}) {
 	select {
-	case h.changed <- struct{}{}:
+	case channel <- struct{}{}:
 	default:
 	}
 }
@@ -97,9 +98,25 @@ func (e *Engine) admitOperation(operation errorfs.Op) error {
 	return nil
 }
 
+// countSublevels returns the depth of level 0. The tables of different epochs do not overlap, so
+// while epochs wait for their compaction, the size of the level counts too.
+func (e *Engine) countSublevels() int32 {
+	level := e.db.Metrics().Levels[0]
+	if !e.compactor.isBusy() {
+		return level.Sublevels
+	}
+	return max(level.Sublevels, int32(level.TablesSize/e.sizes.memtable))
+}
+
+func (e *Engine) logFailure(message string, err error) {
+	if err != nil && e.checkUsable() == nil {
+		e.options.Logger.Warn(message, "error", err)
+	}
+}
+
 func (e *Engine) monitorHealth() {
 	for {
-		e.health.sublevelCount.Store(e.db.Metrics().Levels[0].Sublevels)
+		e.health.sublevelCount.Store(e.countSublevels())
 		e.options.OnBacklog(e.isBackloggedBy(warningBacklogShare))
 		// Pebble stops compacting around a corrupt table, or keeps reading it. Unless rebuilding its
 		// replicas drops the table whole, flushes and then all writes stall.
@@ -123,18 +140,18 @@ func (e *Engine) buildEventListener() *pebble.EventListener {
 			if info.Err == nil || info.Err.Error() == "pebble: empty table" {
 				h.flushFailureCount.Store(0)
 				h.flushedBytes.Store(h.flushingBytes.Load())
-				h.signalChange()
+				signal(h.changed)
 			} else if h.flushFailureCount.Add(1) == maxFlushFailures {
 				e.fail(fmt.Errorf("flush: %w", info.Err))
 			}
 		},
-		CompactionEnd: func(pebble.CompactionInfo) { h.signalChange() },
+		CompactionEnd: func(pebble.CompactionInfo) { signal(h.changed) },
 		BackgroundError: func(err error) {
 			h.hasBackgroundError.Store(true)
 			if pebble.IsCorruptionError(err) {
 				h.backgroundCorruption.Store(&err)
 				h.corruptionCount.Add(1)
-				h.signalChange()
+				signal(h.changed)
 			}
 			if h.failure.Load() == nil {
 				e.options.Logger.Warn("storage background work failed", "error", err)

@@ -205,6 +205,16 @@ func listBlockFiles(t require.TestingT, engine *Engine) []string {
 	return names
 }
 
+// listRowTables returns the file names of Pebble's tables of delta rows.
+func listRowTables(t require.TestingT, engine *Engine) (names []string) {
+	levels, err := engine.db.SSTables(pebble.WithKeyRangeFilter([]byte{prefixRow}, []byte{prefixRow + 1}))
+	require.NoError(t, err)
+	for _, table := range slices.Concat(levels...) {
+		names = append(names, fmt.Sprintf("%s.sst", table.BackingSSTNum))
+	}
+	return names
+}
+
 func countDeltaRows(t require.TestingT, engine *Engine) (rowCount int) {
 	require.NoError(t, engine.visitPrefix(prefixRow, pebble.IterOptions{}, func(_, _ []byte) error {
 		rowCount++

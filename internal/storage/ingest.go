@@ -63,10 +63,7 @@ func (i *ingestion) addFile(handle vfs.File) {
 	i.unsynced = append(i.unsynced, handle)
 	i.unsyncedCount.Add(1)
 	i.unmergedCount.Add(1)
-	select {
-	case i.added <- struct{}{}:
-	default:
-	}
+	signal(i.added)
 }
 
 func (i *ingestion) exceedsShare(share float64) bool {

@@ -10,13 +10,15 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// The first byte of a Pebble key gives its kind.
+// The first byte of a Pebble key gives its kind. Rows come last, so that a flush writes the other
+// kinds to one table.
 const (
+	prefixEpoch            = 'e'
 	prefixFormat           = 'f'
 	prefixStagedGeneration = 'g'
 	prefixMetadata         = 'm'
-	prefixRow              = 'r'
 	prefixSegment          = 's'
+	prefixRow              = 'w'
 )
 
 // The key of a delta row is prefixRow, the generation and the encoded position. Its value is the

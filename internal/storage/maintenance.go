@@ -3,26 +3,13 @@ package storage
 import (
 	"errors"
 	"time"
-
-	"github.com/telwick/telwick/position"
 )
 
 const (
 	maintenanceInterval = time.Second
 	rewriteRetryDelay   = 30 * time.Second
-	// maxStaleAge bounds how long overwritten and deleted records stay on disk.
-	maxStaleAge = 24 * time.Hour
-
-	// rewriteBudget is the rate of rewriting, in bytes per second, that writes alone may cause:
-	// about 3% of a core. A segment is rewritten when its stale share reaches writeRate /
-	// rewriteBudget, within the following limits.
-	rewriteBudget  = 5 << 20
-	maxStaleShare  = 2.0
-	minStaleShare  = 1.0 / 16
-	idleStaleShare = 1.0 / 64
-	// scanPaybackFactor is about how many times more it costs to rewrite a byte than to serve it
-	// from a delta. A segment is rewritten once pages have spent that much on its delta.
-	scanPaybackFactor = 3
+	// maxEpochDuration bounds the time for which the rows that rewrites have merged stay in Pebble.
+	maxEpochDuration = 2 * time.Hour
 )
 
 // maintainer decides when to rewrite, and reclaims space.
@@ -32,10 +19,15 @@ type maintainer struct {
 	writeRate    float64
 	sampleTime   time.Time
 	sampledBytes int64
+	// The current epoch started at epochStartTime, after commits of epochStartBytes.
+	epochStartTime  time.Time
+	epochStartBytes int64
+	// The rows of the epochs before droppedEpochLimit are deleted.
+	droppedEpochLimit uint64
 }
 
 func (e *Engine) runMaintenance() {
-	m := maintainer{engine: e, sampleTime: time.Now()}
+	m := maintainer{engine: e, sampleTime: time.Now(), epochStartTime: time.Now()}
 	ticker := time.NewTicker(maintenanceInterval)
 	defer ticker.Stop()
 	for {
@@ -55,15 +47,35 @@ func (e *Engine) runMaintenance() {
 func (m *maintainer) runStep() bool {
 	e := m.engine
 	m.sampleWriteRate()
-	err := e.mergeEmptySegments()
+	err := errors.Join(e.mergeEmptySegments(), m.maintainEpochs())
 	if e.files.needsFlush(maxRetiredSegments * e.sizes.segment) {
 		err = errors.Join(err, e.flushAndReleaseFiles())
 	}
-	m.logFailure("reclaiming storage space failed", errors.Join(err, e.files.removeUnreferenced()))
+	e.logFailure("reclaiming storage space failed", errors.Join(err, e.files.removeUnreferenced()))
 
 	hasMerged := m.mergeSmallSegments()
-	s := m.pickSegment()
+	s := e.computePolicy(m.writeRate).pickSegment()
 	return s != nil && m.checkRewrite(s.span, e.rewriteSegment(s)) || hasMerged
+}
+
+// maintainEpochs drops unused epochs, and ends the current one if it is due.
+func (m *maintainer) maintainEpochs() error {
+	e := m.engine
+	limit, err := e.dropUnusedEpochs(m.droppedEpochLimit)
+	if limit > m.droppedEpochLimit && err == nil {
+		// Pebble frees the tables only after a flush of the deletion.
+		m.droppedEpochLimit, err = limit, e.flushAndReleaseFiles()
+	}
+	committedBytes := e.health.committedBytes.Load()
+	size := committedBytes - m.epochStartBytes
+	// An idle store ends its epoch early, to free the rows that rewrites have merged.
+	isDue := size >= e.computePolicy(m.writeRate).epochBytes || size >= e.sizes.memtable && m.writeRate < idleWriteRate ||
+		size > 0 && time.Since(m.epochStartTime) >= maxEpochDuration
+	if err != nil || !isDue || e.getCurrentEpoch()-e.findOldestEpoch() >= maxEpochAge {
+		return err
+	}
+	m.epochStartTime, m.epochStartBytes = time.Now(), committedBytes
+	return e.startEpoch()
 }
 
 // checkRewrite reports whether a rewrite or a merge of span has made progress. After a failure, it
@@ -73,7 +85,7 @@ func (m *maintainer) checkRewrite(span Span, err error) bool {
 		return true
 	}
 	e := m.engine
-	m.logFailure("segment rewrite failed", err)
+	e.logFailure("segment rewrite failed", err)
 	for _, current := range e.listSegments(span) {
 		current.retryTime = time.Now().Add(rewriteRetryDelay)
 	}
@@ -81,12 +93,6 @@ func (m *maintainer) checkRewrite(span Span, err error) bool {
 		e.options.OnDamage(Span{Keyspace: span.Keyspace, Interval: unreadable.interval}, err)
 	}
 	return false
-}
-
-func (m *maintainer) logFailure(message string, err error) {
-	if err != nil && m.engine.checkUsable() == nil {
-		m.engine.options.Logger.Warn(message, "error", err)
-	}
 }
 
 func (m *maintainer) sampleWriteRate() {
@@ -103,43 +109,4 @@ func (m *maintainer) sampleWriteRate() {
 		m.writeRate += newSampleWeight * (sample - m.writeRate)
 	}
 	m.sampleTime, m.sampledBytes = time.Now(), writtenBytes
-}
-
-// pickSegment returns the segment that is furthest past its threshold, or nil.
-func (m *maintainer) pickSegment() (picked *segment) {
-	const idleWriteRate = 1 << 10
-	staleShare := min(max(m.writeRate/rewriteBudget, minStaleShare), maxStaleShare)
-	if m.writeRate < idleWriteRate {
-		staleShare = idleStaleShare
-	}
-	now, maxUrgency := time.Now(), 1.0
-	for keyspace := range keyspaceCount {
-		for _, s := range m.engine.listSegments(Span{Keyspace: keyspace, Interval: position.All()}) {
-			if urgency := m.computeUrgency(s, staleShare, now); urgency >= maxUrgency {
-				picked, maxUrgency = s, urgency
-			}
-		}
-	}
-	return picked
-}
-
-// computeUrgency returns at least 1 if s is due for a rewrite.
-func (m *maintainer) computeUrgency(s *segment, staleShare float64, now time.Time) float64 {
-	staleBytes := float64(s.computeStaleBytes())
-	if staleBytes == 0 && s.frozen == nil || now.Before(s.retryTime) {
-		return 0
-	}
-	if s.dirtyTime.IsZero() {
-		s.dirtyTime = now
-	}
-	if s.frozen != nil || now.Sub(s.dirtyTime) >= maxStaleAge {
-		return 1
-	}
-	// The floors keep small segments from being rewritten after every few writes.
-	if staleBytes < float64(m.engine.sizes.minRewrite) {
-		return 0
-	}
-	writeUrgency := staleBytes / (staleShare * max(float64(s.fileBytes), staleShare*float64(m.engine.sizes.segment)))
-	scanUrgency := float64(s.scannedBytes.Load()) / (scanPaybackFactor * (float64(s.fileBytes) + staleBytes))
-	return max(writeUrgency, scanUrgency)
 }

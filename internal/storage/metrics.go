@@ -9,7 +9,7 @@ import (
 
 type metrics struct {
 	rewrites, rewrittenBytes, pagesDuringRewrite prometheus.Counter
-	ingestedRuns, decodedRuns, merges            prometheus.Counter
+	ingestedRuns, decodedRuns, merges, epochs    prometheus.Counter
 }
 
 func (e *Engine) registerMetrics() {
@@ -23,6 +23,7 @@ func (e *Engine) registerMetrics() {
 		ingestedRuns:       newCounter("telwick_storage_ingested_runs_total", "Runs of a bulk write that were stored as files."),
 		decodedRuns:        newCounter("telwick_storage_decoded_runs_total", "Runs of a bulk write that were stored record by record."),
 		merges:             newCounter("telwick_storage_merges_total", "Files written by joining small ones."),
+		epochs:             newCounter("telwick_storage_epochs_total", "Epochs of recent writes that have ended."),
 		pagesDuringRewrite: newCounter("telwick_pages_during_rewrite_total", "Pages read from a file that a rewrite replaced meanwhile."),
 	}
 	newSumGauge := func(name, help string, getValue func(*segment) int64) {

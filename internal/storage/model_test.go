@@ -117,6 +117,9 @@ func (m *engineMachine) Get(t *rapid.T) {
 	require.NoError(t, err)
 	require.Equal(t, m.expected[at].Version, version)
 	require.Equal(t, string(m.expected[at].Value), string(value))
+	value, _, err = m.engine.Get(KeyspaceSystem, at.Hash(), []byte(at.Key()))
+	require.NoError(t, err)
+	require.Contains(t, []string{"", "other keyspace"}, string(value))
 }
 
 func (m *engineMachine) Scan(t *rapid.T) {
@@ -162,7 +165,15 @@ func (m *engineMachine) Freeze(t *rapid.T) {
 	}
 }
 
+func (m *engineMachine) StartEpoch(t *rapid.T) { require.NoError(t, m.engine.startEpoch()) }
+
+func dropUnusedEpochs(t require.TestingT, engine *Engine) {
+	_, err := engine.dropUnusedEpochs(0)
+	require.NoError(t, err)
+}
+
 func (m *engineMachine) Reclaim(t *rapid.T) {
+	dropUnusedEpochs(t, m.engine)
 	require.NoError(t, m.engine.mergeEmptySegments())
 	require.NoError(t, m.engine.flushAndReleaseFiles())
 	require.NoError(t, m.engine.files.removeUnreferenced())
@@ -180,6 +191,11 @@ func (m *engineMachine) replace(t *rapid.T, cleared, installed Span) {
 	replacement := Replacement{Clear: cleared, PartitionID: testPartitionID, Metadata: map[string][]byte{"version": encodeVersion(m.version)}}
 	if !installed.Interval.IsEmpty() {
 		replacement.Staged = stageSnapshot(t, m.engine, installed, writeSnapshot(t, m.engine, installed))
+		if rapid.Bool().Draw(t, "endStagedEpoch") {
+			m.StartEpoch(t)
+			moveToFiles(t, m.engine)
+			dropUnusedEpochs(t, m.engine)
+		}
 		// The installation must undo this write.
 		batch := m.engine.NewBatch()
 		batch.Put(KeyspaceData, installed.Interval.Start.Hash(), []byte(installed.Interval.Start.Key()), nil, m.version)

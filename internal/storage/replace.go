@@ -53,10 +53,9 @@ func (e *Engine) replaceSpan(writes *pebble.Batch, cleared Span, staged *Staged)
 	if len(removed) == 0 {
 		return e.commit(writes)
 	}
+	activeEpoch := e.findActiveEpoch()
 	for _, s := range removed {
-		for _, d := range s.listDeltas() {
-			err = errors.Join(err, deleteRows(writes, d.generation, s.span.Interval.Intersect(cleared.Interval)))
-		}
+		err = errors.Join(err, deleteDeltas(writes, s.listDeltas(), s.span.Interval.Intersect(cleared.Interval), activeEpoch))
 	}
 	var added []*segment
 	empty, remaining := &segment{span: cleared, active: e.newDelta()}, cleared.Interval

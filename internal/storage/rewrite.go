@@ -21,13 +21,13 @@ const blockCodec = page.CodecMinLZ
 func (e *Engine) Rewrite(span Span) error {
 	for remaining := span; !remaining.Interval.IsEmpty(); {
 		s := e.listSegments(remaining)[0]
-		if s.computeStaleBytes() > 0 || s.frozen != nil {
+		if s.computeStaleBytes() > 0 || s.isFrozen {
 			err := e.rewriteSegment(s)
 			if err != nil && !errors.Is(err, errSegmentChanged) {
 				return err
 			}
 			// The rewrite of a segment that was already frozen leaves its active delta.
-			if err != nil || s.frozen != nil {
+			if err != nil || s.isFrozen {
 				continue
 			}
 		}
@@ -37,7 +37,7 @@ func (e *Engine) Rewrite(span Span) error {
 	return nil
 }
 
-// rewriteSegment merges the file and the frozen delta of s into one new file. If they do not fit,
+// rewriteSegment merges the file and the sealed deltas of s into one new file. If they do not fit,
 // the rest stays as a frozen segment for the next rewrite, so that a rewrite needs free space for
 // one file only. Writes and reads continue meanwhile.
 func (e *Engine) rewriteSegment(s *segment) error {
@@ -70,20 +70,21 @@ func (e *Engine) rewriteSegment(s *segment) error {
 }
 
 // freezeDelta directs new writes of s to a new generation, and returns the segment that replaces
-// s. A segment that is already frozen stays as it is, so that it never has more than two deltas.
+// s. A segment that is already frozen stays as it is, so that retries do not add deltas.
 func (e *Engine) freezeDelta(s *segment) (*segment, error) {
-	if s.frozen != nil {
+	if s.isFrozen {
 		return s, nil
 	}
 	defer acquireLock(e.commitLock)()
-	frozen := &segment{span: s.span, file: s.file, fileBytes: s.fileBytes, frozen: s.active, active: e.newDelta()}
+	frozen := s.seal(e.newDelta().generation)
+	frozen.isFrozen = true
 	return frozen, e.replaceSegments(e.db.NewBatch(), []*segment{s}, []*segment{frozen})
 }
 
 // computeFileTarget returns the size that divides the output of a rewrite into equal files.
 func (e *Engine) computeFileTarget(s *segment) int64 {
 	segmentSize := e.sizes.segment
-	expectedBytes := s.fileBytes + s.frozen.changedBytes.Load()
+	expectedBytes := s.fileBytes + s.sumSealedBytes()
 	if expectedBytes <= segmentSize {
 		return segmentSize * 5 / 4
 	}
@@ -93,11 +94,11 @@ func (e *Engine) computeFileTarget(s *segment) int64 {
 
 // installRewrite replaces the start of s with output.
 func (e *Engine) installRewrite(s, output *segment) error {
+	defer acquireLock(e.commitLock)()
 	writes := e.db.NewBatch()
-	if err := deleteRows(writes, s.frozen.generation, output.span.Interval); err != nil {
+	if err := deleteDeltas(writes, s.sealed, output.span.Interval, e.findActiveEpoch()); err != nil {
 		return err
 	}
-	defer acquireLock(e.commitLock)()
 	output.active = s.active.scale(s.computeShare(output.span.Interval))
 	added := []*segment{output}
 	if rest := (position.Interval{Start: output.span.Interval.End, End: s.span.Interval.End}); !rest.IsEmpty() {

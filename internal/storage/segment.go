@@ -14,8 +14,8 @@ import (
 const assumedRecordSize = 256
 
 // segment is the unit of rewriting. Its records are those of file, overridden by the rows of
-// frozen and then of active, each restricted to span. A segment in the table never changes, except
-// for its statistics; another one replaces it.
+// the sealed deltas and then of active, each restricted to span. A segment in the table never
+// changes, except for its statistics; another one replaces it.
 type segment struct {
 	span Span
 	// file is nil if all records are in the deltas. It reaches outside span after Replace has cut
@@ -24,15 +24,23 @@ type segment struct {
 	// fileBytes is the raw size of the blocks of file that overlap span. It is less than the raw
 	// size of file if the file may hold dead records, so that a rewrite eventually drops them.
 	fileBytes int64
-	// frozen is nil, or the delta that a rewrite is merging or has failed to merge.
-	frozen *delta
+	// sealed are the deltas that no longer receive writes, newest first.
+	sealed []*delta
 	// active receives writes.
 	active *delta
+	// isFrozen is true if a rewrite is merging the sealed deltas, or has left some to merge.
+	isFrozen bool
 
-	// scannedBytes is the size of the delta rows that pages have read.
-	scannedBytes atomic.Int64
 	// ingestTime is set if PutRun created the segment.
 	ingestTime time.Time
+	// history is set when the segment enters the table, unless it continues that of another.
+	*history
+}
+
+// history is what a segment has learned since its file and span last changed.
+type history struct {
+	// scannedBytes is the size of the delta rows that pages have read.
+	scannedBytes atomic.Int64
 	// dirtyTime and retryTime belong to the maintenance goroutine.
 	dirtyTime, retryTime time.Time
 	measurementMutex     sync.Mutex
@@ -40,8 +48,7 @@ type segment struct {
 }
 
 // delta is a set of recent writes: the Pebble rows of one generation, within a segment's span.
-// The generation leads the key, so that one range deletion drops a merged delta, and no later
-// iterator steps over its rows.
+// The generation leads the key, so that no iterator steps over the rows of a merged delta.
 type delta struct {
 	generation uint64
 	// changedBytes estimates the bytes that were written or deleted. It is 0 only without rows.
@@ -52,11 +59,8 @@ type delta struct {
 
 func (e *Engine) newDelta() *delta { return &delta{generation: e.lastGeneration.Add(1)} }
 
-// scale returns the same generation with a share of the statistics, or nil if d is nil.
+// scale returns the same generation with a share of the statistics.
 func (d *delta) scale(share float64) *delta {
-	if d == nil {
-		return nil
-	}
 	scaled := &delta{generation: d.generation}
 	if changedBytes := d.changedBytes.Load(); changedBytes > 0 {
 		scaled.changedBytes.Store(max(1, int64(float64(changedBytes)*share)))
@@ -67,10 +71,28 @@ func (d *delta) scale(share float64) *delta {
 
 // listDeltas returns the deltas, newest first.
 func (s *segment) listDeltas() []*delta {
-	if s.frozen == nil {
-		return []*delta{s.active}
+	return append([]*delta{s.active}, s.sealed...)
+}
+
+// getOldestEpoch returns the epoch of the oldest delta.
+func (s *segment) getOldestEpoch() uint64 {
+	if len(s.sealed) == 0 {
+		return getEpoch(s.active.generation)
 	}
-	return []*delta{s.active, s.frozen}
+	return getEpoch(s.sealed[len(s.sealed)-1].generation)
+}
+
+// seal returns the segment with the same records and an empty active delta of a later generation.
+// The caller holds the commit lock.
+func (s *segment) seal(generation uint64) *segment {
+	next := &segment{
+		span: s.span, file: s.file, fileBytes: s.fileBytes, sealed: s.sealed, active: &delta{generation: generation},
+		isFrozen: s.isFrozen, ingestTime: s.ingestTime, history: s.history,
+	}
+	if s.active.changedBytes.Load() > 0 {
+		next.sealed = s.listDeltas()
+	}
+	return next
 }
 
 func (s *segment) sumDeltaBytes() (changedBytes, addedBytes int64) {
@@ -79,6 +101,13 @@ func (s *segment) sumDeltaBytes() (changedBytes, addedBytes int64) {
 		addedBytes += d.addedBytes.Load()
 	}
 	return changedBytes, addedBytes
+}
+
+func (s *segment) sumSealedBytes() (changedBytes int64) {
+	for _, d := range s.sealed {
+		changedBytes += d.changedBytes.Load()
+	}
+	return changedBytes
 }
 
 // computeStaleBytes estimates the bytes that a rewrite would merge or drop.
@@ -92,7 +121,7 @@ func (s *segment) computeStaleBytes() int64 {
 
 // isEmpty is certain only while the commit lock is held.
 func (s *segment) isEmpty() bool {
-	return s.file == nil && s.frozen == nil && s.active.changedBytes.Load() == 0
+	return s.file == nil && len(s.sealed) == 0 && s.active.changedBytes.Load() == 0
 }
 
 // countWrite adds a row to the statistics of the active delta, and returns its weight in bytes.
@@ -123,8 +152,11 @@ func (s *segment) cut(interval position.Interval) *segment {
 	share := s.computeShare(interval)
 	part := &segment{
 		span: Span{Keyspace: s.span.Keyspace, Interval: interval},
-		file: s.file, frozen: s.frozen.scale(share), active: s.active.scale(share),
+		file: s.file, active: s.active.scale(share), isFrozen: s.isFrozen,
 		fileBytes: int64(float64(s.fileBytes) * share),
+	}
+	for _, d := range s.sealed {
+		part.sealed = append(part.sealed, d.scale(share))
 	}
 	// The caller holds the commit lock, so this does not load the index.
 	if s.file != nil {

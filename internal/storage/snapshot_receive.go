@@ -37,15 +37,18 @@ func deleteStagedDelta(writes *pebble.Batch, generation uint64) error {
 	return errors.Join(deleteRows(writes, generation, position.All()), writes.Delete(encodeStagedKey(generation), nil))
 }
 
-func (e *Engine) dropStagedDeltas() error {
-	writes := e.db.NewBatch()
-	err := e.visitPrefix(prefixStagedGeneration, pebble.IterOptions{}, func(key, _ []byte) error {
+func (e *Engine) visitStagedGenerations(visit func(generation uint64) error) error {
+	return e.visitPrefix(prefixStagedGeneration, pebble.IterOptions{}, func(key, _ []byte) error {
 		if len(key) != len(encodeStagedKey(0)) {
 			return fmt.Errorf("%w: staged generation key %x", ErrCorrupt, key)
 		}
-		return deleteStagedDelta(writes, binary.BigEndian.Uint64(key[1:]))
+		return visit(binary.BigEndian.Uint64(key[1:]))
 	})
-	if err != nil {
+}
+
+func (e *Engine) dropStagedDeltas() error {
+	writes := e.db.NewBatch()
+	if err := e.visitStagedGenerations(func(generation uint64) error { return deleteStagedDelta(writes, generation) }); err != nil {
 		return err
 	}
 	return e.commit(writes)

@@ -18,12 +18,20 @@ import (
 // errSegmentChanged reports that another operation replaced a segment first.
 var errSegmentChanged = errors.New("segment has been replaced")
 
-// storedSegment is the start of a segment's value in Pebble. The encoded end of its span follows.
+// storedSegment is the start of a segment's value in Pebble. Its sealed deltas follow, and then the
+// encoded end of its span.
 type storedSegment struct {
-	// FrozenGeneration and File.Number are 0 if absent.
-	ActiveGeneration, FrozenGeneration uint64
-	FileBytes                          int64
-	File                               fileSummary
+	ActiveGeneration uint64
+	FileBytes        int64
+	// File.Number is 0 without a file.
+	File        fileSummary
+	IsFrozen    bool
+	SealedCount uint16
+}
+
+type storedDelta struct {
+	Generation               uint64
+	ChangedBytes, AddedBytes int64
 }
 
 func encodeSegmentKey(span Span) []byte {
@@ -31,37 +39,41 @@ func encodeSegmentKey(span Span) []byte {
 }
 
 func (s *segment) encode() ([]byte, error) {
-	stored := storedSegment{ActiveGeneration: s.active.generation, FileBytes: s.fileBytes}
-	if s.frozen != nil {
-		stored.FrozenGeneration = s.frozen.generation
-	}
+	stored := storedSegment{ActiveGeneration: s.active.generation, FileBytes: s.fileBytes, IsFrozen: s.isFrozen, SealedCount: uint16(len(s.sealed))}
 	if s.file != nil {
 		stored.File = s.file.fileSummary
 	}
+	sealed := make([]storedDelta, len(s.sealed))
+	for i, d := range s.sealed {
+		sealed[i] = storedDelta{Generation: d.generation, ChangedBytes: d.changedBytes.Load(), AddedBytes: d.addedBytes.Load()}
+	}
 	encoded, err := binary.Append(nil, binary.LittleEndian, stored)
-	return s.span.Interval.End.AppendEncoded(encoded), err
+	encoded, sealedErr := binary.Append(encoded, binary.LittleEndian, sealed)
+	return s.span.Interval.End.AppendEncoded(encoded), errors.Join(err, sealedErr)
 }
 
-func decodeSegment(key, value []byte) (span Span, stored storedSegment, err error) {
+func decodeSegment(key, value []byte) (span Span, stored storedSegment, sealed []storedDelta, err error) {
 	if len(key) < 2 || Keyspace(key[1]) >= keyspaceCount {
-		return span, stored, fmt.Errorf("%w: segment key %x", ErrCorrupt, key)
+		return span, stored, nil, fmt.Errorf("%w: segment key %x", ErrCorrupt, key)
 	}
 	size, storedErr := binary.Decode(value, binary.LittleEndian, &stored)
+	sealed = make([]storedDelta, stored.SealedCount)
+	sealedSize, sealedErr := binary.Decode(value[size:], binary.LittleEndian, sealed)
 	start, startErr := position.Decode(key[2:])
-	end, endErr := position.Decode(value[size:])
-	if err := errors.Join(storedErr, startErr, endErr); err != nil {
-		return span, stored, fmt.Errorf("%w: segment %x: %w", ErrCorrupt, key, err)
+	end, endErr := position.Decode(value[size+sealedSize:])
+	if err := errors.Join(storedErr, sealedErr, startErr, endErr); err != nil {
+		return span, stored, nil, fmt.Errorf("%w: segment %x: %w", ErrCorrupt, key, err)
 	}
-	return Span{Keyspace: Keyspace(key[1]), Interval: position.Interval{Start: start, End: end}}, stored, nil
+	return Span{Keyspace: Keyspace(key[1]), Interval: position.Interval{Start: start, End: end}}, stored, sealed, nil
 }
 
 // loadTable reads the table. A keyspace that has never been rewritten has no stored segment.
 func (e *Engine) loadTable() error {
 	e.lastGeneration.Store(uint64(keyspaceCount))
 	err := e.visitPrefix(prefixSegment, pebble.IterOptions{}, func(key, value []byte) error {
-		span, stored, err := decodeSegment(key, value)
+		span, stored, sealed, err := decodeSegment(key, value)
 		if err == nil {
-			e.loadSegment(span, stored)
+			e.loadSegment(span, stored, sealed)
 		}
 		return err
 	})
@@ -70,7 +82,7 @@ func (e *Engine) loadTable() error {
 	}
 	for keyspace := range keyspaceCount {
 		if len(e.table[keyspace]) == 0 {
-			e.loadSegment(Span{Keyspace: keyspace, Interval: position.All()}, storedSegment{ActiveGeneration: 1 + uint64(keyspace)})
+			e.loadSegment(Span{Keyspace: keyspace, Interval: position.All()}, storedSegment{ActiveGeneration: 1 + uint64(keyspace)}, nil)
 		}
 		if !isCovering(e.table[keyspace], position.All()) {
 			return fmt.Errorf("%w: the segments of keyspace %d do not cover it", ErrCorrupt, keyspace)
@@ -90,10 +102,16 @@ func isCovering(segments []*segment, interval position.Interval) bool {
 	return interval.Start == interval.End
 }
 
-func (e *Engine) loadSegment(span Span, stored storedSegment) {
-	s := &segment{span: span, fileBytes: stored.FileBytes, active: e.loadDelta(stored.ActiveGeneration, span.Interval)}
-	if stored.FrozenGeneration != 0 {
-		s.frozen = e.loadDelta(stored.FrozenGeneration, span.Interval)
+func (e *Engine) loadSegment(span Span, stored storedSegment, sealed []storedDelta) {
+	s := &segment{
+		span: span, fileBytes: stored.FileBytes, active: e.loadDelta(stored.ActiveGeneration, span.Interval),
+		isFrozen: stored.IsFrozen, history: &history{},
+	}
+	for _, storedDelta := range sealed {
+		d := &delta{generation: storedDelta.Generation}
+		d.changedBytes.Store(storedDelta.ChangedBytes)
+		d.addedBytes.Store(storedDelta.AddedBytes)
+		s.sealed = append(s.sealed, d)
 	}
 	if stored.File.Number != 0 {
 		s.file = e.files.acquireStored(stored.File)
@@ -101,8 +119,8 @@ func (e *Engine) loadSegment(span Span, stored storedSegment) {
 	e.table[span.Keyspace] = append(e.table[span.Keyspace], s)
 }
 
-// loadDelta restores the statistics of a delta from the size of its tables. An unreadable delta
-// counts as not empty: reads of its span will fail, and the rest of the store stays in service.
+// loadDelta restores the statistics of an active delta from the size of its tables. An unreadable
+// delta counts as not empty: reads of its span will fail, and the rest of the store stays in service.
 func (e *Engine) loadDelta(generation uint64, interval position.Interval) *delta {
 	e.lastGeneration.Store(max(e.lastGeneration.Load(), generation))
 	d := &delta{generation: generation}
@@ -184,6 +202,9 @@ func (e *Engine) replaceSegments(writes *pebble.Batch, removed, added []*segment
 		err = errors.Join(err, writes.Delete(encodeSegmentKey(s.span), nil))
 	}
 	for _, s := range added {
+		if s.history == nil {
+			s.history = &history{}
+		}
 		value, encodeErr := s.encode()
 		err = errors.Join(err, encodeErr, writes.Set(encodeSegmentKey(s.span), value, nil))
 	}

@@ -20,8 +20,8 @@ type View struct {
 	engine   *Engine
 	span     Span
 	segments []*segment
-	// iterators[0] pins the deltas. iterators[1] is its clone, for a segment with a frozen delta.
-	iterators [2]*pebble.Iterator
+	// iterators[0] pins the deltas. The others are its clones, one for each sealed delta of a segment.
+	iterators []*pebble.Iterator
 }
 
 // OpenView captures span. It does no I/O.
@@ -38,7 +38,7 @@ func (e *Engine) OpenView(span Span) (*View, error) {
 	if err != nil {
 		return nil, err
 	}
-	view := &View{engine: e, span: span, segments: e.findSegments(span), iterators: [2]*pebble.Iterator{iterator}}
+	view := &View{engine: e, span: span, segments: e.findSegments(span), iterators: []*pebble.Iterator{iterator}}
 	acquireFiles(view.segments)
 	return view, nil
 }
@@ -47,12 +47,22 @@ func (e *Engine) OpenView(span Span) (*View, error) {
 func (v *View) Close() (err error) {
 	releaseFiles(v.segments)
 	for _, iterator := range v.iterators {
-		if iterator != nil {
-			err = errors.Join(err, iterator.Close())
-		}
+		err = errors.Join(err, iterator.Close())
 	}
-	v.segments, v.iterators = nil, [2]*pebble.Iterator{}
+	v.segments, v.iterators = nil, nil
 	return classifyError(err)
+}
+
+// getIterator returns the iterator for the delta at index in listDeltas, after those for earlier ones.
+func (v *View) getIterator(index int) (*pebble.Iterator, error) {
+	if index == len(v.iterators) {
+		clone, err := v.iterators[0].Clone(pebble.CloneOptions{})
+		if err != nil {
+			return nil, err
+		}
+		v.iterators = append(v.iterators, clone)
+	}
+	return v.iterators[index], nil
 }
 
 // Iterate calls visit for every live record in order, at background priority. The arguments are
