@@ -84,13 +84,20 @@ func (g *group) tickElection() {
 	case g.isLeader():
 		g.tickLeader()
 	case g.leaderID != raft.None:
-		if g.node.tick-g.election.contactTick > leaderTimeoutTicks {
+		if g.node.tick-g.election.contactTick > leaderTimeoutTicks || g.isLeaderSuspected() {
 			g.forgetLeader()
 		}
 	case g.node.tick >= g.election.campaignTick:
 		g.consultDirectory()
 		g.campaign()
 	}
+}
+
+// isLeaderSuspected detects what handlePeerFailure misses: a leader whose message Raft took in the
+// round in which its node failed, before leaderID was updated.
+func (g *group) isLeaderSuspected() bool {
+	leader := g.links[g.leaderID]
+	return leader != nil && g.node.getPeer(leader.nodeID).isSuspected
 }
 
 func (g *group) scheduleElection() {
