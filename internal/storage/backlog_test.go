@@ -1,11 +1,20 @@
 package storage
 
 import (
+	"errors"
+	"fmt"
 	"math"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/telwick/telwick/position"
 )
 
 func TestWriteRateLimitFallsWithEachSublevelAndEndsBeforeTheStall(t *testing.T) {
@@ -26,6 +35,48 @@ func TestWriteRateLimitFallsWithEachSublevelAndEndsBeforeTheStall(t *testing.T) 
 	require.Zero(t, getLimit(0, stallSublevelCount-1))
 	require.Less(t, getLimit(stallMemtableCount-2, 0), float64(memtableSize))
 	require.Zero(t, getLimit(stallMemtableCount-1, 0))
+}
+
+func TestWaitingFlushesBlockNoCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isStalled atomic.Bool
+		resumed, disk := make(chan struct{}), vfs.NewCrashableMem()
+		engine := startEngine(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpCreate && isTablePath(operation.Path) && isStalled.Load() {
+				<-resumed
+			}
+			return nil
+		})))
+		// Pebble's memtables reach their full size only after several have filled.
+		expected := loadRecords(t, engine, 100, 100<<10, 1)
+		require.NoError(t, engine.Flush())
+		isStalled.Store(true)
+		var flushes errgroup.Group
+		var commitCount atomic.Uint64
+		// Pebble shrinks its memtables after flushing one that is less than half full.
+		const flushCount, recordCount = stallMemtableCount + 1, 22
+		value := make([]byte, engine.sizes.memtable/40)
+		for index := range flushCount {
+			var batches []*Batch
+			for record := range recordCount {
+				batches = append(batches, engine.NewBatch())
+				expected.put(batches[record], position.OfKey(fmt.Append(nil, "flushed", index, record)), value, 2)
+			}
+			flushes.Go(func() (err error) {
+				for _, batch := range batches {
+					err = errors.Join(err, batch.Commit())
+				}
+				commitCount.Add(1)
+				return errors.Join(err, engine.Flush())
+			})
+			synctest.Wait()
+		}
+		assert.Positive(t, engine.GetWriteRateLimit())
+		assert.EqualValues(t, flushCount, commitCount.Load())
+		close(resumed)
+		require.NoError(t, flushes.Wait())
+		requireContents(t, startEngine(t, disk.CrashClone(vfs.CrashCloneCfg{})), expected)
+	})
 }
 
 func TestSnapshotAdvancesDuringALastingBacklog(t *testing.T) {

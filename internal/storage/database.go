@@ -25,6 +25,8 @@ const (
 	// Pebble stalls writes at these thresholds. IsBacklogged reports half of them.
 	stallMemtableCount = 6
 	stallSublevelCount = 48
+	// partialMemtableCount allows for the memtable that Flush has ended early, and the one that it ends next.
+	partialMemtableCount = 2
 	// compactionSublevelCount flushes are merged into the earlier tables of their epoch at a time.
 	compactionSublevelCount = 8
 
@@ -39,7 +41,7 @@ func (e *Engine) buildDatabaseOptions(compactions pebble.CompactionScheduler) *p
 		// indexes and buffers.
 		CacheSize:                   e.options.Hooks.GetSize(testhook.TableCacheSize, max(e.options.MemorySize/2, 3*minMemtableSize)),
 		MemTableSize:                uint64(e.sizes.memtable),
-		MemTableStopWritesThreshold: stallMemtableCount,
+		MemTableStopWritesThreshold: stallMemtableCount + partialMemtableCount,
 		L0StopWritesThreshold:       stallSublevelCount,
 		// Pebble compacts at half of this threshold.
 		L0CompactionThreshold: 2 * compactionSublevelCount,

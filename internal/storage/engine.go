@@ -135,6 +135,10 @@ type Engine struct {
 	// commitLock orders commits with changes of the table. It is a channel because its holder may
 	// wait for a flush, which a mutex must not do under virtual time.
 	commitLock chan struct{}
+	// flushLock admits one Flush at a time, and guards finishedFlushCount.
+	flushLock          chan struct{}
+	startedFlushCount  atomic.Uint64
+	finishedFlushCount uint64
 	// writes is the memory that each Batch.Commit reuses. commitLock guards it.
 	writes *pebble.Batch
 	// tableMutex makes the table and a new Pebble iterator one consistent view. Changing the
@@ -157,7 +161,7 @@ type Engine struct {
 // Open opens the store in options.Directory, and creates it if it does not exist.
 func Open(options Options) (*Engine, error) {
 	options.setDefaults()
-	e := &Engine{options: options, sizes: options.computeSizes(), commitLock: make(chan struct{}, 1), rewriteLock: make(chan struct{}, 1)}
+	e := &Engine{options: options, sizes: options.computeSizes(), commitLock: make(chan struct{}, 1), flushLock: make(chan struct{}, 1), rewriteLock: make(chan struct{}, 1)}
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.files = fileSet{fs: options.FS, directory: options.FS.PathJoin(options.Directory, "blocks"), byNumber: map[uint64]*blockFile{}}
 	e.ingestion.initialize(e)
@@ -206,6 +210,14 @@ func (e *Engine) Flush() error {
 	if err := e.checkUsable(); err != nil {
 		return err
 	}
+	// Each flush ends a memtable early, which counts in full toward Pebble's stall of all commits.
+	// So one runs at a time, and those that wait share the next.
+	earlierFlushCount := e.startedFlushCount.Load()
+	defer acquireLock(e.flushLock)()
+	if e.finishedFlushCount > earlierFlushCount {
+		return e.checkUsable()
+	}
+	flushNumber := e.startedFlushCount.Add(1)
 	// AsyncFlush can wait for an earlier flush while it holds the mutex that commits need.
 	release := acquireLock(e.commitLock)
 	flushed, err := e.db.AsyncFlush()
@@ -216,6 +228,7 @@ func (e *Engine) Flush() error {
 	// Pebble retries a failed flush without end, so the wait also ends when the engine fails.
 	select {
 	case <-flushed:
+		e.finishedFlushCount = flushNumber
 	case <-e.ctx.Done():
 	}
 	return e.checkUsable()
