@@ -78,6 +78,7 @@ func (n *Node) tickHealth() {
 		n.health.current.limitedTickCount++
 		if len(n.throttle.proposals.waiting)+len(n.throttle.applies.waiting) > 0 {
 			n.health.current.waitingTickCount++
+			n.metrics.throttledSeconds.Add(tickInterval.Seconds())
 		}
 	}
 	if n.tick%ticksPerSecond == 0 {
@@ -88,6 +89,7 @@ func (n *Node) tickHealth() {
 
 func (n *Node) announceHealth() {
 	health := n.getHealth(n.config.NodeID)
+	n.metrics.health.Set(float64(health))
 	if health == pb.NodeHealth_NODE_HEALTH_NORMAL {
 		return
 	}

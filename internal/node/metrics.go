@@ -12,11 +12,12 @@ import (
 type metrics struct {
 	recentWrites                          latencyWindow
 	writeSeconds, getSeconds, syncSeconds prometheus.Histogram
+	health                                prometheus.Gauge
 	errors                                *prometheus.CounterVec
 
-	mutations, elections, splits, loadSplits, checks                    prometheus.Counter
-	promotedReplicas, removedReplicas, rolledBackMoves, damagedReplicas prometheus.Counter
-	snapshotsSent, snapshotsInstalled, regressedFollowers               prometheus.Counter
+	mutations, elections, splits, loadSplits, checks                        prometheus.Counter
+	promotedReplicas, removedReplicas, rolledBackMoves, damagedReplicas     prometheus.Counter
+	snapshotsSent, snapshotsInstalled, regressedFollowers, throttledSeconds prometheus.Counter
 
 	// These count rare interleavings, which the simulation requires to occur.
 	pagesDuringSplit, pagesDuringRemoval, pagesRefusedAfterBarrier, snapshotsAcrossSplit prometheus.Counter
@@ -37,7 +38,9 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		getSeconds:   newHistogram("get", "Time from a point read's arrival to the reply."),
 		syncSeconds:  newHistogram("log_sync", "Time of one sync of the Raft log."),
 		errors:       factory.NewCounterVec(prometheus.CounterOpts{Name: "telwick_request_errors_total", Help: "Reads and writes that a replica refused or redirected."}, []string{"code"}),
+		health:       factory.NewGauge(prometheus.GaugeOpts{Name: "telwick_node_health", Help: "0 if normal, 1 if busy, and 2 if the node is slow and hands its leaderships over."}),
 
+		throttledSeconds:   newCounter("write_throttled_seconds", "Time for which writes have waited for the store's flushes or compactions."),
 		mutations:          newCounter("mutations", "Mutations acknowledged by this node as leader."),
 		elections:          newCounter("elections_won", "Leaderships that this node has gained."),
 		splits:             newCounter("splits", "Splits that this node has applied as leader."),

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,9 +22,10 @@ import (
 type writeLoad struct {
 	stop func()
 
-	mu          sync.Mutex
-	lastPutTime time.Time
-	maxGap      time.Duration
+	mu           sync.Mutex
+	lastPutTime  time.Time
+	maxGap       time.Duration
+	refusalCount atomic.Int64
 }
 
 // startLoad starts writerCount writers, each of which waits for interval after a put.
@@ -40,7 +42,9 @@ func (c *testCluster) startLoad(writerCount, valueSize int, interval time.Durati
 				request.PartitionId = firstPartitionID
 				if _, err := wire.MethodWrite.Call(ctx, c.pool, c.getTarget(nodeID), request); err == nil {
 					load.recordPut()
-				} else if !pb.HasCode(err, pb.Code_CODE_OVERLOADED) {
+				} else if pb.HasCode(err, pb.Code_CODE_OVERLOADED) {
+					load.refusalCount.Add(1)
+				} else {
 					nodeID = nodeID%3 + 1
 				}
 			}
@@ -83,7 +87,7 @@ func TestBackloggedClusterSlowsWritesAndKeepsItsLeader(t *testing.T) {
 		for nodeID := range c.nodes {
 			c.delayFileOperations(nodeID, errorfs.OpFileWrite, ".sst", func() { time.Sleep(10 * time.Millisecond) })
 		}
-		load := c.startLoad(4, 16<<10, 0)
+		load := c.startLoad(8, 64<<10, 0)
 		defer load.stop()
 		c.waitUntil("the leader is slow", func() bool {
 			leader := c.nodes[route.LeaderNodeId]
@@ -91,6 +95,7 @@ func TestBackloggedClusterSlowsWritesAndKeepsItsLeader(t *testing.T) {
 		})
 		time.Sleep(10 * time.Second)
 		require.Less(t, load.recordPut(), time.Second)
+		require.Zero(t, load.refusalCount.Load())
 		require.Equal(t, route.Term, c.getReport(route.LeaderNodeId, firstPartitionID).Route.Term)
 	})
 }

@@ -19,11 +19,13 @@ const (
 	mutationOverhead = 128
 	// maxCommandSize is where one entry stops taking more requests.
 	maxCommandSize = 128 << 10
-	// A write waits up to queueTimeoutTicks for an election, a transfer or a storage backlog to
-	// end, so that it is answered as soon as the next leader is known.
-	queueTimeoutTicks  = 5
-	commitTimeoutTicks = 5 * ticksPerSecond
-	overloadRetryDelay = 20 * time.Millisecond
+	// A write waits up to queueTimeoutTicks for an election or a transfer to end, so that it is
+	// answered as soon as the next leader is known.
+	queueTimeoutTicks = 5
+	// It waits longer for the throttle. During its client's backoff, the group could miss its turn.
+	throttledQueueTimeoutTicks = 2 * ticksPerSecond
+	commitTimeoutTicks         = 5 * ticksPerSecond
+	overloadRetryDelay         = 20 * time.Millisecond
 )
 
 // proposal is a write that has not been answered.
@@ -32,7 +34,7 @@ type proposal struct {
 	size    int
 	// requiredTerm, if not 0, is the only term in which the write may be proposed.
 	requiredTerm uint64
-	deadlineTick uint64
+	queueTick    uint64
 	done         func(*pb.WriteResponse, error)
 }
 
@@ -155,7 +157,7 @@ func (n *Node) queueProposal(p *proposal) {
 	} else if rejection := g.state.CheckOwnership(p.request); rejection != nil {
 		p.done(nil, rejection)
 	} else {
-		p.deadlineTick = n.tick + queueTimeoutTicks
+		p.queueTick = n.tick
 		g.proposals.queued = append(g.proposals.queued, p)
 		g.markDirty()
 	}
@@ -255,8 +257,12 @@ func (g *group) tickProposals() {
 		return
 	}
 	g.markDirty()
+	timeoutTicks := uint64(queueTimeoutTicks)
+	if g.isLeader() && g.isThrottled() {
+		timeoutTicks = throttledQueueTimeoutTicks
+	}
 	expiredCount := 0
-	for expiredCount < len(g.proposals.queued) && g.proposals.queued[expiredCount].deadlineTick <= g.node.tick {
+	for expiredCount < len(g.proposals.queued) && g.node.tick-g.proposals.queued[expiredCount].queueTick >= timeoutTicks {
 		expiredCount++
 	}
 	if g.isLeader() {
