@@ -58,8 +58,18 @@ last version measures nothing unless the assumption hurts. It is also the shorte
 Its cost is that a link of 10 Gbit/s whose writes are always slow gets a third of 1 Gbit/s. With healthy writes the limit
 rises past the assumption, and the minimum share follows.
 
-On a node limited to 100 Mbit/s, the first scan used to delay writes for 5 s, because an idle connection reports the round trip
-of its previous page. Write latency shows the queue at once. With that signal, in the second version, the ramp ended after 0.4 s.
+### A slow link
+
+I had tested the last version on a slow link only in a model. On three nodes limited to 100 Mbit/s, write p99 exceeded a second in most runs. The limit grew by 25% every 50 ms,
+but a write reports its latency only when it ends, about four intervals after the link fills. The ramp overshot, and estimated up to 20 MB/s for a link of 12.5. An interval in which no write
+ended also counted as healthy. The ramp now grows by 7%, counts such an interval as saturated, and estimated 9 to 13 MB/s. The model has the late signal too.
+
+| Alternating runs of 35 s; 21 to 42 ms without scans | Write p99, ms | Thousand records/s a node |
+| --- | --- | --- |
+| 25% | 1,434; 166; 1,606 | 14.0; 10.8; 14.8 |
+| 7% | 112; 109; 116 | 10.6; 10.6; 10.8 |
+
+The remaining tail is the three ramps of the first 35 s. Later ones are up to 5 minutes apart.
 
 ## Adding and destroying nodes
 

@@ -29,6 +29,8 @@ const (
 
 	// maxGrowth is the largest growth of the limit in one interval.
 	maxGrowth = 0.25
+	// rampGrowth is lower, because write latency reports a full link about 4 intervals late.
+	rampGrowth = 0.07
 	// A ramp ends at the second consecutive saturated interval, because one can be noise.
 	rampSaturationCount = 2
 	// A link that is full for this many intervals at MinLinkShare has less capacity than estimated.
@@ -116,13 +118,14 @@ func (c *rateController) continueRamp(s intervalSample) {
 		c.baseLatency = s.meanWriteLatency
 	}
 	switch {
-	case s.meanWriteLatency > 2*c.baseLatency+saturationLatency:
+	// After a saturated interval, one in which no write ends is saturated too.
+	case s.meanWriteLatency > 2*c.baseLatency+saturationLatency || c.saturatedCount > 0 && s.writeCount == 0:
 		if c.saturatedCount++; c.saturatedCount == rampSaturationCount {
 			c.isRamping, c.rampDelay = false, min(max(2*c.rampDelay, minRampDelay), maxRampDelay)
 			c.lowerCapacity(c.averageRate)
 		}
 	case s.wasLimited:
-		c.limit, c.saturatedCount = min(c.limit*(1+maxGrowth), c.peakRate*MinLinkShare), 0
+		c.limit, c.saturatedCount = min(c.limit*(1+rampGrowth), c.peakRate*MinLinkShare), 0
 		if c.limit == c.peakRate*MinLinkShare {
 			c.isRamping, c.capacity, c.rampDelay = false, c.peakRate, minRampDelay
 		}

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -17,6 +18,8 @@ type modelLink struct {
 	// hasStaleRoundTrips makes connections report no queue, as those do that were idle.
 	hasStaleRoundTrips bool
 	maxDelay           time.Duration
+	// pendingLatencies delays the write latency that the controller sees, by one interval an element.
+	pendingLatencies []time.Duration
 }
 
 // run returns the share of the capacity that was used, and the share of intervals that had a
@@ -29,7 +32,8 @@ func (l *modelLink) run(duration time.Duration) (utilization, queuedShare float6
 		l.queuedSize = max(l.queuedSize+sentSize-l.capacity*seconds, 0)
 		delay := time.Duration(l.queuedSize / l.capacity * float64(time.Second))
 		sample := intervalSample{duration: controlInterval, sentRate: sentSize / seconds, wasLimited: true, writeCount: writeCount, queueingDelay: delay + l.jitter}
-		sample.meanWriteLatency, l.maxDelay = delay+l.diskLatency, max(l.maxDelay, delay)
+		l.pendingLatencies, l.maxDelay = append(l.pendingLatencies, delay+l.diskLatency), max(l.maxDelay, delay)
+		sample.meanWriteLatency, l.pendingLatencies = l.pendingLatencies[0], l.pendingLatencies[1:]
 		if l.hasStaleRoundTrips {
 			sample.queueingDelay = l.jitter
 		}
@@ -99,6 +103,15 @@ func TestRampBuildsAShortQueueOnASlowLink(t *testing.T) {
 	link := modelLink{controller: newRateController(), capacity: 12e6, diskLatency: 3 * time.Millisecond, hasStaleRoundTrips: true}
 	link.run(time.Second)
 	require.Less(t, link.maxDelay, 150*time.Millisecond)
+}
+
+func TestRampEstimatesASlowLinkFromLateSignals(t *testing.T) {
+	const latency = 8 * time.Millisecond
+	link := modelLink{controller: newRateController(), capacity: 12e6, diskLatency: latency, jitter: 4 * time.Millisecond, hasStaleRoundTrips: true}
+	link.pendingLatencies = slices.Repeat([]time.Duration{latency}, 4)
+	link.run(time.Minute)
+	require.InEpsilon(t, link.capacity, link.controller.capacity, 0.5)
+	require.Less(t, link.maxDelay, 250*time.Millisecond)
 }
 
 func TestFullLinksOfClientsDoNotLowerTheShare(t *testing.T) {

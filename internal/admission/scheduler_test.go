@@ -85,7 +85,7 @@ func TestSendsFollowLimitWhileLinkIsFull(t *testing.T) {
 			}
 			return sentSize
 		}
-		require.Greater(t, sendFor(500*time.Millisecond, 0), initialSendRate)
+		require.Greater(t, sendFor(1500*time.Millisecond, 0), 3*initialSendRate)
 		sendFor(5*time.Second, time.Second)
 		require.InEpsilon(t, 2*MinSendRate, sendFor(2*time.Second, time.Second), 0.1)
 		require.False(t, s.TryToSend(s.GetSendStepSize()))
