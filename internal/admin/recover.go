@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"github.com/telwick/telwick/internal/pb"
@@ -22,6 +23,10 @@ type Recovery struct {
 	End   position.Position `json:"end"`
 	// LastWriteTime is zero before the recovery, and if the survivor knows of no write.
 	LastWriteTime time.Time `json:"last_write_time,omitzero"`
+
+	// routes holds the newest routes in [Start, End), and lostVoterNodeIDs their lost voters.
+	routes           []*pb.Route
+	lostVoterNodeIDs []uint64
 }
 
 // PlanRecovery returns what RecoverPartition would do, and changes nothing.
@@ -30,7 +35,8 @@ func (c *Client) PlanRecovery(ctx context.Context, partitionID uint64) (*Recover
 }
 
 // RecoverPartition rebuilds a partition from the surviving voter with the newest log, which can
-// lose acknowledged writes. It refuses unless the lost voters leave no quorum. It returns when the
+// lose acknowledged writes. It refuses unless the lost voters leave no quorum. If the survivor has
+// missed splits, it also rebuilds their right sides that have no other survivor. It returns when the
 // partition has a leader; repair then adds the other replicas.
 func (c *Client) RecoverPartition(ctx context.Context, partitionID uint64) (*Recovery, error) {
 	return runOperation(ctx, c, func(o *operation) (*Recovery, error) {
@@ -40,12 +46,12 @@ func (c *Client) RecoverPartition(ctx context.Context, partitionID uint64) (*Rec
 		}
 		err = o.retry(func() error {
 			// The survivor checks the condition too, so it must know of the losses.
-			for _, nodeID := range recovery.LostNodeIDs {
+			for _, nodeID := range recovery.lostVoterNodeIDs {
 				if _, err := routing.CallNode(o.ctx, o.router, recovery.SurvivorNodeID, wire.MethodDeclareLost, &pb.NodeRequest{NodeId: nodeID}); err != nil {
 					return err
 				}
 			}
-			response, err := routing.CallNode(o.ctx, o.router, recovery.SurvivorNodeID, wire.MethodRecover, &pb.PartitionRequest{PartitionId: partitionID})
+			response, err := routing.CallNode(o.ctx, o.router, recovery.SurvivorNodeID, wire.MethodRecover, &pb.RecoverRequest{PartitionId: partitionID, Routes: recovery.routes})
 			if err != nil {
 				return err
 			}
@@ -78,10 +84,10 @@ func (o *operation) planRecovery(partitionID uint64) (recovery *Recovery, err er
 // chooseSurvivor needs an answer from every voter that is not lost, since any may have the newest log.
 func (o *operation) chooseSurvivor(partitionID uint64, s *survey) (*Recovery, error) {
 	descriptor := o.router.Table.GetRoute(partitionID).Partition
-	recovery := &Recovery{PartitionID: partitionID, Start: descriptor.Interval().Start, End: descriptor.Interval().End}
+	recovery := &Recovery{PartitionID: partitionID}
 	var survivorNodeIDs []uint64
 	for _, nodeID := range descriptor.ListVoterNodeIDs() {
-		if s.isLost[nodeID] || o.router.Table.GetNode(nodeID).IsLost() {
+		if s.isNodeLost(nodeID) {
 			recovery.LostNodeIDs = append(recovery.LostNodeIDs, nodeID)
 		} else {
 			survivorNodeIDs = append(survivorNodeIDs, nodeID)
@@ -94,7 +100,9 @@ func (o *operation) chooseSurvivor(partitionID uint64, s *survey) (*Recovery, er
 	var newest *pb.ReplicaReport
 	for _, nodeID := range survivorNodeIDs {
 		report, err := o.queryReplica(partitionID, nodeID)
-		if err != nil {
+		if pb.HasCode(err, pb.Code_CODE_NOT_OWNER) {
+			continue
+		} else if err != nil {
 			return nil, newPendingError("node %d is not lost and may have the newest log of partition %d: %v", nodeID, partitionID, err)
 		}
 		if report.Route.Partition.GetEpoch() > descriptor.Epoch {
@@ -104,8 +112,36 @@ func (o *operation) chooseSurvivor(partitionID uint64, s *survey) (*Recovery, er
 			newest, recovery.SurvivorNodeID = report, nodeID
 		}
 	}
-	if newest == nil {
+	switch {
+	case len(survivorNodeIDs) == 0:
 		return nil, pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "every voter of partition %d is lost; restore an export into a new cluster", partitionID)
+	case newest == nil:
+		return nil, newPendingError("nodes %v serve no replica of partition %d; recover the partitions before it first, and if that does not help, restore an export into a new cluster",
+			survivorNodeIDs, partitionID)
 	}
-	return recovery, nil
+	return recovery, recovery.describeSpan(newest.Route.Partition, s)
+}
+
+// describeSpan fills in the partitions that now own the span of the survivor's descriptor. The
+// survivor gives up each one that has another voter, so those voters must answer.
+func (r *Recovery) describeSpan(descriptor *pb.Descriptor, s *survey) error {
+	r.Start, r.End = descriptor.Interval().Start, descriptor.Interval().End
+	if r.routes = []*pb.Route{s.table.GetRoute(r.PartitionID)}; !descriptor.IsSystem() {
+		r.routes = s.table.FindRoutes(descriptor.Interval())
+	}
+	for _, route := range r.routes {
+		for _, nodeID := range route.Partition.ListVoterNodeIDs() {
+			if !s.isNodeLost(nodeID) && s.answers[nodeID] == nil {
+				return newPendingError("node %d is not lost and may have the newest log of partition %d, but does not answer", nodeID, route.Partition.PartitionId)
+			}
+			if s.isNodeLost(nodeID) && !slices.Contains(r.lostVoterNodeIDs, nodeID) {
+				r.lostVoterNodeIDs = append(r.lostVoterNodeIDs, nodeID)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *survey) isNodeLost(nodeID uint64) bool {
+	return s.isLost[nodeID] || s.table.GetNode(nodeID).IsLost()
 }

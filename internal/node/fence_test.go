@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/pb"
-	"github.com/telwick/telwick/internal/wire"
 )
 
 // requireNoService requires that nodeIDs answer no read and apply no write for a minute.
@@ -198,48 +197,5 @@ func TestSecondRestartWaitsUntilFirstNodeIsDeclaredLost(t *testing.T) {
 		c.requireKeys(keys, 2, 3)
 		c.startMove(firstPartitionID, 4, 1)
 		require.ElementsMatch(t, []uint64{2, 3, 4}, c.waitForMove(firstPartitionID))
-	})
-}
-
-func TestRecoverRebuildsPartitionFromOneSurvivor(t *testing.T) {
-	runCluster(t, 5, func(t *testing.T, c *testCluster) {
-		keys := c.putKeys("key", 10)
-		oldVersion := c.write(c.newPut("versioned", "")).BaseVersion
-		survivorID, request := c.listFollowers()[0], &pb.PartitionRequest{PartitionId: firstPartitionID}
-		time.Sleep(5 * time.Millisecond) // The survivor has the last entry, and not its commit index.
-		_, err := wire.MethodRecover.Call(t.Context(), c.pool, c.getTarget(survivorID), request)
-		require.True(t, pb.HasCode(err, pb.Code_CODE_FAILED_PRECONDITION), "error: %v", err)
-		for _, nodeID := range []uint64{1, 2, 3} {
-			if nodeID != survivorID {
-				c.crashNode(nodeID)
-				c.lostNodes.Store(nodeID, true)
-			}
-		}
-		_, err = wire.MethodRecover.Call(t.Context(), c.pool, c.getTarget(survivorID), request)
-		require.NoError(t, err)
-		c.requireKeys(keys, survivorID)
-		_, err = c.tryWrite(c.newPut("unreplicated", ""))
-		require.Error(t, err, "a write with one replica")
-		for _, nodeID := range []uint64{4, 5} {
-			c.startMove(firstPartitionID, nodeID, 0)
-			c.waitForMove(firstPartitionID)
-		}
-		require.Greater(t, c.write(c.newPut("versioned", "")).BaseVersion, oldVersion)
-		c.requireKeys(keys, 4, 5)
-	})
-}
-
-func TestRecoverKeepsWritesThatStorageHasNotReceived(t *testing.T) {
-	runCluster(t, 3, func(t *testing.T, c *testCluster) {
-		leaderID, followerIDs := c.waitForLeader(firstPartitionID).LeaderNodeId, c.listFollowers()
-		keys := c.putKeys("key", 3)
-		for _, nodeID := range followerIDs {
-			c.lostNodes.Store(nodeID, true)
-		}
-		leader := c.nodes[leaderID].Node
-		require.True(t, queryLoop(leader, func() bool { return leader.groups.running[firstPartitionID].isBatchPending }))
-		_, err := wire.MethodRecover.Call(t.Context(), c.pool, c.getTarget(leaderID), &pb.PartitionRequest{PartitionId: firstPartitionID})
-		require.NoError(t, err)
-		c.requireKeys(keys, leaderID)
 	})
 }

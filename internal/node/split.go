@@ -20,6 +20,10 @@ const (
 	maxSplitPartitionID = 1 << 53
 )
 
+func drawPartitionID() uint64 {
+	return minSplitPartitionID + rand.Uint64N(maxSplitPartitionID-minSplitPartitionID)
+}
+
 func (n *Node) split(ctx context.Context, request *pb.SplitRequest) (*pb.SplitResponse, error) {
 	return n.splitWithFallback(ctx, request, position.Interval.FindMidpoint)
 }
@@ -27,7 +31,7 @@ func (n *Node) split(ctx context.Context, request *pb.SplitRequest) (*pb.SplitRe
 // splitWithFallback uses findFallback for a request without a position, if the partition has too
 // few records for a median.
 func (n *Node) splitWithFallback(ctx context.Context, request *pb.SplitRequest, findFallback func(position.Interval) (position.Position, bool)) (*pb.SplitResponse, error) {
-	split := &pb.Split{Epoch: request.Epoch, Position: request.Position, RightPartitionId: minSplitPartitionID + rand.Uint64N(maxSplitPartitionID-minSplitPartitionID)}
+	split := &pb.Split{Epoch: request.Epoch, Position: request.Position, RightPartitionId: drawPartitionID()}
 	if len(split.Position) == 0 {
 		median, err := n.findMedian(ctx, request, findFallback)
 		if err != nil {

@@ -1789,6 +1789,59 @@ func (x *CheckResponse) GetHasDifference() bool {
 	return false
 }
 
+type RecoverRequest struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId uint64                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	// The newest routes in the span of the surviving replica, which may have missed splits and moves.
+	Routes        []*Route `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverRequest) Reset() {
+	*x = RecoverRequest{}
+	mi := &file_internal_pb_partition_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverRequest) ProtoMessage() {}
+
+func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_pb_partition_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
+func (*RecoverRequest) Descriptor() ([]byte, []int) {
+	return file_internal_pb_partition_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *RecoverRequest) GetPartitionId() uint64 {
+	if x != nil {
+		return x.PartitionId
+	}
+	return 0
+}
+
+func (x *RecoverRequest) GetRoutes() []*Route {
+	if x != nil {
+		return x.Routes
+	}
+	return nil
+}
+
 // RecoverResponse describes a partition that was rebuilt from one surviving replica.
 type RecoverResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1801,7 +1854,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_pb_partition_proto_msgTypes[22]
+	mi := &file_internal_pb_partition_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1813,7 +1866,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_partition_proto_msgTypes[22]
+	mi := &file_internal_pb_partition_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1826,7 +1879,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_pb_partition_proto_rawDescGZIP(), []int{22}
+	return file_internal_pb_partition_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecoverResponse) GetRoute() *Route {
@@ -1851,7 +1904,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_pb_partition_proto_msgTypes[23]
+	mi := &file_internal_pb_partition_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1863,7 +1916,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_pb_partition_proto_msgTypes[23]
+	mi := &file_internal_pb_partition_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1876,7 +1929,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_pb_partition_proto_rawDescGZIP(), []int{23}
+	return file_internal_pb_partition_proto_rawDescGZIP(), []int{24}
 }
 
 var File_internal_pb_partition_proto protoreflect.FileDescriptor
@@ -2005,7 +2058,10 @@ const file_internal_pb_partition_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12=\n" +
 	"\breplicas\x18\x02 \x03(\v2!.telwick.internal.ReplicaChecksumR\breplicas\x12*\n" +
 	"\x11minority_node_ids\x18\x03 \x03(\x04R\x0fminorityNodeIds\x12%\n" +
-	"\x0ehas_difference\x18\x04 \x01(\bR\rhasDifference\"h\n" +
+	"\x0ehas_difference\x18\x04 \x01(\bR\rhasDifference\"d\n" +
+	"\x0eRecoverRequest\x12!\n" +
+	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12/\n" +
+	"\x06routes\x18\x02 \x03(\v2\x17.telwick.internal.RouteR\x06routes\"h\n" +
 	"\x0fRecoverResponse\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.telwick.internal.RouteR\x05route\x12&\n" +
 	"\x0flast_write_time\x18\x02 \x01(\x03R\rlastWriteTime\"\a\n" +
@@ -2050,7 +2106,7 @@ func file_internal_pb_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_pb_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_pb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_pb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_pb_partition_proto_goTypes = []any{
 	(Role)(0),                     // 0: telwick.internal.Role
 	(Code)(0),                     // 1: telwick.internal.Code
@@ -2077,8 +2133,9 @@ var file_internal_pb_partition_proto_goTypes = []any{
 	(*ReplicaReport)(nil),         // 22: telwick.internal.ReplicaReport
 	(*ReplicaChecksum)(nil),       // 23: telwick.internal.ReplicaChecksum
 	(*CheckResponse)(nil),         // 24: telwick.internal.CheckResponse
-	(*RecoverResponse)(nil),       // 25: telwick.internal.RecoverResponse
-	(*Empty)(nil),                 // 26: telwick.internal.Empty
+	(*RecoverRequest)(nil),        // 25: telwick.internal.RecoverRequest
+	(*RecoverResponse)(nil),       // 26: telwick.internal.RecoverResponse
+	(*Empty)(nil),                 // 27: telwick.internal.Empty
 }
 var file_internal_pb_partition_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.Member.role:type_name -> telwick.internal.Role
@@ -2097,12 +2154,13 @@ var file_internal_pb_partition_proto_depIdxs = []int32{
 	6,  // 13: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
 	6,  // 14: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
 	23, // 15: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
-	6,  // 16: telwick.internal.RecoverResponse.route:type_name -> telwick.internal.Route
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	6,  // 16: telwick.internal.RecoverRequest.routes:type_name -> telwick.internal.Route
+	6,  // 17: telwick.internal.RecoverResponse.route:type_name -> telwick.internal.Route
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_pb_partition_proto_init() }
@@ -2116,7 +2174,7 @@ func file_internal_pb_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_pb_partition_proto_rawDesc), len(file_internal_pb_partition_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -4,8 +4,6 @@
 package replica
 
 import (
-	"fmt"
-
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/pb"
@@ -129,14 +127,12 @@ const (
 	recoveryVersionGap = 1 << 40
 )
 
-// Recover returns the state of a partition that continues with survivor as its only voter, after
-// a majority was lost. Its epoch exceeds knownEpoch.
-func (s *State) Recover(survivor *pb.Member, knownEpoch uint64) (*State, error) {
-	if survivor == nil {
-		return nil, fmt.Errorf("recover partition %d: the survivor is not a member", s.descriptor.PartitionId)
-	}
+// Recover returns the state of a partition that continues in interval, a part of the span, with
+// survivor as its only voter, after a majority was lost. Its epoch exceeds knownEpoch.
+func (s *State) Recover(partitionID uint64, interval position.Interval, survivor *pb.Member, knownEpoch uint64) *State {
 	exported := s.Export()
 	descriptor := proto.CloneOf(s.descriptor)
+	descriptor.PartitionId, descriptor.Start, descriptor.End = partitionID, interval.Start.Encode(), interval.End.Encode()
 	descriptor.Epoch = max(descriptor.Epoch, knownEpoch) + recoveryIDGap
 	descriptor.NextReplicaId += recoveryIDGap
 	descriptor.Members = []*pb.Member{{ReplicaId: survivor.ReplicaId, NodeId: survivor.NodeId}}
@@ -145,7 +141,7 @@ func (s *State) Recover(survivor *pb.Member, knownEpoch uint64) (*State, error) 
 	exported.Applied.Index++
 	exported.Applied.Term += recoveryIDGap
 	exported.Applied.NextVersion += recoveryVersionGap
-	return Import(exported), nil
+	return Import(exported)
 }
 
 func cloneWithNextEpoch(descriptor *pb.Descriptor) *pb.Descriptor {

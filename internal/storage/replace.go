@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"maps"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -18,6 +19,8 @@ type Replacement struct {
 	PartitionID uint64
 	// Metadata replaces all metadata of the partition.
 	Metadata map[string][]byte
+	// AddedMetadata holds, by partition ID, the metadata of further partitions that have none.
+	AddedMetadata map[uint64]map[string][]byte
 }
 
 // Replace applies a replacement atomically. It is durable on return, with every earlier commit.
@@ -33,8 +36,12 @@ func (e *Engine) Replace(replacement Replacement) error {
 	writes := e.db.NewBatch()
 	lower, upper := encodeMetadataBounds(replacement.PartitionID)
 	err := writes.DeleteRange(lower, upper, nil)
-	for name, value := range replacement.Metadata {
-		err = errors.Join(err, writes.Set(encodeMetadataKey(replacement.PartitionID, name), value, nil))
+	allMetadata := map[uint64]map[string][]byte{replacement.PartitionID: replacement.Metadata}
+	maps.Copy(allMetadata, replacement.AddedMetadata)
+	for partitionID, metadata := range allMetadata {
+		for name, value := range metadata {
+			err = errors.Join(err, writes.Set(encodeMetadataKey(partitionID, name), value, nil))
+		}
 	}
 	if err == nil {
 		err = e.replaceSpan(writes, cleared, staged)

@@ -128,6 +128,22 @@ func TestRecoverRebuildsEveryPartitionFromOneSurvivor(t *testing.T) {
 	c.run("cluster check")
 }
 
+func TestRecoverOnSurvivorThatMissedASplitReportsBothSides(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 4, PartitionCount: 1}, 500)
+	c.run("cluster check") // The survivor then has every write.
+	whole := c.getStatus().Partitions[0]
+	survivorID, lostIDs := whole.Replicas[0], whole.Replicas[1:]
+	c.kill(survivorID)
+	c.run("partition split %d", whole.ID)
+	c.kill(lostIDs...)
+	c.start(survivorID)
+	for _, nodeID := range lostIDs {
+		c.run("node declare-lost %d", nodeID)
+	}
+	assert.Equal(t, whole.End, runJSON[admin.Recovery](c, "partition recover %d --yes", whole.ID).End)
+	c.requireKeys()
+}
+
 func TestCopyOfARunningNodeRefusesToStart(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 4, PartitionCount: 1}, 10)
 	original, duplicate := c.getNode(1), c.getNode(4)
