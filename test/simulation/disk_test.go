@@ -1,9 +1,11 @@
 package simulation
 
 import (
+	"io"
 	"path"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"time"
 
@@ -19,7 +21,26 @@ type diskFault struct {
 	stallEnd                        time.Time
 }
 
-func (p *process) wrapDisk(disk *vfs.MemFS) vfs.FS {
+// lockingFS keeps Lock apart from cloneDisk. MemFS.Lock takes a read lock twice, and so deadlocks
+// with a concurrent CrashClone.
+type lockingFS struct {
+	vfs.FS
+	cloneMu *sync.Mutex
+}
+
+func (fs lockingFS) Lock(name string) (io.Closer, error) {
+	fs.cloneMu.Lock()
+	defer fs.cloneMu.Unlock()
+	return fs.FS.Lock(name)
+}
+
+func (m *machine) cloneDisk(config vfs.CrashCloneCfg) *vfs.MemFS {
+	m.cloneMu.Lock()
+	defer m.cloneMu.Unlock()
+	return m.disk.CrashClone(config)
+}
+
+func (p *process) wrapDisk(disk vfs.FS) vfs.FS {
 	return errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if p.isKilled.Load() || operation.Kind == errorfs.OpFileClose {
 			return nil

@@ -54,7 +54,7 @@ type injector struct {
 func newInjector(s *simulation) *injector {
 	i := &injector{simulation: s, backups: map[*machine]*[]*vfs.MemFS{}}
 	for _, m := range s.machines {
-		i.backups[m] = &[]*vfs.MemFS{m.disk.CrashClone(vfs.CrashCloneCfg{})}
+		i.backups[m] = &[]*vfs.MemFS{m.cloneDisk(vfs.CrashCloneCfg{})}
 	}
 	return i
 }
@@ -72,7 +72,7 @@ func (i *injector) run(ctx context.Context) {
 			}
 			defer m.reservation.Unlock()
 			m.restartIfExited()
-			*i.backups[m] = append(*i.backups[m], m.disk.CrashClone(vfs.CrashCloneCfg{}))
+			*i.backups[m] = append(*i.backups[m], m.cloneDisk(vfs.CrashCloneCfg{}))
 			i.logger.Info("FAULT "+name, "host", m.name)
 			wasInjected := f.inject(i, ctx, m)
 			i.logger.Info("FAULT "+name+" ended", "host", m.name, "was_injected", wasInjected)

@@ -26,6 +26,7 @@ type machine struct {
 	process     *process
 	clockOffset atomic.Int64
 	reservation sync.Mutex
+	cloneMu     sync.Mutex
 }
 
 // process is one server.Run. A goroutine cannot be killed, so a crash gives the machine a copy of
@@ -55,7 +56,7 @@ func (m *machine) start() {
 	logger := slog.New(processLogHandler{s.logger.Handler(), p}).With("host", m.name)
 	config := server.Config{
 		DataDirectory: dataDirectory, Listen: m.address, Join: s.listEndpoints(), Insecure: true,
-		FS: p.wrapDisk(m.disk), Network: p.host, Registry: p.registry, Logger: logger,
+		FS: p.wrapDisk(lockingFS{m.disk, &m.cloneMu}), Network: p.host, Registry: p.registry, Logger: logger,
 		Hooks: &testhook.Hooks{OnPoint: p.delayAtPoint, Sizes: s.config.Sizes, ClockOffset: func() time.Duration { return time.Duration(m.clockOffset.Load()) }},
 	}
 	s.goroutines.Go(func() {
@@ -90,7 +91,7 @@ func (m *machine) crash(kind crashKind) {
 	} else {
 		p.host.Kill()
 	}
-	m.disk = m.disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: s.random})
+	m.disk = m.cloneDisk(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: s.random})
 	p.isKilled.Store(true)
 	p.resume()
 	s.collectCounters(p.registry)

@@ -11,11 +11,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/checker"
 	"github.com/telwick/telwick/internal/pb"
 )
 
-// maxChangeDuration bounds the splits and moves that precede a permanent failure.
-const maxChangeDuration = 2 * time.Second
+const (
+	// maxChangeDuration bounds the splits and moves that precede a permanent failure.
+	maxChangeDuration = 2 * time.Second
+	// failoverTimeout is the promised 3 s, and the injected delays of a snapshot that a quorum needs.
+	failoverTimeout = 8 * time.Second
+)
 
 // checkPermanentFailure checks a healthy cluster whose nodes fail and, unlike those of the other
 // faults, never return.
@@ -54,19 +59,39 @@ func (i *injector) destroyDuringChanges(count int) (destroyed []*machine, nodeID
 func (i *injector) checkLossOfOneNode() error {
 	ctx := i.t.Context()
 	destroyed, _ := i.destroyDuringChanges(1)
-	err := i.workload.checkEveryKey(ctx)
-	if errors.Is(err, client.ErrOutcomeUnknown) && slices.ContainsFunc(i.machines, (*machine).hasWrongClock) {
-		// The next leader may refuse to deduplicate a retry: see docs/guarantees.md.
-		err = i.workload.checkEveryKey(ctx)
+	if err := i.checkFailover(); err != nil {
+		return fmt.Errorf("write every key within %v: %w", failoverTimeout, err)
 	}
-	if err != nil || len(i.machines) == pb.ReplicationFactor {
-		return err
+	if len(i.machines) == pb.ReplicationFactor {
+		return i.workload.checkEveryKey(ctx)
 	}
 	if err := i.admin.SetSetting(ctx, "dead-after", "2s"); err != nil {
 		return fmt.Errorf("set dead-after: %w", err)
 	}
 	i.machines = slices.DeleteFunc(slices.Clone(i.machines), func(m *machine) bool { return m == destroyed[0] })
-	return i.checkRecovery(func() {})
+	return i.checkRecovery(i.getRepairTimeout(), func() {})
+}
+
+// checkFailover writes every key with a new client.
+func (i *injector) checkFailover() error {
+	w := i.workload
+	ctx, cancel := context.WithTimeout(i.t.Context(), failoverTimeout)
+	defer cancel()
+	c := w.newClient("verifier", client.DefaultTimeout)
+	defer c.Close()
+	for {
+		err := w.writeBatch(ctx, c, slices.Concat(w.stableKeys, w.churnKeys), checker.Put)
+		// A leader with a wrong clock may refuse to deduplicate a retry: see docs/guarantees.md.
+		if ctx.Err() != nil || !errors.Is(err, client.ErrOutcomeUnknown) || !slices.ContainsFunc(i.machines, (*machine).hasWrongClock) {
+			return err
+		}
+	}
+}
+
+// getRepairTimeout allows for two snapshots of each partition, which are delayed at testhook points.
+func (i *injector) getRepairTimeout() time.Duration {
+	partitions, _ := i.admin.ListPartitions(i.t.Context()) // Without them, the timeout is only shorter.
+	return recoveryTimeout + time.Duration(2*len(partitions))*i.config.MaxPointDelay
 }
 
 // checkLossOfTwoNodes follows docs/operations.md. Every replica has every write before the loss, so
@@ -79,7 +104,7 @@ func (i *injector) checkLossOfTwoNodes() error {
 		}
 		m.start()
 	}
-	return i.checkRecovery(i.recoverPartitions)
+	return i.checkRecovery(i.getRepairTimeout(), i.recoverPartitions)
 }
 
 // recoverPartitions asks for the recovery of each unavailable partition. One that is only electing a

@@ -107,7 +107,7 @@ func (s *simulation) run() {
 	s.logger.Info("faults have stopped")
 	actors.Wait()
 
-	if err := s.checkRecovery(func() {}); err != nil {
+	if err := s.checkRecovery(recoveryTimeout, func() {}); err != nil {
 		s.reportFailure("after faults stopped: %v", err)
 	} else if !injector.hasCorruption.Load() {
 		if err := injector.checkPermanentFailure(); err != nil {
@@ -134,12 +134,12 @@ func (s *simulation) startCluster() error {
 
 // checkRecovery checks liveness: the cluster repairs itself, serves every key and has equal
 // replicas. Until it is healthy, intervene does the operator's part once a second.
-func (s *simulation) checkRecovery(intervene func()) error {
+func (s *simulation) checkRecovery(timeout time.Duration, intervene func()) error {
 	ctx := s.t.Context()
 	startTime := time.Now()
 	for err := s.checkHealth(ctx); err != nil; err = s.checkHealth(ctx) {
-		if time.Since(startTime) > recoveryTimeout {
-			return fmt.Errorf("not healthy after %v: %w", recoveryTimeout, err)
+		if time.Since(startTime) > timeout {
+			return fmt.Errorf("not healthy after %v: %w", timeout, err)
 		}
 		for _, m := range s.machines {
 			m.restartIfExited()
