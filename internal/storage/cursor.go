@@ -142,10 +142,18 @@ func (c *cursor) enterSegment(s *segment) error {
 	return c.blocks.reset(c.reader, s.file, interval)
 }
 
-// getDeltaReadBytes returns the size of the delta rows read in the current segment.
+// sealedRowWeight is how many times more a row of a sealed delta costs a page than a recent row,
+// which is usually in a memtable or in the cache.
+const sealedRowWeight = 3
+
+// getDeltaReadBytes returns the weighted size of the delta rows read in the current segment.
 func (c *cursor) getDeltaReadBytes() (readBytes int64) {
 	for i := range c.deltas {
-		readBytes += c.deltas[i].readBytes
+		if i == 0 {
+			readBytes += c.deltas[i].readBytes
+		} else {
+			readBytes += sealedRowWeight * c.deltas[i].readBytes
+		}
 	}
 	return readBytes
 }
