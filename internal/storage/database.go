@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/telwick/telwick/internal/testhook"
+	"github.com/telwick/telwick/internal/wakeup"
 )
 
 const (
@@ -71,7 +72,7 @@ func (e *Engine) buildDatabaseOptions(compactions pebble.CompactionScheduler) *p
 }
 
 func (e *Engine) openDatabase() (err error) {
-	e.health.changed = make(chan struct{}, 1)
+	e.health.changed = wakeup.NewSignal()
 	directory := e.options.FS.PathJoin(e.options.Directory, "pebble")
 	e.removeOptionsFiles(directory)
 	// With one compaction at a time, the default scheduler's timer has nothing to grant, and a failed

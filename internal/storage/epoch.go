@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/telwick/telwick/internal/wakeup"
 	"github.com/telwick/telwick/position"
 )
 
@@ -45,7 +46,7 @@ func findTableLimit(firstKey []byte) (policy pebble.SpanPolicy, limit []byte, er
 
 // loadEpoch makes new generations follow those of every earlier epoch, which may still have rows.
 func (e *Engine) loadEpoch() error {
-	e.compactor.ended = make(chan struct{}, 1)
+	e.compactor.ended = wakeup.NewSignal()
 	return e.visitPrefix(prefixEpoch, pebble.IterOptions{}, func(_, value []byte) error {
 		epoch, size := binary.Uvarint(value)
 		if size <= 0 || epoch == 0 {
@@ -63,7 +64,7 @@ type epochCompactor struct {
 	// The epochs in [next, limit) are waiting.
 	next, limit atomic.Uint64
 	// ended wakes runEpochCompactions.
-	ended chan struct{}
+	ended wakeup.Signal
 }
 
 func (c *epochCompactor) isBusy() bool { return c.next.Load() < c.limit.Load() }
@@ -77,7 +78,7 @@ func (e *Engine) runEpochCompactions() {
 			// After a failure the tables stay as they are, which only slows reads.
 			e.logFailure("compacting an epoch failed", e.compactEpoch(c.next.Load()))
 		}
-		signal(e.health.changed)
+		e.health.changed.Notify()
 		select {
 		case <-c.ended:
 		case <-e.ctx.Done():
@@ -112,7 +113,7 @@ func (e *Engine) startEpoch() error {
 	}
 	e.metrics.epochs.Inc()
 	e.compactor.limit.Store(epoch)
-	signal(e.compactor.ended)
+	e.compactor.ended.Notify()
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/telwick/telwick/internal/admission"
+	"github.com/telwick/telwick/internal/wakeup"
 )
 
 const (
@@ -37,15 +38,7 @@ type health struct {
 	hasBackgroundError   atomic.Bool
 	failure              atomic.Pointer[error]
 	// changed wakes monitorHealth after a flush or a compaction.
-	changed chan struct{}
-}
-
-// signal wakes the receiver of a channel with a capacity of 1, and does not block.
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
+	changed wakeup.Signal
 }
 
 // IsBacklogged reports that flushes or compactions are behind, well before Commit would stall.
@@ -140,18 +133,18 @@ func (e *Engine) buildEventListener() *pebble.EventListener {
 			if info.Err == nil || info.Err.Error() == "pebble: empty table" {
 				h.flushFailureCount.Store(0)
 				h.flushedBytes.Store(h.flushingBytes.Load())
-				signal(h.changed)
+				h.changed.Notify()
 			} else if h.flushFailureCount.Add(1) == maxFlushFailures {
 				e.fail(fmt.Errorf("flush: %w", info.Err))
 			}
 		},
-		CompactionEnd: func(pebble.CompactionInfo) { signal(h.changed) },
+		CompactionEnd: func(pebble.CompactionInfo) { h.changed.Notify() },
 		BackgroundError: func(err error) {
 			h.hasBackgroundError.Store(true)
 			if pebble.IsCorruptionError(err) {
 				h.backgroundCorruption.Store(&err)
 				h.corruptionCount.Add(1)
-				signal(h.changed)
+				h.changed.Notify()
 			}
 			if h.failure.Load() == nil {
 				e.options.Logger.Warn("storage background work failed", "error", err)

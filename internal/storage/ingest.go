@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/internal/wakeup"
 	"github.com/telwick/telwick/position"
 )
 
@@ -43,7 +44,7 @@ type ingestion struct {
 	unsynced []vfs.File
 	// syncLock is held from taking files out of unsynced until they are durable.
 	syncLock chan struct{}
-	added    chan struct{}
+	added    wakeup.Signal
 	// unsyncedCount includes the files that are being synced. unmergedCount counts the files
 	// ingested since maintenance last looked for segments to merge.
 	unsyncedCount, unmergedCount atomic.Int32
@@ -51,7 +52,7 @@ type ingestion struct {
 }
 
 func (i *ingestion) initialize(e *Engine) {
-	i.syncLock, i.added = make(chan struct{}, 1), make(chan struct{}, 1)
+	i.syncLock, i.added = make(chan struct{}, 1), wakeup.NewSignal()
 	i.ingesters.New = func() any {
 		return &ingester{encoder: page.BlockEncoder{Codec: blockCodec}, writer: e.newFileWriter()}
 	}
@@ -63,7 +64,7 @@ func (i *ingestion) addFile(handle vfs.File) {
 	i.unsynced = append(i.unsynced, handle)
 	i.unsyncedCount.Add(1)
 	i.unmergedCount.Add(1)
-	signal(i.added)
+	i.added.Notify()
 }
 
 func (i *ingestion) exceedsShare(share float64) bool {

@@ -136,8 +136,8 @@ func (r *snapshotReceiver) readFrame(frameIndex uint64) (frameKind, []byte, erro
 		return 0, nil, err
 	}
 	version, kind, size := header[frameChecksumSize], frameKind(header[frameChecksumSize+1]), int(binary.LittleEndian.Uint32(header[frameChecksumSize+2:]))
-	if version != formatVersion || size > maxFrameSize {
-		return 0, nil, fmt.Errorf("frame of %d bytes in format version %d is not supported: expected version %d", size, version, formatVersion)
+	if version != snapshotVersion || size > maxFrameSize {
+		return 0, nil, fmt.Errorf("frame of %d bytes in format version %d is not supported: expected version %d", size, version, snapshotVersion)
 	}
 	r.frame = slices.Grow(append(r.frame[:0], header[:]...), size)[:frameHeaderSize+size]
 	if _, err := io.ReadFull(r.reader, r.frame[frameHeaderSize:]); err != nil {

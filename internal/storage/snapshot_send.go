@@ -20,6 +20,7 @@ import (
 // A frame is the checksum (8 bytes), format version (1), kind (1), payload size (4) and payload.
 // The checksum is the XXH3 of the rest of the frame, seeded with the frame's index.
 const (
+	snapshotVersion   = 3
 	frameChecksumSize = 8
 	frameHeaderSize   = 14
 	maxFrameSize      = page.MaxBodySize
@@ -122,7 +123,7 @@ func (s *snapshotSender) sendFrame(ctx context.Context, kind frameKind) error {
 	if len(frame) == frameHeaderSize {
 		return nil
 	}
-	binary.LittleEndian.AppendUint32(append(frame[:frameChecksumSize], formatVersion, byte(kind)), uint32(len(frame)-frameHeaderSize))
+	binary.LittleEndian.AppendUint32(append(frame[:frameChecksumSize], snapshotVersion, byte(kind)), uint32(len(frame)-frameHeaderSize))
 	binary.LittleEndian.PutUint64(frame, xxh3.HashSeed(frame[frameChecksumSize:], s.frameIndex))
 	s.frame, s.frameIndex = frame[:frameHeaderSize], s.frameIndex+1
 	if scheduler := s.view.engine.options.Scheduler; scheduler != nil {

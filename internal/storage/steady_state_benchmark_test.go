@@ -100,11 +100,12 @@ func (l *steadyLoad) loadFiles(b *testing.B) {
 	require.NoError(b, l.engine.Flush())
 }
 
-// write commits writeCount records in batches, and waits as a leader does during a backlog.
+// write commits writeCount records in batches, within the rate limit of a backlog.
 func (l *steadyLoad) write(b *testing.B, writeCount int64) {
 	const batchSize, batchesPerSample = 16, 256
 	l.stallTime, l.longestStall, l.staleShareSum, l.maxStaleShare, l.sampleCount = 0, 0, 0, 0, 0
 	batch, keys, start := l.engine.NewBatch(), make([][]byte, batchSize), time.Now()
+	var credit float64
 	for batchIndex := range writeCount / batchSize {
 		if *writeRateFlag > 0 {
 			time.Sleep(time.Until(start.Add(time.Duration(float64(batchIndex*batchSize) / *writeRateFlag * float64(time.Second)))))
@@ -118,8 +119,8 @@ func (l *steadyLoad) write(b *testing.B, writeCount int64) {
 		batch.SetMetadata(1, "applied", keys[0])
 		l.writtenBytes.Add(int64(batch.Size()))
 		waitStart := time.Now()
-		for l.engine.IsBacklogged() {
-			time.Sleep(time.Millisecond)
+		for credit -= float64(batch.Size()); credit < 0; {
+			credit += l.waitForCredit()
 		}
 		require.NoError(b, batch.Commit())
 		if wait := time.Since(waitStart); wait > time.Millisecond {
@@ -129,6 +130,17 @@ func (l *steadyLoad) write(b *testing.B, writeCount int64) {
 			l.sampleStaleShare()
 		}
 	}
+}
+
+// waitForCredit returns the bytes that the store's rate limit admits after a short wait, if it has one.
+func (l *steadyLoad) waitForCredit() float64 {
+	const unlimitedCredit = 64 << 10
+	rateLimit, start := l.engine.GetWriteRateLimit(), time.Now()
+	if math.IsInf(rateLimit, 1) {
+		return unlimitedCredit
+	}
+	time.Sleep(time.Millisecond)
+	return rateLimit * time.Since(start).Seconds()
 }
 
 func (l *steadyLoad) sampleStaleShare() {
