@@ -33,9 +33,6 @@ type fileSystem struct {
 	logFileCount int
 }
 
-// SuspendPacing implements Pacer.
-func (fs *fileSystem) SuspendPacing(isSuspended bool) { fs.pacer.isSuspended.Store(isSuspended) }
-
 func (fs *fileSystem) Unwrap() vfs.FS { return fs.FS }
 
 func (fs *fileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {

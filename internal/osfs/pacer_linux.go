@@ -2,7 +2,6 @@ package osfs
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -10,7 +9,7 @@ import (
 
 const (
 	// While the log is written, other files get minBulkRate bytes per second, plus bulkBytesPerLogByte
-	// for each byte of the log. Compactions of several GB of deltas need more; see SuspendPacing.
+	// for each byte of the log. That exceeds the write amplification, so pacing builds no backlog.
 	minBulkRate         = 48 << 20
 	bulkBytesPerLogByte = 8
 	maxBulkBurst        = 512 << 10
@@ -22,8 +21,7 @@ const (
 // diskPacer spreads the disk requests of flushes, compactions, rewrites and removals over time, so
 // that a sync of the log rarely finds one ahead of it.
 type diskPacer struct {
-	limiter     *rate.Limiter
-	isSuspended atomic.Bool
+	limiter *rate.Limiter
 
 	mu                       sync.Mutex
 	windowStart, lastLogTime time.Time
@@ -51,7 +49,7 @@ func (p *diskPacer) wait(size int) {
 	p.mu.Lock()
 	isLogActive := time.Since(p.lastLogTime) < logWindow
 	p.mu.Unlock()
-	if isLogActive && !p.isSuspended.Load() {
+	if isLogActive {
 		time.Sleep(p.limiter.ReserveN(time.Now(), min(size, maxBulkBurst)).Delay())
 	}
 }

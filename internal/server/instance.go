@@ -17,7 +17,6 @@ import (
 	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/cluster"
 	"github.com/telwick/telwick/internal/node"
-	"github.com/telwick/telwick/internal/osfs"
 	"github.com/telwick/telwick/internal/pageserver"
 	"github.com/telwick/telwick/internal/pb"
 	"github.com/telwick/telwick/internal/raftlog"
@@ -175,13 +174,9 @@ func (i *instance) openData() (err error) {
 	_, isTCP := s.config.Network.(wire.TCP)
 	i.scheduler = admission.New(admission.Config{MemoryBudget: s.memory.pages, YieldsToNetwork: isTCP, Logger: logger})
 	i.addCloser(i.scheduler.Close)
-	var onBacklog func(bool)
-	if pacer, ok := s.config.FS.(osfs.Pacer); ok {
-		onBacklog = pacer.SuspendPacing
-	}
 	i.engine, err = storage.Open(storage.Options{
 		FS: fs, Directory: s.directory.getStatePath(storeDirectory), MemorySize: s.memory.storage, Scheduler: i.scheduler,
-		OnFatal: i.fail, OnDamage: i.reportDamage, OnBacklog: onBacklog, Logger: logger, Metrics: i.registry, Hooks: s.config.Hooks,
+		OnFatal: i.fail, OnDamage: i.reportDamage, Logger: logger, Metrics: i.registry, Hooks: s.config.Hooks,
 	})
 	if err != nil {
 		return fmt.Errorf("open the store: %w", err)

@@ -73,9 +73,7 @@ type Options struct {
 	OnFatal func(error)
 	// OnDamage is called when background work finds a span corrupt. It must not block.
 	OnDamage func(Span, error)
-	// OnBacklog, which may be nil, learns after each flush and compaction whether they are falling behind.
-	OnBacklog func(isBehind bool)
-	Logger    *slog.Logger
+	Logger   *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 	// Hooks is nil outside tests.
@@ -94,9 +92,6 @@ func (o *Options) setDefaults() {
 	}
 	if o.OnDamage == nil {
 		o.OnDamage = func(Span, error) {}
-	}
-	if o.OnBacklog == nil {
-		o.OnBacklog = func(bool) {}
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)

@@ -21,8 +21,6 @@ const (
 	backgroundRetryDelay = 100 * time.Millisecond
 	// tableWritesPerSlice is about a quarter of a millisecond of a flush or a compaction.
 	tableWritesPerSlice = 8
-	// warningBacklogShare is the part of the backlog that slows writes at which to prevent it.
-	warningBacklogShare = 0.5
 )
 
 // health follows Pebble's background work without taking its locks.
@@ -110,7 +108,6 @@ func (e *Engine) logFailure(message string, err error) {
 func (e *Engine) monitorHealth() {
 	for {
 		e.health.sublevelCount.Store(e.countSublevels())
-		e.options.OnBacklog(e.isBackloggedBy(warningBacklogShare))
 		// Pebble stops compacting around a corrupt table, or keeps reading it. Unless rebuilding its
 		// replicas drops the table whole, flushes and then all writes stall.
 		if cause := e.health.backgroundCorruption.Load(); cause != nil && (e.IsBacklogged() || e.health.corruptionCount.Load() >= maxBackgroundCorruptions) {

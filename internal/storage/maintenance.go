@@ -102,11 +102,6 @@ func (m *maintainer) sampleWriteRate() {
 		return
 	}
 	writtenBytes := m.engine.writtenBytes.Load()
-	sample := float64(writtenBytes-m.sampledBytes) / elapsed.Seconds()
-	// Refused writes must not look like idleness: every segment would become due, and the rewrites
-	// would take turns with the compactions that the writes wait for.
-	if sample > m.writeRate || !m.engine.isBackloggedBy(warningBacklogShare) {
-		m.writeRate += newSampleWeight * (sample - m.writeRate)
-	}
+	m.writeRate += newSampleWeight * (float64(writtenBytes-m.sampledBytes)/elapsed.Seconds() - m.writeRate)
 	m.sampleTime, m.sampledBytes = time.Now(), writtenBytes
 }
