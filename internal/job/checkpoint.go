@@ -5,11 +5,15 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/google/renameio/v2"
+
 	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/durable"
 	"github.com/telwick/telwick/internal/job/archive"
-	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/position"
 )
 
@@ -67,7 +71,14 @@ func (c *checkpointFile) save() error {
 	if err != nil {
 		return err
 	}
-	return blob.ReplaceFile(c.path, append(content, '\n'))
+	directory := filepath.Dir(c.path)
+	if err := durable.CreateDirectory(vfs.Default, directory); err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(c.path, append(content, '\n'), 0o600, renameio.WithTempDir(directory)); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(vfs.Default, directory)
 }
 
 // remainingSet tracks the intervals whose writes are not yet acknowledged.

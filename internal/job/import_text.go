@@ -18,7 +18,7 @@ import (
 	"github.com/telwick/telwick/internal/page"
 )
 
-// textBatchSize is larger than restoreBatchSize, because a batch of lines spans all partitions.
+// textBatchSize is twice the size of a run, because a batch of lines spans all partitions.
 const textBatchSize = 2 << 20
 
 // ImportText writes the selected records of JSON Lines or CSV to cluster, with the result of

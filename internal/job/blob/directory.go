@@ -10,7 +10,10 @@ import (
 	"path/filepath"
 	"regexp"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/telwick/telwick/internal/durable"
 )
 
 // temporaryName matches a file that is incomplete or staged, and captures its final name.
@@ -27,7 +30,10 @@ func (d directory) String() string { return string(d) }
 
 func (d directory) getPath(name string) string { return filepath.Join(string(d), name) }
 
-func (d directory) Create(name string) (Writer, error) { return createWriter(d.getPath(name)) }
+func (d directory) Create(name string) (Writer, error) {
+	file, err := os.CreateTemp(string(d), "."+name+".*.tmp")
+	return &directoryWriter{File: file, path: d.getPath(name)}, err
+}
 
 func (d directory) Publish(_ context.Context, name, stagingID string) error {
 	if match := temporaryName.FindStringSubmatch(stagingID); match == nil || match[1] != name {
@@ -36,7 +42,7 @@ func (d directory) Publish(_ context.Context, name, stagingID string) error {
 	if err := ignoreNotExist(os.Rename(d.getPath(stagingID), d.getPath(name))); err != nil {
 		return err
 	}
-	return syncDirectory(string(d))
+	return durable.SyncDirectory(vfs.Default, string(d))
 }
 
 func (d directory) DiscardStaged(ctx context.Context, isObsolete func(name string) bool) error {
@@ -77,7 +83,7 @@ func (d directory) Delete(_ context.Context, name string) error {
 
 // Lock locks the directory itself, so that no lock file remains in a finished export.
 func (d directory) Lock() (io.Closer, error) {
-	if err := createDirectory(string(d)); err != nil {
+	if err := durable.CreateDirectory(vfs.Default, string(d)); err != nil {
 		return nil, err
 	}
 	file, err := os.Open(string(d))
@@ -99,84 +105,37 @@ type directoryWriter struct {
 	path string
 }
 
-func createWriter(path string) (*directoryWriter, error) {
-	file, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*.tmp")
-	return &directoryWriter{File: file, path: path}, err
-}
-
 // Stage leaves the temporary name unsynced: the file that records it is in the same directory.
 func (w *directoryWriter) Stage(context.Context) (string, error) {
 	return filepath.Base(w.Name()), errors.Join(w.Sync(), w.Close())
 }
 
 func (w *directoryWriter) Commit(context.Context) error {
-	return w.publish(func(temporaryPath, path string) error {
-		err := os.Link(temporaryPath, path)
-		if errors.Is(err, errors.ErrUnsupported) || errors.Is(err, unix.EPERM) {
-			// Without hard links, as on exFAT, only the directory lock makes the name exclusive.
-			if _, err := os.Lstat(path); err == nil {
-				return &fs.PathError{Op: "create", Path: path, Err: fs.ErrExist}
-			}
-			return os.Rename(temporaryPath, path)
-		}
-		return err
-	})
-}
-
-// publish syncs the file, names it with assignName, and syncs that name.
-func (w *directoryWriter) publish(assignName func(temporaryPath, path string) error) error {
 	err := errors.Join(w.Sync(), w.Close())
 	if err == nil {
-		err = assignName(w.Name(), w.path)
+		err = linkExclusively(w.Name(), w.path)
 	}
 	_ = os.Remove(w.Name()) // It is already gone after a rename.
 	if err != nil {
 		return err
 	}
-	return syncDirectory(filepath.Dir(w.path))
+	return durable.SyncDirectory(vfs.Default, filepath.Dir(w.path))
+}
+
+// linkExclusively gives a file the name path, unless that exists.
+func linkExclusively(temporaryPath, path string) error {
+	err := os.Link(temporaryPath, path)
+	if !errors.Is(err, errors.ErrUnsupported) && !errors.Is(err, unix.EPERM) {
+		return err
+	}
+	// Without hard links, as on exFAT, only the directory lock makes the name exclusive.
+	if _, err := os.Lstat(path); err == nil {
+		return &fs.PathError{Op: "create", Path: path, Err: fs.ErrExist}
+	}
+	return os.Rename(temporaryPath, path)
 }
 
 func (w *directoryWriter) Abort() {
 	w.Close()
 	_ = os.Remove(w.Name()) // DiscardStaged removes a remaining temporary file.
-}
-
-// ReplaceFile makes the file at path hold content, atomically and durably. It creates missing
-// parent directories.
-func ReplaceFile(path string, content []byte) error {
-	if err := createDirectory(filepath.Dir(path)); err != nil {
-		return err
-	}
-	writer, err := createWriter(path)
-	if err != nil {
-		return err
-	}
-	if _, err := writer.Write(content); err != nil {
-		writer.Abort()
-		return err
-	}
-	return writer.publish(os.Rename)
-}
-
-// createDirectory is a durable os.MkdirAll.
-func createDirectory(path string) error {
-	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	if err := createDirectory(filepath.Dir(path)); err != nil {
-		return err
-	}
-	if err := os.MkdirAll(path, 0o750); err != nil {
-		return err
-	}
-	return syncDirectory(filepath.Dir(path))
-}
-
-func syncDirectory(path string) error {
-	file, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	return file.Sync()
 }
