@@ -3,10 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
-	"io"
 	"strconv"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
@@ -38,25 +36,4 @@ func setIDAction(command *cobra.Command, action func(ctx context.Context, client
 		}
 		return action(ctx, client, id)
 	})
-}
-
-func addJSONFlag(command *cobra.Command) *bool {
-	return command.Flags().Bool("json", false, "print JSON")
-}
-
-// printTable prints rows of tab-separated cells in aligned columns.
-func printTable(output io.Writer, rows []string) error {
-	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
-	for _, row := range rows {
-		fmt.Fprintln(table, row)
-	}
-	return table.Flush()
-}
-
-func formatIDs(ids []uint64) string {
-	texts := make([]string, len(ids))
-	for i, id := range ids {
-		texts[i] = strconv.FormatUint(id, 10)
-	}
-	return strings.Join(texts, ",")
 }

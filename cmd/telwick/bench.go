@@ -39,7 +39,7 @@ Each profile sets these flags, unless the command line does:
 	command.Flags().Var((*sizeValue)(&config.MemoryLimit), "memory-limit", "limit of each local server's memory, page cache included (Linux)")
 	command.Flags().Var((*addressList)(&config.WriterAddresses), "writers", "addresses of the bench workers that write")
 	command.Flags().Var((*addressList)(&config.ScannerAddresses), "scanners", "addresses of the bench workers that run jobs")
-	isJSON := command.Flags().Bool("json", false, "print the report as JSON")
+	isJSON := addJSONFlag(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if err := completeBenchConfig(command, config, flags); err != nil {
 			return withExitCode(exitInvalid, err)

@@ -51,8 +51,7 @@ func newCertsIssueCommand() *cobra.Command {
 	command.Flags().StringVar(&role, "role", "", "read, write, admin or node")
 	command.Flags().StringVar(&outputDirectory, "output", "", "directory to write to; its earlier certificate is replaced")
 	command.Flags().StringVar(&request.Name, "name", "", "common name of the certificate (default: the role)")
-	_ = command.MarkFlagRequired("role")
-	_ = command.MarkFlagRequired("output")
+	requireFlags(command, "role", "output")
 	addCertificateFlags(command, &request)
 	return command
 }

@@ -85,6 +85,24 @@ func (f *clientFlags) useClient(use func(*client.Client) error) error {
 	return use(store)
 }
 
+// withCertsDirectory returns the flags for a second cluster, which may have its own authority.
+func (f *clientFlags) withCertsDirectory(certsDirectory string) clientFlags {
+	second := *f
+	second.certsDirectory = cmp.Or(certsDirectory, f.certsDirectory)
+	return second
+}
+
+// requireFlags makes command refuse to run unless the flags are given.
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name)) // It fails only for an unknown name.
+	}
+}
+
+func addJSONFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("json", false, "print JSON")
+}
+
 // addressList is a flag that holds comma-separated HOST:PORT addresses. It may be repeated.
 type addressList []string
 

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -93,17 +92,3 @@ func addJobFlags(command *cobra.Command) *clientFlags {
 }
 
 const resumeAdvice = "Run the same command to resume."
-
-// requireFlags makes command refuse to run unless the flags are given.
-func requireFlags(command *cobra.Command, names ...string) {
-	for _, name := range names {
-		cobra.CheckErr(command.MarkFlagRequired(name)) // It fails only for an unknown name.
-	}
-}
-
-// withCertsDirectory returns the flags for a second cluster, which may have its own authority.
-func (f *clientFlags) withCertsDirectory(certsDirectory string) clientFlags {
-	second := *f
-	second.certsDirectory = cmp.Or(certsDirectory, f.certsDirectory)
-	return second
-}

@@ -64,7 +64,7 @@ func newPartitionSplitCommand() *cobra.Command {
 // addNodeFlag adds a required flag that holds a node ID.
 func addNodeFlag(command *cobra.Command, name, usage string) *uint64 {
 	nodeID := command.Flags().Uint64(name, 0, usage)
-	cobra.CheckErr(command.MarkFlagRequired(name))
+	requireFlags(command, name)
 	return nodeID
 }
 

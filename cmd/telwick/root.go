@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 
@@ -80,12 +79,4 @@ func prepareCommand(command *cobra.Command, hasStarted *bool) {
 			return fmt.Errorf("%q needs a subcommand", command.CommandPath())
 		}
 	}
-}
-
-// printJSON writes value to output as indented JSON.
-func printJSON[Value any](output io.Writer, value Value) error {
-	encoder := json.NewEncoder(output)
-	encoder.SetEscapeHTML(false)
-	encoder.SetIndent("", "  ")
-	return encoder.Encode(value)
 }

@@ -49,7 +49,7 @@ type Config struct {
 // Gateway is the service behind both interfaces.
 type Gateway struct {
 	getClient              func() (*client.Client, error)
-	pageMemory, bodies     *budget
+	pageMemory, bodyMemory *budget
 	buffers                *bufferpool.Pool
 	connections, grpcCalls countLimit
 	metrics                metrics
@@ -62,7 +62,7 @@ func New(config Config) *Gateway {
 		getClient:  config.GetClient,
 		pageMemory: newBudget(config.MemoryBudget, config.MaxConnections, metrics.abortedTransfers),
 		// A gRPC request that waits may already have sent a window of data.
-		bodies:      newBudget(config.MemoryBudget, config.MemoryBudget/grpcStreamWindowSize, metrics.abortedTransfers),
+		bodyMemory:  newBudget(config.MemoryBudget, config.MemoryBudget/grpcStreamWindowSize, metrics.abortedTransfers),
 		buffers:     bufferpool.New(int(config.MemoryBudget / 8)),
 		connections: countLimit{limit: config.MaxConnections, subject: "HTTP and gRPC connections"},
 		grpcCalls:   countLimit{limit: config.MaxConnections, subject: "gRPC calls in progress"},
@@ -73,7 +73,7 @@ func New(config Config) *Gateway {
 // Close fails the requests that wait for memory.
 func (g *Gateway) Close() {
 	g.pageMemory.close()
-	g.bodies.close()
+	g.bodyMemory.close()
 }
 
 func newInvalidError(format string, arguments ...any) error {
@@ -111,10 +111,10 @@ func (c condition) getOptions() ([]client.WriteOption, error) {
 // leaseRequest waits for the memory of a request of size bytes, and starts to watch its transfer.
 func (g *Gateway) leaseRequest(ctx context.Context, caller string, size int64, abort func()) (*lease, error) {
 	if size <= maxUnleasedSize {
-		return &lease{budget: g.bodies}, nil
+		return &lease{budget: g.bodyMemory}, nil
 	}
 	// The request and the writes that are made from it are in memory together.
-	lease, err := g.bodies.acquire(ctx, caller, 2*size)
+	lease, err := g.bodyMemory.acquire(ctx, caller, 2*size)
 	if err == nil {
 		lease.beginTransfer(int(size), abort)
 	}
@@ -128,11 +128,11 @@ func (g *Gateway) get(ctx context.Context, caller string, key []byte) (client.Re
 	if err != nil {
 		return client.Record{}, nil, err
 	}
-	immediate := &lease{budget: g.bodies}
+	immediate := &lease{budget: g.bodyMemory}
 	record, err := store.GetReserving(ctx, key, func(size int) bool { return size <= maxUnleasedSize || immediate.tryReserve(2*size) })
 	valueLease := immediate
 	if errors.Is(err, client.ErrNotReserved) {
-		if valueLease, err = g.bodies.acquire(ctx, caller, 2*limits.MaxValueSize); err != nil {
+		if valueLease, err = g.bodyMemory.acquire(ctx, caller, 2*limits.MaxValueSize); err != nil {
 			return client.Record{}, nil, err
 		}
 		record, err = store.Get(ctx, key)
@@ -169,11 +169,6 @@ func (g *Gateway) delete(ctx context.Context, key []byte, condition condition) e
 }
 
 func (g *Gateway) batch(ctx context.Context, mutations []client.Mutation) error {
-	for i, mutation := range mutations {
-		if mutation.Delete && len(mutation.Value) > 0 {
-			return newInvalidError("mutation %d has both a value and delete", i)
-		}
-	}
 	store, err := g.getClient()
 	if err != nil {
 		return err
