@@ -10,12 +10,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/bench"
 	"github.com/telwick/telwick/internal/localcluster"
 	"github.com/telwick/telwick/internal/photo"
 	"github.com/telwick/telwick/internal/wire"
@@ -33,12 +35,24 @@ const (
 var (
 	nodeProcessorCount = flag.Int("node-processors", 2, "GOMAXPROCS of the nodes whose memory is measured")
 	nodeMemory         = flag.String("node-memory", "4GiB", "--memory of the nodes whose memory is measured")
+	hasCgroups         = flag.Bool("node-cgroups", false, "run each measured node in a cgroup of -node-memory, which kills it beyond that")
 )
 
 func startMeasuredCluster(b *testing.B) *testcluster.Cluster {
+	const nodeCount = 3
+	var limits bench.MemoryLimits
+	if *hasCgroups {
+		size, err := humanize.ParseBytes(*nodeMemory)
+		require.NoError(b, err)
+		limits, err = bench.CreateMemoryLimits("", nodeCount, int64(size))
+		require.NoError(b, err)
+		b.Cleanup(func() { require.NoError(b, limits.Remove()) })
+	}
 	return testcluster.Start(b, localcluster.Config{
-		NodeCount: 3, PartitionCount: 6, ExtraArguments: []string{"--memory", *nodeMemory},
-		WrapCommand: func(int) []string { return []string{"env", fmt.Sprint("GOMAXPROCS=", *nodeProcessorCount)} },
+		NodeCount: nodeCount, PartitionCount: 6, ExtraArguments: []string{"--memory", *nodeMemory},
+		WrapCommand: func(index int) []string {
+			return append(limits.LimitServer(index), "env", fmt.Sprint("GOMAXPROCS=", *nodeProcessorCount))
+		},
 	})
 }
 

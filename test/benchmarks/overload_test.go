@@ -139,6 +139,7 @@ func (l *failureLog) add(err error, latency time.Duration) {
 func reportPeakMemory(b *testing.B, cluster *testcluster.Cluster) {
 	var peakSize uint64
 	for _, node := range cluster.Nodes() {
+		require.NotZero(b, node.PID(), "node %s has exited", node.Address)
 		process, err := procfs.NewProc(node.PID())
 		require.NoError(b, err)
 		status, err := process.NewStatus()
