@@ -96,20 +96,28 @@ func describeSystemPartition(system admin.SystemStatus) string {
 	return fmt.Sprintf("System partition (ID %d): on nodes %s, %s", system.ID, formatIDs(system.Replicas), health)
 }
 
+// listSettingNames returns the completions of a NAME argument.
+func listSettingNames() (names []string) {
+	for _, definition := range setting.List() {
+		names = append(names, definition.Name)
+	}
+	return names
+}
+
 func newClusterSetCommand() *cobra.Command {
 	var help strings.Builder
 	help.WriteString("Change a setting of the whole cluster.\n\nSettings:")
 	for _, definition := range setting.List() {
 		fmt.Fprintf(&help, "\n  %-19s %s (default %s)", definition.Name, definition.Description, definition.Default)
 	}
-	command := &cobra.Command{Use: "set NAME VALUE", Short: "Change a setting", Long: help.String(), Args: cobra.ExactArgs(2)}
+	command := &cobra.Command{Use: "set NAME VALUE", Short: "Change a setting", Long: help.String(), Args: cobra.ExactArgs(2), ValidArgs: listSettingNames()}
 	return setAdminAction(command, func(ctx context.Context, client *admin.Client, arguments []string) error {
 		return client.SetSetting(ctx, arguments[0], arguments[1])
 	})
 }
 
 func newClusterGetCommand() *cobra.Command {
-	command := &cobra.Command{Use: "get [NAME]", Short: "Print every setting, or the value of one", Args: cobra.MaximumNArgs(1)}
+	command := &cobra.Command{Use: "get [NAME]", Short: "Print every setting, or the value of one", Args: cobra.MaximumNArgs(1), ValidArgs: listSettingNames()}
 	isJSON := addJSONFlag(command)
 	return setAdminAction(command, func(ctx context.Context, client *admin.Client, names []string) error {
 		for _, name := range names {

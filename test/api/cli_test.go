@@ -117,6 +117,7 @@ func TestCLIVersionAndCompletion(t *testing.T) {
 		require.Contains(t, runBinary(t, "completion", shell).requireSuccess(t), "__complete")
 	}
 	require.Contains(t, runBinary(t, "__complete", "scan", "--seg").requireSuccess(t), "--segment")
+	require.Contains(t, runBinary(t, "__complete", "cluster", "set", "dead").requireSuccess(t), "dead-after")
 }
 
 // startDev runs `telwick dev` until it has printed its endpoints.

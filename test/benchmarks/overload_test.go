@@ -90,24 +90,30 @@ func BenchmarkMemoryUnderOverload(b *testing.B) {
 }
 
 func (o *overload) run(b *testing.B, stores []testcluster.Store) {
-	ctx, cancel := context.WithTimeout(b.Context(), 8*time.Second)
+	const minDuration = 8 * time.Second
+	ctx, cancel := context.WithCancel(b.Context())
 	defer cancel()
 	var successCount atomic.Int64
 	var failures failureLog
 	var callers sync.WaitGroup
 	for caller := range o.callerCount {
 		callers.Go(func() {
-			for deadline, _ := ctx.Deadline(); time.Until(deadline) > retryDelay; {
+			for ctx.Err() == nil {
 				start := time.Now()
 				if err := o.call(ctx, stores[caller%len(stores)], caller); err == nil {
 					successCount.Add(1)
-				} else if time.Until(deadline) > retryDelay {
+				} else if ctx.Err() == nil {
 					failures.add(err, time.Since(start))
 					time.Sleep(time.Second) // As Retry-After asks.
 				}
 			}
 		})
 	}
+	// Concurrent batches of the Go client share the cluster, and so all finish late.
+	for start := time.Now(); time.Since(start) < minDuration || successCount.Load() == 0 && time.Since(start) < testcluster.Timeout; {
+		time.Sleep(sampleInterval)
+	}
+	cancel()
 	callers.Wait()
 	b.ReportMetric(float64(successCount.Load()), "successes")
 	b.ReportMetric(float64(failures.count), "failures")
