@@ -93,6 +93,22 @@ func TestConnectionLimitRefusesClientsAndAdmitsNodes(t *testing.T) {
 	})
 }
 
+func TestSilentConnectionsAreBoundedUntilTheyTimeOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := startLimitedFixture(t, wire.ServerConfig{MaxClientConnections: 1})
+		for range 2 {
+			silent, err := f.dialer.Network.Dial(t.Context(), f.target.Address)
+			require.NoError(t, err)
+			defer silent.Close()
+		}
+		waitForDelivery()
+		_, err := f.dialer.Dial(t.Context(), f.target, pb.Channel_CHANNEL_CALL)
+		requireCode(t, pb.Code_CODE_UNAVAILABLE, err)
+		time.Sleep(time.Minute)
+		f.dialCalls(t)
+	})
+}
+
 func waitForDelivery() { time.Sleep(time.Second) }
 
 func TestRequestWithTooManyFieldsIsRefusedUndecoded(t *testing.T) {

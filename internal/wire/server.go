@@ -20,6 +20,9 @@ import (
 const (
 	// maxServerConnections bounds the connections of this protocol, and those being identified.
 	maxServerConnections = 16384
+	// handshakesPerClientConnection times ServerConfig.MaxClientConnections bounds those being
+	// identified, each of which takes over 10 KiB with TLS.
+	handshakesPerClientConnection = 2
 	// maxHandlerGoroutines bounds the requests that run in Method.Handle handlers.
 	maxHandlerGoroutines = 4096
 	acceptRetryDelay     = 50 * time.Millisecond
@@ -54,6 +57,7 @@ type Server struct {
 
 	connectionCount, handlerCount          atomic.Int32
 	clientCount, requestSize, responseSize atomic.Int64
+	handshakeCount                         atomic.Int64
 	goroutines                             sync.WaitGroup
 
 	mu       sync.Mutex
@@ -140,7 +144,9 @@ func (s *Server) Close() {
 
 func (s *Server) serveStream(stream net.Conn) {
 	defer s.connectionCount.Add(-1)
-	if s.connectionCount.Add(1) > maxServerConnections {
+	connectionCount, handshakeCount := s.connectionCount.Add(1), s.handshakeCount.Add(1)
+	if connectionCount > maxServerConnections || handshakeCount > handshakesPerClientConnection*s.config.MaxClientConnections {
+		s.handshakeCount.Add(-1)
 		_ = stream.Close()
 		return
 	}
@@ -151,6 +157,7 @@ func (s *Server) serveStream(stream net.Conn) {
 	if err == nil && !isGRPC {
 		handler, err = s.acceptHandshake(conn)
 	}
+	s.handshakeCount.Add(-1)
 	_ = stream.SetDeadline(time.Time{})
 	switch {
 	case !stop() || err != nil:
