@@ -78,7 +78,7 @@ func printStatus(output io.Writer, status *admin.Status) error {
 			status.PartitionCount, status.UnavailablePartitionCount, status.UnderReplicatedPartitionCount, status.MovingPartitionCount),
 		describeSystemPartition(status.SystemPartition))
 	if len(status.UnavailablePartitionIDs) > 0 {
-		rows = append(rows, "Unavailable partitions: "+formatIDs(status.UnavailablePartitionIDs))
+		rows = append(rows, "IDs of unavailable partitions: "+formatIDs(status.UnavailablePartitionIDs))
 	}
 	if len(status.AwaitedNodeIDs) > 0 {
 		rows = append(rows, fmt.Sprintf("Recovering replicas wait for nodes %s. Restart them, or use `telwick node declare-lost` if they will never return.", formatIDs(status.AwaitedNodeIDs)))

@@ -65,7 +65,7 @@ func TestStatusPageShowsARealCluster(t *testing.T) {
 		document = renderPage(t, cluster.Nodes()[0].GetURL("/"))
 		return getElement(t, document, "health") == "Degraded"
 	})
-	require.Regexp(t, "Down nodes: 3.*Under-replicated partitions: 4", getElement(t, document, "problems"))
+	require.Regexp(t, "IDs of down nodes: 3.*Under-replicated partitions: 4", getElement(t, document, "problems"))
 }
 
 func TestPageOfAnotherOriginCannotWrite(t *testing.T) {

@@ -46,10 +46,10 @@ function listProblems() {
   const downNodeIds = report.nodes.filter((node) => node.state === "down").map((node) => node.id);
   const describeIds = (label, ids) => ids.length > 0 && `${label}: ${truncateList(ids).join(", ")}`;
   return [
-    describeIds("Unavailable partitions", report.unavailable_partition_ids),
+    describeIds("IDs of unavailable partitions", report.unavailable_partition_ids),
     !report.system_partition.available && "The system partition is unavailable: repair, joins and settings wait.",
-    describeIds("Recovering replicas wait for nodes", report.awaited_node_ids),
-    describeIds("Down nodes", downNodeIds),
+    describeIds("IDs of nodes that recovering replicas wait for", report.awaited_node_ids),
+    describeIds("IDs of down nodes", downNodeIds),
     report.under_replicated_partition_count > 0 && `Under-replicated partitions: ${report.under_replicated_partition_count}`,
     ...report.nodes.flatMap((node) => (node.alarms ?? []).map((alarm) => `Node ${node.id}: ${alarm}`)),
   ].filter(Boolean);
