@@ -71,3 +71,9 @@ call finished within the run's 8 s: twenty Go batches share the cluster, while t
   largely working copies of 1 MiB values in Pebble's table writers and in the log, and the collector runs continuously.
 - A Go client that is refused sends its whole request again. With 500 puts of 1 MiB at 128 MiB, 62 succeeded in 8 s,
   against about 200 through the gateway, which queues them.
+
+## The minimum
+
+Making 128 MiB hold would need smaller working copies inside Pebble, or a smaller largest value, for a size at which the executable alone takes
+30%. The minimum became 256 MiB instead. With `-node-memory 256MiB -node-cgroups`, which kills a node beyond that size, the release build (no cgo)
+peaked at 171 to 241 MiB over 20 of the loads above, and no node was killed.
