@@ -12,6 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/telwick/telwick/internal/admin"
+	"github.com/telwick/telwick/internal/pb"
 )
 
 const (
@@ -20,7 +21,6 @@ const (
 	maxNodeListAge      = 10 * time.Second
 
 	maxConcurrentChanges = 16
-	replicaCount         = 3
 )
 
 // clusterView caches the status of the cluster.
@@ -110,13 +110,13 @@ func (c *partitionChanger) planChange(status *admin.Status, random *rand.Rand, p
 	defer c.mutex.Unlock()
 	now := time.Now()
 	idle := slices.DeleteFunc(slices.Clone(status.Partitions), func(partition admin.Partition) bool {
-		return partition.Move != nil || len(partition.Replicas) != replicaCount || now.Before(c.busyUntil[partition.ID])
+		return partition.Move != nil || len(partition.Replicas) != pb.ReplicationFactor || now.Before(c.busyUntil[partition.ID])
 	})
 	if len(idle) == 0 {
 		return partitionChange{}, false
 	}
 	partition := idle[random.IntN(len(idle))]
-	change := partitionChange{fromNodeID: partition.Replicas[random.IntN(replicaCount)]}
+	change := partitionChange{fromNodeID: partition.Replicas[random.IntN(pb.ReplicationFactor)]}
 	if targets := listMoveTargets(status, partition, change.fromNodeID); prefersMove && len(targets) > 0 {
 		change.toNodeID = targets[random.IntN(len(targets))].ID
 	} else if other := idle[random.IntN(len(idle))]; other.Size > partition.Size {

@@ -185,7 +185,7 @@ func (g *group) checkCaughtUp() {
 	}
 	g.fence = newLiftedFence(g.fence.floorIndex)
 	g.logger.Debug("replica has recovered", "term", g.term, "last_index", g.getLastIndex())
-	g.node.signalChange()
+	g.node.changes.Notify()
 	if g.leaderID == raft.None {
 		g.startElection(raft.None)
 	}

@@ -189,7 +189,7 @@ func (g *group) stop(reason *pb.Error) {
 	g.failProposals(reason)
 	g.failBarriers(reason)
 	g.notifyDescriptorWaiters(g.newError(pb.Code_CODE_UNAVAILABLE, "the replica stopped"))
-	g.node.signalChange()
+	g.node.changes.Notify()
 }
 
 func (g *group) markDirty() {

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"strings"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -62,5 +60,5 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 }
 
 func (m *metrics) countError(err error) {
-	m.errors.WithLabelValues(strings.ToLower(strings.TrimPrefix(pb.ToError(err).Code.String(), "CODE_"))).Inc()
+	m.errors.WithLabelValues(pb.ToError(err).Code.FormatLabel()).Inc()
 }

@@ -27,6 +27,7 @@ import (
 	"github.com/telwick/telwick/internal/storage"
 	"github.com/telwick/telwick/internal/testhook"
 	"github.com/telwick/telwick/internal/transport"
+	"github.com/telwick/telwick/internal/wakeup"
 	"github.com/telwick/telwick/internal/wire"
 	"github.com/telwick/telwick/position"
 )
@@ -90,7 +91,7 @@ type Node struct {
 	cancel     context.CancelCauseFunc
 	goroutines sync.WaitGroup
 	events     chan func()
-	changes    chan struct{}
+	changes    wakeup.Signal
 
 	pendingWriteSize atomic.Int64
 	blockDecoders    sync.Pool
@@ -134,7 +135,7 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 		getSlots:   semaphore.NewWeighted(cmp.Or(config.MaxConcurrentGets, defaultMaxConcurrentGets)),
 		nonce:      rand.Uint64(),
 		events:     make(chan func(), maxQueuedEvents),
-		changes:    make(chan struct{}, 1),
+		changes:    wakeup.NewSignal(),
 		groups:     newGroupSet(),
 		peers:      peerSet{byID: map[uint64]*peer{}},
 		syncer:     syncer{requests: make(chan struct{}, 1), timer: time.NewTimer(0)},

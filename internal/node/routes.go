@@ -21,14 +21,7 @@ func (g *group) getRoute() *pb.Route {
 
 func (g *group) publishRoute() {
 	g.node.routes.MergeRoutes([]*pb.Route{g.getRoute()})
-	g.node.signalChange()
-}
-
-func (n *Node) signalChange() {
-	select {
-	case n.changes <- struct{}{}:
-	default:
-	}
+	g.node.changes.Notify()
 }
 
 // findRoutes returns routes for interval from the local replicas and from the directory. Either
@@ -55,7 +48,7 @@ func (n *Node) addKeyRoutes(err error, keys ...[]byte) error {
 	var covered []position.Interval
 	for _, key := range keys {
 		p := position.OfKey(key)
-		if len(covered) == maxErrorRoutes || containsPosition(covered, p) {
+		if len(covered) == maxErrorRoutes || slices.ContainsFunc(covered, func(interval position.Interval) bool { return interval.Contains(p) }) {
 			continue
 		}
 		interval := position.All()
@@ -65,15 +58,6 @@ func (n *Node) addKeyRoutes(err error, keys ...[]byte) error {
 		covered = append(covered, interval)
 	}
 	return routed
-}
-
-func containsPosition(intervals []position.Interval, p position.Position) bool {
-	for _, interval := range intervals {
-		if interval.Contains(p) {
-			return true
-		}
-	}
-	return false
 }
 
 // newError returns an error that names the group and carries its route.

@@ -1,8 +1,6 @@
 package pageserver
 
 import (
-	"strings"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -72,5 +70,5 @@ func (m *metrics) countRefusal(code pb.Code) {
 		m.redirects.Inc()
 		return
 	}
-	m.refusals.WithLabelValues(strings.ToLower(strings.TrimPrefix(code.String(), "CODE_"))).Inc()
+	m.refusals.WithLabelValues(code.FormatLabel()).Inc()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 )
 
 // Errorf returns an error with a code that crosses the network.
@@ -33,3 +34,6 @@ func (e *Error) Error() string { return e.GetMessage() }
 
 // IsRetryable reports whether the same request can succeed later.
 func (e *Error) IsRetryable() bool { return e.GetCode() >= Code_CODE_NOT_OWNER }
+
+// FormatLabel returns the code as metrics name it, such as "not_owner".
+func (c Code) FormatLabel() string { return strings.ToLower(strings.TrimPrefix(c.String(), "CODE_")) }

@@ -5,6 +5,8 @@ import (
 	"log/slog"
 	"sync"
 	"time"
+
+	"github.com/telwick/telwick/internal/wakeup"
 )
 
 // allocatorRetryDelay separates attempts after a failure, such as a full disk. Meanwhile the last
@@ -20,7 +22,7 @@ type allocator struct {
 	// At most one request is outstanding, so sends on requests and prepared never block.
 	requests chan segmentRequest
 	prepared chan *segment
-	wakeups  chan struct{}
+	wakeups  wakeup.Signal
 	stopping chan struct{}
 	stopped  chan struct{}
 
@@ -44,7 +46,7 @@ func startAllocator(files directory, maxSpareSize int64, logger *slog.Logger) *a
 	a := &allocator{
 		files: files, maxSpareSize: maxSpareSize, logger: logger,
 		requests: make(chan segmentRequest, 1), prepared: make(chan *segment, 1),
-		wakeups: make(chan struct{}, 1), stopping: make(chan struct{}), stopped: make(chan struct{}),
+		wakeups: wakeup.NewSignal(), stopping: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	go a.run()
 	return a
@@ -64,10 +66,7 @@ func (a *allocator) recycle(segments []*segment) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.released = append(a.released, segments...)
-	select {
-	case a.wakeups <- struct{}{}:
-	default:
-	}
+	a.wakeups.Notify()
 }
 
 func (a *allocator) run() {

@@ -67,13 +67,7 @@ func (d directory) getPath(sequence uint64, suffix string) string {
 	return d.fs.PathJoin(d.path, fmt.Sprintf("%012d%s", sequence, suffix))
 }
 
-func (d directory) sync() error {
-	file, err := d.fs.OpenDir(d.path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
-}
+func (d directory) sync() error { return durable.SyncDirectory(d.fs, d.path) }
 
 // create durably creates the directory and any missing parents.
 func (d directory) create() error {
