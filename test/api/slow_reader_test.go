@@ -25,9 +25,9 @@ func (c *testCluster) getMetric(t *testing.T, name string) float64 {
 	return value
 }
 
-// Together, the stalled readers ask for many times the gateway's budget, which is 8 MiB here.
+// Together, the stalled readers ask for many times the gateway's budget, which is 16 MiB here.
 func TestReadersThatStopDoNotBlockOtherScans(t *testing.T) {
-	const readerCount, requestsPerReader = 6, 30
+	const readerCount, requestsPerReader = 20, 30
 	for protocol, stallReader := range map[string]func(*testing.T, *testCluster){
 		"http": func(t *testing.T, c *testCluster) {
 			conn, err := net.Dial("tcp", c.Nodes()[0].HTTPAddress)
