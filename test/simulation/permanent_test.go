@@ -1,25 +1,13 @@
 package simulation
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/checker"
 	"github.com/telwick/telwick/internal/pb"
-)
-
-const (
-	// maxChangeDuration bounds the splits and moves that precede a permanent failure.
-	maxChangeDuration = 2 * time.Second
-	// failoverTimeout is the promised 3 s, and the injected delays of a snapshot that a quorum needs.
-	failoverTimeout = 8 * time.Second
 )
 
 // checkPermanentFailure checks a healthy cluster whose nodes fail and, unlike those of the other
@@ -34,23 +22,17 @@ func (i *injector) checkPermanentFailure() error {
 // destroyDuringChanges crashes count machines in the middle of splits and moves, and wipes their
 // disks. It returns them with their node IDs.
 func (i *injector) destroyDuringChanges(count int) (destroyed []*machine, nodeIDs []uint64) {
-	ctx, cancel := context.WithCancel(i.t.Context())
-	var administrators sync.WaitGroup
-	defer administrators.Wait()
-	defer cancel()
 	for _, index := range i.random.Perm(len(i.machines))[:count] {
-		destroyed, nodeIDs = append(destroyed, i.machines[index]), append(nodeIDs, i.findNodeID(ctx, i.machines[index]))
+		destroyed, nodeIDs = append(destroyed, i.machines[index]), append(nodeIDs, i.findNodeID(i.t.Context(), i.machines[index]))
 	}
-	for range 3 {
-		administrators.Go(func() { i.runAdministrator(ctx, 50*time.Millisecond) })
-	}
-	time.Sleep(drawDuration(i.random, maxChangeDuration))
-	i.logger.Info("FAULT permanent loss", "nodes", nodeIDs)
+	i.failDuringChanges(func() {
+		i.logger.Info("FAULT permanent loss", "nodes", nodeIDs)
+		for _, m := range destroyed {
+			m.crash(i.drawCrashKind())
+			m.disk = vfs.NewCrashableMem()
+		}
+	})
 	i.count(fmt.Sprint("fault: permanent loss of ", count))
-	for _, m := range destroyed {
-		m.crash(i.drawCrashKind())
-		m.disk = vfs.NewCrashableMem()
-	}
 	return destroyed, nodeIDs
 }
 
@@ -60,7 +42,7 @@ func (i *injector) checkLossOfOneNode() error {
 	ctx := i.t.Context()
 	destroyed, _ := i.destroyDuringChanges(1)
 	if err := i.checkFailover(); err != nil {
-		return fmt.Errorf("write every key within %v: %w", failoverTimeout, err)
+		return err
 	}
 	if len(i.machines) == pb.ReplicationFactor {
 		return i.workload.checkEveryKey(ctx)
@@ -70,22 +52,6 @@ func (i *injector) checkLossOfOneNode() error {
 	}
 	i.machines = slices.DeleteFunc(slices.Clone(i.machines), func(m *machine) bool { return m == destroyed[0] })
 	return i.checkRecovery(i.getRepairTimeout(), func() {})
-}
-
-// checkFailover writes every key with a new client.
-func (i *injector) checkFailover() error {
-	w := i.workload
-	ctx, cancel := context.WithTimeout(i.t.Context(), failoverTimeout)
-	defer cancel()
-	c := w.newClient("verifier", client.DefaultTimeout)
-	defer c.Close()
-	for {
-		err := w.writeBatch(ctx, c, slices.Concat(w.stableKeys, w.churnKeys), checker.Put)
-		// A leader with a wrong clock may refuse to deduplicate a retry: see docs/guarantees.md.
-		if ctx.Err() != nil || !errors.Is(err, client.ErrOutcomeUnknown) || !slices.ContainsFunc(i.machines, (*machine).hasWrongClock) {
-			return err
-		}
-	}
 }
 
 // getRepairTimeout allows for two snapshots of each partition, which are delayed at testhook points.

@@ -110,7 +110,9 @@ func (s *simulation) run() {
 	if err := s.checkRecovery(recoveryTimeout, func() {}); err != nil {
 		s.reportFailure("after faults stopped: %v", err)
 	} else if !injector.hasCorruption.Load() {
-		if err := injector.checkPermanentFailure(); err != nil {
+		if err := injector.checkFailureOfOneNode(); err != nil {
+			s.reportFailure("after the failure of one node: %v", err)
+		} else if err := injector.checkPermanentFailure(); err != nil {
 			s.reportFailure("after a permanent failure: %v", err)
 		}
 	}
