@@ -14,9 +14,10 @@ const (
 	slowSyncDuration = 25 * time.Millisecond
 	// minSlowSecondCount consecutive slow seconds make a node slow.
 	minSlowSecondCount = 3
-	// healthMemoryTicks is how long a node stays busy or slow afterwards. It bounds how often
+	// A node stays busy for busyTicks afterwards, and slow for slowTicks, which bounds how often
 	// leaderships can move between two nodes.
-	healthMemoryTicks = 30 * ticksPerSecond
+	busyTicks = 5 * ticksPerSecond
+	slowTicks = 30 * ticksPerSecond
 	// peerHealthTicks is how long a peer's notice holds. Peers repeat it every second.
 	peerHealthTicks = 3 * ticksPerSecond
 )
@@ -29,12 +30,13 @@ type healthTracker struct {
 	busyUntilTick, slowUntilTick uint64
 }
 
-// healthSample covers one second.
+// healthSample covers one second of the clock, because a loop that lacks CPU misses ticks.
 type healthSample struct {
+	startTime time.Time
 	// syncTime includes the wait for the loop, so it also shows a lack of CPU.
-	syncTime                           time.Duration
-	syncCount                          int
-	limitedTickCount, waitingTickCount uint64
+	syncTime                                      time.Duration
+	syncCount                                     int
+	tickCount, limitedTickCount, waitingTickCount int
 }
 
 func (s *healthSample) recordSync(duration time.Duration) {
@@ -43,15 +45,15 @@ func (s *healthSample) recordSync(duration time.Duration) {
 
 func (t *healthTracker) finishSecond(tick uint64) {
 	sample := t.current
-	t.current = healthSample{}
+	t.current = healthSample{startTime: time.Now()}
 	meanSyncDuration := sample.syncTime / time.Duration(max(sample.syncCount, 1))
 	if meanSyncDuration >= busySyncDuration || sample.limitedTickCount > 0 {
-		t.busyUntilTick = tick + healthMemoryTicks
+		t.busyUntilTick = tick + busyTicks
 	}
-	if meanSyncDuration < slowSyncDuration && sample.waitingTickCount <= ticksPerSecond/2 {
+	if meanSyncDuration < slowSyncDuration && sample.waitingTickCount <= sample.tickCount/2 {
 		t.slowSecondCount = 0
 	} else if t.slowSecondCount++; t.slowSecondCount >= minSlowSecondCount {
-		t.slowUntilTick = tick + healthMemoryTicks
+		t.slowUntilTick = tick + slowTicks
 	}
 }
 
@@ -74,6 +76,7 @@ func (n *Node) isMuchSlower(nodeID, otherNodeID uint64) bool {
 }
 
 func (n *Node) tickHealth() {
+	n.health.current.tickCount++
 	if n.throttle.isLimiting() {
 		n.health.current.limitedTickCount++
 		if len(n.throttle.proposals.waiting)+len(n.throttle.applies.waiting) > 0 {
@@ -81,9 +84,10 @@ func (n *Node) tickHealth() {
 			n.metrics.throttledSeconds.Add(tickInterval.Seconds())
 		}
 	}
-	if n.tick%ticksPerSecond == 0 {
+	if time.Since(n.health.current.startTime) > time.Second-tickInterval/2 {
 		n.health.finishSecond(n.tick)
 		n.announceHealth()
+		n.handOverIfSlow()
 	}
 }
 
@@ -106,11 +110,14 @@ func (n *Node) recordPeerHealth(nodeID uint64, health pb.NodeHealth) {
 	p.health, p.healthUntilTick = health, n.tick+peerHealthTicks
 }
 
-// handOverIfSlow tries once a second to transfer the leadership of a slow node to a healthy one.
-func (g *group) handOverIfSlow() {
-	n := g.node
-	if n.tick >= n.health.slowUntilTick || (n.tick+g.partitionID)%ticksPerSecond != 0 || g.state.Descriptor().Move != nil {
+// handOverIfSlow transfers the leaderships of a slow node to healthy ones.
+func (n *Node) handOverIfSlow() {
+	if n.getHealth(n.config.NodeID) != pb.NodeHealth_NODE_HEALTH_SLOW {
 		return
 	}
-	g.transferToAny(func(voter *pb.Member) bool { return n.isMuchSlower(n.config.NodeID, voter.NodeId) })
+	for _, g := range n.groups.running {
+		if g.isLeader() && g.state.Descriptor().Move == nil {
+			g.transferToAny(func(voter *pb.Member) bool { return n.isMuchSlower(n.config.NodeID, voter.NodeId) })
+		}
+	}
 }

@@ -34,7 +34,6 @@ func (g *group) tickLeader() {
 	if g.node.isUnfitToLead() {
 		g.handOverLeadership()
 	}
-	g.handOverIfSlow()
 	if needsHeartbeat {
 		g.election.needsHeartbeat = false
 		g.raft.Tick()
