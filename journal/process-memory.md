@@ -76,4 +76,4 @@ call finished within the run's 8 s: twenty Go batches share the cluster, while t
 
 Making 128 MiB hold would need smaller working copies inside Pebble, or a smaller largest value, for a size at which the executable alone takes
 30%. The minimum became 256 MiB instead. With `-node-memory 256MiB -node-cgroups`, which kills a node beyond that size, the release build (no cgo)
-peaked at 171 to 241 MiB over 20 of the loads above, and no node was killed.
+peaked at 171 to 241 MiB over 20 of the loads above, and no node was killed. A later run of all 21 with the cgo build peaked at 129 to 230 MiB.

@@ -123,7 +123,7 @@ func TestCLIVersionAndCompletion(t *testing.T) {
 // startDev runs `telwick dev` until it has printed its endpoints.
 func startDev(t *testing.T, arguments ...string) (command *exec.Cmd, endpoints string) {
 	t.Helper()
-	command = exec.CommandContext(t.Context(), binary, append([]string{"dev"}, arguments...)...)
+	command = exec.CommandContext(t.Context(), getBinary(), append([]string{"dev"}, arguments...)...)
 	stdout, err := command.StdoutPipe()
 	require.NoError(t, err)
 	var stderr strings.Builder

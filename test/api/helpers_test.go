@@ -38,6 +38,12 @@ var (
 	sharedClustersLock sync.Mutex
 )
 
+// getBinary returns the executable that TestMain built.
+func getBinary() string {
+	localcluster.TrackSources()
+	return binary
+}
+
 func TestMain(m *testing.M) {
 	var err error
 	if rootDirectory, err = os.MkdirTemp("", "telwick-api-"); err == nil {
@@ -65,7 +71,7 @@ type testCluster struct {
 
 func startClusterIn(t *testing.T, config localcluster.Config) *testCluster {
 	t.Helper()
-	config.Binary, config.NodeCount, config.PartitionCount = binary, 3, 5
+	config.Binary, config.NodeCount, config.PartitionCount = getBinary(), 3, 5
 	cluster, err := localcluster.Start(context.Background(), config)
 	require.NoError(t, err)
 	return (&testCluster{Cluster: cluster}).withCertificates(t, config.CertsDirectory)
@@ -242,7 +248,7 @@ func runCommand(t *testing.T, command *exec.Cmd) commandResult {
 // runBinary runs a command that needs no cluster.
 func runBinary(t *testing.T, arguments ...string) commandResult {
 	t.Helper()
-	return runCommand(t, exec.CommandContext(t.Context(), binary, arguments...))
+	return runCommand(t, exec.CommandContext(t.Context(), getBinary(), arguments...))
 }
 
 func (c *testCluster) run(t *testing.T, arguments ...string) commandResult {

@@ -22,7 +22,7 @@ func TestGuides(t *testing.T) {
 		t.Run(guide, func(t *testing.T) {
 			source, destination := startCluster(t, 3, 2), startCluster(t, 3, 2)
 			directory := t.TempDir()
-			require.NoError(t, os.Symlink(binary, filepath.Join(directory, "telwick")))
+			require.NoError(t, os.Symlink(getBinary(), filepath.Join(directory, "telwick")))
 			blocks := shellBlock.FindAllStringSubmatch(readMatchingFiles(t, filepath.Join("..", "..", "docs", guide)), -1)
 			require.NotEmpty(t, blocks)
 			for _, block := range blocks {

@@ -28,6 +28,12 @@ const testTimeout = time.Minute
 
 var binary string
 
+// getBinary returns the executable that TestMain built.
+func getBinary() string {
+	localcluster.TrackSources()
+	return binary
+}
+
 func TestMain(m *testing.M) {
 	directory, err := os.MkdirTemp("", "telwick-jobs")
 	if err == nil {
@@ -86,7 +92,7 @@ type testCluster struct {
 }
 
 func startCluster(t testing.TB, nodeCount, partitionCount int) *testCluster {
-	processes, err := localcluster.Start(t.Context(), localcluster.Config{Binary: binary, NodeCount: nodeCount, PartitionCount: partitionCount, Directory: t.TempDir()})
+	processes, err := localcluster.Start(t.Context(), localcluster.Config{Binary: getBinary(), NodeCount: nodeCount, PartitionCount: partitionCount, Directory: t.TempDir()})
 	require.NoError(t, err)
 	connection, err := client.New(client.Config{Endpoints: processes.Endpoints(), Timeout: testTimeout})
 	require.NoError(t, err)
