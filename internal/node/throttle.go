@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/testhook"
 )
 
 const (
@@ -67,7 +68,7 @@ func (q *turnQueue) runTurns(rateLimit float64, elapsed time.Duration, runTurn f
 func (n *Node) advanceThrottle() {
 	t := &n.throttle
 	wasLimiting := t.isLimiting()
-	if t.rateLimit = n.config.Engine.GetWriteRateLimit(); !wasLimiting && !t.isLimiting() {
+	if t.rateLimit = n.config.Hooks.LimitWriteRate(n.config.Engine.GetWriteRateLimit()); !wasLimiting && !t.isLimiting() {
 		return
 	}
 	now := time.Now()
@@ -122,5 +123,6 @@ func (g *group) releaseAcknowledgement() {
 }
 
 func (g *group) isApplyLagging() bool {
-	return g.log.ExceedsSize(g.state.AppliedIndex()+1, g.commitIndex+1, maxApplyLagSize)
+	maxSize := g.node.config.Hooks.GetSize(testhook.ApplyLagSize, maxApplyLagSize)
+	return g.log.ExceedsSize(g.state.AppliedIndex()+1, g.commitIndex+1, uint64(maxSize))
 }

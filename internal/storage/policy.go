@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/telwick/telwick/internal/testhook"
 	"github.com/telwick/telwick/position"
 )
 
@@ -68,7 +69,7 @@ func (e *Engine) computePolicy(writeRate float64) *policy {
 		maxShare := max(maxLargeStaleShare, float64(smallDeltaMemtables*e.sizes.memtable)/float64(fileBytes+1))
 		p.staleShare = min(max(writeRate/rewriteBudget, minStaleShare), maxShare, maxStaleShare)
 	}
-	p.epochBytes = max(minEpochMemtables*e.sizes.memtable, int64(p.staleShare*float64(fileBytes)/epochsPerRewrite))
+	p.epochBytes = max(e.options.Hooks.GetSize(testhook.EpochSize, minEpochMemtables*e.sizes.memtable), int64(p.staleShare*float64(fileBytes)/epochsPerRewrite))
 	p.minEpoch = currentEpoch - min(currentEpoch, dueEpochAge-1)
 	// A few small segments must not keep a whole epoch on disk.
 	if oldestEpoch < currentEpoch && oldestEpochUserBytes < p.epochBytes {

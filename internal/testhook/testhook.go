@@ -44,6 +44,10 @@ const (
 	DataFileSize
 	// HotOperationRate is the operations per second from which a partition splits by load.
 	HotOperationRate
+	// ApplyLagSize is the bytes of unapplied entries from which a follower withholds acknowledgements.
+	ApplyLagSize
+	// EpochSize is the least bytes of commits that end an epoch of the store.
+	EpochSize
 )
 
 // Hooks holds a simulation's overrides for one node. Every field is optional.
@@ -53,6 +57,8 @@ type Hooks struct {
 	Sizes   map[Size]int64
 	// ClockOffset is added to the wall clock.
 	ClockOffset func() time.Duration
+	// WriteRateLimit bounds the bytes per second that the store takes, as a backlog does.
+	WriteRateLimit func() float64
 }
 
 // Reach marks point.
@@ -68,6 +74,14 @@ func (h *Hooks) GetSize(size Size, productionValue int64) int64 {
 		return h.Sizes[size]
 	}
 	return productionValue
+}
+
+// LimitWriteRate returns the lesser of rate and the override.
+func (h *Hooks) LimitWriteRate(rate float64) float64 {
+	if h != nil && h.WriteRateLimit != nil {
+		return min(rate, h.WriteRateLimit())
+	}
+	return rate
 }
 
 // Now returns the node's wall clock.

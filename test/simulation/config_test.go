@@ -71,6 +71,8 @@ func drawConfig(random *rand.Rand) config {
 			}
 		}
 	}
+	c.Sizes[testhook.ApplyLagSize] = pick[int64](random, 500, 4<<20)
+	c.Sizes[testhook.EpochSize] = pick[int64](random, 4<<10, 32<<10, 512<<10)
 	return c
 }
 

@@ -26,6 +26,7 @@ var requiredCounters = []string{
 	"telwick_storage_decoded_runs_total",
 	"telwick_storage_merges_total",
 	"telwick_storage_epochs_total",
+	"telwick_write_throttled_seconds_total",
 	"complete scans",
 	"fault: permanent loss of 1",
 	"admin recover",

@@ -36,6 +36,7 @@ var faults = []fault{
 	{"clock step", (*injector).stepClock},
 	{"network partition", (*injector).partitionNetwork},
 	{"connection resets", (*injector).resetConnections},
+	{"store backlog", (*injector).limitWriteRate},
 }
 
 // injector injects overlapping faults, but never a second disk loss before the first is repaired.
@@ -159,6 +160,13 @@ func (i *injector) fillDisk(ctx context.Context, m *machine) bool {
 	m.disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, UsedBytes: 1<<30 - 1, AvailBytes: 1})
 	i.waitDuringFault(ctx)
 	m.disk.TestingSetDiskUsage(vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 30})
+	return true
+}
+
+func (i *injector) limitWriteRate(ctx context.Context, m *machine) bool {
+	m.process.writeRateLimit.Store(new(pick[float64](i.random, 0, 300, 3000)))
+	i.waitDuringFault(ctx)
+	m.process.writeRateLimit.Store(nil)
 	return true
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -41,6 +42,8 @@ type process struct {
 	// resumed is set during a pause, and closed at its end.
 	resumed   atomic.Pointer[chan struct{}]
 	diskFault atomic.Pointer[diskFault]
+	// writeRateLimit is in bytes per second, or nil.
+	writeRateLimit atomic.Pointer[float64]
 }
 
 func newMachine(s *simulation, index int) *machine {
@@ -57,7 +60,10 @@ func (m *machine) start() {
 	config := server.Config{
 		DataDirectory: dataDirectory, Listen: m.address, Join: s.listEndpoints(), Insecure: true,
 		FS: p.wrapDisk(lockingFS{m.disk, &m.cloneMu}), Network: p.host, Registry: p.registry, Logger: logger,
-		Hooks: &testhook.Hooks{OnPoint: p.delayAtPoint, Sizes: s.config.Sizes, ClockOffset: func() time.Duration { return time.Duration(m.clockOffset.Load()) }},
+		Hooks: &testhook.Hooks{
+			OnPoint: p.delayAtPoint, Sizes: s.config.Sizes, WriteRateLimit: p.getWriteRateLimit,
+			ClockOffset: func() time.Duration { return time.Duration(m.clockOffset.Load()) },
+		},
 	}
 	s.goroutines.Go(func() {
 		defer close(p.exited)
@@ -130,6 +136,13 @@ func (p *process) resume() {
 		p.host.SetPaused(false)
 		close(*resumed)
 	}
+}
+
+func (p *process) getWriteRateLimit() float64 {
+	if limit := p.writeRateLimit.Load(); limit != nil {
+		return *limit
+	}
+	return math.Inf(1)
 }
 
 func (p *process) waitWhilePaused() {
