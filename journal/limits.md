@@ -15,7 +15,7 @@ These held at once, with a refusal in under a second: keys and prefixes of up to
 | Input | Result | Change |
 | --- | --- | --- |
 | An HTTP batch of 31 MiB that is one member name | The node was killed. Its lease covers twice the body, but the decoder, the name and the error each held a copy | At most 4 MiB of JSON for each mutation, and errors quote only the start. 30 such bodies and full batches at once then peaked at 207 MiB |
-| 18,000 connections to `--listen` that send nothing | 180 MiB more with TLS, and 100 MiB without | Their number follows `--memory` |
+| 18,000 connections to `--listen` that send nothing | 180 MiB more with TLS, and 100 MiB without | Their number follows `--memory`: 20 MiB more without TLS |
 | `cluster init --partitions 10000` on 3 nodes | Accepted. The live heap of 100 MB then reached Go's limit, and an import wrote nothing in 60 s. With 1 GiB it worked | A node admits one initial replica for each 128 KiB |
 | A CSV row of 8 million separators | The import was killed | At most 65,536 cells |
 | A CSV header across the end of the first 64 KiB | Read with its last name cut off | Refused with the cause |
@@ -30,3 +30,6 @@ millions of empty keys, and a page request of 32 MiB. Both are now refused befor
 - A job's memory follows `--workers`. An export with 1,024 was killed at 256 MiB, and the same command with 8 then finished it.
 - Splits can take a node past the replicas that `cluster init` admits. At the default `split-size`, that needs 256 GiB of
   records on a node with the least memory.
+
+At the bound of `cluster init`, 2,048 partitions on three nodes of 256 MiB, a node idles at 87 MiB. An import of 1 KB records peaked at 226 MiB
+and ran at 6,500 records/s, with all processes on three shared cores.
