@@ -35,6 +35,8 @@ run_scenario() {
   shift 2
   read -ra flags <<<"${scenario_flags[${scenario%-tls}]}"
   [[ $scenario != *-tls ]] || flags+=(--tls)
+  # With its smallest cache, mongod holds about 500 MiB, and the kernel kills it under the profile's 512 MiB.
+  [[ $scenario != cold* || $system != mongodb ]] || flags+=(--memory-limit 1GiB)
   command=("$directory/bin/peers" run "$system" "$directory/install/$system/bin")
   [[ $system != telwick ]] || command=("$directory/bin/telwick" bench nightly --json)
   output=$directory/results/$scenario.$system.$(date +%s)
