@@ -87,3 +87,23 @@ The report was not kept, so the second one's rule is unknown. Afterwards `cluste
 continuous run of 30 minutes has been made.
 
 After pages began to carry recent routes, 200 more simulation seeds and 2 minutes of `test/promises` passed.
+
+## A second reading of the guarantees
+
+Each cited test exists and asserts its row. Four gaps were closed.
+
+| Gap | Outcome |
+| --- | --- |
+| "One failed node costs no availability" had no test under random faults | The simulation checks it, and found a failover of 25 s: `simulation.md` |
+| The test of versions across a recovery lost no write, so it passed without the gap in versions | `TestRecoverOnSurvivorThatMissedAMove` loses one. Recovery had further faults: `recovery.md` |
+| "Outcome unknown" also follows from clocks that differ by more than 5 s | Stated as a limit |
+| The guarantees omitted the target for write latency, and a scan's progress beside an unavailable partition | Added |
+
+Two changes to tests were reviewed independently of their author.
+
+- **The count of leader latencies** in `TestWorkersAcceptACorrectStore` now subtracts unsent writes. It is still an exact equality, and fails
+  when some sent writes get no leader.
+- **The linearizability search with many unknown outcomes** agreed with an exhaustive search on 1.6 million random histories of up to 14 operations,
+  16% of them invalid, and on 60,000 that were padded to cross segments. It accepted none that the earlier search rejected. It rejected 40,288 that the earlier
+  one accepted; the smallest have a condition on a version that nobody had returned. `TestCheckLinearizabilityEqualsExhaustiveSearch` keeps the comparison,
+  and failed for each of four planted bugs.

@@ -89,3 +89,21 @@ None gave a wrong answer, but no cluster recovered by itself. Each now has a dir
 
 At `32abbdf`, with all three fixes, seeds 1 to 2,080 had no failure: 5.8 million answered calls, 2.2 million pages and 53,503 complete
 scans. A seed does not replay, and each fault above appeared once in about 8,000 runs, so others as rare may remain.
+
+## Failures that do not end
+
+Every fault ended before liveness was checked, and clients waited up to 30 s. So no run showed that one failed node costs no
+availability, none ran `partition recover`, and a failover of 25 s would have passed. The write throttle had run for 0 s in 500 seeds.
+A run now ends with the failure of one node under a bound of 8 s, and then the permanent loss of one node or two. One more fault limits
+the store's write rate. A seed costs about 4.5 CPU-seconds instead of 3.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| No leader for 25 s after a crash, once in about 6,000 runs | The leader's last message and the end of its second connection came in one round. Raft took the message, but the failure handler still saw no leader, and a suspicion is raised only once. The follower then ignored the other's pre-votes | Each tick forgets a leader whose node is suspected |
+| `partition recover` refused for ever, in 10 of 300 runs in which a survivor may be cut off for up to 6 s before the loss | See `recovery.md` | Partly |
+| "Outcome unknown" for a write during a failover | The next leader's clock was 8 s behind, and an earlier attempt was still pending. A new request ID could apply the write twice | None: the guarantees now state this limit |
+| Virtual time stood still, once | The test's: `MemFS.Lock` takes a read lock twice, and deadlocked with `CrashClone` | A mutex around both |
+| Repair after the loss of two nodes took over 90 s, in 2 of 400 runs | The test's: 61 and 80 partitions each needed two snapshots, which it delays by up to 2 s. The count fell steadily | That one timeout grows with the partitions |
+
+Batches with other distributions found nothing more: a fault every 0.2 to 0.8 s with a lighter workload (which found the first and the
+fourth), 7 to 13 nodes, so that the directory relay has two levels, and 120 s with faults of up to 45 s.
