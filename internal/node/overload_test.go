@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -143,6 +144,28 @@ func TestWritesWaitForAMajorityOfStoresAndResume(t *testing.T) {
 		c.putKeys("key", 1)
 		require.Less(t, time.Since(startTime), time.Second)
 		require.Equal(t, route.Term, c.waitForLeader(firstPartitionID).Term)
+	})
+}
+
+func TestTurnThatRaftRefusesLeavesTheLoopIdle(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		leaderID := c.waitForLeader(firstPartitionID).LeaderNodeId
+		leader := c.nodes[leaderID]
+		c.isolateNode(leaderID)
+		// This entry takes all of Raft's allowance for uncommitted entries.
+		require.NoError(t, queryLoop(leader.Node, func() error {
+			g := leader.groups.running[firstPartitionID]
+			g.markDirty()
+			return g.raft.Propose(make([]byte, leader.config.WriteMemory))
+		}))
+		synctest.Wait()
+		require.False(t, queryLoop(leader.Node, func() bool {
+			g := leader.groups.running[firstPartitionID]
+			g.proposals.queued = []*proposal{{request: c.newPut("key", "value"), done: func(*pb.WriteResponse, error) {}}}
+			leader.throttle.proposals.add(g)
+			leader.throttle.proposals.runTurns(1<<20, time.Second, (*group).runProposalTurn)
+			return g.isDirty || len(g.proposals.queued) == 0
+		}))
 	})
 }
 

@@ -58,7 +58,6 @@ func (q *turnQueue) runTurns(rateLimit float64, elapsed time.Duration, runTurn f
 	for ; turnCount < len(q.waiting) && q.credit > 0; turnCount++ {
 		if g := q.waiting[turnCount]; !g.isStopped {
 			q.credit -= float64(runTurn(g))
-			g.markDirty()
 		}
 	}
 	q.waiting = deleteFirst(q.waiting, turnCount)
@@ -82,9 +81,14 @@ func (g *group) isThrottled() bool {
 	return g.node.throttle.isLimiting() && g.partitionID != pb.SystemPartitionID
 }
 
+// runProposalTurn leaves a refused proposal to the next tick. Advancing the group would queue it for
+// another turn at once, which costs no credit, and so would never let the loop wait.
 func (g *group) runProposalTurn() (size int) {
 	if term, canPropose := g.prepareProposals(); canPropose {
 		size = g.proposeCommand(term)
+	}
+	if size > 0 {
+		g.markDirty()
 	}
 	return size
 }
