@@ -5,8 +5,8 @@
 // prefix of the commits, and Flush makes all of them durable.
 //
 // The engine divides each keyspace into segments of its own. A segment is an immutable file of
-// compressed blocks plus a delta of recent writes in Pebble. A page is a range of the file, sent
-// without decoding, plus the delta. A background rewrite merges a grown delta into a new file.
+// compressed blocks plus deltas of recent writes in Pebble. A page is a range of the file, sent
+// without decoding, plus the deltas. A background rewrite merges grown deltas into a new file.
 // docs/storage-format.md describes the stored bytes.
 package storage
 

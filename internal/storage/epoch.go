@@ -87,6 +87,23 @@ func (e *Engine) runEpochCompactions() {
 	}
 }
 
+// sumWaitingBytes returns the size of level 0 from the first waiting epoch on, or 0 if none waits.
+// Tables that snapshots have added to earlier epochs are sorted, and need no compaction.
+func (e *Engine) sumWaitingBytes() (size int64) {
+	if !e.compactor.isBusy() {
+		return 0
+	}
+	levels, err := e.db.SSTables(pebble.WithKeyRangeFilter(encodeEpochStart(e.compactor.next.Load()), []byte{prefixRow + 1}))
+	if err != nil {
+		e.logFailure("listing tables failed", err)
+		return 0
+	}
+	for _, table := range levels[0] {
+		size += int64(table.Size)
+	}
+	return size
+}
+
 func (e *Engine) compactEpoch(epoch uint64) error {
 	// Compact would flush too, but without the commit lock.
 	if err := e.flushAndReleaseFiles(); err != nil {

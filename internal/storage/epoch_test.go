@@ -96,6 +96,21 @@ func TestOldDeltaMakesRewriteDue(t *testing.T) {
 	})
 }
 
+func TestOnlyEpochsThatWaitForACompactionCountAsBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine := startEngine(t, vfs.NewMem())
+		loadRecords(t, engine, 1000, 1000, 1)
+		moveToDisk(t, engine)
+		require.Zero(t, engine.sumWaitingBytes())
+		// Without a notification, the compactor leaves these epochs waiting.
+		synctest.Wait()
+		engine.compactor.limit.Store(2)
+		require.InEpsilon(t, 1000*1000, engine.sumWaitingBytes(), 0.1)
+		engine.compactor.next.Store(1)
+		require.Zero(t, engine.sumWaitingBytes())
+	})
+}
+
 // A snapshot keeps the generation that it was received into, although its epoch has ended.
 func TestLateSnapshotDoesNotRevealMergedRows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {

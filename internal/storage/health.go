@@ -90,13 +90,9 @@ func (e *Engine) admitOperation(operation errorfs.Op) error {
 }
 
 // countSublevels returns the depth of level 0. The tables of different epochs do not overlap, so
-// while epochs wait for their compaction, the size of the level counts too.
+// those that wait for a compaction also count by their size.
 func (e *Engine) countSublevels() int32 {
-	level := e.db.Metrics().Levels[0]
-	if !e.compactor.isBusy() {
-		return level.Sublevels
-	}
-	return max(level.Sublevels, int32(level.TablesSize/e.sizes.memtable))
+	return max(e.db.Metrics().Levels[0].Sublevels, int32(e.sumWaitingBytes()/e.sizes.memtable))
 }
 
 func (e *Engine) logFailure(message string, err error) {
