@@ -84,23 +84,9 @@ A second run, after the election changes of `failover.md`, had the same results,
 
 The first series with the kept pacer gave 91,500, 88,700, 87,800, 86,800 and 84,000 records/s a node on 6, 12, 24, 48 and 96 nodes, with a p99 of 29, 34, 36, 53 and 37 ms.
 
-## Compactions fall behind on large nodes: unsolved
+## Large nodes
 
-Four 2-core nodes with 18 GiB each took 12,000 uniform writes/s, six times a night's rate, for 14 minutes beside 4 jobs. Every run was exact. Pebble wrote
-up to 18 bytes for each byte of the deltas, which grew to several GB. Then nodes refused writes, and leaderships moved hundreds of times.
-
-| Version, one run each | Writes/s | First stall | Unknown outcomes |
-| --- | --- | --- | --- |
-| `2c195a9` | 11,346 | Minute 11 | 14,683 |
-| `6d036d6`, and refused writes do not lower the rewrite threshold | 9,576 | Minute 4 | 44,459 |
-| Also no disk pacing during a backlog (`4c8e4ae`), on other machines | 9,564 | Minute 4 | 45,678 |
-
-I blamed the disk pacer, whose limit is 8 times the log's rate, and a storm of rewrites once writes stop. **Neither change gained anything measurable.** Without
-pacing the disk still took only 60 to 130 MB/s, and the server used 0.9 of a core throughout, so the one background core is the likelier limit. Both changes remain
-because the final checks ran with them. The later rows also include finer yields in compactions, which may be why they stall earlier; that is not isolated.
-
-Next I would try Pebble's value separation, which the stored format already allows, and a cap on the total size of the deltas. Followers also append
-without backpressure while their apply lags.
+Compactions fell behind on nodes with 18 GiB. [delta-compaction.md](delta-compaction.md) has the cause and the fix.
 
 ## Left alone
 

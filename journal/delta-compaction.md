@@ -1,0 +1,93 @@
+# Compacting the deltas of large nodes
+
+## Problem
+
+Four 2-core nodes with 18 GiB each took 12,000 uniform writes/s, six times a night's rate, for 14 minutes beside 4 jobs. Every run was exact. Pebble wrote
+up to 18 bytes for each byte of the deltas, which grew to several GB. Then nodes refused writes, and leaderships moved hundreds of times.
+
+| Version, one run each | Writes/s | First stall | Unknown outcomes |
+| --- | --- | --- | --- |
+| `2c195a9` | 11,346 | Minute 11 | 14,683 |
+| `6d036d6`, and refused writes do not lower the rewrite threshold | 9,576 | Minute 4 | 44,459 |
+| Also no disk pacing during a backlog (`4c8e4ae`), on other machines | 9,564 | Minute 4 | 45,678 |
+
+The first guesses were the disk pacer and a storm of rewrites once writes stop. Neither change gained anything, and both are removed again.
+
+## A reproduction in 90 s
+
+`BenchmarkSteadyState` drives one store on two cores, with the records, memory and segment size of that node divided by `-scale`. The default of 8 keeps the
+ratio of data to memtables, which decides the shape of the tree. Its first third is not measured.
+
+```sh
+taskset -c 0,1 go test ./internal/storage -run '^$' -bench SteadyState -benchtime 1x -write-rate 12000 -scans-per-write 50
+```
+
+The rewrite threshold follows the write rate, so a cycle at a night's 1,500 replica writes/s takes 8 minutes even at that scale. For the tables below, a throwaway patch
+fixed the threshold at a night's 0.3, and the writes came faster. All ran on tmpfs on a shared 32-vCPU EPYC guest, **one run each** unless a cell lists several. CPU includes
+the benchmark's own writer, about 6 µs.
+
+The profile corrected the premise of the policy. **One pass of a compaction over a record costs 4.8 µs, as much as decompressing and compressing it in a rewrite.** The policy
+let the deltas grow to save rewrites, up to four times the file, and paid more than it saved in compactions.
+
+## Options
+
+14,000 writes/s, without scans:
+
+| Option | Table bytes a byte | CPU a write, µs |
+| --- | --- | --- |
+| Levelled compaction, as it was | 9.4; 8.5 | 78; 84 |
+| Without the yields of `7b081e1` or any other | 8.9 | 72 |
+| Compact at 8 sublevels instead of 2, with a base level of 24 memtables | 7.1 | 76 |
+| The same, and rewrite at 1/8 | 5.2 | 89 |
+| 8 sublevels, a base level of 128 memtables | 12.0 | 86 |
+| The same, excising deleted ranges | 11.9 | 86 |
+| 8 sublevels and one level | 12.2 | 87 |
+| Value separation, reference depth 100 | 3.3; 3.2 | 78; 88 |
+| **Epochs, compacting at 8 sublevels** (kept) | 3.3 | 48 |
+| Epochs, at 4; at 16 | 5.0; 2.7 | 55; 45 |
+
+- **No shape of a levelled tree helps much.** Every flush spans all keys, so each level is rewritten in proportion to its size.
+- **A cap on the deltas** moves the cost into rewrites.
+- **Value separation** saves bytes and no CPU: the cost is per key, and rewrites then fetch each value from another file.
+- Tables were uncompressed already.
+
+## Epochs
+
+A delta is short-lived: every row is merged within one cycle of rewrites. So it needs no global order, only few enough sorted sequences for a read. The generation already
+led the key. Giving all segments a new generation at the same moment makes later rows sort after all earlier ones, and Pebble then has no reason to touch the earlier tables.
+A segment has a list of sealed deltas instead of one frozen delta. Three details decide whether that works.
+
+| Detail | Reason |
+| --- | --- |
+| Tables end at each epoch's boundary, and rows sort after all other keys | Every flush changes metadata. One table from there to the newest row would overlap every epoch |
+| A rewrite deletes no rows in an ended epoch. One deletion drops the oldest epochs once nothing uses them | Scattered range deletions would pull those tables into compactions again. The price is disk space for a whole cycle of deltas, where the mean was half |
+| An ended epoch is compacted once, explicitly | Otherwise up to 7 flushes of each epoch stay in level 0, and a page reads a block of each |
+
+What went wrong on the way:
+
+- **Both keyspaces got the epoch's first generation,** although a row's key does not name its keyspace. The simulation found it at once. The store's model test wrote to both keyspaces
+  and read only one; it now reads both.
+- **The maintenance goroutine waited for the epoch's compaction.** Pebble prefers its own compactions, so under overload the wait never ended, nor did the epoch: 15,400 writes/s and 16 table bytes a byte.
+  With a goroutine of its own, and waiting epochs counted as backlog, the peak was 78,400 writes/s.
+- **Metadata on both sides of the rows** made three or four tables of each flush, and repairs on the simulation's slow disks timed out. Rows now come last, which leaves two.
+
+## Pages
+
+A page now reads up to 13 deltas, and a row cost it about a third more. But a delta row from disk had always cost 3 to 4 µs, about as much as its rewrite, while the scan trigger assumed the
+1.5 µs of a cached row. Rows of sealed deltas now have a weight. 12,000 writes/s and a night's 50 scanned records a write, which is 45 scans in a cycle:
+
+| Version | CPU a write, scans included, µs | Building pages, ns a record | Wire bytes a record | Rewritten bytes a byte |
+| --- | --- | --- | --- | --- |
+| Levelled | 96 | 406 | 464 | 3.4 |
+| Epochs, weight 1 | 79 | 562 | 460 | 3.6 |
+| **Weight 3** (kept) | 71 | 312 | 400 | 4.3 |
+| Weight 8 | 79 | 270 | 386 | 6.2 |
+
+Table blocks of 8 and 16 KiB made pages 23% and 12% slower, and 64 KiB was within the noise. Memtables of twice the size saved 13% of the page time and 6% of the CPU, and were
+not worth the memory.
+
+`--profile throughput` for 35 s, alternating, in million records per server CPU-second: 2.29, 2.43, 2.65 before and 2.49, 2.51, 2.88 after. The write p99 was 7.6, 5.8, 5.8 ms and 6.4, 5.9, 4.9 ms.
+
+Holding the measured write rate during a backlog gave peaks of 60,200 and 54,800 writes/s, against 57,200 and 55,000 without (`-scale 4`). The longest wait of a write was about 50 ms in all four.
+Compactions and rewrites now write about 4 bytes for each byte of the log, half of what the disk pacer allows, so its suspension went too, without a measurement of its own.
+
