@@ -19,8 +19,10 @@ const (
 	maxBackgroundCorruptions = 50
 	// backgroundRetryDelay follows each failure of Pebble's background work.
 	backgroundRetryDelay = 100 * time.Millisecond
-	// tableWritesPerSlice is about a quarter of a millisecond of a flush or a compaction.
-	tableWritesPerSlice = 8
+	// tableWritesPerSlice blocks are as much work as rewriteSliceBytes.
+	tableWritesPerSlice = rewriteSliceBytes / tableBlockSize
+	// warningBacklogShare is the part of the backlog that slows writes at which to prevent it.
+	warningBacklogShare = 0.5
 )
 
 // health follows Pebble's background work without taking its locks.
@@ -82,7 +84,8 @@ func (e *Engine) admitOperation(operation errorfs.Op) error {
 	}
 	// One write can be a value of 1 MiB.
 	e.options.Scheduler.YieldIfDue()
-	if e.health.tableWriteCount.Add(1)%tableWritesPerSlice == 0 {
+	// Near a backlog, flushes and compactions do not wait for their turn among pages and rewrites.
+	if e.health.tableWriteCount.Add(1)%tableWritesPerSlice == 0 && !e.isBackloggedBy(warningBacklogShare) {
 		// An error means shutdown, and the write then proceeds at once.
 		_ = e.options.Scheduler.Yield(e.ctx, admission.ClassCompaction)
 	}

@@ -10,8 +10,9 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// rewriteSliceBytes is the size of the records that take about a quarter of a millisecond to compress.
-const rewriteSliceBytes = 64 << 10
+// rewriteSliceBytes take about as long to rewrite as a page with deltas takes to build. The
+// scheduler alternates slices whatever their length, so pages would starve shorter ones.
+const rewriteSliceBytes = 1 << 20
 
 // blockCodec compresses new blocks. journal/write-latency.md compares it with zstd.
 const blockCodec = page.CodecMinLZ
