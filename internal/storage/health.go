@@ -21,8 +21,6 @@ const (
 	backgroundRetryDelay = 100 * time.Millisecond
 	// tableWritesPerSlice blocks are as much work as rewriteSliceBytes.
 	tableWritesPerSlice = rewriteSliceBytes / tableBlockSize
-	// warningBacklogShare is the part of the backlog that slows writes at which to prevent it.
-	warningBacklogShare = 0.5
 )
 
 // health follows Pebble's background work without taking its locks.
@@ -84,8 +82,7 @@ func (e *Engine) admitOperation(operation errorfs.Op) error {
 	}
 	// One write can be a value of 1 MiB.
 	e.options.Scheduler.YieldIfDue()
-	// Near a backlog, flushes and compactions do not wait for their turn among pages and rewrites.
-	if e.health.tableWriteCount.Add(1)%tableWritesPerSlice == 0 && !e.isBackloggedBy(warningBacklogShare) {
+	if e.health.tableWriteCount.Add(1)%tableWritesPerSlice == 0 {
 		// An error means shutdown, and the write then proceeds at once.
 		_ = e.options.Scheduler.Yield(e.ctx, admission.ClassCompaction)
 	}

@@ -10,8 +10,6 @@ const (
 	rewriteRetryDelay   = 30 * time.Second
 	// maxEpochDuration bounds the time for which the rows that rewrites have merged stay in Pebble.
 	maxEpochDuration = 2 * time.Hour
-	// backlogMemory is how long after a backlog rewrites stay limited.
-	backlogMemory = 10 * time.Second
 )
 
 // maintainer decides when to rewrite, and reclaims space.
@@ -26,10 +24,6 @@ type maintainer struct {
 	epochStartBytes int64
 	// The rows of the epochs before droppedEpochLimit are deleted.
 	droppedEpochLimit uint64
-	// rewriteCredit, in bytes, was last raised at creditTime, after commits of creditedBytes.
-	rewriteCredit           float64
-	creditedBytes           int64
-	creditTime, backlogTime time.Time
 }
 
 func (e *Engine) runMaintenance() {
@@ -60,27 +54,8 @@ func (m *maintainer) runStep() bool {
 	e.logFailure("reclaiming storage space failed", errors.Join(err, e.files.removeUnreferenced()))
 
 	hasMerged := m.mergeSmallSegments()
-	p := e.computePolicy(m.writeRate)
-	s := p.pickSegment()
-	return s != nil && m.admitRewrite(p, s) && m.checkRewrite(s.span, e.rewriteSegment(s)) || hasMerged
-}
-
-// admitRewrite reports whether to rewrite s now. Uniform writes make all segments due together.
-// During a backlog their rewrites get only the rate that keeps up with the writes, and leave the
-// rest of the CPU and the disk to flushes and compactions.
-func (m *maintainer) admitRewrite(p *policy, s *segment) bool {
-	e, now := m.engine, time.Now()
-	if e.isBackloggedBy(warningBacklogShare) {
-		m.backlogTime = now
-	}
-	committedBytes := e.health.committedBytes.Load()
-	m.rewriteCredit += p.rewrittenBytesPerByte*float64(committedBytes-m.creditedBytes) + rewriteBudget*now.Sub(m.creditTime).Seconds()
-	m.rewriteCredit, m.creditedBytes, m.creditTime = min(m.rewriteCredit, p.rewrittenBytesPerByte*float64(p.epochBytes)), committedBytes, now
-	if m.rewriteCredit < 0 && now.Sub(m.backlogTime) < backlogMemory {
-		return false
-	}
-	m.rewriteCredit = max(m.rewriteCredit, 0) - float64(s.fileBytes)
-	return true
+	s := e.computePolicy(m.writeRate).pickSegment()
+	return s != nil && m.checkRewrite(s.span, e.rewriteSegment(s)) || hasMerged
 }
 
 // maintainEpochs drops unused epochs, and ends the current one if it is due.

@@ -48,8 +48,6 @@ type policy struct {
 	staleShare float64
 	// epochBytes is the size of the commits that end an epoch.
 	epochBytes int64
-	// rewrittenBytesPerByte of commits rewrite all files in epochsPerRewrite epochs.
-	rewrittenBytesPerByte float64
 	// A segment with a delta older than minEpoch is due.
 	minEpoch uint64
 }
@@ -72,7 +70,6 @@ func (e *Engine) computePolicy(writeRate float64) *policy {
 		p.staleShare = min(max(writeRate/rewriteBudget, minStaleShare), maxShare, maxStaleShare)
 	}
 	p.epochBytes = max(e.options.Hooks.GetSize(testhook.EpochSize, minEpochMemtables*e.sizes.memtable), int64(p.staleShare*float64(fileBytes)/epochsPerRewrite))
-	p.rewrittenBytesPerByte = float64(fileBytes) / float64(epochsPerRewrite*p.epochBytes)
 	p.minEpoch = currentEpoch - min(currentEpoch, dueEpochAge-1)
 	// A few small segments must not keep a whole epoch on disk.
 	if oldestEpoch < currentEpoch && oldestEpochUserBytes < p.epochBytes {
