@@ -99,11 +99,12 @@ the store's write rate. A seed costs about 4.5 CPU-seconds instead of 3.
 
 | Symptom | Cause | Fix |
 | --- | --- | --- |
-| No leader for 25 s after a crash, once in about 6,000 runs | The leader's last message and the end of its second connection came in one round. Raft took the message, but the failure handler still saw no leader, and a suspicion is raised only once. The follower then ignored the other's pre-votes | Each tick forgets a leader whose node is suspected |
+| No leader for 25 s after a crash, once in about 5,000 runs | The leader's last message and the end of its second connection came in one round. Raft took the message, but the failure handler still saw no leader, and a suspicion is raised only once. The follower then ignored the other's pre-votes | Each tick forgets a leader whose node is suspected |
 | `partition recover` refused for ever, in 10 of 300 runs in which a survivor may be cut off for up to 6 s before the loss | See `recovery.md` | Partly |
+| Each `partition recover` took over 3 s, in a run of 120 s with epochs of 4 KiB | Dropping an epoch deleted the range from epoch 0, and a flush writes one table for each epoch that a deletion covers. That cost grew for the life of a store | The deletion starts at the oldest epoch that has rows |
 | "Outcome unknown" for a write during a failover | The next leader's clock was 8 s behind, and an earlier attempt was still pending. A new request ID could apply the write twice | None: the guarantees now state this limit |
 | Virtual time stood still, once | The test's: `MemFS.Lock` takes a read lock twice, and deadlocked with `CrashClone` | A mutex around both |
 | Repair after the loss of two nodes took over 90 s, in 2 of 400 runs | The test's: 61 and 80 partitions each needed two snapshots, which it delays by up to 2 s. The count fell steadily | That one timeout grows with the partitions |
 
-Batches with other distributions found nothing more: a fault every 0.2 to 0.8 s with a lighter workload (which found the first and the
-fourth), 7 to 13 nodes, so that the directory relay has two levels, and 120 s with faults of up to 45 s.
+Other distributions paid more than more seeds. A fault every 0.2 to 0.8 s with a lighter workload found the failover and the standstill, and
+runs of 120 s with faults of up to 45 s found the cost of epochs. 1,000 runs with 7 to 13 nodes, where the directory relay has two levels, found nothing.

@@ -188,11 +188,32 @@ func (e *Engine) findOldestEpoch() uint64 {
 	return e.findMinEpoch((*segment).getOldestEpoch)
 }
 
+// findFirstStoredEpoch returns the oldest epoch that has rows, used or not, or else the current one.
+func (e *Engine) findFirstStoredEpoch() (uint64, error) {
+	epoch := e.getCurrentEpoch()
+	if err := e.checkUsable(); err != nil {
+		return epoch, err
+	}
+	iterator, err := e.db.NewIter(&pebble.IterOptions{LowerBound: encodeEpochStart(0), UpperBound: encodeEpochStart(epoch)})
+	if err != nil {
+		return epoch, err
+	}
+	if iterator.First() {
+		epoch = getEpoch(binary.BigEndian.Uint64(iterator.Key()[1:]))
+	}
+	return epoch, classifyError(iterator.Close())
+}
+
 // dropUnusedEpochs deletes the rows of the epochs before the oldest one that a segment or a staged
 // snapshot uses, unless the call that returned droppedLimit has. It returns the first remaining epoch.
 func (e *Engine) dropUnusedEpochs(droppedLimit uint64) (limit uint64, err error) {
 	if e.findOldestEpoch() <= droppedLimit {
 		return droppedLimit, nil
+	}
+	// A flush writes a table for each epoch that the deletion covers, so it must not start at 0.
+	firstEpoch, err := e.findFirstStoredEpoch()
+	if err != nil {
+		return droppedLimit, err
 	}
 	// A snapshot that commits its key later also commits its rows after this deletion.
 	defer acquireLock(e.commitLock)()
@@ -204,8 +225,11 @@ func (e *Engine) dropUnusedEpochs(droppedLimit uint64) (limit uint64, err error)
 	if err != nil || limit <= droppedLimit {
 		return droppedLimit, err
 	}
+	if firstEpoch >= limit {
+		return limit, nil
+	}
 	writes := e.db.NewBatch()
-	if err := writes.DeleteRange(encodeEpochStart(0), encodeEpochStart(limit), nil); err != nil {
+	if err := writes.DeleteRange(encodeEpochStart(firstEpoch), encodeEpochStart(limit), nil); err != nil {
 		return droppedLimit, err
 	}
 	return limit, e.commit(writes)

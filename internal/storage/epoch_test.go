@@ -2,6 +2,7 @@ package storage
 
 import (
 	"maps"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -154,5 +155,25 @@ func TestRunDoesNotRevealMergedRowsOfANeighboursGeneration(t *testing.T) {
 		require.NotNil(t, batch.ingested)
 		require.NoError(t, batch.Commit())
 		requireContents(t, engine, expected)
+	})
+}
+
+// A flush cuts a range deletion into one table for each epoch that it covers.
+func TestDroppingAnEpochCostsTheSameAfterManyEpochs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine := startEngine(t, vfs.NewMem())
+		var tableCounts []uint64
+		for version := range uint64(40) {
+			expected := loadRecords(t, engine, 10, 100, 1+version)
+			endEpoch(t, engine)
+			moveToFiles(t, engine)
+			previousCount := engine.db.Metrics().Levels[0].TablesFlushed
+			dropUnusedEpochs(t, engine)
+			require.NoError(t, engine.Flush())
+			tableCounts = append(tableCounts, engine.db.Metrics().Levels[0].TablesFlushed-previousCount)
+			require.Zero(t, countDeltaRows(t, engine))
+			requireContents(t, engine, expected)
+		}
+		require.LessOrEqual(t, slices.Max(tableCounts), uint64(4), "tables for each flush: %v", tableCounts)
 	})
 }
