@@ -104,6 +104,7 @@ the store's write rate. A seed costs about 4.5 CPU-seconds instead of 3.
 | Each `partition recover` took over 3 s, in a run of 120 s with epochs of 4 KiB | Dropping an epoch deleted the range from epoch 0, and a flush writes one table for each epoch that a deletion covers. That cost grew for the life of a store | The deletion starts at the oldest epoch that has rows |
 | "Outcome unknown" for a write during a failover | The next leader's clock was 8 s behind, and an earlier attempt was still pending. A new request ID could apply the write twice | None: the guarantees now state this limit |
 | Virtual time stood still, once | The test's: `MemFS.Lock` takes a read lock twice, and deadlocked with `CrashClone` | A mutex around both |
+| Two nodes were lost at once, in a run of 120 s | The test's: a `declare-lost` timed out on a stalled disk, the cluster looked repaired, and the request took effect after the next loss | After such a timeout, the run loses no further disk |
 | Repair after the loss of two nodes took over 90 s, in 2 of 400 runs | The test's: 61 and 80 partitions each needed two snapshots, which it delays by up to 2 s. The count fell steadily | That one timeout grows with the partitions |
 
 Other distributions paid more than more seeds. A fault every 0.2 to 0.8 s with a lighter workload found the failover and the standstill, and

@@ -103,7 +103,10 @@ func (i *injector) declareLost(ctx context.Context, m *machine) bool {
 	err := i.admin.DeclareLost(ctx, nodeID)
 	i.waitDuringFault(ctx)
 	m.start()
-	i.watchRepair(ctx)
+	// A request that failed may take effect at any later time, so a healthy cluster proves no repair.
+	if err == nil {
+		i.watchRepair(ctx)
+	}
 	return err == nil
 }
 
