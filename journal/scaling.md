@@ -91,4 +91,4 @@ Compactions fell behind on nodes with 18 GiB. [delta-compaction.md](delta-compac
 ## Left alone
 
 In one 48-node run, one node's writes had a median of 38 ms and a p99 of 520 ms, while the others were normal. Its log was not kept.
-The pacer lowers the minimum share only for a full link, and nothing moves leaders away from a node that is slow but alive.
+The pacer lowers the minimum share only for a full link, and nothing then moved leaders away from a node that was slow but alive. `failover.md` adds that for a slow disk or CPU.
