@@ -212,7 +212,10 @@ func (e *Engine) dropUnusedEpochs(droppedLimit uint64) (limit uint64, err error)
 	}
 	// A flush writes a table for each epoch that the deletion covers, so it must not start at 0.
 	firstEpoch, err := e.findFirstStoredEpoch()
-	if err != nil {
+	if errors.Is(err, ErrCorrupt) {
+		// Only the deletion removes a corrupt table that no segment reads.
+		firstEpoch = 0
+	} else if err != nil {
 		return droppedLimit, err
 	}
 	// A snapshot that commits its key later also commits its rows after this deletion.

@@ -83,6 +83,30 @@ func TestDeltasOfASegmentThatCannotBeRewrittenAreBounded(t *testing.T) {
 	})
 }
 
+func TestCorruptUnusedEpochIsDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := vfs.NewMem()
+		engine := openEngine(t, fs)
+		expected := loadRecords(t, engine, 100, 1000, 1)
+		endEpoch(t, engine)
+		names := listRowTables(t, engine)
+		moveToFiles(t, engine)
+		moveToDisk(t, engine)
+		require.NoError(t, engine.Close())
+		editFile(t, fs, fs.PathJoin(testDirectory, "pebble", names[0]), func(data []byte) []byte {
+			data[100] ^= 1
+			return data
+		})
+
+		engine = startEngine(t, fs)
+		dropUnusedEpochs(t, engine)
+		moveToDisk(t, engine)
+		synctest.Wait()
+		require.NotContains(t, listRowTables(t, engine), names[0])
+		requireContents(t, engine, expected)
+	})
+}
+
 func TestOldDeltaMakesRewriteDue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		engine := startEngineWithSmallMemtables(t, vfs.NewMem())
