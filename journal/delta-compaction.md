@@ -68,7 +68,8 @@ What went wrong on the way:
 - **Both keyspaces got the epoch's first generation,** although a row's key does not name its keyspace. The simulation found it at once. The store's model test wrote to both keyspaces
   and read only one; it now reads both.
 - **The maintenance goroutine waited for the epoch's compaction.** Pebble prefers its own compactions, so under overload the wait never ended, nor did the epoch: 15,400 writes/s and 16 table bytes a byte.
-  With a goroutine of its own, and waiting epochs counted as backlog, the peak was 78,400 writes/s.
+  With a goroutine of its own, and waiting epochs counted as backlog, it was 78,400 writes/s. Both runs ended before a whole cycle of rewrites.
+- **The deletion of old epochs started at epoch 0,** and a flush cut it into a table for every epoch that had ever existed. It now starts at the first stored row.
 - **Metadata on both sides of the rows** made three or four tables of each flush, and repairs on the simulation's slow disks timed out. Rows now come last, which leaves two.
 
 ## Pages
@@ -78,10 +79,12 @@ A page now reads up to 13 deltas, and a row cost it about a third more. But a de
 
 | Version | CPU a write, scans included, µs | Building pages, ns a record | Wire bytes a record | Rewritten bytes a byte |
 | --- | --- | --- | --- | --- |
-| Levelled | 96 | 406 | 464 | 3.4 |
+| Levelled | 96; 101; 101; 96 | 406; 493; 491; 413 | 464 to 466 | 3.3 |
 | Epochs, weight 1 | 79 | 562 | 460 | 3.6 |
-| **Weight 3** (kept) | 71 | 312 | 400 | 4.3 |
+| **Weight 3** (kept) | 71; 75; 75; 70 | 312; 370; 369; 325 | 400 | 4.3 |
 | Weight 8 | 79 | 270 | 386 | 6.2 |
+
+Each pair of the repeated runs ran at the same time on different cores.
 
 Table blocks of 8 and 16 KiB made pages 23% and 12% slower, and 64 KiB was within the noise. Memtables of twice the size saved 13% of the page time and 6% of the CPU, and were
 not worth the memory.
@@ -91,3 +94,42 @@ not worth the memory.
 Holding the measured write rate during a backlog gave peaks of 60,200 and 54,800 writes/s, against 57,200 and 55,000 without (`-scale 4`). The longest wait of a write was about 50 ms in all four.
 Compactions and rewrites now write about 4 bytes for each byte of the log, half of what the disk pacer allows, so its suspension went too, without a measurement of its own.
 
+## The peak rate
+
+As fast as the store's rate limit admits, for 1.5 writes a record, three runs each. Both versions have that limit, which already turns the stalls into waits of under 50 ms.
+
+| Version | Writes/s | Table bytes a byte | Rewritten bytes a byte | Largest deltas, share of the files |
+| --- | --- | --- | --- | --- |
+| Levelled | 37,800; 35,500; 35,400 | 6.0 | 0 | 1.59, and growing |
+| Epochs | 43,300; 43,800; 44,800 | 3.0 | 1.9 | 0.50 |
+| Epochs at full size (`-scale 1`, 1.1 writes a record, one run) | 45,600 | 3.6 | 2.0 | 0.50 |
+
+The gain here is only a fifth, and the rows are not alike: the old policy had not rewritten anything yet, and a deep level 0 makes its compactions cheaper.
+
+## The second cause: turns of unequal length
+
+Three real servers with two cores each, on tmpfs, at a sixth of the size: `--profile paced --nodes 3 --cores-per-node 2 --keys 3300000 --server-argument=--memory=340MiB --jobs 4 --workers-per-job 4
+--scan-duration 30s --zipf 0 --duration 170s --write-rate 18000 --read-rate 200`. Every node takes every write, twice the rate of the original run, and the foreground alone needs about a core.
+One run each; all were exact, and no write failed.
+
+| Version | Writes/s | Longest gap, ms | Rewrites | Peak RSS, MiB |
+| --- | --- | --- | --- | --- |
+| Levelled, with the rate limit | 17,600 | 476 | None after 75 s, and none due | 339 |
+| Epochs | 13,200 | 1,006 | Due from 95 s; writes then fell to 2,300 to 13,000/s | 354 |
+| Also, near a backlog, compactions skip their turn and rewrites get only the rate that keeps up | 16,900 | 395 | 2 s or more each; unfinished after 75 s | 566 |
+| **Epochs and longer slices** (kept) | 16,300 | 698 | 50 MB/s; the cycle completed | 418 |
+| All three (`4c79356`) | 16,750 | 982 | The same | 524 |
+
+**In this short run the old version took more writes,** because it deferred all rewrites. It was not run to its steady state.
+
+The store's benchmark had missed this cause, because its scans are never behind. The scheduler alternates slices between classes whatever their length. A page with deltas takes milliseconds, and a slice of
+a rewrite or a compaction took a quarter of one, so waiting jobs left them a small part of the core. Their slices are now 1 MiB, and still yield to the foreground every 200 µs. In `throughput`, three alternating
+runs of 20 s gave 2.75, 2.60, 2.45 million records per CPU-second before and 2.51, 2.58, 2.69 after. The write p99 rose a little in each pair, from 5.0, 4.9, 5.4 ms to 5.2, 5.4, 5.9.
+
+## Not done
+
+- **In that overload the RSS exceeded `--memory`.** In the last run one node held 191 MiB of memtables of 5.3 MiB each. The likely holders are views of size estimates and splits, which pin flushed
+  memtables while they wait for turns; the runs made over two splits a second. That is not confirmed, and nothing bounds the number of such views.
+- Uniform writes make all segments due together, so rewrites come in waves.
+- An epoch of a much larger node is many flushes, and is compacted level-wise within itself. By calculation, 200 GB with memtables of 64 MiB cost about 6 table bytes a byte.
+- A point read checks a filter for each delta of its segment. That cost was not measured by itself.
