@@ -119,5 +119,8 @@ Three one-core nodes of 256 MiB, 12,000 writes/s offered for 25 s, and eight bus
 | `016107d` | 6,904; 7,155; 7,038 | 4,882; 5,046; 4,653 | 11.5; 11.5; 11.0 |
 | `602354a` | 12,003; 11,981; 12,000 | 5.6; 8.2; 5.4 | 3.9; 4.1; 2.6 |
 
+Four large nodes that were all backlogged at `123eb8d` still saw 2 to 3 leader changes a second each. I did not trace that run. A node between two backlogs
+counted as normal after 30 s and could take a slow node's leaderships, so a backlog now keeps it busy for 5 minutes. That change came after the runs above, and is not measured.
+
 The tail is the 5 s or so before the handover. The balancer does not know which node is slow, so it keeps asking for refused transfers, and may leave the other
 nodes uneven meanwhile. A node whose network alone is slow is not detected.

@@ -18,6 +18,9 @@ const (
 	// leaderships can move between two nodes.
 	busyTicks = 5 * ticksPerSecond
 	slowTicks = 30 * ticksPerSecond
+	// backlogBusyTicks replaces busyTicks after a backlog. Those of an overloaded cluster come and go
+	// with long compactions, and a node between two of them has no capacity to spare.
+	backlogBusyTicks = 300 * ticksPerSecond
 	// peerHealthTicks is how long a peer's notice holds. Peers repeat it every second.
 	peerHealthTicks = 3 * ticksPerSecond
 )
@@ -47,8 +50,10 @@ func (t *healthTracker) finishSecond(tick uint64) {
 	sample := t.current
 	t.current = healthSample{startTime: time.Now()}
 	meanSyncDuration := sample.syncTime / time.Duration(max(sample.syncCount, 1))
-	if meanSyncDuration >= busySyncDuration || sample.limitedTickCount > 0 {
-		t.busyUntilTick = tick + busyTicks
+	if sample.limitedTickCount > 0 {
+		t.busyUntilTick = tick + backlogBusyTicks
+	} else if meanSyncDuration >= busySyncDuration {
+		t.busyUntilTick = max(t.busyUntilTick, tick+busyTicks)
 	}
 	if meanSyncDuration < slowSyncDuration && sample.waitingTickCount <= sample.tickCount/2 {
 		t.slowSecondCount = 0

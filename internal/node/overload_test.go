@@ -202,6 +202,14 @@ func TestSlowLeaderHandsOverAndIsNotGivenTheLeadershipBack(t *testing.T) {
 	}
 }
 
+func TestNodeStaysBusyBetweenTwoBacklogs(t *testing.T) {
+	tracker := healthTracker{current: healthSample{tickCount: 10, limitedTickCount: 1}}
+	tracker.finishSecond(0)
+	tracker.current.recordSync(busySyncDuration)
+	tracker.finishSecond(ticksPerSecond)
+	require.Equal(t, backlogBusyTicks, tracker.busyUntilTick)
+}
+
 func TestEquallySlowNodesKeepTheirLeader(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		route := c.waitForLeader(firstPartitionID)
