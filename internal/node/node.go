@@ -84,6 +84,8 @@ type Node struct {
 	recentChanges recentChanges
 	// getSlots admits Config.MaxConcurrentGets.
 	getSlots *semaphore.Weighted
+	// medianSlots admits maxMedianSearches.
+	medianSlots *semaphore.Weighted
 	// nonce distinguishes this process's probes and read barriers from those before a restart.
 	nonce uint64
 
@@ -128,21 +130,22 @@ var errStopped = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node is stopping")
 func Start(config Config, server *wire.Server) (*Node, error) {
 	config.WriteMemory = cmp.Or(config.WriteMemory, defaultWriteMemory)
 	n := &Node{
-		config:     config,
-		server:     server,
-		metrics:    newMetrics(config.Metrics),
-		routes:     directory.New(),
-		getSlots:   semaphore.NewWeighted(cmp.Or(config.MaxConcurrentGets, defaultMaxConcurrentGets)),
-		nonce:      rand.Uint64(),
-		events:     make(chan func(), maxQueuedEvents),
-		changes:    wakeup.NewSignal(),
-		groups:     newGroupSet(),
-		peers:      peerSet{byID: map[uint64]*peer{}},
-		syncer:     syncer{requests: make(chan struct{}, 1), timer: time.NewTimer(0)},
-		tombstones: map[uint64]uint64{},
-		earlyVotes: map[uint64]receivedEnvelope{},
-		snapshots:  snapshotSet{incoming: map[uint64]*pb.Descriptor{}},
-		checks:     map[uint64]*check{},
+		config:      config,
+		server:      server,
+		metrics:     newMetrics(config.Metrics),
+		routes:      directory.New(),
+		getSlots:    semaphore.NewWeighted(cmp.Or(config.MaxConcurrentGets, defaultMaxConcurrentGets)),
+		medianSlots: semaphore.NewWeighted(maxMedianSearches),
+		nonce:       rand.Uint64(),
+		events:      make(chan func(), maxQueuedEvents),
+		changes:     wakeup.NewSignal(),
+		groups:      newGroupSet(),
+		peers:       peerSet{byID: map[uint64]*peer{}},
+		syncer:      syncer{requests: make(chan struct{}, 1), timer: time.NewTimer(0)},
+		tombstones:  map[uint64]uint64{},
+		earlyVotes:  map[uint64]receivedEnvelope{},
+		snapshots:   snapshotSet{incoming: map[uint64]*pb.Descriptor{}},
+		checks:      map[uint64]*check{},
 	}
 	n.blockDecoders.New = func() any { return new(page.BlockDecoder) }
 	n.ctx, n.cancel = context.WithCancelCause(context.Background())

@@ -18,6 +18,9 @@ const (
 	maxSplitPartitionID = 1 << 53
 )
 
+// maxMedianSearches is small because each search pins the memtables of its start.
+const maxMedianSearches = 2
+
 func drawPartitionID() uint64 {
 	return minSplitPartitionID + rand.Uint64N(maxSplitPartitionID-minSplitPartitionID)
 }
@@ -69,6 +72,10 @@ func (g *group) proposeUntracked(command *pb.Command) error {
 
 // findMedian returns the median of the partition's records.
 func (n *Node) findMedian(ctx context.Context, request *pb.SplitRequest, findFallback func(position.Interval) (position.Position, bool)) (position.Position, error) {
+	if err := n.medianSlots.Acquire(ctx, 1); err != nil {
+		return position.Position{}, n.newOverloadError("the split was abandoned while it waited for other splits")
+	}
+	defer n.medianSlots.Release(1)
 	var interval position.Interval
 	reader, err := callGroup(ctx, n, request.PartitionId, func(g *group, done func(*Reader, error)) {
 		g.commitPendingBatch()
