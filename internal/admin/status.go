@@ -19,7 +19,7 @@ type Status struct {
 	ClusterID      string       `json:"cluster_id"`
 	Nodes          []NodeStatus `json:"nodes"`
 	PartitionCount int          `json:"partition_count"`
-	// A partition is under-replicated unless three voters are up and none of them is recovering.
+	// A partition is under-replicated unless three voters are up, and none of their replicas is missing or recovering.
 	UnderReplicatedPartitionCount int `json:"under_replicated_partition_count"`
 	// A partition is unavailable unless it has a leader, and a majority of its voters is up.
 	UnavailablePartitionCount int `json:"unavailable_partition_count"`

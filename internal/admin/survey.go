@@ -29,9 +29,9 @@ type survey struct {
 	table   *directory.Table
 	answers map[uint64]*pb.NodeSurvey
 	// leaders holds the report of each partition's leader with the highest term.
-	leaders      map[uint64]*pb.ReplicaReport
-	isLost       map[uint64]bool
-	isRecovering map[replicaKey]bool
+	leaders   map[uint64]*pb.ReplicaReport
+	isLost    map[uint64]bool
+	isServing map[replicaKey]bool
 }
 
 type replicaKey struct{ partitionID, nodeID uint64 }
@@ -87,9 +87,9 @@ func (s *survey) addAnswer(nodeID uint64, answer *pb.NodeSurvey) {
 		if replica.IsLeader && replica.Route.GetTerm() >= s.leaders[partitionID].GetRoute().GetTerm() {
 			s.leaders[partitionID] = replica
 		}
-		if replica.IsRecovering {
-			s.isRecovering[replicaKey{partitionID, nodeID}] = true
-		}
+	}
+	for _, partitionID := range answer.ServingPartitionIds {
+		s.isServing[replicaKey{partitionID, nodeID}] = true
 	}
 }
 
@@ -136,7 +136,7 @@ func (s *survey) assess(partition Partition) (isAvailable, isUnderReplicated boo
 		if partition.isLeavingVoter(nodeID) {
 			continue
 		}
-		if stayingCount++; isUp && !s.isRecovering[replicaKey{partition.ID, nodeID}] {
+		if stayingCount++; isUp && s.isServing[replicaKey{partition.ID, nodeID}] {
 			healthyCount++
 		}
 	}

@@ -184,6 +184,9 @@ func (m *Member) survey(node Node) *pb.NodeSurvey {
 		if isReporterOfPartition(replica) || replica.IsRecovering {
 			survey.Replicas = append(survey.Replicas, replica)
 		}
+		if !replica.IsRecovering {
+			survey.ServingPartitionIds = append(survey.ServingPartitionIds, replica.Route.GetPartition().GetPartitionId())
+		}
 		if !replica.Route.GetPartition().IsSystem() {
 			survey.Size += replica.Size
 			survey.WritesPerSecond += replica.WritesPerSecond

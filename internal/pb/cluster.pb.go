@@ -1118,8 +1118,10 @@ type NodeSurvey struct {
 	ScannedRecordsPerSecond float32 `protobuf:"fixed32,8,opt,name=scanned_records_per_second,json=scannedRecordsPerSecond,proto3" json:"scanned_records_per_second,omitempty"`
 	// Of the recent writes that the node served as leader; 0 if there were none.
 	WriteP99Seconds float32 `protobuf:"fixed32,15,opt,name=write_p99_seconds,json=writeP99Seconds,proto3" json:"write_p99_seconds,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The partitions whose replica is in service: neither missing, damaged nor recovering.
+	ServingPartitionIds []uint64 `protobuf:"varint,9,rep,packed,name=serving_partition_ids,json=servingPartitionIds,proto3" json:"serving_partition_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *NodeSurvey) Reset() {
@@ -1213,6 +1215,13 @@ func (x *NodeSurvey) GetWriteP99Seconds() float32 {
 		return x.WriteP99Seconds
 	}
 	return 0
+}
+
+func (x *NodeSurvey) GetServingPartitionIds() []uint64 {
+	if x != nil {
+		return x.ServingPartitionIds
+	}
+	return nil
 }
 
 // StoredVersion follows the encoding of a NodeRecord or Route in the system partition. Its field
@@ -1353,7 +1362,7 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x0eReportResponse\x12#\n" +
 	"\rcontroller_id\x18\x01 \x01(\x06R\fcontrollerId\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12:\n" +
-	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\"\x8d\x03\n" +
+	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\"\xc1\x03\n" +
 	"\n" +
 	"NodeSurvey\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12+\n" +
@@ -1364,7 +1373,8 @@ const file_internal_pb_cluster_proto_rawDesc = "" +
 	"\x04size\x18\x06 \x01(\x04R\x04size\x12*\n" +
 	"\x11writes_per_second\x18\a \x01(\x02R\x0fwritesPerSecond\x12;\n" +
 	"\x1ascanned_records_per_second\x18\b \x01(\x02R\x17scannedRecordsPerSecond\x12*\n" +
-	"\x11write_p99_seconds\x18\x0f \x01(\x02R\x0fwriteP99Seconds\"*\n" +
+	"\x11write_p99_seconds\x18\x0f \x01(\x02R\x0fwriteP99Seconds\x122\n" +
+	"\x15serving_partition_ids\x18\t \x03(\x04R\x13servingPartitionIds\"*\n" +
 	"\rStoredVersion\x12\x19\n" +
 	"\aversion\x18\xe8\a \x01(\x04R\aversion*p\n" +
 	"\n" +
