@@ -126,6 +126,18 @@ The store's benchmark had missed this cause, because its scans are never behind.
 a rewrite or a compaction took a quarter of one, so waiting jobs left them a small part of the core. Their slices are now 1 MiB, and still yield to the foreground every 200 µs. In `throughput`, three alternating
 runs of 20 s gave 2.75, 2.60, 2.45 million records per CPU-second before and 2.51, 2.58, 2.69 after. The write p99 rose a little in each pair, from 5.0, 4.9, 5.4 ms to 5.2, 5.4, 5.9.
 
+## At full size
+
+The run of the first table again, for longer, on disks with 25 GB free. One run each; all were exact.
+
+| Version | 12,000 writes/s held for | Then |
+| --- | --- | --- |
+| Epochs (`123eb8d`) | 21 minutes | Rewrites got 2 to 9 MB/s. Leaderships changed 2 to 3 times a second, and 448 writes got no answer |
+| Also longer slices (`81787e6`) | 24 minutes | Rewrites got 10 to 30 MB/s, but the disks filled, and 14,034 writes failed |
+
+On two of those nodes the Raft log had 3 and 4 GB. **One goroutine both reclaimed the log and estimated sizes.** When deltas reach half of their files, each estimate reads every key of its replica,
+which took minutes beside the rewrites. The estimates now have their own goroutine. The cause was found by reading, and `TestLogIsReclaimedDuringSlowSizeEstimate` fails without the change.
+
 ## Not done
 
 - **In that overload the RSS exceeded `--memory`.** In the last run one node held 191 MiB of memtables of 5.3 MiB each. The likely holders are views of size estimates and splits, which pin flushed

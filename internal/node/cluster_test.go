@@ -21,6 +21,7 @@ import (
 	"github.com/telwick/telwick/internal/raftlog"
 	"github.com/telwick/telwick/internal/simnet"
 	"github.com/telwick/telwick/internal/storage"
+	"github.com/telwick/telwick/internal/testhook"
 	"github.com/telwick/telwick/internal/wire"
 	"github.com/telwick/telwick/position"
 )
@@ -47,6 +48,7 @@ type testNode struct {
 	host                *simnet.Host
 	isDiskFull          atomic.Bool
 	beforeFileOperation atomic.Pointer[func(errorfs.Op)]
+	onPoint             atomic.Pointer[func(testhook.Point)]
 	close               func()
 }
 
@@ -119,6 +121,11 @@ func (c *testCluster) startNode(nodeID uint64, bootstrapped ...*pb.Descriptor) {
 	node.Node, err = Start(Config{
 		NodeID: nodeID, Engine: engine, Log: log, Dialer: dialer, Pool: pool, Scheduler: scheduler, Cluster: c, IsDiskFull: node.isDiskFull.Load,
 		OnFatal: func(err error) { t.Errorf("node %d failed: %v", nodeID, err) }, Logger: logger,
+		Hooks: &testhook.Hooks{OnPoint: func(point testhook.Point) {
+			if hook := node.onPoint.Load(); hook != nil {
+				(*hook)(point)
+			}
+		}},
 	}, server)
 	require.NoError(t, err)
 	listener, err := node.host.Listen(address)

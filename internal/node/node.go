@@ -159,6 +159,7 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 	n.goroutines.Go(n.runLoop)
 	n.goroutines.Go(n.runSyncer)
 	n.goroutines.Go(n.runMaintenance)
+	n.goroutines.Go(n.runSizeEstimates)
 	n.goroutines.Go(n.runBackgroundChecks)
 	n.transport.Register(server)
 	n.registerHandlers()

@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/testhook"
 	"github.com/telwick/telwick/internal/wire"
 )
 
@@ -239,5 +240,24 @@ func TestRestartedReplicaNeedsOneSnapshotAndIsReadyOnceCaughtUp(t *testing.T) {
 		c.waitUntil("the node is ready", follower.IsReady)
 		require.Equal(t, 1.0, testutil.ToFloat64(follower.metrics.snapshotsInstalled))
 		require.InDelta(t, c.getReport(leaderID, firstPartitionID).LastIndex, c.getReport(followerID, firstPartitionID).LastIndex, 2*maxCaughtUpLag)
+	})
+}
+
+func TestLogIsReclaimedDuringSlowSizeEstimate(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		node, resumed := c.nodes[1], make(chan struct{})
+		defer close(resumed)
+		var isEstimating atomic.Bool
+		node.onPoint.Store(new(func(point testhook.Point) {
+			if point == testhook.BeforeSizeEstimate {
+				isEstimating.Store(true)
+				<-resumed
+			}
+		}))
+		load := c.startLoad(1, 64<<10, 50*time.Millisecond)
+		time.Sleep(15 * time.Second)
+		load.stop()
+		require.True(t, isEstimating.Load())
+		require.Less(t, queryLoop(node.Node, node.config.Log.GetSize), int64(6<<20))
 	})
 }

@@ -22,6 +22,8 @@ const (
 	AfterReplace
 	// RewriteBeforeInstall lies between writing a data file and making it current.
 	RewriteBeforeInstall
+	// BeforeSizeEstimate precedes the estimate of a replica's size.
+	BeforeSizeEstimate
 )
 
 // Size is a limit that a simulation may lower.

@@ -158,7 +158,7 @@ func (p *process) delayAtPoint(point testhook.Point) {
 	switch point {
 	case testhook.LoopRound:
 		limit, oneIn = limit/20, 200
-	case testhook.ReadAfterBarrier:
+	case testhook.ReadAfterBarrier, testhook.BeforeSizeEstimate:
 		oneIn = 12
 	case testhook.PageAfterView:
 		oneIn = 8
