@@ -54,6 +54,9 @@ measured one by exactly r × d: 0.5 µs for a call of 1 ms. `TestClockOffsetBoun
 | --- | --- | --- | --- | --- | --- | --- |
 | `6df4bf6` | 10 minutes | 259 | 892,336 | 11.7 million | 1,892 | 0 |
 | `32abbdf` | Three at once, of 3 minutes each | 188 | 390,313 | 5.5 million | 867 | 0 |
+| `5421200` | Three at once, of 11 minutes each | 770 | 2,795,529 | 36.6 million | 5,985 | 0 |
+| `afd7dc9` | Three at once, of 10 minutes each | 682 | 2,426,578 | 31.5 million | 5,057 | 0 |
+| `bd4995b`, after the last fix | Three at once, of 10 minutes each | 691 | 2,466,295 | 33.0 million | 5,143 | 0 |
 
 Eight other runs of 4 to 12 minutes on commits from `72417aa` to `d8238e5`, one with the race detector in the servers, also passed.
 The simulation found three faults of liveness at the same time: see `simulation.md`.
@@ -90,7 +93,7 @@ After pages began to carry recent routes, 200 more simulation seeds and 2 minute
 
 ## A second reading of the guarantees
 
-Each cited test exists and asserts its row. Four gaps were closed.
+Each cited test was read. At `bd4995b` all of them exist, as does each test that `planted-bugs.md` names; the bugs were not planted again. Four gaps were closed.
 
 | Gap | Outcome |
 | --- | --- |

@@ -109,3 +109,23 @@ the store's write rate. A seed costs about 4.5 CPU-seconds instead of 3.
 
 Other distributions paid more than more seeds. A fault every 0.2 to 0.8 s with a lighter workload found the failover and the standstill, and
 runs of 120 s with faults of up to 45 s found the cost of epochs. 1,000 runs with 7 to 13 nodes, where the directory relay has two levels, found nothing.
+
+## The final runs
+
+About 13,000 runs in those distributions preceded these, which use the committed one.
+
+| Commit | Seeds | Failures |
+| --- | --- | --- |
+| `5421200` | 900,000 to 902,999 | 0 |
+| `379da96` | About 1,000 from 910,000, stopped for the fix | 1 |
+| `afd7dc9`, with that fix | 920,000 to 922,999 | 0 |
+| `bd4995b`, after the last change | 930,000 to 932,999 | 0 |
+
+The last batch checked 10.0 million answered calls, 3.6 million pages and 88,508 complete scans, across 59,319 splits and 29,911 faults.
+It then made 2,409 failovers, 1,193 permanent losses of one node and 1,216 of two, and recovered 14,766 partitions.
+
+The one failure gave no wrong answer. A node lost power while it received snapshots, and restarted without those replicas. `cluster status` counted every voter
+that answered and was not recovering, so it showed no under-replication. The test then cut off a second node, and a partition had no quorum. A node now lists
+the replicas that it serves, and `TestVoterWithoutReplicaLeavesPartitionUnderReplicated` checks the count.
+
+The replicas had stayed missing for 60 s, because a sender notices a recipient's power loss only at `snapshotIdleTimeout`. That delay remains.
