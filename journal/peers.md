@@ -4,87 +4,95 @@
 
 `telwick bench nightly` and the program of `test/peers`, on otherwise idle 32-vCPU AMD EPYC guests with one virtual disk: three servers pinned to one core each, three copies, 40 unpaced jobs, and 1,500 durable writes/s offered. Every system runs under the same workers and checks. No run had a violation, though the peers' checks are weaker (see `docs/benchmark.md`).
 
-Telwick is at `6df4bf6`. Its warm runs last 40 s, and 20 s with TLS; `baseline` runs until every job has completed a pass. The peers' scans and the cold runs last 20 s with `--partial-passes`, so their jobs complete no pass. Peak runs use `--keys 200000 --duration 12s`. A cell lists every run, except those under "Contended hosts".
+Telwick is at `379da96`. Its warm runs and `baseline`'s are the whole `throughput` profile, of 60 s. The peers' scans and the cold runs use `--duration 30s --partial-passes --write-only-duration 0s`. Peak runs use `--keys 200000 --duration 12s`. A cell lists every run, in order.
 
-Unmarked warm and peak runs alternated on one guest. Runs marked † were on other guests of the same kind, within the same hour and at a slightly earlier commit.
+The systems of a scenario alternated on one guest. One guest ran the peak writes, `--profile writes` and the warm run marked †, which is in no median. A second ran warm and warm-tls, and a third the rest.
 
 ## Scans
 
 | Scenario | System | Thousand records per server CPU-second | With client CPU | Writes/s | Write p99 |
 | --- | --- | --- | --- | --- | --- |
-| warm | **Telwick** | **4,232; 4,424; 4,475**; 4,082† | 691; 715; 722; 667† | 1,500 | 7.1; 5.9; 6.0; 6.6† ms |
-| | Telwick at `baseline` | 624; 695; 530 | 343; 388; 305 | 1,500 | 17.2; 6.6; 53.2 ms |
-| | PostgreSQL 18.6 | 465; 421; 452† | 252; 233; 251† | 500 | 14 s |
-| | MongoDB 8.3.7 | 438† | 242 | 144 | 21 s |
-| | Valkey 9.1.0 | 404† | 180 | 1,500 | 42 ms |
-| warm-tls | **Telwick** | **2,027; 1,952; 2,316** | 544; 539; 598 | 1,500 | 5.3; 5.4; 4.8 ms |
-| | MongoDB | 331† | 172 | 115 | 26 s |
-| | PostgreSQL | 315† | 174 | 463 | 14 s |
-| | Valkey | 264† | 129 | 1,503 | 143 ms |
-| cold | **Telwick** | **757; 710; 665†** | 417; 404; 370† | 1,500 | 5.2; 4.8; 5.9† ms |
-| | PostgreSQL | 156† | 102 | 344 | 16 s |
-| cold-tls | **Telwick** | **521** | 282 | 1,513 | 4.6 ms |
+| warm | **Telwick** | **3,601; 3,951; 3,425**; 4,186† | 646; 690; 614; 703† | 1,500 | 6.8; 6.1; **28.4**; 6.1† ms |
+| | Telwick at `baseline` | 569; 646; 504 | 322; 366; 289 | 1,500 | 43; 61; 70 ms |
+| | MongoDB 8.3.7 | 456; 419; 527 | 254; 245; 308 | 143; 118; 142 | 31; 30; 29 s |
+| | Valkey 9.1.0 | 426 | 196 | 1,497 | 38 ms |
+| | PostgreSQL 18.6 | 417; 428; 359 | 232; 237; 204 | 460; 495; 467 | 21; 20; 21 s |
+| warm-tls | **Telwick** | **1,689; 1,951; 1,713** | 490; 527; 513 | 1,500 | 5.7; 5.3; 5.6 ms |
+| | MongoDB | 362 | 201 | 108 | 31 s |
+| cold | **Telwick** | **752; 571; 764** | 418; 348; 427 | 1,500 | 4.8; 4.4; 4.9 ms |
+| | MongoDB, with twice the memory | 288 | 193 | 97 | 32 s |
+| | PostgreSQL | 199 | 129 | 355 | 23 s |
 
-Telwick's warm p99 without scans was 3.7 to 4.1 ms, and its worst node's was at most 0.3 ms above the total. Cold is 2,300,000 random values on each server, under a limit of 512 MiB. A p99 of seconds means that the queue grew for the whole run, and that the scans had CPU time which the full write load would have used.
+**Telwick's third warm run failed the 10 ms gate.** The guest's vCPUs waited 210 s in all for the host, p99 was 13.3 ms before the scans began, and the writer's own lateness had a p99 of 7.0 ms. `baseline`'s third run waited 13 s, and no other run more than 5 s.
+
+In Telwick's other runs, p99 without scans was 3.6 to 3.9 ms, and the worst node's was at most 0.2 ms above the total. The slowest write took 379 ms in the run marked †, and at most 86 ms otherwise.
+
+A p99 of seconds means that the queue grew for the whole run, and that the scans had CPU time which the full write load would have used. Three of MongoDB's five runs also reported 279 to 937 failed operations, a count that includes writes still queued at the end.
+
+Cold is 2,300,000 random values on each server, under a limit of 512 MiB. MongoDB gets 1 GiB: with its smallest cache, `mongod` holds about 450 MiB, and under 512 MiB the kernel killed one member during the load. That explains why earlier series had no figure for it.
 
 ## Peak writes, 256 in flight
 
 | System | Writes/s | p99 |
 | --- | --- | --- |
-| **Telwick** | **73,885; 67,342; 48,548** | 10; 10; 20 ms |
-| Valkey | 32,146; 24,526; 24,302 | 11; 15; 15 ms |
-
-An earlier series gave 5,504 for PostgreSQL and 1,584 for MongoDB.
+| **Telwick** | **77,184; 72,045; 66,371** | 9.3; 10.2; 11.1 ms |
+| Valkey | 26,872; 29,186; 31,144 | 13.7; 12.2; 11.8 ms |
 
 ## Against the targets
 
 | Ratio to the fastest peer, of medians | Measured | Required | Aim |
 | --- | --- | --- | --- |
-| Warm; with TLS | 9.8; 6.1 | 3 | 10 |
-| The same with client CPU | 2.8; 3.1 | 1 | 2 |
-| Cold | 4.6 | 2 | |
-| Peak writes | 2.7 | 2 | 4 |
+| Warm; with TLS | 7.9; 4.7 | 3 | 10 |
+| The same with client CPU | 2.5; 2.6 | 1 | 2 |
+| Cold | 2.6, and 3.8 against PostgreSQL at equal memory | 2 | |
+| Peak writes | 2.5 | 2 | 4 |
 
-The warm figure is 7.1 times `baseline`'s. In the series before the work of [write-latency.md](write-latency.md), MongoDB was the fastest peer, at 501,000, and 394,000 with TLS. Against those the ratios are 8.8 and 5.1. Telwick then gave 3.07 million, and met 10 ms in two of six runs.
+The warm figure is 6.3 times `baseline`'s. Against MongoDB's best runs of any series, 527,000 and 394,000 with TLS, the ratios are 6.8 and 4.3.
 
 ## Telwick's other shapes
 
-One run each, of 15 to 20 s unless it says otherwise.
+One run each, of 20 s with `--write-only-duration 0s`, except the last three, which are whole profiles.
 
 | Shape | Thousand records per server CPU-second | Write p99; worst node's, ms |
 | --- | --- | --- |
-| `--hot-key-share 0.5` | 4,987 | 6.7; 6.8 |
-| `--zipf 0` | 4,495 | 6.0; 6.0 |
-| `--deleted-keys 1000000 --settle-timeout 0s` | 3,240 | 6.0; 6.0 |
-| `--faults empty-disk --max-faults 1`: a node is killed and rebuilt | 4,330 | 8.1; **12.1** |
-| `--large-value-share 0.005` | 2,760; 2,230† | **21.9; 23.0**, and **11.8; 14.3**† |
-| `--profile cold`: 4 nodes, 7 moves, 6 splits, 40 passes in 68 s | 617 | 5.2; 5.3 |
-| `--profile paced`: 48 moves, 47 splits, 71 s. **It failed its gate of 1.05 requests a page, with 1.059** | 31 | 4.5; 4.6 |
-| `--profile writes`: 0.24 cores a node | | 3.8; 3.8 |
+| `--hot-key-share 0.5` | 4,988 | 6.7; 6.9 |
+| `--zipf 0` | 4,402 | 5.9; 6.2 |
+| `--deleted-keys 1000000 --settle-timeout 0s` | 3,188 | 5.4; 5.4 |
+| `--faults empty-disk --max-faults 1`: a node is killed and rebuilt | 4,397 | 8.3; **11.8** |
+| `--large-value-share 0.005`, which failed the gate | 2,895 | **31.4; 36.6** |
+| `--profile paced`: 47 moves, 47 splits, 72 s, 1.042 requests a page | 30 | 4.8; 5.0 |
+| `--profile writes`: 0.23 cores a node | | 3.6; 3.7 |
+| `--profile cold` | No result | |
 
-Jobs paced with `--scan-duration`, 12 s each:
+The `cold` profile was stopped by a timeout of 140 s for the whole command, load included, and its log was not kept. Whether it was slower than before or only needed a longer timeout is unknown. At `6df4bf6` it gave 617,000 and 5.2; 5.3 ms, with 7 moves and 40 passes in 68 s.
 
-| Million records/s | 0 | 0.96 | 2.40 | 5.00 | 7.84 | 10.67 | 12.88, unpaced |
+Jobs paced with `--scan-duration` from 40 s to 4 s, for 12 s each. The first point is `--profile writes`, and the last is the run marked †.
+
+| Million records/s | 0 | 0.96 | 2.39 | 4.99 | 8.31 | 10.66 | 12.17, unpaced |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| Write p99, ms | 3.8 | 5.5 | 5.6 | 5.0 | 5.6 | **11.5** | 5.9 |
+| Write p99, ms | 3.6 | 3.9 | 4.9 | 5.4 | 5.6 | 5.5 | 6.1 |
 
-## Contended hosts
+## Earlier series
 
-The 10 ms limit holds only while the guest gets its CPUs. In the paced run at 10.67 million, it waited 7 s for its host, and the writer's own lateness had a p99 of 1.9 ms. Two series met worse hosts:
+Medians, in thousand records per server CPU-second. The peers ran for 20 s, and in the second series mostly on other guests.
 
-| Run | Wait for the host | Thousand records per server CPU-second | Write p99 |
-| --- | --- | --- | --- |
-| Telwick, warm-tls | 61 s | 1,687 | 33 ms |
-| Telwick, cold | 45 s | 616 | 12.7 ms |
-| PostgreSQL; MongoDB; Valkey, warm-tls | 72; 140; 316 s | 255; 227; 193 | |
-| PostgreSQL, cold | 101 s | 148 | |
-| Valkey, peak: 21,152 writes/s | 5 s | | 17 ms |
+| Figure | `91b0857` and `dca9ecf` | `6df4bf6` |
+| --- | --- | --- |
+| Telwick, warm | 3,065 over 60 s; p99 9.9 to 13.8 ms | 4,424 over 40 s; p99 5.9 to 7.1 ms |
+| `baseline`; MongoDB; PostgreSQL; Valkey | 501; 501; 469; 475 | 624; 438; 452; 404 |
+| With TLS: Telwick; MongoDB; PostgreSQL; Valkey | 1,730; 394; 340; 264 | 2,027 over 20 s; 331; 315; 264 |
+| Cold: Telwick; PostgreSQL | 397; 170 | 710; 156 |
+| Cold with TLS | Telwick 428; PostgreSQL 163 | Telwick 521 |
+| Peak writes/s | Telwick 48,776; Valkey 27,635; PostgreSQL 5,504; MongoDB 1,584 | Telwick 67,342; Valkey 24,526 |
+| Write p99 beside values of 1 MiB | | 21.9 and 11.8 ms |
+| Write p99 after waits for the host of 7; 45; 61 s | | 11.5; 12.7; 33 ms |
 
-MongoDB's TLS run in the first table waited 34 s, so it probably understates MongoDB.
+[write-latency.md](write-latency.md) has the work between the two.
+
+**The current warm figure is 19% below that of `6df4bf6`, and 15% with TLS.** The two commits were not timed alternately, so the cause is not established. The current runs are longer, `baseline` was also 9% lower on that guest, and the run marked † is only 5% below. The 20 s shapes are within 5% of their figures at `6df4bf6` (4,987; 4,495; 3,240; 4,330; 2,760), which points to the run length and the host rather than the code.
 
 ## What limits these figures
 
-- **MongoDB has no cold figure.** In the earlier series it did not confirm the load in time, and it was not tried again. A smaller run on a busy machine (800,000 keys, 512 MiB) gave 121,000 records per CPU-second, beside PostgreSQL's 116,000.
-- PostgreSQL's cold run with TLS, 163,000, is from the earlier series. Peak writes with TLS were not run.
-- Cold runs read about 400 of a record's 970 bytes from the disk, because the jobs share part of the cache.
+- PostgreSQL and Valkey with TLS, cold runs with TLS, and the peak writes of PostgreSQL and MongoDB were not repeated. Peak writes with TLS were never run.
+- Telwick's cold runs read 411, 615 and 394 of a record's 970 bytes from the disk, because the jobs share part of the cache. The run that shared least was the slowest, and is 2.0 times MongoDB's. MongoDB read 1,303 bytes a record, and PostgreSQL 3,881.
 - The peers are briefly tuned. On a busy machine, PostgreSQL's peak was 3,040 writes/s with 16 sessions and 1,665 with 64; MongoDB's was 716 with 24 and 795 with 96. Their client CPU is that of their usual Go drivers.
