@@ -4,7 +4,7 @@
 
 `telwick bench nightly` and the program of `test/peers`, on otherwise idle 32-vCPU AMD EPYC guests with one virtual disk: three servers pinned to one core each, three copies, 40 unpaced jobs, and 1,500 durable writes/s offered. Every system runs under the same workers and checks. No run had a violation, though the peers' checks are weaker (see `docs/benchmark.md`).
 
-Telwick is at `379da96`. Its warm runs and `baseline`'s are the whole `throughput` profile, of 60 s. The peers' scans and the cold runs use `--duration 30s --partial-passes --write-only-duration 0s`. Peak runs use `--keys 200000 --duration 12s`. A cell lists every run, in order.
+Telwick is at `379da96`, before the change to log reclamation in `bd4995b`. Its warm runs and `baseline`'s are the whole `throughput` profile, of 60 s. The peers' scans and the cold runs use `--duration 30s --partial-passes --write-only-duration 0s`. Peak runs use `--keys 200000 --duration 12s`. A cell lists every run, in order.
 
 The systems of a scenario alternated on one guest. One guest ran the peak writes, `--profile writes` and the warm run marked †, which is in no median. A second ran warm and warm-tls, and a third the rest.
 
