@@ -138,6 +138,14 @@ The run of the first table again, for longer, on disks with 25 GB free. One run 
 On two of those nodes the Raft log had 3 and 4 GB. **One goroutine both reclaimed the log and estimated sizes.** When deltas reach half of their files, each estimate reads every key of its replica,
 which took minutes beside the rewrites. The estimates now have their own goroutine. The cause was found by reading, and `TestLogIsReclaimedDuringSlowSizeEstimate` fails without the change.
 
+At `bd4995b`, with 20 million keys so that the disks suffice, the log stayed under 550 MiB and the rate held for 30 minutes. **It is still not sustainable.** From minute 24, backlogged
+nodes handed leaderships to the one healthy node, 2 to 3 a second. The slowest node had rewritten only 8 to 15 MB/s; its writes then took seconds, and 15,022 operations failed. The servers never used more
+than 1.05 cores, and the network's tunnel took the rest. Two minutes after the load ended, that node had no deltas left. Size estimates and replica checks had taken 322 s of its background time, against 664 s for
+compactions and rewrites, so I would first stop estimates from reading every key.
+
+At a night's rate (`81787e6`, 72 minutes), scans triggered the rewrites when the deltas reached 2.5 to 3.3 GB, and the cycle completed with no failed write. The client's p99 was 55 ms, against 20 ms in an earlier run
+on fresh data. Servers measured at most 20 ms in 89% of the minutes. The writer ran on two cores with the history of 8.6 million writes, and was itself 11 ms late at p99; the shares are not separated.
+
 ## Not done
 
 - **In that overload the RSS exceeded `--memory`.** In the last run one node held 191 MiB of memtables of 5.3 MiB each. The likely holders are views of size estimates and splits, which pin flushed
