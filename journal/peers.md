@@ -96,3 +96,16 @@ Medians, in thousand records per server CPU-second. The peers ran for 20 s, and 
 - PostgreSQL and Valkey with TLS, cold runs with TLS, and the peak writes of PostgreSQL and MongoDB were not repeated. Peak writes with TLS were never run.
 - Telwick's cold runs read 411, 615 and 394 of a record's 970 bytes from the disk, because the jobs share part of the cache. The run that shared least was the slowest, and is 2.0 times MongoDB's. MongoDB read 1,303 bytes a record, and PostgreSQL 3,881.
 - The peers are briefly tuned. On a busy machine, PostgreSQL's peak was 3,040 writes/s with 16 sessions and 1,665 with 64; MongoDB's was 716 with 24 and 795 with 96. Their client CPU is that of their usual Go drivers.
+
+## The last commit against the code before epochs
+
+The headline had fallen from 4.4 million in 40 s runs to 3.6 million in 60 s runs, so `85e2970` and `bd4995b` alternated on one guest. Figures are thousand records per server CPU-second, and write p99 in ms.
+
+| Shape | `85e2970` | `bd4995b` |
+| --- | --- | --- |
+| `throughput`, 60 s | 3,858; 3,968; 4,167 at 9.0; 6.5; 6.0 | 3,872; 4,200; 4,233 at 9.3; 6.9; 6.1 |
+| 1 MiB values, 20 s | 3,170 at 9.7 | 3,014 at **146** |
+| The same on the development machine | 3,404; 4,607; 3,467 at 11.6; 7.6; 11.5 | 2,998; 4,413; 3,207 at 13.0; 7.7; 12.9 |
+
+`throughput` did not regress. With 1 MiB values, the new code is 4 to 12% slower in every pair, and had tails of 31 and 146 ms on idle guests that the development machine did not show. The write throttle
+and the followers' bound of 4 MiB are suspects; neither was tested. `--profile cold` gave 455 in 118 s, against 617 in 68 s at `6df4bf6` on another guest. Those two were not alternated.

@@ -86,8 +86,18 @@ one-way partitions, pauses and a slow disk.
 | `24d1fe9`, with a destroyed node: three clusters under one schedule of faults | 10 minutes each | 0, 0 and **2** violations |
 
 The first of the two was `undecided`: the search for a linearization of 203 operations timed out. That cluster had 326 writes of unknown outcome, against 1 and 6 in the others.
-The report was not kept, so the second one's rule is unknown. Afterwards `cluster check` found the replicas of every partition equal in all three. That run is not a pass, and no
-continuous run of 30 minutes has been made.
+The report was not kept, so the second one's rule is unknown. Afterwards `cluster check` found the replicas of every partition equal in all three. That run is not a pass.
+
+A harsher run of 20 minutes reproduced it: 130,003 unknown outcomes, 19 keys `undecided`, and no violation of any other rule. The ten histories that its report kept are all linearizable, and the search of
+`benchmark.md` decides each within 32 ms. That makes `undecided` the likely second violation too, but does not prove it.
+
+Two continuous runs followed, with a fault about every 15 s: the kinds above, packet loss, lost replies to the writer, and a node destroyed after 10 minutes. For 100 s after that, no node lost power,
+since a restart before the repair would have needed `node declare-lost`, as it did in the run of 20 minutes. Operations time out after 5 s, and most partitions and power losses last longer.
+
+| Commit | Minutes | Records scanned | Passes | Moves; splits | Unknown outcomes | Violations | `cluster check` |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `379da96` | 32 | 227 million | 1,080 | 422; 492 | 228,784 | 0 | 529 partitions equal |
+| `bd4995b` | 31 | 223 million | 1,056 | 405; 476 | 201,472 | 0 | 513 partitions equal |
 
 After pages began to carry recent routes, 200 more simulation seeds and 2 minutes of `test/promises` passed.
 

@@ -69,7 +69,7 @@ ended also counted as healthy. The ramp now grows by 7%, counts such an interval
 | 25% | 1,434; 166; 1,606 | 14.0; 10.8; 14.8 |
 | 7% | 112; 109; 116 | 10.6; 10.6; 10.8 |
 
-The remaining tail is the three ramps of the first 35 s. Later ones are up to 5 minutes apart.
+Without the limit, two pairs of runs gave 98,000 and 98,000 records/s a node before, and 102,000 and 104,000 after, at the same p99. The remaining tail is the three ramps of the first 35 s. Later ones are up to 5 minutes apart.
 
 ## Adding and destroying nodes
 
