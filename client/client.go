@@ -21,12 +21,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/telwick/telwick/internal/bufferpool"
-	"github.com/telwick/telwick/internal/directory"
-	"github.com/telwick/telwick/internal/page"
-	"github.com/telwick/telwick/internal/pb"
-	"github.com/telwick/telwick/internal/retry"
-	"github.com/telwick/telwick/internal/wire"
+	"github.com/telwick/telwick/internal/base/bufferpool"
+	"github.com/telwick/telwick/internal/base/retry"
+	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/protocol/directory"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/position"
 )
 

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 // Test for these errors with errors.Is. Each carries the protocol code that a gateway reports.

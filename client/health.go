@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/telwick/telwick/internal/pb"
-	"github.com/telwick/telwick/internal/retry"
-	"github.com/telwick/telwick/internal/wire"
+	"github.com/telwick/telwick/internal/base/retry"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
 const (

@@ -15,12 +15,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/directory"
-	"github.com/telwick/telwick/internal/limits"
-	"github.com/telwick/telwick/internal/page"
-	"github.com/telwick/telwick/internal/pb"
-	"github.com/telwick/telwick/internal/simnet"
-	"github.com/telwick/telwick/internal/wire"
+	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/protocol/directory"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/simnet"
+	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/position"
 )
 

@@ -3,7 +3,7 @@ package client
 import (
 	"sync"
 
-	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 // operation is one put, delete or get of a key, with its result.

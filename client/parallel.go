@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/telwick/telwick/internal/retry"
+	"github.com/telwick/telwick/internal/base/retry"
 	"github.com/telwick/telwick/position"
 )
 

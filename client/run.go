@@ -6,8 +6,8 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/telwick/telwick/internal/page"
-	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
 

@@ -3,7 +3,7 @@ package client
 import (
 	"crypto/tls"
 
-	"github.com/telwick/telwick/internal/certs"
+	"github.com/telwick/telwick/internal/protocol/certs"
 )
 
 // LoadTLS returns the Config.TLS for a directory made by `telwick certs create` or `telwick certs

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/telwick/telwick/internal/admin"
+	"github.com/telwick/telwick/internal/control/admin"
 )
 
 // setAdminAction adds the client flags to command, and makes it call action with a connected client.

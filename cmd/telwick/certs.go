@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/telwick/telwick/internal/certs"
-	"github.com/telwick/telwick/internal/wire"
+	"github.com/telwick/telwick/internal/protocol/certs"
+	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
 func init() { registerCommand(newCertsCommand) }

@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
-	"github.com/telwick/telwick/internal/admin"
-	"github.com/telwick/telwick/internal/setting"
+	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/control/setting"
 )
 
 func init() { registerCommand(newClusterCommand) }

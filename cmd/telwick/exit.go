@@ -3,7 +3,7 @@ package main
 import (
 	"errors"
 
-	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
 

@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/jsonl"
+	"github.com/telwick/telwick/internal/encoding/jsonl"
 )
 
 func init() { registerCommand(newGetCommand) }

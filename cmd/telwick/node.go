@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/telwick/telwick/internal/admin"
+	"github.com/telwick/telwick/internal/control/admin"
 )
 
 func init() { registerCommand(newNodeCommand) }

@@ -12,8 +12,8 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/telwick/telwick/internal/admin"
-	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 func init() { registerCommand(newPartitionCommand) }

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/limits"
+	"github.com/telwick/telwick/internal/base/limits"
 )
 
 func init() { registerCommand(newPutCommand) }

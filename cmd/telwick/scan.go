@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/scanrange"
+	"github.com/telwick/telwick/internal/protocol/scanrange"
 	"github.com/telwick/telwick/position"
 )
 

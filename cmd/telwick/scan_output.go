@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/bufferpool"
-	"github.com/telwick/telwick/internal/jsonl"
+	"github.com/telwick/telwick/internal/base/bufferpool"
+	"github.com/telwick/telwick/internal/encoding/jsonl"
 )
 
 const (

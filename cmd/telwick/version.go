@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/telwick/telwick/internal/version"
+	"github.com/telwick/telwick/internal/base/version"
 )
 
 func init() { registerCommand(newVersionCommand) }

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 // overloadRetryDelayMs is the delay that a refused request is told to wait.

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/bench/checker"
 	"github.com/telwick/telwick/internal/bench/workload"
-	"github.com/telwick/telwick/internal/checker"
 )
 
 func parseConfig(t *testing.T, commandLine string) *Config {

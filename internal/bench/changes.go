@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/telwick/telwick/internal/admin"
-	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 const (

@@ -13,10 +13,10 @@ import (
 	"sync/atomic"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/admin"
+	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/bench/workload"
-	"github.com/telwick/telwick/internal/certs"
-	"github.com/telwick/telwick/internal/localcluster"
+	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/protocol/certs"
 )
 
 // Run runs the benchmark on config.Endpoints, or on a local cluster that it starts. config must be

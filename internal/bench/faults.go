@@ -11,8 +11,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/telwick/telwick/internal/localcluster"
-	"github.com/telwick/telwick/internal/wakeup"
+	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/bench/localcluster"
 )
 
 // recoveryTimeout bounds the return to full replication after a fault.

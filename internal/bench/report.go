@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/telwick/telwick/internal/bench/checker"
 	"github.com/telwick/telwick/internal/bench/workload"
-	"github.com/telwick/telwick/internal/checker"
 )
 
 const (

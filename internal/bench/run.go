@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/bench/workload"
-	"github.com/telwick/telwick/internal/wakeup"
 )
 
 const (

@@ -12,10 +12,10 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/progress"
 	"github.com/telwick/telwick/internal/job/textfile"
-	"github.com/telwick/telwick/internal/page"
 	"github.com/telwick/telwick/position"
 )
 

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sort"
 
+	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/textfile"
-	"github.com/telwick/telwick/internal/page"
 	"github.com/telwick/telwick/position"
 )
 

@@ -8,7 +8,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/telwick/telwick/internal/jsonl"
+	"github.com/telwick/telwick/internal/encoding/jsonl"
 )
 
 const reportFormatVersion = 1

@@ -12,7 +12,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/durable"
+	"github.com/telwick/telwick/internal/base/durable"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/position"
 )

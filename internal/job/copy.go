@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/progress"
-	"github.com/telwick/telwick/internal/page"
 )
 
 // Each worker reads one page of the source at a time, and keeps several in flight to the destination.

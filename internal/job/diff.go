@@ -9,9 +9,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/encoding/jsonl"
+	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/progress"
-	"github.com/telwick/telwick/internal/jsonl"
-	"github.com/telwick/telwick/internal/page"
 	"github.com/telwick/telwick/position"
 )
 

@@ -13,9 +13,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/progress"
 	"github.com/telwick/telwick/internal/job/textfile"
-	"github.com/telwick/telwick/internal/page"
 )
 
 // textBatchSize is twice the size of a run, because a batch of lines spans all partitions.

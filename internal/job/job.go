@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 const (

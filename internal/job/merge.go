@@ -6,8 +6,8 @@ import (
 	"sync"
 
 	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/archive"
-	"github.com/telwick/telwick/internal/page"
 	"github.com/telwick/telwick/position"
 )
 

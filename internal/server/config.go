@@ -16,10 +16,10 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/telwick/telwick/internal/osfs"
+	"github.com/telwick/telwick/internal/base/osfs"
+	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/server/gateway"
-	"github.com/telwick/telwick/internal/testhook"
-	"github.com/telwick/telwick/internal/wire"
 )
 
 // maxZoneSize bounds a name that every copy of the directory holds for every node.

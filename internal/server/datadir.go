@@ -10,7 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/telwick/telwick/internal/durable"
+	"github.com/telwick/telwick/internal/base/durable"
 )
 
 // layoutVersion names the subdirectory that holds all state, so that one rename sets it aside.

@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/diskmonitor"
+	"github.com/telwick/telwick/internal/base/diskmonitor"
 )
 
 // The tests damage the last node, which has this ID until it gets a new identity.

@@ -17,9 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/admin"
+	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/protocol/simnet"
 	"github.com/telwick/telwick/internal/server"
-	"github.com/telwick/telwick/internal/simnet"
 )
 
 const recordCount = 50

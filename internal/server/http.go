@@ -14,10 +14,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/net/netutil"
 
-	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/server/dashboard"
 	"github.com/telwick/telwick/internal/server/gateway"
-	"github.com/telwick/telwick/internal/wire"
 )
 
 const (

@@ -13,17 +13,17 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/admin"
 	"github.com/telwick/telwick/internal/admission"
-	"github.com/telwick/telwick/internal/cluster"
-	"github.com/telwick/telwick/internal/node"
-	"github.com/telwick/telwick/internal/pageserver"
-	"github.com/telwick/telwick/internal/pb"
-	"github.com/telwick/telwick/internal/raftlog"
+	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/control/membership"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/internal/replication/node"
+	"github.com/telwick/telwick/internal/replication/raftlog"
 	"github.com/telwick/telwick/internal/server/gateway"
+	"github.com/telwick/telwick/internal/server/pageserver"
 	"github.com/telwick/telwick/internal/storage"
-	"github.com/telwick/telwick/internal/testhook"
-	"github.com/telwick/telwick/internal/wire"
 )
 
 const (
@@ -53,7 +53,7 @@ type instance struct {
 	registry   *prometheus.Registry
 	listener   net.Listener
 	scheduler  *admission.Scheduler
-	member     *cluster.Member
+	member     *membership.Member
 	engine     *storage.Engine
 	log        *raftlog.Log
 	dialer     *wire.Dialer
@@ -149,7 +149,7 @@ func (i *instance) openData() (err error) {
 	if err := s.directory.prepareState(); err != nil {
 		return err
 	}
-	i.member, err = cluster.Open(cluster.Config{
+	i.member, err = membership.Open(membership.Config{
 		FS: fs, Directory: s.directory.getStatePath(memberDirectory), Logger: logger,
 		Address: s.config.Advertise, HTTPAddress: s.config.getAdvertisedHTTPAddress(), Zone: s.config.Zone, Join: s.config.Join,
 		MaxInitialReplicaCount: s.memory.initialReplicaCount,

@@ -4,8 +4,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/telwick/telwick/internal/pb"
-	"github.com/telwick/telwick/internal/version"
+	"github.com/telwick/telwick/internal/base/version"
+	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 type serverMetrics struct {

@@ -17,15 +17,15 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/admin"
-	"github.com/telwick/telwick/internal/certs"
-	"github.com/telwick/telwick/internal/cluster"
-	"github.com/telwick/telwick/internal/diskmonitor"
-	"github.com/telwick/telwick/internal/pb"
-	"github.com/telwick/telwick/internal/raftlog"
+	"github.com/telwick/telwick/internal/base/diskmonitor"
+	"github.com/telwick/telwick/internal/base/version"
+	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/control/membership"
+	"github.com/telwick/telwick/internal/protocol/certs"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/raftlog"
 	"github.com/telwick/telwick/internal/server/gateway"
 	"github.com/telwick/telwick/internal/storage"
-	"github.com/telwick/telwick/internal/version"
 )
 
 const (
@@ -102,7 +102,7 @@ func (s *server) runInstances(ctx context.Context) error {
 		startTime := time.Now()
 		hasOpened, err := s.runInstance(ctx)
 		switch {
-		case errors.Is(err, errCloseTimeout), errors.Is(err, cluster.ErrDuplicateIdentity):
+		case errors.Is(err, errCloseTimeout), errors.Is(err, membership.ErrDuplicateIdentity):
 			return err
 		case errors.Is(err, errShutDown):
 			s.config.Logger.Info("stopped")
@@ -137,7 +137,7 @@ func (s *server) runInstances(ctx context.Context) error {
 
 // isStateUnusable reports whether err proves that reopening the same data cannot help.
 func isStateUnusable(err error) bool {
-	causes := []error{storage.ErrCorrupt, raftlog.ErrCorrupt, cluster.ErrDamagedFile, cluster.ErrIdentityLost, errStateIncomplete}
+	causes := []error{storage.ErrCorrupt, raftlog.ErrCorrupt, membership.ErrDamagedFile, membership.ErrIdentityLost, errStateIncomplete}
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 

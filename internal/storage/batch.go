@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/telwick/telwick/internal/limits"
-	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/encoding/page"
 )
 
 // maxReusedRows bounds the memory of an empty batch.

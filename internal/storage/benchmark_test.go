@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/internal/photo"
+	"github.com/telwick/telwick/internal/bench/photo"
 	"github.com/telwick/telwick/position"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
-	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/internal/encoding/page"
 )
 
 // fileSummary identifies a block file: its blocks, followed by their index. The segment table

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"sort"
 
-	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/position"
 )
 

@@ -23,9 +23,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/telwick/telwick/internal/admission"
-	"github.com/telwick/telwick/internal/bufferpool"
-	"github.com/telwick/telwick/internal/page"
-	"github.com/telwick/telwick/internal/testhook"
+	"github.com/telwick/telwick/internal/base/bufferpool"
+	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/position"
 )
 

@@ -19,8 +19,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/internal/limits"
-	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/position"
 )
 

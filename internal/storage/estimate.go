@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"github.com/telwick/telwick/internal/admission"
-	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/position"
 )
 

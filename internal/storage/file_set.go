@@ -11,7 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/telwick/telwick/internal/durable"
+	"github.com/telwick/telwick/internal/base/durable"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
-	"github.com/telwick/telwick/internal/durable"
-	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/internal/base/durable"
+	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/position"
 )
 

@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
-	"github.com/telwick/telwick/internal/page"
-	"github.com/telwick/telwick/internal/testhook"
+	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/position"
 )
 

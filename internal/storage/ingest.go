@@ -11,8 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/telwick/telwick/internal/page"
-	"github.com/telwick/telwick/internal/wakeup"
+	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/position"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/telwick/telwick/internal/testhook"
+	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/position"
 )
 

@@ -3,7 +3,7 @@ package storage
 import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/telwick/telwick/internal/blockingio"
+	"github.com/telwick/telwick/internal/base/blockingio"
 )
 
 // prefetchStepSize takes the kernel about 200 µs to allocate in the page cache.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"github.com/telwick/telwick/internal/admission"
-	"github.com/telwick/telwick/internal/page"
-	"github.com/telwick/telwick/internal/testhook"
+	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/position"
 )
 

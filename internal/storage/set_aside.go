@@ -7,9 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/telwick/telwick/internal/admission"
-	"github.com/telwick/telwick/internal/durable"
-	"github.com/telwick/telwick/internal/jsonl"
-	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/internal/base/durable"
+	"github.com/telwick/telwick/internal/encoding/jsonl"
+	"github.com/telwick/telwick/internal/encoding/page"
 )
 
 // SetAside writes the readable records of span to a JSON Lines file, which `telwick import` reads

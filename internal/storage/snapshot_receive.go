@@ -13,7 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/telwick/telwick/internal/admission"
-	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/position"
 )
 

@@ -16,10 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/admission"
-	"github.com/telwick/telwick/internal/osfs"
-	"github.com/telwick/telwick/internal/page"
-	"github.com/telwick/telwick/internal/photo"
-	"github.com/telwick/telwick/internal/testhook"
+	"github.com/telwick/telwick/internal/base/osfs"
+	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/bench/photo"
+	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/position"
 )
 

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/telwick/telwick/internal/admission"
-	"github.com/telwick/telwick/internal/page"
+	"github.com/telwick/telwick/internal/encoding/page"
 )
 
 // sliceBytes is the size of the records that take about half a millisecond to read and decode.

@@ -13,8 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/internal/limits"
-	"github.com/telwick/telwick/internal/localcluster"
+	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/bench/localcluster"
 )
 
 func TestCLIPointCommands(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc/reflection/grpc_reflection_v1"
 	"google.golang.org/grpc/status"
 
-	"github.com/telwick/telwick/internal/limits"
+	"github.com/telwick/telwick/internal/base/limits"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )
 

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/internal/limits"
+	"github.com/telwick/telwick/internal/base/limits"
 )
 
 func (c *testCluster) putOverHTTP(t *testing.T, key, value string, headers ...string) uint64 {

@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/telwick/telwick/internal/limits"
-	"github.com/telwick/telwick/internal/localcluster"
+	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/bench/localcluster"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )
 

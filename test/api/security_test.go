@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 
-	"github.com/telwick/telwick/internal/localcluster"
+	"github.com/telwick/telwick/internal/bench/localcluster"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )
 

@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/internal/localcluster"
-	"github.com/telwick/telwick/internal/photo"
+	"github.com/telwick/telwick/internal/bench/localcluster"
+	"github.com/telwick/telwick/internal/bench/photo"
 	"github.com/telwick/telwick/test/testcluster"
 )
 

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/localcluster"
-	"github.com/telwick/telwick/internal/wire"
+	"github.com/telwick/telwick/internal/bench/localcluster"
+	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/test/testcluster"
 )
 

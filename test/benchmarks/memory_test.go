@@ -18,9 +18,9 @@ import (
 
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench"
-	"github.com/telwick/telwick/internal/localcluster"
-	"github.com/telwick/telwick/internal/photo"
-	"github.com/telwick/telwick/internal/wire"
+	"github.com/telwick/telwick/internal/bench/localcluster"
+	"github.com/telwick/telwick/internal/bench/photo"
+	"github.com/telwick/telwick/internal/protocol/wire"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 	"github.com/telwick/telwick/test/testcluster"
 )

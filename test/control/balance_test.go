@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/telwick/telwick/internal/admin"
-	"github.com/telwick/telwick/internal/localcluster"
+	"github.com/telwick/telwick/internal/bench/localcluster"
+	"github.com/telwick/telwick/internal/control/admin"
 )
 
 // computeDeviation returns the largest relative distance of a node that is up from the mean.

@@ -8,10 +8,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/internal/admin"
-	"github.com/telwick/telwick/internal/localcluster"
-	"github.com/telwick/telwick/internal/pb"
-	"github.com/telwick/telwick/internal/wire"
+	"github.com/telwick/telwick/internal/bench/localcluster"
+	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/test/testcluster"
 )
 

@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/localcluster"
+	"github.com/telwick/telwick/internal/bench/localcluster"
+	"github.com/telwick/telwick/internal/protocol/simnet"
 	"github.com/telwick/telwick/internal/server"
-	"github.com/telwick/telwick/internal/simnet"
 	"github.com/telwick/telwick/position"
 	"github.com/telwick/telwick/test/testcluster"
 )

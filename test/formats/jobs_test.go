@@ -18,10 +18,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
-	"github.com/telwick/telwick/internal/localcluster"
 	"github.com/telwick/telwick/position"
 	"github.com/telwick/telwick/test/testcluster"
 )

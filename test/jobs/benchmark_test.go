@@ -21,11 +21,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/bench/photo"
+	"github.com/telwick/telwick/internal/encoding/jsonl"
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
-	"github.com/telwick/telwick/internal/jsonl"
-	"github.com/telwick/telwick/internal/photo"
 )
 
 // Run the benchmarks with -benchtime 1x. Each alternates its contenders, and logs every run.

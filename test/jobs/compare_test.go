@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/bench/photo"
 	"github.com/telwick/telwick/internal/job"
-	"github.com/telwick/telwick/internal/photo"
 	"github.com/telwick/telwick/position"
 )
 

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
-	"github.com/telwick/telwick/internal/wire"
+	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
 // proxyWindow is the bytes in flight on one connection, as under Linux's default TCP buffer limit.

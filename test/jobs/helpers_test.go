@@ -18,10 +18,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/bench/localcluster"
+	"github.com/telwick/telwick/internal/bench/photo"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob/blobtest"
-	"github.com/telwick/telwick/internal/localcluster"
-	"github.com/telwick/telwick/internal/photo"
 )
 
 const testTimeout = time.Minute

@@ -16,7 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/internal/localcluster"
+	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/test/testcluster"
 )
 

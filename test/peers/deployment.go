@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/bench"
-	"github.com/telwick/telwick/internal/certs"
-	"github.com/telwick/telwick/internal/localcluster"
-	"github.com/telwick/telwick/internal/wakeup"
+	"github.com/telwick/telwick/internal/bench/localcluster"
+	"github.com/telwick/telwick/internal/protocol/certs"
 )
 
 const (

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/photo"
+	"github.com/telwick/telwick/internal/bench/photo"
 )
 
 const (

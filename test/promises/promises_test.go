@@ -22,7 +22,7 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/localcluster"
+	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/position"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 	"github.com/telwick/telwick/test/testcluster"

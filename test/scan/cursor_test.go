@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/wire"
+	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/position"
 	"github.com/telwick/telwick/test/testcluster"
 )

@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/telwick/telwick/internal/simnet"
-	"github.com/telwick/telwick/internal/testhook"
+	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/protocol/simnet"
 )
 
 // faultDuration is the virtual time for which faults and the workload run together.

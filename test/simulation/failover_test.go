@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/checker"
+	"github.com/telwick/telwick/internal/bench/checker"
 )
 
 const (

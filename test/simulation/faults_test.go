@@ -9,7 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/telwick/telwick/internal/simnet"
+	"github.com/telwick/telwick/internal/protocol/simnet"
 )
 
 // fault is one kind of fault. inject gets a reserved, running machine, and returns when the fault

@@ -6,8 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/telwick/telwick/internal/admin"
-	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 // loseDisk restarts m on disk, which lacks data that m has acknowledged.

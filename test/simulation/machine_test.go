@@ -12,9 +12,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/protocol/simnet"
 	"github.com/telwick/telwick/internal/server"
-	"github.com/telwick/telwick/internal/simnet"
-	"github.com/telwick/telwick/internal/testhook"
 )
 
 // machine is a host and a disk, on which one process at a time runs a node. Only the goroutine

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/checker"
+	"github.com/telwick/telwick/internal/bench/checker"
 	"github.com/telwick/telwick/position"
 )
 

@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/telwick/telwick/internal/admin"
-	"github.com/telwick/telwick/internal/simnet"
-	"github.com/telwick/telwick/internal/wakeup"
+	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/protocol/simnet"
 )
 
 // recoveryTimeout is the virtual time in which a cluster must become healthy once faults stop.

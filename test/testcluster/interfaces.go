@@ -18,8 +18,8 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/localcluster"
-	"github.com/telwick/telwick/internal/wire"
+	"github.com/telwick/telwick/internal/bench/localcluster"
+	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/position"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )

@@ -7,10 +7,10 @@ import (
 	"net"
 	"time"
 
-	"github.com/telwick/telwick/internal/localcluster"
-	"github.com/telwick/telwick/internal/page"
-	"github.com/telwick/telwick/internal/pb"
-	"github.com/telwick/telwick/internal/wire"
+	"github.com/telwick/telwick/internal/bench/localcluster"
+	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/position"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/telwick/telwick/internal/checker"
+	"github.com/telwick/telwick/internal/bench/checker"
 )
 
 // driftDivisor bounds the rate difference of two monotonic clocks at 0.05%, the most that NTP slews.

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 
-	"github.com/telwick/telwick/internal/checker"
+	"github.com/telwick/telwick/internal/bench/checker"
 )
 
 // Each bound is the true offset in one extreme case, so a narrower one would raise false violations.

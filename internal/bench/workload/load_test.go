@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/telwick/telwick/internal/checker"
-	"github.com/telwick/telwick/internal/photo"
+	"github.com/telwick/telwick/internal/bench/checker"
+	"github.com/telwick/telwick/internal/bench/photo"
 )
 
 func TestLayoutLoadsExactlyKeyCountKeys(t *testing.T) {

@@ -9,7 +9,7 @@ package workload
 import (
 	"time"
 
-	"github.com/telwick/telwick/internal/photo"
+	"github.com/telwick/telwick/internal/bench/photo"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/checker"
-	"github.com/telwick/telwick/internal/wakeup"
+	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/bench/checker"
 )
 
 // initialClockReadings is the number of readings of each writer's clock before the load starts.

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/checker"
-	"github.com/telwick/telwick/internal/photo"
+	"github.com/telwick/telwick/internal/bench/checker"
+	"github.com/telwick/telwick/internal/bench/photo"
 	"github.com/telwick/telwick/position"
 )
 

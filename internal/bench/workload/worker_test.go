@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/checker"
+	"github.com/telwick/telwick/internal/bench/checker"
 	"github.com/telwick/telwick/position"
 )
 

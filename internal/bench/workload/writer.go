@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/checker"
-	"github.com/telwick/telwick/internal/limits"
-	"github.com/telwick/telwick/internal/photo"
+	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/bench/checker"
+	"github.com/telwick/telwick/internal/bench/photo"
 )
 
 const (

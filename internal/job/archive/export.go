@@ -14,7 +14,7 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/internal/job/blob"
-	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
 

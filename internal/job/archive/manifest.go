@@ -12,7 +12,7 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
 

@@ -7,9 +7,9 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/telwick/telwick/internal/encoding/jsonl"
+	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/blob"
-	"github.com/telwick/telwick/internal/jsonl"
-	"github.com/telwick/telwick/internal/page"
 	"github.com/telwick/telwick/position"
 )
 

@@ -13,7 +13,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 // ErrLocked reports that another process holds the lock of a store.

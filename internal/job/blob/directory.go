@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 
-	"github.com/telwick/telwick/internal/durable"
+	"github.com/telwick/telwick/internal/base/durable"
 )
 
 // temporaryName matches a file that is incomplete or staged, and captures its final name.

@@ -12,8 +12,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/telwick/telwick/internal/jsonl"
-	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/encoding/jsonl"
+	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 const (

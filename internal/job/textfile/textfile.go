@@ -13,9 +13,9 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
-	"github.com/telwick/telwick/internal/jsonl"
-	"github.com/telwick/telwick/internal/page"
-	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/encoding/jsonl"
+	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 // headSize is how much of a file is examined for its format and its header.

@@ -12,9 +12,9 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"pgregory.net/rapid"
 
-	"github.com/telwick/telwick/internal/jsonl"
-	"github.com/telwick/telwick/internal/limits"
-	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/encoding/jsonl"
+	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 // readRecords returns each record of content as "key=value".

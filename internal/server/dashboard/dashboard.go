@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sync/singleflight"
 
-	"github.com/telwick/telwick/internal/admin"
+	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/server/gateway"
 	"github.com/telwick/telwick/position"
 )

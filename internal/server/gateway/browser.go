@@ -6,7 +6,7 @@ import (
 	"net/url"
 	"strings"
 
-	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 // GuardAgainstBrowsers keeps the pages of other sites from using a node through the operator's

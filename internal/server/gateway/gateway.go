@@ -13,10 +13,10 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/bufferpool"
-	"github.com/telwick/telwick/internal/limits"
-	"github.com/telwick/telwick/internal/pb"
-	"github.com/telwick/telwick/internal/scanrange"
+	"github.com/telwick/telwick/internal/base/bufferpool"
+	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/scanrange"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )
 

@@ -15,8 +15,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/limits"
-	"github.com/telwick/telwick/internal/wire"
+	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/protocol/wire"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )
 

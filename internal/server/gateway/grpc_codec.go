@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/bufferpool"
+	"github.com/telwick/telwick/internal/base/bufferpool"
 )
 
 // leasedResponse is a response whose lease lasts until gRPC has written it. A handler returns as

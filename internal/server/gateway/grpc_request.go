@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/telwick/telwick/internal/limits"
-	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/protocol/pb"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )
 

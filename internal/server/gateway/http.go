@@ -11,9 +11,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/telwick/telwick/internal/limits"
-	"github.com/telwick/telwick/internal/pb"
-	"github.com/telwick/telwick/internal/wire"
+	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 	jsonv1 "github.com/go-json-experiment/json/v1"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/limits"
-	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/telwick/telwick/internal/pb"
+	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 // readBody passes a request body of at most limit bytes to decode. The lease covers what decode keeps.

@@ -8,7 +8,7 @@ import (
 	"strconv"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/jsonl"
+	"github.com/telwick/telwick/internal/encoding/jsonl"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )
 

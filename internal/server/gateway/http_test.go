@@ -11,8 +11,8 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/limits"
-	"github.com/telwick/telwick/internal/scanrange"
+	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/protocol/scanrange"
 	"github.com/telwick/telwick/position"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )

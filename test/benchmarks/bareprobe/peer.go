@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/telwick/telwick/internal/wakeup"
+	"github.com/telwick/telwick/internal/base/wakeup"
 )
 
 // A request is an ID, a kind and padding. A reply is the ID.

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/telwick/telwick/internal/admin"
+	"github.com/telwick/telwick/internal/control/admin"
 )
 
 // sampleInterval is the period of the status and of the CPU samples while replicas move.

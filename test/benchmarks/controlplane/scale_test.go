@@ -15,11 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/client"
-	"github.com/telwick/telwick/internal/admin"
-	"github.com/telwick/telwick/internal/localcluster"
-	"github.com/telwick/telwick/internal/pb"
-	"github.com/telwick/telwick/internal/routing"
-	"github.com/telwick/telwick/internal/wire"
+	"github.com/telwick/telwick/internal/bench/localcluster"
+	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/rpc"
+	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -174,7 +174,7 @@ func (c *cluster) measurePropagation() {
 	var durations []float64
 	for index := range sampleCount {
 		partition := partitions[index*len(partitions)/sampleCount]
-		surveys, errs := routing.CallEach(c.Endpoints(), func(address string) (*pb.NodeSurvey, error) {
+		surveys, errs := rpc.CallEach(c.Endpoints(), func(address string) (*pb.NodeSurvey, error) {
 			return wire.MethodSurvey.Call(ctx, pool, wire.Target{Address: address}, &pb.Empty{})
 		})
 		require.NoError(c.b, cmp.Or(errs...))

@@ -1,0 +1,223 @@
+// Package admin implements the administrative commands.
+//
+// It talks to nodes and partition leaders directly, and needs the controller only to change
+// settings and to drain nodes, so the rest works without a system quorum. Each operation retries
+// through elections and returns when it is done.
+package admin
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/base/retry"
+	"github.com/telwick/telwick/internal/protocol/directory"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/rpc"
+	"github.com/telwick/telwick/internal/protocol/wire"
+)
+
+const (
+	defaultTimeout = 30 * time.Second
+	// endpointHedgeDelay is how long one endpoint may be silent before the next is asked too.
+	endpointHedgeDelay = 250 * time.Millisecond
+)
+
+// Config configures a Client.
+type Config struct {
+	// Endpoints holds the --listen addresses of any nodes.
+	Endpoints []string
+	// TLS is nil for plaintext.
+	TLS *tls.Config
+	// Network is TCP if nil.
+	Network wire.Network
+	// Timeout is how long an operation may go without progress. The default is 30 s.
+	Timeout time.Duration
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	config Config
+	router *rpc.Router
+	budget *retry.Budget
+	// endpointIndex is the endpoint that answered last.
+	endpointIndex atomic.Int64
+}
+
+// New returns a client without connecting.
+func New(config Config) *Client {
+	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
+	table := directory.New()
+	identify := func() *pb.Identity { return &pb.Identity{ClusterId: table.GetClusterID()} }
+	pool := wire.NewPool(&wire.Dialer{Network: config.Network, TLS: config.TLS, Identity: identify})
+	return &Client{config: config, router: &rpc.Router{Table: table, Pool: pool}, budget: retry.NewBudget()}
+}
+
+// Close closes every connection.
+func (c *Client) Close() { c.router.Pool.Close() }
+
+// operation ends its context when it has made no progress for the client's timeout. It belongs to
+// one goroutine.
+type operation struct {
+	*Client
+	ctx      context.Context
+	timer    *time.Timer
+	deadline time.Time
+	// nextSurveyTime is the earliest start of the next survey.
+	nextSurveyTime time.Time
+}
+
+// runOperation is Client.run for an operation with a result.
+func runOperation[Result any](ctx context.Context, c *Client, run func(*operation) (Result, error)) (result Result, err error) {
+	err = c.run(ctx, func(o *operation) error {
+		result, err = run(o)
+		return err
+	})
+	return result, err
+}
+
+// run loads the directory, and then calls run.
+func (c *Client) run(ctx context.Context, run func(*operation) error) error {
+	return c.runWithTimeout(ctx, func(o *operation) error {
+		if err := o.retry(o.refreshDirectory); err != nil {
+			return err
+		}
+		return run(o)
+	})
+}
+
+func (c *Client) runWithTimeout(ctx context.Context, run func(*operation) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	timeout := c.config.Timeout
+	timer := time.AfterFunc(timeout, func() { cancel(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no progress for %s", timeout)) })
+	defer timer.Stop()
+	return run(&operation{Client: c, ctx: ctx, timer: timer, deadline: time.Now().Add(timeout)})
+}
+
+func (o *operation) recordProgress() { o.resetTimeout(o.config.Timeout) }
+
+func (o *operation) resetTimeout(timeout time.Duration) {
+	o.deadline = time.Now().Add(timeout)
+	o.timer.Reset(timeout)
+}
+
+// suspendTimeout stops the timeout until resetTimeout, and returns what remained of it.
+func (o *operation) suspendTimeout() time.Duration {
+	o.timer.Stop()
+	return time.Until(o.deadline)
+}
+
+// retry repeats attempt while its error is retryable. After a timeout, the error names the last
+// failure that the timeout itself did not cause.
+func (o *operation) retry(attempt func() error) error {
+	var lastErr error
+	err := retry.Do(o.ctx, o.budget, func() error {
+		err := attempt()
+		if o.ctx.Err() == nil || lastErr == nil {
+			lastErr = err
+		}
+		return err
+	})
+	if err != nil && o.ctx.Err() != nil {
+		return fmt.Errorf("%w: %w", context.Cause(o.ctx), lastErr)
+	}
+	return err
+}
+
+// newPendingError returns a retryable error that says what an operation is waiting for.
+func newPendingError(format string, arguments ...any) error {
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, format, arguments...)
+}
+
+// refreshDirectory fetches the directory's changes from the first endpoint that answers.
+func (o *operation) refreshDirectory() error {
+	endpoints := o.config.Endpoints
+	if len(endpoints) == 0 {
+		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "no endpoints were given")
+	}
+	request := &pb.DirectoryRequest{KnownVersion: o.router.Table.GetVersion()}
+	results, firstIndex := make(chan error, len(endpoints)), int(o.endpointIndex.Load())
+	var errs []error
+	for startedCount := 0; len(errs) < len(endpoints); {
+		if startedCount < len(endpoints) {
+			index := (firstIndex + startedCount) % len(endpoints)
+			startedCount++
+			wire.MethodDirectory.Start(o.router.Pool, wire.Target{Address: endpoints[index]}, request, o.config.Timeout, func(update *pb.DirectoryUpdate, err error) {
+				results <- o.applyEndpointUpdate(index, update, err)
+			})
+		}
+		select {
+		case err := <-results:
+			// Another cluster can take the address of a dead endpoint.
+			if err == nil || !pb.ToError(err).IsRetryable() && !pb.HasCode(err, pb.Code_CODE_WRONG_CLUSTER) {
+				return err
+			}
+			errs = append(errs, err)
+		case <-time.After(endpointHedgeDelay):
+		case <-o.ctx.Done():
+			return errors.Join(append(errs, newPendingError("no endpoint has answered"))...)
+		}
+	}
+	return errs[0]
+}
+
+func (c *Client) applyEndpointUpdate(index int, update *pb.DirectoryUpdate, err error) error {
+	if err != nil {
+		return err
+	}
+	if clusterID := c.router.Table.GetClusterID(); clusterID != "" && clusterID != update.ClusterId {
+		return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "%s belongs to cluster %s, not to cluster %s", c.config.Endpoints[index], update.ClusterId, clusterID)
+	}
+	c.router.Table.Apply(update)
+	c.endpointIndex.Store(int64(index))
+	return nil
+}
+
+// refreshFromController fetches the changes that the endpoint has yet to receive, if the controller answers.
+func (o *operation) refreshFromController() {
+	leaderNodeID := o.router.Table.GetRoute(pb.SystemPartitionID).GetLeaderNodeId()
+	request := &pb.DirectoryRequest{KnownVersion: o.router.Table.GetVersion()}
+	ctx, cancel := context.WithTimeout(o.ctx, downNodeTimeout)
+	defer cancel()
+	if update, err := rpc.CallNode(ctx, o.router, leaderNodeID, wire.MethodDirectory, request); err == nil {
+		o.router.Table.Apply(update)
+	}
+}
+
+// callLeader is rpc.CallLeader, and refreshes the directory after a retryable failure.
+func callLeader[Request, Response proto.Message](o *operation, partitionID uint64, method wire.Method[Request, Response], request Request) (Response, error) {
+	response, err := rpc.CallLeader(o.ctx, o.router, partitionID, method, request)
+	if err != nil && pb.ToError(err).IsRetryable() {
+		_ = o.refreshDirectory() // A stale directory is only one possible cause of err.
+	}
+	return response, err
+}
+
+// callController repeats a request until the controller answers it, and discards the response.
+func callController[Request, Response proto.Message](o *operation, method wire.Method[Request, Response], request Request) error {
+	return o.retry(func() error {
+		_, err := callLeader(o, pb.SystemPartitionID, method, request)
+		if err != nil && pb.ToError(err).IsRetryable() {
+			return fmt.Errorf("the controller does not answer; `telwick cluster status` shows whether the system partition has a quorum: %w", err)
+		}
+		return err
+	})
+}
+
+// findNode returns the record of a node, or a NOT_FOUND error.
+func (o *operation) findNode(nodeID uint64) (*pb.NodeRecord, error) {
+	if o.router.Table.GetNode(nodeID) == nil {
+		o.refreshFromController()
+	}
+	if record := o.router.Table.GetNode(nodeID); record != nil {
+		return record, nil
+	}
+	return nil, pb.Errorf(pb.Code_CODE_NOT_FOUND, "node %d does not exist; `telwick cluster status` lists the nodes", nodeID)
+}

@@ -1,0 +1,147 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/rpc"
+	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/position"
+)
+
+// Recovery describes the rebuilding of a partition from one replica.
+type Recovery struct {
+	PartitionID    uint64   `json:"partition_id"`
+	SurvivorNodeID uint64   `json:"survivor_node_id"`
+	LostNodeIDs    []uint64 `json:"lost_node_ids"`
+	// Acknowledged writes to positions in [Start, End) after LastWriteTime may be lost. For the system
+	// partition, they are changes of nodes and settings.
+	Start position.Position `json:"start"`
+	End   position.Position `json:"end"`
+	// LastWriteTime is zero before the recovery, and if the survivor knows of no write.
+	LastWriteTime time.Time `json:"last_write_time,omitzero"`
+
+	// routes holds the newest routes in [Start, End), and lostVoterNodeIDs their lost voters.
+	routes           []*pb.Route
+	lostVoterNodeIDs []uint64
+}
+
+// PlanRecovery returns what RecoverPartition would do, and changes nothing.
+func (c *Client) PlanRecovery(ctx context.Context, partitionID uint64) (*Recovery, error) {
+	return runOperation(ctx, c, func(o *operation) (*Recovery, error) { return o.planRecovery(partitionID) })
+}
+
+// RecoverPartition rebuilds a partition from the surviving voter with the newest log, which can
+// lose acknowledged writes. It refuses unless the lost voters leave no quorum. If the survivor has
+// missed splits, it also rebuilds their right sides that have no other survivor. It returns when the
+// partition has a leader; repair then adds the other replicas.
+func (c *Client) RecoverPartition(ctx context.Context, partitionID uint64) (*Recovery, error) {
+	return runOperation(ctx, c, func(o *operation) (*Recovery, error) {
+		recovery, err := o.planRecovery(partitionID)
+		if err != nil {
+			return nil, err
+		}
+		err = o.retry(func() error {
+			// The survivor checks the condition too, so it must know of the losses.
+			for _, nodeID := range recovery.lostVoterNodeIDs {
+				if _, err := rpc.CallNode(o.ctx, o.router, recovery.SurvivorNodeID, wire.MethodDeclareLost, &pb.NodeRequest{NodeId: nodeID}); err != nil {
+					return err
+				}
+			}
+			response, err := rpc.CallNode(o.ctx, o.router, recovery.SurvivorNodeID, wire.MethodRecover, &pb.RecoverRequest{PartitionId: partitionID, Routes: recovery.routes})
+			if err != nil {
+				return err
+			}
+			o.router.Table.MergeRoutes([]*pb.Route{response.Route})
+			if response.LastWriteTime > 0 {
+				recovery.LastWriteTime = time.UnixMilli(response.LastWriteTime).UTC()
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		o.recordProgress()
+		_, err = o.waitForLeader(partitionID)
+		return recovery, err
+	})
+}
+
+func (o *operation) planRecovery(partitionID uint64) (recovery *Recovery, err error) {
+	if err := o.checkPartitionExists(partitionID); err != nil {
+		return nil, err
+	}
+	err = o.retry(func() error {
+		recovery, err = o.chooseSurvivor(partitionID, o.surveyNodes())
+		return err
+	})
+	return recovery, err
+}
+
+// chooseSurvivor needs an answer from every voter that is not lost, since any may have the newest log.
+func (o *operation) chooseSurvivor(partitionID uint64, s *survey) (*Recovery, error) {
+	descriptor := o.router.Table.GetRoute(partitionID).Partition
+	recovery := &Recovery{PartitionID: partitionID}
+	var survivorNodeIDs []uint64
+	for _, nodeID := range descriptor.ListVoterNodeIDs() {
+		if s.isNodeLost(nodeID) {
+			recovery.LostNodeIDs = append(recovery.LostNodeIDs, nodeID)
+		} else {
+			survivorNodeIDs = append(survivorNodeIDs, nodeID)
+		}
+	}
+	if len(survivorNodeIDs) > len(recovery.LostNodeIDs) {
+		return nil, pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "partition %d needs no recovery while a majority of its voters, on nodes %v, can return; restart them, or use `telwick node declare-lost`",
+			partitionID, survivorNodeIDs)
+	}
+	var newest *pb.ReplicaReport
+	for _, nodeID := range survivorNodeIDs {
+		report, err := o.queryReplica(partitionID, nodeID)
+		if pb.HasCode(err, pb.Code_CODE_NOT_OWNER) {
+			continue
+		} else if err != nil {
+			return nil, newPendingError("node %d is not lost and may have the newest log of partition %d: %v", nodeID, partitionID, err)
+		}
+		if report.Route.Partition.GetEpoch() > descriptor.Epoch {
+			return nil, newPendingError("node %d has a newer descriptor of partition %d", nodeID, partitionID)
+		}
+		if newest == nil || cmp.Or(cmp.Compare(report.LastTerm, newest.LastTerm), cmp.Compare(report.LastIndex, newest.LastIndex)) > 0 {
+			newest, recovery.SurvivorNodeID = report, nodeID
+		}
+	}
+	switch {
+	case len(survivorNodeIDs) == 0:
+		return nil, pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "every voter of partition %d is lost; restore an export into a new cluster", partitionID)
+	case newest == nil:
+		return nil, newPendingError("nodes %v serve no replica of partition %d; recover the partitions before it first, and if that does not help, restore an export into a new cluster",
+			survivorNodeIDs, partitionID)
+	}
+	return recovery, recovery.describeSpan(newest.Route.Partition, s)
+}
+
+// describeSpan fills in the partitions that now own the span of the survivor's descriptor. The
+// survivor gives up each one that has another voter, so those voters must answer.
+func (r *Recovery) describeSpan(descriptor *pb.Descriptor, s *survey) error {
+	r.Start, r.End = descriptor.Interval().Start, descriptor.Interval().End
+	if r.routes = []*pb.Route{s.table.GetRoute(r.PartitionID)}; !descriptor.IsSystem() {
+		r.routes = s.table.FindRoutes(descriptor.Interval())
+	}
+	for _, route := range r.routes {
+		for _, nodeID := range route.Partition.ListVoterNodeIDs() {
+			if !s.isNodeLost(nodeID) && s.answers[nodeID] == nil {
+				return newPendingError("node %d is not lost and may have the newest log of partition %d, but does not answer", nodeID, route.Partition.PartitionId)
+			}
+			if s.isNodeLost(nodeID) && !slices.Contains(r.lostVoterNodeIDs, nodeID) {
+				r.lostVoterNodeIDs = append(r.lostVoterNodeIDs, nodeID)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *survey) isNodeLost(nodeID uint64) bool {
+	return s.isLost[nodeID] || s.table.GetNode(nodeID).IsLost()
+}

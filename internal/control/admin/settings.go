@@ -1,0 +1,33 @@
+package admin
+
+import (
+	"context"
+	"strings"
+
+	"github.com/telwick/telwick/internal/control/setting"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
+)
+
+// SetSetting stores a setting. It needs a system quorum.
+func (c *Client) SetSetting(ctx context.Context, name, value string) error {
+	request := &pb.SettingRequest{Name: name, Value: strings.TrimSpace(value)}
+	if err := setting.Validate(request.Name, request.Value); err != nil {
+		return err
+	}
+	return c.run(ctx, func(o *operation) error {
+		return callController(o, wire.MethodSetSetting, request)
+	})
+}
+
+// GetSettings returns every setting by name, defaults included. It needs no quorum.
+func (c *Client) GetSettings(ctx context.Context) (map[string]string, error) {
+	return runOperation(ctx, c, func(o *operation) (map[string]string, error) {
+		o.refreshFromController()
+		values := map[string]string{}
+		for _, definition := range setting.List() {
+			values[definition.Name] = definition.GetText(o.router.Table)
+		}
+		return values, nil
+	})
+}

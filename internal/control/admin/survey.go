@@ -1,0 +1,203 @@
+package admin
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/protocol/directory"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/rpc"
+	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/position"
+)
+
+const (
+	// nodeTimeout is how long a node has to answer a survey, and downNodeTimeout the same for a node
+	// that the directory lists as down.
+	nodeTimeout     = 3 * time.Second
+	downNodeTimeout = 500 * time.Millisecond
+	// retryNodeTimeout applies to the second attempt on a node that the directory lists as up.
+	retryNodeTimeout = time.Second
+	// surveySpacingPerNode spaces the surveys of one operation.
+	surveySpacingPerNode = 2 * time.Millisecond
+)
+
+// survey holds the answers of the nodes.
+type survey struct {
+	table   *directory.Table
+	answers map[uint64]*pb.NodeSurvey
+	// leaders holds the report of each partition's leader with the highest term.
+	leaders   map[uint64]*pb.ReplicaReport
+	isLost    map[uint64]bool
+	isServing map[replicaKey]bool
+}
+
+type replicaKey struct{ partitionID, nodeID uint64 }
+
+// surveyNodes asks every node that is not removed, and merges the routes into the directory.
+func (o *operation) surveyNodes() *survey {
+	_ = wakeup.Sleep(o.ctx, time.Until(o.nextSurveyTime)) // After a timeout, no node answers below.
+	defer func() {
+		o.nextSurveyTime = time.Now().Add(time.Duration(len(o.router.Table.ListNodes())) * surveySpacingPerNode)
+	}()
+	o.refreshFromController()
+	s := &survey{o.router.Table, map[uint64]*pb.NodeSurvey{}, map[uint64]*pb.ReplicaReport{}, map[uint64]bool{}, map[replicaKey]bool{}}
+	records := slices.DeleteFunc(s.table.ListNodes(), (*pb.NodeRecord).IsRemoved)
+	o.queryNodes(s, records, nodeTimeout)
+	// Connecting to hundreds of nodes at once can make a busy caller miss its own timeouts.
+	o.queryNodes(s, slices.DeleteFunc(records, func(record *pb.NodeRecord) bool { return record.IsDown || s.answers[record.Id] != nil }), retryNodeTimeout)
+	return s
+}
+
+// queryNodes adds to s the answers of the nodes that answer within timeout.
+func (o *operation) queryNodes(s *survey, records []*pb.NodeRecord, timeout time.Duration) {
+	answers, _ := rpc.CallEach(records, func(record *pb.NodeRecord) (*pb.NodeSurvey, error) {
+		ctx, cancel := context.WithTimeout(o.ctx, min(timeout, getNodeTimeout(record)))
+		defer cancel()
+		return rpc.CallNode(ctx, o.router, record.Id, wire.MethodSurvey, &pb.Empty{})
+	})
+	var routes []*pb.Route
+	for i, answer := range answers {
+		if answer != nil {
+			s.addAnswer(records[i].Id, answer)
+		}
+		for _, replica := range answer.GetReplicas() {
+			routes = append(routes, replica.Route)
+		}
+	}
+	s.table.MergeRoutes(routes)
+}
+
+func getNodeTimeout(record *pb.NodeRecord) time.Duration {
+	if record.GetIsDown() {
+		return downNodeTimeout
+	}
+	return nodeTimeout
+}
+
+func (s *survey) addAnswer(nodeID uint64, answer *pb.NodeSurvey) {
+	s.answers[nodeID] = answer
+	for _, lostNodeID := range answer.LostNodeIds {
+		s.isLost[lostNodeID] = true
+	}
+	for _, replica := range answer.Replicas {
+		partitionID := replica.Route.GetPartition().GetPartitionId()
+		if replica.IsLeader && replica.Route.GetTerm() >= s.leaders[partitionID].GetRoute().GetTerm() {
+			s.leaders[partitionID] = replica
+		}
+	}
+	for _, partitionID := range answer.ServingPartitionIds {
+		s.isServing[replicaKey{partitionID, nodeID}] = true
+	}
+}
+
+func (s *survey) summarize() *Status {
+	status := &Status{ClusterID: s.table.GetClusterID(), AwaitedNodeIDs: s.listAwaitedNodeIDs(), UnavailablePartitionIDs: []uint64{}, Partitions: []Partition{}}
+	replicaCounts, leaderCounts := map[uint64]int{}, map[uint64]int{}
+	for _, route := range s.table.FindRoutes(position.All()) {
+		partition := describePartition(route.Partition, s.leaders[route.Partition.PartitionId])
+		status.Partitions = append(status.Partitions, partition)
+		leaderCounts[partition.Leader]++
+		for _, nodeID := range partition.Replicas {
+			replicaCounts[nodeID]++
+		}
+		isAvailable, isUnderReplicated := s.assess(partition)
+		if !isAvailable {
+			status.UnavailablePartitionIDs = append(status.UnavailablePartitionIDs, partition.ID)
+		}
+		if isUnderReplicated {
+			status.UnderReplicatedPartitionCount++
+		}
+		if partition.Move != nil {
+			status.MovingPartitionCount++
+		}
+	}
+	status.PartitionCount, status.UnavailablePartitionCount = len(status.Partitions), len(status.UnavailablePartitionIDs)
+	system := &status.SystemPartition
+	system.Partition = describePartition(s.table.GetRoute(pb.SystemPartitionID).GetPartition(), s.leaders[pb.SystemPartitionID])
+	system.IsAvailable, system.IsUnderReplicated = s.assess(system.Partition)
+	for _, record := range s.table.ListNodes() {
+		node := s.describeNode(record)
+		node.ReplicaCount, node.LeaderCount = replicaCounts[record.Id], leaderCounts[record.Id]
+		status.Nodes = append(status.Nodes, node)
+	}
+	return status
+}
+
+func (s *survey) assess(partition Partition) (isAvailable, isUnderReplicated bool) {
+	upCount, stayingCount, healthyCount := 0, 0, 0
+	for _, nodeID := range partition.Replicas {
+		isUp := s.answers[nodeID] != nil && !s.isLost[nodeID]
+		if isUp {
+			upCount++
+		}
+		if partition.isLeavingVoter(nodeID) {
+			continue
+		}
+		if stayingCount++; isUp && s.isServing[replicaKey{partition.ID, nodeID}] {
+			healthyCount++
+		}
+	}
+	return partition.Leader != 0 && upCount*2 > len(partition.Replicas), healthyCount < max(pb.ReplicationFactor, stayingCount)
+}
+
+// isLeavingVoter reports whether nodeID votes only in the old half of a joint configuration. Its
+// replica is about to go, so it cannot stand in for a failed one.
+func (p Partition) isLeavingVoter(nodeID uint64) bool {
+	return p.Move != nil && p.Move.From == nodeID && slices.Contains(p.Replicas, p.Move.To)
+}
+
+func (s *survey) listAwaitedNodeIDs() []uint64 {
+	nodeIDs := []uint64{}
+	for _, answer := range s.answers {
+		for _, replica := range answer.Replicas {
+			nodeIDs = append(nodeIDs, replica.AwaitedNodeIds...)
+		}
+	}
+	slices.Sort(nodeIDs)
+	return slices.Compact(nodeIDs)
+}
+
+func (s *survey) describeNode(record *pb.NodeRecord) NodeStatus {
+	answer, membership := s.answers[record.Id], record.Membership
+	if s.isLost[record.Id] {
+		membership = pb.Membership_MEMBERSHIP_LOST
+	}
+	node := NodeStatus{
+		ID: record.Id, Address: record.Address, HTTPAddress: record.HttpAddress, Zone: record.Zone, State: StateUp,
+		Membership: formatMembership(membership),
+		Size:       answer.GetSize(), WritesPerSecond: answer.GetWritesPerSecond(), ScannedRecordsPerSecond: answer.GetScannedRecordsPerSecond(), Alarms: answer.GetAlarms(),
+		WriteP99Seconds: answer.GetWriteP99Seconds(),
+	}
+	switch {
+	case record.IsRemoved() || s.isLost[record.Id]:
+		node.State = StateRemoved
+	case answer == nil:
+		node.State = StateDown
+	case !record.IsActive():
+		node.State = StateDraining
+	}
+	for _, replica := range answer.GetReplicas() {
+		if replica.IsRecovering {
+			node.RecoveringReplicaCount++
+		}
+	}
+	return node
+}
+
+// describePartition takes the leader and the size from leader, which may be nil.
+func describePartition(descriptor *pb.Descriptor, leader *pb.ReplicaReport) Partition {
+	interval := descriptor.Interval()
+	partition := Partition{
+		ID: descriptor.GetPartitionId(), Start: interval.Start, End: interval.End, Epoch: descriptor.GetEpoch(),
+		Leader: leader.GetRoute().GetLeaderNodeId(), Replicas: descriptor.ListVoterNodeIDs(), Size: leader.GetSize(),
+	}
+	slices.Sort(partition.Replicas)
+	if descriptor.GetMove() != nil {
+		partition.Move = &Move{}
+		partition.Move.To, partition.Move.From = descriptor.GetMoveNodeIDs()
+	}
+	return partition
+}

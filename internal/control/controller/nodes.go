@@ -1,0 +1,227 @@
+package controller
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/control/setting"
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+const (
+	// MinReportInterval is the period of each node's report in a small cluster.
+	MinReportInterval = time.Second
+	// ReportIntervalPerNode lengthens it, so that the controller receives about 250 periodic reports a second.
+	ReportIntervalPerNode = 4 * time.Millisecond
+	// A node is down after minDownTimeout without a report, which lets it time out on a silent
+	// controller and find the new one. In a large cluster, where that takes longer and a false alarm
+	// costs every node a message, downTimeoutPerNode governs.
+	minDownTimeout     = 4 * MinReportInterval
+	downTimeoutPerNode = 3 * ReportIntervalPerNode
+)
+
+type nodeState struct {
+	// record is replaced, never modified.
+	record *pb.NodeRecord
+	// lastReportTime starts when this controller learns of the node.
+	lastReportTime time.Time
+	hasReported    bool
+	// isDead means that the node has been silent for dead-after.
+	isDead       bool
+	isRecovering bool
+	replicaCount uint32
+	// impairedUntil follows a move to the node that was rolled back, as when its disk is full.
+	impairedUntil time.Time
+}
+
+func (c *Controller) addNodeLocked(record *pb.NodeRecord) {
+	c.nodes[record.Id] = &nodeState{record: record, lastReportTime: time.Now()}
+	c.lastNodeID = max(c.lastNodeID, record.Id)
+}
+
+func (c *Controller) setNodeLocked(record *pb.NodeRecord) {
+	if c.nodes[record.Id] == nil {
+		c.addNodeLocked(record)
+	}
+	c.nodes[record.Id].record = record
+	c.uncommitted.nodes[record.Id] = record
+	c.scheduleCommitLocked()
+}
+
+func (c *Controller) setMembershipLocked(node *nodeState, membership pb.Membership) {
+	record := proto.CloneOf(node.record)
+	record.Membership = membership
+	c.setNodeLocked(record)
+	c.config.Logger.Info("node membership changed", "node_id", record.Id, "address", record.Address, "membership", membership)
+}
+
+// Register returns the record of the node with the store ID of request, and adds one if there is
+// none. Any other member at its address is then lost. The caller has verified that the node
+// answers at that address.
+func (c *Controller) Register(ctx context.Context, request *pb.NodeRecord) (record *pb.NodeRecord, err error) {
+	err = c.commit(ctx, func() error {
+		for _, node := range c.nodes {
+			if node.record.StoreId == request.StoreId {
+				record = node.record
+				return nil
+			}
+		}
+		for _, node := range c.nodes {
+			if node.record.Address == request.Address && !node.record.IsRemoved() {
+				c.setMembershipLocked(node, pb.Membership_MEMBERSHIP_LOST)
+			}
+		}
+		record = &pb.NodeRecord{Id: c.lastNodeID + 1, Address: request.Address, HttpAddress: request.HttpAddress, Zone: request.Zone, StoreId: request.StoreId}
+		c.setNodeLocked(record)
+		c.config.Logger.Info("node joined", "node_id", record.Id, "address", record.Address, "zone", record.Zone)
+		return nil
+	})
+	return record, err
+}
+
+// Drain starts to move every replica off a node, unless it has started before, and returns its record.
+func (c *Controller) Drain(ctx context.Context, request *pb.NodeRequest) (record *pb.NodeRecord, err error) {
+	err = c.commit(ctx, func() error {
+		node := c.nodes[request.NodeId]
+		if node == nil {
+			return pb.Errorf(pb.Code_CODE_NOT_FOUND, "node %d does not exist", request.NodeId)
+		}
+		if node.record.IsActive() {
+			if count := c.countOtherLiveNodesLocked(node); count < pb.ReplicationFactor {
+				return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "without node %d the cluster has %d nodes that are up, and a partition needs %d; add a node first",
+					request.NodeId, count, pb.ReplicationFactor)
+			}
+			c.setMembershipLocked(node, pb.Membership_MEMBERSHIP_DRAINING)
+		}
+		record = node.record
+		return nil
+	})
+	return record, err
+}
+
+func (c *Controller) countOtherLiveNodesLocked(excluded *nodeState) (count int) {
+	for _, node := range c.nodes {
+		if node != excluded && node.record.IsActive() && !node.record.IsDown {
+			count++
+		}
+	}
+	return count
+}
+
+// SetSetting validates and stores a setting.
+func (c *Controller) SetSetting(ctx context.Context, request *pb.SettingRequest) (*pb.Empty, error) {
+	if err := setting.Validate(request.Name, request.Value); err != nil {
+		return nil, err
+	}
+	return &pb.Empty{}, c.commit(ctx, func() error {
+		c.table.Apply(&pb.DirectoryUpdate{Settings: map[string]string{request.Name: request.Value}})
+		c.uncommitted.settings[request.Name] = request.Value
+		c.scheduleCommitLocked()
+		return nil
+	})
+}
+
+// HandleReport records a node's report. It does not wait for a commit: if this controller stops
+// first, the next one receives a complete report.
+func (c *Controller) HandleReport(_ context.Context, report *pb.NodeReport) (*pb.ReportResponse, error) {
+	if report.Node.GetId() == 0 {
+		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the report has no node ID")
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if err := c.updateNodeLocked(report); err != nil {
+		return nil, err
+	}
+	for _, nodeID := range report.LostNodeIds {
+		if node := c.nodes[nodeID]; node != nil && !node.record.IsLost() {
+			c.setMembershipLocked(node, pb.Membership_MEMBERSHIP_LOST)
+		}
+	}
+	for _, partition := range report.Partitions {
+		c.updatePartitionLocked(partition)
+	}
+	if report.DirectoryVersion > c.version {
+		c.version = report.DirectoryVersion
+		c.scheduleCommitLocked()
+	}
+	return &pb.ReportResponse{ControllerId: c.id, DirectoryVersion: c.config.Router.Table.GetVersion(), SystemRoute: c.table.GetRoute(pb.SystemPartitionID)}, nil
+}
+
+func (c *Controller) updateNodeLocked(report *pb.NodeReport) error {
+	sender := report.Node
+	if c.nodes[sender.Id] == nil {
+		// A recovery of the system partition has lost the record.
+		c.setNodeLocked(sender)
+	}
+	node := c.nodes[sender.Id]
+	known := node.record
+	if known.IsLost() || known.StoreId != sender.StoreId {
+		return pb.NewLostError(sender.Id)
+	}
+	if known.IsDown || known.Address != sender.Address || known.HttpAddress != sender.HttpAddress || known.Zone != sender.Zone {
+		sender.Membership, sender.IsDown = known.Membership, false
+		c.setNodeLocked(sender)
+		c.config.Logger.Info("node is up", "node_id", sender.Id, "address", sender.Address, "zone", sender.Zone)
+	}
+	if !node.hasReported || node.isRecovering != report.IsRecovering || !known.IsActive() && node.replicaCount != report.ReplicaCount {
+		c.isPlanStale = true
+		c.planSignal.Notify()
+	}
+	node.lastReportTime, node.hasReported, node.isDead = time.Now(), true, false
+	node.isRecovering, node.replicaCount = report.IsRecovering, report.ReplicaCount
+	return nil
+}
+
+// detectFailuresLocked marks silent nodes down or dead. The controller itself has not run for
+// stallDuration, which counts against no node.
+func (c *Controller) detectFailuresLocked(stallDuration time.Duration) {
+	now, deadAfter := time.Now(), setting.DeadAfter.Get(c.table)
+	downTimeout := max(minDownTimeout, time.Duration(c.countRetainedNodesLocked())*downTimeoutPerNode)
+	for _, node := range c.nodes {
+		silence := max(now.Sub(node.lastReportTime)-stallDuration, 0)
+		node.lastReportTime = now.Add(-silence)
+		if silence > downTimeout && !node.record.IsDown && !node.record.IsLost() {
+			record := proto.CloneOf(node.record)
+			record.IsDown = true
+			c.setNodeLocked(record)
+			c.config.Logger.Warn("node is down", "node_id", record.Id, "address", record.Address)
+		}
+		if isDead := silence > max(deadAfter, downTimeout); isDead != node.isDead {
+			node.isDead, c.isPlanStale = isDead, true
+		}
+	}
+}
+
+func (c *Controller) countRetainedNodesLocked() (count int) {
+	for _, node := range c.nodes {
+		if !node.record.IsRemoved() {
+			count++
+		}
+	}
+	return count
+}
+
+// finishDrainsLocked decommissions the draining nodes that hold nothing.
+func (c *Controller) finishDrainsLocked() {
+	drained := map[uint64]*nodeState{}
+	for nodeID, node := range c.nodes {
+		// The node's own count covers a split that the directory has yet to record.
+		isEmpty := node.record.IsDown || node.hasReported && node.replicaCount == 0
+		if node.record.Membership == pb.Membership_MEMBERSHIP_DRAINING && isEmpty {
+			drained[nodeID] = node
+		}
+	}
+	if len(drained) == 0 {
+		return
+	}
+	for _, route := range c.table.Export().Routes {
+		for _, member := range route.Partition.Members {
+			delete(drained, member.NodeId)
+		}
+	}
+	for _, node := range drained {
+		c.setMembershipLocked(node, pb.Membership_MEMBERSHIP_DECOMMISSIONED)
+	}
+}

@@ -1,0 +1,134 @@
+package controller
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/telwick/telwick/internal/control/planner"
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+const (
+	// pinDuration is how long the balancer leaves a partition alone after an operator's move.
+	pinDuration = time.Minute
+	// impairmentDuration is how long a node is avoided after a move to it was rolled back.
+	impairmentDuration = 20 * time.Second
+	// scanRateTimeConstant smooths scan rates, so that one job's visit does not make a partition hot.
+	scanRateTimeConstant = time.Minute
+)
+
+type partitionState struct {
+	route *pb.Route
+	// nodeIDs and move are derived from route, for the planner.
+	nodeIDs []uint64
+	move    planner.Move
+
+	// hasLoad is false until the leader has reported to this controller.
+	hasLoad bool
+	size    uint64
+	// The smoothed scan rate decays from smoothedScanRate, at loadTime, toward scanRate.
+	scanRate, smoothedScanRate float64
+	loadTime                   time.Time
+
+	// plannedEpoch is the epoch that the planner last saw.
+	plannedEpoch uint64
+	// requested is this controller's last action, and isRequesting means that it awaits the response.
+	requested    planner.Action
+	isRequesting bool
+	blockedUntil time.Time
+	pinnedUntil  time.Time
+}
+
+func (c *Controller) addPartitionLocked(route *pb.Route) {
+	partition := &partitionState{}
+	partition.setRoute(route)
+	c.partitions = append(c.partitions, partition)
+	c.partitionsByID[route.Partition.PartitionId] = partition
+}
+
+func (c *Controller) updatePartitionLocked(report *pb.PartitionReport) {
+	c.mergeRouteLocked(report.Route)
+	partition := c.partitionsByID[report.Route.GetPartition().GetPartitionId()]
+	if partition == nil || report.Load == nil || report.Route.Partition.Epoch < partition.route.Partition.Epoch {
+		return
+	}
+	now := time.Now()
+	partition.smoothedScanRate = partition.getScanRate(now)
+	partition.hasLoad, partition.loadTime = true, now
+	partition.size, partition.scanRate = report.Load.Size, float64(report.Load.ScannedRecordsPerSecond)
+	c.isPlanStale = true
+}
+
+func (c *Controller) mergeRouteLocked(route *pb.Route) {
+	if !c.table.MergeRoutes([]*pb.Route{route}) {
+		return
+	}
+	partitionID := route.Partition.PartitionId
+	route = c.table.GetRoute(partitionID)
+	switch partition := c.partitionsByID[partitionID]; {
+	case partition == nil:
+		c.addPartitionLocked(route)
+	case route.Partition == partition.route.Partition && route.LeaderNodeId == partition.route.LeaderNodeId:
+		// A new term with the same leader, as after founding or a restart, changes no routing.
+		partition.route = route
+		return
+	default:
+		previousNodeIDs, previousTarget := partition.nodeIDs, c.nodes[partition.move.AddNodeID]
+		partition.setRoute(route)
+		partition.pinAfterManualMove(previousNodeIDs)
+		if previousTarget != nil && route.Partition.FindMemberOnNode(previousTarget.record.Id) == nil {
+			partition.blockedUntil, previousTarget.impairedUntil = time.Now().Add(blockDuration), time.Now().Add(impairmentDuration)
+		}
+	}
+	c.uncommitted.routes[partitionID] = route
+	c.scheduleCommitLocked()
+}
+
+func (p *partitionState) setRoute(route *pb.Route) {
+	descriptor := route.Partition
+	p.route = route
+	p.move.AddNodeID, p.move.RemoveNodeID = descriptor.GetMoveNodeIDs()
+	p.nodeIDs = applyMove(descriptor.ListVoterNodeIDs(), p.move)
+}
+
+// pinAfterManualMove pins the partition if it has gained a node that this controller did not ask for.
+func (p *partitionState) pinAfterManualMove(previousNodeIDs []uint64) {
+	for _, nodeID := range p.nodeIDs {
+		if !slices.Contains(previousNodeIDs, nodeID) && nodeID != p.requested.Move.AddNodeID {
+			p.pinnedUntil = time.Now().Add(pinDuration)
+		}
+	}
+}
+
+// applyMove returns a copy of nodeIDs as it is after move.
+func applyMove(nodeIDs []uint64, move planner.Move) []uint64 {
+	nodeIDs = slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID uint64) bool { return nodeID == move.RemoveNodeID })
+	if move.AddNodeID != 0 && !slices.Contains(nodeIDs, move.AddNodeID) {
+		nodeIDs = append(nodeIDs, move.AddNodeID)
+	}
+	return nodeIDs
+}
+
+func (p *partitionState) getScanRate(now time.Time) float64 {
+	if p.smoothedScanRate == p.scanRate {
+		return p.scanRate
+	}
+	return p.scanRate + (p.smoothedScanRate-p.scanRate)*math.Exp(-float64(now.Sub(p.loadTime))/float64(scanRateTimeConstant))
+}
+
+// describe returns the planner's input, in which a requested action has already taken effect.
+func (p *partitionState) describe(now time.Time) planner.Partition {
+	input := planner.Partition{
+		ID: p.route.Partition.PartitionId, NodeIDs: p.nodeIDs, LeaderNodeID: p.route.LeaderNodeId, Move: p.move,
+		Size: p.size, ScanRate: p.getScanRate(now),
+		IsBlocked: p.isRequesting || p.route.Partition.Move != nil || now.Before(p.blockedUntil),
+		IsPinned:  now.Before(p.pinnedUntil),
+	}
+	if p.requested.LeaderNodeID != 0 && input.IsBlocked {
+		input.LeaderNodeID = p.requested.LeaderNodeID
+	} else if p.isRequesting && p.move == (planner.Move{}) {
+		input.Move, input.NodeIDs = p.requested.Move, applyMove(p.nodeIDs, p.requested.Move)
+	}
+	return input
+}

@@ -1,0 +1,188 @@
+package controller
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/control/planner"
+	"github.com/telwick/telwick/internal/control/setting"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/rpc"
+	"github.com/telwick/telwick/internal/protocol/wire"
+)
+
+const (
+	// planSpacingFactor limits planning to about 6% of a core at any cluster size.
+	planSpacingFactor = 15
+	minPlanSpacing    = 20 * time.Millisecond
+	// maxPlanAge forces a plan when only time has passed, since pins expire.
+	maxPlanAge = 10 * time.Second
+	// maxActionsPerSecond bounds the work of the controller, and the directory changes that every node
+	// receives. Moves of full partitions reach it only at about 30 GB/s.
+	maxActionsPerSecond = 150
+	// actionTimeout bounds the request that starts an action, not the move itself.
+	actionTimeout = 10 * time.Second
+	// blockDuration is how long a partition is left alone after a failure or a leadership transfer.
+	blockDuration = 2 * time.Second
+	// Sizes are reported at different times, so they are not comparable while the total changes by
+	// more than maxSizeChange within sizeStabilityDuration.
+	maxSizeChange         = 0.1
+	sizeStabilityDuration = 3 * time.Second
+)
+
+// planLoop is the state of the one goroutine that plans.
+type planLoop struct {
+	*Controller
+	actions       sync.WaitGroup
+	actionLimiter *rate.Limiter
+	// partitionInputs is reused from plan to plan.
+	partitionInputs []planner.Partition
+	// dueTime is when to plan even if no input has changed.
+	dueTime time.Time
+	// The total size has been near referenceSize since referenceTime.
+	referenceSize float64
+	referenceTime time.Time
+}
+
+func (c *Controller) runPlans(ctx context.Context) error {
+	loop := &planLoop{Controller: c, referenceTime: time.Now(), actionLimiter: rate.NewLimiter(maxActionsPerSecond, maxActionsPerSecond)}
+	defer loop.actions.Wait()
+	for {
+		waitStart := time.Now()
+		if err := c.planSignal.Wait(ctx, MinReportInterval/2); err != nil {
+			return err
+		}
+		start := time.Now()
+		if state, isDue := loop.captureState(max(start.Sub(waitStart)-MinReportInterval, 0)); isDue {
+			loop.startActions(ctx, planner.Plan(state))
+		}
+		if err := wakeup.Sleep(ctx, min(max(minPlanSpacing, time.Since(start)*planSpacingFactor), maxPlanAge)); err != nil {
+			return err
+		}
+	}
+}
+
+// captureState detects failures and, if a plan is due, returns the planner's input.
+func (l *planLoop) captureState(stallDuration time.Duration) (state planner.State, isDue bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.detectFailuresLocked(stallDuration)
+	now := time.Now()
+	if !l.isPlanStale && now.Before(l.dueTime) {
+		return state, false
+	}
+	l.finishDrainsLocked()
+	l.isPlanStale, l.dueTime = false, now.Add(maxPlanAge)
+
+	hasAllReports := true
+	for nodeID, node := range l.nodes {
+		isDown := node.record.IsDown || node.record.IsLost()
+		hasAllReports = hasAllReports && (node.hasReported || isDown)
+		state.Nodes = append(state.Nodes, planner.Node{
+			ID: nodeID, Zone: node.record.Zone, IsDown: isDown, IsEvacuated: node.isDead || !node.record.IsActive(),
+			IsImpaired: node.isRecovering || !node.hasReported || now.Before(node.impairedUntil),
+		})
+	}
+	slices.SortFunc(state.Nodes, func(a, b planner.Node) int { return cmp.Compare(a.ID, b.ID) })
+	state.Partitions = l.describePartitionsLocked(now)
+	state.MaxMovesPerNode = setting.MaxMoves.Get(l.table)
+	state.IsBalancing = hasAllReports && setting.Balancer.Get(l.table) && l.checkSizeStability(state.Partitions, now)
+	return state, true
+}
+
+// describePartitionsLocked gives the mean size to the partitions whose leader has not reported.
+func (l *planLoop) describePartitionsLocked(now time.Time) []planner.Partition {
+	var totalSize, knownCount uint64
+	for _, partition := range l.partitions {
+		if partition.hasLoad {
+			totalSize += partition.size
+			knownCount++
+		}
+	}
+	l.partitionInputs = l.partitionInputs[:0]
+	for _, partition := range l.partitions {
+		input := partition.describe(now)
+		partition.plannedEpoch = partition.route.Partition.Epoch
+		if !partition.hasLoad {
+			input.Size = totalSize / max(knownCount, 1)
+		}
+		if now.Before(partition.blockedUntil) {
+			l.schedulePlan(partition.blockedUntil)
+		}
+		l.partitionInputs = append(l.partitionInputs, input)
+	}
+	return l.partitionInputs
+}
+
+func (l *planLoop) checkSizeStability(partitions []planner.Partition, now time.Time) bool {
+	var totalSize float64
+	for _, partition := range partitions {
+		totalSize += float64(max(partition.Size, planner.MinWeight))
+	}
+	if math.Abs(totalSize-l.referenceSize) > l.referenceSize*maxSizeChange {
+		l.referenceSize, l.referenceTime = totalSize, now
+	}
+	stableTime := l.referenceTime.Add(sizeStabilityDuration)
+	if now.Before(stableTime) {
+		l.schedulePlan(stableTime)
+	}
+	return !now.Before(stableTime)
+}
+
+func (l *planLoop) schedulePlan(dueTime time.Time) {
+	if dueTime.Before(l.dueTime) {
+		l.dueTime = dueTime
+	}
+}
+
+// startActions skips the partitions whose members changed while the planner ran. Actions are in
+// order of priority, and those beyond the rate limit are left to the next plan.
+func (l *planLoop) startActions(ctx context.Context, actions []planner.Action) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, action := range actions {
+		partition := l.partitionsByID[action.PartitionID]
+		if partition.route.Partition.Epoch != partition.plannedEpoch {
+			continue
+		}
+		if !l.actionLimiter.Allow() {
+			l.isPlanStale = true
+			return
+		}
+		partition.requested, partition.isRequesting = action, true
+		epoch := partition.plannedEpoch
+		l.actions.Go(func() { l.runAction(ctx, partition, epoch, action) })
+	}
+}
+
+func (c *Controller) runAction(ctx context.Context, partition *partitionState, epoch uint64, action planner.Action) {
+	ctx, cancel := context.WithTimeout(ctx, actionTimeout)
+	defer cancel()
+	var route *pb.Route
+	var err error
+	if action.LeaderNodeID != 0 {
+		request := &pb.TransferLeaderRequest{PartitionId: action.PartitionID, NodeId: action.LeaderNodeID}
+		_, err = rpc.CallLeader(ctx, c.config.Router, action.PartitionID, wire.MethodTransferLeader, request)
+		c.config.Logger.Debug("requested a leadership transfer", "partition_id", action.PartitionID, "node_id", action.LeaderNodeID, "error", err)
+	} else {
+		request := &pb.MoveRequest{PartitionId: action.PartitionID, Epoch: epoch, AddNodeId: action.Move.AddNodeID, RemoveNodeId: action.Move.RemoveNodeID}
+		route, err = rpc.CallLeader(ctx, c.config.Router, action.PartitionID, wire.MethodMove, request)
+		c.config.Logger.Info("requested a move", "partition_id", action.PartitionID, "from", action.Move.RemoveNodeID, "to", action.Move.AddNodeID, "reason", action.Reason, "error", err)
+	}
+
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	partition.isRequesting, c.isPlanStale = false, true
+	if route != nil {
+		c.mergeRouteLocked(route)
+	} else {
+		partition.blockedUntil = time.Now().Add(blockDuration)
+	}
+}

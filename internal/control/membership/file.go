@@ -1,0 +1,102 @@
+package membership
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/base/durable"
+)
+
+// A file is fileMagic, the format version and the CRC-32C of the rest as big-endian 32-bit
+// numbers, and one Protobuf message. The CRC starts from the version minus 1, so that a damaged
+// version does not pass for a newer one.
+const (
+	fileMagic         = "TWKM"
+	fileFormatVersion = 1
+	fileHeaderSize    = len(fileMagic) + 8
+	// maxFileSize is ten times the size of a directory of 100,000 partitions.
+	maxFileSize = 128 << 20
+)
+
+var (
+	// ErrDamagedFile marks a stored file that fails its checksum.
+	ErrDamagedFile = errors.New("the file is damaged")
+	checksumTable  = crc32.MakeTable(crc32.Castagnoli)
+)
+
+func encodeFile(message proto.Message) ([]byte, error) {
+	content := binary.BigEndian.AppendUint32([]byte(fileMagic), fileFormatVersion)
+	content, err := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint32(content, 0), message)
+	if err != nil {
+		return nil, err
+	}
+	binary.BigEndian.PutUint32(content[fileHeaderSize-crc32.Size:], computeFileChecksum(content))
+	return content, nil
+}
+
+func computeFileChecksum(content []byte) uint32 {
+	return crc32.Update(binary.BigEndian.Uint32(content[len(fileMagic):])-1, checksumTable, content[fileHeaderSize:])
+}
+
+func decodeFile(content []byte, message proto.Message) error {
+	if len(content) < fileHeaderSize || !bytes.HasPrefix(content, []byte(fileMagic)) {
+		return fmt.Errorf("%w: it has no valid header", ErrDamagedFile)
+	}
+	if binary.BigEndian.Uint32(content[fileHeaderSize-crc32.Size:]) != computeFileChecksum(content) {
+		return fmt.Errorf("%w: checksum mismatch", ErrDamagedFile)
+	}
+	if version := binary.BigEndian.Uint32(content[len(fileMagic):]); version != fileFormatVersion {
+		return fmt.Errorf("the file has format version %d, and this build reads version %d; run a newer telwick", version, fileFormatVersion)
+	}
+	if err := proto.Unmarshal(content[fileHeaderSize:], message); err != nil {
+		return fmt.Errorf("%w: %w", ErrDamagedFile, err)
+	}
+	return nil
+}
+
+// readFile returns an error that wraps fs.ErrNotExist if there is no file with name.
+func (m *Member) readFile(name string, message proto.Message) error {
+	path := m.config.FS.PathJoin(m.config.Directory, name)
+	file, err := m.config.FS.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	content, err := io.ReadAll(io.LimitReader(file, maxFileSize))
+	if err == nil {
+		err = decodeFile(content, message)
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return nil
+}
+
+// writeFile replaces a file atomically and durably.
+func (m *Member) writeFile(name string, message proto.Message) error {
+	fs := m.config.FS
+	path := fs.PathJoin(m.config.Directory, name)
+	content, err := encodeFile(message)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	file, err := fs.Create(path+".tmp", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	if err := fs.Rename(path+".tmp", path); err != nil {
+		return err
+	}
+	return durable.SyncDirectory(fs, m.config.Directory)
+}

@@ -1,0 +1,65 @@
+package membership
+
+import (
+	"encoding/binary"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+func encodeSampleFile(t testing.TB) []byte {
+	content, err := encodeFile(&pb.MemberState{StoreId: 7, ClusterId: "sample", NodeId: 3, LostNodeIds: []uint64{1}})
+	require.NoError(t, err)
+	return content
+}
+
+func TestEveryDamagedByteIsDetected(t *testing.T) {
+	content := encodeSampleFile(t)
+	for index := range content {
+		damaged := slices.Clone(content)
+		damaged[index] ^= 0x10
+		assert.ErrorIs(t, decodeFile(damaged, &pb.MemberState{}), ErrDamagedFile, "byte %d", index)
+		assert.ErrorIs(t, decodeFile(content[:index], &pb.MemberState{}), ErrDamagedFile, "length %d", index)
+	}
+}
+
+func TestNewerFormatIsRefusedAndIsNotDamage(t *testing.T) {
+	content := encodeSampleFile(t)
+	binary.BigEndian.PutUint32(content[len(fileMagic):], fileFormatVersion+1)
+	binary.BigEndian.PutUint32(content[len(fileMagic)+4:], computeFileChecksum(content))
+	err := decodeFile(content, &pb.MemberState{})
+	assert.ErrorContains(t, err, "format version 2")
+	assert.NotErrorIs(t, err, ErrDamagedFile)
+}
+
+func TestStoreIDAndLossesSurviveAPowerLoss(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	member, err := Open(Config{FS: fs, Directory: "/data/member"})
+	require.NoError(t, err)
+	member.markLost([]uint64{9, 4})
+
+	restarted, err := Open(Config{FS: fs.CrashClone(vfs.CrashCloneCfg{}), Directory: "/data/member"})
+	require.NoError(t, err)
+	assert.Equal(t, member.state.Load().StoreId, restarted.state.Load().StoreId)
+	assert.Equal(t, []bool{true, false, true}, []bool{restarted.IsLost(4), restarted.IsLost(5), restarted.IsLost(9)})
+}
+
+func FuzzDecodeFile(f *testing.F) {
+	f.Add(encodeSampleFile(f))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		decoded, again := &pb.MemberState{}, &pb.MemberState{}
+		if decodeFile(content, decoded) != nil {
+			return
+		}
+		content, err := encodeFile(decoded)
+		require.NoError(t, err)
+		require.NoError(t, decodeFile(content, again))
+		require.True(t, proto.Equal(decoded, again))
+	})
+}

@@ -1,0 +1,155 @@
+package membership
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/control/controller"
+	"github.com/telwick/telwick/internal/control/planner"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/internal/replication/node"
+	"github.com/telwick/telwick/internal/storage"
+	"github.com/telwick/telwick/position"
+)
+
+// reservationTimeout is how long `cluster init` has from reserving the coordinator to founding the
+// cluster there. Only the coordinator's clock matters: the other nodes ask it for the outcome.
+const reservationTimeout = 10 * time.Second
+
+func (m *Member) handleDescribe(context.Context, *pb.Empty) (*pb.NodeDescription, error) {
+	if m.state.Load().ClusterId == "" {
+		// A reservation must not appear to have expired while handleFound is saving its outcome.
+		defer m.lockState()()
+	}
+	state := m.state.Load()
+	description := &pb.NodeDescription{ClusterId: state.ClusterId, Node: m.describeSelf(), MaxInitialReplicaCount: m.config.MaxInitialReplicaCount}
+	if state.ClusterId == "" {
+		description.ReservedClusterId = m.getReservationLocked(state).GetClusterId()
+	}
+	return description, nil
+}
+
+// getReservationLocked returns nil if the node has no reservation, or coordinates one that has
+// expired. It needs stateLock.
+func (m *Member) getReservationLocked(state *pb.MemberState) *pb.Reservation {
+	if state.Reservation.GetIsCoordinator() && !time.Now().Before(m.reservationDeadline) {
+		return nil
+	}
+	return state.Reservation
+}
+
+func (m *Member) describe(ctx context.Context, target wire.Target) (*pb.NodeDescription, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return wire.MethodDescribe.Call(ctx, m.router.Pool, target, &pb.Empty{})
+}
+
+func (m *Member) handleReserve(ctx context.Context, request *pb.Reservation) (*pb.Empty, error) {
+	if request.ClusterId == "" {
+		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the reservation has no cluster ID")
+	}
+	if !request.IsCoordinator {
+		// Only the coordinator can end the reservation, so this node must be able to reach it.
+		coordinator, err := m.describe(ctx, wire.Target{Address: request.CoordinatorAddress})
+		if err != nil {
+			return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s cannot reach the advertised address of another node: %v", m.config.Address, err)
+		}
+		if coordinator.ReservedClusterId != request.ClusterId {
+			return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node that %s reaches at %s does not hold the reservation", m.config.Address, request.CoordinatorAddress)
+		}
+	}
+	return &pb.Empty{}, m.updateState(func(state *pb.MemberState) error {
+		if state.ClusterId != "" || state.StoreId != request.StoreId {
+			return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node at %s has changed since it was described", m.config.Address)
+		}
+		// Renewing a coordinator's reservation would be unsafe, but repeating another's is not.
+		if held := m.getReservationLocked(state); held != nil && (request.IsCoordinator || !proto.Equal(held, request)) {
+			m.joinSignal.Notify() // The reservation may be stale.
+			return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "another `cluster init` has reserved the node at %s", m.config.Address)
+		}
+		state.Reservation, m.reservationDeadline = request, time.Now().Add(reservationTimeout)
+		return nil
+	})
+}
+
+// handleFound is, on the coordinator, the commit point of `cluster init`. The others receive the
+// request afterwards, which spares them asking.
+func (m *Member) handleFound(_ context.Context, founding *pb.Founding) (*pb.Empty, error) {
+	if err := founding.Validate(); err != nil {
+		return nil, err
+	}
+	defer m.joinSignal.Notify()
+	return &pb.Empty{}, m.updateState(func(state *pb.MemberState) error {
+		reservation, record := m.getReservationLocked(state), findFounder(founding, state.StoreId)
+		if reservation.GetClusterId() != founding.ClusterId || record == nil {
+			return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the reservation of the node at %s has expired", m.config.Address)
+		}
+		adoptIdentity(state, &pb.JoinResponse{NodeId: record.Id, Founding: founding})
+		return nil
+	})
+}
+
+// resolveReservation drops a reservation whose coordinator can no longer found the cluster.
+func (m *Member) resolveReservation(ctx context.Context, reservation *pb.Reservation) error {
+	coordinator, err := m.describe(ctx, wire.Target{Address: reservation.CoordinatorAddress})
+	if err != nil || coordinator.ClusterId == reservation.ClusterId || coordinator.ReservedClusterId == reservation.ClusterId {
+		return err
+	}
+	return m.updateState(func(state *pb.MemberState) error {
+		if state.Reservation.GetClusterId() == reservation.ClusterId {
+			state.Reservation = nil
+		}
+		return nil
+	})
+}
+
+// findFounder returns nil if founding is nil or has no node with storeID.
+func findFounder(founding *pb.Founding, storeID uint64) *pb.NodeRecord {
+	index := slices.IndexFunc(founding.GetNodes(), func(record *pb.NodeRecord) bool { return record.StoreId == storeID })
+	if index < 0 {
+		return nil
+	}
+	return founding.Nodes[index]
+}
+
+// buildFirstDirectory gives the same result on every founder.
+func buildFirstDirectory(founding *pb.Founding) *pb.DirectoryUpdate {
+	nodes := make([]planner.Node, len(founding.Nodes))
+	for i, record := range founding.Nodes {
+		nodes[i] = planner.Node{ID: record.Id, Zone: record.Zone}
+	}
+	update := &pb.DirectoryUpdate{ClusterId: founding.ClusterId, Version: 1, Nodes: founding.Nodes}
+	addRoute := func(partitionID uint64, interval position.Interval, nodeIDs []uint64) {
+		update.Routes = append(update.Routes, &pb.Route{Partition: pb.NewDescriptor(partitionID, interval, nodeIDs), LeaderNodeId: nodeIDs[0]})
+	}
+	addRoute(pb.SystemPartitionID, position.All(), planner.PlaceSystemPartition(nodes))
+	for i, nodeIDs := range planner.PlacePartitions(nodes, int(founding.PartitionCount)) {
+		addRoute(pb.SystemPartitionID+1+uint64(i), position.Segment(uint64(i), uint64(founding.PartitionCount)), nodeIDs)
+	}
+	return update
+}
+
+// bootstrap creates a founder's replicas.
+func (m *Member) bootstrap(engine *storage.Engine) error {
+	state := m.state.Load()
+	first := buildFirstDirectory(state.Founding)
+	var systemRecords []*pb.Mutation
+	if first.Routes[0].Partition.FindMemberOnNode(state.NodeId) != nil {
+		var err error
+		if systemRecords, err = controller.EncodeDirectory(first); err != nil {
+			return err
+		}
+	}
+	if err := node.Bootstrap(engine, state.NodeId, listDescriptors(first.Routes), systemRecords); err != nil {
+		return err
+	}
+	m.applyUpdate(first)
+	return m.updateState(func(state *pb.MemberState) error {
+		state.NeedsBootstrap = false
+		return nil
+	})
+}

@@ -1,0 +1,261 @@
+package planner
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+// MinWeight is the least weight of a replica, in bytes. It makes the planner spread nearly empty
+// partitions by count.
+const MinWeight = 16 << 10
+
+// model is the cluster as it will be when the moves in progress and the planned actions have ended.
+type model struct {
+	nodeCount int
+	// liveNodes holds the nodes that can receive replicas.
+	liveNodes []*node
+	// liveZones holds zones of live nodes: all, or more than any partition has voters.
+	liveZones []int
+	// retainedCount is the number of nodes that are not evacuated.
+	retainedCount int
+	partitions    []*partition
+	// meanLoad is the mean load of the nodes that are not evacuated, once they hold every replica.
+	meanLoad float64
+	maxMoves int
+	// movingCount is the number of moves that are planned, or in progress with a quorum.
+	movingCount int
+	actions     []Action
+}
+
+type node struct {
+	Node
+	// zone is equal for two nodes exactly if they share a zone.
+	zone int
+	// copysets holds the node's data partitions, and load the sum of their weights.
+	copysets []*copyset
+	load     float64
+	// peers is valid while hasPeers is true; see getPeers.
+	peers                        []peer
+	hasPeers                     bool
+	incomingCount, outgoingCount int
+	leaderLoad                   float64
+	transferCount                int
+}
+
+// peer counts the data partitions that a node shares with another.
+type peer struct {
+	node        *node
+	sharedCount int
+}
+
+// copyset holds the partitions that have the same voters. Searches visit copysets, because there
+// are about ten for each node however many partitions it has.
+type copyset struct {
+	// voters is ordered by ID, and never modified.
+	voters     []*node
+	partitions []*partition
+	// isSystem marks the system partition's own copyset, which no node lists.
+	isSystem bool
+	// isDeferred means that the best target for these partitions is busy, or that there is none.
+	isDeferred bool
+}
+
+type partition struct {
+	*Partition
+	*copyset
+	leader *node
+	weight float64
+	// isBusy excludes the partition from further actions.
+	isBusy bool
+}
+
+func newModel(state State) *model {
+	m := &model{maxMoves: state.MaxMovesPerNode, nodeCount: len(state.Nodes), partitions: make([]*partition, 0, len(state.Partitions))}
+	nodesByID := m.addNodes(state.Nodes)
+	partitions := make([]partition, len(state.Partitions))
+	var voters []*node
+	for i := range state.Partitions {
+		input, p := &state.Partitions[i], &partitions[i]
+		voters = voters[:0]
+		for _, nodeID := range input.NodeIDs {
+			voters = append(voters, nodesByID[nodeID])
+		}
+		if len(voters) == 0 || slices.Contains(voters, nil) {
+			continue
+		}
+		*p = partition{Partition: input, leader: nodesByID[input.LeaderNodeID], isBusy: input.IsBlocked || input.Move != Move{}}
+		if p.ID != pb.SystemPartitionID {
+			p.weight = float64(max(p.Size, MinWeight))
+		}
+		p.enterCopyset(voters)
+		m.partitions = append(m.partitions, p)
+		m.meanLoad += p.weight * replicationFactor / float64(max(m.retainedCount, 1))
+		if input.Move != (Move{}) && p.hasQuorum() {
+			m.countMove(p, nodesByID[input.Move.AddNodeID])
+		}
+	}
+	return m
+}
+
+func (m *model) addNodes(inputs []Node) map[uint64]*node {
+	nodesByID := make(map[uint64]*node, len(inputs))
+	zones := map[string]int{}
+	for i, input := range inputs {
+		if _, isKnown := zones[input.Zone]; !isKnown || input.Zone == "" {
+			zones[input.Zone] = i
+		}
+		n := &node{Node: input, zone: zones[input.Zone]}
+		nodesByID[n.ID] = n
+		if !n.IsEvacuated {
+			m.retainedCount++
+		}
+		if n.isLive() {
+			m.liveNodes = append(m.liveNodes, n)
+			if len(m.liveZones) <= maxSystemVoters && !slices.Contains(m.liveZones, n.zone) {
+				m.liveZones = append(m.liveZones, n.zone)
+			}
+		}
+	}
+	return nodesByID
+}
+
+// enterCopyset sorts voters, and does not keep the slice.
+func (p *partition) enterCopyset(voters []*node) {
+	slices.SortFunc(voters, func(a, b *node) int { return cmp.Compare(a.ID, b.ID) })
+	if p.ID == pb.SystemPartitionID {
+		p.copyset = &copyset{voters: slices.Clone(voters), isSystem: true}
+		return
+	}
+	if index := slices.IndexFunc(voters[0].copysets, func(c *copyset) bool { return slices.Equal(c.voters, voters) }); index >= 0 {
+		p.copyset = voters[0].copysets[index]
+	} else {
+		p.copyset = &copyset{voters: slices.Clone(voters)}
+		for _, n := range voters {
+			n.copysets = append(n.copysets, p.copyset)
+		}
+	}
+	p.partitions = append(p.partitions, p)
+	for _, n := range voters {
+		n.load, n.hasPeers = n.load+p.weight, false
+	}
+}
+
+func (p *partition) leaveCopyset() {
+	p.partitions = slices.DeleteFunc(p.partitions, func(other *partition) bool { return other == p })
+	for _, n := range p.voters {
+		n.load, n.hasPeers = n.load-p.weight, false
+	}
+}
+
+// countMove records a move of p, whose leader streams a snapshot to receiver unless that is nil.
+func (m *model) countMove(p *partition, receiver *node) {
+	m.movingCount++
+	if receiver == nil {
+		return
+	}
+	receiver.incomingCount++
+	if p.leader != nil {
+		p.leader.outgoingCount++
+	}
+}
+
+// move plans a move of p, and updates the model. Either node may be nil.
+func (m *model) move(p *partition, from, to *node, reason string) {
+	action := Action{PartitionID: p.ID, Reason: reason}
+	voters := slices.DeleteFunc(slices.Clone(p.voters), func(n *node) bool { return n == from })
+	if from != nil {
+		action.Move.RemoveNodeID = from.ID
+	}
+	if to != nil {
+		action.Move.AddNodeID, voters = to.ID, append(voters, to)
+	}
+	p.leaveCopyset()
+	p.enterCopyset(voters)
+	p.isBusy = true
+	m.countMove(p, to)
+	m.actions = append(m.actions, action)
+}
+
+func (m *model) canReceive(n *node) bool { return n.incomingCount < m.maxMoves }
+
+// canSend reports whether p can start a move that needs a snapshot.
+func (m *model) canSend(p *partition) bool {
+	return !p.isBusy && (p.leader == nil || p.leader.outgoingCount < m.maxMoves)
+}
+
+func (n *node) isLive() bool { return !n.IsDown && !n.IsEvacuated }
+
+// isTarget reports whether an optional action may choose n.
+func (n *node) isTarget() bool { return n.isLive() && !n.IsImpaired }
+
+// getPeers omits evacuated nodes, whose replicas are about to be replaced. A later change of the
+// model does not modify the result.
+func (n *node) getPeers() []peer {
+	if n.hasPeers {
+		return n.peers
+	}
+	n.peers, n.hasPeers = make([]peer, 0, PeerLimit), true
+	for _, c := range n.copysets {
+		for _, other := range c.voters {
+			if other == n || other.IsEvacuated || len(c.partitions) == 0 {
+				continue
+			}
+			if index := n.findPeer(other); index >= 0 {
+				n.peers[index].sharedCount += len(c.partitions)
+			} else {
+				n.peers = append(n.peers, peer{other, len(c.partitions)})
+			}
+		}
+	}
+	return n.peers
+}
+
+func (n *node) findPeer(other *node) int {
+	for i, known := range n.getPeers() {
+		if known.node == other {
+			return i
+		}
+	}
+	return -1
+}
+
+func (c *copyset) hasVoter(n *node) bool { return slices.Contains(c.voters, n) }
+
+func (c *copyset) isHealthy() bool {
+	return len(c.voters) >= replicationFactor && !slices.ContainsFunc(c.voters, func(n *node) bool { return !n.isLive() })
+}
+
+func (c *copyset) hasQuorum() bool {
+	upCount := 0
+	for _, n := range c.voters {
+		if !n.IsDown {
+			upCount++
+		}
+	}
+	return upCount > len(c.voters)/2
+}
+
+// countVotersInZone counts the voters in zone that stay when from leaves.
+func (c *copyset) countVotersInZone(from *node, zone int) (count int) {
+	for _, other := range c.voters {
+		if other != from && !other.IsEvacuated && other.zone == zone {
+			count++
+		}
+	}
+	return count
+}
+
+// countNewPeers returns how many peers `to` gains by replacing from, and whether that takes any
+// node above peerLimit.
+func (c *copyset) countNewPeers(from, to *node, peerLimit int) (count int, exceedsLimit bool) {
+	for _, other := range c.voters {
+		if c.isSystem || other == from || other.IsEvacuated || other.findPeer(to) >= 0 {
+			continue
+		}
+		count++
+		exceedsLimit = exceedsLimit || len(other.getPeers()) >= peerLimit
+	}
+	return count, exceedsLimit || count > 0 && len(to.getPeers())+count > peerLimit
+}

@@ -1,0 +1,94 @@
+// Package planner decides where replicas and leaders belong. It is a pure function of the
+// cluster's state: it has no clock, no I/O and no memory of earlier plans.
+//
+// In order of priority, a plan replaces the replicas of evacuated nodes and corrects voter counts,
+// separates zones, evens out bytes, and evens out leaders. Every optional step strictly improves
+// its own measure and worsens no earlier one, so repeated planning reaches a fixed point.
+package planner
+
+import "github.com/telwick/telwick/internal/protocol/pb"
+
+const (
+	replicationFactor = pb.ReplicationFactor
+	// maxSystemVoters lets the system partition survive two failures.
+	maxSystemVoters = 5
+	// PeerLimit bounds the number of nodes with which one node shares data partitions, and so its
+	// heartbeats and connections. A repair exceeds it if it has no other target.
+	PeerLimit = 32
+	// relaxedPeerLimit replaces PeerLimit for a node that cannot be balanced otherwise.
+	relaxedPeerLimit = 40
+)
+
+// Node is the state of one node.
+type Node struct {
+	ID uint64
+	// Zone is empty for a node that shares a zone with no other.
+	Zone   string
+	IsDown bool
+	// IsEvacuated marks a node whose replicas must be replaced: it is draining, dead or lost.
+	IsEvacuated bool
+	// IsImpaired marks a node that is a target only for a repair that has no other.
+	IsImpaired bool
+}
+
+// Move adds a voter on one node and removes the voter on another. Either ID may be 0.
+type Move struct {
+	AddNodeID, RemoveNodeID uint64
+}
+
+// Partition is the state of one partition.
+type Partition struct {
+	ID uint64
+	// NodeIDs holds the voters as they will be when Move has ended.
+	NodeIDs []uint64
+	// LeaderNodeID is 0 if unknown.
+	LeaderNodeID uint64
+	Size         uint64
+	// ScanRate is the sustained rate of scanned records per second.
+	ScanRate float64
+	// Move is the move in progress, or zero.
+	Move Move
+	// IsBlocked excludes the partition from the plan.
+	IsBlocked bool
+	// IsPinned excludes the partition from optional moves.
+	IsPinned bool
+}
+
+// State is the input of Plan.
+type State struct {
+	Nodes      []Node
+	Partitions []Partition
+	// MaxMovesPerNode bounds the moves in progress that one node receives, and those that it sends.
+	MaxMovesPerNode int
+	// IsBalancing enables the optional steps, which are all but repair.
+	IsBalancing bool
+}
+
+// Action is either a move or a leadership transfer.
+type Action struct {
+	PartitionID uint64
+	Move        Move
+	// LeaderNodeID is the target of a leadership transfer, or 0.
+	LeaderNodeID uint64
+	// Reason names the step that chose the action, for logs.
+	Reason string
+}
+
+// Plan returns the actions to start now, at most one for each partition.
+func Plan(state State) []Action {
+	m := newModel(state)
+	m.planRepairs()
+	if state.IsBalancing {
+		m.planZoneSeparation()
+		m.planByteBalance()
+		m.planLeaderBalance()
+	}
+	return m.actions
+}
+
+func countSystemVoters(nodeCount int) int {
+	if nodeCount >= maxSystemVoters {
+		return maxSystemVoters
+	}
+	return replicationFactor
+}

@@ -1,0 +1,130 @@
+// Package setting defines the cluster settings: their names, defaults and valid values.
+//
+// The directory holds each setting as the text that the operator gave, and omits those never set.
+package setting
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+// Source holds the settings that were set. *directory.Table implements it.
+type Source interface {
+	// GetSetting returns "" for a setting that was never set.
+	GetSetting(name string) string
+}
+
+// Definition describes a setting without its type.
+type Definition struct {
+	Name        string
+	Default     string
+	Description string
+	validate    func(text string) error
+}
+
+// Setting is a setting whose text parses to a Value.
+type Setting[Value any] struct {
+	Definition
+	parse func(text string) (Value, error)
+}
+
+// The settings.
+var (
+	Balancer      = define("balancer", "on", "whether replicas and leaders are rebalanced and busy partitions split: on or off; repair continues when off", parseSwitch)
+	CheckInterval = define("check-interval", "24h", "how often the replicas of each partition are compared in the background", parseDuration)
+	DeadAfter     = define("dead-after", "5m", "how long a node is down before its replicas are replaced", parseDuration)
+	MaxMoves      = define("max-moves-per-node", "2", "how many replicas a node receives at once, and how many it sends", parseMoveCount)
+	SplitSize     = define("split-size", "256MiB", "the size of keys and values above which a partition splits", parseSize)
+)
+
+// List returns every setting, ordered by name.
+func List() []Definition {
+	return []Definition{Balancer.Definition, CheckInterval.Definition, DeadAfter.Definition, MaxMoves.Definition, SplitSize.Definition}
+}
+
+func define[Value any](name, defaultText, description string, parse func(string) (Value, error)) Setting[Value] {
+	validate := func(text string) error {
+		_, err := parse(text)
+		return err
+	}
+	return Setting[Value]{Definition{name, defaultText, description, validate}, parse}
+}
+
+// GetText returns the current value as text.
+func (d Definition) GetText(source Source) string {
+	return cmp.Or(source.GetSetting(d.Name), d.Default)
+}
+
+// Get returns the current value, or the default if this version cannot parse it.
+func (s Setting[Value]) Get(source Source) Value {
+	value, err := s.parse(s.GetText(source))
+	if err != nil {
+		value, _ = s.parse(s.Default)
+	}
+	return value
+}
+
+// Find returns the setting with name, or an INVALID_ARGUMENT error.
+func Find(name string) (Definition, error) {
+	var names []string
+	for _, definition := range List() {
+		if definition.Name == name {
+			return definition, nil
+		}
+		names = append(names, definition.Name)
+	}
+	return Definition{}, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "unknown setting %q; the settings are %s", name, strings.Join(names, ", "))
+}
+
+// Validate returns an INVALID_ARGUMENT error unless name is a setting that accepts text.
+func Validate(name, text string) error {
+	definition, err := Find(name)
+	if err != nil {
+		return err
+	}
+	if err := definition.validate(text); err != nil {
+		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "invalid value %q for %s: %v", text, name, err)
+	}
+	return nil
+}
+
+func parseSwitch(text string) (bool, error) {
+	isOn := strings.EqualFold(text, "on")
+	if !isOn && !strings.EqualFold(text, "off") {
+		return false, errors.New("expected on or off")
+	}
+	return isOn, nil
+}
+
+func parseDuration(text string) (time.Duration, error) {
+	duration, err := time.ParseDuration(text)
+	if err != nil || duration < time.Second {
+		return 0, errors.New("expected a duration of at least 1s, such as 30s or 5m")
+	}
+	return duration, nil
+}
+
+func parseSize(text string) (int64, error) {
+	size, err := humanize.ParseBytes(text)
+	if err != nil || size < humanize.KiByte || size > humanize.TiByte {
+		return 0, errors.New("expected a size from 1KiB to 1TiB, such as 64MiB")
+	}
+	return int64(size), nil
+}
+
+func parseMoveCount(text string) (int, error) {
+	const maxCount = 64
+	count, err := strconv.Atoi(text)
+	if err != nil || count < 1 || count > maxCount {
+		return 0, fmt.Errorf("expected an integer from 1 to %d", maxCount)
+	}
+	return count, nil
+}

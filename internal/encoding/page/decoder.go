@@ -1,0 +1,184 @@
+package page
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/telwick/telwick/internal/base/bufferpool"
+	"github.com/telwick/telwick/position"
+)
+
+// CleanBlock is a block whose records all appear, consecutively, in the result of Decode. It holds
+// nothing superseded, deleted or outside the page's interval, so an export may store it as it is.
+type CleanBlock struct {
+	FirstIndex, RecordCount int
+	Data                    []byte
+}
+
+// Decoder decodes bodies and reuses its memory between calls. The zero value is ready for use. It
+// is not safe for concurrent use, and must stay in one synctest bubble.
+type Decoder struct {
+	// SkipsCleanValues checks the values of clean blocks without decompressing them, and leaves the
+	// Value of their records nil.
+	SkipsCleanValues bool
+	// Buffers, if not nil, supplies the memory of decompressed blocks until Release.
+	Buffers *bufferpool.Pool
+
+	blockDecoder BlockDecoder
+	rows         []Row
+	records      []Record
+	cleanBlocks  []CleanBlock
+}
+
+// Decode returns the live records of body in interval, in position order. They alias body and d
+// until the next call. Damage is reported as ErrChecksum.
+func (d *Decoder) Decode(body []byte, interval position.Interval) ([]Record, error) {
+	d.records, d.cleanBlocks = d.records[:0], d.cleanBlocks[:0]
+	if len(body) < headerSize {
+		return nil, fmt.Errorf("%w: body of %d bytes has no header", ErrChecksum, len(body))
+	}
+	if body[offsetVersion] != formatVersion {
+		return nil, fmt.Errorf("page format version %d is not supported: expected %d", body[offsetVersion], formatVersion)
+	}
+	rowsEnd := headerSize + int(binary.LittleEndian.Uint32(body[offsetRowsSize:]))
+	if rowsEnd > len(body) || xxh3.Hash(body[offsetRowCount:rowsEnd]) != binary.LittleEndian.Uint64(body[offsetChecksum:]) {
+		return nil, fmt.Errorf("%w: checksum mismatch in the rows", ErrChecksum)
+	}
+	if err := d.parseRows(body[headerSize:rowsEnd], int(binary.LittleEndian.Uint32(body[offsetRowCount:])), interval); err != nil {
+		return nil, err
+	}
+	expected := BlockRange{
+		RawSize: int(binary.LittleEndian.Uint32(body[offsetRawSize:])),
+		Digest:  binary.LittleEndian.Uint64(body[offsetBlockDigest:]),
+	}
+	if err := d.mergeBlocks(body[rowsEnd:], expected, interval); err != nil {
+		return nil, err
+	}
+	return d.records, nil
+}
+
+// Release returns memory to Buffers, and drops every reference to the last body and its records.
+func (d *Decoder) Release() {
+	d.blockDecoder.Release()
+	clear(d.rows)
+	clear(d.records)
+	clear(d.cleanBlocks)
+}
+
+// CleanBlocks returns the clean blocks of the last decoded body. They alias it.
+func (d *Decoder) CleanBlocks() []CleanBlock { return d.cleanBlocks }
+
+func (d *Decoder) parseRows(data []byte, expectedCount int, interval position.Interval) (err error) {
+	d.rows = slices.Grow(d.rows[:0], min(expectedCount, len(data)/rowHeaderSize))
+	for len(data) > 0 {
+		var row Row
+		if data, err = row.Parse(data); err != nil {
+			return err
+		}
+		if !interval.ContainsKey(row.Hash, row.Key) {
+			return fmt.Errorf("%w: row %d is outside the interval %v", ErrChecksum, len(d.rows), interval)
+		}
+		d.rows = append(d.rows, row)
+	}
+	if len(d.rows) != expectedCount {
+		return fmt.Errorf("%w: %d rows, expected %d", ErrChecksum, len(d.rows), expectedCount)
+	}
+	return nil
+}
+
+// mergeBlocks decodes the blocks in data, and merges them with d.rows into d.records.
+func (d *Decoder) mergeBlocks(data []byte, expected BlockRange, interval position.Interval) error {
+	if expected.RawSize > MaxRawSize {
+		return fmt.Errorf("%w: blocks claim %d raw bytes", ErrChecksum, expected.RawSize)
+	}
+	decoder := &d.blockDecoder
+	decoder.Buffers = d.Buffers
+	decoder.arena, decoder.arenaSizeHint = decoder.arena[:0], expected.RawSize
+	var actual BlockRange
+	newerRows := d.rows
+	for len(data) > 0 && actual.RawSize <= expected.RawSize {
+		if err := decoder.appendKeys(data); err != nil {
+			return err
+		}
+		var err error
+		if newerRows, err = d.decodeAndMergeBlock(data, newerRows, interval); err != nil {
+			return err
+		}
+		header := decoder.Header()
+		actual.RawSize += header.RawSize()
+		actual.Digest = ExtendDigest(actual.Digest, uint32(header.Checksum))
+		data = data[header.Size():]
+	}
+	if actual.RawSize != expected.RawSize || actual.Digest != expected.Digest {
+		return fmt.Errorf("%w: the blocks are not the ones that the server indexed", ErrChecksum)
+	}
+	for i := range newerRows {
+		d.appendIfLive(&newerRows[i])
+	}
+	return nil
+}
+
+// decodeAndMergeBlock is mergeBlock for the block at the start of data, whose keys are decoded.
+func (d *Decoder) decodeAndMergeBlock(data []byte, newerRows []Row, interval position.Interval) ([]Row, error) {
+	header := d.blockDecoder.Header()
+	if d.SkipsCleanValues && header.checkValueColumn(data) == nil {
+		recordCount, cleanCount := len(d.records), len(d.cleanBlocks)
+		if remaining := d.mergeBlock(data[:header.Size()], newerRows, interval); len(d.cleanBlocks) > cleanCount {
+			return remaining, nil
+		}
+		d.records = d.records[:recordCount]
+	}
+	if err := d.blockDecoder.DecodeValues(data); err != nil {
+		return nil, err
+	}
+	return d.mergeBlock(data[:header.Size()], newerRows, interval), nil
+}
+
+// mergeBlock appends the decoded block and the newer rows up to its last record, and returns the
+// remaining newer rows.
+func (d *Decoder) mergeBlock(block []byte, newerRows []Row, interval position.Interval) []Row {
+	blockRows := TrimRows(d.blockDecoder.rows, interval)
+	isClean := len(blockRows) > 0 && len(blockRows) == len(d.blockDecoder.rows)
+	for i := range blockRows {
+		row := &blockRows[i]
+		for len(newerRows) > 0 && newerRows[0].Hash <= row.Hash {
+			order := newerRows[0].Compare(row)
+			if order > 0 {
+				break
+			}
+			newer := &newerRows[0]
+			newerRows = newerRows[1:]
+			if order == 0 {
+				row, isClean = newer, false
+				break
+			}
+			isClean = isClean && (i == 0 || newer.Version == 0)
+			d.appendIfLive(newer)
+		}
+		d.appendIfLive(row)
+	}
+	if isClean {
+		d.cleanBlocks = append(d.cleanBlocks, CleanBlock{FirstIndex: len(d.records) - len(blockRows), RecordCount: len(blockRows), Data: block})
+	}
+	return newerRows
+}
+
+func (d *Decoder) appendIfLive(row *Row) {
+	if row.Version != 0 {
+		d.records = append(d.records, row.Record)
+	}
+}
+
+// TrimRows returns the part of sorted rows that is inside interval.
+func TrimRows(rows []Row, interval position.Interval) []Row {
+	for len(rows) > 0 && interval.Start.CompareKey(rows[0].Hash, rows[0].Key) > 0 {
+		rows = rows[1:]
+	}
+	for len(rows) > 0 && interval.End.CompareKey(rows[len(rows)-1].Hash, rows[len(rows)-1].Key) <= 0 {
+		rows = rows[:len(rows)-1]
+	}
+	return rows
+}

@@ -1,0 +1,231 @@
+package page
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/bench/photo"
+	"github.com/telwick/telwick/position"
+)
+
+type memoryFile struct{ *bytes.Reader }
+
+func (memoryFile) Fd() uintptr { return ^uintptr(0) }
+
+func encodeBlocks(encoder *BlockEncoder, rows []Row) BlockRange {
+	data := make([]byte, 0, 1<<10*len(rows))
+	var blocks BlockRange
+	for i, row := range rows {
+		encoder.Add(row.Hash, row.Key, row.Value, row.Version)
+		if i+1 == len(rows) || !encoder.CanAdd(rows[i+1].Key, rows[i+1].Value) {
+			var header BlockHeader
+			data, header = encoder.Finish(data)
+			blocks.RawSize += header.RawSize()
+			blocks.Digest = ExtendDigest(blocks.Digest, uint32(header.Checksum))
+		}
+	}
+	blocks.File, blocks.Size = memoryFile{bytes.NewReader(data)}, int64(len(data))
+	return blocks
+}
+
+func encodeBody(t require.TestingT, blocks BlockRange, newerRows []Row) []byte {
+	body := NewBody(0)
+	defer body.Release()
+	for _, row := range newerRows {
+		body.AppendRow(row.Hash, row.Key, row.Value, row.Version)
+	}
+	body.SetBlocks(blocks)
+	body.Seal()
+	encoded, err := body.Encode()
+	require.NoError(t, err)
+	return encoded
+}
+
+func sortRows(rows []Row) []Row {
+	slices.SortFunc(rows, func(a, b Row) int { return a.Compare(&b) })
+	return rows
+}
+
+func buildPhotoRows(count int) []Row {
+	rows := make([]Row, count)
+	for i := range rows {
+		index := uint64(i) * 7919 % 1_000_000
+		key := photo.AppendKey(nil, index)
+		rows[i] = Row{Hash: position.HashKey(key), Record: Record{Key: key, Value: photo.AppendValue(nil, index, 1), Version: index + 1}}
+	}
+	return sortRows(rows)
+}
+
+func formatRecords(records []Record) (lines []string) {
+	for _, record := range records {
+		lines = append(lines, fmt.Sprintf("%s=%s@%d", record.Key, record.Value, record.Version))
+	}
+	return lines
+}
+
+func TestDecodeMergesAndTrims(t *testing.T) {
+	positions := rapid.Custom(func(t *rapid.T) position.Position {
+		return position.New(rapid.Uint64Range(0, 5).Draw(t, "hash"), []byte(rapid.StringMatching("[abc]{1,2}").Draw(t, "key")))
+	})
+	var decoder Decoder
+	rapid.Check(t, func(t *rapid.T) {
+		a, b := positions.Draw(t, "a"), positions.Draw(t, "b")
+		interval := position.Interval{Start: position.Min(a, b), End: position.Max(a, b).Successor()}
+		live := map[position.Position]Row{}
+		drawRows := func(name string, versions *rapid.Generator[uint64], bounds position.Interval) (rows []Row) {
+			for _, at := range rapid.SliceOfNDistinct(positions, 0, 40, rapid.ID).Draw(t, name) {
+				if bounds.Contains(at) {
+					live[at] = Row{Hash: at.Hash(), Record: Record{Key: []byte(at.Key()), Value: bytes.Repeat([]byte(name), 20), Version: versions.Draw(t, "version")}}
+					rows = append(rows, live[at])
+				}
+			}
+			return sortRows(rows)
+		}
+		encoder := &BlockEncoder{Codec: Codec(rapid.IntRange(0, 2).Draw(t, "codec")), TargetSize: 300}
+		blocks := encodeBlocks(encoder, drawRows("old", rapid.Uint64Min(1), position.All()))
+		body := encodeBody(t, blocks, drawRows("new", rapid.Uint64Range(0, 1), interval))
+
+		var expected []Record
+		for _, row := range sortRows(slices.Collect(maps.Values(live))) {
+			if row.Version != 0 && interval.ContainsKey(row.Hash, row.Key) {
+				expected = append(expected, row.Record)
+			}
+		}
+		decoder.SkipsCleanValues = rapid.Bool().Draw(t, "skipsCleanValues")
+		actual, err := decoder.Decode(body, interval)
+		require.NoError(t, err)
+		for _, clean := range decoder.CleanBlocks() {
+			rows, err := new(BlockDecoder).Decode(clean.Data)
+			require.NoError(t, err)
+			require.Len(t, rows, clean.RecordCount)
+			for i, row := range rows {
+				if record := &actual[clean.FirstIndex+i]; decoder.SkipsCleanValues {
+					require.Nil(t, record.Value)
+					record.Value = row.Value
+				}
+				require.Equal(t, actual[clean.FirstIndex+i], row.Record)
+			}
+		}
+		require.Equal(t, formatRecords(expected), formatRecords(actual))
+	})
+}
+
+func TestDecodeDetectsEveryChangedByteAndTruncation(t *testing.T) {
+	rows := buildPhotoRows(6)
+	body := encodeBody(t, encodeBlocks(&BlockEncoder{TargetSize: 3000}, rows[1:]), rows[:1])
+	var decoder Decoder
+	records, err := decoder.Decode(body, position.All())
+	require.NoError(t, err)
+	require.Len(t, records, len(rows))
+	require.Greater(t, len(decoder.CleanBlocks()), 1)
+	for offset := offsetChecksum; offset < len(body); offset++ {
+		_, err := decoder.Decode(body[:offset], position.All())
+		require.ErrorIs(t, err, ErrChecksum, "truncated at %d", offset)
+		body[offset] ^= 0x10
+		_, err = decoder.Decode(body, position.All())
+		require.ErrorIs(t, err, ErrChecksum, "changed at %d", offset)
+		_, err = (&Decoder{SkipsCleanValues: true}).Decode(body, position.All())
+		require.ErrorIs(t, err, ErrChecksum, "changed at %d, without decompression", offset)
+		body[offset] ^= 0x10
+	}
+	body[offsetVersion]++
+	_, err = decoder.Decode(body, position.All())
+	require.ErrorContains(t, err, "version 2 is not supported")
+}
+
+func TestDecodeDetectsMisplacedBlock(t *testing.T) {
+	rows := buildPhotoRows(2)
+	indexed := encodeBlocks(&BlockEncoder{}, rows)
+	rows[0].Hash--
+	stored := encodeBlocks(&BlockEncoder{}, rows)
+	stored.Digest = indexed.Digest
+	_, err := new(Decoder).Decode(encodeBody(t, stored, nil), position.All())
+	require.ErrorIs(t, err, ErrChecksum)
+}
+
+func TestSmallBlockDoesNotStopCompression(t *testing.T) {
+	encoder := BlockEncoder{Codec: CodecMinLZ}
+	for _, valueSize := range []int{1, TargetBlockSize / 2} {
+		encoder.Add(0, []byte("key"), make([]byte, valueSize), 1)
+		block, _ := encoder.Finish(nil)
+		require.Less(t, len(block), 1<<10)
+	}
+}
+
+func TestLargestIncompressibleRecordIsStoredRaw(t *testing.T) {
+	record := Record{Key: make([]byte, limits.MaxKeySize), Value: make([]byte, limits.MaxValueSize), Version: 1}
+	_, _ = rand.NewChaCha8([32]byte{}).Read(record.Value)
+	var encoder BlockEncoder
+	encoder.Add(1, record.Key, record.Value, record.Version)
+	block, header := encoder.Finish(nil)
+	require.Equal(t, CodecNone, header.values.codec)
+	rows, err := new(BlockDecoder).Decode(block)
+	require.NoError(t, err)
+	require.Equal(t, record, rows[0].Record)
+}
+
+func TestDecodeReusesMemory(t *testing.T) {
+	rows := buildPhotoRows(1000)
+	body := encodeBody(t, encodeBlocks(&BlockEncoder{}, rows), rows[:10])
+	var decoder Decoder
+	allocationCount := testing.AllocsPerRun(5, func() {
+		_, err := decoder.Decode(body, position.All())
+		require.NoError(t, err)
+	})
+	require.Less(t, allocationCount, float64(len(rows))/10)
+}
+
+// FuzzDecode repairs the checksums of a block, so that mutations reach the column decoders.
+func FuzzDecode(f *testing.F) {
+	for codec := range CodecNone + 1 {
+		f.Add(encodeBody(f, encodeBlocks(&BlockEncoder{Codec: codec}, buildPhotoRows(3)), nil))
+	}
+	f.Add(encodeBody(f, BlockRange{}, buildPhotoRows(2)))
+	var decoder Decoder
+	f.Fuzz(func(t *testing.T, body []byte) {
+		if records, err := decoder.Decode(body, position.All()); err == nil {
+			require.LessOrEqual(t, len(records), len(body)/hashSize)
+		}
+		block := bytes.Clone(body[min(headerSize, len(body)):])
+		if header, err := ParseBlockHeader(block); err == nil && header.Size() <= len(block) {
+			header.seal(block[:header.Size()])
+			if rows, err := decoder.blockDecoder.Decode(block); err == nil {
+				require.Len(t, rows, header.RecordCount)
+			}
+		}
+	})
+}
+
+func BenchmarkBlocks(b *testing.B) {
+	rows := buildPhotoRows(3000)
+	for codec, name := range []string{"zstd", "minlz", "none"} {
+		for _, size := range []int{16 << 10, 32 << 10, 64 << 10} {
+			encoder := &BlockEncoder{Codec: Codec(codec), TargetSize: size}
+			body := encodeBody(b, encodeBlocks(encoder, rows), nil)
+			runBenchmark := func(operation string, run func()) {
+				b.Run(fmt.Sprintf("%s/%s/%dKiB", operation, name, size>>10), func(b *testing.B) {
+					b.ReportAllocs()
+					for b.Loop() {
+						run()
+					}
+					b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(rows)), "ns/record")
+					b.ReportMetric(float64(len(body))/float64(len(rows)), "bytes/record")
+				})
+			}
+			runBenchmark("encode", func() { encodeBlocks(encoder, rows) })
+			var decoder Decoder
+			runBenchmark("decode", func() {
+				_, err := decoder.Decode(body, position.All())
+				require.NoError(b, err)
+			})
+		}
+	}
+}

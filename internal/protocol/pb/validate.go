@@ -1,0 +1,50 @@
+package pb
+
+import "github.com/telwick/telwick/internal/base/limits"
+
+// ValidateKey returns a non-retryable error if key is empty or too large.
+func ValidateKey(key []byte) error {
+	switch {
+	case len(key) == 0:
+		return Errorf(Code_CODE_INVALID_ARGUMENT, "key is empty")
+	case len(key) > limits.MaxKeySize:
+		return Errorf(Code_CODE_TOO_LARGE, "key has %d bytes; the limit is %d", len(key), limits.MaxKeySize)
+	}
+	return nil
+}
+
+// ValidateRecord returns a non-retryable error if key or value is outside its limits.
+func ValidateRecord(key, value []byte) error {
+	if len(value) > limits.MaxValueSize {
+		return Errorf(Code_CODE_TOO_LARGE, "value has %d bytes; the limit is %d", len(value), limits.MaxValueSize)
+	}
+	return ValidateKey(key)
+}
+
+// Validate returns a non-retryable error if the request is malformed or too large. It does not
+// examine a run.
+func (r *WriteRequest) Validate() error {
+	if (len(r.Mutations) == 0) == (r.Run == nil) {
+		return Errorf(Code_CODE_INVALID_ARGUMENT, "write request must have either mutations or a run")
+	}
+	size := 0
+	for i, mutation := range r.Mutations {
+		if err := ValidateRecord(mutation.Key, mutation.Value); err != nil {
+			return err
+		}
+		if mutation.Ordinal >= limits.MaxBatchMutations || i > 0 && mutation.Ordinal <= r.Mutations[i-1].Ordinal {
+			return Errorf(Code_CODE_INVALID_ARGUMENT, "mutation %d has ordinal %d; ordinals must increase and be below %d", i, mutation.Ordinal, limits.MaxBatchMutations)
+		}
+		if mutation.Condition < Condition_CONDITION_NONE || mutation.Condition > Condition_CONDITION_VERSION {
+			return Errorf(Code_CODE_INVALID_ARGUMENT, "mutation %d has the unknown condition %d", i, mutation.Condition)
+		}
+		size += len(mutation.Key) + len(mutation.Value)
+	}
+	if size > limits.MaxWriteRequestSize {
+		return Errorf(Code_CODE_TOO_LARGE, "write request has %d bytes; the limit is %d", size, limits.MaxWriteRequestSize)
+	}
+	return nil
+}
+
+// CountRecords returns the number of records that the request puts or deletes.
+func (r *WriteRequest) CountRecords() int { return len(r.Mutations) + int(r.Run.GetRecordCount()) }

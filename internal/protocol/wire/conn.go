@@ -1,0 +1,224 @@
+package wire
+
+import (
+	"bufio"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+const (
+	// MaxFrameSize is the largest frame or message, in bytes.
+	MaxFrameSize = 32 << 20
+	// FrameHeaderSize is the size of a frame's length prefix.
+	FrameHeaderSize = 4
+
+	minReadBufferSize = 4 << 10
+)
+
+// Conn is a connection after its handshake. One goroutine may read while another writes; Close
+// and the deadlines are safe from any.
+type Conn struct {
+	socket *socket
+	tls    *tls.Conn // nil without TLS
+	reader *bufio.Reader
+	remote *pb.Identity
+	role   Role
+	// queued holds messages that leave with the next write.
+	queued []byte
+
+	isClosed, isInFrameMode atomic.Bool
+}
+
+func newConn(s *socket, secure *tls.Conn) *Conn {
+	if secure == nil {
+		return &Conn{socket: s, reader: bufio.NewReaderSize(s, minReadBufferSize/4), role: GetRole(nil)}
+	}
+	s.isCapturing = true
+	state := secure.ConnectionState()
+	return &Conn{socket: s, tls: secure, reader: bufio.NewReaderSize(secure, 16), role: GetRole(&state)}
+}
+
+// Remote returns the identity that the other end gave in the handshake. It is never nil.
+func (c *Conn) Remote() *pb.Identity { return c.remote }
+
+// Close ends the connection and interrupts blocked calls. It does not block.
+func (c *Conn) Close() error {
+	c.isClosed.Store(true)
+	if c.isInFrameMode.Load() {
+		// Closing the descriptor would wait for the frame handler. ReadFrames closes it instead.
+		return c.checkClosed(nil)
+	}
+	return c.socket.Close()
+}
+
+// SetDeadline is as in net.Conn.
+func (c *Conn) SetDeadline(t time.Time) error { return c.checkClosed(c.socket.SetDeadline(t)) }
+
+// SetReadDeadline is as in net.Conn.
+func (c *Conn) SetReadDeadline(t time.Time) error { return c.checkClosed(c.socket.SetReadDeadline(t)) }
+
+// SetWriteDeadline is as in net.Conn.
+func (c *Conn) SetWriteDeadline(t time.Time) error {
+	return c.checkClosed(c.socket.SetWriteDeadline(t))
+}
+
+// checkClosed keeps the deadlines of a closed connection in the past, and returns err.
+func (c *Conn) checkClosed(err error) error {
+	if c.isClosed.Load() {
+		_ = c.socket.SetDeadline(time.Unix(1, 0))
+	}
+	return err
+}
+
+// LimitUnsentBytes keeps the kernel from queueing much more than size unsent bytes, so that the
+// application decides what leaves next. It has no effect where the network lacks the option.
+func (c *Conn) LimitUnsentBytes(size int) {
+	if c.socket.raw != nil {
+		_ = c.socket.raw.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, size)
+		})
+	}
+}
+
+func (c *Conn) Read(p []byte) (int, error) { return c.reader.Read(p) }
+
+// ReadMessage reads one frame into message.
+func (c *Conn) ReadMessage(message proto.Message) error {
+	return c.ReadBoundedMessage(message, MaxFrameSize)
+}
+
+// ReadBoundedMessage is ReadMessage for a frame of at most maxSize bytes.
+func (c *Conn) ReadBoundedMessage(message proto.Message, maxSize int) error {
+	header, err := c.reader.Peek(FrameHeaderSize)
+	if err != nil {
+		return err
+	}
+	size, err := decodeFrameSize(header, maxSize)
+	if err != nil {
+		return err
+	}
+	_, _ = c.reader.Discard(FrameHeaderSize)
+	buffer := getBuffer()
+	defer putBuffer(buffer)
+	// The buffer grows with the bytes that arrive, not with the size that the peer claims.
+	for len(*buffer) < size {
+		step := min(size-len(*buffer), chunkSize)
+		*buffer = slices.Grow(*buffer, step)[:len(*buffer)+step]
+		if _, err := io.ReadFull(c.reader, (*buffer)[len(*buffer)-step:]); err != nil {
+			return fmt.Errorf("read message of %d bytes: %w", size, err)
+		}
+	}
+	return proto.Unmarshal(*buffer, message)
+}
+
+// QueueMessage makes message the first frame of the next write, which saves a system call and a packet.
+func (c *Conn) QueueMessage(message proto.Message) (err error) {
+	c.queued, err = appendMessageFrame(c.queued, nil, message)
+	return err
+}
+
+// WriteMessage writes message as one frame.
+func (c *Conn) WriteMessage(message proto.Message) error {
+	if err := c.QueueMessage(message); err != nil {
+		return err
+	}
+	return c.WriteBuffers(nil)
+}
+
+func (c *Conn) Write(p []byte) (int, error) {
+	if err := c.WriteBuffers(net.Buffers{p}); err != nil {
+		return 0, err
+	}
+	return len(p), nil
+}
+
+// WriteBuffers writes the concatenation of buffers with few system calls. It may change the
+// elements of buffers, but not the bytes that they refer to.
+func (c *Conn) WriteBuffers(buffers net.Buffers) error {
+	if len(c.queued) > 0 {
+		buffers = append(net.Buffers{c.queued}, buffers...)
+		c.queued = c.queued[:0]
+	}
+	if c.tls != nil {
+		return c.writeEncrypted(buffers)
+	}
+	_, err := buffers.WriteTo(c.socket.Conn)
+	return err
+}
+
+// writeEncrypted joins small buffers into full TLS records, and many records into one write.
+func (c *Conn) writeEncrypted(buffers net.Buffers) error {
+	joined := getBuffer()
+	defer putBuffer(joined)
+	for len(buffers) > 0 {
+		var chunk []byte
+		if chunk = buffers[0]; len(buffers) == 1 || len(chunk) >= chunkSize/2 {
+			chunk = chunk[:min(len(chunk), chunkSize)]
+			if buffers[0] = buffers[0][len(chunk):]; len(buffers[0]) == 0 {
+				buffers = buffers[1:]
+			}
+		} else {
+			*joined = slices.Grow((*joined)[:0], chunkSize)
+			n, _ := buffers.Read((*joined)[:chunkSize])
+			chunk = (*joined)[:n]
+		}
+		records, err := c.encrypt(chunk)
+		if err != nil {
+			return err
+		}
+		_, err = c.socket.Conn.Write(*records)
+		putBuffer(records)
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// encrypt returns the TLS records for p in a pooled buffer.
+func (c *Conn) encrypt(p []byte) (*[]byte, error) {
+	_, err := c.tls.Write(p)
+	return c.socket.takeCaptured(), err
+}
+
+func decodeFrameSize(header []byte, maxSize int) (int, error) {
+	size := binary.LittleEndian.Uint32(header)
+	if uint64(size) > uint64(maxSize) {
+		return 0, fmt.Errorf("frame has %d bytes; the limit is %d", size, maxSize)
+	}
+	return int(size), nil
+}
+
+// BeginFrame appends a length prefix for FinishFrame to fill in.
+func BeginFrame(buffer []byte) []byte { return append(buffer, 0, 0, 0, 0) }
+
+// FinishFrame completes frame, which starts at its length prefix.
+func FinishFrame(frame []byte) {
+	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-FrameHeaderSize))
+}
+
+// appendMessageFrame appends a frame of header and message, which may be nil. On an error it
+// returns buffer unchanged.
+func appendMessageFrame(buffer, header []byte, message proto.Message) ([]byte, error) {
+	extended, err := proto.MarshalOptions{}.MarshalAppend(append(BeginFrame(buffer), header...), message)
+	if err != nil {
+		return buffer, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "encode message: %v", err)
+	}
+	frame := extended[len(buffer):]
+	if size := len(frame) - FrameHeaderSize; size > MaxFrameSize {
+		return buffer, pb.Errorf(pb.Code_CODE_TOO_LARGE, "message has %d bytes; the limit is %d", size, MaxFrameSize)
+	}
+	FinishFrame(frame)
+	return extended, nil
+}

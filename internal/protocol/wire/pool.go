@@ -1,0 +1,133 @@
+package wire
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/base/bufferpool"
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+const (
+	// maxPoolConnections admits one connection to each node of the largest supported cluster.
+	maxPoolConnections = 1024
+	poolIdleTimeout    = time.Minute
+)
+
+var errPoolClosed = notSentError{pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the connection pool is closed")}
+
+// maxIdleBatchSize bounds the large request buffers that a Pool keeps between uses.
+const maxIdleBatchSize = 4 << 20
+
+// Pool keeps one CALL connection for each target. It dials on demand, and drops a connection that
+// is idle, that stays silent while calls wait, or that is the least recently used of too many.
+type Pool struct {
+	dialer     *Dialer
+	ctx        context.Context
+	cancel     context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	// largeBatches spares a bulk load an allocation for each request.
+	largeBatches *bufferpool.Pool
+
+	mu       sync.Mutex
+	conns    map[poolKey]*clientConn
+	useCount uint64
+}
+
+// poolKey includes the local identity, because the server learns it only in the handshake and it
+// changes when a node joins.
+type poolKey struct {
+	target         Target
+	localClusterID string
+	localNodeID    uint64
+}
+
+// NewPool returns an empty pool.
+func NewPool(dialer *Dialer) *Pool {
+	p := &Pool{dialer: dialer, conns: map[poolKey]*clientConn{}, largeBatches: bufferpool.New(maxIdleBatchSize)}
+	p.ctx, p.cancel = context.WithCancelCause(context.Background())
+	return p
+}
+
+// Close fails the calls in progress and closes the connections. It must not be called from the
+// callback of Method.Start.
+func (p *Pool) Close() {
+	p.mu.Lock()
+	p.cancel(errPoolClosed)
+	p.mu.Unlock()
+	p.goroutines.Wait()
+}
+
+// start sends a request on the connection to target. After an error, finish is not called.
+func (p *Pool) start(target Target, methodID uint8, request proto.Message, timeout time.Duration, finish func([]byte, error)) (conn *clientConn, callID uint64, err error) {
+	identity := getIdentity(p.dialer.Identity)
+	key := poolKey{target, identity.GetClusterId(), identity.GetNodeId()}
+	// A new connection dials only after it has the request, so the second attempt cannot find its
+	// own connection retired, and a refusal reaches the caller.
+	for range 2 {
+		var dial func()
+		if conn, dial, err = p.getConn(key); err != nil {
+			return nil, 0, err
+		}
+		callID, err = conn.start(methodID, request, timeout, finish)
+		if dial != nil {
+			go dial()
+		}
+		if !errors.Is(err, errRetired) {
+			break
+		}
+		p.remove(conn)
+	}
+	return conn, callID, err
+}
+
+// getConn returns the connection for key. For a new one, the caller must run dial.
+func (p *Pool) getConn(key poolKey) (conn *clientConn, dial func(), err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.ctx.Err() != nil {
+		return nil, nil, errPoolClosed
+	}
+	if conn = p.conns[key]; conn == nil {
+		if len(p.conns) >= maxPoolConnections && !p.evictLocked() {
+			return nil, nil, notSentError{newOverloadError("every connection of the pool has calls in progress")}
+		}
+		ctx, cancel := context.WithCancelCause(p.ctx)
+		created := &clientConn{pool: p, key: key, cancel: cancel, calls: map[uint64]pendingCall{}}
+		p.conns[key], conn = created, created
+		p.goroutines.Add(1)
+		dial = func() {
+			defer p.goroutines.Done()
+			created.run(ctx)
+		}
+	}
+	p.useCount++
+	conn.lastUse = p.useCount
+	return conn, dial, nil
+}
+
+func (p *Pool) evictLocked() bool {
+	byLastUse := func(a, b *clientConn) int { return cmp.Compare(a.lastUse, b.lastUse) }
+	for _, conn := range slices.SortedFunc(maps.Values(p.conns), byLastUse) {
+		if conn.retireIfUnused() {
+			delete(p.conns, conn.key)
+			return true
+		}
+	}
+	return false
+}
+
+func (p *Pool) remove(conn *clientConn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.conns[conn.key] == conn {
+		delete(p.conns, conn.key)
+	}
+}

@@ -1,0 +1,64 @@
+package node
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+type metrics struct {
+	recentWrites                          latencyWindow
+	writeSeconds, getSeconds, syncSeconds prometheus.Histogram
+	health                                prometheus.Gauge
+	errors                                *prometheus.CounterVec
+
+	mutations, elections, splits, loadSplits, checks                        prometheus.Counter
+	promotedReplicas, removedReplicas, rolledBackMoves, damagedReplicas     prometheus.Counter
+	snapshotsSent, snapshotsInstalled, regressedFollowers, throttledSeconds prometheus.Counter
+
+	// These count rare interleavings, which the simulation requires to occur.
+	pagesDuringSplit, pagesDuringRemoval, pagesRefusedAfterBarrier, snapshotsAcrossSplit prometheus.Counter
+}
+
+var latencyBuckets = []float64{0.00025, 0.0005, 0.001, 0.002, 0.003, 0.005, 0.0075, 0.01, 0.02, 0.05, 0.1, 0.25, 1, 5}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	newCounter := func(name, help string) prometheus.Counter {
+		return factory.NewCounter(prometheus.CounterOpts{Name: "telwick_" + name + "_total", Help: help})
+	}
+	newHistogram := func(name, help string) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: "telwick_" + name + "_duration_seconds", Help: help, Buckets: latencyBuckets})
+	}
+	return &metrics{
+		writeSeconds: newHistogram("write", "Time from a write's arrival at its leader to the reply."),
+		getSeconds:   newHistogram("get", "Time from a point read's arrival to the reply."),
+		syncSeconds:  newHistogram("log_sync", "Time of one sync of the Raft log."),
+		errors:       factory.NewCounterVec(prometheus.CounterOpts{Name: "telwick_request_errors_total", Help: "Reads and writes that a replica refused or redirected."}, []string{"code"}),
+		health:       factory.NewGauge(prometheus.GaugeOpts{Name: "telwick_node_health", Help: "0 if normal, 1 if busy, and 2 if the node is slow and hands its leaderships over."}),
+
+		throttledSeconds:   newCounter("write_throttled_seconds", "Time for which writes have waited for the store's flushes or compactions."),
+		mutations:          newCounter("mutations", "Mutations acknowledged by this node as leader."),
+		elections:          newCounter("elections_won", "Leaderships that this node has gained."),
+		splits:             newCounter("splits", "Splits that this node has applied as leader."),
+		loadSplits:         newCounter("load_splits_started", "Splits that this node has started because of load."),
+		checks:             newCounter("replica_checks", "Replica comparisons that this node has led."),
+		promotedReplicas:   newCounter("replica_promotions", "Proposals to make a move's added replica a voter."),
+		removedReplicas:    newCounter("replicas_removed", "Replicas deleted from this node."),
+		rolledBackMoves:    newCounter("move_rollbacks", "Proposals to roll a move back."),
+		damagedReplicas:    newCounter("replicas_damaged", "Replicas that left service after a storage error or a comparison."),
+		snapshotsSent:      newCounter("snapshots_sent", "Snapshots that this node has sent."),
+		snapshotsInstalled: newCounter("snapshots_installed", "Snapshots that this node has installed."),
+		regressedFollowers: newCounter("followers_regressed", "Followers found to have lost acknowledged entries."),
+
+		pagesDuringSplit:         newCounter("pages_during_split", "Pages whose partition split while they were built."),
+		pagesDuringRemoval:       newCounter("pages_during_removal", "Pages whose replica was removed or replaced while they were built."),
+		pagesRefusedAfterBarrier: newCounter("pages_refused_after_barrier", "Pages whose replica lost ownership between the read barrier and the view."),
+		snapshotsAcrossSplit:     newCounter("snapshots_across_split", "Snapshots that took a replica past a split."),
+	}
+}
+
+func (m *metrics) countError(err error) {
+	m.errors.WithLabelValues(pb.ToError(err).Code.FormatLabel()).Inc()
+}

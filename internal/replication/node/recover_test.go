@@ -1,0 +1,140 @@
+package node
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/position"
+)
+
+func TestRecoverRebuildsPartitionFromOneSurvivor(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, c *testCluster) {
+		keys := c.putKeys("key", 10)
+		oldVersion := c.write(c.newPut("versioned", "")).BaseVersion
+		survivorID, request := c.listFollowers()[0], &pb.RecoverRequest{PartitionId: firstPartitionID}
+		time.Sleep(5 * time.Millisecond) // The survivor has the last entry, and not its commit index.
+		_, err := wire.MethodRecover.Call(t.Context(), c.pool, c.getTarget(survivorID), request)
+		require.True(t, pb.HasCode(err, pb.Code_CODE_FAILED_PRECONDITION), "error: %v", err)
+		for _, nodeID := range []uint64{1, 2, 3} {
+			if nodeID != survivorID {
+				c.crashNode(nodeID)
+				c.lostNodes.Store(nodeID, true)
+			}
+		}
+		_, err = wire.MethodRecover.Call(t.Context(), c.pool, c.getTarget(survivorID), request)
+		require.NoError(t, err)
+		c.requireKeys(keys, survivorID)
+		_, err = c.tryWrite(c.newPut("unreplicated", ""))
+		require.Error(t, err, "a write with one replica")
+		for _, nodeID := range []uint64{4, 5} {
+			c.startMove(firstPartitionID, nodeID, 0)
+			c.waitForMove(firstPartitionID)
+		}
+		require.Greater(t, c.write(c.newPut("versioned", "")).BaseVersion, oldVersion)
+		c.requireKeys(keys, 4, 5)
+	})
+}
+
+func TestRecoverKeepsWritesThatStorageHasNotReceived(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		leaderID, followerIDs := c.waitForLeader(firstPartitionID).LeaderNodeId, c.listFollowers()
+		keys := c.putKeys("key", 3)
+		for _, nodeID := range followerIDs {
+			c.lostNodes.Store(nodeID, true)
+		}
+		leader := c.nodes[leaderID].Node
+		require.True(t, queryLoop(leader, func() bool { return leader.groups.running[firstPartitionID].isBatchPending }))
+		_, err := wire.MethodRecover.Call(t.Context(), c.pool, c.getTarget(leaderID), &pb.RecoverRequest{PartitionId: firstPartitionID})
+		require.NoError(t, err)
+		c.requireKeys(keys, leaderID)
+	})
+}
+
+// recoverOnNode destroys lostNodeIDs, and recovers the first partition on survivorID, which learns
+// of routes only from the request.
+func (c *testCluster) recoverOnNode(survivorID uint64, lostNodeIDs []uint64, routes ...*pb.Route) {
+	for _, nodeID := range lostNodeIDs {
+		c.crashNode(nodeID)
+		c.lostNodes.Store(nodeID, true)
+	}
+	_, err := wire.MethodRecover.Call(c.t.Context(), c.pool, c.getTarget(survivorID), &pb.RecoverRequest{PartitionId: firstPartitionID, Routes: routes})
+	require.NoError(c.t, err)
+}
+
+// isolateWithKeys returns keys that node 3 has, and cuts it off. Node 1 leads.
+func (c *testCluster) isolateWithKeys() []string {
+	keys := c.putKeys("key", 20)
+	c.requireKeys(keys, 3)
+	c.isolateNode(3)
+	return keys
+}
+
+func TestRecoverOnSurvivorThatMissedAMove(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		keys := c.isolateWithKeys()
+		lostVersion := c.write(c.newPut("versioned", "")).BaseVersion
+		c.startMove(firstPartitionID, 4, 2)
+		c.waitForMove(firstPartitionID)
+		c.waitForRemoval(2)
+		c.recoverOnNode(3, []uint64{1, 4}, c.waitForLeader(firstPartitionID))
+		c.requireKeys(keys, 3)
+
+		c.network.Heal()
+		c.startMove(firstPartitionID, 2, 0)
+		c.waitForMove(firstPartitionID)
+		require.Greater(t, c.write(c.newPut("versioned", "")).BaseVersion, lostVersion)
+	})
+}
+
+func TestRecoverOnSurvivorThatMissedASplit(t *testing.T) {
+	for name, isRightKnown := range map[string]bool{"both sides are known": true, "only the left side is known": false} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, func(t *testing.T, c *testCluster) {
+				keys := c.isolateWithKeys()
+				split := c.splitFirstPartition()
+				routes := []*pb.Route{split.Left}
+				if isRightKnown {
+					routes = append(routes, split.Right)
+				}
+				c.recoverOnNode(3, []uint64{1, 2}, routes...)
+				c.crashNode(3)
+				c.startNode(3)
+				c.requireKeys(keys, 3)
+				right := c.nodes[3].routes.Locate(split.Right.Partition.Interval().Start).Partition
+				require.Equal(t, split.Right.Partition.Interval(), right.Interval())
+				require.Equal(t, isRightKnown, right.PartitionId == split.Right.Partition.PartitionId)
+			})
+		})
+	}
+}
+
+func TestRecoverLeavesRightSideThatHasAnotherSurvivor(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		keys := c.isolateWithKeys()
+		split := c.splitFirstPartition()
+		rightID := split.Right.Partition.PartitionId
+		c.startMove(rightID, 4, 2)
+		c.waitForMove(rightID)
+		c.recoverOnNode(3, []uint64{1, 2}, split.Left, c.waitForLeader(rightID))
+		require.Equal(t, split.Left.Partition.Interval(), c.waitForLeader(firstPartitionID).Partition.Interval())
+		require.Nil(t, c.getReport(3, rightID))
+		isRight := func(key string) bool { return split.Right.Partition.Interval().Contains(position.OfKey([]byte(key))) }
+		c.requireKeys(slices.DeleteFunc(keys, isRight), 3)
+	})
+}
+
+func TestRecoverIgnoresSplitThatIsNotCommitted(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		keys, route := c.putKeys("key", 20), c.waitForLeader(firstPartitionID)
+		c.isolateNode(1)
+		_, err := wire.MethodSplit.Call(t.Context(), c.pool, c.getTarget(1), &pb.SplitRequest{PartitionId: firstPartitionID, Epoch: route.Partition.Epoch})
+		require.True(t, pb.HasCode(err, pb.Code_CODE_UNAVAILABLE), "error: %v", err)
+		c.recoverOnNode(1, []uint64{2, 3})
+		c.requireKeys(keys, 1)
+	})
+}

@@ -1,0 +1,53 @@
+package node
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/position"
+)
+
+func TestRunIsValidatedDeduplicatedAndReplayed(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.putKeys("earlier", 3)
+		var run page.Run
+		value := make([]byte, 1000)
+		for i := range 100 {
+			_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(value)
+			run.Add(fmt.Appendf(nil, "{run}%03d", i), value)
+		}
+		route, interval := c.waitForLeader(firstPartitionID), position.OfPrefix([]byte("{run}"))
+		request := c.newPut("", "")
+		request.PartitionId, request.Mutations = firstPartitionID, nil
+		request.Run = &pb.Run{Start: interval.Start.Encode(), End: interval.End.Encode(), Blocks: run.Encode(), RecordCount: 99, IfAbsent: true}
+		send := func() (*pb.WriteResponse, error) {
+			return wire.MethodWrite.Call(t.Context(), c.pool, c.getTarget(route.LeaderNodeId), request)
+		}
+		_, err := send()
+		require.True(t, pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT), "error: %v", err)
+
+		request.Run.RecordCount = 100
+		for range 2 {
+			response, err := send()
+			require.NoError(t, err)
+			require.EqualValues(t, 4, response.BaseVersion)
+			require.Empty(t, response.FailedOrdinals)
+		}
+		require.EqualValues(t, 104, c.write(c.newPut("{run}000", "newer")).BaseVersion)
+
+		for _, nodeID := range c.listRunningNodes() {
+			c.crashNode(nodeID)
+			c.startNode(nodeID)
+		}
+		for _, nodeID := range c.listRunningNodes() {
+			require.Equal(t, "newer", c.getValue(nodeID, "{run}000"))
+			require.Equal(t, string(value), c.getValue(nodeID, "{run}099"))
+		}
+	})
+}

@@ -1,0 +1,166 @@
+package raftlog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/telwick/telwick/internal/base/durable"
+)
+
+const (
+	// maxBatchSize ends a batch after the record that passes it, so that its size fits the header.
+	maxBatchSize = 64 << 20
+	// Two buffers are kept between batches, because one fills while the other is synced.
+	maxSpareBuffers     = 2
+	maxReusedBufferSize = 4 << 20
+)
+
+// writer passes batches from the event loop, which encodes them, to the goroutine that syncs.
+type writer struct {
+	allocator *allocator
+
+	// The event loop owns segment and endAddress, where the next record goes.
+	segment    *segment
+	endAddress int64
+
+	// The syncing goroutine owns lastChecksum and syncing.
+	lastChecksum uint32
+	syncing      []pendingBatch
+
+	syncedAddress atomic.Int64
+
+	mu           sync.Mutex
+	pending      []pendingBatch
+	spareBuffers [][]byte
+	// released holds the segments that are unneeded once pending is durable.
+	released []*segment
+	err      error
+}
+
+type pendingBatch struct {
+	segment *segment
+	address int64
+	data    []byte
+}
+
+// logEnd describes the end of the last intact batch.
+type logEnd struct {
+	address  int64
+	checksum uint32
+}
+
+func newWriter(last *segment, end logEnd, allocator *allocator) *writer {
+	w := &writer{allocator: allocator, segment: last, endAddress: end.address, lastChecksum: end.checksum}
+	w.syncedAddress.Store(end.address)
+	return w
+}
+
+// add buffers one record, and appends the locations of its entries to locations.
+func (w *writer) add(r record, entries []*raftpb.Entry, locations []location) []location {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	batch := w.openBatchLocked()
+	batch.data, locations = appendRecord(batch.data, batch.address, r, entries, locations)
+	w.endAddress = batch.address + int64(len(batch.data))
+	return locations
+}
+
+func (w *writer) openBatchLocked() *pendingBatch {
+	if count := len(w.pending); count == 0 || w.pending[count-1].segment != w.segment || len(w.pending[count-1].data) >= maxBatchSize {
+		var data []byte
+		if last := len(w.spareBuffers) - 1; last >= 0 {
+			data, w.spareBuffers = w.spareBuffers[last], slices.Delete(w.spareBuffers, last, last+1)
+		}
+		data = slices.Grow(data[:0], batchHeaderSize)[:batchHeaderSize]
+		w.pending = append(w.pending, pendingBatch{segment: w.segment, address: w.endAddress, data: data})
+	}
+	return &w.pending[len(w.pending)-1]
+}
+
+// rotate directs later records to next.
+func (w *writer) rotate(next *segment) {
+	next.startAddress = w.endAddress
+	w.segment = next
+	w.endAddress += segmentHeaderSize
+}
+
+// release gives s to the allocator once all records added so far are durable.
+func (w *writer) release(s *segment) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.released = append(w.released, s)
+}
+
+// listUnreleased returns the released segments that the allocator has not been given.
+func (w *writer) listUnreleased() []*segment {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.released
+}
+
+// fail makes every later sync return err.
+func (w *writer) fail(err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.err = cmp.Or(w.err, err)
+}
+
+func (w *writer) sync() error {
+	w.mu.Lock()
+	if w.err != nil {
+		defer w.mu.Unlock()
+		return w.err
+	}
+	w.syncing, w.pending = w.pending, w.syncing[:0]
+	releasedCount := len(w.released)
+	w.mu.Unlock()
+
+	var buffer []byte
+	for i := range w.syncing {
+		if err := w.writeBatch(&w.syncing[i]); err != nil {
+			w.fail(err)
+			return err
+		}
+		buffer, w.syncing[i] = w.syncing[i].data, pendingBatch{}
+	}
+
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if buffer != nil && cap(buffer) <= maxReusedBufferSize && len(w.spareBuffers) < maxSpareBuffers {
+		w.spareBuffers = append(w.spareBuffers, buffer)
+	}
+	if releasedCount > 0 {
+		w.allocator.recycle(w.released[:releasedCount])
+		w.released = w.released[releasedCount:]
+	}
+	return nil
+}
+
+func (w *writer) writeBatch(batch *pendingBatch) error {
+	w.lastChecksum = finishBatch(batch.data, batch.segment.marker, w.lastChecksum)
+	offset, size := batch.address-batch.segment.startAddress, int64(len(batch.data))
+	// Without padding, the kernel would read the last block if it is not cached.
+	batch.data = append(batch.data, make([]byte, roundUpToBlock(offset+size)-offset-size)...)
+	if err := durable.WriteAt(batch.segment.file, batch.data, offset); err != nil {
+		return fmt.Errorf("write raft log segment %d at offset %d: %w", batch.segment.sequence, offset, err)
+	}
+	w.syncedAddress.Store(batch.address + size)
+	return nil
+}
+
+// seal syncs, and then writes an empty batch, so that recovery reports damage to the last records
+// instead of taking it for a torn write.
+func (w *writer) seal() error {
+	if err := w.sync(); err != nil {
+		return err
+	}
+	w.mu.Lock()
+	w.openBatchLocked()
+	w.mu.Unlock()
+	return w.sync()
+}

@@ -1,0 +1,120 @@
+package statemachine
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/storage"
+)
+
+// formatVersion covers the metadata below, and the encoding and meaning of log entries.
+const formatVersion = 1
+
+// The names of a partition's metadata in storage.
+const (
+	formatName     = "format"
+	descriptorName = "descriptor"
+	appliedName    = "applied"
+	// A chunk's name ends with the big-endian number of records ever added up to its end.
+	chunkNamePrefix = "requests/"
+)
+
+// Store adds the changes since the last Store to batch, so that they commit with the records.
+func (s *State) Store(batch *storage.Batch) {
+	partitionID := s.descriptor.PartitionId
+	s.encodeChanges(func(name string, value []byte) { batch.SetMetadata(partitionID, name, value) })
+	for table := &s.requests; len(table.chunkEnds) > 0 && table.chunkEnds[0] <= s.applied.EvictedCount; {
+		batch.DeleteMetadata(partitionID, formatChunkName(table.chunkEnds[0]))
+		table.chunkEnds = table.chunkEnds[1:]
+	}
+}
+
+// EncodeMetadata returns all metadata of a state that has never been stored. The caller stores it.
+func (s *State) EncodeMetadata() map[string][]byte {
+	metadata := map[string][]byte{}
+	s.encodeChanges(func(name string, value []byte) { metadata[name] = value })
+	return metadata
+}
+
+func (s *State) encodeChanges(setMetadata func(name string, value []byte)) {
+	if !s.isDescriptorStored {
+		setMetadata(formatName, []byte{formatVersion})
+		setMetadata(descriptorName, pb.Marshal(s.descriptor))
+		s.isDescriptorStored = true
+	}
+	setMetadata(appliedName, pb.Marshal(s.applied))
+	if table := &s.requests; table.storedCount < len(table.records) {
+		end := s.applied.EvictedCount + uint64(len(table.records))
+		setMetadata(formatChunkName(end), pb.Marshal(&pb.RequestChunk{Records: table.exportRecords(table.storedCount)}))
+		table.storedCount, table.chunkEnds = len(table.records), append(table.chunkEnds, end)
+	}
+}
+
+func formatChunkName(end uint64) string {
+	return string(binary.BigEndian.AppendUint64([]byte(chunkNamePrefix), end))
+}
+
+// Load returns the state that one partition's metadata holds.
+func Load(metadata map[string][]byte) (*State, error) {
+	if format := metadata[formatName]; !slices.Equal(format, []byte{formatVersion}) {
+		return nil, fmt.Errorf("replica state has format version %v, and this release reads version %d", format, formatVersion)
+	}
+	exported := &pb.ReplicaState{Partition: &pb.Descriptor{}, Applied: &pb.AppliedState{}}
+	err := errors.Join(proto.Unmarshal(metadata[descriptorName], exported.Partition), proto.Unmarshal(metadata[appliedName], exported.Applied))
+	if err != nil {
+		return nil, fmt.Errorf("decode replica state: %w: %w", storage.ErrCorrupt, err)
+	}
+	chunkEnds, err := loadChunks(metadata, exported)
+	if err != nil {
+		return nil, fmt.Errorf("decode the deduplication table of partition %d: %w: %w", exported.Partition.PartitionId, storage.ErrCorrupt, err)
+	}
+	s := Import(exported)
+	s.isDescriptorStored, s.requests.storedCount, s.requests.chunkEnds = true, len(exported.Requests), chunkEnds
+	return s, nil
+}
+
+// loadChunks appends the records that are not evicted to exported.Requests.
+func loadChunks(metadata map[string][]byte, exported *pb.ReplicaState) (chunkEnds []uint64, err error) {
+	loadedEnd := exported.Applied.EvictedCount
+	for _, name := range slices.Sorted(maps.Keys(metadata)) {
+		suffix, isChunk := strings.CutPrefix(name, chunkNamePrefix)
+		if !isChunk || len(suffix) != 8 {
+			continue
+		}
+		var chunk pb.RequestChunk
+		if err := proto.Unmarshal(metadata[name], &chunk); err != nil {
+			return nil, err
+		}
+		end := binary.BigEndian.Uint64([]byte(suffix))
+		if end <= loadedEnd || end-loadedEnd > uint64(len(chunk.Records)) {
+			return nil, fmt.Errorf("a chunk of %d records ends at %d and does not continue from %d", len(chunk.Records), end, loadedEnd)
+		}
+		exported.Requests = append(exported.Requests, chunk.Records[uint64(len(chunk.Records))-(end-loadedEnd):]...)
+		chunkEnds, loadedEnd = append(chunkEnds, end), end
+	}
+	return chunkEnds, nil
+}
+
+// ReadDurableIndexes returns, for each partition, the applied index that a crash would keep.
+func ReadDurableIndexes(engine *storage.Engine) (map[uint64]uint64, error) {
+	values, err := engine.ReadDurableMetadata(appliedName)
+	if err != nil {
+		return nil, err
+	}
+	indexes := make(map[uint64]uint64, len(values))
+	for partitionID, value := range values {
+		var applied pb.AppliedState
+		if err := proto.Unmarshal(value, &applied); err != nil {
+			return nil, fmt.Errorf("decode the applied state of partition %d: %w", partitionID, err)
+		}
+		indexes[partitionID] = applied.Index
+	}
+	return indexes, nil
+}

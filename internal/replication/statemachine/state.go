@@ -1,0 +1,151 @@
+// Package statemachine is the state machine of one partition: its descriptor, its version counter and
+// its deduplication table. Every function is deterministic, so replicas that apply the same
+// entries hold the same state. Consensus and network I/O belong to the caller.
+package statemachine
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/storage"
+	"github.com/telwick/telwick/position"
+)
+
+// A new partition's log starts after this entry, so that no replica can be built by replaying the
+// log from index 1 without the records that the partition started with.
+const (
+	initialIndex = 10
+	initialTerm  = 5
+)
+
+// State is the replicated state of a partition. It is not safe for concurrent use.
+type State struct {
+	descriptor *pb.Descriptor
+	span       storage.Span
+	applied    *pb.AppliedState
+	requests   requestTable
+
+	isDescriptorStored bool
+}
+
+// New returns the state of a partition that has applied nothing.
+func New(descriptor *pb.Descriptor) *State {
+	return Import(&pb.ReplicaState{
+		Partition: descriptor,
+		Applied:   &pb.AppliedState{Index: initialIndex, Term: initialTerm, NextVersion: 1},
+	})
+}
+
+// Import returns the state that Export described. It keeps references into exported.
+func Import(exported *pb.ReplicaState) *State {
+	s := &State{applied: exported.Applied, requests: newRequestTable(exported.Requests)}
+	s.setDescriptor(exported.Partition)
+	return s
+}
+
+// Export returns a description of the state that later changes do not affect.
+func (s *State) Export() *pb.ReplicaState {
+	return &pb.ReplicaState{Partition: s.descriptor, Applied: proto.CloneOf(s.applied), Requests: s.requests.exportRecords(0)}
+}
+
+// GetSpan returns the records that descriptor owns.
+func GetSpan(descriptor *pb.Descriptor) storage.Span {
+	if descriptor.IsSystem() {
+		return storage.Span{Keyspace: storage.KeyspaceSystem, Interval: descriptor.Interval()}
+	}
+	return storage.Span{Keyspace: storage.KeyspaceData, Interval: descriptor.Interval()}
+}
+
+// Descriptor returns the current descriptor, which is immutable.
+func (s *State) Descriptor() *pb.Descriptor { return s.descriptor }
+
+// Span returns the records that the partition owns.
+func (s *State) Span() storage.Span { return s.span }
+
+// AppliedIndex returns the index of the last applied entry.
+func (s *State) AppliedIndex() uint64 { return s.applied.Index }
+
+// AppliedTerm returns the term of the last applied entry.
+func (s *State) AppliedTerm() uint64 { return s.applied.Term }
+
+// WriteTime returns the leader's clock at the last applied write, in Unix milliseconds.
+func (s *State) WriteTime() int64 { return s.applied.WriteTime }
+
+// SetApplied records that the entry (index, term) is applied.
+func (s *State) SetApplied(index, term uint64) { s.applied.Index, s.applied.Term = index, term }
+
+func (s *State) setDescriptor(descriptor *pb.Descriptor) {
+	s.descriptor, s.span, s.isDescriptorStored = descriptor, GetSpan(descriptor), false
+}
+
+// ApplyDescriptor applies a membership change. It reports false, and changes nothing, if next was
+// derived from another descriptor than the current one.
+func (s *State) ApplyDescriptor(next *pb.Descriptor) bool {
+	if next.GetEpoch() != s.descriptor.Epoch+1 {
+		return false
+	}
+	s.setDescriptor(next)
+	return true
+}
+
+// ValidateSplit returns an error if descriptor cannot be split at the encoded position.
+func ValidateSplit(descriptor *pb.Descriptor, encodedPosition []byte) error {
+	bound, err := position.Decode(encodedPosition)
+	interval := descriptor.Interval()
+	switch {
+	case descriptor.IsSystem():
+		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the system partition cannot be split")
+	case err != nil || !interval.Contains(bound) || bound == interval.Start:
+		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "split position %v is not inside partition %d, %v", bound, descriptor.PartitionId, interval)
+	case descriptor.Move != nil:
+		return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "partition %d has a move in progress", descriptor.PartitionId)
+	}
+	return nil
+}
+
+// ApplySplit shrinks the partition and returns the state of the right side, or nil if the split
+// is outdated. The right side inherits the version counter and the deduplication table, so
+// versions keep increasing and a request applied before the split is a duplicate on both sides.
+func (s *State) ApplySplit(split *pb.Split) *State {
+	if split.Epoch != s.descriptor.Epoch || ValidateSplit(s.descriptor, split.Position) != nil {
+		return nil
+	}
+	left := cloneWithNextEpoch(s.descriptor)
+	right := s.Export()
+	right.Partition = proto.CloneOf(left)
+	right.Partition.PartitionId, right.Partition.Start = split.RightPartitionId, split.Position
+	right.Applied.Index, right.Applied.Term = initialIndex, initialTerm
+	left.End = split.Position
+	s.setDescriptor(left)
+	return Import(right)
+}
+
+// The lost majority may have advanced any counter past the survivor's value. These gaps exceed
+// what it can have used.
+const (
+	recoveryIDGap      = 1 << 16
+	recoveryVersionGap = 1 << 40
+)
+
+// Recover returns the state of a partition that continues in interval, a part of the span, with
+// survivor as its only voter, after a majority was lost. Its epoch exceeds knownEpoch.
+func (s *State) Recover(partitionID uint64, interval position.Interval, survivor *pb.Member, knownEpoch uint64) *State {
+	exported := s.Export()
+	descriptor := proto.CloneOf(s.descriptor)
+	descriptor.PartitionId, descriptor.Start, descriptor.End = partitionID, interval.Start.Encode(), interval.End.Encode()
+	descriptor.Epoch = max(descriptor.Epoch, knownEpoch) + recoveryIDGap
+	descriptor.NextReplicaId += recoveryIDGap
+	descriptor.Members = []*pb.Member{{ReplicaId: survivor.ReplicaId, NodeId: survivor.NodeId}}
+	descriptor.Move = nil
+	exported.Partition = descriptor
+	exported.Applied.Index++
+	exported.Applied.Term += recoveryIDGap
+	exported.Applied.NextVersion += recoveryVersionGap
+	return Import(exported)
+}
+
+func cloneWithNextEpoch(descriptor *pb.Descriptor) *pb.Descriptor {
+	next := proto.CloneOf(descriptor)
+	next.Epoch++
+	return next
+}

@@ -1,0 +1,132 @@
+package statemachine
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/storage"
+	"github.com/telwick/telwick/position"
+)
+
+// Outcome is the result of a write request: a response, or a rejection that had no effect.
+type Outcome struct {
+	Response  *pb.WriteResponse
+	Rejection *pb.Error
+}
+
+// ApplyWrite adds the effects of request to batch. commandTime is the leader's clock in the
+// entry. A request with a run needs a batch to itself. After an error, which comes from storage,
+// the state and the batch must be discarded.
+func (s *State) ApplyWrite(batch *storage.Batch, request *pb.WriteRequest, commandTime int64) (Outcome, error) {
+	// The request may have been proposed before a split.
+	if rejection := s.CheckOwnership(request); rejection != nil {
+		return Outcome{Rejection: rejection}, nil //nolint:nilerr // A rejection is an outcome.
+	}
+	record := requestRecord{requestID{request.ClientId, request.Sequence}, request.IssuedAt, s.applied.NextVersion}
+	if response := s.requests.findResponse(record.id); response != nil {
+		return Outcome{Response: response}, nil
+	}
+	if rejection := s.checkIssueTime(request, commandTime); rejection != nil {
+		return Outcome{Rejection: rejection}, nil //nolint:nilerr // A rejection is an outcome.
+	}
+	apply := s.applyMutations
+	if request.Run != nil {
+		apply = s.applyRun
+	}
+	failedOrdinals, err := apply(batch, request)
+	if err != nil {
+		return Outcome{}, err
+	}
+	s.applied.WriteTime = commandTime
+	s.requests.addRecord(record, failedOrdinals)
+	s.requests.evictRecords(s.applied)
+	return Outcome{Response: &pb.WriteResponse{BaseVersion: record.baseVersion, FailedOrdinals: failedOrdinals}}, nil
+}
+
+// CheckOwnership returns NOT_OWNER if a key or the run of request reaches outside the partition.
+func (s *State) CheckOwnership(request *pb.WriteRequest) *pb.Error {
+	if s.isOwner(request) {
+		return nil
+	}
+	return pb.Errorf(pb.Code_CODE_NOT_OWNER, "partition %d at epoch %d does not own every key of the request", s.descriptor.PartitionId, s.descriptor.Epoch)
+}
+
+func (s *State) isOwner(request *pb.WriteRequest) bool {
+	if request.Run != nil {
+		interval := request.Run.Interval()
+		return s.span.Interval.Intersect(interval) == interval
+	}
+	return !slices.ContainsFunc(request.Mutations, func(mutation *pb.Mutation) bool {
+		return !s.span.Interval.ContainsKey(position.HashKey(mutation.Key), mutation.Key)
+	})
+}
+
+// checkIssueTime rejects a request whose record may have been evicted, and one from so far in the
+// future that its eviction would raise the floor above other clients' clocks.
+func (s *State) checkIssueTime(request *pb.WriteRequest, commandTime int64) *pb.Error {
+	partitionTime := s.GetPartitionTime(commandTime)
+	if request.IssuedAt > s.applied.EvictionFloor && request.IssuedAt <= partitionTime+maxClockLeadMilliseconds {
+		return nil
+	}
+	rejection := pb.Errorf(pb.Code_CODE_REQUEST_EXPIRED, "partition %d cannot deduplicate a request issued at %d: its eviction floor is %d and its time is %d",
+		s.descriptor.PartitionId, request.IssuedAt, s.applied.EvictionFloor, partitionTime)
+	rejection.PartitionTime = partitionTime
+	return rejection
+}
+
+func (s *State) applyMutations(batch *storage.Batch, request *pb.WriteRequest) (failedOrdinals []uint32, err error) {
+	baseVersion := s.applied.NextVersion
+	for _, mutation := range request.Mutations {
+		hash, version := position.HashKey(mutation.Key), baseVersion+uint64(mutation.Ordinal)
+		s.applied.NextVersion = version + 1
+		isSatisfied, err := s.evaluateCondition(batch, hash, mutation)
+		switch {
+		case err != nil:
+			return nil, fmt.Errorf("evaluate a condition in partition %d: %w", s.descriptor.PartitionId, err)
+		case !isSatisfied:
+			failedOrdinals = append(failedOrdinals, mutation.Ordinal)
+		case mutation.Delete:
+			batch.Delete(s.span.Keyspace, hash, mutation.Key, version)
+		default:
+			batch.Put(s.span.Keyspace, hash, mutation.Key, mutation.Value, version)
+		}
+	}
+	return failedOrdinals, nil
+}
+
+func (s *State) applyRun(batch *storage.Batch, request *pb.WriteRequest) (failedOrdinals []uint32, err error) {
+	run := storage.Run{
+		Span:   storage.Span{Keyspace: s.span.Keyspace, Interval: request.Run.Interval()},
+		Blocks: request.Run.Blocks, FirstVersion: s.applied.NextVersion, IfAbsent: request.Run.IfAbsent,
+	}
+	s.applied.NextVersion += uint64(request.Run.RecordCount)
+	if failedOrdinals, err = batch.PutRun(run); err != nil {
+		return nil, fmt.Errorf("apply a run in partition %d: %w", s.descriptor.PartitionId, err)
+	}
+	return failedOrdinals, nil
+}
+
+func (s *State) evaluateCondition(batch *storage.Batch, hash uint64, mutation *pb.Mutation) (bool, error) {
+	if mutation.Condition == pb.Condition_CONDITION_NONE {
+		return true, nil
+	}
+	version, err := batch.GetVersion(s.span.Keyspace, hash, mutation.Key)
+	if mutation.Condition == pb.Condition_CONDITION_ABSENT {
+		return version == 0, err
+	}
+	return version != 0 && version == mutation.ExpectedVersion, err
+}
+
+// GetPartitionTime returns an issued_at that the partition accepts when its leader's clock is now.
+func (s *State) GetPartitionTime(now int64) int64 {
+	return max(now, s.applied.EvictionFloor+floorMarginMilliseconds)
+}
+
+// PutInitialRecords adds the records that a new partition starts with to batch.
+func (s *State) PutInitialRecords(batch *storage.Batch, records []*pb.Mutation) {
+	for _, record := range records {
+		batch.Put(s.span.Keyspace, position.HashKey(record.Key), record.Key, record.Value, s.applied.NextVersion)
+	}
+	s.applied.NextVersion++
+}

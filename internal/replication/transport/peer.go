@@ -1,0 +1,149 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
+)
+
+const (
+	minRedialDelay = 10 * time.Millisecond
+	maxRedialDelay = 400 * time.Millisecond
+)
+
+type direction uint8
+
+const (
+	directionInbound direction = iota
+	directionOutbound
+)
+
+// peer is the queue for one node and the connections with it.
+type peer struct {
+	transport *Transport
+	nodeID    uint64
+
+	mu    sync.Mutex
+	queue sendQueue
+	// streams holds the open connections, oldest first. Only the first carries this node's envelopes.
+	streams     []*stream
+	streamCount uint64
+	// inputSequence is that of the newest stream that has delivered envelopes.
+	inputSequence uint64
+	// cancelDial is set while a dial, or the delay before it, is in progress.
+	cancelDial context.CancelFunc
+	// redialDelay doubles with each dial, and returns to 0 when the node answers a ping.
+	redialDelay time.Duration
+}
+
+func (p *peer) flush() {
+	p.mu.Lock()
+	p.queue.beginDirectFrame()
+	if len(p.streams) == 0 {
+		p.startDialLocked()
+		p.mu.Unlock()
+		return
+	}
+	s := p.streams[0]
+	s.schedulePingLocked()
+	p.mu.Unlock()
+	s.sender.Flush()
+}
+
+func (p *peer) startDialLocked() {
+	t := p.transport
+	if p.cancelDial != nil || !t.addGoroutine() {
+		return
+	}
+	ctx, cancel := context.WithCancel(t.ctx)
+	p.cancelDial = cancel
+	delay := p.redialDelay/2 + rand.N(p.redialDelay/2+1)
+	p.redialDelay = min(max(2*p.redialDelay, minRedialDelay), maxRedialDelay)
+	go func() {
+		defer t.goroutines.Done()
+		defer cancel()
+		if conn, err := p.dial(ctx, delay); err != nil {
+			p.finishFailedDial(err)
+		} else {
+			p.serve(conn, directionOutbound)
+		}
+	}()
+}
+
+// dial connects after delay. Ending ctx cancels only the delay: the other node may already send on
+// a connection whose handshake is in progress.
+func (p *peer) dial(ctx context.Context, delay time.Duration) (*wire.Conn, error) {
+	timer := time.NewTimer(delay)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	config := &p.transport.config
+	address, ok := config.FindAddress(p.nodeID)
+	if !ok {
+		return nil, errors.New("the node's address is unknown")
+	}
+	return config.Dialer.Dial(p.transport.ctx, wire.Target{Address: address, NodeID: p.nodeID}, pb.Channel_CHANNEL_RAFT)
+}
+
+func (p *peer) finishFailedDial(err error) {
+	p.mu.Lock()
+	p.cancelDial = nil
+	isConnected := len(p.streams) > 0
+	if !isConnected {
+		p.queue = sendQueue{}
+	}
+	p.mu.Unlock()
+	if t := p.transport; !isConnected && t.ctx.Err() == nil {
+		t.config.Logger.Debug("raft dial failed", "peer_node_id", p.nodeID, "error", err)
+		t.config.Handler.HandleDisconnect(p.nodeID)
+	}
+}
+
+// serve runs a connection until it ends.
+func (p *peer) serve(conn *wire.Conn, direction direction) {
+	t := p.transport
+	defer context.AfterFunc(t.ctx, func() { _ = conn.Close() })()
+	s := newStream(p, conn)
+
+	p.mu.Lock()
+	p.streamCount++
+	s.sequence = p.streamCount
+	p.streams = append(p.streams, s)
+	if p.cancelDial != nil {
+		p.cancelDial()
+	}
+	if direction == directionOutbound {
+		p.cancelDial = nil
+	}
+	// A node dials only when it has no connection, so an older one is probably dead.
+	first := p.streams[0]
+	first.pingTime = time.Time{}
+	first.schedulePingLocked()
+	p.mu.Unlock()
+	first.sender.Flush()
+
+	err := conn.ReadFrames(s)
+
+	p.mu.Lock()
+	if p.streams[0] == s {
+		// The rest of a fragmented envelope means nothing on another connection.
+		p.queue = sendQueue{}
+	}
+	p.streams = slices.DeleteFunc(p.streams, func(other *stream) bool { return other == s })
+	// The end of a spare connection says nothing about the node while a newer one delivers.
+	isSuperseded := s.sequence < p.inputSequence && !s.hasSent
+	p.mu.Unlock()
+	if t.ctx.Err() == nil && !isSuperseded {
+		t.config.Logger.Info("raft connection ended", "peer_node_id", p.nodeID, "error", err)
+		t.config.Handler.HandleDisconnect(p.nodeID)
+	}
+}

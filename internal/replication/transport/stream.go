@@ -1,0 +1,121 @@
+package transport
+
+import (
+	"errors"
+	"time"
+
+	"github.com/telwick/telwick/internal/protocol/wire"
+)
+
+const (
+	// pingInterval is the least time between pings. They travel with flushes, and find a connection
+	// that accepts writes but delivers nothing.
+	pingInterval = time.Second
+	pongTimeout  = 3 * time.Second
+	// idleTimeout closes a connection without pings in either direction.
+	idleTimeout = time.Minute
+	// maxUnsentBytes keeps large envelopes in the sendQueue, where small ones can pass them.
+	maxUnsentBytes = 2 * fragmentSize
+)
+
+// stream is one connection with a peer. It implements wire.FrameHandler.
+type stream struct {
+	peer   *peer
+	conn   *wire.Conn
+	sender *wire.Sender
+
+	// These fields belong to the reader goroutine.
+	assembler         assembler
+	hasInput, hasPing bool
+
+	// These fields are guarded by peer.mu.
+	sequence                             uint64
+	pingTime                             time.Time
+	needsPing, needsPong, isAwaitingPong bool
+	hasSent                              bool
+}
+
+func newStream(p *peer, conn *wire.Conn) *stream {
+	s := &stream{peer: p, conn: conn}
+	s.sender = wire.NewSender(conn, s.take)
+	conn.LimitUnsentBytes(maxUnsentBytes)
+	_ = conn.SetReadDeadline(time.Now().Add(idleTimeout))
+	return s
+}
+
+func (s *stream) schedulePingLocked() {
+	if s.isAwaitingPong {
+		return
+	}
+	if now := time.Now(); now.Sub(s.pingTime) >= pingInterval {
+		s.pingTime, s.needsPing, s.isAwaitingPong = now, true, true
+		_ = s.conn.SetReadDeadline(now.Add(pongTimeout))
+	}
+}
+
+// take is a wire.TakeFunc.
+func (s *stream) take(spare []byte) (batch []byte, hasMore bool) {
+	p := s.peer
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	batch = spare
+	if len(p.streams) > 0 && p.streams[0] == s {
+		batch, hasMore = p.queue.take(spare)
+		s.hasSent = s.hasSent || len(batch) > 0
+	}
+	if s.needsPing {
+		batch = appendEmptyFrame(batch, framePing)
+	}
+	if s.needsPong {
+		batch = appendEmptyFrame(batch, framePong)
+	}
+	s.needsPing, s.needsPong = false, false
+	return batch, hasMore
+}
+
+func (s *stream) HandleFrame(frame []byte) error {
+	if len(frame) == 0 {
+		return errors.New("empty frame")
+	}
+	p := s.peer
+	switch kind := frame[0]; kind {
+	case framePing, framePong:
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		if kind == framePing {
+			s.needsPong, s.hasPing = true, true
+		} else {
+			s.isAwaitingPong, p.redialDelay = false, 0
+		}
+		if !s.isAwaitingPong {
+			_ = s.conn.SetReadDeadline(time.Now().Add(idleTimeout))
+		}
+		return nil
+	default:
+		if !s.hasInput && !s.claimInput() {
+			return errors.New("a newer connection has replaced this one")
+		}
+		s.hasInput = true
+		return s.assembler.addFrame(kind, frame[1:])
+	}
+}
+
+// claimInput keeps envelopes that were delayed on an old connection, perhaps from before the peer
+// restarted, from following those of a newer one.
+func (s *stream) claimInput() bool {
+	p := s.peer
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.inputSequence = max(p.inputSequence, s.sequence)
+	return p.inputSequence == s.sequence
+}
+
+func (s *stream) FinishBurst() {
+	if s.hasPing {
+		s.sender.Flush()
+	}
+	if s.hasInput {
+		s.peer.transport.config.Handler.HandleEnvelopes(s.peer.nodeID, s.assembler.envelopes)
+	}
+	s.assembler.envelopes, s.hasInput, s.hasPing = nil, false, false
+}

@@ -1,0 +1,177 @@
+package pageserver
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"os"
+	"time"
+
+	"github.com/telwick/telwick/internal/admission"
+	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/storage"
+	"github.com/telwick/telwick/position"
+)
+
+const (
+	// admissionTimeout bounds the wait for the barrier, a turn and memory, so that the server
+	// refuses a request before the client abandons it.
+	admissionTimeout = 5 * time.Second
+	// A request that has waited longer than longQueueTime gets at most shortPageBytes of keys and
+	// values, so that an overloaded node gives every job some progress, and its queue stays short.
+	longQueueTime  = 500 * time.Millisecond
+	shortPageBytes = 512 << 10
+	// stallTimeout is how long a client may accept nothing while other requests wait for memory.
+	stallTimeout = time.Second
+	// maxStallTime is how long a client may accept nothing otherwise.
+	maxStallTime = time.Minute
+)
+
+// response builds and sends one page.
+type response struct {
+	*connection
+	interval position.Interval
+
+	reader       Reader
+	turn, memory *admission.Grant
+
+	body *page.Body
+	// unpaidSize is the part of the body that the pacer has not admitted, and credit the bytes
+	// that it has admitted and the socket has not taken.
+	unpaidSize, credit int
+	isBlocked          bool
+	err                error
+}
+
+// waitForAdmission passes the barrier first, so that a partition without a quorum holds nothing.
+func (r *response) waitForAdmission(ctx context.Context) (err error) {
+	start := time.Now()
+	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
+	defer cancel()
+	if r.reader, err = r.Source(ctx, r.interval.Start); err != nil {
+		return err
+	}
+	queueStart := time.Now()
+	if r.turn, err = r.Scheduler.AcquireTurn(ctx, r.request.ClientId); err == nil {
+		r.memory, err = r.Scheduler.AcquirePage(ctx, r.request.ClientId, page.MaxBodySize)
+	}
+	r.metrics.admissionSeconds.Observe(time.Since(start).Seconds())
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		return newOverloadError("node could not start the page within %d s", int(admissionTimeout.Seconds()))
+	case err != nil || time.Since(queueStart) <= longQueueTime:
+		return err
+	case r.conn.IsClosedByPeer():
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "client closed the connection while its request waited")
+	}
+	r.request.MaxBytes = min(cmp.Or(r.request.MaxBytes, shortPageBytes), shortPageBytes)
+	return nil
+}
+
+// buildAndSend does all CPU work in scheduler slices, and all waiting outside them. If neither the
+// pacer nor the client makes it wait, a page is sent while it is still in the CPU's cache.
+func (r *response) buildAndSend(ctx context.Context) error {
+	for {
+		if err := r.Scheduler.Run(ctx, admission.ClassPage, r.runSteps); err != nil || r.err != nil {
+			return errors.Join(err, r.err)
+		}
+		if r.isBlocked {
+			r.turn.Release()
+			r.err = r.waitForClient()
+		}
+		switch {
+		case r.err != nil:
+			return r.err
+		case r.transfer.IsDone():
+			r.Scheduler.ObserveQueueingDelay(r.conn.MeasureQueueingDelay())
+			r.metrics.countPage(r.body)
+			return nil
+		case !r.isBlocked:
+			r.Scheduler.ObserveQueueingDelay(r.conn.MeasureQueueingDelay())
+			size := r.getStepSize()
+			if err := r.Scheduler.WaitToSend(ctx, admission.ClassPage, size); err != nil {
+				return err
+			}
+			r.addCredit(size)
+		}
+	}
+}
+
+func (r *response) runSteps() {
+	for r.runStep() {
+		r.Scheduler.YieldIfDue()
+	}
+}
+
+// runStep builds the page or sends a part of it, and reports whether it can go on without waiting.
+func (r *response) runStep() (hasMore bool) {
+	if r.body == nil {
+		r.err = r.build()
+		return r.err == nil
+	}
+	r.isBlocked = false
+	if r.credit <= 0 && r.unpaidSize > 0 {
+		size := r.getStepSize()
+		if !r.Scheduler.TryToSend(size) {
+			return false
+		}
+		r.addCredit(size)
+	}
+	var sentSize int
+	sentSize, r.isBlocked, r.err = r.transfer.Advance(min(r.credit, admission.MaxSendStepSize))
+	r.credit -= sentSize
+	return r.err == nil && !r.isBlocked && !r.transfer.IsDone()
+}
+
+func (r *response) getStepSize() int { return min(r.unpaidSize, r.Scheduler.GetSendStepSize()) }
+
+func (r *response) addCredit(size int) {
+	r.unpaidSize -= size
+	r.credit += size
+}
+
+func (r *response) build() error {
+	body, next, routes, err := r.reader.ReadPage(r.interval, storage.PageOptions{
+		Prefix: r.request.Prefix, KeysOnly: r.request.KeysOnly, ValueDigests: r.request.ValueDigests, Verify: r.request.Verify,
+		MaxRecords: int(r.request.MaxRecords), MaxBytes: int(r.request.MaxBytes),
+	})
+	if err != nil {
+		return err
+	}
+	r.body = body
+	r.memory.Shrink(int64(body.Size()))
+	header := &pb.PageHeader{ClusterId: r.ClusterID, From: r.request.From, Next: next.Encode(), BodySize: uint32(body.Size()), Routes: routes}
+	err = errors.Join(r.conn.QueueMessage(header), body.Send(r.transfer))
+	if r.unpaidSize = r.transfer.GetQueuedSize(); r.conn.IsLoopback() {
+		r.addCredit(r.unpaidSize)
+	}
+	return err
+}
+
+// waitForClient waits until the client has taken some of the page. A client that stops reading
+// keeps its memory only while nobody else needs it.
+func (r *response) waitForClient() error {
+	for start := time.Now(); ; {
+		err := errors.Join(r.conn.SetWriteDeadline(time.Now().Add(stallTimeout)), r.transfer.Wait())
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return err
+		}
+		if r.Scheduler.IsMemoryContended() || time.Since(start) >= maxStallTime {
+			r.metrics.stalledClients.Inc()
+			return err
+		}
+	}
+}
+
+func (r *response) release() {
+	r.transfer.Reset()
+	if r.body != nil {
+		r.body.Release()
+	}
+	for _, grant := range []*admission.Grant{r.memory, r.turn} {
+		if grant != nil {
+			grant.Release()
+		}
+	}
+}
