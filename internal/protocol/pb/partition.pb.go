@@ -288,7 +288,10 @@ type Descriptor struct {
 	Members       []*Member              `protobuf:"bytes,5,rep,name=members,proto3" json:"members,omitempty"`
 	NextReplicaId uint64                 `protobuf:"varint,6,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
 	// The membership change in progress, which any leader finishes or rolls back.
-	Move          *Move `protobuf:"bytes,7,opt,name=move,proto3" json:"move,omitempty"`
+	Move *Move `protobuf:"bytes,7,opt,name=move,proto3" json:"move,omitempty"`
+	// The epoch of the last recovery that may have lost acknowledged writes of this interval, or 0.
+	// Both sides of a split inherit it.
+	RecoveryEpoch uint64 `protobuf:"varint,8,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -370,6 +373,13 @@ func (x *Descriptor) GetMove() *Move {
 		return x.Move
 	}
 	return nil
+}
+
+func (x *Descriptor) GetRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.RecoveryEpoch
+	}
+	return 0
 }
 
 // Move names the replicas that a membership change adds and removes. Either may be 0.
@@ -1941,7 +1951,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12*\n" +
-	"\x04role\x18\x03 \x01(\x0e2\x16.telwick.internal.RoleR\x04role\"\xf5\x01\n" +
+	"\x04role\x18\x03 \x01(\x0e2\x16.telwick.internal.RoleR\x04role\"\x9c\x02\n" +
 	"\n" +
 	"Descriptor\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x14\n" +
@@ -1950,7 +1960,8 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x122\n" +
 	"\amembers\x18\x05 \x03(\v2\x18.telwick.internal.MemberR\amembers\x12&\n" +
 	"\x0fnext_replica_id\x18\x06 \x01(\x04R\rnextReplicaId\x12*\n" +
-	"\x04move\x18\a \x01(\v2\x16.telwick.internal.MoveR\x04move\"^\n" +
+	"\x04move\x18\a \x01(\v2\x16.telwick.internal.MoveR\x04move\x12%\n" +
+	"\x0erecovery_epoch\x18\b \x01(\x04R\rrecoveryEpoch\"^\n" +
 	"\x04Move\x12(\n" +
 	"\x10added_replica_id\x18\x01 \x01(\x04R\x0eaddedReplicaId\x12,\n" +
 	"\x12removed_replica_id\x18\x02 \x01(\x04R\x10removedReplicaId\"}\n" +
