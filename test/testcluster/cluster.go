@@ -3,6 +3,7 @@
 package testcluster
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -36,6 +37,14 @@ func Main(m *testing.M) int {
 	return m.Run()
 }
 
+// GetBinary returns the path of this build's executable.
+func GetBinary(t testing.TB) string {
+	t.Helper()
+	binary, err := buildBinary()
+	require.NoError(t, err)
+	return binary
+}
+
 // Cluster is a cluster whose balancer is off, so that only the test moves its partitions.
 type Cluster struct {
 	*localcluster.Cluster
@@ -43,13 +52,11 @@ type Cluster struct {
 	Client *client.Client
 }
 
-// Start starts a cluster that ends with the test. It sets Binary and Directory in config. With
-// SkipInit, the result has no Client.
+// Start starts a cluster that ends with the test. It sets Directory in config, and Binary defaults to
+// this build. With SkipInit, the result has no Client.
 func Start(t testing.TB, config localcluster.Config) *Cluster {
 	t.Helper()
-	binary, err := buildBinary()
-	require.NoError(t, err)
-	config.Binary, config.Directory = binary, t.TempDir()
+	config.Binary, config.Directory = cmp.Or(config.Binary, GetBinary(t)), t.TempDir()
 	processes, err := localcluster.Start(context.Background(), config)
 	require.NoError(t, err)
 	c := &Cluster{Cluster: processes, Admin: admin.New(admin.Config{Endpoints: processes.Endpoints(), Timeout: Timeout})}

@@ -178,7 +178,7 @@ func (c *Cluster) createNode() (*Node, error) {
 	dataDirectory := filepath.Join(c.config.Directory, fmt.Sprintf("node%d", index+1))
 	node := &Node{
 		Address: address, HTTPAddress: httpAddress, DataDirectory: dataDirectory, LogPath: dataDirectory + ".log",
-		cluster: c, index: index,
+		Binary: c.config.Binary, cluster: c, index: index,
 	}
 	c.nodes = append(c.nodes, node)
 	return node, nil

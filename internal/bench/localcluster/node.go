@@ -30,6 +30,8 @@ type Node struct {
 	DataDirectory string
 	// LogPath is the file that receives the output of every run of the server.
 	LogPath string
+	// Binary is the executable of the next Start.
+	Binary string
 
 	cluster *Cluster
 	index   int
@@ -147,7 +149,7 @@ func (n *Node) sendSignal(signal syscall.Signal) error {
 func (n *Node) buildCommandLine() []string {
 	config := n.cluster.config
 	arguments := []string{
-		config.Binary, "server", "--data-dir", n.DataDirectory, "--listen", n.Address, "--http-listen", n.HTTPAddress,
+		n.Binary, "server", "--data-dir", n.DataDirectory, "--listen", n.Address, "--http-listen", n.HTTPAddress,
 		"--join", strings.Join(n.cluster.joinAddresses, ","), "--exit-on-stdin-close",
 	}
 	if len(config.Zones) > 0 {
