@@ -62,3 +62,21 @@ each entry again in flushes and compactions. Its peak alone is below the target 
   indexes that were refreshed only after a flush. Under a bulk load every busy group then looked stuck and was copied in turn, until writes
   stalled. Copying now happens only just after a flush.
 - **Writes are padded to a block**, so that the kernel need not read a block of a recycled file that has left the page cache.
+
+## Recovery after a failed sync
+
+Recovery used to end with `fdatasync`, which covers a process crash. It does not cover a failed sync: Linux reports the error once,
+marks the pages clean and keeps them readable. The node reopened the log, acknowledged the batch from the page cache, and had a corrupt
+log after the next reboot. `failed_sync_test.go` shows it on a model of that behaviour.
+
+| Option | Verdict |
+| --- | --- |
+| Drop the cached pages, or read with `O_DIRECT` | Dropping is only advice, and neither goes through `vfs.FS` |
+| Discard the last batch after a failure | The next process does not know of the failure |
+| Write the last batch again at every start (chosen) | One batch, in place, so it needs no free space. No earlier batch can be affected, since a sync error is permanent |
+
+The bytes written are those that passed the checksum, not a second read, which could follow an eviction.
+
+Directories had a like fault: a process that ended between a `mkdir` or a rename and the directory's sync left a name that the next
+process trusted, such as a new identity file. `durable.RecoverDirectory` syncs each state directory and its parent at a start. The identity and directory
+files are synced under a temporary name, so their contents are never in the page cache alone. Writing them again at a start would keep a node with a full disk from opening.

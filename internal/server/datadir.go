@@ -35,7 +35,7 @@ type dataDirectory struct {
 }
 
 func openDataDirectory(fs vfs.FS, path string) (*dataDirectory, error) {
-	if err := durable.CreateDirectory(fs, path); err != nil {
+	if err := durable.RecoverDirectory(fs, path); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
 	lock, err := fs.Lock(fs.PathJoin(path, "LOCK"))
@@ -68,7 +68,7 @@ func (d *dataDirectory) getStatePath(subdirectory string) string {
 // prepareState creates the subdirectories that are missing.
 func (d *dataDirectory) prepareState() error {
 	for _, name := range []string{memberDirectory, storeDirectory, logDirectory} {
-		if err := durable.CreateDirectory(d.fs, d.getStatePath(name)); err != nil {
+		if err := durable.RecoverDirectory(d.fs, d.getStatePath(name)); err != nil {
 			return err
 		}
 	}

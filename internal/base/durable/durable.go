@@ -4,6 +4,7 @@ package durable
 import (
 	"errors"
 	"os"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -21,6 +22,27 @@ func CreateDirectory(fs vfs.FS, path string) error {
 		return err
 	}
 	return SyncDirectory(fs, parent)
+}
+
+// RecoverDirectory is CreateDirectory for a directory whose contents the caller is about to rely on.
+// It also syncs what an earlier process created or renamed there, and did not sync before it ended.
+func RecoverDirectory(fs vfs.FS, path string) error {
+	parent := fs.PathDir(path)
+	_, err := fs.Stat(path)
+	if errors.Is(err, os.ErrNotExist) && parent != path {
+		if err := RecoverDirectory(fs, parent); err != nil {
+			return err
+		}
+		return CreateDirectory(fs, path)
+	}
+	if err != nil {
+		return err
+	}
+	err = SyncDirectory(fs, parent)
+	if errors.Is(err, os.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
+		err = nil // CreateDirectory cannot have made path in an unreadable or read-only parent.
+	}
+	return errors.Join(err, SyncDirectory(fs, path))
 }
 
 // SyncDirectory makes the earlier creations, renames and removals in path durable.

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/telwick/telwick/internal/base/durable"
 )
 
 // recovery rebuilds the groups from the segments, oldest first.
@@ -19,6 +21,8 @@ type recovery struct {
 	end    logEnd
 	// lastWrittenSequence is the last segment with an intact batch, or 0.
 	lastWrittenSequence uint64
+	// lastBatch is a copy of the last intact batch, which ends at end.
+	lastBatch []byte
 	// firstNeededSequence comes from the last kindRelease record.
 	firstNeededSequence uint64
 }
@@ -66,14 +70,19 @@ func (l *Log) recoverSegments(files directory) (logEnd, error) {
 	if err := l.removeEmptySegments(files, r.lastWrittenSequence); err != nil {
 		return logEnd{}, err
 	}
-	// After a process crash, the last batch may be readable and yet not durable.
-	return r.end, l.getLastSegment().file.SyncData()
+	return r.end, r.rewriteLastBatch(l.getLastSegment())
+}
+
+// rewriteLastBatch makes the only batch durable that may exist in the page cache alone. A sync does
+// not suffice: after a failed one, Linux keeps the pages readable and marks them clean.
+func (r *recovery) rewriteLastBatch(last *segment) error {
+	return durable.WriteAt(last.file, r.lastBatch, r.end.address-last.startAddress-int64(len(r.lastBatch)))
 }
 
 // prepareDirectory removes spare files, creates the first segment of a new log, and returns the
 // sequences of the segments.
 func prepareDirectory(files directory, initialCapacity int64) ([]uint64, error) {
-	if err := files.create(); err != nil {
+	if err := durable.RecoverDirectory(files.fs, files.path); err != nil {
 		return nil, err
 	}
 	spares, err := files.listSequences(spareSuffix)
@@ -126,7 +135,7 @@ func (r *recovery) replaySegment(s *segment, data []byte) (err error) {
 	if s.marker, err = decodeSegmentHeader(data, s.sequence); err != nil {
 		return err
 	}
-	offset := segmentHeaderSize
+	offset, lastBatchOffset := segmentHeaderSize, 0
 	for {
 		batch, isIntact := decodeBatch(data[offset:], s.marker)
 		if !isIntact {
@@ -138,12 +147,16 @@ func (r *recovery) replaySegment(s *segment, data []byte) (err error) {
 		if s.startAddress > 0 && r.lastWrittenSequence == 0 {
 			return fmt.Errorf("%w: the previous segment has no intact batch", ErrCorrupt)
 		}
+		lastBatchOffset = offset
 		offset += batchHeaderSize + len(batch.records)
 		r.end = logEnd{address: s.startAddress + int64(offset), checksum: batch.checksum}
 		r.lastWrittenSequence = s.sequence
 		if err := r.replayBatch(s.sequence, recordDecoder{remaining: batch.records, endAddress: r.end.address}); err != nil {
 			return err
 		}
+	}
+	if lastBatchOffset > 0 {
+		r.lastBatch = append(r.lastBatch[:0], data[lastBatchOffset:offset]...)
 	}
 	// A later batch, even a torn one, proves that the batch at offset had been synced.
 	if bytes.Contains(data[min(offset+1, len(data)):], binary.LittleEndian.AppendUint64(nil, s.marker)) {

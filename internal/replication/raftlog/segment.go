@@ -69,20 +69,6 @@ func (d directory) getPath(sequence uint64, suffix string) string {
 
 func (d directory) sync() error { return durable.SyncDirectory(d.fs, d.path) }
 
-// create durably creates the directory and any missing parents.
-func (d directory) create() error {
-	parent := directory{fs: d.fs, path: d.fs.PathDir(d.path)}
-	if _, err := d.fs.Stat(parent.path); err != nil && parent.path != d.path {
-		if err := parent.create(); err != nil {
-			return err
-		}
-	}
-	if err := d.fs.MkdirAll(d.path, 0o700); err != nil {
-		return err
-	}
-	return parent.sync()
-}
-
 // rename is durable on success, and can be repeated if only its directory sync failed.
 func (d directory) rename(oldPath, newPath string) error {
 	if err := d.fs.Rename(oldPath, newPath); err != nil {
