@@ -1,41 +1,17 @@
 package client
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"errors"
-	"fmt"
-	"slices"
-	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
-
-	"github.com/telwick/telwick/internal/base/limits"
-	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
-)
-
-// The limits of keys, values and batches. Sizes are in bytes.
-const (
-	MaxKeySize        = limits.MaxKeySize
-	MaxValueSize      = limits.MaxValueSize
-	MaxBatchMutations = limits.MaxBatchMutations
-	// MaxBatchSize limits the sum of the keys and values of a batch.
-	MaxBatchSize = limits.MaxBatchSize
-)
-
-// One Batch call has at most maxBatchRequests in flight, with maxBatchInflightSize bytes that it has
-// encoded a second time.
-const (
-	maxBatchRequests     = 64
-	maxBatchInflightSize = 4 << 20
 )
 
 // Mutation is one put or delete of a batch.
 type Mutation struct {
-	Key   []byte
+	// Key holds 1 to MaxKeySize bytes.
+	Key []byte
+	// Value holds up to MaxValueSize bytes.
 	Value []byte
 	// Delete removes the key. Value must then be empty.
 	Delete bool
@@ -52,115 +28,41 @@ type BatchResult struct {
 	SkippedCount int
 }
 
+func convertBatchResult(result kvclient.BatchResult, err error) (BatchResult, error) {
+	return BatchResult{Versions: result.Versions, SkippedCount: result.SkippedCount}, err
+}
+
 // Batch applies the last mutation of each key, and succeeds only if all of those do. It is not
 // atomic: ErrOutcomeUnknown means that any of them may have taken effect, and any other error
 // that none has.
 func (c *Client) Batch(ctx context.Context, mutations []Mutation) (BatchResult, error) {
-	if err := validateBatch(mutations); err != nil {
-		return BatchResult{}, err
-	}
-	operations := make([]operation, len(mutations))
-	for i, m := range mutations {
-		operations[i] = operation{hash: position.HashKey(m.Key), mutation: pb.Mutation{Key: m.Key, Value: m.Value, Delete: m.Delete}}
-		if m.IfAbsent {
-			operations[i].mutation.Condition = pb.Condition_CONDITION_ABSENT
-		}
-	}
-	if err := c.sendBatch(ctx, selectLastOfEachKey(operations)); err != nil {
-		return BatchResult{}, err
-	}
-	result := BatchResult{Versions: make([]uint64, len(operations))}
-	for i := range operations {
-		result.Versions[i] = operations[i].version
-		result.SkippedCount += toInt(operations[i].err != nil)
-	}
-	return result, nil
+	return convertBatchResult(c.inner.Batch(ctx, convertMutations(mutations)))
 }
 
-func validateBatch(mutations []Mutation) error {
-	if len(mutations) > MaxBatchMutations {
-		return wrapf(ErrTooLarge, "batch has %d mutations; the limit is %d", len(mutations), MaxBatchMutations)
-	}
-	size := 0
-	for i, m := range mutations {
-		if err := pb.ValidateRecord(m.Key, m.Value); err != nil {
-			return classifyError(fmt.Errorf("mutation %d: %w", i, err))
-		}
-		if m.Delete && len(m.Value) > 0 {
-			return wrapf(ErrInvalidArgument, "mutation %d is a delete with a value", i)
-		}
-		size += len(m.Key) + len(m.Value)
-	}
-	if size > MaxBatchSize {
-		return wrapf(ErrTooLarge, "batch has %d bytes; the limit is %d", size, MaxBatchSize)
-	}
-	return nil
+// Run collects about 1 MiB of records, in position order, for Client.PutRun. The zero value is an
+// empty run. It is not safe for concurrent use.
+type Run struct {
+	inner kvclient.Run
 }
 
-// selectLastOfEachKey returns the last operation of each key, in position order. With one
-// operation for each key, the requests of a batch can be applied in any order.
-func selectLastOfEachKey(operations []operation) []*operation {
-	indexes := make([]int, len(operations))
-	for i := range indexes {
-		indexes[i] = i
-	}
-	slices.SortFunc(indexes, func(i, j int) int {
-		if a, b := operations[i].hash, operations[j].hash; a != b {
-			return cmp.Compare(a, b)
-		}
-		return cmp.Or(bytes.Compare(operations[i].mutation.Key, operations[j].mutation.Key), cmp.Compare(j, i))
-	})
-	selected := make([]*operation, len(indexes))
-	for i, index := range indexes {
-		selected[i] = &operations[index]
-	}
-	return slices.CompactFunc(selected, func(a, b *operation) bool { return bytes.Equal(a.mutation.Key, b.mutation.Key) })
-}
+// CanAdd reports whether recordCount more records with size bytes of keys and values fit. An empty
+// run admits any record.
+func (r *Run) CanAdd(recordCount, size int) bool { return r.inner.CanAdd(recordCount, size) }
 
-func (c *Client) sendBatch(ctx context.Context, operations []*operation) error {
-	if len(operations) == 0 {
-		return nil
-	}
-	if _, err := c.GetClusterID(ctx); err != nil {
-		return err
-	}
-	var mayHaveEffect atomic.Bool
-	requests, ctx := errgroup.WithContext(ctx)
-	requests.SetLimit(maxBatchRequests)
-	inflight := semaphore.NewWeighted(maxBatchInflightSize)
-	for _, group := range c.groupByPartition(operations) {
-		for len(group) > 0 {
-			count, size := measureRequest(group)
-			request := group[:count]
-			group = group[count:]
-			// Without a context this cannot fail, and the requests in flight end with ctx.
-			_ = inflight.Acquire(context.Background(), int64(size))
-			requests.Go(func() (err error) {
-				defer inflight.Release(int64(size))
-				c.sendWrites(ctx, request, c.newRetryState())
-				for _, o := range request {
-					if o.err == nil || errors.Is(o.err, ErrOutcomeUnknown) {
-						mayHaveEffect.Store(true)
-					}
-					if o.err != nil && !errors.Is(o.err, ErrConditionFailed) {
-						err = o.err
-					}
-				}
-				return err
-			})
-		}
-	}
-	err := requests.Wait()
-	if err != nil && mayHaveEffect.Load() && !errors.Is(err, ErrOutcomeUnknown) {
-		return newOutcomeUnknownError(err)
-	}
-	return err
-}
+// Add copies a record into the run. It requires CanAdd, and a key whose position follows that of
+// the previous record.
+func (r *Run) Add(key, value []byte) { r.inner.Add(key, value) }
 
-// measureRequest returns how many of the first operations fit in one request, and their size.
-func measureRequest(operations []*operation) (count, size int) {
-	for count < len(operations) && !isRequestFull(count, size) && size+operations[count].getSize() <= limits.MaxWriteRequestSize {
-		count, size = count+1, size+operations[count].getSize()
-	}
-	return count, size
+// RecordCount returns the number of records in the run.
+func (r *Run) RecordCount() int { return r.inner.RecordCount() }
+
+// Reset empties the run, and keeps its memory.
+func (r *Run) Reset() { r.inner.Reset() }
+
+// PutRun has the effect and the errors of a Batch that puts the records of run. interval must
+// contain them. If the cluster holds nothing else in interval, nodes store the run as it is, for a
+// small part of the CPU of a Batch; consecutive runs should then have consecutive intervals. The
+// only option is IfAbsent.
+func (c *Client) PutRun(ctx context.Context, run *Run, interval position.Interval, options ...WriteOption) (BatchResult, error) {
+	return convertBatchResult(c.inner.PutRun(ctx, &run.inner, interval, convertWriteOptions(options)...))
 }

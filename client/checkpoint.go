@@ -1,123 +1,76 @@
 package client
 
 import (
-	"bytes"
-	"cmp"
-	"context"
-	"encoding/json"
-	"fmt"
 	"time"
 
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
-
-// DefaultMaxCheckpointAge keeps last night's checkpoint from passing for tonight's.
-const DefaultMaxCheckpointAge = 20 * time.Hour
-
-const checkpointFormatVersion = 1
-
-// ErrCheckpointMismatch reports a checkpoint of another cluster or other options, or one that is
-// too old. It wraps ErrInvalidArgument.
-var ErrCheckpointMismatch = fmt.Errorf("%w: cannot resume from the checkpoint", ErrInvalidArgument)
 
 // Checkpoint is the progress of a parallel scan. It does not depend on partitions or on the number
 // of workers. Store it with encoding/json.
 type Checkpoint struct {
-	ClusterID string `json:"cluster_id"`
-	// Interval, Prefix, KeysOnly and ValueDigests are the options of the scan.
-	Interval     position.Interval `json:"interval"`
-	Prefix       []byte            `json:"prefix"`
-	KeysOnly     bool              `json:"keys_only"`
-	ValueDigests bool              `json:"value_digests,omitempty"`
-	StartTime    time.Time         `json:"start_time"`
+	// ClusterID is the ID of the only cluster on which the scan can resume.
+	ClusterID string
+	// Interval, Prefix, KeysOnly and ValueDigests are the options that a resumed scan must repeat.
+	Interval     position.Interval
+	Prefix       []byte
+	KeysOnly     bool
+	ValueDigests bool
+	// StartTime is when the scan first started.
+	StartTime time.Time
 	// Unread holds the positions that remain.
-	Unread []position.Interval `json:"unread"`
+	Unread []position.Interval
 }
 
-// NewCheckpoint returns the checkpoint of a scan that starts now.
-func (c *Client) NewCheckpoint(ctx context.Context, options ScanOptions) (*Checkpoint, error) {
-	if err := options.validate(); err != nil {
-		return nil, err
-	}
-	clusterID, err := c.GetClusterID(ctx)
-	if err != nil {
-		return nil, err
+// convertCheckpoint returns nil for nil.
+func convertCheckpoint(inner *kvclient.Checkpoint) *Checkpoint {
+	if inner == nil {
+		return nil
 	}
 	return &Checkpoint{
-		ClusterID:    clusterID,
-		Interval:     options.getInterval(),
-		Prefix:       bytes.Clone(options.Prefix),
-		KeysOnly:     options.KeysOnly,
-		ValueDigests: options.ValueDigests,
-		StartTime:    time.Now().UTC(),
-		Unread:       position.NewSet(options.getInterval()).Intervals(),
-	}, nil
+		ClusterID: inner.ClusterID, Interval: inner.Interval, Prefix: inner.Prefix, KeysOnly: inner.KeysOnly,
+		ValueDigests: inner.ValueDigests, StartTime: inner.StartTime, Unread: inner.Unread,
+	}
+}
+
+// convert returns nil for nil.
+func (c *Checkpoint) convert() *kvclient.Checkpoint {
+	if c == nil {
+		return nil
+	}
+	return &kvclient.Checkpoint{
+		ClusterID: c.ClusterID, Interval: c.Interval, Prefix: c.Prefix, KeysOnly: c.KeysOnly,
+		ValueDigests: c.ValueDigests, StartTime: c.StartTime, Unread: c.Unread,
+	}
+}
+
+// Checkpoint returns the checkpoint that covers p and every page whose handler has returned nil.
+// It is nil unless p comes from ScanParallel. Store it only after the work for those pages is
+// durable.
+func (p *Page) Checkpoint() *Checkpoint {
+	if p.inner == nil {
+		return nil
+	}
+	return convertCheckpoint(p.inner.Checkpoint())
 }
 
 // IsDone reports whether the scan has covered its whole range.
-func (c *Checkpoint) IsDone() bool { return position.NewSet(c.Unread...).IsEmpty() }
+func (c *Checkpoint) IsDone() bool { return c.convert().IsDone() }
 
 // Progress returns the share of the range that has been read, from 0 to 1.
-func (c *Checkpoint) Progress() float64 {
-	if total := c.Interval.Fraction(); total > 0 {
-		return max(0, 1-position.NewSet(c.Unread...).Fraction()/total)
-	}
-	return float64(toInt(c.IsDone()))
-}
+func (c *Checkpoint) Progress() float64 { return c.convert().Progress() }
 
-// Validate returns ErrCheckpointMismatch unless a scan of clusterID with options may resume from
-// c. A maxAge of zero means DefaultMaxCheckpointAge.
-func (c *Checkpoint) Validate(clusterID string, options ScanOptions, maxAge time.Duration) error {
-	maxAge = cmp.Or(maxAge, DefaultMaxCheckpointAge)
-	switch age := time.Since(c.StartTime); {
-	case c.ClusterID != clusterID:
-		return wrapf(ErrCheckpointMismatch, "it belongs to cluster %q, not %q", c.ClusterID, clusterID)
-	case c.Interval != options.getInterval():
-		return wrapf(ErrCheckpointMismatch, "it has the range %v, not %v", c.Interval, options.getInterval())
-	case !bytes.Equal(c.Prefix, options.Prefix):
-		return wrapf(ErrCheckpointMismatch, "it has the prefix %q, not %q", c.Prefix, options.Prefix)
-	case c.KeysOnly != options.KeysOnly:
-		return wrapf(ErrCheckpointMismatch, "it has keys-only %t, not %t", c.KeysOnly, options.KeysOnly)
-	case c.ValueDigests != options.ValueDigests:
-		return wrapf(ErrCheckpointMismatch, "it has value digests %t, not %t", c.ValueDigests, options.ValueDigests)
-	case age > maxAge:
-		return wrapf(ErrCheckpointMismatch, "its scan started %v ago; the limit is %v", age.Round(time.Second), maxAge)
-	}
-	for _, interval := range c.Unread {
-		if interval.IsEmpty() || c.Interval.Intersect(interval) != interval {
-			return wrapf(ErrCheckpointMismatch, "its unread interval %v is empty or outside its range %v", interval, c.Interval)
-		}
-	}
-	return nil
-}
+// MarshalJSON encodes c with its format version.
+func (c Checkpoint) MarshalJSON() ([]byte, error) { return c.convert().MarshalJSON() }
 
-// checkpointFields has the fields of Checkpoint without its methods.
-type checkpointFields Checkpoint
-
-type storedCheckpoint struct {
-	FormatVersion int `json:"format_version"`
-	checkpointFields
-}
-
-// MarshalJSON adds the format version.
-func (c Checkpoint) MarshalJSON() ([]byte, error) {
-	c.Unread = append([]position.Interval{}, c.Unread...)
-	return json.Marshal(storedCheckpoint{FormatVersion: checkpointFormatVersion, checkpointFields: checkpointFields(c)})
-}
-
-// UnmarshalJSON refuses another format version, and a checkpoint without its unread intervals,
-// which would pass for a finished scan.
+// UnmarshalJSON decodes the result of MarshalJSON. It refuses an unknown format version, and a
+// checkpoint without its unread intervals, which would pass for a finished scan.
 func (c *Checkpoint) UnmarshalJSON(data []byte) error {
-	var stored storedCheckpoint
-	if err := json.Unmarshal(data, &stored); err != nil {
-		return fmt.Errorf("%w: checkpoint: %w", ErrInvalidArgument, err)
+	var inner kvclient.Checkpoint
+	if err := inner.UnmarshalJSON(data); err != nil {
+		return err
 	}
-	if stored.FormatVersion != checkpointFormatVersion {
-		return wrapf(ErrInvalidArgument, "checkpoint format version %d is not supported: expected %d", stored.FormatVersion, checkpointFormatVersion)
-	}
-	if stored.Unread == nil {
-		return wrapf(ErrInvalidArgument, `checkpoint has no "unread" field`)
-	}
-	*c = Checkpoint(stored.checkpointFields)
+	*c = *convertCheckpoint(&inner)
 	return nil
 }

@@ -1,53 +1,26 @@
-// Package client is the Go client of a Telwick cluster.
-//
-// A Client sends each request directly to a node that holds the key, follows splits, moves and
-// elections by itself, and combines concurrent calls into one request per partition. It retries
-// until Config.Timeout passes without progress, and a retried write takes effect at most once, so
-// callers need no retry loop of their own.
-//
-// A scan returns every key that is present throughout the scan exactly once, and any other key at
-// most once. ReadPage reads one page, Scan and ScanPages read in order, and ScanParallel reads
-// with many workers and resumes from a Checkpoint.
 package client
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
-	"math/rand/v2"
 	"net"
-	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/telwick/telwick/internal/base/bufferpool"
-	"github.com/telwick/telwick/internal/base/retry"
-	"github.com/telwick/telwick/internal/encoding/page"
-	"github.com/telwick/telwick/internal/protocol/directory"
-	"github.com/telwick/telwick/internal/protocol/pb"
-	"github.com/telwick/telwick/internal/protocol/wire"
-	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
-// DefaultTimeout is the default of Config.Timeout.
-const DefaultTimeout = 30 * time.Second
-
-// DefaultIdleBufferSize is the default of Config.IdleBufferSize.
-const DefaultIdleBufferSize = 64 << 20
-
-// Record is a key with its value and version.
-type Record = page.Record
-
-// Network opens connections. A Client calls only Dial.
-type Network = wire.Network
+// The defaults of Config.
+const (
+	DefaultTimeout        = kvclient.DefaultTimeout        // 30 s
+	DefaultIdleBufferSize = kvclient.DefaultIdleBufferSize // 64 MiB
+)
 
 // Config configures a Client.
 type Config struct {
 	// Endpoints holds the HOST:PORT listen address of one or more nodes. The client learns the
 	// other nodes from them.
 	Endpoints []string
-	// TLS holds the client certificate and the cluster's CA. Nil means plain TCP.
+	// TLS holds the client certificate and the cluster's CA; see LoadTLS. Nil means plain TCP.
 	TLS *tls.Config
 	// Timeout limits how long a call may go without progress. Zero means DefaultTimeout.
 	Timeout time.Duration
@@ -58,103 +31,43 @@ type Config struct {
 	Network Network
 }
 
-// Client is safe for concurrent use. Share one in a process: batching, routes and the retry
-// budget all work per Client.
-type Client struct {
-	id        uint64
-	endpoints []string
-	timeout   time.Duration
-
-	table     *directory.Table
-	lookups   *lookupState
-	health    nodeHealth
-	budget    *retry.Budget
-	calls     *wire.Pool
-	pageConns *pageConnPool
-
-	// Puts and deletes do not share requests, because a full disk refuses only puts.
-	puts, deletes, gets batcher
-	lastSequence        atomic.Uint64
-	// clockOffsetMs is added to the local clock to give an issue time that partitions accept.
-	clockOffsetMs atomic.Int64
-	pageBuffers   sync.Pool
-	buffers       *bufferpool.Pool
-	counters      counters
-
-	// lifetime ends on Close, with the cause ErrClosed.
-	lifetime    context.Context
-	endLifetime context.CancelCauseFunc
+// Network opens the connections of a Client, for example through a proxy.
+type Network interface {
+	// Dial connects to the node at address, which is HOST:PORT. The client adds TLS.
+	Dial(ctx context.Context, address string) (net.Conn, error)
 }
 
-// New returns a client. It connects on first use.
+// LoadTLS returns the Config.TLS for a directory made by `telwick certs create` or `telwick certs
+// issue`. New connections use the directory's current files, so certificates can be replaced while
+// the program runs.
+func LoadTLS(certsDirectory string) (*tls.Config, error) { return kvclient.LoadTLS(certsDirectory) }
+
+// Client reads and writes the records of one cluster. It is safe for concurrent use. Share one in a
+// process: batching, routes and the retry budget all work per Client.
+type Client struct {
+	inner *kvclient.Client
+}
+
+// New returns a client, which the caller must close. It connects on first use.
 func New(config Config) (*Client, error) {
-	if err := config.validate(); err != nil {
+	inner, err := kvclient.New(kvclient.Config{
+		Endpoints:      config.Endpoints,
+		TLS:            config.TLS,
+		Timeout:        config.Timeout,
+		IdleBufferSize: config.IdleBufferSize,
+		Network:        config.Network,
+	})
+	if err != nil {
 		return nil, err
 	}
-	c := &Client{
-		id:        rand.Uint64(),
-		endpoints: slices.Clone(config.Endpoints),
-		timeout:   cmp.Or(config.Timeout, DefaultTimeout),
-		table:     directory.New(),
-		lookups:   newLookupState(),
-		health:    nodeHealth{nodes: map[uint64]nodeState{}},
-		budget:    retry.NewBudget(),
-		buffers:   bufferpool.New(cmp.Or(config.IdleBufferSize, DefaultIdleBufferSize)),
-	}
-	dialer := &wire.Dialer{Network: config.Network, TLS: config.TLS, Identity: func() *pb.Identity {
-		return &pb.Identity{ClusterId: c.table.GetClusterID()}
-	}}
-	c.calls, c.pageConns = wire.NewPool(dialer), newPageConnPool(dialer)
-	c.puts.initialize(c, kindWrite, c.sendWrites)
-	c.deletes.initialize(c, kindWrite, c.sendWrites)
-	c.gets.initialize(c, kindGet, c.sendGets)
-	c.pageBuffers.New = func() any { return &pageBuffer{decoder: page.Decoder{Buffers: c.buffers}} }
-	c.lifetime, c.endLifetime = context.WithCancelCause(context.Background())
-	return c, nil
-}
-
-func (config Config) validate() error {
-	if len(config.Endpoints) == 0 {
-		return wrapf(ErrInvalidArgument, "no endpoints")
-	}
-	for _, endpoint := range config.Endpoints {
-		if _, _, err := net.SplitHostPort(endpoint); err != nil {
-			return wrapf(ErrInvalidArgument, "endpoint %q is not HOST:PORT", endpoint)
-		}
-	}
-	if config.IdleBufferSize < 0 {
-		return wrapf(ErrInvalidArgument, "idle buffer size %d is negative", config.IdleBufferSize)
-	}
-	if config.Timeout < 0 {
-		return wrapf(ErrInvalidArgument, "timeout %v is negative", config.Timeout)
-	}
-	return nil
+	return &Client{inner: inner}, nil
 }
 
 // Close closes every connection. Calls in progress, and later calls, fail with ErrClosed.
-func (c *Client) Close() error {
-	c.endLifetime(ErrClosed)
-	c.pageConns.close()
-	c.calls.Close()
-	return nil
-}
+func (c *Client) Close() error { return c.inner.Close() }
 
 // GetClusterID returns the ID of the cluster. The client refuses any other cluster afterwards.
-func (c *Client) GetClusterID(ctx context.Context) (string, error) {
-	state := c.newRetryState()
-	for c.table.GetClusterID() == "" {
-		if err := c.waitForLookup(ctx, &state); err != nil {
-			return "", err
-		}
-	}
-	return c.table.GetClusterID(), nil
-}
-
-// LocateLeader returns the ID of the node that, as far as the client knows, leads the partition of
-// key, or 0. It sends no request.
-func (c *Client) LocateLeader(key []byte) uint64 {
-	return c.table.LocateKey(position.HashKey(key), key).GetLeaderNodeId()
-}
+func (c *Client) GetClusterID(ctx context.Context) (string, error) { return c.inner.GetClusterID(ctx) }
 
 // Stats counts the work of a Client since New.
 type Stats struct {
@@ -172,18 +85,5 @@ type Stats struct {
 	PageWireBytes uint64
 }
 
-type counters struct {
-	requests, pageRequests, pages, redirects, directoryLookups, pageWireBytes atomic.Uint64
-}
-
 // Stats returns the current counts.
-func (c *Client) Stats() Stats {
-	return Stats{
-		Requests:         c.counters.requests.Load(),
-		PageRequests:     c.counters.pageRequests.Load(),
-		Pages:            c.counters.pages.Load(),
-		Redirects:        c.counters.redirects.Load(),
-		DirectoryLookups: c.counters.directoryLookups.Load(),
-		PageWireBytes:    c.counters.pageWireBytes.Load(),
-	}
-}
+func (c *Client) Stats() Stats { return Stats(c.inner.Stats()) }

@@ -13,20 +13,6 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// connectToExampleCluster stands in for client.New(client.Config{Endpoints: ...}). The cluster
-// holds the keys {u42}/photo/0 to {u42}/photo/2, and 1,000 others.
-func connectToExampleCluster() (c *client.Client, disconnect func()) {
-	cluster := startMockCluster(3, 4)
-	cluster.loadKeys("{u42}/photo/", 3)
-	cluster.loadKeys("other/", 1000)
-	c, err := client.New(cluster.getConfig())
-	checkError(err)
-	return c, func() {
-		checkError(c.Close())
-		cluster.close()
-	}
-}
-
 func checkError(err error) {
 	if err != nil {
 		log.Fatal(err)
@@ -34,8 +20,8 @@ func checkError(err error) {
 }
 
 func ExampleClient_Put() {
-	c, disconnect := connectToExampleCluster()
-	defer disconnect()
+	c := connectToExampleCluster()
+	defer c.Close()
 	ctx, key := context.Background(), []byte("{u7}/name")
 
 	version, err := c.Put(ctx, key, []byte("first"), client.IfAbsent())
@@ -54,8 +40,8 @@ func ExampleClient_Put() {
 }
 
 func ExampleClient_Scan() {
-	c, disconnect := connectToExampleCluster()
-	defer disconnect()
+	c := connectToExampleCluster()
+	defer c.Close()
 
 	for record, err := range c.Scan(context.Background(), client.ScanOptions{Prefix: []byte("{u42}/photo/")}) {
 		checkError(err)
@@ -69,8 +55,8 @@ func ExampleClient_Scan() {
 
 // A token is a string that another process can resume from.
 func ExampleClient_ReadPage() {
-	c, disconnect := connectToExampleCluster()
-	defer disconnect()
+	c := connectToExampleCluster()
+	defer c.Close()
 
 	token, recordCount := position.Start().Token(), 0
 	for isDone := false; !isDone; {
@@ -86,8 +72,8 @@ func ExampleClient_ReadPage() {
 }
 
 func ExampleClient_ScanParallel() {
-	c, disconnect := connectToExampleCluster()
-	defer disconnect()
+	c := connectToExampleCluster()
+	defer c.Close()
 
 	var recordCount atomic.Int64
 	checkError(c.ScanParallel(context.Background(), client.ParallelOptions{Workers: 4}, func(_ context.Context, page *client.Page) error {
@@ -101,8 +87,8 @@ func ExampleClient_ScanParallel() {
 // A resumed scan repeats the pages that the stored checkpoint does not cover, so the work for a
 // record must be idempotent, or must commit together with the checkpoint.
 func ExamplePage_Checkpoint() {
-	c, disconnect := connectToExampleCluster()
-	defer disconnect()
+	c := connectToExampleCluster()
+	defer c.Close()
 	errInterrupted := errors.New("interrupted")
 
 	var mu sync.Mutex

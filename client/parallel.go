@@ -1,29 +1,18 @@
 package client
 
 import (
-	"cmp"
 	"context"
-	"errors"
-	"math"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
-
-	"github.com/telwick/telwick/internal/base/retry"
-	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
+// The defaults and limits of ParallelOptions.
 const (
-	// DefaultWorkers is the default of ParallelOptions.Workers.
-	DefaultWorkers = 8
-	// MaxWorkers is the limit of ParallelOptions.Workers.
-	MaxWorkers = 1024
-
-	// deferDelay is how long a worker retries a failing partition before it reads elsewhere, and
-	// how long that partition then waits for its next worker.
-	deferDelay = 500 * time.Millisecond
+	DefaultWorkers = kvclient.DefaultWorkers // 8
+	MaxWorkers     = kvclient.MaxWorkers     // 1,024
+	// DefaultMaxCheckpointAge keeps last night's checkpoint from passing for tonight's.
+	DefaultMaxCheckpointAge = kvclient.DefaultMaxCheckpointAge // 20 h
 )
 
 // ParallelOptions configures ScanParallel.
@@ -42,33 +31,6 @@ type ParallelOptions struct {
 	MaxRate float64
 }
 
-func (o *ParallelOptions) validate() error {
-	if o.Workers < 0 || o.Workers > MaxWorkers {
-		return wrapf(ErrInvalidArgument, "%d workers; expected 0 to %d", o.Workers, MaxWorkers)
-	}
-	if o.MaxRate < 0 || math.IsNaN(o.MaxRate) {
-		return wrapf(ErrInvalidArgument, "the rate limit %v is not a number of records per second", o.MaxRate)
-	}
-	return o.ScanOptions.validate()
-}
-
-// scanJob is one call of ScanParallel.
-type scanJob struct {
-	client  *Client
-	options ScanOptions
-	tasks   *taskQueue
-	limiter *rate.Limiter // nil without a limit
-	// origin supplies every field of a checkpoint but Unread.
-	origin Checkpoint
-
-	mu sync.Mutex
-	// unread holds the positions of every page whose handler has not returned nil.
-	unread       *position.Set
-	lastPageTime time.Time
-	// stalledSince is the start of the first failed read since the last page, or zero.
-	stalledSince time.Time
-}
-
 // ScanParallel calls handle with pages that together cover the range exactly once, in no
 // particular order, and returns nil only after all of them. Calls with different Page.Worker
 // indexes are concurrent. The memory of a page is reused after its handler returns.
@@ -76,140 +38,16 @@ type scanJob struct {
 // An error of handle ends the scan and is returned. While a partition is unavailable the workers
 // read other intervals; the scan fails once no page has arrived for Config.Timeout.
 func (c *Client) ScanParallel(ctx context.Context, options ParallelOptions, handle func(context.Context, *Page) error) error {
-	if err := options.validate(); err != nil {
-		return err
+	converted := kvclient.ParallelOptions{
+		ScanOptions:      options.convert(),
+		Workers:          options.Workers,
+		Checkpoint:       options.Checkpoint.convert(),
+		MaxCheckpointAge: options.MaxCheckpointAge,
+		MaxRate:          options.MaxRate,
 	}
-	options.Workers = cmp.Or(options.Workers, DefaultWorkers)
-	job, err := c.newScanJob(ctx, options)
-	if err != nil {
-		return err
-	}
-	workers, ctx := errgroup.WithContext(ctx)
-	defer context.AfterFunc(ctx, job.tasks.close)()
-	for worker := range options.Workers {
-		pages := make(chan *Page)
-		workers.Go(func() error {
-			defer close(pages)
-			return job.readPages(ctx, worker, pages)
-		})
-		workers.Go(func() error { return job.handlePages(ctx, pages, handle) })
-	}
-	if err := workers.Wait(); err != nil || job.unread.IsEmpty() {
-		return err
-	}
-	return newInterruptedError(context.Cause(ctx), nil)
-}
-
-func (c *Client) newScanJob(ctx context.Context, options ParallelOptions) (*scanJob, error) {
-	origin, err := c.NewCheckpoint(ctx, options.ScanOptions)
-	if err != nil {
-		return nil, err
-	}
-	if options.Checkpoint != nil {
-		if err := options.Checkpoint.Validate(origin.ClusterID, options.ScanOptions, options.MaxCheckpointAge); err != nil {
-			return nil, err
-		}
-		origin = options.Checkpoint
-	}
-	job := &scanJob{client: c, options: options.ScanOptions, origin: *origin, unread: position.NewSet(origin.Unread...)}
-	job.tasks = newTaskQueue(c.planTasks(job.unread, position.OfPrefix(options.Prefix)))
-	if options.MaxRate > 0 {
-		// One page for each worker adds up to one second, which also bounds the reads ahead.
-		pageRecords := int(max(1, min(options.MaxRate/float64(options.Workers), math.MaxInt32)))
-		job.options.PageRecords = min(cmp.Or(options.PageRecords, pageRecords), pageRecords)
-		job.limiter = rate.NewLimiter(rate.Limit(options.MaxRate), pageRecords)
-	}
-	return job, nil
-}
-
-// readPages reads the tasks that one worker takes.
-func (j *scanJob) readPages(ctx context.Context, worker int, pages chan<- *Page) error {
-	// The backoff outlives a task, so that trying many unavailable partitions adds no requests.
-	var backoff retry.Backoff
-	for task := j.tasks.take(); task != nil; task = j.tasks.take() {
-		for isActive := true; isActive; {
-			startTime := time.Now()
-			state := retryState{deadline: startTime.Add(j.client.timeout), deferAfter: startTime.Add(deferDelay), backoff: backoff}
-			p, err := j.client.readPage(ctx, task.unread, &j.options, &state)
-			if errors.Is(err, errDeferred) || errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
-				if j.recordStall(startTime) >= j.client.timeout {
-					return newInterruptedError(j.client.newTimeoutError(), state.lastErr)
-				}
-				backoff = state.backoff
-				_, partition := j.client.table.LocateInterval(position.Max(task.unread.Start, position.OfPrefix(j.options.Prefix).Start))
-				isActive = j.tasks.deferUntil(task, partition.End)
-				continue
-			}
-			if err != nil {
-				return err
-			}
-			backoff, p.Worker, p.job = retry.Backoff{}, worker, j
-			isActive = j.tasks.advance(task, p.Interval.End)
-			if err := j.deliverPage(ctx, pages, p); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// recordStall notes that a read that began at startTime failed, and returns for how long no read
-// has succeeded.
-func (j *scanJob) recordStall(startTime time.Time) time.Duration {
-	j.mu.Lock()
-	defer j.mu.Unlock()
-	j.stalledSince = cmp.Or(j.stalledSince, startTime)
-	return min(time.Since(j.stalledSince), time.Since(j.lastPageTime))
-}
-
-func (j *scanJob) deliverPage(ctx context.Context, pages chan<- *Page, p *Page) error {
-	j.mu.Lock()
-	j.lastPageTime, j.stalledSince = time.Now(), time.Time{}
-	j.mu.Unlock()
-	for remaining := len(p.Records); j.limiter != nil && remaining > 0; remaining -= j.limiter.Burst() {
-		// Limiter.WaitN would fail before the deadline of ctx, with an error of its own.
-		delay := j.limiter.ReserveN(time.Now(), min(remaining, j.limiter.Burst())).Delay()
-		if delay == 0 {
-			continue
-		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-			return newInterruptedError(context.Cause(ctx), nil)
-		}
-	}
-	return sendPage(ctx, pages, p)
-}
-
-func (j *scanJob) handlePages(ctx context.Context, pages <-chan *Page, handle func(context.Context, *Page) error) error {
-	for p := range pages {
-		if ctx.Err() != nil {
-			return newInterruptedError(context.Cause(ctx), nil)
-		}
-		interval := p.Interval
-		if err := handle(ctx, p); err != nil {
-			return err
-		}
-		p.Release()
-		j.mu.Lock()
-		j.unread.Remove(interval)
-		j.mu.Unlock()
-	}
-	return nil
-}
-
-// Checkpoint returns the checkpoint that covers p and every page whose handler has returned nil.
-// It is nil unless p comes from ScanParallel. Store it only after the work for those pages is
-// durable.
-func (p *Page) Checkpoint() *Checkpoint {
-	if p.job == nil {
-		return nil
-	}
-	p.job.mu.Lock()
-	unread := p.job.unread.Clone()
-	p.job.mu.Unlock()
-	unread.Remove(p.Interval)
-	checkpoint := p.job.origin
-	checkpoint.Unread = unread.Intervals()
-	return &checkpoint
+	return c.inner.ScanParallel(ctx, converted, func(ctx context.Context, inner *kvclient.Page) error {
+		page := convertPage(inner)
+		defer page.Release()
+		return handle(ctx, page)
+	})
 }

@@ -3,72 +3,118 @@ package client
 import (
 	"context"
 	"iter"
-	"sync"
+	"time"
+
+	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/position"
 )
 
-// Scan yields the matching records in position order, and ends after the last one or with one
-// error. The caller owns the records. To resume after a record, start a new scan at
-// position.OfKey(record.Key).Successor().
-func (c *Client) Scan(ctx context.Context, options ScanOptions) iter.Seq2[Record, error] {
-	return func(yield func(Record, error) bool) {
-		for p, err := range c.ScanPages(ctx, options) {
-			if err != nil {
-				yield(Record{}, err)
-				return
-			}
-			for _, record := range p.Records {
-				if !yield(record, nil) {
-					return
-				}
-			}
-		}
+// ScanOptions selects the records of a scan and bounds its pages. The zero value reads everything.
+type ScanOptions struct {
+	// Interval is the range to read. Nil means the whole order.
+	Interval *position.Interval
+	// Prefix selects the keys that start with it. If it contains a whole {tag}, only that tag's
+	// positions are read; any other prefix filters the whole range.
+	Prefix []byte
+	// KeysOnly omits values.
+	KeysOnly bool
+	// ValueDigests replaces each value of 32 bytes or more with its SHA-256, so that values can be
+	// compared over a slow link.
+	ValueDigests bool
+	// PageRecords and PageBytes are upper bounds on the records of a page and on their key and
+	// value bytes. Zero leaves the choice to the server. A page admits one record of any size.
+	PageRecords, PageBytes int
+	// JobID names the job to which the pages count when a node shares its capacity among jobs.
+	// Zero means one ID for the whole Client.
+	JobID uint64
+}
+
+func (o *ScanOptions) convert() kvclient.ScanOptions {
+	return kvclient.ScanOptions{
+		Interval:     o.Interval,
+		Prefix:       o.Prefix,
+		KeysOnly:     o.KeysOnly,
+		ValueDigests: o.ValueDigests,
+		PageRecords:  o.PageRecords,
+		PageBytes:    o.PageBytes,
+		JobID:        o.JobID,
 	}
+}
+
+// Page holds exactly the matching records that were live in Interval at one moment during the
+// call. A page can be empty and still advance.
+type Page struct {
+	// Interval ends at the position where the scan resumes; see Position.Token.
+	Interval position.Interval
+	// Records is in position order.
+	Records []Record
+	// Done reports that Interval reaches the end of the requested range. ScanParallel never sets
+	// it, because its pages have no order.
+	Done bool
+	// ClusterID is the ID of the cluster that the page is from.
+	ClusterID string
+	// RequestTime is when the attempt that produced the page was sent. The page reflects every
+	// write acknowledged before it.
+	RequestTime time.Time
+	// Worker is the index of the ScanParallel worker that read the page.
+	Worker int
+
+	inner *kvclient.Page
+}
+
+// convertPage returns nil for nil.
+func convertPage(inner *kvclient.Page) *Page {
+	if inner == nil {
+		return nil
+	}
+	return &Page{
+		Interval:    inner.Interval,
+		Records:     convertRecords(inner.Records),
+		Done:        inner.Done,
+		ClusterID:   inner.ClusterID,
+		RequestTime: inner.RequestTime,
+		Worker:      inner.Worker,
+		inner:       inner,
+	}
+}
+
+// Release lets the client reuse the memory of Records, which nobody may read afterwards. Calling
+// it is optional, and saves allocation.
+func (p *Page) Release() {
+	if p.inner != nil {
+		p.inner.Release()
+	}
+	p.Records = nil
+}
+
+// ReadPage returns the page that starts at from, which must be in the requested range or at its
+// end. The caller owns the page. Only Page.Done ends a scan.
+func (c *Client) ReadPage(ctx context.Context, from position.Position, options ScanOptions) (*Page, error) {
+	page, err := c.inner.ReadPage(ctx, from, options.convert())
+	return convertPage(page), err
 }
 
 // ScanPages yields consecutive pages, and ends after the one that is Done or with one error. It
 // reads one page ahead. The caller owns the pages; see Page.Release.
 func (c *Client) ScanPages(ctx context.Context, options ScanOptions) iter.Seq2[*Page, error] {
 	return func(yield func(*Page, error) bool) {
-		var reader sync.WaitGroup
-		defer reader.Wait()
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		pages := make(chan *Page)
-		var err error
-		reader.Go(func() {
-			defer close(pages)
-			err = c.readPagesInOrder(ctx, options, pages)
-		})
-		for p := range pages {
-			if !yield(p, nil) {
+		for page, err := range c.inner.ScanPages(ctx, options.convert()) {
+			if !yield(convertPage(page), err) {
 				return
 			}
 		}
-		if err != nil {
-			yield(nil, err)
-		}
 	}
 }
 
-func (c *Client) readPagesInOrder(ctx context.Context, options ScanOptions, pages chan<- *Page) error {
-	for from, isDone := options.getInterval().Start, false; !isDone; {
-		p, err := c.ReadPage(ctx, from, options)
-		if err != nil {
-			return err
+// Scan yields the matching records in position order, and ends after the last one or with one
+// error. The caller owns the records. To resume after a record, start a new scan at
+// position.OfKey(record.Key).Successor().
+func (c *Client) Scan(ctx context.Context, options ScanOptions) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		for record, err := range c.inner.Scan(ctx, options.convert()) {
+			if !yield(Record(record), err) {
+				return
+			}
 		}
-		from, isDone = p.Interval.End, p.Done
-		if err := sendPage(ctx, pages, p); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func sendPage(ctx context.Context, pages chan<- *Page, p *Page) error {
-	select {
-	case pages <- p:
-		return nil
-	case <-ctx.Done():
-		return newInterruptedError(context.Cause(ctx), nil)
 	}
 }

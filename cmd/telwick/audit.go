@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 func init() { registerCommand(newAuditCommand) }
@@ -96,7 +96,7 @@ func (f *auditFlags) audit(command *cobra.Command, holds io.Reader) (report *job
 		}
 	}
 	f.options.Progress = command.ErrOrStderr()
-	err = f.useClient(func(cluster *client.Client) error {
+	err = f.useClient(func(cluster *kvclient.Client) error {
 		report, err = job.Audit(command.Context(), cluster, holds, command.OutOrStdout(), f.options)
 		return err
 	})

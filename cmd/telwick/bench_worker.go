@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/workload"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 func newBenchWorkerCommand() *cobra.Command {
@@ -38,7 +38,7 @@ share of its writes or jobs. The worker sends them to its own --endpoints, and e
 		}
 		fmt.Fprintln(command.OutOrStdout(), listener.Addr())
 		return workload.Serve(command.Context(), listener, func(_ int, timeout time.Duration) (workload.Store, error) {
-			return client.New(client.Config{Endpoints: flags.endpoints, TLS: tlsConfig, Timeout: timeout})
+			return kvclient.New(kvclient.Config{Endpoints: flags.endpoints, TLS: tlsConfig, Timeout: timeout})
 		})
 	}
 	return command

@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/job"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 func init() { registerCommand(newCopyCommand) }
@@ -40,8 +40,8 @@ further pass needs a new one.`,
 		}
 		destinationFlags := flags.withCertsDirectory(*destinationCertsDirectory)
 		destinationFlags.endpoints, options.Progress = destinationEndpoints, command.ErrOrStderr()
-		return flags.useClient(func(source *client.Client) error {
-			return destinationFlags.useClient(func(destination *client.Client) error {
+		return flags.useClient(func(source *kvclient.Client) error {
+			return destinationFlags.useClient(func(destination *kvclient.Client) error {
 				counts, err := job.Copy(command.Context(), source, destination, options)
 				if err != nil {
 					return classifyJobError(err, resumeAdvice)

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 func init() { registerCommand(newDeleteCommand) }
@@ -20,7 +20,7 @@ func newDeleteCommand() *cobra.Command {
 	flags := addClientFlags(command)
 	getConditions := addConditionFlags(command)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.useClient(func(store *client.Client) error {
+		return flags.useClient(func(store *kvclient.Client) error {
 			if err := store.Delete(command.Context(), []byte(arguments[0]), getConditions()...); err != nil {
 				return fmt.Errorf("delete %.80q: %w", arguments[0], err)
 			}

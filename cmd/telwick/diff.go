@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 func init() { registerCommand(newDiffCommand) }
@@ -29,7 +29,7 @@ It exits 1 if there is a difference.`,
 	flags := addJobFlags(command)
 	command.Flags().Lookup("endpoints").Hidden = true
 	var options job.DiffOptions
-	addWorkersFlag(command, &options.Workers, client.DefaultWorkers)
+	addWorkersFlag(command, &options.Workers, kvclient.DefaultWorkers)
 	secondCertsDirectory := command.Flags().String("to-certs-dir", "", "certificates for cluster B (default --certs-dir)")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		var sources [2]job.Source

@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 func init() { registerCommand(newExportCommand) }
@@ -27,7 +27,7 @@ destination that already holds a finished export is refused.`,
 	var options job.ExportOptions
 	location := command.Flags().String("output", "", "a directory, or s3://BUCKET/PREFIX[?endpoint=URL&region=NAME]")
 	command.Flags().StringVar((*string)(&options.Format), "format", string(archive.FormatNative), "native or jsonl")
-	addWorkersFlag(command, &options.Workers, client.DefaultWorkers)
+	addWorkersFlag(command, &options.Workers, kvclient.DefaultWorkers)
 	addRateFlag(command, &options.MaxRate)
 	addCheckpointAgeFlag(command, &options.MaxCheckpointAge)
 	requireFlags(command, "output")
@@ -40,7 +40,7 @@ destination that already holds a finished export is refused.`,
 			return err
 		}
 		options.Progress = command.ErrOrStderr()
-		return flags.useClient(func(cluster *client.Client) error {
+		return flags.useClient(func(cluster *kvclient.Client) error {
 			manifest, err := job.Export(command.Context(), cluster, store, options)
 			if err != nil {
 				return classifyJobError(err, resumeAdvice)

@@ -15,7 +15,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 const (
@@ -28,7 +28,7 @@ type clientFlags struct {
 	endpoints      addressList
 	timeout        time.Duration
 	certsDirectory string
-	// idleBufferSize is client.Config.IdleBufferSize.
+	// idleBufferSize is kvclient.Config.IdleBufferSize.
 	idleBufferSize int
 }
 
@@ -62,21 +62,21 @@ func (f *clientFlags) loadTLS() (*tls.Config, error) {
 	if f.certsDirectory == "" {
 		return nil, nil
 	}
-	config, err := client.LoadTLS(f.certsDirectory)
+	config, err := kvclient.LoadTLS(f.certsDirectory)
 	return config, withExitCode(exitInvalid, err)
 }
 
 // newClient returns a client for --endpoints, which the caller must close.
-func (f *clientFlags) newClient() (*client.Client, error) {
+func (f *clientFlags) newClient() (*kvclient.Client, error) {
 	tlsConfig, err := f.loadTLS()
 	if err != nil {
 		return nil, err
 	}
-	return client.New(client.Config{Endpoints: f.endpoints, TLS: tlsConfig, Timeout: f.timeout, IdleBufferSize: f.idleBufferSize})
+	return kvclient.New(kvclient.Config{Endpoints: f.endpoints, TLS: tlsConfig, Timeout: f.timeout, IdleBufferSize: f.idleBufferSize})
 }
 
 // useClient calls use with a new client, and closes it.
-func (f *clientFlags) useClient(use func(*client.Client) error) error {
+func (f *clientFlags) useClient(use func(*kvclient.Client) error) error {
 	store, err := f.newClient()
 	if err != nil {
 		return err

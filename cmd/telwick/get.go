@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/encoding/jsonl"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 func init() { registerCommand(newGetCommand) }
@@ -21,7 +21,7 @@ func newGetCommand() *cobra.Command {
 	flags := addClientFlags(command)
 	isJSON := command.Flags().Bool("json", false, "print a JSON Lines record, which includes the version")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		return flags.useClient(func(store *client.Client) error {
+		return flags.useClient(func(store *kvclient.Client) error {
 			key := []byte(arguments[0])
 			record, err := store.Get(command.Context(), key)
 			if err != nil {

@@ -9,10 +9,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
@@ -36,7 +36,7 @@ value column. The last line of a repeated key wins.`,
 	command.Flags().BoolVar(&options.IfAbsent, "if-absent", false, "leave existing keys as they are")
 	command.Flags().BoolVar(&options.AllowPartial, "allow-partial", false, "import the intact files of an unfinished or damaged export, and list the missing intervals")
 	command.Flags().StringVar(&options.CheckpointPath, "checkpoint", "", "`FILE` that records progress (default in the user's cache directory)")
-	addWorkersFlag(command, &options.Workers, client.DefaultWorkers)
+	addWorkersFlag(command, &options.Workers, kvclient.DefaultWorkers)
 	addRateFlag(command, &options.MaxRate)
 	addCheckpointAgeFlag(command, &options.MaxCheckpointAge)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
@@ -44,7 +44,7 @@ value column. The last line of a repeated key wins.`,
 		if err := pb.ValidateKey(options.Key); err != nil && command.Flags().Changed("key") {
 			return fmt.Errorf("--key: %w", err)
 		}
-		return flags.useClient(func(cluster *client.Client) error {
+		return flags.useClient(func(cluster *kvclient.Client) error {
 			result, err := importLocation(command, cluster, arguments[0], flags, options)
 			if err != nil {
 				return err
@@ -61,7 +61,7 @@ value column. The last line of a repeated key wins.`,
 	return command
 }
 
-func importLocation(command *cobra.Command, cluster *client.Client, location string, flags *clientFlags, options job.ImportOptions) (result job.ImportResult, err error) {
+func importLocation(command *cobra.Command, cluster *kvclient.Client, location string, flags *clientFlags, options job.ImportOptions) (result job.ImportResult, err error) {
 	ctx := command.Context()
 	if info, err := os.Stat(location); location != "-" && (blob.IsURL(location) || filepath.Base(location) == archive.ManifestName || err == nil && info.IsDir()) {
 		openExport := archive.Open

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 // positiveValue is a flag that holds a number above zero and up to limit.
@@ -36,11 +36,11 @@ func (v positiveValue[Number]) Type() string   { return v.typeName }
 
 func addWorkersFlag(command *cobra.Command, workers *int, defaultCount int) {
 	*workers = defaultCount
-	command.Flags().Var(positiveValue[int]{workers, client.MaxWorkers, "N", strconv.Atoi}, "workers", "intervals to process in parallel")
+	command.Flags().Var(positiveValue[int]{workers, kvclient.MaxWorkers, "N", strconv.Atoi}, "workers", "intervals to process in parallel")
 }
 
 func addCheckpointAgeFlag(command *cobra.Command, maxAge *time.Duration) {
-	*maxAge = client.DefaultMaxCheckpointAge
+	*maxAge = kvclient.DefaultMaxCheckpointAge
 	command.Flags().Var(positiveValue[time.Duration]{maxAge, math.MaxInt64, "DURATION", time.ParseDuration},
 		"max-checkpoint-age", "refuse to resume a job that started longer ago")
 }

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 func init() { registerCommand(newPutCommand) }
@@ -30,7 +30,7 @@ Put -- before a key or value that starts with a dash. Exits 1 if a condition doe
 		} else if value, err = readValue(command.Context(), command.InOrStdin()); err != nil {
 			return err
 		}
-		return flags.useClient(func(store *client.Client) error {
+		return flags.useClient(func(store *kvclient.Client) error {
 			version, err := store.Put(command.Context(), []byte(arguments[0]), value, getConditions()...)
 			if err != nil {
 				return fmt.Errorf("put %.80q: %w", arguments[0], err)
@@ -43,16 +43,16 @@ Put -- before a key or value that starts with a dash. Exits 1 if a condition doe
 }
 
 // addConditionFlags adds --if-version and --if-absent, and returns a function that reads them.
-func addConditionFlags(command *cobra.Command) func() []client.WriteOption {
+func addConditionFlags(command *cobra.Command) func() []kvclient.WriteOption {
 	ifVersion := command.Flags().Uint64("if-version", 0, "write only if the key is present with version `N`")
 	ifAbsent := command.Flags().Bool("if-absent", false, "write only if the key is absent")
 	command.MarkFlagsMutuallyExclusive("if-version", "if-absent")
-	return func() []client.WriteOption {
+	return func() []kvclient.WriteOption {
 		switch {
 		case command.Flags().Changed("if-version"):
-			return []client.WriteOption{client.IfVersion(*ifVersion)}
+			return []kvclient.WriteOption{kvclient.IfVersion(*ifVersion)}
 		case *ifAbsent:
-			return []client.WriteOption{client.IfAbsent()}
+			return []kvclient.WriteOption{kvclient.IfAbsent()}
 		}
 		return nil
 	}
@@ -72,7 +72,7 @@ func readValue(ctx context.Context, input io.Reader) ([]byte, error) {
 		return nil, ctx.Err()
 	case err := <-result:
 		if len(value) > limits.MaxValueSize {
-			return nil, fmt.Errorf("%w: standard input exceeds the value limit of %d bytes", client.ErrTooLarge, limits.MaxValueSize)
+			return nil, fmt.Errorf("%w: standard input exceeds the value limit of %d bytes", kvclient.ErrTooLarge, limits.MaxValueSize)
 		}
 		return value, err
 	}

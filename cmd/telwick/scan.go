@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/scanrange"
 	"github.com/telwick/telwick/position"
 )
@@ -42,32 +42,32 @@ same --end, --segment and --prefix. No token is printed if the range ended first
 	command.Flags().StringVar(&scan.prefix, "prefix", "", "print only keys with this prefix; with a whole {tag}, only that interval is read")
 	command.Flags().BoolVar(&scan.keysOnly, "keys-only", false, "omit values")
 	command.Flags().BoolVar(&scan.countOnly, "count", false, "print only the number of records")
-	command.Flags().IntVar(&scan.workers, "workers", 0, fmt.Sprintf("intervals to read in parallel (default 1, or %d with --count)", client.DefaultWorkers))
+	command.Flags().IntVar(&scan.workers, "workers", 0, fmt.Sprintf("intervals to read in parallel (default 1, or %d with --count)", kvclient.DefaultWorkers))
 	command.Flags().IntVar(&scan.limit, "limit", 0, "read in order, and stop after `N` records")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if command.Flags().Changed("limit") && scan.limit < 1 || command.Flags().Changed("workers") && scan.workers < 1 {
 			return withExitCode(exitInvalid, errors.New("--limit and --workers must be at least 1"))
 		}
-		return flags.useClient(func(store *client.Client) error {
+		return flags.useClient(func(store *kvclient.Client) error {
 			return scan.run(command.Context(), store, command.OutOrStdout(), command.ErrOrStderr())
 		})
 	}
 	return command
 }
 
-func (f *scanFlags) run(ctx context.Context, store *client.Client, stdout, stderr io.Writer) error {
+func (f *scanFlags) run(ctx context.Context, store *kvclient.Client, stdout, stderr io.Writer) error {
 	f.parameters.Prefix = []byte(f.prefix)
 	unread, err := f.parameters.Resolve()
 	if err != nil {
 		return err
 	}
-	options := client.ScanOptions{Interval: &unread, Prefix: f.parameters.Prefix, KeysOnly: f.keysOnly || f.countOnly}
+	options := kvclient.ScanOptions{Interval: &unread, Prefix: f.parameters.Prefix, KeysOnly: f.keysOnly || f.countOnly}
 	printer := startRecordPrinter(f, stdout)
 	// next is where an ordered scan resumes.
 	next := unread.Start
 	if f.limit == 0 && (f.workers > 1 || f.workers == 0 && f.countOnly) {
-		err = store.ScanParallel(ctx, client.ParallelOptions{ScanOptions: options, Workers: f.workers},
-			func(_ context.Context, page *client.Page) error { return printer.printRecords(page.Records) })
+		err = store.ScanParallel(ctx, kvclient.ParallelOptions{ScanOptions: options, Workers: f.workers},
+			func(_ context.Context, page *kvclient.Page) error { return printer.printRecords(page.Records) })
 	} else {
 		next, err = f.scanInOrder(ctx, store, options, printer)
 	}
@@ -89,7 +89,7 @@ func (f *scanFlags) run(ctx context.Context, store *client.Client, stdout, stder
 }
 
 // scanInOrder returns the position after the records that it has passed to printer.
-func (f *scanFlags) scanInOrder(ctx context.Context, store *client.Client, options client.ScanOptions, printer *recordPrinter) (position.Position, error) {
+func (f *scanFlags) scanInOrder(ctx context.Context, store *kvclient.Client, options kvclient.ScanOptions, printer *recordPrinter) (position.Position, error) {
 	options.PageRecords = f.limit
 	next, remaining := options.Interval.Start, cmp.Or(f.limit, math.MaxInt)
 	for page, err := range store.ScanPages(ctx, options) {

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/base/bufferpool"
 	"github.com/telwick/telwick/internal/encoding/jsonl"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 const (
@@ -55,7 +55,7 @@ func startRecordPrinter(flags *scanFlags, output io.Writer) *recordPrinter {
 }
 
 // printRecords does not refer to records after it returns.
-func (p *recordPrinter) printRecords(records []client.Record) error {
+func (p *recordPrinter) printRecords(records []kvclient.Record) error {
 	p.count.Add(int64(len(records)))
 	var encoders sync.WaitGroup
 	defer encoders.Wait()
@@ -76,7 +76,7 @@ func (p *recordPrinter) printRecords(records []client.Record) error {
 	return nil
 }
 
-func (p *recordPrinter) encodeLines(records []client.Record, size int) *[]byte {
+func (p *recordPrinter) encodeLines(records []kvclient.Record, size int) *[]byte {
 	buffer := p.buffers.Get(size * 3 / 2) // Enough for base64, and for most text.
 	lines := (*buffer)[:0]
 	for _, record := range records {

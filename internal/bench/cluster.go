@@ -12,10 +12,10 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/bench/workload"
 	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/certs"
 )
 
@@ -47,7 +47,7 @@ func runLocally(ctx context.Context, config Config, directory string) (_ *Report
 		if err := certs.Create(config.CertsDirectory, nil, certs.DefaultLifetime); err != nil {
 			return nil, err
 		}
-		if config.TLS, err = client.LoadTLS(config.CertsDirectory); err != nil {
+		if config.TLS, err = kvclient.LoadTLS(config.CertsDirectory); err != nil {
 			return nil, err
 		}
 	}
@@ -123,7 +123,7 @@ func listPIDs(local *localcluster.Cluster) []int {
 // deleteLeftovers deletes the benchmark records of an existing cluster that loading does not
 // replace, and reports whether the cluster holds other keys, which it leaves alone.
 func deleteLeftovers(ctx context.Context, config *Config) (hasForeignKeys bool, err error) {
-	store, err := client.New(client.Config{Endpoints: config.Endpoints, TLS: config.TLS, Timeout: config.ScanTimeout})
+	store, err := kvclient.New(kvclient.Config{Endpoints: config.Endpoints, TLS: config.TLS, Timeout: config.ScanTimeout})
 	if err != nil {
 		return false, err
 	}
@@ -131,12 +131,12 @@ func deleteLeftovers(ctx context.Context, config *Config) (hasForeignKeys bool, 
 	const workerCount, pageRecords = 32, 5000
 	layout := workload.NewLayout(config.KeyCount, max(1, len(config.WriterAddresses)))
 	var sawForeignKey atomic.Bool
-	options := client.ParallelOptions{ScanOptions: client.ScanOptions{KeysOnly: true, PageRecords: pageRecords}, Workers: workerCount}
-	err = store.ScanParallel(ctx, options, func(ctx context.Context, page *client.Page) error {
-		var deletes []client.Mutation
+	options := kvclient.ParallelOptions{ScanOptions: kvclient.ScanOptions{KeysOnly: true, PageRecords: pageRecords}, Workers: workerCount}
+	err = store.ScanParallel(ctx, options, func(ctx context.Context, page *kvclient.Page) error {
+		var deletes []kvclient.Mutation
 		for _, record := range page.Records {
 			if isLeftover, isForeign := layout.IsLeftover(record.Key); isLeftover {
-				deletes = append(deletes, client.Mutation{Key: record.Key, Delete: true})
+				deletes = append(deletes, kvclient.Mutation{Key: record.Key, Delete: true})
 			} else if isForeign {
 				sawForeignKey.Store(true)
 			}

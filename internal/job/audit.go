@@ -11,11 +11,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/progress"
 	"github.com/telwick/telwick/internal/job/textfile"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
 
@@ -59,7 +59,7 @@ func (k *expectedKey) differsFrom(value []byte) bool {
 }
 
 type auditor struct {
-	cluster *client.Client
+	cluster *kvclient.Client
 	holds   *holdIndex
 	options AuditOptions
 	meter   *progress.Meter
@@ -72,7 +72,7 @@ type auditor struct {
 
 // Audit writes one line to output for each finding about the holds in holdsFile. The report is
 // not nil once the input has been accepted, and is marked incomplete if there is an error.
-func Audit(ctx context.Context, cluster *client.Client, holdsFile io.Reader, output io.Writer, options AuditOptions) (*AuditReport, error) {
+func Audit(ctx context.Context, cluster *kvclient.Client, holdsFile io.Reader, output io.Writer, options AuditOptions) (*AuditReport, error) {
 	digest := sha256.New()
 	holds, err := textfile.ReadHolds(io.TeeReader(holdsFile, digest))
 	if err != nil {
@@ -156,7 +156,7 @@ func (a *auditor) checkKeys(ctx context.Context, keys []expectedKey) error {
 	}
 	err = processConcurrently(ctx, maxConfirmations, suspects, func(ctx context.Context, key *expectedKey) error {
 		record, err := a.cluster.Get(ctx, []byte(key.position.Key()))
-		if key.isMissing = errors.Is(err, client.ErrNotFound); key.isMissing {
+		if key.isMissing = errors.Is(err, kvclient.ErrNotFound); key.isMissing {
 			return nil
 		}
 		key.isChanged = err == nil && key.differsFrom(record.Value)

@@ -4,7 +4,7 @@ import (
 	"context"
 	"sort"
 
-	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
 
@@ -21,8 +21,8 @@ const (
 //
 // Each page starts at the first key that is still unresolved. Pages grow while keys are dense and
 // shrink while they are sparse, so the cost follows the number of keys and not the cluster's size.
-func findDiscrepancies(ctx context.Context, cluster *client.Client, keys []expectedKey, readValues bool) (suspects []*expectedKey, err error) {
-	options := client.ScanOptions{KeysOnly: !readValues, PageRecords: minLookupRecords, PageBytes: pageSize}
+func findDiscrepancies(ctx context.Context, cluster *kvclient.Client, keys []expectedKey, readValues bool) (suspects []*expectedKey, err error) {
+	options := kvclient.ScanOptions{KeysOnly: !readValues, PageRecords: minLookupRecords, PageBytes: pageSize}
 	for len(keys) > 0 {
 		options.Interval = &position.Interval{Start: keys[0].position, End: keys[findLastToRead(keys)].position.Successor()}
 		page, err := cluster.ReadPage(ctx, keys[0].position, options)

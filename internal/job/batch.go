@@ -7,13 +7,13 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
 
 // batch collects mutations, and owns their bytes.
 type batch struct {
-	mutations []client.Mutation
+	mutations []kvclient.Mutation
 	data      []byte
 	maxCount  int
 }
@@ -24,7 +24,7 @@ func (b *batch) canAdd(key, value []byte) bool {
 }
 
 // add copies mutation into the batch.
-func (b *batch) add(mutation client.Mutation) {
+func (b *batch) add(mutation kvclient.Mutation) {
 	start := len(b.data)
 	b.data = append(append(b.data, mutation.Key...), mutation.Value...)
 	mutation.Key, mutation.Value = b.data[start:][:len(mutation.Key)], b.data[start+len(mutation.Key):]
@@ -42,18 +42,18 @@ type WriteCounts struct {
 
 // batchWriter writes batches and counts their mutations. It is safe for concurrent use.
 type batchWriter struct {
-	cluster                   *client.Client
+	cluster                   *kvclient.Client
 	limiter                   *rate.Limiter
 	window                    *writeWindow
 	written, deleted, skipped atomic.Int64
 }
 
 // newBatchWriter returns a writer of at most maxRate mutations a second, or of any rate if it is 0.
-func newBatchWriter(cluster *client.Client, maxRate float64) *batchWriter {
-	limiter := rate.NewLimiter(rate.Inf, client.MaxBatchMutations)
+func newBatchWriter(cluster *kvclient.Client, maxRate float64) *batchWriter {
+	limiter := rate.NewLimiter(rate.Inf, kvclient.MaxBatchMutations)
 	if maxRate > 0 {
 		// Batches of a tenth of a second keep the checkpoint close to the writes.
-		limiter = rate.NewLimiter(rate.Limit(maxRate), int(min(max(maxRate/10, 1), client.MaxBatchMutations)))
+		limiter = rate.NewLimiter(rate.Limit(maxRate), int(min(max(maxRate/10, 1), kvclient.MaxBatchMutations)))
 	}
 	return &batchWriter{cluster: cluster, limiter: limiter, window: newWriteWindow()}
 }
@@ -63,23 +63,23 @@ func (w *batchWriter) newBatch(size int) *batch {
 	return &batch{data: make([]byte, 0, size), maxCount: w.limiter.Burst()}
 }
 
-func (w *batchWriter) write(ctx context.Context, mutations []client.Mutation) error {
+func (w *batchWriter) write(ctx context.Context, mutations []kvclient.Mutation) error {
 	deleteCount, size := 0, 0
 	for _, mutation := range mutations {
 		if size += len(mutation.Key) + len(mutation.Value); mutation.Delete {
 			deleteCount++
 		}
 	}
-	return w.send(ctx, len(mutations)-deleteCount, deleteCount, size, func() (client.BatchResult, error) { return w.cluster.Batch(ctx, mutations) })
+	return w.send(ctx, len(mutations)-deleteCount, deleteCount, size, func() (kvclient.BatchResult, error) { return w.cluster.Batch(ctx, mutations) })
 }
 
 // writeRun writes run, whose records are in interval and within the burst of the rate limit.
-func (w *batchWriter) writeRun(ctx context.Context, run *client.Run, interval position.Interval, options ...client.WriteOption) error {
-	return w.send(ctx, run.RecordCount(), 0, len(run.Encode()), func() (client.BatchResult, error) { return w.cluster.PutRun(ctx, run, interval, options...) })
+func (w *batchWriter) writeRun(ctx context.Context, run *kvclient.Run, interval position.Interval, options ...kvclient.WriteOption) error {
+	return w.send(ctx, run.RecordCount(), 0, len(run.Encode()), func() (kvclient.BatchResult, error) { return w.cluster.PutRun(ctx, run, interval, options...) })
 }
 
 // send calls write, which sends size bytes, once the rate limit and the window admit it.
-func (w *batchWriter) send(ctx context.Context, putCount, deleteCount, size int, write func() (client.BatchResult, error)) error {
+func (w *batchWriter) send(ctx context.Context, putCount, deleteCount, size int, write func() (kvclient.BatchResult, error)) error {
 	if size == 0 {
 		return nil
 	}

@@ -11,9 +11,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/base/durable"
 	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
 
@@ -26,7 +26,7 @@ type checkpointFile struct {
 	// Job describes everything besides Scan that must be equal on a resume.
 	Job string `json:"job"`
 	// Scan holds the cluster, the start time and the remaining intervals.
-	Scan *client.Checkpoint `json:"scan"`
+	Scan *kvclient.Checkpoint `json:"scan"`
 	// RecordCount is the number of leading records of a text file that are imported.
 	RecordCount int64 `json:"record_count,omitempty"`
 
@@ -34,7 +34,7 @@ type checkpointFile struct {
 }
 
 // resume replaces c with the content of its file, if that exists and matches c.
-func (c *checkpointFile) resume(options client.ParallelOptions) error {
+func (c *checkpointFile) resume(options kvclient.ParallelOptions) error {
 	content, err := os.ReadFile(c.path)
 	if errors.Is(err, fs.ErrNotExist) || err == nil && len(content) == 0 { // mktemp leaves an empty file.
 		return nil

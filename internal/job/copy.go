@@ -7,9 +7,9 @@ import (
 	"io"
 	"time"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/progress"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 // Each worker reads one page of the source at a time, and keeps several in flight to the destination.
@@ -38,7 +38,7 @@ type CopyOptions struct {
 
 // Copy writes the records of source that destination lacks or has with another value, or resumes
 // doing so.
-func Copy(ctx context.Context, source, destination *client.Client, options CopyOptions) (WriteCounts, error) {
+func Copy(ctx context.Context, source, destination *kvclient.Client, options CopyOptions) (WriteCounts, error) {
 	sourceWorkers, err := estimateCopyWorkers(ctx, source)
 	if err != nil {
 		return WriteCounts{}, fmt.Errorf("source: %w", err)
@@ -47,9 +47,9 @@ func Copy(ctx context.Context, source, destination *client.Client, options CopyO
 	if err != nil {
 		return WriteCounts{}, fmt.Errorf("destination: %w", err)
 	}
-	scan := client.ParallelOptions{
+	scan := kvclient.ParallelOptions{
 		// Each page fits in one run.
-		ScanOptions: client.ScanOptions{PageBytes: pageSize, PageRecords: page.TargetRunRecords, SkipCleanValues: true},
+		ScanOptions: kvclient.ScanOptions{PageBytes: pageSize, PageRecords: page.TargetRunRecords, SkipCleanValues: true},
 		Workers:     cmp.Or(options.Workers, sourceWorkers), MaxRate: options.MaxRate, MaxCheckpointAge: options.MaxCheckpointAge,
 	}
 	checkpoint, err := openCopyCheckpoint(ctx, source, destination, options, scan)
@@ -77,13 +77,13 @@ func Copy(ctx context.Context, source, destination *client.Client, options CopyO
 }
 
 // estimateCopyWorkers connects to cluster. Only a distant one needs many pages, and their memory.
-func estimateCopyWorkers(ctx context.Context, cluster *client.Client) (int, error) {
+func estimateCopyWorkers(ctx context.Context, cluster *kvclient.Client) (int, error) {
 	startTime := time.Now()
 	_, err := cluster.GetClusterID(ctx)
 	return min(max(int(time.Since(startTime)/setupTimePerWorker), minCopyWorkers), maxCopyWorkers), err
 }
 
-func openCopyCheckpoint(ctx context.Context, source, destination *client.Client, options CopyOptions, scan client.ParallelOptions) (*checkpointFile, error) {
+func openCopyCheckpoint(ctx context.Context, source, destination *kvclient.Client, options CopyOptions, scan kvclient.ParallelOptions) (*checkpointFile, error) {
 	start, err := source.NewCheckpoint(ctx, scan.ScanOptions)
 	if err != nil {
 		return nil, err

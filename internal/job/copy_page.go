@@ -5,9 +5,9 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/progress"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
 
@@ -20,10 +20,10 @@ type copier struct {
 	meter        *progress.Meter
 }
 
-func (c *copier) copyPages(ctx context.Context, source *client.Client, scan client.ParallelOptions, runCount int) error {
+func (c *copier) copyPages(ctx context.Context, source *kvclient.Client, scan kvclient.ParallelOptions, runCount int) error {
 	pipeline, ctx := newRunPipeline(ctx, runCount)
 	return pipeline.run(func() error {
-		return source.ScanParallel(ctx, scan, func(_ context.Context, sourcePage *client.Page) error {
+		return source.ScanParallel(ctx, scan, func(_ context.Context, sourcePage *kvclient.Page) error {
 			run, err := pipeline.takeRun(ctx)
 			if err == nil {
 				err = fillRun(run, sourcePage)
@@ -45,7 +45,7 @@ func (c *copier) copyPages(ctx context.Context, source *client.Client, scan clie
 	})
 }
 
-func fillRun(run *client.Run, sourcePage *client.Page) error {
+func fillRun(run *kvclient.Run, sourcePage *kvclient.Page) error {
 	blocks := sourcePage.CleanBlocks()
 	for index := 0; index < len(sourcePage.Records); index = run.RecordCount() {
 		if len(blocks) == 0 || blocks[0].FirstIndex != index {
@@ -63,9 +63,9 @@ func fillRun(run *client.Run, sourcePage *client.Page) error {
 }
 
 // copyRun makes the destination agree with run in interval.
-func (c *copier) copyRun(ctx context.Context, run *client.Run, interval position.Interval) error {
+func (c *copier) copyRun(ctx context.Context, run *kvclient.Run, interval position.Interval) error {
 	blocks := run.Encode()
-	existing := &clusterCursor{cluster: c.writer.cluster, unread: interval, options: client.ScanOptions{ValueDigests: true}}
+	existing := &clusterCursor{cluster: c.writer.cluster, unread: interval, options: kvclient.ScanOptions{ValueDigests: true}}
 	if err := existing.fillRecords(ctx); err != nil {
 		return err
 	}
@@ -80,13 +80,13 @@ func (c *copier) copyRun(ctx context.Context, run *client.Run, interval position
 
 // compareRun returns the records of blocks that existing lacks or has with another digest. With
 // shouldDelete, it deletes the keys that only existing has.
-func (c *copier) compareRun(ctx context.Context, blocks []byte, existing cursor) (*client.Run, error) {
-	changed, extra := new(client.Run), c.writer.newBatch(0)
+func (c *copier) compareRun(ctx context.Context, blocks []byte, existing cursor) (*kvclient.Run, error) {
+	changed, extra := new(kvclient.Run), c.writer.newBatch(0)
 	digest := make([]byte, 0, page.ValueDigestSize)
 	err := mergeCursors(ctx, newBlockCursor(blocks), existing, func(sourceRow, existingRow *page.Row) error {
 		switch {
 		case sourceRow == nil && c.shouldDelete:
-			if extra.add(client.Mutation{Key: existingRow.Key, Delete: true}); len(extra.mutations) == extra.maxCount || len(extra.data) >= pageSize {
+			if extra.add(kvclient.Mutation{Key: existingRow.Key, Delete: true}); len(extra.mutations) == extra.maxCount || len(extra.data) >= pageSize {
 				defer extra.reset()
 				return c.writer.write(ctx, extra.mutations)
 			}

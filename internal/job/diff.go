@@ -8,10 +8,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/encoding/jsonl"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/progress"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
 
@@ -37,7 +37,7 @@ func Diff(ctx context.Context, before, after Source, output io.Writer, options D
 	defer meter.Stop()
 	workers, ctx := errgroup.WithContext(ctx)
 	var segments []chan []byte
-	for _, interval := range splitOrder(cmp.Or(options.Workers, client.DefaultWorkers)) {
+	for _, interval := range splitOrder(cmp.Or(options.Workers, kvclient.DefaultWorkers)) {
 		chunks := make(chan []byte, maxPendingChunks)
 		segments = append(segments, chunks)
 		workers.Go(func() error {

@@ -11,10 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/job/progress"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
 
@@ -55,8 +55,8 @@ type exporter struct {
 }
 
 // Export writes every record of cluster to store, or resumes doing so.
-func Export(ctx context.Context, cluster *client.Client, store blob.Store, options ExportOptions) (*archive.Manifest, error) {
-	checkpoint, err := cluster.NewCheckpoint(ctx, client.ScanOptions{})
+func Export(ctx context.Context, cluster *kvclient.Client, store blob.Store, options ExportOptions) (*archive.Manifest, error) {
+	checkpoint, err := cluster.NewCheckpoint(ctx, kvclient.ScanOptions{})
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func Export(ctx context.Context, cluster *client.Client, store blob.Store, optio
 			return newInputError("cannot resume the export in %s: it has the format %s, not %s", store, existing.Format, header.Format)
 		}
 		checkpoint.ClusterID, checkpoint.StartTime = existing.ClusterID, existing.StartTime
-		return checkpoint.Validate(header.ClusterID, client.ScanOptions{}, options.MaxCheckpointAge)
+		return checkpoint.Validate(header.ClusterID, kvclient.ScanOptions{}, options.MaxCheckpointAge)
 	})
 	if err != nil {
 		return nil, err
@@ -76,18 +76,18 @@ func Export(ctx context.Context, cluster *client.Client, store blob.Store, optio
 	meter := progress.Start(options.Progress, "export", checkpoint.Progress())
 	defer meter.Stop()
 
-	workerCount := cmp.Or(options.Workers, client.DefaultWorkers)
+	workerCount := cmp.Or(options.Workers, kvclient.DefaultWorkers)
 	e := &exporter{
 		ctx: context.WithoutCancel(ctx), run: run, startTime: time.Now(),
 		encoders: make([]archive.Encoder, workerCount), idle: map[position.Position]*archive.FileWriter{},
 	}
 	e.uploads.SetLimit(workerCount)
-	scan := client.ParallelOptions{
-		ScanOptions: client.ScanOptions{PageBytes: pageSize, SkipCleanValues: options.Format == archive.FormatNative},
+	scan := kvclient.ParallelOptions{
+		ScanOptions: kvclient.ScanOptions{PageBytes: pageSize, SkipCleanValues: options.Format == archive.FormatNative},
 		Workers:     workerCount, Checkpoint: checkpoint, MaxCheckpointAge: options.MaxCheckpointAge, MaxRate: options.MaxRate,
 	}
 	return e.finish(runWithCheckpoints(ctx, func(ctx context.Context) error {
-		return cluster.ScanParallel(ctx, scan, func(_ context.Context, page *client.Page) error {
+		return cluster.ScanParallel(ctx, scan, func(_ context.Context, page *kvclient.Page) error {
 			meter.Add(page.Interval.Fraction(), len(page.Records))
 			return e.appendPage(page)
 		})
@@ -95,7 +95,7 @@ func Export(ctx context.Context, cluster *client.Client, store blob.Store, optio
 }
 
 // appendPage continues the file that ends where page starts, or starts a new one.
-func (e *exporter) appendPage(page *client.Page) (err error) {
+func (e *exporter) appendPage(page *kvclient.Page) (err error) {
 	e.mutex.Lock()
 	file := e.idle[page.Interval.Start]
 	delete(e.idle, page.Interval.Start)

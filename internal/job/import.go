@@ -14,7 +14,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
 
@@ -44,7 +44,7 @@ type ImportResult struct {
 	Missing []position.Interval
 }
 
-func (o *ImportOptions) getWorkerCount() int { return cmp.Or(o.Workers, client.DefaultWorkers) }
+func (o *ImportOptions) getWorkerCount() int { return cmp.Or(o.Workers, kvclient.DefaultWorkers) }
 
 func (o *ImportOptions) isSelected(key []byte) bool {
 	return bytes.HasPrefix(key, o.Prefix) && (len(o.Key) == 0 || bytes.Equal(key, o.Key))
@@ -66,8 +66,8 @@ type importCheckpoint struct {
 }
 
 // openImportCheckpoint starts or resumes the import of the input that inputID identifies.
-func openImportCheckpoint(ctx context.Context, cluster *client.Client, inputID string, options ImportOptions) (*importCheckpoint, error) {
-	scan := client.ParallelOptions{ScanOptions: client.ScanOptions{Interval: new(options.getInterval())}, MaxCheckpointAge: options.MaxCheckpointAge}
+func openImportCheckpoint(ctx context.Context, cluster *kvclient.Client, inputID string, options ImportOptions) (*importCheckpoint, error) {
+	scan := kvclient.ParallelOptions{ScanOptions: kvclient.ScanOptions{Interval: new(options.getInterval())}, MaxCheckpointAge: options.MaxCheckpointAge}
 	start, err := cluster.NewCheckpoint(ctx, scan.ScanOptions)
 	if err != nil {
 		return nil, err

@@ -7,15 +7,15 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/progress"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
 
 // ImportExport writes the selected records of export to cluster, or resumes doing so. It checks
 // every file that it needs before the first write, so a refusal changes nothing.
-func ImportExport(ctx context.Context, cluster *client.Client, export *archive.Export, options ImportOptions) (result ImportResult, err error) {
+func ImportExport(ctx context.Context, cluster *kvclient.Client, export *archive.Export, options ImportOptions) (result ImportResult, err error) {
 	if err := export.CheckComplete(); err != nil && !options.AllowPartial {
 		return result, newPartialExportError(err)
 	}
@@ -105,7 +105,7 @@ func (r *restorer) restorePart(ctx context.Context, part position.Interval) erro
 	}
 	chunk, err := cursor.NextChunk(ctx, maxBlockRecords)
 	for err == nil && !part.IsEmpty() {
-		var run *client.Run
+		var run *kvclient.Run
 		if run, err = r.pipeline.takeRun(ctx); err != nil {
 			return err
 		}
@@ -128,7 +128,7 @@ func (r *restorer) restorePart(ctx context.Context, part position.Interval) erro
 }
 
 // addChunk reports false, and adds nothing, if run is full.
-func addChunk(run *client.Run, chunk archive.Chunk, maxRunRecords int) bool {
+func addChunk(run *kvclient.Run, chunk archive.Chunk, maxRunRecords int) bool {
 	recordCount, size := 1, len(chunk.First.Key)+chunk.First.ValueSize
 	if chunk.Block != nil {
 		recordCount, size = chunk.Header.RecordCount, chunk.Header.RawSize()
@@ -144,10 +144,10 @@ func addChunk(run *client.Run, chunk archive.Chunk, maxRunRecords int) bool {
 	return true
 }
 
-func (r *restorer) writeRun(ctx context.Context, run *client.Run, covered position.Interval) error {
-	var options []client.WriteOption
+func (r *restorer) writeRun(ctx context.Context, run *kvclient.Run, covered position.Interval) error {
+	var options []kvclient.WriteOption
 	if r.options.IfAbsent {
-		options = append(options, client.IfAbsent())
+		options = append(options, kvclient.IfAbsent())
 	}
 	if err := r.writer.writeRun(ctx, run, covered, options...); err != nil {
 		return err

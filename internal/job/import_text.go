@@ -12,10 +12,10 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/progress"
 	"github.com/telwick/telwick/internal/job/textfile"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 // textBatchSize is twice the size of a run, because a batch of lines spans all partitions.
@@ -26,7 +26,7 @@ const textBatchSize = 2 << 20
 //
 // A source that passes IsResumable is checked completely before the first write. Any other source
 // is read once, so an error in it can follow writes.
-func ImportText(ctx context.Context, cluster *client.Client, source io.Reader, options ImportOptions) (ImportResult, error) {
+func ImportText(ctx context.Context, cluster *kvclient.Client, source io.Reader, options ImportOptions) (ImportResult, error) {
 	importer := &textImporter{options: options, writer: newBatchWriter(cluster, options.MaxRate)}
 	if IsResumable(source) {
 		return importer.importFile(ctx, source.(*os.File))
@@ -193,7 +193,7 @@ func (t *textImporter) addRecord(pending *textBatch, record page.Record) {
 		return
 	}
 	pending.indexes[hash] = len(pending.mutations)
-	pending.add(client.Mutation{Key: record.Key, Value: record.Value, IfAbsent: t.options.IfAbsent})
+	pending.add(kvclient.Mutation{Key: record.Key, Value: record.Value, IfAbsent: t.options.IfAbsent})
 }
 
 func (t *textImporter) startBatch(ctx context.Context, pending *textBatch, endCount int64) error {

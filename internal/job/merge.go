@@ -5,9 +5,9 @@ import (
 	"context"
 	"sync"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
 
@@ -20,7 +20,7 @@ type cursor interface {
 
 // Source is one side of a comparison. Exactly one field is set.
 type Source struct {
-	Cluster *client.Client
+	Cluster *kvclient.Client
 	Export  *archive.Export
 }
 
@@ -28,15 +28,15 @@ func (s Source) newCursor(interval position.Interval) cursor {
 	if s.Export != nil {
 		return s.Export.NewCursor(interval)
 	}
-	return &clusterCursor{cluster: s.Cluster, unread: interval, options: client.ScanOptions{PageBytes: pageSize}}
+	return &clusterCursor{cluster: s.Cluster, unread: interval, options: kvclient.ScanOptions{PageBytes: pageSize}}
 }
 
 // clusterCursor yields the records of unread, one page at a time.
 type clusterCursor struct {
-	cluster *client.Client
+	cluster *kvclient.Client
 	unread  position.Interval
-	options client.ScanOptions
-	page    *client.Page
+	options kvclient.ScanOptions
+	page    *kvclient.Page
 	records []page.Record
 	row     page.Row
 }

@@ -5,20 +5,20 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 // runPipeline lets readers fill runs while earlier runs are being written, and bounds their number.
 type runPipeline struct {
-	freeRuns chan *client.Run
+	freeRuns chan *kvclient.Run
 	tasks    *errgroup.Group
 }
 
 // newRunPipeline also returns the context for readers and writes, which the first error cancels.
 func newRunPipeline(ctx context.Context, runCount int) (*runPipeline, context.Context) {
-	p := &runPipeline{freeRuns: make(chan *client.Run, runCount)}
+	p := &runPipeline{freeRuns: make(chan *kvclient.Run, runCount)}
 	for range runCount {
-		p.freeRuns <- new(client.Run)
+		p.freeRuns <- new(kvclient.Run)
 	}
 	p.tasks, ctx = errgroup.WithContext(ctx)
 	return p, ctx
@@ -31,7 +31,7 @@ func (p *runPipeline) run(read func() error) error {
 }
 
 // takeRun waits for an empty run.
-func (p *runPipeline) takeRun(ctx context.Context) (*client.Run, error) {
+func (p *runPipeline) takeRun(ctx context.Context) (*kvclient.Run, error) {
 	select {
 	case run := <-p.freeRuns:
 		return run, nil
@@ -41,7 +41,7 @@ func (p *runPipeline) takeRun(ctx context.Context) (*client.Run, error) {
 }
 
 // startWrite calls write in the background, and then frees run.
-func (p *runPipeline) startWrite(run *client.Run, write func() error) {
+func (p *runPipeline) startWrite(run *kvclient.Run, write func() error) {
 	p.tasks.Go(func() error {
 		if err := write(); err != nil {
 			return err

@@ -12,8 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/base/diskmonitor"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 // The tests damage the last node, which has this ID until it gets a new identity.
@@ -27,7 +27,7 @@ func TestFullDiskRefusesPutsAndAcceptsDeletes(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 		_, err := c.store.Put(t.Context(), []byte("key0"), []byte("refused"))
-		require.ErrorIs(t, err, client.ErrDiskFull)
+		require.ErrorIs(t, err, kvclient.ErrDiskFull)
 		status, body := c.send(c.nodes[0], http.MethodPut, "/v1/kv/key0")
 		require.Equal(t, http.StatusServiceUnavailable, status)
 		require.Contains(t, body, `"code":"disk_full"`)

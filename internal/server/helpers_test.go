@@ -16,8 +16,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/simnet"
 	"github.com/telwick/telwick/internal/server"
 )
@@ -91,7 +91,7 @@ func (n *testNode) listSetAside(t *testing.T) (paths []string) {
 type testCluster struct {
 	*testing.T
 	nodes      []*testNode
-	store      *client.Client
+	store      *kvclient.Client
 	admin      *admin.Client
 	httpClient *http.Client
 }
@@ -99,7 +99,7 @@ type testCluster struct {
 func startCluster(t *testing.T) *testCluster {
 	network, endpoints := simnet.New(1), []string{"n0:7400", "n1:7400", "n2:7400"}
 	operator := network.StartHost("operator")
-	store, err := client.New(client.Config{Endpoints: endpoints, Network: operator})
+	store, err := kvclient.New(kvclient.Config{Endpoints: endpoints, Network: operator})
 	require.NoError(t, err)
 	c := &testCluster{T: t, store: store, admin: admin.New(admin.Config{Endpoints: endpoints, Network: operator})}
 	c.httpClient = &http.Client{Transport: &http.Transport{
@@ -180,7 +180,7 @@ func (c *testCluster) requireRepaired(node *testNode) (nodeID uint64) {
 	})
 	require.NoError(c, c.nodes[0].stop()) // The repaired node is now needed for every majority.
 	actualCount := 0
-	for _, err := range c.store.Scan(c.Context(), client.ScanOptions{}) {
+	for _, err := range c.store.Scan(c.Context(), kvclient.ScanOptions{}) {
 		require.NoError(c, err)
 		actualCount++
 	}

@@ -12,11 +12,11 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/control/membership"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/replication/node"
@@ -60,7 +60,7 @@ type instance struct {
 	pool       *wire.Pool
 	wireServer *wire.Server
 	grpcServer *gateway.GRPCServer
-	client     *client.Client
+	client     *kvclient.Client
 	admin      *admin.Client
 
 	// node is nil until the instance has joined.
@@ -123,7 +123,7 @@ func (i *instance) open() (err error) {
 	if err := i.openData(); err != nil {
 		return err
 	}
-	i.client, err = client.New(client.Config{
+	i.client, err = kvclient.New(kvclient.Config{
 		Endpoints: []string{s.config.Advertise}, TLS: s.clientTLS, Timeout: gateway.ClientTimeout, Network: s.config.Network,
 		IdleBufferSize: int(s.memory.gateway / 8),
 	})

@@ -16,11 +16,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/base/diskmonitor"
 	"github.com/telwick/telwick/internal/base/version"
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/control/membership"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/certs"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/raftlog"
@@ -159,7 +159,7 @@ func (s *server) getJoinedInstance() (*instance, error) {
 	return current, nil
 }
 
-func (s *server) getClient() (*client.Client, error) {
+func (s *server) getClient() (*kvclient.Client, error) {
 	current, err := s.getJoinedInstance()
 	if err != nil {
 		return nil, err

@@ -14,8 +14,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/localcluster"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/simnet"
 	"github.com/telwick/telwick/internal/server"
 	"github.com/telwick/telwick/position"
@@ -47,7 +47,7 @@ func readFile(t *testing.T, elements ...string) []byte {
 func TestDataTokenAndCheckpointStillOpen(t *testing.T) {
 	forEachFixtureSet(t, func(t *testing.T, directory string) {
 		cluster := startStoredCluster(t, directory)
-		require.Equal(t, buildRecords(), scanRecords(t, cluster.store, client.ScanOptions{}))
+		require.Equal(t, buildRecords(), scanRecords(t, cluster.store, kvclient.ScanOptions{}))
 		settings, err := cluster.admin.GetSettings(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, "17m", settings["dead-after"])
@@ -57,13 +57,13 @@ func TestDataTokenAndCheckpointStillOpen(t *testing.T) {
 		maps.DeleteFunc(expected, func(key, _ string) bool { return !strings.HasPrefix(key, taggedPrefix) || key < firstUnread })
 		from, err := position.ParseToken(string(readFile(t, directory, tokenFile)))
 		require.NoError(t, err)
-		options := client.ScanOptions{Prefix: []byte(taggedPrefix), Interval: &position.Interval{Start: from, End: position.End()}}
+		options := kvclient.ScanOptions{Prefix: []byte(taggedPrefix), Interval: &position.Interval{Start: from, End: position.End()}}
 		require.Equal(t, expected, scanRecords(t, cluster.store, options))
 
-		resumed := client.ParallelOptions{ScanOptions: client.ScanOptions{Prefix: options.Prefix}, Workers: 1, MaxCheckpointAge: math.MaxInt64}
+		resumed := kvclient.ParallelOptions{ScanOptions: kvclient.ScanOptions{Prefix: options.Prefix}, Workers: 1, MaxCheckpointAge: math.MaxInt64}
 		require.NoError(t, json.Unmarshal(readFile(t, directory, checkpointFile), &resumed.Checkpoint))
 		actual := map[string]string{}
-		require.NoError(t, cluster.store.ScanParallel(t.Context(), resumed, func(_ context.Context, page *client.Page) error {
+		require.NoError(t, cluster.store.ScanParallel(t.Context(), resumed, func(_ context.Context, page *kvclient.Page) error {
 			for _, record := range page.Records {
 				actual[string(record.Key)] = string(record.Value)
 			}
@@ -93,12 +93,12 @@ func TestExportsStillImportAndNewerOnesAreRefused(t *testing.T) {
 				require.Error(t, err)
 				require.Contains(t, stderr, "version 999")
 			}
-			require.Empty(t, scanRecords(t, cluster.Client, client.ScanOptions{}))
+			require.Empty(t, scanRecords(t, cluster.NewInternalClient(t), kvclient.ScanOptions{}))
 
 			require.NoError(t, os.WriteFile(filepath.Join(path, "manifest.json"), manifest, 0o644))
 			_, _, err := cluster.RunCommand(t.Context(), nil, importArguments...)
 			require.NoError(t, err)
-			require.Equal(t, buildRecords(), scanRecords(t, cluster.Client, client.ScanOptions{}))
+			require.Equal(t, buildRecords(), scanRecords(t, cluster.NewInternalClient(t), kvclient.ScanOptions{}))
 		}
 	})
 }
@@ -112,7 +112,7 @@ func raiseFormatVersion(t *testing.T, document []byte) []byte {
 // The packages that own the files inside a data directory test the versions of those files.
 func TestNewerDataTokenAndCheckpointAreRefused(t *testing.T) {
 	forEachFixtureSet(t, func(t *testing.T, directory string) {
-		require.ErrorContains(t, json.Unmarshal(raiseFormatVersion(t, readFile(t, directory, checkpointFile)), &client.Checkpoint{}), "version 999")
+		require.ErrorContains(t, json.Unmarshal(raiseFormatVersion(t, readFile(t, directory, checkpointFile)), &kvclient.Checkpoint{}), "version 999")
 		_, payload, _ := strings.Cut(string(readFile(t, directory, tokenFile)), ".")
 		_, err := position.ParseToken("t999." + payload)
 		require.ErrorContains(t, err, "format version")

@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/simnet"
 	"github.com/telwick/telwick/internal/server"
 	"github.com/telwick/telwick/test/testcluster"
@@ -44,7 +44,7 @@ func buildRecords() map[string]string {
 	return records
 }
 
-func scanRecords(t *testing.T, store *client.Client, options client.ScanOptions) map[string]string {
+func scanRecords(t *testing.T, store *kvclient.Client, options kvclient.ScanOptions) map[string]string {
 	t.Helper()
 	records := map[string]string{}
 	for record, err := range store.Scan(t.Context(), options) {
@@ -57,7 +57,7 @@ func scanRecords(t *testing.T, store *client.Client, options client.ScanOptions)
 // storedCluster is three nodes with real directories and a simulated network, whose addresses are
 // the same on every machine.
 type storedCluster struct {
-	store *client.Client
+	store *kvclient.Client
 	admin *admin.Client
 	stop  func()
 }
@@ -72,7 +72,7 @@ func startStoredCluster(t *testing.T, directory string) *storedCluster {
 		servers.Go(func() { assert.NoError(t, server.Run(ctx, config)) })
 	}
 	operator := network.StartHost("operator")
-	store, err := client.New(client.Config{Endpoints: endpoints, Network: operator})
+	store, err := kvclient.New(kvclient.Config{Endpoints: endpoints, Network: operator})
 	require.NoError(t, err)
 	cluster := &storedCluster{store: store, admin: admin.New(admin.Config{Endpoints: endpoints, Network: operator})}
 	cluster.stop = sync.OnceFunc(func() {

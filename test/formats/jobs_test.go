@@ -17,11 +17,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 	"github.com/telwick/telwick/test/testcluster"
 )
@@ -40,7 +40,7 @@ const (
 
 // jobCheckpoint is the part of the checkpoint of an import or a copy that predicts its resume.
 type jobCheckpoint struct {
-	Scan        *client.Checkpoint
+	Scan        *kvclient.Checkpoint
 	RecordCount int `json:"record_count"`
 }
 
@@ -60,17 +60,17 @@ func (c jobCheckpoint) selectRemaining() map[string]string {
 	return records
 }
 
-func getClusterID(t *testing.T, cluster *client.Client) []byte {
+func getClusterID(t *testing.T, cluster *kvclient.Client) []byte {
 	clusterID, err := cluster.GetClusterID(t.Context())
 	require.NoError(t, err)
 	return []byte(clusterID)
 }
 
 // checkpointedJob runs a job that writes to destination, with the checkpoint at path.
-type checkpointedJob func(ctx context.Context, destination *client.Client, path string, maxRate float64) error
+type checkpointedJob func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) error
 
 // listCheckpointedJobs returns the jobs by the names of their fixtures.
-func listCheckpointedJobs(t *testing.T, directory string, source *client.Client) map[string]checkpointedJob {
+func listCheckpointedJobs(t *testing.T, directory string, source *kvclient.Client) map[string]checkpointedJob {
 	var lines strings.Builder
 	for _, key := range slices.Sorted(maps.Keys(buildRecords())) {
 		line, err := json.Marshal(map[string][]byte{"key_base64": []byte(key), "value_base64": []byte(buildRecords()[key])})
@@ -83,18 +83,18 @@ func listCheckpointedJobs(t *testing.T, directory string, source *client.Client)
 		return job.ImportOptions{CheckpointPath: path, MaxRate: maxRate, MaxCheckpointAge: math.MaxInt64}
 	}
 	return map[string]checkpointedJob{
-		copyCheckpointFile: func(ctx context.Context, destination *client.Client, path string, maxRate float64) error {
+		copyCheckpointFile: func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) error {
 			_, err := job.Copy(ctx, source, destination, job.CopyOptions{CheckpointPath: path, MaxRate: maxRate, Workers: 1, MaxCheckpointAge: math.MaxInt64})
 			return err
 		},
-		exportImportCheckpointFile: func(ctx context.Context, destination *client.Client, path string, maxRate float64) error {
+		exportImportCheckpointFile: func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) error {
 			export, err := archive.Open(ctx, filepath.Join(directory, "native"), time.Minute)
 			if err == nil {
 				_, err = job.ImportExport(ctx, destination, export, newImportOptions(path, maxRate))
 			}
 			return err
 		},
-		textImportCheckpointFile: func(ctx context.Context, destination *client.Client, path string, maxRate float64) error {
+		textImportCheckpointFile: func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) error {
 			file, err := os.Open(textPath)
 			require.NoError(t, err)
 			defer file.Close()
@@ -104,7 +104,7 @@ func listCheckpointedJobs(t *testing.T, directory string, source *client.Client)
 	}
 }
 
-func runExport(ctx context.Context, source *client.Client, location string, maxRate float64) error {
+func runExport(ctx context.Context, source *kvclient.Client, location string, maxRate float64) error {
 	store, err := blob.Open(ctx, location, time.Minute)
 	if err == nil {
 		_, err = job.Export(ctx, source, store, job.ExportOptions{Format: archive.FormatNative, Workers: 1, MaxRate: maxRate, MaxCheckpointAge: math.MaxInt64})
@@ -117,7 +117,7 @@ func writeJobFixtures(t *testing.T, directory string) {
 	dataDirectory := t.TempDir()
 	runTar(t, "-xzf", filepath.Join(directory, dataArchive), "-C", dataDirectory)
 	source := startStoredCluster(t, dataDirectory).store
-	require.Equal(t, buildRecords(), scanRecords(t, source, client.ScanOptions{}))
+	require.Equal(t, buildRecords(), scanRecords(t, source, kvclient.ScanOptions{}))
 	interrupt := func(run func(context.Context) error) {
 		ctx, cancel := context.WithCancel(t.Context())
 		time.AfterFunc(2*time.Second, cancel)
@@ -131,7 +131,7 @@ func writeJobFixtures(t *testing.T, directory string) {
 		require.NoError(t, os.WriteFile(path, ownerPattern.ReplaceAll(readFile(t, path), []byte(`"host":"backup"`)), 0o644))
 	}
 	for name, run := range listCheckpointedJobs(t, directory, source) {
-		destination := testcluster.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: 1}).Client
+		destination := testcluster.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: 1}).NewInternalClient(t)
 		path := filepath.Join(directory, name)
 		interrupt(func(ctx context.Context) error { return run(ctx, destination, path, interruptedRate) })
 		require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(readFile(t, path), getClusterID(t, destination), []byte(destinationPlaceholder)), 0o644))
@@ -168,7 +168,7 @@ func TestUnfinishedExportStillResumesAndANewerOneIsRefused(t *testing.T) {
 // A resume into an empty cluster shows exactly which records the checkpoint leaves.
 func TestJobCheckpointsStillResumeAndNewerOnesAreRefused(t *testing.T) {
 	forEachFixtureSet(t, func(t *testing.T, directory string) {
-		destination := testcluster.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: 1}).Client
+		destination := testcluster.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: 1}).NewInternalClient(t)
 		for name, run := range listCheckpointedJobs(t, directory, startStoredCluster(t, directory).store) {
 			path := filepath.Join(directory, name)
 			content := bytes.ReplaceAll(readFile(t, path), []byte(destinationPlaceholder), getClusterID(t, destination))
@@ -180,7 +180,7 @@ func TestJobCheckpointsStillResumeAndNewerOnesAreRefused(t *testing.T) {
 			require.NotEmpty(t, expected, name)
 			require.Less(t, len(expected), len(buildRecords()), name)
 			require.NoError(t, run(t.Context(), destination, path, 0), name)
-			require.Equal(t, expected, scanRecords(t, destination, client.ScanOptions{}), name)
+			require.Equal(t, expected, scanRecords(t, destination, kvclient.ScanOptions{}), name)
 			for key := range expected {
 				require.NoError(t, destination.Delete(t.Context(), []byte(key)))
 			}

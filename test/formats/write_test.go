@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/base/limits"
 	"github.com/telwick/telwick/internal/bench/localcluster"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -30,7 +30,7 @@ func TestWriteFixtures(t *testing.T) {
 	writeDataFixtures(t, directory)
 
 	cluster := testcluster.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: 1})
-	putRecords(t, cluster.Client, buildRecords())
+	putRecords(t, cluster.NewInternalClient(t), buildRecords())
 	for _, format := range exportFormats {
 		_, _, err := cluster.RunCommand(t.Context(), nil, "export", "--format", format, "--workers", "1", "--output", filepath.Join(directory, format))
 		require.NoError(t, err)
@@ -38,10 +38,10 @@ func TestWriteFixtures(t *testing.T) {
 	writeJobFixtures(t, directory)
 }
 
-func putRecords(t *testing.T, store *client.Client, records map[string]string) {
-	var mutations []client.Mutation
+func putRecords(t *testing.T, store *kvclient.Client, records map[string]string) {
+	var mutations []kvclient.Mutation
 	for key, value := range records {
-		mutations = append(mutations, client.Mutation{Key: []byte(key), Value: []byte(value)})
+		mutations = append(mutations, kvclient.Mutation{Key: []byte(key), Value: []byte(value)})
 	}
 	_, err := store.Batch(t.Context(), mutations)
 	require.NoError(t, err)
@@ -58,7 +58,7 @@ func writeDataFixtures(t *testing.T, directory string) {
 	putRecords(t, cluster.store, map[string]string{"deleted": filler, "empty": filler})
 	testcluster.WaitUntil(t, "scans have caused a rewrite", func() bool {
 		for range 10 {
-			scanRecords(t, cluster.store, client.ScanOptions{})
+			scanRecords(t, cluster.store, kvclient.ScanOptions{})
 		}
 		return len(listFiles(t, filepath.Join(dataDirectory, "*/v1/store/blocks/*.blocks"))) > 0
 	})
@@ -70,8 +70,8 @@ func writeDataFixtures(t *testing.T, directory string) {
 	require.NoError(t, err)
 
 	errStopped := errors.New("stopped after one page")
-	options := client.ScanOptions{Prefix: []byte(taggedPrefix), PageRecords: tokenRecordCount}
-	err = cluster.store.ScanParallel(t.Context(), client.ParallelOptions{ScanOptions: options, Workers: 1}, func(_ context.Context, page *client.Page) error {
+	options := kvclient.ScanOptions{Prefix: []byte(taggedPrefix), PageRecords: tokenRecordCount}
+	err = cluster.store.ScanParallel(t.Context(), kvclient.ParallelOptions{ScanOptions: options, Workers: 1}, func(_ context.Context, page *kvclient.Page) error {
 		if len(page.Records) == 0 {
 			return nil
 		}

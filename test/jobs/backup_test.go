@@ -15,15 +15,15 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/photo"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob/blobtest"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
 
 type storedCheckpoint struct {
-	Scan        *client.Checkpoint
+	Scan        *kvclient.Checkpoint
 	RecordCount int `json:"record_count"`
 }
 
@@ -129,7 +129,7 @@ func TestExportOfStoredBlocksOmitsSupersededBytes(t *testing.T) {
 	cluster.putRecords(t, records)
 	waitUntil(t, "the records are stored in blocks", func() bool {
 		cleanCount := 0
-		for page, err := range cluster.client.ScanPages(t.Context(), client.ScanOptions{}) {
+		for page, err := range cluster.client.ScanPages(t.Context(), kvclient.ScanOptions{}) {
 			require.NoError(t, err)
 			cleanCount += len(page.CleanBlocks())
 		}

@@ -20,12 +20,12 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/photo"
 	"github.com/telwick/telwick/internal/encoding/jsonl"
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 // Run the benchmarks with -benchtime 1x. Each alternates its contenders, and logs every run.
@@ -44,9 +44,9 @@ func loadPhotos(b *testing.B, cluster *testCluster, first, limit int) {
 	writers.SetLimit(8)
 	for start := first; start < limit; start += batchSize {
 		writers.Go(func() error {
-			var mutations []client.Mutation
+			var mutations []kvclient.Mutation
 			for index := uint64(start); index < uint64(min(start+batchSize, limit)); index++ {
-				mutations = append(mutations, client.Mutation{Key: photo.AppendKey(nil, index), Value: photo.AppendValue(nil, index, 1)})
+				mutations = append(mutations, kvclient.Mutation{Key: photo.AppendKey(nil, index), Value: photo.AppendValue(nil, index, 1)})
 			}
 			_, err := cluster.client.Batch(b.Context(), mutations)
 			return err
@@ -59,7 +59,7 @@ func loadPhotos(b *testing.B, cluster *testCluster, first, limit int) {
 // share of the records that arrived in clean blocks.
 func scanAll(b *testing.B, cluster *testCluster) (cleanShare float64) {
 	var totalCount, cleanCount atomic.Int64
-	require.NoError(b, cluster.client.ScanParallel(b.Context(), client.ParallelOptions{}, func(_ context.Context, page *client.Page) error {
+	require.NoError(b, cluster.client.ScanParallel(b.Context(), kvclient.ParallelOptions{}, func(_ context.Context, page *kvclient.Page) error {
 		totalCount.Add(int64(len(page.Records)))
 		for _, block := range page.CleanBlocks() {
 			cleanCount.Add(int64(block.RecordCount))
@@ -148,10 +148,10 @@ func measureBytesPerRecord(b *testing.B, directory string) float64 {
 }
 
 func overwritePhotos(b *testing.B, cluster *testCluster, count int) {
-	mutations := make([]client.Mutation, count)
+	mutations := make([]kvclient.Mutation, count)
 	for i := range mutations {
 		index := rand.Uint64N(uint64(*recordCount))
-		mutations[i] = client.Mutation{Key: photo.AppendKey(nil, index), Value: photo.AppendValue(nil, index, 2)}
+		mutations[i] = kvclient.Mutation{Key: photo.AppendKey(nil, index), Value: photo.AppendValue(nil, index, 2)}
 	}
 	for batch := range slices.Chunk(mutations, 2000) {
 		_, err := cluster.client.Batch(b.Context(), batch)
@@ -171,7 +171,7 @@ func BenchmarkCopyOverDelay(b *testing.B) {
 				if pass == "repeat" {
 					waitForRewrites(b, destination)
 				}
-				remote, err := client.New(client.Config{Endpoints: destination.Endpoints(), Network: proxy})
+				remote, err := kvclient.New(kvclient.Config{Endpoints: destination.Endpoints(), Network: proxy})
 				require.NoError(b, err)
 				var counts job.WriteCounts
 				name, previousSize := fmt.Sprintf("%s-%v", pass, roundTrip), proxy.forwardedSize.Load()

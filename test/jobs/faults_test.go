@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 // churnMarker is in every key that changes during a test.
@@ -64,7 +64,7 @@ func (f *faultInjector) requireEveryFault(t *testing.T) {
 }
 
 func (f *faultInjector) writeChurn(ctx context.Context) {
-	mutations := make([]client.Mutation, 10)
+	mutations := make([]kvclient.Mutation, 10)
 	for i := range mutations {
 		mutations[i].Key = fmt.Appendf(nil, "%s%s%d", []string{"", "{u1}/"}[i%2], churnMarker, rand.N(1000))
 		if mutations[i].Delete = rand.N(3) == 0; !mutations[i].Delete {

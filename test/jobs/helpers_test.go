@@ -17,11 +17,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/bench/photo"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob/blobtest"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 const testTimeout = time.Minute
@@ -56,7 +56,7 @@ type recordMap map[string]string
 
 // makeStableRecords returns photo records, a tag that spans several pages, and unusual bytes.
 func makeStableRecords(count int) recordMap {
-	records := recordMap{"binary/\xff\x00": "\xfe\n", "empty": "", "large": strings.Repeat("x", client.MaxValueSize)}
+	records := recordMap{"binary/\xff\x00": "\xfe\n", "empty": "", "large": strings.Repeat("x", kvclient.MaxValueSize)}
 	for i := 0; len(records) < count; i++ {
 		key := photo.FormatKey(uint64(i))
 		if i%4 == 0 {
@@ -88,13 +88,13 @@ func (r recordMap) selectPrefix(prefix string) recordMap {
 
 type testCluster struct {
 	*localcluster.Cluster
-	client *client.Client
+	client *kvclient.Client
 }
 
 func startCluster(t testing.TB, nodeCount, partitionCount int) *testCluster {
 	processes, err := localcluster.Start(t.Context(), localcluster.Config{Binary: getBinary(), NodeCount: nodeCount, PartitionCount: partitionCount, Directory: t.TempDir()})
 	require.NoError(t, err)
-	connection, err := client.New(client.Config{Endpoints: processes.Endpoints(), Timeout: testTimeout})
+	connection, err := kvclient.New(kvclient.Config{Endpoints: processes.Endpoints(), Timeout: testTimeout})
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		connection.Close()
@@ -113,9 +113,9 @@ func (c *testCluster) getURL() string       { return "telwick://" + c.getEndpoin
 
 func (c *testCluster) putRecords(t testing.TB, records recordMap) {
 	for keys := range slices.Chunk(slices.Collect(maps.Keys(records)), 2000) {
-		var mutations []client.Mutation
+		var mutations []kvclient.Mutation
 		for _, key := range keys {
-			mutations = append(mutations, client.Mutation{Key: []byte(key), Value: []byte(records[key])})
+			mutations = append(mutations, kvclient.Mutation{Key: []byte(key), Value: []byte(records[key])})
 		}
 		_, err := c.client.Batch(t.Context(), mutations)
 		require.NoError(t, err)
@@ -130,7 +130,7 @@ func (c *testCluster) deleteKeys(t *testing.T, keys ...string) {
 
 func (c *testCluster) readRecords(t *testing.T) recordMap {
 	records := recordMap{}
-	for record, err := range c.client.Scan(t.Context(), client.ScanOptions{}) {
+	for record, err := range c.client.Scan(t.Context(), kvclient.ScanOptions{}) {
 		require.NoError(t, err)
 		records[string(record.Key)] = string(record.Value)
 	}

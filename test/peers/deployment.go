@@ -15,10 +15,10 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/bench"
 	"github.com/telwick/telwick/internal/bench/localcluster"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/certs"
 )
 
@@ -93,7 +93,7 @@ func (d *deployment) prepare(config bench.Config) (err error) {
 	if err := certs.Create(d.CertsDirectory, nil, certs.DefaultLifetime); err != nil {
 		return err
 	}
-	d.tls, err = client.LoadTLS(d.CertsDirectory)
+	d.tls, err = kvclient.LoadTLS(d.CertsDirectory)
 	return err
 }
 

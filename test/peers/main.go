@@ -18,9 +18,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench"
 	"github.com/telwick/telwick/internal/bench/workload"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 // peer is one database, deployed as a primary and two replicas.
@@ -95,7 +95,7 @@ func newWorkerCommand() *cobra.Command {
 				return err
 			}
 			if target.CertsDirectory != "" {
-				if target.tls, err = client.LoadTLS(target.CertsDirectory); err != nil {
+				if target.tls, err = kvclient.LoadTLS(target.CertsDirectory); err != nil {
 					return err
 				}
 			}

@@ -14,7 +14,7 @@ import (
 	"go.mongodb.org/mongo-driver/v2/mongo/readpref"
 	"go.mongodb.org/mongo-driver/v2/mongo/writeconcern"
 
-	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 const (
@@ -107,7 +107,7 @@ func (d mongoDBDriver) Close() error {
 	return d.collection.Database().Client().Disconnect(context.Background())
 }
 
-func (d mongoDBDriver) insertRecords(ctx context.Context, records []client.Mutation) error {
+func (d mongoDBDriver) insertRecords(ctx context.Context, records []kvclient.Mutation) error {
 	documents := make([]document, len(records))
 	for index, record := range records {
 		documents[index] = document{string(record.Key), record.Value}
@@ -130,7 +130,7 @@ func (d mongoDBDriver) getValue(ctx context.Context, key []byte) ([]byte, error)
 	var found document
 	err := d.collection.FindOne(ctx, bson.M{"_id": string(key)}).Decode(&found)
 	if errors.Is(err, mongo.ErrNoDocuments) {
-		return nil, client.ErrNotFound
+		return nil, kvclient.ErrNotFound
 	}
 	return found.Value, err
 }

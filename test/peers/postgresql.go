@@ -14,7 +14,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 // postgreSQLSessionCount is small because more backends on one core complete fewer writes.
@@ -138,7 +138,7 @@ func (d postgreSQLDriver) Close() error {
 	return nil
 }
 
-func (d postgreSQLDriver) insertRecords(ctx context.Context, records []client.Mutation) error {
+func (d postgreSQLDriver) insertRecords(ctx context.Context, records []kvclient.Mutation) error {
 	rows := pgx.CopyFromSlice(len(records), func(index int) ([]any, error) { return []any{records[index].Key, records[index].Value}, nil })
 	_, err := d.pool.CopyFrom(ctx, pgx.Identifier{"photos"}, []string{"key", "value"}, rows)
 	return err
@@ -157,7 +157,7 @@ func (d postgreSQLDriver) deleteRecord(ctx context.Context, key []byte) error {
 func (d postgreSQLDriver) getValue(ctx context.Context, key []byte) (value []byte, err error) {
 	err = d.pool.QueryRow(ctx, "SELECT value FROM photos WHERE key = $1", key).Scan(&value)
 	if errors.Is(err, pgx.ErrNoRows) {
-		return nil, client.ErrNotFound
+		return nil, kvclient.ErrNotFound
 	}
 	return value, err
 }

@@ -10,8 +10,8 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/photo"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 const (
@@ -39,10 +39,10 @@ func (c *connection) findFirstKey(jobIndex int) string {
 
 // driver is a client of one server. Writes return once a majority of the servers has them on disk.
 type driver interface {
-	insertRecords(context.Context, []client.Mutation) error
+	insertRecords(context.Context, []kvclient.Mutation) error
 	putRecord(ctx context.Context, key, value []byte) error
 	deleteRecord(ctx context.Context, key []byte) error
-	// getValue returns client.ErrNotFound for an absent key.
+	// getValue returns kvclient.ErrNotFound for an absent key.
 	getValue(ctx context.Context, key []byte) ([]byte, error)
 	// scanRecords adds every record to pages, one stateless request at a time. A driver that scans in
 	// key order starts at firstKey and wraps around.
@@ -53,15 +53,15 @@ type driver interface {
 // pageWriter collects the records of one reply, and delivers them as a page.
 type pageWriter struct {
 	limit   int
-	page    client.Page
+	page    kvclient.Page
 	buffer  []byte
-	deliver func(*client.Page) error
+	deliver func(*kvclient.Page) error
 }
 
 func addRecord[Key, Value string | []byte](w *pageWriter, key Key, value Value) {
 	start := len(w.buffer)
 	w.buffer = append(append(w.buffer, key...), value...)
-	w.page.Records = append(w.page.Records, client.Record{Key: w.buffer[start:][:len(key)], Value: w.buffer[start+len(key):]})
+	w.page.Records = append(w.page.Records, kvclient.Record{Key: w.buffer[start:][:len(key)], Value: w.buffer[start+len(key):]})
 }
 
 func (w *pageWriter) flushPage() error {
@@ -101,37 +101,37 @@ func (s *store) write(ctx context.Context, send func(context.Context) error) err
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
 	if err := send(ctx); err != nil {
-		return errors.Join(client.ErrOutcomeUnknown, err)
+		return errors.Join(kvclient.ErrOutcomeUnknown, err)
 	}
 	return nil
 }
 
-func (s *store) Batch(ctx context.Context, mutations []client.Mutation) (client.BatchResult, error) {
-	return client.BatchResult{}, s.write(ctx, func(ctx context.Context) error { return s.insertRecords(ctx, mutations) })
+func (s *store) Batch(ctx context.Context, mutations []kvclient.Mutation) (kvclient.BatchResult, error) {
+	return kvclient.BatchResult{}, s.write(ctx, func(ctx context.Context) error { return s.insertRecords(ctx, mutations) })
 }
 
-func (s *store) Put(ctx context.Context, key, value []byte, _ ...client.WriteOption) (uint64, error) {
+func (s *store) Put(ctx context.Context, key, value []byte, _ ...kvclient.WriteOption) (uint64, error) {
 	return 0, s.write(ctx, func(ctx context.Context) error { return s.putRecord(ctx, key, value) })
 }
 
-func (s *store) Delete(ctx context.Context, key []byte, _ ...client.WriteOption) error {
+func (s *store) Delete(ctx context.Context, key []byte, _ ...kvclient.WriteOption) error {
 	return s.write(ctx, func(ctx context.Context) error { return s.deleteRecord(ctx, key) })
 }
 
-func (s *store) Get(ctx context.Context, key []byte) (client.Record, error) {
+func (s *store) Get(ctx context.Context, key []byte) (kvclient.Record, error) {
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
 	value, err := s.getValue(ctx, key)
-	return client.Record{Key: key, Value: value}, err
+	return kvclient.Record{Key: key, Value: value}, err
 }
 
-func (s *store) ScanParallel(ctx context.Context, options client.ParallelOptions, handle func(context.Context, *client.Page) error) error {
+func (s *store) ScanParallel(ctx context.Context, options kvclient.ParallelOptions, handle func(context.Context, *kvclient.Page) error) error {
 	limiter := rate.NewLimiter(rate.Inf, 0)
 	limit := cmp.Or(options.PageRecords, defaultPageRecords)
 	if options.MaxRate > 0 {
 		limiter = rate.NewLimiter(rate.Limit(options.MaxRate), limit)
 	}
-	return s.scanRecords(ctx, s.firstKey, &pageWriter{limit: limit, deliver: func(page *client.Page) error {
+	return s.scanRecords(ctx, s.firstKey, &pageWriter{limit: limit, deliver: func(page *kvclient.Page) error {
 		s.pageCount.Add(1)
 		return errors.Join(handle(ctx, page), limiter.WaitN(ctx, limit))
 	}})
@@ -139,6 +139,6 @@ func (s *store) ScanParallel(ctx context.Context, options client.ParallelOptions
 
 func (*store) LocateLeader([]byte) uint64 { return 1 }
 
-func (s *store) Stats() client.Stats {
-	return client.Stats{Pages: s.pageCount.Load(), PageRequests: s.pageCount.Load()}
+func (s *store) Stats() kvclient.Stats {
+	return kvclient.Stats{Pages: s.pageCount.Load(), PageRequests: s.pageCount.Load()}
 }

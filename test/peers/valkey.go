@@ -8,7 +8,7 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 const valkeySessionCount = 256
@@ -73,7 +73,7 @@ func (d valkeyDriver) writeDurably(ctx context.Context, replicaCount int64, queu
 	return err
 }
 
-func (d valkeyDriver) insertRecords(ctx context.Context, records []client.Mutation) error {
+func (d valkeyDriver) insertRecords(ctx context.Context, records []kvclient.Mutation) error {
 	return d.writeDurably(ctx, serverCount-1, func(pipeline redis.Pipeliner) {
 		for _, record := range records {
 			pipeline.Set(ctx, string(record.Key), record.Value, 0)
@@ -92,7 +92,7 @@ func (d valkeyDriver) deleteRecord(ctx context.Context, key []byte) error {
 func (d valkeyDriver) getValue(ctx context.Context, key []byte) ([]byte, error) {
 	value, err := d.Get(ctx, string(key)).Bytes()
 	if errors.Is(err, redis.Nil) {
-		return nil, client.ErrNotFound
+		return nil, kvclient.ErrNotFound
 	}
 	return value, err
 }

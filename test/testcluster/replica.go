@@ -7,6 +7,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -94,6 +95,10 @@ func (p *PendingPage) ReadReply() (Page, error) {
 	if err != nil {
 		return Page{}, err
 	}
-	records, err := new(page.Decoder).Decode(body, interval)
+	decoded, err := new(page.Decoder).Decode(body, interval)
+	var records []client.Record
+	for _, record := range decoded {
+		records = append(records, client.Record(record))
+	}
 	return Page{records, interval.End.Token(), interval.End.IsEnd()}, err
 }

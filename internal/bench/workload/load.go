@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
 
@@ -31,24 +31,24 @@ func (w *writer) load(ctx context.Context) error {
 	}
 	runLength := computeShare(w.DeletedKeyCount, w.Index, len(w.WriterAddresses))
 	formatKey := func(offset int) []byte { return fmt.Appendf(nil, "%s%d/%010d", deletedRunPrefix, w.Index, offset) }
-	err = w.writeBatches(ctx, runLength, func(offset int) client.Mutation {
-		return client.Mutation{Key: formatKey(offset), Value: w.generateValue(uint64(offset), 0)}
+	err = w.writeBatches(ctx, runLength, func(offset int) kvclient.Mutation {
+		return kvclient.Mutation{Key: formatKey(offset), Value: w.generateValue(uint64(offset), 0)}
 	})
 	if err != nil {
 		return err
 	}
-	return w.writeBatches(ctx, runLength, func(offset int) client.Mutation {
-		return client.Mutation{Key: formatKey(offset), Delete: true}
+	return w.writeBatches(ctx, runLength, func(offset int) kvclient.Mutation {
+		return kvclient.Mutation{Key: formatKey(offset), Delete: true}
 	})
 }
 
 // loadKeys uses runs if it can. The keys of several writers interleave, so their runs would overlap.
 func (w *writer) loadKeys(ctx context.Context) error {
-	createMutation := func(offset int) client.Mutation {
+	createMutation := func(offset int) kvclient.Mutation {
 		w.loadedKeyCount.Add(1)
-		return client.Mutation{Key: w.shard.formatKey(offset), Value: w.generateValue(w.shard.getIndex(offset), 0)}
+		return kvclient.Mutation{Key: w.shard.formatKey(offset), Value: w.generateValue(w.shard.getIndex(offset), 0)}
 	}
-	cluster, isTelwick := w.store.(*client.Client)
+	cluster, isTelwick := w.store.(*kvclient.Client)
 	if !isTelwick || len(w.WriterAddresses) > 1 {
 		return w.writeBatches(ctx, w.shard.loadedCount, createMutation)
 	}
@@ -73,7 +73,7 @@ func (w *writer) loadKeys(ctx context.Context) error {
 		return position.FindSeparator(getPosition(keys[index-1]), getPosition(keys[index]))
 	}
 	return forEachChunk(ctx, len(keys), len(keys)/runConcurrency+1, runConcurrency, func(ctx context.Context, start, end int) error {
-		return writeRuns(ctx, cluster, start, end, getBound, func(index int) client.Mutation { return createMutation(keys[index].offset) })
+		return writeRuns(ctx, cluster, start, end, getBound, func(index int) kvclient.Mutation { return createMutation(keys[index].offset) })
 	})
 }
 
@@ -83,8 +83,8 @@ type hashedOffset struct {
 }
 
 // writeRuns puts the sorted records in [start, end). getBound returns the bound before a record.
-func writeRuns(ctx context.Context, cluster *client.Client, start, end int, getBound func(int) position.Position, createMutation func(int) client.Mutation) error {
-	var run client.Run
+func writeRuns(ctx context.Context, cluster *kvclient.Client, start, end int, getBound func(int) position.Position, createMutation func(int) kvclient.Mutation) error {
+	var run kvclient.Run
 	putRun := func(limit int) error {
 		defer run.Reset()
 		_, err := cluster.PutRun(ctx, &run, position.Interval{Start: getBound(limit - run.RecordCount()), End: getBound(limit)})
@@ -103,9 +103,9 @@ func writeRuns(ctx context.Context, cluster *client.Client, start, end int, getB
 }
 
 // writeBatches fails on an unknown outcome, after which a late write could change the loaded state.
-func (w *writer) writeBatches(ctx context.Context, count int, createMutation func(offset int) client.Mutation) error {
+func (w *writer) writeBatches(ctx context.Context, count int, createMutation func(offset int) kvclient.Mutation) error {
 	return forEachChunk(ctx, count, loadBatchSize, loadConcurrency, func(ctx context.Context, start, end int) error {
-		mutations := make([]client.Mutation, 0, end-start)
+		mutations := make([]kvclient.Mutation, 0, end-start)
 		for offset := start; offset < end; offset++ {
 			mutations = append(mutations, createMutation(offset))
 		}
@@ -135,7 +135,7 @@ func (w *writer) checkKeyWithRetries(ctx context.Context, offset int) error {
 	deadline := time.Now().Add(w.ScanTimeout)
 	for {
 		err := w.checkKey(ctx, offset, "final read")
-		if err == nil || !client.IsRetryable(err) || time.Now().After(deadline) || wakeup.Sleep(ctx, auditRetryDelay) != nil {
+		if err == nil || !kvclient.IsRetryable(err) || time.Now().After(deadline) || wakeup.Sleep(ctx, auditRetryDelay) != nil {
 			return err
 		}
 	}

@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/checker"
 	"github.com/telwick/telwick/internal/bench/photo"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
 
@@ -34,7 +34,7 @@ func newPass(name string, parameters *Parameters, layout Layout, clock clock) *p
 }
 
 // addPage verifies the records of page. It is safe for concurrent use.
-func (p *pass) addPage(page *client.Page) {
+func (p *pass) addPage(page *kvclient.Page) {
 	window := checker.Window{Start: int64(page.RequestTime.Sub(p.clock.origin)), End: p.clock.read()}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -47,7 +47,7 @@ func (p *pass) addPage(page *client.Page) {
 	}
 }
 
-func (p *pass) checkOrder(page *client.Page) {
+func (p *pass) checkOrder(page *kvclient.Page) {
 	var previousHash uint64
 	for index := range page.Records {
 		key := page.Records[index].Key
@@ -62,7 +62,7 @@ func (p *pass) checkOrder(page *client.Page) {
 	}
 }
 
-func (p *pass) addRecord(record *client.Record) {
+func (p *pass) addRecord(record *kvclient.Record) {
 	index, ok := photo.ParseKey(record.Key)
 	if !ok || index >= uint64(len(p.returned)*bitsPerWord) {
 		if isInDeletedRun(record.Key) {

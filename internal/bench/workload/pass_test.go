@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/checker"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
 
@@ -16,23 +16,23 @@ import (
 func BenchmarkVerifyPass(b *testing.B) {
 	const keyCount, pageRecords = 200_000, 500
 	parameters, layout, clock := &Parameters{KeyCount: keyCount}, NewLayout(keyCount, 1), clock{origin: time.Now()}
-	shard, records := newShard(layout, 0, clock), map[string]client.Record{}
+	shard, records := newShard(layout, 0, clock), map[string]kvclient.Record{}
 	for offset := range keyCount {
 		var write checker.Operation
 		if offset%20 == 0 {
 			write = shard.beginWrite(offset, checker.Put, false)
 		}
 		key := shard.formatKey(offset)
-		records[string(key)] = client.Record{Key: key, Value: parameters.generateValue(uint64(offset), write.ValueID)}
+		records[string(key)] = kvclient.Record{Key: key, Value: parameters.generateValue(uint64(offset), write.ValueID)}
 	}
-	var pages []*client.Page
+	var pages []*kvclient.Page
 	for chunk := range slices.Chunk(selectRecords(records, position.All()), pageRecords) {
 		interval := position.All()
 		if len(pages) > 0 {
 			interval.Start = position.OfKey(chunk[0].Key)
 			pages[len(pages)-1].Interval.End = interval.Start
 		}
-		pages = append(pages, &client.Page{Interval: interval, Records: chunk, RequestTime: time.Now()})
+		pages = append(pages, &kvclient.Page{Interval: interval, Records: chunk, RequestTime: time.Now()})
 	}
 	buffer := make([]byte, 0, 2048*pageRecords)
 	var scannerTime, writerTime time.Duration
@@ -55,12 +55,12 @@ func BenchmarkVerifyPass(b *testing.B) {
 }
 
 // copyPage leaves the records adjacent in buffer and in the CPU's cache, as decoding does.
-func copyPage(page *client.Page, buffer []byte) *client.Page {
-	copied := &client.Page{Interval: page.Interval, RequestTime: page.RequestTime}
+func copyPage(page *kvclient.Page, buffer []byte) *kvclient.Page {
+	copied := &kvclient.Page{Interval: page.Interval, RequestTime: page.RequestTime}
 	for _, record := range page.Records {
 		start := len(buffer)
 		buffer = append(append(buffer, record.Key...), record.Value...)
-		copied.Records = append(copied.Records, client.Record{Key: buffer[start:][:len(record.Key)], Value: buffer[start+len(record.Key):]})
+		copied.Records = append(copied.Records, kvclient.Record{Key: buffer[start:][:len(record.Key)], Value: buffer[start+len(record.Key):]})
 	}
 	return copied
 }

@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/bench/checker"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 // initialClockReadings is the number of readings of each writer's clock before the load starts.
@@ -106,7 +106,7 @@ func (s *scanner) runPass(ctx, stop context.Context, jobIndex, passIndex int, ph
 	name := fmt.Sprintf("job %d, pass %d", jobIndex, passIndex)
 	current := newPass(name, &s.Parameters, NewLayout(s.KeyCount, len(s.writers)), s.clock)
 	start := time.Now()
-	err := s.stores[jobIndex].ScanParallel(stop, s.createOptions(), func(_ context.Context, page *client.Page) error {
+	err := s.stores[jobIndex].ScanParallel(stop, s.createOptions(), func(_ context.Context, page *kvclient.Page) error {
 		current.addPage(page)
 		s.recordCount.Add(int64(len(page.Records)))
 		return nil
@@ -136,9 +136,9 @@ func (s *scanner) runPass(ctx, stop context.Context, jobIndex, passIndex int, ph
 	return nil
 }
 
-func (s *scanner) createOptions() client.ParallelOptions {
-	options := client.ParallelOptions{
-		ScanOptions: client.ScanOptions{PageRecords: s.PageRecords, PageBytes: s.PageBytes},
+func (s *scanner) createOptions() kvclient.ParallelOptions {
+	options := kvclient.ParallelOptions{
+		ScanOptions: kvclient.ScanOptions{PageRecords: s.PageRecords, PageBytes: s.PageBytes},
 		Workers:     s.WorkersPerJob,
 	}
 	if s.ScanDuration > 0 {

@@ -6,9 +6,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/checker"
 	"github.com/telwick/telwick/internal/bench/photo"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
 
@@ -201,12 +201,12 @@ func (s *shard) checkPass(pass *ShardPass) (Findings, error) {
 }
 
 // parseRevision returns the revision of record if it is an intact value of the key with index.
-func parseRevision(record *client.Record, index uint64) (uint32, bool) {
+func parseRevision(record *kvclient.Record, index uint64) (uint32, bool) {
 	valueIndex, revision, ok := photo.ParseValue(record.Value)
 	return uint32(revision), ok && valueIndex == index
 }
 
-func describeDamage(record *client.Record, source string) checker.Violation {
+func describeDamage(record *kvclient.Record, source string) checker.Violation {
 	detail := fmt.Sprintf("%s: no writer produced the value %.60q of %d bytes for this key", source, record.Value, len(record.Value))
 	return checker.Violation{Rule: checker.Damaged, Key: string(record.Key), Detail: detail}
 }

@@ -4,19 +4,19 @@ import (
 	"context"
 	"time"
 
-	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
-// Store is the part of client.Client that the load uses. The peer comparison implements it for
+// Store is the part of kvclient.Client that the load uses. The peer comparison implements it for
 // other databases.
 type Store interface {
-	Batch(context.Context, []client.Mutation) (client.BatchResult, error)
-	Put(ctx context.Context, key, value []byte, options ...client.WriteOption) (version uint64, err error)
-	Delete(ctx context.Context, key []byte, options ...client.WriteOption) error
-	Get(ctx context.Context, key []byte) (client.Record, error)
-	ScanParallel(context.Context, client.ParallelOptions, func(context.Context, *client.Page) error) error
+	Batch(context.Context, []kvclient.Mutation) (kvclient.BatchResult, error)
+	Put(ctx context.Context, key, value []byte, options ...kvclient.WriteOption) (version uint64, err error)
+	Delete(ctx context.Context, key []byte, options ...kvclient.WriteOption) error
+	Get(ctx context.Context, key []byte) (kvclient.Record, error)
+	ScanParallel(context.Context, kvclient.ParallelOptions, func(context.Context, *kvclient.Page) error) error
 	LocateLeader(key []byte) (nodeID uint64)
-	Stats() client.Stats
+	Stats() kvclient.Stats
 	Close() error
 }
 

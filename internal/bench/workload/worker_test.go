@@ -13,8 +13,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/checker"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
 
@@ -24,14 +24,14 @@ type memoryStore struct {
 
 	mutex   sync.Mutex
 	version uint64
-	records map[string]client.Record
+	records map[string]kvclient.Record
 	// previous holds the record that the latest write of each key replaced.
-	previous map[string]client.Record
+	previous map[string]kvclient.Record
 }
 
 type defects struct {
 	// alterPage changes each page before its delivery.
-	alterPage func(*memoryStore, *client.Page)
+	alterPage func(*memoryStore, *kvclient.Page)
 	// readsPrevious makes Get return overwritten values.
 	readsPrevious bool
 	// reversesVersions makes the versions of a key decrease.
@@ -49,33 +49,33 @@ func (s *memoryStore) apply(key, value []byte) uint64 {
 	}
 	delete(s.records, string(key))
 	if value != nil {
-		s.records[string(key)] = client.Record{Key: key, Value: value, Version: s.version}
+		s.records[string(key)] = kvclient.Record{Key: key, Value: value, Version: s.version}
 	}
 	return s.version
 }
 
-func (s *memoryStore) Batch(_ context.Context, mutations []client.Mutation) (client.BatchResult, error) {
+func (s *memoryStore) Batch(_ context.Context, mutations []kvclient.Mutation) (kvclient.BatchResult, error) {
 	for _, mutation := range mutations {
 		s.apply(mutation.Key, mutation.Value)
 	}
-	return client.BatchResult{}, nil
+	return kvclient.BatchResult{}, nil
 }
 
-func (s *memoryStore) Put(_ context.Context, key, value []byte, _ ...client.WriteOption) (uint64, error) {
+func (s *memoryStore) Put(_ context.Context, key, value []byte, _ ...kvclient.WriteOption) (uint64, error) {
 	return s.apply(key, value), nil
 }
 
-func (s *memoryStore) Delete(_ context.Context, key []byte, _ ...client.WriteOption) error {
+func (s *memoryStore) Delete(_ context.Context, key []byte, _ ...kvclient.WriteOption) error {
 	s.apply(key, nil)
 	return nil
 }
 
-func (s *memoryStore) Get(_ context.Context, key []byte) (client.Record, error) {
+func (s *memoryStore) Get(_ context.Context, key []byte) (kvclient.Record, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	record, ok := s.records[string(key)]
 	if !ok {
-		return record, client.ErrNotFound
+		return record, kvclient.ErrNotFound
 	}
 	if previous, ok := s.previous[string(key)]; ok && s.readsPrevious {
 		return previous, nil
@@ -83,7 +83,7 @@ func (s *memoryStore) Get(_ context.Context, key []byte) (client.Record, error) 
 	return record, nil
 }
 
-func (s *memoryStore) ScanParallel(ctx context.Context, _ client.ParallelOptions, handle func(context.Context, *client.Page) error) error {
+func (s *memoryStore) ScanParallel(ctx context.Context, _ kvclient.ParallelOptions, handle func(context.Context, *kvclient.Page) error) error {
 	const pageCount = 4
 	for index := range uint64(pageCount) {
 		time.Sleep(time.Millisecond)
@@ -97,8 +97,8 @@ func (s *memoryStore) ScanParallel(ctx context.Context, _ client.ParallelOptions
 	return nil
 }
 
-func (s *memoryStore) readPage(interval position.Interval) *client.Page {
-	page := &client.Page{Interval: interval, RequestTime: time.Now()}
+func (s *memoryStore) readPage(interval position.Interval) *kvclient.Page {
+	page := &kvclient.Page{Interval: interval, RequestTime: time.Now()}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	page.Records = selectRecords(s.records, interval)
@@ -108,17 +108,17 @@ func (s *memoryStore) readPage(interval position.Interval) *client.Page {
 	return page
 }
 
-func selectRecords(records map[string]client.Record, interval position.Interval) []client.Record {
-	selected := slices.DeleteFunc(slices.Collect(maps.Values(records)), func(record client.Record) bool {
+func selectRecords(records map[string]kvclient.Record, interval position.Interval) []kvclient.Record {
+	selected := slices.DeleteFunc(slices.Collect(maps.Values(records)), func(record kvclient.Record) bool {
 		return !interval.Contains(position.OfKey(record.Key))
 	})
-	slices.SortFunc(selected, func(a, b client.Record) int { return position.OfKey(a.Key).Compare(position.OfKey(b.Key)) })
+	slices.SortFunc(selected, func(a, b kvclient.Record) int { return position.OfKey(a.Key).Compare(position.OfKey(b.Key)) })
 	return selected
 }
 
 // restorePrevious alters a page to hold the previous record of each key that isSelected.
 func restorePrevious(isSelected func(key string, isPresent bool) bool) defects {
-	return defects{alterPage: func(s *memoryStore, page *client.Page) {
+	return defects{alterPage: func(s *memoryStore, page *kvclient.Page) {
 		records := maps.Clone(s.records)
 		for key, previous := range s.previous {
 			if _, isPresent := s.records[key]; isSelected(key, isPresent) {
@@ -129,12 +129,12 @@ func restorePrevious(isSelected func(key string, isPresent bool) bool) defects {
 	}}
 }
 
-func alterPages(alter func(*client.Page)) defects {
-	return defects{alterPage: func(_ *memoryStore, page *client.Page) { alter(page) }}
+func alterPages(alter func(*kvclient.Page)) defects {
+	return defects{alterPage: func(_ *memoryStore, page *kvclient.Page) { alter(page) }}
 }
 
 func (*memoryStore) LocateLeader([]byte) uint64 { return 1 }
-func (*memoryStore) Stats() client.Stats        { return client.Stats{} }
+func (*memoryStore) Stats() kvclient.Stats      { return kvclient.Stats{} }
 func (*memoryStore) Close() error               { return nil }
 
 func startWorker(t *testing.T, store Store) *Remote {
@@ -155,7 +155,7 @@ func startWorker(t *testing.T, store Store) *Remote {
 
 // runLoad runs two writers and a scanner. The scanner runs during and after the writes.
 func runLoad(t *testing.T, storeDefects defects) Result {
-	store := &memoryStore{defects: storeDefects, version: 1 << 40, records: map[string]client.Record{}, previous: map[string]client.Record{}}
+	store := &memoryStore{defects: storeDefects, version: 1 << 40, records: map[string]kvclient.Record{}, previous: map[string]kvclient.Record{}}
 	ctx, workers := t.Context(), []*Remote{startWorker(t, store), startWorker(t, store), startWorker(t, store)}
 	writers, scanner := workers[:2], workers[2]
 	parameters := Parameters{
@@ -211,22 +211,22 @@ func TestWorkersReportEachDefect(t *testing.T) {
 		defects  defects
 		expected checker.Rule
 	}{
-		"short page":        {alterPages(func(p *client.Page) { p.Records = p.Records[:len(p.Records)-1] }), checker.Missed},
-		"repeated record":   {alterPages(func(p *client.Page) { p.Records = append(p.Records, p.Records[len(p.Records)-1]) }), checker.Repeated},
+		"short page":        {alterPages(func(p *kvclient.Page) { p.Records = p.Records[:len(p.Records)-1] }), checker.Missed},
+		"repeated record":   {alterPages(func(p *kvclient.Page) { p.Records = append(p.Records, p.Records[len(p.Records)-1]) }), checker.Repeated},
 		"overwritten value": {restorePrevious(func(_ string, isPresent bool) bool { return isPresent }), checker.Stale},
 		"deleted key":       {restorePrevious(func(key string, isPresent bool) bool { return !isPresent && key[0] != '{' }), checker.Resurrected},
 		"deleted run":       {restorePrevious(func(key string, _ bool) bool { return key[0] == '{' }), checker.Resurrected},
-		"changed byte": {alterPages(func(p *client.Page) {
+		"changed byte": {alterPages(func(p *kvclient.Page) {
 			p.Records[0].Value = bytes.Replace(p.Records[0].Value, []byte("IMG"), []byte("JMG"), 1)
 		}), checker.Damaged},
-		"value of another key": {alterPages(func(p *client.Page) { p.Records[0].Value = p.Records[1].Value }), checker.Damaged},
-		"changed versions": {alterPages(func(p *client.Page) {
+		"value of another key": {alterPages(func(p *kvclient.Page) { p.Records[0].Value = p.Records[1].Value }), checker.Damaged},
+		"changed versions": {alterPages(func(p *kvclient.Page) {
 			for index := range p.Records {
 				p.Records[index].Version++
 			}
 		}), checker.Damaged},
-		"swapped records": {alterPages(func(p *client.Page) { p.Records[1], p.Records[2] = p.Records[2], p.Records[1] }), checker.Misplaced},
-		"gap between pages": {alterPages(func(p *client.Page) {
+		"swapped records": {alterPages(func(p *kvclient.Page) { p.Records[1], p.Records[2] = p.Records[2], p.Records[1] }), checker.Misplaced},
+		"gap between pages": {alterPages(func(p *kvclient.Page) {
 			p.Interval.Start, p.Records = position.OfKey(p.Records[1].Key), p.Records[1:]
 		}), checker.NotTiled},
 		"stale point read":    {defects{readsPrevious: true}, checker.Stale},

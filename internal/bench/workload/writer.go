@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/base/limits"
 	"github.com/telwick/telwick/internal/bench/checker"
 	"github.com/telwick/telwick/internal/bench/photo"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 const (
@@ -130,11 +130,11 @@ func (w *writer) write(ctx context.Context, scheduled time.Time) {
 }
 
 func (w *writer) sendWrite(ctx context.Context, key []byte, plan plannedWrite, write checker.Operation) (version uint64, err error) {
-	var options []client.WriteOption
+	var options []kvclient.WriteOption
 	if write.IfAbsent {
-		options = append(options, client.IfAbsent())
+		options = append(options, kvclient.IfAbsent())
 	} else if write.IfVersion != 0 {
-		options = append(options, client.IfVersion(write.IfVersion))
+		options = append(options, kvclient.IfVersion(write.IfVersion))
 	}
 	switch index := w.shard.getIndex(plan.offset); {
 	case plan.kind == checker.Delete:
@@ -151,9 +151,9 @@ func classifyWrite(err error) checker.Outcome {
 	switch {
 	case err == nil:
 		return checker.Succeeded
-	case errors.Is(err, client.ErrOutcomeUnknown):
+	case errors.Is(err, kvclient.ErrOutcomeUnknown):
 		return checker.Unknown
-	case errors.Is(err, client.ErrConditionFailed):
+	case errors.Is(err, kvclient.ErrConditionFailed):
 		return checker.ConditionFailed
 	}
 	return checker.Rejected
@@ -192,7 +192,7 @@ func (w *writer) checkKey(ctx context.Context, offset int, source string) error 
 	read := checker.Operation{Window: checker.Window{Start: w.shard.clock.read()}, Kind: checker.Get, Outcome: checker.NotFound}
 	record, err := w.store.Get(ctx, w.shard.formatKey(offset))
 	read.End = w.shard.clock.read()
-	if err != nil && !errors.Is(err, client.ErrNotFound) {
+	if err != nil && !errors.Is(err, kvclient.ErrNotFound) {
 		return err
 	}
 	var findings Findings

@@ -32,7 +32,9 @@ const (
 // Dialer opens connections to nodes.
 type Dialer struct {
 	// Network is TCP if nil.
-	Network Network
+	Network interface {
+		Dial(ctx context.Context, address string) (net.Conn, error)
+	}
 	// TLS is nil for plaintext.
 	TLS *tls.Config
 	// Identity returns the current identity of this end. It may be nil, or return nil.

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 
-	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
@@ -31,7 +31,7 @@ var errMethodNotAllowed = errors.New("method not allowed")
 
 func classifyError(err error) errorClass {
 	switch {
-	case errors.Is(err, client.ErrOutcomeUnknown):
+	case errors.Is(err, kvclient.ErrOutcomeUnknown):
 		return errorClass{"outcome_unknown", http.StatusServiceUnavailable, codes.Unavailable, true}
 	case errors.Is(err, errMethodNotAllowed):
 		return errorClass{"method_not_allowed", http.StatusMethodNotAllowed, codes.Unimplemented, false}

@@ -12,9 +12,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/zeebo/xxh3"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/base/bufferpool"
 	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/scanrange"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
@@ -35,7 +35,7 @@ const (
 // Config configures a Gateway.
 type Config struct {
 	// GetClient returns the embedded client, or a retryable error while the node has none.
-	GetClient func() (*client.Client, error)
+	GetClient func() (*kvclient.Client, error)
 	// MemoryBudget bounds the bytes of pages until they are sent, and separately those of large
 	// requests and values.
 	MemoryBudget int64
@@ -48,7 +48,7 @@ type Config struct {
 
 // Gateway is the service behind both interfaces.
 type Gateway struct {
-	getClient              func() (*client.Client, error)
+	getClient              func() (*kvclient.Client, error)
 	pageMemory, bodyMemory *budget
 	buffers                *bufferpool.Pool
 	connections, grpcCalls countLimit
@@ -96,14 +96,14 @@ type condition struct {
 	ifAbsent  bool
 }
 
-func (c condition) getOptions() ([]client.WriteOption, error) {
+func (c condition) getOptions() ([]kvclient.WriteOption, error) {
 	switch {
 	case c.ifVersion != nil && c.ifAbsent:
 		return nil, newInvalidError("a write cannot require both a version and an absent key")
 	case c.ifVersion != nil:
-		return []client.WriteOption{client.IfVersion(*c.ifVersion)}, nil
+		return []kvclient.WriteOption{kvclient.IfVersion(*c.ifVersion)}, nil
 	case c.ifAbsent:
-		return []client.WriteOption{client.IfAbsent()}, nil
+		return []kvclient.WriteOption{kvclient.IfAbsent()}, nil
 	}
 	return nil, nil
 }
@@ -123,17 +123,17 @@ func (g *Gateway) leaseRequest(ctx context.Context, caller string, size int64, a
 
 // get returns a record, and the lease of its value if that is large. The size is unknown until the
 // value arrives, so without free memory the value is dropped, and read again after the wait.
-func (g *Gateway) get(ctx context.Context, caller string, key []byte) (client.Record, *lease, error) {
+func (g *Gateway) get(ctx context.Context, caller string, key []byte) (kvclient.Record, *lease, error) {
 	store, err := g.getClient()
 	if err != nil {
-		return client.Record{}, nil, err
+		return kvclient.Record{}, nil, err
 	}
 	immediate := &lease{budget: g.bodyMemory}
 	record, err := store.GetReserving(ctx, key, func(size int) bool { return size <= maxUnleasedSize || immediate.tryReserve(2*size) })
 	valueLease := immediate
-	if errors.Is(err, client.ErrNotReserved) {
+	if errors.Is(err, kvclient.ErrNotReserved) {
 		if valueLease, err = g.bodyMemory.acquire(ctx, caller, 2*limits.MaxValueSize); err != nil {
-			return client.Record{}, nil, err
+			return kvclient.Record{}, nil, err
 		}
 		record, err = store.Get(ctx, key)
 	}
@@ -168,7 +168,7 @@ func (g *Gateway) delete(ctx context.Context, key []byte, condition condition) e
 	return store.Delete(ctx, key, options...)
 }
 
-func (g *Gateway) batch(ctx context.Context, mutations []client.Mutation) error {
+func (g *Gateway) batch(ctx context.Context, mutations []kvclient.Mutation) error {
 	store, err := g.getClient()
 	if err != nil {
 		return err
@@ -179,7 +179,7 @@ func (g *Gateway) batch(ctx context.Context, mutations []client.Mutation) error 
 
 // scanResult is a page and the lease that covers it and its encoding. The receiver releases both.
 type scanResult struct {
-	*client.Page
+	*kvclient.Page
 	lease *lease
 }
 
@@ -194,7 +194,7 @@ func (g *Gateway) scan(ctx context.Context, caller string, request *telwickv1.Sc
 		return scanResult{}, err
 	}
 	pageSize := min(max(int(g.pageMemory.getFairShare()/2), minPageSize), maxPageSize)
-	options := client.ScanOptions{
+	options := kvclient.ScanOptions{
 		Interval: &unread, Prefix: request.Prefix, KeysOnly: request.KeysOnly,
 		PageRecords: lowerLimit(request.Limit, pageSize/minRecordCost),
 		PageBytes:   lowerLimit(request.MaxBytes, pageSize),

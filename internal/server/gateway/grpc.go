@@ -14,8 +14,8 @@ import (
 	"google.golang.org/grpc/reflection"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )
@@ -160,9 +160,9 @@ func (s grpcService) Delete(ctx context.Context, request *telwickv1.DeleteReques
 }
 
 func (s grpcService) Batch(ctx context.Context, request *telwickv1.BatchRequest) (*telwickv1.BatchResponse, error) {
-	mutations := make([]client.Mutation, len(request.Mutations))
+	mutations := make([]kvclient.Mutation, len(request.Mutations))
 	for i, mutation := range request.Mutations {
-		mutations[i] = client.Mutation{Key: mutation.Key, Value: mutation.Value, Delete: mutation.Delete}
+		mutations[i] = kvclient.Mutation{Key: mutation.Key, Value: mutation.Value, Delete: mutation.Delete}
 	}
 	return &telwickv1.BatchResponse{}, s.gateway.batch(ctx, mutations)
 }

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/base/bufferpool"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 // leasedResponse is a response whose lease lasts until gRPC has written it. A handler returns as
@@ -19,7 +19,7 @@ import (
 type leasedResponse struct {
 	proto.Message
 	// page, if not nil, holds the memory that Message refers to.
-	page  *client.Page
+	page  *kvclient.Page
 	lease *lease
 	conn  net.Conn
 }

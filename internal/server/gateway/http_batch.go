@@ -12,8 +12,8 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 	jsonv1 "github.com/go-json-experiment/json/v1"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
@@ -31,7 +31,7 @@ const (
 var batchOptions = json.JoinOptions(json.RejectUnknownMembers(true), json.MatchCaseInsensitiveNames(true), jsonv1.ParseBytesWithLooseRFC4648(true))
 
 func (g *Gateway) serveBatch(response http.ResponseWriter, request *http.Request) error {
-	var mutations []client.Mutation
+	var mutations []kvclient.Mutation
 	lease, err := g.readBody(response, request, maxBatchBodySize, func(body io.Reader) (err error) {
 		mutations, err = decodeBatch(body)
 		return err
@@ -48,7 +48,7 @@ func (g *Gateway) serveBatch(response http.ResponseWriter, request *http.Request
 
 // decodeBatch decodes one mutation at a time, so that it never holds the text of the whole body,
 // and stops at the limits on their number and size.
-func decodeBatch(body io.Reader) (mutations []client.Mutation, err error) {
+func decodeBatch(body io.Reader) (mutations []kvclient.Mutation, err error) {
 	reader := bufio.NewReaderSize(body, batchReadSize)
 	if prefix, _ := reader.Peek(len(byteOrderMark)); string(prefix) == byteOrderMark {
 		_, _ = reader.Discard(len(prefix))
@@ -98,17 +98,17 @@ type jsonMutation struct {
 	Delete bool   `json:"delete"`
 }
 
-func decodeMutation(decoder *jsontext.Decoder) (client.Mutation, error) {
+func decodeMutation(decoder *jsontext.Decoder) (kvclient.Mutation, error) {
 	var mutation jsonMutation
 	if err := json.UnmarshalDecode(decoder, &mutation); pb.HasCode(err, pb.Code_CODE_TOO_LARGE) {
-		return client.Mutation{}, pb.ToError(err)
+		return kvclient.Mutation{}, pb.ToError(err)
 	} else if err != nil {
-		return client.Mutation{}, fmt.Errorf("%.400w (key and value are strings in standard base64)", err)
+		return kvclient.Mutation{}, fmt.Errorf("%.400w (key and value are strings in standard base64)", err)
 	}
 	if mutation.Value == nil && !mutation.Delete {
-		return client.Mutation{}, errors.New(`expected "value", or "delete": true`)
+		return kvclient.Mutation{}, errors.New(`expected "value", or "delete": true`)
 	}
-	return client.Mutation{Key: mutation.Key, Value: mutation.Value, Delete: mutation.Delete}, nil
+	return kvclient.Mutation{Key: mutation.Key, Value: mutation.Value, Delete: mutation.Delete}, nil
 }
 
 func expectTokens(decoder *jsontext.Decoder, tokens ...jsontext.Token) error {

@@ -7,8 +7,8 @@ import (
 	"net/url"
 	"strconv"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/encoding/jsonl"
+	"github.com/telwick/telwick/internal/kvclient"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )
 
@@ -82,7 +82,7 @@ func parseUpperBound(text string) (uint32, error) {
 }
 
 // estimateJSONSize returns an upper bound of the size of appendJSONPage's output.
-func estimateJSONSize(page *client.Page) int {
+func estimateJSONSize(page *kvclient.Page) int {
 	const recordSyntaxSize = len(`{"key":"===","value":"===","version":"18446744073709551615"},`)
 	size := 256 + len(page.ClusterID) + 2*len(page.Interval.End.Key())
 	for _, record := range page.Records {
@@ -93,7 +93,7 @@ func estimateJSONSize(page *client.Page) int {
 
 // appendJSONPage encodes a page directly: no field needs escapes, and encoding/json would copy the
 // page twice more.
-func appendJSONPage(dst []byte, page *client.Page, keysOnly bool) []byte {
+func appendJSONPage(dst []byte, page *kvclient.Page, keysOnly bool) []byte {
 	dst = append(dst, `{"records":[`...)
 	for i, record := range page.Records {
 		if i > 0 {

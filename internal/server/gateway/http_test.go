@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/scanrange"
 	"github.com/telwick/telwick/position"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
@@ -19,12 +19,12 @@ import (
 
 func TestJSONPageRoundTripsWithinItsEstimate(t *testing.T) {
 	data := rapid.SliceOf(rapid.Byte())
-	record := rapid.Custom(func(t *rapid.T) client.Record {
-		return client.Record{Key: data.Draw(t, "key"), Value: data.Draw(t, "value"), Version: rapid.Uint64().Draw(t, "version")}
+	record := rapid.Custom(func(t *rapid.T) kvclient.Record {
+		return kvclient.Record{Key: data.Draw(t, "key"), Value: data.Draw(t, "value"), Version: rapid.Uint64().Draw(t, "version")}
 	})
 	rapid.Check(t, func(t *rapid.T) {
 		next := position.New(1, make([]byte, rapid.IntRange(0, position.MaxKeySize).Draw(t, "bound size")))
-		page := &client.Page{Records: rapid.SliceOf(record).Draw(t, "records"), Interval: position.Interval{End: next}, ClusterID: "id"}
+		page := &kvclient.Page{Records: rapid.SliceOf(record).Draw(t, "records"), Interval: position.Interval{End: next}, ClusterID: "id"}
 		encoded := appendJSONPage(nil, page, false)
 		require.LessOrEqual(t, len(encoded), estimateJSONSize(page))
 
@@ -39,7 +39,7 @@ func TestJSONPageRoundTripsWithinItsEstimate(t *testing.T) {
 		require.Equal(t, next, actual.Next)
 		require.Len(t, actual.Records, len(page.Records))
 		for i, expected := range page.Records {
-			require.Equal(t, expected, client.Record(actual.Records[i]))
+			require.Equal(t, expected, kvclient.Record(actual.Records[i]))
 		}
 	})
 }

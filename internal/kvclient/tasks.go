@@ -1,4 +1,4 @@
-package client
+package kvclient
 
 import (
 	"math/rand/v2"

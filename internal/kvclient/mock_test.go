@@ -1,4 +1,4 @@
-package client_test
+package kvclient_test
 
 import (
 	"bytes"
@@ -14,9 +14,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/base/limits"
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/directory"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/simnet"
@@ -137,13 +137,13 @@ func runWithMockCluster(t *testing.T, nodeCount, partitionCount uint64, test fun
 	})
 }
 
-func (m *mockCluster) getConfig() client.Config {
-	return client.Config{Endpoints: []string{getAddress(1), getAddress(2)}, Network: m.clientHost}
+func (m *mockCluster) getConfig() kvclient.Config {
+	return kvclient.Config{Endpoints: []string{getAddress(1), getAddress(2)}, Network: m.clientHost}
 }
 
 // newClient returns a client that has read the directory.
-func (m *mockCluster) newClient(t *testing.T) *client.Client {
-	c, err := client.New(m.getConfig())
+func (m *mockCluster) newClient(t *testing.T) *kvclient.Client {
+	c, err := kvclient.New(m.getConfig())
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, c.Close()) })
 	_, err = c.GetClusterID(t.Context())

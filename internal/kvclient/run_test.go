@@ -1,4 +1,4 @@
-package client_test
+package kvclient_test
 
 import (
 	"context"
@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
@@ -22,12 +22,12 @@ func putRunOnce(t *testing.T, m *mockCluster) {
 		positions = append(positions, position.OfKey(fmt.Append(nil, i)))
 	}
 	slices.SortFunc(positions, position.Position.Compare)
-	var run client.Run
+	var run kvclient.Run
 	for _, p := range positions {
 		run.Add([]byte(p.Key()), testValue)
 	}
 	c := m.newClient(t)
-	result, err := c.PutRun(t.Context(), &run, position.All(), client.IfAbsent())
+	result, err := c.PutRun(t.Context(), &run, position.All(), kvclient.IfAbsent())
 	require.NoError(t, err)
 	require.Equal(t, 1, result.SkippedCount)
 	require.Len(t, result.Versions, len(positions))
@@ -38,7 +38,7 @@ func putRunOnce(t *testing.T, m *mockCluster) {
 		}
 		record, err := c.Get(t.Context(), []byte(p.Key()))
 		require.NoError(t, err)
-		require.Equal(t, client.Record{Key: []byte(p.Key()), Value: testValue, Version: result.Versions[i]}, record)
+		require.Equal(t, kvclient.Record{Key: []byte(p.Key()), Value: testValue, Version: result.Versions[i]}, record)
 		require.Equal(t, 1, m.getAppliedCount(record.Key))
 	}
 }
@@ -85,14 +85,14 @@ func TestRunRetriedAcrossSplitTakesEffectOnce(t *testing.T) {
 func TestInvalidRunIsRefused(t *testing.T) {
 	for _, partitionCount := range []uint64{1, 2} {
 		runWithMockCluster(t, 3, partitionCount, func(t *testing.T, m *mockCluster) {
-			var run client.Run
+			var run kvclient.Run
 			run.Add([]byte("{tag}b"), nil)
 			c := m.newClient(t)
-			_, err := c.PutRun(t.Context(), &run, position.All(), client.IfVersion(1))
-			require.ErrorIs(t, err, client.ErrInvalidArgument)
+			_, err := c.PutRun(t.Context(), &run, position.All(), kvclient.IfVersion(1))
+			require.ErrorIs(t, err, kvclient.ErrInvalidArgument)
 			run.Add([]byte("{tag}a"), nil)
 			_, err = c.PutRun(t.Context(), &run, position.All())
-			require.ErrorIs(t, err, client.ErrInvalidArgument)
+			require.ErrorIs(t, err, kvclient.ErrInvalidArgument)
 			require.ErrorContains(t, err, "out of order")
 		})
 	}

@@ -1,4 +1,4 @@
-package client_test
+package kvclient_test
 
 import (
 	"bytes"
@@ -13,7 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
@@ -45,39 +45,39 @@ func TestPointOperationsAndConditions(t *testing.T) {
 	runWithMockCluster(t, 3, 4, func(t *testing.T, m *mockCluster) {
 		c, ctx := m.newClient(t), t.Context()
 		_, err := c.Get(ctx, testKey)
-		require.ErrorIs(t, err, client.ErrNotFound)
+		require.ErrorIs(t, err, kvclient.ErrNotFound)
 
 		startTime := time.Now()
-		version, err := c.Put(ctx, testKey, testValue, client.IfAbsent())
+		version, err := c.Put(ctx, testKey, testValue, kvclient.IfAbsent())
 		require.NoError(t, err)
 		require.Equal(t, mockLatency, time.Since(startTime), "an idle client added a delay")
 		record, err := c.Get(ctx, testKey)
 		require.NoError(t, err)
-		require.Equal(t, client.Record{Key: testKey, Value: testValue, Version: version}, record)
+		require.Equal(t, kvclient.Record{Key: testKey, Value: testValue, Version: version}, record)
 
-		_, err = c.Put(ctx, testKey, nil, client.IfAbsent())
-		require.ErrorIs(t, err, client.ErrConditionFailed)
-		require.ErrorIs(t, c.Delete(ctx, testKey, client.IfVersion(version+1)), client.ErrConditionFailed)
-		require.NoError(t, c.Delete(ctx, testKey, client.IfVersion(version)))
+		_, err = c.Put(ctx, testKey, nil, kvclient.IfAbsent())
+		require.ErrorIs(t, err, kvclient.ErrConditionFailed)
+		require.ErrorIs(t, c.Delete(ctx, testKey, kvclient.IfVersion(version+1)), kvclient.ErrConditionFailed)
+		require.NoError(t, c.Delete(ctx, testKey, kvclient.IfVersion(version)))
 		_, err = c.Get(ctx, testKey)
-		require.ErrorIs(t, err, client.ErrNotFound)
-		require.Equal(t, client.Stats{Requests: 7, DirectoryLookups: 1}, c.Stats())
+		require.ErrorIs(t, err, kvclient.ErrNotFound)
+		require.Equal(t, kvclient.Stats{Requests: 7, DirectoryLookups: 1}, c.Stats())
 
 		require.NoError(t, c.Close())
 		_, err = c.Put(ctx, testKey, testValue)
-		require.ErrorIs(t, err, client.ErrClosed)
+		require.ErrorIs(t, err, kvclient.ErrClosed)
 	})
 }
 
 func TestInvalidCallsSendNothing(t *testing.T) {
 	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
 		c, ctx := m.newClient(t), t.Context()
-		put := func(key, value []byte, options ...client.WriteOption) error {
+		put := func(key, value []byte, options ...kvclient.WriteOption) error {
 			_, err := c.Put(ctx, key, value, options...)
 			return err
 		}
-		sendBatch := func(count int, mutation client.Mutation) error {
-			mutations := []client.Mutation{{Key: testKey}}
+		sendBatch := func(count int, mutation kvclient.Mutation) error {
+			mutations := []kvclient.Mutation{{Key: testKey}}
 			for range count {
 				mutations = append(mutations, mutation)
 			}
@@ -85,17 +85,17 @@ func TestInvalidCallsSendNothing(t *testing.T) {
 			return err
 		}
 		for name, test := range map[string]struct{ actual, expected error }{
-			"empty key":           {put(nil, testValue), client.ErrInvalidArgument},
-			"large key":           {put(make([]byte, client.MaxKeySize+1), nil), client.ErrTooLarge},
-			"large value":         {put(testKey, make([]byte, client.MaxValueSize+1)), client.ErrTooLarge},
-			"two conditions":      {put(testKey, nil, client.IfAbsent(), client.IfVersion(1)), client.ErrInvalidArgument},
-			"batch key":           {sendBatch(1, client.Mutation{}), client.ErrInvalidArgument},
-			"delete with a value": {sendBatch(1, client.Mutation{Key: testKey, Value: testValue, Delete: true}), client.ErrInvalidArgument},
-			"batch count":         {sendBatch(client.MaxBatchMutations, client.Mutation{Key: testKey}), client.ErrTooLarge},
-			"batch size":          {sendBatch(16, client.Mutation{Key: testKey, Value: make([]byte, client.MaxValueSize)}), client.ErrTooLarge},
+			"empty key":           {put(nil, testValue), kvclient.ErrInvalidArgument},
+			"large key":           {put(make([]byte, kvclient.MaxKeySize+1), nil), kvclient.ErrTooLarge},
+			"large value":         {put(testKey, make([]byte, kvclient.MaxValueSize+1)), kvclient.ErrTooLarge},
+			"two conditions":      {put(testKey, nil, kvclient.IfAbsent(), kvclient.IfVersion(1)), kvclient.ErrInvalidArgument},
+			"batch key":           {sendBatch(1, kvclient.Mutation{}), kvclient.ErrInvalidArgument},
+			"delete with a value": {sendBatch(1, kvclient.Mutation{Key: testKey, Value: testValue, Delete: true}), kvclient.ErrInvalidArgument},
+			"batch count":         {sendBatch(kvclient.MaxBatchMutations, kvclient.Mutation{Key: testKey}), kvclient.ErrTooLarge},
+			"batch size":          {sendBatch(16, kvclient.Mutation{Key: testKey, Value: make([]byte, kvclient.MaxValueSize)}), kvclient.ErrTooLarge},
 		} {
 			require.ErrorIs(t, test.actual, test.expected, name)
-			require.False(t, client.IsRetryable(test.actual), name)
+			require.False(t, kvclient.IsRetryable(test.actual), name)
 		}
 		require.Zero(t, c.Stats().Requests)
 	})
@@ -112,8 +112,8 @@ func TestConcurrentCallsShareRequestsAndGetTheirOwnResults(t *testing.T) {
 				versions[i], err = c.Put(t.Context(), key, key)
 				assert.NoError(t, err)
 			} else {
-				_, err = c.Put(t.Context(), key, key, client.IfVersion(1))
-				assert.ErrorIs(t, err, client.ErrConditionFailed)
+				_, err = c.Put(t.Context(), key, key, kvclient.IfVersion(1))
+				assert.ErrorIs(t, err, kvclient.ErrConditionFailed)
 			}
 		})
 		require.Less(t, c.Stats().Requests, uint64(20))
@@ -121,9 +121,9 @@ func TestConcurrentCallsShareRequestsAndGetTheirOwnResults(t *testing.T) {
 		runConcurrently(writerCount, func(i int) {
 			key := fmt.Append(nil, i)
 			if record, err := c.Get(t.Context(), key); i%2 == 0 {
-				assert.Equal(t, client.Record{Key: key, Value: key, Version: versions[i]}, record, "error: %v", err)
+				assert.Equal(t, kvclient.Record{Key: key, Value: key, Version: versions[i]}, record, "error: %v", err)
 			} else {
-				assert.ErrorIs(t, err, client.ErrNotFound)
+				assert.ErrorIs(t, err, kvclient.ErrNotFound)
 			}
 		})
 	})
@@ -133,19 +133,19 @@ func TestBatchKeepsLastMutationOfEachKey(t *testing.T) {
 	runWithMockCluster(t, 3, 2, func(t *testing.T, m *mockCluster) {
 		c := m.newClient(t)
 		m.loadKeys("present", 1)
-		mutations := []client.Mutation{{Key: []byte("present0"), IfAbsent: true}}
+		mutations := []kvclient.Mutation{{Key: []byte("present0"), IfAbsent: true}}
 		for i := range 3000 {
-			mutations = append(mutations, client.Mutation{Key: fmt.Appendf(nil, "{%d}%d", i%4, i%1500), Value: fmt.Append(nil, i)})
+			mutations = append(mutations, kvclient.Mutation{Key: fmt.Appendf(nil, "{%d}%d", i%4, i%1500), Value: fmt.Append(nil, i)})
 		}
 		for i := range 10 {
-			mutations = append(mutations, client.Mutation{Key: fmt.Append(nil, "large", i%5), Value: bytes.Repeat([]byte{byte(i)}, client.MaxValueSize)})
+			mutations = append(mutations, kvclient.Mutation{Key: fmt.Append(nil, "large", i%5), Value: bytes.Repeat([]byte{byte(i)}, kvclient.MaxValueSize)})
 		}
 		result, err := c.Batch(t.Context(), mutations)
 		require.NoError(t, err)
 		require.Equal(t, 1, result.SkippedCount)
-		expected := map[string]client.Record{}
+		expected := map[string]kvclient.Record{}
 		for i, mutation := range mutations[1:] {
-			expected[string(mutation.Key)] = client.Record{Key: mutation.Key, Value: mutation.Value, Version: result.Versions[i+1]}
+			expected[string(mutation.Key)] = kvclient.Record{Key: mutation.Key, Value: mutation.Value, Version: result.Versions[i+1]}
 		}
 		for _, record := range expected {
 			actual, err := c.Get(t.Context(), record.Key)
@@ -173,9 +173,9 @@ func TestRetryAcrossSplitTakesEffectOnce(t *testing.T) {
 				interceptAll(m, func(_ context.Context, _ uint64, request *pb.WriteRequest) error { return splitOnce(request) })
 			}
 			c := m.newClient(t)
-			mutations := make([]client.Mutation, 100)
+			mutations := make([]kvclient.Mutation, 100)
 			for i := range mutations {
-				mutations[i] = client.Mutation{Key: fmt.Append(nil, i), IfAbsent: true}
+				mutations[i] = kvclient.Mutation{Key: fmt.Append(nil, i), IfAbsent: true}
 			}
 			result, err := c.Batch(t.Context(), mutations)
 			require.NoError(t, err)
@@ -224,7 +224,7 @@ func TestExpiryAfterUnansweredAttemptIsUnknownOutcome(t *testing.T) {
 					return pb.Errorf(pb.Code_CODE_REQUEST_EXPIRED, "expired")
 				})
 				_, err := m.newClient(t).Put(t.Context(), testKey, testValue)
-				require.ErrorIs(t, err, client.ErrOutcomeUnknown)
+				require.ErrorIs(t, err, kvclient.ErrOutcomeUnknown)
 				require.EqualValues(t, 2, attemptCount.Load())
 			})
 		})
@@ -233,12 +233,12 @@ func TestExpiryAfterUnansweredAttemptIsUnknownOutcome(t *testing.T) {
 
 func TestTimeoutErrorTellsWhetherWriteMayHaveEffect(t *testing.T) {
 	for code, expected := range map[pb.Code]error{
-		pb.Code_CODE_UNAVAILABLE:       client.ErrOutcomeUnknown,
-		pb.Code_CODE_INTERNAL:          client.ErrOutcomeUnknown,
-		pb.Code_CODE_NOT_LEADER:        client.ErrUnavailable,
-		pb.Code_CODE_OVERLOADED:        client.ErrOverloaded,
-		pb.Code_CODE_DISK_FULL:         client.ErrDiskFull,
-		pb.Code_CODE_PERMISSION_DENIED: client.ErrPermissionDenied,
+		pb.Code_CODE_UNAVAILABLE:       kvclient.ErrOutcomeUnknown,
+		pb.Code_CODE_INTERNAL:          kvclient.ErrOutcomeUnknown,
+		pb.Code_CODE_NOT_LEADER:        kvclient.ErrUnavailable,
+		pb.Code_CODE_OVERLOADED:        kvclient.ErrOverloaded,
+		pb.Code_CODE_DISK_FULL:         kvclient.ErrDiskFull,
+		pb.Code_CODE_PERMISSION_DENIED: kvclient.ErrPermissionDenied,
 	} {
 		t.Run(code.String(), func(t *testing.T) {
 			runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
@@ -246,9 +246,9 @@ func TestTimeoutErrorTellsWhetherWriteMayHaveEffect(t *testing.T) {
 				_, err := m.newClient(t).Put(t.Context(), testKey, testValue)
 				require.ErrorIs(t, err, expected)
 				require.ErrorContains(t, err, "the cause")
-				require.Equal(t, code != pb.Code_CODE_PERMISSION_DENIED, client.IsRetryable(err))
+				require.Equal(t, code != pb.Code_CODE_PERMISSION_DENIED, kvclient.IsRetryable(err))
 				if code != pb.Code_CODE_UNAVAILABLE && code != pb.Code_CODE_INTERNAL {
-					require.NotErrorIs(t, err, client.ErrOutcomeUnknown)
+					require.NotErrorIs(t, err, kvclient.ErrOutcomeUnknown)
 				}
 			})
 		})
@@ -271,9 +271,9 @@ func TestCancelledCallerLeavesSharedRequest(t *testing.T) {
 			key[0] = 0xff
 		})
 		require.ErrorIs(t, errs[4], context.DeadlineExceeded)
-		require.NotErrorIs(t, errs[4], client.ErrOutcomeUnknown)
+		require.NotErrorIs(t, errs[4], kvclient.ErrOutcomeUnknown)
 		require.Zero(t, m.getAppliedCount([]byte{4}))
-		require.ErrorIs(t, errs[5], client.ErrOutcomeUnknown)
+		require.ErrorIs(t, errs[5], kvclient.ErrOutcomeUnknown)
 		require.NoError(t, errs[6])
 		require.Equal(t, 1, m.getAppliedCount([]byte{6}))
 		require.Zero(t, m.getAppliedCount([]byte{0xff}))

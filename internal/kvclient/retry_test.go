@@ -1,4 +1,4 @@
-package client_test
+package kvclient_test
 
 import (
 	"context"
@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
@@ -53,18 +53,18 @@ func TestSlowLeaderReceivesWriteOnce(t *testing.T) {
 }
 
 func TestRequestRateWithoutQuorum(t *testing.T) {
-	for name, call := range map[string]func(context.Context, *client.Client) error{
-		"delete": func(ctx context.Context, c *client.Client) error { return c.Delete(ctx, testKey) },
-		"get": func(ctx context.Context, c *client.Client) error {
+	for name, call := range map[string]func(context.Context, *kvclient.Client) error{
+		"delete": func(ctx context.Context, c *kvclient.Client) error { return c.Delete(ctx, testKey) },
+		"get": func(ctx context.Context, c *kvclient.Client) error {
 			_, err := c.Get(ctx, testKey)
 			return err
 		},
-		"page": func(ctx context.Context, c *client.Client) error {
-			_, err := c.ReadPage(ctx, position.Start(), client.ScanOptions{})
+		"page": func(ctx context.Context, c *kvclient.Client) error {
+			_, err := c.ReadPage(ctx, position.Start(), kvclient.ScanOptions{})
 			return err
 		},
-		"parallel scan": func(ctx context.Context, c *client.Client) error {
-			return c.ScanParallel(ctx, client.ParallelOptions{Workers: 1}, func(context.Context, *client.Page) error { return nil })
+		"parallel scan": func(ctx context.Context, c *kvclient.Client) error {
+			return c.ScanParallel(ctx, kvclient.ParallelOptions{Workers: 1}, func(context.Context, *kvclient.Page) error { return nil })
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -76,11 +76,11 @@ func TestRequestRateWithoutQuorum(t *testing.T) {
 					}
 					return errUnavailable
 				}
-				settled := make(chan client.Stats, 1)
+				settled := make(chan kvclient.Stats, 1)
 				time.AfterFunc(2*time.Second, func() { settled <- c.Stats() })
 				startTime := time.Now()
-				require.ErrorIs(t, call(t.Context(), c), client.ErrUnavailable)
-				require.InDelta(t, client.DefaultTimeout.Seconds(), time.Since(startTime).Seconds(), 1)
+				require.ErrorIs(t, call(t.Context(), c), kvclient.ErrUnavailable)
+				require.InDelta(t, kvclient.DefaultTimeout.Seconds(), time.Since(startTime).Seconds(), 1)
 				before, after := <-settled, c.Stats()
 				requestCount := after.Requests + after.DirectoryLookups - before.Requests - before.DirectoryLookups
 				require.LessOrEqual(t, float64(requestCount)/(time.Since(startTime).Seconds()-2), 5.0)
@@ -107,7 +107,7 @@ func TestOldRedirectNeverReplacesNewerRoute(t *testing.T) {
 		})
 		runConcurrently(scannerCount, func(int) {
 			c := m.newClient(t)
-			assert.Equal(t, expected, scanKeys(t, c, client.ScanOptions{PageRecords: 10}))
+			assert.Equal(t, expected, scanKeys(t, c, kvclient.ScanOptions{PageRecords: 10}))
 			stats := c.Stats()
 			assert.LessOrEqual(t, stats.PageRequests, stats.Pages+2)
 			assert.LessOrEqual(t, stats.DirectoryLookups, uint64(2))
@@ -127,13 +127,13 @@ func TestAnotherClusterAtTheAddressOfADeadNode(t *testing.T) {
 		}
 		replaceNode(1)
 		m.electLeader(position.Start(), 2)
-		require.Equal(t, expected, scanKeys(t, c, client.ScanOptions{}))
+		require.Equal(t, expected, scanKeys(t, c, kvclient.ScanOptions{}))
 		require.NoError(t, c.Delete(t.Context(), testKey))
 
 		replaceNode(2)
 		replaceNode(3)
 		_, err := c.Get(t.Context(), testKey)
-		require.ErrorIs(t, err, client.ErrWrongCluster)
+		require.ErrorIs(t, err, kvclient.ErrWrongCluster)
 	})
 }
 
@@ -145,7 +145,7 @@ func TestWorkersShareOneLookup(t *testing.T) {
 			}
 			return sleep(ctx, mockLatency)
 		})
-		c, err := client.New(m.getConfig())
+		c, err := kvclient.New(m.getConfig())
 		require.NoError(t, err)
 		defer c.Close()
 		startTime := time.Now()
@@ -156,16 +156,16 @@ func TestWorkersShareOneLookup(t *testing.T) {
 }
 
 func TestNewRefusesInvalidConfig(t *testing.T) {
-	for _, config := range []client.Config{{}, {Endpoints: []string{"no-port"}}, {Endpoints: []string{"db1:7400"}, Timeout: -1}} {
-		_, err := client.New(config)
-		require.ErrorIs(t, err, client.ErrInvalidArgument)
+	for _, config := range []kvclient.Config{{}, {Endpoints: []string{"no-port"}}, {Endpoints: []string{"db1:7400"}, Timeout: -1}} {
+		_, err := kvclient.New(config)
+		require.ErrorIs(t, err, kvclient.ErrInvalidArgument)
 	}
 }
 
 func TestScanOfManyNodesKeepsFewConnections(t *testing.T) {
 	runWithMockCluster(t, 1000, 1000, func(t *testing.T, m *mockCluster) {
 		expected := m.loadKeys("key", 5000)
-		requireSameKeys(t, expected, scanKeysInParallel(t, m.newClient(t), client.ParallelOptions{}))
+		requireSameKeys(t, expected, scanKeysInParallel(t, m.newClient(t), kvclient.ParallelOptions{}))
 		require.Len(t, m.getRequestCounts(), 1000)
 		require.Less(t, m.network.CountConnections("client"), 150)
 	})

@@ -1,4 +1,4 @@
-package client_test
+package kvclient_test
 
 import (
 	"context"
@@ -14,18 +14,18 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/position"
 )
 
 // scanKeysInParallel also checks that the pages cover the whole order once.
-func scanKeysInParallel(t *testing.T, c *client.Client, options client.ParallelOptions) []string {
+func scanKeysInParallel(t *testing.T, c *kvclient.Client, options kvclient.ParallelOptions) []string {
 	var mu sync.Mutex
 	var keys []string
 	var covered position.Set
-	assert.NoError(t, c.ScanParallel(t.Context(), options, func(_ context.Context, p *client.Page) error {
+	assert.NoError(t, c.ScanParallel(t.Context(), options, func(_ context.Context, p *kvclient.Page) error {
 		mu.Lock()
 		defer mu.Unlock()
 		assert.False(t, covered.Overlaps(p.Interval), "the page %v overlaps another", p.Interval)
@@ -46,7 +46,7 @@ func TestIdleWorkersSplitOnePartitionWithoutManyShortPages(t *testing.T) {
 		const pageCount, workerCount = 400, 16
 		expected, c := m.loadKeys("key", pageCount*mockPageRecords), m.newClient(t)
 		startTime := time.Now()
-		requireSameKeys(t, expected, scanKeysInParallel(t, c, client.ParallelOptions{Workers: workerCount}))
+		requireSameKeys(t, expected, scanKeysInParallel(t, c, kvclient.ParallelOptions{Workers: workerCount}))
 		require.Less(t, time.Since(startTime), 3*pageCount/workerCount*mockLatency/2)
 		require.Less(t, c.Stats().Pages, uint64(pageCount+2*workerCount))
 	})
@@ -63,7 +63,7 @@ func TestParallelScanIsExactDuringSplitsAndMoves(t *testing.T) {
 				m.movePartition(position.New(rand.Uint64(), nil), (i+3)%6+1, (i+4)%6+1, (i+5)%6+1)
 			}
 		})
-		requireSameKeys(t, expected, scanKeysInParallel(t, c, client.ParallelOptions{ScanOptions: client.ScanOptions{PageRecords: 7}}))
+		requireSameKeys(t, expected, scanKeysInParallel(t, c, kvclient.ParallelOptions{ScanOptions: kvclient.ScanOptions{PageRecords: 7}}))
 		changes.Wait()
 		require.NotZero(t, c.Stats().Redirects)
 	})
@@ -77,11 +77,11 @@ func TestResumeFromStoredCheckpointReturnsEachKeyOnce(t *testing.T) {
 		var mu sync.Mutex
 		var output []string
 		var stored []byte
-		options := client.ParallelOptions{ScanOptions: client.ScanOptions{PageRecords: 20}}
+		options := kvclient.ParallelOptions{ScanOptions: kvclient.ScanOptions{PageRecords: 20}}
 		for runCount := 0; options.Checkpoint == nil || !options.Checkpoint.IsDone(); runCount++ {
 			options.Workers = runCount%7 + 1
 			pageCount := 0
-			err := c.ScanParallel(t.Context(), options, func(_ context.Context, p *client.Page) (err error) {
+			err := c.ScanParallel(t.Context(), options, func(_ context.Context, p *kvclient.Page) (err error) {
 				time.Sleep(rand.N(10 * mockLatency))
 				mu.Lock()
 				defer mu.Unlock()
@@ -105,20 +105,20 @@ func TestResumeFromStoredCheckpointReturnsEachKeyOnce(t *testing.T) {
 func TestMismatchedCheckpointIsRefused(t *testing.T) {
 	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
 		c := m.newClient(t)
-		for name, change := range map[string]func(*client.ParallelOptions){
-			"cluster":   func(o *client.ParallelOptions) { o.Checkpoint.ClusterID = "another" },
-			"range":     func(o *client.ParallelOptions) { o.Interval = nil },
-			"prefix":    func(o *client.ParallelOptions) { o.Prefix = testKey },
-			"keys only": func(o *client.ParallelOptions) { o.KeysOnly = true },
-			"age":       func(*client.ParallelOptions) { time.Sleep(client.DefaultMaxCheckpointAge + time.Second) },
-			"unread":    func(o *client.ParallelOptions) { o.Checkpoint.Unread[0] = position.All() },
+		for name, change := range map[string]func(*kvclient.ParallelOptions){
+			"cluster":   func(o *kvclient.ParallelOptions) { o.Checkpoint.ClusterID = "another" },
+			"range":     func(o *kvclient.ParallelOptions) { o.Interval = nil },
+			"prefix":    func(o *kvclient.ParallelOptions) { o.Prefix = testKey },
+			"keys only": func(o *kvclient.ParallelOptions) { o.KeysOnly = true },
+			"age":       func(*kvclient.ParallelOptions) { time.Sleep(kvclient.DefaultMaxCheckpointAge + time.Second) },
+			"unread":    func(o *kvclient.ParallelOptions) { o.Checkpoint.Unread[0] = position.All() },
 		} {
-			options := client.ParallelOptions{ScanOptions: client.ScanOptions{Interval: new(position.Segment(0, 2))}}
+			options := kvclient.ParallelOptions{ScanOptions: kvclient.ScanOptions{Interval: new(position.Segment(0, 2))}}
 			var err error
 			options.Checkpoint, err = c.NewCheckpoint(t.Context(), options.ScanOptions)
 			require.NoError(t, err)
 			change(&options)
-			require.ErrorIs(t, c.ScanParallel(t.Context(), options, nil), client.ErrCheckpointMismatch, name)
+			require.ErrorIs(t, c.ScanParallel(t.Context(), options, nil), kvclient.ErrCheckpointMismatch, name)
 		}
 	})
 }
@@ -129,16 +129,16 @@ func TestDamagedCheckpointIsRefused(t *testing.T) {
 		`{"format_version": 1}`:                                       `no "unread" field`,
 		`{"format_version": 1, "unread": [{"start": "t1.AAAAAAAA"}]}`: "invalid token",
 	} {
-		require.ErrorContains(t, json.Unmarshal([]byte(stored), &client.Checkpoint{}), expected)
+		require.ErrorContains(t, json.Unmarshal([]byte(stored), &kvclient.Checkpoint{}), expected)
 	}
 }
 
 func FuzzCheckpoint(f *testing.F) {
-	seed, err := json.Marshal(client.Checkpoint{Interval: position.All(), Unread: []position.Interval{position.Segment(1, 3)}})
+	seed, err := json.Marshal(kvclient.Checkpoint{Interval: position.All(), Unread: []position.Interval{position.Segment(1, 3)}})
 	require.NoError(f, err)
 	f.Add(seed)
 	f.Fuzz(func(t *testing.T, stored []byte) {
-		var decoded, decodedAgain client.Checkpoint
+		var decoded, decodedAgain kvclient.Checkpoint
 		if json.Unmarshal(stored, &decoded) != nil {
 			return
 		}
@@ -164,7 +164,7 @@ func TestWorkerReadsOtherIntervalsWhileOneIsUnavailable(t *testing.T) {
 			}
 			return nil
 		})
-		requireSameKeys(t, expected, scanKeysInParallel(t, c, client.ParallelOptions{Workers: 1}))
+		requireSameKeys(t, expected, scanKeysInParallel(t, c, kvclient.ParallelOptions{Workers: 1}))
 		require.Zero(t, lateRequestCount.Load(), "available intervals waited for the unavailable one")
 	})
 }
@@ -176,7 +176,7 @@ func TestMaxRateLimitsWholeJob(t *testing.T) {
 			m.loadKeys("key", recordCount)
 			var deliveredCount atomic.Int64
 			c, startTime := m.newClient(t), time.Now()
-			require.NoError(t, c.ScanParallel(t.Context(), client.ParallelOptions{Workers: workerCount, MaxRate: maxRate}, func(_ context.Context, p *client.Page) error {
+			require.NoError(t, c.ScanParallel(t.Context(), kvclient.ParallelOptions{Workers: workerCount, MaxRate: maxRate}, func(_ context.Context, p *kvclient.Page) error {
 				assert.LessOrEqual(t, float64(deliveredCount.Add(int64(len(p.Records)))), maxRate*(time.Since(startTime).Seconds()+1))
 				return nil
 			}))
@@ -193,7 +193,7 @@ func TestSimultaneousJobsStartOnManyNodes(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), mockLatency/2)
 		defer cancel()
 		runConcurrently(jobCount, func(int) {
-			assert.ErrorIs(t, c.ScanParallel(ctx, client.ParallelOptions{Workers: 4}, nil), context.DeadlineExceeded)
+			assert.ErrorIs(t, c.ScanParallel(ctx, kvclient.ParallelOptions{Workers: 4}, nil), context.DeadlineExceeded)
 		})
 		requestCounts := m.getRequestCounts()
 		require.Greater(t, len(requestCounts), nodeCount*9/10)
@@ -207,7 +207,7 @@ func TestCancelledScanNeverSucceeds(t *testing.T) {
 	runWithMockCluster(t, 3, 4, func(t *testing.T, m *mockCluster) {
 		m.loadKeys("key", 2000)
 		ctx, cancel := context.WithCancel(t.Context())
-		err := m.newClient(t).ScanParallel(ctx, client.ParallelOptions{}, func(context.Context, *client.Page) error { cancel(); return nil })
+		err := m.newClient(t).ScanParallel(ctx, kvclient.ParallelOptions{}, func(context.Context, *kvclient.Page) error { cancel(); return nil })
 		require.ErrorIs(t, err, context.Canceled)
 	})
 }
@@ -243,7 +243,7 @@ func TestScanOfSaturatedClusterProgresses(t *testing.T) {
 			runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
 				expected := m.loadKeys("key", 3*mockPageRecords)
 				slowDown(m)
-				requireSameKeys(t, expected, scanKeysInParallel(t, m.newClient(t), client.ParallelOptions{}))
+				requireSameKeys(t, expected, scanKeysInParallel(t, m.newClient(t), kvclient.ParallelOptions{}))
 			})
 		})
 	}

@@ -1,4 +1,4 @@
-package client_test
+package kvclient_test
 
 import (
 	"context"
@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/position"
@@ -22,8 +22,8 @@ import (
 func getPosition(key string) position.Position { return position.OfKey([]byte(key)) }
 
 // scanKeys keeps the records until the scan ends, which checks that the caller owns them.
-func scanKeys(t *testing.T, c *client.Client, options client.ScanOptions) []string {
-	var records []client.Record
+func scanKeys(t *testing.T, c *kvclient.Client, options kvclient.ScanOptions) []string {
+	var records []kvclient.Record
 	for record, err := range c.Scan(t.Context(), options) {
 		assert.NoError(t, err)
 		records = append(records, record)
@@ -31,7 +31,7 @@ func scanKeys(t *testing.T, c *client.Client, options client.ScanOptions) []stri
 	return listKeys(records)
 }
 
-func listKeys(records []client.Record) []string {
+func listKeys(records []kvclient.Record) []string {
 	var keys []string
 	for _, record := range records {
 		keys = append(keys, string(record.Key))
@@ -44,10 +44,10 @@ func TestScanContinuesAcrossUnknownSplit(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runWithMockCluster(t, 6, 1, func(t *testing.T, m *mockCluster) {
 				expected, c := m.loadKeys("{tag}", 40), m.newClient(t)
-				first, err := c.ReadPage(t.Context(), position.Start(), client.ScanOptions{PageRecords: 10})
+				first, err := c.ReadPage(t.Context(), position.Start(), kvclient.ScanOptions{PageRecords: 10})
 				require.NoError(t, err)
 				m.splitPartition(getPosition(expected[splitIndex]), 4, 5, 6)
-				rest := scanKeys(t, c, client.ScanOptions{Interval: &position.Interval{Start: first.Interval.End, End: position.End()}, PageRecords: 10})
+				rest := scanKeys(t, c, kvclient.ScanOptions{Interval: &position.Interval{Start: first.Interval.End, End: position.End()}, PageRecords: 10})
 				require.Equal(t, expected, append(listKeys(first.Records), rest...))
 				require.Equal(t, c.Stats().Pages+1, c.Stats().PageRequests)
 			})
@@ -60,10 +60,10 @@ func TestEmptyPagesDoNotEndScan(t *testing.T) {
 	runWithMockCluster(t, 3, 200, func(t *testing.T, m *mockCluster) {
 		expected, c := m.loadKeys("key", 3), m.newClient(t)
 		m.loadKeys("other", 300)
-		options := client.ScanOptions{Prefix: []byte("key"), PageRecords: 1}
+		options := kvclient.ScanOptions{Prefix: []byte("key"), PageRecords: 1}
 		require.Equal(t, expected, scanKeys(t, c, options))
 		require.Greater(t, c.Stats().Pages, uint64(300))
-		require.ElementsMatch(t, expected, scanKeysInParallel(t, c, client.ParallelOptions{ScanOptions: options}))
+		require.ElementsMatch(t, expected, scanKeysInParallel(t, c, kvclient.ParallelOptions{ScanOptions: options}))
 	})
 }
 
@@ -105,7 +105,7 @@ func TestFaultyReplyDeliversNothing(t *testing.T) {
 					return sendFaulty(conn, header, body)
 				}
 				c := m.newClient(t)
-				actual := scanKeys(t, c, client.ScanOptions{Interval: &requested, PageRecords: 20})
+				actual := scanKeys(t, c, kvclient.ScanOptions{Interval: &requested, PageRecords: 20})
 				require.Len(t, slices.Compact(slices.Sorted(slices.Values(actual))), len(actual), "a key was repeated")
 				require.Equal(t, expected, slices.DeleteFunc(actual, func(key string) bool { return strings.HasPrefix(key, "inserted") }))
 				require.Equal(t, c.Stats().Pages+1, c.Stats().PageRequests)
@@ -124,7 +124,7 @@ func TestChecksumFailureIsRetriedWithVerification(t *testing.T) {
 			}
 			return writePage(conn, header, body)
 		}
-		require.Equal(t, expected, scanKeys(t, m.newClient(t), client.ScanOptions{}))
+		require.Equal(t, expected, scanKeys(t, m.newClient(t), kvclient.ScanOptions{}))
 		require.Equal(t, map[uint64]int{1: 2}, m.getRequestCounts(), "the damaged replica must get the verified request")
 	})
 }
@@ -135,18 +135,18 @@ func TestPageOfAnotherClusterIsRefused(t *testing.T) {
 			header.ClusterId = "another"
 			return writePage(conn, header, body)
 		}
-		_, err := m.newClient(t).ReadPage(t.Context(), position.Start(), client.ScanOptions{})
-		require.ErrorIs(t, err, client.ErrWrongCluster)
+		_, err := m.newClient(t).ReadPage(t.Context(), position.Start(), kvclient.ScanOptions{})
+		require.ErrorIs(t, err, kvclient.ErrWrongCluster)
 	})
 }
 
 func TestReadPageAtRangeBounds(t *testing.T) {
 	runWithMockCluster(t, 3, 3, func(t *testing.T, m *mockCluster) {
 		c, requested := m.newClient(t), position.Segment(1, 3)
-		options := client.ScanOptions{Interval: &requested}
+		options := kvclient.ScanOptions{Interval: &requested}
 		for _, from := range []position.Position{position.Start(), requested.End.Successor()} {
 			_, err := c.ReadPage(t.Context(), from, options)
-			require.ErrorIs(t, err, client.ErrInvalidArgument)
+			require.ErrorIs(t, err, kvclient.ErrInvalidArgument)
 		}
 		last, err := c.ReadPage(t.Context(), requested.End, options)
 		require.NoError(t, err)
@@ -161,13 +161,13 @@ func TestTaggedPrefixReadsOnlyItsInterval(t *testing.T) {
 	runWithMockCluster(t, 3, 50, func(t *testing.T, m *mockCluster) {
 		expected, c := m.loadKeys("{u42}/photo/", 30), m.newClient(t)
 		m.loadKeys("{u42}/video/", 30)
-		options := client.ScanOptions{Prefix: []byte("{u42}/photo/")}
+		options := kvclient.ScanOptions{Prefix: []byte("{u42}/photo/")}
 		only, err := c.ReadPage(t.Context(), position.Start(), options)
 		require.NoError(t, err)
 		require.Equal(t, expected, listKeys(only.Records))
 		require.Equal(t, position.All(), only.Interval)
 		require.True(t, only.Done)
-		require.ElementsMatch(t, expected, scanKeysInParallel(t, c, client.ParallelOptions{ScanOptions: options}))
+		require.ElementsMatch(t, expected, scanKeysInParallel(t, c, kvclient.ParallelOptions{ScanOptions: options}))
 		require.EqualValues(t, 2, c.Stats().Requests)
 	})
 }
@@ -193,7 +193,7 @@ func TestPagesPreferLeaderUnlessItIsDegraded(t *testing.T) {
 					}
 					return nil
 				})
-				require.Equal(t, expected, scanKeys(t, m.newClient(t), client.ScanOptions{PageRecords: 1}))
+				require.Equal(t, expected, scanKeys(t, m.newClient(t), kvclient.ScanOptions{PageRecords: 1}))
 				require.GreaterOrEqual(t, m.getRequestCounts()[1], test.expectedMin)
 				require.LessOrEqual(t, m.getRequestCounts()[1], test.expectedMax)
 			})

@@ -1,0 +1,184 @@
+// Package kvclient implements the Go client. Package client is its public API, and documents the
+// calls that both have. The gateway, the jobs and the benchmark use this package directly, for the
+// calls that need internal types.
+package kvclient
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"math/rand/v2"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/telwick/telwick/internal/base/bufferpool"
+	"github.com/telwick/telwick/internal/base/retry"
+	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/protocol/directory"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/position"
+)
+
+// DefaultTimeout is the default of Config.Timeout.
+const DefaultTimeout = 30 * time.Second
+
+// DefaultIdleBufferSize is the default of Config.IdleBufferSize.
+const DefaultIdleBufferSize = 64 << 20
+
+// Record is a key with its value and version.
+type Record = page.Record
+
+// Network opens connections.
+type Network interface {
+	Dial(ctx context.Context, address string) (net.Conn, error)
+}
+
+// Config configures a Client.
+type Config struct {
+	// Endpoints holds the HOST:PORT listen address of one or more nodes. The client learns the
+	// other nodes from them.
+	Endpoints []string
+	// TLS holds the client certificate and the cluster's CA. Nil means plain TCP.
+	TLS *tls.Config
+	// Timeout limits how long a call may go without progress. Zero means DefaultTimeout.
+	Timeout time.Duration
+	// IdleBufferSize limits the bytes of released pages that the client keeps for reuse. Zero means
+	// DefaultIdleBufferSize.
+	IdleBufferSize int
+	// Network replaces TCP if it is not nil.
+	Network Network
+}
+
+// Client is safe for concurrent use. Share one in a process: batching, routes and the retry
+// budget all work per Client.
+type Client struct {
+	id        uint64
+	endpoints []string
+	timeout   time.Duration
+
+	table     *directory.Table
+	lookups   *lookupState
+	health    nodeHealth
+	budget    *retry.Budget
+	calls     *wire.Pool
+	pageConns *pageConnPool
+
+	// Puts and deletes do not share requests, because a full disk refuses only puts.
+	puts, deletes, gets batcher
+	lastSequence        atomic.Uint64
+	// clockOffsetMs is added to the local clock to give an issue time that partitions accept.
+	clockOffsetMs atomic.Int64
+	pageBuffers   sync.Pool
+	buffers       *bufferpool.Pool
+	counters      counters
+
+	// lifetime ends on Close, with the cause ErrClosed.
+	lifetime    context.Context
+	endLifetime context.CancelCauseFunc
+}
+
+// New returns a client. It connects on first use.
+func New(config Config) (*Client, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	c := &Client{
+		id:        rand.Uint64(),
+		endpoints: slices.Clone(config.Endpoints),
+		timeout:   cmp.Or(config.Timeout, DefaultTimeout),
+		table:     directory.New(),
+		lookups:   newLookupState(),
+		health:    nodeHealth{nodes: map[uint64]nodeState{}},
+		budget:    retry.NewBudget(),
+		buffers:   bufferpool.New(cmp.Or(config.IdleBufferSize, DefaultIdleBufferSize)),
+	}
+	dialer := &wire.Dialer{Network: config.Network, TLS: config.TLS, Identity: func() *pb.Identity {
+		return &pb.Identity{ClusterId: c.table.GetClusterID()}
+	}}
+	c.calls, c.pageConns = wire.NewPool(dialer), newPageConnPool(dialer)
+	c.puts.initialize(c, kindWrite, c.sendWrites)
+	c.deletes.initialize(c, kindWrite, c.sendWrites)
+	c.gets.initialize(c, kindGet, c.sendGets)
+	c.pageBuffers.New = func() any { return &pageBuffer{decoder: page.Decoder{Buffers: c.buffers}} }
+	c.lifetime, c.endLifetime = context.WithCancelCause(context.Background())
+	return c, nil
+}
+
+func (config Config) validate() error {
+	if len(config.Endpoints) == 0 {
+		return wrapf(ErrInvalidArgument, "no endpoints")
+	}
+	for _, endpoint := range config.Endpoints {
+		if _, _, err := net.SplitHostPort(endpoint); err != nil {
+			return wrapf(ErrInvalidArgument, "endpoint %q is not HOST:PORT", endpoint)
+		}
+	}
+	if config.IdleBufferSize < 0 {
+		return wrapf(ErrInvalidArgument, "idle buffer size %d is negative", config.IdleBufferSize)
+	}
+	if config.Timeout < 0 {
+		return wrapf(ErrInvalidArgument, "timeout %v is negative", config.Timeout)
+	}
+	return nil
+}
+
+// Close closes every connection. Calls in progress, and later calls, fail with ErrClosed.
+func (c *Client) Close() error {
+	c.endLifetime(ErrClosed)
+	c.pageConns.close()
+	c.calls.Close()
+	return nil
+}
+
+// GetClusterID returns the ID of the cluster. The client refuses any other cluster afterwards.
+func (c *Client) GetClusterID(ctx context.Context) (string, error) {
+	state := c.newRetryState()
+	for c.table.GetClusterID() == "" {
+		if err := c.waitForLookup(ctx, &state); err != nil {
+			return "", err
+		}
+	}
+	return c.table.GetClusterID(), nil
+}
+
+// LocateLeader returns the ID of the node that, as far as the client knows, leads the partition of
+// key, or 0. It sends no request.
+func (c *Client) LocateLeader(key []byte) uint64 {
+	return c.table.LocateKey(position.HashKey(key), key).GetLeaderNodeId()
+}
+
+// Stats counts the work of a Client since New.
+type Stats struct {
+	// Requests counts write, get and page requests, retries included.
+	Requests uint64
+	// PageRequests counts page requests, retries included.
+	PageRequests uint64
+	// Pages counts the page requests whose records were delivered.
+	Pages uint64
+	// Redirects counts the replies of nodes that were not the owner or not the leader.
+	Redirects uint64
+	// DirectoryLookups counts the requests for the directory that reached a connection.
+	DirectoryLookups uint64
+	// PageWireBytes counts the bytes of page bodies received.
+	PageWireBytes uint64
+}
+
+type counters struct {
+	requests, pageRequests, pages, redirects, directoryLookups, pageWireBytes atomic.Uint64
+}
+
+// Stats returns the current counts.
+func (c *Client) Stats() Stats {
+	return Stats{
+		Requests:         c.counters.requests.Load(),
+		PageRequests:     c.counters.pageRequests.Load(),
+		Pages:            c.counters.pages.Load(),
+		Redirects:        c.counters.redirects.Load(),
+		DirectoryLookups: c.counters.directoryLookups.Load(),
+		PageWireBytes:    c.counters.pageWireBytes.Load(),
+	}
+}

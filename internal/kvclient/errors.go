@@ -1,0 +1,70 @@
+package kvclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+// Package client documents these errors. Each carries the protocol code that a gateway reports.
+var (
+	ErrNotFound         error = pb.Errorf(pb.Code_CODE_NOT_FOUND, "key not found")
+	ErrConditionFailed  error = pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "condition failed")
+	ErrInvalidArgument  error = pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "invalid argument")
+	ErrTooLarge         error = pb.Errorf(pb.Code_CODE_TOO_LARGE, "too large")
+	ErrUnauthenticated  error = pb.Errorf(pb.Code_CODE_UNAUTHENTICATED, "unauthenticated")
+	ErrPermissionDenied error = pb.Errorf(pb.Code_CODE_PERMISSION_DENIED, "permission denied")
+	ErrWrongCluster     error = pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "wrong cluster")
+	ErrUnavailable      error = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "unavailable")
+	ErrOverloaded       error = pb.Errorf(pb.Code_CODE_OVERLOADED, "overloaded")
+	// ErrNotReserved reports that GetReserving has dropped a value, or has not read it.
+	ErrNotReserved    error = pb.Errorf(pb.Code_CODE_OVERLOADED, "no memory was reserved for the value")
+	ErrDiskFull       error = pb.Errorf(pb.Code_CODE_DISK_FULL, "disk full")
+	ErrOutcomeUnknown error = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "write outcome unknown")
+	ErrClosed         error = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "client is closed")
+)
+
+// IsRetryable reports whether the call that returned err can succeed later on the same Client.
+// ErrClosed keeps a retryable code, because the caller of a gateway can use another node.
+func IsRetryable(err error) bool {
+	coded, ok := errors.AsType[*pb.Error](err)
+	return ok && coded.IsRetryable() && !errors.Is(err, ErrClosed)
+}
+
+func wrapf(class error, format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s", class, fmt.Sprintf(format, arguments...))
+}
+
+// findClass returns the public error for the code of err.
+func findClass(err error) error {
+	coded := pb.ToError(err)
+	for _, class := range [...]error{ErrInvalidArgument, ErrTooLarge, ErrUnauthenticated, ErrPermissionDenied, ErrWrongCluster, ErrOverloaded, ErrDiskFull} {
+		if pb.HasCode(class, coded.Code) {
+			return class
+		}
+	}
+	return ErrUnavailable
+}
+
+// classifyError wraps a protocol error in its public error.
+func classifyError(err error) error { return fmt.Errorf("%w: %w", findClass(err), err) }
+
+// newInterruptedError describes a call that cause ended, after the retryable lastErr or none.
+func newInterruptedError(cause, lastErr error) error {
+	switch {
+	case !errors.Is(cause, context.DeadlineExceeded):
+		return cause
+	case lastErr == nil:
+		return fmt.Errorf("%w: %w", ErrUnavailable, cause)
+	}
+	return fmt.Errorf("%w: %w; last error: %w", findClass(lastErr), cause, lastErr)
+}
+
+func newOutcomeUnknownError(cause error) error { return fmt.Errorf("%w: %w", ErrOutcomeUnknown, cause) }
+
+// newTimeoutError is the cause of a call that Config.Timeout ended.
+func (c *Client) newTimeoutError() error {
+	return fmt.Errorf("no progress for %v: %w", c.timeout, context.DeadlineExceeded)
+}

@@ -1,0 +1,74 @@
+package kvclient
+
+import (
+	"context"
+	"iter"
+	"sync"
+)
+
+// Scan yields the matching records in position order, and ends after the last one or with one
+// error. The caller owns the records. To resume after a record, start a new scan at
+// position.OfKey(record.Key).Successor().
+func (c *Client) Scan(ctx context.Context, options ScanOptions) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		for p, err := range c.ScanPages(ctx, options) {
+			if err != nil {
+				yield(Record{}, err)
+				return
+			}
+			for _, record := range p.Records {
+				if !yield(record, nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// ScanPages yields consecutive pages, and ends after the one that is Done or with one error. It
+// reads one page ahead. The caller owns the pages; see Page.Release.
+func (c *Client) ScanPages(ctx context.Context, options ScanOptions) iter.Seq2[*Page, error] {
+	return func(yield func(*Page, error) bool) {
+		var reader sync.WaitGroup
+		defer reader.Wait()
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		pages := make(chan *Page)
+		var err error
+		reader.Go(func() {
+			defer close(pages)
+			err = c.readPagesInOrder(ctx, options, pages)
+		})
+		for p := range pages {
+			if !yield(p, nil) {
+				return
+			}
+		}
+		if err != nil {
+			yield(nil, err)
+		}
+	}
+}
+
+func (c *Client) readPagesInOrder(ctx context.Context, options ScanOptions, pages chan<- *Page) error {
+	for from, isDone := options.getInterval().Start, false; !isDone; {
+		p, err := c.ReadPage(ctx, from, options)
+		if err != nil {
+			return err
+		}
+		from, isDone = p.Interval.End, p.Done
+		if err := sendPage(ctx, pages, p); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func sendPage(ctx context.Context, pages chan<- *Page, p *Page) error {
+	select {
+	case pages <- p:
+		return nil
+	case <-ctx.Done():
+		return newInterruptedError(context.Cause(ctx), nil)
+	}
+}
