@@ -860,7 +860,8 @@ type NodeReport struct {
 	// The partitions that changed since the last report that this controller acknowledged.
 	Partitions []*PartitionReport `protobuf:"bytes,5,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	// Some replica is recovering.
-	IsRecovering  bool `protobuf:"varint,6,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	IsRecovering  bool          `protobuf:"varint,6,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	Health        *HealthReport `protobuf:"bytes,20,opt,name=health,proto3" json:"health,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -935,6 +936,13 @@ func (x *NodeReport) GetIsRecovering() bool {
 		return x.IsRecovering
 	}
 	return false
+}
+
+func (x *NodeReport) GetHealth() *HealthReport {
+	if x != nil {
+		return x.Health
+	}
+	return nil
 }
 
 type PartitionReport struct {
@@ -1119,7 +1127,9 @@ type NodeSurvey struct {
 	// Of the recent writes that the node served as leader; 0 if there were none.
 	WriteP99Seconds float32 `protobuf:"fixed32,15,opt,name=write_p99_seconds,json=writeP99Seconds,proto3" json:"write_p99_seconds,omitempty"`
 	// The partitions whose replica is in service: neither missing, damaged nor recovering.
-	ServingPartitionIds []uint64 `protobuf:"varint,9,rep,packed,name=serving_partition_ids,json=servingPartitionIds,proto3" json:"serving_partition_ids,omitempty"`
+	ServingPartitionIds []uint64      `protobuf:"varint,9,rep,packed,name=serving_partition_ids,json=servingPartitionIds,proto3" json:"serving_partition_ids,omitempty"`
+	Health              *HealthReport `protobuf:"bytes,20,opt,name=health,proto3" json:"health,omitempty"`
+	Version             string        `protobuf:"bytes,21,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1224,6 +1234,20 @@ func (x *NodeSurvey) GetServingPartitionIds() []uint64 {
 	return nil
 }
 
+func (x *NodeSurvey) GetHealth() *HealthReport {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
+func (x *NodeSurvey) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
 // StoredVersion follows the encoding of a NodeRecord or Route in the system partition. Its field
 // number is one that neither of them uses.
 type StoredVersion struct {
@@ -1275,7 +1299,7 @@ var File_internal_protocol_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/pb/cluster.proto\x12\x10telwick.internal\x1a$internal/protocol/pb/partition.proto\"\xdf\x01\n" +
+	"\"internal/protocol/pb/cluster.proto\x12\x10telwick.internal\x1a!internal/protocol/pb/health.proto\x1a$internal/protocol/pb/partition.proto\"\xdf\x01\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -1342,7 +1366,7 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\":\n" +
 	"\x0eSettingRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\x9c\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xd4\x02\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12+\n" +
@@ -1352,7 +1376,8 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x05 \x03(\v2!.telwick.internal.PartitionReportR\n" +
 	"partitions\x12#\n" +
-	"\ris_recovering\x18\x06 \x01(\bR\fisRecovering\"u\n" +
+	"\ris_recovering\x18\x06 \x01(\bR\fisRecovering\x126\n" +
+	"\x06health\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\x06health\"u\n" +
 	"\x0fPartitionReport\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.telwick.internal.RouteR\x05route\x123\n" +
 	"\x04load\x18\x02 \x01(\v2\x1f.telwick.internal.PartitionLoadR\x04load\"`\n" +
@@ -1362,7 +1387,7 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x0eReportResponse\x12#\n" +
 	"\rcontroller_id\x18\x01 \x01(\x06R\fcontrollerId\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12:\n" +
-	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\"\xc1\x03\n" +
+	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\"\x93\x04\n" +
 	"\n" +
 	"NodeSurvey\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12+\n" +
@@ -1374,7 +1399,9 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x11writes_per_second\x18\a \x01(\x02R\x0fwritesPerSecond\x12;\n" +
 	"\x1ascanned_records_per_second\x18\b \x01(\x02R\x17scannedRecordsPerSecond\x12*\n" +
 	"\x11write_p99_seconds\x18\x0f \x01(\x02R\x0fwriteP99Seconds\x122\n" +
-	"\x15serving_partition_ids\x18\t \x03(\x04R\x13servingPartitionIds\"*\n" +
+	"\x15serving_partition_ids\x18\t \x03(\x04R\x13servingPartitionIds\x126\n" +
+	"\x06health\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\x06health\x12\x18\n" +
+	"\aversion\x18\x15 \x01(\tR\aversion\"*\n" +
 	"\rStoredVersion\x12\x19\n" +
 	"\aversion\x18\xe8\a \x01(\x04R\aversion*p\n" +
 	"\n" +
@@ -1419,7 +1446,8 @@ var file_internal_protocol_pb_cluster_proto_goTypes = []any{
 	(*StoredVersion)(nil),    // 17: telwick.internal.StoredVersion
 	nil,                      // 18: telwick.internal.DirectoryUpdate.SettingsEntry
 	(*Route)(nil),            // 19: telwick.internal.Route
-	(*ReplicaReport)(nil),    // 20: telwick.internal.ReplicaReport
+	(*HealthReport)(nil),     // 20: telwick.internal.HealthReport
+	(*ReplicaReport)(nil),    // 21: telwick.internal.ReplicaReport
 }
 var file_internal_protocol_pb_cluster_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.NodeRecord.membership:type_name -> telwick.internal.Membership
@@ -1435,16 +1463,18 @@ var file_internal_protocol_pb_cluster_proto_depIdxs = []int32{
 	3,  // 10: telwick.internal.Gossip.directory:type_name -> telwick.internal.DirectoryUpdate
 	1,  // 11: telwick.internal.NodeReport.node:type_name -> telwick.internal.NodeRecord
 	13, // 12: telwick.internal.NodeReport.partitions:type_name -> telwick.internal.PartitionReport
-	19, // 13: telwick.internal.PartitionReport.route:type_name -> telwick.internal.Route
-	14, // 14: telwick.internal.PartitionReport.load:type_name -> telwick.internal.PartitionLoad
-	19, // 15: telwick.internal.ReportResponse.system_route:type_name -> telwick.internal.Route
-	1,  // 16: telwick.internal.NodeSurvey.node:type_name -> telwick.internal.NodeRecord
-	20, // 17: telwick.internal.NodeSurvey.replicas:type_name -> telwick.internal.ReplicaReport
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	20, // 13: telwick.internal.NodeReport.health:type_name -> telwick.internal.HealthReport
+	19, // 14: telwick.internal.PartitionReport.route:type_name -> telwick.internal.Route
+	14, // 15: telwick.internal.PartitionReport.load:type_name -> telwick.internal.PartitionLoad
+	19, // 16: telwick.internal.ReportResponse.system_route:type_name -> telwick.internal.Route
+	1,  // 17: telwick.internal.NodeSurvey.node:type_name -> telwick.internal.NodeRecord
+	21, // 18: telwick.internal.NodeSurvey.replicas:type_name -> telwick.internal.ReplicaReport
+	20, // 19: telwick.internal.NodeSurvey.health:type_name -> telwick.internal.HealthReport
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_cluster_proto_init() }
@@ -1452,6 +1482,7 @@ func file_internal_protocol_pb_cluster_proto_init() {
 	if File_internal_protocol_pb_cluster_proto != nil {
 		return
 	}
+	file_internal_protocol_pb_health_proto_init()
 	file_internal_protocol_pb_partition_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1548,9 +1548,11 @@ type ReplicaReport struct {
 	LastIndex      uint64   `protobuf:"varint,9,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	LastTerm       uint64   `protobuf:"varint,10,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// False for up to a second after the replica starts or splits, while size is a guess.
-	HasSize       bool `protobuf:"varint,11,opt,name=has_size,json=hasSize,proto3" json:"has_size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HasSize bool `protobuf:"varint,11,opt,name=has_size,json=hasSize,proto3" json:"has_size,omitempty"`
+	// From a leader: the nodes of the members that are silent, or have been behind for a second.
+	LaggingNodeIds []uint64 `protobuf:"varint,20,rep,packed,name=lagging_node_ids,json=laggingNodeIds,proto3" json:"lagging_node_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -1658,6 +1660,13 @@ func (x *ReplicaReport) GetHasSize() bool {
 		return x.HasSize
 	}
 	return false
+}
+
+func (x *ReplicaReport) GetLaggingNodeIds() []uint64 {
+	if x != nil {
+		return x.LaggingNodeIds
+	}
+	return nil
 }
 
 type ReplicaChecksum struct {
@@ -2045,7 +2054,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"5\n" +
 	"\x10PartitionRequest\x12!\n" +
-	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"\xa3\x03\n" +
+	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"\xcd\x03\n" +
 	"\rReplicaReport\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.telwick.internal.RouteR\x05route\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
@@ -2059,7 +2068,8 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"last_index\x18\t \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\n" +
 	" \x01(\x04R\blastTerm\x12\x19\n" +
-	"\bhas_size\x18\v \x01(\bR\ahasSize\"\x83\x01\n" +
+	"\bhas_size\x18\v \x01(\bR\ahasSize\x12(\n" +
+	"\x10lagging_node_ids\x18\x14 \x03(\x04R\x0elaggingNodeIds\"\x83\x01\n" +
 	"\x0fReplicaChecksum\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12!\n" +

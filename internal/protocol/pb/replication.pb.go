@@ -498,6 +498,7 @@ type ReplicaControl struct {
 	//	*ReplicaControl_Removal
 	//	*ReplicaControl_Health
 	Kind          isReplicaControl_Kind `protobuf_oneof:"kind"`
+	HealthReport  *HealthReport         `protobuf:"bytes,20,opt,name=health_report,json=healthReport,proto3" json:"health_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,6 +585,13 @@ func (x *ReplicaControl) GetHealth() NodeHealth {
 	return NodeHealth_NODE_HEALTH_NORMAL
 }
 
+func (x *ReplicaControl) GetHealthReport() *HealthReport {
+	if x != nil {
+		return x.HealthReport
+	}
+	return nil
+}
+
 type isReplicaControl_Kind interface {
 	isReplicaControl_Kind()
 }
@@ -608,7 +616,7 @@ type ReplicaControl_Removal struct {
 }
 
 type ReplicaControl_Health struct {
-	// The health of the sending node, unless it is normal. Its envelope names no replica.
+	// A summary of health_report. Its envelope names no replica.
 	Health NodeHealth `protobuf:"varint,5,opt,name=health,proto3,enum=telwick.internal.NodeHealth,oneof"`
 }
 
@@ -952,7 +960,7 @@ var File_internal_protocol_pb_replication_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\n" +
-	"&internal/protocol/pb/replication.proto\x12\x10telwick.internal\x1a$internal/protocol/pb/partition.proto\"\xc0\x01\n" +
+	"&internal/protocol/pb/replication.proto\x12\x10telwick.internal\x1a!internal/protocol/pb/health.proto\x1a$internal/protocol/pb/partition.proto\"\xc0\x01\n" +
 	"\aCommand\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\x04R\n" +
 	"proposalId\x12\x12\n" +
@@ -983,14 +991,15 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\fReplicaState\x12:\n" +
 	"\tpartition\x18\x01 \x01(\v2\x1c.telwick.internal.DescriptorR\tpartition\x128\n" +
 	"\aapplied\x18\x02 \x01(\v2\x1e.telwick.internal.AppliedStateR\aapplied\x12;\n" +
-	"\brequests\x18\x03 \x03(\v2\x1f.telwick.internal.RequestRecordR\brequests\"\xa1\x02\n" +
+	"\brequests\x18\x03 \x03(\v2\x1f.telwick.internal.RequestRecordR\brequests\"\xe6\x02\n" +
 	"\x0eReplicaControl\x12!\n" +
 	"\vprobe_nonce\x18\x01 \x01(\x06H\x00R\n" +
 	"probeNonce\x12B\n" +
 	"\fprobe_answer\x18\x02 \x01(\v2\x1d.telwick.internal.ProbeAnswerH\x00R\vprobeAnswer\x123\n" +
 	"\amissing\x18\x03 \x01(\v2\x17.telwick.internal.EmptyH\x00R\amissing\x123\n" +
 	"\aremoval\x18\x04 \x01(\v2\x17.telwick.internal.RouteH\x00R\aremoval\x126\n" +
-	"\x06health\x18\x05 \x01(\x0e2\x1c.telwick.internal.NodeHealthH\x00R\x06healthB\x06\n" +
+	"\x06health\x18\x05 \x01(\x0e2\x1c.telwick.internal.NodeHealthH\x00R\x06health\x12C\n" +
+	"\rhealth_report\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\fhealthReportB\x06\n" +
 	"\x04kind\"\xaf\x01\n" +
 	"\vProbeAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
@@ -1053,7 +1062,8 @@ var file_internal_protocol_pb_replication_proto_goTypes = []any{
 	(*Descriptor)(nil),        // 15: telwick.internal.Descriptor
 	(*Empty)(nil),             // 16: telwick.internal.Empty
 	(*Route)(nil),             // 17: telwick.internal.Route
-	(*Error)(nil),             // 18: telwick.internal.Error
+	(*HealthReport)(nil),      // 18: telwick.internal.HealthReport
+	(*Error)(nil),             // 19: telwick.internal.Error
 }
 var file_internal_protocol_pb_replication_proto_depIdxs = []int32{
 	14, // 0: telwick.internal.Command.writes:type_name -> telwick.internal.WriteRequest
@@ -1066,14 +1076,15 @@ var file_internal_protocol_pb_replication_proto_depIdxs = []int32{
 	16, // 7: telwick.internal.ReplicaControl.missing:type_name -> telwick.internal.Empty
 	17, // 8: telwick.internal.ReplicaControl.removal:type_name -> telwick.internal.Route
 	0,  // 9: telwick.internal.ReplicaControl.health:type_name -> telwick.internal.NodeHealth
-	15, // 10: telwick.internal.ProbeAnswer.partition:type_name -> telwick.internal.Descriptor
-	6,  // 11: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
-	18, // 12: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	18, // 10: telwick.internal.ReplicaControl.health_report:type_name -> telwick.internal.HealthReport
+	15, // 11: telwick.internal.ProbeAnswer.partition:type_name -> telwick.internal.Descriptor
+	6,  // 12: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
+	19, // 13: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_replication_proto_init() }
@@ -1081,6 +1092,7 @@ func file_internal_protocol_pb_replication_proto_init() {
 	if File_internal_protocol_pb_replication_proto != nil {
 		return
 	}
+	file_internal_protocol_pb_health_proto_init()
 	file_internal_protocol_pb_partition_proto_init()
 	file_internal_protocol_pb_replication_proto_msgTypes[6].OneofWrappers = []any{
 		(*ReplicaControl_ProbeNonce)(nil),
