@@ -19,6 +19,7 @@ import (
 	"github.com/telwick/telwick/internal/base/diskmonitor"
 	"github.com/telwick/telwick/internal/base/version"
 	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/control/identity"
 	"github.com/telwick/telwick/internal/control/membership"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/certs"
@@ -137,7 +138,7 @@ func (s *server) runInstances(ctx context.Context) error {
 
 // isStateUnusable reports whether err proves that reopening the same data cannot help.
 func isStateUnusable(err error) bool {
-	causes := []error{storage.ErrCorrupt, raftlog.ErrCorrupt, membership.ErrDamagedFile, membership.ErrIdentityLost, errStateIncomplete}
+	causes := []error{storage.ErrCorrupt, raftlog.ErrCorrupt, identity.ErrDamagedFile, membership.ErrIdentityLost, errStateIncomplete}
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 

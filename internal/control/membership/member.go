@@ -1,10 +1,7 @@
-// Package membership makes a node a member of a cluster: it keeps the node's identity, founds or joins
-// a cluster, keeps a copy of the directory, reports to the controller, and hosts the controller
-// while the node leads the system partition.
+// Package membership makes a node a member of a cluster. It joins or creates the cluster, admits
+// peers and handles losses, and connects the node's identity, directory, reports and controller.
 //
-// Nothing on the data path waits for it. The cost to an idle node does not depend on the size of
-// the cluster: at most one report a second, one watch of a parent in the relay tree, and the watches of at
-// most relayFanout children.
+// Nothing on the data path waits for the controller.
 package membership
 
 import (
@@ -21,11 +18,13 @@ import (
 
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/control/controller"
+	"github.com/telwick/telwick/internal/control/identity"
+	"github.com/telwick/telwick/internal/control/relay"
+	"github.com/telwick/telwick/internal/control/reporter"
 	"github.com/telwick/telwick/internal/control/setting"
-	"github.com/telwick/telwick/internal/protocol/directory"
 	"github.com/telwick/telwick/internal/protocol/pb"
-	"github.com/telwick/telwick/internal/protocol/rpc"
 	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/internal/storage"
 	"github.com/telwick/telwick/position"
 )
 
@@ -55,94 +54,87 @@ type Config struct {
 
 // Node is the set of replicas in this process. *node.Node implements it.
 type Node interface {
-	controller.Store
-	ListReplicas() []*pb.ReplicaReport
-	ListAlarms() []string
-	GetWriteP99() float64
-	Changes() <-chan struct{}
+	controller.Node
+	reporter.Node
 	ObserveDescriptors([]*pb.Descriptor)
-	GetSystemTerm() (term uint64, isLeader bool)
 }
 
 // Member is safe for concurrent use. Call Join and then Run, once each.
 type Member struct {
-	config Config
-	logger *slog.Logger
-	table  *directory.Table
-	router *rpc.Router
+	identity *identity.Store
+	relay    *relay.Relay
+	reporter *reporter.Reporter
+	host     *controller.Host
+	joiner   *joiner
+	gossiper *gossiper
+	losses   *lossRegistry
+
+	// server is nil before Join.
 	server *wire.Server
-
-	// state is replaced, never modified. stateLock is held from reading it to storing its successor,
-	// and while the directory is saved; it is a channel because the holder waits for the disk.
-	state     atomic.Pointer[pb.MemberState]
-	stateLock chan struct{}
-	// reservationDeadline is when a coordinator's reservation expires. stateLock guards it.
-	reservationDeadline time.Time
-
-	// exportLock is held by each export for a caller, and after a large one for a while longer.
-	exportLock   chan struct{}
-	watcherCount atomic.Int64
-
-	controller atomic.Pointer[controller.Controller]
-	// replicas is the node's latest list of replicas.
-	replicas atomic.Pointer[[]*pb.ReplicaReport]
-	// isReporting means that the last report was acknowledged.
-	isReporting atomic.Bool
-
-	joinSignal, reportSignal, hostSignal, gossipSignal, saveSignal, lostSignal wakeup.Signal
-	// leaderSignal follows a directory update with a new leader of the system partition.
-	leaderSignal wakeup.Signal
-	// progressSignal follows a change of controllerVersion, the version in the last report's response.
-	progressSignal    wakeup.Signal
-	controllerVersion atomic.Uint64
-
-	mu sync.RWMutex
 	// node is nil outside Run.
-	node Node
-	// versionSignal is closed and replaced when the table's version rises.
-	versionSignal chan struct{}
-	deltas        deltaLog
-	// nodeIDs holds the nodes that are not removed, in order. It is replaced, never modified.
-	nodeIDs      []uint64
-	addressHints map[uint64]addressHint
+	node       atomic.Pointer[Node]
+	lostSignal wakeup.Signal
 }
 
 // Open loads the member's files, and creates the identity file at the first start.
 func Open(config Config) (*Member, error) {
-	config.FS = cmp.Or(config.FS, vfs.Default)
-	config.Join = slices.DeleteFunc(slices.Clone(config.Join), func(address string) bool { return address == config.Address })
-	m := &Member{
-		config: config, logger: cmp.Or(config.Logger, slog.New(slog.DiscardHandler)), table: directory.New(),
-		exportLock: make(chan struct{}, 1), stateLock: make(chan struct{}, 1), versionSignal: make(chan struct{}), addressHints: map[uint64]addressHint{},
-		joinSignal: wakeup.NewSignal(), reportSignal: wakeup.NewSignal(), hostSignal: wakeup.NewSignal(), gossipSignal: wakeup.NewSignal(),
-		saveSignal: wakeup.NewSignal(), lostSignal: wakeup.NewSignal(), leaderSignal: wakeup.NewSignal(), progressSignal: wakeup.NewSignal(),
-	}
-	m.router = &rpc.Router{Table: m.table, FindAddress: m.FindAddress}
-	if err := m.loadState(); err != nil {
+	logger := cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	seeds := slices.DeleteFunc(slices.Clone(config.Join), func(address string) bool { return address == config.Address })
+	store, err := identity.Open(identity.Config{
+		FS: cmp.Or(config.FS, vfs.Default), Directory: config.Directory, Address: config.Address, HTTPAddress: config.HTTPAddress, Zone: config.Zone,
+	})
+	if err != nil {
 		return nil, err
 	}
-	return m, m.loadDirectory()
+	m := &Member{identity: store, lostSignal: wakeup.NewSignal()}
+	m.relay, err = relay.Open(relay.Config{Identity: store, Seeds: seeds, OnUpdate: m.observeUpdate, Logger: logger})
+	if err != nil {
+		return nil, err
+	}
+	m.losses = &lossRegistry{identity: store, relay: m.relay, onChange: m.observeLosses, logger: logger}
+	m.reporter = reporter.New(reporter.Config{
+		Identity: store, Relay: m.relay, Losses: m.losses, Logger: logger,
+		OnRefresh: func() { m.host.CheckLeadership(*m.node.Load()) }, OnFailure: m.observeReportFailure,
+	})
+	m.host = controller.NewHost(controller.HostConfig{Address: config.Address, Router: m.relay.Router, Publish: m.publish, OnStart: m.reporter.RequestReport, Logger: logger})
+	m.gossiper = &gossiper{identity: store, relay: m.relay, reporter: m.reporter, losses: m.losses, gossipSignal: wakeup.NewSignal()}
+	m.joiner = &joiner{
+		identity: store, relay: m.relay, seeds: seeds, maxInitialReplicaCount: config.MaxInitialReplicaCount, logger: logger, joinSignal: wakeup.NewSignal(),
+		announceLosses: m.gossiper.announceLosses,
+	}
+	if founding := store.GetState().Founding; founding != nil && m.GetDirectoryVersion() == 0 {
+		m.relay.Apply(buildFirstDirectory(founding))
+	}
+	return m, nil
+}
+
+// Join serves the control plane on server, and returns once the node has an identity: a stored one,
+// one from `cluster init`, or one from a member at a Config.Join address.
+func (m *Member) Join(ctx context.Context, server *wire.Server, pool *wire.Pool, engine *storage.Engine) error {
+	m.server = server
+	m.relay.Register(server, pool)
+	m.host.Register(server)
+	m.joiner.registerHandlers(server)
+	wire.MethodGossip.Handle(server, m.gossiper.handleGossip)
+	wire.MethodDeclareLost.Handle(server, m.gossiper.handleDeclareLost)
+	return m.joiner.join(ctx, engine)
 }
 
 // Run serves as a member until ctx ends, and then returns nil, or returns ErrIdentityLost.
 func (m *Member) Run(ctx context.Context, node Node) error {
-	m.setNode(node)
-	defer m.setNode(nil)
-	node.ObserveDescriptors(listDescriptors(m.table.Export().Routes))
-	m.refreshReplicas(node)
-	wire.MethodSurvey.Handle(m.server, func(context.Context, *pb.Empty) (*pb.NodeSurvey, error) { return m.survey(node), nil })
+	m.node.Store(&node)
+	defer m.node.Store(nil)
+	node.ObserveDescriptors(listDescriptors(m.relay.Table.Export().Routes))
 
 	ctx, cancel := context.WithCancel(ctx)
 	var loops sync.WaitGroup
 	defer loops.Wait()
 	defer cancel()
-	loops.Go(func() { m.watchReplicas(ctx, node) })
-	loops.Go(func() { m.runReports(ctx) })
-	loops.Go(func() { m.hostController(ctx, node) })
-	loops.Go(func() { m.followDirectory(ctx) })
-	loops.Go(func() { m.runGossip(ctx) })
-	loops.Go(func() { m.runSaves(ctx) })
-	for !m.IsLost(m.state.Load().NodeId) {
+	loops.Go(func() { m.reporter.Run(ctx, m.server, node) })
+	loops.Go(func() { m.host.Run(ctx, node) })
+	loops.Go(func() { m.relay.Run(ctx) })
+	loops.Go(func() { m.gossiper.runGossip(ctx) })
+	for !m.IsLost(m.identity.GetNodeID()) {
 		select {
 		case <-m.lostSignal:
 		case <-ctx.Done():
@@ -152,78 +144,85 @@ func (m *Member) Run(ctx context.Context, node Node) error {
 	return ErrIdentityLost
 }
 
-func (m *Member) setNode(node Node) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.node = node
+func (m *Member) publish(update *pb.DirectoryUpdate) {
+	update.ClusterId = m.identity.GetClusterID()
+	m.relay.Apply(update)
+}
+
+func (m *Member) observeUpdate(update *pb.DirectoryUpdate) {
+	var lostNodeIDs []uint64
+	for _, record := range update.Nodes {
+		if record.IsLost() {
+			lostNodeIDs = append(lostNodeIDs, record.Id)
+		}
+	}
+	m.losses.markLost(lostNodeIDs)
+	m.reporter.ObserveDirectory()
+	if node := m.node.Load(); node != nil && len(update.Routes) > 0 {
+		(*node).ObserveDescriptors(listDescriptors(update.Routes))
+	}
+}
+
+func (m *Member) observeLosses() {
+	m.lostSignal.Notify()
+	m.gossiper.gossipSignal.Notify()
+}
+
+func (m *Member) observeReportFailure(err error) {
+	m.gossiper.checkForOwnLoss(err)
+	m.gossiper.gossipSignal.Notify()
 }
 
 // IsReady reports whether Run is running with a directory, so that the node can route requests.
-func (m *Member) IsReady() bool {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	return m.node != nil && m.table.GetVersion() > 0
-}
+func (m *Member) IsReady() bool { return m.node.Load() != nil && m.GetDirectoryVersion() > 0 }
+
+// IsLost reports whether a node was declared lost.
+func (m *Member) IsLost(nodeID uint64) bool { return m.losses.IsLost(nodeID) }
+
+// IsForcedLost reports whether an operator has accepted the loss of whatever only that node holds.
+// The node is never admitted again.
+func (m *Member) IsForcedLost(nodeID uint64) bool { return m.losses.IsLost(nodeID) }
+
+// FindAddress returns the advertised address of a node.
+func (m *Member) FindAddress(nodeID uint64) (string, bool) { return m.relay.Addresses.Find(nodeID) }
 
 // Identity returns the node's identity, which has no cluster or node ID before it has joined.
 func (m *Member) Identity() *pb.Identity {
-	state := m.state.Load()
-	return &pb.Identity{ClusterId: state.ClusterId, NodeId: state.NodeId, Address: m.config.Address}
-}
-
-func (m *Member) describeSelf() *pb.NodeRecord {
-	state := m.state.Load()
-	return &pb.NodeRecord{Id: state.NodeId, Address: m.config.Address, HttpAddress: m.config.HTTPAddress, Zone: m.config.Zone, StoreId: state.StoreId}
+	state := m.identity.GetState()
+	return &pb.Identity{ClusterId: state.ClusterId, NodeId: state.NodeId, Address: m.identity.GetAddress()}
 }
 
 // Admit refuses a connection from a lost node, and learns the address of any other node.
 func (m *Member) Admit(identity *pb.Identity) error {
-	if identity.NodeId == 0 || identity.ClusterId != m.state.Load().ClusterId {
+	if identity.NodeId == 0 || identity.ClusterId != m.identity.GetClusterID() {
 		return nil
 	}
 	if m.IsLost(identity.NodeId) {
 		return pb.NewLostError(identity.NodeId)
 	}
-	m.learnAddress(identity.NodeId, identity.Address)
+	m.relay.Addresses.Learn(identity.NodeId, identity.Address)
 	return nil
-}
-
-// IsLost reports whether a node's disk is known never to return.
-func (m *Member) IsLost(nodeID uint64) bool {
-	_, isLost := slices.BinarySearch(m.state.Load().LostNodeIds, nodeID)
-	return isLost
 }
 
 // FindRoutes returns the newest known routes of the data partitions in interval.
 func (m *Member) FindRoutes(interval position.Interval) []*pb.Route {
-	return m.table.FindRoutes(interval)
+	return m.relay.Table.FindRoutes(interval)
 }
 
 // GetRoute returns the newest known route of a partition, or nil.
-func (m *Member) GetRoute(partitionID uint64) *pb.Route { return m.table.GetRoute(partitionID) }
+func (m *Member) GetRoute(partitionID uint64) *pb.Route { return m.relay.Table.GetRoute(partitionID) }
 
 // GetSplitSize returns the setting split-size.
-func (m *Member) GetSplitSize() int64 { return setting.SplitSize.Get(m.table) }
+func (m *Member) GetSplitSize() int64 { return setting.SplitSize.Get(m.relay.Table) }
 
 // IsBalancerOn returns the setting balancer.
-func (m *Member) IsBalancerOn() bool { return setting.Balancer.Get(m.table) }
+func (m *Member) IsBalancerOn() bool { return setting.Balancer.Get(m.relay.Table) }
 
 // GetCheckInterval returns the setting check-interval.
-func (m *Member) GetCheckInterval() time.Duration { return setting.CheckInterval.Get(m.table) }
+func (m *Member) GetCheckInterval() time.Duration { return setting.CheckInterval.Get(m.relay.Table) }
 
 // GetDirectoryVersion returns the version of this node's copy of the directory.
-func (m *Member) GetDirectoryVersion() uint64 { return m.table.GetVersion() }
-
-func (m *Member) getNodeIDs() []uint64 {
-	m.mu.RLock()
-	defer m.mu.RUnlock()
-	return m.nodeIDs
-}
-
-// scaleInterval returns an interval that bounds the rate of an action over all nodes.
-func (m *Member) scaleInterval(minInterval, intervalPerNode time.Duration) time.Duration {
-	return max(minInterval, time.Duration(len(m.getNodeIDs()))*intervalPerNode)
-}
+func (m *Member) GetDirectoryVersion() uint64 { return m.relay.Table.GetVersion() }
 
 func listDescriptors(routes []*pb.Route) []*pb.Descriptor {
 	descriptors := make([]*pb.Descriptor, 0, len(routes))

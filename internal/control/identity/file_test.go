@@ -1,4 +1,4 @@
-package membership
+package identity
 
 import (
 	"encoding/binary"
@@ -38,16 +38,19 @@ func TestNewerFormatIsRefusedAndIsNotDamage(t *testing.T) {
 	assert.NotErrorIs(t, err, ErrDamagedFile)
 }
 
-func TestStoreIDAndLossesSurviveAPowerLoss(t *testing.T) {
+func TestStateSurvivesAPowerLoss(t *testing.T) {
 	fs := vfs.NewCrashableMem()
-	member, err := Open(Config{FS: fs, Directory: "/data/member"})
+	store, err := Open(Config{FS: fs, Directory: "/data/member"})
 	require.NoError(t, err)
-	member.markLost([]uint64{9, 4})
+	require.NoError(t, store.Update(func(state *pb.MemberState) error {
+		state.LostNodeIds = []uint64{4, 9}
+		return nil
+	}))
 
 	restarted, err := Open(Config{FS: fs.CrashClone(vfs.CrashCloneCfg{}), Directory: "/data/member"})
 	require.NoError(t, err)
-	assert.Equal(t, member.state.Load().StoreId, restarted.state.Load().StoreId)
-	assert.Equal(t, []bool{true, false, true}, []bool{restarted.IsLost(4), restarted.IsLost(5), restarted.IsLost(9)})
+	assert.Equal(t, store.GetState().StoreId, restarted.GetState().StoreId)
+	assert.Equal(t, []uint64{4, 9}, restarted.GetState().LostNodeIds)
 }
 
 func FuzzDecodeFile(f *testing.F) {

@@ -1,4 +1,4 @@
-package membership
+package identity
 
 import (
 	"bytes"
@@ -61,10 +61,10 @@ func decodeFile(content []byte, message proto.Message) error {
 	return nil
 }
 
-// readFile returns an error that wraps fs.ErrNotExist if there is no file with name.
-func (m *Member) readFile(name string, message proto.Message) error {
-	path := m.config.FS.PathJoin(m.config.Directory, name)
-	file, err := m.config.FS.Open(path)
+// ReadFile reads a file beside the identity file. It returns an error that wraps fs.ErrNotExist if there is no file with name.
+func (s *Store) ReadFile(name string, message proto.Message) error {
+	path := s.config.FS.PathJoin(s.config.Directory, name)
+	file, err := s.config.FS.Open(path)
 	if err != nil {
 		return err
 	}
@@ -79,10 +79,10 @@ func (m *Member) readFile(name string, message proto.Message) error {
 	return nil
 }
 
-// writeFile replaces a file atomically and durably.
-func (m *Member) writeFile(name string, message proto.Message) error {
-	fs := m.config.FS
-	path := fs.PathJoin(m.config.Directory, name)
+// WriteFile replaces a file beside the identity file atomically and durably.
+func (s *Store) WriteFile(name string, message proto.Message) error {
+	fs := s.config.FS
+	path := fs.PathJoin(s.config.Directory, name)
 	content, err := encodeFile(message)
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
@@ -98,5 +98,5 @@ func (m *Member) writeFile(name string, message proto.Message) error {
 	if err := fs.Rename(path+".tmp", path); err != nil {
 		return err
 	}
-	return durable.SyncDirectory(fs, m.config.Directory)
+	return durable.SyncDirectory(fs, s.config.Directory)
 }

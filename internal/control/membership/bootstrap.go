@@ -20,73 +20,72 @@ import (
 // cluster there. Only the coordinator's clock matters: the other nodes ask it for the outcome.
 const reservationTimeout = 10 * time.Second
 
-func (m *Member) handleDescribe(context.Context, *pb.Empty) (*pb.NodeDescription, error) {
-	if m.state.Load().ClusterId == "" {
+func (j *joiner) handleDescribe(context.Context, *pb.Empty) (*pb.NodeDescription, error) {
+	description := &pb.NodeDescription{ClusterId: j.identity.GetClusterID(), MaxInitialReplicaCount: j.maxInitialReplicaCount}
+	if description.ClusterId == "" {
 		// A reservation must not appear to have expired while handleFound is saving its outcome.
-		defer m.lockState()()
+		j.identity.Inspect(func(state *pb.MemberState) {
+			description.ClusterId, description.ReservedClusterId = state.ClusterId, j.getReservationLocked(state).GetClusterId()
+		})
 	}
-	state := m.state.Load()
-	description := &pb.NodeDescription{ClusterId: state.ClusterId, Node: m.describeSelf(), MaxInitialReplicaCount: m.config.MaxInitialReplicaCount}
-	if state.ClusterId == "" {
-		description.ReservedClusterId = m.getReservationLocked(state).GetClusterId()
-	}
+	description.Node = j.identity.DescribeNode()
 	return description, nil
 }
 
 // getReservationLocked returns nil if the node has no reservation, or coordinates one that has
-// expired. It needs stateLock.
-func (m *Member) getReservationLocked(state *pb.MemberState) *pb.Reservation {
-	if state.Reservation.GetIsCoordinator() && !time.Now().Before(m.reservationDeadline) {
+// expired. It needs the identity's lock.
+func (j *joiner) getReservationLocked(state *pb.MemberState) *pb.Reservation {
+	if state.Reservation.GetIsCoordinator() && !time.Now().Before(j.reservationDeadline) {
 		return nil
 	}
 	return state.Reservation
 }
 
-func (m *Member) describe(ctx context.Context, target wire.Target) (*pb.NodeDescription, error) {
+func describeNode(ctx context.Context, pool *wire.Pool, target wire.Target) (*pb.NodeDescription, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return wire.MethodDescribe.Call(ctx, m.router.Pool, target, &pb.Empty{})
+	return wire.MethodDescribe.Call(ctx, pool, target, &pb.Empty{})
 }
 
-func (m *Member) handleReserve(ctx context.Context, request *pb.Reservation) (*pb.Empty, error) {
+func (j *joiner) handleReserve(ctx context.Context, request *pb.Reservation) (*pb.Empty, error) {
 	if request.ClusterId == "" {
 		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the reservation has no cluster ID")
 	}
 	if !request.IsCoordinator {
 		// Only the coordinator can end the reservation, so this node must be able to reach it.
-		coordinator, err := m.describe(ctx, wire.Target{Address: request.CoordinatorAddress})
+		coordinator, err := describeNode(ctx, j.relay.Router.Pool, wire.Target{Address: request.CoordinatorAddress})
 		if err != nil {
-			return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s cannot reach the advertised address of another node: %v", m.config.Address, err)
+			return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%s cannot reach the advertised address of another node: %v", j.identity.GetAddress(), err)
 		}
 		if coordinator.ReservedClusterId != request.ClusterId {
-			return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node that %s reaches at %s does not hold the reservation", m.config.Address, request.CoordinatorAddress)
+			return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node that %s reaches at %s does not hold the reservation", j.identity.GetAddress(), request.CoordinatorAddress)
 		}
 	}
-	return &pb.Empty{}, m.updateState(func(state *pb.MemberState) error {
+	return &pb.Empty{}, j.identity.Update(func(state *pb.MemberState) error {
 		if state.ClusterId != "" || state.StoreId != request.StoreId {
-			return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node at %s has changed since it was described", m.config.Address)
+			return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node at %s has changed since it was described", j.identity.GetAddress())
 		}
 		// Renewing a coordinator's reservation would be unsafe, but repeating another's is not.
-		if held := m.getReservationLocked(state); held != nil && (request.IsCoordinator || !proto.Equal(held, request)) {
-			m.joinSignal.Notify() // The reservation may be stale.
-			return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "another `cluster init` has reserved the node at %s", m.config.Address)
+		if held := j.getReservationLocked(state); held != nil && (request.IsCoordinator || !proto.Equal(held, request)) {
+			j.joinSignal.Notify() // The reservation may be stale.
+			return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "another `cluster init` has reserved the node at %s", j.identity.GetAddress())
 		}
-		state.Reservation, m.reservationDeadline = request, time.Now().Add(reservationTimeout)
+		state.Reservation, j.reservationDeadline = request, time.Now().Add(reservationTimeout)
 		return nil
 	})
 }
 
 // handleFound is, on the coordinator, the commit point of `cluster init`. The others receive the
 // request afterwards, which spares them asking.
-func (m *Member) handleFound(_ context.Context, founding *pb.Founding) (*pb.Empty, error) {
+func (j *joiner) handleFound(_ context.Context, founding *pb.Founding) (*pb.Empty, error) {
 	if err := founding.Validate(); err != nil {
 		return nil, err
 	}
-	defer m.joinSignal.Notify()
-	return &pb.Empty{}, m.updateState(func(state *pb.MemberState) error {
-		reservation, record := m.getReservationLocked(state), findFounder(founding, state.StoreId)
+	defer j.joinSignal.Notify()
+	return &pb.Empty{}, j.identity.Update(func(state *pb.MemberState) error {
+		reservation, record := j.getReservationLocked(state), findInitialMember(founding, state.StoreId)
 		if reservation.GetClusterId() != founding.ClusterId || record == nil {
-			return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the reservation of the node at %s has expired", m.config.Address)
+			return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the reservation of the node at %s has expired", j.identity.GetAddress())
 		}
 		adoptIdentity(state, &pb.JoinResponse{NodeId: record.Id, Founding: founding})
 		return nil
@@ -94,12 +93,12 @@ func (m *Member) handleFound(_ context.Context, founding *pb.Founding) (*pb.Empt
 }
 
 // resolveReservation drops a reservation whose coordinator can no longer found the cluster.
-func (m *Member) resolveReservation(ctx context.Context, reservation *pb.Reservation) error {
-	coordinator, err := m.describe(ctx, wire.Target{Address: reservation.CoordinatorAddress})
+func (j *joiner) resolveReservation(ctx context.Context, reservation *pb.Reservation) error {
+	coordinator, err := describeNode(ctx, j.relay.Router.Pool, wire.Target{Address: reservation.CoordinatorAddress})
 	if err != nil || coordinator.ClusterId == reservation.ClusterId || coordinator.ReservedClusterId == reservation.ClusterId {
 		return err
 	}
-	return m.updateState(func(state *pb.MemberState) error {
+	return j.identity.Update(func(state *pb.MemberState) error {
 		if state.Reservation.GetClusterId() == reservation.ClusterId {
 			state.Reservation = nil
 		}
@@ -107,8 +106,8 @@ func (m *Member) resolveReservation(ctx context.Context, reservation *pb.Reserva
 	})
 }
 
-// findFounder returns nil if founding is nil or has no node with storeID.
-func findFounder(founding *pb.Founding, storeID uint64) *pb.NodeRecord {
+// findInitialMember returns nil if founding is nil or has no node with storeID.
+func findInitialMember(founding *pb.Founding, storeID uint64) *pb.NodeRecord {
 	index := slices.IndexFunc(founding.GetNodes(), func(record *pb.NodeRecord) bool { return record.StoreId == storeID })
 	if index < 0 {
 		return nil
@@ -116,7 +115,7 @@ func findFounder(founding *pb.Founding, storeID uint64) *pb.NodeRecord {
 	return founding.Nodes[index]
 }
 
-// buildFirstDirectory gives the same result on every founder.
+// buildFirstDirectory gives the same result on every initial member.
 func buildFirstDirectory(founding *pb.Founding) *pb.DirectoryUpdate {
 	nodes := make([]planner.Node, len(founding.Nodes))
 	for i, record := range founding.Nodes {
@@ -133,9 +132,9 @@ func buildFirstDirectory(founding *pb.Founding) *pb.DirectoryUpdate {
 	return update
 }
 
-// bootstrap creates a founder's replicas.
-func (m *Member) bootstrap(engine *storage.Engine) error {
-	state := m.state.Load()
+// bootstrap creates an initial member's replicas.
+func (j *joiner) bootstrap(engine *storage.Engine) error {
+	state := j.identity.GetState()
 	first := buildFirstDirectory(state.Founding)
 	var systemRecords []*pb.Mutation
 	if first.Routes[0].Partition.FindMemberOnNode(state.NodeId) != nil {
@@ -147,8 +146,8 @@ func (m *Member) bootstrap(engine *storage.Engine) error {
 	if err := node.Bootstrap(engine, state.NodeId, listDescriptors(first.Routes), systemRecords); err != nil {
 		return err
 	}
-	m.applyUpdate(first)
-	return m.updateState(func(state *pb.MemberState) error {
+	j.relay.Apply(first)
+	return j.identity.Update(func(state *pb.MemberState) error {
 		state.NeedsBootstrap = false
 		return nil
 	})

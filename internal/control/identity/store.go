@@ -1,0 +1,96 @@
+// Package identity stores which cluster and node a data directory belongs to.
+package identity
+
+import (
+	"errors"
+	"io/fs"
+	"math/rand/v2"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/base/durable"
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+const identityFileName = "identity"
+
+// Config configures a Store.
+type Config struct {
+	FS vfs.FS
+	// Directory holds the identity file.
+	Directory string
+	// Address and HTTPAddress are the advertised addresses.
+	Address, HTTPAddress, Zone string
+}
+
+// Store is the identity file and its content. It is safe for concurrent use.
+type Store struct {
+	config Config
+	// state is replaced, never modified.
+	state atomic.Pointer[pb.MemberState]
+	// lock is held from reading state to storing its successor. It is a channel because the holder
+	// waits for the disk.
+	lock chan struct{}
+}
+
+// Open loads the identity file, and creates it at the first start.
+func Open(config Config) (*Store, error) {
+	s := &Store{config: config, lock: make(chan struct{}, 1)}
+	state := &pb.MemberState{}
+	err := s.ReadFile(identityFileName, state)
+	if errors.Is(err, fs.ErrNotExist) {
+		state.StoreId = rand.Uint64()
+		err = s.createIdentityFile(state)
+	}
+	s.state.Store(state)
+	return s, err
+}
+
+func (s *Store) createIdentityFile(state *pb.MemberState) error {
+	if err := durable.CreateDirectory(s.config.FS, s.config.Directory); err != nil {
+		return err
+	}
+	return s.WriteFile(identityFileName, state)
+}
+
+// GetState returns the saved state, which the caller must not modify. It never waits.
+func (s *Store) GetState() *pb.MemberState { return s.state.Load() }
+
+// GetNodeID returns 0 before the node has joined.
+func (s *Store) GetNodeID() uint64 { return s.GetState().NodeId }
+
+// GetClusterID returns "" before the node has joined.
+func (s *Store) GetClusterID() string { return s.GetState().ClusterId }
+
+// GetAddress returns the advertised address.
+func (s *Store) GetAddress() string { return s.config.Address }
+
+// DescribeNode returns the node's record as the node itself knows it.
+func (s *Store) DescribeNode() *pb.NodeRecord {
+	state := s.GetState()
+	return &pb.NodeRecord{Id: state.NodeId, Address: s.config.Address, HttpAddress: s.config.HTTPAddress, Zone: s.config.Zone, StoreId: state.StoreId}
+}
+
+// Inspect calls inspect while no Update is in progress.
+func (s *Store) Inspect(inspect func(*pb.MemberState)) {
+	s.lock <- struct{}{}
+	defer func() { <-s.lock }()
+	inspect(s.GetState())
+}
+
+// Update calls update on a copy of the state and, unless it fails, saves and stores the copy.
+func (s *Store) Update(update func(*pb.MemberState) error) error {
+	s.lock <- struct{}{}
+	defer func() { <-s.lock }()
+	state := proto.CloneOf(s.GetState())
+	if err := update(state); err != nil || proto.Equal(state, s.GetState()) {
+		return err
+	}
+	if err := s.WriteFile(identityFileName, state); err != nil {
+		return err
+	}
+	s.state.Store(state)
+	return nil
+}

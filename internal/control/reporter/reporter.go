@@ -1,0 +1,189 @@
+// Package reporter tells the controller and `cluster status` the state of a node.
+package reporter
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/control/controller"
+	"github.com/telwick/telwick/internal/control/identity"
+	"github.com/telwick/telwick/internal/control/relay"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/rpc"
+	"github.com/telwick/telwick/internal/protocol/wire"
+)
+
+const (
+	// reportTimeout covers a silent leader and its successor.
+	reportTimeout = 6 * time.Second
+
+	// Reports of changes are spaced so that all nodes together send at most 2,000 a second.
+	minReportSpacing     = 10 * time.Millisecond
+	reportSpacingPerNode = 500 * time.Microsecond
+
+	minReportRetryDelay     = 100 * time.Millisecond
+	reportRetryDelayPerNode = 5 * time.Millisecond
+	// maxReportRetryDelay is below the time after which a new controller marks a node down.
+	maxReportRetryDelay = 2 * controller.MinReportInterval
+)
+
+// Node is the set of replicas in this process. *node.Node implements it.
+type Node interface {
+	ListReplicas() []*pb.ReplicaReport
+	ListAlarms() []string
+	GetWriteP99() float64
+	Changes() <-chan struct{}
+}
+
+// Losses is what a node knows about lost nodes beyond its directory.
+type Losses interface {
+	// ListUnrecorded returns the losses that the directory lacks.
+	ListUnrecorded() []uint64
+}
+
+// Config configures a Reporter.
+type Config struct {
+	Identity *identity.Store
+	Relay    *relay.Relay
+	Losses   Losses
+	// OnRefresh is called after the replicas may have changed, and at least every second.
+	OnRefresh func()
+	// OnFailure is called after each report that was not acknowledged.
+	OnFailure func(error)
+	Logger    *slog.Logger
+}
+
+// Reporter sends at most one periodic report a second. It is safe for concurrent use.
+type Reporter struct {
+	config Config
+	relay  *relay.Relay
+	// replicas is the node's latest list of replicas.
+	replicas atomic.Pointer[[]*pb.ReplicaReport]
+	// isReporting means that the last report was acknowledged.
+	isReporting  atomic.Bool
+	reportSignal wakeup.Signal
+	// leaderSignal follows a change of systemLeaderID, the leader after the last directory update.
+	leaderSignal   wakeup.Signal
+	systemLeaderID atomic.Uint64
+}
+
+// New returns a reporter that is idle until Run.
+func New(config Config) *Reporter {
+	return &Reporter{config: config, relay: config.Relay, reportSignal: wakeup.NewSignal(), leaderSignal: wakeup.NewSignal()}
+}
+
+// Run reports on node, and serves its status on server, until ctx ends.
+func (r *Reporter) Run(ctx context.Context, server *wire.Server, node Node) {
+	r.refreshReplicas(node)
+	wire.MethodSurvey.Handle(server, func(context.Context, *pb.Empty) (*pb.NodeSurvey, error) { return r.collectStatus(node), nil })
+	var loops sync.WaitGroup
+	loops.Go(func() { r.watchReplicas(ctx, node) })
+	r.runReports(ctx)
+	loops.Wait()
+}
+
+// IsReporting reports whether the controller acknowledged the last report.
+func (r *Reporter) IsReporting() bool { return r.isReporting.Load() }
+
+// RequestReport sends a report soon if there is an urgent change.
+func (r *Reporter) RequestReport() { r.reportSignal.Notify() }
+
+// ObserveDirectory reports at once if the directory names a new leader of the system partition.
+func (r *Reporter) ObserveDirectory() {
+	leaderID := r.relay.GetSystemLeaderID()
+	previousID := r.systemLeaderID.Swap(leaderID)
+	if leaderID != previousID {
+		r.reportSignal.Notify()
+		r.leaderSignal.Notify()
+	}
+}
+
+// watchReplicas follows the node's replicas, and sets the pace of reports. It never waits for the
+// network, so that this node's own routes stay current while the controller is down.
+func (r *Reporter) watchReplicas(ctx context.Context, node Node) {
+	ticker := time.NewTicker(controller.MinReportInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-node.Changes():
+		case <-ticker.C:
+		case <-ctx.Done():
+			return
+		}
+		r.refreshReplicas(node)
+		if wakeup.Sleep(ctx, minReportSpacing) != nil {
+			return
+		}
+	}
+}
+
+func (r *Reporter) refreshReplicas(node Node) {
+	replicas := node.ListReplicas()
+	routes := make([]*pb.Route, len(replicas))
+	for i, replica := range replicas {
+		routes[i] = replica.Route
+	}
+	r.relay.Table.MergeRoutes(routes)
+	r.replicas.Store(&replicas)
+	r.reportSignal.Notify()
+	r.config.OnRefresh()
+}
+
+func (r *Reporter) runReports(ctx context.Context) {
+	var s session
+	for ctx.Err() == nil {
+		err := r.sendReport(ctx, &s)
+		r.isReporting.Store(err == nil)
+		r.relay.ObserveReport(s.directoryVersion)
+		if err != nil {
+			r.config.Logger.Debug("cannot report to the controller", "error", err)
+			r.config.OnFailure(err)
+			_ = r.leaderSignal.Wait(ctx, r.getReportRetryDelay()) // The loop's condition checks ctx.
+		} else if wakeup.Sleep(ctx, r.relay.ScaleInterval(minReportSpacing, reportSpacingPerNode)) == nil {
+			_ = r.reportSignal.Wait(ctx, 2*controller.MinReportInterval)
+		}
+	}
+}
+
+// getReportRetryDelay lets the top of the relay tree search for a new controller, and tell the rest.
+func (r *Reporter) getReportRetryDelay() time.Duration {
+	if r.relay.IsAtTop() {
+		return minReportRetryDelay
+	}
+	return min(r.relay.ScaleInterval(minReportRetryDelay, reportRetryDelayPerNode), maxReportRetryDelay)
+}
+
+func (r *Reporter) sendReport(ctx context.Context, s *session) error {
+	replicas := *r.replicas.Load()
+	changed, current := s.findChanges(replicas)
+	report := &pb.NodeReport{
+		Node: r.config.Identity.DescribeNode(), DirectoryVersion: r.relay.Table.GetVersion(), ReplicaCount: uint32(len(replicas)), LostNodeIds: r.config.Losses.ListUnrecorded(), Partitions: changed,
+		IsRecovering: slices.ContainsFunc(replicas, (*pb.ReplicaReport).GetIsRecovering),
+	}
+	// The ticks that prompt reports are MinReportInterval apart, so half of that absorbs their jitter.
+	isDue := time.Since(s.lastTime) > r.relay.ScaleInterval(0, controller.ReportIntervalPerNode)-controller.MinReportInterval/2
+	if !isDue && len(report.LostNodeIds) == 0 && !slices.ContainsFunc(changed, s.isUrgent) && r.isReporting.Load() && s.leaderID == r.relay.GetSystemLeaderID() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	response, err := rpc.CallLeader(ctx, r.relay.Router, pb.SystemPartitionID, wire.MethodReport, report)
+	if err != nil {
+		return err
+	}
+	if response.ControllerId != s.controllerID && len(changed) < len(current) {
+		current = nil
+		r.reportSignal.Notify()
+	}
+	s.controllerID, s.acknowledged = response.ControllerId, current
+	r.relay.Table.MergeRoutes([]*pb.Route{response.SystemRoute})
+	s.lastTime, s.leaderID = time.Now(), r.relay.GetSystemLeaderID()
+	s.directoryVersion = response.DirectoryVersion
+	r.relay.Addresses.ExpireHints()
+	return nil
+}

@@ -1,0 +1,22 @@
+package reporter
+
+import "github.com/telwick/telwick/internal/protocol/pb"
+
+func (r *Reporter) collectStatus(node Node) *pb.NodeSurvey {
+	survey := &pb.NodeSurvey{Node: r.config.Identity.DescribeNode(), DirectoryVersion: r.relay.Table.GetVersion(), Alarms: node.ListAlarms(), LostNodeIds: r.config.Losses.ListUnrecorded()}
+	survey.WriteP99Seconds = float32(node.GetWriteP99())
+	for _, replica := range node.ListReplicas() {
+		if isReporterOfPartition(replica) || replica.IsRecovering {
+			survey.Replicas = append(survey.Replicas, replica)
+		}
+		if !replica.IsRecovering {
+			survey.ServingPartitionIds = append(survey.ServingPartitionIds, replica.Route.GetPartition().GetPartitionId())
+		}
+		if !replica.Route.GetPartition().IsSystem() {
+			survey.Size += replica.Size
+			survey.WritesPerSecond += replica.WritesPerSecond
+			survey.ScannedRecordsPerSecond += replica.ScannedRecordsPerSecond
+		}
+	}
+	return survey
+}
