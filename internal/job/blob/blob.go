@@ -10,10 +10,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"strings"
-	"time"
-
-	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 // ErrLocked reports that another process holds the lock of a store.
@@ -28,6 +24,9 @@ type Store interface {
 	Publish(ctx context.Context, name, stagingID string) error
 	// DiscardStaged discards the staged and the incomplete files for which isObsolete returns true.
 	DiscardStaged(ctx context.Context, isObsolete func(name string) bool) error
+	// DiscardStagedByName discards the staged files called names, and reports whether there were any.
+	// It also works on servers, such as MinIO, that list an upload only under its whole name.
+	DiscardStagedByName(ctx context.Context, names []string) (hasFound bool, err error)
 	// Open returns the content of a file, or an error that wraps fs.ErrNotExist.
 	Open(ctx context.Context, name string) (io.ReadSeekCloser, error)
 	// List returns the size of each file by name. Its error wraps fs.ErrNotExist if the directory
@@ -51,22 +50,6 @@ type Writer interface {
 	// Stage stores the file for Store.Publish. No other writer may use the same name.
 	Stage(ctx context.Context) (stagingID string, err error)
 	Abort()
-}
-
-// IsURL reports whether location is a URL rather than a path.
-func IsURL(location string) bool { return strings.Contains(location, "://") }
-
-// Open returns the store at location: a path, file://PATH or s3://BUCKET/PREFIX. A request to
-// object storage fails once it has made no progress for timeout.
-func Open(ctx context.Context, location string, timeout time.Duration) (Store, error) {
-	switch path := strings.TrimPrefix(location, "file://"); {
-	case strings.HasPrefix(location, "s3://"):
-		return openBucket(ctx, location, timeout)
-	case path == "" || IsURL(path):
-		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "location %q is neither a directory nor s3://BUCKET/PREFIX", location)
-	default:
-		return openDirectory(path)
-	}
 }
 
 // WriteFile creates a file that holds content.

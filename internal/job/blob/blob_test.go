@@ -34,6 +34,16 @@ func openStore(t *testing.T, location string) blob.Store {
 	return store
 }
 
+func stageFile(t *testing.T, store blob.Store, name, content string) (stagingID string) {
+	writer, err := store.Create(name)
+	require.NoError(t, err)
+	_, err = writer.Write([]byte(content))
+	require.NoError(t, err)
+	stagingID, err = writer.Stage(t.Context())
+	require.NoError(t, err)
+	return stagingID
+}
+
 func TestFileAppearsOnCommit(t *testing.T) {
 	blobtest.RunOnEachStore(t, func(t *testing.T, location string) {
 		store := openStore(t, location)
@@ -66,18 +76,17 @@ func TestStagedFileAppearsOnlyWhenPublished(t *testing.T) {
 		store, contents := openStore(t, location), map[string]string{"a": "content", "empty": "", "discarded": "content"}
 		stagingIDs := map[string]string{}
 		for name, content := range contents {
-			writer, err := store.Create(name)
-			require.NoError(t, err)
-			_, err = writer.Write([]byte(content))
-			require.NoError(t, err)
-			stagingIDs[name], err = writer.Stage(t.Context())
-			require.NoError(t, err)
-			_, err = blob.ReadFile(t.Context(), store, name)
+			stagingIDs[name] = stageFile(t, store, name, content)
+			_, err := blob.ReadFile(t.Context(), store, name)
 			require.ErrorIs(t, err, fs.ErrNotExist)
 		}
 
 		other := openStoreWithoutLock(t, location)
-		require.NoError(t, other.DiscardStaged(t.Context(), func(name string) bool { return name == "discarded" }))
+		for _, expected := range []bool{true, false} {
+			hasFound, err := other.DiscardStagedByName(t.Context(), []string{"discarded", "empt"})
+			require.NoError(t, err)
+			require.Equal(t, expected, hasFound)
+		}
 		for _, publisher := range []blob.Store{other, store} {
 			for name, stagingID := range stagingIDs {
 				require.NoError(t, publisher.Publish(t.Context(), name, stagingID), name)
@@ -91,6 +100,23 @@ func TestStagedFileAppearsOnlyWhenPublished(t *testing.T) {
 			assert.Equal(t, "content", string(content))
 		}
 	})
+}
+
+func TestStagedFilesAreFoundByListing(t *testing.T) {
+	for name, newLocation := range map[string]func(*testing.T) string{"directory": (*testing.T).TempDir, "s3": blobtest.NewURL} {
+		t.Run(name, func(t *testing.T) {
+			store := openStore(t, newLocation(t))
+			for _, name := range []string{"kept", "discarded"} {
+				stageFile(t, store, name, "")
+			}
+			require.NoError(t, store.DiscardStaged(t.Context(), func(name string) bool { return name == "discarded" }))
+			for _, name := range []string{"kept", "discarded"} {
+				isStaged, err := store.DiscardStagedByName(t.Context(), []string{name})
+				require.NoError(t, err)
+				assert.Equal(t, name == "kept", isStaged)
+			}
+		})
+	}
 }
 
 func TestOneOfConcurrentWritersCreatesTheFile(t *testing.T) {
@@ -154,9 +180,21 @@ func TestStalledDownloadIsRepeated(t *testing.T) {
 
 func TestInvalidLocationsAreRefused(t *testing.T) {
 	blobtest.IsolateCredentials()
-	for _, location := range []string{"", "gs://bucket", "s3:///prefix", "s3://user:secret@bucket", "s3://bucket?unknown=1", "s3://bucket?use_path_style=maybe"} {
+	for _, location := range []string{
+		"", " ", "-", "~/backup", "gs://bucket", "s3:/bucket/x", "s3:bucket", "s3//bucket", "S3://bucket", " s3://bucket", "file:/x", "file://host/x", "user@host:/x",
+		"s3:///prefix", "s3://user:secret@bucket", "s3://127.0.0.1:9000/bucket", "s3://bucket/a#b", "s3://bucket//a", "s3://bucket/a/../b",
+		"s3://bucket?unknown=1", "s3://bucket?use_path_style=maybe", "s3://bucket?region=a;endpoint=b", "s3://bucket?region=a&region=b",
+		"s3://bucket?endpoint=", "s3://bucket?endpoint=localhost:9000", "s3://bucket?endpoint=http://:9000", "s3://bucket?endpoint=http://user:secret@localhost",
+		"s3://bucket?endpoint=http://localhost?region=a",
+	} {
 		_, err := blob.Open(t.Context(), location, time.Second)
 		require.True(t, pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT), "%q: %v", location, err)
 		assert.NotContains(t, err.Error(), "secret")
+	}
+}
+
+func TestPathsWithColonsAreAccepted(t *testing.T) {
+	for _, path := range []string{"./s3:/bucket", "backup-2031-03-04T01:00:00", "/backups/01:00/x", "~backup"} {
+		assert.NoError(t, blob.CheckPath(path))
 	}
 }

@@ -3,10 +3,12 @@ package blob
 import (
 	"context"
 	"strings"
+	"sync/atomic"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"golang.org/x/sync/errgroup"
 )
 
 // A staged object is a multipart upload with one part, which no listing of objects shows. Its
@@ -15,45 +17,78 @@ const partNumber int32 = 1
 
 func (w *bucketWriter) Stage(ctx context.Context) (string, error) {
 	defer w.Close()
-	body, err := w.getBody()
+	body, err := w.finishBody()
 	if err != nil {
 		return "", err
 	}
-	b, key := w.bucket, new(w.bucket.prefix+w.name)
-	upload, err := b.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &b.name, Key: key})
+	b, key := w.bucket, w.bucket.getKey(w.name)
+	upload, err := sendRequest(ctx, b, w.name, func() (*s3.CreateMultipartUploadOutput, error) {
+		return b.client.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &b.name, Key: key})
+	})
 	if err != nil {
-		return "", b.wrapError(w.name, err)
+		return "", err
 	}
-	part, err := b.client.UploadPart(ctx, &s3.UploadPartInput{Bucket: &b.name, Key: key, UploadId: upload.UploadId, PartNumber: new(partNumber), Body: body})
+	part, err := sendRequest(ctx, b, w.name, func() (*s3.UploadPartOutput, error) {
+		return b.client.UploadPart(ctx, &s3.UploadPartInput{
+			Bucket: &b.name, Key: key, UploadId: upload.UploadId, PartNumber: new(partNumber), Body: body.newReader(), ContentMD5: &body.md5,
+		})
+	})
 	if err != nil {
-		return "", b.wrapError(w.name, err)
+		return "", err
 	}
 	return aws.ToString(part.ETag) + " " + aws.ToString(upload.UploadId), nil
 }
 
 func (b *bucket) Publish(ctx context.Context, name, stagingID string) error {
 	entityTag, uploadID, _ := strings.Cut(stagingID, " ")
-	_, err := b.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
-		Bucket: &b.name, Key: new(b.prefix + name), UploadId: &uploadID,
-		MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{ETag: &entityTag, PartNumber: new(partNumber)}}},
+	_, err := sendRequest(ctx, b, name, func() (*s3.CompleteMultipartUploadOutput, error) {
+		return b.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+			Bucket: &b.name, Key: b.getKey(name), UploadId: &uploadID,
+			MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{ETag: &entityTag, PartNumber: new(partNumber)}}},
+		})
 	})
-	return ignoreNotExist(b.wrapError(name, err))
+	return ignoreNotExist(err)
 }
 
 func (b *bucket) DiscardStaged(ctx context.Context, isObsolete func(name string) bool) error {
-	pages := s3.NewListMultipartUploadsPaginator(b.client, &s3.ListMultipartUploadsInput{Bucket: &b.name, Prefix: &b.prefix})
+	return b.abortUploads(ctx, "", isObsolete)
+}
+
+func (b *bucket) DiscardStagedByName(ctx context.Context, names []string) (hasFound bool, err error) {
+	var foundCount atomic.Int64
+	requests, ctx := errgroup.WithContext(ctx)
+	requests.SetLimit(maxConnections)
+	for _, name := range names {
+		requests.Go(func() error {
+			return b.abortUploads(ctx, name, func(listedName string) bool {
+				if listedName == name {
+					foundCount.Add(1)
+				}
+				return listedName == name
+			})
+		})
+	}
+	err = requests.Wait()
+	return foundCount.Load() > 0, err
+}
+
+// abortUploads aborts the obsolete uploads whose names start with namePrefix.
+func (b *bucket) abortUploads(ctx context.Context, namePrefix string, isObsolete func(name string) bool) error {
+	pages := s3.NewListMultipartUploadsPaginator(b.client, &s3.ListMultipartUploadsInput{Bucket: &b.name, Prefix: b.getKey(namePrefix)})
 	for pages.HasMorePages() {
-		page, err := pages.NextPage(ctx)
+		page, err := sendRequest(ctx, b, namePrefix, func() (*s3.ListMultipartUploadsOutput, error) { return pages.NextPage(ctx) })
 		if err != nil {
-			return b.wrapError("", err)
+			return err
 		}
 		for _, upload := range page.Uploads {
 			name, isInside := strings.CutPrefix(aws.ToString(upload.Key), b.prefix)
 			if !isInside || strings.Contains(name, "/") || !isObsolete(name) {
 				continue
 			}
-			_, err := b.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &b.name, Key: upload.Key, UploadId: upload.UploadId})
-			if err := ignoreNotExist(b.wrapError(name, err)); err != nil {
+			_, err := sendRequest(ctx, b, name, func() (*s3.AbortMultipartUploadOutput, error) {
+				return b.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &b.name, Key: upload.Key, UploadId: upload.UploadId})
+			})
+			if ignoreNotExist(err) != nil {
 				return err
 			}
 		}

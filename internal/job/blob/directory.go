@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -53,6 +54,15 @@ func (d directory) DiscardStaged(ctx context.Context, isObsolete func(name strin
 		}
 	}
 	return err
+}
+
+func (d directory) DiscardStagedByName(ctx context.Context, names []string) (hasFound bool, err error) {
+	err = d.DiscardStaged(ctx, func(name string) bool {
+		isNamed := slices.Contains(names, name)
+		hasFound = hasFound || isNamed
+		return isNamed
+	})
+	return hasFound, err
 }
 
 func (d directory) Open(_ context.Context, name string) (io.ReadSeekCloser, error) {

@@ -57,8 +57,9 @@ func NewURL(t *testing.T) string {
 	return "s3://" + bucket + "/" + rand.Text() + "?endpoint=" + endpoint
 }
 
-// RunOnEachStore runs test with a new directory, and with a new prefix in object storage.
+// RunOnEachStore runs test with a new directory, and with a new prefix in a Server and in object storage.
 func RunOnEachStore(t *testing.T, test func(t *testing.T, location string)) {
 	t.Run("directory", func(t *testing.T) { test(t, filepath.Join(t.TempDir(), "parent", "export")) })
+	t.Run("memory", func(t *testing.T) { test(t, StartServer(t).NewURL()) })
 	t.Run("s3", func(t *testing.T) { test(t, NewURL(t)) })
 }
