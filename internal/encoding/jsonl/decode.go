@@ -38,8 +38,8 @@ func NewReader(source io.Reader) *Reader {
 }
 
 // Read returns the next record, which is valid until the next call, or io.EOF. It skips blank
-// lines and unknown fields; an unusable version is 0. A malformed line yields an INVALID_ARGUMENT
-// error with its number.
+// lines; an unusable version is 0. A line that is malformed or has an unknown field yields an
+// INVALID_ARGUMENT error with its number.
 func (r *Reader) Read() (page.Record, error) {
 	for r.lines.Scan() {
 		r.lineNumber++
@@ -108,6 +108,8 @@ func (r *Reader) parseObject() error {
 			r.record.Value, err = r.decodeField(r.record.Value[:0], name, content)
 		case "version":
 			r.record.Version, _ = strconv.ParseUint(string(bytes.Trim(content, `"`)), 10, 64)
+		default:
+			err = fmt.Errorf(`unknown field %.80q: a record has only "key", "value" and "version"`, name)
 		}
 		if err != nil {
 			return err

@@ -34,7 +34,8 @@ type header struct {
 func findHeader(head []byte, isHeader func(*header) bool) *header {
 	lineNumber, endOffset := 0, 0
 	for line := range strings.Lines(string(head)) {
-		if lineNumber, endOffset = lineNumber+1, endOffset+len(line); endOffset == headSize && !strings.HasSuffix(line, "\n") {
+		lineNumber, endOffset = lineNumber+1, endOffset+len(line)
+		if endOffset == headSize && !strings.HasSuffix(line, "\n") {
 			break // The line continues after head.
 		}
 		for _, separator := range separators {
@@ -59,6 +60,10 @@ func (h *header) hasColumn(name string) bool {
 	return slices.Contains(h.names, name) || slices.Contains(h.names, name+base64Suffix)
 }
 
+func (h *header) newError(format string, arguments ...any) error {
+	return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "line %d: %s", h.lineNumber, fmt.Sprintf(format, arguments...))
+}
+
 // table reads the rows below a header.
 type table struct {
 	header *header
@@ -73,7 +78,7 @@ type table struct {
 func newTable(text *bufio.Reader, header *header, columns ...string) (*table, error) {
 	for i, name := range header.names {
 		if slices.Contains(columns, strings.TrimSuffix(name, base64Suffix)) && slices.Contains(header.names[:i], name) {
-			return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "line %d: the header has two %q columns", header.lineNumber, name)
+			return nil, header.newError("the header has two %q columns", name)
 		}
 	}
 	if _, err := text.Discard(header.endOffset); err != nil {
@@ -142,7 +147,7 @@ func (t *table) getCell(name string) (result cell, err error) {
 		result = cell{content: []byte(t.cells[index]), isPresent: true, isExact: t.isQuoted(index)}
 	}
 	index := t.findCell(name + base64Suffix)
-	if index < 0 || result.isPresent && t.cells[index] == "" {
+	if index < 0 || (result.isPresent && t.cells[index] == "") {
 		return result, nil
 	}
 	if len(result.content) > 0 {
@@ -196,7 +201,8 @@ func (r *rowRecorder) Read(buffer []byte) (int, error) {
 	}
 	// Counting each time that the row has doubled keeps the cost linear.
 	if r.pending.Len() > max(2*r.countedSize, maxCellCount) {
-		if r.countedSize = r.pending.Len(); r.countSeparators() >= maxCellCount {
+		r.countedSize = r.pending.Len()
+		if r.countSeparators() >= maxCellCount {
 			return 0, errRowTooWide
 		}
 	}

@@ -38,11 +38,15 @@ func NewRecordReader(source io.Reader) (RecordReader, error) {
 	}
 	header := findHeader(head, isRecordHeader)
 	jsonIndexes := jsonStart.FindIndex(head)
-	if len(bytes.TrimSpace(head)) == 0 || jsonIndexes != nil && (header == nil || jsonIndexes[0] < header.endOffset) {
+	isJSON := jsonIndexes != nil && (header == nil || jsonIndexes[0] < header.endOffset)
+	if isJSON || len(bytes.TrimSpace(head)) == 0 {
 		return jsonl.NewReader(text), nil
 	}
 	if header == nil {
 		return nil, newMissingHeaderError(head, `JSON Lines, or CSV with a header that names a "key" and a "value" column`)
+	}
+	if header.hasColumn("delete") || header.hasColumn("deleted") {
+		return nil, header.newError("the header has a column for deletions, but an import only stores records: remove the column and the deleted rows")
 	}
 	table, err := newTable(text, header, "key", "value")
 	return recordTable{table}, err
@@ -75,58 +79,14 @@ func (t recordTable) Read() (record page.Record, err error) {
 	return page.Record{Key: key.content, Value: value.content}, nil
 }
 
-// Hold is one key, or one prefix of keys, that is under legal hold.
-type Hold struct {
-	Key      []byte
-	IsPrefix bool
-	// LineNumber counts from 1.
-	LineNumber int
-}
-
-// ReadHolds reads CSV with a key column, a prefix column or both. It ignores other columns and
-// empty cells, and trims unquoted cells.
-func ReadHolds(source io.Reader) ([]Hold, error) {
-	text, head, err := openText(source)
-	if err != nil {
-		return nil, err
-	}
-	header := findHeader(head, func(header *header) bool { return header.hasColumn("key") || header.hasColumn("prefix") })
-	if header == nil {
-		return nil, newMissingHeaderError(head, `CSV with a header that names a "key" or a "prefix" column`)
-	}
-	table, err := newTable(text, header, "key", "prefix")
-	if err != nil {
-		return nil, err
-	}
-	var holds []Hold
-	for {
-		if err := table.readRow(); errors.Is(err, io.EOF) {
-			return holds, nil
-		} else if err != nil {
-			return nil, err
-		}
-		for _, column := range [...]string{"key", "prefix"} {
-			cell, err := table.getCell(column)
-			if err != nil {
-				return nil, err
-			}
-			if cell.isPadded() {
-				cell.content = bytes.TrimSpace(cell.content)
-			}
-			if len(bytes.TrimSpace(cell.content)) == 0 {
-				continue
-			}
-			if err := pb.ValidateKey(cell.content); err != nil {
-				return nil, table.newRowError("%v", err)
-			}
-			holds = append(holds, Hold{Key: cell.content, IsPrefix: column == "prefix", LineNumber: table.getLineNumber()})
-		}
-	}
-}
-
 // openText returns source as UTF-8 with line feeds, and a copy of its first headSize bytes.
 func openText(source io.Reader) (*bufio.Reader, []byte, error) {
-	text := bufio.NewReaderSize(transform.NewReader(bufio.NewReaderSize(source, headSize), unicode.BOMOverride(transform.Nop)), headSize)
+	encoded := bufio.NewReaderSize(source, headSize)
+	byteOrderMark, err := encoded.Peek(2)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, nil, err
+	}
+	text := bufio.NewReaderSize(transform.NewReader(encoded, transform.Chain(newTextValidator(byteOrderMark), unicode.BOMOverride(transform.Nop))), headSize)
 	head, err := text.Peek(headSize)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, nil, err

@@ -46,7 +46,7 @@ func TestSavedFormsGiveTheSameRecords(t *testing.T) {
 		"tabs":            "key\tvalue\n{u1}/é\tx, y\nb\t\t\n",
 		"spaced":          "key, value\n{u1}/é, \"x, y\"\nb, \n",
 		"base64":          "key,key_base64,value_base64\n{u1}/é,,eCwgeQ==\n,Yg==,\n",
-		"JSON Lines":      "\ufeff\r\n" + `{"value":"x, y","Key":"{u1}/\u00e9","version":7}` + "\r\n \r\n" + `{"key_base64":"Yg==","value":"","note":[1]}`,
+		"JSON Lines":      "\ufeff\r\n" + `{"value":"x, y","Key":"{u1}/\u00e9","version":7}` + "\r\n \r\n" + `{"key_base64":"Yg==","value":""}`,
 	} {
 		actual, err := readRecords(content)
 		if assert.NoError(t, err, name) {
@@ -77,6 +77,12 @@ func TestErrorsNameTheLineAndTheCause(t *testing.T) {
 		firstLine + `{"key":"a","val`:                                     "line 2: the JSON object is incomplete",
 		firstLine + strings.Repeat("x", jsonl.MaxLineSize+1):              "line 2: longer than the limit",
 		"[\n  " + firstLine + "]":                                         "line 1: expected one JSON object on each line",
+		firstLine + `{"key":"a","value":"","delete":true}`:                `line 2: unknown field "delete"`,
+		"key,value,Delete\na,,true\n":                                     "line 1: the header has a column for deletions",
+		"\xff\xfek\x00\n\x00\x00\xd8,\x00":                                "line 2: invalid UTF-16",
+		"\xfe\xff\xdc\x00\xd8\x00":                                        "line 1: invalid UTF-16",
+		"\xff\xfek\x00e":                                                  "line 1: invalid UTF-16",
+		"\ufeffkey,value\ncaf\xe9,\n":                                     "line 2: the key is not UTF-8",
 		"a,b\n":                                                           `line 1: expected JSON Lines, or CSV with a header`,
 		"\x1f\x8b\x08\x00":                                                "the file is binary",
 		"key,value,Key\n":                                                 `line 1: the header has two "key" columns`,
@@ -122,7 +128,7 @@ func TestQuotedSeparatorsAreNotCountedAsCells(t *testing.T) {
 }
 
 func TestReadHolds(t *testing.T) {
-	actual, err := ReadHolds(strings.NewReader("Legal holds\r\nCase;KEY;Prefix\r\ncaf\xe9; a ;\r\n2;;{u1}\r\n;;\r\n3;\"b \";p\r\n4\r\n"))
+	actual, err := ReadHolds(strings.NewReader("Legal holds\r\nCase;KEY;Prefix\r\ncaf\xe9; a ;\r\n2;;{u1}\r\n;;\r\n3;\"b \";p\r\n"))
 	require.NoError(t, err)
 	assert.Equal(t, []Hold{
 		{Key: []byte("a"), LineNumber: 3},
@@ -130,10 +136,42 @@ func TestReadHolds(t *testing.T) {
 		{Key: []byte("b "), LineNumber: 6},
 		{Key: []byte("p"), IsPrefix: true, LineNumber: 6},
 	}, actual)
+}
 
-	for _, content := range []string{"", "photo/1\nphoto/2\n"} {
-		_, err = ReadHolds(strings.NewReader(content))
-		assert.ErrorContains(t, err, `names a "key" or a "prefix" column`)
+func TestOrdinarySpellingsOfHoldColumnsAreRead(t *testing.T) {
+	for _, header := range []string{"Case,Key,Key Prefix", "Issue key,keys,key_prefixes", "Key custodian,Object Key,KeyPrefix", "Case,Key(s),held-prefix"} {
+		actual, err := ReadHolds(strings.NewReader("Held keys,,\n" + header + "\nkey,a,p\n"))
+		require.NoError(t, err, header)
+		assert.Equal(t, []Hold{{Key: []byte("a"), LineNumber: 3}, {Key: []byte("p"), IsPrefix: true, LineNumber: 3}}, actual, header)
+	}
+	actual, err := ReadHolds(strings.NewReader("Key Prefix (Base64)\ncA==\n"))
+	require.NoError(t, err)
+	assert.Equal(t, []Hold{{Key: []byte("p"), IsPrefix: true, LineNumber: 2}}, actual)
+}
+
+func TestHoldsThatWouldNotBeReadAreRefused(t *testing.T) {
+	for content, expected := range map[string]string{
+		"":                            `names a "key" or a "prefix" column`,
+		"photo/1\nphoto/2\n":          `names a "key" or a "prefix" column`,
+		"key,prefix\n,\n":             "line 1: there is no hold",
+		"case,key,path\n1,a,\n2,,p\n": "line 3: the row has neither a key nor a prefix",
+		"key,album prefix\na,p\n":     `line 1: column "album prefix" is ambiguous`,
+		"asset key,prefix\na,p\n":     `line 1: column "asset key" is ambiguous`,
+		"key,key 2\na,b\n":            `line 1: the header has two "key" columns`,
+	} {
+		_, err := ReadHolds(strings.NewReader(content))
+		assert.ErrorContains(t, err, expected)
+	}
+}
+
+func TestValidUTF16IsReadAcrossBufferBounds(t *testing.T) {
+	value := strings.Repeat("😀\ufffd", 100_000)
+	for _, order := range []unicode.Endianness{unicode.LittleEndian, unicode.BigEndian} {
+		content, err := unicode.UTF16(order, unicode.UseBOM).NewEncoder().String("key,value\na," + value)
+		require.NoError(t, err)
+		actual, err := readRecords(content)
+		require.NoError(t, err)
+		assert.True(t, len(actual) == 1 && actual[0] == "a="+value)
 	}
 }
 
