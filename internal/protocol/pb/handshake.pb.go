@@ -86,7 +86,9 @@ type Identity struct {
 	// 0 for a client and for a node that has not joined.
 	NodeId uint64 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// The advertised address of a node.
-	Address       string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// Distinguishes the processes that have used node_id. 0 from a node of protocol version 1.
+	Incarnation   uint64 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -142,6 +144,13 @@ func (x *Identity) GetAddress() string {
 	return ""
 }
 
+func (x *Identity) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 // Handshake follows the 4-byte preamble in each direction. The dialer speaks first.
 type Handshake struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -154,7 +163,12 @@ type Handshake struct {
 	// From the dialer: the node that it expects to reach, or 0 for any.
 	ExpectedNodeId uint64 `protobuf:"varint,4,opt,name=expected_node_id,json=expectedNodeId,proto3" json:"expected_node_id,omitempty"`
 	// From the listener: why it refuses the connection.
-	Error         *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	Error *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	// From a client: when it first dialled any node, in Unix nanoseconds by its own clock. A node at
+	// its connection limit keeps the clients that started first, so all nodes keep the same ones.
+	ClientStartTime int64 `protobuf:"varint,6,opt,name=client_start_time,json=clientStartTime,proto3" json:"client_start_time,omitempty"`
+	// From an administrative client, which uses the connections that a node reserves for operators.
+	IsOperator    bool `protobuf:"varint,7,opt,name=is_operator,json=isOperator,proto3" json:"is_operator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,22 +238,40 @@ func (x *Handshake) GetError() *Error {
 	return nil
 }
 
+func (x *Handshake) GetClientStartTime() int64 {
+	if x != nil {
+		return x.ClientStartTime
+	}
+	return 0
+}
+
+func (x *Handshake) GetIsOperator() bool {
+	if x != nil {
+		return x.IsOperator
+	}
+	return false
+}
+
 var File_internal_protocol_pb_handshake_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_handshake_proto_rawDesc = "" +
 	"\n" +
-	"$internal/protocol/pb/handshake.proto\x12\x10telwick.internal\x1a$internal/protocol/pb/partition.proto\"\\\n" +
+	"$internal/protocol/pb/handshake.proto\x12\x10telwick.internal\x1a$internal/protocol/pb/partition.proto\"~\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"\xeb\x01\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\"\xbe\x02\n" +
 	"\tHandshake\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x126\n" +
 	"\bidentity\x18\x02 \x01(\v2\x1a.telwick.internal.IdentityR\bidentity\x123\n" +
 	"\achannel\x18\x03 \x01(\x0e2\x19.telwick.internal.ChannelR\achannel\x12(\n" +
 	"\x10expected_node_id\x18\x04 \x01(\x04R\x0eexpectedNodeId\x12-\n" +
-	"\x05error\x18\x05 \x01(\v2\x17.telwick.internal.ErrorR\x05error*U\n" +
+	"\x05error\x18\x05 \x01(\v2\x17.telwick.internal.ErrorR\x05error\x12*\n" +
+	"\x11client_start_time\x18\x06 \x01(\x03R\x0fclientStartTime\x12\x1f\n" +
+	"\vis_operator\x18\a \x01(\bR\n" +
+	"isOperatorJ\x04\b\x0f\x10\x10*U\n" +
 	"\aChannel\x12\x10\n" +
 	"\fCHANNEL_CALL\x10\x00\x12\x10\n" +
 	"\fCHANNEL_PAGE\x10\x01\x12\x10\n" +

@@ -7,12 +7,17 @@ func (c *serverConn) admitFrame(prefix []byte, size int) bool {
 		return true
 	}
 	c.releaseFrame()
-	_, callID, _, _ := decodeCallFrame(prefix) // The prefix holds the header.
+	_, c.skippedCallID, _, _ = decodeCallFrame(prefix) // The prefix holds the header.
+	return false
+}
+
+// refuseFrame implements frameAdmitter. A refusal before the checksum could name another call, and
+// so claim that a write had no effect.
+func (c *serverConn) refuseFrame() {
 	c.mu.Lock()
 	c.callCount++
 	c.mu.Unlock()
-	c.queueResult(callID, nil, newOverloadError("the node has no memory for more large requests"))
-	return false
+	c.queueResult(c.skippedCallID, nil, newOverloadError("the node has no memory for more large requests"))
 }
 
 func (c *serverConn) releaseFrame() {

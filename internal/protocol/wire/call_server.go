@@ -2,6 +2,8 @@ package wire
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"strings"
 	"sync"
 	"time"
@@ -33,7 +35,8 @@ type serverConn struct {
 	deadlineTime, pingTime time.Time
 	hasFrame               bool
 	// admittedSize is the part of Server.requestSize for the frame that is arriving.
-	admittedSize int64
+	admittedSize  int64
+	skippedCallID uint64
 
 	// isHeld is guarded by the server's replyGate.
 	isHeld bool
@@ -58,7 +61,11 @@ func (s *Server) serveCalls(ctx context.Context, conn *Conn) {
 	c.mu.Lock()
 	c.countOutputLocked()
 	c.mu.Unlock()
-	s.config.Logger.Debug("call connection ended", "remote_node_id", conn.remote.NodeId, "error", err)
+	level := slog.LevelDebug
+	if errors.Is(err, ErrCorruptFrame) {
+		level = slog.LevelWarn
+	}
+	s.config.Logger.Log(ctx, level, "call connection ended", "remote", conn.socket.RemoteAddr().String(), "remote_node_id", conn.remote.NodeId, "error", err)
 }
 
 func (c *serverConn) takeOutput(spare []byte) ([]byte, bool) {

@@ -3,7 +3,6 @@ package wire
 import (
 	"bufio"
 	"crypto/tls"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
@@ -17,23 +16,21 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
-const (
-	// MaxFrameSize is the largest frame or message, in bytes.
-	MaxFrameSize = 32 << 20
-	// FrameHeaderSize is the size of a frame's length prefix.
-	FrameHeaderSize = 4
-
-	minReadBufferSize = 4 << 10
-)
+const minReadBufferSize = 4 << 10
 
 // Conn is a connection after its handshake. One goroutine may read while another writes; Close
 // and the deadlines are safe from any.
 type Conn struct {
-	socket *socket
-	tls    *tls.Conn // nil without TLS
-	reader *bufio.Reader
-	remote *pb.Identity
-	role   Role
+	socket    *socket
+	tls       *tls.Conn // nil without TLS
+	reader    *bufio.Reader
+	remote    *pb.Identity
+	role      Role
+	format    frameFormat
+	admission Admission // nil if there is none
+	// isStreamFramed makes Read and Write use frames, and streamBody is the one that Read is in.
+	isStreamFramed bool
+	streamBody     bodyChecker
 	// queued holds messages that leave with the next write.
 	queued []byte
 
@@ -91,8 +88,6 @@ func (c *Conn) LimitUnsentBytes(size int) {
 	}
 }
 
-func (c *Conn) Read(p []byte) (int, error) { return c.reader.Read(p) }
-
 // ReadMessage reads one frame into message.
 func (c *Conn) ReadMessage(message proto.Message) error {
 	return c.ReadBoundedMessage(message, MaxFrameSize)
@@ -100,15 +95,25 @@ func (c *Conn) ReadMessage(message proto.Message) error {
 
 // ReadBoundedMessage is ReadMessage for a frame of at most maxSize bytes.
 func (c *Conn) ReadBoundedMessage(message proto.Message, maxSize int) error {
-	header, err := c.reader.Peek(FrameHeaderSize)
+	body, err := c.readFrameHeader(c.format, maxSize)
 	if err != nil {
 		return err
 	}
-	size, err := decodeFrameSize(header, maxSize)
+	return c.readMessageBody(message, body)
+}
+
+func (c *Conn) readFrameHeader(format frameFormat, maxSize int) (bodyChecker, error) {
+	header, err := c.reader.Peek(format.getHeaderSize())
 	if err != nil {
-		return err
+		return bodyChecker{}, err
 	}
-	_, _ = c.reader.Discard(FrameHeaderSize)
+	body, err := format.decodeHeader(header, maxSize)
+	_, _ = c.reader.Discard(len(header))
+	return body, err
+}
+
+func (c *Conn) readMessageBody(message proto.Message, body bodyChecker) error {
+	size := body.remainingSize
 	buffer := getBuffer()
 	defer putBuffer(buffer)
 	// The buffer grows with the bytes that arrive, not with the size that the peer claims.
@@ -119,12 +124,17 @@ func (c *Conn) ReadBoundedMessage(message proto.Message, maxSize int) error {
 			return fmt.Errorf("read message of %d bytes: %w", size, err)
 		}
 	}
+	if err := body.consume(*buffer); err != nil {
+		return err
+	}
 	return proto.Unmarshal(*buffer, message)
 }
 
 // QueueMessage makes message the first frame of the next write, which saves a system call and a packet.
 func (c *Conn) QueueMessage(message proto.Message) (err error) {
+	start := len(c.queued)
 	c.queued, err = appendMessageFrame(c.queued, nil, message)
+	c.queued = c.queued[:start+len(c.format.convertFrames(c.queued[start:]))]
 	return err
 }
 
@@ -134,13 +144,6 @@ func (c *Conn) WriteMessage(message proto.Message) error {
 		return err
 	}
 	return c.WriteBuffers(nil)
-}
-
-func (c *Conn) Write(p []byte) (int, error) {
-	if err := c.WriteBuffers(net.Buffers{p}); err != nil {
-		return 0, err
-	}
-	return len(p), nil
 }
 
 // WriteBuffers writes the concatenation of buffers with few system calls. It may change the
@@ -190,35 +193,4 @@ func (c *Conn) writeEncrypted(buffers net.Buffers) error {
 func (c *Conn) encrypt(p []byte) (*[]byte, error) {
 	_, err := c.tls.Write(p)
 	return c.socket.takeCaptured(), err
-}
-
-func decodeFrameSize(header []byte, maxSize int) (int, error) {
-	size := binary.LittleEndian.Uint32(header)
-	if uint64(size) > uint64(maxSize) {
-		return 0, fmt.Errorf("frame has %d bytes; the limit is %d", size, maxSize)
-	}
-	return int(size), nil
-}
-
-// BeginFrame appends a length prefix for FinishFrame to fill in.
-func BeginFrame(buffer []byte) []byte { return append(buffer, 0, 0, 0, 0) }
-
-// FinishFrame completes frame, which starts at its length prefix.
-func FinishFrame(frame []byte) {
-	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-FrameHeaderSize))
-}
-
-// appendMessageFrame appends a frame of header and message, which may be nil. On an error it
-// returns buffer unchanged.
-func appendMessageFrame(buffer, header []byte, message proto.Message) ([]byte, error) {
-	extended, err := proto.MarshalOptions{}.MarshalAppend(append(BeginFrame(buffer), header...), message)
-	if err != nil {
-		return buffer, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "encode message: %v", err)
-	}
-	frame := extended[len(buffer):]
-	if size := len(frame) - FrameHeaderSize; size > MaxFrameSize {
-		return buffer, pb.Errorf(pb.Code_CODE_TOO_LARGE, "message has %d bytes; the limit is %d", size, MaxFrameSize)
-	}
-	FinishFrame(frame)
-	return extended, nil
 }

@@ -14,8 +14,8 @@ const largeFrameSize = 64 << 10
 
 // FrameHandler receives the input of a connection in frame mode.
 type FrameHandler interface {
-	// HandleFrame receives a frame without its length prefix, valid until it returns. An error
-	// ends the connection.
+	// HandleFrame receives a frame that has passed its checksum, without its header,
+	// valid until it returns. An error ends the connection.
 	HandleFrame(frame []byte) error
 	// FinishBurst follows the frames, possibly none, that one read completed.
 	FinishBurst()
@@ -26,6 +26,8 @@ type frameAdmitter interface {
 	// admitFrame receives at least callHeaderSize bytes of a frame that is arriving. If it returns
 	// true, that frame is the next for HandleFrame. Otherwise the frame is skipped.
 	admitFrame(prefix []byte, size int) bool
+	// refuseFrame follows a skipped frame that has passed its checksum.
+	refuseFrame()
 }
 
 // ReadFrames passes all further input to handler until the connection fails, is closed or passes
@@ -34,7 +36,7 @@ func (c *Conn) ReadFrames(handler FrameHandler) error {
 	c.isInFrameMode.Store(true)
 	defer c.socket.Close()
 	defer c.isClosed.Store(true)
-	reader := frameReader{buffer: make([]byte, 0, minReadBufferSize), handler: handler}
+	reader := frameReader{format: c.format, buffer: make([]byte, 0, minReadBufferSize), handler: handler}
 	return c.socket.poll(func() error {
 		for !c.isClosed.Load() {
 			n, err := c.reader.Read(reader.buffer[len(reader.buffer):cap(reader.buffer)])
@@ -53,12 +55,13 @@ func (c *Conn) ReadFrames(handler FrameHandler) error {
 
 // frameReader splits a stream into frames.
 type frameReader struct {
+	format frameFormat
 	// buffer holds the start of an incomplete frame, and always has spare capacity.
 	buffer  []byte
 	handler FrameHandler
-	// isAdmitted describes the incomplete frame, and skipSize is the rest of a refused one.
+	// isAdmitted describes the incomplete frame, and skipped is the rest of a refused one.
 	isAdmitted bool
-	skipSize   int
+	skipped    bodyChecker
 }
 
 // advance consumes n bytes that were read into the spare capacity of the buffer.
@@ -66,9 +69,12 @@ func (r *frameReader) advance(n int) error {
 	input := r.buffer[:len(r.buffer)+n]
 	rest, neededSize, err := r.dispatch(input)
 	r.handler.FinishBurst()
-	if err != nil {
+	if errors.Is(err, errWouldBlock) {
 		// A handler's error must not pass for the end of a burst.
 		return errors.New(err.Error())
+	}
+	if err != nil {
+		return err
 	}
 	capacity := cap(input)
 	switch {
@@ -90,28 +96,51 @@ func (r *frameReader) advance(n int) error {
 // dispatch handles the complete frames of input. It returns the rest, and the size that the rest
 // must reach to be a complete frame, if known.
 func (r *frameReader) dispatch(input []byte) (rest []byte, neededSize int, err error) {
-	skippedSize := min(r.skipSize, len(input))
-	input, r.skipSize = input[skippedSize:], r.skipSize-skippedSize
-	for len(input) >= FrameHeaderSize {
-		size, err := decodeFrameSize(input, MaxFrameSize)
+	input, err = r.skip(input)
+	headerSize := r.format.getHeaderSize()
+	for err == nil && len(input) >= headerSize {
+		var body bodyChecker
+		body, err = r.format.decodeHeader(input, MaxFrameSize)
 		if err != nil {
-			return nil, 0, err
+			break
 		}
-		end := FrameHeaderSize + size
+		end := headerSize + body.remainingSize
 		if len(input) < end {
-			if admitter, ok := r.handler.(frameAdmitter); ok && size > largeFrameSize && !r.isAdmitted && len(input) >= FrameHeaderSize+callHeaderSize {
-				if r.isAdmitted = admitter.admitFrame(input[FrameHeaderSize:], size); !r.isAdmitted {
-					r.skipSize = end - len(input)
-					return nil, 0, nil
-				}
+			if r.admit(input[headerSize:], body.remainingSize) {
+				return input, end, nil
 			}
-			return input, end, nil
+			r.skipped = body
+			return nil, 0, r.skipped.consume(input[headerSize:])
 		}
-		r.isAdmitted = false
-		if err := r.handler.HandleFrame(input[FrameHeaderSize:end:end]); err != nil {
-			return nil, 0, err
+		frame := input[headerSize:end:end]
+		input, r.isAdmitted = input[end:], false
+		err = body.consume(frame)
+		if err == nil {
+			err = r.handler.HandleFrame(frame)
 		}
-		input = input[end:]
 	}
-	return input, 0, nil
+	return input, 0, err
+}
+
+// admit reports whether to keep an incomplete frame of size bytes, which starts with prefix.
+func (r *frameReader) admit(prefix []byte, size int) bool {
+	admitter, ok := r.handler.(frameAdmitter)
+	if !ok || r.isAdmitted || size <= largeFrameSize || len(prefix) < callHeaderSize {
+		return true
+	}
+	r.isAdmitted = admitter.admitFrame(prefix, size)
+	return r.isAdmitted
+}
+
+// skip returns what follows the rest of a refused frame in input.
+func (r *frameReader) skip(input []byte) ([]byte, error) {
+	size := min(r.skipped.remainingSize, len(input))
+	if size == 0 {
+		return input, nil
+	}
+	err := r.skipped.consume(input[:size])
+	if err == nil && r.skipped.remainingSize == 0 {
+		r.handler.(frameAdmitter).refuseFrame()
+	}
+	return input[size:], err
 }

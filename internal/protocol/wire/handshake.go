@@ -1,21 +1,21 @@
 package wire
 
 import (
-	"context"
-	"crypto/tls"
-	"errors"
+	"encoding/binary"
 	"fmt"
-	"io"
-	"net"
-	"time"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 const (
 	// protocolVersion is the newest version that this build supports, and minProtocolVersion the oldest.
-	protocolVersion    = 1
+	protocolVersion    = 2
 	minProtocolVersion = 1
+	// checkedProtocolVersion is the first version with checksums.
+	checkedProtocolVersion = 2
 
 	// preamble starts each direction of a connection. No HTTP request or TLS record starts so.
 	preamble = "\x89TWK"
@@ -25,125 +25,16 @@ const (
 	applicationProtocol = "telwick"
 
 	maxHandshakeSize = 4 << 10
-	// DialTimeout bounds a dial, including the TLS handshake and this protocol's.
-	DialTimeout = 3 * time.Second
 )
 
-// Dialer opens connections to nodes.
-type Dialer struct {
-	// Network is TCP if nil.
-	Network interface {
-		Dial(ctx context.Context, address string) (net.Conn, error)
-	}
-	// TLS is nil for plaintext.
-	TLS *tls.Config
-	// Identity returns the current identity of this end. It may be nil, or return nil.
-	Identity func() *pb.Identity
-}
-
-// Dial connects to target and completes the handshake. Its error wraps a *pb.Error: a refusal
-// keeps its code, a credential problem is UNAUTHENTICATED, and any other failure is UNAVAILABLE.
-func (d *Dialer) Dial(ctx context.Context, target Target, channel pb.Channel) (*Conn, error) {
-	conn, err := d.dial(ctx, target, channel)
-	if err != nil {
-		failure := pb.Errorf(classifyDialError(err), "connect to %s: %v", target.Address, err)
-		failure.LostNodeId = pb.ToError(err).LostNodeId
-		return nil, notSentError{failure}
-	}
-	return conn, nil
-}
-
-func (d *Dialer) dial(ctx context.Context, target Target, channel pb.Channel) (*Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, DialTimeout)
-	defer cancel()
-	network := d.Network
-	if network == nil {
-		network = TCP{}
-	}
-	stream, err := network.Dial(ctx, target.Address)
-	if err != nil {
-		return nil, err
-	}
-	stop := context.AfterFunc(ctx, func() { _ = stream.Close() })
-	conn, err := d.startConn(stream, target, channel)
-	if !stop() {
-		err = fmt.Errorf("no handshake, as from a paused node or an --http-listen address: %w", ctx.Err())
-	}
-	if err != nil {
-		_ = stream.Close()
-		return nil, err
-	}
-	return conn, nil
-}
-
-func (d *Dialer) startConn(stream net.Conn, target Target, channel pb.Channel) (*Conn, error) {
-	s := newSocket(stream)
-	var secure *tls.Conn
-	if d.TLS != nil {
-		config := adaptTLS(d.TLS, applicationProtocol)
-		if config.ServerName == "" {
-			config.ServerName, _, _ = net.SplitHostPort(target.Address)
-		}
-		secure = tls.Client(s, config)
-		if err := secure.Handshake(); err != nil {
-			return nil, err
-		}
-	}
-	conn := newConn(s, secure)
-	request := &pb.Handshake{Version: protocolVersion, Identity: getIdentity(d.Identity), Channel: channel, ExpectedNodeId: target.NodeID}
-	// A listener that rejects the certificate may reset the connection before this write. Its
-	// alert explains more than the write error does, so read in any case.
-	writeErr := conn.writeHandshake(request)
-	response, err := conn.readHandshake()
-	switch {
-	case err != nil:
-		return nil, err
-	case response.Error != nil:
-		return nil, response.Error
-	case writeErr != nil:
-		return nil, writeErr
-	}
-	return conn, checkVersion(response.Version)
-}
-
-func classifyDialError(err error) pb.Code {
-	if refusal, ok := errors.AsType[*pb.Error](err); ok {
-		return refusal.Code
-	}
-	_, isUnverified := errors.AsType[*tls.CertificateVerificationError](err)
-	header, isPlaintext := errors.AsType[tls.RecordHeaderError](err)
-	operation, isOperation := errors.AsType[*net.OpError](err)
-	if isUnverified || isPlaintext && string(header.RecordHeader[:len(preamble)]) == preamble || isOperation && operation.Op == "remote error" {
-		return pb.Code_CODE_UNAUTHENTICATED
-	}
-	return pb.Code_CODE_UNAVAILABLE
-}
-
-// adaptTLS returns a copy of config that offers protocols, sends full records from the start and,
-// on a server, requires a client certificate.
-func adaptTLS(config *tls.Config, protocols ...string) *tls.Config {
-	config = config.Clone()
-	config.NextProtos = protocols
-	config.DynamicRecordSizingDisabled = true
-	config.ClientAuth = tls.RequireAndVerifyClientCert
-	if getConfig := config.GetConfigForClient; getConfig != nil {
-		config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			current, err := getConfig(hello)
-			if current == nil {
-				return nil, err
-			}
-			return adaptTLS(current, protocols...), err
-		}
-	}
-	return config
-}
-
-func getIdentity(get func() *pb.Identity) *pb.Identity {
-	if get == nil {
-		return nil
-	}
-	return get()
-}
+// A handshake precedes the choice of a version, so it is a frame of version 2 that version 1 can
+// read. There the checksums are an unknown field of the message, which the size includes:
+//
+//	preamble size:u32 checksumFieldTag:u8 bodyChecksum:u32 headerChecksum:u32 message
+const (
+	checksumFieldTag  = 15<<3 | byte(protowire.Fixed64Type)
+	checksumFieldSize = 1 + FrameHeaderSize - bodyChecksumOffset
+)
 
 func checkVersion(version uint32) error {
 	if version < minProtocolVersion || version > protocolVersion {
@@ -154,36 +45,69 @@ func checkVersion(version uint32) error {
 }
 
 func (c *Conn) writeHandshake(handshake *pb.Handshake) error {
-	c.queued = append(c.queued, preamble...)
-	return c.WriteMessage(handshake)
+	frame, err := appendMessageFrame(nil, nil, handshake)
+	if err != nil {
+		return err
+	}
+	binary.LittleEndian.PutUint32(frame, binary.LittleEndian.Uint32(frame)+checksumFieldSize)
+	c.queued = slices.Concat([]byte(preamble), slices.Insert(frame, bodyChecksumOffset, checksumFieldTag))
+	return c.WriteBuffers(nil)
 }
 
 func (c *Conn) readHandshake() (*pb.Handshake, error) {
-	var start [len(preamble)]byte
-	if _, err := io.ReadFull(c, start[:]); err != nil {
+	start, err := c.reader.Peek(len(preamble))
+	if err != nil {
 		return nil, fmt.Errorf("handshake: %w", err)
 	}
-	if string(start[:]) != preamble {
+	if string(start) != preamble {
 		return nil, fmt.Errorf("the peer sent %q instead of a handshake; is this a node's --listen address?", start)
 	}
+	_, _ = c.reader.Discard(len(preamble))
 	handshake := &pb.Handshake{}
-	if err := c.ReadBoundedMessage(handshake, maxHandshakeSize); err != nil {
+	body, err := c.readHandshakeHeader()
+	if err == nil {
+		err = c.readMessageBody(handshake, body)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("handshake: %w", err)
 	}
-	if c.remote = handshake.Identity; c.remote == nil {
+	if body.format == formatUnchecked && !isVersion1Handshake(handshake) {
+		return nil, fmt.Errorf("handshake: %w: version %d without a checksum", ErrCorruptFrame, handshake.Version)
+	}
+	c.remote = handshake.Identity
+	if c.remote == nil {
 		c.remote = &pb.Identity{}
 	}
 	return handshake, nil
 }
 
-// notSentError marks the failure of a request that never left this process.
-type notSentError struct{ cause *pb.Error }
+func (c *Conn) readHandshakeHeader() (bodyChecker, error) {
+	input, err := c.reader.Peek(bodyChecksumOffset + 1)
+	if err != nil {
+		return bodyChecker{}, err
+	}
+	if input[bodyChecksumOffset] != checksumFieldTag {
+		return c.readFrameHeader(formatUnchecked, maxHandshakeSize)
+	}
+	input, err = c.reader.Peek(FrameHeaderSize + 1)
+	if err != nil {
+		return bodyChecker{}, err
+	}
+	header := binary.LittleEndian.AppendUint32(nil, binary.LittleEndian.Uint32(input)-checksumFieldSize)
+	header = append(header, input[bodyChecksumOffset+1:]...)
+	_, _ = c.reader.Discard(len(input))
+	return formatChecked.decodeHeader(header, maxHandshakeSize)
+}
 
-func (e notSentError) Error() string { return e.cause.Error() }
-func (e notSentError) Unwrap() error { return e.cause }
+// isVersion1Handshake tells a handshake that never had checksums from one with a corrupt
+// checksumFieldTag. A refusal that precedes the dialer's handshake has version 0.
+func isVersion1Handshake(handshake *pb.Handshake) bool {
+	isEarlyRefusal := handshake.Version == 0 && handshake.Error != nil
+	return (handshake.Version == 1 || isEarlyRefusal) && len(handshake.ProtoReflect().GetUnknown()) == 0
+}
 
-// IsNotSent reports whether err proves that the request never left this process.
-func IsNotSent(err error) bool {
-	_, ok := errors.AsType[notSentError](err)
-	return ok
+// selectProtocol applies the result of the handshake.
+func (c *Conn) selectProtocol(version uint32, channel pb.Channel) {
+	c.format = selectFrameFormat(version)
+	c.isStreamFramed = c.format == formatChecked && channel == pb.Channel_CHANNEL_SNAPSHOT
 }

@@ -96,6 +96,9 @@ func (m Method[Request, Response]) register(server *Server, start func(*serverCo
 		if err != nil {
 			return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "decode %s request: %v", m.name, err)
 		}
+		if m.role == RoleAdmin && m.id != MethodDescribe.id {
+			conn.logAdministrativeRequest(m.name, request)
+		}
 		return start(conn, callID, request)
 	})
 	server.methods[m.id].Store(&handler)

@@ -3,7 +3,7 @@
 //
 // A connection starts with a handshake that exchanges identities and selects a channel. The CALL
 // channel multiplexes requests (see Method); other packages own the other channels. A frame is a
-// 4-byte little-endian length and that many bytes.
+// size, checksums and a body (see BeginFrame).
 //
 // The write path's cost is mostly system calls and goroutine wakeups, so a connection in frame
 // mode makes one read for each burst of input (Conn.ReadFrames) and writes on the caller's
@@ -17,7 +17,12 @@ import (
 
 // Network opens stream connections. Tests substitute an in-memory implementation.
 type Network interface {
+	DialNetwork
 	Listen(address string) (net.Listener, error)
+}
+
+// DialNetwork is the part of a Network that a client needs.
+type DialNetwork interface {
 	Dial(ctx context.Context, address string) (net.Conn, error)
 }
 
@@ -26,13 +31,12 @@ type TCP struct{}
 
 // Listen implements Network.
 func (TCP) Listen(address string) (net.Listener, error) {
-	config := net.ListenConfig{Control: selectCongestionControl}
-	return config.Listen(context.Background(), "tcp", address)
+	return net.Listen("tcp", address)
 }
 
 // Dial implements Network.
 func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{Control: selectCongestionControl}
+	var dialer net.Dialer
 	return dialer.DialContext(ctx, "tcp", address)
 }
 

@@ -41,7 +41,7 @@ type Sender struct {
 	records            *[]byte
 }
 
-// TakeFunc returns the next bytes to write, possibly none, and whether more are waiting. It gets
+// TakeFunc returns the next whole frames to write, possibly none, and whether more are waiting. It gets
 // an empty buffer to keep or fill. Calls do not overlap.
 type TakeFunc func(spare []byte) (batch []byte, hasMore bool)
 
@@ -100,7 +100,7 @@ func (s *Sender) prepare() bool {
 		}
 		s.state.Store(senderWriting)
 		s.batch, s.hasMore = s.take(s.batch[:0])
-		s.plaintext = s.batch
+		s.plaintext = s.conn.format.convertFrames(s.batch)
 	}
 	s.encoded = s.plaintext[:min(len(s.plaintext), chunkSize)]
 	s.plaintext = s.plaintext[len(s.encoded):]

@@ -36,8 +36,10 @@ type ServerConfig struct {
 	// Identity returns the node's current identity.
 	Identity func() *pb.Identity
 	// Admit may refuse a connection from the given identity, which is never nil.
-	Admit  func(*pb.Identity) error
-	Logger *slog.Logger
+	Admit func(*pb.Identity) error
+	// AdmitPeer decides on each connection from a node, after every other check.
+	AdmitPeer AdmitFunc
+	Logger    *slog.Logger
 	// MaxClientConnections bounds the connections from callers that are not nodes.
 	MaxClientConnections int64
 	// CallMemory bounds the bytes of large requests that are arriving, and separately those of
@@ -155,6 +157,7 @@ func (s *Server) serveStream(stream net.Conn) {
 	conn, isGRPC, err := s.identifyProtocol(stream)
 	var handler channelHandler
 	if err == nil && !isGRPC {
+		defer conn.ReleaseAdmission()
 		handler, err = s.acceptHandshake(conn)
 	}
 	s.handshakeCount.Add(-1)
@@ -166,7 +169,7 @@ func (s *Server) serveStream(stream net.Conn) {
 	case isGRPC:
 		s.grpc.offer(conn)
 	default:
-		ctx, cancel := context.WithCancel(s.ctx)
+		ctx, cancel := context.WithCancel(context.WithValue(s.ctx, callerKey{}, conn.describeCaller()))
 		defer cancel()
 		defer conn.Close()
 		if conn.remote.NodeId == 0 {
@@ -205,8 +208,9 @@ func (s *Server) identifyProtocol(stream net.Conn) (conn *Conn, isGRPC bool, err
 		_, _ = io.WriteString(stream, "HTTP/1.0 400 Bad Request\r\n\r\n"+wrongPortMessage+"\n")
 		return nil, false, errors.New("HTTP request")
 	}
-	// The preamble tells a dialer with TLS that the node has none.
-	_ = conn.writeHandshake(&pb.Handshake{Error: pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, wrongPortMessage)})
+	// The preamble tells a dialer with TLS that the node has none. A dialer without TLS reads the
+	// error only if its own preamble was corrupted, so the error is retryable.
+	_ = conn.writeHandshake(&pb.Handshake{Error: pb.Errorf(pb.Code_CODE_UNAVAILABLE, wrongPortMessage)})
 	return nil, false, fmt.Errorf("unknown protocol starting with %q", start)
 }
 
@@ -222,7 +226,9 @@ func (s *Server) acceptHandshake(conn *Conn) (channelHandler, error) {
 	if err = s.checkHandshake(conn, request, response, handler); err != nil {
 		response.Error = pb.ToError(err)
 	}
-	return handler, errors.Join(err, conn.writeHandshake(response))
+	err = errors.Join(err, conn.writeHandshake(response))
+	conn.selectProtocol(response.Version, request.Channel)
+	return handler, err
 }
 
 func (s *Server) checkHandshake(conn *Conn, request, response *pb.Handshake, handler channelHandler) error {
@@ -255,5 +261,5 @@ func (s *Server) checkHandshake(conn *Conn, request, response *pb.Handshake, han
 	if handler.serve == nil {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node does not serve %s yet", request.Channel)
 	}
-	return nil
+	return conn.admit(s.config.AdmitPeer, request.Channel)
 }

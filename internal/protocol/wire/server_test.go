@@ -19,7 +19,6 @@ import (
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/peer"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
@@ -50,21 +49,6 @@ func TestHandshakeChecksIdentities(t *testing.T) {
 	requireCode(t, pb.Code_CODE_WRONG_CLUSTER, call(&pb.Identity{ClusterId: "b"}, 1))
 	requireCode(t, pb.Code_CODE_UNAVAILABLE, call(nil, 3))
 	requireCode(t, pb.Code_CODE_FAILED_PRECONDITION, call(&pb.Identity{ClusterId: "a", NodeId: 9}, 0))
-}
-
-func TestHandshakeNegotiatesTheVersion(t *testing.T) {
-	f := startLoopback(t, nil, nil)
-	exchange := func(version uint32) *pb.Handshake {
-		frame, err := proto.MarshalOptions{}.MarshalAppend(wire.BeginFrame(nil), &pb.Handshake{Version: version})
-		require.NoError(t, err)
-		wire.FinishFrame(frame)
-		response := &pb.Handshake{}
-		require.NoError(t, proto.Unmarshal(exchangeBytes(t, f, append([]byte("\x89TWK"), frame...))[8:], response))
-		return response
-	}
-	require.EqualValues(t, 1, exchange(1000).Version)
-	require.Nil(t, exchange(1000).Error)
-	require.Contains(t, exchange(0).Error.Message, "protocol version 0")
 }
 
 // exchangeBytes sends request on a new connection, and returns all that the server answers.

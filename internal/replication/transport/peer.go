@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -132,6 +133,8 @@ func (p *peer) serve(conn *wire.Conn, direction direction) {
 	first.sender.Flush()
 
 	err := conn.ReadFrames(s)
+	conn.ReleaseAdmission()
+	err = cmp.Or(s.admissionErr, err)
 
 	p.mu.Lock()
 	if p.streams[0] == s {

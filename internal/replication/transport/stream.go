@@ -27,6 +27,7 @@ type stream struct {
 	// These fields belong to the reader goroutine.
 	assembler         assembler
 	hasInput, hasPing bool
+	admissionErr      error
 
 	// These fields are guarded by peer.mu.
 	sequence                             uint64
@@ -115,7 +116,16 @@ func (s *stream) FinishBurst() {
 		s.sender.Flush()
 	}
 	if s.hasInput {
-		s.peer.transport.config.Handler.HandleEnvelopes(s.peer.nodeID, s.assembler.envelopes)
+		s.deliverEnvelopes()
 	}
 	s.assembler.envelopes, s.hasInput, s.hasPing = nil, false, false
+}
+
+func (s *stream) deliverEnvelopes() {
+	s.admissionErr = s.conn.WaitForAdmission()
+	if s.admissionErr != nil {
+		_ = s.conn.Close()
+		return
+	}
+	s.peer.transport.config.Handler.HandleEnvelopes(s.peer.nodeID, s.assembler.envelopes)
 }
