@@ -59,7 +59,9 @@ func (b *balancePass) run() {
 		}
 	}
 	for _, to := range b.byLoad {
-		isUnderfull := func() bool { return to.load < b.meanLoad*(1-b.tolerance) && to.isTarget() && b.canReceive(to) }
+		isUnderfull := func() bool {
+			return to.load < b.meanLoad*(1-b.tolerance) && to.isTarget() && to.room > 0 && b.canReceive(to)
+		}
 		search(isUnderfull, func() candidate { return b.findMoveTo(to) }, "underfull node")
 	}
 	failureCount = 0
@@ -79,16 +81,19 @@ type candidate struct {
 // isBetter prefers fewer new peers, and then the wider gap between the nodes.
 func (c candidate) isBetter(other candidate) bool {
 	return other.partition == nil || c.newPeerCount < other.newPeerCount ||
-		c.newPeerCount == other.newPeerCount && c.from.load-c.to.load > other.from.load-other.to.load
+		(c.newPeerCount == other.newPeerCount && c.from.load-c.to.load > other.from.load-other.to.load)
 }
 
 // consider replaces best with a move out of c, if one is allowed and better.
 func (b *balancePass) consider(best *candidate, c *copyset, from, to *node) {
-	maxWeight := (from.load - to.load) / gainMargin
+	// Moving this weight would swap the loads of two equally large nodes.
+	swapWeight := (from.load - to.load) * 2 / (1/from.share + 1/to.share)
+	maxWeight := min(swapWeight/gainMargin, to.room)
 	if b.isDirect {
-		maxWeight = min(maxWeight, from.load-b.meanLoad*(1-b.tolerance), b.meanLoad*(1+b.tolerance)-to.load)
+		maxWeight = min(maxWeight, (from.load-b.meanLoad*(1-b.tolerance))*from.share, (b.meanLoad*(1+b.tolerance)-to.load)*to.share)
 	}
-	if maxWeight <= 0 || b.isDirect && (from.load <= b.meanLoad || to.load >= b.meanLoad) || !b.canReplace(c, from, to) {
+	crossesMean := from.load > b.meanLoad && to.load < b.meanLoad
+	if maxWeight <= 0 || (b.isDirect && !crossesMean) || !b.canReplace(c, from, to) {
 		return
 	}
 	newPeerCount, exceedsLimit := c.countNewPeers(from, to, b.peerLimit)
@@ -101,7 +106,7 @@ func (b *balancePass) consider(best *candidate, c *copyset, from, to *node) {
 
 // canReplace reports whether an optional move out of c may replace from with `to`.
 func (m *model) canReplace(c *copyset, from, to *node) bool {
-	return len(c.partitions) > 0 && to.isTarget() && m.canReceive(to) && !c.hasVoter(to) &&
+	return len(c.partitions) > 0 && to.isTarget() && m.canReceive(to) && !c.hasVoter(to) && c.countCutLinks(from, to) == 0 &&
 		c.countVotersInZone(from, to.zone) <= c.countVotersInZone(from, from.zone) && c.isHealthy()
 }
 

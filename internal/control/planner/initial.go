@@ -47,7 +47,7 @@ func chooseCopyset(nodes []Node, counts []int, size int, seed uint64) []int {
 		seed /= uint64(len(nodes))
 		for step := range nodes {
 			index := (offset + step) % len(nodes)
-			if best >= 0 && bestConflicts == 0 && counts[index] >= counts[best] || slices.Contains(chosen, index) {
+			if (best >= 0 && bestConflicts == 0 && counts[index] >= counts[best]) || slices.Contains(chosen, index) {
 				continue
 			}
 			conflicts := 0
@@ -56,7 +56,7 @@ func chooseCopyset(nodes []Node, counts []int, size int, seed uint64) []int {
 					conflicts++
 				}
 			}
-			if best < 0 || conflicts < bestConflicts || conflicts == bestConflicts && counts[index] < counts[best] {
+			if best < 0 || conflicts < bestConflicts || (conflicts == bestConflicts && counts[index] < counts[best]) {
 				best, bestConflicts = index, conflicts
 			}
 		}

@@ -57,7 +57,7 @@ func (m *model) spreadLeaderships(leaderships []leadership) {
 		}
 		var to *node
 		for _, n := range l.voters {
-			if n.isTarget() && (to == nil || n.leaderLoad < to.leaderLoad) {
+			if n.isTarget() && l.countCutLinks(nil, n) == 0 && (to == nil || n.leaderLoad < to.leaderLoad) {
 				to = n
 			}
 		}

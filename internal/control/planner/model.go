@@ -2,6 +2,7 @@ package planner
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -16,6 +17,8 @@ type model struct {
 	nodeCount int
 	// liveNodes holds the nodes that can receive replicas.
 	liveNodes []*node
+	// drainingNodes holds the evacuated nodes that are up.
+	drainingNodes []*node
 	// liveZones holds zones of live nodes: all, or more than any partition has voters.
 	liveZones []int
 	// retainedCount is the number of nodes that are not evacuated.
@@ -33,7 +36,11 @@ type node struct {
 	Node
 	// zone is equal for two nodes exactly if they share a zone.
 	zone int
-	// copysets holds the node's data partitions, and load the sum of their weights.
+	// share is the node's capacity relative to the mean.
+	share float64
+	// room is the bytes that the node can take beside the moves so far.
+	room float64
+	// copysets holds the node's data partitions, and load the sum of their weights divided by share.
 	copysets []*copyset
 	load     float64
 	// peers is valid while hasPeers is true; see getPeers.
@@ -102,14 +109,20 @@ func newModel(state State) *model {
 func (m *model) addNodes(inputs []Node) map[uint64]*node {
 	nodesByID := make(map[uint64]*node, len(inputs))
 	zones := map[string]int{}
+	meanCapacity := computeMeanCapacity(inputs)
 	for i, input := range inputs {
 		if _, isKnown := zones[input.Zone]; !isKnown || input.Zone == "" {
 			zones[input.Zone] = i
 		}
-		n := &node{Node: input, zone: zones[input.Zone]}
+		n := &node{Node: input, zone: zones[input.Zone], share: 1, room: math.Inf(1)}
+		if input.CapacityBytes > 0 && meanCapacity > 0 {
+			n.share, n.room = float64(input.CapacityBytes)/meanCapacity, float64(input.AvailableBytes)
+		}
 		nodesByID[n.ID] = n
 		if !n.IsEvacuated {
 			m.retainedCount++
+		} else if !n.IsDown {
+			m.drainingNodes = append(m.drainingNodes, n)
 		}
 		if n.isLive() {
 			m.liveNodes = append(m.liveNodes, n)
@@ -119,6 +132,17 @@ func (m *model) addNodes(inputs []Node) map[uint64]*node {
 		}
 	}
 	return nodesByID
+}
+
+// computeMeanCapacity covers the nodes that are not evacuated and whose capacity is known.
+func computeMeanCapacity(nodes []Node) float64 {
+	var sum, count float64
+	for _, n := range nodes {
+		if !n.IsEvacuated && n.CapacityBytes > 0 {
+			sum, count = sum+float64(n.CapacityBytes), count+1
+		}
+	}
+	return sum / max(count, 1)
 }
 
 // enterCopyset sorts voters, and does not keep the slice.
@@ -138,14 +162,14 @@ func (p *partition) enterCopyset(voters []*node) {
 	}
 	p.partitions = append(p.partitions, p)
 	for _, n := range voters {
-		n.load, n.hasPeers = n.load+p.weight, false
+		n.load, n.hasPeers = n.load+p.weight/n.share, false
 	}
 }
 
 func (p *partition) leaveCopyset() {
 	p.partitions = slices.DeleteFunc(p.partitions, func(other *partition) bool { return other == p })
 	for _, n := range p.voters {
-		n.load, n.hasPeers = n.load-p.weight, false
+		n.load, n.hasPeers = n.load-p.weight/n.share, false
 	}
 }
 
@@ -156,6 +180,7 @@ func (m *model) countMove(p *partition, receiver *node) {
 		return
 	}
 	receiver.incomingCount++
+	receiver.room -= p.weight
 	if p.leader != nil {
 		p.leader.outgoingCount++
 	}
@@ -189,6 +214,8 @@ func (n *node) isLive() bool { return !n.IsDown && !n.IsEvacuated }
 
 // isTarget reports whether an optional action may choose n.
 func (n *node) isTarget() bool { return n.isLive() && !n.IsImpaired }
+
+func (n *node) hasRoom(p *partition) bool { return p.weight < n.room }
 
 // getPeers omits evacuated nodes, whose replicas are about to be replaced. A later change of the
 // model does not modify the result.
@@ -247,6 +274,21 @@ func (c *copyset) countVotersInZone(from *node, zone int) (count int) {
 	return count
 }
 
+// countCutLinks counts the voters that n cannot reach, and that stay when from leaves.
+func (c *copyset) countCutLinks(from, n *node) (count int) {
+	for _, other := range c.voters {
+		if other != from && slices.Contains(n.CutPeerIDs, other.ID) {
+			count++
+		}
+	}
+	return count
+}
+
+// isSuitable reports whether `to` can replace from without needing a repair itself.
+func (p *partition) isSuitable(from, to *node) bool {
+	return to.isTarget() && to.hasRoom(p) && p.countCutLinks(from, to) == 0
+}
+
 // countNewPeers returns how many peers `to` gains by replacing from, and whether that takes any
 // node above peerLimit.
 func (c *copyset) countNewPeers(from, to *node, peerLimit int) (count int, exceedsLimit bool) {
@@ -257,5 +299,5 @@ func (c *copyset) countNewPeers(from, to *node, peerLimit int) (count int, excee
 		count++
 		exceedsLimit = exceedsLimit || len(other.getPeers()) >= peerLimit
 	}
-	return count, exceedsLimit || count > 0 && len(to.getPeers())+count > peerLimit
+	return count, exceedsLimit || (count > 0 && len(to.getPeers())+count > peerLimit)
 }

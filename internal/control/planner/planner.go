@@ -2,8 +2,9 @@
 // cluster's state: it has no clock, no I/O and no memory of earlier plans.
 //
 // In order of priority, a plan replaces the replicas of evacuated nodes and corrects voter counts,
-// separates zones, evens out bytes, and evens out leaders. Every optional step strictly improves
-// its own measure and worsens no earlier one, so repeated planning reaches a fixed point.
+// replaces degraded replicas, separates zones, spreads bytes in proportion to capacity, and evens out
+// leaders. Every optional step strictly improves its own measure and worsens no earlier one, so
+// repeated planning reaches a fixed point.
 package planner
 
 import "github.com/telwick/telwick/internal/protocol/pb"
@@ -26,9 +27,20 @@ type Node struct {
 	Zone   string
 	IsDown bool
 	// IsEvacuated marks a node whose replicas must be replaced: it is draining, dead or lost.
+	// One that is up still receives a replica that a partition lacks and that no other node can take.
 	IsEvacuated bool
 	// IsImpaired marks a node that is a target only for a repair that has no other.
 	IsImpaired bool
+	// IsDegraded marks an impaired node whose replicas move if a target is healthy and has room.
+	IsDegraded bool
+	// IsFull marks a node that is never a target.
+	IsFull bool
+	// CapacityBytes is 0 if unknown, which counts as the mean capacity with no limit on AvailableBytes.
+	CapacityBytes uint64
+	// AvailableBytes is the room for more replicas. Only a repair that has no other target exceeds it.
+	AvailableBytes uint64
+	// CutPeerIDs holds the nodes that it cannot reach, and so should share no partition with.
+	CutPeerIDs []uint64
 }
 
 // Move adds a voter on one node and removes the voter on another. Either ID may be 0.
@@ -78,6 +90,7 @@ type Action struct {
 func Plan(state State) []Action {
 	m := newModel(state)
 	m.planRepairs()
+	m.planDegradedReplacements()
 	if state.IsBalancing {
 		m.planZoneSeparation()
 		m.planByteBalance()

@@ -11,7 +11,7 @@ import (
 func (m *model) planRepairs() {
 	var queues [3][]*partition
 	for _, p := range m.partitions {
-		if p.isBusy || !p.hasQuorum() || len(p.voters) == m.getVoterCount(p) && p.findEvacuatedVoter() == nil {
+		if p.isBusy || !p.hasQuorum() || (len(p.voters) == m.getVoterCount(p) && p.findEvacuatedVoter() == nil) {
 			continue
 		}
 		priority := 2
@@ -46,11 +46,62 @@ func (m *model) planRepair(p *partition) {
 	if from == nil {
 		reason = "missing voter"
 	}
-	if to := m.findTarget(p, from); to != nil && m.canReceive(to) {
+	to := m.findTarget(p, from)
+	if to == nil && (from == nil || from.IsDown || len(p.voters) < replicationFactor) {
+		to = m.findDrainingTarget(p)
+		if from != nil && !from.IsDown {
+			from = nil
+		}
+	}
+	if to != nil && m.canReceive(to) {
 		m.move(p, from, to, reason)
 	} else {
 		p.isDeferred = true
 	}
+}
+
+// findDrainingTarget keeps a decommission that cannot finish from blocking repair. It may return nil.
+func (m *model) findDrainingTarget(p *partition) (best *node) {
+	for _, n := range m.drainingNodes {
+		if !n.IsFull && !p.hasVoter(n) && (best == nil || n.load < best.load) {
+			best = n
+		}
+	}
+	return best
+}
+
+// planDegradedReplacements moves replicas off degraded nodes, and separates voters that cannot reach
+// each other. Such a replica still holds the data, so it stays unless a target is suitable.
+func (m *model) planDegradedReplacements() {
+	if !slices.ContainsFunc(m.liveNodes, func(n *node) bool { return n.IsDegraded || len(n.CutPeerIDs) > 0 }) {
+		return
+	}
+	for _, p := range m.partitions {
+		from := p.findDegradedVoter()
+		if from == nil || !m.canSend(p) || p.isDeferred || !p.isHealthy() {
+			continue
+		}
+		to := m.findTarget(p, from)
+		if to != nil && p.isSuitable(from, to) && m.canReceive(to) && p.countVotersInZone(from, to.zone) <= p.countVotersInZone(from, from.zone) {
+			m.move(p, from, to, "degraded replica")
+		} else {
+			// A smaller partition of the copyset may still fit.
+			p.isDeferred = to == nil || to.hasRoom(p) || to.room <= 0
+		}
+	}
+}
+
+// findDegradedVoter returns a voter on a degraded node, or else the end of a cut link that has more of them, or nil.
+func (p *partition) findDegradedVoter() (found *node) {
+	for _, n := range p.voters {
+		if n.IsDegraded {
+			return n
+		}
+		if p.countCutLinks(nil, n) > 0 && (found == nil || len(n.CutPeerIDs) >= len(found.CutPeerIDs)) {
+			found = n
+		}
+	}
+	return found
 }
 
 // findEvacuatedVoter prefers a voter that is down.
@@ -81,7 +132,7 @@ func (m *model) planZoneSeparation() {
 			continue
 		}
 		from := p.findSurplusVoter()
-		if to := m.findTarget(p, from); to != nil && to.isTarget() && m.canReceive(to) && p.countVotersInZone(from, to.zone) < p.countVotersInZone(from, from.zone) {
+		if to := m.findTarget(p, from); to != nil && p.isSuitable(from, to) && m.canReceive(to) && p.countVotersInZone(from, to.zone) < p.countVotersInZone(from, from.zone) {
 			m.move(p, from, to, "zone separation")
 		} else {
 			p.isDeferred = true
@@ -98,15 +149,15 @@ type targetCost struct {
 // The terms of a penalty. Each outweighs all the later ones.
 const (
 	zoneConflictPenalty = 1 << 8
-	impairedPenalty     = 1 << 7
+	unsuitablePenalty   = 1 << 7
 	peerLimitPenalty    = 1 << 6
-	fullPenalty         = 1 << 5
+	aboveMeanPenalty    = 1 << 5
 	newPeerPenalty      = 1 << 1
 	busyPenalty         = 1
 )
 
 func (c targetCost) isLess(other targetCost) bool {
-	return c.penalty < other.penalty || c.penalty == other.penalty && c.load < other.load
+	return c.penalty < other.penalty || (c.penalty == other.penalty && c.load < other.load)
 }
 
 // findTarget returns the best node to replace from, or nil. The node may be busy: waiting for it
@@ -114,14 +165,15 @@ func (c targetCost) isLess(other targetCost) bool {
 func (m *model) findTarget(p *partition, from *node) (best *node) {
 	bestCost := targetCost{penalty: math.MaxInt}
 	consider := func(n *node) {
-		cost := targetCost{load: n.load, penalty: p.countVotersInZone(from, n.zone)*zoneConflictPenalty + toInt(n.IsImpaired)*impairedPenalty +
-			toInt(n.load+p.weight/2 > m.meanLoad*(1+loadTolerance/2))*fullPenalty + toInt(!m.canReceive(n))*busyPenalty}
+		cost := targetCost{load: n.load, penalty: p.countVotersInZone(from, n.zone)*zoneConflictPenalty + toInt(!p.isSuitable(from, n))*unsuitablePenalty +
+			toInt(n.load+p.weight/n.share/2 > m.meanLoad*(1+loadTolerance/2))*aboveMeanPenalty + toInt(!m.canReceive(n))*busyPenalty}
 		// The peer terms are the expensive ones, and only raise the cost.
-		if !cost.isLess(bestCost) || !n.isLive() || p.hasVoter(n) {
+		if !cost.isLess(bestCost) || !n.isLive() || n.IsFull || p.hasVoter(n) {
 			return
 		}
 		newPeerCount, exceedsLimit := p.countNewPeers(from, n, PeerLimit)
-		if cost.penalty += newPeerCount*newPeerPenalty + toInt(exceedsLimit)*peerLimitPenalty; cost.isLess(bestCost) {
+		cost.penalty += newPeerCount*newPeerPenalty + toInt(exceedsLimit)*peerLimitPenalty
+		if cost.isLess(bestCost) {
 			best, bestCost = n, cost
 		}
 	}

@@ -70,6 +70,20 @@ func (s *simulation) electLeaders() {
 	}
 }
 
+// measureAvailableBytes leaves out the replicas that are still being copied, as a real disk does.
+func (s *simulation) measureAvailableBytes() {
+	for i := range s.Nodes {
+		s.Nodes[i].AvailableBytes = s.Nodes[i].CapacityBytes
+	}
+	for _, p := range s.getDataPartitions() {
+		for _, nodeID := range p.NodeIDs {
+			if n := s.getNode(nodeID); nodeID != p.Move.AddNodeID {
+				n.AvailableBytes -= min(n.AvailableBytes, p.Size)
+			}
+		}
+	}
+}
+
 // settle plans until nothing moves and the plan is empty, and checks every action.
 func (s *simulation) settle(t require.TestingT) {
 	const maxRoundCount = 1000
@@ -77,6 +91,7 @@ func (s *simulation) settle(t require.TestingT) {
 	for isMoving := true; isMoving; s.roundCount++ {
 		require.Less(t, s.roundCount, maxRoundCount, "the planner does not settle")
 		s.electLeaders()
+		s.measureAvailableBytes()
 		start := time.Now()
 		actions := Plan(s.State)
 		s.longestPlan = max(s.longestPlan, time.Since(start))
@@ -107,8 +122,10 @@ func (s *simulation) startAction(action Action) error {
 		return fmt.Errorf("%+v: the new leader is not a live voter", action)
 	case move.RemoveNodeID != 0 && !slices.Contains(p.NodeIDs, move.RemoveNodeID):
 		return fmt.Errorf("%+v: the source is not a voter", action)
-	case move.AddNodeID != 0 && (slices.Contains(p.NodeIDs, move.AddNodeID) || s.getNode(move.AddNodeID).IsDown || s.getNode(move.AddNodeID).IsEvacuated):
-		return fmt.Errorf("%+v: the target is a voter, down or evacuated", action)
+	case move.AddNodeID != 0 && (slices.Contains(p.NodeIDs, move.AddNodeID) || s.getNode(move.AddNodeID).IsDown || s.getNode(move.AddNodeID).IsFull):
+		return fmt.Errorf("%+v: the target is a voter, down or full", action)
+	case move.AddNodeID != 0 && s.getNode(move.AddNodeID).IsEvacuated && s.hasRetainedTarget(p):
+		return fmt.Errorf("%+v: the target is evacuated, and another node could take the replica", action)
 	case action.LeaderNodeID != 0:
 		p.LeaderNodeID = action.LeaderNodeID
 		s.transferCount++
@@ -121,6 +138,12 @@ func (s *simulation) startAction(action Action) error {
 	}
 	s.moveCount++
 	return nil
+}
+
+func (s *simulation) hasRetainedTarget(p *Partition) bool {
+	return slices.ContainsFunc(s.Nodes, func(n Node) bool {
+		return !n.IsDown && !n.IsEvacuated && !n.IsFull && !slices.Contains(p.NodeIDs, n.ID)
+	})
 }
 
 // sumByNode returns, for each node that is not evacuated, the sum of getValue over its data partitions.
