@@ -1,6 +1,7 @@
 package diskmonitor
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -44,23 +45,35 @@ func (fs watchedFS) watchFile(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &watchedFile{file, fs.monitor}, nil
+	return &watchedFile{File: file, monitor: fs.monitor}, nil
 }
 
 type watchedFile struct {
 	vfs.File
 	monitor *Monitor
+	// writtenBytes counts the calls of Write and WriteAt.
+	writtenBytes atomic.Int64
+}
+
+func (f *watchedFile) admitWrite(data []byte) error {
+	f.monitor.writtenBytes.Add(float64(len(data)))
+	size := int64(len(data))
+	return f.monitor.space.admitWrite(size, f.writtenBytes.Add(size))
 }
 
 func (f *watchedFile) Write(data []byte) (int, error) {
 	defer f.monitor.beginOperation().Add(-1)
-	f.monitor.writtenBytes.Add(float64(len(data)))
+	if err := f.admitWrite(data); err != nil {
+		return 0, err
+	}
 	return f.File.Write(data)
 }
 
 func (f *watchedFile) WriteAt(data []byte, offset int64) (int, error) {
 	defer f.monitor.beginOperation().Add(-1)
-	f.monitor.writtenBytes.Add(float64(len(data)))
+	if err := f.admitWrite(data); err != nil {
+		return 0, err
+	}
 	return f.File.WriteAt(data, offset)
 }
 

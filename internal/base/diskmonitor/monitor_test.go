@@ -3,6 +3,7 @@ package diskmonitor
 import (
 	"log/slog"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -51,12 +52,70 @@ func (fs sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 func TestIsFullFollowsFreeSpace(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs := sizedFS{vfs.NewMem(), new(atomic.Uint64)}
-		fs.freeSize.Store(maxReserveSize - 1)
+		fs.freeSize.Store(1<<30 - 1)
 		monitor := New(fs, "/", nil, slog.New(slog.DiscardHandler))
 		require.True(t, monitor.IsFull())
 		go monitor.Run(t.Context(), func(err error) { t.Error(err) })
-		fs.freeSize.Store(maxReserveSize)
+		fs.freeSize.Store(1 << 30)
 		time.Sleep(time.Second)
 		require.False(t, monitor.IsFull())
 	})
+}
+
+func TestSyncLatencyFollowsTheDiskAlsoWithoutWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var delay atomic.Int64
+		sync := func() error {
+			time.Sleep(time.Duration(delay.Load()))
+			return nil
+		}
+		slowFS := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileSyncData {
+				return sync()
+			}
+			return nil
+		}))
+		monitor := New(slowFS, "/", nil, slog.New(slog.DiscardHandler))
+		go monitor.Run(t.Context(), func(err error) { t.Error(err) })
+
+		delay.Store(int64(80 * time.Millisecond))
+		require.NoError(t, monitor.TimeLogSync(sync))
+		time.Sleep(time.Minute)
+		require.Equal(t, 80*time.Millisecond, monitor.GetSyncLatency())
+		delay.Store(int64(time.Millisecond))
+		time.Sleep(3 * time.Second)
+		require.Equal(t, time.Millisecond, monitor.GetSyncLatency())
+
+		require.NoError(t, monitor.TimeLogSync(func() error {
+			time.Sleep(2*time.Second + tickInterval)
+			require.Equal(t, 2*time.Second, monitor.GetSyncLatency())
+			return nil
+		}))
+		time.Sleep(3 * time.Second)
+		require.Equal(t, time.Millisecond, monitor.GetSyncLatency())
+	})
+}
+
+// Remove frees the space of a ballast file.
+func (fs sizedFS) Remove(name string) error {
+	fs.freeSize.Add(ballastFileSize)
+	return fs.FS.Remove(name)
+}
+
+func TestWritesUseTheBallastOfAnEarlierProcessAndLeaveSpaceForMetadata(t *testing.T) {
+	fs, logger := sizedFS{vfs.NewMem(), new(atomic.Uint64)}, slog.New(slog.DiscardHandler)
+	fs.freeSize.Store(50 << 30)
+	New(fs, "/", nil, logger).space.maintain()
+	fs.freeSize.Store(0)
+	monitor := New(fs, "/", nil, logger)
+	writeFile := func(size int) error {
+		file, err := monitor.FS().Create("/file", vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = file.Write(make([]byte, size))
+		return err
+	}
+	require.NoError(t, writeFile(ballastFileSize-minFreeBytes))
+	require.EqualValues(t, ballastFileSize, fs.freeSize.Swap(minFreeBytes))
+	require.ErrorIs(t, writeFile(maxMetadataSize+1), syscall.ENOSPC)
+	require.NoError(t, writeFile(maxMetadataSize))
 }

@@ -1,0 +1,82 @@
+package diskmonitor
+
+import (
+	"errors"
+	"log/slog"
+	"slices"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	ballastDirectory = "ballast"
+	ballastFileSize  = 4 << 20
+	// The ballast is this fraction of the bytes that the process has written, so that a nearly idle
+	// node takes little space, and at most that fraction of the reserve.
+	ballastDivisor      = 8
+	maxBallastFileCount = 32
+)
+
+// ballast is space that the node holds in empty files, so that it can still flush, reopen and delete
+// after something else has filled the disk. Files are released only as needed, because whatever
+// filled the disk would take the rest.
+type ballast struct {
+	fs        vfs.FS
+	directory string
+	logger    *slog.Logger
+	names     chan string
+}
+
+func openBallast(fs vfs.FS, dataDirectory string, logger *slog.Logger) *ballast {
+	b := &ballast{fs, fs.PathJoin(dataDirectory, ballastDirectory), logger, make(chan string, maxBallastFileCount)}
+	names, _ := fs.List(b.directory) // The directory is missing at the first start.
+	for _, name := range names[:min(len(names), maxBallastFileCount)] {
+		b.names <- name
+	}
+	return b
+}
+
+// grow adds a file if one is due. Calls must not overlap.
+func (b *ballast) grow(writtenBytes, reserve int64) {
+	expectedCount := min(1+min(writtenBytes, reserve)/ballastDivisor/ballastFileSize, maxBallastFileCount)
+	if int64(len(b.names)) >= expectedCount {
+		return
+	}
+	if err := b.addFile(); err != nil {
+		b.logger.Debug("cannot allocate a ballast file", "error", err)
+	}
+}
+
+func (b *ballast) addFile() error {
+	if err := b.fs.MkdirAll(b.directory, 0o700); err != nil {
+		return err
+	}
+	names, err := b.fs.List(b.directory)
+	if err != nil {
+		return err
+	}
+	index := 0
+	for slices.Contains(names, strconv.Itoa(index)) {
+		index++
+	}
+	file, err := b.fs.Create(b.fs.PathJoin(b.directory, strconv.Itoa(index)), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	err = errors.Join(file.Preallocate(0, ballastFileSize), file.Close())
+	b.names <- strconv.Itoa(index)
+	return err
+}
+
+// releaseFile reports false if no file is left.
+func (b *ballast) releaseFile() bool {
+	select {
+	case name := <-b.names:
+		err := b.fs.Remove(b.fs.PathJoin(b.directory, name))
+		b.logger.Warn("the disk has no space left; released a ballast file", "remaining_file_count", len(b.names), "error", err)
+		return true
+	default:
+		return false
+	}
+}

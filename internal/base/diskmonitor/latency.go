@@ -1,0 +1,80 @@
+package diskmonitor
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/telwick/telwick/internal/base/durable"
+)
+
+const (
+	latencyWindowTicks = uint64(time.Second / tickInterval)
+	// maxSyncDuration caps what one finished sync contributes, since it includes any pause of the process.
+	maxSyncDuration = 500 * time.Millisecond
+	// An idle log leaves the latency as it was, so one of minProbedLatency or more is measured again.
+	minProbedLatency = 10 * time.Millisecond
+	probeFileName    = "sync-probe"
+)
+
+// latencyMeter measures the syncs that writes wait for.
+type latencyMeter struct {
+	// pendingTick is 1 more than the tick in which the log's current sync started, or 0.
+	pendingTick atomic.Uint64
+	// syncTime and syncCount only grow.
+	syncTime, syncCount atomic.Int64
+	// mean covers the last window that had a sync.
+	mean   atomic.Int64
+	isIdle atomic.Bool
+	// history holds syncTime and syncCount as of the last ticks. Only finishTick uses it.
+	history [latencyWindowTicks]struct{ syncTime, syncCount int64 }
+}
+
+// TimeLogSync calls sync, which syncs the Raft log. Calls must not overlap.
+func (m *Monitor) TimeLogSync(sync func() error) error {
+	m.latency.pendingTick.Store(m.tick.Load() + 1)
+	defer m.latency.pendingTick.Store(0)
+	return m.latency.timeSync(sync)
+}
+
+// GetSyncLatency returns the mean duration of the last second's log syncs, or the time for which the
+// current one has been pending if that is longer.
+func (m *Monitor) GetSyncLatency() time.Duration {
+	latency := time.Duration(m.latency.mean.Load())
+	if tick, pendingTick := m.tick.Load(), m.latency.pendingTick.Load(); pendingTick != 0 && tick > pendingTick {
+		return max(latency, time.Duration(tick-pendingTick)*tickInterval)
+	}
+	return latency
+}
+
+func (l *latencyMeter) timeSync(sync func() error) error {
+	startTime := time.Now()
+	err := sync()
+	l.syncTime.Add(int64(min(time.Since(startTime), maxSyncDuration)))
+	l.syncCount.Add(1)
+	return err
+}
+
+func (l *latencyMeter) finishTick(tick uint64) {
+	oldest, previous := &l.history[tick%latencyWindowTicks], l.history[(tick-1)%latencyWindowTicks]
+	syncCount, syncTime := l.syncCount.Load(), l.syncTime.Load()
+	if syncCount > oldest.syncCount {
+		l.mean.Store((syncTime - oldest.syncTime) / (syncCount - oldest.syncCount))
+	}
+	l.isIdle.Store(syncCount == previous.syncCount)
+	oldest.syncTime, oldest.syncCount = syncTime, syncCount
+}
+
+// probeLatency keeps a slow disk from looking healthy, or a recovered one slow, for lack of writes.
+func (m *Monitor) probeLatency() {
+	if !m.latency.isIdle.Load() || time.Duration(m.latency.mean.Load()) < minProbedLatency {
+		return
+	}
+	file, err := m.fs.OpenReadWrite(m.fs.PathJoin(m.directory, probeFileName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return // A failing disk also fails the node's own writes.
+	}
+	defer file.Close()
+	_ = m.latency.timeSync(func() error { return durable.WriteAt(file, []byte{0}, 0) })
+}

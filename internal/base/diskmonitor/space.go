@@ -1,0 +1,66 @@
+package diskmonitor
+
+import (
+	"fmt"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/telwick/telwick/internal/base/limits"
+)
+
+const (
+	// A file of more than maxMetadataSize may not take the last minFreeBytes. They are left for the
+	// log's syncs and the manifests, without which nothing can be deleted.
+	minFreeBytes    = 1 << 20
+	maxMetadataSize = 256 << 10
+)
+
+// spaceGuard follows the free space, also between measurements.
+type spaceGuard struct {
+	fs        vfs.FS
+	directory string
+	ballast   *ballast
+
+	totalBytes, freeBytes atomic.Uint64
+	// estimatedFreeBytes is freeBytes without the writes since that was measured.
+	estimatedFreeBytes atomic.Int64
+	writtenBytes       atomic.Int64
+}
+
+func (g *spaceGuard) measure() {
+	usage, err := g.fs.GetDiskUsage(g.directory)
+	if err != nil {
+		return // An in-memory file system has no size, and a failing disk also fails its writes.
+	}
+	g.freeBytes.Store(usage.AvailBytes)
+	g.estimatedFreeBytes.Store(int64(usage.AvailBytes))
+	g.totalBytes.Store(usage.TotalBytes)
+}
+
+func (g *spaceGuard) maintain() {
+	g.measure()
+	if reserve := limits.ComputeDiskReserve(g.totalBytes.Load()); g.freeBytes.Load() > reserve+ballastFileSize {
+		g.ballast.grow(g.writtenBytes.Load(), int64(reserve))
+	}
+}
+
+// admitWrite precedes a write of size bytes, after which fileSize have been written to its file.
+// It releases ballast if the space is short.
+func (g *spaceGuard) admitWrite(size, fileSize int64) error {
+	g.writtenBytes.Add(size)
+	if g.estimatedFreeBytes.Add(-size) >= minFreeBytes || g.totalBytes.Load() == 0 {
+		return nil
+	}
+	for hasMoreSpace := true; hasMoreSpace; hasMoreSpace = g.ballast.releaseFile() {
+		g.measure()
+		if g.estimatedFreeBytes.Add(-size) >= minFreeBytes {
+			return nil
+		}
+	}
+	if fileSize <= maxMetadataSize {
+		return nil
+	}
+	return fmt.Errorf("write %d bytes under %s, where %d are free: %w", size, g.directory, g.freeBytes.Load(), syscall.ENOSPC)
+}
