@@ -65,21 +65,19 @@ func TestIsFullFollowsFreeSpace(t *testing.T) {
 func TestSyncLatencyFollowsTheDiskAlsoWithoutWrites(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var delay atomic.Int64
-		sync := func() error {
-			time.Sleep(time.Duration(delay.Load()))
-			return nil
-		}
 		slowFS := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileSyncData {
-				return sync()
+				time.Sleep(time.Duration(delay.Load()))
 			}
 			return nil
 		}))
 		monitor := New(slowFS, "/", nil, slog.New(slog.DiscardHandler))
 		go monitor.Run(t.Context(), func(err error) { t.Error(err) })
+		file, err := slowFS.Create("/log", vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
 
 		delay.Store(int64(80 * time.Millisecond))
-		require.NoError(t, monitor.TimeLogSync(sync))
+		require.NoError(t, monitor.TimeLogSync(file.SyncData))
 		time.Sleep(time.Minute)
 		require.Equal(t, 80*time.Millisecond, monitor.GetSyncLatency())
 		delay.Store(int64(time.Millisecond))

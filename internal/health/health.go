@@ -1,0 +1,67 @@
+// Package health is the one model of node health. It has no clock and does no I/O.
+//
+// Each node's Tracker turns its own measurements, and what its peers observe of it, into a
+// pb.HealthReport. The report travels with messages that are sent anyway, so a node's cost does not
+// depend on the size of the cluster. Three consumers read it:
+//
+//   - The Tracker of each peer decides where leaderships belong and whether puts fit, without the controller.
+//   - The controller's Advisor decides which nodes receive replicas, and which lose them.
+//   - FindProblems names the faults for the status, the metrics and the readiness check.
+//
+// A nil report is that of a node of an earlier release, or of one that has yet to send any. It shows no fault.
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+// Reports holds the report of each node that is up, by node ID.
+type Reports map[uint64]*pb.HealthReport
+
+// Link is a pair of node IDs in ascending order.
+type Link [2]uint64
+
+// FindCutLinks returns, in order, the pairs of nodes that are both up and cannot reach each other.
+// Both must say so, because the reports of a node that has just restarted and of its peers differ in age.
+func (r Reports) FindCutLinks() (links []Link) {
+	for nodeID, report := range r {
+		for _, peerID := range report.GetUnreachablePeerIds() {
+			peerReport, isUp := r[peerID]
+			isConfirmed := nodeID < peerID && slices.Contains(peerReport.GetUnreachablePeerIds(), nodeID)
+			if isConfirmed || (isUp && peerReport == nil) {
+				links = append(links, Link{min(nodeID, peerID), max(nodeID, peerID)})
+			}
+		}
+	}
+	slices.SortFunc(links, compareLinks)
+	return links
+}
+
+func compareLinks(a, b Link) int { return slices.Compare(a[:], b[:]) }
+
+func isSlow(report *pb.HealthReport) bool { return report.GetIsDiskSlow() || report.GetIsOverloaded() }
+
+func isInboundBlocked(report *pb.HealthReport) bool { return len(report.GetBlockedNodeIds()) > 0 }
+
+// IsDiskFull reports whether the free space is below the reserve.
+func IsDiskFull(report *pb.HealthReport) bool {
+	return report.GetDiskSpace() >= pb.DiskSpace_DISK_SPACE_FULL
+}
+
+// stopwatch measures how long a condition has held without interruption.
+type stopwatch struct{ startTime time.Time }
+
+// update returns the duration so far, or -1 if the condition does not hold.
+func (s *stopwatch) update(now time.Time, holds bool) time.Duration {
+	if !holds {
+		s.startTime = time.Time{}
+		return -1
+	}
+	if s.startTime.IsZero() {
+		s.startTime = now
+	}
+	return now.Sub(s.startTime)
+}

@@ -1,0 +1,76 @@
+package health
+
+import (
+	"slices"
+	"time"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+// settleDuration is how long a degraded node keeps its leaderships, so that a fault of the whole
+// cluster shows in its peers' reports first.
+const settleDuration = time.Second
+
+// severity orders faults by how much they hurt the partitions that a node leads.
+type severity int
+
+const (
+	severityNone severity = iota
+	severitySlow
+	severityFull
+	severityInboundBlocked
+	severityCriticalSpace
+	severityStalled
+)
+
+func computeSeverity(report *pb.HealthReport) severity {
+	switch {
+	case report.GetIsDiskStalled():
+		return severityStalled
+	case report.GetDiskSpace() == pb.DiskSpace_DISK_SPACE_CRITICAL:
+		return severityCriticalSpace
+	case isInboundBlocked(report):
+		return severityInboundBlocked
+	case IsDiskFull(report):
+		return severityFull
+	case isSlow(report):
+		return severitySlow
+	}
+	return severityNone
+}
+
+// MayHaveBetterLeader reports whether this node should look for better leaders of its partitions.
+func (t *Tracker) MayHaveBetterLeader() bool {
+	return t.isDegradationSettled || t.report.IsDiskStalled || len(t.report.UnreachablePeerIds) > 0
+}
+
+// IsDegraded reports whether a node has a fault that counts against its leading any partition.
+func (t *Tracker) IsDegraded(nodeID uint64) bool {
+	return computeSeverity(t.findReport(nodeID)) > severityNone
+}
+
+// IsBetterLeader reports whether the leadership of a partition should move from currentID to
+// candidateID. It is a strict order, so leaderships stay where they are among equally degraded nodes.
+func (t *Tracker) IsBetterLeader(descriptor *pb.Descriptor, candidateID, currentID uint64) bool {
+	if t.isSuspected(candidateID) {
+		return false
+	}
+	candidate, current := t.findReport(candidateID), t.findReport(currentID)
+	candidateSeverity, currentSeverity := computeSeverity(candidate), computeSeverity(current)
+	if candidateSeverity != currentSeverity {
+		// A busy node would be the next slow one.
+		hasCapacity := currentSeverity > severitySlow || !candidate.GetIsBusy()
+		return candidateSeverity < currentSeverity && hasCapacity
+	}
+	// A member that only the candidate hears is up, and behind a cut link.
+	return candidate != nil && countMembers(descriptor, candidate.SuspectedPeerIds) < countMembers(descriptor, current.GetUnreachablePeerIds())
+}
+
+func countMembers(descriptor *pb.Descriptor, nodeIDs []uint64) (count int) {
+	for _, member := range descriptor.Members {
+		if slices.Contains(nodeIDs, member.NodeId) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,70 @@
+package health
+
+import "time"
+
+const (
+	// A node is busy from busySyncLatency, its disk is slow from slowSyncLatency, and stalled from
+	// stalledSyncLatency. All three compare Sample.SyncLatency.
+	busySyncLatency    = 10 * time.Millisecond
+	slowSyncLatency    = 25 * time.Millisecond
+	stalledSyncLatency = time.Second
+
+	// minSlowSecondCount consecutive slow seconds make a node slow.
+	minSlowSecondCount = 3
+	// A node stays busy for busyDuration afterwards, and slow for slowDuration, which bounds how often
+	// leaderships can move between two nodes.
+	busyDuration = 5 * time.Second
+	slowDuration = 30 * time.Second
+	// backlogBusyDuration replaces busyDuration after a backlog. Those of an overloaded cluster come
+	// and go with long compactions, and a node between two of them has no capacity to spare.
+	backlogBusyDuration = 5 * time.Minute
+)
+
+// loadDetector decides whether a node is busy, slow or overloaded.
+type loadDetector struct {
+	// The counters cover one second of the clock, because a node that lacks CPU takes fewer samples.
+	windowStartTime time.Time
+	sampleCount     int
+	disk, overload  slowFlag
+	busyUntil       time.Time
+}
+
+// slowFlag is set by consecutive seconds in which most samples are slow.
+type slowFlag struct {
+	slowSampleCount, slowSecondCount int
+	setUntil                         time.Time
+}
+
+func (d *loadDetector) addSample(now time.Time, sample Sample) {
+	if sample.IsThrottled {
+		d.busyUntil = now.Add(backlogBusyDuration)
+	} else if until := now.Add(busyDuration); sample.SyncLatency+sample.LoopDelay >= busySyncLatency && until.After(d.busyUntil) {
+		d.busyUntil = until
+	}
+	d.sampleCount++
+	if sample.SyncLatency >= slowSyncLatency {
+		d.disk.slowSampleCount++
+	}
+	if sample.HasWaitingWrites || sample.LoopDelay >= slowSyncLatency {
+		d.overload.slowSampleCount++
+	}
+	if now.Sub(d.windowStartTime) >= time.Second {
+		d.disk.finishSecond(now, d.sampleCount)
+		d.overload.finishSecond(now, d.sampleCount)
+		d.windowStartTime, d.sampleCount = now, 0
+	}
+}
+
+func (f *slowFlag) finishSecond(now time.Time, sampleCount int) {
+	if f.slowSampleCount > sampleCount/2 {
+		f.slowSecondCount++
+	} else {
+		f.slowSecondCount = 0
+	}
+	if f.slowSecondCount >= minSlowSecondCount {
+		f.setUntil = now.Add(slowDuration)
+	}
+	f.slowSampleCount = 0
+}
+
+func (f *slowFlag) isSet(now time.Time) bool { return now.Before(f.setUntil) }

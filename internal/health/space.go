@@ -1,0 +1,95 @@
+package health
+
+import (
+	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+// computeLowThreshold leaves a node that the balancer has filled room to grow before it is full.
+func computeLowThreshold(totalBytes uint64) uint64 {
+	return limits.ComputeDiskReserve(totalBytes) * 3 / 2
+}
+
+// classifySpace returns the level of a disk whose level was previous. To leave a level, the free
+// space must exceed its threshold by an eighth of the reserve.
+func classifySpace(previous pb.DiskSpace, totalBytes, freeBytes uint64) pb.DiskSpace {
+	reserve := limits.ComputeDiskReserve(totalBytes)
+	thresholds := [...]uint64{
+		pb.DiskSpace_DISK_SPACE_LOW:      computeLowThreshold(totalBytes),
+		pb.DiskSpace_DISK_SPACE_FULL:     reserve,
+		pb.DiskSpace_DISK_SPACE_CRITICAL: reserve / 2,
+	}
+	for level := pb.DiskSpace_DISK_SPACE_CRITICAL; level > pb.DiskSpace_DISK_SPACE_NORMAL; level-- {
+		threshold := thresholds[level]
+		if previous >= level {
+			threshold += reserve / 8
+		}
+		if freeBytes < threshold {
+			return level
+		}
+	}
+	return pb.DiskSpace_DISK_SPACE_NORMAL
+}
+
+// PutDecision is how the leader of a partition treats puts.
+type PutDecision struct {
+	// FullNodeID is the node for whose disk the leader refuses puts, or 0 if it accepts them.
+	FullNodeID uint64
+	// SuspendedNodeID is a node to which the leader sends no entries, or 0.
+	SuspendedNodeID uint64
+}
+
+// DecidePuts keeps puts from filling the disk of any voter of a partition that this node leads.
+//
+// While enough other nodes have space to take over a full voter's replica, puts continue, and go past
+// that voter once its space is critical. Otherwise they are refused as soon as a voter is full, and
+// every voter receives the deletes that free its disk.
+func (t *Tracker) DecidePuts(descriptor *pb.Descriptor) PutDecision {
+	if !t.hasFullNode || descriptor.IsSystem() {
+		return PutDecision{}
+	}
+	var fullNodeID, criticalNodeID uint64
+	usableCount, unusableCount := 0, 0
+	for _, member := range descriptor.Members {
+		if member.Role == pb.Role_ROLE_LEARNER {
+			continue
+		}
+		report := t.findReport(member.NodeId)
+		if IsDiskFull(report) {
+			fullNodeID = member.NodeId
+		}
+		switch {
+		case report.GetDiskSpace() == pb.DiskSpace_DISK_SPACE_CRITICAL:
+			criticalNodeID = member.NodeId
+			unusableCount++
+		case t.isSuspected(member.NodeId):
+			unusableCount++
+		default:
+			usableCount++
+		}
+	}
+	switch {
+	case !t.hasSpareCapacity:
+		return PutDecision{FullNodeID: fullNodeID}
+	case criticalNodeID != t.nodeID && unusableCount == 1 && usableCount >= pb.ReplicationFactor-1:
+		return PutDecision{SuspendedNodeID: criticalNodeID}
+	}
+	return PutDecision{FullNodeID: criticalNodeID}
+}
+
+// summarizeSpace computes the inputs of DecidePuts that are the same for every partition.
+func (t *Tracker) summarizeSpace() {
+	t.hasFullNode = false
+	spaciousCount := 0
+	count := func(report *pb.HealthReport) {
+		t.hasFullNode = t.hasFullNode || IsDiskFull(report)
+		if report != nil && report.DiskSpace == pb.DiskSpace_DISK_SPACE_NORMAL {
+			spaciousCount++
+		}
+	}
+	count(t.report)
+	for peerID := range t.peers {
+		count(t.findReport(peerID))
+	}
+	t.hasSpareCapacity = spaciousCount >= pb.ReplicationFactor
+}

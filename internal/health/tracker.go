@@ -1,0 +1,116 @@
+package health
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+const (
+	// unreachableSilence is how long a peer is silent before it counts as unreachable.
+	unreachableSilence = 3 * time.Second
+	// peerReportLifetime is how long a peer's report holds. Peers repeat it about every second.
+	peerReportLifetime = 10 * time.Second
+)
+
+// Sample is what a node measures about itself, several times a second.
+type Sample struct {
+	// Both are 0 if the file system has no size.
+	DiskTotalBytes, DiskFreeBytes uint64
+	// SyncLatency is the recent mean duration of a log sync, or the age of one that has not returned.
+	SyncLatency time.Duration
+	// LoopDelay is how long an event waits for the event loop.
+	LoopDelay time.Duration
+	// IsThrottled means that the store limits the rate of writes, and HasWaitingWrites that some wait for it.
+	IsThrottled, HasWaitingWrites bool
+	// BlockedNodeIDs is the result of Reachability.
+	BlockedNodeIDs []uint64
+	// PeerCount is the number of nodes that share a partition with this one.
+	PeerCount int
+	// SuspectedPeers holds those of them that the failure detector suspects.
+	SuspectedPeers []SuspectedPeer
+}
+
+// SuspectedPeer is a peer that has been silent for a time.
+type SuspectedPeer struct {
+	NodeID  uint64
+	Silence time.Duration
+}
+
+// Tracker holds one node's knowledge of its own health and of its peers'. It is not safe for concurrent use.
+type Tracker struct {
+	nodeID uint64
+	load   loadDetector
+	// report is replaced, never modified.
+	report *pb.HealthReport
+	peers  map[uint64]peerReport
+
+	degradation stopwatch
+	// isDegradationSettled means that peers with the same fault have had time to report it.
+	isDegradationSettled          bool
+	hasFullNode, hasSpareCapacity bool
+}
+
+type peerReport struct {
+	report      *pb.HealthReport
+	receiveTime time.Time
+}
+
+// NewTracker returns the tracker of a healthy node.
+func NewTracker(nodeID uint64) *Tracker {
+	return &Tracker{nodeID: nodeID, report: &pb.HealthReport{}, peers: map[uint64]peerReport{}}
+}
+
+// Update takes a sample, and reports whether peers need the new report before their periodic one.
+func (t *Tracker) Update(now time.Time, sample Sample) (isUrgent bool) {
+	t.load.addSample(now, sample)
+	previous := t.report
+	report := &pb.HealthReport{
+		DiskSpace:      classifySpace(previous.DiskSpace, sample.DiskTotalBytes, sample.DiskFreeBytes),
+		DiskTotalBytes: sample.DiskTotalBytes, DiskFreeBytes: sample.DiskFreeBytes,
+		SyncLatencyMicroseconds: uint32(sample.SyncLatency.Microseconds()),
+		IsDiskSlow:              t.load.disk.isSet(now),
+		IsDiskStalled:           sample.SyncLatency >= stalledSyncLatency,
+		IsOverloaded:            t.load.overload.isSet(now),
+		BlockedNodeIds:          sample.BlockedNodeIDs,
+	}
+	report.IsBusy = now.Before(t.load.busyUntil) || isSlow(report)
+	for _, peer := range sample.SuspectedPeers {
+		report.SuspectedPeerIds = append(report.SuspectedPeerIds, peer.NodeID)
+		if peer.Silence >= unreachableSilence {
+			report.UnreachablePeerIds = append(report.UnreachablePeerIds, peer.NodeID)
+		}
+	}
+	report.IsIsolated = sample.PeerCount > 0 && len(report.UnreachablePeerIds) == sample.PeerCount
+	t.report = report
+	t.isDegradationSettled = t.degradation.update(now, computeSeverity(report) > severityNone) >= settleDuration
+	maps.DeleteFunc(t.peers, func(_ uint64, peer peerReport) bool { return now.Sub(peer.receiveTime) > peerReportLifetime })
+	t.summarizeSpace()
+	return report.DiskSpace != previous.DiskSpace || computeSeverity(report) != computeSeverity(previous) ||
+		len(report.SuspectedPeerIds) > len(previous.SuspectedPeerIds)
+}
+
+// GetReport returns this node's report as of the last Update. The caller must not modify it.
+func (t *Tracker) GetReport() *pb.HealthReport { return t.report }
+
+// SetPeerReport records the report that a peer has sent.
+func (t *Tracker) SetPeerReport(now time.Time, nodeID uint64, report *pb.HealthReport) {
+	t.peers[nodeID] = peerReport{report, now}
+}
+
+// findReport returns the report of this node or of a peer that is not suspected, or nil.
+func (t *Tracker) findReport(nodeID uint64) *pb.HealthReport {
+	switch {
+	case nodeID == t.nodeID:
+		return t.report
+	case t.isSuspected(nodeID):
+		return nil
+	}
+	return t.peers[nodeID].report
+}
+
+func (t *Tracker) isSuspected(nodeID uint64) bool {
+	return slices.Contains(t.report.SuspectedPeerIds, nodeID)
+}
