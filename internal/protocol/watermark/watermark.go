@@ -1,0 +1,43 @@
+// Package watermark detects that a partition has lost writes which a client has seen.
+//
+// A partition's version counter only grows, also across splits and moves, and its recovery epoch
+// changes only when an operator accepts a loss. So an interval has been rolled back if its recovery
+// epoch has changed, or if its counter is below an earlier value, as after a restore of every disk.
+// The second sign lasts only until new writes have raised the counter again.
+package watermark
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/telwick/telwick/position"
+)
+
+// Watermark is the state of one partition, as one reply showed it.
+type Watermark struct {
+	// Interval holds positions that the partition owned.
+	Interval position.Interval
+	// RecoveryEpoch is 0, or the partition's epoch at the last recovery that may have lost writes.
+	RecoveryEpoch uint64
+	// MinVersion is the version counter at a moment after SendTime and before the request was
+	// served. NextVersion is a later value, above every version that the request wrote or read. Both
+	// are 0 if the node did not send its counter.
+	MinVersion, NextVersion uint64
+	// SendTime is when the attempt that got the reply was sent.
+	SendTime time.Time
+}
+
+// Rollback is an interval that may have lost writes.
+type Rollback struct {
+	Interval position.Interval
+	// IsRecovery is false if only the version counter shows the loss.
+	IsRecovery bool
+}
+
+// String names the interval and the cause.
+func (r Rollback) String() string {
+	if r.IsRecovery {
+		return fmt.Sprintf("the interval %v was recovered after a loss of replicas", r.Interval)
+	}
+	return fmt.Sprintf("the versions of the interval %v went back, as after a restore of its disks", r.Interval)
+}
