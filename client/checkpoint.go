@@ -1,9 +1,11 @@
 package client
 
 import (
+	"context"
 	"time"
 
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
 )
 
@@ -21,6 +23,8 @@ type Checkpoint struct {
 	StartTime time.Time
 	// Unread holds the positions that remain.
 	Unread []position.Interval
+
+	watermarks watermark.Set
 }
 
 // convertCheckpoint returns nil for nil.
@@ -30,7 +34,7 @@ func convertCheckpoint(inner *kvclient.Checkpoint) *Checkpoint {
 	}
 	return &Checkpoint{
 		ClusterID: inner.ClusterID, Interval: inner.Interval, Prefix: inner.Prefix, KeysOnly: inner.KeysOnly,
-		ValueDigests: inner.ValueDigests, StartTime: inner.StartTime, Unread: inner.Unread,
+		ValueDigests: inner.ValueDigests, StartTime: inner.StartTime, Unread: inner.Unread, watermarks: inner.Watermarks,
 	}
 }
 
@@ -41,7 +45,7 @@ func (c *Checkpoint) convert() *kvclient.Checkpoint {
 	}
 	return &kvclient.Checkpoint{
 		ClusterID: c.ClusterID, Interval: c.Interval, Prefix: c.Prefix, KeysOnly: c.KeysOnly,
-		ValueDigests: c.ValueDigests, StartTime: c.StartTime, Unread: c.Unread,
+		ValueDigests: c.ValueDigests, StartTime: c.StartTime, Unread: c.Unread, Watermarks: c.watermarks,
 	}
 }
 
@@ -60,6 +64,20 @@ func (c *Checkpoint) IsDone() bool { return c.convert().IsDone() }
 
 // Progress returns the share of the range that has been read, from 0 to 1.
 func (c *Checkpoint) Progress() float64 { return c.convert().Progress() }
+
+// FindRollbacks returns the intervals that may have lost writes since the scan of checkpoint read
+// them: those that an operator has recovered, and those whose versions went back, as after a restore
+// of every disk. To read them again, append them to checkpoint.Unread and resume the scan.
+//
+// It sends one small request to each partition that the scan has read.
+func (c *Client) FindRollbacks(ctx context.Context, checkpoint *Checkpoint) ([]position.Interval, error) {
+	rollbacks, err := c.inner.FindRollbacks(ctx, checkpoint.convert())
+	var intervals []position.Interval
+	for _, rollback := range rollbacks {
+		intervals = append(intervals, rollback.Interval)
+	}
+	return intervals, err
+}
 
 // MarshalJSON encodes c with its format version.
 func (c Checkpoint) MarshalJSON() ([]byte, error) { return c.convert().MarshalJSON() }

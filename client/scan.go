@@ -58,6 +58,10 @@ type Page struct {
 	RequestTime time.Time
 	// Worker is the index of the ScanParallel worker that read the page.
 	Worker int
+	// RecoveryEpoch increases whenever an operator recovers Interval with a possible loss of writes.
+	// NextVersion exceeds every version in the page, and falls only if disks are restored; it is 0
+	// if unknown. Client.FindRollbacks compares both.
+	RecoveryEpoch, NextVersion uint64
 
 	inner *kvclient.Page
 }
@@ -68,13 +72,15 @@ func convertPage(inner *kvclient.Page) *Page {
 		return nil
 	}
 	return &Page{
-		Interval:    inner.Interval,
-		Records:     convertRecords(inner.Records),
-		Done:        inner.Done,
-		ClusterID:   inner.ClusterID,
-		RequestTime: inner.RequestTime,
-		Worker:      inner.Worker,
-		inner:       inner,
+		Interval:      inner.Interval,
+		Records:       convertRecords(inner.Records),
+		Done:          inner.Done,
+		ClusterID:     inner.ClusterID,
+		RequestTime:   inner.RequestTime,
+		Worker:        inner.Worker,
+		RecoveryEpoch: inner.Watermark.RecoveryEpoch,
+		NextVersion:   inner.Watermark.NextVersion,
+		inner:         inner,
 	}
 }
 

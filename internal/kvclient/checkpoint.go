@@ -8,13 +8,18 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
 )
 
 // DefaultMaxCheckpointAge keeps last night's checkpoint from passing for tonight's.
 const DefaultMaxCheckpointAge = 20 * time.Hour
 
-const checkpointFormatVersion = 1
+// A checkpoint of version 1 has no watermarks, and is otherwise equal.
+const (
+	checkpointFormatVersion    = 2
+	minCheckpointFormatVersion = 1
+)
 
 // ErrCheckpointMismatch reports a checkpoint of another cluster or other options, or one that is
 // too old. It wraps ErrInvalidArgument.
@@ -32,6 +37,8 @@ type Checkpoint struct {
 	StartTime    time.Time         `json:"start_time"`
 	// Unread holds the positions that remain.
 	Unread []position.Interval `json:"unread"`
+	// Watermarks summarizes the partitions that the pages came from. See Client.FindRollbacks.
+	Watermarks watermark.Set `json:"watermarks"`
 }
 
 // NewCheckpoint returns the checkpoint of a scan that starts now.
@@ -71,7 +78,7 @@ func (c *Checkpoint) Validate(clusterID string, options ScanOptions, maxAge time
 	maxAge = cmp.Or(maxAge, DefaultMaxCheckpointAge)
 	switch age := time.Since(c.StartTime); {
 	case c.ClusterID != clusterID:
-		return wrapf(ErrCheckpointMismatch, "it belongs to cluster %q, not %q", c.ClusterID, clusterID)
+		return c.newClusterMismatchError(clusterID)
 	case c.Interval != options.getInterval():
 		return wrapf(ErrCheckpointMismatch, "it has the range %v, not %v", c.Interval, options.getInterval())
 	case !bytes.Equal(c.Prefix, options.Prefix):
@@ -89,6 +96,41 @@ func (c *Checkpoint) Validate(clusterID string, options ScanOptions, maxAge time
 		}
 	}
 	return nil
+}
+
+// cloneReadWatermarks returns the watermarks of the positions that have been read.
+func (c *Checkpoint) cloneReadWatermarks() watermark.Set {
+	watermarks := c.Watermarks.Clone()
+	for _, interval := range c.Unread {
+		watermarks.Remove(interval)
+	}
+	return watermarks
+}
+
+// FindRollbacks returns the parts of what checkpoint covers that may have lost writes since they
+// were read. It sends one request to each of their partitions.
+func (c *Client) FindRollbacks(ctx context.Context, checkpoint *Checkpoint) ([]watermark.Rollback, error) {
+	clusterID, err := c.GetClusterID(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if checkpoint.ClusterID != clusterID {
+		return nil, checkpoint.newClusterMismatchError(clusterID)
+	}
+	watermarks := checkpoint.cloneReadWatermarks()
+	read := position.NewSet(checkpoint.Unread...).Complement(checkpoint.Interval.Intersect(position.OfPrefix(checkpoint.Prefix)))
+	current, err := c.FetchWatermarks(ctx, read.Intervals()...)
+	if err != nil {
+		return nil, err
+	}
+	for _, w := range current {
+		watermarks.Add(w)
+	}
+	return watermarks.ListRollbacks(), nil
+}
+
+func (c *Checkpoint) newClusterMismatchError(clusterID string) error {
+	return wrapf(ErrCheckpointMismatch, "it belongs to cluster %q, not %q", c.ClusterID, clusterID)
 }
 
 // checkpointFields has the fields of Checkpoint without its methods.
@@ -112,8 +154,8 @@ func (c *Checkpoint) UnmarshalJSON(data []byte) error {
 	if err := json.Unmarshal(data, &stored); err != nil {
 		return fmt.Errorf("%w: checkpoint: %w", ErrInvalidArgument, err)
 	}
-	if stored.FormatVersion != checkpointFormatVersion {
-		return wrapf(ErrInvalidArgument, "checkpoint format version %d is not supported: expected %d", stored.FormatVersion, checkpointFormatVersion)
+	if stored.FormatVersion < minCheckpointFormatVersion || stored.FormatVersion > checkpointFormatVersion {
+		return wrapf(ErrInvalidArgument, "checkpoint format version %d is not supported: expected %d to %d", stored.FormatVersion, minCheckpointFormatVersion, checkpointFormatVersion)
 	}
 	if stored.Unread == nil {
 		return wrapf(ErrInvalidArgument, `checkpoint has no "unread" field`)

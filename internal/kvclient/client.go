@@ -67,6 +67,9 @@ type Client struct {
 	calls     *wire.Pool
 	pageConns *pageConnPool
 
+	recoveries        recoverySet
+	watermarkObserver atomic.Pointer[WatermarkObserver]
+
 	// Puts and deletes do not share requests, because a full disk refuses only puts.
 	puts, deletes, gets batcher
 	lastSequence        atomic.Uint64

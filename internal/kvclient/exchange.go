@@ -12,6 +12,7 @@ import (
 
 	"github.com/telwick/telwick/internal/base/retry"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
@@ -27,8 +28,8 @@ const (
 const maxPendingAttempts = pb.ReplicationFactor
 
 var (
-	// errDivided ends an exchange whose keys no longer belong to one partition.
-	errDivided = errors.New("the keys of the request belong to several partitions")
+	// errMultiplePartitions ends an exchange whose keys no longer belong to one partition.
+	errMultiplePartitions = errors.New("the keys of the request belong to several partitions")
 	// errDeferred ends an exchange whose worker should try other work first.
 	errDeferred = errors.New("the partition is unavailable")
 )
@@ -64,6 +65,9 @@ func (c *Client) checkInterruption(ctx context.Context, state *retryState) error
 	return nil
 }
 
+// reply is a successful answer of a partition.
+type reply interface{ GetWatermark() *pb.Watermark }
+
 type attemptResult[Response any] struct {
 	target   wire.Target
 	response Response
@@ -80,16 +84,19 @@ type pendingAttempt struct {
 //
 // An unanswered attempt is not cancelled when another replica is asked, because its node may
 // only be slow. The first success wins: reads have no effect, and writes are deduplicated.
-type exchange[Response any] struct {
+type exchange[Response reply] struct {
 	client *Client
 	kind   requestKind
 	state  *retryState
-	// locate returns the current route, which is nil if none is known, or errDivided.
+	// locate returns the current route, which is nil if none is known, or errMultiplePartitions.
 	locate func() (*pb.Route, error)
 	// send starts one attempt, and calls done exactly once.
 	send func(partitionID uint64, target wire.Target, done func(Response, error))
 	// isReceiving, if not nil, reports whether a response is arriving, which outlasts the deadline.
 	isReceiving func() bool
+
+	// watermark describes the response that run has returned.
+	watermark watermark.Watermark
 
 	results chan attemptResult[Response]
 	pending []pendingAttempt
@@ -115,6 +122,10 @@ func (e *exchange[Response]) run(ctx context.Context) (response Response, err er
 		select {
 		case result := <-e.results:
 			attempt := e.finishAttempt(result)
+			if result.err == nil {
+				e.watermark = decodeWatermark(result.response.GetWatermark(), attempt)
+				result.err = e.client.recoveries.checkReply(e.watermark)
+			}
 			if result.err == nil {
 				return result.response, nil
 			}
@@ -150,7 +161,7 @@ func (e *exchange[Response]) startAttempt(ctx context.Context) (time.Duration, e
 		return 0, errDeferred
 	}
 	if e.awaitedNodeID != 0 {
-		c.health.recordSilence(e.awaitedNodeID)
+		c.health.recordTimeout(e.awaitedNodeID)
 		c.refreshDirectory()
 		e.awaitedNodeID = 0
 	}
@@ -259,7 +270,7 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 		}
 		e.failureCounts[attempt.nodeID]++
 	}
-	c.table.MergeRoutes(coded.Routes)
+	c.mergeRoutes(coded.Routes)
 	if hasNewRoute, locateErr := e.checkForNewRoute(attempt.route); hasNewRoute || locateErr != nil {
 		return 0, locateErr
 	}

@@ -35,7 +35,7 @@ func (c *Client) GetReserving(ctx context.Context, key []byte, reserve func(valu
 func (c *Client) sendGets(ctx context.Context, operations []*operation, state retryState) {
 	for len(operations) > 0 {
 		results, err := c.exchangeGets(ctx, operations, &state)
-		if errors.Is(err, errDivided) {
+		if errors.Is(err, errMultiplePartitions) {
 			c.sendDivided(operations, state, func(part []*operation, state retryState) { c.sendGets(ctx, part, state) })
 			return
 		}

@@ -77,8 +77,8 @@ func (h *nodeHealth) addPageLatency(state *nodeState, latency time.Duration, now
 	}
 }
 
-// recordSilence notes that nodeID has left an attempt unanswered for its hedge delay.
-func (h *nodeHealth) recordSilence(nodeID uint64) {
+// recordTimeout notes that nodeID has left an attempt unanswered for its hedge delay.
+func (h *nodeHealth) recordTimeout(nodeID uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	state := h.nodes[nodeID]

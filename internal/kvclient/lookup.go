@@ -130,6 +130,7 @@ func (c *Client) applyDirectory(update *pb.DirectoryUpdate) error {
 	if err := c.checkClusterID(update.ClusterId); err != nil {
 		return err
 	}
+	c.recoveries.addRoutes(update.Routes)
 	c.table.Apply(update)
 	return nil
 }

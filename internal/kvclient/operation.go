@@ -33,12 +33,12 @@ func (c *Client) locateOperation(o *operation) *pb.Route {
 	return c.table.LocateKey(o.hash, o.mutation.Key)
 }
 
-// locateOperations returns the route that all operations share, or errDivided.
+// locateOperations returns the route that all operations share, or errMultiplePartitions.
 func (c *Client) locateOperations(operations []*operation) (*pb.Route, error) {
 	route := c.locateOperation(operations[0])
 	for _, o := range operations[1:] {
 		if c.locateOperation(o).GetPartition().GetPartitionId() != route.GetPartition().GetPartitionId() {
-			return nil, errDivided
+			return nil, errMultiplePartitions
 		}
 	}
 	return route, nil

@@ -14,6 +14,7 @@ import (
 
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/position"
 )
@@ -75,6 +76,8 @@ type Page struct {
 	RequestTime time.Time
 	// Worker is the index of the ScanParallel worker that read the page.
 	Worker int
+	// Watermark has an empty interval if the page needed no request.
+	Watermark watermark.Watermark
 
 	client *Client
 	buffer *pageBuffer
@@ -140,17 +143,26 @@ func (c *Client) readPage(ctx context.Context, unread position.Interval, options
 	fetch := &pageFetch{client: c, interval: matching, options: *options}
 	// An attempt can outlive this call, and with it the caller's slice.
 	fetch.options.Prefix = bytes.Clone(options.Prefix)
-	e := exchange[*Page]{
+	e := exchange[pageReply]{
 		client: c, kind: kindPage, state: state,
 		locate: func() (*pb.Route, error) { return c.table.Locate(matching.Start), nil },
-		send: func(_ uint64, target wire.Target, done func(*Page, error)) {
+		send: func(_ uint64, target wire.Target, done func(pageReply, error)) {
 			c.counters.pageRequests.Add(1)
 			go func() { done(fetch.fetchFrom(attemptsCtx, target)) }()
 		},
 		isReceiving: func() bool { return fetch.receivingCount.Load() > 0 },
 	}
-	result, err := e.run(ctx)
+	response, err := e.run(ctx)
 	if err != nil {
+		return nil, err
+	}
+	result := response.page
+	result.Watermark = e.watermark
+	if result.Watermark.NextVersion != 0 {
+		// The node read its counter before it opened the page's view.
+		result.Watermark.NextVersion = max(result.Watermark.NextVersion, findMaxVersion(result.Records)+1)
+	}
+	if err := c.observeWatermark(result.Watermark); err != nil {
 		return nil, err
 	}
 	c.counters.pages.Add(1)
@@ -159,6 +171,19 @@ func (c *Client) readPage(ctx context.Context, unread position.Interval, options
 		result.Interval.End = unread.End
 	}
 	return result, nil
+}
+
+func findMaxVersion(records []Record) (version uint64) {
+	for i := range records {
+		version = max(version, records[i].Version)
+	}
+	return version
+}
+
+// pageReply is the result of one attempt.
+type pageReply struct {
+	*pb.PageHeader
+	page *Page
 }
 
 // pageFetch is what the attempts to read one page share. Each attempt has its own buffer, so the
@@ -190,8 +215,8 @@ func (f *pageFetch) newRequest() *pb.PageRequest {
 }
 
 // fetchFrom makes one attempt, and a second on the same node after a checksum failure.
-func (f *pageFetch) fetchFrom(ctx context.Context, target wire.Target) (*Page, error) {
-	result := &Page{client: f.client, buffer: f.client.pageBuffers.Get().(*pageBuffer)}
+func (f *pageFetch) fetchFrom(ctx context.Context, target wire.Target) (pageReply, error) {
+	result := pageReply{PageHeader: &pb.PageHeader{}, page: &Page{client: f.client, buffer: f.client.pageBuffers.Get().(*pageBuffer)}}
 	request := f.newRequest()
 	err := f.transfer(ctx, target, request, result)
 	if errors.Is(err, page.ErrChecksum) && !request.Verify {
@@ -201,15 +226,15 @@ func (f *pageFetch) fetchFrom(ctx context.Context, target wire.Target) (*Page, e
 		err = f.transfer(ctx, target, f.newRequest(), result)
 	}
 	if err != nil {
-		result.Release()
-		return nil, err
+		result.page.Release()
+		return pageReply{}, err
 	}
 	return result, nil
 }
 
-// transfer sends request, and fills in result from a reply whose claim is valid.
-func (f *pageFetch) transfer(ctx context.Context, target wire.Target, request *pb.PageRequest, result *Page) error {
-	header, buffer := &pb.PageHeader{}, result.buffer
+// transfer sends request, and fills in reply if its claim is valid.
+func (f *pageFetch) transfer(ctx context.Context, target wire.Target, request *pb.PageRequest, reply pageReply) error {
+	header, result, buffer := reply.PageHeader, reply.page, reply.page.buffer
 	result.RequestTime = time.Now()
 	err := f.client.pageConns.use(ctx, target, func(conn *wire.Conn) error { return f.readReply(conn, request, header, buffer) })
 	if errors.Is(err, os.ErrDeadlineExceeded) {
@@ -225,7 +250,7 @@ func (f *pageFetch) transfer(ctx context.Context, target wire.Target, request *p
 	if result.Interval, err = f.checkClaim(header); err != nil {
 		return err
 	}
-	f.client.table.MergeRoutes(header.Routes)
+	f.client.mergeRoutes(header.Routes)
 	result.ClusterID = header.ClusterId
 	buffer.decoder.SkipsCleanValues = f.options.SkipCleanValues
 	result.Records, err = buffer.decoder.Decode(*buffer.body, result.Interval)

@@ -12,6 +12,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/telwick/telwick/internal/base/retry"
+	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
 )
 
@@ -58,12 +59,14 @@ type scanJob struct {
 	options ScanOptions
 	tasks   *taskQueue
 	limiter *rate.Limiter // nil without a limit
-	// origin supplies every field of a checkpoint but Unread.
+	// origin supplies every field of a checkpoint but Unread and Watermarks.
 	origin Checkpoint
 
 	mu sync.Mutex
 	// unread holds the positions of every page whose handler has not returned nil.
-	unread       *position.Set
+	unread *position.Set
+	// watermarks includes those of the pages that are in a handler.
+	watermarks   watermark.Set
 	lastPageTime time.Time
 	// stalledSince is the start of the first failed read since the last page, or zero.
 	stalledSince time.Time
@@ -112,6 +115,7 @@ func (c *Client) newScanJob(ctx context.Context, options ParallelOptions) (*scan
 		origin = options.Checkpoint
 	}
 	job := &scanJob{client: c, options: options.ScanOptions, origin: *origin, unread: position.NewSet(origin.Unread...)}
+	job.watermarks = origin.cloneReadWatermarks()
 	job.tasks = newTaskQueue(c.planTasks(job.unread, position.OfPrefix(options.Prefix)))
 	if options.MaxRate > 0 {
 		// One page for each worker adds up to one second, which also bounds the reads ahead.
@@ -163,8 +167,11 @@ func (j *scanJob) recordStall(startTime time.Time) time.Duration {
 }
 
 func (j *scanJob) deliverPage(ctx context.Context, pages chan<- *Page, p *Page) error {
+	inRange := p.Watermark
+	inRange.Interval = inRange.Interval.Intersect(j.origin.Interval)
 	j.mu.Lock()
 	j.lastPageTime, j.stalledSince = time.Now(), time.Time{}
+	j.watermarks.Add(inRange)
 	j.mu.Unlock()
 	for remaining := len(p.Records); j.limiter != nil && remaining > 0; remaining -= j.limiter.Burst() {
 		// Limiter.WaitN would fail before the deadline of ctx, with an error of its own.
@@ -205,11 +212,12 @@ func (p *Page) Checkpoint() *Checkpoint {
 	if p.job == nil {
 		return nil
 	}
+	checkpoint := p.job.origin
 	p.job.mu.Lock()
 	unread := p.job.unread.Clone()
+	checkpoint.Watermarks = p.job.watermarks.Summarize()
 	p.job.mu.Unlock()
 	unread.Remove(p.Interval)
-	checkpoint := p.job.origin
 	checkpoint.Unread = unread.Intervals()
 	return &checkpoint
 }

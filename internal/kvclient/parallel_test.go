@@ -125,7 +125,7 @@ func TestMismatchedCheckpointIsRefused(t *testing.T) {
 
 func TestDamagedCheckpointIsRefused(t *testing.T) {
 	for stored, expected := range map[string]string{
-		`{"format_version": 2, "unread": []}`:                         "format version 2",
+		`{"format_version": 3, "unread": []}`:                         "format version 3",
 		`{"format_version": 1}`:                                       `no "unread" field`,
 		`{"format_version": 1, "unread": [{"start": "t1.AAAAAAAA"}]}`: "invalid token",
 	} {

@@ -54,7 +54,7 @@ func (w *runWrite) send(ctx context.Context, run *Run, interval position.Interva
 	locate := func() (*pb.Route, error) {
 		route, owned := c.table.LocateInterval(interval.Start)
 		if bound = owned.End; route != nil && bound.Less(interval.End) {
-			return nil, errDivided
+			return nil, errMultiplePartitions
 		}
 		return route, nil
 	}
@@ -64,7 +64,7 @@ func (w *runWrite) send(ctx context.Context, run *Run, interval position.Interva
 	case err == nil:
 		w.recordResponse(run.RecordCount(), response)
 		return nil
-	case !errors.Is(err, errDivided):
+	case !errors.Is(err, errMultiplePartitions):
 		return err
 	}
 	operations, err := w.decodeOperations(request.Run)

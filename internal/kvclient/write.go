@@ -86,7 +86,7 @@ func (c *Client) sendWritePart(ctx context.Context, id requestID, operations []*
 	switch {
 	case err == nil:
 		recordWriteResults(operations, response)
-	case errors.Is(err, errDivided):
+	case errors.Is(err, errMultiplePartitions):
 		c.sendDivided(operations, state, func(part []*operation, state retryState) { c.sendWritePart(ctx, id, part, state) })
 	default:
 		failOperations(operations, err)
@@ -94,7 +94,7 @@ func (c *Client) sendWritePart(ctx context.Context, id requestID, operations []*
 }
 
 // sendWriteRequest sends request under id, which it replaces if that has expired without effect.
-// It returns errDivided if locate does.
+// It returns errMultiplePartitions if locate does.
 func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest, id *requestID, state *retryState, locate func() (*pb.Route, error)) (*pb.WriteResponse, error) {
 	for renewalCount := 0; ; renewalCount++ {
 		request.ClientId, request.Sequence, request.IssuedAt = c.id, id.sequence, id.issuedAtMs
@@ -106,8 +106,11 @@ func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest,
 			},
 		}
 		response, err := e.run(ctx)
-		if err == nil || errors.Is(err, errDivided) {
-			return response, err
+		if err == nil {
+			return response, c.observeWrite(request, response, e.watermark)
+		}
+		if errors.Is(err, errMultiplePartitions) {
+			return nil, err
 		}
 		isExpired := pb.HasCode(err, pb.Code_CODE_REQUEST_EXPIRED)
 		if isExpired {

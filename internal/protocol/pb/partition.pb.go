@@ -840,19 +840,91 @@ func (x *Run) GetIfAbsent() bool {
 	return false
 }
 
+// Watermark describes the partition that served a request, at a moment between the request's
+// arrival and its execution. Nodes of the first release do not send it.
+type Watermark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	RecoveryEpoch uint64                 `protobuf:"varint,3,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	// The version counter. The reply reflects every write with a lower version.
+	NextVersion   uint64 `protobuf:"varint,4,opt,name=next_version,json=nextVersion,proto3" json:"next_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Watermark) Reset() {
+	*x = Watermark{}
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Watermark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Watermark) ProtoMessage() {}
+
+func (x *Watermark) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
+func (*Watermark) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Watermark) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *Watermark) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *Watermark) GetRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.RecoveryEpoch
+	}
+	return 0
+}
+
+func (x *Watermark) GetNextVersion() uint64 {
+	if x != nil {
+		return x.NextVersion
+	}
+	return 0
+}
+
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An applied mutation has the version base_version + ordinal.
 	BaseVersion uint64 `protobuf:"varint,1,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	// The mutations whose condition failed, which had no effect.
-	FailedOrdinals []uint32 `protobuf:"varint,2,rep,packed,name=failed_ordinals,json=failedOrdinals,proto3" json:"failed_ordinals,omitempty"`
+	FailedOrdinals []uint32   `protobuf:"varint,2,rep,packed,name=failed_ordinals,json=failedOrdinals,proto3" json:"failed_ordinals,omitempty"`
+	Watermark      *Watermark `protobuf:"bytes,3,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[8]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +936,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[8]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +949,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriteResponse) GetBaseVersion() uint64 {
@@ -894,18 +966,28 @@ func (x *WriteResponse) GetFailedOrdinals() []uint32 {
 	return nil
 }
 
+func (x *WriteResponse) GetWatermark() *Watermark {
+	if x != nil {
+		return x.Watermark
+	}
+	return nil
+}
+
 // GetRequest reads keys of one partition linearizably, on any of its replicas.
 type GetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	PartitionId   uint64                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
-	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	PartitionId uint64                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	Keys        [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	// In place of keys: asks only for the watermark of the partition that owns this position.
+	// Nodes of the first release answer INVALID_ARGUMENT.
+	WatermarkPosition []byte `protobuf:"bytes,3,opt,name=watermark_position,json=watermarkPosition,proto3" json:"watermark_position,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[9]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +999,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[9]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1012,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetRequest) GetPartitionId() uint64 {
@@ -947,6 +1029,13 @@ func (x *GetRequest) GetKeys() [][]byte {
 	return nil
 }
 
+func (x *GetRequest) GetWatermarkPosition() []byte {
+	if x != nil {
+		return x.WatermarkPosition
+	}
+	return nil
+}
+
 type GetResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 if the key is absent.
@@ -958,7 +1047,7 @@ type GetResult struct {
 
 func (x *GetResult) Reset() {
 	*x = GetResult{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -970,7 +1059,7 @@ func (x *GetResult) String() string {
 func (*GetResult) ProtoMessage() {}
 
 func (x *GetResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -983,7 +1072,7 @@ func (x *GetResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResult.ProtoReflect.Descriptor instead.
 func (*GetResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetResult) GetVersion() uint64 {
@@ -1005,13 +1094,14 @@ type GetResponse struct {
 	// One result for each key of a non-empty prefix of GetRequest.keys. The response stops after
 	// the result that takes it past limits.MaxValueSize.
 	Results       []*GetResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	Watermark     *Watermark   `protobuf:"bytes,2,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1023,7 +1113,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1036,12 +1126,19 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetResponse) GetResults() []*GetResult {
 	if x != nil {
 		return x.Results
+	}
+	return nil
+}
+
+func (x *GetResponse) GetWatermark() *Watermark {
+	if x != nil {
+		return x.Watermark
 	}
 	return nil
 }
@@ -1069,7 +1166,7 @@ type PageRequest struct {
 
 func (x *PageRequest) Reset() {
 	*x = PageRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1178,7 @@ func (x *PageRequest) String() string {
 func (*PageRequest) ProtoMessage() {}
 
 func (x *PageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1191,7 @@ func (x *PageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
 func (*PageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PageRequest) GetFrom() []byte {
@@ -1170,14 +1267,15 @@ type PageHeader struct {
 	Next      []byte                 `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
 	BodySize  uint32                 `protobuf:"varint,5,opt,name=body_size,json=bodySize,proto3" json:"body_size,omitempty"`
 	// Routes that are newer than the directory may be, sent with a page that ends at the partition's end.
-	Routes        []*Route `protobuf:"bytes,6,rep,name=routes,proto3" json:"routes,omitempty"`
+	Routes        []*Route   `protobuf:"bytes,6,rep,name=routes,proto3" json:"routes,omitempty"`
+	Watermark     *Watermark `protobuf:"bytes,8,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PageHeader) Reset() {
 	*x = PageHeader{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1189,7 +1287,7 @@ func (x *PageHeader) String() string {
 func (*PageHeader) ProtoMessage() {}
 
 func (x *PageHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1202,7 +1300,7 @@ func (x *PageHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageHeader.ProtoReflect.Descriptor instead.
 func (*PageHeader) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PageHeader) GetError() *Error {
@@ -1247,6 +1345,13 @@ func (x *PageHeader) GetRoutes() []*Route {
 	return nil
 }
 
+func (x *PageHeader) GetWatermark() *Watermark {
+	if x != nil {
+		return x.Watermark
+	}
+	return nil
+}
+
 // SplitRequest asks the leader to split a partition, and returns when the split is applied.
 type SplitRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1261,7 +1366,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1378,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1391,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SplitRequest) GetPartitionId() uint64 {
@@ -1320,7 +1425,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1437,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1450,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SplitResponse) GetLeft() *Route {
@@ -1378,7 +1483,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1495,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1508,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *MoveRequest) GetPartitionId() uint64 {
@@ -1444,7 +1549,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1561,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1574,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *TransferLeaderRequest) GetPartitionId() uint64 {
@@ -1495,7 +1600,7 @@ type PartitionRequest struct {
 
 func (x *PartitionRequest) Reset() {
 	*x = PartitionRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1507,7 +1612,7 @@ func (x *PartitionRequest) String() string {
 func (*PartitionRequest) ProtoMessage() {}
 
 func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1520,7 +1625,7 @@ func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRequest.ProtoReflect.Descriptor instead.
 func (*PartitionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PartitionRequest) GetPartitionId() uint64 {
@@ -1557,7 +1662,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1569,7 +1674,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1582,7 +1687,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplicaReport) GetRoute() *Route {
@@ -1682,7 +1787,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1694,7 +1799,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1707,7 +1812,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaChecksum) GetNodeId() uint64 {
@@ -1752,7 +1857,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1764,7 +1869,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1777,7 +1882,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CheckResponse) GetIndex() uint64 {
@@ -1819,7 +1924,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1936,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1949,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RecoverRequest) GetPartitionId() uint64 {
@@ -1873,7 +1978,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1990,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +2003,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RecoverResponse) GetRoute() *Route {
@@ -1923,7 +2028,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +2040,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2053,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{25}
 }
 
 var File_internal_protocol_pb_partition_proto protoreflect.FileDescriptor
@@ -2005,19 +2110,27 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
 	"\x06blocks\x18\x03 \x01(\fR\x06blocks\x12!\n" +
 	"\frecord_count\x18\x04 \x01(\rR\vrecordCount\x12\x1b\n" +
-	"\tif_absent\x18\x05 \x01(\bR\bifAbsent\"[\n" +
+	"\tif_absent\x18\x05 \x01(\bR\bifAbsent\"}\n" +
+	"\tWatermark\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\x12%\n" +
+	"\x0erecovery_epoch\x18\x03 \x01(\x04R\rrecoveryEpoch\x12!\n" +
+	"\fnext_version\x18\x04 \x01(\x04R\vnextVersion\"\x96\x01\n" +
 	"\rWriteResponse\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12'\n" +
-	"\x0ffailed_ordinals\x18\x02 \x03(\rR\x0efailedOrdinals\"C\n" +
+	"\x0ffailed_ordinals\x18\x02 \x03(\rR\x0efailedOrdinals\x129\n" +
+	"\twatermark\x18\x03 \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\"r\n" +
 	"\n" +
 	"GetRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x12\n" +
-	"\x04keys\x18\x02 \x03(\fR\x04keys\";\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12-\n" +
+	"\x12watermark_position\x18\x03 \x01(\fR\x11watermarkPosition\";\n" +
 	"\tGetResult\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"D\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\x7f\n" +
 	"\vGetResponse\x125\n" +
-	"\aresults\x18\x01 \x03(\v2\x1b.telwick.internal.GetResultR\aresults\"\x80\x02\n" +
+	"\aresults\x18\x01 \x03(\v2\x1b.telwick.internal.GetResultR\aresults\x129\n" +
+	"\twatermark\x18\x02 \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\"\x80\x02\n" +
 	"\vPageRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
@@ -2028,7 +2141,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x12\x1b\n" +
 	"\tclient_id\x18\a \x01(\x06R\bclientId\x12\x16\n" +
 	"\x06verify\x18\b \x01(\bR\x06verify\x12#\n" +
-	"\rvalue_digests\x18\t \x01(\bR\fvalueDigests\"\xd0\x01\n" +
+	"\rvalue_digests\x18\t \x01(\bR\fvalueDigests\"\x8b\x02\n" +
 	"\n" +
 	"PageHeader\x12-\n" +
 	"\x05error\x18\x01 \x01(\v2\x17.telwick.internal.ErrorR\x05error\x12\x1d\n" +
@@ -2037,7 +2150,8 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x04from\x18\x03 \x01(\fR\x04from\x12\x12\n" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12\x1b\n" +
 	"\tbody_size\x18\x05 \x01(\rR\bbodySize\x12/\n" +
-	"\x06routes\x18\x06 \x03(\v2\x17.telwick.internal.RouteR\x06routes\"c\n" +
+	"\x06routes\x18\x06 \x03(\v2\x17.telwick.internal.RouteR\x06routes\x129\n" +
+	"\twatermark\x18\b \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\"c\n" +
 	"\fSplitRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -2127,7 +2241,7 @@ func file_internal_protocol_pb_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_protocol_pb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_protocol_pb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_protocol_pb_partition_proto_goTypes = []any{
 	(Role)(0),                     // 0: telwick.internal.Role
 	(Code)(0),                     // 1: telwick.internal.Code
@@ -2140,23 +2254,24 @@ var file_internal_protocol_pb_partition_proto_goTypes = []any{
 	(*Mutation)(nil),              // 8: telwick.internal.Mutation
 	(*WriteRequest)(nil),          // 9: telwick.internal.WriteRequest
 	(*Run)(nil),                   // 10: telwick.internal.Run
-	(*WriteResponse)(nil),         // 11: telwick.internal.WriteResponse
-	(*GetRequest)(nil),            // 12: telwick.internal.GetRequest
-	(*GetResult)(nil),             // 13: telwick.internal.GetResult
-	(*GetResponse)(nil),           // 14: telwick.internal.GetResponse
-	(*PageRequest)(nil),           // 15: telwick.internal.PageRequest
-	(*PageHeader)(nil),            // 16: telwick.internal.PageHeader
-	(*SplitRequest)(nil),          // 17: telwick.internal.SplitRequest
-	(*SplitResponse)(nil),         // 18: telwick.internal.SplitResponse
-	(*MoveRequest)(nil),           // 19: telwick.internal.MoveRequest
-	(*TransferLeaderRequest)(nil), // 20: telwick.internal.TransferLeaderRequest
-	(*PartitionRequest)(nil),      // 21: telwick.internal.PartitionRequest
-	(*ReplicaReport)(nil),         // 22: telwick.internal.ReplicaReport
-	(*ReplicaChecksum)(nil),       // 23: telwick.internal.ReplicaChecksum
-	(*CheckResponse)(nil),         // 24: telwick.internal.CheckResponse
-	(*RecoverRequest)(nil),        // 25: telwick.internal.RecoverRequest
-	(*RecoverResponse)(nil),       // 26: telwick.internal.RecoverResponse
-	(*Empty)(nil),                 // 27: telwick.internal.Empty
+	(*Watermark)(nil),             // 11: telwick.internal.Watermark
+	(*WriteResponse)(nil),         // 12: telwick.internal.WriteResponse
+	(*GetRequest)(nil),            // 13: telwick.internal.GetRequest
+	(*GetResult)(nil),             // 14: telwick.internal.GetResult
+	(*GetResponse)(nil),           // 15: telwick.internal.GetResponse
+	(*PageRequest)(nil),           // 16: telwick.internal.PageRequest
+	(*PageHeader)(nil),            // 17: telwick.internal.PageHeader
+	(*SplitRequest)(nil),          // 18: telwick.internal.SplitRequest
+	(*SplitResponse)(nil),         // 19: telwick.internal.SplitResponse
+	(*MoveRequest)(nil),           // 20: telwick.internal.MoveRequest
+	(*TransferLeaderRequest)(nil), // 21: telwick.internal.TransferLeaderRequest
+	(*PartitionRequest)(nil),      // 22: telwick.internal.PartitionRequest
+	(*ReplicaReport)(nil),         // 23: telwick.internal.ReplicaReport
+	(*ReplicaChecksum)(nil),       // 24: telwick.internal.ReplicaChecksum
+	(*CheckResponse)(nil),         // 25: telwick.internal.CheckResponse
+	(*RecoverRequest)(nil),        // 26: telwick.internal.RecoverRequest
+	(*RecoverResponse)(nil),       // 27: telwick.internal.RecoverResponse
+	(*Empty)(nil),                 // 28: telwick.internal.Empty
 }
 var file_internal_protocol_pb_partition_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.Member.role:type_name -> telwick.internal.Role
@@ -2168,20 +2283,23 @@ var file_internal_protocol_pb_partition_proto_depIdxs = []int32{
 	2,  // 6: telwick.internal.Mutation.condition:type_name -> telwick.internal.Condition
 	8,  // 7: telwick.internal.WriteRequest.mutations:type_name -> telwick.internal.Mutation
 	10, // 8: telwick.internal.WriteRequest.run:type_name -> telwick.internal.Run
-	13, // 9: telwick.internal.GetResponse.results:type_name -> telwick.internal.GetResult
-	7,  // 10: telwick.internal.PageHeader.error:type_name -> telwick.internal.Error
-	6,  // 11: telwick.internal.PageHeader.routes:type_name -> telwick.internal.Route
-	6,  // 12: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
-	6,  // 13: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
-	6,  // 14: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
-	23, // 15: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
-	6,  // 16: telwick.internal.RecoverRequest.routes:type_name -> telwick.internal.Route
-	6,  // 17: telwick.internal.RecoverResponse.route:type_name -> telwick.internal.Route
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	11, // 9: telwick.internal.WriteResponse.watermark:type_name -> telwick.internal.Watermark
+	14, // 10: telwick.internal.GetResponse.results:type_name -> telwick.internal.GetResult
+	11, // 11: telwick.internal.GetResponse.watermark:type_name -> telwick.internal.Watermark
+	7,  // 12: telwick.internal.PageHeader.error:type_name -> telwick.internal.Error
+	6,  // 13: telwick.internal.PageHeader.routes:type_name -> telwick.internal.Route
+	11, // 14: telwick.internal.PageHeader.watermark:type_name -> telwick.internal.Watermark
+	6,  // 15: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
+	6,  // 16: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
+	6,  // 17: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
+	24, // 18: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
+	6,  // 19: telwick.internal.RecoverRequest.routes:type_name -> telwick.internal.Route
+	6,  // 20: telwick.internal.RecoverResponse.route:type_name -> telwick.internal.Route
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_partition_proto_init() }
@@ -2195,7 +2313,7 @@ func file_internal_protocol_pb_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_partition_proto_rawDesc), len(file_internal_protocol_pb_partition_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   25,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
