@@ -29,11 +29,22 @@ func setAdminAction(command *cobra.Command, action func(ctx context.Context, cli
 // setIDAction is setAdminAction for a command whose one argument is the ID of a node or partition.
 func setIDAction(command *cobra.Command, action func(ctx context.Context, client *admin.Client, id uint64) error) *cobra.Command {
 	command.Args = cobra.ExactArgs(1)
+	return setIDsAction(command, func(ctx context.Context, client *admin.Client, ids []uint64) error {
+		return action(ctx, client, ids[0])
+	})
+}
+
+// setIDsAction is setAdminAction for a command whose arguments are all IDs.
+func setIDsAction(command *cobra.Command, action func(ctx context.Context, client *admin.Client, ids []uint64) error) *cobra.Command {
 	return setAdminAction(command, func(ctx context.Context, client *admin.Client, arguments []string) error {
-		id, err := strconv.ParseUint(strings.TrimSpace(arguments[0]), 10, 64)
-		if err != nil || id == 0 {
-			return withExitCode(exitInvalid, fmt.Errorf("%s ID %q is not a positive integer", command.Parent().Name(), arguments[0]))
+		var ids []uint64
+		for _, argument := range arguments {
+			id, err := strconv.ParseUint(strings.TrimSpace(argument), 10, 64)
+			if err != nil || id == 0 {
+				return withExitCode(exitInvalid, fmt.Errorf("%s ID %q is not a positive integer", command.Parent().Name(), argument))
+			}
+			ids = append(ids, id)
 		}
-		return action(ctx, client, id)
+		return action(ctx, client, ids)
 	})
 }

@@ -61,17 +61,18 @@ func newClusterStatusCommand() *cobra.Command {
 }
 
 func printStatus(output io.Writer, status *admin.Status) error {
-	rows := []string{"ID\tADDRESS\tZONE\tSTATE\tREPLICAS\tLEADERS\tSIZE"}
-	var alarms []string
+	rows := []string{"ID\tADDRESS\tZONE\tSTATE\tREPLICAS\tLEADERS\tSIZE\tDISK FREE\tVERSION"}
 	for _, node := range status.Nodes {
 		state := node.State
 		if state != node.Membership && node.Membership != "active" {
 			state += " (" + node.Membership + ")"
 		}
-		rows = append(rows, fmt.Sprintf("%d\t%s\t%s\t%s\t%d\t%d\t%s", node.ID, node.Address, cmp.Or(node.Zone, "-"), state, node.ReplicaCount, node.LeaderCount, humanize.IBytes(node.Size)))
-		for _, alarm := range node.Alarms {
-			alarms = append(alarms, fmt.Sprintf("Alarm on node %d: %s", node.ID, alarm))
+		freeSpace := "-"
+		if node.DiskTotalBytes > 0 {
+			freeSpace = humanize.IBytes(node.DiskFreeBytes)
 		}
+		rows = append(rows, fmt.Sprintf("%d\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s", node.ID, node.Address, cmp.Or(node.Zone, "-"), state,
+			node.ReplicaCount, node.LeaderCount, humanize.IBytes(node.Size), freeSpace, cmp.Or(node.Version, "-")))
 	}
 	rows = append(rows, "", "Cluster: "+status.ClusterID,
 		fmt.Sprintf("Partitions: %d (%d unavailable, %d under-replicated, %d moving)",
@@ -83,7 +84,10 @@ func printStatus(output io.Writer, status *admin.Status) error {
 	if len(status.AwaitedNodeIDs) > 0 {
 		rows = append(rows, fmt.Sprintf("Recovering replicas wait for nodes %s. Restart them, or use `telwick node declare-lost` if they will never return.", formatIDs(status.AwaitedNodeIDs)))
 	}
-	return printTable(output, append(rows, alarms...))
+	for _, problem := range status.Problems {
+		rows = append(rows, "Problem: "+problem.Message)
+	}
+	return printTable(output, rows)
 }
 
 func describeSystemPartition(system admin.SystemStatus) string {

@@ -1,20 +1,49 @@
 package main
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/health"
 )
 
 func init() { registerCommand(newNodeCommand) }
 
 func newNodeCommand() *cobra.Command {
-	command := &cobra.Command{Use: "node", Short: "Remove nodes from a cluster"}
-	command.AddCommand(newNodeDecommissionCommand(), newNodeDeclareLostCommand())
+	command := &cobra.Command{Use: "node", Short: "Stop and remove nodes safely"}
+	command.AddCommand(newNodeOKToStopCommand(), newNodeDecommissionCommand(), newNodeRecommissionCommand(), newNodeDeclareLostCommand())
 	return command
+}
+
+func newNodeOKToStopCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "ok-to-stop ID...",
+		Short: "Check that every partition stays available without some nodes",
+		Long:  "Exit 0 if every partition keeps a caught-up quorum without the nodes.\nOtherwise list the partitions that do not, and exit 1. It needs no quorum, and reserves nothing.",
+		Args:  cobra.MinimumNArgs(1),
+	}
+	return setIDsAction(command, func(ctx context.Context, client *admin.Client, nodeIDs []uint64) error {
+		risks, err := client.CheckStop(ctx, nodeIDs)
+		if err != nil {
+			return err
+		}
+		if len(risks) == 0 {
+			_, err = fmt.Fprintf(command.OutOrStdout(), "%s can be stopped\n", health.FormatNodeIDs(nodeIDs))
+			return err
+		}
+		var rows []string
+		for _, risk := range risks {
+			rows = append(rows, fmt.Sprintf("partition %d: voters on nodes %s; caught up and staying: %s",
+				risk.PartitionID, formatIDs(risk.VoterNodeIDs), cmp.Or(formatIDs(risk.RemainingNodeIDs), "none")))
+		}
+		refusal := fmt.Errorf("%d partitions have no caught-up quorum without %s", len(risks), health.FormatNodeIDs(nodeIDs))
+		return withExitCode(exitNegative, errors.Join(refusal, printTable(command.OutOrStdout(), rows)))
+	})
 }
 
 func newNodeDecommissionCommand() *cobra.Command {
@@ -31,6 +60,21 @@ func newNodeDecommissionCommand() *cobra.Command {
 			return err
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "node %d is decommissioned and can be stopped\n", nodeID)
+		return err
+	})
+}
+
+func newNodeRecommissionCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "recommission ID",
+		Short: "Cancel a decommission",
+		Long:  "Cancel a decommission, also a finished one if the node still runs.\nThe balancer then moves replicas back to the node.",
+	}
+	return setIDAction(command, func(ctx context.Context, client *admin.Client, nodeID uint64) error {
+		if err := client.Recommission(ctx, nodeID); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintf(command.OutOrStdout(), "node %d is active\n", nodeID)
 		return err
 	})
 }

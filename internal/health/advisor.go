@@ -30,14 +30,20 @@ type Advice struct {
 	CutPeerIDs []uint64
 }
 
+// IsEquivalent ignores the exact free space, which changes with every report.
+func (a Advice) IsEquivalent(other Advice) bool {
+	return a.IsImpaired == other.IsImpaired && a.NeedsRepair == other.NeedsRepair && a.IsFull == other.IsFull &&
+		(a.AvailableBytes > 0) == (other.AvailableBytes > 0) && slices.Equal(a.CutPeerIDs, other.CutPeerIDs)
+}
+
 // Advisor follows the reports of a cluster over time. It is not safe for concurrent use.
 type Advisor struct {
 	nodeFaults faultSet[uint64]
-	linkFaults faultSet[Link]
+	linkFaults faultSet[link]
 }
 
 // NewAdvisor returns an advisor that knows of no fault.
-func NewAdvisor() *Advisor { return &Advisor{faultSet[uint64]{}, faultSet[Link]{}} }
+func NewAdvisor() *Advisor { return &Advisor{faultSet[uint64]{}, faultSet[link]{}} }
 
 // Advise returns the advice for each node of reports. A full node needs repair at once, and a slow
 // or partly reachable one after repairDelay.
@@ -45,7 +51,7 @@ func (a *Advisor) Advise(now time.Time, reports Reports, repairDelay time.Durati
 	maxFaultCount := max(1, len(reports)/widespreadDivisor)
 	faultyNodeIDs := reports.listFaultyNodeIDs()
 	a.nodeFaults.update(now, faultyNodeIDs, len(faultyNodeIDs) <= maxFaultCount, repairDelay)
-	cutLinks := reports.FindCutLinks()
+	cutLinks := reports.findCutLinks()
 	a.linkFaults.update(now, cutLinks, countDisjointLinks(cutLinks) <= maxFaultCount, repairDelay)
 
 	advice := make(map[uint64]Advice, len(reports))
@@ -88,7 +94,7 @@ func (r Reports) listFaultyNodeIDs() (nodeIDs []uint64) {
 }
 
 // countDisjointLinks returns a lower bound on the number of faulty nodes that explain links.
-func countDisjointLinks(links []Link) int {
+func countDisjointLinks(links []link) int {
 	isUsed := map[uint64]bool{}
 	for _, link := range links {
 		if !isUsed[link[0]] && !isUsed[link[1]] {

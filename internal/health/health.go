@@ -21,26 +21,31 @@ import (
 // Reports holds the report of each node that is up, by node ID.
 type Reports map[uint64]*pb.HealthReport
 
-// Link is a pair of node IDs in ascending order.
-type Link [2]uint64
+// link is a pair of node IDs in ascending order.
+type link [2]uint64
 
-// FindCutLinks returns, in order, the pairs of nodes that are both up and cannot reach each other.
-// Both must say so, because the reports of a node that has just restarted and of its peers differ in age.
-func (r Reports) FindCutLinks() (links []Link) {
+// IsLinkCut reports whether two nodes are both up and cannot reach each other. Each that has a report
+// must say so, because the reports of a node that has just restarted and of its peers differ in age.
+func (r Reports) IsLinkCut(nodeID, peerID uint64) bool {
+	agrees := func(fromID, toID uint64) bool {
+		report, isUp := r[fromID]
+		return isUp && (report == nil || slices.Contains(report.UnreachablePeerIds, toID))
+	}
+	return agrees(nodeID, peerID) && agrees(peerID, nodeID) && (r[nodeID] != nil || r[peerID] != nil)
+}
+
+// findCutLinks returns the links for which IsLinkCut holds, in order.
+func (r Reports) findCutLinks() (links []link) {
 	for nodeID, report := range r {
 		for _, peerID := range report.GetUnreachablePeerIds() {
-			peerReport, isUp := r[peerID]
-			isConfirmed := nodeID < peerID && slices.Contains(peerReport.GetUnreachablePeerIds(), nodeID)
-			if isConfirmed || (isUp && peerReport == nil) {
-				links = append(links, Link{min(nodeID, peerID), max(nodeID, peerID)})
+			if r.IsLinkCut(nodeID, peerID) {
+				links = append(links, link{min(nodeID, peerID), max(nodeID, peerID)})
 			}
 		}
 	}
-	slices.SortFunc(links, compareLinks)
-	return links
+	slices.SortFunc(links, func(a, b link) int { return slices.Compare(a[:], b[:]) })
+	return slices.Compact(links)
 }
-
-func compareLinks(a, b Link) int { return slices.Compare(a[:], b[:]) }
 
 func isSlow(report *pb.HealthReport) bool { return report.GetIsDiskSlow() || report.GetIsOverloaded() }
 

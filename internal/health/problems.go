@@ -85,7 +85,7 @@ func FindNodeProblems(nodeID uint64, report *pb.HealthReport) (problems []Proble
 // FindProblems returns the problems that the reports show, in the order of their nodes.
 func (r Reports) FindProblems() (problems []Problem) {
 	cutPeerIDs := map[uint64][]uint64{}
-	for _, link := range r.FindCutLinks() {
+	for _, link := range r.findCutLinks() {
 		// An isolated node explains all of its links.
 		if !r[link[0]].GetIsIsolated() && !r[link[1]].GetIsIsolated() {
 			cutPeerIDs[link[0]], cutPeerIDs[link[1]] = append(cutPeerIDs[link[0]], link[1]), append(cutPeerIDs[link[1]], link[0])

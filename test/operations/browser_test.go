@@ -19,6 +19,7 @@ import (
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/server/dashboard"
 	"github.com/telwick/telwick/position"
 	"github.com/telwick/telwick/test/testcluster"
@@ -65,7 +66,7 @@ func TestStatusPageShowsARealCluster(t *testing.T) {
 		document = renderPage(t, cluster.Nodes()[0].GetURL("/"))
 		return getElement(t, document, "health") == "Degraded"
 	})
-	require.Regexp(t, "IDs of down nodes: 3.*Under-replicated partitions: 4", getElement(t, document, "problems"))
+	require.Regexp(t, "4 of 4 partitions are under-replicated.*node 3 is down", getElement(t, document, "problems"))
 }
 
 func TestPageOfAnotherOriginCannotWrite(t *testing.T) {
@@ -88,6 +89,7 @@ func buildLargeStatus() *admin.Status {
 	random := rand.New(rand.NewPCG(1, 1))
 	status := &admin.Status{ClusterID: "model", PartitionCount: partitionCount, UnavailablePartitionIDs: []uint64{}, AwaitedNodeIDs: []uint64{}}
 	status.SystemPartition.IsAvailable = true
+	status.Problems = []health.Problem{health.NewProblem(health.KindDown, downNodeID, "is down"), health.NewProblem(health.KindDiskFull, 888, "has a nearly full disk")}
 	for id := uint64(1); id <= nodeCount; id++ {
 		status.Nodes = append(status.Nodes, admin.NodeStatus{
 			ID: id, Address: fmt.Sprintf("db%d:7400", id), Zone: fmt.Sprint("zone-", id%3), State: admin.StateUp, ReplicaCount: 150, LeaderCount: 50,
@@ -99,6 +101,7 @@ func buildLargeStatus() *admin.Status {
 		first := 1 + random.Uint64N(nodeCount-2)
 		partition := admin.Partition{ID: i + 2, Start: position.Segment(i, partitionCount).Start, Leader: first, Replicas: []uint64{first, first + 1, first + 2}, Size: 200 << 20}
 		if first <= downNodeID && downNodeID <= first+2 {
+			partition.IsUnderReplicated = true
 			status.UnderReplicatedPartitionCount++
 		}
 		if i%1237 == 0 {
@@ -137,6 +140,8 @@ func TestStatusPageStaysUsableWith1000Nodes(t *testing.T) {
 	rows := strings.Split(getElement(t, document, "node-rows"), "<tr>")[1:]
 	require.Len(t, rows, 50)
 	require.Contains(t, rows[0], "db777:7400", "the node with a problem comes first")
+	require.Regexp(t, `degraded.*disk full.*db888:7400`, rows[1])
+	require.Contains(t, getElement(t, document, "problems"), "node 888 has a nearly full disk")
 	require.Contains(t, getElement(t, document, "moves"), "and 33 more")
 
 	interactive := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 
+	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/position"
 )
 
@@ -16,10 +17,12 @@ const (
 
 // Status is the state of the cluster. Its counts cover data partitions only.
 type Status struct {
-	ClusterID      string       `json:"cluster_id"`
-	Nodes          []NodeStatus `json:"nodes"`
-	PartitionCount int          `json:"partition_count"`
-	// A partition is under-replicated unless three voters are up, and none of their replicas is missing or recovering.
+	ClusterID string       `json:"cluster_id"`
+	Nodes     []NodeStatus `json:"nodes"`
+	// Problems is empty in a healthy cluster.
+	Problems       []health.Problem `json:"problems"`
+	PartitionCount int              `json:"partition_count"`
+	// A partition is under-replicated unless three voters are up, in service, and keep up with the leader.
 	UnderReplicatedPartitionCount int `json:"under_replicated_partition_count"`
 	// A partition is unavailable unless it has a leader, and a majority of its voters is up.
 	UnavailablePartitionCount int `json:"unavailable_partition_count"`
@@ -57,6 +60,9 @@ type NodeStatus struct {
 	ScannedRecordsPerSecond float32  `json:"scanned_records_per_second"`
 	WriteP99Seconds         float32  `json:"write_p99_seconds"`
 	RecoveringReplicaCount  int      `json:"recovering_replica_count"`
+	Version                 string   `json:"version"`
+	DiskTotalBytes          uint64   `json:"disk_total_bytes"`
+	DiskFreeBytes           uint64   `json:"disk_free_bytes"`
 	Alarms                  []string `json:"alarms,omitempty"`
 }
 
@@ -73,6 +79,8 @@ type Partition struct {
 	// Size is the leader's estimate of the key and value bytes.
 	Size uint64 `json:"size"`
 	Move *Move  `json:"move,omitempty"`
+	// IsUnderReplicated is set only by GetStatus and ListPartitions.
+	IsUnderReplicated bool `json:"-"`
 }
 
 // Move describes a move in progress by its node IDs. Either may be 0.

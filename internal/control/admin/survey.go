@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -20,6 +21,8 @@ const (
 	downNodeTimeout = 500 * time.Millisecond
 	// retryNodeTimeout applies to the second attempt on a node that the directory lists as up.
 	retryNodeTimeout = time.Second
+	// unreportedVersion is the version of a node of the first release.
+	unreportedVersion = "unknown"
 	// surveySpacingPerNode spaces the surveys of one operation.
 	surveySpacingPerNode = 2 * time.Millisecond
 )
@@ -98,12 +101,13 @@ func (s *survey) summarize() *Status {
 	replicaCounts, leaderCounts := map[uint64]int{}, map[uint64]int{}
 	for _, route := range s.table.FindRoutes(position.All()) {
 		partition := describePartition(route.Partition, s.leaders[route.Partition.PartitionId])
-		status.Partitions = append(status.Partitions, partition)
 		leaderCounts[partition.Leader]++
 		for _, nodeID := range partition.Replicas {
 			replicaCounts[nodeID]++
 		}
 		isAvailable, isUnderReplicated := s.assess(partition)
+		partition.IsUnderReplicated = isUnderReplicated
+		status.Partitions = append(status.Partitions, partition)
 		if !isAvailable {
 			status.UnavailablePartitionIDs = append(status.UnavailablePartitionIDs, partition.ID)
 		}
@@ -123,6 +127,7 @@ func (s *survey) summarize() *Status {
 		node.ReplicaCount, node.LeaderCount = replicaCounts[record.Id], leaderCounts[record.Id]
 		status.Nodes = append(status.Nodes, node)
 	}
+	status.Problems = s.findProblems(status)
 	return status
 }
 
@@ -136,11 +141,18 @@ func (s *survey) assess(partition Partition) (isAvailable, isUnderReplicated boo
 		if partition.isLeavingVoter(nodeID) {
 			continue
 		}
-		if stayingCount++; isUp && s.isServing[replicaKey{partition.ID, nodeID}] {
+		stayingCount++
+		if s.isReplicating(partition.ID, nodeID) {
 			healthyCount++
 		}
 	}
 	return partition.Leader != 0 && upCount*2 > len(partition.Replicas), healthyCount < max(pb.ReplicationFactor, stayingCount)
+}
+
+// isReplicating reports whether a node's replica is in service and receives its leader's writes.
+func (s *survey) isReplicating(partitionID, nodeID uint64) bool {
+	return s.isServing[replicaKey{partitionID, nodeID}] && !s.isLost[nodeID] && !s.answers[nodeID].GetHealth().GetIsIsolated() &&
+		!slices.Contains(s.leaders[partitionID].GetLaggingNodeIds(), nodeID)
 }
 
 // isLeavingVoter reports whether nodeID votes only in the old half of a joint configuration. Its
@@ -170,6 +182,10 @@ func (s *survey) describeNode(record *pb.NodeRecord) NodeStatus {
 		Membership: formatMembership(membership),
 		Size:       answer.GetSize(), WritesPerSecond: answer.GetWritesPerSecond(), ScannedRecordsPerSecond: answer.GetScannedRecordsPerSecond(), Alarms: answer.GetAlarms(),
 		WriteP99Seconds: answer.GetWriteP99Seconds(),
+		DiskTotalBytes:  answer.GetHealth().GetDiskTotalBytes(), DiskFreeBytes: answer.GetHealth().GetDiskFreeBytes(),
+	}
+	if answer != nil {
+		node.Version = cmp.Or(answer.Version, unreportedVersion)
 	}
 	switch {
 	case record.IsRemoved() || s.isLost[record.Id]:

@@ -32,6 +32,7 @@ type nodeState struct {
 	isDead       bool
 	isRecovering bool
 	replicaCount uint32
+	health       *pb.HealthReport
 	// impairedUntil follows a move to the node that was rolled back, as when its disk is full.
 	impairedUntil time.Time
 }
@@ -79,35 +80,6 @@ func (c *Controller) Register(ctx context.Context, request *pb.NodeRecord) (reco
 		return nil
 	})
 	return record, err
-}
-
-// Drain starts to move every replica off a node, unless it has started before, and returns its record.
-func (c *Controller) Drain(ctx context.Context, request *pb.NodeRequest) (record *pb.NodeRecord, err error) {
-	err = c.commit(ctx, func() error {
-		node := c.nodes[request.NodeId]
-		if node == nil {
-			return pb.Errorf(pb.Code_CODE_NOT_FOUND, "node %d does not exist", request.NodeId)
-		}
-		if node.record.IsActive() {
-			if count := c.countOtherLiveNodesLocked(node); count < pb.ReplicationFactor {
-				return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "without node %d the cluster has %d nodes that are up, and a partition needs %d; add a node first",
-					request.NodeId, count, pb.ReplicationFactor)
-			}
-			c.setMembershipLocked(node, pb.Membership_MEMBERSHIP_DRAINING)
-		}
-		record = node.record
-		return nil
-	})
-	return record, err
-}
-
-func (c *Controller) countOtherLiveNodesLocked(excluded *nodeState) (count int) {
-	for _, node := range c.nodes {
-		if node != excluded && node.record.IsActive() && !node.record.IsDown {
-			count++
-		}
-	}
-	return count
 }
 
 // SetSetting validates and stores a setting.
@@ -171,6 +143,7 @@ func (c *Controller) updateNodeLocked(report *pb.NodeReport) error {
 	}
 	node.lastReportTime, node.hasReported, node.isDead = time.Now(), true, false
 	node.isRecovering, node.replicaCount = report.IsRecovering, report.ReplicaCount
+	node.health = report.Health
 	return nil
 }
 
@@ -201,27 +174,4 @@ func (c *Controller) countRetainedNodesLocked() (count int) {
 		}
 	}
 	return count
-}
-
-// finishDrainsLocked decommissions the draining nodes that hold nothing.
-func (c *Controller) finishDrainsLocked() {
-	drained := map[uint64]*nodeState{}
-	for nodeID, node := range c.nodes {
-		// The node's own count covers a split that the directory has yet to record.
-		isEmpty := node.record.IsDown || node.hasReported && node.replicaCount == 0
-		if node.record.Membership == pb.Membership_MEMBERSHIP_DRAINING && isEmpty {
-			drained[nodeID] = node
-		}
-	}
-	if len(drained) == 0 {
-		return
-	}
-	for _, route := range c.table.Export().Routes {
-		for _, member := range route.Partition.Members {
-			delete(drained, member.NodeId)
-		}
-	}
-	for _, node := range drained {
-		c.setMembershipLocked(node, pb.Membership_MEMBERSHIP_DECOMMISSIONED)
-	}
 }

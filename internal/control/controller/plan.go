@@ -3,6 +3,7 @@ package controller
 import (
 	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -13,6 +14,7 @@ import (
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/control/planner"
 	"github.com/telwick/telwick/internal/control/setting"
+	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/rpc"
 	"github.com/telwick/telwick/internal/protocol/wire"
@@ -42,6 +44,9 @@ type planLoop struct {
 	*Controller
 	actions       sync.WaitGroup
 	actionLimiter *rate.Limiter
+	advisor       *health.Advisor
+	// advice is what the last plan used.
+	advice map[uint64]health.Advice
 	// partitionInputs is reused from plan to plan.
 	partitionInputs []planner.Partition
 	// dueTime is when to plan even if no input has changed.
@@ -52,7 +57,7 @@ type planLoop struct {
 }
 
 func (c *Controller) runPlans(ctx context.Context) error {
-	loop := &planLoop{Controller: c, referenceTime: time.Now(), actionLimiter: rate.NewLimiter(maxActionsPerSecond, maxActionsPerSecond)}
+	loop := &planLoop{Controller: c, advisor: health.NewAdvisor(), referenceTime: time.Now(), actionLimiter: rate.NewLimiter(maxActionsPerSecond, maxActionsPerSecond)}
 	defer loop.actions.Wait()
 	for {
 		waitStart := time.Now()
@@ -75,19 +80,23 @@ func (l *planLoop) captureState(stallDuration time.Duration) (state planner.Stat
 	defer l.mu.Unlock()
 	l.detectFailuresLocked(stallDuration)
 	now := time.Now()
-	if !l.isPlanStale && now.Before(l.dueTime) {
+	advice := l.advisor.Advise(now, l.collectHealthLocked(), setting.DeadAfter.Get(l.table))
+	if !l.isPlanStale && now.Before(l.dueTime) && maps.EqualFunc(advice, l.advice, health.Advice.IsEquivalent) {
 		return state, false
 	}
 	l.finishDrainsLocked()
-	l.isPlanStale, l.dueTime = false, now.Add(maxPlanAge)
+	l.isPlanStale, l.dueTime, l.advice = false, now.Add(maxPlanAge), advice
 
 	hasAllReports := true
 	for nodeID, node := range l.nodes {
 		isDown := node.record.IsDown || node.record.IsLost()
 		hasAllReports = hasAllReports && (node.hasReported || isDown)
+		nodeAdvice := advice[nodeID]
 		state.Nodes = append(state.Nodes, planner.Node{
 			ID: nodeID, Zone: node.record.Zone, IsDown: isDown, IsEvacuated: node.isDead || !node.record.IsActive(),
-			IsImpaired: node.isRecovering || !node.hasReported || now.Before(node.impairedUntil),
+			IsImpaired: node.isRecovering || !node.hasReported || now.Before(node.impairedUntil) || nodeAdvice.IsImpaired,
+			IsDegraded: nodeAdvice.NeedsRepair, IsFull: nodeAdvice.IsFull, CutPeerIDs: nodeAdvice.CutPeerIDs,
+			CapacityBytes: nodeAdvice.CapacityBytes, AvailableBytes: nodeAdvice.AvailableBytes,
 		})
 	}
 	slices.SortFunc(state.Nodes, func(a, b planner.Node) int { return cmp.Compare(a.ID, b.ID) })
@@ -95,6 +104,16 @@ func (l *planLoop) captureState(stallDuration time.Duration) (state planner.Stat
 	state.MaxMovesPerNode = setting.MaxMoves.Get(l.table)
 	state.IsBalancing = hasAllReports && setting.Balancer.Get(l.table) && l.checkSizeStability(state.Partitions, now)
 	return state, true
+}
+
+func (c *Controller) collectHealthLocked() health.Reports {
+	reports := make(health.Reports, len(c.nodes))
+	for nodeID, node := range c.nodes {
+		if node.hasReported && !node.record.IsDown && !node.record.IsRemoved() {
+			reports[nodeID] = node.health
+		}
+	}
+	return reports
 }
 
 // describePartitionsLocked gives the mean size to the partitions whose leader has not reported.

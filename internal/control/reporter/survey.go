@@ -1,9 +1,13 @@
 package reporter
 
-import "github.com/telwick/telwick/internal/protocol/pb"
+import (
+	"github.com/telwick/telwick/internal/base/version"
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
 
 func (r *Reporter) collectStatus(node Node) *pb.NodeSurvey {
 	survey := &pb.NodeSurvey{Node: r.config.Identity.DescribeNode(), DirectoryVersion: r.relay.Table.GetVersion(), Alarms: node.ListAlarms(), LostNodeIds: r.config.Losses.ListUnrecorded()}
+	survey.Version = version.Get()
 	survey.WriteP99Seconds = float32(node.GetWriteP99())
 	for _, replica := range node.ListReplicas() {
 		if isReporterOfPartition(replica) || replica.IsRecovering {

@@ -159,18 +159,5 @@ func BuildConfState(descriptor *pb.Descriptor) *raftpb.ConfState {
 // HasQuorum reports whether the members for which isAvailable is true form a majority of the old
 // voters and of the new voters.
 func HasQuorum(descriptor *pb.Descriptor, isAvailable func(*pb.Member) bool) bool {
-	hasMajority := func(exclusiveRole pb.Role) bool {
-		margin := 0
-		for _, member := range descriptor.Members {
-			switch {
-			case member.Role != pb.Role_ROLE_VOTER && member.Role != exclusiveRole:
-			case isAvailable(member):
-				margin++
-			default:
-				margin--
-			}
-		}
-		return margin > 0
-	}
-	return hasMajority(pb.Role_ROLE_INCOMING_VOTER) && hasMajority(pb.Role_ROLE_OUTGOING_VOTER)
+	return descriptor.HasQuorum(isAvailable)
 }

@@ -49,17 +49,18 @@ type report struct {
 type partition struct {
 	ID uint64 `json:"id"`
 	// Start is the share of the hash space that precedes the partition.
-	Start    float64     `json:"start"`
-	Leader   uint64      `json:"leader"`
-	Replicas []uint64    `json:"replicas"`
-	Size     uint64      `json:"size"`
-	Move     *admin.Move `json:"move,omitempty"`
+	Start             float64     `json:"start"`
+	Leader            uint64      `json:"leader"`
+	Replicas          []uint64    `json:"replicas"`
+	Size              uint64      `json:"size"`
+	Move              *admin.Move `json:"move,omitempty"`
+	IsUnderReplicated bool        `json:"under_replicated,omitempty"`
 }
 
 func encodeReport(status *admin.Status) ([]byte, error) {
 	result := report{Status: status, Partitions: make([]partition, len(status.Partitions))}
 	for i, p := range status.Partitions {
-		result.Partitions[i] = partition{p.ID, position.Interval{End: p.Start}.Fraction(), p.Leader, p.Replicas, p.Size, p.Move}
+		result.Partitions[i] = partition{p.ID, position.Interval{End: p.Start}.Fraction(), p.Leader, p.Replicas, p.Size, p.Move, p.IsUnderReplicated}
 	}
 	return json.Marshal(result)
 }

@@ -9,6 +9,8 @@ const MAX_LIST_ITEMS = 8;
 
 const samples = [];
 let report = null;
+// The kind of the first problem of each node, by node ID.
+let problemKinds = new Map();
 let sortColumn = null;
 
 const getElement = (id) => document.getElementById(id);
@@ -43,16 +45,9 @@ function setHealth(text, className, problems) {
 }
 
 function listProblems() {
-  const downNodeIds = report.nodes.filter((node) => node.state === "down").map((node) => node.id);
-  const describeIds = (label, ids) => ids.length > 0 && `${label}: ${truncateList(ids).join(", ")}`;
-  return [
-    describeIds("IDs of unavailable partitions", report.unavailable_partition_ids),
-    !report.system_partition.available && "The system partition is unavailable: repair, joins and settings wait.",
-    describeIds("IDs of nodes that recovering replicas wait for", report.awaited_node_ids),
-    describeIds("IDs of down nodes", downNodeIds),
-    report.under_replicated_partition_count > 0 && `Under-replicated partitions: ${report.under_replicated_partition_count}`,
-    ...report.nodes.flatMap((node) => (node.alarms ?? []).map((alarm) => `Node ${node.id}: ${alarm}`)),
-  ].filter(Boolean);
+  const messages = report.problems.map((problem) => problem.message);
+  if (report.awaited_node_ids.length > 0) messages.unshift(`recovering replicas wait for nodes ${truncateList(report.awaited_node_ids).join(", ")}`);
+  return messages;
 }
 
 function renderSummary() {
@@ -94,14 +89,13 @@ const describeMove = ({ from, to }) => (from && to ? `node ${from} → ${to}` : 
 
 function groupPartitionsByColor() {
   const unavailableIds = new Set(report.unavailable_partition_ids);
-  const liveNodeIds = new Set(report.nodes.filter((node) => ["up", "draining"].includes(node.state)).map((node) => node.id));
   // Later groups are drawn over earlier ones, so that a narrow partition with a problem stays visible.
   const groups = { "up": [], "up-alternate": [], "degraded": [], "moving": [], "down": [] };
   report.partitions.forEach((partition, index) => {
     let color = index % 2 ? "up-alternate" : "up";
     if (unavailableIds.has(partition.id)) color = "down";
     else if (partition.move) color = "moving";
-    else if (partition.replicas.filter((id) => liveNodeIds.has(id)).length < 3) color = "degraded";
+    else if (partition.under_replicated) color = "degraded";
     groups[color].push([partition.start, report.partitions[index + 1]?.start ?? 1]);
   });
   return groups;
@@ -208,14 +202,15 @@ function renderScatter() {
 
 function describeState(node) {
   if (node.state !== "up") return node.state;
-  if (node.alarms?.length) return "alarm";
+  if (problemKinds.has(node.id)) return problemKinds.get(node.id).replaceAll("_", " ");
   return node.recovering_replica_count > 0 ? "recovering" : "up";
 }
 
 // The states, most urgent first, with their colors.
-const STATE_COLORS = { down: "down", alarm: "degraded", recovering: "degraded", draining: "draining", up: "up", removed: "removed" };
-const getStateColor = (node) => STATE_COLORS[describeState(node)];
-const getStateRank = (node) => Object.keys(STATE_COLORS).indexOf(describeState(node));
+const STATE_COLORS = { down: "down", problem: "degraded", recovering: "degraded", draining: "draining", up: "up", removed: "removed" };
+const classifyState = (node) => (describeState(node) in STATE_COLORS ? describeState(node) : "problem");
+const getStateColor = (node) => STATE_COLORS[classifyState(node)];
+const getStateRank = (node) => Object.keys(STATE_COLORS).indexOf(classifyState(node));
 
 // Each column has a name, a value to sort by, and optionally a function that formats the value.
 const NODE_COLUMNS = [
@@ -275,6 +270,7 @@ async function refreshReport() {
     const body = await response.json();
     if (!response.ok) throw new Error(body.error.message);
     report = body;
+    problemKinds = new Map(report.problems.map((problem) => [problem.node_id, problem.kind]).reverse());
     samples.push({ time: Date.now(), scanRate: sumValues(report.nodes, getScanRate), latencyMs: findMax(report.nodes, getLatencyMs) });
     if (samples.length > MAX_SAMPLES) samples.shift();
     renderSummary();

@@ -1,0 +1,114 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/telwick/telwick/internal/health"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
+)
+
+// maxExplainedProblems bounds the problems that the error of a stalled decommission lists.
+const maxExplainedProblems = 10
+
+// Decommission moves every replica off a node. It calls onProgress, which may be nil, whenever the
+// number of replicas left changes. The cluster continues the drain if ctx ends.
+func (c *Client) Decommission(ctx context.Context, nodeID uint64, onProgress func(replicaCount int)) error {
+	return c.run(ctx, func(o *operation) error {
+		if err := callController(o, wire.MethodDrain, &pb.NodeRequest{NodeId: nodeID}); err != nil {
+			return err
+		}
+		previousCount, wasDraining := -1, false
+		return o.retry(func() error {
+			if err := o.refreshDirectory(); err != nil {
+				return err
+			}
+			count := o.countReplicas(nodeID)
+			if count != previousCount {
+				previousCount = count
+				o.recordProgress()
+				if onProgress != nil {
+					onProgress(count)
+				}
+			}
+			record := o.router.Table.GetNode(nodeID)
+			if count == 0 && record.IsRemoved() {
+				return nil
+			}
+			if wasDraining && record.IsActive() {
+				return fmt.Errorf("the decommission of node %d was cancelled by `telwick node recommission`", nodeID)
+			}
+			wasDraining = !record.IsActive()
+			return o.explainPendingDecommission(nodeID, count)
+		})
+	})
+}
+
+// countReplicas counts the partitions with a member on a node, the system partition included. A
+// move off the node that is under way counts as progress.
+func (o *operation) countReplicas(nodeID uint64) (count int) {
+	var moving *pb.Descriptor
+	for _, route := range listAllRoutes(o.router.Table) {
+		if route.GetPartition().FindMemberOnNode(nodeID) != nil {
+			count++
+			if route.Partition.Move != nil {
+				moving = route.Partition
+			}
+		}
+	}
+	if moving != nil {
+		if leader, _ := o.queryLeader(moving.PartitionId); leader.GetRoute().GetPartition().GetMove() != nil {
+			o.recordMoveProgress(leader.Route.Partition)
+		}
+	}
+	return count
+}
+
+// Recommission cancels the decommission of a node. The balancer then moves replicas back to it.
+func (c *Client) Recommission(ctx context.Context, nodeID uint64) error {
+	return c.run(ctx, func(o *operation) error {
+		return callController(o, wire.MethodRecommission, &pb.NodeRequest{NodeId: nodeID})
+	})
+}
+
+// countTargets counts the nodes that stay in the cluster, and those of them for which canReceive holds.
+func countTargets(records []*pb.NodeRecord, canReceive func(*pb.NodeRecord) bool) (activeCount, targetCount int) {
+	for _, record := range records {
+		if record.IsActive() {
+			activeCount++
+			if canReceive(record) {
+				targetCount++
+			}
+		}
+	}
+	return activeCount, targetCount
+}
+
+func newBlockedDecommissionProblem(nodeID uint64, targetCount int) health.Problem {
+	return health.NewProblem(health.KindDecommissionBlocked, nodeID,
+		"cannot finish its decommission: a partition needs %d nodes, and only %d others are up and have disk space; add or restart a node, or run `telwick node recommission %d`",
+		pb.ReplicationFactor, targetCount, nodeID)
+}
+
+// explainPendingDecommission returns why a node still holds replicas. The error is retryable unless
+// the decommission cannot finish without the operator.
+func (o *operation) explainPendingDecommission(nodeID uint64, replicaCount int) error {
+	activeCount, upCount := countTargets(o.router.Table.ListNodes(), func(record *pb.NodeRecord) bool { return !record.IsDown })
+	switch {
+	case activeCount < pb.ReplicationFactor:
+		return errors.New(newBlockedDecommissionProblem(nodeID, upCount).Message)
+	case upCount < pb.ReplicationFactor:
+		return newPendingError("%s", newBlockedDecommissionProblem(nodeID, upCount).Message)
+	}
+	message := fmt.Sprintf("node %d still holds %d replicas, and the cluster continues to drain it", nodeID, replicaCount)
+	if isStalled := time.Until(o.deadline) < o.config.Timeout/2; isStalled {
+		problems := o.surveyNodes().summarize().Problems
+		for _, problem := range problems[:min(len(problems), maxExplainedProblems)] {
+			message += "\n" + problem.Message
+		}
+	}
+	return newPendingError("%s", message)
+}

@@ -1,0 +1,62 @@
+package admin
+
+import (
+	"fmt"
+
+	"github.com/telwick/telwick/internal/health"
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+// maxListedPartitions bounds the IDs in the message of one problem.
+const maxListedPartitions = 8
+
+// findProblems returns the problems of the partitions, and then those of the nodes, which are their causes.
+func (s *survey) findProblems(status *Status) []health.Problem {
+	problems, reports := findPartitionProblems(status), s.collectHealth()
+	_, targetCount := countTargets(s.table.ListNodes(), func(record *pb.NodeRecord) bool {
+		report, isUp := reports[record.Id]
+		return isUp && !health.IsDiskFull(report)
+	})
+	problems = append(problems, reports.FindProblems()...)
+	for _, node := range status.Nodes {
+		switch {
+		case node.State == StateDown && s.table.GetNode(node.ID).IsDown:
+			problems = append(problems, health.NewProblem(health.KindDown, node.ID, "is down: it does not answer at %s", node.Address))
+		case node.State == StateDown:
+			problems = append(problems, health.NewProblem(health.KindDown, node.ID, "is down or unreachable from here: it does not answer at %s", node.Address))
+		case node.State == StateDraining && targetCount < pb.ReplicationFactor:
+			problems = append(problems, newBlockedDecommissionProblem(node.ID, targetCount))
+		}
+		for _, alarm := range node.Alarms {
+			problems = append(problems, health.NewProblem(health.KindAlarm, node.ID, "has an alarm: %s", alarm))
+		}
+	}
+	return problems
+}
+
+func findPartitionProblems(status *Status) []health.Problem {
+	problems := []health.Problem{}
+	addProblem := func(kind health.Kind, format string, arguments ...any) {
+		problems = append(problems, health.Problem{Kind: kind, Message: fmt.Sprintf(format, arguments...)})
+	}
+	if ids := status.UnavailablePartitionIDs; len(ids) > 0 {
+		addProblem(health.KindUnavailable, "%d of %d partitions are unavailable, among them %v", len(ids), status.PartitionCount, ids[:min(len(ids), maxListedPartitions)])
+	}
+	if !status.SystemPartition.IsAvailable {
+		addProblem(health.KindUnavailable, "the system partition is unavailable: repair, joins and settings wait")
+	} else if status.SystemPartition.IsUnderReplicated {
+		addProblem(health.KindUnderReplicated, "the system partition is under-replicated")
+	}
+	if status.UnderReplicatedPartitionCount > 0 {
+		addProblem(health.KindUnderReplicated, "%d of %d partitions are under-replicated", status.UnderReplicatedPartitionCount, status.PartitionCount)
+	}
+	return problems
+}
+
+func (s *survey) collectHealth() health.Reports {
+	reports := make(health.Reports, len(s.answers))
+	for nodeID, answer := range s.answers {
+		reports[nodeID] = answer.Health
+	}
+	return reports
+}

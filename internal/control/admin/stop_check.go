@@ -1,0 +1,104 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/telwick/telwick/internal/protocol/directory"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/rpc"
+	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/position"
+)
+
+// stopCheckDuration is how long CheckStop repeats a negative check, which a leadership transfer or a
+// split causes for a moment.
+const stopCheckDuration = time.Second
+
+// StopRisk is a partition that would have no caught-up quorum.
+type StopRisk struct {
+	PartitionID  uint64
+	VoterNodeIDs []uint64
+	// RemainingNodeIDs holds the voters that stay, have caught up and reach each other.
+	RemainingNodeIDs []uint64
+}
+
+// CheckStop returns the partitions, the system partition included, that have no caught-up quorum
+// without nodeIDs. It needs no quorum.
+func (c *Client) CheckStop(ctx context.Context, nodeIDs []uint64) ([]StopRisk, error) {
+	return runOperation(ctx, c, func(o *operation) (risks []StopRisk, err error) {
+		for _, nodeID := range nodeIDs {
+			if _, err := o.findNode(nodeID); err != nil {
+				return nil, err
+			}
+		}
+		endTime := time.Now().Add(min(stopCheckDuration, o.config.Timeout/4))
+		err = o.retry(func() error {
+			s := o.surveyNodes()
+			risks = s.findStopRisks(o.findCaughtUpReplicas(s, nodeIDs))
+			if len(risks) > 0 && time.Now().Before(endTime) {
+				return newPendingError("%d partitions have no caught-up quorum", len(risks))
+			}
+			return cmp.Or(o.ctx.Err(), checkCoverage(s.summarize().Partitions))
+		})
+		return risks, err
+	})
+}
+
+func listAllRoutes(table *directory.Table) []*pb.Route {
+	return append(table.FindRoutes(position.All()), table.GetRoute(pb.SystemPartitionID))
+}
+
+// findCaughtUpReplicas returns the replicating voters outside stoppingIDs. Those of a partition that
+// loses a voter must also show that they have every entry that the leader had applied.
+func (o *operation) findCaughtUpReplicas(s *survey, stoppingIDs []uint64) map[replicaKey]bool {
+	isStopping := func(nodeID uint64) bool { return slices.Contains(stoppingIDs, nodeID) }
+	isCaughtUp := map[replicaKey]bool{}
+	var unconfirmed []replicaKey
+	for _, route := range listAllRoutes(s.table) {
+		partitionID, voterIDs := route.GetPartition().GetPartitionId(), route.GetPartition().ListVoterNodeIDs()
+		for _, nodeID := range voterIDs {
+			switch key := (replicaKey{partitionID, nodeID}); {
+			case isStopping(nodeID) || s.leaders[partitionID] == nil || !s.isReplicating(partitionID, nodeID):
+			case slices.ContainsFunc(voterIDs, isStopping):
+				unconfirmed = append(unconfirmed, key)
+			default:
+				isCaughtUp[key] = true
+			}
+		}
+	}
+	reports, errs := rpc.CallEach(unconfirmed, func(key replicaKey) (*pb.ReplicaReport, error) {
+		ctx, cancel := context.WithTimeout(o.ctx, nodeTimeout)
+		defer cancel()
+		return rpc.CallNode(ctx, o.router, key.nodeID, wire.MethodGetReplica, &pb.PartitionRequest{PartitionId: key.partitionID})
+	})
+	for i, key := range unconfirmed {
+		isCaughtUp[key] = errs[i] == nil && hasCaughtUp(reports[i], s.leaders[key.partitionID])
+	}
+	return isCaughtUp
+}
+
+func hasCaughtUp(replica, leader *pb.ReplicaReport) bool {
+	return !replica.IsRecovering && replica.Route.GetLeaderNodeId() != 0 && replica.Route.GetTerm() >= leader.Route.GetTerm() && replica.LastIndex >= leader.AppliedIndex
+}
+
+func (s *survey) findStopRisks(isCaughtUp map[replicaKey]bool) (risks []StopRisk) {
+	reports := s.collectHealth()
+	for _, route := range listAllRoutes(s.table) {
+		descriptor := route.GetPartition()
+		voterIDs := slices.Sorted(slices.Values(descriptor.ListVoterNodeIDs()))
+		var remainingIDs []uint64
+		for _, nodeID := range voterIDs {
+			isCut := func(otherID uint64) bool { return reports.IsLinkCut(nodeID, otherID) }
+			if isCaughtUp[replicaKey{descriptor.PartitionId, nodeID}] && !slices.ContainsFunc(remainingIDs, isCut) {
+				remainingIDs = append(remainingIDs, nodeID)
+			}
+		}
+		if !descriptor.HasQuorum(func(member *pb.Member) bool { return slices.Contains(remainingIDs, member.NodeId) }) {
+			risks = append(risks, StopRisk{descriptor.PartitionId, voterIDs, remainingIDs})
+		}
+	}
+	return risks
+}

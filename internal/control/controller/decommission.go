@@ -1,0 +1,80 @@
+package controller
+
+import (
+	"context"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+// Drain starts to move every replica off a node, unless it has started before, and returns its record.
+func (c *Controller) Drain(ctx context.Context, request *pb.NodeRequest) (record *pb.NodeRecord, err error) {
+	err = c.commit(ctx, func() error {
+		node := c.nodes[request.NodeId]
+		if node == nil {
+			return pb.Errorf(pb.Code_CODE_NOT_FOUND, "node %d does not exist", request.NodeId)
+		}
+		if node.record.IsActive() {
+			if count := c.countOtherLiveNodesLocked(node); count < pb.ReplicationFactor {
+				return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "without node %d the cluster has %d nodes that are up, and a partition needs %d; add a node first",
+					request.NodeId, count, pb.ReplicationFactor)
+			}
+			c.setMembershipLocked(node, pb.Membership_MEMBERSHIP_DRAINING)
+		}
+		record = node.record
+		return nil
+	})
+	return record, err
+}
+
+func (c *Controller) countOtherLiveNodesLocked(excluded *nodeState) (count int) {
+	for _, node := range c.nodes {
+		if node != excluded && node.record.IsActive() && !node.record.IsDown {
+			count++
+		}
+	}
+	return count
+}
+
+// Recommission makes a draining node active again, or a decommissioned one that still runs.
+func (c *Controller) Recommission(ctx context.Context, request *pb.NodeRequest) (record *pb.NodeRecord, err error) {
+	err = c.commit(ctx, func() error {
+		node := c.nodes[request.NodeId]
+		switch {
+		case node == nil:
+			return pb.Errorf(pb.Code_CODE_NOT_FOUND, "node %d does not exist", request.NodeId)
+		case node.record.IsActive():
+		case node.record.IsLost():
+			return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "node %d was declared lost, which cannot be undone; start it to join as a new node", request.NodeId)
+		case node.record.IsRemoved() && (node.record.IsDown || !node.hasReported):
+			return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "node %d is decommissioned and does not report to the controller; start it first", request.NodeId)
+		default:
+			c.setMembershipLocked(node, pb.Membership_MEMBERSHIP_ACTIVE)
+		}
+		record = node.record
+		return nil
+	})
+	return record, err
+}
+
+// finishDrainsLocked decommissions the draining nodes that hold nothing.
+func (c *Controller) finishDrainsLocked() {
+	drained := map[uint64]*nodeState{}
+	for nodeID, node := range c.nodes {
+		// The node's own count covers a split that the directory has yet to record.
+		isEmpty := node.record.IsDown || node.hasReported && node.replicaCount == 0
+		if node.record.Membership == pb.Membership_MEMBERSHIP_DRAINING && isEmpty {
+			drained[nodeID] = node
+		}
+	}
+	if len(drained) == 0 {
+		return
+	}
+	for _, route := range c.table.Export().Routes {
+		for _, member := range route.Partition.Members {
+			delete(drained, member.NodeId)
+		}
+	}
+	for _, node := range drained {
+		c.setMembershipLocked(node, pb.Membership_MEMBERSHIP_DECOMMISSIONED)
+	}
+}
