@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"io"
-	"log/slog"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -41,10 +39,13 @@ On SIGTERM it hands its leaderships over before it exits.`,
 	logLevel := flags.String("log-level", "info", "debug, info, warn or error")
 	exitOnStdinClose := flags.Bool("exit-on-stdin-close", false, "shut down when standard input closes, as it does when a parent process ends")
 
-	command.RunE = func(command *cobra.Command, _ []string) (err error) {
-		if config.Logger, err = newServerLogger(command.ErrOrStderr(), *logFormat, *logLevel); err != nil {
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		config.Registry = prometheus.NewRegistry()
+		log, err := startServerLog(command.ErrOrStderr(), *logFormat, *logLevel, config.Registry)
+		if err != nil {
 			return withExitCode(exitInvalid, err)
 		}
+		config.Logger = log.logger
 		ctx, cancel := context.WithCancel(command.Context())
 		defer cancel()
 		if *exitOnStdinClose {
@@ -53,7 +54,9 @@ On SIGTERM it hands its leaderships over before it exits.`,
 				cancel()
 			}()
 		}
-		return runServer(ctx, config)
+		err = runServer(ctx, config)
+		log.prepareExit(err)
+		return err
 	}
 	return command
 }
@@ -61,26 +64,10 @@ On SIGTERM it hands its leaderships over before it exits.`,
 func runServer(ctx context.Context, config server.Config) error {
 	config.Memory = cmp.Or(config.Memory, server.GetDefaultMemory())
 	server.ConfigureRuntime(config.Memory)
-	config.Registry = prometheus.NewRegistry()
 	config.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	err := server.Run(ctx, config)
 	if errors.Is(err, server.ErrInvalidConfig) {
 		return withExitCode(exitInvalid, err)
 	}
 	return withExitCode(exitIncomplete, err)
-}
-
-func newServerLogger(output io.Writer, format, levelName string) (*slog.Logger, error) {
-	var level slog.Level
-	if err := level.UnmarshalText([]byte(levelName)); err != nil {
-		return nil, fmt.Errorf("--log-level is %q; expected debug, info, warn or error", levelName)
-	}
-	options := &slog.HandlerOptions{Level: level}
-	switch format {
-	case "text":
-		return slog.New(slog.NewTextHandler(output, options)), nil
-	case "json":
-		return slog.New(slog.NewJSONHandler(output, options)), nil
-	}
-	return nil, fmt.Errorf("--log-format is %q; expected text or json", format)
 }
