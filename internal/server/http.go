@@ -55,8 +55,23 @@ func (s *server) listenHTTP() (*httpServer, error) {
 	result.listener = s.gateway.CountConnections(netutil.LimitListener(listener, int(s.memory.connectionCount)+excessConnectionCount))
 	if s.serverTLS != nil {
 		result.listener = tls.NewListener(result.listener, s.serverTLS)
+		result.ConnState = s.newCertificateHook()
 	}
 	return result, nil
+}
+
+// newCertificateHook returns an http.Server.ConnState that ends each connection with its certificate.
+func (s *server) newCertificateHook() func(net.Conn, http.ConnState) {
+	monitor := &wire.CertificateMonitor{Logger: s.config.Logger}
+	return func(conn net.Conn, state http.ConnState) {
+		secure := conn.(*tls.Conn)
+		if state == http.StateActive {
+			monitor.Add(secure, s.serverTLS, secure.NetConn())
+		}
+		if state == http.StateClosed {
+			monitor.Remove(secure)
+		}
+	}
 }
 
 // start begins to answer requests; further calls have no effect. The server calls it once the data

@@ -67,6 +67,17 @@ func TestRolesLimitEveryInterface(t *testing.T) {
 	}
 }
 
+// rotateAuthority follows the documented steps, and checks that the cluster serves after each.
+func (c *testCluster) rotateAuthority(t *testing.T) {
+	directory := c.certsDirectory
+	for _, step := range []string{"add-ca", "issue --role node --output " + directory, "issue --role admin --output " + directory, "remove-old-cas"} {
+		c.run(t, strings.Fields("certs "+step)...).requireSuccess(t)
+		time.Sleep(1500 * time.Millisecond) // Nodes reread the directory at most once a second.
+		c.run(t, "put", "key", step).requireSuccess(t)
+		c.withCertificates(t, directory).requireValue(t, "key", step)
+	}
+}
+
 func TestCertificatesRotateWithoutRestart(t *testing.T) {
 	t.Parallel()
 	directory := filepath.Join(t.TempDir(), "certs")
@@ -83,12 +94,7 @@ func TestCertificatesRotateWithoutRestart(t *testing.T) {
 	}
 	require.True(t, isAccepted(oldConfig))
 
-	for _, step := range []string{"add-ca", "issue --role node --output " + directory, "issue --role admin --output " + directory, "remove-old-cas"} {
-		c.run(t, strings.Fields("certs "+step)...).requireSuccess(t)
-		time.Sleep(1500 * time.Millisecond) // Nodes reread the directory at most once a second.
-		c.run(t, "put", "key", step).requireSuccess(t)
-		c.withCertificates(t, directory).requireValue(t, "key", step)
-	}
+	c.rotateAuthority(t)
 	require.False(t, isAccepted(oldConfig))
 	require.True(t, isAccepted(c.tlsConfig))
 	require.Equal(t, codes.OK, getCode(telwickv1.NewKeyValueClient(c.dialGRPC(t, 1)).Get(t.Context(), &telwickv1.GetRequest{Key: []byte("key")})))

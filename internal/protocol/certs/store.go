@@ -52,10 +52,11 @@ type Store struct {
 
 type credentials struct {
 	// files holds the CA bundle, the certificate and the key, as read.
-	files       [][]byte
-	authorities *x509.CertPool
-	certificate tls.Certificate
-	expiry      time.Time
+	files         [][]byte
+	authorities   *x509.CertPool
+	certificate   tls.Certificate
+	expiry        time.Time
+	verifiedPeers verificationCache
 }
 
 // LoadNode loads the node certificate of directory. The logger may be nil.
@@ -84,10 +85,14 @@ func load(directory, name string, logger *slog.Logger) (*Store, error) {
 }
 
 // ServerTLS returns a configuration for a node's listeners. It verifies a client certificate if
-// there is one; wire.GetRole gives a caller without one no role.
+// there is one; wire.GetRole gives a caller without one no role. Its VerifyConnection takes no part in
+// handshakes: a wire.CertificateMonitor calls it for open connections.
 func (s *Store) ServerTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			return s.getCredentials().verifyPeer(state.PeerCertificates, "", x509.ExtKeyUsageClientAuth)
+		},
 		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 			current := s.getCredentials()
 			return &tls.Config{
@@ -113,7 +118,7 @@ func (s *Store) ClientTLS() *tls.Config {
 		// RootCAs cannot change, so VerifyConnection replaces the built-in verification.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			if _, err := verifyChain(state.PeerCertificates, s.getCredentials().authorities, ServerName, x509.ExtKeyUsageServerAuth); err != nil {
+			if err := s.getCredentials().verifyPeer(state.PeerCertificates, ServerName, x509.ExtKeyUsageServerAuth); err != nil {
 				return &tls.CertificateVerificationError{UnverifiedCertificates: state.PeerCertificates, Err: err}
 			}
 			return nil
@@ -182,7 +187,7 @@ func (c *credentials) validate(name string) error {
 	if err != nil {
 		return err
 	}
-	c.expiry = slices.MinFunc(chain, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }).NotAfter
+	c.expiry = getChainExpiry(chain)
 	role := wire.GetRole(&tls.ConnectionState{VerifiedChains: [][]*x509.Certificate{chain}})
 	if name != nodeName {
 		return role.Authorize(wire.RoleRead, "a client")

@@ -87,8 +87,10 @@ type Identity struct {
 	NodeId uint64 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// The advertised address of a node.
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	// Distinguishes the processes that have used node_id. 0 from a node of protocol version 1.
-	Incarnation   uint64 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Orders the processes of one node. 0 from a client and from a node of the first release.
+	Incarnation uint64 `protobuf:"varint,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// The process is checking that no other has its identity, and must not displace one yet.
+	IsStarting    bool `protobuf:"varint,5,opt,name=is_starting,json=isStarting,proto3" json:"is_starting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -149,6 +151,13 @@ func (x *Identity) GetIncarnation() uint64 {
 		return x.Incarnation
 	}
 	return 0
+}
+
+func (x *Identity) GetIsStarting() bool {
+	if x != nil {
+		return x.IsStarting
+	}
+	return false
 }
 
 // Handshake follows the 4-byte preamble in each direction. The dialer speaks first.
@@ -256,13 +265,15 @@ var File_internal_protocol_pb_handshake_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_handshake_proto_rawDesc = "" +
 	"\n" +
-	"$internal/protocol/pb/handshake.proto\x12\x10telwick.internal\x1a$internal/protocol/pb/partition.proto\"~\n" +
+	"$internal/protocol/pb/handshake.proto\x12\x10telwick.internal\x1a$internal/protocol/pb/partition.proto\"\x9f\x01\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12 \n" +
-	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\"\xbe\x02\n" +
+	"\vincarnation\x18\x04 \x01(\x04R\vincarnation\x12\x1f\n" +
+	"\vis_starting\x18\x05 \x01(\bR\n" +
+	"isStarting\"\xbe\x02\n" +
 	"\tHandshake\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x126\n" +
 	"\bidentity\x18\x02 \x01(\v2\x1a.telwick.internal.IdentityR\bidentity\x123\n" +

@@ -28,6 +28,8 @@ type Dialer struct {
 	AdmitPeer AdmitFunc
 	// OnRefusal, which may be nil, receives the error of each handshake that a node refuses.
 	OnRefusal func(*pb.Error)
+
+	certificates CertificateMonitor
 }
 
 // Dial connects to target and completes the handshake. Its error wraps a *pb.Error: a refusal
@@ -39,6 +41,7 @@ func (d *Dialer) Dial(ctx context.Context, target Target, channel pb.Channel) (*
 		failure.LostNodeId = pb.ToError(err).LostNodeId
 		return nil, notSentError{failure}
 	}
+	d.certificates.addUntilClosed(conn, d.TLS)
 	return conn, nil
 }
 

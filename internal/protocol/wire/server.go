@@ -50,12 +50,13 @@ type ServerConfig struct {
 // Server accepts connections on a node's --listen port. Handlers may be registered while it
 // serves; a method or channel without a handler answers UNAVAILABLE.
 type Server struct {
-	config  ServerConfig
-	ctx     context.Context
-	cancel  context.CancelFunc
-	grpc    *grpcListener
-	methods [256]atomic.Pointer[methodHandler]
-	replies replyGate
+	config       ServerConfig
+	ctx          context.Context
+	cancel       context.CancelFunc
+	grpc         *grpcListener
+	methods      [256]atomic.Pointer[methodHandler]
+	replies      replyGate
+	certificates CertificateMonitor
 
 	connectionCount, handlerCount          atomic.Int32
 	clientCount, requestSize, responseSize atomic.Int64
@@ -83,6 +84,7 @@ func NewServer(config ServerConfig) *Server {
 	}
 	s := &Server{config: config, channels: map[pb.Channel]channelHandler{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.certificates.Logger = config.Logger
 	s.grpc = newGRPCListener(s.ctx)
 	s.HandleChannel(pb.Channel_CHANNEL_CALL, RoleRead, s.serveCalls)
 	return s
@@ -167,8 +169,10 @@ func (s *Server) serveStream(stream net.Conn) {
 		s.config.Logger.Debug("connection refused", "remote", stream.RemoteAddr().String(), "error", err)
 		_ = stream.Close()
 	case isGRPC:
+		s.certificates.addUntilClosed(conn, s.config.TLS)
 		s.grpc.offer(conn)
 	default:
+		s.certificates.addUntilClosed(conn, s.config.TLS)
 		ctx, cancel := context.WithCancel(context.WithValue(s.ctx, callerKey{}, conn.describeCaller()))
 		defer cancel()
 		defer conn.Close()

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -38,16 +39,29 @@ type socket struct {
 	isCapturing bool
 	captureMu   sync.Mutex
 	captured    *[]byte
+
+	// closed ends at the first Close.
+	closed     context.Context
+	markClosed context.CancelFunc
 }
 
 func newSocket(conn net.Conn) *socket {
 	s := &socket{Conn: conn}
+	s.closed, s.markClosed = context.WithCancel(context.Background())
 	if tcp, ok := conn.(*net.TCPConn); ok {
 		s.raw, _ = tcp.SyscallConn()
 	}
 	s.attempt.callback = func(fd uintptr) { s.attempt.count, s.attempt.err = writeDescriptor(fd, s.attempt.data) }
 	return s
 }
+
+func (s *socket) Close() error {
+	defer s.markClosed()
+	return s.Conn.Close()
+}
+
+// runOnClose calls cleanup on another goroutine once the socket is closed.
+func (s *socket) runOnClose(cleanup func()) { context.AfterFunc(s.closed, cleanup) }
 
 // poll calls consume whenever input may be available, until it returns an error other than
 // errWouldBlock. On a network without file descriptors, Read blocks instead.
