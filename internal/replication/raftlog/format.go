@@ -14,6 +14,7 @@ import (
 //	header  magic[8] version:u32 sequence:u64 marker:u64 checksum:u32
 //	batch   marker:u64 checksum:u32 previousChecksum:u32 size:u32 record...
 //	record  kind partitionID replicaID term vote commit index logTerm entryCount entry...  (uvarints)
+//	kind    completeSequence<<3 | recordKind; in version 1, completeSequence is 0
 //	entry   term:uvarint size:uvarint type:u8 data
 //
 // The marker is random for each use of a file, so neither old contents nor users' values pass for
@@ -21,9 +22,10 @@ import (
 // before it, in the previous segment if need be, and reveals the loss of a segment's last batch.
 const (
 	segmentMagic      = "TWRAFTLG"
-	formatVersion     = 1
+	formatVersion     = 2
 	segmentHeaderSize = 32
 	batchHeaderSize   = 20
+	recordKindBits    = 3
 )
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
@@ -42,8 +44,8 @@ func decodeSegmentHeader(data []byte, expectedSequence uint64) (marker uint64, e
 		binary.LittleEndian.Uint32(data[28:]) != computeChecksum(data[:28]) {
 		return 0, fmt.Errorf("%w: invalid segment header", ErrCorrupt)
 	}
-	if version := binary.LittleEndian.Uint32(data[8:]); version != formatVersion {
-		return 0, fmt.Errorf("segment has format version %d, and this release reads only version %d: upgrade telwick", version, formatVersion)
+	if version := binary.LittleEndian.Uint32(data[8:]); version > formatVersion {
+		return 0, fmt.Errorf("segment has format version %d, and this release reads up to version %d: upgrade telwick", version, formatVersion)
 	}
 	if sequence := binary.LittleEndian.Uint64(data[12:]); sequence != expectedSequence {
 		return 0, fmt.Errorf("%w: segment header has sequence %d", ErrCorrupt, sequence)
@@ -94,7 +96,7 @@ const (
 	kindRelease
 )
 
-type hardState struct{ term, vote, commit uint64 }
+type hardState struct{ term, vote, commit, completeSequence uint64 }
 
 // record is one atomic change. Each carries the whole hard state of its group.
 type record struct {
@@ -119,7 +121,7 @@ type location struct {
 // locations of entries to locations.
 func appendRecord(buffer []byte, bufferAddress int64, r record, entries []*raftpb.Entry, locations []location) ([]byte, []location) {
 	for _, field := range [...]uint64{
-		uint64(r.kind), r.group.PartitionID, r.group.ReplicaID,
+		r.state.completeSequence<<recordKindBits | uint64(r.kind), r.group.PartitionID, r.group.ReplicaID,
 		r.state.term, r.state.vote, r.state.commit, r.index, r.logTerm, uint64(len(entries)),
 	} {
 		buffer = binary.AppendUvarint(buffer, field)
@@ -167,10 +169,11 @@ func (d *recordDecoder) readUvarint() uint64 {
 
 // readRecord returns the next record, and appends the locations of its entries to locations.
 func (d *recordDecoder) readRecord(locations []location) (record, []location, error) {
+	kind := d.readUvarint()
 	r := record{
-		kind:    recordKind(d.readUvarint()),
+		kind:    recordKind(kind % (1 << recordKindBits)),
 		group:   GroupID{d.readUvarint(), d.readUvarint()},
-		state:   hardState{d.readUvarint(), d.readUvarint(), d.readUvarint()},
+		state:   hardState{d.readUvarint(), d.readUvarint(), d.readUvarint(), kind >> recordKindBits},
 		index:   d.readUvarint(),
 		logTerm: d.readUvarint(),
 	}

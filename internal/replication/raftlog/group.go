@@ -104,6 +104,15 @@ func (g *Group) HardState() *raftpb.HardState {
 	return &raftpb.HardState{Term: &state.term, Vote: &state.vote, Commit: &state.commit}
 }
 
+// IsStored reports whether the group has had a change, in this process or an earlier one.
+func (g *Group) IsStored() bool { return g.baseSequence != 0 }
+
+// GetCompleteSequence returns the last argument of SetCompleteSequence, or 0. Package fence defines it.
+func (g *Group) GetCompleteSequence() uint64 { return g.state.completeSequence }
+
+// SetCompleteSequence sets a value that the next Append or Reset stores with the hard state.
+func (g *Group) SetCompleteSequence(sequence uint64) { g.state.completeSequence = sequence }
+
 // Append atomically stores state, unless it is nil, and entries, which replace all entries from
 // their first index on. It retains the entries, not the slice. It panics if they leave a gap.
 func (g *Group) Append(state *raftpb.HardState, entries []*raftpb.Entry) {
@@ -157,7 +166,7 @@ func (g *Group) SetDurableApplied(index uint64) { g.durableAppliedIndex = index 
 
 func (g *Group) setHardState(state *raftpb.HardState) {
 	if state != nil {
-		g.state = hardState{term: state.GetTerm(), vote: state.GetVote(), commit: state.GetCommit()}
+		g.state.term, g.state.vote, g.state.commit = state.GetTerm(), state.GetVote(), state.GetCommit()
 	}
 }
 

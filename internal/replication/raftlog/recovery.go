@@ -70,7 +70,12 @@ func (l *Log) recoverSegments(files directory) (logEnd, error) {
 	if err := l.removeEmptySegments(files, r.lastWrittenSequence); err != nil {
 		return logEnd{}, err
 	}
-	return r.end, r.rewriteLastBatch(l.getLastSegment())
+	last := l.getLastSegment()
+	// New records go into this segment, so an earlier release must refuse it.
+	if _, err := last.file.WriteAt(encodeSegmentHeader(last.sequence, last.marker), 0); err != nil {
+		return logEnd{}, err
+	}
+	return r.end, r.rewriteLastBatch(last)
 }
 
 // rewriteLastBatch makes the only batch durable that may exist in the page cache alone. A sync does

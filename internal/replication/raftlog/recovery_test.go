@@ -129,7 +129,7 @@ func TestNewerFormatIsRefused(t *testing.T) {
 	header[8]++
 	binary.LittleEndian.PutUint32(header[28:], computeChecksum(header[:28]))
 	_, err := openTestLog(disk)
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 	require.NotErrorIs(t, err, ErrCorrupt)
 }
 

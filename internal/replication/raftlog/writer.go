@@ -32,7 +32,8 @@ type writer struct {
 	lastChecksum uint32
 	syncing      []pendingBatch
 
-	syncedAddress atomic.Int64
+	syncedAddress  atomic.Int64
+	syncedPosition atomic.Uint64
 
 	mu           sync.Mutex
 	pending      []pendingBatch
@@ -56,9 +57,19 @@ type logEnd struct {
 
 func newWriter(last *segment, end logEnd, allocator *allocator) *writer {
 	w := &writer{allocator: allocator, segment: last, endAddress: end.address, lastChecksum: end.checksum}
-	w.syncedAddress.Store(end.address)
+	w.setSyncedEnd(last, end.address)
 	return w
 }
+
+func (w *writer) setSyncedEnd(last *segment, address int64) {
+	const offsetBits = 36
+	w.syncedAddress.Store(address)
+	w.syncedPosition.Store(last.sequence<<offsetBits | uint64(address-last.startAddress))
+}
+
+// GetSyncedPosition returns a positive number that increases with each Sync that writes, also
+// across restarts. It may be called from any goroutine.
+func (l *Log) GetSyncedPosition() uint64 { return l.writer.syncedPosition.Load() }
 
 // add buffers one record, and appends the locations of its entries to locations.
 func (w *writer) add(r record, entries []*raftpb.Entry, locations []location) []location {
@@ -149,7 +160,7 @@ func (w *writer) writeBatch(batch *pendingBatch) error {
 	if err := durable.WriteAt(batch.segment.file, batch.data, offset); err != nil {
 		return fmt.Errorf("write raft log segment %d at offset %d: %w", batch.segment.sequence, offset, err)
 	}
-	w.syncedAddress.Store(batch.address + size)
+	w.setSyncedEnd(batch.segment, batch.address+size)
 	return nil
 }
 
