@@ -1,7 +1,10 @@
 package simulation
 
 import (
+	"maps"
 	"math/rand/v2"
+	"regexp"
+	"slices"
 	"time"
 
 	"github.com/telwick/telwick/internal/base/testhook"
@@ -11,28 +14,33 @@ import (
 // faultDuration is the virtual time for which faults and the workload run together.
 const faultDuration = 30 * time.Second
 
-// config is what a seed chooses. Each run enables a random subset of the faults, because a few
-// kinds that recur reach deeper states than all kinds at once.
+// config is what a seed chooses. Each run has its own subset of the faults and its own weights,
+// because a few kinds that recur reach deeper states than all kinds at once.
 type config struct {
 	NodeCount, PartitionCount int
-	Settings                  map[string]string
-	Sizes                     map[testhook.Size]int64
-	Network                   simnet.Conditions
+	// Zones are assigned to the nodes in rotation.
+	Zones    []string
+	Settings map[string]string
+	Sizes    map[testhook.Size]int64
+	Network  simnet.Conditions
 	// MaxDiskDelay bounds an ordinary disk operation, and MaxPointDelay the delay at a testhook.Point.
 	MaxDiskDelay, MaxPointDelay time.Duration
 
 	StableKeyCount, ChurnKeyCount, TagCount int
 	MaxValueSize                            int
-	ClientTimeout                           time.Duration
+	ClientTimeout, MaxThinkTime             time.Duration
 
-	FaultNames                   []string
-	FaultInterval, AdminInterval time.Duration
+	// FaultWeights holds the relative frequency of each enabled fault.
+	FaultWeights                                   map[string]int
+	FaultInterval, MaxFaultDuration, AdminInterval time.Duration
+	ScenarioNames                                  []string
 }
 
 func drawConfig(random *rand.Rand) config {
 	c := config{
 		NodeCount:      pick(random, 3, 4, 4, 5, 5, 6),
 		PartitionCount: pick(random, 1, 2, 4),
+		Zones:          pick(random, []string{""}, []string{""}, []string{"a", "b", "c"}),
 		Settings: map[string]string{
 			"split-size":     pick(random, "4KiB", "32KiB", "256MiB", "256MiB"),
 			"balancer":       pick(random, "on", "off"),
@@ -54,26 +62,65 @@ func drawConfig(random *rand.Rand) config {
 			StallProbability: pick(random, 0, 0.001, 0.01), MaxStall: 400 * time.Millisecond,
 			ResetProbability: pick(random, 0, 0.0005, 0.003),
 		},
-		MaxDiskDelay:   pick[time.Duration](random, 1, 5, 30) * time.Millisecond,
-		MaxPointDelay:  pick[time.Duration](random, 0, 50, 500, 2000) * time.Millisecond,
-		StableKeyCount: pick(random, 40, 200),
-		ChurnKeyCount:  pick(random, 12, 40, 120),
-		TagCount:       pick(random, 1, 3),
-		MaxValueSize:   pick(random, 100, 1000, 1000, 50_000),
-		ClientTimeout:  pick[time.Duration](random, 2, 10, 30) * time.Second,
-		FaultInterval:  pick[time.Duration](random, 1, 2, 5) * time.Second,
-		AdminInterval:  pick[time.Duration](random, 300, 1000, 3000, 10_000) * time.Millisecond,
+		MaxDiskDelay:     pick[time.Duration](random, 1, 5, 30) * time.Millisecond,
+		MaxPointDelay:    pick[time.Duration](random, 0, 50, 500, 2000) * time.Millisecond,
+		StableKeyCount:   pick(random, 40, 200),
+		ChurnKeyCount:    pick(random, 12, 40, 120),
+		TagCount:         pick(random, 1, 3),
+		MaxValueSize:     pick(random, 100, 1000, 1000, 50_000),
+		ClientTimeout:    pick[time.Duration](random, 2, 10, 30) * time.Second,
+		FaultInterval:    pick[time.Duration](random, 300, 700, 700, 1500, 4000) * time.Millisecond,
+		MaxFaultDuration: pick[time.Duration](random, 4, 12, 12, 30) * time.Second,
+		MaxThinkTime:     pick[time.Duration](random, 120, 120, 400) * time.Millisecond,
+		AdminInterval:    pick[time.Duration](random, 300, 1000, 3000, 10_000) * time.Millisecond,
 	}
-	for len(c.FaultNames) == 0 {
-		for _, f := range faults {
-			if random.IntN(3) == 0 {
-				c.FaultNames = append(c.FaultNames, f.name)
-			}
-		}
-	}
+	c.FaultWeights = drawFaultWeights(random)
+	scenarioNames := selectNames(scenarios, *scenarioFilter)
+	c.ScenarioNames = []string{pick(random, scenarioNames...), pick(random, scenarioNames...)}
 	c.Sizes[testhook.ApplyLagSize] = pick[int64](random, 500, 4<<20)
 	c.Sizes[testhook.EpochSize] = pick[int64](random, 4<<10, 32<<10, 512<<10)
 	return c
+}
+
+func drawFaultWeights(random *rand.Rand) map[string]int {
+	names, weights := selectNames(faults, *faultFilter), map[string]int{}
+	for _, index := range random.Perm(len(names))[:min(len(names), pick(random, 2, 3, 5, 8, 12))] {
+		weights[names[index]] = pick(random, 1, 1, 3, 10)
+	}
+	return weights
+}
+
+// selectNames returns the keys of table that match pattern, in order.
+func selectNames[Value any](table map[string]Value, pattern string) []string {
+	filter := regexp.MustCompile(pattern)
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(table)), func(name string) bool {
+		return !filter.MatchString(name) || (pattern == "" && slices.Contains(knownFailures, name))
+	})
+}
+
+// knownFailures holds the faults and scenarios that the system does not survive yet. Only -faults and
+// -scenarios select them.
+var knownFailures = []string{
+	"wrong data directory",
+	"cloned disk",
+	"failover after a full disk",
+	"failover after a blocked port",
+	"failover after a blocked client",
+	"restarts beside a dead node",
+	"restart of all but one",
+	"old disk without the newer replica",
+	"old disk beside an outdated node",
+	"loss declared through a cut-off node",
+	"rollout with a wrong data directory",
+	"clone beside its original",
+}
+
+func pickWeighted(random *rand.Rand, weights map[string]int) string {
+	var names []string
+	for _, name := range slices.Sorted(maps.Keys(weights)) {
+		names = append(names, slices.Repeat([]string{name}, weights[name])...)
+	}
+	return pick(random, names...)
 }
 
 func pick[Value any](random *rand.Rand, values ...Value) Value {

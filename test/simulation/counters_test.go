@@ -2,13 +2,13 @@ package simulation
 
 import (
 	"strings"
-
-	"github.com/prometheus/client_golang/prometheus"
 )
 
 // counters holds the counts of injected faults and of client outcomes, and the nodes' Prometheus
 // counters.
 type counters map[string]float64
+
+const setAsideCounter = "telwick_data_set_aside_total"
 
 // requiredCounters must be positive after the default seeds: they prove that the rare races ran.
 var requiredCounters = []string{
@@ -27,6 +27,7 @@ var requiredCounters = []string{
 	"telwick_storage_merges_total",
 	"telwick_storage_epochs_total",
 	"telwick_write_throttled_seconds_total",
+	"failed syncs",
 	"complete scans",
 	"fault: permanent loss of 1",
 	"admin recover",
@@ -44,9 +45,11 @@ func (s *simulation) count(name string) {
 	s.counters[name]++
 }
 
-// collectCounters adds the counters of a process that is about to end.
-func (s *simulation) collectCounters(registry *prometheus.Registry) {
-	families, err := registry.Gather()
+// collectCounters adds the counters of a process that is about to end. It also requires that a node
+// with an intact disk has kept its data: repair would hide that loss from every other check.
+func (m *machine) collectCounters() {
+	s := m.simulation
+	families, err := m.process.registry.Gather()
 	if err != nil {
 		s.reportFailure("gather metrics: %v", err)
 	}
@@ -60,6 +63,9 @@ func (s *simulation) collectCounters(registry *prometheus.Registry) {
 			}
 			if strings.HasPrefix(name, "telwick_") && metric.Counter != nil {
 				s.counters[name] += metric.Counter.GetValue()
+			}
+			if name == setAsideCounter && metric.Counter.GetValue() > 0 && !m.maySetDataAside.Load() {
+				s.reportFailure("%s has set its data aside, although its disk is intact and it was not declared lost", m.name)
 			}
 		}
 	}

@@ -1,43 +1,24 @@
 package simulation
 
 import (
-	"io"
 	"path"
-	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/telwick/telwick/test/simulation/simdisk"
 )
 
 const dataDirectory = "/data"
 
-// diskFault makes a share of a process's disk operations fail or stall.
+// diskFault makes a share of a process's disk operations fail, or its syncs slow.
 type diskFault struct {
 	readErrorShare, writeErrorShare float64
 	stallEnd                        time.Time
-}
-
-// lockingFS keeps Lock apart from cloneDisk. MemFS.Lock takes a read lock twice, and so deadlocks
-// with a concurrent CrashClone.
-type lockingFS struct {
-	vfs.FS
-	cloneMu *sync.Mutex
-}
-
-func (fs lockingFS) Lock(name string) (io.Closer, error) {
-	fs.cloneMu.Lock()
-	defer fs.cloneMu.Unlock()
-	return fs.FS.Lock(name)
-}
-
-func (m *machine) cloneDisk(config vfs.CrashCloneCfg) *vfs.MemFS {
-	m.cloneMu.Lock()
-	defer m.cloneMu.Unlock()
-	return m.disk.CrashClone(config)
+	syncDelay                       time.Duration
 }
 
 func (p *process) wrapDisk(disk vfs.FS) vfs.FS {
@@ -50,7 +31,7 @@ func (p *process) wrapDisk(disk vfs.FS) vfs.FS {
 			time.Sleep(drawDuration(s.random, s.config.MaxDiskDelay))
 			p.waitWhilePaused()
 			if fault != nil {
-				time.Sleep(time.Until(fault.stallEnd))
+				time.Sleep(max(fault.syncDelay, time.Until(fault.stallEnd)))
 			}
 		}
 		if fault == nil {
@@ -76,46 +57,25 @@ func canDelay(operation errorfs.Op) bool {
 	return isSync && (!strings.Contains(operation.Path, "/pebble") || path.Ext(operation.Path) == ".sst")
 }
 
-// listFiles returns the non-empty files under directory, in order.
-func listFiles(disk *vfs.MemFS, directory string) (paths []string) {
-	names, _ := disk.List(directory)
-	slices.Sort(names)
-	for _, name := range names {
-		child := path.Join(directory, name)
-		if info, err := disk.Stat(child); err == nil && info.IsDir() {
-			paths = append(paths, listFiles(disk, child)...)
-		} else if err == nil && info.Size() > 0 {
-			paths = append(paths, child)
-		}
-	}
-	return paths
+// copyDisk returns an image of the disk, as a volume snapshot takes it.
+func (m *machine) copyDisk() *simdisk.Disk {
+	image := m.disk.CloneAfterPowerLoss(0)
+	image.ReleaseSpace()
+	return image
 }
 
-// corruptFile flips one bit of a random file, if there is one.
-func (m *machine) corruptFile() error {
-	s := m.simulation
-	paths := listFiles(m.disk, dataDirectory+"/v1")
-	if len(paths) == 0 {
-		return nil
-	}
-	name := pick(s.random, paths...)
-	file, err := m.disk.OpenReadWrite(name, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil || info.Size() == 0 {
-		return err
-	}
-	offset, content := s.random.Int64N(info.Size()), make([]byte, 1)
-	if _, err := file.ReadAt(content, offset); err != nil {
-		return err
-	}
-	content[0] ^= 1 << s.random.IntN(8)
-	s.logger.Info("FAULT bit flip", "host", m.name, "path", name, "offset", offset, "size", info.Size())
-	if _, err := file.WriteAt(content, offset); err != nil {
-		return err
-	}
-	return file.Sync()
+func (m *machine) newEmptyDisk() *simdisk.Disk {
+	return simdisk.New(pick[int64](m.simulation.random, 1, 1, 4)<<30, m.simulation.random)
+}
+
+// replaceDisk gives a stopped machine a copy of image.
+func (m *machine) replaceDisk(image *simdisk.Disk) {
+	m.disk = image.CloneWithCache()
+	m.distrustDisk()
+}
+
+// distrustDisk states that the machine's node may lose data through no fault of its own.
+func (m *machine) distrustDisk() {
+	m.diskID = m.simulation.lastDiskID.Add(1)
+	m.maySetDataAside.Store(true)
 }

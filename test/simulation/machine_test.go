@@ -2,19 +2,19 @@ package simulation
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/protocol/simnet"
 	"github.com/telwick/telwick/internal/server"
+	"github.com/telwick/telwick/test/simulation/invariant"
+	"github.com/telwick/telwick/test/simulation/simdisk"
 )
 
 // machine is a host and a disk, on which one process at a time runs a node. Only the goroutine
@@ -22,12 +22,15 @@ import (
 type machine struct {
 	simulation    *simulation
 	name, address string
-	disk          *vfs.MemFS
+	zone          string
+	disk          *simdisk.Disk
+	// diskID changes whenever the disk may have lost synced data.
+	diskID          int64
+	maySetDataAside atomic.Bool
 	// process is nil while the machine is down.
 	process     *process
 	clockOffset atomic.Int64
 	reservation sync.Mutex
-	cloneMu     sync.Mutex
 }
 
 // process is one server.Run. A goroutine cannot be killed, so a crash gives the machine a copy of
@@ -35,6 +38,7 @@ type machine struct {
 type process struct {
 	simulation *simulation
 	host       *simnet.Host
+	invariants *invariant.Process
 	registry   *prometheus.Registry
 	cancel     context.CancelFunc
 	exited     chan struct{}
@@ -46,27 +50,29 @@ type process struct {
 	writeRateLimit atomic.Pointer[float64]
 }
 
-func newMachine(s *simulation, index int) *machine {
-	name := fmt.Sprintf("n%d", index+1)
-	return &machine{simulation: s, name: name, address: name + ":7400", disk: vfs.NewCrashableMem()}
+func newMachine(s *simulation, name, zone string) *machine {
+	m := &machine{simulation: s, name: name, address: name + ":7400", zone: zone, diskID: s.lastDiskID.Add(1)}
+	m.disk = m.newEmptyDisk()
+	return m
 }
 
 func (m *machine) start() {
 	s := m.simulation
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &process{simulation: s, host: s.network.StartHost(m.name), registry: prometheus.NewRegistry(), cancel: cancel, exited: make(chan struct{})}
-	m.process = p
+	m.process, p.invariants = p, s.invariants.StartProcess(m.name, m.diskID)
 	logger := slog.New(processLogHandler{s.logger.Handler(), p}).With("host", m.name)
 	config := server.Config{
-		DataDirectory: dataDirectory, Listen: m.address, Join: s.listEndpoints(), Insecure: true,
-		FS: p.wrapDisk(lockingFS{m.disk, &m.cloneMu}), Network: p.host, Registry: p.registry, Logger: logger,
+		DataDirectory: dataDirectory, Listen: m.address, Zone: m.zone, Join: listEndpoints(s.machines), Insecure: true,
+		FS: p.wrapDisk(m.disk), Network: p.host, Registry: p.registry, Logger: logger,
 		Hooks: &testhook.Hooks{
-			OnPoint: p.delayAtPoint, Sizes: s.config.Sizes, WriteRateLimit: p.getWriteRateLimit,
+			OnPoint: p.delayAtPoint, OnReplicaStep: p.checkReplicaStep, Sizes: s.config.Sizes, WriteRateLimit: p.getWriteRateLimit,
 			ClockOffset: func() time.Duration { return time.Duration(m.clockOffset.Load()) },
 		},
 	}
 	s.goroutines.Go(func() {
 		defer close(p.exited)
+		defer p.invariants.End()
 		if err := server.Run(ctx, config); err != nil {
 			logger.Error("process exited", "error", err)
 		}
@@ -90,38 +96,61 @@ func (m *machine) crash(kind crashKind) {
 		return
 	}
 	s.logger.Info("FAULT crash", "host", m.name, "is_power_loss", kind == crashPowerLoss)
-	keptPercent := 100
+	p.invariants.End()
 	if kind == crashPowerLoss {
-		keptPercent = pick(s.random, 0, 0, 50)
 		p.host.PowerOff()
+		m.disk = m.disk.CloneAfterPowerLoss(pick(s.random, 0, 0, 0.5))
 	} else {
 		p.host.Kill()
+		m.disk = m.disk.CloneWithCache()
 	}
-	m.disk = m.cloneDisk(vfs.CrashCloneCfg{UnsyncedDataPercent: keptPercent, RNG: s.random})
 	p.isKilled.Store(true)
 	p.resume()
-	s.collectCounters(p.registry)
+	m.collectCounters()
 	p.cancel()
 	m.process = nil
 }
 
 // terminate is SIGTERM.
 func (m *machine) terminate() {
-	m.simulation.collectCounters(m.process.registry)
+	m.simulation.logger.Info("FAULT terminate", "host", m.name)
+	m.collectCounters()
 	m.process.cancel()
 	<-m.process.exited
 	m.process.host.Kill()
 	m.process = nil
 }
 
+// stopRandomly ends the process by SIGTERM, SIGKILL or a power loss.
+func (m *machine) stopRandomly() {
+	if m.simulation.random.IntN(3) == 0 {
+		m.terminate()
+	} else {
+		m.crash(pick(m.simulation.random, crashKill, crashPowerLoss))
+	}
+}
+
+func (p *process) hasExited() bool {
+	select {
+	case <-p.exited:
+		return true
+	default:
+		return false
+	}
+}
+
 // restartIfExited does what a service manager does for a process that gave up.
 func (m *machine) restartIfExited() {
-	select {
-	case <-m.process.exited:
+	if m.process.hasExited() {
 		m.simulation.count("process exits")
 		m.crash(crashKill)
 		m.start()
-	default:
+	}
+}
+
+func (p *process) checkReplicaStep(step testhook.ReplicaStep) {
+	if err := p.invariants.CheckStep(step); err != nil {
+		p.simulation.reportFailure("%v", err)
 	}
 }
 
@@ -163,7 +192,7 @@ func (p *process) delayAtPoint(point testhook.Point) {
 	case testhook.PageAfterView:
 		oneIn = 8
 	}
-	if s.random.IntN(oneIn) == 0 && !p.isKilled.Load() {
+	if s.random.IntN(oneIn) == 0 && !p.isKilled.Load() && !s.isTimed.Load() {
 		time.Sleep(drawDuration(s.random, limit))
 	}
 }

@@ -39,6 +39,8 @@ var (
 	firstSeed      = flag.Uint64("first-seed", 1, "the first seed to simulate")
 	seedCount      = flag.Uint64("seed-count", defaultSeedCount, "the number of seeds to simulate")
 	traceDirectory = flag.String("trace-dir", filepath.Join(os.TempDir(), "telwick-simulation"), "where the traces of failed runs are kept")
+	faultFilter    = flag.String("faults", "", "inject only the faults whose names match this regular expression")
+	scenarioFilter = flag.String("scenarios", "", "run only the scenarios whose names match this regular expression")
 	childSeed      = flag.Uint64("child-seed", 0, "simulate this seed in this process, with the trace on standard output")
 )
 
@@ -49,6 +51,8 @@ func TestSimulation(t *testing.T) {
 		simulateSeed(t, *childSeed)
 		return
 	}
+	require.NotEmpty(t, selectNames(faults, *faultFilter), "-faults matches none of %q", selectNames(faults, "."))
+	require.NotEmpty(t, selectNames(scenarios, *scenarioFilter), "-scenarios matches none of %q", selectNames(scenarios, "."))
 	var mu sync.Mutex
 	totals := counters{}
 	t.Run("seed", func(t *testing.T) {
@@ -65,7 +69,7 @@ func TestSimulation(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%12.0f %s", totals[name], name)
 	}
-	if *seedCount >= defaultSeedCount {
+	if *seedCount >= defaultSeedCount && *faultFilter+*scenarioFilter == "" {
 		for _, name := range requiredCounters {
 			assert.Positive(t, totals[name], "no run reached %s", name)
 		}
@@ -73,11 +77,12 @@ func TestSimulation(t *testing.T) {
 }
 
 func runChild(t *testing.T, seed uint64) counters {
-	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestSimulation$", "-test.timeout="+runTimeout.String(), fmt.Sprint("-child-seed=", seed))
+	command := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^TestSimulation$", "-test.timeout="+runTimeout.String(),
+		fmt.Sprint("-child-seed=", seed), "-faults="+*faultFilter, "-scenarios="+*scenarioFilter)
 	// One thread is the cheapest on virtual time. Some seeds get two, for true data races.
 	command.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", 1+seed%4/3), "GOGC=300", "GOTRACEBACK=all")
 	trace, err := command.CombinedOutput()
-	counts := counters{}
+	counts := counters{"CPU seconds": (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds()}
 	var failures []string
 	for line := range bytes.Lines(trace) {
 		if encoded, ok := bytes.CutPrefix(line, []byte(countersPrefix)); ok {

@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
@@ -29,7 +27,7 @@ func (i *injector) destroyDuringChanges(count int) (destroyed []*machine, nodeID
 		i.logger.Info("FAULT permanent loss", "nodes", nodeIDs)
 		for _, m := range destroyed {
 			m.crash(i.drawCrashKind())
-			m.disk = vfs.NewCrashableMem()
+			m.replaceDisk(m.newEmptyDisk())
 		}
 	})
 	i.count(fmt.Sprint("fault: permanent loss of ", count))
@@ -41,7 +39,7 @@ func (i *injector) destroyDuringChanges(count int) (destroyed []*machine, nodeID
 func (i *injector) checkLossOfOneNode() error {
 	ctx := i.t.Context()
 	destroyed, _ := i.destroyDuringChanges(1)
-	if err := i.checkFailover(); err != nil {
+	if err := i.checkService(failoverTimeout); err != nil {
 		return err
 	}
 	if len(i.machines) == pb.ReplicationFactor {
@@ -64,6 +62,7 @@ func (i *injector) getRepairTimeout() time.Duration {
 // the recovery may lose none.
 func (i *injector) checkLossOfTwoNodes() error {
 	destroyed, nodeIDs := i.destroyDuringChanges(2)
+	i.invariants.Stop()
 	for index, m := range destroyed {
 		if err := i.admin.DeclareLost(i.t.Context(), nodeIDs[index]); err != nil {
 			return fmt.Errorf("declare node %d lost: %w", nodeIDs[index], err)

@@ -17,7 +17,7 @@ const maxPageThinkTime = 30 * time.Millisecond
 var errInterrupted = errors.New("the job was interrupted")
 
 func (w *workload) runScans(ctx context.Context, c *client.Client) {
-	for sleep(ctx, drawDuration(w.random, maxThinkTime)) {
+	for sleep(ctx, drawDuration(w.random, w.config.MaxThinkTime)) {
 		options := client.ScanOptions{
 			Prefix:   []byte(pick(w.random, "", "", "", "", "{t0}", "{t0}/1", "k1")),
 			KeysOnly: w.random.IntN(4) == 0, PageRecords: pick(w.random, 1, 2, 5, 20, 0), PageBytes: pick(w.random, 0, 0, 200),

@@ -9,12 +9,14 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/protocol/simnet"
+	"github.com/telwick/telwick/test/simulation/invariant"
 )
 
 // recoveryTimeout is the virtual time in which a cluster must become healthy once faults stop.
@@ -33,6 +35,10 @@ type simulation struct {
 	workload *workload
 	// goroutines holds the processes of the machines, including the killed ones.
 	goroutines sync.WaitGroup
+	invariants invariant.Checker
+	lastDiskID atomic.Int64
+	// isTimed turns off the delays at testhook points, so that a promised time can be checked.
+	isTimed atomic.Bool
 
 	mu       sync.Mutex
 	counters counters
@@ -64,16 +70,20 @@ func newSimulation(t *testing.T, seed uint64) *simulation {
 	}))
 	s.logger.Info("simulating", "seed", seed, "config", fmt.Sprintf("%+v", s.config))
 	for index := range s.config.NodeCount {
-		s.machines = append(s.machines, newMachine(s, index))
+		s.machines = append(s.machines, newMachine(s, fmt.Sprint("n", index+1), s.config.Zones[index%len(s.config.Zones)]))
 	}
-	s.admin = admin.New(admin.Config{Endpoints: s.listEndpoints(), Network: s.network.StartHost("admin"), Timeout: 10 * time.Second})
+	s.admin = s.newAdmin("admin", s.machines...)
 	s.workload = newWorkload(s)
 	return s
 }
 
-func (s *simulation) listEndpoints() []string {
+func (s *simulation) newAdmin(host string, machines ...*machine) *admin.Client {
+	return admin.New(admin.Config{Endpoints: listEndpoints(machines), Network: s.network.StartHost(host), Timeout: 10 * time.Second})
+}
+
+func listEndpoints(machines []*machine) []string {
 	var endpoints []string
-	for _, m := range s.machines {
+	for _, m := range machines {
 		endpoints = append(endpoints, m.address)
 	}
 	return endpoints
@@ -109,12 +119,19 @@ func (s *simulation) run() {
 
 	if err := s.checkRecovery(recoveryTimeout, func() {}); err != nil {
 		s.reportFailure("after faults stopped: %v", err)
-	} else if !injector.hasCorruption.Load() {
-		if err := injector.checkFailureOfOneNode(); err != nil {
-			s.reportFailure("after the failure of one node: %v", err)
-		} else if err := injector.checkPermanentFailure(); err != nil {
-			s.reportFailure("after a permanent failure: %v", err)
+		return
+	}
+	if injector.hasCorruption.Load() {
+		return
+	}
+	for _, name := range s.config.ScenarioNames {
+		if err := injector.runScenario(name); err != nil {
+			s.reportFailure("scenario %q: %v", name, err)
+			return
 		}
+	}
+	if err := injector.checkPermanentFailure(); err != nil {
+		s.reportFailure("after a permanent failure: %v", err)
 	}
 }
 
@@ -139,7 +156,7 @@ func (s *simulation) startCluster() error {
 func (s *simulation) checkRecovery(timeout time.Duration, intervene func()) error {
 	ctx := s.t.Context()
 	startTime := time.Now()
-	for err := s.checkHealth(ctx); err != nil; err = s.checkHealth(ctx) {
+	for err := s.checkHealth(ctx, s.machines...); err != nil; err = s.checkHealth(ctx, s.machines...) {
 		if time.Since(startTime) > timeout {
 			return fmt.Errorf("not healthy after %v: %w", timeout, err)
 		}
@@ -160,25 +177,35 @@ func (s *simulation) checkRecovery(timeout time.Duration, intervene func()) erro
 	return err
 }
 
-// checkHealth returns nil if every machine is up and every partition has all its replicas.
-func (s *simulation) checkHealth(ctx context.Context) error {
+// checkHealth returns nil if each of machines is up and every partition has all its replicas.
+func (s *simulation) checkHealth(ctx context.Context, machines ...*machine) error {
 	status, err := s.admin.GetStatus(ctx)
 	if err != nil {
 		return err
 	}
 	upCount := 0
-	for _, node := range status.Nodes {
-		if node.State == admin.StateUp && node.RecoveringReplicaCount == 0 {
+	for _, m := range machines {
+		if node := m.findNode(status); node.ID != 0 && node.RecoveringReplicaCount == 0 {
 			upCount++
 		}
 	}
 	system := status.SystemPartition
-	if upCount == len(s.machines) && status.UnavailablePartitionCount+status.UnderReplicatedPartitionCount == 0 && system.IsAvailable && !system.IsUnderReplicated {
+	if upCount == len(machines) && status.UnavailablePartitionCount+status.UnderReplicatedPartitionCount == 0 && system.IsAvailable && !system.IsUnderReplicated {
 		return nil
 	}
 	s.logger.Debug("not healthy", "status", fmt.Sprintf("%+v", status))
 	return fmt.Errorf("%d of %d nodes are ready, partitions %v are unavailable and %d under-replicated, awaited nodes are %v, system partition: available %t, under-replicated %t",
-		upCount, len(s.machines), status.UnavailablePartitionIDs, status.UnderReplicatedPartitionCount, status.AwaitedNodeIDs, system.IsAvailable, system.IsUnderReplicated)
+		upCount, len(machines), status.UnavailablePartitionIDs, status.UnderReplicatedPartitionCount, status.AwaitedNodeIDs, system.IsAvailable, system.IsUnderReplicated)
+}
+
+// findNode returns the node that is up at the machine's address, or the zero value.
+func (m *machine) findNode(status *admin.Status) admin.NodeStatus {
+	for _, node := range status.Nodes {
+		if node.Address == m.address && node.State == admin.StateUp {
+			return node
+		}
+	}
+	return admin.NodeStatus{}
 }
 
 // runAdministrator keeps splitting partitions and moving replicas and leaderships. Under faults, any

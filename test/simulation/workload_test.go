@@ -13,10 +13,7 @@ import (
 	"github.com/telwick/telwick/internal/bench/checker"
 )
 
-const (
-	workersPerClient = 3
-	maxThinkTime     = 120 * time.Millisecond
-)
+const workersPerClient = 3
 
 var clientHosts = []string{"client1", "client2", "client3"}
 
@@ -46,7 +43,7 @@ func newWorkload(s *simulation) *workload {
 	w := &workload{simulation: s, history: checker.History{}, seenVersions: map[string]uint64{}}
 	w.stableKeys, w.churnKeys = w.generateKeys("s", s.config.StableKeyCount), w.generateKeys("c", s.config.ChurnKeyCount)
 	for _, host := range clientHosts {
-		w.clients = append(w.clients, w.newClient(host, s.config.ClientTimeout))
+		w.clients = append(w.clients, w.newClient(host, s.config.ClientTimeout, s.machines...))
 	}
 	return w
 }
@@ -62,8 +59,8 @@ func (w *workload) generateKeys(suffix string, count int) (keys []string) {
 	return keys
 }
 
-func (w *workload) newClient(host string, timeout time.Duration) *client.Client {
-	c, err := client.New(client.Config{Endpoints: w.listEndpoints(), Network: w.network.StartHost(host), Timeout: timeout})
+func (w *workload) newClient(host string, timeout time.Duration, machines ...*machine) *client.Client {
+	c, err := client.New(client.Config{Endpoints: listEndpoints(machines), Network: w.network.StartHost(host), Timeout: timeout})
 	if err != nil {
 		w.t.Fatal(err)
 	}
@@ -98,7 +95,7 @@ func (w *workload) start(ctx context.Context, actors *sync.WaitGroup) {
 	for _, c := range w.clients {
 		for range workersPerClient {
 			actors.Go(func() {
-				for sleep(ctx, drawDuration(w.random, maxThinkTime)) {
+				for sleep(ctx, drawDuration(w.random, w.config.MaxThinkTime)) {
 					w.runOperation(ctx, c)
 				}
 			})
@@ -240,7 +237,7 @@ func (w *workload) record(key string, operation checker.Operation, err error) {
 }
 
 func (w *workload) loadKeys(ctx context.Context) error {
-	c := w.newClient("loader", client.DefaultTimeout)
+	c := w.newClient("loader", client.DefaultTimeout, w.machines...)
 	defer c.Close()
 	return w.writeBatch(ctx, c, w.stableKeys, checker.Put)
 }
@@ -248,7 +245,7 @@ func (w *workload) loadKeys(ctx context.Context) error {
 // checkEveryKey requires that, without faults, a new client and an old one can scan everything and
 // write to every partition. The checker then compares the scans with the history.
 func (w *workload) checkEveryKey(ctx context.Context) error {
-	c := w.newClient("verifier", client.DefaultTimeout)
+	c := w.newClient(verifierHost, client.DefaultTimeout, w.machines...)
 	defer c.Close()
 	if err := w.scanInParallel(ctx, c, client.ScanOptions{}); err != nil {
 		return fmt.Errorf("scan: %w", err)

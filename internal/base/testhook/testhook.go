@@ -1,5 +1,5 @@
-// Package testhook lets a simulation reach rare states of a node: it shrinks sizes, steps the clock
-// and widens race windows. Production passes a nil *Hooks, which changes nothing.
+// Package testhook lets a simulation reach rare states of a node: it shrinks sizes, steps the clock,
+// widens race windows and observes replicas. Production passes a nil *Hooks, which changes nothing.
 package testhook
 
 import "time"
@@ -61,6 +61,8 @@ type Hooks struct {
 	ClockOffset func() time.Duration
 	// WriteRateLimit bounds the bytes per second that the store takes, as a backlog does.
 	WriteRateLimit func() float64
+	// OnReplicaStep runs on the event loop, and must not sleep.
+	OnReplicaStep func(ReplicaStep)
 }
 
 // Reach marks point.

@@ -49,7 +49,7 @@ func (c *conn) Read(p []byte) (int, error) {
 		}
 		wakeTime := c.readDeadline
 		switch {
-		case c.host.isKilled || c.host.isPaused || n.blockedLinks[link{c.peer.host.name, c.host.name}]:
+		case c.host.isKilled || c.host.isPaused || c.peer.isOutputBlockedLocked():
 		case len(c.input) == 0:
 			if c.isReset {
 				return 0, syscall.ECONNRESET
@@ -116,17 +116,26 @@ func (c *conn) Write(p []byte) (count int, err error) {
 	return count, nil
 }
 
+func (c *conn) isOutputBlockedLocked() bool {
+	n := c.host.network
+	return n.blockedLinks[link{c.host.name, c.peer.host.name}] || n.blockedPorts[c.address] || n.blockedPorts[c.peer.address]
+}
+
 // isPeerGoneLocked reports whether the other host would answer a write with a reset.
 func (c *conn) isPeerGoneLocked() bool {
 	n, remote := c.host.network, c.peer.host
-	if n.blockedLinks[link{c.host.name, remote.name}] || n.hosts[remote.name].isPoweredOff {
+	if c.isOutputBlockedLocked() || n.hosts[remote.name].isPoweredOff {
 		return false
 	}
 	return remote.isKilled || c.peer.isClosed
 }
 
 func (c *conn) sendLocked(s segment) {
-	s.arrivalTime = time.Now().Add(c.host.network.drawDelayLocked())
+	n := c.host.network
+	if len(s.data) > 0 && n.random.Float64() < n.conditions.BitFlipProbability {
+		s.data[n.random.IntN(len(s.data))] ^= 1 << n.random.IntN(8)
+	}
+	s.arrivalTime = time.Now().Add(n.drawDelayLocked())
 	c.peer.input = append(c.peer.input, s)
 	c.peer.inputSize += len(s.data)
 	if len(c.peer.input) == 1 {

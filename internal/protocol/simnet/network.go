@@ -23,6 +23,8 @@ type Conditions struct {
 	MaxStall         time.Duration
 	// ResetProbability is the chance that a write resets its connection after any prefix of its bytes.
 	ResetProbability float64
+	// BitFlipProbability is the chance that one bit of a write changes, unnoticed by TCP's checksum.
+	BitFlipProbability float64
 }
 
 // Network connects hosts. Its methods are safe for concurrent use.
@@ -35,6 +37,7 @@ type Network struct {
 	listeners    map[string]*listener
 	conns        map[*conn]struct{}
 	blockedLinks map[link]bool
+	blockedPorts map[address]bool
 }
 
 type link struct{ from, to string }
@@ -47,6 +50,7 @@ func New(seed uint64) *Network {
 		listeners:    map[string]*listener{},
 		conns:        map[*conn]struct{}{},
 		blockedLinks: map[link]bool{},
+		blockedPorts: map[address]bool{},
 	}
 }
 
@@ -59,8 +63,19 @@ func (n *Network) SetConditions(conditions Conditions) {
 // an open connection keeps working, but a dial needs both.
 func (n *Network) Block(from, to string) { n.update(func() { n.blockedLinks[link{from, to}] = true }) }
 
-// Heal ends every Block. Open connections then deliver what was held back.
-func (n *Network) Heal() { n.update(func() { clear(n.blockedLinks) }) }
+// BlockPort holds back dials to listenAddress and both directions of the connections that it has
+// accepted, until Heal. The connections that its host dials keep working.
+func (n *Network) BlockPort(listenAddress string) {
+	n.update(func() { n.blockedPorts[address(listenAddress)] = true })
+}
+
+// Heal ends every Block and BlockPort. Open connections then deliver what was held back.
+func (n *Network) Heal() {
+	n.update(func() {
+		clear(n.blockedLinks)
+		clear(n.blockedPorts)
+	})
+}
 
 // ResetConnections resets the connections of a host, and discards the bytes in transit.
 func (n *Network) ResetConnections(hostName string) {
@@ -195,7 +210,8 @@ func (h *Host) connect(targetAddress string) (*conn, error) {
 	name, _, _ := net.SplitHostPort(targetAddress)
 	target, l := n.hosts[name], n.listeners[targetAddress]
 	switch {
-	case h.isKilled || h.isPaused || n.blockedLinks[link{h.name, name}] || n.blockedLinks[link{name, h.name}] || target != nil && target.isPoweredOff:
+	case h.isKilled || h.isPaused || n.blockedLinks[link{h.name, name}] || n.blockedLinks[link{name, h.name}],
+		n.blockedPorts[address(targetAddress)] || (target != nil && target.isPoweredOff):
 		return nil, nil
 	case l == nil || l.host.isKilled:
 		return nil, syscall.ECONNREFUSED

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"io"
+	"math/bits"
 	"net"
 	"os"
 	"syscall"
@@ -122,5 +123,31 @@ func TestResetDiscardsBytesInTransit(t *testing.T) {
 		writeByte(t, f.connA)
 		f.network.ResetConnections("a")
 		require.ErrorIs(t, readByte(f.connB), syscall.ECONNRESET)
+	})
+}
+
+func TestBlockedPortLeavesOutgoingConnections(t *testing.T) {
+	runWithConnection(t, func(t *testing.T, f fixture) {
+		f.network.BlockPort("b:1")
+		writeByte(t, f.connA)
+		require.ErrorIs(t, readByte(f.connB), os.ErrDeadlineExceeded)
+		require.ErrorIs(t, dialB(t, f.hostA), context.DeadlineExceeded)
+		_, err := f.hostA.Listen("a:1")
+		require.NoError(t, err)
+		_, err = f.hostB.Dial(t.Context(), "a:1")
+		require.NoError(t, err)
+		f.network.Heal()
+		require.NoError(t, readByte(f.connB))
+	})
+}
+
+func TestBitFlipChangesOneBit(t *testing.T) {
+	runWithConnection(t, func(t *testing.T, f fixture) {
+		f.network.SetConditions(simnet.Conditions{BitFlipProbability: 1})
+		writeByte(t, f.connA)
+		actual := make([]byte, 1)
+		_, err := f.connB.Read(actual)
+		require.NoError(t, err)
+		require.Equal(t, 1, bits.OnesCount8(actual[0]^1))
 	})
 }

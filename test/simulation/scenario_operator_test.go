@@ -1,0 +1,138 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+// duplicateTimeout is the promised time in which one of two processes with one identity ends.
+const duplicateTimeout = 30 * time.Second
+
+// checkOldDiskWithoutNewerReplica leaves some writes only on a stopped node. The cluster must wait for
+// that node, and must not accept its loss.
+func (i *injector) checkOldDiskWithoutNewerReplica() error {
+	if err := i.setDeadAfter("5m"); err != nil {
+		return err
+	}
+	status, err := i.freezePlacement()
+	if err != nil {
+		return err
+	}
+	voters := i.pickVoters(status)
+	newer, restored, lagging := voters[0], voters[1], voters[2]
+	image, newerID := restored.copyDisk(), newer.findNode(status).ID
+	lagging.stopRandomly()
+	time.Sleep(drawDuration(i.random, pick(i.random, 0, 2*minOutageDuration)))
+	if i.random.IntN(2) == 0 {
+		image = restored.copyDisk()
+	}
+	if err := i.checkService(failoverTimeout); err != nil {
+		return err
+	}
+	newer.stopRandomly()
+	defer newer.start()
+	restored.stopRandomly()
+	restored.replaceDisk(image)
+	restored.start()
+	lagging.start()
+	if err := i.checkWaitForNode(newerID); err != nil {
+		return err
+	}
+	if i.admin.DeclareLost(i.t.Context(), newerID) == nil {
+		return fmt.Errorf("node %d was declared lost, although it has the only copy of some writes", newerID)
+	}
+	return nil
+}
+
+// checkOldDiskBesideOutdatedNode replaces two voters of a partition in turn: one that is cut off, and
+// one that is destroyed. The third then starts on a disk from before that, and reaches only those two.
+// The invariants and the history show whether they revive the old voters.
+func (i *injector) checkOldDiskBesideOutdatedNode() error {
+	if len(i.machines) < pb.ReplicationFactor+2 {
+		return errNotApplicable
+	}
+	if err := i.setDeadAfter("2s"); err != nil {
+		return err
+	}
+	status, err := i.freezePlacement()
+	if err != nil {
+		return err
+	}
+	voters := i.pickVoters(status)
+	outdated, destroyed, restored := voters[0], voters[1], voters[2]
+	image, destroyedID := restored.copyDisk(), destroyed.findNode(status).ID
+	i.blockBetween([]*machine{outdated})
+	if err := i.waitForReplacement(outdated.findNode(status).ID); err != nil {
+		return err
+	}
+	destroyed.crash(i.drawCrashKind())
+	destroyed.replaceDisk(destroyed.newEmptyDisk())
+	if err := errors.Join(i.waitForReplacement(destroyedID), i.checkService(failoverTimeout)); err != nil {
+		return err
+	}
+	restored.stopRandomly()
+	restored.replaceDisk(image)
+	i.regroupNetwork(voters)
+	if i.random.IntN(2) == 0 {
+		_ = i.declareLostThrough(i.t.Context(), outdated, destroyed, destroyedID) // Either outcome must be safe.
+	}
+	destroyed.start()
+	restored.start()
+	_ = i.checkServiceThrough(voters, failoverTimeout) // A refusal is correct.
+	i.network.Heal()
+	return nil
+}
+
+// checkLossDeclaredThroughCutOffNode requires that a minority evicts no serving node.
+func (i *injector) checkLossDeclaredThroughCutOffNode() error {
+	status, err := i.freezePlacement()
+	if err != nil {
+		return err
+	}
+	machines := i.shuffleMachines()
+	i.blockBetween(machines[:1])
+	defer i.network.Heal()
+	time.Sleep(drawDuration(i.random, 2*minOutageDuration))
+	var declarations errgroup.Group
+	for _, target := range machines[1:] {
+		declarations.Go(func() error {
+			if i.declareLostThrough(i.t.Context(), machines[0], target, target.findNode(status).ID) == nil {
+				return fmt.Errorf("%s was declared lost while it served", target.name)
+			}
+			return nil
+		})
+	}
+	return declarations.Wait()
+}
+
+// checkRolloutWithWrongDirectory restarts several nodes on empty directories, with no regard for
+// readiness. Every record must be served again once the right directories are back.
+func (i *injector) checkRolloutWithWrongDirectory() error {
+	if _, err := i.freezePlacement(); err != nil {
+		return err
+	}
+	// The nodes stop together. Otherwise repair could leave a majority in the wrong directories.
+	machines := i.shuffleMachines()[:1+i.random.IntN(len(i.machines))]
+	restore := startOnWrongDirectories(machines...)
+	time.Sleep(drawDuration(i.random, 10*time.Second))
+	restore()
+	return nil
+}
+
+// checkCloneBesideOriginal requires that one of two processes with one identity exits.
+func (i *injector) checkCloneBesideOriginal() error {
+	m := pick(i.random, i.machines...)
+	clone := i.startClone(m, func() { time.Sleep(drawDuration(i.random, 8*time.Second)) })
+	defer clone.stopRandomly()
+	for deadline := time.Now().Add(duplicateTimeout); !m.process.hasExited() && !clone.process.hasExited(); time.Sleep(time.Second) {
+		if time.Now().After(deadline) {
+			return fmt.Errorf("%s and its clone both run after %v", m.name, duplicateTimeout)
+		}
+	}
+	return i.checkService(failoverTimeout)
+}
