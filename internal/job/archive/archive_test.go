@@ -262,7 +262,7 @@ func FuzzDecode(f *testing.F) {
 		}
 	}
 	f.Fuzz(func(t *testing.T, content []byte) {
-		if manifest, err := decodeDocument[Manifest](ManifestName, content); err == nil && manifest.validate(ManifestName) == nil {
+		if manifest, err := decodeDocument[Manifest](ManifestName, content, formatVersion); err == nil && manifest.validate(ManifestName) == nil {
 			for _, file := range manifest.Files {
 				assert.False(t, strings.Contains(file.Name, "/"))
 			}

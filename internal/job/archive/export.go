@@ -57,7 +57,7 @@ func readManifest(ctx context.Context, store blob.Store) (*Export, error) {
 	if err != nil {
 		return nil, err
 	}
-	manifest, err := decodeDocument[Manifest](ManifestName, content)
+	manifest, err := decodeDocument[Manifest](ManifestName, content, formatVersion)
 	if err != nil {
 		return nil, err
 	}
@@ -68,24 +68,21 @@ func readManifest(ctx context.Context, store blob.Store) (*Export, error) {
 }
 
 func openUnfinished(ctx context.Context, store blob.Store) (*Export, error) {
-	listing, err := store.List(ctx)
-	if err != nil {
-		return nil, err
-	}
-	log, err := readLog(ctx, store, listing)
+	log, _, err := readLog(ctx, store)
 	if err != nil {
 		return nil, err
 	}
 	export := &Export{Store: store}
 	if log.last != nil {
 		// A running export may have committed files that the first listing lacks.
-		if listing, err = store.List(ctx); err != nil {
+		listing, err := store.List(ctx)
+		if err != nil {
 			return nil, err
 		}
 		export.Header, export.Files = log.last.Header, log.selectPresentFiles(listing)
-		err = export.validate("checkpoints")
+		return export, export.validate("checkpoints")
 	}
-	return export, err
+	return export, nil
 }
 
 // IsFinished reports whether the export has a manifest.

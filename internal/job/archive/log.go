@@ -2,7 +2,10 @@ package archive
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
+	"maps"
 	"regexp"
 	"slices"
 
@@ -11,8 +14,14 @@ import (
 	"github.com/telwick/telwick/internal/job/blob"
 )
 
-// maxStoreRequests bounds the small requests that are in flight to a store.
-const maxStoreRequests = 32
+const (
+	// maxStoreRequests bounds the small requests that are in flight to a store.
+	maxStoreRequests = 32
+	// checkpointFormatVersion 2 added snapshots, and files that replace earlier ones.
+	checkpointFormatVersion = 2
+	// maxLogReads bounds the attempts to read a log whose writer deletes checkpoints meanwhile.
+	maxLogReads = 3
+)
 
 var checkpointName = regexp.MustCompile(`^checkpoint-(\d{8,15})\.json$`)
 
@@ -24,14 +33,23 @@ type checkpoint struct {
 	Header
 	Owner owner `json:"owner"`
 	// IsReleased marks the last checkpoint of a run that stopped in an orderly way.
-	IsReleased bool         `json:"released,omitempty"`
-	Files      []StagedFile `json:"files,omitempty"`
+	IsReleased bool `json:"released,omitempty"`
+	// IsSnapshot marks a checkpoint that lists every file, and so supersedes the earlier ones.
+	IsSnapshot bool `json:"snapshot,omitempty"`
+	// Files replace the earlier files that they overlap.
+	Files []StagedFile `json:"files,omitempty"`
+	// Runs describes the earlier runs and this one.
+	Runs []stagingRange `json:"runs,omitempty"`
 }
 
 // StagedFile is a durable data file that stays invisible until a checkpoint lists it.
 type StagedFile struct {
 	File
-	StagingID string `json:"staging_id"`
+	// StagingID is empty in a snapshot if the file is already published.
+	StagingID string `json:"staging_id,omitempty"`
+
+	index          int
+	isContinuation bool
 }
 
 // owner identifies the process of a run.
@@ -49,7 +67,22 @@ type checkpointLog struct {
 	files        []StagedFile
 }
 
-func readLog(ctx context.Context, store blob.Store, listing map[string]int64) (*checkpointLog, error) {
+// readLog returns the log in store, and the listing that led to it.
+func readLog(ctx context.Context, store blob.Store) (log *checkpointLog, listing map[string]int64, err error) {
+	for range maxLogReads {
+		listing, err = store.List(ctx)
+		if err != nil {
+			break
+		}
+		log, err = readCheckpoints(ctx, store, listing)
+		if !errors.Is(err, fs.ErrNotExist) {
+			break
+		}
+	}
+	return log, listing, err
+}
+
+func readCheckpoints(ctx context.Context, store blob.Store, listing map[string]int64) (*checkpointLog, error) {
 	var sequences []int
 	for name := range listing {
 		if sequence, ok := parseNumber(checkpointName, name); ok {
@@ -64,7 +97,7 @@ func readLog(ctx context.Context, store blob.Store, listing map[string]int64) (*
 		reads.Go(func() error {
 			content, err := blob.ReadFile(ctx, store, formatCheckpointName(sequence))
 			if err == nil {
-				checkpoints[i], err = decodeDocument[checkpoint](formatCheckpointName(sequence), content)
+				checkpoints[i], err = decodeDocument[checkpoint](formatCheckpointName(sequence), content, checkpointFormatVersion)
 			}
 			return err
 		})
@@ -74,20 +107,24 @@ func readLog(ctx context.Context, store blob.Store, listing map[string]int64) (*
 	}
 	log := &checkpointLog{}
 	for i, entry := range checkpoints {
+		if entry.IsSnapshot {
+			log.files = nil
+		}
+		entry.FormatVersion = min(entry.FormatVersion, formatVersion) // The header becomes the manifest's.
 		log.last, log.lastSequence, log.files = entry, sequences[i], append(log.files, entry.Files...)
 	}
 	return log, nil
 }
 
-// selectPresentFiles omits the committed files that are still staged, or have since been removed or
-// truncated.
+// selectPresentFiles omits the committed files that are still staged, or have since been replaced,
+// removed or truncated. The result is in position order.
 func (l *checkpointLog) selectPresentFiles(listing map[string]int64) (files []File) {
 	for _, file := range l.files {
 		if file.isIn(listing) {
 			files = append(files, file.File)
 		}
 	}
-	return files
+	return selectLatest(files)
 }
 
 func (f *File) isIn(listing map[string]int64) bool {
@@ -100,19 +137,23 @@ func publishFiles(ctx context.Context, store blob.Store, files []StagedFile) err
 	requests, ctx := errgroup.WithContext(ctx)
 	requests.SetLimit(maxStoreRequests)
 	for _, file := range files {
-		requests.Go(func() error { return store.Publish(ctx, file.Name, file.StagingID) })
+		if file.StagingID != "" {
+			requests.Go(func() error { return store.Publish(ctx, file.Name, file.StagingID) })
+		}
 	}
 	return requests.Wait()
 }
 
 // deleteFiles deletes the files of listing for which isObsolete returns true.
 func deleteFiles(ctx context.Context, store blob.Store, listing map[string]int64, isObsolete func(name string) bool) error {
+	return deleteNames(ctx, store, slices.DeleteFunc(slices.Collect(maps.Keys(listing)), func(name string) bool { return !isObsolete(name) }))
+}
+
+func deleteNames(ctx context.Context, store blob.Store, names []string) error {
 	deletes, ctx := errgroup.WithContext(ctx)
 	deletes.SetLimit(maxStoreRequests)
-	for name := range listing {
-		if isObsolete(name) {
-			deletes.Go(func() error { return store.Delete(ctx, name) })
-		}
+	for _, name := range names {
+		deletes.Go(func() error { return store.Delete(ctx, name) })
 	}
 	return deletes.Wait()
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
 )
 
@@ -48,6 +49,8 @@ type Header struct {
 	Format        Format    `json:"format"`
 	ClusterID     string    `json:"cluster_id"`
 	StartTime     time.Time `json:"start_time"`
+	// Watermarks holds what the export has seen of the partitions, so that it notices a rollback.
+	Watermarks *watermark.Set `json:"watermarks,omitempty"`
 }
 
 // Manifest describes a finished export.
@@ -72,6 +75,11 @@ type File struct {
 // A data file is named after the run that wrote it, so two runs never choose the same name.
 var dataFileName = regexp.MustCompile(`^data-(\d{8,15})-\d{6,}\.(native|jsonl)$`)
 
+// IsReservedName reports whether an export can have a file called name.
+func IsReservedName(name string) bool {
+	return name == ManifestName || dataFileName.MatchString(name) || checkpointName.MatchString(name)
+}
+
 func formatDataFileName(run, index int, format Format) string {
 	return fmt.Sprintf("data-%08d-%06d.%s", run, index, format)
 }
@@ -93,14 +101,14 @@ func CheckFormatVersion(name string, content []byte, supportedVersion int) error
 		FormatVersion int `json:"format_version"`
 	}
 	if json.Unmarshal(content, &header) == nil && header.FormatVersion > supportedVersion {
-		return newRefusal("%s has format version %d, and this program reads only version %d: upgrade it", name, header.FormatVersion, supportedVersion)
+		return newRefusal("%s has format version %d, and this program reads up to version %d: upgrade it", name, header.FormatVersion, supportedVersion)
 	}
 	return nil
 }
 
 // decodeDocument decodes the manifest or checkpoint called name.
-func decodeDocument[Document Manifest | checkpoint](name string, content []byte) (*Document, error) {
-	if err := CheckFormatVersion(name, content, formatVersion); err != nil {
+func decodeDocument[Document Manifest | checkpoint](name string, content []byte, supportedVersion int) (*Document, error) {
+	if err := CheckFormatVersion(name, content, supportedVersion); err != nil {
 		return nil, err
 	}
 	document := new(Document)

@@ -3,17 +3,12 @@ package archive
 import (
 	"bytes"
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"slices"
-	"strings"
-	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -29,6 +24,11 @@ const (
 	MaxCommitInterval = time.Second
 	leaseDuration     = 5 * MaxCommitInterval
 	leasePollInterval = MaxCommitInterval / 5
+
+	// Snapshots are minSnapshotPeriod or more checkpoints apart, and add an average of at most
+	// snapshotFilesPerCheckpoint files to each, which keeps the log's total size linear.
+	minSnapshotPeriod          = 8
+	snapshotFilesPerCheckpoint = 32
 )
 
 // ErrFenced reports that another run has taken over the export.
@@ -40,10 +40,10 @@ var ErrFenced = errors.New("another export has taken over the destination")
 // that was taken over fails its next commit, however long it was paused. The lease only decides
 // when a takeover is attempted; correctness depends on no clock.
 //
-// A data file becomes visible only after a checkpoint lists it, and every later run keeps it. So
-// no request of a killed or paused run, however late, adds a file that the manifest does not list.
+// A data file becomes visible only after a checkpoint lists it, and every later run publishes it.
+// So no request of a killed or paused run, however late, adds a file that the manifest does not list.
 //
-// CreateFile is safe for concurrent use. The other methods are not.
+// CreateFile and MergeFiles are safe for concurrent use. The other methods are not.
 type Run struct {
 	store blob.Store
 	lock  io.Closer
@@ -51,177 +51,75 @@ type Run struct {
 	// number is the sequence of the run's first checkpoint.
 	number       int
 	lastSequence int
-	fileCount    atomic.Int64
+	// snapshotSequence is that of the run's last snapshot, or number.
+	snapshotSequence int
+	earlierRuns      []stagingRange
+	indexes          fileIndexes
+	// continuations holds the names of the committed files with FileWriter.IsContinuation.
+	continuations map[string]bool
 
 	Header Header
-	// Files holds the committed files of all runs.
+	// Files holds the committed files of all runs, in position order.
 	Files []File
-}
-
-// StartRun takes over the export in store, or starts one with header. Before it changes an
-// unfinished export, it passes its header to checkResume. The caller must Close the run.
-func StartRun(ctx context.Context, store blob.Store, header Header, checkResume func(Header) error) (_ *Run, err error) {
-	host, _ := os.Hostname() // Without a name, a takeover waits for the lease.
-	header.FormatVersion = formatVersion
-	run := &Run{store: store, Header: header, owner: owner{Host: host, ProcessID: os.Getpid(), Nonce: rand.Text()}}
-	if run.lock, err = store.Lock(); errors.Is(err, blob.ErrLocked) {
-		return nil, run.newBusyError()
-	} else if errors.Is(err, syscall.ENOTDIR) {
-		return nil, newRefusal("%v", err)
-	} else if err != nil {
-		return nil, err
-	}
-	// The last request of a killed run can still win the next checkpoint, hence a second attempt.
-	if err = run.takeOver(ctx, checkResume); errors.Is(err, ErrFenced) {
-		if err = run.takeOver(ctx, checkResume); errors.Is(err, ErrFenced) {
-			err = run.newBusyError()
-		}
-	}
-	if err != nil {
-		run.Close()
-		return nil, err
-	}
-	return run, nil
-}
-
-func (r *Run) takeOver(ctx context.Context, checkResume func(Header) error) error {
-	listing, err := r.store.List(ctx)
-	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
-		return newRefusal("the destination is not an existing bucket or directory: %v", err)
-	} else if err != nil {
-		return err
-	}
-	if _, isFinished := listing[ManifestName]; isFinished {
-		return newRefusal("%s already holds a finished export: choose a new --output", r.store)
-	}
-	log, err := readLog(ctx, r.store, listing)
-	if err != nil {
-		return err
-	}
-	if err := checkForeignFiles(r.store, listing, log); err != nil {
-		return err
-	}
-	r.number, r.lastSequence = log.lastSequence+1, log.lastSequence
-	if log.last != nil {
-		r.Header = log.last.Header
-		if err := checkResume(r.Header); err != nil {
-			return err
-		}
-		if err := r.waitForLease(ctx, log.last); err != nil {
-			return err
-		}
-	}
-	if err := r.Commit(ctx, nil); err != nil {
-		return err
-	}
-	if err := r.checkConditionalWrites(ctx); err != nil {
-		return err
-	}
-	return r.adoptFiles(ctx, log, listing)
-}
-
-// checkForeignFiles refuses files that a reader would take for a part of the export.
-func checkForeignFiles(store blob.Store, listing map[string]int64, log *checkpointLog) error {
-	for name := range listing {
-		if isData := dataFileName.MatchString(name); isData && log.last == nil || !isData && strings.HasSuffix(name, ".jsonl") {
-			return newRefusal("%s holds %s, which belongs to no resumable export: choose a new --output", store, name)
-		}
-	}
-	return nil
-}
-
-// waitForLease returns nil once the run that wrote last has ended, or has been silent for too long.
-func (r *Run) waitForLease(ctx context.Context, last *checkpoint) error {
-	isLocal := last.Owner.Host == r.owner.Host && r.owner.Host != ""
-	if last.IsReleased || isLocal && (r.lock != nil || errors.Is(syscall.Kill(last.Owner.ProcessID, 0), syscall.ESRCH)) {
-		return nil
-	}
-	for range leaseDuration / leasePollInterval {
-		select {
-		case <-time.After(leasePollInterval):
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-		if _, err := blob.ReadFile(ctx, r.store, formatCheckpointName(r.number)); err == nil {
-			return r.newBusyError()
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-	}
-	return nil
-}
-
-// checkConditionalWrites refuses a server that ignores If-None-Match, on which two runs could
-// commit side by side.
-func (r *Run) checkConditionalWrites(ctx context.Context) error {
-	name := formatCheckpointName(r.number)
-	if err := blob.WriteFile(ctx, r.store, name, r.encodeCheckpoint(nil, false)); err == nil {
-		return newRefusal("%s replaced %s despite If-None-Match: an export needs conditional writes", r.store, name)
-	} else if !errors.Is(err, fs.ErrExist) {
-		return err
-	}
-	return nil
-}
-
-// adoptFiles sets r.Files, once no earlier run can commit any more. It publishes the files that an
-// earlier run only committed, and leaves the intervals of lost files to be exported again.
-func (r *Run) adoptFiles(ctx context.Context, log *checkpointLog, earlierListing map[string]int64) error {
-	unpublished := slices.DeleteFunc(slices.Clone(log.files), func(file StagedFile) bool { return file.isIn(earlierListing) })
-	if err := publishFiles(ctx, r.store, unpublished); err != nil {
-		return err
-	}
-	listing, err := r.store.List(ctx)
-	if err != nil {
-		return err
-	}
-	r.Files = log.selectPresentFiles(listing)
-	return r.deleteUncommittedFiles(ctx, listing)
 }
 
 // deleteUncommittedFiles spares the files of later runs, in case this one has been taken over.
 func (r *Run) deleteUncommittedFiles(ctx context.Context, listing map[string]int64) error {
-	isCommitted := collectNames(r.Files)
-	isObsoleteData := func(name string) bool {
+	isOwnData := func(name string) bool {
 		run, isData := parseNumber(dataFileName, name)
-		return isData && run <= r.number && !isCommitted[name]
+		return isData && run <= r.number
 	}
-	// Staged files only take space, so a store that cannot list them does not fail the export.
+	// Every committed file is published. Staged files only take space, so a store that cannot list
+	// them does not fail the export.
 	_ = r.store.DiscardStaged(ctx, func(name string) bool {
 		sequence, isCheckpoint := parseNumber(checkpointName, name)
-		return isObsoleteData(name) || isCheckpoint && sequence <= r.lastSequence
+		return isOwnData(name) || (isCheckpoint && sequence <= r.lastSequence)
 	})
-	return deleteFiles(ctx, r.store, listing, isObsoleteData)
+	isCommitted := collectNames(r.Files)
+	return deleteFiles(ctx, r.store, listing, func(name string) bool { return isOwnData(name) && !isCommitted[name] })
 }
 
 // CreateFile starts a data file whose interval begins at start.
 func (r *Run) CreateFile(start position.Position) (*FileWriter, error) {
-	name := formatDataFileName(r.number, int(r.fileCount.Add(1)), r.Header.Format)
+	index := r.indexes.allocate()
+	name := formatDataFileName(r.number, index, r.Header.Format)
 	output, err := r.store.Create(name)
 	if err != nil {
 		return nil, err
 	}
 	file := File{Name: name, Interval: position.Interval{Start: start, End: start}}
-	return &FileWriter{file: file, format: r.Header.Format, output: output, checksum: xxh3.New(), creationTime: time.Now()}, nil
+	return &FileWriter{file: file, index: index, format: r.Header.Format, output: output, checksum: xxh3.New(), creationTime: time.Now()}, nil
 }
 
 // Commit adds staged files to the export, atomically. After an error the run must end.
 func (r *Run) Commit(ctx context.Context, files []StagedFile) error {
-	return r.commit(ctx, files, false)
+	return r.commit(ctx, checkpoint{Files: files})
 }
 
 // Release is the last Commit of an interrupted run. It lets any machine resume without delay.
 func (r *Run) Release(ctx context.Context, files []StagedFile) error {
-	return r.commit(ctx, files, true)
+	return r.commit(ctx, checkpoint{Files: files, IsReleased: true})
 }
 
-func (r *Run) encodeCheckpoint(files []StagedFile, isReleased bool) []byte {
-	content, _ := json.Marshal(checkpoint{Header: r.Header, Owner: r.owner, IsReleased: isReleased, Files: files}) // No field can fail.
+// encodeCheckpoint completes entry with the state of the run.
+func (r *Run) encodeCheckpoint(entry checkpoint) []byte {
+	entry.Header, entry.Owner, entry.Runs = r.Header, r.owner, append(slices.Clone(r.earlierRuns), r.indexes.getRange(r.number))
+	entry.FormatVersion = checkpointFormatVersion
+	if entry.IsSnapshot {
+		published := make([]StagedFile, len(r.Files))
+		for i, file := range r.Files {
+			published[i].File = file
+		}
+		entry.Files = slices.Concat(published, entry.Files)
+	}
+	content, _ := json.Marshal(entry) // No field can fail.
 	return content
 }
 
-func (r *Run) commit(ctx context.Context, files []StagedFile, isReleased bool) error {
+func (r *Run) commit(ctx context.Context, entry checkpoint) error {
 	name := formatCheckpointName(r.lastSequence + 1)
-	if err := r.createExclusively(ctx, name, r.encodeCheckpoint(files, isReleased)); err != nil {
+	entry.IsSnapshot = r.lastSequence-r.snapshotSequence >= max(minSnapshotPeriod, len(r.Files)/snapshotFilesPerCheckpoint)
+	if err := r.createExclusively(ctx, name, r.encodeCheckpoint(entry)); err != nil {
 		return err
 	}
 	// A finished export has no checkpoints, so the name may have been free for that reason.
@@ -231,10 +129,47 @@ func (r *Run) commit(ctx context.Context, files []StagedFile, isReleased bool) e
 		return err
 	}
 	r.lastSequence++
-	for _, file := range files {
-		r.Files = append(r.Files, file.File)
+	if err := r.addFiles(ctx, entry.Files); err != nil || !entry.IsSnapshot {
+		return err
 	}
-	return publishFiles(ctx, r.store, files)
+	return r.truncateLog(ctx)
+}
+
+// addFiles publishes committed files, and deletes those that they replace.
+func (r *Run) addFiles(ctx context.Context, files []StagedFile) error {
+	if err := publishFiles(ctx, r.store, files); err != nil {
+		return err
+	}
+	var added position.Set
+	for _, file := range files {
+		added.Add(file.Interval)
+	}
+	var replacedNames []string
+	r.Files = slices.DeleteFunc(r.Files, func(file File) bool {
+		isReplaced := added.Covers(file.Interval)
+		if isReplaced {
+			replacedNames = append(replacedNames, file.Name)
+			delete(r.continuations, file.Name)
+		}
+		return isReplaced
+	})
+	for _, file := range files {
+		r.Files, r.continuations[file.Name] = append(r.Files, file.File), file.isContinuation
+		r.indexes.markCommitted(file.index)
+	}
+	sortFiles(r.Files)
+	return deleteNames(ctx, r.store, replacedNames)
+}
+
+// truncateLog deletes the run's checkpoints before the snapshot that it has just written. Its first
+// checkpoint stays, because that name fences the previous run.
+func (r *Run) truncateLog(ctx context.Context) error {
+	var names []string
+	for sequence := max(r.snapshotSequence, r.number+1); sequence < r.lastSequence; sequence++ {
+		names = append(names, formatCheckpointName(sequence))
+	}
+	r.snapshotSequence = r.lastSequence
+	return deleteNames(ctx, r.store, names)
 }
 
 // createExclusively returns ErrFenced if name holds other content. Equal content means that a
@@ -278,6 +213,9 @@ func (r *Run) Finish(ctx context.Context) (*Manifest, error) {
 	}
 	if err := r.deleteUncommittedFiles(ctx, listing); err != nil {
 		return nil, err
+	}
+	for _, earlier := range r.earlierRuns {
+		_ = earlier.discardFiles(ctx, r.store, r.Header.Format) // As in deleteUncommittedFiles.
 	}
 	content, _ := json.MarshalIndent(manifest, "", "  ") // No field can fail.
 	if err := r.createExclusively(ctx, ManifestName, append(content, '\n')); err != nil {

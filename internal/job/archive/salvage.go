@@ -33,9 +33,7 @@ func OpenPartial(ctx context.Context, location string, timeout time.Duration) (*
 		return nil, err
 	}
 	export = &Export{Store: store}
-	var covered position.Set
-	// Where a truncated file overlaps its replacement, the later run wins.
-	for _, name := range slices.Backward(slices.Sorted(maps.Keys(listing))) {
+	for _, name := range slices.Sorted(maps.Keys(listing)) {
 		if !dataFileName.MatchString(name) {
 			continue
 		}
@@ -44,12 +42,11 @@ func OpenPartial(ctx context.Context, location string, timeout time.Duration) (*
 		if err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
-		if err == nil && file.RecordCount > 0 && !covered.Overlaps(file.Interval) {
-			covered.Add(file.Interval)
+		if err == nil && file.RecordCount > 0 {
 			export.Files = append(export.Files, file)
 		}
 	}
-	sortFiles(export.Files)
+	export.Files = selectLatest(export.Files)
 	return export, nil
 }
 

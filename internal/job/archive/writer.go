@@ -22,7 +22,11 @@ const (
 
 // FileWriter writes one data file from consecutive pages. It is not safe for concurrent use.
 type FileWriter struct {
+	// IsContinuation lets the run merge the file with its predecessor, which a save has closed.
+	IsContinuation bool
+
 	file         File
+	index        int
 	format       Format
 	output       blob.Writer
 	checksum     *xxh3.Hasher
@@ -97,7 +101,7 @@ func (w *FileWriter) flush(encoder *Encoder) error {
 func (w *FileWriter) Finish(ctx context.Context) (StagedFile, error) {
 	w.file.Checksum = formatChecksum(w.checksum)
 	stagingID, err := w.output.Stage(ctx)
-	return StagedFile{File: w.file, StagingID: stagingID}, err
+	return StagedFile{File: w.file, StagingID: stagingID, index: w.index, isContinuation: w.IsContinuation}, err
 }
 
 // Abort discards the file.
