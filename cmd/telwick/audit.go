@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/textfile"
 	"github.com/telwick/telwick/internal/kvclient"
 )
 
@@ -36,6 +38,7 @@ not be compared.`,
 	command.Flags().StringVar(&flags.holdsPath, "holds", "", "CSV `FILE` of held keys and prefixes, or - for standard input")
 	command.Flags().StringVar(&flags.baselineLocation, "baseline", "", "`EXPORT` taken when the holds were placed")
 	command.Flags().BoolVar(&flags.options.CheckValues, "check-values", false, "also report values that differ from the baseline")
+	command.Flags().BoolVar(&flags.options.AllowForeignBaseline, "allow-foreign-baseline", false, "accept a baseline of another cluster, as after a restore or a copy")
 	command.Flags().StringVar(&flags.reportPath, "report", "", "write the evidence to this JSON `FILE`")
 	addWorkersFlag(command, &flags.options.Workers, job.DefaultAuditWorkers)
 	requireFlags(command, "holds")
@@ -86,7 +89,20 @@ func (f *auditFlags) createReportFile() (*os.File, error) {
 	if holdsInfo, _ := os.Stat(f.holdsPath); os.SameFile(reportInfo, holdsInfo) {
 		return nil, errors.New("--report and --holds name the same file")
 	}
+	if archive.IsReservedName(filepath.Base(f.reportPath)) || (reportInfo != nil && reportInfo.Mode().IsRegular() && isHoldsFile(f.reportPath)) {
+		return nil, fmt.Errorf("--report %s names a holds file or a file of an export", f.reportPath)
+	}
 	return os.Create(f.reportPath)
+}
+
+func isHoldsFile(path string) bool {
+	file, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	_, err = textfile.ReadHolds(file)
+	return err == nil
 }
 
 func (f *auditFlags) audit(command *cobra.Command, holds io.Reader) (report *job.AuditReport, err error) {

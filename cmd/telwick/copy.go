@@ -19,7 +19,10 @@ func newCopyCommand() *cobra.Command {
 		Long: `Copy the records that another cluster lacks or has with another value.
 
 The same command resumes a copy after any interruption. A finished checkpoint is refused, so each
-further pass needs a new one.`,
+further pass needs a new one.
+
+--delete first counts the keys that it would remove. It refuses an empty source, and a pass that
+would remove more than both 1,000 keys and a tenth of the destination.`,
 		Args: cobra.NoArgs,
 	}
 	flags := addJobFlags(command)
@@ -29,24 +32,35 @@ further pass needs a new one.`,
 	destinationCertsDirectory := command.Flags().String("to-certs-dir", "", "certificates for the destination (default --certs-dir)")
 	command.Flags().StringVar(&options.CheckpointPath, "checkpoint", "", "`FILE` that records the progress of this pass")
 	command.Flags().BoolVar(&options.Delete, "delete", false, "also remove the keys that the source lacks")
+	maxDeletes := command.Flags().Int64("max-deletes", 0, "let --delete remove up to `N` keys, in place of its default limit")
+	isDryRun := command.Flags().Bool("dry-run", false, "count what a whole pass would change, and change nothing; needs no --checkpoint")
 	addWorkersFlag(command, &options.Workers, 0)
 	command.Flags().Lookup("workers").Usage += " (default 6 to 32, by the round trip)"
 	addRateFlag(command, &options.MaxRate)
 	addCheckpointAgeFlag(command, &options.MaxCheckpointAge)
-	requireFlags(command, "to", "checkpoint")
+	requireFlags(command, "to")
 	command.RunE = func(command *cobra.Command, _ []string) error {
-		if options.CheckpointPath == "" {
-			return withExitCode(exitInvalid, errors.New("--checkpoint is empty"))
+		if command.Flags().Changed("max-deletes") {
+			options.MaxDeletes = maxDeletes
+		}
+		runCopy, resultFormat := job.Copy, "copied %d records, deleted %d, left %d unchanged\n"
+		switch {
+		case options.MaxDeletes != nil && (!options.Delete || *maxDeletes < 0):
+			return withExitCode(exitInvalid, errors.New("--max-deletes needs --delete, and a value of 0 or more"))
+		case *isDryRun:
+			runCopy, resultFormat = job.PlanCopy, "would copy %d records, delete %d, leave %d unchanged\n"
+		case options.CheckpointPath == "":
+			return withExitCode(exitInvalid, errors.New("--checkpoint is required"))
 		}
 		destinationFlags := flags.withCertsDirectory(*destinationCertsDirectory)
 		destinationFlags.endpoints, options.Progress = destinationEndpoints, command.ErrOrStderr()
 		return flags.useClient(func(source *kvclient.Client) error {
 			return destinationFlags.useClient(func(destination *kvclient.Client) error {
-				counts, err := job.Copy(command.Context(), source, destination, options)
+				counts, err := runCopy(command.Context(), source, destination, options)
 				if err != nil {
 					return classifyJobError(err, resumeAdvice)
 				}
-				_, err = fmt.Fprintf(command.OutOrStdout(), "copied %d records, deleted %d, left %d unchanged\n", counts.Written, counts.Deleted, counts.Skipped)
+				_, err = fmt.Fprintf(command.OutOrStdout(), resultFormat, counts.Written, counts.Deleted, counts.Skipped)
 				return err
 			})
 		})

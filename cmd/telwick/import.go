@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -26,15 +27,16 @@ func newImportCommand() *cobra.Command {
 
 A file or an export is checked before the first write, and the same command resumes its import.
 An import from standard input or a pipe cannot resume. A CSV file needs a header with a key and a
-value column. The last line of a repeated key wins.`,
+value column. The last line of a repeated key wins. It exits 1 if the input has no selected record.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags := addJobFlags(command)
 	var options job.ImportOptions
-	key := command.Flags().String("key", "", "import only this key, and exit 1 if the input lacks it")
+	key := command.Flags().String("key", "", "import only this key")
 	prefix := command.Flags().String("prefix", "", "import only keys with this prefix; with a whole {tag}, only its files are read")
 	command.Flags().BoolVar(&options.IfAbsent, "if-absent", false, "leave existing keys as they are")
 	command.Flags().BoolVar(&options.AllowPartial, "allow-partial", false, "import the intact files of an unfinished or damaged export, and list the missing intervals")
+	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "count the keys that would be created and overwritten, and change nothing")
 	command.Flags().StringVar(&options.CheckpointPath, "checkpoint", "", "`FILE` that records progress (default in the user's cache directory)")
 	addWorkersFlag(command, &options.Workers, kvclient.DefaultWorkers)
 	addRateFlag(command, &options.MaxRate)
@@ -49,11 +51,18 @@ value column. The last line of a repeated key wins.`,
 			if err != nil {
 				return err
 			}
-			if err := printImportResult(command.OutOrStdout(), result); err != nil {
+			if err := printImportResult(command.OutOrStdout(), result, options.DryRun); err != nil {
 				return err
 			}
-			if *key != "" && result.Written+result.Skipped == 0 && !result.IsResumed {
+			switch repairedCount := result.Compared.Created + result.Compared.Changed; {
+			case result.IsEmpty() && *key != "":
 				return withExitCode(exitNegative, fmt.Errorf("key %q not found in %s", *key, arguments[0]))
+			case result.IsEmpty() && *prefix != "":
+				return withExitCode(exitNegative, fmt.Errorf("no key of the input has the prefix %q", *prefix))
+			case result.IsEmpty():
+				return withExitCode(exitNegative, errors.New("the input has no records"))
+			case repairedCount > 0 && !options.DryRun:
+				fmt.Fprintf(command.ErrOrStderr(), "wrote %d records again, because the cluster lacked them or had another value\n", repairedCount)
 			}
 			return nil
 		})
@@ -83,23 +92,29 @@ func importLocation(command *cobra.Command, cluster *kvclient.Client, location s
 		defer file.Close()
 		input, name = file, location
 	}
-	if result, err = job.ImportText(ctx, cluster, input, options); err == nil {
+	result, err = job.ImportText(ctx, cluster, input, options)
+	if err == nil {
 		return result, nil
 	}
-	if err = fmt.Errorf("%s: %w", name, err); job.IsResumable(input) {
+	err = fmt.Errorf("%s: %w", name, err)
+	if job.IsResumable(input) {
 		return result, classifyJobError(err, resumeAdvice)
 	}
-	if getExitCode(err) == exitInvalid {
+	if getExitCode(err) == exitInvalid && !options.DryRun {
 		err = fmt.Errorf("%w; earlier lines may have been imported", err)
 	}
 	return result, classifyJobError(err, "An import from a pipe or standard input cannot resume: send the whole input again.")
 }
 
-func printImportResult(output io.Writer, result job.ImportResult) error {
+func printImportResult(output io.Writer, result job.ImportResult, isDryRun bool) error {
 	buffered := bufio.NewWriter(output)
-	fmt.Fprintf(buffered, "imported %d records", result.Written)
-	if result.Skipped > 0 {
-		fmt.Fprintf(buffered, ", skipped %d existing keys", result.Skipped)
+	switch counts := result.Compared; {
+	case isDryRun:
+		fmt.Fprintf(buffered, "would create %d records, overwrite %d, leave %d unchanged", counts.Created, counts.Changed, counts.Unchanged)
+	case result.Skipped > 0:
+		fmt.Fprintf(buffered, "imported %d records, skipped %d existing keys", result.Written, result.Skipped)
+	default:
+		fmt.Fprintf(buffered, "imported %d records", result.Written)
 	}
 	if result.IsResumed {
 		fmt.Fprint(buffered, " after resuming")

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/telwick/telwick/internal/job/continuity"
 	"github.com/telwick/telwick/internal/kvclient"
 )
 
@@ -70,6 +71,7 @@ func classifyJobError(err error, advice string) error {
 	switch {
 	case err == nil || getExitCode(err) == exitInvalid:
 		return err
+	case errors.As(err, new(*continuity.RollbackError)): // It has its own advice.
 	case advice != "":
 		err = fmt.Errorf("%w\n%s", err, advice)
 	}

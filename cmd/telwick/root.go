@@ -65,6 +65,7 @@ func runCommandLine(ctx context.Context, arguments []string, stdin io.Reader, st
 // are accepted, so that every earlier error is a usage error. It also makes a command group
 // refuse a missing or unknown subcommand, for which cobra would print help and succeed.
 func prepareCommand(command *cobra.Command, hasStarted *bool) {
+	command.Flags().VisitAll(addValueChecks)
 	for _, child := range command.Commands() {
 		prepareCommand(child, hasStarted)
 	}

@@ -10,12 +10,17 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/telwick/telwick/internal/job/continuity"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/scanrange"
 	"github.com/telwick/telwick/position"
 )
 
 func init() { registerCommand(newScanCommand) }
+
+// maxUnmonitoredLimit is the largest --limit that costs less than a request to every partition,
+// which the detection of rollbacks needs.
+const maxUnmonitoredLimit = 1000
 
 type scanFlags struct {
 	parameters          scanrange.Parameters
@@ -62,6 +67,13 @@ func (f *scanFlags) run(ctx context.Context, store *kvclient.Client, stdout, std
 		return err
 	}
 	options := kvclient.ScanOptions{Interval: &unread, Prefix: f.parameters.Prefix, KeysOnly: f.keysOnly || f.countOnly}
+	if f.limit == 0 || f.limit > maxUnmonitoredLimit {
+		if _, err := store.GetClusterID(ctx); err != nil {
+			return err
+		}
+		matching := unread.Intersect(position.OfPrefix(options.Prefix))
+		defer continuity.Start(ctx, store, continuity.Options{Interval: matching, Advice: "The scan is incomplete."}).Stop()
+	}
 	printer := startRecordPrinter(f, stdout)
 	// next is where an ordered scan resumes.
 	next := unread.Start
@@ -76,6 +88,9 @@ func (f *scanFlags) run(ctx context.Context, store *kvclient.Client, stdout, std
 		return writeErr
 	}
 	count := int(printer.count.Load())
+	if errors.As(err, new(*continuity.RollbackError)) {
+		return err
+	}
 	if err != nil && count > 0 && next != unread.Start && !f.countOnly {
 		return fmt.Errorf("%w; resume with --token %s", err, next.Token())
 	}

@@ -34,6 +34,8 @@ const (
 type AuditOptions struct {
 	// Baseline, which may be nil, must be complete.
 	Baseline *archive.Export
+	// AllowForeignBaseline accepts a baseline of another cluster.
+	AllowForeignBaseline bool
 	// CheckValues also compares the values of held keys with the baseline.
 	CheckValues bool
 	Workers     int
@@ -88,8 +90,12 @@ func Audit(ctx context.Context, cluster *kvclient.Client, holdsFile io.Reader, o
 		}
 	}
 	report := newAuditReport(fmt.Sprintf("%x", digest.Sum(nil)), a.holds, options)
-	if report.ClusterID, err = cluster.GetClusterID(ctx); err == nil {
-		err = a.checkHolds(ctx)
+	report.ClusterID, err = cluster.GetClusterID(ctx)
+	if err == nil {
+		if baseline := options.Baseline; baseline != nil && baseline.ClusterID != report.ClusterID && !options.AllowForeignBaseline {
+			return nil, newInputError("the baseline is of cluster %s, not %s: if the records were moved, pass --allow-foreign-baseline", baseline.ClusterID, report.ClusterID)
+		}
+		err = runMonitored(ctx, []*kvclient.Client{cluster}, func() error { return a.checkHolds(ctx) })
 	}
 	if err == nil {
 		report.UnmatchedHoldCount, err = a.reportUnmatchedHolds()
@@ -116,7 +122,7 @@ func (a *auditor) checkHolds(ctx context.Context) error {
 func (a *auditor) checkPart(ctx context.Context, part position.Interval) error {
 	keyHolds := a.holds.newKeyCursor(part)
 	var baseline cursor = &keyHoldCursor{}
-	if a.holds.prefixIntervals.Overlaps(part) || a.options.CheckValues && len(keyHolds.remaining) > 0 {
+	if a.holds.prefixIntervals.Overlaps(part) || (a.options.CheckValues && len(keyHolds.remaining) > 0) {
 		baseline = a.options.Baseline.NewCursor(part)
 	}
 	var expected []expectedKey
@@ -131,10 +137,12 @@ func (a *auditor) checkPart(ctx context.Context, part position.Interval) error {
 		if keyHoldRow != nil {
 			key.keyHold = keyHolds.current
 		}
-		if key.isValueKnown = a.options.CheckValues && key.isInBaseline; key.isValueKnown {
+		key.isValueKnown = a.options.CheckValues && key.isInBaseline
+		if key.isValueKnown {
 			key.valueDigest = sha256.Sum256(row.Value)
 		}
-		if expected = append(expected, key); len(expected) < maxExpectedKeys {
+		expected = append(expected, key)
+		if len(expected) < maxExpectedKeys {
 			return nil
 		}
 		defer func() { expected = expected[:0] }()
@@ -156,7 +164,8 @@ func (a *auditor) checkKeys(ctx context.Context, keys []expectedKey) error {
 	}
 	err = processConcurrently(ctx, maxConfirmations, suspects, func(ctx context.Context, key *expectedKey) error {
 		record, err := a.cluster.Get(ctx, []byte(key.position.Key()))
-		if key.isMissing = errors.Is(err, kvclient.ErrNotFound); key.isMissing {
+		key.isMissing = errors.Is(err, kvclient.ErrNotFound)
+		if key.isMissing {
 			return nil
 		}
 		key.isChanged = err == nil && key.differsFrom(record.Value)

@@ -42,7 +42,9 @@ type WriteCounts struct {
 
 // batchWriter writes batches and counts their mutations. It is safe for concurrent use.
 type batchWriter struct {
-	cluster                   *kvclient.Client
+	cluster *kvclient.Client
+	// isIfAbsent makes every put leave an existing key as it is.
+	isIfAbsent                bool
 	limiter                   *rate.Limiter
 	window                    *writeWindow
 	written, deleted, skipped atomic.Int64
@@ -66,7 +68,8 @@ func (w *batchWriter) newBatch(size int) *batch {
 func (w *batchWriter) write(ctx context.Context, mutations []kvclient.Mutation) error {
 	deleteCount, size := 0, 0
 	for _, mutation := range mutations {
-		if size += len(mutation.Key) + len(mutation.Value); mutation.Delete {
+		size += len(mutation.Key) + len(mutation.Value)
+		if mutation.Delete {
 			deleteCount++
 		}
 	}
@@ -74,7 +77,11 @@ func (w *batchWriter) write(ctx context.Context, mutations []kvclient.Mutation) 
 }
 
 // writeRun writes run, whose records are in interval and within the burst of the rate limit.
-func (w *batchWriter) writeRun(ctx context.Context, run *kvclient.Run, interval position.Interval, options ...kvclient.WriteOption) error {
+func (w *batchWriter) writeRun(ctx context.Context, run *kvclient.Run, interval position.Interval) error {
+	var options []kvclient.WriteOption
+	if w.isIfAbsent {
+		options = append(options, kvclient.IfAbsent())
+	}
 	return w.send(ctx, run.RecordCount(), 0, len(run.Encode()), func() (kvclient.BatchResult, error) { return w.cluster.PutRun(ctx, run, interval, options...) })
 }
 

@@ -1,23 +1,28 @@
 package job
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 
 	"github.com/telwick/telwick/internal/base/durable"
 	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/continuity"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
 )
 
-const checkpointFormatVersion = 1
+// checkpointFormatVersion 2 added the watermarks and the state of a copy.
+const checkpointFormatVersion = 2
 
 // checkpointFile is the progress of an import or a copy. Both only repeat idempotent writes when
 // they resume, so it may lag behind the acknowledged work, but never leads it.
@@ -29,14 +34,22 @@ type checkpointFile struct {
 	Scan *kvclient.Checkpoint `json:"scan"`
 	// RecordCount is the number of leading records of a text file that are imported.
 	RecordCount int64 `json:"record_count,omitempty"`
+	// Watermarks describes the cluster that the job writes to.
+	Watermarks *watermark.Set `json:"destination_watermarks,omitempty"`
+	Copy       *copyState     `json:"copy,omitempty"`
 
-	path string
+	path        string
+	isResumed   bool
+	destination *continuity.Monitor
 }
 
 // resume replaces c with the content of its file, if that exists and matches c.
-func (c *checkpointFile) resume(options kvclient.ParallelOptions) error {
+func (c *checkpointFile) resume(scan kvclient.ScanOptions, maxAge time.Duration) error {
+	if info, err := os.Stat(c.path); err == nil && !info.Mode().IsRegular() {
+		return newInputError("checkpoint %s is not a regular file", c.path)
+	}
 	content, err := os.ReadFile(c.path)
-	if errors.Is(err, fs.ErrNotExist) || err == nil && len(content) == 0 { // mktemp leaves an empty file.
+	if errors.Is(err, fs.ErrNotExist) || (err == nil && len(content) == 0) { // mktemp leaves an empty file.
 		return nil
 	} else if err != nil {
 		return newInputError("checkpoint: %v", err)
@@ -44,15 +57,16 @@ func (c *checkpointFile) resume(options kvclient.ParallelOptions) error {
 	if err := archive.CheckFormatVersion("checkpoint "+c.path, content, checkpointFormatVersion); err != nil {
 		return err
 	}
-	stored := checkpointFile{path: c.path}
-	switch err = json.Unmarshal(content, &stored); {
+	stored := checkpointFile{path: c.path, isResumed: true}
+	err = json.Unmarshal(content, &stored)
+	switch {
 	case err != nil:
-	case stored.Scan == nil || stored.FormatVersion != checkpointFormatVersion || stored.RecordCount < 0:
+	case stored.Scan == nil || stored.FormatVersion < 1 || stored.RecordCount < 0:
 		err = errors.New("it is not a checkpoint")
 	case stored.Job != c.Job:
 		err = errors.New("it belongs to the job " + stored.Job + ", not " + c.Job)
 	default:
-		err = stored.Scan.Validate(c.Scan.ClusterID, options.ScanOptions, options.MaxCheckpointAge)
+		err = stored.Scan.Validate(c.Scan.ClusterID, scan, maxAge)
 	}
 	if err != nil {
 		return newInputError("checkpoint %s: %v; to start again, remove it or name a new --checkpoint", c.path, err)
@@ -61,12 +75,26 @@ func (c *checkpointFile) resume(options kvclient.ParallelOptions) error {
 	return nil
 }
 
-// save does nothing if c has no path.
+// monitorDestination sets c.destination, which the caller must stop.
+func (c *checkpointFile) monitorDestination(ctx context.Context, cluster *kvclient.Client) {
+	options := continuity.Options{Interval: c.Scan.Interval, CanRedo: true, Advice: "Run the same command to check the destination and to write the lost records again."}
+	if c.isResumed {
+		options.Saved = continuity.GetSavedWatermarks(c.Watermarks)
+	}
+	c.destination = continuity.Start(ctx, cluster, options)
+}
+
+// getCompleted returns the positions that the checkpoint lets a run skip.
+func (c *checkpointFile) getCompleted() *position.Set {
+	return position.NewSet(c.Scan.Unread...).Complement(c.Scan.Interval)
+}
+
+// save requires monitorDestination. It does nothing if c has no path.
 func (c *checkpointFile) save() error {
 	if c.path == "" {
 		return nil
 	}
-	c.FormatVersion = checkpointFormatVersion
+	c.FormatVersion, c.Watermarks = checkpointFormatVersion, c.destination.Summarize()
 	content, err := json.Marshal(c)
 	if err != nil {
 		return err
@@ -81,27 +109,29 @@ func (c *checkpointFile) save() error {
 	return durable.SyncDirectory(vfs.Default, directory)
 }
 
-// remainingSet tracks the intervals whose writes are not yet acknowledged.
+// remainingSet tracks the intervals whose writes are not yet acknowledged. It is safe for
+// concurrent use.
 type remainingSet struct {
-	checkpoint *checkpointFile
-	mutex      sync.Mutex
-	intervals  *position.Set
+	mutex     sync.Mutex
+	intervals position.Set
 }
 
-func newRemainingSet(checkpoint *checkpointFile) *remainingSet {
-	return &remainingSet{checkpoint: checkpoint, intervals: position.NewSet(checkpoint.Scan.Unread...)}
+func (s *remainingSet) add(intervals []position.Interval) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, interval := range intervals {
+		s.intervals.Add(interval)
+	}
 }
 
-// remove is safe for concurrent use.
 func (s *remainingSet) remove(interval position.Interval) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.intervals.Remove(interval)
 }
 
-func (s *remainingSet) save() error {
+func (s *remainingSet) listIntervals() []position.Interval {
 	s.mutex.Lock()
-	s.checkpoint.Scan.Unread = s.intervals.Intervals()
-	s.mutex.Unlock()
-	return s.checkpoint.save()
+	defer s.mutex.Unlock()
+	return s.intervals.Intervals()
 }

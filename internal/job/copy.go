@@ -5,11 +5,14 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"time"
 
 	"github.com/telwick/telwick/internal/encoding/page"
-	"github.com/telwick/telwick/internal/job/progress"
+	"github.com/telwick/telwick/internal/job/continuity"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/watermark"
+	"github.com/telwick/telwick/position"
 )
 
 // Each worker reads one page of the source at a time, and keeps several in flight to the destination.
@@ -27,6 +30,8 @@ type CopyOptions struct {
 	CheckpointPath string
 	// Delete also removes the keys that the source lacks.
 	Delete bool
+	// MaxDeletes, unless it is nil, replaces the default limit on the deletions of a pass.
+	MaxDeletes *int64
 	// Workers is 0 to follow the round trips to both clusters, which needs clients that are not yet connected.
 	Workers int
 	// MaxRate is in source records per second. Zero means no limit.
@@ -36,44 +41,138 @@ type CopyOptions struct {
 	Progress io.Writer
 }
 
+// copyState is the part of a checkpoint that only a copy has.
+type copyState struct {
+	// IsFinished is set once every interval is copied and checked.
+	IsFinished       bool           `json:"finished"`
+	SourceWatermarks *watermark.Set `json:"source_watermarks"`
+	SourceVersions   startVersions  `json:"source_versions"`
+	Deletions        *deletionState `json:"deletions,omitempty"`
+}
+
+const sourceRollbackAdvice = "The source may lack records that the destination has. Restore them, and then start a new pass with a new --checkpoint."
+
 // Copy writes the records of source that destination lacks or has with another value, or resumes
-// doing so.
+// doing so. The counts leave out the intervals that it had to repeat.
 func Copy(ctx context.Context, source, destination *kvclient.Client, options CopyOptions) (WriteCounts, error) {
-	sourceWorkers, err := estimateCopyWorkers(ctx, source)
-	if err != nil {
-		return WriteCounts{}, fmt.Errorf("source: %w", err)
-	}
-	destinationWorkers, err := estimateCopyWorkers(ctx, destination)
-	if err != nil {
-		return WriteCounts{}, fmt.Errorf("destination: %w", err)
-	}
-	scan := kvclient.ParallelOptions{
-		// Each page fits in one run.
-		ScanOptions: kvclient.ScanOptions{PageBytes: pageSize, PageRecords: page.TargetRunRecords, SkipCleanValues: true},
-		Workers:     cmp.Or(options.Workers, sourceWorkers), MaxRate: options.MaxRate, MaxCheckpointAge: options.MaxCheckpointAge,
-	}
-	checkpoint, err := openCopyCheckpoint(ctx, source, destination, options, scan)
+	c, err := newCopier(ctx, source, destination, options)
 	if err != nil {
 		return WriteCounts{}, err
 	}
-	scan.Checkpoint = new(*checkpoint.Scan)
-	meter := progress.Start(options.Progress, "copy", scan.Checkpoint.Progress())
-	defer meter.Stop()
-	remaining := newRemainingSet(checkpoint)
-	c := &copier{writer: newBatchWriter(destination, 0), shouldDelete: options.Delete, remaining: remaining, meter: meter}
-	runCount := pagesPerCopyWorker * cmp.Or(options.Workers, destinationWorkers)
-	if scan.MaxRate > 0 {
-		scan.Workers = max(scan.Workers, runCount/pagesPerCopyWorker)
-		runCount = scan.Workers // One page for each worker is the burst of one second.
+	checkpoint, err := c.openCheckpoint(ctx, options)
+	if err != nil {
+		return WriteCounts{}, err
 	}
-	copyErr, saveErr := runWithCheckpoints(ctx, func(ctx context.Context) error { return c.copyPages(ctx, source, scan, runCount) }, remaining.save)
+	state, sourceOptions := checkpoint.Copy, continuity.Options{Interval: position.All(), Advice: sourceRollbackAdvice}
+	if checkpoint.isResumed {
+		sourceOptions.Saved = continuity.GetSavedWatermarks(state.SourceWatermarks)
+	}
+	sourceMonitor := continuity.Start(ctx, source, sourceOptions)
+	defer sourceMonitor.Stop()
+	checkpoint.monitorDestination(ctx, destination)
+	defer checkpoint.destination.Stop()
+	if !checkpoint.isResumed {
+		state.SourceVersions = newStartVersions(sourceMonitor.Initial)
+	}
+	if options.Delete {
+		c.reconciler.deletions, err = planDeletions(ctx, source, destination, state.Deletions, options)
+		if err != nil {
+			return WriteCounts{}, err
+		}
+	}
+	return c.runPass(ctx, checkpoint, sourceMonitor)
+}
+
+// PlanCopy compares source with destination, and changes nothing. It reports on options.Progress
+// if a pass would refuse to delete that many keys.
+func PlanCopy(ctx context.Context, source, destination *kvclient.Client, options CopyOptions) (WriteCounts, error) {
+	c, err := newCopier(ctx, source, destination, options)
+	if err != nil {
+		return WriteCounts{}, err
+	}
+	c.reconciler.isDryRun = true
+	err = runMonitored(ctx, []*kvclient.Client{source, destination}, func() error { return c.copyIntervals(ctx, c.scan.Checkpoint.Unread) })
+	counts := c.reconciler.getCounts()
+	plan := WriteCounts{Written: counts.Created + counts.Changed, Skipped: counts.Unchanged}
+	if err == nil && options.Delete {
+		plan.Deleted = counts.Extra
+		keys := keyCounts{isSourceEmpty: plan.Written+plan.Skipped == 0, destination: counts.Changed + counts.Unchanged + counts.Extra, extra: counts.Extra}
+		if _, refusal := chooseDeletionLimit(keys, options.MaxDeletes); refusal != nil {
+			printNotice(options.Progress, "the pass would be refused: %v", refusal)
+		}
+	}
+	return plan, err
+}
+
+func newCopier(ctx context.Context, source, destination *kvclient.Client, options CopyOptions) (*copier, error) {
+	sourceWorkers, err := estimateCopyWorkers(ctx, source)
+	if err != nil {
+		return nil, fmt.Errorf("source: %w", err)
+	}
+	destinationWorkers, err := estimateCopyWorkers(ctx, destination)
+	if err != nil {
+		return nil, fmt.Errorf("destination: %w", err)
+	}
+	if err := checkDistinctClusters(ctx, source, destination); err != nil {
+		return nil, err
+	}
+	c := &copier{
+		source: source, destination: destination, reconciler: &reconciler{writer: newBatchWriter(destination, 0)}, progress: options.Progress,
+		runCount: pagesPerCopyWorker * cmp.Or(options.Workers, destinationWorkers),
+		scan: kvclient.ParallelOptions{
+			// Each page fits in one run.
+			ScanOptions: kvclient.ScanOptions{PageBytes: pageSize, PageRecords: page.TargetRunRecords, SkipCleanValues: true},
+			// The age limit is for a resume, not for the later scans of one run.
+			Workers: cmp.Or(options.Workers, sourceWorkers), MaxRate: options.MaxRate, MaxCheckpointAge: math.MaxInt64,
+		},
+	}
+	if options.MaxRate > 0 {
+		c.scan.Workers = max(c.scan.Workers, c.runCount/pagesPerCopyWorker)
+		c.runCount = c.scan.Workers // One page for each worker is the burst of one second.
+	}
+	c.scan.Checkpoint, err = source.NewCheckpoint(ctx, c.scan.ScanOptions)
+	return c, err
+}
+
+func (c *copier) runPass(ctx context.Context, checkpoint *checkpointFile, source *continuity.Monitor) (counts WriteCounts, err error) {
+	state, copied := checkpoint.Copy, checkpoint.getCompleted()
+	c.remaining.add(checkpoint.Scan.Unread)
+	save := func() error {
+		checkpoint.Scan.Unread, state.SourceWatermarks = c.remaining.listIntervals(), source.Summarize()
+		if budget := c.reconciler.deletions; budget != nil {
+			state.Deletions = &deletionState{Limit: budget.limit, Count: budget.earlierCount + c.reconciler.writer.deleted.Load()}
+		}
+		return checkpoint.save()
+	}
+	if err := save(); err != nil {
+		return counts, newInputError("cannot write the checkpoint %s: %v", checkpoint.path, err)
+	}
+	copyErr, saveErr := runWithCheckpoints(ctx, func(ctx context.Context) error {
+		if err := c.copyIntervals(ctx, c.remaining.listIntervals()); err != nil {
+			return err
+		}
+		counts = c.reconciler.writer.getCounts()
+		counts.Skipped = c.reconciler.unchanged.Load()
+		if err := c.repairEarlierRuns(ctx, copied, state.SourceVersions); err != nil {
+			return err
+		}
+		return repairRecoveries(ctx, checkpoint.destination, c.progress, c.copyIntervals)
+	}, save)
 	if saveErr == nil {
-		saveErr = remaining.save()
+		state.IsFinished = copyErr == nil
+		saveErr = save()
 	}
-	if saveErr == nil && checkpoint.Scan.IsDone() {
-		copyErr = nil // An interruption came too late to matter, and a rerun would be refused.
+	return counts, cmp.Or(saveErr, copyErr)
+}
+
+// repairEarlierRuns copies again what the destination has lost of copied.
+func (c *copier) repairEarlierRuns(ctx context.Context, copied *position.Set, versions startVersions) error {
+	lost, err := c.findLostIntervals(ctx, copied, versions)
+	if err != nil || len(lost) == 0 {
+		return err
 	}
-	return c.writer.getCounts(), cmp.Or(saveErr, copyErr)
+	printNotice(c.progress, "the destination lacks records that an earlier run copied; repeating %.3g%% of the order", 100*position.NewSet(lost...).Fraction())
+	return c.copyIntervals(ctx, lost)
 }
 
 // estimateCopyWorkers connects to cluster. Only a distant one needs many pages, and their memory.
@@ -83,24 +182,18 @@ func estimateCopyWorkers(ctx context.Context, cluster *kvclient.Client) (int, er
 	return min(max(int(time.Since(startTime)/setupTimePerWorker), minCopyWorkers), maxCopyWorkers), err
 }
 
-func openCopyCheckpoint(ctx context.Context, source, destination *kvclient.Client, options CopyOptions, scan kvclient.ParallelOptions) (*checkpointFile, error) {
-	start, err := source.NewCheckpoint(ctx, scan.ScanOptions)
+func (c *copier) openCheckpoint(ctx context.Context, options CopyOptions) (*checkpointFile, error) {
+	destinationID, err := c.destination.GetClusterID(ctx)
 	if err != nil {
 		return nil, err
 	}
-	destinationID, err := destination.GetClusterID(ctx)
-	if err != nil {
+	checkpoint := &checkpointFile{Job: fmt.Sprintf("copy(to=%s, delete=%t)", destinationID, options.Delete), Scan: new(*c.scan.Checkpoint), path: options.CheckpointPath}
+	if err := checkpoint.resume(c.scan.ScanOptions, options.MaxCheckpointAge); err != nil {
 		return nil, err
 	}
-	if destinationID == start.ClusterID {
-		return nil, newInputError("the source and the destination are the same cluster, %s", destinationID)
-	}
-	checkpoint := &checkpointFile{Job: fmt.Sprintf("copy(to=%s, delete=%t)", destinationID, options.Delete), Scan: start, path: options.CheckpointPath}
-	if err := checkpoint.resume(scan); err != nil {
-		return nil, err
-	}
-	if checkpoint.Scan.IsDone() {
+	checkpoint.Copy = cmp.Or(checkpoint.Copy, &copyState{IsFinished: checkpoint.Scan.IsDone()})
+	if checkpoint.Copy.IsFinished {
 		return nil, newInputError("the copy of checkpoint %s has finished: name a new --checkpoint for another pass", options.CheckpointPath)
 	}
-	return checkpoint, checkpoint.save()
+	return checkpoint, nil
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,6 +34,20 @@ type DiffOptions struct {
 // Diff writes one line for each key that was added, removed or changed from before to after, in
 // position order, and returns their number. It compares values, not versions.
 func Diff(ctx context.Context, before, after Source, output io.Writer, options DiffOptions) (differenceCount int64, err error) {
+	clusters := slices.DeleteFunc([]*kvclient.Client{before.Cluster, after.Cluster}, func(cluster *kvclient.Client) bool { return cluster == nil })
+	if len(clusters) == 2 {
+		if err := checkDistinctClusters(ctx, before.Cluster, after.Cluster); err != nil {
+			return 0, err
+		}
+	}
+	err = runMonitored(ctx, clusters, func() (err error) {
+		differenceCount, err = diffSegments(ctx, before, after, output, options)
+		return err
+	})
+	return differenceCount, err
+}
+
+func diffSegments(ctx context.Context, before, after Source, output io.Writer, options DiffOptions) (differenceCount int64, err error) {
 	meter := progress.Start(options.Progress, "diff", 0)
 	defer meter.Stop()
 	workers, ctx := errgroup.WithContext(ctx)
@@ -108,7 +123,8 @@ type intervalTracker struct {
 }
 
 func (t *intervalTracker) advance(row *page.Row) {
-	if t.recordCount++; t.recordCount == progressStep {
+	t.recordCount++
+	if t.recordCount == progressStep {
 		passed := position.Interval{Start: t.remaining.Start, End: row.Position()}
 		t.meter.Add(passed.Fraction(), t.recordCount)
 		t.remaining.Start, t.recordCount = passed.End, 0

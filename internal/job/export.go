@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -13,6 +14,7 @@ import (
 
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/job/continuity"
 	"github.com/telwick/telwick/internal/job/progress"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
@@ -42,8 +44,9 @@ type exporter struct {
 	// ctx is never cancelled, so that an interrupted export still saves what it has read.
 	ctx       context.Context
 	run       *archive.Run
+	monitor   *continuity.Monitor
 	startTime time.Time
-	encoders  []archive.Encoder
+	workers   []exportWorker
 	uploads   errgroup.Group
 
 	mutex sync.Mutex
@@ -52,6 +55,14 @@ type exporter struct {
 	// finished holds the staged files that no checkpoint names yet.
 	finished  []archive.StagedFile
 	uploadErr error
+	// isMerging is set until the results of the last planned merges are in finished.
+	isMerging bool
+}
+
+type exportWorker struct {
+	encoder archive.Encoder
+	// lastEnd is the end of the worker's previous page.
+	lastEnd position.Position
 }
 
 // Export writes every record of cluster to store, or resumes doing so.
@@ -60,14 +71,8 @@ func Export(ctx context.Context, cluster *kvclient.Client, store blob.Store, opt
 	if err != nil {
 		return nil, err
 	}
-	header := archive.Header{Format: options.Format, ClusterID: checkpoint.ClusterID, StartTime: checkpoint.StartTime}
-	run, err := archive.StartRun(ctx, store, header, func(existing archive.Header) error {
-		if existing.Format != header.Format {
-			return newInputError("cannot resume the export in %s: it has the format %s, not %s", store, existing.Format, header.Format)
-		}
-		checkpoint.ClusterID, checkpoint.StartTime = existing.ClusterID, existing.StartTime
-		return checkpoint.Validate(header.ClusterID, kvclient.ScanOptions{}, options.MaxCheckpointAge)
-	})
+	run, monitor, err := startExportRun(ctx, cluster, store, checkpoint, options)
+	defer monitor.Stop()
 	if err != nil {
 		return nil, err
 	}
@@ -78,8 +83,8 @@ func Export(ctx context.Context, cluster *kvclient.Client, store blob.Store, opt
 
 	workerCount := cmp.Or(options.Workers, kvclient.DefaultWorkers)
 	e := &exporter{
-		ctx: context.WithoutCancel(ctx), run: run, startTime: time.Now(),
-		encoders: make([]archive.Encoder, workerCount), idle: map[position.Position]*archive.FileWriter{},
+		ctx: context.WithoutCancel(ctx), run: run, monitor: monitor, startTime: time.Now(),
+		workers: make([]exportWorker, workerCount), idle: map[position.Position]*archive.FileWriter{},
 	}
 	e.uploads.SetLimit(workerCount)
 	scan := kvclient.ParallelOptions{
@@ -94,24 +99,50 @@ func Export(ctx context.Context, cluster *kvclient.Client, store blob.Store, opt
 	}, e.saveProgress))
 }
 
+// startExportRun gives checkpoint the start time of a resumed export. It always returns a monitor.
+func startExportRun(ctx context.Context, cluster *kvclient.Client, store blob.Store, checkpoint *kvclient.Checkpoint, options ExportOptions) (*archive.Run, *continuity.Monitor, error) {
+	monitorOptions := continuity.Options{
+		Interval: position.All(),
+		Advice:   "This export cannot be completed: start one with a new --output. `import --allow-partial` restores the records that it has.",
+	}
+	monitor := continuity.Start(ctx, cluster, monitorOptions)
+	header := archive.Header{Format: options.Format, ClusterID: checkpoint.ClusterID, StartTime: checkpoint.StartTime, Watermarks: monitor.Summarize()}
+	run, err := archive.StartRun(ctx, store, header, func(existing archive.Header) error {
+		if existing.Format != header.Format {
+			return newInputError("cannot resume the export in %s: it has the format %s, not %s", store, existing.Format, header.Format)
+		}
+		checkpoint.ClusterID, checkpoint.StartTime = existing.ClusterID, existing.StartTime
+		monitorOptions.Saved = continuity.GetSavedWatermarks(existing.Watermarks)
+		return checkpoint.Validate(header.ClusterID, kvclient.ScanOptions{}, options.MaxCheckpointAge)
+	})
+	if err == nil && monitorOptions.Saved != nil {
+		monitor = continuity.Start(ctx, cluster, monitorOptions)
+	}
+	return run, monitor, err
+}
+
 // appendPage continues the file that ends where page starts, or starts a new one.
 func (e *exporter) appendPage(page *kvclient.Page) (err error) {
 	e.mutex.Lock()
 	file := e.idle[page.Interval.Start]
 	delete(e.idle, page.Interval.Start)
 	e.mutex.Unlock()
+	worker := &e.workers[page.Worker]
 	if file == nil {
-		if file, err = e.run.CreateFile(page.Interval.Start); err != nil {
+		file, err = e.run.CreateFile(page.Interval.Start)
+		if err != nil {
 			return err
 		}
+		file.IsContinuation = page.Interval.Start == worker.lastEnd
 	}
-	if err := file.Append(&e.encoders[page.Worker], page.Interval.End, page.Records, page.CleanBlocks()); err != nil {
+	worker.lastEnd = page.Interval.End
+	if err := file.Append(&worker.encoder, page.Interval.End, page.Records, page.CleanBlocks()); err != nil {
 		file.Abort()
 		return err
 	}
 	e.mutex.Lock()
 	// A file whose worker has moved on waits for a page that never comes, so their number is bounded.
-	isKeptOpen := !e.isDue(file) && len(e.idle) < 4*len(e.encoders)
+	isKeptOpen := !e.isDue(file) && len(e.idle) < 4*len(e.workers)
 	if isKeptOpen {
 		e.idle[page.Interval.End] = file
 	}
@@ -127,7 +158,20 @@ func (e *exporter) isDue(file *archive.FileWriter) bool {
 }
 
 func (e *exporter) finishFile(file *archive.FileWriter) error {
-	finished, err := file.Finish(e.ctx)
+	return e.recordUpload(file.Finish(e.ctx))
+}
+
+func (e *exporter) mergeFiles(groups [][]archive.File) error {
+	err := processConcurrently(e.ctx, len(e.workers), groups, func(ctx context.Context, group []archive.File) error {
+		return e.recordUpload(e.run.MergeFiles(ctx, group))
+	})
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.isMerging = false
+	return err
+}
+
+func (e *exporter) recordUpload(finished archive.StagedFile, err error) error {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	if err == nil {
@@ -145,10 +189,36 @@ func (e *exporter) saveProgress() error {
 			delete(e.idle, end)
 		}
 	}
-	files, uploadErr := e.finished, e.uploadErr
+	files, uploadErr, isMerging := e.finished, e.uploadErr, e.isMerging
 	e.finished = nil
 	e.mutex.Unlock()
-	return cmp.Or(e.run.Commit(e.ctx, files), uploadErr)
+	e.run.Header.Watermarks = e.monitor.Summarize()
+	if err := cmp.Or(e.run.Commit(e.ctx, files), uploadErr); err != nil || isMerging {
+		return err
+	}
+	if groups, _ := e.run.PlanMerges(); len(groups) > 0 {
+		e.mutex.Lock()
+		defer e.mutex.Unlock()
+		e.isMerging = e.uploads.TryGo(func() error { return e.mergeFiles(groups) })
+	}
+	return nil
+}
+
+// mergeRemainingFiles requires that no upload is in progress, and commits every file.
+func (e *exporter) mergeRemainingFiles() error {
+	if err := e.run.Commit(e.ctx, e.finished); err != nil {
+		return err
+	}
+	e.finished = nil
+	groups := slices.Concat(e.run.PlanMerges())
+	if len(groups) == 0 {
+		return nil
+	}
+	mergeErr, saveErr := runWithCheckpoints(e.ctx, func(context.Context) error { return e.mergeFiles(groups) }, func() error { return e.run.Commit(e.ctx, nil) })
+	if err := cmp.Or(saveErr, mergeErr); err != nil {
+		return err
+	}
+	return e.run.Commit(e.ctx, e.finished)
 }
 
 // finish ends the run once no page and no save is in progress.
@@ -161,12 +231,14 @@ func (e *exporter) finish(scanErr, saveErr error) (*archive.Manifest, error) {
 		}
 	}
 	scanErr = cmp.Or(scanErr, e.uploads.Wait())
+	e.run.Header.Watermarks = e.monitor.Summarize()
 	switch {
 	case saveErr != nil:
 	case scanErr != nil:
 		saveErr = e.run.Release(e.ctx, e.finished)
 	default:
-		if saveErr = e.run.Commit(e.ctx, e.finished); saveErr == nil {
+		saveErr = e.mergeRemainingFiles()
+		if saveErr == nil {
 			return e.run.Finish(e.ctx)
 		}
 	}

@@ -26,7 +26,9 @@ type ImportOptions struct {
 	IfAbsent bool
 	// AllowPartial imports the intact files of an unfinished or damaged export.
 	AllowPartial bool
-	Workers      int
+	// DryRun only compares the records with the cluster. It neither reads nor writes a checkpoint.
+	DryRun  bool
+	Workers int
 	// MaxRate is in records per second. Zero means no limit.
 	MaxRate float64
 	// CheckpointPath defaults to a file in the user's cache directory. A finished import removes it.
@@ -38,10 +40,43 @@ type ImportOptions struct {
 
 // ImportResult describes one run of an import.
 type ImportResult struct {
+	// WriteCounts leaves out the records that were compared.
 	WriteCounts
+	// Compared counts the records of a dry run, or those that were checked after a resume or a recovery.
+	Compared  DifferenceCounts
 	IsResumed bool
 	// Missing holds the selected intervals that AllowPartial left out.
 	Missing []position.Interval
+}
+
+// IsEmpty reports whether the input had no selected record.
+func (r ImportResult) IsEmpty() bool {
+	return r.Written+r.Skipped+r.Compared.Created+r.Compared.Changed+r.Compared.Unchanged == 0
+}
+
+// importWriters holds the two ways in which an import stores records, which share one rate limit.
+type importWriters struct {
+	direct     *batchWriter
+	reconciler *reconciler
+}
+
+func newImportWriters(cluster *kvclient.Client, options ImportOptions) importWriters {
+	direct := newBatchWriter(cluster, options.MaxRate)
+	direct.isIfAbsent = options.IfAbsent
+	repairs := &batchWriter{cluster: cluster, isIfAbsent: options.IfAbsent, limiter: direct.limiter, window: direct.window}
+	return importWriters{direct: direct, reconciler: &reconciler{writer: repairs, prefix: options.Prefix, isDryRun: options.DryRun}}
+}
+
+// getFirstWriter returns the writer for the records that no run has written yet.
+func (w importWriters) getFirstWriter() recordWriter {
+	if w.reconciler.isDryRun {
+		return w.reconciler
+	}
+	return w.direct
+}
+
+func (w importWriters) getResult() ImportResult {
+	return ImportResult{WriteCounts: w.direct.getCounts(), Compared: w.reconciler.getCounts()}
 }
 
 func (o *ImportOptions) getWorkerCount() int { return cmp.Or(o.Workers, kvclient.DefaultWorkers) }
@@ -60,30 +95,31 @@ func (o *ImportOptions) getInterval() position.Interval {
 }
 
 // importCheckpoint is the checkpoint of one input, one cluster and one selection.
-type importCheckpoint struct {
-	checkpointFile
-	isResumed bool
-}
+type importCheckpoint struct{ checkpointFile }
 
 // openImportCheckpoint starts or resumes the import of the input that inputID identifies.
 func openImportCheckpoint(ctx context.Context, cluster *kvclient.Client, inputID string, options ImportOptions) (*importCheckpoint, error) {
-	scan := kvclient.ParallelOptions{ScanOptions: kvclient.ScanOptions{Interval: new(options.getInterval())}, MaxCheckpointAge: options.MaxCheckpointAge}
-	start, err := cluster.NewCheckpoint(ctx, scan.ScanOptions)
+	scan := kvclient.ScanOptions{Interval: new(options.getInterval())}
+	start, err := cluster.NewCheckpoint(ctx, scan)
 	if err != nil {
 		return nil, err
 	}
 	job := fmt.Sprintf("import(%s, key=%q, prefix=%q, if-absent=%t)", inputID, options.Key, options.Prefix, options.IfAbsent)
 	checkpoint := &importCheckpoint{checkpointFile: checkpointFile{Job: job, Scan: start, path: options.CheckpointPath}}
+	if options.DryRun {
+		checkpoint.path = ""
+		return checkpoint, nil
+	}
 	if checkpoint.path == "" {
 		if checkpoint.path, err = prepareDefaultCheckpointPath(start.ClusterID + job); err != nil {
 			printNotice(options.Progress, "import cannot be resumed unless --checkpoint is given: %v", err)
 			return checkpoint, nil
 		}
 	}
-	if err := checkpoint.resume(scan); err != nil {
+	if err := checkpoint.resume(scan, options.MaxCheckpointAge); err != nil {
 		return nil, err
 	}
-	if checkpoint.isResumed = checkpoint.Scan != start; checkpoint.isResumed {
+	if checkpoint.isResumed {
 		printNotice(options.Progress, "resuming from %s", checkpoint.path)
 	}
 	return checkpoint, nil
@@ -109,7 +145,9 @@ func prepareDefaultCheckpointPath(jobID string) (string, error) {
 
 // run runs work with periodic calls of save. It removes the checkpoint if work succeeds, so that
 // the same command then imports everything again.
-func (c *importCheckpoint) run(ctx context.Context, work func(context.Context) error, save func() error) error {
+func (c *importCheckpoint) run(ctx context.Context, cluster *kvclient.Client, work func(context.Context) error, save func() error) error {
+	c.monitorDestination(ctx, cluster)
+	defer c.destination.Stop()
 	if err := save(); err != nil {
 		return newInputError("cannot write the checkpoint %s: %v", c.path, err)
 	}

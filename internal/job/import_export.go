@@ -16,6 +16,9 @@ import (
 // ImportExport writes the selected records of export to cluster, or resumes doing so. It checks
 // every file that it needs before the first write, so a refusal changes nothing.
 func ImportExport(ctx context.Context, cluster *kvclient.Client, export *archive.Export, options ImportOptions) (result ImportResult, err error) {
+	if export.ClusterID == "" && len(export.Files) == 0 && options.AllowPartial {
+		return result, newInputError("%s holds no part of an export; `telwick salvage` reads the directory of a node", export.Store)
+	}
 	if err := export.CheckComplete(); err != nil && !options.AllowPartial {
 		return result, newPartialExportError(err)
 	}
@@ -25,37 +28,47 @@ func ImportExport(ctx context.Context, cluster *kvclient.Client, export *archive
 	if err != nil {
 		return result, err
 	}
-	unread := position.NewSet(checkpoint.Scan.Unread...)
-	files, err := findIntactFiles(ctx, export, unread, options)
+	unread, completed := checkpoint.Scan.Unread, checkpoint.getCompleted().Intervals()
+	needed := position.NewSet(unread...)
+	if options.AllowPartial {
+		needed.Add(checkpoint.Scan.Interval)
+	}
+	r := &restorer{options: options, writers: newImportWriters(cluster, options)}
+	r.export, err = omitDamagedFiles(ctx, export, needed, options)
 	if err != nil {
 		return result, err
 	}
-	var parts []position.Interval
-	for _, interval := range unread.Intervals() {
-		for _, file := range files.FindFiles(interval) {
-			parts = append(parts, file.Interval.Intersect(interval))
-			unread.Remove(parts[len(parts)-1])
+	r.remaining.add(unread)
+	err = checkpoint.run(ctx, cluster, func(ctx context.Context) error {
+		if err := r.restoreIntervals(ctx, "import", r.writers.getFirstWriter(), unread); err != nil {
+			return err
+		}
+		// The check comes last, so that a job that is often interrupted still advances.
+		if err := r.repairIntervals(ctx, completed); err != nil {
+			return err
+		}
+		return repairRecoveries(ctx, checkpoint.destination, options.Progress, r.repairIntervals)
+	}, func() error {
+		checkpoint.Scan.Unread = r.remaining.listIntervals()
+		return checkpoint.save()
+	})
+	result = r.writers.getResult()
+	result.IsResumed = checkpoint.isResumed
+	for _, missing := range archive.FindMissing(r.export.Files).Intervals() {
+		if missing.Overlaps(checkpoint.Scan.Interval) {
+			result.Missing = append(result.Missing, missing.Intersect(checkpoint.Scan.Interval))
 		}
 	}
-	// In position order, all workers would write to the same few partitions.
-	rand.Shuffle(len(parts), func(i, j int) { parts[i], parts[j] = parts[j], parts[i] })
-
-	r := &restorer{
-		export: export, options: options, writer: newBatchWriter(cluster, options.MaxRate), remaining: newRemainingSet(&checkpoint.checkpointFile),
-		meter: progress.Start(options.Progress, "import", checkpoint.Scan.Progress()),
-	}
-	defer r.meter.Stop()
-	err = checkpoint.run(ctx, func(ctx context.Context) error { return r.restoreParts(ctx, parts) }, r.remaining.save)
-	return ImportResult{WriteCounts: r.writer.getCounts(), IsResumed: checkpoint.isResumed, Missing: unread.Intervals()}, err
+	return result, err
 }
 
 func newPartialExportError(cause error) error {
 	return fmt.Errorf("%w; --allow-partial imports the intact files", cause)
 }
 
-// findIntactFiles returns export with only the intact files that overlap unread.
-func findIntactFiles(ctx context.Context, export *archive.Export, unread *position.Set, options ImportOptions) (*archive.Export, error) {
-	files := slices.DeleteFunc(slices.Clone(export.Files), func(file archive.File) bool { return !unread.Overlaps(file.Interval) })
+// omitDamagedFiles checks the files that overlap needed, and returns export without the damaged ones.
+func omitDamagedFiles(ctx context.Context, export *archive.Export, needed *position.Set, options ImportOptions) (*archive.Export, error) {
+	files := slices.DeleteFunc(slices.Clone(export.Files), func(file archive.File) bool { return !needed.Overlaps(file.Interval) })
 	meter := progress.Start(options.Progress, "check", 0)
 	defer meter.Stop()
 	intact, damage, err := checkFiles(ctx, options.getWorkerCount(), files, func(ctx context.Context, file archive.File) error {
@@ -72,33 +85,59 @@ func findIntactFiles(ctx context.Context, export *archive.Export, unread *positi
 		printNotice(options.Progress, "%v", err)
 	}
 	subset := *export
-	subset.Files = intact
+	absent := archive.FindMissing(intact)
+	subset.Files = slices.DeleteFunc(slices.Clone(export.Files), func(file archive.File) bool {
+		return needed.Overlaps(file.Interval) && absent.Overlaps(file.Interval)
+	})
 	return &subset, nil
 }
 
 type restorer struct {
 	export    *archive.Export
 	options   ImportOptions
-	writer    *batchWriter
-	remaining *remainingSet
-	meter     *progress.Meter
-	pipeline  *runPipeline
+	writers   importWriters
+	remaining remainingSet
 }
 
-func (r *restorer) restoreParts(ctx context.Context, parts []position.Interval) error {
+func (r *restorer) repairIntervals(ctx context.Context, intervals []position.Interval) error {
+	return r.restoreIntervals(ctx, "compare", r.writers.reconciler, intervals)
+}
+
+func (r *restorer) restoreIntervals(ctx context.Context, phase string, writer recordWriter, intervals []position.Interval) error {
+	meter := progress.Start(r.options.Progress, phase, 1-position.NewSet(intervals...).Fraction())
+	defer meter.Stop()
+	var parts []position.Interval
+	for _, interval := range intervals {
+		for _, file := range r.export.FindFiles(interval) {
+			parts = append(parts, file.Interval.Intersect(interval))
+		}
+	}
+	// In position order, all workers would write to the same few partitions.
+	rand.Shuffle(len(parts), func(i, j int) { parts[i], parts[j] = parts[j], parts[i] })
+
 	workerCount := r.options.getWorkerCount()
-	r.pipeline, ctx = newRunPipeline(ctx, 2*workerCount)
-	return r.pipeline.run(func() error {
-		// The writes outlive the reader of their part, so they must not use its context.
-		return processConcurrently(ctx, workerCount, parts, func(_ context.Context, part position.Interval) error { return r.restorePart(ctx, part) })
+	pipeline, ctx := newRunPipeline(ctx, 2*workerCount)
+	// The writes outlive the reader of their part, so they must not use its context.
+	writeRun := func(run *kvclient.Run, covered position.Interval) error {
+		if err := writer.writeRun(ctx, run, covered); err != nil {
+			return err
+		}
+		r.remaining.remove(covered)
+		meter.Add(covered.Fraction(), run.RecordCount())
+		return nil
+	}
+	return pipeline.run(func() error {
+		return processConcurrently(ctx, workerCount, parts, func(ctx context.Context, part position.Interval) error {
+			return r.restorePart(ctx, part, pipeline, writeRun)
+		})
 	})
 }
 
 // restorePart cuts part into runs with consecutive intervals, and starts their writes.
-func (r *restorer) restorePart(ctx context.Context, part position.Interval) error {
+func (r *restorer) restorePart(ctx context.Context, part position.Interval, pipeline *runPipeline, writeRun func(*kvclient.Run, position.Interval) error) error {
 	cursor := r.export.NewCursor(part)
 	defer cursor.Close()
-	maxRunRecords := r.writer.limiter.Burst()
+	maxRunRecords := r.writers.direct.limiter.Burst()
 	maxBlockRecords := maxRunRecords
 	if len(r.options.Key) > 0 || len(r.options.Prefix) > 0 {
 		maxBlockRecords = 1
@@ -106,7 +145,7 @@ func (r *restorer) restorePart(ctx context.Context, part position.Interval) erro
 	chunk, err := cursor.NextChunk(ctx, maxBlockRecords)
 	for err == nil && !part.IsEmpty() {
 		var run *kvclient.Run
-		if run, err = r.pipeline.takeRun(ctx); err != nil {
+		if run, err = pipeline.takeRun(ctx); err != nil {
 			return err
 		}
 		var last position.Position
@@ -122,7 +161,7 @@ func (r *restorer) restorePart(ctx context.Context, part position.Interval) erro
 			covered.End = position.FindSeparator(last, chunk.First.Position())
 		}
 		part.Start = covered.End
-		r.pipeline.startWrite(run, func() error { return r.writeRun(ctx, run, covered) })
+		pipeline.startWrite(run, func() error { return writeRun(run, covered) })
 	}
 	return err
 }
@@ -142,17 +181,4 @@ func addChunk(run *kvclient.Run, chunk archive.Chunk, maxRunRecords int) bool {
 		run.Add(chunk.First.Key, chunk.First.Value)
 	}
 	return true
-}
-
-func (r *restorer) writeRun(ctx context.Context, run *kvclient.Run, covered position.Interval) error {
-	var options []kvclient.WriteOption
-	if r.options.IfAbsent {
-		options = append(options, kvclient.IfAbsent())
-	}
-	if err := r.writer.writeRun(ctx, run, covered, options...); err != nil {
-		return err
-	}
-	r.remaining.remove(covered)
-	r.meter.Add(covered.Fraction(), run.RecordCount())
-	return nil
 }

@@ -11,7 +11,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/telwick/telwick/internal/job/continuity"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/position"
 )
 
 const (
@@ -62,6 +65,35 @@ func processConcurrently[Item any](ctx context.Context, workerCount int, items [
 		})
 	}
 	return workers.Wait()
+}
+
+// runMonitored runs a comparison of clusters, and fails it if a part that it has read is rolled
+// back before its end.
+func runMonitored(ctx context.Context, clusters []*kvclient.Client, compare func() error) error {
+	if len(clusters) == 0 {
+		return compare()
+	}
+	if _, err := clusters[0].GetClusterID(ctx); err != nil {
+		return err
+	}
+	monitor := continuity.Start(ctx, clusters[0], continuity.Options{Interval: position.All(), Advice: "The result is incomplete or outdated: run the command again."})
+	defer monitor.Stop()
+	if err := runMonitored(ctx, clusters[1:], compare); err != nil {
+		return err
+	}
+	return monitor.Check(ctx)
+}
+
+func checkDistinctClusters(ctx context.Context, first, second *kvclient.Client) error {
+	firstID, err := first.GetClusterID(ctx)
+	if err != nil {
+		return err
+	}
+	secondID, err := second.GetClusterID(ctx)
+	if err == nil && firstID == secondID {
+		return newInputError("both sides are the same cluster, %s", firstID)
+	}
+	return err
 }
 
 func newInputError(format string, arguments ...any) error {

@@ -44,7 +44,8 @@ type clusterCursor struct {
 // fillRecords leaves c.records empty only at the end of the interval.
 func (c *clusterCursor) fillRecords(ctx context.Context) (err error) {
 	for len(c.records) == 0 {
-		if c.Close(); c.unread.IsEmpty() {
+		c.Close()
+		if c.unread.IsEmpty() {
 			return nil
 		}
 		c.options.Interval = &c.unread
@@ -123,7 +124,7 @@ func mergeCursors(ctx context.Context, left, right cursor, visit func(left, righ
 		switch {
 		case leftRow == nil && rightRow == nil:
 			return nil
-		case rightRow == nil || leftRow != nil && leftRow.Compare(rightRow) < 0:
+		case rightRow == nil || (leftRow != nil && leftRow.Compare(rightRow) < 0):
 			order, err = -1, visit(leftRow, nil)
 		case leftRow == nil || !bytes.Equal(leftRow.Key, rightRow.Key):
 			order, err = 1, visit(nil, rightRow)

@@ -66,8 +66,9 @@ func getClusterID(t *testing.T, cluster *kvclient.Client) []byte {
 	return []byte(clusterID)
 }
 
-// checkpointedJob runs a job that writes to destination, with the checkpoint at path.
-type checkpointedJob func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) error
+// checkpointedJob runs a job that writes to destination, with the checkpoint at path. The
+// counts cover only the records that the checkpoint leaves.
+type checkpointedJob func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) (job.WriteCounts, error)
 
 // listCheckpointedJobs returns the jobs by the names of their fixtures.
 func listCheckpointedJobs(t *testing.T, directory string, source *kvclient.Client) map[string]checkpointedJob {
@@ -83,23 +84,21 @@ func listCheckpointedJobs(t *testing.T, directory string, source *kvclient.Clien
 		return job.ImportOptions{CheckpointPath: path, MaxRate: maxRate, MaxCheckpointAge: math.MaxInt64}
 	}
 	return map[string]checkpointedJob{
-		copyCheckpointFile: func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) error {
-			_, err := job.Copy(ctx, source, destination, job.CopyOptions{CheckpointPath: path, MaxRate: maxRate, Workers: 1, MaxCheckpointAge: math.MaxInt64})
-			return err
+		copyCheckpointFile: func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) (job.WriteCounts, error) {
+			return job.Copy(ctx, source, destination, job.CopyOptions{CheckpointPath: path, MaxRate: maxRate, Workers: 1, MaxCheckpointAge: math.MaxInt64})
 		},
-		exportImportCheckpointFile: func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) error {
+		exportImportCheckpointFile: func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) (job.WriteCounts, error) {
 			export, err := archive.Open(ctx, filepath.Join(directory, "native"), time.Minute)
-			if err == nil {
-				_, err = job.ImportExport(ctx, destination, export, newImportOptions(path, maxRate))
-			}
-			return err
+			require.NoError(t, err)
+			result, err := job.ImportExport(ctx, destination, export, newImportOptions(path, maxRate))
+			return result.WriteCounts, err
 		},
-		textImportCheckpointFile: func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) error {
+		textImportCheckpointFile: func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) (job.WriteCounts, error) {
 			file, err := os.Open(textPath)
 			require.NoError(t, err)
 			defer file.Close()
-			_, err = job.ImportText(ctx, destination, file, newImportOptions(path, maxRate))
-			return err
+			result, err := job.ImportText(ctx, destination, file, newImportOptions(path, maxRate))
+			return result.WriteCounts, err
 		},
 	}
 }
@@ -133,7 +132,10 @@ func writeJobFixtures(t *testing.T, directory string) {
 	for name, run := range listCheckpointedJobs(t, directory, source) {
 		destination := testcluster.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: 1}).NewInternalClient(t)
 		path := filepath.Join(directory, name)
-		interrupt(func(ctx context.Context) error { return run(ctx, destination, path, interruptedRate) })
+		interrupt(func(ctx context.Context) error {
+			_, err := run(ctx, destination, path, interruptedRate)
+			return err
+		})
 		require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(readFile(t, path), getClusterID(t, destination), []byte(destinationPlaceholder)), 0o644))
 	}
 }
@@ -165,7 +167,8 @@ func TestUnfinishedExportStillResumesAndANewerOneIsRefused(t *testing.T) {
 	})
 }
 
-// A resume into an empty cluster shows exactly which records the checkpoint leaves.
+// A resume into an empty cluster writes the records that the checkpoint leaves, and then finds that
+// the others are missing.
 func TestJobCheckpointsStillResumeAndNewerOnesAreRefused(t *testing.T) {
 	forEachFixtureSet(t, func(t *testing.T, directory string) {
 		destination := testcluster.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: 1}).NewInternalClient(t)
@@ -173,15 +176,18 @@ func TestJobCheckpointsStillResumeAndNewerOnesAreRefused(t *testing.T) {
 			path := filepath.Join(directory, name)
 			content := bytes.ReplaceAll(readFile(t, path), []byte(destinationPlaceholder), getClusterID(t, destination))
 			require.NoError(t, os.WriteFile(path, raiseFormatVersion(t, content), 0o644))
-			require.ErrorContains(t, run(t.Context(), destination, path, 0), "version 999", name)
+			_, err := run(t.Context(), destination, path, 0)
+			require.ErrorContains(t, err, "version 999", name)
 
 			require.NoError(t, os.WriteFile(path, content, 0o644))
 			expected := readJobCheckpoint(t, path).selectRemaining()
 			require.NotEmpty(t, expected, name)
 			require.Less(t, len(expected), len(buildRecords()), name)
-			require.NoError(t, run(t.Context(), destination, path, 0), name)
-			require.Equal(t, expected, scanRecords(t, destination, kvclient.ScanOptions{}), name)
-			for key := range expected {
+			counts, err := run(t.Context(), destination, path, 0)
+			require.NoError(t, err, name)
+			require.EqualValues(t, len(expected), counts.Written, name)
+			require.Equal(t, buildRecords(), scanRecords(t, destination, kvclient.ScanOptions{}), name)
+			for key := range buildRecords() {
 				require.NoError(t, destination.Delete(t.Context(), []byte(key)))
 			}
 		}

@@ -48,11 +48,7 @@ func TestExportIsExclusiveAndResumesOnlyTheSameJob(t *testing.T) {
 	cluster, other := startCluster(t, 3, 4), startCluster(t, 3, 1)
 	cluster.putRecords(t, records)
 	blobtest.RunOnEachStore(t, func(t *testing.T, location string) {
-		first := startCommand(t, cluster.NewCommand(t.Context(), "export", "--output", location, "--max-rate", "40"))
-		waitUntil(t, "the export has committed a record", func() bool {
-			export, err := archive.Open(t.Context(), location, testTimeout)
-			return err == nil && archive.CountRecords(export.Files) > 0
-		})
+		first := cluster.startUntil(t, func() bool { return hasExportedRecords(t, location) }, "export", "--output", location, "--max-rate", "40")
 		assert.Contains(t, cluster.run(t, 2, "export", "--output", location).stderr, "another export is writing")
 		require.NoError(t, first.Process.Signal(os.Interrupt))
 		assert.Contains(t, first.wait(t, 3).stderr, "Run the same command to resume")

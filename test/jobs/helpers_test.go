@@ -19,6 +19,7 @@ import (
 
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/bench/photo"
+	"github.com/telwick/telwick/internal/encoding/jsonl"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob/blobtest"
 	"github.com/telwick/telwick/internal/kvclient"
@@ -123,9 +124,12 @@ func (c *testCluster) putRecords(t testing.TB, records recordMap) {
 }
 
 func (c *testCluster) deleteKeys(t *testing.T, keys ...string) {
+	var mutations []kvclient.Mutation
 	for _, key := range keys {
-		require.NoError(t, c.client.Delete(t.Context(), []byte(key)))
+		mutations = append(mutations, kvclient.Mutation{Key: []byte(key), Delete: true})
 	}
+	_, err := c.client.Batch(t.Context(), mutations)
+	require.NoError(t, err)
 }
 
 func (c *testCluster) readRecords(t *testing.T) recordMap {
@@ -224,6 +228,44 @@ func writeTemporaryFile(t testing.TB, name, content string) string {
 	path := filepath.Join(t.TempDir(), name)
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
+}
+
+// startUntil starts a job, and returns once hasProgress holds.
+func (c *testCluster) startUntil(t *testing.T, hasProgress func() bool, arguments ...string) *runningCommand {
+	command := startCommand(t, c.NewCommand(t.Context(), arguments...))
+	waitUntil(t, arguments[0]+" has made progress", hasProgress)
+	return command
+}
+
+func (c *runningCommand) kill(t *testing.T) {
+	require.NoError(t, c.Process.Kill())
+	c.wait(t, -1)
+}
+
+func hasExportedRecords(t *testing.T, location string) bool {
+	export, err := archive.Open(t.Context(), location, testTimeout)
+	return err == nil && archive.CountRecords(export.Files) > 0
+}
+
+func hasSavedProgress(t *testing.T, checkpointPath string) bool {
+	checkpoint := readCheckpoint(t, checkpointPath)
+	return checkpoint.RecordCount > 0 || checkpoint.getProgress() > 0
+}
+
+func makeSmallRecords(count int, value string) recordMap {
+	records := recordMap{}
+	for i := range count {
+		records[fmt.Sprint("key", i)] = value
+	}
+	return records
+}
+
+func (r recordMap) formatLines() string {
+	var lines []byte
+	for key, value := range r {
+		lines = jsonl.AppendRecord(lines, []byte(key), []byte(value), 0)
+	}
+	return string(lines)
 }
 
 func waitUntil(t *testing.T, description string, isTrue func() bool) {

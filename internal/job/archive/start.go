@@ -21,11 +21,12 @@ func StartRun(ctx context.Context, store blob.Store, header Header, checkResume 
 	header.FormatVersion = formatVersion
 	run := &Run{store: store, Header: header, continuations: map[string]bool{}, owner: owner{Host: host, ProcessID: os.Getpid(), Nonce: rand.Text()}}
 	run.lock, err = store.Lock()
-	if errors.Is(err, blob.ErrLocked) {
+	switch {
+	case errors.Is(err, blob.ErrLocked):
 		return nil, run.newBusyError()
-	} else if errors.Is(err, syscall.ENOTDIR) {
+	case errors.Is(err, syscall.ENOTDIR):
 		return nil, newRefusal("%v", err)
-	} else if err != nil {
+	case err != nil:
 		return nil, err
 	}
 	// The last request of a killed run can still win the next checkpoint, hence a second attempt.

@@ -1,0 +1,172 @@
+package job
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/continuity"
+	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/position"
+)
+
+// maxConcurrentGets bounds the point reads of one batch, which the client combines into requests.
+const maxConcurrentGets = 256
+
+// recordWriter stores records in a cluster. It is safe for concurrent use.
+type recordWriter interface {
+	write(ctx context.Context, mutations []kvclient.Mutation) error
+	writeRun(ctx context.Context, run *kvclient.Run, interval position.Interval) error
+}
+
+// DifferenceCounts compares the records of a job with those that its destination had.
+type DifferenceCounts struct {
+	Created, Changed, Unchanged int64
+	// Extra counts the keys that only the destination had.
+	Extra int64
+}
+
+// reconciler is a recordWriter that writes only what the cluster lacks or has with another value.
+type reconciler struct {
+	writer *batchWriter
+	// prefix is common to every key that matters.
+	prefix []byte
+	// isDryRun leaves the cluster unchanged.
+	isDryRun bool
+	// deletions, unless it is nil, admits the deletion of the keys that a run's interval has besides.
+	deletions *deletionBudget
+
+	created, changed, unchanged, extra atomic.Int64
+}
+
+// countRecord counts one record, and reports whether to write it.
+func (r *reconciler) countRecord(isPresent, isEqual bool) (shouldWrite bool) {
+	switch {
+	case !isPresent:
+		r.created.Add(1)
+	case isEqual || r.writer.isIfAbsent:
+		r.unchanged.Add(1)
+		return false
+	default:
+		r.changed.Add(1)
+	}
+	return !r.isDryRun
+}
+
+func (r *reconciler) getCounts() DifferenceCounts {
+	return DifferenceCounts{Created: r.created.Load(), Changed: r.changed.Load(), Unchanged: r.unchanged.Load(), Extra: r.extra.Load()}
+}
+
+// write requires that mutations are puts.
+func (r *reconciler) write(ctx context.Context, mutations []kvclient.Mutation) error {
+	lastByKey := make(map[string]kvclient.Mutation, len(mutations))
+	for _, mutation := range mutations {
+		lastByKey[string(mutation.Key)] = mutation
+	}
+	var mutex sync.Mutex
+	var differing []kvclient.Mutation
+	err := processConcurrently(ctx, maxConcurrentGets, slices.Collect(maps.Values(lastByKey)), func(ctx context.Context, mutation kvclient.Mutation) error {
+		existing, err := r.writer.cluster.Get(ctx, mutation.Key)
+		if err != nil && !errors.Is(err, kvclient.ErrNotFound) {
+			return err
+		}
+		if r.countRecord(err == nil, bytes.Equal(existing.Value, mutation.Value)) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			differing = append(differing, mutation)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return r.writer.write(ctx, differing)
+}
+
+func (r *reconciler) writeRun(ctx context.Context, run *kvclient.Run, interval position.Interval) error {
+	existing := &clusterCursor{cluster: r.writer.cluster, unread: interval, options: kvclient.ScanOptions{ValueDigests: true, Prefix: r.prefix}}
+	blocks := run.Encode()
+	if err := existing.fillRecords(ctx); err != nil {
+		return err
+	}
+	if len(existing.records) == 0 && !r.isDryRun {
+		r.created.Add(int64(run.RecordCount()))
+		return r.writer.writeRun(ctx, run, interval)
+	}
+	differing, err := r.compareRun(ctx, blocks, existing)
+	if err != nil {
+		return err
+	}
+	return r.writer.writeRun(ctx, differing, interval)
+}
+
+// compareRun returns the records of blocks that must be written, and deletes the extra keys.
+func (r *reconciler) compareRun(ctx context.Context, blocks []byte, existing cursor) (*kvclient.Run, error) {
+	differing, extra := new(kvclient.Run), r.writer.newBatch(0)
+	digest := make([]byte, 0, page.ValueDigestSize)
+	err := mergeCursors(ctx, newBlockCursor(blocks), existing, func(row, existingRow *page.Row) error {
+		if row == nil {
+			return r.addExtraKey(ctx, extra, existingRow.Key)
+		}
+		isEqual := existingRow != nil && bytes.Equal(page.AppendValueDigest(digest, row.Value), existingRow.Value)
+		if r.countRecord(existingRow != nil, isEqual) {
+			differing.Add(row.Key, row.Value)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return differing, r.deleteKeys(ctx, extra)
+}
+
+func (r *reconciler) addExtraKey(ctx context.Context, extra *batch, key []byte) error {
+	r.extra.Add(1)
+	if r.deletions == nil {
+		return nil
+	}
+	extra.add(kvclient.Mutation{Key: key, Delete: true})
+	if len(extra.mutations) < extra.maxCount && len(extra.data) < pageSize {
+		return nil
+	}
+	return r.deleteKeys(ctx, extra)
+}
+
+func (r *reconciler) deleteKeys(ctx context.Context, extra *batch) error {
+	if len(extra.mutations) == 0 {
+		return nil
+	}
+	defer extra.reset()
+	if err := r.deletions.reserve(len(extra.mutations)); err != nil {
+		return err
+	}
+	return r.writer.write(ctx, extra.mutations)
+}
+
+// maxRepairCount bounds the recoveries of its destination that one run of a job outlasts.
+const maxRepairCount = 10
+
+// repairRecoveries calls repair until no interval has been recovered since the job last wrote to it.
+func repairRecoveries(ctx context.Context, destination *continuity.Monitor, notices io.Writer, repair func(context.Context, []position.Interval) error) error {
+	for range maxRepairCount {
+		recovered, err := destination.TakeRecovered(ctx)
+		if err != nil || len(recovered) == 0 {
+			return err
+		}
+		for _, interval := range recovered {
+			printNotice(notices, "repeating the interval %s, which was recovered", archive.FormatInterval(interval))
+		}
+		if err := repair(ctx, recovered); err != nil {
+			return err
+		}
+	}
+	return fmt.Errorf("the destination was recovered %d times during this run", maxRepairCount)
+}

@@ -1,0 +1,42 @@
+package jobs
+
+import (
+	"maps"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+// listWritingJobs loads records into source, and returns the command line of each job that stores
+// them in destination.
+func listWritingJobs(t *testing.T, source, destination *testCluster, records recordMap) map[string][]string {
+	source.putRecords(t, records)
+	export := t.TempDir()
+	source.run(t, 0, "export", "--output", export)
+	return map[string][]string{
+		"import export": {"import", export},
+		"import text":   {"import", writeTemporaryFile(t, "records.jsonl", records.formatLines())},
+		"copy":          {"copy", "--endpoints", source.getEndpoints(), "--to", destination.getEndpoints()},
+	}
+}
+
+func TestResumeRestoresWhatItsCheckpointSkips(t *testing.T) {
+	t.Parallel()
+	records, source, destination := makeSmallRecords(3000, "value"), startCluster(t, 3, 3), startCluster(t, 3, 2)
+	changes := map[string]func(){
+		"deleted":     func() { destination.deleteKeys(t, slices.Collect(maps.Keys(records))...) },
+		"overwritten": func() { destination.putRecords(t, makeSmallRecords(len(records), "other")) },
+	}
+	for jobName, arguments := range listWritingJobs(t, source, destination, records) {
+		for changeName, changeDestination := range changes {
+			t.Run(jobName+" "+changeName, func(t *testing.T) {
+				checkpoint := filepath.Join(t.TempDir(), "checkpoint")
+				arguments := slices.Concat(arguments, []string{"--checkpoint", checkpoint})
+				destination.startUntil(t, func() bool { return hasSavedProgress(t, checkpoint) }, slices.Concat(arguments, []string{"--max-rate", "100"})...).kill(t)
+				changeDestination()
+				destination.run(t, 0, arguments...)
+				assertSameRecords(t, records, destination.readRecords(t))
+			})
+		}
+	}
+}
