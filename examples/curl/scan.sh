@@ -30,7 +30,7 @@ while [[ $is_done != true ]]; do # An empty page is not the end.
   read -r token page_cluster_id is_done < <(jq -r '"\(.next_token) \(.cluster_id) \(.done)"' "$page")
   [[ ${cluster_id:=$page_cluster_id} == "$page_cluster_id" ]] || exit_with_error "the checkpoint is of another cluster, $cluster_id"
 
-  jq -c '.records[]' "$page" >>"$output"
+  jq -c '.records[] | {key_base64: .key, value_base64: .value, version}' "$page" >>"$output"
   echo "$token $cluster_id $(wc -c <"$output")" >"$checkpoint.tmp"
   sync "$output" "$checkpoint.tmp"
   mv "$checkpoint.tmp" "$checkpoint"

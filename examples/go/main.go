@@ -28,8 +28,8 @@ type checkpoint struct {
 }
 
 type line struct {
-	Key     []byte `json:"key"`
-	Value   []byte `json:"value"`
+	Key     []byte `json:"key_base64"`
+	Value   []byte `json:"value_base64"`
 	Version uint64 `json:"version,string"`
 }
 

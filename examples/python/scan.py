@@ -33,6 +33,11 @@ def read_page(url, token, limit):
     sys.exit(f"no page after {MAX_ATTEMPTS} attempts: {failure}")
 
 
+def format_record(record):
+    """Return the line that `telwick import` reads. The HTTP API sends keys and values in base64."""
+    return json.dumps({"key_base64": record["key"], "value_base64": record["value"], "version": record["version"]}) + "\n"
+
+
 def write_durably(file, data):
     file.write(data)
     file.flush()
@@ -66,7 +71,7 @@ def scan_to_file(url, output_path, limit):
             page = read_page(url, checkpoint["token"], limit)
             if checkpoint["cluster_id"] not in ("", page["cluster_id"]):
                 sys.exit(f"the checkpoint is of another cluster, {checkpoint['cluster_id']}")
-            lines = "".join(json.dumps(record) + "\n" for record in page["records"]).encode()
+            lines = "".join(format_record(record) for record in page["records"]).encode()
             write_durably(output, lines)
             checkpoint = {
                 "token": page["next_token"],

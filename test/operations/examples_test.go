@@ -84,11 +84,20 @@ func checkExample(t *testing.T, program string, getAddress func(*localcluster.No
 	require.NoError(t, err)
 	var actualKeys []string
 	for line := range strings.Lines(string(output)) {
-		var record struct{ Key, Value []byte }
+		var record struct {
+			Key   []byte `json:"key_base64"`
+			Value []byte `json:"value_base64"`
+		}
 		require.NoError(t, json.Unmarshal([]byte(line), &record), line)
 		require.Equal(t, "value", string(record.Value))
 		actualKeys = append(actualKeys, string(record.Key))
 	}
 	require.Equal(t, expectedKeys, actualKeys)
 	require.NoFileExists(t, outputPath+".checkpoint")
+
+	_, _, err = other.RunCommand(t.Context(), nil, "import", outputPath)
+	require.NoError(t, err)
+	other.DeleteKeys(t, expectedKeys[:1])
+	_, _, err = other.RunCommand(t.Context(), nil, "diff", "telwick://"+cluster.Endpoints()[0], "telwick://"+other.Endpoints()[0])
+	require.NoError(t, err)
 }
