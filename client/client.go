@@ -20,6 +20,9 @@ type Config struct {
 	// Endpoints holds the HOST:PORT listen address of one or more nodes. The client learns the
 	// other nodes from them.
 	Endpoints []string
+	// ClusterID, unless empty, is the only cluster that the client uses; `telwick cluster status`
+	// prints it. Without it, reachable endpoints of different clusters give ErrWrongCluster.
+	ClusterID string
 	// TLS holds the client certificate and the cluster's CA; see LoadTLS. Nil means plain TCP.
 	TLS *tls.Config
 	// Timeout limits how long a call may go without progress. Zero means DefaultTimeout.
@@ -48,10 +51,11 @@ type Client struct {
 	inner *kvclient.Client
 }
 
-// New returns a client, which the caller must close. It connects on first use.
+// New returns a client, which the caller must close. It does not wait for a connection.
 func New(config Config) (*Client, error) {
 	inner, err := kvclient.New(kvclient.Config{
 		Endpoints:      config.Endpoints,
+		ClusterID:      config.ClusterID,
 		TLS:            config.TLS,
 		Timeout:        config.Timeout,
 		IdleBufferSize: config.IdleBufferSize,

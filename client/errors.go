@@ -19,7 +19,8 @@ var (
 	ErrUnauthenticated = kvclient.ErrUnauthenticated
 	// ErrPermissionDenied reports a certificate whose role does not allow the call.
 	ErrPermissionDenied = kvclient.ErrPermissionDenied
-	// ErrWrongCluster reports a node of another cluster than the one that the client first reached.
+	// ErrWrongCluster reports endpoints of different clusters, or nodes of another cluster than
+	// Config.ClusterID or the one that the client first reached.
 	ErrWrongCluster = kvclient.ErrWrongCluster
 	// ErrUnavailable reports that no node served the call in time.
 	ErrUnavailable = kvclient.ErrUnavailable

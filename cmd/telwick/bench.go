@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
@@ -9,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/telwick/telwick/internal/bench"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 func init() { registerCommand(newBenchCommand) }
@@ -44,6 +46,15 @@ Each profile sets these flags, unless the command line does:
 		if err := completeBenchConfig(command, config, flags); err != nil {
 			return withExitCode(exitInvalid, err)
 		}
+		if len(config.Endpoints) > 0 {
+			err := flags.useClient(func(store *kvclient.Client) (err error) {
+				config.ClusterID, err = store.GetClusterID(command.Context())
+				return err
+			})
+			if err != nil {
+				return err
+			}
+		}
 		report, err := bench.Run(command.Context(), *config)
 		if err != nil {
 			return withExitCode(exitIncomplete, err)
@@ -68,6 +79,8 @@ func completeBenchConfig(command *cobra.Command, config *bench.Config, flags *cl
 		if config.TLS, err = flags.loadTLS(); err != nil {
 			return err
 		}
+	} else if flags.clusterID != "" {
+		return errors.New("--cluster-id needs --endpoints")
 	}
 	if config.Binary, err = os.Executable(); err != nil {
 		return err

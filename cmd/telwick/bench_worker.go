@@ -38,7 +38,7 @@ share of its writes or jobs. The worker sends them to its own --endpoints, and e
 		}
 		fmt.Fprintln(command.OutOrStdout(), listener.Addr())
 		return workload.Serve(command.Context(), listener, func(_ int, timeout time.Duration) (workload.Store, error) {
-			return kvclient.New(kvclient.Config{Endpoints: flags.endpoints, TLS: tlsConfig, Timeout: timeout})
+			return kvclient.New(kvclient.Config{Endpoints: flags.endpoints, ClusterID: flags.clusterID, TLS: tlsConfig, Timeout: timeout})
 		})
 	}
 	return command

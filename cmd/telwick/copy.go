@@ -29,7 +29,7 @@ would remove more than both 1,000 keys and a tenth of the destination.`,
 	var options job.CopyOptions
 	var destinationEndpoints addressList
 	command.Flags().Var(&destinationEndpoints, "to", "--listen addresses of any nodes of the destination")
-	destinationCertsDirectory := command.Flags().String("to-certs-dir", "", "certificates for the destination (default --certs-dir)")
+	getDestinationFlags := flags.addSecondClusterFlags(command, "the destination")
 	command.Flags().StringVar(&options.CheckpointPath, "checkpoint", "", "`FILE` that records the progress of this pass")
 	command.Flags().BoolVar(&options.Delete, "delete", false, "also remove the keys that the source lacks")
 	maxDeletes := command.Flags().Int64("max-deletes", 0, "let --delete remove up to `N` keys, in place of its default limit")
@@ -52,7 +52,7 @@ would remove more than both 1,000 keys and a tenth of the destination.`,
 		case options.CheckpointPath == "":
 			return withExitCode(exitInvalid, errors.New("--checkpoint is required"))
 		}
-		destinationFlags := flags.withCertsDirectory(*destinationCertsDirectory)
+		destinationFlags := getDestinationFlags()
 		destinationFlags.endpoints, options.Progress = destinationEndpoints, command.ErrOrStderr()
 		return flags.useClient(func(source *kvclient.Client) error {
 			return destinationFlags.useClient(func(destination *kvclient.Client) error {

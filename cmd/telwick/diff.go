@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -30,12 +31,16 @@ It exits 1 if there is a difference.`,
 	command.Flags().Lookup("endpoints").Hidden = true
 	var options job.DiffOptions
 	addWorkersFlag(command, &options.Workers, kvclient.DefaultWorkers)
-	secondCertsDirectory := command.Flags().String("to-certs-dir", "", "certificates for cluster B (default --certs-dir)")
+	getSecondFlags := flags.addSecondClusterFlags(command, "cluster B")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		var sources [2]job.Source
-		for i, certsDirectory := range []string{flags.certsDirectory, *secondCertsDirectory} {
+		second := getSecondFlags()
+		if !strings.HasPrefix(arguments[0], clusterScheme) {
+			second.clusterID = cmp.Or(second.clusterID, flags.clusterID)
+		}
+		for i, sourceFlags := range []clientFlags{*flags, second} {
 			var err error
-			if sources[i], err = openSource(command.Context(), arguments[i], flags.withCertsDirectory(certsDirectory)); err != nil {
+			if sources[i], err = openSource(command.Context(), arguments[i], sourceFlags); err != nil {
 				return err
 			}
 			if cluster := sources[i].Cluster; cluster != nil {

@@ -42,7 +42,7 @@ func getExitCode(err error) int {
 		return exitInvalid
 	}
 	switch pb.ToError(err).Code {
-	case pb.Code_CODE_INVALID_ARGUMENT, pb.Code_CODE_TOO_LARGE:
+	case pb.Code_CODE_INVALID_ARGUMENT, pb.Code_CODE_TOO_LARGE, pb.Code_CODE_WRONG_CLUSTER:
 		return exitInvalid
 	case pb.Code_CODE_NOT_FOUND, pb.Code_CODE_FAILED_PRECONDITION:
 		return exitNegative

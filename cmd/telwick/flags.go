@@ -6,15 +6,14 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"net"
 	"os"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/telwick/telwick/internal/base/hostport"
 	"github.com/telwick/telwick/internal/kvclient"
 )
 
@@ -26,17 +25,19 @@ const (
 // clientFlags holds the flags that every client command takes.
 type clientFlags struct {
 	endpoints      addressList
+	clusterID      string
 	timeout        time.Duration
 	certsDirectory string
 	// idleBufferSize is kvclient.Config.IdleBufferSize.
 	idleBufferSize int
 }
 
-// addClientFlags adds --endpoints, --timeout and --certs-dir to command. It sets command.PreRunE,
+// addClientFlags adds the flags of clientFlags to command. It sets command.PreRunE,
 // so the result is complete and valid when command.RunE starts.
 func addClientFlags(command *cobra.Command) *clientFlags {
 	flags := &clientFlags{}
 	command.Flags().Var(&flags.endpoints, "endpoints", "--listen addresses of any nodes (default $TELWICK_ENDPOINTS, or "+defaultEndpoint+")")
+	command.Flags().StringVar(&flags.clusterID, "cluster-id", "", "exit 2 on any cluster but the one with this `ID`, which cluster status prints")
 	command.Flags().DurationVar(&flags.timeout, "timeout", defaultTimeout, "how long the command may go without progress")
 	command.Flags().StringVar(&flags.certsDirectory, "certs-dir", "", "directory of the CA and client certificates (default $TELWICK_CERTS_DIR, or no TLS)")
 	command.PreRunE = func(*cobra.Command, []string) error { return flags.complete() }
@@ -72,7 +73,7 @@ func (f *clientFlags) newClient() (*kvclient.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return kvclient.New(kvclient.Config{Endpoints: f.endpoints, TLS: tlsConfig, Timeout: f.timeout, IdleBufferSize: f.idleBufferSize})
+	return kvclient.New(kvclient.Config{Endpoints: f.endpoints, ClusterID: f.clusterID, TLS: tlsConfig, Timeout: f.timeout, IdleBufferSize: f.idleBufferSize})
 }
 
 // useClient calls use with a new client, and closes it.
@@ -85,11 +86,16 @@ func (f *clientFlags) useClient(use func(*kvclient.Client) error) error {
 	return use(store)
 }
 
-// withCertsDirectory returns the flags for a second cluster, which may have its own authority.
-func (f *clientFlags) withCertsDirectory(certsDirectory string) clientFlags {
-	second := *f
-	second.certsDirectory = cmp.Or(certsDirectory, f.certsDirectory)
-	return second
+// addSecondClusterFlags adds --to-cluster-id and --to-certs-dir for the cluster with the given
+// description. It returns a function that gives the flags of that cluster, without its endpoints.
+func (f *clientFlags) addSecondClusterFlags(command *cobra.Command, description string) func() clientFlags {
+	clusterID := command.Flags().String("to-cluster-id", "", "exit 2 unless "+description+" has this cluster `ID`")
+	certsDirectory := command.Flags().String("to-certs-dir", "", "certificates for "+description+" (default --certs-dir)")
+	return func() clientFlags {
+		second := *f
+		second.endpoints, second.clusterID, second.certsDirectory = nil, *clusterID, cmp.Or(*certsDirectory, f.certsDirectory)
+		return second
+	}
 }
 
 // requireFlags makes command refuse to run unless the flags are given.
@@ -112,9 +118,8 @@ func (l *addressList) Set(text string) error {
 		if address = strings.TrimSpace(address); address == "" {
 			continue
 		}
-		_, port, err := net.SplitHostPort(address)
-		if _, portErr := strconv.ParseUint(port, 10, 16); err != nil || portErr != nil {
-			return fmt.Errorf("address %q is not HOST:PORT", address)
+		if err := hostport.ValidateListener(address); err != nil {
+			return err
 		}
 		*l = append(*l, address)
 	}

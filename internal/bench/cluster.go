@@ -74,7 +74,7 @@ func runLocally(ctx context.Context, config Config, directory string) (_ *Report
 
 // runOnCluster completes target for the cluster at config.Endpoints. local is nil unless Run started it.
 func runOnCluster(ctx context.Context, config Config, target Target, local *localcluster.Cluster) (*Report, error) {
-	view := &clusterView{admin: admin.New(admin.Config{Endpoints: config.Endpoints, TLS: config.TLS, Timeout: config.ScanTimeout})}
+	view := &clusterView{admin: admin.New(admin.Config{Endpoints: config.Endpoints, ClusterID: config.ClusterID, TLS: config.TLS, Timeout: config.ScanTimeout})}
 	defer view.admin.Close()
 	status, err := view.getStatus(ctx, 0)
 	if err != nil {
@@ -123,7 +123,7 @@ func listPIDs(local *localcluster.Cluster) []int {
 // deleteLeftovers deletes the benchmark records of an existing cluster that loading does not
 // replace, and reports whether the cluster holds other keys, which it leaves alone.
 func deleteLeftovers(ctx context.Context, config *Config) (hasForeignKeys bool, err error) {
-	store, err := kvclient.New(kvclient.Config{Endpoints: config.Endpoints, TLS: config.TLS, Timeout: config.ScanTimeout})
+	store, err := kvclient.New(kvclient.Config{Endpoints: config.Endpoints, ClusterID: config.ClusterID, TLS: config.TLS, Timeout: config.ScanTimeout})
 	if err != nil {
 		return false, err
 	}

@@ -68,8 +68,9 @@ type Config struct {
 	UseTLS          bool     `json:"tls"`
 	ServerArguments []string `json:"server_arguments"`
 
-	// Endpoints, if set, names an existing cluster, and TLS and CertsDirectory its credentials.
+	// Endpoints and ClusterID, if set, name an existing cluster, and TLS and CertsDirectory its credentials.
 	Endpoints      []string    `json:"-"`
+	ClusterID      string      `json:"-"`
 	TLS            *tls.Config `json:"-"`
 	CertsDirectory string      `json:"-"`
 	// WriterAddresses and ScannerAddresses name running workers. If they are empty, the run starts one of each.

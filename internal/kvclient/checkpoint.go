@@ -161,5 +161,9 @@ func (c *Checkpoint) UnmarshalJSON(data []byte) error {
 		return wrapf(ErrInvalidArgument, `checkpoint has no "unread" field`)
 	}
 	*c = Checkpoint(stored.checkpointFields)
+	if stored.FormatVersion == minCheckpointFormatVersion {
+		// No partition had a recovery epoch when this format was current.
+		c.Watermarks.Add(watermark.Watermark{Interval: c.Interval})
+	}
 	return nil
 }

@@ -18,7 +18,7 @@ import (
 	"github.com/telwick/telwick/internal/base/retry"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/protocol/directory"
-	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/rpc"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/position"
 )
@@ -42,6 +42,8 @@ type Config struct {
 	// Endpoints holds the HOST:PORT listen address of one or more nodes. The client learns the
 	// other nodes from them.
 	Endpoints []string
+	// ClusterID, unless empty, is the only cluster that the client uses.
+	ClusterID string
 	// TLS holds the client certificate and the cluster's CA. Nil means plain TCP.
 	TLS *tls.Config
 	// Timeout limits how long a call may go without progress. Zero means DefaultTimeout.
@@ -60,6 +62,7 @@ type Client struct {
 	endpoints []string
 	timeout   time.Duration
 
+	discovery *rpc.Discovery
 	table     *directory.Table
 	lookups   *lookupState
 	health    nodeHealth
@@ -79,12 +82,12 @@ type Client struct {
 	buffers       *bufferpool.Pool
 	counters      counters
 
-	// lifetime ends on Close, with the cause ErrClosed.
+	// lifetime ends on Close, or when an endpoint of a second cluster answers. Calls fail with its cause.
 	lifetime    context.Context
 	endLifetime context.CancelCauseFunc
 }
 
-// New returns a client. It connects on first use.
+// New returns a client. It connects on first use, or at its first poll.
 func New(config Config) (*Client, error) {
 	if err := config.validate(); err != nil {
 		return nil, err
@@ -93,32 +96,29 @@ func New(config Config) (*Client, error) {
 		id:        rand.Uint64(),
 		endpoints: slices.Clone(config.Endpoints),
 		timeout:   cmp.Or(config.Timeout, DefaultTimeout),
-		table:     directory.New(),
 		lookups:   newLookupState(),
 		health:    nodeHealth{nodes: map[uint64]nodeState{}},
 		budget:    retry.NewBudget(),
 		buffers:   bufferpool.New(cmp.Or(config.IdleBufferSize, DefaultIdleBufferSize)),
 	}
-	dialer := &wire.Dialer{Network: config.Network, TLS: config.TLS, Identity: func() *pb.Identity {
-		return &pb.Identity{ClusterId: c.table.GetClusterID()}
-	}}
-	c.calls, c.pageConns = wire.NewPool(dialer), newPageConnPool(dialer)
+	c.lifetime, c.endLifetime = context.WithCancelCause(context.Background())
+	c.discovery = rpc.NewDiscovery(c.lifetime, rpc.DiscoveryConfig{
+		Endpoints: c.endpoints, ClusterID: config.ClusterID, Network: config.Network, TLS: config.TLS,
+		OnConflict: func(err error) { c.endLifetime(classifyError(err)) },
+	})
+	c.table = c.discovery.Table
+	c.calls, c.pageConns = wire.NewPool(c.discovery.Dialer), newPageConnPool(c.discovery.Dialer)
 	c.puts.initialize(c, kindWrite, c.sendWrites)
 	c.deletes.initialize(c, kindWrite, c.sendWrites)
 	c.gets.initialize(c, kindGet, c.sendGets)
 	c.pageBuffers.New = func() any { return &pageBuffer{decoder: page.Decoder{Buffers: c.buffers}} }
-	c.lifetime, c.endLifetime = context.WithCancelCause(context.Background())
+	c.schedulePoll()
 	return c, nil
 }
 
 func (config Config) validate() error {
-	if len(config.Endpoints) == 0 {
-		return wrapf(ErrInvalidArgument, "no endpoints")
-	}
-	for _, endpoint := range config.Endpoints {
-		if _, _, err := net.SplitHostPort(endpoint); err != nil {
-			return wrapf(ErrInvalidArgument, "endpoint %q is not HOST:PORT", endpoint)
-		}
+	if err := rpc.ValidateEndpoints(config.Endpoints); err != nil {
+		return classifyError(err)
 	}
 	if config.IdleBufferSize < 0 {
 		return wrapf(ErrInvalidArgument, "idle buffer size %d is negative", config.IdleBufferSize)
@@ -132,6 +132,7 @@ func (config Config) validate() error {
 // Close closes every connection. Calls in progress, and later calls, fail with ErrClosed.
 func (c *Client) Close() error {
 	c.endLifetime(ErrClosed)
+	c.lookups.stopPolling()
 	c.pageConns.close()
 	c.calls.Close()
 	return nil
@@ -171,7 +172,7 @@ type Stats struct {
 }
 
 type counters struct {
-	requests, pageRequests, pages, redirects, directoryLookups, pageWireBytes atomic.Uint64
+	requests, pageRequests, pages, redirects, pageWireBytes atomic.Uint64
 }
 
 // Stats returns the current counts.
@@ -181,7 +182,7 @@ func (c *Client) Stats() Stats {
 		PageRequests:     c.counters.pageRequests.Load(),
 		Pages:            c.counters.pages.Load(),
 		Redirects:        c.counters.redirects.Load(),
-		DirectoryLookups: c.counters.directoryLookups.Load(),
+		DirectoryLookups: c.discovery.GetRequestCount(),
 		PageWireBytes:    c.counters.pageWireBytes.Load(),
 	}
 }

@@ -58,7 +58,7 @@ func (c *Client) checkInterruption(ctx context.Context, state *retryState) error
 	case ctx.Err() != nil:
 		return newInterruptedError(context.Cause(ctx), state.lastErr)
 	case c.lifetime.Err() != nil:
-		return ErrClosed
+		return context.Cause(c.lifetime)
 	case time.Until(state.deadline) <= 0:
 		return newInterruptedError(c.newTimeoutError(), state.lastErr)
 	}
@@ -140,7 +140,7 @@ func (e *exchange[Response]) run(ctx context.Context) (response Response, err er
 		case <-ctx.Done():
 			err = e.client.checkInterruption(ctx, e.state)
 		case <-e.client.lifetime.Done():
-			err = ErrClosed
+			err = context.Cause(e.client.lifetime)
 		}
 		if err != nil {
 			return response, err

@@ -2,8 +2,8 @@ package kvclient
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// lookupHedgeDelay is how long a lookup waits for one node before it also asks the next.
-	lookupHedgeDelay = 500 * time.Millisecond
+	// The time between polls is random, so that clients which start together do not poll together.
+	minPollInterval = 15 * time.Second
+	maxPollInterval = 25 * time.Second
 	// lookupNodeCount is how many known nodes a lookup may ask beside the endpoints, which can be
 	// cut off or decommissioned.
 	lookupNodeCount = 3
@@ -26,8 +27,9 @@ type lookupState struct {
 	// limiter paces every lookup. refreshLimiter drops most of those that no call waits for.
 	limiter, refreshLimiter *rate.Limiter
 
-	mu      sync.Mutex
-	current *lookup
+	mu        sync.Mutex
+	current   *lookup
+	pollTimer *time.Timer
 }
 
 type lookup struct {
@@ -56,8 +58,9 @@ func (c *Client) startLookup() *lookup {
 	started := &lookup{done: make(chan struct{})}
 	c.lookups.current = started
 	go func() {
-		if started.err = c.lookups.limiter.Wait(c.lifetime); started.err == nil {
-			started.err = c.fetchDirectory()
+		started.err = c.lookups.limiter.Wait(c.lifetime)
+		if started.err == nil {
+			started.err = c.fetchDirectory(c.calls)
 		}
 		c.lookups.mu.Lock()
 		c.lookups.current = nil
@@ -86,72 +89,54 @@ func (c *Client) waitForLookup(ctx context.Context, state *retryState) error {
 	return nil
 }
 
-// fetchDirectory asks nodes in turn until one answers with the changes that the table lacks.
-func (c *Client) fetchDirectory() (err error) {
+// fetchDirectory applies the changes that the table lacks.
+func (c *Client) fetchDirectory(pool *wire.Pool) error {
 	targets := c.listLookupTargets()
-	results := make(chan attemptResult[*pb.DirectoryUpdate], len(targets))
-	request := &pb.DirectoryRequest{KnownVersion: c.table.GetVersion()}
-	for startedCount, failedCount := 0, 0; failedCount < len(targets); {
-		if startedCount < len(targets) {
-			target := targets[startedCount]
-			startedCount++
-			wire.MethodDirectory.Start(c.calls, target, request, c.getAttemptTimeout(), func(update *pb.DirectoryUpdate, err error) {
-				if !wire.IsNotSent(err) {
-					c.counters.directoryLookups.Add(1)
-				}
-				results <- attemptResult[*pb.DirectoryUpdate]{target: target, response: update, err: err}
-			})
-		}
-		select {
-		case result := <-results:
-			if result.err == nil {
-				result.err = c.applyDirectory(result.response)
-			}
-			if result.err == nil {
-				return nil
-			}
-			failedCount++
-			// A retryable failure takes precedence: that node may yet serve the client.
-			if !IsRetryable(err) {
-				err = fmt.Errorf("directory lookup at %s: %w", result.target.Address, result.err)
-			}
-		case <-time.After(lookupHedgeDelay):
-		case <-c.lifetime.Done():
-			return ErrClosed
-		}
-	}
+	ctx, cancel := context.WithTimeout(c.lifetime, c.getAttemptTimeout())
+	defer cancel()
+	answer, err := c.discovery.RefreshDirectory(ctx, pool, targets)
+	c.recoveries.addRoutes(answer.Update.GetRoutes())
 	return err
 }
 
-func (c *Client) applyDirectory(update *pb.DirectoryUpdate) error {
-	if update.ClusterId == "" {
-		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node belongs to no cluster yet")
+// schedulePoll makes the client look for new nodes periodically, so that it can outlive all that it
+// knows, even while it is idle. A poll closes its connection, so an idle client holds none.
+func (c *Client) schedulePoll() {
+	c.lookups.mu.Lock()
+	defer c.lookups.mu.Unlock()
+	if c.lifetime.Err() != nil {
+		return
 	}
-	if err := c.checkClusterID(update.ClusterId); err != nil {
-		return err
-	}
-	c.recoveries.addRoutes(update.Routes)
-	c.table.Apply(update)
-	return nil
+	c.lookups.pollTimer = time.AfterFunc(minPollInterval+rand.N(maxPollInterval-minPollInterval), func() {
+		pool := wire.NewPool(c.discovery.Dialer)
+		defer pool.Close()
+		_ = c.fetchDirectory(pool) // No call waits for this lookup, and the next poll repeats it.
+		c.schedulePoll()
+	})
 }
 
-func (c *Client) checkClusterID(actual string) error {
-	if expected := c.table.GetClusterID(); expected != "" && actual != expected {
-		return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the reply has the cluster ID %q, expected %q", actual, expected)
-	}
-	return nil
+// stopPolling requires that the client's lifetime has ended.
+func (s *lookupState) stopPolling() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pollTimer.Stop()
+}
+
+// listServingNodes returns the nodes that are active and up, in random order.
+func (c *Client) listServingNodes() []*pb.NodeRecord {
+	nodes := slices.DeleteFunc(c.table.ListNodes(), func(node *pb.NodeRecord) bool {
+		return node.Membership != pb.Membership_MEMBERSHIP_ACTIVE || node.IsDown
+	})
+	shuffle(nodes)
+	return nodes
 }
 
 // listLookupTargets returns the endpoints and a few known nodes, in random order.
-func (c *Client) listLookupTargets() []wire.Target {
-	var targets []wire.Target
-	for _, node := range c.table.ListNodes() {
-		if node.Membership == pb.Membership_MEMBERSHIP_ACTIVE && !node.IsDown {
-			targets = append(targets, wire.Target{Address: node.Address, NodeID: node.Id})
-		}
+func (c *Client) listLookupTargets() (targets []wire.Target) {
+	nodes := c.listServingNodes()
+	for _, node := range nodes[:min(len(nodes), lookupNodeCount)] {
+		targets = append(targets, wire.Target{Address: node.Address, NodeID: node.Id})
 	}
-	shuffle(targets)
-	targets = targets[:min(len(targets), lookupNodeCount)]
 	for _, endpoint := range c.endpoints {
 		targets = append(targets, wire.Target{Address: endpoint})
 	}

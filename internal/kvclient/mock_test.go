@@ -37,14 +37,15 @@ type mockCluster struct {
 	clientHost *simnet.Host
 	hosts      map[uint64]*simnet.Host
 	servers    map[uint64]*wire.Server
-	// routes is the truth, which wrong-owner replies carry. The directory stays as first published.
+	// routes is the truth, which wrong-owner replies carry. The directory changes only in addNode and publishRoutes.
 	routes    *directory.Table
 	published *pb.DirectoryUpdate
 
 	// The hooks are set before the client's first call. An error of intercept replaces the reply.
-	intercept  func(ctx context.Context, nodeID uint64, request proto.Message) error
-	afterWrite func(request *pb.WriteRequest) error
-	sendPage   func(conn *wire.Conn, request *pb.PageRequest, header *pb.PageHeader, body []byte) error
+	intercept     func(ctx context.Context, nodeID uint64, request proto.Message) error
+	afterWrite    func(request *pb.WriteRequest) error
+	editWatermark func(*pb.Watermark) *pb.Watermark
+	sendPage      func(conn *wire.Conn, request *pb.PageRequest, header *pb.PageHeader, body []byte) error
 
 	mu            sync.Mutex
 	records       map[position.Position]page.Record
@@ -65,8 +66,9 @@ func startMockCluster(nodeCount, partitionCount uint64) *mockCluster {
 		published: &pb.DirectoryUpdate{ClusterId: mockClusterID, Version: 1},
 		records:   map[position.Position]page.Record{}, appliedCounts: map[string]int{},
 		responses: map[uint64]map[uint64]*pb.WriteResponse{}, requestCounts: map[uint64]int{},
-		intercept:  func(context.Context, uint64, proto.Message) error { return nil },
-		afterWrite: func(*pb.WriteRequest) error { return nil },
+		intercept:     func(context.Context, uint64, proto.Message) error { return nil },
+		afterWrite:    func(*pb.WriteRequest) error { return nil },
+		editWatermark: func(w *pb.Watermark) *pb.Watermark { return w },
 		sendPage: func(conn *wire.Conn, _ *pb.PageRequest, header *pb.PageHeader, body []byte) error {
 			return writePage(conn, header, body)
 		},
@@ -78,18 +80,37 @@ func startMockCluster(nodeCount, partitionCount uint64) *mockCluster {
 		m.responses[i+2] = map[uint64]*pb.WriteResponse{}
 	}
 	for nodeID := uint64(1); nodeID <= nodeCount; nodeID++ {
-		m.published.Nodes = append(m.published.Nodes, &pb.NodeRecord{Id: nodeID, Address: getAddress(nodeID)})
-		m.startNode(mockClusterID, nodeID)
+		m.addNode(nodeID)
 	}
 	m.routes.Apply(m.published)
 	m.clientHost = m.network.StartHost("client")
 	return m
 }
 
+// addNode starts a node, and adds it to the directory.
+func (m *mockCluster) addNode(nodeID uint64) {
+	m.startNode(mockClusterID, nodeID)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.published.Nodes = append(m.published.Nodes, &pb.NodeRecord{Id: nodeID, Address: getAddress(nodeID)})
+}
+
+func (m *mockCluster) publishRoutes() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.published.Routes = m.routes.Export().Routes
+}
+
+func (m *mockCluster) cloneDirectory() *pb.DirectoryUpdate {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return proto.CloneOf(m.published)
+}
+
 func (m *mockCluster) startNode(clusterID string, nodeID uint64) {
 	server := wire.NewServer(wire.ServerConfig{Identity: func() *pb.Identity { return &pb.Identity{ClusterId: clusterID, NodeId: nodeID} }})
 	wire.MethodDirectory.Handle(server, func(ctx context.Context, request *pb.DirectoryRequest) (*pb.DirectoryUpdate, error) {
-		return m.published, m.intercept(ctx, nodeID, request)
+		return m.cloneDirectory(), m.intercept(ctx, nodeID, request)
 	})
 	wire.MethodWrite.Handle(server, func(ctx context.Context, request *pb.WriteRequest) (*pb.WriteResponse, error) {
 		if err := m.receiveRequest(ctx, nodeID, request); err != nil {
@@ -205,7 +226,7 @@ func (m *mockCluster) applyWrite(nodeID uint64, request *pb.WriteRequest) (*pb.W
 	if response := m.responses[request.PartitionId][requestID]; response != nil {
 		return response, nil
 	}
-	response := &pb.WriteResponse{BaseVersion: m.lastVersion + 1}
+	response := &pb.WriteResponse{BaseVersion: m.lastVersion + 1, Watermark: m.getWatermarkLocked(m.routes.GetRoute(request.PartitionId).Partition)}
 	m.lastVersion += limits.MaxBatchMutations
 	m.responses[request.PartitionId][requestID], m.sorted = response, nil
 	for _, mutation := range mutations {
@@ -260,7 +281,11 @@ func (m *mockCluster) getAppliedCount(key []byte) int {
 func (m *mockCluster) readKeys(nodeID uint64, request *pb.GetRequest) (*pb.GetResponse, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	response := &pb.GetResponse{}
+	if p, err := position.Decode(request.WatermarkPosition); err == nil {
+		owner := m.routes.Locate(p).Partition
+		return &pb.GetResponse{Watermark: m.getWatermarkLocked(owner)}, m.checkOwner(nodeID, owner.PartitionId, p)
+	}
+	response := &pb.GetResponse{Watermark: m.getWatermarkLocked(m.routes.GetRoute(request.PartitionId).Partition)}
 	for _, key := range request.Keys[:min(len(request.Keys), 3)] {
 		if err := m.checkOwner(nodeID, request.PartitionId, position.OfKey(key)); err != nil {
 			return nil, err
@@ -283,8 +308,11 @@ func (m *mockCluster) servePage(ctx context.Context, nodeID uint64, conn *wire.C
 	if err != nil {
 		return conn.WriteMessage(&pb.PageHeader{Error: pb.ToError(err)})
 	}
+	m.mu.Lock()
+	current := m.getWatermarkLocked(owner)
+	m.mu.Unlock()
 	body, next := m.buildPage(interval.Intersect(owner.Interval()), request)
-	return m.sendPage(conn, request, &pb.PageHeader{ClusterId: mockClusterID, From: request.From, Next: next.Encode(), BodySize: uint32(len(body))}, body)
+	return m.sendPage(conn, request, &pb.PageHeader{ClusterId: mockClusterID, Watermark: current, From: request.From, Next: next.Encode(), BodySize: uint32(len(body))}, body)
 }
 
 // buildPage counts filtered keys as work, and so gives empty pages that advance.
@@ -340,7 +368,7 @@ func (m *mockCluster) loadKeys(prefix string, count int) []string {
 // newRoute returns a route with nodeIDs, led by the first, that is newer than parent.
 func newRoute(parent *pb.Route, partitionID uint64, interval position.Interval, nodeIDs ...uint64) *pb.Route {
 	descriptor := pb.NewDescriptor(partitionID, interval, nodeIDs)
-	descriptor.Epoch = parent.Partition.Epoch + 1
+	descriptor.Epoch, descriptor.RecoveryEpoch = parent.Partition.Epoch+1, parent.Partition.RecoveryEpoch
 	return &pb.Route{Partition: descriptor, LeaderNodeId: nodeIDs[0], Term: parent.Term + 1}
 }
 
@@ -366,4 +394,23 @@ func (m *mockCluster) splitPartition(p position.Position, nodeIDs ...uint64) {
 func (m *mockCluster) electLeader(p position.Position, nodeID uint64) {
 	route := m.routes.Locate(p)
 	m.routes.MergeRoutes([]*pb.Route{{Partition: route.Partition, LeaderNodeId: nodeID, Term: route.Term + 1}})
+}
+
+// recoverPartition gives the partition that contains p a new recovery epoch.
+func (m *mockCluster) recoverPartition(p position.Position) {
+	route := proto.CloneOf(m.routes.Locate(p))
+	route.Partition.Epoch++
+	route.Partition.RecoveryEpoch = route.Partition.Epoch
+	m.routes.MergeRoutes([]*pb.Route{route})
+}
+
+// setLastVersion sets the version counter, which all partitions share.
+func (m *mockCluster) setLastVersion(version uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.lastVersion = version
+}
+
+func (m *mockCluster) getWatermarkLocked(owner *pb.Descriptor) *pb.Watermark {
+	return m.editWatermark(&pb.Watermark{Start: owner.Start, End: owner.End, RecoveryEpoch: owner.RecoveryEpoch, NextVersion: m.lastVersion + 1})
 }

@@ -292,7 +292,7 @@ func (f *pageFetch) readReply(conn *wire.Conn, request *pb.PageRequest, header *
 
 // checkClaim returns the interval that header claims, if that answers the request.
 func (f *pageFetch) checkClaim(header *pb.PageHeader) (position.Interval, error) {
-	if err := f.client.checkClusterID(header.ClusterId); err != nil {
+	if err := f.client.discovery.CheckClusterID(header.ClusterId); err != nil {
 		return position.Interval{}, err
 	}
 	claimed, err := pb.DecodeInterval(header.From, header.Next)

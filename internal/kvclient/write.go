@@ -11,9 +11,6 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// maxRenewals bounds how often one write takes a new request ID after REQUEST_EXPIRED.
-const maxRenewals = 8
-
 // WriteOption makes a write conditional. A write takes at most one.
 type WriteOption struct {
 	condition pb.Condition
@@ -96,7 +93,7 @@ func (c *Client) sendWritePart(ctx context.Context, id requestID, operations []*
 // sendWriteRequest sends request under id, which it replaces if that has expired without effect.
 // It returns errMultiplePartitions if locate does.
 func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest, id *requestID, state *retryState, locate func() (*pb.Route, error)) (*pb.WriteResponse, error) {
-	for renewalCount := 0; ; renewalCount++ {
+	for {
 		request.ClientId, request.Sequence, request.IssuedAt = c.id, id.sequence, id.issuedAtMs
 		e := exchange[*pb.WriteResponse]{
 			client: c, kind: kindWrite, state: state, locate: locate,
@@ -121,8 +118,14 @@ func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest,
 		if state.mayHaveEffect {
 			return nil, newOutcomeUnknownError(err)
 		}
-		if !isExpired || renewalCount == maxRenewals {
+		if !isExpired {
 			return nil, err
+		}
+		// The next exchange ends at once if ctx or the deadline has.
+		state.lastErr = err
+		select {
+		case <-time.After(state.backoff.NextDelay(c.budget, err)):
+		case <-ctx.Done():
 		}
 		*id = c.newRequestID()
 	}

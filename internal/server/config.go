@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"slices"
-	"strconv"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -16,6 +15,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/telwick/telwick/internal/base/hostport"
 	"github.com/telwick/telwick/internal/base/osfs"
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/protocol/wire"
@@ -100,9 +100,8 @@ func (c *Config) validateListener(flag, address string) error {
 }
 
 func validateAddress(flag, address string) error {
-	_, portText, err := net.SplitHostPort(address)
-	if port, portErr := strconv.ParseUint(portText, 10, 16); err != nil || portErr != nil || port == 0 {
-		return fmt.Errorf("%s is %q; expected HOST:PORT with a port from 1 to 65535", flag, address)
+	if err := hostport.ValidateListener(address); err != nil {
+		return fmt.Errorf("%s: %w", flag, err)
 	}
 	return nil
 }

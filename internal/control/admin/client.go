@@ -9,30 +9,27 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/base/retry"
-	"github.com/telwick/telwick/internal/protocol/directory"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/rpc"
 	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
-const (
-	defaultTimeout = 30 * time.Second
-	// endpointHedgeDelay is how long one endpoint may be silent before the next is asked too.
-	endpointHedgeDelay = 250 * time.Millisecond
-)
+const defaultTimeout = 30 * time.Second
 
 // Config configures a Client.
 type Config struct {
 	// Endpoints holds the --listen addresses of any nodes.
 	Endpoints []string
+	// ClusterID, unless empty, is the only cluster that the client uses.
+	ClusterID string
 	// TLS is nil for plaintext.
 	TLS *tls.Config
 	// Network is TCP if nil.
@@ -43,24 +40,29 @@ type Config struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	config Config
-	router *rpc.Router
-	budget *retry.Budget
+	config    Config
+	discovery *rpc.Discovery
+	router    *rpc.Router
+	budget    *retry.Budget
 	// endpointIndex is the endpoint that answered last.
 	endpointIndex atomic.Int64
+	endLifetime   context.CancelFunc
 }
 
 // New returns a client without connecting.
 func New(config Config) *Client {
 	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
-	table := directory.New()
-	identify := func() *pb.Identity { return &pb.Identity{ClusterId: table.GetClusterID()} }
-	pool := wire.NewPool(&wire.Dialer{Network: config.Network, TLS: config.TLS, Identity: identify})
-	return &Client{config: config, router: &rpc.Router{Table: table, Pool: pool}, budget: retry.NewBudget()}
+	lifetime, endLifetime := context.WithCancel(context.Background())
+	discovery := rpc.NewDiscovery(lifetime, rpc.DiscoveryConfig{Endpoints: config.Endpoints, ClusterID: config.ClusterID, Network: config.Network, TLS: config.TLS})
+	router := &rpc.Router{Table: discovery.Table, Pool: wire.NewPool(discovery.Dialer)}
+	return &Client{config: config, discovery: discovery, router: router, budget: retry.NewBudget(), endLifetime: endLifetime}
 }
 
 // Close closes every connection.
-func (c *Client) Close() { c.router.Pool.Close() }
+func (c *Client) Close() {
+	c.endLifetime()
+	c.router.Pool.Close()
+}
 
 // operation ends its context when it has made no progress for the client's timeout. It belongs to
 // one goroutine.
@@ -138,46 +140,16 @@ func newPendingError(format string, arguments ...any) error {
 
 // refreshDirectory fetches the directory's changes from the first endpoint that answers.
 func (o *operation) refreshDirectory() error {
-	endpoints := o.config.Endpoints
-	if len(endpoints) == 0 {
-		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "no endpoints were given")
+	endpoints, firstIndex := o.config.Endpoints, int(o.endpointIndex.Load())
+	targets := make([]wire.Target, len(endpoints))
+	for i := range targets {
+		targets[i].Address = endpoints[(firstIndex+i)%len(endpoints)]
 	}
-	request := &pb.DirectoryRequest{KnownVersion: o.router.Table.GetVersion()}
-	results, firstIndex := make(chan error, len(endpoints)), int(o.endpointIndex.Load())
-	var errs []error
-	for startedCount := 0; len(errs) < len(endpoints); {
-		if startedCount < len(endpoints) {
-			index := (firstIndex + startedCount) % len(endpoints)
-			startedCount++
-			wire.MethodDirectory.Start(o.router.Pool, wire.Target{Address: endpoints[index]}, request, o.config.Timeout, func(update *pb.DirectoryUpdate, err error) {
-				results <- o.applyEndpointUpdate(index, update, err)
-			})
-		}
-		select {
-		case err := <-results:
-			// Another cluster can take the address of a dead endpoint.
-			if err == nil || !pb.ToError(err).IsRetryable() && !pb.HasCode(err, pb.Code_CODE_WRONG_CLUSTER) {
-				return err
-			}
-			errs = append(errs, err)
-		case <-time.After(endpointHedgeDelay):
-		case <-o.ctx.Done():
-			return errors.Join(append(errs, newPendingError("no endpoint has answered"))...)
-		}
+	lookup, err := o.discovery.RefreshDirectory(o.ctx, o.router.Pool, targets)
+	if err == nil {
+		o.endpointIndex.Store(int64(slices.Index(endpoints, lookup.Source.Address)))
 	}
-	return errs[0]
-}
-
-func (c *Client) applyEndpointUpdate(index int, update *pb.DirectoryUpdate, err error) error {
-	if err != nil {
-		return err
-	}
-	if clusterID := c.router.Table.GetClusterID(); clusterID != "" && clusterID != update.ClusterId {
-		return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "%s belongs to cluster %s, not to cluster %s", c.config.Endpoints[index], update.ClusterId, clusterID)
-	}
-	c.router.Table.Apply(update)
-	c.endpointIndex.Store(int64(index))
-	return nil
+	return err
 }
 
 // refreshFromController fetches the changes that the endpoint has yet to receive, if the controller answers.

@@ -29,6 +29,9 @@ var ErrAlreadyInitialized = pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "the clu
 // node with the lowest store ID. The others can learn the outcome from the coordinator, so an
 // interrupted call either completes or expires by itself.
 func (c *Client) Init(ctx context.Context, partitionCount int) error {
+	if c.config.ClusterID != "" {
+		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "--cluster-id %s names an existing cluster, and `cluster init` creates one with a new ID", c.config.ClusterID)
+	}
 	if partitionCount < 0 || partitionCount > pb.MaxInitialPartitionCount {
 		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the partition count is %d; it must be from 1 to %d", partitionCount, pb.MaxInitialPartitionCount)
 	}

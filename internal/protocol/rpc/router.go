@@ -1,4 +1,4 @@
-// Package rpc sends the requests of the control plane to nodes and to partition leaders.
+// Package rpc finds a cluster from its endpoints, and sends requests to its nodes and partition leaders.
 package rpc
 
 import (

@@ -1,0 +1,126 @@
+package kvclient_test
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/position"
+)
+
+const foreignNodeID, foreignClusterID = 9, "foreign-cluster"
+
+// newClientAt returns a client of the nodes with nodeIDs that has sent no request.
+func (m *mockCluster) newClientAt(t *testing.T, clusterID string, nodeIDs ...uint64) *kvclient.Client {
+	config := kvclient.Config{ClusterID: clusterID, Network: m.clientHost}
+	for _, nodeID := range nodeIDs {
+		config.Endpoints = append(config.Endpoints, getAddress(nodeID))
+	}
+	c, err := kvclient.New(config)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, c.Close()) })
+	return c
+}
+
+func requireBothClustersNamed(t *testing.T, err error) {
+	t.Helper()
+	require.ErrorIs(t, err, kvclient.ErrWrongCluster)
+	require.ErrorContains(t, err, mockClusterID)
+	require.ErrorContains(t, err, foreignClusterID)
+}
+
+func TestEndpointsOfTwoClustersAreRefused(t *testing.T) {
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		m.startNode(foreignClusterID, foreignNodeID)
+		c := m.newClientAt(t, "", 1, 2, foreignNodeID)
+		for range 5 {
+			requireBothClustersNamed(t, c.Delete(t.Context(), testKey))
+		}
+		require.Empty(t, m.getRequestCounts())
+	})
+}
+
+func TestLateAnswerOfASecondClusterEndsTheClient(t *testing.T) {
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		m.startNode(foreignClusterID, foreignNodeID)
+		m.hosts[foreignNodeID].SetPaused(true)
+		c, startTime := m.newClientAt(t, "", 1, foreignNodeID), time.Now()
+		require.NoError(t, c.Delete(t.Context(), testKey))
+		require.Less(t, time.Since(startTime), time.Second)
+		m.hosts[foreignNodeID].SetPaused(false)
+		time.Sleep(time.Second)
+		requireBothClustersNamed(t, c.Delete(t.Context(), testKey))
+	})
+}
+
+func TestClusterIDSelectsOneCluster(t *testing.T) {
+	const absentNodeID = 8
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		m.startNode(foreignClusterID, foreignNodeID)
+		for range 5 {
+			require.NoError(t, m.newClientAt(t, mockClusterID, foreignNodeID, 1).Delete(t.Context(), testKey))
+		}
+		requireBothClustersNamed(t, m.newClientAt(t, foreignClusterID, 1).Delete(t.Context(), testKey))
+		requireBothClustersNamed(t, m.newClientAt(t, foreignClusterID, 1, absentNodeID).Delete(t.Context(), testKey))
+	})
+}
+
+func TestIdleClientOutlivesTheNodesThatItFirstKnew(t *testing.T) {
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		c := m.newClient(t)
+		time.Sleep(time.Hour)
+		synctest.Wait()
+		require.LessOrEqual(t, c.Stats().DirectoryLookups, uint64(time.Hour/(15*time.Second)))
+		require.Zero(t, m.network.CountConnections("client"))
+
+		for _, nodeID := range []uint64{4, 5, 6} {
+			m.addNode(nodeID)
+		}
+		time.Sleep(30 * time.Second)
+		m.movePartition(position.Start(), 4, 5, 6)
+		m.publishRoutes()
+		for _, nodeID := range []uint64{1, 2, 3} {
+			m.hosts[nodeID].Kill()
+		}
+		require.NoError(t, c.Delete(t.Context(), testKey))
+	})
+}
+
+func TestEveryTemporaryErrorIsRetriedUntilTheDeadline(t *testing.T) {
+	for _, code := range []pb.Code{
+		pb.Code_CODE_INTERNAL, pb.Code_CODE_NOT_OWNER, pb.Code_CODE_NOT_LEADER, pb.Code_CODE_OVERLOADED,
+		pb.Code_CODE_DISK_FULL, pb.Code_CODE_UNAVAILABLE, pb.Code_CODE_REQUEST_EXPIRED,
+	} {
+		runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+			var isFailing atomic.Bool
+			m.intercept = func(context.Context, uint64, proto.Message) error {
+				if isFailing.Load() {
+					return &pb.Error{Code: code, Message: "temporary", PartitionTime: time.Now().UnixMilli()}
+				}
+				return nil
+			}
+			c := m.newClientAt(t, "", 1, 2)
+			calls := []func() error{
+				func() error { _, err := c.GetClusterID(t.Context()); return err },
+				func() error { _, err := c.Put(t.Context(), testKey, nil); return err },
+			}
+			if code != pb.Code_CODE_REQUEST_EXPIRED {
+				calls = append(calls,
+					func() error { _, err := c.Get(t.Context(), testKey); return err },
+					func() error { _, err := c.ReadPage(t.Context(), position.Start(), kvclient.ScanOptions{}); return err })
+			}
+			for i, call := range calls {
+				isFailing.Store(true)
+				time.AfterFunc(kvclient.DefaultTimeout-2*time.Second, func() { isFailing.Store(false) })
+				require.NoError(t, call(), "call %d under %v", i, code)
+			}
+		})
+	}
+}

@@ -1,0 +1,132 @@
+package kvclient_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/watermark"
+	"github.com/telwick/telwick/position"
+)
+
+// scanToCheckpoint finishes the scan of resumed, or a new one, and returns its checkpoint as stored.
+func scanToCheckpoint(t *testing.T, c *kvclient.Client, resumed *kvclient.Checkpoint) (checkpoint *kvclient.Checkpoint) {
+	var stored []byte
+	require.NoError(t, c.ScanParallel(t.Context(), kvclient.ParallelOptions{Workers: 1, Checkpoint: resumed}, func(_ context.Context, page *kvclient.Page) (err error) {
+		stored, err = json.Marshal(page.Checkpoint())
+		return err
+	}))
+	require.NoError(t, json.Unmarshal(stored, &checkpoint))
+	return checkpoint
+}
+
+func requireRollbacks(t *testing.T, c *kvclient.Client, checkpoint *kvclient.Checkpoint, expected ...watermark.Rollback) {
+	t.Helper()
+	rollbacks, err := c.FindRollbacks(t.Context(), checkpoint)
+	require.NoError(t, err)
+	require.Equal(t, expected, rollbacks)
+}
+
+func TestCheckpointShowsWhatWasRolledBackAfterItWasRead(t *testing.T) {
+	runWithMockCluster(t, 3, 4, func(t *testing.T, m *mockCluster) {
+		m.loadKeys("key", 1000)
+		m.setLastVersion(5000)
+		m.recoverPartition(position.Start())
+		c := m.newClient(t)
+		checkpoint := scanToCheckpoint(t, c, nil)
+
+		recovered := position.Segment(5, 8)
+		m.splitPartition(recovered.Start, 1, 2, 3)
+		requireRollbacks(t, c, checkpoint)
+		m.recoverPartition(recovered.Start)
+		requireRollbacks(t, c, checkpoint, watermark.Rollback{Interval: recovered, IsRecovery: true})
+
+		checkpoint.Unread = append(checkpoint.Unread, recovered)
+		checkpoint = scanToCheckpoint(t, c, checkpoint)
+		requireRollbacks(t, c, checkpoint)
+
+		m.setLastVersion(4999)
+		requireRollbacks(t, c, checkpoint, watermark.Rollback{Interval: position.All()})
+	})
+}
+
+func TestCheckpointOfTheFirstReleaseResumes(t *testing.T) {
+	runWithMockCluster(t, 3, 4, func(t *testing.T, m *mockCluster) {
+		stored, err := json.Marshal(map[string]any{
+			"format_version": 1, "cluster_id": mockClusterID, "interval": position.All(), "start_time": time.Now(),
+			"unread": []position.Interval{position.Segment(1, 2)},
+		})
+		require.NoError(t, err)
+		var checkpoint kvclient.Checkpoint
+		require.NoError(t, json.Unmarshal(stored, &checkpoint))
+		c := m.newClient(t)
+		finished := scanToCheckpoint(t, c, &checkpoint)
+		requireRollbacks(t, c, finished)
+		m.recoverPartition(position.Start())
+		requireRollbacks(t, c, finished, watermark.Rollback{Interval: position.Segment(0, 4), IsRecovery: true})
+	})
+}
+
+func TestRepliesFromBeforeASeenRecoveryAreRefused(t *testing.T) {
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		c := m.newClient(t)
+		m.recoverPartition(position.Start())
+		_, err := c.Put(t.Context(), testKey, nil)
+		require.NoError(t, err)
+
+		m.editWatermark = func(w *pb.Watermark) *pb.Watermark { return &pb.Watermark{Start: w.Start, End: w.End, NextVersion: 1} }
+		_, err = c.Get(t.Context(), testKey)
+		require.ErrorContains(t, err, "before the recovery")
+		_, err = c.ReadPage(t.Context(), position.Start(), kvclient.ScanOptions{})
+		require.ErrorContains(t, err, "before the recovery")
+		_, err = c.Put(t.Context(), testKey, nil)
+		require.ErrorIs(t, err, kvclient.ErrOutcomeUnknown)
+	})
+}
+
+func TestNodesWithoutWatermarksServeARecoveredPartition(t *testing.T) {
+	runWithMockCluster(t, 3, 2, func(t *testing.T, m *mockCluster) {
+		m.editWatermark = func(*pb.Watermark) *pb.Watermark { return nil }
+		m.intercept = func(_ context.Context, _ uint64, request proto.Message) error {
+			if get, isGet := request.(*pb.GetRequest); isGet && len(get.Keys) == 0 {
+				return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "get request has 0 keys")
+			}
+			return nil
+		}
+		m.loadKeys("key", 100)
+		m.recoverPartition(position.Start())
+		m.publishRoutes()
+		c := m.newClient(t)
+		requireRollbacks(t, c, scanToCheckpoint(t, c, nil))
+	})
+}
+
+func TestObserverSeesTheVersionsOfWritesAndCanFailCalls(t *testing.T) {
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		m.setLastVersion(99)
+		c, startTime := m.newClient(t), time.Now()
+		var observed watermark.Watermark
+		var observerErr error
+		c.SetWatermarkObserver(func(w watermark.Watermark) error {
+			observed = w
+			return observerErr
+		})
+		_, err := c.Batch(t.Context(), []kvclient.Mutation{{Key: []byte("a")}, {Key: []byte("b")}})
+		require.NoError(t, err)
+		require.Equal(t, watermark.Watermark{Interval: position.All(), MinVersion: 100, NextVersion: 102, SendTime: startTime}, observed)
+
+		observerErr = errors.New("rolled back")
+		_, err = c.Put(t.Context(), testKey, nil)
+		require.ErrorIs(t, err, observerErr)
+		require.ErrorIs(t, err, kvclient.ErrOutcomeUnknown)
+		_, err = c.ReadPage(t.Context(), position.Start(), kvclient.ScanOptions{})
+		require.ErrorIs(t, err, observerErr)
+	})
+}

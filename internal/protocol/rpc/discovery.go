@@ -1,0 +1,125 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/telwick/telwick/internal/base/hostport"
+	"github.com/telwick/telwick/internal/protocol/directory"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
+)
+
+// lookupHedgeDelay is how long a lookup waits for one node before it also asks the next.
+const lookupHedgeDelay = 500 * time.Millisecond
+
+// DiscoveryConfig configures a Discovery.
+type DiscoveryConfig struct {
+	// Endpoints holds the --listen addresses of any nodes.
+	Endpoints []string
+	// ClusterID, unless empty, is the only acceptable cluster.
+	ClusterID string
+	// Network is TCP if nil, and TLS is nil for plaintext.
+	Network wire.DialNetwork
+	TLS     *tls.Config
+	// OnConflict, which may be nil, receives the error for an endpoint of a second cluster that
+	// answers only after the first has been selected.
+	OnConflict func(error)
+}
+
+// Discovery binds a client to the one cluster at its endpoints, and keeps a copy of that cluster's
+// directory. It is safe for concurrent use.
+type Discovery struct {
+	Table *directory.Table
+	// Dialer opens connections that the nodes of any other cluster refuse.
+	Dialer *wire.Dialer
+
+	config   DiscoveryConfig
+	lifetime context.Context
+	// clusterID is nil until an endpoint has answered, and never changes afterwards.
+	clusterID    atomic.Pointer[string]
+	requestCount atomic.Uint64
+}
+
+// NewDiscovery returns a Discovery with an empty table, without connecting. The end of lifetime
+// stops the handshakes that it runs in the background.
+func NewDiscovery(lifetime context.Context, config DiscoveryConfig) *Discovery {
+	d := &Discovery{Table: directory.New(), config: config, lifetime: lifetime}
+	d.Dialer = &wire.Dialer{Network: config.Network, TLS: config.TLS, Identity: func() *pb.Identity { return &pb.Identity{ClusterId: d.getClusterID()} }}
+	return d
+}
+
+// ValidateEndpoints returns INVALID_ARGUMENT unless endpoints holds one or more HOST:PORT addresses.
+func ValidateEndpoints(endpoints []string) error {
+	if len(endpoints) == 0 {
+		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "no endpoints were given")
+	}
+	for _, endpoint := range endpoints {
+		if err := hostport.ValidateEndpoint(endpoint); err != nil {
+			return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "endpoint %v", err)
+		}
+	}
+	return nil
+}
+
+func (d *Discovery) getClusterID() string { return *cmp.Or(d.clusterID.Load(), &d.config.ClusterID) }
+
+// CheckClusterID selects the cluster with the ID actual if none is selected, and otherwise returns
+// WRONG_CLUSTER unless it is the selected one.
+func (d *Discovery) CheckClusterID(actual string) error {
+	if actual == "" {
+		return errNoCluster
+	}
+	if d.clusterID.Load() == nil {
+		d.clusterID.CompareAndSwap(nil, new(cmp.Or(d.config.ClusterID, actual)))
+	}
+	if expected := d.getClusterID(); actual != expected {
+		return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the reply has the cluster ID %q, expected %q", actual, expected)
+	}
+	return nil
+}
+
+// GetRequestCount returns the number of requests for the directory that have reached a connection.
+func (d *Discovery) GetRequestCount() uint64 { return d.requestCount.Load() }
+
+// Lookup is the answer of one node to a request for the directory.
+type Lookup struct {
+	Source wire.Target
+	Update *pb.DirectoryUpdate
+}
+
+// RefreshDirectory asks targets in turn until one answers with the changes that the table lacks, and
+// applies them. pool must use d.Dialer.
+func (d *Discovery) RefreshDirectory(ctx context.Context, pool *wire.Pool, targets []wire.Target) (Lookup, error) {
+	if d.clusterID.Load() == nil {
+		if err := d.selectCluster(ctx); err != nil {
+			return Lookup{}, err
+		}
+	}
+	request := &pb.DirectoryRequest{KnownVersion: d.Table.GetVersion()}
+	lookup, err := CallHedged(ctx, targets, lookupHedgeDelay, func(ctx context.Context, target wire.Target) (Lookup, error) {
+		update, err := wire.MethodDirectory.Call(ctx, pool, target, request)
+		if !wire.IsNotSent(err) {
+			d.requestCount.Add(1)
+		}
+		if pb.HasCode(err, pb.Code_CODE_INTERNAL) {
+			// The fault is one node's, and may be temporary.
+			err = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%v", err)
+		}
+		if err == nil {
+			err = d.CheckClusterID(update.ClusterId)
+		}
+		if err != nil {
+			return Lookup{}, fmt.Errorf("directory lookup at %s: %w", target.Address, err)
+		}
+		return Lookup{Source: target, Update: update}, nil
+	})
+	if err == nil {
+		d.Table.Apply(lookup.Update)
+	}
+	return lookup, err
+}

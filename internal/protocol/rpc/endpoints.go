@@ -1,0 +1,125 @@
+package rpc
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
+)
+
+// endpointGracePeriod is how long a new client waits for its other endpoints after the first has
+// answered, and so the most that a silent endpoint delays it.
+const endpointGracePeriod = 500 * time.Millisecond
+
+var errNoCluster = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node belongs to no cluster yet; a new cluster needs `telwick cluster init`")
+
+// endpointIdentity is the result of one handshake.
+type endpointIdentity struct {
+	endpoint, clusterID string
+	err                 error
+}
+
+// checkSameCluster returns WRONG_CLUSTER if other has answered for another cluster than e.
+func (e endpointIdentity) checkSameCluster(other endpointIdentity) error {
+	if other.clusterID == "" || other.clusterID == e.clusterID {
+		return nil
+	}
+	return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the endpoints belong to different clusters: %s to cluster %s, and %s to cluster %s",
+		e.endpoint, e.clusterID, other.endpoint, other.clusterID)
+}
+
+// selectCluster connects to all endpoints at once, and selects their cluster if they agree. With
+// DiscoveryConfig.ClusterID, the nodes of other clusters refuse the connection, so one answer suffices.
+func (d *Discovery) selectCluster(ctx context.Context) error {
+	if err := ValidateEndpoints(d.config.Endpoints); err != nil || len(d.config.Endpoints) == 1 {
+		return err
+	}
+	identities := d.identifyEndpoints()
+	first, err := waitForFirstIdentity(ctx, identities)
+	if err != nil {
+		return err
+	}
+	if d.config.ClusterID == "" {
+		if err := d.waitForConflict(first, identities); err != nil {
+			return err
+		}
+	}
+	return d.CheckClusterID(first.clusterID)
+}
+
+// identifyEndpoints returns a channel with one result for each endpoint, which closes after the last.
+func (d *Discovery) identifyEndpoints() <-chan endpointIdentity {
+	// Unlike d.Dialer's, this identity stays the same for an endpoint that connects late.
+	dialer := *d.Dialer
+	dialer.Identity = func() *pb.Identity { return &pb.Identity{ClusterId: d.config.ClusterID} }
+	identities := make(chan endpointIdentity, len(d.config.Endpoints))
+	go func() {
+		defer close(identities)
+		CallEach(d.config.Endpoints, func(endpoint string) (struct{}, error) {
+			identities <- identifyEndpoint(d.lifetime, &dialer, endpoint)
+			return struct{}{}, nil
+		})
+	}()
+	return identities
+}
+
+func identifyEndpoint(ctx context.Context, dialer *wire.Dialer, endpoint string) endpointIdentity {
+	conn, err := dialer.Dial(ctx, wire.Target{Address: endpoint}, pb.Channel_CHANNEL_CALL)
+	if err != nil {
+		return endpointIdentity{err: err}
+	}
+	defer conn.Close()
+	if conn.Remote().ClusterId == "" {
+		return endpointIdentity{err: fmt.Errorf("connect to %s: %w", endpoint, errNoCluster)}
+	}
+	return endpointIdentity{endpoint: endpoint, clusterID: conn.Remote().ClusterId}
+}
+
+// waitForFirstIdentity returns the first success. If there is none, a refusal takes precedence over
+// a retryable error, because a dead endpoint must not hide a wrong certificate or cluster ID.
+func waitForFirstIdentity(ctx context.Context, identities <-chan endpointIdentity) (endpointIdentity, error) {
+	var err error = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no endpoint has answered")
+	for {
+		select {
+		case identity, isOpen := <-identities:
+			switch {
+			case !isOpen:
+				return endpointIdentity{}, err
+			case identity.err == nil:
+				return identity, nil
+			case pb.ToError(err).IsRetryable():
+				err = identity.err
+			}
+		case <-ctx.Done():
+			return endpointIdentity{}, err
+		}
+	}
+}
+
+// waitForConflict compares the remaining identities with first. After endpointGracePeriod it returns
+// nil, and continues in the background.
+func (d *Discovery) waitForConflict(first endpointIdentity, identities <-chan endpointIdentity) error {
+	conflict := make(chan error, 1)
+	go func() {
+		defer close(conflict)
+		for identity := range identities {
+			if err := first.checkSameCluster(identity); err != nil {
+				conflict <- err
+				return
+			}
+		}
+	}()
+	select {
+	case err := <-conflict:
+		return err
+	case <-time.After(endpointGracePeriod):
+	}
+	go func() {
+		if err := <-conflict; err != nil && d.config.OnConflict != nil {
+			d.config.OnConflict(err)
+		}
+	}()
+	return nil
+}
