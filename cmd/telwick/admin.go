@@ -19,7 +19,7 @@ func setAdminAction(command *cobra.Command, action func(ctx context.Context, cli
 		if err != nil {
 			return err
 		}
-		client := admin.New(admin.Config{Endpoints: flags.endpoints, TLS: tlsConfig, Timeout: flags.timeout})
+		client := admin.New(admin.Config{Endpoints: flags.endpoints, ClusterID: flags.clusterID, TLS: tlsConfig, Timeout: flags.timeout})
 		defer client.Close()
 		return action(command.Context(), client, arguments)
 	}

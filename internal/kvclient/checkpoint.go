@@ -162,7 +162,7 @@ func (c *Checkpoint) UnmarshalJSON(data []byte) error {
 	}
 	*c = Checkpoint(stored.checkpointFields)
 	if stored.FormatVersion == minCheckpointFormatVersion {
-		// No partition had a recovery epoch when this format was current.
+		// The release that wrote this format had no recovery epochs.
 		c.Watermarks.Add(watermark.Watermark{Interval: c.Interval})
 	}
 	return nil
