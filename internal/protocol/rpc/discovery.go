@@ -49,8 +49,13 @@ type Discovery struct {
 // stops the handshakes that it runs in the background.
 func NewDiscovery(lifetime context.Context, config DiscoveryConfig) *Discovery {
 	d := &Discovery{Table: directory.New(), config: config, lifetime: lifetime}
-	d.Dialer = &wire.Dialer{Network: config.Network, TLS: config.TLS, Identity: func() *pb.Identity { return &pb.Identity{ClusterId: d.getClusterID()} }}
+	d.Dialer = d.newDialer(d.getClusterID)
 	return d
+}
+
+func (d *Discovery) newDialer(getClusterID func() string) *wire.Dialer {
+	getIdentity := func() *pb.Identity { return &pb.Identity{ClusterId: getClusterID()} }
+	return &wire.Dialer{Network: d.config.Network, TLS: d.config.TLS, Identity: getIdentity}
 }
 
 // ValidateEndpoints returns INVALID_ARGUMENT unless endpoints holds one or more HOST:PORT addresses.
