@@ -3,35 +3,41 @@ package main
 import (
 	"errors"
 	"slices"
+	"strconv"
 
 	"github.com/spf13/pflag"
 
 	"github.com/telwick/telwick/internal/job/blob"
 )
 
-// These lists hold the names of string flags, of any command.
+// These lists hold the names of flags, of any command.
 var (
 	// An empty value disables HTTP, or starts a loop over pages.
 	flagsThatMayBeEmpty = []string{"http-listen", "token"}
 	// A repeated flag keeps only its last value, which here would silently drop an input or a selection.
-	singleUseFlags = []string{"baseline", "holds", "key", "prefix", "segment"}
+	singleUseFlags = []string{"baseline", "cluster-id", "end", "holds", "if-version", "key", "prefix", "segment", "to-cluster-id", "token"}
 	localPathFlags = []string{"certs-dir", "checkpoint", "data-dir", "report", "to-certs-dir"}
 )
 
-// checkedString is a string flag that refuses the usual mistakes of a script.
-type checkedString struct {
+// checkedValue is a string or integer flag that refuses the usual mistakes of a script.
+type checkedValue struct {
 	pflag.Value
-	flag *pflag.Flag
+	flag      *pflag.Flag
+	isInteger bool
 }
 
-// addValueChecks makes flag a checkedString, if it is a string.
+// addValueChecks makes flag a checkedValue, if it is a string or an integer.
 func addValueChecks(flag *pflag.Flag) {
-	if flag.Value.Type() == "string" {
-		flag.Value = checkedString{Value: flag.Value, flag: flag}
+	isInteger := slices.Contains([]string{"int", "int64", "uint64"}, flag.Value.Type())
+	if isInteger || flag.Value.Type() == "string" {
+		flag.Value = checkedValue{Value: flag.Value, flag: flag, isInteger: isInteger}
 	}
 }
 
-func (s checkedString) Set(text string) error {
+func (s checkedValue) Set(text string) error {
+	if number, err := strconv.ParseUint(text, 10, 64); s.isInteger && err == nil {
+		text = strconv.FormatUint(number, 10) // pflag would read a leading zero as octal.
+	}
 	switch name := s.flag.Name; {
 	case text == "" && !slices.Contains(flagsThatMayBeEmpty, name):
 		return errors.New("the value is empty, as from an unset variable")

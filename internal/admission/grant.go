@@ -11,23 +11,37 @@ type Grant struct {
 	size      int64
 }
 
-// AcquirePage waits for size bytes of the memory budget, or for the whole budget if that is
-// smaller. Waiting requests are served round-robin among client IDs. When too many wait, a request
-// of the client with the most fails with OVERLOADED and a retry delay.
-func (s *Scheduler) AcquirePage(ctx context.Context, clientID uint64, size int64) (*Grant, error) {
-	size = min(max(size, 0), s.memory.capacity)
-	if err := s.memory.acquire(ctx, clientID, size); err != nil {
+// Budget is a number of bytes that clients share fairly.
+type Budget struct{ semaphore *fairSemaphore }
+
+// NewBudget returns a budget of capacity bytes.
+func NewBudget(capacity int64) Budget { return Budget{newFairSemaphore(capacity, maxWaitingPages)} }
+
+// Close fails the requests that wait, and all later ones.
+func (b Budget) Close() { b.semaphore.close() }
+
+// Acquire waits for size bytes, or for the whole budget if that is smaller. Waiting requests are
+// served round-robin among client IDs. When too many wait, a request of the client with the most
+// fails with OVERLOADED and a retry delay.
+func (b Budget) Acquire(ctx context.Context, clientID uint64, size int64) (*Grant, error) {
+	size = min(max(size, 0), b.semaphore.capacity)
+	if err := b.semaphore.acquire(ctx, clientID, size); err != nil {
 		return nil, err
 	}
-	return &Grant{semaphore: s.memory, size: size}, nil
+	return &Grant{semaphore: b.semaphore, size: size}, nil
 }
 
-// TryAcquirePage is AcquirePage if that would not wait, and otherwise returns nil.
-func (s *Scheduler) TryAcquirePage(size int64) *Grant {
-	if !s.memory.tryAcquire(size) {
+// TryAcquire is Acquire if that would not wait, and otherwise returns nil.
+func (b Budget) TryAcquire(size int64) *Grant {
+	if !b.semaphore.tryAcquire(size) {
 		return nil
 	}
-	return &Grant{semaphore: s.memory, size: size}
+	return &Grant{semaphore: b.semaphore, size: size}
+}
+
+// AcquirePage is Budget.Acquire on the node's memory for pages.
+func (s *Scheduler) AcquirePage(ctx context.Context, clientID uint64, size int64) (*Grant, error) {
+	return Budget{s.memory}.Acquire(ctx, clientID, size)
 }
 
 // Shrink returns all but size bytes to the budget. A larger size has no effect.

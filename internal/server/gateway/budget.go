@@ -31,7 +31,7 @@ const (
 // It is separate from the node's page budget: a request that holds one while it waits for the
 // other could otherwise deadlock.
 type budget struct {
-	scheduler                *admission.Scheduler
+	memory                   admission.Budget
 	capacity, maxWaiterCount int64
 	abortCount               prometheus.Counter
 	// userCount counts the leases and the waiters.
@@ -39,11 +39,10 @@ type budget struct {
 }
 
 func newBudget(capacity, maxWaiterCount int64, abortCount prometheus.Counter) *budget {
-	scheduler := admission.New(admission.Config{MemoryBudget: capacity})
-	return &budget{scheduler: scheduler, capacity: capacity, maxWaiterCount: maxWaiterCount, abortCount: abortCount}
+	return &budget{memory: admission.NewBudget(capacity), capacity: capacity, maxWaiterCount: maxWaiterCount, abortCount: abortCount}
 }
 
-func (b *budget) close() { b.scheduler.Close() }
+func (b *budget) close() { b.memory.Close() }
 
 // getFairShare returns the capacity divided among the current users and one more.
 func (b *budget) getFairShare() int64 { return b.capacity / (b.userCount.Load() + 1) }
@@ -57,7 +56,7 @@ func (b *budget) acquire(ctx context.Context, caller string, size int64) (*lease
 	b.userCount.Add(1)
 	waitCtx, cancel := context.WithTimeout(ctx, memoryWaitTimeout)
 	defer cancel()
-	grant, err := b.scheduler.AcquirePage(waitCtx, xxh3.HashString(caller), size)
+	grant, err := b.memory.Acquire(waitCtx, xxh3.HashString(caller), size)
 	if err == nil {
 		return &lease{budget: b, grant: grant}, nil
 	}
@@ -85,7 +84,8 @@ func (l *lease) tryReserve(size int) bool {
 	if l.isReleased {
 		return false
 	}
-	if l.grant = l.budget.scheduler.TryAcquirePage(int64(size)); l.grant != nil {
+	l.grant = l.budget.memory.TryAcquire(int64(size))
+	if l.grant != nil {
 		l.budget.userCount.Add(1)
 	}
 	return l.grant != nil
@@ -144,7 +144,8 @@ func (l *lease) stopTimerLocked() {
 
 func (l *lease) releaseLocked() {
 	l.stopTimerLocked()
-	if l.isReleased = true; l.grant != nil {
+	l.isReleased = true
+	if l.grant != nil {
 		l.grant.Release()
 		l.grant = nil
 		l.budget.userCount.Add(-1)

@@ -24,20 +24,23 @@ const (
 type httpRoute struct {
 	operation string
 	role      wire.Role
+	parts     requestParts
 	// serve writes the response only if it returns nil.
 	serve func(*Gateway, http.ResponseWriter, *http.Request) error
 }
 
+var getRoute = httpRoute{"get", wire.RoleRead, requestParts{conditionHeaders: cacheConditionHeaders}, (*Gateway).serveGet}
+
 // httpRoutes is indexed by path and method. http.ServeMux cannot route keys: it cleans paths.
 var httpRoutes = map[string]map[string]httpRoute{
 	keyPathPrefix: {
-		http.MethodGet:    {"get", wire.RoleRead, (*Gateway).serveGet},
-		http.MethodHead:   {"get", wire.RoleRead, (*Gateway).serveGet},
-		http.MethodPut:    {"put", wire.RoleWrite, (*Gateway).servePut},
-		http.MethodDelete: {"delete", wire.RoleWrite, (*Gateway).serveDelete},
+		http.MethodGet:    getRoute,
+		http.MethodHead:   getRoute,
+		http.MethodPut:    {"put", wire.RoleWrite, requestParts{hasBody: true, conditionHeaders: writeConditionHeaders}, (*Gateway).servePut},
+		http.MethodDelete: {"delete", wire.RoleWrite, requestParts{conditionHeaders: writeConditionHeaders}, (*Gateway).serveDelete},
 	},
-	"/v1/batch": {http.MethodPost: {"batch", wire.RoleWrite, (*Gateway).serveBatch}},
-	"/v1/scan":  {http.MethodGet: {"scan", wire.RoleRead, (*Gateway).serveScan}},
+	"/v1/batch": {http.MethodPost: {"batch", wire.RoleWrite, requestParts{hasBody: true}, (*Gateway).serveBatch}},
+	"/v1/scan":  {http.MethodGet: {"scan", wire.RoleRead, requestParts{hasQuery: true, conditionHeaders: cacheConditionHeaders}, (*Gateway).serveScan}},
 }
 
 // NewHTTPHandler returns a handler that serves the data API, and passes other paths to fallback.
@@ -63,15 +66,23 @@ func (g *Gateway) NewHTTPHandler(fallback http.Handler) http.Handler {
 			return
 		}
 		start := time.Now()
-		err := Authorize(request, route.role, route.operation)
-		if err == nil {
-			err = route.serve(g, response, request)
-		}
+		err := g.serveRoute(route, response, request)
 		if err != nil {
 			WriteError(response, err)
 		}
 		g.metrics.observeRequest("http", route.operation, start, err)
 	})
+}
+
+func (g *Gateway) serveRoute(route httpRoute, response http.ResponseWriter, request *http.Request) error {
+	if err := Authorize(request, route.role, route.operation); err != nil {
+		return err
+	}
+	if err := route.parts.checkRequest(request, route.operation); err != nil {
+		discardBody(request)
+		return err
+	}
+	return route.serve(g, response, request)
 }
 
 // Authorize returns an error unless the client certificate of request has the required role.

@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -23,7 +24,7 @@ func (g *Gateway) readBody(response http.ResponseWriter, request *http.Request, 
 	} else if size < 0 {
 		size = limit
 	}
-	if encoding := request.Header.Get("Content-Encoding"); encoding != "" && encoding != "identity" {
+	if encoding := strings.Join(request.Header.Values("Content-Encoding"), ","); encoding != "" && encoding != "identity" {
 		return nil, newInvalidError("Content-Encoding %q is not supported", encoding)
 	}
 	abort := func() { _ = http.NewResponseController(response).SetReadDeadline(time.Now()) }

@@ -75,7 +75,8 @@ func setScanParameter(request *telwickv1.ScanRequest, name, value string) (err e
 // parseUpperBound parses a positive integer, and lowers one that is too large.
 func parseUpperBound(text string) (uint32, error) {
 	bound, err := strconv.ParseUint(text, 10, 32)
-	if text != "" && (bound == 0 || err != nil && !errors.Is(err, strconv.ErrRange)) {
+	isMalformed := err != nil && !errors.Is(err, strconv.ErrRange)
+	if text != "" && (bound == 0 || isMalformed) {
 		return 0, errors.New("expected a positive integer")
 	}
 	return uint32(bound), nil
