@@ -4,6 +4,8 @@ import (
 	"context"
 	"strings"
 	"time"
+
+	"github.com/telwick/telwick/internal/base/testhook"
 )
 
 // nearlyFullSize is the free space of a disk that is within its node's reserve, but fails no write.
@@ -19,6 +21,27 @@ func (i *injector) applyDiskFault(ctx context.Context, m *machine, fault diskFau
 
 func (i *injector) failReads(ctx context.Context, m *machine) bool {
 	return i.applyDiskFault(ctx, m, diskFault{readErrorShare: pick(i.random, 0.01, 0.1, 1)})
+}
+
+// failReadsBesideLaggingNode damages replicas of m when only a node that lags can rebuild them.
+func (i *injector) failReadsBesideLaggingNode(ctx context.Context, m *machine) bool {
+	if !i.networkMu.TryLock() {
+		return false
+	}
+	defer i.networkMu.Unlock()
+	defer i.network.Heal()
+	others := i.listOtherMachines(m)
+	i.blockBetween(others[:1])
+	sleep(ctx, drawDuration(i.random, pick(i.random, time.Second, 4*time.Second)))
+	m.process.diskFault.Store(&diskFault{readErrorShare: pick(i.random, 0.1, 1)})
+	sleep(ctx, drawDuration(i.random, 500*time.Millisecond))
+	m.process.diskFault.Store(nil)
+	i.regroupNetwork(others[1:2])
+	m.process.slowPoint.Store(new(testhook.BeforeReplace))
+	sleep(ctx, drawDuration(i.random, 2*maxSlowPointDelay))
+	m.process.slowPoint.Store(nil)
+	m.restartIfExited()
+	return true
 }
 
 func (i *injector) failWrites(ctx context.Context, m *machine) bool {

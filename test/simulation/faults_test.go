@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/test/simulation/simdisk"
 )
 
@@ -18,6 +19,7 @@ var faults = map[string]fault{
 	"crash of all":     (*injector).crashAllMachines,
 	"graceful restart": (*injector).restartMachine,
 	"pause":            (*injector).pauseMachine,
+	"slow step":        (*injector).slowOnePoint,
 	"clock step":       (*injector).stepClock,
 
 	"old disk":                             (*injector).restoreOldDisk,
@@ -31,13 +33,14 @@ var faults = map[string]fault{
 	"live node declared lost": (*injector).declareLiveNodeLost,
 	"decommission":            (*injector).decommission,
 
-	"read errors":   (*injector).failReads,
-	"write errors":  (*injector).failWrites,
-	"failed syncs":  (*injector).failSyncs,
-	"disk stall":    (*injector).stallDisk,
-	"slow disk":     (*injector).slowDisk,
-	"full disk":     (*injector).fillDisk,
-	"store backlog": (*injector).limitWriteRate,
+	"read errors":                       (*injector).failReads,
+	"read errors beside a lagging node": (*injector).failReadsBesideLaggingNode,
+	"write errors":                      (*injector).failWrites,
+	"failed syncs":                      (*injector).failSyncs,
+	"disk stall":                        (*injector).stallDisk,
+	"slow disk":                         (*injector).slowDisk,
+	"full disk":                         (*injector).fillDisk,
+	"store backlog":                     (*injector).limitWriteRate,
 
 	"network partition": (*injector).partitionNetwork,
 	"connection resets": (*injector).resetConnections,
@@ -147,6 +150,14 @@ func (i *injector) pauseMachine(ctx context.Context, m *machine) bool {
 	m.process.pause()
 	i.waitDuringFault(ctx)
 	m.process.resume()
+	return true
+}
+
+func (i *injector) slowOnePoint(ctx context.Context, m *machine) bool {
+	m.process.slowPoint.Store(new(pick(i.random, testhook.ReadAfterBarrier, testhook.PageAfterView, testhook.SnapshotAfterView,
+		testhook.BeforeReplace, testhook.AfterReplace, testhook.RewriteBeforeInstall)))
+	i.waitDuringFault(ctx)
+	m.process.slowPoint.Store(nil)
 	return true
 }
 

@@ -17,6 +17,8 @@ import (
 	"github.com/telwick/telwick/test/simulation/simdisk"
 )
 
+const maxSlowPointDelay = 6 * time.Second
+
 // machine is a host and a disk, on which one process at a time runs a node. Only the goroutine
 // that has reserved a machine changes it.
 type machine struct {
@@ -48,6 +50,8 @@ type process struct {
 	diskFault atomic.Pointer[diskFault]
 	// writeRateLimit is in bytes per second, or nil.
 	writeRateLimit atomic.Pointer[float64]
+	// slowPoint is delayed each time, by up to maxSlowPointDelay.
+	slowPoint atomic.Pointer[testhook.Point]
 }
 
 func newMachine(s *simulation, name, zone string) *machine {
@@ -183,6 +187,10 @@ func (p *process) waitWhilePaused() {
 func (p *process) delayAtPoint(point testhook.Point) {
 	s := p.simulation
 	p.waitWhilePaused()
+	if slowPoint := p.slowPoint.Load(); slowPoint != nil && *slowPoint == point && !p.isKilled.Load() {
+		time.Sleep(drawDuration(s.random, maxSlowPointDelay))
+		return
+	}
 	limit, oneIn := s.config.MaxPointDelay, 2
 	switch point {
 	case testhook.LoopRound:
