@@ -97,7 +97,22 @@ func (t *Tracker) GetReport() *pb.HealthReport { return t.report }
 
 // SetPeerReport records the report that a peer has sent.
 func (t *Tracker) SetPeerReport(now time.Time, nodeID uint64, report *pb.HealthReport) {
+	previous := t.peers[nodeID].report
 	t.peers[nodeID] = peerReport{report, now}
+	if report.GetDiskSpace() != previous.GetDiskSpace() {
+		t.summarizeSpace()
+	}
+}
+
+// ListBlockedPeers returns the reports of the peers that accept no connections.
+func (t *Tracker) ListBlockedPeers() Reports {
+	reports := Reports{}
+	for peerID := range t.peers {
+		if report := t.findReport(peerID); isInboundBlocked(report) {
+			reports[peerID] = report
+		}
+	}
+	return reports
 }
 
 // findReport returns the report of this node or of a peer that is not suspected, or nil.

@@ -80,6 +80,7 @@ func (f *watchedFile) WriteAt(data []byte, offset int64) (int, error) {
 // WriteAtAndSync implements durable.SyncWriter.
 func (f *watchedFile) WriteAtAndSync(data []byte, offset int64) error {
 	f.monitor.writtenBytes.Add(float64(len(data)))
+	_ = f.monitor.space.admitWrite(int64(len(data)), 0) // The log may use the last bytes.
 	return f.timeSync(func() error { return durable.WriteAt(f.File, data, offset) })
 }
 

@@ -15,6 +15,8 @@ const (
 	// log's syncs and the manifests, without which nothing can be deleted.
 	minFreeBytes    = 1 << 20
 	maxMetadataSize = 256 << 10
+	// Fast writes could use much of a small reserve between two ticks.
+	measurementsPerReserve = 32
 )
 
 // spaceGuard follows the free space, also between measurements.
@@ -24,9 +26,9 @@ type spaceGuard struct {
 	ballast   *ballast
 
 	totalBytes, freeBytes atomic.Uint64
-	// estimatedFreeBytes is freeBytes without the writes since that was measured.
-	estimatedFreeBytes atomic.Int64
-	writtenBytes       atomic.Int64
+	// unmeasuredAllowance is how many more bytes may be written before the next measurement.
+	unmeasuredAllowance atomic.Int64
+	writtenBytes        atomic.Int64
 }
 
 func (g *spaceGuard) measure() {
@@ -35,7 +37,7 @@ func (g *spaceGuard) measure() {
 		return // An in-memory file system has no size, and a failing disk also fails its writes.
 	}
 	g.freeBytes.Store(usage.AvailBytes)
-	g.estimatedFreeBytes.Store(int64(usage.AvailBytes))
+	g.unmeasuredAllowance.Store(min(int64(usage.AvailBytes)-minFreeBytes, int64(limits.ComputeDiskReserve(usage.TotalBytes)/measurementsPerReserve)))
 	g.totalBytes.Store(usage.TotalBytes)
 }
 
@@ -50,12 +52,14 @@ func (g *spaceGuard) maintain() {
 // It releases ballast if the space is short.
 func (g *spaceGuard) admitWrite(size, fileSize int64) error {
 	g.writtenBytes.Add(size)
-	if g.estimatedFreeBytes.Add(-size) >= minFreeBytes || g.totalBytes.Load() == 0 {
+	allowance := g.unmeasuredAllowance.Add(-size)
+	if allowance >= 0 || g.totalBytes.Load() == 0 {
 		return nil
 	}
 	for hasMoreSpace := true; hasMoreSpace; hasMoreSpace = g.ballast.releaseFile() {
 		g.measure()
-		if g.estimatedFreeBytes.Add(-size) >= minFreeBytes {
+		g.unmeasuredAllowance.Add(-size)
+		if int64(g.freeBytes.Load())-size >= minFreeBytes {
 			return nil
 		}
 	}

@@ -1,0 +1,121 @@
+// Package reachability finds out whether other nodes can connect to this one, by asking them to try.
+//
+// A healthy node asks one other node every probeInterval, so each node opens and accepts one
+// connection in that time at any cluster size.
+package reachability
+
+import (
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/health"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/rpc"
+	"github.com/telwick/telwick/internal/protocol/wire"
+)
+
+const (
+	probeInterval = 2 * time.Second
+	// dialTimeout covers one retransmission of a connection request.
+	dialTimeout = 1500 * time.Millisecond
+	callTimeout = dialTimeout + time.Second
+	// confirmingNodeCount nodes are asked after a round without a success.
+	confirmingNodeCount = 3
+)
+
+// Config configures a Prober.
+type Config struct {
+	NodeID uint64
+	Router *rpc.Router
+	Dialer *wire.Dialer
+	// ListNodeIDs returns the nodes of the cluster in order.
+	ListNodeIDs func() []uint64
+}
+
+// Prober is safe for concurrent use.
+type Prober struct {
+	config         Config
+	blockedNodeIDs atomic.Pointer[[]uint64]
+}
+
+// New returns a prober that serves the requests of other nodes on server.
+func New(config Config, server *wire.Server) *Prober {
+	p := &Prober{config: config}
+	p.blockedNodeIDs.Store(new([]uint64))
+	wire.MethodDialBack.Handle(server, p.handleDialBack)
+	return p
+}
+
+// ListBlockedNodeIDs returns the nodes that cannot connect, or nil if this node counts as reachable.
+func (p *Prober) ListBlockedNodeIDs() []uint64 { return *p.blockedNodeIDs.Load() }
+
+// Run probes until ctx ends.
+func (p *Prober) Run(ctx context.Context) {
+	var reachability health.Reachability
+	firstNodeID := p.config.NodeID + 1
+	for wakeup.Sleep(ctx, probeInterval) == nil {
+		for _, nodeCount := range []int{1, confirmingNodeCount} {
+			nodeIDs := p.chooseNodes(firstNodeID, nodeCount)
+			failedNodeIDs, succeededNodeIDs := p.requestDials(ctx, nodeIDs)
+			reachability.AddRound(failedNodeIDs, len(succeededNodeIDs))
+			p.blockedNodeIDs.Store(new(reachability.ListBlockedNodeIDs()))
+			if len(succeededNodeIDs) > len(failedNodeIDs) {
+				firstNodeID = succeededNodeIDs[0]
+				break
+			}
+			if len(nodeIDs) > 1 {
+				firstNodeID = nodeIDs[1]
+			}
+		}
+	}
+}
+
+// chooseNodes returns up to count other nodes that are up, in cyclic order from firstNodeID.
+func (p *Prober) chooseNodes(firstNodeID uint64, count int) (chosen []uint64) {
+	nodeIDs := p.config.ListNodeIDs()
+	firstIndex, _ := slices.BinarySearch(nodeIDs, firstNodeID)
+	for offset := 0; offset < len(nodeIDs) && len(chosen) < count; offset++ {
+		nodeID := nodeIDs[(firstIndex+offset)%len(nodeIDs)]
+		if nodeID != p.config.NodeID && !p.config.Router.Table.GetNode(nodeID).GetIsDown() {
+			chosen = append(chosen, nodeID)
+		}
+	}
+	return chosen
+}
+
+// requestDials omits the nodes that do not answer, as those of the first release never do.
+func (p *Prober) requestDials(ctx context.Context, nodeIDs []uint64) (failedNodeIDs, succeededNodeIDs []uint64) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	responses, errs := rpc.CallEach(nodeIDs, func(nodeID uint64) (*pb.DialBackResponse, error) {
+		return rpc.CallNode(ctx, p.config.Router, nodeID, wire.MethodDialBack, &pb.NodeRequest{NodeId: p.config.NodeID})
+	})
+	for i, nodeID := range nodeIDs {
+		switch {
+		case errs[i] != nil:
+		case responses[i].IsReachable:
+			succeededNodeIDs = append(succeededNodeIDs, nodeID)
+		default:
+			failedNodeIDs = append(failedNodeIDs, nodeID)
+		}
+	}
+	return failedNodeIDs, succeededNodeIDs
+}
+
+// handleDialBack opens a new connection, because a firewall may keep admitting an established one.
+func (p *Prober) handleDialBack(ctx context.Context, request *pb.NodeRequest) (*pb.DialBackResponse, error) {
+	address, isKnown := p.config.Router.FindAddress(request.NodeId)
+	if !isKnown {
+		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the address of node %d is unknown", request.NodeId)
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	conn, err := p.config.Dialer.Dial(ctx, wire.Target{Address: address, NodeID: request.NodeId}, pb.Channel_CHANNEL_CALL)
+	if err == nil {
+		_ = conn.Close() // Nothing was sent after the handshake.
+	}
+	return &pb.DialBackResponse{IsReachable: err == nil || pb.HasCode(err, pb.Code_CODE_OVERLOADED)}, nil
+}
