@@ -30,7 +30,7 @@ const (
 	Membership_MEMBERSHIP_DRAINING Membership = 1
 	// Drained and removed.
 	Membership_MEMBERSHIP_DECOMMISSIONED Membership = 2
-	// Declared lost, or replaced by a new identity at its address. Its disk never returns.
+	// Declared lost. Its data is never used again.
 	Membership_MEMBERSHIP_LOST Membership = 3
 )
 
@@ -88,9 +88,14 @@ type NodeRecord struct {
 	IsDown bool `protobuf:"varint,6,opt,name=is_down,json=isDown,proto3" json:"is_down,omitempty"`
 	// Drawn at random when the data directory is first used. It makes joining idempotent, and
 	// distinguishes an empty disk from the member that had the same address.
-	StoreId       uint64 `protobuf:"fixed64,7,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StoreId uint64 `protobuf:"fixed64,7,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
+	// Another node has taken the address while this one was down, and that is why it is draining or
+	// decommissioned. It is active again as soon as it reports.
+	IsReplaced bool `protobuf:"varint,25,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
+	// When the node was declared lost with --force, in Unix milliseconds, or 0.
+	ForcedLossTime int64 `protobuf:"varint,26,opt,name=forced_loss_time,json=forcedLossTime,proto3" json:"forced_loss_time,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -168,6 +173,20 @@ func (x *NodeRecord) GetIsDown() bool {
 func (x *NodeRecord) GetStoreId() uint64 {
 	if x != nil {
 		return x.StoreId
+	}
+	return 0
+}
+
+func (x *NodeRecord) GetIsReplaced() bool {
+	if x != nil {
+		return x.IsReplaced
+	}
+	return false
+}
+
+func (x *NodeRecord) GetForcedLossTime() int64 {
+	if x != nil {
+		return x.ForcedLossTime
 	}
 	return 0
 }
@@ -305,8 +324,10 @@ type NodeDescription struct {
 	ReservedClusterId string `protobuf:"bytes,3,opt,name=reserved_cluster_id,json=reservedClusterId,proto3" json:"reserved_cluster_id,omitempty"`
 	// The most replicas that the node's memory admits at `cluster init`, or 0 for no limit.
 	MaxInitialReplicaCount uint32 `protobuf:"varint,4,opt,name=max_initial_replica_count,json=maxInitialReplicaCount,proto3" json:"max_initial_replica_count,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// See Identity.
+	Incarnation   uint64 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeDescription) Reset() {
@@ -363,6 +384,13 @@ func (x *NodeDescription) GetReservedClusterId() string {
 func (x *NodeDescription) GetMaxInitialReplicaCount() uint32 {
 	if x != nil {
 		return x.MaxInitialReplicaCount
+	}
+	return 0
+}
+
+func (x *NodeDescription) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
 	}
 	return 0
 }
@@ -571,10 +599,17 @@ type MemberState struct {
 	Founding *Founding `protobuf:"bytes,5,opt,name=founding,proto3" json:"founding,omitempty"`
 	// The founder has yet to create its replicas.
 	NeedsBootstrap bool `protobuf:"varint,6,opt,name=needs_bootstrap,json=needsBootstrap,proto3" json:"needs_bootstrap,omitempty"`
-	// Sorted. The set only grows.
-	LostNodeIds   []uint64 `protobuf:"varint,7,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Sorted. The losses that the first release learned of, which all had the effect of forced ones.
+	LostNodeIds []uint64 `protobuf:"varint,7,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	// The highest incarnation known to have been used for this node. See Identity.
+	Incarnation uint64 `protobuf:"varint,8,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// By node ID, the highest incarnation whose Raft messages this node may have accepted.
+	PeerIncarnations map[uint64]uint64 `protobuf:"bytes,9,rep,name=peer_incarnations,json=peerIncarnations,proto3" json:"peer_incarnations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	ForcedLosses     []*ForcedLoss     `protobuf:"bytes,10,rep,name=forced_losses,json=forcedLosses,proto3" json:"forced_losses,omitempty"`
+	// The last route of a system partition without a survivor, which the next start rebuilds.
+	DestroyedSystemRoute *Route `protobuf:"bytes,11,opt,name=destroyed_system_route,json=destroyedSystemRoute,proto3" json:"destroyed_system_route,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *MemberState) Reset() {
@@ -656,19 +691,61 @@ func (x *MemberState) GetLostNodeIds() []uint64 {
 	return nil
 }
 
+func (x *MemberState) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *MemberState) GetPeerIncarnations() map[uint64]uint64 {
+	if x != nil {
+		return x.PeerIncarnations
+	}
+	return nil
+}
+
+func (x *MemberState) GetForcedLosses() []*ForcedLoss {
+	if x != nil {
+		return x.ForcedLosses
+	}
+	return nil
+}
+
+func (x *MemberState) GetDestroyedSystemRoute() *Route {
+	if x != nil {
+		return x.DestroyedSystemRoute
+	}
+	return nil
+}
+
 // Gossip is exchanged in both directions, and needs no system quorum.
 type Gossip struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId   string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	NodeId      uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Address     string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	LostNodeIds []uint64               `protobuf:"varint,4,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	NodeId    uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// Empty from a node that is starting.
+	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// The nodes of forced_losses, for a recipient of the first release. Later releases ignore it.
+	LostNodeIds []uint64 `protobuf:"varint,4,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	// Addresses at which the sender has met nodes, and that its directory lacks.
 	NewAddresses []string `protobuf:"bytes,5,rep,name=new_addresses,json=newAddresses,proto3" json:"new_addresses,omitempty"`
-	// A recipient with an older directory ignores lost_node_ids.
+	// A recipient with an older directory fetches the changes before it accepts a loss.
 	DirectoryVersion uint64 `protobuf:"varint,6,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	// In a response, the changes that the caller needs in order to accept lost_node_ids.
-	Directory     *DirectoryUpdate `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
+	Directory *DirectoryUpdate `protobuf:"bytes,7,opt,name=directory,proto3" json:"directory,omitempty"`
+	// Those that are not provisional.
+	ForcedLosses []*ForcedLoss `protobuf:"bytes,8,rep,name=forced_losses,json=forcedLosses,proto3" json:"forced_losses,omitempty"`
+	// The sender has started or was suspended, and has yet to hear from its peers.
+	IsCheckingIn bool `protobuf:"varint,9,opt,name=is_checking_in,json=isCheckingIn,proto3" json:"is_checking_in,omitempty"`
+	// The routes with a recovery epoch, for a node that may have missed a recovery.
+	RecoveredRoutes []*Route `protobuf:"bytes,10,rep,name=recovered_routes,json=recoveredRoutes,proto3" json:"recovered_routes,omitempty"`
+	// In a response: the address that the sender has for the caller.
+	CallerAddress string `protobuf:"bytes,11,opt,name=caller_address,json=callerAddress,proto3" json:"caller_address,omitempty"`
+	// In a request: a node that the recipient tries to reach before it responds.
+	ProbeNodeId uint64 `protobuf:"varint,12,opt,name=probe_node_id,json=probeNodeId,proto3" json:"probe_node_id,omitempty"`
+	// In a response: the process of that node, if one answered.
+	ProbedProcess *NodeProcess `protobuf:"bytes,13,opt,name=probed_process,json=probedProcess,proto3" json:"probed_process,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,6 +825,48 @@ func (x *Gossip) GetDirectoryVersion() uint64 {
 func (x *Gossip) GetDirectory() *DirectoryUpdate {
 	if x != nil {
 		return x.Directory
+	}
+	return nil
+}
+
+func (x *Gossip) GetForcedLosses() []*ForcedLoss {
+	if x != nil {
+		return x.ForcedLosses
+	}
+	return nil
+}
+
+func (x *Gossip) GetIsCheckingIn() bool {
+	if x != nil {
+		return x.IsCheckingIn
+	}
+	return false
+}
+
+func (x *Gossip) GetRecoveredRoutes() []*Route {
+	if x != nil {
+		return x.RecoveredRoutes
+	}
+	return nil
+}
+
+func (x *Gossip) GetCallerAddress() string {
+	if x != nil {
+		return x.CallerAddress
+	}
+	return ""
+}
+
+func (x *Gossip) GetProbeNodeId() uint64 {
+	if x != nil {
+		return x.ProbeNodeId
+	}
+	return 0
+}
+
+func (x *Gossip) GetProbedProcess() *NodeProcess {
+	if x != nil {
+		return x.ProbedProcess
 	}
 	return nil
 }
@@ -855,13 +974,15 @@ type NodeReport struct {
 	DirectoryVersion uint64                 `protobuf:"varint,2,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	// The system partition's replica included.
 	ReplicaCount uint32 `protobuf:"varint,3,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	// The lost nodes that the sender's directory does not yet list as lost.
+	// The nodes of forced_losses, for a controller of the first release. Later releases ignore it.
 	LostNodeIds []uint64 `protobuf:"varint,4,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
 	// The partitions that changed since the last report that this controller acknowledged.
 	Partitions []*PartitionReport `protobuf:"bytes,5,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	// Some replica is recovering.
-	IsRecovering  bool          `protobuf:"varint,6,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
-	Health        *HealthReport `protobuf:"bytes,20,opt,name=health,proto3" json:"health,omitempty"`
+	IsRecovering bool          `protobuf:"varint,6,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	Health       *HealthReport `protobuf:"bytes,20,opt,name=health,proto3" json:"health,omitempty"`
+	// The forced losses that the sender's directory lacks.
+	ForcedLosses  []*ForcedLoss `protobuf:"bytes,25,rep,name=forced_losses,json=forcedLosses,proto3" json:"forced_losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -941,6 +1062,13 @@ func (x *NodeReport) GetIsRecovering() bool {
 func (x *NodeReport) GetHealth() *HealthReport {
 	if x != nil {
 		return x.Health
+	}
+	return nil
+}
+
+func (x *NodeReport) GetForcedLosses() []*ForcedLoss {
+	if x != nil {
+		return x.ForcedLosses
 	}
 	return nil
 }
@@ -1130,8 +1258,10 @@ type NodeSurvey struct {
 	ServingPartitionIds []uint64      `protobuf:"varint,9,rep,packed,name=serving_partition_ids,json=servingPartitionIds,proto3" json:"serving_partition_ids,omitempty"`
 	Health              *HealthReport `protobuf:"bytes,20,opt,name=health,proto3" json:"health,omitempty"`
 	Version             string        `protobuf:"bytes,21,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The forced losses that the sender's directory lacks.
+	ForcedLosses  []*ForcedLoss `protobuf:"bytes,25,rep,name=forced_losses,json=forcedLosses,proto3" json:"forced_losses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeSurvey) Reset() {
@@ -1248,6 +1378,13 @@ func (x *NodeSurvey) GetVersion() string {
 	return ""
 }
 
+func (x *NodeSurvey) GetForcedLosses() []*ForcedLoss {
+	if x != nil {
+		return x.ForcedLosses
+	}
+	return nil
+}
+
 // StoredVersion follows the encoding of a NodeRecord or Route in the system partition. Its field
 // number is one that neither of them uses.
 type StoredVersion struct {
@@ -1299,7 +1436,7 @@ var File_internal_protocol_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/pb/cluster.proto\x12\x10telwick.internal\x1a!internal/protocol/pb/health.proto\x1a$internal/protocol/pb/partition.proto\"\xdf\x01\n" +
+	"\"internal/protocol/pb/cluster.proto\x12\x10telwick.internal\x1a!internal/protocol/pb/health.proto\x1a\x1finternal/protocol/pb/loss.proto\x1a$internal/protocol/pb/partition.proto\"\xaa\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -1310,7 +1447,10 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"membership\x18\x05 \x01(\x0e2\x1c.telwick.internal.MembershipR\n" +
 	"membership\x12\x17\n" +
 	"\ais_down\x18\x06 \x01(\bR\x06isDown\x12\x19\n" +
-	"\bstore_id\x18\a \x01(\x06R\astoreId\"7\n" +
+	"\bstore_id\x18\a \x01(\x06R\astoreId\x12\x1f\n" +
+	"\vis_replaced\x18\x19 \x01(\bR\n" +
+	"isReplaced\x12(\n" +
+	"\x10forced_loss_time\x18\x1a \x01(\x03R\x0eforcedLossTime\"7\n" +
 	"\x10DirectoryRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xb9\x02\n" +
 	"\x0fDirectoryUpdate\x12\x1d\n" +
@@ -1322,13 +1462,14 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\bsettings\x18\x05 \x03(\v2/.telwick.internal.DirectoryUpdate.SettingsEntryR\bsettings\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xcd\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xef\x01\n" +
 	"\x0fNodeDescription\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x120\n" +
 	"\x04node\x18\x02 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12.\n" +
 	"\x13reserved_cluster_id\x18\x03 \x01(\tR\x11reservedClusterId\x129\n" +
-	"\x19max_initial_replica_count\x18\x04 \x01(\rR\x16maxInitialReplicaCount\"\x9f\x01\n" +
+	"\x19max_initial_replica_count\x18\x04 \x01(\rR\x16maxInitialReplicaCount\x12 \n" +
+	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\x9f\x01\n" +
 	"\vReservation\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12/\n" +
@@ -1343,7 +1484,7 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\fJoinResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x126\n" +
 	"\bfounding\x18\x02 \x01(\v2\x1a.telwick.internal.FoundingR\bfounding\x12?\n" +
-	"\tdirectory\x18\x03 \x01(\v2!.telwick.internal.DirectoryUpdateR\tdirectory\"\xa6\x02\n" +
+	"\tdirectory\x18\x03 \x01(\v2!.telwick.internal.DirectoryUpdateR\tdirectory\"\x81\x05\n" +
 	"\vMemberState\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
@@ -1352,7 +1493,15 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\vreservation\x18\x04 \x01(\v2\x1d.telwick.internal.ReservationR\vreservation\x126\n" +
 	"\bfounding\x18\x05 \x01(\v2\x1a.telwick.internal.FoundingR\bfounding\x12'\n" +
 	"\x0fneeds_bootstrap\x18\x06 \x01(\bR\x0eneedsBootstrap\x12\"\n" +
-	"\rlost_node_ids\x18\a \x03(\x04R\vlostNodeIds\"\x91\x02\n" +
+	"\rlost_node_ids\x18\a \x03(\x04R\vlostNodeIds\x12 \n" +
+	"\vincarnation\x18\b \x01(\x04R\vincarnation\x12`\n" +
+	"\x11peer_incarnations\x18\t \x03(\v23.telwick.internal.MemberState.PeerIncarnationsEntryR\x10peerIncarnations\x12A\n" +
+	"\rforced_losses\x18\n" +
+	" \x03(\v2\x1c.telwick.internal.ForcedLossR\fforcedLosses\x12M\n" +
+	"\x16destroyed_system_route\x18\v \x01(\v2\x17.telwick.internal.RouteR\x14destroyedSystemRoute\x1aC\n" +
+	"\x15PeerIncarnationsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xcf\x04\n" +
 	"\x06Gossip\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -1361,12 +1510,19 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\rlost_node_ids\x18\x04 \x03(\x04R\vlostNodeIds\x12#\n" +
 	"\rnew_addresses\x18\x05 \x03(\tR\fnewAddresses\x12+\n" +
 	"\x11directory_version\x18\x06 \x01(\x04R\x10directoryVersion\x12?\n" +
-	"\tdirectory\x18\a \x01(\v2!.telwick.internal.DirectoryUpdateR\tdirectory\"&\n" +
+	"\tdirectory\x18\a \x01(\v2!.telwick.internal.DirectoryUpdateR\tdirectory\x12A\n" +
+	"\rforced_losses\x18\b \x03(\v2\x1c.telwick.internal.ForcedLossR\fforcedLosses\x12$\n" +
+	"\x0eis_checking_in\x18\t \x01(\bR\fisCheckingIn\x12B\n" +
+	"\x10recovered_routes\x18\n" +
+	" \x03(\v2\x17.telwick.internal.RouteR\x0frecoveredRoutes\x12%\n" +
+	"\x0ecaller_address\x18\v \x01(\tR\rcallerAddress\x12\"\n" +
+	"\rprobe_node_id\x18\f \x01(\x04R\vprobeNodeId\x12D\n" +
+	"\x0eprobed_process\x18\r \x01(\v2\x1d.telwick.internal.NodeProcessR\rprobedProcess\"&\n" +
 	"\vNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\":\n" +
 	"\x0eSettingRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\xd4\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\x97\x03\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12+\n" +
@@ -1377,7 +1533,8 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"partitions\x18\x05 \x03(\v2!.telwick.internal.PartitionReportR\n" +
 	"partitions\x12#\n" +
 	"\ris_recovering\x18\x06 \x01(\bR\fisRecovering\x126\n" +
-	"\x06health\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\x06health\"u\n" +
+	"\x06health\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\x06health\x12A\n" +
+	"\rforced_losses\x18\x19 \x03(\v2\x1c.telwick.internal.ForcedLossR\fforcedLosses\"u\n" +
 	"\x0fPartitionReport\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.telwick.internal.RouteR\x05route\x123\n" +
 	"\x04load\x18\x02 \x01(\v2\x1f.telwick.internal.PartitionLoadR\x04load\"`\n" +
@@ -1387,7 +1544,7 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x0eReportResponse\x12#\n" +
 	"\rcontroller_id\x18\x01 \x01(\x06R\fcontrollerId\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12:\n" +
-	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\"\x93\x04\n" +
+	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\"\xd6\x04\n" +
 	"\n" +
 	"NodeSurvey\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12+\n" +
@@ -1401,7 +1558,8 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x11write_p99_seconds\x18\x0f \x01(\x02R\x0fwriteP99Seconds\x122\n" +
 	"\x15serving_partition_ids\x18\t \x03(\x04R\x13servingPartitionIds\x126\n" +
 	"\x06health\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\x06health\x12\x18\n" +
-	"\aversion\x18\x15 \x01(\tR\aversion\"*\n" +
+	"\aversion\x18\x15 \x01(\tR\aversion\x12A\n" +
+	"\rforced_losses\x18\x19 \x03(\v2\x1c.telwick.internal.ForcedLossR\fforcedLosses\"*\n" +
 	"\rStoredVersion\x12\x19\n" +
 	"\aversion\x18\xe8\a \x01(\x04R\aversion*p\n" +
 	"\n" +
@@ -1424,7 +1582,7 @@ func file_internal_protocol_pb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_protocol_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_protocol_pb_cluster_proto_goTypes = []any{
 	(Membership)(0),          // 0: telwick.internal.Membership
 	(*NodeRecord)(nil),       // 1: telwick.internal.NodeRecord
@@ -1445,14 +1603,17 @@ var file_internal_protocol_pb_cluster_proto_goTypes = []any{
 	(*NodeSurvey)(nil),       // 16: telwick.internal.NodeSurvey
 	(*StoredVersion)(nil),    // 17: telwick.internal.StoredVersion
 	nil,                      // 18: telwick.internal.DirectoryUpdate.SettingsEntry
-	(*Route)(nil),            // 19: telwick.internal.Route
-	(*HealthReport)(nil),     // 20: telwick.internal.HealthReport
-	(*ReplicaReport)(nil),    // 21: telwick.internal.ReplicaReport
+	nil,                      // 19: telwick.internal.MemberState.PeerIncarnationsEntry
+	(*Route)(nil),            // 20: telwick.internal.Route
+	(*ForcedLoss)(nil),       // 21: telwick.internal.ForcedLoss
+	(*NodeProcess)(nil),      // 22: telwick.internal.NodeProcess
+	(*HealthReport)(nil),     // 23: telwick.internal.HealthReport
+	(*ReplicaReport)(nil),    // 24: telwick.internal.ReplicaReport
 }
 var file_internal_protocol_pb_cluster_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.NodeRecord.membership:type_name -> telwick.internal.Membership
 	1,  // 1: telwick.internal.DirectoryUpdate.nodes:type_name -> telwick.internal.NodeRecord
-	19, // 2: telwick.internal.DirectoryUpdate.routes:type_name -> telwick.internal.Route
+	20, // 2: telwick.internal.DirectoryUpdate.routes:type_name -> telwick.internal.Route
 	18, // 3: telwick.internal.DirectoryUpdate.settings:type_name -> telwick.internal.DirectoryUpdate.SettingsEntry
 	1,  // 4: telwick.internal.NodeDescription.node:type_name -> telwick.internal.NodeRecord
 	1,  // 5: telwick.internal.Founding.nodes:type_name -> telwick.internal.NodeRecord
@@ -1460,21 +1621,29 @@ var file_internal_protocol_pb_cluster_proto_depIdxs = []int32{
 	3,  // 7: telwick.internal.JoinResponse.directory:type_name -> telwick.internal.DirectoryUpdate
 	5,  // 8: telwick.internal.MemberState.reservation:type_name -> telwick.internal.Reservation
 	6,  // 9: telwick.internal.MemberState.founding:type_name -> telwick.internal.Founding
-	3,  // 10: telwick.internal.Gossip.directory:type_name -> telwick.internal.DirectoryUpdate
-	1,  // 11: telwick.internal.NodeReport.node:type_name -> telwick.internal.NodeRecord
-	13, // 12: telwick.internal.NodeReport.partitions:type_name -> telwick.internal.PartitionReport
-	20, // 13: telwick.internal.NodeReport.health:type_name -> telwick.internal.HealthReport
-	19, // 14: telwick.internal.PartitionReport.route:type_name -> telwick.internal.Route
-	14, // 15: telwick.internal.PartitionReport.load:type_name -> telwick.internal.PartitionLoad
-	19, // 16: telwick.internal.ReportResponse.system_route:type_name -> telwick.internal.Route
-	1,  // 17: telwick.internal.NodeSurvey.node:type_name -> telwick.internal.NodeRecord
-	21, // 18: telwick.internal.NodeSurvey.replicas:type_name -> telwick.internal.ReplicaReport
-	20, // 19: telwick.internal.NodeSurvey.health:type_name -> telwick.internal.HealthReport
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	19, // 10: telwick.internal.MemberState.peer_incarnations:type_name -> telwick.internal.MemberState.PeerIncarnationsEntry
+	21, // 11: telwick.internal.MemberState.forced_losses:type_name -> telwick.internal.ForcedLoss
+	20, // 12: telwick.internal.MemberState.destroyed_system_route:type_name -> telwick.internal.Route
+	3,  // 13: telwick.internal.Gossip.directory:type_name -> telwick.internal.DirectoryUpdate
+	21, // 14: telwick.internal.Gossip.forced_losses:type_name -> telwick.internal.ForcedLoss
+	20, // 15: telwick.internal.Gossip.recovered_routes:type_name -> telwick.internal.Route
+	22, // 16: telwick.internal.Gossip.probed_process:type_name -> telwick.internal.NodeProcess
+	1,  // 17: telwick.internal.NodeReport.node:type_name -> telwick.internal.NodeRecord
+	13, // 18: telwick.internal.NodeReport.partitions:type_name -> telwick.internal.PartitionReport
+	23, // 19: telwick.internal.NodeReport.health:type_name -> telwick.internal.HealthReport
+	21, // 20: telwick.internal.NodeReport.forced_losses:type_name -> telwick.internal.ForcedLoss
+	20, // 21: telwick.internal.PartitionReport.route:type_name -> telwick.internal.Route
+	14, // 22: telwick.internal.PartitionReport.load:type_name -> telwick.internal.PartitionLoad
+	20, // 23: telwick.internal.ReportResponse.system_route:type_name -> telwick.internal.Route
+	1,  // 24: telwick.internal.NodeSurvey.node:type_name -> telwick.internal.NodeRecord
+	24, // 25: telwick.internal.NodeSurvey.replicas:type_name -> telwick.internal.ReplicaReport
+	23, // 26: telwick.internal.NodeSurvey.health:type_name -> telwick.internal.HealthReport
+	21, // 27: telwick.internal.NodeSurvey.forced_losses:type_name -> telwick.internal.ForcedLoss
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_cluster_proto_init() }
@@ -1483,6 +1652,7 @@ func file_internal_protocol_pb_cluster_proto_init() {
 		return
 	}
 	file_internal_protocol_pb_health_proto_init()
+	file_internal_protocol_pb_loss_proto_init()
 	file_internal_protocol_pb_partition_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1490,7 +1660,7 @@ func file_internal_protocol_pb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_cluster_proto_rawDesc), len(file_internal_protocol_pb_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
