@@ -82,7 +82,11 @@ func printStatus(output io.Writer, status *admin.Status) error {
 		rows = append(rows, "IDs of unavailable partitions: "+formatIDs(status.UnavailablePartitionIDs))
 	}
 	if len(status.AwaitedNodeIDs) > 0 {
-		rows = append(rows, fmt.Sprintf("Recovering replicas wait for nodes %s. Restart them, or use `telwick node declare-lost` if they will never return.", formatIDs(status.AwaitedNodeIDs)))
+		rows = append(rows, fmt.Sprintf("Recovering replicas wait for nodes %s. Restart them. If they will never return, "+
+			"`telwick node declare-lost --force` continues without them, and can lose acknowledged writes.", formatIDs(status.AwaitedNodeIDs)))
+	}
+	for _, recovery := range status.Recoveries {
+		rows = append(rows, describeRecovery(recovery))
 	}
 	for _, problem := range status.Problems {
 		rows = append(rows, "Problem: "+problem.Message)

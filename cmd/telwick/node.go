@@ -78,20 +78,3 @@ func newNodeRecommissionCommand() *cobra.Command {
 		return err
 	})
 }
-
-func newNodeDeclareLostCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "declare-lost ID",
-		Short: "State that a down node will never return",
-		Long: `State that a down node will never return, so that partitions stop waiting for it
-and are repaired at once. It needs no quorum, and cannot be undone: if the node
-does return, it sets its data aside and joins as a new node.`,
-	}
-	return setIDAction(command, func(ctx context.Context, client *admin.Client, nodeID uint64) error {
-		if err := client.DeclareLost(ctx, nodeID); err != nil {
-			return err
-		}
-		_, err := fmt.Fprintf(command.OutOrStdout(), "node %d is declared lost\n", nodeID)
-		return err
-	})
-}

@@ -90,6 +90,7 @@ func (n *testNode) listSetAside(t *testing.T) (paths []string) {
 // testCluster is three nodes in a synctest bubble that hold recordCount records.
 type testCluster struct {
 	*testing.T
+	network    *simnet.Network
 	nodes      []*testNode
 	store      *kvclient.Client
 	admin      *admin.Client
@@ -101,7 +102,7 @@ func startCluster(t *testing.T) *testCluster {
 	operator := network.StartHost("operator")
 	store, err := kvclient.New(kvclient.Config{Endpoints: endpoints, Network: operator})
 	require.NoError(t, err)
-	c := &testCluster{T: t, store: store, admin: admin.New(admin.Config{Endpoints: endpoints, Network: operator})}
+	c := &testCluster{T: t, network: network, store: store, admin: admin.New(admin.Config{Endpoints: endpoints, Network: operator})}
 	c.httpClient = &http.Client{Transport: &http.Transport{
 		DisableKeepAlives: true,
 		DialContext:       func(ctx context.Context, _, address string) (net.Conn, error) { return operator.Dial(ctx, address) },

@@ -84,6 +84,7 @@ func (s *server) runInstance(ctx context.Context) (hasOpened bool, err error) {
 	i.runUntilFailure(func() error { return i.wireServer.Serve(i.listener) })
 	i.runUntilFailure(func() error { return i.grpcServer.Serve(i.wireServer.GRPCListener()) })
 	i.runUntilFailure(i.runNode)
+	i.goroutines.Go(func() { logReadiness(i.ctx, s.config.Logger, s.checkReadiness) })
 	select {
 	case <-i.ctx.Done():
 	case <-ctx.Done():
@@ -133,11 +134,11 @@ func (i *instance) open() (err error) {
 	i.admin = admin.New(admin.Config{Endpoints: []string{s.config.Advertise}, TLS: s.clientTLS, Timeout: statusTimeout, Network: s.config.Network})
 	i.addCloser(i.admin.Close)
 	i.registerMetrics()
-	i.dialer = &wire.Dialer{Network: s.config.Network, TLS: s.clientTLS, Identity: i.member.Identity}
+	i.dialer = &wire.Dialer{Network: s.config.Network, TLS: s.clientTLS, Identity: i.member.Identity, AdmitPeer: i.member.AdmitPeer, OnRefusal: i.member.ObserveRefusal}
 	i.pool = wire.NewPool(i.dialer)
 	i.addCloser(i.pool.Close)
 	i.wireServer = wire.NewServer(wire.ServerConfig{
-		TLS: s.serverTLS, Identity: i.member.Identity, Admit: i.member.Admit, Logger: s.config.Logger,
+		TLS: s.serverTLS, Identity: i.member.Identity, AdmitPeer: i.member.AdmitPeer, Logger: s.config.Logger,
 		MaxClientConnections: s.memory.connectionCount, CallMemory: s.memory.calls,
 	})
 	i.grpcServer = s.gateway.NewGRPCServer(s.isReady)
@@ -212,7 +213,7 @@ func (i *instance) reportDamage(span storage.Span, err error) {
 
 // runNode joins the cluster and runs the replicas until the instance ends.
 func (i *instance) runNode() error {
-	if err := i.member.Join(i.ctx, i.wireServer, i.pool, i.engine); err != nil {
+	if err := i.member.Join(i.ctx, i.wireServer, i.dialer, i.pool, i.engine); err != nil {
 		return err
 	}
 	identity := i.member.Identity()
@@ -239,12 +240,14 @@ func (i *instance) runNode() error {
 }
 
 func (i *instance) checkReadiness() error {
-	running := i.node.Load()
+	running, memberErr := i.node.Load(), i.member.CheckReadiness()
 	switch {
 	case i.isDraining.Load():
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node is shutting down")
-	case running == nil || !i.member.IsReady():
+	case running == nil:
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node is connecting to its cluster")
+	case memberErr != nil:
+		return memberErr
 	case !running.IsReady():
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "a replica is recovering; `telwick cluster status` names any node that it waits for")
 	}

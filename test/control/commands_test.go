@@ -76,8 +76,9 @@ func TestImpossibleRequestsGetClearErrors(t *testing.T) {
 	c.requireFailure(1, "already has a replica on node", "partition move %d --from %d --to %d", p.ID, p.Replicas[1], p.Replicas[0])
 	c.requireFailure(1, "has no replica on node", "partition transfer-leader %d --to %d", p.ID, freeNodeID)
 	c.requireFailure(1, "node 9 does not exist", "node decommission 9")
-	c.requireFailure(1, "node 9 does not exist", "node declare-lost 9")
-	c.requireFailure(1, "node 2 answers", "node declare-lost 2")
+	c.requireFailure(2, "node 9 does not exist", "node declare-lost 9")
+	c.requireFailure(2, "node 2 answers", "node declare-lost 2")
+	c.requireFailure(2, "node 2 answers", "node declare-lost 2 --force")
 	c.requireFailure(1, "needs no recovery", "partition recover %d --yes", p.ID)
 
 	c.kill(freeNodeID)

@@ -47,7 +47,7 @@ func (c *Client) RecoverPartition(ctx context.Context, partitionID uint64) (*Rec
 		err = o.retry(func() error {
 			// The survivor checks the condition too, so it must know of the losses.
 			for _, nodeID := range recovery.lostVoterNodeIDs {
-				if _, err := rpc.CallNode(o.ctx, o.router, recovery.SurvivorNodeID, wire.MethodDeclareLost, &pb.NodeRequest{NodeId: nodeID}); err != nil {
+				if _, err := rpc.CallNode(o.ctx, o.router, recovery.SurvivorNodeID, wire.MethodDeclareLoss, &pb.LossRequest{NodeId: nodeID, Force: true}); err != nil {
 					return err
 				}
 			}
@@ -94,7 +94,7 @@ func (o *operation) chooseSurvivor(partitionID uint64, s *survey) (*Recovery, er
 		}
 	}
 	if len(survivorNodeIDs) > len(recovery.LostNodeIDs) {
-		return nil, pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "partition %d needs no recovery while a majority of its voters, on nodes %v, can return; restart them, or use `telwick node declare-lost`",
+		return nil, pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "partition %d needs no recovery while a majority of its voters, on nodes %v, can return; restart them, or use `telwick node declare-lost --force`",
 			partitionID, survivorNodeIDs)
 	}
 	var newest *pb.ReplicaReport

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 
+	"github.com/telwick/telwick/internal/control/loss"
 	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/position"
 )
@@ -32,6 +33,8 @@ type Status struct {
 	// AwaitedNodeIDs holds the nodes whose answers recovering replicas wait for.
 	AwaitedNodeIDs  []uint64     `json:"awaited_node_ids"`
 	SystemPartition SystemStatus `json:"system_partition"`
+	// Recoveries holds every action of an operator that may have lost acknowledged writes.
+	Recoveries []loss.Recovery `json:"recoveries"`
 	// Partitions is what ListPartitions would have returned at the same time.
 	Partitions []Partition `json:"-"`
 }
@@ -50,7 +53,7 @@ type NodeStatus struct {
 	HTTPAddress string `json:"http_address"`
 	Zone        string `json:"zone"`
 	State       string `json:"state"`
-	// Membership is active, draining, decommissioned or lost.
+	// Membership is active, draining, decommissioned, replaced or lost.
 	Membership   string `json:"membership"`
 	ReplicaCount int    `json:"replica_count"`
 	LeaderCount  int    `json:"leader_count"`

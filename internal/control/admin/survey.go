@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/control/loss"
 	"github.com/telwick/telwick/internal/protocol/directory"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/rpc"
@@ -35,6 +37,8 @@ type survey struct {
 	leaders   map[uint64]*pb.ReplicaReport
 	isLost    map[uint64]bool
 	isServing map[replicaKey]bool
+	// forcedLosses holds those that some node knows of and its directory lacks.
+	forcedLosses loss.Set
 }
 
 type replicaKey struct{ partitionID, nodeID uint64 }
@@ -46,7 +50,7 @@ func (o *operation) surveyNodes() *survey {
 		o.nextSurveyTime = time.Now().Add(time.Duration(len(o.router.Table.ListNodes())) * surveySpacingPerNode)
 	}()
 	o.refreshFromController()
-	s := &survey{o.router.Table, map[uint64]*pb.NodeSurvey{}, map[uint64]*pb.ReplicaReport{}, map[uint64]bool{}, map[replicaKey]bool{}}
+	s := &survey{o.router.Table, map[uint64]*pb.NodeSurvey{}, map[uint64]*pb.ReplicaReport{}, map[uint64]bool{}, map[replicaKey]bool{}, nil}
 	records := slices.DeleteFunc(s.table.ListNodes(), (*pb.NodeRecord).IsRemoved)
 	o.queryNodes(s, records, nodeTimeout)
 	// Connecting to hundreds of nodes at once can make a busy caller miss its own timeouts.
@@ -82,6 +86,7 @@ func getNodeTimeout(record *pb.NodeRecord) time.Duration {
 
 func (s *survey) addAnswer(nodeID uint64, answer *pb.NodeSurvey) {
 	s.answers[nodeID] = answer
+	s.forcedLosses = s.forcedLosses.Add(answer.ForcedLosses...)
 	for _, lostNodeID := range answer.LostNodeIds {
 		s.isLost[lostNodeID] = true
 	}
@@ -127,6 +132,7 @@ func (s *survey) summarize() *Status {
 		node.ReplicaCount, node.LeaderCount = replicaCounts[record.Id], leaderCounts[record.Id]
 		status.Nodes = append(status.Nodes, node)
 	}
+	status.Recoveries = loss.ListRecoveries(s.table, s.forcedLosses)
 	status.Problems = s.findProblems(status)
 	return status
 }
@@ -172,14 +178,25 @@ func (s *survey) listAwaitedNodeIDs() []uint64 {
 	return slices.Compact(nodeIDs)
 }
 
-func (s *survey) describeNode(record *pb.NodeRecord) NodeStatus {
-	answer, membership := s.answers[record.Id], record.Membership
-	if s.isLost[record.Id] {
-		membership = pb.Membership_MEMBERSHIP_LOST
+func (s *survey) describeMembership(record *pb.NodeRecord) string {
+	switch {
+	case s.isNodeLost(record.Id):
+		return "lost"
+	case record.IsReplaced:
+		return "replaced"
 	}
+	return formatMembership(record.Membership)
+}
+
+func formatMembership(membership pb.Membership) string {
+	return strings.ToLower(strings.TrimPrefix(membership.String(), "MEMBERSHIP_"))
+}
+
+func (s *survey) describeNode(record *pb.NodeRecord) NodeStatus {
+	answer := s.answers[record.Id]
 	node := NodeStatus{
 		ID: record.Id, Address: record.Address, HTTPAddress: record.HttpAddress, Zone: record.Zone, State: StateUp,
-		Membership: formatMembership(membership),
+		Membership: s.describeMembership(record),
 		Size:       answer.GetSize(), WritesPerSecond: answer.GetWritesPerSecond(), ScannedRecordsPerSecond: answer.GetScannedRecordsPerSecond(), Alarms: answer.GetAlarms(),
 		WriteP99Seconds: answer.GetWriteP99Seconds(),
 		DiskTotalBytes:  answer.GetHealth().GetDiskTotalBytes(), DiskFreeBytes: answer.GetHealth().GetDiskFreeBytes(),

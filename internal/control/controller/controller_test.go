@@ -108,10 +108,24 @@ func TestRegistrationIsIdempotentAcrossControllers(t *testing.T) {
 			require.NoError(t, err)
 			assert.Equal(t, uint64(4), record.Id)
 			assert.Len(t, table.ListNodes(), 4)
-			assert.True(t, table.GetNode(2).IsLost())
-			_, err = c.HandleReport(t.Context(), &pb.NodeReport{Node: makeRecord(2)})
-			assert.Equal(t, uint64(2), pb.ToError(err).LostNodeId)
+			assert.True(t, table.GetNode(2).IsReplaced)
+			assert.Equal(t, pb.Membership_MEMBERSHIP_DRAINING, table.GetNode(2).Membership)
 		}
+	})
+}
+
+func TestLossInAReportOfTheFirstReleaseIsIgnored(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, table := startController(t, newStore(t))
+		_, err := c.HandleReport(t.Context(), &pb.NodeReport{Node: makeRecord(1), LostNodeIds: []uint64{2}})
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		assert.True(t, table.GetNode(2).IsActive())
+
+		_, err = c.RecordLoss(t.Context(), &pb.NodeRequest{NodeId: 2})
+		require.NoError(t, err)
+		_, err = c.HandleReport(t.Context(), &pb.NodeReport{Node: makeRecord(2)})
+		assert.Equal(t, uint64(2), pb.ToError(err).LostNodeId)
 	})
 }
 

@@ -20,6 +20,9 @@ func (c *Controller) Drain(ctx context.Context, request *pb.NodeRequest) (record
 			}
 			c.setMembershipLocked(node, pb.Membership_MEMBERSHIP_DRAINING)
 		}
+		if node.record.IsReplaced {
+			c.clearReplacementLocked(node, node.record.Membership) // It then stays removed if it returns.
+		}
 		record = node.record
 		return nil
 	})

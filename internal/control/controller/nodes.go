@@ -59,7 +59,7 @@ func (c *Controller) setMembershipLocked(node *nodeState, membership pb.Membersh
 }
 
 // Register returns the record of the node with the store ID of request, and adds one if there is
-// none. Any other member at its address is then lost. The caller has verified that the node
+// none. Any other member at its address is then replaced. The caller has verified that the node
 // answers at that address.
 func (c *Controller) Register(ctx context.Context, request *pb.NodeRecord) (record *pb.NodeRecord, err error) {
 	err = c.commit(ctx, func() error {
@@ -70,8 +70,8 @@ func (c *Controller) Register(ctx context.Context, request *pb.NodeRecord) (reco
 			}
 		}
 		for _, node := range c.nodes {
-			if node.record.Address == request.Address && !node.record.IsRemoved() {
-				c.setMembershipLocked(node, pb.Membership_MEMBERSHIP_LOST)
+			if node.record.Address == request.Address && node.record.IsActive() {
+				c.markReplacedLocked(node)
 			}
 		}
 		record = &pb.NodeRecord{Id: c.lastNodeID + 1, Address: request.Address, HttpAddress: request.HttpAddress, Zone: request.Zone, StoreId: request.StoreId}
@@ -106,11 +106,7 @@ func (c *Controller) HandleReport(_ context.Context, report *pb.NodeReport) (*pb
 	if err := c.updateNodeLocked(report); err != nil {
 		return nil, err
 	}
-	for _, nodeID := range report.LostNodeIds {
-		if node := c.nodes[nodeID]; node != nil && !node.record.IsLost() {
-			c.setMembershipLocked(node, pb.Membership_MEMBERSHIP_LOST)
-		}
-	}
+	c.recordForcedLossesLocked(report.ForcedLosses)
 	for _, partition := range report.Partitions {
 		c.updatePartitionLocked(partition)
 	}
@@ -132,8 +128,11 @@ func (c *Controller) updateNodeLocked(report *pb.NodeReport) error {
 	if known.IsLost() || known.StoreId != sender.StoreId {
 		return pb.NewLostError(sender.Id)
 	}
+	if known.IsReplaced {
+		c.clearReplacementLocked(node, pb.Membership_MEMBERSHIP_ACTIVE)
+	}
 	if known.IsDown || known.Address != sender.Address || known.HttpAddress != sender.HttpAddress || known.Zone != sender.Zone {
-		sender.Membership, sender.IsDown = known.Membership, false
+		sender.Membership, sender.IsDown = node.record.Membership, false
 		c.setNodeLocked(sender)
 		c.config.Logger.Info("node is up", "node_id", sender.Id, "address", sender.Address, "zone", sender.Zone)
 	}
@@ -165,6 +164,7 @@ func (c *Controller) detectFailuresLocked(stallDuration time.Duration) {
 			node.isDead, c.isPlanStale = isDead, true
 		}
 	}
+	c.detectReplacementsLocked()
 }
 
 func (c *Controller) countRetainedNodesLocked() (count int) {

@@ -1,4 +1,5 @@
-// Package identity stores which cluster and node a data directory belongs to.
+// Package identity stores which cluster and node a data directory belongs to, and orders the
+// processes that use one identity.
 package identity
 
 import (
@@ -6,6 +7,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
@@ -27,7 +29,8 @@ type Config struct {
 
 // Store is the identity file and its content. It is safe for concurrent use.
 type Store struct {
-	config Config
+	config      Config
+	incarnation uint64
 	// state is replaced, never modified.
 	state atomic.Pointer[pb.MemberState]
 	// lock is held from reading state to storing its successor. It is a channel because the holder
@@ -45,6 +48,7 @@ func Open(config Config) (*Store, error) {
 		err = s.createIdentityFile(state)
 	}
 	s.state.Store(state)
+	s.incarnation = generateIncarnation(state.Incarnation, time.Now())
 	return s, err
 }
 
@@ -63,6 +67,17 @@ func (s *Store) GetNodeID() uint64 { return s.GetState().NodeId }
 
 // GetClusterID returns "" before the node has joined.
 func (s *Store) GetClusterID() string { return s.GetState().ClusterId }
+
+// GetIncarnation returns the number that orders this opening of the data among the node's processes.
+func (s *Store) GetIncarnation() uint64 { return s.incarnation }
+
+// ObserveIncarnation makes the next Open choose a higher incarnation than the given one.
+func (s *Store) ObserveIncarnation(incarnation uint64) error {
+	return s.Update(func(state *pb.MemberState) error {
+		state.Incarnation = max(state.Incarnation, incarnation)
+		return nil
+	})
+}
 
 // GetAddress returns the advertised address.
 func (s *Store) GetAddress() string { return s.config.Address }

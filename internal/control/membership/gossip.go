@@ -2,8 +2,11 @@ package membership
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/control/identity"
@@ -14,13 +17,6 @@ import (
 	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
-// Losses and new addresses normally spread through the directory. The system partition's own
-// quorum can depend on them, so they also spread from node to node until the directory has them.
-//
-// A node never knows of a loss without a directory as new as its informer's. The fence of a
-// restarted replica does not wait for a lost voter, which may be the only voter of an outdated
-// descriptor that knew its successor.
-
 const (
 	// All nodes together start at most 200 exchanges a second, half of them with the --join nodes.
 	minGossipInterval     = 500 * time.Millisecond
@@ -28,59 +24,26 @@ const (
 	gossipTimeout         = time.Second
 )
 
-// gossiper exchanges losses and addresses with other nodes.
+// gossiper spreads new addresses and final forced losses from node to node until the directory has
+// them, since the system partition's own quorum can depend on them. It decides nothing.
 type gossiper struct {
-	identity     *identity.Store
-	relay        *relay.Relay
-	reporter     *reporter.Reporter
-	losses       *lossRegistry
-	gossipSignal wakeup.Signal
+	identity *identity.Store
+	relay    *relay.Relay
+	reporter *reporter.Reporter
+	losses   *lossRegistry
+	peers    *peerRegistry
+	gate     *deliveryGate
+	// observeRoutes passes routes to the node's replicas.
+	observeRoutes func([]*pb.Route)
+	gossipSignal  wakeup.Signal
+	// fetchLock is held while the directory's changes are fetched from another node.
+	fetchLock *semaphore.Weighted
 }
 
-// checkForOwnLoss records that this node is lost if err says so.
-func (g *gossiper) checkForOwnLoss(err error) {
-	if nodeID := g.identity.GetNodeID(); err != nil && pb.ToError(err).LostNodeId == nodeID {
-		g.losses.markLost([]uint64{nodeID})
-	}
-}
-
-// announceLosses records losses, and tells every node that answers in time.
-func (g *gossiper) announceLosses(ctx context.Context, nodeIDs []uint64) {
-	if len(nodeIDs) == 0 {
-		return
-	}
-	g.losses.markLost(nodeIDs)
-	g.reporter.RequestReport()
-	rpc.CallEach(slices.DeleteFunc(slices.Clone(g.relay.ListNodeIDs()), g.losses.IsLost), func(nodeID uint64) (*pb.Gossip, error) {
-		address, _ := g.relay.Addresses.Find(nodeID)
-		return g.exchangeGossip(ctx, wire.Target{Address: address, NodeID: nodeID})
-	})
-}
-
-func (g *gossiper) handleDeclareLost(ctx context.Context, request *pb.NodeRequest) (*pb.Empty, error) {
-	if err := g.relay.CheckDirectory(); err != nil {
-		return nil, err
-	}
-	address, isKnown := g.relay.Addresses.Find(request.NodeId)
-	if !isKnown {
-		return nil, pb.Errorf(pb.Code_CODE_NOT_FOUND, "node %d does not exist", request.NodeId)
-	}
-	if !g.losses.IsLost(request.NodeId) {
-		if _, err := describeNode(ctx, g.relay.Router.Pool, wire.Target{Address: address, NodeID: request.NodeId}); err == nil {
-			return nil, pb.NewAnsweringError(request.NodeId, address)
-		}
-		if err := ctx.Err(); err != nil {
-			return nil, err
-		}
-	}
-	g.announceLosses(ctx, []uint64{request.NodeId})
-	return &pb.Empty{}, nil
-}
-
-// runGossip talks to a random node while the controller is unreachable or lacks a loss.
+// runGossip talks to a random node while the controller is unreachable or lacks a final loss.
 func (g *gossiper) runGossip(ctx context.Context) {
 	for ctx.Err() == nil {
-		if g.reporter.IsReporting() && len(g.losses.ListUnrecorded()) == 0 {
+		if g.reporter.IsReporting() && len(g.losses.ListUnrecorded().ListFinal()) == 0 {
 			select {
 			case <-g.gossipSignal:
 			case <-ctx.Done():
@@ -88,8 +51,8 @@ func (g *gossiper) runGossip(ctx context.Context) {
 			continue
 		}
 		if target, ok := g.relay.ChooseRandomTarget(); ok {
-			response, _ := g.exchangeGossip(ctx, target) // The next round tries another node.
-			g.visitNewAddresses(ctx, response.GetNewAddresses())
+			responses := g.exchangeWithTargets(ctx, []wire.Target{target}, g.buildGossip(), gossipTimeout)
+			g.visitNewAddresses(ctx, responses[0].GetNewAddresses())
 		}
 		_ = wakeup.Sleep(ctx, g.relay.ScaleInterval(minGossipInterval, gossipIntervalPerNode)) // The loop's condition checks ctx.
 	}
@@ -97,62 +60,144 @@ func (g *gossiper) runGossip(ctx context.Context) {
 
 // visitNewAddresses learns addresses at first hand, so that a stale one cannot circulate.
 func (g *gossiper) visitNewAddresses(ctx context.Context, addresses []string) {
-	known := g.buildGossip().NewAddresses
-	addresses = slices.DeleteFunc(addresses, func(address string) bool {
-		return address == g.identity.GetAddress() || slices.Contains(known, address)
-	})
-	rpc.CallEach(addresses[:min(len(addresses), relay.MaxAddressHints)], func(address string) (*pb.Gossip, error) {
-		return g.exchangeGossip(ctx, wire.Target{Address: address})
-	})
+	request := g.buildGossip()
+	var targets []wire.Target
+	for _, address := range addresses[:min(len(addresses), relay.MaxAddressHints)] {
+		if address != request.Address && !slices.Contains(request.NewAddresses, address) {
+			targets = append(targets, wire.Target{Address: address})
+		}
+	}
+	g.exchangeWithTargets(ctx, targets, request, gossipTimeout)
 }
 
-func (g *gossiper) exchangeGossip(ctx context.Context, target wire.Target) (*pb.Gossip, error) {
-	ctx, cancel := context.WithTimeout(ctx, gossipTimeout)
+func (g *gossiper) listTargets(nodeIDs []uint64) []wire.Target {
+	targets := make([]wire.Target, len(nodeIDs))
+	for i, nodeID := range nodeIDs {
+		address, _ := g.relay.Addresses.Find(nodeID) // A call without an address fails.
+		targets[i] = wire.Target{Address: address, NodeID: nodeID}
+	}
+	return targets
+}
+
+func (g *gossiper) exchangeWithNodes(ctx context.Context, nodeIDs []uint64, request *pb.Gossip, timeout time.Duration) []*pb.Gossip {
+	return g.exchangeWithTargets(ctx, g.listTargets(nodeIDs), request, timeout)
+}
+
+// exchangeWithTargets returns the response of each target, which is nil if the exchange failed.
+func (g *gossiper) exchangeWithTargets(ctx context.Context, targets []wire.Target, request *pb.Gossip, timeout time.Duration) []*pb.Gossip {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	response, err := wire.MethodGossip.Call(ctx, g.relay.Router.Pool, target, g.buildGossip())
-	if err != nil {
-		g.checkForOwnLoss(err)
-		return nil, err
-	}
-	return response, g.acceptGossip(response)
+	responses, _ := rpc.CallEach(targets, func(target wire.Target) (*pb.Gossip, error) {
+		return g.exchange(ctx, g.relay.Router.Pool, target, request)
+	})
+	return responses
 }
 
-func (g *gossiper) handleGossip(ctx context.Context, request *pb.Gossip) (response *pb.Gossip, err error) {
-	if err := g.acceptGossip(request); err != nil {
+func (g *gossiper) exchange(ctx context.Context, pool *wire.Pool, target wire.Target, request *pb.Gossip) (*pb.Gossip, error) {
+	response, err := wire.MethodGossip.Call(ctx, pool, target, request)
+	if err != nil {
 		return nil, err
 	}
-	response = g.buildGossip()
-	isUnknownToCaller := func(nodeID uint64) bool { return !slices.Contains(request.LostNodeIds, nodeID) }
-	if response.DirectoryVersion > request.DirectoryVersion && slices.ContainsFunc(response.LostNodeIds, isUnknownToCaller) {
-		response.Directory, err = g.relay.ExportSince(ctx, request.DirectoryVersion)
+	if err := g.acceptRoutes(response); err != nil {
+		return nil, err
 	}
-	return response, err
+	if err := g.acceptLosses(ctx, pool, target, response); err != nil {
+		return nil, err
+	}
+	return response, nil
+}
+
+func (g *gossiper) handleGossip(ctx context.Context, request *pb.Gossip) (*pb.Gossip, error) {
+	if err := g.acceptRoutes(request); err != nil {
+		return nil, err
+	}
+	if request.Address != "" && len(g.losses.listUnknown(request.ForcedLosses)) > 0 {
+		// The caller repeats its losses until the directory has them.
+		_ = g.acceptLosses(ctx, g.relay.Router.Pool, wire.Target{Address: request.Address, NodeID: request.NodeId}, request)
+	}
+	var probed *pb.NodeProcess
+	if g.relay.Table.GetNode(request.ProbeNodeId) != nil {
+		probed = g.probeNode(ctx, request.ProbeNodeId)
+	}
+	response := g.buildGossip()
+	response.ProbedProcess = probed
+	response.CallerAddress, _ = g.relay.Addresses.Find(request.NodeId)
+	if request.IsCheckingIn {
+		response.RecoveredRoutes = listRecoveredRoutes(g.relay.Table)
+	}
+	return response, ctx.Err()
+}
+
+// probeNode returns the process of a node that answers or sends Raft messages, or nil.
+func (g *gossiper) probeNode(ctx context.Context, nodeID uint64) *pb.NodeProcess {
+	process, err := describeProcess(ctx, g.relay.Router.Pool, g.listTargets([]uint64{nodeID})[0])
+	if err != nil {
+		return g.peers.listenForProcess(ctx, nodeID)
+	}
+	return process
+}
+
+func describeProcess(ctx context.Context, pool *wire.Pool, target wire.Target) (*pb.NodeProcess, error) {
+	description, err := describeNode(ctx, pool, target)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.NodeProcess{Incarnation: description.Incarnation, Address: description.Node.GetAddress(), IsConnected: true}, nil
 }
 
 func (g *gossiper) buildGossip() *pb.Gossip {
-	state := g.identity.GetState()
-	gossip := &pb.Gossip{ClusterId: state.ClusterId, NodeId: state.NodeId, Address: g.identity.GetAddress()}
-	// A node learns of its own loss from a refusal, which carries no directory, so it must not pass that on.
-	gossip.LostNodeIds = slices.DeleteFunc(slices.Clone(state.LostNodeIds), func(nodeID uint64) bool { return nodeID == state.NodeId })
-	gossip.DirectoryVersion = g.relay.Table.GetVersion()
-	gossip.NewAddresses = g.relay.Addresses.ListHintedAddresses()
-	return gossip
+	// The version is read after the losses, so that it is at least the one that they were accepted with.
+	losses := g.losses.getForced().ListFinal()
+	return &pb.Gossip{
+		ClusterId: g.identity.GetClusterID(), NodeId: g.identity.GetNodeID(), Address: g.identity.GetAddress(),
+		ForcedLosses: losses, LostNodeIds: losses.ListNodeIDs(), DirectoryVersion: g.relay.Table.GetVersion(),
+		NewAddresses: g.relay.Addresses.ListHintedAddresses(), IsCheckingIn: !g.gate.isOpen(time.Now()),
+	}
 }
 
-// acceptGossip checks the cluster ID itself, since a connection can date from before either node joined.
-func (g *gossiper) acceptGossip(gossip *pb.Gossip) error {
+// acceptRoutes takes the sender's address and routes. It checks the cluster ID itself, since a
+// connection can date from before either node joined.
+func (g *gossiper) acceptRoutes(gossip *pb.Gossip) error {
 	if clusterID := g.identity.GetClusterID(); clusterID == "" || gossip.ClusterId != clusterID {
 		return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the node at %s does not belong to cluster %s", g.identity.GetAddress(), gossip.ClusterId)
 	}
-	if g.losses.IsLost(gossip.NodeId) {
+	if g.losses.isEvicted(gossip.NodeId) {
 		return pb.NewLostError(gossip.NodeId)
 	}
-	g.relay.Addresses.Learn(gossip.NodeId, gossip.Address)
-	if gossip.Directory != nil {
-		g.relay.Apply(gossip.Directory)
+	if gossip.Address != "" {
+		g.relay.Addresses.Learn(gossip.NodeId, gossip.Address)
 	}
-	if g.relay.Table.GetVersion() >= gossip.DirectoryVersion {
-		g.losses.markLost(gossip.LostNodeIds)
+	g.relay.Table.MergeRoutes(gossip.RecoveredRoutes)
+	g.observeRoutes(gossip.RecoveredRoutes)
+	return nil
+}
+
+// acceptLosses fetches the changes of a newer directory from sender, and then takes its losses.
+func (g *gossiper) acceptLosses(ctx context.Context, pool *wire.Pool, sender wire.Target, gossip *pb.Gossip) error {
+	if gossip.DirectoryVersion > g.relay.Table.GetVersion() {
+		if err := g.fetchDirectory(ctx, pool, sender, gossip.DirectoryVersion); err != nil {
+			return err
+		}
 	}
+	return g.losses.add(gossip.ForcedLosses...)
+}
+
+func (g *gossiper) fetchDirectory(ctx context.Context, pool *wire.Pool, source wire.Target, version uint64) error {
+	if err := g.fetchLock.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer g.fetchLock.Release(1)
+	knownVersion := g.relay.Table.GetVersion()
+	if knownVersion >= version {
+		return nil
+	}
+	update, err := wire.MethodWatch.Call(ctx, pool, source, &pb.DirectoryRequest{KnownVersion: knownVersion})
+	if err != nil {
+		return err
+	}
+	if update.ClusterId != g.identity.GetClusterID() || update.Version < version {
+		return fmt.Errorf("the node at %s no longer has directory version %d", source.Address, version)
+	}
+	g.relay.Apply(update)
 	return nil
 }

@@ -37,7 +37,6 @@ type joiner struct {
 	// seeds holds the --join addresses of other nodes.
 	seeds                  []string
 	maxInitialReplicaCount uint32
-	announceLosses         func(context.Context, []uint64)
 	logger                 *slog.Logger
 	joinSignal             wakeup.Signal
 	// reservationDeadline is when a coordinator's reservation expires. The identity's lock guards it.
@@ -53,22 +52,6 @@ func (j *joiner) join(ctx context.Context, engine *storage.Engine) error {
 		if err := j.bootstrap(engine); err != nil {
 			return fmt.Errorf("create the first replicas: %w", err)
 		}
-	}
-	return j.checkDuplicateIdentity(ctx)
-}
-
-// checkDuplicateIdentity refuses to run a copy of a data directory whose original still answers at the
-// recorded address. Two processes with one identity could vote twice in a term.
-func (j *joiner) checkDuplicateIdentity(ctx context.Context) error {
-	self := j.identity.DescribeNode()
-	recorded := j.relay.Table.GetNode(self.Id)
-	if recorded == nil || recorded.Address == self.Address {
-		return nil
-	}
-	description, _ := describeNode(ctx, j.relay.Router.Pool, wire.Target{Address: recorded.Address}) // Silence is the usual case.
-	if other := description.GetNode(); other.GetStoreId() == self.StoreId && other.Address != self.Address {
-		return fmt.Errorf("%w: the data directory is a copy of the data of node %d, which runs at %s; start this node on an empty data directory",
-			ErrDuplicateIdentity, self.Id, other.Address)
 	}
 	return nil
 }
@@ -107,7 +90,7 @@ func (j *joiner) attemptJoin(ctx context.Context) error {
 		}
 	}
 	if len(seeds) == 0 || len(errs) > 0 {
-		seeds = append(seeds, j.chooseSeeds()...)
+		seeds = append(seeds, chooseSeeds(j.seeds)...)
 	}
 	for _, address := range seeds {
 		err := j.joinThrough(ctx, address)
@@ -119,12 +102,12 @@ func (j *joiner) attemptJoin(ctx context.Context) error {
 	return cmp.Or(errors.Join(errs...), errors.New("--join names no other node"))
 }
 
-// chooseSeeds returns some of the --join addresses, in random order.
-func (j *joiner) chooseSeeds() (seeds []string) {
-	for _, index := range rand.Perm(len(j.seeds))[:min(len(j.seeds), maxSeedsPerRound)] {
-		seeds = append(seeds, j.seeds[index])
+// chooseSeeds returns some of seeds, in random order.
+func chooseSeeds(seeds []string) (chosen []string) {
+	for _, index := range rand.Perm(len(seeds))[:min(len(seeds), maxSeedsPerRound)] {
+		chosen = append(chosen, seeds[index])
 	}
-	return seeds
+	return chosen
 }
 
 func (j *joiner) joinThrough(ctx context.Context, address string) error {
@@ -175,7 +158,7 @@ func (j *joiner) handleJoin(ctx context.Context, request *pb.NodeRecord) (*pb.Jo
 	if err := j.relay.CheckDirectory(); err != nil {
 		return nil, err
 	}
-	// Joining makes the previous member at the address lost, so the address must really lead to the
+	// Joining replaces the previous member at the address, so the address must really lead to the
 	// joining node.
 	description, err := describeNode(ctx, j.relay.Router.Pool, wire.Target{Address: request.Address})
 	if err != nil {
@@ -194,8 +177,6 @@ func (j *joiner) handleJoin(ctx context.Context, request *pb.NodeRecord) (*pb.Jo
 	defer cancel()
 	record, err := rpc.CallLeader(registerContext, j.relay.Router, pb.SystemPartitionID, wire.MethodRegister, request)
 	if err != nil {
-		// The system partition may be waiting for the very node that this one replaces.
-		j.announceLosses(ctx, j.findPredecessors(request))
 		return nil, fmt.Errorf("register with the controller: %w", err)
 	}
 	return j.buildJoinResponse(ctx, record.Id)
@@ -204,14 +185,4 @@ func (j *joiner) handleJoin(ctx context.Context, request *pb.NodeRecord) (*pb.Jo
 func (j *joiner) buildJoinResponse(ctx context.Context, nodeID uint64) (*pb.JoinResponse, error) {
 	whole, err := j.relay.ExportSince(ctx, 0)
 	return &pb.JoinResponse{NodeId: nodeID, Directory: whole}, err
-}
-
-// findPredecessors returns the members, not yet known as lost, whose address successor has taken.
-func (j *joiner) findPredecessors(successor *pb.NodeRecord) (nodeIDs []uint64) {
-	for _, nodeID := range j.relay.ListNodeIDs() {
-		if address, _ := j.relay.Addresses.Find(nodeID); address == successor.Address && j.relay.Table.GetNode(nodeID).StoreId != successor.StoreId {
-			nodeIDs = append(nodeIDs, nodeID)
-		}
-	}
-	return nodeIDs
 }

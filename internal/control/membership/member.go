@@ -7,7 +7,7 @@ package membership
 import (
 	"cmp"
 	"context"
-	"errors"
+	"io"
 	"log/slog"
 	"slices"
 	"sync"
@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/control/controller"
@@ -30,12 +31,6 @@ import (
 
 // callTimeout bounds a small request between nodes.
 const callTimeout = 3 * time.Second
-
-// ErrIdentityLost reports that the cluster has declared this node lost. Its data must not be used again.
-var ErrIdentityLost = errors.New("this node's identity was declared lost")
-
-// ErrDuplicateIdentity reports that another process runs on a copy of this node's data. It needs the operator.
-var ErrDuplicateIdentity = errors.New("another process has this node's identity")
 
 // Config configures a Member.
 type Config struct {
@@ -61,19 +56,22 @@ type Node interface {
 
 // Member is safe for concurrent use. Call Join and then Run, once each.
 type Member struct {
-	identity *identity.Store
-	relay    *relay.Relay
-	reporter *reporter.Reporter
-	host     *controller.Host
-	joiner   *joiner
-	gossiper *gossiper
-	losses   *lossRegistry
+	identity    *identity.Store
+	relay       *relay.Relay
+	reporter    *reporter.Reporter
+	host        *controller.Host
+	joiner      *joiner
+	gossiper    *gossiper
+	losses      *lossRegistry
+	coordinator *lossCoordinator
+	peers       *peerRegistry
+	guard       *identityGuard
+	gate        *deliveryGate
 
 	// server is nil before Join.
 	server *wire.Server
 	// node is nil outside Run.
-	node       atomic.Pointer[Node]
-	lostSignal wakeup.Signal
+	node atomic.Pointer[Node]
 }
 
 // Open loads the member's files, and creates the identity file at the first start.
@@ -86,7 +84,11 @@ func Open(config Config) (*Member, error) {
 	if err != nil {
 		return nil, err
 	}
-	m := &Member{identity: store, lostSignal: wakeup.NewSignal()}
+	m := &Member{identity: store, gate: newDeliveryGate()}
+	// Peers enforce the order of incarnations, so a full disk need not prevent the start.
+	if err := store.ObserveIncarnation(store.GetIncarnation()); err != nil {
+		logger.Warn("cannot save the incarnation", "error", err)
+	}
 	m.relay, err = relay.Open(relay.Config{Identity: store, Seeds: seeds, OnUpdate: m.observeUpdate, Logger: logger})
 	if err != nil {
 		return nil, err
@@ -97,10 +99,15 @@ func Open(config Config) (*Member, error) {
 		OnRefresh: func() { m.host.CheckLeadership(*m.node.Load()) }, OnFailure: m.observeReportFailure,
 	})
 	m.host = controller.NewHost(controller.HostConfig{Address: config.Address, Router: m.relay.Router, Publish: m.publish, OnStart: m.reporter.RequestReport, Logger: logger})
-	m.gossiper = &gossiper{identity: store, relay: m.relay, reporter: m.reporter, losses: m.losses, gossipSignal: wakeup.NewSignal()}
+	m.peers = newPeerRegistry(store, m.gate)
+	m.gossiper = &gossiper{
+		identity: store, relay: m.relay, reporter: m.reporter, losses: m.losses, peers: m.peers, gate: m.gate,
+		observeRoutes: m.observeRoutes, gossipSignal: wakeup.NewSignal(), fetchLock: semaphore.NewWeighted(1),
+	}
+	m.coordinator = &lossCoordinator{relay: m.relay, losses: m.losses, gossiper: m.gossiper, logger: logger, reviewSignal: wakeup.NewSignal()}
+	m.guard = &identityGuard{identity: store, relay: m.relay, losses: m.losses, gossiper: m.gossiper, seeds: seeds, changeSignal: wakeup.NewSignal()}
 	m.joiner = &joiner{
 		identity: store, relay: m.relay, seeds: seeds, maxInitialReplicaCount: config.MaxInitialReplicaCount, logger: logger, joinSignal: wakeup.NewSignal(),
-		announceLosses: m.gossiper.announceLosses,
 	}
 	if founding := store.GetState().Founding; founding != nil && m.GetDirectoryVersion() == 0 {
 		m.relay.Apply(buildFirstDirectory(founding))
@@ -109,18 +116,24 @@ func Open(config Config) (*Member, error) {
 }
 
 // Join serves the control plane on server, and returns once the node has an identity: a stored one,
-// one from `cluster init`, or one from a member at a Config.Join address.
-func (m *Member) Join(ctx context.Context, server *wire.Server, pool *wire.Pool, engine *storage.Engine) error {
+// one from `cluster init`, or one from a member at a Config.Join address. It can return
+// ErrIdentityLost or ErrDuplicateIdentity.
+func (m *Member) Join(ctx context.Context, server *wire.Server, dialer *wire.Dialer, pool *wire.Pool, engine *storage.Engine) error {
 	m.server = server
 	m.relay.Register(server, pool)
 	m.host.Register(server)
 	m.joiner.registerHandlers(server)
 	wire.MethodGossip.Handle(server, m.gossiper.handleGossip)
-	wire.MethodDeclareLost.Handle(server, m.gossiper.handleDeclareLost)
-	return m.joiner.join(ctx, engine)
+	wire.MethodDeclareLoss.Handle(server, m.coordinator.handleDeclareLoss)
+	isFirstStart := m.identity.GetNodeID() == 0
+	if err := m.joiner.join(ctx, engine); err != nil || isFirstStart {
+		return err
+	}
+	return m.guard.checkInAtStart(ctx, dialer)
 }
 
-// Run serves as a member until ctx ends, and then returns nil, or returns ErrIdentityLost.
+// Run serves as a member until ctx ends, and then returns nil. It returns an error, such as
+// ErrIdentityLost or ErrDuplicateIdentity, if this process may no longer use its identity.
 func (m *Member) Run(ctx context.Context, node Node) error {
 	m.node.Store(&node)
 	defer m.node.Store(nil)
@@ -134,14 +147,18 @@ func (m *Member) Run(ctx context.Context, node Node) error {
 	loops.Go(func() { m.host.Run(ctx, node) })
 	loops.Go(func() { m.relay.Run(ctx) })
 	loops.Go(func() { m.gossiper.runGossip(ctx) })
-	for !m.IsLost(m.identity.GetNodeID()) {
+	loops.Go(func() { m.coordinator.reviewProvisionalLosses(ctx) })
+	loops.Go(func() { m.gate.run(ctx, m.guard.checkInAfterSuspension) })
+	for {
+		if err := m.guard.check(ctx); err != nil {
+			return err
+		}
 		select {
-		case <-m.lostSignal:
+		case <-m.guard.changeSignal:
 		case <-ctx.Done():
 			return nil
 		}
 	}
-	return ErrIdentityLost
 }
 
 func (m *Member) publish(update *pb.DirectoryUpdate) {
@@ -150,38 +167,46 @@ func (m *Member) publish(update *pb.DirectoryUpdate) {
 }
 
 func (m *Member) observeUpdate(update *pb.DirectoryUpdate) {
-	var lostNodeIDs []uint64
-	for _, record := range update.Nodes {
-		if record.IsLost() {
-			lostNodeIDs = append(lostNodeIDs, record.Id)
-		}
+	m.observeRoutes(update.Routes)
+	if len(update.Nodes) > 0 {
+		m.losses.addRecorded(update.Nodes)
+		m.guard.changeSignal.Notify()
 	}
-	m.losses.markLost(lostNodeIDs)
 	m.reporter.ObserveDirectory()
-	if node := m.node.Load(); node != nil && len(update.Routes) > 0 {
-		(*node).ObserveDescriptors(listDescriptors(update.Routes))
+}
+
+func (m *Member) observeRoutes(routes []*pb.Route) {
+	if node := m.node.Load(); node != nil && len(routes) > 0 {
+		(*node).ObserveDescriptors(listDescriptors(routes))
 	}
 }
 
 func (m *Member) observeLosses() {
-	m.lostSignal.Notify()
+	m.guard.changeSignal.Notify()
+	m.coordinator.reviewSignal.Notify()
+	m.reporter.RequestReport()
 	m.gossiper.gossipSignal.Notify()
 }
 
 func (m *Member) observeReportFailure(err error) {
-	m.gossiper.checkForOwnLoss(err)
+	m.guard.observeRefusal(pb.ToError(err))
 	m.gossiper.gossipSignal.Notify()
 }
 
-// IsReady reports whether Run is running with a directory, so that the node can route requests.
-func (m *Member) IsReady() bool { return m.node.Load() != nil && m.GetDirectoryVersion() > 0 }
+// CheckReadiness returns why the node is not ready as a member, or nil.
+func (m *Member) CheckReadiness() error {
+	if m.node.Load() == nil || m.GetDirectoryVersion() == 0 || !m.gate.isOpen(time.Now()) {
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node is connecting to its cluster")
+	}
+	return checkPredecessors(m.relay.Table, m.identity.DescribeNode())
+}
 
-// IsLost reports whether a node was declared lost.
-func (m *Member) IsLost(nodeID uint64) bool { return m.losses.IsLost(nodeID) }
+// IsLost reports whether a node was declared lost in any way. A provisional loss can be withdrawn.
+func (m *Member) IsLost(nodeID uint64) bool { return m.losses.isLost(nodeID) }
 
 // IsForcedLost reports whether an operator has accepted the loss of whatever only that node holds.
 // The node is never admitted again.
-func (m *Member) IsForcedLost(nodeID uint64) bool { return m.losses.IsLost(nodeID) }
+func (m *Member) IsForcedLost(nodeID uint64) bool { return m.losses.isForced(nodeID) }
 
 // FindAddress returns the advertised address of a node.
 func (m *Member) FindAddress(nodeID uint64) (string, bool) { return m.relay.Addresses.Find(nodeID) }
@@ -189,20 +214,28 @@ func (m *Member) FindAddress(nodeID uint64) (string, bool) { return m.relay.Addr
 // Identity returns the node's identity, which has no cluster or node ID before it has joined.
 func (m *Member) Identity() *pb.Identity {
 	state := m.identity.GetState()
-	return &pb.Identity{ClusterId: state.ClusterId, NodeId: state.NodeId, Address: m.identity.GetAddress()}
+	return &pb.Identity{ClusterId: state.ClusterId, NodeId: state.NodeId, Address: m.identity.GetAddress(), Incarnation: m.identity.GetIncarnation()}
 }
 
-// Admit refuses a connection from a lost node, and learns the address of any other node.
-func (m *Member) Admit(identity *pb.Identity) error {
-	if identity.NodeId == 0 || identity.ClusterId != m.identity.GetClusterID() {
-		return nil
+// AdmitPeer is a wire.AdmitFunc. It refuses a lost node and a superseded process, and learns the
+// address of any other.
+func (m *Member) AdmitPeer(remote *pb.Identity, channel pb.Channel, conn io.Closer) (wire.Admission, error) {
+	isSelf := remote.NodeId == m.identity.GetNodeID() && channel == pb.Channel_CHANNEL_CALL
+	if isSelf || remote.ClusterId != m.identity.GetClusterID() {
+		return nil, nil
 	}
-	if m.IsLost(identity.NodeId) {
-		return pb.NewLostError(identity.NodeId)
+	if m.losses.isEvicted(remote.NodeId) {
+		return nil, pb.NewLostError(remote.NodeId)
 	}
-	m.relay.Addresses.Learn(identity.NodeId, identity.Address)
-	return nil
+	admission, err := m.peers.admit(remote, channel, conn)
+	if admission != nil {
+		m.relay.Addresses.Learn(remote.NodeId, remote.Address)
+	}
+	return admission, err
 }
+
+// ObserveRefusal must receive the error of each handshake that another node refuses.
+func (m *Member) ObserveRefusal(refusal *pb.Error) { m.guard.observeRefusal(refusal) }
 
 // FindRoutes returns the newest known routes of the data partitions in interval.
 func (m *Member) FindRoutes(interval position.Interval) []*pb.Route {
@@ -223,13 +256,3 @@ func (m *Member) GetCheckInterval() time.Duration { return setting.CheckInterval
 
 // GetDirectoryVersion returns the version of this node's copy of the directory.
 func (m *Member) GetDirectoryVersion() uint64 { return m.relay.Table.GetVersion() }
-
-func listDescriptors(routes []*pb.Route) []*pb.Descriptor {
-	descriptors := make([]*pb.Descriptor, 0, len(routes))
-	for _, route := range routes {
-		if route.GetPartition() != nil {
-			descriptors = append(descriptors, route.Partition)
-		}
-	}
-	return descriptors
-}

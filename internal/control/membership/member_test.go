@@ -93,9 +93,10 @@ func startMember(t *testing.T, network *simnet.Network, record *pb.NodeRecord, f
 	m := &testMember{member, config, network.StartHost(fmt.Sprintf("n%d", record.Id)), make(chan error, 1)}
 	listener, err := m.host.Listen(record.Address)
 	require.NoError(t, err)
-	server := wire.NewServer(wire.ServerConfig{Identity: m.Identity, Admit: m.Admit})
-	pool := wire.NewPool(&wire.Dialer{Network: m.host, Identity: m.Identity})
-	require.NoError(t, m.Join(t.Context(), server, pool, nil))
+	server := wire.NewServer(wire.ServerConfig{Identity: m.Identity, AdmitPeer: m.AdmitPeer})
+	dialer := &wire.Dialer{Network: m.host, Identity: m.Identity, OnRefusal: m.ObserveRefusal}
+	pool := wire.NewPool(dialer)
+	require.NoError(t, m.Join(t.Context(), server, dialer, pool, nil))
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { _ = server.Serve(listener) })
 	goroutines.Go(func() { m.done <- m.Run(t.Context(), node) })
@@ -144,29 +145,30 @@ func TestChangesBypassADeadOrSilentRelay(t *testing.T) {
 	})
 }
 
-func TestLossSpreadsWithoutTheController(t *testing.T) {
+func TestForcedLossSpreadsWithoutTheController(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		members := startMembers(t, 30)
 		members[0].host.Kill()
-		members[4].losses.markLost([]uint64{7})
+		require.NoError(t, members[4].losses.add(&pb.ForcedLoss{NodeId: 7, Time: 1}))
 		time.Sleep(10 * time.Second)
-		for _, member := range members[1:] {
-			assert.True(t, member.IsLost(7), "node %d", member.Identity().NodeId)
+		for _, member := range slices.Concat(members[1:6], members[7:]) {
+			assert.True(t, member.IsForcedLost(7), "node %d", member.Identity().NodeId)
 		}
 		require.Len(t, members[6].done, 1)
 		assert.ErrorIs(t, <-members[6].done, ErrIdentityLost)
-		assert.Equal(t, uint64(7), pb.ToError(members[4].Admit(members[6].Identity())).LostNodeId)
+		_, err := members[4].AdmitPeer(members[6].Identity(), pb.Channel_CHANNEL_RAFT, nil)
+		assert.Equal(t, uint64(7), pb.ToError(err).LostNodeId)
 	})
 }
 
-func TestLossIsNeverKnownWithoutTheDirectoryOfItsInformer(t *testing.T) {
+func TestForcedLossIsNeverKnownWithoutTheDirectoryOfItsInformer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		members := startMembers(t, 5)
 		informer, outdated := members[1], members[2]
 		members[0].host.Kill()
 		version := informer.relay.Table.GetVersion() + 1
 		informer.relay.Table.Apply(&pb.DirectoryUpdate{ClusterId: "test", Version: version}) // No watcher is woken.
-		informer.gossiper.announceLosses(t.Context(), []uint64{5})
+		require.NoError(t, informer.losses.add(&pb.ForcedLoss{NodeId: 5, Time: 1}))
 		for deadline := time.Now().Add(time.Minute); !outdated.IsLost(5); time.Sleep(time.Millisecond) {
 			require.True(t, time.Now().Before(deadline), "node 3 learns of the loss")
 		}

@@ -12,6 +12,7 @@ import (
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/control/controller"
 	"github.com/telwick/telwick/internal/control/identity"
+	"github.com/telwick/telwick/internal/control/loss"
 	"github.com/telwick/telwick/internal/control/relay"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/rpc"
@@ -42,8 +43,8 @@ type Node interface {
 
 // Losses is what a node knows about lost nodes beyond its directory.
 type Losses interface {
-	// ListUnrecorded returns the losses that the directory lacks.
-	ListUnrecorded() []uint64
+	// ListUnrecorded returns the forced losses that the directory lacks.
+	ListUnrecorded() loss.Set
 }
 
 // Config configures a Reporter.
@@ -161,8 +162,10 @@ func (r *Reporter) getReportRetryDelay() time.Duration {
 func (r *Reporter) sendReport(ctx context.Context, s *session) error {
 	replicas := *r.replicas.Load()
 	changed, current := s.findChanges(replicas)
+	losses := r.config.Losses.ListUnrecorded().ListFinal()
 	report := &pb.NodeReport{
-		Node: r.config.Identity.DescribeNode(), DirectoryVersion: r.relay.Table.GetVersion(), ReplicaCount: uint32(len(replicas)), LostNodeIds: r.config.Losses.ListUnrecorded(), Partitions: changed,
+		Node: r.config.Identity.DescribeNode(), DirectoryVersion: r.relay.Table.GetVersion(), ReplicaCount: uint32(len(replicas)), Partitions: changed,
+		ForcedLosses: losses, LostNodeIds: losses.ListNodeIDs(),
 		IsRecovering: slices.ContainsFunc(replicas, (*pb.ReplicaReport).GetIsRecovering),
 	}
 	// The ticks that prompt reports are MinReportInterval apart, so half of that absorbs their jitter.

@@ -6,7 +6,9 @@ import (
 )
 
 func (r *Reporter) collectStatus(node Node) *pb.NodeSurvey {
-	survey := &pb.NodeSurvey{Node: r.config.Identity.DescribeNode(), DirectoryVersion: r.relay.Table.GetVersion(), Alarms: node.ListAlarms(), LostNodeIds: r.config.Losses.ListUnrecorded()}
+	survey := &pb.NodeSurvey{Node: r.config.Identity.DescribeNode(), DirectoryVersion: r.relay.Table.GetVersion(), Alarms: node.ListAlarms()}
+	losses := r.config.Losses.ListUnrecorded()
+	survey.ForcedLosses, survey.LostNodeIds = losses, losses.ListNodeIDs()
 	survey.Version = version.Get()
 	survey.WriteP99Seconds = float32(node.GetWriteP99())
 	for _, replica := range node.ListReplicas() {

@@ -4,14 +4,15 @@ import "github.com/telwick/telwick/internal/protocol/pb"
 
 // The methods of the control plane have the IDs 32 to 63. Any node serves these.
 var (
-	MethodDescribe    = NewMethod[*pb.Empty, *pb.NodeDescription](32, "Describe", RoleAdmin)
-	MethodReserve     = NewMethod[*pb.Reservation, *pb.Empty](33, "Reserve", RoleAdmin)
-	MethodFound       = NewMethod[*pb.Founding, *pb.Empty](34, "Found", RoleAdmin)
-	MethodJoin        = NewMethod[*pb.NodeRecord, *pb.JoinResponse](35, "Join", RoleNode)
-	MethodWatch       = NewMethod[*pb.DirectoryRequest, *pb.DirectoryUpdate](36, "Watch", RoleNode)
-	MethodGossip      = NewMethod[*pb.Gossip, *pb.Gossip](37, "Gossip", RoleNode)
-	MethodSurvey      = NewMethod[*pb.Empty, *pb.NodeSurvey](38, "Survey", RoleRead)
-	MethodDeclareLost = NewMethod[*pb.NodeRequest, *pb.Empty](39, "DeclareLost", RoleAdmin)
+	MethodDescribe = NewMethod[*pb.Empty, *pb.NodeDescription](32, "Describe", RoleAdmin)
+	MethodReserve  = NewMethod[*pb.Reservation, *pb.Empty](33, "Reserve", RoleAdmin)
+	MethodFound    = NewMethod[*pb.Founding, *pb.Empty](34, "Found", RoleAdmin)
+	MethodJoin     = NewMethod[*pb.NodeRecord, *pb.JoinResponse](35, "Join", RoleNode)
+	MethodWatch    = NewMethod[*pb.DirectoryRequest, *pb.DirectoryUpdate](36, "Watch", RoleNode)
+	MethodGossip   = NewMethod[*pb.Gossip, *pb.Gossip](37, "Gossip", RoleNode)
+	MethodSurvey   = NewMethod[*pb.Empty, *pb.NodeSurvey](38, "Survey", RoleRead)
+	// ID 39 is retired: a node of the first release serves it without a quorum.
+	MethodDeclareLoss = NewMethod[*pb.LossRequest, *pb.LossResponse](44, "DeclareLoss", RoleAdmin)
 )
 
 // Only the node that runs the controller serves these. Any other answers NOT_LEADER.
@@ -20,4 +21,5 @@ var (
 	MethodRegister   = NewMethod[*pb.NodeRecord, *pb.NodeRecord](49, "Register", RoleNode)
 	MethodSetSetting = NewMethod[*pb.SettingRequest, *pb.Empty](50, "SetSetting", RoleAdmin)
 	MethodDrain      = NewMethod[*pb.NodeRequest, *pb.NodeRecord](51, "Drain", RoleAdmin)
+	MethodRecordLoss = NewMethod[*pb.NodeRequest, *pb.Empty](60, "RecordLoss", RoleNode)
 )

@@ -4,6 +4,8 @@
 package statemachine
 
 import (
+	"time"
+
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -134,6 +136,8 @@ func (s *State) Recover(partitionID uint64, interval position.Interval, survivor
 	descriptor := proto.CloneOf(s.descriptor)
 	descriptor.PartitionId, descriptor.Start, descriptor.End = partitionID, interval.Start.Encode(), interval.End.Encode()
 	descriptor.Epoch = max(descriptor.Epoch, knownEpoch) + recoveryIDGap
+	descriptor.RecoveryEpoch = descriptor.Epoch
+	descriptor.RecoveryTimes = append(descriptor.RecoveryTimes, time.Now().UnixMilli())
 	descriptor.NextReplicaId += recoveryIDGap
 	descriptor.Members = []*pb.Member{{ReplicaId: survivor.ReplicaId, NodeId: survivor.NodeId}}
 	descriptor.Move = nil

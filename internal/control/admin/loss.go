@@ -1,0 +1,58 @@
+package admin
+
+import (
+	"context"
+	"time"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/rpc"
+	"github.com/telwick/telwick/internal/protocol/wire"
+)
+
+// DeclareLost states that a node never returns. It succeeds once the system partition has recorded
+// that, which requires that every partition of the node works without it. See package loss.
+func (c *Client) DeclareLost(ctx context.Context, nodeID uint64) error {
+	_, err := c.declareLoss(ctx, &pb.LossRequest{NodeId: nodeID})
+	return err
+}
+
+// ForceLoss is DeclareLost without those requirements, so it can lose acknowledged writes. It still
+// refuses a node that answers. Without a majority of the system partition's voters, the loss is
+// provisional.
+func (c *Client) ForceLoss(ctx context.Context, nodeID uint64) (isProvisional bool, err error) {
+	response, err := c.declareLoss(ctx, &pb.LossRequest{NodeId: nodeID, Force: true})
+	return response.GetIsProvisional(), err
+}
+
+func (c *Client) declareLoss(ctx context.Context, request *pb.LossRequest) (*pb.LossResponse, error) {
+	return runOperation(ctx, c, func(o *operation) (response *pb.LossResponse, err error) {
+		record, err := o.findNode(request.NodeId)
+		if err != nil {
+			return nil, err
+		}
+		// The first attempt waits for silent nodes, and must end in order to name the reason of a refusal.
+		o.resetTimeout(max(c.config.Timeout, lossAttemptTimeout))
+		deadline := time.Now().Add(c.config.Timeout)
+		if !record.IsLost() && o.isAnswering(record.Id) {
+			return nil, pb.NewAnsweringError(record.Id, record.Address)
+		}
+		err = o.retry(func() (err error) {
+			target := wire.Target{Address: o.config.Endpoints[o.endpointIndex.Load()]}
+			response, err = wire.MethodDeclareLoss.Call(o.ctx, o.router.Pool, target, request)
+			if err != nil {
+				_ = o.refreshDirectory() // It selects an endpoint that answers.
+				o.resetTimeout(max(time.Until(deadline), time.Millisecond))
+			}
+			return err
+		})
+		return response, err
+	})
+}
+
+// lossAttemptTimeout covers the timeouts of one request to declare a loss.
+const lossAttemptTimeout = 15 * time.Second
+
+func (o *operation) isAnswering(nodeID uint64) bool {
+	_, err := rpc.CallNode(o.ctx, o.router, nodeID, wire.MethodDescribe, &pb.Empty{})
+	return err == nil
+}

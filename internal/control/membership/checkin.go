@@ -1,0 +1,168 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/control/identity"
+	"github.com/telwick/telwick/internal/control/relay"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/rpc"
+	"github.com/telwick/telwick/internal/protocol/wire"
+)
+
+const (
+	// checkInTimeout bounds a check-in. It ends checkInGracePeriod after the first answer of a node
+	// that is not checking in itself, so that a silent peer costs little.
+	checkInTimeout     = 1500 * time.Millisecond
+	checkInGracePeriod = 250 * time.Millisecond
+)
+
+var (
+	// ErrIdentityLost reports that the cluster has declared this node lost. Its data must not be used again.
+	ErrIdentityLost = errors.New("this node's identity was declared lost")
+	// ErrDuplicateIdentity reports that another process runs on a copy of this node's data. It needs the operator.
+	ErrDuplicateIdentity = errors.New("another process has this node's identity")
+
+	errSuperseded = errors.New("a later process has used this node's identity, so the data must be reopened")
+)
+
+// identityGuard finds out whether this process may still use its identity.
+type identityGuard struct {
+	identity *identity.Store
+	relay    *relay.Relay
+	losses   *lossRegistry
+	gossiper *gossiper
+	// seeds holds the --join addresses of other nodes.
+	seeds []string
+
+	// isRefusedAsLost and laterProcess hold what other nodes have refused this one with.
+	isRefusedAsLost atomic.Bool
+	laterProcess    atomic.Pointer[pb.NodeProcess]
+	// changeSignal follows whatever may change the result of check.
+	changeSignal wakeup.Signal
+}
+
+// observeRefusal takes note of an error from another node that concerns this one's identity.
+func (g *identityGuard) observeRefusal(refusal *pb.Error) {
+	switch {
+	case refusal.LostNodeId != 0 && refusal.LostNodeId == g.identity.GetNodeID():
+		g.isRefusedAsLost.Store(true)
+	case refusal.LaterProcess != nil:
+		g.laterProcess.Store(refusal.LaterProcess)
+	default:
+		return
+	}
+	g.changeSignal.Notify()
+}
+
+// check returns why this process must stop, or nil.
+func (g *identityGuard) check(ctx context.Context) error {
+	if g.isRefusedAsLost.Load() || g.losses.isEvicted(g.identity.GetNodeID()) {
+		return ErrIdentityLost
+	}
+	later := g.laterProcess.Load()
+	if later == nil {
+		return nil
+	}
+	if later.IsConnected && later.Address != g.identity.GetAddress() {
+		return g.newDuplicateError(later.Address)
+	}
+	// Two machines can advertise one address. The later process then answers there.
+	other, _ := describeProcess(ctx, g.relay.Router.Pool, wire.Target{Address: later.Address, NodeID: g.identity.GetNodeID()})
+	if other.GetIncarnation() > g.identity.GetIncarnation() {
+		return g.newDuplicateError(later.Address)
+	}
+	// The later process has stopped, as when this one runs on an old disk with a clock that is behind.
+	return errors.Join(errSuperseded, g.identity.ObserveIncarnation(later.Incarnation))
+}
+
+func (g *identityGuard) newDuplicateError(otherAddress string) error {
+	return fmt.Errorf("%w: the data directory of this process, at %s, is a copy of the data of node %d, which runs at %s; start this one on an empty data directory",
+		ErrDuplicateIdentity, g.identity.GetAddress(), g.identity.GetNodeID(), otherAddress)
+}
+
+// checkInAfterSuspension learns the losses and recoveries that this process has missed.
+func (g *identityGuard) checkInAfterSuspension(ctx context.Context) error {
+	g.checkIn(ctx, g.relay.Router.Pool, g.gossiper.buildGossip())
+	return g.check(ctx)
+}
+
+// checkInAtStart also looks for a running process with this identity, which keeps it. Its connections
+// say that this process is starting, so they do not supersede that one.
+func (g *identityGuard) checkInAtStart(ctx context.Context, dialer *wire.Dialer) error {
+	starting := dialer.Identity()
+	starting.IsStarting = true
+	pool := wire.NewPool(&wire.Dialer{Network: dialer.Network, TLS: dialer.TLS, Identity: func() *pb.Identity { return starting }, OnRefusal: g.observeRefusal})
+	defer pool.Close()
+
+	request := g.gossiper.buildGossip()
+	request.Address = ""
+	recordedAddress := g.relay.Table.GetNode(starting.NodeId).GetAddress()
+	var witnesses []wire.Target
+	for _, response := range g.checkIn(ctx, pool, request) {
+		if response.CallerAddress != "" && response.CallerAddress != starting.Address {
+			witnesses = append(witnesses, wire.Target{Address: response.Address, NodeID: response.NodeId})
+		}
+	}
+	if err := g.check(ctx); err != nil {
+		return err
+	}
+	if other := g.findOtherProcess(ctx, pool, recordedAddress, witnesses); other != nil {
+		return g.newDuplicateError(other.Address)
+	}
+	return ctx.Err()
+}
+
+// findOtherProcess returns another process with this identity, or nil. It looks at recordedAddress,
+// and asks witnesses, which know this node under another address.
+func (g *identityGuard) findOtherProcess(ctx context.Context, pool *wire.Pool, recordedAddress string, witnesses []wire.Target) *pb.NodeProcess {
+	ctx, cancel := context.WithTimeout(ctx, checkInTimeout)
+	defer cancel()
+	self, probe := g.identity.DescribeNode(), g.gossiper.buildGossip()
+	probe.Address, probe.ProbeNodeId = "", self.Id
+	if recordedAddress != "" && recordedAddress != self.Address {
+		witnesses = append(witnesses, wire.Target{Address: recordedAddress, NodeID: self.Id})
+	}
+	processes, _ := rpc.CallEach(witnesses, func(witness wire.Target) (*pb.NodeProcess, error) {
+		if witness.NodeID == self.Id {
+			return describeProcess(ctx, pool, witness)
+		}
+		response, err := wire.MethodGossip.Call(ctx, pool, witness, probe)
+		return response.GetProbedProcess(), err
+	})
+	for _, process := range processes {
+		if process != nil && process.Incarnation != g.identity.GetIncarnation() {
+			return process
+		}
+	}
+	return nil
+}
+
+// checkIn exchanges gossip with the peers and some --join nodes, and returns their responses.
+func (g *identityGuard) checkIn(ctx context.Context, pool *wire.Pool, request *pb.Gossip) []*pb.Gossip {
+	targets := g.gossiper.listTargets(listPeerIDs(g.relay.Table, request.NodeId))
+	for _, address := range chooseSeeds(g.seeds) {
+		if !slices.ContainsFunc(targets, func(target wire.Target) bool { return target.Address == address }) {
+			targets = append(targets, wire.Target{Address: address})
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, checkInTimeout)
+	defer cancel()
+	responses, _ := rpc.CallEach(targets, func(target wire.Target) (*pb.Gossip, error) {
+		// Any member at the address can answer, also one that has replaced the peer.
+		response, err := g.gossiper.exchange(ctx, pool, wire.Target{Address: target.Address}, request)
+		if err != nil {
+			g.observeRefusal(pb.ToError(err))
+		} else if !response.IsCheckingIn {
+			time.AfterFunc(checkInGracePeriod, cancel)
+		}
+		return response, err
+	})
+	return slices.DeleteFunc(responses, func(response *pb.Gossip) bool { return response == nil })
+}
