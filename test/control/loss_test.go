@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -227,4 +228,32 @@ func TestSuspendedQuorumServesNothingAfterARecovery(t *testing.T) {
 			c.run("cluster check")
 		})
 	}
+}
+
+func TestDestroyedSystemPartitionIsRebuiltFromTheNodes(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 8, PartitionCount: 1}, 500)
+	systemIDs := c.getStatus().SystemPartition.Replicas
+	for partition := c.getStatus().Partitions[0]; ; partition = c.getStatus().Partitions[0] {
+		index := slices.IndexFunc(partition.Replicas, func(nodeID uint64) bool { return slices.Contains(systemIDs, nodeID) })
+		if index < 0 {
+			break
+		}
+		c.run("partition move %d --from %d --to %d", partition.ID, partition.Replicas[index], findOtherNodeID(slices.Concat(systemIDs, partition.Replicas)...))
+	}
+	c.run("cluster set dead-after 1h")
+	testcluster.WaitUntil(t, "another node has the setting", func() bool {
+		return strings.Contains(c.run("cluster get dead-after --endpoints %s", c.getNode(findOtherNodeID(systemIDs...)).Address), "1h")
+	})
+	c.kill(systemIDs...)
+	c.requireFailure(1, "needs no recovery", "partition recover %d --yes", pb.SystemPartitionID)
+	for _, nodeID := range systemIDs {
+		c.run("node declare-lost %d --force", nodeID)
+	}
+	assert.True(t, runJSON[admin.Recovery](c, "partition recover %d --yes", pb.SystemPartitionID).IsFromDirectory)
+
+	assert.Contains(t, listRecoveryKinds(c.waitUntilHealthy(8)), loss.KindSystemPartition)
+	assert.Contains(t, c.run("cluster get dead-after"), "1h")
+	c.run("cluster set dead-after 2h")
+	c.putKeys("later", 100)
+	c.requireKeys()
 }

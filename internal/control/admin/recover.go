@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -23,6 +24,9 @@ type Recovery struct {
 	End   position.Position `json:"end"`
 	// LastWriteTime is zero before the recovery, and if the survivor knows of no write.
 	LastWriteTime time.Time `json:"last_write_time,omitzero"`
+	// IsFromDirectory means that the system partition has no replica left. SurvivorNodeID is then the
+	// node with the newest copy of the directory.
+	IsFromDirectory bool `json:"from_directory,omitempty"`
 
 	// routes holds the newest routes in [Start, End), and lostVoterNodeIDs their lost voters.
 	routes           []*pb.Route
@@ -46,10 +50,15 @@ func (c *Client) RecoverPartition(ctx context.Context, partitionID uint64) (*Rec
 		}
 		err = o.retry(func() error {
 			// The survivor checks the condition too, so it must know of the losses.
-			for _, nodeID := range recovery.lostVoterNodeIDs {
-				if _, err := rpc.CallNode(o.ctx, o.router, recovery.SurvivorNodeID, wire.MethodDeclareLoss, &pb.LossRequest{NodeId: nodeID, Force: true}); err != nil {
-					return err
-				}
+			_, errs := rpc.CallEach(recovery.lostVoterNodeIDs, func(nodeID uint64) (*pb.LossResponse, error) {
+				return rpc.CallNode(o.ctx, o.router, recovery.SurvivorNodeID, wire.MethodDeclareLoss, &pb.LossRequest{NodeId: nodeID, Force: true})
+			})
+			if err := cmp.Or(errs...); err != nil {
+				return err
+			}
+			if recovery.IsFromDirectory {
+				_, err := rpc.CallNode(o.ctx, o.router, recovery.SurvivorNodeID, wire.MethodRebuildSystem, recovery.routes[0])
+				return err
 			}
 			response, err := rpc.CallNode(o.ctx, o.router, recovery.SurvivorNodeID, wire.MethodRecover, &pb.RecoverRequest{PartitionId: partitionID, Routes: recovery.routes})
 			if err != nil {
@@ -113,6 +122,12 @@ func (o *operation) chooseSurvivor(partitionID uint64, s *survey) (*Recovery, er
 		}
 	}
 	switch {
+	case newest == nil && descriptor.IsSystem():
+		recovery.IsFromDirectory, recovery.SurvivorNodeID = true, s.findNewestDirectory()
+		if recovery.SurvivorNodeID == 0 {
+			return nil, newPendingError("no node with a copy of the directory answers")
+		}
+		return recovery, recovery.describeSpan(descriptor, s)
 	case len(survivorNodeIDs) == 0:
 		return nil, pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "every voter of partition %d is lost; restore an export into a new cluster", partitionID)
 	case newest == nil:
@@ -140,6 +155,17 @@ func (r *Recovery) describeSpan(descriptor *pb.Descriptor, s *survey) error {
 		}
 	}
 	return nil
+}
+
+// findNewestDirectory returns the node with the newest directory, or 0. Ties go to the lowest ID, so
+// that concurrent commands choose the same node.
+func (s *survey) findNewestDirectory() (newestID uint64) {
+	for _, nodeID := range slices.Sorted(maps.Keys(s.answers)) {
+		if !s.isNodeLost(nodeID) && s.answers[nodeID].DirectoryVersion > s.answers[newestID].GetDirectoryVersion() {
+			newestID = nodeID
+		}
+	}
+	return newestID
 }
 
 func (s *survey) isNodeLost(nodeID uint64) bool {

@@ -18,8 +18,9 @@ import (
 // numbers, and one Protobuf message. The CRC starts from the version minus 1, so that a damaged
 // version does not pass for a newer one.
 const (
-	fileMagic         = "TWKM"
-	fileFormatVersion = 1
+	fileMagic = "TWKM"
+	// Version 2 adds fields that a reader must not ignore: forced losses and incarnations.
+	fileFormatVersion = 2
 	fileHeaderSize    = len(fileMagic) + 8
 	// maxFileSize is ten times the size of a directory of 100,000 partitions.
 	maxFileSize = 128 << 20
@@ -52,8 +53,8 @@ func decodeFile(content []byte, message proto.Message) error {
 	if binary.BigEndian.Uint32(content[fileHeaderSize-crc32.Size:]) != computeFileChecksum(content) {
 		return fmt.Errorf("%w: checksum mismatch", ErrDamagedFile)
 	}
-	if version := binary.BigEndian.Uint32(content[len(fileMagic):]); version != fileFormatVersion {
-		return fmt.Errorf("the file has format version %d, and this build reads version %d; run a newer telwick", version, fileFormatVersion)
+	if version := binary.BigEndian.Uint32(content[len(fileMagic):]); version > fileFormatVersion {
+		return fmt.Errorf("the file has format version %d, and this build reads up to version %d; run a newer telwick", version, fileFormatVersion)
 	}
 	if err := proto.Unmarshal(content[fileHeaderSize:], message); err != nil {
 		return fmt.Errorf("%w: %w", ErrDamagedFile, err)

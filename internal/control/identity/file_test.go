@@ -2,6 +2,7 @@ package identity
 
 import (
 	"encoding/binary"
+	"os"
 	"slices"
 	"testing"
 
@@ -34,8 +35,20 @@ func TestNewerFormatIsRefusedAndIsNotDamage(t *testing.T) {
 	binary.BigEndian.PutUint32(content[len(fileMagic):], fileFormatVersion+1)
 	binary.BigEndian.PutUint32(content[len(fileMagic)+4:], computeFileChecksum(content))
 	err := decodeFile(content, &pb.MemberState{})
-	assert.ErrorContains(t, err, "format version 2")
+	assert.ErrorContains(t, err, "format version 3")
 	assert.NotErrorIs(t, err, ErrDamagedFile)
+}
+
+func TestFileOfTheFirstReleaseIsReadAndMigrated(t *testing.T) {
+	directory := t.TempDir()
+	require.NoError(t, os.CopyFS(directory, os.DirFS("testdata/version1")))
+	for range 2 {
+		store, err := Open(Config{FS: vfs.Default, Directory: directory})
+		require.NoError(t, err)
+		assert.Equal(t, uint64(1), store.GetNodeID())
+		assert.Equal(t, []uint64{3}, store.GetState().LostNodeIds)
+		require.NoError(t, store.ObserveIncarnation(store.GetIncarnation()))
+	}
 }
 
 func TestStateSurvivesAPowerLoss(t *testing.T) {

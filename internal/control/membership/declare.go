@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -53,7 +54,8 @@ func (c *lossCoordinator) handleDeclareLoss(ctx context.Context, request *pb.Los
 	case loss.Ordinary:
 		err = c.recordLoss(ctx, request.NodeId)
 	case loss.Forced, loss.Provisional:
-		err = c.losses.add(&pb.ForcedLoss{NodeId: request.NodeId, Time: time.Now().UnixMilli(), IsProvisional: verdict == loss.Provisional})
+		requestTime := cmp.Or(c.losses.getForced().Find(request.NodeId).GetTime(), time.Now().UnixMilli())
+		err = c.losses.add(&pb.ForcedLoss{NodeId: request.NodeId, Time: requestTime, IsProvisional: verdict == loss.Provisional})
 	}
 	if verdict == loss.Forced {
 		// Reports and gossip reach a node that misses this.

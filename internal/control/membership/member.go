@@ -7,6 +7,7 @@ package membership
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"log/slog"
 	"slices"
@@ -67,6 +68,7 @@ type Member struct {
 	peers       *peerRegistry
 	guard       *identityGuard
 	gate        *deliveryGate
+	rebuilder   *systemRebuilder
 
 	// server is nil before Join.
 	server *wire.Server
@@ -106,6 +108,7 @@ func Open(config Config) (*Member, error) {
 	}
 	m.coordinator = &lossCoordinator{relay: m.relay, losses: m.losses, gossiper: m.gossiper, logger: logger, reviewSignal: wakeup.NewSignal()}
 	m.guard = &identityGuard{identity: store, relay: m.relay, losses: m.losses, gossiper: m.gossiper, seeds: seeds, changeSignal: wakeup.NewSignal()}
+	m.rebuilder = &systemRebuilder{identity: store, relay: m.relay, losses: m.losses, logger: logger, requestSignal: wakeup.NewSignal()}
 	m.joiner = &joiner{
 		identity: store, relay: m.relay, seeds: seeds, maxInitialReplicaCount: config.MaxInitialReplicaCount, logger: logger, joinSignal: wakeup.NewSignal(),
 	}
@@ -125,11 +128,18 @@ func (m *Member) Join(ctx context.Context, server *wire.Server, dialer *wire.Dia
 	m.joiner.registerHandlers(server)
 	wire.MethodGossip.Handle(server, m.gossiper.handleGossip)
 	wire.MethodDeclareLoss.Handle(server, m.coordinator.handleDeclareLoss)
+	wire.MethodRebuildSystem.Handle(server, m.rebuilder.handleRebuild)
 	isFirstStart := m.identity.GetNodeID() == 0
 	if err := m.joiner.join(ctx, engine); err != nil || isFirstStart {
 		return err
 	}
-	return m.guard.checkInAtStart(ctx, dialer)
+	if err := m.guard.checkInAtStart(ctx, dialer); err != nil {
+		return err
+	}
+	if err := m.rebuilder.rebuildIfRequested(engine); err != nil {
+		return fmt.Errorf("rebuild the system partition: %w", err)
+	}
+	return nil
 }
 
 // Run serves as a member until ctx ends, and then returns nil. It returns an error, such as
@@ -155,6 +165,8 @@ func (m *Member) Run(ctx context.Context, node Node) error {
 		}
 		select {
 		case <-m.guard.changeSignal:
+		case <-m.rebuilder.requestSignal:
+			return errSystemRebuild
 		case <-ctx.Done():
 			return nil
 		}

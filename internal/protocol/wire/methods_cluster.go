@@ -12,7 +12,8 @@ var (
 	MethodGossip   = NewMethod[*pb.Gossip, *pb.Gossip](37, "Gossip", RoleNode)
 	MethodSurvey   = NewMethod[*pb.Empty, *pb.NodeSurvey](38, "Survey", RoleRead)
 	// ID 39 is retired: a node of the first release serves it without a quorum.
-	MethodDeclareLoss = NewMethod[*pb.LossRequest, *pb.LossResponse](44, "DeclareLoss", RoleAdmin)
+	MethodDeclareLoss   = NewMethod[*pb.LossRequest, *pb.LossResponse](44, "DeclareLoss", RoleAdmin)
+	MethodRebuildSystem = NewMethod[*pb.Route, *pb.Empty](45, "RebuildSystem", RoleAdmin)
 )
 
 // Only the node that runs the controller serves these. Any other answers NOT_LEADER.
