@@ -101,18 +101,11 @@ func selectNames[Value any](table map[string]Value, pattern string) []string {
 // knownFailures holds the faults and scenarios that the system does not survive yet. Only -faults and
 // -scenarios select them.
 var knownFailures = []string{
-	"wrong data directory",
-	"cloned disk",
 	"failover after a full disk",
 	"failover after a blocked port",
 	"failover after a blocked client",
 	"restarts beside a dead node",
 	"restart of all but one",
-	"old disk without the newer replica",
-	"old disk beside an outdated node",
-	"loss declared through a cut-off node",
-	"rollout with a wrong data directory",
-	"clone beside its original",
 }
 
 func pickWeighted(random *rand.Rand, weights map[string]int) string {

@@ -50,6 +50,9 @@ func (i *injector) decommission(ctx context.Context, m *machine) bool {
 		}
 		i.logger.Info("decommission failed", "node", nodeID, "error", err)
 		m.restartIfExited()
+		if ctx.Err() != nil {
+			i.forceAwaitedLosses()
+		}
 		if time.Now().After(deadline) {
 			i.reportFailure("decommission node %d: %v", nodeID, err)
 			return false

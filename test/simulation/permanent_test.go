@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
 // checkPermanentFailure checks a healthy cluster whose nodes fail and, unlike those of the other
@@ -64,7 +66,7 @@ func (i *injector) checkLossOfTwoNodes() error {
 	destroyed, nodeIDs := i.destroyDuringChanges(2)
 	i.invariants.Stop()
 	for index, m := range destroyed {
-		if err := i.admin.DeclareLost(i.t.Context(), nodeIDs[index]); err != nil {
+		if _, err := i.admin.ForceLoss(i.t.Context(), nodeIDs[index]); err != nil {
 			return fmt.Errorf("declare node %d lost: %w", nodeIDs[index], err)
 		}
 		m.start()
@@ -90,4 +92,27 @@ func (i *injector) recoverPartitions() {
 			i.count("admin recover")
 		}
 	}
+}
+
+// forceAwaitedLosses follows the advice of `cluster status`. Every machine runs, so an awaited node that
+// is down has lost its disk. Only one disk is bad at a time, so this may lose no write.
+func (s *simulation) forceAwaitedLosses() {
+	status, err := s.admin.GetStatus(s.t.Context())
+	if err != nil {
+		return
+	}
+	for _, node := range status.Nodes {
+		if node.State != admin.StateUp && slices.Contains(status.AwaitedNodeIDs, node.ID) && s.isReplacedAtAddress(node) {
+			_, err := s.admin.ForceLoss(s.t.Context(), node.ID)
+			s.logger.Info("admin declare-lost --force ended", "node", node.ID, "error", err)
+		}
+	}
+}
+
+// isReplacedAtAddress reports whether a process with another identity answers at the address of node.
+func (s *simulation) isReplacedAtAddress(node admin.NodeStatus) bool {
+	pool := wire.NewPool(&wire.Dialer{Network: s.network.StartHost("operator-of-replacements")})
+	defer pool.Close()
+	description, err := wire.MethodDescribe.Call(s.t.Context(), pool, wire.Target{Address: node.Address}, &pb.Empty{})
+	return err == nil && description.Node.GetId() != node.ID
 }

@@ -117,7 +117,7 @@ func (s *simulation) run() {
 	s.logger.Info("faults have stopped")
 	actors.Wait()
 
-	if err := s.checkRecovery(recoveryTimeout, func() {}); err != nil {
+	if err := s.checkRecovery(recoveryTimeout, s.forceAwaitedLosses); err != nil {
 		s.reportFailure("after faults stopped: %v", err)
 		return
 	}
