@@ -32,6 +32,8 @@ type AddressBook struct {
 
 	mu    sync.RWMutex
 	hints map[uint64]addressHint
+	// wasOwnAddressRecorded means that any other address in the directory is that of a later process.
+	wasOwnAddressRecorded bool
 }
 
 // Find returns the advertised address of a node.
@@ -77,16 +79,24 @@ func (b *AddressBook) ListHintedAddresses() (addresses []string) {
 	return addresses
 }
 
-func (b *AddressBook) listHintedNodeIDs() []uint64 {
+// listMovedNodeIDs returns the nodes, this one included, whose address the directory may lack.
+func (b *AddressBook) listMovedNodeIDs() []uint64 {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	return slices.Collect(maps.Keys(b.hints))
+	nodeIDs := slices.Collect(maps.Keys(b.hints))
+	if !b.wasOwnAddressRecorded {
+		nodeIDs = append(nodeIDs, b.identity.GetNodeID())
+	}
+	return nodeIDs
 }
 
 func (b *AddressBook) dropRecordedHints(records []*pb.NodeRecord) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	for _, record := range records {
+		if record.Id == b.identity.GetNodeID() && record.Address == b.identity.GetAddress() {
+			b.wasOwnAddressRecorded = true
+		}
 		if b.hints[record.Id].address == record.Address {
 			delete(b.hints, record.Id)
 		}

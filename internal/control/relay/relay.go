@@ -197,7 +197,7 @@ func (r *Relay) handleDirectory(ctx context.Context, request *pb.DirectoryReques
 	if err != nil {
 		return nil, err
 	}
-	for _, nodeID := range append(r.Addresses.listHintedNodeIDs(), r.identity.GetNodeID()) {
+	for _, nodeID := range r.Addresses.listMovedNodeIDs() {
 		record := proto.CloneOf(r.Table.GetNode(nodeID))
 		address, _ := r.Addresses.Find(nodeID)
 		if record == nil || record.Address == address {
