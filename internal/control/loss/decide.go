@@ -15,7 +15,6 @@ import (
 	"slices"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
-	"github.com/telwick/telwick/internal/replication/statemachine"
 )
 
 // Witness is the answer of one node.
@@ -56,7 +55,7 @@ func Decide(e Evidence) (Verdict, error) {
 			return Refused, pb.NewAnsweringError(e.NodeID, witness.ReachedAddress)
 		}
 	}
-	hasQuorum := statemachine.HasQuorum(e.System, func(voter *pb.Member) bool {
+	hasQuorum := e.System.HasQuorum(func(voter *pb.Member) bool {
 		_, hasAnswered := e.Witnesses[voter.NodeId]
 		return hasAnswered
 	})
@@ -92,7 +91,7 @@ func (e Evidence) isWorking(descriptor *pb.Descriptor) bool {
 	isServing := func(voter *pb.Member) bool {
 		return slices.Contains(e.Witnesses[voter.NodeId].ServingPartitionIDs, descriptor.PartitionId)
 	}
-	return slices.ContainsFunc(descriptor.Members, isLeader) && statemachine.HasQuorum(descriptor, isServing)
+	return slices.ContainsFunc(descriptor.Members, isLeader) && descriptor.HasQuorum(isServing)
 }
 
 func (e Evidence) newRiskError(reason string) error {

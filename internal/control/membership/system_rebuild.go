@@ -41,7 +41,7 @@ func (r *systemRebuilder) handleRebuild(_ context.Context, destroyed *pb.Route) 
 	if newest.Partition.RecoveryEpoch > destroyed.Partition.Epoch {
 		return &pb.Empty{}, nil
 	}
-	if statemachine.HasQuorum(newest.Partition, func(voter *pb.Member) bool { return !r.losses.isLost(voter.NodeId) }) {
+	if newest.Partition.HasQuorum(func(voter *pb.Member) bool { return !r.losses.isLost(voter.NodeId) }) {
 		return nil, pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "a majority of the system partition's voters, on nodes %v, has not been declared lost", newest.Partition.ListVoterNodeIDs())
 	}
 	err := r.relay.Save()
