@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/procfs"
 	"github.com/spf13/cobra"
 
 	"github.com/telwick/telwick/internal/server"
@@ -64,10 +65,24 @@ On SIGTERM it hands its leaderships over before it exits.`,
 func runServer(ctx context.Context, config server.Config) error {
 	config.Memory = cmp.Or(config.Memory, server.GetDefaultMemory())
 	server.ConfigureRuntime(config.Memory)
-	config.Registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	config.Registry.MustRegister(newPeakMemoryCollector(), collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	err := server.Run(ctx, config)
 	if errors.Is(err, server.ErrInvalidConfig) {
 		return withExitCode(exitInvalid, err)
 	}
 	return withExitCode(exitIncomplete, err)
+}
+
+// newPeakMemoryCollector reports the kernel's high-water mark, which includes peaks between scrapes.
+func newPeakMemoryCollector() prometheus.Collector {
+	description := prometheus.NewDesc("telwick_peak_resident_memory_bytes", "Most resident memory since the process started (Linux only).", nil, nil)
+	return prometheus.CollectorFunc(func(metrics chan<- prometheus.Metric) {
+		process, err := procfs.Self()
+		if err != nil {
+			return
+		}
+		if status, err := process.NewStatus(); err == nil {
+			metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(status.VmHWM))
+		}
+	})
 }

@@ -28,7 +28,8 @@ const (
 	maxConcurrentScrapes = 256
 )
 
-// Usage is the resource use of server processes. Over several, ResidentSize is the largest.
+// Usage is the resource use of server processes. ResidentSize is the high-water mark since a
+// process started, and over several processes the largest.
 type Usage struct {
 	CPUSeconds                    float64
 	DiskReadSize, DiskWrittenSize int64
@@ -55,7 +56,7 @@ func newUsageMeter(readUsage func(context.Context) map[string]Usage) *usageMeter
 	return &usageMeter{readUsage: readUsage, sampling: make(chan struct{}, 1), latest: map[string]Usage{}}
 }
 
-// sample returns the totals, and the largest resident size since resetPeak.
+// sample returns the totals, and the largest ResidentSize of the processes that ran since resetPeak.
 func (m *usageMeter) sample(ctx context.Context) Usage {
 	m.sampling <- struct{}{}
 	defer func() { <-m.sampling }()
@@ -93,8 +94,9 @@ func ReadProcessUsage(pids []int) map[string]Usage {
 		}
 		stat, statErr := process.Stat()
 		transfers, _ := process.IO() // Without I/O accounting in the kernel, the sizes stay 0.
-		if statErr == nil {
-			usages[strconv.Itoa(pid)] = Usage{stat.CPUTime(), int64(transfers.ReadBytes), int64(transfers.WriteBytes), int64(stat.ResidentMemory())}
+		status, statusErr := process.NewStatus()
+		if statErr == nil && statusErr == nil {
+			usages[strconv.Itoa(pid)] = Usage{stat.CPUTime(), int64(transfers.ReadBytes), int64(transfers.WriteBytes), int64(status.VmHWM)}
 		}
 	}
 	return usages
@@ -152,6 +154,6 @@ func (s *metricsScraper) scrape(ctx context.Context, address string) (name strin
 		}
 		return sum
 	}
-	usage = Usage{CPUSeconds: getValue("process_cpu_seconds_total"), ResidentSize: int64(getValue("process_resident_memory_bytes"))}
+	usage = Usage{CPUSeconds: getValue("process_cpu_seconds_total"), ResidentSize: int64(getValue("telwick_peak_resident_memory_bytes"))}
 	return fmt.Sprint(address, " ", getValue("process_start_time_seconds")), usage, err
 }

@@ -53,6 +53,8 @@ type Config struct {
 	IdleBufferSize int
 	// Network replaces TCP if it is not nil.
 	Network Network
+	// Priority decides whether a node at its connection limit keeps this client.
+	Priority wire.Priority
 }
 
 // Client is safe for concurrent use. Share one in a process: batching, routes and the retry
@@ -103,7 +105,7 @@ func New(config Config) (*Client, error) {
 	}
 	c.lifetime, c.endLifetime = context.WithCancelCause(context.Background())
 	c.discovery = rpc.NewDiscovery(c.lifetime, rpc.DiscoveryConfig{
-		Endpoints: c.endpoints, ClusterID: config.ClusterID, Network: config.Network, TLS: config.TLS,
+		Endpoints: c.endpoints, ClusterID: config.ClusterID, Network: config.Network, TLS: config.TLS, Priority: config.Priority,
 		OnConflict: func(err error) { c.endLifetime(classifyError(err)) },
 	})
 	c.table = c.discovery.Table

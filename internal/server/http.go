@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
@@ -21,8 +20,6 @@ import (
 )
 
 const (
-	// excessConnectionCount is the number of connections over the limit that get a refusal at a time.
-	excessConnectionCount = 64
 	// maxHeaderSize admits the longest scan query, and keys far enough over their limit.
 	maxHeaderSize = 64 << 10
 	headerTimeout = 10 * time.Second
@@ -52,7 +49,7 @@ func (s *server) listenHTTP() (*httpServer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--http-listen: %w", err)
 	}
-	result.listener = s.gateway.CountConnections(netutil.LimitListener(listener, int(s.memory.connectionCount)+excessConnectionCount))
+	result.listener = gateway.LimitHTTPConnections(listener, s.connections)
 	if s.serverTLS != nil {
 		result.listener = tls.NewListener(result.listener, s.serverTLS)
 		result.ConnState = s.newCertificateHook()

@@ -6,6 +6,8 @@ import (
 	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"github.com/telwick/telwick/internal/replication/transport"
 )
 
 const (
@@ -19,14 +21,16 @@ const (
 // memoryPlan divides Config.Memory. The rest is for requests, connections, Raft state and garbage.
 type memoryPlan struct {
 	storage, logCache, pages int64
-	// gateway is the size of each of its two budgets, and calls that of the two of wire.Server.
+	// gateway is the size of each of its two budgets, and calls that of each of those of wire.Server.
 	gateway, calls int64
 	// writes counts each accepted write once, though the log and the peers' queues copy it.
 	writes int64
+	// transport bounds the Raft messages that wait for peers, and separately those that are arriving.
+	transport int64
 	// getCount limits the gets that read storage at a time.
 	getCount int64
 	// connectionCount limits the gateway's connections, and separately those of Go clients.
-	connectionCount int64
+	connectionCount int
 	// initialReplicaCount limits the replicas at `cluster init`. An idle one takes about 10 KiB.
 	initialReplicaCount uint32
 }
@@ -39,8 +43,9 @@ func planMemory(total int64) memoryPlan {
 		gateway:             min(total/16, 24<<20),
 		calls:               min(total/32, 64<<20),
 		writes:              min(total/32, 32<<20),
+		transport:           min(total/16, transport.DefaultMemory),
 		getCount:            total / (32 << 20),
-		connectionCount:     min(total/(256<<10), 8192),
+		connectionCount:     int(min(total/(256<<10), 8192)),
 		initialReplicaCount: uint32(min(total/(128<<10), math.MaxUint32)),
 	}
 }

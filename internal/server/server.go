@@ -23,6 +23,7 @@ import (
 	"github.com/telwick/telwick/internal/control/membership"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/certs"
+	"github.com/telwick/telwick/internal/protocol/connlimit"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/raftlog"
 	"github.com/telwick/telwick/internal/server/gateway"
@@ -40,6 +41,7 @@ const (
 type server struct {
 	config               Config
 	memory               memoryPlan
+	connections          *connlimit.Set
 	serverTLS, clientTLS *tls.Config
 	directory            *dataDirectory
 	disk                 *diskmonitor.Monitor
@@ -59,6 +61,10 @@ func Run(ctx context.Context, config Config) error {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
 	var err error
+	s.connections, err = s.createConnectionLimits()
+	if err != nil {
+		return err
+	}
 	if s.directory, err = openDataDirectory(config.FS, config.DataDirectory); err != nil {
 		return err
 	}
@@ -74,7 +80,7 @@ func Run(ctx context.Context, config Config) error {
 	defer stopMonitor()
 	monitor.Go(func() { s.disk.Run(monitorCtx, s.failInstance) })
 
-	s.gateway = gateway.New(gateway.Config{GetClient: s.getClient, MemoryBudget: s.memory.gateway, MaxConnections: s.memory.connectionCount, Metrics: config.Registry})
+	s.gateway = gateway.New(gateway.Config{GetClient: s.getClient, MemoryBudget: s.memory.gateway, Connections: s.connections.Gateway, Metrics: config.Registry})
 	defer s.gateway.Close()
 	if s.http, err = s.listenHTTP(); err != nil {
 		return err

@@ -50,7 +50,7 @@ func TestNodesServeWhileTheirLogIsBlockedOrClosed(t *testing.T) {
 
 func TestFailedServerExitsWhileItsLogIsBlocked(t *testing.T) {
 	t.Parallel()
-	arguments := append(redirectStderr(createFullPipe(t).Name()), getBinary(), "server", "--data-dir=")
+	arguments := append(redirectStderr(createFullPipe(t).Name()), getBinary(), "server", "--data-dir", t.TempDir(), "--memory", "1MiB")
 	command := exec.CommandContext(t.Context(), arguments[0], arguments[1:]...)
 	require.NoError(t, command.Start())
 	defer time.AfterFunc(waitTimeout, func() { _ = command.Process.Kill() }).Stop()

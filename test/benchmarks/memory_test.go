@@ -39,6 +39,10 @@ var (
 )
 
 func startMeasuredCluster(b *testing.B) *testcluster.Cluster {
+	return testcluster.Start(b, newMeasuredConfig(b))
+}
+
+func newMeasuredConfig(b *testing.B) localcluster.Config {
 	const nodeCount = 3
 	var limits bench.MemoryLimits
 	if *hasCgroups {
@@ -48,12 +52,12 @@ func startMeasuredCluster(b *testing.B) *testcluster.Cluster {
 		require.NoError(b, err)
 		b.Cleanup(func() { require.NoError(b, limits.Remove()) })
 	}
-	return testcluster.Start(b, localcluster.Config{
+	return localcluster.Config{
 		NodeCount: nodeCount, PartitionCount: 6, ExtraArguments: []string{"--memory", *nodeMemory},
 		WrapCommand: func(index int) []string {
 			return append(limits.LimitServer(index), "env", fmt.Sprint("GOMAXPROCS=", *nodeProcessorCount))
 		},
-	})
+	}
 }
 
 // startLoadedCluster restarts the nodes after the load, so that its garbage hides no growth. The
@@ -70,7 +74,7 @@ func startLoadedCluster(b *testing.B, keyCount int, makeValue func(index int) []
 	return f
 }
 
-// measureMemory reports, for the worst node, the growth of resident memory during run, and the
+// measureMemory reports, for the worst node, the peak resident memory, its sampled growth during run, and the
 // peak of the memory that the scheduler granted to pages. Resident memory includes garbage. The idle
 // size excludes the free heap that start-up leaves, which would hide as much growth.
 func measureMemory(b *testing.B, cluster *testcluster.Cluster, run func() error) {
@@ -107,6 +111,7 @@ func measureMemory(b *testing.B, cluster *testcluster.Cluster, run func() error)
 		}
 		require.NoError(b, <-result)
 	}
+	reportPeakMemory(b, cluster.Cluster)
 	b.ReportMetric(idleSize/(1<<20), "idle-MiB")
 	b.ReportMetric(growth/(1<<20), "growth-MiB")
 	b.ReportMetric(liveHeapSize/(1<<20), "live-heap-MiB")

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/bench/photo"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/test/testcluster"
@@ -83,7 +84,7 @@ func BenchmarkMemoryUnderOverload(b *testing.B) {
 				for b.Loop() {
 					load.run(b, stores)
 				}
-				reportPeakMemory(b, cluster)
+				reportPeakMemory(b, cluster.Cluster)
 			})
 		}
 	}
@@ -142,7 +143,7 @@ func (l *failureLog) add(err error, latency time.Duration) {
 	l.examples[strings.Join(strings.FieldsFunc(err.Error(), func(r rune) bool { return r >= '0' && r <= '9' }), "")] = err
 }
 
-func reportPeakMemory(b *testing.B, cluster *testcluster.Cluster) {
+func reportPeakMemory(b *testing.B, cluster *localcluster.Cluster) {
 	var peakSize uint64
 	for _, node := range cluster.Nodes() {
 		require.NotZero(b, node.PID(), "node %s has exited", node.Address)

@@ -53,7 +53,9 @@ type Client struct {
 func New(config Config) *Client {
 	config.Timeout = cmp.Or(config.Timeout, defaultTimeout)
 	lifetime, endLifetime := context.WithCancel(context.Background())
-	discovery := rpc.NewDiscovery(lifetime, rpc.DiscoveryConfig{Endpoints: config.Endpoints, ClusterID: config.ClusterID, Network: config.Network, TLS: config.TLS})
+	discovery := rpc.NewDiscovery(lifetime, rpc.DiscoveryConfig{
+		Endpoints: config.Endpoints, ClusterID: config.ClusterID, Network: config.Network, TLS: config.TLS, Priority: wire.PriorityOperator,
+	})
 	router := &rpc.Router{Table: discovery.Table, Pool: wire.NewPool(discovery.Dialer)}
 	return &Client{config: config, discovery: discovery, router: router, budget: retry.NewBudget(), endLifetime: endLifetime}
 }

@@ -24,8 +24,9 @@ type DiscoveryConfig struct {
 	// ClusterID, unless empty, is the only acceptable cluster.
 	ClusterID string
 	// Network is TCP if nil, and TLS is nil for plaintext.
-	Network wire.DialNetwork
-	TLS     *tls.Config
+	Network  wire.DialNetwork
+	TLS      *tls.Config
+	Priority wire.Priority
 	// OnConflict, which may be nil, receives the error for an endpoint of a second cluster that
 	// answers only after the first has been selected.
 	OnConflict func(error)
@@ -38,8 +39,10 @@ type Discovery struct {
 	// Dialer opens connections that the nodes of any other cluster refuse.
 	Dialer *wire.Dialer
 
-	config   DiscoveryConfig
-	lifetime context.Context
+	// endpointDialer keeps its identity when a cluster is selected, for an endpoint that connects late.
+	endpointDialer *wire.Dialer
+	config         DiscoveryConfig
+	lifetime       context.Context
 	// clusterID is nil until an endpoint has answered, and never changes afterwards.
 	clusterID    atomic.Pointer[string]
 	requestCount atomic.Uint64
@@ -50,12 +53,13 @@ type Discovery struct {
 func NewDiscovery(lifetime context.Context, config DiscoveryConfig) *Discovery {
 	d := &Discovery{Table: directory.New(), config: config, lifetime: lifetime}
 	d.Dialer = d.newDialer(d.getClusterID)
+	d.endpointDialer = d.newDialer(func() string { return config.ClusterID })
 	return d
 }
 
 func (d *Discovery) newDialer(getClusterID func() string) *wire.Dialer {
 	getIdentity := func() *pb.Identity { return &pb.Identity{ClusterId: getClusterID()} }
-	return &wire.Dialer{Network: d.config.Network, TLS: d.config.TLS, Identity: getIdentity}
+	return &wire.Dialer{Network: d.config.Network, TLS: d.config.TLS, Priority: d.config.Priority, Identity: getIdentity}
 }
 
 // ValidateEndpoints returns INVALID_ARGUMENT unless endpoints holds one or more HOST:PORT addresses.

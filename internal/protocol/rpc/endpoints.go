@@ -51,13 +51,11 @@ func (d *Discovery) selectCluster(ctx context.Context) error {
 
 // identifyEndpoints returns a channel with one result for each endpoint, which closes after the last.
 func (d *Discovery) identifyEndpoints() <-chan endpointIdentity {
-	// Unlike d.Dialer's, this identity stays the same for an endpoint that connects late.
-	dialer := d.newDialer(func() string { return d.config.ClusterID })
 	identities := make(chan endpointIdentity, len(d.config.Endpoints))
 	go func() {
 		defer close(identities)
 		CallEach(d.config.Endpoints, func(endpoint string) (struct{}, error) {
-			identities <- identifyEndpoint(d.lifetime, dialer, endpoint)
+			identities <- identifyEndpoint(d.lifetime, d.endpointDialer, endpoint)
 			return struct{}{}, nil
 		})
 	}()

@@ -115,7 +115,7 @@ func (c *clientConn) start(methodID uint8, request proto.Message, timeout time.D
 		return 0, errRetired
 	}
 	if len(c.output) > maxCallBacklog || len(c.calls) >= maxCallsPerConnection {
-		return 0, notSentError{newOverloadError("too many requests are waiting for " + c.key.target.Address)}
+		return 0, notSentError{pb.NewOverloadError(overloadDelay, "too many requests are waiting for %s", c.key.target.Address)}
 	}
 	c.lastCallID++
 	id := c.lastCallID

@@ -2,12 +2,17 @@ package wire_test
 
 import (
 	"bytes"
+	"context"
+	"io"
+	"os"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/base/limits"
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -75,37 +80,51 @@ func TestLargeResponsesAreRefusedBeyondTheirMemory(t *testing.T) {
 	})
 }
 
-func TestConnectionLimitRefusesClientsAndAdmitsNodes(t *testing.T) {
+func TestUnreadSmallResponsesAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := startLimitedFixture(t, wire.ServerConfig{MaxClientConnections: 1})
-		first := f.dialCalls(t)
-		waitForDelivery()
-		_, err := f.dialer.Dial(t.Context(), f.target, pb.Channel_CHANNEL_CALL)
-		requireCode(t, pb.Code_CODE_OVERLOADED, err)
+		const callMemory = 1 << 20
+		f := startLimitedFixture(t, wire.ServerConfig{CallMemory: callMemory})
+		request, err := proto.MarshalOptions{}.MarshalAppend(append(wire.BeginFrame(nil), getRequestPrefix...), &pb.GetRequest{Keys: [][]byte{make([]byte, 10_000)}})
+		require.NoError(t, err)
+		wire.FinishFrame(request)
+		conn := f.dialCalls(t)
+		_, err = conn.Write(bytes.Repeat(request, 1000))
+		require.NoError(t, err)
+		_, err = f.echo(t.Context(), make([]byte, 10_000))
+		require.NoError(t, err, "another connection is served")
 
-		node := *f
-		node.dialer = &wire.Dialer{Network: f.dialer.Network, Identity: func() *pb.Identity { return &pb.Identity{NodeId: 2} }}
-		node.dialCalls(t)
+		require.NoError(t, conn.SetReadDeadline(time.Now().Add(time.Second)))
+		unreadSize, _ := io.Copy(io.Discard, conn)
+		require.Less(t, unreadSize, int64(2*callMemory))
 
-		require.NoError(t, first.Close())
-		waitForDelivery()
-		f.dialCalls(t)
+		_, _ = conn.Write(bytes.Repeat(request, 3000))
+		require.NoError(t, conn.SetReadDeadline(time.Now().Add(time.Second)))
+		_, err = io.Copy(io.Discard, conn)
+		require.NotErrorIs(t, err, os.ErrDeadlineExceeded, "a connection that does not read its refusals is closed")
 	})
 }
 
-func TestSilentConnectionsAreBoundedUntilTheyTimeOut(t *testing.T) {
+func TestRequestsInHandlersAreBoundedWithAReserveForOperators(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := startLimitedFixture(t, wire.ServerConfig{MaxClientConnections: 1})
-		for range 2 {
-			silent, err := f.dialer.Network.Dial(t.Context(), f.target.Address)
-			require.NoError(t, err)
-			defer silent.Close()
+		const callMemory, requestSize = 1 << 20, 10_000
+		f := startLimitedFixture(t, wire.ServerConfig{CallMemory: callMemory})
+		var runningCount atomic.Int64
+		wire.MethodGet.Handle(f.server, func(ctx context.Context, _ *pb.GetRequest) (*pb.GetResponse, error) {
+			runningCount.Add(1)
+			<-ctx.Done()
+			return nil, ctx.Err()
+		})
+		countAdmitted := func(pool *wire.Pool, callCount int) int64 {
+			for range callCount {
+				wire.MethodGet.Start(pool, f.target, &pb.GetRequest{Keys: [][]byte{make([]byte, requestSize)}}, 0, func(*pb.GetResponse, error) {})
+			}
+			waitForDelivery()
+			return runningCount.Swap(0)
 		}
-		waitForDelivery()
-		_, err := f.dialer.Dial(t.Context(), f.target, pb.Channel_CHANNEL_CALL)
-		requireCode(t, pb.Code_CODE_UNAVAILABLE, err)
-		time.Sleep(time.Minute)
-		f.dialCalls(t)
+		require.InDelta(t, 2*callMemory/requestSize, countAdmitted(f.pool, 1000), 2)
+		operator := wire.NewPool(&wire.Dialer{Network: f.dialer.Network, Priority: wire.PriorityOperator})
+		defer operator.Close()
+		require.EqualValues(t, 10, countAdmitted(operator, 10))
 	})
 }
 

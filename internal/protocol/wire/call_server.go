@@ -34,18 +34,20 @@ type serverConn struct {
 	// deadlineTime and pingTime belong to the reader goroutine.
 	deadlineTime, pingTime time.Time
 	hasFrame               bool
-	// admittedSize is the part of Server.requestSize for the frame that is arriving.
+	// admittedSize is the part of callBudget.requestSize for the frame that is arriving.
 	admittedSize  int64
 	skippedCallID uint64
 
-	// isHeld is guarded by the server's replyGate.
+	// isHeld is guarded by the server's replyBatcher.
 	isHeld bool
 
 	mu     sync.Mutex
 	output []byte
 	// sendingSize is the size of a large output that the sender has taken, and countedSize the part of
-	// Server.responseSize for both.
+	// callBudget.responseSize for both.
 	sendingSize, countedSize int64
+	// excessSize is the part of output that was queued despite a backlog.
+	excessSize int
 	// isInBurst delays writes until the reader has handled all the requests that it has read.
 	isInBurst bool
 	callCount int
@@ -72,8 +74,8 @@ func (c *serverConn) takeOutput(spare []byte) ([]byte, bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	output := c.output
-	c.output, c.sendingSize = spare, 0
-	if len(output) > largeFrameSize {
+	c.output, c.sendingSize, c.excessSize = spare, 0, 0
+	if len(output) > min(c.conn.buffers.getBufferSize(), largeFrameSize) {
 		c.sendingSize = int64(len(output))
 	}
 	c.countOutputLocked()
@@ -96,13 +98,13 @@ func (c *serverConn) HandleFrame(frame []byte) error {
 	c.mu.Lock()
 	c.isInBurst = true
 	c.callCount++
-	isOverloaded := c.callCount > maxCallsPerConnection || len(c.output) > maxCallBacklog
+	isOverloaded := c.callCount > maxCallsPerConnection || c.hasBacklogLocked(0)
 	c.mu.Unlock()
 	switch handler := c.server.methods[kind].Load(); {
 	case kind == kindPing:
 		c.queueReply(kindPing, 0, nil)
 	case isOverloaded:
-		err = newOverloadError("the connection has too many unanswered requests or unread responses")
+		err = errCallBacklog
 	case handler == nil:
 		err = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node does not serve method %d yet", kind)
 	default:
@@ -127,7 +129,7 @@ func (c *serverConn) FinishBurst() {
 	} else if now.Sub(c.pingTime) > pingInterval {
 		// A large request on a slow link delays the client's pings, so answer one unasked.
 		c.pingTime = now
-		c.output, _ = appendCallFrame(c.output, kindPing, 0, nil)
+		_ = c.queueFrameLocked(kindPing, 0, nil)
 	}
 	c.hasFrame, c.isInBurst = false, false
 	hasOutput := len(c.output) > 0
@@ -155,39 +157,32 @@ func (c *serverConn) queueReply(kind uint8, callID uint64, message proto.Message
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.callCount--
-	if len(c.output) > maxCallBacklog+maxCallBacklog/4 {
-		_ = c.conn.Close()
-	}
 	if c.conn.isClosed.Load() {
 		return false
 	}
-	if kind == kindResponse && len(c.output) > maxCallBacklog {
-		kind, message = kindError, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "response dropped: the connection has more than %d bytes of unread responses", maxCallBacklog)
+	if kind == kindResponse {
+		if refusal := c.checkResponseLocked(message); refusal != nil {
+			kind, message = kindError, refusal
+		}
 	}
-	if kind == kindResponse && c.isOutOfResponseMemoryLocked() && proto.Size(message) > largeFrameSize {
-		// Only reads have responses of this size, so the call has had no effect.
-		kind, message = kindError, newOverloadError("the node has no memory for more large responses")
-	}
-	defer c.countOutputLocked()
-	var err error
-	if c.output, err = appendCallFrame(c.output, kind, callID, message); err != nil {
-		c.output, _ = appendCallFrame(c.output, kindError, callID, pb.Errorf(pb.Code_CODE_INTERNAL, "response: %v", err))
+	if err := c.queueFrameLocked(kind, callID, message); err != nil {
+		_ = c.queueFrameLocked(kindError, callID, pb.Errorf(pb.Code_CODE_INTERNAL, "response: %v", err))
 	}
 	return !c.isInBurst
 }
 
-// runHandler answers a call from a new goroutine.
-func (c *serverConn) runHandler(callID uint64, handle func(context.Context) (proto.Message, error)) error {
-	if c.server.handlerCount.Add(1) > maxHandlerGoroutines {
-		c.server.handlerCount.Add(-1)
-		return newOverloadError("the node has too many requests in progress")
+// runHandler answers the call whose encoded request is body from a new goroutine.
+func (c *serverConn) runHandler(callID uint64, body []byte, handle func(context.Context) (proto.Message, error)) error {
+	size := int64(len(body) + decodedFieldSize*pb.CountFields(body))
+	if !c.conn.budget.acquireHandler(size) {
+		return errNoHandlerMemory
 	}
 	ctx, cancel := context.WithCancel(c.ctx)
 	c.mu.Lock()
 	c.cancels[callID] = cancel
 	c.mu.Unlock()
 	c.server.goroutines.Go(func() {
-		defer c.server.handlerCount.Add(-1)
+		defer c.conn.budget.releaseHandler(size)
 		response, err := handle(ctx)
 		if c.queueResult(callID, response, err) {
 			c.sender.Flush()
@@ -204,52 +199,5 @@ func (c *serverConn) cancelCall(callID uint64) {
 	c.mu.Unlock()
 	if cancel != nil {
 		cancel()
-	}
-}
-
-func newOverloadError(message string) *pb.Error {
-	return &pb.Error{Code: pb.Code_CODE_OVERLOADED, Message: message, RetryAfterMs: uint32(overloadDelay.Milliseconds())}
-}
-
-// replyGate collects the connections whose asynchronous replies wait for Server.FlushReplies.
-type replyGate struct {
-	mu       sync.Mutex
-	isClosed bool
-	held     []*serverConn
-}
-
-// hold reports whether the gate has taken over flushing conn.
-func (g *replyGate) hold(conn *serverConn) bool {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.isClosed && !conn.isHeld {
-		conn.isHeld = true
-		g.held = append(g.held, conn)
-	}
-	return g.isClosed
-}
-
-// HoldReplies buffers the replies of HandleAsync handlers until FlushReplies, so that each
-// connection gets one write for all of them. The caller must not wait in between.
-func (s *Server) HoldReplies() {
-	s.replies.mu.Lock()
-	defer s.replies.mu.Unlock()
-	s.replies.isClosed = true
-}
-
-// FlushReplies ends HoldReplies and writes the buffered replies. It does not block.
-func (s *Server) FlushReplies() {
-	g := &s.replies
-	var storage [16]*serverConn
-	g.mu.Lock()
-	held := append(storage[:0], g.held...)
-	for _, conn := range held {
-		conn.isHeld = false
-	}
-	clear(g.held)
-	g.isClosed, g.held = false, g.held[:0]
-	g.mu.Unlock()
-	for _, conn := range held {
-		conn.sender.Flush()
 	}
 }

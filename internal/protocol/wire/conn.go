@@ -16,8 +16,6 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
-const minReadBufferSize = 4 << 10
-
 // Conn is a connection after its handshake. One goroutine may read while another writes; Close
 // and the deadlines are safe from any.
 type Conn struct {
@@ -27,7 +25,9 @@ type Conn struct {
 	remote    *pb.Identity
 	role      Role
 	format    frameFormat
-	admission Admission // nil if there is none
+	buffers   *bufferShare
+	budget    *callBudget // nil on a dialled connection
+	admission Admission   // nil if there is none
 	// isStreamFramed makes Read and Write use frames, and streamBody is the one that Read is in.
 	isStreamFramed bool
 	streamBody     bodyChecker
@@ -39,7 +39,7 @@ type Conn struct {
 
 func newConn(s *socket, secure *tls.Conn) *Conn {
 	if secure == nil {
-		return &Conn{socket: s, reader: bufio.NewReaderSize(s, minReadBufferSize/4), role: GetRole(nil)}
+		return &Conn{socket: s, reader: bufio.NewReaderSize(s, minBufferSize/4), role: GetRole(nil)}
 	}
 	s.isCapturing = true
 	state := secure.ConnectionState()

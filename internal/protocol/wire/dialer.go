@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -28,8 +29,13 @@ type Dialer struct {
 	AdmitPeer AdmitFunc
 	// OnRefusal, which may be nil, receives the error of each handshake that a node refuses.
 	OnRefusal func(*pb.Error)
+	Priority  Priority
 
 	certificates CertificateMonitor
+	refusals     refusalCache
+	buffers      bufferShare
+	// startTime is that of the first dial, in Unix nanoseconds.
+	startTime atomic.Int64
 }
 
 // Dial connects to target and completes the handshake. Its error wraps a *pb.Error: a refusal
@@ -39,6 +45,9 @@ func (d *Dialer) Dial(ctx context.Context, target Target, channel pb.Channel) (*
 	if err != nil {
 		failure := pb.Errorf(classifyDialError(err), "connect to %s: %v", target.Address, err)
 		failure.LostNodeId = pb.ToError(err).LostNodeId
+		if failure.Code == pb.Code_CODE_OVERLOADED {
+			failure.RetryAfterMs = uint32(refusalRetryDelay.Milliseconds())
+		}
 		return nil, notSentError{failure}
 	}
 	d.certificates.addUntilClosed(conn, d.TLS)
@@ -46,6 +55,9 @@ func (d *Dialer) Dial(ctx context.Context, target Target, channel pb.Channel) (*
 }
 
 func (d *Dialer) dial(ctx context.Context, target Target, channel pb.Channel) (*Conn, error) {
+	if err := d.refusals.check(target.Address); err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, DialTimeout)
 	defer cancel()
 	network := d.Network
@@ -56,6 +68,7 @@ func (d *Dialer) dial(ctx context.Context, target Target, channel pb.Channel) (*
 	if err != nil {
 		return nil, err
 	}
+	startTime := time.Now()
 	stop := context.AfterFunc(ctx, func() { _ = stream.Close() })
 	conn, err := d.startConn(stream, target, channel)
 	if !stop() {
@@ -65,6 +78,7 @@ func (d *Dialer) dial(ctx context.Context, target Target, channel pb.Channel) (*
 		err = conn.admit(d.AdmitPeer, channel)
 	}
 	if err != nil {
+		d.refusals.add(target.Address, err, d.chooseRedialDelay(err, time.Since(startTime)))
 		_ = stream.Close()
 		return nil, err
 	}
@@ -85,7 +99,9 @@ func (d *Dialer) startConn(stream net.Conn, target Target, channel pb.Channel) (
 		}
 	}
 	conn := newConn(s, secure)
+	conn.buffers = &d.buffers
 	request := &pb.Handshake{Version: protocolVersion, Identity: getIdentity(d.Identity), Channel: channel, ExpectedNodeId: target.NodeID}
+	d.setPriority(request)
 	// A listener that rejects the certificate may reset the connection before this write. Its
 	// alert explains more than the write error does, so read in any case.
 	writeErr := conn.writeHandshake(request)

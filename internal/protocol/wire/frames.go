@@ -6,12 +6,6 @@ import (
 	"slices"
 )
 
-// maxReadBufferSize bounds the read buffer between frames that need more.
-const maxReadBufferSize = 128 << 10
-
-// largeFrameSize is the size above which a frame of a call counts against ServerConfig.CallMemory.
-const largeFrameSize = 64 << 10
-
 // FrameHandler receives the input of a connection in frame mode.
 type FrameHandler interface {
 	// HandleFrame receives a frame that has passed its checksum, without its header,
@@ -21,7 +15,7 @@ type FrameHandler interface {
 	FinishBurst()
 }
 
-// frameAdmitter is a FrameHandler that bounds the memory of frames over largeFrameSize.
+// frameAdmitter is a FrameHandler that bounds the memory of frames that exceed the usual buffer.
 type frameAdmitter interface {
 	// admitFrame receives at least callHeaderSize bytes of a frame that is arriving. If it returns
 	// true, that frame is the next for HandleFrame. Otherwise the frame is skipped.
@@ -36,7 +30,9 @@ func (c *Conn) ReadFrames(handler FrameHandler) error {
 	c.isInFrameMode.Store(true)
 	defer c.socket.Close()
 	defer c.isClosed.Store(true)
-	reader := frameReader{format: c.format, buffer: make([]byte, 0, minReadBufferSize), handler: handler}
+	c.buffers.connectionCount.Add(1)
+	defer c.buffers.connectionCount.Add(-1)
+	reader := frameReader{format: c.format, share: c.buffers, buffer: make([]byte, 0, minBufferSize), handler: handler}
 	return c.socket.poll(func() error {
 		for !c.isClosed.Load() {
 			n, err := c.reader.Read(reader.buffer[len(reader.buffer):cap(reader.buffer)])
@@ -56,6 +52,7 @@ func (c *Conn) ReadFrames(handler FrameHandler) error {
 // frameReader splits a stream into frames.
 type frameReader struct {
 	format frameFormat
+	share  *bufferShare
 	// buffer holds the start of an incomplete frame, and always has spare capacity.
 	buffer  []byte
 	handler FrameHandler
@@ -76,15 +73,15 @@ func (r *frameReader) advance(n int) error {
 	if err != nil {
 		return err
 	}
-	capacity := cap(input)
+	capacity, usualSize := cap(input), r.share.getBufferSize()
 	switch {
 	case r.isAdmitted && capacity <= neededSize:
 		r.buffer = append(make([]byte, 0, neededSize+1), rest...)
-	case len(input) == capacity && (capacity < maxReadBufferSize || len(rest) == capacity):
+	case len(input) == capacity && (capacity < usualSize || len(rest) == capacity):
 		// The buffer grows with the bytes that arrive, not with the size that the peer claims.
-		r.buffer = slices.Grow(slices.Clip(rest), min(4*capacity, max(neededSize, maxReadBufferSize))-len(rest)+1)
-	case capacity > 2*maxReadBufferSize && neededSize < maxReadBufferSize:
-		r.buffer = append(make([]byte, 0, maxReadBufferSize), rest...)
+		r.buffer = slices.Grow(slices.Clip(rest), min(4*capacity, max(neededSize, usualSize))-len(rest)+1)
+	case capacity > 2*usualSize && neededSize < usualSize:
+		r.buffer = append(make([]byte, 0, usualSize), rest...)
 	case len(rest) == len(input):
 		r.buffer = input
 	default:
@@ -125,7 +122,7 @@ func (r *frameReader) dispatch(input []byte) (rest []byte, neededSize int, err e
 // admit reports whether to keep an incomplete frame of size bytes, which starts with prefix.
 func (r *frameReader) admit(prefix []byte, size int) bool {
 	admitter, ok := r.handler.(frameAdmitter)
-	if !ok || r.isAdmitted || size <= largeFrameSize || len(prefix) < callHeaderSize {
+	if !ok || r.isAdmitted || size <= min(r.share.getBufferSize(), largeFrameSize) || len(prefix) < callHeaderSize {
 		return true
 	}
 	r.isAdmitted = admitter.admitFrame(prefix, size)

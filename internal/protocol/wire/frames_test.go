@@ -29,7 +29,7 @@ func FuzzFrameReader(f *testing.F) {
 	f.Add([]byte("\xff\xff\xff\xff"), uint8(0))
 	f.Fuzz(func(t *testing.T, input []byte, readSize uint8) {
 		copier := &frameCopier{}
-		reader := frameReader{format: formatUnchecked, buffer: make([]byte, 0, 8), handler: copier}
+		reader := frameReader{format: formatUnchecked, share: &bufferShare{}, buffer: make([]byte, 0, 8), handler: copier}
 		for rest := input; len(rest) > 0; {
 			n := copy(reader.buffer[len(reader.buffer):cap(reader.buffer)], rest[:min(len(rest), int(readSize)+1)])
 			require.Positive(t, n)

@@ -65,8 +65,8 @@ func (m Method[Request, Response]) Start(pool *Pool, target Target, request Requ
 // Handle serves the method with a goroutine for each request. The context ends when the caller
 // gives up or the connection closes.
 func (m Method[Request, Response]) Handle(server *Server, handle func(context.Context, Request) (Response, error)) {
-	m.register(server, func(conn *serverConn, callID uint64, request Request) error {
-		return conn.runHandler(callID, func(ctx context.Context) (proto.Message, error) { return handle(ctx, request) })
+	m.register(server, func(conn *serverConn, callID uint64, body []byte, request Request) error {
+		return conn.runHandler(callID, body, func(ctx context.Context) (proto.Message, error) { return handle(ctx, request) })
 	})
 }
 
@@ -74,7 +74,7 @@ func (m Method[Request, Response]) Handle(server *Server, handle func(context.Co
 // It owns the request, and must call reply exactly once, from any goroutine. reply encodes the
 // response before it returns, and does not block. See Server.HoldReplies.
 func (m Method[Request, Response]) HandleAsync(server *Server, handle func(request Request, reply func(Response, error))) {
-	m.register(server, func(conn *serverConn, callID uint64, request Request) error {
+	m.register(server, func(conn *serverConn, callID uint64, _ []byte, request Request) error {
 		handle(request, func(response Response, err error) {
 			if conn.queueResult(callID, response, err) && !server.replies.hold(conn) {
 				conn.sender.Flush()
@@ -84,7 +84,7 @@ func (m Method[Request, Response]) HandleAsync(server *Server, handle func(reque
 	})
 }
 
-func (m Method[Request, Response]) register(server *Server, start func(*serverConn, uint64, Request) error) {
+func (m Method[Request, Response]) register(server *Server, start func(*serverConn, uint64, []byte, Request) error) {
 	handler := methodHandler(func(conn *serverConn, callID uint64, body []byte) error {
 		if err := conn.conn.role.Authorize(m.role, m.name); err != nil {
 			return err
@@ -99,7 +99,7 @@ func (m Method[Request, Response]) register(server *Server, start func(*serverCo
 		if m.role == RoleAdmin && m.id != MethodDescribe.id {
 			conn.logAdministrativeRequest(m.name, request)
 		}
-		return start(conn, callID, request)
+		return start(conn, callID, body, request)
 	})
 	server.methods[m.id].Store(&handler)
 }

@@ -97,7 +97,7 @@ func (p *Pool) getConn(key poolKey) (conn *clientConn, dial func(), err error) {
 	}
 	if conn = p.conns[key]; conn == nil {
 		if len(p.conns) >= maxPoolConnections && !p.evictLocked() {
-			return nil, nil, notSentError{newOverloadError("every connection of the pool has calls in progress")}
+			return nil, nil, notSentError{pb.NewOverloadError(overloadDelay, "every connection of the pool has calls in progress")}
 		}
 		ctx, cancel := context.WithCancelCause(p.ctx)
 		created := &clientConn{pool: p, key: key, cancel: cancel, calls: map[uint64]pendingCall{}}

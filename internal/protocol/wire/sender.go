@@ -10,7 +10,7 @@ import (
 const (
 	// maxInlineWrites bounds the work that one Flush does on its caller's goroutine.
 	maxInlineWrites  = 2
-	maxKeptBatchSize = 2 * chunkSize
+	maxKeptBatchSize = 2 * maxBufferSize
 	// writeTimeout is how long a peer may take to accept chunkSize bytes.
 	writeTimeout = 20 * time.Second
 )
@@ -89,8 +89,8 @@ func (s *Sender) prepare() bool {
 	s.records, s.encoded = nil, nil
 	for len(s.plaintext) == 0 {
 		s.plaintext = nil
-		if cap(s.batch) > maxKeptBatchSize {
-			if s.largeBatches != nil {
+		if cap(s.batch) > 2*s.conn.buffers.getBufferSize() {
+			if s.largeBatches != nil && cap(s.batch) > maxKeptBatchSize {
 				s.largeBatches.Put(new(s.batch))
 			}
 			s.batch = nil

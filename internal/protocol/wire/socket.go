@@ -7,7 +7,10 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
+
+	"github.com/telwick/telwick/internal/protocol/connlimit"
 )
 
 // errWouldBlock ends a burst of input. It is a temporary net.Error, so crypto/tls keeps a partial
@@ -40,6 +43,8 @@ type socket struct {
 	captureMu   sync.Mutex
 	captured    *[]byte
 
+	// slot is nil on a dialled connection.
+	slot atomic.Pointer[connlimit.Slot]
 	// closed ends at the first Close.
 	closed     context.Context
 	markClosed context.CancelFunc
@@ -62,6 +67,9 @@ func (s *socket) Close() error {
 
 // runOnClose calls cleanup on another goroutine once the socket is closed.
 func (s *socket) runOnClose(cleanup func()) { context.AfterFunc(s.closed, cleanup) }
+
+// replaceSlot releases the socket's slot, and takes over slot, which may be nil.
+func (s *socket) replaceSlot(slot *connlimit.Slot) { s.slot.Swap(slot).Release() }
 
 // poll calls consume whenever input may be available, until it returns an error other than
 // errWouldBlock. On a network without file descriptors, Read blocks instead.
@@ -89,6 +97,16 @@ func (s *socket) poll(consume func() error) error {
 }
 
 func (s *socket) Read(p []byte) (int, error) {
+	size, err := s.readInput(p)
+	if size > 0 {
+		s.recordActivity()
+	}
+	return size, err
+}
+
+func (s *socket) recordActivity() { s.slot.Load().RecordActivity() }
+
+func (s *socket) readInput(p []byte) (int, error) {
 	if !s.burst.isActive {
 		return s.Conn.Read(p)
 	}

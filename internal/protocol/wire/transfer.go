@@ -92,6 +92,7 @@ func (t *Transfer) IsDone() bool { return t.nextIndex == len(t.pieces) && len(t.
 // Advance passes about limit bytes at most to the network, and returns how many it took from the
 // queue. If isBlocked, the caller calls Wait before the next Advance.
 func (t *Transfer) Advance(limit int) (size int, isBlocked bool, err error) {
+	t.conn.socket.recordActivity()
 	for !t.IsDone() && err == nil && !isBlocked {
 		var stepSize int
 		switch {

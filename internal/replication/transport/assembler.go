@@ -6,12 +6,25 @@ import (
 	"fmt"
 )
 
+// maxUnfinishedCount exceeds the large envelopes that fit in a sendQueue.
+const maxUnfinishedCount = DefaultMemory / 2 / fragmentSize
+
 // assembler turns the frames of a sendQueue back into envelopes.
 type assembler struct {
 	envelopes []Envelope
-	// fragments holds, for each partition, the parts of its unfinished envelope.
-	fragments    map[uint64][][]byte
-	fragmentSize int
+	memory    *sharedMemory
+	// unfinished holds at most one envelope for each partition.
+	unfinished map[uint64]partialEnvelope
+}
+
+type partialEnvelope struct {
+	fragments [][]byte
+	size      int
+	isDropped bool
+}
+
+func newAssembler(memory *sharedMemory) assembler {
+	return assembler{memory: memory, unfinished: map[uint64]partialEnvelope{}}
 }
 
 // addFrame decodes the body of a frame, which it does not retain.
@@ -21,24 +34,44 @@ func (a *assembler) addFrame(kind byte, body []byte) (err error) {
 		return err
 	}
 	partitionID, n := binary.Uvarint(body)
-	if kind != frameFragment && kind != frameLastFragment || n <= 0 || n == len(body) {
+	if (kind != frameFragment && kind != frameLastFragment) || n <= 0 || n == len(body) {
 		return fmt.Errorf("malformed frame of kind %d with %d bytes", kind, len(body))
 	}
-	body = body[n:]
-	if kind == frameLastFragment {
-		parts := a.fragments[partitionID]
-		delete(a.fragments, partitionID)
-		encoded := bytes.Join(append(parts, body), nil)
-		a.fragmentSize -= len(encoded) - len(body)
-		a.envelopes, err = decodeEnvelopes(a.envelopes, encoded)
-		return err
+	if kind == frameFragment {
+		return a.addFragment(partitionID, body[n:])
 	}
-	if a.fragmentSize += len(body); a.fragmentSize > 2*maxLaneSize {
-		return fmt.Errorf("unfinished envelopes have %d bytes; the limit is %d", a.fragmentSize, 2*maxLaneSize)
+	partial := a.unfinished[partitionID]
+	delete(a.unfinished, partitionID)
+	a.memory.add(-partial.size)
+	if !partial.isDropped {
+		a.envelopes, err = decodeEnvelopes(a.envelopes, bytes.Join(append(partial.fragments, body[n:]), nil))
 	}
-	if a.fragments == nil {
-		a.fragments = map[uint64][][]byte{}
+	return err
+}
+
+// addFragment drops a large envelope for which there is no memory. Ending the connection instead would
+// look like the failure of a leader.
+func (a *assembler) addFragment(partitionID uint64, fragment []byte) error {
+	partial := a.unfinished[partitionID]
+	switch {
+	case partial.isDropped:
+	case partial.size+len(fragment) > fragmentSize && len(fragment) > a.memory.getFreeSize():
+		a.memory.add(-partial.size)
+		partial = partialEnvelope{isDropped: true}
+	default:
+		a.memory.add(len(fragment))
+		partial.fragments, partial.size = append(partial.fragments, bytes.Clone(fragment)), partial.size+len(fragment)
 	}
-	a.fragments[partitionID] = append(a.fragments[partitionID], bytes.Clone(body))
+	a.unfinished[partitionID] = partial
+	if len(a.unfinished) > maxUnfinishedCount {
+		return fmt.Errorf("the connection has more than %d unfinished envelopes", maxUnfinishedCount)
+	}
 	return nil
+}
+
+func (a *assembler) discardAll() {
+	for _, partial := range a.unfinished {
+		a.memory.add(-partial.size)
+	}
+	clear(a.unfinished)
 }

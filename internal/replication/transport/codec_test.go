@@ -56,11 +56,11 @@ func FuzzAssembler(f *testing.F) {
 	f.Add(byte(frameEnvelopes), encoded, byte(frameFragment), []byte{1, 2})
 	f.Add(byte(frameFragment), append([]byte{7}, encoded[:9]...), byte(frameLastFragment), append([]byte{7}, encoded[9:]...))
 	f.Fuzz(func(t *testing.T, firstKind byte, first []byte, secondKind byte, second []byte) {
-		var a assembler
+		a := newAssembler(&sharedMemory{limit: DefaultMemory})
 		if a.addFrame(firstKind, first) == nil {
 			_ = a.addFrame(secondKind, second)
 		}
-		require.GreaterOrEqual(t, a.fragmentSize, 0)
+		require.GreaterOrEqual(t, a.memory.usedSize.Load(), int64(0))
 		for _, e := range a.envelopes {
 			require.NotEqual(t, e.Raft == nil, e.Control == nil, "an envelope has exactly one payload")
 		}

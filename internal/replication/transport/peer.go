@@ -100,7 +100,7 @@ func (p *peer) finishFailedDial(err error) {
 	p.cancelDial = nil
 	isConnected := len(p.streams) > 0
 	if !isConnected {
-		p.queue = sendQueue{}
+		p.queue.discardAll()
 	}
 	p.mu.Unlock()
 	if t := p.transport; !isConnected && t.ctx.Err() == nil {
@@ -134,12 +134,13 @@ func (p *peer) serve(conn *wire.Conn, direction direction) {
 
 	err := conn.ReadFrames(s)
 	conn.ReleaseAdmission()
+	s.assembler.discardAll()
 	err = cmp.Or(s.admissionErr, err)
 
 	p.mu.Lock()
 	if p.streams[0] == s {
 		// The rest of a fragmented envelope means nothing on another connection.
-		p.queue = sendQueue{}
+		p.queue.discardAll()
 	}
 	p.streams = slices.DeleteFunc(p.streams, func(other *stream) bool { return other == s })
 	// The end of a spare connection says nothing about the node while a newer one delivers.

@@ -22,23 +22,26 @@ const (
 	// fragmentSize is the largest envelope that is sent whole, and about the most that other
 	// partitions wait behind, besides the socket's buffer.
 	fragmentSize = 32 << 10
-	// maxDirectSize and maxLaneSize bound the bytes that wait for one peer, in whole envelopes and
-	// in lanes. They are separate so that large entries cannot crowd out small messages.
-	maxDirectSize = 8 << 20
-	maxLaneSize   = 24 << 20
+	// reservedDirectSize may wait for a peer whatever waits for the others.
+	reservedDirectSize = 8 << 10
 )
 
 // sendQueue orders the envelopes for one peer. Small envelopes go out directly. A large one opens
-// a lane for its partition, which later envelopes of that partition also enter until it is empty.
-// Each take yields all direct envelopes and one fragment's worth of one lane, in turn.
+// a partitionQueue, which later envelopes of that partition also enter until it is empty.
+// Each take yields all direct envelopes and one fragment's worth of one partitionQueue, in turn.
+//
+// A queue may hold as many bytes as are free in the budget. So one peer that stops reading takes half
+// of the budget, the next a quarter, and some always remains for the others.
 type sendQueue struct {
+	budget *memoryBudget
 	// direct is empty, or an unfinished frameEnvelopes frame.
-	direct   []byte
-	lanes    []*lane
-	laneSize int
+	direct []byte
+	// directSize and fragmentedSize are the bytes that the budget counts.
+	directSize, fragmentedSize int
+	partitions                 []*partitionQueue
 }
 
-type lane struct {
+type partitionQueue struct {
 	partitionID uint64
 	// envelopes are encoded; the first may have lost a prefix to earlier fragments.
 	envelopes [][]byte
@@ -47,17 +50,18 @@ type lane struct {
 // add encodes e, and returns false if it does not fit.
 func (q *sendQueue) add(e Envelope) bool {
 	size := estimateSize(e)
-	index := slices.IndexFunc(q.lanes, func(l *lane) bool { return l.partitionID == e.PartitionID })
+	index := slices.IndexFunc(q.partitions, func(p *partitionQueue) bool { return p.partitionID == e.PartitionID })
 	if index < 0 && size <= fragmentSize {
-		if len(q.direct)+size > maxDirectSize {
+		if q.directSize+size > max(q.budget.direct.getFreeSize(), reservedDirectSize) {
 			return false
 		}
 		q.beginDirectFrame()
+		q.countDirect(size)
 		var err error
 		q.direct, err = appendEnvelope(q.direct, e)
 		return err == nil
 	}
-	if q.laneSize+size > maxLaneSize {
+	if q.fragmentedSize+size > q.budget.fragmented.getFreeSize() {
 		return false
 	}
 	encoded, err := appendEnvelope(make([]byte, 0, size+64), e)
@@ -65,12 +69,28 @@ func (q *sendQueue) add(e Envelope) bool {
 		return false
 	}
 	if index < 0 {
-		index = len(q.lanes)
-		q.lanes = append(q.lanes, &lane{partitionID: e.PartitionID})
+		index = len(q.partitions)
+		q.partitions = append(q.partitions, &partitionQueue{partitionID: e.PartitionID})
 	}
-	q.lanes[index].envelopes = append(q.lanes[index].envelopes, encoded)
-	q.laneSize += len(encoded)
+	q.partitions[index].envelopes = append(q.partitions[index].envelopes, encoded)
+	q.countFragmented(len(encoded))
 	return true
+}
+
+func (q *sendQueue) countDirect(size int) {
+	q.directSize += size
+	q.budget.direct.add(size)
+}
+
+func (q *sendQueue) countFragmented(size int) {
+	q.fragmentedSize += size
+	q.budget.fragmented.add(size)
+}
+
+func (q *sendQueue) discardAll() {
+	q.countDirect(-q.directSize)
+	q.countFragmented(-q.fragmentedSize)
+	q.direct, q.partitions = nil, nil
 }
 
 // beginDirectFrame makes sure that the next take yields a frameEnvelopes frame.
@@ -83,36 +103,37 @@ func (q *sendQueue) beginDirectFrame() {
 // take is a wire.TakeFunc.
 func (q *sendQueue) take(spare []byte) (batch []byte, hasMore bool) {
 	batch, q.direct = q.direct, spare
+	q.countDirect(-q.directSize)
 	if len(batch) > 0 {
 		wire.FinishFrame(batch)
 	}
-	if len(q.lanes) == 0 {
+	if len(q.partitions) == 0 {
 		return batch, false
 	}
-	next := q.lanes[0]
-	q.lanes = slices.Delete(q.lanes, 0, 1)
+	next := q.partitions[0]
+	q.partitions = slices.Delete(q.partitions, 0, 1)
 	for budget := fragmentSize; budget > 0 && len(next.envelopes) > 0; {
 		var size int
 		batch, size = next.appendFragment(batch, budget)
 		budget -= size
-		q.laneSize -= size
+		q.countFragmented(-size)
 	}
 	if len(next.envelopes) > 0 {
-		q.lanes = append(q.lanes, next)
+		q.partitions = append(q.partitions, next)
 	}
-	return batch, len(q.lanes) > 0
+	return batch, len(q.partitions) > 0
 }
 
-// appendFragment moves up to maxSize bytes of the lane's first envelope into a frame.
-func (l *lane) appendFragment(batch []byte, maxSize int) (extended []byte, size int) {
-	fragment, kind := l.envelopes[0], byte(frameLastFragment)
+// appendFragment moves up to maxSize bytes of the queue's first envelope into a frame.
+func (p *partitionQueue) appendFragment(batch []byte, maxSize int) (extended []byte, size int) {
+	fragment, kind := p.envelopes[0], byte(frameLastFragment)
 	if len(fragment) > maxSize {
-		fragment, l.envelopes[0], kind = fragment[:maxSize], fragment[maxSize:], frameFragment
+		fragment, p.envelopes[0], kind = fragment[:maxSize], fragment[maxSize:], frameFragment
 	} else {
-		l.envelopes[0] = nil
-		l.envelopes = l.envelopes[1:]
+		p.envelopes[0] = nil
+		p.envelopes = p.envelopes[1:]
 	}
-	extended = append(binary.AppendUvarint(append(wire.BeginFrame(batch), kind), l.partitionID), fragment...)
+	extended = append(binary.AppendUvarint(append(wire.BeginFrame(batch), kind), p.partitionID), fragment...)
 	wire.FinishFrame(extended[len(batch):])
 	return extended, len(fragment)
 }

@@ -37,7 +37,7 @@ type stream struct {
 }
 
 func newStream(p *peer, conn *wire.Conn) *stream {
-	s := &stream{peer: p, conn: conn}
+	s := &stream{peer: p, conn: conn, assembler: newAssembler(&p.transport.budget.received)}
 	s.sender = wire.NewSender(conn, s.take)
 	conn.LimitUnsentBytes(maxUnsentBytes)
 	_ = conn.SetReadDeadline(time.Now().Add(idleTimeout))

@@ -5,10 +5,12 @@
 // on one connection and reads from both.
 //
 // Envelopes of one partition arrive in the order of Send. Envelopes are lost only when Send
-// returns false, or before a call of Handler.HandleDisconnect on the sender.
+// returns false, or before a call of Handler.HandleDisconnect on the sender. The exception is a message
+// of over 32 KiB, which a recipient without memory drops silently, and Raft sends again.
 package transport
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -43,6 +45,9 @@ type Config struct {
 	Dialer      *wire.Dialer
 	FindAddress func(nodeID uint64) (string, bool)
 	Handler     Handler
+	// Memory bounds the envelopes that wait for all peers, and separately those that are arriving. 0 means
+	// DefaultMemory.
+	Memory int64
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -50,6 +55,7 @@ type Config struct {
 // Transport exchanges envelopes with other nodes, dialling them on demand.
 type Transport struct {
 	config     Config
+	budget     *memoryBudget
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
@@ -63,7 +69,7 @@ func New(config Config) *Transport {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	t := &Transport{config: config, peers: map[uint64]*peer{}}
+	t := &Transport{config: config, budget: newMemoryBudget(cmp.Or(config.Memory, DefaultMemory)), peers: map[uint64]*peer{}}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t
 }
@@ -104,7 +110,7 @@ func (t *Transport) getPeer(nodeID uint64) *peer {
 	defer t.mu.Unlock()
 	p := t.peers[nodeID]
 	if p == nil {
-		p = &peer{transport: t, nodeID: nodeID}
+		p = &peer{transport: t, nodeID: nodeID, queue: sendQueue{budget: t.budget}}
 		t.peers[nodeID] = p
 	}
 	return p

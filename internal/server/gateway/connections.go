@@ -1,12 +1,16 @@
 package gateway
 
 import (
+	"context"
+	"errors"
 	"net"
 	"net/http"
-	"sync"
+	"strings"
 	"sync/atomic"
 
 	"google.golang.org/grpc/peer"
+
+	"github.com/telwick/telwick/internal/protocol/connlimit"
 )
 
 // countLimit bounds the number of things that exist at a time.
@@ -27,37 +31,27 @@ func (l *countLimit) acquire() error {
 
 func (l *countLimit) release() { l.count.Add(-1) }
 
-// CountConnections counts the connections of listener against Config.MaxConnections.
-func (g *Gateway) CountConnections(listener net.Listener) net.Listener {
-	return countingListener{listener, &g.connections}
-}
-
-type countingListener struct {
-	net.Listener
-	connections *countLimit
-}
-
+// countedConn holds a slot of a connlimit.Limiter.
 type countedConn struct {
 	net.Conn
-	// err is not nil for a connection over the limit.
-	err     error
-	release func()
+	slot *connlimit.Slot
+	// err is not nil for an HTTP connection over the limit.
+	err error
 }
 
-func (l countingListener) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	counted := &countedConn{Conn: conn, err: l.connections.acquire(), release: func() {}}
-	if counted.err == nil {
-		counted.release = sync.OnceFunc(l.connections.release)
-	}
-	return counted, nil
+func (c *countedConn) Read(p []byte) (int, error) {
+	size, err := c.Conn.Read(p)
+	c.slot.RecordActivity()
+	return size, err
+}
+
+func (c *countedConn) Write(p []byte) (int, error) {
+	c.slot.RecordActivity()
+	return c.Conn.Write(p)
 }
 
 func (c *countedConn) Close() error {
-	c.release()
+	defer c.slot.Release()
 	return c.Conn.Close()
 }
 
@@ -70,14 +64,14 @@ type connectionAddress struct {
 }
 
 // refuseExcessConnection closes a connection over the limit after one response, and reports whether
-// it has answered request. A liveness probe is still served.
+// it has answered request. Probes, metrics and the status page are still served.
 func refuseExcessConnection(response http.ResponseWriter, request *http.Request) bool {
 	address, ok := request.Context().Value(http.LocalAddrContextKey).(connectionAddress)
 	if !ok || address.conn.err == nil {
 		return false
 	}
 	response.Header().Set("Connection", "close")
-	if request.URL.Path == "/healthz" {
+	if !strings.HasPrefix(request.URL.Path, "/v1/") {
 		return false
 	}
 	discardBody(request)
@@ -85,17 +79,68 @@ func refuseExcessConnection(response http.ResponseWriter, request *http.Request)
 	return true
 }
 
+// LimitHTTPConnections counts the connections of listener against limits.Gateway, and those beyond it
+// against limits.Probes.
+func LimitHTTPConnections(listener net.Listener, limits *connlimit.Set) net.Listener {
+	ctx, cancel := context.WithCancel(context.Background())
+	return &httpListener{listener, limits, ctx, cancel}
+}
+
+type httpListener struct {
+	net.Listener
+	limits *connlimit.Set
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func (l *httpListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	counted := &countedConn{Conn: conn, slot: l.limits.Gateway.TryAcquire(conn, 0)}
+	if counted.slot != nil {
+		return counted, nil
+	}
+	counted.err = newOverloadError("it has reached its limit of %d HTTP and gRPC connections", l.limits.Gateway.GetLimit())
+	counted.slot, err = l.limits.Probes.Acquire(l.ctx, conn)
+	if err != nil {
+		return nil, errors.Join(net.ErrClosed, conn.Close())
+	}
+	return counted, nil
+}
+
+func (l *httpListener) Close() error {
+	l.cancel()
+	return l.Listener.Close()
+}
+
 // grpcListener closes the connections over the limit, which gRPC clients report as UNAVAILABLE.
-type grpcListener struct{ net.Listener }
+type grpcListener struct {
+	net.Listener
+	limiter *connlimit.Limiter
+}
 
 func (l grpcListener) Accept() (net.Conn, error) {
 	for {
 		conn, err := l.Listener.Accept()
-		if err != nil || conn.(*countedConn).err == nil {
-			return conn, err
+		if err != nil {
+			return nil, err
+		}
+		slot := l.limiter.TryAcquire(backgroundCloser{conn}, 0)
+		if slot != nil {
+			return &countedConn{Conn: conn, slot: slot}, nil
 		}
 		_ = conn.Close()
 	}
+}
+
+// backgroundCloser closes a connection without waiting, because closing TLS can block.
+type backgroundCloser struct{ conn net.Conn }
+
+func (c backgroundCloser) Close() error {
+	go c.conn.Close()
+	return nil
 }
 
 func getConnection(caller *peer.Peer) net.Conn { return caller.LocalAddr.(connectionAddress).conn }

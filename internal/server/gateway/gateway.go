@@ -15,6 +15,7 @@ import (
 	"github.com/telwick/telwick/internal/base/bufferpool"
 	"github.com/telwick/telwick/internal/base/limits"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/connlimit"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/scanrange"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
@@ -39,9 +40,9 @@ type Config struct {
 	// MemoryBudget bounds the bytes of pages until they are sent, and separately those of large
 	// requests and values.
 	MemoryBudget int64
-	// MaxConnections bounds the HTTP and gRPC connections together, and separately the gRPC calls in
-	// progress.
-	MaxConnections int64
+	// Connections bounds the HTTP and gRPC connections together. Its limit also applies, separately, to
+	// the gRPC calls in progress.
+	Connections *connlimit.Limiter
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 }
@@ -51,21 +52,22 @@ type Gateway struct {
 	getClient              func() (*kvclient.Client, error)
 	pageMemory, bodyMemory *budget
 	buffers                *bufferpool.Pool
-	connections, grpcCalls countLimit
+	connections            *connlimit.Limiter
+	grpcCalls              countLimit
 	metrics                metrics
 }
 
 // New returns a gateway, which the caller must close.
 func New(config Config) *Gateway {
-	metrics := newMetrics(config.Metrics)
+	metrics, connectionLimit := newMetrics(config.Metrics), int64(config.Connections.GetLimit())
 	return &Gateway{
 		getClient:  config.GetClient,
-		pageMemory: newBudget(config.MemoryBudget, config.MaxConnections, metrics.abortedTransfers),
+		pageMemory: newBudget(config.MemoryBudget, connectionLimit, metrics.abortedTransfers),
 		// A gRPC request that waits may already have sent a window of data.
 		bodyMemory:  newBudget(config.MemoryBudget, config.MemoryBudget/grpcStreamWindowSize, metrics.abortedTransfers),
 		buffers:     bufferpool.New(int(config.MemoryBudget / 8)),
-		connections: countLimit{limit: config.MaxConnections, subject: "HTTP and gRPC connections"},
-		grpcCalls:   countLimit{limit: config.MaxConnections, subject: "gRPC calls in progress"},
+		connections: config.Connections,
+		grpcCalls:   countLimit{limit: connectionLimit, subject: "gRPC calls in progress"},
 		metrics:     metrics,
 	}
 }

@@ -73,7 +73,7 @@ func (g *Gateway) NewGRPCServer(isReady func() bool) *GRPCServer {
 
 // Serve serves the connections of a wire.Server's GRPCListener until Stop.
 func (s *GRPCServer) Serve(listener net.Listener) error {
-	return s.server.Serve(grpcListener{s.gateway.CountConnections(listener)})
+	return s.server.Serve(grpcListener{listener, s.gateway.connections})
 }
 
 // Stop lets the calls in progress finish until ctx ends, then closes every connection.

@@ -59,7 +59,7 @@ func (r *response) waitForAdmission(ctx context.Context) (err error) {
 	r.metrics.admissionSeconds.Observe(time.Since(start).Seconds())
 	switch {
 	case errors.Is(err, context.DeadlineExceeded):
-		return newOverloadError("node could not start the page within %d s", int(admissionTimeout.Seconds()))
+		return pb.NewOverloadError(overloadRetryDelay, "node could not start the page within %d s", int(admissionTimeout.Seconds()))
 	case err != nil || time.Since(queueStart) <= longQueueTime:
 		return err
 	case r.conn.IsClosedByPeer():

@@ -29,8 +29,8 @@ const (
 	maxRequestSize = 4 * limits.MaxKeySize
 	// idleTimeout closes a connection without a request. Clients drop theirs sooner.
 	idleTimeout = 2 * time.Minute
-	// overloadRetryDelayMs is the delay that a refused request is told to wait.
-	overloadRetryDelayMs = 200
+	// overloadRetryDelay is the delay that a refused request is told to wait.
+	overloadRetryDelay = 200 * time.Millisecond
 	// maxUnsentBytes bounds the kernel's memory for a client that does not read.
 	maxUnsentBytes = 256 << 10
 )
@@ -78,7 +78,7 @@ func (s *server) serveConnection(ctx context.Context, conn *wire.Conn) {
 	c := &connection{server: s, conn: conn, transfer: conn.NewTransfer()}
 	if !isAdmitted {
 		if c.readRequest(stallTimeout) == nil {
-			_ = c.sendError(newOverloadError("node has %d page connections", maxConnections))
+			_ = c.sendError(pb.NewOverloadError(overloadRetryDelay, "node has %d page connections", maxConnections))
 		}
 		return
 	}
@@ -87,12 +87,6 @@ func (s *server) serveConnection(ctx context.Context, conn *wire.Conn) {
 			return
 		}
 	}
-}
-
-func newOverloadError(format string, limit int) *pb.Error {
-	err := pb.Errorf(pb.Code_CODE_OVERLOADED, format, limit)
-	err.RetryAfterMs = overloadRetryDelayMs
-	return err
 }
 
 // connection is the state of one client connection.

@@ -1,0 +1,64 @@
+package transport
+
+import (
+	"encoding/binary"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/protocol/wire"
+)
+
+func TestQueuesOfAllPeersShareTheMemory(t *testing.T) {
+	const memorySize, peerCount = 16 << 20, 50
+	budget := newMemoryBudget(memorySize)
+	large, small := Envelope{PartitionID: 1, Control: make([]byte, 100_000)}, Envelope{PartitionID: 2, Control: make([]byte, 1000)}
+	fillQueue := func(queue *sendQueue) (size int) {
+		for _, e := range []Envelope{large, small} {
+			for queue.add(e) {
+				size += len(e.Control)
+			}
+		}
+		return size
+	}
+	queues, sizes, totalSize := make([]sendQueue, peerCount), make([]int, peerCount), 0
+	for i := range queues {
+		queues[i].budget = budget
+		sizes[i] = fillQueue(&queues[i])
+		require.Positive(t, sizes[i], "peer %d", i)
+		totalSize += sizes[i]
+	}
+	require.Less(t, totalSize, memorySize+peerCount*reservedDirectSize)
+	for i := range queues {
+		queues[i].discardAll()
+	}
+	require.Equal(t, sizes[0], fillQueue(&queues[0]))
+}
+
+func TestRecipientWithoutMemoryDropsOnlyLargeEnvelopes(t *testing.T) {
+	const memorySize, partitionCount = 1 << 20, 10
+	queue, memory := sendQueue{budget: newMemoryBudget(DefaultMemory)}, &sharedMemory{limit: memorySize}
+	for partitionID := range uint64(partitionCount) {
+		for _, size := range []int{memorySize / 3, 30_000} {
+			require.True(t, queue.add(Envelope{PartitionID: partitionID, Control: make([]byte, size)}))
+		}
+	}
+	a := newAssembler(memory)
+	for hasMore := true; hasMore; {
+		var frames []byte
+		frames, hasMore = queue.take(nil)
+		for len(frames) > 0 {
+			end := wire.FrameHeaderSize + binary.LittleEndian.Uint32(frames)
+			require.NoError(t, a.addFrame(frames[wire.FrameHeaderSize], frames[wire.FrameHeaderSize+1:end]))
+			require.GreaterOrEqual(t, memory.getFreeSize(), -fragmentSize)
+			frames = frames[end:]
+		}
+	}
+	countsBySize := map[int]int{}
+	for _, e := range a.envelopes {
+		countsBySize[len(e.Control)]++
+	}
+	require.Equal(t, map[int]int{memorySize / 3: 3, 30_000: partitionCount}, countsBySize)
+	require.Zero(t, memory.usedSize.Load())
+	require.Zero(t, queue.budget.fragmented.usedSize.Load())
+}
