@@ -1,249 +1,153 @@
 package node
 
 import (
-	"fmt"
+	"golang.org/x/sync/semaphore"
 
-	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
-
-	"github.com/telwick/telwick/internal/base/limits"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/statemachine"
 )
 
-// appliedWrite is a write whose reply waits for the entries that are applied with it.
-type appliedWrite struct {
-	proposal *proposal
-	outcome  statemachine.Outcome
-}
-
 const (
-	// maxHeldSize bounds the committed entries that a follower holds back.
-	maxHeldSize = 64 << 10
-	// maxPendingBatchSize bounds the applied records that a group holds back from storage.
+	// maxPendingBatchSize bounds the applied records that wait for a replica's next tick or read.
 	maxPendingBatchSize = 128 << 10
+	// maxReadingAppliers bounds the replicas that evaluate conditions at a time, and
+	// maxIngestingAppliers those that store a run, which takes several MiB.
+	maxReadingAppliers   = 8
+	maxIngestingAppliers = 1
 )
 
-// heldEntries are committed and not applied. A follower that no read waits for applies its writes
-// once a tick, because one pass costs much less than one for each entry.
-type heldEntries struct {
-	entries   []*raftpb.Entry
-	responses []*raftpb.Message
-	size      int
-	// isUrgent is true if an entry is not a write.
-	isUrgent bool
+// applyState is a replica's applier and the work that waits for it.
+type applyState struct {
+	applier *statemachine.Applier
+	// isOnWorker is true while another goroutine than the loop's uses the applier.
+	isOnWorker bool
+	// waiters come first, in order, then entries, and then needsCommit.
+	waiters     []func(statemachine.Committed)
+	entries     []statemachine.Entry
+	needsCommit bool
 }
 
-func (g *group) holdEntries(entries []*raftpb.Entry, responses []*raftpb.Message) {
-	held := &g.held
-	held.entries, held.responses = append(held.entries, entries...), append(held.responses, responses...)
-	for _, entry := range entries {
-		held.size += len(entry.Data)
-		held.isUrgent = held.isUrgent || !isWriteEntry(entry)
+// afterCommit makes loop.runEffects call waiter once the store holds every applied entry, and no
+// worker uses the applier. The replica may have stopped by then.
+func (s *applyState) afterCommit(waiter func(statemachine.Committed)) {
+	s.waiters = append(s.waiters, waiter)
+}
+
+func (s *applyState) hasWork() bool {
+	return !s.isOnWorker && (len(s.waiters) > 0 || len(s.entries) > 0 || s.needsCommit)
+}
+
+// applyHandler takes the results of an applyScheduler, on the loop.
+type applyHandler interface {
+	finishApply(r *replica, entries []statemachine.Entry, result statemachine.Result, err error)
+	runEffects(r *replica)
+}
+
+// applyScheduler runs the replicas' appliers. Unconditional writes and commits that need not wait
+// run on the loop, because a handoff would cost more than they do. All else runs on a worker, of
+// which each replica has at most one, so a slow file delays only its own partition.
+type applyScheduler struct {
+	executor *executor
+	handler  applyHandler
+	// slots limits the workers by access. Commits need no limit, since the store serializes them.
+	slots map[statemachine.Access]*semaphore.Weighted
+}
+
+func newApplyScheduler(executor *executor, handler applyHandler) *applyScheduler {
+	return &applyScheduler{executor: executor, handler: handler, slots: map[statemachine.Access]*semaphore.Weighted{
+		statemachine.AccessRead:   semaphore.NewWeighted(maxReadingAppliers),
+		statemachine.AccessIngest: semaphore.NewWeighted(maxIngestingAppliers),
+	}}
+}
+
+// advance takes the next step of r, whose applyState has work.
+func (s *applyScheduler) advance(r *replica) {
+	switch state := &r.apply; {
+	case len(state.waiters) > 0:
+		committed, isCommitted := s.commitBatch(r)
+		if isCommitted {
+			waiter := state.waiters[0]
+			state.waiters[0], state.waiters = nil, state.waiters[1:]
+			waiter(committed)
+		}
+	case len(state.entries) > 0:
+		entries := state.entries
+		state.entries = nil
+		if r.isRunning() {
+			s.applyEntries(r, entries)
+		}
+	default:
+		s.commitBatch(r)
 	}
 }
 
-func (g *group) canHoldEntries() bool {
-	return !g.held.isUrgent && g.held.size < maxHeldSize && !g.isLeader() && !g.isRecovering() &&
-		len(g.barriers.waiting) == 0 && len(g.proposals.inflight) == 0 && g.election.takeOver == nil
-}
-
-// isWriteEntry reports whether entry starts with a proposal ID, which only commands with writes have.
-func isWriteEntry(entry *raftpb.Entry) bool {
-	const proposalIDField = 1
-	field, _, _ := protowire.ConsumeTag(entry.Data)
-	return entry.GetType() == raftpb.EntryNormal && field == proposalIDField
-}
-
-// applyHeldEntries may stop the group.
-func (g *group) applyHeldEntries() {
-	held := g.held
-	if len(held.entries) == 0 || g.isStopped {
+func (s *applyScheduler) applyEntries(r *replica, entries []statemachine.Entry) {
+	applier, replicaID, access := r.apply.applier, r.group.ReplicaID(), statemachine.GetAccess(entries)
+	if access == statemachine.AccessMemory {
+		result, err := applier.Apply(entries, replicaID)
+		s.finishApply(r, entries, result, err)
 		return
 	}
-	g.held = heldEntries{}
-	for _, entry := range held.entries {
-		if err := g.applyEntry(entry); err != nil {
-			g.abandonBatch(err)
+	s.startWorker(r, access, func() func() {
+		result, err := applier.Apply(entries, replicaID)
+		return func() { s.finishApply(r, entries, result, err) }
+	})
+}
+
+func (s *applyScheduler) finishApply(r *replica, entries []statemachine.Entry, result statemachine.Result, err error) {
+	s.handler.finishApply(r, entries, result, err)
+	if r.apply.applier.GetPendingSize() >= maxPendingBatchSize {
+		s.commitBatch(r)
+	}
+}
+
+// commitBatch commits r's pending batch, or else starts a worker that does.
+func (s *applyScheduler) commitBatch(r *replica) (committed statemachine.Committed, isCommitted bool) {
+	r.apply.needsCommit = false
+	committed, isCommitted, err := r.apply.applier.TryCommit()
+	if !isCommitted {
+		s.startCommitWorker(r, err)
+	}
+	return committed, isCommitted
+}
+
+// startCommitWorker commits, unless err is the error of an earlier attempt. After an error the
+// node stops, and the applier never returns to the loop, so nothing reads the incomplete store.
+func (s *applyScheduler) startCommitWorker(r *replica, err error) {
+	s.startWorker(r, statemachine.AccessCommit, func() func() {
+		if err == nil {
+			err = r.apply.applier.Commit()
 		}
-		if g.isStopped {
+		if err != nil {
+			s.executor.fail(err)
+		}
+		return func() {}
+	})
+}
+
+// startWorker gives r's applier to a goroutine that calls work. Unless the node has stopped, the
+// loop then gets the applier back, and calls the result of work.
+func (s *applyScheduler) startWorker(r *replica, access statemachine.Access, work func() (finish func())) {
+	r.apply.isOnWorker = true
+	slots := s.slots[access]
+	if r.group.PartitionID() == pb.SystemPartitionID {
+		slots = nil
+	}
+	s.executor.spawn(func() {
+		if slots != nil {
+			if slots.Acquire(s.executor.ctx, 1) != nil {
+				return
+			}
+			defer slots.Release(1)
+		}
+		finish := work()
+		if s.executor.ctx.Err() != nil {
 			return
 		}
-	}
-	if g.isBatchPending = true; g.batch.Size() >= maxPendingBatchSize {
-		g.commitBatch()
-	}
-	g.answerAppliedWrites()
-	g.deliverResponses(held.responses)
-	g.releaseAcknowledgement()
-	g.advanceMove()
-}
-
-func (g *group) applyEntry(entry *raftpb.Entry) error {
-	own, isOwn := g.takeInflightCommand(entry)
-	if entry.GetType() != raftpb.EntryNormal {
-		return g.applyConfChange(entry)
-	}
-	command := own.command
-	if !isOwn {
-		var err error
-		if command, err = pb.DecodeCommand(entry.Data); err != nil {
-			return fmt.Errorf("decode entry %d: %w", entry.GetIndex(), err)
-		}
-	}
-	if command.Split != nil {
-		g.applySplit(entry, command.Split)
-		return nil
-	}
-	if hasRun(command) {
-		g.commitBatch()
-	}
-	for _, p := range own.proposals {
-		g.proposals.applied = append(g.proposals.applied, appliedWrite{proposal: p})
-	}
-	ownWrites := g.proposals.applied[len(g.proposals.applied)-len(own.proposals):]
-	for i, request := range command.Writes {
-		outcome, err := g.state.ApplyWrite(g.batch, request, command.Time)
-		if err != nil {
-			return err
-		}
-		if isOwn {
-			ownWrites[i].outcome = outcome
-		}
-		g.load.recordWrite(request)
-	}
-	if g.size.writtenSize += int64(len(entry.Data)); hasRun(command) {
-		g.size.writtenSize += limits.MaxWriteRequestSize
-	}
-	g.state.SetApplied(entry.GetIndex(), entry.GetTerm())
-	if hasRun(command) || command.CheckId != 0 {
-		g.commitBatch()
-	}
-	if command.CheckId != 0 {
-		g.startChecksum(command.CheckId)
-	}
-	return nil
-}
-
-// tickStorage leaves the group's entries to a round of their own, unless they have waited for a
-// whole tick. Storing those of all groups at once would delay writes by milliseconds.
-func (g *group) tickStorage() {
-	if g.isStoreDue {
-		g.storeEntries()
-	} else if g.isBatchPending || len(g.held.entries) > 0 {
-		g.isStoreDue, g.node.dueGroups = true, append(g.node.dueGroups, g)
-	}
-}
-
-func (n *Node) storeNextDueGroup() {
-	if last := len(n.dueGroups) - 1; last >= 0 {
-		g := n.dueGroups[last]
-		n.dueGroups[last], n.dueGroups = nil, n.dueGroups[:last]
-		g.storeEntries()
-	}
-}
-
-func (g *group) storeEntries() {
-	g.isStoreDue = false
-	g.applyOrWaitForTurn()
-	g.commitPendingBatch()
-}
-
-// commitPendingBatch makes storage hold every applied entry. It must precede each read of the
-// group's records. Writes do not wait for it, because the log has made them durable, and it
-// otherwise runs once a tick: one large batch costs much less than many, and stores a hot key once.
-func (g *group) commitPendingBatch() {
-	if g.isBatchPending && !g.isStopped {
-		g.commitBatch()
-	}
-}
-
-// commitBatch commits the applied entries with the group's state, and answers their writes.
-func (g *group) commitBatch() {
-	g.state.Store(g.batch)
-	if err := g.batch.Commit(); err != nil {
-		panic(fatalError{fmt.Errorf("apply entries of partition %d: %w", g.partitionID, err)})
-	}
-	g.isBatchPending = false
-	g.answerAppliedWrites()
-}
-
-func (g *group) answerAppliedWrites() {
-	for _, write := range g.proposals.applied {
-		if write.outcome.Rejection != nil {
-			write.proposal.done(nil, write.outcome.Rejection)
-		} else {
-			write.proposal.done(write.outcome.Response, nil)
-		}
-	}
-	g.proposals.applied = deleteFirst(g.proposals.applied, len(g.proposals.applied))
-}
-
-// abandonBatch discards the entries applied since the last commit, which stay in the log,
-// and takes the replica out of service.
-func (g *group) abandonBatch(cause error) {
-	g.batch, g.isBatchPending = g.node.config.Engine.NewBatch(), false
-	for _, write := range g.proposals.applied {
-		write.proposal.done(nil, g.newError(pb.Code_CODE_UNAVAILABLE, "the replica failed to apply the write: %v", cause))
-	}
-	g.proposals.applied = nil
-	g.markDamaged(cause)
-}
-
-func (g *group) applyConfChange(entry *raftpb.Entry) error {
-	change, next, previous := &raftpb.ConfChangeV2{}, &pb.Descriptor{}, g.state.Descriptor()
-	if err := proto.Unmarshal(entry.Data, change); err != nil {
-		return fmt.Errorf("decode the configuration change at index %d: %w", entry.GetIndex(), err)
-	}
-	if err := proto.Unmarshal(change.Context, next); err != nil {
-		return fmt.Errorf("decode the descriptor at index %d: %w", entry.GetIndex(), err)
-	}
-	if next.Epoch == previous.Epoch+1 && next.FindMember(g.replicaID) == nil {
-		// The stored descriptor always names this replica, so a restart finds its log.
-		g.commitBatch()
-		g.observeDescriptor(next)
-		return nil
-	}
-	g.state.SetApplied(entry.GetIndex(), entry.GetTerm())
-	if !g.state.ApplyDescriptor(next) {
-		return nil
-	}
-	g.commitBatch()
-	g.raft.ApplyConfChange(change)
-	g.finishDescriptorChange()
-	g.notifyDescriptorWaiters(nil)
-	g.logger.Debug("membership changed", "epoch", next.Epoch, "members", next.Members)
-	for _, member := range previous.Members {
-		if g.isLeader() && next.FindMember(member.ReplicaId) == nil {
-			g.sendControl(member, &pb.ReplicaControl{Kind: &pb.ReplicaControl_Removal{Removal: g.getRoute()}})
-		}
-	}
-	return nil
-}
-
-// applySplit commits both sides in one batch, and shrinks the left side before the right side
-// exists. No view therefore holds the old bounds together with a write from after the split.
-func (g *group) applySplit(entry *raftpb.Entry, split *pb.Split) {
-	n := g.node
-	g.state.SetApplied(entry.GetIndex(), entry.GetTerm())
-	rightState := g.state.ApplySplit(split)
-	if rightState == nil {
-		return
-	}
-	rightState.Store(g.batch)
-	// The right route is published first, so that every rejection by the left side carries it.
-	n.routes.MergeRoutes([]*pb.Route{{Partition: rightState.Descriptor(), LeaderNodeId: g.getRoute().LeaderNodeId, Term: rightState.AppliedTerm()}})
-	g.commitBatch()
-	g.finishDescriptorChange()
-	g.size, g.load = sizeTracker{size: g.size.size / 2, isOutdated: true}, loadTracker{}
-	right := n.newGroup(rightState, g.newSplitFence(entry.GetIndex()))
-	right.size = g.size
-	right.start()
-	if g.isLeader() {
-		n.metrics.splits.Inc()
-		g.logger.Info("partition split", "right_partition", right.partitionID, "position", rightState.Span().Interval.Start)
-		right.campaign()
-	}
-	g.notifyDescriptorWaiters(nil)
+		s.executor.post(func() {
+			r.apply.isOnWorker = false
+			finish()
+			s.handler.runEffects(r)
+		})
+	})
 }

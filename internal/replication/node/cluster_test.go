@@ -22,6 +22,7 @@ import (
 	"github.com/telwick/telwick/internal/protocol/simnet"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/replication/raftlog"
+	"github.com/telwick/telwick/internal/replication/statemachine"
 	"github.com/telwick/telwick/internal/storage"
 	"github.com/telwick/telwick/position"
 )
@@ -193,7 +194,7 @@ func (c *testCluster) waitUntil(description string, isMet func() bool) {
 
 // getReport returns nil if the node serves no replica of the partition.
 func (c *testCluster) getReport(nodeID, partitionID uint64) *pb.ReplicaReport {
-	report, _ := c.nodes[nodeID].getReplica(c.t.Context(), &pb.PartitionRequest{PartitionId: partitionID})
+	report, _ := c.nodes[nodeID].service.getReplica(c.t.Context(), &pb.PartitionRequest{PartitionId: partitionID})
 	return report
 }
 
@@ -217,9 +218,9 @@ func (c *testCluster) newPut(key, value string) *pb.WriteRequest {
 
 // tryWrite sends request once to each replica of its first key, until one applies it.
 func (c *testCluster) tryWrite(request *pb.WriteRequest) (response *pb.WriteResponse, err error) {
-	err = errNotOwner
+	err = statemachine.ErrNotOwner
 	for _, nodeID := range c.listRunningNodes() {
-		if route := c.nodes[nodeID].routes.Locate(position.OfKey(request.Mutations[0].Key)); route != nil {
+		if route := c.nodes[nodeID].routes.local.Locate(position.OfKey(request.Mutations[0].Key)); route != nil {
 			request.PartitionId = route.Partition.PartitionId
 			ctx, cancel := context.WithTimeout(c.t.Context(), 500*time.Millisecond)
 			response, err = wire.MethodWrite.Call(ctx, c.pool, c.getTarget(nodeID), request)
@@ -254,7 +255,7 @@ func (c *testCluster) putKeys(prefix string, count int) []string {
 }
 
 func (c *testCluster) tryGet(nodeID uint64, key string) (*pb.GetResult, error) {
-	partitionID := c.nodes[nodeID].routes.Locate(position.OfKey([]byte(key))).GetPartition().GetPartitionId()
+	partitionID := c.nodes[nodeID].routes.local.Locate(position.OfKey([]byte(key))).GetPartition().GetPartitionId()
 	response, err := wire.MethodGet.Call(c.t.Context(), c.pool, c.getTarget(nodeID), &pb.GetRequest{PartitionId: partitionID, Keys: [][]byte{[]byte(key)}})
 	if err != nil {
 		return nil, err
@@ -318,6 +319,6 @@ func (c *testCluster) waitForRemoval(nodeID uint64) {
 	c.t.Helper()
 	node := c.nodes[nodeID]
 	c.waitUntil("the replica is deleted", func() bool {
-		return queryLoop(node.Node, func() bool { return node.groups.findGroup(firstPartitionID) == nil })
+		return queryLoop(node.executor, func() bool { return node.loop.replicas.find(firstPartitionID) == nil })
 	})
 }

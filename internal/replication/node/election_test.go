@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/telwick/telwick/internal/replication/group"
 )
 
 // A crashed leader had two connections to a follower. The second delivers a last message after the
@@ -18,14 +20,22 @@ func TestFollowerForgetsLeaderWhoseLastMessageFollowsItsFailure(t *testing.T) {
 		c.nodes[leaderID].host.PowerOff()
 		c.stopNode(leaderID)
 		startTime := time.Now()
-		follower.post(func() {
-			g, leader := follower.groups.running[firstPartitionID], follower.getPeer(leaderID)
-			heartbeat := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(g.leaderID), To: new(g.replicaID), Term: new(g.term)}
-			follower.suspectPeer(leader)
-			g.advance()
-			follower.recordContact(leader)
-			g.stepRaft(heartbeat)
-			follower.suspectPeer(leader)
+		follower.executor.post(func() {
+			l := follower.loop
+			g := l.replicas.find(firstPartitionID).group
+			leader := g.Descriptor().FindMemberOnNode(leaderID)
+			heartbeat := &raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), From: new(leader.ReplicaId), To: new(g.ReplicaID()), Term: new(g.Term())}
+			disconnect := func() {
+				if l.peers.RecordDisconnect(leaderID) {
+					l.updateGroups(func(g *group.Group) { g.HandlePeerFailure(leaderID) })
+				}
+			}
+			disconnect()
+			g.Advance()
+			l.peers.RecordContact(leaderID)
+			g.HandlePeerReturn(leaderID)
+			g.Receive(group.Received{FromNodeID: leaderID, FromReplicaID: leader.ReplicaId, Raft: heartbeat})
+			disconnect()
 		})
 		c.write(c.newPut("key", "value"))
 		require.Less(t, time.Since(startTime), 2500*time.Millisecond)

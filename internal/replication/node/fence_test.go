@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/group"
 )
 
 // requireNoService requires that nodeIDs answer no read and apply no write for a minute.
@@ -146,7 +147,7 @@ func TestNodeIsNotReadyWhileAVoterIsRecoveringOrMissing(t *testing.T) {
 		requireReadyOnlyAfterHealing := func(nodeID uint64) {
 			for range 100 {
 				require.False(t, c.nodes[nodeID].IsReady(), "node %d", nodeID)
-				time.Sleep(tickInterval)
+				time.Sleep(group.TickInterval)
 			}
 			c.network.Heal()
 			c.waitUntil("the node is ready", c.nodes[nodeID].IsReady)

@@ -1,9 +1,11 @@
 package node
 
 import (
+	"maps"
 	"time"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/group"
 	"github.com/telwick/telwick/internal/replication/transport"
 )
 
@@ -16,18 +18,21 @@ const (
 	minSlowSecondCount = 3
 	// A node stays busy for busyTicks afterwards, and slow for slowTicks, which bounds how often
 	// leaderships can move between two nodes.
-	busyTicks = 5 * ticksPerSecond
-	slowTicks = 30 * ticksPerSecond
+	busyTicks = 5 * group.TicksPerSecond
+	slowTicks = 30 * group.TicksPerSecond
 	// backlogBusyTicks replaces busyTicks after a backlog. Those of an overloaded cluster come and go
 	// with long compactions, and a node between two of them has no capacity to spare.
-	backlogBusyTicks = 300 * ticksPerSecond
+	backlogBusyTicks = 300 * group.TicksPerSecond
 	// peerHealthTicks is how long a peer's notice holds. Peers repeat it every second.
-	peerHealthTicks = 3 * ticksPerSecond
+	peerHealthTicks = 3 * group.TicksPerSecond
 )
 
 // healthTracker decides whether this node is too slow to lead. Leaderships move only from a slow
 // node to a healthy one, so a cluster that is overloaded as a whole keeps its leaders.
 type healthTracker struct {
+	nodeID uint64
+	// notices holds each peer's last notice.
+	notices                      map[uint64]healthNotice
 	current                      healthSample
 	slowSecondCount              int
 	busyUntilTick, slowUntilTick uint64
@@ -57,72 +62,78 @@ func (t *healthTracker) finishSecond(tick uint64) {
 	}
 	if meanSyncDuration < slowSyncDuration && sample.waitingTickCount <= sample.tickCount/2 {
 		t.slowSecondCount = 0
-	} else if t.slowSecondCount++; t.slowSecondCount >= minSlowSecondCount {
+		return
+	}
+	t.slowSecondCount++
+	if t.slowSecondCount >= minSlowSecondCount {
 		t.slowUntilTick = tick + slowTicks
 	}
 }
 
+type healthNotice struct {
+	health    pb.NodeHealth
+	untilTick uint64
+}
+
+func newHealthTracker(nodeID uint64) healthTracker {
+	return healthTracker{nodeID: nodeID, notices: map[uint64]healthNotice{}}
+}
+
+func (t *healthTracker) recordNotice(nodeID uint64, health pb.NodeHealth, tick uint64) {
+	t.notices[nodeID] = healthNotice{health, tick + peerHealthTicks}
+}
+
 // getHealth returns the health of this node or of a peer.
-func (n *Node) getHealth(nodeID uint64) pb.NodeHealth {
-	switch p := n.peers.byID[nodeID]; {
-	case p != nil && n.tick < p.healthUntilTick:
-		return p.health
-	case nodeID == n.config.NodeID && n.tick < n.health.slowUntilTick:
+func (t *healthTracker) getHealth(nodeID, tick uint64) pb.NodeHealth {
+	switch notice := t.notices[nodeID]; {
+	case tick < notice.untilTick:
+		return notice.health
+	case nodeID == t.nodeID && tick < t.slowUntilTick:
 		return pb.NodeHealth_NODE_HEALTH_SLOW
-	case nodeID == n.config.NodeID && n.tick < n.health.busyUntilTick:
+	case nodeID == t.nodeID && tick < t.busyUntilTick:
 		return pb.NodeHealth_NODE_HEALTH_BUSY
 	}
 	return pb.NodeHealth_NODE_HEALTH_NORMAL
 }
 
 // isMuchSlower reports whether leaderships belong on otherNodeID and not on nodeID.
-func (n *Node) isMuchSlower(nodeID, otherNodeID uint64) bool {
-	return n.getHealth(nodeID) == pb.NodeHealth_NODE_HEALTH_SLOW && n.getHealth(otherNodeID) == pb.NodeHealth_NODE_HEALTH_NORMAL
+func (t *healthTracker) isMuchSlower(nodeID, otherNodeID, tick uint64) bool {
+	return t.getHealth(nodeID, tick) == pb.NodeHealth_NODE_HEALTH_SLOW && t.getHealth(otherNodeID, tick) == pb.NodeHealth_NODE_HEALTH_NORMAL
 }
 
-func (n *Node) tickHealth() {
-	n.health.current.tickCount++
-	if n.throttle.isLimiting() {
-		n.health.current.limitedTickCount++
-		if len(n.throttle.proposals.waiting)+len(n.throttle.applies.waiting) > 0 {
-			n.health.current.waitingTickCount++
-			n.metrics.throttledSeconds.Add(tickInterval.Seconds())
+func (l *loop) tickHealth() {
+	sample, tick := &l.health.current, l.environment.Tick
+	sample.tickCount++
+	if l.throttle.isLimiting() {
+		sample.limitedTickCount++
+		if l.throttle.hasWaiting() {
+			sample.waitingTickCount++
+			l.metrics.throttledSeconds.Add(group.TickInterval.Seconds())
 		}
 	}
-	if time.Since(n.health.current.startTime) > time.Second-tickInterval/2 {
-		n.health.finishSecond(n.tick)
-		n.announceHealth()
-		n.handOverIfSlow()
+	if time.Since(sample.startTime) > time.Second-group.TickInterval/2 {
+		l.health.finishSecond(tick)
+		maps.DeleteFunc(l.health.notices, func(_ uint64, notice healthNotice) bool { return notice.untilTick <= tick })
+		l.actOnHealth(l.health.getHealth(l.config.NodeID, tick))
 	}
 }
 
-func (n *Node) announceHealth() {
-	health := n.getHealth(n.config.NodeID)
-	n.metrics.health.Set(float64(health))
+// actOnHealth tells the neighbours, and transfers the leaderships of a slow node to healthy ones.
+func (l *loop) actOnHealth(health pb.NodeHealth) {
+	l.metrics.health.Set(float64(health))
 	if health == pb.NodeHealth_NODE_HEALTH_NORMAL {
 		return
 	}
 	envelope := transport.Envelope{Control: pb.Marshal(&pb.ReplicaControl{Kind: &pb.ReplicaControl_Health{Health: health}})}
-	for _, p := range n.peers.byID {
-		if p.isShared {
-			n.sendEnvelope(p.id, envelope, withNextFlush)
-		}
+	for nodeID := range l.peers.Neighbors {
+		l.outbox.send(group.Message{Envelope: envelope, NodeID: nodeID, Flush: group.FlushLazily})
 	}
-}
-
-func (n *Node) recordPeerHealth(nodeID uint64, health pb.NodeHealth) {
-	p := n.getPeer(nodeID)
-	p.health, p.healthUntilTick = health, n.tick+peerHealthTicks
-}
-
-// handOverIfSlow transfers the leaderships of a slow node to healthy ones.
-func (n *Node) handOverIfSlow() {
-	if n.getHealth(n.config.NodeID) != pb.NodeHealth_NODE_HEALTH_SLOW {
+	if health != pb.NodeHealth_NODE_HEALTH_SLOW {
 		return
 	}
-	for _, g := range n.groups.running {
-		if g.isLeader() && g.state.Descriptor().Move == nil {
-			g.transferToAny(func(voter *pb.Member) bool { return n.isMuchSlower(n.config.NodeID, voter.NodeId) })
+	l.updateGroups(func(g *group.Group) {
+		if g.Descriptor().Move == nil {
+			g.TransferLeadership(func(nodeID uint64) bool { return l.health.isMuchSlower(l.config.NodeID, nodeID, l.environment.Tick) })
 		}
-	}
+	})
 }

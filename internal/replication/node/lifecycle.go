@@ -3,41 +3,39 @@ package node
 import (
 	"errors"
 	"fmt"
-	"slices"
 
-	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/group"
 	"github.com/telwick/telwick/internal/replication/raftlog"
+	"github.com/telwick/telwick/internal/replication/splitpolicy"
 	"github.com/telwick/telwick/internal/replication/statemachine"
-	"github.com/telwick/telwick/internal/storage"
 )
 
 const (
-	// quarantineName is the metadata that keeps a quarantined replica offline across restarts.
+	// quarantineName is the metadata that keeps a replica quarantined across restarts.
 	quarantineName = "quarantine"
-	// reopenTicks is how long a damaged replica waits for a snapshot before it is tried again. The
-	// error may have been transient, and its peers may be damaged too. Reads detect it again.
-	reopenTicks = 20 * ticksPerSecond
-	maxAlarms   = 64
+	// reopenTicks is how long a corrupt replica waits for a snapshot before it is tried again. The
+	// error may have been transient, and its peers may be corrupt too. Reads detect it again.
+	reopenTicks = 20 * group.TicksPerSecond
 )
 
-// damage records why a group is offline until a snapshot replaces it.
-type damage struct {
-	// isQuarantined is true if the data is readable but wrong, so it is never tried again.
-	isQuarantined bool
-	tick          uint64
+// lifecycleManager creates, stops, replaces and deletes replicas.
+type lifecycleManager struct {
+	loop       *loop
+	tombstones tombstoneSet
 }
 
-func (n *Node) loadGroups() error {
-	stored, err := n.config.Engine.LoadMetadata()
+// loadReplicas runs before the loop starts.
+func (m *lifecycleManager) loadReplicas() error {
+	stored, err := m.loop.config.Engine.LoadMetadata()
 	if err != nil {
 		return err
 	}
 	for partitionID, metadata := range stored {
 		if tombstone, isRemoved := metadata[tombstoneName]; isRemoved && len(metadata) == 1 {
-			err = n.loadTombstone(partitionID, tombstone)
+			err = m.tombstones.load(partitionID, tombstone)
 		} else {
-			err = n.loadGroup(metadata)
+			err = m.loadReplica(metadata)
 		}
 		if err != nil {
 			return err
@@ -46,166 +44,192 @@ func (n *Node) loadGroups() error {
 	return nil
 }
 
-func (n *Node) loadGroup(metadata map[string][]byte) error {
+func (m *lifecycleManager) loadReplica(metadata map[string][]byte) error {
 	state, err := statemachine.Load(metadata)
 	if err != nil {
 		return err
 	}
-	if state.Descriptor().FindMemberOnNode(n.config.NodeID) == nil {
-		return fmt.Errorf("the stored replica of partition %d does not belong to node %d", state.Descriptor().PartitionId, n.config.NodeID)
+	r, err := m.createReplica(state, nil)
+	if err != nil {
+		return err
 	}
-	g := n.newGroup(state, n.newRaisedFence())
 	if reason, isQuarantined := metadata[quarantineName]; isQuarantined {
-		g.takeOffline(&damage{isQuarantined: true}, string(reason))
+		m.takeOutOfService(r, stateQuarantined, string(reason))
 	} else {
-		g.start()
+		m.startReplica(r)
 	}
 	return nil
 }
 
-// markDamaged takes the replica out of service after a storage error. Its peers then find it
-// missing, and send a snapshot.
-func (g *group) markDamaged(cause error) {
-	if !g.isStopped {
-		g.takeOffline(&damage{tick: g.node.tick}, cause.Error())
+// createReplica adds a replica for state, which the store holds. fence is group.Config.Fence.
+func (m *lifecycleManager) createReplica(state *statemachine.State, fence *group.Fence) (*replica, error) {
+	config, descriptor := m.loop.config, state.Descriptor()
+	member := descriptor.FindMemberOnNode(config.NodeID)
+	if member == nil {
+		return nil, fmt.Errorf("the stored replica of partition %d does not belong to node %d", descriptor.PartitionId, config.NodeID)
 	}
-}
-
-// ReportDamage takes the replicas that overlap span out of service, so that they are rebuilt.
-func (n *Node) ReportDamage(span storage.Span, cause error) {
-	n.post(func() {
-		for _, g := range n.groups.running {
-			if spansOverlap(g.state.Span(), span) {
-				g.markDamaged(cause)
-			}
-		}
+	r := &replica{
+		log:   config.Log.OpenGroup(raftlog.GroupID{PartitionID: descriptor.PartitionId, ReplicaID: member.ReplicaId}),
+		apply: applyState{applier: statemachine.NewApplier(config.Engine, state)},
+		state: stateCreated,
+	}
+	r.group = group.New(group.Config{
+		Environment: &m.loop.environment, Log: r.log, Fence: fence, Logger: config.Logger,
+		Descriptor: descriptor, AppliedIndex: state.AppliedIndex(), AppliedTerm: state.AppliedTerm(),
 	})
+	return r, m.loop.replicas.add(r)
 }
 
-func spansOverlap(a, b storage.Span) bool {
-	return a.Keyspace == b.Keyspace && a.Interval.Overlaps(b.Interval)
+func (m *lifecycleManager) startReplica(r *replica) {
+	r.setState(stateRunning, m.loop.environment.Tick)
+	delete(m.loop.replicas.missing, r.group.PartitionID())
+	r.group.Start()
+	m.loop.runEffects(r)
+	m.loop.inbox.replayPreVote(r)
 }
 
-func (g *group) takeOffline(cause *damage, reason string) {
-	g.commitPendingBatch()
-	g.damage = cause
-	g.stop(g.newError(pb.Code_CODE_UNAVAILABLE, "the replica is out of service: %s", reason))
-	g.node.metrics.damagedReplicas.Inc()
-	g.node.raiseAlarm(fmt.Sprintf("the replica of partition %d left service and is rebuilt from its peers: %s", g.partitionID, reason))
-	for _, member := range g.state.Descriptor().Members {
-		if member.ReplicaId != g.replicaID {
-			g.sendControl(member, &pb.ReplicaControl{Kind: &pb.ReplicaControl_Missing{Missing: &pb.Empty{}}})
-		}
+// startSuccessor starts a replica in a span that a split, a snapshot or a recovery has provided.
+func (m *lifecycleManager) startSuccessor(state *statemachine.State, fence *group.Fence) *replica {
+	r, err := m.createReplica(state, fence)
+	if err != nil {
+		panic(err)
+	}
+	m.startReplica(r)
+	return r
+}
+
+// finishSplit shrinks the left side before the right side exists. No view therefore holds the old
+// bounds together with a write from after the split.
+func (m *lifecycleManager) finishSplit(left *replica, split group.Split) {
+	l, leftID, leftSpan := m.loop, left.group.PartitionID(), left.group.Span()
+	// The right route is published first, so that every rejection by the left side carries it.
+	l.routes.local.MergeRoutes([]*pb.Route{{Partition: split.Right.Descriptor(), LeaderNodeId: left.group.GetRoute().LeaderNodeId, Term: split.Right.AppliedTerm()}})
+	left.apply.applier.RestrictReads(leftSpan)
+	if reserved, isReceiving := l.replicas.incoming[leftID]; isReceiving {
+		// A snapshot from before the split is now outdated, and will be refused.
+		reserved.Interval = reserved.Interval.Intersect(leftSpan.Interval)
+		l.replicas.incoming[leftID] = reserved
+	}
+	left.size.Halve()
+	left.load = splitpolicy.LoadTracker{}
+	right := m.startSuccessor(split.Right, split.Fence)
+	right.size = left.size
+	if left.group.IsLeader() {
+		l.metrics.splits.Inc()
+		left.group.Logger().Info("partition split", "right_partition", right.group.PartitionID(), "position", leftSpan.Interval.End)
+		right.group.Campaign()
+		l.runEffects(right)
 	}
 }
 
-func (n *Node) raiseAlarm(alarm string) {
-	n.config.Logger.Error(alarm)
-	if !slices.Contains(n.alarms, alarm) {
-		n.alarms = append(deleteFirst(n.alarms, max(len(n.alarms)+1-maxAlarms, 0)), alarm)
+// stopReplica moves r to next, and fails its reads and unproposed writes with reason.
+func (m *lifecycleManager) stopReplica(r *replica, next replicaState, reason *pb.Error) {
+	r.setState(next, m.loop.environment.Tick)
+	r.group.Stop(reason)
+	m.loop.replicas.hasNewMembers = true
+	m.loop.routes.changes.Notify()
+	m.loop.runEffects(r)
+}
+
+func (m *lifecycleManager) closeReplica(r *replica) {
+	r.setState(stateClosed, m.loop.environment.Tick)
+	m.loop.replicas.remove(r)
+}
+
+// takeOutOfService stops r. Its peers then find it missing, and send a snapshot.
+func (m *lifecycleManager) takeOutOfService(r *replica, next replicaState, reason string) {
+	m.loop.metrics.damagedReplicas.Inc()
+	m.loop.alarms.raise(fmt.Sprintf("the replica of partition %d left service and is rebuilt from its peers: %s", r.group.PartitionID(), reason))
+	r.group.AnnounceMissing()
+	r.apply.needsCommit = true
+	m.stopReplica(r, next, r.group.NewError(pb.Code_CODE_UNAVAILABLE, "the replica is out of service: %s", reason))
+}
+
+func (m *lifecycleManager) markCorrupt(r *replica, cause error) {
+	if r.isRunning() {
+		m.takeOutOfService(r, stateCorrupt, cause.Error())
 	}
 }
 
-func (n *Node) reopenDamagedGroups() {
-	for _, g := range n.groups.offline {
-		if g.damage == nil || g.isRewriting || n.snapshots.incoming[g.partitionID] != nil {
-			continue
-		}
-		if g.consultDirectory(); g.isRewriting || g.damage.isQuarantined || n.tick-g.damage.tick < reopenTicks {
-			continue
-		}
-		stored, err := n.config.Engine.LoadMetadata()
-		if err == nil {
-			err = n.loadGroup(stored[g.partitionID])
-		}
-		if err != nil {
-			panic(fatalError{fmt.Errorf("reopen the replica of partition %d: %w", g.partitionID, err)})
-		}
+// reportReadError takes r out of service, and returns a retryable error. It runs outside the loop.
+func (m *lifecycleManager) reportReadError(r *replica, cause error) *pb.Error {
+	if m.loop.executor.ctx.Err() == nil {
+		m.loop.executor.post(func() { m.markCorrupt(r, cause) })
 	}
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node %d failed to read partition %d: %v", m.loop.config.NodeID, r.group.PartitionID(), cause)
 }
 
-// remove deletes a replica that is no longer a member. The log goes last: a log without a replica
-// is dropped after the next start, while a replica without its log would have to recover.
-func (g *group) remove() {
-	if g.isRewriting {
+// handleApplyError stops r, whose applier has discarded the entries since its last commit.
+func (m *lifecycleManager) handleApplyError(r *replica, cause error) {
+	if !errors.Is(cause, statemachine.ErrCommit) {
+		m.markCorrupt(r, cause)
 		return
 	}
-	n := g.node
-	g.stop(n.newMissingError(g.partitionID))
-	n.tombstones[g.partitionID] = g.replicaID
-	n.rewriteStorage(g, storage.Replacement{Clear: g.state.Span(), PartitionID: g.partitionID, Metadata: encodeTombstone(g.replicaID)}, func(err error) {
-		if err != nil {
-			return
-		}
-		g.log.Drop()
-		delete(n.groups.offline, g.partitionID)
-		n.metrics.removedReplicas.Inc()
-		g.logger.Info("replica removed")
-	})
+	m.loop.executor.fail(cause)
+	if r.isRunning() {
+		m.stopReplica(r, stateClosed, errStopped)
+	}
 }
 
-// rewriteStorage applies replacement outside the loop, and then calls done on the loop. replaced
-// is the stopped group whose data it covers, or nil. A damaged group's data is set aside first,
-// because it may be the only correct copy. done gets an error, with nothing changed, if that fails.
-func (n *Node) rewriteStorage(replaced *group, replacement storage.Replacement, done func(error)) {
-	var asideName string
-	if replaced != nil {
-		replaced.isRewriting = true
-		if replaced.damage != nil {
-			asideName = fmt.Sprintf("partition-%d-replica-%d-%d", replaced.partitionID, replaced.replicaID, n.config.Hooks.Now().UnixMilli())
+// quarantineReplica stops the running replica r, and calls done once the store records that.
+func (m *lifecycleManager) quarantineReplica(r *replica, reason string, done func()) {
+	r.apply.afterCommit(func(statemachine.Committed) {
+		if r.state == stateQuarantined {
+			r.apply.applier.SetMetadata(quarantineName, []byte(reason))
+		}
+	})
+	r.apply.afterCommit(func(statemachine.Committed) { done() })
+	m.takeOutOfService(r, stateQuarantined, reason)
+}
+
+// reopenReplicas tries the corrupt replicas again that have waited in vain for a snapshot.
+func (m *lifecycleManager) reopenReplicas() {
+	l := m.loop
+	for _, r := range l.replicas.ordered {
+		if _, isReceiving := l.replicas.incoming[r.group.PartitionID()]; isReceiving || !r.isOutOfService() {
+			continue
+		}
+		r.group.CheckMembership()
+		l.runEffects(r)
+		if r.state == stateCorrupt && l.environment.Tick-r.stateTick >= reopenTicks {
+			r.setState(stateRepairing, l.environment.Tick)
+			r.apply.afterCommit(func(statemachine.Committed) { l.executor.spawn(func() { m.reloadReplica(r) }) })
+			l.runEffects(r)
 		}
 	}
-	n.goroutines.Go(func() {
-		n.config.Hooks.Reach(testhook.BeforeReplace)
-		err := n.setDataAside(replacement.Clear, asideName)
+}
+
+// reloadReplica replaces r by what the store holds. It runs outside the loop.
+func (m *lifecycleManager) reloadReplica(r *replica) {
+	stored, err := m.loop.config.Engine.LoadMetadata()
+	m.loop.executor.post(func() {
 		if err == nil {
-			if err := n.config.Engine.Replace(replacement); err != nil {
-				n.fail(fmt.Errorf("replace the data of partition %d: %w", replacement.PartitionID, err))
-				return
-			}
-		} else if replacement.Staged != nil {
-			replacement.Staged.Discard()
+			m.closeReplica(r)
+			err = m.loadReplica(stored[r.group.PartitionID()])
 		}
-		n.config.Hooks.Reach(testhook.AfterReplace)
-		n.post(func() {
-			if err != nil {
-				replaced.isRewriting = false
-				n.raiseAlarm(err.Error())
-			}
-			done(err)
-		})
+		if err != nil {
+			m.loop.executor.fail(fmt.Errorf("reopen the replica of partition %d: %w", r.group.PartitionID(), err))
+		}
 	})
 }
 
-// setDataAside keeps a copy of span under name, unless name is empty.
-func (n *Node) setDataAside(span storage.Span, name string) error {
-	if name == "" {
-		return nil
+// observeRoute handles a committed route from elsewhere, which can show that a replica was removed.
+func (m *lifecycleManager) observeRoute(route *pb.Route) {
+	if r := m.loop.replicas.find(route.Partition.GetPartitionId()); r != nil {
+		m.loop.routes.local.MergeRoutes([]*pb.Route{route})
+		r.group.ObserveDescriptor(route.Partition)
+		m.loop.runEffects(r)
 	}
-	path, err := n.config.Engine.SetAside(span, name)
-	if err != nil {
-		return errors.Join(fmt.Errorf("the damaged data in %v could not be set aside", span), err)
-	}
-	n.post(func() { n.raiseAlarm("the data of a damaged replica is kept in " + path) })
-	return nil
 }
 
-// dropOrphanedLogs drops the logs that have no replica, and reports whether it could. A crash can
-// undo a split whose right side has acknowledged entries, so it waits until every replica has
-// replayed the splits that it may have applied before.
-func (n *Node) dropOrphanedLogs() bool {
-	if len(n.snapshots.incoming) > 0 {
-		return false
+// trackMissingVoter notes a voter that waits for a snapshot, as after a restart on an old disk.
+func (m *lifecycleManager) trackMissingVoter(descriptor *pb.Descriptor) {
+	l, partitionID := m.loop, descriptor.PartitionId
+	switch member := descriptor.FindMemberOnNode(l.config.NodeID); {
+	case descriptor.Epoch < l.replicas.missing[partitionID].GetEpoch():
+	case member == nil || member.Role == pb.Role_ROLE_LEARNER:
+		delete(l.replicas.missing, partitionID)
+	case l.replicas.findRunning(partitionID) == nil && descriptor.Epoch >= l.routes.local.GetRoute(partitionID).GetPartition().GetEpoch():
+		l.replicas.missing[partitionID] = descriptor
 	}
-	for _, g := range n.groups.listGroups() {
-		if g.isRecovering() || g.state.AppliedIndex() < min(g.fence.floorIndex, g.getLastIndex()) {
-			return false
-		}
-	}
-	for _, id := range n.config.Log.ListGroups() {
-		if g := n.groups.findGroup(id.PartitionID); g == nil || id != (raftlog.GroupID{PartitionID: g.partitionID, ReplicaID: g.replicaID}) {
-			n.config.Log.OpenGroup(id).Drop()
-		}
-	}
-	return true
 }

@@ -1,139 +1,219 @@
 package node
 
 import (
-	"context"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/telwick/telwick/internal/base/testhook"
-	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/internal/replication/consistency"
+	"github.com/telwick/telwick/internal/replication/group"
+	"github.com/telwick/telwick/internal/replication/liveness"
 )
 
 const (
-	tickInterval    = 100 * time.Millisecond
-	ticksPerSecond  = uint64(time.Second / tickInterval)
-	maxQueuedEvents = 4096
 	// maxEventsPerRound bounds the delay between an event and the output that it causes.
 	maxEventsPerRound = 512
+	// maxApplyLagSize is group.Environment.MaxApplyLagSize.
+	maxApplyLagSize = 4 << 20
+	// unsyncedSizeFactor times Config.WriteMemory bounds the log's buffer while the disk stalls.
+	unsyncedSizeFactor = 2
 )
 
-func (n *Node) runLoop() {
-	if err := catchFatalError(n.processEvents); err != nil {
-		n.fail(err)
-	}
-	n.server.FlushReplies()
-	n.systemTerm.Store(0)
-	for _, g := range n.groups.running {
-		g.stop(errStopped)
-	}
+// loop is the event loop and the parts that it drives.
+type loop struct {
+	// These are thread-safe.
+	config    *Config
+	executor  *executor
+	metrics   *metrics
+	routes    *routeTable
+	server    *wire.Server
+	alarms    alarmList
+	checksums consistency.ChecksumTable
+
+	// The loop's goroutine owns the remaining fields.
+	environment group.Environment
+	replicas    replicaSet
+	// dirty holds the replicas whose groups have asked for Advance.
+	dirty      []*replica
+	peers      *liveness.Tracker
+	inbox      *inbox
+	outbox     outbox
+	syncs      *syncCoordinator
+	applies    *applyScheduler
+	logReads   *logReader
+	throttle   throttle
+	health     healthTracker
+	lifecycle  *lifecycleManager
+	snapshots  *snapshotCoordinator
+	isDraining bool
 }
 
-// processEvents runs rounds until the node stops. A round takes every queued event, and then
-// advances each affected group once, which is what batches proposals, messages and syncs.
-func (n *Node) processEvents() error {
-	ticker := time.NewTicker(tickInterval)
+func newLoop(config *Config, n *Node, inbox *inbox, server *wire.Server) *loop {
+	l := &loop{
+		config: config, executor: n.executor, metrics: n.metrics, routes: n.routes, server: server,
+		alarms:   alarmList{logger: config.Logger},
+		replicas: newReplicaSet(),
+		peers:    liveness.NewTracker(),
+		inbox:    inbox,
+		outbox:   newOutbox(n.transport),
+		throttle: newThrottle(),
+		health:   newHealthTracker(config.NodeID),
+	}
+	l.environment = group.Environment{
+		NodeID:             config.NodeID,
+		MaxUncommittedSize: uint64(config.WriteMemory),
+		MaxApplyLagSize:    uint64(config.Hooks.GetSize(testhook.ApplyLagSize, maxApplyLagSize)),
+		Peers:              l.peers,
+		Directory:          l.routes,
+		Random:             rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+	}
+	inbox.loop = l
+	l.syncs = newSyncCoordinator(l.executor, config.Log, l.metrics.syncSeconds, l.finishSync)
+	l.applies = newApplyScheduler(l.executor, l)
+	l.logReads = newLogReader(l.executor, config.WriteMemory/logReadMemoryDivisor, l.runEffects)
+	l.lifecycle = &lifecycleManager{loop: l, tombstones: tombstoneSet{}}
+	l.snapshots = newSnapshotCoordinator(l)
+	return l
+}
+
+// run runs rounds until the node stops. A round takes every queued event, and then advances each
+// affected group once, which is what batches proposals, messages, replies and syncs.
+func (l *loop) run() {
+	defer l.stopReplicas()
+	ticker := time.NewTicker(group.TickInterval)
 	defer ticker.Stop()
 	immediately := make(chan struct{})
 	close(immediately)
-	for {
-		n.config.Hooks.Reach(testhook.LoopRound)
+	advanceTick := l.advanceTick
+	for l.executor.ctx.Err() == nil {
+		l.config.Hooks.Reach(testhook.LoopRound)
 		var hasWork <-chan struct{}
-		if len(n.dirtyGroups) > 0 || n.throttle.hasDueTurn() {
+		if len(l.dirty) > 0 || l.throttle.canAdmit() {
 			hasWork = immediately
 		}
+		firstEvent := func() {}
 		select {
-		case <-n.ctx.Done():
-			return nil
-		case <-hasWork:
-		case event := <-n.events:
-			event()
-		case <-n.syncer.timer.C:
-			n.syncer.isTimerSet = false
-		case <-ticker.C:
-			n.advanceTick()
-		}
-		for range min(len(n.events), maxEventsPerRound) {
-			(<-n.events)()
-		}
-		n.server.HoldReplies()
-		n.advanceThrottle()
-		n.advanceGroups()
-		n.flushUrgentPeers()
-		n.server.FlushReplies()
-		n.startSync()
-		n.storeNextDueGroup()
-	}
-}
-
-func (n *Node) advanceGroups() {
-	// Advancing a group can mark groups for the next round.
-	groupCount := len(n.dirtyGroups)
-	for i := range groupCount {
-		g := n.dirtyGroups[i]
-		g.isDirty = false
-		if !g.isStopped {
-			g.advance()
-		}
-	}
-	n.dirtyGroups = append(n.dirtyGroups[:0], n.dirtyGroups[groupCount:]...)
-}
-
-func (n *Node) advanceTick() {
-	n.tick++
-	n.dueGroups = deleteFirst(n.dueGroups, len(n.dueGroups))
-	for _, g := range n.groups.running {
-		g.advanceTick()
-	}
-	n.tickHealth()
-	n.tickPeers()
-	if n.tick%ticksPerSecond == 0 {
-		n.expireEarlyVotes()
-		n.expireChecks()
-		n.reopenDamagedGroups()
-	}
-}
-
-// post queues event for the loop. It blocks while the queue is full, and so must not be called
-// from the loop. It drops the event if the node has stopped.
-func (n *Node) post(event func()) {
-	select {
-	case n.events <- event:
-	case <-n.ctx.Done():
-	}
-}
-
-// callLoop runs start on the loop, and waits until the loop calls done.
-func callLoop[Result any](ctx context.Context, n *Node, start func(done func(Result, error))) (Result, error) {
-	type outcome struct {
-		result Result
-		err    error
-	}
-	outcomes := make(chan outcome, 1)
-	n.post(func() { start(func(result Result, err error) { outcomes <- outcome{result, err} }) })
-	var zero Result
-	select {
-	case received := <-outcomes:
-		return received.result, received.err
-	case <-ctx.Done():
-		return zero, pb.ToError(ctx.Err())
-	case <-n.ctx.Done():
-		return zero, errStopped
-	}
-}
-
-// queryLoop returns the result of query on the loop, or the zero value if the node has stopped.
-func queryLoop[Result any](n *Node, query func() Result) Result {
-	result, _ := callLoop(n.ctx, n, func(done func(Result, error)) { done(query(), nil) })
-	return result
-}
-
-// callGroup is callLoop for a request to one running group.
-func callGroup[Result any](ctx context.Context, n *Node, partitionID uint64, start func(g *group, done func(Result, error))) (Result, error) {
-	return callLoop(ctx, n, func(done func(Result, error)) {
-		if g := n.groups.running[partitionID]; g != nil {
-			start(g, done)
+		case <-l.executor.ctx.Done():
 			return
+		case <-hasWork:
+		case firstEvent = <-l.executor.events:
+		case <-l.syncs.timer.C:
+			l.syncs.isTimerSet = false
+		case <-ticker.C:
+			firstEvent = advanceTick
 		}
-		var zero Result
-		done(zero, n.newMissingError(partitionID))
+		l.runRound(firstEvent)
+	}
+}
+
+func (l *loop) runRound(firstEvent func()) {
+	l.environment.Time = l.config.Hooks.Now().UnixMilli()
+	l.updateEnvironment()
+	firstEvent()
+	for range min(len(l.executor.events), maxEventsPerRound) {
+		event := <-l.executor.events
+		event()
+	}
+	l.server.HoldReplies()
+	// The limit changes right before admission, so that no tick times out the writes that waited for it.
+	l.throttle.setRateLimit(l.config.Hooks.LimitWriteRate(l.config.Engine.GetWriteRateLimit()))
+	l.environment.StoreLoad = l.throttle.getStoreLoad()
+	l.throttle.admitWaiting(l.runEffects)
+	l.advanceDirtyReplicas()
+	l.outbox.flushUrgent()
+	l.server.FlushReplies()
+	l.syncs.startIfDue(l.environment.Tick)
+	l.logReads.startWaiting(l.environment.Tick)
+}
+
+func (l *loop) updateEnvironment() {
+	l.environment.MustTransferLeadership = l.isDraining || l.syncs.isStalled(l.environment.Tick)
+	l.environment.IsLogBufferFull = l.config.Log.GetUnsyncedSize() > unsyncedSizeFactor*l.config.WriteMemory
+}
+
+func (l *loop) queueWrite(write *group.Write) {
+	r := l.replicas.findRunning(write.Request.PartitionId)
+	if r == nil {
+		write.Reply(nil, l.routes.newMissingError(write.Request.PartitionId))
+		return
+	}
+	r.group.QueueWrite(write)
+	l.runEffects(r)
+}
+
+func (l *loop) advanceDirtyReplicas() {
+	// Advancing a group can mark replicas for the next round.
+	count := len(l.dirty)
+	for _, r := range l.dirty {
+		r.isDirty = false
+		if r.isRunning() {
+			r.group.Advance()
+			l.runEffects(r)
+		}
+	}
+	l.dirty = slices.Delete(l.dirty, 0, count)
+}
+
+func (l *loop) finishSync() {
+	requests, duration := l.syncs.finish()
+	l.health.current.recordSync(duration)
+	l.updateEnvironment()
+	for _, request := range requests {
+		request.replica.group.FinishSync(request.syncID)
+		l.runEffects(request.replica)
+	}
+}
+
+// updateGroups gives every running group an input.
+func (l *loop) updateGroups(input func(*group.Group)) {
+	for r := range l.replicas.running {
+		input(r.group)
+		l.runEffects(r)
+	}
+}
+
+func (l *loop) advanceTick() {
+	l.environment.Tick++
+	l.updateEnvironment()
+	for r := range l.replicas.running {
+		r.group.Tick()
+		r.apply.needsCommit = true
+		l.runEffects(r)
+	}
+	l.tickHealth()
+	l.tickPeers()
+	if l.environment.Tick%group.TicksPerSecond == 0 {
+		l.inbox.deleteExpiredPreVotes()
+		l.checksums.DeleteExpired()
+		l.lifecycle.reopenReplicas()
+	}
+}
+
+func (l *loop) tickPeers() {
+	if l.replicas.hasNewMembers {
+		l.replicas.hasNewMembers = false
+		l.peers.SetNeighbors(l.replicas.listOtherNodes(l.config.NodeID))
+	}
+	l.outbox.tick(l.peers.Neighbors)
+	for _, nodeID := range l.peers.Tick() {
+		l.updateGroups(func(g *group.Group) { g.HandlePeerFailure(nodeID) })
+	}
+}
+
+func (l *loop) advanceDrain() (isInProgress bool) {
+	l.isDraining = true
+	l.updateEnvironment()
+	l.updateGroups(func(g *group.Group) {
+		isTransferring := g.TransferLeadership(nil)
+		isInProgress = isInProgress || isTransferring || g.HasInflightWrites()
 	})
+	return isInProgress
+}
+
+func (l *loop) stopReplicas() {
+	for r := range l.replicas.running {
+		l.lifecycle.stopReplica(r, stateClosed, errStopped)
+	}
 }

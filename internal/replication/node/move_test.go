@@ -12,6 +12,7 @@ import (
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/internal/replication/group"
 	"github.com/telwick/telwick/internal/replication/statemachine"
 	"github.com/telwick/telwick/internal/storage"
 	"github.com/telwick/telwick/position"
@@ -171,12 +172,10 @@ func TestPartitionSplitsByLoad(t *testing.T) {
 // loseKey deletes key from one replica's storage, behind Raft's back.
 func (c *testCluster) loseKey(nodeID uint64, key string) {
 	node := c.nodes[nodeID]
-	require.NoError(c.t, queryLoop(node.Node, func() error {
-		node.groups.running[firstPartitionID].commitPendingBatch()
-		batch := node.config.Engine.NewBatch()
-		batch.Delete(storage.KeyspaceData, position.HashKey([]byte(key)), []byte(key), 1<<50)
-		return batch.Commit()
-	}))
+	c.getValue(nodeID, key) // The read commits the pending batch.
+	batch := node.loop.config.Engine.NewBatch()
+	batch.Delete(storage.KeyspaceData, position.HashKey([]byte(key)), []byte(key), 1<<50)
+	require.NoError(c.t, batch.Commit())
 }
 
 func (c *testCluster) checkPartition() *pb.CheckResponse {
@@ -225,7 +224,7 @@ func TestMovingTheLeaderBarelyDelaysWrites(t *testing.T) {
 			for range 40 {
 				startTime := time.Now()
 				c.write(c.newPut("key", "value"))
-				require.Less(t, time.Since(startTime), tickInterval)
+				require.Less(t, time.Since(startTime), group.TickInterval)
 			}
 			c.waitForRemoval(removedID)
 			addedID = removedID

@@ -1,31 +1,28 @@
-// Package node runs the replicas of one node: their Raft groups, reads, splits, moves and repair.
+// Package node runs the replicas of one node. It gives their Raft groups inputs, performs the
+// groups' effects, and serves the requests of clients and peers.
 //
 // One event loop owns every group, so groups need no locks, and messages, syncs and replies are
-// batched across partitions. The loop does no network or log I/O itself. Timers count the loop's
-// ticks and affect only liveness: no safety property depends on a clock.
+// batched across partitions. The loop never waits for a file or a socket: other goroutines do, and
+// post their results to it as events.
 package node
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/base/wakeup"
-	"github.com/telwick/telwick/internal/encoding/page"
-	"github.com/telwick/telwick/internal/protocol/directory"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/rpc"
 	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/internal/replication/consistency"
+	"github.com/telwick/telwick/internal/replication/group"
 	"github.com/telwick/telwick/internal/replication/raftlog"
 	"github.com/telwick/telwick/internal/replication/transport"
 	"github.com/telwick/telwick/internal/storage"
@@ -75,136 +72,105 @@ type Config struct {
 
 // Node is the set of replicas on one node.
 type Node struct {
-	config    Config
-	server    *wire.Server
-	transport *transport.Transport
+	executor  *executor
 	metrics   *metrics
-	// routes holds the newest routes of the partitions that are or were on this node.
-	routes        *directory.Table
-	recentChanges recentChanges
-	// getSlots admits Config.MaxConcurrentGets.
-	getSlots *semaphore.Weighted
-	// medianSlots admits maxMedianSearches.
-	medianSlots *semaphore.Weighted
-	// nonce distinguishes this process's probes and read barriers from those before a restart.
-	nonce uint64
-
-	ctx        context.Context
-	cancel     context.CancelCauseFunc
-	goroutines sync.WaitGroup
-	events     chan func()
-	changes    wakeup.Signal
-
-	pendingWriteSize atomic.Int64
-	blockDecoders    sync.Pool
-	// systemTerm is the term in which this node leads the system partition, or 0.
-	systemTerm atomic.Uint64
-
-	// The event loop owns the remaining fields.
-	tick        uint64
-	groups      groupSet
-	dirtyGroups []*group
-	// dueGroups holds the groups whose isStoreDue the last tick set.
-	dueGroups []*group
-	peers     peerSet
-	syncer    syncer
-	throttle  throttle
-	health    healthTracker
-	// lastID numbers proposals and read barriers.
-	lastID uint64
-	// earlyVotes holds, by partition, a vote request that arrived before the replica could answer.
-	earlyVotes map[uint64]receivedEnvelope
-	// tombstones holds, by partition, the ID of the last replica that was removed from this node.
-	tombstones map[uint64]uint64
-	snapshots  snapshotSet
-	checks     map[uint64]*check
-	alarms     []string
-	isDraining bool
-	// wasReady is true once IsReady has returned true.
-	wasReady bool
+	routes    *routeTable
+	transport *transport.Transport
+	loop      *loop
+	service   *service
 }
-
-var errStopped = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node is stopping")
 
 // Start loads the node's replicas and serves them on server.
 func Start(config Config, server *wire.Server) (*Node, error) {
 	config.WriteMemory = cmp.Or(config.WriteMemory, defaultWriteMemory)
-	n := &Node{
-		config:      config,
-		server:      server,
-		metrics:     newMetrics(config.Metrics),
-		routes:      directory.New(),
-		getSlots:    semaphore.NewWeighted(cmp.Or(config.MaxConcurrentGets, defaultMaxConcurrentGets)),
-		medianSlots: semaphore.NewWeighted(maxMedianSearches),
-		nonce:       rand.Uint64(),
-		events:      make(chan func(), maxQueuedEvents),
-		changes:     wakeup.NewSignal(),
-		groups:      newGroupSet(),
-		peers:       peerSet{byID: map[uint64]*peer{}},
-		syncer:      syncer{requests: make(chan struct{}, 1), timer: time.NewTimer(0)},
-		tombstones:  map[uint64]uint64{},
-		earlyVotes:  map[uint64]receivedEnvelope{},
-		snapshots:   snapshotSet{incoming: map[uint64]*pb.Descriptor{}},
-		checks:      map[uint64]*check{},
-	}
-	n.blockDecoders.New = func() any { return new(page.BlockDecoder) }
-	n.ctx, n.cancel = context.WithCancelCause(context.Background())
-	n.transport = transport.New(transport.Config{
-		Dialer: config.Dialer, FindAddress: config.Cluster.FindAddress, Handler: transportHandler{n}, Logger: config.Logger,
-	})
-	if err := catchFatalError(n.loadGroups); err != nil {
+	config.MaxConcurrentGets = cmp.Or(config.MaxConcurrentGets, defaultMaxConcurrentGets)
+	n := &Node{executor: newExecutor(config.OnFatal), metrics: newMetrics(config.Metrics), routes: newRouteTable(config.NodeID, config.Cluster)}
+	inbox := newInbox()
+	n.transport = transport.New(transport.Config{Dialer: config.Dialer, FindAddress: config.Cluster.FindAddress, Handler: inbox, Logger: config.Logger})
+	n.loop = newLoop(&config, n, inbox, server)
+	if err := n.loop.lifecycle.loadReplicas(); err != nil {
 		n.Close()
 		return nil, fmt.Errorf("load replicas: %w", err)
 	}
-	n.goroutines.Go(n.runLoop)
-	n.goroutines.Go(n.runSyncer)
-	n.goroutines.Go(n.runMaintenance)
-	n.goroutines.Go(n.runSizeEstimates)
-	n.goroutines.Go(n.runBackgroundChecks)
+	n.service = newService(n.loop)
+	splitter := newSplitter(n.loop)
+	checker := &consistency.Checker{
+		NodeID: config.NodeID, Replicas: n.service, Checksums: &n.loop.checksums, Stopped: n.executor.ctx.Done(),
+		Router:      &rpc.Router{Table: n.routes.local, Pool: config.Pool, FindAddress: config.Cluster.FindAddress},
+		GetInterval: config.Cluster.GetCheckInterval, RaiseAlarm: n.loop.alarms.raise, CheckCount: n.metrics.checks, Logger: config.Logger,
+	}
+	n.executor.spawn(n.loop.run)
+	n.executor.spawn(n.loop.syncs.run)
+	n.executor.spawn((&logTruncator{loop: n.loop}).run)
+	n.executor.spawn(splitter.runSizeEstimates)
+	n.executor.spawn(splitter.runLoadWindows)
+	n.executor.spawn(func() { checker.RunBackgroundChecks(n.executor.ctx) })
+
 	n.transport.Register(server)
-	n.registerHandlers()
+	n.service.register(server)
+	n.loop.snapshots.register(server)
+	checker.Register(server)
+	wire.MethodSplit.Handle(server, splitter.split)
+	wire.MethodRecover.Handle(server, recoverer{n.loop}.recoverPartition)
 	return n, nil
 }
 
 // Close stops the node. Requests in progress fail with a retryable error.
 func (n *Node) Close() {
-	n.cancel(errStopped)
-	n.goroutines.Wait()
+	n.executor.stop()
 	n.transport.Close()
 }
 
-// fail stops the node after an error of its log or its store.
-func (n *Node) fail(err error) {
-	n.cancel(err)
-	if errors.Is(context.Cause(n.ctx), err) {
-		n.config.OnFatal(err)
-	}
-}
-
-// fatalError carries a log or store failure out of Raft's callbacks, which cannot return one.
-type fatalError struct{ error }
-
-func catchFatalError(run func() error) (err error) {
-	defer func() {
-		switch recovered := recover().(type) {
-		case nil:
-		case fatalError:
-			err = recovered.error
-		default:
-			panic(recovered)
+// Drain transfers every leadership that has a successor, and waits for the writes in progress.
+// The node does not campaign afterwards.
+func (n *Node) Drain(ctx context.Context) {
+	for queryLoop(n.executor, n.loop.advanceDrain) {
+		if wakeup.Sleep(ctx, group.TickInterval/5) != nil {
+			return
 		}
-	}()
-	return run()
+	}
 }
 
 // Changes signals that a descriptor or a leader has changed. It has one consumer.
-func (n *Node) Changes() <-chan struct{} { return n.changes }
+func (n *Node) Changes() <-chan struct{} { return n.routes.changes }
 
-// findTarget returns where to call nodeID.
-func (n *Node) findTarget(nodeID uint64) (wire.Target, error) {
-	address, ok := n.config.Cluster.FindAddress(nodeID)
-	if !ok {
-		return wire.Target{}, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node %d has no known address", nodeID)
-	}
-	return wire.Target{Address: address, NodeID: nodeID}, nil
+// ObserveDescriptors removes the replicas that descriptors show to be no longer members.
+func (n *Node) ObserveDescriptors(descriptors []*pb.Descriptor) {
+	n.routes.recent.add(descriptors)
+	n.executor.post(func() {
+		for _, descriptor := range descriptors {
+			n.loop.lifecycle.observeRoute(&pb.Route{Partition: descriptor})
+			n.loop.lifecycle.trackMissingVoter(descriptor)
+		}
+	})
+}
+
+// ReportDamage takes the replicas that overlap span out of service, so that they are rebuilt.
+func (n *Node) ReportDamage(span storage.Span, cause error) {
+	n.executor.post(func() {
+		for r := range n.loop.replicas.running {
+			if spansOverlap(r.group.Span(), span) {
+				n.loop.lifecycle.markCorrupt(r, cause)
+			}
+		}
+	})
+}
+
+// ListReplicas reports on each replica that is in service or recovering.
+func (n *Node) ListReplicas() []*pb.ReplicaReport {
+	return queryLoop(n.executor, func() (reports []*pb.ReplicaReport) {
+		for r := range n.loop.replicas.running {
+			reports = append(reports, r.buildReport())
+		}
+		return reports
+	})
+}
+
+// ListAlarms returns the recent events since the start that need an operator's attention.
+func (n *Node) ListAlarms() []string { return n.loop.alarms.list() }
+
+// IsReady reports whether the node runs and no replica is recovering, corrupt or missing, so that
+// another node may stop without any partition having to wait.
+func (n *Node) IsReady() bool {
+	return queryLoop(n.executor, func() bool { return !n.loop.isDraining && n.loop.replicas.updateReadiness() })
 }

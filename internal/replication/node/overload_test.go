@@ -18,6 +18,7 @@ import (
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/internal/replication/group"
 )
 
 // writeLoad is a closed loop of incompressible puts.
@@ -93,7 +94,9 @@ func TestBackloggedClusterSlowsWritesAndKeepsItsLeader(t *testing.T) {
 		defer load.stop()
 		c.waitUntil("the leader is slow", func() bool {
 			leader := c.nodes[route.LeaderNodeId]
-			return queryLoop(leader.Node, func() bool { return leader.getHealth(route.LeaderNodeId) == pb.NodeHealth_NODE_HEALTH_SLOW })
+			return queryLoop(leader.executor, func() bool {
+				return leader.loop.health.getHealth(route.LeaderNodeId, leader.loop.environment.Tick) == pb.NodeHealth_NODE_HEALTH_SLOW
+			})
 		})
 		time.Sleep(10 * time.Second)
 		require.Less(t, load.recordPut(), time.Second)
@@ -117,10 +120,10 @@ func TestFollowerWithStalledStoreLagsByABoundAndDelaysNoWrite(t *testing.T) {
 		// The follower's loop still answers, and its log has stopped growing.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
-		report, err := c.nodes[followerID].getReplica(ctx, &pb.PartitionRequest{PartitionId: firstPartitionID})
+		report, err := c.nodes[followerID].service.getReplica(ctx, &pb.PartitionRequest{PartitionId: firstPartitionID})
 		require.NoError(t, err)
 		require.Greater(t, (report.LastIndex-report.AppliedIndex+1)*valueSize, uint64(maxApplyLagSize))
-		require.LessOrEqual(t, (report.LastIndex-report.AppliedIndex-2)*valueSize, uint64(maxApplyLagSize+maxInflightSize))
+		require.LessOrEqual(t, (report.LastIndex-report.AppliedIndex-2)*valueSize, uint64(maxApplyLagSize+group.MaxInflightSize))
 
 		keys := c.putKeys("key", 3)
 		resume()
@@ -148,24 +151,24 @@ func TestWritesWaitForAMajorityOfStoresAndResume(t *testing.T) {
 	})
 }
 
-func TestTurnThatRaftRefusesLeavesTheLoopIdle(t *testing.T) {
+func TestAdmittedProposalThatRaftRefusesLeavesTheLoopIdle(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		leaderID := c.waitForLeader(firstPartitionID).LeaderNodeId
 		leader := c.nodes[leaderID]
 		c.isolateNode(leaderID)
 		// This entry takes all of Raft's allowance for uncommitted entries.
-		require.NoError(t, queryLoop(leader.Node, func() error {
-			g := leader.groups.running[firstPartitionID]
-			g.markDirty()
-			return g.raft.Propose(make([]byte, leader.config.WriteMemory))
-		}))
+		queueWrite := func(g *group.Group, valueSize int64) {
+			g.QueueWrite(&group.Write{Request: c.newPut("key", string(make([]byte, valueSize))), Reply: func(*pb.WriteResponse, error) {}})
+		}
+		leader.executor.post(func() {
+			leader.loop.updateGroups(func(g *group.Group) { queueWrite(g, leader.loop.config.WriteMemory) })
+		})
 		synctest.Wait()
-		require.False(t, queryLoop(leader.Node, func() bool {
-			g := leader.groups.running[firstPartitionID]
-			g.proposals.queued = []*proposal{{request: c.newPut("key", "value"), done: func(*pb.WriteResponse, error) {}}}
-			leader.throttle.proposals.add(g)
-			leader.throttle.proposals.runTurns(1<<20, time.Second, (*group).runProposalTurn)
-			return g.isDirty || len(g.proposals.queued) == 0
+		require.True(t, queryLoop(leader.executor, func() bool {
+			g := leader.loop.replicas.find(firstPartitionID).group
+			queueWrite(g, 1)
+			g.Effects().NeedsAdvance = false
+			return g.HasInflightWrites() && g.AdmitProposal() == 0 && g.Effects().IsEmpty()
 		}))
 	})
 }
@@ -193,10 +196,10 @@ func TestSlowLeaderHandsOverAndIsNotGivenTheLeadershipBack(t *testing.T) {
 
 				leader := c.nodes[c.waitForLeader(firstPartitionID).LeaderNodeId]
 				request := &pb.TransferLeaderRequest{PartitionId: firstPartitionID, NodeId: slowID}
-				_, err := leader.transferLeader(t.Context(), request)
+				_, err := leader.service.transferLeader(t.Context(), request)
 				require.ErrorContains(t, err, "is slow")
 				time.Sleep(time.Minute)
-				_, err = leader.transferLeader(t.Context(), request)
+				_, err = leader.service.transferLeader(t.Context(), request)
 				require.NoError(t, err)
 			})
 		})
@@ -207,7 +210,7 @@ func TestNodeStaysBusyBetweenTwoBacklogs(t *testing.T) {
 	tracker := healthTracker{current: healthSample{tickCount: 10, limitedTickCount: 1}}
 	tracker.finishSecond(0)
 	tracker.current.recordSync(busySyncDuration)
-	tracker.finishSecond(ticksPerSecond)
+	tracker.finishSecond(group.TicksPerSecond)
 	require.Equal(t, backlogBusyTicks, tracker.busyUntilTick)
 }
 
@@ -239,7 +242,7 @@ func TestRestartedReplicaNeedsOneSnapshotAndIsReadyOnceCaughtUp(t *testing.T) {
 		c.delayFileOperations(followerID, errorfs.OpCreate, ".sst", func() { time.Sleep(3 * time.Second) })
 		c.waitUntil("the node is ready", follower.IsReady)
 		require.Equal(t, 1.0, testutil.ToFloat64(follower.metrics.snapshotsInstalled))
-		require.InDelta(t, c.getReport(leaderID, firstPartitionID).LastIndex, c.getReport(followerID, firstPartitionID).LastIndex, 2*maxCaughtUpLag)
+		require.InDelta(t, c.getReport(leaderID, firstPartitionID).LastIndex, c.getReport(followerID, firstPartitionID).LastIndex, 2*group.MaxCaughtUpLag)
 	})
 }
 
@@ -258,6 +261,6 @@ func TestLogIsReclaimedDuringSlowSizeEstimate(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		load.stop()
 		require.True(t, isEstimating.Load())
-		require.Less(t, queryLoop(node.Node, node.config.Log.GetSize), int64(6<<20))
+		require.Less(t, queryLoop(node.executor, node.loop.config.Log.GetSize), int64(6<<20))
 	})
 }

@@ -24,7 +24,7 @@ func (c *recentChanges) add(descriptors []*pb.Descriptor) {
 	for _, descriptor := range descriptors[max(len(descriptors)-maxRecentChanges, 0):] {
 		if !descriptor.IsSystem() {
 			others := slices.DeleteFunc(c.partitionIDs, func(id uint64) bool { return id == descriptor.PartitionId })
-			c.partitionIDs = append(deleteFirst(others, max(len(others)+1-maxRecentChanges, 0)), descriptor.PartitionId)
+			c.partitionIDs = append(slices.Delete(others, 0, max(len(others)+1-maxRecentChanges, 0)), descriptor.PartitionId)
 		}
 	}
 }

@@ -48,7 +48,7 @@ func TestRecoverKeepsWritesThatStorageHasNotReceived(t *testing.T) {
 			c.lostNodes.Store(nodeID, true)
 		}
 		leader := c.nodes[leaderID].Node
-		require.True(t, queryLoop(leader, func() bool { return leader.groups.running[firstPartitionID].isBatchPending }))
+		require.True(t, queryLoop(leader.executor, func() bool { return leader.loop.replicas.find(firstPartitionID).apply.applier.HasPendingBatch() }))
 		_, err := wire.MethodRecover.Call(t.Context(), c.pool, c.getTarget(leaderID), &pb.RecoverRequest{PartitionId: firstPartitionID})
 		require.NoError(t, err)
 		c.requireKeys(keys, leaderID)
@@ -105,7 +105,7 @@ func TestRecoverOnSurvivorThatMissedASplit(t *testing.T) {
 				c.crashNode(3)
 				c.startNode(3)
 				c.requireKeys(keys, 3)
-				right := c.nodes[3].routes.Locate(split.Right.Partition.Interval().Start).Partition
+				right := c.nodes[3].routes.local.Locate(split.Right.Partition.Interval().Start).Partition
 				require.Equal(t, split.Right.Partition.Interval(), right.Interval())
 				require.Equal(t, isRightKnown, right.PartitionId == split.Right.Partition.PartitionId)
 			})

@@ -14,6 +14,8 @@ import (
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/internal/replication/group"
+	"github.com/telwick/telwick/internal/replication/liveness"
 )
 
 func TestAcknowledgedWritesSurvivePowerLossOnAllNodes(t *testing.T) {
@@ -157,7 +159,7 @@ func TestElectionAfterSilentLossNeedsNoTimeout(t *testing.T) {
 		cutOffIndex int
 		cutOffTime  time.Duration
 		hasWrite    bool
-	}{{0, 0, false}, {0, heartbeatTicks * tickInterval, false}, {1, heartbeatTicks * tickInterval, false}, {0, 0, true}, {1, 0, true}, {0, heartbeatTicks * tickInterval, true}} {
+	}{{0, 0, false}, {0, liveness.HeartbeatTicks * group.TickInterval, false}, {1, liveness.HeartbeatTicks * group.TickInterval, false}, {0, 0, true}, {1, 0, true}, {0, liveness.HeartbeatTicks * group.TickInterval, true}} {
 		runCluster(t, 3, func(t *testing.T, c *testCluster) {
 			c.putKeys("key", 3)
 			time.Sleep(time.Second)
@@ -174,7 +176,7 @@ func TestElectionAfterSilentLossNeedsNoTimeout(t *testing.T) {
 			})
 			startTime := time.Now()
 			c.waitForLeader(firstPartitionID)
-			assert.Less(t, time.Since(startTime), tickInterval/2, "%+v", test)
+			assert.Less(t, time.Since(startTime), group.TickInterval/2, "%+v", test)
 		})
 	}
 }

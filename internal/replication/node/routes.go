@@ -1,46 +1,85 @@
 package node
 
 import (
-	"fmt"
 	"slices"
+	"sync/atomic"
 
+	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/protocol/directory"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/group"
 	"github.com/telwick/telwick/position"
 )
 
 // maxErrorRoutes bounds the routes from each source in one error.
 const maxErrorRoutes = 16
 
-func (g *group) getRoute() *pb.Route {
-	route := &pb.Route{Partition: g.state.Descriptor()}
-	if leader := g.links[g.leaderID]; leader != nil {
-		route.LeaderNodeId, route.Term = leader.nodeID, g.term
-	}
-	return route
+// routeTable is what the node knows of partitions' members and leaders. It is thread-safe, and
+// implements group.Directory.
+type routeTable struct {
+	nodeID  uint64
+	cluster Cluster
+	// local holds the newest routes of the partitions that are or were on this node.
+	local   *directory.Table
+	recent  recentChanges
+	changes wakeup.Signal
+	// systemTerm is the term in which this node leads the system partition, or 0.
+	systemTerm atomic.Uint64
 }
 
-func (g *group) publishRoute() {
-	g.node.routes.MergeRoutes([]*pb.Route{g.getRoute()})
-	g.node.changes.Notify()
+func newRouteTable(nodeID uint64, cluster Cluster) *routeTable {
+	return &routeTable{nodeID: nodeID, cluster: cluster, local: directory.New(), changes: wakeup.NewSignal()}
+}
+
+func (t *routeTable) publishRoute(g *group.Group) {
+	t.local.MergeRoutes([]*pb.Route{g.GetRoute()})
+	t.changes.Notify()
+}
+
+func (t *routeTable) publishLeader(g *group.Group) {
+	if g.PartitionID() == pb.SystemPartitionID {
+		term := uint64(0)
+		if g.IsLeader() {
+			term = g.Term()
+		}
+		t.systemTerm.Store(term)
+	}
+	if g.GetRoute().LeaderNodeId != 0 {
+		t.publishRoute(g)
+	}
+}
+
+// IsLost implements group.Directory.
+func (t *routeTable) IsLost(nodeID uint64) bool { return t.cluster.IsLost(nodeID) }
+
+// ListKnownRoutes implements group.Directory.
+func (t *routeTable) ListKnownRoutes(descriptor *pb.Descriptor) []*pb.Route {
+	routes := append(t.findRoutesAt(descriptor.Interval().Start), t.local.GetRoute(descriptor.PartitionId), t.cluster.GetRoute(descriptor.PartitionId))
+	return slices.DeleteFunc(routes, func(route *pb.Route) bool { return route.GetPartition().GetPartitionId() != descriptor.PartitionId })
 }
 
 // findRoutes returns routes for interval from the local replicas and from the directory. Either
-// may be the newer, and the client keeps that one. It is thread-safe.
-func (n *Node) findRoutes(interval position.Interval) []*pb.Route {
+// may be the newer, and the client keeps that one.
+func (t *routeTable) findRoutes(interval position.Interval) []*pb.Route {
 	var routes []*pb.Route
-	for _, source := range [][]*pb.Route{n.routes.FindRoutes(interval), n.config.Cluster.FindRoutes(interval)} {
+	for _, source := range [][]*pb.Route{t.local.FindRoutes(interval), t.cluster.FindRoutes(interval)} {
 		routes = append(routes, source[:min(len(source), maxErrorRoutes)]...)
 	}
 	return routes
 }
 
 // findRoutesAt is findRoutes for one position.
-func (n *Node) findRoutesAt(p position.Position) []*pb.Route {
-	return n.findRoutes(position.Interval{Start: p, End: p.Successor()})
+func (t *routeTable) findRoutesAt(p position.Position) []*pb.Route {
+	return t.findRoutes(position.Interval{Start: p, End: p.Successor()})
+}
+
+// findPageRoutes returns the routes for a page that covers [from, next) and ends a partition.
+func (t *routeTable) findPageRoutes(from, next position.Position) []*pb.Route {
+	return t.recent.appendRoutes(t.local.FindRoutes(position.Interval{Start: from, End: next.Successor()}), t.cluster.GetRoute)
 }
 
 // addKeyRoutes returns err, with the routes for keys if it is a routing error.
-func (n *Node) addKeyRoutes(err error, keys ...[]byte) error {
+func (t *routeTable) addKeyRoutes(err error, keys ...[]byte) error {
 	if !pb.HasCode(err, pb.Code_CODE_NOT_OWNER) {
 		return err
 	}
@@ -52,7 +91,7 @@ func (n *Node) addKeyRoutes(err error, keys ...[]byte) error {
 			continue
 		}
 		interval := position.All()
-		for _, route := range n.findRoutesAt(p) {
+		for _, route := range t.findRoutesAt(p) {
 			routed.Routes, interval = append(routed.Routes, route), interval.Intersect(route.Partition.Interval())
 		}
 		covered = append(covered, interval)
@@ -60,84 +99,25 @@ func (n *Node) addKeyRoutes(err error, keys ...[]byte) error {
 	return routed
 }
 
-// newError returns an error that names the group and carries its route.
-func (g *group) newError(code pb.Code, format string, arguments ...any) *pb.Error {
-	err := pb.Errorf(code, "partition %d on node %d: %s", g.partitionID, g.node.config.NodeID, fmt.Sprintf(format, arguments...))
-	err.Routes = []*pb.Route{g.getRoute()}
-	return err
-}
-
-func (g *group) newNotLeaderError() *pb.Error {
-	switch {
-	case g.fence.stage == fenceProbing:
-		return g.newError(pb.Code_CODE_NOT_LEADER, "the replica has restarted and waits for nodes %v", g.listAwaitedNodes())
-	case g.links[g.leaderID] == nil:
-		return g.newError(pb.Code_CODE_NOT_LEADER, "no leader is elected")
+// addWriteRoutes returns err, with the routes for request if it is a routing error.
+func (t *routeTable) addWriteRoutes(err error, request *pb.WriteRequest) error {
+	if request.Run != nil && pb.HasCode(err, pb.Code_CODE_NOT_OWNER) {
+		routed := pb.Errorf(pb.Code_CODE_NOT_OWNER, "%v", err)
+		routed.Routes = t.findRoutes(request.Run.Interval())
+		return routed
 	}
-	return g.newError(pb.Code_CODE_NOT_LEADER, "the leader is node %d", g.links[g.leaderID].nodeID)
+	keys := make([][]byte, len(request.Mutations))
+	for i, mutation := range request.Mutations {
+		keys[i] = mutation.Key
+	}
+	return t.addKeyRoutes(err, keys...)
 }
 
 // newMissingError answers a request for a partition that has no running replica here.
-func (n *Node) newMissingError(partitionID uint64) *pb.Error {
-	err := pb.Errorf(pb.Code_CODE_NOT_OWNER, "node %d serves no replica of partition %d", n.config.NodeID, partitionID)
-	if route := n.routes.GetRoute(partitionID); route != nil {
+func (t *routeTable) newMissingError(partitionID uint64) *pb.Error {
+	err := pb.Errorf(pb.Code_CODE_NOT_OWNER, "node %d serves no replica of partition %d", t.nodeID, partitionID)
+	if route := t.local.GetRoute(partitionID); route != nil {
 		err.Routes = []*pb.Route{route}
 	}
 	return err
-}
-
-// ObserveDescriptors removes the replicas that descriptors show to be no longer members.
-func (n *Node) ObserveDescriptors(descriptors []*pb.Descriptor) {
-	n.recentChanges.add(descriptors)
-	n.post(func() {
-		for _, descriptor := range descriptors {
-			n.observeRoute(&pb.Route{Partition: descriptor})
-			n.trackMissingVoter(descriptor)
-		}
-	})
-}
-
-// trackMissingVoter notes a voter that waits for a snapshot, as after a restart on an old disk.
-func (n *Node) trackMissingVoter(descriptor *pb.Descriptor) {
-	partitionID, member := descriptor.PartitionId, descriptor.FindMemberOnNode(n.config.NodeID)
-	switch {
-	case descriptor.Epoch < n.groups.missing[partitionID].GetEpoch():
-	case member == nil || member.Role == pb.Role_ROLE_LEARNER:
-		delete(n.groups.missing, partitionID)
-	case n.groups.running[partitionID] == nil && descriptor.Epoch >= n.routes.GetRoute(partitionID).GetPartition().GetEpoch():
-		n.groups.missing[partitionID] = descriptor
-	}
-}
-
-func (n *Node) observeRoute(route *pb.Route) {
-	if g := n.groups.findGroup(route.Partition.GetPartitionId()); g != nil {
-		n.routes.MergeRoutes([]*pb.Route{route})
-		g.observeDescriptor(route.Partition)
-	}
-}
-
-// observeDescriptor handles a committed descriptor of this partition from elsewhere. A newer one
-// without this replica proves its removal, since replica IDs are never reused.
-func (g *group) observeDescriptor(descriptor *pb.Descriptor) {
-	switch {
-	case descriptor.Epoch <= g.state.Descriptor().Epoch:
-	case descriptor.FindMember(g.replicaID) == nil:
-		g.node.routes.MergeRoutes([]*pb.Route{{Partition: descriptor}})
-		g.remove()
-	case g.isRecovering():
-		g.fence.observeDescriptor(descriptor)
-	}
-}
-
-// consultDirectory looks for a newer descriptor, for a group whose peers may all have moved away.
-func (g *group) consultDirectory() {
-	for _, route := range g.node.listKnownRoutes(g.state.Descriptor()) {
-		g.observeDescriptor(route.Partition)
-	}
-}
-
-// listKnownRoutes returns the routes that this node has for the partition of descriptor.
-func (n *Node) listKnownRoutes(descriptor *pb.Descriptor) []*pb.Route {
-	routes := append(n.findRoutesAt(descriptor.Interval().Start), n.routes.GetRoute(descriptor.PartitionId), n.config.Cluster.GetRoute(descriptor.PartitionId))
-	return slices.DeleteFunc(routes, func(route *pb.Route) bool { return route.GetPartition().GetPartitionId() != descriptor.PartitionId })
 }

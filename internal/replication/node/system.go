@@ -5,9 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/group"
 	"github.com/telwick/telwick/internal/replication/statemachine"
 	"github.com/telwick/telwick/internal/storage"
 	"github.com/telwick/telwick/position"
@@ -39,17 +41,17 @@ func Bootstrap(engine *storage.Engine, nodeID uint64, descriptors []*pb.Descript
 
 // GetSystemTerm reports whether this node leads the system partition, and in which term.
 func (n *Node) GetSystemTerm() (term uint64, isLeader bool) {
-	term = n.systemTerm.Load()
+	term = n.routes.systemTerm.Load()
 	return term, term != 0
 }
 
 // ReadSystem returns every record of the system partition, linearizably, from the local replica.
 func (n *Node) ReadSystem(ctx context.Context) ([]page.Record, error) {
-	reader, err := callGroup(ctx, n, pb.SystemPartitionID, (*group).queueBarrier)
+	reader, err := callReplica(ctx, n.loop, pb.SystemPartitionID, n.service.queueRead)
 	if err != nil {
 		return nil, err
 	}
-	view, _, err := reader.openView(position.All())
+	view, _, err := reader.records.OpenView(position.All())
 	if err != nil {
 		return nil, err
 	}
@@ -58,8 +60,9 @@ func (n *Node) ReadSystem(ctx context.Context) ([]page.Record, error) {
 		records = append(records, page.Record{Key: bytes.Clone(key), Value: bytes.Clone(value), Version: version})
 		return nil
 	})
-	if err = errors.Join(err, view.Close()); err != nil && ctx.Err() == nil {
-		return nil, reader.reportReadError(err)
+	err = errors.Join(err, view.Close())
+	if err != nil && ctx.Err() == nil {
+		return nil, n.loop.lifecycle.reportReadError(reader.replica, err)
 	}
 	return records, err
 }
@@ -70,14 +73,16 @@ func (n *Node) WriteSystem(ctx context.Context, term uint64, mutations []*pb.Mut
 	for i, mutation := range mutations {
 		mutation.Ordinal = uint32(i)
 	}
-	request := &pb.WriteRequest{PartitionId: pb.SystemPartitionID, ClientId: n.nonce, Mutations: mutations}
+	// The request is never retried, so any unique ID will do.
+	request := &pb.WriteRequest{PartitionId: pb.SystemPartitionID, ClientId: rand.Uint64() | 1, Sequence: 1, Mutations: mutations}
 	if err := request.Validate(); err != nil {
 		return err
 	}
-	response, err := callGroup(ctx, n, pb.SystemPartitionID, func(g *group, done func(*pb.WriteResponse, error)) {
-		n.lastID++
-		request.Sequence, request.IssuedAt = n.lastID, g.state.GetPartitionTime(n.config.Hooks.Now().UnixMilli())
-		n.queueProposal(&proposal{request: request, size: computeWriteSize(request), requiredTerm: term, done: done})
+	response, err := callReplica(ctx, n.loop, pb.SystemPartitionID, func(r *replica, done func(*pb.WriteResponse, error)) {
+		r.apply.afterCommit(func(committed statemachine.Committed) {
+			request.IssuedAt = committed.State().GetPartitionTime(n.loop.environment.Time)
+			n.loop.queueWrite(&group.Write{Request: request, Size: computeWriteSize(request), RequiredTerm: term, Reply: done})
+		})
 	})
 	if err == nil && len(response.FailedOrdinals) > 0 {
 		return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "the conditions of system mutations %v failed", response.FailedOrdinals)

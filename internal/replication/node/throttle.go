@@ -5,128 +5,95 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/telwick/telwick/internal/base/testhook"
-	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/group"
 )
 
-const (
-	// Followers may apply followerRateFactor times the bytes that leaders may propose. Their usual
-	// ratio is 2, so an evenly overloaded cluster slows its leaders before its followers lag.
-	followerRateFactor = 4
-	// A follower with more than maxApplyLagSize bytes of committed, unapplied entries withholds its
-	// acknowledgement. The leader then sends it at most maxInflightSize more.
-	maxApplyLagSize = 4 << 20
-)
+// Followers may apply followerRateFactor times the bytes that leaders may propose. Their usual
+// ratio is 2, so an evenly overloaded cluster slows its leaders before its followers lag.
+const followerRateFactor = 4
 
-// throttle slows the writes to a backlogged store, so that the loop never blocks in it. A blocked
-// loop sends no heartbeats, and loses its leaderships to nodes that are as overloaded.
+// throttle slows the writes to a backlogged store, so that they settle at the rate of its
+// compactions instead of stopping abruptly.
 type throttle struct {
 	// rateLimit is the store's limit in this round, in bytes per second.
 	rateLimit  float64
 	updateTime time.Time
 	// proposals paces what this node's leaders propose, and applies what its followers apply.
-	proposals, applies turnQueue
+	proposals, applies roundRobinLimiter
 }
 
-// turnQueue is a token bucket whose groups take turns.
-type turnQueue struct {
-	waiting []*group
-	// credit is in bytes. A turn may overdraw it.
-	credit float64
+func newThrottle() throttle {
+	return throttle{
+		rateLimit: math.Inf(1),
+		proposals: roundRobinLimiter{admit: (*group.Group).AdmitProposal},
+		applies:   roundRobinLimiter{admit: (*group.Group).AdmitApply},
+	}
 }
 
 func (t *throttle) isLimiting() bool { return !math.IsInf(t.rateLimit, 1) }
 
-func (t *throttle) hasDueTurn() bool { return t.proposals.hasDueTurn() || t.applies.hasDueTurn() }
-
-func (q *turnQueue) hasDueTurn() bool { return len(q.waiting) > 0 && q.credit > 0 }
-
-func (q *turnQueue) add(g *group) {
-	if !slices.Contains(q.waiting, g) {
-		q.waiting = append(q.waiting, g)
+func (t *throttle) getStoreLoad() group.StoreLoad {
+	switch {
+	case !t.isLimiting():
+		return group.StoreUnlimited
+	case t.rateLimit > 0:
+		return group.StoreLimited
 	}
+	return group.StoreStalled
 }
 
-// runTurns adds elapsed times rateLimit to the credit, and spends it on the waiting groups. runTurn
-// returns the bytes that it used.
-func (q *turnQueue) runTurns(rateLimit float64, elapsed time.Duration, runTurn func(*group) int) {
-	// An otherwise idle loop runs once a tick, so it must be able to spend a tick's credit at once.
-	q.credit = min(q.credit+rateLimit*max(elapsed, 1).Seconds(), rateLimit*tickInterval.Seconds())
-	turnCount := 0
-	for ; turnCount < len(q.waiting) && q.credit > 0; turnCount++ {
-		if g := q.waiting[turnCount]; !g.isStopped {
-			q.credit -= float64(runTurn(g))
-		}
-	}
-	q.waiting = deleteFirst(q.waiting, turnCount)
-}
-
-// advanceThrottle reads the store's limit, and runs the turns that it allows.
-func (n *Node) advanceThrottle() {
-	t := &n.throttle
+// setRateLimit adds the tokens for the time since the last call.
+func (t *throttle) setRateLimit(rateLimit float64) {
 	wasLimiting := t.isLimiting()
-	if t.rateLimit = n.config.Hooks.LimitWriteRate(n.config.Engine.GetWriteRateLimit()); !wasLimiting && !t.isLimiting() {
+	t.rateLimit = rateLimit
+	if !wasLimiting && !t.isLimiting() {
 		return
 	}
 	now := time.Now()
 	elapsed := now.Sub(t.updateTime)
 	t.updateTime = now
-	t.proposals.runTurns(t.rateLimit, elapsed, (*group).runProposalTurn)
-	t.applies.runTurns(followerRateFactor*t.rateLimit, elapsed, (*group).runApplyTurn)
+	t.proposals.addTokens(rateLimit, elapsed)
+	t.applies.addTokens(followerRateFactor*rateLimit, elapsed)
 }
 
-func (g *group) isThrottled() bool {
-	return g.node.throttle.isLimiting() && g.partitionID != pb.SystemPartitionID
+func (t *throttle) hasWaiting() bool { return len(t.proposals.waiting)+len(t.applies.waiting) > 0 }
+
+func (t *throttle) canAdmit() bool { return t.proposals.canAdmit() || t.applies.canAdmit() }
+
+func (t *throttle) admitWaiting(runEffects func(*replica)) {
+	t.proposals.admitWaiting(runEffects)
+	t.applies.admitWaiting(runEffects)
 }
 
-// runProposalTurn leaves a refused proposal to the next tick. Advancing the group would queue it for
-// another turn at once, which costs no credit, and so would never let the loop wait.
-func (g *group) runProposalTurn() (size int) {
-	if term, canPropose := g.prepareProposals(); canPropose {
-		size = g.proposeCommand(term)
-	}
-	if size > 0 {
-		g.markDirty()
-	}
-	return size
+// roundRobinLimiter is a token bucket that admits the waiting replicas in order.
+type roundRobinLimiter struct {
+	// admit returns the bytes that the group has used.
+	admit   func(*group.Group) int
+	waiting []*replica
+	// tokens is in bytes. An admission may make it negative.
+	tokens float64
 }
 
-func (g *group) runApplyTurn() (size int) {
-	size = g.held.size
-	g.applyHeldEntries()
-	return size
-}
-
-// applyOrWaitForTurn may stop the group. A leader, or a follower that is about to become one, waits
-// only while the store takes nothing: its proposals are paced, and writes wait for its backlog.
-func (g *group) applyOrWaitForTurn() {
-	t := &g.node.throttle
-	isUrgent := g.isLeader() || g.election.takeOver != nil
-	if !g.isThrottled() || isUrgent && t.rateLimit > 0 {
-		g.applyHeldEntries()
-	} else if len(g.held.entries) > 0 {
-		t.applies.add(g)
+func (q *roundRobinLimiter) add(r *replica) {
+	if !slices.Contains(q.waiting, r) {
+		q.waiting = append(q.waiting, r)
 	}
 }
 
-// withholdAcknowledgement keeps message for releaseAcknowledgement, and returns true, if apply lags.
-// To Raft that is a slow network. Apply needs no acknowledgement, so the lag always ends.
-func (g *group) withholdAcknowledgement(message *raftpb.Message) bool {
-	if g.withheldAcknowledgement = nil; g.isApplyLagging() {
-		g.withheldAcknowledgement = message
-	}
-	return g.withheldAcknowledgement != nil
+// addTokens permits a burst of one tick, because an otherwise idle loop runs only that often.
+func (q *roundRobinLimiter) addTokens(rateLimit float64, elapsed time.Duration) {
+	q.tokens = min(q.tokens+rateLimit*max(elapsed, 1).Seconds(), rateLimit*group.TickInterval.Seconds())
 }
 
-func (g *group) releaseAcknowledgement() {
-	if message := g.withheldAcknowledgement; message != nil {
-		g.sendMessage(message)
-	}
-}
+func (q *roundRobinLimiter) canAdmit() bool { return len(q.waiting) > 0 && q.tokens > 0 }
 
-func (g *group) isApplyLagging() bool {
-	maxSize := g.node.config.Hooks.GetSize(testhook.ApplyLagSize, maxApplyLagSize)
-	return g.log.ExceedsSize(g.state.AppliedIndex()+1, g.commitIndex+1, uint64(maxSize))
+func (q *roundRobinLimiter) admitWaiting(runEffects func(*replica)) {
+	count := 0
+	for ; count < len(q.waiting) && q.tokens > 0; count++ {
+		if r := q.waiting[count]; r.isRunning() {
+			q.tokens -= float64(q.admit(r.group))
+			runEffects(r)
+		}
+	}
+	q.waiting = slices.Delete(q.waiting, 0, count)
 }

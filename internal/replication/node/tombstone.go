@@ -16,29 +16,33 @@ func encodeTombstone(replicaID uint64) map[string][]byte {
 	return map[string][]byte{tombstoneName: binary.BigEndian.AppendUint64(nil, replicaID)}
 }
 
-func (n *Node) loadTombstone(partitionID uint64, encoded []byte) error {
+// tombstoneSet holds, by partition, the ID of the last replica that was removed from this node.
+type tombstoneSet map[uint64]uint64
+
+func (s tombstoneSet) load(partitionID uint64, encoded []byte) error {
 	if len(encoded) != 8 {
 		return fmt.Errorf("the tombstone of partition %d has %d bytes, expected 8", partitionID, len(encoded))
 	}
-	n.tombstones[partitionID] = binary.BigEndian.Uint64(encoded)
+	s[partitionID] = binary.BigEndian.Uint64(encoded)
 	return nil
 }
 
-// checkMembership refuses a snapshot whose descriptor names a replica of this node that has since
-// been removed. The error carries the routes that show the sender to be outdated.
-func (n *Node) checkMembership(descriptor *pb.Descriptor) error {
-	replicaID := descriptor.FindMemberOnNode(n.config.NodeID).ReplicaId
-	isRemoved := replicaID <= n.tombstones[descriptor.PartitionId]
+// checkMembership returns an error if descriptor names a replica on nodeID that a tombstone or one
+// of knownRoutes shows to be removed. The error carries the routes that are newer than descriptor.
+func (s tombstoneSet) checkMembership(descriptor *pb.Descriptor, nodeID uint64, knownRoutes []*pb.Route) error {
+	replicaID := descriptor.FindMemberOnNode(nodeID).ReplicaId
+	isRemoved := replicaID <= s[descriptor.PartitionId]
 	var newer []*pb.Route
-	for _, route := range n.listKnownRoutes(descriptor) {
+	for _, route := range knownRoutes {
 		if route.Partition.Epoch > descriptor.Epoch {
-			newer, isRemoved = append(newer, route), isRemoved || route.Partition.FindMember(replicaID) == nil
+			newer = append(newer, route)
+			isRemoved = isRemoved || route.Partition.FindMember(replicaID) == nil
 		}
 	}
 	if !isRemoved {
 		return nil
 	}
-	err := pb.Errorf(pb.Code_CODE_NOT_OWNER, "replica %d of partition %d was removed from node %d", replicaID, descriptor.PartitionId, n.config.NodeID)
+	err := pb.Errorf(pb.Code_CODE_NOT_OWNER, "replica %d of partition %d was removed from node %d", replicaID, descriptor.PartitionId, nodeID)
 	err.Routes = newer
 	return err
 }

@@ -20,7 +20,7 @@ type Outcome struct {
 // the state and the batch must be discarded.
 func (s *State) ApplyWrite(batch *storage.Batch, request *pb.WriteRequest, commandTime int64) (Outcome, error) {
 	// The request may have been proposed before a split.
-	if rejection := s.CheckOwnership(request); rejection != nil {
+	if rejection := CheckOwnership(s.descriptor, s.span, request); rejection != nil {
 		return Outcome{Rejection: rejection}, nil //nolint:nilerr // A rejection is an outcome.
 	}
 	record := requestRecord{requestID{request.ClientId, request.Sequence}, request.IssuedAt, s.applied.NextVersion}
@@ -44,21 +44,22 @@ func (s *State) ApplyWrite(batch *storage.Batch, request *pb.WriteRequest, comma
 	return Outcome{Response: &pb.WriteResponse{BaseVersion: record.baseVersion, FailedOrdinals: failedOrdinals}}, nil
 }
 
-// CheckOwnership returns NOT_OWNER if a key or the run of request reaches outside the partition.
-func (s *State) CheckOwnership(request *pb.WriteRequest) *pb.Error {
-	if s.isOwner(request) {
+// CheckOwnership returns NOT_OWNER if a key or the run of request reaches outside span, which is
+// the span of descriptor.
+func CheckOwnership(descriptor *pb.Descriptor, span storage.Span, request *pb.WriteRequest) *pb.Error {
+	if containsRequest(span.Interval, request) {
 		return nil
 	}
-	return pb.Errorf(pb.Code_CODE_NOT_OWNER, "partition %d at epoch %d does not own every key of the request", s.descriptor.PartitionId, s.descriptor.Epoch)
+	return pb.Errorf(pb.Code_CODE_NOT_OWNER, "partition %d at epoch %d does not own every key of the request", descriptor.PartitionId, descriptor.Epoch)
 }
 
-func (s *State) isOwner(request *pb.WriteRequest) bool {
+func containsRequest(owned position.Interval, request *pb.WriteRequest) bool {
 	if request.Run != nil {
 		interval := request.Run.Interval()
-		return s.span.Interval.Intersect(interval) == interval
+		return owned.Intersect(interval) == interval
 	}
 	return !slices.ContainsFunc(request.Mutations, func(mutation *pb.Mutation) bool {
-		return !s.span.Interval.ContainsKey(position.HashKey(mutation.Key), mutation.Key)
+		return !owned.ContainsKey(position.HashKey(mutation.Key), mutation.Key)
 	})
 }
 

@@ -1,0 +1,184 @@
+// Package consistency compares the replicas of a partition. The leader puts a check into the log,
+// each replica computes a checksum of its state at that entry, and the leader collects the checksums
+// and quarantines a replica that differs from the majority.
+package consistency
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/rpc"
+	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/internal/replication/group"
+	"github.com/telwick/telwick/internal/replication/splitpolicy"
+)
+
+const pollInterval = 5 * time.Second
+
+var (
+	methodGetChecksum = wire.NewMethod[*pb.ChecksumRequest, *pb.ReplicaChecksum](64, "GetChecksum", wire.RoleNode)
+	methodQuarantine  = wire.NewMethod[*pb.QuarantineRequest, *pb.Empty](65, "Quarantine", wire.RoleNode)
+)
+
+// Replicas is the node's replicas. Its methods are thread-safe.
+type Replicas interface {
+	// ProposeCheck puts a check into the partition's log, and returns its voters.
+	ProposeCheck(ctx context.Context, partitionID, checkID uint64) ([]*pb.Member, error)
+	// Quarantine durably takes a replica out of service.
+	Quarantine(ctx context.Context, request *pb.QuarantineRequest) (*pb.Empty, error)
+	ListLedPartitions() []uint64
+}
+
+// Checker runs the checks that a node leads, and answers those of other nodes.
+type Checker struct {
+	NodeID    uint64
+	Replicas  Replicas
+	Checksums *ChecksumTable
+	Router    *rpc.Router
+	// Stopped is closed when the node stops.
+	Stopped <-chan struct{}
+	// GetInterval returns the period of each partition's background check.
+	GetInterval func() time.Duration
+	RaiseAlarm  func(string)
+	CheckCount  prometheus.Counter
+	Logger      *slog.Logger
+}
+
+// Register serves the checker's methods on server.
+func (c *Checker) Register(server *wire.Server) {
+	wire.MethodCheck.Handle(server, c.checkPartition)
+	methodGetChecksum.Handle(server, c.getChecksum)
+	methodQuarantine.Handle(server, c.Replicas.Quarantine)
+}
+
+// checkPartition compares the voters' checksums at one log index, and quarantines a minority.
+func (c *Checker) checkPartition(ctx context.Context, request *pb.PartitionRequest) (*pb.CheckResponse, error) {
+	checkID := rand.Uint64() | 1
+	voters, err := c.Replicas.ProposeCheck(ctx, request.PartitionId, checkID)
+	if err != nil {
+		return nil, err
+	}
+	response := &pb.CheckResponse{Replicas: make([]*pb.ReplicaChecksum, len(voters))}
+	var calls sync.WaitGroup
+	for i, voter := range voters {
+		calls.Go(func() { response.Replicas[i] = c.fetchChecksum(ctx, voter.NodeId, checkID) })
+	}
+	own, err := c.waitForCheck(ctx, checkID)
+	calls.Wait()
+	if err != nil {
+		return nil, err
+	}
+	response.Index = own.index
+	c.CheckCount.Inc()
+	c.quarantineMinority(ctx, request.PartitionId, voters, response)
+	return response, nil
+}
+
+func (c *Checker) fetchChecksum(ctx context.Context, nodeID, checkID uint64) *pb.ReplicaChecksum {
+	checksum, err := rpc.CallNode(ctx, c.Router, nodeID, methodGetChecksum, &pb.ChecksumRequest{CheckId: checkID})
+	if err != nil {
+		checksum = &pb.ReplicaChecksum{Failure: err.Error()}
+	}
+	checksum.NodeId = nodeID
+	return checksum
+}
+
+func (c *Checker) getChecksum(ctx context.Context, request *pb.ChecksumRequest) (*pb.ReplicaChecksum, error) {
+	finished, err := c.waitForCheck(ctx, request.CheckId)
+	if err != nil {
+		return nil, err
+	}
+	return finished.result, nil
+}
+
+func (c *Checker) waitForCheck(ctx context.Context, checkID uint64) (*check, error) {
+	pending := c.Checksums.findOrAdd(checkID)
+	if pending == nil {
+		return nil, group.NewOverloadError(c.NodeID, "too many checks are in progress")
+	}
+	select {
+	case <-pending.finished:
+		return pending, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	case <-c.Stopped:
+		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node %d is stopping", c.NodeID)
+	}
+}
+
+// quarantineMinority fills in the verdict of response, whose replicas correspond to voters.
+func (c *Checker) quarantineMinority(ctx context.Context, partitionID uint64, voters []*pb.Member, response *pb.CheckResponse) {
+	var minorityIndexes []int
+	minorityIndexes, response.HasDifference = findMinority(response.Replicas)
+	if response.HasDifference {
+		c.RaiseAlarm(fmt.Sprintf("the replicas of partition %d differ at index %d", partitionID, response.Index))
+	}
+	for _, index := range minorityIndexes {
+		voter := voters[index]
+		reason := fmt.Sprintf("its %d records at index %d differ from the majority's", response.Replicas[index].RecordCount, response.Index)
+		_, err := rpc.CallNode(ctx, c.Router, voter.NodeId, methodQuarantine, &pb.QuarantineRequest{PartitionId: partitionID, ReplicaId: voter.ReplicaId, Reason: reason})
+		if err != nil {
+			c.Logger.Error("failed to quarantine a replica", "partition", partitionID, "node", voter.NodeId, "error", err)
+			continue
+		}
+		response.MinorityNodeIds = append(response.MinorityNodeIds, voter.NodeId)
+	}
+}
+
+// findMinority returns the indexes of the checksums that differ from that of a majority of results.
+func findMinority(results []*pb.ReplicaChecksum) (indexes []int, hasDifference bool) {
+	counts, majorityChecksum := map[string]int{}, ""
+	for _, result := range results {
+		if result.Failure != "" {
+			continue
+		}
+		counts[string(result.Checksum)]++
+		if counts[string(result.Checksum)] > len(results)/2 {
+			majorityChecksum = string(result.Checksum)
+		}
+	}
+	for i, result := range results {
+		if majorityChecksum != "" && result.Failure == "" && string(result.Checksum) != majorityChecksum {
+			indexes = append(indexes, i)
+		}
+	}
+	return indexes, len(counts) > 1
+}
+
+// RunBackgroundChecks checks the partitions that this node leads one at a time, in a cycle over
+// their IDs, at a rate that covers them once per interval. It returns when ctx ends.
+func (c *Checker) RunBackgroundChecks(ctx context.Context) {
+	ticker := time.NewTicker(pollInterval)
+	defer ticker.Stop()
+	// A random start spreads the nodes' checks, and does not favour the lowest IDs after restarts.
+	tokens, lastID := rand.Float64()-1, splitpolicy.GeneratePartitionID()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		partitionIDs, interval := c.Replicas.ListLedPartitions(), c.GetInterval()
+		if interval <= 0 {
+			continue
+		}
+		slices.Sort(partitionIDs)
+		partitionCount := float64(len(partitionIDs))
+		tokens = min(tokens+partitionCount*float64(pollInterval)/float64(interval), partitionCount)
+		for ; tokens >= 1 && ctx.Err() == nil; tokens-- {
+			index, _ := slices.BinarySearch(partitionIDs, lastID+1)
+			lastID = partitionIDs[index%len(partitionIDs)]
+			if _, err := c.checkPartition(ctx, &pb.PartitionRequest{PartitionId: lastID}); err != nil {
+				c.Logger.Debug("background check failed", "partition", lastID, "error", err)
+			}
+		}
+	}
+}

@@ -1,0 +1,36 @@
+package consistency
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/statemachine"
+)
+
+// computeChecksum reads all of snapshot, and closes it.
+func computeChecksum(ctx context.Context, snapshot statemachine.Snapshot) (*pb.ReplicaChecksum, error) {
+	hasher, result, state := xxh3.New(), &pb.ReplicaChecksum{}, snapshot.State
+	var buffer []byte
+	addNumbers := func(numbers ...uint64) {
+		buffer = buffer[:0]
+		for _, number := range numbers {
+			buffer = binary.AppendUvarint(buffer, number)
+		}
+		_, _ = hasher.Write(buffer) // A hasher returns no error.
+	}
+	addNumbers(state.Partition.Epoch, state.Applied.NextVersion, state.Applied.EvictedCount, uint64(len(state.Requests)))
+	err := snapshot.View.Iterate(ctx, func(_ uint64, key, value []byte, version uint64) error {
+		addNumbers(uint64(len(key)), uint64(len(value)), version)
+		_, _ = hasher.Write(key)
+		_, _ = hasher.Write(value)
+		result.RecordCount++
+		return nil
+	})
+	checksum := hasher.Sum128().Bytes()
+	result.Checksum = checksum[:]
+	return result, errors.Join(err, snapshot.View.Close())
+}

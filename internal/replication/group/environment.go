@@ -1,0 +1,69 @@
+package group
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+// The caller increases Environment.Tick once per TickInterval.
+const (
+	TickInterval   = 100 * time.Millisecond
+	TicksPerSecond = uint64(time.Second / TickInterval)
+)
+
+// Environment is the part of every input that the groups of a node share. The caller changes it
+// between inputs. Groups only read it, and draw from Random.
+type Environment struct {
+	NodeID uint64
+	// MaxUncommittedSize bounds the bytes of a leader's uncommitted entries.
+	MaxUncommittedSize uint64
+	// A follower with more than MaxApplyLagSize bytes of committed, unapplied entries defers its
+	// acknowledgement. The leader then sends it at most MaxInflightSize more.
+	MaxApplyLagSize uint64
+	Peers           Peers
+	Directory       Directory
+	Random          *rand.Rand
+
+	Tick uint64
+	// Time is the wall clock in Unix milliseconds, which a leader puts into its commands.
+	Time int64
+	// MustTransferLeadership makes leaders transfer their leadership, and followers not campaign.
+	MustTransferLeadership bool
+	// IsLogBufferFull makes followers drop entries, which their leaders send again.
+	IsLogBufferFull bool
+	StoreLoad       StoreLoad
+}
+
+// StoreLoad says whether the node's store limits writes.
+type StoreLoad int
+
+const (
+	// StoreUnlimited lets groups propose and apply at once.
+	StoreUnlimited StoreLoad = iota
+	// StoreLimited makes leaders wait for AdmitProposal, and followers for AdmitApply.
+	StoreLimited
+	// StoreStalled also makes leaders wait for AdmitApply.
+	StoreStalled
+)
+
+// Peers is what the node knows of other nodes' liveness.
+type Peers interface {
+	IsSuspected(nodeID uint64) bool
+	// CountSilentTicks returns the ticks since the last message from the node.
+	CountSilentTicks(nodeID uint64) uint64
+}
+
+// Directory is the node's copy of the control plane's state.
+type Directory interface {
+	// IsLost reports whether the node's disk is known never to return.
+	IsLost(nodeID uint64) bool
+	// ListKnownRoutes returns the routes that the node has for the partition of descriptor.
+	ListKnownRoutes(descriptor *pb.Descriptor) []*pb.Route
+}
+
+// isAlive reports whether member's node is this one, or has been heard from recently.
+func (e *Environment) isAlive(member *pb.Member) bool {
+	return member.NodeId == e.NodeID || !e.Peers.IsSuspected(member.NodeId)
+}

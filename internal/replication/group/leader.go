@@ -1,0 +1,164 @@
+package group
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/statemachine"
+)
+
+const (
+	// MaxCaughtUpLag is how many committed entries a replica may lack and still get a vote or the
+	// leadership, which delays writes until it has them.
+	MaxCaughtUpLag = 64
+	// A leader with nothing to do sends a Raft heartbeat every idleHeartbeatTicks.
+	idleHeartbeatTicks = 10 * TicksPerSecond
+	// transferTimeoutTicks bounds a leadership transfer, during which the partition takes no writes.
+	transferTimeoutTicks = 3
+)
+
+// heartbeatTimer lets a leader tick Raft only when a follower needs it, so an idle group is silent.
+type heartbeatTimer struct {
+	// hasActivity is true if the followers may be behind.
+	hasActivity bool
+	// isRequested asks for a heartbeat at the next tick.
+	isRequested bool
+	// tickLastIndex is the leader's last index at its previous tick.
+	tickLastIndex uint64
+	// transferTick is when the leader last started a leadership transfer.
+	transferTick uint64
+}
+
+func (g *Group) getProgress() map[uint64]tracker.Progress {
+	progress := make(map[uint64]tracker.Progress, len(g.descriptor.Members))
+	g.raft.WithProgress(func(replicaID uint64, _ raft.ProgressType, follower tracker.Progress) { progress[replicaID] = follower })
+	return progress
+}
+
+// tickLeader ticks Raft, which sends a heartbeat and counts toward the quorum check, if needed.
+func (g *Group) tickLeader() {
+	isIdleHeartbeatDue := (g.environment.Tick+g.partitionID)%idleHeartbeatTicks == 0
+	needsHeartbeat := g.heartbeat.isRequested || isIdleHeartbeatDue || g.descriptor.Move != nil
+	if g.heartbeat.hasActivity {
+		needsHeartbeat = g.inspectFollowers() || needsHeartbeat
+	}
+	if g.environment.MustTransferLeadership {
+		g.TransferLeadership(nil)
+	}
+	if needsHeartbeat {
+		g.heartbeat.isRequested = false
+		g.raft.Tick()
+		g.effects.NeedsAdvance = true
+	}
+}
+
+// inspectFollowers starts the snapshots that followers need, and reports whether Raft must tick:
+// a live follower has stalled, or the quorum is gone.
+func (g *Group) inspectFollowers() (needsTick bool) {
+	progress, lastIndex := g.getProgress(), g.log.getLastIndex()
+	needsTick = !statemachine.HasQuorum(g.descriptor, g.environment.isAlive)
+	isTransferring := g.isTransferringLeadership()
+	if isTransferring && g.environment.Tick-g.heartbeat.transferTick >= transferTimeoutTicks {
+		g.raft.TransferLeader(g.replicaID) // This cancels the transfer.
+		g.effects.NeedsAdvance = true
+	}
+	g.heartbeat.hasActivity = needsTick || isTransferring
+	for _, member := range g.descriptor.Members {
+		if member.ReplicaId == g.replicaID || !g.environment.isAlive(member) {
+			continue
+		}
+		follower, remote := progress[member.ReplicaId], g.remotes.find(member.ReplicaId)
+		if follower.Next < g.log.getFirstIndex() && follower.RecentActive {
+			g.requestSnapshot(member)
+		}
+		isProbing := follower.State != tracker.StateReplicate
+		hasStalled := follower.Match < g.heartbeat.tickLastIndex && follower.Match == remote.tickMatchIndex
+		if isProbing || hasStalled {
+			needsTick = true
+		}
+		if isProbing || follower.Match < lastIndex {
+			g.heartbeat.hasActivity = true
+		}
+		remote.tickMatchIndex = follower.Match
+	}
+	g.heartbeat.tickLastIndex = lastIndex
+	return needsTick
+}
+
+// isCaughtUp reports whether member is alive, follows this leader and has nearly all its entries.
+func (g *Group) isCaughtUp(member *pb.Member, progress map[uint64]tracker.Progress) bool {
+	follower := progress[member.ReplicaId]
+	return g.environment.isAlive(member) && follower.State == tracker.StateReplicate && follower.Match+MaxCaughtUpLag >= g.appliedIndex
+}
+
+// HasFollowerCatchingUp reports whether this leader sends a live follower a snapshot or old entries.
+func (g *Group) HasFollowerCatchingUp() bool {
+	if !g.IsLeader() {
+		return false
+	}
+	progress := g.getProgress()
+	return slices.ContainsFunc(g.descriptor.Members, func(member *pb.Member) bool {
+		isInLog := progress[member.ReplicaId].Next >= g.log.getFirstIndex()
+		isSendingEntries := isInLog && g.environment.isAlive(member) && !g.isCaughtUp(member, progress)
+		return isSendingEntries || g.remotes.find(member.ReplicaId).isSendingSnapshot
+	})
+}
+
+func (g *Group) isTransferringLeadership() bool {
+	return g.raft.BasicStatus().LeadTransferee != raft.None
+}
+
+// TransferLeadership starts a transfer to a voter that stays in the group, has caught up, and whose
+// node isEligible, unless that is nil. It prefers the one that a move adds, so that moves keep the
+// balance of leaders. It reports whether a transfer is in progress.
+func (g *Group) TransferLeadership(isEligible func(nodeID uint64) bool) bool {
+	if !g.IsLeader() {
+		return false
+	}
+	if g.isTransferringLeadership() {
+		return true
+	}
+	progress := g.getProgress()
+	var candidates []*pb.Member
+	for _, voter := range g.descriptor.ListVoters() {
+		switch {
+		case voter.ReplicaId == g.replicaID || voter.Role == pb.Role_ROLE_OUTGOING_VOTER || !g.isCaughtUp(voter, progress):
+		case isEligible != nil && !isEligible(voter.NodeId):
+		case voter.Role == pb.Role_ROLE_INCOMING_VOTER:
+			g.startTransfer(voter)
+			return true
+		default:
+			candidates = append(candidates, voter)
+		}
+	}
+	if len(candidates) > 0 {
+		g.startTransfer(candidates[g.environment.Random.IntN(len(candidates))])
+	}
+	return len(candidates) > 0
+}
+
+// TransferLeadershipTo starts a transfer to the voter on nodeID, unless that node isSlow.
+func (g *Group) TransferLeadershipTo(nodeID uint64, isSlow bool) error {
+	target := g.descriptor.FindMemberOnNode(nodeID)
+	switch {
+	case !g.IsLeader():
+		return g.newNotLeaderError()
+	case target == nil || target.Role != pb.Role_ROLE_VOTER:
+		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "partition %d has no voter on node %d", g.partitionID, nodeID)
+	case isSlow:
+		return g.NewError(pb.Code_CODE_FAILED_PRECONDITION, "node %d is slow, and would transfer the leadership back", nodeID)
+	case !g.isCaughtUp(target, g.getProgress()):
+		return g.NewError(pb.Code_CODE_UNAVAILABLE, "the replica on node %d has not caught up", nodeID)
+	}
+	g.startTransfer(target)
+	return nil
+}
+
+func (g *Group) startTransfer(target *pb.Member) {
+	g.raft.TransferLeader(target.ReplicaId)
+	g.heartbeat.hasActivity, g.heartbeat.transferTick = true, g.environment.Tick
+	g.effects.NeedsAdvance = true
+}

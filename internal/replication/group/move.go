@@ -1,0 +1,94 @@
+package group
+
+import (
+	"go.etcd.io/raft/v3"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/statemachine"
+)
+
+// ProposeMove proposes the first step of a move. Unless it returns an error, callback completes
+// once the descriptor records the move. The leader then takes the other steps by itself.
+func (g *Group) ProposeMove(request *pb.MoveRequest, callback Callback) error {
+	if err := g.CheckChangeRequest(request.Epoch); err != nil {
+		return err
+	}
+	next, err := statemachine.StartMove(g.descriptor, request.AddNodeId, request.RemoveNodeId)
+	if err != nil {
+		return err
+	}
+	if !g.hasCaughtUpQuorum(next) {
+		return g.NewError(pb.Code_CODE_UNAVAILABLE, "too few of the remaining replicas have caught up")
+	}
+	g.proposeDescriptor(next)
+	g.changes.add(g.environment.Tick, func(descriptor *pb.Descriptor) bool { return proto.Equal(descriptor, next) }, callback)
+	return nil
+}
+
+func (g *Group) hasCaughtUpQuorum(descriptor *pb.Descriptor) bool {
+	progress := g.getProgress()
+	return statemachine.HasQuorum(descriptor, func(member *pb.Member) bool { return g.isCaughtUp(member, progress) })
+}
+
+func (g *Group) proposeDescriptor(next *pb.Descriptor) {
+	err := g.raft.ProposeConfChange(statemachine.BuildConfChange(g.descriptor, next))
+	if err == nil {
+		g.move.recordProposal(g.environment.Tick)
+		g.effects.NeedsAdvance = true
+	}
+}
+
+// advanceMove takes the next step of the move that the descriptor records, if it is due.
+func (g *Group) advanceMove() {
+	descriptor, tick := g.descriptor, g.environment.Tick
+	if descriptor.Move == nil || !g.isEstablishedLeader() || !g.move.isDue(tick) {
+		return
+	}
+	status := g.getMoveStatus()
+	switch g.move.chooseStep(tick, status) {
+	case stepWait:
+	case stepEnterJoint:
+		g.effects.addEvent(PromotionProposed)
+		g.proposeDescriptor(statemachine.EnterJoint(descriptor))
+	case stepRollBack:
+		learner := descriptor.FindMember(descriptor.Move.AddedReplicaId)
+		g.logger.Warn("rolling back a move", "node", learner.NodeId, "is_silent", status.isSilent, "is_disk_full", g.move.isLearnerDiskFull)
+		g.effects.addEvent(RollbackProposed)
+		g.proposeDescriptor(statemachine.EndMove(descriptor))
+	case stepTransferLeadership:
+		g.TransferLeadership(nil)
+	case stepLeaveJoint:
+		g.proposeDescriptor(statemachine.LeaveJoint(descriptor))
+	case stepEnd:
+		g.proposeDescriptor(statemachine.EndMove(descriptor))
+	}
+}
+
+func (g *Group) getMoveStatus() moveStatus {
+	status := moveStatus{stage: statemachine.GetMoveStage(g.descriptor), isLeaderOutgoing: g.descriptor.Move.RemovedReplicaId == g.replicaID}
+	if status.stage != statemachine.StageCatchingUp {
+		return status
+	}
+	learner, progress := g.descriptor.FindMember(g.descriptor.Move.AddedReplicaId), g.getProgress()
+	remote, isCaughtUp := g.remotes.find(learner.ReplicaId), g.isCaughtUp(learner, progress)
+	isReceivingEntries := !isCaughtUp && progress[learner.ReplicaId].Match > remote.tickMatchIndex
+	status.canPromote = isCaughtUp && g.hasCaughtUpQuorum(statemachine.EnterJoint(g.descriptor))
+	status.isProgressing = remote.isSendingSnapshot || isReceivingEntries
+	status.isSilent = g.environment.Peers.CountSilentTicks(learner.NodeId) >= learnerSilenceTicks
+	status.isLost = g.environment.Directory.IsLost(learner.NodeId)
+	return status
+}
+
+// updateOutdatedVoter lets a demoted replica that stays without a leader send its state to a voter
+// that is still in the joint configuration. That voter may need this replica's vote, which Raft
+// refuses if this log is longer, and a learner cannot campaign itself.
+func (g *Group) updateOutdatedVoter(replicaID uint64, answer *pb.ProbeAnswer) {
+	if g.isStopped || g.leaderID != raft.None || !g.election.hasMaxBackoff() || statemachine.GetMoveStage(g.descriptor) != statemachine.StageDemoted {
+		return
+	}
+	voter := g.descriptor.FindMember(replicaID)
+	if voter != nil && g.descriptor.Move.RemovedReplicaId == g.replicaID && answer.Partition.GetEpoch() < g.descriptor.Epoch {
+		g.requestSnapshot(voter)
+	}
+}

@@ -1,0 +1,130 @@
+package group
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+// Received is a message from another replica. It has exactly one of Raft and Control.
+type Received struct {
+	FromNodeID, FromReplicaID uint64
+	Raft                      *raftpb.Message
+	Control                   *pb.ReplicaControl
+	// Tick is when the message arrived at the node.
+	Tick uint64
+}
+
+// Receive handles a message that is addressed to this replica.
+func (g *Group) Receive(received Received) {
+	isFormerMember := received.FromReplicaID < g.descriptor.NextReplicaId && g.descriptor.FindMember(received.FromReplicaID) == nil
+	switch {
+	case isFormerMember:
+		g.sendRemovalNotice(received.FromNodeID, received.FromReplicaID)
+	case received.Control != nil:
+		g.receiveControl(received)
+	default:
+		g.receiveRaftMessage(received)
+	}
+}
+
+func (g *Group) receiveControl(received Received) {
+	switch kind := received.Control.Kind.(type) {
+	case *pb.ReplicaControl_ProbeNonce:
+		g.answerProbe(received, kind.ProbeNonce)
+	case *pb.ReplicaControl_ProbeAnswer:
+		g.recordProbeAnswer(received.FromReplicaID, kind.ProbeAnswer)
+		g.updateOutdatedVoter(received.FromReplicaID, kind.ProbeAnswer)
+	case *pb.ReplicaControl_Missing:
+		g.handleMissingReplica(received.FromReplicaID)
+	}
+}
+
+func (g *Group) receiveRaftMessage(received Received) {
+	message := received.Raft
+	if message.GetFrom() != received.FromReplicaID || message.GetTo() != g.replicaID {
+		return
+	}
+	if !g.admitThroughFence(received) {
+		g.election.bufferPreVote(received)
+		return
+	}
+	sender := g.remotes.findOrAdd(received.FromReplicaID, received.FromNodeID)
+	switch message.GetType() {
+	case raftpb.MsgApp:
+		g.receiveAppend(message)
+	case raftpb.MsgAppResp:
+		g.receiveAppendResponse(sender, message)
+	case raftpb.MsgHeartbeat:
+		g.recordLeaderContact(message)
+		g.stepRaft(message)
+	case raftpb.MsgHeartbeatResp:
+		g.receiveHeartbeatResponse(sender, message)
+	case raftpb.MsgPreVote:
+		g.receivePreVote(received)
+	case raftpb.MsgReadIndex:
+		// A group with one voter would answer before it knows its commit index.
+		if g.isEstablishedLeader() || len(g.descriptor.ListVoters()) != 1 {
+			g.stepRaft(message)
+		}
+	case raftpb.MsgTimeoutNow:
+		g.election.pendingTimeoutNow = message
+		g.effects.NeedsAdvance = true
+	case raftpb.MsgSnap, raftpb.MsgProp:
+	default:
+		g.stepRaft(message)
+	}
+}
+
+func (g *Group) receiveAppend(message *raftpb.Message) {
+	g.recordLeaderContact(message)
+	if message.GetIndex()+uint64(len(message.Entries))+MaxCaughtUpLag < message.GetCommit() {
+		g.MarkBehind()
+	} else {
+		g.behindUntilTick = 0
+	}
+	if len(message.Entries) == 0 || !g.environment.IsLogBufferFull {
+		g.stepRaft(message)
+	}
+}
+
+func (g *Group) receiveAppendResponse(sender *remoteReplica, response *raftpb.Message) {
+	if !response.GetReject() {
+		sender.matchIndex = response.GetIndex()
+	} else if g.hasFollowerRegressed(response) {
+		// Raft never lowers a match index within a term.
+		g.logger.Warn("a follower has lost acknowledged entries", "follower", sender.replicaID)
+		g.effects.addEvent(FollowerRegressed)
+		g.restartRaft()
+		g.Campaign()
+		return
+	}
+	g.stepRaft(response)
+}
+
+// hasFollowerRegressed reports whether rejection is for an entry that its sender acknowledged in
+// this term, which happens when the sender's disk was rolled back or its replica was rebuilt.
+func (g *Group) hasFollowerRegressed(rejection *raftpb.Message) bool {
+	return g.IsLeader() && rejection.GetTerm() == g.term && rejection.GetIndex() <= g.getProgress()[rejection.GetFrom()].Match
+}
+
+// receiveHeartbeatResponse lets Raft send stored entries in answer at most once a tick. Raft repeats
+// its probe for every response, and a follower that resumes after a pause answers thousands at once.
+func (g *Group) receiveHeartbeatResponse(sender *remoteReplica, response *raftpb.Message) {
+	if g.environment.Tick < sender.resendTick {
+		g.log.access = accessRefused
+	}
+	sendCount := g.log.sendCount
+	g.stepRaft(response)
+	g.log.access = accessToSend
+	if g.log.sendCount != sendCount {
+		sender.resendTick = g.environment.Tick + 1
+	}
+}
+
+func (g *Group) stepRaft(message *raftpb.Message) {
+	if err := g.raft.Step(message); err != nil {
+		g.logger.Debug("Raft refused a message", "type", message.GetType(), "from", message.GetFrom(), "error", err)
+	}
+	g.effects.NeedsAdvance = true
+}

@@ -1,0 +1,76 @@
+package group
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+// remoteReplica is what a group remembers about a replica of its partition.
+type remoteReplica struct {
+	replicaID, nodeID uint64
+	// sentIndex and sentCommitIndex are the end and the commit index of the last append to the replica.
+	sentIndex, sentCommitIndex uint64
+	// pendingCommitUpdate only advances the replica's commit index, so the next append can replace it.
+	pendingCommitUpdate *raftpb.Message
+	// acknowledgedIndex is the index in the last acknowledgement to the replica, and matchIndex in
+	// the last one from it.
+	acknowledgedIndex, matchIndex uint64
+	// tickMatchIndex is Raft's match index of the replica at the leader's previous tick.
+	tickMatchIndex uint64
+	// resendTick is the first tick at which a heartbeat response may make Raft send stored entries.
+	resendTick   uint64
+	isReadingLog bool
+
+	isSendingSnapshot bool
+	snapshotRetryTick uint64
+}
+
+func (r *remoteReplica) recordAppend(message *raftpb.Message) {
+	r.sentIndex = message.GetIndex() + uint64(len(message.Entries))
+	r.sentCommitIndex, r.pendingCommitUpdate = message.GetCommit(), nil
+}
+
+// remoteReplicaSet has an element for each replica that has been a member or has sent a message.
+type remoteReplicaSet struct {
+	// replicas is in order of addition, so that messages have a deterministic order.
+	replicas []*remoteReplica
+	// deferredAppendResponse is the newest answer to the leader's appends, while apply lags.
+	deferredAppendResponse *raftpb.Message
+}
+
+// find returns the replica, or nil. Current members are usually the last elements.
+func (s *remoteReplicaSet) find(replicaID uint64) *remoteReplica {
+	for _, remote := range slices.Backward(s.replicas) {
+		if remote.replicaID == replicaID {
+			return remote
+		}
+	}
+	return nil
+}
+
+func (s *remoteReplicaSet) findOrAdd(replicaID, nodeID uint64) *remoteReplica {
+	remote := s.find(replicaID)
+	if remote == nil {
+		remote = &remoteReplica{replicaID: replicaID, nodeID: nodeID}
+		s.replicas = append(s.replicas, remote)
+	}
+	return remote
+}
+
+func (s *remoteReplicaSet) addMembers(descriptor *pb.Descriptor) {
+	for _, member := range descriptor.Members {
+		s.findOrAdd(member.ReplicaId, member.NodeId)
+	}
+}
+
+// resetReplication forgets the messages of an earlier term or leader.
+func (s *remoteReplicaSet) resetReplication() {
+	s.deferredAppendResponse = nil
+	for _, remote := range s.replicas {
+		remote.pendingCommitUpdate = nil
+		remote.acknowledgedIndex, remote.matchIndex, remote.sentIndex = 0, 0, 0
+	}
+}

@@ -1,0 +1,82 @@
+package group
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+// A snapshot is a replica's applied state. That is committed, so any replica may send it and the
+// recipient installs it without Raft's involvement. A partition whose only intact replica cannot
+// win an election alone can therefore still repair the others.
+
+const (
+	snapshotRetryTicks = 3
+	// A voter that is missing in the first splitGraceTicks of a group is about to apply the split.
+	splitGraceTicks = TicksPerSecond
+)
+
+func (g *Group) handleMissingReplica(replicaID uint64) {
+	member := g.descriptor.FindMember(replicaID)
+	switch {
+	case member == nil:
+	case replicaID == g.leaderID:
+		g.forgetLeader()
+	case g.leaderID != raft.None && !g.IsLeader():
+	default:
+		g.raft.ReportUnreachable(replicaID)
+		g.heartbeat.hasActivity = true
+		if member.Role == pb.Role_ROLE_LEARNER || g.environment.Tick-g.startTick >= splitGraceTicks {
+			g.requestSnapshot(member)
+		}
+	}
+}
+
+// AnnounceMissing tells the other members that this stopped replica needs a snapshot.
+func (g *Group) AnnounceMissing() {
+	for _, member := range g.descriptor.Members {
+		if member.ReplicaId != g.replicaID {
+			g.sendControl(member.NodeId, member.ReplicaId, NewMissingNotice())
+		}
+	}
+}
+
+// NewMissingNotice returns the answer of a node that has no running replica for a message.
+func NewMissingNotice() *pb.ReplicaControl {
+	return &pb.ReplicaControl{Kind: &pb.ReplicaControl_Missing{Missing: &pb.Empty{}}}
+}
+
+// requestSnapshot asks for a transfer to recipient, unless one is running or is not due.
+func (g *Group) requestSnapshot(recipient *pb.Member) {
+	remote := g.remotes.find(recipient.ReplicaId)
+	isBeingRemoved := recipient.Role == pb.Role_ROLE_LEARNER && recipient.ReplicaId == g.descriptor.Move.GetRemovedReplicaId()
+	if !isBeingRemoved && !remote.isSendingSnapshot && g.environment.Tick >= remote.snapshotRetryTick {
+		remote.isSendingSnapshot = true
+		g.effects.addEvent(SnapshotRequest{recipient})
+	}
+}
+
+// PostponeSnapshot reports that the node is sending too many snapshots to start this one.
+func (g *Group) PostponeSnapshot(request SnapshotRequest) {
+	g.remotes.find(request.Recipient.ReplicaId).isSendingSnapshot = false
+	g.move.recordProgress(g.environment.Tick)
+}
+
+// FinishSnapshot reports that the recipient durably holds the state at index, or else err.
+func (g *Group) FinishSnapshot(request SnapshotRequest, index uint64, err error) {
+	remote, tick := g.remotes.find(request.Recipient.ReplicaId), g.environment.Tick
+	remote.isSendingSnapshot, remote.snapshotRetryTick = false, tick+snapshotRetryTicks
+	if err == nil || pb.HasCode(err, pb.Code_CODE_OVERLOADED) {
+		g.move.recordProgress(tick)
+	}
+	if err != nil {
+		g.logger.Debug("snapshot not sent", "node", remote.nodeID, "error", err)
+		g.move.isLearnerDiskFull = pb.HasCode(err, pb.Code_CODE_DISK_FULL)
+	} else if g.IsLeader() {
+		// The recipient durably holds the committed log up to index, which is true in any term.
+		g.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(remote.replicaID), To: new(g.replicaID), Term: new(g.term), Index: &index})
+		g.heartbeat.isRequested = true
+		g.advanceMove()
+	}
+}

@@ -1,0 +1,71 @@
+package group
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+const overloadRetryDelay = 20 * time.Millisecond
+
+// GetRoute returns the descriptor, with the leader if one is known.
+func (g *Group) GetRoute() *pb.Route {
+	route := &pb.Route{Partition: g.descriptor}
+	if leader := g.remotes.find(g.leaderID); leader != nil {
+		route.LeaderNodeId, route.Term = leader.nodeID, g.term
+	}
+	return route
+}
+
+// BuildReport returns the fields of a report that concern replication.
+func (g *Group) BuildReport() *pb.ReplicaReport {
+	last := g.log.getLastEntryID()
+	report := &pb.ReplicaReport{
+		Route:        g.GetRoute(),
+		IsLeader:     g.IsLeader(),
+		IsRecovering: g.IsRecovering(),
+		AppliedIndex: g.appliedIndex,
+		LastIndex:    last.index,
+		LastTerm:     last.term,
+	}
+	if g.fence.isProbing() {
+		report.AwaitedNodeIds = g.fence.listAwaitedNodes(g.environment)
+	}
+	return report
+}
+
+// IsBehind reports whether the replica is known to lack many committed entries.
+func (g *Group) IsBehind() bool { return g.environment.Tick < g.behindUntilTick || g.isApplyLagging() }
+
+// MarkBehind makes IsBehind true. It expires by itself, so that no lost message keeps it true.
+func (g *Group) MarkBehind() { g.behindUntilTick = g.environment.Tick + TicksPerSecond }
+
+// NewError returns an error that names the group and carries its route.
+func (g *Group) NewError(code pb.Code, format string, arguments ...any) *pb.Error {
+	err := pb.Errorf(code, "partition %d on node %d: %s", g.partitionID, g.environment.NodeID, fmt.Sprintf(format, arguments...))
+	err.Routes = []*pb.Route{g.GetRoute()}
+	return err
+}
+
+func (g *Group) newNotLeaderError() *pb.Error {
+	leader := g.remotes.find(g.leaderID)
+	switch {
+	case g.fence.isProbing():
+		return g.NewError(pb.Code_CODE_NOT_LEADER, "the replica has restarted and waits for nodes %v", g.fence.listAwaitedNodes(g.environment))
+	case leader == nil:
+		return g.NewError(pb.Code_CODE_NOT_LEADER, "no leader is elected")
+	}
+	return g.NewError(pb.Code_CODE_NOT_LEADER, "the leader is node %d", leader.nodeID)
+}
+
+func (g *Group) newOverloadError(reason string) *pb.Error {
+	return NewOverloadError(g.environment.NodeID, reason)
+}
+
+// NewOverloadError returns the error for a request that a node's replicas have no capacity for.
+func NewOverloadError(nodeID uint64, reason string) *pb.Error {
+	err := pb.Errorf(pb.Code_CODE_OVERLOADED, "node %d is overloaded: %s", nodeID, reason)
+	err.RetryAfterMs = uint32(overloadRetryDelay.Milliseconds())
+	return err
+}

@@ -1,0 +1,310 @@
+package group
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/statemachine"
+)
+
+// A write passes through these stages, which stand in this file in order:
+//
+//	   Input        Step                                    The write then waits in
+//	1  QueueWrite   Check ownership                         proposalQueue.queued
+//	2  Advance      Put all queued writes into one entry    proposalQueue.inflight, until stage 6
+//	3  Advance      Append and send it; ask for a sync      syncQueue, as Raft's responses
+//	4  FinishSync   Count or send the acknowledgement       Raft, until a majority has acknowledged
+//	5  Advance      Take the committed entry from Raft      applyQueue, then Effects.Apply
+//	6  FinishApply  Pair the outcomes with the writes       Effects.WriteReplies
+//
+// A follower joins at stage 3, after Receive has given the entry to Raft. While the store limits
+// writes, stage 2 waits for AdmitProposal, and a follower's stage 5 for AdmitApply.
+//
+// The caller decides how much is batched, by when it calls Advance, syncs and flushes messages.
+
+const (
+	// A write waits up to queueTimeoutTicks for an election or a transfer to end, so that it is
+	// answered as soon as the next leader is known.
+	queueTimeoutTicks = 5
+	// It waits longer for admission. During its client's backoff, the group could miss its admission.
+	throttledQueueTimeoutTicks = 2 * TicksPerSecond
+	commitTimeoutTicks         = 5 * TicksPerSecond
+)
+
+// Write is a request that has not been answered.
+type Write struct {
+	Request *pb.WriteRequest
+	// Size is the memory that the request takes.
+	Size int
+	// RequiredTerm, if not 0, is the only term in which the write may be proposed.
+	RequiredTerm uint64
+	// Reply is for the caller, when it gets the WriteReply. A group never calls it.
+	Reply func(*pb.WriteResponse, error)
+
+	queueTick uint64
+}
+
+// QueueWrite is stage 1. Every write gets exactly one WriteReply.
+func (g *Group) QueueWrite(write *Write) {
+	if rejection := statemachine.CheckOwnership(g.descriptor, g.span, write.Request); rejection != nil {
+		g.effects.failWrites(rejection, write)
+		return
+	}
+	g.proposals.add(write, g.environment.Tick)
+	g.effects.NeedsAdvance = true
+}
+
+// Advance gives Raft the queued writes and read barriers, and handles its output.
+func (g *Group) Advance() {
+	g.proposeQueuedWrites()
+	g.requestReadIndex()
+	g.handleReady()
+	if !g.canDelayApply() {
+		g.requestApply()
+	}
+	g.releaseReads()
+	g.stepPendingTimeoutNow()
+	g.requestLogReads()
+	// Raft stays ready while its committed entries are being read.
+	if !g.log.isReadingToApply && g.raft.HasReady() {
+		g.effects.NeedsAdvance = true
+	}
+}
+
+// proposeQueuedWrites is stage 2. It puts the queued writes into as few entries as possible.
+func (g *Group) proposeQueuedWrites() {
+	term, canPropose := g.prepareProposals()
+	if canPropose && g.isThrottled() {
+		g.effects.NeedsProposalAdmission = true
+		return
+	}
+	for canPropose {
+		entrySize := g.proposeCommand(term)
+		canPropose = entrySize > 0 && len(g.proposals.queued) > 0
+	}
+}
+
+// AdmitProposal is stage 2 while the store limits writes. It proposes one entry, and returns its
+// size. A proposal that Raft refuses waits for the next tick: it costs no tokens, so asking for
+// admission again at once would never let the caller wait.
+func (g *Group) AdmitProposal() (entrySize int) {
+	term, canPropose := g.prepareProposals()
+	if canPropose {
+		entrySize = g.proposeCommand(term)
+	}
+	if entrySize > 0 {
+		g.effects.NeedsAdvance = true
+	}
+	return entrySize
+}
+
+func (g *Group) isThrottled() bool {
+	return g.environment.StoreLoad != StoreUnlimited && g.partitionID != pb.SystemPartitionID
+}
+
+// prepareProposals fails the queued writes that this replica will not propose, and reports whether
+// it can propose others now.
+func (g *Group) prepareProposals() (term uint64, canPropose bool) {
+	if len(g.proposals.queued) == 0 {
+		return 0, false
+	}
+	status := g.raft.BasicStatus()
+	hasOtherLeader := status.Lead == g.leaderID && g.leaderID != raft.None && !g.IsLeader()
+	if g.fence.isProbing() || hasOtherLeader {
+		g.proposals.failQueued(len(g.proposals.queued), g.newNotLeaderError())
+		return 0, false
+	}
+	if status.RaftState != raft.StateLeader || status.LeadTransferee != raft.None || !g.canAcceptWrites() {
+		return 0, false
+	}
+	term = status.GetTerm()
+	for _, write := range g.proposals.takeOutdated(term) {
+		g.effects.failWrites(g.NewError(pb.Code_CODE_NOT_LEADER, "term %d has ended", write.RequiredTerm), write)
+	}
+	return term, len(g.proposals.queued) > 0
+}
+
+// canAcceptWrites is false for a data partition with one voter, whose writes would not survive the
+// loss of a node.
+func (g *Group) canAcceptWrites() bool {
+	return g.descriptor.IsSystem() || len(g.descriptor.Members) >= pb.ReplicationFactor || len(g.descriptor.ListVoters()) > 1
+}
+
+// proposeCommand proposes the first queued writes. It returns the entry's size, or 0 if Raft refused it.
+func (g *Group) proposeCommand(term uint64) (entrySize int) {
+	command := g.proposals.buildCommand(g.environment.Time)
+	data := pb.Marshal(command)
+	if g.raft.Propose(data) != nil {
+		return 0
+	}
+	g.proposals.markProposed(command, data, term, g.environment.Tick+commitTimeoutTicks)
+	return len(data)
+}
+
+// handleReady takes Raft's output, if it has any, and passes it to stages 3 and 5.
+func (g *Group) handleReady() {
+	if !g.raft.HasReady() {
+		return
+	}
+	g.log.access = accessToApply
+	ready := g.raft.Ready()
+	g.log.access = accessToSend
+
+	term, leaderID := g.term, g.leaderID
+	if ready.HardState != nil {
+		term, g.commitIndex = ready.GetTerm(), ready.GetCommit()
+	}
+	if ready.SoftState != nil {
+		leaderID = ready.Lead
+	}
+	g.setLeader(term, leaderID)
+	g.heartbeat.hasActivity = true
+	g.reads.confirm(ready.ReadStates)
+	for _, message := range ready.Messages {
+		switch message.GetTo() {
+		case raft.LocalAppendThread:
+			g.appendToLog(ready, message.Responses)
+		case raft.LocalApplyThread:
+			g.queueCommittedEntries(message.Entries, message.Responses)
+		default:
+			g.sendRaftMessage(message)
+		}
+	}
+}
+
+// appendToLog is stage 3. The commit index alone needs no sync. It is stored with any later entry,
+// so a log that holds two membership changes knows that the first is committed, as Raft's
+// elections require.
+func (g *Group) appendToLog(ready raft.Ready, responses []*raftpb.Message) {
+	if ready.HardState != nil || len(ready.Entries) > 0 {
+		g.log.Append(ready.HardState, ready.Entries)
+	}
+	if ready.MustSync {
+		g.effects.SyncEntryCount += len(ready.Entries)
+		g.RequireSync()
+	}
+	switch {
+	case len(responses) == 0:
+	case g.unsynced.isDurable():
+		g.deliverResponses(responses)
+	default:
+		g.unsynced.add(responses)
+	}
+}
+
+// RequireSync makes the group's next responses wait until its log is durable as it stands.
+func (g *Group) RequireSync() { g.effects.SyncID = g.unsynced.requestSync() }
+
+// FinishSync is stage 4. It reports that the log is durable as it stood at the request syncID.
+func (g *Group) FinishSync(syncID uint64) { g.unsynced.finishSync(syncID, g.deliverResponses) }
+
+func (g *Group) deliverResponses(messages []*raftpb.Message) {
+	for _, message := range messages {
+		if message.GetTo() == g.replicaID {
+			g.stepRaft(message)
+		} else {
+			g.sendRaftMessage(message)
+		}
+	}
+	g.deactivateFenceIfCaughtUp()
+}
+
+// queueCommittedEntries is stage 5. A leader does not decode the commands that it proposed.
+func (g *Group) queueCommittedEntries(entries []*raftpb.Entry, responses []*raftpb.Message) {
+	for _, entry := range entries {
+		if entry.GetIndex() <= g.unapplied.lastIndex {
+			continue // A restarted Raft instance repeats the entries that were not applied at its start.
+		}
+		if g.proposals.hasSuperseded(entry) {
+			g.proposals.failSuperseded(entry, g.newNotLeaderError())
+		}
+		command := g.proposals.markCommitted(entry)
+		if command != nil {
+			g.unapplied.add(statemachine.Entry{Raft: entry, Command: command, NeedsOutcomes: true})
+		} else {
+			g.unapplied.add(statemachine.DecodeEntry(entry))
+		}
+	}
+	g.unapplied.addResponses(responses)
+	g.unapplied.releaseResponses(g.appliedIndex, g.deliverResponses)
+}
+
+// canDelayApply reports whether the committed entries may wait for the tick. A follower that no
+// read waits for applies once a tick, because one pass costs much less than one for each entry.
+func (g *Group) canDelayApply() bool {
+	isAwaited := len(g.reads.waiting) > 0 || len(g.proposals.inflight) > 0 || g.election.pendingTimeoutNow != nil
+	return g.unapplied.canWait() && !isAwaited && !g.IsLeader() && !g.IsRecovering()
+}
+
+// requestApply passes the committed entries on, or asks for their admission. A leader, or a
+// follower that is about to become one, waits only while the store takes nothing: its proposals
+// are paced, and writes wait for its backlog.
+func (g *Group) requestApply() {
+	if !g.unapplied.hasUnadmitted() {
+		return
+	}
+	isUrgent := g.IsLeader() || g.election.pendingTimeoutNow != nil
+	if !g.isThrottled() || (isUrgent && g.environment.StoreLoad != StoreStalled) {
+		g.AdmitApply()
+	} else {
+		g.effects.NeedsApplyAdmission = true
+	}
+}
+
+// AdmitApply lets the committed entries go to the state machine, and returns their size.
+func (g *Group) AdmitApply() (size int) {
+	size = g.unapplied.admit()
+	g.startApply()
+	return size
+}
+
+func (g *Group) startApply() {
+	if g.unapplied.canStart() {
+		g.effects.Apply = g.unapplied.start()
+	}
+}
+
+// FinishApply is stage 6. It reports the result of Effects.Apply. A group that has stopped
+// meanwhile needs it too, because a split in those entries has changed its span.
+func (g *Group) FinishApply(result statemachine.Result) {
+	g.proposals.answerApplied(g.unapplied.getStarted(), result.Outcomes)
+	g.unapplied.finish()
+	g.appliedIndex, g.appliedTerm = result.Index, result.Term
+	g.checkIndexes()
+	g.handleControlEntry(result)
+	if g.isStopped {
+		return
+	}
+	g.unapplied.releaseResponses(g.appliedIndex, g.deliverResponses)
+	g.releaseAppendResponse()
+	g.releaseReads()
+	g.advanceMove()
+	g.startApply()
+}
+
+// HasInflightWrites reports whether a write is in the log and has not been answered.
+func (g *Group) HasInflightWrites() bool { return len(g.proposals.inflight) > 0 }
+
+// tickProposals fails the writes that have waited too long at any stage.
+func (g *Group) tickProposals() {
+	tick := g.environment.Tick
+	if expiredCount := g.proposals.countExpiredInflight(tick); expiredCount > 0 {
+		g.proposals.failInflight(expiredCount, g.NewError(pb.Code_CODE_UNAVAILABLE, "the write has not reached a majority"))
+	}
+	if len(g.proposals.queued) == 0 {
+		return
+	}
+	g.effects.NeedsAdvance = true
+	timeoutTicks := uint64(queueTimeoutTicks)
+	if g.IsLeader() && g.isThrottled() {
+		timeoutTicks = throttledQueueTimeoutTicks
+	}
+	switch expiredCount := g.proposals.countExpiredQueued(tick, timeoutTicks); {
+	case expiredCount == 0:
+	case g.IsLeader():
+		g.proposals.failQueued(expiredCount, g.newOverloadError("the partition cannot take writes at present"))
+	default:
+		g.proposals.failQueued(expiredCount, g.newNotLeaderError())
+	}
+}

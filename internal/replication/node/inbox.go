@@ -1,0 +1,121 @@
+package node
+
+import (
+	"maps"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/group"
+	"github.com/telwick/telwick/internal/replication/transport"
+)
+
+const maxBufferedPreVotes = 4096
+
+// inbox passes the transport's envelopes to their groups. It implements transport.Handler, and the
+// loop owns all else.
+type inbox struct {
+	loop *loop
+	// bufferedPreVotes holds, by partition, a pre-vote request for a replica that is about to exist,
+	// because its split is about to apply. Dropping it would cost an election timeout.
+	bufferedPreVotes map[uint64]bufferedPreVote
+}
+
+type bufferedPreVote struct {
+	received    group.Received
+	toReplicaID uint64
+}
+
+func newInbox() *inbox { return &inbox{bufferedPreVotes: map[uint64]bufferedPreVote{}} }
+
+func (i *inbox) HandleEnvelopes(fromNodeID uint64, envelopes []transport.Envelope) {
+	l := i.loop
+	if l.config.Cluster.IsLost(fromNodeID) {
+		return
+	}
+	l.executor.post(func() {
+		hasReturned := l.peers.RecordContact(fromNodeID)
+		if hasReturned {
+			l.updateGroups(func(g *group.Group) { g.HandlePeerReturn(fromNodeID) })
+		}
+		for _, envelope := range envelopes {
+			i.receiveEnvelope(fromNodeID, envelope)
+		}
+	})
+}
+
+func (i *inbox) HandleDisconnect(nodeID uint64) {
+	l := i.loop
+	l.executor.post(func() {
+		hasFailed := l.peers.RecordDisconnect(nodeID)
+		if hasFailed {
+			l.updateGroups(func(g *group.Group) { g.HandlePeerFailure(nodeID) })
+		}
+	})
+}
+
+func (i *inbox) receiveEnvelope(fromNodeID uint64, envelope transport.Envelope) {
+	l := i.loop
+	received := group.Received{FromNodeID: fromNodeID, FromReplicaID: envelope.FromReplicaID, Raft: envelope.Raft, Tick: l.environment.Tick}
+	if envelope.Raft == nil {
+		received.Control = &pb.ReplicaControl{}
+		if err := proto.Unmarshal(envelope.Control, received.Control); err != nil {
+			l.config.Logger.Warn("dropped a malformed replica message", "from", fromNodeID, "error", err)
+			return
+		}
+	}
+	switch kind := received.Control.GetKind().(type) {
+	case *pb.ReplicaControl_Removal:
+		l.lifecycle.observeRoute(kind.Removal)
+	case *pb.ReplicaControl_Health:
+		l.health.recordNotice(fromNodeID, kind.Health, l.environment.Tick)
+	default:
+		i.deliverToReplica(envelope.PartitionID, envelope.ToReplicaID, received)
+	}
+}
+
+// deliverToReplica never creates a replica: only a split or a snapshot does. A replica without data
+// therefore never votes, and a delayed message cannot bring a removed replica back.
+func (i *inbox) deliverToReplica(partitionID, replicaID uint64, received group.Received) {
+	l := i.loop
+	r := l.replicas.find(partitionID)
+	if r != nil && replicaID > r.group.ReplicaID() {
+		// A node has one replica of a partition, so a newer one proves that this one was removed.
+		l.lifecycle.removeReplica(r, l.config.Cluster.GetRoute(partitionID).GetPartition())
+	}
+	switch {
+	case r == nil || !r.isRunning():
+		i.reportMissingReplica(partitionID, replicaID, received)
+	case replicaID == r.group.ReplicaID():
+		r.group.Receive(received)
+		l.runEffects(r)
+	}
+}
+
+func (i *inbox) reportMissingReplica(partitionID, replicaID uint64, received group.Received) {
+	if received.Control.GetMissing() != nil {
+		return
+	}
+	if received.Raft.GetType() == raftpb.MsgPreVote && len(i.bufferedPreVotes) < maxBufferedPreVotes {
+		i.bufferedPreVotes[partitionID] = bufferedPreVote{received, replicaID}
+	}
+	envelope := transport.Envelope{PartitionID: partitionID, FromReplicaID: replicaID, ToReplicaID: received.FromReplicaID, Control: pb.Marshal(group.NewMissingNotice())}
+	i.loop.outbox.send(group.Message{Envelope: envelope, NodeID: received.FromNodeID, Flush: group.FlushAfterRound})
+}
+
+// replayPreVote gives r the pre-vote request that arrived before it started.
+func (i *inbox) replayPreVote(r *replica) {
+	buffered, isFound := i.bufferedPreVotes[r.group.PartitionID()]
+	if isFound && buffered.toReplicaID == r.group.ReplicaID() && r.isRunning() {
+		delete(i.bufferedPreVotes, r.group.PartitionID())
+		r.group.Receive(buffered.received)
+		i.loop.runEffects(r)
+	}
+}
+
+func (i *inbox) deleteExpiredPreVotes() {
+	maps.DeleteFunc(i.bufferedPreVotes, func(_ uint64, buffered bufferedPreVote) bool {
+		return i.loop.environment.Tick-buffered.received.Tick >= group.PreVoteRetentionTicks
+	})
+}

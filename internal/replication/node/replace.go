@@ -1,0 +1,103 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/statemachine"
+	"github.com/telwick/telwick/internal/storage"
+)
+
+// removeReplica deletes a replica that is no longer a member. newer is the descriptor that shows
+// it, or nil. The log goes last: a log without a replica is dropped after the next start, while a
+// replica without its log would have to recover.
+func (m *lifecycleManager) removeReplica(r *replica, newer *pb.Descriptor) {
+	if !r.isReplaceable() {
+		return
+	}
+	partitionID, replicaID := r.group.PartitionID(), r.group.ReplicaID()
+	m.tombstones[partitionID] = replicaID
+	replacement := m.beginReplacement(r, m.loop.routes.newMissingError(partitionID))
+	// A recovery from another replica may have lost writes that this one holds.
+	if newer.GetRecoveryEpoch() > r.group.Descriptor().RecoveryEpoch {
+		replacement.keepsCopy = true
+	}
+	// A worker may be applying a split, so the span is known only afterwards.
+	r.apply.afterCommit(func(statemachine.Committed) {
+		replacement.start(storage.Replacement{Clear: r.group.Span(), PartitionID: partitionID, Metadata: encodeTombstone(replicaID)}, func(err error) {
+			if err == nil {
+				r.log.Drop()
+				m.loop.metrics.removedReplicas.Inc()
+				r.group.Logger().Info("replica removed")
+			}
+		})
+	})
+	m.loop.runEffects(r)
+}
+
+// replacement is one change of the store that deletes, replaces or creates a replica's data.
+type replacement struct {
+	manager *lifecycleManager
+	// replaced is nil if the node has no replica of the partition.
+	replaced *replica
+	// keepsCopy is true if the old data may be the only correct copy.
+	keepsCopy bool
+	// failureState is the state of replaced if that copy fails.
+	failureState replicaState
+}
+
+// beginReplacement stops replaced, which is replaceable, with reason.
+func (m *lifecycleManager) beginReplacement(replaced *replica, reason *pb.Error) *replacement {
+	if replaced.isRunning() {
+		m.stopReplica(replaced, stateReplacing, reason)
+		return &replacement{manager: m, replaced: replaced, failureState: stateCorrupt}
+	}
+	failureState := replaced.state
+	replaced.setState(stateRepairing, m.loop.environment.Tick)
+	return &replacement{manager: m, replaced: replaced, keepsCopy: true, failureState: failureState}
+}
+
+// start applies change outside the loop. No worker may be using the replaced replica's applier. The
+// loop then closes that replica and calls done, or calls done with an error if nothing has changed.
+func (p *replacement) start(change storage.Replacement, done func(error)) {
+	l := p.manager.loop
+	l.executor.spawn(func() {
+		l.config.Hooks.Reach(testhook.BeforeReplace)
+		if err := p.copyOldData(change.Clear); err != nil {
+			if change.Staged != nil {
+				change.Staged.Discard()
+			}
+			l.alarms.raise(err.Error())
+			l.executor.post(func() {
+				p.replaced.setState(p.failureState, l.environment.Tick)
+				done(err)
+			})
+			return
+		}
+		if err := l.config.Engine.Replace(change); err != nil {
+			l.executor.fail(fmt.Errorf("replace the data of partition %d: %w", change.PartitionID, err))
+			return
+		}
+		l.config.Hooks.Reach(testhook.AfterReplace)
+		l.executor.post(func() {
+			if p.replaced != nil {
+				p.manager.closeReplica(p.replaced)
+			}
+			done(nil)
+		})
+	})
+}
+
+func (p *replacement) copyOldData(span storage.Span) error {
+	if !p.keepsCopy {
+		return nil
+	}
+	l, g := p.manager.loop, p.replaced.group
+	path, err := l.config.Engine.SetAside(span, fmt.Sprintf("partition-%d-replica-%d-%d", g.PartitionID(), g.ReplicaID(), l.config.Hooks.Now().UnixMilli()))
+	if err != nil {
+		return fmt.Errorf("the damaged data in %v could not be set aside: %w", span, err)
+	}
+	l.alarms.raise("the data of a damaged replica is kept in " + path)
+	return nil
+}

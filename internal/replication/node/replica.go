@@ -1,0 +1,88 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/group"
+	"github.com/telwick/telwick/internal/replication/raftlog"
+	"github.com/telwick/telwick/internal/replication/splitpolicy"
+	"github.com/telwick/telwick/internal/storage"
+)
+
+// replicaState is a stage of a replica's life. Only a running replica takes part in Raft or is read.
+type replicaState string
+
+const (
+	stateCreated replicaState = "created"
+	stateRunning replicaState = "running"
+	// stateCorrupt follows a storage error. The replica waits for a snapshot, and is reopened if none comes.
+	stateCorrupt replicaState = "corrupt"
+	// stateQuarantined is for data that is readable but wrong, so only a snapshot ends it.
+	stateQuarantined replicaState = "quarantined"
+	// stateReplacing lasts while a worker deletes or replaces the data of an intact replica.
+	stateReplacing replicaState = "replacing"
+	// stateRepairing lasts while a worker deletes, replaces or reopens a replica that is out of service.
+	stateRepairing replicaState = "repairing"
+	// stateClosed is final. A successor is another replica value.
+	stateClosed replicaState = "closed"
+)
+
+var replicaTransitions = map[replicaState][]replicaState{
+	stateCreated:     {stateRunning, stateQuarantined},
+	stateRunning:     {stateCorrupt, stateQuarantined, stateReplacing, stateClosed},
+	stateCorrupt:     {stateRepairing},
+	stateQuarantined: {stateRepairing},
+	stateReplacing:   {stateClosed, stateCorrupt},
+	stateRepairing:   {stateClosed, stateCorrupt, stateQuarantined},
+}
+
+// replica is one partition's group, log and state machine on this node. The loop owns it.
+type replica struct {
+	group *group.Group
+	log   *raftlog.Group
+	apply applyState
+
+	// state changes only in setState, at stateTick.
+	state            replicaState
+	stateTick        uint64
+	isDirty          bool
+	isRunningEffects bool
+
+	size        splitpolicy.SizeTracker
+	load        splitpolicy.LoadTracker
+	isSplitting bool
+	// scannedRecordCount is updated outside the loop.
+	scannedRecordCount atomic.Int64
+}
+
+// setState makes a transition. After one out of stateRunning, no reader opens a view of the replica.
+func (r *replica) setState(next replicaState, tick uint64) {
+	if !slices.Contains(replicaTransitions[r.state], next) {
+		panic(fmt.Sprintf("the replica of partition %d cannot go from %s to %s", r.group.PartitionID(), r.state, next))
+	}
+	r.state, r.stateTick = next, tick
+	if next != stateRunning {
+		r.apply.applier.RestrictReads(storage.Span{})
+	}
+}
+
+func (r *replica) isRunning() bool { return r.state == stateRunning }
+
+// isOutOfService reports whether the replica has stopped, and no worker is changing its data.
+func (r *replica) isOutOfService() bool {
+	return r.state == stateCorrupt || r.state == stateQuarantined
+}
+
+// isReplaceable reports whether a replacement or the deletion of the replica's data may begin.
+func (r *replica) isReplaceable() bool { return r.isRunning() || r.isOutOfService() }
+
+func (r *replica) buildReport() *pb.ReplicaReport {
+	report := r.group.BuildReport()
+	size, isEstimated := r.size.GetSize()
+	report.Size, report.HasSize = uint64(size), isEstimated
+	report.WritesPerSecond, report.ScannedRecordsPerSecond = r.load.GetRates()
+	return report
+}

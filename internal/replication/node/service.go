@@ -1,0 +1,102 @@
+package node
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/internal/replication/group"
+)
+
+// service answers the requests of clients and peers. Its handlers run outside the loop.
+type service struct {
+	loop *loop
+	// pendingWriteSize is the memory of the writes that have been accepted and not answered.
+	pendingWriteSize atomic.Int64
+	blockDecoders    sync.Pool
+	// getSlots admits Config.MaxConcurrentGets.
+	getSlots *semaphore.Weighted
+}
+
+func newService(l *loop) *service {
+	return &service{
+		loop:          l,
+		blockDecoders: sync.Pool{New: func() any { return new(page.BlockDecoder) }},
+		getSlots:      semaphore.NewWeighted(l.config.MaxConcurrentGets),
+	}
+}
+
+func (s *service) register(server *wire.Server) {
+	wire.MethodWrite.HandleAsync(server, s.write)
+	wire.MethodGet.Handle(server, s.get)
+	wire.MethodMove.Handle(server, s.move)
+	wire.MethodTransferLeader.Handle(server, s.transferLeader)
+	wire.MethodGetReplica.Handle(server, s.getReplica)
+}
+
+func (s *service) newOverloadError(reason string) *pb.Error {
+	return group.NewOverloadError(s.loop.config.NodeID, reason)
+}
+
+// move returns once the descriptor records the move.
+func (s *service) move(ctx context.Context, request *pb.MoveRequest) (*pb.Route, error) {
+	return callReplica(ctx, s.loop, request.PartitionId, func(r *replica, done func(*pb.Route, error)) {
+		err := r.group.ProposeMove(request, func(err error) { done(r.group.GetRoute(), err) })
+		if err != nil {
+			done(nil, err)
+		}
+	})
+}
+
+// transferLeader starts a transfer of a partition's leadership. The directory shows the result.
+func (s *service) transferLeader(ctx context.Context, request *pb.TransferLeaderRequest) (*pb.Empty, error) {
+	l := s.loop
+	return callReplica(ctx, l, request.PartitionId, func(r *replica, done func(*pb.Empty, error)) {
+		isSlow := l.health.isMuchSlower(request.NodeId, l.config.NodeID, l.environment.Tick)
+		done(&pb.Empty{}, r.group.TransferLeadershipTo(request.NodeId, isSlow))
+	})
+}
+
+func (s *service) getReplica(ctx context.Context, request *pb.PartitionRequest) (*pb.ReplicaReport, error) {
+	return callReplica(ctx, s.loop, request.PartitionId, func(r *replica, done func(*pb.ReplicaReport, error)) { done(r.buildReport(), nil) })
+}
+
+// ProposeCheck implements consistency.Replicas.
+func (s *service) ProposeCheck(ctx context.Context, partitionID, checkID uint64) ([]*pb.Member, error) {
+	return callReplica(ctx, s.loop, partitionID, func(r *replica, done func([]*pb.Member, error)) {
+		done(r.group.Descriptor().ListVoters(), r.group.ProposeCheck(checkID))
+	})
+}
+
+// Quarantine implements consistency.Replicas.
+func (s *service) Quarantine(ctx context.Context, request *pb.QuarantineRequest) (*pb.Empty, error) {
+	l := s.loop
+	response, err := callReplica(ctx, l, request.PartitionId, func(r *replica, done func(*pb.Empty, error)) {
+		if r.group.ReplicaID() != request.ReplicaId {
+			done(nil, l.routes.newMissingError(request.PartitionId))
+			return
+		}
+		l.lifecycle.quarantineReplica(r, request.Reason, func() { done(&pb.Empty{}, nil) })
+	})
+	if err != nil {
+		return nil, err
+	}
+	return response, l.config.Engine.Flush()
+}
+
+// ListLedPartitions implements consistency.Replicas.
+func (s *service) ListLedPartitions() []uint64 {
+	return queryLoop(s.loop.executor, func() (partitionIDs []uint64) {
+		for r := range s.loop.replicas.running {
+			if r.group.IsLeader() {
+				partitionIDs = append(partitionIDs, r.group.PartitionID())
+			}
+		}
+		return partitionIDs
+	})
+}

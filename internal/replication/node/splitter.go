@@ -1,0 +1,185 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/group"
+	"github.com/telwick/telwick/internal/replication/splitpolicy"
+	"github.com/telwick/telwick/internal/replication/statemachine"
+	"github.com/telwick/telwick/internal/storage"
+	"github.com/telwick/telwick/position"
+)
+
+// maxMedianSearches is small because each search pins the memtables of its start.
+const maxMedianSearches = 2
+
+// splitter performs the splits that an operator or package splitpolicy asks for.
+type splitter struct {
+	loop        *loop
+	medianSlots *semaphore.Weighted
+}
+
+func newSplitter(l *loop) *splitter {
+	return &splitter{loop: l, medianSlots: semaphore.NewWeighted(maxMedianSearches)}
+}
+
+// findFallback returns where to split an interval that has too few records for a median.
+type findFallback func(position.Interval) (position.Position, bool)
+
+func (s *splitter) split(ctx context.Context, request *pb.SplitRequest) (*pb.SplitResponse, error) {
+	return s.splitWithFallback(ctx, request, position.Interval.FindMidpoint)
+}
+
+func (s *splitter) splitWithFallback(ctx context.Context, request *pb.SplitRequest, fallback findFallback) (*pb.SplitResponse, error) {
+	split := &pb.Split{Epoch: request.Epoch, Position: request.Position, RightPartitionId: splitpolicy.GeneratePartitionID()}
+	if len(split.Position) == 0 {
+		median, err := s.findMedian(ctx, request, fallback)
+		if err != nil {
+			return nil, err
+		}
+		split.Position = median.Encode()
+	}
+	return callReplica(ctx, s.loop, request.PartitionId, func(r *replica, done func(*pb.SplitResponse, error)) {
+		err := r.group.ProposeSplit(split, func(err error) {
+			done(&pb.SplitResponse{Left: r.group.GetRoute(), Right: s.loop.routes.local.Locate(r.group.Span().Interval.End)}, err)
+		})
+		if err != nil {
+			done(nil, err)
+		}
+	})
+}
+
+// findMedian returns the median of the partition's records.
+func (s *splitter) findMedian(ctx context.Context, request *pb.SplitRequest, fallback findFallback) (position.Position, error) {
+	if err := s.medianSlots.Acquire(ctx, 1); err != nil {
+		return position.Position{}, group.NewOverloadError(s.loop.config.NodeID, "the split was abandoned while it waited for other splits")
+	}
+	defer s.medianSlots.Release(1)
+	reader, err := callReplica(ctx, s.loop, request.PartitionId, func(r *replica, done func(Reader, error)) {
+		if err := r.group.CheckChangeRequest(request.Epoch); err != nil {
+			done(Reader{}, err)
+			return
+		}
+		r.apply.afterCommit(func(committed statemachine.Committed) { done(Reader{replica: r, records: committed.Reader()}, nil) })
+	})
+	if err != nil {
+		return position.Position{}, err
+	}
+	view, interval, err := reader.records.OpenView(reader.records.GetInterval())
+	if err != nil {
+		return position.Position{}, err
+	}
+	median, isFound, err := view.FindMedian()
+	err = errors.Join(err, view.Close())
+	if err != nil {
+		return position.Position{}, s.loop.lifecycle.reportReadError(reader.replica, err)
+	}
+	if !isFound {
+		median, isFound = fallback(interval)
+	}
+	if !isFound {
+		return position.Position{}, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "partition %d, %v, has too few records to split", request.PartitionId, interval)
+	}
+	return median, nil
+}
+
+// startSplit splits the partition in the background, at encodedPosition or, if empty, the median.
+func (s *splitter) startSplit(r *replica, encodedPosition []byte) {
+	executor, descriptor := s.loop.executor, r.group.Descriptor()
+	if r.isSplitting || descriptor.IsSystem() || descriptor.Move != nil {
+		return
+	}
+	r.isSplitting = true
+	executor.spawn(func() {
+		// Halving the hashes around one record above split-size would create 64 empty partitions.
+		findNothing := func(position.Interval) (position.Position, bool) { return position.Position{}, false }
+		request := &pb.SplitRequest{PartitionId: descriptor.PartitionId, Epoch: descriptor.Epoch, Position: encodedPosition}
+		if _, err := s.splitWithFallback(executor.ctx, request, findNothing); err != nil {
+			r.group.Logger().Debug("automatic split failed", "error", err)
+		}
+		executor.post(func() { r.isSplitting = false })
+	})
+}
+
+// runSizeEstimates estimates the sizes that may have changed, and splits partitions that are too large. It
+// has its own goroutine, because a round can take minutes on an overloaded node.
+func (s *splitter) runSizeEstimates() {
+	for wakeup.Sleep(s.loop.executor.ctx, time.Second) == nil {
+		for _, r := range queryLoop(s.loop.executor, s.selectReplicasToEstimate) {
+			s.estimateSize(r)
+		}
+	}
+}
+
+// selectReplicasToEstimate also splits the partitions whose last estimate is valid and too large.
+func (s *splitter) selectReplicasToEstimate() (selected []*replica) {
+	second := s.loop.environment.Tick / group.TicksPerSecond
+	for r := range s.loop.replicas.running {
+		if r.size.NeedsEstimate(second, s.loop.config.Cluster.GetSplitSize()) {
+			r.size.StartEstimate(second)
+			selected = append(selected, r)
+		} else {
+			s.splitIfTooLarge(r)
+		}
+	}
+	return selected
+}
+
+func (s *splitter) estimateSize(r *replica) {
+	l := s.loop
+	span, err := callLoop(l.executor.ctx, l.executor, func(done func(storage.Span, error)) {
+		r.apply.afterCommit(func(statemachine.Committed) { done(r.group.Span(), nil) })
+		l.runEffects(r)
+	})
+	if err != nil {
+		return
+	}
+	l.config.Hooks.Reach(testhook.BeforeSizeEstimate)
+	size, err := l.config.Engine.EstimateSize(span)
+	if err != nil {
+		_ = l.lifecycle.reportReadError(r, err)
+		l.executor.post(r.size.AbortEstimate)
+		return
+	}
+	l.executor.post(func() {
+		if r.isRunning() && r.group.Span() == span {
+			r.size.FinishEstimate(size)
+			s.splitIfTooLarge(r)
+		}
+	})
+}
+
+func (s *splitter) splitIfTooLarge(r *replica) {
+	if r.group.IsLeader() && r.size.IsTooLarge(s.loop.config.Cluster.GetSplitSize()) {
+		s.startSplit(r, nil)
+	}
+}
+
+func (s *splitter) runLoadWindows() {
+	for wakeup.Sleep(s.loop.executor.ctx, splitpolicy.WindowSeconds*time.Second) == nil {
+		s.loop.executor.post(s.endLoadWindow)
+	}
+}
+
+// endLoadWindow updates each replica's rates, and splits the partition that dominates the node.
+func (s *splitter) endLoadWindow() {
+	l := s.loop
+	window := splitpolicy.Window{HotOperationRate: int(l.config.Hooks.GetSize(testhook.HotOperationRate, splitpolicy.HotOperationRate))}
+	for r := range l.replicas.running {
+		window.OperationCount += r.load.CountOperations()
+	}
+	for r := range l.replicas.running {
+		bound, shouldSplit := r.load.EndWindow(window, r.scannedRecordCount.Swap(0))
+		if shouldSplit && r.group.IsLeader() && l.config.Cluster.IsBalancerOn() {
+			l.metrics.loadSplits.Inc()
+			s.startSplit(r, bound.Encode())
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/telwick/telwick/internal/replication/group"
+	"github.com/telwick/telwick/internal/replication/raftlog"
+)
+
+// stalledSyncTicks is how long a sync may take before the node transfers its leaderships. A leader
+// with a stalled disk would otherwise keep its followers and apply nothing.
+const stalledSyncTicks = group.TicksPerSecond
+
+// syncCoordinator syncs the shared log for all groups. At most one sync runs, and the next one
+// covers everything that any group appended meanwhile. The loop owns all but the method run.
+type syncCoordinator struct {
+	executor  *executor
+	log       *raftlog.Log
+	durations prometheus.Observer
+	starts    chan struct{}
+	// onFinish is posted to the loop after each sync, and calls finish.
+	onFinish func()
+
+	// next holds the requests for the next sync, and current those for the last one that started.
+	next, current          []syncRequest
+	isRequested, isRunning bool
+	startTick              uint64
+
+	pacer syncPacer
+	// timer wakes the loop when a delayed sync is due.
+	timer      *time.Timer
+	isTimerSet bool
+}
+
+type syncRequest struct {
+	replica *replica
+	syncID  uint64
+}
+
+func newSyncCoordinator(executor *executor, log *raftlog.Log, durations prometheus.Observer, onFinish func()) *syncCoordinator {
+	return &syncCoordinator{executor: executor, log: log, durations: durations, starts: make(chan struct{}, 1), onFinish: onFinish, timer: time.NewTimer(0)}
+}
+
+func (c *syncCoordinator) add(request syncRequest, entryCount int) {
+	c.next, c.isRequested = append(c.next, request), true
+	c.pacer.entryCount += entryCount
+}
+
+// requestIfUnsynced asks for a sync of the changes that no group waits for.
+func (c *syncCoordinator) requestIfUnsynced() {
+	c.isRequested = c.isRequested || (!c.isRunning && c.log.GetUnsyncedSize() > 0)
+}
+
+func (c *syncCoordinator) startIfDue(tick uint64) {
+	if !c.isRequested || c.isRunning {
+		return
+	}
+	now := time.Now()
+	if delay := c.pacer.getDelay(now, c.log.GetUnsyncedSize()); delay > 0 {
+		if !c.isTimerSet {
+			c.isTimerSet = true
+			c.timer.Reset(delay)
+		}
+		return
+	}
+	if c.isTimerSet {
+		c.isTimerSet = false
+		c.timer.Stop()
+	}
+	c.pacer.recordStart(now)
+	clear(c.current)
+	c.current, c.next = c.next, c.current[:0]
+	c.isRequested, c.isRunning, c.startTick = false, true, tick
+	c.starts <- struct{}{}
+}
+
+// finish returns the requests that the sync has covered, which are valid until the next starts.
+func (c *syncCoordinator) finish() (requests []syncRequest, duration time.Duration) {
+	c.isRunning = false
+	return c.current, time.Since(c.pacer.lastStartTime)
+}
+
+func (c *syncCoordinator) isStalled(tick uint64) bool {
+	return c.isRunning && tick-c.startTick >= stalledSyncTicks
+}
+
+// run performs the syncs until the node stops.
+func (c *syncCoordinator) run() {
+	for {
+		select {
+		case <-c.executor.ctx.Done():
+			return
+		case <-c.starts:
+		}
+		startTime := time.Now()
+		if err := c.log.Sync(); err != nil {
+			c.executor.fail(fmt.Errorf("sync the Raft log: %w", err))
+			return
+		}
+		c.durations.Observe(time.Since(startTime).Seconds())
+		c.executor.post(c.onFinish)
+	}
+}

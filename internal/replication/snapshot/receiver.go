@@ -1,0 +1,73 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/internal/replication/statemachine"
+	"github.com/telwick/telwick/internal/storage"
+)
+
+// Installer decides whether a node takes a snapshot. Its methods may return ErrReplicaIsCurrent.
+type Installer interface {
+	// ReserveSpan keeps other snapshots out of the span of state until ReleaseSpan.
+	ReserveSpan(state *statemachine.State) error
+	ReleaseSpan(partitionID uint64)
+	// Install durably replaces the replica by state and staged, or else discards staged.
+	Install(state *statemachine.State, staged *storage.Staged, trailer *pb.SnapshotTrailer) error
+}
+
+// Receiver receives snapshots. It is thread-safe.
+type Receiver struct {
+	NodeID    uint64
+	Engine    *storage.Engine
+	Installer Installer
+	// IsPeerAlive is as in Sender.
+	IsPeerAlive func(nodeID uint64) bool
+	Logger      *slog.Logger
+}
+
+// Serve receives one snapshot from conn, and closes it.
+func (r *Receiver) Serve(ctx context.Context, conn *wire.Conn) {
+	stream := openStream(ctx, conn, r.IsPeerAlive)
+	defer stream.close()
+	err := r.receiveSnapshot(ctx, stream)
+	reply := &pb.SnapshotReply{IsCurrent: errors.Is(err, ErrReplicaIsCurrent)}
+	if err != nil && !reply.IsCurrent {
+		r.Logger.Debug("snapshot not installed", "from", conn.Remote().GetNodeId(), "error", err)
+		reply.Error = pb.ToError(err)
+	}
+	_ = stream.writeMessage(reply) // The sender tries again if the reply is lost.
+}
+
+func (r *Receiver) receiveSnapshot(ctx context.Context, stream *stream) error {
+	var header pb.SnapshotHeader
+	if err := stream.readMessage(&header); err != nil {
+		return err
+	}
+	descriptor := header.GetState().GetPartition()
+	if header.GetState().GetApplied() == nil || descriptor.Interval().IsEmpty() || descriptor.FindMemberOnNode(r.NodeID) == nil {
+		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the snapshot describes no replica on node %d", r.NodeID)
+	}
+	state := statemachine.Import(header.State)
+	if err := r.Installer.ReserveSpan(state); err != nil {
+		return err
+	}
+	defer r.Installer.ReleaseSpan(descriptor.PartitionId)
+	if err := stream.writeMessage(&pb.SnapshotReply{}); err != nil {
+		return err
+	}
+	staged, err := r.Engine.ReceiveSnapshot(ctx, state.Span(), stream)
+	if err != nil {
+		return err
+	}
+	var trailer pb.SnapshotTrailer
+	if err := stream.readMessage(&trailer); err != nil {
+		staged.Discard()
+		return err
+	}
+	return r.Installer.Install(state, staged, &trailer)
+}

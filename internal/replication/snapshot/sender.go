@@ -1,0 +1,97 @@
+package snapshot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/admission"
+	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/internal/replication/statemachine"
+)
+
+const dialTimeout = 3 * time.Second
+
+// ErrRead marks a transfer that failed in the sender's own store.
+var ErrRead = errors.New("read a snapshot")
+
+// Sender sends snapshots. It is thread-safe.
+type Sender struct {
+	Dialer      *wire.Dialer
+	FindAddress func(nodeID uint64) (string, bool)
+	// IsPeerAlive reports whether the node has recently sent anything on another connection.
+	IsPeerAlive func(nodeID uint64) bool
+	Scheduler   *admission.Scheduler
+	Hooks       *testhook.Hooks
+}
+
+// Send returns once the node has installed snapshot, or has reported that its replica isCurrent.
+// buildTrailer is called after the records have been sent.
+func (s *Sender) Send(ctx context.Context, nodeID uint64, snapshot statemachine.Snapshot, buildTrailer func() (*pb.SnapshotTrailer, error)) (isCurrent bool, err error) {
+	conn, err := s.dialNode(ctx, nodeID)
+	if err != nil {
+		return false, err
+	}
+	stream := openStream(ctx, conn, s.IsPeerAlive)
+	defer stream.close()
+	isCurrent, err = exchangeMessages(stream, &pb.SnapshotHeader{State: snapshot.State})
+	if isCurrent || err != nil {
+		return isCurrent, err
+	}
+	s.Hooks.Reach(testhook.SnapshotAfterView)
+	writer := &recordWriter{stream: stream, scheduler: s.Scheduler}
+	if err := snapshot.View.WriteSnapshot(ctx, writer); err != nil {
+		if writer.err == nil && ctx.Err() == nil {
+			return false, fmt.Errorf("%w: %w", ErrRead, err)
+		}
+		return false, err
+	}
+	trailer, err := buildTrailer()
+	if err != nil {
+		return false, err
+	}
+	return exchangeMessages(stream, trailer)
+}
+
+func (s *Sender) dialNode(ctx context.Context, nodeID uint64) (*wire.Conn, error) {
+	address, ok := s.FindAddress(nodeID)
+	if !ok {
+		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node %d has no known address", nodeID)
+	}
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return s.Dialer.Dial(ctx, wire.Target{Address: address, NodeID: nodeID}, pb.Channel_CHANNEL_SNAPSHOT)
+}
+
+// exchangeMessages sends message, and returns the content of the reply.
+func exchangeMessages(stream *stream, message proto.Message) (isCurrent bool, err error) {
+	if err := stream.writeMessage(message); err != nil {
+		return false, err
+	}
+	var reply pb.SnapshotReply
+	if err := stream.readMessage(&reply); err != nil {
+		return false, err
+	}
+	if reply.Error != nil {
+		return false, reply.Error
+	}
+	return reply.IsCurrent, nil
+}
+
+// recordWriter reports the network's queueing delay to the scheduler, and keeps the last error.
+type recordWriter struct {
+	stream    *stream
+	scheduler *admission.Scheduler
+	err       error
+}
+
+func (w *recordWriter) Write(p []byte) (count int, err error) {
+	count, w.err = w.stream.Write(p)
+	w.scheduler.ObserveQueueingDelay(w.stream.conn.MeasureQueueingDelay())
+	return count, w.err
+}

@@ -1,0 +1,188 @@
+package statemachine
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/storage"
+)
+
+// ErrCommit marks a failed commit, after which the whole store is unusable.
+var ErrCommit = errors.New("commit applied entries")
+
+// Applier applies a replica's entries to its state, and collects their records in a pending batch.
+//
+// Writes are answered before the batch is committed, because the log has made them durable: one
+// large batch costs much less than many, and stores a hot key once. The records can therefore be
+// read only through the result of a commit.
+//
+// One goroutine at a time may use an applier, except for RestrictReads.
+type Applier struct {
+	state  *State
+	batch  *storage.Batch
+	reader Reader
+	// isPending is true while state is ahead of the store.
+	isPending bool
+	// hasMetadata is true while the batch holds metadata.
+	hasMetadata bool
+	outcomes    []Outcome
+}
+
+// NewApplier returns the applier of a state that engine holds.
+func NewApplier(engine *storage.Engine, state *State) *Applier {
+	return &Applier{state: state, batch: engine.NewBatch(), reader: Reader{engine: engine, span: state.span}}
+}
+
+// Result describes the state after Applier.Apply.
+type Result struct {
+	Index, Term uint64
+	Descriptor  *pb.Descriptor
+	// Outcomes has an element for each write of the entries with NeedsOutcomes. The next Apply reuses it.
+	Outcomes []Outcome
+
+	// A control entry sets at most one of the remaining fields, and none if it is outdated.
+
+	// ConfChange is the change of Raft's configuration that Descriptor corresponds to.
+	ConfChange *raftpb.ConfChangeV2
+	// Removal is the next descriptor, which lacks this replica. Its entry is not applied, so the
+	// stored descriptor always names the replica, and a restart finds its log.
+	Removal *pb.Descriptor
+	// Right is the right side of a split. Both sides are committed in one batch.
+	Right   *State
+	CheckID uint64
+}
+
+// Apply applies entries, of which only the last may be a control entry, for the replica replicaID.
+// It can wait for files unless GetAccess(entries) is AccessMemory. After an error the pending batch
+// is discarded, reads are refused, and the applier must get no more entries. They stay in the log.
+func (a *Applier) Apply(entries []Entry, replicaID uint64) (Result, error) {
+	clear(a.outcomes)
+	a.outcomes = a.outcomes[:0]
+	var result Result
+	for _, entry := range entries {
+		if err := a.applyEntry(entry, replicaID, &result); err != nil {
+			a.RestrictReads(storage.Span{})
+			a.batch, a.isPending = a.reader.engine.NewBatch(), false
+			return Result{}, err
+		}
+	}
+	result.Index, result.Term = a.state.AppliedIndex(), a.state.AppliedTerm()
+	result.Descriptor, result.Outcomes = a.state.descriptor, a.outcomes
+	return result, nil
+}
+
+func (a *Applier) applyEntry(entry Entry, replicaID uint64, result *Result) (err error) {
+	// A run needs a batch to itself.
+	if entry.HasRun() {
+		if err := a.Commit(); err != nil {
+			return err
+		}
+	}
+	switch {
+	case entry.Raft.GetType() != raftpb.EntryNormal:
+		err = a.applyConfChange(entry.Raft, replicaID, result)
+	case entry.Command == nil:
+		err = fmt.Errorf("entry %d is not a valid command", entry.Raft.GetIndex())
+	case entry.Command.Split != nil:
+		result.Right = a.state.ApplySplit(entry.Command.Split)
+		if result.Right != nil {
+			result.Right.Store(a.batch)
+		}
+	default:
+		result.CheckID = entry.Command.CheckId
+		err = a.applyWrites(entry)
+	}
+	if err != nil {
+		return err
+	}
+	if result.Removal == nil {
+		a.state.SetApplied(entry.Raft.GetIndex(), entry.Raft.GetTerm())
+	}
+	a.isPending = true
+	if entry.HasRun() || entry.IsControl() {
+		return a.Commit()
+	}
+	return nil
+}
+
+func (a *Applier) applyWrites(entry Entry) error {
+	for _, request := range entry.Command.Writes {
+		outcome, err := a.state.ApplyWrite(a.batch, request, entry.Command.Time)
+		if err != nil {
+			return err
+		}
+		if entry.NeedsOutcomes {
+			a.outcomes = append(a.outcomes, outcome)
+		}
+	}
+	return nil
+}
+
+func (a *Applier) applyConfChange(entry *raftpb.Entry, replicaID uint64, result *Result) error {
+	change, next := &raftpb.ConfChangeV2{}, &pb.Descriptor{}
+	if err := proto.Unmarshal(entry.Data, change); err != nil {
+		return fmt.Errorf("decode the configuration change at index %d: %w", entry.GetIndex(), err)
+	}
+	if err := proto.Unmarshal(change.Context, next); err != nil {
+		return fmt.Errorf("decode the descriptor at index %d: %w", entry.GetIndex(), err)
+	}
+	if next.Epoch == a.state.descriptor.Epoch+1 && next.FindMember(replicaID) == nil {
+		result.Removal = next
+		return nil
+	}
+	isApplied := a.state.ApplyDescriptor(next)
+	if isApplied {
+		result.ConfChange = change
+	}
+	return nil
+}
+
+// SetMetadata adds a named value of the partition to the pending batch.
+func (a *Applier) SetMetadata(name string, value []byte) {
+	a.batch.SetMetadata(a.state.descriptor.PartitionId, name, value)
+	a.hasMetadata = true
+}
+
+// HasPendingBatch reports whether Commit has anything to do.
+func (a *Applier) HasPendingBatch() bool { return a.isPending || a.hasMetadata }
+
+// GetPendingSize returns about the bytes of the records in the pending batch.
+func (a *Applier) GetPendingSize() int { return a.batch.Size() }
+
+// Commit makes the store hold every applied entry, together with the state. It can wait.
+func (a *Applier) Commit() error {
+	_, err := a.commitWith(func(batch *storage.Batch) (bool, error) { return true, batch.Commit() })
+	return err
+}
+
+// TryCommit is Commit, unless that would wait. It is the only source of a Committed.
+func (a *Applier) TryCommit() (committed Committed, isCommitted bool, err error) {
+	isCommitted, err = a.commitWith(func(batch *storage.Batch) (bool, error) { return true, batch.Commit() })
+	if !isCommitted {
+		return Committed{}, false, err
+	}
+	return Committed{a}, true, nil
+}
+
+func (a *Applier) commitWith(commit func(*storage.Batch) (bool, error)) (isCommitted bool, err error) {
+	if !a.HasPendingBatch() {
+		return true, nil
+	}
+	if a.isPending {
+		a.state.Store(a.batch)
+	}
+	isCommitted, err = commit(a.batch)
+	if err != nil {
+		return false, fmt.Errorf("%w of partition %d: %w", ErrCommit, a.state.descriptor.PartitionId, err)
+	}
+	a.isPending, a.hasMetadata = false, !isCommitted
+	return isCommitted, nil
+}
+
+// RestrictReads limits every Reader of the applier to the part of its span within span, which may
+// be empty. It must return before another replica changes a record outside span. It is thread-safe.
+func (a *Applier) RestrictReads(span storage.Span) { a.reader.restrict(span) }
