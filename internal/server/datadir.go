@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/telwick/telwick/internal/base/durable"
+	"github.com/telwick/telwick/internal/replication/raftlog"
+	"github.com/telwick/telwick/internal/storage"
 )
 
 // layoutVersion names the subdirectory that holds all state, so that one rename sets it aside.
@@ -77,16 +79,14 @@ func (d *dataDirectory) prepareState() error {
 
 // checkStateIsComplete fails if the log or the store is gone. Both exist before a node first joins.
 func (d *dataDirectory) checkStateIsComplete() error {
-	for _, name := range []string{storeDirectory, logDirectory} {
-		files, err := d.fs.List(d.getStatePath(name))
-		if err != nil {
-			return err
+	checkPart := func(name string, exists func(vfs.FS, string) (bool, error)) error {
+		isPresent, err := exists(d.fs, d.getStatePath(name))
+		if err == nil && !isPresent {
+			return fmt.Errorf("%w: %s has lost its files", errStateIncomplete, d.getStatePath(name))
 		}
-		if len(files) == 0 {
-			return fmt.Errorf("%w: %s is empty", errStateIncomplete, d.getStatePath(name))
-		}
+		return err
 	}
-	return nil
+	return errors.Join(checkPart(storeDirectory, storage.Exists), checkPart(logDirectory, raftlog.Exists))
 }
 
 // setStateAside atomically moves all state, the identity included, to a directory that nothing

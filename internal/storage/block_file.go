@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/storage/storeerr"
 )
 
 // fileSummary identifies a block file: its blocks, followed by their index. The segment table
@@ -153,7 +154,7 @@ func (r *blockReader) readChecked(contents *fileContents, first, limit int) ([]b
 			err = contents.index.checkHeader(block, &header)
 		}
 	}
-	return data, classifyError(err)
+	return data, storeerr.Classify(err)
 }
 
 // decodeKeys decodes the keys of a block whose bytes start data.

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"strings"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,6 +16,7 @@ import (
 
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/storage/deltastore"
 )
 
 const (
@@ -71,28 +72,39 @@ func (e *Engine) buildDatabaseOptions(compactions pebble.CompactionScheduler) *p
 	return options
 }
 
-func (e *Engine) openDatabase() (err error) {
+func (e *Engine) openDatabase() error {
 	e.health.changed = wakeup.NewSignal()
-	directory := e.options.FS.PathJoin(e.options.Directory, "pebble")
-	e.removeOptionsFiles(directory)
-	// With one compaction at a time, the default scheduler's timer has nothing to grant, and a failed
-	// Open would leak its goroutine.
-	compactions := &gatedScheduler{CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
-	if err = e.checkManifest(directory); err == nil {
-		e.db, err = pebble.Open(directory, e.buildDatabaseOptions(compactions))
+	fs := e.options.FS
+	directory := fs.PathJoin(e.options.Directory, "pebble")
+	names, err := fs.List(e.options.Directory)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
 	}
+	// These directories are created after the database.
+	mustExist := slices.Contains(names, "blocks") || slices.Contains(names, QuarantineDirectory)
+	if e.databaseDirectory, err = deltastore.RecoverDirectory(fs, directory, mustExist); err != nil {
+		return err
+	}
+	compactions := newGatedScheduler()
+	e.db, err = pebble.Open(directory, e.buildDatabaseOptions(compactions))
 	switch failure := e.checkUsable(); {
 	case failure != nil && err == nil:
-		return errors.Join(failure, e.db.Close())
+		err = errors.Join(failure, e.db.Close())
 	case failure != nil:
-		return failure
-	case errors.Is(err, os.ErrNotExist):
-		// The manifest is missing, or names a table that is.
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
-	case err == nil:
+		err = failure
+	case err != nil:
+		err = e.databaseDirectory.ClassifyOpenError(err, e.buildDatabaseOptions(newGatedScheduler()))
+	default:
 		compactions.open()
+		return nil
 	}
-	return err
+	return errors.Join(err, e.databaseDirectory.Close())
+}
+
+// With one compaction at a time, the default scheduler's timer has nothing to grant, and a failed
+// Open would leak its goroutine.
+func newGatedScheduler() *gatedScheduler {
+	return &gatedScheduler{CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
 }
 
 // gatedScheduler starts no compaction before pebble.Open has succeeded. An Open that fails closes
@@ -114,17 +126,6 @@ func (s *gatedScheduler) open() {
 	// Returning a grant starts the compaction that was refused.
 	if isGranted, grant := s.TrySchedule(); isGranted {
 		grant.Done()
-	}
-}
-
-// removeOptionsFiles deletes Pebble's record of its last options. It holds nothing that this
-// package needs, and has no checksum, so damage to it would look like a wrong configuration.
-func (e *Engine) removeOptionsFiles(directory string) {
-	names, _ := e.options.FS.List(directory) // Open reports what is wrong with the directory.
-	for _, name := range names {
-		if strings.HasPrefix(name, "OPTIONS-") {
-			_ = e.options.FS.Remove(e.options.FS.PathJoin(directory, name))
-		}
 	}
 }
 

@@ -37,7 +37,7 @@ func (fs absorbingFS) Create(name string, category vfs.DiskWriteCategory) (file 
 	if file == nil || err != nil {
 		file = vfs.NewMemFile(nil)
 	}
-	return absorbingFile{file, fs.engine}, nil
+	return absorbingFile{fs.engine.databaseDirectory.WrapCreatedFile(name, file), fs.engine}, nil
 }
 
 func (fs absorbingFS) OpenDir(name string) (vfs.File, error) {

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"sync/atomic"
 
@@ -26,6 +27,8 @@ import (
 	"github.com/telwick/telwick/internal/base/bufferpool"
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/storage/deltastore"
+	"github.com/telwick/telwick/internal/storage/storeerr"
 	"github.com/telwick/telwick/position"
 )
 
@@ -50,7 +53,7 @@ func (s Span) String() string { return fmt.Sprintf("keyspace %d %v", s.Keyspace,
 
 var (
 	// ErrCorrupt classifies stored or streamed bytes that fail a checksum.
-	ErrCorrupt = errors.New("storage is corrupt")
+	ErrCorrupt = storeerr.ErrCorrupt
 	// ErrClosed reports the use of an engine after Close.
 	ErrClosed = errors.New("storage engine is closed")
 )
@@ -116,11 +119,12 @@ func (o *Options) computeSizes() sizes {
 
 // Engine is the store of one node. It is safe for concurrent use.
 type Engine struct {
-	options Options
-	sizes   sizes
-	metrics metrics
-	db      *pebble.DB
-	health  health
+	options           Options
+	sizes             sizes
+	metrics           metrics
+	db                *pebble.DB
+	databaseDirectory *deltastore.Directory
+	health            health
 	// ctx ends when the engine fails or closes, with the reason as its cause.
 	ctx        context.Context
 	cancel     context.CancelCauseFunc
@@ -165,11 +169,11 @@ func Open(options Options) (*Engine, error) {
 	e.blockReaders.New = func() any { return &blockReader{decoder: page.BlockDecoder{Buffers: readBuffers}} }
 	if err := e.openDatabase(); err != nil {
 		e.cancel(ErrClosed)
-		return nil, fmt.Errorf("open storage in %s: %w", options.Directory, classifyError(err))
+		return nil, fmt.Errorf("open storage in %s: %w", options.Directory, storeerr.Classify(err))
 	}
 	for _, step := range []func() error{e.checkFormatVersion, e.loadTable, e.loadEpoch, e.dropStagedDeltas, e.openBlockDirectory} {
 		if err := step(); err != nil {
-			return nil, errors.Join(fmt.Errorf("open storage in %s: %w", options.Directory, classifyError(err)), e.Close())
+			return nil, errors.Join(fmt.Errorf("open storage in %s: %w", options.Directory, storeerr.Classify(err)), e.Close())
 		}
 	}
 	e.writes = e.db.NewBatch()
@@ -187,7 +191,7 @@ func (e *Engine) Close() (err error) {
 		e.cancel(ErrClosed)
 		e.background.Wait()
 		e.syncIngestedFiles()
-		err = errors.Join(e.db.Close(), e.files.closeAll())
+		err = errors.Join(e.db.Close(), e.databaseDirectory.Close(), e.files.closeAll())
 	})
 	return err
 }
@@ -244,10 +248,14 @@ func (e *Engine) runSlice(ctx context.Context, keyspace Keyspace, class admissio
 	return workErr
 }
 
-// classifyError makes every checksum failure match ErrCorrupt.
-func classifyError(err error) error {
-	if err != nil && !errors.Is(err, ErrCorrupt) && (pebble.IsCorruptionError(err) || errors.Is(err, page.ErrChecksum)) {
-		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+// IsTemporary reports whether err is a lack of resources or an interruption, and so no sign of damage.
+func IsTemporary(err error) bool { return storeerr.IsTemporary(err) }
+
+// Exists reports whether directory holds a store that has been opened, intact or not.
+func Exists(fs vfs.FS, directory string) (bool, error) {
+	names, err := fs.List(fs.PathJoin(directory, "pebble"))
+	if errors.Is(err, os.ErrNotExist) {
+		return false, nil
 	}
-	return err
+	return len(names) > 0, err
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/storage/storeerr"
 	"github.com/telwick/telwick/position"
 )
 
@@ -201,7 +202,7 @@ func (e *Engine) findFirstStoredEpoch() (uint64, error) {
 	if iterator.First() {
 		epoch = getEpoch(binary.BigEndian.Uint64(iterator.Key()[1:]))
 	}
-	return epoch, classifyError(iterator.Close())
+	return epoch, storeerr.Classify(iterator.Close())
 }
 
 // dropUnusedEpochs deletes the rows of the epochs before the oldest one that a segment or a staged

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
@@ -82,7 +83,7 @@ func (w *fileWriter) checkFreeSpace() error {
 	const maxReservedBytes = 256 << 20
 	usage, err := w.files.fs.GetDiskUsage(w.files.directory)
 	if reservedBytes := min(usage.TotalBytes/16, maxReservedBytes); err == nil && usage.AvailBytes < reservedBytes {
-		return fmt.Errorf("disk has %d free bytes, and block files leave %d", usage.AvailBytes, reservedBytes)
+		return fmt.Errorf("%w: disk has %d free bytes, and block files leave %d", syscall.ENOSPC, usage.AvailBytes, reservedBytes)
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/storage/storeerr"
 	"github.com/telwick/telwick/position"
 )
 
@@ -39,7 +40,7 @@ func (e *Engine) findRecord(keyspace Keyspace, hash uint64, key []byte, value *[
 		version, err = e.findInFile(s.file, hash, key, value)
 	}
 	if err != nil {
-		return 0, fmt.Errorf("get %v: %w", position.New(hash, key), classifyError(err))
+		return 0, fmt.Errorf("get %v: %w", position.New(hash, key), storeerr.Classify(err))
 	}
 	return version, nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/storage/storeerr"
 )
 
 const (
@@ -49,7 +50,7 @@ func (e *Engine) isBackloggedBy(share float64) bool {
 
 // fail makes the engine unusable. Pebble's locks may be held.
 func (e *Engine) fail(err error) {
-	err = fmt.Errorf("storage failed: %w", classifyError(err))
+	err = fmt.Errorf("storage failed: %w", storeerr.Classify(err))
 	if e.health.failure.CompareAndSwap(nil, &err) {
 		e.cancel(err)
 		go e.options.OnFatal(err)

@@ -13,6 +13,7 @@ import (
 
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/storage/storeerr"
 	"github.com/telwick/telwick/position"
 )
 
@@ -145,7 +146,7 @@ func (b *Batch) putRunRecords(decoder *page.BlockDecoder, run *Run) (skippedInde
 		index++
 		return err
 	})
-	return skippedIndexes, classifyError(err)
+	return skippedIndexes, storeerr.Classify(err)
 }
 
 // canIngest reports whether run is worth a file, and its span has no record or deletion marker.

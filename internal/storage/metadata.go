@@ -7,6 +7,8 @@ import (
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/telwick/telwick/internal/storage/storeerr"
 )
 
 const metadataNameOffset = 9
@@ -72,5 +74,5 @@ func (e *Engine) visitPrefix(prefix byte, options pebble.IterOptions, visit func
 			err = visit(iterator.Key(), value)
 		}
 	}
-	return classifyError(errors.Join(err, iterator.Close()))
+	return storeerr.Classify(errors.Join(err, iterator.Close()))
 }

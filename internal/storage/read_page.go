@@ -7,6 +7,7 @@ import (
 	"math"
 
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/storage/storeerr"
 	"github.com/telwick/telwick/position"
 )
 
@@ -79,7 +80,7 @@ func (v *View) ReadPage(options PageOptions) (body *page.Body, next position.Pos
 	}
 	if err != nil {
 		b.body.Release()
-		return nil, position.Position{}, fmt.Errorf("read page of %v: %w", v.span, classifyError(err))
+		return nil, position.Position{}, fmt.Errorf("read page of %v: %w", v.span, storeerr.Classify(err))
 	}
 	b.body.Seal()
 	if s.file != nil && s.file.isRewritten.Load() && v.engine.listSegments(v.span)[0].file != s.file {

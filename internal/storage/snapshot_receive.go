@@ -14,6 +14,7 @@ import (
 
 	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/storage/storeerr"
 	"github.com/telwick/telwick/position"
 )
 
@@ -85,7 +86,7 @@ func (e *Engine) ReceiveSnapshot(ctx context.Context, span Span, reader io.Reade
 	}
 	if err != nil {
 		staged.Discard()
-		return nil, fmt.Errorf("receive snapshot of %v: %w", span, classifyError(err))
+		return nil, fmt.Errorf("receive snapshot of %v: %w", span, storeerr.Classify(err))
 	}
 	return staged, nil
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/storage/storeerr"
 	"github.com/telwick/telwick/position"
 )
 
@@ -17,13 +18,15 @@ const maxReadSize = 512 << 10
 type unreadableError struct {
 	interval position.Interval
 	cause    error
+	// isInDelta is false if only the file is unreadable.
+	isInDelta bool
 }
 
 func newUnreadableError(interval position.Interval, cause error) error {
 	if cause == nil {
 		return nil
 	}
-	return &unreadableError{interval: interval, cause: classifyError(cause)}
+	return &unreadableError{interval: interval, cause: storeerr.Classify(cause)}
 }
 
 func (e *unreadableError) Error() string { return fmt.Sprintf("read %v: %v", e.interval, e.cause) }
@@ -66,14 +69,21 @@ func (s *deltaSource) next() (*page.Row, error) {
 		isValid, s.isStarted = s.iterator.First(), true
 	}
 	if !isValid {
-		return nil, newUnreadableError(s.interval, s.iterator.Error())
+		return nil, s.wrapError(s.iterator.Error())
 	}
 	if err := decodeIteratorRow(s.iterator, &s.row); err != nil {
-		return nil, newUnreadableError(s.interval, err)
+		return nil, s.wrapError(err)
 	}
 	work := computeRowWork(&s.row)
 	s.readBytes += min(work, largeRowWork+work/largeRowDiscount)
 	return &s.row, nil
+}
+
+func (s *deltaSource) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return &unreadableError{interval: s.interval, cause: storeerr.Classify(err), isInDelta: true}
 }
 
 func (*deltaSource) loadValue() error { return nil }

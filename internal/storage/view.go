@@ -9,6 +9,7 @@ import (
 
 	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/storage/storeerr"
 )
 
 // sliceBytes is the size of the records that take about half a millisecond to read and decode.
@@ -50,7 +51,7 @@ func (v *View) Close() (err error) {
 		err = errors.Join(err, iterator.Close())
 	}
 	v.segments, v.iterators = nil, nil
-	return classifyError(err)
+	return storeerr.Classify(err)
 }
 
 // getIterator returns the iterator for the delta at index in listDeltas, after those for earlier ones.

@@ -1,0 +1,57 @@
+package server_test
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func listNames(t *testing.T, fs vfs.FS, directory, namePart string) (matching []string) {
+	names, err := fs.List(directory)
+	require.NoError(t, err)
+	for _, name := range names {
+		if strings.Contains(name, namePart) {
+			matching = append(matching, name)
+		}
+	}
+	return matching
+}
+
+func TestIncompleteStateIsQuarantinedWholeAndRebuilt(t *testing.T) {
+	truncate := func(fs vfs.FS, path string) error {
+		return errors.Join(vfs.LimitedCopy(fs, path, "/prefix", 100), fs.Rename("/prefix", path))
+	}
+	renameToSpare := func(fs vfs.FS, path string) error { return fs.Rename(path, strings.TrimSuffix(path, ".log")+".spare") }
+	for name, test := range map[string]struct {
+		directory, namePart string
+		damage              func(fs vfs.FS, path string) error
+	}{
+		"missing manifest marker": {"store/pebble", "marker.manifest", vfs.FS.Remove},
+		"missing format marker":   {"store/pebble", "marker.format", vfs.FS.Remove},
+		"missing manifest":        {"store/pebble", "MANIFEST", vfs.FS.Remove},
+		"truncated manifest":      {"store/pebble", "MANIFEST", truncate},
+		"truncated tables":        {"store/pebble", ".sst", truncate},
+		"log without segments":    {"log", ".log", renameToSpare},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t)
+				node := c.nodes[2]
+				require.NoError(t, node.stop())
+				for _, name := range listNames(t, node.disk, "/data/v1/"+test.directory, test.namePart) {
+					require.NoError(t, test.damage(node.disk, node.disk.PathJoin("/data/v1", test.directory, name)))
+				}
+				expectedTables := listNames(t, node.disk, "/data/v1/store/pebble", ".sst")
+				require.NotEmpty(t, expectedTables)
+				node.start()
+				require.Greater(t, c.requireRepaired(node), uint64(originalNodeID))
+				require.Len(t, node.listSetAside(t), 1)
+				require.ElementsMatch(t, expectedTables, listNames(t, node.disk, node.listSetAside(t)[0]+"/store/pebble", ".sst"))
+			})
+		})
+	}
+}

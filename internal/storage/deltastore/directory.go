@@ -1,0 +1,157 @@
+// Package deltastore keeps a node's recent writes and metadata in Pebble.
+package deltastore
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/telwick/telwick/internal/base/durable"
+	"github.com/telwick/telwick/internal/storage/storeerr"
+)
+
+const (
+	tableSuffix        = ".sst"
+	optionsPrefix      = "OPTIONS-"
+	formatMarkerPrefix = "marker.format-version."
+)
+
+// Directory is Pebble's directory, checked and made durable.
+type Directory struct {
+	fs         vfs.FS
+	path       string
+	syncedSize vfs.File
+}
+
+// RecoverDirectory prepares path for pebble.Open, which deletes every table that the manifest does
+// not name, and takes a directory without a manifest marker for a new database. It returns
+// ErrCorrupt, and changes no file, if the manifest is incomplete, or absent although mustExist.
+func RecoverDirectory(fs vfs.FS, path string, mustExist bool) (*Directory, error) {
+	if err := durable.RecoverDirectory(fs, path); err != nil {
+		return nil, err
+	}
+	names, err := fs.List(path)
+	if err != nil {
+		return nil, err
+	}
+	description, err := pebble.Peek(path, fs)
+	if err != nil {
+		return nil, err
+	}
+	var manifest []byte
+	if description.Exists {
+		manifest, err = recoverManifest(fs, description.ManifestFilename)
+	} else if mustExist || slices.ContainsFunc(names, isWrittenAfterManifest) {
+		err = fmt.Errorf("%w: %s has no manifest marker, although the store has been in use", storeerr.ErrCorrupt, path)
+	}
+	if err != nil {
+		return nil, err
+	}
+	d := &Directory{fs: fs, path: path}
+	d.removeOptionsFiles(names)
+	return d, d.resetSyncedSize(fs.PathBase(description.ManifestFilename), len(manifest))
+}
+
+func isWrittenAfterManifest(name string) bool {
+	return strings.HasSuffix(name, tableSuffix) || strings.HasPrefix(name, formatMarkerPrefix)
+}
+
+// recoverManifest checks the manifest and writes it again. Its last edit may be in the page cache
+// alone, even in pages that a failed sync has marked clean, and files are deleted on its authority.
+func recoverManifest(fs vfs.FS, path string) ([]byte, error) {
+	content, err := readManifest(fs, path)
+	if err != nil {
+		return nil, err
+	}
+	file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	return content, errors.Join(durable.WriteAt(file, content, 0), file.Close())
+}
+
+// resetSyncedSize durably drops the size of a manifest that never became current, whose name
+// Pebble may use again.
+func (d *Directory) resetSyncedSize(manifestName string, size int) (err error) {
+	if d.syncedSize, err = d.fs.Create(d.fs.PathJoin(d.path, syncedSizeName), vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	err = errors.Join(durable.WriteAt(d.syncedSize, encodeSyncedSize(manifestName, uint64(size)), 0), durable.SyncDirectory(d.fs, d.path))
+	if err != nil {
+		return errors.Join(err, d.Close())
+	}
+	return nil
+}
+
+// removeOptionsFiles deletes Pebble's record of its last options. It holds nothing that this
+// package needs, and has no checksum, so damage to it would look like a wrong configuration.
+func (d *Directory) removeOptionsFiles(names []string) {
+	for _, name := range names {
+		if strings.HasPrefix(name, optionsPrefix) {
+			_ = d.fs.Remove(d.fs.PathJoin(d.path, name)) // Pebble accepts an intact one.
+		}
+	}
+}
+
+// WrapCreatedFile makes a new manifest record its synced size.
+func (d *Directory) WrapCreatedFile(path string, file vfs.File) vfs.File {
+	if name := d.fs.PathBase(path); strings.HasPrefix(name, manifestPrefix) {
+		return &manifestFile{File: file, name: name, syncedSize: d.syncedSize}
+	}
+	return file
+}
+
+// Close follows the closing of the database.
+func (d *Directory) Close() error { return d.syncedSize.Close() }
+
+// ClassifyOpenError adds ErrCorrupt to an error of pebble.Open if a file is missing or has the wrong size.
+func (d *Directory) ClassifyOpenError(cause error, options *pebble.Options) error {
+	if errors.Is(cause, pebble.ErrDBNotPristine) {
+		return fmt.Errorf("%w: %s has tables and no format marker", storeerr.ErrCorrupt, d.path)
+	}
+	if errors.Is(cause, os.ErrNotExist) {
+		return classifyMissingFile(cause)
+	}
+	// Pebble's error for a wrong size has no type, so the check is repeated here.
+	options.ReadOnly, options.DisableConsistencyCheck = true, true
+	db, err := pebble.Open(d.path, options)
+	if err != nil {
+		return cause
+	}
+	defer db.Close()
+	if err := d.checkTableSizes(db); errors.Is(err, storeerr.ErrCorrupt) {
+		return err
+	}
+	return cause
+}
+
+func (d *Directory) checkTableSizes(db *pebble.DB) error {
+	levels, err := db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		path := d.fs.PathJoin(d.path, table.BackingSSTNum.String()+tableSuffix)
+		info, err := d.fs.Stat(path)
+		if err != nil {
+			return classifyMissingFile(err)
+		}
+		if !table.Virtual && uint64(info.Size()) != table.Size {
+			return fmt.Errorf("%w: %s has %d bytes, expected %d", storeerr.ErrCorrupt, path, info.Size(), table.Size)
+		}
+	}
+	if err == nil {
+		// The size of a virtual table's file is not exposed. This reads the footer at its end.
+		_, err = db.SSTables(pebble.WithProperties())
+	}
+	return storeerr.Classify(err)
+}
+
+func classifyMissingFile(err error) error {
+	if errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%w: %w", storeerr.ErrCorrupt, err)
+	}
+	return err
+}

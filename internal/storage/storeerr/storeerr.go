@@ -1,0 +1,38 @@
+// Package storeerr classifies the errors of the store's parts.
+package storeerr
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/telwick/telwick/internal/encoding/page"
+)
+
+// ErrCorrupt classifies stored or streamed bytes that fail a checksum, or are missing.
+var ErrCorrupt = errors.New("storage is corrupt")
+
+var temporaryErrors = []error{
+	syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOBUFS, syscall.ENOSPC, syscall.EDQUOT,
+	syscall.EINTR, syscall.EAGAIN, syscall.EBUSY, syscall.ENOLCK, syscall.ETIMEDOUT,
+}
+
+// IsTemporary reports whether err is a lack of resources or an interruption. Such an error says
+// nothing about the stored bytes, and a retry may succeed.
+func IsTemporary(err error) bool {
+	return !errors.Is(err, ErrCorrupt) && slices.ContainsFunc(temporaryErrors, func(target error) bool { return errors.Is(err, target) })
+}
+
+// Classify makes every checksum failure match ErrCorrupt.
+func Classify(err error) error {
+	if err == nil || errors.Is(err, ErrCorrupt) || IsTemporary(err) {
+		return err
+	}
+	if pebble.IsCorruptionError(err) || errors.Is(err, page.ErrChecksum) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}
