@@ -149,10 +149,7 @@ func (r *blockReader) read(contents *fileContents, block, size int) ([]byte, err
 func (r *blockReader) readChecked(contents *fileContents, first, limit int) ([]byte, error) {
 	data, err := r.read(contents, first, contents.index.sumSize(first, limit))
 	for block := first; block < limit && err == nil; block++ {
-		var header page.BlockHeader
-		if header, err = page.CheckBlock(data[contents.index.sumSize(first, block):]); err == nil {
-			err = contents.index.checkHeader(block, &header)
-		}
+		err = contents.index.checkBlock(block, data[contents.index.sumSize(first, block):])
 	}
 	return data, storeerr.Classify(err)
 }

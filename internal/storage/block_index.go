@@ -83,6 +83,15 @@ func (x *blockIndex) sumRecordCount(first, limit int) int {
 	return int(x.entries[limit].RecordOffset - x.entries[first].RecordOffset)
 }
 
+// checkBlock verifies the checksums and the identity of the block that starts data.
+func (x *blockIndex) checkBlock(block int, data []byte) error {
+	header, err := page.CheckBlock(data)
+	if err != nil {
+		return err
+	}
+	return x.checkHeader(block, &header)
+}
+
 // checkHeader verifies that a block with intact checksums is the one that the index expects.
 func (x *blockIndex) checkHeader(block int, header *page.BlockHeader) error {
 	if uint32(header.Checksum) != x.entries[block].Checksum || header.Size() != x.sumSize(block, block+1) {

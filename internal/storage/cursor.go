@@ -55,6 +55,14 @@ func (v *View) openDeltaCursor(interval position.Interval) *cursor {
 	return c
 }
 
+// getReader returns a reader that lasts until close.
+func (c *cursor) getReader() *blockReader {
+	if c.reader == nil {
+		c.reader = c.view.engine.acquireBlockReader()
+	}
+	return c.reader
+}
+
 func (c *cursor) close() {
 	if c.reader != nil {
 		c.view.engine.releaseBlockReader(c.reader)
@@ -135,11 +143,8 @@ func (c *cursor) enterSegment(s *segment) error {
 	if s.file == nil || c.skipsFiles {
 		return nil
 	}
-	if c.reader == nil {
-		c.reader = c.view.engine.acquireBlockReader()
-	}
 	c.inputs = append(c.inputs, mergeInput{source: &c.blocks})
-	return c.blocks.reset(c.reader, s.file, interval)
+	return c.blocks.reset(c.getReader(), s.file, interval)
 }
 
 // sealedRowWeight is how many times more a row of a sealed delta costs a page than a recent row,

@@ -44,7 +44,7 @@ func (e *Engine) planMerges(now time.Time) (merges [][]*segment) {
 
 // canMerge reports whether s is small, and its file holds nothing outside its span.
 func (e *Engine) canMerge(s *segment, now time.Time) bool {
-	return s.file != nil && s.fileBytes == int64(s.file.RawSize) && s.fileBytes < e.sizes.segment/4 && len(s.sealed) == 0 && !s.isFrozen && !now.Before(s.retryTime)
+	return s.file != nil && !s.isCut() && s.fileBytes < e.sizes.segment/4 && len(s.sealed) == 0 && !s.isFrozen && !now.Before(s.retryTime)
 }
 
 // joinDeltas returns one delta with the rows of all active deltas of segments, or nil if those

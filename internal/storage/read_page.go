@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 
@@ -50,6 +51,18 @@ func (u *pageUsage) addRecord(key []byte, valueSize int) {
 	u.wireBytes += page.ComputeRowSize(key, nil) + valueSize
 }
 
+// addBlock counts every record of a block, even those that a merge will drop.
+func (u *pageUsage) addBlock(index *blockIndex, block int, isSentAsStored bool) {
+	recordCount, rawSize := index.sumRecordCount(block, block+1), int(index.sumRawSize(block, block+1))
+	u.recordCount += recordCount
+	u.recordBytes += rawSize
+	if isSentAsStored {
+		u.wireBytes += index.sumSize(block, block+1)
+	} else {
+		u.wireBytes += rawSize + recordCount*page.ComputeRowSize(nil, nil)
+	}
+}
+
 func (u *pageUsage) addWork(row *page.Row) {
 	u.rowCount++
 	u.workBytes += computeRowWork(row)
@@ -63,12 +76,12 @@ func (u *pageUsage) exceedsWork() bool {
 	return u.rowCount > maxPageRows || u.workBytes > maxPageWorkBytes
 }
 
-// ReadPage returns the live records in [start, next), where start is the start of the span and
+// ReadPage returns the live records, and nothing else, in [start, next), where start is the start of the span and
 // start < next <= its end. The body outlives the view.
 func (v *View) ReadPage(options PageOptions) (body *page.Body, next position.Position, err error) {
 	options.MaxRecords = min(cmp.Or(max(options.MaxRecords, 0), math.MaxInt), maxPageRecords)
 	options.MaxBytes = min(cmp.Or(max(options.MaxBytes, 0), math.MaxInt), page.MaxRawSize)
-	// A page stays in one segment, so that its blocks are one range of one file.
+	// A page stays in one segment, so that its blocks are in one file.
 	s := v.segments[0]
 	b := pageBuilder{view: v, options: options, segment: s, interval: v.span.Interval.Intersect(s.span.Interval), body: page.NewBody(0)}
 	next = b.interval.Start
@@ -108,76 +121,88 @@ func (b *pageBuilder) closeCursor(c *cursor) {
 	c.close()
 }
 
-// addBlocks adds as many whole blocks, each with the delta rows between its bounds, as fit. Every
-// record of a block counts against the limits, even if the client will drop it. It returns the
-// start of the interval if not even one block fits.
+// errPageFull reports a block that does not fit.
+var errPageFull = errors.New("page is full")
+
+// addBlocks adds as many whole blocks as fit: clean ones as they are stored, and of the others the
+// live records as rows. It returns the start of the interval if not even one block fits.
 func (b *pageBuilder) addBlocks() (next position.Position, err error) {
-	contents, err := b.segment.file.open()
+	scanner, err := b.view.openBlockScanner(b.segment, b.interval)
 	if err != nil {
 		return next, err
 	}
-	index := &contents.index
-	deltas := b.view.openDeltaCursor(b.interval)
-	defer b.closeCursor(deltas)
-	row, err := deltas.next()
+	defer b.closeCursor(scanner.deltas)
 	var usage pageUsage
+	var cleanBlocks []int
 	next = b.interval.Start
-	first, limit := index.findRange(b.interval)
-	block := first
-	for ; block < limit && err == nil; block++ {
-		usage.recordCount += index.sumRecordCount(block, block+1)
-		usage.recordBytes += int(index.sumRawSize(block, block+1))
-		usage.wireBytes += index.sumSize(block, block+1)
-		end, mark := position.Min(index.getBound(block+1), b.interval.End), b.body.GetMark()
-		isFull := usage.exceedsSize(&b.options)
-		for !isFull && row != nil && end.CompareKey(row.Hash, row.Key) > 0 {
-			usage.addRecord(row.Key, row.ValueSize)
-			usage.addWork(row)
-			if isFull = usage.exceedsSize(&b.options) || usage.exceedsWork(); !isFull {
-				b.body.AppendRow(row.Hash, row.Key, row.Value, row.Version)
-				row, err = deltas.next()
-			}
-		}
-		if isFull {
-			b.body.Truncate(mark)
+	for block := scanner.first; block < scanner.limit; block++ {
+		isClean, mark := scanner.isClean(block), b.body.GetMark()
+		usage.addBlock(scanner.index, block, isClean)
+		if usage.exceedsSize(&b.options) {
 			break
 		}
-		next = end
+		if isClean {
+			cleanBlocks = append(cleanBlocks, block)
+		} else if err := b.addMergedBlock(scanner, block, &usage); errors.Is(err, errPageFull) {
+			b.body.Truncate(mark)
+			break
+		} else if err != nil {
+			return next, err
+		}
+		next = scanner.getEnd(block)
 	}
-	if err != nil || block == first {
-		return next, err
+	if len(cleanBlocks) == 0 {
+		return next, nil
 	}
-	return next, b.attachBlocks(contents, first, block)
+	return next, b.attachBlocks(scanner.blocks.contents, scanner.blocks.reader, cleanBlocks)
 }
 
-func (b *pageBuilder) attachBlocks(contents *fileContents, first, limit int) error {
-	file, index := b.segment.file, &contents.index
-	offset := int64(index.entries[first].Offset)
-	// A failed send cannot tell the disk from the network, so the retry of that page finds out.
-	if b.options.Verify || file.suspectOffset.Load() == offset+1 {
-		reader := b.view.engine.acquireBlockReader()
-		defer b.view.engine.releaseBlockReader(reader)
-		if _, err := reader.readChecked(contents, first, limit); err != nil {
-			return fmt.Errorf("blocks %d to %d of %s: %w", first, limit-1, file.path, err)
+func (b *pageBuilder) addMergedBlock(scanner *blockScanner, block int, usage *pageUsage) error {
+	appendRecord := func(row *page.Row) { b.body.AppendRow(row.Hash, row.Key, row.Value, row.Version) }
+	return scanner.mergeBlock(block, appendRecord, func(row *page.Row) error {
+		usage.addWork(row)
+		if row.Version != 0 {
+			usage.addRecord(row.Key, row.ValueSize)
 		}
-		file.suspectOffset.CompareAndSwap(offset+1, 0)
-	}
-	b.view.engine.loadRange(contents.handle, offset, int64(index.sumSize(first, limit)))
-	blocks := page.BlockRange{
-		File: contents.handle, Offset: offset, Size: int64(index.sumSize(first, limit)),
-		RecordCount: index.sumRecordCount(first, limit), RawSize: int(index.sumRawSize(first, limit)),
-		Release: func(hasSendFailed bool) {
-			if hasSendFailed {
-				file.suspectOffset.Store(offset + 1)
+		if usage.exceedsSize(&b.options) || usage.exceedsWork() {
+			return errPageFull
+		}
+		if row.Version != 0 {
+			appendRecord(row)
+		}
+		return nil
+	})
+}
+
+func (b *pageBuilder) attachBlocks(contents *fileContents, reader *blockReader, blocks []int) error {
+	file, index := b.segment.file, &contents.index
+	suspectOffset := int64(index.entries[blocks[0]].Offset) + 1
+	// A failed send cannot tell the disk from the network, so the retry of that page finds out.
+	if b.options.Verify || file.suspectOffset.Load() == suspectOffset {
+		for _, block := range blocks {
+			if _, err := reader.readChecked(contents, block, block+1); err != nil {
+				return fmt.Errorf("block %d of %s: %w", block, file.path, err)
 			}
-			file.release()
-		},
+		}
+		file.suspectOffset.CompareAndSwap(suspectOffset, 0)
 	}
-	for _, entry := range index.entries[first:limit] {
-		blocks.Digest = page.ExtendDigest(blocks.Digest, entry.Checksum)
+	stored := page.StoredBlocks{File: contents.handle, Release: func(hasSendFailed bool) {
+		if hasSendFailed {
+			file.suspectOffset.Store(suspectOffset)
+		}
+		file.release()
+	}}
+	for _, block := range blocks {
+		stored.AddExtent(page.Extent{Offset: int64(index.entries[block].Offset), Size: int64(index.sumSize(block, block+1))})
+		stored.RecordCount += index.sumRecordCount(block, block+1)
+		stored.RawSize += int(index.sumRawSize(block, block+1))
+		stored.Digest = page.ExtendDigest(stored.Digest, index.entries[block].Checksum)
+	}
+	for _, extent := range stored.Extents {
+		b.view.engine.loadRange(contents.handle, extent.Offset, extent.Size)
 	}
 	file.acquire()
-	b.body.SetBlocks(blocks)
+	b.body.SetBlocks(stored)
 	return nil
 }
 

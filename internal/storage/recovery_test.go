@@ -140,15 +140,11 @@ func TestUnsyncedManifestEditIsDurableBeforeFilesAreRemoved(t *testing.T) {
 	require.ErrorIs(t, engine.Flush(), errorfs.ErrInjected)
 	_ = engine.Close()
 
-	// A compaction would write a new manifest.
-	hasCrashed := make(chan struct{})
-	defer close(hasCrashed)
-	engine = startEngine(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "MANIFEST") {
-			<-hasCrashed
-		}
-		return nil
-	})))
+	// Replaying Pebble's empty log would write a new manifest as a side effect.
+	for _, path := range findPaths(t, fs, testDatabaseDirectory, ".log") {
+		require.NoError(t, fs.Remove(path))
+	}
+	engine = startEngine(t, fs)
 	require.NoError(t, engine.files.removeUnreferenced())
 	require.NoError(t, durable.SyncDirectory(fs, testDirectory+"/blocks"))
 	requireContents(t, startEngine(t, fs.CrashClone(vfs.CrashCloneCfg{})), expected)

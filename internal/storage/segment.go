@@ -119,6 +119,9 @@ func (s *segment) computeStaleBytes() int64 {
 	return staleBytes
 }
 
+// isCut reports whether the file may hold records outside the span.
+func (s *segment) isCut() bool { return s.file != nil && s.fileBytes < int64(s.file.RawSize) }
+
 // isEmpty is certain only while the commit lock is held.
 func (s *segment) isEmpty() bool {
 	return s.file == nil && len(s.sealed) == 0 && s.active.changedBytes.Load() == 0

@@ -13,9 +13,9 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// A snapshot is a sequence of frames. For each segment in order, it has frames of blocks exactly
-// as they are stored, then frames of delta rows, then one frame that ends the segment. It ends
-// with the segment that reaches the end of the span.
+// A snapshot is a sequence of frames. For each segment in order, it has frames of blocks, then
+// frames of delta rows, then one frame that ends the segment. It ends with the segment
+// that reaches the end of the span.
 //
 // A frame is the checksum (8 bytes), format version (1), kind (1), payload size (4) and payload.
 // The checksum is the XXH3 of the rest of the frame, seeded with the frame's index.
@@ -37,10 +37,10 @@ const (
 	frameSegmentEnd
 )
 
-// WriteSnapshot writes the contents of the view to w, paced by the scheduler. It verifies stored
-// blocks and does not decompress them.
+// WriteSnapshot writes the contents of the view to w, paced by the scheduler. It sends no dead
+// record, because the receiver would not know its age, and could not purge it in time.
 func (v *View) WriteSnapshot(ctx context.Context, w io.Writer) error {
-	sender := snapshotSender{view: v, writer: w, frame: make([]byte, frameHeaderSize)}
+	sender := snapshotSender{view: v, writer: w, frame: make([]byte, frameHeaderSize), encoder: page.BlockEncoder{Codec: blockCodec}}
 	for _, s := range v.segments {
 		if err := sender.sendSegment(ctx, s); err != nil {
 			return fmt.Errorf("write snapshot of %v: %w", v.span, err)
@@ -54,19 +54,20 @@ type snapshotSender struct {
 	writer     io.Writer
 	frame      []byte
 	frameIndex uint64
+	encoder    page.BlockEncoder
 }
 
 func (s *snapshotSender) sendSegment(ctx context.Context, source *segment) error {
 	interval := source.span.Interval.Intersect(s.view.span.Interval)
 	if source.file != nil {
-		if err := s.sendBlocks(ctx, source.file, interval); err != nil {
+		if err := s.sendBlocks(ctx, source, interval); err != nil {
 			return err
 		}
 	}
 	err := s.view.openDeltaCursor(interval).walk(ctx, walker{
 		class: admission.ClassRepair,
 		visit: func(row *page.Row) error {
-			if row.Version != 0 || source.file != nil {
+			if row.Version != 0 {
 				s.frame = page.AppendRow(s.frame, row.Hash, row.Key, row.Value, row.Version)
 			}
 			return nil
@@ -81,35 +82,51 @@ func (s *snapshotSender) sendSegment(ctx context.Context, source *segment) error
 	return s.sendFrame(ctx, frameSegmentEnd)
 }
 
-func (s *snapshotSender) sendBlocks(ctx context.Context, file *blockFile, interval position.Interval) error {
-	contents, err := file.open()
+func (s *snapshotSender) sendBlocks(ctx context.Context, source *segment, interval position.Interval) error {
+	scanner, err := s.view.openBlockScanner(source, interval)
 	if err != nil {
 		return err
 	}
-	engine, index := s.view.engine, &contents.index
-	reader := engine.acquireBlockReader()
-	defer engine.releaseBlockReader(reader)
-	block, limit := index.findRange(interval)
-	fillFrame := func() error {
-		readLimit := index.findReadLimit(block, limit, maxReadSize)
-		data, err := reader.readChecked(contents, block, readLimit)
-		// Long bounds can fill a frame before the blocks do.
-		for ; err == nil && block < readLimit && len(s.frame) < page.TargetBodySize; block++ {
-			size := index.sumSize(block, block+1)
-			s.appendBound(index.getBound(block))
-			s.frame, data = append(s.frame, data[:size]...), data[size:]
+	defer scanner.deltas.close()
+	block := scanner.first
+	fillFrame := func() (err error) {
+		for filteredBytes := int64(0); err == nil && block < scanner.limit && len(s.frame) < maxReadSize && filteredBytes < rewriteSliceBytes; block++ {
+			if scanner.isClean(block) {
+				err = s.appendStoredBlock(scanner, block)
+			} else {
+				err = s.appendFilteredBlock(scanner, block)
+				filteredBytes += scanner.index.sumRawSize(block, block+1)
+			}
 		}
 		return err
 	}
-	for block < limit {
-		if err := engine.runSlice(ctx, s.view.span.Keyspace, admission.ClassRepair, fillFrame); err != nil {
-			return fmt.Errorf("%s: %w", file.path, err)
+	for block < scanner.limit {
+		if err := s.view.engine.runSlice(ctx, s.view.span.Keyspace, admission.ClassRepair, fillFrame); err != nil {
+			return err
 		}
 		if err := s.sendFrame(ctx, frameBlocks); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (s *snapshotSender) appendStoredBlock(scanner *blockScanner, block int) error {
+	data, err := scanner.blocks.readStoredBlock(block)
+	s.appendBound(scanner.index.getBound(block))
+	s.frame = append(s.frame, data...)
+	return err
+}
+
+// appendFilteredBlock appends a block without its dead records, unless it has no others.
+func (s *snapshotSender) appendFilteredBlock(scanner *blockScanner, block int) error {
+	addRecord := func(row *page.Row) { s.encoder.Add(row.Hash, row.Key, row.Value, row.Version) }
+	err := scanner.mergeBlock(block, addRecord, func(*page.Row) error { return nil })
+	if s.encoder.RecordCount() > 0 {
+		s.appendBound(scanner.index.getBound(block))
+		s.frame, _ = s.encoder.Finish(s.frame)
+	}
+	return err
 }
 
 func (s *snapshotSender) appendBound(bound position.Position) {

@@ -118,8 +118,8 @@ func (s *blockSource) next() (*page.Row, error) {
 		if s.block+1 == s.limit {
 			return nil, nil
 		}
-		if err := s.advanceBlock(); err != nil {
-			return nil, s.wrapError(err)
+		if err := s.enterBlock(s.block + 1); err != nil {
+			return nil, err
 		}
 	}
 	row := &s.rows[0]
@@ -127,22 +127,38 @@ func (s *blockSource) next() (*page.Row, error) {
 	return row, nil
 }
 
-func (s *blockSource) advanceBlock() (err error) {
+// readBlock makes data start with a block that follows the current one.
+func (s *blockSource) readBlock(block int) (err error) {
 	index := &s.contents.index
 	if len(s.data) > 0 {
-		s.data = s.data[index.sumSize(s.block, s.block+1):]
+		s.data = s.data[min(index.sumSize(s.block, block), len(s.data)):]
 	}
-	s.block++
+	s.block = block
 	if len(s.data) == 0 {
-		size := index.sumSize(s.block, index.findReadLimit(s.block, s.limit, s.readSize))
+		size := index.sumSize(block, index.findReadLimit(block, s.limit, s.readSize))
 		s.readSize = min(2*size, maxReadSize)
-		if s.data, err = s.reader.read(s.contents, s.block, size); err != nil {
-			return err
-		}
+		s.data, err = s.reader.read(s.contents, block, size)
 	}
-	rows, err := s.reader.decodeKeys(s.contents, s.block, s.data)
+	return s.wrapError(err)
+}
+
+// enterBlock sets rows to those of a block that follows the current one.
+func (s *blockSource) enterBlock(block int) error {
+	if err := s.readBlock(block); err != nil {
+		return err
+	}
+	rows, err := s.reader.decodeKeys(s.contents, block, s.data)
 	s.rows, s.hasValues = page.TrimRows(rows, s.interval), false
-	return err
+	return s.wrapError(err)
+}
+
+// readStoredBlock returns the verified bytes of a block that follows the current one.
+func (s *blockSource) readStoredBlock(block int) ([]byte, error) {
+	if err := s.readBlock(block); err != nil {
+		return nil, err
+	}
+	index := &s.contents.index
+	return s.data[:index.sumSize(block, block+1)], s.wrapError(index.checkBlock(block, s.data))
 }
 
 func (s *blockSource) loadValue() error {
@@ -157,6 +173,9 @@ func (s *blockSource) loadValue() error {
 }
 
 func (s *blockSource) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
 	bounds := position.Interval{Start: s.contents.index.getBound(s.block), End: s.contents.index.getBound(s.block + 1)}
 	return newUnreadableError(bounds.Intersect(s.interval), fmt.Errorf("block %d of %s: %w", s.block, s.path, err))
 }

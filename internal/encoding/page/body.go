@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"io"
 	"net"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -36,21 +35,33 @@ type Writer interface {
 	WriteFile(file File, offset, length int64) error
 }
 
-// BlockRange is a run of consecutive blocks in a stored file.
-type BlockRange struct {
-	File         File
-	Offset, Size int64
-	RecordCount  int
+// Extent is a range of a file.
+type Extent struct{ Offset, Size int64 }
+
+// StoredBlocks is a sequence of blocks in one file.
+type StoredBlocks struct {
+	File        File
+	Extents     []Extent
+	RecordCount int
 	// RawSize is the sum of BlockHeader.RawSize.
 	RawSize int
 	// Digest is ExtendDigest over the checksums that the server expects the blocks to have. It
 	// exposes a block that is intact but misplaced or missing.
 	Digest uint64
-	// Release is called once. hasSendFailed is true if the range may be unreadable.
+	// Release is called once. hasSendFailed is true if the file may be unreadable.
 	Release func(hasSendFailed bool)
 }
 
-// ExtendDigest returns the digest of a run of blocks after one more block. An empty run has 0.
+// AddExtent appends to Extents, and joins adjacent ones.
+func (s *StoredBlocks) AddExtent(extent Extent) {
+	if last := len(s.Extents) - 1; last >= 0 && s.Extents[last].Offset+s.Extents[last].Size == extent.Offset {
+		s.Extents[last].Size += extent.Size
+	} else {
+		s.Extents = append(s.Extents, extent)
+	}
+}
+
+// ExtendDigest returns the digest of a sequence of blocks after one more. An empty one has 0.
 func ExtendDigest(digest uint64, blockChecksum uint32) uint64 {
 	const oddMultiplier = 0x9e3779b97f4a7c15
 	return (digest + uint64(blockChecksum) + 1) * oddMultiplier
@@ -65,7 +76,7 @@ type Body struct {
 	data          []byte
 	buffer        *[]byte
 	rowCount      int
-	blocks        BlockRange
+	blocks        StoredBlocks
 	hasSendFailed bool
 }
 
@@ -99,8 +110,8 @@ func (b *Body) Truncate(mark Mark) {
 	b.data, b.rowCount = b.data[:mark.size], mark.rowCount
 }
 
-// SetBlocks attaches the blocks that the rows apply to. The body releases them.
-func (b *Body) SetBlocks(blocks BlockRange) { b.blocks = blocks }
+// SetBlocks attaches the blocks that the rows are merged with. The body releases them.
+func (b *Body) SetBlocks(blocks StoredBlocks) { b.blocks = blocks }
 
 // Seal writes the header. The body must not change afterwards.
 func (b *Body) Seal() {
@@ -114,17 +125,28 @@ func (b *Body) Seal() {
 }
 
 // Size returns the number of bytes that Send writes.
-func (b *Body) Size() int { return len(b.data) + int(b.blocks.Size) }
+func (b *Body) Size() int {
+	size := len(b.data)
+	for _, extent := range b.blocks.Extents {
+		size += int(extent.Size)
+	}
+	return size
+}
 
 // RecordCount returns an upper bound on the number of records, for statistics.
 func (b *Body) RecordCount() int { return b.rowCount + b.blocks.RecordCount }
 
 // Send writes the body to w.
 func (b *Body) Send(w Writer) error {
-	if err := w.WriteBuffers(net.Buffers{b.data}); err != nil || b.blocks.Size == 0 {
+	if err := w.WriteBuffers(net.Buffers{b.data}); err != nil {
 		return err
 	}
-	return w.WriteFile(b.blocks.File, b.blocks.Offset, b.blocks.Size)
+	for _, extent := range b.blocks.Extents {
+		if err := w.WriteFile(b.blocks.File, extent.Offset, extent.Size); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // MarkSendFailed records that the body did not leave in full, perhaps because its file is unreadable.
@@ -132,10 +154,16 @@ func (b *Body) MarkSendFailed() { b.hasSendFailed = true }
 
 // Encode returns a copy of the bytes that Send writes.
 func (b *Body) Encode() ([]byte, error) {
-	encoded := slices.Grow(slices.Clone(b.data), int(b.blocks.Size))[:b.Size()]
-	_, err := io.ReadFull(io.NewSectionReader(b.blocks.File, b.blocks.Offset, b.blocks.Size), encoded[len(b.data):])
-	b.hasSendFailed = err != nil
-	return encoded, err
+	encoded := make([]byte, b.Size())
+	unfilled := encoded[copy(encoded, b.data):]
+	for _, extent := range b.blocks.Extents {
+		if _, err := io.ReadFull(io.NewSectionReader(b.blocks.File, extent.Offset, extent.Size), unfilled[:extent.Size]); err != nil {
+			b.hasSendFailed = true
+			return nil, err
+		}
+		unfilled = unfilled[extent.Size:]
+	}
+	return encoded, nil
 }
 
 // Release frees the resources of the body.

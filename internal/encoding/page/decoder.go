@@ -50,7 +50,7 @@ func (d *Decoder) Decode(body []byte, interval position.Interval) ([]Record, err
 	if err := d.parseRows(body[headerSize:rowsEnd], int(binary.LittleEndian.Uint32(body[offsetRowCount:])), interval); err != nil {
 		return nil, err
 	}
-	expected := BlockRange{
+	expected := StoredBlocks{
 		RawSize: int(binary.LittleEndian.Uint32(body[offsetRawSize:])),
 		Digest:  binary.LittleEndian.Uint64(body[offsetBlockDigest:]),
 	}
@@ -90,14 +90,14 @@ func (d *Decoder) parseRows(data []byte, expectedCount int, interval position.In
 }
 
 // mergeBlocks decodes the blocks in data, and merges them with d.rows into d.records.
-func (d *Decoder) mergeBlocks(data []byte, expected BlockRange, interval position.Interval) error {
+func (d *Decoder) mergeBlocks(data []byte, expected StoredBlocks, interval position.Interval) error {
 	if expected.RawSize > MaxRawSize {
 		return fmt.Errorf("%w: blocks claim %d raw bytes", ErrChecksum, expected.RawSize)
 	}
 	decoder := &d.blockDecoder
 	decoder.Buffers = d.Buffers
 	decoder.arena, decoder.arenaSizeHint = decoder.arena[:0], expected.RawSize
-	var actual BlockRange
+	var actual StoredBlocks
 	newerRows := d.rows
 	for len(data) > 0 && actual.RawSize <= expected.RawSize {
 		if err := decoder.appendKeys(data); err != nil {

@@ -1,9 +1,9 @@
 // Package page encodes the body of a scan page on the server and decodes it on the client.
 //
 // A body is a header, uncompressed rows, and compressed blocks exactly as the server stores them.
-// The rows are newer than the blocks: they replace or delete records. The blocks at either end may
-// reach outside the page's interval. The client merges and trims, so that the server neither
-// decompresses nor copies the bulk of a page.
+// The server sends only live records of the page's interval, and the client merges them by position.
+// The format also admits rows that replace or delete records of the blocks, and blocks that reach
+// outside the interval. Servers of the first release send those, so the decoder drops such records.
 //
 // The package imports no storage code, because the client links it.
 package page

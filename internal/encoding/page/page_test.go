@@ -20,9 +20,9 @@ type memoryFile struct{ *bytes.Reader }
 
 func (memoryFile) Fd() uintptr { return ^uintptr(0) }
 
-func encodeBlocks(encoder *BlockEncoder, rows []Row) BlockRange {
+func encodeBlocks(encoder *BlockEncoder, rows []Row) StoredBlocks {
 	data := make([]byte, 0, 1<<10*len(rows))
-	var blocks BlockRange
+	var blocks StoredBlocks
 	for i, row := range rows {
 		encoder.Add(row.Hash, row.Key, row.Value, row.Version)
 		if i+1 == len(rows) || !encoder.CanAdd(rows[i+1].Key, rows[i+1].Value) {
@@ -32,11 +32,11 @@ func encodeBlocks(encoder *BlockEncoder, rows []Row) BlockRange {
 			blocks.Digest = ExtendDigest(blocks.Digest, uint32(header.Checksum))
 		}
 	}
-	blocks.File, blocks.Size = memoryFile{bytes.NewReader(data)}, int64(len(data))
+	blocks.File, blocks.Extents = memoryFile{bytes.NewReader(data)}, []Extent{{Size: int64(len(data))}}
 	return blocks
 }
 
-func encodeBody(t require.TestingT, blocks BlockRange, newerRows []Row) []byte {
+func encodeBody(t require.TestingT, blocks StoredBlocks, newerRows []Row) []byte {
 	body := NewBody(0)
 	defer body.Release()
 	for _, row := range newerRows {
@@ -188,7 +188,7 @@ func FuzzDecode(f *testing.F) {
 	for codec := range CodecNone + 1 {
 		f.Add(encodeBody(f, encodeBlocks(&BlockEncoder{Codec: codec}, buildPhotoRows(3)), nil))
 	}
-	f.Add(encodeBody(f, BlockRange{}, buildPhotoRows(2)))
+	f.Add(encodeBody(f, StoredBlocks{}, buildPhotoRows(2)))
 	var decoder Decoder
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if records, err := decoder.Decode(body, position.All()); err == nil {
