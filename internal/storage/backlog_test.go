@@ -89,3 +89,21 @@ func TestSnapshotAdvancesDuringALastingBacklog(t *testing.T) {
 	require.NoError(t, receiver.Replace(Replacement{Clear: allData, Staged: staged}))
 	requireContents(t, receiver, expected)
 }
+
+func TestTryCommitKeepsABatchThatWouldWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine, expected := startEngine(t, vfs.NewMem()), model{}
+		batch := engine.NewBatch()
+		expected.put(batch, position.OfKey([]byte("key")), []byte("value"), 1)
+		release := acquireLock(engine.commitLock)
+		isCommitted, err := batch.TryCommit()
+		release()
+		require.NoError(t, err)
+		require.False(t, isCommitted)
+		requireContents(t, engine, model{})
+		isCommitted, err = batch.TryCommit()
+		require.NoError(t, err)
+		require.True(t, isCommitted)
+		requireContents(t, engine, expected)
+	})
+}

@@ -117,12 +117,32 @@ func (b *Batch) DeleteMetadata(partitionID uint64, name string) {
 // Commit applies the batch atomically and empties it. The writes are visible at once, and durable
 // after the next flush.
 func (b *Batch) Commit() error {
+	rows := selectLastRows(b.rows)
+	defer acquireLock(b.engine.commitLock)()
+	return b.commitLocked(rows)
+}
+
+// TryCommit is Commit, except that it reports false and keeps the batch if Commit could wait.
+func (b *Batch) TryCommit() (isCommitted bool, err error) {
+	e := b.engine
+	if b.ingested != nil || e.GetWriteRateLimit() == 0 {
+		return false, nil
+	}
+	select {
+	case e.commitLock <- struct{}{}:
+	default:
+		return false, nil
+	}
+	defer func() { <-e.commitLock }()
+	return true, b.commitLocked(selectLastRows(b.rows))
+}
+
+func (b *Batch) commitLocked(rows []batchRow) error {
 	defer b.reset()
 	if b.err != nil {
 		return b.err
 	}
-	rows, e := selectLastRows(b.rows), b.engine
-	defer acquireLock(e.commitLock)()
+	e := b.engine
 	defer e.writes.Reset()
 	if err := errors.Join(e.addToActiveDeltas(e.writes, rows), addMetadata(e.writes, b.metadata)); err != nil {
 		return err

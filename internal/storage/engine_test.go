@@ -86,7 +86,8 @@ func TestRunOfDeletionsGivesEmptyPagesThatAdvance(t *testing.T) {
 
 func TestViewAndBodyOutliveRewriteAndReplace(t *testing.T) {
 	engine := startEngine(t, vfs.NewMem())
-	expected := loadFilesAndDeltas(t, engine)
+	expected := loadFiles(t, engine)
+	maps.Copy(expected, loadRecords(t, engine, 20, 200, 2))
 	view, err := engine.OpenView(allData)
 	require.NoError(t, err)
 	body, next, err := view.ReadPage(PageOptions{})

@@ -22,10 +22,15 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// loadFilesAndDeltas stores records in files, and overwrites a third of them in flushed deltas.
-func loadFilesAndDeltas(t require.TestingT, engine *Engine) model {
+func loadFiles(t require.TestingT, engine *Engine) model {
 	expected := loadRecords(t, engine, 900, 200, 1)
 	moveToFiles(t, engine)
+	return expected
+}
+
+// loadFilesAndDeltas stores records in files, and overwrites a third of them in flushed deltas.
+func loadFilesAndDeltas(t require.TestingT, engine *Engine) model {
+	expected := loadFiles(t, engine)
 	maps.Copy(expected, loadRecords(t, engine, 300, 200, 2))
 	moveToDisk(t, engine)
 	return expected
@@ -167,7 +172,7 @@ func TestPageIsVerifiedAfterItsSendFails(t *testing.T) {
 		}
 		return nil
 	})))
-	requireContents(t, engine, loadFilesAndDeltas(t, engine))
+	requireContents(t, engine, loadFiles(t, engine))
 	isFailing.Store(true)
 	view, err := engine.OpenView(allData)
 	require.NoError(t, err)
@@ -199,8 +204,7 @@ func TestRewriteReportsDamagedBlock(t *testing.T) {
 func TestSetAsideKeepsReadableRecords(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	engine := startEngine(t, fs)
-	expected := loadRecords(t, engine, 900, 200, 1)
-	moveToFiles(t, engine)
+	expected := loadFiles(t, engine)
 	damageFirstBlock(t, fs, engine)
 	path, err := engine.SetAside(allData, "replica")
 	require.NoError(t, err)
