@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/protocol/certs"
 	"github.com/telwick/telwick/internal/protocol/wire"
 )
@@ -46,6 +47,9 @@ func newCertsIssueCommand() *cobra.Command {
 		if request.Role, err = wire.ParseRole(role); err != nil {
 			return "", fmt.Errorf("--role: %w", err)
 		}
+		if err := blob.CheckPath(outputDirectory); err != nil {
+			return "", fmt.Errorf("--output: %w", err)
+		}
 		return fmt.Sprintf("wrote a certificate with the %s role, its key and ca.crt to %s", role, outputDirectory), certs.Issue(directory, outputDirectory, request)
 	})
 	command.Flags().StringVar(&role, "role", "", "read, write, admin or node")
@@ -59,6 +63,12 @@ func newCertsIssueCommand() *cobra.Command {
 func addCertificateFlags(command *cobra.Command, request *certs.Request) {
 	command.Flags().StringSliceVar(&request.Hosts, "host", nil, "DNS names and IP addresses of nodes, needed only by clients such as curl")
 	command.Flags().DurationVar(&request.Lifetime, "lifetime", certs.DefaultLifetime, "how long the certificate is valid")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if request.Lifetime <= 0 {
+			return fmt.Errorf("--lifetime is %s; it must be positive", request.Lifetime)
+		}
+		return nil
+	}
 }
 
 // newCertsSubcommand returns a command that runs on the CA's directory and prints a summary.

@@ -26,10 +26,10 @@ type checkedValue struct {
 	isInteger bool
 }
 
-// addValueChecks makes flag a checkedValue, if it is a string or an integer.
+// addValueChecks makes flag a checkedValue, if it holds strings or an integer.
 func addValueChecks(flag *pflag.Flag) {
 	isInteger := slices.Contains([]string{"int", "int64", "uint64"}, flag.Value.Type())
-	if isInteger || flag.Value.Type() == "string" {
+	if isInteger || slices.Contains([]string{"string", "stringSlice"}, flag.Value.Type()) {
 		flag.Value = checkedValue{Value: flag.Value, flag: flag, isInteger: isInteger}
 	}
 }

@@ -113,6 +113,9 @@ func TestMistakenArgumentsFailAndChangeNothing(t *testing.T) {
 		{"copy --to OTHER --checkpoint new --max-deletes 5", 2, "needs --delete"},
 		{"copy --to OTHER", 2, "--checkpoint is required"},
 		{"dev --data-dir= --base-port 0", 2, "the value is empty"},
+		{"certs create --certs-dir certs --host=", 2, "the value is empty"},
+		{"certs create --certs-dir certs --lifetime 0", 2, "must be positive"},
+		{"certs issue --certs-dir certs --role read --output=~/reader", 2, "local path"},
 		{"certs issue --role read --output=", 2, "the value is empty"},
 	} {
 		command := cluster.NewCommand(t.Context(), strings.Fields(strings.ReplaceAll(test.commandLine, "OTHER", other.getEndpoints()))...)
