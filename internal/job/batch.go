@@ -3,6 +3,7 @@ package job
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 
 	"golang.org/x/time/rate"
@@ -95,6 +96,9 @@ func (w *batchWriter) send(ctx context.Context, putCount, deleteCount, size int,
 	}
 	return w.window.send(size, func() error {
 		result, err := write()
+		for attemptCount := 1; attemptCount < maxWriteAttempts && canRepeatWrite(err) && ctx.Err() == nil; attemptCount++ {
+			result, err = write()
+		}
 		if err == nil {
 			w.written.Add(int64(putCount - result.SkippedCount))
 			w.deleted.Add(int64(deleteCount))
@@ -102,6 +106,15 @@ func (w *batchWriter) send(ctx context.Context, putCount, deleteCount, size int,
 		}
 		return err
 	})
+}
+
+// maxWriteAttempts bounds the calls for one write, each of which the client retries itself.
+const maxWriteAttempts = 10
+
+// canRepeatWrite reports whether the client gave up before its timeout, because the partition could
+// no longer deduplicate the request. A job's writes are idempotent.
+func canRepeatWrite(err error) bool {
+	return errors.Is(err, kvclient.ErrOutcomeUnknown) && errors.Is(err, kvclient.ErrUnavailable) && !errors.Is(err, context.DeadlineExceeded)
 }
 
 func (w *batchWriter) getCounts() WriteCounts {
