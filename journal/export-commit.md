@@ -73,3 +73,36 @@ Only nine S3 calls are needed, so the AWS SDK is used directly; `gocloud.dev/blo
 over the same SDK. Files pass through an unlinked temporary file in both directions. That makes every
 request repeatable in constant memory, and lets a reader check a file's checksum before it delivers
 any record.
+
+## The number of objects
+
+Closing each file after 3 s, with a checkpoint every second, made the count follow time. Progress has
+to be durable every 5 s, so the small files must be written; the question was how they go away.
+
+| Option | Outcome |
+| --- | --- |
+| Add each save as a part of one multipart upload | Every part but the last needs 5 MiB. Not built |
+| Keep the small files staged, and publish them only on a resume | Leaves no versions under Object Lock, but a killed export would have nothing for `import --allow-partial`. Not built |
+| Merge all small neighbours | A fast export of small partitions would be written twice. Not built |
+| **Merge files below 8 MiB that a save has cut, within one run** | Chosen. 20,000 records in 18 partitions at 400 a second: 22 files, and 115 before. At full speed, 520,000 records took 0.37, 0.42 and 0.41 s, and 0.37, 0.29 and 0.46 s before, on a loaded machine |
+
+The log is truncated behind snapshots. That frees names on which fencing relied, in two ways. A paused
+owner would write its successor's first checkpoint, so that one stays. A paused newcomer could create a
+checkpoint in the truncated part, so it lists again after its first commit, and yields to a higher one.
+
+## Uploads of killed runs
+
+MinIO lists a multipart upload only under its whole key. File names are sequential, so each checkpoint
+records the indexes that are not yet committed, and the last run asks for those names and the following
+ones until 64 in a row are unused. On MinIO, 3 of 3 uploads stayed before, and 0 of 5 now. A longer gap
+is left to the bucket's lifecycle rule.
+
+## Retries and checksums
+
+The SDK's retryer counts attempts, has a quota that 256 workers exhaust, and does not cover the body of
+a response. It is off, and one loop retries by time. A 409 had been read as "the object exists"; S3
+uses it for a conflict that should be retried. Requests share the start of an outage, because a failing
+export makes several in sequence, and each would otherwise wait for the whole timeout.
+
+Uploads carry `Content-MD5`. The SDK's CRC trailers are cheaper, but some servers refuse them, and the
+completion would need each part's checksum, which older checkpoints lack.

@@ -31,4 +31,17 @@ Eight malformed ones were refused with their line, as was the padded import key 
 
 A second series of 166, through the commands against a cluster, again stored no wrong record. In a holds
 file of one column, a line of three backticks around the list is read as a key, which gives a visible
-false finding. A holds file with only its header is an audit of no holds: it says so, and exits 0.
+false finding.
+
+## Input that was accepted and misread
+
+| Input | Was | Now | Not chosen |
+| --- | --- | --- | --- |
+| UTF-16 with an unpaired surrogate | The decoder wrote U+FFFD, so two keys became one | A validator in front of the decoder refuses it | Refusing U+FFFD after decoding, which is a valid character |
+| A JSON line with `"delete": true` | Stored an empty value | Every unknown field is refused | A list of dangerous names, which `op` or `ttl` would escape. CSV has such a list, because spreadsheets ordinarily have other columns |
+| Holds under `Key Prefix` | Skipped | Ordinary spellings are read, and similar ones refused. A row without a hold is refused, which catches any other name | Reading every column that contains "key": `Issue key` is a case number |
+| A holds file with only a header | Exit 0 | Refused | |
+| The output of the examples | Base64 text became the keys | The examples write `key_base64` | Detecting base64: `abcd` is both a key and base64 |
+
+A third series of 124 variants of CSV, JSON Lines and holds misread none. Those that change a key's or
+a value's bytes (decomposed accents, no-break spaces, padded values) are stored as they are.
