@@ -247,6 +247,9 @@ func (f *pageFetch) transfer(ctx context.Context, target wire.Target, request *p
 		return header.Error
 	}
 	f.client.counters.pageWireBytes.Add(uint64(header.BodySize))
+	if header.Checksum != 0 && header.Checksum != header.ComputeChecksum(request, page.GetBodyChecksum(*buffer.body)) {
+		return fmt.Errorf("%w: its bounds or its body do not belong to the request", page.ErrChecksum)
+	}
 	if result.Interval, err = f.checkClaim(header); err != nil {
 		return err
 	}

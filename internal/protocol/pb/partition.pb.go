@@ -1346,8 +1346,10 @@ type PageHeader struct {
 	Next      []byte                 `protobuf:"bytes,4,opt,name=next,proto3" json:"next,omitempty"`
 	BodySize  uint32                 `protobuf:"varint,5,opt,name=body_size,json=bodySize,proto3" json:"body_size,omitempty"`
 	// Routes that are newer than the directory may be, sent with a page that ends at the partition's end.
-	Routes        []*Route   `protobuf:"bytes,6,rep,name=routes,proto3" json:"routes,omitempty"`
-	Watermark     *Watermark `protobuf:"bytes,8,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	Routes    []*Route   `protobuf:"bytes,6,rep,name=routes,proto3" json:"routes,omitempty"`
+	Watermark *Watermark `protobuf:"bytes,8,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	// See PageHeader.ComputeChecksum. 0 from a node of the first release.
+	Checksum      uint64 `protobuf:"fixed64,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1429,6 +1431,13 @@ func (x *PageHeader) GetWatermark() *Watermark {
 		return x.Watermark
 	}
 	return nil
+}
+
+func (x *PageHeader) GetChecksum() uint64 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 // SplitRequest asks the leader to split a partition, and returns when the split is applied.
@@ -2226,7 +2235,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x12\x1b\n" +
 	"\tclient_id\x18\a \x01(\x06R\bclientId\x12\x16\n" +
 	"\x06verify\x18\b \x01(\bR\x06verify\x12#\n" +
-	"\rvalue_digests\x18\t \x01(\bR\fvalueDigests\"\x8b\x02\n" +
+	"\rvalue_digests\x18\t \x01(\bR\fvalueDigests\"\xa7\x02\n" +
 	"\n" +
 	"PageHeader\x12-\n" +
 	"\x05error\x18\x01 \x01(\v2\x17.telwick.internal.ErrorR\x05error\x12\x1d\n" +
@@ -2236,7 +2245,8 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x04next\x18\x04 \x01(\fR\x04next\x12\x1b\n" +
 	"\tbody_size\x18\x05 \x01(\rR\bbodySize\x12/\n" +
 	"\x06routes\x18\x06 \x03(\v2\x17.telwick.internal.RouteR\x06routes\x129\n" +
-	"\twatermark\x18\b \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\"c\n" +
+	"\twatermark\x18\b \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\x12\x1a\n" +
+	"\bchecksum\x18\x0f \x01(\x06R\bchecksum\"c\n" +
 	"\fSplitRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +

@@ -142,6 +142,7 @@ func (r *response) build() error {
 	r.body = body
 	r.memory.Shrink(int64(body.Size()))
 	header := &pb.PageHeader{ClusterId: r.ClusterID, From: r.request.From, Next: next.Encode(), BodySize: uint32(body.Size()), Routes: routes}
+	header.Checksum = header.ComputeChecksum(&r.request, body.GetChecksum())
 	err = errors.Join(r.conn.QueueMessage(header), body.Send(r.transfer))
 	if r.unpaidSize = r.transfer.GetQueuedSize(); r.conn.IsLoopback() {
 		r.addCredit(r.unpaidSize)
