@@ -126,7 +126,7 @@ func (i *instance) open() (err error) {
 	}
 	i.client, err = kvclient.New(kvclient.Config{
 		Endpoints: []string{s.config.Advertise}, TLS: s.clientTLS, Timeout: gateway.ClientTimeout, Network: s.config.Network,
-		IdleBufferSize: int(s.memory.gateway / 8),
+		IdleBufferSize: int(s.memory.gateway / 8), Priority: wire.PriorityGateway,
 	})
 	if err != nil {
 		return err
@@ -139,7 +139,7 @@ func (i *instance) open() (err error) {
 	i.addCloser(i.pool.Close)
 	i.wireServer = wire.NewServer(wire.ServerConfig{
 		TLS: s.serverTLS, Identity: i.member.Identity, AdmitPeer: i.member.AdmitPeer, Logger: s.config.Logger,
-		MaxClientConnections: s.memory.connectionCount, CallMemory: s.memory.calls,
+		Connections: s.connections, CallMemory: s.memory.calls,
 	})
 	i.grpcServer = s.gateway.NewGRPCServer(s.isReady)
 	return nil

@@ -27,15 +27,11 @@ type ServerConfig struct {
 	TLS *tls.Config
 	// Identity returns the node's current identity.
 	Identity func() *pb.Identity
-	// Admit may refuse a connection from the given identity, which is never nil.
-	Admit func(*pb.Identity) error
 	// AdmitPeer decides on each connection from a node, after every other check.
 	AdmitPeer AdmitFunc
 	Logger    *slog.Logger
 	// Connections bounds the connections.
 	Connections *connlimit.Set
-	// MaxClientConnections applies if Connections is nil.
-	MaxClientConnections int
 	// CallMemory bounds the bytes of large requests that are arriving, those in handlers, and those of
 	// unsent responses, each over all connections of clients. Nodes and operators have as much again.
 	CallMemory int64
@@ -71,7 +67,7 @@ func NewServer(config ServerConfig) *Server {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	if config.Connections == nil {
-		config.Connections = connlimit.NewSet(math.MaxInt, cmp.Or(config.MaxClientConnections, math.MaxInt))
+		config.Connections = connlimit.NewSet(math.MaxInt, math.MaxInt)
 	}
 	config.CallMemory = cmp.Or(config.CallMemory, 4*maxCallBacklog)
 	if config.TLS != nil {

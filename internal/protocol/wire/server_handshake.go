@@ -78,11 +78,6 @@ func (s *Server) checkHandshake(conn *Conn, request, response *pb.Handshake, han
 	if request.ExpectedNodeId != 0 && request.ExpectedNodeId != local.GetNodeId() {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node has ID %d, expected %d", local.GetNodeId(), request.ExpectedNodeId)
 	}
-	if s.config.Admit != nil {
-		if err := s.config.Admit(remote); err != nil {
-			return err
-		}
-	}
 	if handler.serve == nil {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node does not serve %s yet", request.Channel)
 	}

@@ -27,11 +27,11 @@ import (
 func TestHandshakeChecksIdentities(t *testing.T) {
 	config := wire.ServerConfig{
 		Identity: func() *pb.Identity { return &pb.Identity{ClusterId: "a", NodeId: 1} },
-		Admit: func(caller *pb.Identity) error {
+		AdmitPeer: func(caller *pb.Identity, _ pb.Channel, _ io.Closer) (wire.Admission, error) {
 			if caller.NodeId == 9 {
-				return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "node 9 is lost")
+				return nil, pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "node 9 is lost")
 			}
-			return nil
+			return nil, nil
 		},
 	}
 	var identity *pb.Identity
