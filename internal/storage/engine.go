@@ -109,16 +109,20 @@ type sizes struct {
 }
 
 func (o *Options) computeSizes() sizes {
+	space := o.measureSpace()
 	return sizes{
 		block:      o.Hooks.GetSize(testhook.DataBlockSize, page.TargetBlockSize),
-		segment:    o.Hooks.GetSize(testhook.DataFileSize, defaultSegmentSize),
-		memtable:   o.Hooks.GetSize(testhook.MemtableSize, min(max(o.MemorySize/16, minMemtableSize), maxMemtableSize)),
+		segment:    o.Hooks.GetSize(testhook.DataFileSize, space.limitSize(defaultSegmentSize, segmentsPerReserve)),
+		memtable:   o.Hooks.GetSize(testhook.MemtableSize, space.limitSize(min(max(o.MemorySize/16, minMemtableSize), maxMemtableSize), memtablesPerReserve)),
 		minRewrite: o.Hooks.GetSize(testhook.RewriteSize, page.TargetBlockSize/2),
 	}
 }
 
 // Engine is the store of one node. It is safe for concurrent use.
 type Engine struct {
+	// isSpaceLow is what maintenance last measured.
+	isSpaceLow atomic.Bool
+
 	options           Options
 	sizes             sizes
 	metrics           metrics

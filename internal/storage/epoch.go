@@ -154,17 +154,21 @@ func (e *Engine) sealFirstSegments(span Span, generation uint64) (end position.P
 	return joinSpans(removed).Interval.End, e.replaceSegments(writes, removed, added)
 }
 
-// findActiveEpoch returns the oldest epoch of any active delta. The caller holds the commit lock.
-func (e *Engine) findActiveEpoch() uint64 {
+// findDeletionEpoch returns the first epoch in which the rows of a dropped delta are deleted at once:
+// the oldest of any active delta, or 0 while space is low. The caller holds the commit lock.
+func (e *Engine) findDeletionEpoch() uint64 {
+	if e.isSpaceLow.Load() {
+		return 0
+	}
 	return e.findMinEpoch(func(s *segment) uint64 { return getEpoch(s.active.generation) })
 }
 
 // deleteDeltas adds to writes the deletion of the rows of deltas in interval, except those before
-// activeEpoch, which wait for dropUnusedEpochs. The rows of a generation that is active in any
+// deletionEpoch, which wait for dropUnusedEpochs. The rows of a generation that is active in any
 // segment cannot wait: a merge or a run may extend that generation over interval.
-func deleteDeltas(writes *pebble.Batch, deltas []*delta, interval position.Interval, activeEpoch uint64) (err error) {
+func deleteDeltas(writes *pebble.Batch, deltas []*delta, interval position.Interval, deletionEpoch uint64) (err error) {
 	for _, d := range deltas {
-		if getEpoch(d.generation) >= activeEpoch {
+		if getEpoch(d.generation) >= deletionEpoch {
 			err = errors.Join(err, deleteRows(writes, d.generation, interval))
 		}
 	}

@@ -24,6 +24,9 @@ type maintainer struct {
 	epochStartBytes int64
 	// The rows of the epochs before droppedEpochLimit are deleted.
 	droppedEpochLimit uint64
+	// hasDeletedRows means that a flush may have made range deletions durable since compactDeletedRows.
+	hasDeletedRows bool
+	space          diskSpace
 }
 
 func (e *Engine) runMaintenance() {
@@ -47,9 +50,19 @@ func (e *Engine) runMaintenance() {
 func (m *maintainer) runStep() bool {
 	e := m.engine
 	m.sampleWriteRate()
+	m.space = e.options.measureSpace()
+	e.isSpaceLow.Store(m.space.isLow())
 	err := errors.Join(e.mergeEmptySegments(), m.maintainEpochs())
-	if e.files.needsFlush(maxRetiredSegments * e.sizes.segment) {
-		err = errors.Join(err, e.flushAndReleaseFiles())
+	maxRetiredBytes := maxRetiredSegments * e.sizes.segment
+	if m.space.isLow() {
+		maxRetiredBytes = 0
+	}
+	if e.files.needsFlush(maxRetiredBytes) {
+		err, m.hasDeletedRows = errors.Join(err, e.flushAndReleaseFiles()), true
+	}
+	if m.hasDeletedRows && (m.space.isLow() || m.writeRate < idleWriteRate) {
+		compactionErr := e.compactDeletedRows()
+		err, m.hasDeletedRows = errors.Join(err, compactionErr), compactionErr != nil
 	}
 	e.logFailure("reclaiming storage space failed", errors.Join(err, e.files.removeUnreferenced()))
 
@@ -64,12 +77,14 @@ func (m *maintainer) maintainEpochs() error {
 	limit, err := e.dropUnusedEpochs(m.droppedEpochLimit)
 	if limit > m.droppedEpochLimit && err == nil {
 		// Pebble frees the tables only after a flush of the deletion.
+		m.hasDeletedRows = true
 		m.droppedEpochLimit, err = limit, e.flushAndReleaseFiles()
 	}
 	committedBytes := e.health.committedBytes.Load()
 	size := committedBytes - m.epochStartBytes
+	epochBytes := min(e.computePolicy(m.writeRate).epochBytes, max(m.space.freeBytes/epochsPerFreeSpace, e.sizes.memtable))
 	// An idle store ends its epoch early, to free the rows that rewrites have merged.
-	isDue := size >= e.computePolicy(m.writeRate).epochBytes || size >= e.sizes.memtable && m.writeRate < idleWriteRate ||
+	isDue := size >= epochBytes || size >= e.sizes.memtable && m.writeRate < idleWriteRate ||
 		size > 0 && time.Since(m.epochStartTime) >= maxEpochDuration
 	if err != nil || !isDue || e.getCurrentEpoch()-e.findOldestEpoch() >= maxEpochAge {
 		return err
@@ -86,8 +101,12 @@ func (m *maintainer) checkRewrite(span Span, err error) bool {
 	}
 	e := m.engine
 	e.logFailure("segment rewrite failed", err)
+	retryDelay := rewriteRetryDelay
+	if m.space.isLow() {
+		retryDelay = maintenanceInterval // Another rewrite may free the space that this one lacked.
+	}
 	for _, current := range e.listSegments(span) {
-		current.retryTime = time.Now().Add(rewriteRetryDelay)
+		current.retryTime = time.Now().Add(retryDelay)
 	}
 	if unreadable, ok := errors.AsType[*unreadableError](err); ok && errors.Is(err, ErrCorrupt) {
 		e.options.OnDamage(Span{Keyspace: span.Keyspace, Interval: unreadable.interval}, err)

@@ -69,6 +69,9 @@ func (e *Engine) computePolicy(writeRate float64) *policy {
 		maxShare := max(maxLargeStaleShare, float64(smallDeltaMemtables*e.sizes.memtable)/float64(fileBytes+1))
 		p.staleShare = min(max(writeRate/rewriteBudget, minStaleShare), maxShare, maxStaleShare)
 	}
+	if e.isSpaceLow.Load() {
+		p.staleShare = min(p.staleShare, minStaleShare)
+	}
 	p.epochBytes = max(e.options.Hooks.GetSize(testhook.EpochSize, minEpochMemtables*e.sizes.memtable), int64(p.staleShare*float64(fileBytes)/epochsPerRewrite))
 	p.minEpoch = currentEpoch - min(currentEpoch, dueEpochAge-1)
 	// A few small segments must not keep a whole epoch on disk.

@@ -60,9 +60,9 @@ func (e *Engine) replaceSpan(writes *pebble.Batch, cleared Span, staged *Staged)
 	if len(removed) == 0 {
 		return e.commit(writes)
 	}
-	activeEpoch := e.findActiveEpoch()
+	deletionEpoch := e.findDeletionEpoch()
 	for _, s := range removed {
-		err = errors.Join(err, deleteDeltas(writes, s.listDeltas(), s.span.Interval.Intersect(cleared.Interval), activeEpoch))
+		err = errors.Join(err, deleteDeltas(writes, s.listDeltas(), s.span.Interval.Intersect(cleared.Interval), deletionEpoch))
 	}
 	var added []*segment
 	empty, remaining := &segment{span: cleared, active: e.newDelta()}, cleared.Interval

@@ -97,7 +97,7 @@ func (e *Engine) computeFileTarget(s *segment) int64 {
 func (e *Engine) installRewrite(s, output *segment) error {
 	defer acquireLock(e.commitLock)()
 	writes := e.db.NewBatch()
-	if err := deleteDeltas(writes, s.sealed, output.span.Interval, e.findActiveEpoch()); err != nil {
+	if err := deleteDeltas(writes, s.sealed, output.span.Interval, e.findDeletionEpoch()); err != nil {
 		return err
 	}
 	output.active = s.active.scale(s.computeShare(output.span.Interval))
