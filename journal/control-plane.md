@@ -16,7 +16,7 @@ needs most, `cluster status` and `node declare-lost`, are needed when the contro
 | `cluster status`, `partition list` | The command asks every node, 265 ms for 1,000 | Asking the controller: seconds stale after a split or a crash, and it needs a second code path for the case without a quorum |
 | `cluster init` | Reserve every node, then commit on one. The reservation expires on that one node's clock, and the others ask it for the outcome | Bootstrapping each node from the command: an interrupt leaves half a cluster, and two calls can each take some nodes |
 | First placement | Each founder computes it from the node list | Sending it: over 1 MB to each of 1,000 nodes |
-| Lost nodes | A grow-only set in each node's identity file, gossiped until the directory has it | Only in the system partition, whose own quorum may be waiting for the mark |
+| Lost nodes | At first a grow-only set in each node's identity file, spread by gossip. `losses-and-identity.md` says why that was replaced | Only in the system partition, whose own quorum may be waiting for the mark |
 
 A random store ID, saved before the first request, makes joining idempotent and tells an empty disk
 from a founder that crashed during `cluster init`. Without it that founder would be marked lost.

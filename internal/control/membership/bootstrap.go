@@ -152,3 +152,12 @@ func (j *joiner) bootstrap(engine *storage.Engine) error {
 		return nil
 	})
 }
+
+// checkReplicaCount repeats the memory check of `cluster init` at a restart. It only warns, because
+// other partitions depend on the node's replicas.
+func (j *joiner) checkReplicaCount() {
+	replicaCount, limit := len(listDataRoutesOnNode(j.relay.Table, j.identity.GetNodeID())), int(j.maxInitialReplicaCount)
+	if limit > 0 && replicaCount > limit {
+		j.logger.Warn("the node has more replicas than --memory admits; raise --memory", "replica_count", replicaCount, "limit", limit)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -39,7 +40,8 @@ type identityGuard struct {
 	losses   *lossRegistry
 	gossiper *gossiper
 	// seeds holds the --join addresses of other nodes.
-	seeds []string
+	seeds  []string
+	logger *slog.Logger
 
 	// isRefusedAsLost and laterProcess hold what other nodes have refused this one with.
 	isRefusedAsLost atomic.Bool
@@ -157,6 +159,9 @@ func (g *identityGuard) checkIn(ctx context.Context, pool *wire.Pool, request *p
 	responses, _ := rpc.CallEach(targets, func(target wire.Target) (*pb.Gossip, error) {
 		// Any member at the address can answer, also one that has replaced the peer.
 		response, err := g.gossiper.exchange(ctx, pool, wire.Target{Address: target.Address}, request)
+		if pb.HasCode(err, pb.Code_CODE_WRONG_CLUSTER) && wire.IsNotSent(err) {
+			g.logger.Warn("a peer's or --join address belongs to another cluster; check --data-dir and --join", "error", err)
+		}
 		if err != nil {
 			g.observeRefusal(pb.ToError(err))
 		} else if !response.IsCheckingIn {

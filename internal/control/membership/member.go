@@ -107,7 +107,7 @@ func Open(config Config) (*Member, error) {
 		observeRoutes: m.observeRoutes, gossipSignal: wakeup.NewSignal(), fetchLock: semaphore.NewWeighted(1),
 	}
 	m.coordinator = &lossCoordinator{relay: m.relay, losses: m.losses, gossiper: m.gossiper, logger: logger, reviewSignal: wakeup.NewSignal()}
-	m.guard = &identityGuard{identity: store, relay: m.relay, losses: m.losses, gossiper: m.gossiper, seeds: seeds, changeSignal: wakeup.NewSignal()}
+	m.guard = &identityGuard{identity: store, relay: m.relay, losses: m.losses, gossiper: m.gossiper, seeds: seeds, logger: logger, changeSignal: wakeup.NewSignal()}
 	m.rebuilder = &systemRebuilder{identity: store, relay: m.relay, losses: m.losses, logger: logger, requestSignal: wakeup.NewSignal()}
 	m.joiner = &joiner{
 		identity: store, relay: m.relay, seeds: seeds, maxInitialReplicaCount: config.MaxInitialReplicaCount, logger: logger, joinSignal: wakeup.NewSignal(),
@@ -136,6 +136,7 @@ func (m *Member) Join(ctx context.Context, server *wire.Server, dialer *wire.Dia
 	if err := m.guard.checkInAtStart(ctx, dialer); err != nil {
 		return err
 	}
+	m.joiner.checkReplicaCount()
 	if err := m.rebuilder.rebuildIfRequested(engine); err != nil {
 		return fmt.Errorf("rebuild the system partition: %w", err)
 	}
