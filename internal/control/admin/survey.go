@@ -3,12 +3,14 @@ package admin
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/control/loss"
+	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/protocol/directory"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/rpc"
@@ -23,7 +25,7 @@ const (
 	downNodeTimeout = 500 * time.Millisecond
 	// retryNodeTimeout applies to the second attempt on a node that the directory lists as up.
 	retryNodeTimeout = time.Second
-	// unreportedVersion is the version of a node of the first release.
+	// unreportedVersion is the version of a node of the first release, or of one that only its peers reach.
 	unreportedVersion = "unknown"
 	// surveySpacingPerNode spaces the surveys of one operation.
 	surveySpacingPerNode = 2 * time.Millisecond
@@ -55,7 +57,27 @@ func (o *operation) surveyNodes() *survey {
 	o.queryNodes(s, records, nodeTimeout)
 	// Connecting to hundreds of nodes at once can make a busy caller miss its own timeouts.
 	o.queryNodes(s, slices.DeleteFunc(records, func(record *pb.NodeRecord) bool { return record.IsDown || s.answers[record.Id] != nil }), retryNodeTimeout)
+	s.addBlockedNodes()
 	return s
+}
+
+// addBlockedNodes counts a node that accepts no connections as up if a peer hears it. Its leaders
+// say whether its replicas keep up.
+func (s *survey) addBlockedNodes() {
+	blocked := health.Reports{}
+	for _, answer := range s.answers {
+		maps.Copy(blocked, answer.BlockedPeers)
+	}
+	maps.DeleteFunc(blocked, func(nodeID uint64, _ *pb.HealthReport) bool { return s.answers[nodeID] != nil })
+	for nodeID, report := range blocked {
+		answer := &pb.NodeSurvey{Health: report}
+		for partitionID, leader := range s.leaders {
+			if leader.Route.GetPartition().FindMemberOnNode(nodeID) != nil {
+				answer.ServingPartitionIds = append(answer.ServingPartitionIds, partitionID)
+			}
+		}
+		s.addAnswer(nodeID, answer)
+	}
 }
 
 // queryNodes adds to s the answers of the nodes that answer within timeout.

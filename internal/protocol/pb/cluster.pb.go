@@ -1259,7 +1259,9 @@ type NodeSurvey struct {
 	Health              *HealthReport `protobuf:"bytes,20,opt,name=health,proto3" json:"health,omitempty"`
 	Version             string        `protobuf:"bytes,21,opt,name=version,proto3" json:"version,omitempty"`
 	// The forced losses that the sender's directory lacks.
-	ForcedLosses  []*ForcedLoss `protobuf:"bytes,25,rep,name=forced_losses,json=forcedLosses,proto3" json:"forced_losses,omitempty"`
+	ForcedLosses []*ForcedLoss `protobuf:"bytes,25,rep,name=forced_losses,json=forcedLosses,proto3" json:"forced_losses,omitempty"`
+	// The reports of the peers that accept no connections, and so cannot answer a survey themselves.
+	BlockedPeers  map[uint64]*HealthReport `protobuf:"bytes,30,rep,name=blocked_peers,json=blockedPeers,proto3" json:"blocked_peers,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1381,6 +1383,13 @@ func (x *NodeSurvey) GetVersion() string {
 func (x *NodeSurvey) GetForcedLosses() []*ForcedLoss {
 	if x != nil {
 		return x.ForcedLosses
+	}
+	return nil
+}
+
+func (x *NodeSurvey) GetBlockedPeers() map[uint64]*HealthReport {
+	if x != nil {
+		return x.BlockedPeers
 	}
 	return nil
 }
@@ -1544,7 +1553,7 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x0eReportResponse\x12#\n" +
 	"\rcontroller_id\x18\x01 \x01(\x06R\fcontrollerId\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12:\n" +
-	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\"\xd6\x04\n" +
+	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\"\x8c\x06\n" +
 	"\n" +
 	"NodeSurvey\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12+\n" +
@@ -1559,7 +1568,11 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x15serving_partition_ids\x18\t \x03(\x04R\x13servingPartitionIds\x126\n" +
 	"\x06health\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\x06health\x12\x18\n" +
 	"\aversion\x18\x15 \x01(\tR\aversion\x12A\n" +
-	"\rforced_losses\x18\x19 \x03(\v2\x1c.telwick.internal.ForcedLossR\fforcedLosses\"*\n" +
+	"\rforced_losses\x18\x19 \x03(\v2\x1c.telwick.internal.ForcedLossR\fforcedLosses\x12S\n" +
+	"\rblocked_peers\x18\x1e \x03(\v2..telwick.internal.NodeSurvey.BlockedPeersEntryR\fblockedPeers\x1a_\n" +
+	"\x11BlockedPeersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x124\n" +
+	"\x05value\x18\x02 \x01(\v2\x1e.telwick.internal.HealthReportR\x05value:\x028\x01\"*\n" +
 	"\rStoredVersion\x12\x19\n" +
 	"\aversion\x18\xe8\a \x01(\x04R\aversion*p\n" +
 	"\n" +
@@ -1582,7 +1595,7 @@ func file_internal_protocol_pb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_protocol_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_protocol_pb_cluster_proto_goTypes = []any{
 	(Membership)(0),          // 0: telwick.internal.Membership
 	(*NodeRecord)(nil),       // 1: telwick.internal.NodeRecord
@@ -1604,16 +1617,17 @@ var file_internal_protocol_pb_cluster_proto_goTypes = []any{
 	(*StoredVersion)(nil),    // 17: telwick.internal.StoredVersion
 	nil,                      // 18: telwick.internal.DirectoryUpdate.SettingsEntry
 	nil,                      // 19: telwick.internal.MemberState.PeerIncarnationsEntry
-	(*Route)(nil),            // 20: telwick.internal.Route
-	(*ForcedLoss)(nil),       // 21: telwick.internal.ForcedLoss
-	(*NodeProcess)(nil),      // 22: telwick.internal.NodeProcess
-	(*HealthReport)(nil),     // 23: telwick.internal.HealthReport
-	(*ReplicaReport)(nil),    // 24: telwick.internal.ReplicaReport
+	nil,                      // 20: telwick.internal.NodeSurvey.BlockedPeersEntry
+	(*Route)(nil),            // 21: telwick.internal.Route
+	(*ForcedLoss)(nil),       // 22: telwick.internal.ForcedLoss
+	(*NodeProcess)(nil),      // 23: telwick.internal.NodeProcess
+	(*HealthReport)(nil),     // 24: telwick.internal.HealthReport
+	(*ReplicaReport)(nil),    // 25: telwick.internal.ReplicaReport
 }
 var file_internal_protocol_pb_cluster_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.NodeRecord.membership:type_name -> telwick.internal.Membership
 	1,  // 1: telwick.internal.DirectoryUpdate.nodes:type_name -> telwick.internal.NodeRecord
-	20, // 2: telwick.internal.DirectoryUpdate.routes:type_name -> telwick.internal.Route
+	21, // 2: telwick.internal.DirectoryUpdate.routes:type_name -> telwick.internal.Route
 	18, // 3: telwick.internal.DirectoryUpdate.settings:type_name -> telwick.internal.DirectoryUpdate.SettingsEntry
 	1,  // 4: telwick.internal.NodeDescription.node:type_name -> telwick.internal.NodeRecord
 	1,  // 5: telwick.internal.Founding.nodes:type_name -> telwick.internal.NodeRecord
@@ -1622,28 +1636,30 @@ var file_internal_protocol_pb_cluster_proto_depIdxs = []int32{
 	5,  // 8: telwick.internal.MemberState.reservation:type_name -> telwick.internal.Reservation
 	6,  // 9: telwick.internal.MemberState.founding:type_name -> telwick.internal.Founding
 	19, // 10: telwick.internal.MemberState.peer_incarnations:type_name -> telwick.internal.MemberState.PeerIncarnationsEntry
-	21, // 11: telwick.internal.MemberState.forced_losses:type_name -> telwick.internal.ForcedLoss
-	20, // 12: telwick.internal.MemberState.destroyed_system_route:type_name -> telwick.internal.Route
+	22, // 11: telwick.internal.MemberState.forced_losses:type_name -> telwick.internal.ForcedLoss
+	21, // 12: telwick.internal.MemberState.destroyed_system_route:type_name -> telwick.internal.Route
 	3,  // 13: telwick.internal.Gossip.directory:type_name -> telwick.internal.DirectoryUpdate
-	21, // 14: telwick.internal.Gossip.forced_losses:type_name -> telwick.internal.ForcedLoss
-	20, // 15: telwick.internal.Gossip.recovered_routes:type_name -> telwick.internal.Route
-	22, // 16: telwick.internal.Gossip.probed_process:type_name -> telwick.internal.NodeProcess
+	22, // 14: telwick.internal.Gossip.forced_losses:type_name -> telwick.internal.ForcedLoss
+	21, // 15: telwick.internal.Gossip.recovered_routes:type_name -> telwick.internal.Route
+	23, // 16: telwick.internal.Gossip.probed_process:type_name -> telwick.internal.NodeProcess
 	1,  // 17: telwick.internal.NodeReport.node:type_name -> telwick.internal.NodeRecord
 	13, // 18: telwick.internal.NodeReport.partitions:type_name -> telwick.internal.PartitionReport
-	23, // 19: telwick.internal.NodeReport.health:type_name -> telwick.internal.HealthReport
-	21, // 20: telwick.internal.NodeReport.forced_losses:type_name -> telwick.internal.ForcedLoss
-	20, // 21: telwick.internal.PartitionReport.route:type_name -> telwick.internal.Route
+	24, // 19: telwick.internal.NodeReport.health:type_name -> telwick.internal.HealthReport
+	22, // 20: telwick.internal.NodeReport.forced_losses:type_name -> telwick.internal.ForcedLoss
+	21, // 21: telwick.internal.PartitionReport.route:type_name -> telwick.internal.Route
 	14, // 22: telwick.internal.PartitionReport.load:type_name -> telwick.internal.PartitionLoad
-	20, // 23: telwick.internal.ReportResponse.system_route:type_name -> telwick.internal.Route
+	21, // 23: telwick.internal.ReportResponse.system_route:type_name -> telwick.internal.Route
 	1,  // 24: telwick.internal.NodeSurvey.node:type_name -> telwick.internal.NodeRecord
-	24, // 25: telwick.internal.NodeSurvey.replicas:type_name -> telwick.internal.ReplicaReport
-	23, // 26: telwick.internal.NodeSurvey.health:type_name -> telwick.internal.HealthReport
-	21, // 27: telwick.internal.NodeSurvey.forced_losses:type_name -> telwick.internal.ForcedLoss
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	25, // 25: telwick.internal.NodeSurvey.replicas:type_name -> telwick.internal.ReplicaReport
+	24, // 26: telwick.internal.NodeSurvey.health:type_name -> telwick.internal.HealthReport
+	22, // 27: telwick.internal.NodeSurvey.forced_losses:type_name -> telwick.internal.ForcedLoss
+	20, // 28: telwick.internal.NodeSurvey.blocked_peers:type_name -> telwick.internal.NodeSurvey.BlockedPeersEntry
+	24, // 29: telwick.internal.NodeSurvey.BlockedPeersEntry.value:type_name -> telwick.internal.HealthReport
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_cluster_proto_init() }
@@ -1660,7 +1676,7 @@ func file_internal_protocol_pb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_cluster_proto_rawDesc), len(file_internal_protocol_pb_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
