@@ -13,19 +13,27 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
+// newRun returns a run of 100 records of 1 KB, whose keys are tag and three digits, and its last value.
+func (c *testCluster) newRun(tag string) (request *pb.WriteRequest, value []byte) {
+	var run page.Run
+	value = make([]byte, 1000)
+	for i := range 100 {
+		_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(value)
+		run.Add(fmt.Appendf(nil, "%s%03d", tag, i), value)
+	}
+	interval := position.OfPrefix([]byte(tag))
+	request = c.newPut("", "")
+	request.PartitionId, request.Mutations = firstPartitionID, nil
+	request.Run = &pb.Run{Start: interval.Start.Encode(), End: interval.End.Encode(), Blocks: run.Encode(), RecordCount: 100, IfAbsent: true}
+	return request, value
+}
+
 func TestRunIsValidatedDeduplicatedAndReplayed(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		c.putKeys("earlier", 3)
-		var run page.Run
-		value := make([]byte, 1000)
-		for i := range 100 {
-			_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(value)
-			run.Add(fmt.Appendf(nil, "{run}%03d", i), value)
-		}
-		route, interval := c.waitForLeader(firstPartitionID), position.OfPrefix([]byte("{run}"))
-		request := c.newPut("", "")
-		request.PartitionId, request.Mutations = firstPartitionID, nil
-		request.Run = &pb.Run{Start: interval.Start.Encode(), End: interval.End.Encode(), Blocks: run.Encode(), RecordCount: 99, IfAbsent: true}
+		route := c.waitForLeader(firstPartitionID)
+		request, value := c.newRun("{run}")
+		request.Run.RecordCount = 99
 		send := func() (*pb.WriteResponse, error) {
 			return wire.MethodWrite.Call(t.Context(), c.pool, c.getTarget(route.LeaderNodeId), request)
 		}
