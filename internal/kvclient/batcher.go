@@ -143,7 +143,8 @@ func (b *batcher) finishRequest(partitionID uint64) *batch {
 		return next
 	}
 	b.requestCount--
-	if queue.requestCount--; queue.requestCount == 0 {
+	queue.requestCount--
+	if queue.requestCount == 0 {
 		delete(b.queues, partitionID)
 	} else {
 		b.queues[partitionID] = queue

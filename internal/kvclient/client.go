@@ -68,6 +68,7 @@ type Client struct {
 	table     *directory.Table
 	lookups   *lookupState
 	health    nodeHealth
+	paths     pathTable
 	budget    *retry.Budget
 	calls     *wire.Pool
 	pageConns *pageConnPool
@@ -100,6 +101,7 @@ func New(config Config) (*Client, error) {
 		timeout:   cmp.Or(config.Timeout, DefaultTimeout),
 		lookups:   newLookupState(),
 		health:    nodeHealth{nodes: map[uint64]nodeState{}},
+		paths:     pathTable{paths: map[uint64]path{}},
 		budget:    retry.NewBudget(),
 		buffers:   bufferpool.New(cmp.Or(config.IdleBufferSize, DefaultIdleBufferSize)),
 	}

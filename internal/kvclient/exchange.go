@@ -75,7 +75,7 @@ type attemptResult[Response any] struct {
 }
 
 type pendingAttempt struct {
-	nodeID    uint64
+	target    wire.Target
 	route     *pb.Route
 	startTime time.Time
 }
@@ -129,7 +129,8 @@ func (e *exchange[Response]) run(ctx context.Context) (response Response, err er
 			if result.err == nil {
 				return result.response, nil
 			}
-			if delay, err = e.handleFailure(attempt, result.err); err == nil && delay == 0 {
+			delay, err = e.handleFailure(attempt, result.err)
+			if err == nil && delay == 0 {
 				delay, err = e.startAttempt(ctx)
 			}
 		case <-timer.C:
@@ -162,6 +163,7 @@ func (e *exchange[Response]) startAttempt(ctx context.Context) (time.Duration, e
 	}
 	if e.awaitedNodeID != 0 {
 		c.health.recordTimeout(e.awaitedNodeID)
+		c.startProbe(e.awaitedNodeID)
 		c.refreshDirectory()
 		e.awaitedNodeID = 0
 	}
@@ -172,10 +174,10 @@ func (e *exchange[Response]) startAttempt(ctx context.Context) (time.Duration, e
 		}
 		return silentHedgeDelay, nil
 	}
-	node, delay := c.health.chooseReplica(e.kind, candidates)
-	target, results := wire.Target{Address: node.Address, NodeID: node.Id}, e.results
-	e.pending = append(e.pending, pendingAttempt{nodeID: node.Id, route: route, startTime: time.Now()})
-	e.awaitedNodeID = node.Id
+	target, delay := c.health.chooseReplica(e.kind, candidates)
+	results := e.results
+	e.pending = append(e.pending, pendingAttempt{target: target, route: route, startTime: time.Now()})
+	e.awaitedNodeID = target.NodeID
 	c.counters.requests.Add(1)
 	e.send(route.Partition.PartitionId, target, func(response Response, err error) {
 		results <- attemptResult[Response]{target: target, response: response, err: err}
@@ -203,39 +205,49 @@ func (e *exchange[Response]) shouldDefer() bool {
 	if e.state.deferAfter.IsZero() || time.Now().Before(e.state.deferAfter) || len(e.failureCounts) < 2 {
 		return false
 	}
-	isFirstOnNode := func(attempt pendingAttempt) bool { return e.failureCounts[attempt.nodeID] == 0 }
+	isFirstOnNode := func(attempt pendingAttempt) bool { return e.failureCounts[attempt.target.NodeID] == 0 }
 	return !slices.ContainsFunc(e.pending, isFirstOnNode) &&
 		!pb.HasCode(e.state.lastErr, pb.Code_CODE_OVERLOADED) && !errors.Is(e.state.lastErr, os.ErrDeadlineExceeded)
 }
 
-// appendCandidates appends the voters of route that have no pending attempt.
+// appendCandidates appends the voters of route that have no pending attempt on their current path.
 func (e *exchange[Response]) appendCandidates(candidates []candidate, route *pb.Route) []candidate {
 	for _, member := range route.Partition.Members {
 		isLeader := member.NodeId == route.LeaderNodeId
-		if member.Role == pb.Role_ROLE_LEARNER && !isLeader || e.findPending(member.NodeId) >= 0 {
+		if member.Role == pb.Role_ROLE_LEARNER && !isLeader {
 			continue
 		}
-		if node := e.client.table.GetNode(member.NodeId); node != nil {
-			candidates = append(candidates, candidate{node: node, isLeader: isLeader, failureCount: e.failureCounts[node.Id]})
-		} else {
+		node := e.client.table.GetNode(member.NodeId)
+		if node == nil {
 			e.client.startLookup()
+			continue
+		}
+		target := e.client.getTarget(node)
+		if e.findPending(target) < 0 {
+			candidates = append(candidates, candidate{node: node, target: target, isLeader: isLeader, failureCount: e.failureCounts[node.Id]})
 		}
 	}
 	return candidates
 }
 
-func (e *exchange[Response]) findPending(nodeID uint64) int {
-	return slices.IndexFunc(e.pending, func(attempt pendingAttempt) bool { return attempt.nodeID == nodeID })
+func (e *exchange[Response]) findPending(target wire.Target) int {
+	return slices.IndexFunc(e.pending, func(attempt pendingAttempt) bool { return attempt.target == target })
 }
 
 func (e *exchange[Response]) finishAttempt(result attemptResult[Response]) pendingAttempt {
-	index := e.findPending(result.target.NodeID)
+	index := e.findPending(result.target)
 	attempt := e.pending[index]
 	e.pending = slices.Delete(e.pending, index, index+1)
-	if e.awaitedNodeID == attempt.nodeID {
+	if e.awaitedNodeID == attempt.target.NodeID {
 		e.awaitedNodeID = 0
 	}
-	e.client.health.recordResult(attempt.nodeID, e.kind, time.Since(attempt.startTime), result.err)
+	// The failure of an earlier path says nothing about the current one.
+	if e.client.paths.getPath(attempt.target.NodeID).proxyAddress == attempt.target.ProxyAddress {
+		e.client.health.recordResult(attempt.target.NodeID, e.kind, time.Since(attempt.startTime), result.err)
+	}
+	if wire.IsNotSent(result.err) && pb.HasCode(result.err, pb.Code_CODE_UNAVAILABLE) {
+		e.client.startProbe(attempt.target.NodeID)
+	}
 	return attempt
 }
 
@@ -247,13 +259,13 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 	if (coded.Code == pb.Code_CODE_UNAVAILABLE || coded.Code == pb.Code_CODE_INTERNAL) && !wire.IsNotSent(err) {
 		e.state.mayHaveEffect = true
 	}
-	if prefix := fmt.Sprintf("partition %d on node %d: ", attempt.route.Partition.PartitionId, attempt.nodeID); !strings.HasPrefix(err.Error(), prefix) {
+	if prefix := fmt.Sprintf("partition %d on node %d: ", attempt.route.Partition.PartitionId, attempt.target.NodeID); !strings.HasPrefix(err.Error(), prefix) {
 		err = fmt.Errorf("%s%w", prefix, err)
 	}
 	if coded.Code == pb.Code_CODE_REQUEST_EXPIRED {
 		return 0, err
 	}
-	if !coded.IsRetryable() && !e.isFaultOfOneNode(attempt.nodeID, err) {
+	if !coded.IsRetryable() && !e.isFaultOfOneNode(attempt.target.NodeID, err) {
 		return 0, classifyError(err)
 	}
 	if !coded.IsRetryable() && wire.IsNotSent(err) {
@@ -268,14 +280,15 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 		if e.failureCounts == nil {
 			e.failureCounts = map[uint64]int{}
 		}
-		e.failureCounts[attempt.nodeID]++
+		e.failureCounts[attempt.target.NodeID]++
 	}
 	c.mergeRoutes(coded.Routes)
-	if hasNewRoute, locateErr := e.checkForNewRoute(attempt.route); hasNewRoute || locateErr != nil {
+	hasNewRoute, locateErr := e.checkForNewRoute(attempt.route)
+	if hasNewRoute || locateErr != nil {
 		return 0, locateErr
 	}
 	if e.kind != kindWrite {
-		c.health.recordReadFailure(attempt.nodeID, err)
+		c.health.recordReadFailure(attempt.target.NodeID, err)
 	}
 	if !isRefusal {
 		c.refreshDirectory()
@@ -303,7 +316,7 @@ func (e *exchange[Response]) checkForNewRoute(used *pb.Route) (bool, error) {
 	}
 	hasNewLeader := current.LeaderNodeId != 0 && (current.LeaderNodeId != used.LeaderNodeId || current.Term != used.Term)
 	if hasNewLeader {
-		e.client.health.recordElection(current.LeaderNodeId)
+		e.client.health.resetNode(current.LeaderNodeId)
 	}
 	if !hasNewLeader && current.Partition == used.Partition {
 		return false, nil

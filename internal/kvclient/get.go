@@ -48,7 +48,8 @@ func (c *Client) sendGets(ctx context.Context, operations []*operation, state re
 		}
 		isDropped := func(o *operation) bool { return errors.Is(o.err, ErrNotReserved) }
 		hasDropped := slices.ContainsFunc(operations[:len(results)], isDropped)
-		if operations = operations[len(results):]; hasDropped {
+		operations = operations[len(results):]
+		if hasDropped {
 			operations = dropReservingOperations(operations)
 		}
 	}

@@ -99,8 +99,8 @@ func (h *nodeHealth) recordReadFailure(nodeID uint64, err error) {
 	h.nodes[nodeID] = state
 }
 
-// recordElection notes that nodeID has just become a leader, and so is reachable.
-func (h *nodeHealth) recordElection(nodeID uint64) {
+// resetNode forgets the failures of nodeID, which has just become a leader or got another path.
+func (h *nodeHealth) resetNode(nodeID uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	delete(h.nodes, nodeID)
@@ -109,6 +109,7 @@ func (h *nodeHealth) recordElection(nodeID uint64) {
 // candidate is a replica that the next attempt can go to.
 type candidate struct {
 	node     *pb.NodeRecord
+	target   wire.Target
 	isLeader bool
 	// failureCount counts the failures of this request on the node.
 	failureCount int
@@ -116,7 +117,7 @@ type candidate struct {
 
 // chooseReplica returns the best of candidates, and how long to wait for its answer alone.
 // Every client prefers the leader, so that one replica of each partition fills its cache.
-func (h *nodeHealth) chooseReplica(kind requestKind, candidates []candidate) (*pb.NodeRecord, time.Duration) {
+func (h *nodeHealth) chooseReplica(kind requestKind, candidates []candidate) (wire.Target, time.Duration) {
 	now := time.Now()
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -127,19 +128,20 @@ func (h *nodeHealth) chooseReplica(kind requestKind, candidates []candidate) (*p
 	computeRank := func(c candidate) [4]int {
 		state := h.nodes[c.node.Id]
 		// Only the leader can serve a write, however slow it is.
-		isDegraded := kind != kindWrite && (c.node.IsDown || now.Before(state.silentUntil) || now.Before(state.refusesReadsUntil))
+		hasFailed := now.Before(state.silentUntil) || now.Before(state.refusesReadsUntil)
+		isDegraded := kind != kindWrite && (c.node.IsDown || hasFailed || c.target.ProxyAddress != "")
 		isSlow := kind == kindPage && h.getPageLatency(c.node.Id, now) > slowFactor*bestLatency+slowMargin
 		return [4]int{toInt(now.Before(state.unreachableUntil)), c.failureCount, toInt(isDegraded || isSlow), toInt(!c.isLeader)}
 	}
 	chosen := slices.MinFunc(candidates, func(a, b candidate) int {
 		rankA, rankB := computeRank(a), computeRank(b)
 		return slices.Compare(rankA[:], rankB[:])
-	}).node
+	}).target
 	switch {
 	case kind == kindPage:
 		// On a saturated cluster every page is late, and hedging would only add load.
 		return chosen, max(hedgeDelay, 2*slowFactor*max(bestLatency, h.typicalPageLatency))
-	case now.Before(h.nodes[chosen.Id].silentUntil):
+	case now.Before(h.nodes[chosen.NodeID].silentUntil):
 		return chosen, silentHedgeDelay
 	}
 	return chosen, hedgeDelay

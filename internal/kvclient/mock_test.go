@@ -27,6 +27,7 @@ import (
 const (
 	mockClusterID   = "mock-cluster"
 	mockPageRecords = 100
+	mockTunnelLimit = 16
 	mockLatency     = time.Millisecond
 )
 
@@ -37,6 +38,7 @@ type mockCluster struct {
 	clientHost *simnet.Host
 	hosts      map[uint64]*simnet.Host
 	servers    map[uint64]*wire.Server
+	proxies    map[uint64]*wire.Proxy
 	// routes is the truth, which wrong-owner replies carry. The directory changes only in addNode and publishRoutes.
 	routes    *directory.Table
 	published *pb.DirectoryUpdate
@@ -63,6 +65,7 @@ func getAddress(nodeID uint64) string { return fmt.Sprintf("db%d:7400", nodeID) 
 func startMockCluster(nodeCount, partitionCount uint64) *mockCluster {
 	m := &mockCluster{
 		network: simnet.New(1), hosts: map[uint64]*simnet.Host{}, servers: map[uint64]*wire.Server{}, routes: directory.New(),
+		proxies:   map[uint64]*wire.Proxy{},
 		published: &pb.DirectoryUpdate{ClusterId: mockClusterID, Version: 1},
 		records:   map[position.Position]page.Record{}, appliedCounts: map[string]int{},
 		responses: map[uint64]map[uint64]*pb.WriteResponse{}, requestCounts: map[uint64]int{},
@@ -123,6 +126,9 @@ func (m *mockCluster) startNode(clusterID string, nodeID uint64) {
 		return response, m.afterWrite(request)
 	})
 	wire.MethodGet.Handle(server, func(ctx context.Context, request *pb.GetRequest) (*pb.GetResponse, error) {
+		if len(request.Keys)+len(request.WatermarkPosition) == 0 {
+			return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "get request has 0 keys")
+		}
 		if err := m.receiveRequest(ctx, nodeID, request); err != nil {
 			return nil, err
 		}
@@ -136,6 +142,10 @@ func (m *mockCluster) startNode(clusterID string, nodeID uint64) {
 		}
 	})
 	m.hosts[nodeID], m.servers[nodeID] = m.network.StartHost(fmt.Sprint("db", nodeID)), server
+	m.proxies[nodeID] = &wire.Proxy{Network: m.hosts[nodeID], MaxTunnelCount: mockTunnelLimit, FindAddress: func(targetID uint64) (string, bool) {
+		return getAddress(targetID), m.routes.GetNode(targetID) != nil
+	}}
+	m.proxies[nodeID].Register(server)
 	listener, err := m.hosts[nodeID].Listen(getAddress(nodeID))
 	if err != nil {
 		panic(err)

@@ -135,7 +135,8 @@ func (j *scanJob) readPages(ctx context.Context, worker int, pages chan<- *Page)
 			startTime := time.Now()
 			state := retryState{deadline: startTime.Add(j.client.timeout), deferAfter: startTime.Add(deferDelay), backoff: backoff}
 			p, err := j.client.readPage(ctx, task.unread, &j.options, &state)
-			if errors.Is(err, errDeferred) || errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil {
+			hasTimedOut := errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil
+			if errors.Is(err, errDeferred) || hasTimedOut {
 				if j.recordStall(startTime) >= j.client.timeout {
 					return newInterruptedError(j.client.newTimeoutError(), state.lastErr)
 				}

@@ -20,7 +20,7 @@ type Run = page.Run
 // small part of the CPU of a Batch; consecutive runs should then have consecutive intervals. The
 // only option is IfAbsent.
 func (c *Client) PutRun(ctx context.Context, run *Run, interval position.Interval, options ...WriteOption) (BatchResult, error) {
-	if len(options) > 1 || len(options) == 1 && options[0] != IfAbsent() {
+	if len(options) > 1 || (len(options) == 1 && options[0] != IfAbsent()) {
 		return BatchResult{}, wrapf(ErrInvalidArgument, "a run takes no other condition than IfAbsent")
 	}
 	w := runWrite{client: c, isIfAbsent: len(options) == 1}
@@ -53,7 +53,8 @@ func (w *runWrite) send(ctx context.Context, run *Run, interval position.Interva
 	var bound position.Position
 	locate := func() (*pb.Route, error) {
 		route, owned := c.table.LocateInterval(interval.Start)
-		if bound = owned.End; route != nil && bound.Less(interval.End) {
+		bound = owned.End
+		if route != nil && bound.Less(interval.End) {
 			return nil, errMultiplePartitions
 		}
 		return route, nil

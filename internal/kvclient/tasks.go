@@ -32,10 +32,9 @@ func (c *Client) planTasks(unread *position.Set, matching position.Interval) []*
 	var tasks []*scanTask
 	for _, interval := range unread.Intervals() {
 		bounded := interval.Intersect(matching)
-		for !bounded.IsEmpty() {
-			_, partition := c.table.LocateInterval(bounded.Start)
-			bounded.Start = partition.End
-			if boundCount++; boundCount%stride == 0 && !bounded.IsEmpty() {
+		for partition := range c.divideByRoute(bounded) {
+			boundCount++
+			if boundCount%stride == 0 && partition.End != bounded.End {
 				tasks = append(tasks, &scanTask{unread: position.Interval{Start: interval.Start, End: partition.End}})
 				interval.Start = partition.End
 			}

@@ -33,6 +33,8 @@ const (
 	Channel_CHANNEL_PAGE     Channel = 1
 	Channel_CHANNEL_RAFT     Channel = 2
 	Channel_CHANNEL_SNAPSHOT Channel = 3
+	// The bytes of a connection to another node; see wire.Proxy.
+	Channel_CHANNEL_TUNNEL Channel = 4
 )
 
 // Enum value maps for Channel.
@@ -42,12 +44,14 @@ var (
 		1: "CHANNEL_PAGE",
 		2: "CHANNEL_RAFT",
 		3: "CHANNEL_SNAPSHOT",
+		4: "CHANNEL_TUNNEL",
 	}
 	Channel_value = map[string]int32{
 		"CHANNEL_CALL":     0,
 		"CHANNEL_PAGE":     1,
 		"CHANNEL_RAFT":     2,
 		"CHANNEL_SNAPSHOT": 3,
+		"CHANNEL_TUNNEL":   4,
 	}
 )
 
@@ -282,12 +286,13 @@ const file_internal_protocol_pb_handshake_proto_rawDesc = "" +
 	"\x05error\x18\x05 \x01(\v2\x17.telwick.internal.ErrorR\x05error\x12*\n" +
 	"\x11client_start_time\x18\x06 \x01(\x03R\x0fclientStartTime\x12\x1f\n" +
 	"\vis_operator\x18\a \x01(\bR\n" +
-	"isOperatorJ\x04\b\x0f\x10\x10*U\n" +
+	"isOperatorJ\x04\b\x0f\x10\x10*i\n" +
 	"\aChannel\x12\x10\n" +
 	"\fCHANNEL_CALL\x10\x00\x12\x10\n" +
 	"\fCHANNEL_PAGE\x10\x01\x12\x10\n" +
 	"\fCHANNEL_RAFT\x10\x02\x12\x14\n" +
-	"\x10CHANNEL_SNAPSHOT\x10\x03B1Z/github.com/telwick/telwick/internal/protocol/pbb\x06proto3"
+	"\x10CHANNEL_SNAPSHOT\x10\x03\x12\x12\n" +
+	"\x0eCHANNEL_TUNNEL\x10\x04B1Z/github.com/telwick/telwick/internal/protocol/pbb\x06proto3"
 
 var (
 	file_internal_protocol_pb_handshake_proto_rawDescOnce sync.Once

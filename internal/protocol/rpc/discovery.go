@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -105,9 +106,12 @@ type Lookup struct {
 // applies them. pool must use d.Dialer.
 func (d *Discovery) RefreshDirectory(ctx context.Context, pool *wire.Pool, targets []wire.Target) (Lookup, error) {
 	if d.clusterID.Load() == nil {
-		if err := d.selectCluster(ctx); err != nil {
+		endpoint, err := d.selectCluster(ctx)
+		if err != nil {
 			return Lookup{}, err
 		}
+		others := slices.DeleteFunc(slices.Clone(targets), func(target wire.Target) bool { return target.Address == endpoint })
+		targets = append([]wire.Target{{Address: endpoint}}, others...)
 	}
 	request := &pb.DirectoryRequest{KnownVersion: d.Table.GetVersion()}
 	lookup, err := CallHedged(ctx, targets, lookupHedgeDelay, func(ctx context.Context, target wire.Target) (Lookup, error) {

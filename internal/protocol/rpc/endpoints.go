@@ -32,21 +32,23 @@ func (e endpointIdentity) checkSameCluster(other endpointIdentity) error {
 
 // selectCluster connects to all endpoints at once, and selects their cluster if they agree. With
 // DiscoveryConfig.ClusterID, the nodes of other clusters refuse the connection, so one answer suffices.
-func (d *Discovery) selectCluster(ctx context.Context) error {
-	if err := ValidateEndpoints(d.config.Endpoints); err != nil || len(d.config.Endpoints) == 1 {
-		return err
+// It returns the endpoint that answered first.
+func (d *Discovery) selectCluster(ctx context.Context) (string, error) {
+	if err := ValidateEndpoints(d.config.Endpoints); err != nil {
+		return "", err
+	}
+	if len(d.config.Endpoints) == 1 {
+		return d.config.Endpoints[0], nil
 	}
 	identities := d.identifyEndpoints()
 	first, err := waitForFirstIdentity(ctx, identities)
+	if err == nil && d.config.ClusterID == "" {
+		err = d.waitForConflict(first, identities)
+	}
 	if err != nil {
-		return err
+		return "", err
 	}
-	if d.config.ClusterID == "" {
-		if err := d.waitForConflict(first, identities); err != nil {
-			return err
-		}
-	}
-	return d.CheckClusterID(first.clusterID)
+	return first.endpoint, d.CheckClusterID(first.clusterID)
 }
 
 // identifyEndpoints returns a channel with one result for each endpoint, which closes after the last.

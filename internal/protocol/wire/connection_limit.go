@@ -102,8 +102,9 @@ func (d *Dialer) chooseRedialDelay(err error, handshakeTime time.Duration) time.
 
 // refusalCache repeats the error of a handshake until the next may start.
 type refusalCache struct {
-	mu        sync.Mutex
-	byAddress map[string]cachedRefusal
+	mu sync.Mutex
+	// byPath has keys without a node ID.
+	byPath map[Target]cachedRefusal
 }
 
 type cachedRefusal struct {
@@ -111,25 +112,25 @@ type cachedRefusal struct {
 	expiry time.Time
 }
 
-func (c *refusalCache) add(address string, err error, delay time.Duration) {
+func (c *refusalCache) add(path Target, err error, delay time.Duration) {
 	if delay == 0 {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.byAddress == nil {
-		c.byAddress = map[string]cachedRefusal{}
+	if c.byPath == nil {
+		c.byPath = map[Target]cachedRefusal{}
 	}
 	now := time.Now()
-	maps.DeleteFunc(c.byAddress, func(_ string, cached cachedRefusal) bool { return now.After(cached.expiry) })
-	c.byAddress[address] = cachedRefusal{err, now.Add(delay)}
+	maps.DeleteFunc(c.byPath, func(_ Target, cached cachedRefusal) bool { return now.After(cached.expiry) })
+	c.byPath[path] = cachedRefusal{err, now.Add(delay)}
 }
 
-// check returns the refusal of the node at address, until its delay has passed.
-func (c *refusalCache) check(address string) error {
+// check returns the refusal of the node at path, until its delay has passed.
+func (c *refusalCache) check(path Target) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if cached := c.byAddress[address]; time.Now().Before(cached.expiry) {
+	if cached := c.byPath[path]; time.Now().Before(cached.expiry) {
 		return cached.err
 	}
 	return nil

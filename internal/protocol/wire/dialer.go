@@ -55,16 +55,13 @@ func (d *Dialer) Dial(ctx context.Context, target Target, channel pb.Channel) (*
 }
 
 func (d *Dialer) dial(ctx context.Context, target Target, channel pb.Channel) (*Conn, error) {
-	if err := d.refusals.check(target.Address); err != nil {
+	path := Target{Address: target.Address, ProxyAddress: target.ProxyAddress}
+	if err := d.refusals.check(path); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, DialTimeout)
 	defer cancel()
-	network := d.Network
-	if network == nil {
-		network = TCP{}
-	}
-	stream, err := network.Dial(ctx, target.Address)
+	stream, err := d.openStream(ctx, target)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +75,7 @@ func (d *Dialer) dial(ctx context.Context, target Target, channel pb.Channel) (*
 		err = conn.admit(d.AdmitPeer, channel)
 	}
 	if err != nil {
-		d.refusals.add(target.Address, err, d.chooseRedialDelay(err, time.Since(startTime)))
+		d.refusals.add(path, err, d.chooseRedialDelay(err, time.Since(startTime)))
 		_ = stream.Close()
 		return nil, err
 	}

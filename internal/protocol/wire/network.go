@@ -46,4 +46,6 @@ type Target struct {
 	// NodeID 0 accepts whichever node listens at Address. Otherwise another identity fails the
 	// dial with UNAVAILABLE.
 	NodeID uint64
+	// ProxyAddress, unless empty, is the node through which to reach NodeID; see Proxy.
+	ProxyAddress string
 }

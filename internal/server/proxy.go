@@ -1,0 +1,25 @@
+package server
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/telwick/telwick/internal/protocol/wire"
+)
+
+// clientConnectionsPerTunnel keeps the buffers of tunnels to 1/32 of --memory.
+const clientConnectionsPerTunnel = 8
+
+// startProxy lets clients reach other nodes through this one.
+func (i *instance) startProxy() {
+	proxy := &wire.Proxy{
+		Network: i.server.config.Network, FindAddress: i.member.FindAddress,
+		MaxTunnelCount: int64(i.server.connections.Clients.GetLimit() / clientConnectionsPerTunnel),
+	}
+	proxy.Register(i.wireServer)
+	promauto.With(i.registry).NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "telwick_tunnels", Help: "Connections that this node carries for clients that cannot reach another node.",
+	}, func() float64 { return float64(proxy.GetTunnelCount()) })
+	// The gateway's only endpoint is this node, so its client learns the others while that is reachable.
+	i.goroutines.Go(func() { _, _ = i.client.GetClusterID(i.ctx) })
+}

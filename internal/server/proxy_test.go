@@ -1,0 +1,62 @@
+package server_test
+
+import (
+	"fmt"
+	"net/http"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/position"
+)
+
+func TestNoCallFailsWhileOneLinkIsCut(t *testing.T) {
+	const maxFailoverTime = 4 * time.Second
+	for _, link := range [][2]string{{"operator", "n0"}, {"operator", "n1"}, {"operator", "n2"}, {"n0", "n1"}, {"n0", "n2"}, {"n1", "n2"}} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t)
+			var maxLatency time.Duration
+			requireSuccess := func(call func() error) {
+				startTime := time.Now()
+				require.NoError(t, call(), "link %v", link)
+				maxLatency = max(maxLatency, time.Since(startTime))
+			}
+			c.network.Block(link[0], link[1])
+			c.network.Block(link[1], link[0])
+			for i := range 40 {
+				key := fmt.Append(nil, "cut", i)
+				// A second application of the write would fail its condition.
+				requireSuccess(func() error { return getError(c.store.Put(t.Context(), key, nil, kvclient.IfAbsent())) })
+				requireSuccess(func() error { return getError(c.store.Get(t.Context(), key)) })
+				requireSuccess(func() error {
+					return getError(c.store.ReadPage(t.Context(), position.OfKey(key), kvclient.ScanOptions{}))
+				})
+				if link[0] != "operator" {
+					for _, node := range c.nodes {
+						requireSuccess(func() error { return c.sendAndCheck(node, http.MethodPut, "/v1/kv/"+string(key)) })
+						requireSuccess(func() error { return c.sendAndCheck(node, http.MethodGet, "/v1/kv/"+string(key)) })
+						requireSuccess(func() error {
+							return c.sendAndCheck(node, http.MethodGet, "/v1/scan?token="+position.OfKey(key).Token())
+						})
+					}
+				}
+				time.Sleep(500 * time.Millisecond)
+			}
+			t.Logf("link %v: longest call %v", link, maxLatency)
+			require.Less(t, maxLatency, maxFailoverTime, "link %v", link)
+			c.network.Heal()
+		})
+	}
+}
+
+func getError[Result any](_ Result, err error) error { return err }
+
+func (c *testCluster) sendAndCheck(node *testNode, method, path string) error {
+	if status, body := c.send(node, method, path); status != http.StatusOK {
+		return fmt.Errorf("%s %s on %s: status %d: %s", method, path, node.config.HTTPListen, status, body)
+	}
+	return nil
+}
