@@ -21,26 +21,34 @@ var errSystemPartition = pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "partition %d 
 
 // Reader reads one replica after its read barrier. It holds no resources.
 type Reader struct {
-	service *service
-	replica *replica
-	records *statemachine.Reader
+	service   *service
+	replica   *replica
+	records   *statemachine.Reader
+	watermark *pb.Watermark
 }
+
+// GetWatermark describes the replica as it passed the barrier.
+func (r *Reader) GetWatermark() *pb.Watermark { return r.watermark }
 
 // WaitForBarrier waits until the local replica that owns from has applied every write that was
 // acknowledged before the call.
 func (n *Node) WaitForBarrier(ctx context.Context, from position.Position) (*Reader, error) {
-	reader, err := callLoop(ctx, n.executor, func(done func(*Reader, error)) {
-		r := n.loop.replicas.locateRunning(from)
+	return n.service.waitForBarrier(ctx, from)
+}
+
+func (s *service) waitForBarrier(ctx context.Context, from position.Position) (*Reader, error) {
+	reader, err := callLoop(ctx, s.loop.executor, func(done func(*Reader, error)) {
+		r := s.loop.replicas.locateRunning(from)
 		if r == nil {
 			done(nil, statemachine.ErrNotOwner)
 			return
 		}
 		r.load.RecordOperations(1, func() position.Position { return from })
-		n.service.queueRead(r, done)
-		n.loop.runEffects(r)
+		s.queueRead(r, done)
+		s.loop.runEffects(r)
 	})
 	if pb.HasCode(err, pb.Code_CODE_NOT_OWNER) {
-		return nil, n.service.newNotOwnerError(from)
+		return nil, s.newNotOwnerError(from)
 	}
 	return reader, err
 }
@@ -57,7 +65,7 @@ func (s *service) queueRead(r *replica, done func(*Reader, error)) {
 			return
 		}
 		r.apply.afterCommit(func(committed statemachine.Committed) {
-			done(&Reader{service: s, replica: r, records: committed.Reader()}, nil)
+			done(&Reader{service: s, replica: r, records: committed.Reader(), watermark: committed.State().NewWatermark()}, nil)
 		})
 	})
 }
@@ -109,6 +117,9 @@ func (r *Reader) countPage(owned position.Interval, recordCount int) {
 }
 
 func (s *service) get(ctx context.Context, request *pb.GetRequest) (*pb.GetResponse, error) {
+	if len(request.WatermarkPosition) > 0 && len(request.Keys) == 0 {
+		return s.getWatermark(ctx, request.WatermarkPosition)
+	}
 	if err := validateGet(request); err != nil {
 		return nil, err
 	}
@@ -127,6 +138,18 @@ func (s *service) get(ctx context.Context, request *pb.GetRequest) (*pb.GetRespo
 	}
 	s.loop.metrics.getSeconds.Observe(time.Since(startTime).Seconds())
 	return response, nil
+}
+
+func (s *service) getWatermark(ctx context.Context, encodedPosition []byte) (*pb.GetResponse, error) {
+	p, err := position.Decode(encodedPosition)
+	if err != nil {
+		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "watermark position: %v", err)
+	}
+	reader, err := s.waitForBarrier(ctx, p)
+	if err != nil {
+		return nil, err
+	}
+	return &pb.GetResponse{Watermark: reader.watermark}, nil
 }
 
 func validateGet(request *pb.GetRequest) error {
@@ -151,7 +174,7 @@ func (r *Reader) readKeys(ctx context.Context, keys [][]byte) (*pb.GetResponse, 
 		return nil, s.newOverloadError("the get was abandoned while it waited for other gets")
 	}
 	defer s.getSlots.Release(1)
-	response := &pb.GetResponse{Results: make([]*pb.GetResult, 0, len(keys))}
+	response := &pb.GetResponse{Results: make([]*pb.GetResult, 0, len(keys)), Watermark: r.watermark}
 	for size := 0; len(response.Results) < len(keys) && size <= limits.MaxValueSize; {
 		value, version, err := r.records.Get(keys[len(response.Results)])
 		if errors.Is(err, statemachine.ErrNotOwner) {

@@ -73,6 +73,11 @@ func (s *State) AppliedTerm() uint64 { return s.applied.Term }
 // WriteTime returns the leader's clock at the last applied write, in Unix milliseconds.
 func (s *State) WriteTime() int64 { return s.applied.WriteTime }
 
+// NewWatermark returns the current bounds, recovery epoch and version counter.
+func (s *State) NewWatermark() *pb.Watermark {
+	return &pb.Watermark{Start: s.descriptor.Start, End: s.descriptor.End, RecoveryEpoch: s.descriptor.RecoveryEpoch, NextVersion: s.applied.NextVersion}
+}
+
 // SetApplied records that the entry (index, term) is applied.
 func (s *State) SetApplied(index, term uint64) { s.applied.Index, s.applied.Term = index, term }
 

@@ -24,7 +24,9 @@ func (s *State) ApplyWrite(batch *storage.Batch, request *pb.WriteRequest, comma
 		return Outcome{Rejection: rejection}, nil //nolint:nilerr // A rejection is an outcome.
 	}
 	record := requestRecord{requestID{request.ClientId, request.Sequence}, request.IssuedAt, s.applied.NextVersion}
+	watermark := s.NewWatermark()
 	if response := s.requests.findResponse(record.id); response != nil {
+		response.Watermark = watermark
 		return Outcome{Response: response}, nil
 	}
 	if rejection := s.checkIssueTime(request, commandTime); rejection != nil {
@@ -41,7 +43,7 @@ func (s *State) ApplyWrite(batch *storage.Batch, request *pb.WriteRequest, comma
 	s.applied.WriteTime = commandTime
 	s.requests.addRecord(record, failedOrdinals)
 	s.requests.evictRecords(s.applied)
-	return Outcome{Response: &pb.WriteResponse{BaseVersion: record.baseVersion, FailedOrdinals: failedOrdinals}}, nil
+	return Outcome{Response: &pb.WriteResponse{BaseVersion: record.baseVersion, FailedOrdinals: failedOrdinals, Watermark: watermark}}, nil
 }
 
 // CheckOwnership returns NOT_OWNER if a key or the run of request reaches outside span, which is

@@ -8,9 +8,8 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"google.golang.org/grpc/peer"
-
 	"github.com/telwick/telwick/internal/protocol/connlimit"
+	"github.com/telwick/telwick/internal/server/gateway/grpcinternal"
 )
 
 // countLimit bounds the number of things that exist at a time.
@@ -143,4 +142,13 @@ func (c backgroundCloser) Close() error {
 	return nil
 }
 
-func getConnection(caller *peer.Peer) net.Conn { return caller.LocalAddr.(connectionAddress).conn }
+// grpcCaller is the connection of a call, and its remote address.
+type grpcCaller struct {
+	conn    net.Conn
+	address net.Addr
+}
+
+func getGRPCCaller(ctx context.Context) grpcCaller {
+	local, remote := grpcinternal.GetAddresses(ctx)
+	return grpcCaller{conn: local.(connectionAddress).conn, address: remote}
+}

@@ -134,7 +134,8 @@ func (g *Gateway) get(ctx context.Context, caller string, key []byte) (kvclient.
 	record, err := store.GetReserving(ctx, key, func(size int) bool { return size <= maxUnleasedSize || immediate.tryReserve(2*size) })
 	valueLease := immediate
 	if errors.Is(err, kvclient.ErrNotReserved) {
-		if valueLease, err = g.bodyMemory.acquire(ctx, caller, 2*limits.MaxValueSize); err != nil {
+		valueLease, err = g.bodyMemory.acquire(ctx, caller, 2*limits.MaxValueSize)
+		if err != nil {
 			return kvclient.Record{}, nil, err
 		}
 		record, err = store.Get(ctx, key)

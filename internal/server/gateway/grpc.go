@@ -10,7 +10,6 @@ import (
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/reflection"
 	"google.golang.org/protobuf/proto"
 
@@ -102,8 +101,9 @@ func (g *Gateway) interceptCall(ctx context.Context, request any, info *grpc.Una
 		return handler(ctx, request)
 	}
 	start := time.Now()
-	caller, _ := peer.FromContext(ctx)
-	if err = authorizeRole(wire.GetAddressRole(caller.Addr), method.role, method.operation); err == nil {
+	caller := getGRPCCaller(ctx)
+	err = authorizeRole(wire.GetAddressRole(caller.address), method.role, method.operation)
+	if err == nil {
 		switch typed := request.(type) {
 		case *telwickv1.GetRequest:
 			response, err = g.callGet(ctx, caller, typed)
@@ -120,17 +120,17 @@ func (g *Gateway) interceptCall(ctx context.Context, request any, info *grpc.Una
 	return response, nil
 }
 
-func (g *Gateway) callGet(ctx context.Context, caller *peer.Peer, request *telwickv1.GetRequest) (proto.Message, error) {
-	record, lease, err := g.get(ctx, caller.Addr.String(), request.Key)
+func (g *Gateway) callGet(ctx context.Context, caller grpcCaller, request *telwickv1.GetRequest) (proto.Message, error) {
+	record, lease, err := g.get(ctx, caller.address.String(), request.Key)
 	response := &telwickv1.GetResponse{Value: record.Value, Version: record.Version}
 	if lease == nil {
 		return response, err
 	}
-	return leasedResponse{Message: response, lease: lease, conn: getConnection(caller)}, nil
+	return leasedResponse{Message: response, lease: lease, conn: caller.conn}, nil
 }
 
-func (g *Gateway) callScan(ctx context.Context, caller *peer.Peer, request *telwickv1.ScanRequest) (leasedResponse, error) {
-	result, err := g.scan(ctx, caller.Addr.String(), request)
+func (g *Gateway) callScan(ctx context.Context, caller grpcCaller, request *telwickv1.ScanRequest) (leasedResponse, error) {
+	result, err := g.scan(ctx, caller.address.String(), request)
 	if err != nil {
 		return leasedResponse{}, err
 	}
@@ -142,7 +142,7 @@ func (g *Gateway) callScan(ctx context.Context, caller *peer.Peer, request *telw
 		records[i].Key, records[i].Value, records[i].Version = record.Key, record.Value, record.Version
 		response.Records[i] = &records[i]
 	}
-	return leasedResponse{response, result.Page, result.lease, getConnection(caller)}, nil
+	return leasedResponse{response, result.Page, result.lease, caller.conn}, nil
 }
 
 type grpcService struct {

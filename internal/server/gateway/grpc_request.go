@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -25,9 +24,9 @@ func (g *Gateway) boundRequestMemory(handler grpc.MethodHandler) grpc.MethodHand
 		if err != nil {
 			return nil, convertToGRPCError(err)
 		}
-		caller, _ := peer.FromContext(ctx)
-		abort := func() { go getConnection(caller).Close() } // Closing TLS can block.
-		lease, err := g.leaseRequest(ctx, caller.Addr.String(), int64(message.Size), abort)
+		caller := getGRPCCaller(ctx)
+		abort := func() { go caller.conn.Close() } // Closing TLS can block.
+		lease, err := g.leaseRequest(ctx, caller.address.String(), int64(message.Size), abort)
 		if err != nil {
 			return nil, convertToGRPCError(err)
 		}

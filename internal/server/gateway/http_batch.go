@@ -40,7 +40,8 @@ func (g *Gateway) serveBatch(response http.ResponseWriter, request *http.Request
 		return err
 	}
 	defer lease.release()
-	if err = g.batch(request.Context(), mutations); err == nil {
+	err = g.batch(request.Context(), mutations)
+	if err == nil {
 		writeBody(response, jsonContentType, []byte("{}\n"))
 	}
 	return err

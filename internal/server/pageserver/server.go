@@ -39,6 +39,8 @@ const (
 type Reader interface {
 	// ReadPage returns the records in [interval.Start, next), and routes to pass to the client.
 	ReadPage(interval position.Interval, options storage.PageOptions) (body *page.Body, next position.Position, routes []*pb.Route, err error)
+	// GetWatermark describes the replica as it passed the barrier.
+	GetWatermark() *pb.Watermark
 }
 
 // Source passes the read barrier of the local replica that owns from.

@@ -37,6 +37,8 @@ func (m *mockReplica) waitForBarrier(context.Context, position.Position) (*mockR
 	return m, m.barrierErr
 }
 
+func (*mockReplica) GetWatermark() *pb.Watermark { return nil }
+
 func (m *mockReplica) ReadPage(interval position.Interval, options storage.PageOptions) (*page.Body, position.Position, []*pb.Route, error) {
 	if m.lastOptions.Store(&options); m.readErr != nil {
 		return nil, position.Position{}, nil, m.readErr
