@@ -5,7 +5,7 @@ import "context"
 // maxWaitingPages bounds the page requests that wait for memory.
 const maxWaitingPages = 1024
 
-// Grant is a part of the memory budget, or a turn. It belongs to one goroutine at a time.
+// Grant is a part of the memory budget, or a slot. It belongs to one goroutine at a time.
 type Grant struct {
 	semaphore *fairSemaphore
 	size      int64
@@ -61,13 +61,13 @@ func (s *Scheduler) IsMemoryContended() bool {
 	return waiterCount > 0
 }
 
-// AcquireTurn waits until the node may start a page. Few pages have a turn at a time, round-robin
+// AcquirePageSlot waits until the node may start a page. Few pages have a slot at a time, round-robin
 // among client IDs, so however slow the CPU or the link is, a page that has started finishes soon,
 // and a request that cannot start in time is refused before it has cost anything. A page gives up
-// its turn when it waits for its client. The queue overflows as that of AcquirePage does.
-func (s *Scheduler) AcquireTurn(ctx context.Context, clientID uint64) (*Grant, error) {
-	if err := s.turns.acquire(ctx, clientID, 1); err != nil {
+// its slot when it waits for its client. The queue overflows as that of AcquirePage does.
+func (s *Scheduler) AcquirePageSlot(ctx context.Context, clientID uint64) (*Grant, error) {
+	if err := s.pageSlots.acquire(ctx, clientID, 1); err != nil {
 		return nil, err
 	}
-	return &Grant{semaphore: s.turns, size: 1}, nil
+	return &Grant{semaphore: s.pageSlots, size: 1}, nil
 }

@@ -50,8 +50,8 @@ type Config struct {
 
 // Scheduler admits all background work of one node. It is safe for concurrent use.
 type Scheduler struct {
-	memory, turns *fairSemaphore
-	slices        *fairSemaphore
+	memory, pageSlots *fairSemaphore
+	slices            *fairSemaphore
 	// yielder and timeSlicer are nil unless Config.YieldsToNetwork is set.
 	yielder    *yielder
 	timeSlicer *timeSlicer
@@ -65,11 +65,11 @@ type Scheduler struct {
 func New(config Config) *Scheduler {
 	workerCount := max(min(runtime.GOMAXPROCS(0), runtime.NumCPU())-1, 1)
 	s := &Scheduler{
-		memory:  newFairSemaphore(cmp.Or(config.MemoryBudget, DefaultMemoryBudget), maxWaitingPages),
-		turns:   newFairSemaphore(int64(workerCount+1), maxWaitingPages),
-		slices:  newFairSemaphore(int64(workerCount), maxWaitingSlices),
-		senders: newFairSemaphore(1, maxWaitingSlices),
-		pacer:   newPacer(),
+		memory:    newFairSemaphore(cmp.Or(config.MemoryBudget, DefaultMemoryBudget), maxWaitingPages),
+		pageSlots: newFairSemaphore(int64(workerCount+1), maxWaitingPages),
+		slices:    newFairSemaphore(int64(workerCount), maxWaitingSlices),
+		senders:   newFairSemaphore(1, maxWaitingSlices),
+		pacer:     newPacer(),
 	}
 	if config.YieldsToNetwork {
 		var err error
@@ -85,7 +85,7 @@ func New(config Config) *Scheduler {
 // Close fails all waiting and later calls with ErrClosed.
 func (s *Scheduler) Close() {
 	s.memory.close()
-	s.turns.close()
+	s.pageSlots.close()
 	s.slices.close()
 	s.senders.close()
 	if s.yielder != nil {

@@ -6,7 +6,7 @@ import "time"
 type Stats struct {
 	// GrantedMemory is the used part of the memory budget, in bytes.
 	GrantedMemory int64
-	// WaitingPageCount wait for a turn or for memory, and WaitingSliceCount for the CPU.
+	// WaitingPageCount wait for a slot or for memory, and WaitingSliceCount for the CPU.
 	WaitingPageCount, WaitingSliceCount int
 	// SendRateLimit is in bytes per second.
 	SendRateLimit float64
@@ -18,8 +18,8 @@ type Stats struct {
 func (s *Scheduler) GetStats() Stats {
 	stats := Stats{SendRateLimit: float64(s.pacer.limiter.Limit())}
 	stats.GrantedMemory, stats.WaitingPageCount = s.memory.getUsage()
-	_, turnWaiterCount := s.turns.getUsage()
-	stats.WaitingPageCount += turnWaiterCount
+	_, slotWaiterCount := s.pageSlots.getUsage()
+	stats.WaitingPageCount += slotWaiterCount
 	_, stats.WaitingSliceCount = s.slices.getUsage()
 	for class := range stats.BusyTimes {
 		stats.BusyTimes[class] = time.Duration(s.busyTimes[class].Load())

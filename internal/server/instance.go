@@ -234,6 +234,7 @@ func (i *instance) runNode() error {
 	pageserver.Register(i.wireServer, pageserver.Config{
 		ClusterID: identity.ClusterId, Scheduler: i.scheduler, Source: pageserver.NewSource(running.WaitForBarrier), Metrics: i.registry,
 	})
+	i.startProxy()
 	i.node.Store(running)
 	logger.Info("serving", "cluster", identity.ClusterId)
 	return i.member.Run(i.ctx, running)

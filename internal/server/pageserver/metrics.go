@@ -33,7 +33,7 @@ func newMetrics(s *server) *metrics {
 			Name: "telwick_page_refusals_total", Help: "Page requests answered with an error other than a redirect.",
 		}, []string{"code"}),
 		admissionSeconds: factory.NewHistogram(prometheus.HistogramOpts{
-			Name: "telwick_page_admission_seconds", Help: "Time that a page request waits for the read barrier, a turn and memory.",
+			Name: "telwick_page_admission_seconds", Help: "Time that a page request waits for the read barrier, a slot and memory.",
 			Buckets: prometheus.ExponentialBuckets(0.001, 4, 7),
 		}),
 	}
@@ -45,7 +45,7 @@ func registerSchedulerMetrics(factory promauto.Factory, scheduler *admission.Sch
 	}
 	newGauge("telwick_admission_memory_bytes", "Memory granted to pages that are being built or sent.",
 		func(stats admission.Stats) float64 { return float64(stats.GrantedMemory) })
-	newGauge("telwick_admission_waiting_pages", "Page requests that wait for a turn or for memory.",
+	newGauge("telwick_admission_waiting_pages", "Page requests that wait for a slot or for memory.",
 		func(stats admission.Stats) float64 { return float64(stats.WaitingPageCount) })
 	newGauge("telwick_admission_waiting_slices", "Slices of background work that wait for the CPU.",
 		func(stats admission.Stats) float64 { return float64(stats.WaitingSliceCount) })

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// admissionTimeout bounds the wait for the barrier, a turn and memory, so that the server
+	// admissionTimeout bounds the wait for the barrier, a slot and memory, so that the server
 	// refuses a request before the client abandons it.
 	admissionTimeout = 5 * time.Second
 	// A request that has waited longer than longQueueTime gets at most shortPageBytes of keys and
@@ -34,14 +34,14 @@ type response struct {
 	interval position.Interval
 
 	reader       Reader
-	turn, memory *admission.Grant
+	slot, memory *admission.Grant
 
 	body *page.Body
-	// unpaidSize is the part of the body that the pacer has not admitted, and credit the bytes
+	// unadmittedSize is the part of the body that the pacer has not admitted, and tokens the bytes
 	// that it has admitted and the socket has not taken.
-	unpaidSize, credit int
-	isBlocked          bool
-	err                error
+	unadmittedSize, tokens int
+	isBlocked              bool
+	err                    error
 }
 
 // waitForAdmission passes the barrier first, so that a partition without a quorum holds nothing.
@@ -49,11 +49,13 @@ func (r *response) waitForAdmission(ctx context.Context) (err error) {
 	start := time.Now()
 	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
-	if r.reader, err = r.Source(ctx, r.interval.Start); err != nil {
+	r.reader, err = r.Source(ctx, r.interval.Start)
+	if err != nil {
 		return err
 	}
 	queueStart := time.Now()
-	if r.turn, err = r.Scheduler.AcquireTurn(ctx, r.request.ClientId); err == nil {
+	r.slot, err = r.Scheduler.AcquirePageSlot(ctx, r.request.ClientId)
+	if err == nil {
 		r.memory, err = r.Scheduler.AcquirePage(ctx, r.request.ClientId, page.MaxBodySize)
 	}
 	r.metrics.admissionSeconds.Observe(time.Since(start).Seconds())
@@ -77,7 +79,7 @@ func (r *response) buildAndSend(ctx context.Context) error {
 			return errors.Join(err, r.err)
 		}
 		if r.isBlocked {
-			r.turn.Release()
+			r.slot.Release()
 			r.err = r.waitForClient()
 		}
 		switch {
@@ -93,7 +95,7 @@ func (r *response) buildAndSend(ctx context.Context) error {
 			if err := r.Scheduler.WaitToSend(ctx, admission.ClassPage, size); err != nil {
 				return err
 			}
-			r.addCredit(size)
+			r.addTokens(size)
 		}
 	}
 }
@@ -111,24 +113,24 @@ func (r *response) runStep() (hasMore bool) {
 		return r.err == nil
 	}
 	r.isBlocked = false
-	if r.credit <= 0 && r.unpaidSize > 0 {
+	if r.tokens <= 0 && r.unadmittedSize > 0 {
 		size := r.getStepSize()
 		if !r.Scheduler.TryToSend(size) {
 			return false
 		}
-		r.addCredit(size)
+		r.addTokens(size)
 	}
 	var sentSize int
-	sentSize, r.isBlocked, r.err = r.transfer.Advance(min(r.credit, admission.MaxSendStepSize))
-	r.credit -= sentSize
+	sentSize, r.isBlocked, r.err = r.transfer.Advance(min(r.tokens, admission.MaxSendStepSize))
+	r.tokens -= sentSize
 	return r.err == nil && !r.isBlocked && !r.transfer.IsDone()
 }
 
-func (r *response) getStepSize() int { return min(r.unpaidSize, r.Scheduler.GetSendStepSize()) }
+func (r *response) getStepSize() int { return min(r.unadmittedSize, r.Scheduler.GetSendStepSize()) }
 
-func (r *response) addCredit(size int) {
-	r.unpaidSize -= size
-	r.credit += size
+func (r *response) addTokens(size int) {
+	r.unadmittedSize -= size
+	r.tokens += size
 }
 
 func (r *response) build() error {
@@ -141,11 +143,15 @@ func (r *response) build() error {
 	}
 	r.body = body
 	r.memory.Shrink(int64(body.Size()))
-	header := &pb.PageHeader{ClusterId: r.ClusterID, From: r.request.From, Next: next.Encode(), BodySize: uint32(body.Size()), Routes: routes}
+	header := &pb.PageHeader{
+		ClusterId: r.ClusterID, From: r.request.From, Next: next.Encode(), BodySize: uint32(body.Size()),
+		Routes: routes, Watermark: r.reader.GetWatermark(),
+	}
 	header.Checksum = header.ComputeChecksum(&r.request, body.GetChecksum())
 	err = errors.Join(r.conn.QueueMessage(header), body.Send(r.transfer))
-	if r.unpaidSize = r.transfer.GetQueuedSize(); r.conn.IsLoopback() {
-		r.addCredit(r.unpaidSize)
+	r.unadmittedSize = r.transfer.GetQueuedSize()
+	if r.conn.IsLoopback() {
+		r.addTokens(r.unadmittedSize)
 	}
 	return err
 }
@@ -170,7 +176,7 @@ func (r *response) release() {
 	if r.body != nil {
 		r.body.Release()
 	}
-	for _, grant := range []*admission.Grant{r.memory, r.turn} {
+	for _, grant := range []*admission.Grant{r.memory, r.slot} {
 		if grant != nil {
 			grant.Release()
 		}

@@ -1,7 +1,7 @@
 // Package pageserver serves scan pages on the PAGE channel.
 //
 // A connection carries one request at a time. A request passes the read barrier, waits for its
-// turn and its part of the memory budget, and is built and sent at background priority. While it waits it holds
+// slot and its part of the memory budget, and is built and sent at background priority. While it waits it holds
 // no buffer and no view, and between requests the server holds nothing.
 package pageserver
 
