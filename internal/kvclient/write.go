@@ -60,8 +60,10 @@ type requestID struct {
 	issuedAtMs int64
 }
 
-func (c *Client) newRequestID() requestID {
-	return requestID{sequence: c.lastSequence.Add(1), issuedAtMs: time.Now().UnixMilli() + c.clockOffsetMs.Load()}
+func (c *Client) newRequestID() requestID { return c.newRequestIDWithOffset(c.clockOffsetMs.Load()) }
+
+func (c *Client) newRequestIDWithOffset(clockOffsetMs int64) requestID {
+	return requestID{sequence: c.lastSequence.Add(1), issuedAtMs: time.Now().UnixMilli() + clockOffsetMs}
 }
 
 // sendWrites sends operations as one request, and sets the result of each.
@@ -93,7 +95,7 @@ func (c *Client) sendWritePart(ctx context.Context, id requestID, operations []*
 // sendWriteRequest sends request under id, which it replaces if that has expired without effect.
 // It returns errMultiplePartitions if locate does.
 func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest, id *requestID, state *retryState, locate func() (*pb.Route, error)) (*pb.WriteResponse, error) {
-	for {
+	for renewalCount := 0; ; renewalCount++ {
 		request.ClientId, request.Sequence, request.IssuedAt = c.id, id.sequence, id.issuedAtMs
 		e := exchange[*pb.WriteResponse]{
 			client: c, kind: kindWrite, state: state, locate: locate,
@@ -110,8 +112,9 @@ func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest,
 			return nil, err
 		}
 		isExpired := pb.HasCode(err, pb.Code_CODE_REQUEST_EXPIRED)
+		clockOffsetMs := pb.ToError(err).PartitionTime - time.Now().UnixMilli()
 		if isExpired {
-			c.clockOffsetMs.Store(pb.ToError(err).PartitionTime - time.Now().UnixMilli())
+			c.clockOffsetMs.Store(clockOffsetMs)
 			err = classifyError(err)
 		}
 		// Under a new ID, the write would take effect again if an earlier attempt already has.
@@ -121,13 +124,15 @@ func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest,
 		if !isExpired {
 			return nil, err
 		}
-		// The next exchange ends at once if ctx or the deadline has.
 		state.lastErr = err
-		select {
-		case <-time.After(state.backoff.NextDelay(c.budget, err)):
-		case <-ctx.Done():
+		if renewalCount > 0 {
+			select {
+			case <-time.After(state.backoff.NextDelay(c.budget, err)):
+			case <-ctx.Done(): // The next exchange reports it.
+			}
 		}
-		*id = c.newRequestID()
+		// Meanwhile a partition with another clock may have changed the client's offset.
+		*id = c.newRequestIDWithOffset(clockOffsetMs)
 	}
 }
 

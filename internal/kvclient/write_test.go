@@ -279,3 +279,23 @@ func TestCancelledCallerLeavesSharedRequest(t *testing.T) {
 		require.Zero(t, m.getAppliedCount([]byte{0xff}))
 	})
 }
+
+func TestPartitionsWithDifferentClocksEachCostOneRenewal(t *testing.T) {
+	const partitionCount = 8
+	runWithMockCluster(t, 3, partitionCount, func(t *testing.T, m *mockCluster) {
+		interceptAll(m, func(_ context.Context, _ uint64, request *pb.WriteRequest) error {
+			partitionTime := time.Now().Add(time.Duration(request.PartitionId) * time.Hour)
+			if time.UnixMilli(request.IssuedAt).Sub(partitionTime).Abs() > time.Second {
+				return &pb.Error{Code: pb.Code_CODE_REQUEST_EXPIRED, PartitionTime: partitionTime.UnixMilli()}
+			}
+			return nil
+		})
+		c, mutations := m.newClient(t), make([]kvclient.Mutation, 200)
+		for i := range mutations {
+			mutations[i].Key = []byte{byte(i)}
+		}
+		_, err := c.Batch(t.Context(), mutations)
+		require.NoError(t, err)
+		require.LessOrEqual(t, c.Stats().Requests, uint64(2*partitionCount))
+	})
+}
