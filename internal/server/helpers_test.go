@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -27,7 +28,9 @@ const recordCount = 50
 // faultyDisk is an in-memory disk of 100 GiB whose faults a test switches on and off.
 type faultyDisk struct {
 	vfs.FS
-	isFull, failsWrites, isStalled atomic.Bool
+	// isFull leaves less than the reserve, and hasNoSpace not one byte.
+	isFull, hasNoSpace             atomic.Bool
+	failsWrites, isStalled, isSlow atomic.Bool
 }
 
 func newFaultyDisk() *faultyDisk {
@@ -39,12 +42,21 @@ func newFaultyDisk() *faultyDisk {
 		if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && disk.failsWrites.Load() {
 			return errorfs.ErrInjected
 		}
+		if (operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt) && disk.hasNoSpace.Load() {
+			return syscall.ENOSPC
+		}
+		if operation.Kind == errorfs.OpFileSyncData && disk.isSlow.Load() {
+			time.Sleep(80 * time.Millisecond)
+		}
 		return nil
 	}))
 	return disk
 }
 
 func (d *faultyDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if d.hasNoSpace.Load() {
+		return vfs.DiskUsage{TotalBytes: 100 << 30}, nil
+	}
 	if d.isFull.Load() {
 		return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 500 << 20}, nil
 	}
@@ -87,7 +99,7 @@ func (n *testNode) listSetAside(t *testing.T) (paths []string) {
 	return paths
 }
 
-// testCluster is three nodes in a synctest bubble that hold recordCount records.
+// testCluster is nodes in a synctest bubble that hold recordCount records.
 type testCluster struct {
 	*testing.T
 	network    *simnet.Network
@@ -97,8 +109,14 @@ type testCluster struct {
 	httpClient *http.Client
 }
 
-func startCluster(t *testing.T) *testCluster {
-	network, endpoints := simnet.New(1), []string{"n0:7400", "n1:7400", "n2:7400"}
+func startCluster(t *testing.T) *testCluster { return startClusterOfSize(t, 3, 2) }
+
+func startClusterOfSize(t *testing.T, nodeCount, partitionCount int) *testCluster {
+	network := simnet.New(1)
+	var endpoints []string
+	for i := range nodeCount {
+		endpoints = append(endpoints, fmt.Sprintf("n%d:7400", i))
+	}
 	operator := network.StartHost("operator")
 	store, err := kvclient.New(kvclient.Config{Endpoints: endpoints, Network: operator})
 	require.NoError(t, err)
@@ -124,7 +142,7 @@ func startCluster(t *testing.T) *testCluster {
 		}
 		time.Sleep(time.Minute) // Lets the timers of closed connections expire.
 	})
-	require.NoError(t, c.admin.Init(t.Context(), 2))
+	require.NoError(t, c.admin.Init(t.Context(), partitionCount))
 	c.writeRecords()
 	return c
 }

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/telwick/telwick/internal/base/diskmonitor"
@@ -36,6 +37,8 @@ const (
 	minRestartDelay = 250 * time.Millisecond
 	maxRestartCount = 8
 	stableRunTime   = time.Minute
+	// maxFullDiskRestartCount bounds the delay, and not the attempts, while the disk has no space.
+	maxFullDiskRestartCount = 4
 )
 
 type server struct {
@@ -121,6 +124,10 @@ func (s *server) runInstances(ctx context.Context) error {
 			}
 			s.metrics.setAsideCount.Inc()
 			s.config.Logger.Error("data set aside; the node starts empty with a new identity", "path", path, "error", err)
+		case errors.Is(err, syscall.ENOSPC):
+			// Exiting would free nothing, so the node waits for space, and says so in /readyz.
+			s.http.start()
+			restartCount = min(restartCount, maxFullDiskRestartCount)
 		case isFirst && !hasOpened:
 			return err // An occupied port, a newer format or a permission needs the operator.
 		}
@@ -158,6 +165,8 @@ func (s *server) failInstance(err error) {
 func (s *server) getJoinedInstance() (*instance, error) {
 	current := s.instance.Load()
 	switch {
+	case current == nil && s.disk.IsFull():
+		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node is opening its data, and its disk is nearly full")
 	case current == nil:
 		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node is opening its data")
 	case current.member.Identity().GetClusterId() == "":
