@@ -103,6 +103,7 @@ func (c recoverer) listLostParts(g *group.Group, routes []*pb.Route) ([]spanPart
 // replica, and keeps its records until a snapshot replaces them.
 func (c recoverer) buildRecoveredStates(g *group.Group, state *statemachine.State, parts []spanPart) (states []*statemachine.State) {
 	survivor, isUsed := g.Descriptor().FindMember(g.ReplicaID()), map[uint64]bool{}
+	now := time.Now()
 	for index, part := range parts {
 		partitionID := part.descriptor.PartitionId
 		if index == 0 {
@@ -112,7 +113,7 @@ func (c recoverer) buildRecoveredStates(g *group.Group, state *statemachine.Stat
 			partitionID = splitpolicy.GeneratePartitionID()
 		}
 		isUsed[partitionID] = true
-		states = append(states, state.Recover(partitionID, part.interval, survivor, part.descriptor.Epoch))
+		states = append(states, state.Recover(partitionID, part.interval, survivor, part.descriptor.Epoch, now))
 	}
 	return states
 }

@@ -136,13 +136,13 @@ const (
 
 // Recover returns the state of a partition that continues in interval, a part of the span, with
 // survivor as its only voter, after a majority was lost. Its epoch exceeds knownEpoch.
-func (s *State) Recover(partitionID uint64, interval position.Interval, survivor *pb.Member, knownEpoch uint64) *State {
+func (s *State) Recover(partitionID uint64, interval position.Interval, survivor *pb.Member, knownEpoch uint64, now time.Time) *State {
 	exported := s.Export()
 	descriptor := proto.CloneOf(s.descriptor)
 	descriptor.PartitionId, descriptor.Start, descriptor.End = partitionID, interval.Start.Encode(), interval.End.Encode()
 	descriptor.Epoch = max(descriptor.Epoch, knownEpoch) + recoveryIDGap
 	descriptor.RecoveryEpoch = descriptor.Epoch
-	descriptor.RecoveryTimes = append(descriptor.RecoveryTimes, time.Now().UnixMilli())
+	descriptor.RecoveryTimes = append(descriptor.RecoveryTimes, now.UnixMilli())
 	descriptor.NextReplicaId += recoveryIDGap
 	descriptor.Members = []*pb.Member{{ReplicaId: survivor.ReplicaId, NodeId: survivor.NodeId}}
 	descriptor.Move = nil
