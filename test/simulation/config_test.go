@@ -102,6 +102,7 @@ func selectNames[Value any](table map[string]Value, pattern string) []string {
 // -scenarios select them.
 var knownFailures = []string{
 	"failover after a full disk",
+	"failover after a slow disk",
 	"failover after a blocked port",
 	"failover after a blocked client",
 	"restarts beside a dead node",

@@ -35,19 +35,25 @@ func (i *injector) declareLost(ctx context.Context, m *machine) bool {
 	return err == nil
 }
 
-// decommission drains m, and then wipes it, so that it joins as a new node. It outlasts the other
-// faults if it must, because a drain cannot be cancelled.
+// decommission drains m, and then wipes it, so that it joins as a new node. The operator may also
+// cancel the drain. It outlasts the other faults if it must.
 func (i *injector) decommission(ctx context.Context, m *machine) bool {
 	nodeID := i.findNodeID(ctx, m)
 	if nodeID == 0 || len(i.machines) <= pb.ReplicationFactor || i.isDecommissioning.Swap(true) {
 		return false
 	}
 	defer i.isDecommissioning.Store(false)
+	shouldCancel := i.random.IntN(2) == 0
 	for deadline := time.Now().Add(faultDuration + recoveryTimeout); ; time.Sleep(time.Second) {
-		err := i.admin.Decommission(i.t.Context(), nodeID, nil)
-		if err == nil {
+		isCancelled, err := i.drainNode(nodeID, shouldCancel)
+		if isCancelled {
+			i.count("admin recommission")
+			return true
+		} else if err == nil {
 			break
 		}
+		// The failed request may still arrive, and would undo a cancellation.
+		shouldCancel = false
 		i.logger.Info("decommission failed", "node", nodeID, "error", err)
 		m.restartIfExited()
 		if ctx.Err() != nil {
@@ -64,6 +70,21 @@ func (i *injector) decommission(ctx context.Context, m *machine) bool {
 	*i.backups[m] = nil
 	m.start()
 	return true
+}
+
+func (i *injector) drainNode(nodeID uint64, shouldCancel bool) (isCancelled bool, err error) {
+	ctx, cancel := context.WithCancel(i.t.Context())
+	defer cancel()
+	err = i.admin.Decommission(ctx, nodeID, func(int) {
+		if shouldCancel && i.random.IntN(2) == 0 {
+			cancel()
+		}
+	})
+	if err == nil || ctx.Err() == nil {
+		return false, err
+	}
+	err = i.admin.Recommission(i.t.Context(), nodeID)
+	return err == nil, err
 }
 
 // declareLiveNodeLost is an operator who cannot reach m, and takes it for dead. The cluster may agree

@@ -2,15 +2,21 @@ package simulation
 
 import (
 	"context"
+	"fmt"
+	"slices"
 	"sync"
 	"time"
+
+	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/health"
 )
 
 const (
 	// maxChangeDuration bounds the splits and moves that precede the failure of a healthy cluster's node.
 	maxChangeDuration = 2 * time.Second
 	// failoverTimeout is the promised 3 s, and the injected delays of a snapshot that a quorum needs.
-	failoverTimeout = 8 * time.Second
+	failoverTimeout  = 8 * time.Second
+	detectionTimeout = 30 * time.Second
 )
 
 // nodeFailure fails one machine until the returned function is called.
@@ -68,6 +74,11 @@ func (*injector) beginDiskStall(m *machine) func() {
 	return func() { time.Sleep(time.Until(stallEnd)) }
 }
 
+func (*injector) beginSlowDisk(m *machine) func() {
+	m.process.diskFault.Store(&diskFault{syncDelay: 400 * time.Millisecond})
+	return func() { m.process.diskFault.Store(nil) }
+}
+
 func (*injector) beginWriteErrors(m *machine) func() {
 	m.process.diskFault.Store(&diskFault{writeErrorShare: 1})
 	return func() { m.process.diskFault.Store(nil) }
@@ -91,16 +102,24 @@ func (i *injector) failDuringChanges(fail func()) {
 	fail()
 }
 
-// newFailoverScenario requires that the failure of one node costs no availability.
-func newFailoverScenario(begin nodeFailure) scenario {
+// newFailoverScenario requires that the failure of one node costs no availability, and that the
+// status shows one of problemKinds for it, if any is given.
+func newFailoverScenario(begin nodeFailure, problemKinds ...health.Kind) scenario {
 	return func(i *injector) error {
 		m := pick(i.random, i.machines...)
+		nodeID := i.findNodeID(i.t.Context(), m)
 		var end func()
 		i.failDuringChanges(func() {
 			i.logger.Info("FAULT failure of one node", "host", m.name)
 			end = begin(i, m)
 		})
 		defer end()
-		return i.checkService(failoverTimeout)
+		if err := i.checkService(failoverTimeout); err != nil || len(problemKinds) == 0 {
+			return err
+		}
+		_, err := i.waitForStatus(detectionTimeout, fmt.Sprintf("node %d has one of the problems %v", nodeID, problemKinds), func(status *admin.Status) bool {
+			return slices.ContainsFunc(status.Problems, func(p health.Problem) bool { return p.NodeID == nodeID && slices.Contains(problemKinds, p.Kind) })
+		})
+		return err
 	}
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -16,6 +17,31 @@ const (
 	// resumeTimeout is the promised time from the return of a second replica until its partition serves.
 	resumeTimeout = 5 * time.Second
 )
+
+// checkRollingRestart stops each node as soon as `node ok-to-stop` permits it.
+func (i *injector) checkRollingRestart() error {
+	status, err := i.freezePlacement()
+	if err != nil {
+		return err
+	}
+	for _, m := range i.shuffleMachines() {
+		for deadline := time.Now().Add(recoveryTimeout); ; time.Sleep(100 * time.Millisecond) {
+			risks, err := i.admin.CheckStop(i.t.Context(), []uint64{m.findNode(status).ID})
+			if err == nil && len(risks) == 0 {
+				break
+			}
+			if time.Now().After(deadline) {
+				return errors.Join(fmt.Errorf("%s may not stop after %v: %+v", m.name, recoveryTimeout, risks), err)
+			}
+		}
+		m.terminate()
+		if err := i.checkService(resumeTimeout); err != nil {
+			return fmt.Errorf("while %s is stopped: %w", m.name, err)
+		}
+		m.start()
+	}
+	return nil
+}
 
 // checkRestartsBesideDeadNode stops a node or a zone, and then restarts other nodes in turn.
 func (i *injector) checkRestartsBesideDeadNode() error {

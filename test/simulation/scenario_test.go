@@ -12,6 +12,7 @@ import (
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/checker"
 	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/position"
 )
 
@@ -22,17 +23,19 @@ const verifierHost = "verifier"
 type scenario func(*injector) error
 
 var scenarios = map[string]scenario{
-	"failover after a crash":          newFailoverScenario((*injector).beginCrash),
+	"failover after a crash":          newFailoverScenario((*injector).beginCrash, health.KindDown),
 	"failover after a stop":           newFailoverScenario((*injector).beginStop),
 	"failover after a pause":          newFailoverScenario((*injector).beginPause),
 	"failover after an isolation":     newFailoverScenario((*injector).beginIsolation),
 	"failover after a disk stall":     newFailoverScenario((*injector).beginDiskStall),
+	"failover after a slow disk":      newFailoverScenario((*injector).beginSlowDisk, health.KindDiskSlow),
 	"failover after write errors":     newFailoverScenario((*injector).beginWriteErrors),
-	"failover after a full disk":      newFailoverScenario((*injector).beginFullDisk),
-	"failover after a blocked port":   newFailoverScenario((*injector).beginBlockedPort),
+	"failover after a full disk":      newFailoverScenario((*injector).beginFullDisk, health.KindDiskFull),
+	"failover after a blocked port":   newFailoverScenario((*injector).beginBlockedPort, health.KindInboundBlocked),
 	"failover after a blocked client": newFailoverScenario((*injector).beginBlockedClient),
 	"failover after a blocked peer":   newFailoverScenario((*injector).beginBlockedPeer),
 
+	"rolling restart":                      (*injector).checkRollingRestart,
 	"restarts beside a dead node":          (*injector).checkRestartsBesideDeadNode,
 	"restart of all but one":               (*injector).checkRestartOfAllButOne,
 	"restart of all but one without power": (*injector).checkPowerLossWithAbsentVoter,

@@ -15,6 +15,7 @@ import (
 
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/protocol/simnet"
 	"github.com/telwick/telwick/test/simulation/invariant"
 )
@@ -185,7 +186,7 @@ func (s *simulation) checkHealth(ctx context.Context, machines ...*machine) erro
 	}
 	upCount := 0
 	for _, m := range machines {
-		if node := m.findNode(status); node.ID != 0 && node.RecoveringReplicaCount == 0 {
+		if node := m.findNode(status); node.ID != 0 && node.RecoveringReplicaCount == 0 && !hasOwnProblem(status, node.ID) {
 			upCount++
 		}
 	}
@@ -196,6 +197,10 @@ func (s *simulation) checkHealth(ctx context.Context, machines ...*machine) erro
 	s.logger.Debug("not healthy", "status", fmt.Sprintf("%+v", status))
 	return fmt.Errorf("%d of %d nodes are ready, partitions %v are unavailable and %d under-replicated, awaited nodes are %v, system partition: available %t, under-replicated %t",
 		upCount, len(machines), status.UnavailablePartitionIDs, status.UnderReplicatedPartitionCount, status.AwaitedNodeIDs, system.IsAvailable, system.IsUnderReplicated)
+}
+
+func hasOwnProblem(status *admin.Status, nodeID uint64) bool {
+	return slices.ContainsFunc(status.Problems, func(p health.Problem) bool { return p.NodeID == nodeID && slices.Contains(health.NodeKinds, p.Kind) })
 }
 
 // findNode returns the node that is up at the machine's address, or the zero value.
