@@ -104,7 +104,6 @@ var knownFailures = []string{
 	"failover after a full disk",
 	"failover after a slow disk",
 	"failover after a blocked port",
-	"failover after a blocked client",
 	"restarts beside a dead node",
 	"restart of all but one",
 }

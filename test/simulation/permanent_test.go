@@ -13,14 +13,11 @@ import (
 // checkPermanentFailure checks a healthy cluster whose nodes fail and, unlike those of the other
 // faults, never return.
 func (i *injector) checkPermanentFailure() error {
-	if i.random.IntN(2) == 0 {
-		return i.checkLossOfOneNode()
-	}
-	return i.checkLossOfTwoNodes()
+	return pick(i.random, i.checkLossOfOneNode, i.checkLossOfTwoNodes)()
 }
 
-// destroyDuringChanges crashes count machines in the middle of splits and moves, and wipes their
-// disks. It returns them with their node IDs.
+// destroyDuringChanges crashes count machines in the middle of splits and moves. It returns them
+// with their node IDs.
 func (i *injector) destroyDuringChanges(count int) (destroyed []*machine, nodeIDs []uint64) {
 	for _, index := range i.random.Perm(len(i.machines))[:count] {
 		destroyed, nodeIDs = append(destroyed, i.machines[index]), append(nodeIDs, i.findNodeID(i.t.Context(), i.machines[index]))
@@ -29,7 +26,7 @@ func (i *injector) destroyDuringChanges(count int) (destroyed []*machine, nodeID
 		i.logger.Info("FAULT permanent loss", "nodes", nodeIDs)
 		for _, m := range destroyed {
 			m.crash(i.drawCrashKind())
-			m.replaceDisk(m.newEmptyDisk())
+			m.distrustDisk()
 		}
 	})
 	i.count(fmt.Sprint("fault: permanent loss of ", count))
@@ -65,13 +62,40 @@ func (i *injector) getRepairTimeout() time.Duration {
 func (i *injector) checkLossOfTwoNodes() error {
 	destroyed, nodeIDs := i.destroyDuringChanges(2)
 	i.invariants.Stop()
-	for index, m := range destroyed {
-		if _, err := i.admin.ForceLoss(i.t.Context(), nodeIDs[index]); err != nil {
-			return fmt.Errorf("declare node %d lost: %w", nodeIDs[index], err)
+	for _, nodeID := range nodeIDs {
+		if _, err := i.admin.ForceLoss(i.t.Context(), nodeID); err != nil {
+			return fmt.Errorf("declare node %d lost: %w", nodeID, err)
 		}
+	}
+	if i.random.IntN(2) == 0 {
+		return i.checkReturnAfterRecovery(destroyed)
+	}
+	for _, m := range destroyed {
+		m.replaceDisk(m.newEmptyDisk())
 		m.start()
 	}
 	return i.checkRecovery(i.getRepairTimeout(), i.recoverPartitions)
+}
+
+// checkReturnAfterRecovery replaces the lost machines, and then starts them with their disks intact.
+// The history shows whether they serve what they hold.
+func (i *injector) checkReturnAfterRecovery(lost []*machine) error {
+	i.machines = i.listOtherMachines(lost...)
+	for _, m := range lost {
+		replacement := newMachine(i.simulation, m.name+"-replacement", m.zone)
+		i.machines = append(i.machines, replacement)
+		replacement.start()
+	}
+	if err := i.checkRecovery(i.getRepairTimeout(), i.recoverPartitions); err != nil {
+		return err
+	}
+	for _, m := range lost {
+		m.start()
+		defer m.crash(crashKill)
+	}
+	_ = i.checkServiceThrough(lost, resumeTimeout) // A refusal is correct.
+	i.count("returns after a recovery")
+	return i.checkService(failoverTimeout)
 }
 
 // recoverPartitions asks for the recovery of each unavailable partition. One that is only electing a
