@@ -14,7 +14,7 @@ arithmetic where stated.
 
 ## One layer
 
-`client/exchange.go` is the only loop that sends a request again. The connection pools, the
+`internal/kvclient/exchange.go` is the only loop that sends a request again. The connection pools, the
 batcher and the gateways do not retry, so attempts cannot multiply between layers. A retry is
 immediate only if the route changed since the attempt was sent, whichever worker learned the change.
 Since the table accepts only higher epochs and terms, immediate retries are bounded by real

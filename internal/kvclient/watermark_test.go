@@ -130,3 +130,16 @@ func TestObserverSeesTheVersionsOfWritesAndCanFailCalls(t *testing.T) {
 		require.ErrorIs(t, err, observerErr)
 	})
 }
+
+func TestCheckpointFormatWithWatermarksIsStable(t *testing.T) {
+	const all = `{"start":"t1.AAAAAAAAAAAAu-Voow","end":"t1.AaAW0FI"}`
+	const stored = `{"format_version":2,"cluster_id":"a","interval":` + all + `,"prefix":"YQ==","keys_only":true,
+		"start_time":"2027-01-08T09:40:02Z","unread":[],
+		"watermarks":[{"interval":` + all + `,"recovery_epoch":"65540","next_version":"1099511627790","recovered":true,"restored":true}]}`
+	var checkpoint kvclient.Checkpoint
+	require.NoError(t, json.Unmarshal([]byte(stored), &checkpoint))
+	require.Equal(t, []watermark.Rollback{{Interval: position.All(), IsRecovery: true}}, checkpoint.Watermarks.ListRollbacks())
+	encoded, err := json.Marshal(checkpoint)
+	require.NoError(t, err)
+	require.JSONEq(t, stored, string(encoded))
+}
