@@ -250,7 +250,8 @@ func (f *pageFetch) transfer(ctx context.Context, target wire.Target, request *p
 	if header.Checksum != 0 && header.Checksum != header.ComputeChecksum(request, page.GetBodyChecksum(*buffer.body)) {
 		return fmt.Errorf("%w: its bounds or its body do not belong to the request", page.ErrChecksum)
 	}
-	if result.Interval, err = f.checkClaim(header); err != nil {
+	result.Interval, err = f.checkClaim(header)
+	if err != nil {
 		return err
 	}
 	f.client.mergeRoutes(header.Routes)

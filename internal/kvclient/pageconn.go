@@ -51,7 +51,8 @@ func (p *pageConnPool) use(ctx context.Context, target wire.Target, transfer fun
 	defer p.active.Release(1)
 	conn := p.takeIdle(target)
 	if conn == nil {
-		if conn, err = p.dialer.Dial(ctx, target, pb.Channel_CHANNEL_PAGE); err != nil {
+		conn, err = p.dialer.Dial(ctx, target, pb.Channel_CHANNEL_PAGE)
+		if err != nil {
 			return err
 		}
 	}

@@ -87,7 +87,7 @@ func newTooLargeError(format string, arguments ...any) error {
 }
 
 func newOverloadError(format string, arguments ...any) error {
-	return pb.Errorf(pb.Code_CODE_OVERLOADED, "the node is overloaded: "+format, arguments...)
+	return pb.NewOverloadError(retryDelay, "the node is overloaded: "+format, arguments...)
 }
 
 var errTooManyMutations = newTooLargeError("batch has more than the limit of %d mutations", limits.MaxBatchMutations)

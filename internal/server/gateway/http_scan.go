@@ -63,7 +63,8 @@ func setScanParameter(request *telwickv1.ScanRequest, name, value string) (err e
 	case "max_bytes":
 		request.MaxBytes, err = parseUpperBound(value)
 	case "keys_only":
-		if request.KeysOnly, err = strconv.ParseBool(cmp.Or(value, "false")); err != nil {
+		request.KeysOnly, err = strconv.ParseBool(cmp.Or(value, "false"))
+		if err != nil {
 			err = errors.New("expected true or false")
 		}
 	default:

@@ -110,7 +110,8 @@ func (c *connection) serveRequest(ctx context.Context) error {
 		return c.sendError(err)
 	}
 	r := response{connection: c, interval: interval}
-	if err = r.waitForAdmission(ctx); err == nil {
+	err = r.waitForAdmission(ctx)
+	if err == nil {
 		err = r.buildAndSend(ctx)
 	}
 	isBuilt := r.body != nil
