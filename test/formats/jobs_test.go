@@ -172,6 +172,10 @@ func TestUnfinishedExportStillResumesAndANewerOneIsRefused(t *testing.T) {
 func TestJobCheckpointsStillResumeAndNewerOnesAreRefused(t *testing.T) {
 	forEachFixtureSet(t, func(t *testing.T, directory string) {
 		destination := testcluster.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: 1}).NewInternalClient(t)
+		// The destination stands for the fixture's, whose versions must not have gone back.
+		for range len(buildRecords()) {
+			require.NoError(t, destination.Delete(t.Context(), []byte("absent")))
+		}
 		for name, run := range listCheckpointedJobs(t, directory, startStoredCluster(t, directory).store) {
 			path := filepath.Join(directory, name)
 			content := bytes.ReplaceAll(readFile(t, path), []byte(destinationPlaceholder), getClusterID(t, destination))

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+
+	"github.com/stretchr/testify/assert"
 )
 
 // listWritingJobs loads records into source, and returns the command line of each job that stores
@@ -39,4 +41,15 @@ func TestResumeRestoresWhatItsCheckpointSkips(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestResumedCopyDoesNotRepeatIntervalsThatOnlyChangedInTheSource(t *testing.T) {
+	t.Parallel()
+	source, destination, checkpoint := startCluster(t, 3, 3), startCluster(t, 3, 1), filepath.Join(t.TempDir(), "checkpoint")
+	source.putRecords(t, makeSmallRecords(3000, "old"))
+	arguments := []string{"copy", "--to", destination.getEndpoints(), "--checkpoint", checkpoint}
+	source.startUntil(t, func() bool { return hasSavedProgress(t, checkpoint) }, append(arguments, "--max-rate", "100")...).kill(t)
+	source.putRecords(t, makeSmallRecords(3000, "new"))
+	source.run(t, 0, arguments...)
+	assert.Equal(t, []string{"new", "old"}, slices.Compact(slices.Sorted(maps.Values(destination.readRecords(t)))))
 }
