@@ -80,7 +80,7 @@ func (i *injector) checkRestartsBesideDeadNode() error {
 func (i *injector) pickFailureDomain(status *admin.Status) []*machine {
 	zone := pick(i.random, i.machines...).zone
 	machines := slices.DeleteFunc(i.shuffleMachines(), func(m *machine) bool { return m.zone != zone })
-	for _, partition := range append([]admin.Partition{status.SystemPartition.Partition}, status.Partitions...) {
+	for _, partition := range listAllPartitions(status) {
 		voterCount := 0
 		for _, m := range machines {
 			if slices.Contains(partition.Replicas, m.findNode(status).ID) {

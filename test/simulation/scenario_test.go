@@ -149,13 +149,17 @@ func (i *injector) pickVoters(status *admin.Status) (voters []*machine) {
 	return voters
 }
 
-// waitForReplacement returns when no data partition has a voter on the node.
+// waitForReplacement returns when no partition has a voter on the node.
 func (i *injector) waitForReplacement(nodeID uint64) error {
 	_, err := i.waitForStatus(recoveryTimeout, fmt.Sprintf("the replicas of node %d are replaced", nodeID), func(status *admin.Status) bool {
 		return status.UnderReplicatedPartitionCount == 0 &&
-			!slices.ContainsFunc(status.Partitions, func(p admin.Partition) bool { return slices.Contains(p.Replicas, nodeID) })
+			!slices.ContainsFunc(listAllPartitions(status), func(p admin.Partition) bool { return slices.Contains(p.Replicas, nodeID) })
 	})
 	return err
+}
+
+func listAllPartitions(status *admin.Status) []admin.Partition {
+	return append([]admin.Partition{status.SystemPartition.Partition}, status.Partitions...)
 }
 
 func (i *injector) shuffleMachines() (machines []*machine) {
