@@ -46,6 +46,9 @@ Each profile sets these flags, unless the command line does:
 		if err := completeBenchConfig(command, config, flags); err != nil {
 			return withExitCode(exitInvalid, err)
 		}
+		if err := config.IsolateNetwork(); err != nil {
+			return withExitCode(exitIncomplete, err)
+		}
 		if len(config.Endpoints) > 0 {
 			err := flags.useClient(func(store *kvclient.Client) (err error) {
 				config.ClusterID, err = store.GetClusterID(command.Context())

@@ -71,7 +71,7 @@ func TestGates(t *testing.T) {
 		nightly.servers.CPUSeconds, nightly.scanners = 2, workload.Counters{Records: 1000, Pages: 100, PageRequests: 104, CPUSeconds: 3}
 		testCase.alter(nightly)
 		report := &Report{Parameters: *parseConfig(t, "--profile paced "+testCase.flags), Probe: Latency{P99: testCase.probeP99}}
-		report.fill(&measurement{}, nightly, &workload.Result{})
+		report.fill(&measurements{nightly: *nightly})
 		assert.Equal(t, testCase.expectedGate, report.LatencyGate, name)
 		assert.Equal(t, testCase.isPass, report.HasPassed, name)
 		assert.Equal(t, [2]float64{500, 200}, [2]float64{report.RecordsPerServerCPUSecond, report.RecordsPerTotalCPUSecond})

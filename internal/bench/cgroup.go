@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/prometheus/procfs"
 )
@@ -74,6 +75,25 @@ func (l MemoryLimits) LimitServer(index int) []string {
 		return nil
 	}
 	return []string{"sh", "-c", `echo $$ >"$0" && exec "$@"`, filepath.Join(l[index], "cgroup.procs")}
+}
+
+// readCacheSize returns the page cache that is charged to the server with index, or 0 if it has no limit.
+func (l MemoryLimits) readCacheSize(index int) (int64, error) {
+	if index >= len(l) {
+		return 0, nil
+	}
+	path := filepath.Join(l[index], "memory.stat")
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return 0, err
+	}
+	for line := range strings.SplitSeq(string(text), "\n") {
+		// Version 1 names it cache, and version 2 file.
+		if name, value, _ := strings.Cut(line, " "); name == "cache" || name == "file" {
+			return strconv.ParseInt(value, 10, 64)
+		}
+	}
+	return 0, fmt.Errorf("%s has no page cache size", path)
 }
 
 // Remove deletes the cgroups, whose processes must have exited.

@@ -1,13 +1,13 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -51,25 +51,28 @@ func runLocally(ctx context.Context, config Config, directory string) (_ *Report
 			return nil, err
 		}
 	}
-	placement := PlanPlacement(config.NodeCount, config.CoresPerNode, config.Logger)
-	limits, err := CreateMemoryLimits(config.CgroupParent, config.NodeCount, config.MemoryLimit)
+	testbed, err := NewTestbed(&config)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, limits.Remove()) }()
+	defer func() { err = errors.Join(err, testbed.Close()) }()
 
 	config.Logger.Info("starting a local cluster", "nodes", config.NodeCount, "directory", directory)
 	local, err := localcluster.Start(ctx, localcluster.Config{
-		Binary: config.Binary, NodeCount: config.NodeCount, Directory: directory, PartitionCount: config.PartitionCount,
+		Binary: cmp.Or(config.ServerBinary, config.Binary), NodeCount: config.NodeCount, Directory: directory, PartitionCount: config.PartitionCount,
 		CertsDirectory: config.CertsDirectory, ExtraArguments: config.ServerArguments,
-		WrapCommand: func(index int) []string { return slices.Concat(limits.LimitServer(index), placement.PinServer(index)) },
+		WrapCommand: testbed.WrapServer, Hosts: testbed.ListHosts(config.NodeCount),
 	})
 	if err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, local.Close()) }()
 	config.Endpoints = local.Endpoints()
-	return runOnCluster(ctx, config, Target{Directory: directory, Placement: placement}, local)
+	layout := DataLayout{OverheadPatterns: []string{"ballast", "*/log"}}
+	for _, node := range local.Nodes() {
+		layout.Directories = append(layout.Directories, node.DataDirectory)
+	}
+	return runOnCluster(ctx, config, Target{Directory: directory, Testbed: testbed, Data: layout}, local)
 }
 
 // runOnCluster completes target for the cluster at config.Endpoints. local is nil unless Run started it.
@@ -89,13 +92,13 @@ func runOnCluster(ctx context.Context, config Config, target Target, local *loca
 	}
 
 	target.WorkerCommand = []string{"env", "TELWICK_CERTS_DIR=" + config.CertsDirectory, config.Binary, "bench", "worker", "--endpoints", strings.Join(config.Endpoints, ",")}
+	scraper := newMetricsScraper(config.TLS)
+	target.ReadMetrics = func(ctx context.Context) map[string]Usage { return scraper.readUsage(ctx, view.listHTTPAddresses(ctx)) }
 	if local != nil && runtime.GOOS == "linux" {
 		target.UsageInterval = ProcessUsageInterval
 		target.ReadUsage = func(context.Context) map[string]Usage { return ReadProcessUsage(listPIDs(local)) }
 	} else {
-		scraper := newMetricsScraper(config.TLS)
-		target.UsageInterval = scrapeInterval
-		target.ReadUsage = func(ctx context.Context) map[string]Usage { return scraper.readUsage(ctx, view.listHTTPAddresses(ctx)) }
+		target.UsageInterval, target.ReadUsage, target.ReadMetrics = scrapeInterval, target.ReadMetrics, nil
 	}
 	target.Disturb = func(ctx, stop context.Context) (Disturbances, error) {
 		changer := &partitionChanger{view: view, logger: config.Logger}

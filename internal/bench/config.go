@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/telwick/telwick/internal/bench/links"
 	"github.com/telwick/telwick/internal/bench/workload"
 )
 
@@ -26,6 +27,9 @@ const (
 	changesPerScan       = 80
 	readsPerWrite        = 0.1
 )
+
+// maxAgeShare bounds the history that ageing leaves in the writers.
+const maxAgeShare = 10
 
 // faultScanTimeout is the least time that a job waits for an unavailable partition under faults.
 const faultScanTimeout = 5 * time.Minute
@@ -41,14 +45,21 @@ type Config struct {
 	PartialPasses bool `json:"partial_passes"`
 	// WriteOnlyDuration is the length of the phase without jobs that precedes it.
 	WriteOnlyDuration time.Duration `json:"write_only_duration_ns"`
+	// WarmUpDuration is the length of the unreported phase of writes that follows the ageing.
+	WarmUpDuration time.Duration `json:"warm_up_duration_ns"`
+	// BulkLoadDuration is the length of a phase of writes beside a bulk load, before the phase without jobs.
+	BulkLoadDuration time.Duration `json:"bulk_load_duration_ns"`
+	// BulkLoadWithScans runs a bulk load throughout the measured phase.
+	BulkLoadWithScans bool `json:"bulk_load_with_scans"`
 	// SettleTimeout bounds the wait for the background work that loading causes.
 	SettleTimeout time.Duration `json:"settle_timeout_ns"`
 	// ChangeInterval separates the moves and splits. It may be Automatic, or 0 for none.
 	ChangeInterval time.Duration `json:"change_interval_ns"`
 
-	// MaxWriteP99 and MaxRequestsPerPage are gates; 0 disables one.
+	// MaxWriteP99, MaxRequestsPerPage and MinDataOverCache are gates; 0 disables one.
 	MaxWriteP99        time.Duration `json:"max_write_p99_ns"`
 	MaxRequestsPerPage float64       `json:"max_requests_per_page"`
+	MinDataOverCache   float64       `json:"min_data_over_cache"`
 
 	Faults        []string      `json:"faults"`
 	FaultInterval time.Duration `json:"fault_interval_ns"`
@@ -67,6 +78,11 @@ type Config struct {
 	CgroupParent    string   `json:"-"`
 	UseTLS          bool     `json:"tls"`
 	ServerArguments []string `json:"server_arguments"`
+	// ServerBinary, if set, replaces Binary for the servers.
+	ServerBinary string `json:"server_binary"`
+	// LinkMbit is the rate of each server's own link in Mbit/s; 0 puts the servers on loopback.
+	LinkMbit  int    `json:"link_mbit"`
+	LinkQueue string `json:"link_queue"`
 
 	// Endpoints and ClusterID, if set, name an existing cluster, and TLS and CertsDirectory its credentials.
 	Endpoints      []string    `json:"-"`
@@ -78,7 +94,7 @@ type Config struct {
 	ScannerAddresses []string `json:"-"`
 
 	Profile string `json:"-"`
-	// Binary is the executable of the servers.
+	// Binary is the executable of the workers and the servers.
 	Binary string `json:"-"`
 	// Directory is where the run creates its own directory, which it removes unless KeepDirectory is
 	// set or the run fails.
@@ -90,8 +106,8 @@ type Config struct {
 // Validate returns an error that names the first invalid parameter.
 func (c *Config) Validate() error {
 	isLocal := len(c.Endpoints) == 0
-	lowestCount := min(c.DeletedKeyCount, c.ClosedLoopWriters, c.JobCount, c.WorkersPerJob, c.PageRecords, c.PageBytes, c.MaxFaultCount, c.PartitionCount, c.CoresPerNode)
-	lowestDuration := min(c.ScanDuration, c.Stagger, c.WriteOnlyDuration, c.SettleTimeout, c.MaxWriteP99)
+	lowestCount := min(c.DeletedKeyCount, c.ClosedLoopWriters, c.JobCount, c.WorkersPerJob, c.PageRecords, c.PageBytes, c.MaxFaultCount, c.PartitionCount, c.CoresPerNode, c.LinkMbit)
+	lowestDuration := min(c.ScanDuration, c.Stagger, c.WriteOnlyDuration, c.WarmUpDuration, c.BulkLoadDuration, c.SettleTimeout, c.MaxWriteP99)
 	lowestShare := min(c.InsertShare, c.DeleteShare, c.ConditionalShare, c.HotKeyShare, c.LargeValueShare)
 	for _, check := range []struct {
 		isValid bool
@@ -106,7 +122,10 @@ func (c *Config) Validate() error {
 		{lowestShare >= 0 && c.SumShares() <= 1, "the shares of writes must not be negative, and with the reinserts must not exceed 1"},
 		{!isLocal || c.NodeCount >= 3, "--nodes must be at least 3"},
 		{isLocal || len(c.Faults) == 0, "--faults needs a local cluster; with --endpoints, inject faults yourself and pass --external-faults"},
-		{isLocal || c.MemoryLimit == 0, "--memory-limit needs a local cluster"},
+		{isLocal || (c.MemoryLimit == 0 && c.LinkMbit == 0 && c.ServerBinary == ""), "--memory-limit, --link-mbit and --server-binary need a local cluster"},
+		{c.LinkQueue == links.QueueFIFO || c.LinkQueue == links.QueuePriority, "--link-queue must be fifo or priority"},
+		{c.LinkMbit == 0 || c.NodeCount <= links.MaxHostCount, fmt.Sprintf("--link-mbit allows at most %d nodes", links.MaxHostCount)},
+		{c.AgeShare >= 0 && c.AgeShare <= maxAgeShare, fmt.Sprintf("--age-share must be from 0 to %d", maxAgeShare)},
 		{isLocal || !c.UseTLS || c.TLS != nil, "--tls with --endpoints needs --certs-dir"},
 		{(len(c.WriterAddresses) == 0) == (len(c.ScannerAddresses) == 0), "--writers and --scanners must be given together"},
 		{!isLocal || len(c.WriterAddresses) == 0, "--writers and --scanners need --endpoints"},

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/spf13/pflag"
+
+	"github.com/telwick/telwick/internal/bench/links"
 )
 
 // profiles holds the flags that each profile sets, unless the command line does.
@@ -17,13 +19,15 @@ var profiles = map[string]string{
 	"paced":      "--nodes=9 --scan-duration=60s --stagger=10s --max-requests-per-page=1.05",
 	"throughput": "--nodes=3 --cores-per-node=1 --keys=1000000 --change-interval=5s",
 	"cold":       "--nodes=4 --cores-per-node=1 --keys=3000000 --write-rate=1500 --change-interval=5s --random-values=true --memory-limit=512MiB",
-	"writes":     "--nodes=3 --cores-per-node=1 --keys=1000000 --jobs=0 --read-rate=0 --write-only-duration=0s --duration=30s",
+	"production": "--nodes=4 --cores-per-node=1 --link-mbit=1000 --tls=true --keys=2400000 --memory-limit=288MiB --min-data-over-cache=4 " +
+		"--zipf=0 --age-share=0.15 --warm-up-duration=5s --stagger=20s --change-interval=5s",
+	"writes": "--nodes=3 --cores-per-node=1 --keys=1000000 --jobs=0 --read-rate=0 --write-only-duration=0s --duration=30s",
 	"faults": "--nodes=5 --keys=100000 --write-rate=1000 --conditional-share=0.05 --scan-duration=30s --duration=5m --page-records=200 " +
 		"--write-only-duration=0s --change-interval=2s --operation-timeout=5s --faults=kill,kill-all,restart,pause,old-disk,empty-disk",
 }
 
 // localFlags only describe a local cluster, so a profile leaves them unset for an existing one.
-var localFlags = []string{"nodes", "cores-per-node", "memory-limit", "faults"}
+var localFlags = []string{"nodes", "cores-per-node", "memory-limit", "link-mbit", "tls", "faults"}
 
 // AddFlags binds the parameters of the workload, of the local cluster and of the gates to flags.
 // ApplyProfile must follow their parsing. The caller adds --memory-limit.
@@ -32,6 +36,9 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.Duration, "duration", time.Minute, "least length of the measured phase, which also lasts until every job has completed a pass")
 	flags.BoolVar(&c.PartialPasses, "partial-passes", false, "end that phase after --duration, even if some job has completed no pass")
 	flags.DurationVar(&c.WriteOnlyDuration, "write-only-duration", 10*time.Second, "length of the preceding phase without scans")
+	flags.DurationVar(&c.WarmUpDuration, "warm-up-duration", 0, "length of the unreported phase of writes that follows --age-share")
+	flags.DurationVar(&c.BulkLoadDuration, "bulk-load-duration", 0, "length of a phase of writes beside unpaced batches, before the phase without scans")
+	flags.BoolVar(&c.BulkLoadWithScans, "bulk-load-with-scans", false, "send unpaced batches throughout the measured phase")
 	flags.DurationVar(&c.SettleTimeout, "settle-timeout", 30*time.Second, "longest wait after loading for the servers to become idle")
 	flags.Uint64Var(&c.Seed, "seed", 1, "seed of the choices of keys, changes and faults")
 	c.addWriteFlags(flags)
@@ -39,6 +46,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	c.addClusterFlags(flags)
 	flags.DurationVar(&c.MaxWriteP99, "max-write-p99", 10*time.Millisecond, "gate of a run without faults; 0 disables it")
 	flags.Float64Var(&c.MaxRequestsPerPage, "max-requests-per-page", 0, "gate of a run without faults; 0 disables it")
+	flags.Float64Var(&c.MinDataOverCache, "min-data-over-cache", 0, "gate of a run with --memory-limit: least ratio of each server's stored data to its page cache")
 	flags.BoolVar(&c.CheckLinearizability, "linearizability", false, "read every key at the end, and check its linearizability (always done with faults)")
 }
 
@@ -46,6 +54,7 @@ func (c *Config) addWriteFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.KeyCount, "keys", Automatic, "keys to load; -1 means 463 for each node and second of --scan-duration")
 	flags.IntVar(&c.DeletedKeyCount, "deleted-keys", 0, "length of a run of adjacent keys that is loaded and then deleted")
 	flags.BoolVar(&c.RandomValues, "random-values", false, "write incompressible values instead of photo metadata")
+	flags.Float64Var(&c.AgeShare, "age-share", 0, "mean number of overwrites of a key, in batches, before the first phase")
 	flags.Float64Var(&c.WriteRate, "write-rate", Automatic, "open-loop writes per second; -1 means 500 a node")
 	flags.Float64Var(&c.ReadRate, "read-rate", Automatic, "open-loop point reads per second; -1 means a tenth of --write-rate")
 	flags.IntVar(&c.ClosedLoopWriters, "closed-loop-writers", 0, "keep this many writes in flight instead of following --write-rate")
@@ -73,6 +82,9 @@ func (c *Config) addClusterFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.CoresPerNode, "cores-per-node", 0, "pin each local server to this many CPUs, and the load to the others")
 	flags.StringVar(&c.CgroupParent, "cgroup-parent", "", "cgroup directory under which --memory-limit creates its own")
 	flags.BoolVar(&c.UseTLS, "tls", false, "run the local cluster with mutual TLS")
+	flags.IntVar(&c.LinkMbit, "link-mbit", 0, "put each local server into a network namespace behind a link of this many Mbit/s (Linux, root)")
+	flags.StringVar(&c.LinkQueue, "link-queue", links.QueueFIFO, "queue of that link: fifo, or priority, which honours SO_PRIORITY")
+	flags.StringVar(&c.ServerBinary, "server-binary", "", "telwick executable of the local servers (default: this one)")
 	flags.StringArrayVar(&c.ServerArguments, "server-argument", nil, "further argument of each local server; may be repeated")
 	flags.StringVar(&c.Directory, "directory", "", "where to create the directory of data and logs (default: the temporary directory)")
 	flags.BoolVar(&c.KeepDirectory, "keep", false, "keep that directory after a correct run")

@@ -29,7 +29,10 @@ func (r *Report) WriteText(output io.Writer) error {
 		r.writeScanRows(table)
 	}
 	fmt.Fprintf(table, "Servers\t%.2f cores a node, peak RSS %s\n", r.ServerCoresPerNode, humanize.IBytes(uint64(r.PeakResidentBytes)))
+	r.writeResourceRows(table)
 	r.writeLatencyRows(table)
+	fmt.Fprintf(table, "Host\tquiet %t: probe p99 %.2f ms before and %.2f ms after; of the servers' CPUs, %.1f%% used by others and %.1f%% stolen\n",
+		r.IsHostQuiet, r.Probe.P99, r.FinalProbe.P99, 100*r.ForeignCPUShare, 100*r.StolenCPUShare)
 	fmt.Fprintf(table, "Cluster changes\t%d moves, %d splits, %d failed; faults: %s\n", r.Moves, r.Splits, r.FailedChanges, formatFaults(r.Faults))
 	r.writeCheckRows(table)
 	return table.Flush()
@@ -37,6 +40,9 @@ func (r *Report) WriteText(output io.Writer) error {
 
 func (r *Report) writeScanRows(table io.Writer) {
 	fmt.Fprintf(table, "Records per server CPU-second\t%s (%s with client CPU)\n", formatCount(r.RecordsPerServerCPUSecond), formatCount(r.RecordsPerTotalCPUSecond))
+	if r.IsPinned {
+		fmt.Fprintf(table, "  by whole core time\t%s, on %.2f cores a node\n", formatCount(r.RecordsPerServerCoreSecond), r.BusyCoresPerNode)
+	}
 	fmt.Fprintf(table, "Verified records\t%s in %d complete passes; %s/s, %s/s a node\n",
 		formatCount(r.RecordCount), r.PassCount, formatCount(r.RecordsPerSecond), formatCount(r.RecordsPerSecondPerNode))
 	if r.LastJobSeconds > 0 {
@@ -47,8 +53,30 @@ func (r *Report) writeScanRows(table io.Writer) {
 	fmt.Fprintf(table, "Per scan\t%.2f writes a key, %.1f moves and splits, %.4f requests a page\n", r.WritesPerKeyPerScan, r.ChangesPerScan, r.RequestsPerPage)
 }
 
+func (r *Report) writeResourceRows(table io.Writer) {
+	config := &r.Parameters
+	formatPerNode := func(size int64) string { return humanize.IBytes(uint64(size) / uint64(config.NodeCount)) }
+	if config.LinkMbit > 0 {
+		fmt.Fprintf(table, "Links\t%d Mbit/s, %s queue: %.1f%% in page bytes, %.1f%% in all\n", config.LinkMbit, config.LinkQueue, 100*r.LinkPageShare, 100*r.LinkShare)
+	}
+	if r.StoredBytes > 0 {
+		fmt.Fprintf(table, "Stored data\t%s a node: %.2f times the freshly loaded size, at most %.2f; %.3f bytes read for each byte delivered\n",
+			formatPerNode(r.StoredBytes), r.SpaceOverFresh, r.PeakSpaceOverFresh, r.DiskReadBytesPerDeliveredByte)
+	}
+	if r.PageCacheBytes > 0 {
+		fmt.Fprintf(table, "Page cache\t%s a node; each node stores at least %.2f times its own\n", formatPerNode(r.PageCacheBytes), r.DataOverCache)
+	}
+	if cost := r.WriteCost; cost.CPUMicros > 0 {
+		fmt.Fprintf(table, "Per %s, without scans\t%.0f µs of process time, %.0f µs of core time, %.2f wakeups, %.2f syncs, %.2f packets, over all servers\n",
+			cost.Operation, cost.CPUMicros, cost.CoreMicros, cost.Wakeups, cost.Syncs, cost.Packets)
+	}
+}
+
 func (r *Report) writeLatencyRows(table io.Writer) {
 	fmt.Fprintf(table, "Writes\t%s/s; longest gap %.0f ms\n", formatCount(r.WritesPerSecond), r.LongestWriteGap)
+	if r.BulkKeysPerSecond > 0 {
+		fmt.Fprintf(table, "Bulk load\t%s keys/s\n", formatCount(r.BulkKeysPerSecond))
+	}
 	for _, row := range []struct {
 		name    string
 		latency Latency
@@ -56,11 +84,13 @@ func (r *Report) writeLatencyRows(table io.Writer) {
 	}{
 		{"Write latency", r.Write, "; gate " + r.LatencyGate},
 		{"  worst node", r.WorstNodeWrite, fmt.Sprintf(" (node %d)", r.WorstNodeID)},
-		{"  without scans", r.WriteWithoutScans, fmt.Sprintf("; %.2f cores a node", r.CoresWithoutScans)},
+		{"  without scans", r.WriteWithoutScans, fmt.Sprintf("; %.2f cores a node; worst node's p99 %.2f ms", r.CoresWithoutScans, r.WorstNodeWriteWithoutScans.P99)},
+		{"  beside a bulk load", r.WriteDuringBulkLoad, fmt.Sprintf("; worst node's p99 %.2f ms", r.WorstNodeWriteDuringBulkLoad.P99)},
 		{"  1 MiB values", r.LargeWrite, ""},
 		{"  writer's own delay", r.Lateness, ""},
 		{"  bare probe", r.Probe, ""},
 		{"Point-read latency", r.Read, ""},
+		{"  without scans", r.ReadWithoutScans, ""},
 	} {
 		if row.latency.Count > 0 {
 			fmt.Fprintf(table, "%s\t%s%s\n", row.name, row.latency, row.suffix)

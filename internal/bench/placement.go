@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"fmt"
 	"log/slog"
+	"os"
 	"os/exec"
 	"slices"
 	"strconv"
@@ -16,9 +18,9 @@ type Placement struct {
 	WriterCPUs, ScannerCPUs []uint64
 }
 
-// PlanPlacement divides the CPUs that this process may use. If they are too few, or the system
+// planPlacement divides the CPUs that this process may use. If they are too few, or the system
 // cannot pin processes, it logs a warning and pins nothing.
-func PlanPlacement(nodeCount, coresPerNode int, logger *slog.Logger) Placement {
+func planPlacement(nodeCount, coresPerNode int, logger *slog.Logger) Placement {
 	if coresPerNode == 0 {
 		return Placement{}
 	}
@@ -66,13 +68,29 @@ func (p Placement) PinServer(index int) []string {
 	return pinCommand(p.serverCPUs[index])
 }
 
+// pinCoordinator confines this process, and the children that it does not pin, to the scanners' CPUs.
+func (p Placement) pinCoordinator() error {
+	if !p.IsPinned() {
+		return nil
+	}
+	output, err := exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", formatCPUList(p.ScannerCPUs), strconv.Itoa(os.Getpid())).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("taskset: %w: %s", err, output)
+	}
+	return nil
+}
+
 func pinCommand(cpus []uint64) []string {
 	if len(cpus) == 0 {
 		return nil
 	}
+	return []string{"taskset", "--cpu-list", formatCPUList(cpus)}
+}
+
+func formatCPUList(cpus []uint64) string {
 	names := make([]string, len(cpus))
 	for index, cpu := range cpus {
 		names[index] = strconv.FormatUint(cpu, 10)
 	}
-	return []string{"taskset", "--cpu-list", strings.Join(names, ",")}
+	return strings.Join(names, ",")
 }

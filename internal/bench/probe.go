@@ -1,7 +1,9 @@
 package bench
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"os"
 	"path/filepath"
 	"time"
@@ -16,6 +18,21 @@ const (
 	probePause     = time.Millisecond
 	probeWriteSize = 4 << 10
 )
+
+// probeHost runs the latency probe between phases. It raises report.ForeignCPUShare to the share of
+// the servers' CPUs that other processes used meanwhile.
+func (r *run) probeHost(ctx context.Context, report *Report) (Latency, error) {
+	start, startErr := r.takeSnapshot(ctx)
+	latency, probeErr := measureProbe(ctx, r.workers.writers[0], r.target.Directory)
+	end, endErr := r.takeSnapshot(ctx)
+	if err := cmp.Or(startErr, probeErr, endErr); err != nil {
+		return latency, fmt.Errorf("latency probe: %w", err)
+	}
+	end.subtract(start)
+	capacity := end.time.Sub(start.time).Seconds() * float64(r.NodeCount*r.CoresPerNode)
+	report.ForeignCPUShare = max(report.ForeignCPUShare, divide(end.hosts.busySeconds-end.servers.CPUSeconds, capacity))
+	return latency, nil
+}
 
 // measureProbe times the least that any replicated write needs, on an idle system: two round trips,
 // here to worker, and one sync of an allocated block in directory.

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -12,6 +13,8 @@ const (
 	// maxProbeP99 is the probe latency, in milliseconds, above which a missed latency gate says more
 	// about the machine than about the store.
 	maxProbeP99 = 5
+	// maxForeignCPUShare and maxStolenCPUShare are the like limits for the servers' CPUs.
+	maxForeignCPUShare, maxStolenCPUShare = 0.05, 0.02
 	// minNodeWriteCount is the least number of writes for which a node's p99 is meaningful.
 	minNodeWriteCount = 200
 )
@@ -45,6 +48,13 @@ type Report struct {
 	LatencyGate string   `json:"latency_gate"`
 	IsPinned    bool     `json:"pinned"`
 
+	IsHostQuiet     bool    `json:"host_quiet"`
+	FinalProbe      Latency `json:"final_probe_latency"`
+	ForeignCPUShare float64 `json:"foreign_cpu_share"`
+	StolenCPUShare  float64 `json:"stolen_cpu_share"`
+	Resources
+	WriteCost WriteCost `json:"write_cost"`
+
 	RecordsPerServerCPUSecond float64 `json:"records_per_server_cpu_second"`
 	RecordsPerTotalCPUSecond  float64 `json:"records_per_total_cpu_second"`
 	RecordsPerSecond          float64 `json:"records_per_second"`
@@ -65,21 +75,26 @@ type Report struct {
 	PeakResidentBytes         int64   `json:"peak_rss_bytes"`
 	RequestsPerPage           float64 `json:"requests_per_page"`
 
-	WritesPerSecond    float64 `json:"writes_per_second"`
-	Write              Latency `json:"write_latency"`
-	WorstNodeWrite     Latency `json:"worst_node_write_latency"`
-	WorstNodeID        uint64  `json:"worst_node_id"`
-	LargeWrite         Latency `json:"large_write_latency"`
-	Read               Latency `json:"read_latency"`
-	Lateness           Latency `json:"writer_lateness"`
-	Probe              Latency `json:"probe_latency"`
-	LongestWriteGap    float64 `json:"longest_write_gap_ms"`
-	WriteWithoutScans  Latency `json:"write_latency_without_scans"`
-	CoresWithoutScans  float64 `json:"server_cores_per_node_without_scans"`
-	UnsentWriteCount   int64   `json:"unsent_writes"`
-	UnknownWriteCount  int64   `json:"unknown_writes"`
-	RejectedWriteCount int64   `json:"rejected_writes"`
-	FailedReadCount    int64   `json:"failed_reads"`
+	WritesPerSecond              float64 `json:"writes_per_second"`
+	Write                        Latency `json:"write_latency"`
+	WorstNodeWrite               Latency `json:"worst_node_write_latency"`
+	WorstNodeID                  uint64  `json:"worst_node_id"`
+	LargeWrite                   Latency `json:"large_write_latency"`
+	Read                         Latency `json:"read_latency"`
+	Lateness                     Latency `json:"writer_lateness"`
+	Probe                        Latency `json:"probe_latency"`
+	LongestWriteGap              float64 `json:"longest_write_gap_ms"`
+	WriteWithoutScans            Latency `json:"write_latency_without_scans"`
+	CoresWithoutScans            float64 `json:"server_cores_per_node_without_scans"`
+	WorstNodeWriteWithoutScans   Latency `json:"worst_node_write_latency_without_scans"`
+	WriteDuringBulkLoad          Latency `json:"write_latency_during_bulk_load"`
+	WorstNodeWriteDuringBulkLoad Latency `json:"worst_node_write_latency_during_bulk_load"`
+	BulkKeysPerSecond            float64 `json:"bulk_keys_per_second"`
+	ReadWithoutScans             Latency `json:"read_latency_without_scans"`
+	UnsentWriteCount             int64   `json:"unsent_writes"`
+	UnknownWriteCount            int64   `json:"unknown_writes"`
+	RejectedWriteCount           int64   `json:"rejected_writes"`
+	FailedReadCount              int64   `json:"failed_reads"`
 
 	Disturbances
 	WritesPerKeyPerScan float64 `json:"writes_per_key_per_scan"`
@@ -102,10 +117,23 @@ func divide[Number int64 | float64](dividend Number, divisor float64) float64 {
 	return float64(dividend) / divisor
 }
 
-func (r *Report) fill(writeOnly, nightly *measurement, audit *workload.Result) {
+func (r *Report) fill(phases *measurements) {
+	bulkLoad, writeOnly, nightly := &phases.bulkLoad, &phases.writeOnly, &phases.nightly
 	r.fillThroughput(nightly)
 	r.fillLatency(nightly)
 	r.WriteWithoutScans = summarizeLatency(writeOnly.WriteLatency)
+	r.fillResources(nightly)
+	if r.Parameters.JobCount == 0 {
+		r.WriteCost = computeWriteCost(nightly)
+	} else {
+		r.WriteCost = computeWriteCost(writeOnly)
+	}
+	r.StolenCPUShare = divide(nightly.hosts.stolenSeconds, r.Seconds*float64(r.Parameters.NodeCount*r.Parameters.CoresPerNode))
+	r.IsHostQuiet = max(r.Probe.P99, r.FinalProbe.P99) <= maxProbeP99 && r.ForeignCPUShare <= maxForeignCPUShare && r.StolenCPUShare <= maxStolenCPUShare
+	r.ReadWithoutScans, r.WriteDuringBulkLoad = summarizeLatency(writeOnly.ReadLatency), summarizeLatency(bulkLoad.WriteLatency)
+	_, r.WorstNodeWriteWithoutScans = findWorstNode(writeOnly)
+	_, r.WorstNodeWriteDuringBulkLoad = findWorstNode(bulkLoad)
+	r.BulkKeysPerSecond = cmp.Or(divide(nightly.writers.BulkKeys, r.Seconds), divide(bulkLoad.writers.BulkKeys, bulkLoad.duration.Seconds()))
 	r.CoresWithoutScans = divide(writeOnly.servers.CPUSeconds, writeOnly.duration.Seconds()*float64(r.Parameters.NodeCount))
 
 	r.Disturbances = nightly.disturbances
@@ -113,7 +141,7 @@ func (r *Report) fill(writeOnly, nightly *measurement, audit *workload.Result) {
 	r.ChangesPerScan = float64(r.Moves+r.Splits) * r.MedianPassSeconds / r.Seconds
 
 	total := workload.Result{Errors: []string{}, Findings: workload.Findings{Examples: []checker.Violation{}}}
-	for _, result := range []*workload.Result{&writeOnly.Result, &nightly.Result, audit} {
+	for _, result := range []*workload.Result{&phases.warmUp.Result, &bulkLoad.Result, &writeOnly.Result, &nightly.Result, &phases.audit} {
 		total.Merge(result)
 	}
 	r.UnsentWriteCount, r.UnknownWriteCount = total.UnsentWrites, total.UnknownWrites
@@ -153,11 +181,17 @@ func (r *Report) fillLatency(m *measurement) {
 	r.Write, r.LargeWrite = summarizeLatency(m.WriteLatency), summarizeLatency(m.LargeWriteLatency)
 	r.Read, r.Lateness = summarizeLatency(m.ReadLatency), summarizeLatency(m.Lateness)
 	r.LongestWriteGap = convertToMilliseconds(m.LongestWriteGap)
+	r.WorstNodeID, r.WorstNodeWrite = findWorstNode(m)
+}
+
+// findWorstNode returns the leader whose writes have the highest p99.
+func findWorstNode(m *measurement) (worstID uint64, worst Latency) {
 	for nodeID, histogram := range m.WriteLatencyByLeader {
-		if latency := summarizeLatency(histogram); latency.Count >= minNodeWriteCount && latency.P99 > r.WorstNodeWrite.P99 {
-			r.WorstNodeID, r.WorstNodeWrite = nodeID, latency
+		if latency := summarizeLatency(histogram); latency.Count >= minNodeWriteCount && latency.P99 > worst.P99 {
+			worstID, worst = nodeID, latency
 		}
 	}
+	return worstID, worst
 }
 
 func convertToMilliseconds(duration time.Duration) float64 {
@@ -177,12 +211,14 @@ func (r *Report) applyGates() {
 	require(failureCount == 0 || config.hasFaults(), "%.0f operations failed without a fault", float64(failureCount))
 	require(config.MaxRequestsPerPage == 0 || config.hasFaults() || r.RequestsPerPage <= config.MaxRequestsPerPage,
 		"%.3f requests per page exceed --max-requests-per-page", r.RequestsPerPage)
+	require(config.MemoryLimit == 0 || r.DataOverCache >= config.MinDataOverCache,
+		"stored data of %.2f times the page cache is below --min-data-over-cache", r.DataOverCache)
 	switch {
 	case config.MaxWriteP99 == 0 || config.hasFaults() || config.ClosedLoopWriters > 0:
 		r.LatencyGate = gateDisabled
 	case r.Write.P99 <= convertToMilliseconds(config.MaxWriteP99):
 		r.LatencyGate = gateMet
-	case r.Probe.P99 > maxProbeP99:
+	case !r.IsHostQuiet:
 		r.LatencyGate = gateInconclusive
 	default:
 		r.LatencyGate = gateMissed

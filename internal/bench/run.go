@@ -1,10 +1,11 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/bench/workload"
@@ -22,11 +23,14 @@ const (
 type Target struct {
 	// WorkerCommand starts a local worker that prints its address on the first line of its output.
 	WorkerCommand []string
-	Placement     Placement
+	Testbed       Testbed
+	Data          DataLayout
 	// Directory is where the latency probe writes.
 	Directory string
 	// ReadUsage returns the totals of each server process that answers, by a name that a restart changes.
 	ReadUsage func(context.Context) map[string]Usage
+	// ReadMetrics, if not nil, is a costlier ReadUsage that supplies SyncCount at the bounds of a phase.
+	ReadMetrics func(context.Context) map[string]Usage
 	// UsageInterval is the time between calls of ReadUsage.
 	UsageInterval time.Duration
 	// FinishLoad, if not nil, runs once the keys are loaded.
@@ -47,6 +51,7 @@ type Disturbances struct {
 type snapshot struct {
 	time              time.Time
 	servers           Usage
+	hosts             hostUsage
 	writers, scanners workload.Counters
 }
 
@@ -56,6 +61,21 @@ type measurement struct {
 	workload.Result
 	duration     time.Duration
 	disturbances Disturbances
+	footprint    footprint
+}
+
+// measurements holds the phases of a run. One that did not run is zero.
+type measurements struct {
+	warmUp, bulkLoad, writeOnly, nightly measurement
+	audit                                workload.Result
+}
+
+// phasePlan describes one phase. It lasts for at least duration, and until jobCount jobs have completed a pass.
+type phasePlan struct {
+	workers     []*workload.Remote
+	duration    time.Duration
+	jobCount    int
+	hasBulkLoad bool
 }
 
 // run is the state of one call of RunWorkload.
@@ -64,6 +84,8 @@ type run struct {
 	target  Target
 	workers *workerSet
 	meter   *usageMeter
+	// syncMeter is nil unless target.ReadMetrics is set.
+	syncMeter *usageMeter
 }
 
 // RunWorkload loads target, runs the phases and returns the report. config.NodeCount is the number
@@ -80,59 +102,99 @@ func RunWorkload(ctx context.Context, config Config, target Target) (*Report, er
 	r := &run{Config: config, target: target, workers: workers, meter: newUsageMeter(target.ReadUsage)}
 	go r.meter.sampleRepeatedly(ctx, target.UsageInterval)
 
-	report := &Report{Profile: config.Profile, Parameters: config, IsPinned: target.Placement.IsPinned()}
+	if target.ReadMetrics != nil {
+		r.syncMeter = newUsageMeter(target.ReadMetrics)
+	}
+
+	report := &Report{Profile: config.Profile, Parameters: config, IsPinned: target.Testbed.placement.IsPinned()}
 	if report.LoadSeconds, err = r.loadKeys(ctx); err != nil {
 		return nil, fmt.Errorf("load keys: %w", err)
 	}
 	r.waitUntilSettled(ctx)
-	if report.Probe, err = measureProbe(ctx, workers.writers[0], target.Directory); err != nil {
-		return nil, fmt.Errorf("latency probe: %w", err)
+	// The probe precedes the ageing, because an idle store compacts what the ageing has left.
+	if report.Probe, err = r.probeHost(ctx, report); err != nil {
+		return nil, err
 	}
-	return report, r.runPhases(ctx, report)
+	report.FreshStoredBytes = target.Data.measureTotalSize()
+	if err := r.ageKeys(ctx); err != nil {
+		return nil, fmt.Errorf("age the store: %w", err)
+	}
+	phases, err := r.runPhases(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if report.FinalProbe, err = r.probeHost(ctx, report); err != nil {
+		return nil, err
+	}
+	if r.CheckLinearizability {
+		r.Logger.Info("reading every key and checking linearizability")
+		if phases.audit, err = mergeResults(ctx, r.workers.writers, (*workload.Remote).AuditKeys); err != nil {
+			return nil, err
+		}
+	}
+	report.fill(phases)
+	return report, nil
 }
 
-func (r *run) runPhases(ctx context.Context, report *Report) (err error) {
-	writeOnly := &measurement{}
-	if r.WriteOnlyDuration > 0 {
-		r.Logger.Info("writing without scans", "duration", r.WriteOnlyDuration)
-		if writeOnly, err = r.measurePhase(ctx, r.workers.writers, r.WriteOnlyDuration, 0, func() {}); err != nil {
-			return err
+func (r *run) runPhases(ctx context.Context) (_ *measurements, err error) {
+	phases := &measurements{}
+	for _, phase := range []struct {
+		message string
+		plan    phasePlan
+		result  *measurement
+	}{
+		{"warming up", phasePlan{duration: r.WarmUpDuration}, &phases.warmUp},
+		{"writing beside a bulk load", phasePlan{duration: r.BulkLoadDuration, hasBulkLoad: true}, &phases.bulkLoad},
+		{"writing without scans", phasePlan{duration: r.WriteOnlyDuration}, &phases.writeOnly},
+	} {
+		if phase.plan.duration == 0 {
+			continue
+		}
+		r.Logger.Info(phase.message, "duration", phase.plan.duration)
+		phase.plan.workers = r.workers.writers
+		if *phase.result, err = r.measurePhase(ctx, phase.plan, func() {}); err != nil {
+			return nil, err
 		}
 	}
 	r.Logger.Info("running the nightly pass", "jobs", r.JobCount, "duration", r.Duration)
-	nightly, err := r.measureDisturbedPhase(ctx)
-	if err != nil {
-		return err
-	}
-	var audit workload.Result
-	if r.CheckLinearizability {
-		r.Logger.Info("reading every key and checking linearizability")
-		if audit, err = mergeResults(ctx, r.workers.writers, (*workload.Remote).AuditKeys); err != nil {
-			return err
-		}
-	}
-	report.fill(writeOnly, nightly, &audit)
-	return nil
+	phases.nightly, err = r.measureDisturbedPhase(ctx)
+	return phases, err
 }
 
-func (r *run) loadKeys(ctx context.Context) (seconds float64, err error) {
-	r.Logger.Info("loading", "keys", r.KeyCount)
-	start := time.Now()
-	loading, stopProgress := context.WithCancel(ctx)
-	defer stopProgress()
+// runWithProgress calls action, and logs the count that getCount selects until action returns.
+func (r *run) runWithProgress(ctx context.Context, message string, total int, getCount func(workload.Counters) int64, action func() error) error {
+	r.Logger.Info(message, "keys", total)
+	running, stop := context.WithCancel(ctx)
+	defer stop()
 	go func() {
-		for wakeup.Sleep(loading, progressInterval) == nil {
-			if counters, err := sumCounters(loading, r.workers.writers); err == nil {
-				r.Logger.Info("loading", "loaded", counters.LoadedKeys, "keys", r.KeyCount)
+		for wakeup.Sleep(running, progressInterval) == nil {
+			if counters, err := sumCounters(running, r.workers.listAll()); err == nil {
+				r.Logger.Info(message, "done", getCount(counters), "keys", total)
 			}
 		}
 	}()
-	err = forEachWorker(ctx, r.workers.writers, (*workload.Remote).LoadKeys)
+	return action()
+}
+
+func (r *run) loadKeys(ctx context.Context) (seconds float64, err error) {
+	start := time.Now()
+	err = r.runWithProgress(ctx, "loading", r.KeyCount, func(c workload.Counters) int64 { return c.LoadedKeys }, func() error {
+		return forEachWorker(ctx, r.workers.writers, (*workload.Remote).LoadKeys)
+	})
 	seconds = time.Since(start).Seconds()
 	if err == nil && r.target.FinishLoad != nil {
 		err = r.target.FinishLoad(ctx)
 	}
 	return seconds, err
+}
+
+func (r *run) ageKeys(ctx context.Context) error {
+	if r.AgeShare == 0 {
+		return nil
+	}
+	return r.runWithProgress(ctx, "ageing", int(r.AgeShare*float64(r.KeyCount)), func(c workload.Counters) int64 { return c.BulkKeys }, func() error {
+		return forEachWorker(ctx, r.workers.writers, (*workload.Remote).AgeKeys)
+	})
 }
 
 func (r *run) waitUntilSettled(ctx context.Context) {
@@ -143,60 +205,70 @@ func (r *run) waitUntilSettled(ctx context.Context) {
 		if current.CPUSeconds-previous.CPUSeconds < idleCoresPerNode*float64(r.NodeCount)*settleInterval.Seconds() {
 			return
 		}
+		r.Logger.Info("waiting for the servers to become idle", "cores", (current.CPUSeconds-previous.CPUSeconds)/settleInterval.Seconds())
 		previous = current
 	}
 }
 
-func (r *run) measureDisturbedPhase(ctx context.Context) (*measurement, error) {
-	ctx, fail := context.WithCancelCause(ctx)
-	defer fail(nil)
+func (r *run) measureDisturbedPhase(ctx context.Context) (measurement, error) {
+	group, ctx := errgroup.WithContext(ctx)
 	stopContext, stop := context.WithCancel(ctx)
+	defer stop()
+	var result measurement
 	var disturbances Disturbances
-	done := make(chan struct{})
-	go func() {
-		defer close(done)
-		if r.target.Disturb == nil {
-			return
-		}
-		var err error
-		if disturbances, err = r.target.Disturb(ctx, stopContext); err != nil {
-			fail(err)
-		}
-	}()
-	result, err := r.measurePhase(ctx, r.workers.listAll(), r.Duration, r.JobCount, stop)
-	stop()
-	<-done
-	if err != nil || ctx.Err() != nil {
-		return nil, cmp.Or(context.Cause(ctx), err)
+	var sizes footprint
+	if r.target.Disturb != nil {
+		group.Go(func() (err error) {
+			disturbances, err = r.target.Disturb(ctx, stopContext)
+			return err
+		})
 	}
-	result.disturbances = disturbances
-	return result, nil
+	group.Go(func() (err error) {
+		sizes, err = measureFootprint(stopContext, r.target.Data, r.target.Testbed.limits)
+		return err
+	})
+	group.Go(func() (err error) {
+		result, err = r.measurePhase(ctx, phasePlan{r.workers.listAll(), r.Duration, r.JobCount, r.BulkLoadWithScans}, stop)
+		return err
+	})
+	err := group.Wait()
+	result.disturbances, result.footprint = disturbances, sizes
+	return result, err
 }
 
-// measurePhase runs workers for at least duration, and until jobCount jobs have completed a pass.
-// The counters cover only the time in which all of them ran, at the end of which it calls onEnd.
-func (r *run) measurePhase(ctx context.Context, workers []*workload.Remote, duration time.Duration, jobCount int, onEnd func()) (*measurement, error) {
+// measurePhase returns counters that cover only the time in which all workers of plan ran, at the
+// end of which it calls onEnd.
+func (r *run) measurePhase(ctx context.Context, plan phasePlan, onEnd func()) (measurement, error) {
 	r.meter.resetPeak()
 	start, err := r.takeSnapshot(ctx)
 	if err != nil {
-		return nil, err
+		return measurement{}, err
 	}
-	if err := forEachWorker(ctx, workers, (*workload.Remote).StartPhase); err != nil {
-		return nil, err
+	startPhase := (*workload.Remote).StartPhase
+	if plan.hasBulkLoad {
+		startPhase = (*workload.Remote).StartBulkPhase
 	}
-	if err := r.waitForPhase(ctx, start, duration, jobCount); err != nil {
-		return nil, err
+	if err := forEachWorker(ctx, plan.workers, startPhase); err != nil {
+		return measurement{}, err
+	}
+	if err := r.waitForPhase(ctx, start, plan.duration, plan.jobCount); err != nil {
+		return measurement{}, err
 	}
 	end, err := r.takeSnapshot(ctx)
 	if err != nil {
-		return nil, err
+		return measurement{}, err
 	}
 	onEnd()
-	end.servers.add(start.servers, -1)
-	end.writers.Add(start.writers, -1)
-	end.scanners.Add(start.scanners, -1)
-	result, err := mergeResults(ctx, workers, (*workload.Remote).StopPhase)
-	return &measurement{snapshot: end, Result: result, duration: end.time.Sub(start.time)}, err
+	end.subtract(start)
+	result, err := mergeResults(ctx, plan.workers, (*workload.Remote).StopPhase)
+	return measurement{snapshot: end, Result: result, duration: end.time.Sub(start.time)}, err
+}
+
+func (s *snapshot) subtract(earlier snapshot) {
+	s.servers.add(earlier.servers, -1)
+	s.hosts = s.hosts.subtract(earlier.hosts)
+	s.writers.Add(earlier.writers, -1)
+	s.scanners.Add(earlier.scanners, -1)
 }
 
 func (r *run) waitForPhase(ctx context.Context, start snapshot, duration time.Duration, jobCount int) error {
@@ -217,7 +289,15 @@ func (r *run) waitForPhase(ctx context.Context, start snapshot, duration time.Du
 }
 
 func (r *run) takeSnapshot(ctx context.Context) (current snapshot, err error) {
+	var syncCount int64
+	if r.syncMeter != nil {
+		syncCount = r.syncMeter.sample(ctx).SyncCount
+	}
 	current.servers, current.time = r.meter.sample(ctx), time.Now()
+	current.servers.SyncCount += syncCount
+	if current.hosts, err = r.target.Testbed.readHostUsage(); err != nil {
+		return current, err
+	}
 	if current.scanners, err = sumCounters(ctx, r.workers.scanners); err != nil {
 		return current, err
 	}

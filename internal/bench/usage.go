@@ -34,10 +34,16 @@ type Usage struct {
 	CPUSeconds                    float64
 	DiskReadSize, DiskWrittenSize int64
 	ResidentSize                  int64
+	// WakeupCount is the number of voluntary context switches of the threads that still exist.
+	WakeupCount int64
+	// SyncCount is known only from metrics.
+	SyncCount int64
 }
 
 func (u *Usage) add(other Usage, sign int64) {
 	u.CPUSeconds += float64(sign) * other.CPUSeconds
+	u.WakeupCount += sign * other.WakeupCount
+	u.SyncCount += sign * other.SyncCount
 	u.DiskReadSize += sign * other.DiskReadSize
 	u.DiskWrittenSize += sign * other.DiskWrittenSize
 }
@@ -96,10 +102,23 @@ func ReadProcessUsage(pids []int) map[string]Usage {
 		transfers, _ := process.IO() // Without I/O accounting in the kernel, the sizes stay 0.
 		status, statusErr := process.NewStatus()
 		if statErr == nil && statusErr == nil {
-			usages[strconv.Itoa(pid)] = Usage{stat.CPUTime(), int64(transfers.ReadBytes), int64(transfers.WriteBytes), int64(status.VmHWM)}
+			usages[strconv.Itoa(pid)] = Usage{
+				CPUSeconds: stat.CPUTime(), DiskReadSize: int64(transfers.ReadBytes), DiskWrittenSize: int64(transfers.WriteBytes),
+				ResidentSize: int64(status.VmHWM), WakeupCount: countWakeups(pid),
+			}
 		}
 	}
 	return usages
+}
+
+func countWakeups(pid int) (count int64) {
+	threads, _ := procfs.AllThreads(pid) // The process may have exited.
+	for _, thread := range threads {
+		if status, err := thread.NewStatus(); err == nil {
+			count += int64(status.VoluntaryCtxtSwitches)
+		}
+	}
+	return count
 }
 
 // metricsScraper reads the standard process metrics of nodes, which have no disk sizes.
@@ -150,10 +169,13 @@ func (s *metricsScraper) scrape(ctx context.Context, address string) (name strin
 	families, err := parser.TextToMetricFamilies(response.Body)
 	getValue := func(metricName string) (sum float64) {
 		for _, metric := range families[metricName].GetMetric() {
-			sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue()
+			sum += metric.GetCounter().GetValue() + metric.GetGauge().GetValue() + float64(metric.GetHistogram().GetSampleCount())
 		}
 		return sum
 	}
-	usage = Usage{CPUSeconds: getValue("process_cpu_seconds_total"), ResidentSize: int64(getValue("telwick_peak_resident_memory_bytes"))}
+	usage = Usage{
+		CPUSeconds: getValue("process_cpu_seconds_total"), ResidentSize: int64(getValue("telwick_peak_resident_memory_bytes")),
+		SyncCount: int64(getValue("telwick_disk_sync_duration_seconds")),
+	}
 	return fmt.Sprint(address, " ", getValue("process_start_time_seconds")), usage, err
 }

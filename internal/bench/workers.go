@@ -37,11 +37,11 @@ func startWorkers(ctx context.Context, config *Config, target Target) (*workerSe
 func (s *workerSet) connect(ctx context.Context, config *Config, target Target) error {
 	writers, scanners := config.WriterAddresses, config.ScannerAddresses
 	if len(writers) == 0 {
-		writer, err := s.startProcess(slices.Concat(pinCommand(target.Placement.WriterCPUs), target.WorkerCommand), writerEnvironment)
+		writer, err := s.startProcess(slices.Concat(pinCommand(target.Testbed.placement.WriterCPUs), target.WorkerCommand), writerEnvironment)
 		if err != nil {
 			return err
 		}
-		scanner, err := s.startProcess(slices.Concat(pinCommand(target.Placement.ScannerCPUs), target.WorkerCommand), nil)
+		scanner, err := s.startProcess(slices.Concat(pinCommand(target.Testbed.placement.ScannerCPUs), target.WorkerCommand), nil)
 		if err != nil {
 			return err
 		}

@@ -33,8 +33,7 @@ type deployment struct {
 	connection
 	programDirectory, directory string
 	memoryLimit                 int64
-	placement                   bench.Placement
-	limits                      bench.MemoryLimits
+	testbed                     bench.Testbed
 	// stopSignal ends a server at once, together with its child processes.
 	stopSignal syscall.Signal
 	servers    []*exec.Cmd
@@ -44,7 +43,6 @@ func runPeer(ctx context.Context, config bench.Config, programDirectory string, 
 	target.KeyCount, target.JobCount = config.KeyCount, config.JobCount
 	d := &deployment{
 		connection: target, programDirectory: programDirectory, memoryLimit: config.MemoryLimit, stopSignal: syscall.SIGKILL,
-		placement: bench.PlanPlacement(serverCount, config.CoresPerNode, config.Logger),
 	}
 	defer func() {
 		if err != nil {
@@ -65,7 +63,7 @@ func runPeer(ctx context.Context, config bench.Config, programDirectory string, 
 		return nil, err
 	}
 	description := bench.Target{
-		WorkerCommand: []string{self, "worker", string(encoded)}, Placement: d.placement, Directory: d.directory,
+		WorkerCommand: []string{self, "worker", string(encoded)}, Testbed: d.testbed, Directory: d.directory,
 		ReadUsage:     func(context.Context) map[string]bench.Usage { return bench.ReadProcessUsage(d.listProcesses()) },
 		UsageInterval: bench.ProcessUsageInterval,
 	}
@@ -86,7 +84,7 @@ func (d *deployment) prepare(config bench.Config) (err error) {
 		}
 		d.Addresses = append(d.Addresses, address)
 	}
-	if d.limits, err = bench.CreateMemoryLimits(config.CgroupParent, serverCount, config.MemoryLimit); err != nil || !config.UseTLS {
+	if d.testbed, err = bench.NewTestbed(&config); err != nil || !config.UseTLS {
 		return err
 	}
 	d.CertsDirectory = filepath.Join(d.directory, "certs")
@@ -117,7 +115,7 @@ func (d *deployment) startServer(ctx context.Context, commandLine ...string) err
 		return err
 	}
 	defer log.Close()
-	commandLine = slices.Concat(d.limits.LimitServer(index), d.placement.PinServer(index), commandLine)
+	commandLine = slices.Concat(d.testbed.WrapServer(index), commandLine)
 	server := exec.Command(commandLine[0], commandLine[1:]...)
 	server.Stdout, server.Stderr, server.Dir = log, log, d.directory
 	if err := server.Start(); err != nil {
@@ -172,5 +170,5 @@ func (d *deployment) close() error {
 		_ = server.Process.Signal(d.stopSignal) // It may have exited.
 		_ = server.Wait()
 	}
-	return errors.Join(d.limits.Remove(), os.RemoveAll(d.directory))
+	return errors.Join(d.testbed.Close(), os.RemoveAll(d.directory))
 }

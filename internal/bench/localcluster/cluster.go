@@ -41,6 +41,9 @@ type Config struct {
 	// BasePort is the --listen port of the first node; later nodes count up from it. The HTTP port of
 	// a node is 100 higher in a cluster of up to 50 nodes. 0 selects free ports.
 	BasePort int
+	// Hosts, if set, holds an IP address for each node, on which it uses the default ports. WrapCommand
+	// must start the node where it can bind that address.
+	Hosts []string
 	// PartitionCount is the initial number of partitions; 0 selects the default of `cluster init`.
 	PartitionCount int
 	// Zones are assigned to the nodes in rotation.

@@ -157,6 +157,8 @@ func (n *Node) buildCommandLine() []string {
 	}
 	if config.CertsDirectory != "" {
 		arguments = append(arguments, "--certs-dir", config.CertsDirectory)
+	} else if len(config.Hosts) > 0 {
+		arguments = append(arguments, "--insecure")
 	}
 	if config.WrapCommand != nil {
 		arguments = slices.Concat(config.WrapCommand(n.index), arguments)

@@ -79,6 +79,9 @@ func probePort(port int) (string, error) {
 }
 
 func (c Config) chooseAddresses(index int) (address, httpAddress string, err error) {
+	if index < len(c.Hosts) {
+		return net.JoinHostPort(c.Hosts[index], "7400"), net.JoinHostPort(c.Hosts[index], "7500"), nil
+	}
 	if c.BasePort == 0 {
 		if address, err = FindFreeAddress(); err == nil {
 			httpAddress, err = FindFreeAddress()

@@ -25,6 +25,8 @@ type Parameters struct {
 	KeyCount        int  `json:"keys"`
 	DeletedKeyCount int  `json:"deleted_keys"`
 	RandomValues    bool `json:"random_values"`
+	// AgeShare is the mean number of overwrites of a key between the load and the first phase.
+	AgeShare float64 `json:"age_share"`
 
 	WriteRate float64 `json:"write_rate"`
 	ReadRate  float64 `json:"read_rate"`

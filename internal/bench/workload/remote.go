@@ -65,7 +65,19 @@ func (r *Remote) LoadKeys(ctx context.Context) error {
 
 // StartPhase starts the worker's writes or jobs.
 func (r *Remote) StartPhase(ctx context.Context) error {
+	_, err := call[bool](ctx, r, "StartPhase", false)
+	return err
+}
+
+// StartBulkPhase is StartPhase, with a bulk load beside a writer's other operations.
+func (r *Remote) StartBulkPhase(ctx context.Context) error {
 	_, err := call[bool](ctx, r, "StartPhase", true)
+	return err
+}
+
+// AgeKeys makes a writer overwrite Parameters.AgeShare of its shard, and returns when it has.
+func (r *Remote) AgeKeys(ctx context.Context) error {
+	_, err := call[bool](ctx, r, "AgeKeys", true)
 	return err
 }
 

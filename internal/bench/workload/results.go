@@ -14,8 +14,10 @@ const maxExampleCount = 10
 // Counters are the totals of a worker since it was configured.
 type Counters struct {
 	CPUSeconds                                 float64
-	LoadedKeys, Writes                         int64
+	LoadedKeys, Writes, Reads                  int64
 	Records, Pages, PageRequests, PageWireSize int64
+	// BulkKeys counts the keys that ageing and bulk loads have overwritten.
+	BulkKeys int64
 	// FinishedJobs counts the jobs that have completed a pass.
 	FinishedJobs int64
 }
@@ -24,6 +26,8 @@ type Counters struct {
 func (c *Counters) Add(other Counters, sign int64) {
 	c.CPUSeconds += float64(sign) * other.CPUSeconds
 	c.LoadedKeys += sign * other.LoadedKeys
+	c.BulkKeys += sign * other.BulkKeys
+	c.Reads += sign * other.Reads
 	c.Writes += sign * other.Writes
 	c.Records += sign * other.Records
 	c.Pages += sign * other.Pages

@@ -93,12 +93,24 @@ func (s *session) Configure(assignment Assignment, _ *bool) error {
 		s.scanner.Store(scanner)
 		return err
 	}
-	store, err := s.openStore(0, assignment.OperationTimeout)
+	store, err := s.openRunStore(assignment.OperationTimeout)
+	if err != nil {
+		return err
+	}
+	bulkStore, err := s.openRunStore(assignment.OperationTimeout)
 	if err == nil {
-		context.AfterFunc(s.ctx, func() { store.Close() })
-		s.writer.Store(newWriter(assignment, store, s.clock))
+		s.writer.Store(newWriter(assignment, store, bulkStore, s.clock))
 	}
 	return err
+}
+
+// openRunStore returns a client for writes and point reads that is closed when the run ends.
+func (w *worker) openRunStore(timeout time.Duration) (Store, error) {
+	store, err := w.openStore(0, timeout)
+	if err == nil {
+		context.AfterFunc(w.ctx, func() { store.Close() })
+	}
+	return store, err
 }
 
 func (s *session) ReadClock(_ bool, reading *int64) error {
@@ -134,10 +146,20 @@ func (s *session) LoadKeys(_ bool, _ *bool) error {
 	return errNotWriter
 }
 
-func (s *session) StartPhase(_ bool, _ *bool) error {
+func (s *session) AgeKeys(_ bool, _ *bool) error {
+	if writer := s.writer.Load(); writer != nil {
+		return writer.age(s.ctx)
+	}
+	return errNotWriter
+}
+
+func (s *session) StartPhase(hasBulkLoad bool, _ *bool) error {
 	var run func(ctx, stop context.Context) (*Result, error)
 	if writer := s.writer.Load(); writer != nil {
 		run = writer.run
+		if hasBulkLoad {
+			run = writer.runWithBulkLoad
+		}
 	} else if scanner := s.scanner.Load(); scanner != nil {
 		run = scanner.run
 	}

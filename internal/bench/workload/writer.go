@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/telwick/telwick/internal/base/limits"
@@ -26,20 +27,21 @@ const (
 // writer loads, changes and reads the keys of one shard.
 type writer struct {
 	Assignment
-	store Store
-	shard *shard
-	mix   *operationMix
+	// bulkStore carries the batches, so that timed operations share no connection with them.
+	store, bulkStore Store
+	shard            *shard
+	mix              *operationMix
 
-	loadedKeyCount, writeCount atomic.Int64
+	loadedKeyCount, bulkKeyCount, writeCount, readCount atomic.Int64
 
 	mutex            sync.Mutex
 	result           *Result
 	lastAcknowledged time.Time
 }
 
-func newWriter(assignment Assignment, store Store, clock clock) *writer {
+func newWriter(assignment Assignment, store, bulkStore Store, clock clock) *writer {
 	layout := NewLayout(assignment.KeyCount, len(assignment.WriterAddresses))
-	w := &writer{Assignment: assignment, store: store, shard: newShard(layout, assignment.Index, clock), result: &Result{}}
+	w := &writer{Assignment: assignment, store: store, bulkStore: bulkStore, shard: newShard(layout, assignment.Index, clock), result: &Result{}}
 	w.mix = &operationMix{
 		parameters: &w.Parameters, loadedCount: w.shard.loadedCount, shardSize: layout.shardSize,
 		random: rand.New(rand.NewPCG(w.Seed, uint64(w.Index))),
@@ -48,7 +50,7 @@ func newWriter(assignment Assignment, store Store, clock clock) *writer {
 }
 
 func (w *writer) readCounters() Counters {
-	return Counters{LoadedKeys: w.loadedKeyCount.Load(), Writes: w.writeCount.Load()}
+	return Counters{LoadedKeys: w.loadedKeyCount.Load(), BulkKeys: w.bulkKeyCount.Load(), Writes: w.writeCount.Load(), Reads: w.readCount.Load()}
 }
 
 // run sends operations until stop ends, and then waits for their replies unless ctx ends.
@@ -75,6 +77,13 @@ func (w *writer) run(ctx, stop context.Context) (*Result, error) {
 	}
 	group.Wait()
 	return w.result, ctx.Err()
+}
+
+func (w *writer) runWithBulkLoad(ctx, stop context.Context) (*Result, error) {
+	group, stop := errgroup.WithContext(stop)
+	group.Go(func() error { return w.runBulkLoad(ctx, stop) })
+	result, err := w.run(ctx, stop)
+	return result, errors.Join(err, group.Wait())
 }
 
 // RunOpenLoop starts operate at Poisson arrival times until stop ends, and waits for every call. It
@@ -181,6 +190,7 @@ func (w *writer) read(ctx context.Context, scheduled time.Time) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.result.ReadLatency.Record(latency)
+	w.readCount.Add(1)
 	if err != nil {
 		w.result.FailedReads++
 		w.result.Errors = appendExamples(w.result.Errors, "read: "+err.Error())
