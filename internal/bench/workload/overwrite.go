@@ -4,6 +4,9 @@ import (
 	"context"
 	"math"
 	"math/rand/v2"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/telwick/telwick/internal/bench/checker"
 	"github.com/telwick/telwick/internal/kvclient"
@@ -37,20 +40,23 @@ func (w *writer) age(ctx context.Context) error {
 
 // runBulkLoad overwrites the shard's loaded keys in unpaced batches, repeatedly, until stop ends.
 func (w *writer) runBulkLoad(ctx, stop context.Context) error {
-	for {
-		err := forEachChunk(stop, w.shard.loadedCount, loadBatchSize, loadConcurrency, func(_ context.Context, start, end int) error {
-			offsets := make([]int, end-start)
-			for index := range offsets {
-				offsets[index] = start + index
+	batchSize := min(loadBatchSize, w.shard.loadedCount)
+	var sentCount atomic.Int64
+	group, stop := errgroup.WithContext(stop)
+	for range loadConcurrency {
+		group.Go(func() (err error) {
+			offsets := make([]int, batchSize)
+			for err == nil && stop.Err() == nil {
+				start := int(sentCount.Add(int64(batchSize))) - batchSize
+				for index := range offsets {
+					offsets[index] = (start + index) % w.shard.loadedCount
+				}
+				err = w.overwriteKeys(ctx, offsets)
 			}
-			return w.overwriteKeys(ctx, offsets)
-		})
-		if err == stop.Err() && err != nil { //nolint:errorlint // A failed batch may wrap the same error.
-			return nil
-		} else if err != nil {
 			return err
-		}
+		})
 	}
+	return group.Wait()
 }
 
 // overwriteKeys writes the next revision of each of the distinct offsets in one batch.
