@@ -18,6 +18,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -72,6 +73,9 @@ type Options struct {
 	MemorySize int64
 	// Scheduler admits background work. If it is nil, that work runs at once.
 	Scheduler *admission.Scheduler
+	// GetPurgeAfter returns the time within which deleted and overwritten values leave the disk.
+	GetPurgeAfter func() time.Duration
+	Log           WriteAheadLog
 	// OnFatal is called once, on its own goroutine, when the whole store becomes unusable.
 	OnFatal func(error)
 	// OnDamage is called when background work finds a span corrupt. It must not block.
@@ -90,6 +94,12 @@ func (o *Options) setDefaults() {
 	if o.MemorySize <= 0 {
 		o.MemorySize = defaultMemorySize
 	}
+	if o.GetPurgeAfter == nil {
+		o.GetPurgeAfter = func() time.Duration { return defaultPurgeAfter }
+	}
+	if o.Log == nil {
+		o.Log = absentLog{}
+	}
 	if o.OnFatal == nil {
 		o.OnFatal = func(error) {}
 	}
@@ -104,7 +114,7 @@ func (o *Options) setDefaults() {
 // sizes are the engine's size parameters, in uncompressed bytes.
 type sizes struct {
 	block, segment, memtable int64
-	// minRewrite is the least stale size for which a segment is rewritten before maxStaleAge.
+	// minRewrite is the least stale size for which a segment is rewritten before it expires.
 	minRewrite int64
 }
 
@@ -155,6 +165,7 @@ type Engine struct {
 	files        fileSet
 	ingestion    ingestion
 	compactor    epochCompactor
+	purger       purger
 	records      recordCache
 	blockReaders sync.Pool
 	// rewriteLock admits one rewrite at a time.
@@ -168,6 +179,7 @@ func Open(options Options) (*Engine, error) {
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
 	e.files = fileSet{fs: options.FS, directory: options.FS.PathJoin(options.Directory, "blocks"), byNumber: map[uint64]*blockFile{}}
 	e.ingestion.initialize(e)
+	e.purger.engine = e
 	e.records = newRecordCache(options.MemorySize / 8)
 	readBuffers := bufferpool.New(int(min(options.MemorySize/16, maxIdleReadBufferSize)))
 	e.blockReaders.New = func() any { return &blockReader{decoder: page.BlockDecoder{Buffers: readBuffers}} }
@@ -175,7 +187,7 @@ func Open(options Options) (*Engine, error) {
 		e.cancel(ErrClosed)
 		return nil, fmt.Errorf("open storage in %s: %w", options.Directory, storeerr.Classify(err))
 	}
-	for _, step := range []func() error{e.checkFormatVersion, e.loadTable, e.loadEpoch, e.dropStagedDeltas, e.openBlockDirectory} {
+	for _, step := range []func() error{e.checkFormatVersion, e.loadTable, e.loadEpoch, e.dropStagedDeltas, e.openBlockDirectory, e.purger.load} {
 		if err := step(); err != nil {
 			return nil, errors.Join(fmt.Errorf("open storage in %s: %w", options.Directory, storeerr.Classify(err)), e.Close())
 		}

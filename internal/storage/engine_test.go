@@ -174,7 +174,7 @@ func TestMaintenanceConvergesAndReclaims(t *testing.T) {
 		require.NoError(t, batch.Commit())
 		time.Sleep(time.Minute)
 		require.Equal(t, 1, countDeltaRows(t, engine))
-		time.Sleep(maxStaleAge)
+		time.Sleep(defaultPurgeAfter)
 		require.Zero(t, countDeltaRows(t, engine))
 		requireContents(t, engine, expected)
 

@@ -77,7 +77,7 @@ func (e *Engine) runEpochCompactions() {
 	for {
 		for ; c.isBusy() && e.checkUsable() == nil; c.next.Add(1) {
 			// After a failure the tables stay as they are, which only slows reads.
-			e.logFailure("compacting an epoch failed", e.compactEpoch(c.next.Load()))
+			e.logFailure("compacting an epoch failed", e.compactEpochs(c.next.Load(), c.next.Load()+1))
 		}
 		e.health.changed.Notify()
 		select {
@@ -105,13 +105,13 @@ func (e *Engine) sumWaitingBytes() (size int64) {
 	return size
 }
 
-func (e *Engine) compactEpoch(epoch uint64) error {
+func (e *Engine) compactEpochs(first, limit uint64) error {
 	// Compact would flush too, but without the commit lock.
 	if err := e.flushAndReleaseFiles(); err != nil {
 		return err
 	}
 	// The upper bound is inclusive.
-	return e.db.Compact(e.ctx, encodeEpochStart(epoch), appendRowPrefix(nil, (epoch+1)<<epochShift-1), false)
+	return e.db.Compact(e.ctx, encodeEpochStart(first), appendRowPrefix(nil, limit<<epochShift-1), false)
 }
 
 // startEpoch seals the active delta of every segment, and directs writes to the next epoch.
@@ -241,4 +241,10 @@ func (e *Engine) dropUnusedEpochs(droppedLimit uint64) (limit uint64, err error)
 		return droppedLimit, err
 	}
 	return limit, e.commit(writes)
+}
+
+func (e *Engine) hasActiveDeltaBefore(epoch uint64) bool {
+	e.tableMutex.RLock()
+	defer e.tableMutex.RUnlock()
+	return e.findMinEpoch(func(s *segment) uint64 { return getEpoch(s.active.generation) }) < epoch
 }

@@ -96,10 +96,10 @@ func (s *fileSet) retire(segments []*segment) {
 	}
 }
 
-func (s *fileSet) needsFlush(maxRetiredBytes int64) bool {
+func (s *fileSet) needsFlush(maxRetiredBytes int64, maxAge time.Duration) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return len(s.retired) > 0 && (s.retiredBytes > maxRetiredBytes || time.Since(s.retiredTime) > maxRetiredAge)
+	return len(s.retired) > 0 && (s.retiredBytes > maxRetiredBytes || time.Since(s.retiredTime) >= maxAge)
 }
 
 // flushAndReleaseFiles makes every earlier commit durable, and releases the segments they retired.
@@ -142,4 +142,10 @@ func (s *fileSet) closeAll() (err error) {
 		err = errors.Join(err, file.close())
 	}
 	return err
+}
+
+func (s *fileSet) getLastNumber() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.lastNumber
 }

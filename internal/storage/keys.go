@@ -17,6 +17,7 @@ const (
 	prefixFormat           = 'f'
 	prefixStagedGeneration = 'g'
 	prefixMetadata         = 'm'
+	prefixPurgeSchedule    = 'p'
 	prefixSegment          = 's'
 	prefixRow              = 'w'
 )

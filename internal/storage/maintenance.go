@@ -52,12 +52,13 @@ func (m *maintainer) runStep() bool {
 	m.sampleWriteRate()
 	m.space = e.options.measureSpace()
 	e.isSpaceLow.Store(m.space.isLow())
-	err := errors.Join(e.mergeEmptySegments(), m.maintainEpochs())
+	e.purger.finishFinalPurge()
+	err := errors.Join(e.purger.advanceSchedule(), e.mergeEmptySegments(), m.maintainEpochs(), e.purger.eraseExpiredEpochs(m.droppedEpochLimit))
 	maxRetiredBytes := maxRetiredSegments * e.sizes.segment
 	if m.space.isLow() {
 		maxRetiredBytes = 0
 	}
-	if e.files.needsFlush(maxRetiredBytes) {
+	if e.files.needsFlush(maxRetiredBytes, min(maxRetiredAge, e.options.GetPurgeAfter()/12)) {
 		err, m.hasDeletedRows = errors.Join(err, e.flushAndReleaseFiles()), true
 	}
 	if m.hasDeletedRows && (m.space.isLow() || m.writeRate < idleWriteRate) {
@@ -67,7 +68,9 @@ func (m *maintainer) runStep() bool {
 	e.logFailure("reclaiming storage space failed", errors.Join(err, e.files.removeUnreferenced()))
 
 	hasMerged := m.mergeSmallSegments()
-	s := e.computePolicy(m.writeRate).pickSegment()
+	policy := e.computePolicy(m.writeRate)
+	policy.expired = e.purger.schedule.Expired
+	s := policy.pickSegment()
 	return s != nil && m.checkRewrite(s.span, e.rewriteSegment(s)) || hasMerged
 }
 
@@ -85,7 +88,7 @@ func (m *maintainer) maintainEpochs() error {
 	epochBytes := min(e.computePolicy(m.writeRate).epochBytes, max(m.space.freeBytes/epochsPerFreeSpace, e.sizes.memtable))
 	// An idle store ends its epoch early, to free the rows that rewrites have merged.
 	isDue := size >= epochBytes || size >= e.sizes.memtable && m.writeRate < idleWriteRate ||
-		size > 0 && time.Since(m.epochStartTime) >= maxEpochDuration
+		size > 0 && time.Since(m.epochStartTime) >= maxEpochDuration || e.hasActiveDeltaBefore(e.purger.schedule.Sealed.Epoch)
 	if err != nil || !isDue || e.getCurrentEpoch()-e.findOldestEpoch() >= maxEpochAge {
 		return err
 	}

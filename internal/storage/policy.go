@@ -6,13 +6,11 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/storage/compaction"
 	"github.com/telwick/telwick/position"
 )
 
 const (
-	// maxStaleAge bounds how long overwritten and deleted records stay on disk.
-	maxStaleAge = 24 * time.Hour
-
 	// rewriteBudget is the rate of rewriting, in bytes per second, that writes alone may cause:
 	// about 3% of a core. A segment is rewritten when its stale share reaches writeRate /
 	// rewriteBudget, within the following limits.
@@ -50,6 +48,8 @@ type policy struct {
 	epochBytes int64
 	// A segment with a delta older than minEpoch is due.
 	minEpoch uint64
+	// A segment that may hold a dead record from before expired is due.
+	expired compaction.PurgeMark
 }
 
 // computePolicy derives the thresholds from writeRate, in bytes per second, and the size of the store.
@@ -102,13 +102,10 @@ func (p *policy) computeUrgency(s *segment) float64 {
 	if s.isFrozen {
 		return math.Inf(1)
 	}
-	if s.dirtyTime.IsZero() {
-		s.dirtyTime = p.now
-	}
 	var ageUrgency float64
 	if epoch := s.getOldestEpoch(); epoch < p.minEpoch {
 		ageUrgency = float64(p.minEpoch - epoch)
-	} else if p.now.Sub(s.dirtyTime) >= maxStaleAge {
+	} else if epoch < p.expired.Epoch || (s.isCut() && s.file.Number <= p.expired.FileNumber) {
 		ageUrgency = 1
 	}
 	// The floors keep small segments from being rewritten after every few writes.

@@ -41,10 +41,10 @@ type segment struct {
 type history struct {
 	// scannedBytes is the size of the delta rows that pages have read.
 	scannedBytes atomic.Int64
-	// dirtyTime and retryTime belong to the maintenance goroutine.
-	dirtyTime, retryTime time.Time
-	measurementMutex     sync.Mutex
-	measurements         map[position.Interval]measurement
+	// retryTime belongs to the maintenance goroutine.
+	retryTime        time.Time
+	measurementMutex sync.Mutex
+	measurements     map[position.Interval]measurement
 }
 
 // delta is a set of recent writes: the Pebble rows of one generation, within a segment's span.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -220,6 +221,9 @@ func (e *Engine) replaceSegments(writes *pebble.Batch, removed, added []*segment
 		return err
 	}
 	e.files.retire(removed)
+	if keyspace == KeyspaceData && !areEmpty(removed) && slices.ContainsFunc(added, (*segment).isEmpty) {
+		e.purger.finalPurge.Store(&finalPurge{requestTime: time.Now()})
+	}
 	return nil
 }
 

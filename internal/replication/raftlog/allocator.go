@@ -17,6 +17,7 @@ const allocatorRetryDelay = time.Second
 // loop nor Sync waits for file creation or a directory sync.
 type allocator struct {
 	files        directory
+	expiry       *expiry
 	maxSpareSize int64
 	logger       *slog.Logger
 	// At most one request is outstanding, so sends on requests and prepared never block.
@@ -35,6 +36,8 @@ type allocator struct {
 	retiring  []*segment
 	spares    []*segment
 	spareSize int64
+	// retiredSequence is the last segment that has lost its name, or 0.
+	retiredSequence uint64
 }
 
 type segmentRequest struct {
@@ -42,9 +45,9 @@ type segmentRequest struct {
 	capacity int64
 }
 
-func startAllocator(files directory, maxSpareSize int64, logger *slog.Logger) *allocator {
+func startAllocator(files directory, expiry *expiry, maxSpareSize int64, logger *slog.Logger) *allocator {
 	a := &allocator{
-		files: files, maxSpareSize: maxSpareSize, logger: logger,
+		files: files, expiry: expiry, maxSpareSize: maxSpareSize, logger: logger,
 		requests: make(chan segmentRequest, 1), prepared: make(chan *segment, 1),
 		wakeups: wakeup.NewSignal(), stopping: make(chan struct{}), stopped: make(chan struct{}),
 	}
@@ -81,7 +84,7 @@ func (a *allocator) run() {
 		case <-a.wakeups:
 		case <-retry:
 		}
-		if err := errors.Join(a.retireReleased(), a.prepareRequested()); err != nil {
+		if err := errors.Join(a.retireReleased(), a.removeSealedSpares(), a.prepareRequested()); err != nil {
 			a.logger.Warn("raft log segment allocation failed; retrying", "error", err)
 			retry = time.After(allocatorRetryDelay)
 		}
@@ -103,10 +106,13 @@ func (a *allocator) retireReleased() error {
 		if err := a.files.rename(a.files.getPath(oldest.sequence, segmentSuffix), sparePath); err != nil {
 			return err
 		}
-		a.retiring = a.retiring[1:]
+		a.retiring, a.retiredSequence = a.retiring[1:], oldest.sequence
 		if a.spareSize+oldest.capacity > a.maxSpareSize {
+			// A file that cannot be removed stays a spare, so that it expires.
 			err = a.files.fs.Remove(sparePath)
-			continue
+			if err == nil {
+				continue
+			}
 		}
 		a.spares = append(a.spares, oldest)
 		a.spareSize += oldest.capacity
@@ -122,15 +128,22 @@ func (a *allocator) prepareRequested() error {
 	if len(a.spares) > 0 {
 		fileSequence = a.spares[0].sequence
 	}
+	if !a.expiry.startFile(a.request.sequence, fileSequence) {
+		return nil // SealSegments has just woken the allocator again.
+	}
 	next, err := a.files.createSegment(a.files.getPath(fileSequence, spareSuffix), a.request.sequence, a.request.capacity)
 	if err != nil {
 		return err
 	}
 	if len(a.spares) > 0 {
-		a.spareSize -= a.spares[0].capacity
-		a.spares = a.spares[1:]
+		a.dropFirstSpare()
 	}
 	a.request = nil
 	a.prepared <- next
 	return nil
+}
+
+func (a *allocator) dropFirstSpare() {
+	a.spareSize -= a.spares[0].capacity
+	a.spares = a.spares[1:]
 }

@@ -6,8 +6,8 @@
 // last batch, which is normal, from damage to an earlier one. An index in memory locates every
 // entry. Space is freed a whole segment at a time, oldest first, and the files are reused.
 //
-// Sync is called from one goroutine. All other methods are called from one other goroutine, the
-// event loop, and never write to the disk.
+// Sync is called from one goroutine. Unless they say otherwise, all other methods are called from
+// one other goroutine, the event loop, and never write to the disk.
 package raftlog
 
 import (
@@ -55,6 +55,9 @@ type Log struct {
 	allocator *allocator
 	// isNextRequested is set once the allocator has been asked for the next segment.
 	isNextRequested bool
+	expiry          *expiry
+	// reclaimAddress is the end of the log at the last reclamation.
+	reclaimAddress int64
 }
 
 // Open recovers the log in options.Directory, or creates it. Everything that it recovers is
@@ -70,7 +73,9 @@ func Open(options Options) (*Log, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open raft log in %s: %w", files.path, err), closeSegments(l.segments))
 	}
-	l.allocator = startAllocator(files, l.retainedSize, cmp.Or(options.Logger, slog.Default()))
+	l.expiry = &expiry{firstFileSequence: l.segments[0].sequence, lastFileSequence: l.getLastSegment().sequence}
+	l.reclaimAddress = end.address
+	l.allocator = startAllocator(files, l.expiry, l.retainedSize, cmp.Or(options.Logger, slog.Default()))
 	l.writer = newWriter(l.getLastSegment(), end, l.allocator)
 	return l, nil
 }
@@ -130,23 +135,34 @@ func (l *Log) findSegment(address int64) *segment {
 func (l *Log) rotateIfFull() {
 	last := l.getLastSegment()
 	usedSize := l.writer.endAddress - last.startAddress
-	if !l.isNextRequested && usedSize >= last.capacity/2 {
-		l.isNextRequested = true
-		l.allocator.requests <- segmentRequest{sequence: last.sequence + 1, capacity: l.chooseCapacity()}
+	if usedSize >= last.capacity/2 {
+		// Segments grow with the log, so that a nearly idle node uses little disk.
+		l.requestNextSegment(l.GetSize())
 	}
-	if usedSize < last.capacity-last.capacity/32 {
+	if usedSize >= last.capacity-last.capacity/32 {
+		l.tryRotate()
+	}
+}
+
+// requestNextSegment asks for a segment of about twice expectedSize, unless one is requested.
+func (l *Log) requestNextSegment(expectedSize int64) {
+	if l.isNextRequested {
 		return
 	}
+	l.isNextRequested = true
+	capacity := roundUpToBlock(min(max(2*expectedSize, initialSegmentCapacity), l.retainedSize/8, maxSegmentCapacity))
+	l.allocator.requests <- segmentRequest{sequence: l.getLastSegment().sequence + 1, capacity: capacity}
+}
+
+// tryRotate switches to the next segment, and reports false if that is not ready.
+func (l *Log) tryRotate() bool {
 	select {
 	case next := <-l.allocator.prepared:
 		l.isNextRequested = false
 		l.segments = append(l.segments, next)
 		l.writer.rotate(next)
+		return true
 	default:
+		return false
 	}
-}
-
-// chooseCapacity lets segments grow with the log, so that a nearly idle node uses little disk.
-func (l *Log) chooseCapacity() int64 {
-	return roundUpToBlock(min(max(2*l.GetSize(), initialSegmentCapacity), l.retainedSize/8, maxSegmentCapacity))
 }

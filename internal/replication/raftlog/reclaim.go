@@ -14,24 +14,29 @@ const maxRewriteDivisor = 4
 // maxRetentionFactor times Options.RetainedSize bounds a log whose reclamation is postponed.
 const maxRetentionFactor = 4
 
-// CanPostponeReclaim reports whether the log is small enough to keep all its entries for now.
-func (l *Log) CanPostponeReclaim() bool { return l.GetSize() < maxRetentionFactor*l.retainedSize }
+// CanPostponeReclaim reports whether the log is small and recent enough to keep all its entries for now.
+func (l *Log) CanPostponeReclaim() bool {
+	return l.GetSize() < maxRetentionFactor*l.retainedSize && !l.isOldestSegmentExpired()
+}
 
-// ReclaimApplied releases the oldest segments beyond Options.RetainedSize; their files are freed
-// after the next Sync. It reports true if it needs newer SetDurableApplied values to go on.
+// ReclaimApplied releases the segments that are expired or beyond Options.RetainedSize; their files are
+// freed after the next Sync. It reports true if it needs newer SetDurableApplied values to go on.
 func (l *Log) ReclaimApplied() (needsFlush bool) { return l.reclaim(0) }
 
 // Reclaim is ReclaimApplied, except that a group that applies nothing does not pin the log: its
 // entries are rewritten to the newest segment. It requires current SetDurableApplied values. With
 // stale ones, busy groups would be rewritten in turn, each time with all entries since then.
-func (l *Log) Reclaim() (needsFlush bool) { return l.reclaim(l.GetSize() / maxRewriteDivisor) }
+func (l *Log) Reclaim() (needsFlush bool) {
+	return l.reclaim(max(l.GetSize(), l.retainedSize) / maxRewriteDivisor)
+}
 
 func (l *Log) reclaim(maxRewriteSize int64) (needsFlush bool) {
 	l.rotateIfFull()
+	l.rotateIfSealed()
 	l.cache.evict(l.writer.syncedAddress.Load())
 	// Rewrites add to the log, so the limit is fixed first.
 	limitAddress := l.writer.endAddress - l.retainedSize
-	for len(l.segments) > 1 && l.segments[1].startAddress <= limitAddress {
+	for len(l.segments) > 1 && (l.segments[1].startAddress <= limitAddress || l.isOldestSegmentExpired()) {
 		if l.computePinningSize(l.segments[1].startAddress) > maxRewriteSize {
 			return true
 		}

@@ -1,0 +1,120 @@
+package raftlog
+
+import (
+	"errors"
+	"os"
+	"sync"
+)
+
+// expiry gives the log's files an age limit, although they are reused and so keep old entries.
+//
+// Invariant: a segment after sealedSequence never reuses the file of one up to it. Removing the
+// files up to a former sealedSequence therefore removes every byte written before that seal.
+type expiry struct {
+	mutex                           sync.Mutex
+	expiredSequence, sealedSequence uint64
+	// The allocator maintains the range of the sequences of all files, spare ones included.
+	firstFileSequence, lastFileSequence uint64
+}
+
+func (e *expiry) getSequences() (expiredSequence, sealedSequence uint64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.expiredSequence, e.sealedSequence
+}
+
+// startFile records that the segment with sequence is about to be created in the file of fileSequence.
+// It refuses a file that is sealed.
+func (e *expiry) startFile(sequence, fileSequence uint64) bool {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if fileSequence != sequence && fileSequence <= e.sealedSequence {
+		return false
+	}
+	e.lastFileSequence = sequence
+	return true
+}
+
+func (e *expiry) setFirstFile(sequence uint64) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.firstFileSequence = sequence
+}
+
+// SealSegments makes the next calls of ReclaimApplied direct writes to new files, and returns the
+// last sequence of the others. It is thread-safe.
+func (l *Log) SealSegments() (sequence uint64) {
+	e := l.expiry
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.sealedSequence = e.lastFileSequence
+	l.allocator.wakeups.Notify()
+	return e.sealedSequence
+}
+
+// ExpireSegments makes ReclaimApplied release the segments up to expiredSequence, however small the
+// log is. Both arguments are 0 or results of SealSegments, perhaps from before Open. It is thread-safe.
+func (l *Log) ExpireSegments(expiredSequence, sealedSequence uint64) {
+	e := l.expiry
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.sealedSequence = max(e.sealedSequence, min(sealedSequence, e.lastFileSequence))
+	e.expiredSequence = min(expiredSequence, e.sealedSequence)
+}
+
+// HasExpiredSegments reports whether the file of an expired segment still exists. It is thread-safe.
+func (l *Log) HasExpiredSegments() bool {
+	e := l.expiry
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	return e.firstFileSequence <= e.expiredSequence
+}
+
+// rotateIfSealed replaces a sealed last segment, in two calls: one to ask for the next segment, which
+// is sized for the recent rate of writes, and one to switch to it.
+func (l *Log) rotateIfSealed() {
+	recentSize := l.writer.endAddress - l.reclaimAddress
+	l.reclaimAddress = l.writer.endAddress
+	if l.isLastSegmentSealed() {
+		l.addRecordIfEmpty()
+		l.tryRotate()
+		l.addRecordIfEmpty()
+	}
+	if l.isLastSegmentSealed() {
+		l.requestNextSegment(recentSize)
+	}
+}
+
+// addRecordIfEmpty gives the last segment a batch, without which recovery takes it for unused or damaged.
+func (l *Log) addRecordIfEmpty() {
+	if l.writer.endAddress-l.getLastSegment().startAddress == segmentHeaderSize {
+		l.writer.add(record{kind: kindRelease, index: l.segments[0].sequence}, nil, nil)
+	}
+}
+
+func (l *Log) isLastSegmentSealed() bool {
+	_, sealedSequence := l.expiry.getSequences()
+	return l.getLastSegment().sequence <= sealedSequence
+}
+
+func (l *Log) isOldestSegmentExpired() bool {
+	expiredSequence, _ := l.expiry.getSequences()
+	return l.segments[0].sequence <= expiredSequence
+}
+
+// removeSealedSpares removes the spare files that may not be reused.
+func (a *allocator) removeSealedSpares() error {
+	_, sealedSequence := a.expiry.getSequences()
+	for len(a.spares) > 0 && a.spares[0].sequence <= sealedSequence {
+		if err := a.files.fs.Remove(a.files.getPath(a.spares[0].sequence, spareSuffix)); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+		a.dropFirstSpare()
+	}
+	if len(a.spares) > 0 {
+		a.expiry.setFirstFile(a.spares[0].sequence)
+	} else if a.retiredSequence > 0 {
+		a.expiry.setFirstFile(a.retiredSequence + 1)
+	}
+	return nil
+}
