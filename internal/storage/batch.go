@@ -3,14 +3,13 @@ package storage
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/storage/deltastore"
 )
 
 // maxReusedRows bounds the memory of an empty batch.
@@ -19,7 +18,7 @@ const maxReusedRows = 512
 // Batch collects writes that commit atomically. It keeps references to their keys and values until
 // Commit, and stores only the last write of each key. It is not safe for concurrent use.
 type Batch struct {
-	engine   *Engine
+	*batchTarget
 	rows     []batchRow
 	metadata []metadataChange
 	size     int
@@ -31,8 +30,18 @@ type Batch struct {
 	err      error
 }
 
+// batchTarget is what the batches of one engine share.
+type batchTarget struct {
+	deltas   *deltastore.Store
+	table    *segmentTable
+	reader   *recordReader
+	ingester *ingester
+	// writes is the memory that each commit reuses. The commit lock guards it.
+	writes *deltastore.Batch
+}
+
 type batchRow struct {
-	page.Row
+	block.Row
 	keyspace Keyspace
 	// index is the row's index in the order of addition.
 	index int32
@@ -45,12 +54,11 @@ type rowID struct {
 }
 
 type metadataChange struct {
-	key, value []byte
-	isDeletion bool
+	partitionID uint64
+	name        string
+	value       []byte
+	isDeletion  bool
 }
-
-// NewBatch returns an empty batch, which is reusable after Commit.
-func (e *Engine) NewBatch() *Batch { return &Batch{engine: e} }
 
 // Size returns about the bytes of the records in the batch.
 func (b *Batch) Size() int { return b.size }
@@ -75,7 +83,7 @@ func (b *Batch) addRow(keyspace Keyspace, hash uint64, key, value []byte, versio
 	if b.ingested != nil {
 		b.recordError(errBatchHasRun)
 	}
-	row := page.Row{Record: page.Record{Key: key, Value: value, Version: version}, Hash: hash, ValueSize: len(value)}
+	row := block.Row{Record: page.Record{Key: key, Value: value, Version: version}, Hash: hash, ValueSize: len(value)}
 	b.rows = append(b.rows, batchRow{Row: row, keyspace: keyspace, index: int32(len(b.rows))})
 	b.size += int(computeRowWork(&row))
 }
@@ -101,39 +109,34 @@ func (b *Batch) GetVersion(keyspace Keyspace, hash uint64, key []byte) (uint64, 
 	if version, ok := b.versions[rowID{keyspace, hash, string(key)}]; ok {
 		return version, nil
 	}
-	return b.engine.findRecord(keyspace, hash, key, nil)
+	return b.reader.findRecord(keyspace, hash, key, nil)
 }
 
 // SetMetadata sets one named value of a partition.
 func (b *Batch) SetMetadata(partitionID uint64, name string, value []byte) {
-	b.metadata = append(b.metadata, metadataChange{key: encodeMetadataKey(partitionID, name), value: value})
+	b.metadata = append(b.metadata, metadataChange{partitionID: partitionID, name: name, value: value})
 }
 
 // DeleteMetadata removes one named value of a partition.
 func (b *Batch) DeleteMetadata(partitionID uint64, name string) {
-	b.metadata = append(b.metadata, metadataChange{key: encodeMetadataKey(partitionID, name), isDeletion: true})
+	b.metadata = append(b.metadata, metadataChange{partitionID: partitionID, name: name, isDeletion: true})
 }
 
 // Commit applies the batch atomically and empties it. The writes are visible at once, and durable
 // after the next flush.
 func (b *Batch) Commit() error {
 	rows := selectLastRows(b.rows)
-	defer acquireLock(b.engine.commitLock)()
+	b.deltas.CommitLock.Lock()
+	defer b.deltas.CommitLock.Unlock()
 	return b.commitLocked(rows)
 }
 
 // TryCommit is Commit, except that it reports false and keeps the batch if Commit could wait.
 func (b *Batch) TryCommit() (isCommitted bool, err error) {
-	e := b.engine
-	if b.ingested != nil || e.GetWriteRateLimit() == 0 {
+	if b.ingested != nil || b.deltas.Backlog.GetWriteRateLimit() == 0 || !b.deltas.CommitLock.TryLock() {
 		return false, nil
 	}
-	select {
-	case e.commitLock <- struct{}{}:
-	default:
-		return false, nil
-	}
-	defer func() { <-e.commitLock }()
+	defer b.deltas.CommitLock.Unlock()
 	return true, b.commitLocked(selectLastRows(b.rows))
 }
 
@@ -142,26 +145,32 @@ func (b *Batch) commitLocked(rows []batchRow) error {
 	if b.err != nil {
 		return b.err
 	}
-	e := b.engine
-	defer e.writes.Reset()
-	if err := errors.Join(e.addToActiveDeltas(e.writes, rows), addMetadata(e.writes, b.metadata)); err != nil {
-		return err
+	defer b.writes.Reset()
+	for i := range rows {
+		b.table.addRow(b.writes, rows[i].keyspace, &rows[i].Row)
+	}
+	for _, change := range b.metadata {
+		if change.isDeletion {
+			b.writes.DeleteMetadata(change.partitionID, change.name)
+		} else {
+			b.writes.SetMetadata(change.partitionID, change.name, change.value)
+		}
 	}
 	if b.ingested != nil {
-		return e.commitIngestion(e.writes, b.ingested)
+		return b.table.insertSegment(b.writes, b.ingested)
 	}
-	return e.commit(e.writes)
+	return b.writes.Commit()
 }
 
 func (b *Batch) reset() {
 	if b.ingested != nil {
-		b.ingested.file.release()
+		b.ingested.file.Release()
 	}
 	clear(b.rows)
 	if cap(b.rows) > maxReusedRows {
 		b.rows = nil
 	}
-	*b = Batch{engine: b.engine, rows: b.rows[:0]}
+	*b = Batch{batchTarget: b.batchTarget, rows: b.rows[:0]}
 }
 
 // selectLastRows returns the last row of each key, in position order. In that order, each
@@ -176,50 +185,4 @@ func selectLastRows(rows []batchRow) []batchRow {
 	return slices.CompactFunc(rows, func(a, b batchRow) bool {
 		return a.Hash == b.Hash && a.keyspace == b.keyspace && bytes.Equal(a.Key, b.Key)
 	})
-}
-
-// addToActiveDeltas adds each row to writes, in the active delta of its segment. The caller holds
-// the commit lock until it has committed writes, because a rewrite starts a new generation.
-func (e *Engine) addToActiveDeltas(writes *pebble.Batch, rows []batchRow) error {
-	var keyStorage [128]byte
-	key := keyStorage[:0]
-	for i := range rows {
-		row := &rows[i]
-		s := e.locateSegment(row.keyspace, row.Hash, row.Key)
-		key = appendRowKey(key[:0], s.active.generation, row.Hash, row.Key)
-		if err := setRow(writes, key, row.Value, row.Version); err != nil {
-			return err
-		}
-		e.writtenBytes.Add(s.countWrite(&row.Row))
-	}
-	return nil
-}
-
-func addMetadata(writes *pebble.Batch, changes []metadataChange) (err error) {
-	for _, change := range changes {
-		if change.isDeletion {
-			err = errors.Join(err, writes.Delete(change.key, nil))
-		} else {
-			err = errors.Join(err, writes.Set(change.key, change.value, nil))
-		}
-	}
-	return err
-}
-
-// acquireLock locks a channel with a capacity of 1, and returns the function that unlocks it.
-func acquireLock(lock chan struct{}) (release func()) {
-	lock <- struct{}{}
-	return func() { <-lock }
-}
-
-func (e *Engine) commit(writes *pebble.Batch) error {
-	if err := e.checkUsable(); err != nil || writes.Empty() {
-		return err
-	}
-	const memtableEntryOverhead = 64
-	e.health.committedBytes.Add(int64(writes.Len()) + memtableEntryOverhead*int64(writes.Count()))
-	if err := writes.Commit(pebble.NoSync); err != nil {
-		e.fail(err)
-	}
-	return e.checkUsable()
 }

@@ -36,7 +36,8 @@ func BenchmarkReads(b *testing.B) {
 	putPhotos(b, engine, 1, 1)
 	moveToFiles(b, engine)
 	// Maintenance would merge the deltas.
-	defer acquireLock(engine.rewriteLock)()
+	engine.compactor.lock.Lock()
+	defer engine.compactor.lock.Unlock()
 	putPhotos(b, engine, 50, 2)
 
 	var key []byte
@@ -85,7 +86,7 @@ func BenchmarkEstimateSize(b *testing.B) {
 	for b.Loop() {
 		engine, err := Open(Options{Directory: b.TempDir()})
 		require.NoError(b, err)
-		release := acquireLock(engine.rewriteLock)
+		engine.compactor.lock.Lock()
 		batch, value := engine.NewBatch(), make([]byte, 1000)
 		for index := uint64(1); index <= benchmarkRecordCount; index++ {
 			key := photo.AppendKey(nil, index)
@@ -98,7 +99,7 @@ func BenchmarkEstimateSize(b *testing.B) {
 			}
 			elapsed += time.Since(start)
 		}
-		release()
+		engine.compactor.lock.Unlock()
 		require.NoError(b, engine.Close())
 	}
 	b.ReportMetric(float64(elapsed)/float64(b.N*benchmarkRecordCount), "ns/record")

@@ -1,7 +1,8 @@
 package storage
 
 import (
-	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/position"
 )
 
@@ -10,13 +11,13 @@ import (
 type blockScanner struct {
 	segment  *segment
 	interval position.Interval
-	index    *blockIndex
+	index    *blockfile.Index
 	// The blocks in [first, limit) overlap interval.
 	first, limit int
 	blocks       blockSource
 	deltas       *cursor
 	// deltaRow is the next row of deltas, or nil.
-	deltaRow *page.Row
+	deltaRow *block.Row
 }
 
 // openBlockScanner requires that s has a file and contains interval.
@@ -24,8 +25,8 @@ func (v *View) openBlockScanner(s *segment, interval position.Interval) (*blockS
 	scanner := &blockScanner{segment: s, interval: interval, deltas: v.openDeltaCursor(interval)}
 	err := scanner.blocks.reset(scanner.deltas.getReader(), s.file, interval)
 	if err == nil {
-		scanner.index = &scanner.blocks.contents.index
-		scanner.first, scanner.limit = scanner.index.findRange(interval)
+		scanner.index = scanner.blocks.reader.GetIndex()
+		scanner.first, scanner.limit = scanner.index.FindRange(interval)
 		scanner.deltaRow, err = scanner.deltas.next()
 	}
 	if err != nil {
@@ -36,14 +37,14 @@ func (v *View) openBlockScanner(s *segment, interval position.Interval) (*blockS
 }
 
 // getEnd returns the end of the part of the interval that a block covers.
-func (s *blockScanner) getEnd(block int) position.Position {
-	return position.Min(s.index.getBound(block+1), s.interval.End)
+func (s *blockScanner) getEnd(blockIndex int) position.Position {
+	return position.Min(s.index.GetBound(blockIndex+1), s.interval.End)
 }
 
 // isClean reports whether every record of a block is live and inside the interval, and no delta row
 // is between its bounds. Each earlier block must have been clean or merged.
-func (s *blockScanner) isClean(block int) bool {
-	bounds := position.Interval{Start: s.index.getBound(block), End: s.index.getBound(block + 1)}
+func (s *blockScanner) isClean(blockIndex int) bool {
+	bounds := s.index.GetBounds(blockIndex)
 	if !s.segment.isCut() {
 		bounds = bounds.Intersect(s.segment.span.Interval)
 	}
@@ -56,13 +57,13 @@ func (s *blockScanner) hasDeltaRowBefore(end position.Position) bool {
 
 // mergeBlock visits, in order, the live records of a block and the delta rows between its bounds,
 // deletion markers included. An error of visitDeltaRow ends the use of the scanner.
-func (s *blockScanner) mergeBlock(block int, visitRecord func(*page.Row), visitDeltaRow func(*page.Row) error) error {
-	if err := s.blocks.enterBlock(block); err != nil {
+func (s *blockScanner) mergeBlock(blockIndex int, visitRecord func(*block.Row), visitDeltaRow func(*block.Row) error) error {
+	if err := s.blocks.enterBlock(blockIndex); err != nil {
 		return err
 	}
 	err := s.blocks.loadValue()
 	records := s.blocks.rows
-	for end := s.getEnd(block); err == nil && s.hasDeltaRowBefore(end); {
+	for end := s.getEnd(blockIndex); err == nil && s.hasDeltaRowBefore(end); {
 		for ; len(records) > 0 && records[0].Compare(s.deltaRow) < 0; records = records[1:] {
 			visitRecord(&records[0])
 		}
@@ -79,6 +80,6 @@ func (s *blockScanner) mergeBlock(block int, visitRecord func(*page.Row), visitD
 	for i := range records {
 		visitRecord(&records[i])
 	}
-	s.deltas.view.engine.yieldIfDue()
+	s.deltas.view.reader.runner.yieldIfDue()
 	return nil
 }

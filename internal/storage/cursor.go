@@ -1,7 +1,8 @@
 package storage
 
 import (
-	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/position"
 )
 
@@ -9,14 +10,14 @@ import (
 const rowOverheadBytes = 64
 
 // computeRowWork returns the cost of handling a row, in bytes.
-func computeRowWork(row *page.Row) int64 {
+func computeRowWork(row *block.Row) int64 {
 	return int64(rowOverheadBytes + len(row.Key) + row.ValueSize)
 }
 
 // mergeInput is a source with its next row.
 type mergeInput struct {
 	source source
-	row    *page.Row
+	row    *block.Row
 	// isPending is true if row has not been returned or superseded. A nil pending row is the end.
 	isPending bool
 }
@@ -39,7 +40,7 @@ type cursor struct {
 	current source
 	deltas  []deltaSource
 	blocks  blockSource
-	reader  *blockReader
+	reader  *blockfile.Reader
 	// uncheckedWork is the work of the rows that next has returned since it last checked for a yield.
 	uncheckedWork int64
 }
@@ -56,24 +57,24 @@ func (v *View) openDeltaCursor(interval position.Interval) *cursor {
 }
 
 // getReader returns a reader that lasts until close.
-func (c *cursor) getReader() *blockReader {
+func (c *cursor) getReader() *blockfile.Reader {
 	if c.reader == nil {
-		c.reader = c.view.engine.acquireBlockReader()
+		c.reader = c.view.reader.files.AcquireReader()
 	}
 	return c.reader
 }
 
 func (c *cursor) close() {
 	if c.reader != nil {
-		c.view.engine.releaseBlockReader(c.reader)
+		c.reader.Release()
 	}
 }
 
 // next returns the next row, or nil at the end. Its value is set only after loadValue.
-func (c *cursor) next() (*page.Row, error) {
+func (c *cursor) next() (*block.Row, error) {
 	if c.uncheckedWork >= workPerYieldCheck {
 		c.uncheckedWork = 0
-		c.view.engine.yieldIfDue()
+		c.view.reader.runner.yieldIfDue()
 	}
 	row, err := c.nextWithoutYield()
 	if row != nil {
@@ -83,7 +84,7 @@ func (c *cursor) next() (*page.Row, error) {
 }
 
 // nextWithoutYield is next for foreground work.
-func (c *cursor) nextWithoutYield() (*page.Row, error) {
+func (c *cursor) nextWithoutYield() (*block.Row, error) {
 	for {
 		row, err := c.mergeNext()
 		if row != nil || err != nil || len(c.remaining) == 0 {
@@ -101,7 +102,7 @@ func (c *cursor) loadValue() error { return c.current.loadValue() }
 // isAtActiveDelta reports whether the last row came from the active delta of its segment.
 func (c *cursor) isAtActiveDelta() bool { return c.current == &c.deltas[0] }
 
-func (c *cursor) mergeNext() (*page.Row, error) {
+func (c *cursor) mergeNext() (*block.Row, error) {
 	var least *mergeInput
 	for i := range c.inputs {
 		input := &c.inputs[i]
@@ -120,7 +121,7 @@ func (c *cursor) mergeNext() (*page.Row, error) {
 		return nil, nil
 	}
 	for i := range c.inputs {
-		if input := &c.inputs[i]; input == least || input.row != nil && input.row.Compare(least.row) == 0 {
+		if input := &c.inputs[i]; input == least || (input.row != nil && input.row.Compare(least.row) == 0) {
 			input.isPending = false
 		}
 	}
@@ -133,11 +134,11 @@ func (c *cursor) enterSegment(s *segment) error {
 	c.inputs = c.inputs[:0]
 	c.deltas = make([]deltaSource, 1+len(s.sealed))
 	for i, d := range s.listDeltas() {
-		iterator, err := c.view.getIterator(i)
+		rows, err := c.view.rows.IterateRows(i, d.generation, interval)
 		if err != nil {
 			return err
 		}
-		c.deltas[i].reset(iterator, d, interval)
+		c.deltas[i] = deltaSource{rows: rows, interval: interval}
 		c.inputs = append(c.inputs, mergeInput{source: &c.deltas[i]})
 	}
 	if s.file == nil || c.skipsFiles {

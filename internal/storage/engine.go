@@ -5,29 +5,32 @@
 // prefix of the commits, and Flush makes all of them durable.
 //
 // The engine divides each keyspace into segments of its own. A segment is an immutable file of
-// compressed blocks plus deltas of recent writes in Pebble. A page is a range of the file, sent
-// without decoding, plus the deltas. A background rewrite merges grown deltas into a new file.
+// compressed blocks (package blockfile) plus deltas of recent writes (package deltastore). A page
+// sends the blocks that no delta touches without decoding them. Engine only connects these parts:
+//
+//   - segmentTable lists the segments, and changes atomically with their rows.
+//   - recordReader opens views, and finds single records.
+//   - ingester stores bulk writes as files.
+//   - compactor rewrites and merges segments.
+//   - purger bounds the time for which dead values stay on disk.
+//   - maintainer runs the last two as package compaction decides.
+//
 // docs/storage-format.md describes the stored bytes.
 package storage
 
 import (
-	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
+	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/telwick/telwick/internal/admission"
-	"github.com/telwick/telwick/internal/base/bufferpool"
-	"github.com/telwick/telwick/internal/base/testhook"
-	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/base/chanlock"
+	"github.com/telwick/telwick/internal/storage/blockfile"
+	"github.com/telwick/telwick/internal/storage/compaction"
 	"github.com/telwick/telwick/internal/storage/deltastore"
 	"github.com/telwick/telwick/internal/storage/storeerr"
 	"github.com/telwick/telwick/position"
@@ -56,220 +59,163 @@ var (
 	// ErrCorrupt classifies stored or streamed bytes that fail a checksum.
 	ErrCorrupt = storeerr.ErrCorrupt
 	// ErrClosed reports the use of an engine after Close.
-	ErrClosed = errors.New("storage engine is closed")
+	ErrClosed = deltastore.ErrClosed
 )
 
+// The subdirectories of the store.
 const (
-	maxIdleReadBufferSize = 4 << 20
-	defaultMemorySize     = 256 << 20
-	defaultSegmentSize    = 48 << 20
+	deltaDirectory = "pebble"
+	blockDirectory = "blocks"
 )
-
-// Options configures an Engine. Only Directory is required.
-type Options struct {
-	FS        vfs.FS
-	Directory string
-	// MemorySize bounds caches, memtables and indexes, in bytes.
-	MemorySize int64
-	// Scheduler admits background work. If it is nil, that work runs at once.
-	Scheduler *admission.Scheduler
-	// GetPurgeAfter returns the time within which deleted and overwritten values leave the disk.
-	GetPurgeAfter func() time.Duration
-	Log           WriteAheadLog
-	// OnFatal is called once, on its own goroutine, when the whole store becomes unusable.
-	OnFatal func(error)
-	// OnDamage is called when background work finds a span corrupt. It must not block.
-	OnDamage func(Span, error)
-	Logger   *slog.Logger
-	// Metrics may be nil.
-	Metrics prometheus.Registerer
-	// Hooks is nil outside tests.
-	Hooks *testhook.Hooks
-}
-
-func (o *Options) setDefaults() {
-	if o.FS == nil {
-		o.FS = vfs.Default
-	}
-	if o.MemorySize <= 0 {
-		o.MemorySize = defaultMemorySize
-	}
-	if o.GetPurgeAfter == nil {
-		o.GetPurgeAfter = func() time.Duration { return defaultPurgeAfter }
-	}
-	if o.Log == nil {
-		o.Log = absentLog{}
-	}
-	if o.OnFatal == nil {
-		o.OnFatal = func(error) {}
-	}
-	if o.OnDamage == nil {
-		o.OnDamage = func(Span, error) {}
-	}
-	if o.Logger == nil {
-		o.Logger = slog.New(slog.DiscardHandler)
-	}
-}
-
-// sizes are the engine's size parameters, in uncompressed bytes.
-type sizes struct {
-	block, segment, memtable int64
-	// minRewrite is the least stale size for which a segment is rewritten before it expires.
-	minRewrite int64
-}
-
-func (o *Options) computeSizes() sizes {
-	space := o.measureSpace()
-	return sizes{
-		block:      o.Hooks.GetSize(testhook.DataBlockSize, page.TargetBlockSize),
-		segment:    o.Hooks.GetSize(testhook.DataFileSize, space.limitSize(defaultSegmentSize, segmentsPerReserve)),
-		memtable:   o.Hooks.GetSize(testhook.MemtableSize, space.limitSize(min(max(o.MemorySize/16, minMemtableSize), maxMemtableSize), memtablesPerReserve)),
-		minRewrite: o.Hooks.GetSize(testhook.RewriteSize, page.TargetBlockSize/2),
-	}
-}
 
 // Engine is the store of one node. It is safe for concurrent use.
 type Engine struct {
-	// isSpaceLow is what maintenance last measured.
-	isSpaceLow atomic.Bool
+	options Options
+	sizes   compaction.Sizes
 
-	options           Options
-	sizes             sizes
-	metrics           metrics
-	db                *pebble.DB
-	databaseDirectory *deltastore.Directory
-	health            health
-	// ctx ends when the engine fails or closes, with the reason as its cause.
-	ctx        context.Context
-	cancel     context.CancelCauseFunc
+	deltas      *deltastore.Store
+	files       *blockfile.Set
+	table       *segmentTable
+	reader      *recordReader
+	ingester    *ingester
+	compactor   *compactor
+	purger      *purger
+	batchTarget batchTarget
+
 	background sync.WaitGroup
 	closeOnce  sync.Once
-
-	// commitLock orders commits with changes of the table. It is a channel because its holder may
-	// wait for a flush, which a mutex must not do under virtual time.
-	commitLock chan struct{}
-	// flushLock admits one Flush at a time, and guards finishedFlushCount.
-	flushLock          chan struct{}
-	startedFlushCount  atomic.Uint64
-	finishedFlushCount uint64
-	// writes is the memory that each Batch.Commit reuses. commitLock guards it.
-	writes *pebble.Batch
-	// tableMutex makes the table and a new Pebble iterator one consistent view. Changing the
-	// table requires both locks, and reading it either.
-	tableMutex     sync.RWMutex
-	table          [keyspaceCount][]*segment
-	lastGeneration atomic.Uint64
-	// writtenBytes counts committed records, for the rewrite policy.
-	writtenBytes atomic.Int64
-
-	files        fileSet
-	ingestion    ingestion
-	compactor    epochCompactor
-	purger       purger
-	records      recordCache
-	blockReaders sync.Pool
-	// rewriteLock admits one rewrite at a time.
-	rewriteLock chan struct{}
 }
 
-// Open opens the store in options.Directory, and creates it if it does not exist.
+// Open opens the store in options.Directory, and creates it if it does not exist. It returns
+// ErrCorrupt, and deletes nothing, if files of the store are missing or truncated.
 func Open(options Options) (*Engine, error) {
-	options.setDefaults()
-	e := &Engine{options: options, sizes: options.computeSizes(), commitLock: make(chan struct{}, 1), flushLock: make(chan struct{}, 1), rewriteLock: make(chan struct{}, 1)}
-	e.ctx, e.cancel = context.WithCancelCause(context.Background())
-	e.files = fileSet{fs: options.FS, directory: options.FS.PathJoin(options.Directory, "blocks"), byNumber: map[uint64]*blockFile{}}
-	e.ingestion.initialize(e)
-	e.purger.engine = e
-	e.records = newRecordCache(options.MemorySize / 8)
-	readBuffers := bufferpool.New(int(min(options.MemorySize/16, maxIdleReadBufferSize)))
-	e.blockReaders.New = func() any { return &blockReader{decoder: page.BlockDecoder{Buffers: readBuffers}} }
-	if err := e.openDatabase(); err != nil {
-		e.cancel(ErrClosed)
-		return nil, fmt.Errorf("open storage in %s: %w", options.Directory, storeerr.Classify(err))
+	e, err := openParts(options, deltastore.Open)
+	if err != nil {
+		return nil, fmt.Errorf("open storage in %s: %w", options.Directory, err)
 	}
-	for _, step := range []func() error{e.checkFormatVersion, e.loadTable, e.loadEpoch, e.dropStagedDeltas, e.openBlockDirectory, e.purger.load} {
-		if err := step(); err != nil {
-			return nil, errors.Join(fmt.Errorf("open storage in %s: %w", options.Directory, storeerr.Classify(err)), e.Close())
-		}
-	}
-	e.writes = e.db.NewBatch()
-	e.registerMetrics()
-	e.background.Go(e.monitorHealth)
-	e.background.Go(e.runMaintenance)
-	e.background.Go(e.runEpochCompactions)
-	e.background.Go(e.runIngestionSyncs)
+	e.deltas.Start()
+	e.background.Go(e.newMaintainer().run)
 	return e, nil
+}
+
+// openParts returns an engine that compacts and removes nothing.
+func openParts(options Options, openDeltas func(deltastore.Options) (*deltastore.Store, error)) (*Engine, error) {
+	options.setDefaults()
+	e := &Engine{options: options, sizes: options.computeSizes()}
+	names, err := options.FS.List(options.Directory)
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return nil, err
+	}
+	e.files = blockfile.NewSet(options.FS, options.FS.PathJoin(options.Directory, blockDirectory), options.MemorySize)
+	unsyncedFiles := e.files.NewSyncQueue()
+	deltaOptions := options.buildDeltaOptions(e.sizes)
+	deltaOptions.BeforeFlush = unsyncedFiles.Sync
+	// These directories are created after the database.
+	deltaOptions.MustExist = slices.Contains(names, blockDirectory) || slices.Contains(names, QuarantineDirectory)
+	e.deltas, err = openDeltas(deltaOptions)
+	if err != nil {
+		return nil, err
+	}
+	if err := e.loadState(); err != nil {
+		return nil, errors.Join(err, e.Close())
+	}
+	metrics := registerMetrics(options.Metrics, e.table)
+	runner := sliceRunner{scheduler: options.Scheduler, deltas: e.deltas}
+	e.reader = &recordReader{table: e.table, deltas: e.deltas, files: e.files, runner: runner, sizes: e.sizes, pagesDuringRewrite: metrics.pagesDuringRewrite}
+	e.ingester = newIngester(e.reader, unsyncedFiles, metrics, options.Logger)
+	e.compactor = &compactor{
+		table: e.table, deltas: e.deltas, files: e.files, reader: e.reader, sizes: e.sizes, metrics: metrics, hooks: options.Hooks, lock: chanlock.New(),
+	}
+	e.batchTarget = batchTarget{deltas: e.deltas, table: e.table, reader: e.reader, ingester: e.ingester, writes: e.deltas.NewBatch()}
+	e.background.Go(func() { e.ingester.runSyncs(e.deltas) })
+	return e, nil
+}
+
+// loadState reads the segment table and the purge schedule, and drops unfinished snapshots.
+func (e *Engine) loadState() error {
+	e.table = &segmentTable{deltas: e.deltas, files: e.files}
+	e.purger = &purger{
+		deltas: e.deltas, files: e.files, table: e.table, log: e.options.Log,
+		getTime: e.options.Hooks.Now, getPurgeAfter: e.options.GetPurgeAfter, openTime: time.Now(),
+	}
+	e.table.onSpanEmptied = e.purger.requestFinalPurge
+	if err := e.table.load(); err != nil {
+		return err
+	}
+	staged, err := e.deltas.ListStagedGenerations()
+	if err != nil {
+		return err
+	}
+	return errors.Join(dropStagedRows(e.deltas, staged...), e.files.OpenDirectory(), e.purger.load())
+}
+
+func (e *Engine) newMaintainer() *maintainer {
+	return &maintainer{
+		options: &e.options, sizes: e.sizes, deltas: e.deltas, files: e.files, table: e.table,
+		compactor: e.compactor, ingester: e.ingester, purger: e.purger,
+	}
 }
 
 // Close stops background work. It does not flush. Views and bodies must be released first.
 func (e *Engine) Close() (err error) {
 	e.closeOnce.Do(func() {
-		e.cancel(ErrClosed)
+		e.deltas.Stop()
 		e.background.Wait()
-		e.syncIngestedFiles()
-		err = errors.Join(e.db.Close(), e.databaseDirectory.Close(), e.files.closeAll())
+		err = errors.Join(e.deltas.Close(), e.files.Close())
 	})
 	return err
 }
 
-// checkUsable returns the reason why the engine has failed or closed, or nil.
-func (e *Engine) checkUsable() error {
-	if e.ctx.Err() == nil {
-		return nil
-	}
-	return context.Cause(e.ctx)
-}
+// NewBatch returns an empty batch, which is reusable after Commit.
+func (e *Engine) NewBatch() *Batch { return &Batch{batchTarget: &e.batchTarget} }
 
 // Flush makes every earlier commit durable.
-func (e *Engine) Flush() error {
-	if err := e.checkUsable(); err != nil {
-		return err
+func (e *Engine) Flush() error { return e.deltas.Flush() }
+
+// OpenView captures span. It does no I/O.
+func (e *Engine) OpenView(span Span) (*View, error) { return e.reader.openView(span) }
+
+// Get returns a copy of the value of a record, and its version. The version is 0 if it is absent.
+func (e *Engine) Get(keyspace Keyspace, hash uint64, key []byte) (value []byte, version uint64, err error) {
+	version, err = e.reader.findRecord(keyspace, hash, key, &value)
+	if version == 0 {
+		value = nil
 	}
-	// Each flush ends a memtable early, which counts in full toward Pebble's stall of all commits.
-	// So one runs at a time, and those that wait share the next.
-	earlierFlushCount := e.startedFlushCount.Load()
-	defer acquireLock(e.flushLock)()
-	if e.finishedFlushCount > earlierFlushCount {
-		return e.checkUsable()
-	}
-	flushNumber := e.startedFlushCount.Add(1)
-	// AsyncFlush can wait for an earlier flush while it holds the mutex that commits need.
-	release := acquireLock(e.commitLock)
-	flushed, err := e.db.AsyncFlush()
-	release()
-	if err != nil {
-		return fmt.Errorf("flush: %w", err)
-	}
-	// Pebble retries a failed flush without end, so the wait also ends when the engine fails.
-	select {
-	case <-flushed:
-		e.finishedFlushCount = flushNumber
-	case <-e.ctx.Done():
-	}
-	return e.checkUsable()
+	return value, version, err
 }
 
-// runSlice runs a short slice of background work. The control plane never waits for scans.
-func (e *Engine) runSlice(ctx context.Context, keyspace Keyspace, class admission.Class, work func() error) error {
-	if err := errors.Join(ctx.Err(), e.checkUsable()); err != nil {
-		return err
-	}
-	if e.options.Scheduler == nil || keyspace == KeyspaceSystem {
-		return work()
-	}
-	var workErr error
-	if err := e.options.Scheduler.Run(ctx, class, func() { workErr = work() }); err != nil {
-		return err
-	}
-	return workErr
+// LoadMetadata returns the metadata of every partition, by partition ID and name.
+func (e *Engine) LoadMetadata() (map[uint64]map[string][]byte, error) { return e.deltas.LoadMetadata() }
+
+// ReadDurableMetadata returns, by partition ID, the value of name that a crash would keep.
+func (e *Engine) ReadDurableMetadata(name string) (map[uint64][]byte, error) {
+	return e.deltas.ReadDurableMetadata(name)
 }
+
+// Rewrite merges every earlier write in span into files now. Maintenance does so by itself when it
+// pays; tests and benchmarks call Rewrite to reach that state at a known time.
+func (e *Engine) Rewrite(span Span) error { return e.compactor.rewriteSpan(span) }
+
+// IsBacklogged reports that flushes or compactions are behind, well before Commit would stall.
+func (e *Engine) IsBacklogged() bool { return e.deltas.Backlog.Exceeds(1) }
+
+// GetWriteRateLimit returns the bytes per second that callers should commit at most: +Inf without a
+// backlog, and 0 just before Commit would stall.
+func (e *Engine) GetWriteRateLimit() float64 { return e.deltas.Backlog.GetWriteRateLimit() }
+
+// IsIngestionBacklogged reports that runs arrive faster than their files are synced and merged.
+func (e *Engine) IsIngestionBacklogged() bool { return e.ingester.exceedsShare(0.5) }
+
+// IsPurgingLastRecords reports whether the store may have just lost the last record of the data
+// keyspace, and its files or the log's still hold values.
+func (e *Engine) IsPurgingLastRecords() bool { return e.purger.hasFinalPurge() }
 
 // IsTemporary reports whether err is a lack of resources or an interruption, and so no sign of damage.
 func IsTemporary(err error) bool { return storeerr.IsTemporary(err) }
 
 // Exists reports whether directory holds a store that has been opened, intact or not.
 func Exists(fs vfs.FS, directory string) (bool, error) {
-	names, err := fs.List(fs.PathJoin(directory, "pebble"))
+	names, err := fs.List(fs.PathJoin(directory, deltaDirectory))
 	if errors.Is(err, os.ErrNotExist) {
 		return false, nil
 	}

@@ -3,7 +3,6 @@ package storage
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,13 +13,15 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus/testutil"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/storage/compaction"
 	"github.com/telwick/telwick/position"
 )
 
@@ -33,7 +34,7 @@ func TestCollidingHashesAcrossPagesBlocksAndFiles(t *testing.T) {
 	}
 	require.NoError(t, batch.Commit())
 	moveToFiles(t, engine)
-	require.Greater(t, len(engine.listSegments(Span{Keyspace: KeyspaceData, Interval: position.OfPrefix([]byte("{album}"))})), 2)
+	require.Greater(t, len(engine.table.listSegments(Span{Keyspace: KeyspaceData, Interval: position.OfPrefix([]byte("{album}"))})), 2)
 	for i := range 100 {
 		expected.delete(batch, position.OfKey(fmt.Appendf(nil, "{album}%d", 7*i)))
 		expected.put(batch, position.OfKey(fmt.Appendf(nil, "{album}%d+", 11*i)), nil, 3)
@@ -96,15 +97,15 @@ func TestViewAndBodyOutliveRewriteAndReplace(t *testing.T) {
 	loadRecords(t, engine, 900, 200, 3)
 	moveToFiles(t, engine)
 	require.NoError(t, engine.Replace(Replacement{Clear: allData}))
-	require.NoError(t, engine.files.removeUnreferenced())
+	require.NoError(t, engine.files.RemoveUnreferenced())
 	requireContents(t, engine, model{})
 
 	actual, err := iterateView(view)
-	require.NoError(t, errors.Join(err, view.Close(), engine.files.removeUnreferenced()))
+	require.NoError(t, errors.Join(err, view.Close(), engine.files.RemoveUnreferenced()))
 	requireEqualRecords(t, expected.selectRecords(position.All(), PageOptions{}), actual)
 	require.Len(t, listBlockFiles(t, engine), 1)
 	actual, err = decodeBody(body, position.Interval{End: next})
-	require.NoError(t, errors.Join(err, engine.files.removeUnreferenced()))
+	require.NoError(t, errors.Join(err, engine.files.RemoveUnreferenced()))
 	requireEqualRecords(t, expected.selectRecords(position.Interval{End: next}, PageOptions{}), actual)
 	require.Empty(t, listBlockFiles(t, engine))
 }
@@ -154,8 +155,8 @@ func TestPagesAndGetsRaceWithRewrites(t *testing.T) {
 		_, version, err := engine.Get(KeyspaceData, positions[i].Hash(), []byte(positions[i].Key()))
 		return assert.NoError(t, err) && assert.GreaterOrEqual(t, version, minVersion)
 	})
-	for engine.lastGeneration.Load() < 3*rewriteCount && !t.Failed() {
-		assert.NoError(t, errors.Join(engine.Rewrite(allData), engine.flushAndReleaseFiles(), engine.files.removeUnreferenced()))
+	for testutil.ToFloat64(engine.compactor.metrics.rewrites) < 3*rewriteCount && !t.Failed() {
+		assert.NoError(t, errors.Join(engine.Rewrite(allData), engine.table.flushAndReleaseFiles(), engine.files.RemoveUnreferenced()))
 	}
 	isDone.Store(true)
 	group.Wait()
@@ -184,7 +185,7 @@ func TestMaintenanceConvergesAndReclaims(t *testing.T) {
 		require.NoError(t, batch.Commit())
 		time.Sleep(2 * maxRetiredAge)
 		require.Empty(t, listBlockFiles(t, engine))
-		require.Len(t, engine.listSegments(allData), 1)
+		require.Len(t, engine.table.listSegments(allData), 1)
 	})
 }
 
@@ -192,11 +193,11 @@ func TestScansMakeRewriteDue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		engine := startEngine(t, vfs.NewMem())
 		expected := loadFilesAndDeltas(t, engine)
-		require.Nil(t, engine.computePolicy(rewriteBudget).pickSegment())
-		for range 5 * scanPaybackFactor {
+		require.False(t, isRewriteDue(engine))
+		for range 5 * compaction.RewriteCostRatio {
 			requireContents(t, engine, expected)
 		}
-		require.NotNil(t, engine.computePolicy(rewriteBudget).pickSegment())
+		require.True(t, isRewriteDue(engine))
 	})
 }
 
@@ -266,15 +267,6 @@ func TestInvalidBatchChangesNothing(t *testing.T) {
 	requireContents(t, engine, model{})
 }
 
-func TestNewerFormatIsRefused(t *testing.T) {
-	fs := vfs.NewMem()
-	engine := openEngine(t, fs)
-	require.NoError(t, engine.db.Set([]byte{prefixFormat}, binary.AppendUvarint(nil, formatVersion+1), pebble.NoSync))
-	require.NoError(t, errors.Join(engine.Flush(), engine.Close()))
-	_, err := Open(buildTestOptions(fs))
-	require.ErrorContains(t, err, "is not supported")
-}
-
 func TestDamagedSnapshotIsRefusedAndLeavesNothing(t *testing.T) {
 	source, engine := startEngine(t, vfs.NewMem()), startEngine(t, vfs.NewMem())
 	loadFilesAndDeltas(t, source)
@@ -292,14 +284,14 @@ func TestDamagedSnapshotIsRefusedAndLeavesNothing(t *testing.T) {
 	requireRefused(Span{Keyspace: KeyspaceData, Interval: position.Segment(0, 2)}, stream)
 	requireRefused(Span{Keyspace: KeyspaceData, Interval: position.Segment(1, 2)}, stream)
 	stageSnapshot(t, engine, allData, stream).Discard()
-	require.NoError(t, engine.files.removeUnreferenced())
+	require.NoError(t, engine.files.RemoveUnreferenced())
 	require.Empty(t, listBlockFiles(t, engine))
 	require.Zero(t, countDeltaRows(t, engine))
 }
 
 // FuzzSnapshotFrame gives each input a valid checksum, so that it reaches the payload decoders.
 func FuzzSnapshotFrame(f *testing.F) {
-	var encoder page.BlockEncoder
+	var encoder block.Encoder
 	encoder.Add(1, []byte("key"), []byte("value"), 1)
 	bound := append([]byte{position.EncodedHeaderSize, 0}, position.Start().Encode()...)
 	blocks, _ := encoder.Finish(bytes.Clone(bound))
@@ -309,7 +301,7 @@ func FuzzSnapshotFrame(f *testing.F) {
 	engine := startEngine(f, vfs.NewMem())
 	f.Fuzz(func(t *testing.T, kind byte, payload []byte) {
 		var stream bytes.Buffer
-		sender := snapshotSender{view: &View{engine: engine}, writer: &stream, frame: append(make([]byte, frameHeaderSize), payload...)}
+		sender := snapshotSender{view: &View{reader: engine.reader}, writer: &stream, frame: append(make([]byte, frameHeaderSize), payload...)}
 		require.NoError(t, sender.sendFrame(t.Context(), frameKind(kind)))
 		if staged, err := engine.ReceiveSnapshot(t.Context(), allData, &stream); err == nil {
 			require.True(t, isCovering(staged.segments, position.All()))
@@ -318,26 +310,13 @@ func FuzzSnapshotFrame(f *testing.F) {
 	})
 }
 
-func FuzzDecodeStored(f *testing.F) {
-	index := newBlockIndex()
-	index.addBlock(position.Start(), &page.BlockHeader{RecordCount: 1})
-	index.addBlock(position.New(1, []byte("key")), &page.BlockHeader{RecordCount: 1})
-	encodedIndex, err := index.appendEncoded(nil)
-	require.NoError(f, err)
+func FuzzDecodeSegment(f *testing.F) {
 	encodedSegment, err := (&segment{span: allData, active: &delta{}, sealed: []*delta{{}}}).encode()
 	require.NoError(f, err)
 	f.Add(encodeSegmentKey(allData), encodedSegment)
-	f.Add([]byte("ab"), encodedIndex)
 	f.Fuzz(func(t *testing.T, key, value []byte) {
 		if span, _, _, err := decodeSegment(key, value); err == nil {
-			require.Equal(t, key[1:], encodeSegmentKey(span)[1:])
-		}
-		if index, err := decodeBlockIndex(value, len(key)); err == nil {
-			require.Less(t, index.findBlock(position.OfKey(key)), len(key))
-		}
-		var row page.Row
-		if decodeRow(key, value, &row) == nil {
-			require.Len(t, value, versionSize+row.ValueSize)
+			require.Equal(t, key, encodeSegmentKey(span))
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/storage/compaction"
 	"github.com/telwick/telwick/position"
 )
 
@@ -28,9 +29,8 @@ func startEngineWithSmallMemtables(t *testing.T, fs vfs.FS) *Engine {
 
 // endEpoch starts an epoch, and waits for the compaction of the previous one. It requires a synctest bubble.
 func endEpoch(t *testing.T, engine *Engine) {
-	require.NoError(t, engine.startEpoch())
+	require.NoError(t, engine.compactor.startEpoch())
 	synctest.Wait()
-	require.False(t, engine.compactor.isBusy())
 }
 
 // No virtual time passes, so maintenance does nothing.
@@ -44,10 +44,12 @@ func TestEndedEpochIsNotCompactedAgainAndIsDroppedWhole(t *testing.T) {
 		endedTables := listRowTables(t, engine)
 		require.NotEmpty(t, endedTables)
 
+		// So many flushes cause two compactions.
+		const flushCount = 16
 		var expected model
-		for i := range uint64(2 * compactionSublevelCount) {
+		for i := range uint64(flushCount) {
 			expected = loadRecords(t, engine, 2000, 100, 3+i)
-			require.NoError(t, engine.Rewrite(Span{Keyspace: KeyspaceData, Interval: position.Segment(i, 4*compactionSublevelCount)}))
+			require.NoError(t, engine.Rewrite(Span{Keyspace: KeyspaceData, Interval: position.Segment(i, 2*flushCount)}))
 			moveToDisk(t, engine)
 		}
 		endEpoch(t, engine)
@@ -70,15 +72,15 @@ func TestEndedEpochIsNotCompactedAgainAndIsDroppedWhole(t *testing.T) {
 func TestDeltasOfASegmentThatCannotBeRewrittenAreBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		engine := startEngineWithSmallMemtables(t, fullFS{vfs.NewMem()})
-		expected, batch, value := model{}, engine.NewBatch(), make([]byte, minEpochMemtables*smallMemtableSize/2)
-		for i := range uint64(2 * maxEpochAge) {
+		expected, batch, value := model{}, engine.NewBatch(), make([]byte, compaction.MinEpochMemtables*smallMemtableSize/2)
+		for i := range uint64(2 * compaction.MaxEpochAge) {
 			expected.put(batch, position.OfKey([]byte{byte(i)}), value, 1)
 			expected.put(batch, position.OfKey([]byte{byte(i), 1}), value, 1)
 			require.NoError(t, batch.Commit())
 			time.Sleep(2 * maintenanceInterval)
 		}
-		require.Equal(t, uint64(maxEpochAge), engine.getCurrentEpoch())
-		require.LessOrEqual(t, len(engine.listSegments(allData)[0].sealed), maxEpochAge+1)
+		require.Equal(t, uint64(compaction.MaxEpochAge), uint64(engine.deltas.GetCurrentEpoch()))
+		require.LessOrEqual(t, len(engine.table.listSegments(allData)[0].sealed), compaction.MaxEpochAge+1)
 		requireContents(t, engine, expected)
 	})
 }
@@ -110,29 +112,14 @@ func TestCorruptUnusedEpochIsDropped(t *testing.T) {
 func TestOldDeltaMakesRewriteDue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		engine := startEngineWithSmallMemtables(t, vfs.NewMem())
-		loadRecords(t, engine, 2*minEpochMemtables*smallMemtableSize/1000, 1000, 1)
+		loadRecords(t, engine, 2*compaction.MinEpochMemtables*smallMemtableSize/1000, 1000, 1)
 		moveToFiles(t, engine)
 		loadRecords(t, engine, 1000, 0, 2)
-		for range dueEpochAge {
-			require.Nil(t, engine.computePolicy(rewriteBudget).pickSegment())
+		for range compaction.DueEpochAge {
+			require.False(t, isRewriteDue(engine))
 			endEpoch(t, engine)
 		}
-		require.NotNil(t, engine.computePolicy(rewriteBudget).pickSegment())
-	})
-}
-
-func TestOnlyEpochsThatWaitForACompactionCountAsBacklog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		engine := startEngine(t, vfs.NewMem())
-		loadRecords(t, engine, 1000, 1000, 1)
-		moveToDisk(t, engine)
-		require.Zero(t, engine.sumWaitingBytes())
-		// Without a notification, the compactor leaves these epochs waiting.
-		synctest.Wait()
-		engine.compactor.limit.Store(2)
-		require.InEpsilon(t, 1000*1000, engine.sumWaitingBytes(), 0.1)
-		engine.compactor.next.Store(1)
-		require.Zero(t, engine.sumWaitingBytes())
+		require.True(t, isRewriteDue(engine))
 	})
 }
 
@@ -191,10 +178,10 @@ func TestDroppingAnEpochCostsTheSameAfterManyEpochs(t *testing.T) {
 			expected := loadRecords(t, engine, 10, 100, 1+version)
 			endEpoch(t, engine)
 			moveToFiles(t, engine)
-			previousCount := engine.db.Metrics().Levels[0].TablesFlushed
+			previousCount := engine.deltas.GetMetrics().Levels[0].TablesFlushed
 			dropUnusedEpochs(t, engine)
 			require.NoError(t, engine.Flush())
-			tableCounts = append(tableCounts, engine.db.Metrics().Levels[0].TablesFlushed-previousCount)
+			tableCounts = append(tableCounts, engine.deltas.GetMetrics().Levels[0].TablesFlushed-previousCount)
 			require.Zero(t, countDeltaRows(t, engine))
 			requireContents(t, engine, expected)
 		}

@@ -4,7 +4,7 @@ import (
 	"errors"
 
 	"github.com/telwick/telwick/internal/admission"
-	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/position"
 )
 
@@ -49,7 +49,7 @@ func (v *View) estimatePart(s *segment, interval position.Interval) (int64, erro
 		}
 	}
 	share, newBytes := s.computeShare(interval), changedBytes-last.changedBytes
-	if blockCount := last.size / v.engine.sizes.block; blockCount >= minIndexedBlocks || blockCount >= minWholeFileBlocks && interval == s.span.Interval {
+	if blockCount := last.size / v.reader.sizes.Block; blockCount >= minIndexedBlocks || (blockCount >= minWholeFileBlocks && interval == s.span.Interval) {
 		// A large part is costly to measure, so only its share of the segment's writes counts. The
 		// floor covers a tag, which takes writes but has no share of the hashes.
 		isKnown, newBytes = true, int64(float64(newBytes)*max(share, minWriteShare))
@@ -75,16 +75,16 @@ func (s *segment) sumFileBytes(interval position.Interval) (int64, error) {
 	if s.file == nil || interval == s.span.Interval {
 		return s.fileBytes, nil
 	}
-	contents, err := s.file.open()
+	index, err := s.file.LoadIndex()
 	if err != nil {
 		return 0, err
 	}
-	return contents.index.sumRawSize(contents.index.findRange(interval)), nil
+	return index.SumRawSize(index.FindRange(interval)), nil
 }
 
 // visitSizes calls visit for each live record in interval, without decompressing values.
-func (v *View) visitSizes(interval position.Interval, visit func(row *page.Row, size int64) error) error {
-	return v.openCursor(interval).walk(v.engine.ctx, walker{class: admission.ClassCheck, visit: func(row *page.Row) error {
+func (v *View) visitSizes(interval position.Interval, visit func(row *block.Row, size int64) error) error {
+	return v.openCursor(interval).walk(v.reader.deltas.Context(), walker{class: admission.ClassCheck, visit: func(row *block.Row) error {
 		if row.Version == 0 {
 			return nil
 		}
@@ -93,7 +93,7 @@ func (v *View) visitSizes(interval position.Interval, visit func(row *page.Row, 
 }
 
 func (v *View) measureSize(interval position.Interval) (total int64, err error) {
-	err = v.visitSizes(interval, func(_ *page.Row, size int64) error {
+	err = v.visitSizes(interval, func(_ *block.Row, size int64) error {
 		total += size
 		return nil
 	})
@@ -103,7 +103,7 @@ func (v *View) measureSize(interval position.Interval) (total int64, err error) 
 // FindMedian returns a bound inside the span that divides its bytes about evenly. It reports
 // false if a small span holds fewer than two records.
 func (v *View) FindMedian() (median position.Position, isFound bool, err error) {
-	const minIndexedBytes = 4 * minIndexedBlocks * page.TargetBlockSize
+	const minIndexedBytes = 4 * minIndexedBlocks * block.TargetSize
 	fileBytes := make([]int64, len(v.segments))
 	var totalFileBytes, totalChangedBytes int64
 	for i, s := range v.segments {
@@ -121,16 +121,16 @@ func (v *View) FindMedian() (median position.Position, isFound bool, err error) 
 		remainingBytes -= fileBytes[i]
 	}
 	s := v.segments[i]
-	contents, err := s.file.open()
+	index, err := s.file.LoadIndex()
 	if err != nil {
 		return median, false, err
 	}
-	first, limit := contents.index.findRange(s.span.Interval.Intersect(v.span.Interval))
-	block := first
-	for block+1 < limit && contents.index.sumRawSize(first, block) < remainingBytes {
-		block++
+	first, limit := index.FindRange(s.span.Interval.Intersect(v.span.Interval))
+	blockIndex := first
+	for blockIndex+1 < limit && index.SumRawSize(first, blockIndex) < remainingBytes {
+		blockIndex++
 	}
-	median = position.Max(contents.index.getBound(block), s.span.Interval.Start)
+	median = position.Max(index.GetBound(blockIndex), s.span.Interval.Start)
 	return median, v.span.Interval.Start.Less(median), nil
 }
 
@@ -140,9 +140,9 @@ func (v *View) findMedianRecord() (median position.Position, isFound bool, err e
 		return median, false, err
 	}
 	errFound := errors.New("median found")
-	var previous page.Row
+	var previous block.Row
 	var visitedBytes int64
-	err = v.visitSizes(v.span.Interval, func(row *page.Row, size int64) error {
+	err = v.visitSizes(v.span.Interval, func(row *block.Row, size int64) error {
 		if visitedBytes > 0 && (visitedBytes+size >= remainingBytes || size == remainingBytes) {
 			median = position.FindSeparator(previous.Position(), row.Position())
 			return errFound

@@ -18,7 +18,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/position"
 )
 
@@ -119,7 +121,7 @@ func TestDamagedFilesFailReadsUntilReplaced(t *testing.T) {
 		listFiles func(require.TestingT, *Engine) []string
 		edit      func([]byte) []byte
 	}{
-		"block keys":   {"blocks", listBlockFiles, flipByte(func(int) int { return page.BlockHeaderSize })},
+		"block keys":   {"blocks", listBlockFiles, flipByte(func(int) int { return block.HeaderSize })},
 		"block values": {"blocks", listBlockFiles, flipByte(func(int) int { return 600 })},
 		"index":        {"blocks", listBlockFiles, flipByte(func(size int) int { return size - 40 })},
 		"truncation":   {"blocks", listBlockFiles, func(data []byte) []byte { return data[:len(data)/2] }},
@@ -158,16 +160,16 @@ func TestDamagedFilesFailReadsUntilReplaced(t *testing.T) {
 
 // damageFirstBlock changes a byte of the first file in place.
 func damageFirstBlock(t *testing.T, fs vfs.FS, engine *Engine) {
-	file, err := fs.OpenReadWrite(engine.listSegments(allData)[0].file.path, vfs.WriteCategoryUnspecified)
+	file, err := fs.OpenReadWrite(engine.table.listSegments(allData)[0].file.Path(), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
-	_, err = file.WriteAt([]byte("damage"), page.BlockHeaderSize)
+	_, err = file.WriteAt([]byte("damage"), block.HeaderSize)
 	require.NoError(t, errors.Join(err, file.Close()))
 }
 
 func TestPageIsVerifiedAfterItsSendFails(t *testing.T) {
 	var isFailing atomic.Bool
 	engine := startEngine(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFailing.Load() && operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, fileSuffix) {
+		if isFailing.Load() && operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, blockfile.Suffix) {
 			return errorfs.ErrInjected
 		}
 		return nil
@@ -189,7 +191,7 @@ func TestRewriteReportsDamagedBlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs, damaged := vfs.NewMem(), make(chan Span, 10)
 		options := buildTestOptions(fs)
-		options.OnDamage = func(span Span, _ error) { damaged <- span }
+		options.OnCorruption = func(span Span, _ error) { damaged <- span }
 		engine, err := Open(options)
 		require.NoError(t, err)
 		defer engine.Close()
@@ -201,12 +203,12 @@ func TestRewriteReportsDamagedBlock(t *testing.T) {
 	})
 }
 
-func TestSetAsideKeepsReadableRecords(t *testing.T) {
+func TestQuarantineKeepsReadableRecords(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	engine := startEngine(t, fs)
 	expected := loadFiles(t, engine)
 	damageFirstBlock(t, fs, engine)
-	path, err := engine.SetAside(allData, "replica")
+	path, err := engine.Quarantine(allData, "replica")
 	require.NoError(t, err)
 	file, err := fs.CrashClone(vfs.CrashCloneCfg{}).Open(path)
 	require.NoError(t, err)
@@ -223,7 +225,7 @@ func TestFailedRewriteKeepsRecordsAndIsRetried(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var isFull atomic.Bool
 		engine := startEngine(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if isFull.Load() && operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, fileSuffix) {
+			if isFull.Load() && operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, blockfile.Suffix) {
 				return errorfs.ErrInjected
 			}
 			return nil
@@ -231,7 +233,7 @@ func TestFailedRewriteKeepsRecordsAndIsRetried(t *testing.T) {
 		isFull.Store(true)
 		expected := loadRecords(t, engine, 900, 200, 1)
 		time.Sleep(10 * time.Second)
-		require.True(t, engine.listSegments(allData)[0].isFrozen)
+		require.True(t, engine.table.listSegments(allData)[0].isFrozen)
 		maps.Copy(expected, loadRecords(t, engine, 300, 200, 2))
 		requireContents(t, engine, expected)
 		require.Empty(t, listBlockFiles(t, engine))
@@ -256,8 +258,8 @@ func TestDeletionsFreeDiskThatIsTooFullForRewrite(t *testing.T) {
 		expected := loadRecords(t, engine, 5000, 1000, 1)
 		moveToDisk(t, engine)
 		time.Sleep(10 * time.Second)
-		require.True(t, engine.listSegments(allData)[0].isFrozen)
-		loadedBytes := engine.db.Metrics().Total().TablesSize
+		require.True(t, engine.table.listSegments(allData)[0].isFrozen)
+		loadedBytes := engine.deltas.GetMetrics().Total().TablesSize
 
 		batch := engine.NewBatch()
 		for at := range expected {
@@ -266,7 +268,7 @@ func TestDeletionsFreeDiskThatIsTooFullForRewrite(t *testing.T) {
 		require.NoError(t, batch.Commit())
 		time.Sleep(rewriteRetryDelay + 2*maxRetiredAge)
 		require.Zero(t, countDeltaRows(t, engine))
-		require.Less(t, engine.db.Metrics().Total().TablesSize, loadedBytes/10)
+		require.Less(t, engine.deltas.GetMetrics().Total().TablesSize, loadedBytes/10)
 	})
 }
 
@@ -323,11 +325,11 @@ func TestCrashAtEveryOperationKeepsOldOrNewContents(t *testing.T) {
 	}
 	isRecording.Store(true)
 	moveToFiles(t, engine)
-	require.NoError(t, engine.files.removeUnreferenced())
+	require.NoError(t, engine.files.RemoveUnreferenced())
 	staged := stageSnapshot(t, engine, replaced, writeSnapshot(t, source, replaced))
 	moveToDisk(t, engine)
 	require.NoError(t, engine.Replace(Replacement{Clear: replaced, Staged: staged, PartitionID: 1, Metadata: map[string][]byte{"installed": {1}}}))
-	require.NoError(t, engine.files.removeUnreferenced())
+	require.NoError(t, engine.files.RemoveUnreferenced())
 	isRecording.Store(false)
 
 	mutex.Lock()
@@ -336,7 +338,7 @@ func TestCrashAtEveryOperationKeepsOldOrNewContents(t *testing.T) {
 	var isInstalled bool
 	for _, crashed := range crashes {
 		recovered := openEngine(t, crashed)
-		require.NoError(t, recovered.files.removeUnreferenced())
+		require.NoError(t, recovered.files.RemoveUnreferenced())
 		metadata, err := recovered.LoadMetadata()
 		require.NoError(t, err)
 		if isInstalled = len(metadata) > 0; isInstalled {

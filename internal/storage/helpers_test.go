@@ -7,15 +7,18 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
 	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/storage/compaction"
+	"github.com/telwick/telwick/internal/storage/deltastore"
 	"github.com/telwick/telwick/position"
 )
 
@@ -200,23 +203,30 @@ func moveToFiles(t require.TestingT, engine *Engine) {
 }
 
 func listBlockFiles(t require.TestingT, engine *Engine) []string {
-	names, err := engine.files.fs.List(engine.files.directory)
+	names, err := engine.options.FS.List(engine.options.FS.PathJoin(engine.options.Directory, blockDirectory))
 	require.NoError(t, err)
 	return names
 }
 
-// listRowTables returns the file names of Pebble's tables of delta rows.
-func listRowTables(t require.TestingT, engine *Engine) (names []string) {
-	levels, err := engine.db.SSTables(pebble.WithKeyRangeFilter([]byte{prefixRow}, []byte{prefixRow + 1}))
+func listRowTables(t require.TestingT, engine *Engine) []string {
+	names, err := engine.deltas.ListRowTables()
 	require.NoError(t, err)
-	for _, table := range slices.Concat(levels...) {
-		names = append(names, fmt.Sprintf("%s.sst", table.BackingSSTNum))
-	}
 	return names
+}
+
+func isTablePath(path string) bool { return strings.HasSuffix(path, ".sst") }
+
+// isRewriteDue reports whether maintenance would rewrite a segment under heavy writes.
+func isRewriteDue(engine *Engine) bool {
+	m := engine.newMaintainer()
+	m.writeRate, m.space = compaction.RewriteBudget, engine.options.measureSpace()
+	policy, _ := m.computePolicy()
+	_, isFound := policy.PickSegment()
+	return isFound
 }
 
 func countDeltaRows(t require.TestingT, engine *Engine) (rowCount int) {
-	require.NoError(t, engine.visitPrefix(prefixRow, pebble.IterOptions{}, func(_, _ []byte) error {
+	require.NoError(t, engine.deltas.VisitAllRows(func(deltastore.Generation, *block.Row) error {
 		rowCount++
 		return nil
 	}))
@@ -224,7 +234,7 @@ func countDeltaRows(t require.TestingT, engine *Engine) (rowCount int) {
 }
 
 func sumStaleBytes(engine *Engine) (staleBytes int64) {
-	for _, s := range engine.listSegments(allData) {
+	for _, s := range engine.table.listSegments(allData) {
 		staleBytes += s.computeStaleBytes()
 	}
 	return staleBytes

@@ -13,13 +13,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/position"
 )
 
 // putRun adds a run with incompressible values at sorted positions to batch and to the model.
 func (m model) putRun(t require.TestingT, batch *Batch, run Run, positions []position.Position) {
-	encoder, random := page.BlockEncoder{TargetSize: 2 << 10}, rand.NewChaCha8([32]byte{byte(run.FirstVersion)})
+	encoder, random := block.Encoder{TargetSize: 2 << 10}, rand.NewChaCha8([32]byte{byte(run.FirstVersion)})
 	var expectedSkipped []uint32
 	for i, at := range positions {
 		record := page.Record{Key: []byte(at.Key()), Value: make([]byte, 600), Version: run.FirstVersion + uint64(i)}
@@ -59,7 +61,7 @@ func TestRunsBecomeFilesThatMaintenanceMerges(t *testing.T) {
 			expected.commitRun(t, engine, uint64(index))
 		}
 		require.Zero(t, countDeltaRows(t, engine))
-		require.Len(t, engine.listSegments(allData), 64)
+		require.Len(t, engine.table.listSegments(allData), 64)
 		requireContents(t, engine, expected)
 
 		batch := engine.NewBatch()
@@ -84,7 +86,7 @@ func newBlockSyncFS(fs vfs.FS, onSync func() error) vfs.FS { return syncHookFS{f
 
 func (fs syncHookFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := fs.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, fileSuffix) {
+	if err != nil || !strings.HasSuffix(name, blockfile.Suffix) {
 		return file, err
 	}
 	return syncHookFile{file, fs.onSync}, nil
@@ -130,7 +132,7 @@ func TestFailedSyncOfIngestedFileKeepsItsCommitOffTheDisk(t *testing.T) {
 func TestRunIsStoredAsRowsIfItsFileCannotBeWritten(t *testing.T) {
 	var isFailing atomic.Bool
 	engine := startEngine(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if isFailing.Load() && operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, fileSuffix) {
+		if isFailing.Load() && operation.Kind == errorfs.OpFileWrite && strings.HasSuffix(operation.Path, blockfile.Suffix) {
 			return errorfs.ErrInjected
 		}
 		return nil

@@ -3,8 +3,6 @@ package storage
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	"github.com/telwick/telwick/position"
 )
 
 type metrics struct {
@@ -12,12 +10,12 @@ type metrics struct {
 	ingestedRuns, decodedRuns, merges, epochs    prometheus.Counter
 }
 
-func (e *Engine) registerMetrics() {
-	factory := promauto.With(e.options.Metrics)
+func registerMetrics(registerer prometheus.Registerer, table *segmentTable) *metrics {
+	factory := promauto.With(registerer)
 	newCounter := func(name, help string) prometheus.Counter {
 		return factory.NewCounter(prometheus.CounterOpts{Name: name, Help: help})
 	}
-	e.metrics = metrics{
+	counters := &metrics{
 		rewrites:           newCounter("telwick_storage_rewrites_total", "Segments rewritten."),
 		rewrittenBytes:     newCounter("telwick_storage_rewritten_bytes_total", "Uncompressed bytes that segment rewrites have written."),
 		ingestedRuns:       newCounter("telwick_storage_ingested_runs_total", "Runs of a bulk write that were stored as files."),
@@ -28,7 +26,7 @@ func (e *Engine) registerMetrics() {
 	}
 	newSumGauge := func(name, help string, getValue func(*segment) int64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() (sum float64) {
-			for _, s := range e.listSegments(Span{Keyspace: KeyspaceData, Interval: position.All()}) {
+			for _, s := range table.listKeyspace(KeyspaceData) {
 				sum += float64(getValue(s))
 			}
 			return sum
@@ -37,4 +35,5 @@ func (e *Engine) registerMetrics() {
 	newSumGauge("telwick_storage_segments", "Segments of the data keyspace.", func(*segment) int64 { return 1 })
 	newSumGauge("telwick_storage_file_bytes", "Uncompressed bytes in block files.", func(s *segment) int64 { return s.fileBytes })
 	newSumGauge("telwick_storage_stale_bytes", "Bytes that rewrites have yet to merge or drop, estimated.", (*segment).computeStaleBytes)
+	return counters
 }

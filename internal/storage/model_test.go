@@ -14,6 +14,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/storage/compaction"
 	"github.com/telwick/telwick/position"
 )
 
@@ -101,11 +102,12 @@ func (m *engineMachine) PutRun(t *rapid.T) {
 
 // Merge may write between planning a merge and running it.
 func (m *engineMachine) Merge(t *rapid.T) {
-	for _, sources := range m.engine.planMerges(time.Now().Add(mergeDelay)) {
+	segments := m.engine.table.listSegments(allData)
+	for _, merge := range compaction.PlanMerges(describeSegments(segments), m.engine.sizes, time.Now().Add(compaction.MergeDelay)) {
 		if rapid.Bool().Draw(t, "write") {
 			m.Write(t)
 		}
-		if err := m.engine.mergeSegments(sources); !errors.Is(err, errSegmentChanged) {
+		if err := m.engine.compactor.mergeSegments(segments[merge.First:merge.Limit]); !errors.Is(err, errSegmentChanged) {
 			require.NoError(t, err)
 		}
 	}
@@ -158,25 +160,25 @@ func (m *engineMachine) Rewrite(t *rapid.T) {
 
 // Freeze leaves a segment as an interrupted rewrite does.
 func (m *engineMachine) Freeze(t *rapid.T) {
-	segments := m.engine.listSegments(allData)
-	_, err := m.engine.freezeDelta(segments[rapid.IntRange(0, 100).Draw(t, "segment")%len(segments)])
+	segments := m.engine.table.listSegments(allData)
+	_, err := m.engine.compactor.freezeDelta(segments[rapid.IntRange(0, 100).Draw(t, "segment")%len(segments)])
 	if !errors.Is(err, errSegmentChanged) {
 		require.NoError(t, err)
 	}
 }
 
-func (m *engineMachine) StartEpoch(t *rapid.T) { require.NoError(t, m.engine.startEpoch()) }
+func (m *engineMachine) StartEpoch(t *rapid.T) { require.NoError(t, m.engine.compactor.startEpoch()) }
 
 func dropUnusedEpochs(t require.TestingT, engine *Engine) {
-	_, err := engine.dropUnusedEpochs(0)
+	_, err := engine.table.dropUnusedEpochs(0)
 	require.NoError(t, err)
 }
 
 func (m *engineMachine) Reclaim(t *rapid.T) {
 	dropUnusedEpochs(t, m.engine)
-	require.NoError(t, m.engine.mergeEmptySegments())
-	require.NoError(t, m.engine.flushAndReleaseFiles())
-	require.NoError(t, m.engine.files.removeUnreferenced())
+	require.NoError(t, m.engine.table.mergeEmptySegments())
+	require.NoError(t, m.engine.table.flushAndReleaseFiles())
+	require.NoError(t, m.engine.files.RemoveUnreferenced())
 }
 
 // Replace clears an interval, and may install a snapshot of a part of it.

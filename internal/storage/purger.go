@@ -4,14 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/internal/storage/compaction"
-	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/internal/storage/deltastore"
 )
 
 const (
@@ -39,13 +37,19 @@ func (absentLog) HasExpiredSegments() bool   { return false }
 
 // purger follows the purge schedule. The maintenance goroutine owns all but finalPurge.
 type purger struct {
-	engine   *Engine
+	deltas        *deltastore.Store
+	files         *blockfile.Set
+	table         *segmentTable
+	log           WriteAheadLog
+	getTime       func() time.Time
+	getPurgeAfter func() time.Duration
+
 	schedule compaction.PurgeSchedule
 	openTime time.Time
 	// hasSealed is true once this opening has sealed a window.
 	hasSealed bool
 	// Pebble has no table with rows of an epoch before erasedEpochLimit.
-	erasedEpochLimit uint64
+	erasedEpochLimit deltastore.Epoch
 	eraseRetryTime   time.Time
 	// finalPurge is set when a span loses all its records, until the store proves to have others or is
 	// purged. startedFinalPurge is its value when the store was last found empty.
@@ -57,38 +61,36 @@ type finalPurge struct{ requestTime time.Time }
 
 // load reads the schedule, or durably starts one.
 func (p *purger) load() error {
-	e := p.engine
-	p.openTime = time.Now()
-	err := e.visitPrefix(prefixPurgeSchedule, pebble.IterOptions{}, func(_, value []byte) error {
-		if _, err := binary.Decode(value, binary.LittleEndian, &p.schedule); err != nil {
-			return fmt.Errorf("%w: purge schedule: %w", ErrCorrupt, err)
-		}
-		return nil
-	})
-	e.options.Log.ExpireSegments(p.schedule.Expired.LogSequence, p.schedule.Sealed.LogSequence)
-	if err != nil || p.schedule != (compaction.PurgeSchedule{}) {
+	stored, err := p.deltas.ReadPurgeSchedule()
+	if err != nil {
 		return err
 	}
-	return p.storeSchedule(compaction.NewPurgeSchedule(e.options.Hooks.Now()))
+	if stored == nil {
+		return p.storeSchedule(compaction.NewPurgeSchedule(p.getTime()))
+	}
+	if _, err := binary.Decode(stored, binary.LittleEndian, &p.schedule); err != nil {
+		return fmt.Errorf("%w: purge schedule: %w", ErrCorrupt, err)
+	}
+	p.log.ExpireSegments(p.schedule.Expired.LogSequence, p.schedule.Sealed.LogSequence)
+	return nil
 }
 
 func (p *purger) storeSchedule(schedule compaction.PurgeSchedule) error {
-	e := p.engine
-	p.schedule = schedule
-	e.options.Log.ExpireSegments(schedule.Expired.LogSequence, schedule.Sealed.LogSequence)
 	value, err := binary.Append(nil, binary.LittleEndian, schedule)
-	writes := e.db.NewBatch()
-	release := acquireLock(e.commitLock)
-	err = errors.Join(err, writes.Set([]byte{prefixPurgeSchedule}, value, nil), e.commit(writes))
-	release()
-	return errors.Join(err, e.Flush())
+	if err != nil {
+		return err
+	}
+	p.schedule = schedule
+	p.log.ExpireSegments(schedule.Expired.LogSequence, schedule.Sealed.LogSequence)
+	writes := p.deltas.NewBatch()
+	writes.SetPurgeSchedule(value)
+	return errors.Join(writes.LockAndCommit(), p.deltas.Flush())
 }
 
 // advanceSchedule seals and expires the windows that are due: all of them if the store has lost its
 // last record, as that of a decommissioned node has.
 func (p *purger) advanceSchedule() error {
-	e := p.engine
-	schedule, now, purgeAfter := p.schedule, e.options.Hooks.Now(), e.options.GetPurgeAfter()
+	schedule, now, purgeAfter := p.schedule, p.getTime(), p.getPurgeAfter()
 	isReplaying := time.Since(p.openTime) < compaction.ComputeReplayDuration(purgeAfter)
 	isSealDue := schedule.IsSealDue(now, purgeAfter) && (!isReplaying || !p.hasSealed)
 	if p.startFinalPurge() {
@@ -96,8 +98,8 @@ func (p *purger) advanceSchedule() error {
 	}
 	schedule.ExpireIfDue(now, purgeAfter)
 	if isSealDue {
-		// maintainEpochs starts the epoch.
-		mark := compaction.PurgeMark{Epoch: e.getCurrentEpoch() + 1, FileNumber: e.files.getLastNumber(), LogSequence: e.options.Log.SealSegments()}
+		// The maintainer starts the epoch.
+		mark := compaction.PurgeMark{Epoch: uint64(p.deltas.GetCurrentEpoch() + 1), FileNumber: p.files.GetLastNumber(), LogSequence: p.log.SealSegments()}
 		schedule.Seal(mark, now, isReplaying)
 		schedule.ExpireIfDue(now, purgeAfter)
 		p.hasSealed = true
@@ -114,7 +116,7 @@ func (p *purger) startFinalPurge() bool {
 	if request == nil || request == p.startedFinalPurge {
 		return false
 	}
-	if !areEmpty(p.engine.listSegments(Span{Keyspace: KeyspaceData, Interval: position.All()})) {
+	if !areEmpty(p.table.listKeyspace(KeyspaceData)) {
 		p.finalPurge.CompareAndSwap(request, nil)
 		return false
 	}
@@ -124,12 +126,12 @@ func (p *purger) startFinalPurge() bool {
 
 // eraseExpiredEpochs removes the tables of the expired epochs before droppedEpochLimit. Pebble frees
 // most deleted tables by itself, but promises no time, and keeps the small ones.
-func (p *purger) eraseExpiredEpochs(droppedEpochLimit uint64) error {
-	e, limit := p.engine, min(droppedEpochLimit, p.schedule.Expired.Epoch)
+func (p *purger) eraseExpiredEpochs(droppedEpochLimit deltastore.Epoch) error {
+	limit := min(droppedEpochLimit, deltastore.Epoch(p.schedule.Expired.Epoch))
 	if limit <= p.erasedEpochLimit || time.Now().Before(p.eraseRetryTime) {
 		return nil
 	}
-	if err := e.compactEpochs(0, limit); err != nil {
+	if err := errors.Join(p.table.flushAndReleaseFiles(), p.deltas.CompactEpochs(0, limit)); err != nil {
 		p.eraseRetryTime = time.Now().Add(rewriteRetryDelay)
 		return err
 	}
@@ -139,18 +141,14 @@ func (p *purger) eraseExpiredEpochs(droppedEpochLimit uint64) error {
 
 // finishFinalPurge ends a final purge of which nothing remains to remove.
 func (p *purger) finishFinalPurge() {
-	if p.erasedEpochLimit == p.schedule.Expired.Epoch && !p.engine.options.Log.HasExpiredSegments() {
+	if p.erasedEpochLimit == deltastore.Epoch(p.schedule.Expired.Epoch) && !p.log.HasExpiredSegments() {
 		p.finalPurge.CompareAndSwap(p.startedFinalPurge, nil)
 	}
 }
 
-// IsPurgingLastRecords reports whether the store may have just lost the last record of the data
-// keyspace, and its files or the log's still hold values.
-func (e *Engine) IsPurgingLastRecords() bool {
-	request := e.purger.finalPurge.Load()
-	return request != nil && time.Since(request.requestTime) < finalPurgeTimeout
-}
+func (p *purger) requestFinalPurge() { p.finalPurge.Store(&finalPurge{requestTime: time.Now()}) }
 
-func areEmpty(segments []*segment) bool {
-	return !slices.ContainsFunc(segments, func(s *segment) bool { return !s.isEmpty() })
+func (p *purger) hasFinalPurge() bool {
+	request := p.finalPurge.Load()
+	return request != nil && time.Since(request.requestTime) < finalPurgeTimeout
 }

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"syscall"
 
@@ -10,18 +11,19 @@ import (
 
 	"github.com/telwick/telwick/internal/base/durable"
 	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/jsonl"
-	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/position"
 )
 
-// QuarantineDirectory is the subdirectory of the store with the data of damaged replicas.
+// QuarantineDirectory is the subdirectory of the store with the data of corrupt replicas.
 const QuarantineDirectory = "set-aside"
 
-// SetAside writes the readable records of span to a JSON Lines file, which `telwick import` reads,
+// Quarantine writes the readable records of span to a JSON Lines file, which `telwick import` reads,
 // and links each block file with an unreadable part beside it. Nothing deletes them automatically.
 // It fails, and leaves no copy, after a temporary error or if the copy would fill the disk.
-func (e *Engine) SetAside(span Span, name string) (path string, err error) {
+func (e *Engine) Quarantine(span Span, name string) (path string, err error) {
 	fs := e.options.FS
 	directory := fs.PathJoin(e.options.Directory, QuarantineDirectory)
 	if err := durable.RecoverDirectory(fs, directory); err != nil {
@@ -33,7 +35,7 @@ func (e *Engine) SetAside(span Span, name string) (path string, err error) {
 	}
 	// Close only repeats a read error.
 	defer view.Close()
-	w := quarantineWriter{view: view, fs: fs, directory: directory, name: name}
+	w := quarantineWriter{view: view, fs: fs, directory: directory, name: name, logger: e.options.Logger}
 	var expectedSize float64
 	for _, s := range view.segments {
 		expectedSize += float64(s.fileBytes) * s.computeShare(s.span.Interval.Intersect(span.Interval))
@@ -46,8 +48,8 @@ func (e *Engine) SetAside(span Span, name string) (path string, err error) {
 	if err != nil {
 		return "", err
 	}
-	w.file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: writeChunkSize})
-	err = view.VisitReadable(e.ctx, &w)
+	w.file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: blockfile.WriteChunkSize})
+	err = view.VisitReadable(e.deltas.Context(), &w)
 	if err = errors.Join(err, w.file.Sync(), w.file.Close(), durable.SyncDirectory(fs, directory)); err != nil {
 		return "", errors.Join(err, fs.Remove(path))
 	}
@@ -59,10 +61,11 @@ type quarantineWriter struct {
 	fs              vfs.FS
 	directory, name string
 	file            vfs.File
+	logger          *slog.Logger
 	lines           []byte
 }
 
-func (w *quarantineWriter) AddRecord(row *page.Row) {
+func (w *quarantineWriter) AddRecord(row *block.Row) {
 	w.lines = jsonl.AppendRecord(w.lines, row.Key, row.Value, row.Version)
 }
 
@@ -76,19 +79,18 @@ func (w *quarantineWriter) Flush() error {
 }
 
 func (w *quarantineWriter) SkipInterval(interval position.Interval, cause error) error {
-	logger := w.view.engine.options.Logger
-	logger.Warn("quarantined copy lacks an unreadable interval", "interval", interval, "error", cause)
+	w.logger.Warn("quarantined copy lacks an unreadable interval", "interval", interval, "error", cause)
 	first, _ := findOverlap(w.view.segments, interval)
 	file := w.view.segments[first].file
 	if file == nil {
 		return nil
 	}
-	err := w.fs.Link(file.path, w.fs.PathJoin(w.directory, w.name+"-"+w.fs.PathBase(file.path)))
+	err := w.fs.Link(file.Path(), w.fs.PathJoin(w.directory, w.name+"-"+w.fs.PathBase(file.Path())))
 	if IsTemporary(err) {
 		return err
 	}
 	if err != nil && !errors.Is(err, os.ErrExist) {
-		logger.Warn("linking an unreadable block file into the quarantine failed", "error", err)
+		w.logger.Warn("linking an unreadable block file into the quarantine failed", "error", err)
 	}
 	return nil
 }
@@ -102,3 +104,6 @@ func (w *quarantineWriter) checkFreeSpace(size uint64) error {
 	}
 	return nil
 }
+
+// SetAside is the former name of Quarantine.
+func (e *Engine) SetAside(span Span, name string) (string, error) { return e.Quarantine(span, name) }

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"math"
 
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/internal/storage/storeerr"
 	"github.com/telwick/telwick/position"
 )
@@ -52,18 +54,18 @@ func (u *pageUsage) addRecord(key []byte, valueSize int) {
 }
 
 // addBlock counts every record of a block, even those that a merge will drop.
-func (u *pageUsage) addBlock(index *blockIndex, block int, isSentAsStored bool) {
-	recordCount, rawSize := index.sumRecordCount(block, block+1), int(index.sumRawSize(block, block+1))
+func (u *pageUsage) addBlock(index *blockfile.Index, blockIndex int, isSentAsStored bool) {
+	recordCount, rawSize := index.SumRecordCount(blockIndex, blockIndex+1), int(index.SumRawSize(blockIndex, blockIndex+1))
 	u.recordCount += recordCount
 	u.recordBytes += rawSize
 	if isSentAsStored {
-		u.wireBytes += index.sumSize(block, block+1)
+		u.wireBytes += index.SumSize(blockIndex, blockIndex+1)
 	} else {
 		u.wireBytes += rawSize + recordCount*page.ComputeRowSize(nil, nil)
 	}
 }
 
-func (u *pageUsage) addWork(row *page.Row) {
+func (u *pageUsage) addWork(row *block.Row) {
 	u.rowCount++
 	u.workBytes += computeRowWork(row)
 }
@@ -96,8 +98,8 @@ func (v *View) ReadPage(options PageOptions) (body *page.Body, next position.Pos
 		return nil, position.Position{}, fmt.Errorf("read page of %v: %w", v.span, storeerr.Classify(err))
 	}
 	b.body.Seal()
-	if s.file != nil && s.file.isRewritten.Load() && v.engine.listSegments(v.span)[0].file != s.file {
-		v.engine.metrics.pagesDuringRewrite.Inc()
+	if s.file != nil && s.file.IsRewritten() && v.reader.table.listSegments(v.span)[0].file != s.file {
+		v.reader.pagesDuringRewrite.Inc()
 	}
 	return b.body, next, nil
 }
@@ -112,7 +114,7 @@ type pageBuilder struct {
 
 func (b *pageBuilder) canSendBlocks() bool {
 	return b.segment.file != nil && !b.options.KeysOnly && !b.options.ValueDigests && len(b.options.Prefix) == 0 &&
-		b.options.MaxRecords >= minBlockPageRecords && int64(b.options.MaxBytes) >= minBlockPageBlocks*b.view.engine.sizes.block
+		b.options.MaxRecords >= minBlockPageRecords && int64(b.options.MaxBytes) >= minBlockPageBlocks*b.view.reader.sizes.Block
 }
 
 // closeCursor charges the delta rows that the page has read to its segment.
@@ -135,31 +137,33 @@ func (b *pageBuilder) addBlocks() (next position.Position, err error) {
 	var usage pageUsage
 	var cleanBlocks []int
 	next = b.interval.Start
-	for block := scanner.first; block < scanner.limit; block++ {
-		isClean, mark := scanner.isClean(block), b.body.GetMark()
-		usage.addBlock(scanner.index, block, isClean)
+	for blockIndex := scanner.first; blockIndex < scanner.limit; blockIndex++ {
+		isClean, mark := scanner.isClean(blockIndex), b.body.GetMark()
+		usage.addBlock(scanner.index, blockIndex, isClean)
 		if usage.exceedsSize(&b.options) {
 			break
 		}
 		if isClean {
-			cleanBlocks = append(cleanBlocks, block)
-		} else if err := b.addMergedBlock(scanner, block, &usage); errors.Is(err, errPageFull) {
+			cleanBlocks = append(cleanBlocks, blockIndex)
+		} else if err := b.addMergedBlock(scanner, blockIndex, &usage); errors.Is(err, errPageFull) {
 			b.body.Truncate(mark)
 			break
 		} else if err != nil {
 			return next, err
 		}
-		next = scanner.getEnd(block)
+		next = scanner.getEnd(blockIndex)
 	}
 	if len(cleanBlocks) == 0 {
 		return next, nil
 	}
-	return next, b.attachBlocks(scanner.blocks.contents, scanner.blocks.reader, cleanBlocks)
+	stored, err := scanner.blocks.reader.PrepareSend(cleanBlocks, b.options.Verify, b.view.reader.runner.yieldIfDue)
+	b.body.SetBlocks(stored)
+	return next, err
 }
 
-func (b *pageBuilder) addMergedBlock(scanner *blockScanner, block int, usage *pageUsage) error {
-	appendRecord := func(row *page.Row) { b.body.AppendRow(row.Hash, row.Key, row.Value, row.Version) }
-	return scanner.mergeBlock(block, appendRecord, func(row *page.Row) error {
+func (b *pageBuilder) addMergedBlock(scanner *blockScanner, blockIndex int, usage *pageUsage) error {
+	appendRecord := func(row *block.Row) { b.body.AppendRow(row.Hash, row.Key, row.Value, row.Version) }
+	return scanner.mergeBlock(blockIndex, appendRecord, func(row *block.Row) error {
 		usage.addWork(row)
 		if row.Version != 0 {
 			usage.addRecord(row.Key, row.ValueSize)
@@ -174,44 +178,12 @@ func (b *pageBuilder) addMergedBlock(scanner *blockScanner, block int, usage *pa
 	})
 }
 
-func (b *pageBuilder) attachBlocks(contents *fileContents, reader *blockReader, blocks []int) error {
-	file, index := b.segment.file, &contents.index
-	suspectOffset := int64(index.entries[blocks[0]].Offset) + 1
-	// A failed send cannot tell the disk from the network, so the retry of that page finds out.
-	if b.options.Verify || file.suspectOffset.Load() == suspectOffset {
-		for _, block := range blocks {
-			if _, err := reader.readChecked(contents, block, block+1); err != nil {
-				return fmt.Errorf("block %d of %s: %w", block, file.path, err)
-			}
-		}
-		file.suspectOffset.CompareAndSwap(suspectOffset, 0)
-	}
-	stored := page.StoredBlocks{File: contents.handle, Release: func(hasSendFailed bool) {
-		if hasSendFailed {
-			file.suspectOffset.Store(suspectOffset)
-		}
-		file.release()
-	}}
-	for _, block := range blocks {
-		stored.AddExtent(page.Extent{Offset: int64(index.entries[block].Offset), Size: int64(index.sumSize(block, block+1))})
-		stored.RecordCount += index.sumRecordCount(block, block+1)
-		stored.RawSize += int(index.sumRawSize(block, block+1))
-		stored.Digest = page.ExtendDigest(stored.Digest, index.entries[block].Checksum)
-	}
-	for _, extent := range stored.Extents {
-		b.view.engine.loadRange(contents.handle, extent.Offset, extent.Size)
-	}
-	file.acquire()
-	b.body.SetBlocks(stored)
-	return nil
-}
-
 // addRows merges and filters on the server, and adds only the records that the client asked for.
 func (b *pageBuilder) addRows() (next position.Position, err error) {
 	c := b.view.openCursor(b.interval)
 	defer b.closeCursor(c)
 	var usage pageUsage
-	var previous page.Row
+	var previous block.Row
 	for {
 		row, err := c.next()
 		if row == nil {
@@ -222,7 +194,7 @@ func (b *pageBuilder) addRows() (next position.Position, err error) {
 		if isSelected {
 			usage.addRecord(row.Key, b.getSentValueSize(row))
 		}
-		if usage.recordCount > 1 && usage.exceedsSize(&b.options) || usage.rowCount > 1 && usage.exceedsWork() {
+		if (usage.recordCount > 1 && usage.exceedsSize(&b.options)) || (usage.rowCount > 1 && usage.exceedsWork()) {
 			return position.FindSeparator(previous.Position(), row.Position()), nil
 		}
 		if isSelected {
@@ -234,7 +206,7 @@ func (b *pageBuilder) addRows() (next position.Position, err error) {
 	}
 }
 
-func (b *pageBuilder) getSentValueSize(row *page.Row) int {
+func (b *pageBuilder) getSentValueSize(row *block.Row) int {
 	switch {
 	case b.options.KeysOnly:
 		return 0
@@ -245,7 +217,7 @@ func (b *pageBuilder) getSentValueSize(row *page.Row) int {
 }
 
 // appendRow adds row, which is the current row of c, in the form that the client asked for.
-func (b *pageBuilder) appendRow(c *cursor, row *page.Row) error {
+func (b *pageBuilder) appendRow(c *cursor, row *block.Row) error {
 	var value []byte
 	if !b.options.KeysOnly {
 		if err := c.loadValue(); err != nil {

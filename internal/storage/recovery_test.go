@@ -21,6 +21,7 @@ import (
 
 	"github.com/telwick/telwick/internal/base/durable"
 	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/position"
 )
@@ -145,7 +146,7 @@ func TestUnsyncedManifestEditIsDurableBeforeFilesAreRemoved(t *testing.T) {
 		require.NoError(t, fs.Remove(path))
 	}
 	engine = startEngine(t, fs)
-	require.NoError(t, engine.files.removeUnreferenced())
+	require.NoError(t, engine.files.RemoveUnreferenced())
 	require.NoError(t, durable.SyncDirectory(fs, testDirectory+"/blocks"))
 	requireContents(t, startEngine(t, fs.CrashClone(vfs.CrashCloneCfg{})), expected)
 }
@@ -184,7 +185,7 @@ func openAndReadAll(t *testing.T, expected model, faulty, disk vfs.FS) error {
 		return err
 	}
 	defer engine.Close()
-	path, err := engine.SetAside(allData, "replica")
+	path, err := engine.Quarantine(allData, "replica")
 	if err != nil {
 		require.Empty(t, findPaths(t, disk, testDirectory+"/"+QuarantineDirectory, ""))
 		return err
@@ -220,7 +221,7 @@ func TestQuarantineLeavesTheDiskReserve(t *testing.T) {
 	loadFilesAndDeltas(t, engine)
 	for _, spareBytes := range []int64{1000, 1 << 20} {
 		fs.spareBytes.Store(spareBytes)
-		_, err := engine.SetAside(allData, "replica")
+		_, err := engine.Quarantine(allData, "replica")
 		require.ErrorIs(t, err, syscall.ENOSPC)
 		require.Empty(t, findPaths(t, fs, testDirectory+"/"+QuarantineDirectory, ""))
 	}
@@ -231,7 +232,7 @@ type recordingSink struct {
 	skipped position.Set
 }
 
-func (s *recordingSink) AddRecord(row *page.Row) {
+func (s *recordingSink) AddRecord(row *block.Row) {
 	s.records[row.Position()] = page.Record{Key: bytes.Clone(row.Key), Value: bytes.Clone(row.Value), Version: row.Version}
 }
 
@@ -272,7 +273,7 @@ func TestDamagedSpanYieldsCurrentRecordsAndNamesTheRest(t *testing.T) {
 	}
 	require.Len(t, sink.skipped.Intervals(), 2)
 	require.Greater(t, len(sink.records), len(expected)/2)
-	_, err = engine.SetAside(allData, "replica")
+	_, err = engine.Quarantine(allData, "replica")
 	require.NoError(t, err)
 	require.Len(t, findPaths(t, fs, testDirectory+"/"+QuarantineDirectory, ".blocks"), 1)
 }

@@ -1,12 +1,10 @@
 package storage
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 
-	"github.com/cockroachdb/pebble/v2"
-
+	"github.com/telwick/telwick/internal/storage/deltastore"
 	"github.com/telwick/telwick/position"
 )
 
@@ -27,45 +25,42 @@ type Replacement struct {
 // The caller must not write or open views in replacement.Clear meanwhile.
 func (e *Engine) Replace(replacement Replacement) error {
 	cleared, staged := replacement.Clear, replacement.Staged
-	if err := e.checkUsable(); err != nil {
+	if err := e.deltas.Err(); err != nil {
 		return err
 	}
 	if staged != nil && (staged.isConsumed || staged.span.Keyspace != cleared.Keyspace || cleared.Interval.Intersect(staged.span.Interval) != staged.span.Interval) {
 		return fmt.Errorf("replace %v: staged %v is outside it or already used", cleared, staged.span)
 	}
-	writes := e.db.NewBatch()
-	lower, upper := encodeMetadataBounds(replacement.PartitionID)
-	err := writes.DeleteRange(lower, upper, nil)
+	writes := e.deltas.NewBatch()
+	writes.DeleteAllMetadata(replacement.PartitionID)
 	allMetadata := map[uint64]map[string][]byte{replacement.PartitionID: replacement.Metadata}
 	maps.Copy(allMetadata, replacement.AddedMetadata)
 	for partitionID, metadata := range allMetadata {
 		for name, value := range metadata {
-			err = errors.Join(err, writes.Set(encodeMetadataKey(partitionID, name), value, nil))
+			writes.SetMetadata(partitionID, name, value)
 		}
 	}
-	if err == nil {
-		err = e.replaceSpan(writes, cleared, staged)
-	}
-	if err != nil {
+	if err := e.table.replaceSpan(writes, cleared, staged); err != nil {
 		return fmt.Errorf("replace %v: %w", cleared, err)
 	}
-	return e.flushAndReleaseFiles()
+	return e.table.flushAndReleaseFiles()
 }
 
 // replaceSpan commits writes together with the new segments of cleared. A segment that reaches
 // outside cleared is cut, which copies no data.
-func (e *Engine) replaceSpan(writes *pebble.Batch, cleared Span, staged *Staged) (err error) {
-	defer acquireLock(e.commitLock)()
-	removed := e.findSegments(cleared)
+func (t *segmentTable) replaceSpan(writes *deltastore.Batch, cleared Span, staged *Staged) error {
+	t.deltas.CommitLock.Lock()
+	defer t.deltas.CommitLock.Unlock()
+	removed := t.findSegments(cleared)
 	if len(removed) == 0 {
-		return e.commit(writes)
+		return writes.Commit()
 	}
-	deletionEpoch := e.findDeletionEpoch()
+	deletionEpoch := t.findDeletionEpoch()
 	for _, s := range removed {
-		err = errors.Join(err, deleteDeltas(writes, s.listDeltas(), s.span.Interval.Intersect(cleared.Interval), deletionEpoch))
+		deleteDeltas(writes, s.listDeltas(), s.span.Interval.Intersect(cleared.Interval), deletionEpoch)
 	}
 	var added []*segment
-	empty, remaining := &segment{span: cleared, active: e.newDelta()}, cleared.Interval
+	empty, remaining := &segment{span: cleared, active: t.newDelta()}, cleared.Interval
 	addEmptyPart := func(interval position.Interval) {
 		if !interval.IsEmpty() {
 			added = append(added, empty.cut(interval))
@@ -74,13 +69,10 @@ func (e *Engine) replaceSpan(writes *pebble.Batch, cleared Span, staged *Staged)
 	if staged != nil {
 		addEmptyPart(position.Interval{Start: remaining.Start, End: staged.span.Interval.Start})
 		added, remaining.Start = append(added, staged.segments...), staged.span.Interval.End
-		err = errors.Join(err, writes.Delete(encodeStagedKey(staged.generation), nil))
+		writes.UnmarkStaged(staged.generation)
 	}
 	addEmptyPart(remaining)
-	if err != nil {
-		return err
-	}
-	if err := e.replaceSegments(writes, removed, addRemainders(removed, added)); err != nil || staged == nil {
+	if err := t.replaceSegments(writes, removed, addRemainders(removed, added)); err != nil || staged == nil {
 		return err
 	}
 	staged.isConsumed = true

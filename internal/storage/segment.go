@@ -6,7 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/storage/blockfile"
+	"github.com/telwick/telwick/internal/storage/compaction"
+	"github.com/telwick/telwick/internal/storage/deltastore"
 	"github.com/telwick/telwick/position"
 )
 
@@ -20,7 +23,7 @@ type segment struct {
 	span Span
 	// file is nil if all records are in the deltas. It reaches outside span after Replace has cut
 	// the segment, and the records there are dead.
-	file *blockFile
+	file *blockfile.File
 	// fileBytes is the raw size of the blocks of file that overlap span. It is less than the raw
 	// size of file if the file may hold dead records, so that a rewrite eventually drops them.
 	fileBytes int64
@@ -33,12 +36,12 @@ type segment struct {
 
 	// ingestTime is set if PutRun created the segment.
 	ingestTime time.Time
-	// history is set when the segment enters the table, unless it continues that of another.
-	*history
+	// segmentStats is set when the segment enters the table, unless it continues that of another.
+	*segmentStats
 }
 
-// history is what a segment has learned since its file and span last changed.
-type history struct {
+// segmentStats holds what was measured since the file or the span of a segment last changed.
+type segmentStats struct {
 	// scannedBytes is the size of the delta rows that pages have read.
 	scannedBytes atomic.Int64
 	// retryTime belongs to the maintenance goroutine.
@@ -47,17 +50,14 @@ type history struct {
 	measurements     map[position.Interval]measurement
 }
 
-// delta is a set of recent writes: the Pebble rows of one generation, within a segment's span.
-// The generation leads the key, so that no iterator steps over the rows of a merged delta.
+// delta is a set of recent writes: the rows of one generation, within a segment's span.
 type delta struct {
-	generation uint64
+	generation deltastore.Generation
 	// changedBytes estimates the bytes that were written or deleted. It is 0 only without rows.
 	changedBytes atomic.Int64
 	// addedBytes estimates the growth of the segment. It counts an overwrite as an insertion.
 	addedBytes atomic.Int64
 }
-
-func (e *Engine) newDelta() *delta { return &delta{generation: e.lastGeneration.Add(1)} }
 
 // scale returns the same generation with a share of the statistics.
 func (d *delta) scale(share float64) *delta {
@@ -69,25 +69,35 @@ func (d *delta) scale(share float64) *delta {
 	return scaled
 }
 
+// newFileSegment returns the segment, without deltas, that file fills. file may be nil.
+func newFileSegment(span Span, file *blockfile.File) *segment {
+	if file == nil {
+		return &segment{span: span}
+	}
+	return &segment{span: span, file: file, fileBytes: int64(file.RawSize)}
+}
+
 // listDeltas returns the deltas, newest first.
 func (s *segment) listDeltas() []*delta {
 	return append([]*delta{s.active}, s.sealed...)
 }
 
+func (s *segment) getActiveEpoch() deltastore.Epoch { return s.active.generation.GetEpoch() }
+
 // getOldestEpoch returns the epoch of the oldest delta.
-func (s *segment) getOldestEpoch() uint64 {
+func (s *segment) getOldestEpoch() deltastore.Epoch {
 	if len(s.sealed) == 0 {
-		return getEpoch(s.active.generation)
+		return s.getActiveEpoch()
 	}
-	return getEpoch(s.sealed[len(s.sealed)-1].generation)
+	return s.sealed[len(s.sealed)-1].generation.GetEpoch()
 }
 
 // seal returns the segment with the same records and an empty active delta of a later generation.
 // The caller holds the commit lock.
-func (s *segment) seal(generation uint64) *segment {
+func (s *segment) seal(generation deltastore.Generation) *segment {
 	next := &segment{
 		span: s.span, file: s.file, fileBytes: s.fileBytes, sealed: s.sealed, active: &delta{generation: generation},
-		isFrozen: s.isFrozen, ingestTime: s.ingestTime, history: s.history,
+		isFrozen: s.isFrozen, ingestTime: s.ingestTime, segmentStats: s.segmentStats,
 	}
 	if s.active.changedBytes.Load() > 0 {
 		next.sealed = s.listDeltas()
@@ -128,7 +138,7 @@ func (s *segment) isEmpty() bool {
 }
 
 // countWrite adds a row to the statistics of the active delta, and returns its weight in bytes.
-func (s *segment) countWrite(row *page.Row) int64 {
+func (s *segment) countWrite(row *block.Row) int64 {
 	size := int64(len(row.Key) + len(row.Value))
 	if row.Version != 0 {
 		s.active.addedBytes.Add(size)
@@ -163,10 +173,26 @@ func (s *segment) cut(interval position.Interval) *segment {
 	}
 	// The caller holds the commit lock, so this does not load the index.
 	if s.file != nil {
-		if contents := s.file.contents.Load(); contents != nil {
-			part.fileBytes = contents.index.sumRawSize(contents.index.findRange(interval))
+		if index := s.file.GetLoadedIndex(); index != nil {
+			part.fileBytes = index.SumRawSize(index.FindRange(interval))
 		}
 		part.fileBytes = min(part.fileBytes, int64(s.file.RawSize)-1)
 	}
 	return part
+}
+
+// describe returns the input of the compaction policy. Only the maintenance goroutine may call it.
+func (s *segment) describe() compaction.Segment {
+	description := compaction.Segment{
+		FileBytes: s.fileBytes, IsCut: s.isCut(), StaleBytes: s.computeStaleBytes(), ScannedBytes: s.scannedBytes.Load(),
+		OldestEpoch: uint64(s.getOldestEpoch()), HasSealedDeltas: len(s.sealed) > 0, IsFrozen: s.isFrozen,
+		IngestTime: s.ingestTime, RetryTime: s.retryTime,
+	}
+	if s.file != nil {
+		description.FileNumber = s.file.Number
+	}
+	if s.active.changedBytes.Load() > 0 {
+		description.ActiveGeneration = uint64(s.active.generation)
+	}
+	return description
 }

@@ -9,11 +9,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/zeebo/xxh3"
 
 	"github.com/telwick/telwick/internal/admission"
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/storage/blockfile"
+	"github.com/telwick/telwick/internal/storage/deltastore"
 	"github.com/telwick/telwick/internal/storage/storeerr"
 	"github.com/telwick/telwick/position"
 )
@@ -21,38 +23,22 @@ import (
 // Staged is a received snapshot that Replace has not installed. Its files and its delta rows are
 // stored, under a generation that no segment of the table uses.
 type Staged struct {
-	engine     *Engine
+	deltas     *deltastore.Store
 	span       Span
-	generation uint64
+	generation deltastore.Generation
 	segments   []*segment
 	// isConsumed is true after Discard or Replace.
 	isConsumed bool
 }
 
-// The key of a staged generation makes Open drop its rows, unless Replace has deleted the key.
-func encodeStagedKey(generation uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{prefixStagedGeneration}, generation)
-}
-
-func deleteStagedDelta(writes *pebble.Batch, generation uint64) error {
-	return errors.Join(deleteRows(writes, generation, position.All()), writes.Delete(encodeStagedKey(generation), nil))
-}
-
-func (e *Engine) visitStagedGenerations(visit func(generation uint64) error) error {
-	return e.visitPrefix(prefixStagedGeneration, pebble.IterOptions{}, func(key, _ []byte) error {
-		if len(key) != len(encodeStagedKey(0)) {
-			return fmt.Errorf("%w: staged generation key %x", ErrCorrupt, key)
-		}
-		return visit(binary.BigEndian.Uint64(key[1:]))
-	})
-}
-
-func (e *Engine) dropStagedDeltas() error {
-	writes := e.db.NewBatch()
-	if err := e.visitStagedGenerations(func(generation uint64) error { return deleteStagedDelta(writes, generation) }); err != nil {
-		return err
+// dropStagedRows deletes the rows of snapshots that will not be installed.
+func dropStagedRows(deltas *deltastore.Store, generations ...deltastore.Generation) error {
+	writes := deltas.NewBatch()
+	for _, generation := range generations {
+		writes.DeleteRows(generation, position.All())
+		writes.UnmarkStaged(generation)
 	}
-	return e.commit(writes)
+	return writes.LockAndCommit()
 }
 
 // Discard frees the snapshot. It does nothing after Replace has installed it.
@@ -62,25 +48,23 @@ func (s *Staged) Discard() {
 	}
 	s.isConsumed = true
 	releaseFiles(s.segments)
-	if s.engine.checkUsable() == nil {
-		// These fail only with the engine, and then the next Open drops the rows.
-		writes := s.engine.db.NewBatch()
-		release := acquireLock(s.engine.commitLock)
-		_ = errors.Join(deleteStagedDelta(writes, s.generation), s.engine.commit(writes))
-		release()
+	if s.deltas.Err() == nil {
+		// This fails only with the store, and then the next Open drops the rows.
+		_ = dropStagedRows(s.deltas, s.generation)
 	}
 }
 
 // ReceiveSnapshot reads exactly what WriteSnapshot wrote for span, and stages it.
 func (e *Engine) ReceiveSnapshot(ctx context.Context, span Span, reader io.Reader) (*Staged, error) {
-	if err := e.checkUsable(); err != nil {
+	if err := e.deltas.Err(); err != nil {
 		return nil, err
 	}
-	staged := &Staged{engine: e, span: span, generation: e.newDelta().generation}
-	r := snapshotReceiver{staged: staged, reader: reader, writer: e.newFileWriter(), writes: e.db.NewBatch(), remaining: span}
+	staged := &Staged{deltas: e.deltas, span: span, generation: e.deltas.NewGeneration()}
+	r := snapshotReceiver{staged: staged, reader: reader, runner: e.reader.runner, writer: e.files.NewWriter(), writes: e.deltas.NewBatch(), remaining: span}
 	r.segment = &segment{active: &delta{generation: staged.generation}}
-	defer r.writer.abort()
-	err := errors.Join(r.writes.Set(encodeStagedKey(staged.generation), nil, nil), r.commitRows(ctx))
+	defer r.writer.Abort()
+	r.writes.MarkStaged(staged.generation)
+	err := r.commitRows(ctx)
 	for frameIndex := uint64(0); err == nil && !r.remaining.Interval.IsEmpty(); frameIndex++ {
 		err = r.receiveFrame(ctx, frameIndex)
 	}
@@ -92,14 +76,15 @@ func (e *Engine) ReceiveSnapshot(ctx context.Context, span Span, reader io.Reade
 }
 
 type snapshotReceiver struct {
-	// credit is the bytes that commitRows may commit during a backlog.
-	credit float64
+	// tokens are the bytes that commitRows may commit during a backlog.
+	tokens float64
 
 	staged *Staged
+	runner sliceRunner
 	reader io.Reader
 	frame  []byte
-	writer *fileWriter
-	writes *pebble.Batch
+	writer *blockfile.Writer
+	writes *deltastore.Batch
 	// segment collects the delta statistics of the segment that is being received.
 	segment *segment
 	// remaining is the span that the staged segments do not cover yet.
@@ -112,14 +97,14 @@ func (r *snapshotReceiver) receiveFrame(ctx context.Context, frameIndex uint64) 
 		return err
 	}
 	runSlice := func(add func([]byte) error) error {
-		return r.staged.engine.runSlice(ctx, r.remaining.Keyspace, admission.ClassRepair, func() error { return add(payload) })
+		return r.runner.runSlice(ctx, r.remaining.Keyspace, admission.ClassRepair, func() error { return add(payload) })
 	}
 	switch kind {
 	case frameBlocks:
 		if err := runSlice(r.addBlocks); err != nil {
 			return err
 		}
-		return r.writer.writeChunks()
+		return r.writer.WriteChunks()
 	case frameRows:
 		if err := runSlice(r.addRows); err != nil {
 			return err
@@ -161,55 +146,54 @@ func parseBound(payload []byte) (bound position.Position, rest []byte, err error
 
 func (r *snapshotReceiver) addBlocks(payload []byte) error {
 	const maxFileSize = 4 * defaultSegmentSize
-	for index := &r.writer.index; len(payload) > 0; {
-		bound, block, err := parseBound(payload)
+	for index := r.writer.GetIndex(); len(payload) > 0; {
+		bound, data, err := parseBound(payload)
 		if err != nil {
 			return err
 		}
-		header, err := page.CheckBlock(block)
+		header, err := block.Check(data)
 		if err != nil {
 			return err
 		}
-		if count := index.getBlockCount(); bound.IsEnd() || count > 0 && !index.getBound(count-1).Less(bound) {
+		if count := index.GetBlockCount(); bound.IsEnd() || (count > 0 && !index.GetBound(count-1).Less(bound)) {
 			return fmt.Errorf("block bound %v is out of order", bound)
 		}
-		if totals := index.getTotals(); max(totals.Offset, totals.RawOffset) > maxFileSize {
+		if count := index.GetBlockCount(); max(int64(index.SumSize(0, count)), index.SumRawSize(0, count)) > maxFileSize {
 			return fmt.Errorf("segment exceeds %d bytes", maxFileSize)
 		}
-		r.writer.addEncodedBlock(bound, block[:header.Size()], &header)
-		payload = block[header.Size():]
+		r.writer.AddEncodedBlock(bound, data, &header)
+		payload = data[header.Size():]
 	}
 	return nil
 }
 
 func (r *snapshotReceiver) addRows(payload []byte) (err error) {
-	var row page.Row
-	var key []byte
-	for len(payload) > 0 && err == nil {
-		if payload, err = row.Parse(payload); err != nil {
+	var row block.Row
+	for len(payload) > 0 {
+		payload, err = page.ParseRow(payload, &row)
+		if err != nil {
 			return err
 		}
 		if !r.remaining.Interval.ContainsKey(row.Hash, row.Key) {
 			return fmt.Errorf("row %v is outside %v", row.Position(), r.remaining)
 		}
 		r.segment.countWrite(&row)
-		key = appendRowKey(key[:0], r.staged.generation, row.Hash, row.Key)
-		err = setRow(r.writes, key, row.Value, row.Version)
+		r.writes.SetRow(r.staged.generation, &row)
 	}
-	return err
+	return nil
 }
 
 // commitRows waits for Pebble to catch up, so that a snapshot does not slow writes. Under a lasting
 // backlog it keeps minRateShare of the write rate limit.
 func (r *snapshotReceiver) commitRows(ctx context.Context) error {
 	const pollInterval, maxBacklogShare, minRateShare = 10 * time.Millisecond, 0.75, 1.0 / 8
-	e := r.staged.engine
-	for r.credit -= float64(r.writes.Len()); r.credit < 0 && e.checkUsable() == nil; {
-		if !e.isBackloggedBy(maxBacklogShare) {
-			r.credit = 0
+	backlog := &r.staged.deltas.Backlog
+	for r.tokens -= float64(r.writes.Len()); r.tokens < 0 && r.staged.deltas.Err() == nil; {
+		if !backlog.Exceeds(maxBacklogShare) {
+			r.tokens = 0
 			break
 		}
-		r.credit += min(e.GetWriteRateLimit(), e.getMaxLimitedWriteRate()) * minRateShare * pollInterval.Seconds()
+		r.tokens += min(backlog.GetWriteRateLimit(), backlog.GetMaxLimitedWriteRate()) * minRateShare * pollInterval.Seconds()
 		select {
 		case <-time.After(pollInterval):
 		case <-ctx.Done():
@@ -217,8 +201,7 @@ func (r *snapshotReceiver) commitRows(ctx context.Context) error {
 		}
 	}
 	defer r.writes.Reset()
-	defer acquireLock(e.commitLock)()
-	return e.commit(r.writes)
+	return r.writes.LockAndCommit()
 }
 
 func (r *snapshotReceiver) finishSegment(payload []byte) error {
@@ -231,10 +214,11 @@ func (r *snapshotReceiver) finishSegment(payload []byte) error {
 	if start != r.remaining.Interval.Start || span.Interval.IsEmpty() || r.remaining.Interval.End.Less(end) {
 		return fmt.Errorf("segment %v does not start %v", span.Interval, r.remaining)
 	}
-	finished, err := r.writer.finishFile(span)
+	file, err := r.writer.Finish()
 	if err != nil {
 		return err
 	}
+	finished := newFileSegment(span, file)
 	finished.active, r.segment.active = r.segment.active, &delta{generation: r.staged.generation}
 	// The blocks at either end may reach outside the span.
 	r.staged.segments = append(r.staged.segments, finished.cut(span.Interval))

@@ -9,7 +9,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/telwick/telwick/internal/admission"
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/position"
 )
 
@@ -40,7 +42,7 @@ const (
 // WriteSnapshot writes the contents of the view to w, paced by the scheduler. It sends no dead
 // record, because the receiver would not know its age, and could not purge it in time.
 func (v *View) WriteSnapshot(ctx context.Context, w io.Writer) error {
-	sender := snapshotSender{view: v, writer: w, frame: make([]byte, frameHeaderSize), encoder: page.BlockEncoder{Codec: blockCodec}}
+	sender := snapshotSender{view: v, writer: w, frame: make([]byte, frameHeaderSize), encoder: block.Encoder{Codec: blockCodec}}
 	for _, s := range v.segments {
 		if err := sender.sendSegment(ctx, s); err != nil {
 			return fmt.Errorf("write snapshot of %v: %w", v.span, err)
@@ -54,7 +56,7 @@ type snapshotSender struct {
 	writer     io.Writer
 	frame      []byte
 	frameIndex uint64
-	encoder    page.BlockEncoder
+	encoder    block.Encoder
 }
 
 func (s *snapshotSender) sendSegment(ctx context.Context, source *segment) error {
@@ -66,7 +68,7 @@ func (s *snapshotSender) sendSegment(ctx context.Context, source *segment) error
 	}
 	err := s.view.openDeltaCursor(interval).walk(ctx, walker{
 		class: admission.ClassRepair,
-		visit: func(row *page.Row) error {
+		visit: func(row *block.Row) error {
 			if row.Version != 0 {
 				s.frame = page.AppendRow(s.frame, row.Hash, row.Key, row.Value, row.Version)
 			}
@@ -88,20 +90,20 @@ func (s *snapshotSender) sendBlocks(ctx context.Context, source *segment, interv
 		return err
 	}
 	defer scanner.deltas.close()
-	block := scanner.first
+	blockIndex := scanner.first
 	fillFrame := func() (err error) {
-		for filteredBytes := int64(0); err == nil && block < scanner.limit && len(s.frame) < maxReadSize && filteredBytes < rewriteSliceBytes; block++ {
-			if scanner.isClean(block) {
-				err = s.appendStoredBlock(scanner, block)
+		for filteredBytes := int64(0); err == nil && blockIndex < scanner.limit && len(s.frame) < blockfile.MaxReadSize && filteredBytes < rewriteSliceBytes; blockIndex++ {
+			if scanner.isClean(blockIndex) {
+				err = s.appendStoredBlock(scanner, blockIndex)
 			} else {
-				err = s.appendFilteredBlock(scanner, block)
-				filteredBytes += scanner.index.sumRawSize(block, block+1)
+				err = s.appendFilteredBlock(scanner, blockIndex)
+				filteredBytes += scanner.index.SumRawSize(blockIndex, blockIndex+1)
 			}
 		}
 		return err
 	}
-	for block < scanner.limit {
-		if err := s.view.engine.runSlice(ctx, s.view.span.Keyspace, admission.ClassRepair, fillFrame); err != nil {
+	for blockIndex < scanner.limit {
+		if err := s.view.reader.runner.runSlice(ctx, s.view.span.Keyspace, admission.ClassRepair, fillFrame); err != nil {
 			return err
 		}
 		if err := s.sendFrame(ctx, frameBlocks); err != nil {
@@ -111,19 +113,19 @@ func (s *snapshotSender) sendBlocks(ctx context.Context, source *segment, interv
 	return nil
 }
 
-func (s *snapshotSender) appendStoredBlock(scanner *blockScanner, block int) error {
-	data, err := scanner.blocks.readStoredBlock(block)
-	s.appendBound(scanner.index.getBound(block))
+func (s *snapshotSender) appendStoredBlock(scanner *blockScanner, blockIndex int) error {
+	data, _, err := scanner.blocks.reader.ReadStored(blockIndex)
+	s.appendBound(scanner.index.GetBound(blockIndex))
 	s.frame = append(s.frame, data...)
 	return err
 }
 
 // appendFilteredBlock appends a block without its dead records, unless it has no others.
-func (s *snapshotSender) appendFilteredBlock(scanner *blockScanner, block int) error {
-	addRecord := func(row *page.Row) { s.encoder.Add(row.Hash, row.Key, row.Value, row.Version) }
-	err := scanner.mergeBlock(block, addRecord, func(*page.Row) error { return nil })
+func (s *snapshotSender) appendFilteredBlock(scanner *blockScanner, blockIndex int) error {
+	addRecord := func(row *block.Row) { s.encoder.Add(row.Hash, row.Key, row.Value, row.Version) }
+	err := scanner.mergeBlock(blockIndex, addRecord, func(*block.Row) error { return nil })
 	if s.encoder.RecordCount() > 0 {
-		s.appendBound(scanner.index.getBound(block))
+		s.appendBound(scanner.index.GetBound(blockIndex))
 		s.frame, _ = s.encoder.Finish(s.frame)
 	}
 	return err
@@ -143,7 +145,7 @@ func (s *snapshotSender) sendFrame(ctx context.Context, kind frameKind) error {
 	binary.LittleEndian.AppendUint32(append(frame[:frameChecksumSize], snapshotVersion, byte(kind)), uint32(len(frame)-frameHeaderSize))
 	binary.LittleEndian.PutUint64(frame, xxh3.HashSeed(frame[frameChecksumSize:], s.frameIndex))
 	s.frame, s.frameIndex = frame[:frameHeaderSize], s.frameIndex+1
-	if scheduler := s.view.engine.options.Scheduler; scheduler != nil {
+	if scheduler := s.view.reader.runner.scheduler; scheduler != nil {
 		if err := scheduler.WaitToSend(ctx, admission.ClassRepair, len(frame)); err != nil {
 			return err
 		}

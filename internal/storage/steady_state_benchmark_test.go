@@ -19,7 +19,7 @@ import (
 	"github.com/telwick/telwick/internal/base/osfs"
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/bench/photo"
-	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/position"
 )
 
@@ -79,8 +79,8 @@ func BenchmarkSteadyState(b *testing.B) {
 
 // loadFiles stores every record in files of unequal sizes, as splits and merges leave them.
 func (l *steadyLoad) loadFiles(b *testing.B) {
-	encoder, batch := page.BlockEncoder{Codec: blockCodec, TargetSize: page.TargetBlockSize}, l.engine.NewBatch()
-	recordsPerSegment := uint64(l.engine.sizes.segment) / uint64(photo.KeySize+len(l.values[0]))
+	encoder, batch := block.Encoder{Codec: blockCodec, TargetSize: block.TargetSize}, l.engine.NewBatch()
+	recordsPerSegment := uint64(l.engine.sizes.Segment) / uint64(photo.KeySize+len(l.values[0]))
 	var key, blocks []byte
 	for index := uint64(0); index < l.recordCount; blocks = blocks[:0] {
 		first, limit := index, min(index+recordsPerSegment*5/8+rand.Uint64N(recordsPerSegment/4), l.recordCount)
@@ -145,7 +145,7 @@ func (l *steadyLoad) waitForCredit() float64 {
 
 func (l *steadyLoad) sampleStaleShare() {
 	var fileBytes int64
-	for _, s := range l.engine.listSegments(allData) {
+	for _, s := range l.engine.table.listSegments(allData) {
 		fileBytes += s.fileBytes
 	}
 	share := float64(sumStaleBytes(l.engine)) / float64(fileBytes)
@@ -202,11 +202,11 @@ func (l *steadyLoad) readCounters(b *testing.B) steadyCounters {
 	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
 	counters := steadyCounters{
 		writeCount: float64(l.writeCount.Load()), writtenBytes: float64(l.writtenBytes.Load()),
-		rewrittenBytes: testutil.ToFloat64(l.engine.metrics.rewrittenBytes),
+		rewrittenBytes: testutil.ToFloat64(l.engine.compactor.metrics.rewrittenBytes),
 		cpuSeconds:     time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds(),
 		scannedCount:   float64(l.scannedCount.Load()), wireBytes: float64(l.wireBytes.Load()), scanNanoseconds: float64(l.scanNanoseconds.Load()),
 	}
-	for _, level := range l.engine.db.Metrics().Levels {
+	for _, level := range l.engine.deltas.GetMetrics().Levels {
 		counters.tableBytes += float64(level.TableBytesFlushed + level.TableBytesCompacted + level.BlobBytesFlushed + level.BlobBytesCompacted)
 	}
 	return counters
@@ -228,6 +228,6 @@ func (l *steadyLoad) report(b *testing.B, before, after steadyCounters) {
 		b.ReportMetric((after.wireBytes-before.wireBytes)/scannedCount, "wire-B/record")
 	}
 	if testing.Verbose() {
-		b.Log(l.engine.db.Metrics())
+		b.Log(l.engine.deltas.GetMetrics())
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/telwick/telwick/internal/base/bufferpool"
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/position"
 )
 
@@ -27,7 +28,7 @@ type Decoder struct {
 	// Buffers, if not nil, supplies the memory of decompressed blocks until Release.
 	Buffers *bufferpool.Pool
 
-	blockDecoder BlockDecoder
+	blockDecoder block.Decoder
 	rows         []Row
 	records      []Record
 	cleanBlocks  []CleanBlock
@@ -75,7 +76,7 @@ func (d *Decoder) parseRows(data []byte, expectedCount int, interval position.In
 	d.rows = slices.Grow(d.rows[:0], min(expectedCount, len(data)/rowHeaderSize))
 	for len(data) > 0 {
 		var row Row
-		if data, err = row.Parse(data); err != nil {
+		if data, err = ParseRow(data, &row); err != nil {
 			return err
 		}
 		if !interval.ContainsKey(row.Hash, row.Key) {
@@ -96,11 +97,11 @@ func (d *Decoder) mergeBlocks(data []byte, expected StoredBlocks, interval posit
 	}
 	decoder := &d.blockDecoder
 	decoder.Buffers = d.Buffers
-	decoder.arena, decoder.arenaSizeHint = decoder.arena[:0], expected.RawSize
+	decoder.Reset(expected.RawSize)
 	var actual StoredBlocks
 	newerRows := d.rows
 	for len(data) > 0 && actual.RawSize <= expected.RawSize {
-		if err := decoder.appendKeys(data); err != nil {
+		if err := decoder.AppendKeys(data); err != nil {
 			return err
 		}
 		var err error
@@ -124,7 +125,7 @@ func (d *Decoder) mergeBlocks(data []byte, expected StoredBlocks, interval posit
 // decodeAndMergeBlock is mergeBlock for the block at the start of data, whose keys are decoded.
 func (d *Decoder) decodeAndMergeBlock(data []byte, newerRows []Row, interval position.Interval) ([]Row, error) {
 	header := d.blockDecoder.Header()
-	if d.SkipsCleanValues && header.checkValueColumn(data) == nil {
+	if d.SkipsCleanValues && d.blockDecoder.CheckValues(data) == nil {
 		recordCount, cleanCount := len(d.records), len(d.cleanBlocks)
 		if remaining := d.mergeBlock(data[:header.Size()], newerRows, interval); len(d.cleanBlocks) > cleanCount {
 			return remaining, nil
@@ -139,9 +140,9 @@ func (d *Decoder) decodeAndMergeBlock(data []byte, newerRows []Row, interval pos
 
 // mergeBlock appends the decoded block and the newer rows up to its last record, and returns the
 // remaining newer rows.
-func (d *Decoder) mergeBlock(block []byte, newerRows []Row, interval position.Interval) []Row {
-	blockRows := TrimRows(d.blockDecoder.rows, interval)
-	isClean := len(blockRows) > 0 && len(blockRows) == len(d.blockDecoder.rows)
+func (d *Decoder) mergeBlock(data []byte, newerRows []Row, interval position.Interval) []Row {
+	blockRows := block.TrimRows(d.blockDecoder.Rows(), interval)
+	isClean := len(blockRows) > 0 && len(blockRows) == len(d.blockDecoder.Rows())
 	for i := range blockRows {
 		row := &blockRows[i]
 		for len(newerRows) > 0 && newerRows[0].Hash <= row.Hash {
@@ -161,7 +162,7 @@ func (d *Decoder) mergeBlock(block []byte, newerRows []Row, interval position.In
 		d.appendIfLive(row)
 	}
 	if isClean {
-		d.cleanBlocks = append(d.cleanBlocks, CleanBlock{FirstIndex: len(d.records) - len(blockRows), RecordCount: len(blockRows), Data: block})
+		d.cleanBlocks = append(d.cleanBlocks, CleanBlock{FirstIndex: len(d.records) - len(blockRows), RecordCount: len(blockRows), Data: data})
 	}
 	return newerRows
 }
@@ -170,15 +171,4 @@ func (d *Decoder) appendIfLive(row *Row) {
 	if row.Version != 0 {
 		d.records = append(d.records, row.Record)
 	}
-}
-
-// TrimRows returns the part of sorted rows that is inside interval.
-func TrimRows(rows []Row, interval position.Interval) []Row {
-	for len(rows) > 0 && interval.Start.CompareKey(rows[0].Hash, rows[0].Key) > 0 {
-		rows = rows[1:]
-	}
-	for len(rows) > 0 && interval.End.CompareKey(rows[len(rows)-1].Hash, rows[len(rows)-1].Key) <= 0 {
-		rows = rows[:len(rows)-1]
-	}
-	return rows
 }

@@ -9,20 +9,20 @@
 package page
 
 import (
-	"errors"
-
 	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/encoding/block"
 )
 
-// Record is one live key with its value and version.
-type Record struct {
-	Key     []byte
-	Value   []byte
-	Version uint64
-}
+// A page holds the same records and rows as a block.
+type (
+	// Record is one live key with its value and version.
+	Record = block.Record
+	// Row is a record with its hash, or a deletion marker.
+	Row = block.Row
+)
 
-// ErrChecksum reports bytes that fail a checksum or contradict their own counts and sizes.
-var ErrChecksum = errors.New("page data is corrupt")
+// ErrChecksum reports a body or a block that fails a checksum or contradicts its own sizes.
+var ErrChecksum = block.ErrChecksum
 
 const (
 	// TargetBodySize is the wire size at which the server ends a page. It makes the fixed cost of

@@ -4,15 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/telwick/telwick/internal/base/limits"
 	"github.com/telwick/telwick/internal/bench/photo"
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/position"
 )
 
@@ -20,13 +19,13 @@ type memoryFile struct{ *bytes.Reader }
 
 func (memoryFile) Fd() uintptr { return ^uintptr(0) }
 
-func encodeBlocks(encoder *BlockEncoder, rows []Row) StoredBlocks {
+func encodeBlocks(encoder *block.Encoder, rows []Row) StoredBlocks {
 	data := make([]byte, 0, 1<<10*len(rows))
 	var blocks StoredBlocks
 	for i, row := range rows {
 		encoder.Add(row.Hash, row.Key, row.Value, row.Version)
 		if i+1 == len(rows) || !encoder.CanAdd(rows[i+1].Key, rows[i+1].Value) {
-			var header BlockHeader
+			var header block.Header
 			data, header = encoder.Finish(data)
 			blocks.RawSize += header.RawSize()
 			blocks.Digest = ExtendDigest(blocks.Digest, uint32(header.Checksum))
@@ -89,7 +88,7 @@ func TestDecodeMergesAndTrims(t *testing.T) {
 			}
 			return sortRows(rows)
 		}
-		encoder := &BlockEncoder{Codec: Codec(rapid.IntRange(0, 2).Draw(t, "codec")), TargetSize: 300}
+		encoder := &block.Encoder{Codec: block.Codec(rapid.IntRange(0, 2).Draw(t, "codec")), TargetSize: 300}
 		blocks := encodeBlocks(encoder, drawRows("old", rapid.Uint64Min(1), position.All()))
 		body := encodeBody(t, blocks, drawRows("new", rapid.Uint64Range(0, 1), interval))
 
@@ -103,7 +102,7 @@ func TestDecodeMergesAndTrims(t *testing.T) {
 		actual, err := decoder.Decode(body, interval)
 		require.NoError(t, err)
 		for _, clean := range decoder.CleanBlocks() {
-			rows, err := new(BlockDecoder).Decode(clean.Data)
+			rows, err := new(block.Decoder).Decode(clean.Data)
 			require.NoError(t, err)
 			require.Len(t, rows, clean.RecordCount)
 			for i, row := range rows {
@@ -120,7 +119,7 @@ func TestDecodeMergesAndTrims(t *testing.T) {
 
 func TestDecodeDetectsEveryChangedByteAndTruncation(t *testing.T) {
 	rows := buildPhotoRows(6)
-	body := encodeBody(t, encodeBlocks(&BlockEncoder{TargetSize: 3000}, rows[1:]), rows[:1])
+	body := encodeBody(t, encodeBlocks(&block.Encoder{TargetSize: 3000}, rows[1:]), rows[:1])
 	var decoder Decoder
 	records, err := decoder.Decode(body, position.All())
 	require.NoError(t, err)
@@ -143,38 +142,17 @@ func TestDecodeDetectsEveryChangedByteAndTruncation(t *testing.T) {
 
 func TestDecodeDetectsMisplacedBlock(t *testing.T) {
 	rows := buildPhotoRows(2)
-	indexed := encodeBlocks(&BlockEncoder{}, rows)
+	indexed := encodeBlocks(&block.Encoder{}, rows)
 	rows[0].Hash--
-	stored := encodeBlocks(&BlockEncoder{}, rows)
+	stored := encodeBlocks(&block.Encoder{}, rows)
 	stored.Digest = indexed.Digest
 	_, err := new(Decoder).Decode(encodeBody(t, stored, nil), position.All())
 	require.ErrorIs(t, err, ErrChecksum)
 }
 
-func TestSmallBlockDoesNotStopCompression(t *testing.T) {
-	encoder := BlockEncoder{Codec: CodecMinLZ}
-	for _, valueSize := range []int{1, TargetBlockSize / 2} {
-		encoder.Add(0, []byte("key"), make([]byte, valueSize), 1)
-		block, _ := encoder.Finish(nil)
-		require.Less(t, len(block), 1<<10)
-	}
-}
-
-func TestLargestIncompressibleRecordIsStoredRaw(t *testing.T) {
-	record := Record{Key: make([]byte, limits.MaxKeySize), Value: make([]byte, limits.MaxValueSize), Version: 1}
-	_, _ = rand.NewChaCha8([32]byte{}).Read(record.Value)
-	var encoder BlockEncoder
-	encoder.Add(1, record.Key, record.Value, record.Version)
-	block, header := encoder.Finish(nil)
-	require.Equal(t, CodecNone, header.values.codec)
-	rows, err := new(BlockDecoder).Decode(block)
-	require.NoError(t, err)
-	require.Equal(t, record, rows[0].Record)
-}
-
 func TestDecodeReusesMemory(t *testing.T) {
 	rows := buildPhotoRows(1000)
-	body := encodeBody(t, encodeBlocks(&BlockEncoder{}, rows), rows[:10])
+	body := encodeBody(t, encodeBlocks(&block.Encoder{}, rows), rows[:10])
 	var decoder Decoder
 	allocationCount := testing.AllocsPerRun(5, func() {
 		_, err := decoder.Decode(body, position.All())
@@ -185,8 +163,8 @@ func TestDecodeReusesMemory(t *testing.T) {
 
 // FuzzDecode repairs the checksums of a block, so that mutations reach the column decoders.
 func FuzzDecode(f *testing.F) {
-	for codec := range CodecNone + 1 {
-		f.Add(encodeBody(f, encodeBlocks(&BlockEncoder{Codec: codec}, buildPhotoRows(3)), nil))
+	for codec := range block.CodecNone + 1 {
+		f.Add(encodeBody(f, encodeBlocks(&block.Encoder{Codec: codec}, buildPhotoRows(3)), nil))
 	}
 	f.Add(encodeBody(f, StoredBlocks{}, buildPhotoRows(2)))
 	var decoder Decoder
@@ -194,10 +172,10 @@ func FuzzDecode(f *testing.F) {
 		if records, err := decoder.Decode(body, position.All()); err == nil {
 			require.LessOrEqual(t, len(records), len(body)/hashSize)
 		}
-		block := bytes.Clone(body[min(headerSize, len(body)):])
-		if header, err := ParseBlockHeader(block); err == nil && header.Size() <= len(block) {
-			header.seal(block[:header.Size()])
-			if rows, err := decoder.blockDecoder.Decode(block); err == nil {
+		encoded := bytes.Clone(body[min(headerSize, len(body)):])
+		if header, err := block.ParseHeader(encoded); err == nil && header.Size() <= len(encoded) {
+			header.seal(encoded[:header.Size()])
+			if rows, err := decoder.blockDecoder.Decode(encoded); err == nil {
 				require.Len(t, rows, header.RecordCount)
 			}
 		}
@@ -208,7 +186,7 @@ func BenchmarkBlocks(b *testing.B) {
 	rows := buildPhotoRows(3000)
 	for codec, name := range []string{"zstd", "minlz", "none"} {
 		for _, size := range []int{16 << 10, 32 << 10, 64 << 10} {
-			encoder := &BlockEncoder{Codec: Codec(codec), TargetSize: size}
+			encoder := &block.Encoder{Codec: block.Codec(codec), TargetSize: size}
 			body := encodeBody(b, encodeBlocks(encoder, rows), nil)
 			runBenchmark := func(operation string, run func()) {
 				b.Run(fmt.Sprintf("%s/%s/%dKiB", operation, name, size>>10), func(b *testing.B) {

@@ -1,36 +1,13 @@
 package page
 
 import (
-	"bytes"
-	"cmp"
 	"encoding/binary"
 	"fmt"
-
-	"github.com/telwick/telwick/position"
 )
 
 // An uncompressed row holds the hash (8 bytes), version (8), key size (2) and value size (4),
 // then the key and the value.
 const rowHeaderSize = 22
-
-// Row is a record with its hash, or a deletion marker if Version is 0.
-type Row struct {
-	Record
-	Hash uint64
-	// ValueSize is known even if Value has not been decoded.
-	ValueSize int
-}
-
-// Position returns the position of the row.
-func (r *Row) Position() position.Position { return position.New(r.Hash, r.Key) }
-
-// Compare orders rows by position.
-func (r *Row) Compare(other *Row) int {
-	if r.Hash != other.Hash {
-		return cmp.Compare(r.Hash, other.Hash)
-	}
-	return bytes.Compare(r.Key, other.Key)
-}
 
 // ComputeRowSize returns the size of an uncompressed row.
 func ComputeRowSize(key, value []byte) int { return rowHeaderSize + len(key) + len(value) }
@@ -44,8 +21,8 @@ func AppendRow(dst []byte, hash uint64, key, value []byte, version uint64) []byt
 	return append(append(dst, key...), value...)
 }
 
-// Parse sets r to the uncompressed row at the start of data, and returns the rest of data.
-func (r *Row) Parse(data []byte) (rest []byte, err error) {
+// ParseRow sets r to the uncompressed row at the start of data, and returns the rest of data.
+func ParseRow(data []byte, r *Row) (rest []byte, err error) {
 	if len(data) >= rowHeaderSize {
 		keyEnd := rowHeaderSize + int(binary.LittleEndian.Uint16(data[16:]))
 		r.ValueSize = int(binary.LittleEndian.Uint32(data[18:]))

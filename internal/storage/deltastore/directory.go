@@ -1,4 +1,3 @@
-// Package deltastore keeps a node's recent writes and metadata in Pebble.
 package deltastore
 
 import (
@@ -21,17 +20,17 @@ const (
 	formatMarkerPrefix = "marker.format-version."
 )
 
-// Directory is Pebble's directory, checked and made durable.
-type Directory struct {
+// directory is Pebble's directory, checked and made durable.
+type directory struct {
 	fs         vfs.FS
 	path       string
 	syncedSize vfs.File
 }
 
-// RecoverDirectory prepares path for pebble.Open, which deletes every table that the manifest does
+// recoverDirectory prepares path for pebble.Open, which deletes every table that the manifest does
 // not name, and takes a directory without a manifest marker for a new database. It returns
 // ErrCorrupt, and changes no file, if the manifest is incomplete, or absent although mustExist.
-func RecoverDirectory(fs vfs.FS, path string, mustExist bool) (*Directory, error) {
+func recoverDirectory(fs vfs.FS, path string, mustExist bool) (*directory, error) {
 	if err := durable.RecoverDirectory(fs, path); err != nil {
 		return nil, err
 	}
@@ -52,7 +51,7 @@ func RecoverDirectory(fs vfs.FS, path string, mustExist bool) (*Directory, error
 	if err != nil {
 		return nil, err
 	}
-	d := &Directory{fs: fs, path: path}
+	d := &directory{fs: fs, path: path}
 	d.removeOptionsFiles(names)
 	return d, d.resetSyncedSize(fs.PathBase(description.ManifestFilename), len(manifest))
 }
@@ -77,20 +76,20 @@ func recoverManifest(fs vfs.FS, path string) ([]byte, error) {
 
 // resetSyncedSize durably drops the size of a manifest that never became current, whose name
 // Pebble may use again.
-func (d *Directory) resetSyncedSize(manifestName string, size int) (err error) {
+func (d *directory) resetSyncedSize(manifestName string, size int) (err error) {
 	if d.syncedSize, err = d.fs.Create(d.fs.PathJoin(d.path, syncedSizeName), vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
 	err = errors.Join(durable.WriteAt(d.syncedSize, encodeSyncedSize(manifestName, uint64(size)), 0), durable.SyncDirectory(d.fs, d.path))
 	if err != nil {
-		return errors.Join(err, d.Close())
+		return errors.Join(err, d.close())
 	}
 	return nil
 }
 
 // removeOptionsFiles deletes Pebble's record of its last options. It holds nothing that this
 // package needs, and has no checksum, so damage to it would look like a wrong configuration.
-func (d *Directory) removeOptionsFiles(names []string) {
+func (d *directory) removeOptionsFiles(names []string) {
 	for _, name := range names {
 		if strings.HasPrefix(name, optionsPrefix) {
 			_ = d.fs.Remove(d.fs.PathJoin(d.path, name)) // Pebble accepts an intact one.
@@ -98,19 +97,19 @@ func (d *Directory) removeOptionsFiles(names []string) {
 	}
 }
 
-// WrapCreatedFile makes a new manifest record its synced size.
-func (d *Directory) WrapCreatedFile(path string, file vfs.File) vfs.File {
+// wrapCreatedFile makes a new manifest record its synced size.
+func (d *directory) wrapCreatedFile(path string, file vfs.File) vfs.File {
 	if name := d.fs.PathBase(path); strings.HasPrefix(name, manifestPrefix) {
 		return &manifestFile{File: file, name: name, syncedSize: d.syncedSize}
 	}
 	return file
 }
 
-// Close follows the closing of the database.
-func (d *Directory) Close() error { return d.syncedSize.Close() }
+// close follows the closing of the database.
+func (d *directory) close() error { return d.syncedSize.Close() }
 
-// ClassifyOpenError adds ErrCorrupt to an error of pebble.Open if a file is missing or has the wrong size.
-func (d *Directory) ClassifyOpenError(cause error, options *pebble.Options) error {
+// classifyOpenError adds ErrCorrupt to an error of pebble.Open if a file is missing or has the wrong size.
+func (d *directory) classifyOpenError(cause error, options *pebble.Options) error {
 	if errors.Is(cause, pebble.ErrDBNotPristine) {
 		return fmt.Errorf("%w: %s has tables and no format marker", storeerr.ErrCorrupt, d.path)
 	}
@@ -130,7 +129,7 @@ func (d *Directory) ClassifyOpenError(cause error, options *pebble.Options) erro
 	return cause
 }
 
-func (d *Directory) checkTableSizes(db *pebble.DB) error {
+func (d *directory) checkTableSizes(db *pebble.DB) error {
 	levels, err := db.SSTables()
 	for _, table := range slices.Concat(levels...) {
 		path := d.fs.PathJoin(d.path, table.BackingSSTNum.String()+tableSuffix)

@@ -1,0 +1,25 @@
+// Package chanlock provides a lock whose holder may wait for I/O. Waiting for a sync.Mutex would
+// stop the virtual time of a simulation.
+package chanlock
+
+// Lock is a mutual exclusion lock.
+type Lock chan struct{}
+
+// New returns an unlocked lock.
+func New() Lock { return make(Lock, 1) }
+
+// Lock waits for the lock.
+func (l Lock) Lock() { l <- struct{}{} }
+
+// TryLock is Lock, except that it reports false instead of waiting.
+func (l Lock) TryLock() bool {
+	select {
+	case l <- struct{}{}:
+		return true
+	default:
+		return false
+	}
+}
+
+// Unlock releases the lock.
+func (l Lock) Unlock() { <-l }

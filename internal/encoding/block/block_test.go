@@ -1,0 +1,31 @@
+package block
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/base/limits"
+)
+
+func TestSmallBlockDoesNotStopCompression(t *testing.T) {
+	encoder := Encoder{Codec: CodecMinLZ}
+	for _, valueSize := range []int{1, TargetSize / 2} {
+		encoder.Add(0, []byte("key"), make([]byte, valueSize), 1)
+		block, _ := encoder.Finish(nil)
+		require.Less(t, len(block), 1<<10)
+	}
+}
+
+func TestLargestIncompressibleRecordIsStoredRaw(t *testing.T) {
+	record := Record{Key: make([]byte, limits.MaxKeySize), Value: make([]byte, limits.MaxValueSize), Version: 1}
+	_, _ = rand.NewChaCha8([32]byte{}).Read(record.Value)
+	var encoder Encoder
+	encoder.Add(1, record.Key, record.Value, record.Version)
+	block, header := encoder.Finish(nil)
+	require.Equal(t, CodecNone, header.values.codec)
+	rows, err := new(Decoder).Decode(block)
+	require.NoError(t, err)
+	require.Equal(t, record, rows[0].Record)
+}

@@ -1,0 +1,126 @@
+package block
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/minio/minlz"
+)
+
+const (
+	// maxRecordFraming bounds the bytes that a record takes in a block besides its key and value.
+	maxRecordFraming = hashSize + binary.MaxVarintLen64 + 2 + 3
+	// After a value column that does not compress, the encoder stores this many more without trying.
+	// A small column does not count, because a single record seldom compresses.
+	incompressibleSkipCount = 7
+	// In a smaller MinLZ column, such as most key columns, Huffman tables cost five times the CPU.
+	minHuffmanColumnSize = 8 << 10
+)
+
+// Encoder builds blocks. The zero value is ready for use. It is not safe for concurrent use.
+type Encoder struct {
+	Codec Codec
+	// TargetSize is at most the constant of that name, which 0 stands for.
+	TargetSize int
+
+	zstdEncoder          *zstd.Encoder
+	hashes, keys, values []byte
+	skipCount            int
+}
+
+// RecordCount returns the number of records added since the last Finish.
+func (e *Encoder) RecordCount() int { return len(e.hashes) / hashSize }
+
+// CanAdd reports whether a record fits in the current block. An empty block admits any record.
+func (e *Encoder) CanAdd(key, value []byte) bool {
+	targetSize := e.TargetSize
+	if targetSize == 0 {
+		targetSize = TargetSize
+	}
+	size := len(e.hashes) + len(e.keys) + len(e.values)
+	return size == 0 || size+maxRecordFraming+len(key)+len(value) <= targetSize
+}
+
+// Add copies a record into the current block. It requires CanAdd and position order.
+func (e *Encoder) Add(hash uint64, key, value []byte, version uint64) {
+	e.addKey(hash, key, len(value), version)
+	e.values = append(e.values, value...)
+}
+
+func (e *Encoder) addKey(hash uint64, key []byte, valueSize int, version uint64) {
+	e.hashes = binary.LittleEndian.AppendUint64(e.hashes, hash)
+	e.keys = binary.AppendUvarint(e.keys, version)
+	e.keys = binary.AppendUvarint(e.keys, uint64(len(key)))
+	e.keys = binary.AppendUvarint(e.keys, uint64(valueSize))
+	e.keys = append(e.keys, key...)
+}
+
+// AppendRenumbered appends to dst the block whose keys source has just decoded, with consecutive
+// versions from firstVersion. It verifies and copies the value column without decompressing it.
+// The encoder must be empty.
+func (e *Encoder) AppendRenumbered(dst, block []byte, source *Decoder, firstVersion uint64) ([]byte, Header, error) {
+	if err := source.header.checkValueColumn(block); err != nil {
+		return dst, Header{}, err
+	}
+	for i := range source.rows {
+		row := &source.rows[i]
+		e.addKey(row.Hash, row.Key, row.ValueSize, firstVersion+uint64(i))
+	}
+	start := len(dst)
+	dst, header := e.appendKeySection(dst)
+	dst, header.values = append(dst, block[source.header.KeySectionSize():source.header.Size()]...), source.header.values
+	header.seal(dst[start:])
+	return dst, header, nil
+}
+
+// appendKeySection moves the keys of the current block to dst, after a blank header.
+func (e *Encoder) appendKeySection(dst []byte) ([]byte, Header) {
+	header := Header{RecordCount: e.RecordCount()}
+	dst = append(append(dst, make([]byte, HeaderSize)...), e.hashes...)
+	dst, header.keys = e.appendColumn(dst, e.keys, e.Codec)
+	e.hashes, e.keys = e.hashes[:0], e.keys[:0]
+	return dst, header
+}
+
+// Finish appends the current block to dst, and starts the next one.
+func (e *Encoder) Finish(dst []byte) ([]byte, Header) {
+	start := len(dst)
+	dst, header := e.appendKeySection(dst)
+	if e.skipCount > 0 {
+		e.skipCount--
+		dst, header.values = e.appendColumn(dst, e.values, CodecNone)
+	} else if dst, header.values = e.appendColumn(dst, e.values, e.Codec); header.values.codec == CodecNone && len(e.values) >= minHuffmanColumnSize {
+		e.skipCount = incompressibleSkipCount
+	}
+	header.seal(dst[start:])
+	e.values = e.values[:0]
+	return dst, header
+}
+
+// appendColumn compresses raw, unless that saves less than an eighth.
+func (e *Encoder) appendColumn(dst, raw []byte, codec Codec) ([]byte, column) {
+	start := len(dst)
+	switch codec {
+	case CodecZstd:
+		if e.zstdEncoder == nil {
+			// NewWriter fails only for invalid options. Higher levels save 2% for 5 times the CPU.
+			e.zstdEncoder, _ = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1),
+				zstd.WithEncoderCRC(false), zstd.WithWindowSize(2*TargetSize))
+		}
+		dst = e.zstdEncoder.EncodeAll(raw, dst)
+	case CodecMinLZ:
+		dst = slices.Grow(dst, minlz.MaxEncodedLen(len(raw)))
+		// Encode fails only for an input larger than any block.
+		level := minlz.LevelSuperFastSIMD
+		if len(raw) < minHuffmanColumnSize {
+			level = minlz.LevelFastest
+		}
+		encoded, _ := minlz.Encode(dst[start:cap(dst)], raw, level)
+		dst = append(dst, encoded...)
+	}
+	if storedSize := len(dst) - start; storedSize == 0 || storedSize >= len(raw)-len(raw)/8 {
+		dst, codec = append(dst[:start], raw...), CodecNone
+	}
+	return dst, column{codec: codec, storedSize: len(dst) - start, rawSize: len(raw)}
+}

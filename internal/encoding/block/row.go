@@ -1,0 +1,45 @@
+package block
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/telwick/telwick/position"
+)
+
+// Record is one live key with its value and version.
+type Record struct {
+	Key     []byte
+	Value   []byte
+	Version uint64
+}
+
+// Row is a record with its hash, or a deletion marker if Version is 0.
+type Row struct {
+	Record
+	Hash uint64
+	// ValueSize is known even if Value has not been decoded.
+	ValueSize int
+}
+
+// Position returns the position of the row.
+func (r *Row) Position() position.Position { return position.New(r.Hash, r.Key) }
+
+// Compare orders rows by position.
+func (r *Row) Compare(other *Row) int {
+	if r.Hash != other.Hash {
+		return cmp.Compare(r.Hash, other.Hash)
+	}
+	return bytes.Compare(r.Key, other.Key)
+}
+
+// TrimRows returns the part of sorted rows that is inside interval.
+func TrimRows(rows []Row, interval position.Interval) []Row {
+	for len(rows) > 0 && interval.Start.CompareKey(rows[0].Hash, rows[0].Key) > 0 {
+		rows = rows[1:]
+	}
+	for len(rows) > 0 && interval.End.CompareKey(rows[len(rows)-1].Hash, rows[len(rows)-1].Key) <= 0 {
+		rows = rows[:len(rows)-1]
+	}
+	return rows
+}

@@ -1,0 +1,132 @@
+package blockfile
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	"github.com/telwick/telwick/internal/storage/storeerr"
+)
+
+// Summary identifies a block file: its blocks, followed by their index. The segment table
+// holds the summary, so a file that is stale or belongs elsewhere fails IndexChecksum.
+type Summary struct {
+	Number, IndexChecksum            uint64
+	IndexOffset, IndexSize           uint32
+	BlockCount, RecordCount, RawSize uint32
+}
+
+// File is an immutable file of blocks. It is opened on first use and stays open.
+type File struct {
+	Summary
+	fs   vfs.FS
+	path string
+	// referenceCount counts segments (in the table, retired or staged), views and bodies.
+	referenceCount atomic.Int32
+	contents       atomic.Pointer[fileContents]
+	// suspectOffset is 1 more than the offset of the last range that failed to be sent, or 0.
+	suspectOffset atomic.Int64
+	isRewritten   atomic.Bool
+}
+
+type fileContents struct {
+	handle vfs.File
+	index  Index
+}
+
+// Acquire adds a reference to a file that has one. Like Release, it accepts a nil file.
+func (f *File) Acquire() {
+	if f != nil {
+		f.referenceCount.Add(1)
+	}
+}
+
+// Release drops a reference. Set.RemoveUnreferenced removes a file that has none.
+func (f *File) Release() {
+	if f != nil {
+		f.referenceCount.Add(-1)
+	}
+}
+
+// Path returns the path of the file.
+func (f *File) Path() string { return f.path }
+
+// MarkRewritten records that a rewrite has replaced a part of the file.
+func (f *File) MarkRewritten() { f.isRewritten.Store(true) }
+
+// IsRewritten reports whether MarkRewritten was called.
+func (f *File) IsRewritten() bool { return f.isRewritten.Load() }
+
+// LoadIndex returns the index, which it reads at its first call.
+func (f *File) LoadIndex() (*Index, error) {
+	contents, err := f.open()
+	if err != nil {
+		return nil, err
+	}
+	return &contents.index, nil
+}
+
+// GetLoadedIndex returns the index, or nil if that would need I/O.
+func (f *File) GetLoadedIndex() *Index {
+	if contents := f.contents.Load(); contents != nil {
+		return &contents.index
+	}
+	return nil
+}
+
+// open returns the handle and the index. It holds no lock during I/O, so callers may race.
+func (f *File) open() (*fileContents, error) {
+	if contents := f.contents.Load(); contents != nil {
+		return contents, nil
+	}
+	// Readers size their own reads. The kernel's readahead would be evicted before it is used.
+	handle, err := f.fs.Open(f.path, vfs.RandomReadsOption)
+	if errors.Is(err, os.ErrNotExist) {
+		err = fmt.Errorf("%w: %w", storeerr.ErrCorrupt, err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	contents := &fileContents{handle: handle}
+	if contents.index, err = f.readIndex(handle); err != nil {
+		return nil, errors.Join(fmt.Errorf("read the index of %s: %w", f.path, err), handle.Close())
+	}
+	if !f.contents.CompareAndSwap(nil, contents) {
+		return f.contents.Load(), handle.Close()
+	}
+	return contents, nil
+}
+
+func (f *File) readIndex(handle vfs.File) (Index, error) {
+	encoded := make([]byte, f.IndexSize)
+	if err := readFullAt(handle, encoded, int64(f.IndexOffset)); err != nil {
+		return Index{}, err
+	}
+	if xxh3.Hash(encoded) != f.IndexChecksum {
+		return Index{}, fmt.Errorf("%w: checksum mismatch", storeerr.ErrCorrupt)
+	}
+	return decodeIndex(encoded, int(f.BlockCount))
+}
+
+func (f *File) close() error {
+	if contents := f.contents.Swap(nil); contents != nil {
+		return contents.handle.Close()
+	}
+	return nil
+}
+
+func readFullAt(handle vfs.File, buffer []byte, offset int64) error {
+	size, err := handle.ReadAt(buffer, offset)
+	switch {
+	case size == len(buffer):
+		return nil
+	case err == nil || errors.Is(err, io.EOF):
+		return fmt.Errorf("%w: file ends before offset %d", storeerr.ErrCorrupt, offset+int64(len(buffer)))
+	}
+	return err
+}

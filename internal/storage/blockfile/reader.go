@@ -1,0 +1,176 @@
+package blockfile
+
+import (
+	"bytes"
+	"fmt"
+	"sort"
+
+	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/storage/storeerr"
+	"github.com/telwick/telwick/position"
+)
+
+// MaxReadSize bounds one read of a file. Reads start at one block and double up to it, so that a
+// small page reads little and a cold scan reads much.
+const MaxReadSize = 512 << 10
+
+// Reader reads and decodes the blocks of one file at a time. What it returns is valid until it reads
+// another block. It is not safe for concurrent use.
+type Reader struct {
+	set     *Set
+	buffer  *[]byte
+	decoder block.Decoder
+
+	file     *File
+	contents *fileContents
+	// data holds the current block, and any before limit that were read with it.
+	data           []byte
+	current, limit int
+	readSize       int
+}
+
+// AcquireReader returns a pooled reader, which the caller releases.
+func (s *Set) AcquireReader() *Reader { return s.readers.Get().(*Reader) }
+
+// Release returns the reader to its pool, and its buffers to theirs, which bounds their sum.
+func (r *Reader) Release() {
+	r.decoder.Release()
+	r.decoder.Buffers.Put(r.buffer)
+	r.buffer, r.data, r.file, r.contents = nil, nil, nil, nil
+	r.set.readers.Put(r)
+}
+
+// Reset directs the reader to file, and returns the blocks that overlap a non-empty interval.
+func (r *Reader) Reset(file *File, interval position.Interval) (first, limit int, err error) {
+	if err := r.openFile(file); err != nil {
+		return 0, 0, err
+	}
+	first, r.limit = r.contents.index.FindRange(interval)
+	return first, r.limit, nil
+}
+
+func (r *Reader) openFile(file *File) (err error) {
+	r.file, r.data, r.readSize = file, nil, 0
+	r.contents, err = file.open()
+	return err
+}
+
+// GetIndex returns the index of the file.
+func (r *Reader) GetIndex() *Index { return &r.contents.index }
+
+// readBlock makes data start with a block.
+func (r *Reader) readBlock(blockIndex int) error {
+	index := &r.contents.index
+	if len(r.data) > 0 && blockIndex >= r.current && index.SumSize(r.current, blockIndex) < len(r.data) {
+		r.data, r.current = r.data[index.SumSize(r.current, blockIndex):], blockIndex
+		return nil
+	}
+	size := index.SumSize(blockIndex, index.findReadLimit(blockIndex, r.limit, r.readSize))
+	r.readSize = min(2*size, MaxReadSize)
+	return r.read(blockIndex, size)
+}
+
+// read sets data to size bytes from the start of a block.
+func (r *Reader) read(blockIndex, size int) error {
+	if r.buffer == nil || cap(*r.buffer) < size {
+		r.decoder.Buffers.Put(r.buffer)
+		r.buffer = r.decoder.Buffers.Get(size)
+	}
+	r.data, r.current = (*r.buffer)[:size], blockIndex
+	err := readFullAt(r.contents.handle, r.data, int64(r.contents.index.entries[blockIndex].Offset))
+	if err != nil {
+		r.data = nil
+	}
+	return r.wrapError(err)
+}
+
+// ReadStored returns the verified bytes of a block.
+func (r *Reader) ReadStored(blockIndex int) (data []byte, header block.Header, err error) {
+	if err := r.readBlock(blockIndex); err != nil {
+		return nil, header, err
+	}
+	header, err = block.Check(r.data)
+	if err == nil {
+		err = r.contents.index.checkHeader(blockIndex, &header)
+	}
+	if err != nil {
+		return nil, header, r.wrapError(err)
+	}
+	return r.data[:header.Size()], header, nil
+}
+
+// ReadKeys returns the rows of a block, which lack their values until DecodeValues.
+func (r *Reader) ReadKeys(blockIndex int) ([]block.Row, error) {
+	if err := r.readBlock(blockIndex); err != nil {
+		return nil, err
+	}
+	return r.decodeKeys()
+}
+
+func (r *Reader) decodeKeys() ([]block.Row, error) {
+	rows, err := r.decoder.DecodeKeys(r.data)
+	if err == nil {
+		err = r.contents.index.checkHeader(r.current, r.decoder.Header())
+	}
+	if err != nil {
+		return nil, r.wrapError(err)
+	}
+	return rows, nil
+}
+
+// DecodeValues fills in the values of the rows that ReadKeys has returned.
+func (r *Reader) DecodeValues() error { return r.wrapError(r.decoder.DecodeValues(r.data)) }
+
+func (r *Reader) wrapError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("block %d of %s: %w", r.current, r.file.path, storeerr.Classify(err))
+}
+
+// FindRecord returns the version of a record in file, or 0. If value is not nil, it receives a copy
+// of the value. Otherwise only the key section of a block is read.
+func (s *Set) FindRecord(file *File, hash uint64, key []byte, value *[]byte) (uint64, error) {
+	if cached := s.records.get(file.Number, hash, key); cached != nil {
+		if value != nil {
+			*value = bytes.Clone(cached.Value)
+		}
+		return cached.Version, nil
+	}
+	r := s.AcquireReader()
+	defer r.Release()
+	row, err := r.findRow(file, hash, key, value != nil)
+	if row == nil {
+		return 0, err
+	}
+	if value != nil {
+		if err := r.DecodeValues(); err != nil {
+			return 0, err
+		}
+		*value = bytes.Clone(row.Value)
+		s.records.add(file.Number, row)
+	}
+	return row.Version, nil
+}
+
+func (r *Reader) findRow(file *File, hash uint64, key []byte, needsValue bool) (*block.Row, error) {
+	if err := r.openFile(file); err != nil {
+		return nil, err
+	}
+	index := &r.contents.index
+	blockIndex := index.findBlock(position.New(hash, key))
+	size := int(index.entries[blockIndex].KeySectionSize)
+	if needsValue {
+		size = index.SumSize(blockIndex, blockIndex+1)
+	}
+	if err := r.read(blockIndex, size); err != nil {
+		return nil, err
+	}
+	rows, err := r.decodeKeys()
+	target := block.Row{Hash: hash, Record: block.Record{Key: key}}
+	i, isFound := sort.Find(len(rows), func(i int) int { return target.Compare(&rows[i]) })
+	if !isFound {
+		return nil, err
+	}
+	return &rows[i], nil
+}

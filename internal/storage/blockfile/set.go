@@ -1,0 +1,120 @@
+// Package blockfile stores immutable files of compressed blocks, each with an index of its blocks.
+package blockfile
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strconv"
+	"strings"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/telwick/telwick/internal/base/bufferpool"
+	"github.com/telwick/telwick/internal/base/durable"
+	"github.com/telwick/telwick/internal/encoding/block"
+)
+
+// Suffix ends the name of a block file.
+const Suffix = ".blocks"
+
+const maxIdleReadBufferSize = 4 << 20
+
+// Set tracks the block files in a directory, and removes those without references. It is safe for
+// concurrent use.
+type Set struct {
+	fs        vfs.FS
+	directory string
+	records   recordCache
+	readers   sync.Pool
+
+	mutex      sync.Mutex
+	byNumber   map[uint64]*File
+	lastNumber uint64
+}
+
+// NewSet returns an empty set, whose caches take a part of memorySize. It does no I/O.
+func NewSet(fs vfs.FS, directory string, memorySize int64) *Set {
+	s := &Set{fs: fs, directory: directory, records: newRecordCache(memorySize / 8), byNumber: map[uint64]*File{}}
+	readBuffers := bufferpool.New(int(min(memorySize/16, maxIdleReadBufferSize)))
+	s.readers.New = func() any { return &Reader{set: s, decoder: block.Decoder{Buffers: readBuffers}} }
+	return s
+}
+
+// OpenDirectory creates the directory, and adds its files to the set. Those that the caller has not
+// acquired are what a crash has left, and RemoveUnreferenced removes them.
+func (s *Set) OpenDirectory() error {
+	if err := durable.RecoverDirectory(s.fs, s.directory); err != nil {
+		return err
+	}
+	names, err := s.fs.List(s.directory)
+	for _, name := range names {
+		digits, isBlockFile := strings.CutSuffix(name, Suffix)
+		if number, err := strconv.ParseUint(digits, 10, 64); isBlockFile && err == nil {
+			s.AcquireStored(Summary{Number: number}).Release()
+		}
+	}
+	return err
+}
+
+// AcquireStored returns a reference to a file that the stored table names.
+func (s *Set) AcquireStored(summary Summary) *File {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.acquireLocked(summary)
+}
+
+// acquireNew returns a reference to a file that the caller will create.
+func (s *Set) acquireNew() *File {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.acquireLocked(Summary{Number: s.lastNumber + 1})
+}
+
+func (s *Set) acquireLocked(summary Summary) *File {
+	file := s.byNumber[summary.Number]
+	if file == nil {
+		file = &File{Summary: summary, fs: s.fs, path: s.fs.PathJoin(s.directory, fmt.Sprintf("%08d%s", summary.Number, Suffix))}
+		s.byNumber[summary.Number], s.lastNumber = file, max(s.lastNumber, summary.Number)
+	}
+	file.Acquire()
+	return file
+}
+
+// RemoveUnreferenced removes files without references. The next OpenDirectory finds any that it fails on.
+func (s *Set) RemoveUnreferenced() (err error) {
+	var unreferenced []*File
+	s.mutex.Lock()
+	for number, file := range s.byNumber {
+		if file.referenceCount.Load() == 0 {
+			unreferenced = append(unreferenced, file)
+			delete(s.byNumber, number)
+		}
+	}
+	s.mutex.Unlock()
+	for _, file := range unreferenced {
+		err = errors.Join(err, file.close())
+		if removeErr := s.fs.Remove(file.path); !errors.Is(removeErr, os.ErrNotExist) {
+			err = errors.Join(err, removeErr)
+		}
+	}
+	return err
+}
+
+// Close closes every file.
+func (s *Set) Close() (err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, file := range s.byNumber {
+		err = errors.Join(err, file.close())
+	}
+	return err
+}
+
+// GetLastNumber returns the greatest file number so far.
+func (s *Set) GetLastNumber() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.lastNumber
+}

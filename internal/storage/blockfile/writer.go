@@ -1,0 +1,152 @@
+package blockfile
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/zeebo/xxh3"
+
+	"github.com/telwick/telwick/internal/base/durable"
+	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/position"
+)
+
+// WriteChunkSize is the size and alignment of writes to a block file. Writeback starts after each
+// one, so that a sync of the Raft log never queues behind a whole file.
+const WriteChunkSize = 256 << 10
+
+// Writer creates one block file at a time. Adding blocks does no I/O, so that a scheduler
+// slice never waits for writeback.
+type Writer struct {
+	files   *Set
+	index   Index
+	pending []byte
+	// file and handle are nil until the first write.
+	file   *File
+	handle vfs.File
+}
+
+// NewWriter returns a writer of files in the set.
+func (s *Set) NewWriter() *Writer { return &Writer{files: s, index: newIndex()} }
+
+// GetIndex returns the index of the blocks added so far.
+func (w *Writer) GetIndex() *Index { return &w.index }
+
+// AddEncodedBlock adds the verified block with header that starts data. bound is its lower bound.
+func (w *Writer) AddEncodedBlock(bound position.Position, data []byte, header *block.Header) {
+	w.pending = append(w.pending, data[:header.Size()]...)
+	w.index.addBlock(bound, header)
+}
+
+// AddRenumberedBlock adds the result of encoder.AppendRenumbered.
+func (w *Writer) AddRenumberedBlock(bound position.Position, encoder *block.Encoder, data []byte, source *block.Decoder, firstVersion uint64) error {
+	pending, header, err := encoder.AppendRenumbered(w.pending, data, source, firstVersion)
+	if err != nil {
+		return err
+	}
+	w.pending = pending
+	w.index.addBlock(bound, &header)
+	return nil
+}
+
+// FinishBlock adds the current block of encoder.
+func (w *Writer) FinishBlock(bound position.Position, encoder *block.Encoder) {
+	var header block.Header
+	w.pending, header = encoder.Finish(w.pending)
+	w.index.addBlock(bound, &header)
+}
+
+// WriteChunks writes the whole chunks among the pending bytes.
+func (w *Writer) WriteChunks() error {
+	return w.write(len(w.pending) - len(w.pending)%WriteChunkSize)
+}
+
+func (w *Writer) write(size int) error {
+	if size == 0 {
+		return nil
+	}
+	if err := w.checkFreeSpace(); err != nil {
+		return err
+	}
+	if w.file == nil {
+		w.file = w.files.acquireNew()
+		handle, err := w.files.fs.Create(w.file.path, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		w.handle = vfs.NewSyncingFile(handle, vfs.SyncingFileOptions{BytesPerSync: WriteChunkSize})
+	}
+	_, err := w.handle.Write(w.pending[:size])
+	w.pending = w.pending[:copy(w.pending, w.pending[size:])]
+	return err
+}
+
+// checkFreeSpace keeps a block file from taking the last of the disk, which the Raft log and Pebble
+// cannot do without. A file system that does not report its usage passes.
+func (w *Writer) checkFreeSpace() error {
+	const maxReservedBytes = 256 << 20
+	usage, err := w.files.fs.GetDiskUsage(w.files.directory)
+	if reservedBytes := min(usage.TotalBytes/16, maxReservedBytes); err == nil && usage.AvailBytes < reservedBytes {
+		return fmt.Errorf("%w: disk has %d free bytes, and block files leave %d", syscall.ENOSPC, usage.AvailBytes, reservedBytes)
+	}
+	return nil
+}
+
+// Finish makes the file durable and starts the next one. It returns a reference to the file, or nil
+// if there were no blocks.
+func (w *Writer) Finish() (*File, error) {
+	if w.index.GetBlockCount() == 0 {
+		return nil, nil
+	}
+	file, handle, err := w.finishUnsynced()
+	if err != nil {
+		return nil, err
+	}
+	if err := w.files.syncAndClose(handle); err != nil {
+		file.Release()
+		return nil, err
+	}
+	return file, nil
+}
+
+// FinishInto is Finish for a file with blocks, but leaves the sync to queue.
+func (w *Writer) FinishInto(queue *SyncQueue) (*File, error) {
+	file, handle, err := w.finishUnsynced()
+	if err == nil {
+		queue.add(handle)
+	}
+	return file, err
+}
+
+// syncAndClose makes new files durable.
+func (s *Set) syncAndClose(handles ...vfs.File) (err error) {
+	for _, handle := range handles {
+		err = errors.Join(err, handle.Sync(), handle.Close())
+	}
+	return errors.Join(err, durable.SyncDirectory(s.fs, s.directory))
+}
+
+func (w *Writer) finishUnsynced() (*File, vfs.File, error) {
+	encodedIndex, err := w.index.appendEncoded(nil)
+	w.pending = append(w.pending, encodedIndex...)
+	if err = errors.Join(err, w.write(len(w.pending))); err != nil {
+		return nil, nil, err
+	}
+	file, handle, totals := w.file, w.handle, w.index.getTotals()
+	file.IndexChecksum, file.IndexOffset, file.IndexSize = xxh3.Hash(encodedIndex), totals.Offset, uint32(len(encodedIndex))
+	file.BlockCount, file.RecordCount, file.RawSize = uint32(w.index.GetBlockCount()), totals.RecordOffset, totals.RawOffset
+	w.file, w.handle, w.index = nil, nil, newIndex()
+	return file, handle, nil
+}
+
+// Abort discards an unfinished file, if there is one.
+func (w *Writer) Abort() {
+	if w.handle != nil {
+		// The file is garbage, so a failure to close it loses nothing.
+		_ = w.handle.Close()
+	}
+	w.file.Release()
+	w.file, w.handle, w.index, w.pending = nil, nil, newIndex(), w.pending[:0]
+}

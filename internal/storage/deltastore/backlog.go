@@ -1,0 +1,65 @@
+package deltastore
+
+import (
+	"math"
+	"sync/atomic"
+)
+
+const (
+	// maxLimitedWriteRate, in memtables per second, is the limit at the start of a backlog.
+	maxLimitedWriteRate = 8
+	// rateHalvingCount is how often the limit halves before it drops to 0.
+	rateHalvingCount = 10
+	// The limit is 0 from these counts on. committedBytes - flushedBytes can be one memtable too low.
+	fullMemtableCount = stallMemtableCount - 1.5
+	fullSublevelCount = stallSublevelCount - 1
+)
+
+// Backlog measures the flushes and compactions that are due. Its methods take none of Pebble's locks.
+type Backlog struct {
+	memtableSize int64
+	// committedBytes - flushedBytes approximates the size of all memtables.
+	committedBytes, flushedBytes atomic.Int64
+	sublevelCount                atomic.Int32
+}
+
+// GetCommittedBytes returns the size of the commits since Open.
+func (b *Backlog) GetCommittedBytes() int64 { return b.committedBytes.Load() }
+
+// Exceeds reports a backlog of more than the given share of the one that slows writes.
+func (b *Backlog) Exceeds(share float64) bool {
+	return b.countUnflushedMemtables() > share*stallMemtableCount/2 || float64(b.sublevelCount.Load()) > share*stallSublevelCount/2
+}
+
+// GetWriteRateLimit returns the bytes per second that callers should commit at most: +Inf without
+// a backlog, and 0 just before Commit would stall. In between, it falls exponentially, so
+// writes settle at the rate that compactions sustain, whatever that is.
+func (b *Backlog) GetWriteRateLimit() float64 {
+	memtableCount := b.countUnflushedMemtables()
+	// The next flush adds a sublevel. Counting it early keeps the limit from falling in steps.
+	sublevelCount := float64(b.sublevelCount.Load()) + min(memtableCount, 1)
+	severity := max(
+		computeSeverity(memtableCount, stallMemtableCount/2, fullMemtableCount),
+		computeSeverity(sublevelCount, stallSublevelCount/2+1, fullSublevelCount))
+	switch {
+	case severity <= 0:
+		return math.Inf(1)
+	case severity >= 1:
+		return 0
+	}
+	return b.GetMaxLimitedWriteRate() * math.Exp2(-rateHalvingCount*severity)
+}
+
+// GetMaxLimitedWriteRate returns the greatest finite result of GetWriteRateLimit.
+func (b *Backlog) GetMaxLimitedWriteRate() float64 {
+	return maxLimitedWriteRate * float64(b.memtableSize)
+}
+
+// computeSeverity maps count linearly from [startCount, fullCount] to [0, 1].
+func computeSeverity(count, startCount, fullCount float64) float64 {
+	return (count - startCount) / (fullCount - startCount)
+}
+
+func (b *Backlog) countUnflushedMemtables() float64 {
+	return float64(b.committedBytes.Load()-b.flushedBytes.Load()) / float64(b.memtableSize)
+}

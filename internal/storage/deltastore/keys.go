@@ -1,0 +1,75 @@
+package deltastore
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/storage/storeerr"
+	"github.com/telwick/telwick/position"
+)
+
+// The first byte of a Pebble key gives its kind. Rows come last, so that a flush writes the other
+// kinds to one table.
+const (
+	prefixEpoch            = 'e'
+	prefixFormat           = 'f'
+	prefixStagedGeneration = 'g'
+	prefixMetadata         = 'm'
+	prefixPurgeSchedule    = 'p'
+	prefixSegment          = 's'
+	prefixRow              = 'w'
+)
+
+// The key of a delta row is prefixRow, the generation and the encoded position. Its value is the
+// version and the record's value. A deletion is a row with version 0 and not a Pebble tombstone:
+// it must hide a record in a file, and a page must be able to count it against its work limit.
+const (
+	rowPrefixSize = 9
+	rowKeyOffset  = rowPrefixSize + position.EncodedHeaderSize
+	versionSize   = 8
+)
+
+func appendRowPrefix(dst []byte, generation Generation) []byte {
+	return binary.BigEndian.AppendUint64(append(dst, prefixRow), uint64(generation))
+}
+
+func appendRowKey(dst []byte, generation Generation, hash uint64, key []byte) []byte {
+	return position.AppendEncodedKey(appendRowPrefix(dst, generation), hash, key)
+}
+
+// encodeRowBounds returns the key range of the rows of a generation in interval.
+func encodeRowBounds(generation Generation, interval position.Interval) (lower, upper []byte) {
+	const bareBoundSize = rowPrefixSize + position.EncodedHeaderSize
+	lower = interval.Start.AppendEncoded(appendRowPrefix(make([]byte, 0, bareBoundSize), generation))
+	return lower, interval.End.AppendEncoded(appendRowPrefix(make([]byte, 0, bareBoundSize), generation))
+}
+
+// decodeRow sets row, which then aliases its arguments.
+func decodeRow(storedKey, storedValue []byte, row *block.Row) error {
+	if len(storedKey) < rowKeyOffset || len(storedValue) < versionSize {
+		return fmt.Errorf("%w: row with a key of %d bytes and a value of %d bytes", storeerr.ErrCorrupt, len(storedKey), len(storedValue))
+	}
+	row.Hash, row.Key = binary.BigEndian.Uint64(storedKey[rowPrefixSize+1:]), storedKey[rowKeyOffset:]
+	row.Version, row.Value = binary.LittleEndian.Uint64(storedValue), storedValue[versionSize:]
+	row.ValueSize = len(row.Value)
+	return nil
+}
+
+// decodeIteratorRow sets row to the row at a valid iterator.
+func decodeIteratorRow(iterator *pebble.Iterator, row *block.Row) error {
+	value, err := iterator.ValueAndErr()
+	if err != nil {
+		return storeerr.Classify(err)
+	}
+	return decodeRow(iterator.Key(), value, row)
+}
+
+// decodeGeneration returns the generation of a row key or of a staged key.
+func decodeGeneration(key []byte) Generation { return Generation(binary.BigEndian.Uint64(key[1:])) }
+
+func encodeStagedKey(generation Generation) []byte {
+	return binary.BigEndian.AppendUint64([]byte{prefixStagedGeneration}, uint64(generation))
+}

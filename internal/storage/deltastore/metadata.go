@@ -1,0 +1,101 @@
+package deltastore
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/telwick/telwick/internal/storage/storeerr"
+)
+
+const metadataNameOffset = 9
+
+func encodeMetadataKey(partitionID uint64, name string) []byte {
+	key := append(make([]byte, 0, metadataNameOffset+len(name)), prefixMetadata)
+	return append(binary.BigEndian.AppendUint64(key, partitionID), name...)
+}
+
+// LoadMetadata returns the metadata of every partition, by partition ID and name.
+func (s *Store) LoadMetadata() (map[uint64]map[string][]byte, error) {
+	metadata := map[uint64]map[string][]byte{}
+	err := s.visitMetadata(pebble.IterOptions{}, func(partitionID uint64, name, value []byte) {
+		if metadata[partitionID] == nil {
+			metadata[partitionID] = map[string][]byte{}
+		}
+		metadata[partitionID][string(name)] = bytes.Clone(value)
+	})
+	return metadata, err
+}
+
+// ReadDurableMetadata returns, by partition ID, the value of name that a crash would keep.
+func (s *Store) ReadDurableMetadata(name string) (map[uint64][]byte, error) {
+	values := map[uint64][]byte{}
+	err := s.visitMetadata(pebble.IterOptions{OnlyReadGuaranteedDurable: true}, func(partitionID uint64, storedName, value []byte) {
+		if string(storedName) == name {
+			values[partitionID] = bytes.Clone(value)
+		}
+	})
+	// After a failure, Pebble reports flushes that never reached the disk.
+	return values, errors.Join(err, s.Err())
+}
+
+func (s *Store) visitMetadata(options pebble.IterOptions, visit func(partitionID uint64, name, value []byte)) error {
+	return s.visitPrefix(prefixMetadata, options, func(key, value []byte) error {
+		if len(key) < metadataNameOffset {
+			return fmt.Errorf("%w: metadata key of %d bytes", storeerr.ErrCorrupt, len(key))
+		}
+		visit(binary.BigEndian.Uint64(key[1:]), key[metadataNameOffset:], value)
+		return nil
+	})
+}
+
+// VisitSegments calls visit for each entry of the segment table, in key order.
+func (s *Store) VisitSegments(visit func(key, value []byte) error) error {
+	return s.visitPrefix(prefixSegment, pebble.IterOptions{}, func(key, value []byte) error { return visit(key[1:], value) })
+}
+
+// ListStagedGenerations returns the generations into which a snapshot is being received.
+func (s *Store) ListStagedGenerations() (generations []Generation, err error) {
+	err = s.visitPrefix(prefixStagedGeneration, pebble.IterOptions{}, func(key, _ []byte) error {
+		if len(key) != len(encodeStagedKey(0)) {
+			return fmt.Errorf("%w: staged generation key %x", storeerr.ErrCorrupt, key)
+		}
+		generations = append(generations, decodeGeneration(key))
+		return nil
+	})
+	return generations, err
+}
+
+// ReadPurgeSchedule returns the encoded schedule, or nil if none is stored.
+func (s *Store) ReadPurgeSchedule() ([]byte, error) { return s.readValue(prefixPurgeSchedule) }
+
+// readValue returns the value of the only key with prefix, or nil.
+func (s *Store) readValue(prefix byte) (stored []byte, err error) {
+	err = s.visitPrefix(prefix, pebble.IterOptions{}, func(_, value []byte) error {
+		stored = append([]byte{}, value...)
+		return nil
+	})
+	return stored, err
+}
+
+// visitPrefix calls visit for each Pebble key that starts with prefix.
+func (s *Store) visitPrefix(prefix byte, options pebble.IterOptions, visit func(key, value []byte) error) error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	options.LowerBound, options.UpperBound = []byte{prefix}, []byte{prefix + 1}
+	iterator, err := s.db.NewIter(&options)
+	if err != nil {
+		return err
+	}
+	for isValid := iterator.First(); isValid && err == nil; isValid = iterator.Next() {
+		var value []byte
+		if value, err = iterator.ValueAndErr(); err == nil {
+			err = visit(iterator.Key(), value)
+		}
+	}
+	return storeerr.Classify(errors.Join(err, iterator.Close()))
+}

@@ -1,0 +1,112 @@
+package deltastore
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/storage/storeerr"
+)
+
+const (
+	// maxFlushFailures is the number of consecutive failed flushes that fails the store.
+	maxFlushFailures = 10
+	// maxBackgroundCorruptions is the number of checksum errors in background work that fails it.
+	maxBackgroundCorruptions = 50
+	// backgroundRetryDelay follows each failure of Pebble's background work.
+	backgroundRetryDelay = 100 * time.Millisecond
+	// emptyFlushText is the unexported error of a successful flush that writes no table.
+	emptyFlushText = "pebble: empty table"
+)
+
+// monitor follows Pebble's background work. It updates the backlog, and fails the store if the work
+// keeps failing. It is also Pebble's logger.
+type monitor struct {
+	backlog *Backlog
+	status  *status
+	logger  *slog.Logger
+	// changed wakes run after a flush or a compaction.
+	changed wakeup.Signal
+
+	flushingBytes     atomic.Int64
+	flushFailureCount atomic.Int32
+	// lastCorruption is the last of corruptionCount checksum errors.
+	lastCorruption  atomic.Pointer[error]
+	corruptionCount atomic.Int32
+	hasNewError     atomic.Bool
+}
+
+func (m *monitor) run(countSublevels func() int32) {
+	for {
+		m.backlog.sublevelCount.Store(countSublevels())
+		// Pebble stops compacting around a corrupt table, or keeps reading it. Unless rebuilding its
+		// replicas drops the table whole, flushes and then all writes stall.
+		if cause := m.lastCorruption.Load(); cause != nil && (m.backlog.Exceeds(1) || m.corruptionCount.Load() >= maxBackgroundCorruptions) {
+			m.status.fail(fmt.Errorf("background work: %w", *cause))
+		}
+		select {
+		case <-m.changed:
+		case <-m.status.ctx.Done():
+			return
+		}
+	}
+}
+
+// delayAfterError precedes each access to a table. Pebble retries failed flushes, compactions and
+// table statistics at once, and each of them soon makes one.
+func (m *monitor) delayAfterError() {
+	if m.hasNewError.Load() && m.hasNewError.Swap(false) {
+		time.Sleep(backgroundRetryDelay)
+	}
+}
+
+func (m *monitor) buildEventListener() *pebble.EventListener {
+	return &pebble.EventListener{
+		FlushBegin:      func(pebble.FlushInfo) { m.flushingBytes.Store(m.backlog.committedBytes.Load()) },
+		FlushEnd:        m.observeFlush,
+		CompactionEnd:   func(pebble.CompactionInfo) { m.changed.Notify() },
+		BackgroundError: m.observeError,
+		// The read that found the corruption fails with it. The default handler ends the process.
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			m.logger.Error("storage table is corrupt", "path", info.Path, "error", info.Details)
+		},
+	}
+}
+
+func (m *monitor) observeFlush(info pebble.FlushInfo) {
+	if info.Err == nil || info.Err.Error() == emptyFlushText {
+		m.flushFailureCount.Store(0)
+		m.backlog.flushedBytes.Store(m.flushingBytes.Load())
+		m.changed.Notify()
+	} else if m.flushFailureCount.Add(1) == maxFlushFailures {
+		m.status.fail(fmt.Errorf("flush: %w", info.Err))
+	}
+}
+
+func (m *monitor) observeError(err error) {
+	m.hasNewError.Store(true)
+	if errors.Is(storeerr.Classify(err), storeerr.ErrCorrupt) {
+		m.lastCorruption.Store(&err)
+		m.corruptionCount.Add(1)
+		m.changed.Notify()
+	}
+	if m.status.getFailure() == nil {
+		m.logger.Warn("storage background work failed", "error", err)
+	}
+}
+
+func (*monitor) Infof(string, ...any) {}
+
+func (m *monitor) Errorf(format string, arguments ...any) {
+	m.logger.Error("storage error", "error", fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf returns, although Pebble expects it to end the process. failStopFS then stops all writes.
+func (m *monitor) Fatalf(format string, arguments ...any) {
+	m.status.fail(fmt.Errorf(format, arguments...))
+}

@@ -1,0 +1,78 @@
+package deltastore
+
+import (
+	"log/slog"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/telwick/telwick/internal/admission"
+)
+
+const (
+	// Pebble stalls writes at these thresholds. A backlog starts at half of them.
+	stallMemtableCount = 6
+	stallSublevelCount = 48
+	// partialMemtableCount allows for the memtable that Flush has ended early, and the one that it ends next.
+	partialMemtableCount = 2
+	// compactionSublevelCount flushes are merged into the earlier tables of their epoch at a time.
+	compactionSublevelCount = 8
+
+	tableBlockSize = 32 << 10
+)
+
+// Options configures a Store. Only Scheduler is optional.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// MustExist makes a missing database an ErrCorrupt.
+	MustExist bool
+	// CacheSize includes the memtables, which Pebble charges to its cache.
+	CacheSize, MemtableSize int64
+	// Scheduler paces flushes and compactions.
+	Scheduler *admission.Scheduler
+	// BeforeFlush is called before any earlier commit becomes durable. An error fails the store.
+	BeforeFlush func() error
+	// OnFatal is called once, on its own goroutine, when the store fails.
+	OnFatal func(error)
+	Logger  *slog.Logger
+}
+
+func (s *Store) buildPebbleOptions(config *Options, compactions pebble.CompactionScheduler) *pebble.Options {
+	pacer := &pacer{ctx: s.status.ctx, scheduler: config.Scheduler}
+	options := &pebble.Options{
+		FS:                          &failStopFS{FS: config.FS, status: s.status, directory: s.directory, monitor: s.monitor, pacer: pacer, beforeFlush: config.BeforeFlush},
+		DisableWAL:                  true,
+		CacheSize:                   config.CacheSize,
+		MemTableSize:                uint64(config.MemtableSize),
+		MemTableStopWritesThreshold: stallMemtableCount + partialMemtableCount,
+		L0StopWritesThreshold:       stallSublevelCount,
+		// Pebble compacts at half of this threshold.
+		L0CompactionThreshold: 2 * compactionSublevelCount,
+		// Epochs do not overlap, so one level below level 0 holds them all.
+		LBaseMaxBytes:      math.MaxInt64 / 2,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		Logger:             s.monitor,
+		EventListener:      s.monitor.buildEventListener(),
+	}
+	// The kernel's own readahead can put many MiB ahead of a sync of the log.
+	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
+	options.Experimental.FileCacheShards = 1
+	options.Experimental.SpanPolicyFunc = findTableLimit
+	options.Experimental.CompactionScheduler = compactions
+	// Scans must not trigger compactions.
+	options.Experimental.ReadSamplingMultiplier = -1
+	// The filter of a table is built without a yield, so tables do not grow with their level.
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = min(max(config.MemtableSize/4, 1<<20), 8<<20)
+	}
+	options.Levels[0] = pebble.LevelOptions{BlockSize: tableBlockSize, FilterPolicy: yieldingFilterPolicy{bloom.FilterPolicy(10), pacer.yieldIfDue}}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	options.EnsureDefaults()
+	yieldBeforeBlocks(options, pacer.yieldIfDue)
+	return options
+}

@@ -1,0 +1,74 @@
+package deltastore
+
+import (
+	"encoding/binary"
+	"errors"
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+
+	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/storage/storeerr"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+const testDirectory = "pebble"
+
+func buildTestOptions(fs vfs.FS) Options {
+	return Options{
+		FS: fs, Directory: testDirectory, CacheSize: 32 << 20, MemtableSize: 4 << 20,
+		BeforeFlush: func() error { return nil }, OnFatal: func(error) {}, Logger: slog.New(slog.DiscardHandler),
+	}
+}
+
+// openStore opens a store that closes when the test ends.
+func openStore(t *testing.T, options Options) *Store {
+	store, err := Open(options)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, store.Close()) })
+	return store
+}
+
+func commitRows(t *testing.T, store *Store, generation Generation, count uint64) {
+	batch := store.NewBatch()
+	for hash := range count {
+		batch.SetRow(generation, &block.Row{Hash: hash, Record: block.Record{Key: []byte("key"), Value: make([]byte, 1000), Version: 1}})
+	}
+	require.NoError(t, batch.LockAndCommit())
+}
+
+func TestNewerFormatIsRefused(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	store := openStore(t, buildTestOptions(fs))
+	batch := store.NewBatch()
+	batch.set([]byte{prefixFormat}, binary.AppendUvarint(nil, formatVersion+1))
+	require.NoError(t, errors.Join(batch.LockAndCommit(), store.Flush()))
+	_, err := Open(buildTestOptions(fs.CrashClone(vfs.CrashCloneCfg{})))
+	require.ErrorContains(t, err, "is not supported")
+	require.NotErrorIs(t, err, storeerr.ErrCorrupt)
+}
+
+func TestOnlyEpochsThatWaitForACompactionCountAsBacklog(t *testing.T) {
+	store := openStore(t, buildTestOptions(vfs.NewMem()))
+	commitRows(t, store, store.NewGeneration(), 1000)
+	require.NoError(t, store.Flush())
+	require.Zero(t, store.sumWaitingBytes())
+	store.epochs.limit.Store(2)
+	require.InEpsilon(t, 1000*1000, store.sumWaitingBytes(), 0.1)
+	store.epochs.next.Store(1)
+	require.Zero(t, store.sumWaitingBytes())
+}
+
+func FuzzDecodeRow(f *testing.F) {
+	f.Add(appendRowKey(nil, 1, 2, []byte("key")), []byte("version.value"))
+	f.Fuzz(func(t *testing.T, key, value []byte) {
+		var row block.Row
+		if decodeRow(key, value, &row) == nil {
+			require.Len(t, value, versionSize+row.ValueSize)
+		}
+	})
+}

@@ -1,0 +1,94 @@
+package storage
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/telwick/telwick/internal/admission"
+	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/storage/compaction"
+	"github.com/telwick/telwick/internal/storage/deltastore"
+)
+
+const (
+	defaultMemorySize  = 256 << 20
+	defaultSegmentSize = 48 << 20
+	minMemtableSize    = 4 << 20
+	maxMemtableSize    = 64 << 20
+)
+
+// Options configures an Engine. Only Directory is required.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// MemorySize bounds caches, memtables and indexes, in bytes.
+	MemorySize int64
+	// Scheduler admits background work. If it is nil, that work runs at once.
+	Scheduler *admission.Scheduler
+	// GetPurgeAfter returns the time within which deleted and overwritten values leave the disk.
+	GetPurgeAfter func() time.Duration
+	Log           WriteAheadLog
+	// OnFatal is called once, on its own goroutine, when the whole store becomes unusable.
+	OnFatal func(error)
+	// OnCorruption is called when background work finds a span corrupt. It must not block.
+	OnCorruption func(Span, error)
+	Logger       *slog.Logger
+	// Metrics may be nil.
+	Metrics prometheus.Registerer
+	// Hooks is nil outside tests.
+	Hooks *testhook.Hooks
+}
+
+func (o *Options) setDefaults() {
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	if o.MemorySize <= 0 {
+		o.MemorySize = defaultMemorySize
+	}
+	if o.GetPurgeAfter == nil {
+		o.GetPurgeAfter = func() time.Duration { return defaultPurgeAfter }
+	}
+	if o.Log == nil {
+		o.Log = absentLog{}
+	}
+	if o.OnFatal == nil {
+		o.OnFatal = func(error) {}
+	}
+	if o.OnCorruption == nil {
+		o.OnCorruption = func(Span, error) {}
+	}
+	if o.Logger == nil {
+		o.Logger = slog.New(slog.DiscardHandler)
+	}
+}
+
+func (o *Options) measureSpace() compaction.DiskSpace {
+	usage, err := o.FS.GetDiskUsage(o.Directory)
+	if err != nil {
+		return compaction.NewDiskSpace(0, 0)
+	}
+	return compaction.NewDiskSpace(usage.AvailBytes, usage.TotalBytes)
+}
+
+func (o *Options) computeSizes() compaction.Sizes {
+	space := o.measureSpace()
+	return compaction.Sizes{
+		Block:      o.Hooks.GetSize(testhook.DataBlockSize, block.TargetSize),
+		Segment:    o.Hooks.GetSize(testhook.DataFileSize, space.LimitSegmentSize(defaultSegmentSize)),
+		Memtable:   o.Hooks.GetSize(testhook.MemtableSize, space.LimitMemtableSize(min(max(o.MemorySize/16, minMemtableSize), maxMemtableSize))),
+		MinRewrite: o.Hooks.GetSize(testhook.RewriteSize, block.TargetSize/2),
+	}
+}
+
+func (o *Options) buildDeltaOptions(sizes compaction.Sizes) deltastore.Options {
+	return deltastore.Options{
+		FS: o.FS, Directory: o.FS.PathJoin(o.Directory, deltaDirectory), Scheduler: o.Scheduler, OnFatal: o.OnFatal, Logger: o.Logger,
+		// The other half of the memory is for the record cache, block indexes and buffers.
+		CacheSize: o.Hooks.GetSize(testhook.TableCacheSize, max(o.MemorySize/2, 3*minMemtableSize)), MemtableSize: sizes.Memtable,
+	}
+}

@@ -1,0 +1,76 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/storage/blockfile"
+	"github.com/telwick/telwick/internal/storage/compaction"
+	"github.com/telwick/telwick/internal/storage/deltastore"
+	"github.com/telwick/telwick/position"
+)
+
+// recordReader reads the records of a segment table. It is safe for concurrent use.
+type recordReader struct {
+	table              *segmentTable
+	deltas             *deltastore.Store
+	files              *blockfile.Set
+	runner             sliceRunner
+	sizes              compaction.Sizes
+	pagesDuringRewrite prometheus.Counter
+}
+
+func (r *recordReader) openView(span Span) (*View, error) {
+	if span.Interval.IsEmpty() || span.Keyspace >= keyspaceCount {
+		return nil, fmt.Errorf("open view: %v is empty or invalid", span)
+	}
+	r.table.mutex.RLock()
+	defer r.table.mutex.RUnlock()
+	rows, err := r.deltas.OpenView()
+	if err != nil {
+		return nil, err
+	}
+	view := &View{reader: r, span: span, segments: r.table.findSegments(span), rows: rows}
+	acquireFiles(view.segments)
+	return view, nil
+}
+
+// findRecord returns the version of a record. If value is not nil, it receives a copy of the value.
+func (r *recordReader) findRecord(keyspace Keyspace, hash uint64, key []byte, value *[]byte) (uint64, error) {
+	r.table.mutex.RLock()
+	s := r.table.locateSegment(keyspace, hash, key)
+	s.file.Acquire()
+	rows, err := r.deltas.OpenView()
+	r.table.mutex.RUnlock()
+	defer s.file.Release()
+	if err != nil {
+		return 0, err
+	}
+	version, isFound, err := findInDeltas(&rows, s, hash, key, value)
+	err = errors.Join(err, rows.Close())
+	if err == nil && !isFound && s.file != nil {
+		version, err = r.files.FindRecord(s.file, hash, key, value)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("get %v: %w", position.New(hash, key), err)
+	}
+	return version, nil
+}
+
+func findInDeltas(rows *deltastore.View, s *segment, hash uint64, key []byte, value *[]byte) (version uint64, isFound bool, err error) {
+	var row block.Row
+	for _, d := range s.listDeltas() {
+		isFound, err = rows.FindRow(d.generation, hash, key, &row)
+		if isFound || err != nil {
+			break
+		}
+	}
+	if isFound && value != nil {
+		*value = bytes.Clone(row.Value)
+	}
+	return row.Version, isFound, err
+}
