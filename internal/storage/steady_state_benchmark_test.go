@@ -160,7 +160,7 @@ func (l *steadyLoad) scan(ctx context.Context) error {
 			time.Sleep(10 * time.Millisecond)
 			continue
 		}
-		err := l.engine.runSlice(ctx, KeyspaceData, admission.ClassPage, func() (err error) {
+		err := l.engine.reader.runner.runSlice(ctx, KeyspaceData, admission.ClassPage, func() (err error) {
 			span.Interval.Start, err = l.buildPage(span)
 			return err
 		})

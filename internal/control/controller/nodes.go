@@ -32,6 +32,7 @@ type nodeState struct {
 	isDead       bool
 	isRecovering bool
 	replicaCount uint32
+	isPurging    bool
 	health       *pb.HealthReport
 	// impairedUntil follows a move to the node that was rolled back, as when its disk is full.
 	impairedUntil time.Time
@@ -136,12 +137,13 @@ func (c *Controller) updateNodeLocked(report *pb.NodeReport) error {
 		c.setNodeLocked(sender)
 		c.config.Logger.Info("node is up", "node_id", sender.Id, "address", sender.Address, "zone", sender.Zone)
 	}
-	if !node.hasReported || node.isRecovering != report.IsRecovering || !known.IsActive() && node.replicaCount != report.ReplicaCount {
+	hasDrainChanged := !known.IsActive() && (node.replicaCount != report.ReplicaCount || node.isPurging != report.IsPurging)
+	if !node.hasReported || node.isRecovering != report.IsRecovering || hasDrainChanged {
 		c.isPlanStale = true
 		c.planSignal.Notify()
 	}
 	node.lastReportTime, node.hasReported, node.isDead = time.Now(), true, false
-	node.isRecovering, node.replicaCount = report.IsRecovering, report.ReplicaCount
+	node.isRecovering, node.replicaCount, node.isPurging = report.IsRecovering, report.ReplicaCount, report.IsPurging
 	node.health = report.Health
 	return nil
 }

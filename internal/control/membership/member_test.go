@@ -31,6 +31,7 @@ type fakeNode struct {
 }
 
 func (*fakeNode) ListReplicas() []*pb.ReplicaReport   { return nil }
+func (*fakeNode) IsPurging() bool                     { return false }
 func (*fakeNode) ListAlarms() []string                { return nil }
 func (*fakeNode) Changes() <-chan struct{}            { return nil }
 func (*fakeNode) ObserveDescriptors([]*pb.Descriptor) {}

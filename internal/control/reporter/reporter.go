@@ -37,6 +37,7 @@ const (
 type Node interface {
 	ListReplicas() []*pb.ReplicaReport
 	ListAlarms() []string
+	IsPurging() bool
 	GetWriteP99() float64
 	Changes() <-chan struct{}
 }
@@ -65,6 +66,8 @@ type Reporter struct {
 	relay  *relay.Relay
 	// replicas is the node's latest list of replicas.
 	replicas atomic.Pointer[[]*pb.ReplicaReport]
+	// isPurging is what the node said after that list.
+	isPurging atomic.Bool
 	// isReporting means that the last report was acknowledged.
 	isReporting  atomic.Bool
 	reportSignal wakeup.Signal
@@ -130,6 +133,7 @@ func (r *Reporter) refreshReplicas(node Node) {
 		routes[i] = replica.Route
 	}
 	r.relay.Table.MergeRoutes(routes)
+	r.isPurging.Store(len(replicas) == 0 && node.IsPurging())
 	r.replicas.Store(&replicas)
 	r.reportSignal.Notify()
 	r.config.OnRefresh()
@@ -166,7 +170,7 @@ func (r *Reporter) sendReport(ctx context.Context, s *session) error {
 	report := &pb.NodeReport{
 		Node: r.config.Identity.DescribeNode(), DirectoryVersion: r.relay.Table.GetVersion(), ReplicaCount: uint32(len(replicas)), Partitions: changed,
 		ForcedLosses: losses, LostNodeIds: losses.ListNodeIDs(),
-		IsRecovering: slices.ContainsFunc(replicas, (*pb.ReplicaReport).GetIsRecovering),
+		IsRecovering: slices.ContainsFunc(replicas, (*pb.ReplicaReport).GetIsRecovering), IsPurging: r.isPurging.Load(),
 	}
 	// The ticks that prompt reports are MinReportInterval apart, so half of that absorbs their jitter.
 	isDue := time.Since(s.lastTime) > r.relay.ScaleInterval(0, controller.ReportIntervalPerNode)-controller.MinReportInterval/2

@@ -42,12 +42,13 @@ var (
 	CheckInterval = define("check-interval", "24h", "how often the replicas of each partition are compared in the background", parseDuration)
 	DeadAfter     = define("dead-after", "5m", "how long a node is down before its replicas are replaced", parseDuration)
 	MaxMoves      = define("max-moves-per-node", "2", "how many replicas a node receives at once, and how many it sends", parseMoveCount)
+	PurgeAfter    = define("purge-after", "24h", "the time within which deleted and overwritten values leave the disks", parseDuration)
 	SplitSize     = define("split-size", "256MiB", "the size of keys and values above which a partition splits", parseSize)
 )
 
 // List returns every setting, ordered by name.
 func List() []Definition {
-	return []Definition{Balancer.Definition, CheckInterval.Definition, DeadAfter.Definition, MaxMoves.Definition, SplitSize.Definition}
+	return []Definition{Balancer.Definition, CheckInterval.Definition, DeadAfter.Definition, MaxMoves.Definition, PurgeAfter.Definition, SplitSize.Definition}
 }
 
 func define[Value any](name, defaultText, description string, parse func(string) (Value, error)) Setting[Value] {

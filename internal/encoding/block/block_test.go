@@ -1,6 +1,7 @@
 package block
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"testing"
 
@@ -28,4 +29,21 @@ func TestLargestIncompressibleRecordIsStoredRaw(t *testing.T) {
 	rows, err := new(Decoder).Decode(block)
 	require.NoError(t, err)
 	require.Equal(t, record, rows[0].Record)
+}
+
+// FuzzDecode gives each input valid checksums, so that it reaches the column decoders.
+func FuzzDecode(f *testing.F) {
+	for codec := range CodecNone + 1 {
+		f.Add(encodeOneBlock(codec, buildSortedRows(3)...))
+	}
+	var decoder Decoder
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if header, err := ParseHeader(data); err == nil && header.Size() <= len(data) {
+			data = bytes.Clone(data)
+			header.seal(data[:header.Size()])
+			if rows, err := decoder.Decode(data); err == nil {
+				require.Len(t, rows, header.RecordCount)
+			}
+		}
+	})
 }

@@ -170,14 +170,7 @@ func FuzzDecode(f *testing.F) {
 	var decoder Decoder
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if records, err := decoder.Decode(body, position.All()); err == nil {
-			require.LessOrEqual(t, len(records), len(body)/hashSize)
-		}
-		encoded := bytes.Clone(body[min(headerSize, len(body)):])
-		if header, err := block.ParseHeader(encoded); err == nil && header.Size() <= len(encoded) {
-			header.seal(encoded[:header.Size()])
-			if rows, err := decoder.blockDecoder.Decode(encoded); err == nil {
-				require.Len(t, rows, header.RecordCount)
-			}
+			require.LessOrEqual(t, len(records), len(body)/8)
 		}
 	})
 }

@@ -979,8 +979,10 @@ type NodeReport struct {
 	// The partitions that changed since the last report that this controller acknowledged.
 	Partitions []*PartitionReport `protobuf:"bytes,5,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	// Some replica is recovering.
-	IsRecovering bool          `protobuf:"varint,6,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
-	Health       *HealthReport `protobuf:"bytes,20,opt,name=health,proto3" json:"health,omitempty"`
+	IsRecovering bool `protobuf:"varint,6,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	// The node is still erasing the values of removed replicas.
+	IsPurging bool          `protobuf:"varint,15,opt,name=is_purging,json=isPurging,proto3" json:"is_purging,omitempty"`
+	Health    *HealthReport `protobuf:"bytes,20,opt,name=health,proto3" json:"health,omitempty"`
 	// The forced losses that the sender's directory lacks.
 	ForcedLosses  []*ForcedLoss `protobuf:"bytes,25,rep,name=forced_losses,json=forcedLosses,proto3" json:"forced_losses,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1055,6 +1057,13 @@ func (x *NodeReport) GetPartitions() []*PartitionReport {
 func (x *NodeReport) GetIsRecovering() bool {
 	if x != nil {
 		return x.IsRecovering
+	}
+	return false
+}
+
+func (x *NodeReport) GetIsPurging() bool {
+	if x != nil {
+		return x.IsPurging
 	}
 	return false
 }
@@ -1531,7 +1540,7 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\":\n" +
 	"\x0eSettingRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value\"\x97\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value\"\xb6\x03\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12+\n" +
@@ -1541,7 +1550,9 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"partitions\x18\x05 \x03(\v2!.telwick.internal.PartitionReportR\n" +
 	"partitions\x12#\n" +
-	"\ris_recovering\x18\x06 \x01(\bR\fisRecovering\x126\n" +
+	"\ris_recovering\x18\x06 \x01(\bR\fisRecovering\x12\x1d\n" +
+	"\n" +
+	"is_purging\x18\x0f \x01(\bR\tisPurging\x126\n" +
 	"\x06health\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\x06health\x12A\n" +
 	"\rforced_losses\x18\x19 \x03(\v2\x1c.telwick.internal.ForcedLossR\fforcedLosses\"u\n" +
 	"\x0fPartitionReport\x12-\n" +

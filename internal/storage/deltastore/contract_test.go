@@ -2,6 +2,7 @@ package deltastore
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"math/rand/v2"
 	"strings"
@@ -259,4 +260,32 @@ func TestManifestFraming(t *testing.T) {
 		require.Equal(t, []int{1, secondOffset}, []int{count, validSize})
 		require.True(t, isLastChunk(content[:size], validSize))
 	}
+}
+
+func TestStopWhileACompactionWaitsForAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var isStalled atomic.Bool
+		resumed := make(chan struct{})
+		store := openStore(t, buildTestOptions(observeOperations(vfs.NewMem(), func(operation errorfs.Op) {
+			if operation.Kind == errorfs.OpCreate && isTablePath(operation.Path) && isStalled.Load() {
+				<-resumed
+			}
+		})))
+		for range 2 {
+			commitRows(t, store, 1, 10)
+			commitRows(t, store, Epoch(1).getFirstGeneration(), 10)
+			require.NoError(t, store.Flush())
+		}
+		isStalled.Store(true)
+		results := make(chan error)
+		for epoch := range Epoch(2) {
+			go func() { results <- store.CompactEpochs(epoch, epoch+1) }()
+			synctest.Wait()
+		}
+		store.Stop()
+		require.ErrorIs(t, <-results, context.Canceled)
+		require.ErrorIs(t, <-results, context.Canceled)
+		close(resumed)
+		synctest.Wait()
+	})
 }

@@ -120,7 +120,7 @@ func (s *Store) CompactEpochs(first, limit Epoch) error {
 	if err := s.Flush(); err != nil {
 		return err
 	}
-	return s.db.Compact(s.Context(), first.encodeStart(), limit.encodeLastKeyBefore(), false)
+	return s.db.Compact(s.compactionCtx, first.encodeStart(), limit.encodeLastKeyBefore(), false)
 }
 
 // CompactDeletedRows frees the rows of ended epochs that flushed range deletions cover. Pebble drops
@@ -135,7 +135,7 @@ func (s *Store) CompactDeletedRows() error {
 	for _, table := range levels[0] {
 		start, end := table.Smallest.UserKey, table.Largest.UserKey
 		if table.Properties.NumRangeDeletions > 0 && bytes.Compare(start, currentStart) < 0 {
-			err = errors.Join(err, s.db.Compact(s.Context(), start, slices.MinFunc([][]byte{end, lastKey}, bytes.Compare), false))
+			err = errors.Join(err, s.db.Compact(s.compactionCtx, start, slices.MinFunc([][]byte{end, lastKey}, bytes.Compare), false))
 		}
 	}
 	return err

@@ -4,6 +4,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/telwick/telwick/internal/base/durable"
 )
 
 // failStopFS is the file system that Pebble sees.
@@ -47,10 +49,15 @@ func (fs *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.F
 	file := vfs.NewMemFile(nil)
 	err := fs.runOrFailStore(func() error {
 		created, err := fs.FS.Create(name, category)
-		if err == nil {
-			file = fs.directory.wrapCreatedFile(name, created)
+		if err != nil {
+			return err
 		}
-		return err
+		file = fs.directory.wrapCreatedFile(name, created)
+		if fs.PathBase(name) != firstManifestName {
+			return nil
+		}
+		// Pebble lets the marker of a new database become durable before the manifest's name.
+		return durable.SyncDirectory(fs.FS, fs.PathDir(name))
 	})
 	return failStopFile{file, fs}, err
 }

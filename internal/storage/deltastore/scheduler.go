@@ -1,6 +1,7 @@
 package deltastore
 
 import (
+	"context"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -22,11 +23,19 @@ type serialScheduler struct {
 
 func (s *serialScheduler) Register(_ int, db pebble.DBForCompaction) { s.db = db }
 
-func (s *serialScheduler) open() {
+// open grants compactions until ctx ends. The result ends after the last grant: Pebble panics if it
+// is granted a manual compaction whose context has ended while it waited.
+func (s *serialScheduler) open(ctx context.Context) context.Context {
 	s.mutex.Lock()
 	s.isOpen, s.isGranted = true, true
 	s.mutex.Unlock()
 	s.Done()
+	compactionCtx, cancel := context.WithCancel(context.Background())
+	context.AfterFunc(ctx, func() {
+		s.Unregister()
+		cancel()
+	})
+	return compactionCtx
 }
 
 func (s *serialScheduler) Unregister() {

@@ -39,6 +39,8 @@ type Store struct {
 	logger    *slog.Logger
 	monitor   *monitor
 	epochs    epochQueue
+	// compactionCtx is the only context that db.Compact may get.
+	compactionCtx context.Context
 	// lastGeneration holds a Generation.
 	lastGeneration atomic.Uint64
 	background     sync.WaitGroup
@@ -83,7 +85,7 @@ func (s *Store) openDatabase(options *Options) (err error) {
 	case err != nil:
 		err = s.directory.classifyOpenError(err, s.buildPebbleOptions(options, &serialScheduler{}))
 	default:
-		compactions.open()
+		s.compactionCtx = compactions.open(s.Context())
 		return nil
 	}
 	return errors.Join(err, s.directory.close())
