@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -26,6 +27,12 @@ const (
 	logDirectory    = "log"
 )
 
+// The other entries of a data directory.
+const (
+	lockName         = "LOCK"
+	quarantinePrefix = "set-aside-"
+)
+
 // errStateIncomplete reports that a part of the state was deleted.
 var errStateIncomplete = errors.New("the data directory is incomplete")
 
@@ -40,7 +47,7 @@ func openDataDirectory(fs vfs.FS, path string) (*dataDirectory, error) {
 	if err := durable.RecoverDirectory(fs, path); err != nil {
 		return nil, fmt.Errorf("create data directory: %w", err)
 	}
-	lock, err := fs.Lock(fs.PathJoin(path, "LOCK"))
+	lock, err := fs.Lock(fs.PathJoin(path, lockName))
 	if err != nil {
 		return nil, fmt.Errorf("lock data directory %s, which another server may be using: %w", path, err)
 	}
@@ -92,9 +99,23 @@ func (d *dataDirectory) checkStateIsComplete() error {
 // setStateAside atomically moves all state, the identity included, to a directory that nothing
 // deletes, and returns its path.
 func (d *dataDirectory) setStateAside() (string, error) {
-	path := d.fs.PathJoin(d.path, "set-aside-"+time.Now().UTC().Format("20060102T150405.000Z"))
+	path := d.fs.PathJoin(d.path, quarantinePrefix+time.Now().UTC().Format("20060102T150405.000Z"))
 	if err := d.fs.Rename(d.getStatePath(""), path); err != nil {
 		return "", err
 	}
 	return path, durable.SyncDirectory(d.fs, d.path)
+}
+
+// listQuarantinePaths returns the quarantined states in dataPath and the quarantined replicas in statePath.
+func listQuarantinePaths(fs vfs.FS, dataPath, statePath string) (paths []string) {
+	for directory, prefix := range map[string]string{dataPath: quarantinePrefix, fs.PathJoin(statePath, storeDirectory, storage.QuarantineDirectory): ""} {
+		names, _ := fs.List(directory) // The second directory is usually absent.
+		for _, name := range names {
+			if strings.HasPrefix(name, prefix) {
+				paths = append(paths, fs.PathJoin(directory, name))
+			}
+		}
+	}
+	slices.Sort(paths)
+	return paths
 }

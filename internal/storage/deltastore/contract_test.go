@@ -65,7 +65,7 @@ func TestPebbleReachesEachYieldPointWithoutALockThatCommitsOrReadsNeed(t *testin
 			var db *pebble.DB
 			var isActive atomic.Bool
 			var yieldCount, blockedCount atomic.Int32
-			options := &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, DisableTableStats: true, DisableAutomaticCompactions: true, FormatMajorVersion: pebble.FormatValueSeparation}
+			options := &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, DisableTableStats: true, DisableAutomaticCompactions: true, FormatMajorVersion: pebbleFormat}
 			options.EnsureDefaults()
 			install(options, func() {
 				if !isActive.Load() {
@@ -98,7 +98,7 @@ func TestPebbleReachesEachYieldPointWithoutALockThatCommitsOrReadsNeed(t *testin
 }
 
 func TestOnlyPebblesBackgroundWorkHasProfilerLabels(t *testing.T) {
-	options := &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, DisableTableStats: true, DisableAutomaticCompactions: true, FormatMajorVersion: pebble.FormatValueSeparation}
+	options := &pebble.Options{FS: vfs.NewMem(), DisableWAL: true, DisableTableStats: true, DisableAutomaticCompactions: true, FormatMajorVersion: pebbleFormat}
 	options.EnsureDefaults()
 	var yieldCount atomic.Int32
 	yieldBeforeBlocks(options, func() { yieldCount.Add(1) })
@@ -200,7 +200,7 @@ func TestCompactionThatWasRefusedDuringOpenRunsAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		options := buildTestOptions(vfs.NewMem())
 		db, err := pebble.Open(testDirectory, &pebble.Options{
-			FS: options.FS, DisableWAL: true, DisableAutomaticCompactions: true, FormatMajorVersion: pebble.FormatValueSeparation,
+			FS: options.FS, DisableWAL: true, DisableAutomaticCompactions: true, FormatMajorVersion: pebbleFormat,
 		})
 		require.NoError(t, err)
 		for range compactionSublevelCount + 1 {

@@ -17,7 +17,9 @@ import (
 const (
 	tableSuffix        = ".sst"
 	optionsPrefix      = "OPTIONS-"
-	formatMarkerPrefix = "marker.format-version."
+	manifestMarkerName = "manifest"
+	formatMarkerName   = "format-version"
+	formatMarkerPrefix = "marker." + formatMarkerName
 )
 
 // directory is Pebble's directory, checked and made durable.

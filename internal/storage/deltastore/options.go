@@ -22,6 +22,7 @@ const (
 	compactionSublevelCount = 8
 
 	tableBlockSize = 32 << 10
+	pebbleFormat   = pebble.FormatValueSeparation
 )
 
 // Options configures a Store. Only Scheduler is optional.
@@ -39,6 +40,9 @@ type Options struct {
 	// OnFatal is called once, on its own goroutine, when the store fails.
 	OnFatal func(error)
 	Logger  *slog.Logger
+
+	// isSalvage makes Open accept tables of the wrong size, and disables compactions.
+	isSalvage bool
 }
 
 func (s *Store) buildPebbleOptions(config *Options, compactions pebble.CompactionScheduler) *pebble.Options {
@@ -54,7 +58,7 @@ func (s *Store) buildPebbleOptions(config *Options, compactions pebble.Compactio
 		L0CompactionThreshold: 2 * compactionSublevelCount,
 		// Epochs do not overlap, so one level below level 0 holds them all.
 		LBaseMaxBytes:      math.MaxInt64 / 2,
-		FormatMajorVersion: pebble.FormatValueSeparation,
+		FormatMajorVersion: pebbleFormat,
 		Logger:             s.monitor,
 		EventListener:      s.monitor.buildEventListener(),
 	}
@@ -72,6 +76,10 @@ func (s *Store) buildPebbleOptions(config *Options, compactions pebble.Compactio
 	}
 	options.Levels[0] = pebble.LevelOptions{BlockSize: tableBlockSize, FilterPolicy: yieldingFilterPolicy{bloom.FilterPolicy(10), pacer.yieldIfDue}}
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	if config.isSalvage {
+		options.DisableConsistencyCheck, options.DisableAutomaticCompactions, options.DisableTableStats = true, true, true
+		options.L0StopWritesThreshold = math.MaxInt32
+	}
 	options.EnsureDefaults()
 	yieldBeforeBlocks(options, pacer.yieldIfDue)
 	return options

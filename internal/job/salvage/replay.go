@@ -1,0 +1,137 @@
+package salvage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/raftlog"
+	"github.com/telwick/telwick/internal/replication/statemachine"
+	"github.com/telwick/telwick/internal/storage"
+	"github.com/telwick/telwick/position"
+)
+
+// unknownVersion starts the versions of a partition whose counter is lost. No condition expects it.
+const unknownVersion = 1 << 62
+
+// replayer applies every entry of the logs, committed or not: a follower learns of a commit only
+// after the write has been acknowledged.
+type replayer struct {
+	engine *storage.Engine
+	// logs holds the logs that are not applied yet.
+	logs          []*raftlog.SalvagedGroup
+	reportProblem func(error)
+	// owned is the intervals of the replicas.
+	owned position.Set
+}
+
+// replayLogs applies the logs of the stored replicas and, if the node's state is damaged, the others.
+func (r *replayer) replayLogs(ctx context.Context, isDamaged bool) error {
+	stored, err := r.engine.LoadMetadata()
+	if err != nil {
+		return err
+	}
+	r.takeEntries(pb.SystemPartitionID)
+	delete(stored, pb.SystemPartitionID)
+	for _, partitionID := range slices.Sorted(maps.Keys(stored)) {
+		if !statemachine.HasState(stored[partitionID]) {
+			r.takeEntries(partitionID) // The replica was removed.
+			continue
+		}
+		state, err := statemachine.Load(stored[partitionID])
+		if err != nil {
+			return err
+		}
+		if err := r.replayReplica(ctx, state); err != nil {
+			return err
+		}
+	}
+	if len(stored) == 0 && isDamaged {
+		r.owned.Add(position.All())
+	}
+	for len(r.logs) > 0 && isDamaged {
+		if err := r.replayWithoutState(ctx, r.logs[0].ID.PartitionID); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// takeEntries removes the logs of a partition, and returns the entries of its newest replica.
+func (r *replayer) takeEntries(partitionID uint64) (entries []*raftpb.Entry) {
+	var replicaID uint64
+	for _, log := range r.logs {
+		if log.ID.PartitionID == partitionID && log.ID.ReplicaID >= replicaID {
+			replicaID, entries = log.ID.ReplicaID, log.Entries
+		}
+	}
+	r.logs = slices.DeleteFunc(r.logs, func(log *raftlog.SalvagedGroup) bool { return log.ID.PartitionID == partitionID })
+	return entries
+}
+
+// replayReplica applies the entries that follow state, and then those of the partitions that they split off.
+func (r *replayer) replayReplica(ctx context.Context, state *statemachine.State) error {
+	r.owned.Add(state.Span().Interval)
+	partitionID, applier, lastIndex := state.Descriptor().PartitionId, statemachine.NewApplier(r.engine, state), state.AppliedIndex()
+	for _, entry := range r.takeEntries(partitionID) {
+		if entry.GetIndex() == lastIndex && entry.GetTerm() != state.AppliedTerm() {
+			return nil // A snapshot has superseded this log.
+		}
+		if entry.GetIndex() <= lastIndex {
+			continue
+		}
+		if entry.GetIndex() > lastIndex+1 {
+			r.reportProblem(fmt.Errorf("the log of partition %d lacks the entries %d to %d, so records may be missing or outdated", partitionID, lastIndex+1, entry.GetIndex()-1))
+		}
+		lastIndex = entry.GetIndex()
+		right, err := r.applyEntry(ctx, applier, state, statemachine.DecodeEntry(entry))
+		if err == nil && right != nil {
+			err = r.replayReplica(ctx, right)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replayWithoutState applies the writes in the log of a partition whose bounds and versions are unknown.
+func (r *replayer) replayWithoutState(ctx context.Context, partitionID uint64) error {
+	state := statemachine.Import(&pb.ReplicaState{
+		Partition: &pb.Descriptor{PartitionId: partitionID, Start: position.Start().Encode(), End: position.End().Encode()},
+		Applied:   &pb.AppliedState{NextVersion: unknownVersion},
+	})
+	r.owned.Add(position.All())
+	r.reportProblem(fmt.Errorf("partition %d has a log and no readable state, so its writes with a condition on the version are skipped", partitionID))
+	applier := statemachine.NewApplier(r.engine, state)
+	for _, stored := range r.takeEntries(partitionID) {
+		if entry := statemachine.DecodeEntry(stored); len(entry.Command.GetWrites()) > 0 {
+			if _, err := r.applyEntry(ctx, applier, state, entry); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// applyEntry returns the right side of a split. It skips an entry that needs an unreadable record.
+func (r *replayer) applyEntry(ctx context.Context, applier *statemachine.Applier, state *statemachine.State, entry statemachine.Entry) (*statemachine.State, error) {
+	// No replica has the ID 0, so each change of members is reported as a removal.
+	result, err := applier.Apply([]statemachine.Entry{entry}, 0)
+	if errors.Is(err, statemachine.ErrCommit) {
+		return nil, err
+	}
+	if err != nil {
+		r.reportProblem(fmt.Errorf("entry %d of partition %d is skipped: %w", entry.Raft.GetIndex(), state.Descriptor().PartitionId, err))
+	}
+	if result.Removal != nil {
+		state.ApplyDescriptor(result.Removal)
+	}
+	return result.Right, cmp.Or(context.Cause(ctx), applier.Commit())
+}

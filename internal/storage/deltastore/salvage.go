@@ -1,0 +1,187 @@
+package deltastore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+)
+
+// ErrNoManifest reports that OpenLinkedCopy cannot tell which tables are current.
+var ErrNoManifest = errors.New("the store has no usable manifest")
+
+// OpenLinkedCopy opens a copy of the database at source, which it does not change. options.Directory
+// must be empty, and both must be on the real file system. The database may lack its markers, and a
+// table that is missing or truncated fails only the reads that need it.
+func OpenLinkedCopy(source string, options Options) (*Store, error) {
+	fs := options.FS
+	names, err := fs.List(source)
+	if err != nil {
+		return nil, err
+	}
+	manifestName := findManifestName(fs, source, names)
+	if _, err := readManifest(fs, fs.PathJoin(source, manifestName)); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrNoManifest, err)
+	}
+	if err := fs.MkdirAll(options.Directory, 0o700); err != nil {
+		return nil, err
+	}
+	err = errors.Join(
+		vfs.Copy(fs, fs.PathJoin(source, manifestName), fs.PathJoin(options.Directory, manifestName)),
+		setMarker(fs, options.Directory, manifestMarkerName, manifestName),
+		setMarker(fs, options.Directory, formatMarkerName, pebbleFormat.String()))
+	for _, name := range names {
+		if isTablePath(name) {
+			err = errors.Join(err, os.Symlink(fs.PathJoin(source, name), fs.PathJoin(options.Directory, name)))
+		}
+	}
+	if err := errors.Join(err, createMissingTables(fs, options.Directory)); err != nil {
+		return nil, err
+	}
+	options.isSalvage = true
+	return Open(options)
+}
+
+// findManifestName returns the manifest that the marker names, or else the newest one.
+func findManifestName(fs vfs.FS, directory string, names []string) string {
+	if name, err := atomicfs.ReadMarker(fs, directory, manifestMarkerName); err == nil && name != "" {
+		return name
+	}
+	newest := firstManifestName
+	for _, name := range names {
+		if strings.HasPrefix(name, manifestPrefix) && compareFileNames(name, newest) > 0 {
+			newest = name
+		}
+	}
+	return newest
+}
+
+// compareFileNames orders the names of one kind of file by their numbers.
+func compareFileNames(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
+
+func setMarker(fs vfs.FS, directory, name, value string) error {
+	marker, _, err := atomicfs.LocateMarker(fs, directory, name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(marker.Move(value), marker.Close())
+}
+
+// createMissingTables creates an empty file for each missing table, which Pebble would treat as fatal.
+func createMissingTables(fs vfs.FS, directory string) error {
+	logger := &monitor{status: newStatus(func(error) {}), logger: slog.New(slog.DiscardHandler)}
+	db, err := pebble.Open(directory, &pebble.Options{FS: fs, ReadOnly: true, DisableConsistencyCheck: true, Logger: logger})
+	if err != nil {
+		return err
+	}
+	levels, err := db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		path := fs.PathJoin(directory, table.BackingSSTNum.String()+tableSuffix)
+		if _, statErr := os.Lstat(path); errors.Is(statErr, os.ErrNotExist) {
+			err = errors.Join(err, os.WriteFile(path, nil, 0o600))
+		}
+	}
+	return errors.Join(err, db.Close())
+}
+
+// OpenRebuiltCopy creates a database with the readable contents of the tables at source, without
+// their manifest. It cannot notice a missing table, and passes the others' errors to onUnreadable.
+func OpenRebuiltCopy(source string, options Options, onUnreadable func(error)) (*Store, error) {
+	fs := options.FS
+	names, err := fs.List(source)
+	if err != nil {
+		onUnreadable(err)
+	}
+	names = slices.DeleteFunc(names, func(name string) bool { return !isTablePath(name) })
+	// Of two versions of a key, the newer is in the table with the greater sequence numbers.
+	lastSequences := map[string]pebble.SeqNum{}
+	for _, name := range names {
+		// The second pass reports the error.
+		_ = visitTable(fs, fs.PathJoin(source, name), func(key pebble.InternalKey, _ []byte) {
+			lastSequences[name] = max(lastSequences[name], key.SeqNum())
+		})
+	}
+	slices.SortFunc(names, func(a, b string) int {
+		return cmp.Or(cmp.Compare(lastSequences[a], lastSequences[b]), compareFileNames(a, b))
+	})
+	options.MustExist = false
+	s, err := Open(options)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if err := visitTable(fs, fs.PathJoin(source, name), s.applyTableEntry); err != nil {
+			onUnreadable(fmt.Errorf("%s: %w", fs.PathJoin(source, name), err))
+		}
+	}
+	if err := errors.Join(s.checkFormatVersion(), s.loadEpoch()); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
+	return s, nil
+}
+
+func (s *Store) applyTableEntry(key pebble.InternalKey, value []byte) {
+	var err error
+	switch key.Kind() {
+	case pebble.InternalKeyKindSet, pebble.InternalKeyKindSetWithDelete:
+		err = s.db.Set(key.UserKey, value, pebble.NoSync)
+	case pebble.InternalKeyKindRangeDelete:
+		err = s.db.DeleteRange(key.UserKey, value, pebble.NoSync)
+	default:
+		err = s.db.Delete(key.UserKey, pebble.NoSync)
+	}
+	if err != nil {
+		s.Fail(err)
+	}
+}
+
+// visitTable visits the range deletions of a table, with their end as the value, and then its other
+// keys. The store takes no Pebble snapshots, so those are newer than the deletions that cover them.
+func visitTable(fs vfs.FS, path string, visit func(key pebble.InternalKey, value []byte)) error {
+	content, err := readFile(fs, path)
+	if err != nil {
+		return err
+	}
+	options := &pebble.Options{}
+	options.EnsureDefaults()
+	reader, err := sstable.NewMemReader(content, options.MakeReaderOptions())
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	deletions, err := reader.NewRawRangeDelIter(context.Background(), sstable.NoFragmentTransforms, sstable.NoReadEnv)
+	if err != nil {
+		return err
+	}
+	if deletions != nil {
+		defer deletions.Close()
+		span, err := deletions.First()
+		for ; span != nil; span, err = deletions.Next() {
+			visit(pebble.InternalKey{UserKey: span.Start, Trailer: span.Keys[0].Trailer}, span.End)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	entries, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
+	if err != nil {
+		return err
+	}
+	for entry := entries.First(); entry != nil; entry = entries.Next() {
+		value, _, err := entry.Value(nil)
+		if err != nil {
+			return errors.Join(err, entries.Close())
+		}
+		visit(entry.K, value)
+	}
+	return cmp.Or(entries.Error(), entries.Close())
+}

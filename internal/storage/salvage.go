@@ -1,0 +1,178 @@
+package storage
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+
+	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/storage/blockfile"
+	"github.com/telwick/telwick/internal/storage/deltastore"
+)
+
+// SalvageOptions configures OpenSalvaged. Its directories are absolute paths on the real file system.
+type SalvageOptions struct {
+	// SourceDirectory holds a store that no process has open. It is only read.
+	SourceDirectory string
+	// WorkDirectory is empty. The caller removes it after closing the engine.
+	WorkDirectory string
+	// IsSystemKey recognizes the keys of the system keyspace, for a store without its segment table.
+	IsSystemKey func(key []byte) bool
+	// OnProblem is called for each part of the store that cannot be used.
+	OnProblem func(error)
+}
+
+// OpenSalvaged returns a writable copy of as much of a store as can be read. If the segment table
+// is lost, the copy has no metadata, and may have records that were deleted or moved away.
+func OpenSalvaged(options SalvageOptions) (*Engine, error) {
+	source := filepath.Join(options.SourceDirectory, deltaDirectory)
+	engine, err := options.openCopy("linked", func(deltaOptions deltastore.Options) (*deltastore.Store, error) {
+		return deltastore.OpenLinkedCopy(source, deltaOptions)
+	})
+	if !isDataLoss(err) {
+		return engine, err
+	}
+	options.OnProblem(fmt.Errorf("%w; reading the store's files one by one, so records may be missing or outdated", err))
+
+	var unreadable []error
+	rebuildDeltas := func(deltaOptions deltastore.Options) (*deltastore.Store, error) {
+		unreadable = nil
+		return deltastore.OpenRebuiltCopy(source, deltaOptions, func(err error) { unreadable = append(unreadable, err) })
+	}
+	// If only the manifest is lost, the tables still hold the newest segment table.
+	if errors.Is(err, deltastore.ErrNoManifest) {
+		engine, err = options.openCopy("rebuilt", rebuildDeltas)
+		if err == nil && len(unreadable) == 0 {
+			return engine, nil
+		}
+		if err == nil {
+			err = engine.Close()
+		}
+		if err != nil && !isDataLoss(err) {
+			return nil, err
+		}
+	}
+	engine, err = options.mergeAllFiles(rebuildDeltas)
+	for _, err := range unreadable {
+		options.OnProblem(err)
+	}
+	return engine, err
+}
+
+func isDataLoss(err error) bool {
+	return errors.Is(err, ErrCorrupt) || errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.EIO)
+}
+
+// openCopy opens an engine on links to the block files, and requires that it has metadata.
+func (o *SalvageOptions) openCopy(name string, openDeltas func(deltastore.Options) (*deltastore.Store, error)) (*Engine, error) {
+	directory := filepath.Join(o.WorkDirectory, name)
+	paths, err := o.listBlockFiles()
+	err = errors.Join(err, os.MkdirAll(filepath.Join(directory, blockDirectory), 0o700))
+	for _, path := range paths {
+		err = errors.Join(err, os.Symlink(path, filepath.Join(directory, blockDirectory, filepath.Base(path))))
+	}
+	if err != nil {
+		return nil, err
+	}
+	engine, err := openParts(Options{Directory: directory}, openDeltas)
+	if err != nil {
+		return nil, err
+	}
+	metadata, err := engine.LoadMetadata()
+	if err == nil && len(metadata) == 0 && len(paths) > 0 {
+		err = fmt.Errorf("%w: the store has block files and no replica", ErrCorrupt)
+	}
+	if err != nil {
+		return nil, errors.Join(err, engine.Close())
+	}
+	return engine, nil
+}
+
+// listBlockFiles returns the paths of the source's block files, oldest first.
+func (o *SalvageOptions) listBlockFiles() (paths []string, err error) {
+	directory := filepath.Join(o.SourceDirectory, blockDirectory)
+	entries, err := os.ReadDir(directory)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil, nil
+	}
+	for _, entry := range entries {
+		if strings.HasSuffix(entry.Name(), blockfile.Suffix) {
+			paths = append(paths, filepath.Join(directory, entry.Name()))
+		}
+	}
+	return paths, err
+}
+
+// mergeAllFiles returns a new engine with the newest version of each key in any block file or table.
+func (o *SalvageOptions) mergeAllFiles(rebuildDeltas func(deltastore.Options) (*deltastore.Store, error)) (*Engine, error) {
+	engine, err := Open(Options{Directory: filepath.Join(o.WorkDirectory, "merged")})
+	if err != nil {
+		return nil, err
+	}
+	deltaOptions := engine.options.buildDeltaOptions(engine.sizes)
+	deltaOptions.Directory, deltaOptions.BeforeFlush = filepath.Join(o.WorkDirectory, "rows"), func() error { return nil }
+	deltas, err := rebuildDeltas(deltaOptions)
+	if err == nil {
+		m := rowMerger{options: o, batch: engine.NewBatch()}
+		err = errors.Join(m.addBlockFiles(), m.addDeltas(deltas), m.batch.Commit(), deltas.Close())
+		err = errors.Join(err, m.err)
+	}
+	if err != nil {
+		return nil, errors.Join(err, engine.Close())
+	}
+	return engine, nil
+}
+
+// rowMerger writes rows of unknown age and keyspace to the data keyspace.
+type rowMerger struct {
+	options *SalvageOptions
+	batch   *Batch
+	err     error
+}
+
+func (m *rowMerger) addRow(row *block.Row) {
+	const maxBatchSize = 1 << 20
+	version, err := m.batch.GetVersion(KeyspaceData, row.Hash, row.Key)
+	if row.Version == 0 || row.Version > version {
+		m.batch.addRow(KeyspaceData, row.Hash, bytes.Clone(row.Key), bytes.Clone(row.Value), row.Version)
+	}
+	if err == nil && m.batch.Size() >= maxBatchSize {
+		err = m.batch.Commit()
+	}
+	m.err = cmp.Or(m.err, err)
+}
+
+func (m *rowMerger) addBlockFiles() error {
+	paths, err := m.options.listBlockFiles()
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		hasData := false
+		unreadableSize := blockfile.VisitIntactRecords(content, func(row *block.Row) { hasData = hasData || !m.options.IsSystemKey(row.Key) })
+		if err != nil || unreadableSize > 0 {
+			m.options.OnProblem(cmp.Or(err, fmt.Errorf("%s is damaged or truncated", path)))
+		}
+		if hasData {
+			blockfile.VisitIntactRecords(content, m.addRow)
+		}
+	}
+	return err
+}
+
+func (m *rowMerger) addDeltas(deltas *deltastore.Store) error {
+	hasData := map[deltastore.Generation]bool{}
+	err := deltas.VisitAllRows(func(generation deltastore.Generation, row *block.Row) error {
+		hasData[generation] = hasData[generation] || !m.options.IsSystemKey(row.Key)
+		return nil
+	})
+	return errors.Join(err, deltas.VisitAllRows(func(generation deltastore.Generation, row *block.Row) error {
+		if hasData[generation] {
+			m.addRow(row)
+		}
+		return nil
+	}))
+}
