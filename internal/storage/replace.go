@@ -43,6 +43,10 @@ func (e *Engine) Replace(replacement Replacement) error {
 	if err := e.table.replaceSpan(writes, cleared, staged); err != nil {
 		return fmt.Errorf("replace %v: %w", cleared, err)
 	}
+	// The log may hold values that never reached the span.
+	if staged == nil && !cleared.Interval.IsEmpty() {
+		e.purger.requestFinalPurge()
+	}
 	return e.table.flushAndReleaseFiles()
 }
 

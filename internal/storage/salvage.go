@@ -90,6 +90,14 @@ func (o *SalvageOptions) openCopy(name string, openDeltas func(deltastore.Option
 	if err != nil {
 		return nil, errors.Join(err, engine.Close())
 	}
+	for _, s := range engine.table.listKeyspace(KeyspaceData) {
+		if s.file == nil {
+			continue
+		}
+		if _, err := s.file.LoadIndex(); errors.Is(err, ErrCorrupt) {
+			o.OnProblem(cmp.Or(s.file.RebuildIndex(), err))
+		}
+	}
 	return engine, nil
 }
 

@@ -15,7 +15,6 @@ import (
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/job/archive"
-	"github.com/telwick/telwick/position"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -39,10 +38,10 @@ func describeFiles(t *testing.T, directory string) map[string]string {
 	return descriptions
 }
 
-func readExport(t *testing.T, location string) (values map[string]string, missing *position.Set) {
+func readExport(t *testing.T, location string) map[string]string {
 	export, err := archive.OpenPartial(t.Context(), location, testcluster.Timeout)
 	require.NoError(t, err)
-	values = map[string]string{}
+	values := map[string]string{}
 	for _, file := range export.Files {
 		cursor := export.NewCursor(file.Interval)
 		row, err := cursor.Next(t.Context())
@@ -52,7 +51,7 @@ func readExport(t *testing.T, location string) (values map[string]string, missin
 		cursor.Close()
 		require.NoError(t, err)
 	}
-	return values, archive.FindMissing(export.Files)
+	return values
 }
 
 func requireEqualValues(t *testing.T, expected, actual map[string]string) {
@@ -78,7 +77,7 @@ func writeAndKill(t *testing.T, cluster *testcluster.Cluster) (directory string,
 
 	cluster.DeleteKeys(t, keys[2000:2005])
 	cluster.PutKeys(t, keys[2990:], func(int) []byte { return []byte("before the split") })
-	runCommand(t, cluster, 0, "partition", "split", "--key", keys[2900])
+	runCommand(t, cluster, 0, "partition", "split", fmt.Sprint(cluster.LocatePartition(t, keys[2999]).ID))
 	version, err := cluster.Client.Put(t.Context(), []byte(keys[2999]), []byte("after the split"))
 	require.NoError(t, err)
 	_, err = cluster.Client.Put(t.Context(), []byte(keys[2999]), []byte("failed condition"), client.IfVersion(version+1))
@@ -152,7 +151,7 @@ func TestSalvage(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			location, output := salvage(t, copyAndDamage(t, test.pattern, test.damage))
 			require.Equal(t, test.hasProblem, strings.Contains(output, "problem: "), output)
-			actual, _ := readExport(t, location)
+			actual := readExport(t, location)
 			requireEqualValues(t, expected, actual)
 		})
 	}
@@ -160,7 +159,7 @@ func TestSalvage(t *testing.T) {
 	t.Run("truncated block files", func(t *testing.T) {
 		location, output := salvage(t, copyAndDamage(t, "store/blocks/*", func(path string) error { return os.Truncate(path, 1<<20) }))
 		require.Contains(t, output, "unreadable")
-		actual, _ := readExport(t, location)
+		actual := readExport(t, location)
 		require.Greater(t, len(actual), 900)
 		for key, value := range actual {
 			require.Equal(t, expected[key], value)
@@ -171,7 +170,7 @@ func TestSalvage(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			location, output := salvage(t, copyAndDamage(t, pattern, os.RemoveAll))
 			require.Contains(t, output, "set-aside-1/"+pattern)
-			actual, _ := readExport(t, location)
+			actual := readExport(t, location)
 			require.Equal(t, pattern == "store", slices.Contains(slices.Collect(maps.Values(actual)), "after the split"))
 		})
 	}

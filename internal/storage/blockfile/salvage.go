@@ -2,8 +2,10 @@ package blockfile
 
 import (
 	"encoding/binary"
+	"io"
 
 	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/position"
 )
 
 // VisitIntactRecords visits the records of the intact blocks in the content of a file, without its
@@ -38,4 +40,25 @@ func isIndex(data []byte) bool {
 	first, second := entries[0], entries[1]
 	return err == nil && first == indexEntry{KeySectionSize: first.KeySectionSize, Checksum: first.Checksum} &&
 		first.KeySectionSize > block.HeaderSize && first.KeySectionSize <= second.Offset && second.Offset <= block.MaxSize && second.BoundKeyOffset == 0
+}
+
+// RebuildIndex gives a file whose index is unreadable one for its leading intact blocks. Reads after
+// those fail. Nothing proves that the blocks are those of the summary, so only salvage may use it.
+func (f *File) RebuildIndex() error {
+	handle, err := f.fs.Open(f.path)
+	if err != nil {
+		return err
+	}
+	// Both calls end at the damage, which reads of the last block report.
+	content, _ := io.ReadAll(handle)
+	var decoder block.Decoder
+	index, bound := newIndex(), position.Start()
+	_ = decoder.VisitBlocks(content, func(_ []byte, rows []block.Row) error {
+		index.addBlock(bound, decoder.Header())
+		bound = rows[len(rows)-1].Position().Successor()
+		return nil
+	})
+	index.addBlock(bound, &block.Header{})
+	f.contents.Store(&fileContents{handle: handle, index: index})
+	return nil
 }
