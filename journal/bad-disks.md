@@ -40,3 +40,25 @@ with random values of 1 MB until puts were refused, and then emptied with delete
 resumed within seconds. With 500 MB they never did: a 250 MB delta had to be rewritten whole before
 any space was freed, and the reserve was 100 MB. Since rewrites commit one file at a time and drop
 what newer deletions hide, the 500 MB case recovers too, after about 13 s.
+
+## Missing and truncated files
+
+Without its manifest marker, Pebble creates a new database and deletes every table; the block files were then
+unreferenced, and went too. Any trace of earlier use now makes that corruption.
+
+A manifest that has lost its last edit looks exactly like one whose append was interrupted.
+
+| Option | Problem |
+| --- | --- |
+| Quarantine every unreferenced file | Each ordinary crash leaves some, with values that must be purged |
+| Sync a second file after each edit | One more sync for each flush and compaction |
+| Write the synced size to a file without syncing it | Chosen: any valid content is a lower bound. A flipped bit and a truncation are now detected at every offset |
+
+A wrong guess: the test for an unsynced manifest edit passed without its fix. `pebble.Open` replays its empty log, and that flush happens
+to write a new manifest before anything is deleted. Without that log file the loss occurs, so a start writes the manifest again itself.
+
+## Salvage
+
+An overlay file system and a read-only engine were both considered. A directory of symbolic links to the immutable files is less code, and
+lets the real engine and state machine replay the log, with its conditions, duplicates and splits. Uncommitted entries are
+applied too, because a follower's commit index lags the acknowledgements.

@@ -64,7 +64,7 @@ func (c *Controller) finishDrainsLocked() {
 	drained := map[uint64]*nodeState{}
 	for nodeID, node := range c.nodes {
 		// The node's own count covers a split that the directory has yet to record.
-		isEmpty := node.record.IsDown || (node.hasReported && node.replicaCount == 0 && !node.isPurging)
+		isEmpty := node.record.IsDown || (node.hasReported && node.replicaCount == 0 && !node.mayHoldValues)
 		if node.record.Membership == pb.Membership_MEMBERSHIP_DRAINING && isEmpty {
 			drained[nodeID] = node
 		}

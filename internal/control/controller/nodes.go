@@ -32,8 +32,9 @@ type nodeState struct {
 	isDead       bool
 	isRecovering bool
 	replicaCount uint32
-	isPurging    bool
-	health       *pb.HealthReport
+	// mayHoldValues is true until a report during a drain says that the node has finished purging.
+	mayHoldValues bool
+	health        *pb.HealthReport
 	// impairedUntil follows a move to the node that was rolled back, as when its disk is full.
 	impairedUntil time.Time
 }
@@ -137,13 +138,14 @@ func (c *Controller) updateNodeLocked(report *pb.NodeReport) error {
 		c.setNodeLocked(sender)
 		c.config.Logger.Info("node is up", "node_id", sender.Id, "address", sender.Address, "zone", sender.Zone)
 	}
-	hasDrainChanged := !known.IsActive() && (node.replicaCount != report.ReplicaCount || node.isPurging != report.IsPurging)
+	mayHoldValues := report.IsPurging || known.IsActive()
+	hasDrainChanged := !known.IsActive() && (node.replicaCount != report.ReplicaCount || node.mayHoldValues != mayHoldValues)
 	if !node.hasReported || node.isRecovering != report.IsRecovering || hasDrainChanged {
 		c.isPlanStale = true
 		c.planSignal.Notify()
 	}
 	node.lastReportTime, node.hasReported, node.isDead = time.Now(), true, false
-	node.isRecovering, node.replicaCount, node.isPurging = report.IsRecovering, report.ReplicaCount, report.IsPurging
+	node.isRecovering, node.replicaCount, node.mayHoldValues = report.IsRecovering, report.ReplicaCount, mayHoldValues
 	node.health = report.Health
 	return nil
 }
