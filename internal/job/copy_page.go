@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/job/progress"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
@@ -60,7 +60,7 @@ func fillRun(run *kvclient.Run, sourcePage *kvclient.Page) error {
 			run.Add(sourcePage.Records[index].Key, sourcePage.Records[index].Value)
 			continue
 		}
-		header, err := page.ParseBlockHeader(blocks[0].Data)
+		header, err := block.ParseHeader(blocks[0].Data)
 		if err != nil {
 			return err
 		}

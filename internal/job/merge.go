@@ -5,6 +5,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/kvclient"
@@ -74,17 +75,17 @@ func (c *clusterCursor) Close() {
 }
 
 // blockDecoders lets many waiting runs share the memory of the few that are being decoded.
-var blockDecoders = sync.Pool{New: func() any { return new(page.BlockDecoder) }}
+var blockDecoders = sync.Pool{New: func() any { return new(block.Decoder) }}
 
 // blockCursor yields the records of consecutive blocks.
 type blockCursor struct {
-	decoder *page.BlockDecoder
+	decoder *block.Decoder
 	unread  []byte
 	rows    []page.Row
 }
 
 func newBlockCursor(blocks []byte) *blockCursor {
-	return &blockCursor{decoder: blockDecoders.Get().(*page.BlockDecoder), unread: blocks}
+	return &blockCursor{decoder: blockDecoders.Get().(*block.Decoder), unread: blocks}
 }
 
 func (c *blockCursor) Next(context.Context) (_ *page.Row, err error) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
@@ -15,10 +16,10 @@ import (
 // The file's checksum covers the damage, as after a bit flip in the memory of the export.
 func TestVerifyFindsDamagedValuesUnderAValidFileChecksum(t *testing.T) {
 	record := page.Record{Key: []byte("key"), Value: []byte("value"), Version: 1}
-	var encoder page.BlockEncoder
+	var encoder block.Encoder
 	encoder.Add(position.HashKey(record.Key), record.Key, record.Value, record.Version)
-	block, _ := encoder.Finish(nil)
-	block[len(block)-1] ^= 1
+	encoded, _ := encoder.Finish(nil)
+	encoded[len(encoded)-1] ^= 1
 
 	ctx, location := t.Context(), t.TempDir()
 	store, err := blob.Open(ctx, location, time.Minute)
@@ -28,7 +29,7 @@ func TestVerifyFindsDamagedValuesUnderAValidFileChecksum(t *testing.T) {
 	defer run.Close()
 	writer, err := run.CreateFile(position.Start())
 	require.NoError(t, err)
-	require.NoError(t, writer.Append(&archive.Encoder{}, position.End(), []page.Record{record}, []page.CleanBlock{{RecordCount: 1, Data: block}}))
+	require.NoError(t, writer.Append(&archive.Encoder{}, position.End(), []page.Record{record}, []page.CleanBlock{{RecordCount: 1, Data: encoded}}))
 	file, err := writer.Finish(ctx)
 	require.NoError(t, err)
 	require.NoError(t, run.Commit(ctx, []archive.StagedFile{file}))

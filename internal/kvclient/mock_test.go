@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/directory"
@@ -266,7 +267,7 @@ func (m *mockCluster) listMutations(nodeID uint64, request *pb.WriteRequest) (mu
 	if m.routes.Locate(run.Interval().Start).Partition.Interval().End.Less(run.Interval().End) {
 		return nil, &pb.Error{Code: pb.Code_CODE_NOT_OWNER, Message: "not the owner", Routes: m.routes.FindRoutes(run.Interval())}
 	}
-	var decoder page.BlockDecoder
+	var decoder block.Decoder
 	if err := decoder.CheckRun(run.Blocks, run.Interval(), int(run.RecordCount)); err != nil {
 		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "%v", err)
 	}

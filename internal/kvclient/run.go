@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
@@ -13,7 +14,7 @@ import (
 
 // Run collects about 1 MiB of records for PutRun. They must be added in position order, each while
 // CanAdd is true. The zero value is an empty run. It is not safe for concurrent use.
-type Run = page.Run
+type Run = block.Run
 
 // PutRun has the effect and the errors of a Batch that puts the records of run. interval must
 // contain them. If the cluster holds nothing else in interval, nodes store the run as it is, for a
@@ -101,7 +102,7 @@ func (w *runWrite) recordResponse(recordCount int, response *pb.WriteResponse) {
 
 // decodeOperations returns the mutations that have the effect of run.
 func (w *runWrite) decodeOperations(run *pb.Run) (operations []*operation, err error) {
-	var decoder page.BlockDecoder
+	var decoder block.Decoder
 	if err := decoder.CheckRun(run.Blocks, run.Interval(), int(run.RecordCount)); err != nil {
 		return nil, wrapf(ErrInvalidArgument, "invalid run: %v", err)
 	}

@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"errors"
+	"net/http"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -50,8 +51,22 @@ func TestIncompleteStateIsQuarantinedWholeAndRebuilt(t *testing.T) {
 				node.start()
 				require.Greater(t, c.requireRepaired(node), uint64(originalNodeID))
 				require.Len(t, node.listSetAside(t), 1)
+				_, metrics := c.send(node, http.MethodGet, "/metrics")
+				require.Contains(t, metrics, "\ntelwick_quarantined_paths 1\n")
 				require.ElementsMatch(t, expectedTables, listNames(t, node.disk, node.listSetAside(t)[0]+"/store/pebble", ".sst"))
 			})
 		})
 	}
+}
+
+func TestLogWithoutIdentityOrStoreIsQuarantined(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		node := c.nodes[2]
+		require.NoError(t, errors.Join(node.stop(), node.disk.RemoveAll("/data/v1/member"), node.disk.RemoveAll("/data/v1/store")))
+		node.start()
+		c.requireRepaired(node)
+		require.Len(t, node.listSetAside(t), 1)
+		require.NotEmpty(t, findFilesWith(t, node.disk, node.listSetAside(t)[0]+"/log", []byte("key49")))
+	})
 }

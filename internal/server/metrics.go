@@ -24,6 +24,9 @@ func (s *server) registerMetrics() serverMetrics {
 		}
 		return 0
 	})
+	s.registerGauge("telwick_quarantined_paths", "Quarantined directories and files, which only an operator deletes.", func() float64 {
+		return float64(len(listQuarantinePaths(s.directory.fs, s.directory.path, s.directory.getStatePath(""))))
+	})
 	s.config.Registry.MustRegister(instanceCollector{s})
 	return serverMetrics{
 		restartCount: factory.NewCounter(prometheus.CounterOpts{

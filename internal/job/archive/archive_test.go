@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/position"
@@ -126,20 +127,20 @@ func TestCursorReadsAnyInterval(t *testing.T) {
 
 func TestCleanBlocksAreStoredAsTheyAre(t *testing.T) {
 	records := selectRecords(makeRecords(), position.OfPrefix([]byte("{7}")))
-	var encoder page.BlockEncoder
+	var encoder block.Encoder
 	for _, record := range records[2:6] {
 		encoder.Add(position.HashKey(record.Key), record.Key, record.Value, record.Version)
 	}
-	block, _ := encoder.Finish(nil)
+	encoded, _ := encoder.Finish(nil)
 	run := startRun(t, openTestStore(t, t.TempDir()), FormatNative)
-	export := finishRun(t, run, writeFile(t, run, position.All(), records, page.CleanBlock{FirstIndex: 2, RecordCount: 4, Data: block}))
+	export := finishRun(t, run, writeFile(t, run, position.All(), records, page.CleanBlock{FirstIndex: 2, RecordCount: 4, Data: encoded}))
 
 	actual, err := readInterval(t, export, position.All())
 	require.NoError(t, err)
 	assert.Equal(t, formatRecords(records), actual)
 	content, err := blob.ReadFile(t.Context(), export.Store, export.Files[0].Name)
 	require.NoError(t, err)
-	assert.True(t, bytes.Contains(content, block))
+	assert.True(t, bytes.Contains(content, encoded))
 }
 
 func TestDamagedFileYieldsNoRecord(t *testing.T) {

@@ -13,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/jsonl"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -85,7 +86,7 @@ type rowDecoder interface {
 	// loadValue sets the value of the last row.
 	loadValue() error
 	// getBlock returns the block that the last row starts, with its rows, or nil.
-	getBlock() (data []byte, header *page.BlockHeader, rows []page.Row)
+	getBlock() (data []byte, header *block.Header, rows []page.Row)
 }
 
 // NewCursor returns a cursor over interval, which opens only the files that overlap it.
@@ -123,7 +124,7 @@ type Chunk struct {
 	First  *page.Row
 	Last   position.Position
 	Block  []byte
-	Header *page.BlockHeader
+	Header *block.Header
 }
 
 // NextChunk is Next, but returns a block whole if it is inside the interval and has at most
@@ -240,12 +241,12 @@ func (d *lineDecoder) next() (_ *page.Row, err error) {
 
 func (*lineDecoder) loadValue() error { return nil }
 
-func (*lineDecoder) getBlock() ([]byte, *page.BlockHeader, []page.Row) { return nil, nil, nil }
+func (*lineDecoder) getBlock() ([]byte, *block.Header, []page.Row) { return nil, nil, nil }
 
 type nativeDecoder struct {
 	content *bufio.Reader
-	block   []byte
-	decoder page.BlockDecoder
+	encoded []byte
+	decoder block.Decoder
 	rows    []page.Row
 	// readCount is the number of rows that next has returned.
 	readCount int
@@ -253,15 +254,15 @@ type nativeDecoder struct {
 }
 
 func (d *nativeDecoder) reset(content io.Reader) error {
-	d.content, d.block, d.rows, d.readCount = bufio.NewReaderSize(content, readBufferSize), d.block[:0], nil, 0
+	d.content, d.encoded, d.rows, d.readCount = bufio.NewReaderSize(content, readBufferSize), d.encoded[:0], nil, 0
 	if err := d.extendBlock(len(nativeMagic)); err != nil {
 		return err
 	}
-	if version, ok := bytes.CutPrefix(d.block, []byte(nativeMagic[:len(nativeMagic)-1])); ok && version[0] > formatVersion {
+	if version, ok := bytes.CutPrefix(d.encoded, []byte(nativeMagic[:len(nativeMagic)-1])); ok && version[0] > formatVersion {
 		return fmt.Errorf("has format version %d, and this program reads only version %d", version[0], formatVersion)
 	}
-	if string(d.block) != nativeMagic {
-		return fmt.Errorf("starts with %q, expected %q", d.block, nativeMagic)
+	if string(d.encoded) != nativeMagic {
+		return fmt.Errorf("starts with %q, expected %q", d.encoded, nativeMagic)
 	}
 	return nil
 }
@@ -281,41 +282,41 @@ func (d *nativeDecoder) next() (*page.Row, error) {
 
 func (d *nativeDecoder) loadValue() (err error) {
 	if !d.hasValues {
-		err = d.decoder.DecodeValues(d.block)
+		err = d.decoder.DecodeValues(d.encoded)
 		d.hasValues = err == nil
 	}
 	return err
 }
 
-func (d *nativeDecoder) getBlock() ([]byte, *page.BlockHeader, []page.Row) {
+func (d *nativeDecoder) getBlock() ([]byte, *block.Header, []page.Row) {
 	if d.readCount != 1 {
 		return nil, nil, nil
 	}
-	return d.block, d.decoder.Header(), d.rows
+	return d.encoded, d.decoder.Header(), d.rows
 }
 
 func (d *nativeDecoder) decodeBlock() error {
-	d.block = d.block[:0]
-	if err := d.extendBlock(page.BlockHeaderSize); err != nil {
+	d.encoded = d.encoded[:0]
+	if err := d.extendBlock(block.HeaderSize); err != nil {
 		return err
 	}
-	header, err := page.ParseBlockHeader(d.block)
+	header, err := block.ParseHeader(d.encoded)
 	if err != nil {
 		return err
 	}
 	if err := d.extendBlock(header.Size()); err != nil {
 		return err
 	}
-	d.rows, err = d.decoder.DecodeKeys(d.block)
+	d.rows, err = d.decoder.DecodeKeys(d.encoded)
 	d.readCount, d.hasValues = 0, false
 	return err
 }
 
 // extendBlock reads until d.block has size bytes.
 func (d *nativeDecoder) extendBlock(size int) error {
-	start := len(d.block)
-	d.block = slices.Grow(d.block, size-start)[:size]
-	_, err := io.ReadFull(d.content, d.block[start:])
+	start := len(d.encoded)
+	d.encoded = slices.Grow(d.encoded, size-start)[:size]
+	_, err := io.ReadFull(d.content, d.encoded[start:])
 	if errors.Is(err, io.EOF) {
 		return io.ErrUnexpectedEOF
 	}

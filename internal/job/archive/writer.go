@@ -7,6 +7,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/jsonl"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/blob"
@@ -36,7 +37,7 @@ type FileWriter struct {
 // Encoder holds the buffers of FileWriter.Append, so that memory follows the number of workers
 // and not of open files. The zero value is ready for use. It is not safe for concurrent use.
 type Encoder struct {
-	blocks page.BlockEncoder
+	blocks block.Encoder
 	buffer []byte
 }
 
@@ -50,7 +51,7 @@ func (w *FileWriter) Age() time.Duration { return time.Since(w.creationTime) }
 // cleanBlocks as they are, in place of their records. After an error, the caller must Abort.
 func (w *FileWriter) Append(encoder *Encoder, end position.Position, records []page.Record, cleanBlocks []page.CleanBlock) error {
 	// MinLZ encodes three times as fast as the Go zstd encoder; see journal/export-format.md.
-	encoder.blocks.Codec, encoder.buffer = page.CodecMinLZ, encoder.buffer[:0]
+	encoder.blocks.Codec, encoder.buffer = block.CodecMinLZ, encoder.buffer[:0]
 	if w.format == FormatNative && w.file.Size == 0 {
 		encoder.buffer = append(encoder.buffer, nativeMagic...)
 	}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/position"
@@ -15,7 +15,7 @@ import (
 
 // newRun returns a run of 100 records of 1 KB, whose keys are tag and three digits, and its last value.
 func (c *testCluster) newRun(tag string) (request *pb.WriteRequest, value []byte) {
-	var run page.Run
+	var run block.Run
 	value = make([]byte, 1000)
 	for i := range 100 {
 		_, _ = rand.NewChaCha8([32]byte{byte(i)}).Read(value)

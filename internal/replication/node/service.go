@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/replication/group"
@@ -26,7 +26,7 @@ type service struct {
 func newService(l *loop) *service {
 	return &service{
 		loop:          l,
-		blockDecoders: sync.Pool{New: func() any { return new(page.BlockDecoder) }},
+		blockDecoders: sync.Pool{New: func() any { return new(block.Decoder) }},
 		getSlots:      semaphore.NewWeighted(l.config.MaxConcurrentGets),
 	}
 }

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/group"
 )
@@ -71,7 +71,7 @@ func (s *service) checkRun(run *pb.Run) error {
 	if s.loop.config.Engine.IsIngestionBacklogged() {
 		return s.newOverloadError("earlier runs are not yet synced and merged")
 	}
-	decoder := s.blockDecoders.Get().(*page.BlockDecoder)
+	decoder := s.blockDecoders.Get().(*block.Decoder)
 	defer s.blockDecoders.Put(decoder)
 	if err := decoder.CheckRun(run.Blocks, run.Interval(), int(run.RecordCount)); err != nil {
 		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "invalid run: %v", err)
