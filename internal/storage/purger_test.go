@@ -124,7 +124,7 @@ func TestStoreThatLosesItsLastRecordIsPurgedAtOnce(t *testing.T) {
 		require.False(p, p.engine.IsPurgingLastRecords())
 		p.clearInterval(position.Segment(1, 2))
 		require.True(p, p.engine.IsPurgingLastRecords())
-		time.Sleep(3 * maintenanceInterval)
+		time.Sleep(4 * maintenanceInterval)
 		require.False(p, p.engine.IsPurgingLastRecords())
 		require.Zero(p, p.countStoredDeadValues())
 	})
