@@ -77,7 +77,7 @@ func (l *Log) rotateIfSealed() {
 	l.reclaimAddress = l.writer.endAddress
 	if l.isLastSegmentSealed() {
 		l.addRecordIfEmpty()
-		l.tryRotate()
+		l.rotateIfReady()
 		l.addRecordIfEmpty()
 	}
 	if l.isLastSegmentSealed() {

@@ -140,7 +140,7 @@ func (l *Log) rotateIfFull() {
 		l.requestNextSegment(l.GetSize())
 	}
 	if usedSize >= last.capacity-last.capacity/32 {
-		l.tryRotate()
+		l.rotateIfReady()
 	}
 }
 
@@ -154,15 +154,13 @@ func (l *Log) requestNextSegment(expectedSize int64) {
 	l.allocator.requests <- segmentRequest{sequence: l.getLastSegment().sequence + 1, capacity: capacity}
 }
 
-// tryRotate switches to the next segment, and reports false if that is not ready.
-func (l *Log) tryRotate() bool {
+// rotateIfReady switches to the next segment, if that is prepared.
+func (l *Log) rotateIfReady() {
 	select {
 	case next := <-l.allocator.prepared:
 		l.isNextRequested = false
 		l.segments = append(l.segments, next)
 		l.writer.rotate(next)
-		return true
 	default:
-		return false
 	}
 }

@@ -14,14 +14,15 @@ func VisitIntactRecords(content []byte, visit func(*block.Row)) (unreadableSize 
 	var decoder block.Decoder
 	for len(content) > 0 {
 		rows, err := decoder.Decode(content)
-		if err == nil {
+		switch {
+		case err == nil:
 			for i := range rows {
 				visit(&rows[i])
 			}
 			content = content[decoder.Header().Size():]
-		} else if isIndex(content) {
+		case isIndex(content):
 			return unreadableSize
-		} else {
+		default:
 			content = content[1:]
 			unreadableSize++
 		}
