@@ -117,3 +117,29 @@ func TestOldDiskServesAfterAProcessWhoseClockWasAhead(t *testing.T) {
 		require.Greater(t, openIdentity().GetState().Incarnation, uint64(futureIncarnation))
 	})
 }
+
+func TestClientForgetsAnAddressThatTheControllerNeverRecorded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		waitForAddress := func(expected string) {
+			c.waitUntil("the client has the address "+expected, func() bool {
+				status, err := c.admin.GetStatus(t.Context())
+				return err == nil && status.Nodes[2].Address == expected
+			})
+		}
+		for _, node := range c.nodes {
+			require.NoError(t, node.stop())
+		}
+		moved := c.nodes[2]
+		moved.config.Advertise = "n2:7401"
+		moved.start()
+		waitForAddress(moved.config.Advertise)
+
+		require.NoError(t, moved.stop())
+		moved.config.Advertise = moved.config.Listen
+		for _, node := range c.nodes {
+			node.start()
+		}
+		waitForAddress(moved.config.Listen)
+	})
+}

@@ -157,7 +157,7 @@ func (o *operation) refreshDirectory() error {
 // refreshFromController fetches the changes that the endpoint has yet to receive, if the controller answers.
 func (o *operation) refreshFromController() {
 	leaderNodeID := o.router.Table.GetRoute(pb.SystemPartitionID).GetLeaderNodeId()
-	request := &pb.DirectoryRequest{KnownVersion: o.router.Table.GetVersion()}
+	request := o.router.Table.BuildRequest()
 	ctx, cancel := context.WithTimeout(o.ctx, downNodeTimeout)
 	defer cancel()
 	if update, err := rpc.CallNode(ctx, o.router, leaderNodeID, wire.MethodDirectory, request); err == nil {

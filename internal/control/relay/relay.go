@@ -7,6 +7,7 @@ package relay
 import (
 	"context"
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -197,15 +198,20 @@ func (r *Relay) handleDirectory(ctx context.Context, request *pb.DirectoryReques
 	if err != nil {
 		return nil, err
 	}
+	records := map[uint64]*pb.NodeRecord{}
+	for _, nodeID := range request.HintedNodeIds {
+		if record := r.Table.GetNode(nodeID); record != nil {
+			records[nodeID] = record
+		}
+	}
 	for _, nodeID := range r.Addresses.listMovedNodeIDs() {
 		record := proto.CloneOf(r.Table.GetNode(nodeID))
-		address, _ := r.Addresses.Find(nodeID)
-		if record == nil || record.Address == address {
-			continue
+		if address, _ := r.Addresses.Find(nodeID); record != nil && record.Address != address {
+			record.Address, record.IsAddressHint, records[nodeID] = address, true, record
 		}
-		record.Address = address
-		update.Nodes = append(slices.DeleteFunc(update.Nodes, func(other *pb.NodeRecord) bool { return other.Id == nodeID }), record)
 	}
+	update.Nodes = slices.DeleteFunc(update.Nodes, func(record *pb.NodeRecord) bool { return records[record.Id] != nil })
+	update.Nodes = slices.AppendSeq(update.Nodes, maps.Values(records))
 	return update, nil
 }
 

@@ -189,6 +189,19 @@ func (t *Table) GetVersion() uint64 {
 	return t.version
 }
 
+// BuildRequest returns a client's request for what the table lacks.
+func (t *Table) BuildRequest() *pb.DirectoryRequest {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	request := &pb.DirectoryRequest{KnownVersion: t.version}
+	for nodeID, node := range t.nodes {
+		if node.record.IsAddressHint {
+			request.HintedNodeIds = append(request.HintedNodeIds, nodeID)
+		}
+	}
+	return request
+}
+
 // GetClusterID returns the first non-empty cluster ID that Apply has received.
 func (t *Table) GetClusterID() string {
 	t.mu.RLock()

@@ -94,8 +94,10 @@ type NodeRecord struct {
 	IsReplaced bool `protobuf:"varint,25,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
 	// When the node was declared lost with --force, in Unix milliseconds, or 0.
 	ForcedLossTime int64 `protobuf:"varint,26,opt,name=forced_loss_time,json=forcedLossTime,proto3" json:"forced_loss_time,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only in a reply to a client: the controller has not recorded this address, and may never do so.
+	IsAddressHint bool `protobuf:"varint,40,opt,name=is_address_hint,json=isAddressHint,proto3" json:"is_address_hint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -191,10 +193,19 @@ func (x *NodeRecord) GetForcedLossTime() int64 {
 	return 0
 }
 
+func (x *NodeRecord) GetIsAddressHint() bool {
+	if x != nil {
+		return x.IsAddressHint
+	}
+	return false
+}
+
 type DirectoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version that the caller has; 0 asks for the whole directory.
-	KnownVersion  uint64 `protobuf:"varint,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	KnownVersion uint64 `protobuf:"varint,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	// The nodes whose records the caller has with is_address_hint. The reply includes them at any version.
+	HintedNodeIds []uint64 `protobuf:"varint,40,rep,packed,name=hinted_node_ids,json=hintedNodeIds,proto3" json:"hinted_node_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -234,6 +245,13 @@ func (x *DirectoryRequest) GetKnownVersion() uint64 {
 		return x.KnownVersion
 	}
 	return 0
+}
+
+func (x *DirectoryRequest) GetHintedNodeIds() []uint64 {
+	if x != nil {
+		return x.HintedNodeIds
+	}
+	return nil
 }
 
 // DirectoryUpdate holds the whole directory or the changes after a version. It is a hint.
@@ -1454,7 +1472,7 @@ var File_internal_protocol_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/pb/cluster.proto\x12\x10telwick.internal\x1a!internal/protocol/pb/health.proto\x1a\x1finternal/protocol/pb/loss.proto\x1a$internal/protocol/pb/partition.proto\"\xaa\x02\n" +
+	"\"internal/protocol/pb/cluster.proto\x12\x10telwick.internal\x1a!internal/protocol/pb/health.proto\x1a\x1finternal/protocol/pb/loss.proto\x1a$internal/protocol/pb/partition.proto\"\xd2\x02\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -1468,9 +1486,11 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\bstore_id\x18\a \x01(\x06R\astoreId\x12\x1f\n" +
 	"\vis_replaced\x18\x19 \x01(\bR\n" +
 	"isReplaced\x12(\n" +
-	"\x10forced_loss_time\x18\x1a \x01(\x03R\x0eforcedLossTime\"7\n" +
+	"\x10forced_loss_time\x18\x1a \x01(\x03R\x0eforcedLossTime\x12&\n" +
+	"\x0fis_address_hint\x18( \x01(\bR\risAddressHint\"_\n" +
 	"\x10DirectoryRequest\x12#\n" +
-	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\"\xb9\x02\n" +
+	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12&\n" +
+	"\x0fhinted_node_ids\x18( \x03(\x04R\rhintedNodeIds\"\xb9\x02\n" +
 	"\x0fDirectoryUpdate\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +

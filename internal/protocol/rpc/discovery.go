@@ -113,7 +113,7 @@ func (d *Discovery) RefreshDirectory(ctx context.Context, pool *wire.Pool, targe
 		others := slices.DeleteFunc(slices.Clone(targets), func(target wire.Target) bool { return target.Address == endpoint })
 		targets = append([]wire.Target{{Address: endpoint}}, others...)
 	}
-	request := &pb.DirectoryRequest{KnownVersion: d.Table.GetVersion()}
+	request := d.Table.BuildRequest()
 	lookup, err := CallHedged(ctx, targets, lookupHedgeDelay, func(ctx context.Context, target wire.Target) (Lookup, error) {
 		update, err := wire.MethodDirectory.Call(ctx, pool, target, request)
 		if !wire.IsNotSent(err) {
