@@ -12,7 +12,15 @@ the Raft log had only a size limit.
 | Send touched blocks as rows, the others as stored | Chosen. The format already allowed it, so released clients read it. Rows are uncompressed |
 | Encode touched blocks again | Fewer bytes and more CPU; left for speed work |
 
-FIGURES
+`BenchmarkSteadyState -scale 64 -scans-per-write 10`, in which deltas touch nearly every block, shows the cost. These are three alternating runs on two
+cores of an overloaded machine:
+
+| Pages | Server ns a record | Wire bytes a record |
+| --- | --- | --- |
+| Stored blocks and newer rows | 1,872; 1,435; 2,323 | 690; 703; 696 |
+| Only live records | 3,719; 2,586; 4,741 | 989; 988; 988 |
+
+Merged blocks do not count toward the scan trigger of rewrites. Counting them was not tried.
 
 Snapshots encode touched blocks again instead, because rows would all land in the receiver's Pebble. They must be clean too:
 the receiver cannot know a dead value's age, so a chain of moves could keep it for ever. Having the

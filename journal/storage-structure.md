@@ -6,6 +6,9 @@ the packages `deltastore`, `blockfile` and `compaction` with a segment table, a 
 The segment table stays in package `storage`: views, pages, snapshots and rewrites all read its segments, so a package boundary would have
 exported every field. The commit lock belongs to `deltastore`, because a flush needs it too.
 
+In three alternating runs of `BenchmarkSteadyState -scale 64 -scans-per-write 10` on an overloaded machine, a write took 22.9, 19.2 and 22.8 µs of CPU before
+the split and 22.9, 20.3 and 23.3 after it. A scanned record took 3,719, 2,586 and 4,741 ns before, and 2,986, 2,530 and 4,380 after.
+
 ## Pebble's internals
 
 | Use | Outcome |
