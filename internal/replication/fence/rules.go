@@ -1,0 +1,123 @@
+package fence
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/lineage"
+	"github.com/telwick/telwick/internal/replication/statemachine"
+)
+
+// Evidence is what the node knows beside the answers.
+type Evidence struct {
+	Lineage *lineage.State
+	// IsForcedLost reports whether an operator has accepted the loss of what only nodeID holds.
+	IsForcedLost func(nodeID uint64) bool
+}
+
+// Answer is the state of another member at a time after the fence became active.
+type Answer struct {
+	ReplicaID uint64
+	Term      uint64
+	Last      EntryID
+	// Descriptor reflects every entry that the member knows to be committed. It is nil if the
+	// member's node has never held the replica.
+	Descriptor *pb.Descriptor
+	// Stamp is what the member's node stores for this node. It is nil if that node runs a release
+	// without stamps.
+	Stamp *pb.Stamp
+	// ForcedLostNodeIDs are the members that the member's node knows to be lost by force.
+	ForcedLostNodeIDs []uint64
+}
+
+// rule is one of the conditions in the package comment.
+type rule int
+
+const (
+	ruleNone rule = iota
+	ruleIntact
+	ruleAllVoters
+	ruleCovered
+	ruleForced
+)
+
+// RecordAnswer takes the answer to a probe.
+func (f *Fence) RecordAnswer(answer Answer) {
+	if !f.IsActive() {
+		return
+	}
+	f.answers = slices.DeleteFunc(slices.Clone(f.answers), func(earlier Answer) bool { return earlier.ReplicaID == answer.ReplicaID })
+	f.answers = append(f.answers, answer)
+	slices.SortFunc(f.answers, func(a, b Answer) int { return cmp.Compare(a.ReplicaID, b.ReplicaID) })
+	f.ObserveDescriptor(answer.Descriptor)
+}
+
+// findAnswer returns the answer of member, or nil if it has given none that counts.
+func (f *Fence) findAnswer(member *pb.Member, state *lineage.State) *Answer {
+	index := slices.IndexFunc(f.answers, func(answer Answer) bool { return answer.ReplicaID == member.ReplicaId })
+	// A fork that has relied on an exclusion is unknown to the excluded node.
+	if index < 0 || state.IsExcluded(member.NodeId, f.descriptor) {
+		return nil
+	}
+	answer := &f.answers[index]
+	isMissingVoter := answer.Descriptor == nil && member.Role != pb.Role_ROLE_LEARNER
+	mayKnowFork := answer.Stamp != nil && !state.IsCurrent(answer.Stamp)
+	if isMissingVoter || mayKnowFork {
+		return nil
+	}
+	return answer
+}
+
+func (f *Fence) findSatisfiedRule(evidence Evidence) rule {
+	state := evidence.Lineage
+	isSilent := func(member *pb.Member) bool { return member.NodeId != f.nodeID && f.findAnswer(member, state) == nil }
+	storesStamp := func(member *pb.Member) bool {
+		answer := f.findAnswer(member, state)
+		return member.NodeId == f.nodeID || (answer != nil && answer.Stamp != nil)
+	}
+	isCovered := func(member *pb.Member) bool { return state.IsCoveredSince(f.completeSequence, member.NodeId) }
+	lacksEvidence := func(member *pb.Member) bool { return !storesStamp(member) && !isCovered(member) }
+	isAwaited := func(member *pb.Member) bool {
+		return isSilent(member) && !isCovered(member) && !f.isForcedLost(member.NodeId, evidence)
+	}
+	hasStampQuorum := statemachine.HasQuorum(f.descriptor, storesStamp)
+	hasQuorum := statemachine.HasQuorum(f.descriptor, func(member *pb.Member) bool { return !isSilent(member) })
+	switch {
+	case hasStampQuorum && state.IsIntactSince(f.completeSequence):
+		return ruleIntact
+	case !slices.ContainsFunc(f.descriptor.ListVoters(), isSilent):
+		return ruleAllVoters
+	case hasStampQuorum && !slices.ContainsFunc(f.descriptor.Members, lacksEvidence):
+		return ruleCovered
+	case hasQuorum && !slices.ContainsFunc(f.descriptor.Members, isAwaited):
+		return ruleForced
+	}
+	return ruleNone
+}
+
+// isForcedLost also requires the members that have answered to know of the loss, so that whichever
+// of them leads records the recovery.
+func (f *Fence) isForcedLost(nodeID uint64, evidence Evidence) bool {
+	isUnaware := func(answer Answer) bool {
+		member := f.descriptor.FindMember(answer.ReplicaID)
+		canLead := answer.Descriptor != nil && member != nil && !evidence.IsForcedLost(member.NodeId)
+		return canLead && answer.Stamp != nil && !slices.Contains(answer.ForcedLostNodeIDs, nodeID)
+	}
+	return evidence.IsForcedLost(nodeID) && !slices.ContainsFunc(f.answers, isUnaware)
+}
+
+// ListAwaitedNodes returns the nodes whose answers a probing fence lacks.
+func (f *Fence) ListAwaitedNodes(evidence Evidence) []uint64 {
+	if !f.IsProbing() {
+		return nil
+	}
+	var nodeIDs []uint64
+	for _, member := range f.descriptor.Members {
+		isSilent := member.NodeId != f.nodeID && f.findAnswer(member, evidence.Lineage) == nil
+		if isSilent && !evidence.IsForcedLost(member.NodeId) && !evidence.Lineage.IsCoveredSince(f.completeSequence, member.NodeId) {
+			nodeIDs = append(nodeIDs, member.NodeId)
+		}
+	}
+	return nodeIDs
+}

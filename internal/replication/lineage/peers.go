@@ -1,0 +1,140 @@
+package lineage
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+const (
+	// exclusionDelay follows a suspicion, so a node that has been down for 5 s is excluded.
+	exclusionDelay = 2500 * time.Millisecond
+	// soleWitnessDelay replaces exclusionDelay if only one node can witness, as in a cluster of three.
+	// If that node fails, the excluded one cannot take its place, so a short outage is not recorded.
+	soleWitnessDelay = time.Minute
+	// maxWitnessCount leaves a majority when one of three zones and one further node are down.
+	maxWitnessCount = 9
+)
+
+// Contact is what this process knows about a node that shares a partition with it.
+type Contact int
+
+// The values of Contact.
+const (
+	// ContactUnknown lasts until the first message or suspicion.
+	ContactUnknown Contact = iota
+	ContactAlive
+	ContactSuspected
+)
+
+type peer struct {
+	contact   Contact
+	startTime time.Time
+}
+
+// peerTable decides whom to exclude, and with which witnesses. It does no I/O.
+type peerTable struct {
+	nodeID uint64
+	peers  map[uint64]peer
+}
+
+func (t *peerTable) setContacts(contacts map[uint64]Contact, now time.Time) {
+	peers := make(map[uint64]peer, len(contacts))
+	for nodeID, contact := range contacts {
+		peers[nodeID] = peer{contact, now}
+		if earlier, isKnown := t.peers[nodeID]; isKnown && earlier.contact == contact {
+			peers[nodeID] = earlier
+		}
+	}
+	t.peers = peers
+}
+
+func (t *peerTable) isSuspectedFor(nodeID uint64, duration time.Duration, now time.Time) bool {
+	return t.peers[nodeID].contact == ContactSuspected && now.Sub(t.peers[nodeID].startTime) >= duration
+}
+
+// chooseWitnesses returns eligible nodes, spread evenly over the zones. The peers lie in other
+// zones than this node's, so that zone's nodes are candidates too.
+func (t *peerTable) chooseWitnesses(nodes []*pb.NodeRecord, isEligible func(nodeID uint64) bool) []uint64 {
+	ownIndex := slices.IndexFunc(nodes, func(node *pb.NodeRecord) bool { return node.Id == t.nodeID })
+	if ownIndex < 0 {
+		return nil
+	}
+	var peers, neighbors []*pb.NodeRecord
+	// Starting after this node spreads the work of witnessing.
+	for _, node := range slices.Concat(nodes[ownIndex+1:], nodes[:ownIndex]) {
+		_, isPeer := t.peers[node.Id]
+		switch {
+		case !isEligible(node.Id):
+		case isPeer:
+			peers = append(peers, node)
+		case node.Zone == nodes[ownIndex].Zone && node.Membership == pb.Membership_MEMBERSHIP_ACTIVE && !node.IsDown:
+			neighbors = append(neighbors, node)
+		}
+	}
+	var nodeIDs []uint64
+	ranks, zoneCounts := map[uint64]int{}, map[string]int{}
+	for _, node := range append(peers, neighbors...) {
+		nodeIDs, ranks[node.Id] = append(nodeIDs, node.Id), zoneCounts[node.Zone]
+		zoneCounts[node.Zone]++
+	}
+	slices.SortStableFunc(nodeIDs, func(a, b uint64) int { return cmp.Compare(ranks[a], ranks[b]) })
+	return nodeIDs[:min(len(nodeIDs), maxWitnessCount)]
+}
+
+// listRecipients returns the nodes that should store this node's stamp.
+func (t *peerTable) listRecipients(state *State, nodes []*pb.NodeRecord) []uint64 {
+	isSuspected := func(nodeID uint64) bool { return t.peers[nodeID].contact == ContactSuspected }
+	nodeIDs := t.chooseWitnesses(nodes, func(nodeID uint64) bool { return !isSuspected(nodeID) })
+	nodeIDs = slices.AppendSeq(nodeIDs, maps.Keys(t.peers))
+	for _, exclusion := range state.record.Exclusions {
+		nodeIDs = append(nodeIDs, exclusion.WitnessIds...)
+	}
+	return slices.DeleteFunc(nodeIDs, isSuspected)
+}
+
+// updateExclusions starts, ends and drops exclusions. isPending is true if one is not yet due.
+func (t *peerTable) updateExclusions(state *State, nodes []*pb.NodeRecord, now time.Time) (_ *State, isPending bool) {
+	if t.peers == nil {
+		return state, false
+	}
+	for _, nodeID := range state.ListExcludedNodes() {
+		if excluded, isPeer := t.peers[nodeID]; !isPeer || excluded.contact == ContactAlive {
+			state = state.EndExclusion(nodeID)
+		}
+	}
+	peerIDs := slices.Sorted(maps.Keys(t.peers))
+	state = state.DropEndedExclusions(peerIDs)
+	// A node that hears no peer is itself cut off, and gains nothing from an exclusion.
+	if !slices.ContainsFunc(peerIDs, func(nodeID uint64) bool { return t.peers[nodeID].contact == ContactAlive }) {
+		return state, false
+	}
+	witnessIDs := t.chooseWitnesses(nodes, func(nodeID uint64) bool { return state.isConfirmedBy(nodeID, 0) && !t.isSuspectedFor(nodeID, 0, now) })
+	delay := exclusionDelay
+	if len(witnessIDs) == 1 {
+		delay = soleWitnessDelay
+	}
+	for _, nodeID := range peerIDs {
+		if t.isSuspectedFor(nodeID, delay, now) {
+			state = state.Exclude(nodeID, witnessIDs)
+		} else if t.isSuspectedFor(nodeID, 0, now) {
+			isPending = true
+		}
+	}
+	return state, isPending
+}
+
+// excludeAllNodes records a clean stop. A peer that has only just stopped is still a witness, since
+// the whole cluster may be stopping. With fewer than two, the marker alone is the better evidence.
+func (t *peerTable) excludeAllNodes(state *State, nodes []*pb.NodeRecord, now time.Time) *State {
+	witnessIDs := t.chooseWitnesses(nodes, func(nodeID uint64) bool {
+		return state.isConfirmedBy(nodeID, 0) && !t.isSuspectedFor(nodeID, exclusionDelay, now)
+	})
+	if len(witnessIDs) < 2 {
+		return state
+	}
+	return state.Exclude(AllNodes, witnessIDs)
+}
