@@ -5,12 +5,14 @@ import (
 	"context"
 	"errors"
 	"io"
+	"os"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/procfs"
 	"github.com/spf13/cobra"
 
+	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/internal/server"
 )
 
@@ -32,6 +34,10 @@ On SIGTERM it hands its leaderships over before it exits.`,
 	flags.StringVar(&config.HTTPListen, "http-listen", "127.0.0.1:7500", "address for HTTP, metrics and the status page")
 	flags.StringVar(&config.Advertise, "advertise", "", "address at which others reach --listen (default --listen)")
 	flags.Var((*addressList)(&config.Join), "join", "--listen addresses of some nodes of the cluster, which may include this one")
+	runtimeDirectory := lineage.MarkerDirectory(cmp.Or(os.Getenv("TELWICK_RUNTIME_DIR"), lineage.DefaultMarkerDirectory))
+	config.Markers = &runtimeDirectory
+	flags.StringVar((*string)(&runtimeDirectory), "runtime-dir", string(runtimeDirectory),
+		"directory outside the data disk for the boot marker, which tells a restart from a restored disk; also TELWICK_RUNTIME_DIR")
 	flags.StringVar(&config.Zone, "zone", "", "failure domain; the replicas of a partition go to distinct zones")
 	flags.Var((*sizeValue)(&config.Memory), "memory", "memory of the whole process (default half of the machine or cgroup, at most 4GiB)")
 	flags.StringVar(&config.CertsDirectory, "certs-dir", "", "use TLS with this directory from 'telwick certs create'")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"slices"
 	"strings"
 	"unicode"
@@ -19,6 +20,7 @@ import (
 	"github.com/telwick/telwick/internal/base/osfs"
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/internal/server/gateway"
 )
 
@@ -43,6 +45,8 @@ type Config struct {
 	Memory         int64
 	CertsDirectory string
 	Insecure       bool
+	// Markers holds the boot marker. It defaults to the memory of this call of Run.
+	Markers lineage.MarkerStore
 
 	// FS and Network default to those of the operating system.
 	FS      vfs.FS
@@ -58,6 +62,7 @@ type Config struct {
 func (c *Config) setDefaults() {
 	c.Advertise = cmp.Or(c.Advertise, c.Listen)
 	c.Memory = cmp.Or(c.Memory, MinMemory)
+	c.Markers = cmp.Or[lineage.MarkerStore](c.Markers, &lineage.MemoryMarkers{})
 	c.FS = cmp.Or(c.FS, osfs.New())
 	c.Network = cmp.Or[wire.Network](c.Network, wire.TCP{})
 	c.Registry = cmp.Or(c.Registry, prometheus.NewRegistry())
@@ -76,6 +81,8 @@ func (c *Config) validate() error {
 	switch {
 	case c.DataDirectory == "":
 		return errors.New("--data-dir is required")
+	case c.isMarkerInDataDirectory():
+		return errors.New("--runtime-dir must be outside --data-dir, or a restored directory would pass for the current one")
 	case c.CertsDirectory != "" && c.Insecure:
 		return errors.New("--certs-dir and --insecure exclude each other")
 	case c.Memory < MinMemory:
@@ -86,6 +93,17 @@ func (c *Config) validate() error {
 		return fmt.Errorf("other machines cannot reach this node at %s; pass --advertise HOST:PORT", c.Advertise)
 	}
 	return validateAddress("--advertise", c.Advertise)
+}
+
+func (c *Config) isMarkerInDataDirectory() bool {
+	markerDirectory, isDirectory := c.Markers.(*lineage.MarkerDirectory)
+	if !isDirectory {
+		return false
+	}
+	markerPath, markerErr := filepath.Abs(string(*markerDirectory))
+	dataPath, dataErr := filepath.Abs(c.DataDirectory)
+	relativePath, err := filepath.Rel(dataPath, markerPath)
+	return cmp.Or(markerErr, dataErr, err) == nil && filepath.IsLocal(relativePath)
 }
 
 func (c *Config) validateListener(flag, address string) error {

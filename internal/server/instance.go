@@ -19,6 +19,7 @@ import (
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/internal/replication/node"
 	"github.com/telwick/telwick/internal/replication/raftlog"
 	"github.com/telwick/telwick/internal/server/gateway"
@@ -56,6 +57,7 @@ type instance struct {
 	member     *membership.Member
 	engine     *storage.Engine
 	log        *raftlog.Log
+	marker     *lineage.Marker
 	dialer     *wire.Dialer
 	pool       *wire.Pool
 	wireServer *wire.Server
@@ -163,6 +165,7 @@ func (i *instance) openData() (err error) {
 			return err
 		}
 	}
+	i.openMarker()
 	i.log, err = raftlog.Open(raftlog.Options{
 		FS: fs, Directory: s.directory.getStatePath(logDirectory), Logger: logger,
 		RetainedSize: s.config.Hooks.GetSize(testhook.LogRetainedSize, raftlog.DefaultRetainedSize),
@@ -184,6 +187,17 @@ func (i *instance) openData() (err error) {
 	}
 	i.closers = append(i.closers, i.engine.Close)
 	return i.checkIdentity()
+}
+
+// openMarker continues with an empty marker after an error, which can only cost availability.
+func (i *instance) openMarker() {
+	marker, release, err := i.server.config.Markers.OpenMarker(i.member.GetIdentityStore().GetState().StoreId)
+	if err != nil {
+		i.server.config.Logger.Warn("--runtime-dir is unusable, so each restart counts as a reboot", "error", err)
+		i.marker = &lineage.Marker{}
+		return
+	}
+	i.marker, i.closers = marker, append(i.closers, release)
 }
 
 // checkIdentity keeps replicas whose identity file has gone from being served under a new one.
@@ -220,6 +234,7 @@ func (i *instance) runNode() error {
 	logger := i.server.config.Logger.With("node", identity.NodeId)
 	running, err := node.Start(node.Config{
 		NodeID: identity.NodeId, Engine: i.engine, Log: i.log, Dialer: i.dialer, Pool: i.pool, Scheduler: i.scheduler, Cluster: i.member,
+		Files: i.member.GetIdentityStore(), Marker: i.marker,
 		WriteMemory: i.server.memory.writes, MaxConcurrentGets: i.server.memory.getCount,
 		IsDiskFull: i.server.disk.IsFull, OnFatal: i.fail, Hooks: i.server.config.Hooks, Metrics: i.registry, Logger: logger,
 	}, i.wireServer)
@@ -230,6 +245,12 @@ func (i *instance) runNode() error {
 	i.goroutines.Go(func() {
 		<-i.ctx.Done()
 		running.Close()
+		if !errors.Is(context.Cause(i.ctx), errShutDown) {
+			return
+		}
+		if err := running.RecordCleanStop(); err != nil {
+			logger.Warn("the clean stop was not recorded", "error", err)
+		}
 	})
 	pageserver.Register(i.wireServer, pageserver.Config{
 		ClusterID: identity.ClusterId, Scheduler: i.scheduler, Source: pageserver.NewSource(running.WaitForBarrier), Metrics: i.registry,

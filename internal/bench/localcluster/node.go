@@ -146,6 +146,9 @@ func (n *Node) sendSignal(signal syscall.Signal) error {
 	return process.Signal(signal)
 }
 
+// GetRuntimeDirectory returns the directory of the node's boot marker. Removing it acts as a reboot.
+func (n *Node) GetRuntimeDirectory() string { return strings.TrimSuffix(n.LogPath, ".log") + ".runtime" }
+
 func (n *Node) buildCommandLine() []string {
 	config := n.cluster.config
 	arguments := []string{
@@ -179,6 +182,7 @@ func (n *Node) startProcess() error {
 	defer log.Close()
 	commandLine := n.buildCommandLine()
 	command := exec.Command(commandLine[0], commandLine[1:]...)
+	command.Env = append(os.Environ(), "TELWICK_RUNTIME_DIR="+n.GetRuntimeDirectory())
 	command.Stdout, command.Stderr, command.SysProcAttr = log, log, newProcessAttributes()
 	// The command holds the write end until Wait returns, or until this process ends.
 	if _, err := command.StdinPipe(); err != nil {

@@ -36,11 +36,12 @@ func (c *Client) declareLoss(ctx context.Context, request *pb.LossRequest) (*pb.
 		if !record.IsLost() && o.isAnswering(record.Id) {
 			return nil, pb.NewAnsweringError(record.Id, record.Address)
 		}
+		endpointIndex := int(o.endpointIndex.Load())
 		err = o.retry(func() (err error) {
-			target := wire.Target{Address: o.config.Endpoints[o.endpointIndex.Load()]}
+			target := wire.Target{Address: o.config.Endpoints[endpointIndex%len(o.config.Endpoints)]}
 			response, err = wire.MethodDeclareLoss.Call(o.ctx, o.router.Pool, target, request)
 			if err != nil {
-				_ = o.refreshDirectory() // It selects an endpoint that answers.
+				endpointIndex++ // The endpoint may be down, or run a release without this method.
 				o.resetTimeout(max(time.Until(deadline), time.Millisecond))
 			}
 			return err

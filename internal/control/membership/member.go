@@ -267,5 +267,11 @@ func (m *Member) IsBalancerOn() bool { return setting.Balancer.Get(m.relay.Table
 // GetCheckInterval returns the setting check-interval.
 func (m *Member) GetCheckInterval() time.Duration { return setting.CheckInterval.Get(m.relay.Table) }
 
+// ListNodes returns the directory's nodes in order of their IDs.
+func (m *Member) ListNodes() []*pb.NodeRecord { return m.relay.Table.ListNodes() }
+
+// GetIdentityStore returns the store of the node's small files.
+func (m *Member) GetIdentityStore() *identity.Store { return m.identity }
+
 // GetDirectoryVersion returns the version of this node's copy of the directory.
 func (m *Member) GetDirectoryVersion() uint64 { return m.relay.Table.GetVersion() }

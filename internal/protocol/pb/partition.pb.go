@@ -219,9 +219,11 @@ func (Condition) EnumDescriptor() ([]byte, []int) {
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Raft ID. It is never reused within a partition.
-	ReplicaId     uint64 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	NodeId        uint64 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Role          Role   `protobuf:"varint,3,opt,name=role,proto3,enum=telwick.internal.Role" json:"role,omitempty"`
+	ReplicaId uint64 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	NodeId    uint64 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Role      Role   `protobuf:"varint,3,opt,name=role,proto3,enum=telwick.internal.Role" json:"role,omitempty"`
+	// The partition has recorded the forced loss of the node as a recovery.
+	IsForcedLost  bool `protobuf:"varint,4,opt,name=is_forced_lost,json=isForcedLost,proto3" json:"is_forced_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -275,6 +277,13 @@ func (x *Member) GetRole() Role {
 		return x.Role
 	}
 	return Role_ROLE_VOTER
+}
+
+func (x *Member) GetIsForcedLost() bool {
+	if x != nil {
+		return x.IsForcedLost
+	}
+	return false
 }
 
 // Descriptor is the only authority on what a partition owns. A descriptor in circulation is
@@ -2148,12 +2157,13 @@ var File_internal_protocol_pb_partition_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\n" +
-	"$internal/protocol/pb/partition.proto\x12\x10telwick.internal\"l\n" +
+	"$internal/protocol/pb/partition.proto\x12\x10telwick.internal\"\x92\x01\n" +
 	"\x06Member\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12*\n" +
-	"\x04role\x18\x03 \x01(\x0e2\x16.telwick.internal.RoleR\x04role\"\xc3\x02\n" +
+	"\x04role\x18\x03 \x01(\x0e2\x16.telwick.internal.RoleR\x04role\x12$\n" +
+	"\x0eis_forced_lost\x18\x04 \x01(\bR\fisForcedLost\"\xc3\x02\n" +
 	"\n" +
 	"Descriptor\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x14\n" +

@@ -74,8 +74,8 @@ func (NodeHealth) EnumDescriptor() ([]byte, []int) {
 	return file_internal_protocol_pb_replication_proto_rawDescGZIP(), []int{0}
 }
 
-// Command is the data of a normal Raft entry. It holds writes, a split or a check. The context of
-// a configuration change is the next Descriptor.
+// Command is the data of a normal Raft entry. It holds writes, a split, a check or a forced loss.
+// The context of a configuration change is the next Descriptor.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Unique among the proposals of one term.
@@ -85,9 +85,11 @@ type Command struct {
 	Writes []*WriteRequest `protobuf:"bytes,3,rep,name=writes,proto3" json:"writes,omitempty"`
 	Split  *Split          `protobuf:"bytes,4,opt,name=split,proto3" json:"split,omitempty"`
 	// Each replica computes a checksum of its state at this entry, under this ID.
-	CheckId       uint64 `protobuf:"fixed64,5,opt,name=check_id,json=checkId,proto3" json:"check_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CheckId uint64 `protobuf:"fixed64,5,opt,name=check_id,json=checkId,proto3" json:"check_id,omitempty"`
+	// Records the forced loss of this replica as a recovery.
+	ForcedLostReplicaId uint64 `protobuf:"varint,6,opt,name=forced_lost_replica_id,json=forcedLostReplicaId,proto3" json:"forced_lost_replica_id,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -151,6 +153,13 @@ func (x *Command) GetSplit() *Split {
 func (x *Command) GetCheckId() uint64 {
 	if x != nil {
 		return x.CheckId
+	}
+	return 0
+}
+
+func (x *Command) GetForcedLostReplicaId() uint64 {
+	if x != nil {
+		return x.ForcedLostReplicaId
 	}
 	return 0
 }
@@ -631,14 +640,19 @@ func (*ReplicaControl_Removal) isReplicaControl_Kind() {}
 func (*ReplicaControl_Health) isReplicaControl_Kind() {}
 
 type ProbeAnswer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
-	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
-	LastTerm      uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	Partition     *Descriptor            `protobuf:"bytes,5,opt,name=partition,proto3" json:"partition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Nonce     uint64                 `protobuf:"fixed64,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	Term      uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	LastTerm  uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// Absent if the node has never held the replica.
+	Partition *Descriptor `protobuf:"bytes,5,opt,name=partition,proto3" json:"partition,omitempty"`
+	// What the node stores for the prober's node: empty if nothing, and absent before stamps existed.
+	Stamp *Stamp `protobuf:"bytes,6,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The members that the node knows to be lost by force.
+	ForcedLostNodeIds []uint64 `protobuf:"varint,7,rep,packed,name=forced_lost_node_ids,json=forcedLostNodeIds,proto3" json:"forced_lost_node_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ProbeAnswer) Reset() {
@@ -706,6 +720,20 @@ func (x *ProbeAnswer) GetPartition() *Descriptor {
 	return nil
 }
 
+func (x *ProbeAnswer) GetStamp() *Stamp {
+	if x != nil {
+		return x.Stamp
+	}
+	return nil
+}
+
+func (x *ProbeAnswer) GetForcedLostNodeIds() []uint64 {
+	if x != nil {
+		return x.ForcedLostNodeIds
+	}
+	return nil
+}
+
 // A snapshot is a SnapshotHeader, a SnapshotReply, the records, a SnapshotTrailer, and a second
 // SnapshotReply once it is durable.
 type SnapshotHeader struct {
@@ -755,7 +783,8 @@ func (x *SnapshotHeader) GetState() *ReplicaState {
 type SnapshotTrailer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// If not 0, a read barrier that began after the first reply reached this index, and the
-	// recipient was still a learner. It has therefore never voted, and need not recover.
+	// recipient was still a learner. It has therefore never voted, and need not recover. At most
+	// one snapshot of a replica says so, since a second could go to a clone of the node.
 	LearnerBarrierIndex uint64 `protobuf:"varint,1,opt,name=learner_barrier_index,json=learnerBarrierIndex,proto3" json:"learner_barrier_index,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
@@ -960,14 +989,15 @@ var File_internal_protocol_pb_replication_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\n" +
-	"&internal/protocol/pb/replication.proto\x12\x10telwick.internal\x1a!internal/protocol/pb/health.proto\x1a$internal/protocol/pb/partition.proto\"\xc0\x01\n" +
+	"&internal/protocol/pb/replication.proto\x12\x10telwick.internal\x1a!internal/protocol/pb/health.proto\x1a\"internal/protocol/pb/lineage.proto\x1a$internal/protocol/pb/partition.proto\"\xf5\x01\n" +
 	"\aCommand\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\x04R\n" +
 	"proposalId\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x126\n" +
 	"\x06writes\x18\x03 \x03(\v2\x1e.telwick.internal.WriteRequestR\x06writes\x12-\n" +
 	"\x05split\x18\x04 \x01(\v2\x17.telwick.internal.SplitR\x05split\x12\x19\n" +
-	"\bcheck_id\x18\x05 \x01(\x06R\acheckId\"g\n" +
+	"\bcheck_id\x18\x05 \x01(\x06R\acheckId\x123\n" +
+	"\x16forced_lost_replica_id\x18\x06 \x01(\x04R\x13forcedLostReplicaId\"g\n" +
 	"\x05Split\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\fR\bposition\x12,\n" +
@@ -1000,14 +1030,16 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\aremoval\x18\x04 \x01(\v2\x17.telwick.internal.RouteH\x00R\aremoval\x126\n" +
 	"\x06health\x18\x05 \x01(\x0e2\x1c.telwick.internal.NodeHealthH\x00R\x06health\x12C\n" +
 	"\rhealth_report\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\fhealthReportB\x06\n" +
-	"\x04kind\"\xaf\x01\n" +
+	"\x04kind\"\x8f\x02\n" +
 	"\vProbeAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
 	"\tlast_term\x18\x03 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12:\n" +
-	"\tpartition\x18\x05 \x01(\v2\x1c.telwick.internal.DescriptorR\tpartition\"F\n" +
+	"\tpartition\x18\x05 \x01(\v2\x1c.telwick.internal.DescriptorR\tpartition\x12-\n" +
+	"\x05stamp\x18\x06 \x01(\v2\x17.telwick.internal.StampR\x05stamp\x12/\n" +
+	"\x14forced_lost_node_ids\x18\a \x03(\x04R\x11forcedLostNodeIds\"F\n" +
 	"\x0eSnapshotHeader\x124\n" +
 	"\x05state\x18\x01 \x01(\v2\x1e.telwick.internal.ReplicaStateR\x05state\"E\n" +
 	"\x0fSnapshotTrailer\x122\n" +
@@ -1063,7 +1095,8 @@ var file_internal_protocol_pb_replication_proto_goTypes = []any{
 	(*Empty)(nil),             // 16: telwick.internal.Empty
 	(*Route)(nil),             // 17: telwick.internal.Route
 	(*HealthReport)(nil),      // 18: telwick.internal.HealthReport
-	(*Error)(nil),             // 19: telwick.internal.Error
+	(*Stamp)(nil),             // 19: telwick.internal.Stamp
+	(*Error)(nil),             // 20: telwick.internal.Error
 }
 var file_internal_protocol_pb_replication_proto_depIdxs = []int32{
 	14, // 0: telwick.internal.Command.writes:type_name -> telwick.internal.WriteRequest
@@ -1078,13 +1111,14 @@ var file_internal_protocol_pb_replication_proto_depIdxs = []int32{
 	0,  // 9: telwick.internal.ReplicaControl.health:type_name -> telwick.internal.NodeHealth
 	18, // 10: telwick.internal.ReplicaControl.health_report:type_name -> telwick.internal.HealthReport
 	15, // 11: telwick.internal.ProbeAnswer.partition:type_name -> telwick.internal.Descriptor
-	6,  // 12: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
-	19, // 13: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	19, // 12: telwick.internal.ProbeAnswer.stamp:type_name -> telwick.internal.Stamp
+	6,  // 13: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
+	20, // 14: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_replication_proto_init() }
@@ -1093,6 +1127,7 @@ func file_internal_protocol_pb_replication_proto_init() {
 		return
 	}
 	file_internal_protocol_pb_health_proto_init()
+	file_internal_protocol_pb_lineage_proto_init()
 	file_internal_protocol_pb_partition_proto_init()
 	file_internal_protocol_pb_replication_proto_msgTypes[6].OneofWrappers = []any{
 		(*ReplicaControl_ProbeNonce)(nil),

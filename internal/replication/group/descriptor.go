@@ -104,14 +104,13 @@ func (g *Group) proposeControl(command *pb.Command) error {
 func (g *Group) handleControlEntry(result statemachine.Result) {
 	previous := g.descriptor
 	g.descriptor = result.Descriptor
+	g.fence.ObserveDescriptor(g.descriptor)
 	if result.Right != nil {
 		g.span = statemachine.GetSpan(g.descriptor)
-		g.effects.addEvent(Split{Right: result.Right, Fence: g.fence.newSplitFence(result.Index)})
+		g.effects.addEvent(Split{Right: result.Right, Fence: g.fence.Split(g.getAppliedEntryID(), result.Right.Descriptor())})
 	}
 	switch {
 	case g.isStopped:
-	case result.Right != nil:
-		g.finishDescriptorChange()
 	case result.ConfChange != nil:
 		g.raft.ApplyConfChange(result.ConfChange)
 		g.finishDescriptorChange()
@@ -121,6 +120,8 @@ func (g *Group) handleControlEntry(result statemachine.Result) {
 				g.sendRemovalNotice(member.NodeId, member.ReplicaId)
 			}
 		}
+	case g.descriptor != previous:
+		g.finishDescriptorChange()
 	case result.Removal != nil:
 		g.ObserveDescriptor(result.Removal)
 	case result.CheckID != 0 && result.Index > g.startCommitIndex: // An earlier check ended before the restart.
@@ -153,7 +154,7 @@ func (g *Group) ObserveDescriptor(descriptor *pb.Descriptor) {
 		g.isStopped = true
 		g.effects.addEvent(Removal{descriptor})
 	default:
-		g.fence.observeDescriptor(descriptor)
+		g.fence.ObserveDescriptor(descriptor)
 	}
 }
 

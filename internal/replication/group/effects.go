@@ -2,6 +2,7 @@ package group
 
 import (
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/fence"
 	"github.com/telwick/telwick/internal/replication/statemachine"
 	"github.com/telwick/telwick/internal/replication/transport"
 )
@@ -93,10 +94,10 @@ const (
 type Removal struct{ Descriptor *pb.Descriptor }
 
 // Split reports that the group's span has shrunk. The caller starts a group for Right, which is
-// stored, with Fence in its Config.
+// stored, with Fence in its Config unless its log is stored too.
 type Split struct {
 	Right *statemachine.State
-	Fence *Fence
+	Fence fence.Fence
 }
 
 // SnapshotRequest asks to send the applied state to Recipient. The caller answers with

@@ -5,6 +5,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/fence"
 )
 
 // setLeader records Raft's term and leader.
@@ -18,6 +19,7 @@ func (g *Group) setLeader(term, leaderID uint64) {
 	g.term, g.leaderID = term, leaderID
 	g.election.pendingTimeoutNow = nil
 	g.remotes.resetReplication()
+	g.syncedIndex, g.move.confirmableLearnerID = g.commitIndex, 0
 	if leaderID == raft.None {
 		g.election.schedule(g.environment)
 		return
@@ -145,7 +147,7 @@ func (g *Group) recordLeaderContact(message *raftpb.Message) {
 // three voters gone, the other two must agree.
 func (g *Group) receivePreVote(received Received) {
 	request, status := received.Raft, g.raft.BasicStatus()
-	own, offered := g.log.getLastEntryID(), entryID{request.GetLogTerm(), request.GetIndex()}
+	own, offered := g.log.getLastEntryID(), fence.EntryID{Term: request.GetLogTerm(), Index: request.GetIndex()}
 	switch {
 	case g.IsLeader():
 		g.heartbeat.isRequested = true
@@ -155,7 +157,7 @@ func (g *Group) receivePreVote(received Received) {
 		// Raft ignores the request, but this node may be about to suspect the leader too.
 		g.election.bufferPreVote(received)
 	case request.GetTerm() <= status.GetTerm():
-	case offered.isBefore(own) && g.election.attemptCount == 0:
+	case offered.IsBefore(own) && g.election.attemptCount == 0:
 		g.Campaign()
 	case offered == own && status.RaftState == raft.StatePreCandidate:
 		// If two simultaneous candidates granted each other's requests, each would vote for itself.
@@ -184,7 +186,7 @@ func (g *Group) HandlePeerReturn(nodeID uint64) {
 	}
 	g.heartbeat.hasActivity = true
 	g.election.resetBackoff(g.environment)
-	if g.fence.isProbing() {
-		g.repeatProbes()
+	if g.fence.IsProbing() {
+		g.sendProbes()
 	}
 }

@@ -4,7 +4,9 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/lineage"
 )
 
 // The caller increases Environment.Tick once per TickInterval.
@@ -25,8 +27,12 @@ type Environment struct {
 	Peers           Peers
 	Directory       Directory
 	Random          *rand.Rand
+	// Hooks is nil outside simulations.
+	Hooks *testhook.Hooks
 
-	Tick uint64
+	// Lineage is replaced together with a call of each group's HandleLineageChange.
+	Lineage *lineage.State
+	Tick    uint64
 	// Time is the wall clock in Unix milliseconds, which a leader puts into its commands.
 	Time int64
 	// MustTransferLeadership makes leaders transfer their leadership, and followers not campaign.
@@ -59,6 +65,8 @@ type Peers interface {
 type Directory interface {
 	// IsLost reports whether the node's disk is known never to return.
 	IsLost(nodeID uint64) bool
+	// IsForcedLost reports whether an operator has accepted the loss of what only the node holds.
+	IsForcedLost(nodeID uint64) bool
 	// ListKnownRoutes returns the routes that the node has for the partition of descriptor.
 	ListKnownRoutes(descriptor *pb.Descriptor) []*pb.Route
 }

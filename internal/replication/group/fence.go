@@ -1,207 +1,136 @@
 package group
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
-	"github.com/telwick/telwick/internal/replication/statemachine"
+	"github.com/telwick/telwick/internal/replication/fence"
 )
+
+// This file gives the replica's fence its inputs and performs its steps. Package fence has the rules.
 
 const probeIntervalTicks = 3
 
-// Fence keeps a replica out of Raft until it cannot contradict what it may have forgotten.
-//
-// A disk that was rolled back looks like an ordinary restart, so every replica that starts may
-// have lost votes and acknowledged entries. Whatever it promised, it promised to another voter:
-//
-//  1. Until every other voter that is not lost has answered a probe, it drops all Raft messages.
-//  2. It then moves to the largest term among the answers and votes for itself in that term, so
-//     it neither votes twice in a term nor acknowledges a deposed leader.
-//  3. Until its own log reaches the most up-to-date answer, minLastEntryID, it does not campaign
-//     and votes only for a candidate that has reached it. No committed entry can be lost.
-type Fence struct {
-	stage fenceStage
-	// nonce identifies answers given since the fence became active.
-	nonce uint64
-	// descriptor is the newest known. An old disk may name voters that have been replaced.
-	descriptor     *pb.Descriptor
-	answers        map[uint64]*pb.ProbeAnswer
-	minLastEntryID entryID
-	// priorIndexBound bounds the splits that the replica may have applied before it started.
-	priorIndexBound uint64
-	probeTick       uint64
-}
-
-type fenceStage int
-
-const (
-	fenceProbing fenceStage = iota
-	fenceCatchingUp
-	fenceInactive
-)
-
-func newActiveFence(nonce uint64) *Fence {
-	return &Fence{nonce: nonce, answers: map[uint64]*pb.ProbeAnswer{}}
-}
-
-// NewInactiveFence returns the fence of a replica that has never voted.
-func NewInactiveFence(priorIndexBound uint64) *Fence {
-	return &Fence{stage: fenceInactive, priorIndexBound: priorIndexBound}
-}
-
-// newSplitFence returns Config.Fence for the right side of the split at splitIndex. The right side
-// is new to this node only if the split entered the log after the left side's probes were answered.
-func (f *Fence) newSplitFence(splitIndex uint64) *Fence {
-	if !f.isActive() && splitIndex > f.priorIndexBound {
-		return NewInactiveFence(0)
-	}
-	return nil
-}
-
-func (f *Fence) isActive() bool { return f.stage != fenceInactive }
-
-func (f *Fence) isProbing() bool { return f.stage == fenceProbing }
-
-func (f *Fence) observeDescriptor(descriptor *pb.Descriptor) {
-	if f.isActive() && descriptor.GetEpoch() > f.descriptor.GetEpoch() {
-		f.descriptor = descriptor
-	}
-}
-
-// admitMessage reports whether Raft may see message, which it may change.
-func (f *Fence) admitMessage(message *raftpb.Message, lastIndex uint64) bool {
-	if f.isProbing() {
-		return false
-	}
-	switch message.GetType() {
-	case raftpb.MsgHeartbeat:
-		// The leader's commit index assumes that this log still holds what it acknowledged.
-		if f.isActive() || message.GetCommit() > lastIndex {
-			message.Commit = nil
-		}
-	case raftpb.MsgPreVote, raftpb.MsgVote:
-		return !f.isActive() || !(entryID{message.GetLogTerm(), message.GetIndex()}).isBefore(f.minLastEntryID)
-	case raftpb.MsgTimeoutNow:
-		return !f.isActive()
-	}
-	return true
-}
-
-func (f *Fence) listOtherVoters(environment *Environment) []*pb.Member {
-	var voters []*pb.Member
-	for _, voter := range f.descriptor.ListVoters() {
-		if voter.NodeId != environment.NodeID && !environment.Directory.IsLost(voter.NodeId) {
-			voters = append(voters, voter)
-		}
-	}
-	return voters
-}
-
-// listAwaitedNodes returns the nodes whose answers the fence lacks.
-func (f *Fence) listAwaitedNodes(environment *Environment) []uint64 {
-	var nodeIDs []uint64
-	for _, voter := range f.listOtherVoters(environment) {
-		if f.answers[voter.ReplicaId] == nil {
-			nodeIDs = append(nodeIDs, voter.NodeId)
-		}
-	}
-	return nodeIDs
-}
-
-// hasAllAnswers also requires that the voters that are not lost form a quorum. Otherwise the lost
-// ones may have been replaced, and nobody whom the fence asks would know by whom.
-func (f *Fence) hasAllAnswers(environment *Environment) bool {
-	isSurvivor := func(voter *pb.Member) bool { return !environment.Directory.IsLost(voter.NodeId) }
-	return len(f.listAwaitedNodes(environment)) == 0 && statemachine.HasQuorum(f.descriptor, isSurvivor)
-}
-
-// evaluateAnswers ends the probing stage, and returns the largest term among the answers.
-func (f *Fence) evaluateAnswers(environment *Environment, lastIndex uint64) (term uint64) {
-	var newest entryID
-	for _, voter := range f.listOtherVoters(environment) {
-		answer := f.answers[voter.ReplicaId]
-		term, f.priorIndexBound = max(term, answer.Term), max(f.priorIndexBound, answer.LastIndex)
-		if last := (entryID{answer.LastTerm, answer.LastIndex}); newest.isBefore(last) {
-			newest = last
-		}
-	}
-	if f.isProbing() {
-		f.stage, f.minLastEntryID = fenceCatchingUp, newest
-		f.priorIndexBound = max(f.priorIndexBound, lastIndex)
-	} else if newest.isBefore(f.minLastEntryID) {
-		f.minLastEntryID = newest
-	}
-	return term
+// prober holds the state of the probes of an active fence.
+type prober struct {
+	// nonce identifies the answers given since the fence became active.
+	nonce   uint64
+	dueTick uint64
 }
 
 // Fence returns Config.Fence for the group that replaces this one after a snapshot.
-func (g *Group) Fence() *Fence { return g.fence }
+func (g *Group) Fence() fence.Fence { return g.fence }
 
 // IsRecovering reports whether the fence is active.
-func (g *Group) IsRecovering() bool { return g.fence.isActive() }
+func (g *Group) IsRecovering() bool { return g.fence.IsActive() }
 
 // MayReplaySplit reports whether the replica may yet apply a split that it applied before it started.
-func (g *Group) MayReplaySplit() bool {
-	return g.fence.isActive() || g.appliedIndex < min(g.fence.priorIndexBound, g.log.getLastIndex())
+func (g *Group) MayReplaySplit() bool { return !g.fence.HasReplayed(g.getAppliedEntryID()) }
+
+func (g *Group) getAppliedEntryID() fence.EntryID {
+	return fence.EntryID{Term: g.appliedTerm, Index: g.appliedIndex}
 }
 
-// admitThroughFence reports whether Raft may see the message. It asks a sender that is newer than
-// the fence's descriptor for a newer one.
+func (g *Group) getEvidence() fence.Evidence {
+	return fence.Evidence{Lineage: g.environment.Lineage, IsForcedLost: g.environment.Directory.IsForcedLost}
+}
+
+// HandleLineageChange reports a new Environment.Lineage. It must precede any other input.
+func (g *Group) HandleLineageChange() {
+	// An answer counts only if it was given after its node stored this node's stamp.
+	g.prober.dueTick = min(g.prober.dueTick, g.environment.Tick+1)
+	g.heartbeat.hasActivity = true
+	g.advanceFence()
+}
+
+// admitThroughFence reports whether Raft may see the message, which it may change.
 func (g *Group) admitThroughFence(received Received) bool {
-	isAdmitted := g.fence.admitMessage(received.Raft, g.log.getLastIndex())
-	if !isAdmitted && received.FromReplicaID >= g.fence.descriptor.GetNextReplicaId() {
-		g.sendProbe(received.FromNodeID, received.FromReplicaID, g.fence.nonce)
+	if !g.fence.CanExchange(received.FromNodeID, g.environment.Lineage) {
+		// A sender that is newer than the fence's descriptor knows a newer one.
+		if g.fence.IsProbing() && received.FromReplicaID >= g.fence.GetDescriptor().NextReplicaId {
+			g.sendProbe(received.FromNodeID, received.FromReplicaID, g.prober.nonce)
+		}
+		return false
 	}
-	return isAdmitted
+	switch message := received.Raft; message.GetType() {
+	case raftpb.MsgHeartbeat:
+		// The leader's commit index assumes that this log still holds what it acknowledged.
+		if g.fence.IsActive() || message.GetCommit() > g.log.getLastIndex() {
+			message.Commit = nil
+		}
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		return g.fence.CanVoteFor(fence.EntryID{Term: message.GetLogTerm(), Index: message.GetIndex()})
+	case raftpb.MsgTimeoutNow:
+		return !g.fence.IsActive()
+	}
+	return true
 }
 
 func (g *Group) sendProbe(nodeID, replicaID, nonce uint64) {
 	g.sendControl(nodeID, replicaID, &pb.ReplicaControl{Kind: &pb.ReplicaControl_ProbeNonce{ProbeNonce: nonce}})
 }
 
-func (g *Group) tickFence() {
-	if g.fence.isActive() && g.environment.Tick >= g.fence.probeTick {
-		g.CheckMembership()
-		g.advanceFence()
-	}
-}
-
-func (g *Group) repeatProbes() {
-	g.fence.probeTick = 0
-	g.advanceFence()
-}
-
-// advanceFence evaluates the answers, and sends probes if they are due. Probes continue during the
-// catch-up, because a voter that crashes can lose unsynced entries that it had reported.
-func (g *Group) advanceFence() {
-	f := g.fence
-	if g.isStopped || !f.isActive() {
-		return
-	}
-	f.observeDescriptor(g.descriptor)
-	if g.environment.Tick >= f.probeTick {
-		f.probeTick = g.environment.Tick + probeIntervalTicks
-		for _, voter := range f.listOtherVoters(g.environment) {
-			g.sendProbe(voter.NodeId, voter.ReplicaId, f.nonce)
+func (g *Group) sendProbes() {
+	g.prober.dueTick = g.environment.Tick + probeIntervalTicks
+	for _, member := range g.fence.GetDescriptor().Members {
+		if member.NodeId != g.environment.NodeID && !g.environment.Directory.IsLost(member.NodeId) {
+			g.sendProbe(member.NodeId, member.ReplicaId, g.prober.nonce)
 		}
 	}
-	if !f.hasAllAnswers(g.environment) {
+}
+
+func (g *Group) tickFence() {
+	if !g.fence.IsActive() || g.environment.Tick < g.prober.dueTick {
 		return
 	}
-	// A lost voter may have known a newer descriptor. The directory is updated before a loss is known.
-	answered := f.descriptor
 	g.CheckMembership()
-	if g.isStopped || f.descriptor != answered {
+	g.advanceFence()
+	if !g.isStopped && g.fence.IsActive() {
+		g.sendProbes()
+	}
+}
+
+func (g *Group) advanceFence() {
+	if g.isStopped {
 		return
 	}
-	wasProbing := f.isProbing()
-	term := f.evaluateAnswers(g.environment, g.log.getLastIndex())
-	if wasProbing {
-		g.voteForSelf(term)
+	wasActive := g.fence.IsActive()
+	step := g.fence.Advance(g.getEvidence(), g.log.getLastEntryID(), g.getAppliedEntryID())
+	if step.MustStepDown {
+		g.prober = prober{nonce: g.environment.Random.Uint64()}
+		g.restartRaft()
+	}
+	if step.IsForced {
+		g.logger.Warn("the replica resumes without the answer of a node that was declared lost with --force")
+	}
+	if step.IsBehind {
+		g.MarkBehind()
+	}
+	if step.SpentTerm != 0 {
+		g.voteForSelf(step.SpentTerm)
+	}
+	g.storeCompleteSequence()
+	if step.HasPassed {
 		g.replayBufferedPreVote()
 	}
-	g.deactivateFenceIfCaughtUp()
+	if wasActive && !g.fence.IsActive() {
+		g.logger.Debug("replica has recovered", "term", g.term, "last_index", g.log.getLastIndex())
+		g.effects.addEvent(FenceDeactivated)
+		if g.leaderID == raft.None {
+			g.startElection(raft.None)
+		}
+	}
+}
+
+func (g *Group) storeCompleteSequence() {
+	if sequence := g.fence.GetCompleteSequence(); sequence != g.log.GetCompleteSequence() {
+		g.log.SetCompleteSequence(sequence)
+		g.log.Append(g.log.HardState(), nil)
+		g.RequireSync()
+	}
 }
 
 // voteForSelf moves to term, if it is not behind, with a vote for this replica unless one is stored.
@@ -214,46 +143,51 @@ func (g *Group) voteForSelf(term uint64) {
 	}
 }
 
-func (g *Group) deactivateFenceIfCaughtUp() {
-	if g.fence.stage != fenceCatchingUp || g.log.getLastEntryID().isBefore(g.fence.minLastEntryID) {
-		return
-	}
-	g.fence = NewInactiveFence(g.fence.priorIndexBound)
-	g.logger.Debug("replica has recovered", "term", g.term, "last_index", g.log.getLastIndex())
-	g.effects.addEvent(FenceDeactivated)
-	if g.leaderID == raft.None {
-		g.startElection(raft.None)
-	}
+// NewProbeAnswer returns the answer to a probe from nodeID, for a node that has never held the replica.
+func (e *Environment) NewProbeAnswer(nodeID, nonce uint64) *pb.ReplicaControl {
+	answer := &pb.ProbeAnswer{Nonce: nonce, Stamp: cmp.Or(e.Lineage.GetPeerStamp(nodeID), &pb.Stamp{})}
+	return &pb.ReplicaControl{Kind: &pb.ReplicaControl_ProbeAnswer{ProbeAnswer: answer}}
 }
 
 // answerProbe answers even behind its own fence, so that a cluster can restart as a whole. It
-// first replays its log, which may hold a newer descriptor.
+// first applies the committed entries that may hold a newer descriptor.
 func (g *Group) answerProbe(received Received, nonce uint64) {
-	if g.appliedIndex < g.startCommitIndex {
+	if g.appliedIndex < min(g.commitIndex, g.log.confChangeBound) {
 		return
 	}
-	last := g.log.getLastEntryID()
-	g.sendControl(received.FromNodeID, received.FromReplicaID, &pb.ReplicaControl{Kind: &pb.ReplicaControl_ProbeAnswer{ProbeAnswer: &pb.ProbeAnswer{
-		Nonce: nonce, Term: g.raft.BasicStatus().GetTerm(), LastTerm: last.term, LastIndex: last.index, Partition: g.descriptor,
-	}}})
+	control, last := g.environment.NewProbeAnswer(received.FromNodeID, nonce), g.log.getLastEntryID()
+	answer := control.GetProbeAnswer()
+	answer.Term, answer.LastTerm, answer.LastIndex, answer.Partition = g.raft.BasicStatus().GetTerm(), last.Term, last.Index, g.descriptor
+	for _, member := range g.fence.GetDescriptor().Members {
+		if g.environment.Directory.IsForcedLost(member.NodeId) {
+			answer.ForcedLostNodeIds = append(answer.ForcedLostNodeIds, member.NodeId)
+		}
+	}
+	g.sendControl(received.FromNodeID, received.FromReplicaID, control)
 	switch {
 	case g.IsLeader():
 		// The next append shows whether the follower still has what it acknowledged.
 		g.raft.ReportUnreachable(received.FromReplicaID)
 		g.heartbeat.isRequested = true
+		g.remotes.findOrAdd(received.FromReplicaID, received.FromNodeID).hasPassedFence = false
 	case received.FromReplicaID == g.leaderID:
 		g.forgetLeader()
-	case g.fence.isProbing() && g.fence.answers[received.FromReplicaID] == nil && g.fence.probeTick < g.environment.Tick+probeIntervalTicks:
-		// The prober has started since the last probe was sent.
-		g.repeatProbes()
 	}
 }
 
 func (g *Group) recordProbeAnswer(replicaID uint64, answer *pb.ProbeAnswer) {
-	if !g.fence.isActive() || answer.Nonce != g.fence.nonce || answer.Partition.GetPartitionId() != g.partitionID {
+	isOtherPartition := answer.Partition != nil && answer.Partition.PartitionId != g.partitionID
+	if !g.fence.IsActive() || answer.Nonce != g.prober.nonce || isOtherPartition {
 		return
 	}
-	g.fence.answers[replicaID] = answer
-	g.ObserveDescriptor(answer.Partition)
+	if answer.Partition != nil {
+		g.ObserveDescriptor(answer.Partition)
+	}
+	g.fence.RecordAnswer(fence.Answer{
+		ReplicaID: replicaID, Term: answer.Term, Last: fence.EntryID{Term: answer.LastTerm, Index: answer.LastIndex},
+		Descriptor: answer.Partition, Stamp: answer.Stamp, ForcedLostNodeIDs: answer.ForcedLostNodeIds,
+	})
+	// After a forced loss, only the directory may know that the voters have been replaced.
+	g.CheckMembership()
 	g.advanceFence()
 }

@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/fence"
 	"github.com/telwick/telwick/internal/replication/statemachine"
 	"github.com/telwick/telwick/internal/storage"
 )
@@ -39,8 +40,8 @@ type Config struct {
 	// Descriptor, AppliedIndex and AppliedTerm describe the replica's state machine.
 	Descriptor                *pb.Descriptor
 	AppliedIndex, AppliedTerm uint64
-	// Fence is nil for a replica that may have lost votes or entries, which gets an active one.
-	Fence  *Fence
+	// Fence, if nil, is an active one with the evidence in Log.
+	Fence  *fence.Fence
 	Logger *slog.Logger
 }
 
@@ -63,6 +64,8 @@ type Group struct {
 	log  raftStorage
 	// commitIndex, term and leaderID are Raft's values as of the last Ready.
 	commitIndex, term, leaderID uint64
+	// syncedIndex is an index up to which a leader's own log is durable.
+	syncedIndex uint64
 	// descriptor, span, appliedIndex and appliedTerm are the state machine's as of the last FinishApply.
 	// Invariant: log.FirstIndex-1 <= appliedIndex <= commitIndex <= log.LastIndex.
 	descriptor                *pb.Descriptor
@@ -74,7 +77,8 @@ type Group struct {
 	unapplied applyQueue
 	reads     readIndexQueue
 	remotes   remoteReplicaSet
-	fence     *Fence
+	fence     fence.Fence
+	prober    prober
 	election  electionTimer
 	heartbeat heartbeatTimer
 	move      moveDriver
@@ -95,13 +99,15 @@ func New(config Config) *Group {
 		appliedIndex: config.AppliedIndex,
 		appliedTerm:  config.AppliedTerm,
 		unapplied:    applyQueue{lastIndex: config.AppliedIndex},
-		fence:        config.Fence,
+		fence:        fence.New(config.Environment.NodeID, config.Descriptor, config.Log.GetCompleteSequence()),
 	}
 	g.logger = config.Logger.With("partition", g.partitionID, "replica", g.replicaID)
 	g.proposals.effects, g.changes.effects = &g.effects, &g.effects
 	g.reads = readIndexQueue{effects: &g.effects, nonce: g.environment.Random.Uint64()}
-	if g.fence == nil {
-		g.fence = newActiveFence(g.environment.Random.Uint64())
+	g.prober.nonce = g.environment.Random.Uint64()
+	if config.Fence != nil {
+		g.fence = *config.Fence
+		g.fence.ObserveDescriptor(g.descriptor)
 	}
 	return g
 }
@@ -116,6 +122,9 @@ func (g *Group) Start() {
 	g.effects.addEvent(DescriptorChanged)
 	g.election.schedule(g.environment)
 	g.advanceFence()
+	if g.fence.IsActive() {
+		g.sendProbes()
+	}
 }
 
 // reconcileLog makes the log continue from the applied state. The two are written separately, so
@@ -127,7 +136,12 @@ func (g *Group) reconcileLog() {
 	if g.appliedTerm > stored.GetTerm() {
 		hardState = newHardState(g.appliedTerm, raft.None, g.appliedIndex)
 	}
-	if !g.log.hasEntry(entryID{g.appliedTerm, g.appliedIndex}) {
+	if !g.log.hasEntry(g.getAppliedEntryID()) {
+		// A log that starts after the applied entry loses entries that the replica has acknowledged.
+		if g.log.getFirstIndex() > g.appliedIndex+1 {
+			g.fence = fence.New(g.environment.NodeID, g.descriptor, 0)
+		}
+		g.log.SetCompleteSequence(g.fence.GetCompleteSequence())
 		g.log.Reset(g.appliedIndex, g.appliedTerm, hardState)
 		g.RequireSync()
 	} else if stored.GetCommit() < g.appliedIndex {
@@ -193,6 +207,7 @@ func (g *Group) Tick() {
 	g.tickProposals()
 	g.tickReads()
 	g.tickChanges()
+	g.proposeForcedLoss()
 	g.advanceMove()
 }
 

@@ -3,6 +3,7 @@ package group
 import (
 	"slices"
 
+	"github.com/telwick/telwick/internal/replication/fence"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -23,6 +24,8 @@ type Log interface {
 	Append(state *raftpb.HardState, entries []*raftpb.Entry)
 	Reset(index, term uint64, state *raftpb.HardState)
 	SetDurableApplied(index uint64)
+	GetCompleteSequence() uint64
+	SetCompleteSequence(sequence uint64)
 }
 
 // logAccess is the reason for which Raft asks for entries. Raft expects Storage.Entries to wait for
@@ -111,24 +114,19 @@ func (s *raftStorage) getLastIndex() uint64 {
 	return index
 }
 
-func (s *raftStorage) getLastEntryID() entryID {
+func (s *raftStorage) getLastEntryID() fence.EntryID {
 	index := s.getLastIndex()
 	term, _ := s.Term(index) // The last index always has a term.
-	return entryID{term, index}
+	return fence.EntryID{Term: term, Index: index}
 }
 
-func (s *raftStorage) hasEntry(id entryID) bool {
-	term, err := s.Term(id.index)
-	return err == nil && term == id.term
+func (s *raftStorage) hasEntry(id fence.EntryID) bool {
+	term, err := s.Term(id.Index)
+	return err == nil && term == id.Term
 }
 
-// entryID identifies a log entry. A log is as up to date as its last entryID is large.
-type entryID struct{ term, index uint64 }
-
-func getEntryID(entry *raftpb.Entry) entryID { return entryID{entry.GetTerm(), entry.GetIndex()} }
-
-func (id entryID) isBefore(other entryID) bool {
-	return id.term < other.term || (id.term == other.term && id.index < other.index)
+func getEntryID(entry *raftpb.Entry) fence.EntryID {
+	return fence.EntryID{Term: entry.GetTerm(), Index: entry.GetIndex()}
 }
 
 func newHardState(term, vote, commitIndex uint64) *raftpb.HardState {

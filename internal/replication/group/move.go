@@ -22,8 +22,21 @@ func (g *Group) ProposeMove(request *pb.MoveRequest, callback Callback) error {
 		return g.NewError(pb.Code_CODE_UNAVAILABLE, "too few of the remaining replicas have caught up")
 	}
 	g.proposeDescriptor(next)
+	g.move.confirmableLearnerID = next.Move.AddedReplicaId
 	g.changes.add(g.environment.Tick, func(descriptor *pb.Descriptor) bool { return proto.Equal(descriptor, next) }, callback)
 	return nil
+}
+
+// ConfirmLearner reports, after a read barrier, whether the recipient of a snapshot may start without
+// a fence, so that a repair can finish while a voter is down. It is true at most once for a replica:
+// a second snapshot may go to a clone of the node.
+func (g *Group) ConfirmLearner(replicaID uint64) bool {
+	isAdded := statemachine.GetMoveStage(g.descriptor) == statemachine.StageCatchingUp && g.descriptor.Move.AddedReplicaId == replicaID
+	if !isAdded || g.move.confirmableLearnerID != replicaID {
+		return false
+	}
+	g.move.confirmableLearnerID = 0
+	return true
 }
 
 func (g *Group) hasCaughtUpQuorum(descriptor *pb.Descriptor) bool {
@@ -73,7 +86,7 @@ func (g *Group) getMoveStatus() moveStatus {
 	learner, progress := g.descriptor.FindMember(g.descriptor.Move.AddedReplicaId), g.getProgress()
 	remote, isCaughtUp := g.remotes.find(learner.ReplicaId), g.isCaughtUp(learner, progress)
 	isReceivingEntries := !isCaughtUp && progress[learner.ReplicaId].Match > remote.tickMatchIndex
-	status.canPromote = isCaughtUp && g.hasCaughtUpQuorum(statemachine.EnterJoint(g.descriptor))
+	status.canPromote = isCaughtUp && remote.hasPassedFence && g.hasCaughtUpQuorum(statemachine.EnterJoint(g.descriptor))
 	status.isProgressing = remote.isSendingSnapshot || isReceivingEntries
 	status.isSilent = g.environment.Peers.CountSilentTicks(learner.NodeId) >= learnerSilenceTicks
 	status.isLost = g.environment.Directory.IsLost(learner.NodeId)

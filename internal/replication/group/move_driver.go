@@ -13,14 +13,19 @@ const (
 	successorTimeoutTicks = 3 * TicksPerSecond
 )
 
-// moveDriver chooses a leader's next step in the move that the descriptor records. It holds only
-// timers, so any leader can continue a move.
+// moveDriver chooses a leader's next step in the move that the descriptor records. Any leader can
+// continue a move.
 type moveDriver struct {
 	// retryTick is when the next step may be proposed, unless the descriptor changes before.
 	retryTick uint64
 	// progressTick is when the move last advanced.
 	progressTick      uint64
 	isLearnerDiskFull bool
+	// confirmableLearnerID is the replica that this leader has added in its term, until it has
+	// told one process that the replica needs no fence.
+	confirmableLearnerID uint64
+	// isLearnerFenced is true if the added replica would wait for a voter that is down.
+	isLearnerFenced bool
 }
 
 // moveStatus is what the leader observes about a move.
@@ -59,7 +64,7 @@ func (d *moveDriver) chooseStep(tick uint64, status moveStatus) moveStep {
 		return stepLeaveJoint
 	case status.canPromote:
 		return stepEnterJoint
-	case status.isSilent || status.isLost || d.isLearnerDiskFull || idleTicks >= moveTimeoutTicks:
+	case status.isSilent || status.isLost || d.isLearnerDiskFull || d.isLearnerFenced || idleTicks >= moveTimeoutTicks:
 		return stepRollBack
 	}
 	return stepWait
@@ -70,4 +75,6 @@ func (d *moveDriver) recordProgress(tick uint64) { d.progressTick = tick }
 func (d *moveDriver) recordProposal(tick uint64) { d.retryTick = tick + moveRetryTicks }
 
 // reset starts the timers of a new descriptor.
-func (d *moveDriver) reset(tick uint64) { *d = moveDriver{progressTick: tick} }
+func (d *moveDriver) reset(tick uint64) {
+	*d = moveDriver{progressTick: tick, confirmableLearnerID: d.confirmableLearnerID}
+}

@@ -12,7 +12,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/fence"
 	"github.com/telwick/telwick/internal/replication/group"
+	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/internal/replication/raftlog"
 	"github.com/telwick/telwick/internal/replication/statemachine"
 	"github.com/telwick/telwick/internal/replication/transport"
@@ -54,10 +56,21 @@ type testReplica struct {
 	isDirty, isStopped bool
 }
 
+// newLineage returns the lineage of a first process, which stores the first stamp of each other node.
+func newLineage(nodeID uint64) *lineage.State {
+	const processID, maxNodeID = 1, 9
+	state := lineage.Start(nodeID, processID, lineage.Disk{Record: &pb.LineageRecord{}})
+	for peerID := uint64(1); peerID <= maxNodeID; peerID++ {
+		state = state.HandleRequest(&pb.StampRequest{NodeId: peerID, Stamp: &pb.Stamp{ProcessId: processID, Sequence: 1}})
+	}
+	return state
+}
+
 func newTestNode(c *testCluster, nodeID uint64, logCacheSize int64) *testNode {
 	n := &testNode{cluster: c, pending: map[stage][]func(){}, isPaused: map[stage]bool{}, suspicionTicks: map[uint64]uint64{}}
 	n.environment = group.Environment{
 		NodeID: nodeID, MaxUncommittedSize: 32 << 20, MaxApplyLagSize: 4 << 20, Peers: n, Directory: n, Random: rand.New(rand.NewPCG(nodeID, 0)), Time: scriptTime,
+		Lineage: newLineage(nodeID),
 	}
 	var err error
 	n.log, err = raftlog.Open(raftlog.Options{FS: vfs.NewMem(), Directory: "log", CacheSize: logCacheSize})
@@ -82,6 +95,8 @@ func (n *testNode) CountSilentTicks(nodeID uint64) uint64 {
 
 func (n *testNode) IsLost(uint64) bool { return false }
 
+func (n *testNode) IsForcedLost(uint64) bool { return false }
+
 func (n *testNode) ListKnownRoutes(*pb.Descriptor) []*pb.Route { return nil }
 
 func (n *testNode) findReplica(partitionID uint64) *testReplica {
@@ -93,12 +108,12 @@ func (n *testNode) findReplica(partitionID uint64) *testReplica {
 	return nil
 }
 
-func (n *testNode) startReplica(state *statemachine.State, fence *group.Fence) *testReplica {
+func (n *testNode) startReplica(state *statemachine.State, initial *fence.Fence) *testReplica {
 	descriptor := state.Descriptor()
 	id := raftlog.GroupID{PartitionID: descriptor.PartitionId, ReplicaID: descriptor.FindMemberOnNode(n.environment.NodeID).ReplicaId}
 	r := &testReplica{log: n.log.OpenGroup(id), applier: statemachine.NewApplier(n.engine, state)}
 	r.Group = group.New(group.Config{
-		Environment: &n.environment, Log: memoryOnlyLog{r.log}, Fence: fence, Logger: slog.New(slog.DiscardHandler),
+		Environment: &n.environment, Log: memoryOnlyLog{r.log}, Fence: initial, Logger: slog.New(slog.DiscardHandler),
 		Descriptor: descriptor, AppliedIndex: state.AppliedIndex(), AppliedTerm: state.AppliedTerm(),
 	})
 	n.replicas = append(n.replicas, r)
@@ -205,7 +220,7 @@ func (n *testNode) handleEvent(r *testReplica, event group.Event) {
 		n.stopReplica(r)
 	case group.Split:
 		n.trace("events", r.PartitionID(), "split")
-		right := n.startReplica(event.Right, event.Fence)
+		right := n.startReplica(event.Right, &event.Fence)
 		if r.IsLeader() {
 			n.giveInput(right, right.Campaign)
 		}
@@ -232,7 +247,7 @@ func (n *testNode) sendSnapshot(r *testReplica, request group.SnapshotRequest) {
 	committed, _, err := r.applier.TryCommit()
 	require.NoError(n.cluster.t, err)
 	n.trace("events", r.PartitionID(), "snapshot to n%d at index %d", request.Recipient.NodeId, r.AppliedIndex())
-	recipient.startReplica(statemachine.Import(committed.State().Export()), group.NewInactiveFence(r.AppliedIndex()))
+	recipient.startReplica(statemachine.Import(committed.State().Export()), new(fence.NewInactive(request.Recipient.NodeId, r.Descriptor(), 1)))
 	r.FinishSnapshot(request, r.AppliedIndex(), nil)
 }
 

@@ -18,7 +18,7 @@ const (
 // write that was acknowledged before the call.
 func (g *Group) QueueRead(callback Callback) {
 	switch {
-	case g.fence.isProbing():
+	case g.fence.IsProbing():
 		g.effects.addCompletion(callback, g.newNotLeaderError())
 	case len(g.reads.waiting) >= MaxQueuedReads:
 		g.effects.addCompletion(callback, g.newOverloadError("too many reads are pending"))
@@ -29,7 +29,11 @@ func (g *Group) QueueRead(callback Callback) {
 }
 
 func (g *Group) canRequestReadIndex() bool {
-	return g.reads.needsRequest() && g.leaderID != raft.None && (!g.IsLeader() || g.isEstablishedLeader())
+	return g.reads.needsRequest() && g.leaderID != raft.None && (!g.IsLeader() || g.canConfirmReads())
+}
+
+func (g *Group) canConfirmReads() bool {
+	return g.isEstablishedLeader() && g.findUnrecordedLoss() == nil
 }
 
 // requestReadIndex asks a majority for the commit index. handleReady gets the answer.

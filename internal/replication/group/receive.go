@@ -50,6 +50,7 @@ func (g *Group) receiveRaftMessage(received Received) {
 		return
 	}
 	sender := g.remotes.findOrAdd(received.FromReplicaID, received.FromNodeID)
+	sender.hasPassedFence = true
 	switch message.GetType() {
 	case raftpb.MsgApp:
 		g.receiveAppend(message)
@@ -64,7 +65,8 @@ func (g *Group) receiveRaftMessage(received Received) {
 		g.receivePreVote(received)
 	case raftpb.MsgReadIndex:
 		// A group with one voter would answer before it knows its commit index.
-		if g.isEstablishedLeader() || len(g.descriptor.ListVoters()) != 1 {
+		knowsCommitIndex := g.isEstablishedLeader() || len(g.descriptor.ListVoters()) != 1
+		if knowsCommitIndex && g.findUnrecordedLoss() == nil {
 			g.stepRaft(message)
 		}
 	case raftpb.MsgTimeoutNow:
@@ -120,6 +122,7 @@ func (g *Group) receiveHeartbeatResponse(sender *remoteReplica, response *raftpb
 	if g.log.sendCount != sendCount {
 		sender.resendTick = g.environment.Tick + 1
 	}
+	g.advanceMove()
 }
 
 func (g *Group) stepRaft(message *raftpb.Message) {

@@ -1,12 +1,15 @@
 package group
 
-import "github.com/telwick/telwick/internal/replication/statemachine"
+import (
+	"github.com/telwick/telwick/internal/replication/fence"
+	"github.com/telwick/telwick/internal/replication/statemachine"
+)
 
 // recoveryScan is the progress of CommitRecoverableEntries.
 type recoveryScan struct {
 	isReading bool
 	// split is the first uncommitted split, once it has been found.
-	split entryID
+	split fence.EntryID
 }
 
 // CommitRecoverableEntries commits the log of a replica whose majority is lost, since any entry in
@@ -15,7 +18,7 @@ type recoveryScan struct {
 // repeats the call until it reports that those entries are applied.
 func (g *Group) CommitRecoverableEntries() (isApplied bool) {
 	commitIndex, lastIndex := g.log.HardState().GetCommit(), g.log.getLastIndex()
-	isBeforeSplit := g.recovery.split.index == commitIndex+1 && g.log.hasEntry(g.recovery.split)
+	isBeforeSplit := g.recovery.split.Index == commitIndex+1 && g.log.hasEntry(g.recovery.split)
 	if commitIndex == lastIndex || isBeforeSplit {
 		g.requestApply()
 		return g.appliedIndex >= commitIndex

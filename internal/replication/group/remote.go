@@ -15,6 +15,8 @@ type remoteReplica struct {
 	sentIndex, sentCommitIndex uint64
 	// pendingCommitUpdate only advances the replica's commit index, so the next append can replace it.
 	pendingCommitUpdate *raftpb.Message
+	// isCommitUpdateDue is true if pendingCommitUpdate waits only for the leader's sync.
+	isCommitUpdateDue bool
 	// acknowledgedIndex is the index in the last acknowledgement to the replica, and matchIndex in
 	// the last one from it.
 	acknowledgedIndex, matchIndex uint64
@@ -24,6 +26,8 @@ type remoteReplica struct {
 	resendTick   uint64
 	isReadingLog bool
 
+	// hasPassedFence is true if the replica has sent a Raft message since its last snapshot or probe.
+	hasPassedFence    bool
 	isSendingSnapshot bool
 	snapshotRetryTick uint64
 }
@@ -31,6 +35,10 @@ type remoteReplica struct {
 func (r *remoteReplica) recordAppend(message *raftpb.Message) {
 	r.sentIndex = message.GetIndex() + uint64(len(message.Entries))
 	r.sentCommitIndex, r.pendingCommitUpdate = message.GetCommit(), nil
+}
+
+func (r *remoteReplica) isSnapshotDue(tick uint64) bool {
+	return !r.isSendingSnapshot && tick >= r.snapshotRetryTick
 }
 
 // remoteReplicaSet has an element for each replica that has been a member or has sent a message.

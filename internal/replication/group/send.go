@@ -60,13 +60,37 @@ func (g *Group) sendCommitUpdates(flush FlushPolicy) {
 }
 
 func (g *Group) sendCommitUpdate(recipient *remoteReplica, flush FlushPolicy) {
-	if message := recipient.pendingCommitUpdate; message != nil {
+	if message := recipient.pendingCommitUpdate; message != nil && message.GetCommit() <= g.syncedIndex {
 		recipient.pendingCommitUpdate = nil
 		g.addRaftMessage(recipient, message, flush)
+	}
+	recipient.isCommitUpdateDue = recipient.pendingCommitUpdate != nil
+}
+
+// advanceSyncedIndex sends the commit updates that have waited for the leader's own sync.
+func (g *Group) advanceSyncedIndex(index uint64) {
+	g.syncedIndex = index
+	for _, recipient := range g.remotes.replicas {
+		if recipient.isCommitUpdateDue {
+			g.sendCommitUpdate(recipient, FlushAfterRound)
+		}
 	}
 }
 
 func (g *Group) addRaftMessage(recipient *remoteReplica, message *raftpb.Message, flush FlushPolicy) {
+	if !g.fence.CanExchange(recipient.nodeID, g.environment.Lineage) {
+		g.raft.ReportUnreachable(recipient.replicaID)
+		// A node without the replica sends nothing by itself, and its silence would prolong its exclusion.
+		if message.GetType() == raftpb.MsgHeartbeat || message.GetType() == raftpb.MsgPreVote {
+			g.sendProbe(recipient.nodeID, recipient.replicaID, 0)
+		}
+		return
+	}
+	// Two followers can commit an entry that the leader then loses in a crash. If one of them has
+	// excluded the other, its fence asks only the leader, so nobody may learn of such a commit.
+	if message.GetCommit() > g.syncedIndex {
+		message.Commit = new(g.syncedIndex)
+	}
 	envelope := transport.Envelope{PartitionID: g.partitionID, FromReplicaID: g.replicaID, ToReplicaID: recipient.replicaID, Raft: message}
 	g.effects.Messages = append(g.effects.Messages, Message{envelope, recipient.nodeID, flush})
 }

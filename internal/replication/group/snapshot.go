@@ -1,6 +1,8 @@
 package group
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -23,7 +25,9 @@ func (g *Group) handleMissingReplica(replicaID uint64) {
 	case member == nil:
 	case replicaID == g.leaderID:
 		g.forgetLeader()
-	case g.leaderID != raft.None && !g.IsLeader():
+	case !g.IsLeader() && (g.leaderID != raft.None || member.Role == pb.Role_ROLE_LEARNER):
+	case member.Role == pb.Role_ROLE_LEARNER && g.wouldLearnerStayFenced(replicaID):
+		g.move.isLearnerFenced = true
 	default:
 		g.raft.ReportUnreachable(replicaID)
 		g.heartbeat.hasActivity = true
@@ -31,6 +35,13 @@ func (g *Group) handleMissingReplica(replicaID uint64) {
 			g.requestSnapshot(member)
 		}
 	}
+}
+
+// wouldLearnerStayFenced reports whether a snapshot is due whose recipient could not pass its fence.
+func (g *Group) wouldLearnerStayFenced(replicaID uint64) bool {
+	isDown := func(voter *pb.Member) bool { return !g.environment.isAlive(voter) }
+	isSnapshotDue := g.remotes.find(replicaID).isSnapshotDue(g.environment.Tick)
+	return isSnapshotDue && g.move.confirmableLearnerID != replicaID && slices.ContainsFunc(g.descriptor.ListVoters(), isDown)
 }
 
 // AnnounceMissing tells the other members that this stopped replica needs a snapshot.
@@ -51,7 +62,7 @@ func NewMissingNotice() *pb.ReplicaControl {
 func (g *Group) requestSnapshot(recipient *pb.Member) {
 	remote := g.remotes.find(recipient.ReplicaId)
 	isBeingRemoved := recipient.Role == pb.Role_ROLE_LEARNER && recipient.ReplicaId == g.descriptor.Move.GetRemovedReplicaId()
-	if !isBeingRemoved && !remote.isSendingSnapshot && g.environment.Tick >= remote.snapshotRetryTick {
+	if !isBeingRemoved && remote.isSnapshotDue(g.environment.Tick) {
 		remote.isSendingSnapshot = true
 		g.effects.addEvent(SnapshotRequest{recipient})
 	}
@@ -67,6 +78,7 @@ func (g *Group) PostponeSnapshot(request SnapshotRequest) {
 func (g *Group) FinishSnapshot(request SnapshotRequest, index uint64, err error) {
 	remote, tick := g.remotes.find(request.Recipient.ReplicaId), g.environment.Tick
 	remote.isSendingSnapshot, remote.snapshotRetryTick = false, tick+snapshotRetryTicks
+	remote.hasPassedFence = false
 	if err == nil || pb.HasCode(err, pb.Code_CODE_OVERLOADED) {
 		g.move.recordProgress(tick)
 	}

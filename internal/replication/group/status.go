@@ -21,18 +21,15 @@ func (g *Group) GetRoute() *pb.Route {
 // BuildReport returns the fields of a report that concern replication.
 func (g *Group) BuildReport() *pb.ReplicaReport {
 	last := g.log.getLastEntryID()
-	report := &pb.ReplicaReport{
-		Route:        g.GetRoute(),
-		IsLeader:     g.IsLeader(),
-		IsRecovering: g.IsRecovering(),
-		AppliedIndex: g.appliedIndex,
-		LastIndex:    last.index,
-		LastTerm:     last.term,
+	return &pb.ReplicaReport{
+		Route:          g.GetRoute(),
+		IsLeader:       g.IsLeader(),
+		IsRecovering:   g.IsRecovering(),
+		AppliedIndex:   g.appliedIndex,
+		LastIndex:      last.Index,
+		LastTerm:       last.Term,
+		AwaitedNodeIds: g.fence.ListAwaitedNodes(g.getEvidence()),
 	}
-	if g.fence.isProbing() {
-		report.AwaitedNodeIds = g.fence.listAwaitedNodes(g.environment)
-	}
-	return report
 }
 
 // IsBehind reports whether the replica is known to lack many committed entries.
@@ -51,8 +48,8 @@ func (g *Group) NewError(code pb.Code, format string, arguments ...any) *pb.Erro
 func (g *Group) newNotLeaderError() *pb.Error {
 	leader := g.remotes.find(g.leaderID)
 	switch {
-	case g.fence.isProbing():
-		return g.NewError(pb.Code_CODE_NOT_LEADER, "the replica has restarted and waits for nodes %v", g.fence.listAwaitedNodes(g.environment))
+	case g.fence.IsProbing():
+		return g.NewError(pb.Code_CODE_NOT_LEADER, "the replica has restarted and waits for nodes %v", g.fence.ListAwaitedNodes(g.getEvidence()))
 	case leader == nil:
 		return g.NewError(pb.Code_CODE_NOT_LEADER, "no leader is elected")
 	}

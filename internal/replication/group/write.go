@@ -111,11 +111,11 @@ func (g *Group) prepareProposals() (term uint64, canPropose bool) {
 	}
 	status := g.raft.BasicStatus()
 	hasOtherLeader := status.Lead == g.leaderID && g.leaderID != raft.None && !g.IsLeader()
-	if g.fence.isProbing() || hasOtherLeader {
+	if g.fence.IsProbing() || hasOtherLeader {
 		g.proposals.failQueued(len(g.proposals.queued), g.newNotLeaderError())
 		return 0, false
 	}
-	if status.RaftState != raft.StateLeader || status.LeadTransferee != raft.None || !g.canAcceptWrites() {
+	if status.RaftState != raft.StateLeader || status.LeadTransferee != raft.None || !g.canAcceptWrites() || g.findUnrecordedLoss() != nil {
 		return 0, false
 	}
 	term = status.GetTerm()
@@ -161,6 +161,7 @@ func (g *Group) handleReady() {
 	g.setLeader(term, leaderID)
 	g.heartbeat.hasActivity = true
 	g.reads.confirm(ready.ReadStates)
+	g.reportStep(ready.Messages)
 	for _, message := range ready.Messages {
 		switch message.GetTo() {
 		case raft.LocalAppendThread:
@@ -200,14 +201,20 @@ func (g *Group) RequireSync() { g.effects.SyncID = g.unsynced.requestSync() }
 func (g *Group) FinishSync(syncID uint64) { g.unsynced.finishSync(syncID, g.deliverResponses) }
 
 func (g *Group) deliverResponses(messages []*raftpb.Message) {
+	g.reportStep(messages)
 	for _, message := range messages {
-		if message.GetTo() == g.replicaID {
-			g.stepRaft(message)
-		} else {
+		if message.GetTo() != g.replicaID {
 			g.sendRaftMessage(message)
+			continue
 		}
+		if message.GetType() == raftpb.MsgAppResp && message.GetTerm() == g.term {
+			g.advanceSyncedIndex(message.GetIndex())
+		}
+		g.stepRaft(message)
 	}
-	g.deactivateFenceIfCaughtUp()
+	if !g.fence.IsSettled() {
+		g.advanceFence()
+	}
 }
 
 // queueCommittedEntries is stage 5. A leader does not decode the commands that it proposed.

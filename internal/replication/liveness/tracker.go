@@ -14,14 +14,16 @@ const (
 // Tracker holds the peers that are neighbours, which share a partition with this node, or have sent
 // something recently. It is not safe for concurrent use.
 type Tracker struct {
-	tick  uint64
-	peers map[uint64]*peer
+	tick       uint64
+	peers      map[uint64]*peer
+	hasChanged bool
 }
 
 type peer struct {
-	isNeighbor  bool
-	isSuspected bool
-	receiveTick uint64
+	isNeighbor     bool
+	isSuspected    bool
+	hasSentMessage bool
+	receiveTick    uint64
 }
 
 // NewTracker returns a tracker without peers.
@@ -38,6 +40,7 @@ func (t *Tracker) findOrAdd(nodeID uint64) *peer {
 
 // SetNeighbors replaces the set of neighbours. nodeIDs may have duplicates.
 func (t *Tracker) SetNeighbors(nodeIDs iter.Seq[uint64]) {
+	t.hasChanged = true
 	for _, p := range t.peers {
 		p.isNeighbor = false
 	}
@@ -63,7 +66,7 @@ func (t *Tracker) Tick() (failedNodeIDs []uint64) {
 			continue
 		}
 		if !p.isSuspected {
-			p.isSuspected = true
+			p.isSuspected, t.hasChanged = true, true
 			failedNodeIDs = append(failedNodeIDs, nodeID)
 		}
 		if !p.isNeighbor {
@@ -77,7 +80,8 @@ func (t *Tracker) Tick() (failedNodeIDs []uint64) {
 func (t *Tracker) RecordContact(nodeID uint64) (hasReturned bool) {
 	p := t.findOrAdd(nodeID)
 	hasReturned = p.isSuspected
-	p.isSuspected, p.receiveTick = false, t.tick
+	t.hasChanged = t.hasChanged || hasReturned || !p.hasSentMessage
+	p.isSuspected, p.hasSentMessage, p.receiveTick = false, true, t.tick
 	return hasReturned
 }
 
@@ -85,9 +89,22 @@ func (t *Tracker) RecordContact(nodeID uint64) (hasReturned bool) {
 func (t *Tracker) RecordDisconnect(nodeID uint64) (hasFailed bool) {
 	hasFailed = t.HasRecentContact(nodeID)
 	if hasFailed {
-		t.peers[nodeID].isSuspected = true
+		t.peers[nodeID].isSuspected, t.hasChanged = true, true
 	}
 	return hasFailed
+}
+
+// TakeChange reports whether the neighbours, or the result of IsSuspected or HasSentMessage, may
+// have changed since the last call.
+func (t *Tracker) TakeChange() (hasChanged bool) {
+	hasChanged, t.hasChanged = t.hasChanged, false
+	return hasChanged
+}
+
+// HasSentMessage reports whether anything has arrived from the node since it became known.
+func (t *Tracker) HasSentMessage(nodeID uint64) bool {
+	p := t.peers[nodeID]
+	return p != nil && p.hasSentMessage
 }
 
 // IsSuspected reports whether the node is silent or disconnected. An unknown node is not suspected.

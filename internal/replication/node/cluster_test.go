@@ -18,9 +18,11 @@ import (
 
 	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/control/identity"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/simnet"
 	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/internal/replication/raftlog"
 	"github.com/telwick/telwick/internal/replication/statemachine"
 	"github.com/telwick/telwick/internal/storage"
@@ -32,11 +34,15 @@ const firstPartitionID = 2
 
 // testCluster runs nodes on virtual time, without a controller.
 type testCluster struct {
-	t         *testing.T
-	network   *simnet.Network
-	nodes     map[uint64]*testNode
-	pool      *wire.Pool
+	t       *testing.T
+	network *simnet.Network
+	nodes   map[uint64]*testNode
+	pool    *wire.Pool
+	// lostNodes maps the ID of each lost node to whether its loss was forced.
 	lostNodes sync.Map
+	// markers holds the boot marker of each node's machine.
+	markers map[uint64]*lineage.Marker
+	records []*pb.NodeRecord
 	// directoryRoute is the only route in the directory, or nil.
 	directoryRoute atomic.Pointer[pb.Route]
 	splitSize      atomic.Int64
@@ -55,7 +61,10 @@ type testNode struct {
 
 func runCluster(t *testing.T, nodeCount uint64, test func(t *testing.T, c *testCluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &testCluster{t: t, network: simnet.New(1), nodes: map[uint64]*testNode{}}
+		c := &testCluster{t: t, network: simnet.New(1), nodes: map[uint64]*testNode{}, markers: map[uint64]*lineage.Marker{}}
+		for nodeID := uint64(1); nodeID <= nodeCount; nodeID++ {
+			c.records, c.markers[nodeID] = append(c.records, &pb.NodeRecord{Id: nodeID}), &lineage.Marker{}
+		}
 		c.network.SetConditions(simnet.Conditions{MinDelay: time.Millisecond, MaxDelay: 2 * time.Millisecond})
 		c.splitSize.Store(1 << 30)
 		c.pool = wire.NewPool(&wire.Dialer{Network: c.network.StartHost("client")})
@@ -85,6 +94,12 @@ func (c *testCluster) IsLost(nodeID uint64) bool {
 	return isLost
 }
 
+func (c *testCluster) IsForcedLost(nodeID uint64) bool {
+	isForced, _ := c.lostNodes.Load(nodeID)
+	return isForced == true
+}
+
+func (c *testCluster) ListNodes() []*pb.NodeRecord              { return c.records }
 func (c *testCluster) FindRoutes(position.Interval) []*pb.Route { return nil }
 func (c *testCluster) GetRoute(uint64) *pb.Route                { return c.directoryRoute.Load() }
 func (c *testCluster) GetSplitSize() int64                      { return c.splitSize.Load() }
@@ -115,12 +130,16 @@ func (c *testCluster) startNode(nodeID uint64, bootstrapped ...*pb.Descriptor) {
 	require.NoError(t, err)
 	require.NoError(t, Bootstrap(engine, nodeID, bootstrapped, nil))
 
+	files, err := identity.Open(identity.Config{FS: fs, Directory: "member"})
+	require.NoError(t, err)
+
 	node.host = c.network.StartHost(formatHost(nodeID))
 	getIdentity := func() *pb.Identity { return &pb.Identity{ClusterId: "test", NodeId: nodeID, Address: address} }
 	dialer := &wire.Dialer{Network: node.host, Identity: getIdentity}
 	server, pool := wire.NewServer(wire.ServerConfig{Identity: getIdentity}), wire.NewPool(dialer)
 	node.Node, err = Start(Config{
 		NodeID: nodeID, Engine: engine, Log: log, Dialer: dialer, Pool: pool, Scheduler: scheduler, Cluster: c, IsDiskFull: node.isDiskFull.Load,
+		Files: files, Marker: c.markers[nodeID],
 		OnFatal: func(err error) { t.Errorf("node %d failed: %v", nodeID, err) }, Logger: logger,
 		Hooks: &testhook.Hooks{OnPoint: func(point testhook.Point) {
 			if hook := node.onPoint.Load(); hook != nil {

@@ -109,8 +109,14 @@ func TestOldDiskWithReplacedPeersRefusesToServe(t *testing.T) {
 }
 
 // The old disk names a voter that is lost, and one that was cut off before it was replaced. That one
-// confirms the old descriptor, and only the directory contradicts it.
+// confirms the old descriptor. After a forced loss, only the directory contradicts it.
 func TestOldDiskAndOutdatedReplicaDoNotReviveOldVoters(t *testing.T) {
+	for _, isForced := range []bool{false, true} {
+		restoreDiskBesideOutdatedReplica(t, isForced)
+	}
+}
+
+func restoreDiskBesideOutdatedReplica(t *testing.T, isForced bool) {
 	runCluster(t, 5, func(t *testing.T, c *testCluster) {
 		const lostID, outdatedID, restoredID = 1, 2, 3
 		c.write(c.newPut("key", "old"))
@@ -121,7 +127,7 @@ func TestOldDiskAndOutdatedReplicaDoNotReviveOldVoters(t *testing.T) {
 		c.startMove(firstPartitionID, 4, outdatedID)
 		c.waitForMove(firstPartitionID)
 		c.crashNode(lostID)
-		c.lostNodes.Store(uint64(lostID), true)
+		c.lostNodes.Store(uint64(lostID), isForced)
 		c.startMove(firstPartitionID, 5, lostID)
 		c.waitForMove(firstPartitionID)
 		c.write(c.newPut("key", "new"))
@@ -134,7 +140,9 @@ func TestOldDiskAndOutdatedReplicaDoNotReviveOldVoters(t *testing.T) {
 		c.isolateNode(5)
 		c.nodes[restoredID].disk = oldDisk
 		c.startNode(restoredID)
-		c.directoryRoute.Store(route)
+		if isForced {
+			c.directoryRoute.Store(route)
+		}
 		c.requireNoService("key", restoredID)
 
 		c.network.Heal()
@@ -184,19 +192,5 @@ func TestOldDiskCatchesUpUnderTheSameLeader(t *testing.T) {
 		c.startNode(restoredID)
 		c.requireKeys(keys, restoredID)
 		c.waitUntil("the node is ready", c.nodes[restoredID].IsReady)
-	})
-}
-
-func TestSecondRestartWaitsUntilFirstNodeIsDeclaredLost(t *testing.T) {
-	runCluster(t, 4, func(t *testing.T, c *testCluster) {
-		keys := c.putKeys("key", 5)
-		c.crashNode(1)
-		c.crashNode(2)
-		c.startNode(2)
-		c.requireNoService(keys[0], 2, 3)
-		c.lostNodes.Store(uint64(1), true)
-		c.requireKeys(keys, 2, 3)
-		c.startMove(firstPartitionID, 4, 1)
-		require.ElementsMatch(t, []uint64{2, 3, 4}, c.waitForMove(firstPartitionID))
 	})
 }

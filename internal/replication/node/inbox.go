@@ -65,6 +65,9 @@ func (i *inbox) receiveEnvelope(fromNodeID uint64, envelope transport.Envelope) 
 			return
 		}
 	}
+	if stamp := received.Control.GetProbeAnswer().GetStamp(); stamp != nil {
+		l.lineage.CheckStamp(fromNodeID, stamp)
+	}
 	switch kind := received.Control.GetKind().(type) {
 	case *pb.ReplicaControl_Removal:
 		l.lifecycle.observeRoute(kind.Removal)
@@ -100,8 +103,16 @@ func (i *inbox) reportMissingReplica(partitionID, replicaID uint64, received gro
 	if received.Raft.GetType() == raftpb.MsgPreVote && len(i.bufferedPreVotes) < maxBufferedPreVotes {
 		i.bufferedPreVotes[partitionID] = bufferedPreVote{received, replicaID}
 	}
-	envelope := transport.Envelope{PartitionID: partitionID, FromReplicaID: replicaID, ToReplicaID: received.FromReplicaID, Control: pb.Marshal(group.NewMissingNotice())}
-	i.loop.outbox.send(group.Message{Envelope: envelope, NodeID: received.FromNodeID, Flush: group.FlushAfterRound})
+	l := i.loop
+	sendReply := func(control *pb.ReplicaControl) {
+		envelope := transport.Envelope{PartitionID: partitionID, FromReplicaID: replicaID, ToReplicaID: received.FromReplicaID, Control: pb.Marshal(control)}
+		l.outbox.send(group.Message{Envelope: envelope, NodeID: received.FromNodeID, Flush: group.FlushAfterRound})
+	}
+	sendReply(group.NewMissingNotice())
+	hasNeverHeld := l.replicas.find(partitionID) == nil && l.lifecycle.tombstones[partitionID] < replicaID
+	if nonce := received.Control.GetProbeNonce(); nonce != 0 && hasNeverHeld {
+		sendReply(l.environment.NewProbeAnswer(received.FromNodeID, nonce))
+	}
 }
 
 // replayPreVote gives r the pre-vote request that arrived before it started.

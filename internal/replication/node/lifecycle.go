@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/fence"
 	"github.com/telwick/telwick/internal/replication/group"
 	"github.com/telwick/telwick/internal/replication/raftlog"
 	"github.com/telwick/telwick/internal/replication/splitpolicy"
@@ -23,6 +24,7 @@ const (
 type lifecycleManager struct {
 	loop       *loop
 	tombstones tombstoneSet
+	vacated    vacatedSpanList
 }
 
 // loadReplicas runs before the loop starts.
@@ -39,6 +41,9 @@ func (m *lifecycleManager) loadReplicas() error {
 		}
 		if err != nil {
 			return err
+		}
+		if r := m.loop.replicas.findRunning(partitionID); r != nil {
+			r.group.ReportLoad()
 		}
 	}
 	return nil
@@ -61,8 +66,8 @@ func (m *lifecycleManager) loadReplica(metadata map[string][]byte) error {
 	return nil
 }
 
-// createReplica adds a replica for state, which the store holds. fence is group.Config.Fence.
-func (m *lifecycleManager) createReplica(state *statemachine.State, fence *group.Fence) (*replica, error) {
+// createReplica adds a replica for state, which the store holds. initial is group.Config.Fence.
+func (m *lifecycleManager) createReplica(state *statemachine.State, initial *fence.Fence) (*replica, error) {
 	config, descriptor := m.loop.config, state.Descriptor()
 	member := descriptor.FindMemberOnNode(config.NodeID)
 	if member == nil {
@@ -74,7 +79,7 @@ func (m *lifecycleManager) createReplica(state *statemachine.State, fence *group
 		state: stateCreated,
 	}
 	r.group = group.New(group.Config{
-		Environment: &m.loop.environment, Log: r.log, Fence: fence, Logger: config.Logger,
+		Environment: &m.loop.environment, Log: r.log, Fence: initial, Logger: config.Logger,
 		Descriptor: descriptor, AppliedIndex: state.AppliedIndex(), AppliedTerm: state.AppliedTerm(),
 	})
 	return r, m.loop.replicas.add(r)
@@ -89,13 +94,23 @@ func (m *lifecycleManager) startReplica(r *replica) {
 }
 
 // startSuccessor starts a replica in a span that a split, a snapshot or a recovery has provided.
-func (m *lifecycleManager) startSuccessor(state *statemachine.State, fence *group.Fence) *replica {
-	r, err := m.createReplica(state, fence)
+func (m *lifecycleManager) startSuccessor(state *statemachine.State, initial *fence.Fence) *replica {
+	r, err := m.createReplica(state, initial)
 	if err != nil {
 		panic(err)
 	}
 	m.startReplica(r)
 	return r
+}
+
+// filterInheritedFence returns inherited, or nil if the replica of state has a log with its own evidence.
+func (m *lifecycleManager) filterInheritedFence(state *statemachine.State, inherited *fence.Fence) *fence.Fence {
+	config, descriptor := m.loop.config, state.Descriptor()
+	id := raftlog.GroupID{PartitionID: descriptor.PartitionId, ReplicaID: descriptor.FindMemberOnNode(config.NodeID).ReplicaId}
+	if config.Log.OpenGroup(id).IsStored() {
+		return nil
+	}
+	return inherited
 }
 
 // finishSplit shrinks the left side before the right side exists. No view therefore holds the old
@@ -112,7 +127,7 @@ func (m *lifecycleManager) finishSplit(left *replica, split group.Split) {
 	}
 	left.size.Halve()
 	left.load = splitpolicy.LoadTracker{}
-	right := m.startSuccessor(split.Right, split.Fence)
+	right := m.startSuccessor(split.Right, m.filterInheritedFence(split.Right, &split.Fence))
 	right.size = left.size
 	if left.group.IsLeader() {
 		l.metrics.splits.Inc()

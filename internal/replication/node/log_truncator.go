@@ -134,6 +134,7 @@ func (t *logTruncator) dropOrphanedLogs() bool {
 	for _, id := range log.ListGroups() {
 		if r := replicas.find(id.PartitionID); r == nil || r.group.ReplicaID() != id.ReplicaID {
 			log.OpenGroup(id).Drop()
+			t.loop.lifecycle.vacated = nil // The replica must not pass for one that the node has never held.
 		}
 	}
 	return true

@@ -9,6 +9,7 @@ import (
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/replication/consistency"
 	"github.com/telwick/telwick/internal/replication/group"
+	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/internal/replication/liveness"
 )
 
@@ -29,6 +30,7 @@ type loop struct {
 	metrics   *metrics
 	routes    *routeTable
 	server    *wire.Server
+	lineage   *lineage.Keeper
 	alarms    alarmList
 	checksums consistency.ChecksumTable
 
@@ -50,9 +52,9 @@ type loop struct {
 	isDraining bool
 }
 
-func newLoop(config *Config, n *Node, inbox *inbox, server *wire.Server) *loop {
+func newLoop(config *Config, n *Node, inbox *inbox, server *wire.Server, keeper *lineage.Keeper) *loop {
 	l := &loop{
-		config: config, executor: n.executor, metrics: n.metrics, routes: n.routes, server: server,
+		config: config, executor: n.executor, metrics: n.metrics, routes: n.routes, server: server, lineage: keeper,
 		alarms:   alarmList{logger: config.Logger},
 		replicas: newReplicaSet(),
 		peers:    liveness.NewTracker(),
@@ -67,10 +69,12 @@ func newLoop(config *Config, n *Node, inbox *inbox, server *wire.Server) *loop {
 		MaxApplyLagSize:    uint64(config.Hooks.GetSize(testhook.ApplyLagSize, maxApplyLagSize)),
 		Peers:              l.peers,
 		Directory:          l.routes,
+		Lineage:            keeper.GetState(),
+		Hooks:              config.Hooks,
 		Random:             rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 	}
 	inbox.loop = l
-	l.syncs = newSyncCoordinator(l.executor, config.Log, l.metrics.syncSeconds, l.finishSync)
+	l.syncs = newSyncCoordinator(l.executor, config.Log, l.metrics.syncSeconds, keeper.ObserveLogSync, l.finishSync)
 	l.applies = newApplyScheduler(l.executor, l)
 	l.logReads = newLogReader(l.executor, config.WriteMemory/logReadMemoryDivisor, l.runEffects)
 	l.lifecycle = &lifecycleManager{loop: l, tombstones: tombstoneSet{}}
@@ -87,6 +91,7 @@ func (l *loop) run() {
 	immediately := make(chan struct{})
 	close(immediately)
 	advanceTick := l.advanceTick
+	l.updateNeighbors()
 	for l.executor.ctx.Err() == nil {
 		l.config.Hooks.Reach(testhook.LoopRound)
 		var hasWork <-chan struct{}
@@ -191,11 +196,16 @@ func (l *loop) advanceTick() {
 	}
 }
 
-func (l *loop) tickPeers() {
+func (l *loop) updateNeighbors() {
 	if l.replicas.hasNewMembers {
 		l.replicas.hasNewMembers = false
 		l.peers.SetNeighbors(l.replicas.listOtherNodes(l.config.NodeID))
 	}
+	l.reportContacts()
+}
+
+func (l *loop) tickPeers() {
+	l.updateNeighbors()
 	l.outbox.tick(l.peers.Neighbors)
 	for _, nodeID := range l.peers.Tick() {
 		l.updateGroups(func(g *group.Group) { g.HandlePeerFailure(nodeID) })

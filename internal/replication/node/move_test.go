@@ -71,7 +71,9 @@ func interruptMove(c *testCluster, stage statemachine.MoveStage, removedID, lost
 	c.crashNode(lostID)
 	members := c.waitForMove(firstPartitionID)
 	require.Len(c.t, members, pb.ReplicationFactor)
-	require.Equal(c.t, lostID != 4 || stage != statemachine.StageCatchingUp, slices.Contains(members, 4))
+	// Only the leader that added the learner can exempt it from waiting for the lost voter.
+	isRolledBack := stage == statemachine.StageCatchingUp && (lostID == 4 || lostID == 1)
+	require.Equal(c.t, !isRolledBack, slices.Contains(members, 4))
 	keys = append(keys, c.putKeys("after", 5)...)
 	c.startNode(lostID)
 	c.requireKeys(keys, members...)

@@ -23,6 +23,7 @@ import (
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/replication/consistency"
 	"github.com/telwick/telwick/internal/replication/group"
+	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/internal/replication/raftlog"
 	"github.com/telwick/telwick/internal/replication/transport"
 	"github.com/telwick/telwick/internal/storage"
@@ -34,6 +35,10 @@ type Cluster interface {
 	FindAddress(nodeID uint64) (string, bool)
 	// IsLost reports whether the node's disk is known never to return.
 	IsLost(nodeID uint64) bool
+	// IsForcedLost reports whether an operator has accepted the loss of what only the node holds.
+	IsForcedLost(nodeID uint64) bool
+	// ListNodes returns the directory's nodes in order of their IDs.
+	ListNodes() []*pb.NodeRecord
 	// FindRoutes returns the directory's routes for the data partitions that overlap interval.
 	FindRoutes(interval position.Interval) []*pb.Route
 	// GetRoute returns the directory's route of a partition, or nil.
@@ -53,6 +58,9 @@ type Config struct {
 	Pool      *wire.Pool
 	Scheduler *admission.Scheduler
 	Cluster   Cluster
+	// Files and Marker hold the node's lineage.
+	Files  lineage.Files
+	Marker *lineage.Marker
 	// WriteMemory bounds the bytes of the writes that the node has accepted and not answered. It
 	// defaults to 32 MiB.
 	WriteMemory int64
@@ -84,10 +92,14 @@ type Node struct {
 func Start(config Config, server *wire.Server) (*Node, error) {
 	config.WriteMemory = cmp.Or(config.WriteMemory, defaultWriteMemory)
 	config.MaxConcurrentGets = cmp.Or(config.MaxConcurrentGets, defaultMaxConcurrentGets)
+	keeper, err := openLineage(&config)
+	if err != nil {
+		return nil, err
+	}
 	n := &Node{executor: newExecutor(config.OnFatal), metrics: newMetrics(config.Metrics), routes: newRouteTable(config.NodeID, config.Cluster)}
 	inbox := newInbox()
 	n.transport = transport.New(transport.Config{Dialer: config.Dialer, FindAddress: config.Cluster.FindAddress, Handler: inbox, Logger: config.Logger})
-	n.loop = newLoop(&config, n, inbox, server)
+	n.loop = newLoop(&config, n, inbox, server, keeper)
 	if err := n.loop.lifecycle.loadReplicas(); err != nil {
 		n.Close()
 		return nil, fmt.Errorf("load replicas: %w", err)
@@ -101,11 +113,13 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 	}
 	n.executor.spawn(n.loop.run)
 	n.executor.spawn(n.loop.syncs.run)
+	n.executor.spawn(func() { keeper.Run(n.executor.ctx, lineageClient{n.loop}) })
 	n.executor.spawn((&logTruncator{loop: n.loop}).run)
 	n.executor.spawn(splitter.runSizeEstimates)
 	n.executor.spawn(splitter.runLoadWindows)
 	n.executor.spawn(func() { checker.RunBackgroundChecks(n.executor.ctx) })
 
+	wire.MethodStoreStamp.Handle(server, keeper.StoreStamp)
 	n.transport.Register(server)
 	n.service.register(server)
 	n.loop.snapshots.register(server)

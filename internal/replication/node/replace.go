@@ -28,6 +28,7 @@ func (m *lifecycleManager) removeReplica(r *replica, newer *pb.Descriptor) {
 		replacement.start(storage.Replacement{Clear: r.group.Span(), PartitionID: partitionID, Metadata: encodeTombstone(replicaID)}, func(err error) {
 			if err == nil {
 				r.log.Drop()
+				m.vacated.add(r.group)
 				m.loop.metrics.removedReplicas.Inc()
 				r.group.Logger().Info("replica removed")
 			}

@@ -49,6 +49,9 @@ func (t *routeTable) publishLeader(g *group.Group) {
 	}
 }
 
+// IsForcedLost implements group.Directory.
+func (t *routeTable) IsForcedLost(nodeID uint64) bool { return t.cluster.IsForcedLost(nodeID) }
+
 // IsLost implements group.Directory.
 func (t *routeTable) IsLost(nodeID uint64) bool { return t.cluster.IsLost(nodeID) }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/internal/replication/fence"
 	"github.com/telwick/telwick/internal/replication/group"
 	"github.com/telwick/telwick/internal/replication/snapshot"
 	"github.com/telwick/telwick/internal/replication/statemachine"
@@ -61,8 +62,7 @@ func (c *snapshotCoordinator) startSend(r *replica, request group.SnapshotReques
 	})
 }
 
-// buildTrailer passes a read barrier for a learner, and gives its index if the learner is then still
-// the one that a move adds. That learner needs no fence, so a repair can finish while a voter is down.
+// buildTrailer passes a read barrier for a learner, and gives its index if the group confirms the learner.
 func (c *snapshotCoordinator) buildTrailer(partitionID uint64, recipient *pb.Member) (*pb.SnapshotTrailer, error) {
 	trailer := &pb.SnapshotTrailer{}
 	if recipient.Role != pb.Role_ROLE_LEARNER {
@@ -70,9 +70,8 @@ func (c *snapshotCoordinator) buildTrailer(partitionID uint64, recipient *pb.Mem
 	}
 	return callReplica(c.loop.executor.ctx, c.loop, partitionID, func(r *replica, done func(*pb.SnapshotTrailer, error)) {
 		r.group.QueueRead(func(err error) {
-			descriptor := r.group.Descriptor()
-			isAdded := descriptor.Move.GetAddedReplicaId() == recipient.ReplicaId
-			if isAdded && descriptor.FindMember(recipient.ReplicaId).GetRole() == pb.Role_ROLE_LEARNER {
+			isConfirmed := err == nil && r.group.ConfirmLearner(recipient.ReplicaId)
+			if isConfirmed {
 				trailer.LearnerBarrierIndex = r.group.AppliedIndex()
 			}
 			done(trailer, err)
@@ -190,22 +189,26 @@ func (c *snapshotCoordinator) startInstall(replaced *replica, state *statemachin
 	}
 	change := storage.Replacement{Clear: state.Span(), Staged: staged, PartitionID: state.Descriptor().PartitionId, Metadata: state.EncodeMetadata()}
 	installation := &replacement{manager: l.lifecycle}
-	var fence *group.Fence
+	var initial *fence.Fence
 	if replaced != nil {
 		// If the snapshot is past a split, the right side's records go too: it gets its own snapshot.
-		change.Clear, fence = replaced.group.Span(), replaced.group.Fence()
+		change.Clear, initial = replaced.group.Span(), new(replaced.group.Fence())
 		if change.Clear != state.Span() {
 			l.metrics.snapshotsAcrossSplit.Inc()
+			l.lifecycle.vacated.add(replaced.group)
 		}
 		installation = l.lifecycle.beginReplacement(replaced, replaced.group.NewError(pb.Code_CODE_UNAVAILABLE, "the replica is installing a snapshot"))
 	}
 	if trailer.LearnerBarrierIndex != 0 {
-		fence = group.NewInactiveFence(trailer.LearnerBarrierIndex)
+		initial = new(fence.NewInactive(l.config.NodeID, state.Descriptor(), l.environment.Lineage.GetBaseSequence()))
 	}
 	installation.start(change, func(err error) {
 		if err == nil {
 			l.metrics.snapshotsInstalled.Inc()
-			r := l.lifecycle.startSuccessor(state, fence)
+			if initial == nil {
+				initial = l.lifecycle.filterInheritedFence(state, l.lifecycle.vacated.findFence(state, l.config.NodeID))
+			}
+			r := l.lifecycle.startSuccessor(state, initial)
 			r.group.Logger().Info("snapshot installed", "index", r.group.AppliedIndex(), "epoch", r.group.Descriptor().Epoch)
 			r.group.MarkBehind()
 			// The responses that the replaced group kept for a sync are gone, but its entries may be unsynced.

@@ -21,13 +21,16 @@ type syncCoordinator struct {
 	log       *raftlog.Log
 	durations prometheus.Observer
 	starts    chan struct{}
+	// onSync gets the log's position after each sync, before the loop learns of it.
+	onSync func(position uint64)
 	// onFinish is posted to the loop after each sync, and calls finish.
 	onFinish func()
 
 	// next holds the requests for the next sync, and current those for the last one that started.
-	next, current          []syncRequest
-	isRequested, isRunning bool
-	startTick              uint64
+	next, current                   []syncRequest
+	nextCallbacks, currentCallbacks []func()
+	isRequested, isRunning          bool
+	startTick                       uint64
 
 	pacer syncPacer
 	// timer wakes the loop when a delayed sync is due.
@@ -40,13 +43,18 @@ type syncRequest struct {
 	syncID  uint64
 }
 
-func newSyncCoordinator(executor *executor, log *raftlog.Log, durations prometheus.Observer, onFinish func()) *syncCoordinator {
-	return &syncCoordinator{executor: executor, log: log, durations: durations, starts: make(chan struct{}, 1), onFinish: onFinish, timer: time.NewTimer(0)}
+func newSyncCoordinator(executor *executor, log *raftlog.Log, durations prometheus.Observer, onSync func(uint64), onFinish func()) *syncCoordinator {
+	return &syncCoordinator{executor: executor, log: log, durations: durations, starts: make(chan struct{}, 1), onSync: onSync, onFinish: onFinish, timer: time.NewTimer(0)}
 }
 
 func (c *syncCoordinator) add(request syncRequest, entryCount int) {
 	c.next, c.isRequested = append(c.next, request), true
 	c.pacer.entryCount += entryCount
+}
+
+// afterNextSync calls callback once the log is durable as it stands after this round.
+func (c *syncCoordinator) afterNextSync(callback func()) {
+	c.nextCallbacks, c.isRequested = append(c.nextCallbacks, callback), true
 }
 
 // requestIfUnsynced asks for a sync of the changes that no group waits for.
@@ -73,6 +81,7 @@ func (c *syncCoordinator) startIfDue(tick uint64) {
 	c.pacer.recordStart(now)
 	clear(c.current)
 	c.current, c.next = c.next, c.current[:0]
+	c.currentCallbacks, c.nextCallbacks = c.nextCallbacks, nil
 	c.isRequested, c.isRunning, c.startTick = false, true, tick
 	c.starts <- struct{}{}
 }
@@ -80,6 +89,9 @@ func (c *syncCoordinator) startIfDue(tick uint64) {
 // finish returns the requests that the sync has covered, which are valid until the next starts.
 func (c *syncCoordinator) finish() (requests []syncRequest, duration time.Duration) {
 	c.isRunning = false
+	for _, callback := range c.currentCallbacks {
+		callback()
+	}
 	return c.current, time.Since(c.pacer.lastStartTime)
 }
 
@@ -101,6 +113,7 @@ func (c *syncCoordinator) run() {
 			return
 		}
 		c.durations.Observe(time.Since(startTime).Seconds())
+		c.onSync(c.log.GetSyncedPosition())
 		c.executor.post(c.onFinish)
 	}
 }

@@ -92,6 +92,8 @@ func (a *Applier) applyEntry(entry Entry, replicaID uint64, result *Result) (err
 		if result.Right != nil {
 			result.Right.Store(a.batch)
 		}
+	case entry.Command.ForcedLostReplicaId != 0:
+		a.state.ApplyForcedLoss(entry.Command.ForcedLostReplicaId)
 	default:
 		result.CheckID = entry.Command.CheckId
 		err = a.applyWrites(entry)
@@ -161,7 +163,7 @@ func (a *Applier) Commit() error {
 
 // TryCommit is Commit, unless that would wait. It is the only source of a Committed.
 func (a *Applier) TryCommit() (committed Committed, isCommitted bool, err error) {
-	isCommitted, err = a.commitWith(func(batch *storage.Batch) (bool, error) { return true, batch.Commit() })
+	isCommitted, err = a.commitWith((*storage.Batch).TryCommit)
 	if !isCommitted {
 		return Committed{}, false, err
 	}

@@ -1,0 +1,125 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/lineage"
+	"github.com/telwick/telwick/internal/replication/statemachine"
+	"github.com/telwick/telwick/position"
+)
+
+// rebootNode is a power loss, which also clears the boot marker.
+func (c *testCluster) rebootNode(nodeID uint64) {
+	c.crashNode(nodeID)
+	c.markers[nodeID] = &lineage.Marker{}
+	c.startNode(nodeID)
+}
+
+func TestPeersOfADeadNodeRestartAndRepairIt(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		keys := c.putKeys("key", 5)
+		c.splitFirstPartition()
+		c.crashNode(1)
+		time.Sleep(5 * time.Second)
+		for _, nodeID := range []uint64{2, 3, 2} {
+			c.rebootNode(nodeID)
+			startTime := time.Now()
+			keys = append(keys, c.putKeys(fmt.Sprint("after", len(keys)), 5)...)
+			require.Less(t, time.Since(startTime), 5*time.Second)
+		}
+		c.startMove(firstPartitionID, 4, 1)
+		require.ElementsMatch(t, []uint64{2, 3, 4}, c.waitForMove(firstPartitionID))
+		c.requireKeys(keys, 2, 3)
+		require.Zero(t, c.waitForLeader(firstPartitionID).Partition.RecoveryEpoch)
+	})
+}
+
+func TestPowerLossBesideADeadNodeWaitsUntilItsLossIsForced(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		keys := c.putKeys("key", 5)
+		c.crashNode(1)
+		c.rebootNode(2)
+		c.lostNodes.Store(uint64(1), false)
+		c.requireNoService(keys[0], 2, 3)
+		require.Equal(t, []uint64{1}, c.getReport(2, firstPartitionID).AwaitedNodeIds)
+
+		c.lostNodes.Store(uint64(1), true)
+		require.Greater(t, c.write(c.newPut("later", "")).BaseVersion, uint64(1<<32), "the versions of any lost writes are skipped")
+		require.NotZero(t, c.waitForLeader(firstPartitionID).Partition.RecoveryEpoch)
+		c.requireKeys(keys, 2, 3)
+		c.startMove(firstPartitionID, 4, 1)
+		require.ElementsMatch(t, []uint64{2, 3, 4}, c.waitForMove(firstPartitionID))
+	})
+}
+
+// fillLog overwrites key until the shared log has grown by size, and lets the nodes reclaim it.
+func (c *testCluster) fillLog(key string, size int) {
+	const valueSize = 16 << 10
+	for range size / valueSize {
+		c.write(c.newPut(key, strings.Repeat("x", valueSize)))
+	}
+	time.Sleep(2 * time.Second)
+}
+
+func findKeyIn(descriptor *pb.Descriptor) string {
+	for i := 0; ; i++ {
+		if key := fmt.Sprint("located", i); descriptor.Interval().Contains(position.OfKey([]byte(key))) {
+			return key
+		}
+	}
+}
+
+func TestNodeThatMissedASplitReplacesADeadOne(t *testing.T) {
+	runCluster(t, 4, func(_ *testing.T, c *testCluster) {
+		keys, followerIDs := c.putKeys("key", 20), c.listFollowers()
+		isolatedID, deadID := followerIDs[0], followerIDs[1]
+		time.Sleep(time.Second)
+		c.isolateNode(isolatedID)
+		c.fillLog(findKeyIn(c.splitFirstPartition().Left.Partition), 3<<20)
+		time.Sleep(5 * time.Second)
+		c.crashNode(deadID)
+		c.network.ResetConnections(formatHost(isolatedID))
+		c.network.Heal()
+		c.requireKeys(keys, isolatedID)
+	})
+}
+
+// The corrupt replica accepts an earlier snapshot, because its log continues from it. That log is
+// reclaimed while the snapshot is being installed.
+func TestReplicaRebuiltFromALaggingPeerIsFenced(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.putKeys("key", 20)
+		split := c.splitFirstPartition()
+		key, fillerKey := findKeyIn(split.Left.Partition), findKeyIn(split.Right.Partition)
+		leaderID, followerIDs := c.waitForLeader(firstPartitionID).LeaderNodeId, c.listFollowers()
+		corruptID, laggingID := followerIDs[0], followerIDs[1]
+		c.fillLog(fillerKey, 900<<10)
+		c.isolateNode(laggingID)
+		c.write(c.newPut(key, key))
+		c.fillLog(fillerKey, 500<<10)
+
+		c.crashNode(leaderID)
+		c.nodes[corruptID].onPoint.Store(new(func(point testhook.Point) {
+			if point == testhook.BeforeReplace {
+				time.Sleep(10 * time.Second)
+			}
+		}))
+		c.nodes[corruptID].ReportDamage(statemachine.GetSpan(split.Left.Partition), errors.New("checksum mismatch"))
+		c.network.ResetConnections(formatHost(laggingID))
+		c.network.Heal()
+		time.Sleep(3 * time.Second)
+		c.fillLog(fillerKey, 1500<<10)
+		c.requireNoService(key, corruptID, laggingID)
+		require.Equal(t, []uint64{leaderID}, c.getReport(corruptID, firstPartitionID).AwaitedNodeIds)
+
+		c.startNode(leaderID)
+		c.requireKeys([]string{key}, 1, 2, 3)
+	})
+}
