@@ -43,13 +43,25 @@ type peerTable struct {
 
 func (t *peerTable) setContacts(contacts map[uint64]Contact, now time.Time) {
 	peers := make(map[uint64]peer, len(contacts))
+	// A node that has been cut off regains its peers one by one, and must not exclude the last.
+	wasIsolated := t.isIsolated()
 	for nodeID, contact := range contacts {
 		peers[nodeID] = peer{contact, now}
-		if earlier, isKnown := t.peers[nodeID]; isKnown && earlier.contact == contact {
+		if earlier, isKnown := t.peers[nodeID]; isKnown && earlier.contact == contact && !wasIsolated {
 			peers[nodeID] = earlier
 		}
 	}
 	t.peers = peers
+}
+
+// isIsolated reports whether no peer is heard. Their silence then says nothing about them.
+func (t *peerTable) isIsolated() bool {
+	for _, p := range t.peers {
+		if p.contact == ContactAlive {
+			return false
+		}
+	}
+	return true
 }
 
 func (t *peerTable) isSuspectedFor(nodeID uint64, duration time.Duration, now time.Time) bool {
@@ -108,8 +120,7 @@ func (t *peerTable) updateExclusions(state *State, nodes []*pb.NodeRecord, now t
 	}
 	peerIDs := slices.Sorted(maps.Keys(t.peers))
 	state = state.DropEndedExclusions(peerIDs)
-	// A node that hears no peer is itself cut off, and gains nothing from an exclusion.
-	if !slices.ContainsFunc(peerIDs, func(nodeID uint64) bool { return t.peers[nodeID].contact == ContactAlive }) {
+	if t.isIsolated() {
 		return state, false
 	}
 	witnessIDs := t.chooseWitnesses(nodes, func(nodeID uint64) bool { return state.isConfirmedBy(nodeID, 0) && !t.isSuspectedFor(nodeID, 0, now) })
