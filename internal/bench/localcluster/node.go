@@ -147,7 +147,9 @@ func (n *Node) sendSignal(signal syscall.Signal) error {
 }
 
 // GetRuntimeDirectory returns the directory of the node's boot marker. Removing it acts as a reboot.
-func (n *Node) GetRuntimeDirectory() string { return strings.TrimSuffix(n.LogPath, ".log") + ".runtime" }
+func (n *Node) GetRuntimeDirectory() string {
+	return strings.TrimSuffix(n.LogPath, ".log") + ".runtime"
+}
 
 func (n *Node) buildCommandLine() []string {
 	config := n.cluster.config

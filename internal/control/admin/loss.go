@@ -36,12 +36,13 @@ func (c *Client) declareLoss(ctx context.Context, request *pb.LossRequest) (*pb.
 		if !record.IsLost() && o.isAnswering(record.Id) {
 			return nil, pb.NewAnsweringError(record.Id, record.Address)
 		}
-		endpointIndex := int(o.endpointIndex.Load())
 		err = o.retry(func() (err error) {
-			target := wire.Target{Address: o.config.Endpoints[endpointIndex%len(o.config.Endpoints)]}
+			target := wire.Target{Address: o.config.Endpoints[o.endpointIndex.Load()]}
 			response, err = wire.MethodDeclareLoss.Call(o.ctx, o.router.Pool, target, request)
 			if err != nil {
-				endpointIndex++ // The endpoint may be down, or run a release without this method.
+				// The endpoint may run a release without this method. The refresh selects the next that answers.
+				o.endpointIndex.Store((o.endpointIndex.Load() + 1) % int64(len(o.config.Endpoints)))
+				_ = o.refreshDirectory()
 				o.resetTimeout(max(time.Until(deadline), time.Millisecond))
 			}
 			return err

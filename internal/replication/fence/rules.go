@@ -81,12 +81,17 @@ func (f *Fence) findSatisfiedRule(evidence Evidence) rule {
 	isAwaited := func(member *pb.Member) bool {
 		return isSilent(member) && !isCovered(member) && !f.isForcedLost(member.NodeId, evidence)
 	}
+	// A demoted replica may not know of its demotion, and could be elected with the vote of a clone.
+	isSilentVoter := func(member *pb.Member) bool {
+		isDemoted := member.ReplicaId == f.descriptor.Move.GetRemovedReplicaId()
+		return (member.Role != pb.Role_ROLE_LEARNER || isDemoted) && isSilent(member)
+	}
 	hasStampQuorum := statemachine.HasQuorum(f.descriptor, storesStamp)
 	hasQuorum := statemachine.HasQuorum(f.descriptor, func(member *pb.Member) bool { return !isSilent(member) })
 	switch {
 	case hasStampQuorum && state.IsIntactSince(f.completeSequence):
 		return ruleIntact
-	case !slices.ContainsFunc(f.descriptor.ListVoters(), isSilent):
+	case !slices.ContainsFunc(f.descriptor.Members, isSilentVoter):
 		return ruleAllVoters
 	case hasStampQuorum && !slices.ContainsFunc(f.descriptor.Members, lacksEvidence):
 		return ruleCovered

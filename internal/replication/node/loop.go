@@ -204,6 +204,20 @@ func (l *loop) updateNeighbors() {
 	l.reportContacts()
 }
 
+// isConnecting reports whether the node has just started, and has yet to hear from a neighbour. Its
+// replicas may serve with the others, but could not replace one of them.
+func (l *loop) isConnecting() bool {
+	if l.environment.Tick >= liveness.SuspicionTicks {
+		return false
+	}
+	for nodeID := range l.peers.Neighbors {
+		if !l.peers.HasSentMessage(nodeID) {
+			return true
+		}
+	}
+	return false
+}
+
 func (l *loop) tickPeers() {
 	l.updateNeighbors()
 	l.outbox.tick(l.peers.Neighbors)

@@ -174,7 +174,9 @@ func (n *Node) ReportDamage(span storage.Span, cause error) {
 func (n *Node) ListReplicas() []*pb.ReplicaReport {
 	return queryLoop(n.executor, func() (reports []*pb.ReplicaReport) {
 		for r := range n.loop.replicas.running {
-			reports = append(reports, r.buildReport())
+			report := r.buildReport()
+			report.IsRecovering = report.IsRecovering || n.loop.isConnecting()
+			reports = append(reports, report)
 		}
 		return reports
 	})
@@ -186,5 +188,5 @@ func (n *Node) ListAlarms() []string { return n.loop.alarms.list() }
 // IsReady reports whether the node runs and no replica is recovering, corrupt or missing, so that
 // another node may stop without any partition having to wait.
 func (n *Node) IsReady() bool {
-	return queryLoop(n.executor, func() bool { return !n.loop.isDraining && n.loop.replicas.updateReadiness() })
+	return queryLoop(n.executor, func() bool { return !n.loop.isDraining && !n.loop.isConnecting() && n.loop.replicas.updateReadiness() })
 }
