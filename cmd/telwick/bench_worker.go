@@ -4,10 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/telwick/telwick/internal/bench/gatewayscan"
 	"github.com/telwick/telwick/internal/bench/workload"
 	"github.com/telwick/telwick/internal/kvclient"
 )
@@ -37,8 +37,8 @@ share of its writes or jobs. The worker sends them to its own --endpoints, and e
 			return withExitCode(exitInvalid, errors.New("a worker does not authenticate its callers, so --listen needs a loopback address or --insecure"))
 		}
 		fmt.Fprintln(command.OutOrStdout(), listener.Addr())
-		return workload.Serve(command.Context(), listener, func(_ int, timeout time.Duration) (workload.Store, error) {
-			return kvclient.New(kvclient.Config{Endpoints: flags.endpoints, ClusterID: flags.clusterID, TLS: tlsConfig, Timeout: timeout})
+		return workload.Serve(command.Context(), listener, func(options workload.StoreOptions) (workload.Store, error) {
+			return gatewayscan.Open(command.Context(), kvclient.Config{Endpoints: flags.endpoints, ClusterID: flags.clusterID, TLS: tlsConfig}, options)
 		})
 	}
 	return command

@@ -2,8 +2,12 @@ package bench
 
 import (
 	"context"
+	"crypto/rand"
+	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"testing/fstest"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -91,4 +95,46 @@ func TestDivideCPUsUsesOnlyAllowedOnes(t *testing.T) {
 	expected := Placement{serverCPUs: [][]uint64{{4}, {5}, {9}}, WriterCPUs: []uint64{10}, ScannerCPUs: []uint64{11, 12}}
 	assert.Equal(t, expected, divideCPUs([]uint64{4, 5, 9, 10, 11, 12}, 3, 1))
 	assert.False(t, divideCPUs([]uint64{0, 1}, 3, 1).IsPinned())
+}
+
+func TestStalledWorkerHoldsUpOnlyItsCurrentRanges(t *testing.T) {
+	stalled, ranges := &workload.Remote{}, workload.NewLayout(1_000_000, 7).ListLoadRanges()
+	var keyCount, rangeCount atomic.Int64
+	othersFinished := make(chan struct{})
+	err := distributeRanges(t.Context(), []*workload.Remote{stalled, {}}, ranges, func(worker *workload.Remote, _ context.Context, keys workload.KeyRange) error {
+		if worker == stalled {
+			<-othersFinished
+		}
+		keyCount.Add(int64(keys.End - keys.Start))
+		if rangeCount.Add(1) == int64(len(ranges)-rangesPerWorker) {
+			close(othersFinished)
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	assert.EqualValues(t, 1_000_000, keyCount.Load())
+}
+
+func TestStoredDataExcludesOverhead(t *testing.T) {
+	const fileSize = 1 << 20
+	directory, file := t.TempDir(), &fstest.MapFile{Data: make([]byte, fileSize)}
+	_, _ = rand.Read(file.Data)
+	require.NoError(t, os.CopyFS(directory, fstest.MapFS{"v1/log/1": file, "v1/store/1": file, "v1/store/log/1": file}))
+	layout := DataLayout{Directories: []string{directory}, OverheadPatterns: []string{"*/log"}}
+	assert.InEpsilon(t, 2*fileSize, layout.measureTotalSize(), 0.1)
+}
+
+func TestResourcesAndCacheGate(t *testing.T) {
+	nightly := measurement{duration: 10 * time.Second, footprint: footprint{meanStoredSize: 1400, minDataOverCache: 3.9}}
+	nightly.scanners = workload.Counters{Records: 1e7, PageWireSize: 3.5e9}
+	nightly.servers, nightly.hosts = Usage{CPUSeconds: 16, DiskReadSize: 7e8}, hostUsage{busySeconds: 20, stolenSeconds: 1, sentSize: 4e9}
+	report := &Report{Parameters: *parseConfig(t, "--profile production"), Resources: Resources{FreshStoredBytes: 1000}}
+	report.Parameters.MemoryLimit = 1
+	report.fill(&measurements{nightly: nightly})
+	assert.Equal(t, Resources{
+		RecordsPerServerCoreSecond: 500_000, BusyCoresPerNode: 0.5, LinkPageShare: 0.7, LinkShare: 0.8, DiskReadBytesPerDeliveredByte: 0.2,
+		FreshStoredBytes: 1000, StoredBytes: 1400, SpaceOverFresh: 1.4, DataOverCache: 3.9,
+	}, report.Resources)
+	assert.False(t, report.IsHostQuiet, "2.5% of the servers' CPU time was stolen")
+	assert.Contains(t, report.FailedGates[0], "--min-data-over-cache")
 }

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/time/rate"
+
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/bench/workload"
 	"github.com/telwick/telwick/internal/control/admin"
@@ -86,6 +88,7 @@ func runOnCluster(ctx context.Context, config Config, target Target, local *loca
 	config.NodeCount, config.UseTLS = len(listUpNodes(status)), config.TLS != nil
 	config.resolve()
 	if local == nil {
+		config.Logger.Info("deleting the records of earlier runs", "nodes", config.NodeCount)
 		if config.HasForeignKeys, err = deleteLeftovers(ctx, &config); err != nil {
 			return nil, fmt.Errorf("delete the records of earlier runs: %w", err)
 		}
@@ -134,8 +137,12 @@ func deleteLeftovers(ctx context.Context, config *Config) (hasForeignKeys bool, 
 	const workerCount, pageRecords = 32, 5000
 	layout := workload.NewLayout(config.KeyCount, max(1, len(config.WriterAddresses)))
 	var sawForeignKey atomic.Bool
+	var scannedCount atomic.Int64
+	progress := rate.Sometimes{Interval: progressInterval}
 	options := kvclient.ParallelOptions{ScanOptions: kvclient.ScanOptions{KeysOnly: true, PageRecords: pageRecords}, Workers: workerCount}
 	err = store.ScanParallel(ctx, options, func(ctx context.Context, page *kvclient.Page) error {
+		count := scannedCount.Add(int64(len(page.Records)))
+		progress.Do(func() { config.Logger.Info("deleting the records of earlier runs", "scanned", count) })
 		var deletes []kvclient.Mutation
 		for _, record := range page.Records {
 			if isLeftover, isForeign := layout.IsLeftover(record.Key); isLeftover {

@@ -28,6 +28,9 @@ const (
 	readsPerWrite        = 0.1
 )
 
+// nodesPerJobWorker gives each node of a large cluster 8 requests at a time from 40 jobs.
+const nodesPerJobWorker = 5
+
 // maxAgeShare bounds the history that ageing leaves in the writers.
 const maxAgeShare = 10
 
@@ -36,7 +39,7 @@ const faultScanTimeout = 5 * time.Minute
 
 // Config describes one run.
 type Config struct {
-	// KeyCount, WriteRate and ReadRate may be Automatic.
+	// KeyCount, WriteRate, ReadRate and WorkersPerJob may be Automatic.
 	workload.Parameters
 	// Duration is the least length of the measured phase, which also lasts until every job has
 	// completed a pass.
@@ -106,7 +109,7 @@ type Config struct {
 // Validate returns an error that names the first invalid parameter.
 func (c *Config) Validate() error {
 	isLocal := len(c.Endpoints) == 0
-	lowestCount := min(c.DeletedKeyCount, c.ClosedLoopWriters, c.JobCount, c.WorkersPerJob, c.PageRecords, c.PageBytes, c.MaxFaultCount, c.PartitionCount, c.CoresPerNode, c.LinkMbit)
+	lowestCount := min(c.DeletedKeyCount, c.ClosedLoopWriters, c.JobCount, c.PageRecords, c.PageBytes, c.MaxFaultCount, c.PartitionCount, c.CoresPerNode, c.LinkMbit)
 	lowestDuration := min(c.ScanDuration, c.Stagger, c.WriteOnlyDuration, c.WarmUpDuration, c.BulkLoadDuration, c.SettleTimeout, c.MaxWriteP99)
 	lowestShare := min(c.InsertShare, c.DeleteShare, c.ConditionalShare, c.HotKeyShare, c.LargeValueShare)
 	for _, check := range []struct {
@@ -116,6 +119,10 @@ func (c *Config) Validate() error {
 		{lowestCount >= 0 && lowestDuration >= 0, "counts and durations must not be negative"},
 		{c.KeyCount >= max(1, len(c.WriterAddresses)) || c.KeyCount == Automatic && c.ScanDuration > 0, "--keys must be at least the number of writers, unless --scan-duration determines it"},
 		{(c.WriteRate >= 0 || c.WriteRate == Automatic) && (c.ReadRate >= 0 || c.ReadRate == Automatic), "--write-rate and --read-rate must not be negative"},
+		{c.WorkersPerJob >= Automatic, "--workers-per-job must be at least -1"},
+		{slices.Contains([]string{workload.InterfaceGo, workload.InterfaceGRPC, workload.InterfaceHTTP}, c.ScanInterface), "--scan-interface must be go, grpc or http"},
+		{c.ScanCompression == "" || c.IsUnordered || (c.ScanInterface != workload.InterfaceGo && slices.Contains([]string{"gzip", "zstd"}, c.ScanCompression)),
+			"--scan-compression must be gzip or zstd, and needs --scan-interface grpc or http"},
 		{c.ChangeInterval >= 0 || c.ChangeInterval == Automatic, "--change-interval must not be negative"},
 		{c.Duration > 0 && c.OperationTimeout > 0 && c.FaultInterval > 0, "--duration, --operation-timeout and --fault-interval must be positive"},
 		{c.ZipfExponent >= 0 && c.ZipfExponent < 1, "--zipf must be at least 0 and below 1"},
@@ -146,6 +153,9 @@ func (c *Config) Validate() error {
 func (c *Config) resolve() {
 	if c.WriteRate == Automatic {
 		c.WriteRate = writeRatePerNode * float64(c.NodeCount)
+	}
+	if c.WorkersPerJob == Automatic {
+		c.WorkersPerJob = max(2, c.NodeCount/nodesPerJobWorker)
 	}
 	if c.ReadRate == Automatic {
 		c.ReadRate = readsPerWrite * c.WriteRate

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/telwick/telwick/internal/bench/links"
+	"github.com/telwick/telwick/internal/bench/workload"
 )
 
 // profiles holds the flags that each profile sets, unless the command line does.
@@ -69,7 +70,9 @@ func (c *Config) addWriteFlags(flags *pflag.FlagSet) {
 
 func (c *Config) addScanFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&c.JobCount, "jobs", 40, "concurrent scans of the whole keyspace")
-	flags.IntVar(&c.WorkersPerJob, "workers-per-job", 2, "parallel workers of each job")
+	flags.IntVar(&c.WorkersPerJob, "workers-per-job", Automatic, "parallel workers of each job; -1 means one for 5 nodes and at least 2, and 0 the client's default")
+	flags.StringVar(&c.ScanInterface, "scan-interface", workload.InterfaceGo, "interface of the jobs: go, grpc or http")
+	flags.StringVar(&c.ScanCompression, "scan-compression", "", "encoding that gRPC and HTTP jobs request: gzip or zstd (default: none)")
 	flags.IntVar(&c.PageRecords, "page-records", 0, "most records in a page; 0 lets the server choose")
 	flags.IntVar(&c.PageBytes, "page-bytes", 0, "most key and value bytes in a page; 0 lets the server choose")
 	flags.DurationVar(&c.ScanDuration, "scan-duration", 0, "pace each pass to last this long; 0 is unpaced")

@@ -70,7 +70,8 @@ type measurements struct {
 	audit                                workload.Result
 }
 
-// phasePlan describes one phase. It lasts for at least duration, and until jobCount jobs have completed a pass.
+// phasePlan describes one phase. It lasts for at least duration, and until jobCount jobs, or
+// segments of jobs, have completed a pass.
 type phasePlan struct {
 	workers     []*workload.Remote
 	duration    time.Duration
@@ -127,8 +128,7 @@ func RunWorkload(ctx context.Context, config Config, target Target) (*Report, er
 		return nil, err
 	}
 	if r.CheckLinearizability {
-		r.Logger.Info("reading every key and checking linearizability")
-		if phases.audit, err = mergeResults(ctx, r.workers.writers, (*workload.Remote).AuditKeys); err != nil {
+		if phases.audit, err = r.auditKeys(ctx); err != nil {
 			return nil, err
 		}
 	}
@@ -159,42 +159,6 @@ func (r *run) runPhases(ctx context.Context) (_ *measurements, err error) {
 	r.Logger.Info("running the nightly pass", "jobs", r.JobCount, "duration", r.Duration)
 	phases.nightly, err = r.measureDisturbedPhase(ctx)
 	return phases, err
-}
-
-// runWithProgress calls action, and logs the count that getCount selects until action returns.
-func (r *run) runWithProgress(ctx context.Context, message string, total int, getCount func(workload.Counters) int64, action func() error) error {
-	r.Logger.Info(message, "keys", total)
-	running, stop := context.WithCancel(ctx)
-	defer stop()
-	go func() {
-		for wakeup.Sleep(running, progressInterval) == nil {
-			if counters, err := sumCounters(running, r.workers.listAll()); err == nil {
-				r.Logger.Info(message, "done", getCount(counters), "keys", total)
-			}
-		}
-	}()
-	return action()
-}
-
-func (r *run) loadKeys(ctx context.Context) (seconds float64, err error) {
-	start := time.Now()
-	err = r.runWithProgress(ctx, "loading", r.KeyCount, func(c workload.Counters) int64 { return c.LoadedKeys }, func() error {
-		return forEachWorker(ctx, r.workers.writers, (*workload.Remote).LoadKeys)
-	})
-	seconds = time.Since(start).Seconds()
-	if err == nil && r.target.FinishLoad != nil {
-		err = r.target.FinishLoad(ctx)
-	}
-	return seconds, err
-}
-
-func (r *run) ageKeys(ctx context.Context) error {
-	if r.AgeShare == 0 {
-		return nil
-	}
-	return r.runWithProgress(ctx, "ageing", int(r.AgeShare*float64(r.KeyCount)), func(c workload.Counters) int64 { return c.BulkKeys }, func() error {
-		return forEachWorker(ctx, r.workers.writers, (*workload.Remote).AgeKeys)
-	})
 }
 
 func (r *run) waitUntilSettled(ctx context.Context) {
@@ -228,7 +192,7 @@ func (r *run) measureDisturbedPhase(ctx context.Context) (measurement, error) {
 		return err
 	})
 	group.Go(func() (err error) {
-		result, err = r.measurePhase(ctx, phasePlan{r.workers.listAll(), r.Duration, r.JobCount, r.BulkLoadWithScans}, stop)
+		result, err = r.measurePhase(ctx, phasePlan{r.workers.listAll(), r.Duration, r.JobCount * r.CountSegments(len(r.workers.scanners)), r.BulkLoadWithScans}, stop)
 		return err
 	})
 	err := group.Wait()
@@ -260,6 +224,9 @@ func (r *run) measurePhase(ctx context.Context, plan phasePlan, onEnd func()) (m
 	}
 	onEnd()
 	end.subtract(start)
+	if plan.jobCount > 0 {
+		defer r.logProgress(ctx, "checking the last pass of each job", plan.jobCount, func(c workload.Counters) int64 { return c.StoppedJobs })()
+	}
 	result, err := mergeResults(ctx, plan.workers, (*workload.Remote).StopPhase)
 	return measurement{snapshot: end, Result: result, duration: end.time.Sub(start.time)}, err
 }

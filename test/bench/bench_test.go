@@ -20,6 +20,9 @@ func TestBench(t *testing.T) {
 	require.NoError(t, err)
 	t.Run("quick profile", func(t *testing.T) { testQuickProfile(t, binary) })
 	t.Run("workers on an existing cluster", func(t *testing.T) { testExistingCluster(t, binary) })
+	for _, name := range []string{"go", "grpc", "http"} {
+		t.Run("links with "+name, func(t *testing.T) { testLinks(t, binary, name) })
+	}
 }
 
 func runNightly(t *testing.T, binary string, expectedExitCode int, arguments string) bench.Report {
@@ -45,6 +48,22 @@ func testQuickProfile(t *testing.T, binary string) {
 	assert.Positive(t, report.Splits)
 }
 
+func testLinks(t *testing.T, binary, scanInterface string) {
+	t.Parallel()
+	if output, err := exec.Command("unshare", "--net", "tc", "qdisc", "show").CombinedOutput(); err != nil {
+		t.Skipf("links need root, util-linux and iproute2: %v: %s", err, output)
+	}
+	report := runNightly(t, binary, 0, "--profile production --nodes 3 --cores-per-node 0 --link-mbit 20 --memory-limit 0 --keys 3000 --write-rate 100 --jobs 3 --duration 2s --stagger 0s "+
+		"--warm-up-duration 0s --bulk-load-duration 200ms --write-only-duration 500ms --settle-timeout 0s --max-write-p99 0 --scan-interface "+scanInterface)
+	assert.GreaterOrEqual(t, report.PassCount, int64(3))
+	assert.Positive(t, report.LinkPageShare)
+	assert.Less(t, report.LinkShare, 1.05, "a link passes its rate and one burst")
+	assert.Greater(t, report.WriteCost.Packets, 2.0, "a write needs at least an append, its reply and the reply to the client")
+	assert.Positive(t, report.WriteCost.Syncs)
+	assert.Positive(t, report.WriteCost.Wakeups)
+	assert.Positive(t, report.StoredBytes)
+}
+
 func testExistingCluster(t *testing.T, binary string) {
 	cluster, err := localcluster.Start(t.Context(), localcluster.Config{Binary: binary, NodeCount: 4, Directory: t.TempDir()})
 	require.NoError(t, err)
@@ -53,7 +72,7 @@ func testExistingCluster(t *testing.T, binary string) {
 	startWorkers := func() string { return startWorker(t, cluster) + "," + startWorker(t, cluster) }
 	common := "--jobs 3 --scan-duration 0s --duration 2s --stagger 0s --write-only-duration 0s --endpoints " + strings.Join(cluster.Endpoints(), ",")
 
-	report := runNightly(t, binary, 0, common+" --keys 9000 --external-faults --deleted-keys 500 --writers "+startWorkers()+" --scanners "+startWorkers())
+	report := runNightly(t, binary, 0, common+" --keys 9000 --jobs 1 --external-faults --deleted-keys 500 --writers "+startWorkers()+" --scanners "+startWorkers())
 	assert.Equal(t, 4, report.Parameters.NodeCount)
 	assert.Greater(t, report.AuditedKeyCount, int64(9000))
 

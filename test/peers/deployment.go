@@ -67,6 +67,10 @@ func runPeer(ctx context.Context, config bench.Config, programDirectory string, 
 		ReadUsage:     func(context.Context) map[string]bench.Usage { return bench.ReadProcessUsage(d.listProcesses()) },
 		UsageInterval: bench.ProcessUsageInterval,
 	}
+	description.Data.OverheadPatterns = database.logPatterns
+	for index := range serverCount {
+		description.Data.Directories = append(description.Data.Directories, d.getDataDirectory(index))
+	}
 	if database.finishLoad != nil {
 		description.FinishLoad = func(ctx context.Context) error { return database.finishLoad(ctx, d) }
 	}
@@ -77,18 +81,25 @@ func (d *deployment) prepare(config bench.Config) (err error) {
 	if d.directory, err = os.MkdirTemp(config.Directory, "telwick-peer-"); err != nil {
 		return err
 	}
+	if d.testbed, err = bench.NewTestbed(&config); err != nil {
+		return err
+	}
+	hosts := d.testbed.ListHosts(serverCount)
 	for index := range serverCount {
 		address, err := localcluster.FindFreeAddress()
 		if err := errors.Join(err, os.Mkdir(d.getDataDirectory(index), 0o700)); err != nil {
 			return err
 		}
 		d.Addresses = append(d.Addresses, address)
+		if hosts != nil {
+			d.Addresses[index] = net.JoinHostPort(hosts[index], d.getPort(index))
+		}
 	}
-	if d.testbed, err = bench.NewTestbed(&config); err != nil || !config.UseTLS {
-		return err
+	if !config.UseTLS {
+		return nil
 	}
 	d.CertsDirectory = filepath.Join(d.directory, "certs")
-	if err := certs.Create(d.CertsDirectory, nil, certs.DefaultLifetime); err != nil {
+	if err := certs.Create(d.CertsDirectory, hosts, certs.DefaultLifetime); err != nil {
 		return err
 	}
 	d.tls, err = kvclient.LoadTLS(d.CertsDirectory)
@@ -101,6 +112,11 @@ func (d *deployment) getDataDirectory(index int) string {
 
 func (d *deployment) getProgram(name string) string   { return filepath.Join(d.programDirectory, name) }
 func (d *deployment) getCertsFile(name string) string { return filepath.Join(d.CertsDirectory, name) }
+
+func (d *deployment) getHost(index int) string {
+	host, _, _ := net.SplitHostPort(d.Addresses[index])
+	return host
+}
 
 func (d *deployment) getPort(index int) string {
 	_, port, _ := net.SplitHostPort(d.Addresses[index])

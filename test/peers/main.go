@@ -31,12 +31,14 @@ type peer struct {
 	finishLoad func(context.Context, *deployment) error
 	// open connects to one server. Server 0 is the primary.
 	open func(connection *connection, serverIndex int) (driver, error)
+	// logPatterns match the directories that do not count as stored data.
+	logPatterns []string
 }
 
 var peers = map[string]peer{
-	"valkey":     {startValkey, nil, openValkey},
-	"postgresql": {startPostgreSQL, finishPostgreSQLLoad, openPostgreSQL},
-	"mongodb":    {startMongoDB, finishMongoDBLoad, openMongoDB},
+	"valkey":     {startValkey, nil, openValkey, nil},
+	"postgresql": {startPostgreSQL, finishPostgreSQLLoad, openPostgreSQL, []string{"pg_wal"}},
+	"mongodb":    {startMongoDB, finishMongoDBLoad, openMongoDB, []string{"journal", "local"}},
 }
 
 func main() {
@@ -75,6 +77,12 @@ func newRunCommand() *cobra.Command {
 		if config.NodeCount != serverCount || config.ConditionalShare > 0 || config.DeletedKeyCount > 0 || len(config.Faults) > 0 {
 			return fmt.Errorf("a peer needs --nodes %d, and runs no conditional writes, deleted run or faults", serverCount)
 		}
+		if config.ScanInterface != workload.InterfaceGo || (config.ScanCompression != "" && arguments[0] != "mongodb") {
+			return errors.New("a peer has no --scan-interface, and only the protocol of mongodb has a --scan-compression: snappy, zlib or zstd")
+		}
+		if err := config.IsolateNetwork(); err != nil {
+			return err
+		}
 		report, err := runPeer(command.Context(), config, arguments[1], connection{Peer: arguments[0], SessionCount: *sessionCount})
 		if err != nil {
 			return err
@@ -104,9 +112,11 @@ func newWorkerCommand() *cobra.Command {
 				return err
 			}
 			fmt.Println(listener.Addr())
-			return workload.Serve(command.Context(), listener, func(jobIndex int, timeout time.Duration) (workload.Store, error) {
-				driver, err := peers[target.Peer].open(&target, jobIndex%serverCount)
-				return &store{driver: driver, timeout: timeout, firstKey: target.findFirstKey(jobIndex)}, err
+			return workload.Serve(command.Context(), listener, func(options workload.StoreOptions) (workload.Store, error) {
+				own := target
+				own.compression = options.ScanCompression
+				driver, err := peers[target.Peer].open(&own, options.JobIndex%serverCount)
+				return &store{driver: driver, timeout: options.Timeout, firstKey: target.findFirstKey(options.JobIndex)}, err
 			})
 		},
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 
 	"go.mongodb.org/mongo-driver/v2/bson"
 	"go.mongodb.org/mongo-driver/v2/mongo"
@@ -26,7 +27,7 @@ const (
 func startMongoDB(ctx context.Context, d *deployment) error {
 	cacheSize := max(minMongoDBCacheSize, cmp.Or(d.memoryLimit/4, 6<<30))
 	common := []string{
-		d.getProgram("mongod"), "--bind_ip", "127.0.0.1", "--nounixsocket", "--replSet", "bench", "--oplogSize", "1024", "--quiet",
+		d.getProgram("mongod"), "--directoryperdb", "--nounixsocket", "--replSet", "bench", "--oplogSize", "1024", "--quiet",
 		"--wiredTigerCacheSizeGB", fmt.Sprint(float64(cacheSize) / (1 << 30)), "--slowms", "60000",
 		"--wiredTigerCollectionBlockCompressor", "none", "--wiredTigerJournalCompressor", "none",
 		"--setParameter", "diagnosticDataCollectionEnabled=false",
@@ -40,7 +41,7 @@ func startMongoDB(ctx context.Context, d *deployment) error {
 		common = append(common, "--tlsMode", "requireTLS", "--tlsCertificateKeyFile", d.getCertsFile("node.pem"), "--tlsCAFile", d.getCertsFile("ca.crt"))
 	}
 	for index := range serverCount {
-		if err := d.startServer(ctx, slices.Concat(common, []string{"--port", d.getPort(index), "--dbpath", d.getDataDirectory(index)})...); err != nil {
+		if err := d.startServer(ctx, slices.Concat(common, []string{"--bind_ip", d.getHost(index), "--port", d.getPort(index), "--dbpath", d.getDataDirectory(index)})...); err != nil {
 			return err
 		}
 	}
@@ -94,7 +95,8 @@ func openMongoDB(c *connection, serverIndex int) (driver, error) {
 }
 
 func newMongoDBDriver(c *connection, serverIndex int) (mongoDBDriver, error) {
-	server, err := mongo.Connect(options.Client().SetHosts(c.Addresses[serverIndex:][:1]).SetDirect(true).SetTLSConfig(c.tls).
+	server, err := mongo.Connect(options.Client().SetCompressors(strings.Fields(c.compression)).
+		SetHosts(c.Addresses[serverIndex:][:1]).SetDirect(true).SetTLSConfig(c.tls).
 		SetMaxPoolSize(uint64(cmp.Or(c.SessionCount, mongoDBSessionCount))).SetRetryWrites(false).SetReadPreference(readpref.Nearest()).
 		SetWriteConcern(&writeconcern.WriteConcern{W: "majority", Journal: new(true)}))
 	if err != nil {
@@ -113,6 +115,16 @@ func (d mongoDBDriver) insertRecords(ctx context.Context, records []kvclient.Mut
 		documents[index] = document{string(record.Key), record.Value}
 	}
 	_, err := d.collection.InsertMany(ctx, documents)
+	return err
+}
+
+func (d mongoDBDriver) overwriteRecords(ctx context.Context, records []kvclient.Mutation) error {
+	models := make([]mongo.WriteModel, len(records))
+	for index, record := range records {
+		key := string(record.Key)
+		models[index] = mongo.NewReplaceOneModel().SetFilter(bson.M{"_id": key}).SetReplacement(document{key, record.Value}).SetUpsert(true)
+	}
+	_, err := d.collection.BulkWrite(ctx, models, options.BulkWrite().SetOrdered(false))
 	return err
 }
 

@@ -21,7 +21,6 @@ import (
 const postgreSQLSessionCount = 16
 
 const postgreSQLSettings = `
-listen_addresses = '127.0.0.1'
 unix_socket_directories = ''
 max_connections = 400
 shared_buffers = %dkB
@@ -57,17 +56,19 @@ func startPostgreSQL(ctx context.Context, d *deployment) error {
 	if err := d.runCommand(ctx, buildCommand("initdb", 0, "-U", "bench", "-A", "trust", "--locale", "C")...); err != nil {
 		return err
 	}
-	if err := os.WriteFile(filepath.Join(d.getDataDirectory(0), "postgresql.conf"), []byte(formatPostgreSQLSettings(d)), 0o600); err != nil {
-		return err
+	for name, text := range map[string]string{"postgresql.conf": formatPostgreSQLSettings(d), "pg_hba.conf": "host all,replication bench samenet trust\n"} {
+		if err := os.WriteFile(filepath.Join(d.getDataDirectory(0), name), []byte(text), 0o600); err != nil {
+			return err
+		}
 	}
 	for index := range serverCount {
 		if index > 0 {
-			source := fmt.Sprintf("host=127.0.0.1 port=%s user=bench application_name=s%d", d.getPort(0), index)
+			source := fmt.Sprintf("host=%s port=%s user=bench application_name=s%d", d.getHost(0), d.getPort(0), index)
 			if err := d.runCommand(ctx, buildCommand("pg_basebackup", index, "-R", "-c", "fast", "-C", "-S", fmt.Sprint("s", index), "-d", source)...); err != nil {
 				return err
 			}
 		}
-		if err := d.startServer(ctx, buildCommand("postgres", index, "-p", d.getPort(index))...); err != nil {
+		if err := d.startServer(ctx, buildCommand("postgres", index, "-h", d.getHost(index), "-p", d.getPort(index))...); err != nil {
 			return err
 		}
 		if err := retryUntilSuccess(ctx, func(ctx context.Context) error { return executeSQL(ctx, d, index, "SELECT 1") }); err != nil {
@@ -141,6 +142,15 @@ func (d postgreSQLDriver) Close() error {
 func (d postgreSQLDriver) insertRecords(ctx context.Context, records []kvclient.Mutation) error {
 	rows := pgx.CopyFromSlice(len(records), func(index int) ([]any, error) { return []any{records[index].Key, records[index].Value}, nil })
 	_, err := d.pool.CopyFrom(ctx, pgx.Identifier{"photos"}, []string{"key", "value"}, rows)
+	return err
+}
+
+func (d postgreSQLDriver) overwriteRecords(ctx context.Context, records []kvclient.Mutation) error {
+	keys, values := make([][]byte, len(records)), make([][]byte, len(records))
+	for index, record := range records {
+		keys[index], values[index] = record.Key, record.Value
+	}
+	_, err := d.pool.Exec(ctx, "INSERT INTO photos SELECT * FROM unnest($1::bytea[], $2::bytea[]) ON CONFLICT (key) DO UPDATE SET value = excluded.value", keys, values)
 	return err
 }
 

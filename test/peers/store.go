@@ -29,6 +29,8 @@ type connection struct {
 	KeyCount, JobCount int
 
 	tls *tls.Config
+	// compression is set for the connections of jobs.
+	compression string
 }
 
 // findFirstKey spreads the jobs over the keys, as Telwick's client does, so that one job does not
@@ -40,6 +42,7 @@ func (c *connection) findFirstKey(jobIndex int) string {
 // driver is a client of one server. Writes return once a majority of the servers has them on disk.
 type driver interface {
 	insertRecords(context.Context, []kvclient.Mutation) error
+	overwriteRecords(context.Context, []kvclient.Mutation) error
 	putRecord(ctx context.Context, key, value []byte) error
 	deleteRecord(ctx context.Context, key []byte) error
 	// getValue returns kvclient.ErrNotFound for an absent key.
@@ -107,7 +110,11 @@ func (s *store) write(ctx context.Context, send func(context.Context) error) err
 }
 
 func (s *store) Batch(ctx context.Context, mutations []kvclient.Mutation) (kvclient.BatchResult, error) {
-	return kvclient.BatchResult{}, s.write(ctx, func(ctx context.Context) error { return s.insertRecords(ctx, mutations) })
+	send := s.overwriteRecords
+	if _, revision, _ := photo.ParseValue(mutations[0].Value); revision == 0 {
+		send = s.insertRecords // Only the load writes revision 0.
+	}
+	return kvclient.BatchResult{}, s.write(ctx, func(ctx context.Context) error { return send(ctx, mutations) })
 }
 
 func (s *store) Put(ctx context.Context, key, value []byte, _ ...kvclient.WriteOption) (uint64, error) {

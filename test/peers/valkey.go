@@ -15,11 +15,11 @@ const valkeySessionCount = 256
 
 func startValkey(ctx context.Context, d *deployment) error {
 	if d.memoryLimit > 0 {
-		return errors.New("valkey keeps every record in memory, so it has no cold run")
+		return errors.New("valkey keeps every record in memory, so it needs --memory-limit 0")
 	}
 	for index := range serverCount {
 		arguments := []string{
-			d.getProgram("valkey-server"), "--bind", "127.0.0.1", "--dir", d.getDataDirectory(index), "--port", d.getPort(index),
+			d.getProgram("valkey-server"), "--bind", d.getHost(index), "--protected-mode", "no", "--dir", d.getDataDirectory(index), "--port", d.getPort(index),
 			"--save", "", "--appendonly", "yes", "--appendfsync", "always", "--auto-aof-rewrite-min-size", "3gb",
 			"--repl-diskless-sync-delay", "0", "--repl-backlog-size", "64mb", "--client-output-buffer-limit", "replica 1gb 0 0",
 		}
@@ -28,7 +28,7 @@ func startValkey(ctx context.Context, d *deployment) error {
 				"--tls-cert-file", d.getCertsFile("node.crt"), "--tls-key-file", d.getCertsFile("node.key"), "--tls-ca-cert-file", d.getCertsFile("ca.crt"))
 		}
 		if index > 0 {
-			arguments = append(arguments, "--replicaof", "127.0.0.1", d.getPort(0))
+			arguments = append(arguments, "--replicaof", d.getHost(0), d.getPort(0))
 		}
 		if err := d.startServer(ctx, arguments...); err != nil {
 			return err
@@ -79,6 +79,10 @@ func (d valkeyDriver) insertRecords(ctx context.Context, records []kvclient.Muta
 			pipeline.Set(ctx, string(record.Key), record.Value, 0)
 		}
 	})
+}
+
+func (d valkeyDriver) overwriteRecords(ctx context.Context, records []kvclient.Mutation) error {
+	return d.insertRecords(ctx, records)
 }
 
 func (d valkeyDriver) putRecord(ctx context.Context, key, value []byte) error {

@@ -5,33 +5,24 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
 
 const (
-	loadBatchSize    = 1000
-	loadConcurrency  = 6
-	runConcurrency   = 12
-	auditChunkSize   = 64
-	auditConcurrency = 256
-	auditRetryDelay  = 200 * time.Millisecond
+	loadBatchSize   = 1000
+	loadConcurrency = 6
+	runConcurrency  = 12
 )
 
-// load writes revision 0 of the shard's keys, and its part of the deleted run.
-func (w *writer) load(ctx context.Context) error {
-	err := w.loadKeys(ctx)
-	if err != nil {
-		return err
-	}
+// loadDeletedRun writes and deletes the writer's part of the deleted run.
+func (w *writer) loadDeletedRun(ctx context.Context) error {
 	runLength := computeShare(w.DeletedKeyCount, w.Index, len(w.WriterAddresses))
 	formatKey := func(offset int) []byte { return fmt.Appendf(nil, "%s%d/%010d", deletedRunPrefix, w.Index, offset) }
-	err = w.writeBatches(ctx, runLength, func(offset int) kvclient.Mutation {
+	err := w.writeBatches(ctx, runLength, func(offset int) kvclient.Mutation {
 		return kvclient.Mutation{Key: formatKey(offset), Value: w.generateValue(uint64(offset), 0)}
 	})
 	if err != nil {
@@ -42,14 +33,14 @@ func (w *writer) load(ctx context.Context) error {
 	})
 }
 
-// loadKeys uses runs if it can. The keys of several writers interleave, so their runs would overlap.
-func (w *writer) loadKeys(ctx context.Context) error {
+// loadShard writes revision 0 of the shard's keys, as sorted runs if the store takes them.
+func (w *writer) loadShard(ctx context.Context) error {
 	createMutation := func(offset int) kvclient.Mutation {
 		w.loadedKeyCount.Add(1)
 		return kvclient.Mutation{Key: w.shard.formatKey(offset), Value: w.generateValue(w.shard.getIndex(offset), 0)}
 	}
 	cluster, isTelwick := w.store.(*kvclient.Client)
-	if !isTelwick || len(w.WriterAddresses) > 1 {
+	if !isTelwick {
 		return w.writeBatches(ctx, w.shard.loadedCount, createMutation)
 	}
 	keys := make([]hashedOffset, w.shard.loadedCount)
@@ -112,33 +103,6 @@ func (w *writer) writeBatches(ctx context.Context, count int, createMutation fun
 		_, err := w.store.Batch(ctx, mutations)
 		return err
 	})
-}
-
-// audit reads every key of the shard once more, and checks that its history is linearizable.
-func (w *writer) audit(ctx context.Context) (*Result, error) {
-	w.result = &Result{AuditedKeys: int64(len(w.shard.histories))}
-	err := forEachChunk(ctx, len(w.shard.histories), auditChunkSize, auditConcurrency, func(ctx context.Context, start, end int) error {
-		var findings Findings
-		for offset := start; offset < end; offset++ {
-			if err := w.checkKeyWithRetries(ctx, offset); err != nil {
-				return fmt.Errorf("final read of %s: %w", w.shard.formatKey(offset), err)
-			}
-			w.shard.checkLinearizability(offset, &findings)
-		}
-		w.addFindings(findings)
-		return nil
-	})
-	return w.result, err
-}
-
-func (w *writer) checkKeyWithRetries(ctx context.Context, offset int) error {
-	deadline := time.Now().Add(w.ScanTimeout)
-	for {
-		err := w.checkKey(ctx, offset, "final read")
-		if err == nil || !kvclient.IsRetryable(err) || time.Now().After(deadline) || wakeup.Sleep(ctx, auditRetryDelay) != nil {
-			return err
-		}
-	}
 }
 
 // forEachChunk calls process for consecutive ranges that cover [0, count), until the first error.

@@ -40,10 +40,13 @@ type Parameters struct {
 	HotKeyShare      float64 `json:"hot_key_share"`
 	LargeValueShare  float64 `json:"large_value_share"`
 
-	JobCount      int `json:"jobs"`
-	WorkersPerJob int `json:"workers_per_job"`
-	PageRecords   int `json:"page_records"`
-	PageBytes     int `json:"page_bytes"`
+	JobCount      int    `json:"jobs"`
+	WorkersPerJob int    `json:"workers_per_job"`
+	PageRecords   int    `json:"page_records"`
+	PageBytes     int    `json:"page_bytes"`
+	ScanInterface string `json:"scan_interface"`
+	// ScanCompression names the encoding that a job requests for its pages; empty means none.
+	ScanCompression string `json:"scan_compression"`
 	// ScanDuration paces each pass; 0 means unpaced.
 	ScanDuration time.Duration `json:"scan_duration_ns"`
 	// Stagger is the time over which the jobs start.
@@ -51,7 +54,7 @@ type Parameters struct {
 
 	OperationTimeout time.Duration `json:"operation_timeout_ns"`
 	ScanTimeout      time.Duration `json:"scan_timeout_ns"`
-	// CheckLinearizability keeps the point reads for Audit.
+	// CheckLinearizability keeps the point reads for the final read.
 	CheckLinearizability bool   `json:"linearizability"`
 	Seed                 uint64 `json:"seed"`
 
@@ -60,6 +63,11 @@ type Parameters struct {
 	// IsUnordered describes another store, whose pages have no interval and may be stale. Its passes
 	// must still return each key that was never deleted once, with a value that was written.
 	IsUnordered bool `json:"-"`
+}
+
+// CountSegments returns the number of scanners that share each job, one hash segment each.
+func (p *Parameters) CountSegments(scannerCount int) int {
+	return max(1, scannerCount/max(1, p.JobCount))
 }
 
 // Assignment is the part of the load that one worker runs.

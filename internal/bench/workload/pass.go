@@ -92,13 +92,13 @@ func (p *pass) report(rule checker.Rule, key []byte, detail string) {
 	p.findings.add(checker.Violation{Rule: rule, Key: string(key), Detail: p.name + ": " + detail})
 }
 
-// finish checks the tiling of the pages, and returns the part of the pass in each shard.
-func (p *pass) finish(isComplete bool) []*ShardPass {
+// finish checks that the pages tile interval, and returns the part of the pass in each shard.
+func (p *pass) finish(interval position.Interval, isComplete bool) []*ShardPass {
 	if p.parameters.IsUnordered && isComplete {
 		// The whole pass counts as one page that may be arbitrarily stale.
 		p.pages = []checker.Page{{Window: checker.Window{Start: int64(-24 * time.Hour), End: p.clock.read()}, Interval: position.All()}}
 	}
-	for _, violation := range checker.CheckTiling(position.All(), p.pages, !isComplete) {
+	for _, violation := range checker.CheckTiling(interval, p.pages, !isComplete) {
 		p.report(violation.Rule, nil, violation.Detail)
 	}
 	bounds := make([]PageBounds, len(p.pages))

@@ -45,7 +45,7 @@ func BenchmarkVerifyPass(b *testing.B) {
 			scannerTime += time.Since(start)
 		}
 		start := time.Now()
-		findings, err := shard.checkPass(current.finish(true)[0])
+		findings, err := shard.checkPass(current.finish(position.All(), true)[0])
 		writerTime += time.Since(start)
 		require.NoError(b, err)
 		require.Empty(b, append(findings.Examples, current.findings.Examples...))

@@ -57,9 +57,22 @@ func (r *Remote) ReadCounters(ctx context.Context) (Counters, error) {
 	return call[Counters](ctx, r, "ReadCounters", true)
 }
 
-// LoadKeys makes a writer load its shard, and returns when it has.
-func (r *Remote) LoadKeys(ctx context.Context) error {
-	_, err := call[bool](ctx, r, "LoadKeys", true)
+// LoadShard makes the only writer of a run load its shard, and returns when it has. The keys of
+// several writers interleave, so their sorted runs would overlap; they need LoadRange.
+func (r *Remote) LoadShard(ctx context.Context) error {
+	_, err := call[bool](ctx, r, "LoadShard", true)
+	return err
+}
+
+// LoadRange makes any worker load keys.
+func (r *Remote) LoadRange(ctx context.Context, keys KeyRange) error {
+	_, err := call[bool](ctx, r, "LoadRange", keys)
+	return err
+}
+
+// LoadDeletedRun makes a writer load and delete its share of Parameters.DeletedKeyCount.
+func (r *Remote) LoadDeletedRun(ctx context.Context) error {
+	_, err := call[bool](ctx, r, "LoadDeletedRun", true)
 	return err
 }
 
@@ -86,9 +99,14 @@ func (r *Remote) StopPhase(ctx context.Context) (Result, error) {
 	return call[Result](ctx, r, "StopPhase", true)
 }
 
-// AuditKeys makes a writer read every key of its shard and check linearizability, between phases.
-func (r *Remote) AuditKeys(ctx context.Context) (Result, error) {
-	return call[Result](ctx, r, "AuditKeys", true)
+// ReadRange makes any worker read each of keys. No phase may be running.
+func (r *Remote) ReadRange(ctx context.Context, keys KeyRange) (RangeState, error) {
+	return call[RangeState](ctx, r, "ReadRange", keys)
+}
+
+// AuditRange makes the writer of state.Shard check state, and the linearizability of its keys.
+func (r *Remote) AuditRange(ctx context.Context, state RangeState) (Findings, error) {
+	return call[Findings](ctx, r, "AuditRange", state)
 }
 
 func call[Response, Request any](ctx context.Context, remote *Remote, method string, request Request) (Response, error) {

@@ -14,18 +14,21 @@ const maxExampleCount = 10
 // Counters are the totals of a worker since it was configured.
 type Counters struct {
 	CPUSeconds                                 float64
-	LoadedKeys, Writes, Reads                  int64
+	LoadedKeys, AuditedKeys, Writes, Reads     int64
 	Records, Pages, PageRequests, PageWireSize int64
 	// BulkKeys counts the keys that ageing and bulk loads have overwritten.
 	BulkKeys int64
-	// FinishedJobs counts the jobs that have completed a pass.
-	FinishedJobs int64
+	// FinishedJobs counts the jobs that have completed a pass, and StoppedJobs those whose last pass has
+	// been checked. A job on several scanners counts once for each.
+	FinishedJobs, StoppedJobs int64
 }
 
 // Add adds other, multiplied by sign, to c.
 func (c *Counters) Add(other Counters, sign int64) {
 	c.CPUSeconds += float64(sign) * other.CPUSeconds
 	c.LoadedKeys += sign * other.LoadedKeys
+	c.AuditedKeys += sign * other.AuditedKeys
+	c.StoppedJobs += sign * other.StoppedJobs
 	c.BulkKeys += sign * other.BulkKeys
 	c.Reads += sign * other.Reads
 	c.Writes += sign * other.Writes
@@ -117,7 +120,7 @@ type Result struct {
 	// LastJobTime is when the last job completed its first pass, from the start of the phase.
 	LastJobTime time.Duration
 
-	// AuditedKeys counts the keys that Audit read.
+	// AuditedKeys counts the keys of the final read.
 	AuditedKeys int64
 	Findings    Findings
 }

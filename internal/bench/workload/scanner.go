@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,19 +15,22 @@ import (
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/bench/checker"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/position"
 )
 
 // initialClockReadings is the number of readings of each writer's clock before the load starts.
 const initialClockReadings = 20
 
-// scanner runs every job whose index is congruent to the scanner's own.
+// scanner runs every job whose index is congruent to the scanner's own, or one segment of one job
+// if the scanners outnumber the jobs.
 type scanner struct {
 	Assignment
-	clock   clock
-	stores  map[int]Store // By job index.
-	writers []*remoteWriter
+	clock    clock
+	stores   map[int]Store // By job index.
+	writers  []*remoteWriter
+	interval position.Interval
 
-	recordCount, finishedJobCount atomic.Int64
+	recordCount, finishedJobCount, stoppedJobCount atomic.Int64
 
 	mutex  sync.Mutex
 	result *Result
@@ -40,8 +45,10 @@ type remoteWriter struct {
 
 func (s *scanner) connect(ctx context.Context, openStore OpenStore) error {
 	s.stores = map[int]Store{}
-	for jobIndex := s.Index; jobIndex < s.JobCount; jobIndex += s.ScannerCount {
-		store, err := openStore(jobIndex, s.ScanTimeout)
+	segmentCount := s.CountSegments(s.ScannerCount)
+	s.interval = position.Segment(uint64(s.Index%segmentCount), uint64(segmentCount))
+	for jobIndex := s.Index / segmentCount; jobIndex < s.JobCount; jobIndex += s.ScannerCount {
+		store, err := openStore(StoreOptions{s.ScanTimeout, jobIndex, s.ScanInterface, s.ScanCompression})
 		if err != nil {
 			return err
 		}
@@ -75,7 +82,7 @@ func (s *scanner) close() error {
 }
 
 func (s *scanner) readCounters() Counters {
-	counters := Counters{Records: s.recordCount.Load(), FinishedJobs: s.finishedJobCount.Load()}
+	counters := Counters{Records: s.recordCount.Load(), FinishedJobs: s.finishedJobCount.Load(), StoppedJobs: s.stoppedJobCount.Load()}
 	for _, store := range s.stores {
 		stats := store.Stats()
 		counters.Add(Counters{Pages: int64(stats.Pages), PageRequests: int64(stats.PageRequests), PageWireSize: int64(stats.PageWireBytes)}, 1)
@@ -90,6 +97,7 @@ func (s *scanner) run(ctx, stop context.Context) (*Result, error) {
 	group, stop := errgroup.WithContext(stop)
 	for jobIndex := range s.stores {
 		group.Go(func() error {
+			defer s.stoppedJobCount.Add(1)
 			_ = wakeup.Sleep(stop, s.Stagger*time.Duration(jobIndex)/time.Duration(s.JobCount))
 			for passIndex := 0; stop.Err() == nil; passIndex++ {
 				if err := s.runPass(ctx, stop, jobIndex, passIndex, start); err != nil {
@@ -115,8 +123,10 @@ func (s *scanner) runPass(ctx, stop context.Context, jobIndex, passIndex int, ph
 	if !isComplete && stop.Err() == nil {
 		return err
 	}
-	for shard, part := range current.finish(isComplete) {
-		findings, err := s.writers[shard].submitPass(ctx, part, s.clock)
+	parts := current.finish(s.interval, isComplete)
+	// Jobs that end together would otherwise queue at one writer after another.
+	for _, shard := range rand.Perm(len(parts)) {
+		findings, err := s.writers[shard].submitPass(ctx, parts[shard], s.clock)
 		if err != nil {
 			return err
 		}
@@ -137,12 +147,13 @@ func (s *scanner) runPass(ctx, stop context.Context, jobIndex, passIndex int, ph
 }
 
 func (s *scanner) createOptions() kvclient.ParallelOptions {
+	segmentCount := float64(s.CountSegments(s.ScannerCount))
 	options := kvclient.ParallelOptions{
-		ScanOptions: kvclient.ScanOptions{PageRecords: s.PageRecords, PageBytes: s.PageBytes},
-		Workers:     s.WorkersPerJob,
+		ScanOptions: kvclient.ScanOptions{Interval: &s.interval, PageRecords: s.PageRecords, PageBytes: s.PageBytes},
+		Workers:     int(math.Ceil(float64(s.WorkersPerJob) / segmentCount)),
 	}
 	if s.ScanDuration > 0 {
-		options.MaxRate = float64(s.KeyCount) / s.ScanDuration.Seconds()
+		options.MaxRate = float64(s.KeyCount) / segmentCount / s.ScanDuration.Seconds()
 	}
 	return options
 }

@@ -20,6 +20,20 @@ type Store interface {
 	Close() error
 }
 
-// OpenStore returns a client that shares nothing with any other. jobIndex is 0 for a writer. A call
-// fails after timeout without progress.
-type OpenStore func(jobIndex int, timeout time.Duration) (Store, error)
+// The values of Parameters.ScanInterface.
+const (
+	InterfaceGo   = "go"
+	InterfaceGRPC = "grpc"
+	InterfaceHTTP = "http"
+)
+
+// StoreOptions describes one client. Only Timeout is set unless it serves a job.
+type StoreOptions struct {
+	// Timeout is how long a call may go without progress.
+	Timeout                        time.Duration
+	JobIndex                       int
+	ScanInterface, ScanCompression string
+}
+
+// OpenStore returns a client that shares nothing with any other.
+type OpenStore func(StoreOptions) (Store, error)

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/rpc"
 	"sync"
@@ -48,8 +49,9 @@ type worker struct {
 	clock      clock
 	checkSlots chan struct{}
 
-	// Configure sets one of writer and scanner.
+	// Configure sets ranges, and one of writer and scanner.
 	isConfigured atomic.Bool
+	ranges       atomic.Pointer[rangeWorker]
 	writer       atomic.Pointer[writer]
 	scanner      atomic.Pointer[scanner]
 
@@ -86,6 +88,11 @@ func (s *session) Configure(assignment Assignment, _ *bool) error {
 		return errors.New("the worker already serves a run")
 	}
 	s.isCoordinator.Store(true)
+	bulkStore, err := s.openRunStore(assignment.OperationTimeout)
+	if err != nil {
+		return err
+	}
+	s.ranges.Store(&rangeWorker{Parameters: assignment.Parameters, store: bulkStore})
 	if !assignment.IsWriter {
 		scanner := &scanner{Assignment: assignment, clock: s.clock}
 		err := scanner.connect(s.ctx, s.openStore)
@@ -94,10 +101,6 @@ func (s *session) Configure(assignment Assignment, _ *bool) error {
 		return err
 	}
 	store, err := s.openRunStore(assignment.OperationTimeout)
-	if err != nil {
-		return err
-	}
-	bulkStore, err := s.openRunStore(assignment.OperationTimeout)
 	if err == nil {
 		s.writer.Store(newWriter(assignment, store, bulkStore, s.clock))
 	}
@@ -106,7 +109,7 @@ func (s *session) Configure(assignment Assignment, _ *bool) error {
 
 // openRunStore returns a client for writes and point reads that is closed when the run ends.
 func (w *worker) openRunStore(timeout time.Duration) (Store, error) {
-	store, err := w.openStore(0, timeout)
+	store, err := w.openStore(StoreOptions{Timeout: timeout})
 	if err == nil {
 		context.AfterFunc(w.ctx, func() { store.Close() })
 	}
@@ -133,22 +136,30 @@ func (s *session) ReadCounters(_ bool, counters *Counters) error {
 	} else if scanner := s.scanner.Load(); scanner != nil {
 		*counters = scanner.readCounters()
 	}
+	if ranges := s.ranges.Load(); ranges != nil {
+		counters.Add(Counters{LoadedKeys: ranges.loadedKeyCount.Load(), AuditedKeys: ranges.readKeyCount.Load()}, 1)
+	}
 	var usage syscall.Rusage
 	err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 	counters.CPUSeconds = time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
 	return err
 }
 
-func (s *session) LoadKeys(_ bool, _ *bool) error {
-	if writer := s.writer.Load(); writer != nil {
-		return writer.load(s.ctx)
+func (s *session) LoadRange(keys KeyRange, _ *bool) error {
+	ranges, err := s.getRangeWorker(keys)
+	if err != nil {
+		return err
 	}
-	return errNotWriter
+	return ranges.loadRange(s.ctx, keys)
 }
 
-func (s *session) AgeKeys(_ bool, _ *bool) error {
-	if writer := s.writer.Load(); writer != nil {
-		return writer.age(s.ctx)
+func (s *session) LoadShard(bool, *bool) error      { return s.runOnWriter((*writer).loadShard) }
+func (s *session) LoadDeletedRun(bool, *bool) error { return s.runOnWriter((*writer).loadDeletedRun) }
+func (s *session) AgeKeys(bool, *bool) error        { return s.runOnWriter((*writer).age) }
+
+func (w *worker) runOnWriter(action func(*writer, context.Context) error) error {
+	if writer := w.writer.Load(); writer != nil {
+		return action(writer, w.ctx)
 	}
 	return errNotWriter
 }
@@ -202,14 +213,29 @@ func (s *session) CheckPass(pass *ShardPass, findings *Findings) (err error) {
 	return err
 }
 
-func (s *session) AuditKeys(_ bool, result *Result) error {
+func (s *session) ReadRange(keys KeyRange, state *RangeState) error {
+	ranges, err := s.getRangeWorker(keys)
+	if err == nil {
+		*state, err = ranges.readRange(s.ctx, keys)
+	}
+	return err
+}
+
+func (s *session) AuditRange(state RangeState, findings *Findings) (err error) {
 	writer := s.writer.Load()
 	if writer == nil {
 		return errNotWriter
 	}
-	audited, err := writer.audit(s.ctx)
-	*result = *audited
+	*findings, err = writer.auditRange(state)
 	return err
+}
+
+func (w *worker) getRangeWorker(keys KeyRange) (*rangeWorker, error) {
+	ranges := w.ranges.Load()
+	if ranges == nil || keys.Start < 0 || keys.End < keys.Start || keys.End-keys.Start > maxRangeSize {
+		return nil, fmt.Errorf("the worker is not configured, or range %v is invalid", keys)
+	}
+	return ranges, nil
 }
 
 func (w *worker) getPhase() *phase {

@@ -142,7 +142,7 @@ func startWorker(t *testing.T, store Store) *Remote {
 	require.NoError(t, err)
 	served := make(chan error, 1)
 	go func() {
-		served <- Serve(context.Background(), listener, func(int, time.Duration) (Store, error) { return store, nil })
+		served <- Serve(context.Background(), listener, func(StoreOptions) (Store, error) { return store, nil })
 	}()
 	remote, err := Dial(t.Context(), listener.Addr().String())
 	require.NoError(t, err)
@@ -160,13 +160,18 @@ func runLoad(t *testing.T, storeDefects defects) Result {
 	writers, scanner := workers[:2], workers[2]
 	parameters := Parameters{
 		KeyCount: 401, DeletedKeyCount: 9, WriteRate: 3000, ReadRate: 500, ZipfExponent: 0.99, InsertShare: 0.1, DeleteShare: 0.1,
-		JobCount: 2, CheckLinearizability: true,
+		JobCount: 2, AgeShare: 0.15, CheckLinearizability: true,
 	}
 	for index, worker := range workers {
 		require.NoError(t, worker.Configure(ctx, Assignment{parameters, worker != scanner, index % 2, []string{writers[0].Address, writers[1].Address}, 1}))
 	}
+	layout := NewLayout(parameters.KeyCount, len(writers))
+	for _, keys := range layout.ListLoadRanges() {
+		require.NoError(t, scanner.LoadRange(ctx, keys))
+	}
 	for _, writer := range writers {
-		require.NoError(t, writer.LoadKeys(ctx))
+		require.NoError(t, writer.LoadDeletedRun(ctx))
+		require.NoError(t, writer.AgeKeys(ctx))
 	}
 	for _, worker := range workers {
 		require.NoError(t, worker.StartPhase(ctx))
@@ -184,8 +189,11 @@ func runLoad(t *testing.T, storeDefects defects) Result {
 	require.NoError(t, err)
 	waitForCounters(t, scanner, func(counters Counters) bool { return counters.Records > before.Records+10*401 })
 	merge(scanner.StopPhase(ctx))
-	for _, writer := range writers {
-		merge(writer.AuditKeys(ctx))
+	for _, keys := range layout.ListAuditRanges() {
+		state, err := scanner.ReadRange(ctx, keys)
+		require.NoError(t, err)
+		findings, err := writers[keys.Shard].AuditRange(ctx, state)
+		merge(Result{Findings: findings, AuditedKeys: int64(len(state.Keys))}, err)
 	}
 	return total
 }

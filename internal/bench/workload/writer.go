@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -22,6 +23,8 @@ const (
 	maxInFlight = 8192
 	// minUnsentDelay separates a backlog from the operations that became due as the phase ended.
 	minUnsentDelay = 10 * time.Millisecond
+
+	finalReadSource = "final read"
 )
 
 // writer loads, changes and reads the keys of one shard.
@@ -33,6 +36,8 @@ type writer struct {
 	mix              *operationMix
 
 	loadedKeyCount, bulkKeyCount, writeCount, readCount atomic.Int64
+	// phaseEndTime follows the end of every operation of the last phase.
+	phaseEndTime atomic.Int64
 
 	mutex            sync.Mutex
 	result           *Result
@@ -76,6 +81,7 @@ func (w *writer) run(ctx, stop context.Context) (*Result, error) {
 		w.mutex.Unlock()
 	}
 	group.Wait()
+	w.phaseEndTime.Store(w.shard.clock.read())
 	return w.result, ctx.Err()
 }
 
@@ -199,29 +205,50 @@ func (w *writer) read(ctx context.Context, scheduled time.Time) {
 
 // checkKey reads one key and compares the reply with its history.
 func (w *writer) checkKey(ctx context.Context, offset int, source string) error {
-	read := checker.Operation{Window: checker.Window{Start: w.shard.clock.read()}, Kind: checker.Get, Outcome: checker.NotFound}
-	record, err := w.store.Get(ctx, w.shard.formatKey(offset))
-	read.End = w.shard.clock.read()
-	if err != nil && !errors.Is(err, kvclient.ErrNotFound) {
+	var findings Findings
+	start := w.shard.clock.read()
+	state, err := readKey(ctx, w.store, w.shard.getIndex(offset), source, &findings)
+	if err != nil {
 		return err
 	}
-	var findings Findings
-	if err == nil {
-		revision, ok := parseRevision(&record, w.shard.getIndex(offset))
-		read.Outcome, read.ValueID, read.Version = checker.Succeeded, uint64(revision), record.Version
-		if !ok {
-			findings.add(describeDamage(&record, source))
-		}
-	}
-	if findings.Counts == nil {
-		w.shard.checkObservation(offset, read.ToObservation(), source, &findings)
-	}
+	w.checkState(offset, state, checker.Window{Start: start, End: w.shard.clock.read()}, source, &findings)
 	if findings.Counts != nil {
 		w.addFindings(findings)
+	}
+	return nil
+}
+
+// checkState compares state, which was read during window, with the history of its key.
+func (w *writer) checkState(offset int, state KeyState, window checker.Window, source string, findings *Findings) {
+	if state.IsDamaged {
+		return
+	}
+	read := checker.Operation{Window: window, Kind: checker.Get, Outcome: checker.NotFound}
+	if state.IsPresent {
+		read.Outcome, read.ValueID, read.Version = checker.Succeeded, uint64(state.Revision), state.Version
+	}
+	var violations Findings
+	w.shard.checkObservation(offset, read.ToObservation(), source, &violations)
+	if violations.Counts != nil {
+		findings.Merge(violations)
 	} else if w.CheckLinearizability && w.shard.histories[offset].Load() != nil {
 		w.shard.recordRead(offset, read)
 	}
-	return nil
+}
+
+// auditRange checks state, which was read since the last phase ended, and that the history of each
+// of its keys is linearizable.
+func (w *writer) auditRange(state RangeState) (Findings, error) {
+	firstOffset := state.Start - int(w.shard.firstIndex)
+	if firstOffset < 0 || firstOffset+len(state.Keys) > len(w.shard.histories) {
+		return Findings{}, fmt.Errorf("range %v is outside shard %d", state.KeyRange, w.Index)
+	}
+	window := checker.Window{Start: w.phaseEndTime.Load(), End: w.shard.clock.read()}
+	for index, key := range state.Keys {
+		w.checkState(firstOffset+index, key, window, finalReadSource, &state.Findings)
+		w.shard.checkLinearizability(firstOffset+index, &state.Findings)
+	}
+	return state.Findings, nil
 }
 
 func (w *writer) addFindings(findings Findings) {
