@@ -143,10 +143,11 @@ func (p *peer) serve(conn *wire.Conn, direction direction) {
 		p.queue.discardAll()
 	}
 	p.streams = slices.DeleteFunc(p.streams, func(other *stream) bool { return other == s })
-	// The end of a spare connection says nothing about the node while a newer one delivers.
-	isSuperseded := s.sequence < p.inputSequence && !s.hasSent
+	// The end of a spare connection says nothing about the node while another one is in use.
+	isUnused := s.sequence > p.inputSequence && len(p.streams) > 0
+	isSpare := !s.hasSent && (isUnused || s.sequence < p.inputSequence)
 	p.mu.Unlock()
-	if t.ctx.Err() == nil && !isSuperseded {
+	if t.ctx.Err() == nil && !isSpare {
 		t.config.Logger.Info("raft connection ended", "peer_node_id", p.nodeID, "error", err)
 		t.config.Handler.HandleDisconnect(p.nodeID)
 	}

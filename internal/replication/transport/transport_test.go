@@ -157,6 +157,21 @@ func TestBothDirectionsShareAConnectionThatClosesWhenIdle(t *testing.T) {
 	})
 }
 
+// If two dials overlap, both nodes can choose the same connection, and the other one times out.
+func TestEndOfAnUnusedConnectionIsNotADisconnect(t *testing.T) {
+	for offset := time.Duration(0); offset < 4*time.Millisecond; offset += time.Millisecond / 2 {
+		runSimulation(t, func(t *testing.T, s *simulation) {
+			for range 90 {
+				s.first.Flush(2)
+				time.Sleep(offset)
+				s.second.Flush(1)
+				time.Sleep(time.Second)
+			}
+			require.Zero(t, s.first.disconnectCount.Load()+s.second.disconnectCount.Load(), "offset %v", offset)
+		})
+	}
+}
+
 func TestCrashIsReportedAtOnceAndRedialsBackOff(t *testing.T) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
 		s.flushFor(time.Second)
