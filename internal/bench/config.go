@@ -48,6 +48,9 @@ type Config struct {
 	PartialPasses bool `json:"partial_passes"`
 	// WriteOnlyDuration is the length of the phase without jobs that precedes it.
 	WriteOnlyDuration time.Duration `json:"write_only_duration_ns"`
+	// RestDuration is the idle time after which the freshly loaded data is measured, so that the store
+	// has deleted the files that it replaced during the load. With 0, that size is not measured.
+	RestDuration time.Duration `json:"rest_duration_ns"`
 	// WarmUpDuration is the length of the unreported phase of writes that follows the ageing.
 	WarmUpDuration time.Duration `json:"warm_up_duration_ns"`
 	// BulkLoadDuration is the length of a phase of writes beside a bulk load, before the phase without jobs.
@@ -110,7 +113,7 @@ type Config struct {
 func (c *Config) Validate() error {
 	isLocal := len(c.Endpoints) == 0
 	lowestCount := min(c.DeletedKeyCount, c.ClosedLoopWriters, c.JobCount, c.PageRecords, c.PageBytes, c.MaxFaultCount, c.PartitionCount, c.CoresPerNode, c.LinkMbit)
-	lowestDuration := min(c.ScanDuration, c.Stagger, c.WriteOnlyDuration, c.WarmUpDuration, c.BulkLoadDuration, c.SettleTimeout, c.MaxWriteP99)
+	lowestDuration := min(c.ScanDuration, c.Stagger, c.WriteOnlyDuration, c.RestDuration, c.WarmUpDuration, c.BulkLoadDuration, c.SettleTimeout, c.MaxWriteP99)
 	lowestShare := min(c.InsertShare, c.DeleteShare, c.ConditionalShare, c.HotKeyShare, c.LargeValueShare)
 	for _, check := range []struct {
 		isValid bool

@@ -21,7 +21,7 @@ var profiles = map[string]string{
 	"throughput": "--nodes=3 --cores-per-node=1 --keys=1000000 --change-interval=5s",
 	"cold":       "--nodes=4 --cores-per-node=1 --keys=3000000 --write-rate=1500 --change-interval=5s --random-values=true --memory-limit=512MiB",
 	"production": "--nodes=4 --cores-per-node=1 --link-mbit=1000 --tls=true --keys=2000000 --memory-limit=256MiB --min-data-over-cache=4 " +
-		"--zipf=0 --age-share=0.15 --warm-up-duration=5s --stagger=20s --change-interval=5s",
+		"--zipf=0 --rest-duration=30s --age-share=0.15 --warm-up-duration=5s --stagger=20s --change-interval=5s",
 	"writes": "--nodes=3 --cores-per-node=1 --keys=1000000 --jobs=0 --read-rate=0 --write-only-duration=0s --duration=30s",
 	"faults": "--nodes=5 --keys=100000 --write-rate=1000 --conditional-share=0.05 --scan-duration=30s --duration=5m --page-records=200 " +
 		"--write-only-duration=0s --change-interval=2s --operation-timeout=5s --faults=kill,kill-all,restart,pause,old-disk,empty-disk",
@@ -37,6 +37,7 @@ func (c *Config) AddFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.Duration, "duration", time.Minute, "least length of the measured phase, which also lasts until every job has completed a pass")
 	flags.BoolVar(&c.PartialPasses, "partial-passes", false, "end that phase after --duration, even if some job has completed no pass")
 	flags.DurationVar(&c.WriteOnlyDuration, "write-only-duration", 10*time.Second, "length of the preceding phase without scans")
+	flags.DurationVar(&c.RestDuration, "rest-duration", 0, "idle time after which the size of the loaded data is measured; 0 leaves it unmeasured")
 	flags.DurationVar(&c.WarmUpDuration, "warm-up-duration", 0, "length of the unreported phase of writes that follows --age-share")
 	flags.DurationVar(&c.BulkLoadDuration, "bulk-load-duration", 0, "length of a phase of writes beside unpaced batches, before the phase without scans")
 	flags.BoolVar(&c.BulkLoadWithScans, "bulk-load-with-scans", false, "send unpaced batches throughout the measured phase")

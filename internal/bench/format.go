@@ -60,8 +60,10 @@ func (r *Report) writeResourceRows(table io.Writer) {
 		fmt.Fprintf(table, "Links\t%d Mbit/s, %s queue: %.1f%% in page bytes, %.1f%% in all\n", config.LinkMbit, config.LinkQueue, 100*r.LinkPageShare, 100*r.LinkShare)
 	}
 	if r.StoredBytes > 0 {
-		fmt.Fprintf(table, "Stored data\t%s a node: %.2f times the freshly loaded size, at most %.2f; %.3f bytes read for each byte delivered\n",
-			formatPerNode(r.StoredBytes), r.SpaceOverFresh, r.PeakSpaceOverFresh, r.DiskReadBytesPerDeliveredByte)
+		fmt.Fprintf(table, "Stored data\t%s a node; %.3f bytes read for each byte delivered\n", formatPerNode(r.StoredBytes), r.DiskReadBytesPerDeliveredByte)
+	}
+	if r.FreshStoredBytes > 0 {
+		fmt.Fprintf(table, "  over freshly loaded\t%.2f times, and at most %.2f\n", r.SpaceOverFresh, r.PeakSpaceOverFresh)
 	}
 	if r.PageCacheBytes > 0 {
 		fmt.Fprintf(table, "Page cache\t%s a node; each node stores at least %.2f times its own\n", formatPerNode(r.PageCacheBytes), r.DataOverCache)

@@ -211,7 +211,7 @@ func (r *Report) applyGates() {
 	require(failureCount == 0 || config.hasFaults(), "%.0f operations failed without a fault", float64(failureCount))
 	require(config.MaxRequestsPerPage == 0 || config.hasFaults() || r.RequestsPerPage <= config.MaxRequestsPerPage,
 		"%.3f requests per page exceed --max-requests-per-page", r.RequestsPerPage)
-	require(config.MemoryLimit == 0 || r.DataOverCache >= config.MinDataOverCache,
+	require(config.MemoryLimit == 0 || config.JobCount == 0 || r.DataOverCache >= config.MinDataOverCache,
 		"stored data of %.2f times the page cache is below --min-data-over-cache", r.DataOverCache)
 	switch {
 	case config.MaxWriteP99 == 0 || config.hasFaults() || config.ClosedLoopWriters > 0:

@@ -116,7 +116,13 @@ func RunWorkload(ctx context.Context, config Config, target Target) (*Report, er
 	if report.Probe, err = r.probeHost(ctx, report); err != nil {
 		return nil, err
 	}
-	report.FreshStoredBytes = target.Data.measureTotalSize()
+	if r.RestDuration > 0 && len(target.Data.Directories) > 0 {
+		r.Logger.Info("idling before measuring the loaded data", "duration", r.RestDuration)
+		if err := wakeup.Sleep(ctx, r.RestDuration); err != nil {
+			return nil, err
+		}
+		report.FreshStoredBytes = target.Data.measureTotalSize()
+	}
 	if err := r.ageKeys(ctx); err != nil {
 		return nil, fmt.Errorf("age the store: %w", err)
 	}

@@ -54,14 +54,14 @@ func testLinks(t *testing.T, binary, scanInterface string) {
 		t.Skipf("links need root, util-linux and iproute2: %v: %s", err, output)
 	}
 	report := runNightly(t, binary, 0, "--profile production --nodes 3 --cores-per-node 0 --link-mbit 20 --memory-limit 0 --keys 3000 --write-rate 100 --jobs 3 --duration 2s --stagger 0s "+
-		"--warm-up-duration 0s --bulk-load-duration 200ms --write-only-duration 500ms --settle-timeout 0s --max-write-p99 0 --scan-interface "+scanInterface)
+		"--rest-duration 1ms --warm-up-duration 0s --bulk-load-duration 200ms --write-only-duration 500ms --settle-timeout 0s --max-write-p99 0 --scan-interface "+scanInterface)
 	assert.GreaterOrEqual(t, report.PassCount, int64(3))
 	assert.Positive(t, report.LinkPageShare)
 	assert.Less(t, report.LinkShare, 1.05, "a link passes its rate and one burst")
 	assert.Greater(t, report.WriteCost.Packets, 2.0, "a write needs at least an append, its reply and the reply to the client")
 	assert.Positive(t, report.WriteCost.Syncs)
 	assert.Positive(t, report.WriteCost.Wakeups)
-	assert.Positive(t, report.StoredBytes)
+	assert.Positive(t, report.SpaceOverFresh)
 }
 
 func testExistingCluster(t *testing.T, binary string) {

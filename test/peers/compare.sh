@@ -5,15 +5,19 @@
 #   compare.sh DIRECTORY [FLAG...]
 #
 # Each FLAG is passed to every run. SCENARIOS, SYSTEMS and RUN_COUNT select the runs; with
-# RUN_COUNT=0 the script only installs and builds. As root, DIRECTORY must be readable by everyone.
+# RUN_COUNT=0 the script only installs and builds. The system "baseline" runs the servers of
+# BASELINE_BINARY, and "mongodb-NAME" compresses pages with NAME.
+# As root, DIRECTORY must be readable by everyone.
 set -euo pipefail
 
 directory=$(realpath -m "${1:?usage: compare.sh DIRECTORY [FLAG...]}")
 shift
-read -ra scenarios <<<"${SCENARIOS:-warm warm-tls cold cold-tls peak peak-tls}"
-read -ra systems <<<"${SYSTEMS:-telwick valkey postgresql mongodb}"
+read -ra scenarios <<<"${SCENARIOS:-production night warm warm-tls cold cold-tls peak peak-tls}"
+read -ra systems <<<"${SYSTEMS:-telwick valkey postgresql mongodb mongodb-snappy mongodb-zstd}"
 declare -A packages=([valkey]=valkey-server=9.1.0 [postgresql]=postgresql=18.6 [mongodb]=mongodb=8.3.7)
 declare -A scenario_flags=(
+  [production]="--profile production"
+  [night]="--profile production --nodes 3 --keys 222000 --memory-limit 0 --scan-duration 40s --duration 40s --stagger 2s --rest-duration 0s"
   [warm]="--profile throughput"
   [cold]="--profile cold --nodes 3 --keys 2300000 --partial-passes"
   [peak]="--profile writes --closed-loop-writers 256"
@@ -23,8 +27,8 @@ mkdir -p "$directory"/{bin,install,results}
 cd "$(dirname "$0")"
 go build -C ../.. -buildvcs=false -o "$directory/bin/telwick" ./cmd/telwick
 go build -mod=mod -buildvcs=false -o "$directory/bin/peers" .
-for system in "${systems[@]}"; do
-  if [[ $system != telwick && ! -d $directory/install/$system ]]; then
+for system in "${systems[@]%-*}"; do
+  if [[ -v packages[$system] && ! -d $directory/install/$system ]]; then
     micromamba create --quiet --yes --prefix "$directory/install/$system" --channel conda-forge "${packages[$system]}"
   fi
 done
@@ -35,10 +39,22 @@ run_scenario() {
   shift 2
   read -ra flags <<<"${scenario_flags[${scenario%-tls}]}"
   [[ $scenario != *-tls ]] || flags+=(--tls)
-  # With its smallest cache, mongod holds about 500 MiB, and the kernel kills it under the profile's 512 MiB.
-  [[ $scenario != cold* || $system != mongodb ]] || flags+=(--memory-limit 1GiB)
-  command=("$directory/bin/peers" run "$system" "$directory/install/$system/bin")
-  [[ $system != telwick ]] || command=("$directory/bin/telwick" bench nightly --json)
+  case $system in
+    telwick) command=("$directory/bin/telwick" bench nightly --json) ;;
+    baseline) command=("$directory/bin/telwick" bench nightly --json --server-binary "${BASELINE_BINARY:?}") ;;
+    *)
+      command=("$directory/bin/peers" run "${system%-*}" "$directory/install/${system%-*}/bin")
+      [[ $system != *-* ]] || flags+=(--scan-compression "${system#*-}")
+      # Each server holds as many records, and applies as many writes, as one of Telwick's four.
+      [[ $scenario != production ]] || flags+=(--nodes 3 --keys 1500000 --partial-passes --rest-duration 1s)
+      ;;
+  esac
+  # With its smallest cache, mongod holds about 500 MiB. Valkey keeps every record in memory.
+  case ${scenario%-tls}.${system%-*} in
+    cold.mongodb) flags+=(--memory-limit 1GiB) ;;
+    production.mongodb) flags+=(--memory-limit 768MiB) ;;
+    production.valkey) flags+=(--memory-limit 0) ;;
+  esac
   output=$directory/results/$scenario.$system.$(date +%s)
   "${command[@]}" "${flags[@]}" --directory "$directory" "$@" >"$output.partial" 2>"$output.log" || true
   if [[ -s $output.partial ]]; then

@@ -4,7 +4,8 @@
 // the same rate, to separate the store's latency from that of the network and the disks.
 //
 //	bareprobe -servers db1:7700,db2:7700,db3:7700 -index 0 -directory /var/tmp   # on each server
-//	bareprobe -servers db1:7700,db2:7700,db3:7700 -rate 1500                     # on each client
+//	bareprobe -servers db1:7700,db2:7700,db3:7700 -rate 1500 -output latency     # on each client
+//	bareprobe client1/latency client2/latency                                    # merges their results
 //
 // Servers do not authenticate their callers, so use a trusted network.
 package main
@@ -15,6 +16,7 @@ import (
 	"fmt"
 	"log"
 	"math/rand/v2"
+	"os"
 	"strings"
 	"sync"
 	"time"
@@ -28,7 +30,12 @@ func main() {
 	directory := flag.String("directory", ".", "where a server creates its file")
 	rate := flag.Float64("rate", 1500, "a client's writes per second, at Poisson times")
 	duration := flag.Duration("duration", 10*time.Second, "how long a client writes")
+	outputPath := flag.String("output", "", "file in which a client also saves its latencies, for merging")
 	flag.Parse()
+	if flag.NArg() > 0 {
+		printLatency(mergeFiles(flag.Args()))
+		return
+	}
 	addresses := strings.Split(*servers, ",")
 	if len(addresses) < replicaCount || *index >= len(addresses) {
 		log.Fatalf("-servers needs at least %d addresses, and -index must select one of them", replicaCount)
@@ -37,6 +44,36 @@ func main() {
 		log.Fatal(serve(addresses, *index, *directory))
 	}
 	latency, err := measureWrites(addresses, *rate, *duration)
+	if err == nil && *outputPath != "" {
+		err = saveLatency(latency, *outputPath)
+	}
+	printLatency(latency, err)
+}
+
+func saveLatency(latency workload.Histogram, path string) error {
+	encoded, err := latency.GobEncode()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, encoded, 0o644)
+}
+
+func mergeFiles(paths []string) (total workload.Histogram, err error) {
+	for _, path := range paths {
+		var latency workload.Histogram
+		encoded, err := os.ReadFile(path)
+		if err == nil {
+			err = latency.GobDecode(encoded)
+		}
+		if err != nil {
+			return total, fmt.Errorf("%s: %w", path, err)
+		}
+		total.Merge(latency)
+	}
+	return total, nil
+}
+
+func printLatency(latency workload.Histogram, err error) {
 	if err != nil {
 		log.Fatal(err)
 	}
