@@ -104,8 +104,6 @@ var knownFailures = []string{
 	"failover after a full disk",
 	"failover after a slow disk",
 	"failover after a blocked port",
-	"restarts beside a dead node",
-	"restart of all but one",
 }
 
 func pickWeighted(random *rand.Rand, weights map[string]int) string {

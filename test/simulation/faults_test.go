@@ -140,7 +140,7 @@ func (i *injector) crashAllMachines(ctx context.Context, first *machine) bool {
 }
 
 func (i *injector) restartMachine(ctx context.Context, m *machine) bool {
-	m.terminate()
+	pick(i.random, m.terminate, m.terminateAndReboot)()
 	i.waitDuringFault(ctx)
 	m.start()
 	return true

@@ -12,6 +12,7 @@ import (
 
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/protocol/simnet"
+	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/internal/server"
 	"github.com/telwick/telwick/test/simulation/invariant"
 	"github.com/telwick/telwick/test/simulation/simdisk"
@@ -27,8 +28,10 @@ type machine struct {
 	zone          string
 	disk          *simdisk.Disk
 	// diskID changes whenever the disk may have lost synced data.
-	diskID          int64
-	maySetDataAside atomic.Bool
+	diskID                       int64
+	maySetDataAside, hasRebooted atomic.Bool
+	// markers survives a process and a change of the disk, but not a power loss.
+	markers *lineage.MemoryMarkers
 	// process is nil while the machine is down.
 	process     *process
 	clockOffset atomic.Int64
@@ -55,7 +58,7 @@ type process struct {
 }
 
 func newMachine(s *simulation, name, zone string) *machine {
-	m := &machine{simulation: s, name: name, address: name + ":7400", zone: zone, diskID: s.lastDiskID.Add(1)}
+	m := &machine{simulation: s, name: name, address: name + ":7400", zone: zone, diskID: s.lastDiskID.Add(1), markers: &lineage.MemoryMarkers{}}
 	m.disk = m.newEmptyDisk()
 	return m
 }
@@ -68,7 +71,7 @@ func (m *machine) start() {
 	logger := slog.New(processLogHandler{s.logger.Handler(), p}).With("host", m.name)
 	config := server.Config{
 		DataDirectory: dataDirectory, Listen: m.address, Zone: m.zone, Join: listEndpoints(s.machines), Insecure: true,
-		FS: p.wrapDisk(m.disk), Network: p.host, Registry: p.registry, Logger: logger,
+		FS: p.wrapDisk(m.disk), Markers: m.markers, Network: p.host, Registry: p.registry, Logger: logger,
 		Hooks: &testhook.Hooks{
 			OnPoint: p.delayAtPoint, OnReplicaStep: p.checkReplicaStep, Sizes: s.config.Sizes, WriteRateLimit: p.getWriteRateLimit,
 			ClockOffset: func() time.Duration { return time.Duration(m.clockOffset.Load()) },
@@ -103,9 +106,10 @@ func (m *machine) crash(kind crashKind) {
 	p.invariants.End()
 	if kind == crashPowerLoss {
 		p.host.PowerOff()
-		m.disk = m.disk.CloneAfterPowerLoss(pick(s.random, 0, 0, 0.5))
+		m.reboot(pick(s.random, 0, 0, 0.5))
 	} else {
 		p.host.Kill()
+		m.markers = m.markers.Clone()
 		m.disk = m.disk.CloneWithCache()
 	}
 	p.isKilled.Store(true)
@@ -125,13 +129,24 @@ func (m *machine) terminate() {
 	m.process = nil
 }
 
-// stopRandomly ends the process by SIGTERM, SIGKILL or a power loss.
+// reboot keeps each unsynced write with probability keptShare. No process may use the disk.
+func (m *machine) reboot(keptShare float64) {
+	m.markers, m.disk = &lineage.MemoryMarkers{}, m.disk.CloneAfterPowerLoss(keptShare)
+	m.hasRebooted.Store(true)
+}
+
+func (m *machine) kill() { m.crash(crashKill) }
+
+func (m *machine) cutPower() { m.crash(crashPowerLoss) }
+
+func (m *machine) terminateAndReboot() {
+	m.terminate()
+	m.simulation.logger.Info("FAULT reboot", "host", m.name)
+	m.reboot(1)
+}
+
 func (m *machine) stopRandomly() {
-	if m.simulation.random.IntN(3) == 0 {
-		m.terminate()
-	} else {
-		m.crash(pick(m.simulation.random, crashKill, crashPowerLoss))
-	}
+	pick(m.simulation.random, m.terminate, m.terminateAndReboot, m.kill, m.cutPower, m.cutPower)()
 }
 
 func (p *process) hasExited() bool {

@@ -14,6 +14,8 @@ import (
 const (
 	// minOutageDuration is how long a node must have been down for its peers to restart without it.
 	minOutageDuration = 5 * time.Second
+	// soleWitnessOutageDuration replaces it for a reboot while only one other node runs.
+	soleWitnessOutageDuration = time.Minute + minOutageDuration
 	// resumeTimeout is the promised time from the return of a second replica until its partition serves.
 	resumeTimeout = 5 * time.Second
 )
@@ -53,9 +55,15 @@ func (i *injector) checkRestartsBesideDeadNode() error {
 	for _, m := range dead {
 		m.stopRandomly()
 	}
-	time.Sleep(minOutageDuration)
+	outageDuration, stop := minOutageDuration, (*machine).stopRandomly
+	if hasSoleWitness := len(i.machines)-len(dead) == 2; hasSoleWitness && i.random.IntN(2) == 0 {
+		outageDuration = soleWitnessOutageDuration
+	} else if hasSoleWitness {
+		stop = pick(i.random, (*machine).terminate, (*machine).kill)
+	}
+	time.Sleep(outageDuration)
 	for _, m := range i.listOtherMachines(dead...)[:2] {
-		m.stopRandomly()
+		stop(m)
 		time.Sleep(drawDuration(i.random, pick(i.random, time.Second, 5*time.Second)))
 		m.start()
 		if err := i.checkService(resumeTimeout); err != nil {
@@ -113,7 +121,12 @@ func (i *injector) checkRestartOfAllButOne() error {
 		return err
 	}
 	absent := pick(i.random, i.machines...)
-	i.restartAllButOne(absent, pick(i.random, (*machine).terminate, func(m *machine) { m.crash(crashKill) }))
+	stops := []func(*machine){(*machine).terminate, (*machine).kill}
+	// After a reboot, a clean stop counts only if most of its witnesses return.
+	if len(i.machines) > pb.ReplicationFactor {
+		stops = append(stops, (*machine).terminateAndReboot)
+	}
+	i.restartAllButOne(absent, pick(i.random, stops...))
 	defer absent.start()
 	return i.checkService(resumeTimeout)
 }
@@ -125,7 +138,7 @@ func (i *injector) checkPowerLossWithAbsentVoter() error {
 		return err
 	}
 	absent := i.pickVoters(status)[0]
-	i.restartAllButOne(absent, func(m *machine) { m.crash(crashPowerLoss) })
+	i.restartAllButOne(absent, (*machine).cutPower)
 	defer absent.start()
 	return i.checkWaitForNode(absent.findNode(status).ID)
 }
