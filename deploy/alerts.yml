@@ -16,6 +16,27 @@ groups:
         annotations:
           summary: "Replicas on {{ $labels.instance }} have no leader. Run telwick cluster status."
 
+      - alert: TelwickUnderReplicated
+        expr: sum by (job) (telwick_partitions_under_replicated) > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} partitions lack a replica, and repair has not restored it. Run telwick cluster status."
+
+      - alert: TelwickNodeDegraded
+        expr: telwick_node_problem{kind!="disk_full"} == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has the problem {{ $labels.kind }}. Run telwick cluster status."
+
+      - alert: TelwickPeersUnreachable
+        expr: telwick_peers_unreachable > 0 unless on () up{job="telwick"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot reach {{ $value }} peers, although every node is up. Check the network."
+
       - alert: TelwickNodeNotReady
         expr: telwick_ready == 0
         for: 10m
@@ -36,10 +57,10 @@ groups:
           summary: "{{ $labels.instance }} left service after a disk error or stall."
 
       - alert: TelwickDiskFull
-        expr: telwick_disk_full == 1
+        expr: telwick_node_problem{kind="disk_full"} == 1
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} refuses puts. Add space or nodes, or delete keys."
+          summary: "{{ $labels.instance }} has a nearly full disk, which stops puts unless other nodes have room. Add space or nodes, or delete keys."
 
       - alert: TelwickDiskFilling
         expr: telwick_disk_free_bytes / telwick_disk_total_bytes < 0.2

@@ -114,6 +114,12 @@ func TestSlownessNeedsSecondsAndOutlastsItsCause(t *testing.T) {
 	assert.False(t, isDiskSlowAfter(2*time.Second, normalSample))
 }
 
+func TestNodeStaysBusyBetweenTwoBacklogs(t *testing.T) {
+	c := new(testCluster).run(time.Second, Sample{IsThrottled: true}).run(time.Second, busySample)
+	assert.True(t, c.run(backlogBusyDuration-2*time.Second, normalSample).trackers[0].GetReport().IsBusy)
+	assert.False(t, c.run(2*time.Second, normalSample).trackers[0].GetReport().IsBusy)
+}
+
 func TestSpaceLevelHasHysteresis(t *testing.T) {
 	var level pb.DiskSpace
 	var actual []pb.DiskSpace

@@ -168,7 +168,7 @@ func (i *instance) openData() (err error) {
 	i.openMarker()
 	i.log, err = raftlog.Open(raftlog.Options{
 		FS: fs, Directory: s.directory.getStatePath(logDirectory), Logger: logger,
-		RetainedSize: s.config.Hooks.GetSize(testhook.LogRetainedSize, raftlog.DefaultRetainedSize),
+		RetainedSize: s.config.Hooks.GetSize(testhook.LogRetainedSize, s.computeLogRetention()),
 		CacheSize:    s.config.Hooks.GetSize(testhook.LogCacheSize, s.memory.logCache),
 	})
 	if err != nil {
@@ -232,11 +232,14 @@ func (i *instance) runNode() error {
 	}
 	identity := i.member.Identity()
 	logger := i.server.config.Logger.With("node", identity.NodeId)
+	prober := i.member.NewProber(i.dialer)
+	i.goroutines.Go(func() { prober.Run(i.ctx) })
 	running, err := node.Start(node.Config{
 		NodeID: identity.NodeId, Engine: i.engine, Log: i.log, Dialer: i.dialer, Pool: i.pool, Scheduler: i.scheduler, Cluster: i.member,
 		Files: i.member.GetIdentityStore(), Marker: i.marker,
 		WriteMemory: i.server.memory.writes, MaxConcurrentGets: i.server.memory.getCount,
-		IsDiskFull: i.server.disk.IsFull, OnFatal: i.fail, Hooks: i.server.config.Hooks, Metrics: i.registry, Logger: logger,
+		Disk: i.server.disk, ListBlockedNodeIDs: prober.ListBlockedNodeIDs,
+		OnFatal: i.fail, Hooks: i.server.config.Hooks, Metrics: i.registry, Logger: logger,
 	}, i.wireServer)
 	if err != nil {
 		return err
@@ -262,7 +265,7 @@ func (i *instance) runNode() error {
 }
 
 func (i *instance) checkReadiness() error {
-	running, memberErr := i.node.Load(), i.member.CheckReadiness()
+	running, memberErr, healthErr := i.node.Load(), i.member.CheckReadiness(), i.checkHealth()
 	switch {
 	case i.isDraining.Load():
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node is shutting down")
@@ -270,6 +273,8 @@ func (i *instance) checkReadiness() error {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node is connecting to its cluster")
 	case memberErr != nil:
 		return memberErr
+	case healthErr != nil:
+		return healthErr
 	case !running.IsReady():
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "a replica is recovering; `telwick cluster status` names any node that it waits for")
 	}

@@ -62,7 +62,7 @@ func (i *instance) registerMetrics() {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "telwick_directory_version", Help: "Version of this node's copy of the directory.",
 	}, func() float64 { return float64(i.member.GetDirectoryVersion()) })
-	i.registry.MustRegister(prometheus.CollectorFunc(i.collectReplicaMetrics))
+	i.registry.MustRegister(prometheus.CollectorFunc(i.collectReplicaMetrics), prometheus.CollectorFunc(i.collectHealthMetrics))
 }
 
 // collectReplicaMetrics sums the reports of the replicas, the system partition's included.
@@ -72,12 +72,15 @@ func (i *instance) collectReplicaMetrics(metrics chan<- prometheus.Metric) {
 	if running := i.node.Load(); running != nil {
 		replicas, alarms = running.ListReplicas(), running.ListAlarms()
 	}
-	var leaderCount, recoveringCount, leaderlessCount, moveCount, size uint64
+	var leaderCount, recoveringCount, leaderlessCount, moveCount, underReplicatedCount, size uint64
 	for _, replica := range replicas {
 		size += replica.Size
 		switch {
 		case replica.IsLeader:
 			leaderCount++
+			if isUnderReplicated(replica) {
+				underReplicatedCount++
+			}
 			if replica.Route.GetPartition().GetMove() != nil {
 				moveCount++
 			}
@@ -94,6 +97,7 @@ func (i *instance) collectReplicaMetrics(metrics chan<- prometheus.Metric) {
 	sendGauge("telwick_replicas_leading", "Partitions that this node leads.", leaderCount)
 	sendGauge("telwick_replicas_recovering", "Replicas that have restarted and do not vote or answer yet.", recoveringCount)
 	sendGauge("telwick_replicas_leaderless", "Replicas in service that know no leader.", leaderlessCount)
+	sendGauge("telwick_partitions_under_replicated", "Partitions that this node leads, and that lack a voter or have one that is silent or behind.", underReplicatedCount)
 	sendGauge("telwick_replica_bytes", "Estimated key and value bytes of the replicas on this node.", size)
 	sendGauge("telwick_moves_in_progress", "Moves of the partitions that this node leads.", moveCount)
 	sendGauge("telwick_alarms", "Alarms that `telwick cluster status` shows for this node.", uint64(len(alarms)))

@@ -21,7 +21,8 @@ func (c *Client) Decommission(ctx context.Context, nodeID uint64, onProgress fun
 		if err := callController(o, wire.MethodDrain, &pb.NodeRequest{NodeId: nodeID}); err != nil {
 			return err
 		}
-		previousCount, wasDraining := -1, false
+		o.refreshFromController()
+		previousCount, wasDraining := -1, !o.router.Table.GetNode(nodeID).IsActive()
 		return o.retry(func() error {
 			if err := o.refreshDirectory(); err != nil {
 				return err

@@ -48,6 +48,8 @@ func (c *Controller) Recommission(ctx context.Context, request *pb.NodeRequest) 
 		case node.record.IsActive():
 		case node.record.IsLost():
 			return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "node %d was declared lost, which cannot be undone; start it to join as a new node", request.NodeId)
+		case node.record.IsReplaced:
+			return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "an empty node has replaced node %d; start its former data directory to bring it back", request.NodeId)
 		case node.record.IsRemoved() && (node.record.IsDown || !node.hasReported):
 			return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "node %d is decommissioned and does not report to the controller; start it first", request.NodeId)
 		default:
@@ -64,7 +66,7 @@ func (c *Controller) finishDrainsLocked() {
 	drained := map[uint64]*nodeState{}
 	for nodeID, node := range c.nodes {
 		// The node's own count covers a split that the directory has yet to record.
-		isEmpty := node.record.IsDown || (node.hasReported && node.replicaCount == 0 && !node.mayHoldValues)
+		isEmpty := node.record.IsDown || ((node.hasReported && node.replicaCount == 0) && !node.mayHoldValues)
 		if node.record.Membership == pb.Membership_MEMBERSHIP_DRAINING && isEmpty {
 			drained[nodeID] = node
 		}

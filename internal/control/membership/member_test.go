@@ -18,6 +18,7 @@ import (
 	"github.com/telwick/telwick/internal/control/relay"
 	"github.com/telwick/telwick/internal/control/setting"
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/rpc"
 	"github.com/telwick/telwick/internal/protocol/simnet"
@@ -32,6 +33,8 @@ type fakeNode struct {
 
 func (*fakeNode) ListReplicas() []*pb.ReplicaReport   { return nil }
 func (*fakeNode) IsPurging() bool                     { return false }
+func (*fakeNode) GetHealth() *pb.HealthReport         { return nil }
+func (*fakeNode) ListBlockedPeers() health.Reports    { return nil }
 func (*fakeNode) ListAlarms() []string                { return nil }
 func (*fakeNode) Changes() <-chan struct{}            { return nil }
 func (*fakeNode) ObserveDescriptors([]*pb.Descriptor) {}

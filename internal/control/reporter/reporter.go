@@ -14,6 +14,7 @@ import (
 	"github.com/telwick/telwick/internal/control/identity"
 	"github.com/telwick/telwick/internal/control/loss"
 	"github.com/telwick/telwick/internal/control/relay"
+	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/rpc"
 	"github.com/telwick/telwick/internal/protocol/wire"
@@ -39,6 +40,8 @@ type Node interface {
 	ListAlarms() []string
 	IsPurging() bool
 	GetWriteP99() float64
+	GetHealth() *pb.HealthReport
+	ListBlockedPeers() health.Reports
 	Changes() <-chan struct{}
 }
 
@@ -87,7 +90,7 @@ func (r *Reporter) Run(ctx context.Context, server *wire.Server, node Node) {
 	wire.MethodSurvey.Handle(server, func(context.Context, *pb.Empty) (*pb.NodeSurvey, error) { return r.collectStatus(node), nil })
 	var loops sync.WaitGroup
 	loops.Go(func() { r.watchReplicas(ctx, node) })
-	r.runReports(ctx)
+	r.runReports(ctx, node)
 	loops.Wait()
 }
 
@@ -139,10 +142,10 @@ func (r *Reporter) refreshReplicas(node Node) {
 	r.config.OnRefresh()
 }
 
-func (r *Reporter) runReports(ctx context.Context) {
+func (r *Reporter) runReports(ctx context.Context, node Node) {
 	var s session
 	for ctx.Err() == nil {
-		err := r.sendReport(ctx, &s)
+		err := r.sendReport(ctx, &s, node.GetHealth())
 		r.isReporting.Store(err == nil)
 		r.relay.ObserveReport(s.directoryVersion)
 		if err != nil {
@@ -163,14 +166,14 @@ func (r *Reporter) getReportRetryDelay() time.Duration {
 	return min(r.relay.ScaleInterval(minReportRetryDelay, reportRetryDelayPerNode), maxReportRetryDelay)
 }
 
-func (r *Reporter) sendReport(ctx context.Context, s *session) error {
+func (r *Reporter) sendReport(ctx context.Context, s *session, healthReport *pb.HealthReport) error {
 	replicas := *r.replicas.Load()
 	changed, current := s.findChanges(replicas)
 	losses := r.config.Losses.ListUnrecorded().ListFinal()
 	report := &pb.NodeReport{
 		Node: r.config.Identity.DescribeNode(), DirectoryVersion: r.relay.Table.GetVersion(), ReplicaCount: uint32(len(replicas)), Partitions: changed,
 		ForcedLosses: losses, LostNodeIds: losses.ListNodeIDs(),
-		IsRecovering: slices.ContainsFunc(replicas, (*pb.ReplicaReport).GetIsRecovering), IsPurging: r.isPurging.Load(),
+		IsRecovering: slices.ContainsFunc(replicas, (*pb.ReplicaReport).GetIsRecovering), IsPurging: r.isPurging.Load(), Health: healthReport,
 	}
 	// The ticks that prompt reports are MinReportInterval apart, so half of that absorbs their jitter.
 	isDue := time.Since(s.lastTime) > r.relay.ScaleInterval(0, controller.ReportIntervalPerNode)-controller.MinReportInterval/2

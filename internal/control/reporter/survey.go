@@ -9,7 +9,7 @@ func (r *Reporter) collectStatus(node Node) *pb.NodeSurvey {
 	survey := &pb.NodeSurvey{Node: r.config.Identity.DescribeNode(), DirectoryVersion: r.relay.Table.GetVersion(), Alarms: node.ListAlarms()}
 	losses := r.config.Losses.ListUnrecorded()
 	survey.ForcedLosses, survey.LostNodeIds = losses, losses.ListNodeIDs()
-	survey.Version = version.Get()
+	survey.Version, survey.Health, survey.BlockedPeers = version.Get(), node.GetHealth(), node.ListBlockedPeers()
 	survey.WriteP99Seconds = float32(node.GetWriteP99())
 	for _, replica := range node.ListReplicas() {
 		if isReporterOfPartition(replica) || replica.IsRecovering {

@@ -47,9 +47,10 @@ type Checker struct {
 	Stopped <-chan struct{}
 	// GetInterval returns the period of each partition's background check.
 	GetInterval func() time.Duration
-	RaiseAlarm  func(string)
-	CheckCount  prometheus.Counter
-	Logger      *slog.Logger
+	// SetAlarm gets a difference that no quarantine resolves, or an empty message after a comparison without one.
+	SetAlarm   func(partitionID uint64, message string)
+	CheckCount prometheus.Counter
+	Logger     *slog.Logger
 }
 
 // Register serves the checker's methods on server.
@@ -119,7 +120,7 @@ func (c *Checker) quarantineMinority(ctx context.Context, partitionID uint64, vo
 	var minorityIndexes []int
 	minorityIndexes, response.HasDifference = findMinority(response.Replicas)
 	if response.HasDifference {
-		c.RaiseAlarm(fmt.Sprintf("the replicas of partition %d differ at index %d", partitionID, response.Index))
+		c.SetAlarm(partitionID, fmt.Sprintf("the replicas of partition %d differ at index %d", partitionID, response.Index))
 	}
 	for _, index := range minorityIndexes {
 		voter := voters[index]
@@ -130,6 +131,12 @@ func (c *Checker) quarantineMinority(ctx context.Context, partitionID uint64, vo
 			continue
 		}
 		response.MinorityNodeIds = append(response.MinorityNodeIds, voter.NodeId)
+	}
+	isComplete := !slices.ContainsFunc(response.Replicas, func(result *pb.ReplicaChecksum) bool { return result.Failure != "" })
+	// A quarantined replica has an alarm of its own.
+	isQuarantined := len(minorityIndexes) > 0 && len(response.MinorityNodeIds) == len(minorityIndexes)
+	if isQuarantined || (isComplete && !response.HasDifference) {
+		c.SetAlarm(partitionID, "")
 	}
 }
 

@@ -1,6 +1,8 @@
 package group
 
 import (
+	"cmp"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -55,19 +57,27 @@ func (g *Group) isLeaderSuspected() bool {
 	return leader != nil && g.environment.Peers.IsSuspected(leader.nodeID)
 }
 
-// startElection campaigns at once on the first live voter other than formerLeaderID. The others
-// wait for a timeout, so that votes are not split.
+// startElection campaigns at once on one voter. The others wait for a timeout, so that votes are not split.
 func (g *Group) startElection(formerLeaderID uint64) {
 	g.election.attemptCount = 0
 	g.election.schedule(g.environment)
+	if g.findFirstCandidate(formerLeaderID) == g.replicaID {
+		g.Campaign()
+	}
+}
+
+// findFirstCandidate returns the first live voter other than formerLeaderID, and prefers one that is not degraded.
+func (g *Group) findFirstCandidate(formerLeaderID uint64) (replicaID uint64) {
 	for _, voter := range g.descriptor.ListVoters() {
-		if voter.ReplicaId == g.replicaID {
-			g.Campaign()
-		}
-		if voter.ReplicaId != formerLeaderID && g.environment.isAlive(voter) {
-			return
+		switch {
+		case voter.ReplicaId == formerLeaderID || !g.environment.isAlive(voter):
+		case g.environment.IsDegraded == nil || !g.environment.IsDegraded(voter.NodeId):
+			return voter.ReplicaId
+		default:
+			replicaID = cmp.Or(replicaID, voter.ReplicaId)
 		}
 	}
+	return replicaID
 }
 
 // Campaign starts an election if the replica may lead, and schedules the next attempt.

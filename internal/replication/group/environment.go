@@ -27,6 +27,8 @@ type Environment struct {
 	Peers           Peers
 	Directory       Directory
 	Random          *rand.Rand
+	// IsDegraded reports whether a node should lead only if no other can. It may be nil.
+	IsDegraded func(nodeID uint64) bool
 	// Hooks is nil outside simulations.
 	Hooks *testhook.Hooks
 

@@ -67,10 +67,11 @@ func (g *Group) inspectFollowers() (needsTick bool) {
 	}
 	g.heartbeat.hasActivity = needsTick || isTransferring
 	for _, member := range g.descriptor.Members {
+		follower, remote := progress[member.ReplicaId], g.remotes.find(member.ReplicaId)
+		remote.recordLag(g.environment.isAlive(member), g.isCaughtUp(member, progress))
 		if member.ReplicaId == g.replicaID || !g.environment.isAlive(member) {
 			continue
 		}
-		follower, remote := progress[member.ReplicaId], g.remotes.find(member.ReplicaId)
 		if follower.Next < g.log.getFirstIndex() && follower.RecentActive {
 			g.requestSnapshot(member)
 		}
@@ -92,6 +93,20 @@ func (g *Group) inspectFollowers() (needsTick bool) {
 func (g *Group) isCaughtUp(member *pb.Member, progress map[uint64]tracker.Progress) bool {
 	follower := progress[member.ReplicaId]
 	return g.environment.isAlive(member) && follower.State == tracker.StateReplicate && follower.Match+MaxCaughtUpLag >= g.appliedIndex
+}
+
+// listLaggingNodes returns, on a leader, the nodes of the members that are silent, or have been behind for a time.
+func (g *Group) listLaggingNodes() (nodeIDs []uint64) {
+	if !g.IsLeader() {
+		return nil
+	}
+	for _, member := range g.descriptor.Members {
+		isBehind := g.remotes.find(member.ReplicaId).lagTicks >= minReportedLagTicks && !g.isCaughtUp(member, g.getProgress())
+		if isBehind || !g.environment.isAlive(member) {
+			nodeIDs = append(nodeIDs, member.NodeId)
+		}
+	}
+	return nodeIDs
 }
 
 // HasFollowerCatchingUp reports whether this leader sends a live follower a snapshot or old entries.
@@ -140,16 +155,16 @@ func (g *Group) TransferLeadership(isEligible func(nodeID uint64) bool) bool {
 	return len(candidates) > 0
 }
 
-// TransferLeadershipTo starts a transfer to the voter on nodeID, unless that node isSlow.
-func (g *Group) TransferLeadershipTo(nodeID uint64, isSlow bool) error {
+// TransferLeadershipTo starts a transfer to the voter on nodeID, unless that node isLessHealthy than this one.
+func (g *Group) TransferLeadershipTo(nodeID uint64, isLessHealthy bool) error {
 	target := g.descriptor.FindMemberOnNode(nodeID)
 	switch {
 	case !g.IsLeader():
 		return g.newNotLeaderError()
 	case target == nil || target.Role != pb.Role_ROLE_VOTER:
 		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "partition %d has no voter on node %d", g.partitionID, nodeID)
-	case isSlow:
-		return g.NewError(pb.Code_CODE_FAILED_PRECONDITION, "node %d is slow, and would transfer the leadership back", nodeID)
+	case isLessHealthy:
+		return g.NewError(pb.Code_CODE_FAILED_PRECONDITION, "node %d is slow, full or partly reachable, and would transfer the leadership back", nodeID)
 	case !g.isCaughtUp(target, g.getProgress()):
 		return g.NewError(pb.Code_CODE_UNAVAILABLE, "the replica on node %d has not caught up", nodeID)
 	}

@@ -8,6 +8,9 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
+// minReportedLagTicks hides the lag that an election or a burst of writes causes.
+const minReportedLagTicks = TicksPerSecond
+
 // remoteReplica is what a group remembers about a replica of its partition.
 type remoteReplica struct {
 	replicaID, nodeID uint64
@@ -22,6 +25,8 @@ type remoteReplica struct {
 	acknowledgedIndex, matchIndex uint64
 	// tickMatchIndex is Raft's match index of the replica at the leader's previous tick.
 	tickMatchIndex uint64
+	// lagTicks is how long the leader has seen the replica behind.
+	lagTicks uint64
 	// resendTick is the first tick at which a heartbeat response may make Raft send stored entries.
 	resendTick   uint64
 	isReadingLog bool
@@ -39,6 +44,17 @@ func (r *remoteReplica) recordAppend(message *raftpb.Message) {
 
 func (r *remoteReplica) isSnapshotDue(tick uint64) bool {
 	return !r.isSendingSnapshot && tick >= r.snapshotRetryTick
+}
+
+func (r *remoteReplica) recordLag(isAlive, isCaughtUp bool) {
+	switch {
+	case !isAlive:
+		r.lagTicks = minReportedLagTicks
+	case isCaughtUp:
+		r.lagTicks = 0
+	default:
+		r.lagTicks++
+	}
 }
 
 // remoteReplicaSet has an element for each replica that has been a member or has sent a message.
@@ -78,7 +94,7 @@ func (s *remoteReplicaSet) addMembers(descriptor *pb.Descriptor) {
 func (s *remoteReplicaSet) resetReplication() {
 	s.deferredAppendResponse = nil
 	for _, remote := range s.replicas {
-		remote.pendingCommitUpdate = nil
+		remote.pendingCommitUpdate, remote.lagTicks = nil, 0
 		remote.acknowledgedIndex, remote.matchIndex, remote.sentIndex = 0, 0, 0
 	}
 }

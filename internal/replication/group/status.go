@@ -29,6 +29,7 @@ func (g *Group) BuildReport() *pb.ReplicaReport {
 		LastIndex:      last.Index,
 		LastTerm:       last.Term,
 		AwaitedNodeIds: g.fence.ListAwaitedNodes(g.getEvidence()),
+		LaggingNodeIds: g.listLaggingNodes(),
 	}
 }
 

@@ -2,30 +2,58 @@ package node
 
 import (
 	"log/slog"
+	"maps"
 	"slices"
 	"sync"
 )
 
-const maxAlarms = 64
+// alarmCause says what ends an alarm.
+type alarmCause int
 
-// alarmList holds the last distinct events that need an operator's attention. It is thread-safe.
-type alarmList struct {
-	logger *slog.Logger
-	mutex  sync.Mutex
-	alarms []string
+const (
+	// causeCorruption ends when the replica is rebuilt, reopened or removed.
+	causeCorruption alarmCause = iota
+	// causeDifference also ends with a comparison that leaves no difference.
+	causeDifference
+)
+
+type alarmKey struct {
+	partitionID uint64
+	cause       alarmCause
 }
 
-func (a *alarmList) raise(alarm string) {
-	a.logger.Error(alarm)
+// alarmSet holds the current faults of replicas that need an operator's attention. It is thread-safe.
+type alarmSet struct {
+	logger   *slog.Logger
+	mutex    sync.Mutex
+	messages map[alarmKey]string
+}
+
+// set raises an alarm, or ends it if message is empty.
+func (a *alarmSet) set(partitionID uint64, cause alarmCause, message string) {
+	if message != "" {
+		a.logger.Error(message)
+	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if !slices.Contains(a.alarms, alarm) {
-		a.alarms = append(slices.Delete(a.alarms, 0, max(len(a.alarms)+1-maxAlarms, 0)), alarm)
+	if key := (alarmKey{partitionID, cause}); message == "" {
+		delete(a.messages, key)
+	} else {
+		a.messages[key] = message
 	}
 }
 
-func (a *alarmList) list() []string {
+func (a *alarmSet) setDifference(partitionID uint64, message string) {
+	a.set(partitionID, causeDifference, message)
+}
+
+func (a *alarmSet) endAll(partitionID uint64) {
+	a.set(partitionID, causeCorruption, "")
+	a.set(partitionID, causeDifference, "")
+}
+
+func (a *alarmSet) list() []string {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return slices.Clone(a.alarms)
+	return slices.Sorted(maps.Values(a.messages))
 }

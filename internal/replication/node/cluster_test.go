@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/admission"
+	"github.com/telwick/telwick/internal/base/diskmonitor"
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/control/identity"
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -111,6 +112,19 @@ func (c *testCluster) getTarget(nodeID uint64) wire.Target {
 	return wire.Target{Address: address, NodeID: nodeID}
 }
 
+// sizedFS is a disk of 100 GiB, which has less than its reserve free while isFull.
+type sizedFS struct {
+	vfs.FS
+	isFull *atomic.Bool
+}
+
+func (fs sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	if fs.isFull.Load() {
+		return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 100 << 20}, nil
+	}
+	return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 50 << 30}, nil
+}
+
 func (c *testCluster) startNode(nodeID uint64, bootstrapped ...*pb.Descriptor) {
 	t, node, address := c.t, c.nodes[nodeID], c.getTarget(nodeID).Address
 	logger := slog.New(slog.DiscardHandler)
@@ -123,6 +137,9 @@ func (c *testCluster) startNode(nodeID uint64, bootstrapped ...*pb.Descriptor) {
 		}
 		return nil
 	}))
+	disk := diskmonitor.New(sizedFS{fs, &node.isDiskFull}, "", nil, logger)
+	monitorCtx, stopMonitor := context.WithCancel(t.Context())
+	go disk.Run(monitorCtx, func(error) {})
 	scheduler := admission.New(admission.Config{MemoryBudget: 16 << 20, Logger: logger})
 	engine, err := storage.Open(storage.Options{FS: fs, Directory: "store", MemorySize: 16 << 20, Scheduler: scheduler, Logger: logger})
 	require.NoError(t, err)
@@ -138,7 +155,8 @@ func (c *testCluster) startNode(nodeID uint64, bootstrapped ...*pb.Descriptor) {
 	dialer := &wire.Dialer{Network: node.host, Identity: getIdentity}
 	server, pool := wire.NewServer(wire.ServerConfig{Identity: getIdentity}), wire.NewPool(dialer)
 	node.Node, err = Start(Config{
-		NodeID: nodeID, Engine: engine, Log: log, Dialer: dialer, Pool: pool, Scheduler: scheduler, Cluster: c, IsDiskFull: node.isDiskFull.Load,
+		NodeID: nodeID, Engine: engine, Log: log, Dialer: dialer, Pool: pool, Scheduler: scheduler, Cluster: c,
+		Disk: disk, ListBlockedNodeIDs: func() []uint64 { return nil },
 		Files: files, Marker: c.markers[nodeID],
 		OnFatal: func(err error) { t.Errorf("node %d failed: %v", nodeID, err) }, Logger: logger,
 		Hooks: &testhook.Hooks{OnPoint: func(point testhook.Point) {
@@ -152,6 +170,7 @@ func (c *testCluster) startNode(nodeID uint64, bootstrapped ...*pb.Descriptor) {
 	require.NoError(t, err)
 	go func() { _ = server.Serve(listener) }()
 	node.close = func() {
+		stopMonitor()
 		node.Close()
 		server.Close()
 		pool.Close()

@@ -27,7 +27,7 @@ func (l *loop) runEffects(r *replica) {
 func (l *loop) runGroupEffects(r *replica, effects *group.Effects) {
 	drainQueue(&effects.Events, func(event group.Event) { l.handleEvent(r, event) })
 	drainQueue(&effects.Messages, func(message group.Message) {
-		isQueued := l.outbox.send(message)
+		isQueued := !l.isSuspended(r.group, message) && l.outbox.send(message)
 		if !isQueued && message.Raft != nil {
 			r.group.ReportUnreachable(message.ToReplicaID)
 		}

@@ -1,139 +1,126 @@
 package node
 
 import (
-	"maps"
+	"log/slog"
+	"slices"
+	"sync/atomic"
 	"time"
 
+	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/group"
+	"github.com/telwick/telwick/internal/replication/liveness"
 	"github.com/telwick/telwick/internal/replication/transport"
 )
 
 const (
-	// A second is busy if its log syncs take busySyncDuration on average, or the store limits writes.
-	busySyncDuration = 10 * time.Millisecond
-	// A second is slow if they take slowSyncDuration, or groups wait for the throttle most of the time.
-	slowSyncDuration = 25 * time.Millisecond
-	// minSlowSecondCount consecutive slow seconds make a node slow.
-	minSlowSecondCount = 3
-	// A node stays busy for busyTicks afterwards, and slow for slowTicks, which bounds how often
-	// leaderships can move between two nodes.
-	busyTicks = 5 * group.TicksPerSecond
-	slowTicks = 30 * group.TicksPerSecond
-	// backlogBusyTicks replaces busyTicks after a backlog. Those of an overloaded cluster come and go
-	// with long compactions, and a node between two of them has no capacity to spare.
-	backlogBusyTicks = 300 * group.TicksPerSecond
-	// peerHealthTicks is how long a peer's notice holds. Peers repeat it every second.
-	peerHealthTicks = 3 * group.TicksPerSecond
+	// noticeTicks is a multiple of the heartbeat interval, so that a periodic notice costs no packet.
+	noticeTicks = 3 * liveness.HeartbeatTicks
+	// leaderSearchTicks spaces the attempts to transfer a leadership, since each delays writes.
+	leaderSearchTicks = 2 * liveness.HeartbeatTicks
+	// The loop's delay is a moving average over about delayWindowTicks, in which one pause counts as maxTickDelay.
+	delayWindowTicks = 8
+	maxTickDelay     = 75 * time.Millisecond
 )
 
-// healthTracker decides whether this node is too slow to lead. Leaderships move only from a slow
-// node to a healthy one, so a cluster that is overloaded as a whole keeps its leaders.
-type healthTracker struct {
-	nodeID uint64
-	// notices holds each peer's last notice.
-	notices                      map[uint64]healthNotice
-	current                      healthSample
-	slowSecondCount              int
-	busyUntilTick, slowUntilTick uint64
+// Disk measures the disk of the log and the store. *diskmonitor.Monitor implements it.
+type Disk interface {
+	GetSpace() (totalBytes, freeBytes uint64)
+	IsFull() bool
+	TimeLogSync(sync func() error) error
+	GetSyncLatency() time.Duration
 }
 
-// healthSample covers one second of the clock, because a loop that lacks CPU misses ticks.
-type healthSample struct {
-	startTime time.Time
-	// syncTime includes the wait for the loop, so it also shows a lack of CPU.
-	syncTime                                      time.Duration
-	syncCount                                     int
-	tickCount, limitedTickCount, waitingTickCount int
+// healthMonitor connects a health.Tracker to the loop, which owns all but report.
+type healthMonitor struct {
+	*health.Tracker
+	// report is the tracker's latest.
+	report      atomic.Pointer[pb.HealthReport]
+	loopDelay   time.Duration
+	loggedKinds []health.Kind
 }
 
-func (s *healthSample) recordSync(duration time.Duration) {
-	s.syncTime, s.syncCount = s.syncTime+duration, s.syncCount+1
+// GetHealth returns the node's latest report, or nil. It does not wait for the loop.
+func (n *Node) GetHealth() *pb.HealthReport { return n.loop.health.report.Load() }
+
+// ListBlockedPeers returns the reports of the peers that accept no connections.
+func (n *Node) ListBlockedPeers() health.Reports {
+	return queryLoop(n.executor, n.loop.health.ListBlockedPeers)
 }
 
-func (t *healthTracker) finishSecond(tick uint64) {
-	sample := t.current
-	t.current = healthSample{startTime: time.Now()}
-	meanSyncDuration := sample.syncTime / time.Duration(max(sample.syncCount, 1))
-	if sample.limitedTickCount > 0 {
-		t.busyUntilTick = tick + backlogBusyTicks
-	} else if meanSyncDuration >= busySyncDuration {
-		t.busyUntilTick = max(t.busyUntilTick, tick+busyTicks)
+func (m *healthMonitor) recordTickDelay(delay time.Duration) {
+	m.loopDelay += (min(delay, maxTickDelay) - m.loopDelay) / delayWindowTicks
+}
+
+// logProblems logs the start and the end of each problem.
+func (m *healthMonitor) logProblems(logger *slog.Logger, nodeID uint64) {
+	var kinds []health.Kind
+	for _, problem := range health.FindNodeProblems(nodeID, m.GetReport()) {
+		kinds = append(kinds, problem.Kind)
+		if !slices.Contains(m.loggedKinds, problem.Kind) {
+			logger.Warn("health problem started", "kind", problem.Kind, "problem", problem.Message)
+		}
 	}
-	if meanSyncDuration < slowSyncDuration && sample.waitingTickCount <= sample.tickCount/2 {
-		t.slowSecondCount = 0
-		return
+	for _, kind := range m.loggedKinds {
+		if !slices.Contains(kinds, kind) {
+			logger.Info("health problem ended", "kind", kind)
+		}
 	}
-	t.slowSecondCount++
-	if t.slowSecondCount >= minSlowSecondCount {
-		t.slowUntilTick = tick + slowTicks
-	}
-}
-
-type healthNotice struct {
-	health    pb.NodeHealth
-	untilTick uint64
-}
-
-func newHealthTracker(nodeID uint64) healthTracker {
-	return healthTracker{nodeID: nodeID, notices: map[uint64]healthNotice{}}
-}
-
-func (t *healthTracker) recordNotice(nodeID uint64, health pb.NodeHealth, tick uint64) {
-	t.notices[nodeID] = healthNotice{health, tick + peerHealthTicks}
-}
-
-// getHealth returns the health of this node or of a peer.
-func (t *healthTracker) getHealth(nodeID, tick uint64) pb.NodeHealth {
-	switch notice := t.notices[nodeID]; {
-	case tick < notice.untilTick:
-		return notice.health
-	case nodeID == t.nodeID && tick < t.slowUntilTick:
-		return pb.NodeHealth_NODE_HEALTH_SLOW
-	case nodeID == t.nodeID && tick < t.busyUntilTick:
-		return pb.NodeHealth_NODE_HEALTH_BUSY
-	}
-	return pb.NodeHealth_NODE_HEALTH_NORMAL
-}
-
-// isMuchSlower reports whether leaderships belong on otherNodeID and not on nodeID.
-func (t *healthTracker) isMuchSlower(nodeID, otherNodeID, tick uint64) bool {
-	return t.getHealth(nodeID, tick) == pb.NodeHealth_NODE_HEALTH_SLOW && t.getHealth(otherNodeID, tick) == pb.NodeHealth_NODE_HEALTH_NORMAL
+	m.loggedKinds = kinds
 }
 
 func (l *loop) tickHealth() {
-	sample, tick := &l.health.current, l.environment.Tick
-	sample.tickCount++
-	if l.throttle.isLimiting() {
-		sample.limitedTickCount++
-		if l.throttle.hasWaiting() {
-			sample.waitingTickCount++
-			l.metrics.throttledSeconds.Add(group.TickInterval.Seconds())
-		}
+	sample, tick := l.sampleHealth(), l.environment.Tick
+	if sample.HasWaitingWrites {
+		l.metrics.throttledSeconds.Add(group.TickInterval.Seconds())
 	}
-	if time.Since(sample.startTime) > time.Second-group.TickInterval/2 {
-		l.health.finishSecond(tick)
-		maps.DeleteFunc(l.health.notices, func(_ uint64, notice healthNotice) bool { return notice.untilTick <= tick })
-		l.actOnHealth(l.health.getHealth(l.config.NodeID, tick))
+	isUrgent := l.health.Update(time.Now(), sample)
+	l.health.report.Store(l.health.GetReport())
+	if isUrgent || tick%noticeTicks == 0 {
+		l.announceHealth(l.health.GetReport())
+	}
+	if tick%leaderSearchTicks == 0 && l.health.MayHaveBetterLeader() {
+		l.updateGroups(func(g *group.Group) {
+			g.TransferLeadership(func(nodeID uint64) bool { return l.health.IsBetterLeader(g.Descriptor(), nodeID, l.config.NodeID) })
+		})
 	}
 }
 
-// actOnHealth tells the neighbours, and transfers the leaderships of a slow node to healthy ones.
-func (l *loop) actOnHealth(health pb.NodeHealth) {
-	l.metrics.health.Set(float64(health))
-	if health == pb.NodeHealth_NODE_HEALTH_NORMAL {
-		return
+func (l *loop) sampleHealth() health.Sample {
+	sample := health.Sample{
+		SyncLatency: l.config.Disk.GetSyncLatency(), LoopDelay: l.health.loopDelay, BlockedNodeIDs: l.config.ListBlockedNodeIDs(),
+		IsThrottled: l.throttle.isLimiting(), HasWaitingWrites: l.throttle.isLimiting() && l.throttle.hasWaiting(),
 	}
-	envelope := transport.Envelope{Control: pb.Marshal(&pb.ReplicaControl{Kind: &pb.ReplicaControl_Health{Health: health}})}
+	sample.DiskTotalBytes, sample.DiskFreeBytes = l.config.Disk.GetSpace()
+	for nodeID := range l.peers.Neighbors {
+		sample.PeerCount++
+		if l.peers.IsSuspected(nodeID) {
+			silence := time.Duration(l.peers.CountSilentTicks(nodeID)) * group.TickInterval
+			sample.SuspectedPeers = append(sample.SuspectedPeers, health.SuspectedPeer{NodeID: nodeID, Silence: silence})
+		}
+	}
+	return sample
+}
+
+func (l *loop) announceHealth(report *pb.HealthReport) {
+	l.metrics.health.Set(float64(health.Summarize(report)))
+	l.health.logProblems(l.config.Logger, l.config.NodeID)
+	envelope := transport.Envelope{Control: pb.Marshal(health.EncodeNotice(report))}
 	for nodeID := range l.peers.Neighbors {
 		l.outbox.send(group.Message{Envelope: envelope, NodeID: nodeID, Flush: group.FlushLazily})
 	}
-	if health != pb.NodeHealth_NODE_HEALTH_SLOW {
-		return
+}
+
+// checkSpace refuses the puts for which a voter of a partition that this node leads has no space.
+func (l *loop) checkSpace(g *group.Group, request *pb.WriteRequest) error {
+	fullNodeID := l.health.DecidePuts(g.Descriptor()).FullNodeID
+	if fullNodeID == 0 || !g.IsLeader() || !hasPuts(request) {
+		return nil
 	}
-	l.updateGroups(func(g *group.Group) {
-		if g.Descriptor().Move == nil {
-			g.TransferLeadership(func(nodeID uint64) bool { return l.health.isMuchSlower(l.config.NodeID, nodeID, l.environment.Tick) })
-		}
-	})
+	return pb.Errorf(pb.Code_CODE_DISK_FULL, "the disk of node %d is nearly full: partition %d refuses puts and accepts deletes", fullNodeID, g.PartitionID())
+}
+
+// isSuspended reports whether message is from a leader to a follower whose disk must receive no entries.
+func (l *loop) isSuspended(g *group.Group, message group.Message) bool {
+	return l.health.DecidePuts(g.Descriptor()).SuspendedNodeID == message.NodeID && message.Raft != nil && g.IsLeader()
 }

@@ -2,10 +2,12 @@ package node
 
 import (
 	"maps"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/group"
 	"github.com/telwick/telwick/internal/replication/transport"
@@ -72,7 +74,7 @@ func (i *inbox) receiveEnvelope(fromNodeID uint64, envelope transport.Envelope) 
 	case *pb.ReplicaControl_Removal:
 		l.lifecycle.observeRoute(kind.Removal)
 	case *pb.ReplicaControl_Health:
-		l.health.recordNotice(fromNodeID, kind.Health, l.environment.Tick)
+		l.health.SetPeerReport(time.Now(), fromNodeID, health.DecodeNotice(received.Control))
 	default:
 		i.deliverToReplica(envelope.PartitionID, envelope.ToReplicaID, received)
 	}

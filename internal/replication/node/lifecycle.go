@@ -149,12 +149,13 @@ func (m *lifecycleManager) stopReplica(r *replica, next replicaState, reason *pb
 func (m *lifecycleManager) closeReplica(r *replica) {
 	r.setState(stateClosed, m.loop.environment.Tick)
 	m.loop.replicas.remove(r)
+	m.loop.alarms.endAll(r.group.PartitionID())
 }
 
 // takeOutOfService stops r. Its peers then find it missing, and send a snapshot.
 func (m *lifecycleManager) takeOutOfService(r *replica, next replicaState, reason string) {
 	m.loop.metrics.damagedReplicas.Inc()
-	m.loop.alarms.raise(fmt.Sprintf("the replica of partition %d left service and is rebuilt from its peers: %s", r.group.PartitionID(), reason))
+	m.loop.alarms.set(r.group.PartitionID(), causeCorruption, fmt.Sprintf("the replica of partition %d left service and is rebuilt from its peers: %s", r.group.PartitionID(), reason))
 	r.group.AnnounceMissing()
 	r.apply.needsCommit = true
 	m.stopReplica(r, next, r.group.NewError(pb.Code_CODE_UNAVAILABLE, "the replica is out of service: %s", reason))

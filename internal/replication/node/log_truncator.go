@@ -94,7 +94,7 @@ func (t *logTruncator) recordPinnedRound(address int64) (roundCount int) {
 // shouldKeepLog reports whether a follower is catching up, and the log may grow meanwhile. At a high
 // write rate, each snapshot would otherwise be older than the log when it is installed.
 func (t *logTruncator) shouldKeepLog() bool {
-	if !t.loop.config.Log.CanPostponeReclaim() || t.loop.config.IsDiskFull() {
+	if !t.loop.config.Log.CanPostponeReclaim() || t.loop.config.Disk.IsFull() {
 		return false
 	}
 	for r := range t.loop.replicas.running {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/replication/consistency"
 	"github.com/telwick/telwick/internal/replication/group"
@@ -31,7 +32,7 @@ type loop struct {
 	routes    *routeTable
 	server    *wire.Server
 	lineage   *lineage.Keeper
-	alarms    alarmList
+	alarms    alarmSet
 	checksums consistency.ChecksumTable
 
 	// The loop's goroutine owns the remaining fields.
@@ -46,7 +47,7 @@ type loop struct {
 	applies    *applyScheduler
 	logReads   *logReader
 	throttle   throttle
-	health     healthTracker
+	health     healthMonitor
 	lifecycle  *lifecycleManager
 	snapshots  *snapshotCoordinator
 	isDraining bool
@@ -55,19 +56,20 @@ type loop struct {
 func newLoop(config *Config, n *Node, inbox *inbox, server *wire.Server, keeper *lineage.Keeper) *loop {
 	l := &loop{
 		config: config, executor: n.executor, metrics: n.metrics, routes: n.routes, server: server, lineage: keeper,
-		alarms:   alarmList{logger: config.Logger},
+		alarms:   alarmSet{logger: config.Logger, messages: map[alarmKey]string{}},
 		replicas: newReplicaSet(),
 		peers:    liveness.NewTracker(),
 		inbox:    inbox,
 		outbox:   newOutbox(n.transport),
 		throttle: newThrottle(),
-		health:   newHealthTracker(config.NodeID),
+		health:   healthMonitor{Tracker: health.NewTracker(config.NodeID)},
 	}
 	l.environment = group.Environment{
 		NodeID:             config.NodeID,
 		MaxUncommittedSize: uint64(config.WriteMemory),
 		MaxApplyLagSize:    uint64(config.Hooks.GetSize(testhook.ApplyLagSize, maxApplyLagSize)),
 		Peers:              l.peers,
+		IsDegraded:         l.health.IsDegraded,
 		Directory:          l.routes,
 		Lineage:            keeper.GetState(),
 		Hooks:              config.Hooks,
@@ -106,7 +108,8 @@ func (l *loop) run() {
 		case firstEvent = <-l.executor.events:
 		case <-l.syncs.timer.C:
 			l.syncs.isTimerSet = false
-		case <-ticker.C:
+		case dueTime := <-ticker.C:
+			l.health.recordTickDelay(time.Since(dueTime))
 			firstEvent = advanceTick
 		}
 		l.runRound(firstEvent)
@@ -129,12 +132,12 @@ func (l *loop) runRound(firstEvent func()) {
 	l.advanceDirtyReplicas()
 	l.outbox.flushUrgent()
 	l.server.FlushReplies()
-	l.syncs.startIfDue(l.environment.Tick)
+	l.syncs.startIfDue()
 	l.logReads.startWaiting(l.environment.Tick)
 }
 
 func (l *loop) updateEnvironment() {
-	l.environment.MustTransferLeadership = l.isDraining || l.syncs.isStalled(l.environment.Tick)
+	l.environment.MustTransferLeadership = l.isDraining || l.health.GetReport().IsDiskStalled
 	l.environment.IsLogBufferFull = l.config.Log.GetUnsyncedSize() > unsyncedSizeFactor*l.config.WriteMemory
 }
 
@@ -142,6 +145,10 @@ func (l *loop) queueWrite(write *group.Write) {
 	r := l.replicas.findRunning(write.Request.PartitionId)
 	if r == nil {
 		write.Reply(nil, l.routes.newMissingError(write.Request.PartitionId))
+		return
+	}
+	if err := l.checkSpace(r.group, write.Request); err != nil {
+		write.Reply(nil, err)
 		return
 	}
 	r.group.QueueWrite(write)
@@ -162,8 +169,7 @@ func (l *loop) advanceDirtyReplicas() {
 }
 
 func (l *loop) finishSync() {
-	requests, duration := l.syncs.finish()
-	l.health.current.recordSync(duration)
+	requests := l.syncs.finish()
 	l.updateEnvironment()
 	for _, request := range requests {
 		request.replica.group.FinishSync(request.syncID)

@@ -36,7 +36,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		getSeconds:   newHistogram("get", "Time from a point read's arrival to the reply."),
 		syncSeconds:  newHistogram("log_sync", "Time of one sync of the Raft log."),
 		errors:       factory.NewCounterVec(prometheus.CounterOpts{Name: "telwick_request_errors_total", Help: "Reads and writes that a replica refused or redirected."}, []string{"code"}),
-		health:       factory.NewGauge(prometheus.GaugeOpts{Name: "telwick_node_health", Help: "0 if normal, 1 if busy, and 2 if the node is slow and hands its leaderships over."}),
+		health:       factory.NewGauge(prometheus.GaugeOpts{Name: "telwick_node_health", Help: "0 if normal, 1 if busy, and 2 if the node is degraded and transfers its leaderships."}),
 
 		throttledSeconds:   newCounter("write_throttled_seconds", "Time for which writes have waited for the store's flushes or compactions."),
 		mutations:          newCounter("mutations", "Mutations acknowledged by this node as leader."),

@@ -195,13 +195,15 @@ func TestCheckRebuildsTheMinorityReplicaAndKeepsItsData(t *testing.T) {
 				require.False(t, c.checkPartition().HasDifference)
 				c.loseKey(damagedID, keys[3])
 				require.Equal(t, []uint64{damagedID}, c.checkPartition().MinorityNodeIds)
+				require.Len(t, c.nodes[damagedID].ListAlarms(), 1)
 				c.requireKeys(keys, damagedID)
 				require.False(t, c.checkPartition().HasDifference)
-				alarms := c.nodes[damagedID].ListAlarms()
-				_, path, isKept := strings.Cut(alarms[len(alarms)-1], "is kept in ")
-				require.True(t, isKept, "alarms: %v", alarms)
-				_, err := c.nodes[damagedID].disk.Stat(path)
+				names, err := c.nodes[damagedID].disk.List("store/set-aside")
 				require.NoError(t, err)
+				require.Len(t, names, 1)
+				for nodeID, node := range c.nodes {
+					require.Empty(t, node.ListAlarms(), "node %d after the rebuild", nodeID)
+				}
 			})
 		})
 	}

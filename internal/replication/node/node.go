@@ -67,8 +67,9 @@ type Config struct {
 	// MaxConcurrentGets bounds the get requests that read storage at a time, each of which can take
 	// 4 MiB. It defaults to 64.
 	MaxConcurrentGets int64
-	// IsDiskFull reports whether to refuse puts and snapshots. It must be cheap.
-	IsDiskFull func() bool
+	Disk              Disk
+	// ListBlockedNodeIDs returns the nodes that cannot connect to this one. It must be cheap.
+	ListBlockedNodeIDs func() []uint64
 	// OnFatal is called once if the node stops because its log or its store failed. It must not block.
 	OnFatal func(error)
 	// Hooks is nil outside simulations.
@@ -109,10 +110,10 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 	checker := &consistency.Checker{
 		NodeID: config.NodeID, Replicas: n.service, Checksums: &n.loop.checksums, Stopped: n.executor.ctx.Done(),
 		Router:      &rpc.Router{Table: n.routes.local, Pool: config.Pool, FindAddress: config.Cluster.FindAddress},
-		GetInterval: config.Cluster.GetCheckInterval, RaiseAlarm: n.loop.alarms.raise, CheckCount: n.metrics.checks, Logger: config.Logger,
+		GetInterval: config.Cluster.GetCheckInterval, SetAlarm: n.loop.alarms.setDifference, CheckCount: n.metrics.checks, Logger: config.Logger,
 	}
 	n.executor.spawn(n.loop.run)
-	n.executor.spawn(n.loop.syncs.run)
+	n.executor.spawn(func() { n.loop.syncs.run(config.Disk) })
 	n.executor.spawn(func() { keeper.Run(n.executor.ctx, lineageClient{n.loop}) })
 	n.executor.spawn((&logTruncator{loop: n.loop}).run)
 	n.executor.spawn(splitter.runSizeEstimates)
@@ -182,7 +183,7 @@ func (n *Node) ListReplicas() []*pb.ReplicaReport {
 	})
 }
 
-// ListAlarms returns the recent events since the start that need an operator's attention.
+// ListAlarms returns the current faults of replicas that need an operator's attention.
 func (n *Node) ListAlarms() []string { return n.loop.alarms.list() }
 
 // IsReady reports whether the node runs and no replica is recovering, corrupt or missing, so that

@@ -81,7 +81,7 @@ func (c *testCluster) stallFlushes(nodeID uint64) (resume func()) {
 }
 
 func (c *testCluster) slowSyncs(nodeID uint64) {
-	c.delayFileOperations(nodeID, errorfs.OpFileSyncData, "log", func() { time.Sleep(2 * slowSyncDuration) })
+	c.delayFileOperations(nodeID, errorfs.OpFileSyncData, "log", func() { time.Sleep(50 * time.Millisecond) })
 }
 
 func TestBackloggedClusterSlowsWritesAndKeepsItsLeader(t *testing.T) {
@@ -92,12 +92,7 @@ func TestBackloggedClusterSlowsWritesAndKeepsItsLeader(t *testing.T) {
 		}
 		load := c.startLoad(8, 64<<10, 0)
 		defer load.stop()
-		c.waitUntil("the leader is slow", func() bool {
-			leader := c.nodes[route.LeaderNodeId]
-			return queryLoop(leader.executor, func() bool {
-				return leader.loop.health.getHealth(route.LeaderNodeId, leader.loop.environment.Tick) == pb.NodeHealth_NODE_HEALTH_SLOW
-			})
-		})
+		c.waitUntil("the leader is overloaded", func() bool { return c.nodes[route.LeaderNodeId].GetHealth().GetIsOverloaded() })
 		time.Sleep(10 * time.Second)
 		require.Less(t, load.recordPut(), time.Second)
 		require.Zero(t, load.refusalCount.Load())
@@ -204,14 +199,6 @@ func TestSlowLeaderHandsOverAndIsNotGivenTheLeadershipBack(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestNodeStaysBusyBetweenTwoBacklogs(t *testing.T) {
-	tracker := healthTracker{current: healthSample{tickCount: 10, limitedTickCount: 1}}
-	tracker.finishSecond(0)
-	tracker.current.recordSync(busySyncDuration)
-	tracker.finishSecond(group.TicksPerSecond)
-	require.Equal(t, backlogBusyTicks, tracker.busyUntilTick)
 }
 
 func TestEquallySlowNodesKeepTheirLeader(t *testing.T) {

@@ -69,7 +69,7 @@ func (p *replacement) start(change storage.Replacement, done func(error)) {
 			if change.Staged != nil {
 				change.Staged.Discard()
 			}
-			l.alarms.raise(err.Error())
+			l.alarms.set(change.PartitionID, causeCorruption, err.Error())
 			l.executor.post(func() {
 				p.replaced.setState(p.failureState, l.environment.Tick)
 				done(err)
@@ -99,6 +99,6 @@ func (p *replacement) copyOldData(span storage.Span) error {
 	if err != nil {
 		return fmt.Errorf("the damaged data in %v could not be set aside: %w", span, err)
 	}
-	l.alarms.raise("the data of a damaged replica is kept in " + path)
+	g.Logger().Error("the data of a damaged replica is kept", "path", path)
 	return nil
 }

@@ -126,6 +126,7 @@ func TestFullDiskRefusesPutsAndAcceptsDeletes(t *testing.T) {
 		c.write(c.newPut("key", "value"))
 		leaderID := c.waitForLeader(firstPartitionID).LeaderNodeId
 		c.nodes[leaderID].isDiskFull.Store(true)
+		time.Sleep(500 * time.Millisecond) // The disk is measured, and the leadership has yet to move.
 		request := c.newPut("key", "")
 		request.PartitionId = firstPartitionID
 		_, err := wire.MethodWrite.Call(t.Context(), c.pool, c.getTarget(leaderID), request)

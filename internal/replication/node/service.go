@@ -57,8 +57,8 @@ func (s *service) move(ctx context.Context, request *pb.MoveRequest) (*pb.Route,
 func (s *service) transferLeader(ctx context.Context, request *pb.TransferLeaderRequest) (*pb.Empty, error) {
 	l := s.loop
 	return callReplica(ctx, l, request.PartitionId, func(r *replica, done func(*pb.Empty, error)) {
-		isSlow := l.health.isMuchSlower(request.NodeId, l.config.NodeID, l.environment.Tick)
-		done(&pb.Empty{}, r.group.TransferLeadershipTo(request.NodeId, isSlow))
+		isLessHealthy := l.health.IsBetterLeader(r.group.Descriptor(), l.config.NodeID, request.NodeId)
+		done(&pb.Empty{}, r.group.TransferLeadershipTo(request.NodeId, isLessHealthy))
 	})
 }
 

@@ -6,13 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/telwick/telwick/internal/replication/group"
 	"github.com/telwick/telwick/internal/replication/raftlog"
 )
-
-// stalledSyncTicks is how long a sync may take before the node transfers its leaderships. A leader
-// with a stalled disk would otherwise keep its followers and apply nothing.
-const stalledSyncTicks = group.TicksPerSecond
 
 // syncCoordinator syncs the shared log for all groups. At most one sync runs, and the next one
 // covers everything that any group appended meanwhile. The loop owns all but the method run.
@@ -30,7 +25,6 @@ type syncCoordinator struct {
 	next, current                   []syncRequest
 	nextCallbacks, currentCallbacks []func()
 	isRequested, isRunning          bool
-	startTick                       uint64
 
 	pacer syncPacer
 	// timer wakes the loop when a delayed sync is due.
@@ -62,7 +56,7 @@ func (c *syncCoordinator) requestIfUnsynced() {
 	c.isRequested = c.isRequested || (!c.isRunning && c.log.GetUnsyncedSize() > 0)
 }
 
-func (c *syncCoordinator) startIfDue(tick uint64) {
+func (c *syncCoordinator) startIfDue() {
 	if !c.isRequested || c.isRunning {
 		return
 	}
@@ -82,25 +76,22 @@ func (c *syncCoordinator) startIfDue(tick uint64) {
 	clear(c.current)
 	c.current, c.next = c.next, c.current[:0]
 	c.currentCallbacks, c.nextCallbacks = c.nextCallbacks, nil
-	c.isRequested, c.isRunning, c.startTick = false, true, tick
+	c.isRequested, c.isRunning = false, true
 	c.starts <- struct{}{}
 }
 
 // finish returns the requests that the sync has covered, which are valid until the next starts.
-func (c *syncCoordinator) finish() (requests []syncRequest, duration time.Duration) {
+func (c *syncCoordinator) finish() []syncRequest {
 	c.isRunning = false
 	for _, callback := range c.currentCallbacks {
 		callback()
 	}
-	return c.current, time.Since(c.pacer.lastStartTime)
-}
-
-func (c *syncCoordinator) isStalled(tick uint64) bool {
-	return c.isRunning && tick-c.startTick >= stalledSyncTicks
+	return c.current
 }
 
 // run performs the syncs until the node stops.
-func (c *syncCoordinator) run() {
+func (c *syncCoordinator) run(disk Disk) {
+	syncLog := c.log.Sync
 	for {
 		select {
 		case <-c.executor.ctx.Done():
@@ -108,7 +99,7 @@ func (c *syncCoordinator) run() {
 		case <-c.starts:
 		}
 		startTime := time.Now()
-		if err := c.log.Sync(); err != nil {
+		if err := disk.TimeLogSync(syncLog); err != nil {
 			c.executor.fail(fmt.Errorf("sync the Raft log: %w", err))
 			return
 		}

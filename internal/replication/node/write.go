@@ -48,13 +48,11 @@ func computeWriteSize(request *pb.WriteRequest) int {
 }
 
 func (s *service) checkWrite(request *pb.WriteRequest) error {
-	switch config := s.loop.config; {
+	switch {
 	case request.PartitionId == pb.SystemPartitionID:
 		return errSystemPartition
 	case s.loop.executor.ctx.Err() != nil:
 		return errStopped
-	case config.IsDiskFull() && hasPuts(request):
-		return pb.Errorf(pb.Code_CODE_DISK_FULL, "the disk of node %d is nearly full: it refuses puts and accepts deletes", config.NodeID)
 	}
 	if err := request.Validate(); err != nil || request.Run == nil {
 		return err

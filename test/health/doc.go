@@ -1,0 +1,2 @@
+// Package health tests full disks and partly reachable nodes on real processes.
+package health
