@@ -57,7 +57,7 @@ func New(config Config) *Limiter {
 // GetLimit returns Config.Limit.
 func (l *Limiter) GetLimit() int { return l.config.Limit }
 
-// GetRefusedCount returns how often TryAcquire has returned nil.
+// GetRefusedCount returns how often TryAcquire or CheckCapacity has failed.
 func (l *Limiter) GetRefusedCount() int64 { return l.refusedCount.Load() }
 
 // CountSlots returns the number of slots in use.
@@ -110,16 +110,38 @@ func (l *Limiter) acquire(conn io.Closer, priority int64) *Slot {
 func (l *Limiter) insert(slot *Slot, now time.Time) (displaced *Slot, isInserted bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if len(l.slots) == l.config.Limit {
-		displaced = l.findIdleLocked(now)
-		if displaced == nil && l.slots[0].priority >= slot.priority {
-			return nil, false
-		}
-		displaced = cmp.Or(displaced, l.slots[0])
+	displaced, hasCapacity := l.findCapacityLocked(slot.priority, now)
+	if !hasCapacity {
+		return nil, false
+	}
+	if displaced != nil {
 		heap.Remove(&l.slots, displaced.index)
 	}
 	heap.Push(&l.slots, slot)
 	return displaced, true
+}
+
+// CheckCapacity reports whether TryAcquire would succeed now, and counts a refusal if not.
+func (l *Limiter) CheckCapacity(priority int64) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_, hasCapacity := l.findCapacityLocked(priority, time.Now())
+	if !hasCapacity {
+		l.refusedCount.Add(1)
+	}
+	return hasCapacity
+}
+
+// findCapacityLocked returns the slot, if any, that a new one with priority would displace.
+func (l *Limiter) findCapacityLocked(priority int64, now time.Time) (displaced *Slot, hasCapacity bool) {
+	if len(l.slots) < l.config.Limit {
+		return nil, true
+	}
+	displaced = l.findIdleLocked(now)
+	if displaced == nil && l.slots[0].priority < priority {
+		displaced = l.slots[0]
+	}
+	return displaced, displaced != nil
 }
 
 // findIdleLocked searches all slots only now and then, so that a refusal takes constant time.
@@ -134,10 +156,10 @@ func (l *Limiter) findIdleLocked(now time.Time) *Slot {
 	}
 	for len(l.idleSlots) > 0 {
 		slot := l.idleSlots[0]
-		l.idleSlots[0], l.idleSlots = nil, l.idleSlots[1:]
 		if slot.index >= 0 && slot.isIdle(now) {
 			return slot
 		}
+		l.idleSlots[0], l.idleSlots = nil, l.idleSlots[1:]
 	}
 	return nil
 }

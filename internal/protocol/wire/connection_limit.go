@@ -32,14 +32,24 @@ const (
 	redialSpacing       = 10 * time.Millisecond
 	maxRedialDelay      = 10 * time.Second
 	maxHandshakeBackoff = 4 * time.Second
-	// refusalRetryDelay is how soon a refused client may ask its Dialer again, or try another node.
-	refusalRetryDelay = 200 * time.Millisecond
+	// maxRefusalRetryDelay bounds the wait of a refused request, which another node may be able to serve.
+	maxRefusalRetryDelay = time.Second
 )
+
+func (d *Dialer) getStartTime() int64 {
+	d.startTime.CompareAndSwap(0, time.Now().UnixNano())
+	return d.startTime.Load()
+}
+
+// isOrdinaryClient is false for a node, a gateway and an operator.
+func (d *Dialer) isOrdinaryClient() bool {
+	identity := getIdentity(d.Identity)
+	return d.Priority == PriorityClient && identity.GetNodeId() == 0 && identity.GetAddress() == ""
+}
 
 // setPriority fills in the fields of request that acquireSlot reads.
 func (d *Dialer) setPriority(request *pb.Handshake) {
-	d.startTime.CompareAndSwap(0, time.Now().UnixNano())
-	request.ClientStartTime, request.IsOperator = d.startTime.Load(), d.Priority == PriorityOperator
+	request.ClientStartTime, request.IsOperator = d.getStartTime(), d.Priority == PriorityOperator
 	if d.Priority == PriorityGateway {
 		request.ClientStartTime = 1
 	}
@@ -60,7 +70,7 @@ func (s *Server) acquireSlot(conn *Conn, request *pb.Handshake) error {
 	}
 	slot := limiter.TryAcquire(conn, priority)
 	if slot == nil {
-		return pb.NewOverloadError(s.redials.reserveDelay(), "the node has reached its limit of %d %s connections", limiter.GetLimit(), className)
+		return pb.NewOverloadError(s.redials.reserveDelay(redialSpacing), "the node has reached its limit of %d %s connections", limiter.GetLimit(), className)
 	}
 	conn.socket.replaceSlot(slot)
 	conn.budget, conn.buffers = budget, &budget.buffers
@@ -73,10 +83,10 @@ type redialSchedule struct {
 	lastTime time.Time
 }
 
-func (s *redialSchedule) reserveDelay() time.Duration {
+func (s *redialSchedule) reserveDelay(spacing time.Duration) time.Duration {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	delay := min(max(time.Until(s.lastTime), 0)+redialSpacing, maxRedialDelay)
+	delay := min(max(time.Until(s.lastTime), 0)+spacing, maxRedialDelay)
 	s.lastTime = time.Now().Add(delay)
 	if delay == maxRedialDelay {
 		return delay/2 + rand.N(delay/2)
@@ -92,8 +102,7 @@ func (d *Dialer) chooseRedialDelay(err error, handshakeTime time.Duration) time.
 		}
 		return min(time.Duration(refusal.RetryAfterMs)*time.Millisecond, maxRedialDelay)
 	}
-	isClient := d.Priority == PriorityClient && getIdentity(d.Identity).GetAddress() == ""
-	if d.TLS == nil || !isClient || errors.Is(err, context.Canceled) {
+	if d.TLS == nil || !d.isOrdinaryClient() || errors.Is(err, context.Canceled) {
 		return 0
 	}
 	// Thousands of clients that repeat slow TLS handshakes at once would keep all of them from finishing.

@@ -1,6 +1,7 @@
 package wire_test
 
 import (
+	"crypto/tls"
 	"errors"
 	"os"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/telwick/telwick/internal/protocol/connlimit"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/simnet"
 	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
@@ -113,5 +115,42 @@ func TestSilentConnectionsDoNotKeepCallersOut(t *testing.T) {
 		require.NoError(t, first.SetReadDeadline(time.Now().Add(time.Second)))
 		_, err := first.Read(make([]byte, 1))
 		require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+	})
+}
+
+func TestFullNodeRefusesAClientBeforeItsTLSHandshake(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		serverTLS, clientTLS := createTLS(t, wire.RoleRead)
+		handshakeCount, getConfig := 0, serverTLS.GetConfigForClient
+		serverTLS.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			handshakeCount++
+			return getConfig(hello)
+		}
+		f := startLimitedFixture(t, wire.ServerConfig{TLS: serverTLS, Connections: connlimit.NewSet(128, 1)})
+		f.withDialer(&wire.Dialer{TLS: clientTLS}).dialCalls(t)
+		f.withDialer(&wire.Dialer{TLS: clientTLS}).requireRefusal(t)
+		require.Equal(t, 1, handshakeCount)
+		f.withDialer(&wire.Dialer{TLS: clientTLS, Priority: wire.PriorityOperator}).dialCalls(t)
+	})
+}
+
+func TestClientsOfOneProcessShareALimitOnTLSHandshakes(t *testing.T) {
+	runSimulated(t, func(t *testing.T, f *fixture, network *simnet.Network) {
+		_, clientTLS := createTLS(t, wire.RoleRead)
+		listener, err := network.StartHost("paused").Listen("paused:1")
+		require.NoError(t, err)
+		defer listener.Close()
+		results := make(chan error, 100)
+		for range cap(results) {
+			go func() {
+				_, err := (&wire.Dialer{Network: f.dialer.Network, TLS: clientTLS}).Dial(t.Context(), wire.Target{Address: "paused:1"}, pb.Channel_CHANNEL_CALL)
+				results <- err
+			}()
+		}
+		waitForDelivery()
+		require.Equal(t, 32, network.CountConnections("client"))
+		for range cap(results) {
+			require.True(t, pb.ToError(<-results).IsRetryable())
+		}
 	})
 }

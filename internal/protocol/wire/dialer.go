@@ -45,9 +45,7 @@ func (d *Dialer) Dial(ctx context.Context, target Target, channel pb.Channel) (*
 	if err != nil {
 		failure := pb.Errorf(classifyDialError(err), "connect to %s: %v", target.Address, err)
 		failure.LostNodeId = pb.ToError(err).LostNodeId
-		if failure.Code == pb.Code_CODE_OVERLOADED {
-			failure.RetryAfterMs = uint32(refusalRetryDelay.Milliseconds())
-		}
+		failure.RetryAfterMs = min(pb.ToError(err).RetryAfterMs, uint32(maxRefusalRetryDelay.Milliseconds()))
 		return nil, notSentError{failure}
 	}
 	d.certificates.addUntilClosed(conn, d.TLS)
@@ -58,6 +56,13 @@ func (d *Dialer) dial(ctx context.Context, target Target, channel pb.Channel) (*
 	path := Target{Address: target.Address, ProxyAddress: target.ProxyAddress}
 	if err := d.refusals.check(path); err != nil {
 		return nil, err
+	}
+	if d.TLS != nil && d.isOrdinaryClient() {
+		release, err := clientDials.acquire(ctx, path)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
 	}
 	ctx, cancel := context.WithTimeout(ctx, DialTimeout)
 	defer cancel()
@@ -86,13 +91,13 @@ func (d *Dialer) startConn(stream net.Conn, target Target, channel pb.Channel) (
 	s := newSocket(stream)
 	var secure *tls.Conn
 	if d.TLS != nil {
-		config := adaptTLS(d.TLS, applicationProtocol)
+		config := adaptTLS(d.TLS, d.listProtocols()...)
 		if config.ServerName == "" {
 			config.ServerName, _, _ = net.SplitHostPort(target.Address)
 		}
 		secure = tls.Client(s, config)
 		if err := secure.Handshake(); err != nil {
-			return nil, err
+			return nil, decodeEarlyRefusal(err)
 		}
 	}
 	conn := newConn(s, secure)

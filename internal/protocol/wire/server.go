@@ -50,6 +50,7 @@ type Server struct {
 
 	clientBudget, reservedBudget callBudget
 	redials                      redialSchedule
+	tlsAdmission                 *tlsAdmission
 	goroutines                   sync.WaitGroup
 
 	mu       sync.Mutex
@@ -78,6 +79,7 @@ func NewServer(config ServerConfig) *Server {
 	for _, budget := range []*callBudget{&s.clientBudget, &s.reservedBudget} {
 		budget.limit, budget.buffers.totalSize = config.CallMemory, config.CallMemory/2
 	}
+	s.tlsAdmission = &tlsAdmission{config: config.TLS, limits: config.Connections, fullRedials: &s.redials}
 	s.certificates.Logger = config.Logger
 	s.grpc = newGRPCListener(s.ctx)
 	s.HandleChannel(pb.Channel_CHANNEL_CALL, RoleRead, s.serveCalls)

@@ -17,8 +17,8 @@ var httpMethodPrefixes = []string{"GET ", "HEAD", "PUT ", "POST", "DELE"}
 // identifyProtocol completes TLS, if the server has it, and tells gRPC from this protocol.
 func (s *Server) identifyProtocol(socket *socket) (conn *Conn, isGRPC bool, err error) {
 	if s.config.TLS != nil {
-		secure := tls.Server(socket, s.config.TLS)
-		if err := secure.Handshake(); err != nil {
+		secure, err := s.tlsAdmission.runHandshake(socket)
+		if err != nil {
 			if header, ok := errors.AsType[tls.RecordHeaderError](err); ok && string(header.RecordHeader[:len(preamble)]) == preamble {
 				refusal := pb.Errorf(pb.Code_CODE_UNAUTHENTICATED, "the node requires TLS; pass --certs-dir")
 				_ = newConn(socket, nil).writeHandshake(&pb.Handshake{Error: refusal})
