@@ -159,6 +159,7 @@ func (r *Report) fillThroughput(m *measurement) {
 	const microsecondsPerSecond, millisecondsPerSecond = 1e6, 1e3
 	nodeCount, recordCount := float64(r.Parameters.NodeCount), float64(m.scanners.Records)
 	r.RecordCount, r.PassCount, r.Seconds = m.scanners.Records, m.PassDuration.Count(), m.duration.Seconds()
+	r.PassCount /= int64(r.Parameters.CountSegments(len(r.Parameters.ScannerAddresses)))
 	r.ServerCPUSeconds, r.PeakResidentBytes = m.servers.CPUSeconds, m.servers.ResidentSize
 	r.ServerCoresPerNode = divide(r.ServerCPUSeconds, r.Seconds*nodeCount)
 	r.RecordsPerServerCPUSecond = divide(recordCount, r.ServerCPUSeconds)

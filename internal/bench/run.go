@@ -255,7 +255,7 @@ func (r *run) waitForPhase(ctx context.Context, start snapshot, duration time.Du
 		if time.Since(lastLog) >= progressInterval {
 			lastLog = time.Now()
 			r.Logger.Info("running", "elapsed", elapsed.Round(time.Second), "records", counters.Records,
-				"writes", counters.Writes-start.writers.Writes, "finished_jobs", counters.FinishedJobs)
+				"writes", counters.Writes-start.writers.Writes, "finished_jobs", counters.FinishedJobs, "total_jobs", jobCount)
 		}
 	}
 	return context.Cause(ctx)
