@@ -12,7 +12,8 @@ CPU is left for scans.
 needs a wakeup for each message and a second mechanism to batch across groups. The loop batches for free:
 a round takes all queued events, advances each affected group once, and then writes once to each peer and
 each client connection. It also applies entries, although a stalled store then stops the heartbeats. That
-is intended: peers replace such a leader. The cost is that Raft and apply use at most one core.
+is intended: peers replace such a leader. The cost is that Raft and apply use at most one core. Entries that can wait for a
+file later moved to workers: see [pure-group.md](pure-group.md).
 
 **Followers never tick.** Liveness is tracked per node: anything received counts, and an idle link gets an
 empty frame every 300 ms. A closed connection or 1.5 s of silence makes each affected follower forget its

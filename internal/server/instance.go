@@ -237,7 +237,7 @@ func (i *instance) runNode() error {
 	running, err := node.Start(node.Config{
 		NodeID: identity.NodeId, Engine: i.engine, Log: i.log, Dialer: i.dialer, Pool: i.pool, Scheduler: i.scheduler, Cluster: i.member,
 		Files: i.member.GetIdentityStore(), Marker: i.marker,
-		WriteMemory: i.server.memory.writes, MaxConcurrentGets: i.server.memory.getCount,
+		WriteMemory: i.server.memory.writes, MaxConcurrentGets: i.server.memory.getCount, MaxReplicaCount: int(i.server.memory.initialReplicaCount),
 		Disk: i.server.disk, ListBlockedNodeIDs: prober.ListBlockedNodeIDs,
 		OnFatal: i.fail, Hooks: i.server.config.Hooks, Metrics: i.registry, Logger: logger,
 	}, i.wireServer)

@@ -1751,6 +1751,8 @@ type ReplicaReport struct {
 	LastTerm       uint64   `protobuf:"varint,10,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// False for up to a second after the replica starts or splits, while size is a guess.
 	HasSize bool `protobuf:"varint,11,opt,name=has_size,json=hasSize,proto3" json:"has_size,omitempty"`
+	// In answer to GetReplica: the node holds as many replicas as its memory permits, so the partition must not split.
+	IsNodeAtReplicaLimit bool `protobuf:"varint,30,opt,name=is_node_at_replica_limit,json=isNodeAtReplicaLimit,proto3" json:"is_node_at_replica_limit,omitempty"`
 	// From a leader: the nodes of the members that are silent, or have been behind for a second.
 	LaggingNodeIds []uint64 `protobuf:"varint,20,rep,packed,name=lagging_node_ids,json=laggingNodeIds,proto3" json:"lagging_node_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
@@ -1860,6 +1862,13 @@ func (x *ReplicaReport) GetLastTerm() uint64 {
 func (x *ReplicaReport) GetHasSize() bool {
 	if x != nil {
 		return x.HasSize
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetIsNodeAtReplicaLimit() bool {
+	if x != nil {
+		return x.IsNodeAtReplicaLimit
 	}
 	return false
 }
@@ -2273,7 +2282,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"5\n" +
 	"\x10PartitionRequest\x12!\n" +
-	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"\xcd\x03\n" +
+	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"\x85\x04\n" +
 	"\rReplicaReport\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.telwick.internal.RouteR\x05route\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
@@ -2287,7 +2296,8 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"last_index\x18\t \x01(\x04R\tlastIndex\x12\x1b\n" +
 	"\tlast_term\x18\n" +
 	" \x01(\x04R\blastTerm\x12\x19\n" +
-	"\bhas_size\x18\v \x01(\bR\ahasSize\x12(\n" +
+	"\bhas_size\x18\v \x01(\bR\ahasSize\x126\n" +
+	"\x18is_node_at_replica_limit\x18\x1e \x01(\bR\x14isNodeAtReplicaLimit\x12(\n" +
 	"\x10lagging_node_ids\x18\x14 \x03(\x04R\x0elaggingNodeIds\"\x83\x01\n" +
 	"\x0fReplicaChecksum\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1a\n" +

@@ -63,7 +63,5 @@ func (g *Group) newOverloadError(reason string) *pb.Error {
 
 // NewOverloadError returns the error for a request that a node's replicas have no capacity for.
 func NewOverloadError(nodeID uint64, reason string) *pb.Error {
-	err := pb.Errorf(pb.Code_CODE_OVERLOADED, "node %d is overloaded: %s", nodeID, reason)
-	err.RetryAfterMs = uint32(overloadRetryDelay.Milliseconds())
-	return err
+	return pb.NewOverloadError(overloadRetryDelay, "node %d is overloaded: %s", nodeID, reason)
 }

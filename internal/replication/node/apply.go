@@ -1,26 +1,29 @@
 package node
 
 import (
-	"golang.org/x/sync/semaphore"
-
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/group"
 	"github.com/telwick/telwick/internal/replication/statemachine"
 )
 
 const (
 	// maxPendingBatchSize bounds the applied records that wait for a replica's next tick or read.
 	maxPendingBatchSize = 128 << 10
-	// maxReadingAppliers bounds the replicas that evaluate conditions at a time, and
-	// maxIngestingAppliers those that store a run, which takes several MiB.
-	maxReadingAppliers   = 8
-	maxIngestingAppliers = 1
+	// The store serializes commits, reads can overlap on the disk, and storing a run takes several MiB.
+	commitWorkerCount = 1
+	readWorkerCount   = 8
+	ingestWorkerCount = 1
+	// stalledWorkerTicks is how long a worker may take before its replica transfers the leadership. The
+	// loop goes on sending heartbeats, so the followers would otherwise keep a leader that applies nothing.
+	stalledWorkerTicks = 2 * group.TicksPerSecond
 )
 
 // applyState is a replica's applier and the work that waits for it.
 type applyState struct {
 	applier *statemachine.Applier
-	// isOnWorker is true while another goroutine than the loop's uses the applier.
-	isOnWorker bool
+	// isOnWorker is true while another goroutine than the loop's uses the applier, since workerStartTick.
+	isOnWorker      bool
+	workerStartTick uint64
 	// waiters come first, in order, then entries, and then needsCommit.
 	waiters     []func(statemachine.Committed)
 	entries     []statemachine.Entry
@@ -31,6 +34,10 @@ type applyState struct {
 // worker uses the applier. The replica may have stopped by then.
 func (s *applyState) afterCommit(waiter func(statemachine.Committed)) {
 	s.waiters = append(s.waiters, waiter)
+}
+
+func (s *applyState) isStalled(tick uint64) bool {
+	return s.isOnWorker && tick-s.workerStartTick >= stalledWorkerTicks
 }
 
 func (s *applyState) hasWork() bool {
@@ -47,17 +54,21 @@ type applyHandler interface {
 // run on the loop, because a handoff would cost more than they do. All else runs on a worker, of
 // which each replica has at most one, so a slow file delays only its own partition.
 type applyScheduler struct {
-	executor *executor
-	handler  applyHandler
-	// slots limits the workers by access. Commits need no limit, since the store serializes them.
-	slots map[statemachine.Access]*semaphore.Weighted
+	executor    *executor
+	environment *group.Environment
+	handler     applyHandler
+	// Each kind of access has its own workers, and so has the system partition.
+	pools      map[statemachine.Access]*workerPool
+	systemPool *workerPool
 }
 
-func newApplyScheduler(executor *executor, handler applyHandler) *applyScheduler {
-	return &applyScheduler{executor: executor, handler: handler, slots: map[statemachine.Access]*semaphore.Weighted{
-		statemachine.AccessRead:   semaphore.NewWeighted(maxReadingAppliers),
-		statemachine.AccessIngest: semaphore.NewWeighted(maxIngestingAppliers),
-	}}
+func newApplyScheduler(executor *executor, environment *group.Environment, handler applyHandler) *applyScheduler {
+	pools := map[statemachine.Access]*workerPool{
+		statemachine.AccessCommit: newWorkerPool(executor, commitWorkerCount),
+		statemachine.AccessRead:   newWorkerPool(executor, readWorkerCount),
+		statemachine.AccessIngest: newWorkerPool(executor, ingestWorkerCount),
+	}
+	return &applyScheduler{executor: executor, environment: environment, handler: handler, pools: pools, systemPool: newWorkerPool(executor, 1)}
 }
 
 // advance takes the next step of r, whose applyState has work.
@@ -125,29 +136,19 @@ func (s *applyScheduler) startCommitWorker(r *replica, err error) {
 	})
 }
 
-// startWorker gives r's applier to a goroutine that calls work. Unless the node has stopped, the
-// loop then gets the applier back, and calls the result of work.
-func (s *applyScheduler) startWorker(r *replica, access statemachine.Access, work func() (finish func())) {
-	r.apply.isOnWorker = true
-	slots := s.slots[access]
+// startWorker lends r's applier to a worker for the duration of task.
+func (s *applyScheduler) startWorker(r *replica, access statemachine.Access, task workerTask) {
+	r.apply.isOnWorker, r.apply.workerStartTick = true, s.environment.Tick
+	pool := s.pools[access]
 	if r.group.PartitionID() == pb.SystemPartitionID {
-		slots = nil
+		pool = s.systemPool
 	}
-	s.executor.spawn(func() {
-		if slots != nil {
-			if slots.Acquire(s.executor.ctx, 1) != nil {
-				return
-			}
-			defer slots.Release(1)
-		}
-		finish := work()
-		if s.executor.ctx.Err() != nil {
-			return
-		}
-		s.executor.post(func() {
+	pool.submit(func() func() {
+		finish := task()
+		return func() {
 			r.apply.isOnWorker = false
 			finish()
 			s.handler.runEffects(r)
-		})
+		}
 	})
 }

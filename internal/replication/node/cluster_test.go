@@ -6,8 +6,10 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -56,8 +58,10 @@ type testNode struct {
 	host                *simnet.Host
 	isDiskFull          atomic.Bool
 	beforeFileOperation atomic.Pointer[func(errorfs.Op)]
-	onPoint             atomic.Pointer[func(testhook.Point)]
-	close               func()
+	// readError fails the reads of the store's files.
+	readError atomic.Pointer[syscall.Errno]
+	onPoint   atomic.Pointer[func(testhook.Point)]
+	close     func()
 }
 
 func runCluster(t *testing.T, nodeCount uint64, test func(t *testing.T, c *testCluster)) {
@@ -134,6 +138,9 @@ func (c *testCluster) startNode(nodeID uint64, bootstrapped ...*pb.Descriptor) {
 	fs := errorfs.Wrap(node.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if hook := node.beforeFileOperation.Load(); hook != nil {
 			(*hook)(operation)
+		}
+		if err := node.readError.Load(); err != nil && operation.Kind == errorfs.OpFileReadAt && strings.HasPrefix(operation.Path, "store") {
+			return *err
 		}
 		return nil
 	}))

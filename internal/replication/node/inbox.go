@@ -90,6 +90,7 @@ func (i *inbox) deliverToReplica(partitionID, replicaID uint64, received group.R
 		l.lifecycle.removeReplica(r, l.config.Cluster.GetRoute(partitionID).GetPartition())
 	}
 	switch {
+	case r != nil && r.state == stateSuspended: // It needs no snapshot.
 	case r == nil || !r.isRunning():
 		i.reportMissingReplica(partitionID, replicaID, received)
 	case replicaID == r.group.ReplicaID():

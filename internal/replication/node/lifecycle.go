@@ -10,6 +10,7 @@ import (
 	"github.com/telwick/telwick/internal/replication/raftlog"
 	"github.com/telwick/telwick/internal/replication/splitpolicy"
 	"github.com/telwick/telwick/internal/replication/statemachine"
+	"github.com/telwick/telwick/internal/storage"
 )
 
 const (
@@ -167,9 +168,10 @@ func (m *lifecycleManager) markCorrupt(r *replica, cause error) {
 	}
 }
 
-// reportReadError takes r out of service, and returns a retryable error. It runs outside the loop.
+// reportReadError takes r out of service unless cause is temporary, and returns a retryable error.
+// It runs outside the loop.
 func (m *lifecycleManager) reportReadError(r *replica, cause error) *pb.Error {
-	if m.loop.executor.ctx.Err() == nil {
+	if m.loop.executor.ctx.Err() == nil && !storage.IsTemporary(cause) {
 		m.loop.executor.post(func() { m.markCorrupt(r, cause) })
 	}
 	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node %d failed to read partition %d: %v", m.loop.config.NodeID, r.group.PartitionID(), cause)
@@ -177,13 +179,19 @@ func (m *lifecycleManager) reportReadError(r *replica, cause error) *pb.Error {
 
 // handleApplyError stops r, whose applier has discarded the entries since its last commit.
 func (m *lifecycleManager) handleApplyError(r *replica, cause error) {
-	if !errors.Is(cause, statemachine.ErrCommit) {
-		m.markCorrupt(r, cause)
-		return
+	isFatal := errors.Is(cause, statemachine.ErrCommit)
+	if isFatal {
+		m.loop.executor.fail(cause)
 	}
-	m.loop.executor.fail(cause)
-	if r.isRunning() {
+	switch {
+	case !r.isRunning():
+	case isFatal:
 		m.stopReplica(r, stateClosed, errStopped)
+	case storage.IsTemporary(cause):
+		r.group.Logger().Warn("replica suspended after a temporary error", "error", cause)
+		m.stopReplica(r, stateSuspended, r.group.NewError(pb.Code_CODE_UNAVAILABLE, "the replica failed to apply an entry: %v", cause))
+	default:
+		m.markCorrupt(r, cause)
 	}
 }
 
@@ -198,7 +206,7 @@ func (m *lifecycleManager) quarantineReplica(r *replica, reason string, done fun
 	m.takeOutOfService(r, stateQuarantined, reason)
 }
 
-// reopenReplicas tries the corrupt replicas again that have waited in vain for a snapshot.
+// reopenReplicas tries the suspended replicas again, and the corrupt ones that have waited in vain for a snapshot.
 func (m *lifecycleManager) reopenReplicas() {
 	l := m.loop
 	for _, r := range l.replicas.ordered {
@@ -207,18 +215,24 @@ func (m *lifecycleManager) reopenReplicas() {
 		}
 		r.group.CheckMembership()
 		l.runEffects(r)
-		if r.state == stateCorrupt && l.environment.Tick-r.stateTick >= reopenTicks {
+		hasWaited := l.environment.Tick-r.stateTick >= reopenTicks
+		if previous := r.state; previous == stateSuspended || (previous == stateCorrupt && hasWaited) {
 			r.setState(stateRepairing, l.environment.Tick)
-			r.apply.afterCommit(func(statemachine.Committed) { l.executor.spawn(func() { m.reloadReplica(r) }) })
+			r.apply.afterCommit(func(statemachine.Committed) { l.executor.spawn(func() { m.reloadReplica(r, previous) }) })
 			l.runEffects(r)
 		}
 	}
 }
 
-// reloadReplica replaces r by what the store holds. It runs outside the loop.
-func (m *lifecycleManager) reloadReplica(r *replica) {
+// reloadReplica replaces r by what the store holds, or after a temporary error returns it to the
+// state previous. It runs outside the loop.
+func (m *lifecycleManager) reloadReplica(r *replica, previous replicaState) {
 	stored, err := m.loop.config.Engine.LoadMetadata()
 	m.loop.executor.post(func() {
+		if storage.IsTemporary(err) {
+			r.setState(previous, m.loop.environment.Tick)
+			return
+		}
 		if err == nil {
 			m.closeReplica(r)
 			err = m.loadReplica(stored[r.group.PartitionID()])

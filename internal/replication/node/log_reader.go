@@ -42,6 +42,8 @@ type logReadQueue struct {
 type logRead struct {
 	replica *replica
 	request group.LogRead
+	// followerNodeID is 0 unless the entries are sent.
+	followerNodeID uint64
 	// size and startTick are set at the start of the read, and lastIndex at its end.
 	size                 int64
 	startTick, lastIndex uint64
@@ -58,7 +60,8 @@ func (r *logReader) add(replica *replica, request group.LogRead) {
 	if request.Purpose == group.ReadToSend || replica.group.PartitionID() == pb.SystemPartitionID {
 		queue = &r.sends
 	}
-	queue.waiting = append(queue.waiting, &logRead{replica: replica, request: request})
+	follower := replica.group.Descriptor().FindMember(request.FollowerID)
+	queue.waiting = append(queue.waiting, &logRead{replica: replica, request: request, followerNodeID: follower.GetNodeId()})
 }
 
 // startWaiting starts the reads that the limits permit, in order of arrival.
@@ -72,23 +75,35 @@ func (r *logReader) startFromQueue(queue *logReadQueue, tick uint64) {
 		return
 	}
 	queue.reserved = slices.DeleteFunc(queue.reserved, func(read *logRead) bool { return !read.isInUse(tick) })
-	reservedSize, runningCount := int64(0), 0
-	for _, read := range queue.reserved {
+	for read := queue.takeNext(); read != nil; read = queue.takeNext() {
+		if read.replica.isRunning() {
+			r.startRead(read, tick)
+			queue.reserved = append(queue.reserved, read)
+		}
+	}
+}
+
+// takeNext removes and returns the first waiting read that may start, or nil. One node gets only
+// half of the capacity, so that a slow follower does not delay the catch-up of others.
+func (q *logReadQueue) takeNext() *logRead {
+	reservedSize, runningCount, nodeSizes := int64(0), 0, map[uint64]int64{}
+	for _, read := range q.reserved {
 		reservedSize += read.size
+		nodeSizes[read.followerNodeID] += read.size
 		if !read.isFinished {
 			runningCount++
 		}
 	}
-	for len(queue.waiting) > 0 && reservedSize < queue.capacity && runningCount < maxConcurrentLogReads {
-		read := queue.waiting[0]
-		queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
-		if read.replica.isRunning() {
-			r.startRead(read, tick)
-			queue.reserved = append(queue.reserved, read)
-			reservedSize += read.size
-			runningCount++
+	if reservedSize >= q.capacity || runningCount >= maxConcurrentLogReads {
+		return nil
+	}
+	for i, read := range q.waiting {
+		if read.followerNodeID == 0 || nodeSizes[read.followerNodeID] < q.capacity/2 {
+			q.waiting = slices.Delete(q.waiting, i, i+1)
+			return read
 		}
 	}
+	return nil
 }
 
 func (read *logRead) isInUse(tick uint64) bool {

@@ -11,6 +11,8 @@ import (
 const (
 	// pinnedRoundLimit is the number of flushes that must free nothing before entries are rewritten.
 	pinnedRoundLimit = 5
+	// maxRewritePasses bounds the segments whose entries one round reads in order to rewrite them.
+	maxRewritePasses = 16
 	// orphanSearchSeconds is the period of the search for logs without a replica, until it succeeds.
 	orphanSearchSeconds = 5
 )
@@ -68,9 +70,18 @@ func (t *logTruncator) reclaimLog() error {
 	}
 	// A follower that is behind its storage releases the log by itself. Rewriting its entries would
 	// take tens of MiB of memory, so that is left for a group that applies nothing.
-	t.runWithoutReads(func() bool {
-		return log.ReclaimApplied() && t.recordPinnedRound(log.GetStartAddress()) >= pinnedRoundLimit && log.Reclaim()
+	isPinned := t.runWithoutReads(func() bool {
+		return log.ReclaimApplied() && t.recordPinnedRound(log.GetStartAddress()) >= pinnedRoundLimit
 	})
+	for pass := 0; isPinned && pass < maxRewritePasses; pass++ {
+		reads := queryLoop(t.loop.executor, log.PrepareRewrites)
+		for _, read := range reads {
+			if _, err := read.Run(); err != nil {
+				return err
+			}
+		}
+		isPinned = len(reads) > 0 && t.runWithoutReads(func() bool { return log.Reclaim(reads) })
+	}
 	return nil
 }
 

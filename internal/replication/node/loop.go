@@ -77,7 +77,7 @@ func newLoop(config *Config, n *Node, inbox *inbox, server *wire.Server, keeper 
 	}
 	inbox.loop = l
 	l.syncs = newSyncCoordinator(l.executor, config.Log, l.metrics.syncSeconds, keeper.ObserveLogSync, l.finishSync)
-	l.applies = newApplyScheduler(l.executor, l)
+	l.applies = newApplyScheduler(l.executor, &l.environment, l)
 	l.logReads = newLogReader(l.executor, config.WriteMemory/logReadMemoryDivisor, l.runEffects)
 	l.lifecycle = &lifecycleManager{loop: l, tombstones: tombstoneSet{}}
 	l.snapshots = newSnapshotCoordinator(l)
@@ -189,6 +189,9 @@ func (l *loop) advanceTick() {
 	l.environment.Tick++
 	l.updateEnvironment()
 	for r := range l.replicas.running {
+		if r.apply.isStalled(l.environment.Tick) {
+			r.group.TransferLeadership(nil)
+		}
 		r.group.Tick()
 		r.apply.needsCommit = true
 		l.runEffects(r)

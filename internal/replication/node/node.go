@@ -67,7 +67,9 @@ type Config struct {
 	// MaxConcurrentGets bounds the get requests that read storage at a time, each of which can take
 	// 4 MiB. It defaults to 64.
 	MaxConcurrentGets int64
-	Disk              Disk
+	// MaxReplicaCount, unless 0, is the number of replicas from which the node's partitions do not split.
+	MaxReplicaCount int
+	Disk            Disk
 	// ListBlockedNodeIDs returns the nodes that cannot connect to this one. It must be cheap.
 	ListBlockedNodeIDs func() []uint64
 	// OnFatal is called once if the node stops because its log or its store failed. It must not block.
@@ -106,11 +108,11 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 		return nil, fmt.Errorf("load replicas: %w", err)
 	}
 	n.service = newService(n.loop)
-	splitter := newSplitter(n.loop)
+	router := &rpc.Router{Table: n.routes.local, Pool: config.Pool, FindAddress: config.Cluster.FindAddress}
+	splitter := newSplitter(n.loop, router)
 	checker := &consistency.Checker{
 		NodeID: config.NodeID, Replicas: n.service, Checksums: &n.loop.checksums, Stopped: n.executor.ctx.Done(),
-		Router:      &rpc.Router{Table: n.routes.local, Pool: config.Pool, FindAddress: config.Cluster.FindAddress},
-		GetInterval: config.Cluster.GetCheckInterval, SetAlarm: n.loop.alarms.setDifference, CheckCount: n.metrics.checks, Logger: config.Logger,
+		Router: router, GetInterval: config.Cluster.GetCheckInterval, SetAlarm: n.loop.alarms.setDifference, CheckCount: n.metrics.checks, Logger: config.Logger,
 	}
 	n.executor.spawn(n.loop.run)
 	n.executor.spawn(func() { n.loop.syncs.run(config.Disk) })

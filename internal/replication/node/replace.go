@@ -56,7 +56,7 @@ func (m *lifecycleManager) beginReplacement(replaced *replica, reason *pb.Error)
 	}
 	failureState := replaced.state
 	replaced.setState(stateRepairing, m.loop.environment.Tick)
-	return &replacement{manager: m, replaced: replaced, keepsCopy: true, failureState: failureState}
+	return &replacement{manager: m, replaced: replaced, keepsCopy: failureState != stateSuspended, failureState: failureState}
 }
 
 // start applies change outside the loop. No worker may be using the replaced replica's applier. The

@@ -18,7 +18,9 @@ type replicaState string
 const (
 	stateCreated replicaState = "created"
 	stateRunning replicaState = "running"
-	// stateCorrupt follows a storage error. The replica waits for a snapshot, and is reopened if none comes.
+	// stateSuspended follows a temporary error while applying. The replica is reopened within seconds.
+	stateSuspended replicaState = "suspended"
+	// stateCorrupt follows any other storage error. The replica waits for a snapshot, and is reopened if none comes.
 	stateCorrupt replicaState = "corrupt"
 	// stateQuarantined is for data that is readable but wrong, so only a snapshot ends it.
 	stateQuarantined replicaState = "quarantined"
@@ -32,11 +34,12 @@ const (
 
 var replicaTransitions = map[replicaState][]replicaState{
 	stateCreated:     {stateRunning, stateQuarantined},
-	stateRunning:     {stateCorrupt, stateQuarantined, stateReplacing, stateClosed},
+	stateRunning:     {stateSuspended, stateCorrupt, stateQuarantined, stateReplacing, stateClosed},
+	stateSuspended:   {stateRepairing},
 	stateCorrupt:     {stateRepairing},
 	stateQuarantined: {stateRepairing},
 	stateReplacing:   {stateClosed, stateCorrupt},
-	stateRepairing:   {stateClosed, stateCorrupt, stateQuarantined},
+	stateRepairing:   {stateClosed, stateSuspended, stateCorrupt, stateQuarantined},
 }
 
 // replica is one partition's group, log and state machine on this node. The loop owns it.
@@ -54,6 +57,8 @@ type replica struct {
 	size        splitpolicy.SizeTracker
 	load        splitpolicy.LoadTracker
 	isSplitting bool
+	// splitRetryTick is the first tick at which an automatic split may start.
+	splitRetryTick uint64
 	// scannedRecordCount is updated outside the loop.
 	scannedRecordCount atomic.Int64
 }
@@ -73,7 +78,7 @@ func (r *replica) isRunning() bool { return r.state == stateRunning }
 
 // isOutOfService reports whether the replica has stopped, and no worker is changing its data.
 func (r *replica) isOutOfService() bool {
-	return r.state == stateCorrupt || r.state == stateQuarantined
+	return r.state == stateSuspended || r.state == stateCorrupt || r.state == stateQuarantined
 }
 
 // isReplaceable reports whether a replacement or the deletion of the replica's data may begin.

@@ -52,6 +52,9 @@ func (s *replicaSet) remove(r *replica) {
 	s.ordered = slices.DeleteFunc(s.ordered, func(other *replica) bool { return other == r })
 }
 
+// hasReached reports whether the set has at least maxCount replicas, where 0 is no limit.
+func (s *replicaSet) hasReached(maxCount int) bool { return maxCount > 0 && len(s.ordered) >= maxCount }
+
 // searchPosition returns the index in ordered of the first replica that ends after p.
 func (s *replicaSet) searchPosition(keyspace storage.Keyspace, p position.Position) int {
 	return sort.Search(len(s.ordered), func(i int) bool {

@@ -63,7 +63,11 @@ func (s *service) transferLeader(ctx context.Context, request *pb.TransferLeader
 }
 
 func (s *service) getReplica(ctx context.Context, request *pb.PartitionRequest) (*pb.ReplicaReport, error) {
-	return callReplica(ctx, s.loop, request.PartitionId, func(r *replica, done func(*pb.ReplicaReport, error)) { done(r.buildReport(), nil) })
+	return callReplica(ctx, s.loop, request.PartitionId, func(r *replica, done func(*pb.ReplicaReport, error)) {
+		report := r.buildReport()
+		report.IsNodeAtReplicaLimit = s.loop.replicas.hasReached(s.loop.config.MaxReplicaCount)
+		done(report, nil)
+	})
 }
 
 // ProposeCheck implements consistency.Replicas.

@@ -6,6 +6,10 @@ import (
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/telwick/telwick/internal/protocol/rpc"
+	"github.com/telwick/telwick/internal/protocol/wire"
 
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/base/wakeup"
@@ -17,17 +21,30 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// maxMedianSearches is small because each search pins the memtables of its start.
-const maxMedianSearches = 2
+const (
+	// maxMedianSearches is small because each search pins the memtables of its start.
+	maxMedianSearches = 2
+	// maxProposedSplits is 1, so that each split is checked against the replicas of the one before.
+	maxProposedSplits = 1
+	// replicaLimitTimeout bounds the wait for a member's answer. A split needs only a majority.
+	replicaLimitTimeout = 500 * time.Millisecond
+	// replicaLimitRetryTicks is the period of an automatic split that the replica limit refuses.
+	replicaLimitRetryTicks = 60 * group.TicksPerSecond
+)
 
 // splitter performs the splits that an operator or package splitpolicy asks for.
 type splitter struct {
-	loop        *loop
-	medianSlots *semaphore.Weighted
+	loop                       *loop
+	router                     *rpc.Router
+	medianSlots, proposalSlots *semaphore.Weighted
+	limitWarnings              rate.Sometimes
 }
 
-func newSplitter(l *loop) *splitter {
-	return &splitter{loop: l, medianSlots: semaphore.NewWeighted(maxMedianSearches)}
+func newSplitter(l *loop, router *rpc.Router) *splitter {
+	return &splitter{
+		loop: l, router: router, limitWarnings: rate.Sometimes{Interval: time.Minute},
+		medianSlots: semaphore.NewWeighted(maxMedianSearches), proposalSlots: semaphore.NewWeighted(maxProposedSplits),
+	}
 }
 
 // findFallback returns where to split an interval that has too few records for a median.
@@ -40,11 +57,22 @@ func (s *splitter) split(ctx context.Context, request *pb.SplitRequest) (*pb.Spl
 func (s *splitter) splitWithFallback(ctx context.Context, request *pb.SplitRequest, fallback findFallback) (*pb.SplitResponse, error) {
 	split := &pb.Split{Epoch: request.Epoch, Position: request.Position, RightPartitionId: splitpolicy.GeneratePartitionID()}
 	if len(split.Position) == 0 {
+		// The search reads the whole partition, so the limit is checked before it too.
+		if err := s.checkReplicaLimits(ctx, request); err != nil {
+			return nil, err
+		}
 		median, err := s.findMedian(ctx, request, fallback)
 		if err != nil {
 			return nil, err
 		}
 		split.Position = median.Encode()
+	}
+	if err := s.proposalSlots.Acquire(ctx, 1); err != nil {
+		return nil, s.newAbandonedError()
+	}
+	defer s.proposalSlots.Release(1)
+	if err := s.checkReplicaLimits(ctx, request); err != nil {
+		return nil, err
 	}
 	return callReplica(ctx, s.loop, request.PartitionId, func(r *replica, done func(*pb.SplitResponse, error)) {
 		err := r.group.ProposeSplit(split, func(err error) {
@@ -56,10 +84,59 @@ func (s *splitter) splitWithFallback(ctx context.Context, request *pb.SplitReque
 	})
 }
 
+func (s *splitter) newAbandonedError() error {
+	return group.NewOverloadError(s.loop.config.NodeID, "the split was abandoned while it waited for other splits")
+}
+
+// checkReplicaLimits returns an error if this node, or another member's that answers, has reached its
+// Config.MaxReplicaCount. It then delays the partition's next automatic split.
+func (s *splitter) checkReplicaLimits(ctx context.Context, request *pb.SplitRequest) error {
+	l := s.loop
+	var fullNodeID uint64
+	var otherNodeIDs []uint64
+	r, err := callReplica(ctx, l, request.PartitionId, func(r *replica, done func(*replica, error)) {
+		if l.replicas.hasReached(l.config.MaxReplicaCount) {
+			fullNodeID = l.config.NodeID
+		}
+		for _, member := range r.group.Descriptor().Members {
+			if l.peers.HasRecentContact(member.NodeId) {
+				otherNodeIDs = append(otherNodeIDs, member.NodeId)
+			}
+		}
+		done(r, r.group.CheckChangeRequest(request.Epoch))
+	})
+	if err != nil {
+		return err
+	}
+	if fullNodeID == 0 {
+		fullNodeID = s.findNodeAtLimit(ctx, request.PartitionId, otherNodeIDs)
+	}
+	if fullNodeID == 0 {
+		return nil
+	}
+	l.executor.post(func() { r.splitRetryTick = l.environment.Tick + replicaLimitRetryTicks })
+	refusal := pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "partition %d cannot split: node %d holds as many replicas as its --memory permits; add nodes or memory", request.PartitionId, fullNodeID)
+	s.limitWarnings.Do(func() { l.config.Logger.Warn(refusal.Message) })
+	return refusal
+}
+
+// findNodeAtLimit returns one of nodeIDs that reports having reached its replica limit, or 0.
+func (s *splitter) findNodeAtLimit(ctx context.Context, partitionID uint64, nodeIDs []uint64) uint64 {
+	for _, nodeID := range nodeIDs {
+		callContext, cancel := context.WithTimeout(ctx, replicaLimitTimeout)
+		report, err := rpc.CallNode(callContext, s.router, nodeID, wire.MethodGetReplica, &pb.PartitionRequest{PartitionId: partitionID})
+		cancel()
+		if err == nil && report.IsNodeAtReplicaLimit {
+			return nodeID
+		}
+	}
+	return 0
+}
+
 // findMedian returns the median of the partition's records.
 func (s *splitter) findMedian(ctx context.Context, request *pb.SplitRequest, fallback findFallback) (position.Position, error) {
 	if err := s.medianSlots.Acquire(ctx, 1); err != nil {
-		return position.Position{}, group.NewOverloadError(s.loop.config.NodeID, "the split was abandoned while it waited for other splits")
+		return position.Position{}, s.newAbandonedError()
 	}
 	defer s.medianSlots.Release(1)
 	reader, err := callReplica(ctx, s.loop, request.PartitionId, func(r *replica, done func(Reader, error)) {
@@ -93,7 +170,7 @@ func (s *splitter) findMedian(ctx context.Context, request *pb.SplitRequest, fal
 // startSplit splits the partition in the background, at encodedPosition or, if empty, the median.
 func (s *splitter) startSplit(r *replica, encodedPosition []byte) {
 	executor, descriptor := s.loop.executor, r.group.Descriptor()
-	if r.isSplitting || descriptor.IsSystem() || descriptor.Move != nil {
+	if r.isSplitting || s.loop.environment.Tick < r.splitRetryTick || descriptor.IsSystem() || descriptor.Move != nil {
 		return
 	}
 	r.isSplitting = true

@@ -60,7 +60,7 @@ func newBenchmarkWriter(b *testing.B, log *Log) func(count int) {
 			group.Append(newHardState(hardState{term: 1, commit: index - 1}), []*raftpb.Entry{{Index: &index, Term: new(uint64(1)), Data: data}})
 			group.SetDurableApplied(index - 1)
 			if writeCount++; writeCount%5000 == 0 {
-				log.Reclaim()
+				reclaimWithRewrites(b, log)
 			}
 		}
 		require.NoError(b, log.Sync())

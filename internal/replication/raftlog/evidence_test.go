@@ -25,7 +25,7 @@ func TestPositionAndCompleteSequenceSurviveRestartsAndReclamation(t *testing.T) 
 			index++
 			busy.Append(nil, []*raftpb.Entry{{Index: new(index), Term: new(uint64(1)), Data: make([]byte, 1000)}})
 			busy.SetDurableApplied(index)
-			log.Reclaim()
+			reclaimWithRewrites(t, log)
 			require.NoError(t, log.Sync())
 			require.Greater(t, log.GetSyncedPosition(), position)
 			position = log.GetSyncedPosition()

@@ -59,6 +59,9 @@ func (g *Group) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	if high > g.getLastIndex()+1 || low > high {
 		return nil, raft.ErrUnavailable
 	}
+	if !g.IsCached(low) {
+		return g.PrepareRead(low, high, maxSize).Run()
+	}
 	count, size := 0, uint64(0)
 	for _, l := range g.locations[low-g.baseIndex-1 : high-g.baseIndex-1] {
 		if size += uint64(l.size) + entryEncodingOverhead; size > maxSize && count > 0 {
@@ -66,14 +69,7 @@ func (g *Group) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 		}
 		count++
 	}
-	entries := make([]*raftpb.Entry, count)
-	for i := range entries {
-		var err error
-		if entries[i], err = g.readEntry(low + uint64(i)); err != nil {
-			return nil, err
-		}
-	}
-	return entries, nil
+	return slices.Clone(g.getCachedSuffix(low)[:count]), nil
 }
 
 // ExceedsSize reports whether the stored entries in [low, high) take more than maxSize bytes. It
@@ -86,16 +82,9 @@ func (g *Group) ExceedsSize(low, high, maxSize uint64) bool {
 	return size > maxSize
 }
 
-func (g *Group) readEntry(index uint64) (*raftpb.Entry, error) {
-	if laterCount := int(g.getLastIndex() - index); laterCount < len(g.cached) {
-		return g.cached[len(g.cached)-1-laterCount], nil
-	}
-	l := g.locations[index-g.baseIndex-1]
-	payload, err := g.log.findSegment(l.address).readPayload(l)
-	if err != nil {
-		return nil, fmt.Errorf("read entry %d of partition %d: %w", index, g.id.PartitionID, err)
-	}
-	return decodeEntry(index, l.term, payload), nil
+// getCachedSuffix returns the entries from index on, which are cached.
+func (g *Group) getCachedSuffix(index uint64) []*raftpb.Entry {
+	return g.cached[len(g.cached)-int(g.getLastIndex()+1-index):]
 }
 
 // HardState returns a copy of the hard state, which is empty for a new group.

@@ -172,7 +172,7 @@ func (r *modelRun) step() {
 		require.NoError(r.t, r.history[len(r.history)-1].compare(r.log))
 	case choice < 15:
 		firstSequence := r.log.segments[0].sequence
-		r.log.Reclaim()
+		reclaimWithRewrites(r.t, r.log)
 		r.releaseCount += int(r.log.segments[0].sequence - firstSequence)
 	case choice < 45:
 		require.NoError(r.t, r.log.Sync())

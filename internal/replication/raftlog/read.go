@@ -2,6 +2,7 @@ package raftlog
 
 import (
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -13,11 +14,14 @@ func (g *Group) IsCached(index uint64) bool {
 
 // Read is a read of consecutive entries that any goroutine can run.
 type Read struct {
-	partitionID, firstIndex uint64
-	size                    int64
+	group      *Group
+	firstIndex uint64
+	size       int64
 	// stored locates the first entries, and cached holds the rest.
 	stored []storedEntry
 	cached []*raftpb.Entry
+	// entries is the result of Run.
+	entries []*raftpb.Entry
 }
 
 type storedEntry struct {
@@ -28,7 +32,7 @@ type storedEntry struct {
 // PrepareRead returns a read of the entries in [low, high) that fit in about maxSize bytes, and at
 // least one. The read is empty if the log lacks the entry low. It does no I/O.
 func (g *Group) PrepareRead(low, high, maxSize uint64) *Read {
-	read := &Read{partitionID: g.id.PartitionID, firstIndex: low}
+	read := &Read{group: g, firstIndex: low}
 	for index := low; index > g.baseIndex && index < min(high, g.getLastIndex()+1); index++ {
 		l := g.locations[index-g.baseIndex-1]
 		size := read.size + int64(l.size) + entryEncodingOverhead
@@ -37,7 +41,7 @@ func (g *Group) PrepareRead(low, high, maxSize uint64) *Read {
 		}
 		read.size = size
 		if g.IsCached(index) {
-			read.cached = append(read.cached, g.cached[len(g.cached)-1-int(g.getLastIndex()-index)])
+			read.cached = append(read.cached, g.getCachedSuffix(index)[0])
 		} else {
 			read.stored = append(read.stored, storedEntry{g.log.findSegment(l.address), l})
 		}
@@ -58,9 +62,10 @@ func (r *Read) Run() ([]*raftpb.Entry, error) {
 		index := r.firstIndex + uint64(i)
 		payload, err := stored.segment.readPayload(stored.location)
 		if err != nil {
-			return nil, fmt.Errorf("read entry %d of partition %d: %w", index, r.partitionID, err)
+			return nil, fmt.Errorf("read entry %d of partition %d: %w", index, r.group.id.PartitionID, err)
 		}
 		entries = append(entries, decodeEntry(index, stored.location.term, payload))
 	}
-	return append(entries, r.cached...), nil
+	r.entries = slices.Concat(entries, r.cached)
+	return r.entries, nil
 }

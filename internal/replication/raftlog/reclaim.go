@@ -2,9 +2,9 @@ package raftlog
 
 import (
 	"cmp"
-	"fmt"
-	"math"
 	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // maxRewriteDivisor permits rewriting the entries that pin the oldest segment if they are at most
@@ -21,16 +21,20 @@ func (l *Log) CanPostponeReclaim() bool {
 
 // ReclaimApplied releases the segments that are expired or beyond Options.RetainedSize; their files are
 // freed after the next Sync. It reports true if it needs newer SetDurableApplied values to go on.
-func (l *Log) ReclaimApplied() (needsFlush bool) { return l.reclaim(0) }
+func (l *Log) ReclaimApplied() (needsFlush bool) { return l.reclaim(0, nil) }
 
 // Reclaim is ReclaimApplied, except that a group that applies nothing does not pin the log: its
 // entries are rewritten to the newest segment. It requires current SetDurableApplied values. With
 // stale ones, busy groups would be rewritten in turn, each time with all entries since then.
-func (l *Log) Reclaim() (needsFlush bool) {
-	return l.reclaim(max(l.GetSize(), l.retainedSize) / maxRewriteDivisor)
+// It reads no file: it stops at a segment whose entries are neither cached nor in reads, which come
+// from PrepareRewrites and have been run.
+func (l *Log) Reclaim(reads []*Read) (needsFlush bool) {
+	return l.reclaim(l.getMaxRewriteSize(), reads)
 }
 
-func (l *Log) reclaim(maxRewriteSize int64) (needsFlush bool) {
+func (l *Log) getMaxRewriteSize() int64 { return max(l.GetSize(), l.retainedSize) / maxRewriteDivisor }
+
+func (l *Log) reclaim(maxRewriteSize int64, reads []*Read) (needsFlush bool) {
 	l.rotateIfFull()
 	l.rotateIfSealed()
 	l.cache.evict(l.writer.syncedAddress.Load())
@@ -40,10 +44,11 @@ func (l *Log) reclaim(maxRewriteSize int64) (needsFlush bool) {
 		if l.computePinningSize(l.segments[1].startAddress) > maxRewriteSize {
 			return true
 		}
-		if err := l.releaseOldestSegment(); err != nil {
-			l.writer.fail(fmt.Errorf("reclaim raft log segment %d: %w", l.segments[0].sequence, err))
-			break
+		rewrites, isComplete := l.collectRewrites(l.segments[1].startAddress, reads)
+		if !isComplete {
+			return true
 		}
+		l.releaseOldestSegment(rewrites)
 	}
 	return false
 }
@@ -51,8 +56,8 @@ func (l *Log) reclaim(maxRewriteSize int64) (needsFlush bool) {
 // computePinningSize returns the bytes to rewrite in order to free everything before address.
 func (l *Log) computePinningSize(address int64) (size int64) {
 	for _, group := range l.groups {
-		if appliedCount := group.countDurableApplied(); appliedCount < group.countBefore(address) {
-			for _, entry := range group.locations[appliedCount:] {
+		if group.pinsBefore(address) {
+			for _, entry := range group.locations[group.countDurableApplied():] {
 				size += int64(entry.size) + entryEncodingOverhead
 			}
 		}
@@ -60,37 +65,31 @@ func (l *Log) computePinningSize(address int64) (size int64) {
 	return size
 }
 
-func (l *Log) releaseOldestSegment() error {
+func (l *Log) releaseOldestSegment(rewrites map[*Group][]*raftpb.Entry) {
 	oldest, next := l.segments[0], l.segments[1]
 	for _, id := range l.ListGroups() {
-		if err := l.groups[id].relocateFromSegmentsBefore(next); err != nil {
-			return err
-		}
+		group := l.groups[id]
+		group.relocateFromSegmentsBefore(next, rewrites[group])
 	}
 	l.writer.add(record{kind: kindRelease, index: next.sequence}, nil, nil)
 	l.writer.release(oldest)
 	l.segments = slices.Delete(l.segments, 0, 1)
-	return nil
 }
 
 // relocateFromSegmentsBefore writes the records after which recovery needs no segment before next.
-func (g *Group) relocateFromSegmentsBefore(next *segment) error {
+// unapplied holds the entries that may not be discarded, if the group pins such a segment.
+func (g *Group) relocateFromSegmentsBefore(next *segment, unapplied []*raftpb.Entry) {
 	oldCount, appliedCount := g.countBefore(next.startAddress), g.countDurableApplied()
 	if oldCount <= appliedCount {
 		if oldCount > 0 || g.baseSequence != 0 && g.baseSequence < next.sequence {
 			g.discardFirst(oldCount)
 			g.writeBase(kindTruncate, nil)
 		}
-		return nil
+		return
 	}
 	g.discardFirst(appliedCount)
-	entries, err := g.Entries(g.baseIndex+1, g.getLastIndex()+1, math.MaxUint64)
-	if err != nil {
-		return err
-	}
 	g.locations, g.cached = nil, nil
-	g.writeBase(kindReset, entries)
-	return nil
+	g.writeBase(kindReset, unapplied)
 }
 
 // countBefore returns the number of entries that are stored before address.

@@ -34,7 +34,7 @@ func TestIdleAndStuckGroupsPinNoSegment(t *testing.T) {
 		for range 200 {
 			appendAndSync(t, busy, 10)
 			busy.SetDurableApplied(busy.getLastIndex())
-			require.False(t, log.Reclaim())
+			require.False(t, reclaimWithRewrites(t, log))
 			require.Less(t, measureDirectory(t, disk), int64(4*testRetainedSize))
 			require.LessOrEqual(t, len(busy.cached), 8)
 		}
@@ -58,10 +58,10 @@ func TestReclaimWaitsForFlush(t *testing.T) {
 		defer log.Close()
 		group := log.OpenGroup(testGroupID)
 		appendAndSync(t, group, 200)
-		require.True(t, log.Reclaim())
+		require.True(t, reclaimWithRewrites(t, log))
 		require.Zero(t, group.baseIndex)
 		group.SetDurableApplied(190)
-		require.False(t, log.Reclaim())
+		require.False(t, reclaimWithRewrites(t, log))
 		require.Positive(t, group.baseIndex)
 	})
 }
