@@ -6,8 +6,6 @@ import (
 	"runtime/debug"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
-
-	"github.com/telwick/telwick/internal/replication/transport"
 )
 
 const (
@@ -25,8 +23,6 @@ type memoryPlan struct {
 	gateway, calls int64
 	// writes counts each accepted write once, though the log and the peers' queues copy it.
 	writes int64
-	// transport bounds the Raft messages that wait for peers, and separately those that are arriving.
-	transport int64
 	// getCount limits the gets that read storage at a time.
 	getCount int64
 	// connectionCount limits the gateway's connections, and separately those of Go clients.
@@ -43,7 +39,6 @@ func planMemory(total int64) memoryPlan {
 		gateway:             min(total/16, 24<<20),
 		calls:               min(total/32, 64<<20),
 		writes:              min(total/32, 32<<20),
-		transport:           min(total/16, transport.DefaultMemory),
 		getCount:            total / (32 << 20),
 		connectionCount:     int(min(total/(256<<10), 8192)),
 		initialReplicaCount: uint32(min(total/(128<<10), math.MaxUint32)),

@@ -101,7 +101,11 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 	}
 	n := &Node{executor: newExecutor(config.OnFatal), metrics: newMetrics(config.Metrics), routes: newRouteTable(config.NodeID, config.Cluster)}
 	inbox := newInbox()
-	n.transport = transport.New(transport.Config{Dialer: config.Dialer, FindAddress: config.Cluster.FindAddress, Handler: inbox, Logger: config.Logger})
+	n.transport = transport.New(transport.Config{
+		Dialer: config.Dialer, FindAddress: config.Cluster.FindAddress, Handler: inbox, Logger: config.Logger,
+		// This lets the queues of two followers each hold every accepted write.
+		Memory: min(4*config.WriteMemory, transport.DefaultMemory),
+	})
 	n.loop = newLoop(&config, n, inbox, server, keeper)
 	if err := n.loop.lifecycle.loadReplicas(); err != nil {
 		n.Close()
