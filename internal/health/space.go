@@ -31,6 +31,13 @@ func classifySpace(previous pb.DiskSpace, totalBytes, freeBytes uint64) pb.DiskS
 	return pb.DiskSpace_DISK_SPACE_NORMAL
 }
 
+// HasSpaceForSnapshot lets a snapshot that replaces a replica use most of the reserve, since it may
+// be the only way for the deletes that the replica has missed to free the disk.
+func HasSpaceForSnapshot(totalBytes, freeBytes uint64, replacesReplica bool) bool {
+	reserve := limits.ComputeDiskReserve(totalBytes)
+	return freeBytes >= reserve || (replacesReplica && freeBytes >= reserve/4)
+}
+
 // PutDecision is how the leader of a partition treats puts.
 type PutDecision struct {
 	// FullNodeID is the node for whose disk the leader refuses puts, or 0 if it accepts them.

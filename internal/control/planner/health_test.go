@@ -59,11 +59,14 @@ func TestNothingMovesInAFullCluster(t *testing.T) {
 	assert.Empty(t, Plan(s.State))
 }
 
-func TestDegradedReplicaStaysInItsZone(t *testing.T) {
+func TestDegradedReplicaLeavesItsZoneOnlyIfItIsFull(t *testing.T) {
 	s := newSimulation(1, 5, 30, "a", "b", "c")
-	s.fillDisk(3)
+	s.getNode(3).IsDegraded, s.getNode(3).IsImpaired = true, true
 	s.settle(t)
 	assert.Equal(t, 30.0, s.listReplicaCounts()[2], "node 3 is alone in its zone")
+	s.fillDisk(3)
+	s.settle(t)
+	assert.Zero(t, s.listReplicaCounts()[2])
 	s.addNodes(1)
 	s.settle(t)
 	assert.Zero(t, s.listReplicaCounts()[2])

@@ -71,7 +71,7 @@ func (m *model) findDrainingTarget(p *partition) (best *node) {
 }
 
 // planDegradedReplacements moves replicas off degraded nodes, and separates voters that cannot reach
-// each other. Such a replica still holds the data, so it stays unless a target is suitable.
+// each other. Such a replica still holds the data, so it stays unless a target is an improvement.
 func (m *model) planDegradedReplacements() {
 	if !slices.ContainsFunc(m.liveNodes, func(n *node) bool { return n.IsDegraded || len(n.CutPeerIDs) > 0 }) {
 		return
@@ -82,13 +82,22 @@ func (m *model) planDegradedReplacements() {
 			continue
 		}
 		to := m.findTarget(p, from)
-		if to != nil && p.isSuitable(from, to) && m.canReceive(to) && p.countVotersInZone(from, to.zone) <= p.countVotersInZone(from, from.zone) {
+		if to != nil && p.isImprovement(from, to) && m.canReceive(to) {
 			m.move(p, from, to, "degraded replica")
 		} else {
 			// A smaller partition of the copyset may still fit.
 			p.isDeferred = to == nil || to.hasRoom(p) || to.room <= 0
 		}
 	}
+}
+
+// isImprovement reports whether a degraded replica is better on `to`. One on a full node may receive
+// no entries, so like a dead one it accepts a shared zone or a node that is only impaired.
+func (p *partition) isImprovement(from, to *node) bool {
+	if from.IsFull {
+		return to.hasRoom(p) && !to.IsDegraded
+	}
+	return p.isSuitable(from, to) && p.countVotersInZone(from, to.zone) <= p.countVotersInZone(from, from.zone)
 }
 
 // findDegradedVoter returns a voter on a degraded node, or else the end of a cut link that has more of them, or nil.

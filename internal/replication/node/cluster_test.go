@@ -124,7 +124,7 @@ type sizedFS struct {
 
 func (fs sizedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	if fs.isFull.Load() {
-		return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 100 << 20}, nil
+		return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 400 << 20}, nil
 	}
 	return vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 50 << 30}, nil
 }

@@ -124,3 +124,8 @@ func (l *loop) checkSpace(g *group.Group, request *pb.WriteRequest) error {
 func (l *loop) isSuspended(g *group.Group, message group.Message) bool {
 	return l.health.DecidePuts(g.Descriptor()).SuspendedNodeID == message.NodeID && message.Raft != nil && g.IsLeader()
 }
+
+func (l *loop) hasSpaceForSnapshot(descriptor *pb.Descriptor) bool {
+	totalBytes, freeBytes := l.config.Disk.GetSpace()
+	return health.HasSpaceForSnapshot(totalBytes, freeBytes, l.replicas.find(descriptor.PartitionId) != nil)
+}

@@ -128,7 +128,7 @@ func (c *snapshotCoordinator) addReservation(state *statemachine.State) error {
 	switch _, isReceiving := l.replicas.incoming[partitionID]; {
 	case isReceiving || len(l.replicas.incoming) >= snapshot.MaxTransfers:
 		return group.NewOverloadError(l.config.NodeID, "other snapshots are being received")
-	case l.config.Disk.IsFull():
+	case !l.hasSpaceForSnapshot(state.Descriptor()):
 		return pb.Errorf(pb.Code_CODE_DISK_FULL, "the disk of node %d is nearly full", l.config.NodeID)
 	}
 	if err := c.checkSnapshot(l.replicas.find(partitionID), state); err != nil {
