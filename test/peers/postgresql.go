@@ -38,6 +38,7 @@ enable_bitmapscan = off
 plan_cache_mode = force_generic_plan
 max_parallel_workers_per_gather = 0
 jit = off
+max_standby_streaming_delay = -1
 `
 
 func startPostgreSQL(ctx context.Context, d *deployment) error {
