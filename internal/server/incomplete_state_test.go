@@ -58,3 +58,15 @@ func TestIncompleteStateIsQuarantinedWholeAndRebuilt(t *testing.T) {
 		})
 	}
 }
+
+func TestLogWithoutIdentityOrStoreIsQuarantined(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		node := c.nodes[2]
+		require.NoError(t, errors.Join(node.stop(), node.disk.RemoveAll("/data/v1/member"), node.disk.RemoveAll("/data/v1/store")))
+		node.start()
+		c.requireRepaired(node)
+		require.Len(t, node.listSetAside(t), 1)
+		require.NotEmpty(t, findFilesWith(t, node.disk, node.listSetAside(t)[0]+"/log", []byte("key49")))
+	})
+}

@@ -180,7 +180,8 @@ func (i *instance) openData() (err error) {
 	i.addCloser(i.scheduler.Close)
 	i.engine, err = storage.Open(storage.Options{
 		FS: fs, Directory: s.directory.getStatePath(storeDirectory), MemorySize: s.memory.storage, Scheduler: i.scheduler,
-		OnFatal: i.fail, OnDamage: i.reportDamage, Logger: logger, Metrics: i.registry, Hooks: s.config.Hooks,
+		GetPurgeAfter: i.member.GetPurgeAfter, Log: i.log,
+		OnFatal: i.fail, OnCorruption: i.reportDamage, Logger: logger, Metrics: i.registry, Hooks: s.config.Hooks,
 	})
 	if err != nil {
 		return fmt.Errorf("open the store: %w", err)
@@ -206,7 +207,7 @@ func (i *instance) checkIdentity() error {
 		return nil
 	}
 	metadata, err := i.engine.LoadMetadata()
-	if len(metadata) > 0 {
+	if len(metadata) > 0 || len(i.log.ListGroups()) > 0 {
 		return fmt.Errorf("%w: it holds replicas but no identity", errStateIncomplete)
 	}
 	return err

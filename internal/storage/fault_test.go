@@ -191,7 +191,7 @@ func TestRewriteReportsDamagedBlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		fs, damaged := vfs.NewMem(), make(chan Span, 10)
 		options := buildTestOptions(fs)
-		options.OnDamage = func(span Span, _ error) { damaged <- span }
+		options.OnCorruption = func(span Span, _ error) { damaged <- span }
 		engine, err := Open(options)
 		require.NoError(t, err)
 		defer engine.Close()

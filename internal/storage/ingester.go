@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -84,19 +83,9 @@ func (i *ingester) tryWriteFile(memory *runMemory, run *Run) *segment {
 	return ingested
 }
 
-// canIngest reports whether run is worth a file, and its span has no record or deletion marker.
+// canIngest reports whether run is worth a file, and its span is empty.
 func (i *ingester) canIngest(run *Run) bool {
-	if int64(len(run.Blocks)) < i.reader.sizes.Block/4 || i.exceedsShare(1) {
-		return false
-	}
-	view, err := i.reader.openView(run.Span)
-	if err != nil {
-		return false
-	}
-	c := view.openCursor(run.Span.Interval)
-	row, err := c.nextWithoutYield()
-	c.close()
-	return errors.Join(err, view.Close()) == nil && row == nil
+	return int64(len(run.Blocks)) >= i.reader.sizes.Block/4 && !i.exceedsShare(1) && i.reader.isEmpty(run.Span)
 }
 
 func (i *ingester) writeFile(memory *runMemory, run *Run) (*blockfile.File, error) {

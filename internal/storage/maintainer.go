@@ -154,7 +154,7 @@ func (m *maintainer) checkRewrite(span Span, err error) bool {
 		current.retryTime = time.Now().Add(retryDelay)
 	}
 	if unreadable, ok := errors.AsType[*unreadableError](err); ok && errors.Is(err, ErrCorrupt) {
-		m.options.OnDamage(Span{Keyspace: span.Keyspace, Interval: unreadable.interval}, err)
+		m.options.OnCorruption(Span{Keyspace: span.Keyspace, Interval: unreadable.interval}, err)
 	}
 	return false
 }

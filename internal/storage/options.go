@@ -34,9 +34,9 @@ type Options struct {
 	Log           WriteAheadLog
 	// OnFatal is called once, on its own goroutine, when the whole store becomes unusable.
 	OnFatal func(error)
-	// OnDamage is called when background work finds a span corrupt. It must not block.
-	OnDamage func(Span, error)
-	Logger   *slog.Logger
+	// OnCorruption is called when background work finds a span corrupt. It must not block.
+	OnCorruption func(Span, error)
+	Logger       *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
 	// Hooks is nil outside tests.
@@ -59,8 +59,8 @@ func (o *Options) setDefaults() {
 	if o.OnFatal == nil {
 		o.OnFatal = func(error) {}
 	}
-	if o.OnDamage == nil {
-		o.OnDamage = func(Span, error) {}
+	if o.OnCorruption == nil {
+		o.OnCorruption = func(Span, error) {}
 	}
 	if o.Logger == nil {
 		o.Logger = slog.New(slog.DiscardHandler)

@@ -10,6 +10,7 @@ import (
 	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/internal/storage/compaction"
 	"github.com/telwick/telwick/internal/storage/deltastore"
+	"github.com/telwick/telwick/position"
 )
 
 const (
@@ -40,6 +41,7 @@ type purger struct {
 	deltas        *deltastore.Store
 	files         *blockfile.Set
 	table         *segmentTable
+	reader        *recordReader
 	log           WriteAheadLog
 	getTime       func() time.Time
 	getPurgeAfter func() time.Duration
@@ -116,7 +118,8 @@ func (p *purger) startFinalPurge() bool {
 	if request == nil || request == p.startedFinalPurge {
 		return false
 	}
-	if !areEmpty(p.table.listKeyspace(KeyspaceData)) {
+	// The statistics of a cut segment cannot tell.
+	if !p.reader.isEmpty(Span{Keyspace: KeyspaceData, Interval: position.All()}) {
 		p.finalPurge.CompareAndSwap(request, nil)
 		return false
 	}
@@ -141,7 +144,8 @@ func (p *purger) eraseExpiredEpochs(droppedEpochLimit deltastore.Epoch) error {
 
 // finishFinalPurge ends a final purge of which nothing remains to remove.
 func (p *purger) finishFinalPurge() {
-	if p.erasedEpochLimit == deltastore.Epoch(p.schedule.Expired.Epoch) && !p.log.HasExpiredSegments() {
+	isErased := p.erasedEpochLimit == deltastore.Epoch(p.schedule.Expired.Epoch)
+	if isErased && areEmpty(p.table.listKeyspace(KeyspaceData)) && !p.log.HasExpiredSegments() {
 		p.finalPurge.CompareAndSwap(p.startedFinalPurge, nil)
 	}
 }

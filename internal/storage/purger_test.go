@@ -122,7 +122,9 @@ func TestStoreThatLosesItsLastRecordIsPurgedAtOnce(t *testing.T) {
 		p.clearInterval(position.Segment(0, 2))
 		time.Sleep(2 * maintenanceInterval)
 		require.False(p, p.engine.IsPurgingLastRecords())
-		p.clearInterval(position.Segment(1, 2))
+		// The rest of the last segment has no record, and keeps its file and its delta.
+		positions := p.live.listPositions()
+		p.clearInterval(position.Interval{End: positions[len(positions)-1].Successor()})
 		require.True(p, p.engine.IsPurgingLastRecords())
 		time.Sleep(4 * maintenanceInterval)
 		require.False(p, p.engine.IsPurgingLastRecords())

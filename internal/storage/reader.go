@@ -39,6 +39,18 @@ func (r *recordReader) openView(span Span) (*View, error) {
 	return view, nil
 }
 
+// isEmpty reports whether span certainly has no record or deletion marker.
+func (r *recordReader) isEmpty(span Span) bool {
+	view, err := r.openView(span)
+	if err != nil {
+		return false
+	}
+	c := view.openCursor(span.Interval)
+	row, err := c.nextWithoutYield()
+	c.close()
+	return errors.Join(err, view.Close()) == nil && row == nil
+}
+
 // findRecord returns the version of a record. If value is not nil, it receives a copy of the value.
 func (r *recordReader) findRecord(keyspace Keyspace, hash uint64, key []byte, value *[]byte) (uint64, error) {
 	r.table.mutex.RLock()
