@@ -1,5 +1,7 @@
 # Restarting on a disk that may be old
 
+This is the first design. `restart-protocol.md` keeps its rule as the last resort, and replaces its treatment of lost voters.
+
 ## Problem
 
 A node that restarts from a restored or rolled-back disk looks exactly like one that restarts

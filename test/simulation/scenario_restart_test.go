@@ -121,12 +121,7 @@ func (i *injector) checkRestartOfAllButOne() error {
 		return err
 	}
 	absent := pick(i.random, i.machines...)
-	stops := []func(*machine){(*machine).terminate, (*machine).kill}
-	// After a reboot, a clean stop counts only if most of its witnesses return.
-	if len(i.machines) > pb.ReplicationFactor {
-		stops = append(stops, (*machine).terminateAndReboot)
-	}
-	i.restartAllButOne(absent, pick(i.random, stops...))
+	i.restartAllButOne(absent, pick(i.random, (*machine).terminate, (*machine).kill))
 	defer absent.start()
 	return i.checkService(resumeTimeout)
 }
@@ -138,7 +133,7 @@ func (i *injector) checkPowerLossWithAbsentVoter() error {
 		return err
 	}
 	absent := i.pickVoters(status)[0]
-	i.restartAllButOne(absent, (*machine).cutPower)
+	i.restartAllButOne(absent, pick(i.random, (*machine).cutPower, (*machine).terminateAndReboot))
 	defer absent.start()
 	return i.checkWaitForNode(absent.findNode(status).ID)
 }

@@ -83,8 +83,9 @@ func (x *Stamp) GetSequence() uint64 {
 type Exclusion struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 excludes every node, and is recorded at a clean stop.
-	NodeId     uint64   `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	WitnessIds []uint64 `protobuf:"varint,2,rep,packed,name=witness_ids,json=witnessIds,proto3" json:"witness_ids,omitempty"`
+	NodeId uint64 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The continuity ID of each witness, by node ID.
+	Witnesses map[uint64]uint64 `protobuf:"bytes,2,rep,name=witnesses,proto3" json:"witnesses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	// The exclusion is evidence for the replicas that were complete at this sequence or later.
 	MinSequence uint64 `protobuf:"varint,3,opt,name=min_sequence,json=minSequence,proto3" json:"min_sequence,omitempty"`
 	// The Raft log up to this position holds everything that was promised to the excluded node.
@@ -94,8 +95,10 @@ type Exclusion struct {
 	EndSequence uint64 `protobuf:"varint,5,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
 	// The other nodes that were excluded at some time before this exclusion began to end.
 	ConcurrentNodeIds []uint64 `protobuf:"varint,6,rep,packed,name=concurrent_node_ids,json=concurrentNodeIds,proto3" json:"concurrent_node_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// False from a start without the boot marker until most witnesses have confirmed the exclusion.
+	IsProven      bool `protobuf:"varint,7,opt,name=is_proven,json=isProven,proto3" json:"is_proven,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Exclusion) Reset() {
@@ -135,9 +138,9 @@ func (x *Exclusion) GetNodeId() uint64 {
 	return 0
 }
 
-func (x *Exclusion) GetWitnessIds() []uint64 {
+func (x *Exclusion) GetWitnesses() map[uint64]uint64 {
 	if x != nil {
-		return x.WitnessIds
+		return x.Witnesses
 	}
 	return nil
 }
@@ -170,6 +173,13 @@ func (x *Exclusion) GetConcurrentNodeIds() []uint64 {
 	return nil
 }
 
+func (x *Exclusion) GetIsProven() bool {
+	if x != nil {
+		return x.IsProven
+	}
+	return false
+}
+
 // LineageRecord is the content of a node's lineage file.
 type LineageRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -181,7 +191,9 @@ type LineageRecord struct {
 	MinSequence uint64       `protobuf:"varint,3,opt,name=min_sequence,json=minSequence,proto3" json:"min_sequence,omitempty"`
 	Exclusions  []*Exclusion `protobuf:"bytes,4,rep,name=exclusions,proto3" json:"exclusions,omitempty"`
 	// The last stamp that each other node has stored here.
-	PeerStamps    map[uint64]*Stamp `protobuf:"bytes,5,rep,name=peer_stamps,json=peerStamps,proto3" json:"peer_stamps,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	PeerStamps map[uint64]*Stamp `protobuf:"bytes,5,rep,name=peer_stamps,json=peerStamps,proto3" json:"peer_stamps,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The ID of the last process that started without the boot marker.
+	ContinuityId  uint64 `protobuf:"fixed64,6,opt,name=continuity_id,json=continuityId,proto3" json:"continuity_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -251,13 +263,21 @@ func (x *LineageRecord) GetPeerStamps() map[uint64]*Stamp {
 	return nil
 }
 
+func (x *LineageRecord) GetContinuityId() uint64 {
+	if x != nil {
+		return x.ContinuityId
+	}
+	return 0
+}
+
 // StampRequest replaces the stamp that the recipient stores for a node, if it is still `expected`
-// or absent. The response is the stamp that is stored afterwards.
+// or absent.
 type StampRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Expected      *Stamp                 `protobuf:"bytes,2,opt,name=expected,proto3" json:"expected,omitempty"`
 	Stamp         *Stamp                 `protobuf:"bytes,3,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	ContinuityId  uint64                 `protobuf:"fixed64,4,opt,name=continuity_id,json=continuityId,proto3" json:"continuity_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +333,66 @@ func (x *StampRequest) GetStamp() *Stamp {
 	return nil
 }
 
+func (x *StampRequest) GetContinuityId() uint64 {
+	if x != nil {
+		return x.ContinuityId
+	}
+	return 0
+}
+
+type StampResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The stamp that the recipient stores afterwards.
+	Stored        *Stamp `protobuf:"bytes,1,opt,name=stored,proto3" json:"stored,omitempty"`
+	ContinuityId  uint64 `protobuf:"fixed64,2,opt,name=continuity_id,json=continuityId,proto3" json:"continuity_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StampResponse) Reset() {
+	*x = StampResponse{}
+	mi := &file_internal_protocol_pb_lineage_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StampResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StampResponse) ProtoMessage() {}
+
+func (x *StampResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_lineage_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StampResponse.ProtoReflect.Descriptor instead.
+func (*StampResponse) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_lineage_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *StampResponse) GetStored() *Stamp {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
+}
+
+func (x *StampResponse) GetContinuityId() uint64 {
+	if x != nil {
+		return x.ContinuityId
+	}
+	return 0
+}
+
 var File_internal_protocol_pb_lineage_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_lineage_proto_rawDesc = "" +
@@ -321,15 +401,18 @@ const file_internal_protocol_pb_lineage_proto_rawDesc = "" +
 	"\x05Stamp\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xde\x01\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xe2\x02\n" +
 	"\tExclusion\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1f\n" +
-	"\vwitness_ids\x18\x02 \x03(\x04R\n" +
-	"witnessIds\x12!\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12H\n" +
+	"\twitnesses\x18\x02 \x03(\v2*.telwick.internal.Exclusion.WitnessesEntryR\twitnesses\x12!\n" +
 	"\fmin_sequence\x18\x03 \x01(\x04R\vminSequence\x12!\n" +
 	"\flog_position\x18\x04 \x01(\x04R\vlogPosition\x12!\n" +
 	"\fend_sequence\x18\x05 \x01(\x04R\vendSequence\x12.\n" +
-	"\x13concurrent_node_ids\x18\x06 \x03(\x04R\x11concurrentNodeIds\"\xe6\x02\n" +
+	"\x13concurrent_node_ids\x18\x06 \x03(\x04R\x11concurrentNodeIds\x12\x1b\n" +
+	"\tis_proven\x18\a \x01(\bR\bisProven\x1a<\n" +
+	"\x0eWitnessesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\x8b\x03\n" +
 	"\rLineageRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x06R\brevision\x12/\n" +
 	"\x06stamps\x18\x02 \x03(\v2\x17.telwick.internal.StampR\x06stamps\x12!\n" +
@@ -338,14 +421,19 @@ const file_internal_protocol_pb_lineage_proto_rawDesc = "" +
 	"exclusions\x18\x04 \x03(\v2\x1b.telwick.internal.ExclusionR\n" +
 	"exclusions\x12P\n" +
 	"\vpeer_stamps\x18\x05 \x03(\v2/.telwick.internal.LineageRecord.PeerStampsEntryR\n" +
-	"peerStamps\x1aV\n" +
+	"peerStamps\x12#\n" +
+	"\rcontinuity_id\x18\x06 \x01(\x06R\fcontinuityId\x1aV\n" +
 	"\x0fPeerStampsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.telwick.internal.StampR\x05value:\x028\x01\"\x8b\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.telwick.internal.StampR\x05value:\x028\x01\"\xb0\x01\n" +
 	"\fStampRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x123\n" +
 	"\bexpected\x18\x02 \x01(\v2\x17.telwick.internal.StampR\bexpected\x12-\n" +
-	"\x05stamp\x18\x03 \x01(\v2\x17.telwick.internal.StampR\x05stampB1Z/github.com/telwick/telwick/internal/protocol/pbb\x06proto3"
+	"\x05stamp\x18\x03 \x01(\v2\x17.telwick.internal.StampR\x05stamp\x12#\n" +
+	"\rcontinuity_id\x18\x04 \x01(\x06R\fcontinuityId\"e\n" +
+	"\rStampResponse\x12/\n" +
+	"\x06stored\x18\x01 \x01(\v2\x17.telwick.internal.StampR\x06stored\x12#\n" +
+	"\rcontinuity_id\x18\x02 \x01(\x06R\fcontinuityIdB1Z/github.com/telwick/telwick/internal/protocol/pbb\x06proto3"
 
 var (
 	file_internal_protocol_pb_lineage_proto_rawDescOnce sync.Once
@@ -359,26 +447,30 @@ func file_internal_protocol_pb_lineage_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_pb_lineage_proto_rawDescData
 }
 
-var file_internal_protocol_pb_lineage_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_protocol_pb_lineage_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_protocol_pb_lineage_proto_goTypes = []any{
 	(*Stamp)(nil),         // 0: telwick.internal.Stamp
 	(*Exclusion)(nil),     // 1: telwick.internal.Exclusion
 	(*LineageRecord)(nil), // 2: telwick.internal.LineageRecord
 	(*StampRequest)(nil),  // 3: telwick.internal.StampRequest
-	nil,                   // 4: telwick.internal.LineageRecord.PeerStampsEntry
+	(*StampResponse)(nil), // 4: telwick.internal.StampResponse
+	nil,                   // 5: telwick.internal.Exclusion.WitnessesEntry
+	nil,                   // 6: telwick.internal.LineageRecord.PeerStampsEntry
 }
 var file_internal_protocol_pb_lineage_proto_depIdxs = []int32{
-	0, // 0: telwick.internal.LineageRecord.stamps:type_name -> telwick.internal.Stamp
-	1, // 1: telwick.internal.LineageRecord.exclusions:type_name -> telwick.internal.Exclusion
-	4, // 2: telwick.internal.LineageRecord.peer_stamps:type_name -> telwick.internal.LineageRecord.PeerStampsEntry
-	0, // 3: telwick.internal.StampRequest.expected:type_name -> telwick.internal.Stamp
-	0, // 4: telwick.internal.StampRequest.stamp:type_name -> telwick.internal.Stamp
-	0, // 5: telwick.internal.LineageRecord.PeerStampsEntry.value:type_name -> telwick.internal.Stamp
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	5, // 0: telwick.internal.Exclusion.witnesses:type_name -> telwick.internal.Exclusion.WitnessesEntry
+	0, // 1: telwick.internal.LineageRecord.stamps:type_name -> telwick.internal.Stamp
+	1, // 2: telwick.internal.LineageRecord.exclusions:type_name -> telwick.internal.Exclusion
+	6, // 3: telwick.internal.LineageRecord.peer_stamps:type_name -> telwick.internal.LineageRecord.PeerStampsEntry
+	0, // 4: telwick.internal.StampRequest.expected:type_name -> telwick.internal.Stamp
+	0, // 5: telwick.internal.StampRequest.stamp:type_name -> telwick.internal.Stamp
+	0, // 6: telwick.internal.StampResponse.stored:type_name -> telwick.internal.Stamp
+	0, // 7: telwick.internal.LineageRecord.PeerStampsEntry.value:type_name -> telwick.internal.Stamp
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_lineage_proto_init() }
@@ -392,7 +484,7 @@ func file_internal_protocol_pb_lineage_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_lineage_proto_rawDesc), len(file_internal_protocol_pb_lineage_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -24,13 +24,12 @@ func TestAvailabilityWhileOneVoterIsAbsent(t *testing.T) {
 			[]step{exclude(restarted), restart(restarted, reboots)}, []int{restarted, survivor, witness}, true},
 		"repeated power loss after an exclusion": {
 			[]step{exclude(restarted), restart(restarted, reboots), restart(restarted, 0), restart(restarted, reboots)}, []int{restarted, survivor, witness}, true},
-		"power loss of both survivors after their exclusions": {
-			[]step{exclude(restarted), exclude(survivor), restart(restarted, reboots), restart(survivor, reboots)}, []int{restarted, survivor, witness}, true},
 		"old disk from after an exclusion": {
 			[]step{exclude(restarted), copyDisk, restart(restarted, swapsDisk)}, []int{restarted, survivor, witness}, true},
-		"all crash": {[]step{restart(restarted, 0), restart(survivor, 0)}, []int{restarted, survivor}, true},
-		"all stop cleanly and reboot": {
-			[]step{restart(restarted, stopsCleanly|reboots), restart(survivor, stopsCleanly|reboots)}, []int{restarted, survivor, witness}, true},
+		"all crash":             {[]step{restart(restarted, 0), restart(survivor, 0)}, []int{restarted, survivor}, true},
+		"clean stop and reboot": {[]step{restart(restarted, stopsCleanly|reboots)}, []int{restarted, survivor, witness}, true},
+		"clean stop and reboot of a witness too": {
+			[]step{restart(restarted, stopsCleanly|reboots), restart(survivor, stopsCleanly|reboots)}, []int{restarted, survivor, witness}, false},
 		"excluded node returns after the other has died": {
 			[]step{exclude(restarted), {kind: stepEndExclusion, process: restarted, argument: absent}}, []int{restarted, absent, witness}, true},
 		"power fails everywhere": {

@@ -10,19 +10,20 @@ type stepKind string
 
 // The argument of a step is another process, unless its comment says otherwise.
 const (
-	stepAnnounce     stepKind = "announce"
-	stepProbe        stepKind = "probe"
-	stepReplicate    stepKind = "replicate"
-	stepSnapshot     stepKind = "snapshot"
-	stepRebuild      stepKind = "rebuild from"
-	stepExclude      stepKind = "exclude"
-	stepEndExclusion stepKind = "end exclusion"
-	stepElect        stepKind = "elect"   // A mask of voting processes.
-	stepPropose      stepKind = "propose" // An entryKind.
-	stepRestart      stepKind = "restart" // A mask of restart flags.
-	stepCopyDisk     stepKind = "copy disk"
-	stepClone        stepKind = "clone"
-	stepForceLoss    stepKind = "force loss"
+	stepAnnounce       stepKind = "announce"
+	stepProbe          stepKind = "probe"
+	stepReplicate      stepKind = "replicate"
+	stepSnapshot       stepKind = "snapshot"
+	stepRebuild        stepKind = "rebuild from"
+	stepExclude        stepKind = "exclude"
+	stepEndExclusion   stepKind = "end exclusion"
+	stepElect          stepKind = "elect"   // A mask of voting processes.
+	stepPropose        stepKind = "propose" // An entryKind.
+	stepRestart        stepKind = "restart" // A mask of restart flags.
+	stepCopyDisk       stepKind = "copy disk"
+	stepClone          stepKind = "clone"
+	stepRestoreWitness stepKind = "restore witness"
+	stepForceLoss      stepKind = "force loss"
 )
 
 // The restart flags.
@@ -76,6 +77,7 @@ func (m *model) listSteps(w *world, steps []step) []step {
 		add(getNodeID(p) == 2 && remaining.peerRestarts > 0, stepRestart, p, left, copiesDisk)
 		add(isSubject && remaining.copies > 0, stepCopyDisk, p, left, 1)
 		add(isSubject && remaining.clones > 0, stepClone, p, left, 1)
+		add(p == maxNodeCount-1 && remaining.witnessRestores > 0, stepRestoreWitness, p, left, 1)
 		add(!isSubject && remaining.losses > 0, stepForceLoss, p, left, 1)
 		for partition := range w.processes[p].replicas {
 			r := &w.processes[p].replicas[partition]
@@ -133,6 +135,10 @@ func (m *model) tryStep(w *world, s step) bool {
 	case stepCopyDisk:
 		w.image = getDisk(*p)
 		return spend(&w.remaining.copies)
+	case stepRestoreWitness:
+		*p = getDisk(m.firstWitness)
+		m.start(w, s.process, m.defect == restoredWitnessCounts)
+		return spend(&w.remaining.witnessRestores)
 	case stepClone:
 		if w.image.lineage == 0 || !spend(&w.remaining.clones) {
 			return false
@@ -141,8 +147,17 @@ func (m *model) tryStep(w *world, s step) bool {
 		m.start(w, cloneIndex, false)
 		return true
 	default:
-		w.lostID = uint8(getNodeID(s.process))
+		m.forceLoss(w, getNodeID(s.process))
 		return spend(&w.remaining.losses)
+	}
+}
+
+func (m *model) forceLoss(w *world, nodeID uint64) {
+	w.lostID = uint8(nodeID)
+	for p := range w.processes {
+		if w.processes[p].id != 0 {
+			m.changeLineage(&w.processes[p], "lose", nodeID, func(state *lineage.State) *lineage.State { return state.AssumeLost(nodeID) })
+		}
 	}
 }
 
@@ -165,9 +180,9 @@ func (m *model) announce(w *world, p, q int) bool {
 		local, remote := m.getLineage(w, p), m.getLineage(w, q)
 		for request := local.BuildRequest(getNodeID(q)); request != nil; request = local.BuildRequest(getNodeID(q)) {
 			remote = remote.HandleRequest(request)
-			local = local.HandleResponse(getNodeID(q), remote.GetPeerStamp(getNodeID(p)))
+			local = local.HandleResponse(getNodeID(q), remote.BuildResponse(getNodeID(p)))
 		}
-		return [2]uint32{m.internLineage(local.DropEndedExclusions(peerIDs)), m.internLineage(remote)}
+		return [2]uint32{m.internLineage(local.SettleExclusions(peerIDs)), m.internLineage(remote)}
 	})
 	sender.lineage, recipient.lineage = result[0], result[1]
 	// Two clones could reveal each other for ever, so each start may raise the sequence twice at most.
@@ -179,7 +194,7 @@ func (m *model) probe(w *world, p, partition, q int) bool {
 	if !prober.exists || member.isRemoved || m.getFence(prober).GetDescriptor().FindMemberOnNode(getNodeID(q)) == nil {
 		return false
 	}
-	if !connect(w, p, q) || !m.announce(w, p, q) {
+	if !connect(w, p, q) || !m.announce(w, p, q) || !m.announce(w, q, p) {
 		return false
 	}
 	input := answerInput{prober.fence, w.processes[q].lineage, uint8(getNodeID(q)), member.term, w.lostID, nil, member.log.getLastEntryID()}
@@ -190,7 +205,7 @@ func (m *model) probe(w *world, p, partition, q int) bool {
 		f := *m.getFence(prober)
 		f.RecordAnswer(Answer{
 			ReplicaID: f.descriptor.FindMemberOnNode(getNodeID(q)).ReplicaId, Term: uint64(input.term), Last: input.last, Descriptor: input.descriptor,
-			Stamp: m.getLineage(w, q).GetPeerStamp(getNodeID(p)), ForcedLostNodeIDs: []uint64{uint64(w.lostID)},
+			Stamp: m.getLineage(w, q).GetAnswerStamp(getNodeID(p)), ForcedLostNodeIDs: []uint64{uint64(w.lostID)},
 		})
 		return m.internFence(f)
 	})

@@ -99,6 +99,8 @@ type budget struct {
 	restarts, cleanStops, copies, restores, clones, rebuilds, exclusions uint8
 	// peerRestarts happen to node 2, and losses, which may be false, to any other node than 1.
 	peerRestarts, losses uint8
+	// witnessRestores give node 4, which has no replica, its first disk.
+	witnessRestores uint8
 }
 
 // world is one state of the cluster.
@@ -125,6 +127,7 @@ const (
 	markerIsRestored
 	exclusionIsIgnored
 	learnerIsConfirmedAgain
+	restoredWitnessCounts
 )
 
 // interner gives equal values one index, so that a world is small and comparable.
@@ -186,6 +189,9 @@ type model struct {
 	// descriptors holds, for each partition, the descriptor after each step of the one move.
 	descriptors [2][5]*pb.Descriptor
 
+	// firstWitness is node 4 when the cluster has formed.
+	firstWitness modelProcess
+
 	lineages      interner[*lineage.State]
 	fences        interner[Fence]
 	advances      map[advanceInput]advanceOutput
@@ -235,12 +241,19 @@ func (m *model) internLineage(state *lineage.State) uint32 {
 		panic(err)
 	}
 	// After an exclusion has ended, every node needs a request, which shows the stamp that it stores.
-	revealing := state.Exclude(maxNodeCount+1, []uint64{1}).EndExclusion(maxNodeCount + 1)
+	// The exclusion shows its continuity ID.
+	revealing := state.Exclude(maxNodeCount+1, []uint64{1, 2, 3, 4}).EndExclusion(maxNodeCount + 1)
 	for nodeID := range uint64(maxNodeCount) {
 		request := revealing.BuildRequest(nodeID + 1)
-		key = fmt.Appendln(key, state.GetBaseSequence(), request.NodeId, request.Expected.GetProcessId(), request.Expected.GetSequence())
+		isLost := state.AssumeLost(nodeID+1) == state
+		key = fmt.Appendln(key, isLost, state.GetBaseSequence(), request.NodeId, request.Expected.GetProcessId(), request.Expected.GetSequence(), getWitnesses(revealing)[nodeID+1])
 	}
 	return m.lineages.intern(string(key), state)
+}
+
+func getWitnesses(state *lineage.State) map[uint64]uint64 {
+	exclusions := state.GetRecord().Exclusions
+	return exclusions[len(exclusions)-1].Witnesses
 }
 
 func (m *model) internFence(f Fence) uint32 {
@@ -267,7 +280,7 @@ func (m *model) newWorld(leaderIndex int, remaining budget) world {
 		}
 	}
 	m.electAmong(&w, slices.Concat([]int{leaderIndex}, []int{0, 1, 2, 3}[:m.nodeCount])...)
-	w.remaining = remaining
+	w.remaining, m.firstWitness = remaining, w.processes[maxNodeCount-1]
 	return w
 }
 

@@ -53,9 +53,13 @@ func (f *Fence) RecordAnswer(answer Answer) {
 	f.ObserveDescriptor(answer.Descriptor)
 }
 
+func (f *Fence) findAnswerIndex(member *pb.Member) int {
+	return slices.IndexFunc(f.answers, func(answer Answer) bool { return answer.ReplicaID == member.ReplicaId })
+}
+
 // findAnswer returns the answer of member, or nil if it has given none that counts.
 func (f *Fence) findAnswer(member *pb.Member, state *lineage.State) *Answer {
-	index := slices.IndexFunc(f.answers, func(answer Answer) bool { return answer.ReplicaID == member.ReplicaId })
+	index := f.findAnswerIndex(member)
 	// A fork that has relied on an exclusion is unknown to the excluded node.
 	if index < 0 || state.IsExcluded(member.NodeId, f.descriptor) {
 		return nil
@@ -117,10 +121,17 @@ func (f *Fence) ListAwaitedNodes(evidence Evidence) []uint64 {
 	if !f.IsProbing() {
 		return nil
 	}
+	state := evidence.Lineage
+	// The exclusion of a member that has returned ends with the stamp of a silent one.
+	awaitsWitness := func(member *pb.Member) bool {
+		return f.findAnswerIndex(member) >= 0 && state.IsExcluded(member.NodeId, f.descriptor)
+	}
+	needsWitness := slices.ContainsFunc(f.descriptor.Members, awaitsWitness)
 	var nodeIDs []uint64
 	for _, member := range f.descriptor.Members {
-		isSilent := member.NodeId != f.nodeID && f.findAnswer(member, evidence.Lineage) == nil
-		if isSilent && !evidence.IsForcedLost(member.NodeId) && !evidence.Lineage.IsCoveredSince(f.completeSequence, member.NodeId) {
+		isSilent := member.NodeId != f.nodeID && f.findAnswer(member, state) == nil && !awaitsWitness(member)
+		isNeeded := needsWitness || !state.IsCoveredSince(f.completeSequence, member.NodeId)
+		if isSilent && isNeeded && !evidence.IsForcedLost(member.NodeId) {
 			nodeIDs = append(nodeIDs, member.NodeId)
 		}
 	}

@@ -40,6 +40,9 @@ var scenarios = []scenario{
 		budget: budget{elections: 1, splits: 1, copies: 1, restores: 1}},
 	{name: "old disk beside an outdated node", nodeCount: 4, move: move{3, 4}, defects: []defect{lossCountsAsAnswer},
 		prefix: listMoveSteps(1, 0, 3), budget: budget{moves: 1, restores: 1, losses: 1, lateElections: 1}},
+	{name: "old disk and a restored witness", nodeCount: 4, defects: []defect{restoredWitnessCounts},
+		prefix: []step{{kind: stepPropose, process: 1}, {kind: stepRestart, argument: stopsCleanly | copiesDisk}},
+		budget: budget{writes: 1, restarts: 1, cleanStops: 1, copies: 1, restores: 1, witnessRestores: 1, lateElections: 1}},
 
 	{name: "cloned learner", nodeCount: 4, move: move{4, 1}, isDeep: true, defects: []defect{learnerIsConfirmedAgain},
 		prefix: append(listMoveSteps(1, 3, 0)[:3], step{kind: stepClone}, step{kind: stepSnapshot, process: 1, argument: cloneIndex}), budget: budget{moves: 1, clones: 1, lateElections: 1}},
@@ -60,9 +63,10 @@ var scenarios = []scenario{
 	{name: "split with two elections", nodeCount: 3, isDeep: true,
 		budget: budget{elections: 2, splits: 1, copies: 1, restores: 1}},
 	{name: "old disk during a move", nodeCount: 4, move: move{2, 4}, isDeep: true,
-		budget: budget{moves: 1, copies: 1, restores: 1, lateElections: 1}},
+		prefix: listMoveSteps(2, 0, 3)[:3], budget: budget{moves: 1, restores: 1, lateElections: 1}},
 	{name: "move beside an excluded node", nodeCount: 4, move: move{2, 4}, isDeep: true,
-		prefix: []step{{kind: stepExclude, argument: 2}, {kind: stepCopyDisk}}, budget: budget{moves: 1, exclusions: 1, copies: 1, restores: 1, lateElections: 1}},
+		prefix: append(listMoveSteps(0, 1, 3)[:3], step{kind: stepExclude, argument: 2}, step{kind: stepCopyDisk}),
+		budget: budget{moves: 1, exclusions: 1, copies: 1, restores: 1, lateElections: 1}},
 }
 
 // listMoveSteps returns a whole move in which only the three given processes take part.

@@ -80,13 +80,14 @@ type Notice string
 
 // The notices.
 const (
-	DescriptorChanged Notice = "descriptor changed"
-	LeaderChanged     Notice = "leader changed"
-	ElectionWon       Notice = "election won"
-	FenceDeactivated  Notice = "fence deactivated"
-	FollowerRegressed Notice = "follower regressed"
-	PromotionProposed Notice = "promotion proposed"
-	RollbackProposed  Notice = "rollback proposed"
+	DescriptorChanged  Notice = "descriptor changed"
+	LeaderChanged      Notice = "leader changed"
+	ElectionWon        Notice = "election won"
+	FenceDeactivated   Notice = "fence deactivated"
+	NewerMembersProbed Notice = "newer members probed"
+	FollowerRegressed  Notice = "follower regressed"
+	PromotionProposed  Notice = "promotion proposed"
+	RollbackProposed   Notice = "rollback proposed"
 )
 
 // Removal reports that Descriptor is committed and lacks this replica. The caller answers with

@@ -1,7 +1,7 @@
 package group
 
 import (
-	"cmp"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -23,6 +23,14 @@ type prober struct {
 
 // Fence returns Config.Fence for the group that replaces this one after a snapshot.
 func (g *Group) Fence() fence.Fence { return g.fence }
+
+// ListKnownMembers returns the members of the applied descriptor, and those that an active fence asks.
+func (g *Group) ListKnownMembers() []*pb.Member {
+	if !g.fence.IsActive() {
+		return g.descriptor.Members
+	}
+	return slices.Concat(g.descriptor.Members, g.fence.GetDescriptor().Members)
+}
 
 // IsRecovering reports whether the fence is active.
 func (g *Group) IsRecovering() bool { return g.fence.IsActive() }
@@ -75,6 +83,9 @@ func (g *Group) sendProbe(nodeID, replicaID, nonce uint64) {
 
 func (g *Group) sendProbes() {
 	g.prober.dueTick = g.environment.Tick + probeIntervalTicks
+	if g.fence.GetDescriptor().Epoch > g.descriptor.Epoch {
+		g.effects.addEvent(NewerMembersProbed)
+	}
 	for _, member := range g.fence.GetDescriptor().Members {
 		if member.NodeId != g.environment.NodeID && !g.environment.Directory.IsLost(member.NodeId) {
 			g.sendProbe(member.NodeId, member.ReplicaId, g.prober.nonce)
@@ -145,7 +156,7 @@ func (g *Group) voteForSelf(term uint64) {
 
 // NewProbeAnswer returns the answer to a probe from nodeID, for a node that has never held the replica.
 func (e *Environment) NewProbeAnswer(nodeID, nonce uint64) *pb.ReplicaControl {
-	answer := &pb.ProbeAnswer{Nonce: nonce, Stamp: cmp.Or(e.Lineage.GetPeerStamp(nodeID), &pb.Stamp{})}
+	answer := &pb.ProbeAnswer{Nonce: nonce, Stamp: e.Lineage.GetAnswerStamp(nodeID)}
 	return &pb.ReplicaControl{Kind: &pb.ReplicaControl_ProbeAnswer{ProbeAnswer: answer}}
 }
 

@@ -18,7 +18,7 @@ func (g *Group) findUnrecordedLoss() *pb.Member {
 	// A node that has never sent a stamp runs the previous release, which would ignore the command.
 	runsPreviousRelease := func(member *pb.Member) bool {
 		isOtherSurvivor := member.NodeId != environment.NodeID && !environment.Directory.IsLost(member.NodeId)
-		return isOtherSurvivor && environment.Lineage.GetPeerStamp(member.NodeId) == nil
+		return isOtherSurvivor && !environment.Lineage.HasPeerStamp(member.NodeId)
 	}
 	if index < 0 || slices.ContainsFunc(g.descriptor.Members, runsPreviousRelease) {
 		return nil

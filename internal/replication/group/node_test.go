@@ -56,12 +56,13 @@ type testReplica struct {
 	isDirty, isStopped bool
 }
 
-// newLineage returns the lineage of a first process, which stores the first stamp of each other node.
+// newLineage returns the lineage of a first process, which has exchanged stamps with each other node.
 func newLineage(nodeID uint64) *lineage.State {
 	const processID, maxNodeID = 1, 9
 	state := lineage.Start(nodeID, processID, lineage.Disk{Record: &pb.LineageRecord{}})
 	for peerID := uint64(1); peerID <= maxNodeID; peerID++ {
-		state = state.HandleRequest(&pb.StampRequest{NodeId: peerID, Stamp: &pb.Stamp{ProcessId: processID, Sequence: 1}})
+		stamp := &pb.Stamp{ProcessId: processID, Sequence: 1}
+		state = state.HandleRequest(&pb.StampRequest{NodeId: peerID, Stamp: stamp}).HandleResponse(peerID, &pb.StampResponse{Stored: stamp})
 	}
 	return state
 }

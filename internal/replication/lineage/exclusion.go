@@ -6,24 +6,43 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
-// Exclude starts an exclusion of nodeID. It is evidence only after SealExclusions.
+// Exclude starts an exclusion of nodeID, whose witnesses have all confirmed a stamp. It is evidence
+// only after SealExclusions. It replaces a proven exclusion of the node, and takes over its evidence.
 func (s *State) Exclude(nodeID uint64, witnessIDs []uint64) *State {
-	if len(witnessIDs) == 0 || len(s.record.Exclusions) >= maxExclusionCount || slices.Contains(s.ListExcludedNodes(), nodeID) {
+	replaced := s.findExclusion(nodeID)
+	if len(witnessIDs) == 0 || len(s.record.Exclusions) >= maxExclusionCount || (replaced != nil && !replaced.IsProven) {
 		return s
 	}
-	next := s.cloneRecord()
+	next := s.EndExclusion(nodeID).cloneRecord()
+	added := &pb.Exclusion{
+		NodeId: nodeID, Witnesses: map[uint64]uint64{}, MinSequence: s.record.MinSequence, IsProven: true, ConcurrentNodeIds: next.ListExcludedNodes(),
+	}
+	if replaced != nil {
+		added.MinSequence, added.LogPosition = min(added.MinSequence, replaced.MinSequence), replaced.LogPosition
+	}
+	for _, witnessID := range witnessIDs {
+		added.Witnesses[witnessID] = s.responses[witnessID].GetContinuityId()
+	}
 	for _, other := range next.record.Exclusions {
 		if other.EndSequence == 0 && !slices.Contains(other.ConcurrentNodeIds, nodeID) {
 			other.ConcurrentNodeIds = append(other.ConcurrentNodeIds, nodeID)
 		}
 	}
-	next.record.Exclusions = append(next.record.Exclusions, &pb.Exclusion{
-		NodeId: nodeID, WitnessIds: witnessIDs, MinSequence: s.record.MinSequence, ConcurrentNodeIds: s.ListExcludedNodes(),
-	})
+	next.record.Exclusions = append(next.record.Exclusions, added)
 	return next
 }
 
-// ListExcludedNodes returns the nodes whose exclusions have not begun to end.
+// findExclusion returns the exclusion of nodeID that has not begun to end, or nil.
+func (s *State) findExclusion(nodeID uint64) *pb.Exclusion {
+	for _, exclusion := range s.record.Exclusions {
+		if exclusion.NodeId == nodeID && exclusion.EndSequence == 0 {
+			return exclusion
+		}
+	}
+	return nil
+}
+
+// ListExcludedNodes returns, in order, the nodes whose exclusions have not begun to end.
 func (s *State) ListExcludedNodes() []uint64 {
 	var nodeIDs []uint64
 	for _, exclusion := range s.record.Exclusions {
@@ -31,6 +50,7 @@ func (s *State) ListExcludedNodes() []uint64 {
 			nodeIDs = append(nodeIDs, exclusion.NodeId)
 		}
 	}
+	slices.Sort(nodeIDs)
 	return nodeIDs
 }
 
@@ -57,15 +77,12 @@ func (s *State) SealExclusions(logPosition uint64) *State {
 
 // EndExclusion takes the stamp that ends the exclusion of nodeID once other nodes have stored it.
 func (s *State) EndExclusion(nodeID uint64) *State {
-	index := slices.IndexFunc(s.record.Exclusions, func(exclusion *pb.Exclusion) bool {
-		return exclusion.NodeId == nodeID && exclusion.EndSequence == 0
-	})
-	if index < 0 {
+	if s.findExclusion(nodeID) == nil {
 		return s
 	}
 	next := s.cloneRecord()
 	next.getStamp().Sequence++
-	next.record.Exclusions[index].EndSequence = next.getStamp().Sequence
+	next.findExclusion(nodeID).EndSequence = next.getStamp().Sequence
 	return next
 }
 
@@ -89,6 +106,14 @@ func (s *State) IsExcluded(nodeID uint64, descriptor *pb.Descriptor) bool {
 	return false
 }
 
+// IsCoveredSince reports whether the disk holds everything that the node has promised to nodeID
+// after sequence, because an exclusion has lasted through every gap that the marker does not close.
+func (s *State) IsCoveredSince(sequence, nodeID uint64) bool {
+	return slices.ContainsFunc(s.record.Exclusions, func(exclusion *pb.Exclusion) bool {
+		return exclusion.NodeId == nodeID && exclusion.IsProven && sequence >= exclusion.MinSequence
+	})
+}
+
 // hasEnded reports whether a replica with descriptor that relied on exclusion would learn of its end.
 // It would ask most of the witnesses, and also another voter or, if the exclusion is of one node,
 // every voter that was not excluded together with that node.
@@ -106,57 +131,58 @@ func (s *State) hasEnded(exclusion *pb.Exclusion, descriptor *pb.Descriptor) boo
 		mayBeSkipped := exclusion.NodeId == AllNodes || exclusion.NodeId == nodeID || slices.Contains(exclusion.ConcurrentNodeIds, nodeID)
 		return !mayBeSkipped && s.isConfirmedBy(nodeID, exclusion.EndSequence)
 	}
-	return 2*s.countUnaware(exclusion.WitnessIds, exclusion) <= len(exclusion.WitnessIds) ||
-		s.countUnaware(voterIDs, exclusion) == 0 || slices.ContainsFunc(voterIDs, wouldReveal)
+	return s.isEndWitnessed(exclusion) || s.isEndKnownToAll(exclusion, voterIDs) || slices.ContainsFunc(voterIDs, wouldReveal)
 }
 
-// countUnaware counts those of nodeIDs that may still answer without knowing the end of exclusion.
-func (s *State) countUnaware(nodeIDs []uint64, exclusion *pb.Exclusion) (count int) {
-	for _, nodeID := range nodeIDs {
-		if !s.isConfirmedBy(nodeID, exclusion.EndSequence) && !slices.Contains(s.lostNodeIDs, nodeID) {
+func (s *State) isEndKnownToAll(exclusion *pb.Exclusion, nodeIDs []uint64) bool {
+	return !slices.ContainsFunc(nodeIDs, func(nodeID uint64) bool {
+		return nodeID != exclusion.NodeId && !s.isConfirmedBy(nodeID, exclusion.EndSequence) && !slices.Contains(s.lostNodeIDs, nodeID)
+	})
+}
+
+// isWitnessing reports whether a witness stores a current stamp of at least sequence, and has had
+// no gap of its own since the exclusion began. After one, it may have forgotten a later stamp.
+func (s *State) isWitnessing(exclusion *pb.Exclusion, witnessID, sequence uint64) bool {
+	return s.isConfirmedBy(witnessID, sequence) && s.responses[witnessID].ContinuityId == exclusion.Witnesses[witnessID]
+}
+
+// isEndWitnessed reports whether no majority of the witnesses could still prove exclusion.
+func (s *State) isEndWitnessed(exclusion *pb.Exclusion) bool {
+	return 2*countWitnesses(exclusion, func(witnessID uint64) bool {
+		return s.isWitnessing(exclusion, witnessID, exclusion.EndSequence) || slices.Contains(s.lostNodeIDs, witnessID)
+	}) >= len(exclusion.Witnesses)
+}
+
+func countWitnesses(exclusion *pb.Exclusion, isCounted func(witnessID uint64) bool) (count int) {
+	for witnessID := range exclusion.Witnesses {
+		if isCounted(witnessID) {
 			count++
 		}
 	}
 	return count
 }
 
-// IsCoveredSince reports whether the disk holds everything that the node has promised to nodeID
-// after sequence, because an exclusion has lasted through every gap that the marker does not close.
-func (s *State) IsCoveredSince(sequence, nodeID uint64) bool {
-	return slices.ContainsFunc(s.record.Exclusions, func(exclusion *pb.Exclusion) bool {
-		return exclusion.NodeId == nodeID && sequence >= exclusion.MinSequence && s.isWitnessed(exclusion, 0)
-	})
-}
-
-// isWitnessed reports whether most witnesses of exclusion store a current stamp of at least sequence.
-func (s *State) isWitnessed(exclusion *pb.Exclusion, sequence uint64) bool {
-	count := 0
-	for _, nodeID := range exclusion.WitnessIds {
-		if s.isConfirmedBy(nodeID, sequence) {
-			count++
-		}
-	}
-	return 2*count > len(exclusion.WitnessIds)
-}
-
-// DropEndedExclusions forgets each exclusion whose end is stored by most of its witnesses or by all
-// of peerIDs, the nodes that share a partition with this one. In the first case, the exclusion of a
-// clean stop closes the gap after it.
-func (s *State) DropEndedExclusions(peerIDs []uint64) *State {
+// SettleExclusions proves each exclusion that most of its witnesses confirm. That of a clean stop
+// then closes the gap after it. It forgets an exclusion whose end is witnessed, or is known to all
+// of peerIDs, the nodes that share a partition with this one.
+func (s *State) SettleExclusions(peerIDs []uint64) *State {
 	for index, exclusion := range s.record.Exclusions {
-		isWitnessed := s.isWitnessed(exclusion, exclusion.EndSequence)
-		isKnownToPeers := s.countUnaware(peerIDs, exclusion) == 0
-		if exclusion.EndSequence == 0 || (!isWitnessed && !isKnownToPeers) {
-			continue
+		confirmedCount := countWitnesses(exclusion, func(witnessID uint64) bool { return s.isWitnessing(exclusion, witnessID, 0) })
+		if !exclusion.IsProven && 2*confirmedCount > len(exclusion.Witnesses) {
+			next := s.cloneRecord()
+			next.record.Exclusions[index].IsProven = true
+			if exclusion.NodeId == AllNodes {
+				// The base sequence must not fall, because stamps before a fork are not current.
+				next.startSequence = s.GetBaseSequence()
+				next.record.MinSequence = min(next.record.MinSequence, exclusion.MinSequence)
+			}
+			return next.SettleExclusions(peerIDs)
 		}
-		next := s.cloneRecord()
-		next.record.Exclusions = slices.Delete(next.record.Exclusions, index, index+1)
-		if isWitnessed && exclusion.NodeId == AllNodes {
-			// The base sequence must not fall, because stamps before a fork are not current.
-			next.startSequence = s.GetBaseSequence()
-			next.record.MinSequence = min(next.record.MinSequence, exclusion.MinSequence)
+		if exclusion.EndSequence != 0 && ((exclusion.IsProven && s.isEndWitnessed(exclusion)) || s.isEndKnownToAll(exclusion, peerIDs)) {
+			next := s.cloneRecord()
+			next.record.Exclusions = slices.Delete(next.record.Exclusions, index, index+1)
+			return next.SettleExclusions(peerIDs)
 		}
-		return next.DropEndedExclusions(peerIDs)
 	}
 	return s
 }

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// pollInterval applies only while an exclusion is about to start or to end, or a save has failed.
+	// pollInterval applies only while an exclusion exists or is about to start, or a save has failed.
 	pollInterval    = 250 * time.Millisecond
 	announceTimeout = 2 * time.Second
 	// maxQueuedChanges bounds the changes that one save covers.
@@ -35,7 +35,7 @@ type Config struct {
 	// IsForcedLost reports whether an operator has accepted the loss of what only the node holds.
 	IsForcedLost func(nodeID uint64) bool
 	// SendStamp calls StoreStamp on another node.
-	SendStamp func(ctx context.Context, nodeID uint64, request *pb.StampRequest) (*pb.Stamp, error)
+	SendStamp func(ctx context.Context, nodeID uint64, request *pb.StampRequest) (*pb.StampResponse, error)
 	Logger    *slog.Logger
 }
 
@@ -113,7 +113,7 @@ func (k *Keeper) CheckStamp(nodeID uint64, stored *pb.Stamp) {
 }
 
 // StoreStamp serves another node's request.
-func (k *Keeper) StoreStamp(ctx context.Context, request *pb.StampRequest) (*pb.Stamp, error) {
+func (k *Keeper) StoreStamp(ctx context.Context, request *pb.StampRequest) (*pb.StampResponse, error) {
 	if request.NodeId == 0 || request.Stamp == nil {
 		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the request of node %d lacks a node ID or a stamp", request.NodeId)
 	}
@@ -124,7 +124,7 @@ func (k *Keeper) StoreStamp(ctx context.Context, request *pb.StampRequest) (*pb.
 		if err != nil {
 			return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%v", err)
 		}
-		return k.GetState().GetPeerStamp(request.NodeId), nil
+		return k.GetState().BuildResponse(request.NodeId), nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -184,7 +184,7 @@ func (k *Keeper) advanceState(ctx context.Context, replicas Replicas, nodes []*p
 		}
 	}
 	state, isPending = k.peers.updateExclusions(state, nodes, time.Now())
-	isPending = isPending || len(state.record.Exclusions) > len(state.ListExcludedNodes())
+	isPending = isPending || len(state.record.Exclusions) > 0
 	err = k.publishState(state, replicas)
 	for _, applied := range changes {
 		if applied.saved != nil {
@@ -216,7 +216,9 @@ func (k *Keeper) publishState(state *State, replicas Replicas) error {
 	if state.record.MinSequence > previous.record.MinSequence {
 		k.config.Logger.Warn("another process has run from a copy of this data directory; the replicas wait for all other voters")
 	}
-	if excluded := state.ListExcludedNodes(); !slices.Equal(excluded, previous.ListExcludedNodes()) {
+	excluded := state.ListExcludedNodes()
+	hasChanged := previous.HasUnsealedExclusion() || !slices.Equal(excluded, previous.ListExcludedNodes())
+	if hasChanged && !state.HasUnsealedExclusion() {
 		k.config.Logger.Info("the nodes that a restart need not wait for have changed", "nodes", excluded)
 	}
 	return nil
@@ -226,9 +228,9 @@ func (k *Keeper) publishState(state *State, replicas Replicas) error {
 func (k *Keeper) sendStamp(ctx context.Context, nodeID uint64, request *pb.StampRequest) {
 	attemptContext, cancel := context.WithTimeout(ctx, announceTimeout)
 	defer cancel()
-	var stored *pb.Stamp
+	var response *pb.StampResponse
 	err := retry.Do(attemptContext, k.retryBudget, func() (err error) {
-		stored, err = k.config.SendStamp(attemptContext, nodeID, request)
+		response, err = k.config.SendStamp(attemptContext, nodeID, request)
 		return err
 	})
 	if err != nil {
@@ -239,7 +241,7 @@ func (k *Keeper) sendStamp(ctx context.Context, nodeID uint64, request *pb.Stamp
 		if err != nil {
 			return state
 		}
-		return state.HandleResponse(nodeID, stored)
+		return state.HandleResponse(nodeID, response)
 	}})
 }
 

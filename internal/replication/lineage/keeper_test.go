@@ -75,7 +75,7 @@ func (c *testCluster) start(nodeID uint64) {
 		NodeID: nodeID, Files: n, Marker: n.marker, LogPosition: n.logPosition, Logger: slog.New(slog.DiscardHandler),
 		IsForcedLost: func(uint64) bool { return false },
 		ListNodes:    func() []*pb.NodeRecord { return c.records },
-		SendStamp: func(ctx context.Context, nodeID uint64, request *pb.StampRequest) (*pb.Stamp, error) {
+		SendStamp: func(ctx context.Context, nodeID uint64, request *pb.StampRequest) (*pb.StampResponse, error) {
 			if recipient := c.nodes[nodeID].keeper.Load(); recipient != nil {
 				return recipient.StoreStamp(ctx, request)
 			}
@@ -191,13 +191,48 @@ func TestCleanStopCoversOneReboot(t *testing.T) {
 	})
 }
 
+func TestExclusionOutlastsTheRebootOfEachWitnessInTurn(t *testing.T) {
+	runCluster(t, 5, func(c *testCluster, first *testNode) {
+		c.nodes[3].stop()
+		time.Sleep(2 * exclusionDelay)
+		for _, nodeID := range []uint64{2, 4, 5, 1} {
+			c.nodes[nodeID].stop()
+			c.nodes[nodeID].marker = &Marker{}
+			c.start(nodeID)
+		}
+		require.True(t, first.getState().IsCoveredSince(1, 3))
+		require.Len(t, first.getState().GetRecord().Exclusions, 1)
+	})
+}
+
+func TestRestoredWitnessesProveNothing(t *testing.T) {
+	runCluster(t, 4, func(c *testCluster, first *testNode) {
+		keeper := first.keeper.Load()
+		first.stop()
+		require.NoError(t, keeper.RecordCleanStop(first.logPosition))
+		records := map[uint64]*pb.LineageRecord{}
+		for nodeID, n := range c.nodes {
+			records[nodeID] = n.record.Load()
+		}
+		c.start(1)
+		for nodeID, n := range c.nodes {
+			n.stop()
+			n.record.Store(records[nodeID])
+		}
+		for nodeID := range c.nodes {
+			c.start(nodeID)
+		}
+		require.False(t, first.getState().IsIntactSince(1))
+	})
+}
+
 func TestStampIsNotConfirmedUntilItIsSaved(t *testing.T) {
 	runCluster(t, 3, func(c *testCluster, first *testNode) {
 		c.nodes[2].isDiskFull.Store(true)
 		first.stop()
 		c.start(1)
 		require.False(t, first.getState().isConfirmedBy(2, 0))
-		require.False(t, first.getState().IsCurrent(c.nodes[2].getState().GetPeerStamp(1)))
+		require.False(t, first.getState().IsCurrent(c.nodes[2].getState().GetAnswerStamp(1)))
 		c.nodes[2].isDiskFull.Store(false)
 		time.Sleep(2 * announceTimeout)
 		require.True(t, first.getState().isConfirmedBy(2, 0))

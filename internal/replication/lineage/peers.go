@@ -68,6 +68,10 @@ func (t *peerTable) isSuspectedFor(nodeID uint64, duration time.Duration, now ti
 	return t.peers[nodeID].contact == ContactSuspected && now.Sub(t.peers[nodeID].startTime) >= duration
 }
 
+func isInService(node *pb.NodeRecord) bool {
+	return node.Membership == pb.Membership_MEMBERSHIP_ACTIVE && !node.IsDown
+}
+
 // chooseWitnesses returns eligible nodes, spread evenly over the zones. The peers lie in other
 // zones than this node's, so that zone's nodes are candidates too.
 func (t *peerTable) chooseWitnesses(nodes []*pb.NodeRecord, isEligible func(nodeID uint64) bool) []uint64 {
@@ -83,7 +87,7 @@ func (t *peerTable) chooseWitnesses(nodes []*pb.NodeRecord, isEligible func(node
 		case !isEligible(node.Id):
 		case isPeer:
 			peers = append(peers, node)
-		case node.Zone == nodes[ownIndex].Zone && node.Membership == pb.Membership_MEMBERSHIP_ACTIVE && !node.IsDown:
+		case node.Zone == nodes[ownIndex].Zone && isInService(node):
 			neighbors = append(neighbors, node)
 		}
 	}
@@ -103,12 +107,19 @@ func (t *peerTable) listRecipients(state *State, nodes []*pb.NodeRecord) []uint6
 	nodeIDs := t.chooseWitnesses(nodes, func(nodeID uint64) bool { return !isSuspected(nodeID) })
 	nodeIDs = slices.AppendSeq(nodeIDs, maps.Keys(t.peers))
 	for _, exclusion := range state.record.Exclusions {
-		nodeIDs = append(nodeIDs, exclusion.WitnessIds...)
+		nodeIDs = slices.AppendSeq(nodeIDs, maps.Keys(exclusion.Witnesses))
+	}
+	// A gap ends this node's testimony, which the nodes that may rely on it must learn.
+	isAfterGap := state.record.ContinuityId == state.getStamp().ProcessId
+	for _, node := range nodes {
+		if isAfterGap && state.HasPeerStamp(node.Id) && isInService(node) {
+			nodeIDs = append(nodeIDs, node.Id)
+		}
 	}
 	return slices.DeleteFunc(nodeIDs, isSuspected)
 }
 
-// updateExclusions starts, ends and drops exclusions. isPending is true if one is not yet due.
+// updateExclusions starts, replaces and ends exclusions. isPending is true if one is not yet due.
 func (t *peerTable) updateExclusions(state *State, nodes []*pb.NodeRecord, now time.Time) (_ *State, isPending bool) {
 	if t.peers == nil {
 		return state, false
@@ -119,7 +130,7 @@ func (t *peerTable) updateExclusions(state *State, nodes []*pb.NodeRecord, now t
 		}
 	}
 	peerIDs := slices.Sorted(maps.Keys(t.peers))
-	state = state.DropEndedExclusions(peerIDs)
+	state = state.SettleExclusions(peerIDs)
 	if t.isIsolated() {
 		return state, false
 	}
@@ -129,13 +140,31 @@ func (t *peerTable) updateExclusions(state *State, nodes []*pb.NodeRecord, now t
 		delay = soleWitnessDelay
 	}
 	for _, nodeID := range peerIDs {
-		if t.isSuspectedFor(nodeID, delay, now) {
+		switch current := state.findExclusion(nodeID); {
+		case current != nil:
+			if len(witnessIDs) >= min(len(current.Witnesses), 2) && t.hasFailedWitness(state, current, nodes, now) {
+				state = state.Exclude(nodeID, witnessIDs)
+			}
+		case t.isSuspectedFor(nodeID, delay, now):
 			state = state.Exclude(nodeID, witnessIDs)
-		} else if t.isSuspectedFor(nodeID, 0, now) {
+		case t.isSuspectedFor(nodeID, 0, now):
 			isPending = true
 		}
 	}
 	return state, isPending
+}
+
+// hasFailedWitness reports whether a witness of exclusion has had a gap, is down or was removed.
+func (t *peerTable) hasFailedWitness(state *State, exclusion *pb.Exclusion, nodes []*pb.NodeRecord, now time.Time) bool {
+	return slices.ContainsFunc(nodes, func(node *pb.NodeRecord) bool {
+		continuityID, isWitness := exclusion.Witnesses[node.Id]
+		if !isWitness {
+			return false
+		}
+		_, isPeer := t.peers[node.Id]
+		hasHadGap := state.isConfirmedBy(node.Id, 0) && state.responses[node.Id].ContinuityId != continuityID
+		return hasHadGap || t.isSuspectedFor(node.Id, exclusionDelay, now) || (!isPeer && !isInService(node))
+	})
 }
 
 // excludeAllNodes records a clean stop. A peer that has only just stopped is still a witness, since

@@ -9,7 +9,8 @@
 //     process that ran from another copy of the disk.
 //   - An exclusion is a promise to exchange no Raft messages with a silent node or, after a clean
 //     stop, with any node. Ending it takes a new stamp on half of its witnesses, and relying on it
-//     takes one on more than half. Whichever comes second therefore finds a fork.
+//     takes one on more than half. Whichever comes second therefore finds a fork. A witness counts
+//     only while its own marker closes its gaps, so restoring its disk hides nothing.
 //
 // Package fence decides, from this evidence, whose answers a restarted replica needs.
 // journal/restart-protocol.md has the argument.
@@ -40,8 +41,8 @@ type State struct {
 	nodeID        uint64
 	record        *pb.LineageRecord
 	startSequence uint64
-	// remoteStamps holds the stamp of this node that each other node was last seen to store.
-	remoteStamps map[uint64]*pb.Stamp
+	// responses holds the last response of each other node.
+	responses map[uint64]*pb.StampResponse
 	// lostNodeIDs holds the arguments of AssumeLost.
 	lostNodeIDs []uint64
 }
@@ -65,18 +66,22 @@ func Start(nodeID, processID uint64, disk Disk) *State {
 	}
 	record.Stamps = append(record.Stamps, &pb.Stamp{ProcessId: processID, Sequence: sequence})
 	if !disk.MatchesMarker {
-		record.MinSequence = sequence
+		record.MinSequence, record.ContinuityId = sequence, processID
 	}
 	for _, exclusion := range record.Exclusions {
 		coversGap := exclusion.EndSequence == 0 && exclusion.LogPosition != 0 && exclusion.LogPosition <= disk.LogPosition
-		if !disk.MatchesMarker && !coversGap {
-			exclusion.MinSequence, exclusion.LogPosition = sequence, disk.LogPosition
+		switch {
+		case disk.MatchesMarker:
+		case coversGap:
+			exclusion.IsProven = false
+		default:
+			exclusion.MinSequence, exclusion.LogPosition, exclusion.IsProven = sequence, disk.LogPosition, true
 		}
 		if exclusion.NodeId == AllNodes && exclusion.EndSequence == 0 {
 			exclusion.EndSequence = sequence
 		}
 	}
-	return &State{nodeID: nodeID, record: record, startSequence: sequence, remoteStamps: map[uint64]*pb.Stamp{}}
+	return &State{nodeID: nodeID, record: record, startSequence: sequence, responses: map[uint64]*pb.StampResponse{}}
 }
 
 // GetRecord returns the durable part. A change that needs no save keeps the pointer.
@@ -105,7 +110,7 @@ func (s *State) IsCurrent(stamp *pb.Stamp) bool {
 
 // isConfirmedBy reports whether nodeID stores a current stamp of at least sequence.
 func (s *State) isConfirmedBy(nodeID, sequence uint64) bool {
-	stamp := s.remoteStamps[nodeID]
+	stamp := s.responses[nodeID].GetStored()
 	return s.IsCurrent(stamp) && stamp.Sequence >= sequence
 }
 
@@ -118,26 +123,31 @@ func (s *State) BuildRequest(nodeID uint64) *pb.StampRequest {
 	if s.isConfirmedBy(nodeID, requiredSequence) {
 		return nil
 	}
-	return &pb.StampRequest{NodeId: s.nodeID, Expected: s.remoteStamps[nodeID], Stamp: s.getStamp()}
+	return &pb.StampRequest{NodeId: s.nodeID, Expected: s.responses[nodeID].GetStored(), Stamp: s.getStamp(), ContinuityId: s.record.ContinuityId}
 }
 
 // ForgetResponse makes nodeID need a request again.
 func (s *State) ForgetResponse(nodeID uint64) *State {
-	if s.remoteStamps[nodeID] == nil {
+	if s.responses[nodeID] == nil {
 		return s
 	}
 	next := *s
-	next.remoteStamps = maps.Clone(s.remoteStamps)
-	delete(next.remoteStamps, nodeID)
+	next.responses = maps.Clone(s.responses)
+	delete(next.responses, nodeID)
 	return &next
 }
 
-// HandleRequest stores the stamp of another node. GetPeerStamp then gives the response.
+// HandleRequest stores the stamp of another node. BuildResponse then gives the response.
 func (s *State) HandleRequest(request *pb.StampRequest) *State {
-	if stored := s.GetPeerStamp(request.NodeId); stored != nil && !proto.Equal(stored, request.Expected) {
-		return s
+	next := s
+	// After a gap, the sender may have forgotten this node's stamp.
+	if s.responses[request.NodeId].GetContinuityId() != request.ContinuityId {
+		next = s.ForgetResponse(request.NodeId)
 	}
-	next := s.cloneRecord()
+	if stored := s.record.PeerStamps[request.NodeId]; stored != nil && !proto.Equal(stored, request.Expected) {
+		return next
+	}
+	next = next.cloneRecord()
 	if next.record.PeerStamps == nil {
 		next.record.PeerStamps = map[uint64]*pb.Stamp{}
 	}
@@ -145,27 +155,41 @@ func (s *State) HandleRequest(request *pb.StampRequest) *State {
 	return next
 }
 
-// GetPeerStamp returns the stamp that nodeID has stored here, or nil.
-func (s *State) GetPeerStamp(nodeID uint64) *pb.Stamp { return s.record.PeerStamps[nodeID] }
+// BuildResponse returns the response to a request of nodeID.
+func (s *State) BuildResponse(nodeID uint64) *pb.StampResponse {
+	return &pb.StampResponse{Stored: s.record.PeerStamps[nodeID], ContinuityId: s.record.ContinuityId}
+}
 
-// HandleResponse records that nodeID stores stamp. If stamp reveals a fork, no evidence holds for a
+// HasPeerStamp reports whether nodeID has ever stored a stamp here.
+func (s *State) HasPeerStamp(nodeID uint64) bool { return s.record.PeerStamps[nodeID] != nil }
+
+// GetAnswerStamp returns the stamp for an answer to a probe from nodeID. It is empty until each node
+// stores the other's stamp, so a restored disk has regained the stamps when it passes its fence.
+func (s *State) GetAnswerStamp(nodeID uint64) *pb.Stamp {
+	if !s.HasPeerStamp(nodeID) || !s.isConfirmedBy(nodeID, 0) {
+		return &pb.Stamp{}
+	}
+	return s.record.PeerStamps[nodeID]
+}
+
+// HandleResponse records the response of nodeID. If it reveals a fork, no evidence holds for a
 // replica that was last complete at its sequence or before. A process that has passed a fence after
 // the fork has met a node that knew the fork, and so has a greater sequence.
-func (s *State) HandleResponse(nodeID uint64, stamp *pb.Stamp) *State {
-	next := *s
+func (s *State) HandleResponse(nodeID uint64, response *pb.StampResponse) *State {
+	next, stamp := *s, response.GetStored()
 	isKnown := slices.ContainsFunc(s.record.Stamps, func(last *pb.Stamp) bool {
-		return last.ProcessId == stamp.ProcessId && last.Sequence >= stamp.Sequence
+		return last.ProcessId == stamp.GetProcessId() && last.Sequence >= stamp.GetSequence()
 	})
 	if !isKnown {
 		next = *s.cloneRecord()
-		sequence := stamp.Sequence + 1
+		sequence := stamp.GetSequence() + 1
 		next.getStamp().Sequence = max(next.getStamp().Sequence, sequence)
 		next.record.MinSequence = max(next.record.MinSequence, sequence)
 		for _, exclusion := range next.record.Exclusions {
 			exclusion.MinSequence = max(exclusion.MinSequence, sequence)
 		}
 	}
-	next.remoteStamps = maps.Clone(s.remoteStamps)
-	next.remoteStamps[nodeID] = stamp
+	next.responses = maps.Clone(s.responses)
+	next.responses[nodeID] = response
 	return &next
 }

@@ -87,6 +87,8 @@ func (l *loop) handleNotice(r *replica, notice group.Notice) {
 	case group.DescriptorChanged:
 		l.replicas.hasNewMembers = true
 		l.routes.publishRoute(r.group)
+	case group.NewerMembersProbed:
+		l.replicas.hasNewMembers = true
 	case group.LeaderChanged:
 		l.routes.publishLeader(r.group)
 	case group.FenceDeactivated:

@@ -17,7 +17,7 @@ func openLineage(config *Config) (*lineage.Keeper, error) {
 	keeper, err := lineage.Open(lineage.Config{
 		NodeID: config.NodeID, Files: config.Files, Marker: config.Marker, LogPosition: config.Log.GetSyncedPosition(),
 		ListNodes: config.Cluster.ListNodes, IsForcedLost: config.Cluster.IsForcedLost, Logger: config.Logger,
-		SendStamp: func(ctx context.Context, nodeID uint64, request *pb.StampRequest) (*pb.Stamp, error) {
+		SendStamp: func(ctx context.Context, nodeID uint64, request *pb.StampRequest) (*pb.StampResponse, error) {
 			return rpc.CallNode(ctx, router, nodeID, wire.MethodStoreStamp, request)
 		},
 	})

@@ -127,7 +127,7 @@ func (s *replicaSet) running(yield func(*replica) bool) {
 func (s *replicaSet) listOtherNodes(ownNodeID uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
 		for r := range s.running {
-			for _, member := range r.group.Descriptor().Members {
+			for _, member := range r.group.ListKnownMembers() {
 				if member.NodeId != ownNodeID && !yield(member.NodeId) {
 					return
 				}
