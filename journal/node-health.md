@@ -1,0 +1,57 @@
+# One model of node health
+
+## The problem
+
+A node knew only whether its own log was slow, through three unrelated signals, and the controller only whether it
+reported. A node with a full disk kept its leaderships and refused their puts. A node with a blocked port received
+leaderships that no client could reach. A node cut off from its peers counted as healthy.
+
+## Where observations travel
+
+| Option | Cost at 1,000 nodes | Verdict |
+| --- | --- | --- |
+| The controller probes every node | 1,000 more connections on one node; nothing moves without a system quorum | No |
+| Every node calls its 32 peers | 64 more connections a node | No |
+| A report of a few dozen bytes with every third heartbeat, and with the controller's report | No new packet | Chosen |
+
+Replication uses one connection in either direction, so heartbeats cannot show a blocked port. Each node therefore asks
+one other node, every 2 s, to dial it, and three after a failure. The probe is a new connection with a full handshake: a
+stateful firewall admits established connections, and a proxy or the kernel accepts a bare TCP connection for a
+process that is unreachable.
+
+## Leaderships
+
+Faults have a strict order, and a leadership moves only down it, which rules out cycles and churn under a common fault.
+A property test found the one cycle in the first version: a suspected peer had no report, and so looked healthy.
+
+One cut link blames neither end. The partition's third voter reaches both, so it leads, and all three replicas stay
+current. Evacuating one end would move all of its replicas for the few that span the link. The planner separates only those.
+
+Repair removes the evidence: a slow node without replicas has no syncs, and separated nodes exchange no heartbeats.
+So an idle disk whose last syncs were slow is probed, and the controller avoids a repaired node or link for a time that doubles.
+
+`/readyz` ignores full and slow disks. They can strike every node at once, and a load balancer would then block the deletes that cure them.
+
+## A full follower
+
+| Option | Problem |
+| --- | --- |
+| Ignore it, as before | It runs to 0 bytes. With two such followers, deletes fail too |
+| Refuse puts whenever a voter is full | One disk that something else fills stops its partitions until all of them have moved |
+| Stop replicating to it | Without a node to replace it, it never receives the deletes, and is too full for a snapshot |
+| The third while three nodes have space, and otherwise the second | Chosen. A leader counts those nodes among its peers, so it needs no controller |
+
+## Getting the space back
+
+Three nodes on tmpfs mounts, filled with incompressible values at full speed until puts were refused, and then emptied
+(`TestFullClusterRefusesPutsInTimeAndDeletesFreeIt`). Each row adds to the one above.
+
+| Change | Smaller disks | Result |
+| --- | --- | --- |
+| Leaders refuse puts for a full follower; the log keeps an eighth of the reserve | 120 MiB | 51 MiB free a minute after deleting everything |
+| Files and memtables scale with the reserve; while space is low, retired files and merged rows go at once | 120 MiB | Two thirds free after 0.7 and 2.7 s, but one run of two reached 0 bytes: at over 100 MB/s, a measurement every 250 ms is too late |
+| Free space is also measured after each 1/32 of the reserve is written | 200 MiB | Never 0 bytes. In 3 runs of 12 the space did not return: up to 69 MiB of deleted rows stayed, because an idle Pebble compacts no range deletion |
+| Range deletions of ended epochs are compacted when the store is idle or space is low | 200 MiB | 12 runs of 12: two thirds free after 2.9 to 4.4 s, and at least 3 MiB free throughout |
+
+The ballast is several files of 4 MiB, released one at a time by the write that needs them. Released at a threshold, it
+would go to whatever is filling the disk. It grows with the bytes written, so that 1,000 idle nodes on one machine take 4 GiB and not 128.
