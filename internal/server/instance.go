@@ -155,7 +155,7 @@ func (i *instance) openData() (err error) {
 	i.member, err = membership.Open(membership.Config{
 		FS: fs, Directory: s.directory.getStatePath(memberDirectory), Logger: logger,
 		Address: s.config.Advertise, HTTPAddress: s.config.getAdvertisedHTTPAddress(), Zone: s.config.Zone, Join: s.config.Join,
-		MaxInitialReplicaCount: s.memory.initialReplicaCount,
+		MaxInitialReplicaCount: s.memory.replicaCount,
 	})
 	if err != nil {
 		return fmt.Errorf("open the identity: %w", err)
@@ -238,7 +238,7 @@ func (i *instance) runNode() error {
 	running, err := node.Start(node.Config{
 		NodeID: identity.NodeId, Engine: i.engine, Log: i.log, Dialer: i.dialer, Pool: i.pool, Scheduler: i.scheduler, Cluster: i.member,
 		Files: i.member.GetIdentityStore(), Marker: i.marker,
-		WriteMemory: i.server.memory.writes, MaxConcurrentGets: i.server.memory.getCount, MaxReplicaCount: int(i.server.memory.initialReplicaCount),
+		WriteMemory: i.server.memory.writes, MaxConcurrentGets: i.server.memory.getCount, MaxReplicaCount: int(i.server.memory.replicaCount),
 		Disk: i.server.disk, ListBlockedNodeIDs: prober.ListBlockedNodeIDs,
 		OnFatal: i.fail, Hooks: i.server.config.Hooks, Metrics: i.registry, Logger: logger,
 	}, i.wireServer)

@@ -27,21 +27,21 @@ type memoryPlan struct {
 	getCount int64
 	// connectionCount limits the gateway's connections, and separately those of Go clients.
 	connectionCount int
-	// initialReplicaCount limits the replicas at `cluster init`. An idle one takes about 10 KiB.
-	initialReplicaCount uint32
+	// replicaCount limits the replicas that `cluster init` and splits create. An idle one takes about 10 KiB.
+	replicaCount uint32
 }
 
 func planMemory(total int64) memoryPlan {
 	return memoryPlan{
-		storage:             total / 4,
-		logCache:            min(total/32, 8<<20),
-		pages:               min(total/16, 32<<20),
-		gateway:             min(total/16, 24<<20),
-		calls:               min(total/32, 64<<20),
-		writes:              min(total/32, 32<<20),
-		getCount:            total / (32 << 20),
-		connectionCount:     int(min(total/(256<<10), 8192)),
-		initialReplicaCount: uint32(min(total/(128<<10), math.MaxUint32)),
+		storage:         total / 4,
+		logCache:        min(total/32, 8<<20),
+		pages:           min(total/16, 32<<20),
+		gateway:         min(total/16, 24<<20),
+		calls:           min(total/32, 64<<20),
+		writes:          min(total/32, 32<<20),
+		getCount:        total / (32 << 20),
+		connectionCount: int(min(total/(256<<10), 8192)),
+		replicaCount:    uint32(min(total/(128<<10), math.MaxUint32)),
 	}
 }
 
