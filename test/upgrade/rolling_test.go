@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +18,9 @@ func TestRollingUpgradeUnderLoadFailsNoCall(t *testing.T) {
 	restartNode := func(index int, stop func(*localcluster.Node) error, next build) {
 		t.Logf("restarting node %d with the %s build", index+1, next.name)
 		node := nodes[index]
+		testcluster.WaitUntil(t, "the node may stop", func() bool {
+			return current.newCommand(t, cluster, "node", "ok-to-stop", strconv.Itoa(index+1)).Run() == nil
+		})
 		require.NoError(t, stop(node))
 		node.Binary = next.binary
 		require.NoError(t, node.Start(t.Context()))
