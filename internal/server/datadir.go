@@ -96,9 +96,9 @@ func (d *dataDirectory) checkStateIsComplete() error {
 	return errors.Join(checkPart(storeDirectory, storage.Exists), checkPart(logDirectory, raftlog.Exists))
 }
 
-// setStateAside atomically moves all state, the identity included, to a directory that nothing
+// quarantineState atomically moves all state, the identity included, to a directory that nothing
 // deletes, and returns its path.
-func (d *dataDirectory) setStateAside() (string, error) {
+func (d *dataDirectory) quarantineState() (string, error) {
 	path := d.fs.PathJoin(d.path, quarantinePrefix+time.Now().UTC().Format("20060102T150405.000Z"))
 	if err := d.fs.Rename(d.getStatePath(""), path); err != nil {
 		return "", err

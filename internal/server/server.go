@@ -118,7 +118,7 @@ func (s *server) runInstances(ctx context.Context) error {
 			s.config.Logger.Info("stopped")
 			return nil
 		case isStateUnusable(err):
-			path, moveErr := s.directory.setStateAside()
+			path, moveErr := s.directory.quarantineState()
 			if moveErr != nil {
 				return fmt.Errorf("set the data aside: %w, after: %w", moveErr, err)
 			}

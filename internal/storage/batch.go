@@ -72,7 +72,7 @@ func (b *Batch) Put(keyspace Keyspace, hash uint64, key, value []byte, version u
 }
 
 // Delete removes a record. The engine does not keep the version of a deletion.
-func (b *Batch) Delete(keyspace Keyspace, hash uint64, key []byte, _ uint64) {
+func (b *Batch) Delete(keyspace Keyspace, hash uint64, key []byte) {
 	b.addRow(keyspace, hash, key, nil, 0)
 }
 

@@ -57,7 +57,7 @@ func (m model) put(batch *Batch, at position.Position, value []byte, version uin
 }
 
 func (m model) delete(batch *Batch, at position.Position) {
-	batch.Delete(KeyspaceData, at.Hash(), []byte(at.Key()), 1)
+	batch.Delete(KeyspaceData, at.Hash(), []byte(at.Key()))
 	delete(m, at)
 }
 

@@ -104,6 +104,3 @@ func (w *quarantineWriter) checkFreeSpace(size uint64) error {
 	}
 	return nil
 }
-
-// SetAside is the former name of Quarantine.
-func (e *Engine) SetAside(span Span, name string) (string, error) { return e.Quarantine(span, name) }

@@ -176,7 +176,7 @@ func (c *testCluster) loseKey(nodeID uint64, key string) {
 	node := c.nodes[nodeID]
 	c.getValue(nodeID, key) // The read commits the pending batch.
 	batch := node.loop.config.Engine.NewBatch()
-	batch.Delete(storage.KeyspaceData, position.HashKey([]byte(key)), []byte(key), 1<<50)
+	batch.Delete(storage.KeyspaceData, position.HashKey([]byte(key)), []byte(key))
 	require.NoError(c.t, batch.Commit())
 }
 

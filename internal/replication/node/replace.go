@@ -95,7 +95,7 @@ func (p *replacement) copyOldData(span storage.Span) error {
 		return nil
 	}
 	l, g := p.manager.loop, p.replaced.group
-	path, err := l.config.Engine.SetAside(span, fmt.Sprintf("partition-%d-replica-%d-%d", g.PartitionID(), g.ReplicaID(), l.config.Hooks.Now().UnixMilli()))
+	path, err := l.config.Engine.Quarantine(span, fmt.Sprintf("partition-%d-replica-%d-%d", g.PartitionID(), g.ReplicaID(), l.config.Hooks.Now().UnixMilli()))
 	if err != nil {
 		return fmt.Errorf("the damaged data in %v could not be set aside: %w", span, err)
 	}

@@ -90,7 +90,7 @@ func (s *State) applyMutations(batch *storage.Batch, request *pb.WriteRequest) (
 		case !isSatisfied:
 			failedOrdinals = append(failedOrdinals, mutation.Ordinal)
 		case mutation.Delete:
-			batch.Delete(s.span.Keyspace, hash, mutation.Key, version)
+			batch.Delete(s.span.Keyspace, hash, mutation.Key)
 		default:
 			batch.Put(s.span.Keyspace, hash, mutation.Key, mutation.Value, version)
 		}
