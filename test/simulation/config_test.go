@@ -46,6 +46,7 @@ func drawConfig(random *rand.Rand) config {
 			"balancer":       pick(random, "on", "off"),
 			"dead-after":     pick(random, "2s", "6s", "5m"),
 			"check-interval": pick(random, "5s", "24h"),
+			"purge-after":    pick(random, "4s", "24h", "24h"),
 		},
 		Sizes: map[testhook.Size]int64{
 			testhook.LogRetainedSize:  pick[int64](random, 32<<10, 32<<10, 256<<10),
@@ -93,17 +94,7 @@ func drawFaultWeights(random *rand.Rand) map[string]int {
 // selectNames returns the keys of table that match pattern, in order.
 func selectNames[Value any](table map[string]Value, pattern string) []string {
 	filter := regexp.MustCompile(pattern)
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(table)), func(name string) bool {
-		return !filter.MatchString(name) || (pattern == "" && slices.Contains(knownFailures, name))
-	})
-}
-
-// knownFailures holds the faults and scenarios that the system does not survive yet. Only -faults and
-// -scenarios select them.
-var knownFailures = []string{
-	"failover after a full disk",
-	"failover after a slow disk",
-	"failover after a blocked port",
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(table)), func(name string) bool { return !filter.MatchString(name) })
 }
 
 func pickWeighted(random *rand.Rand, weights map[string]int) string {

@@ -72,6 +72,7 @@ func (i *injector) wipeDisk(ctx context.Context, m *machine) bool {
 		return false
 	}
 	i.loseDisk(ctx, m, m.newEmptyDisk())
+	m.hasRebooted.Store(false)
 	i.watchRepair(ctx, m)
 	return true
 }

@@ -119,16 +119,15 @@ func (i *injector) recoverPartitions() {
 }
 
 // forceAwaitedLosses follows the advice of `cluster status`. Every machine runs, so an awaited node that
-// is down has lost its disk. Only one disk is bad at a time, so this may lose no write. Only another
-// machine's reboot may cause such a wait; any other fails the liveness check.
+// is down has lost its disk. Only one disk is bad at a time, so this may lose no write. Only the reboot
+// of another node may cause such a wait; any other fails the liveness check.
 func (s *simulation) forceAwaitedLosses() {
 	status, err := s.admin.GetStatus(s.t.Context())
-	if err != nil {
+	if err != nil || !slices.ContainsFunc(s.machines, func(m *machine) bool { return m.hasRebooted.Load() }) {
 		return
 	}
 	for _, node := range status.Nodes {
-		hasOtherRebooted := slices.ContainsFunc(s.machines, func(m *machine) bool { return m.address != node.Address && m.hasRebooted.Load() })
-		if hasOtherRebooted && node.State != admin.StateUp && slices.Contains(status.AwaitedNodeIDs, node.ID) && s.isReplacedAtAddress(node) {
+		if node.State != admin.StateUp && slices.Contains(status.AwaitedNodeIDs, node.ID) && s.isReplacedAtAddress(node) {
 			_, err := s.admin.ForceLoss(s.t.Context(), node.ID)
 			s.count("admin declare-lost --force")
 			s.logger.Info("admin declare-lost --force ended", "node", node.ID, "error", err)

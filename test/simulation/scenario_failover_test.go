@@ -7,8 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/telwick/telwick/internal/bench/checker"
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/health"
+	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 const (
@@ -118,8 +120,24 @@ func newFailoverScenario(begin nodeFailure, problemKinds ...health.Kind) scenari
 			return err
 		}
 		_, err := i.waitForStatus(detectionTimeout, fmt.Sprintf("node %d has one of the problems %v", nodeID, problemKinds), func(status *admin.Status) bool {
-			return slices.ContainsFunc(status.Problems, func(p health.Problem) bool { return p.NodeID == nodeID && slices.Contains(problemKinds, p.Kind) })
+			// No peer relays the report of a node without replicas, so a blocked one shows as unreachable.
+			hasPeers := isVoter(status, nodeID)
+			return slices.ContainsFunc(status.Problems, func(p health.Problem) bool {
+				return p.NodeID == nodeID && (slices.Contains(problemKinds, p.Kind) || (!hasPeers && p.Kind == health.KindDown))
+			})
 		})
 		return err
 	}
+}
+
+// checkFullDisk requires a failover if another node can take the replicas, and otherwise that deletes work.
+func (i *injector) checkFullDisk() error {
+	if len(i.machines) > pb.ReplicationFactor {
+		return newFailoverScenario((*injector).beginFullDisk, health.KindDiskFull)(i)
+	}
+	defer i.beginFullDisk(pick(i.random, i.machines...))()
+	time.Sleep(drawDuration(i.random, failoverTimeout))
+	c := i.workload.newClient(verifierHost, failoverTimeout, i.machines...)
+	defer c.Close()
+	return i.workload.writeBatch(i.t.Context(), c, i.workload.churnKeys, checker.Delete)
 }

@@ -30,7 +30,7 @@ var scenarios = map[string]scenario{
 	"failover after a disk stall":     newFailoverScenario((*injector).beginDiskStall),
 	"failover after a slow disk":      newFailoverScenario((*injector).beginSlowDisk, health.KindDiskSlow),
 	"failover after write errors":     newFailoverScenario((*injector).beginWriteErrors),
-	"failover after a full disk":      newFailoverScenario((*injector).beginFullDisk, health.KindDiskFull),
+	"failover after a full disk":      (*injector).checkFullDisk,
 	"failover after a blocked port":   newFailoverScenario((*injector).beginBlockedPort, health.KindInboundBlocked),
 	"failover after a blocked client": newFailoverScenario((*injector).beginBlockedClient),
 	"failover after a blocked peer":   newFailoverScenario((*injector).beginBlockedPeer),
@@ -152,10 +152,13 @@ func (i *injector) pickVoters(status *admin.Status) (voters []*machine) {
 // waitForReplacement returns when no partition has a voter on the node.
 func (i *injector) waitForReplacement(nodeID uint64) error {
 	_, err := i.waitForStatus(recoveryTimeout, fmt.Sprintf("the replicas of node %d are replaced", nodeID), func(status *admin.Status) bool {
-		return status.UnderReplicatedPartitionCount == 0 &&
-			!slices.ContainsFunc(listAllPartitions(status), func(p admin.Partition) bool { return slices.Contains(p.Replicas, nodeID) })
+		return status.UnderReplicatedPartitionCount == 0 && !isVoter(status, nodeID)
 	})
 	return err
+}
+
+func isVoter(status *admin.Status, nodeID uint64) bool {
+	return slices.ContainsFunc(listAllPartitions(status), func(p admin.Partition) bool { return slices.Contains(p.Replicas, nodeID) })
 }
 
 func listAllPartitions(status *admin.Status) []admin.Partition {
