@@ -62,3 +62,7 @@ to write a new manifest before anything is deleted. Without that log file the lo
 An overlay file system and a read-only engine were both considered. A directory of symbolic links to the immutable files is less code, and
 lets the real engine and state machine replay the log, with its conditions, duplicates and splits. Uncommitted entries are
 applied too, because a follower's commit index lags the acknowledgements.
+
+Without a manifest, the tables of an interrupted flush look current. Its first table has the applied indexes and a later one the rows, so
+salvage can skip log entries whose rows were never written. It warns that records may be outdated. The test of a truncated manifest failed once with outdated values while the node
+was still flushing, and did not fail again in 86 runs, so that cause is inferred.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -57,7 +59,9 @@ func readExport(t *testing.T, location string) map[string]string {
 func requireEqualValues(t *testing.T, expected, actual map[string]string) {
 	t.Helper()
 	require.Equal(t, len(expected), len(actual), "record count")
-	require.True(t, maps.Equal(expected, actual), "the values differ")
+	for key, value := range expected {
+		require.True(t, value == actual[key], "%s has the value %.20q, expected %.20q", key, actual[key], value)
+	}
 }
 
 // writeAndKill leaves records in block files and in tables, and only in the log the writes around
@@ -74,6 +78,11 @@ func writeAndKill(t *testing.T, cluster *testcluster.Cluster) (directory string,
 		return count("store/blocks") == len(values) && count("log")+count("store/pebble") == 0
 	})
 	require.NoError(t, cluster.Admin.SetSetting(t.Context(), "purge-after", "24h"))
+	testcluster.WaitUntil(t, "the store has stopped flushing", func() bool {
+		before := testcluster.ReadFiles(t, node.DataDirectory+"/v1/store/pebble")
+		time.Sleep(3 * time.Second)
+		return bytes.Equal(before, testcluster.ReadFiles(t, node.DataDirectory+"/v1/store/pebble"))
+	})
 
 	cluster.DeleteKeys(t, keys[2000:2005])
 	cluster.PutKeys(t, keys[2990:], func(int) []byte { return []byte("before the split") })
@@ -92,6 +101,7 @@ func writeAndKill(t *testing.T, cluster *testcluster.Cluster) (directory string,
 	require.Contains(t, output, "running server")
 	expected = scanValues(t, cluster)
 	require.NoError(t, node.Kill())
+	require.Zero(t, lastValues.CountIn(testcluster.ReadFiles(t, node.DataDirectory+"/v1/store")))
 	return node.DataDirectory, expected
 }
 
@@ -150,6 +160,7 @@ func TestSalvage(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			location, output := salvage(t, copyAndDamage(t, test.pattern, test.damage))
+			t.Log(output)
 			require.Equal(t, test.hasProblem, strings.Contains(output, "problem: "), output)
 			actual := readExport(t, location)
 			requireEqualValues(t, expected, actual)
