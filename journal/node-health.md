@@ -41,6 +41,10 @@ So an idle disk whose last syncs were slow is probed, and the controller avoids 
 | Stop replicating to it | Without a node to replace it, it never receives the deletes, and is too full for a snapshot |
 | The third while three nodes have space, and otherwise the second | Chosen. A leader counts those nodes among its peers, so it needs no controller |
 
+Two dead ends remained in the first version. A full follower that had missed deletes refused the snapshot that carried
+them, so such a snapshot may now use three quarters of the reserve. A full node that was alone in its zone was
+bypassed by its leaders and never replaced, so its replicas may now share a zone, as those of a dead node do.
+
 ## Getting the space back
 
 Three nodes on tmpfs mounts, filled with incompressible values at full speed until puts were refused, and then emptied
@@ -52,6 +56,7 @@ Three nodes on tmpfs mounts, filled with incompressible values at full speed unt
 | Files and memtables scale with the reserve; while space is low, retired files and merged rows go at once | 120 MiB | Two thirds free after 0.7 and 2.7 s, but one run of two reached 0 bytes: at over 100 MB/s, a measurement every 250 ms is too late |
 | Free space is also measured after each 1/32 of the reserve is written | 200 MiB | Never 0 bytes. In 3 runs of 12 the space did not return: up to 69 MiB of deleted rows stayed, because an idle Pebble compacts no range deletion |
 | Range deletions of ended epochs are compacted when the store is idle or space is low | 200 MiB | 12 runs of 12: two thirds free after 2.9 to 4.4 s, and at least 3 MiB free throughout |
+| The same, with values of 1,000 bytes and `--memory 1GiB` | 700 MiB | 3 runs: puts refused after 467 to 490 MiB; at least 85 MiB free throughout; two thirds free 3.7 to 3.8 s after the last delete |
 
 The ballast is several files of 4 MiB, released one at a time by the write that needs them. Released at a threshold, it
 would go to whatever is filling the disk. It grows with the bytes written, so that 1,000 idle nodes on one machine take 4 GiB and not 128.

@@ -1,8 +1,11 @@
 package health
 
 import (
+	"context"
+	"net"
 	"net/http"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -10,6 +13,7 @@ import (
 
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/health"
+	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -89,4 +93,29 @@ func TestThirdNodeLeadsThePartitionsOfACutLinkUntilTheyAreSeparated(t *testing.T
 	c.waitForStatus("no partition spans the link", func(status *admin.Status) bool { return !slices.ContainsFunc(status.Partitions, spansCut) })
 	firewall.heal()
 	c.waitUntilHealthy()
+}
+
+func TestStatusAsksThroughAPeerIfOnlyItsCallerCannotReachANode(t *testing.T) {
+	c, firewall := startFirewalledCluster(t, 3)
+	c.waitUntilHealthy()
+	operator := admin.New(admin.Config{Endpoints: c.Endpoints()[1:], Network: refusingNetwork{refusedAddress: firewall.addresses[0]}})
+	defer operator.Close()
+	status, err := operator.GetStatus(t.Context())
+	require.NoError(t, err)
+	assert.Equal(t, admin.StateUp, status.Nodes[0].State)
+	risks, err := operator.CheckStop(t.Context(), []uint64{2})
+	require.NoError(t, err)
+	assert.Empty(t, risks)
+}
+
+type refusingNetwork struct {
+	wire.TCP
+	refusedAddress string
+}
+
+func (n refusingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if address == n.refusedAddress {
+		return nil, syscall.EHOSTUNREACH
+	}
+	return n.TCP.Dial(ctx, address)
 }

@@ -72,7 +72,7 @@ func (o *operation) findCaughtUpReplicas(s *survey, stoppingIDs []uint64) map[re
 	reports, errs := rpc.CallEach(unconfirmed, func(key replicaKey) (*pb.ReplicaReport, error) {
 		ctx, cancel := context.WithTimeout(o.ctx, nodeTimeout)
 		defer cancel()
-		return rpc.CallNode(ctx, o.router, key.nodeID, wire.MethodGetReplica, &pb.PartitionRequest{PartitionId: key.partitionID})
+		return wire.MethodGetReplica.Call(ctx, o.router.Pool, s.getTarget(key.nodeID), &pb.PartitionRequest{PartitionId: key.partitionID})
 	})
 	for i, key := range unconfirmed {
 		isCaughtUp[key] = errs[i] == nil && hasCaughtUp(reports[i], s.leaders[key.partitionID])

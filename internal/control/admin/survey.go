@@ -39,6 +39,8 @@ type survey struct {
 	leaders   map[uint64]*pb.ReplicaReport
 	isLost    map[uint64]bool
 	isServing map[replicaKey]bool
+	// proxyAddresses holds, by node ID, the node through which a node is asked.
+	proxyAddresses map[uint64]string
 	// forcedLosses holds those that some node knows of and its directory lacks.
 	forcedLosses loss.Set
 }
@@ -52,13 +54,38 @@ func (o *operation) surveyNodes() *survey {
 		o.nextSurveyTime = time.Now().Add(time.Duration(len(o.router.Table.ListNodes())) * surveySpacingPerNode)
 	}()
 	o.refreshFromController()
-	s := &survey{o.router.Table, map[uint64]*pb.NodeSurvey{}, map[uint64]*pb.ReplicaReport{}, map[uint64]bool{}, map[replicaKey]bool{}, nil}
+	s := &survey{
+		table: o.router.Table, answers: map[uint64]*pb.NodeSurvey{}, leaders: map[uint64]*pb.ReplicaReport{},
+		isLost: map[uint64]bool{}, isServing: map[replicaKey]bool{}, proxyAddresses: map[uint64]string{},
+	}
 	records := slices.DeleteFunc(s.table.ListNodes(), (*pb.NodeRecord).IsRemoved)
 	o.queryNodes(s, records, nodeTimeout)
-	// Connecting to hundreds of nodes at once can make a busy caller miss its own timeouts.
-	o.queryNodes(s, slices.DeleteFunc(records, func(record *pb.NodeRecord) bool { return record.IsDown || s.answers[record.Id] != nil }), retryNodeTimeout)
+	// The caller alone may be cut off from a node, or too busy with hundreds of connections.
+	records = slices.DeleteFunc(records, func(record *pb.NodeRecord) bool { return record.IsDown || s.answers[record.Id] != nil })
+	s.chooseProxies(records)
+	o.queryNodes(s, records, retryNodeTimeout)
 	s.addBlockedNodes()
 	return s
+}
+
+// chooseProxies spreads records over the nodes that have answered, and can forward a connection.
+func (s *survey) chooseProxies(records []*pb.NodeRecord) {
+	var addresses []string
+	for nodeID, answer := range s.answers {
+		if answer.Health != nil && !answer.Health.IsIsolated {
+			addresses = append(addresses, s.table.GetNode(nodeID).GetAddress())
+		}
+	}
+	if len(addresses) == 0 {
+		return
+	}
+	for i, record := range records {
+		s.proxyAddresses[record.Id] = addresses[i%len(addresses)]
+	}
+}
+
+func (s *survey) getTarget(nodeID uint64) wire.Target {
+	return wire.Target{Address: s.table.GetNode(nodeID).GetAddress(), NodeID: nodeID, ProxyAddress: s.proxyAddresses[nodeID]}
 }
 
 // addBlockedNodes counts a node that accepts no connections as up if a peer hears it. Its leaders
@@ -85,7 +112,7 @@ func (o *operation) queryNodes(s *survey, records []*pb.NodeRecord, timeout time
 	answers, _ := rpc.CallEach(records, func(record *pb.NodeRecord) (*pb.NodeSurvey, error) {
 		ctx, cancel := context.WithTimeout(o.ctx, min(timeout, getNodeTimeout(record)))
 		defer cancel()
-		return rpc.CallNode(ctx, o.router, record.Id, wire.MethodSurvey, &pb.Empty{})
+		return wire.MethodSurvey.Call(ctx, o.router.Pool, s.getTarget(record.Id), &pb.Empty{})
 	})
 	var routes []*pb.Route
 	for i, answer := range answers {
