@@ -2,10 +2,8 @@ package promises
 
 import (
 	"context"
-	"io/fs"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -17,11 +15,12 @@ import (
 	"github.com/telwick/telwick/test/testcluster"
 )
 
-// injector applies one fault at a time, on the test's goroutine. It stays within the documented
-// limit of one old, empty or damaged disk until the cluster has repaired it.
+// injector applies one entry of faults at a time, on the test's goroutine. It stays within the
+// documented limit of one old, empty or damaged disk until the cluster has repaired it.
 type injector struct {
-	t       *testing.T
-	cluster *testcluster.Cluster
+	t        *testing.T
+	cluster  *testcluster.Cluster
+	workload *workload
 	// maxFaultDuration bounds how long a node stays stopped or paused.
 	maxFaultDuration time.Duration
 	// images holds copies of each node's data directory, some of them of earlier identities.
@@ -46,6 +45,17 @@ var faults = []fault{
 	{"corrupt disk", (*injector).corruptDisk},
 	{"old disk", (*injector).restoreOldDisk},
 	{"kill two", func(i *injector, nodes []*localcluster.Node) { i.restartNodes(nodes[:2]...) }},
+	{"wrong directory", (*injector).useWrongDirectory},
+	{"clone", (*injector).runClone},
+	{"false declare-lost", (*injector).declareFalseLoss},
+	{"restart all but one", (*injector).restartAllButOne},
+	{"restarts beside a dead node", (*injector).restartBesideDeadNode},
+}
+
+// slowFaults occur only with -duration.
+var slowFaults = []fault{
+	{"old disk from an outage", (*injector).restoreDiskFromOutage},
+	{"old disks in turn", (*injector).restoreDisksInTurn},
 }
 
 func (i *injector) injectFault(f fault) {
@@ -62,6 +72,20 @@ func (i *injector) startNode(node *localcluster.Node) {
 	require.NoError(i.t, node.Start(i.t.Context()))
 }
 
+// stopNode sends SIGKILL or SIGTERM.
+func (i *injector) stopNode(node *localcluster.Node) {
+	require.NoError(i.t, pickRandom(node.Kill, node.Terminate)())
+}
+
+// rebootAtRandom may remove the boot marker of a stopped node.
+func (i *injector) rebootAtRandom(node *localcluster.Node) {
+	if rand.N(2) == 0 {
+		i.t.Logf("%s: reboot of %s", i.workload.readClock(), node.Address)
+		require.NoError(i.t, os.RemoveAll(node.GetRuntimeDirectory()))
+		i.workload.addCount("reboots", 1)
+	}
+}
+
 func (i *injector) restartNodes(nodes ...*localcluster.Node) {
 	for _, node := range nodes {
 		i.killNode(node)
@@ -69,6 +93,7 @@ func (i *injector) restartNodes(nodes ...*localcluster.Node) {
 	i.saveImage(nodes[0])
 	i.waitDuringFault()
 	for _, node := range nodes {
+		i.rebootAtRandom(node)
 		i.startNode(node)
 	}
 }
@@ -85,104 +110,6 @@ func (i *injector) terminateNode(nodes []*localcluster.Node) {
 	require.NoError(i.t, nodes[0].Terminate())
 	i.saveImage(nodes[0])
 	i.startNode(nodes[0])
-}
-
-// saveImage copies the data directory of a stopped node. It keeps the first image and the last.
-func (i *injector) saveImage(node *localcluster.Node) {
-	if images := i.images[node]; len(images) == 2 {
-		require.NoError(i.t, os.RemoveAll(images[1]))
-		i.images[node] = images[:1]
-	}
-	image := i.t.TempDir()
-	require.NoError(i.t, os.CopyFS(image, os.DirFS(node.DataDirectory)))
-	i.images[node] = append(i.images[node], image)
-}
-
-// chooseLosingNode moves the node that may lose its disk to the front of nodes, and returns it.
-func (i *injector) chooseLosingNode(nodes []*localcluster.Node) *localcluster.Node {
-	index := max(slices.Index(nodes, i.corruptedNode), 0)
-	nodes[0], nodes[index] = nodes[index], nodes[0]
-	return nodes[0]
-}
-
-func (i *injector) ensureImage(node *localcluster.Node) {
-	if len(i.images[node]) == 0 {
-		i.restartNodes(node)
-		i.waitUntilHealthy()
-	}
-}
-
-func (i *injector) restoreImage(node *localcluster.Node) {
-	i.killNode(node)
-	require.NoError(i.t, os.RemoveAll(node.DataDirectory))
-	require.NoError(i.t, os.CopyFS(node.DataDirectory, os.DirFS(pickRandom(i.images[node]...))))
-}
-
-func (i *injector) restoreOldDisk(nodes []*localcluster.Node) {
-	node := i.chooseLosingNode(nodes)
-	i.ensureImage(node)
-	i.restoreImage(node)
-	i.startNode(node)
-}
-
-// restoreOldDiskWithoutWitness lets two nodes acknowledge writes that a third misses. One of the two
-// then forgets them, and runs beside the third while the other is paused.
-func (i *injector) restoreOldDiskWithoutWitness(nodes []*localcluster.Node) {
-	restored := i.chooseLosingNode(nodes)
-	witness, lagging := nodes[1], nodes[2]
-	i.ensureImage(restored)
-	i.killNode(lagging)
-	time.Sleep(time.Second)
-	require.NoError(i.t, witness.Pause())
-	i.restoreImage(restored)
-	i.startNode(restored)
-	i.startNode(lagging)
-	time.Sleep(time.Second)
-	i.waitDuringFault()
-	require.NoError(i.t, witness.Resume())
-}
-
-func (i *injector) emptyDisk(nodes []*localcluster.Node) {
-	node := i.chooseLosingNode(nodes)
-	i.killNode(node)
-	require.NoError(i.t, os.RemoveAll(node.DataDirectory))
-	i.startNode(node)
-}
-
-// corruptDisk flips one bit in each of some files of a node that runs or is stopped.
-func (i *injector) corruptDisk(nodes []*localcluster.Node) {
-	node := i.chooseLosingNode(nodes)
-	i.corruptedNode = node
-	if rand.N(2) == 0 {
-		i.killNode(node)
-		defer i.startNode(node)
-	}
-	suffix := pickRandom(".blocks", ".blocks", ".sst", "")
-	// A running node removes files meanwhile, so errors only skip a file.
-	_ = filepath.WalkDir(filepath.Join(node.DataDirectory, "v1"), func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() && (filepath.Ext(path) == suffix || rand.N(8) == 0 && suffix == "") {
-			_ = flipRandomBit(path)
-		}
-		return nil
-	})
-	i.waitDuringFault()
-}
-
-func flipRandomBit(path string) error {
-	file, err := os.OpenFile(path, os.O_RDWR, 0)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
-	info, err := file.Stat()
-	if err != nil || info.Size() == 0 {
-		return err
-	}
-	offset, data := rand.N(info.Size()), []byte{0}
-	if _, err = file.ReadAt(data, offset); err == nil {
-		_, err = file.WriteAt([]byte{data[0] ^ 1<<rand.N(8)}, offset)
-	}
-	return err
 }
 
 // waitUntilHealthy follows docs/operations.md: every node is ready, and no partition is under-replicated.

@@ -33,6 +33,8 @@ const roundDuration = time.Minute
 
 var duration = flag.Duration("duration", 0, "inject random faults for this long, on a new cluster each minute, instead of each fault once")
 
+var faultPattern = flag.String("faults", "", "with -duration, inject only the faults whose names match this regular expression")
+
 func TestMain(m *testing.M) { os.Exit(testcluster.Main(m)) }
 
 func TestPromises(t *testing.T) {
@@ -40,11 +42,14 @@ func TestPromises(t *testing.T) {
 	if *duration == 0 {
 		totals = runRound(t, 4, 300*time.Millisecond, slices.Values(faults))
 	}
+	isEnabled := regexp.MustCompile(*faultPattern).MatchString
+	enabledFaults := slices.DeleteFunc(slices.Concat(faults, slowFaults), func(f fault) bool { return !isEnabled(f.name) })
+	require.NotEmpty(t, enabledFaults, "-faults %q matches no fault", *faultPattern)
 	for start := time.Now(); time.Since(start) < *duration; {
 		t.Run("round", func(t *testing.T) {
 			deadline := time.Now().Add(min(roundDuration, *duration))
 			counts := runRound(t, pickRandom(3, 4, 4, 5, 6), pickRandom(300*time.Millisecond, 3*time.Second), func(yield func(fault) bool) {
-				for time.Now().Before(deadline) && yield(pickRandom(faults...)) {
+				for time.Now().Before(deadline) && yield(pickRandom(enabledFaults...)) {
 					time.Sleep(rand.N(time.Second))
 				}
 			})
@@ -85,7 +90,7 @@ func runRound(t *testing.T, nodeCount int, maxFaultDuration time.Duration, sched
 	stopLoad := w.startLoad()
 	stopAll := func() { cancel(); changes.Wait(); stopLoad() }
 	defer stopAll()
-	i := &injector{t: t, cluster: cluster, maxFaultDuration: maxFaultDuration, images: map[*localcluster.Node][]string{}}
+	i := &injector{t: t, cluster: cluster, workload: w, maxFaultDuration: maxFaultDuration, images: map[*localcluster.Node][]string{}}
 	for f := range schedule {
 		t.Logf("%s: %s", w.readClock(), f.name)
 		i.injectFault(f)
