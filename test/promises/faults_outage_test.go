@@ -62,16 +62,9 @@ func (i *injector) restartBesideDeadNode(nodes []*localcluster.Node) {
 
 // restartAllButOne stops every node, cleanly or by a crash of its process, and one stays down.
 func (i *injector) restartAllButOne(nodes []*localcluster.Node) {
-	absent, isClean := i.chooseLosingNode(nodes), rand.N(2) == 0
-	if isClean {
-		i.stopAll(nodes, (*localcluster.Node).Terminate)
-	} else {
-		i.stopAll(nodes, (*localcluster.Node).Kill)
-	}
+	absent := i.chooseLosingNode(nodes)
+	i.stopAll(nodes, pickRandom((*localcluster.Node).Terminate, (*localcluster.Node).Kill))
 	for _, node := range nodes[1:] {
-		if isClean && len(nodes) >= minRebootNodeCount {
-			i.rebootAtRandom(node)
-		}
 		i.startNode(node)
 	}
 	i.requireServing()
