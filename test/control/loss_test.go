@@ -111,6 +111,7 @@ func TestForcedLossReleasesAWaitingSystemPartitionAndIsRemembered(t *testing.T) 
 	assert.NotContains(t, c.run("node declare-lost 1 --force"), "provisional")
 	c.kill(2, 3)
 	c.start(2, 3)
+	c.putKeys("forced", 100)
 	c.requireKeys()
 
 	c.start(1)

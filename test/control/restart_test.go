@@ -60,6 +60,17 @@ func TestPeersOfADeadNodeRestart(t *testing.T) {
 	c.requireRepairWithoutRecovery()
 }
 
+func TestPeerRestartsBesideANodeThatReturnsWithAnEmptyDisk(t *testing.T) {
+	c := startCluster(t, localcluster.Config{NodeCount: 3, PartitionCount: 4}, 500)
+	c.kill(3, 2)
+	c.start(2)
+	c.startWithEmptyDisk(3)
+	status := c.waitUntilHealthy(4)
+	require.Equal(t, []string{"up", "up", "removed", "up"}, listStates(status))
+	require.Empty(t, status.Recoveries)
+	c.requireKeys()
+}
+
 func TestAllNodesCrashAndOneNeverReturns(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 4, PartitionCount: 8}, 200)
 	c.kill(1, 2, 3, 4)

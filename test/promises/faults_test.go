@@ -49,11 +49,11 @@ var faults = []fault{
 	{"clone", (*injector).runClone},
 	{"false declare-lost", (*injector).declareFalseLoss},
 	{"restart all but one", (*injector).restartAllButOne},
-	{"restarts beside a dead node", (*injector).restartBesideDeadNode},
 }
 
 // slowFaults occur only with -duration.
 var slowFaults = []fault{
+	{"restarts beside a dead node", (*injector).restartBesideDeadNode},
 	{"old disk from an outage", (*injector).restoreDiskFromOutage},
 	{"old disks in turn", (*injector).restoreDisksInTurn},
 }
