@@ -65,8 +65,9 @@ func TestPeerRestartsBesideANodeThatReturnsWithAnEmptyDisk(t *testing.T) {
 	c.kill(3, 2)
 	c.start(2)
 	c.startWithEmptyDisk(3)
-	status := c.waitUntilHealthy(4)
-	require.Equal(t, []string{"up", "up", "removed", "up"}, listStates(status))
+	status := c.waitForStatus("node 3 is rebuilt and removed", func(status *admin.Status) bool {
+		return isHealthy(status) && slices.Equal(listStates(status), []string{"up", "up", "removed", "up"})
+	})
 	require.Empty(t, status.Recoveries)
 	c.requireKeys()
 }
