@@ -19,8 +19,9 @@ the split and 22.9, 20.3 and 23.3 after it. A scanned record took 3,719, 2,586 a
 | The text of the error of an empty flush | Kept; nothing else distinguishes it |
 | The framing of the manifest; file names | Kept |
 
-Each kept use has a test in `contract_test.go`. The work exposed two faults:
+Each kept use has a test in `contract_test.go`. The work exposed three faults:
 
+- Nothing interrupts Pebble's write stall, so a store that failed during one could not close. The store now stalls commits itself, at about the same thresholds.
 - Pebble panics with "did not find manual compaction" if the context of a `Compact` ends while it waits for a grant. Closing
   the engine could do that. The scheduler now stops granting before that context ends.
 - A new database's marker can become durable before its manifest's name, which made a power loss during the first start look like corruption.

@@ -1,8 +1,12 @@
 package deltastore
 
 import (
+	"context"
 	"math"
 	"sync/atomic"
+	"time"
+
+	"github.com/telwick/telwick/internal/base/wakeup"
 )
 
 const (
@@ -21,6 +25,8 @@ type Backlog struct {
 	// committedBytes - flushedBytes approximates the size of all memtables.
 	committedBytes, flushedBytes atomic.Int64
 	sublevelCount                atomic.Int32
+	// isLevel0Full ignores the waiting epochs that sublevelCount includes.
+	isLevel0Full atomic.Bool
 }
 
 // GetCommittedBytes returns the size of the commits since Open.
@@ -29,6 +35,17 @@ func (b *Backlog) GetCommittedBytes() int64 { return b.committedBytes.Load() }
 // Exceeds reports a backlog of more than the given share of the one that slows writes.
 func (b *Backlog) Exceeds(share float64) bool {
 	return b.countUnflushedMemtables() > share*stallMemtableCount/2 || float64(b.sublevelCount.Load()) > share*stallSublevelCount/2
+}
+
+// waitWhileStalled returns when the store can take another commit or flush, or ctx ends.
+func (b *Backlog) waitWhileStalled(ctx context.Context) {
+	const pollInterval = time.Millisecond
+	// The count can be one memtable too low.
+	for b.countUnflushedMemtables() >= stallMemtableCount+partialMemtableCount-1 || b.isLevel0Full.Load() {
+		if wakeup.Sleep(ctx, pollInterval) != nil {
+			return
+		}
+	}
 }
 
 // GetWriteRateLimit returns the bytes per second that callers should commit at most: +Inf without

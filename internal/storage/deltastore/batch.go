@@ -33,6 +33,7 @@ func (b *Batch) Reset() {
 // Commit makes the changes visible, and the next flush makes them durable. The caller holds CommitLock.
 func (b *Batch) Commit() error {
 	s := b.store
+	s.Backlog.waitWhileStalled(s.Context())
 	if err := cmp.Or(b.err, s.Err()); err != nil || b.writes.Empty() {
 		return err
 	}

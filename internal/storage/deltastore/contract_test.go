@@ -209,7 +209,7 @@ func TestCompactionThatWasRefusedDuringOpenRunsAfterIt(t *testing.T) {
 		require.NoError(t, db.Close())
 		store := openStore(t, options)
 		synctest.Wait()
-		require.Zero(t, store.countSublevels())
+		require.Zero(t, store.GetMetrics().Levels[0].Sublevels)
 	})
 }
 

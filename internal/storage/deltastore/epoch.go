@@ -151,10 +151,12 @@ func (s *Store) FindFirstStoredEpoch() (Epoch, error) {
 	return epoch, err
 }
 
-// countSublevels returns the depth of level 0. The tables of different epochs do not overlap, so
+// measureLevel0 records the depth of level 0. The tables of different epochs do not overlap, so
 // those that wait for a compaction also count by their size.
-func (s *Store) countSublevels() int32 {
-	return max(s.db.Metrics().Levels[0].Sublevels, int32(s.sumWaitingBytes()/s.Backlog.memtableSize))
+func (s *Store) measureLevel0() {
+	sublevelCount := s.db.Metrics().Levels[0].Sublevels
+	s.Backlog.isLevel0Full.Store(sublevelCount >= stallSublevelCount)
+	s.Backlog.sublevelCount.Store(max(sublevelCount, int32(s.sumWaitingBytes()/s.Backlog.memtableSize)))
 }
 
 // sumWaitingBytes returns the size of level 0 from the first waiting epoch on, or 0 if none waits.

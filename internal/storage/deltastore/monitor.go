@@ -41,9 +41,9 @@ type monitor struct {
 	hasNewError     atomic.Bool
 }
 
-func (m *monitor) run(countSublevels func() int32) {
+func (m *monitor) run(measureLevel0 func()) {
 	for {
-		m.backlog.sublevelCount.Store(countSublevels())
+		measureLevel0()
 		// Pebble stops compacting around a corrupt table, or keeps reading it. Unless rebuilding its
 		// replicas drops the table whole, flushes and then all writes stall.
 		if cause := m.lastCorruption.Load(); cause != nil && (m.backlog.Exceeds(1) || m.corruptionCount.Load() >= maxBackgroundCorruptions) {

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// Pebble stalls writes at these thresholds. A backlog starts at half of them.
+	// Commits stall at these thresholds. A backlog starts at half of them.
 	stallMemtableCount = 6
 	stallSublevelCount = 48
 	// partialMemtableCount allows for the memtable that Flush has ended early, and the one that it ends next.
@@ -21,8 +21,9 @@ const (
 	// compactionSublevelCount flushes are merged into the earlier tables of their epoch at a time.
 	compactionSublevelCount = 8
 
-	tableBlockSize = 32 << 10
-	pebbleFormat   = pebble.FormatValueSeparation
+	unreachableThreshold = 1 << 20
+	tableBlockSize       = 32 << 10
+	pebbleFormat         = pebble.FormatValueSeparation
 )
 
 // Options configures a Store. Only Scheduler is optional.
@@ -48,12 +49,13 @@ type Options struct {
 func (s *Store) buildPebbleOptions(config *Options, compactions pebble.CompactionScheduler) *pebble.Options {
 	pacer := &pacer{ctx: s.status.ctx, scheduler: config.Scheduler}
 	options := &pebble.Options{
-		FS:                          &failStopFS{FS: config.FS, status: s.status, directory: s.directory, monitor: s.monitor, pacer: pacer, beforeFlush: config.BeforeFlush},
-		DisableWAL:                  true,
-		CacheSize:                   config.CacheSize,
-		MemTableSize:                uint64(config.MemtableSize),
-		MemTableStopWritesThreshold: stallMemtableCount + partialMemtableCount,
-		L0StopWritesThreshold:       stallSublevelCount,
+		FS:           &failStopFS{FS: config.FS, status: s.status, directory: s.directory, monitor: s.monitor, pacer: pacer, beforeFlush: config.BeforeFlush},
+		DisableWAL:   true,
+		CacheSize:    config.CacheSize,
+		MemTableSize: uint64(config.MemtableSize),
+		// Nothing interrupts Pebble's own stall, so waitWhileStalled replaces it.
+		MemTableStopWritesThreshold: unreachableThreshold,
+		L0StopWritesThreshold:       unreachableThreshold,
 		// Pebble compacts at half of this threshold.
 		L0CompactionThreshold: 2 * compactionSublevelCount,
 		// Epochs do not overlap, so one level below level 0 holds them all.
@@ -78,7 +80,6 @@ func (s *Store) buildPebbleOptions(config *Options, compactions pebble.Compactio
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	if config.isSalvage {
 		options.DisableConsistencyCheck, options.DisableAutomaticCompactions, options.DisableTableStats = true, true, true
-		options.L0StopWritesThreshold = math.MaxInt32
 	}
 	options.EnsureDefaults()
 	yieldBeforeBlocks(options, pacer.yieldIfDue)

@@ -108,7 +108,7 @@ func (s *Store) checkFormatVersion() error {
 
 // Start starts to measure the backlog and to compact ended epochs.
 func (s *Store) Start() {
-	s.background.Go(func() { s.monitor.run(s.countSublevels) })
+	s.background.Go(func() { s.monitor.run(s.measureLevel0) })
 	s.background.Go(s.runEpochCompactions)
 }
 
@@ -145,10 +145,11 @@ func (s *Store) LogFailure(message string, err error) {
 
 // Flush makes every earlier commit durable.
 func (s *Store) Flush() error {
+	s.Backlog.waitWhileStalled(s.Context())
 	if err := s.Err(); err != nil {
 		return err
 	}
-	// Each flush ends a memtable early, which counts in full toward Pebble's stall of all commits.
+	// Each flush ends a memtable early, which takes its full memory and adds a sublevel.
 	// So one runs at a time, and those that wait share the next.
 	earlierFlushCount := s.startedFlushCount.Load()
 	s.flushLock.Lock()
@@ -157,7 +158,7 @@ func (s *Store) Flush() error {
 		return s.Err()
 	}
 	flushNumber := s.startedFlushCount.Add(1)
-	// AsyncFlush can wait for an earlier flush while it holds the mutex that commits need.
+	// AsyncFlush holds the mutex that commits need.
 	s.CommitLock.Lock()
 	flushed, err := s.db.AsyncFlush()
 	s.CommitLock.Unlock()

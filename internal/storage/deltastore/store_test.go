@@ -4,9 +4,12 @@ import (
 	"encoding/binary"
 	"errors"
 	"log/slog"
+	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
@@ -70,5 +73,24 @@ func FuzzDecodeRow(f *testing.F) {
 		if decodeRow(key, value, &row) == nil {
 			require.Len(t, value, versionSize+row.ValueSize)
 		}
+	})
+}
+
+func TestStalledCommitEndsWhenTheStoreFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := openStore(t, buildTestOptions(errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpCreate && isTablePath(operation.Path) {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))))
+		var err error
+		for err == nil {
+			batch := store.NewBatch()
+			batch.SetRow(1, &block.Row{Record: block.Record{Value: make([]byte, 100<<10), Version: 1}})
+			err = batch.LockAndCommit()
+			require.Less(t, store.Backlog.countUnflushedMemtables(), float64(stallMemtableCount+partialMemtableCount))
+		}
+		require.ErrorIs(t, err, syscall.ENOSPC)
 	})
 }
