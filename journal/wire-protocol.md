@@ -50,3 +50,17 @@ A call with a 1 KB request and response takes 25-28 µs in plaintext and 35 µs 
   whose kernel still acknowledges, and they work on the simulated network.
 - **Fragments of 32 KiB with `TCP_NOTSENT_LOWAT`** instead of a second connection for large entries,
   which would reorder one partition's messages and double the connections.
+
+## Checksums (version 2)
+
+Without TLS, one flipped bit in a page's `next` ended a scan early, and one in a put was acknowledged.
+
+- **Two CRC-32C values a frame.** With one, a flipped size makes the reader wait, or allocate, before it can check anything.
+- **Frames are always built in version 2,** and compacted for a peer of version 1, because they are queued before the handshake ends.
+- **The handshake's checksums are an unknown protobuf field to version 1.** A handshake without them must claim version 1 and have no unknown field, so one flip cannot downgrade it.
+- **A skipped large request is refused only after its checksum.** A flipped call ID would tell another write that it had no effect.
+- **Snapshot bytes are framed too.** They have checksums, but a flipped size waited for the idle timeout.
+- **Page bodies stay unframed,** for `sendfile`. The header's checksum covers the body's own, the bounds and the request's filters.
+
+CPU of a 1 KB round trip, in three alternating runs of 100,000 on a loaded machine: a call took 17.5, 17.4 and 19.1 µs before, and 18.3, 20.6 and 19.9 after;
+a Raft append 16.8, 16.9 and 18.0, and then 17.0, 18.2 and 17.2. The later figures also include the connection limits, and the removal of Reno on loopback.
