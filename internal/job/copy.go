@@ -121,7 +121,7 @@ func newCopier(ctx context.Context, source, destination *kvclient.Client, option
 		runCount: pagesPerCopyWorker * cmp.Or(options.Workers, destinationWorkers),
 		scan: kvclient.ParallelOptions{
 			// Each page fits in one run.
-			ScanOptions: kvclient.ScanOptions{PageBytes: pageSize, PageRecords: block.TargetRunRecords, SkipCleanValues: true},
+			ScanOptions: kvclient.ScanOptions{PageBytes: pageSize, PageRecords: block.TargetRunRecords},
 			// The age limit is for a resume, not for the later scans of one run.
 			Workers: cmp.Or(options.Workers, sourceWorkers), MaxRate: options.MaxRate, MaxCheckpointAge: math.MaxInt64,
 		},

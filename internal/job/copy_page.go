@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/progress"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
@@ -54,7 +56,8 @@ func (c *copier) copyIntervals(ctx context.Context, intervals []position.Interva
 }
 
 func fillRun(run *kvclient.Run, sourcePage *kvclient.Page) error {
-	blocks := sourcePage.CleanBlocks()
+	// A run admits only column blocks.
+	blocks := slices.DeleteFunc(slices.Clone(sourcePage.CleanBlocks()), func(b page.CleanBlock) bool { return b.Table != nil })
 	for index := 0; index < len(sourcePage.Records); index = run.RecordCount() {
 		if len(blocks) == 0 || blocks[0].FirstIndex != index {
 			run.Add(sourcePage.Records[index].Key, sourcePage.Records[index].Value)

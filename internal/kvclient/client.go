@@ -82,6 +82,7 @@ type Client struct {
 	// clockOffsetMs is added to the local clock to give an issue time that partitions accept.
 	clockOffsetMs atomic.Int64
 	pageBuffers   sync.Pool
+	symbolTables  symbolTableCache
 	buffers       *bufferpool.Pool
 	counters      counters
 

@@ -211,6 +211,8 @@ func (f *pageFetch) newRequest() *pb.PageRequest {
 		MaxBytes:     uint32(min(f.options.PageBytes, math.MaxInt32)),
 		ClientId:     cmp.Or(f.options.JobID, f.client.id),
 		Verify:       f.sawCorruption.Load(),
+
+		AcceptsSymbolBlocks: true,
 	}
 }
 
@@ -236,6 +238,8 @@ func (f *pageFetch) fetchFrom(ctx context.Context, target wire.Target) (pageRepl
 func (f *pageFetch) transfer(ctx context.Context, target wire.Target, request *pb.PageRequest, reply pageReply) error {
 	header, result, buffer := reply.PageHeader, reply.page, reply.page.buffer
 	result.RequestTime = time.Now()
+	buffer.decoder.KnownTables = f.client.symbolTables.listRecent(target.Address)
+	request.KnownSymbols = describeKnownSymbols(buffer.decoder.KnownTables)
 	err := f.client.pageConns.use(ctx, target, func(conn *wire.Conn) error { return f.readReply(conn, request, header, buffer) })
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		f.sawTimeout.Store(true)
@@ -258,6 +262,9 @@ func (f *pageFetch) transfer(ctx context.Context, target wire.Target, request *p
 	result.ClusterID = header.ClusterId
 	buffer.decoder.SkipsCleanValues = f.options.SkipCleanValues
 	result.Records, err = buffer.decoder.Decode(*buffer.body, result.Interval)
+	if err == nil {
+		f.client.symbolTables.add(target.Address, buffer.decoder.Table())
+	}
 	return err
 }
 

@@ -1,7 +1,10 @@
 package storage
 
 import (
+	"sync"
+
 	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/encoding/symbols"
 	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/position"
 )
@@ -18,11 +21,39 @@ type blockScanner struct {
 	deltas       *cursor
 	// deltaRow is the next row of deltas, or nil.
 	deltaRow *block.Row
+	splicer  *splicer
+	// hasChanges is true if a delta row has touched the last spliced block.
+	hasChanges bool
+}
+
+// splicer is the pooled memory for copying blocks. It writes column blocks until useTable.
+type splicer struct {
+	block.Splicer
+	usage symbols.Usage
+}
+
+// A splicer has only the MinLZ codec, which holds no channel, so it may move between synctest bubbles.
+var splicers = sync.Pool{New: func() any { return &splicer{Splicer: block.Splicer{Encoder: block.Encoder{Codec: blockCodec}}} }}
+
+func acquireSplicer() *splicer {
+	s := splicers.Get().(*splicer)
+	clear(s.usage[:])
+	return s
+}
+
+// useTable selects table, which may be nil, and collects the written codes in usage.
+func (s *splicer) useTable(table *symbols.Table) {
+	s.Table, s.AddedUsage, s.CopiedUsage = table, &s.usage, &s.usage
+}
+
+func (s *splicer) release() {
+	s.Table = nil
+	splicers.Put(s)
 }
 
 // openBlockScanner requires that s has a file and contains interval.
 func (v *View) openBlockScanner(s *segment, interval position.Interval) (*blockScanner, error) {
-	scanner := &blockScanner{segment: s, interval: interval, deltas: v.openDeltaCursor(interval)}
+	scanner := &blockScanner{segment: s, interval: interval, deltas: v.openDeltaCursor(interval), splicer: acquireSplicer()}
 	err := scanner.blocks.reset(scanner.deltas.getReader(), s.file, interval)
 	if err == nil {
 		scanner.index = scanner.blocks.reader.GetIndex()
@@ -30,10 +61,15 @@ func (v *View) openBlockScanner(s *segment, interval position.Interval) (*blockS
 		scanner.deltaRow, err = scanner.deltas.next()
 	}
 	if err != nil {
-		scanner.deltas.close()
+		scanner.close()
 		return nil, err
 	}
 	return scanner, nil
+}
+
+func (s *blockScanner) close() {
+	s.deltas.close()
+	s.splicer.release()
 }
 
 // getEnd returns the end of the part of the interval that a block covers.
@@ -42,7 +78,7 @@ func (s *blockScanner) getEnd(blockIndex int) position.Position {
 }
 
 // isClean reports whether every record of a block is live and inside the interval, and no delta row
-// is between its bounds. Each earlier block must have been clean or merged.
+// is between its bounds. Each earlier block must have been clean or spliced.
 func (s *blockScanner) isClean(blockIndex int) bool {
 	bounds := s.index.GetBounds(blockIndex)
 	if !s.segment.isCut() {
@@ -55,31 +91,38 @@ func (s *blockScanner) hasDeltaRowBefore(end position.Position) bool {
 	return s.deltaRow != nil && end.CompareKey(s.deltaRow.Hash, s.deltaRow.Key) > 0
 }
 
-// mergeBlock visits, in order, the live records of a block and the delta rows between its bounds,
-// deletion markers included. An error of visitDeltaRow ends the use of the scanner.
-func (s *blockScanner) mergeBlock(blockIndex int, visitRecord func(*block.Row), visitDeltaRow func(*block.Row) error) error {
-	if err := s.blocks.enterBlock(blockIndex); err != nil {
-		return err
+// isColumnBlock describes the last opened block.
+func (s *blockScanner) isColumnBlock() bool {
+	return s.blocks.reader.GetDecoder().Header().Kind == block.KindColumns
+}
+
+// spliceBlock appends to dst the records of a block that are in the interval. apply passes to the splicer
+// each delta row between the block's bounds, deletion markers included. An error ends the use of the scanner.
+func (s *blockScanner) spliceBlock(dst []byte, blockIndex int, apply func(*block.Row) error) ([]byte, error) {
+	if err := s.blocks.openBlock(blockIndex); err != nil {
+		return dst, err
 	}
-	err := s.blocks.loadValue()
-	records := s.blocks.rows
-	for end := s.getEnd(blockIndex); err == nil && s.hasDeltaRowBefore(end); {
-		for ; len(records) > 0 && records[0].Compare(s.deltaRow) < 0; records = records[1:] {
-			visitRecord(&records[0])
-		}
-		if len(records) > 0 && records[0].Compare(s.deltaRow) == 0 {
-			records = records[1:]
-		}
-		if err = visitDeltaRow(s.deltaRow); err == nil {
+	return s.spliceOpenBlock(dst, apply)
+}
+
+func (s *blockScanner) spliceOpenBlock(dst []byte, apply func(*block.Row) error) ([]byte, error) {
+	kept := s.interval
+	if bounds := s.index.GetBounds(s.blocks.current); bounds.Intersect(kept) == bounds {
+		kept = position.All() // This needs no search.
+	}
+	err := s.blocks.wrapError(s.blocks.reader.StartSplice(&s.splicer.Splicer, dst, kept))
+	end := s.getEnd(s.blocks.current)
+	s.hasChanges = s.hasDeltaRowBefore(end)
+	for err == nil && s.hasDeltaRowBefore(end) {
+		err = apply(s.deltaRow)
+		if err == nil {
 			s.deltaRow, err = s.deltas.next()
 		}
 	}
 	if err != nil {
-		return err
+		return dst, err
 	}
-	for i := range records {
-		visitRecord(&records[i])
-	}
+	dst = s.splicer.Finish()
 	s.deltas.view.reader.runner.yieldIfDue()
-	return nil
+	return dst, nil
 }

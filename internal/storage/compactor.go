@@ -22,8 +22,9 @@ type compactor struct {
 	sizes   compaction.Sizes
 	metrics *metrics
 	hooks   *testhook.Hooks
-	// lock admits one rewrite, merge or start of an epoch at a time.
-	lock chanlock.Lock
+	// lock admits one rewrite, merge or start of an epoch at a time, and guards tables.
+	lock   chanlock.Lock
+	tables tableSelector
 }
 
 func (c *compactor) startEpoch() error {
@@ -78,7 +79,7 @@ func (c *compactor) rewriteSegment(s *segment) error {
 	var output *segment
 	err = errSegmentChanged
 	if len(view.segments) == 1 && view.segments[0] == s {
-		output, err = r.writeFile(view)
+		output, err = r.writeFile(view, &c.tables)
 	}
 	if output != nil {
 		defer output.file.Release()

@@ -99,6 +99,18 @@ func (c *cursor) nextWithoutYield() (*block.Row, error) {
 
 func (c *cursor) loadValue() error { return c.current.loadValue() }
 
+// encodeRow adds row, which is the last row and a record, to encoder. It decodes the value only if it must.
+func (c *cursor) encodeRow(encoder *block.Encoder, row *block.Row) error {
+	if c.current == &c.blocks && encoder.CanCopy(c.reader.GetDecoder()) {
+		return c.blocks.copyRow(encoder)
+	}
+	if err := c.loadValue(); err != nil {
+		return err
+	}
+	encoder.Add(row.Hash, row.Key, row.Value, row.Version)
+	return nil
+}
+
 // isAtActiveDelta reports whether the last row came from the active delta of its segment.
 func (c *cursor) isAtActiveDelta() bool { return c.current == &c.deltas[0] }
 

@@ -146,7 +146,7 @@ func TestDamagedFilesFailReadsUntilReplaced(t *testing.T) {
 			require.Positive(t, countFailedGets(t, engine, expected, ErrCorrupt))
 			view, err := engine.OpenView(allData)
 			require.NoError(t, err)
-			require.ErrorIs(t, view.WriteSnapshot(context.Background(), io.Discard), ErrCorrupt)
+			require.ErrorIs(t, view.WriteSnapshot(context.Background(), io.Discard, true), ErrCorrupt)
 			_, err = iterateView(view)
 			require.ErrorIs(t, err, ErrCorrupt)
 			_ = view.Close()

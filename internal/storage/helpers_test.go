@@ -169,16 +169,18 @@ func requireEqualRecords(t require.TestingT, expected, actual []page.Record) {
 }
 
 func requireContents(t require.TestingT, engine *Engine, expected model) {
-	actual, err := scanPages(t, engine, position.All(), PageOptions{})
-	require.NoError(t, err)
-	requireEqualRecords(t, expected.selectRecords(position.All(), PageOptions{}), actual)
+	for _, options := range []PageOptions{{}, {AcceptsSymbolBlocks: true}} {
+		actual, err := scanPages(t, engine, position.All(), options)
+		require.NoError(t, err)
+		requireEqualRecords(t, expected.selectRecords(position.All(), options), actual)
+	}
 }
 
 func writeSnapshot(t require.TestingT, engine *Engine, span Span) []byte {
 	view, err := engine.OpenView(span)
 	require.NoError(t, err)
 	var stream bytes.Buffer
-	require.NoError(t, view.WriteSnapshot(context.Background(), &stream))
+	require.NoError(t, view.WriteSnapshot(context.Background(), &stream, true))
 	require.NoError(t, view.Close())
 	return stream.Bytes()
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/telwick/telwick/internal/admission"
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/position"
 )
@@ -28,7 +29,7 @@ func joinDeltas(segments []*segment) *delta {
 	return joined
 }
 
-// mergeSegments replaces sources with one segment, whose file has their blocks as they are.
+// mergeSegments replaces sources with one segment, whose file has their column blocks as they are.
 func (c *compactor) mergeSegments(sources []*segment) error {
 	c.lock.Lock()
 	defer c.lock.Unlock()
@@ -68,8 +69,11 @@ func (c *compactor) mergeSegments(sources []*segment) error {
 	return nil
 }
 
-// copyBlocks verifies the blocks of s and appends them to writer.
+// copyBlocks verifies the blocks of s and appends them to writer. A file has one symbol table, so symbol
+// blocks become column blocks until the next rewrite.
 func (c *compactor) copyBlocks(writer *blockfile.Writer, s *segment) error {
+	splicer := acquireSplicer()
+	defer splicer.release()
 	reader := c.files.AcquireReader()
 	defer reader.Release()
 	blockIndex, limit, err := reader.Reset(s.file, position.All())
@@ -78,12 +82,13 @@ func (c *compactor) copyBlocks(writer *blockfile.Writer, s *segment) error {
 	}
 	copySlice := func() error {
 		for copiedSize := 0; blockIndex < limit && copiedSize < blockfile.MaxReadSize; blockIndex++ {
-			data, header, err := reader.ReadStored(blockIndex)
+			data, header, err := readColumnBlock(reader, blockIndex, &splicer.Splicer)
 			if err != nil {
 				return newUnreadableError(s.span.Interval, err)
 			}
 			writer.AddEncodedBlock(position.Max(reader.GetIndex().GetBound(blockIndex), s.span.Interval.Start), data, &header)
 			copiedSize += len(data)
+			c.reader.runner.yieldIfDue()
 		}
 		return nil
 	}
@@ -96,4 +101,21 @@ func (c *compactor) copyBlocks(writer *blockfile.Writer, s *segment) error {
 		}
 	}
 	return nil
+}
+
+// readColumnBlock returns a verified column block with the records of a block of any kind.
+func readColumnBlock(reader *blockfile.Reader, blockIndex int, splicer *block.Splicer) (data []byte, header block.Header, err error) {
+	data, header, err = reader.ReadStored(blockIndex)
+	if err != nil || header.Kind == block.KindColumns {
+		return data, header, err
+	}
+	if err := reader.OpenBlock(blockIndex); err != nil {
+		return nil, header, err
+	}
+	if err := reader.StartSplice(splicer, nil, position.All()); err != nil {
+		return nil, header, err
+	}
+	data = splicer.Finish()
+	header, err = block.ParseHeader(data)
+	return data, header, err
 }

@@ -132,6 +132,8 @@ func (m *engineMachine) Scan(t *rapid.T) {
 		Verify:     rapid.Bool().Draw(t, "verify"),
 		MaxRecords: rapid.SampledFrom([]int{0, 0, 0, 1, 2, 7, 50, minBlockPageRecords}).Draw(t, "maxRecords"),
 		MaxBytes:   rapid.SampledFrom([]int{0, 0, 0, 1, 6000, 12_000, 50_000}).Draw(t, "maxBytes"),
+
+		AcceptsSymbolBlocks: rapid.Bool().Draw(t, "acceptsSymbolBlocks"),
 	}
 	actual, err := scanPages(t, m.engine, interval, options)
 	require.NoError(t, err)

@@ -3,12 +3,12 @@ package storage
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
 	"math"
 
 	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/encoding/symbols"
 	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/internal/storage/storeerr"
 	"github.com/telwick/telwick/position"
@@ -35,6 +35,10 @@ type PageOptions struct {
 	ValueDigests bool
 	// Verify checks stored blocks before they are sent. Otherwise only the client checks them.
 	Verify bool
+	// AcceptsSymbolBlocks is false for a client of the first release. KnownCodes names the symbols that the
+	// client has already.
+	AcceptsSymbolBlocks bool
+	KnownCodes          map[symbols.ID]symbols.Set
 	// MaxRecords and MaxBytes bound the records and their key and value bytes; 0 means no bound.
 	// A page admits one record of any size.
 	MaxRecords, MaxBytes int
@@ -54,15 +58,10 @@ func (u *pageUsage) addRecord(key []byte, valueSize int) {
 }
 
 // addBlock counts every record of a block, even those that a merge will drop.
-func (u *pageUsage) addBlock(index *blockfile.Index, blockIndex int, isSentAsStored bool) {
-	recordCount, rawSize := index.SumRecordCount(blockIndex, blockIndex+1), int(index.SumRawSize(blockIndex, blockIndex+1))
-	u.recordCount += recordCount
-	u.recordBytes += rawSize
-	if isSentAsStored {
-		u.wireBytes += index.SumSize(blockIndex, blockIndex+1)
-	} else {
-		u.wireBytes += rawSize + recordCount*page.ComputeRowSize(nil, nil)
-	}
+func (u *pageUsage) addBlock(index *blockfile.Index, blockIndex int) {
+	u.recordCount += index.SumRecordCount(blockIndex, blockIndex+1)
+	u.recordBytes += int(index.SumRawSize(blockIndex, blockIndex+1))
+	u.wireBytes += index.SumSize(blockIndex, blockIndex+1)
 }
 
 func (u *pageUsage) addWork(row *block.Row) {
@@ -92,12 +91,12 @@ func (v *View) ReadPage(options PageOptions) (body *page.Body, next position.Pos
 	}
 	if err == nil && next == b.interval.Start {
 		next, err = b.addRows()
+		b.body.Seal()
 	}
 	if err != nil {
 		b.body.Release()
 		return nil, position.Position{}, fmt.Errorf("read page of %v: %w", v.span, storeerr.Classify(err))
 	}
-	b.body.Seal()
 	if s.file != nil && s.file.IsRewritten() && v.reader.table.listSegments(v.span)[0].file != s.file {
 		v.reader.pagesDuringRewrite.Inc()
 	}
@@ -117,71 +116,14 @@ func (b *pageBuilder) canSendBlocks() bool {
 		b.options.MaxRecords >= minBlockPageRecords && int64(b.options.MaxBytes) >= minBlockPageBlocks*b.view.reader.sizes.Block
 }
 
-// closeCursor charges the delta rows that the page has read to its segment.
-func (b *pageBuilder) closeCursor(c *cursor) {
-	b.segment.scannedBytes.Add(c.getDeltaReadBytes())
-	c.close()
-}
-
-// errPageFull reports a block that does not fit.
-var errPageFull = errors.New("page is full")
-
-// addBlocks adds as many whole blocks as fit: clean ones as they are stored, and of the others the
-// live records as rows. It returns the start of the interval if not even one block fits.
-func (b *pageBuilder) addBlocks() (next position.Position, err error) {
-	scanner, err := b.view.openBlockScanner(b.segment, b.interval)
-	if err != nil {
-		return next, err
-	}
-	defer b.closeCursor(scanner.deltas)
-	var usage pageUsage
-	var cleanBlocks []int
-	next = b.interval.Start
-	for blockIndex := scanner.first; blockIndex < scanner.limit; blockIndex++ {
-		isClean, mark := scanner.isClean(blockIndex), b.body.GetMark()
-		usage.addBlock(scanner.index, blockIndex, isClean)
-		if usage.exceedsSize(&b.options) {
-			break
-		}
-		if isClean {
-			cleanBlocks = append(cleanBlocks, blockIndex)
-		} else if err := b.addMergedBlock(scanner, blockIndex, &usage); errors.Is(err, errPageFull) {
-			b.body.Truncate(mark)
-			break
-		} else if err != nil {
-			return next, err
-		}
-		next = scanner.getEnd(blockIndex)
-	}
-	if len(cleanBlocks) == 0 {
-		return next, nil
-	}
-	stored, err := scanner.blocks.reader.PrepareSend(cleanBlocks, b.options.Verify, b.view.reader.runner.yieldIfDue)
-	b.body.SetBlocks(stored)
-	return next, err
-}
-
-func (b *pageBuilder) addMergedBlock(scanner *blockScanner, blockIndex int, usage *pageUsage) error {
-	appendRecord := func(row *block.Row) { b.body.AppendRow(row.Hash, row.Key, row.Value, row.Version) }
-	return scanner.mergeBlock(blockIndex, appendRecord, func(row *block.Row) error {
-		usage.addWork(row)
-		if row.Version != 0 {
-			usage.addRecord(row.Key, row.ValueSize)
-		}
-		if usage.exceedsSize(&b.options) || usage.exceedsWork() {
-			return errPageFull
-		}
-		if row.Version != 0 {
-			appendRecord(row)
-		}
-		return nil
-	})
-}
+// chargeDeltaRows charges the delta rows that the page has read to its segment.
+func (b *pageBuilder) chargeDeltaRows(c *cursor) { b.segment.scannedBytes.Add(c.getDeltaReadBytes()) }
 
 // addRows merges and filters on the server, and adds only the records that the client asked for.
 func (b *pageBuilder) addRows() (next position.Position, err error) {
 	c := b.view.openCursor(b.interval)
-	defer b.closeCursor(c)
+	defer c.close()
+	defer b.chargeDeltaRows(c)
 	var usage pageUsage
 	var previous block.Row
 	for {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/encoding/symbols"
 	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/position"
 )
@@ -23,6 +24,8 @@ var errFileFull = errors.New("file is full")
 type rewriter struct {
 	writer  *blockfile.Writer
 	encoder block.Encoder
+	// usage holds the codes of the file. Its table omits the others, which may be parts of erased values.
+	usage symbols.Usage
 	// remainingBytes is the work of the records that the file still admits.
 	remainingBytes int64
 	previous       block.Row
@@ -31,19 +34,24 @@ type rewriter struct {
 }
 
 // writeFile returns a segment that covers the start of the view's only segment, which is frozen.
-func (r *rewriter) writeFile(view *View) (*segment, error) {
+func (r *rewriter) writeFile(view *View, tables *tableSelector) (_ *segment, err error) {
+	s := view.segments[0]
+	r.encoder.Table, err = tables.selectTable(view, min(r.remainingBytes, s.fileBytes+s.sumSealedBytes()))
+	if err != nil {
+		return nil, err
+	}
 	span := view.span
 	c := view.openCursor(span.Interval)
-	addRecord := c.visitRecords(r.addRecord)
-	err := c.walk(view.reader.deltas.Context(), walker{
+	r.encoder.AddedUsage, r.encoder.CopiedUsage = &r.usage, &r.usage
+	err = c.walk(view.reader.deltas.Context(), walker{
 		class: admission.ClassCompaction, sliceBytes: rewriteSliceBytes, afterSlice: r.writer.WriteChunks,
 		visit: func(row *block.Row) error {
 			// A row of the active delta stays in Pebble, and is durable no later than the new file. What
 			// it hides is dropped now, so that deletions free a disk that is too full for the old records.
-			if c.isAtActiveDelta() {
+			if row.Version == 0 || c.isAtActiveDelta() {
 				return nil
 			}
-			return addRecord(row)
+			return r.addRecord(c, row)
 		},
 	})
 	switch {
@@ -54,20 +62,20 @@ func (r *rewriter) writeFile(view *View) (*segment, error) {
 	case r.encoder.RecordCount() > 0:
 		r.writer.FinishBlock(r.blockBound, &r.encoder)
 	}
+	r.writer.SetTable(r.encoder.Table, r.usage.ToSet())
 	file, err := r.writer.Finish()
 	return newFileSegment(span, file), err
 }
 
-func (r *rewriter) addRecord(row *block.Row) error {
-	if !r.encoder.CanAdd(row.Key, row.Value) {
+func (r *rewriter) addRecord(c *cursor, row *block.Row) error {
+	if !r.encoder.CanAddSizes(len(row.Key), row.ValueSize) {
 		r.writer.FinishBlock(r.blockBound, &r.encoder)
 		r.blockBound = position.FindSeparator(r.previous.Position(), row.Position())
 		if r.remainingBytes <= 0 {
 			return errFileFull
 		}
 	}
-	r.encoder.Add(row.Hash, row.Key, row.Value, row.Version)
 	r.remainingBytes -= computeRowWork(row)
 	r.previous.Hash, r.previous.Key = row.Hash, append(r.previous.Key[:0], row.Key...)
-	return nil
+	return c.encodeRow(&r.encoder, row)
 }

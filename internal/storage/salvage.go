@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/telwick/telwick/internal/encoding/block"
@@ -90,15 +91,26 @@ func (o *SalvageOptions) openCopy(name string, openDeltas func(deltastore.Option
 	if err != nil {
 		return nil, errors.Join(err, engine.Close())
 	}
+	loadTables := sync.OnceValue(func() blockfile.SalvagedTables { return salvageTables(paths) })
 	for _, s := range engine.table.listKeyspace(KeyspaceData) {
 		if s.file == nil {
 			continue
 		}
 		if _, err := s.file.LoadIndex(); errors.Is(err, ErrCorrupt) {
-			o.OnProblem(cmp.Or(s.file.RebuildIndex(), err))
+			o.OnProblem(cmp.Or(s.file.RebuildIndex(loadTables()), err))
 		}
 	}
 	return engine, nil
+}
+
+func salvageTables(paths []string) blockfile.SalvagedTables {
+	tables := blockfile.SalvagedTables{}
+	for _, path := range paths {
+		// The reader of the file's records reports an error.
+		content, _ := os.ReadFile(path)
+		tables.AddFile(content)
+	}
+	return tables
 }
 
 // listBlockFiles returns the paths of the source's block files, oldest first.
@@ -157,15 +169,16 @@ func (m *rowMerger) addRow(row *block.Row) {
 
 func (m *rowMerger) addBlockFiles() error {
 	paths, err := m.options.listBlockFiles()
+	tables := salvageTables(paths)
 	for _, path := range paths {
 		content, err := os.ReadFile(path)
 		hasData := false
-		unreadableSize := blockfile.VisitIntactRecords(content, func(row *block.Row) { hasData = hasData || !m.options.IsSystemKey(row.Key) })
+		unreadableSize := blockfile.VisitIntactRecords(content, tables, func(row *block.Row) { hasData = hasData || !m.options.IsSystemKey(row.Key) })
 		if err != nil || unreadableSize > 0 {
 			m.options.OnProblem(cmp.Or(err, fmt.Errorf("%s is damaged or truncated", path)))
 		}
 		if hasData {
-			blockfile.VisitIntactRecords(content, m.addRow)
+			blockfile.VisitIntactRecords(content, tables, m.addRow)
 		}
 	}
 	return err

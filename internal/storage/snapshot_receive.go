@@ -110,6 +110,12 @@ func (r *snapshotReceiver) receiveFrame(ctx context.Context, frameIndex uint64) 
 			return err
 		}
 		return r.commitRows(ctx)
+	case frameTable:
+		table, _, err := block.DecodeTable(payload)
+		if err == nil {
+			r.writer.SetTable(table, table.Codes())
+		}
+		return err
 	case frameSegmentEnd:
 		return r.finishSegment(payload)
 	}

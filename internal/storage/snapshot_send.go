@@ -15,8 +15,8 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// A snapshot is a sequence of frames. For each segment in order, it has frames of blocks, then
-// frames of delta rows, then one frame that ends the segment. It ends with the segment
+// A snapshot is a sequence of frames. For each segment in order, it has frames of blocks, then their symbol
+// table if they need one, then frames of delta rows, then one frame that ends the segment. It ends with the segment
 // that reaches the end of the span.
 //
 // A frame is the checksum (8 bytes), format version (1), kind (1), payload size (4) and payload.
@@ -37,12 +37,15 @@ const (
 	frameRows
 	// frameSegmentEnd holds the size of the segment's start (2), the start and the end.
 	frameSegmentEnd
+	// frameTable holds a symbol table. Nodes of the first release know neither it nor symbol blocks.
+	frameTable
 )
 
 // WriteSnapshot writes the contents of the view to w, paced by the scheduler. It sends no dead
-// record, because the receiver would not know its age, and could not purge it in time.
-func (v *View) WriteSnapshot(ctx context.Context, w io.Writer) error {
-	sender := snapshotSender{view: v, writer: w, frame: make([]byte, frameHeaderSize), encoder: block.Encoder{Codec: blockCodec}}
+// record, because the receiver would not know its age, and could not purge it in time. Unless the
+// receiver acceptsSymbolBlocks, all blocks are column blocks.
+func (v *View) WriteSnapshot(ctx context.Context, w io.Writer, acceptsSymbolBlocks bool) error {
+	sender := snapshotSender{view: v, writer: w, frame: make([]byte, frameHeaderSize), acceptsSymbolBlocks: acceptsSymbolBlocks}
 	for _, s := range v.segments {
 		if err := sender.sendSegment(ctx, s); err != nil {
 			return fmt.Errorf("write snapshot of %v: %w", v.span, err)
@@ -52,11 +55,11 @@ func (v *View) WriteSnapshot(ctx context.Context, w io.Writer) error {
 }
 
 type snapshotSender struct {
-	view       *View
-	writer     io.Writer
-	frame      []byte
-	frameIndex uint64
-	encoder    block.Encoder
+	view                *View
+	writer              io.Writer
+	frame               []byte
+	frameIndex          uint64
+	acceptsSymbolBlocks bool
 }
 
 func (s *snapshotSender) sendSegment(ctx context.Context, source *segment) error {
@@ -89,11 +92,12 @@ func (s *snapshotSender) sendBlocks(ctx context.Context, source *segment, interv
 	if err != nil {
 		return err
 	}
-	defer scanner.deltas.close()
+	defer scanner.close()
+	table, _ := scanner.blocks.reader.GetTable()
 	blockIndex := scanner.first
 	fillFrame := func() (err error) {
 		for filteredBytes := int64(0); err == nil && blockIndex < scanner.limit && len(s.frame) < blockfile.MaxReadSize && filteredBytes < rewriteSliceBytes; blockIndex++ {
-			if scanner.isClean(blockIndex) {
+			if table == nil && scanner.isClean(blockIndex) {
 				err = s.appendStoredBlock(scanner, blockIndex)
 			} else {
 				err = s.appendFilteredBlock(scanner, blockIndex)
@@ -110,7 +114,10 @@ func (s *snapshotSender) sendBlocks(ctx context.Context, source *segment, interv
 			return err
 		}
 	}
-	return nil
+	if table != nil && s.acceptsSymbolBlocks {
+		s.frame = block.AppendTable(s.frame, table, scanner.splicer.usage.ToSet())
+	}
+	return s.sendFrame(ctx, frameTable)
 }
 
 func (s *snapshotSender) appendStoredBlock(scanner *blockScanner, blockIndex int) error {
@@ -122,12 +129,21 @@ func (s *snapshotSender) appendStoredBlock(scanner *blockScanner, blockIndex int
 
 // appendFilteredBlock appends a block without its dead records, unless it has no others.
 func (s *snapshotSender) appendFilteredBlock(scanner *blockScanner, blockIndex int) error {
-	addRecord := func(row *block.Row) { s.encoder.Add(row.Hash, row.Key, row.Value, row.Version) }
-	err := scanner.mergeBlock(blockIndex, addRecord, func(*block.Row) error { return nil })
-	if s.encoder.RecordCount() > 0 {
-		s.appendBound(scanner.index.GetBound(blockIndex))
-		s.frame, _ = s.encoder.Finish(s.frame)
+	if err := scanner.blocks.openBlock(blockIndex); err != nil {
+		return err
 	}
+	table, _ := scanner.blocks.reader.GetTable()
+	if scanner.isColumnBlock() || !s.acceptsSymbolBlocks {
+		table = nil
+	}
+	scanner.splicer.useTable(table)
+	boundOffset := len(s.frame)
+	s.appendBound(scanner.index.GetBound(blockIndex))
+	frame, err := scanner.spliceOpenBlock(s.frame, func(row *block.Row) error { return scanner.blocks.wrapError(scanner.splicer.Remove(row)) })
+	if len(frame) == len(s.frame) {
+		frame = frame[:boundOffset]
+	}
+	s.frame = frame
 	return err
 }
 

@@ -69,8 +69,10 @@ type blockSource struct {
 	interval position.Interval
 	// current is the index of the current block, and limit follows the last one.
 	current, limit int
-	rows           []block.Row
-	hasValues      bool
+	// rows are the records of the current block that next has yet to return, from the index nextIndex.
+	rows                        []block.Row
+	nextIndex                   int
+	hasValues, hasCheckedValues bool
 }
 
 func (s *blockSource) reset(reader *blockfile.Reader, file *blockfile.File, interval position.Interval) error {
@@ -89,14 +91,37 @@ func (s *blockSource) next() (*block.Row, error) {
 		}
 	}
 	row := &s.rows[0]
-	s.rows = s.rows[1:]
+	s.rows, s.nextIndex = s.rows[1:], s.nextIndex+1
 	return row, nil
 }
 
+// openBlock makes a block current without decoding its rows.
+func (s *blockSource) openBlock(blockIndex int) error {
+	s.current, s.rows = blockIndex, nil
+	return s.wrapError(s.reader.OpenBlock(blockIndex))
+}
+
 func (s *blockSource) enterBlock(blockIndex int) error {
+	s.current, s.rows, s.hasValues, s.hasCheckedValues = blockIndex, nil, false, false
 	rows, err := s.reader.ReadKeys(blockIndex)
-	s.current, s.rows, s.hasValues = blockIndex, block.TrimRows(rows, s.interval), false
+	if err != nil {
+		return s.wrapError(err)
+	}
+	first, limit, err := s.reader.GetDecoder().FindRange(s.interval)
+	s.rows, s.nextIndex = rows[first:limit], first
 	return s.wrapError(err)
+}
+
+// copyRow adds the last row to encoder as it is stored. It requires encoder.CanCopy.
+func (s *blockSource) copyRow(encoder *block.Encoder) error {
+	if !s.hasCheckedValues {
+		if err := s.reader.CheckValues(); err != nil {
+			return s.wrapError(err)
+		}
+		s.hasCheckedValues = true
+	}
+	encoder.Copy(s.reader.GetDecoder(), s.nextIndex-1, s.nextIndex)
+	return nil
 }
 
 func (s *blockSource) loadValue() error {

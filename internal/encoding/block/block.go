@@ -12,7 +12,7 @@ import (
 	"github.com/telwick/telwick/internal/base/limits"
 )
 
-// A block is a self-contained, checksummed sequence of records in position order:
+// A block is a checksummed sequence of records in position order. A column block is self-contained:
 //
 //	header | hashes (8 bytes each) | key column | value column
 //
@@ -27,12 +27,24 @@ const (
 	// MaxSize bounds a block, before and after compression.
 	MaxSize = TargetSize + limits.MaxKeySize + limits.MaxValueSize + 1<<10
 
-	formatVersion = 1
-	hashSize      = 8
+	hashSize = 8
 )
 
 // ErrChecksum reports bytes that fail a checksum or contradict their own counts and sizes.
 var ErrChecksum = errors.New("page data is corrupt")
+
+// Kind is the format of a block.
+type Kind uint8
+
+// The kinds of blocks. The first release knows only KindColumns.
+const (
+	// KindColumns compresses its keys together, and its values together.
+	KindColumns Kind = iota + 1
+	// KindSymbols encodes each record by itself, with a symbol table.
+	KindSymbols
+	// KindTable holds a symbol table in its key column, and no records.
+	KindTable
+)
 
 // Codec is the compression of a column.
 type Codec uint8
@@ -57,6 +69,7 @@ type Header struct {
 	// Checksum is the XXH3 of the rest of the key section, which includes valueChecksum. It
 	// therefore identifies the whole block.
 	Checksum      uint64
+	Kind          Kind
 	RecordCount   int
 	valueChecksum uint64
 	keys, values  column
@@ -64,6 +77,9 @@ type Header struct {
 
 // KeySectionSize returns the size of the block without its value column.
 func (h *Header) KeySectionSize() int {
+	if h.Kind != KindColumns {
+		return HeaderSize + h.keys.storedSize
+	}
 	return HeaderSize + hashSize*h.RecordCount + h.keys.storedSize
 }
 
@@ -71,13 +87,13 @@ func (h *Header) KeySectionSize() int {
 func (h *Header) Size() int { return h.KeySectionSize() + h.values.storedSize }
 
 // RawSize returns the size of both columns before compression. It exceeds the bytes of the keys
-// and values by a few bytes a record.
+// and values by at most a few bytes a record.
 func (h *Header) RawSize() int { return h.keys.rawSize + h.values.rawSize }
 
 // seal writes the header, with both checksums, into a block whose columns are complete.
 func (h *Header) seal(block []byte) {
 	h.valueChecksum = xxh3.Hash(block[h.KeySectionSize():])
-	block[8] = formatVersion
+	block[8] = byte(h.Kind)
 	dst := binary.LittleEndian.AppendUint16(block[:9], uint16(h.RecordCount))
 	for _, c := range [...]column{h.keys, h.values} {
 		dst = append(dst, byte(c.codec))
@@ -100,14 +116,15 @@ func ParseHeader(data []byte) (Header, error) {
 	}
 	h := Header{
 		Checksum:      binary.LittleEndian.Uint64(data),
+		Kind:          Kind(data[8]),
 		RecordCount:   int(binary.LittleEndian.Uint16(data[9:])),
 		keys:          parseColumn(data[11:]),
 		values:        parseColumn(data[20:]),
 		valueChecksum: binary.LittleEndian.Uint64(data[29:]),
 	}
-	// The containers of blocks have versions of their own, so another version here is damage.
-	if data[8] != formatVersion {
-		return Header{}, fmt.Errorf("%w: block format version %d, expected %d", ErrChecksum, data[8], formatVersion)
+	// The containers of blocks have versions of their own, so another kind here is damage.
+	if h.Kind < KindColumns || h.Kind > KindTable {
+		return Header{}, fmt.Errorf("%w: block has the unknown kind %d", ErrChecksum, h.Kind)
 	}
 	if h.Size() > MaxSize || h.RawSize() > MaxSize {
 		return Header{}, fmt.Errorf("%w: block claims %d stored and %d raw bytes", ErrChecksum, h.Size(), h.RawSize())

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/position"
 )
 
 func TestSmallBlockDoesNotStopCompression(t *testing.T) {
@@ -36,11 +37,17 @@ func FuzzDecode(f *testing.F) {
 	for codec := range CodecNone + 1 {
 		f.Add(encodeOneBlock(codec, buildSortedRows(3)...))
 	}
-	var decoder Decoder
+	decoder := Decoder{Table: trainTable("\x00")}
+	f.Add(encodeSymbolBlock(decoder.Table, buildSortedRows(3)))
+	f.Add(AppendTable(nil, decoder.Table, decoder.Table.Codes()))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		if header, err := ParseHeader(data); err == nil && header.Size() <= len(data) {
 			data = bytes.Clone(data)
 			header.seal(data[:header.Size()])
+			_, _, _ = DecodeTable(data)
+			if decoder.Open(data) == nil {
+				_, _ = decoder.FindRow(position.HashKey([]byte("key-1")), []byte("key-1"), data)
+			}
 			if rows, err := decoder.Decode(data); err == nil {
 				require.Len(t, rows, header.RecordCount)
 			}

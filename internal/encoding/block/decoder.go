@@ -9,19 +9,28 @@ import (
 	"github.com/minio/minlz"
 
 	"github.com/telwick/telwick/internal/base/bufferpool"
+	"github.com/telwick/telwick/internal/encoding/symbols"
 )
 
-// decodeSlack is spare capacity after a column, which lets zstd copy in whole vectors.
-const decodeSlack = 64
+// decodeSlack is spare capacity after a column, which lets the codecs copy in whole vectors.
+const decodeSlack = symbols.DecodeSlack
 
 // Decoder decodes one block at a time and reuses its memory. The zero value is ready for use.
 // It is not safe for concurrent use. It holds a channel, so it must stay in one synctest bubble.
 type Decoder struct {
 	// Buffers, if not nil, supplies the memory of decompressed columns until Release.
 	Buffers *bufferpool.Pool
+	// Table is the table of the symbol blocks, if there are any.
+	Table *symbols.Table
 
 	header Header
-	rows   []Row
+	// rows describes the open block only if hasRows. Otherwise probe receives one row at a time.
+	rows    []Row
+	hasRows bool
+	probe   [1]Row
+	// entries, storedKeys and storedValues describe an open symbol block. CheckValues sets storedValues.
+	entries                  []entry
+	storedKeys, storedValues []byte
 	// arena holds decompressed columns. When it is full it is replaced, so old slices stay valid.
 	arena []byte
 	// pooledArena is the latest arena from Buffers.
@@ -55,7 +64,13 @@ func (d *Decoder) Reset(rawSize int) { d.arena, d.arenaSizeHint = d.arena[:0], r
 func (d *Decoder) Rows() []Row { return d.rows }
 
 // CheckValues verifies the values of the last decoded block, which starts data, without decompressing them.
-func (d *Decoder) CheckValues(data []byte) error { return d.header.checkValueColumn(data) }
+func (d *Decoder) CheckValues(data []byte) error {
+	if err := d.header.checkValueColumn(data); err != nil {
+		return err
+	}
+	d.storedValues = data[d.header.KeySectionSize():d.header.Size()]
+	return nil
+}
 
 // Release returns memory to Buffers, and drops every reference to the last block and its rows.
 func (d *Decoder) Release() {
@@ -64,16 +79,49 @@ func (d *Decoder) Release() {
 		d.arena, d.pooledArena = nil, nil
 	}
 	clear(d.rows[:cap(d.rows)])
+	d.probe, d.storedKeys, d.storedValues, d.Table = [1]Row{}, nil, nil, nil
 }
 
 // Header returns the header of the last decoded block.
 func (d *Decoder) Header() *Header { return &d.header }
 
 // AppendKeys decodes the key section into Rows, and keeps the columns of earlier blocks.
-func (d *Decoder) AppendKeys(data []byte) (err error) {
-	if d.header, err = checkKeySection(data); err != nil {
+func (d *Decoder) AppendKeys(data []byte) error {
+	if err := d.open(data); err != nil {
 		return err
 	}
+	return d.decodeRows()
+}
+
+// Open is DecodeKeys for a caller that does not need Rows. It decodes no key of a symbol block.
+func (d *Decoder) Open(data []byte) error {
+	d.Reset(TargetSize)
+	return d.open(data)
+}
+
+func (d *Decoder) open(data []byte) (err error) {
+	d.header, err = checkKeySection(data)
+	d.hasRows, d.storedValues = d.header.Kind == KindColumns, nil
+	switch {
+	case err != nil:
+		return err
+	case d.header.Kind == KindColumns:
+		return d.decodeKeyColumn(data)
+	case d.header.Kind == KindSymbols:
+		return d.parseEntries(data)
+	}
+	return fmt.Errorf("%w: found a symbol table, expected a block of records", ErrChecksum)
+}
+
+func (d *Decoder) decodeRows() error {
+	if d.hasRows {
+		return nil
+	}
+	d.rows, d.hasRows = slices.Grow(d.rows[:0], d.header.RecordCount)[:d.header.RecordCount], true
+	return d.decodeSymbolKeys(d.rows, 0)
+}
+
+func (d *Decoder) decodeKeyColumn(data []byte) error {
 	hashes := data[HeaderSize:][:hashSize*d.header.RecordCount]
 	keys, err := d.decompress(data[HeaderSize+len(hashes):], d.header.keys)
 	if err != nil {
@@ -107,8 +155,11 @@ func (d *Decoder) AppendKeys(data []byte) (err error) {
 
 // DecodeValues fills in the values of the rows that DecodeKeys returned for the same block.
 func (d *Decoder) DecodeValues(data []byte) error {
-	if err := d.header.checkValueColumn(data); err != nil {
+	if err := d.CheckValues(data); err != nil {
 		return err
+	}
+	if d.header.Kind == KindSymbols {
+		return d.decodeSymbolValues(d.rows, 0)
 	}
 	values, err := d.decompress(data[d.header.KeySectionSize():], d.header.values)
 	if err != nil {

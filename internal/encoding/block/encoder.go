@@ -6,6 +6,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/minio/minlz"
+
+	"github.com/telwick/telwick/internal/encoding/symbols"
 )
 
 const (
@@ -23,27 +25,66 @@ type Encoder struct {
 	Codec Codec
 	// TargetSize is at most the constant of that name, which 0 stands for.
 	TargetSize int
+	// Table, if not nil, puts values of up to MaxSymbolValueSize into symbol blocks. It changes only
+	// between blocks.
+	Table *symbols.Table
+	// AddedUsage and CopiedUsage, if not nil, receive the codes that Add and Copy write.
+	AddedUsage, CopiedUsage *symbols.Usage
 
+	// The current block is in symbols, or else in hashes, keys and values.
+	symbols              symbolEncoder
 	zstdEncoder          *zstd.Encoder
 	hashes, keys, values []byte
 	skipCount            int
 }
 
 // RecordCount returns the number of records added since the last Finish.
-func (e *Encoder) RecordCount() int { return len(e.hashes) / hashSize }
+func (e *Encoder) RecordCount() int { return len(e.hashes)/hashSize + e.symbols.recordCount }
 
 // CanAdd reports whether a record fits in the current block. An empty block admits any record.
-func (e *Encoder) CanAdd(key, value []byte) bool {
+func (e *Encoder) CanAdd(key, value []byte) bool { return e.CanAddSizes(len(key), len(value)) }
+
+// CanAddSizes is CanAdd for a record that may not be decoded.
+func (e *Encoder) CanAddSizes(keySize, valueSize int) bool {
 	targetSize := e.TargetSize
 	if targetSize == 0 {
 		targetSize = TargetSize
 	}
-	size := len(e.hashes) + len(e.keys) + len(e.values)
-	return size == 0 || size+maxRecordFraming+len(key)+len(value) <= targetSize
+	size := len(e.hashes) + len(e.keys) + len(e.values) + e.symbols.getSize()
+	isSameKind := e.usesSymbols(valueSize) == (e.symbols.recordCount > 0)
+	return size == 0 || (isSameKind && size+maxRecordFraming+keySize+valueSize <= targetSize)
+}
+
+func (e *Encoder) usesSymbols(valueSize int) bool {
+	return e.Table != nil && valueSize <= MaxSymbolValueSize
+}
+
+// Reset discards the current block.
+func (e *Encoder) Reset() {
+	e.symbols.reset()
+	e.hashes, e.keys, e.values = e.hashes[:0], e.keys[:0], e.values[:0]
+}
+
+// CanCopy reports whether the open block of source is a symbol block for Table.
+func (e *Encoder) CanCopy(source *Decoder) bool {
+	return source.header.Kind == KindSymbols && e.Table != nil && e.Table.ID() == source.Table.ID()
+}
+
+// Copy is Add for the records in [first, limit) of source, which it does not decode. It requires
+// CanCopy and source.CheckValues.
+func (e *Encoder) Copy(source *Decoder, first, limit int) {
+	e.symbols.copyRecords(source, first, limit)
+	if e.CopiedUsage != nil {
+		source.markSymbols(e.CopiedUsage, first, limit)
+	}
 }
 
 // Add copies a record into the current block. It requires CanAdd and position order.
 func (e *Encoder) Add(hash uint64, key, value []byte, version uint64) {
+	if e.usesSymbols(len(value)) {
+		e.symbols.add(e.Table, e.AddedUsage, hash, Record{Key: key, Value: value, Version: version})
+		return
+	}
 	e.addKey(hash, key, len(value), version)
 	e.values = append(e.values, value...)
 }
@@ -56,7 +97,7 @@ func (e *Encoder) addKey(hash uint64, key []byte, valueSize int, version uint64)
 	e.keys = append(e.keys, key...)
 }
 
-// AppendRenumbered appends to dst the block whose keys source has just decoded, with consecutive
+// AppendRenumbered appends to dst the column block whose keys source has just decoded, with consecutive
 // versions from firstVersion. It verifies and copies the value column without decompressing it.
 // The encoder must be empty.
 func (e *Encoder) AppendRenumbered(dst, block []byte, source *Decoder, firstVersion uint64) ([]byte, Header, error) {
@@ -76,7 +117,7 @@ func (e *Encoder) AppendRenumbered(dst, block []byte, source *Decoder, firstVers
 
 // appendKeySection moves the keys of the current block to dst, after a blank header.
 func (e *Encoder) appendKeySection(dst []byte) ([]byte, Header) {
-	header := Header{RecordCount: e.RecordCount()}
+	header := Header{Kind: KindColumns, RecordCount: e.RecordCount()}
 	dst = append(append(dst, make([]byte, HeaderSize)...), e.hashes...)
 	dst, header.keys = e.appendColumn(dst, e.keys, e.Codec)
 	e.hashes, e.keys = e.hashes[:0], e.keys[:0]
@@ -85,6 +126,9 @@ func (e *Encoder) appendKeySection(dst []byte) ([]byte, Header) {
 
 // Finish appends the current block to dst, and starts the next one.
 func (e *Encoder) Finish(dst []byte) ([]byte, Header) {
+	if e.symbols.recordCount > 0 {
+		return e.symbols.finish(dst, e.Table.ID())
+	}
 	start := len(dst)
 	dst, header := e.appendKeySection(dst)
 	if e.skipCount > 0 {

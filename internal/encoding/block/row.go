@@ -26,11 +26,13 @@ type Row struct {
 func (r *Row) Position() position.Position { return position.New(r.Hash, r.Key) }
 
 // Compare orders rows by position.
-func (r *Row) Compare(other *Row) int {
-	if r.Hash != other.Hash {
-		return cmp.Compare(r.Hash, other.Hash)
+func (r *Row) Compare(other *Row) int { return r.compareKey(other.Hash, other.Key) }
+
+func (r *Row) compareKey(hash uint64, key []byte) int {
+	if r.Hash != hash {
+		return cmp.Compare(r.Hash, hash)
 	}
-	return bytes.Compare(r.Key, other.Key)
+	return bytes.Compare(r.Key, key)
 }
 
 // TrimRows returns the part of sorted rows that is inside interval.

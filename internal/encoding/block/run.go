@@ -7,7 +7,7 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// A run is a sequence of blocks that holds records in position order. It is the unit of a bulk
+// A run is a sequence of column blocks that holds records in position order. It is the unit of a bulk
 // write: a node stores its value columns as they arrive, and ignores its versions.
 
 // TargetRunRecords bounds the time for which a run of small records occupies a replica.
@@ -39,7 +39,7 @@ func (r *Run) Add(key, value []byte) {
 	r.recordCount, r.size = r.recordCount+1, r.size+len(key)+len(value)
 }
 
-// AddBlock copies an encoded block into the run. It requires CanAdd for the RecordCount and the
+// AddBlock copies a column block into the run. It requires CanAdd for the RecordCount and the
 // RawSize of header.
 func (r *Run) AddBlock(block []byte, header *Header) {
 	r.finishBlock()
@@ -102,6 +102,8 @@ func (d *Decoder) CheckRun(run []byte, interval position.Interval, expectedCount
 	if expectedCount < 1 || expectedCount > limits.MaxBatchMutations {
 		return fmt.Errorf("run claims %d records; expected 1 to %d", expectedCount, limits.MaxBatchMutations)
 	}
+	// Without a table, only column blocks decode. Nodes of every release can apply those.
+	d.Table = nil
 	c := runChecker{interval: interval}
 	err := d.VisitBlocks(run, func(block []byte, rows []Row) error {
 		if err := c.checkBlock(&d.header, rows); err != nil {

@@ -5,4 +5,4 @@ package page
 func GetBodyChecksum(body []byte) []byte { return body[:min(len(body), offsetRowCount)] }
 
 // GetChecksum is GetBodyChecksum for a sealed body.
-func (b *Body) GetChecksum() []byte { return GetBodyChecksum(b.data) }
+func (b *Body) GetChecksum() []byte { return GetBodyChecksum(b.head.data) }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/telwick/telwick/internal/base/bufferpool"
 	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/encoding/symbols"
 	"github.com/telwick/telwick/position"
 )
 
@@ -17,6 +18,8 @@ import (
 type CleanBlock struct {
 	FirstIndex, RecordCount int
 	Data                    []byte
+	// Table is nil for a column block.
+	Table *symbols.Table
 }
 
 // Decoder decodes bodies and reuses its memory between calls. The zero value is ready for use. It
@@ -27,6 +30,8 @@ type Decoder struct {
 	SkipsCleanValues bool
 	// Buffers, if not nil, supplies the memory of decompressed blocks until Release.
 	Buffers *bufferpool.Pool
+	// KnownTables are the tables whose symbols the server may have left out.
+	KnownTables []*symbols.Table
 
 	blockDecoder block.Decoder
 	rows         []Row
@@ -41,8 +46,8 @@ func (d *Decoder) Decode(body []byte, interval position.Interval) ([]Record, err
 	if len(body) < headerSize {
 		return nil, fmt.Errorf("%w: body of %d bytes has no header", ErrChecksum, len(body))
 	}
-	if body[offsetVersion] != formatVersion {
-		return nil, fmt.Errorf("page format version %d is not supported: expected %d", body[offsetVersion], formatVersion)
+	if body[offsetVersion] != versionWithoutTable && body[offsetVersion] != versionWithTable {
+		return nil, fmt.Errorf("page format version %d is not supported: expected up to %d", body[offsetVersion], versionWithTable)
 	}
 	rowsEnd := headerSize + int(binary.LittleEndian.Uint32(body[offsetRowsSize:]))
 	if rowsEnd > len(body) || xxh3.Hash(body[offsetRowCount:rowsEnd]) != binary.LittleEndian.Uint64(body[offsetChecksum:]) {
@@ -51,19 +56,44 @@ func (d *Decoder) Decode(body []byte, interval position.Interval) ([]Record, err
 	if err := d.parseRows(body[headerSize:rowsEnd], int(binary.LittleEndian.Uint32(body[offsetRowCount:])), interval); err != nil {
 		return nil, err
 	}
-	expected := StoredBlocks{
-		RawSize: int(binary.LittleEndian.Uint32(body[offsetRawSize:])),
-		Digest:  binary.LittleEndian.Uint64(body[offsetBlockDigest:]),
+	blocks, err := d.decodeTable(body[offsetVersion], body[rowsEnd:])
+	if err != nil {
+		return nil, err
 	}
-	if err := d.mergeBlocks(body[rowsEnd:], expected, interval); err != nil {
+	expected := BlockSummary{
+		RawSize: int(binary.LittleEndian.Uint32(body[offsetRawSize:])),
+		digest:  binary.LittleEndian.Uint64(body[offsetBlockDigest:]),
+	}
+	if err := d.mergeBlocks(blocks, expected, interval); err != nil {
 		return nil, err
 	}
 	return d.records, nil
 }
 
+// decodeTable sets the table of the blocks, and returns the data after it.
+func (d *Decoder) decodeTable(version byte, data []byte) (blocks []byte, err error) {
+	d.blockDecoder.Table = nil
+	if version == versionWithoutTable {
+		return data, nil
+	}
+	table, blocks, err := block.DecodeTable(data)
+	if err != nil {
+		return nil, err
+	}
+	for _, known := range d.KnownTables {
+		table = table.Extend(known)
+	}
+	d.blockDecoder.Table = table
+	return blocks, nil
+}
+
+// Table returns the symbol table of the last decoded body, extended by KnownTables, or nil.
+func (d *Decoder) Table() *symbols.Table { return d.blockDecoder.Table }
+
 // Release returns memory to Buffers, and drops every reference to the last body and its records.
 func (d *Decoder) Release() {
 	d.blockDecoder.Release()
+	d.KnownTables = nil
 	clear(d.rows)
 	clear(d.records)
 	clear(d.cleanBlocks)
@@ -91,14 +121,14 @@ func (d *Decoder) parseRows(data []byte, expectedCount int, interval position.In
 }
 
 // mergeBlocks decodes the blocks in data, and merges them with d.rows into d.records.
-func (d *Decoder) mergeBlocks(data []byte, expected StoredBlocks, interval position.Interval) error {
+func (d *Decoder) mergeBlocks(data []byte, expected BlockSummary, interval position.Interval) error {
 	if expected.RawSize > MaxRawSize {
 		return fmt.Errorf("%w: blocks claim %d raw bytes", ErrChecksum, expected.RawSize)
 	}
 	decoder := &d.blockDecoder
 	decoder.Buffers = d.Buffers
 	decoder.Reset(expected.RawSize)
-	var actual StoredBlocks
+	var actual BlockSummary
 	newerRows := d.rows
 	for len(data) > 0 && actual.RawSize <= expected.RawSize {
 		if err := decoder.AppendKeys(data); err != nil {
@@ -109,11 +139,10 @@ func (d *Decoder) mergeBlocks(data []byte, expected StoredBlocks, interval posit
 			return err
 		}
 		header := decoder.Header()
-		actual.RawSize += header.RawSize()
-		actual.Digest = ExtendDigest(actual.Digest, uint32(header.Checksum))
+		actual.addHeader(header)
 		data = data[header.Size():]
 	}
-	if actual.RawSize != expected.RawSize || actual.Digest != expected.Digest {
+	if actual.RawSize != expected.RawSize || actual.digest != expected.digest {
 		return fmt.Errorf("%w: the blocks are not the ones that the server indexed", ErrChecksum)
 	}
 	for i := range newerRows {
@@ -162,7 +191,11 @@ func (d *Decoder) mergeBlock(data []byte, newerRows []Row, interval position.Int
 		d.appendIfLive(row)
 	}
 	if isClean {
-		d.cleanBlocks = append(d.cleanBlocks, CleanBlock{FirstIndex: len(d.records) - len(blockRows), RecordCount: len(blockRows), Data: data})
+		clean := CleanBlock{FirstIndex: len(d.records) - len(blockRows), RecordCount: len(blockRows), Data: data}
+		if d.blockDecoder.Header().Kind == block.KindSymbols {
+			clean.Table = d.Table()
+		}
+		d.cleanBlocks = append(d.cleanBlocks, clean)
 	}
 	return newerRows
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/telwick/telwick/internal/bench/photo"
 	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/encoding/symbols"
 	"github.com/telwick/telwick/position"
 )
 
@@ -19,30 +20,51 @@ type memoryFile struct{ *bytes.Reader }
 
 func (memoryFile) Fd() uintptr { return ^uintptr(0) }
 
-func encodeBlocks(encoder *block.Encoder, rows []Row) StoredBlocks {
-	data := make([]byte, 0, 1<<10*len(rows))
-	var blocks StoredBlocks
+// storedBlocks is a file of blocks, with the headers that its index has for them.
+type storedBlocks struct {
+	data    []byte
+	headers []block.Header
+	table   *symbols.Table
+}
+
+func encodeBlocks(encoder *block.Encoder, rows []Row) storedBlocks {
+	blocks := storedBlocks{data: make([]byte, 0, 1<<10*len(rows)), table: encoder.Table}
 	for i, row := range rows {
 		encoder.Add(row.Hash, row.Key, row.Value, row.Version)
 		if i+1 == len(rows) || !encoder.CanAdd(rows[i+1].Key, rows[i+1].Value) {
 			var header block.Header
-			data, header = encoder.Finish(data)
-			blocks.RawSize += header.RawSize()
-			blocks.Digest = ExtendDigest(blocks.Digest, uint32(header.Checksum))
+			blocks.data, header = encoder.Finish(blocks.data)
+			blocks.headers = append(blocks.headers, header)
 		}
 	}
-	blocks.File, blocks.Extents = memoryFile{bytes.NewReader(data)}, []Extent{{Size: int64(len(data))}}
 	return blocks
 }
 
-func encodeBody(t require.TestingT, blocks StoredBlocks, newerRows []Row) []byte {
+func trainTable(rows []Row) *symbols.Table {
+	var samples [][]byte
+	for _, row := range rows {
+		samples = append(samples, row.Key, row.Value)
+	}
+	return symbols.Train(samples, func() {})
+}
+
+func encodeBody(t require.TestingT, blocks storedBlocks, newerRows []Row) []byte {
 	body := NewBody(0)
 	defer body.Release()
 	for _, row := range newerRows {
 		body.AppendRow(row.Hash, row.Key, row.Value, row.Version)
 	}
-	body.SetBlocks(blocks)
-	body.Seal()
+	body.SetFile(memoryFile{bytes.NewReader(blocks.data)}, nil)
+	var offset int64
+	for _, header := range blocks.headers {
+		body.AppendStoredBlock(offset, BlockSummary{Size: header.Size(), RawSize: header.RawSize()}, uint32(header.Checksum))
+		offset += int64(header.Size())
+	}
+	if blocks.table == nil {
+		body.Seal()
+	} else {
+		body.SealWithTable(blocks.table, blocks.table.Codes())
+	}
 	encoded, err := body.Encode()
 	require.NoError(t, err)
 	return encoded
@@ -75,6 +97,7 @@ func TestDecodeMergesAndTrims(t *testing.T) {
 		return position.New(rapid.Uint64Range(0, 5).Draw(t, "hash"), []byte(rapid.StringMatching("[abc]{1,2}").Draw(t, "key")))
 	})
 	var decoder Decoder
+	tables := []*symbols.Table{nil, symbols.Train([][]byte{bytes.Repeat([]byte("old"), 100)}, func() {})}
 	rapid.Check(t, func(t *rapid.T) {
 		a, b := positions.Draw(t, "a"), positions.Draw(t, "b")
 		interval := position.Interval{Start: position.Min(a, b), End: position.Max(a, b).Successor()}
@@ -88,7 +111,7 @@ func TestDecodeMergesAndTrims(t *testing.T) {
 			}
 			return sortRows(rows)
 		}
-		encoder := &block.Encoder{Codec: block.Codec(rapid.IntRange(0, 2).Draw(t, "codec")), TargetSize: 300}
+		encoder := &block.Encoder{Codec: block.Codec(rapid.IntRange(0, 2).Draw(t, "codec")), TargetSize: 300, Table: tables[rapid.IntRange(0, 1).Draw(t, "table")]}
 		blocks := encodeBlocks(encoder, drawRows("old", rapid.Uint64Min(1), position.All()))
 		body := encodeBody(t, blocks, drawRows("new", rapid.Uint64Range(0, 1), interval))
 
@@ -102,7 +125,7 @@ func TestDecodeMergesAndTrims(t *testing.T) {
 		actual, err := decoder.Decode(body, interval)
 		require.NoError(t, err)
 		for _, clean := range decoder.CleanBlocks() {
-			rows, err := new(block.Decoder).Decode(clean.Data)
+			rows, err := (&block.Decoder{Table: clean.Table}).Decode(clean.Data)
 			require.NoError(t, err)
 			require.Len(t, rows, clean.RecordCount)
 			for i, row := range rows {
@@ -119,7 +142,12 @@ func TestDecodeMergesAndTrims(t *testing.T) {
 
 func TestDecodeDetectsEveryChangedByteAndTruncation(t *testing.T) {
 	rows := buildPhotoRows(6)
-	body := encodeBody(t, encodeBlocks(&block.Encoder{TargetSize: 3000}, rows[1:]), rows[:1])
+	requireDetectedDamage(t, rows, nil)
+	requireDetectedDamage(t, rows, trainTable(rows))
+}
+
+func requireDetectedDamage(t *testing.T, rows []Row, table *symbols.Table) {
+	body := encodeBody(t, encodeBlocks(&block.Encoder{TargetSize: 3000, Table: table}, rows[1:]), rows[:1])
 	var decoder Decoder
 	records, err := decoder.Decode(body, position.All())
 	require.NoError(t, err)
@@ -135,9 +163,12 @@ func TestDecodeDetectsEveryChangedByteAndTruncation(t *testing.T) {
 		require.ErrorIs(t, err, ErrChecksum, "changed at %d, without decompression", offset)
 		body[offset] ^= 0x10
 	}
-	body[offsetVersion]++
+	body[offsetVersion] ^= versionWithTable ^ versionWithoutTable
 	_, err = decoder.Decode(body, position.All())
-	require.ErrorContains(t, err, "version 2 is not supported")
+	require.ErrorIs(t, err, ErrChecksum)
+	body[offsetVersion] = versionWithTable + 1
+	_, err = decoder.Decode(body, position.All())
+	require.ErrorContains(t, err, "version 3 is not supported")
 }
 
 func TestDecodeDetectsMisplacedBlock(t *testing.T) {
@@ -145,7 +176,7 @@ func TestDecodeDetectsMisplacedBlock(t *testing.T) {
 	indexed := encodeBlocks(&block.Encoder{}, rows)
 	rows[0].Hash--
 	stored := encodeBlocks(&block.Encoder{}, rows)
-	stored.Digest = indexed.Digest
+	stored.headers[0].Checksum = indexed.headers[0].Checksum
 	_, err := new(Decoder).Decode(encodeBody(t, stored, nil), position.All())
 	require.ErrorIs(t, err, ErrChecksum)
 }
@@ -166,20 +197,24 @@ func FuzzDecode(f *testing.F) {
 	for codec := range block.CodecNone + 1 {
 		f.Add(encodeBody(f, encodeBlocks(&block.Encoder{Codec: codec}, buildPhotoRows(3)), nil))
 	}
-	f.Add(encodeBody(f, StoredBlocks{}, buildPhotoRows(2)))
+	f.Add(encodeBody(f, encodeBlocks(&block.Encoder{Table: trainTable(buildPhotoRows(5))}, buildPhotoRows(3)), nil))
+	f.Add(encodeBody(f, storedBlocks{}, buildPhotoRows(2)))
 	var decoder Decoder
 	f.Fuzz(func(t *testing.T, body []byte) {
 		if records, err := decoder.Decode(body, position.All()); err == nil {
-			require.LessOrEqual(t, len(records), len(body)/8)
+			require.LessOrEqual(t, len(records), len(body)/5)
 		}
 	})
 }
 
 func BenchmarkBlocks(b *testing.B) {
 	rows := buildPhotoRows(3000)
-	for codec, name := range []string{"zstd", "minlz", "none"} {
+	for codec, name := range []string{"zstd", "minlz", "none", "symbols"} {
 		for _, size := range []int{16 << 10, 32 << 10, 64 << 10} {
 			encoder := &block.Encoder{Codec: block.Codec(codec), TargetSize: size}
+			if name == "symbols" {
+				encoder.Table = trainTable(buildPhotoRows(30_000)[:1000])
+			}
 			body := encodeBody(b, encodeBlocks(encoder, rows), nil)
 			runBenchmark := func(operation string, run func()) {
 				b.Run(fmt.Sprintf("%s/%s/%dKiB", operation, name, size>>10), func(b *testing.B) {

@@ -198,7 +198,7 @@ func TestAlteredManifestIsRefused(t *testing.T) {
 		"overlap":           func(m *Manifest) { m.Files[0].Interval.End = m.Files[1].Interval.End },
 		"records, expected": func(m *Manifest) { m.Files[2].Interval.End, m.Files = position.End(), m.Files[:3] },
 		"invalid name":      func(m *Manifest) { m.Files[0].Name = "../" + m.Files[0].Name },
-		"format version 2":  func(m *Manifest) { m.FormatVersion = 2 },
+		"format version 3":  func(m *Manifest) { m.FormatVersion = 3 },
 		"cluster_id":        func(m *Manifest) { m.ClusterID = "" },
 	} {
 		manifest := original.Manifest
@@ -250,7 +250,7 @@ func TestFileWithDamagedValuesIsMissingWithoutAManifest(t *testing.T) {
 }
 
 func TestNewerNativeFileIsRefused(t *testing.T) {
-	assert.ErrorContains(t, new(nativeDecoder).reset(strings.NewReader("TELWICK\x02")), "format version 2")
+	assert.ErrorContains(t, new(nativeDecoder).reset(strings.NewReader("TELWICK\x03")), "format version 3")
 }
 
 func FuzzDecode(f *testing.F) {

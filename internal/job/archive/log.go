@@ -110,7 +110,7 @@ func readCheckpoints(ctx context.Context, store blob.Store, listing map[string]i
 		if entry.IsSnapshot {
 			log.files = nil
 		}
-		entry.FormatVersion = min(entry.FormatVersion, formatVersion) // The header becomes the manifest's.
+		entry.FormatVersion = entry.Format.getVersion() // The header becomes the manifest's.
 		log.last, log.lastSequence, log.files = entry, sequences[i], append(log.files, entry.Files...)
 	}
 	return log, nil

@@ -19,9 +19,18 @@ import (
 
 const (
 	// ManifestName is the file whose presence marks a finished export.
-	ManifestName  = "manifest.json"
-	formatVersion = 1
+	ManifestName = "manifest.json"
+	// formatVersion 2 added symbol blocks to native files.
+	formatVersion = 2
 )
+
+// getVersion returns the oldest version that describes the files that this program writes.
+func (f Format) getVersion() int {
+	if f == FormatNative {
+		return formatVersion
+	}
+	return 1
+}
 
 // Test for these errors with errors.Is. Both have the code of invalid input.
 var (
@@ -120,7 +129,7 @@ func decodeDocument[Document Manifest | checkpoint](name string, content []byte,
 
 // validate sorts the files, and checks everything but their coverage and their content.
 func (m *Manifest) validate(name string) error {
-	if m.FormatVersion != formatVersion || !m.Format.IsValid() || m.ClusterID == "" || m.StartTime.IsZero() {
+	if m.FormatVersion < 1 || !m.Format.IsValid() || m.ClusterID == "" || m.StartTime.IsZero() {
 		return newDamageError(name, "format_version, format, cluster_id or start_time is missing or invalid")
 	}
 	sortFiles(m.Files)

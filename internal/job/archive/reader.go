@@ -85,7 +85,7 @@ type rowDecoder interface {
 	next() (*page.Row, error)
 	// loadValue sets the value of the last row.
 	loadValue() error
-	// getBlock returns the block that the last row starts, with its rows, or nil.
+	// getBlock returns the column block that the last row starts, with its rows, or nil.
 	getBlock() (data []byte, header *block.Header, rows []page.Row)
 }
 
@@ -127,7 +127,7 @@ type Chunk struct {
 	Header *block.Header
 }
 
-// NextChunk is Next, but returns a block whole if it is inside the interval and has at most
+// NextChunk is Next, but returns a column block whole if it is inside the interval and has at most
 // maxBlockRecords records.
 func (c *Cursor) NextChunk(ctx context.Context, maxBlockRecords int) (Chunk, error) {
 	first, err := c.nextKey(ctx)
@@ -258,12 +258,14 @@ func (d *nativeDecoder) reset(content io.Reader) error {
 	if err := d.extendBlock(len(nativeMagic)); err != nil {
 		return err
 	}
-	if version, ok := bytes.CutPrefix(d.encoded, []byte(nativeMagic[:len(nativeMagic)-1])); ok && version[0] > formatVersion {
-		return fmt.Errorf("has format version %d, and this program reads only version %d", version[0], formatVersion)
-	}
-	if string(d.encoded) != nativeMagic {
+	version, isNative := bytes.CutPrefix(d.encoded, []byte(nativeMagic[:len(nativeMagic)-1]))
+	if !isNative || version[0] == 0 {
 		return fmt.Errorf("starts with %q, expected %q", d.encoded, nativeMagic)
 	}
+	if version[0] > formatVersion {
+		return fmt.Errorf("has format version %d, and this program reads up to version %d", version[0], formatVersion)
+	}
+	d.decoder.Table = nil
 	return nil
 }
 
@@ -289,7 +291,7 @@ func (d *nativeDecoder) loadValue() (err error) {
 }
 
 func (d *nativeDecoder) getBlock() ([]byte, *block.Header, []page.Row) {
-	if d.readCount != 1 {
+	if d.readCount != 1 || d.decoder.Header().Kind != block.KindColumns {
 		return nil, nil, nil
 	}
 	return d.encoded, d.decoder.Header(), d.rows
@@ -305,6 +307,13 @@ func (d *nativeDecoder) decodeBlock() error {
 		return err
 	}
 	if err := d.extendBlock(header.Size()); err != nil {
+		return err
+	}
+	if header.Kind == block.KindTable {
+		table, _, err := block.DecodeTable(d.encoded)
+		if err == nil {
+			d.decoder.Table = table.Extend(d.decoder.Table)
+		}
 		return err
 	}
 	d.rows, err = d.decoder.DecodeKeys(d.encoded)

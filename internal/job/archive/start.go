@@ -18,7 +18,7 @@ import (
 // unfinished export, it passes its header to checkResume. The caller must Close the run.
 func StartRun(ctx context.Context, store blob.Store, header Header, checkResume func(Header) error) (_ *Run, err error) {
 	host, _ := os.Hostname() // Without a name, a takeover waits for the lease.
-	header.FormatVersion = formatVersion
+	header.FormatVersion = header.Format.getVersion()
 	run := &Run{store: store, Header: header, continuations: map[string]bool{}, owner: owner{Host: host, ProcessID: os.Getpid(), Nonce: rand.Text()}}
 	run.lock, err = store.Lock()
 	switch {

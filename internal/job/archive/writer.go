@@ -10,13 +10,14 @@ import (
 	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/jsonl"
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/encoding/symbols"
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/position"
 )
 
 const (
 	// nativeMagic starts a native file. Its last byte is the format version.
-	nativeMagic = "TELWICK\x01"
+	nativeMagic = "TELWICK\x02"
 	// flushSize keeps the output buffer in the processor's cache.
 	flushSize = 256 << 10
 )
@@ -32,6 +33,8 @@ type FileWriter struct {
 	output       blob.Writer
 	checksum     *xxh3.Hasher
 	creationTime time.Time
+	// table is the symbol table that a reader has at the end of the file, or nil.
+	table *symbols.Table
 }
 
 // Encoder holds the buffers of FileWriter.Append, so that memory follows the number of workers
@@ -62,7 +65,7 @@ func (w *FileWriter) Append(encoder *Encoder, end position.Position, records []p
 			index++
 		case len(cleanBlocks) > 0 && cleanBlocks[0].FirstIndex == index:
 			encoder.finishBlock()
-			encoder.buffer = append(encoder.buffer, cleanBlocks[0].Data...)
+			encoder.buffer = append(w.appendMissingSymbols(encoder.buffer, cleanBlocks[0].Table), cleanBlocks[0].Data...)
 			index, cleanBlocks = index+cleanBlocks[0].RecordCount, cleanBlocks[1:]
 		default:
 			if !encoder.blocks.CanAdd(record.Key, record.Value) {
@@ -81,6 +84,23 @@ func (w *FileWriter) Append(encoder *Encoder, end position.Position, records []p
 	w.file.Interval.End = end
 	w.file.RecordCount += int64(len(records))
 	return w.flush(encoder)
+}
+
+// appendMissingSymbols appends the part of table, which may be nil, that a reader of the file lacks.
+func (w *FileWriter) appendMissingSymbols(dst []byte, table *symbols.Table) []byte {
+	if table == nil || table == w.table {
+		return dst
+	}
+	missing := table.Codes()
+	isKnown := w.table != nil && w.table.ID() == table.ID()
+	if isKnown {
+		missing.RemoveAll(new(w.table.Codes()))
+	}
+	w.table = table.Extend(w.table)
+	if isKnown && missing.Len() == 0 {
+		return dst
+	}
+	return block.AppendTable(dst, table, missing)
 }
 
 func (e *Encoder) finishBlock() {

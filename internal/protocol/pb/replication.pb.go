@@ -831,9 +831,11 @@ type SnapshotReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Error *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	// The recipient has already applied the snapshot's index, so the transfer ends with success.
-	IsCurrent     bool `protobuf:"varint,2,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCurrent bool `protobuf:"varint,2,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	// False from a node of the first release, which stores only column blocks.
+	AcceptsSymbolBlocks bool `protobuf:"varint,3,opt,name=accepts_symbol_blocks,json=acceptsSymbolBlocks,proto3" json:"accepts_symbol_blocks,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *SnapshotReply) Reset() {
@@ -876,6 +878,13 @@ func (x *SnapshotReply) GetError() *Error {
 func (x *SnapshotReply) GetIsCurrent() bool {
 	if x != nil {
 		return x.IsCurrent
+	}
+	return false
+}
+
+func (x *SnapshotReply) GetAcceptsSymbolBlocks() bool {
+	if x != nil {
+		return x.AcceptsSymbolBlocks
 	}
 	return false
 }
@@ -1043,11 +1052,12 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\x0eSnapshotHeader\x124\n" +
 	"\x05state\x18\x01 \x01(\v2\x1e.telwick.internal.ReplicaStateR\x05state\"E\n" +
 	"\x0fSnapshotTrailer\x122\n" +
-	"\x15learner_barrier_index\x18\x01 \x01(\x04R\x13learnerBarrierIndex\"]\n" +
+	"\x15learner_barrier_index\x18\x01 \x01(\x04R\x13learnerBarrierIndex\"\x91\x01\n" +
 	"\rSnapshotReply\x12-\n" +
 	"\x05error\x18\x01 \x01(\v2\x17.telwick.internal.ErrorR\x05error\x12\x1d\n" +
 	"\n" +
-	"is_current\x18\x02 \x01(\bR\tisCurrent\",\n" +
+	"is_current\x18\x02 \x01(\bR\tisCurrent\x122\n" +
+	"\x15accepts_symbol_blocks\x18\x03 \x01(\bR\x13acceptsSymbolBlocks\",\n" +
 	"\x0fChecksumRequest\x12\x19\n" +
 	"\bcheck_id\x18\x01 \x01(\x06R\acheckId\"m\n" +
 	"\x11QuarantineRequest\x12!\n" +

@@ -57,7 +57,7 @@ func (r *Receiver) receiveSnapshot(ctx context.Context, stream *stream) error {
 		return err
 	}
 	defer r.Installer.ReleaseSpan(descriptor.PartitionId)
-	if err := stream.writeMessage(&pb.SnapshotReply{}); err != nil {
+	if err := stream.writeMessage(&pb.SnapshotReply{AcceptsSymbolBlocks: true}); err != nil {
 		return err
 	}
 	staged, err := r.Engine.ReceiveSnapshot(ctx, state.Span(), stream)

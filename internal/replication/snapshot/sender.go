@@ -39,13 +39,13 @@ func (s *Sender) Send(ctx context.Context, nodeID uint64, snapshot statemachine.
 	}
 	stream := openStream(ctx, conn, s.IsPeerAlive)
 	defer stream.close()
-	isCurrent, err = exchangeMessages(stream, &pb.SnapshotHeader{State: snapshot.State})
-	if isCurrent || err != nil {
-		return isCurrent, err
+	reply, err := exchangeMessages(stream, &pb.SnapshotHeader{State: snapshot.State})
+	if reply.GetIsCurrent() || err != nil {
+		return reply.GetIsCurrent(), err
 	}
 	s.Hooks.Reach(testhook.SnapshotAfterView)
 	writer := &recordWriter{stream: stream, scheduler: s.Scheduler}
-	if err := snapshot.View.WriteSnapshot(ctx, writer); err != nil {
+	if err := snapshot.View.WriteSnapshot(ctx, writer, reply.AcceptsSymbolBlocks); err != nil {
 		if writer.err == nil && ctx.Err() == nil {
 			return false, fmt.Errorf("%w: %w", ErrRead, err)
 		}
@@ -55,7 +55,8 @@ func (s *Sender) Send(ctx context.Context, nodeID uint64, snapshot statemachine.
 	if err != nil {
 		return false, err
 	}
-	return exchangeMessages(stream, trailer)
+	reply, err = exchangeMessages(stream, trailer)
+	return reply.GetIsCurrent(), err
 }
 
 func (s *Sender) dialNode(ctx context.Context, nodeID uint64) (*wire.Conn, error) {
@@ -68,19 +69,19 @@ func (s *Sender) dialNode(ctx context.Context, nodeID uint64) (*wire.Conn, error
 	return s.Dialer.Dial(ctx, wire.Target{Address: address, NodeID: nodeID}, pb.Channel_CHANNEL_SNAPSHOT)
 }
 
-// exchangeMessages sends message, and returns the content of the reply.
-func exchangeMessages(stream *stream, message proto.Message) (isCurrent bool, err error) {
+// exchangeMessages sends message, and returns the reply or its error.
+func exchangeMessages(stream *stream, message proto.Message) (*pb.SnapshotReply, error) {
 	if err := stream.writeMessage(message); err != nil {
-		return false, err
+		return nil, err
 	}
-	var reply pb.SnapshotReply
-	if err := stream.readMessage(&reply); err != nil {
-		return false, err
+	reply := &pb.SnapshotReply{}
+	if err := stream.readMessage(reply); err != nil {
+		return nil, err
 	}
 	if reply.Error != nil {
-		return false, reply.Error
+		return nil, reply.Error
 	}
-	return reply.IsCurrent, nil
+	return reply, nil
 }
 
 // recordWriter reports the network's queueing delay to the scheduler, and keeps the last error.

@@ -10,7 +10,6 @@ import (
 	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/protocol/pb"
-	"github.com/telwick/telwick/internal/storage"
 	"github.com/telwick/telwick/position"
 )
 
@@ -134,10 +133,7 @@ func (r *response) addTokens(size int) {
 }
 
 func (r *response) build() error {
-	body, next, routes, err := r.reader.ReadPage(r.interval, storage.PageOptions{
-		Prefix: r.request.Prefix, KeysOnly: r.request.KeysOnly, ValueDigests: r.request.ValueDigests, Verify: r.request.Verify,
-		MaxRecords: int(r.request.MaxRecords), MaxBytes: int(r.request.MaxBytes),
-	})
+	body, next, routes, err := r.reader.ReadPage(r.interval, buildPageOptions(&r.request))
 	if err != nil {
 		return err
 	}

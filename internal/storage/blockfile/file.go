@@ -10,10 +10,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
+	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/encoding/symbols"
 	"github.com/telwick/telwick/internal/storage/storeerr"
 )
 
-// Summary identifies a block file: its blocks, followed by their index. The segment table
+// Summary identifies a block file: its blocks, their symbol table if they need one, and their index. The segment table
 // holds the summary, so a file that is stale or belongs elsewhere fails IndexChecksum.
 type Summary struct {
 	Number, IndexChecksum            uint64
@@ -24,8 +26,9 @@ type Summary struct {
 // File is an immutable file of blocks. It is opened on first use and stays open.
 type File struct {
 	Summary
-	fs   vfs.FS
-	path string
+	fs     vfs.FS
+	path   string
+	tables *tableRegistry
 	// referenceCount counts segments (in the table, retired or staged), views and bodies.
 	referenceCount atomic.Int32
 	contents       atomic.Pointer[fileContents]
@@ -37,6 +40,9 @@ type File struct {
 type fileContents struct {
 	handle vfs.File
 	index  Index
+	// table is nil without symbol blocks. It may have more symbols than the codes that the file uses.
+	table *symbols.Table
+	codes *symbols.Set
 }
 
 // Acquire adds a reference to a file that has one. Like Release, it accepts a nil file.
@@ -71,6 +77,15 @@ func (f *File) LoadIndex() (*Index, error) {
 	return &contents.index, nil
 }
 
+// LoadTable returns a table for the symbol blocks of the file, or nil if it has none.
+func (f *File) LoadTable() (*symbols.Table, error) {
+	contents, err := f.open()
+	if err != nil {
+		return nil, err
+	}
+	return contents.table, nil
+}
+
 // GetLoadedIndex returns the index, or nil if that would need I/O.
 func (f *File) GetLoadedIndex() *Index {
 	if contents := f.contents.Load(); contents != nil {
@@ -93,7 +108,11 @@ func (f *File) open() (*fileContents, error) {
 		return nil, err
 	}
 	contents := &fileContents{handle: handle}
-	if contents.index, err = f.readIndex(handle); err != nil {
+	contents.index, err = f.readIndex(handle)
+	if err == nil {
+		err = f.readTable(contents)
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("read the index of %s: %w", f.path, err), handle.Close())
 	}
 	if !f.contents.CompareAndSwap(nil, contents) {
@@ -111,6 +130,24 @@ func (f *File) readIndex(handle vfs.File) (Index, error) {
 		return Index{}, fmt.Errorf("%w: checksum mismatch", storeerr.ErrCorrupt)
 	}
 	return decodeIndex(encoded, int(f.BlockCount))
+}
+
+// readTable reads the symbol table between the blocks and the index, if there is one.
+func (f *File) readTable(contents *fileContents) error {
+	offset := contents.index.getTotals().Offset
+	if offset >= f.IndexOffset {
+		return nil
+	}
+	encoded := make([]byte, f.IndexOffset-offset)
+	if err := readFullAt(contents.handle, encoded, int64(offset)); err != nil {
+		return err
+	}
+	table, _, err := block.DecodeTable(encoded)
+	if err != nil {
+		return storeerr.Classify(err)
+	}
+	contents.table, contents.codes = f.tables.share(table), new(table.Codes())
+	return nil
 }
 
 func (f *File) close() error {

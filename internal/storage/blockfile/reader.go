@@ -3,9 +3,9 @@ package blockfile
 import (
 	"bytes"
 	"fmt"
-	"sort"
 
 	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/encoding/symbols"
 	"github.com/telwick/telwick/internal/storage/storeerr"
 	"github.com/telwick/telwick/position"
 )
@@ -26,7 +26,8 @@ type Reader struct {
 	// data holds the current block, and any before limit that were read with it.
 	data           []byte
 	current, limit int
-	readSize       int
+	// readSize is the size of the next read, and maxReadSize its bound.
+	readSize, maxReadSize int
 }
 
 // AcquireReader returns a pooled reader, which the caller releases.
@@ -50,13 +51,22 @@ func (r *Reader) Reset(file *File, interval position.Interval) (first, limit int
 }
 
 func (r *Reader) openFile(file *File) (err error) {
-	r.file, r.data, r.readSize = file, nil, 0
+	r.file, r.data, r.readSize, r.maxReadSize = file, nil, 0, MaxReadSize
 	r.contents, err = file.open()
+	if err == nil {
+		r.decoder.Table = r.contents.table
+	}
 	return err
 }
 
 // GetIndex returns the index of the file.
 func (r *Reader) GetIndex() *Index { return &r.contents.index }
+
+// GetTable returns the symbol table of the file and the codes that its blocks use, or nil.
+func (r *Reader) GetTable() (*symbols.Table, *symbols.Set) { return r.contents.table, r.contents.codes }
+
+// GetDecoder returns the decoder that holds the current block.
+func (r *Reader) GetDecoder() *block.Decoder { return &r.decoder }
 
 // readBlock makes data start with a block.
 func (r *Reader) readBlock(blockIndex int) error {
@@ -66,7 +76,7 @@ func (r *Reader) readBlock(blockIndex int) error {
 		return nil
 	}
 	size := index.SumSize(blockIndex, index.findReadLimit(blockIndex, r.limit, r.readSize))
-	r.readSize = min(2*size, MaxReadSize)
+	r.readSize = min(2*size, r.maxReadSize)
 	return r.read(blockIndex, size)
 }
 
@@ -104,19 +114,36 @@ func (r *Reader) ReadKeys(blockIndex int) ([]block.Row, error) {
 	if err := r.readBlock(blockIndex); err != nil {
 		return nil, err
 	}
-	return r.decodeKeys()
-}
-
-func (r *Reader) decodeKeys() ([]block.Row, error) {
 	rows, err := r.decoder.DecodeKeys(r.data)
-	if err == nil {
-		err = r.contents.index.checkHeader(r.current, r.decoder.Header())
-	}
-	if err != nil {
-		return nil, r.wrapError(err)
+	if err := r.checkOpenBlock(err); err != nil {
+		return nil, err
 	}
 	return rows, nil
 }
+
+// OpenBlock is ReadKeys for a caller that needs no rows.
+func (r *Reader) OpenBlock(blockIndex int) error {
+	if err := r.readBlock(blockIndex); err != nil {
+		return err
+	}
+	return r.checkOpenBlock(r.decoder.Open(r.data))
+}
+
+// checkOpenBlock returns decodeErr, or else an error if the block is not the one that the index expects.
+func (r *Reader) checkOpenBlock(decodeErr error) error {
+	if decodeErr != nil {
+		return r.wrapError(decodeErr)
+	}
+	return r.wrapError(r.contents.index.checkHeader(r.current, r.decoder.Header()))
+}
+
+// StartSplice calls splicer.Start for the current block.
+func (r *Reader) StartSplice(splicer *block.Splicer, dst []byte, interval position.Interval) error {
+	return r.wrapError(splicer.Start(dst, &r.decoder, r.data, interval))
+}
+
+// CheckValues verifies the values of the current block without decoding them.
+func (r *Reader) CheckValues() error { return r.wrapError(r.decoder.CheckValues(r.data)) }
 
 // DecodeValues fills in the values of the rows that ReadKeys has returned.
 func (r *Reader) DecodeValues() error { return r.wrapError(r.decoder.DecodeValues(r.data)) }
@@ -144,9 +171,6 @@ func (s *Set) FindRecord(file *File, hash uint64, key []byte, value *[]byte) (ui
 		return 0, err
 	}
 	if value != nil {
-		if err := r.DecodeValues(); err != nil {
-			return 0, err
-		}
 		*value = bytes.Clone(row.Value)
 		s.records.add(file.Number, row)
 	}
@@ -166,11 +190,13 @@ func (r *Reader) findRow(file *File, hash uint64, key []byte, needsValue bool) (
 	if err := r.read(blockIndex, size); err != nil {
 		return nil, err
 	}
-	rows, err := r.decodeKeys()
-	target := block.Row{Hash: hash, Record: block.Record{Key: key}}
-	i, isFound := sort.Find(len(rows), func(i int) int { return target.Compare(&rows[i]) })
-	if !isFound {
+	if err := r.checkOpenBlock(r.decoder.Open(r.data)); err != nil {
 		return nil, err
 	}
-	return &rows[i], nil
+	var data []byte
+	if needsValue {
+		data = r.data
+	}
+	row, err := r.decoder.FindRow(hash, key, data)
+	return row, r.wrapError(err)
 }

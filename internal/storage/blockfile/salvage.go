@@ -5,21 +5,51 @@ import (
 	"io"
 
 	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/encoding/symbols"
 	"github.com/telwick/telwick/position"
 )
 
+// SalvagedTables holds the symbols of intact tables by their ID. Files share most of their symbols, so
+// other files supply those of a file whose own table is lost.
+type SalvagedTables map[symbols.ID]*symbols.Table
+
+// AddFile adds the symbol table in the content of a file, if it has an intact one.
+func (t SalvagedTables) AddFile(content []byte) {
+	visitIntactBlocks(content, func(data []byte) bool {
+		if table, _, err := block.DecodeTable(data); err == nil {
+			t[table.ID()] = table.Extend(t[table.ID()])
+		}
+		return true
+	})
+}
+
 // VisitIntactRecords visits the records of the intact blocks in the content of a file, without its
 // summary. It returns the size of the rest, apart from the index.
-func VisitIntactRecords(content []byte, visit func(*block.Row)) (unreadableSize int) {
+func VisitIntactRecords(content []byte, tables SalvagedTables, visit func(*block.Row)) (unreadableSize int) {
 	var decoder block.Decoder
+	return visitIntactBlocks(content, func(data []byte) bool {
+		if header, _ := block.ParseHeader(data); header.Kind == block.KindTable {
+			return true
+		}
+		decoder.Table = tables[block.GetTableID(data)]
+		rows, err := decoder.Decode(data)
+		for i := 0; i < len(rows) && err == nil; i++ {
+			visit(&rows[i])
+		}
+		return err == nil
+	})
+}
+
+// visitIntactBlocks returns the size of the damaged parts of content, and of the blocks that visit rejects.
+func visitIntactBlocks(content []byte, visit func(data []byte) (isReadable bool)) (unreadableSize int) {
 	for len(content) > 0 {
-		rows, err := decoder.Decode(content)
+		header, err := block.Check(content)
 		switch {
 		case err == nil:
-			for i := range rows {
-				visit(&rows[i])
+			if !visit(content[:header.Size()]) {
+				unreadableSize += header.Size()
 			}
-			content = content[decoder.Header().Size():]
+			content = content[header.Size():]
 		case isIndex(content):
 			return unreadableSize
 		default:
@@ -45,21 +75,33 @@ func isIndex(data []byte) bool {
 
 // RebuildIndex gives a file whose index is unreadable one for its leading intact blocks. Reads after
 // those fail. Nothing proves that the blocks are those of the summary, so only salvage may use it.
-func (f *File) RebuildIndex() error {
+func (f *File) RebuildIndex(tables SalvagedTables) error {
 	handle, err := f.fs.Open(f.path)
 	if err != nil {
 		return err
 	}
 	// Both calls end at the damage, which reads of the last block report.
 	content, _ := io.ReadAll(handle)
-	var decoder block.Decoder
-	index, bound := newIndex(), position.Start()
-	_ = decoder.VisitBlocks(content, func(_ []byte, rows []block.Row) error {
-		index.addBlock(bound, decoder.Header())
-		bound = rows[len(rows)-1].Position().Successor()
-		return nil
-	})
-	index.addBlock(bound, &block.Header{})
-	f.contents.Store(&fileContents{handle: handle, index: index})
+	contents := &fileContents{handle: handle, index: newIndex()}
+	contents.indexLeadingBlocks(content, tables)
+	f.contents.Store(contents)
 	return nil
+}
+
+// indexLeadingBlocks indexes the intact blocks that start content, and then an empty one.
+func (c *fileContents) indexLeadingBlocks(content []byte, tables SalvagedTables) {
+	var decoder block.Decoder
+	bound := position.Start()
+	for {
+		if table := tables[block.GetTableID(content)]; table != nil {
+			c.table, c.codes, decoder.Table = table, new(table.Codes()), table
+		}
+		rows, err := decoder.DecodeKeys(content)
+		if err != nil || len(rows) == 0 || decoder.Header().Size() > len(content) {
+			break
+		}
+		c.index.addBlock(bound, decoder.Header())
+		bound, content = rows[len(rows)-1].Position().Successor(), content[decoder.Header().Size():]
+	}
+	c.index.addBlock(bound, &block.Header{})
 }

@@ -10,37 +10,43 @@ import (
 // prefetchStepSize takes the kernel about 200 µs to allocate in the page cache.
 const prefetchStepSize = 256 << 10
 
-// PrepareSend returns blocks, by ascending index, for a page to send as they are stored. The
-// result holds a reference to the file. Unless mustVerify is set, only the client verifies them.
-func (r *Reader) PrepareSend(blockIndexes []int, mustVerify bool, yieldIfDue func()) (page.StoredBlocks, error) {
+// PrepareSend readies the blocks in [first, limit) for a page, and gives body a reference to the file.
+// Unless mustVerify is set, only the client verifies the blocks of AppendStored.
+func (r *Reader) PrepareSend(body *page.Body, first, limit int, mustVerify bool, yieldIfDue func()) error {
+	if first == limit {
+		return nil
+	}
 	file, index := r.file, &r.contents.index
-	suspectOffset := int64(index.entries[blockIndexes[0]].Offset) + 1
+	offset := int64(index.entries[first].Offset)
+	loadRange(r.contents.handle, offset, int64(index.SumSize(first, limit)), yieldIfDue)
 	// A failed send cannot tell the disk from the network, so the retry of that page finds out.
-	if mustVerify || file.suspectOffset.Load() == suspectOffset {
-		for _, blockIndex := range blockIndexes {
+	if mustVerify || file.suspectOffset.Load() == offset+1 {
+		for blockIndex := first; blockIndex < limit; blockIndex++ {
 			if _, _, err := r.ReadStored(blockIndex); err != nil {
-				return page.StoredBlocks{}, err
+				return err
 			}
 		}
-		file.suspectOffset.CompareAndSwap(suspectOffset, 0)
+		file.suspectOffset.CompareAndSwap(offset+1, 0)
 	}
+	// The blocks are cached now, and the page reads only those that it splices.
+	r.readSize, r.maxReadSize = 0, 0
 	file.Acquire()
-	stored := page.StoredBlocks{File: r.contents.handle, Release: func(hasSendFailed bool) {
+	body.SetFile(r.contents.handle, func(hasSendFailed bool) {
 		if hasSendFailed {
-			file.suspectOffset.Store(suspectOffset)
+			file.suspectOffset.Store(offset + 1)
 		}
 		file.Release()
-	}}
-	for _, i := range blockIndexes {
-		stored.AddExtent(page.Extent{Offset: int64(index.entries[i].Offset), Size: int64(index.SumSize(i, i+1))})
-		stored.RecordCount += index.SumRecordCount(i, i+1)
-		stored.RawSize += int(index.SumRawSize(i, i+1))
-		stored.Digest = page.ExtendDigest(stored.Digest, index.entries[i].Checksum)
+	})
+	return nil
+}
+
+// AppendStored adds a block to the body of PrepareSend, without reading it.
+func (r *Reader) AppendStored(body *page.Body, blockIndex int) {
+	index, limit := &r.contents.index, blockIndex+1
+	summary := page.BlockSummary{
+		RecordCount: index.SumRecordCount(blockIndex, limit), Size: index.SumSize(blockIndex, limit), RawSize: int(index.SumRawSize(blockIndex, limit)),
 	}
-	for _, extent := range stored.Extents {
-		loadRange(r.contents.handle, extent.Offset, extent.Size, yieldIfDue)
-	}
-	return stored, nil
+	body.AppendStoredBlock(int64(index.entries[blockIndex].Offset), summary, index.entries[blockIndex].Checksum)
 }
 
 // loadRange reads a range of a file into the page cache, so that sending it does not wait for the

@@ -8,12 +8,14 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"weak"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/telwick/telwick/internal/base/bufferpool"
 	"github.com/telwick/telwick/internal/base/durable"
 	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/encoding/symbols"
 )
 
 // Suffix ends the name of a block file.
@@ -28,6 +30,7 @@ type Set struct {
 	directory string
 	records   recordCache
 	readers   sync.Pool
+	tables    tableRegistry
 
 	mutex      sync.Mutex
 	byNumber   map[uint64]*File
@@ -37,6 +40,7 @@ type Set struct {
 // NewSet returns an empty set, whose caches take a part of memorySize. It does no I/O.
 func NewSet(fs vfs.FS, directory string, memorySize int64) *Set {
 	s := &Set{fs: fs, directory: directory, records: newRecordCache(memorySize / 8), byNumber: map[uint64]*File{}}
+	s.tables.byID = map[symbols.ID]weak.Pointer[symbols.Table]{}
 	readBuffers := bufferpool.New(int(min(memorySize/16, maxIdleReadBufferSize)))
 	s.readers.New = func() any { return &Reader{set: s, decoder: block.Decoder{Buffers: readBuffers}} }
 	return s
@@ -75,7 +79,7 @@ func (s *Set) acquireNew() *File {
 func (s *Set) acquireLocked(summary Summary) *File {
 	file := s.byNumber[summary.Number]
 	if file == nil {
-		file = &File{Summary: summary, fs: s.fs, path: s.fs.PathJoin(s.directory, fmt.Sprintf("%08d%s", summary.Number, Suffix))}
+		file = &File{Summary: summary, fs: s.fs, tables: &s.tables, path: s.fs.PathJoin(s.directory, fmt.Sprintf("%08d%s", summary.Number, Suffix))}
 		s.byNumber[summary.Number], s.lastNumber = file, max(s.lastNumber, summary.Number)
 	}
 	file.Acquire()

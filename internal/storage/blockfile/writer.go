@@ -10,6 +10,7 @@ import (
 
 	"github.com/telwick/telwick/internal/base/durable"
 	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/encoding/symbols"
 	"github.com/telwick/telwick/position"
 )
 
@@ -23,6 +24,10 @@ type Writer struct {
 	files   *Set
 	index   Index
 	pending []byte
+	// table and codes are the arguments of SetTable, which matter only if hasSymbolBlocks.
+	table           *symbols.Table
+	codes           symbols.Set
+	hasSymbolBlocks bool
 	// file and handle are nil until the first write.
 	file   *File
 	handle vfs.File
@@ -37,8 +42,16 @@ func (w *Writer) GetIndex() *Index { return &w.index }
 // AddEncodedBlock adds the verified block with header that starts data. bound is its lower bound.
 func (w *Writer) AddEncodedBlock(bound position.Position, data []byte, header *block.Header) {
 	w.pending = append(w.pending, data[:header.Size()]...)
-	w.index.addBlock(bound, header)
+	w.indexBlock(bound, header)
 }
+
+func (w *Writer) indexBlock(bound position.Position, header *block.Header) {
+	w.index.addBlock(bound, header)
+	w.hasSymbolBlocks = w.hasSymbolBlocks || header.Kind == block.KindSymbols
+}
+
+// SetTable sets the table of the file's symbol blocks, and the codes that they use.
+func (w *Writer) SetTable(table *symbols.Table, codes symbols.Set) { w.table, w.codes = table, codes }
 
 // AddRenumberedBlock adds the result of encoder.AppendRenumbered.
 func (w *Writer) AddRenumberedBlock(bound position.Position, encoder *block.Encoder, data []byte, source *block.Decoder, firstVersion uint64) error {
@@ -47,7 +60,7 @@ func (w *Writer) AddRenumberedBlock(bound position.Position, encoder *block.Enco
 		return err
 	}
 	w.pending = pending
-	w.index.addBlock(bound, &header)
+	w.indexBlock(bound, &header)
 	return nil
 }
 
@@ -55,7 +68,7 @@ func (w *Writer) AddRenumberedBlock(bound position.Position, encoder *block.Enco
 func (w *Writer) FinishBlock(bound position.Position, encoder *block.Encoder) {
 	var header block.Header
 	w.pending, header = encoder.Finish(w.pending)
-	w.index.addBlock(bound, &header)
+	w.indexBlock(bound, &header)
 }
 
 // WriteChunks writes the whole chunks among the pending bytes.
@@ -129,15 +142,23 @@ func (s *Set) syncAndClose(handles ...vfs.File) (err error) {
 }
 
 func (w *Writer) finishUnsynced() (*File, vfs.File, error) {
+	tableOffset := len(w.pending)
+	if w.hasSymbolBlocks {
+		if w.table == nil {
+			return nil, nil, errors.New("file has symbol blocks and no symbol table")
+		}
+		w.pending = block.AppendTable(w.pending, w.table, w.codes)
+	}
+	tableSize := uint32(len(w.pending) - tableOffset)
 	encodedIndex, err := w.index.appendEncoded(nil)
 	w.pending = append(w.pending, encodedIndex...)
 	if err = errors.Join(err, w.write(len(w.pending))); err != nil {
 		return nil, nil, err
 	}
 	file, handle, totals := w.file, w.handle, w.index.getTotals()
-	file.IndexChecksum, file.IndexOffset, file.IndexSize = xxh3.Hash(encodedIndex), totals.Offset, uint32(len(encodedIndex))
+	file.IndexChecksum, file.IndexOffset, file.IndexSize = xxh3.Hash(encodedIndex), totals.Offset+tableSize, uint32(len(encodedIndex))
 	file.BlockCount, file.RecordCount, file.RawSize = uint32(w.index.GetBlockCount()), totals.RecordOffset, totals.RawOffset
-	w.file, w.handle, w.index = nil, nil, newIndex()
+	w.reset()
 	return file, handle, nil
 }
 
@@ -148,5 +169,7 @@ func (w *Writer) Abort() {
 		_ = w.handle.Close()
 	}
 	w.file.Release()
-	w.file, w.handle, w.index, w.pending = nil, nil, newIndex(), w.pending[:0]
+	w.reset()
 }
+
+func (w *Writer) reset() { *w = Writer{files: w.files, index: newIndex(), pending: w.pending[:0]} }

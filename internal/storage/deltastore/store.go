@@ -21,7 +21,8 @@ import (
 	"github.com/telwick/telwick/internal/storage/storeerr"
 )
 
-const formatVersion = 3
+// Version 4 added symbol blocks, so a store of oldestFormatVersion needs only the new mark.
+const formatVersion, oldestFormatVersion = 4, 3
 
 // ErrClosed reports the use of a store after Stop or Close.
 var ErrClosed = errors.New("storage engine is closed")
@@ -91,19 +92,19 @@ func (s *Store) openDatabase(options *Options) (err error) {
 	return errors.Join(err, s.directory.close())
 }
 
-// checkFormatVersion refuses a store of another format, and marks a new store.
+// checkFormatVersion refuses a store of an unknown format, and marks any other as current.
 func (s *Store) checkFormatVersion() error {
 	stored, err := s.readValue(prefixFormat)
 	if err != nil {
 		return err
 	}
-	if stored == nil {
-		return s.db.Set([]byte{prefixFormat}, binary.AppendUvarint(nil, formatVersion), pebble.NoSync)
+	switch version, _ := binary.Uvarint(stored); {
+	case version == formatVersion:
+		return nil
+	case stored != nil && (version < oldestFormatVersion || version > formatVersion):
+		return fmt.Errorf("storage format version %d is not supported: this release reads versions %d to %d", version, oldestFormatVersion, formatVersion)
 	}
-	if version, _ := binary.Uvarint(stored); version != formatVersion {
-		return fmt.Errorf("storage format version %d is not supported: this release reads version %d", version, formatVersion)
-	}
-	return nil
+	return s.db.Set([]byte{prefixFormat}, binary.AppendUvarint(nil, formatVersion), pebble.NoSync)
 }
 
 // Start starts to measure the backlog and to compact ended epochs.

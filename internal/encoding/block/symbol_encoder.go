@@ -1,0 +1,87 @@
+package block
+
+import (
+	"encoding/binary"
+
+	"github.com/telwick/telwick/internal/encoding/symbols"
+	"github.com/telwick/telwick/position"
+)
+
+// MaxSymbolValueSize bounds the values of symbol blocks. A larger value compresses well, and faster,
+// by itself.
+const MaxSymbolValueSize = TargetSize / 4
+
+// symbolEncoder builds one symbol block at a time.
+type symbolEncoder struct {
+	// matcher is nil until a record of the block is encoded.
+	matcher                               *symbols.Matcher
+	keys, values, key                     []byte
+	recordCount, rawKeySize, rawValueSize int
+}
+
+// getSize returns an upper bound on the raw size of the records in any kind of block.
+func (e *symbolEncoder) getSize() int {
+	return e.recordCount*maxRecordFraming + e.rawKeySize + e.rawValueSize
+}
+
+// appendStored appends the codes of raw, or raw itself if that is not larger. usage may be nil.
+func (e *symbolEncoder) appendStored(dst, raw []byte, usage *symbols.Usage) []byte {
+	start := len(dst)
+	dst, isSmaller := e.matcher.AppendEncoded(dst, raw)
+	if !isSmaller {
+		return append(dst[:start], raw...)
+	}
+	if usage != nil {
+		usage.Mark(dst[start:])
+	}
+	return dst
+}
+
+func (e *symbolEncoder) add(table *symbols.Table, usage *symbols.Usage, hash uint64, record Record) {
+	if e.matcher == nil {
+		e.matcher = table.GetMatcher()
+	}
+	valueOffset := len(e.values)
+	e.key, e.values = e.appendStored(e.key[:0], record.Key, usage), e.appendStored(e.values, record.Value, usage)
+	keyField, hasHash := 2*len(record.Key), hash != position.HashKey(record.Key)
+	if hasHash {
+		keyField++
+	}
+	e.keys = binary.AppendUvarint(e.keys, record.Version)
+	for _, field := range [...]int{keyField, len(e.key), len(record.Value), len(e.values) - valueOffset} {
+		e.keys = binary.AppendUvarint(e.keys, uint64(field))
+	}
+	if hasHash {
+		e.keys = binary.LittleEndian.AppendUint64(e.keys, hash)
+	}
+	e.keys = append(e.keys, e.key...)
+	e.recordCount, e.rawKeySize, e.rawValueSize = e.recordCount+1, e.rawKeySize+len(record.Key), e.rawValueSize+len(record.Value)
+}
+
+// copyRecords adds the records in [first, limit) of the symbol block of source, as they are stored.
+func (e *symbolEncoder) copyRecords(source *Decoder, first, limit int) {
+	start, end := &source.entries[first], &source.entries[limit]
+	e.keys = append(e.keys, source.storedKeys[start.offset:end.offset]...)
+	e.values = append(e.values, source.storedValues[start.valueOffset:end.valueOffset]...)
+	e.recordCount += limit - first
+	e.rawKeySize += int(end.rawKeyOffset - start.rawKeyOffset)
+	e.rawValueSize += int(end.rawValueOffset - start.rawValueOffset)
+}
+
+func (e *symbolEncoder) finish(dst []byte, tableID symbols.ID) ([]byte, Header) {
+	header := Header{
+		Kind: KindSymbols, RecordCount: e.recordCount,
+		keys:   column{codec: CodecNone, storedSize: symbols.IDSize + len(e.keys), rawSize: e.rawKeySize},
+		values: column{codec: CodecNone, storedSize: len(e.values), rawSize: e.rawValueSize},
+	}
+	start := len(dst)
+	dst = binary.LittleEndian.AppendUint64(append(dst, make([]byte, HeaderSize)...), uint64(tableID))
+	dst = append(append(dst, e.keys...), e.values...)
+	header.seal(dst[start:])
+	e.reset()
+	return dst, header
+}
+
+func (e *symbolEncoder) reset() {
+	*e = symbolEncoder{keys: e.keys[:0], values: e.values[:0], key: e.key}
+}

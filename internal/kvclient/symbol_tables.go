@@ -1,0 +1,66 @@
+package kvclient
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/telwick/telwick/internal/encoding/symbols"
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+const (
+	// maxCachedTables take about 20 MiB.
+	maxCachedTables = 256
+	// maxOfferedTables keeps a request with the longest keys within the server's limit.
+	maxOfferedTables = 3
+)
+
+// symbolTableCache holds the symbols that pages have carried, so that later pages can leave them out.
+// Correctness does not depend on its contents. It is safe for concurrent use.
+type symbolTableCache struct {
+	mutex sync.Mutex
+	// entries is ordered from the least to the most recently used.
+	entries []nodeTable
+}
+
+type nodeTable struct {
+	address string
+	table   *symbols.Table
+}
+
+// listRecent returns the tables of the last pages from the node at address.
+func (c *symbolTableCache) listRecent(address string) (tables []*symbols.Table) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, entry := range slices.Backward(c.entries) {
+		if entry.address == address && len(tables) < maxOfferedTables {
+			tables = append(tables, entry.table)
+		}
+	}
+	return tables
+}
+
+// add records the table of a page, which may be nil.
+func (c *symbolTableCache) add(address string, table *symbols.Table) {
+	if table == nil {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	index := slices.IndexFunc(c.entries, func(entry nodeTable) bool { return entry.table.ID() == table.ID() && entry.address == address })
+	if index >= 0 {
+		table = table.Extend(c.entries[index].table)
+		c.entries = slices.Delete(c.entries, index, index+1)
+	} else if len(c.entries) == maxCachedTables {
+		c.entries = slices.Delete(c.entries, 0, 1)
+	}
+	c.entries = append(c.entries, nodeTable{address: address, table: table})
+}
+
+func describeKnownSymbols(tables []*symbols.Table) (known []*pb.KnownSymbols) {
+	for _, table := range tables {
+		codes := table.Codes()
+		known = append(known, &pb.KnownSymbols{TableId: uint64(table.ID()), Codes: codes[:]})
+	}
+	return known
+}

@@ -1,0 +1,198 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/bench/photo"
+	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/encoding/symbols"
+	"github.com/telwick/telwick/internal/storage/blockfile"
+	"github.com/telwick/telwick/position"
+)
+
+// frequentValue is a whole symbol of any table that is trained on startSymbolStore's records.
+const frequentValue = "\x01\x02\x03\x04\x05\x06\x07\x08\x0b\x0c\x0e\x0f"
+
+// startSymbolStore returns a store whose files all have symbol blocks, and that no size makes rewrite.
+func startSymbolStore(t *testing.T) (*Engine, model) {
+	options := buildTestOptions(vfs.NewMem())
+	options.Hooks.Sizes[testhook.RewriteSize] = 1 << 40
+	engine, err := Open(options)
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, engine.Close()) })
+	expected, batch := model{}, engine.NewBatch()
+	for index := range uint64(300) {
+		value := photo.AppendValue(nil, index, 1)
+		if index%4 == 0 {
+			value = []byte(frequentValue)
+		}
+		expected.put(batch, position.OfKey(photo.AppendKey(nil, index)), value, index+1)
+	}
+	require.NoError(t, batch.Commit())
+	moveToFiles(t, engine)
+	require.NotContains(t, listTables(t, engine), (*symbols.Table)(nil))
+	return engine, expected
+}
+
+func listTables(t *testing.T, engine *Engine) (tables []*symbols.Table) {
+	for _, s := range engine.table.listSegments(allData) {
+		table, err := s.file.LoadTable()
+		require.NoError(t, err)
+		tables = append(tables, table)
+	}
+	return tables
+}
+
+func readFileContents(t *testing.T, engine *Engine) (contents [][]byte) {
+	for _, s := range engine.table.listSegments(allData) {
+		file, err := engine.options.FS.Open(s.file.Path())
+		require.NoError(t, err)
+		content, err := io.ReadAll(file)
+		require.NoError(t, errors.Join(err, file.Close()))
+		contents = append(contents, content)
+	}
+	return contents
+}
+
+func encodePages(t *testing.T, engine *Engine, options PageOptions) (bodies [][]byte) {
+	for unread := allData; !unread.Interval.IsEmpty(); {
+		view, err := engine.OpenView(unread)
+		require.NoError(t, err)
+		body, next, err := view.ReadPage(options)
+		require.NoError(t, errors.Join(err, view.Close()))
+		encoded, err := body.Encode()
+		require.NoError(t, err)
+		body.Release()
+		bodies, unread.Interval.Start = append(bodies, encoded), next
+	}
+	return bodies
+}
+
+func TestSymbolOfDeletedValuesLeavesPagesAndSnapshotsAtOnceAndFilesWithARewrite(t *testing.T) {
+	engine, expected := startSymbolStore(t)
+	containsValue := func(parts ...[]byte) bool { return bytes.Contains(slices.Concat(parts...), []byte(frequentValue)) }
+	findCopies := func() [3]bool {
+		return [...]bool{
+			containsValue(encodePages(t, engine, PageOptions{AcceptsSymbolBlocks: true})...),
+			containsValue(writeSnapshot(t, engine, allData)), containsValue(readFileContents(t, engine)...),
+		}
+	}
+	require.Equal(t, [...]bool{true, true, true}, findCopies())
+	batch := engine.NewBatch()
+	for at, record := range maps.Clone(expected) {
+		if string(record.Value) == frequentValue {
+			expected.delete(batch, at)
+		}
+	}
+	require.NoError(t, batch.Commit())
+	require.Equal(t, [...]bool{false, false, true}, findCopies())
+	tableID := listTables(t, engine)[0].ID()
+	moveToFiles(t, engine)
+	require.Equal(t, tableID, listTables(t, engine)[0].ID(), "the rewrite keeps the table")
+	require.Equal(t, [...]bool{false, false, false}, findCopies())
+	requireContents(t, engine, expected)
+}
+
+func TestPagesLeaveOutTheSymbolsThatTheClientKnows(t *testing.T) {
+	engine, _ := startSymbolStore(t)
+	var known *symbols.Table
+	for _, table := range listTables(t, engine) {
+		known = table.Extend(known)
+	}
+	complete := encodePages(t, engine, PageOptions{AcceptsSymbolBlocks: true})
+	for i, body := range encodePages(t, engine, PageOptions{AcceptsSymbolBlocks: true, KnownCodes: map[symbols.ID]symbols.Set{known.ID(): known.Codes()}}) {
+		_, err := new(page.Decoder).Decode(body, position.All())
+		require.ErrorIs(t, err, page.ErrChecksum)
+		expected, err := new(page.Decoder).Decode(complete[i], position.All())
+		require.NoError(t, err)
+		actual, err := (&page.Decoder{KnownTables: []*symbols.Table{known}}).Decode(body, position.All())
+		require.NoError(t, err)
+		requireEqualRecords(t, expected, actual)
+	}
+}
+
+func TestFirstReleaseReceivesOnlyColumnBlocks(t *testing.T) {
+	engine, expected := startSymbolStore(t)
+	for _, body := range encodePages(t, engine, PageOptions{}) {
+		require.EqualValues(t, 1, body[0], "format version")
+	}
+	view, err := engine.OpenView(allData)
+	require.NoError(t, err)
+	var stream bytes.Buffer
+	require.NoError(t, errors.Join(view.WriteSnapshot(context.Background(), &stream, false), view.Close()))
+	receiver := startEngine(t, vfs.NewMem())
+	receiver.compactor.lock.Lock()
+	defer receiver.compactor.lock.Unlock()
+	require.NoError(t, receiver.Replace(Replacement{Clear: allData, Staged: stageSnapshot(t, receiver, allData, stream.Bytes())}))
+	require.Equal(t, []*symbols.Table{nil}, slices.Compact(listTables(t, receiver)))
+	requireContents(t, receiver, expected)
+}
+
+func TestValuesOfAnySizeAndContentJoinSymbolBlocks(t *testing.T) {
+	engine, expected := startSymbolStore(t)
+	batch, random := engine.NewBatch(), rand.NewChaCha8([32]byte{})
+	for i, at := range expected.listPositions() {
+		if sizes := [...]int{0, 1, 700, block.MaxSymbolValueSize, block.MaxSymbolValueSize + 1}; i%23 == 0 {
+			value := make([]byte, sizes[i%len(sizes)])
+			_, _ = random.Read(value[:len(value)*(i%2)])
+			expected.put(batch, at, value, 1000)
+		}
+	}
+	require.NoError(t, batch.Commit())
+	requireContents(t, engine, expected)
+	moveToFiles(t, engine)
+	requireContents(t, engine, expected)
+	require.NoError(t, engine.Replace(Replacement{Clear: allData, Staged: stageSnapshot(t, engine, allData, writeSnapshot(t, engine, allData))}))
+	requireContents(t, engine, expected)
+	for at, record := range expected {
+		value, version, err := engine.Get(KeyspaceData, at.Hash(), record.Key)
+		require.NoError(t, err)
+		requireEqualRecords(t, []page.Record{record}, []page.Record{{Key: record.Key, Value: value, Version: version}})
+	}
+}
+
+func TestMergeJoinsFilesWithSymbolBlocks(t *testing.T) {
+	engine, expected := startSymbolStore(t)
+	require.NoError(t, engine.compactor.mergeSegments(engine.table.listSegments(allData)))
+	require.Len(t, engine.table.listSegments(allData), 1)
+	requireContents(t, engine, expected)
+}
+
+func TestIncompressibleRecordsStayInColumnBlocks(t *testing.T) {
+	engine := startEngine(t, vfs.NewMem())
+	newWriteHistory().insertRecords(t, engine, 800)
+	moveToFiles(t, engine)
+	require.Equal(t, []*symbols.Table{nil}, slices.Compact(listTables(t, engine)))
+}
+
+func TestSalvageDecodesATruncatedFileWithTheSymbolsOfOtherFiles(t *testing.T) {
+	engine, expected := startSymbolStore(t)
+	contents, tables := readFileContents(t, engine), blockfile.SalvagedTables{}
+	countRecords := func(content []byte) (recordCount, unreadableSize int) {
+		unreadableSize = blockfile.VisitIntactRecords(content, tables, func(row *block.Row) {
+			require.Equal(t, expected[row.Position()], row.Record)
+			recordCount++
+		})
+		return recordCount, unreadableSize
+	}
+	for _, content := range contents[1:] {
+		tables.AddFile(content)
+		_, unreadableSize := countRecords(content)
+		require.Zero(t, unreadableSize)
+	}
+	recordCount, unreadableSize := countRecords(contents[0][:len(contents[0])/2])
+	require.Positive(t, recordCount)
+	require.Positive(t, unreadableSize)
+}
