@@ -91,9 +91,9 @@ func (s *blockScanner) hasDeltaRowBefore(end position.Position) bool {
 	return s.deltaRow != nil && end.CompareKey(s.deltaRow.Hash, s.deltaRow.Key) > 0
 }
 
-// isColumnBlock describes the last opened block.
-func (s *blockScanner) isColumnBlock() bool {
-	return s.blocks.reader.GetDecoder().Header().Kind == block.KindColumns
+// getBlockKind describes the last opened block.
+func (s *blockScanner) getBlockKind() block.Kind {
+	return s.blocks.reader.GetDecoder().Header().Kind
 }
 
 // spliceBlock appends to dst the records of a block that are in the interval. apply passes to the splicer

@@ -121,7 +121,7 @@ func openParts(options Options, openDeltas func(deltastore.Options) (*deltastore
 	}
 	metrics := registerMetrics(options.Metrics, e.table)
 	runner := sliceRunner{scheduler: options.Scheduler, deltas: e.deltas}
-	e.reader = &recordReader{table: e.table, deltas: e.deltas, files: e.files, runner: runner, sizes: e.sizes, pagesDuringRewrite: metrics.pagesDuringRewrite}
+	e.reader = &recordReader{table: e.table, deltas: e.deltas, files: e.files, runner: runner, sizes: e.sizes, metrics: metrics}
 	e.purger.reader = e.reader
 	e.ingester = newIngester(e.reader, unsyncedFiles, metrics, options.Logger)
 	e.compactor = &compactor{

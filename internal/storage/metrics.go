@@ -3,11 +3,14 @@ package storage
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/telwick/telwick/internal/encoding/block"
 )
 
 type metrics struct {
 	rewrites, rewrittenBytes, pagesDuringRewrite prometheus.Counter
 	ingestedRuns, decodedRuns, merges, epochs    prometheus.Counter
+	splicedBlocks                                map[block.Kind]prometheus.Counter
 }
 
 func registerMetrics(registerer prometheus.Registerer, table *segmentTable) *metrics {
@@ -23,6 +26,12 @@ func registerMetrics(registerer prometheus.Registerer, table *segmentTable) *met
 		merges:             newCounter("telwick_storage_merges_total", "Files written by joining small ones."),
 		epochs:             newCounter("telwick_storage_epochs_total", "Epochs of recent writes that have ended."),
 		pagesDuringRewrite: newCounter("telwick_pages_during_rewrite_total", "Pages read from a file that a rewrite replaced meanwhile."),
+	}
+	splicedBlocks := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "telwick_storage_spliced_blocks_total", Help: "Blocks that pages have spliced with recent writes, by their kind.",
+	}, []string{"kind"})
+	counters.splicedBlocks = map[block.Kind]prometheus.Counter{
+		block.KindColumns: splicedBlocks.WithLabelValues("columns"), block.KindSymbols: splicedBlocks.WithLabelValues("symbols"),
 	}
 	newSumGauge := func(name, help string, getValue func(*segment) int64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() (sum float64) {

@@ -102,13 +102,21 @@ func (b *blockPageBuilder) addBlock(blockIndex int) error {
 	if err != nil {
 		return err
 	}
-	if scanner.isColumnBlock() && scanner.hasChanges {
-		b.segment.scannedBytes.Add(scanner.index.SumRawSize(blockIndex, blockIndex+1) / recodedBlockWeightDivisor)
+	if scanner.hasChanges {
+		b.countSplice(blockIndex)
 	}
 	if !b.body.TryAppendBlocks(spliced) {
 		return errPageFull
 	}
 	return nil
+}
+
+func (b *blockPageBuilder) countSplice(blockIndex int) {
+	kind := b.scanner.getBlockKind()
+	b.view.reader.metrics.splicedBlocks[kind].Inc()
+	if kind == block.KindColumns {
+		b.segment.scannedBytes.Add(b.scanner.index.SumRawSize(blockIndex, blockIndex+1) / recodedBlockWeightDivisor)
+	}
 }
 
 func (b *blockPageBuilder) applyDeltaRow(row *block.Row) error {

@@ -98,7 +98,7 @@ func (v *View) ReadPage(options PageOptions) (body *page.Body, next position.Pos
 		return nil, position.Position{}, fmt.Errorf("read page of %v: %w", v.span, storeerr.Classify(err))
 	}
 	if s.file != nil && s.file.IsRewritten() && v.reader.table.listSegments(v.span)[0].file != s.file {
-		v.reader.pagesDuringRewrite.Inc()
+		v.reader.metrics.pagesDuringRewrite.Inc()
 	}
 	return b.body, next, nil
 }

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/internal/storage/compaction"
@@ -16,12 +14,12 @@ import (
 
 // recordReader reads the records of a segment table. It is safe for concurrent use.
 type recordReader struct {
-	table              *segmentTable
-	deltas             *deltastore.Store
-	files              *blockfile.Set
-	runner             sliceRunner
-	sizes              compaction.Sizes
-	pagesDuringRewrite prometheus.Counter
+	table   *segmentTable
+	deltas  *deltastore.Store
+	files   *blockfile.Set
+	runner  sliceRunner
+	sizes   compaction.Sizes
+	metrics *metrics
 }
 
 func (r *recordReader) openView(span Span) (*View, error) {

@@ -133,7 +133,7 @@ func (s *snapshotSender) appendFilteredBlock(scanner *blockScanner, blockIndex i
 		return err
 	}
 	table, _ := scanner.blocks.reader.GetTable()
-	if scanner.isColumnBlock() || !s.acceptsSymbolBlocks {
+	if scanner.getBlockKind() == block.KindColumns || !s.acceptsSymbolBlocks {
 		table = nil
 	}
 	scanner.splicer.useTable(table)

@@ -28,7 +28,9 @@ type config struct {
 
 	StableKeyCount, ChurnKeyCount, TagCount int
 	MaxValueSize                            int
-	ClientTimeout, MaxThinkTime             time.Duration
+	// HasTextValues makes values share substrings, so that files get symbol tables.
+	HasTextValues               bool
+	ClientTimeout, MaxThinkTime time.Duration
 
 	// FaultWeights holds the relative frequency of each enabled fault.
 	FaultWeights                                   map[string]int
@@ -80,6 +82,7 @@ func drawConfig(random *rand.Rand) config {
 	c.ScenarioNames = []string{pick(random, scenarioNames...), pick(random, scenarioNames...)}
 	c.Sizes[testhook.ApplyLagSize] = pick[int64](random, 500, 4<<20)
 	c.Sizes[testhook.EpochSize] = pick[int64](random, 4<<10, 32<<10, 512<<10)
+	c.HasTextValues = pick(random, true, false)
 	return c
 }
 

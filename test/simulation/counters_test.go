@@ -25,6 +25,8 @@ var requiredCounters = []string{
 	"telwick_storage_ingested_runs_total",
 	"telwick_storage_decoded_runs_total",
 	"telwick_storage_merges_total",
+	"telwick_storage_spliced_blocks_total columns",
+	"telwick_storage_spliced_blocks_total symbols",
 	"telwick_storage_epochs_total",
 	"telwick_write_throttled_seconds_total",
 	"failed syncs",

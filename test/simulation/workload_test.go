@@ -151,6 +151,12 @@ func (w *workload) generateValue() []byte {
 	if w.random.IntN(30) == 0 {
 		size = w.random.IntN(w.config.MaxValueSize)
 	}
+	if w.config.HasTextValues {
+		for len(value) < size {
+			value = append(value, pick(w.random, `"owner":`, `"album":`, "null,", "true,", "7")...)
+		}
+		return value
+	}
 	return append(value, slices.Repeat([]byte{byte(w.random.Uint32())}, size)...)
 }
 
