@@ -15,7 +15,7 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
-// Class is a kind of background work. Classes with waiting work take turns.
+// Class is a kind of background work. Classes with waiting work share the CPU by time.
 type Class uint8
 
 // The classes of background work.
@@ -35,6 +35,9 @@ const DefaultMemoryBudget = 32 << 20
 // MaxSendStepSize takes about one yieldInterval to read, encrypt and write.
 const MaxSendStepSize = 256 << 10
 
+// maxWaitingSenders exceeds the number of goroutines that can send: memory budgets bound those that serve pages.
+const maxWaitingSenders = 1 << 16
+
 // ErrClosed is returned by calls that wait when or after the scheduler closes. It is retryable.
 var ErrClosed = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node is shutting down")
 
@@ -51,14 +54,14 @@ type Config struct {
 // Scheduler admits all background work of one node. It is safe for concurrent use.
 type Scheduler struct {
 	memory, pageSlots *fairSemaphore
-	slices            *fairSemaphore
+	runQueue          runQueue
+	backlogSource     atomic.Pointer[func() Backlog]
 	// yielder and timeSlicer are nil unless Config.YieldsToNetwork is set.
 	yielder    *yielder
 	timeSlicer *timeSlicer
 	// senders admits one caller at a time to the pacer.
-	senders   *fairSemaphore
-	pacer     *pacer
-	busyTimes [classCount]atomic.Int64
+	senders *fairSemaphore
+	pacer   *pacer
 }
 
 // New returns a scheduler, which the caller must close. It runs slices on all processors but one.
@@ -67,10 +70,10 @@ func New(config Config) *Scheduler {
 	s := &Scheduler{
 		memory:    newFairSemaphore(cmp.Or(config.MemoryBudget, DefaultMemoryBudget), maxWaitingPages),
 		pageSlots: newFairSemaphore(int64(workerCount+1), maxWaitingPages),
-		slices:    newFairSemaphore(int64(workerCount), maxWaitingSlices),
-		senders:   newFairSemaphore(1, maxWaitingSlices),
+		senders:   newFairSemaphore(1, maxWaitingSenders),
 		pacer:     newPacer(),
 	}
+	s.runQueue.freeWorkerCount, s.runQueue.getBacklog = workerCount, s.GetBacklog
 	if config.YieldsToNetwork {
 		var err error
 		if s.yielder, err = newYielder(); err == nil {
@@ -86,7 +89,7 @@ func New(config Config) *Scheduler {
 func (s *Scheduler) Close() {
 	s.memory.close()
 	s.pageSlots.close()
-	s.slices.close()
+	s.runQueue.close()
 	s.senders.close()
 	if s.yielder != nil {
 		s.yielder.close()

@@ -18,11 +18,12 @@ func TestRepairIsNotStarvedByManyPages(t *testing.T) {
 		s := newTestScheduler(t, Config{})
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()
+		workerCount := int64(s.runQueue.freeWorkerCount)
 		var callers sync.WaitGroup
 		var runningCount, repairCount atomic.Int64
 		runSlices := func(class Class) {
 			for s.Run(ctx, class, func() {
-				assert.LessOrEqual(t, runningCount.Add(1), s.slices.capacity)
+				assert.LessOrEqual(t, runningCount.Add(1), workerCount)
 				time.Sleep(time.Millisecond)
 				runningCount.Add(-1)
 			}) == nil {
@@ -31,13 +32,13 @@ func TestRepairIsNotStarvedByManyPages(t *testing.T) {
 				}
 			}
 		}
-		for range 20 * s.slices.capacity {
+		for range 20 * workerCount {
 			callers.Go(func() { runSlices(ClassPage) })
 		}
 		callers.Go(func() { runSlices(ClassRepair) })
 		callers.Wait()
 		require.GreaterOrEqual(t, repairCount.Load(), int64(30))
-		require.Equal(t, time.Duration(repairCount.Load())*time.Millisecond, s.GetStats().BusyTimes[ClassRepair])
+		require.InDelta(t, repairCount.Load(), s.GetStats().BusyTimes[ClassRepair].Milliseconds(), 1)
 	})
 }
 

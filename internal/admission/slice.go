@@ -7,35 +7,35 @@ import (
 )
 
 const (
-	// maxWaitingSlices exceeds the number of goroutines that can call Run: the memory budget
-	// bounds those that serve pages, and each other class has a few.
-	maxWaitingSlices = 1 << 16
 	// yieldInterval is the background work after which foreground work gets the CPU. A write waits
 	// for up to that long at each of about six wakeups.
 	yieldInterval = 200 * time.Microsecond
 	// MinCPUShare is the share of a core that background work keeps under foreground overload, as
 	// long as the foreground lets it run at least every 40 ms.
-	MinCPUShare = 1.0 / 8
-	maxOwedTime = 5 * time.Millisecond
+	MinCPUShare    = 1.0 / 8
+	maxRunDuration = 5 * time.Millisecond
 )
 
 // Run calls slice, a few milliseconds of CPU or disk work at most, at background priority. If it
 // returns an error, slice was not called. A slice longer than about 200 µs calls YieldIfDue. It
 // must not call Run, or wait for the network or for other background work.
 func (s *Scheduler) Run(ctx context.Context, class Class, slice func()) error {
-	if err := s.slices.acquire(ctx, uint64(class), 1); err != nil {
+	if err := s.runQueue.acquire(ctx, class); err != nil {
 		return err
 	}
-	defer s.slices.release(1)
 	start := time.Now()
+	defer func() { s.runQueue.release(class, time.Since(start)) }()
 	slice()
 	s.YieldIfDue()
-	s.busyTimes[class].Add(int64(time.Since(start)))
 	return nil
 }
 
-// Yield waits for the turn of class. It is for background work that cannot be divided into calls
-// of Run, and that calls Yield about every 200 µs instead.
+// WaitForDisk calls wait from within a slice of class, and runs other slices in the meantime.
+func (s *Scheduler) WaitForDisk(class Class, wait func()) { s.runQueue.suspend(class, wait) }
+
+// Yield waits until class is due. It is for background work that cannot be divided into calls of
+// Run, and that calls Yield about every 200 µs instead. While other classes wait, the time between
+// two calls counts as a slice.
 func (s *Scheduler) Yield(ctx context.Context, class Class) error {
 	return s.Run(ctx, class, func() {})
 }
@@ -73,6 +73,6 @@ func (t *timeSlicer) yieldIfDue() {
 	start := time.Now()
 	t.yield()
 	end := time.Now()
-	owedTime := min(end.Sub(start)/(1/MinCPUShare-1), maxOwedTime)
-	t.nextYield = end.Add(max(owedTime, yieldInterval))
+	minRunDuration := min(end.Sub(start)/(1/MinCPUShare-1), maxRunDuration)
+	t.nextYield = end.Add(max(minRunDuration, yieldInterval))
 }

@@ -20,9 +20,6 @@ func (s *Scheduler) GetStats() Stats {
 	stats.GrantedMemory, stats.WaitingPageCount = s.memory.getUsage()
 	_, slotWaiterCount := s.pageSlots.getUsage()
 	stats.WaitingPageCount += slotWaiterCount
-	_, stats.WaitingSliceCount = s.slices.getUsage()
-	for class := range stats.BusyTimes {
-		stats.BusyTimes[class] = time.Duration(s.busyTimes[class].Load())
-	}
+	stats.BusyTimes, stats.WaitingSliceCount = s.runQueue.getUsage()
 	return stats
 }

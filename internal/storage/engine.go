@@ -28,6 +28,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/base/chanlock"
 	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/internal/storage/compaction"
@@ -119,6 +120,9 @@ func openParts(options Options, openDeltas func(deltastore.Options) (*deltastore
 	if err := e.loadState(); err != nil {
 		return nil, errors.Join(err, e.Close())
 	}
+	if options.Scheduler != nil {
+		options.Scheduler.PublishBacklog(e.deltas.Backlog.GetLevel)
+	}
 	metrics := registerMetrics(options.Metrics, e.table)
 	runner := sliceRunner{scheduler: options.Scheduler, deltas: e.deltas}
 	e.reader = &recordReader{table: e.table, deltas: e.deltas, files: e.files, runner: runner, sizes: e.sizes, metrics: metrics}
@@ -198,7 +202,9 @@ func (e *Engine) ReadDurableMetadata(name string) (map[uint64][]byte, error) {
 func (e *Engine) Rewrite(span Span) error { return e.compactor.rewriteSpan(span) }
 
 // IsBacklogged reports that flushes or compactions are behind, well before Commit would stall.
-func (e *Engine) IsBacklogged() bool { return e.deltas.Backlog.Exceeds(1) }
+func (e *Engine) IsBacklogged() bool {
+	return e.deltas.Backlog.GetLevel() >= admission.BacklogSlowsWrites
+}
 
 // GetWriteRateLimit returns the bytes per second that callers should commit at most: +Inf without a
 // backlog, and 0 just before Commit would stall.

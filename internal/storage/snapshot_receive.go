@@ -12,6 +12,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/telwick/telwick/internal/admission"
+	"github.com/telwick/telwick/internal/base/tokenbucket"
+	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/storage/blockfile"
@@ -62,6 +64,7 @@ func (e *Engine) ReceiveSnapshot(ctx context.Context, span Span, reader io.Reade
 	staged := &Staged{deltas: e.deltas, span: span, generation: e.deltas.NewGeneration()}
 	r := snapshotReceiver{staged: staged, reader: reader, runner: e.reader.runner, writer: e.files.NewWriter(), writes: e.deltas.NewBatch(), remaining: span}
 	r.segment = &segment{active: &delta{generation: staged.generation}}
+	r.rowLimiter = tokenbucket.New(0, backlogPollInterval)
 	defer r.writer.Abort()
 	r.writes.MarkStaged(staged.generation)
 	err := r.commitRows(ctx)
@@ -75,9 +78,11 @@ func (e *Engine) ReceiveSnapshot(ctx context.Context, span Span, reader io.Reade
 	return staged, nil
 }
 
+const backlogPollInterval = 10 * time.Millisecond
+
 type snapshotReceiver struct {
-	// tokens are the bytes that commitRows may commit during a backlog.
-	tokens float64
+	// rowLimiter limits commitRows during a backlog.
+	rowLimiter tokenbucket.Bucket
 
 	staged *Staged
 	runner sliceRunner
@@ -192,18 +197,16 @@ func (r *snapshotReceiver) addRows(payload []byte) (err error) {
 // commitRows waits for Pebble to catch up, so that a snapshot does not slow writes. Under a lasting
 // backlog it keeps minRateShare of the write rate limit.
 func (r *snapshotReceiver) commitRows(ctx context.Context) error {
-	const pollInterval, maxBacklogShare, minRateShare = 10 * time.Millisecond, 0.75, 1.0 / 8
+	const minRateShare = 1.0 / 8
 	backlog := &r.staged.deltas.Backlog
-	for r.tokens -= float64(r.writes.Len()); r.tokens < 0 && r.staged.deltas.Err() == nil; {
-		if !backlog.Exceeds(maxBacklogShare) {
-			r.tokens = 0
+	for backlog.GetLevel() > admission.BacklogSlowsRepair && r.staged.deltas.Err() == nil {
+		r.rowLimiter.SetRate(min(backlog.GetWriteRateLimit(), backlog.GetMaxLimitedWriteRate()) * minRateShare)
+		if r.rowLimiter.GetDelay(time.Now()) == 0 {
+			r.rowLimiter.Take(time.Now(), r.writes.Len())
 			break
 		}
-		r.tokens += min(backlog.GetWriteRateLimit(), backlog.GetMaxLimitedWriteRate()) * minRateShare * pollInterval.Seconds()
-		select {
-		case <-time.After(pollInterval):
-		case <-ctx.Done():
-			return ctx.Err()
+		if err := wakeup.Sleep(ctx, backlogPollInterval); err != nil {
+			return err
 		}
 	}
 	defer r.writes.Reset()

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
+	"github.com/telwick/telwick/internal/base/tokenbucket"
 )
 
 const (
@@ -12,7 +12,7 @@ const (
 	// for each byte of the log. That exceeds the write amplification, so pacing builds no backlog.
 	minBulkRate         = 48 << 20
 	bulkBytesPerLogByte = 8
-	maxBulkBurst        = 512 << 10
+	burstDuration       = 5 * time.Millisecond
 	// logWindow is the period over which the log's rate is measured. A log that has not been written
 	// for that long has no sync to protect.
 	logWindow = 100 * time.Millisecond
@@ -21,15 +21,14 @@ const (
 // diskPacer spreads the disk requests of flushes, compactions, rewrites and removals over time, so
 // that a sync of the log rarely finds one ahead of it.
 type diskPacer struct {
-	limiter *rate.Limiter
-
 	mu                       sync.Mutex
+	bucket                   tokenbucket.Bucket
 	windowStart, lastLogTime time.Time
 	windowLogSize            int
 }
 
 func newDiskPacer() *diskPacer {
-	return &diskPacer{limiter: rate.NewLimiter(minBulkRate, maxBulkBurst)}
+	return &diskPacer{bucket: tokenbucket.New(minBulkRate, burstDuration)}
 }
 
 func (p *diskPacer) countLogWrite(size int) {
@@ -38,7 +37,7 @@ func (p *diskPacer) countLogWrite(size int) {
 	p.lastLogTime = time.Now()
 	p.windowLogSize += size
 	if elapsed := p.lastLogTime.Sub(p.windowStart); elapsed >= logWindow {
-		p.limiter.SetLimit(rate.Limit(minBulkRate + bulkBytesPerLogByte*float64(p.windowLogSize)/elapsed.Seconds()))
+		p.bucket.SetRate(minBulkRate + bulkBytesPerLogByte*float64(p.windowLogSize)/elapsed.Seconds())
 		p.windowStart, p.windowLogSize = p.lastLogTime, 0
 	}
 }
@@ -47,9 +46,10 @@ func (p *diskPacer) countLogWrite(size int) {
 // size bytes.
 func (p *diskPacer) wait(size int) {
 	p.mu.Lock()
-	isLogActive := time.Since(p.lastLogTime) < logWindow
-	p.mu.Unlock()
-	if isLogActive {
-		time.Sleep(p.limiter.ReserveN(time.Now(), min(size, maxBulkBurst)).Delay())
+	var delay time.Duration
+	if now := time.Now(); now.Sub(p.lastLogTime) < logWindow {
+		delay = p.bucket.Reserve(now, size)
 	}
+	p.mu.Unlock()
+	time.Sleep(delay)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/telwick/telwick/internal/base/tokenbucket"
 	"github.com/telwick/telwick/internal/replication/group"
 )
 
@@ -16,17 +17,18 @@ const followerRateFactor = 4
 // compactions instead of stopping abruptly.
 type throttle struct {
 	// rateLimit is the store's limit in this round, in bytes per second.
-	rateLimit  float64
-	updateTime time.Time
+	rateLimit float64
 	// proposals paces what this node's leaders propose, and applies what its followers apply.
 	proposals, applies roundRobinLimiter
 }
 
 func newThrottle() throttle {
+	// The burst is one tick, because an otherwise idle loop runs only that often.
+	bucket := tokenbucket.New(math.Inf(1), group.TickInterval)
 	return throttle{
 		rateLimit: math.Inf(1),
-		proposals: roundRobinLimiter{admit: (*group.Group).AdmitProposal},
-		applies:   roundRobinLimiter{admit: (*group.Group).AdmitApply},
+		proposals: roundRobinLimiter{admit: (*group.Group).AdmitProposal, bucket: bucket},
+		applies:   roundRobinLimiter{admit: (*group.Group).AdmitApply, bucket: bucket},
 	}
 }
 
@@ -42,18 +44,10 @@ func (t *throttle) getStoreLoad() group.StoreLoad {
 	return group.StoreStalled
 }
 
-// setRateLimit adds the tokens for the time since the last call.
 func (t *throttle) setRateLimit(rateLimit float64) {
-	wasLimiting := t.isLimiting()
 	t.rateLimit = rateLimit
-	if !wasLimiting && !t.isLimiting() {
-		return
-	}
-	now := time.Now()
-	elapsed := now.Sub(t.updateTime)
-	t.updateTime = now
-	t.proposals.addTokens(rateLimit, elapsed)
-	t.applies.addTokens(followerRateFactor*rateLimit, elapsed)
+	t.proposals.bucket.SetRate(rateLimit)
+	t.applies.bucket.SetRate(followerRateFactor * rateLimit)
 }
 
 func (t *throttle) hasWaiting() bool { return len(t.proposals.waiting)+len(t.applies.waiting) > 0 }
@@ -70,8 +64,7 @@ type roundRobinLimiter struct {
 	// admit returns the bytes that the group has used.
 	admit   func(*group.Group) int
 	waiting []*replica
-	// tokens is in bytes. An admission may make it negative.
-	tokens float64
+	bucket  tokenbucket.Bucket
 }
 
 func (q *roundRobinLimiter) add(r *replica) {
@@ -80,18 +73,15 @@ func (q *roundRobinLimiter) add(r *replica) {
 	}
 }
 
-// addTokens permits a burst of one tick, because an otherwise idle loop runs only that often.
-func (q *roundRobinLimiter) addTokens(rateLimit float64, elapsed time.Duration) {
-	q.tokens = min(q.tokens+rateLimit*max(elapsed, 1).Seconds(), rateLimit*group.TickInterval.Seconds())
-}
+func (q *roundRobinLimiter) hasTokens() bool { return q.bucket.GetDelay(time.Now()) == 0 }
 
-func (q *roundRobinLimiter) canAdmit() bool { return len(q.waiting) > 0 && q.tokens > 0 }
+func (q *roundRobinLimiter) canAdmit() bool { return len(q.waiting) > 0 && q.hasTokens() }
 
 func (q *roundRobinLimiter) admitWaiting(runEffects func(*replica)) {
 	count := 0
-	for ; count < len(q.waiting) && q.tokens > 0; count++ {
+	for ; count < len(q.waiting) && q.hasTokens(); count++ {
 		if r := q.waiting[count]; r.isRunning() {
-			q.tokens -= float64(q.admit(r.group))
+			q.bucket.Take(time.Now(), q.admit(r.group))
 			runEffects(r)
 		}
 	}

@@ -76,6 +76,7 @@ func Register(wireServer *wire.Server, config Config) {
 func (s *server) serveConnection(ctx context.Context, conn *wire.Conn) {
 	isAdmitted := s.connectionCount.Add(1) <= maxConnections
 	defer s.connectionCount.Add(-1)
+	conn.MarkBulk()
 	conn.LimitUnsentBytes(maxUnsentBytes)
 	c := &connection{server: s, conn: conn, transfer: conn.NewTransfer()}
 	if !isAdmitted {

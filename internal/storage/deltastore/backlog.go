@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/base/wakeup"
 )
 
@@ -32,9 +33,14 @@ type Backlog struct {
 // GetCommittedBytes returns the size of the commits since Open.
 func (b *Backlog) GetCommittedBytes() int64 { return b.committedBytes.Load() }
 
-// Exceeds reports a backlog of more than the given share of the one that slows writes.
-func (b *Backlog) Exceeds(share float64) bool {
-	return b.countUnflushedMemtables() > share*stallMemtableCount/2 || float64(b.sublevelCount.Load()) > share*stallSublevelCount/2
+// GetLevel returns the backlog on the node's common scale.
+func (b *Backlog) GetLevel() admission.Backlog {
+	memtableCount := b.countUnflushedMemtables()
+	// The next flush adds a sublevel. Counting it early keeps the level from rising in steps.
+	sublevelCount := float64(b.sublevelCount.Load()) + min(memtableCount, 1)
+	return max(
+		admission.ScaleBacklog(memtableCount, stallMemtableCount/2, fullMemtableCount),
+		admission.ScaleBacklog(sublevelCount, stallSublevelCount/2+1, fullSublevelCount))
 }
 
 // waitWhileStalled returns when the store can take another commit or flush, or ctx ends.
@@ -52,12 +58,7 @@ func (b *Backlog) waitWhileStalled(ctx context.Context) {
 // a backlog, and 0 just before Commit would stall. In between, it falls exponentially, so
 // writes settle at the rate that compactions sustain, whatever that is.
 func (b *Backlog) GetWriteRateLimit() float64 {
-	memtableCount := b.countUnflushedMemtables()
-	// The next flush adds a sublevel. Counting it early keeps the limit from falling in steps.
-	sublevelCount := float64(b.sublevelCount.Load()) + min(memtableCount, 1)
-	severity := max(
-		computeSeverity(memtableCount, stallMemtableCount/2, fullMemtableCount),
-		computeSeverity(sublevelCount, stallSublevelCount/2+1, fullSublevelCount))
+	severity := float64(b.GetLevel() - admission.BacklogSlowsWrites)
 	switch {
 	case severity <= 0:
 		return math.Inf(1)
@@ -70,11 +71,6 @@ func (b *Backlog) GetWriteRateLimit() float64 {
 // GetMaxLimitedWriteRate returns the greatest finite result of GetWriteRateLimit.
 func (b *Backlog) GetMaxLimitedWriteRate() float64 {
 	return maxLimitedWriteRate * float64(b.memtableSize)
-}
-
-// computeSeverity maps count linearly from [startCount, fullCount] to [0, 1].
-func computeSeverity(count, startCount, fullCount float64) float64 {
-	return (count - startCount) / (fullCount - startCount)
 }
 
 func (b *Backlog) countUnflushedMemtables() float64 {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/storage/storeerr"
 )
@@ -46,7 +47,7 @@ func (m *monitor) run(measureLevel0 func()) {
 		measureLevel0()
 		// Pebble stops compacting around a corrupt table, or keeps reading it. Unless rebuilding its
 		// replicas drops the table whole, flushes and then all writes stall.
-		if cause := m.lastCorruption.Load(); cause != nil && (m.backlog.Exceeds(1) || m.corruptionCount.Load() >= maxBackgroundCorruptions) {
+		if cause := m.lastCorruption.Load(); cause != nil && (m.backlog.GetLevel() >= admission.BacklogSlowsWrites || m.corruptionCount.Load() >= maxBackgroundCorruptions) {
 			m.status.fail(fmt.Errorf("background work: %w", *cause))
 		}
 		select {
