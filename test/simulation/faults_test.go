@@ -80,7 +80,7 @@ func (i *injector) run(ctx context.Context) {
 			}
 			defer m.reservation.Unlock()
 			m.restartIfExited()
-			*i.backups[m] = append(*i.backups[m], m.copyDisk())
+			i.takeBackup(m)
 			i.logger.Info("FAULT "+name, "host", m.name)
 			wasInjected := faults[name](i, ctx, m)
 			i.logger.Info("FAULT "+name+" ended", "host", m.name, "was_injected", wasInjected)
@@ -90,6 +90,8 @@ func (i *injector) run(ctx context.Context) {
 		})
 	}
 }
+
+func (i *injector) takeBackup(m *machine) { *i.backups[m] = append(*i.backups[m], m.copyDisk()) }
 
 // waitDuringFault sleeps for the length of a fault: often shorter than the cluster's timeouts,
 // sometimes longer than all of them.
@@ -141,6 +143,7 @@ func (i *injector) crashAllMachines(ctx context.Context, first *machine) bool {
 
 func (i *injector) restartMachine(ctx context.Context, m *machine) bool {
 	pick(i.random, m.terminate, m.terminateAndReboot)()
+	i.takeBackup(m)
 	i.waitDuringFault(ctx)
 	m.start()
 	return true

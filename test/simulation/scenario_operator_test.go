@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/test/simulation/simdisk"
 )
 
 // duplicateTimeout is the promised time in which one of two processes with one identity ends.
@@ -25,10 +26,13 @@ func (i *injector) checkOldDiskWithoutNewerReplica() error {
 	}
 	voters := i.pickVoters(status)
 	newer, restored, lagging := voters[0], voters[1], voters[2]
-	image, newerID := restored.copyDisk(), newer.findNode(status).ID
+	image, newerID := i.copyDiskWithEvidence(restored, newer), newer.findNode(status).ID
+	if err := i.checkRecovery(recoveryTimeout, func() {}); err != nil {
+		return err
+	}
 	lagging.stopRandomly()
 	time.Sleep(drawDuration(i.random, pick(i.random, 0, 2*minOutageDuration)))
-	if i.random.IntN(2) == 0 {
+	if i.random.IntN(4) == 0 {
 		image = restored.copyDisk()
 	}
 	if err := i.checkService(failoverTimeout); err != nil {
@@ -47,6 +51,21 @@ func (i *injector) checkOldDiskWithoutNewerReplica() error {
 		return fmt.Errorf("node %d was declared lost, although it has the only copy of some writes", newerID)
 	}
 	return nil
+}
+
+// copyDiskWithEvidence returns an image of m, which may record a clean stop or an outage of peer. Both
+// let a restart proceed without peer, and neither holds any longer once the two machines run again.
+func (i *injector) copyDiskWithEvidence(m, peer *machine) *simdisk.Disk {
+	if i.random.IntN(2) == 0 {
+		peer.stopRandomly()
+		defer peer.start()
+		time.Sleep(minOutageDuration)
+	}
+	if i.random.IntN(2) == 0 {
+		m.stopRandomly()
+		defer m.start()
+	}
+	return m.copyDisk()
 }
 
 // checkOldDiskBesideOutdatedNode replaces two voters of a partition in turn: one that is cut off, and
