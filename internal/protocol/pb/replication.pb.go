@@ -506,6 +506,8 @@ type ReplicaControl struct {
 	//	*ReplicaControl_Missing
 	//	*ReplicaControl_Removal
 	//	*ReplicaControl_Health
+	//	*ReplicaControl_StampRequest
+	//	*ReplicaControl_StampResponse
 	Kind          isReplicaControl_Kind `protobuf_oneof:"kind"`
 	HealthReport  *HealthReport         `protobuf:"bytes,20,opt,name=health_report,json=healthReport,proto3" json:"health_report,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -594,6 +596,24 @@ func (x *ReplicaControl) GetHealth() NodeHealth {
 	return NodeHealth_NODE_HEALTH_NORMAL
 }
 
+func (x *ReplicaControl) GetStampRequest() *StampRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*ReplicaControl_StampRequest); ok {
+			return x.StampRequest
+		}
+	}
+	return nil
+}
+
+func (x *ReplicaControl) GetStampResponse() *StampResponse {
+	if x != nil {
+		if x, ok := x.Kind.(*ReplicaControl_StampResponse); ok {
+			return x.StampResponse
+		}
+	}
+	return nil
+}
+
 func (x *ReplicaControl) GetHealthReport() *HealthReport {
 	if x != nil {
 		return x.HealthReport
@@ -629,6 +649,15 @@ type ReplicaControl_Health struct {
 	Health NodeHealth `protobuf:"varint,5,opt,name=health,proto3,enum=telwick.internal.NodeHealth,oneof"`
 }
 
+type ReplicaControl_StampRequest struct {
+	// These concern the nodes, so their envelopes name no replica.
+	StampRequest *StampRequest `protobuf:"bytes,14,opt,name=stamp_request,json=stampRequest,proto3,oneof"`
+}
+
+type ReplicaControl_StampResponse struct {
+	StampResponse *StampResponse `protobuf:"bytes,15,opt,name=stamp_response,json=stampResponse,proto3,oneof"`
+}
+
 func (*ReplicaControl_ProbeNonce) isReplicaControl_Kind() {}
 
 func (*ReplicaControl_ProbeAnswer) isReplicaControl_Kind() {}
@@ -638,6 +667,10 @@ func (*ReplicaControl_Missing) isReplicaControl_Kind() {}
 func (*ReplicaControl_Removal) isReplicaControl_Kind() {}
 
 func (*ReplicaControl_Health) isReplicaControl_Kind() {}
+
+func (*ReplicaControl_StampRequest) isReplicaControl_Kind() {}
+
+func (*ReplicaControl_StampResponse) isReplicaControl_Kind() {}
 
 type ProbeAnswer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1030,14 +1063,16 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\fReplicaState\x12:\n" +
 	"\tpartition\x18\x01 \x01(\v2\x1c.telwick.internal.DescriptorR\tpartition\x128\n" +
 	"\aapplied\x18\x02 \x01(\v2\x1e.telwick.internal.AppliedStateR\aapplied\x12;\n" +
-	"\brequests\x18\x03 \x03(\v2\x1f.telwick.internal.RequestRecordR\brequests\"\xe6\x02\n" +
+	"\brequests\x18\x03 \x03(\v2\x1f.telwick.internal.RequestRecordR\brequests\"\xf7\x03\n" +
 	"\x0eReplicaControl\x12!\n" +
 	"\vprobe_nonce\x18\x01 \x01(\x06H\x00R\n" +
 	"probeNonce\x12B\n" +
 	"\fprobe_answer\x18\x02 \x01(\v2\x1d.telwick.internal.ProbeAnswerH\x00R\vprobeAnswer\x123\n" +
 	"\amissing\x18\x03 \x01(\v2\x17.telwick.internal.EmptyH\x00R\amissing\x123\n" +
 	"\aremoval\x18\x04 \x01(\v2\x17.telwick.internal.RouteH\x00R\aremoval\x126\n" +
-	"\x06health\x18\x05 \x01(\x0e2\x1c.telwick.internal.NodeHealthH\x00R\x06health\x12C\n" +
+	"\x06health\x18\x05 \x01(\x0e2\x1c.telwick.internal.NodeHealthH\x00R\x06health\x12E\n" +
+	"\rstamp_request\x18\x0e \x01(\v2\x1e.telwick.internal.StampRequestH\x00R\fstampRequest\x12H\n" +
+	"\x0estamp_response\x18\x0f \x01(\v2\x1f.telwick.internal.StampResponseH\x00R\rstampResponse\x12C\n" +
 	"\rhealth_report\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\fhealthReportB\x06\n" +
 	"\x04kind\"\x8f\x02\n" +
 	"\vProbeAnswer\x12\x14\n" +
@@ -1104,9 +1139,11 @@ var file_internal_protocol_pb_replication_proto_goTypes = []any{
 	(*Descriptor)(nil),        // 15: telwick.internal.Descriptor
 	(*Empty)(nil),             // 16: telwick.internal.Empty
 	(*Route)(nil),             // 17: telwick.internal.Route
-	(*HealthReport)(nil),      // 18: telwick.internal.HealthReport
-	(*Stamp)(nil),             // 19: telwick.internal.Stamp
-	(*Error)(nil),             // 20: telwick.internal.Error
+	(*StampRequest)(nil),      // 18: telwick.internal.StampRequest
+	(*StampResponse)(nil),     // 19: telwick.internal.StampResponse
+	(*HealthReport)(nil),      // 20: telwick.internal.HealthReport
+	(*Stamp)(nil),             // 21: telwick.internal.Stamp
+	(*Error)(nil),             // 22: telwick.internal.Error
 }
 var file_internal_protocol_pb_replication_proto_depIdxs = []int32{
 	14, // 0: telwick.internal.Command.writes:type_name -> telwick.internal.WriteRequest
@@ -1119,16 +1156,18 @@ var file_internal_protocol_pb_replication_proto_depIdxs = []int32{
 	16, // 7: telwick.internal.ReplicaControl.missing:type_name -> telwick.internal.Empty
 	17, // 8: telwick.internal.ReplicaControl.removal:type_name -> telwick.internal.Route
 	0,  // 9: telwick.internal.ReplicaControl.health:type_name -> telwick.internal.NodeHealth
-	18, // 10: telwick.internal.ReplicaControl.health_report:type_name -> telwick.internal.HealthReport
-	15, // 11: telwick.internal.ProbeAnswer.partition:type_name -> telwick.internal.Descriptor
-	19, // 12: telwick.internal.ProbeAnswer.stamp:type_name -> telwick.internal.Stamp
-	6,  // 13: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
-	20, // 14: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	18, // 10: telwick.internal.ReplicaControl.stamp_request:type_name -> telwick.internal.StampRequest
+	19, // 11: telwick.internal.ReplicaControl.stamp_response:type_name -> telwick.internal.StampResponse
+	20, // 12: telwick.internal.ReplicaControl.health_report:type_name -> telwick.internal.HealthReport
+	15, // 13: telwick.internal.ProbeAnswer.partition:type_name -> telwick.internal.Descriptor
+	21, // 14: telwick.internal.ProbeAnswer.stamp:type_name -> telwick.internal.Stamp
+	6,  // 15: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
+	22, // 16: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_replication_proto_init() }
@@ -1145,6 +1184,8 @@ func file_internal_protocol_pb_replication_proto_init() {
 		(*ReplicaControl_Missing)(nil),
 		(*ReplicaControl_Removal)(nil),
 		(*ReplicaControl_Health)(nil),
+		(*ReplicaControl_StampRequest)(nil),
+		(*ReplicaControl_StampResponse)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -12,6 +12,5 @@ var (
 	MethodGetReplica     = NewMethod[*pb.PartitionRequest, *pb.ReplicaReport](6, "GetReplica", RoleRead)
 	MethodCheck          = NewMethod[*pb.PartitionRequest, *pb.CheckResponse](7, "Check", RoleAdmin)
 	MethodRecover        = NewMethod[*pb.RecoverRequest, *pb.RecoverResponse](8, "Recover", RoleAdmin)
-	MethodStoreStamp     = NewMethod[*pb.StampRequest, *pb.StampResponse](30, "StoreStamp", RoleNode)
 	MethodDirectory      = NewMethod[*pb.DirectoryRequest, *pb.DirectoryUpdate](9, "Directory", RoleRead)
 )

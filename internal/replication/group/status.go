@@ -2,9 +2,11 @@ package group
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"go.etcd.io/raft/v3"
 )
 
 const overloadRetryDelay = 20 * time.Millisecond
@@ -28,9 +30,27 @@ func (g *Group) BuildReport() *pb.ReplicaReport {
 		AppliedIndex:   g.appliedIndex,
 		LastIndex:      last.Index,
 		LastTerm:       last.Term,
-		AwaitedNodeIds: g.fence.ListAwaitedNodes(g.getEvidence()),
+		AwaitedNodeIds: g.listAwaitedNodes(),
 		LaggingNodeIds: g.listLaggingNodes(),
 	}
+}
+
+// listAwaitedNodes returns the nodes that the fence waits for or, if a live voter stays excluded
+// for lack of witnesses, the silent voters whose return or forced loss would end that.
+func (g *Group) listAwaitedNodes() []uint64 {
+	nodeIDs, environment := g.fence.ListAwaitedNodes(g.getEvidence()), g.environment
+	isLiveAndExcluded := func(member *pb.Member) bool {
+		return member.ReplicaId != g.replicaID && environment.isAlive(member) && environment.Lineage.IsExcluded(member.NodeId, g.descriptor)
+	}
+	if g.fence.IsProbing() || g.leaderID != raft.None || !slices.ContainsFunc(g.descriptor.Members, isLiveAndExcluded) {
+		return nodeIDs
+	}
+	for _, voter := range g.descriptor.ListVoters() {
+		if !environment.isAlive(voter) {
+			nodeIDs = append(nodeIDs, voter.NodeId)
+		}
+	}
+	return nodeIDs
 }
 
 // IsBehind reports whether the replica is known to lack many committed entries.

@@ -6,21 +6,20 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/telwick/telwick/internal/base/retry"
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"google.golang.org/protobuf/proto"
 )
 
 const (
-	// pollInterval applies only while an exclusion exists or is about to start, or a save has failed.
-	pollInterval    = 250 * time.Millisecond
-	announceTimeout = 2 * time.Second
-	// maxQueuedChanges bounds the changes that one save covers.
-	maxQueuedChanges = 256
+	// pollInterval applies only while a request is unanswered, an exclusion exists or is about to
+	// start, or a save has failed.
+	pollInterval = 250 * time.Millisecond
+	// maxQueuedMessages bounds the messages that one save covers.
+	maxQueuedMessages = 1024
 )
 
 // Config holds a Keeper's dependencies.
@@ -28,21 +27,21 @@ type Config struct {
 	NodeID uint64
 	Files  Files
 	Marker *Marker
-	// LogPosition is the end of the recovered Raft log.
-	LogPosition uint64
+	// LogPosition and LogSequence are those of Disk.
+	LogPosition, LogSequence uint64
 	// ListNodes returns the directory's nodes in a fixed order.
 	ListNodes func() []*pb.NodeRecord
 	// IsForcedLost reports whether an operator has accepted the loss of what only the node holds.
 	IsForcedLost func(nodeID uint64) bool
-	// SendStamp calls StoreStamp on another node.
-	SendStamp func(ctx context.Context, nodeID uint64, request *pb.StampRequest) (*pb.StampResponse, error)
-	Logger    *slog.Logger
+	Logger       *slog.Logger
 }
 
 // Replicas are the Raft groups that obey a Keeper.
 type Replicas interface {
 	// SetLineage replaces the state that the groups obey.
 	SetLineage(state *State)
+	// SendControl sends a message to the Keeper of nodeID, on the Raft stream, which either side can open.
+	SendControl(nodeID uint64, control *pb.ReplicaControl)
 	// SyncLog makes the log durable as it is once the groups obey the last SetLineage, and returns its end.
 	SyncLog(ctx context.Context) (position uint64, err error)
 }
@@ -55,32 +54,37 @@ type Keeper struct {
 	state atomic.Pointer[State]
 	// contacts holds the last argument of SetContacts until Run takes it.
 	contacts atomic.Pointer[map[uint64]Contact]
-	changes  chan change
+	messages chan receivedMessage
 	hasWork  wakeup.Signal
 
 	// Run owns the remaining fields.
 	peers peerTable
-	// recipients are the nodes to which a stamp is being sent.
-	recipients  map[uint64]bool
-	retryBudget *retry.Budget
+	// sent holds the last request to each node that has not answered it.
+	sent map[uint64]sentRequest
 }
 
-type change struct {
-	apply func(*State) *State
-	// saved, unless nil, gets the outcome of the save.
-	saved chan<- error
+type sentRequest struct {
+	request *pb.StampRequest
+	time    time.Time
+}
+
+// receivedMessage has a stamp request, a stamp response or a probe answer.
+type receivedMessage struct {
+	nodeID  uint64
+	control *pb.ReplicaControl
 }
 
 // Open records the start of a process.
 func Open(config Config) (*Keeper, error) {
 	k := &Keeper{
-		config: config, store: recordStore{config.Files, config.Marker}, changes: make(chan change, maxQueuedChanges), hasWork: wakeup.NewSignal(),
-		peers: peerTable{nodeID: config.NodeID}, recipients: map[uint64]bool{}, retryBudget: retry.NewBudget(),
+		config: config, store: recordStore{config.Files, config.Marker}, messages: make(chan receivedMessage, maxQueuedMessages), hasWork: wakeup.NewSignal(),
+		peers: peerTable{nodeID: config.NodeID},
 	}
 	disk, err := k.store.load(config.LogPosition)
 	if err != nil {
 		return nil, err
 	}
+	disk.LogSequence = config.LogSequence
 	state := Start(config.NodeID, rand.Uint64(), disk)
 	k.state.Store(state)
 	config.Logger.Debug("lineage opened", "sequence", state.startSequence, "matches_marker", disk.MatchesMarker, "exclusions", state.record.Exclusions)
@@ -99,49 +103,23 @@ func (k *Keeper) SetContacts(contacts map[uint64]Contact) {
 	k.hasWork.Notify()
 }
 
-// CheckStamp sends the stamp to nodeID again if stored, which that node has reported, is not
-// current. Its disk may have been restored, or a clone of this node may have reached it. It never blocks.
-func (k *Keeper) CheckStamp(nodeID uint64, stored *pb.Stamp) {
-	if state := k.GetState(); state.IsCurrent(stored) || !state.isConfirmedBy(nodeID, 0) {
+// Receive takes any control message from nodeID. It never blocks: a dropped message is sent again.
+func (k *Keeper) Receive(nodeID uint64, control *pb.ReplicaControl) {
+	// The disk of a node that reports another stamp may have been restored, or a clone has reached it.
+	reported, state := control.GetProbeAnswer().GetStamp(), k.GetState()
+	isStampOutdated := reported.GetSequence() != 0 && !state.IsCurrent(reported) && state.isConfirmedBy(nodeID, 0)
+	if !isStampOutdated && control.GetStampRequest().GetStamp() == nil && control.GetStampResponse() == nil {
 		return
 	}
 	select {
-	case k.changes <- change{apply: func(state *State) *State { return state.ForgetResponse(nodeID) }}:
+	case k.messages <- receivedMessage{nodeID, control}:
 		k.hasWork.Notify()
-	default: // The next probe reports the stamp again.
-	}
-}
-
-// StoreStamp serves another node's request.
-func (k *Keeper) StoreStamp(ctx context.Context, request *pb.StampRequest) (*pb.StampResponse, error) {
-	if request.NodeId == 0 || request.Stamp == nil {
-		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the request of node %d lacks a node ID or a stamp", request.NodeId)
-	}
-	saved := make(chan error, 1)
-	k.queueChange(ctx, change{func(state *State) *State { return state.HandleRequest(request) }, saved})
-	select {
-	case err := <-saved:
-		if err != nil {
-			return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%v", err)
-		}
-		return k.GetState().BuildResponse(request.NodeId), nil
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-}
-
-func (k *Keeper) queueChange(ctx context.Context, queued change) {
-	select {
-	case k.changes <- queued:
-		k.hasWork.Notify()
-	case <-ctx.Done():
+	default:
 	}
 }
 
 // Run returns when ctx ends.
 func (k *Keeper) Run(ctx context.Context, replicas Replicas) {
-	var senders sync.WaitGroup
-	defer senders.Wait()
 	var poll <-chan time.Time
 	for {
 		select {
@@ -152,53 +130,60 @@ func (k *Keeper) Run(ctx context.Context, replicas Replicas) {
 		}
 		nodes := k.config.ListNodes()
 		isPending, err := k.advanceState(ctx, replicas, nodes)
-		if err != nil {
+		if err == nil {
+			k.sendRequests(replicas, nodes)
+		} else {
 			k.config.Logger.Debug("the lineage is unchanged", "error", err)
 		}
 		poll = nil
-		if isPending || err != nil {
+		if isPending || err != nil || len(k.sent) > 0 {
 			poll = time.After(pollInterval)
-		}
-		for _, nodeID := range k.peers.listRecipients(k.GetState(), nodes) {
-			if request := k.GetState().BuildRequest(nodeID); request != nil && err == nil && !k.recipients[nodeID] {
-				k.recipients[nodeID] = true
-				senders.Go(func() { k.sendStamp(ctx, nodeID, request) })
-			}
 		}
 	}
 }
 
-// advanceState applies the queued changes and the peers' contacts with one save.
+// advanceState applies the queued messages and the peers' contacts with one save.
 func (k *Keeper) advanceState(ctx context.Context, replicas Replicas, nodes []*pb.NodeRecord) (isPending bool, err error) {
 	if contacts := k.contacts.Swap(nil); contacts != nil {
 		k.peers.setContacts(*contacts, time.Now())
+		clear(k.sent) // A node that has just connected has missed its request.
 	}
-	state, changes := k.GetState(), make([]change, len(k.changes))
-	for i := range changes {
-		changes[i] = <-k.changes
-		state = changes[i].apply(state)
-	}
+	state, requesterIDs := k.applyMessages(k.GetState())
 	for _, node := range nodes {
 		if k.config.IsForcedLost(node.Id) {
 			state = state.AssumeLost(node.Id)
 		}
 	}
 	state, isPending = k.peers.updateExclusions(state, nodes, time.Now())
-	isPending = isPending || len(state.record.Exclusions) > 0
-	err = k.publishState(state, replicas)
-	for _, applied := range changes {
-		if applied.saved != nil {
-			applied.saved <- err
-		}
+	if err := k.publishState(state, replicas); err != nil {
+		return false, err
 	}
-	if err != nil || !state.HasUnsealedExclusion() {
-		return isPending, err
+	for _, nodeID := range requesterIDs {
+		replicas.SendControl(nodeID, &pb.ReplicaControl{Kind: &pb.ReplicaControl_StampResponse{StampResponse: state.BuildResponse(nodeID)}})
+	}
+	if !state.HasUnsealedExclusion() {
+		return isPending || len(state.record.Exclusions) > 0, nil
 	}
 	logPosition, err := replicas.SyncLog(ctx)
 	if err != nil {
-		return isPending, err
+		return false, err
 	}
-	return isPending, k.publishState(state.SealExclusions(logPosition), replicas)
+	return true, k.publishState(state.SealExclusions(logPosition), replicas)
+}
+
+func (k *Keeper) applyMessages(state *State) (_ *State, requesterIDs []uint64) {
+	for range len(k.messages) {
+		message := <-k.messages
+		switch kind := message.control.Kind.(type) {
+		case *pb.ReplicaControl_StampRequest:
+			state, requesterIDs = state.HandleRequest(kind.StampRequest), append(requesterIDs, message.nodeID)
+		case *pb.ReplicaControl_StampResponse:
+			state = state.HandleResponse(message.nodeID, kind.StampResponse)
+		default:
+			state = state.ForgetResponse(message.nodeID)
+		}
+	}
+	return state, requesterIDs
 }
 
 func (k *Keeper) publishState(state *State, replicas Replicas) error {
@@ -224,25 +209,20 @@ func (k *Keeper) publishState(state *State, replicas Replicas) error {
 	return nil
 }
 
-// sendStamp sends request until it is answered, for up to announceTimeout.
-func (k *Keeper) sendStamp(ctx context.Context, nodeID uint64, request *pb.StampRequest) {
-	attemptContext, cancel := context.WithTimeout(ctx, announceTimeout)
-	defer cancel()
-	var response *pb.StampResponse
-	err := retry.Do(attemptContext, k.retryBudget, func() (err error) {
-		response, err = k.config.SendStamp(attemptContext, nodeID, request)
-		return err
-	})
-	if err != nil {
-		<-attemptContext.Done()
-	}
-	k.queueChange(ctx, change{apply: func(state *State) *State {
-		delete(k.recipients, nodeID)
-		if err != nil {
-			return state
+func (k *Keeper) sendRequests(replicas Replicas, nodes []*pb.NodeRecord) {
+	state, previous := k.GetState(), k.sent
+	k.sent = map[uint64]sentRequest{}
+	for _, nodeID := range k.peers.listRecipients(state, nodes) {
+		request, last := state.BuildRequest(nodeID), previous[nodeID]
+		switch {
+		case request == nil:
+		case proto.Equal(request, last.request) && time.Since(last.time) < pollInterval:
+			k.sent[nodeID] = last
+		default:
+			k.sent[nodeID] = sentRequest{request, time.Now()}
+			replicas.SendControl(nodeID, &pb.ReplicaControl{Kind: &pb.ReplicaControl_StampRequest{StampRequest: request}})
 		}
-		return state.HandleResponse(nodeID, response)
-	}})
+	}
 }
 
 // RecordCleanStop may be called after Run has returned and the groups have stopped, with the

@@ -20,6 +20,8 @@ import (
 
 // testNode is a machine with a disk, and implements Files and Replicas.
 type testNode struct {
+	cluster     *testCluster
+	nodeID      uint64
 	record      atomic.Pointer[pb.LineageRecord]
 	isDiskFull  atomic.Bool
 	marker      *Marker
@@ -46,6 +48,12 @@ func (n *testNode) WriteFile(_ string, message proto.Message) error {
 
 func (n *testNode) SetLineage(*State) {}
 
+func (n *testNode) SendControl(nodeID uint64, control *pb.ReplicaControl) {
+	if recipient := n.cluster.nodes[nodeID].keeper.Load(); recipient != nil {
+		recipient.Receive(n.nodeID, control)
+	}
+}
+
 func (n *testNode) SyncLog(context.Context) (uint64, error) { return n.logPosition, nil }
 
 func (n *testNode) getState() *State { return n.keeper.Load().GetState() }
@@ -60,7 +68,7 @@ func runCluster(t *testing.T, nodeCount uint64, test func(c *testCluster, first 
 	synctest.Test(t, func(t *testing.T) {
 		c := &testCluster{t: t, nodes: map[uint64]*testNode{}}
 		for nodeID := uint64(1); nodeID <= nodeCount; nodeID++ {
-			c.nodes[nodeID], c.records = &testNode{marker: &Marker{}, logPosition: 100}, append(c.records, &pb.NodeRecord{Id: nodeID})
+			c.nodes[nodeID], c.records = &testNode{cluster: c, nodeID: nodeID, marker: &Marker{}, logPosition: 100}, append(c.records, &pb.NodeRecord{Id: nodeID})
 		}
 		for nodeID := range c.nodes {
 			c.start(nodeID)
@@ -75,12 +83,6 @@ func (c *testCluster) start(nodeID uint64) {
 		NodeID: nodeID, Files: n, Marker: n.marker, LogPosition: n.logPosition, Logger: slog.New(slog.DiscardHandler),
 		IsForcedLost: func(uint64) bool { return false },
 		ListNodes:    func() []*pb.NodeRecord { return c.records },
-		SendStamp: func(ctx context.Context, nodeID uint64, request *pb.StampRequest) (*pb.StampResponse, error) {
-			if recipient := c.nodes[nodeID].keeper.Load(); recipient != nil {
-				return recipient.StoreStamp(ctx, request)
-			}
-			return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node %d is down", nodeID)
-		},
 	})
 	require.NoError(c.t, err)
 	ctx, cancel := context.WithCancel(c.t.Context())
@@ -129,6 +131,22 @@ func TestMarkerDistinguishesCrashFromOldDisk(t *testing.T) {
 		c.start(1)
 		require.False(t, first.getState().IsIntactSince(2), "a restart closes no earlier gap")
 		require.True(t, first.getState().IsIntactSince(3))
+	})
+}
+
+func TestLogThatIsNewerThanTheRecordIsNotIntact(t *testing.T) {
+	const completeSequence = 5
+	state := Start(1, 1, Disk{Record: &pb.LineageRecord{}, LogSequence: completeSequence})
+	require.False(t, state.IsIntactSince(completeSequence))
+}
+
+func TestMinorityExcludesNoNode(t *testing.T) {
+	runCluster(t, 5, func(c *testCluster, first *testNode) {
+		for _, nodeID := range []uint64{3, 4, 5} {
+			c.nodes[nodeID].stop()
+		}
+		time.Sleep(2 * soleWitnessDelay)
+		require.Empty(t, first.getState().ListExcludedNodes())
 	})
 }
 
@@ -234,7 +252,7 @@ func TestStampIsNotConfirmedUntilItIsSaved(t *testing.T) {
 		require.False(t, first.getState().isConfirmedBy(2, 0))
 		require.False(t, first.getState().IsCurrent(c.nodes[2].getState().GetAnswerStamp(1)))
 		c.nodes[2].isDiskFull.Store(false)
-		time.Sleep(2 * announceTimeout)
+		time.Sleep(2 * pollInterval)
 		require.True(t, first.getState().isConfirmedBy(2, 0))
 	})
 }

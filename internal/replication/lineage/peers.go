@@ -54,14 +54,16 @@ func (t *peerTable) setContacts(contacts map[uint64]Contact, now time.Time) {
 	t.peers = peers
 }
 
-// isIsolated reports whether no peer is heard. Their silence then says nothing about them.
+// isIsolated reports whether so few peers are heard that this node is likely the one that is cut
+// off. The outage of a zone silences half of them.
 func (t *peerTable) isIsolated() bool {
+	aliveCount := 0
 	for _, p := range t.peers {
 		if p.contact == ContactAlive {
-			return false
+			aliveCount++
 		}
 	}
-	return true
+	return 3*aliveCount < len(t.peers)
 }
 
 func (t *peerTable) isSuspectedFor(nodeID uint64, duration time.Duration, now time.Time) bool {
@@ -116,7 +118,8 @@ func (t *peerTable) listRecipients(state *State, nodes []*pb.NodeRecord) []uint6
 			nodeIDs = append(nodeIDs, node.Id)
 		}
 	}
-	return slices.DeleteFunc(nodeIDs, isSuspected)
+	slices.Sort(nodeIDs)
+	return slices.DeleteFunc(slices.Compact(nodeIDs), isSuspected)
 }
 
 // updateExclusions starts, replaces and ends exclusions. isPending is true if one is not yet due.

@@ -53,15 +53,17 @@ type Disk struct {
 	Record *pb.LineageRecord
 	// LogPosition is the end of the Raft log.
 	LogPosition uint64
+	// LogSequence is the largest complete sequence in the log. Record may be older than the log.
+	LogSequence uint64
 	// MatchesMarker is true if Record and the log are as the last process on this machine left them.
 	MatchesMarker bool
 }
 
 // Start returns the state of a new process.
 func Start(nodeID, processID uint64, disk Disk) *State {
-	record, sequence := proto.CloneOf(disk.Record), uint64(1)
+	record, sequence := proto.CloneOf(disk.Record), disk.LogSequence+1
 	if count := len(record.Stamps); count > 0 {
-		sequence += record.Stamps[count-1].Sequence
+		sequence = max(sequence, record.Stamps[count-1].Sequence+1)
 		record.Stamps = record.Stamps[max(count+1-maxProcessCount, 0):]
 	}
 	record.Stamps = append(record.Stamps, &pb.Stamp{ProcessId: processID, Sequence: sequence})

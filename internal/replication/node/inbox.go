@@ -66,11 +66,10 @@ func (i *inbox) receiveEnvelope(fromNodeID uint64, envelope transport.Envelope) 
 			l.config.Logger.Warn("dropped a malformed replica message", "from", fromNodeID, "error", err)
 			return
 		}
-	}
-	if stamp := received.Control.GetProbeAnswer().GetStamp(); stamp != nil {
-		l.lineage.CheckStamp(fromNodeID, stamp)
+		l.lineage.Receive(fromNodeID, received.Control)
 	}
 	switch kind := received.Control.GetKind().(type) {
+	case *pb.ReplicaControl_StampRequest, *pb.ReplicaControl_StampResponse:
 	case *pb.ReplicaControl_Removal:
 		l.lifecycle.observeRoute(kind.Removal)
 	case *pb.ReplicaControl_Health:

@@ -4,22 +4,20 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/telwick/telwick/internal/protocol/directory"
 	"github.com/telwick/telwick/internal/protocol/pb"
-	"github.com/telwick/telwick/internal/protocol/rpc"
-	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/replication/group"
 	"github.com/telwick/telwick/internal/replication/lineage"
+	"github.com/telwick/telwick/internal/replication/transport"
 )
 
 func openLineage(config *Config) (*lineage.Keeper, error) {
-	router := &rpc.Router{Table: directory.New(), Pool: config.Pool, FindAddress: config.Cluster.FindAddress}
+	logSequence := uint64(0)
+	for _, id := range config.Log.ListGroups() {
+		logSequence = max(logSequence, config.Log.OpenGroup(id).GetCompleteSequence())
+	}
 	keeper, err := lineage.Open(lineage.Config{
-		NodeID: config.NodeID, Files: config.Files, Marker: config.Marker, LogPosition: config.Log.GetSyncedPosition(),
+		NodeID: config.NodeID, Files: config.Files, Marker: config.Marker, LogPosition: config.Log.GetSyncedPosition(), LogSequence: logSequence,
 		ListNodes: config.Cluster.ListNodes, IsForcedLost: config.Cluster.IsForcedLost, Logger: config.Logger,
-		SendStamp: func(ctx context.Context, nodeID uint64, request *pb.StampRequest) (*pb.StampResponse, error) {
-			return rpc.CallNode(ctx, router, nodeID, wire.MethodStoreStamp, request)
-		},
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the lineage: %w", err)
@@ -35,6 +33,11 @@ func (c lineageClient) SetLineage(state *lineage.State) {
 		c.loop.environment.Lineage = state
 		c.loop.updateGroups((*group.Group).HandleLineageChange)
 	})
+}
+
+func (c lineageClient) SendControl(nodeID uint64, control *pb.ReplicaControl) {
+	message := group.Message{Envelope: transport.Envelope{Control: pb.Marshal(control)}, NodeID: nodeID, Flush: group.FlushAfterRound}
+	c.loop.executor.post(func() { c.loop.outbox.send(message) })
 }
 
 func (c lineageClient) SyncLog(ctx context.Context) (uint64, error) {

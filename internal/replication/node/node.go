@@ -126,7 +126,6 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 	n.executor.spawn(splitter.runLoadWindows)
 	n.executor.spawn(func() { checker.RunBackgroundChecks(n.executor.ctx) })
 
-	wire.MethodStoreStamp.Handle(server, keeper.StoreStamp)
 	n.transport.Register(server)
 	n.service.register(server)
 	n.loop.snapshots.register(server)
