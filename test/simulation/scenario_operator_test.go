@@ -97,6 +97,9 @@ func (i *injector) checkOldDiskBesideOutdatedNode() error {
 	restored.stopRandomly()
 	restored.replaceDisk(image)
 	i.regroupNetwork(voters)
+	for _, other := range i.listOtherMachines(voters...) {
+		i.blockLink(verifierHost, other.name)
+	}
 	if i.random.IntN(2) == 0 {
 		_ = i.declareLostThrough(i.t.Context(), outdated, destroyed, destroyedID) // Either outcome must be safe.
 	}

@@ -16,6 +16,8 @@ const (
 	minOutageDuration = 5 * time.Second
 	// soleWitnessOutageDuration replaces it for a reboot while only one other node runs.
 	soleWitnessOutageDuration = time.Minute + minOutageDuration
+	// witnessRenewalTimeout separates two reboots. Closer ones count as simultaneous: see docs/restarts.md.
+	witnessRenewalTimeout = time.Second
 	// resumeTimeout is the promised time from the return of a second replica until its partition serves.
 	resumeTimeout = 5 * time.Second
 )
@@ -69,6 +71,7 @@ func (i *injector) checkRestartsBesideDeadNode() error {
 		if err := i.checkService(resumeTimeout); err != nil {
 			return fmt.Errorf("after the restart of %s: %w", m.name, err)
 		}
+		time.Sleep(witnessRenewalTimeout)
 	}
 	if len(i.machines)-len(dead) >= pb.ReplicationFactor {
 		if err := i.setDeadAfter("2s"); err != nil {
