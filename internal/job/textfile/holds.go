@@ -26,8 +26,8 @@ var (
 	punctuation = regexp.MustCompile(`[^\pL\pN]`)
 	// holdColumnName captures "key" or "prefix", and "base64".
 	holdColumnName = regexp.MustCompile(`^(?:held|hold|object|photo|record)?(?:(key)s?|(?:key)?(prefix)(?:es)?)(?:names?)?(base64)?\d*$`)
-	// similarColumnNames match the columns that may or may not contain holds.
-	similarColumnNames = map[string]*regexp.Regexp{"key": regexp.MustCompile(`keys?$`), "prefix": regexp.MustCompile(`prefix`)}
+	// similarColumnNames match the columns that may or may not contain holds, misspelled ones included.
+	similarColumnNames = map[string]*regexp.Regexp{"key": regexp.MustCompile(`keys?$`), "prefix": regexp.MustCompile(`prefi[xc]|p[refi]{3,5}x`)}
 )
 
 // ReadHolds reads CSV with a key column, a prefix column or both. It ignores other columns and

@@ -157,6 +157,8 @@ func TestHoldsThatWouldNotBeReadAreRefused(t *testing.T) {
 		"case,key,path\n1,a,\n2,,p\n": "line 3: the row has neither a key nor a prefix",
 		"key,album prefix\na,p\n":     `line 1: column "album prefix" is ambiguous`,
 		"asset key,prefix\na,p\n":     `line 1: column "asset key" is ambiguous`,
+		"key,prefx\na,p\n":            `line 1: column "prefx" is ambiguous`,
+		"key,key perfixes\na,p\n":     `line 1: column "key perfixes" is ambiguous`,
 		"key,key 2\na,b\n":            `line 1: the header has two "key" columns`,
 	} {
 		_, err := ReadHolds(strings.NewReader(content))
