@@ -11,9 +11,9 @@ import (
 // errPageFull reports a block that does not fit.
 var errPageFull = errors.New("page is full")
 
-// recodedBlockWeightDivisor converts the raw size of a block that a page decodes and encodes again
-// to the size of the delta rows that cost as much.
-const recodedBlockWeightDivisor = 2
+// encodedRowWeight is how many times more it costs a page to encode a delta row with a symbol table
+// than to read it.
+const encodedRowWeight = 10
 
 // blockPageBuilder fills a page with whole blocks.
 type blockPageBuilder struct {
@@ -115,7 +115,9 @@ func (b *blockPageBuilder) countSplice(blockIndex int) {
 	kind := b.scanner.getBlockKind()
 	b.view.reader.metrics.splicedBlocks[kind].Inc()
 	if kind == block.KindColumns {
-		b.segment.scannedBytes.Add(b.scanner.index.SumRawSize(blockIndex, blockIndex+1) / recodedBlockWeightDivisor)
+		// Only a block that compresses is costly to encode again.
+		index := b.scanner.index
+		b.segment.scannedBytes.Add(max(index.SumRawSize(blockIndex, blockIndex+1)-int64(index.SumSize(blockIndex, blockIndex+1)), 0))
 	}
 }
 
@@ -126,6 +128,9 @@ func (b *blockPageBuilder) applyDeltaRow(row *block.Row) error {
 	}
 	if b.usage.exceedsSize(&b.options) || b.usage.exceedsWork() {
 		return errPageFull
+	}
+	if b.scanner.splicer.Table != nil && row.ValueSize <= block.MaxSymbolValueSize {
+		b.segment.scannedBytes.Add(encodedRowWeight * computeRowWork(row))
 	}
 	return b.scanner.blocks.wrapError(b.scanner.splicer.Replace(row))
 }
