@@ -24,8 +24,6 @@ type blockPageBuilder struct {
 	knownCodes symbols.Set
 	// needsSplice is true if not even a clean block may leave unread.
 	needsSplice bool
-	deltaRows   []block.Row
-	deltaData   []byte
 }
 
 // addBlocks adds as many whole blocks as fit, and seals the body: clean ones as they are stored, and the
@@ -98,9 +96,6 @@ func (b *blockPageBuilder) addBlock(blockIndex int) error {
 	case !b.needsSplice && scanner.isClean(blockIndex):
 		scanner.blocks.reader.AppendStored(b.body, blockIndex)
 		return nil
-	}
-	if bounds := scanner.index.GetBounds(blockIndex); bounds.Intersect(b.interval) == bounds {
-		return b.addCachedBlock(blockIndex)
 	}
 	storedSize := scanner.index.SumSize(blockIndex, blockIndex+1)
 	spliced, err := scanner.spliceBlock(b.body.GetBlockBuffer(storedSize+storedSize/8), blockIndex, b.applyDeltaRow)

@@ -20,8 +20,6 @@ type recordReader struct {
 	runner  sliceRunner
 	sizes   compaction.Sizes
 	metrics *metrics
-
-	mergedBlocks mergedBlockCache
 }
 
 func (r *recordReader) openView(span Span) (*View, error) {

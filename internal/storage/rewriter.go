@@ -36,7 +36,7 @@ type rewriter struct {
 // writeFile returns a segment that covers the start of the view's only segment, which is frozen.
 func (r *rewriter) writeFile(view *View, tables *tableSelector) (_ *segment, err error) {
 	s := view.segments[0]
-	r.encoder.Table, err = tables.selectTable(view, min(0, s.fileBytes))
+	r.encoder.Table, err = tables.selectTable(view, min(r.remainingBytes, s.fileBytes+s.sumSealedBytes()))
 	if err != nil {
 		return nil, err
 	}
