@@ -29,6 +29,8 @@ type ingester struct {
 	logger   *slog.Logger
 	// unmergedCount counts the files ingested since maintenance last looked for segments to merge.
 	unmergedCount atomic.Int32
+	// lastRunTime is when a run last became a file, in Unix nanoseconds.
+	lastRunTime atomic.Int64
 	// memory holds values of *runMemory.
 	memory sync.Pool
 }
@@ -80,6 +82,7 @@ func (i *ingester) tryWriteFile(memory *runMemory, run *Run) *segment {
 	i.unmergedCount.Add(1)
 	ingested := newFileSegment(run.Span, file)
 	ingested.ingestTime = time.Now()
+	i.lastRunTime.Store(ingested.ingestTime.UnixNano())
 	return ingested
 }
 

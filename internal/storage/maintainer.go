@@ -73,7 +73,7 @@ func (m *maintainer) runStep() bool {
 	))
 	m.deltas.LogFailure("reclaiming storage space failed", m.freeFiles())
 	hasMerged := m.mergeSmallSegments()
-	return m.rewriteDueSegment() || hasMerged
+	return m.rewriteDueSegment() || hasMerged || m.convertLoadedSegment()
 }
 
 // computePolicy returns the policy for the store as it is, and the segments that its indexes refer to.

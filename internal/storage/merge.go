@@ -29,7 +29,7 @@ func joinDeltas(segments []*segment) *delta {
 	return joined
 }
 
-// mergeSegments replaces sources with one segment, whose file has their column blocks as they are.
+// mergeSegments replaces sources with one segment, whose file has their blocks as they are.
 func (c *compactor) mergeSegments(sources []*segment) error {
 	c.lock.Lock()
 	defer c.lock.Unlock()
@@ -55,6 +55,7 @@ func (c *compactor) mergeSegments(sources []*segment) error {
 		return fmt.Errorf("merge %v: %w", span, err)
 	}
 	defer file.Release()
+	file.NeedsConversion.Store(slices.ContainsFunc(sources, func(s *segment) bool { return !s.ingestTime.IsZero() || s.file.NeedsConversion.Load() }))
 	merged := newFileSegment(span, file)
 	c.deltas.CommitLock.Lock()
 	defer c.deltas.CommitLock.Unlock()
@@ -69,8 +70,8 @@ func (c *compactor) mergeSegments(sources []*segment) error {
 	return nil
 }
 
-// copyBlocks verifies the blocks of s and appends them to writer. A file has one symbol table, so symbol
-// blocks become column blocks until the next rewrite.
+// copyBlocks verifies the blocks of s and appends them to writer. A file has one symbol table, so the
+// blocks of any other become column blocks until the next rewrite.
 func (c *compactor) copyBlocks(writer *blockfile.Writer, s *segment) error {
 	splicer := acquireSplicer()
 	defer splicer.release()
@@ -80,9 +81,13 @@ func (c *compactor) copyBlocks(writer *blockfile.Writer, s *segment) error {
 	if err != nil {
 		return newUnreadableError(s.span.Interval, err)
 	}
+	canCopy := writer.TryAddTable(reader.GetTable())
 	copySlice := func() error {
 		for copiedSize := 0; blockIndex < limit && copiedSize < blockfile.MaxReadSize; blockIndex++ {
-			data, header, err := readColumnBlock(reader, blockIndex, &splicer.Splicer)
+			data, header, err := reader.ReadStored(blockIndex)
+			if err == nil && header.Kind == block.KindSymbols && !canCopy {
+				data, header, err = readAsColumnBlock(reader, blockIndex, &splicer.Splicer)
+			}
 			if err != nil {
 				return newUnreadableError(s.span.Interval, err)
 			}
@@ -103,12 +108,7 @@ func (c *compactor) copyBlocks(writer *blockfile.Writer, s *segment) error {
 	return nil
 }
 
-// readColumnBlock returns a verified column block with the records of a block of any kind.
-func readColumnBlock(reader *blockfile.Reader, blockIndex int, splicer *block.Splicer) (data []byte, header block.Header, err error) {
-	data, header, err = reader.ReadStored(blockIndex)
-	if err != nil || header.Kind == block.KindColumns {
-		return data, header, err
-	}
+func readAsColumnBlock(reader *blockfile.Reader, blockIndex int, splicer *block.Splicer) (data []byte, header block.Header, err error) {
 	if err := reader.OpenBlock(blockIndex); err != nil {
 		return nil, header, err
 	}

@@ -9,6 +9,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -19,6 +21,7 @@ import (
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/encoding/symbols"
 	"github.com/telwick/telwick/internal/storage/blockfile"
+	"github.com/telwick/telwick/internal/storage/compaction"
 	"github.com/telwick/telwick/position"
 )
 
@@ -26,7 +29,7 @@ import (
 const frequentValue = "\x01\x02\x03\x04\x05\x06\x07\x08\x0b\x0c\x0e\x0f"
 
 // startSymbolStore returns a store whose files all have symbol blocks, and that no size makes rewrite.
-func startSymbolStore(t *testing.T) (*Engine, model) {
+func startSymbolStore(t *testing.T, revision uint64) (*Engine, model) {
 	options := buildTestOptions(vfs.NewMem())
 	options.Hooks.Sizes[testhook.RewriteSize] = 1 << 40
 	engine, err := Open(options)
@@ -34,7 +37,7 @@ func startSymbolStore(t *testing.T) (*Engine, model) {
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })
 	expected, batch := model{}, engine.NewBatch()
 	for index := range uint64(300) {
-		value := photo.AppendValue(nil, index, 1)
+		value := photo.AppendValue(nil, index, revision)
 		if index%4 == 0 {
 			value = []byte(frequentValue)
 		}
@@ -81,7 +84,7 @@ func encodePages(t *testing.T, engine *Engine, options PageOptions) (bodies [][]
 }
 
 func TestSymbolOfDeletedValuesLeavesPagesAndSnapshotsAtOnceAndFilesWithARewrite(t *testing.T) {
-	engine, expected := startSymbolStore(t)
+	engine, expected := startSymbolStore(t, 1)
 	containsValue := func(parts ...[]byte) bool { return bytes.Contains(slices.Concat(parts...), []byte(frequentValue)) }
 	findCopies := func() [3]bool {
 		return [...]bool{
@@ -106,7 +109,7 @@ func TestSymbolOfDeletedValuesLeavesPagesAndSnapshotsAtOnceAndFilesWithARewrite(
 }
 
 func TestPagesLeaveOutTheSymbolsThatTheClientKnows(t *testing.T) {
-	engine, _ := startSymbolStore(t)
+	engine, _ := startSymbolStore(t, 1)
 	var known *symbols.Table
 	for _, table := range listTables(t, engine) {
 		known = table.Extend(known)
@@ -124,7 +127,7 @@ func TestPagesLeaveOutTheSymbolsThatTheClientKnows(t *testing.T) {
 }
 
 func TestFirstReleaseReceivesOnlyColumnBlocks(t *testing.T) {
-	engine, expected := startSymbolStore(t)
+	engine, expected := startSymbolStore(t, 1)
 	for _, body := range encodePages(t, engine, PageOptions{}) {
 		require.EqualValues(t, 1, body[0], "format version")
 	}
@@ -141,7 +144,7 @@ func TestFirstReleaseReceivesOnlyColumnBlocks(t *testing.T) {
 }
 
 func TestValuesOfAnySizeAndContentJoinSymbolBlocks(t *testing.T) {
-	engine, expected := startSymbolStore(t)
+	engine, expected := startSymbolStore(t, 1)
 	batch, random := engine.NewBatch(), rand.NewChaCha8([32]byte{})
 	for i, at := range expected.listPositions() {
 		if sizes := [...]int{0, 1, 700, block.MaxSymbolValueSize, block.MaxSymbolValueSize + 1}; i%23 == 0 {
@@ -163,11 +166,42 @@ func TestValuesOfAnySizeAndContentJoinSymbolBlocks(t *testing.T) {
 	}
 }
 
-func TestMergeJoinsFilesWithSymbolBlocks(t *testing.T) {
-	engine, expected := startSymbolStore(t)
+func TestMergeKeepsOneTableAndConvertsTheBlocksOfOthers(t *testing.T) {
+	engine, expected := startSymbolStore(t, 1)
+	other, otherRecords := startSymbolStore(t, 2)
+	moved := Span{Keyspace: KeyspaceData, Interval: position.Segment(1, 3)}
+	require.NoError(t, engine.Replace(Replacement{Clear: moved, Staged: stageSnapshot(t, engine, moved, writeSnapshot(t, other, moved))}))
+	maps.DeleteFunc(otherRecords, func(at position.Position, _ page.Record) bool { return !moved.Interval.Contains(at) })
+	maps.Copy(expected, otherRecords)
+	moveToFiles(t, engine)
+	tables := listTables(t, engine)
+	require.True(t, slices.ContainsFunc(tables, func(table *symbols.Table) bool { return table != nil && table.ID() != tables[0].ID() }))
+
 	require.NoError(t, engine.compactor.mergeSegments(engine.table.listSegments(allData)))
-	require.Len(t, engine.table.listSegments(allData), 1)
+	require.Equal(t, tables[0].ID(), listTables(t, engine)[0].ID())
 	requireContents(t, engine, expected)
+}
+
+func TestMergedRunsBecomeSymbolBlocksAfterALoad(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, expected := startSymbolStore(t, 1)
+		engine, version := startEngine(t, vfs.NewMem()), uint64(1)
+		for index := range uint64(30) {
+			var blocks block.Run
+			run, batch := Run{Span: Span{Keyspace: KeyspaceData, Interval: position.Segment(index, 30)}, FirstVersion: version}, engine.NewBatch()
+			for _, record := range expected.selectRecords(run.Span.Interval, PageOptions{}) {
+				blocks.Add(record.Key, record.Value)
+				record.Version, version = version, version+1
+				expected[position.OfKey(record.Key)] = record
+			}
+			run.Blocks = blocks.Encode()
+			_, err := batch.PutRun(run)
+			require.NoError(t, errors.Join(err, batch.Commit()))
+		}
+		time.Sleep(compaction.MergeDelay + 2*maintenanceInterval)
+		require.NotNil(t, listTables(t, engine)[0])
+		requireContents(t, engine, expected)
+	})
 }
 
 func TestIncompressibleRecordsStayInColumnBlocks(t *testing.T) {
@@ -178,7 +212,7 @@ func TestIncompressibleRecordsStayInColumnBlocks(t *testing.T) {
 }
 
 func TestSalvageDecodesATruncatedFileWithTheSymbolsOfOtherFiles(t *testing.T) {
-	engine, expected := startSymbolStore(t)
+	engine, expected := startSymbolStore(t, 1)
 	contents, tables := readFileContents(t, engine), blockfile.SalvagedTables{}
 	countRecords := func(content []byte) (recordCount, unreadableSize int) {
 		unreadableSize = blockfile.VisitIntactRecords(content, tables, func(row *block.Row) {

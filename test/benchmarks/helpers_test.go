@@ -2,17 +2,13 @@ package benchmarks
 
 import (
 	"flag"
-	"io"
-	"net/http"
 	"os"
-	"strconv"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/bench/photo"
 	"github.com/telwick/telwick/test/testcluster"
 )
@@ -34,27 +30,9 @@ func makeValue(index, size int) []byte {
 	return []byte(strings.ToValidUTF8(string(value[:size]), "?"))
 }
 
-// readMetrics returns the metrics of node by name and labels.
-func readMetrics(node *localcluster.Node) (map[string]float64, error) {
-	response, err := http.Get(node.GetURL("/metrics"))
-	if err != nil {
-		return nil, err
-	}
-	defer response.Body.Close()
-	text, err := io.ReadAll(response.Body)
-	metrics := map[string]float64{}
-	for line := range strings.Lines(string(text)) {
-		name, valueText, _ := strings.Cut(strings.TrimSpace(line), " ")
-		if value, err := strconv.ParseFloat(valueText, 64); err == nil {
-			metrics[name] = value
-		}
-	}
-	return metrics, err
-}
-
 func sumServerCPUSeconds(b *testing.B, cluster *testcluster.Cluster) (seconds float64) {
 	for _, node := range cluster.Nodes() {
-		metrics, err := readMetrics(node)
+		metrics, err := testcluster.ReadMetrics(node)
 		require.NoError(b, err)
 		require.Contains(b, metrics, "process_cpu_seconds_total")
 		seconds += metrics["process_cpu_seconds_total"]

@@ -82,7 +82,7 @@ func measureMemory(b *testing.B, cluster *testcluster.Cluster, run func() error)
 	var idleSize, growth, liveHeapSize, pageMemory float64
 	takeSample := func() {
 		for _, node := range cluster.Nodes() {
-			metrics, err := readMetrics(node)
+			metrics, err := testcluster.ReadMetrics(node)
 			require.NoError(b, err)
 			require.Contains(b, metrics, residentMemoryMetric)
 			require.Contains(b, metrics, pageMemoryMetric)

@@ -26,6 +26,7 @@ import (
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/test/testcluster"
 )
 
 // Run the benchmarks with -benchtime 1x. Each alternates its contenders, and logs every run.
@@ -55,27 +56,33 @@ func loadPhotos(b *testing.B, cluster *testCluster, first, limit int) {
 	require.NoError(b, writers.Wait())
 }
 
-// scanAll is the bare scanner: it decodes every record and does nothing with it. It returns the
-// share of the records that arrived in clean blocks.
-func scanAll(b *testing.B, cluster *testCluster) (cleanShare float64) {
-	var totalCount, cleanCount atomic.Int64
+// scanAll is the bare scanner: it decodes every record and does nothing with it.
+func scanAll(b *testing.B, cluster *testCluster) {
+	var totalCount atomic.Int64
 	require.NoError(b, cluster.client.ScanParallel(b.Context(), kvclient.ParallelOptions{}, func(_ context.Context, page *kvclient.Page) error {
 		totalCount.Add(int64(len(page.Records)))
-		for _, block := range page.CleanBlocks() {
-			cleanCount.Add(int64(block.RecordCount))
-		}
 		return nil
 	}))
 	require.EqualValues(b, *recordCount, totalCount.Load())
-	return float64(cleanCount.Load()) / float64(*recordCount)
+}
+
+// measureStaleShare returns the bytes that the nodes have yet to rewrite, over those of their files.
+func measureStaleShare(b *testing.B, cluster *testCluster) float64 {
+	var staleBytes, fileBytes float64
+	for _, node := range cluster.Nodes() {
+		metrics, err := testcluster.ReadMetrics(node)
+		require.NoError(b, err)
+		staleBytes, fileBytes = staleBytes+metrics["telwick_storage_stale_bytes"], fileBytes+metrics["telwick_storage_file_bytes"]
+	}
+	return staleBytes / max(fileBytes, 1)
 }
 
 // waitForRewrites returns once the nodes have rewritten nearly all recent writes into blocks.
 func waitForRewrites(b *testing.B, cluster *testCluster) {
-	for deadline := time.Now().Add(5 * time.Minute); scanAll(b, cluster) < 0.95; {
+	for deadline := time.Now().Add(5 * time.Minute); measureStaleShare(b, cluster) > 0.02; time.Sleep(100 * time.Millisecond) {
 		require.True(b, time.Now().Before(deadline), "timeout while waiting for rewrites")
 	}
-	time.Sleep(5 * time.Second) // The replicas that serve no pages rewrite last.
+	time.Sleep(2 * time.Second)
 }
 
 func startLoadedCluster(b *testing.B) *testCluster {
@@ -103,7 +110,7 @@ func (r rateTable) report(b *testing.B) {
 }
 
 // BenchmarkExportAgainstScanner measures an idle cluster, and one just after uniform overwrites of
-// 5% of the keys, which leave almost no block that an export can keep as it is.
+// 5% of the keys, which touch almost every block.
 func BenchmarkExportAgainstScanner(b *testing.B) {
 	cluster, rates := startLoadedCluster(b), rateTable{}
 	for range *roundCount {
@@ -113,11 +120,12 @@ func BenchmarkExportAgainstScanner(b *testing.B) {
 		measureExport(b, cluster, rates, "idle-jsonl", archive.FormatJSONLines)
 
 		overwritePhotos(b, cluster, *recordCount/20)
-		for range 3 {
-			rates.measure("overwritten-scan", func() { scanAll(b, cluster) })
-			measureExport(b, cluster, rates, "overwritten-native", archive.FormatNative)
-		}
-		b.Logf("%.0f%% of the records were in clean blocks after the last export", 100*scanAll(b, cluster))
+		rates.measure("overwritten-scan", func() { scanAll(b, cluster) })
+		b.Logf("%.1f%% of the bytes were stale after the scan", 100*measureStaleShare(b, cluster))
+		waitForRewrites(b, cluster)
+		overwritePhotos(b, cluster, *recordCount/20)
+		measureExport(b, cluster, rates, "overwritten-native", archive.FormatNative)
+		b.Logf("%.1f%% of the bytes were stale after the export", 100*measureStaleShare(b, cluster))
 	}
 	rates.report(b)
 }

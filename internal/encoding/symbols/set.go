@@ -35,6 +35,13 @@ func (s *Set) Len() (count int) {
 	return count
 }
 
+// AddAll adds the codes of other.
+func (s *Set) AddAll(other *Set) {
+	for i := range s {
+		s[i] |= other[i]
+	}
+}
+
 // RemoveAll removes the codes of other.
 func (s *Set) RemoveAll(other *Set) {
 	for i := range s {

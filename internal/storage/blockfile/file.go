@@ -26,6 +26,9 @@ type Summary struct {
 // File is an immutable file of blocks. It is opened on first use and stays open.
 type File struct {
 	Summary
+	// NeedsConversion marks column blocks that no symbol table has been tried on. It is not stored.
+	NeedsConversion atomic.Bool
+
 	fs     vfs.FS
 	path   string
 	tables *tableRegistry

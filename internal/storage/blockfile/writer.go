@@ -53,6 +53,19 @@ func (w *Writer) indexBlock(bound position.Position, header *block.Header) {
 // SetTable sets the table of the file's symbol blocks, and the codes that they use.
 func (w *Writer) SetTable(table *symbols.Table, codes symbols.Set) { w.table, w.codes = table, codes }
 
+// TryAddTable adds to the arguments of SetTable, unless table has another ID. table may be nil.
+func (w *Writer) TryAddTable(table *symbols.Table, codes *symbols.Set) bool {
+	if table == nil {
+		return true
+	}
+	if w.table != nil && w.table.ID() != table.ID() {
+		return false
+	}
+	w.table = table.Extend(w.table)
+	w.codes.AddAll(codes)
+	return true
+}
+
 // AddRenumberedBlock adds the result of encoder.AppendRenumbered.
 func (w *Writer) AddRenumberedBlock(bound position.Position, encoder *block.Encoder, data []byte, source *block.Decoder, firstVersion uint64) error {
 	pending, header, err := encoder.AppendRenumbered(w.pending, data, source, firstVersion)
