@@ -129,3 +129,56 @@ that answered and was not recovering, so it showed no under-replication. The tes
 the replicas that it serves, and `TestVoterWithoutReplicaLeavesPartitionUnderReplicated` checks the count.
 
 The replicas had stayed missing for 60 s, because a sender notices a recipient's power loss only at `snapshotIdleTimeout`. That delay remains.
+
+## Invariants of state, and a mix for each seed
+
+About 30,000 seeds had passed on the release, and it could still lose writes in six ways. Three causes:
+
+- A history shows a forgotten entry only if further faults lose it, and a client reads it before the next put.
+- The faults were missing. No operator made a mistake, no sync failed as on Linux, and `vfs.MemFS` made a killed
+  process's unsynced writes durable, so a kill followed by a power loss tested nothing.
+- A fault came every 1 to 5 s, with equal weights, so chains of three related faults were rare.
+
+| Option | Outcome |
+| --- | --- |
+| Assertions in the replica | They know only what the disk remembers, which is the thing in doubt |
+| Decode Raft messages in the network | No hook needed, but it sees neither logs nor fences |
+| **One hook after each Raft step, and a checker outside all nodes** | Chosen. One nil check in production |
+| "A replica holds its last acknowledgement" | False in plain Raft: a later leader may replace it. The checker takes the lesser of the acknowledged index and that term's commit index |
+| Wrap `vfs.MemFS` to fail syncs | It has no dirty pages, and a clone cannot keep them. `simdisk` replaces it |
+
+Seeds that failed before each fix, or with the fix removed by a temporary patch:
+
+| Fault | Selection | Failed | Check |
+| --- | --- | --- | --- |
+| A lost voter counts as an answer | `-faults pause -scenarios outdated` | 4 of 8 on the old fence; 13 of 24 with that rule put back into the new one | Outside its fence |
+| A rebuild discards acknowledged entries | All faults | 3 of about 1,600 | Outside its fence |
+| The same | Read errors, partitions, crashes, pauses and backlogs | 0 of 200 | |
+| The same | `-faults lagging`, with ordinary delays | 0 of 100 | |
+| The same | `-faults lagging`, with the installation delayed by up to 6 s | 2 of 100 on the old fence; 2 of 200 with the fix removed | Outside its fence |
+| The log trusts pages of a failed sync | A share of all syncs fails | 0 of 48; see below | |
+| The same | `-faults 'failed syncs'`: one to three syncs, often of two pages or more | 15 of 24 | Intact disk; data set aside |
+| Frames have no checksum | All faults | 14 of 60 | Different entries at one index; panics |
+| A clone shares a quorum | All faults | 2 of 100 | Different entries; a leader lacks an entry |
+| An unknown stamp is not taken for a fork | `-faults pause -scenarios newer` | 9 of 24 | Outside its fence |
+| A wrong directory, a loss declared through a cut-off node or after a restore, a clone that keeps running | Their scenarios | 8 of 8 each | The scenario |
+
+Two mistakes. The first 48 runs of failed syncs used a commit that already had the fix, so they say nothing about that
+variant. And the first removal of the lost-voter rule went unnoticed: once clients could tunnel, the scenario's client reached the current
+replicas within a second, and the partition was healed before the old disk had started. A scenario decays silently; only removing its fix shows that.
+
+### What they found
+
+None of these gave a wrong answer.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A client never reached a node again, in 3 of 800 runs | A clone's address reached it as a hint. The controller never recorded that address, so no later version corrected it | A request names the hinted nodes |
+| An old disk waited for a voter that was up | Only the fence's descriptor named that voter, so it never got the stamp | Those members get it too |
+| A partition with two intact replicas stayed down | An exclusion could not end, because one witness was lost and one decommissioned | Exclusions are renewed |
+| A partition stayed down after a power loss | All voters had lost the commit of a move's last step, and waited for the demoted replica, which was already deleted | Its tombstone proves that step |
+| A node on a full disk hung for a minute, and exited | A flush waited in Pebble's write stall after the store had failed | The stall ends with the store |
+| A returned node waited for a dead one, in 1 of about 25 runs of that scenario | It had missed a split, and the right side arrived by snapshot behind a fence | The evidence of an intact disk covers it |
+
+Four failures were the test's. It lost a second disk before the system partition was repaired. It expected the status to show a slow disk
+and a blocked port on a node without replicas, which syncs no log and has no peers. It rebooted two of three survivors 0.2 s apart, which is a simultaneous reboot by design.
