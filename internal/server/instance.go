@@ -235,11 +235,15 @@ func (i *instance) runNode() error {
 	logger := i.server.config.Logger.With("node", identity.NodeId)
 	prober := i.member.NewProber(i.dialer)
 	i.goroutines.Go(func() { prober.Run(i.ctx) })
+	var machine node.Machine
+	if _, isTCP := i.server.config.Network.(wire.TCP); isTCP {
+		machine = &node.LocalMachine{}
+	}
 	running, err := node.Start(node.Config{
 		NodeID: identity.NodeId, Engine: i.engine, Log: i.log, Dialer: i.dialer, Pool: i.pool, Scheduler: i.scheduler, Cluster: i.member,
 		Files: i.member.GetIdentityStore(), Marker: i.marker,
 		WriteMemory: i.server.memory.writes, MaxConcurrentGets: i.server.memory.getCount, MaxReplicaCount: int(i.server.memory.replicaCount),
-		Disk: i.server.disk, ListBlockedNodeIDs: prober.ListBlockedNodeIDs,
+		Disk: i.server.disk, Machine: machine, ListBlockedNodeIDs: prober.ListBlockedNodeIDs,
 		OnFatal: i.fail, Hooks: i.server.config.Hooks, Metrics: i.registry, Logger: logger,
 	}, i.wireServer)
 	if err != nil {

@@ -134,6 +134,7 @@ func (g *Group) finishDescriptorChange() {
 	g.effects.addEvent(DescriptorChanged)
 	g.effects.NeedsAdvance = true
 	g.move.reset(g.environment.Tick)
+	g.Expedite()
 	g.sendCommitUpdates(FlushAfterRound)
 	if leader := g.descriptor.FindMember(g.leaderID); leader.GetRole() == pb.Role_ROLE_LEARNER && !g.IsLeader() {
 		g.forgetLeader()

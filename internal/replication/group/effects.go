@@ -23,9 +23,12 @@ type Effects struct {
 // Requests asks the caller for later inputs.
 type Requests struct {
 	// SyncID, if not 0, asks for FinishSync(SyncID) once the log is durable as it stands.
-	// SyncEntryCount is the number of new entries that wait for it.
+	// SyncEntryCount is the number of new entries that a write may wait for.
 	SyncID         uint64
 	SyncEntryCount int
+	SyncInterval   SyncInterval
+	// Hedge, if not zero, asks for Expedite if IsAwaited(Hedge) still holds when a follower should have answered.
+	Hedge Hedge
 	// NeedsAdvance asks for Advance. Delaying it batches the inputs in between.
 	NeedsAdvance bool
 	// These ask for AdmitProposal and AdmitApply, at the rate that the store permits.

@@ -21,6 +21,7 @@ func (g *Group) setLeader(term, leaderID uint64) {
 	g.term, g.leaderID = term, leaderID
 	g.election.pendingTimeoutNow = nil
 	g.remotes.resetReplication()
+	g.standby = standbyState{}
 	g.syncedIndex, g.move.confirmableLearnerID = g.commitIndex, 0
 	if leaderID == raft.None {
 		g.election.schedule(g.environment)
@@ -184,6 +185,7 @@ func (g *Group) HandlePeerFailure(nodeID uint64) {
 	if leader := g.remotes.find(g.leaderID); leader != nil && leader.nodeID == nodeID {
 		g.forgetLeader()
 	} else if member := g.descriptor.FindMemberOnNode(nodeID); member != nil && g.IsLeader() {
+		g.Expedite()
 		g.raft.ReportUnreachable(member.ReplicaId)
 		g.heartbeat.hasActivity = true
 	}

@@ -42,6 +42,8 @@ type Environment struct {
 	// IsLogBufferFull makes followers drop entries, which their leaders send again.
 	IsLogBufferFull bool
 	StoreLoad       StoreLoad
+	// SyncInterval applies to the writes that the node leads. If it is 0, leaders also have no standby.
+	SyncInterval SyncInterval
 }
 
 // StoreLoad says whether the node's store limits writes.

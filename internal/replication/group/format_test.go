@@ -19,6 +19,9 @@ func formatMessage(received group.Received) string {
 	switch message.GetType() {
 	case raftpb.MsgApp:
 		text += fmt.Sprintf(" entries=%s commit=%d", formatEntries(message.Entries), message.GetCommit())
+		if len(message.Entries) > 0 && len(message.Context) > 0 {
+			text += formatSyncInterval(group.SyncInterval(message.Context[0]))
+		}
 	case raftpb.MsgAppResp, raftpb.MsgReadIndexResp:
 		text += fmt.Sprint(" index=", message.GetIndex())
 	}
@@ -26,6 +29,13 @@ func formatMessage(received group.Received) string {
 		text += " rejected"
 	}
 	return text
+}
+
+func formatSyncInterval(interval group.SyncInterval) string {
+	if interval == 0 {
+		return ""
+	}
+	return fmt.Sprint(" interval=", interval.Duration())
 }
 
 func formatEntries(entries []*raftpb.Entry) string {

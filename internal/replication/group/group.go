@@ -77,6 +77,7 @@ type Group struct {
 	unapplied applyQueue
 	reads     readIndexQueue
 	remotes   remoteReplicaSet
+	standby   standbyState
 	fence     fence.Fence
 	prober    prober
 	election  electionTimer
@@ -197,6 +198,7 @@ func (g *Group) Stop(reason *pb.Error) {
 
 // Tick runs the group's timers, after Environment.Tick has increased.
 func (g *Group) Tick() {
+	g.tickStandby()
 	g.sendCommitUpdates(FlushLazily)
 	g.requestApply()
 	g.tickFence()

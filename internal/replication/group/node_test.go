@@ -54,6 +54,7 @@ type testReplica struct {
 	log                *raftlog.Group
 	applier            *statemachine.Applier
 	isDirty, isStopped bool
+	hedges             []group.Hedge
 }
 
 // newLineage returns the lineage of a first process, which has exchanged stamps with each other node.
@@ -190,10 +191,13 @@ func (n *testNode) giveInput(r *testReplica, input func()) {
 func (n *testNode) scheduleRequests(r *testReplica, effects group.Effects) {
 	if effects.SyncID != 0 {
 		n.schedule(stageSync, r, func() {
-			n.trace("storage", r.PartitionID(), "sync entries=%d", effects.SyncEntryCount)
+			n.trace("storage", r.PartitionID(), "sync entries=%d%s", effects.SyncEntryCount, formatSyncInterval(effects.SyncInterval))
 			require.NoError(n.cluster.t, n.log.Sync())
 			r.FinishSync(effects.SyncID)
 		})
+	}
+	if effects.Hedge != (group.Hedge{}) {
+		r.hedges = append(r.hedges, effects.Hedge)
 	}
 	if effects.NeedsAdvance && !r.isDirty {
 		r.isDirty = true
@@ -259,6 +263,9 @@ func (n *testNode) sendMessage(message group.Message) {
 		require.NoError(n.cluster.t, proto.Unmarshal(message.Control, received.Control))
 	}
 	n.trace("messages", message.PartitionID, "-> n%d %s", message.NodeID, formatMessage(received))
+	if message.Flush == group.FlushAfterRound {
+		n.trace("flushes", message.PartitionID, "-> n%d flush", message.NodeID)
+	}
 	recipient := n.cluster.getNode(message.NodeID)
 	recipient.pending[stageReceive] = append(recipient.pending[stageReceive], func() { recipient.receiveMessage(message.Envelope, received) })
 }

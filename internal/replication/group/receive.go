@@ -53,7 +53,7 @@ func (g *Group) receiveRaftMessage(received Received) {
 	sender.hasPassedFence = true
 	switch message.GetType() {
 	case raftpb.MsgApp:
-		g.receiveAppend(message)
+		g.receiveAppend(sender, message)
 	case raftpb.MsgAppResp:
 		g.receiveAppendResponse(sender, message)
 	case raftpb.MsgHeartbeat:
@@ -67,6 +67,7 @@ func (g *Group) receiveRaftMessage(received Received) {
 		// A group with one voter would answer before it knows its commit index.
 		knowsCommitIndex := g.isEstablishedLeader() || len(g.descriptor.ListVoters()) != 1
 		if knowsCommitIndex && g.findUnrecordedLoss() == nil {
+			g.Expedite() // No hedge would cover a follower's barrier.
 			g.stepRaft(message)
 		}
 	case raftpb.MsgTimeoutNow:
@@ -78,28 +79,47 @@ func (g *Group) receiveRaftMessage(received Received) {
 	}
 }
 
-func (g *Group) receiveAppend(message *raftpb.Message) {
+func (g *Group) receiveAppend(leader *remoteReplica, message *raftpb.Message) {
 	g.recordLeaderContact(message)
 	if message.GetIndex()+uint64(len(message.Entries))+MaxCaughtUpLag < message.GetCommit() {
 		g.MarkBehind()
 	} else {
 		g.behindUntilTick = 0
 	}
-	if len(message.Entries) == 0 || !g.environment.IsLogBufferFull {
-		g.stepRaft(message)
+	hasEntries, interval := len(message.Entries) > 0, decodeSyncInterval(message)
+	if hasEntries && g.environment.IsLogBufferFull {
+		return
 	}
+	if hasEntries {
+		g.unsynced.limitInterval(interval)
+	}
+	if interval != lazySyncInterval {
+		// The leader may have begun to wait for entries that it sent lazily.
+		if !hasEntries && leader.awaitedIndex == 0 && !g.unsynced.isDurable() {
+			g.RequireSync()
+		}
+		leader.awaitedIndex = message.GetIndex() + uint64(len(message.Entries))
+	}
+	g.stepRaft(message)
 }
 
 func (g *Group) receiveAppendResponse(sender *remoteReplica, response *raftpb.Message) {
-	if !response.GetReject() {
+	switch {
+	case !response.GetReject():
+		hasAdvanced := response.GetIndex() > sender.matchIndex
 		sender.matchIndex = response.GetIndex()
-	} else if g.hasFollowerRegressed(response) {
+		if hasAdvanced {
+			g.chooseStandby(sender)
+		}
+	case g.hasFollowerRegressed(response):
 		// Raft never lowers a match index within a term.
 		g.logger.Warn("a follower has lost acknowledged entries", "follower", sender.replicaID)
 		g.effects.addEvent(FollowerRegressed)
 		g.restartRaft()
 		g.Campaign()
 		return
+	default:
+		g.Expedite()
 	}
 	g.stepRaft(response)
 }

@@ -20,9 +20,10 @@ type remoteReplica struct {
 	pendingCommitUpdate *raftpb.Message
 	// isCommitUpdateDue is true if pendingCommitUpdate waits only for the leader's sync.
 	isCommitUpdateDue bool
-	// acknowledgedIndex is the index in the last acknowledgement to the replica, and matchIndex in
-	// the last one from it.
-	acknowledgedIndex, matchIndex uint64
+	// awaitedIndex, unless 0, is the last entry for whose acknowledgement the replica waits.
+	awaitedIndex uint64
+	// matchIndex is the index in the last acknowledgement from the replica.
+	matchIndex uint64
 	// tickMatchIndex is Raft's match index of the replica at the leader's previous tick.
 	tickMatchIndex uint64
 	// lagTicks is how long the leader has seen the replica behind.
@@ -95,6 +96,6 @@ func (s *remoteReplicaSet) resetReplication() {
 	s.deferredAppendResponse = nil
 	for _, remote := range s.replicas {
 		remote.pendingCommitUpdate, remote.lagTicks = nil, 0
-		remote.acknowledgedIndex, remote.matchIndex, remote.sentIndex = 0, 0, 0
+		remote.matchIndex, remote.sentIndex = 0, 0
 	}
 }

@@ -25,11 +25,13 @@ const (
 // work that is not paused, and prints the effects. `go test -rewrite` updates the expected output.
 //
 //	start [log-cache=BYTES]            Start nodes 1 to 4, with one partition on the first three
-//	write node=N keys=(K,...) [size=]  Queue one put for each key
+//	write node=N keys=(K,...) [size=]  Queue one put for each key; the flag "sequential" marks them
 //	read node=N [count=]               Queue read barriers
 //	split node=N                       Split the partition in half; the right side is partition 3
 //	move node=N add=N remove=N         Start a move
 //	transfer node=N to=N               Transfer the leadership
+//	batch node=N interval=             Set the node's sync interval
+//	hedge node=N                       Report that the time of every hedge has passed
 //	tick [count=]                      Tick every node
 //	pause node=N stage=S               Delay a stage: receive, sync, apply, log-read or snapshot
 //	resume node=N                      End the node's delays
@@ -37,8 +39,8 @@ const (
 //	crash node=N                       Stop the node for good
 //	suspect|trust nodes=(N,...) peer=N Change the failure detector's verdict
 //
-// partition=ID selects another partition. show=(events,messages,storage) limits the output to those
-// effects; the replies to requests are always printed.
+// partition=ID selects another partition. show=(events,messages,flushes,storage) selects the
+// printed effects; the replies to requests are always printed.
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		datadriven.RunTest(t, path, (&testCluster{t: t}).runCommand)
@@ -54,7 +56,7 @@ func TestEqualInputsGiveEqualEffects(t *testing.T) {
 			lines := []string{
 				fmt.Sprintf("write node=%d keys=(k%d)", nodeID, step), fmt.Sprint("read node=", nodeID), "tick count=3",
 				fmt.Sprintf("pause node=%d stage=%s", nodeID, s), fmt.Sprint("drop node=", nodeID), fmt.Sprint("resume node=", nodeID),
-				fmt.Sprintf("transfer node=%d to=%d", nodeID, otherID),
+				fmt.Sprintf("transfer node=%d to=%d", nodeID, otherID), fmt.Sprintf("batch node=%d interval=%d", nodeID, otherID-1), fmt.Sprint("hedge node=", nodeID),
 				fmt.Sprintf("suspect nodes=(%d) peer=%d", nodeID, nodeID%3+1), fmt.Sprintf("trust nodes=(1,2,3) peer=%d", otherID),
 			}
 			output = append(output, c.runLine(lines[random.IntN(len(lines))]))
@@ -164,6 +166,8 @@ func (n *testNode) runCommand(t *testing.T, command *datadriven.TestData) {
 		clear(n.isPaused)
 	case "drop":
 		n.pending[stageReceive] = nil
+	case "batch":
+		n.environment.SyncInterval = group.SyncInterval(getArgument(t, command, "interval", 0))
 	case "crash":
 		n.isCrashed = true
 	default:
@@ -179,8 +183,15 @@ func (n *testNode) sendRequest(t *testing.T, r *testReplica, command *datadriven
 	switch command.Cmd {
 	case "write":
 		for _, key := range getArgument(t, command, "keys", []string{}) {
-			r.QueueWrite(n.newWrite(r, key, getArgument(t, command, "size", 1)))
+			write := n.newWrite(r, key, getArgument(t, command, "size", 1))
+			write.IsSequential = command.HasArg("sequential")
+			r.QueueWrite(write)
 		}
+	case "hedge":
+		if slices.ContainsFunc(r.hedges, r.IsAwaited) {
+			r.Expedite()
+		}
+		r.hedges = nil
 	case "read":
 		for range getArgument(t, command, "count", 1) {
 			r.QueueRead(func(err error) {

@@ -7,37 +7,68 @@ import (
 	"github.com/telwick/telwick/internal/replication/transport"
 )
 
-// sendRaftMessage sends or delays message. After each commit, Raft sends every follower an append
-// that only carries the commit index. No write waits for it, so it is kept until the next append
-// replaces it, another message needs it, or the tick. That halves the messages of a write.
+// sendRaftMessage sends or delays message.
 func (g *Group) sendRaftMessage(message *raftpb.Message) {
 	recipient := g.remotes.find(message.GetTo())
-	flush := FlushAfterRound
-	switch message.GetType() {
-	case raftpb.MsgApp:
-		isCommitUpdate := len(message.Entries) == 0 && message.GetCommit() > recipient.sentCommitIndex
-		recipient.recordAppend(message)
-		if isCommitUpdate {
-			recipient.pendingCommitUpdate = message
+	if recipient == g.standby.replica {
+		isDeferred := g.deferToStandby(message)
+		if isDeferred {
 			return
 		}
-	case raftpb.MsgAppResp:
-		if !message.GetReject() {
-			// To Raft a deferred response is a slow network. Apply needs none, so the lag always ends.
-			if g.isApplyLagging() {
-				g.remotes.deferredAppendResponse = message
-				return
-			}
-			g.remotes.deferredAppendResponse = nil
-			if message.GetIndex() == recipient.acknowledgedIndex {
-				flush = FlushLazily
-			}
-		}
-		recipient.acknowledgedIndex = message.GetIndex()
+	}
+	switch {
+	case message.GetType() == raftpb.MsgApp:
+		g.scheduleAppend(recipient, message)
+	case message.GetType() == raftpb.MsgAppResp && !message.GetReject():
+		g.sendAcknowledgement(recipient, message)
 	default:
 		g.sendCommitUpdate(recipient, FlushLazily)
+		g.addRaftMessage(recipient, message, FlushAfterRound)
 	}
+}
+
+// scheduleAppend delays the empty appends, for which no write waits. After each commit, Raft sends one
+// that carries the commit index. It is kept until the next append replaces it, another message needs
+// it, or the tick. After each heartbeat, Raft sends one that only finds out whether others were lost.
+func (g *Group) scheduleAppend(recipient *remoteReplica, message *raftpb.Message) {
+	isEmpty := len(message.Entries) == 0
+	isCommitUpdate := isEmpty && message.GetCommit() > recipient.sentCommitIndex
+	isRepetition := isEmpty && message.GetIndex() == recipient.sentIndex
+	recipient.recordAppend(message)
+	switch {
+	case isCommitUpdate:
+		recipient.pendingCommitUpdate = message
+	case isRepetition && !g.isTransferringLeadership():
+		g.sendAppend(recipient, message, lazySyncInterval)
+	default:
+		g.sendAppend(recipient, message, g.unsynced.getInterval())
+	}
+}
+
+func (g *Group) sendAppend(recipient *remoteReplica, message *raftpb.Message, interval SyncInterval) {
+	flush := FlushAfterRound
+	if interval == lazySyncInterval {
+		flush = FlushLazily
+	}
+	encodeSyncInterval(message, interval)
 	g.addRaftMessage(recipient, message, flush)
+}
+
+func (g *Group) sendAcknowledgement(leader *remoteReplica, message *raftpb.Message) {
+	// To Raft a deferred response is a slow network. Apply needs none, so the lag always ends.
+	if g.isApplyLagging() {
+		g.remotes.deferredAppendResponse = message
+		return
+	}
+	g.remotes.deferredAppendResponse = nil
+	flush := FlushLazily
+	if leader.awaitedIndex != 0 {
+		flush = FlushAfterRound
+	}
+	if message.GetIndex() >= leader.awaitedIndex {
+		leader.awaitedIndex = 0
+	}
+	g.addRaftMessage(leader, message, flush)
 }
 
 func (g *Group) isApplyLagging() bool {
@@ -62,6 +93,7 @@ func (g *Group) sendCommitUpdates(flush FlushPolicy) {
 func (g *Group) sendCommitUpdate(recipient *remoteReplica, flush FlushPolicy) {
 	if message := recipient.pendingCommitUpdate; message != nil && message.GetCommit() <= g.syncedIndex {
 		recipient.pendingCommitUpdate = nil
+		encodeSyncInterval(message, lazySyncInterval)
 		g.addRaftMessage(recipient, message, flush)
 	}
 	recipient.isCommitUpdateDue = recipient.pendingCommitUpdate != nil

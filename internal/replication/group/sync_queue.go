@@ -12,7 +12,20 @@ type syncQueue struct {
 	// finishedID <= requestedID. The log is durable as it stood at the request finishedID.
 	requestedID, finishedID uint64
 	waiting                 []unsyncedResponses
+	// interval is the shortest of the entries that Raft has taken since its last Ready, if hasInterval.
+	interval    SyncInterval
+	hasInterval bool
 }
+
+func (q *syncQueue) limitInterval(interval SyncInterval) {
+	if !q.hasInterval || interval < q.interval {
+		q.interval, q.hasInterval = interval, true
+	}
+}
+
+func (q *syncQueue) getInterval() SyncInterval { return q.interval }
+
+func (q *syncQueue) resetInterval() { q.interval, q.hasInterval = 0, false }
 
 type unsyncedResponses struct {
 	syncID   uint64

@@ -1,6 +1,8 @@
 package group
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -39,6 +41,8 @@ type Write struct {
 	Size int
 	// RequiredTerm, if not 0, is the only term in which the write may be proposed.
 	RequiredTerm uint64
+	// IsSequential is true if the client's next write waits for this one, which is then never delayed.
+	IsSequential bool
 	// Reply is for the caller, when it gets the WriteReply. A group never calls it.
 	Reply func(*pb.WriteResponse, error)
 
@@ -138,6 +142,11 @@ func (g *Group) proposeCommand(term uint64) (entrySize int) {
 	if g.raft.Propose(data) != nil {
 		return 0
 	}
+	g.unsynced.limitInterval(g.environment.SyncInterval)
+	if slices.ContainsFunc(g.proposals.queued[:len(command.Writes)], func(write *Write) bool { return write.IsSequential }) {
+		g.unsynced.limitInterval(0)
+		g.Expedite()
+	}
 	g.proposals.markProposed(command, data, term, g.environment.Tick+commitTimeoutTicks)
 	return len(data)
 }
@@ -172,6 +181,7 @@ func (g *Group) handleReady() {
 			g.sendRaftMessage(message)
 		}
 	}
+	g.unsynced.resetInterval()
 }
 
 // appendToLog is stage 3. The commit index alone needs no sync. It is stored with any later entry,
@@ -182,8 +192,10 @@ func (g *Group) appendToLog(ready raft.Ready, responses []*raftpb.Message) {
 		g.log.Append(ready.HardState, ready.Entries)
 	}
 	if ready.MustSync {
-		g.effects.SyncEntryCount += len(ready.Entries)
-		g.RequireSync()
+		if g.unsynced.getInterval() != lazySyncInterval {
+			g.effects.SyncEntryCount += len(ready.Entries)
+		}
+		g.requestSync(g.unsynced.getInterval())
 	}
 	switch {
 	case len(responses) == 0:
@@ -195,7 +207,14 @@ func (g *Group) appendToLog(ready raft.Ready, responses []*raftpb.Message) {
 }
 
 // RequireSync makes the group's next responses wait until its log is durable as it stands.
-func (g *Group) RequireSync() { g.effects.SyncID = g.unsynced.requestSync() }
+func (g *Group) RequireSync() { g.requestSync(0) }
+
+func (g *Group) requestSync(interval SyncInterval) {
+	if g.effects.SyncID != 0 {
+		interval = min(interval, g.effects.SyncInterval)
+	}
+	g.effects.SyncID, g.effects.SyncInterval = g.unsynced.requestSync(), interval
+}
 
 // FinishSync is stage 4. It reports that the log is durable as it stood at the request syncID.
 func (g *Group) FinishSync(syncID uint64) { g.unsynced.finishSync(syncID, g.deliverResponses) }

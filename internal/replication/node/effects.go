@@ -1,6 +1,8 @@
 package node
 
 import (
+	"time"
+
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/group"
 	"github.com/telwick/telwick/internal/replication/statemachine"
@@ -36,7 +38,10 @@ func (l *loop) runGroupEffects(r *replica, effects *group.Effects) {
 	drainQueue(&effects.Completions, func(completion group.Completion) { completion.Callback(completion.Err) })
 
 	if effects.SyncID != 0 {
-		l.syncs.add(syncRequest{r, effects.SyncID}, effects.SyncEntryCount)
+		l.syncs.add(syncRequest{r, effects.SyncID}, effects.SyncEntryCount, effects.SyncInterval.Duration())
+	}
+	if effects.Hedge != (group.Hedge{}) {
+		l.hedges.add(pendingHedge{r, effects.Hedge, time.Now().Add(l.environment.SyncInterval.Duration() + hedgeMargin)})
 	}
 	if effects.NeedsAdvance && !r.isDirty {
 		r.isDirty = true

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"sync"
 
+	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
@@ -20,12 +21,25 @@ type executor struct {
 	goroutines sync.WaitGroup
 	events     chan func()
 	onFatal    func(error)
+	// The loop waits for events on loopWaiter, and the goroutine that syncs for requests on syncWaiter.
+	loopWaiter, syncWaiter wakeup.Waiter
 }
 
-func newExecutor(onFatal func(error)) *executor {
-	e := &executor{events: make(chan func(), maxQueuedEvents), onFatal: onFatal}
+func newExecutor(machine Machine, onFatal func(error)) (*executor, error) {
+	loopWaiter, err := machine.NewWaiter()
+	if err != nil {
+		return nil, err
+	}
+	syncWaiter, err := machine.NewWaiter()
+	if err != nil {
+		loopWaiter.Close()
+		return nil, err
+	}
+	e := &executor{events: make(chan func(), maxQueuedEvents), onFatal: onFatal, loopWaiter: loopWaiter, syncWaiter: syncWaiter}
 	e.ctx, e.cancel = context.WithCancelCause(context.Background())
-	return e
+	context.AfterFunc(e.ctx, loopWaiter.Notify)
+	context.AfterFunc(e.ctx, syncWaiter.Notify)
+	return e, nil
 }
 
 func (e *executor) spawn(run func()) { e.goroutines.Go(run) }
@@ -33,6 +47,8 @@ func (e *executor) spawn(run func()) { e.goroutines.Go(run) }
 func (e *executor) stop() {
 	e.cancel(errStopped)
 	e.goroutines.Wait()
+	e.loopWaiter.Close()
+	e.syncWaiter.Close()
 }
 
 // fail stops the node after an error of its log or its store.
@@ -48,6 +64,7 @@ func (e *executor) fail(err error) {
 func (e *executor) post(event func()) {
 	select {
 	case e.events <- event:
+		e.loopWaiter.Notify()
 	case <-e.ctx.Done():
 	}
 }
@@ -56,6 +73,7 @@ func (e *executor) post(event func()) {
 func (e *executor) tryPost(event func()) bool {
 	select {
 	case e.events <- event:
+		e.loopWaiter.Notify()
 		return true
 	default:
 		return false

@@ -44,6 +44,8 @@ type loop struct {
 	inbox      *inbox
 	outbox     outbox
 	syncs      *syncCoordinator
+	batching   batchingController
+	hedges     hedgeQueue
 	applies    *applyScheduler
 	logReads   *logReader
 	throttle   throttle
@@ -60,6 +62,7 @@ func newLoop(config *Config, n *Node, inbox *inbox, server *wire.Server, keeper 
 		replicas: newReplicaSet(),
 		peers:    liveness.NewTracker(),
 		inbox:    inbox,
+		batching: newBatchingController(config.Machine.HasIdleCore()),
 		outbox:   newOutbox(n.transport),
 		throttle: newThrottle(),
 		health:   healthMonitor{Tracker: health.NewTracker(config.NodeID)},
@@ -88,55 +91,65 @@ func newLoop(config *Config, n *Node, inbox *inbox, server *wire.Server, keeper 
 // affected group once, which is what batches proposals, messages, replies and syncs.
 func (l *loop) run() {
 	defer l.stopReplicas()
-	ticker := time.NewTicker(group.TickInterval)
-	defer ticker.Stop()
-	immediately := make(chan struct{})
-	close(immediately)
-	advanceTick := l.advanceTick
 	l.updateNeighbors()
+	tickTime := time.Now().Add(group.TickInterval)
 	for l.executor.ctx.Err() == nil {
 		l.config.Hooks.Reach(testhook.LoopRound)
-		var hasWork <-chan struct{}
-		if len(l.dirty) > 0 || l.throttle.canAdmit() {
-			hasWork = immediately
+		l.environment.Time = l.config.Hooks.Now().UnixMilli()
+		l.updateEnvironment()
+		l.runEvents()
+		if delay := time.Since(tickTime); delay >= 0 {
+			// Missed ticks are skipped, so a pause of this node does not count as silence of others.
+			tickTime = tickTime.Add(delay.Truncate(group.TickInterval) + group.TickInterval)
+			l.health.recordTickDelay(delay)
+			l.advanceTick()
 		}
-		firstEvent := func() {}
-		select {
-		case <-l.executor.ctx.Done():
-			return
-		case <-hasWork:
-		case firstEvent = <-l.executor.events:
-		case <-l.syncs.timer.C:
-			l.syncs.isTimerSet = false
-		case dueTime := <-ticker.C:
-			l.health.recordTickDelay(time.Since(dueTime))
-			firstEvent = advanceTick
+		dueTime := l.finishRound()
+		if len(l.executor.events) == 0 && len(l.dirty) == 0 && !l.throttle.canAdmit() {
+			l.executor.loopWaiter.Wait(getEarlierTime(dueTime, tickTime))
 		}
-		l.runRound(firstEvent)
 	}
 }
 
-func (l *loop) runRound(firstEvent func()) {
-	l.environment.Time = l.config.Hooks.Now().UnixMilli()
-	l.updateEnvironment()
-	firstEvent()
+func (l *loop) runEvents() {
 	for range min(len(l.executor.events), maxEventsPerRound) {
 		event := <-l.executor.events
 		event()
 	}
+}
+
+// finishRound returns when a held sync or a hedge needs the next round, or the zero time.
+func (l *loop) finishRound() (dueTime time.Time) {
 	l.server.HoldReplies()
 	// The limit changes right before admission, so that no tick times out the writes that waited for it.
 	l.throttle.setRateLimit(l.config.Hooks.LimitWriteRate(l.config.Engine.GetWriteRateLimit()))
 	l.environment.StoreLoad = l.throttle.getStoreLoad()
 	l.throttle.admitWaiting(l.runEffects)
 	l.advanceDirtyReplicas()
+	hedgeTime := l.hedges.runDue(time.Now(), l.expedite)
 	l.outbox.flushUrgent()
 	l.server.FlushReplies()
-	l.syncs.startIfDue()
+	syncTime := l.syncs.startIfDue(time.Now())
 	l.logReads.startWaiting(l.environment.Tick)
+	return getEarlierTime(hedgeTime, syncTime)
+}
+
+// getEarlierTime ignores a zero time.
+func getEarlierTime(a, b time.Time) time.Time {
+	if a.IsZero() || (!b.IsZero() && b.Before(a)) {
+		return b
+	}
+	return a
+}
+
+func (l *loop) expedite(r *replica) {
+	l.metrics.hedges.Inc()
+	r.group.Expedite()
+	l.runEffects(r)
 }
 
 func (l *loop) updateEnvironment() {
+	l.environment.SyncInterval = l.batching.getSyncInterval()
 	l.environment.MustTransferLeadership = l.isDraining || l.health.GetReport().IsDiskStalled
 	l.environment.IsLogBufferFull = l.config.Log.GetUnsyncedSize() > unsyncedSizeFactor*l.config.WriteMemory
 }
@@ -199,6 +212,7 @@ func (l *loop) advanceTick() {
 	l.tickHealth()
 	l.tickPeers()
 	if l.environment.Tick%group.TicksPerSecond == 0 {
+		l.batching.hasIdleCore = l.config.Machine.HasIdleCore()
 		l.inbox.deleteExpiredPreVotes()
 		l.checksums.DeleteExpired()
 		l.lifecycle.reopenReplicas()

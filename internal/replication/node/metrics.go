@@ -13,7 +13,7 @@ type metrics struct {
 	health                                prometheus.Gauge
 	errors                                *prometheus.CounterVec
 
-	mutations, elections, splits, loadSplits, checks                        prometheus.Counter
+	mutations, elections, splits, loadSplits, checks, hedges                prometheus.Counter
 	promotedReplicas, removedReplicas, rolledBackMoves, damagedReplicas     prometheus.Counter
 	snapshotsSent, snapshotsInstalled, regressedFollowers, throttledSeconds prometheus.Counter
 
@@ -40,6 +40,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 
 		throttledSeconds:   newCounter("write_throttled_seconds", "Time for which writes have waited for the store's flushes or compactions."),
 		mutations:          newCounter("mutations", "Mutations acknowledged by this node as leader."),
+		hedges:             newCounter("standby_hedges", "Times that a follower was late, so that the leader asked its standby too."),
 		elections:          newCounter("elections_won", "Leaderships that this node has gained."),
 		splits:             newCounter("splits", "Splits that this node has applied as leader."),
 		loadSplits:         newCounter("load_splits_started", "Splits that this node has started because of load."),

@@ -70,6 +70,8 @@ type Config struct {
 	// MaxReplicaCount, unless 0, is the number of replicas from which the node's partitions do not split.
 	MaxReplicaCount int
 	Disk            Disk
+	// Machine is nil on simulated time.
+	Machine Machine
 	// ListBlockedNodeIDs returns the nodes that cannot connect to this one. It must be cheap.
 	ListBlockedNodeIDs func() []uint64
 	// OnFatal is called once if the node stops because its log or its store failed. It must not block.
@@ -99,7 +101,12 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{executor: newExecutor(config.OnFatal), metrics: newMetrics(config.Metrics), routes: newRouteTable(config.NodeID, config.Cluster)}
+	config.Machine = cmp.Or(config.Machine, Machine(simulatedMachine{}))
+	executor, err := newExecutor(config.Machine, config.OnFatal)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{executor: executor, metrics: newMetrics(config.Metrics), routes: newRouteTable(config.NodeID, config.Cluster)}
 	inbox := newInbox()
 	n.transport = transport.New(transport.Config{
 		Dialer: config.Dialer, FindAddress: config.Cluster.FindAddress, Handler: inbox, Logger: config.Logger,

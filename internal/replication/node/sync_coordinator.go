@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -15,7 +16,8 @@ type syncCoordinator struct {
 	executor  *executor
 	log       *raftlog.Log
 	durations prometheus.Observer
-	starts    chan struct{}
+	// isStarted passes a request from the loop to run.
+	isStarted atomic.Bool
 	// onSync gets the log's position after each sync, before the loop learns of it.
 	onSync func(position uint64)
 	// onFinish is posted to the loop after each sync, and calls finish.
@@ -27,9 +29,6 @@ type syncCoordinator struct {
 	isRequested, isRunning          bool
 
 	pacer syncPacer
-	// timer wakes the loop when a delayed sync is due.
-	timer      *time.Timer
-	isTimerSet bool
 }
 
 type syncRequest struct {
@@ -38,17 +37,18 @@ type syncRequest struct {
 }
 
 func newSyncCoordinator(executor *executor, log *raftlog.Log, durations prometheus.Observer, onSync func(uint64), onFinish func()) *syncCoordinator {
-	return &syncCoordinator{executor: executor, log: log, durations: durations, starts: make(chan struct{}, 1), onSync: onSync, onFinish: onFinish, timer: time.NewTimer(0)}
+	return &syncCoordinator{executor: executor, log: log, durations: durations, onSync: onSync, onFinish: onFinish}
 }
 
-func (c *syncCoordinator) add(request syncRequest, entryCount int) {
+func (c *syncCoordinator) add(request syncRequest, entryCount int, interval time.Duration) {
 	c.next, c.isRequested = append(c.next, request), true
-	c.pacer.entryCount += entryCount
+	c.pacer.addRequest(entryCount, interval)
 }
 
 // afterNextSync calls callback once the log is durable as it stands after this round.
 func (c *syncCoordinator) afterNextSync(callback func()) {
 	c.nextCallbacks, c.isRequested = append(c.nextCallbacks, callback), true
+	c.pacer.addRequest(0, 0)
 }
 
 // requestIfUnsynced asks for a sync of the changes that no group waits for.
@@ -56,28 +56,23 @@ func (c *syncCoordinator) requestIfUnsynced() {
 	c.isRequested = c.isRequested || (!c.isRunning && c.log.GetUnsyncedSize() > 0)
 }
 
-func (c *syncCoordinator) startIfDue() {
+// startIfDue returns the time until which the next sync is held, or the zero time.
+func (c *syncCoordinator) startIfDue(now time.Time) (dueTime time.Time) {
 	if !c.isRequested || c.isRunning {
-		return
+		return time.Time{}
 	}
-	now := time.Now()
-	if delay := c.pacer.getDelay(now, c.log.GetUnsyncedSize()); delay > 0 {
-		if !c.isTimerSet {
-			c.isTimerSet = true
-			c.timer.Reset(delay)
-		}
-		return
-	}
-	if c.isTimerSet {
-		c.isTimerSet = false
-		c.timer.Stop()
+	dueTime = c.pacer.getStartTime(c.log.GetUnsyncedSize())
+	if now.Before(dueTime) {
+		return dueTime
 	}
 	c.pacer.recordStart(now)
 	clear(c.current)
 	c.current, c.next = c.next, c.current[:0]
 	c.currentCallbacks, c.nextCallbacks = c.nextCallbacks, nil
 	c.isRequested, c.isRunning = false, true
-	c.starts <- struct{}{}
+	c.isStarted.Store(true)
+	c.executor.syncWaiter.Notify()
+	return time.Time{}
 }
 
 // finish returns the requests that the sync has covered, which are valid until the next starts.
@@ -92,11 +87,11 @@ func (c *syncCoordinator) finish() []syncRequest {
 // run performs the syncs until the node stops.
 func (c *syncCoordinator) run(disk Disk) {
 	syncLog := c.log.Sync
-	for {
-		select {
-		case <-c.executor.ctx.Done():
-			return
-		case <-c.starts:
+	for c.executor.ctx.Err() == nil {
+		isStarted := c.isStarted.Swap(false)
+		if !isStarted {
+			c.executor.syncWaiter.Wait(time.Time{})
+			continue
 		}
 		startTime := time.Now()
 		if err := disk.TimeLogSync(syncLog); err != nil {

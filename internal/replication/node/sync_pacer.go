@@ -6,11 +6,9 @@ import (
 )
 
 const (
-	// syncInterval is the longest that a sync is held after the start of the previous one.
-	syncInterval = 2 * time.Millisecond
 	// A sync that covers amortizedEntryCount entries or amortizedSize bytes is never held.
-	amortizedEntryCount = 12
-	amortizedSize       = 32 << 10
+	amortizedEntryCount = 16
+	amortizedSize       = 128 << 10
 	// One sync in explorationPeriod is held for the whole interval.
 	explorationPeriod = 32
 )
@@ -21,24 +19,33 @@ const (
 // A single sequential writer is therefore not delayed.
 type syncPacer struct {
 	// entryCount is the number of entries that the next sync covers.
-	entryCount    int
+	entryCount int
+	// interval is the shortest that its requests allow after the start of the previous sync.
+	interval      time.Duration
+	hasRequest    bool
 	lastStartTime time.Time
 	syncCount     int
 	// collectedCounts holds the entry counts of the last syncs that were held for the whole interval.
 	collectedCounts [4]int
 }
 
-// getDelay returns how much longer to hold the next sync.
-func (p *syncPacer) getDelay(now time.Time, unsyncedSize int64) time.Duration {
+func (p *syncPacer) addRequest(entryCount int, interval time.Duration) {
+	if !p.hasRequest || interval < p.interval {
+		p.interval, p.hasRequest = interval, true
+	}
+	p.entryCount += entryCount
+}
+
+// getStartTime returns when to start the next sync.
+func (p *syncPacer) getStartTime(unsyncedSize int64) time.Time {
 	targetCount := min(slices.Max(p.collectedCounts[:]), amortizedEntryCount)
 	if p.isExploring() {
 		targetCount = amortizedEntryCount
 	}
-	// A sync without entries stores a vote or a snapshot's position, which is rare and urgent.
-	if p.entryCount == 0 || p.entryCount >= targetCount || unsyncedSize >= amortizedSize {
-		return 0
+	if p.entryCount >= max(targetCount, 1) || unsyncedSize >= amortizedSize {
+		return p.lastStartTime
 	}
-	return syncInterval - now.Sub(p.lastStartTime)
+	return p.lastStartTime.Add(p.interval)
 }
 
 func (p *syncPacer) isExploring() bool { return p.syncCount%explorationPeriod == 0 }
@@ -48,5 +55,5 @@ func (p *syncPacer) recordStart(now time.Time) {
 		p.collectedCounts[p.syncCount/explorationPeriod%len(p.collectedCounts)] = p.entryCount
 	}
 	p.syncCount++
-	p.entryCount, p.lastStartTime = 0, now
+	p.entryCount, p.interval, p.hasRequest, p.lastStartTime = 0, 0, false, now
 }

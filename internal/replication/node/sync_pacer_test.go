@@ -16,14 +16,21 @@ func TestSyncPacerHoldsOnlyWhileMoreWritesCanArrive(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			var pacer syncPacer
 			now := time.Unix(0, 0)
-			pacer.entryCount = test.concurrency
+			pacer.addRequest(test.concurrency, maxSyncInterval)
 			pacer.recordStart(now)
-			for pacer.entryCount = 1; pacer.getDelay(now, 0) > 0; {
-				require.Zero(t, pacer.getDelay(now.Add(syncInterval), 0))
-				require.Zero(t, pacer.getDelay(now, amortizedSize))
-				pacer.entryCount++
+			for pacer.addRequest(1, maxSyncInterval); pacer.getStartTime(0).After(now); pacer.addRequest(1, maxSyncInterval) {
+				require.Equal(t, now.Add(maxSyncInterval), pacer.getStartTime(0))
+				require.Equal(t, now, pacer.getStartTime(amortizedSize))
 			}
 			require.Equal(t, test.expectedHeldCount, pacer.entryCount-1)
 		})
 	}
+}
+
+func TestSyncPacerUsesTheShortestRequestedInterval(t *testing.T) {
+	var pacer syncPacer
+	for _, interval := range []time.Duration{maxSyncInterval, minSyncInterval, maxSyncInterval} {
+		pacer.addRequest(1, interval)
+	}
+	require.Equal(t, pacer.lastStartTime.Add(minSyncInterval), pacer.getStartTime(0))
 }

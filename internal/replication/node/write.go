@@ -77,11 +77,13 @@ func (s *service) checkRun(run *pb.Run) error {
 	return nil
 }
 
+// observeWrite runs on the loop.
 func (s *service) observeWrite(request *pb.WriteRequest, size int, latency time.Duration) {
 	s.loop.metrics.writeSeconds.Observe(latency.Seconds())
 	s.loop.metrics.mutations.Add(float64(request.CountRecords()))
 	// A large write is slow because of its size, which says nothing about background work.
 	if request.Run == nil && size <= group.MaxCommandSize {
+		s.loop.batching.observeWrite(latency)
 		s.loop.config.Scheduler.ObserveForeground(latency)
 	}
 }

@@ -1,0 +1,38 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/telwick/telwick/internal/replication/group"
+)
+
+// hedgeQueue holds the writes and read barriers that depend on one follower, oldest first. The loop owns it.
+type hedgeQueue struct{ waiting []pendingHedge }
+
+type pendingHedge struct {
+	replica *replica
+	hedge   group.Hedge
+	dueTime time.Time
+}
+
+func (q *hedgeQueue) add(pending pendingHedge) { q.waiting = append(q.waiting, pending) }
+
+// runDue calls expedite for each replica whose follower is late. It returns when the next will be,
+// or the zero time.
+func (q *hedgeQueue) runDue(now time.Time, expedite func(*replica)) (dueTime time.Time) {
+	count := 0
+	for ; count < len(q.waiting); count++ {
+		pending := q.waiting[count]
+		if !pending.replica.group.IsAwaited(pending.hedge) {
+			continue
+		}
+		if now.Before(pending.dueTime) {
+			dueTime = pending.dueTime
+			break
+		}
+		expedite(pending.replica)
+	}
+	q.waiting = slices.Delete(q.waiting, 0, count)
+	return dueTime
+}
