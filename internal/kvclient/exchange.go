@@ -88,6 +88,8 @@ type exchange[Response reply] struct {
 	client *Client
 	kind   requestKind
 	state  *retryState
+	// isLarge is true for a request that is costly to send twice.
+	isLarge bool
 	// locate returns the current route, which is nil if none is known, or errMultiplePartitions.
 	locate func() (*pb.Route, error)
 	// send starts one attempt, and calls done exactly once.
@@ -174,7 +176,7 @@ func (e *exchange[Response]) startAttempt(ctx context.Context) (time.Duration, e
 		}
 		return silentHedgeDelay, nil
 	}
-	target, delay := c.health.chooseReplica(e.kind, candidates)
+	target, delay := c.health.chooseReplica(e.kind, e.isLarge, candidates)
 	results := e.results
 	e.pending = append(e.pending, pendingAttempt{target: target, route: route, startTime: time.Now()})
 	e.awaitedNodeID = target.NodeID

@@ -22,7 +22,8 @@ const (
 
 	// hedgeDelay is how long an attempt may go unanswered before another replica is asked too.
 	hedgeDelay = time.Second
-	// silentHedgeDelay replaces hedgeDelay for a node that has just left an attempt unanswered.
+	// silentHedgeDelay replaces hedgeDelay for a node that has just left an attempt unanswered. For one
+	// that has just answered, it is added to that latency, unless the request is large.
 	silentHedgeDelay = 250 * time.Millisecond
 )
 
@@ -35,6 +36,9 @@ type nodeState struct {
 	// pageLatency is a moving average, valid until pageLatencyUntil.
 	pageLatency      time.Duration
 	pageLatencyUntil time.Time
+	// callLatency is that of the last write or get, which ended at callTime.
+	callLatency time.Duration
+	callTime    time.Time
 }
 
 // nodeHealth ranks the replicas of a partition. It affects speed only.
@@ -57,6 +61,8 @@ func (h *nodeHealth) recordResult(nodeID uint64, kind requestKind, latency time.
 		state.unreachableUntil, state.silentUntil = time.Time{}, time.Time{}
 		if kind == kindPage {
 			h.addPageLatency(&state, latency, now)
+		} else {
+			state.callLatency, state.callTime = latency, now
 		}
 	case wire.IsNotSent(err):
 		state.unreachableUntil = now.Add(unreachablePeriod)
@@ -117,7 +123,7 @@ type candidate struct {
 
 // chooseReplica returns the best of candidates, and how long to wait for its answer alone.
 // Every client prefers the leader, so that one replica of each partition fills its cache.
-func (h *nodeHealth) chooseReplica(kind requestKind, candidates []candidate) (wire.Target, time.Duration) {
+func (h *nodeHealth) chooseReplica(kind requestKind, isLarge bool, candidates []candidate) (wire.Target, time.Duration) {
 	now := time.Now()
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -143,6 +149,8 @@ func (h *nodeHealth) chooseReplica(kind requestKind, candidates []candidate) (wi
 		return chosen, max(hedgeDelay, 2*slowFactor*max(bestLatency, h.typicalPageLatency))
 	case now.Before(h.nodes[chosen.NodeID].silentUntil):
 		return chosen, silentHedgeDelay
+	case !isLarge && now.Sub(h.nodes[chosen.NodeID].callTime) < healthSampleLifetime:
+		return chosen, min(silentHedgeDelay+h.nodes[chosen.NodeID].callLatency, hedgeDelay)
 	}
 	return chosen, hedgeDelay
 }

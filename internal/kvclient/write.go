@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/position"
@@ -98,7 +100,7 @@ func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest,
 	for renewalCount := 0; ; renewalCount++ {
 		request.ClientId, request.Sequence, request.IssuedAt = c.id, id.sequence, id.issuedAtMs
 		e := exchange[*pb.WriteResponse]{
-			client: c, kind: kindWrite, state: state, locate: locate,
+			client: c, kind: kindWrite, state: state, locate: locate, isLarge: proto.Size(request) > 2*maxRequestSize,
 			send: func(partitionID uint64, target wire.Target, done func(*pb.WriteResponse, error)) {
 				request.PartitionId = partitionID
 				wire.MethodWrite.Start(c.calls, target, request, c.getAttemptTimeout(), done)

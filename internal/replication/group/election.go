@@ -54,8 +54,7 @@ func (g *Group) tickElection() {
 // isLeaderSuspected detects what HandlePeerFailure misses: a leader whose message Raft took just
 // before its node failed, and before Advance updated leaderID.
 func (g *Group) isLeaderSuspected() bool {
-	leader := g.remotes.find(g.leaderID)
-	return leader != nil && g.environment.Peers.IsSuspected(leader.nodeID)
+	return g.environment.Peers.IsSuspected(g.getLeaderNodeID())
 }
 
 // startElection campaigns at once on one voter. The others wait for a timeout, so that votes are not split.
@@ -182,13 +181,29 @@ func (g *Group) receivePreVote(received Received) {
 
 // HandlePeerFailure reports that Peers has begun to suspect the node.
 func (g *Group) HandlePeerFailure(nodeID uint64) {
-	if leader := g.remotes.find(g.leaderID); leader != nil && leader.nodeID == nodeID {
+	if g.getLeaderNodeID() == nodeID {
 		g.forgetLeader()
 	} else if member := g.descriptor.FindMemberOnNode(nodeID); member != nil && g.IsLeader() {
 		g.Expedite()
 		g.raft.ReportUnreachable(member.ReplicaId)
 		g.heartbeat.hasActivity = true
 	}
+}
+
+// HandleUnresponsivePeer reports that the node has probably failed. That is enough to replace a leader,
+// which takes the agreement of a majority, and changes nothing else.
+func (g *Group) HandleUnresponsivePeer(nodeID uint64) {
+	if g.getLeaderNodeID() == nodeID {
+		g.forgetLeader()
+	}
+}
+
+// getLeaderNodeID returns 0 without a leader.
+func (g *Group) getLeaderNodeID() uint64 {
+	if leader := g.remotes.find(g.leaderID); leader != nil {
+		return leader.nodeID
+	}
+	return 0
 }
 
 // HandlePeerReturn reports that Peers has ceased to suspect the node.

@@ -61,6 +61,8 @@ const (
 // Peers is what the node knows of other nodes' liveness.
 type Peers interface {
 	IsSuspected(nodeID uint64) bool
+	// IsProbed reports whether the node has just fallen silent, so that HandleUnresponsivePeer may follow.
+	IsProbed(nodeID uint64) bool
 	// CountSilentTicks returns the ticks since the last message from the node.
 	CountSilentTicks(nodeID uint64) uint64
 }

@@ -95,6 +95,8 @@ func (n *testNode) CountSilentTicks(nodeID uint64) uint64 {
 	return n.environment.Tick - n.suspicionTicks[nodeID]
 }
 
+func (n *testNode) IsProbed(uint64) bool { return false }
+
 func (n *testNode) IsLost(uint64) bool { return false }
 
 func (n *testNode) IsForcedLost(uint64) bool { return false }

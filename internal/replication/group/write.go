@@ -114,7 +114,8 @@ func (g *Group) prepareProposals() (term uint64, canPropose bool) {
 		return 0, false
 	}
 	status := g.raft.BasicStatus()
-	hasOtherLeader := status.Lead == g.leaderID && g.leaderID != raft.None && !g.IsLeader()
+	// A client that is redirected to a silent leader would learn of the next one only after its backoff.
+	hasOtherLeader := status.Lead == g.leaderID && g.leaderID != raft.None && !g.IsLeader() && !g.environment.Peers.IsProbed(g.getLeaderNodeID())
 	if g.fence.IsProbing() || hasOtherLeader {
 		g.proposals.failQueued(len(g.proposals.queued), g.newNotLeaderError())
 		return 0, false

@@ -24,6 +24,7 @@ type peer struct {
 	isSuspected    bool
 	hasSentMessage bool
 	receiveTick    uint64
+	probe          probeState
 }
 
 // NewTracker returns a tracker without peers.
@@ -82,6 +83,7 @@ func (t *Tracker) RecordContact(nodeID uint64) (hasReturned bool) {
 	hasReturned = p.isSuspected
 	t.hasChanged = t.hasChanged || hasReturned || !p.hasSentMessage
 	p.isSuspected, p.hasSentMessage, p.receiveTick = false, true, t.tick
+	p.probe = probeState{entryHistory: p.probe.entryHistory}
 	return hasReturned
 }
 

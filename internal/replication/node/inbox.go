@@ -60,6 +60,9 @@ func (i *inbox) HandleDisconnect(nodeID uint64) {
 func (i *inbox) receiveEnvelope(fromNodeID uint64, envelope transport.Envelope) {
 	l := i.loop
 	received := group.Received{FromNodeID: fromNodeID, FromReplicaID: envelope.FromReplicaID, Raft: envelope.Raft, Tick: l.environment.Tick}
+	if len(envelope.Raft.GetEntries()) > 0 {
+		l.peers.RecordEntries(fromNodeID)
+	}
 	if envelope.Raft == nil {
 		received.Control = &pb.ReplicaControl{}
 		if err := proto.Unmarshal(envelope.Control, received.Control); err != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/telwick/telwick/internal/base/peak"
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/protocol/wire"
@@ -21,6 +22,8 @@ const (
 	maxApplyLagSize = 4 << 20
 	// unsyncedSizeFactor times Config.WriteMemory bounds the log's buffer while the disk stalls.
 	unsyncedSizeFactor = 2
+	// A probe's timeout grows by probeDelayFactor times the longest recent round trip or delay of a tick.
+	probeDelayFactor = 2
 )
 
 // loop is the event loop and the parts that it drives.
@@ -41,6 +44,7 @@ type loop struct {
 	// dirty holds the replicas whose groups have asked for Advance.
 	dirty      []*replica
 	peers      *liveness.Tracker
+	tickDelays peak.Tracker
 	inbox      *inbox
 	outbox     outbox
 	syncs      *syncCoordinator
@@ -102,6 +106,7 @@ func (l *loop) run() {
 			// Missed ticks are skipped, so a pause of this node does not count as silence of others.
 			tickTime = tickTime.Add(delay.Truncate(group.TickInterval) + group.TickInterval)
 			l.health.recordTickDelay(delay)
+			l.tickDelays.Observe(time.Now(), delay)
 			l.advanceTick()
 		}
 		dueTime := l.finishRound()
@@ -247,6 +252,16 @@ func (l *loop) tickPeers() {
 	for _, nodeID := range l.peers.Tick() {
 		l.updateGroups(func(g *group.Group) { g.HandlePeerFailure(nodeID) })
 	}
+	for _, nodeID := range l.peers.ProbeSilentPeers(l.probePeer) {
+		l.metrics.unresponsivePeers.Inc()
+		l.updateGroups(func(g *group.Group) { g.HandleUnresponsivePeer(nodeID) })
+	}
+}
+
+func (l *loop) probePeer(nodeID uint64) (isUnanswered bool, allowedTicks uint64) {
+	isUnanswered, roundTripTime := l.outbox.transport.Ping(nodeID)
+	delay := max(roundTripTime, l.tickDelays.GetDelay(time.Now()))
+	return isUnanswered, uint64(probeDelayFactor * delay / group.TickInterval)
 }
 
 func (l *loop) advanceDrain() (isInProgress bool) {

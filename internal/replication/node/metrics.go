@@ -14,6 +14,7 @@ type metrics struct {
 	errors                                *prometheus.CounterVec
 
 	mutations, elections, splits, loadSplits, checks, hedges                prometheus.Counter
+	unresponsivePeers                                                       prometheus.Counter
 	promotedReplicas, removedReplicas, rolledBackMoves, damagedReplicas     prometheus.Counter
 	snapshotsSent, snapshotsInstalled, regressedFollowers, throttledSeconds prometheus.Counter
 
@@ -41,6 +42,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		throttledSeconds:   newCounter("write_throttled_seconds", "Time for which writes have waited for the store's flushes or compactions."),
 		mutations:          newCounter("mutations", "Mutations acknowledged by this node as leader."),
 		hedges:             newCounter("standby_hedges", "Times that a follower was late, so that the leader asked its standby too."),
+		unresponsivePeers:  newCounter("peers_unresponsive", "Times that a busy peer fell silent and left a ping unanswered."),
 		elections:          newCounter("elections_won", "Leaderships that this node has gained."),
 		splits:             newCounter("splits", "Splits that this node has applied as leader."),
 		loadSplits:         newCounter("load_splits_started", "Splits that this node has started because of load."),

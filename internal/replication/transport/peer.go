@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/telwick/telwick/internal/base/peak"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 )
@@ -41,6 +42,21 @@ type peer struct {
 	cancelDial context.CancelFunc
 	// redialDelay doubles with each dial, and returns to 0 when the node answers a ping.
 	redialDelay time.Duration
+	roundTrips  peak.Tracker
+}
+
+func (p *peer) ping() (isUnanswered bool, roundTripTime time.Duration) {
+	p.mu.Lock()
+	roundTripTime = p.roundTrips.GetDelay(time.Now())
+	if len(p.streams) == 0 || p.streams[0].isAwaitingPong {
+		p.mu.Unlock()
+		return true, roundTripTime
+	}
+	s := p.streams[0]
+	s.schedulePingLocked(0)
+	p.mu.Unlock()
+	s.sender.Flush()
+	return false, roundTripTime
 }
 
 func (p *peer) flush() {
@@ -52,7 +68,7 @@ func (p *peer) flush() {
 		return
 	}
 	s := p.streams[0]
-	s.schedulePingLocked()
+	s.schedulePingLocked(pingInterval)
 	p.mu.Unlock()
 	s.sender.Flush()
 }
@@ -127,8 +143,7 @@ func (p *peer) serve(conn *wire.Conn, direction direction) {
 	}
 	// A node dials only when it has no connection, so an older one is probably dead.
 	first := p.streams[0]
-	first.pingTime = time.Time{}
-	first.schedulePingLocked()
+	first.schedulePingLocked(0)
 	p.mu.Unlock()
 	first.sender.Flush()
 

@@ -44,11 +44,11 @@ func newStream(p *peer, conn *wire.Conn) *stream {
 	return s
 }
 
-func (s *stream) schedulePingLocked() {
+func (s *stream) schedulePingLocked(minInterval time.Duration) {
 	if s.isAwaitingPong {
 		return
 	}
-	if now := time.Now(); now.Sub(s.pingTime) >= pingInterval {
+	if now := time.Now(); now.Sub(s.pingTime) >= minInterval {
 		s.pingTime, s.needsPing, s.isAwaitingPong = now, true, true
 		_ = s.conn.SetReadDeadline(now.Add(pongTimeout))
 	}
@@ -87,6 +87,7 @@ func (s *stream) HandleFrame(frame []byte) error {
 			s.needsPong, s.hasPing = true, true
 		} else {
 			s.isAwaitingPong, p.redialDelay = false, 0
+			p.roundTrips.Observe(time.Now(), time.Since(s.pingTime))
 		}
 		if !s.isAwaitingPong {
 			_ = s.conn.SetReadDeadline(time.Now().Add(idleTimeout))

@@ -14,6 +14,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -96,6 +97,12 @@ func (t *Transport) Send(nodeID uint64, e Envelope) bool {
 // Flush writes the queue for nodeID, or a heartbeat if it is empty. It does not block. Without a
 // connection it starts a dial, after which the queue is written or dropped.
 func (t *Transport) Flush(nodeID uint64) { t.getPeer(nodeID).flush() }
+
+// Ping sends the node a ping, unless the last one isUnanswered. The node's reader answers without its
+// event loop. roundTripTime is the longest of recent pings.
+func (t *Transport) Ping(nodeID uint64) (isUnanswered bool, roundTripTime time.Duration) {
+	return t.getPeer(nodeID).ping()
+}
 
 // Close closes all connections and waits for the Handler calls in progress.
 func (t *Transport) Close() {
