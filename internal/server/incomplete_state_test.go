@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -63,6 +64,7 @@ func TestLogWithoutIdentityOrStoreIsQuarantined(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
 		node := c.nodes[2]
+		time.Sleep(time.Second) // A write is acknowledged before its third replica has it.
 		require.NoError(t, errors.Join(node.stop(), node.disk.RemoveAll("/data/v1/member"), node.disk.RemoveAll("/data/v1/store")))
 		node.start()
 		c.requireRepaired(node)

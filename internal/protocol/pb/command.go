@@ -89,6 +89,8 @@ func (r *WriteRequest) decodeField(f field) bool {
 	case 6<<3 | bytesTag:
 		r.Run = cmp.Or(r.Run, &Run{})
 		return decodeFields(f.bytes, r.Run.decodeField)
+	case 7<<3 | varintTag:
+		r.IsSequential = f.integer != 0
 	default:
 		return false
 	}

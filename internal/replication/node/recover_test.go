@@ -15,7 +15,9 @@ import (
 func TestRecoverRebuildsPartitionFromOneSurvivor(t *testing.T) {
 	runCluster(t, 5, func(t *testing.T, c *testCluster) {
 		keys := c.putKeys("key", 10)
-		oldVersion := c.write(c.newPut("versioned", "")).BaseVersion
+		last := c.newPut("versioned", "")
+		last.IsSequential = true // Both followers get it at once.
+		oldVersion := c.write(last).BaseVersion
 		survivorID, request := c.listFollowers()[0], &pb.RecoverRequest{PartitionId: firstPartitionID}
 		time.Sleep(5 * time.Millisecond) // The survivor has the last entry, and not its commit index.
 		_, err := wire.MethodRecover.Call(t.Context(), c.pool, c.getTarget(survivorID), request)
