@@ -7,6 +7,8 @@ import (
 	"flag"
 	"math"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -44,6 +46,7 @@ type steadyLoad struct {
 	stallTime, longestStall                  time.Duration
 	staleShareSum, maxStaleShare             float64
 	sampleCount                              int
+	loadedDiskBytes, maxDiskBytes            int64
 }
 
 // BenchmarkSteadyState overwrites uniformly random records of a large store, and reports the cost
@@ -97,12 +100,30 @@ func (l *steadyLoad) loadFiles(b *testing.B) {
 		require.NoError(b, err)
 		require.NoError(b, batch.Commit())
 	}
-	require.NoError(b, l.engine.Flush())
+	// A run is in column blocks, and its first rewrite costs more than the later ones.
+	for _, s := range l.engine.table.listSegments(allData) {
+		batch.Delete(KeyspaceData, s.span.Interval.Start.Hash(), []byte("absent"))
+	}
+	require.NoError(b, batch.Commit())
+	require.NoError(b, l.engine.Rewrite(allData))
+	require.NoError(b, l.engine.table.flushAndReleaseFiles())
+	require.NoError(b, l.engine.files.RemoveUnreferenced())
+	l.loadedDiskBytes = l.measureDiskBytes()
+}
+
+func (l *steadyLoad) measureDiskBytes() (size int64) {
+	paths, _ := filepath.Glob(filepath.Join(l.engine.options.Directory, "*", "*"))
+	for _, path := range paths {
+		if info, err := os.Stat(path); err == nil {
+			size += info.Size()
+		}
+	}
+	return size
 }
 
 // write commits writeCount records in batches, within the rate limit of a backlog.
 func (l *steadyLoad) write(b *testing.B, writeCount int64) {
-	const batchSize, batchesPerSample = 16, 256
+	const batchSize, batchesPerSample = 16, 1024
 	l.stallTime, l.longestStall, l.staleShareSum, l.maxStaleShare, l.sampleCount = 0, 0, 0, 0, 0
 	batch, keys, start := l.engine.NewBatch(), make([][]byte, batchSize), time.Now()
 	var credit float64
@@ -148,6 +169,7 @@ func (l *steadyLoad) sampleStaleShare() {
 	for _, s := range l.engine.table.listSegments(allData) {
 		fileBytes += s.fileBytes
 	}
+	l.maxDiskBytes = max(l.maxDiskBytes, l.measureDiskBytes())
 	share := float64(sumStaleBytes(l.engine)) / float64(fileBytes)
 	l.staleShareSum, l.maxStaleShare, l.sampleCount = l.staleShareSum+share, max(l.maxStaleShare, share), l.sampleCount+1
 }
@@ -181,7 +203,7 @@ func (l *steadyLoad) buildPage(span Span) (next position.Position, err error) {
 		return next, err
 	}
 	defer view.Close()
-	body, next, err := view.ReadPage(PageOptions{})
+	body, next, err := view.ReadPage(PageOptions{AcceptsSymbolBlocks: true})
 	if err != nil {
 		return next, err
 	}
@@ -221,6 +243,7 @@ func (l *steadyLoad) report(b *testing.B, before, after steadyCounters) {
 	b.ReportMetric((after.rewrittenBytes-before.rewrittenBytes)/writtenBytes, "rewritten-B/B")
 	b.ReportMetric(100*l.staleShareSum/float64(l.sampleCount), "mean-delta-%")
 	b.ReportMetric(100*l.maxStaleShare, "max-delta-%")
+	b.ReportMetric(float64(l.maxDiskBytes)/float64(l.loadedDiskBytes), "max-disk/loaded")
 	b.ReportMetric(100*l.stallTime.Seconds()/b.Elapsed().Seconds(), "stalled-%")
 	b.ReportMetric(l.longestStall.Seconds(), "longest-stall-s")
 	if scannedCount := after.scannedCount - before.scannedCount; scannedCount > 0 {
