@@ -41,6 +41,10 @@ type cursor struct {
 	deltas  []deltaSource
 	blocks  blockSource
 	reader  *blockfile.Reader
+	// runInput is nil, or the only input that is not pending. Its rows need no merge until runLimit, the
+	// least row of the others, which is nil if they have ended.
+	runInput *mergeInput
+	runLimit *block.Row
 	// uncheckedWork is the work of the rows that next has returned since it last checked for a yield.
 	uncheckedWork int64
 }
@@ -115,6 +119,13 @@ func (c *cursor) encodeRow(encoder *block.Encoder, row *block.Row) error {
 func (c *cursor) isAtActiveDelta() bool { return c.current == &c.deltas[0] }
 
 func (c *cursor) mergeNext() (*block.Row, error) {
+	if input := c.runInput; input != nil {
+		row, err := input.source.next()
+		if err != nil || (row != nil && (c.runLimit == nil || row.Compare(c.runLimit) < 0)) {
+			return row, err
+		}
+		input.row, input.isPending, c.runInput = row, true, nil
+	}
 	var least *mergeInput
 	for i := range c.inputs {
 		input := &c.inputs[i]
@@ -132,18 +143,22 @@ func (c *cursor) mergeNext() (*block.Row, error) {
 	if least == nil {
 		return nil, nil
 	}
+	c.current, c.runInput, c.runLimit, least.isPending = least.source, least, nil, false
 	for i := range c.inputs {
-		if input := &c.inputs[i]; input == least || (input.row != nil && input.row.Compare(least.row) == 0) {
-			input.isPending = false
+		switch input := &c.inputs[i]; {
+		case input == least || input.row == nil:
+		case input.row.Compare(least.row) == 0:
+			input.isPending, c.runInput = false, nil
+		case c.runLimit == nil || input.row.Compare(c.runLimit) < 0:
+			c.runLimit = input.row
 		}
 	}
-	c.current = least.source
 	return least.row, nil
 }
 
 func (c *cursor) enterSegment(s *segment) error {
 	interval := c.interval.Intersect(s.span.Interval)
-	c.inputs = c.inputs[:0]
+	c.inputs, c.runInput = c.inputs[:0], nil
 	c.deltas = make([]deltaSource, 1+len(s.sealed))
 	for i, d := range s.listDeltas() {
 		rows, err := c.view.rows.IterateRows(i, d.generation, interval)

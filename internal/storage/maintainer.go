@@ -14,9 +14,9 @@ import (
 const (
 	maintenanceInterval = time.Second
 	rewriteRetryDelay   = 30 * time.Second
-	// The maintainer flushes, so that it can remove retired files, at this age or size.
+	// The maintainer flushes, so that it can remove retired files, at this age or 1/retiredSizeDivisor of all files.
 	maxRetiredAge      = 30 * time.Second
-	maxRetiredSegments = 4
+	retiredSizeDivisor = 48
 )
 
 // maintainer measures the store, carries out the decisions of the compaction policy, and reclaims
@@ -95,6 +95,7 @@ func (m *maintainer) maintainEpochs() error {
 		m.droppedEpochLimit, err = limit, m.table.flushAndReleaseFiles()
 	}
 	policy, _ := m.computePolicy()
+	m.deltas.Backlog.SetRewriteLag(policy.ComputeRewriteLag())
 	committedBytes := m.deltas.Backlog.GetCommittedBytes()
 	isSealed := m.table.findMinEpoch((*segment).getActiveEpoch) < deltastore.Epoch(m.purger.schedule.Sealed.Epoch)
 	isDue := isSealed || policy.IsEpochFull(committedBytes-m.epochStartBytes, time.Since(m.epochStartTime))
@@ -108,7 +109,7 @@ func (m *maintainer) maintainEpochs() error {
 // freeFiles removes the tables and block files that hold nothing in use.
 func (m *maintainer) freeFiles() error {
 	err := m.purger.eraseExpiredEpochs(m.droppedEpochLimit)
-	maxRetiredBytes := maxRetiredSegments * m.sizes.Segment
+	maxRetiredBytes := max(m.table.sumFileSizes()/retiredSizeDivisor, m.sizes.Memtable)
 	if m.space.IsLow() {
 		maxRetiredBytes = 0
 	}

@@ -7,10 +7,10 @@ import (
 
 // The parameters of the policy.
 const (
-	// RewriteBudget is the rate of rewriting, in bytes per second, that writes alone may cause:
-	// about 3% of a core. A segment is rewritten when its stale share reaches writeRate /
+	// RewriteBudget is the rate of rewriting, in uncompressed bytes per second, that writes alone may
+	// cause: about 2% of a core. A segment is rewritten when its stale share reaches writeRate /
 	// RewriteBudget, within the following limits.
-	RewriteBudget  = 5 << 20
+	RewriteBudget  = 24 << 20
 	maxStaleShare  = 2.0
 	minStaleShare  = 1.0 / 16
 	idleStaleShare = 1.0 / 64
@@ -19,14 +19,16 @@ const (
 	RewriteCostRatio = 3
 	// idleWriteRate is in bytes per second.
 	idleWriteRate = 1 << 10
-	// maxLargeStaleShare replaces maxStaleShare once the deltas would exceed smallDeltaMemtables.
-	maxLargeStaleShare  = 0.5
-	smallDeltaMemtables = 64
+	// A cycle is the writes between two rewrites of every segment. maxLargeStaleShare replaces
+	// maxStaleShare once the epochs of a cycle would exceed epochMemtables.
+	maxLargeStaleShare = 1.0 / 6
 
-	// Uniform writes reach the stale share in epochsPerRewrite epochs, unless those would be smaller
-	// than MinEpochMemtables. Reads visit one delta for each epoch.
-	epochsPerRewrite  = 12
-	MinEpochMemtables = 8
+	// Pebble compacts an epoch of up to epochMemtables only once. An epoch has that size if the number in
+	// a cycle stays within these limits: reads visit a delta for each, and the disk keeps one more.
+	epochMemtables                       = 8
+	minEpochsPerCycle, maxEpochsPerCycle = 6, 12
+	// MinEpochMemtables overrides them in a small store, because the end of an epoch costs a flush.
+	MinEpochMemtables = 2
 	// A segment with a delta that is DueEpochAge epochs old is due for a rewrite. At MaxEpochAge,
 	// the current epoch continues until that has happened.
 	DueEpochAge = 16
@@ -80,8 +82,10 @@ type State struct {
 type Policy struct {
 	state       State
 	oldestEpoch uint64
-	// staleShare is the share of its file at which writes make a segment due.
+	// staleShare is the size of a cycle over that of the files.
 	staleShare float64
+	// dueShare is the share of its file at which writes make a segment due.
+	dueShare float64
 	// epochBytes is the size of the commits that end an epoch.
 	epochBytes int64
 	// A segment with a delta older than minEpoch is due.
@@ -94,9 +98,9 @@ func IsIdle(writeRate float64) bool { return writeRate < idleWriteRate }
 // NewPolicy derives the thresholds from the write rate and the size of the store.
 func NewPolicy(state State) *Policy {
 	p := &Policy{state: state, oldestEpoch: state.CurrentEpoch, staleShare: idleStaleShare}
-	var fileBytes, oldestEpochUserBytes int64
+	var fileBytes, staleBytes, oldestEpochUserBytes int64
 	for _, s := range state.Segments {
-		fileBytes, p.oldestEpoch = fileBytes+s.FileBytes, min(p.oldestEpoch, s.OldestEpoch)
+		fileBytes, staleBytes, p.oldestEpoch = fileBytes+s.FileBytes, staleBytes+s.StaleBytes, min(p.oldestEpoch, s.OldestEpoch)
 	}
 	for _, s := range state.Segments {
 		if s.OldestEpoch == p.oldestEpoch {
@@ -104,13 +108,20 @@ func NewPolicy(state State) *Policy {
 		}
 	}
 	if !IsIdle(state.WriteRate) {
-		maxShare := max(maxLargeStaleShare, float64(smallDeltaMemtables*state.Sizes.Memtable)/float64(fileBytes+1))
+		maxShare := max(maxLargeStaleShare, float64(maxEpochsPerCycle*epochMemtables*state.Sizes.Memtable)/float64(fileBytes+1))
 		p.staleShare = min(max(state.WriteRate/RewriteBudget, minStaleShare), maxShare, maxStaleShare)
 	}
 	if state.Space.IsLow() {
 		p.staleShare = min(p.staleShare, minStaleShare)
 	}
-	p.epochBytes = max(state.MinEpochBytes, int64(p.staleShare*float64(fileBytes)/epochsPerRewrite))
+	cycleBytes := int64(p.staleShare * float64(fileBytes))
+	// Uniform writes would make all segments due together. Holding the mean at half of staleShare spreads
+	// the segments evenly over the cycle, so that rewrites run at a constant rate.
+	p.dueShare = p.staleShare
+	if staleBytes > cycleBytes/2+int64(p.staleShare*float64(state.Sizes.Segment)/2) {
+		p.dueShare /= 2
+	}
+	p.epochBytes = max(min(epochMemtables*state.Sizes.Memtable, cycleBytes/minEpochsPerCycle), cycleBytes/maxEpochsPerCycle, state.MinEpochBytes)
 	p.minEpoch = state.CurrentEpoch - min(state.CurrentEpoch, DueEpochAge-1)
 	// A few small segments must not keep a whole epoch on disk.
 	if p.oldestEpoch < state.CurrentEpoch && oldestEpochUserBytes < p.epochBytes {
@@ -132,6 +143,11 @@ func (p *Policy) IsEpochFull(committedBytes int64, duration time.Duration) bool 
 
 // CanEndEpoch reports whether every segment has room for one more delta.
 func (p *Policy) CanEndEpoch() bool { return p.state.CurrentEpoch-p.oldestEpoch < MaxEpochAge }
+
+// ComputeRewriteLag returns 0 while rewrites keep up with the epochs, and 1 once they prevent the next.
+func (p *Policy) ComputeRewriteLag() float64 {
+	return min(max(float64(p.state.CurrentEpoch-p.oldestEpoch)-maxEpochsPerCycle, 0)/(MaxEpochAge-maxEpochsPerCycle), 1)
+}
 
 // PickSegment returns the index of the segment that is furthest past its threshold.
 func (p *Policy) PickSegment() (index int, isFound bool) {
@@ -164,7 +180,7 @@ func (p *Policy) computePriority(s *Segment) float64 {
 	if s.StaleBytes < state.Sizes.MinRewrite {
 		return agePriority
 	}
-	writePriority := float64(s.StaleBytes) / (p.staleShare * max(float64(s.FileBytes), p.staleShare*float64(state.Sizes.Segment)))
+	writePriority := float64(s.StaleBytes) / (p.dueShare * max(float64(s.FileBytes), p.staleShare*float64(state.Sizes.Segment)))
 	scanPriority := float64(s.ScannedBytes) / (RewriteCostRatio * float64(s.FileBytes+s.StaleBytes))
 	return max(agePriority, writePriority, scanPriority)
 }

@@ -28,6 +28,18 @@ type Backlog struct {
 	sublevelCount                atomic.Int32
 	// isLevel0Full ignores the waiting epochs that sublevelCount includes.
 	isLevel0Full atomic.Bool
+	// rewriteLevel holds the bits of an admission.Backlog.
+	rewriteLevel atomic.Uint64
+}
+
+// SetRewriteLag records how far rewrites are behind, from 0 to 1. That only raises their share of the
+// CPU: a late rewrite merges more rows for the same cost, and one that fails must not stop writes or repair.
+func (b *Backlog) SetRewriteLag(lag float64) {
+	var level admission.Backlog
+	if lag > 0 {
+		level = admission.BacklogRaisesWeight + admission.Backlog(lag)*(admission.BacklogSlowsRepair-admission.BacklogRaisesWeight)*0.99
+	}
+	b.rewriteLevel.Store(math.Float64bits(float64(level)))
 }
 
 // GetCommittedBytes returns the size of the commits since Open.
@@ -39,6 +51,7 @@ func (b *Backlog) GetLevel() admission.Backlog {
 	// The next flush adds a sublevel. Counting it early keeps the level from rising in steps.
 	sublevelCount := float64(b.sublevelCount.Load()) + min(memtableCount, 1)
 	return max(
+		admission.Backlog(math.Float64frombits(b.rewriteLevel.Load())),
 		admission.ScaleBacklog(memtableCount, stallMemtableCount/2, fullMemtableCount),
 		admission.ScaleBacklog(sublevelCount, stallSublevelCount/2+1, fullSublevelCount))
 }

@@ -200,7 +200,7 @@ func TestCompactionThatWasRefusedDuringOpenRunsAfterIt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		options := buildTestOptions(vfs.NewMem())
 		db, err := pebble.Open(testDirectory, &pebble.Options{
-			FS: options.FS, DisableWAL: true, DisableAutomaticCompactions: true, FormatMajorVersion: pebbleFormat,
+			FS: options.FS, DisableWAL: true, DisableAutomaticCompactions: true, L0StopWritesThreshold: unreachableThreshold, FormatMajorVersion: pebbleFormat,
 		})
 		require.NoError(t, err)
 		for range compactionSublevelCount + 1 {

@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/telwick/telwick/internal/admission"
@@ -18,8 +19,8 @@ const (
 	stallSublevelCount = 48
 	// partialMemtableCount allows for the memtable that Flush has ended early, and the one that it ends next.
 	partialMemtableCount = 2
-	// compactionSublevelCount flushes are merged into the earlier tables of their epoch at a time.
-	compactionSublevelCount = 8
+	// compactionSublevelCount flushes are merged into the earlier tables of their epoch at a time. Most epochs end sooner.
+	compactionSublevelCount = 12
 
 	unreachableThreshold = 1 << 20
 	tableBlockSize       = 32 << 10
@@ -77,7 +78,10 @@ func (s *Store) buildPebbleOptions(config *Options, compactions pebble.Compactio
 		options.TargetFileSizes[level] = min(max(config.MemtableSize/4, 1<<20), 8<<20)
 	}
 	options.Levels[0] = pebble.LevelOptions{BlockSize: tableBlockSize, FilterPolicy: yieldingFilterPolicy{bloom.FilterPolicy(10), pacer.yieldIfDue}}
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	// A flushed table lasts for at most one epoch, and a compacted one for a cycle of rewrites.
+	compression := pebble.DBCompressionFastest
+	compression.Levels[0] = sstable.NoCompression
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
 	if config.isSalvage {
 		options.DisableConsistencyCheck, options.DisableAutomaticCompactions, options.DisableTableStats = true, true, true
 	}
