@@ -73,12 +73,13 @@ func (d valkeyDriver) writeDurably(ctx context.Context, replicaCount int64, queu
 	return err
 }
 
+// insertRecords sends one command, because the server syncs after each socket read of a pipeline.
 func (d valkeyDriver) insertRecords(ctx context.Context, records []kvclient.Mutation) error {
-	return d.writeDurably(ctx, serverCount-1, func(pipeline redis.Pipeliner) {
-		for _, record := range records {
-			pipeline.Set(ctx, string(record.Key), record.Value, 0)
-		}
-	})
+	var arguments []string
+	for _, record := range records {
+		arguments = append(arguments, string(record.Key), string(record.Value))
+	}
+	return d.writeDurably(ctx, serverCount-1, func(pipeline redis.Pipeliner) { pipeline.MSet(ctx, arguments) })
 }
 
 func (d valkeyDriver) overwriteRecords(ctx context.Context, records []kvclient.Mutation) error {
