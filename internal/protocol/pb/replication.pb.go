@@ -684,8 +684,10 @@ type ProbeAnswer struct {
 	Stamp *Stamp `protobuf:"bytes,6,opt,name=stamp,proto3" json:"stamp,omitempty"`
 	// The members that the node knows to be lost by force.
 	ForcedLostNodeIds []uint64 `protobuf:"varint,7,rep,packed,name=forced_lost_node_ids,json=forcedLostNodeIds,proto3" json:"forced_lost_node_ids,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The node has a tombstone of the replica. Only the nonce is set as well.
+	IsRemoved     bool `protobuf:"varint,8,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ProbeAnswer) Reset() {
@@ -765,6 +767,13 @@ func (x *ProbeAnswer) GetForcedLostNodeIds() []uint64 {
 		return x.ForcedLostNodeIds
 	}
 	return nil
+}
+
+func (x *ProbeAnswer) GetIsRemoved() bool {
+	if x != nil {
+		return x.IsRemoved
+	}
+	return false
 }
 
 // A snapshot is a SnapshotHeader, a SnapshotReply, the records, a SnapshotTrailer, and a second
@@ -1074,7 +1083,7 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\rstamp_request\x18\x0e \x01(\v2\x1e.telwick.internal.StampRequestH\x00R\fstampRequest\x12H\n" +
 	"\x0estamp_response\x18\x0f \x01(\v2\x1f.telwick.internal.StampResponseH\x00R\rstampResponse\x12C\n" +
 	"\rhealth_report\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\fhealthReportB\x06\n" +
-	"\x04kind\"\x8f\x02\n" +
+	"\x04kind\"\xae\x02\n" +
 	"\vProbeAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1083,7 +1092,9 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12:\n" +
 	"\tpartition\x18\x05 \x01(\v2\x1c.telwick.internal.DescriptorR\tpartition\x12-\n" +
 	"\x05stamp\x18\x06 \x01(\v2\x17.telwick.internal.StampR\x05stamp\x12/\n" +
-	"\x14forced_lost_node_ids\x18\a \x03(\x04R\x11forcedLostNodeIds\"F\n" +
+	"\x14forced_lost_node_ids\x18\a \x03(\x04R\x11forcedLostNodeIds\x12\x1d\n" +
+	"\n" +
+	"is_removed\x18\b \x01(\bR\tisRemoved\"F\n" +
 	"\x0eSnapshotHeader\x124\n" +
 	"\x05state\x18\x01 \x01(\v2\x1e.telwick.internal.ReplicaStateR\x05state\"E\n" +
 	"\x0fSnapshotTrailer\x122\n" +

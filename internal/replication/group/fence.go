@@ -8,6 +8,7 @@ import (
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/fence"
+	"github.com/telwick/telwick/internal/replication/statemachine"
 )
 
 // This file gives the replica's fence its inputs and performs its steps. Package fence has the rules.
@@ -191,6 +192,10 @@ func (g *Group) recordProbeAnswer(replicaID uint64, answer *pb.ProbeAnswer) {
 	if !g.fence.IsActive() || answer.Nonce != g.prober.nonce || isOtherPartition {
 		return
 	}
+	if answer.IsRemoved {
+		g.observeRemoval(replicaID)
+		return
+	}
 	if answer.Partition != nil {
 		g.ObserveDescriptor(answer.Partition)
 	}
@@ -201,4 +206,14 @@ func (g *Group) recordProbeAnswer(replicaID uint64, answer *pb.ProbeAnswer) {
 	// After a forced loss, only the directory may know that the voters have been replaced.
 	g.CheckMembership()
 	g.advanceFence()
+}
+
+// observeRemoval takes a tombstone of the demoted replica as proof that the end of its move is
+// committed. Every voter may have lost that commit index, and would otherwise wait for its answer.
+func (g *Group) observeRemoval(replicaID uint64) {
+	descriptor := g.fence.GetDescriptor()
+	if statemachine.GetMoveStage(descriptor) == statemachine.StageDemoted && descriptor.Move.RemovedReplicaId == replicaID {
+		g.ObserveDescriptor(statemachine.EndMove(descriptor))
+		g.advanceFence()
+	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/group"
+	"github.com/telwick/telwick/internal/replication/lineage"
 )
 
 // requireNoService requires that nodeIDs answer no read and apply no write for a minute.
@@ -192,5 +193,23 @@ func TestOldDiskCatchesUpUnderTheSameLeader(t *testing.T) {
 		c.startNode(restoredID)
 		c.requireKeys(keys, restoredID)
 		c.waitUntil("the node is ready", c.nodes[restoredID].IsReady)
+	})
+}
+
+// A commit index needs no sync, so the voters can forget that the demoted replica was removed.
+func TestVotersDoNotWaitForADemotedReplicaThatWasRemoved(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		c.write(c.newPut("key", "value"))
+		removedID := c.listFollowers()[0]
+		c.startMove(firstPartitionID, 4, removedID)
+		c.waitForRemoval(removedID)
+		for nodeID := range c.nodes {
+			c.crashNode(nodeID)
+			c.markers[nodeID] = &lineage.Marker{}
+		}
+		for nodeID := range c.nodes {
+			c.startNode(nodeID)
+		}
+		require.Equal(t, "value", c.getValue(4, "key"))
 	})
 }

@@ -114,8 +114,11 @@ func (i *inbox) reportMissingReplica(partitionID, replicaID uint64, received gro
 		l.outbox.send(group.Message{Envelope: envelope, NodeID: received.FromNodeID, Flush: group.FlushAfterRound})
 	}
 	sendReply(group.NewMissingNotice())
-	hasNeverHeld := l.replicas.find(partitionID) == nil && l.lifecycle.tombstones[partitionID] < replicaID
-	if nonce := received.Control.GetProbeNonce(); nonce != 0 && hasNeverHeld {
+	switch nonce := received.Control.GetProbeNonce(); {
+	case nonce == 0:
+	case l.lifecycle.tombstones[partitionID] >= replicaID:
+		sendReply(&pb.ReplicaControl{Kind: &pb.ReplicaControl_ProbeAnswer{ProbeAnswer: &pb.ProbeAnswer{Nonce: nonce, IsRemoved: true}}})
+	case l.replicas.find(partitionID) == nil:
 		sendReply(l.environment.NewProbeAnswer(received.FromNodeID, nonce))
 	}
 }
