@@ -180,5 +180,6 @@ None of these gave a wrong answer.
 | A node on a full disk hung for a minute, and exited | A flush waited in Pebble's write stall after the store had failed | The stall ends with the store |
 | A returned node waited for a dead one, in 1 of about 25 runs of that scenario | It had missed a split, and the right side arrived by snapshot behind a fence | The evidence of an intact disk covers it |
 
-Four failures were the test's. It lost a second disk before the system partition was repaired. It expected the status to show a slow disk
+Five failures were the test's. It required acknowledged entries of a fenced replica whose rebuild a restart had interrupted.
+It lost a second disk before the system partition was repaired. It expected the status to show a slow disk
 and a blocked port on a node without replicas, which syncs no log and has no peers. It rebooted two of three survivors 0.2 s apart, which is a simultaneous reboot by design.

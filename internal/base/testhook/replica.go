@@ -15,6 +15,8 @@ type ReplicaStep struct {
 	IsFenced bool
 	// IsLoad marks the step that has read the replica from the disk at the start of its node.
 	IsLoad bool
+	// IsRebuild marks the start of the replacement of a damaged replica, which may discard its log.
+	IsRebuild bool
 	// Messages are sent to other replicas, to the replica itself, or to its storage.
 	Messages []*raftpb.Message
 }

@@ -13,6 +13,13 @@ func (g *Group) ReportLoad() {
 	}
 }
 
+// ReportRebuild tells a simulation that the stopped replica is about to be replaced.
+func (g *Group) ReportRebuild() {
+	if g.environment.Hooks.ObservesReplicas() {
+		g.reportState(testhook.ReplicaStep{IsRebuild: true})
+	}
+}
+
 // reportStep shows a simulation the messages that Raft has released.
 func (g *Group) reportStep(messages []*raftpb.Message) {
 	if g.environment.Hooks.ObservesReplicas() {

@@ -54,6 +54,7 @@ func (m *lifecycleManager) beginReplacement(replaced *replica, reason *pb.Error)
 		m.stopReplica(replaced, stateReplacing, reason)
 		return &replacement{manager: m, replaced: replaced, failureState: stateCorrupt}
 	}
+	replaced.group.ReportRebuild()
 	failureState := replaced.state
 	replaced.setState(stateRepairing, m.loop.environment.Tick)
 	return &replacement{manager: m, replaced: replaced, keepsCopy: failureState != stateSuspended, failureState: failureState}

@@ -68,6 +68,10 @@ func (p *Process) CheckStep(step testhook.ReplicaStep) error {
 		return nil
 	}
 	state := c.getPartition(step.PartitionID)
+	if step.IsRebuild {
+		state.detachFromDisk(step.Status.ID)
+		return nil
+	}
 	err := cmp.Or(state.checkLeader(p, step), state.recordMessages(p, step), state.checkAcknowledgements(p, step))
 	if err == nil {
 		return nil
@@ -166,8 +170,7 @@ func (s *partition) recordMessages(p *Process, step testhook.ReplicaStep) error 
 // checkAcknowledgements requires that a replica holds each committed entry that it has acknowledged:
 // outside its fence on any disk, and at a restart on the same disk. A later leader may replace the others.
 func (s *partition) checkAcknowledgements(p *Process, step testhook.ReplicaStep) error {
-	indexes := s.acknowledgedIndexes[step.Status.ID]
-	for key, acknowledgedIndex := range indexes {
+	for key, acknowledgedIndex := range s.acknowledgedIndexes[step.Status.ID] {
 		leader := s.leaderships[key.term]
 		if leader == nil || !p.succeeds(key.process) {
 			continue
@@ -180,12 +183,21 @@ func (s *partition) checkAcknowledgements(p *Process, step testhook.ReplicaStep)
 		case key.diskID == p.diskID && step.IsLoad:
 			return fmt.Errorf("it restarts on an intact disk without entry %d, which it acknowledged in term %d", index, key.term)
 		case key.diskID == p.diskID:
-			delete(indexes, key)
-			key.diskID = 0
-			indexes[key] = max(indexes[key], acknowledgedIndex)
+			s.detachFromDisk(step.Status.ID)
+			return nil
 		}
 	}
 	return nil
+}
+
+// detachFromDisk lets a replica lack what it has acknowledged so far, but only behind its fence.
+func (s *partition) detachFromDisk(replicaID uint64) {
+	detached := map[acknowledger]uint64{}
+	for key, index := range s.acknowledgedIndexes[replicaID] {
+		key.diskID = 0
+		detached[key] = max(detached[key], index)
+	}
+	s.acknowledgedIndexes[replicaID] = detached
 }
 
 // holdsEntry reports whether log, or the state that precedes it, has the committed entry at index.

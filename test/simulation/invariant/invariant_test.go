@@ -39,6 +39,15 @@ func TestReplicaMayLackAnAcknowledgedEntryOnlyBehindItsFenceOnAnotherDisk(t *tes
 	require.NoError(t, commitTwoEntries(t).StartProcess("b", 2).CheckStep(newStep(2, raft.StateFollower, 1, 2)))
 }
 
+func TestRebuildMayDiscardEntriesOnlyBehindTheFence(t *testing.T) {
+	c, rebuild, lacking := commitTwoEntries(t), newStep(2, raft.StateFollower, 1, 3), newStep(2, raft.StateFollower, 1, 1)
+	rebuild.IsRebuild, lacking.IsLoad, lacking.IsFenced = true, true, true
+	require.NoError(t, c.StartProcess("b", 2).CheckStep(rebuild))
+	require.NoError(t, c.StartProcess("b", 2).CheckStep(lacking))
+	lacking.IsFenced = false
+	require.ErrorContains(t, c.StartProcess("b", 2).CheckStep(lacking), "outside its fence")
+}
+
 func TestLeaderIsUniqueAndHoldsCommittedEntries(t *testing.T) {
 	require.ErrorContains(t, commitTwoEntries(t).StartProcess("c", 3).CheckStep(newStep(3, raft.StateLeader, 1, 2)), "second leader")
 	require.ErrorContains(t, commitTwoEntries(t).StartProcess("c", 3).CheckStep(newStep(3, raft.StateLeader, 2, 1)), "lacks entry 2")
