@@ -209,6 +209,21 @@ func TestCleanStopCoversOneReboot(t *testing.T) {
 	})
 }
 
+func TestCleanStopAfterAnIsolationNamesNoDeadWitness(t *testing.T) {
+	runCluster(t, 4, func(c *testCluster, first *testNode) {
+		c.nodes[3].stop()
+		c.nodes[4].stop()
+		time.Sleep(2 * exclusionDelay)
+		c.nodes[2].stop()
+		c.start(2)
+		keeper := first.keeper.Load()
+		first.stop()
+		require.NoError(t, keeper.RecordCleanStop(first.logPosition))
+		c.start(1)
+		require.False(t, first.getState().IsExcluded(2, pb.NewDescriptor(2, position.All(), []uint64{1, 2, 3})))
+	})
+}
+
 func TestExclusionOutlastsTheRebootOfEachWitnessInTurn(t *testing.T) {
 	runCluster(t, 5, func(c *testCluster, first *testNode) {
 		c.nodes[3].stop()

@@ -31,8 +31,9 @@ const (
 )
 
 type peer struct {
-	contact   Contact
-	startTime time.Time
+	contact Contact
+	// changeTime is when contact began. startTime is the same, or the end of this node's later isolation.
+	changeTime, startTime time.Time
 }
 
 // peerTable decides whom to exclude, and with which witnesses. It does no I/O.
@@ -46,10 +47,13 @@ func (t *peerTable) setContacts(contacts map[uint64]Contact, now time.Time) {
 	// A node that has been cut off regains its peers one by one, and must not exclude the last.
 	wasIsolated := t.isIsolated()
 	for nodeID, contact := range contacts {
-		peers[nodeID] = peer{contact, now}
-		if earlier, isKnown := t.peers[nodeID]; isKnown && earlier.contact == contact && !wasIsolated {
-			peers[nodeID] = earlier
+		p, isKnown := t.peers[nodeID]
+		if !isKnown || p.contact != contact {
+			p = peer{contact, now, now}
+		} else if wasIsolated {
+			p.startTime = now
 		}
+		peers[nodeID] = p
 	}
 	t.peers = peers
 }
@@ -174,7 +178,8 @@ func (t *peerTable) hasFailedWitness(state *State, exclusion *pb.Exclusion, node
 // the whole cluster may be stopping. With fewer than two, the marker alone is the better evidence.
 func (t *peerTable) excludeAllNodes(state *State, nodes []*pb.NodeRecord, now time.Time) *State {
 	witnessIDs := t.chooseWitnesses(nodes, func(nodeID uint64) bool {
-		return state.isConfirmedBy(nodeID, 0) && !t.isSuspectedFor(nodeID, exclusionDelay, now)
+		isDown := t.peers[nodeID].contact == ContactSuspected && now.Sub(t.peers[nodeID].changeTime) >= exclusionDelay
+		return state.isConfirmedBy(nodeID, 0) && !isDown
 	})
 	if len(witnessIDs) < 2 {
 		return state
