@@ -73,14 +73,17 @@ func (p *Prober) Run(ctx context.Context) {
 	}
 }
 
-// chooseNodes returns up to count other nodes that are up, in cyclic order from firstNodeID.
+// chooseNodes returns up to count other nodes in cyclic order from firstNodeID, those that are up
+// first. A controller whose own port is blocked lists every node as down.
 func (p *Prober) chooseNodes(firstNodeID uint64, count int) (chosen []uint64) {
 	nodeIDs := p.config.ListNodeIDs()
 	firstIndex, _ := slices.BinarySearch(nodeIDs, firstNodeID)
-	for offset := 0; offset < len(nodeIDs) && len(chosen) < count; offset++ {
-		nodeID := nodeIDs[(firstIndex+offset)%len(nodeIDs)]
-		if nodeID != p.config.NodeID && !p.config.Router.Table.GetNode(nodeID).GetIsDown() {
-			chosen = append(chosen, nodeID)
+	for _, isDown := range []bool{false, true} {
+		for offset := 0; offset < len(nodeIDs) && len(chosen) < count; offset++ {
+			nodeID := nodeIDs[(firstIndex+offset)%len(nodeIDs)]
+			if nodeID != p.config.NodeID && p.config.Router.Table.GetNode(nodeID).GetIsDown() == isDown {
+				chosen = append(chosen, nodeID)
+			}
 		}
 	}
 	return chosen
