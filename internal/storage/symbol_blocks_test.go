@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"math/rand/v2"
@@ -179,6 +180,25 @@ func TestMergeKeepsOneTableAndConvertsTheBlocksOfOthers(t *testing.T) {
 
 	require.NoError(t, engine.compactor.mergeSegments(engine.table.listSegments(allData)))
 	require.Equal(t, tables[0].ID(), listTables(t, engine)[0].ID())
+	requireContents(t, engine, expected)
+}
+
+func TestPageKeepsSmallAndLargeValuesOfAColumnBlockInAFileWithATable(t *testing.T) {
+	engine, expected := startSymbolStore(t, 1)
+	run := Run{Span: Span{Keyspace: KeyspaceData, Interval: position.OfPrefix([]byte("{tag}"))}, FirstVersion: 1000}
+	require.NoError(t, engine.Replace(Replacement{Clear: run.Span}))
+	moveToFiles(t, engine)
+	var blocks block.Run
+	for i, size := range []int{100, block.MaxSymbolValueSize + 1, 100} {
+		record := page.Record{Key: fmt.Appendf(nil, "{tag}%d", i), Value: newWriteHistory().generateBytes(size), Version: run.FirstVersion + uint64(i)}
+		blocks.Add(record.Key, record.Value)
+		expected[position.OfKey(record.Key)] = record
+	}
+	batch := engine.NewBatch()
+	run.Blocks = blocks.Encode()
+	_, err := batch.PutRun(run)
+	require.NoError(t, errors.Join(err, batch.Commit()))
+	require.NoError(t, engine.compactor.mergeSegments(engine.table.listSegments(allData)))
 	requireContents(t, engine, expected)
 }
 

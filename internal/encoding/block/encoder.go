@@ -127,6 +127,9 @@ func (e *Encoder) appendKeySection(dst []byte) ([]byte, Header) {
 // Finish appends the current block to dst, and starts the next one.
 func (e *Encoder) Finish(dst []byte) ([]byte, Header) {
 	if e.symbols.recordCount > 0 {
+		if len(e.hashes) > 0 {
+			panic("block has records of two kinds: a caller has ignored CanAdd")
+		}
 		return e.symbols.finish(dst, e.Table.ID())
 	}
 	start := len(dst)

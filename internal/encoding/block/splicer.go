@@ -56,7 +56,8 @@ func (s *Splicer) Replace(row *Row) error {
 }
 
 func (s *Splicer) addRow(row *Row) {
-	if s.hasAdditions && !s.CanAdd(row.Key, row.Value) {
+	// With a table, the size of its value decides in which kind of block a record goes.
+	if (s.hasAdditions || s.Table != nil) && !s.CanAdd(row.Key, row.Value) {
 		s.finishBlock()
 	}
 	s.Add(row.Hash, row.Key, row.Value, row.Version)
@@ -85,7 +86,8 @@ func (s *Splicer) finishBlock() {
 	}
 }
 
-// Finish returns dst with the resulting blocks. Without an added row, there is at most one.
+// Finish returns dst with the resulting blocks. There is at most one if no row was added, and the
+// encoder has no table or that of the source.
 func (s *Splicer) Finish() []byte {
 	s.copyUntil(s.limit)
 	s.finishBlock()

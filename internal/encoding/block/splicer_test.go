@@ -56,7 +56,11 @@ func TestSplicerMatchesModelBetweenAnyEncodings(t *testing.T) {
 		source.Table, splicer.Table = tables[rapid.IntRange(0, 1).Draw(t, "source")], tables[rapid.IntRange(0, 2).Draw(t, "target")]
 		var usage symbols.Usage
 		splicer.AddedUsage, splicer.CopiedUsage = &usage, &usage
-		data := encodeSymbolBlock(source.Table, drawRows("old", 1, []int{0, 1, 50}, position.All()))
+		repeatCounts := []int{0, 1, 50}
+		if source.Table == nil {
+			repeatCounts = append(repeatCounts, MaxSymbolValueSize/2)
+		}
+		data := encodeSymbolBlock(source.Table, drawRows("old", 1, repeatCounts, position.All()))
 		require.NoError(t, source.Open(data))
 		require.NoError(t, splicer.Start(nil, &source, data, interval))
 		for _, row := range drawRows("new", 0, []int{0, 1, 50, MaxSymbolValueSize}, interval) {
