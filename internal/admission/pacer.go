@@ -1,121 +1,108 @@
 package admission
 
 import (
-	"context"
-	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
+	"github.com/telwick/telwick/internal/base/tokenbucket"
 )
 
 const (
-	// controlInterval is the shortest time between two changes of the send rate.
-	controlInterval = 50 * time.Millisecond
-
+	// probeInterval is the least time between two probes. A node without bulk transfers sends none.
+	probeInterval = 5 * time.Millisecond
+	maxProbeAge   = time.Second
+	// controlInterval is the time for which transfers must last for a queue to be detected.
+	controlInterval = delayedProbeCount * probeInterval
 	// burstDuration exceeds the resolution of timers, so that a paced sender reaches its rate.
-	burstDuration = 1500 * time.Microsecond
-	minBurstSize  = 32 << 10
-
-	maxDelaySamples = 32
+	burstDuration = 1250 * time.Microsecond
+	minStepSize   = 16 << 10
+	// stepDuration is the time that one step takes on the link, and so the longest that it delays a write.
+	stepDuration = 1200 * time.Microsecond
 )
 
-// pacer limits the rate of a node's bulk sends, so that they build no queue ahead of writes.
+type direction uint8
+
+const (
+	directionOutbound direction = iota
+	directionInbound
+	directionCount
+)
+
+// pacer limits a node's bulk transfers, so that they build no queue ahead of writes. A probe cannot
+// tell in which direction it was delayed, so one limit applies to each direction. The pacer has no
+// goroutine or timer: transfers drive it.
 type pacer struct {
-	limiter *rate.Limiter
+	mu         sync.Mutex
+	detector   queueDetector
+	controller rateController
+	flows      [directionCount]flow
+	// sendProbe may be nil.
+	sendProbe func()
+	probeTime time.Time
+}
 
-	writeCount, slowWriteCount, totalWriteLatency atomic.Int64
-
-	mu            sync.Mutex
-	controller    rateController
-	intervalStart time.Time
-	sentSize      int64
-	wasLimited    bool
-	delays        []time.Duration
+// flow is the bulk data of one direction.
+type flow struct {
+	bucket tokenbucket.Bucket
+	// size bytes were admitted since intervalStart, and take until idleTime at the limit.
+	intervalStart, idleTime time.Time
+	size                    int
 }
 
 func newPacer() *pacer {
-	p := &pacer{controller: newRateController(), intervalStart: time.Now()}
-	p.limiter = rate.NewLimiter(initialSendRate, computeBurstSize(initialSendRate))
-	return p
+	initial := flow{bucket: tokenbucket.New(initialSendRate, burstDuration)}
+	return &pacer{controller: newRateController(), flows: [directionCount]flow{initial, initial}}
 }
 
-func computeBurstSize(sendRate float64) int {
-	return max(int(sendRate*burstDuration.Seconds()), minBurstSize)
-}
-
-// wait takes size bytes from the token bucket, a burst at a time.
-func (p *pacer) wait(ctx context.Context, size int) error {
-	for size > 0 {
-		step := min(size, p.limiter.Burst())
-		reservation := p.limiter.ReserveN(time.Now(), step)
-		if !reservation.OK() {
-			continue // The burst has just shrunk.
-		}
-		delay := reservation.Delay()
-		if delay > 0 {
-			select {
-			case <-time.After(delay):
-			case <-ctx.Done():
-				reservation.Cancel()
-				return ctx.Err()
-			}
-		}
-		p.countSent(step, delay > 0 || step < size)
-		size -= step
-	}
-	return ctx.Err()
-}
-
-// tryTake takes size bytes from the token bucket if it has them.
-func (p *pacer) tryTake(size int) bool {
-	if !p.limiter.AllowN(time.Now(), size) {
-		return false
-	}
-	p.countSent(size, false)
-	return true
-}
-
-func (p *pacer) observeWrite(latency time.Duration) {
-	p.writeCount.Add(1)
-	p.totalWriteLatency.Add(int64(latency))
-	if latency > slowWriteLatency {
-		p.slowWriteCount.Add(1)
-	}
-}
-
-func (p *pacer) observeDelay(delay time.Duration) {
+func (p *pacer) getLimit() float64 {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.delays) < maxDelaySamples {
-		p.delays = append(p.delays, delay)
+	return p.controller.limit
+}
+
+// reserve admits size bytes after the returned delay, unless that would exceed maxDelay.
+func (p *pacer) reserve(direction direction, size int, maxDelay time.Duration) (delay time.Duration, isReserved bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	f, now := &p.flows[direction], time.Now()
+	f.bucket.SetRate(p.controller.limit)
+	delay = f.bucket.GetDelay(now)
+	if delay > maxDelay {
+		return 0, false
+	}
+	startTime := now.Add(delay)
+	switch elapsed := startTime.Sub(f.intervalStart); {
+	case startTime.Sub(f.idleTime) > probeInterval:
+		f.intervalStart, f.size = startTime, 0
+	case elapsed >= controlInterval:
+		p.controller.observeInterval(elapsed, float64(f.size)/elapsed.Seconds())
+		f.intervalStart, f.size = startTime, 0
+	}
+	f.bucket.Take(now, size)
+	f.size, f.idleTime = f.size+size, now.Add(f.bucket.GetDelay(now))
+	return delay, true
+}
+
+// probeIfDue precedes a step, so that the probe finds only what earlier steps have left in the queue.
+func (p *pacer) probeIfDue() {
+	p.mu.Lock()
+	sendProbe, now := p.sendProbe, time.Now()
+	isDue := sendProbe != nil && now.Sub(p.probeTime) >= probeInterval
+	if isDue {
+		p.probeTime = now
+	}
+	p.mu.Unlock()
+	if isDue {
+		sendProbe()
 	}
 }
 
-// countSent also runs the controller when an interval has passed, so an idle node has no timer.
-func (p *pacer) countSent(size int, isLimited bool) {
+func (p *pacer) observeProbe(delay time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.sentSize += int64(size)
-	p.wasLimited = p.wasLimited || isLimited
-	now := time.Now()
-	elapsed := now.Sub(p.intervalStart)
-	if elapsed < controlInterval {
+	// The transport also pings by itself, and what delays those pings is not bulk data.
+	if time.Since(p.probeTime) > maxProbeAge {
 		return
 	}
-	sample := intervalSample{
-		duration: elapsed, sentRate: float64(p.sentSize) / elapsed.Seconds(), wasLimited: p.wasLimited,
-		writeCount: p.writeCount.Swap(0), slowWriteCount: p.slowWriteCount.Swap(0),
-	}
-	sample.meanWriteLatency = time.Duration(p.totalWriteLatency.Swap(0) / max(sample.writeCount, 1))
-	if len(p.delays) > 0 {
-		// A queue at this node delays every connection, and one at a client only some.
-		slices.Sort(p.delays)
-		sample.queueingDelay = p.delays[len(p.delays)/4]
-	}
-	p.intervalStart, p.sentSize, p.wasLimited, p.delays = now, 0, false, p.delays[:0]
-	p.controller.update(sample)
-	p.limiter.SetLimitAt(now, rate.Limit(p.controller.limit))
-	p.limiter.SetBurstAt(now, computeBurstSize(p.controller.limit))
+	p.controller.observeQueue(p.detector.addProbe(delay))
 }

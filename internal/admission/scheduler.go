@@ -6,11 +6,9 @@ package admission
 
 import (
 	"cmp"
-	"context"
 	"log/slog"
 	"runtime"
 	"sync/atomic"
-	"time"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
@@ -32,8 +30,8 @@ func (c Class) String() string { return [classCount]string{"page", "repair", "co
 // DefaultMemoryBudget applies when Config.MemoryBudget is 0.
 const DefaultMemoryBudget = 32 << 20
 
-// MaxSendStepSize takes about one yieldInterval to read, encrypt and write.
-const MaxSendStepSize = 256 << 10
+// extraPageSlotCount pages beyond one for each worker are in progress, so that the disk and the link have work too.
+const extraPageSlotCount = 3
 
 // maxWaitingSenders exceeds the number of goroutines that can send: memory budgets bound those that serve pages.
 const maxWaitingSenders = 1 << 16
@@ -69,7 +67,7 @@ func New(config Config) *Scheduler {
 	workerCount := max(min(runtime.GOMAXPROCS(0), runtime.NumCPU())-1, 1)
 	s := &Scheduler{
 		memory:    newFairSemaphore(cmp.Or(config.MemoryBudget, DefaultMemoryBudget), maxWaitingPages),
-		pageSlots: newFairSemaphore(int64(workerCount+1), maxWaitingPages),
+		pageSlots: newFairSemaphore(int64(workerCount+extraPageSlotCount), maxWaitingPages),
 		senders:   newFairSemaphore(1, maxWaitingSenders),
 		pacer:     newPacer(),
 	}
@@ -95,26 +93,3 @@ func (s *Scheduler) Close() {
 		s.yielder.close()
 	}
 }
-
-// WaitToSend waits until the node may send size bytes of bulk data.
-func (s *Scheduler) WaitToSend(ctx context.Context, class Class, size int) error {
-	if err := s.senders.acquire(ctx, uint64(class), 1); err != nil {
-		return err
-	}
-	defer s.senders.release(1)
-	return s.pacer.wait(ctx, size)
-}
-
-// TryToSend is WaitToSend if that would not wait, and otherwise reports false.
-func (s *Scheduler) TryToSend(size int) bool { return s.pacer.tryTake(size) }
-
-// GetSendStepSize returns how many bytes to send at a time, so that one step fills neither the
-// link nor the CPU for long.
-func (s *Scheduler) GetSendStepSize() int { return min(s.pacer.limiter.Burst(), MaxSendStepSize) }
-
-// ObserveForeground reports the latency of one write.
-func (s *Scheduler) ObserveForeground(latency time.Duration) { s.pacer.observeWrite(latency) }
-
-// ObserveQueueingDelay reports by how much the round-trip time of a connection that is sending
-// bulk data exceeds its minimum. Without such reports, sends are not slowed.
-func (s *Scheduler) ObserveQueueingDelay(delay time.Duration) { s.pacer.observeDelay(delay) }

@@ -74,23 +74,3 @@ func TestYieldRunsOtherGoroutines(t *testing.T) {
 	s.Close()
 	require.ErrorIs(t, s.Yield(t.Context(), ClassCheck), ErrClosed)
 }
-
-func TestSendsFollowLimitWhileLinkIsFull(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s := newTestScheduler(t, Config{})
-		sendFor := func(duration, latency time.Duration) (sentSize int) {
-			for start := time.Now(); time.Since(start) < duration; sentSize += 100 << 10 {
-				s.ObserveForeground(latency)
-				s.ObserveQueueingDelay(latency)
-				require.NoError(t, s.WaitToSend(t.Context(), ClassRepair, 100<<10))
-			}
-			return sentSize
-		}
-		require.Greater(t, sendFor(1500*time.Millisecond, 0), 3*initialSendRate)
-		sendFor(5*time.Second, time.Second)
-		require.InEpsilon(t, 2*MinSendRate, sendFor(2*time.Second, time.Second), 0.1)
-		require.False(t, s.TryToSend(s.GetSendStepSize()))
-		time.Sleep(time.Second)
-		require.True(t, s.TryToSend(s.GetSendStepSize()))
-	})
-}

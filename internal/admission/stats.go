@@ -16,7 +16,7 @@ type Stats struct {
 
 // GetStats returns the current statistics.
 func (s *Scheduler) GetStats() Stats {
-	stats := Stats{SendRateLimit: float64(s.pacer.limiter.Limit())}
+	stats := Stats{SendRateLimit: s.pacer.getLimit()}
 	stats.GrantedMemory, stats.WaitingPageCount = s.memory.getUsage()
 	_, slotWaiterCount := s.pageSlots.getUsage()
 	stats.WaitingPageCount += slotWaiterCount

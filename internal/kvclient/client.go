@@ -55,6 +55,8 @@ type Config struct {
 	Network Network
 	// Priority decides whether a node at its connection limit keeps this client.
 	Priority wire.Priority
+	// PacePageReads is as in wire.Dialer.
+	PacePageReads func(size int)
 }
 
 // Client is safe for concurrent use. Share one in a process: batching, routes and the retry
@@ -110,7 +112,8 @@ func New(config Config) (*Client, error) {
 	c.lifetime, c.endLifetime = context.WithCancelCause(context.Background())
 	c.discovery = rpc.NewDiscovery(c.lifetime, rpc.DiscoveryConfig{
 		Endpoints: c.endpoints, ClusterID: config.ClusterID, Network: config.Network, TLS: config.TLS, Priority: config.Priority,
-		OnConflict: func(err error) { c.endLifetime(classifyError(err)) },
+		PacePageReads: config.PacePageReads,
+		OnConflict:    func(err error) { c.endLifetime(classifyError(err)) },
 	})
 	c.table = c.discovery.Table
 	c.calls, c.pageConns = wire.NewPool(c.discovery.Dialer), newPageConnPool(c.discovery.Dialer)

@@ -128,7 +128,7 @@ func (i *instance) open() (err error) {
 	}
 	i.client, err = kvclient.New(kvclient.Config{
 		Endpoints: []string{s.config.Advertise}, TLS: s.clientTLS, Timeout: gateway.ClientTimeout, Network: s.config.Network,
-		IdleBufferSize: int(s.memory.gateway / 8), Priority: wire.PriorityGateway,
+		IdleBufferSize: int(s.memory.gateway / 8), Priority: wire.PriorityGateway, PacePageReads: i.scheduler.PaceReceive,
 	})
 	if err != nil {
 		return err

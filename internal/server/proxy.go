@@ -1,9 +1,13 @@
 package server
 
 import (
+	"context"
+	"io"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
@@ -15,6 +19,9 @@ func (i *instance) startProxy() {
 	proxy := &wire.Proxy{
 		Network: i.server.config.Network, FindAddress: i.member.FindAddress,
 		MaxTunnelCount: int64(i.server.connections.Clients.GetLimit() / clientConnectionsPerTunnel),
+		NewPacedWriter: func(ctx context.Context, writer io.Writer) io.Writer {
+			return i.scheduler.NewPacedWriter(ctx, admission.ClassPage, writer)
+		},
 	}
 	proxy.Register(i.wireServer)
 	promauto.With(i.registry).NewGaugeFunc(prometheus.GaugeOpts{

@@ -302,7 +302,7 @@ func FuzzSnapshotFrame(f *testing.F) {
 	f.Fuzz(func(t *testing.T, kind byte, payload []byte) {
 		var stream bytes.Buffer
 		sender := snapshotSender{view: &View{reader: engine.reader}, writer: &stream, frame: append(make([]byte, frameHeaderSize), payload...)}
-		require.NoError(t, sender.sendFrame(t.Context(), frameKind(kind)))
+		require.NoError(t, sender.sendFrame(frameKind(kind)))
 		if staged, err := engine.ReceiveSnapshot(t.Context(), allData, &stream); err == nil {
 			require.True(t, isCovering(staged.segments, position.All()))
 			staged.Discard()

@@ -41,7 +41,7 @@ const (
 	frameTable
 )
 
-// WriteSnapshot writes the contents of the view to w, paced by the scheduler. It sends no dead
+// WriteSnapshot writes the contents of the view to w, in scheduler slices. It sends no dead
 // record, because the receiver would not know its age, and could not purge it in time. Unless the
 // receiver acceptsSymbolBlocks, all blocks are column blocks.
 func (v *View) WriteSnapshot(ctx context.Context, w io.Writer, acceptsSymbolBlocks bool) error {
@@ -77,14 +77,14 @@ func (s *snapshotSender) sendSegment(ctx context.Context, source *segment) error
 			}
 			return nil
 		},
-		afterSlice: func() error { return s.sendFrame(ctx, frameRows) },
+		afterSlice: func() error { return s.sendFrame(frameRows) },
 	})
 	if err != nil {
 		return err
 	}
 	s.appendBound(interval.Start)
 	s.frame = interval.End.AppendEncoded(s.frame)
-	return s.sendFrame(ctx, frameSegmentEnd)
+	return s.sendFrame(frameSegmentEnd)
 }
 
 func (s *snapshotSender) sendBlocks(ctx context.Context, source *segment, interval position.Interval) error {
@@ -110,14 +110,14 @@ func (s *snapshotSender) sendBlocks(ctx context.Context, source *segment, interv
 		if err := s.view.reader.runner.runSlice(ctx, s.view.span.Keyspace, admission.ClassRepair, fillFrame); err != nil {
 			return err
 		}
-		if err := s.sendFrame(ctx, frameBlocks); err != nil {
+		if err := s.sendFrame(frameBlocks); err != nil {
 			return err
 		}
 	}
 	if table != nil && s.acceptsSymbolBlocks {
 		s.frame = block.AppendTable(s.frame, table, scanner.splicer.usage.ToSet())
 	}
-	return s.sendFrame(ctx, frameTable)
+	return s.sendFrame(frameTable)
 }
 
 func (s *snapshotSender) appendStoredBlock(scanner *blockScanner, blockIndex int) error {
@@ -153,7 +153,7 @@ func (s *snapshotSender) appendBound(bound position.Position) {
 }
 
 // sendFrame sends the frame unless it is empty, and starts the next one.
-func (s *snapshotSender) sendFrame(ctx context.Context, kind frameKind) error {
+func (s *snapshotSender) sendFrame(kind frameKind) error {
 	frame := s.frame
 	if len(frame) == frameHeaderSize {
 		return nil
@@ -161,11 +161,6 @@ func (s *snapshotSender) sendFrame(ctx context.Context, kind frameKind) error {
 	binary.LittleEndian.AppendUint32(append(frame[:frameChecksumSize], snapshotVersion, byte(kind)), uint32(len(frame)-frameHeaderSize))
 	binary.LittleEndian.PutUint64(frame, xxh3.HashSeed(frame[frameChecksumSize:], s.frameIndex))
 	s.frame, s.frameIndex = frame[:frameHeaderSize], s.frameIndex+1
-	if scheduler := s.view.reader.runner.scheduler; scheduler != nil {
-		if err := scheduler.WaitToSend(ctx, admission.ClassRepair, len(frame)); err != nil {
-			return err
-		}
-	}
 	_, err := s.writer.Write(frame)
 	return err
 }

@@ -17,15 +17,11 @@ func SetBulk(conn net.Conn, isBulk bool) {
 	if isBulk {
 		priority = bulkPriority
 	}
-	setSocketOption(conn, unix.SO_PRIORITY, priority)
-}
-
-func setSocketOption(conn net.Conn, option, value int) {
 	source, hasDescriptor := conn.(syscall.Conn)
 	if !hasDescriptor {
 		return
 	}
 	if raw, err := source.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, option, value) })
+		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_PRIORITY, priority) })
 	}
 }

@@ -31,6 +31,8 @@ type Conn struct {
 	// isStreamFramed makes Read and Write use frames, and streamBody is the one that Read is in.
 	isStreamFramed bool
 	streamBody     bodyChecker
+	// paceRead may be nil.
+	paceRead func(size int)
 	// queued holds messages that leave with the next write.
 	queued []byte
 

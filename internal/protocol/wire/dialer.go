@@ -30,6 +30,8 @@ type Dialer struct {
 	// OnRefusal, which may be nil, receives the error of each handshake that a node refuses.
 	OnRefusal func(*pb.Error)
 	Priority  Priority
+	// PacePageReads, which may be nil, is passed to Conn.PaceReads of each PAGE connection.
+	PacePageReads func(size int)
 
 	certificates CertificateMonitor
 	refusals     refusalCache
@@ -120,6 +122,9 @@ func (d *Dialer) startConn(stream net.Conn, target Target, channel pb.Channel) (
 		return nil, writeErr
 	}
 	conn.selectProtocol(response.Version, channel)
+	if channel == pb.Channel_CHANNEL_PAGE {
+		conn.PaceReads(d.PacePageReads)
+	}
 	return conn, checkVersion(response.Version)
 }
 

@@ -224,12 +224,6 @@ func (t *Transfer) fillVector(limit int) (size int) {
 	return size
 }
 
-// IsLoopback reports whether the other end is a loopback address, so that no link lies in between.
-func (c *Conn) IsLoopback() bool {
-	remote, ok := c.socket.RemoteAddr().(*net.TCPAddr)
-	return ok && remote.IP.IsLoopback()
-}
-
 // IsClosedByPeer reports, without reading or waiting, whether the other end has closed the
 // connection. It reports false on a network without file descriptors.
 func (c *Conn) IsClosedByPeer() (isClosed bool) {

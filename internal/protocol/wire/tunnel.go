@@ -69,6 +69,8 @@ type Proxy struct {
 	// FindAddress returns the address of a node of the cluster. A caller cannot name any other.
 	FindAddress    func(nodeID uint64) (string, bool)
 	MaxTunnelCount int64
+	// NewPacedWriter, which may be nil, limits the rate of bulk data to a caller.
+	NewPacedWriter func(context.Context, io.Writer) io.Writer
 
 	tunnelCount atomic.Int64
 }
@@ -103,7 +105,7 @@ func (p *Proxy) serveTunnel(ctx context.Context, caller *Conn) {
 	_ = caller.SetDeadline(time.Time{})
 	var directions sync.WaitGroup
 	directions.Go(func() { copyAndClose(target, caller) })
-	copyAndClose(caller, target)
+	copyAndClose(p.paceReplies(ctx, caller), target)
 	directions.Wait()
 }
 
@@ -118,6 +120,32 @@ func (p *Proxy) dialNode(ctx context.Context, nodeID uint64, tunnelCount int64) 
 	ctx, cancel := context.WithTimeout(ctx, DialTimeout)
 	defer cancel()
 	return p.Network.Dial(ctx, address)
+}
+
+func (p *Proxy) paceReplies(ctx context.Context, caller *Conn) io.ReadWriteCloser {
+	if p.NewPacedWriter == nil || caller.IsLoopback() {
+		return caller
+	}
+	return &pacedCaller{Conn: caller, pacedWriter: p.NewPacedWriter(ctx, caller)}
+}
+
+// pacedCaller treats large chunks as bulk data, because a proxy cannot see a tunnel's channel.
+type pacedCaller struct {
+	*Conn
+	pacedWriter io.Writer
+	isBulk      bool
+}
+
+func (c *pacedCaller) Write(chunk []byte) (int, error) {
+	const minBulkSize = 8 << 10
+	if isBulk := len(chunk) >= minBulkSize; isBulk != c.isBulk {
+		c.isBulk = isBulk
+		SetBulk(c.socket.Conn, isBulk)
+	}
+	if c.isBulk {
+		return c.pacedWriter.Write(chunk)
+	}
+	return c.Conn.Write(chunk)
 }
 
 // copyAndClose closes both connections when either ends, which also ends the opposite copy.

@@ -111,8 +111,10 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 	n.transport = transport.New(transport.Config{
 		Dialer: config.Dialer, FindAddress: config.Cluster.FindAddress, Handler: inbox, Logger: config.Logger,
 		// This lets the queues of two followers each hold every accepted write.
-		Memory: min(4*config.WriteMemory, transport.DefaultMemory),
+		Memory:       min(4*config.WriteMemory, transport.DefaultMemory),
+		ObserveProbe: config.Scheduler.ObserveProbe,
 	})
+	config.Scheduler.SetProber(n.transport.SendProbe)
 	n.loop = newLoop(&config, n, inbox, server, keeper)
 	if err := n.loop.lifecycle.loadReplicas(); err != nil {
 		n.Close()

@@ -28,7 +28,7 @@ func newSnapshotCoordinator(l *loop) *snapshotCoordinator {
 		return queryLoop(l.executor, func() bool { return l.peers.HasRecentContact(nodeID) })
 	}
 	c.sender = snapshot.Sender{Dialer: config.Dialer, FindAddress: config.Cluster.FindAddress, IsPeerAlive: isPeerAlive, Scheduler: config.Scheduler, Hooks: config.Hooks}
-	c.receiver = snapshot.Receiver{NodeID: config.NodeID, Engine: config.Engine, Installer: c, IsPeerAlive: isPeerAlive, Logger: config.Logger}
+	c.receiver = snapshot.Receiver{Scheduler: config.Scheduler, NodeID: config.NodeID, Engine: config.Engine, Installer: c, IsPeerAlive: isPeerAlive, Logger: config.Logger}
 	return c
 }
 

@@ -85,6 +85,5 @@ func (s *service) observeWrite(request *pb.WriteRequest, size int, latency time.
 	// A large write is slow because of its size, which says nothing about background work.
 	if request.Run == nil && size <= group.MaxCommandSize {
 		s.loop.batching.observeWrite(latency)
-		s.loop.config.Scheduler.ObserveForeground(latency)
 	}
 }

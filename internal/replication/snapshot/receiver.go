@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 
+	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/replication/statemachine"
@@ -25,6 +26,7 @@ type Receiver struct {
 	NodeID    uint64
 	Engine    *storage.Engine
 	Installer Installer
+	Scheduler *admission.Scheduler
 	// IsPeerAlive is as in Sender.
 	IsPeerAlive func(nodeID uint64) bool
 	Logger      *slog.Logger
@@ -32,6 +34,7 @@ type Receiver struct {
 
 // Serve receives one snapshot from conn, and closes it.
 func (r *Receiver) Serve(ctx context.Context, conn *wire.Conn) {
+	conn.PaceReads(r.Scheduler.PaceReceive)
 	stream := openStream(ctx, conn, r.IsPeerAlive)
 	defer stream.close()
 	err := r.receiveSnapshot(ctx, stream)

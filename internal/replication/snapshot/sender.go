@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -37,6 +38,7 @@ func (s *Sender) Send(ctx context.Context, nodeID uint64, snapshot statemachine.
 	if err != nil {
 		return false, err
 	}
+	conn.MarkBulk()
 	stream := openStream(ctx, conn, s.IsPeerAlive)
 	defer stream.close()
 	reply, err := exchangeMessages(stream, &pb.SnapshotHeader{State: snapshot.State})
@@ -44,7 +46,7 @@ func (s *Sender) Send(ctx context.Context, nodeID uint64, snapshot statemachine.
 		return reply.GetIsCurrent(), err
 	}
 	s.Hooks.Reach(testhook.SnapshotAfterView)
-	writer := &recordWriter{stream: stream, scheduler: s.Scheduler}
+	writer := &recordWriter{writer: s.Scheduler.NewPacedWriter(ctx, admission.ClassRepair, stream)}
 	if err := snapshot.View.WriteSnapshot(ctx, writer, reply.AcceptsSymbolBlocks); err != nil {
 		if writer.err == nil && ctx.Err() == nil {
 			return false, fmt.Errorf("%w: %w", ErrRead, err)
@@ -84,15 +86,13 @@ func exchangeMessages(stream *stream, message proto.Message) (*pb.SnapshotReply,
 	return reply, nil
 }
 
-// recordWriter reports the network's queueing delay to the scheduler, and keeps the last error.
+// recordWriter keeps the last error of its writer.
 type recordWriter struct {
-	stream    *stream
-	scheduler *admission.Scheduler
-	err       error
+	writer io.Writer
+	err    error
 }
 
 func (w *recordWriter) Write(p []byte) (count int, err error) {
-	count, w.err = w.stream.Write(p)
-	w.scheduler.ObserveQueueingDelay(w.stream.conn.MeasureQueueingDelay())
+	count, w.err = w.writer.Write(p)
 	return count, w.err
 }

@@ -43,14 +43,18 @@ type peer struct {
 	// redialDelay doubles with each dial, and returns to 0 when the node answers a ping.
 	redialDelay time.Duration
 	roundTrips  peak.Tracker
+	flushTime   time.Time
+	// hasNewPong is set by each pong, those of probes included, and cleared by ping.
+	hasNewPong bool
 }
 
 func (p *peer) ping() (isUnanswered bool, roundTripTime time.Duration) {
 	p.mu.Lock()
 	roundTripTime = p.roundTrips.GetDelay(time.Now())
+	isUnanswered, p.hasNewPong = len(p.streams) == 0 || !p.hasNewPong, false
 	if len(p.streams) == 0 || p.streams[0].isAwaitingPong {
 		p.mu.Unlock()
-		return true, roundTripTime
+		return isUnanswered, roundTripTime
 	}
 	s := p.streams[0]
 	s.schedulePingLocked(0)
@@ -69,6 +73,7 @@ func (p *peer) flush() {
 	}
 	s := p.streams[0]
 	s.schedulePingLocked(pingInterval)
+	p.flushTime = time.Now()
 	p.mu.Unlock()
 	s.sender.Flush()
 }

@@ -33,6 +33,7 @@ type stream struct {
 	sequence                             uint64
 	pingTime                             time.Time
 	needsPing, needsPong, isAwaitingPong bool
+	minRoundTrip                         roundTripFilter
 	hasSent                              bool
 }
 
@@ -86,8 +87,7 @@ func (s *stream) HandleFrame(frame []byte) error {
 		if kind == framePing {
 			s.needsPong, s.hasPing = true, true
 		} else {
-			s.isAwaitingPong, p.redialDelay = false, 0
-			p.roundTrips.Observe(time.Now(), time.Since(s.pingTime))
+			s.handlePongLocked()
 		}
 		if !s.isAwaitingPong {
 			_ = s.conn.SetReadDeadline(time.Now().Add(idleTimeout))
@@ -100,6 +100,16 @@ func (s *stream) HandleFrame(frame []byte) error {
 		s.hasInput = true
 		return s.assembler.addFrame(kind, frame[1:])
 	}
+}
+
+func (s *stream) handlePongLocked() {
+	p, now := s.peer, time.Now()
+	roundTrip := now.Sub(s.pingTime)
+	p.roundTrips.Observe(now, roundTrip)
+	if observe := p.transport.config.ObserveProbe; observe != nil && s.isAwaitingPong {
+		observe(s.minRoundTrip.addSample(now, roundTrip))
+	}
+	s.isAwaitingPong, p.hasNewPong, p.redialDelay = false, true, 0
 }
 
 // claimInput keeps envelopes that were delayed on an old connection, perhaps from before the peer

@@ -14,6 +14,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -49,6 +50,9 @@ type Config struct {
 	// Memory bounds the envelopes that wait for all peers, and separately those that are arriving. 0 means
 	// DefaultMemory.
 	Memory int64
+	// ObserveProbe, which may be nil, receives the excess of each ping's round trip over the minimum
+	// of its connection. It must not block or call the transport.
+	ObserveProbe func(delay time.Duration)
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -60,9 +64,12 @@ type Transport struct {
 	ctx        context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	probeCount atomic.Uint64
 
 	mu    sync.Mutex
 	peers map[uint64]*peer
+	// peerList holds the values of peers, and only grows.
+	peerList []*peer
 }
 
 // New returns a transport without connections.
@@ -118,7 +125,7 @@ func (t *Transport) getPeer(nodeID uint64) *peer {
 	p := t.peers[nodeID]
 	if p == nil {
 		p = &peer{transport: t, nodeID: nodeID, queue: sendQueue{budget: t.budget}}
-		t.peers[nodeID] = p
+		t.peers[nodeID], t.peerList = p, append(t.peerList, p)
 	}
 	return p
 }

@@ -85,11 +85,9 @@ func (r *response) buildAndSend(ctx context.Context) error {
 		case r.err != nil:
 			return r.err
 		case r.transfer.IsDone():
-			r.Scheduler.ObserveQueueingDelay(r.conn.MeasureQueueingDelay())
 			r.metrics.countPage(r.body)
 			return nil
 		case !r.isBlocked:
-			r.Scheduler.ObserveQueueingDelay(r.conn.MeasureQueueingDelay())
 			size := r.getStepSize()
 			if err := r.Scheduler.WaitToSend(ctx, admission.ClassPage, size); err != nil {
 				return err
