@@ -18,8 +18,8 @@ const (
 // ParallelOptions configures ScanParallel.
 type ParallelOptions struct {
 	ScanOptions
-	// Workers is the number of concurrent handlers. Each worker holds at most two pages: one in
-	// its handler and one read ahead. Zero means DefaultWorkers.
+	// Workers is the number of concurrent handlers, and of pages that are read ahead. Zero means
+	// DefaultWorkers handlers and 2 to 64 pages, by the node count, the round trip and the throughput.
 	Workers int
 	// Checkpoint, if not nil, resumes an earlier scan. ScanParallel does not modify it.
 	Checkpoint *Checkpoint

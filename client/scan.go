@@ -56,7 +56,7 @@ type Page struct {
 	// RequestTime is when the attempt that produced the page was sent. The page reflects every
 	// write acknowledged before it.
 	RequestTime time.Time
-	// Worker is the index of the ScanParallel worker that read the page.
+	// Worker is the index of the ScanParallel handler that has the page.
 	Worker int
 	// RecoveryEpoch increases whenever an operator recovers Interval with a possible loss of writes.
 	// NextVersion exceeds every version in the page, and falls only if disks are restored; it is 0

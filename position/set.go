@@ -78,6 +78,9 @@ func (s *Set) Covers(interval Interval) bool {
 // IsEmpty reports whether the set holds no position.
 func (s *Set) IsEmpty() bool { return len(s.intervals) == 0 }
 
+// Len returns the number of intervals that Intervals would return.
+func (s *Set) Len() int { return len(s.intervals) }
+
 // Intervals returns the set as the fewest disjoint intervals, in order. The caller owns the slice.
 func (s *Set) Intervals() []Interval { return append([]Interval{}, s.intervals...) }
 

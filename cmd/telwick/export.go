@@ -27,7 +27,8 @@ destination that already holds a finished export is refused.`,
 	var options job.ExportOptions
 	location := command.Flags().String("output", "", "a directory, or s3://BUCKET/PREFIX[?endpoint=URL&region=NAME]")
 	command.Flags().StringVar((*string)(&options.Format), "format", string(archive.FormatNative), "native or jsonl")
-	addWorkersFlag(command, &options.Workers, kvclient.DefaultWorkers)
+	addWorkersFlag(command, &options.Workers, 0)
+	command.Flags().Lookup("workers").Usage += " (default 2 to 64, by the cluster and the throughput)"
 	addRateFlag(command, &options.MaxRate)
 	addCheckpointAgeFlag(command, &options.MaxCheckpointAge)
 	requireFlags(command, "output")

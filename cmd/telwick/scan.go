@@ -47,7 +47,7 @@ same --end, --segment and --prefix. No token is printed if the range ended first
 	command.Flags().StringVar(&scan.prefix, "prefix", "", "print only keys with this prefix; with a whole {tag}, only that interval is read")
 	command.Flags().BoolVar(&scan.keysOnly, "keys-only", false, "omit values")
 	command.Flags().BoolVar(&scan.countOnly, "count", false, "print only the number of records")
-	command.Flags().IntVar(&scan.workers, "workers", 0, fmt.Sprintf("intervals to read in parallel (default 1, or %d with --count)", kvclient.DefaultWorkers))
+	command.Flags().IntVar(&scan.workers, "workers", 0, "intervals to read in parallel (default 1, or 2 to 64 with --count)")
 	command.Flags().IntVar(&scan.limit, "limit", 0, "read in order, and stop after `N` records")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if command.Flags().Changed("limit") && scan.limit < 1 || command.Flags().Changed("workers") && scan.workers < 1 {

@@ -46,7 +46,7 @@ type exporter struct {
 	run       *archive.Run
 	monitor   *continuity.Monitor
 	startTime time.Time
-	workers   []exportWorker
+	encoders  []archive.Encoder // By Page.Worker.
 	uploads   errgroup.Group
 
 	mutex sync.Mutex
@@ -57,12 +57,6 @@ type exporter struct {
 	uploadErr error
 	// isMerging is set until the results of the last planned merges are in finished.
 	isMerging bool
-}
-
-type exportWorker struct {
-	encoder archive.Encoder
-	// lastEnd is the end of the worker's previous page.
-	lastEnd position.Position
 }
 
 // Export writes every record of cluster to store, or resumes doing so.
@@ -84,12 +78,12 @@ func Export(ctx context.Context, cluster *kvclient.Client, store blob.Store, opt
 	workerCount := cmp.Or(options.Workers, kvclient.DefaultWorkers)
 	e := &exporter{
 		ctx: context.WithoutCancel(ctx), run: run, monitor: monitor, startTime: time.Now(),
-		workers: make([]exportWorker, workerCount), idle: map[position.Position]*archive.FileWriter{},
+		encoders: make([]archive.Encoder, workerCount), idle: map[position.Position]*archive.FileWriter{},
 	}
 	e.uploads.SetLimit(workerCount)
 	scan := kvclient.ParallelOptions{
 		ScanOptions: kvclient.ScanOptions{PageBytes: pageSize, SkipCleanValues: options.Format == archive.FormatNative},
-		Workers:     workerCount, Checkpoint: checkpoint, MaxCheckpointAge: options.MaxCheckpointAge, MaxRate: options.MaxRate,
+		Workers:     options.Workers, HasLongVisits: true, Checkpoint: checkpoint, MaxCheckpointAge: options.MaxCheckpointAge, MaxRate: options.MaxRate,
 	}
 	return e.finish(runWithCheckpoints(ctx, func(ctx context.Context) error {
 		return cluster.ScanParallel(ctx, scan, func(_ context.Context, page *kvclient.Page) error {
@@ -127,22 +121,20 @@ func (e *exporter) appendPage(page *kvclient.Page) (err error) {
 	file := e.idle[page.Interval.Start]
 	delete(e.idle, page.Interval.Start)
 	e.mutex.Unlock()
-	worker := &e.workers[page.Worker]
 	if file == nil {
 		file, err = e.run.CreateFile(page.Interval.Start)
 		if err != nil {
 			return err
 		}
-		file.IsContinuation = page.Interval.Start == worker.lastEnd
+		file.IsContinuation = page.IsContinuation
 	}
-	worker.lastEnd = page.Interval.End
-	if err := file.Append(&worker.encoder, page.Interval.End, page.Records, page.CleanBlocks()); err != nil {
+	if err := file.Append(&e.encoders[page.Worker], page.Interval.End, page.Records, page.CleanBlocks()); err != nil {
 		file.Abort()
 		return err
 	}
 	e.mutex.Lock()
-	// A file whose worker has moved on waits for a page that never comes, so their number is bounded.
-	isKeptOpen := !e.isDue(file) && len(e.idle) < 4*len(e.workers)
+	// A file whose reader has moved on waits for a page that never comes, so their number is bounded.
+	isKeptOpen := !e.isDue(file) && len(e.idle) < 4*len(e.encoders)+kvclient.MaxAutomaticReaders
 	if isKeptOpen {
 		e.idle[page.Interval.End] = file
 	}
@@ -162,7 +154,7 @@ func (e *exporter) finishFile(file *archive.FileWriter) error {
 }
 
 func (e *exporter) mergeFiles(groups [][]archive.File) error {
-	err := processConcurrently(e.ctx, len(e.workers), groups, func(ctx context.Context, group []archive.File) error {
+	err := processConcurrently(e.ctx, len(e.encoders), groups, func(ctx context.Context, group []archive.File) error {
 		return e.recordUpload(e.run.MergeFiles(ctx, group))
 	})
 	e.mutex.Lock()

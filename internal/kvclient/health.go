@@ -168,3 +168,12 @@ func toInt(condition bool) int {
 	}
 	return 0
 }
+
+// isResponsive reports whether nodeID has answered its recent attempts.
+func (h *nodeHealth) isResponsive(nodeID uint64) bool {
+	now := time.Now()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	state := h.nodes[nodeID]
+	return !now.Before(state.unreachableUntil) && !now.Before(state.silentUntil) && !now.Before(state.refusesReadsUntil)
+}

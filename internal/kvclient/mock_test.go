@@ -48,6 +48,7 @@ type mockCluster struct {
 	intercept     func(ctx context.Context, nodeID uint64, request proto.Message) error
 	afterWrite    func(request *pb.WriteRequest) error
 	editWatermark func(*pb.Watermark) *pb.Watermark
+	listCached    func(ctx context.Context, nodeID uint64) *pb.PageHeader
 	sendPage      func(conn *wire.Conn, request *pb.PageRequest, header *pb.PageHeader, body []byte) error
 
 	mu            sync.Mutex
@@ -73,6 +74,7 @@ func startMockCluster(nodeCount, partitionCount uint64) *mockCluster {
 		intercept:     func(context.Context, uint64, proto.Message) error { return nil },
 		afterWrite:    func(*pb.WriteRequest) error { return nil },
 		editWatermark: func(w *pb.Watermark) *pb.Watermark { return w },
+		listCached:    func(context.Context, uint64) *pb.PageHeader { return &pb.PageHeader{} },
 		sendPage: func(conn *wire.Conn, _ *pb.PageRequest, header *pb.PageHeader, body []byte) error {
 			return writePage(conn, header, body)
 		},
@@ -308,6 +310,9 @@ func (m *mockCluster) readKeys(nodeID uint64, request *pb.GetRequest) (*pb.GetRe
 }
 
 func (m *mockCluster) servePage(ctx context.Context, nodeID uint64, conn *wire.Conn, request *pb.PageRequest) error {
+	if request.ListsCachedIntervals {
+		return conn.WriteMessage(m.listCached(ctx, nodeID))
+	}
 	interval, err := pb.DecodeInterval(request.From, request.End)
 	if err == nil {
 		err = m.receiveRequest(ctx, nodeID, request)

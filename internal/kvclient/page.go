@@ -74,8 +74,10 @@ type Page struct {
 	// RequestTime is when the attempt that produced the page was sent. The page reflects every
 	// write acknowledged before it.
 	RequestTime time.Time
-	// Worker is the index of the ScanParallel worker that read the page.
+	// Worker is the index of the ScanParallel handler that has the page.
 	Worker int
+	// IsContinuation reports that ScanParallel has read the page directly after the one that ends at its start.
+	IsContinuation bool
 	// Watermark has an empty interval if the page needed no request.
 	Watermark watermark.Watermark
 
@@ -100,6 +102,17 @@ func (p *Page) Release() {
 		p.client.pageBuffers.Put(p.buffer)
 	}
 	p.buffer, p.Records = nil, nil
+}
+
+// assumedStoredRecordSize stands for what a node reads for a record whose value it does not send.
+const assumedStoredRecordSize = 256
+
+// estimateStoredSize returns about how many bytes the node has read for p.
+func (p *Page) estimateStoredSize() int {
+	if p.buffer == nil {
+		return 0
+	}
+	return max(len(*p.buffer.body), assumedStoredRecordSize*len(p.Records))
 }
 
 // CleanBlocks returns the compressed blocks that hold consecutive Records and nothing else, so

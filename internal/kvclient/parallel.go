@@ -30,9 +30,12 @@ const (
 // ParallelOptions configures ScanParallel.
 type ParallelOptions struct {
 	ScanOptions
-	// Workers is the number of concurrent handlers. Each worker holds at most two pages: one in
-	// its handler and one read ahead. Zero means DefaultWorkers.
+	// Workers is the number of concurrent handlers, and of readers, each of which holds at most one
+	// page. Zero means DefaultWorkers handlers, and as many readers as readerController chooses.
 	Workers int
+	// HasLongVisits makes each reader stay in one interval for maxVisitBytes, for a job whose output
+	// is one file for each sequence of consecutive pages.
+	HasLongVisits bool
 	// Checkpoint, if not nil, resumes an earlier scan. ScanParallel does not modify it.
 	Checkpoint *Checkpoint
 	// MaxCheckpointAge limits the time since the resumed scan first started. Zero means
@@ -58,6 +61,8 @@ type scanJob struct {
 	client  *Client
 	options ScanOptions
 	tasks   *taskQueue
+	readers *readerController // nil if the number of readers is fixed
+	hints   *cacheHints
 	limiter *rate.Limiter // nil without a limit
 	// origin supplies every field of a checkpoint but Unread and Watermarks.
 	origin Checkpoint
@@ -82,20 +87,15 @@ func (c *Client) ScanParallel(ctx context.Context, options ParallelOptions, hand
 	if err := options.validate(); err != nil {
 		return err
 	}
-	options.Workers = cmp.Or(options.Workers, DefaultWorkers)
 	job, err := c.newScanJob(ctx, options)
 	if err != nil {
 		return err
 	}
 	workers, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, job.tasks.close)()
-	for worker := range options.Workers {
-		pages := make(chan *Page)
-		workers.Go(func() error {
-			defer close(pages)
-			return job.readPages(ctx, worker, pages)
-		})
-		workers.Go(func() error { return job.handlePages(ctx, pages, handle) })
+	handlers := newHandlerPool(workers, cmp.Or(options.Workers, DefaultWorkers), func(p *Page) error { return job.handlePage(ctx, p, handle) })
+	for range cmp.Or(options.Workers, MaxAutomaticReaders) {
+		workers.Go(func() error { return job.readPages(ctx, handlers.newSequence()) })
 	}
 	if err := workers.Wait(); err != nil || job.unread.IsEmpty() {
 		return err
@@ -116,22 +116,29 @@ func (c *Client) newScanJob(ctx context.Context, options ParallelOptions) (*scan
 	}
 	job := &scanJob{client: c, options: options.ScanOptions, origin: *origin, unread: position.NewSet(origin.Unread...)}
 	job.watermarks = origin.cloneReadWatermarks()
-	job.tasks = newTaskQueue(c.planTasks(job.unread, position.OfPrefix(options.Prefix)))
+	readerCount := options.Workers
+	if readerCount == 0 {
+		job.readers = newReaderController(c.table, options.MaxRate > 0)
+		readerCount = job.readers.count
+	}
+	job.hints = newCacheHints(c)
+	job.tasks = newTaskQueue(newVisitPlanner(c, job.unread, position.OfPrefix(options.Prefix), options.HasLongVisits), readerCount)
 	if options.MaxRate > 0 {
-		// One page for each worker adds up to one second, which also bounds the reads ahead.
-		pageRecords := int(max(1, min(options.MaxRate/float64(options.Workers), math.MaxInt32)))
+		// One page for each handler adds up to one second, which also bounds the reads ahead.
+		pageRecords := int(max(1, min(options.MaxRate/float64(cmp.Or(options.Workers, DefaultWorkers)), math.MaxInt32)))
 		job.options.PageRecords = min(cmp.Or(options.PageRecords, pageRecords), pageRecords)
 		job.limiter = rate.NewLimiter(rate.Limit(options.MaxRate), pageRecords)
 	}
 	return job, nil
 }
 
-// readPages reads the tasks that one worker takes.
-func (j *scanJob) readPages(ctx context.Context, worker int, pages chan<- *Page) error {
+// readPages reads the tasks that one reader takes.
+func (j *scanJob) readPages(ctx context.Context, pages *pageSequence) error {
 	// The backoff outlives a task, so that trying many unavailable partitions adds no requests.
 	var backoff retry.Backoff
-	for task := j.tasks.take(); task != nil; task = j.tasks.take() {
-		for isActive := true; isActive; {
+	listCached := func(nodeID uint64) []position.Interval { return j.hints.fetch(ctx, nodeID) }
+	for task := j.tasks.take(nil, listCached); task != nil; task = j.tasks.take(task, listCached) {
+		for isActive, isContinuation := true, false; isActive; {
 			startTime := time.Now()
 			state := retryState{deadline: startTime.Add(j.client.timeout), deferAfter: startTime.Add(deferDelay), backoff: backoff}
 			p, err := j.client.readPage(ctx, task.unread, &j.options, &state)
@@ -142,20 +149,27 @@ func (j *scanJob) readPages(ctx context.Context, worker int, pages chan<- *Page)
 				}
 				backoff = state.backoff
 				_, partition := j.client.table.LocateInterval(position.Max(task.unread.Start, position.OfPrefix(j.options.Prefix).Start))
-				isActive = j.tasks.deferUntil(task, partition.End)
+				isActive, isContinuation = j.tasks.deferUntil(task, partition.End), false
 				continue
 			}
 			if err != nil {
 				return err
 			}
-			backoff, p.Worker, p.job = retry.Backoff{}, worker, j
-			isActive = j.tasks.advance(task, p.Interval.End)
+			backoff, p.job, p.IsContinuation = retry.Backoff{}, j, isContinuation
+			j.adjustReaders(time.Since(startTime))
+			isActive, isContinuation = j.tasks.advance(task, p.Interval.End, p.estimateStoredSize()), true
 			if err := j.deliverPage(ctx, pages, p); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+func (j *scanJob) adjustReaders(pageLatency time.Duration) {
+	if j.readers != nil {
+		j.tasks.setReaderCount(j.readers.observePage(pageLatency, j.hints.getRoundTripTime()))
+	}
 }
 
 // recordStall notes that a read that began at startTime failed, and returns for how long no read
@@ -167,7 +181,7 @@ func (j *scanJob) recordStall(startTime time.Time) time.Duration {
 	return min(time.Since(j.stalledSince), time.Since(j.lastPageTime))
 }
 
-func (j *scanJob) deliverPage(ctx context.Context, pages chan<- *Page, p *Page) error {
+func (j *scanJob) deliverPage(ctx context.Context, pages *pageSequence, p *Page) error {
 	inRange := p.Watermark
 	inRange.Interval = inRange.Interval.Intersect(j.origin.Interval)
 	j.mu.Lock()
@@ -186,23 +200,21 @@ func (j *scanJob) deliverPage(ctx context.Context, pages chan<- *Page, p *Page) 
 			return newInterruptedError(context.Cause(ctx), nil)
 		}
 	}
-	return sendPage(ctx, pages, p)
+	return pages.submit(ctx, p)
 }
 
-func (j *scanJob) handlePages(ctx context.Context, pages <-chan *Page, handle func(context.Context, *Page) error) error {
-	for p := range pages {
-		if ctx.Err() != nil {
-			return newInterruptedError(context.Cause(ctx), nil)
-		}
-		interval := p.Interval
-		if err := handle(ctx, p); err != nil {
-			return err
-		}
-		p.Release()
-		j.mu.Lock()
-		j.unread.Remove(interval)
-		j.mu.Unlock()
+func (j *scanJob) handlePage(ctx context.Context, p *Page, handle func(context.Context, *Page) error) error {
+	if ctx.Err() != nil {
+		return newInterruptedError(context.Cause(ctx), nil)
 	}
+	interval := p.Interval
+	if err := handle(ctx, p); err != nil {
+		return err
+	}
+	p.Release()
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.unread.Remove(interval)
 	return nil
 }
 
@@ -213,6 +225,7 @@ func (p *Page) Checkpoint() *Checkpoint {
 	if p.job == nil {
 		return nil
 	}
+	p.job.tasks.planner.checkpointCount.Add(1)
 	checkpoint := p.job.origin
 	p.job.mu.Lock()
 	unread := p.job.unread.Clone()

@@ -1,7 +1,6 @@
 package kvclient
 
 import (
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -9,92 +8,122 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-const (
-	// targetTaskCount bounds the number of intervals in a checkpoint at any partition count.
-	targetTaskCount = 256
-	// minPagesToSplit is the fewest pages that a task must have left to be split. Each split adds
-	// one short page.
-	minPagesToSplit = 4
-)
+// minPagesToSplit is the fewest pages that a task must have left to be split. Each split adds one
+// short page.
+const minPagesToSplit = 4
 
-// scanTask is an interval that one worker reads in order.
+// scanTask is an interval that one reader reads in order, until its visit ends.
 type scanTask struct {
-	unread position.Interval
+	visit
 	// pageFraction is the largest share of the hash space that one of its pages has covered.
 	pageFraction float64
 }
 
-// planTasks cuts unread at the partition bounds inside matching, and shuffles the parts. In a
-// large cluster it uses every nth bound from a random offset, so jobs have different starts.
-func (c *Client) planTasks(unread *position.Set, matching position.Interval) []*scanTask {
-	stride := max(1, len(c.table.FindRoutes(matching))/targetTaskCount)
-	boundCount := rand.N(stride)
-	var tasks []*scanTask
-	for _, interval := range unread.Intervals() {
-		bounded := interval.Intersect(matching)
-		for partition := range c.divideByRoute(bounded) {
-			boundCount++
-			if boundCount%stride == 0 && partition.End != bounded.End {
-				tasks = append(tasks, &scanTask{unread: position.Interval{Start: interval.Start, End: partition.End}})
-				interval.Start = partition.End
-			}
-		}
-		tasks = append(tasks, &scanTask{unread: interval})
-	}
-	shuffle(tasks)
-	return tasks
-}
-
-// taskQueue shares the intervals of a job among its workers. The waiting, deferred and active
-// tasks are disjoint, and only the worker that took a task changes it.
+// taskQueue shares the intervals of a job among its readers. The intervals in the planner, the
+// deferred ones and the tasks are disjoint, and only the reader that took a task changes it.
 type taskQueue struct {
 	mu      sync.Mutex
 	changed sync.Cond
+	planner *visitPlanner
+	// waiting holds the halves of split tasks, and the intervals that were unavailable. They start
+	// only when the planner is empty.
 	waiting []*scanTask
-	active  []*scanTask
-	// deferred holds the timers that return tasks to waiting.
-	deferred        map[*scanTask]*time.Timer
-	idleWorkerCount int
-	isClosed        bool
+	// active includes the tasks that have a node and no interval yet.
+	active []*scanTask
+	// deferred holds the timers that move intervals to waiting.
+	deferred map[position.Interval]*time.Timer
+	// readerCount bounds busyCount when a task starts. A reader is busy until a handler has its last page.
+	readerCount, busyCount int
+	isClosed               bool
 }
 
-func newTaskQueue(tasks []*scanTask) *taskQueue {
-	q := &taskQueue{waiting: tasks, deferred: map[*scanTask]*time.Timer{}}
+func newTaskQueue(planner *visitPlanner, readerCount int) *taskQueue {
+	q := &taskQueue{planner: planner, readerCount: readerCount, deferred: map[position.Interval]*time.Timer{}}
 	q.changed.L = &q.mu
 	return q
 }
 
-// take waits for a task. It returns nil once all tasks are finished, or the queue is closed.
-func (q *taskQueue) take() *scanTask {
+func (q *taskQueue) setReaderCount(count int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.idleWorkerCount++
-	for !q.isClosed && len(q.waiting) == 0 && len(q.active)+len(q.deferred) > 0 {
-		q.changed.Wait()
-	}
-	q.idleWorkerCount--
-	if q.isClosed || len(q.waiting) == 0 {
-		return nil
-	}
-	task := q.waiting[0]
-	q.waiting, q.active = q.waiting[1:], append(q.active, task)
-	return task
+	q.readerCount = count
+	q.wakeReaderLocked()
 }
 
-// advance records that task has been read up to next, and reports whether any of it remains.
-// No request is in flight for it, so this is the moment to give parts of it to idle workers.
-func (q *taskQueue) advance(task *scanTask, next position.Position) (isActive bool) {
+func (q *taskQueue) canStartLocked() bool {
+	return q.busyCount < q.readerCount && (!q.planner.isEmpty() || len(q.waiting) > 0)
+}
+
+func (q *taskQueue) isFinishedLocked() bool {
+	return q.isClosed || (q.planner.isEmpty() && len(q.waiting)+len(q.active)+len(q.deferred) == 0)
+}
+
+// wakeReaderLocked wakes one reader if it can proceed. That reader wakes the next.
+func (q *taskQueue) wakeReaderLocked() {
+	if q.canStartLocked() || q.isFinishedLocked() {
+		q.changed.Signal()
+	}
+}
+
+// take waits for a task. It returns nil once all intervals are read, or the queue is closed.
+// previous is the reader's last task, or nil. listCached may block.
+func (q *taskQueue) take(previous *scanTask, listCached func(nodeID uint64) []position.Interval) *scanTask {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	if previous != nil {
+		q.busyCount--
+	}
+	defer q.wakeReaderLocked()
+	for !q.isFinishedLocked() {
+		if !q.canStartLocked() {
+			q.changed.Wait()
+			continue
+		}
+		q.busyCount++
+		if q.planner.isEmpty() {
+			task := q.waiting[0]
+			q.waiting, q.active = q.waiting[1:], append(q.active, task)
+			return task
+		}
+		task := &scanTask{visit: q.planner.startVisit()}
+		q.active = append(q.active, task)
+		var cached []position.Interval
+		if q.planner.hasChoice(&task.visit) {
+			q.wakeReaderLocked()
+			q.mu.Unlock()
+			cached = listCached(task.node.id)
+			q.mu.Lock()
+		}
+		q.planner.chooseInterval(&task.visit, cached)
+		if !task.unread.IsEmpty() {
+			return task
+		}
+		q.finishLocked(task)
+		q.busyCount--
+	}
+	return nil
+}
+
+// advance records that a page of storedSize bytes has read task up to next, and reports whether the
+// task goes on. No request is in flight for it, so this is the moment to give parts of it to idle readers.
+func (q *taskQueue) advance(task *scanTask, next position.Position, storedSize int) (isActive bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	task.pageFraction = max(task.pageFraction, position.Interval{Start: task.unread.Start, End: next}.Fraction())
-	task.unread.Start = next
-	for q.idleWorkerCount > len(q.waiting) && q.shouldSplitLocked(task) {
-		midpoint, _ := task.unread.FindMidpoint()
-		q.waiting = append(q.waiting, &scanTask{unread: position.Interval{Start: midpoint, End: task.unread.End}, pageFraction: task.pageFraction})
-		task.unread.End = midpoint
-		q.changed.Signal()
+	q.planner.recordPage(&task.visit, next, storedSize)
+	// A small excess of readers waits for the ends of their visits, which keeps those long.
+	isExcess := task.node != nil && len(q.active) > q.readerCount+q.readerCount/2
+	if isExcess || q.planner.isOver(&task.visit) {
+		q.finishLocked(task)
+		return false
 	}
-	return q.keepActiveLocked(task)
+	for q.planner.isEmpty() && len(q.active)+len(q.waiting) < q.readerCount && q.shouldSplitLocked(task) {
+		midpoint, _ := task.unread.FindMidpoint()
+		q.waiting = append(q.waiting, &scanTask{visit{unread: position.Interval{Start: midpoint, End: task.unread.End}}, task.pageFraction})
+		task.unread.End = midpoint
+		q.wakeReaderLocked()
+	}
+	return true
 }
 
 // shouldSplitLocked reports whether task is long enough, and at least half as long as the longest.
@@ -115,28 +144,25 @@ func (q *taskQueue) shouldSplitLocked(task *scanTask) bool {
 func (q *taskQueue) deferUntil(task *scanTask, end position.Position) (isActive bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	part := &scanTask{unread: position.Interval{Start: task.unread.Start, End: position.Min(end, task.unread.End)}, pageFraction: task.pageFraction}
-	task.unread.Start = part.unread.End
+	part := position.Interval{Start: task.unread.Start, End: position.Min(end, task.unread.End)}
+	task.unread.Start = part.End
 	q.deferred[part] = time.AfterFunc(deferDelay, func() {
 		q.mu.Lock()
 		defer q.mu.Unlock()
 		delete(q.deferred, part)
-		q.waiting = append(q.waiting, part)
-		q.changed.Signal()
+		q.waiting = append(q.waiting, &scanTask{visit: visit{unread: part}})
+		q.wakeReaderLocked()
 	})
-	return q.keepActiveLocked(task)
+	if task.unread.IsEmpty() {
+		q.finishLocked(task)
+	}
+	return !task.unread.IsEmpty()
 }
 
-// keepActiveLocked reports whether any of task remains, and otherwise finishes it.
-func (q *taskQueue) keepActiveLocked(task *scanTask) bool {
-	if !task.unread.IsEmpty() {
-		return true
-	}
+// finishLocked wakes nobody, because the task's reader calls take next.
+func (q *taskQueue) finishLocked(task *scanTask) {
+	q.planner.endVisit(&task.visit)
 	q.active = slices.DeleteFunc(q.active, func(other *scanTask) bool { return other == task })
-	if len(q.active) == 0 {
-		q.changed.Broadcast()
-	}
-	return false
 }
 
 // close makes take return nil.

@@ -262,6 +262,7 @@ func (i *instance) runNode() error {
 	})
 	pageserver.Register(i.wireServer, pageserver.Config{
 		ClusterID: identity.ClusterId, Scheduler: i.scheduler, Source: pageserver.NewSource(running.WaitForBarrier), Metrics: i.registry,
+		ListCachedIntervals: i.engine.ListCachedIntervals,
 	})
 	i.startProxy()
 	i.node.Store(running)

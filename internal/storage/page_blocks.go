@@ -39,7 +39,7 @@ func (b *pageBuilder) addBlocks() (next position.Position, err error) {
 	builder := blockPageBuilder{pageBuilder: b, scanner: scanner}
 	builder.selectEncoding()
 	limit := builder.findBlockLimit()
-	if err := scanner.blocks.reader.PrepareSend(b.body, scanner.first, limit, b.options.Verify, b.view.reader.runner.yieldIfDue); err != nil {
+	if err := scanner.blocks.reader.PrepareSend(b.body, scanner.first, limit, b.options.Verify, b.view.reader.runner.waitForDisk); err != nil {
 		return next, err
 	}
 	next = b.interval.Start

@@ -100,6 +100,10 @@ func (v *View) ReadPage(options PageOptions) (body *page.Body, next position.Pos
 	if s.file != nil && s.file.IsRewritten() && v.reader.table.listSegments(v.span)[0].file != s.file {
 		v.reader.metrics.pagesDuringRewrite.Inc()
 	}
+	// A short range, such as one tag, is no part of a job's pass.
+	if s.file != nil && (next != v.span.Interval.End || next == s.span.Interval.End) {
+		v.reader.table.history.addPage(s, position.Interval{Start: b.interval.Start, End: next}, v.reader.sizes.Segment/extentsPerSegment)
+	}
 	return b.body, next, nil
 }
 

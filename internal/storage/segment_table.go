@@ -27,6 +27,7 @@ type segmentTable struct {
 	mutex    sync.RWMutex
 	segments [keyspaceCount][]*segment
 	retired  retiredSegments
+	history  scanHistory
 	// writtenBytes counts committed records, for the compaction policy.
 	writtenBytes atomic.Int64
 	// isSpaceLow is what maintenance last measured.

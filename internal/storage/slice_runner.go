@@ -36,3 +36,13 @@ func (r sliceRunner) yieldIfDue() {
 		r.scheduler.YieldIfDue()
 	}
 }
+
+// waitForDisk calls wait during the slice of a page, and lets other work run meanwhile.
+func (r sliceRunner) waitForDisk(wait func()) {
+	if r.scheduler == nil {
+		wait()
+		return
+	}
+	r.scheduler.YieldIfDue()
+	r.scheduler.WaitForDisk(admission.ClassPage, wait)
+}

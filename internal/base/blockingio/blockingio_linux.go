@@ -89,6 +89,12 @@ func CheckCached(fd uintptr, offset, size int64) (bool, error) {
 	return int64(status.Cache) > (offset+size-1)/pageSize-offset/pageSize, err
 }
 
+// WouldReadBlock reports whether reading the byte at offset is known to wait for the disk.
+func WouldReadBlock(fd uintptr, offset int64) bool {
+	_, err := unix.Preadv2(int(fd), [][]byte{{0}}, offset, unix.RWF_NOWAIT)
+	return err == syscall.EAGAIN //nolint:errorlint // An errno is not wrapped.
+}
+
 // Sendfile sends up to size bytes of source from offset to a non-blocking socket.
 func Sendfile(socket, source uintptr, offset int64, size int) (int, error) {
 	if isCached, err := CheckCached(source, offset, int64(size)); isCached || err != nil {

@@ -1,12 +1,18 @@
 package planner
 
+import (
+	"maps"
+	"slices"
+)
+
 const (
 	// leaderTolerance is the gap between two nodes, relative to the mean, that needs no transfer.
 	leaderTolerance = 0.06
 	// maxTransfersPerNode bounds the transfers of one plan from or to a node, since each delays writes.
 	maxTransfersPerNode = 4
 	// A partition is hot if its scan rate exceeds hotScanFactor times the mean, which counts as at
-	// least minMeanScanRate records per second. Passes over the whole order stay below that.
+	// least minMeanScanRate records per second, and its leader's rate exceeds that factor times the median
+	// node's. Passes over the whole order read one partition of each node at a time, and load all nodes alike.
 	hotScanFactor   = 2
 	minMeanScanRate = 1000
 )
@@ -26,6 +32,7 @@ func (m *model) planLeaderBalance() {
 		meanWeight += p.weight / float64(len(m.partitions))
 		meanScanRate += p.ScanRate / float64(len(m.partitions))
 	}
+	isHotNode := m.findHotNodes()
 	var hot []leadership
 	others := make([]leadership, 0, len(m.partitions))
 	for _, p := range m.partitions {
@@ -33,7 +40,7 @@ func (m *model) planLeaderBalance() {
 			continue
 		}
 		work := 1 + p.weight/meanWeight
-		if excess := p.ScanRate/max(meanScanRate, minMeanScanRate) - hotScanFactor; excess > 0 {
+		if excess := p.ScanRate/max(meanScanRate, minMeanScanRate) - hotScanFactor; excess > 0 && isHotNode[p.leader] {
 			hot = append(hot, leadership{p, work + excess})
 		} else {
 			others = append(others, leadership{p, work})
@@ -41,6 +48,23 @@ func (m *model) planLeaderBalance() {
 	}
 	m.spreadLeaderships(hot)
 	m.spreadLeaderships(others)
+}
+
+func (m *model) findHotNodes() map[*node]bool {
+	rates := map[*node]float64{}
+	for _, n := range m.liveNodes {
+		rates[n] = 0
+	}
+	for _, p := range m.partitions {
+		if p.leader != nil {
+			rates[p.leader] += p.ScanRate
+		}
+	}
+	sorted, isHot := slices.Sorted(maps.Values(rates)), map[*node]bool{}
+	for n, rate := range rates {
+		isHot[n] = rate > hotScanFactor*sorted[(len(sorted)-1)/2]
+	}
+	return isHot
 }
 
 // spreadLeaderships adds leaderships to their leaders' loads, and plans transfers among them.

@@ -1,6 +1,7 @@
 package planner
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -161,6 +162,21 @@ func TestHotPartitionsGetSeparateLeaders(t *testing.T) {
 	}
 	s.settle(t)
 	assert.ElementsMatch(t, []uint64{1, 2, 3}, []uint64{hot[0].LeaderNodeID, hot[1].LeaderNodeID, hot[2].LeaderNodeID})
+}
+
+func TestSharedPassesTransferNoLeadership(t *testing.T) {
+	s := newSimulation(1, 30, 600)
+	s.settle(t)
+	// Each node serves all jobs from one partition, and the rates of its earlier ones decay.
+	nextRates := map[uint64]float64{}
+	for i := range s.Partitions[1:] {
+		p := &s.Partitions[i+1]
+		p.ScanRate = cmp.Or(nextRates[p.LeaderNodeID], 1e5*(1+s.random.Float64()/2))
+		nextRates[p.LeaderNodeID] = p.ScanRate / 2
+	}
+	expected := slices.Clone(s.Partitions)
+	s.settle(t)
+	assert.Equal(t, expected, s.Partitions)
 }
 
 func TestNoiseInSizesDoesNotKeepReplicasMoving(t *testing.T) {

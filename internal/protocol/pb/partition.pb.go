@@ -1257,6 +1257,9 @@ type PageRequest struct {
 	Verify bool `protobuf:"varint,8,opt,name=verify,proto3" json:"verify,omitempty"`
 	// Replaces each value with page.AppendValueDigest of it.
 	ValueDigests bool `protobuf:"varint,9,opt,name=value_digests,json=valueDigests,proto3" json:"value_digests,omitempty"`
+	// Asks for a header with cached_intervals, and no page. A node of the first release refuses such a
+	// request, which has no bounds.
+	ListsCachedIntervals bool `protobuf:"varint,13,opt,name=lists_cached_intervals,json=listsCachedIntervals,proto3" json:"lists_cached_intervals,omitempty"`
 	// False from a client of the first release, which decodes only column blocks.
 	AcceptsSymbolBlocks bool `protobuf:"varint,14,opt,name=accepts_symbol_blocks,json=acceptsSymbolBlocks,proto3" json:"accepts_symbol_blocks,omitempty"`
 	// The symbols that the page may leave out.
@@ -1358,6 +1361,13 @@ func (x *PageRequest) GetValueDigests() bool {
 	return false
 }
 
+func (x *PageRequest) GetListsCachedIntervals() bool {
+	if x != nil {
+		return x.ListsCachedIntervals
+	}
+	return false
+}
+
 func (x *PageRequest) GetAcceptsSymbolBlocks() bool {
 	if x != nil {
 		return x.AcceptsSymbolBlocks
@@ -1438,9 +1448,11 @@ type PageHeader struct {
 	Routes    []*Route   `protobuf:"bytes,6,rep,name=routes,proto3" json:"routes,omitempty"`
 	Watermark *Watermark `protobuf:"bytes,8,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// See PageHeader.ComputeChecksum. 0 from a node of the first release.
-	Checksum      uint64 `protobuf:"fixed64,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Checksum uint64 `protobuf:"fixed64,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	// What pages have read on this node and is probably still cached, the earliest read first.
+	CachedIntervals []*CachedInterval `protobuf:"bytes,13,rep,name=cached_intervals,json=cachedIntervals,proto3" json:"cached_intervals,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PageHeader) Reset() {
@@ -1529,6 +1541,66 @@ func (x *PageHeader) GetChecksum() uint64 {
 	return 0
 }
 
+func (x *PageHeader) GetCachedIntervals() []*CachedInterval {
+	if x != nil {
+		return x.CachedIntervals
+	}
+	return nil
+}
+
+// CachedInterval is a hint, so its bounds are bare hashes, which reveal no key.
+type CachedInterval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	StartHash     uint64                 `protobuf:"fixed64,1,opt,name=start_hash,json=startHash,proto3" json:"start_hash,omitempty"`
+	EndHash       uint64                 `protobuf:"fixed64,2,opt,name=end_hash,json=endHash,proto3" json:"end_hash,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CachedInterval) Reset() {
+	*x = CachedInterval{}
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CachedInterval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CachedInterval) ProtoMessage() {}
+
+func (x *CachedInterval) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CachedInterval.ProtoReflect.Descriptor instead.
+func (*CachedInterval) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *CachedInterval) GetStartHash() uint64 {
+	if x != nil {
+		return x.StartHash
+	}
+	return 0
+}
+
+func (x *CachedInterval) GetEndHash() uint64 {
+	if x != nil {
+		return x.EndHash
+	}
+	return 0
+}
+
 // SplitRequest asks the leader to split a partition, and returns when the split is applied.
 type SplitRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -1543,7 +1615,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1555,7 +1627,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1568,7 +1640,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SplitRequest) GetPartitionId() uint64 {
@@ -1602,7 +1674,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1686,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1699,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SplitResponse) GetLeft() *Route {
@@ -1660,7 +1732,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1672,7 +1744,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1685,7 +1757,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *MoveRequest) GetPartitionId() uint64 {
@@ -1726,7 +1798,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1738,7 +1810,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1751,7 +1823,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *TransferLeaderRequest) GetPartitionId() uint64 {
@@ -1777,7 +1849,7 @@ type PartitionRequest struct {
 
 func (x *PartitionRequest) Reset() {
 	*x = PartitionRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +1861,7 @@ func (x *PartitionRequest) String() string {
 func (*PartitionRequest) ProtoMessage() {}
 
 func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +1874,7 @@ func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRequest.ProtoReflect.Descriptor instead.
 func (*PartitionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PartitionRequest) GetPartitionId() uint64 {
@@ -1841,7 +1913,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1853,7 +1925,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1866,7 +1938,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ReplicaReport) GetRoute() *Route {
@@ -1973,7 +2045,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1985,7 +2057,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1998,7 +2070,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReplicaChecksum) GetNodeId() uint64 {
@@ -2043,7 +2115,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2127,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2140,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *CheckResponse) GetIndex() uint64 {
@@ -2110,7 +2182,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2122,7 +2194,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,7 +2207,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecoverRequest) GetPartitionId() uint64 {
@@ -2164,7 +2236,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2248,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2261,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RecoverResponse) GetRoute() *Route {
@@ -2214,7 +2286,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2226,7 +2298,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2239,7 +2311,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{28}
 }
 
 var File_internal_protocol_pb_partition_proto protoreflect.FileDescriptor
@@ -2324,7 +2396,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\x7f\n" +
 	"\vGetResponse\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.telwick.internal.GetResultR\aresults\x129\n" +
-	"\twatermark\x18\x02 \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\"\xf9\x02\n" +
+	"\twatermark\x18\x02 \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\"\xaf\x03\n" +
 	"\vPageRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
@@ -2335,12 +2407,13 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x12\x1b\n" +
 	"\tclient_id\x18\a \x01(\x06R\bclientId\x12\x16\n" +
 	"\x06verify\x18\b \x01(\bR\x06verify\x12#\n" +
-	"\rvalue_digests\x18\t \x01(\bR\fvalueDigests\x122\n" +
+	"\rvalue_digests\x18\t \x01(\bR\fvalueDigests\x124\n" +
+	"\x16lists_cached_intervals\x18\r \x01(\bR\x14listsCachedIntervals\x122\n" +
 	"\x15accepts_symbol_blocks\x18\x0e \x01(\bR\x13acceptsSymbolBlocks\x12C\n" +
 	"\rknown_symbols\x18\x0f \x03(\v2\x1e.telwick.internal.KnownSymbolsR\fknownSymbols\"?\n" +
 	"\fKnownSymbols\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x06R\atableId\x12\x14\n" +
-	"\x05codes\x18\x02 \x01(\fR\x05codes\"\xa7\x02\n" +
+	"\x05codes\x18\x02 \x01(\fR\x05codes\"\xf4\x02\n" +
 	"\n" +
 	"PageHeader\x12-\n" +
 	"\x05error\x18\x01 \x01(\v2\x17.telwick.internal.ErrorR\x05error\x12\x1d\n" +
@@ -2351,7 +2424,12 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\tbody_size\x18\x05 \x01(\rR\bbodySize\x12/\n" +
 	"\x06routes\x18\x06 \x03(\v2\x17.telwick.internal.RouteR\x06routes\x129\n" +
 	"\twatermark\x18\b \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\x12\x1a\n" +
-	"\bchecksum\x18\x0f \x01(\x06R\bchecksum\"c\n" +
+	"\bchecksum\x18\x0f \x01(\x06R\bchecksum\x12K\n" +
+	"\x10cached_intervals\x18\r \x03(\v2 .telwick.internal.CachedIntervalR\x0fcachedIntervals\"J\n" +
+	"\x0eCachedInterval\x12\x1d\n" +
+	"\n" +
+	"start_hash\x18\x01 \x01(\x06R\tstartHash\x12\x19\n" +
+	"\bend_hash\x18\x02 \x01(\x06R\aendHash\"c\n" +
 	"\fSplitRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x1a\n" +
@@ -2442,7 +2520,7 @@ func file_internal_protocol_pb_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_protocol_pb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_protocol_pb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_protocol_pb_partition_proto_goTypes = []any{
 	(Role)(0),                     // 0: telwick.internal.Role
 	(Code)(0),                     // 1: telwick.internal.Code
@@ -2464,17 +2542,18 @@ var file_internal_protocol_pb_partition_proto_goTypes = []any{
 	(*PageRequest)(nil),           // 17: telwick.internal.PageRequest
 	(*KnownSymbols)(nil),          // 18: telwick.internal.KnownSymbols
 	(*PageHeader)(nil),            // 19: telwick.internal.PageHeader
-	(*SplitRequest)(nil),          // 20: telwick.internal.SplitRequest
-	(*SplitResponse)(nil),         // 21: telwick.internal.SplitResponse
-	(*MoveRequest)(nil),           // 22: telwick.internal.MoveRequest
-	(*TransferLeaderRequest)(nil), // 23: telwick.internal.TransferLeaderRequest
-	(*PartitionRequest)(nil),      // 24: telwick.internal.PartitionRequest
-	(*ReplicaReport)(nil),         // 25: telwick.internal.ReplicaReport
-	(*ReplicaChecksum)(nil),       // 26: telwick.internal.ReplicaChecksum
-	(*CheckResponse)(nil),         // 27: telwick.internal.CheckResponse
-	(*RecoverRequest)(nil),        // 28: telwick.internal.RecoverRequest
-	(*RecoverResponse)(nil),       // 29: telwick.internal.RecoverResponse
-	(*Empty)(nil),                 // 30: telwick.internal.Empty
+	(*CachedInterval)(nil),        // 20: telwick.internal.CachedInterval
+	(*SplitRequest)(nil),          // 21: telwick.internal.SplitRequest
+	(*SplitResponse)(nil),         // 22: telwick.internal.SplitResponse
+	(*MoveRequest)(nil),           // 23: telwick.internal.MoveRequest
+	(*TransferLeaderRequest)(nil), // 24: telwick.internal.TransferLeaderRequest
+	(*PartitionRequest)(nil),      // 25: telwick.internal.PartitionRequest
+	(*ReplicaReport)(nil),         // 26: telwick.internal.ReplicaReport
+	(*ReplicaChecksum)(nil),       // 27: telwick.internal.ReplicaChecksum
+	(*CheckResponse)(nil),         // 28: telwick.internal.CheckResponse
+	(*RecoverRequest)(nil),        // 29: telwick.internal.RecoverRequest
+	(*RecoverResponse)(nil),       // 30: telwick.internal.RecoverResponse
+	(*Empty)(nil),                 // 31: telwick.internal.Empty
 }
 var file_internal_protocol_pb_partition_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.Member.role:type_name -> telwick.internal.Role
@@ -2494,17 +2573,18 @@ var file_internal_protocol_pb_partition_proto_depIdxs = []int32{
 	7,  // 14: telwick.internal.PageHeader.error:type_name -> telwick.internal.Error
 	6,  // 15: telwick.internal.PageHeader.routes:type_name -> telwick.internal.Route
 	12, // 16: telwick.internal.PageHeader.watermark:type_name -> telwick.internal.Watermark
-	6,  // 17: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
-	6,  // 18: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
-	6,  // 19: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
-	26, // 20: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
-	6,  // 21: telwick.internal.RecoverRequest.routes:type_name -> telwick.internal.Route
-	6,  // 22: telwick.internal.RecoverResponse.route:type_name -> telwick.internal.Route
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	20, // 17: telwick.internal.PageHeader.cached_intervals:type_name -> telwick.internal.CachedInterval
+	6,  // 18: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
+	6,  // 19: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
+	6,  // 20: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
+	27, // 21: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
+	6,  // 22: telwick.internal.RecoverRequest.routes:type_name -> telwick.internal.Route
+	6,  // 23: telwick.internal.RecoverResponse.route:type_name -> telwick.internal.Route
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_partition_proto_init() }
@@ -2518,7 +2598,7 @@ func file_internal_protocol_pb_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_partition_proto_rawDesc), len(file_internal_protocol_pb_partition_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -56,6 +56,8 @@ type Config struct {
 	ClusterID string
 	Scheduler *admission.Scheduler
 	Source    Source
+	// ListCachedIntervals is storage.Engine.ListCachedIntervals.
+	ListCachedIntervals func() []position.Interval
 	// Metrics, which may be nil, receives the metrics of pages and of the scheduler.
 	Metrics prometheus.Registerer
 }
@@ -106,6 +108,9 @@ func (c *connection) readRequest(timeout time.Duration) error {
 
 // serveRequest answers c.request. An error ends the connection.
 func (c *connection) serveRequest(ctx context.Context) error {
+	if c.request.ListsCachedIntervals {
+		return c.sendCachedIntervals(ctx)
+	}
 	interval, err := validateRequest(&c.request)
 	if err != nil {
 		return c.sendError(err)

@@ -1,0 +1,64 @@
+package kvclient
+
+import (
+	"sync"
+	"time"
+
+	"github.com/telwick/telwick/internal/protocol/directory"
+)
+
+const (
+	minAutomaticReaders = 2
+	// MaxAutomaticReaders bounds the memory of a job without ParallelOptions.Workers: a reader holds one page,
+	// of at most 6 MiB with its decoded records.
+	MaxAutomaticReaders = 64
+	// readersPerNode keep a nearby node busy. A distant one needs another for each pageServiceTime of
+	// the round trip.
+	readersPerNode  = 3
+	pageServiceTime = 5 * time.Millisecond
+	// targetPageLatency is what a page may take beyond two round trips. A longer time shows a queue,
+	// at the nodes or on the client's link, that more readers would only lengthen.
+	targetPageLatency = 150 * time.Millisecond
+	minReaderWindow   = 100 * time.Millisecond
+)
+
+// readerController chooses the number of readers of a job, by Little's law; see journal/shared-scans.md.
+type readerController struct {
+	table    *directory.Table
+	minCount int
+
+	mu    sync.Mutex
+	count int
+	// A window of measurement lasts for about one page of each reader.
+	windowStart time.Time
+	pageCount   int
+	latencySum  time.Duration
+}
+
+func newReaderController(table *directory.Table, isRateLimited bool) *readerController {
+	c := &readerController{table: table, minCount: minAutomaticReaders, count: DefaultWorkers, windowStart: time.Now()}
+	if isRateLimited {
+		// Such a job floods nobody, and cannot make up for a slow page without pages read ahead.
+		c.minCount = DefaultWorkers
+	}
+	return c
+}
+
+// observePage returns the number of readers after a page whose read took latency.
+func (c *readerController) observePage(latency, roundTripTime time.Duration) int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.pageCount++
+	c.latencySum += latency
+	elapsed := time.Since(c.windowStart)
+	if c.pageCount < max(c.count, DefaultWorkers) || elapsed < minReaderWindow {
+		return c.count
+	}
+	// Readers that wait for a handler or for the rate limit have no request in flight.
+	twiceInFlight := int(2 * c.latencySum / elapsed)
+	atTargetLatency := int(time.Duration(c.pageCount) * (targetPageLatency + 2*roundTripTime) / elapsed)
+	clusterLimit := len(c.table.ListNodes()) * (readersPerNode + int(roundTripTime/pageServiceTime))
+	c.count = max(min(twiceInFlight+1, atTargetLatency+1, clusterLimit, MaxAutomaticReaders), c.minCount)
+	c.windowStart, c.pageCount, c.latencySum = time.Now(), 0, 0
+	return c.count
+}
