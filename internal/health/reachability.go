@@ -1,18 +1,18 @@
 package health
 
-// A node counts as blocked after blockingRoundCount consecutive rounds that say so, and as
-// reachable again after clearingRoundCount.
+// A node counts as blocked after blockingFailureCount failures in consecutive rounds that say so,
+// and as reachable again after clearingRoundCount rounds.
 const (
-	blockingRoundCount = 2
-	clearingRoundCount = 3
+	blockingFailureCount = 2
+	clearingRoundCount   = 3
 )
 
 // Reachability decides whether other nodes can open connections to this one. The node cannot see
 // that by itself, since replication also works over the connections that it has opened.
 type Reachability struct {
 	blockedNodeIDs []uint64
-	// contraryRoundCount counts the consecutive rounds that contradict blockedNodeIDs.
-	contraryRoundCount int
+	// contraryCount counts the consecutive failures or rounds that contradict blockedNodeIDs.
+	contraryCount int
 }
 
 // AddRound takes the answers of the nodes that were asked to connect. The majority decides, and a
@@ -21,13 +21,13 @@ func (r *Reachability) AddRound(failedNodeIDs []uint64, successCount int) {
 	if len(failedNodeIDs)+successCount == 0 {
 		return
 	}
-	requiredCount := blockingRoundCount
+	requiredCount := blockingFailureCount
 	if len(failedNodeIDs) <= successCount {
 		failedNodeIDs, requiredCount = nil, clearingRoundCount
 	}
-	r.contraryRoundCount++
-	if isUnchanged := (failedNodeIDs == nil) == (r.blockedNodeIDs == nil); isUnchanged || r.contraryRoundCount >= requiredCount {
-		r.blockedNodeIDs, r.contraryRoundCount = failedNodeIDs, 0
+	r.contraryCount += max(len(failedNodeIDs), 1)
+	if isUnchanged := (failedNodeIDs == nil) == (r.blockedNodeIDs == nil); isUnchanged || r.contraryCount >= requiredCount {
+		r.blockedNodeIDs, r.contraryCount = failedNodeIDs, 0
 	}
 }
 

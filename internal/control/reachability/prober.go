@@ -22,9 +22,14 @@ const (
 	// dialTimeout covers one retransmission of a connection request.
 	dialTimeout = 1500 * time.Millisecond
 	callTimeout = dialTimeout + time.Second
-	// confirmingNodeCount nodes are asked after a round without a success.
-	confirmingNodeCount = 3
 )
+
+// rounds asks one node, and three unless that one connects at once. A blocked node so gives up its
+// leaderships within 5 s.
+var rounds = []struct {
+	nodeCount int
+	timeout   time.Duration
+}{{1, 300 * time.Millisecond}, {3, callTimeout}}
 
 // Config configures a Prober.
 type Config struct {
@@ -57,9 +62,9 @@ func (p *Prober) Run(ctx context.Context) {
 	var reachability health.Reachability
 	firstNodeID := p.config.NodeID + 1
 	for wakeup.Sleep(ctx, probeInterval) == nil {
-		for _, nodeCount := range []int{1, confirmingNodeCount} {
-			nodeIDs := p.chooseNodes(firstNodeID, nodeCount)
-			failedNodeIDs, succeededNodeIDs := p.requestDials(ctx, nodeIDs)
+		for _, round := range rounds {
+			nodeIDs := p.chooseNodes(firstNodeID, round.nodeCount)
+			failedNodeIDs, succeededNodeIDs := p.requestDials(ctx, nodeIDs, round.timeout)
 			reachability.AddRound(failedNodeIDs, len(succeededNodeIDs))
 			p.blockedNodeIDs.Store(new(reachability.ListBlockedNodeIDs()))
 			if len(succeededNodeIDs) > len(failedNodeIDs) {
@@ -90,8 +95,8 @@ func (p *Prober) chooseNodes(firstNodeID uint64, count int) (chosen []uint64) {
 }
 
 // requestDials omits the nodes that do not answer, as those of the first release never do.
-func (p *Prober) requestDials(ctx context.Context, nodeIDs []uint64) (failedNodeIDs, succeededNodeIDs []uint64) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+func (p *Prober) requestDials(ctx context.Context, nodeIDs []uint64, timeout time.Duration) (failedNodeIDs, succeededNodeIDs []uint64) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	responses, errs := rpc.CallEach(nodeIDs, func(nodeID uint64) (*pb.DialBackResponse, error) {
 		return rpc.CallNode(ctx, p.config.Router, nodeID, wire.MethodDialBack, &pb.NodeRequest{NodeId: p.config.NodeID})
