@@ -120,3 +120,25 @@ Two changes to tests were reviewed independently of their author.
   16% of them invalid, and on 60,000 that were padded to cross segments. It accepted none that the earlier search rejected. It rejected 40,288 that the earlier
   one accepted; the smallest have a condition on a version that nobody had returned. `TestCheckLinearizabilityEqualsExhaustiveSearch` keeps the comparison,
   and failed for each of four planted bugs.
+
+## The restart protocol
+
+The check now also reboots nodes, restarts them beside a dead one, clones them, and makes operator mistakes.
+
+| Commit | Faults | Minutes | Injected | Answered calls | Records in pages | Finished scans | Violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `d1a6705` | The new ones, without "old disks in turn" | 6 | 40 | 305,292 | 6.1 million | 959 | 0 |
+| `44c002f` | All | 9 | 92 | 519,760 | 8.5 million | 1,341 | 0 |
+| `fa641ce` | All | 11 | 130 | 1,122,893 | 16.7 million | 2,604 | 0 |
+
+Random faults found none of the faults below. Each came from a directed run on real processes, most after reading the rules.
+
+| Steps | Result | Outcome |
+| --- | --- | --- |
+| Restore three of four disks one after another, each after the last is repaired | 69 of 200 writes lost | Fixed. "old disks in turn" fails on `d1a6705` in its first round |
+| Restore a witness that holds no replica, and then a voter; or restore one zone | 200 of 200 lost | Fixed: `restart-protocol.md` |
+| An old disk without its lineage file | 200 of 200 lost | Fixed |
+| A restart beside a dead node and one with a blocked port | 4 of 20 partitions wait | Fixed |
+| Two of five nodes are cut off for a minute, and one of them dies | 6 of 20 partitions wait | Fixed |
+| The controller's port is blocked, and the node that it asks for a connection dies | It marks every node as down, and stays the controller | Fixed: down nodes are asked last |
+| Three nodes: a reboot in the first minute of an outage, or a second failure as a longer one ends. Any size: a reboot of all, with one missing | Partitions wait | Stated in `docs/restarts.md` and `docs/guarantees.md` |
