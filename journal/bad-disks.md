@@ -63,6 +63,16 @@ An overlay file system and a read-only engine were both considered. A directory 
 lets the real engine and state machine replay the log, with its conditions, duplicates and splits. Uncommitted entries are
 applied too, because a follower's commit index lags the acknowledgements.
 
-Without a manifest, the tables of an interrupted flush look current. Its first table has the applied indexes and a later one the rows, so
-salvage can skip log entries whose rows were never written. It warns that records may be outdated. The test of a truncated manifest failed once with outdated values while the node
-was still flushing, and did not fail again in 86 runs, so that cause is inferred.
+Without a manifest, salvage first took every table in the directory as current, and its test once exported outdated values. A copy of the directory at each
+file operation of a flush or a compaction shows two causes:
+
+- An interrupted flush has written its first table, with the applied indexes, and not the later one with the rows. Salvage then skipped those log entries.
+- A compaction resets sequence numbers to 0. An obsolete table that a view still holds then looks newer than its successor.
+
+| Option | Verdict |
+| --- | --- |
+| Ignore the last flush if the log covers it | Nothing tells which tables form one flush, and the second cause remains |
+| A marker file for each unused table | The markers of one flush do not change atomically |
+| **A list of the current tables** (kept) | One more sync for each flush or compaction. It also reveals a missing table |
+
+The list is written before any commit is reported durable. Without it, salvage trusts no applied index, and orders records by their own versions.

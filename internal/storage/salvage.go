@@ -40,29 +40,15 @@ func OpenSalvaged(options SalvageOptions) (*Engine, error) {
 	}
 	options.OnProblem(fmt.Errorf("%w; reading the store's files one by one, so records may be missing or outdated", err))
 
-	var unreadable []error
-	rebuildDeltas := func(deltaOptions deltastore.Options) (*deltastore.Store, error) {
-		unreadable = nil
-		return deltastore.OpenRebuiltCopy(source, deltaOptions, func(err error) { unreadable = append(unreadable, err) })
-	}
-	// If only the manifest is lost, the tables still hold the newest segment table.
 	if errors.Is(err, deltastore.ErrNoManifest) {
-		engine, err = options.openCopy("rebuilt", rebuildDeltas)
-		if err == nil && len(unreadable) == 0 {
-			return engine, nil
-		}
-		if err == nil {
-			err = engine.Close()
-		}
-		if err != nil && !isDataLoss(err) {
-			return nil, err
+		engine, err = options.openCopy("listed", func(deltaOptions deltastore.Options) (*deltastore.Store, error) {
+			return deltastore.OpenListedCopy(source, deltaOptions)
+		})
+		if !isDataLoss(err) {
+			return engine, err
 		}
 	}
-	engine, err = options.mergeAllFiles(rebuildDeltas)
-	for _, err := range unreadable {
-		options.OnProblem(err)
-	}
-	return engine, err
+	return options.mergeAllFiles(source)
 }
 
 func isDataLoss(err error) bool {
@@ -129,14 +115,14 @@ func (o *SalvageOptions) listBlockFiles() (paths []string, err error) {
 }
 
 // mergeAllFiles returns a new engine with the newest version of each key in any block file or table.
-func (o *SalvageOptions) mergeAllFiles(rebuildDeltas func(deltastore.Options) (*deltastore.Store, error)) (*Engine, error) {
+func (o *SalvageOptions) mergeAllFiles(tableDirectory string) (*Engine, error) {
 	engine, err := Open(Options{Directory: filepath.Join(o.WorkDirectory, "merged")})
 	if err != nil {
 		return nil, err
 	}
 	deltaOptions := engine.options.buildDeltaOptions(engine.sizes)
 	deltaOptions.Directory, deltaOptions.BeforeFlush = filepath.Join(o.WorkDirectory, "rows"), func() error { return nil }
-	deltas, err := rebuildDeltas(deltaOptions)
+	deltas, err := deltastore.OpenMergedCopy(tableDirectory, deltaOptions, o.OnProblem)
 	if err == nil {
 		m := rowMerger{options: o, batch: engine.NewBatch()}
 		err = errors.Join(m.addBlockFiles(), m.addDeltas(deltas), m.batch.Commit(), deltas.Close())

@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"fmt"
 	"io/fs"
 	"maps"
@@ -10,7 +9,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -78,11 +76,6 @@ func writeAndKill(t *testing.T, cluster *testcluster.Cluster) (directory string,
 		return count("store/blocks") == len(values) && count("log")+count("store/pebble") == 0
 	})
 	require.NoError(t, cluster.Admin.SetSetting(t.Context(), "purge-after", "24h"))
-	testcluster.WaitUntil(t, "the store has stopped flushing", func() bool {
-		before := testcluster.ReadFiles(t, node.DataDirectory+"/v1/store/pebble")
-		time.Sleep(3 * time.Second)
-		return bytes.Equal(before, testcluster.ReadFiles(t, node.DataDirectory+"/v1/store/pebble"))
-	})
 
 	cluster.DeleteKeys(t, keys[2000:2005])
 	cluster.PutKeys(t, keys[2990:], func(int) []byte { return []byte("before the split") })
@@ -101,7 +94,6 @@ func writeAndKill(t *testing.T, cluster *testcluster.Cluster) (directory string,
 	require.Contains(t, output, "running server")
 	expected = scanValues(t, cluster)
 	require.NoError(t, node.Kill())
-	require.Zero(t, lastValues.CountIn(testcluster.ReadFiles(t, node.DataDirectory+"/v1/store")))
 	return node.DataDirectory, expected
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/telwick/telwick/internal/base/chanlock"
 	"github.com/telwick/telwick/internal/base/durable"
 	"github.com/telwick/telwick/internal/storage/storeerr"
 )
@@ -27,6 +28,7 @@ type directory struct {
 	fs         vfs.FS
 	path       string
 	syncedSize vfs.File
+	tables     tableList
 }
 
 // recoverDirectory prepares path for pebble.Open, which deletes every table that the manifest does
@@ -53,7 +55,7 @@ func recoverDirectory(fs vfs.FS, path string, mustExist bool) (*directory, error
 	if err != nil {
 		return nil, err
 	}
-	d := &directory{fs: fs, path: path}
+	d := &directory{fs: fs, path: path, tables: tableList{lock: chanlock.New()}}
 	d.removeOptionsFiles(names)
 	return d, d.resetSyncedSize(fs.PathBase(description.ManifestFilename), len(manifest))
 }
@@ -79,7 +81,8 @@ func recoverManifest(fs vfs.FS, path string) ([]byte, error) {
 // resetSyncedSize durably drops the size of a manifest that never became current, whose name
 // Pebble may use again.
 func (d *directory) resetSyncedSize(manifestName string, size int) (err error) {
-	if d.syncedSize, err = d.fs.Create(d.fs.PathJoin(d.path, syncedSizeName), vfs.WriteCategoryUnspecified); err != nil {
+	d.syncedSize, err = d.createFile(syncedSizeName)
+	if err != nil {
 		return err
 	}
 	err = errors.Join(durable.WriteAt(d.syncedSize, encodeSyncedSize(manifestName, uint64(size)), 0), durable.SyncDirectory(d.fs, d.path))
@@ -87,6 +90,10 @@ func (d *directory) resetSyncedSize(manifestName string, size int) (err error) {
 		return errors.Join(err, d.close())
 	}
 	return nil
+}
+
+func (d *directory) createFile(name string) (vfs.File, error) {
+	return d.fs.Create(d.fs.PathJoin(d.path, name), vfs.WriteCategoryUnspecified)
 }
 
 // removeOptionsFiles deletes Pebble's record of its last options. It holds nothing that this
@@ -108,7 +115,7 @@ func (d *directory) wrapCreatedFile(path string, file vfs.File) vfs.File {
 }
 
 // close follows the closing of the database.
-func (d *directory) close() error { return d.syncedSize.Close() }
+func (d *directory) close() error { return errors.Join(d.syncedSize.Close(), d.tables.close()) }
 
 // classifyOpenError adds ErrCorrupt to an error of pebble.Open if a file is missing or has the wrong size.
 func (d *directory) classifyOpenError(cause error, options *pebble.Options) error {

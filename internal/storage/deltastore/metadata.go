@@ -38,6 +38,7 @@ func (s *Store) ReadDurableMetadata(name string) (map[uint64][]byte, error) {
 			values[partitionID] = bytes.Clone(value)
 		}
 	})
+	s.updateTableList()
 	// After a failure, Pebble reports flushes that never reached the disk.
 	return values, errors.Join(err, s.Err())
 }

@@ -42,9 +42,9 @@ type monitor struct {
 	hasNewError     atomic.Bool
 }
 
-func (m *monitor) run(measureLevel0 func()) {
+func (m *monitor) run(onTablesChanged func()) {
 	for {
-		measureLevel0()
+		onTablesChanged()
 		// Pebble stops compacting around a corrupt table, or keeps reading it. Unless rebuilding its
 		// replicas drops the table whole, flushes and then all writes stall.
 		if cause := m.lastCorruption.Load(); cause != nil && (m.backlog.GetLevel() >= admission.BacklogSlowsWrites || m.corruptionCount.Load() >= maxBackgroundCorruptions) {

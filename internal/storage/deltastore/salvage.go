@@ -14,6 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
+
+	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/storage/storeerr"
 )
 
 // ErrNoManifest reports that OpenLinkedCopy cannot tell which tables are current.
@@ -93,16 +96,33 @@ func createMissingTables(fs vfs.FS, directory string) error {
 	return errors.Join(err, db.Close())
 }
 
-// OpenRebuiltCopy creates a database with the readable contents of the tables at source, without
-// their manifest. It cannot notice a missing table, and passes the others' errors to onUnreadable.
-func OpenRebuiltCopy(source string, options Options, onUnreadable func(error)) (*Store, error) {
+// OpenListedCopy creates a database with the contents of the one at source, from its table list
+// instead of its manifest. It fails unless every listed table is readable.
+func OpenListedCopy(source string, options Options) (*Store, error) {
+	names, err := readTableList(options.FS, source)
+	if err != nil {
+		return nil, err
+	}
+	return createCopy(options, func(s *Store) error {
+		for _, name := range names {
+			if err := visitTable(options.FS, options.FS.PathJoin(source, name), s.applyTableEntry); err != nil {
+				return storeerr.Classify(err)
+			}
+		}
+		return nil
+	})
+}
+
+// OpenMergedCopy creates a database with the newest version of each row in any readable table at source,
+// current or not. Its other keys may not match the rows. It passes the tables' errors to onUnreadable.
+func OpenMergedCopy(source string, options Options, onUnreadable func(error)) (*Store, error) {
 	fs := options.FS
 	names, err := fs.List(source)
 	if err != nil {
 		onUnreadable(err)
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return !isTablePath(name) })
-	// Of two versions of a key, the newer is in the table with the greater sequence numbers.
+	// A deletion marker has no version, so only the sequence numbers order it.
 	lastSequences := map[string]pebble.SeqNum{}
 	for _, name := range names {
 		// The second pass reports the error.
@@ -113,20 +133,47 @@ func OpenRebuiltCopy(source string, options Options, onUnreadable func(error)) (
 	slices.SortFunc(names, func(a, b string) int {
 		return cmp.Or(cmp.Compare(lastSequences[a], lastSequences[b]), compareFileNames(a, b))
 	})
+	return createCopy(options, func(s *Store) error {
+		for _, name := range names {
+			err := visitTable(fs, fs.PathJoin(source, name), func(key pebble.InternalKey, value []byte) {
+				if key.Kind() == pebble.InternalKeyKindRangeDelete || !s.hasNewerRow(key.UserKey, value) {
+					s.applyTableEntry(key, value)
+				}
+			})
+			if err != nil {
+				onUnreadable(fmt.Errorf("%s: %w", fs.PathJoin(source, name), err))
+			}
+		}
+		return nil
+	})
+}
+
+// createCopy creates a database, and loads what addEntries writes to it.
+func createCopy(options Options, addEntries func(*Store) error) (*Store, error) {
 	options.MustExist = false
 	s, err := Open(options)
 	if err != nil {
 		return nil, err
 	}
-	for _, name := range names {
-		if err := visitTable(fs, fs.PathJoin(source, name), s.applyTableEntry); err != nil {
-			onUnreadable(fmt.Errorf("%s: %w", fs.PathJoin(source, name), err))
-		}
-	}
-	if err := errors.Join(s.checkFormatVersion(), s.loadEpoch()); err != nil {
+	if err := errors.Join(addEntries(s), s.checkFormatVersion(), s.loadEpoch()); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
 	return s, nil
+}
+
+// hasNewerRow reports whether key and value are a record of which the store has a later version. A
+// compaction resets sequence numbers, so an obsolete table can have greater ones than its successor.
+func (s *Store) hasNewerRow(key, value []byte) bool {
+	var row, stored block.Row
+	if key[0] != prefixRow || decodeRow(key, value, &row) != nil || row.Version == 0 {
+		return false
+	}
+	storedValue, closer, err := s.db.Get(key)
+	if err != nil {
+		return false
+	}
+	defer closer.Close()
+	return decodeRow(key, storedValue, &stored) == nil && stored.Version > row.Version
 }
 
 func (s *Store) applyTableEntry(key pebble.InternalKey, value []byte) {

@@ -109,7 +109,12 @@ func (s *Store) checkFormatVersion() error {
 
 // Start starts to measure the backlog and to compact ended epochs.
 func (s *Store) Start() {
-	s.background.Go(func() { s.monitor.run(s.measureLevel0) })
+	s.background.Go(func() {
+		s.monitor.run(func() {
+			s.measureLevel0()
+			s.updateTableList()
+		})
+	})
 	s.background.Go(s.runEpochCompactions)
 }
 
@@ -169,6 +174,7 @@ func (s *Store) Flush() error {
 	// Pebble retries a failed flush without end, so the wait also ends when the store fails.
 	select {
 	case <-flushed:
+		s.updateTableList()
 		s.finishedFlushCount = flushNumber
 	case <-s.status.ctx.Done():
 	}
