@@ -12,7 +12,7 @@ import (
 	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
-// createConnectionLimits derives the limits from --memory and the process's descriptor limit.
+// createConnectionLimits derives the limits from --memory and the process's descriptor limit, which it records.
 func (s *server) createConnectionLimits() (*connlimit.Set, error) {
 	descriptors := unix.Rlimit{Cur: math.MaxInt32}
 	if _, isTCP := s.config.Network.(wire.TCP); isTCP {
@@ -21,7 +21,8 @@ func (s *server) createConnectionLimits() (*connlimit.Set, error) {
 			return nil, fmt.Errorf("read the limit on open files: %w", err)
 		}
 	}
-	limits := connlimit.NewSet(int(min(descriptors.Cur, math.MaxInt32)), s.memory.connectionCount)
+	s.descriptorLimit = int(min(descriptors.Cur, math.MaxInt32))
+	limits := connlimit.NewSet(s.descriptorLimit, s.memory.connectionCount)
 	registerConnectionMetrics(limits, s.config.Registry)
 	if clientCount := limits.Clients.GetLimit(); clientCount < s.memory.connectionCount {
 		s.config.Logger.Info("the limit on open files lowers the connection limits", "open_files", descriptors.Cur, "client_connections", clientCount)

@@ -181,7 +181,9 @@ func (i *instance) openData() (err error) {
 	i.engine, err = storage.Open(storage.Options{
 		FS: fs, Directory: s.directory.getStatePath(storeDirectory), MemorySize: s.memory.storage, Scheduler: i.scheduler,
 		GetPurgeAfter: i.member.GetPurgeAfter, Log: i.log,
-		OnFatal: i.fail, OnCorruption: i.reportDamage, Logger: logger, Metrics: i.registry, Hooks: s.config.Hooks,
+		// Accepted connections take a half, and outgoing connections and the log the last quarter.
+		MaxOpenFiles: s.descriptorLimit / 4,
+		OnFatal:      i.fail, OnCorruption: i.reportDamage, Logger: logger, Metrics: i.registry, Hooks: s.config.Hooks,
 	})
 	if err != nil {
 		return fmt.Errorf("open the store: %w", err)

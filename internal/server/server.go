@@ -45,6 +45,7 @@ type server struct {
 	config               Config
 	memory               memoryPlan
 	connections          *connlimit.Set
+	descriptorLimit      int
 	serverTLS, clientTLS *tls.Config
 	directory            *dataDirectory
 	disk                 *diskmonitor.Monitor

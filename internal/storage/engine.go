@@ -107,7 +107,7 @@ func openParts(options Options, openDeltas func(deltastore.Options) (*deltastore
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
 	}
-	e.files = blockfile.NewSet(options.FS, options.FS.PathJoin(options.Directory, blockDirectory), options.MemorySize)
+	e.files = blockfile.NewSet(options.FS, options.FS.PathJoin(options.Directory, blockDirectory), options.MemorySize, options.MaxOpenFiles/2)
 	unsyncedFiles := e.files.NewSyncQueue()
 	deltaOptions := options.buildDeltaOptions(e.sizes)
 	deltaOptions.BeforeFlush = unsyncedFiles.Sync
@@ -127,7 +127,7 @@ func openParts(options Options, openDeltas func(deltastore.Options) (*deltastore
 	runner := sliceRunner{scheduler: options.Scheduler, deltas: e.deltas}
 	e.reader = &recordReader{table: e.table, deltas: e.deltas, files: e.files, runner: runner, sizes: e.sizes, metrics: metrics}
 	e.purger.reader = e.reader
-	e.ingester = newIngester(e.reader, unsyncedFiles, metrics, options.Logger)
+	e.ingester = newIngester(e.reader, unsyncedFiles, options.MaxOpenFiles/4, metrics, options.Logger)
 	e.compactor = &compactor{
 		table: e.table, deltas: e.deltas, files: e.files, reader: e.reader, sizes: e.sizes, metrics: metrics, hooks: options.Hooks, lock: chanlock.New(),
 	}
@@ -166,7 +166,8 @@ func (e *Engine) Close() (err error) {
 	e.closeOnce.Do(func() {
 		e.deltas.Stop()
 		e.background.Wait()
-		err = errors.Join(e.deltas.Close(), e.files.Close())
+		err = e.deltas.Close()
+		e.files.Close()
 	})
 	return err
 }

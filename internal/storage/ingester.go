@@ -27,6 +27,8 @@ type ingester struct {
 	unsynced *blockfile.SyncQueue
 	metrics  *metrics
 	logger   *slog.Logger
+	// Each unsynced file is open, so maxUnsyncedCount can be less than maxUnsyncedFiles.
+	maxUnsyncedCount int
 	// unmergedCount counts the files ingested since maintenance last looked for segments to merge.
 	unmergedCount atomic.Int32
 	// lastRunTime is when a run last became a file, in Unix nanoseconds.
@@ -42,8 +44,8 @@ type runMemory struct {
 	writer  *blockfile.Writer
 }
 
-func newIngester(reader *recordReader, unsynced *blockfile.SyncQueue, metrics *metrics, logger *slog.Logger) *ingester {
-	i := &ingester{reader: reader, unsynced: unsynced, metrics: metrics, logger: logger}
+func newIngester(reader *recordReader, unsynced *blockfile.SyncQueue, maxOpenCount int, metrics *metrics, logger *slog.Logger) *ingester {
+	i := &ingester{reader: reader, unsynced: unsynced, maxUnsyncedCount: min(maxOpenCount, maxUnsyncedFiles), metrics: metrics, logger: logger}
 	i.memory.New = func() any {
 		return &runMemory{encoder: block.Encoder{Codec: blockCodec}, writer: reader.files.NewWriter()}
 	}
@@ -51,7 +53,7 @@ func newIngester(reader *recordReader, unsynced *blockfile.SyncQueue, metrics *m
 }
 
 func (i *ingester) exceedsShare(share float64) bool {
-	return float64(i.unsynced.Len()) >= share*maxUnsyncedFiles || float64(i.unmergedCount.Load()) >= share*maxUnmergedFiles
+	return float64(i.unsynced.Len()) >= share*float64(i.maxUnsyncedCount) || float64(i.unmergedCount.Load()) >= share*maxUnmergedFiles
 }
 
 // runSyncs syncs new files until deltas stops, and fails it after an error.

@@ -15,10 +15,11 @@ import (
 )
 
 const (
-	defaultMemorySize  = 256 << 20
-	defaultSegmentSize = 48 << 20
-	minMemtableSize    = 4 << 20
-	maxMemtableSize    = 64 << 20
+	defaultMemorySize   = 256 << 20
+	defaultSegmentSize  = 48 << 20
+	defaultMaxOpenFiles = 2048
+	minMemtableSize     = 4 << 20
+	maxMemtableSize     = 64 << 20
 )
 
 // Options configures an Engine. Only Directory is required.
@@ -27,6 +28,8 @@ type Options struct {
 	Directory string
 	// MemorySize bounds caches, memtables and indexes, in bytes.
 	MemorySize int64
+	// MaxOpenFiles is divided among block files (a half), tables and unsynced runs (a quarter each).
+	MaxOpenFiles int
 	// Scheduler admits background work. If it is nil, that work runs at once.
 	Scheduler *admission.Scheduler
 	// GetPurgeAfter returns the time within which deleted and overwritten values leave the disk.
@@ -49,6 +52,9 @@ func (o *Options) setDefaults() {
 	}
 	if o.MemorySize <= 0 {
 		o.MemorySize = defaultMemorySize
+	}
+	if o.MaxOpenFiles <= 0 {
+		o.MaxOpenFiles = defaultMaxOpenFiles
 	}
 	if o.GetPurgeAfter == nil {
 		o.GetPurgeAfter = func() time.Duration { return defaultPurgeAfter }
@@ -88,6 +94,7 @@ func (o *Options) computeSizes() compaction.Sizes {
 func (o *Options) buildDeltaOptions(sizes compaction.Sizes) deltastore.Options {
 	return deltastore.Options{
 		FS: o.FS, Directory: o.FS.PathJoin(o.Directory, deltaDirectory), Scheduler: o.Scheduler, OnFatal: o.OnFatal, Logger: o.Logger,
+		MaxOpenTables: o.MaxOpenFiles / 4,
 		// The other half of the memory is for the record cache, block indexes and buffers.
 		CacheSize: o.Hooks.GetSize(testhook.TableCacheSize, max(o.MemorySize/2, 3*minMemtableSize)), MemtableSize: sizes.Memtable,
 	}

@@ -4,10 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
 	"github.com/telwick/telwick/internal/encoding/block"
@@ -23,13 +21,13 @@ type Summary struct {
 	BlockCount, RecordCount, RawSize uint32
 }
 
-// File is an immutable file of blocks. It is opened on first use and stays open.
+// File is an immutable file of blocks. Its index is read on first use and stays in memory.
 type File struct {
 	Summary
 	// NeedsConversion marks column blocks that no symbol table has been tried on. It is not stored.
 	NeedsConversion atomic.Bool
 
-	fs     vfs.FS
+	handle cachedHandle
 	path   string
 	tables *tableRegistry
 	// referenceCount counts segments (in the table, retired or staged), views and bodies.
@@ -41,8 +39,7 @@ type File struct {
 }
 
 type fileContents struct {
-	handle vfs.File
-	index  Index
+	index Index
 	// table is nil without symbol blocks. It may have more symbols than the codes that the file uses.
 	table *symbols.Table
 	codes *symbols.Set
@@ -97,36 +94,26 @@ func (f *File) GetLoadedIndex() *Index {
 	return nil
 }
 
-// open returns the handle and the index. It holds no lock during I/O, so callers may race.
+// open returns the index and the symbol table. It holds no lock during I/O, so callers may race.
 func (f *File) open() (*fileContents, error) {
 	if contents := f.contents.Load(); contents != nil {
 		return contents, nil
 	}
-	// Readers size their own reads. The kernel's readahead would be evicted before it is used.
-	handle, err := f.fs.Open(f.path, vfs.RandomReadsOption)
-	if errors.Is(err, os.ErrNotExist) {
-		err = fmt.Errorf("%w: %w", storeerr.ErrCorrupt, err)
-	}
-	if err != nil {
-		return nil, err
-	}
-	contents := &fileContents{handle: handle}
-	contents.index, err = f.readIndex(handle)
+	index, err := f.readIndex()
+	contents := &fileContents{index: index}
 	if err == nil {
 		err = f.readTable(contents)
 	}
 	if err != nil {
-		return nil, errors.Join(fmt.Errorf("read the index of %s: %w", f.path, err), handle.Close())
+		return nil, fmt.Errorf("read the index of %s: %w", f.path, err)
 	}
-	if !f.contents.CompareAndSwap(nil, contents) {
-		return f.contents.Load(), handle.Close()
-	}
-	return contents, nil
+	f.contents.CompareAndSwap(nil, contents)
+	return f.contents.Load(), nil
 }
 
-func (f *File) readIndex(handle vfs.File) (Index, error) {
+func (f *File) readIndex() (Index, error) {
 	encoded := make([]byte, f.IndexSize)
-	if err := readFullAt(handle, encoded, int64(f.IndexOffset)); err != nil {
+	if err := readFullAt(&f.handle, encoded, int64(f.IndexOffset)); err != nil {
 		return Index{}, err
 	}
 	if xxh3.Hash(encoded) != f.IndexChecksum {
@@ -142,7 +129,7 @@ func (f *File) readTable(contents *fileContents) error {
 		return nil
 	}
 	encoded := make([]byte, f.IndexOffset-offset)
-	if err := readFullAt(contents.handle, encoded, int64(offset)); err != nil {
+	if err := readFullAt(&f.handle, encoded, int64(offset)); err != nil {
 		return err
 	}
 	table, _, err := block.DecodeTable(encoded)
@@ -153,14 +140,7 @@ func (f *File) readTable(contents *fileContents) error {
 	return nil
 }
 
-func (f *File) close() error {
-	if contents := f.contents.Swap(nil); contents != nil {
-		return contents.handle.Close()
-	}
-	return nil
-}
-
-func readFullAt(handle vfs.File, buffer []byte, offset int64) error {
+func readFullAt(handle io.ReaderAt, buffer []byte, offset int64) error {
 	size, err := handle.ReadAt(buffer, offset)
 	switch {
 	case size == len(buffer):

@@ -87,7 +87,7 @@ func (r *Reader) read(blockIndex, size int) error {
 		r.buffer = r.decoder.Buffers.Get(size)
 	}
 	r.data, r.current = (*r.buffer)[:size], blockIndex
-	err := readFullAt(r.contents.handle, r.data, int64(r.contents.index.entries[blockIndex].Offset))
+	err := readFullAt(&r.file.handle, r.data, int64(r.contents.index.entries[blockIndex].Offset))
 	if err != nil {
 		r.data = nil
 	}

@@ -3,6 +3,7 @@ package blockfile
 import (
 	"encoding/binary"
 	"io"
+	"math"
 
 	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/symbols"
@@ -76,13 +77,14 @@ func isIndex(data []byte) bool {
 // RebuildIndex gives a file whose index is unreadable one for its leading intact blocks. Reads after
 // those fail. Nothing proves that the blocks are those of the summary, so only salvage may use it.
 func (f *File) RebuildIndex(tables SalvagedTables) error {
-	handle, err := f.fs.Open(f.path)
+	handle, err := f.handle.pin()
 	if err != nil {
 		return err
 	}
+	defer f.handle.unpin()
 	// Both calls end at the damage, which reads of the last block report.
-	content, _ := io.ReadAll(handle)
-	contents := &fileContents{handle: handle, index: newIndex()}
+	content, _ := io.ReadAll(io.NewSectionReader(handle, 0, math.MaxInt64))
+	contents := &fileContents{index: newIndex()}
 	contents.indexLeadingBlocks(content, tables)
 	f.contents.Store(contents)
 	return nil

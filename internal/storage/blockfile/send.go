@@ -18,11 +18,16 @@ func (r *Reader) PrepareSend(body *page.Body, first, limit int, mustVerify bool,
 	}
 	file, index := r.file, &r.contents.index
 	offset := int64(index.entries[first].Offset)
-	loadRange(r.contents.handle, offset, int64(index.SumSize(first, limit)), waitForDisk)
+	handle, err := file.handle.pin()
+	if err != nil {
+		return r.wrapError(err)
+	}
+	loadRange(handle, offset, int64(index.SumSize(first, limit)), waitForDisk)
 	// A failed send cannot tell the disk from the network, so the retry of that page finds out.
 	if mustVerify || file.suspectOffset.Load() == offset+1 {
 		for blockIndex := first; blockIndex < limit; blockIndex++ {
 			if _, _, err := r.ReadStored(blockIndex); err != nil {
+				file.handle.unpin()
 				return err
 			}
 		}
@@ -31,10 +36,11 @@ func (r *Reader) PrepareSend(body *page.Body, first, limit int, mustVerify bool,
 	// The blocks are cached now, and the page reads only those that it splices.
 	r.readSize, r.maxReadSize = 0, 0
 	file.Acquire()
-	body.SetFile(r.contents.handle, func(hasSendFailed bool) {
+	body.SetFile(handle, func(hasSendFailed bool) {
 		if hasSendFailed {
 			file.suspectOffset.Store(offset + 1)
 		}
+		file.handle.unpin()
 		file.Release()
 	})
 	return nil
@@ -55,7 +61,12 @@ func (f *File) IsBlockCached(blockIndex int) bool {
 	if err != nil {
 		return false
 	}
-	fd := contents.handle.Fd()
+	handle, err := f.handle.pin()
+	if err != nil {
+		return false
+	}
+	defer f.handle.unpin()
+	fd := handle.Fd()
 	return fd == vfs.InvalidFd || !blockingio.WouldReadBlock(fd, int64(contents.index.entries[blockIndex].Offset))
 }
 

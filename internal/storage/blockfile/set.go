@@ -31,6 +31,7 @@ type Set struct {
 	records   recordCache
 	readers   sync.Pool
 	tables    tableRegistry
+	handles   handleCache
 
 	mutex      sync.Mutex
 	byNumber   map[uint64]*File
@@ -38,8 +39,9 @@ type Set struct {
 }
 
 // NewSet returns an empty set, whose caches take a part of memorySize. It does no I/O.
-func NewSet(fs vfs.FS, directory string, memorySize int64) *Set {
+func NewSet(fs vfs.FS, directory string, memorySize int64, maxOpenCount int) *Set {
 	s := &Set{fs: fs, directory: directory, records: newRecordCache(memorySize / 8), byNumber: map[uint64]*File{}}
+	s.handles.fs, s.handles.maxOpenCount = fs, maxOpenCount
 	s.tables.byID = map[symbols.ID]weak.Pointer[symbols.Table]{}
 	readBuffers := bufferpool.New(int(min(memorySize/16, maxIdleReadBufferSize)))
 	s.readers.New = func() any { return &Reader{set: s, decoder: block.Decoder{Buffers: readBuffers}} }
@@ -79,7 +81,8 @@ func (s *Set) acquireNew() *File {
 func (s *Set) acquireLocked(summary Summary) *File {
 	file := s.byNumber[summary.Number]
 	if file == nil {
-		file = &File{Summary: summary, fs: s.fs, tables: &s.tables, path: s.fs.PathJoin(s.directory, fmt.Sprintf("%08d%s", summary.Number, Suffix))}
+		file = &File{Summary: summary, tables: &s.tables, path: s.fs.PathJoin(s.directory, fmt.Sprintf("%08d%s", summary.Number, Suffix))}
+		file.handle = cachedHandle{cache: &s.handles, path: file.path}
 		s.byNumber[summary.Number], s.lastNumber = file, max(s.lastNumber, summary.Number)
 	}
 	file.Acquire()
@@ -98,7 +101,7 @@ func (s *Set) RemoveUnreferenced() (err error) {
 	}
 	s.mutex.Unlock()
 	for _, file := range unreferenced {
-		err = errors.Join(err, file.close())
+		file.handle.close()
 		if removeErr := s.fs.Remove(file.path); !errors.Is(removeErr, os.ErrNotExist) {
 			err = errors.Join(err, removeErr)
 		}
@@ -107,13 +110,12 @@ func (s *Set) RemoveUnreferenced() (err error) {
 }
 
 // Close closes every file.
-func (s *Set) Close() (err error) {
+func (s *Set) Close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, file := range s.byNumber {
-		err = errors.Join(err, file.close())
+		file.handle.close()
 	}
-	return err
 }
 
 // GetLastNumber returns the greatest file number so far.

@@ -22,6 +22,9 @@ const (
 	// compactionSublevelCount flushes are merged into the earlier tables of their epoch at a time. Most epochs end sooner.
 	compactionSublevelCount = 12
 
+	// maxOpenTables bounds the memory of their readers.
+	maxOpenTables = 2000
+
 	unreachableThreshold = 1 << 20
 	tableBlockSize       = 32 << 10
 	pebbleFormat         = pebble.FormatValueSeparation
@@ -35,6 +38,8 @@ type Options struct {
 	MustExist bool
 	// CacheSize includes the memtables, which Pebble charges to its cache.
 	CacheSize, MemtableSize int64
+	// MaxOpenTables bounds the tables that stay open between reads. Pebble raises it to at least 64.
+	MaxOpenTables int
 	// Scheduler paces flushes and compactions.
 	Scheduler *admission.Scheduler
 	// BeforeFlush is called before any earlier commit becomes durable. An error fails the store.
@@ -53,6 +58,7 @@ func (s *Store) buildPebbleOptions(config *Options, compactions pebble.Compactio
 		FS:           &failStopFS{FS: config.FS, status: s.status, directory: s.directory, monitor: s.monitor, pacer: pacer, beforeFlush: config.BeforeFlush},
 		DisableWAL:   true,
 		CacheSize:    config.CacheSize,
+		MaxOpenFiles: min(config.MaxOpenTables, maxOpenTables),
 		MemTableSize: uint64(config.MemtableSize),
 		// Nothing interrupts Pebble's own stall, so waitWhileStalled replaces it.
 		MemTableStopWritesThreshold: unreachableThreshold,
