@@ -40,6 +40,7 @@ not be compared.`,
 	command.Flags().BoolVar(&flags.options.CheckValues, "check-values", false, "also report values that differ from the baseline")
 	command.Flags().BoolVar(&flags.options.AllowForeignBaseline, "allow-foreign-baseline", false, "accept a baseline of another cluster, as after a restore or a copy")
 	command.Flags().StringVar(&flags.reportPath, "report", "", "write the evidence to this JSON `FILE`")
+	addSegmentFlag(command, &flags.options.Segment)
 	addWorkersFlag(command, &flags.options.Workers, job.DefaultAuditWorkers)
 	requireFlags(command, "holds")
 	command.RunE = func(command *cobra.Command, _ []string) error { return flags.run(command) }

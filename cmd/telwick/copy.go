@@ -34,6 +34,7 @@ would remove more than both 1,000 keys and a tenth of the destination.`,
 	command.Flags().BoolVar(&options.Delete, "delete", false, "also remove the keys that the source lacks")
 	maxDeletes := command.Flags().Int64("max-deletes", 0, "let --delete remove up to `N` keys, in place of its default limit")
 	isDryRun := command.Flags().Bool("dry-run", false, "count what a whole pass would change, and change nothing; needs no --checkpoint")
+	addSegmentFlag(command, &options.Segment)
 	addWorkersFlag(command, &options.Workers, 0)
 	command.Flags().Lookup("workers").Usage += " (default 6 to 32, by the round trip)"
 	addRateFlag(command, &options.MaxRate)

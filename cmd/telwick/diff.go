@@ -30,6 +30,7 @@ It exits 1 if there is a difference.`,
 	flags := addJobFlags(command)
 	command.Flags().Lookup("endpoints").Hidden = true
 	var options job.DiffOptions
+	addSegmentFlag(command, &options.Segment)
 	addWorkersFlag(command, &options.Workers, kvclient.DefaultWorkers)
 	getSecondFlags := flags.addSecondClusterFlags(command, "cluster B")
 	command.RunE = func(command *cobra.Command, arguments []string) error {

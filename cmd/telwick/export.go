@@ -8,6 +8,7 @@ import (
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/kvclient"
 )
 
@@ -20,7 +21,10 @@ func newExportCommand() *cobra.Command {
 		Long: `Back up every record to a directory or to s3://BUCKET/PREFIX.
 
 The same command resumes an export after any interruption. manifest.json appears last. A
-destination that already holds a finished export is refused.`,
+destination that already holds a finished export is refused.
+
+With --segment, N processes on any hosts write to one destination. The last to finish writes
+manifest.json.`,
 		Args: cobra.NoArgs,
 	}
 	flags := addJobFlags(command)
@@ -31,6 +35,7 @@ destination that already holds a finished export is refused.`,
 	command.Flags().Lookup("workers").Usage += " (default 2 to 64, by the cluster and the throughput)"
 	addRateFlag(command, &options.MaxRate)
 	addCheckpointAgeFlag(command, &options.MaxCheckpointAge)
+	addSegmentFlag(command, &options.Segment)
 	requireFlags(command, "output")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if !options.Format.IsValid() {
@@ -42,13 +47,29 @@ destination that already holds a finished export is refused.`,
 		}
 		options.Progress = command.ErrOrStderr()
 		return flags.useClient(func(cluster *kvclient.Client) error {
-			manifest, err := job.Export(command.Context(), cluster, store, options)
+			result, err := job.Export(command.Context(), cluster, store, options)
 			if err != nil {
 				return classifyJobError(err, resumeAdvice)
 			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "exported %d records\n", manifest.RecordCount)
+			_, err = fmt.Fprintln(command.OutOrStdout(), formatExportResult(result, options.Segment))
 			return err
 		})
 	}
 	return command
+}
+
+func formatExportResult(result job.ExportResult, part segment.Segment) string {
+	text := fmt.Sprintf("exported %d records", result.RecordCount)
+	switch {
+	case part.IsWhole():
+		return text
+	case result.WasFinished:
+		text = fmt.Sprintf("segment %s was already exported", part)
+	default:
+		text += fmt.Sprintf(" of segment %s", part)
+	}
+	if result.UnfinishedSegmentCount > 0 {
+		return fmt.Sprintf("%s; unfinished segments: %d", text, result.UnfinishedSegmentCount)
+	}
+	return text + "; the export is finished"
 }

@@ -29,7 +29,7 @@ type checkedValue struct {
 // addValueChecks makes flag a checkedValue, if it holds strings or an integer.
 func addValueChecks(flag *pflag.Flag) {
 	isInteger := slices.Contains([]string{"int", "int64", "uint64"}, flag.Value.Type())
-	if isInteger || slices.Contains([]string{"string", "stringSlice"}, flag.Value.Type()) {
+	if isInteger || slices.Contains([]string{"string", "stringSlice", segmentValue{}.Type()}, flag.Value.Type()) {
 		flag.Value = checkedValue{Value: flag.Value, flag: flag, isInteger: isInteger}
 	}
 }

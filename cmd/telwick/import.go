@@ -38,6 +38,7 @@ value column. The last line of a repeated key wins. It exits 1 if the input has 
 	command.Flags().BoolVar(&options.AllowPartial, "allow-partial", false, "import the intact files of an unfinished or damaged export, and list the missing intervals")
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "count the keys that would be created and overwritten, and change nothing")
 	command.Flags().StringVar(&options.CheckpointPath, "checkpoint", "", "`FILE` that records progress (default in the user's cache directory)")
+	addSegmentFlag(command, &options.Segment)
 	addWorkersFlag(command, &options.Workers, kvclient.DefaultWorkers)
 	addRateFlag(command, &options.MaxRate)
 	addCheckpointAgeFlag(command, &options.MaxCheckpointAge)

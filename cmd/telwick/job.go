@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/telwick/telwick/internal/job/continuity"
+	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/kvclient"
 )
 
@@ -94,3 +95,17 @@ func addJobFlags(command *cobra.Command) *clientFlags {
 }
 
 const resumeAdvice = "Run the same command to resume."
+
+// segmentValue is a flag that holds I/N.
+type segmentValue struct{ *segment.Segment }
+
+func (v segmentValue) Set(text string) (err error) {
+	*v.Segment, err = segment.Parse(text)
+	return err
+}
+
+func (segmentValue) Type() string { return "I/N" }
+
+func addSegmentFlag(command *cobra.Command, target *segment.Segment) {
+	command.Flags().Var(segmentValue{target}, "segment", "do only part I of N equal parts of the job, counted from 0")
+}

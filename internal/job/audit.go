@@ -14,6 +14,7 @@ import (
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/progress"
+	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/job/textfile"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
@@ -22,8 +23,8 @@ import (
 const (
 	// DefaultAuditWorkers is high because scattered holds cost one round trip each.
 	DefaultAuditWorkers = 16
-	// auditSegmentCount divides an audit that reads no baseline.
-	auditSegmentCount = 256
+	// auditPartCount divides an audit that reads no baseline.
+	auditPartCount = 256
 	// maxExpectedKeys bounds the held keys that a worker collects before it reads the cluster.
 	maxExpectedKeys = 4096
 	// maxConfirmations bounds the point reads that a worker has in flight.
@@ -39,6 +40,8 @@ type AuditOptions struct {
 	// CheckValues also compares the values of held keys with the baseline.
 	CheckValues bool
 	Workers     int
+	// Segment is the part of the job that this process does.
+	Segment segment.Segment
 	// Progress may be nil.
 	Progress io.Writer
 }
@@ -95,24 +98,25 @@ func Audit(ctx context.Context, cluster *kvclient.Client, holdsFile io.Reader, o
 		if baseline := options.Baseline; baseline != nil && baseline.ClusterID != report.ClusterID && !options.AllowForeignBaseline {
 			return nil, newInputError("the baseline is of cluster %s, not %s: if the records were moved, pass --allow-foreign-baseline", baseline.ClusterID, report.ClusterID)
 		}
-		err = runMonitored(ctx, []*kvclient.Client{cluster}, func() error { return a.checkHolds(ctx) })
+		err = runMonitored(ctx, []*kvclient.Client{cluster}, options.Segment, func() error { return a.checkHolds(ctx) })
 	}
 	if err == nil {
-		report.UnmatchedHoldCount, err = a.reportUnmatchedHolds()
+		report.UnmatchedHoldCount, err = a.reportUnmatchedHolds(ctx)
 	}
 	report.EndTime, report.IsComplete, report.Totals = time.Now().UTC(), err == nil, a.totals
 	return report, err
 }
 
 func (a *auditor) checkHolds(ctx context.Context) error {
-	a.meter = progress.Start(a.options.Progress, "audit", 0)
+	interval := a.options.Segment.Interval()
+	a.meter = startMeter(a.options.Progress, "audit", a.options.Segment, interval)
 	defer a.meter.Stop()
 	// With the files of the baseline as parts, each file is read at most once.
-	parts := splitOrder(auditSegmentCount)
+	parts := a.options.Segment.Split(auditPartCount)
 	if a.options.CheckValues || len(a.holds.prefixes) > 0 {
 		parts = nil
-		for _, file := range a.options.Baseline.Files {
-			parts = append(parts, file.Interval)
+		for _, file := range a.options.Baseline.FindFiles(interval) {
+			parts = append(parts, file.Interval.Intersect(interval))
 		}
 	}
 	return processConcurrently(ctx, cmp.Or(a.options.Workers, DefaultAuditWorkers), parts, a.checkPart)
@@ -203,10 +207,39 @@ func (a *auditor) recordResults(keys []expectedKey) error {
 	return err
 }
 
-func (a *auditor) reportUnmatchedHolds() (count int64, err error) {
+// markUnmatchedHolds finds the prefixes that match nothing in the whole baseline. Only the segment
+// that holds the first position of a prefix decides that, so that the finding is printed once.
+func (a *auditor) markUnmatchedHolds(ctx context.Context) error {
+	own, undecidedCount := a.options.Segment.Interval(), 0
+	for prefix, hold := range a.holds.prefixes {
+		interval := position.OfPrefix([]byte(prefix))
+		hold.isUnmatched = hold.counts.Checked == 0 && own.Contains(interval.Start)
+		if hold.isUnmatched && own.End.Less(interval.End) {
+			undecidedCount++
+		}
+	}
+	if undecidedCount == 0 {
+		return nil
+	}
+	_, err := searchExport(ctx, a.options.Baseline, position.Interval{Start: own.End, End: position.End()}, func(key []byte) bool {
+		for hold := range a.holds.findPrefixesOf(key) {
+			if hold.isUnmatched {
+				hold.isUnmatched = false
+				undecidedCount--
+			}
+		}
+		return undecidedCount == 0
+	})
+	return err
+}
+
+func (a *auditor) reportUnmatchedHolds(ctx context.Context) (count int64, err error) {
+	if err := a.markUnmatchedHolds(ctx); err != nil {
+		return 0, err
+	}
 	var lines bytes.Buffer
 	for _, hold := range a.holds.inFileOrder {
-		if hold.isPrefix && hold.counts.Checked == 0 {
+		if hold.isUnmatched {
 			lines.Write(appendResultLine(lines.AvailableBuffer(), []byte(hold.position.Key()), "finding", "unmatched_hold"))
 			count++
 		}

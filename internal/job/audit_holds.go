@@ -17,8 +17,9 @@ type hold struct {
 	position position.Position
 	isPrefix bool
 	// lineNumber is that of its first occurrence.
-	lineNumber int
-	counts     HoldCounts
+	lineNumber  int
+	counts      HoldCounts
+	isUnmatched bool
 }
 
 // holdIndex finds holds by position and by key.

@@ -40,6 +40,7 @@ type AuditReport struct {
 	// IsComplete is false if some held keys may not have been compared.
 	IsComplete         bool            `json:"complete"`
 	ClusterID          string          `json:"cluster_id"`
+	Segment            string          `json:"segment,omitempty"`
 	StartTime          time.Time       `json:"start_time"`
 	EndTime            time.Time       `json:"end_time"`
 	HoldsSHA256        string          `json:"holds_sha256"`
@@ -66,6 +67,9 @@ func newAuditReport(holdsSHA256 string, holds *holdIndex, options AuditOptions) 
 	report := &AuditReport{
 		FormatVersion: reportFormatVersion, StartTime: time.Now().UTC(), HoldsSHA256: holdsSHA256,
 		CheckValues: options.CheckValues, HoldCount: len(holds.inFileOrder), holds: holds.inFileOrder,
+	}
+	if !options.Segment.IsWhole() {
+		report.Segment = options.Segment.String()
 	}
 	if export := options.Baseline; export != nil {
 		report.Baseline = &BaselineReport{export.Store.String(), export.ManifestSHA256, export.ClusterID, export.StartTime, export.EndTime}
@@ -110,8 +114,10 @@ func (r *AuditReport) getStatus(hold *hold) string {
 		return "violated"
 	case !r.IsComplete && (hold.isPrefix || counts.Checked == 0):
 		return "incomplete"
-	case counts.Checked == 0:
+	case hold.isUnmatched:
 		return "unmatched"
+	case counts.Checked == 0:
+		return "other_segment"
 	case r.CheckValues && counts.ValuesCompared < counts.Checked:
 		return "value_not_compared"
 	}

@@ -10,7 +10,9 @@ import (
 
 	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/job/continuity"
+	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
 )
@@ -37,6 +39,8 @@ type CopyOptions struct {
 	// MaxRate is in source records per second. Zero means no limit.
 	MaxRate          float64
 	MaxCheckpointAge time.Duration
+	// Segment is the part of the job that this process does.
+	Segment segment.Segment
 	// Progress may be nil.
 	Progress io.Writer
 }
@@ -63,7 +67,7 @@ func Copy(ctx context.Context, source, destination *kvclient.Client, options Cop
 	if err != nil {
 		return WriteCounts{}, err
 	}
-	state, sourceOptions := checkpoint.Copy, continuity.Options{Interval: position.All(), Advice: sourceRollbackAdvice}
+	state, sourceOptions := checkpoint.Copy, continuity.Options{Interval: options.Segment.Interval(), Advice: sourceRollbackAdvice}
 	if checkpoint.isResumed {
 		sourceOptions.Saved = continuity.GetSavedWatermarks(state.SourceWatermarks)
 	}
@@ -91,14 +95,19 @@ func PlanCopy(ctx context.Context, source, destination *kvclient.Client, options
 		return WriteCounts{}, err
 	}
 	c.reconciler.isDryRun = true
-	err = runMonitored(ctx, []*kvclient.Client{source, destination}, func() error { return c.copyIntervals(ctx, c.scan.Checkpoint.Unread) })
+	err = runMonitored(ctx, []*kvclient.Client{source, destination}, options.Segment, func() error { return c.copyIntervals(ctx, c.scan.Checkpoint.Unread) })
 	counts := c.reconciler.getCounts()
 	plan := WriteCounts{Written: counts.Created + counts.Changed, Skipped: counts.Unchanged}
 	if err == nil && options.Delete {
 		plan.Deleted = counts.Extra
-		keys := keyCounts{isSourceEmpty: plan.Written+plan.Skipped == 0, destination: counts.Changed + counts.Unchanged + counts.Extra, extra: counts.Extra}
-		if _, refusal := chooseDeletionLimit(keys, options.MaxDeletes); refusal != nil {
-			printNotice(options.Progress, "the pass would be refused: %v", refusal)
+		keys := keyCounts{destination: counts.Changed + counts.Unchanged + counts.Extra, extra: counts.Extra}
+		keys.isSourceEmpty, err = isClusterEmpty(ctx, source)
+		if err == nil {
+			_, err = newDeletionBudget(ctx, source, destination, keys, options)
+		}
+		if pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT) {
+			printNotice(options.Progress, "the pass would be refused: %v", err)
+			err = nil
 		}
 	}
 	return plan, err
@@ -118,10 +127,10 @@ func newCopier(ctx context.Context, source, destination *kvclient.Client, option
 	}
 	c := &copier{
 		source: source, destination: destination, reconciler: &reconciler{writer: newBatchWriter(destination, 0)}, progress: options.Progress,
-		runCount: pagesPerCopyWorker * cmp.Or(options.Workers, destinationWorkers),
+		segment: options.Segment, runCount: pagesPerCopyWorker * cmp.Or(options.Workers, destinationWorkers),
 		scan: kvclient.ParallelOptions{
 			// Each page fits in one run.
-			ScanOptions: kvclient.ScanOptions{PageBytes: pageSize, PageRecords: block.TargetRunRecords},
+			ScanOptions: kvclient.ScanOptions{Interval: new(options.Segment.Interval()), PageBytes: pageSize, PageRecords: block.TargetRunRecords},
 			// The age limit is for a resume, not for the later scans of one run.
 			Workers: cmp.Or(options.Workers, sourceWorkers), MaxRate: options.MaxRate, MaxCheckpointAge: math.MaxInt64,
 		},
@@ -140,7 +149,7 @@ func (c *copier) runPass(ctx context.Context, checkpoint *checkpointFile, source
 	save := func() error {
 		checkpoint.Scan.Unread, state.SourceWatermarks = c.remaining.listIntervals(), source.Summarize()
 		if budget := c.reconciler.deletions; budget != nil {
-			state.Deletions = &deletionState{Limit: budget.limit, Count: budget.earlierCount + c.reconciler.writer.deleted.Load()}
+			state.Deletions = &deletionState{Limit: budget.limit, PassLimit: budget.passLimit, Count: budget.earlierCount + c.reconciler.writer.deleted.Load()}
 		}
 		return checkpoint.save()
 	}

@@ -10,14 +10,13 @@ import (
 	"sync"
 
 	"github.com/telwick/telwick/internal/encoding/page"
-	"github.com/telwick/telwick/internal/job/progress"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
 )
 
-// checkSegmentCount bounds how much of the order one lost record makes a copy repeat.
-const checkSegmentCount = 256
+// checkPartCount bounds how much of the order one lost record makes a copy repeat.
+const checkPartCount = 256
 
 // versionStep gives the version counter of the positions from Start to the next step. Zero means
 // that it is unknown.
@@ -51,13 +50,13 @@ func (s startVersions) isWrittenDuringPass(row *page.Row) bool {
 // findLostIntervals returns the parts of copied in which the destination lacks a record that the
 // source has had since the pass began. Only keys and digests cross the network.
 func (c *copier) findLostIntervals(ctx context.Context, copied *position.Set, versions startVersions) (lost []position.Interval, err error) {
-	meter := progress.Start(c.progress, "check", 1-copied.Fraction())
+	meter := startMeter(c.progress, "check", c.segment, copied.Intervals()...)
 	defer meter.Stop()
 	var parts []position.Interval
 	for _, interval := range copied.Intervals() {
-		for _, segment := range splitOrder(checkSegmentCount) {
-			if segment.Overlaps(interval) {
-				parts = append(parts, segment.Intersect(interval))
+		for _, part := range c.segment.Split(checkPartCount) {
+			if part.Overlaps(interval) {
+				parts = append(parts, part.Intersect(interval))
 			}
 		}
 	}

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/telwick/telwick/internal/encoding/page"
-	"github.com/telwick/telwick/internal/job/progress"
+	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
@@ -44,35 +44,66 @@ func chooseDeletionLimit(counts keyCounts, maxDeletes *int64) (int64, error) {
 // deletionState is the part of a checkpoint that limits the deletions of all runs of a pass.
 type deletionState struct {
 	Limit int64 `json:"limit"`
-	Count int64 `json:"count"`
+	// PassLimit is the limit of all segments together.
+	PassLimit int64 `json:"pass_limit"`
+	Count     int64 `json:"count"`
 }
 
 // planDeletions counts the keys of both clusters, unless an earlier run has saved its result.
 func planDeletions(ctx context.Context, source, destination *kvclient.Client, saved *deletionState, options CopyOptions) (*deletionBudget, error) {
-	firstKey := &clusterCursor{cluster: source, unread: position.All(), options: kvclient.ScanOptions{KeysOnly: true, PageRecords: 1}}
-	defer firstKey.Close()
-	row, err := firstKey.Next(ctx)
-	counts := keyCounts{isSourceEmpty: row == nil}
-	if err == nil && saved == nil {
-		counts.destination, counts.extra, err = countExtraKeys(ctx, source, destination, options)
+	isSourceEmpty, err := isClusterEmpty(ctx, source)
+	counts := keyCounts{isSourceEmpty: isSourceEmpty}
+	if err == nil {
+		_, err = chooseDeletionLimit(counts, options.MaxDeletes)
 	}
 	if err != nil {
 		return nil, err
 	}
-	budget := &deletionBudget{}
-	budget.limit, err = chooseDeletionLimit(counts, options.MaxDeletes)
 	if saved != nil {
-		budget.limit, budget.earlierCount = *cmp.Or(options.MaxDeletes, &saved.Limit), saved.Count
+		budget := &deletionBudget{passLimit: *cmp.Or(options.MaxDeletes, &saved.PassLimit), earlierCount: saved.Count}
+		budget.limit = saved.Limit + (budget.passLimit-saved.PassLimit)/int64(options.Segment.GetProcessCount())
+		if options.Segment.IsWhole() {
+			budget.limit = *cmp.Or(options.MaxDeletes, &saved.Limit)
+		}
+		return budget, nil
 	}
-	return budget, err
+	counts.destination, counts.extra, err = countExtraKeys(ctx, source, destination, options)
+	if err != nil {
+		return nil, err
+	}
+	return newDeletionBudget(ctx, source, destination, counts, options)
+}
+
+func isClusterEmpty(ctx context.Context, cluster *kvclient.Client) (bool, error) {
+	firstKey := &clusterCursor{cluster: cluster, unread: position.All(), options: kvclient.ScanOptions{KeysOnly: true, PageRecords: 1}}
+	defer firstKey.Close()
+	row, err := firstKey.Next(ctx)
+	return row == nil, err
+}
+
+// newDeletionBudget gives a segment with the counts own an equal share of the limit. A segment that
+// needs more, as for one large tag, counts the whole order and decides as a single process would.
+func newDeletionBudget(ctx context.Context, source, destination *kvclient.Client, own keyCounts, options CopyOptions) (*deletionBudget, error) {
+	processCount := int64(options.Segment.GetProcessCount())
+	whole := keyCounts{isSourceEmpty: own.isSourceEmpty, destination: own.destination * processCount, extra: own.extra * processCount}
+	passLimit, err := chooseDeletionLimit(whole, options.MaxDeletes)
+	if err != nil && processCount > 1 {
+		printNotice(options.Progress, "segment %s would delete %d keys, more than its share of the limit: counting all segments", options.Segment, own.extra)
+		options.Segment = segment.Segment{}
+		whole.destination, whole.extra, err = countExtraKeys(ctx, source, destination, options)
+		if err == nil {
+			passLimit, err = chooseDeletionLimit(whole, options.MaxDeletes)
+		}
+	}
+	return &deletionBudget{limit: own.extra + (passLimit-whole.extra)/processCount, passLimit: passLimit}, err
 }
 
 func countExtraKeys(ctx context.Context, source, destination *kvclient.Client, options CopyOptions) (destinationCount, extraCount int64, err error) {
-	meter := progress.Start(options.Progress, "count deletions", 0)
+	meter := startMeter(options.Progress, "count deletions", options.Segment, options.Segment.Interval())
 	defer meter.Stop()
 	var total, extra atomic.Int64
 	scan, workerCount := kvclient.ScanOptions{KeysOnly: true, PageBytes: pageSize}, cmp.Or(options.Workers, kvclient.DefaultWorkers)
-	err = processConcurrently(ctx, workerCount, splitOrder(workerCount), func(ctx context.Context, interval position.Interval) error {
+	err = processConcurrently(ctx, workerCount, options.Segment.Split(workerCount), func(ctx context.Context, interval position.Interval) error {
 		tracker := intervalTracker{meter: meter, remaining: interval}
 		defer tracker.finish()
 		existing := &clusterCursor{cluster: destination, unread: interval, options: scan}
@@ -96,8 +127,8 @@ func countExtraKeys(ctx context.Context, source, destination *kvclient.Client, o
 // deletionBudget enforces the limit during a pass, whose source can lose keys after they were
 // counted. It is safe for concurrent use.
 type deletionBudget struct {
-	limit, earlierCount int64
-	reservedCount       atomic.Int64
+	limit, passLimit, earlierCount int64
+	reservedCount                  atomic.Int64
 }
 
 func (b *deletionBudget) reserve(keyCount int) error {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/page"
-	"github.com/telwick/telwick/internal/job/progress"
+	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
@@ -20,6 +20,7 @@ type copier struct {
 	reconciler          *reconciler
 	// scan.Checkpoint supplies everything but the unread intervals.
 	scan      kvclient.ParallelOptions
+	segment   segment.Segment
 	runCount  int
 	remaining remainingSet
 	progress  io.Writer
@@ -29,7 +30,7 @@ type copier struct {
 func (c *copier) copyIntervals(ctx context.Context, intervals []position.Interval) error {
 	c.remaining.add(intervals)
 	c.scan.Checkpoint.Unread = c.remaining.listIntervals()
-	meter := progress.Start(c.progress, "copy", c.scan.Checkpoint.Progress())
+	meter := startMeter(c.progress, "copy", c.segment, c.scan.Checkpoint.Unread...)
 	defer meter.Stop()
 	pipeline, ctx := newRunPipeline(ctx, c.runCount)
 	return pipeline.run(func() error {

@@ -12,12 +12,13 @@ import (
 	"github.com/telwick/telwick/internal/encoding/jsonl"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/progress"
+	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
 
 const (
-	// A segment that is ahead of the output waits once it holds maxPendingChunks chunks.
+	// A part that is ahead of the output waits once it holds maxPendingChunks chunks.
 	diffChunkSize    = 64 << 10
 	maxPendingChunks = 16
 	// progressStep is the number of records between two updates of a meter.
@@ -27,6 +28,8 @@ const (
 // DiffOptions configures Diff.
 type DiffOptions struct {
 	Workers int
+	// Segment is the part of the job that this process does.
+	Segment segment.Segment
 	// Progress may be nil.
 	Progress io.Writer
 }
@@ -40,28 +43,28 @@ func Diff(ctx context.Context, before, after Source, output io.Writer, options D
 			return 0, err
 		}
 	}
-	err = runMonitored(ctx, clusters, func() (err error) {
-		differenceCount, err = diffSegments(ctx, before, after, output, options)
+	err = runMonitored(ctx, clusters, options.Segment, func() (err error) {
+		differenceCount, err = diffParts(ctx, before, after, output, options)
 		return err
 	})
 	return differenceCount, err
 }
 
-func diffSegments(ctx context.Context, before, after Source, output io.Writer, options DiffOptions) (differenceCount int64, err error) {
-	meter := progress.Start(options.Progress, "diff", 0)
+func diffParts(ctx context.Context, before, after Source, output io.Writer, options DiffOptions) (differenceCount int64, err error) {
+	meter := startMeter(options.Progress, "diff", options.Segment, options.Segment.Interval())
 	defer meter.Stop()
 	workers, ctx := errgroup.WithContext(ctx)
-	var segments []chan []byte
-	for _, interval := range splitOrder(cmp.Or(options.Workers, kvclient.DefaultWorkers)) {
+	var parts []chan []byte
+	for _, interval := range options.Segment.Split(cmp.Or(options.Workers, kvclient.DefaultWorkers)) {
 		chunks := make(chan []byte, maxPendingChunks)
-		segments = append(segments, chunks)
+		parts = append(parts, chunks)
 		workers.Go(func() error {
 			defer close(chunks)
-			return diffSegment(ctx, before, after, interval, meter, chunks)
+			return diffPart(ctx, before, after, interval, meter, chunks)
 		})
 	}
 	workers.Go(func() error {
-		for _, chunks := range segments {
+		for _, chunks := range parts {
 			for chunk := range chunks {
 				differenceCount += int64(bytes.Count(chunk, []byte("\n")))
 				if _, err := output.Write(chunk); err != nil {
@@ -75,7 +78,7 @@ func diffSegments(ctx context.Context, before, after Source, output io.Writer, o
 	return differenceCount, err
 }
 
-func diffSegment(ctx context.Context, before, after Source, interval position.Interval, meter *progress.Meter, chunks chan<- []byte) error {
+func diffPart(ctx context.Context, before, after Source, interval position.Interval, meter *progress.Meter, chunks chan<- []byte) error {
 	var chunk []byte
 	sendChunk := func() error {
 		select {

@@ -15,8 +15,9 @@ import (
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/job/continuity"
-	"github.com/telwick/telwick/internal/job/progress"
+	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
 )
 
@@ -35,6 +36,8 @@ type ExportOptions struct {
 	// MaxRate is in records per second. Zero means no limit.
 	MaxRate          float64
 	MaxCheckpointAge time.Duration
+	// Segment is the part of the job that this process does.
+	Segment segment.Segment
 	// Progress may be nil.
 	Progress io.Writer
 }
@@ -59,20 +62,74 @@ type exporter struct {
 	isMerging bool
 }
 
-// Export writes every record of cluster to store, or resumes doing so.
-func Export(ctx context.Context, cluster *kvclient.Client, store blob.Store, options ExportOptions) (*archive.Manifest, error) {
-	checkpoint, err := cluster.NewCheckpoint(ctx, kvclient.ScanOptions{})
+// ExportResult describes a finished export, or one finished segment.
+type ExportResult struct {
+	// RecordCount covers all runs of the segment. It is 0 if WasFinished is set.
+	RecordCount int64
+	// WasFinished reports that an earlier run had finished the segment.
+	WasFinished bool
+	// UnfinishedSegmentCount is 0 once the manifest exists.
+	UnfinishedSegmentCount int
+}
+
+// Export writes every record of options.Segment to store, or resumes doing so.
+func Export(ctx context.Context, cluster *kvclient.Client, store blob.Store, options ExportOptions) (result ExportResult, err error) {
+	clusterID, err := cluster.GetClusterID(ctx)
 	if err != nil {
-		return nil, err
+		return result, err
 	}
-	run, monitor, err := startExportRun(ctx, cluster, store, checkpoint, options)
-	defer monitor.Stop()
+	header := archive.Header{Format: options.Format, ClusterID: clusterID, StartTime: time.Now().UTC(), SegmentCount: options.Segment.Count}
+	if !options.Segment.IsWhole() {
+		return exportSegment(ctx, cluster, store, header, options)
+	}
+	monitor := monitorExport(ctx, cluster, position.All(), nil)
+	defer func() { monitor.Stop() }()
+	header.Watermarks = monitor.Summarize()
+	var saved *watermark.Set
+	run, err := archive.StartRun(ctx, store, header, func(existing archive.Header) error {
+		saved = continuity.GetSavedWatermarks(existing.Watermarks)
+		return checkExportHeader(store, existing, header, options)
+	})
 	if err != nil {
-		return nil, err
+		return result, err
 	}
 	defer run.Close()
-	checkpoint.Unread = archive.FindMissing(run.Files).Intervals()
-	meter := progress.Start(options.Progress, "export", checkpoint.Progress())
+	if saved != nil {
+		monitor = monitorExport(ctx, cluster, position.All(), saved)
+	}
+	result.RecordCount, err = writeExportFiles(ctx, cluster, run, monitor, options)
+	return result, err
+}
+
+func monitorExport(ctx context.Context, cluster *kvclient.Client, interval position.Interval, saved *watermark.Set) *continuity.Monitor {
+	return continuity.Start(ctx, cluster, continuity.Options{
+		Interval: interval, Saved: saved,
+		Advice: "This export cannot be completed: start one with a new --output. `import --allow-partial` restores the records that it has.",
+	})
+}
+
+// checkExportHeader refuses to resume or join existing, unless it is the export that requested describes.
+func checkExportHeader(store blob.Store, existing, requested archive.Header, options ExportOptions) error {
+	switch {
+	case existing.Format != requested.Format:
+		return newInputError("cannot resume the export in %s: it has the format %s, not %s", store, existing.Format, requested.Format)
+	case existing.SegmentCount == 0 && requested.SegmentCount != 0:
+		return newInputError("cannot resume the export in %s: it was started without --segment", store)
+	case existing.SegmentCount != requested.SegmentCount:
+		return newInputError("cannot resume the export in %s: it needs --segment I/%d", store, existing.SegmentCount)
+	}
+	scan := kvclient.Checkpoint{ClusterID: existing.ClusterID, Interval: position.All(), StartTime: existing.StartTime}
+	return scan.Validate(requested.ClusterID, kvclient.ScanOptions{}, options.MaxCheckpointAge)
+}
+
+// writeExportFiles finishes run, and returns the number of records in all files of its segment.
+func writeExportFiles(ctx context.Context, cluster *kvclient.Client, run *archive.Run, monitor *continuity.Monitor, options ExportOptions) (int64, error) {
+	checkpoint, err := cluster.NewCheckpoint(ctx, kvclient.ScanOptions{})
+	if err != nil {
+		return 0, err
+	}
+	checkpoint.Unread = archive.FindMissingIn(run.Files, options.Segment.Interval()).Intervals()
+	meter := startMeter(options.Progress, "export", options.Segment, checkpoint.Unread...)
 	defer meter.Stop()
 
 	workerCount := cmp.Or(options.Workers, kvclient.DefaultWorkers)
@@ -83,7 +140,7 @@ func Export(ctx context.Context, cluster *kvclient.Client, store blob.Store, opt
 	e.uploads.SetLimit(workerCount)
 	scan := kvclient.ParallelOptions{
 		ScanOptions: kvclient.ScanOptions{PageBytes: pageSize, SkipCleanValues: options.Format == archive.FormatNative},
-		Workers:     options.Workers, HasLongVisits: true, Checkpoint: checkpoint, MaxCheckpointAge: options.MaxCheckpointAge, MaxRate: options.MaxRate,
+		Workers:     options.Workers, HasLongVisits: true, Checkpoint: checkpoint, MaxRate: options.MaxRate,
 	}
 	return e.finish(runWithCheckpoints(ctx, func(ctx context.Context) error {
 		return cluster.ScanParallel(ctx, scan, func(_ context.Context, page *kvclient.Page) error {
@@ -91,28 +148,6 @@ func Export(ctx context.Context, cluster *kvclient.Client, store blob.Store, opt
 			return e.appendPage(page)
 		})
 	}, e.saveProgress))
-}
-
-// startExportRun gives checkpoint the start time of a resumed export. It always returns a monitor.
-func startExportRun(ctx context.Context, cluster *kvclient.Client, store blob.Store, checkpoint *kvclient.Checkpoint, options ExportOptions) (*archive.Run, *continuity.Monitor, error) {
-	monitorOptions := continuity.Options{
-		Interval: position.All(),
-		Advice:   "This export cannot be completed: start one with a new --output. `import --allow-partial` restores the records that it has.",
-	}
-	monitor := continuity.Start(ctx, cluster, monitorOptions)
-	header := archive.Header{Format: options.Format, ClusterID: checkpoint.ClusterID, StartTime: checkpoint.StartTime, Watermarks: monitor.Summarize()}
-	run, err := archive.StartRun(ctx, store, header, func(existing archive.Header) error {
-		if existing.Format != header.Format {
-			return newInputError("cannot resume the export in %s: it has the format %s, not %s", store, existing.Format, header.Format)
-		}
-		checkpoint.ClusterID, checkpoint.StartTime = existing.ClusterID, existing.StartTime
-		monitorOptions.Saved = continuity.GetSavedWatermarks(existing.Watermarks)
-		return checkpoint.Validate(header.ClusterID, kvclient.ScanOptions{}, options.MaxCheckpointAge)
-	})
-	if err == nil && monitorOptions.Saved != nil {
-		monitor = continuity.Start(ctx, cluster, monitorOptions)
-	}
-	return run, monitor, err
 }
 
 // appendPage continues the file that ends where page starts, or starts a new one.
@@ -214,7 +249,7 @@ func (e *exporter) mergeRemainingFiles() error {
 }
 
 // finish ends the run once no page and no save is in progress.
-func (e *exporter) finish(scanErr, saveErr error) (*archive.Manifest, error) {
+func (e *exporter) finish(scanErr, saveErr error) (recordCount int64, err error) {
 	for _, file := range e.idle {
 		if saveErr != nil {
 			file.Abort()
@@ -231,14 +266,15 @@ func (e *exporter) finish(scanErr, saveErr error) (*archive.Manifest, error) {
 	default:
 		saveErr = e.mergeRemainingFiles()
 		if saveErr == nil {
-			return e.run.Finish(e.ctx)
+			_, err = e.run.Finish(e.ctx)
+			return archive.CountRecords(e.run.Files), err
 		}
 	}
 	if errors.Is(saveErr, archive.ErrFenced) {
-		return nil, errors.Join(saveErr, e.run.DiscardFiles(e.ctx))
+		return 0, errors.Join(saveErr, e.run.DiscardFiles(e.ctx))
 	}
 	if saveErr != nil {
-		return nil, fmt.Errorf("save progress: %w", saveErr)
+		return 0, fmt.Errorf("save progress: %w", saveErr)
 	}
-	return nil, scanErr
+	return 0, scanErr
 }

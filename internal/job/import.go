@@ -12,8 +12,10 @@ import (
 	"os"
 	"os/user"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
+	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
@@ -34,6 +36,8 @@ type ImportOptions struct {
 	// CheckpointPath defaults to a file in the user's cache directory. A finished import removes it.
 	CheckpointPath   string
 	MaxCheckpointAge time.Duration
+	// Segment is the part of the job that this process does.
+	Segment segment.Segment
 	// Progress may be nil.
 	Progress io.Writer
 }
@@ -45,26 +49,30 @@ type ImportResult struct {
 	// Compared counts the records of a dry run, or those that were checked after a resume or a recovery.
 	Compared  DifferenceCounts
 	IsResumed bool
+	// HasRecordsElsewhere reports that another segment is known to have a selected record.
+	HasRecordsElsewhere bool
 	// Missing holds the selected intervals that AllowPartial left out.
 	Missing []position.Interval
 }
 
 // IsEmpty reports whether the input had no selected record.
 func (r ImportResult) IsEmpty() bool {
-	return r.Written+r.Skipped+r.Compared.Created+r.Compared.Changed+r.Compared.Unchanged == 0
+	return !r.HasRecordsElsewhere && r.Written+r.Skipped+r.Compared.Created+r.Compared.Changed+r.Compared.Unchanged == 0
 }
 
 // importWriters holds the two ways in which an import stores records, which share one rate limit.
 type importWriters struct {
 	direct     *batchWriter
 	reconciler *reconciler
+	// hasRecordsElsewhere is set by a reader that leaves a selected record to another segment.
+	hasRecordsElsewhere *atomic.Bool
 }
 
 func newImportWriters(cluster *kvclient.Client, options ImportOptions) importWriters {
 	direct := newBatchWriter(cluster, options.MaxRate)
 	direct.isIfAbsent = options.IfAbsent
 	repairs := &batchWriter{cluster: cluster, isIfAbsent: options.IfAbsent, limiter: direct.limiter, window: direct.window}
-	return importWriters{direct: direct, reconciler: &reconciler{writer: repairs, prefix: options.Prefix, isDryRun: options.DryRun}}
+	return importWriters{direct: direct, hasRecordsElsewhere: new(atomic.Bool), reconciler: &reconciler{writer: repairs, prefix: options.Prefix, isDryRun: options.DryRun}}
 }
 
 // getFirstWriter returns the writer for the records that no run has written yet.
@@ -76,7 +84,7 @@ func (w importWriters) getFirstWriter() recordWriter {
 }
 
 func (w importWriters) getResult() ImportResult {
-	return ImportResult{WriteCounts: w.direct.getCounts(), Compared: w.reconciler.getCounts()}
+	return ImportResult{WriteCounts: w.direct.getCounts(), Compared: w.reconciler.getCounts(), HasRecordsElsewhere: w.hasRecordsElsewhere.Load()}
 }
 
 func (o *ImportOptions) getWorkerCount() int { return cmp.Or(o.Workers, kvclient.DefaultWorkers) }
@@ -85,8 +93,12 @@ func (o *ImportOptions) isSelected(key []byte) bool {
 	return bytes.HasPrefix(key, o.Prefix) && (len(o.Key) == 0 || bytes.Equal(key, o.Key))
 }
 
-// getInterval returns the smallest interval known to hold the selected keys.
 func (o *ImportOptions) getInterval() position.Interval {
+	return o.getSelectedInterval().Intersect(o.Segment.Interval())
+}
+
+// getSelectedInterval returns the smallest interval known to hold the selected keys of all segments.
+func (o *ImportOptions) getSelectedInterval() position.Interval {
 	if len(o.Key) == 0 {
 		return position.OfPrefix(o.Prefix)
 	}
@@ -105,6 +117,9 @@ func openImportCheckpoint(ctx context.Context, cluster *kvclient.Client, inputID
 		return nil, err
 	}
 	job := fmt.Sprintf("import(%s, key=%q, prefix=%q, if-absent=%t)", inputID, options.Key, options.Prefix, options.IfAbsent)
+	if !options.Segment.IsWhole() {
+		job += " in segment " + options.Segment.String()
+	}
 	checkpoint := &importCheckpoint{checkpointFile: checkpointFile{Job: job, Scan: start, path: options.CheckpointPath}}
 	if options.DryRun {
 		checkpoint.path = ""

@@ -3,6 +3,7 @@ package job
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -59,7 +60,21 @@ func ImportExport(ctx context.Context, cluster *kvclient.Client, export *archive
 			result.Missing = append(result.Missing, missing.Intersect(checkpoint.Scan.Interval))
 		}
 	}
+	if err == nil && result.IsEmpty() && !options.Segment.IsWhole() {
+		result.HasRecordsElsewhere, err = hasSelectedRecord(ctx, r.export, options)
+	}
 	return result, err
+}
+
+// hasSelectedRecord searches all segments. It skips damaged files, which their own segments report.
+func hasSelectedRecord(ctx context.Context, export *archive.Export, options ImportOptions) (bool, error) {
+	for _, file := range export.FindFiles(options.getSelectedInterval()) {
+		isFound, err := searchExport(ctx, export, file.Interval, options.isSelected)
+		if isFound || (err != nil && !errors.Is(err, archive.ErrDamaged)) {
+			return isFound, err
+		}
+	}
+	return false, nil
 }
 
 func newPartialExportError(cause error) error {
@@ -104,7 +119,7 @@ func (r *restorer) repairIntervals(ctx context.Context, intervals []position.Int
 }
 
 func (r *restorer) restoreIntervals(ctx context.Context, phase string, writer recordWriter, intervals []position.Interval) error {
-	meter := progress.Start(r.options.Progress, phase, 1-position.NewSet(intervals...).Fraction())
+	meter := startMeter(r.options.Progress, phase, r.options.Segment, intervals...)
 	defer meter.Stop()
 	var parts []position.Interval
 	for _, interval := range intervals {

@@ -54,10 +54,14 @@ func (t *textPass) writeRecords(ctx context.Context, source io.Reader) error {
 	t.meter = progress.Start(t.options.Progress, "import", 0)
 	defer t.meter.Stop()
 	t.comparedCount = t.acknowledgedCount.Load()
-	pending, recordCount := t.takeBatch(), int64(0)
+	pending, recordCount, own := t.takeBatch(), int64(0), t.options.Segment.Interval()
 	err := readRecords(ctx, source, func(record page.Record) error {
 		recordCount++
 		isSelected := t.options.isSelected(record.Key) && (t.positions == nil || t.positions.Contains(position.OfKey(record.Key)))
+		if isSelected && !t.options.Segment.IsWhole() && !own.Contains(position.OfKey(record.Key)) {
+			isSelected = false
+			t.writers.hasRecordsElsewhere.Store(true)
+		}
 		if recordCount == t.comparedCount+1 || (isSelected && !pending.canAdd(record.Key, record.Value)) {
 			if err := t.startBatch(ctx, pending, recordCount-1); err != nil {
 				return err

@@ -7,11 +7,14 @@ package job
 
 import (
 	"context"
+	"io"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/telwick/telwick/internal/job/continuity"
+	"github.com/telwick/telwick/internal/job/progress"
+	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
@@ -69,16 +72,16 @@ func processConcurrently[Item any](ctx context.Context, workerCount int, items [
 
 // runMonitored runs a comparison of clusters, and fails it if a part that it has read is rolled
 // back before its end.
-func runMonitored(ctx context.Context, clusters []*kvclient.Client, compare func() error) error {
+func runMonitored(ctx context.Context, clusters []*kvclient.Client, part segment.Segment, compare func() error) error {
 	if len(clusters) == 0 {
 		return compare()
 	}
 	if _, err := clusters[0].GetClusterID(ctx); err != nil {
 		return err
 	}
-	monitor := continuity.Start(ctx, clusters[0], continuity.Options{Interval: position.All(), Advice: "The result is incomplete or outdated: run the command again."})
+	monitor := continuity.Start(ctx, clusters[0], continuity.Options{Interval: part.Interval(), Advice: "The result is incomplete or outdated: run the command again."})
 	defer monitor.Stop()
-	if err := runMonitored(ctx, clusters[1:], compare); err != nil {
+	if err := runMonitored(ctx, clusters[1:], part, compare); err != nil {
 		return err
 	}
 	return monitor.Check(ctx)
@@ -98,4 +101,9 @@ func checkDistinctClusters(ctx context.Context, first, second *kvclient.Client) 
 
 func newInputError(format string, arguments ...any) error {
 	return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, format, arguments...)
+}
+
+// startMeter measures a pass over intervals, which are what remains of part.
+func startMeter(output io.Writer, name string, part segment.Segment, intervals ...position.Interval) *progress.Meter {
+	return progress.StartPart(output, name, part.Interval().Fraction(), position.NewSet(intervals...).Fraction())
 }

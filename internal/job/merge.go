@@ -138,11 +138,14 @@ func mergeCursors(ctx context.Context, left, right cursor, visit func(left, righ
 	}
 }
 
-// splitOrder returns count equal intervals that cover the order.
-func splitOrder(count int) []position.Interval {
-	intervals := make([]position.Interval, count)
-	for i := range intervals {
-		intervals[i] = position.Segment(uint64(i), uint64(count))
+// searchExport reads interval until isFound returns true for a key, and reports whether it did.
+func searchExport(ctx context.Context, export *archive.Export, interval position.Interval, isFound func(key []byte) bool) (bool, error) {
+	rows := export.NewCursor(interval)
+	defer rows.Close()
+	for {
+		row, err := rows.Next(ctx)
+		if row == nil || isFound(row.Key) {
+			return row != nil, err
+		}
 	}
-	return intervals
 }

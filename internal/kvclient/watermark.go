@@ -13,8 +13,12 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// maxWatermarkRequests bounds the requests in flight of one FetchWatermarks call.
-const maxWatermarkRequests = 64
+// One FetchWatermarks call has watermarkRequestsPerNode requests in flight for each node, or
+// minWatermarkRequests if that is more.
+const (
+	minWatermarkRequests     = 64
+	watermarkRequestsPerNode = 2
+)
 
 // WatermarkObserver receives the watermark of every page and write reply, concurrently, before the
 // call returns. Its error fails the call; a write then fails with ErrOutcomeUnknown, which wraps it.
@@ -92,7 +96,7 @@ func (c *Client) FetchWatermarks(ctx context.Context, intervals ...position.Inte
 	var mu sync.Mutex
 	var watermarks []watermark.Watermark
 	requests, ctx := errgroup.WithContext(ctx)
-	requests.SetLimit(maxWatermarkRequests)
+	requests.SetLimit(max(minWatermarkRequests, watermarkRequestsPerNode*len(c.table.ListNodes())))
 	// A part needs several requests if its partition has split.
 	fetchPart := func(part position.Interval) error {
 		for !part.IsEmpty() {

@@ -133,12 +133,12 @@ func BenchmarkExportAgainstScanner(b *testing.B) {
 func measureExport(b *testing.B, cluster *testCluster, rates rateTable, name string, format archive.Format) {
 	store, err := blob.Open(b.Context(), b.TempDir(), testTimeout)
 	require.NoError(b, err)
-	var manifest *archive.Manifest
+	var result job.ExportResult
 	rates.measure(name, func() {
-		manifest, err = job.Export(b.Context(), cluster.client, store, job.ExportOptions{Format: format})
+		result, err = job.Export(b.Context(), cluster.client, store, job.ExportOptions{Format: format})
 	})
 	require.NoError(b, err)
-	require.EqualValues(b, *recordCount, manifest.RecordCount)
+	require.EqualValues(b, *recordCount, result.RecordCount)
 	b.ReportMetric(measureBytesPerRecord(b, store.String()), name+"-B/record")
 	require.NoError(b, os.RemoveAll(store.String()))
 }

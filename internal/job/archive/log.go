@@ -90,30 +90,58 @@ func readCheckpoints(ctx context.Context, store blob.Store, listing map[string]i
 		}
 	}
 	slices.Sort(sequences)
-	checkpoints := make([]*checkpoint, len(sequences))
-	reads, ctx := errgroup.WithContext(ctx)
-	reads.SetLimit(maxStoreRequests)
+	names := make([]string, len(sequences))
 	for i, sequence := range sequences {
-		reads.Go(func() error {
-			content, err := blob.ReadFile(ctx, store, formatCheckpointName(sequence))
-			if err == nil {
-				checkpoints[i], err = decodeDocument[checkpoint](formatCheckpointName(sequence), content, checkpointFormatVersion)
-			}
-			return err
-		})
+		names[i] = formatCheckpointName(sequence)
 	}
-	if err := reads.Wait(); err != nil {
+	checkpoints, err := readDocuments[checkpoint](ctx, store, names, checkpointFormatVersion)
+	if err != nil {
 		return nil, err
 	}
-	log := &checkpointLog{}
+	log, earlierSegmentFileCount := &checkpointLog{}, 0
 	for i, entry := range checkpoints {
+		if sequences[i]/sequencesPerSegment != log.lastSequence/sequencesPerSegment {
+			earlierSegmentFileCount = len(log.files)
+		}
 		if entry.IsSnapshot {
-			log.files = nil
+			log.files = log.files[:earlierSegmentFileCount]
 		}
 		entry.FormatVersion = entry.Format.getVersion() // The header becomes the manifest's.
 		log.last, log.lastSequence, log.files = entry, sequences[i], append(log.files, entry.Files...)
 	}
+	finishedSegments, err := readDocuments[Manifest](ctx, store, listSegmentManifests(listing), formatVersion)
+	if err != nil {
+		return nil, err
+	}
+	for _, manifest := range finishedSegments {
+		for _, file := range manifest.Files {
+			log.files = append(log.files, StagedFile{File: file})
+		}
+	}
 	return log, nil
+}
+
+// listSegmentManifests returns their names in the order of the segments.
+func listSegmentManifests(listing map[string]int64) []string {
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(listing)), func(name string) bool { return !segmentManifestName.MatchString(name) })
+	slices.Sort(names)
+	return names
+}
+
+func readDocuments[Document Manifest | checkpoint](ctx context.Context, store blob.Store, names []string, supportedVersion int) ([]*Document, error) {
+	documents := make([]*Document, len(names))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(maxStoreRequests)
+	for i, name := range names {
+		reads.Go(func() error {
+			content, err := blob.ReadFile(ctx, store, name)
+			if err == nil {
+				documents[i], err = decodeDocument[Document](name, content, supportedVersion)
+			}
+			return err
+		})
+	}
+	return documents, reads.Wait()
 }
 
 // selectPresentFiles omits the committed files that are still staged, or have since been replaced,

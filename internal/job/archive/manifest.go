@@ -58,6 +58,8 @@ type Header struct {
 	Format        Format    `json:"format"`
 	ClusterID     string    `json:"cluster_id"`
 	StartTime     time.Time `json:"start_time"`
+	// SegmentCount is 0 unless several processes write the export.
+	SegmentCount int `json:"segment_count,omitempty"`
 	// Watermarks holds what the export has seen of the partitions, so that it notices a rollback.
 	Watermarks *watermark.Set `json:"watermarks,omitempty"`
 }
@@ -86,7 +88,7 @@ var dataFileName = regexp.MustCompile(`^data-(\d{8,15})-\d{6,}\.(native|jsonl)$`
 
 // IsReservedName reports whether an export can have a file called name.
 func IsReservedName(name string) bool {
-	return name == ManifestName || dataFileName.MatchString(name) || checkpointName.MatchString(name)
+	return name == ManifestName || dataFileName.MatchString(name) || isProgressFile(name)
 }
 
 func formatDataFileName(run, index int, format Format) string {
@@ -149,12 +151,15 @@ func sortFiles(files []File) {
 }
 
 // FindMissing returns the positions that none of files holds.
-func FindMissing(files []File) *position.Set {
+func FindMissing(files []File) *position.Set { return FindMissingIn(files, position.All()) }
+
+// FindMissingIn returns the positions of interval that none of files holds.
+func FindMissingIn(files []File, interval position.Interval) *position.Set {
 	intervals := make([]position.Interval, len(files))
 	for i, file := range files {
 		intervals[i] = file.Interval
 	}
-	return position.NewSet(intervals...).Complement(position.All())
+	return position.NewSet(intervals...).Complement(interval)
 }
 
 // CountRecords returns the number of records in files.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"io/fs"
 	"slices"
@@ -14,6 +13,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
@@ -45,9 +45,12 @@ var ErrFenced = errors.New("another export has taken over the destination")
 //
 // CreateFile and MergeFiles are safe for concurrent use. The other methods are not.
 type Run struct {
-	store blob.Store
-	lock  io.Closer
-	owner owner
+	store   blob.Store
+	lock    io.Closer
+	owner   owner
+	segment segment.Segment
+	// baseSequence precedes every sequence of the segment.
+	baseSequence int
 	// number is the sequence of the run's first checkpoint.
 	number       int
 	lastSequence int
@@ -119,7 +122,7 @@ func (r *Run) encodeCheckpoint(entry checkpoint) []byte {
 func (r *Run) commit(ctx context.Context, entry checkpoint) error {
 	name := formatCheckpointName(r.lastSequence + 1)
 	entry.IsSnapshot = r.lastSequence-r.snapshotSequence >= max(minSnapshotPeriod, len(r.Files)/snapshotFilesPerCheckpoint)
-	if err := r.createExclusively(ctx, name, r.encodeCheckpoint(entry)); err != nil {
+	if err := createExclusively(ctx, r.store, name, r.encodeCheckpoint(entry)); err != nil {
 		return err
 	}
 	// A finished export has no checkpoints, so the name may have been free for that reason.
@@ -174,12 +177,12 @@ func (r *Run) truncateLog(ctx context.Context) error {
 
 // createExclusively returns ErrFenced if name holds other content. Equal content means that a
 // repeated request met the result of its own first attempt.
-func (r *Run) createExclusively(ctx context.Context, name string, content []byte) error {
-	err := blob.WriteFile(ctx, r.store, name, content)
+func createExclusively(ctx context.Context, store blob.Store, name string, content []byte) error {
+	err := blob.WriteFile(ctx, store, name, content)
 	if !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	existing, err := blob.ReadFile(ctx, r.store, name)
+	existing, err := blob.ReadFile(ctx, store, name)
 	if err == nil && !bytes.Equal(existing, content) {
 		return ErrFenced
 	}
@@ -195,21 +198,12 @@ func (r *Run) DiscardFiles(ctx context.Context) error {
 	})
 }
 
-// Finish writes the manifest, provided that the committed files cover the order.
+// Finish writes the manifest, provided that the committed files cover the run's segment.
 func (r *Run) Finish(ctx context.Context) (*Manifest, error) {
 	manifest := &Manifest{Header: r.Header, EndTime: time.Now().UTC(), RecordCount: CountRecords(r.Files), Files: r.Files}
-	if err := manifest.validate("checkpoints"); err != nil {
-		return nil, err
-	}
-	if missing := FindMissing(r.Files); !missing.IsEmpty() {
-		return nil, fmt.Errorf("no committed file holds the interval %s", FormatInterval(missing.Intervals()[0]))
-	}
-	listing, err := r.store.List(ctx)
+	listing, err := manifest.checkFiles(ctx, r.store, r.segment.Interval())
 	if err != nil {
 		return nil, err
-	}
-	if index := slices.IndexFunc(r.Files, func(file File) bool { return !file.isIn(listing) }); index >= 0 {
-		return nil, fmt.Errorf("%s/%s was removed or truncated during the export", r.store, r.Files[index].Name)
 	}
 	if err := r.deleteUncommittedFiles(ctx, listing); err != nil {
 		return nil, err
@@ -217,14 +211,7 @@ func (r *Run) Finish(ctx context.Context) (*Manifest, error) {
 	for _, earlier := range r.earlierRuns {
 		_ = earlier.discardFiles(ctx, r.store, r.Header.Format) // As in deleteUncommittedFiles.
 	}
-	content, _ := json.MarshalIndent(manifest, "", "  ") // No field can fail.
-	if err := r.createExclusively(ctx, ManifestName, append(content, '\n')); err != nil {
-		return nil, err
-	}
-	// The export is finished whatever happens now: readers ignore checkpoints beside a manifest.
-	_ = r.store.DiscardStaged(ctx, func(name string) bool { return name == ManifestName })
-	_ = deleteFiles(ctx, r.store, listing, checkpointName.MatchString)
-	return manifest, nil
+	return manifest, manifest.write(ctx, r.store, listing)
 }
 
 // Close releases the lock of the store.
@@ -234,7 +221,12 @@ func (r *Run) Close() {
 	}
 }
 
-func (r *Run) newBusyError() error { return newRefusal("another export is writing to %s", r.store) }
+func (r *Run) newBusyError() error {
+	if r.segment.IsWhole() {
+		return newRefusal("another export is writing to %s", r.store)
+	}
+	return newRefusal("another export is writing segment %s to %s", r.segment, r.store)
+}
 
 func newRefusal(format string, arguments ...any) error {
 	return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, format, arguments...)

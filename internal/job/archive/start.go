@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"io"
 	"io/fs"
 	"os"
 	"slices"
@@ -16,49 +17,84 @@ import (
 
 // StartRun takes over the export in store, or starts one with header. Before it changes an
 // unfinished export, it passes its header to checkResume. The caller must Close the run.
-func StartRun(ctx context.Context, store blob.Store, header Header, checkResume func(Header) error) (_ *Run, err error) {
-	host, _ := os.Hostname() // Without a name, a takeover waits for the lease.
-	header.FormatVersion = header.Format.getVersion()
-	run := &Run{store: store, Header: header, continuations: map[string]bool{}, owner: owner{Host: host, ProcessID: os.Getpid(), Nonce: rand.Text()}}
-	run.lock, err = store.Lock()
-	switch {
-	case errors.Is(err, blob.ErrLocked):
-		return nil, run.newBusyError()
-	case errors.Is(err, syscall.ENOTDIR):
-		return nil, newRefusal("%v", err)
-	case err != nil:
-		return nil, err
-	}
-	// The last request of a killed run can still win the next checkpoint, hence a second attempt.
-	err = run.acquireOwnership(ctx, checkResume)
-	if errors.Is(err, ErrFenced) {
-		err = run.acquireOwnership(ctx, checkResume)
-	}
-	if errors.Is(err, ErrFenced) {
-		err = run.newBusyError()
-	}
-	if err != nil {
-		run.Close()
+func StartRun(ctx context.Context, store blob.Store, header Header, checkResume func(Header) error) (*Run, error) {
+	run := newRun(store, header)
+	if err := run.start(ctx, checkResume); err != nil {
 		return nil, err
 	}
 	return run, nil
 }
 
-func (r *Run) acquireOwnership(ctx context.Context, checkResume func(Header) error) error {
-	log, listing, err := readLog(ctx, r.store)
+func newOwner() owner {
+	host, _ := os.Hostname() // Without a name, a takeover waits for the lease.
+	return owner{Host: host, ProcessID: os.Getpid(), Nonce: rand.Text()}
+}
+
+func newRun(store blob.Store, header Header) *Run {
+	header.FormatVersion = header.Format.getVersion()
+	return &Run{store: store, Header: header, continuations: map[string]bool{}, owner: newOwner()}
+}
+
+func lockStore(store blob.Store) (io.Closer, error) {
+	lock, err := store.Lock()
+	if errors.Is(err, syscall.ENOTDIR) {
+		return nil, newRefusal("%v", err)
+	}
+	return lock, err
+}
+
+func (r *Run) start(ctx context.Context, checkResume func(Header) error) (err error) {
+	r.lock, err = lockStore(r.store)
+	if errors.Is(err, blob.ErrLocked) {
+		return r.newBusyError()
+	} else if err != nil {
+		return err
+	}
+	// The last request of a killed run can still win the next checkpoint, hence a second attempt.
+	err = r.acquireOwnership(ctx, checkResume)
+	if errors.Is(err, ErrFenced) {
+		err = r.acquireOwnership(ctx, checkResume)
+	}
+	if errors.Is(err, ErrFenced) {
+		err = r.newBusyError()
+	}
+	if err != nil {
+		r.Close()
+	}
+	return err
+}
+
+// finishedError refuses a destination that has a manifest.
+type finishedError struct{ error }
+
+func (e finishedError) Unwrap() error { return e.error }
+
+func newFinishedError(store blob.Store) error {
+	return finishedError{newRefusal("%s already holds a finished export: choose a new --output", store)}
+}
+
+// readWritableLog is readLog for a store that must be empty or hold an unfinished export.
+func readWritableLog(ctx context.Context, store blob.Store) (*checkpointLog, map[string]int64, error) {
+	log, listing, err := readLog(ctx, store)
 	_, isFinished := listing[ManifestName]
 	switch {
 	case isFinished:
-		return newRefusal("%s already holds a finished export: choose a new --output", r.store)
+		return nil, nil, newFinishedError(store)
 	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR):
-		return newRefusal("the destination is not an existing bucket or directory: %v", err)
+		return nil, nil, newRefusal("the destination is not an existing bucket or directory: %v", err)
 	case err != nil:
+		return nil, nil, err
+	}
+	return log, listing, checkForeignFiles(store, listing, log)
+}
+
+func (r *Run) acquireOwnership(ctx context.Context, checkResume func(Header) error) error {
+	log, listing, err := readWritableLog(ctx, r.store)
+	if err != nil {
 		return err
 	}
-	if err := checkForeignFiles(r.store, listing, log); err != nil {
-		return err
-	}
-	r.number, r.lastSequence = log.lastSequence+1, log.lastSequence
+	r.lastSequence = max(log.lastSequence, r.baseSequence)
+	r.number = r.lastSequence + 1
 	r.snapshotSequence = r.number
 	if log.last != nil {
 		r.Header, r.earlierRuns = log.last.Header, log.last.Runs
@@ -94,19 +130,28 @@ func (r *Run) waitForLease(ctx context.Context, last *checkpoint) error {
 	if last.IsReleased || isLocal && (r.lock != nil || errors.Is(syscall.Kill(last.Owner.ProcessID, 0), syscall.ESRCH)) {
 		return nil
 	}
-	for range leaseDuration / leasePollInterval {
+	_, err := waitForFile(ctx, r.store, formatCheckpointName(r.number), leaseDuration)
+	if err == nil {
+		return r.newBusyError()
+	} else if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}
+
+// waitForFile returns the content of a file, or fs.ErrNotExist if it does not appear within timeout.
+func waitForFile(ctx context.Context, store blob.Store, name string, timeout time.Duration) ([]byte, error) {
+	for ; ; timeout -= leasePollInterval {
+		content, err := blob.ReadFile(ctx, store, name)
+		if timeout <= 0 || !errors.Is(err, fs.ErrNotExist) {
+			return content, err
+		}
 		select {
 		case <-time.After(leasePollInterval):
 		case <-ctx.Done():
-			return context.Cause(ctx)
-		}
-		if _, err := blob.ReadFile(ctx, r.store, formatCheckpointName(r.number)); err == nil {
-			return r.newBusyError()
-		} else if !errors.Is(err, fs.ErrNotExist) {
-			return err
+			return nil, context.Cause(ctx)
 		}
 	}
-	return nil
 }
 
 // checkConditionalWrites refuses a server that ignores If-None-Match, on which two runs could

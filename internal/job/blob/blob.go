@@ -32,6 +32,8 @@ type Store interface {
 	// List returns the size of each file by name. Its error wraps fs.ErrNotExist if the directory
 	// or the bucket does not exist.
 	List(ctx context.Context) (map[string]int64, error)
+	// ListPrefix is List for the names that start with prefix.
+	ListPrefix(ctx context.Context, prefix string) (map[string]int64, error)
 	// Delete removes a file, if it exists.
 	Delete(ctx context.Context, name string) error
 	// Lock prepares the store for writing, and excludes the other processes of this machine until

@@ -96,9 +96,11 @@ func (b *bucket) downloadFrom(ctx context.Context, name string, offset int64, fi
 	return offset + size, err
 }
 
-func (b *bucket) List(ctx context.Context) (map[string]int64, error) {
+func (b *bucket) List(ctx context.Context) (map[string]int64, error) { return b.ListPrefix(ctx, "") }
+
+func (b *bucket) ListPrefix(ctx context.Context, prefix string) (map[string]int64, error) {
 	sizes := map[string]int64{}
-	pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: &b.prefix, Delimiter: new("/")})
+	pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: b.getKey(prefix), Delimiter: new("/")})
 	for pages.HasMorePages() {
 		page, err := sendRequest(ctx, b, "", func() (*s3.ListObjectsV2Output, error) { return pages.NextPage(ctx) })
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -69,13 +70,18 @@ func (d directory) Open(_ context.Context, name string) (io.ReadSeekCloser, erro
 	return os.Open(d.getPath(name))
 }
 
-func (d directory) List(context.Context) (map[string]int64, error) {
+func (d directory) List(ctx context.Context) (map[string]int64, error) { return d.ListPrefix(ctx, "") }
+
+func (d directory) ListPrefix(_ context.Context, prefix string) (map[string]int64, error) {
 	entries, err := os.ReadDir(string(d))
 	if err != nil {
 		return nil, err
 	}
-	sizes := make(map[string]int64, len(entries))
+	sizes := map[string]int64{}
 	for _, entry := range entries {
+		if !strings.HasPrefix(entry.Name(), prefix) {
+			continue
+		}
 		info, err := os.Stat(d.getPath(entry.Name()))
 		if errors.Is(err, fs.ErrNotExist) {
 			continue

@@ -3,6 +3,7 @@
 package progress
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"os"
@@ -25,10 +26,10 @@ const (
 
 // Meter measures one phase of a command. It is safe for concurrent use.
 type Meter struct {
-	name            string
-	startTime       time.Time
-	initialFraction float64
-	stop, stopped   chan struct{}
+	name                   string
+	startTime              time.Time
+	total, initialFraction float64
+	stop, stopped          chan struct{}
 
 	mutex       sync.Mutex
 	fraction    float64
@@ -38,8 +39,17 @@ type Meter struct {
 // Start reports to output, which may be nil, until Stop. initialFraction is the share of the work
 // that earlier runs did.
 func Start(output io.Writer, name string, initialFraction float64) *Meter {
+	return StartPart(output, name, 1, 1-initialFraction)
+}
+
+// StartPart is Start for work of the size total, of which remaining is left, in the units of Add.
+func StartPart(output io.Writer, name string, total, remaining float64) *Meter {
+	initialFraction := 0.0
+	if total > 0 {
+		initialFraction = max(1-remaining/total, 0)
+	}
 	meter := &Meter{
-		name: name, startTime: time.Now(), initialFraction: initialFraction, fraction: initialFraction,
+		name: name, startTime: time.Now(), total: cmp.Or(total, 1), initialFraction: initialFraction, fraction: initialFraction,
 		stop: make(chan struct{}), stopped: make(chan struct{}),
 	}
 	go func() {
@@ -59,7 +69,7 @@ func Start(output io.Writer, name string, initialFraction float64) *Meter {
 func (m *Meter) Add(fraction float64, recordCount int) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	m.fraction = min(m.fraction+fraction, 1)
+	m.fraction = min(m.fraction+fraction/m.total, 1)
 	m.recordCount += int64(recordCount)
 }
 
