@@ -94,7 +94,10 @@ func (o *ImportOptions) isSelected(key []byte) bool {
 }
 
 func (o *ImportOptions) getInterval() position.Interval {
-	return o.getSelectedInterval().Intersect(o.Segment.Interval())
+	if interval := o.getSelectedInterval().Intersect(o.Segment.Interval()); !interval.IsEmpty() {
+		return interval
+	}
+	return position.Interval{}
 }
 
 // getSelectedInterval returns the smallest interval known to hold the selected keys of all segments.
