@@ -15,9 +15,6 @@ const (
 	// leaderships can move between two nodes.
 	busyDuration = 5 * time.Second
 	slowDuration = 30 * time.Second
-	// backlogBusyDuration replaces busyDuration after a backlog. Those of an overloaded cluster come
-	// and go with long compactions, and a node between two of them has no capacity to spare.
-	backlogBusyDuration = 5 * time.Minute
 )
 
 // loadDetector decides whether a node is busy, slow or overloaded.
@@ -36,10 +33,8 @@ type slowFlag struct {
 }
 
 func (d *loadDetector) addSample(now time.Time, sample Sample) {
-	if sample.IsThrottled {
-		d.busyUntil = now.Add(backlogBusyDuration)
-	} else if until := now.Add(busyDuration); sample.SyncLatency+sample.LoopDelay >= busySyncLatency && until.After(d.busyUntil) {
-		d.busyUntil = until
+	if sample.IsThrottled || sample.SyncLatency+sample.LoopDelay >= busySyncLatency {
+		d.busyUntil = now.Add(busyDuration)
 	}
 	d.sampleCount++
 	if sample.SyncLatency >= slowSyncLatency {

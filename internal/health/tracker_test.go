@@ -114,9 +114,9 @@ func TestSlownessNeedsSecondsAndOutlastsItsCause(t *testing.T) {
 	assert.False(t, isDiskSlowAfter(2*time.Second, normalSample))
 }
 
-func TestNodeStaysBusyBetweenTwoBacklogs(t *testing.T) {
-	c := new(testCluster).run(time.Second, Sample{IsThrottled: true}).run(time.Second, busySample)
-	assert.True(t, c.run(backlogBusyDuration-2*time.Second, normalSample).trackers[0].GetReport().IsBusy)
+func TestBacklogMakesANodeBusy(t *testing.T) {
+	c := new(testCluster).run(time.Second, Sample{IsThrottled: true})
+	assert.True(t, c.run(busyDuration-time.Second, normalSample).trackers[0].GetReport().IsBusy)
 	assert.False(t, c.run(2*time.Second, normalSample).trackers[0].GetReport().IsBusy)
 }
 

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -36,7 +37,11 @@ type fileSystem struct {
 func (fs *fileSystem) Unwrap() vfs.FS { return fs.FS }
 
 func (fs *fileSystem) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	return fs.wrapFile(fs.FS.Create(name, category))
+	inner, err := fs.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return &file{File: inner, pacer: fs.pacer, isForeground: category == ForegroundWrite}, nil
 }
 
 // OpenReadWrite is how the Raft log opens its files, so WriteAtAndSync gets the dedicated thread.
@@ -76,8 +81,9 @@ func (fs *fileSystem) Remove(name string) error {
 
 type file struct {
 	vfs.File
-	pacer     *diskPacer
-	dirtySize int
+	pacer        *diskPacer
+	dirtySize    int
+	isForeground bool
 }
 
 func (fs *fileSystem) wrapFile(inner vfs.File, err error) (vfs.File, error) {
@@ -110,7 +116,10 @@ func (f *file) WriteAt(p []byte, offset int64) (int, error) {
 // writeBack takes the result of a write, and starts a paced writeback if enough is dirty.
 func (f *file) writeBack(size int, err error) (int, error) {
 	if f.dirtySize += size; f.dirtySize >= writebackSize && err == nil {
-		f.pacer.wait(f.dirtySize)
+		delay := f.pacer.reserve(f.dirtySize)
+		if !f.isForeground {
+			time.Sleep(delay)
+		}
 		f.dirtySize = 0
 		// An I/O error is reported only once, so it must not be left for Sync.
 		if err = blockingio.StartWriteback(f.Fd()); errors.Is(err, errors.ErrUnsupported) {

@@ -44,12 +44,14 @@ func (p *diskPacer) countLogWrite(size int) {
 
 // wait blocks until the disk may take one more request, which costs as much as a write of
 // size bytes.
-func (p *diskPacer) wait(size int) {
+func (p *diskPacer) wait(size int) { time.Sleep(p.reserve(size)) }
+
+// reserve is wait, except that it returns the delay.
+func (p *diskPacer) reserve(size int) time.Duration {
 	p.mu.Lock()
-	var delay time.Duration
+	defer p.mu.Unlock()
 	if now := time.Now(); now.Sub(p.lastLogTime) < logWindow {
-		delay = p.bucket.Reserve(now, size)
+		return p.bucket.Reserve(now, size)
 	}
-	p.mu.Unlock()
-	time.Sleep(delay)
+	return 0
 }

@@ -27,6 +27,7 @@ type testNode struct {
 	host                       *simnet.Host
 	envelopes                  chan transport.Envelope
 	callCount, disconnectCount atomic.Int64
+	probeDelay                 atomic.Int64
 }
 
 func (n *testNode) HandleEnvelopes(_ uint64, envelopes []transport.Envelope) {
@@ -46,8 +47,9 @@ func startNode(t testing.TB, network wire.Network, address string, nodeID uint64
 	server := wire.NewServer(wire.ServerConfig{Identity: getIdentity})
 	n := &testNode{envelopes: make(chan transport.Envelope, 10_000)}
 	n.Transport = transport.New(transport.Config{
-		Dialer:  &wire.Dialer{Network: network, Identity: getIdentity},
-		Handler: n,
+		Dialer:       &wire.Dialer{Network: network, Identity: getIdentity},
+		Handler:      n,
+		ObserveProbe: func(delay time.Duration) { n.probeDelay.Store(int64(delay)) },
 		FindAddress: func(nodeID uint64) (string, bool) {
 			value, ok := addresses.Load(nodeID)
 			return fmt.Sprint(value), ok
