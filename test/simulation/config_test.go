@@ -83,6 +83,7 @@ func drawConfig(random *rand.Rand) config {
 	c.Sizes[testhook.ApplyLagSize] = pick[int64](random, 500, 4<<20)
 	c.Sizes[testhook.EpochSize] = pick[int64](random, 4<<10, 32<<10, 512<<10)
 	c.HasTextValues = pick(random, true, false)
+	c.Sizes[testhook.PreloadSize] = pick[int64](random, 1, 128<<10, 128<<10)
 	return c
 }
 

@@ -50,6 +50,8 @@ const (
 	ApplyLagSize
 	// EpochSize is the least bytes of commits that end an epoch of the store.
 	EpochSize
+	// PreloadSize is the bytes from which a value is sent ahead of its entry.
+	PreloadSize
 )
 
 // Hooks holds a simulation's overrides for one node. Every field is optional.

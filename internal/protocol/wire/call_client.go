@@ -57,6 +57,9 @@ func (c *clientConn) run(ctx context.Context) {
 	conn, err := c.pool.dialer.Dial(ctx, c.key.target, pb.Channel_CHANNEL_CALL)
 	if err == nil {
 		stop := context.AfterFunc(ctx, func() { _ = conn.Close() })
+		if c.key.isLarge {
+			conn.limitBytesInFlight()
+		}
 		sender := NewSender(conn, c.takeOutput)
 		sender.largeBatches = c.pool.largeBatches
 		c.mu.Lock()

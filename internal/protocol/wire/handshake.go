@@ -106,6 +106,9 @@ func isVersion1Handshake(handshake *pb.Handshake) bool {
 	return (handshake.Version == 1 || isEarlyRefusal) && len(handshake.ProtoReflect().GetUnknown()) == 0
 }
 
+// IsVersion1 reports whether the other end is of the first release.
+func (c *Conn) IsVersion1() bool { return c.format == formatUnchecked }
+
 // selectProtocol applies the result of the handshake.
 func (c *Conn) selectProtocol(version uint32, channel pb.Channel) {
 	c.format = selectFrameFormat(version)

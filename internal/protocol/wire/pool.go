@@ -26,7 +26,8 @@ var errPoolClosed = notSentError{pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the connec
 // maxIdleBatchSize bounds the large request buffers that a Pool keeps between uses.
 const maxIdleBatchSize = 4 << 20
 
-// Pool keeps one CALL connection for each target. It dials on demand, and drops a connection that
+// Pool keeps one CALL connection for each target, and one for its large requests.
+// It dials on demand, and drops a connection that
 // is idle, that stays silent while calls wait, or that is the least recently used of too many.
 type Pool struct {
 	dialer     *Dialer
@@ -47,6 +48,7 @@ type poolKey struct {
 	target         Target
 	localClusterID string
 	localNodeID    uint64
+	isLarge        bool
 }
 
 // NewPool returns an empty pool.
@@ -68,7 +70,7 @@ func (p *Pool) Close() {
 // start sends a request on the connection to target. After an error, finish is not called.
 func (p *Pool) start(target Target, methodID uint8, request proto.Message, timeout time.Duration, finish func([]byte, error)) (conn *clientConn, callID uint64, err error) {
 	identity := getIdentity(p.dialer.Identity)
-	key := poolKey{target, identity.GetClusterId(), identity.GetNodeId()}
+	key := poolKey{target, identity.GetClusterId(), identity.GetNodeId(), proto.Size(request) > largeRequestSize}
 	// A new connection dials only after it has the request, so the second attempt cannot find its
 	// own connection retired, and a refusal reaches the caller.
 	for range 2 {

@@ -95,6 +95,17 @@ func (g *Group) isCaughtUp(member *pb.Member, progress map[uint64]tracker.Progre
 	return g.environment.isAlive(member) && follower.State == tracker.StateReplicate && follower.Match+MaxCaughtUpLag >= g.appliedIndex
 }
 
+// ListCaughtUpFollowers returns, on a leader, the nodes to which it would send a new entry at once.
+func (g *Group) ListCaughtUpFollowers() (nodeIDs []uint64) {
+	progress := g.getProgress()
+	for _, member := range g.descriptor.Members {
+		if g.IsLeader() && member.ReplicaId != g.replicaID && g.isCaughtUp(member, progress) && !progress[member.ReplicaId].MsgAppFlowPaused {
+			nodeIDs = append(nodeIDs, member.NodeId)
+		}
+	}
+	return nodeIDs
+}
+
 // listLaggingNodes returns, on a leader, the nodes of the members that are silent, or have been behind for a time.
 func (g *Group) listLaggingNodes() (nodeIDs []uint64) {
 	if !g.IsLeader() {

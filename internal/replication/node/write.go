@@ -35,7 +35,7 @@ func (s *service) write(request *pb.WriteRequest, reply func(*pb.WriteResponse, 
 	}}
 	write.IsSequential, request.IsSequential = request.IsSequential, false
 	hasMemory := s.pendingWriteSize.Add(int64(size)) <= s.loop.config.WriteMemory
-	if !hasMemory || !s.loop.executor.tryPost(func() { s.loop.queueWrite(write) }) {
+	if !hasMemory || !s.loop.executor.tryPost(func() { s.loop.receiveWrite(write) }) {
 		write.Reply(nil, s.newOverloadError("too many writes are pending"))
 	}
 }

@@ -15,6 +15,7 @@ type assembler struct {
 	memory    *sharedMemory
 	// unfinished holds at most one envelope for each partition.
 	unfinished map[uint64]partialEnvelope
+	preloads   preloadStore
 }
 
 type partialEnvelope struct {
@@ -24,13 +25,13 @@ type partialEnvelope struct {
 }
 
 func newAssembler(memory *sharedMemory) assembler {
-	return assembler{memory: memory, unfinished: map[uint64]partialEnvelope{}}
+	return assembler{memory: memory, unfinished: map[uint64]partialEnvelope{}, preloads: preloadStore{memory, map[uint64][]byte{}}}
 }
 
 // addFrame decodes the body of a frame, which it does not retain.
 func (a *assembler) addFrame(kind byte, body []byte) (err error) {
 	if kind == frameEnvelopes {
-		a.envelopes, err = decodeEnvelopes(a.envelopes, bytes.Clone(body))
+		a.envelopes, err = decodeEnvelopes(a.envelopes, bytes.Clone(body), &a.preloads)
 		return err
 	}
 	partitionID, n := binary.Uvarint(body)
@@ -44,7 +45,7 @@ func (a *assembler) addFrame(kind byte, body []byte) (err error) {
 	delete(a.unfinished, partitionID)
 	a.memory.add(-partial.size)
 	if !partial.isDropped {
-		a.envelopes, err = decodeEnvelopes(a.envelopes, bytes.Join(append(partial.fragments, body[n:]), nil))
+		a.envelopes, err = decodeEnvelopes(a.envelopes, bytes.Join(append(partial.fragments, body[n:]), nil), &a.preloads)
 	}
 	return err
 }
@@ -74,4 +75,5 @@ func (a *assembler) discardAll() {
 		a.memory.add(-partial.size)
 	}
 	clear(a.unfinished)
+	a.preloads.releaseAll()
 }

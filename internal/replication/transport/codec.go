@@ -18,6 +18,8 @@ const (
 	payloadCompact
 	// payloadProto is any other Raft message, in raftpb's own encoding.
 	payloadProto
+	// payloadInsertion is not an envelope, but the fields of an insertion into the next one.
+	payloadInsertion
 )
 
 // maxMessageEntries bounds what the decoder allocates for one message.
@@ -25,7 +27,7 @@ const maxMessageEntries = 1 << 17
 
 var errMalformed = errors.New("malformed envelope")
 
-func appendEnvelope(buffer []byte, e Envelope) ([]byte, error) {
+func appendEnvelope(buffer []byte, e Envelope, insertions ...insertion) ([]byte, error) {
 	m := e.Raft
 	switch {
 	case m == nil:
@@ -38,6 +40,9 @@ func appendEnvelope(buffer []byte, e Envelope) ([]byte, error) {
 			return buffer, err
 		}
 		return appendBytes(appendIntegers(buffer, payloadProto, e.PartitionID, e.FromReplicaID, e.ToReplicaID), encoded), nil
+	}
+	for _, i := range insertions {
+		buffer = appendIntegers(buffer, payloadInsertion, i.preloadID, i.size, i.entryIndex, i.offset)
 	}
 	var reject uint64
 	if m.GetReject() {
@@ -73,10 +78,14 @@ func appendBytes(buffer, data []byte) []byte {
 }
 
 // decodeEnvelopes appends the envelopes of data to envelopes. They alias data.
-func decodeEnvelopes(envelopes []Envelope, data []byte) ([]Envelope, error) {
+func decodeEnvelopes(envelopes []Envelope, data []byte, preloads *preloadStore) ([]Envelope, error) {
+	var insertions []insertion
 	d := decoder{data: data}
 	for len(d.data) > 0 {
 		kind := d.readInteger()
+		for insertions = insertions[:0]; kind == payloadInsertion; kind = d.readInteger() {
+			insertions = append(insertions, insertion{d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger()})
+		}
 		e := Envelope{PartitionID: d.readInteger(), FromReplicaID: d.readInteger(), ToReplicaID: d.readInteger()}
 		switch kind {
 		case payloadControl:
@@ -92,6 +101,12 @@ func decodeEnvelopes(envelopes []Envelope, data []byte) ([]Envelope, error) {
 			}
 		default:
 			d.fail()
+		}
+		for _, i := range insertions {
+			isInserted := preloads.insert(e, i)
+			if !isInserted {
+				d.fail()
+			}
 		}
 		if d.hasFailed {
 			return envelopes, errMalformed

@@ -38,7 +38,7 @@ func TestEnvelopesSurviveEncoding(t *testing.T) {
 	require.Equal(t, 4, (&raftpb.Entry{}).ProtoReflect().Descriptor().Fields().Len())
 
 	expected, encoded := encodeSamples(t)
-	actual, err := decodeEnvelopes(nil, encoded)
+	actual, err := decodeEnvelopes(nil, encoded, &preloadStore{})
 	require.NoError(t, err)
 	require.Len(t, actual, len(expected))
 	for i := range expected {
@@ -47,7 +47,7 @@ func TestEnvelopesSurviveEncoding(t *testing.T) {
 	}
 	require.Equal(t, expected, actual)
 
-	_, err = decodeEnvelopes(nil, encoded[:len(encoded)-1])
+	_, err = decodeEnvelopes(nil, encoded[:len(encoded)-1], &preloadStore{})
 	require.ErrorIs(t, err, errMalformed)
 }
 

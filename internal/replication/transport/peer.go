@@ -63,6 +63,35 @@ func (p *peer) ping() (isUnanswered bool, roundTripTime time.Duration) {
 	return false, roundTripTime
 }
 
+func (p *peer) preload(partitionID uint64, value []byte, onEnd func()) (release func()) {
+	p.mu.Lock()
+	if len(p.streams) == 0 || p.streams[0].conn.IsVersion1() {
+		p.mu.Unlock()
+		return nil
+	}
+	s := p.streams[0]
+	added := p.queue.preloads.add(partitionID, value, s.conn.GetMinRoundTripTime(), onEnd)
+	p.mu.Unlock()
+	s.sender.Flush()
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.queue.preloads.release(added)
+	}
+}
+
+// resumeSending is flush without a heartbeat or a dial.
+func (p *peer) resumeSending() {
+	p.mu.Lock()
+	if len(p.streams) == 0 {
+		p.mu.Unlock()
+		return
+	}
+	s := p.streams[0]
+	p.mu.Unlock()
+	s.sender.Flush()
+}
+
 func (p *peer) flush() {
 	p.mu.Lock()
 	p.queue.beginDirectFrame()

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/telwick/telwick/internal/protocol/wire"
@@ -16,6 +15,11 @@ const (
 	frameLastFragment
 	framePing
 	framePong
+	// The remaining kinds need protocol version 2, and start with the ID of a preload. framePreload
+	// continues with an offset, the value's size and a fragment, and its acknowledgement with the received size.
+	framePreload
+	framePreloadAcknowledgement
+	framePreloadRelease
 )
 
 const (
@@ -39,6 +43,7 @@ type sendQueue struct {
 	// directSize and fragmentedSize are the bytes that the budget counts.
 	directSize, fragmentedSize int
 	partitions                 []*partitionQueue
+	preloads                   preloadQueue
 }
 
 type partitionQueue struct {
@@ -49,6 +54,17 @@ type partitionQueue struct {
 
 // add encodes e, and returns false if it does not fit.
 func (q *sendQueue) add(e Envelope) bool {
+	e, insertions := q.preloads.omitPreloaded(e)
+	isAdded := q.addShortened(e, insertions)
+	for _, i := range insertions {
+		if !isAdded {
+			q.preloads.frames = appendFrame(q.preloads.frames, framePreloadRelease, nil, i.preloadID)
+		}
+	}
+	return isAdded
+}
+
+func (q *sendQueue) addShortened(e Envelope, insertions []insertion) bool {
 	size := estimateSize(e)
 	index := slices.IndexFunc(q.partitions, func(p *partitionQueue) bool { return p.partitionID == e.PartitionID })
 	if index < 0 && size <= fragmentSize {
@@ -58,13 +74,13 @@ func (q *sendQueue) add(e Envelope) bool {
 		q.beginDirectFrame()
 		q.countDirect(size)
 		var err error
-		q.direct, err = appendEnvelope(q.direct, e)
+		q.direct, err = appendEnvelope(q.direct, e, insertions...)
 		return err == nil
 	}
 	if q.fragmentedSize+size > q.budget.fragmented.getFreeSize() {
 		return false
 	}
-	encoded, err := appendEnvelope(make([]byte, 0, size+64), e)
+	encoded, err := appendEnvelope(make([]byte, 0, size+64), e, insertions...)
 	if err != nil {
 		return false
 	}
@@ -91,6 +107,7 @@ func (q *sendQueue) discardAll() {
 	q.countDirect(-q.directSize)
 	q.countFragmented(-q.fragmentedSize)
 	q.direct, q.partitions = nil, nil
+	q.preloads.discardAll()
 }
 
 // beginDirectFrame makes sure that the next take yields a frameEnvelopes frame.
@@ -107,8 +124,9 @@ func (q *sendQueue) take(spare []byte) (batch []byte, hasMore bool) {
 	if len(batch) > 0 {
 		wire.FinishFrame(batch)
 	}
+	batch, hasMore = q.preloads.appendFrames(batch)
 	if len(q.partitions) == 0 {
-		return batch, false
+		return batch, hasMore
 	}
 	next := q.partitions[0]
 	q.partitions = slices.Delete(q.partitions, 0, 1)
@@ -121,7 +139,7 @@ func (q *sendQueue) take(spare []byte) (batch []byte, hasMore bool) {
 	if len(next.envelopes) > 0 {
 		q.partitions = append(q.partitions, next)
 	}
-	return batch, len(q.partitions) > 0
+	return batch, hasMore || len(q.partitions) > 0
 }
 
 // appendFragment moves up to maxSize bytes of the queue's first envelope into a frame.
@@ -133,13 +151,12 @@ func (p *partitionQueue) appendFragment(batch []byte, maxSize int) (extended []b
 		p.envelopes[0] = nil
 		p.envelopes = p.envelopes[1:]
 	}
-	extended = append(binary.AppendUvarint(append(wire.BeginFrame(batch), kind), p.partitionID), fragment...)
-	wire.FinishFrame(extended[len(batch):])
-	return extended, len(fragment)
+	return appendFrame(batch, kind, fragment, p.partitionID), len(fragment)
 }
 
-func appendEmptyFrame(batch []byte, kind byte) []byte {
-	extended := append(wire.BeginFrame(batch), kind)
+// appendFrame appends a frame that holds integers, and then data.
+func appendFrame(batch []byte, kind byte, data []byte, integers ...uint64) []byte {
+	extended := append(appendIntegers(append(wire.BeginFrame(batch), kind), integers...), data...)
 	wire.FinishFrame(extended[len(batch):])
 	return extended
 }

@@ -27,6 +27,7 @@ type stream struct {
 	// These fields belong to the reader goroutine.
 	assembler         assembler
 	hasInput, hasPing bool
+	hasPreloadFrame   bool
 	admissionErr      error
 
 	// These fields are guarded by peer.mu.
@@ -66,10 +67,10 @@ func (s *stream) take(spare []byte) (batch []byte, hasMore bool) {
 		s.hasSent = s.hasSent || len(batch) > 0
 	}
 	if s.needsPing {
-		batch = appendEmptyFrame(batch, framePing)
+		batch = appendFrame(batch, framePing, nil)
 	}
 	if s.needsPong {
-		batch = appendEmptyFrame(batch, framePong)
+		batch = appendFrame(batch, framePong, nil)
 	}
 	s.needsPing, s.needsPong = false, false
 	return batch, hasMore
@@ -93,6 +94,8 @@ func (s *stream) HandleFrame(frame []byte) error {
 			_ = s.conn.SetReadDeadline(time.Now().Add(idleTimeout))
 		}
 		return nil
+	case framePreload, framePreloadAcknowledgement, framePreloadRelease:
+		return s.handlePreloadFrame(kind, decoder{data: frame[1:]})
 	default:
 		if !s.hasInput && !s.claimInput() {
 			return errors.New("a newer connection has replaced this one")
@@ -112,6 +115,30 @@ func (s *stream) handlePongLocked() {
 	s.isAwaitingPong, p.hasNewPong, p.redialDelay = false, true, 0
 }
 
+func (s *stream) handlePreloadFrame(kind byte, body decoder) (err error) {
+	p, id := s.peer, body.readInteger()
+	switch kind {
+	case framePreload:
+		var receivedSize uint64
+		offset, valueSize := body.readInteger(), body.readInteger()
+		receivedSize, err = s.assembler.preloads.addFragment(id, offset, valueSize, body.data)
+		p.mu.Lock()
+		p.queue.preloads.queueAcknowledgement(id, receivedSize)
+		p.mu.Unlock()
+	case framePreloadAcknowledgement:
+		p.mu.Lock()
+		p.queue.preloads.acknowledge(id, body.readInteger())
+		p.mu.Unlock()
+	default:
+		s.assembler.preloads.release(id)
+	}
+	s.hasPreloadFrame = true
+	if body.hasFailed {
+		return errMalformed
+	}
+	return err
+}
+
 // claimInput keeps envelopes that were delayed on an old connection, perhaps from before the peer
 // restarted, from following those of a newer one.
 func (s *stream) claimInput() bool {
@@ -125,6 +152,10 @@ func (s *stream) claimInput() bool {
 func (s *stream) FinishBurst() {
 	if s.hasPing {
 		s.sender.Flush()
+	}
+	if s.hasPreloadFrame {
+		s.hasPreloadFrame = false
+		s.peer.resumeSending()
 	}
 	if s.hasInput {
 		s.deliverEnvelopes()

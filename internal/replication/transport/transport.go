@@ -111,6 +111,13 @@ func (t *Transport) Ping(nodeID uint64) (isUnanswered bool, roundTripTime time.D
 	return t.getPeer(nodeID).ping()
 }
 
+// Preload starts to send value, which must not change, for a later entry of the partition. onEnd, which
+// must not block, is called once the node has it or will not get it. The caller must call release when
+// no entry will follow. That is nil if there is no connection, or the node is too old for preloads.
+func (t *Transport) Preload(nodeID, partitionID uint64, value []byte, onEnd func()) (release func()) {
+	return t.getPeer(nodeID).preload(partitionID, value, onEnd)
+}
+
 // Close closes all connections and waits for the Handler calls in progress.
 func (t *Transport) Close() {
 	t.mu.Lock()
