@@ -25,7 +25,7 @@ truncate -s "$output_size" "$output"
 is_done=false
 while [[ $is_done != true ]]; do # An empty page is not the end.
   # curl sends the same token again after a 429, a 503, a timeout or a refused connection.
-  curl --silent --show-error --fail-with-body --retry 8 --retry-connrefused --max-time 30 \
+  curl --silent --show-error --fail-with-body --compressed --retry 8 --retry-connrefused --max-time 30 \
     --output "$page" "${url%/}/v1/scan?token=$token&limit=$limit"
   read -r token page_cluster_id is_done < <(jq -r '"\(.next_token) \(.cluster_id) \(.done)"' "$page")
   [[ ${cluster_id:=$page_cluster_id} == "$page_cluster_id" ]] || exit_with_error "the checkpoint is of another cluster, $cluster_id"

@@ -2,6 +2,7 @@
 """Write every record to a JSON Lines file, and resume after any interruption."""
 
 import argparse
+import gzip
 import http.client
 import json
 import os
@@ -11,23 +12,54 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
+import zlib
 
 MAX_ATTEMPTS = 20
 REQUEST_TIMEOUT_SECONDS = 30
+TRANSFER_ERRORS = (OSError, EOFError, http.client.HTTPException, zlib.error)
 
 
-def read_page(url, token, limit):
-    """Return the page at token. A retry sends the same token, so it can neither skip nor repeat."""
-    query = urllib.parse.urlencode({"token": token, "limit": limit})
+def fetch_page(url, query):
+    request = urllib.request.Request(f"{url}/v1/scan?{query}", headers={"Accept-Encoding": "gzip"})
+    with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_SECONDS) as response:
+        body = response.read()
+        return json.loads(gzip.decompress(body) if response.headers["Content-Encoding"] == "gzip" else body)
+
+
+class PageReader:
+    """Reads each page from the node that the previous one has named, unless that node has failed before."""
+
+    def __init__(self, url):
+        self.url = url
+        self.next_address = ""
+        self.failed_addresses = set()
+
+    def read_page(self, token, limit):
+        query = urllib.parse.urlencode({"token": token, "limit": limit})
+        page = self.fetch_from_owner(query) or fetch_with_retries(self.url, query)
+        self.next_address = page.get("next_address", "")
+        return page
+
+    def fetch_from_owner(self, query):
+        if not self.next_address or self.next_address in self.failed_addresses:
+            return None
+        try:
+            return fetch_page(f"{urllib.parse.urlsplit(self.url).scheme}://{self.next_address}", query)
+        except TRANSFER_ERRORS:
+            self.failed_addresses.add(self.next_address)
+            return None
+
+
+def fetch_with_retries(url, query):
+    """Return the page of query. A retry sends the same token, so it can neither skip nor repeat."""
     for attempt in range(MAX_ATTEMPTS):
         try:
-            with urllib.request.urlopen(f"{url}/v1/scan?{query}", timeout=REQUEST_TIMEOUT_SECONDS) as response:
-                return json.load(response)
+            return fetch_page(url, query)
         except urllib.error.HTTPError as error:
             failure = error.read().decode()
             if error.code not in (429, 503):
                 sys.exit(failure)
-        except (OSError, http.client.HTTPException) as error:
+        except TRANSFER_ERRORS as error:
             failure = error
         time.sleep(random.uniform(0.5, 1) * min(0.1 * 2**attempt, 10))
     sys.exit(f"no page after {MAX_ATTEMPTS} attempts: {failure}")
@@ -66,9 +98,10 @@ def scan_to_file(url, output_path, limit):
         if output.tell() < checkpoint["output_size"]:
             sys.exit(f"{output_path} is shorter than its checkpoint says")
         output.truncate(checkpoint["output_size"])
+        reader = PageReader(url)
         is_done = False
         while not is_done:
-            page = read_page(url, checkpoint["token"], limit)
+            page = reader.read_page(checkpoint["token"], limit)
             if checkpoint["cluster_id"] not in ("", page["cluster_id"]):
                 sys.exit(f"the checkpoint is of another cluster, {checkpoint['cluster_id']}")
             lines = "".join(format_record(record) for record in page["records"]).encode()

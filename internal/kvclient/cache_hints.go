@@ -42,7 +42,7 @@ func (h *cacheHints) getRoundTripTime() time.Duration {
 // fetch returns the cached intervals of a node, the earliest read first, or nil if it does not answer soon.
 func (h *cacheHints) fetch(ctx context.Context, nodeID uint64) []position.Interval {
 	node := h.client.table.GetNode(nodeID)
-	if node == nil || node.IsDown || !h.client.health.isResponsive(nodeID) {
+	if !h.client.isUsable(node) {
 		return nil
 	}
 	query := h.startQuery(ctx, h.client.getTarget(node))

@@ -40,6 +40,8 @@ type ScanOptions struct {
 	// JobID names the job to which the pages count when a node shares its capacity among jobs.
 	// Zero means one ID for the whole Client.
 	JobID uint64
+	// Yield, if not nil, is called often while a page is decoded, so that a node can run other work.
+	Yield func()
 }
 
 func (o *ScanOptions) getInterval() position.Interval {
@@ -273,7 +275,7 @@ func (f *pageFetch) transfer(ctx context.Context, target wire.Target, request *p
 	}
 	f.client.mergeRoutes(header.Routes)
 	result.ClusterID = header.ClusterId
-	buffer.decoder.SkipsCleanValues = f.options.SkipCleanValues
+	buffer.decoder.SkipsCleanValues, buffer.decoder.Yield = f.options.SkipCleanValues, f.options.Yield
 	result.Records, err = buffer.decoder.Decode(*buffer.body, result.Interval)
 	if err == nil {
 		f.client.symbolTables.add(target.Address, buffer.decoder.Table())

@@ -4,6 +4,9 @@ import (
 	"context"
 	"iter"
 	"sync"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/position"
 )
 
 // Scan yields the matching records in position order, and ends after the last one or with one
@@ -71,4 +74,18 @@ func sendPage(ctx context.Context, pages chan<- *Page, p *Page) error {
 	case <-ctx.Done():
 		return newInterruptedError(context.Cause(ctx), nil)
 	}
+}
+
+// LocateLeaderNode returns the node that, as far as the client knows, leads the partition of p and
+// answers, or nil. It sends no request.
+func (c *Client) LocateLeaderNode(p position.Position) *pb.NodeRecord {
+	node := c.table.GetNode(c.table.Locate(p).GetLeaderNodeId())
+	if !c.isUsable(node) {
+		return nil
+	}
+	return node
+}
+
+func (c *Client) isUsable(node *pb.NodeRecord) bool {
+	return node != nil && !node.IsDown && c.health.isResponsive(node.Id)
 }

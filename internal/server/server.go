@@ -17,6 +17,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/base/diskmonitor"
 	"github.com/telwick/telwick/internal/base/version"
 	"github.com/telwick/telwick/internal/control/admin"
@@ -84,7 +85,9 @@ func Run(ctx context.Context, config Config) error {
 	defer stopMonitor()
 	monitor.Go(func() { s.disk.Run(monitorCtx, s.failInstance) })
 
-	s.gateway = gateway.New(gateway.Config{GetClient: s.getClient, MemoryBudget: s.memory.gateway, Connections: s.connections.Gateway, Metrics: config.Registry})
+	s.gateway = gateway.New(gateway.Config{
+		GetClient: s.getClient, GetScheduler: s.getScheduler, MemoryBudget: s.memory.gateway, Connections: s.connections.Gateway, Metrics: config.Registry,
+	})
 	defer s.gateway.Close()
 	if s.http, err = s.listenHTTP(); err != nil {
 		return err
@@ -182,6 +185,14 @@ func (s *server) getClient() (*kvclient.Client, error) {
 		return nil, err
 	}
 	return current.client, nil
+}
+
+func (s *server) getScheduler() (*admission.Scheduler, error) {
+	current, err := s.getJoinedInstance()
+	if err != nil {
+		return nil, err
+	}
+	return current.scheduler, nil
 }
 
 func (s *server) getStatus(ctx context.Context) (*admin.Status, error) {

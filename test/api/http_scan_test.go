@@ -21,10 +21,11 @@ type httpRecord struct {
 }
 
 type httpPage struct {
-	Records   []httpRecord
-	NextToken string `json:"next_token"`
-	Done      bool
-	ClusterID string `json:"cluster_id"`
+	Records     []httpRecord
+	NextToken   string `json:"next_token"`
+	Done        bool
+	ClusterID   string `json:"cluster_id"`
+	NextAddress string `json:"next_address"`
 }
 
 func (c *testCluster) readHTTPPage(t *testing.T, nodeIndex int, query url.Values) httpPage {

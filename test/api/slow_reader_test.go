@@ -1,6 +1,7 @@
 package api
 
 import (
+	"crypto/rand"
 	"io"
 	"net"
 	"net/http"
@@ -25,6 +26,15 @@ func (c *testCluster) getMetric(t *testing.T, name string) float64 {
 	return value
 }
 
+func (c *testCluster) stallGRPCReader(t *testing.T, options ...grpc.CallOption) {
+	connection := c.dialGRPC(t, 0, grpc.WithStaticStreamWindowSize(64<<10))
+	for range 2 {
+		stream, err := connection.NewStream(t.Context(), &grpc.StreamDesc{}, telwickv1.KeyValue_Scan_FullMethodName, options...)
+		require.NoError(t, err)
+		require.NoError(t, stream.SendMsg(&telwickv1.ScanRequest{Prefix: []byte("{large}")}))
+	}
+}
+
 // Together, the stalled readers ask for many times the gateway's budget, which is 16 MiB here.
 func TestReadersThatStopDoNotBlockOtherScans(t *testing.T) {
 	const readerCount, requestsPerReader = 20, 30
@@ -38,19 +48,15 @@ func TestReadersThatStopDoNotBlockOtherScans(t *testing.T) {
 				require.NoError(t, err)
 			}
 		},
-		"grpc": func(t *testing.T, c *testCluster) {
-			connection := c.dialGRPC(t, 0, grpc.WithStaticStreamWindowSize(64<<10))
-			for range 2 {
-				stream, err := connection.NewStream(t.Context(), &grpc.StreamDesc{}, telwickv1.KeyValue_Scan_FullMethodName)
-				require.NoError(t, err)
-				require.NoError(t, stream.SendMsg(&telwickv1.ScanRequest{Prefix: []byte("{large}")}))
-			}
-		},
+		"grpc":           func(t *testing.T, c *testCluster) { c.stallGRPCReader(t) },
+		"grpc with gzip": func(t *testing.T, c *testCluster) { c.stallGRPCReader(t, grpc.UseCompressor("gzip")) },
 	} {
 		t.Run(protocol, func(t *testing.T) {
 			t.Parallel()
 			c := startSmallCluster(t)
-			c.loadRecords(t, "{large}", 1, 1_000_000)
+			incompressible := make([]byte, 1_000_000)
+			_, _ = rand.Read(incompressible)
+			c.send(t, http.MethodPut, getKeyPath("{large}"), string(incompressible)).requireOK(t)
 			expected := listKeysInPositionOrder(c.loadRecords(t, "small", 100, 100))
 			for range readerCount {
 				stallReader(t, c)

@@ -28,16 +28,16 @@ func newGRPCReader(address string, tlsConfig *tls.Config, compression string, di
 	return grpcReader{conn}, err
 }
 
-func (r grpcReader) readPage(ctx context.Context, request pageRequest, page *kvclient.Page) (string, error) {
+func (r grpcReader) readPage(ctx context.Context, request pageRequest, page *kvclient.Page) (continuation, error) {
 	response, err := telwickv1.NewKeyValueClient(r).Scan(ctx, &telwickv1.ScanRequest{
 		Token: request.interval.Start.Token(), End: request.interval.End.Token(), Limit: uint32(request.maxRecords), MaxBytes: uint32(request.maxSize),
 	})
 	if code := status.Code(err); code == codes.Unavailable || code == codes.ResourceExhausted {
-		return "", errors.Join(errRetryable, err)
+		return continuation{}, errors.Join(errRetryable, err)
 	}
 	for _, record := range response.GetRecords() {
 		page.Records = append(page.Records, kvclient.Record{Key: record.Key, Value: record.Value, Version: record.Version})
 	}
 	page.Done = response.GetDone()
-	return response.GetNextToken(), err
+	return continuation{response.GetNextToken(), response.GetNextAddress()}, err
 }

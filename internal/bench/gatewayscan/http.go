@@ -44,7 +44,7 @@ func (r httpReader) Close() error {
 	return nil
 }
 
-func (r httpReader) readPage(ctx context.Context, request pageRequest, page *kvclient.Page) (string, error) {
+func (r httpReader) readPage(ctx context.Context, request pageRequest, page *kvclient.Page) (continuation, error) {
 	query := url.Values{"token": {request.interval.Start.Token()}, "end": {request.interval.End.Token()}}
 	for name, limit := range map[string]int{"limit": request.maxRecords, "max_bytes": request.maxSize} {
 		if limit > 0 {
@@ -55,12 +55,12 @@ func (r httpReader) readPage(ctx context.Context, request pageRequest, page *kvc
 	pageURL.RawQuery = query.Encode()
 	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodGet, pageURL.String(), nil)
 	if err != nil {
-		return "", err
+		return continuation{}, err
 	}
 	httpRequest.Header.Set("Accept-Encoding", r.compression)
 	response, err := r.client.Do(httpRequest)
 	if err != nil {
-		return "", errors.Join(errRetryable, err)
+		return continuation{}, errors.Join(errRetryable, err)
 	}
 	defer response.Body.Close()
 	if response.StatusCode == http.StatusOK {
@@ -71,7 +71,7 @@ func (r httpReader) readPage(ctx context.Context, request pageRequest, page *kvc
 	if response.StatusCode == http.StatusServiceUnavailable || response.StatusCode == http.StatusTooManyRequests {
 		err = errors.Join(errRetryable, err)
 	}
-	return "", err
+	return continuation{}, err
 }
 
 // retryableBody marks the errors of the connection, to separate them from those of a malformed body.
@@ -85,7 +85,7 @@ func (b retryableBody) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-func decodePage(response *http.Response, page *kvclient.Page) (nextToken string, err error) {
+func decodePage(response *http.Response, page *kvclient.Page) (next continuation, err error) {
 	var body io.Reader = retryableBody{response.Body}
 	switch response.Header.Get("Content-Encoding") {
 	case "gzip":
@@ -94,7 +94,7 @@ func decodePage(response *http.Response, page *kvclient.Page) (nextToken string,
 		body, err = zstd.NewReader(body, zstd.WithDecoderConcurrency(1)) // It then starts no goroutine, and needs no Close.
 	}
 	if err != nil {
-		return "", err
+		return continuation{}, err
 	}
 	var decoded struct {
 		Records []struct {
@@ -102,15 +102,16 @@ func decodePage(response *http.Response, page *kvclient.Page) (nextToken string,
 			Value   []byte `json:"value"`
 			Version uint64 `json:"version,string"`
 		} `json:"records"`
-		NextToken string `json:"next_token"`
-		Done      bool   `json:"done"`
+		NextToken   string `json:"next_token"`
+		NextAddress string `json:"next_address"`
+		Done        bool   `json:"done"`
 	}
 	if err := json.UnmarshalRead(body, &decoded); err != nil {
-		return "", err
+		return continuation{}, err
 	}
 	for _, record := range decoded.Records {
 		page.Records = append(page.Records, kvclient.Record{Key: record.Key, Value: record.Value, Version: record.Version})
 	}
 	page.Done = decoded.Done
-	return decoded.NextToken, nil
+	return continuation{decoded.NextToken, decoded.NextAddress}, nil
 }

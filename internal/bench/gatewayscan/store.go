@@ -1,5 +1,5 @@
 // Package gatewayscan runs the benchmark's jobs through the gRPC or HTTP interface, as a program in
-// another language would: each worker pages through segments of the order on one node.
+// another language would: each worker pages through segments of the order and follows next_address.
 package gatewayscan
 
 import (
@@ -33,10 +33,13 @@ type pageRequest struct {
 	maxRecords, maxSize int
 }
 
+// continuation tells where a scan goes on. address may be empty.
+type continuation struct{ token, address string }
+
 // pageReader is a client of one node.
 type pageReader interface {
 	// readPage fills page.Records and page.Done. It wraps errRetryable if another attempt may succeed.
-	readPage(ctx context.Context, request pageRequest, page *kvclient.Page) (nextToken string, err error)
+	readPage(ctx context.Context, request pageRequest, page *kvclient.Page) (continuation, error)
 	Close() error
 }
 
@@ -45,8 +48,9 @@ var errRetryable = errors.New("retryable")
 // store scans through the gateways, and leaves the other operations to the Go client.
 type store struct {
 	*kvclient.Client
-	readers []pageReader
-	timeout time.Duration
+	readers          []pageReader
+	readersByAddress map[string]pageReader
+	timeout          time.Duration
 
 	requestCount, pageCount, receivedSize atomic.Uint64
 }
@@ -58,7 +62,7 @@ func Open(ctx context.Context, config kvclient.Config, options workload.StoreOpt
 	if err != nil || cmp.Or(options.ScanInterface, workload.InterfaceGo) == workload.InterfaceGo {
 		return client, err
 	}
-	s := &store{Client: client, timeout: options.Timeout}
+	s := &store{Client: client, timeout: options.Timeout, readersByAddress: map[string]pageReader{}}
 	if err := s.connect(ctx, config, options); err != nil {
 		return nil, errors.Join(err, s.Close())
 	}
@@ -83,6 +87,7 @@ func (s *store) connect(ctx context.Context, config kvclient.Config, options wor
 			return err
 		}
 		s.readers = append(s.readers, reader)
+		s.readersByAddress[node.Address], s.readersByAddress[node.HTTPAddress] = reader, reader
 	}
 	return nil
 }
@@ -139,18 +144,20 @@ func (s *store) ScanParallel(ctx context.Context, options kvclient.ParallelOptio
 	return group.Wait()
 }
 
-// scanSegment reads from a random node, and changes it after a failure.
+// scanSegment starts on a random node, and on another after a failure.
 func (s *store) scanSegment(ctx context.Context, request pageRequest, deliver func(*kvclient.Page) error) error {
 	var page kvclient.Page
 	reader, deadline := s.readers[rand.N(len(s.readers))], time.Now().Add(s.timeout)
 	for !page.Done && !request.interval.IsEmpty() {
-		if err := s.readPage(ctx, reader, request, &page); err != nil {
+		nextAddress, err := s.readPage(ctx, reader, request, &page)
+		if err != nil {
 			if !errors.Is(err, errRetryable) || time.Now().After(deadline) || wakeup.Sleep(ctx, retryDelay) != nil {
 				return err
 			}
 			reader = s.readers[rand.N(len(s.readers))]
 			continue
 		}
+		reader = cmp.Or(s.readersByAddress[nextAddress], reader)
 		if err := deliver(&page); err != nil {
 			return err
 		}
@@ -159,18 +166,19 @@ func (s *store) scanSegment(ctx context.Context, request pageRequest, deliver fu
 	return nil
 }
 
-func (s *store) readPage(ctx context.Context, reader pageReader, request pageRequest, page *kvclient.Page) error {
+func (s *store) readPage(ctx context.Context, reader pageReader, request pageRequest, page *kvclient.Page) (nextAddress string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
 	s.requestCount.Add(1)
 	*page = kvclient.Page{Records: page.Records[:0], RequestTime: time.Now(), Interval: request.interval}
-	nextToken, err := reader.readPage(ctx, request, page)
+	next, err := reader.readPage(ctx, request, page)
 	if err != nil {
-		return err
+		return "", err
 	}
-	if page.Interval.End, err = position.ParseToken(nextToken); err != nil {
-		return fmt.Errorf("next_token %q: %w", nextToken, err)
+	page.Interval.End, err = position.ParseToken(next.token)
+	if err != nil {
+		return "", fmt.Errorf("next_token %q: %w", next.token, err)
 	}
 	s.pageCount.Add(1)
-	return nil
+	return next.address, nil
 }

@@ -32,6 +32,8 @@ type Decoder struct {
 	Buffers *bufferpool.Pool
 	// KnownTables are the tables whose symbols the server may have left out.
 	KnownTables []*symbols.Table
+	// Yield, if not nil, is called before each block.
+	Yield func()
 
 	blockDecoder block.Decoder
 	rows         []Row
@@ -131,6 +133,9 @@ func (d *Decoder) mergeBlocks(data []byte, expected BlockSummary, interval posit
 	var actual BlockSummary
 	newerRows := d.rows
 	for len(data) > 0 && actual.RawSize <= expected.RawSize {
+		if d.Yield != nil {
+			d.Yield()
+		}
 		if err := decoder.AppendKeys(data); err != nil {
 			return err
 		}

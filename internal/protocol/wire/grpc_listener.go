@@ -23,7 +23,7 @@ func newGRPCListener(ctx context.Context) *grpcListener {
 }
 
 func (l *grpcListener) offer(conn *Conn) {
-	stream := &grpcConn{Conn: conn.socket.Conn, reader: conn.reader, role: conn.role}
+	stream := &grpcConn{Conn: conn.socket.Conn, socket: conn.socket.Conn, reader: conn.reader, role: conn.role}
 	if conn.tls != nil {
 		conn.socket.isCapturing = false
 		stream.Conn = conn.tls
@@ -56,6 +56,7 @@ func (l *grpcListener) Addr() net.Addr { return *l.address.Load() }
 // grpcConn replays the bytes that identified the protocol, and carries the caller's role.
 type grpcConn struct {
 	net.Conn
+	socket net.Conn
 	reader io.Reader
 	role   Role
 }
@@ -63,3 +64,11 @@ type grpcConn struct {
 func (c *grpcConn) Read(p []byte) (int, error) { return c.reader.Read(p) }
 
 func (c *grpcConn) RemoteAddr() net.Addr { return authenticatedAddress{c.Conn.RemoteAddr(), c.role} }
+
+// GetSocket returns the network connection under one that a GRPCListener has accepted, or else conn.
+func GetSocket(conn net.Conn) net.Conn {
+	if stream, ok := conn.(*grpcConn); ok {
+		return stream.socket
+	}
+	return conn
+}

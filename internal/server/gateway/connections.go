@@ -35,7 +35,8 @@ type countedConn struct {
 	net.Conn
 	slot *connlimit.Slot
 	// err is not nil for an HTTP connection over the limit.
-	err error
+	err  error
+	bulk bulkState
 }
 
 func (c *countedConn) Read(p []byte) (int, error) {
@@ -46,7 +47,7 @@ func (c *countedConn) Read(p []byte) (int, error) {
 
 func (c *countedConn) Write(p []byte) (int, error) {
 	c.slot.RecordActivity()
-	return c.Conn.Write(p)
+	return c.writePaced(p)
 }
 
 func (c *countedConn) Close() error {
@@ -62,11 +63,17 @@ type connectionAddress struct {
 	conn *countedConn
 }
 
+// getHTTPConn returns nil unless the request came through LimitHTTPConnections.
+func getHTTPConn(request *http.Request) *countedConn {
+	address, _ := request.Context().Value(http.LocalAddrContextKey).(connectionAddress)
+	return address.conn
+}
+
 // refuseExcessConnection closes a connection over the limit after one response, and reports whether
 // it has answered request. Probes, metrics and the status page are still served.
 func refuseExcessConnection(response http.ResponseWriter, request *http.Request) bool {
-	address, ok := request.Context().Value(http.LocalAddrContextKey).(connectionAddress)
-	if !ok || address.conn.err == nil {
+	conn := getHTTPConn(request)
+	if conn == nil || conn.err == nil {
 		return false
 	}
 	response.Header().Set("Connection", "close")
@@ -74,7 +81,7 @@ func refuseExcessConnection(response http.ResponseWriter, request *http.Request)
 		return false
 	}
 	discardBody(request)
-	WriteError(response, address.conn.err)
+	WriteError(response, conn.err)
 	return true
 }
 
@@ -144,7 +151,7 @@ func (c backgroundCloser) Close() error {
 
 // grpcCaller is the connection of a call, and its remote address.
 type grpcCaller struct {
-	conn    net.Conn
+	conn    *countedConn
 	address net.Addr
 }
 

@@ -10,33 +10,25 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/zeebo/xxh3"
 
+	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/base/bufferpool"
 	"github.com/telwick/telwick/internal/base/limits"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/connlimit"
 	"github.com/telwick/telwick/internal/protocol/pb"
-	"github.com/telwick/telwick/internal/protocol/scanrange"
-	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )
 
 // ClientTimeout is the Timeout for the embedded client. It outlasts an election after a silent
 // loss, and is short enough that callers get a retryable error before their own timeouts.
 const ClientTimeout = 5 * time.Second
 
-// The gateway lowers max_bytes from maxPageSize to minPageSize as more scans share its memory.
-const (
-	maxPageSize = 1 << 20
-	minPageSize = 32 << 10
-	// minRecordCost stands for the memory of a record beyond its key and value, in bytes.
-	minRecordCost = 100
-)
-
 // Config configures a Gateway.
 type Config struct {
 	// GetClient returns the embedded client, or a retryable error while the node has none.
 	GetClient func() (*kvclient.Client, error)
+	// GetScheduler returns the scheduler of the node's background work, or such an error.
+	GetScheduler func() (*admission.Scheduler, error)
 	// MemoryBudget bounds the bytes of pages until they are sent, and separately those of large
 	// requests and values.
 	MemoryBudget int64
@@ -50,6 +42,7 @@ type Config struct {
 // Gateway is the service behind both interfaces.
 type Gateway struct {
 	getClient              func() (*kvclient.Client, error)
+	getScheduler           func() (*admission.Scheduler, error)
 	pageMemory, bodyMemory *budget
 	buffers                *bufferpool.Pool
 	connections            *connlimit.Limiter
@@ -61,11 +54,12 @@ type Gateway struct {
 func New(config Config) *Gateway {
 	metrics, connectionLimit := newMetrics(config.Metrics), int64(config.Connections.GetLimit())
 	return &Gateway{
-		getClient:  config.GetClient,
-		pageMemory: newBudget(config.MemoryBudget, connectionLimit, metrics.abortedTransfers),
+		getClient:    config.GetClient,
+		getScheduler: config.GetScheduler,
+		pageMemory:   newBudget(config.MemoryBudget, connectionLimit, metrics.abortedTransfers),
 		// A gRPC request that waits may already have sent a window of data.
 		bodyMemory:  newBudget(config.MemoryBudget, config.MemoryBudget/grpcStreamWindowSize, metrics.abortedTransfers),
-		buffers:     bufferpool.New(int(config.MemoryBudget / 8)),
+		buffers:     bufferpool.New(int(config.MemoryBudget / 4)),
 		connections: config.Connections,
 		grpcCalls:   countLimit{limit: connectionLimit, subject: "gRPC calls in progress"},
 		metrics:     metrics,
@@ -178,49 +172,4 @@ func (g *Gateway) batch(ctx context.Context, mutations []kvclient.Mutation) erro
 	}
 	_, err = store.Batch(ctx, mutations)
 	return err
-}
-
-// scanResult is a page and the lease that covers it and its encoding. The receiver releases both.
-type scanResult struct {
-	*kvclient.Page
-	lease *lease
-}
-
-// scan reads one page. Requests that wait for memory are served fairly among callers.
-func (g *Gateway) scan(ctx context.Context, caller string, request *telwickv1.ScanRequest) (scanResult, error) {
-	unread, err := scanrange.Parameters{Token: request.Token, End: request.End, Segment: request.Segment, Prefix: request.Prefix}.Resolve()
-	if err != nil {
-		return scanResult{}, err
-	}
-	store, err := g.getClient()
-	if err != nil {
-		return scanResult{}, err
-	}
-	pageSize := min(max(int(g.pageMemory.getFairShare()/2), minPageSize), maxPageSize)
-	options := kvclient.ScanOptions{
-		Interval: &unread, Prefix: request.Prefix, KeysOnly: request.KeysOnly,
-		PageRecords: lowerLimit(request.Limit, pageSize/minRecordCost),
-		PageBytes:   lowerLimit(request.MaxBytes, pageSize),
-		JobID:       xxh3.HashString(caller),
-	}
-	// A page can be one record of the largest size, whatever PageBytes is, and is encoded into a copy.
-	lease, err := g.pageMemory.acquire(ctx, caller, 2*limits.MaxWriteRequestSize)
-	if err != nil {
-		return scanResult{}, err
-	}
-	page, err := store.ReadPage(ctx, unread.Start, options)
-	if err != nil {
-		lease.release()
-		return scanResult{}, err
-	}
-	g.metrics.scannedRecords.Add(float64(len(page.Records)))
-	return scanResult{page, lease}, nil
-}
-
-// lowerLimit returns requested, or serverLimit if requested is 0 or higher.
-func lowerLimit(requested uint32, serverLimit int) int {
-	if requested == 0 {
-		return serverLimit
-	}
-	return min(int(requested), serverLimit)
 }

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"net"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -60,9 +59,15 @@ func (g *Gateway) NewGRPCServer(isReady func() bool) *GRPCServer {
 		grpc.WaitForHandlers(true),
 	)}
 	description := telwickv1.KeyValue_ServiceDesc
-	description.Methods = slices.Clone(description.Methods)
-	for i := range description.Methods {
-		description.Methods[i].Handler = g.boundRequestMemory(description.Methods[i].Handler)
+	description.Methods = nil
+	for _, method := range telwickv1.KeyValue_ServiceDesc.Methods {
+		fullName := "/" + description.ServiceName + "/" + method.MethodName
+		method.Handler = g.boundRequestMemory(method.Handler, grpcMethods[fullName].maxDecompressedSize)
+		if fullName == telwickv1.KeyValue_Scan_FullMethodName {
+			description.Streams = []grpc.StreamDesc{g.newScanStream(method)}
+		} else {
+			description.Methods = append(description.Methods, method)
+		}
 	}
 	s.server.RegisterService(&description, grpcService{gateway: g})
 	grpc_health_v1.RegisterHealthServer(s.server, healthService{health.NewServer(), isReady})
@@ -85,12 +90,14 @@ func (s *GRPCServer) Stop(ctx context.Context) {
 var grpcMethods = map[string]struct {
 	operation string
 	role      wire.Role
+	// maxDecompressedSize admits every valid request.
+	maxDecompressedSize int
 }{
-	telwickv1.KeyValue_Get_FullMethodName:    {"get", wire.RoleRead},
-	telwickv1.KeyValue_Put_FullMethodName:    {"put", wire.RoleWrite},
-	telwickv1.KeyValue_Delete_FullMethodName: {"delete", wire.RoleWrite},
-	telwickv1.KeyValue_Batch_FullMethodName:  {"batch", wire.RoleWrite},
-	telwickv1.KeyValue_Scan_FullMethodName:   {"scan", wire.RoleRead},
+	telwickv1.KeyValue_Get_FullMethodName:    {"get", wire.RoleRead, maxUnleasedSize},
+	telwickv1.KeyValue_Put_FullMethodName:    {"put", wire.RoleWrite, limits.MaxValueSize + maxUnleasedSize},
+	telwickv1.KeyValue_Delete_FullMethodName: {"delete", wire.RoleWrite, maxUnleasedSize},
+	telwickv1.KeyValue_Batch_FullMethodName:  {"batch", wire.RoleWrite, maxGRPCRequestSize},
+	telwickv1.KeyValue_Scan_FullMethodName:   {"scan", wire.RoleRead, maxUnleasedSize},
 }
 
 // interceptCall authorizes and measures a call, and converts its error. It serves Get and Scan
@@ -102,6 +109,9 @@ func (g *Gateway) interceptCall(ctx context.Context, request any, info *grpc.Una
 	}
 	start := time.Now()
 	caller := getGRPCCaller(ctx)
+	if info.FullMethod != telwickv1.KeyValue_Scan_FullMethodName {
+		caller.conn.setBulk(false)
+	}
 	err = authorizeRole(wire.GetAddressRole(caller.address), method.role, method.operation)
 	if err == nil {
 		switch typed := request.(type) {
@@ -127,22 +137,6 @@ func (g *Gateway) callGet(ctx context.Context, caller grpcCaller, request *telwi
 		return response, err
 	}
 	return leasedResponse{Message: response, lease: lease, conn: caller.conn}, nil
-}
-
-func (g *Gateway) callScan(ctx context.Context, caller grpcCaller, request *telwickv1.ScanRequest) (leasedResponse, error) {
-	result, err := g.scan(ctx, caller.address.String(), request)
-	if err != nil {
-		return leasedResponse{}, err
-	}
-	records := make([]telwickv1.Record, len(result.Records))
-	response := &telwickv1.ScanResponse{
-		Records: make([]*telwickv1.Record, len(records)), NextToken: result.Interval.End.Token(), Done: result.Done, ClusterId: result.ClusterID,
-	}
-	for i, record := range result.Records {
-		records[i].Key, records[i].Value, records[i].Version = record.Key, record.Value, record.Version
-		response.Records[i] = &records[i]
-	}
-	return leasedResponse{response, result.Page, result.lease, caller.conn}, nil
 }
 
 type grpcService struct {

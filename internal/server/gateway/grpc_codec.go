@@ -9,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/base/bufferpool"
-	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/server/gateway/grpcinternal"
 )
 
@@ -17,8 +16,6 @@ import (
 // soon as its response is queued, so a lease that ended with the handler would bound nothing.
 type leasedResponse struct {
 	proto.Message
-	// page, if not nil, holds the memory that Message refers to.
-	page  *kvclient.Page
 	lease *lease
 	conn  net.Conn
 }
@@ -38,19 +35,19 @@ func (c leasingCodec) Marshal(value any) (mem.BufferSlice, error) {
 	if !ok {
 		return c.CodecV2.Marshal(value)
 	}
-	if response.page != nil {
-		defer response.page.Release()
-	}
 	buffer := c.buffers.Get(proto.Size(response.Message))
 	if _, err := (proto.MarshalOptions{UseCachedSize: true}).MarshalAppend((*buffer)[:0], response.Message); err != nil {
 		response.lease.release()
 		return nil, err
 	}
 	response.lease.shrink(cap(*buffer))
-	// These functions must not keep the message reachable.
-	conn, lease := response.conn, response.lease
-	result := grpcinternal.NewResponseBuffer(buffer, func(data *[]byte) {
-		c.buffers.Put(data)
+	return mem.BufferSlice{leaseResponseBuffer(c.buffers, buffer, response.lease, response.conn)}, nil
+}
+
+// leaseResponseBuffer returns body as a buffer that ends lease once it is written to conn.
+func leaseResponseBuffer(buffers *bufferpool.Pool, body *[]byte, lease *lease, conn net.Conn) mem.Buffer {
+	result := grpcinternal.NewResponseBuffer(body, func(data *[]byte) {
+		buffers.Put(data)
 		lease.release()
 	})
 	abort := func() {
@@ -58,6 +55,6 @@ func (c leasingCodec) Marshal(value any) (mem.BufferSlice, error) {
 		result.Revoke()
 	}
 	// The timeout also ends the leases of a connection that has closed.
-	lease.beginTransfer(len(*buffer), func() { go abort() })
-	return mem.BufferSlice{result}, nil
+	lease.beginTransfer(len(*body), func() { go abort() })
+	return result
 }

@@ -1,9 +1,14 @@
 package gateway
 
 import (
+	"bytes"
 	"context"
+	"io"
+	"net/http"
 
+	"github.com/klauspost/compress/gzip"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/encoding"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
@@ -14,7 +19,7 @@ import (
 )
 
 // boundRequestMemory makes handler wait for the memory of its request before it receives it.
-func (g *Gateway) boundRequestMemory(handler grpc.MethodHandler) grpc.MethodHandler {
+func (g *Gateway) boundRequestMemory(handler grpc.MethodHandler, maxDecompressedSize int) grpc.MethodHandler {
 	return func(service any, ctx context.Context, _ func(any) error, interceptor grpc.UnaryServerInterceptor) (any, error) {
 		if err := g.grpcCalls.acquire(); err != nil {
 			return nil, convertToGRPCError(err)
@@ -26,14 +31,24 @@ func (g *Gateway) boundRequestMemory(handler grpc.MethodHandler) grpc.MethodHand
 		}
 		caller := getGRPCCaller(ctx)
 		abort := func() { go caller.conn.Close() } // Closing TLS can block.
-		lease, err := g.leaseRequest(ctx, caller.address.String(), int64(message.Size), abort)
+		size := int64(message.Size)
+		if message.IsCompressed {
+			size = max(size, int64(maxDecompressedSize))
+		}
+		if grpcinternal.IsRequestCompressed(ctx) {
+			// gRPC would compress the response too, into memory that no lease covers.
+			if err := grpc.SetSendCompressor(ctx, encoding.Identity); err != nil {
+				return nil, err
+			}
+		}
+		lease, err := g.leaseRequest(ctx, caller.address.String(), size, abort)
 		if err != nil {
 			return nil, convertToGRPCError(err)
 		}
 		defer lease.release()
 		return handler(service, ctx, func(request any) error {
 			defer lease.endTransfer()
-			if err := g.readMessage(message, request.(proto.Message)); err != nil {
+			if err := g.readMessage(message, maxDecompressedSize, request.(proto.Message)); err != nil {
 				return convertToGRPCError(err)
 			}
 			return nil
@@ -44,21 +59,40 @@ func (g *Gateway) boundRequestMemory(handler grpc.MethodHandler) grpc.MethodHand
 func readMessageHeader(ctx context.Context) (grpcinternal.Request, error) {
 	message, err := grpcinternal.ReadRequestHeader(ctx)
 	switch {
-	case message.IsCompressed:
-		err = newInvalidError("compressed requests are not supported")
+	case message.IsCompressed && !grpcinternal.IsRequestCompressed(ctx):
+		err = newInvalidError("request is compressed, but the call has no grpc-encoding")
 	case message.Size > maxGRPCRequestSize:
 		err = newTooLargeError("request has %d bytes; the limit of a batch is %d", message.Size, limits.MaxBatchSize)
 	}
 	return message, err
 }
 
-func (g *Gateway) readMessage(message grpcinternal.Request, request proto.Message) error {
+func (g *Gateway) readMessage(message grpcinternal.Request, maxDecompressedSize int, request proto.Message) error {
 	buffer := g.buffers.Get(int(message.Size))
 	defer g.buffers.Put(buffer)
 	if err := message.ReadBody(*buffer); err != nil {
 		return err
 	}
-	return decodeRequest(*buffer, request)
+	if !message.IsCompressed {
+		return decodeRequest(*buffer, request)
+	}
+	data, err := decompressRequest(*buffer, maxDecompressedSize)
+	if err != nil {
+		return err
+	}
+	return decodeRequest(data, request)
+}
+
+// decompressRequest assumes gzip, because gRPC refuses a call with an unregistered compressor.
+func decompressRequest(compressed []byte, maxSize int) (data []byte, err error) {
+	reader, err := gzip.NewReader(bytes.NewReader(compressed))
+	if err == nil {
+		data, err = io.ReadAll(http.MaxBytesReader(nil, reader, int64(maxSize)))
+	}
+	if err != nil {
+		return nil, classifyBodyError(err)
+	}
+	return data, nil
 }
 
 // decodeRequest counts the mutations of a batch before it allocates them.

@@ -82,6 +82,9 @@ func (g *Gateway) serveRoute(route httpRoute, response http.ResponseWriter, requ
 		discardBody(request)
 		return err
 	}
+	if conn := getHTTPConn(request); conn != nil && route.operation != "scan" {
+		conn.setBulk(false)
+	}
 	return route.serve(g, response, request)
 }
 

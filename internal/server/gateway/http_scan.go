@@ -7,8 +7,10 @@ import (
 	"net/url"
 	"strconv"
 
+	"github.com/telwick/telwick/internal/encoding/contentcoding"
 	"github.com/telwick/telwick/internal/encoding/jsonl"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/pb"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )
 
@@ -17,15 +19,27 @@ func (g *Gateway) serveScan(response http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	result, err := g.scan(request.Context(), request.RemoteAddr, scanRequest)
+	reply, err := g.scan(request.Context(), scanCall{
+		request: scanRequest, caller: request.RemoteAddr,
+		encode: func(page *kvclient.Page, nextOwner *pb.NodeRecord, yield func()) (*[]byte, error) {
+			buffer := g.buffers.Get(estimateJSONSize(page) + len(nextOwner.GetHttpAddress()))
+			*buffer = appendJSONPage((*buffer)[:0], page, nextOwner.GetHttpAddress(), scanRequest.KeysOnly, yield)
+			return buffer, nil
+		},
+		coding: contentcoding.Negotiate(request.Header.Values("Accept-Encoding")),
+	})
 	if err != nil {
 		return err
 	}
-	buffer := g.buffers.Get(estimateJSONSize(result.Page))
-	defer g.buffers.Put(buffer)
-	body := appendJSONPage((*buffer)[:0], result.Page, scanRequest.KeysOnly)
-	result.Release()
-	writeLeasedBody(response, jsonContentType, body, result.lease)
+	defer g.buffers.Put(reply.body)
+	response.Header().Set("Vary", "Accept-Encoding")
+	if reply.coding != nil {
+		response.Header().Set("Content-Encoding", reply.coding.Name)
+	}
+	if conn := getHTTPConn(request); conn != nil {
+		conn.paceNextBytes(reply.scheduler, len(*reply.body))
+	}
+	writeLeasedBody(response, jsonContentType, *reply.body, reply.lease)
 	return nil
 }
 
@@ -95,9 +109,15 @@ func estimateJSONSize(page *kvclient.Page) int {
 
 // appendJSONPage encodes a page directly: no field needs escapes, and encoding/json would copy the
 // page twice more.
-func appendJSONPage(dst []byte, page *kvclient.Page, keysOnly bool) []byte {
+func appendJSONPage(dst []byte, page *kvclient.Page, nextAddress string, keysOnly bool, yield func()) []byte {
+	const yieldSize = 32 << 10
+	nextYieldSize := yieldSize
 	dst = append(dst, `{"records":[`...)
 	for i, record := range page.Records {
+		if len(dst) >= nextYieldSize {
+			yield()
+			nextYieldSize = len(dst) + yieldSize
+		}
 		if i > 0 {
 			dst = append(dst, ',')
 		}
@@ -111,5 +131,6 @@ func appendJSONPage(dst []byte, page *kvclient.Page, keysOnly bool) []byte {
 	dst = append(append(dst, `],"next_token":"`...), page.Interval.End.Token()...)
 	dst = strconv.AppendBool(append(dst, `","done":`...), page.Done)
 	dst = jsonl.AppendField(append(dst, ','), "cluster_id", []byte(page.ClusterID))
+	dst = jsonl.AppendField(append(dst, ','), "next_address", []byte(nextAddress))
 	return append(dst, "}\n"...)
 }

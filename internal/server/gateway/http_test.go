@@ -25,7 +25,7 @@ func TestJSONPageRoundTripsWithinItsEstimate(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		next := position.New(1, make([]byte, rapid.IntRange(0, position.MaxKeySize).Draw(t, "bound size")))
 		page := &kvclient.Page{Records: rapid.SliceOf(record).Draw(t, "records"), Interval: position.Interval{End: next}, ClusterID: "id"}
-		encoded := appendJSONPage(nil, page, false)
+		encoded := appendJSONPage(nil, page, "", false, func() {})
 		require.LessOrEqual(t, len(encoded), estimateJSONSize(page))
 
 		var actual struct {

@@ -645,7 +645,10 @@ type ScanResponse struct {
 	// Only this field ends a scan.
 	Done bool `protobuf:"varint,3,opt,name=done,proto3" json:"done,omitempty"`
 	// A token is valid in every cluster, so a job checks that this does not change between pages.
-	ClusterId     string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The gRPC address of the node that holds the records at next_token, or empty. Any node serves the
+	// next page, and that one at the least cost.
+	NextAddress   string `protobuf:"bytes,5,opt,name=next_address,json=nextAddress,proto3" json:"next_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -708,6 +711,13 @@ func (x *ScanResponse) GetClusterId() string {
 	return ""
 }
 
+func (x *ScanResponse) GetNextAddress() string {
+	if x != nil {
+		return x.NextAddress
+	}
+	return ""
+}
+
 var File_telwick_v1_telwick_proto protoreflect.FileDescriptor
 
 const file_telwick_v1_telwick_proto_rawDesc = "" +
@@ -755,14 +765,15 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\x8e\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xb1\x01\n" +
 	"\fScanResponse\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.telwick.v1.RecordR\arecords\x12\x1d\n" +
 	"\n" +
 	"next_token\x18\x02 \x01(\tR\tnextToken\x12\x12\n" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\tR\tclusterId2\xb4\x02\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12!\n" +
+	"\fnext_address\x18\x05 \x01(\tR\vnextAddress2\xb4\x02\n" +
 	"\bKeyValue\x126\n" +
 	"\x03Get\x12\x16.telwick.v1.GetRequest\x1a\x17.telwick.v1.GetResponse\x126\n" +
 	"\x03Put\x12\x16.telwick.v1.PutRequest\x1a\x17.telwick.v1.PutResponse\x12?\n" +

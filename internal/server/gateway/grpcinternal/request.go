@@ -20,6 +20,8 @@ const readSize = 2 << 20
 type transportStream interface {
 	ReadMessageHeader(header []byte) error
 	Read(size int) (mem.BufferSlice, error)
+	RecvCompress() string
+	SetSendCompress(name string) error
 }
 
 // Request is the message of a unary call, of which gRPC holds at most one stream window until ReadBody.
@@ -35,7 +37,7 @@ type Request struct {
 func ReadRequestHeader(ctx context.Context) (Request, error) {
 	stream, ok := grpc.ServerTransportStreamFromContext(ctx).(transportStream)
 	if !ok {
-		return Request{}, fmt.Errorf("the transport stream of grpc-go %s lacks ReadMessageHeader or Read", grpc.Version)
+		return Request{}, fmt.Errorf("the transport stream of grpc-go %s lacks a method of transportStream", grpc.Version)
 	}
 	var header [5]byte
 	if err := stream.ReadMessageHeader(header[:]); err != nil {

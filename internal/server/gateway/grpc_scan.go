@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/encoding/contentcoding"
+	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/server/gateway/grpcinternal"
+	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
+)
+
+// newScanStream serves the unary Scan as a stream of one message, which is the same on the wire, so
+// that it can send a response that is already encoded and compressed.
+func (g *Gateway) newScanStream(method grpc.MethodDesc) grpc.StreamDesc {
+	return grpc.StreamDesc{StreamName: method.MethodName, Handler: func(service any, stream grpc.ServerStream) error {
+		ctx := stream.Context()
+		response, err := method.Handler(service, ctx, nil, g.interceptCall)
+		if err != nil {
+			return err
+		}
+		reply, conn := response.(scanReply), getGRPCCaller(ctx).conn
+		var codingName string
+		if reply.coding != nil {
+			codingName = reply.coding.Name
+		}
+		conn.paceNextBytes(reply.scheduler, len(*reply.body))
+		return grpcinternal.WriteResponse(ctx, leaseResponseBuffer(g.buffers, reply.body, reply.lease, conn), codingName)
+	}}
+}
+
+func (g *Gateway) callScan(ctx context.Context, caller grpcCaller, request *telwickv1.ScanRequest) (scanReply, error) {
+	call := scanCall{request: request, caller: caller.address.String(), encode: g.encodeProtoPage}
+	accepted, _ := grpc.ClientSupportedCompressors(ctx) // It fails only outside a call.
+	// Most clients accept gzip without having asked for it, and gain nothing on loopback.
+	if grpcinternal.IsRequestCompressed(ctx) || (slices.Contains(accepted, contentcoding.Gzip.Name) && !caller.conn.isLoopback()) {
+		call.coding = contentcoding.Gzip
+	}
+	return g.scan(ctx, call)
+}
+
+func (g *Gateway) encodeProtoPage(page *kvclient.Page, nextOwner *pb.NodeRecord, yield func()) (*[]byte, error) {
+	records := make([]telwickv1.Record, len(page.Records))
+	response := &telwickv1.ScanResponse{
+		Records: make([]*telwickv1.Record, len(records)), NextToken: page.Interval.End.Token(), Done: page.Done, ClusterId: page.ClusterID,
+		NextAddress: nextOwner.GetAddress(),
+	}
+	for i, record := range page.Records {
+		records[i].Key, records[i].Value, records[i].Version = record.Key, record.Value, record.Version
+		response.Records[i] = &records[i]
+	}
+	buffer := g.buffers.Get(proto.Size(response))
+	yield()
+	_, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*buffer)[:0], response)
+	return buffer, err
+}

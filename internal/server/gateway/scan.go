@@ -1,0 +1,123 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/telwick/telwick/internal/admission"
+	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/encoding/contentcoding"
+	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/scanrange"
+	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
+)
+
+// After a wait of longQueueTime for memory, the gateway lowers max_bytes from maxPageSize to the
+// caller's share of that memory, or to minPageSize. Small pages cost more CPU for each record.
+const (
+	longQueueTime = 500 * time.Millisecond
+	maxPageSize   = 1 << 20
+	minPageSize   = 32 << 10
+	// minRecordCost stands for the memory of a record beyond its key and value, in bytes.
+	minRecordCost = 100
+)
+
+// scanCall is a request for a page, in either protocol.
+type scanCall struct {
+	request *telwickv1.ScanRequest
+	// Requests that wait are served fairly among callers.
+	caller string
+	// encode returns the response in a buffer of the gateway's pool. nextOwner may be nil.
+	encode func(page *kvclient.Page, nextOwner *pb.NodeRecord, yield func()) (*[]byte, error)
+	// coding is nil for an uncompressed response.
+	coding *contentcoding.Coding
+}
+
+// scanReply is an encoded page. The receiver releases body and lease.
+type scanReply struct {
+	body      *[]byte
+	coding    *contentcoding.Coding
+	lease     *lease
+	scheduler *admission.Scheduler
+}
+
+// scan reads one page, and encodes it at background priority.
+func (g *Gateway) scan(ctx context.Context, call scanCall) (reply scanReply, err error) {
+	request, startTime := call.request, time.Now()
+	unread, err := scanrange.Parameters{Token: request.Token, End: request.End, Segment: request.Segment, Prefix: request.Prefix}.Resolve()
+	if err != nil {
+		return scanReply{}, err
+	}
+	reply.scheduler, err = g.getScheduler()
+	if err != nil {
+		return scanReply{}, err
+	}
+	// A page can be one record of the largest size, whatever PageBytes is, and is encoded into a copy.
+	reply.lease, err = g.pageMemory.acquire(ctx, call.caller, 2*limits.MaxWriteRequestSize)
+	if err != nil {
+		return scanReply{}, err
+	}
+	pageSize := maxPageSize
+	if time.Since(startTime) > longQueueTime {
+		pageSize = min(max(int(g.pageMemory.getFairShare()/2), minPageSize), maxPageSize)
+	}
+	options := kvclient.ScanOptions{
+		Interval: &unread, Prefix: request.Prefix, KeysOnly: request.KeysOnly,
+		PageRecords: lowerLimit(request.Limit, pageSize/minRecordCost),
+		PageBytes:   lowerLimit(request.MaxBytes, pageSize),
+		JobID:       xxh3.HashString(call.caller),
+		Yield:       reply.scheduler.YieldIfDue,
+	}
+	reply.coding = call.coding
+	if err := g.buildReply(ctx, call, options, &reply); err != nil {
+		reply.lease.release()
+		return scanReply{}, err
+	}
+	reply.lease.shrink(cap(*reply.body))
+	return reply, nil
+}
+
+// lowerLimit returns requested, or serverLimit if requested is 0 or higher.
+func lowerLimit(requested uint32, serverLimit int) int {
+	if requested == 0 {
+		return serverLimit
+	}
+	return min(int(requested), serverLimit)
+}
+
+// buildReply holds at most two forms of the page at a time.
+func (g *Gateway) buildReply(ctx context.Context, call scanCall, options kvclient.ScanOptions, reply *scanReply) error {
+	store, err := g.getClient()
+	if err != nil {
+		return err
+	}
+	page, err := store.ReadPage(ctx, options.Interval.Start, options)
+	if err != nil {
+		return err
+	}
+	defer page.Release()
+	g.metrics.scannedRecords.Add(float64(len(page.Records)))
+	runErr := reply.scheduler.Run(ctx, admission.ClassPage, func() {
+		reply.scheduler.YieldIfDue()
+		reply.body, err = call.encode(page, store.LocateLeaderNode(page.Interval.End), reply.scheduler.YieldIfDue)
+		page.Release()
+		if err == nil && reply.coding != nil {
+			g.compressBody(reply)
+		}
+	})
+	return cmp.Or(runErr, err)
+}
+
+func (g *Gateway) compressBody(reply *scanReply) {
+	scratch := g.buffers.Get(contentcoding.GetBufferSize(len(*reply.body)))
+	defer g.buffers.Put(scratch)
+	compressed := reply.coding.Append((*scratch)[:0], *reply.body, reply.scheduler.YieldIfDue)
+	g.buffers.Put(reply.body)
+	// The copy lets a slow caller hold only the compressed size.
+	reply.body = g.buffers.Get(len(compressed))
+	copy(*reply.body, compressed)
+}
