@@ -28,29 +28,25 @@ const (
 
 var errWrongRecords = errors.New("wrong records")
 
-// fixture is a cluster of three nodes that holds keys with values of one size.
+// fixture is a cluster of three nodes that holds a data set.
 type fixture struct {
-	cluster   *testcluster.Cluster
-	keys      []string
-	values    [][]byte
-	valueSize int
+	dataSet
+	cluster *testcluster.Cluster
+	// values are those of writes.
+	values [][]byte
 }
 
 // BenchmarkInterfaces reports records/s, and the CPU time of all servers for each record.
 func BenchmarkInterfaces(b *testing.B) {
-	for _, shape := range []struct {
-		name                string
-		valueSize, keyCount int
-	}{{"100B", 100, 300_000}, {"1KB", 1000, 100_000}, {"100KB", 100_000, 1000}} {
-		b.Run("value="+shape.name, func(b *testing.B) {
-			f := &fixture{
-				cluster: testcluster.Start(b, localcluster.Config{NodeCount: 3, PartitionCount: 6}),
-				keys:    testcluster.MakeKeys("key", shape.keyCount), valueSize: shape.valueSize,
-			}
+	for _, data := range []dataSet{
+		newUniformDataSet("100B", 100, 300_000), newUniformDataSet("1KB", 1000, 100_000), newUniformDataSet("100KB", 100_000, 1000), newSkewedDataSet(100_000),
+	} {
+		b.Run("value="+data.name, func(b *testing.B) {
+			f := &fixture{dataSet: data, cluster: testcluster.Start(b, localcluster.Config{NodeCount: 3, PartitionCount: 6})}
 			for i := range writtenValueCount {
-				f.values = append(f.values, makeValue(i, f.valueSize))
+				f.values = append(f.values, f.makeValue(i))
 			}
-			f.cluster.PutKeys(b, f.keys, func(i int) []byte { return makeValue(i, f.valueSize) })
+			f.cluster.PutKeys(b, f.keys, f.makeValue)
 			waitUntilIdle(b, f.cluster)
 			for _, limit := range []int{10, 100, 1000, 10_000} {
 				readPage := f.newPageReader(limit)
@@ -109,13 +105,15 @@ func (f *fixture) measure(b *testing.B, callerCount int, call func(ctx context.C
 	b.ReportMetric((sumServerCPUSeconds(b, f.cluster)-startCPUSeconds)*1e6/float64(recordCount.Load()), "server-µs/record")
 }
 
-// getKey spreads consecutive indexes over all partitions.
-func (f *fixture) getKey(index int) string { return f.keys[index*7919%len(f.keys)] }
+// getKeyIndex spreads consecutive indexes over all partitions.
+func (f *fixture) getKeyIndex(index int) int { return index * 7919 % len(f.keys) }
 
-func (f *fixture) checkValue(key string, value []byte) error {
+func (f *fixture) getKey(index int) string { return f.keys[f.getKeyIndex(index)] }
+
+func (f *fixture) checkValue(index int, value []byte) error {
 	// Replacing a cut UTF-8 sequence can shorten a value by up to 2 bytes.
-	if len(value) < f.valueSize-2 || len(value) > f.valueSize {
-		return fmt.Errorf("key %q has a value of %d bytes, expected %d", key, len(value), f.valueSize)
+	if expected := f.valueSizes[f.getKeyIndex(index)]; len(value) < expected-2 || len(value) > expected {
+		return fmt.Errorf("key %q has a value of %d bytes, expected %d", f.getKey(index), len(value), expected)
 	}
 	return nil
 }
@@ -125,7 +123,7 @@ func (f *fixture) get(ctx context.Context, store testcluster.Store, index int) (
 	if err != nil {
 		return 0, err
 	}
-	return 1, f.checkValue(f.getKey(index), value)
+	return 1, f.checkValue(index, value)
 }
 
 func (f *fixture) put(ctx context.Context, store testcluster.Store, index int) (int, error) {
@@ -133,7 +131,7 @@ func (f *fixture) put(ctx context.Context, store testcluster.Store, index int) (
 }
 
 func (f *fixture) putBatch(ctx context.Context, store testcluster.Store, index int) (int, error) {
-	mutations := make([]client.Mutation, min(maxBatchRecords, maxBatchSize/f.valueSize))
+	mutations := make([]client.Mutation, min(maxBatchRecords, maxBatchSize/f.meanValueSize))
 	for i := range mutations {
 		recordIndex := index*len(mutations) + i
 		mutations[i] = client.Mutation{Key: []byte(f.getKey(recordIndex)), Value: f.values[recordIndex%len(f.values)]}

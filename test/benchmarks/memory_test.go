@@ -63,7 +63,7 @@ func newMeasuredConfig(b *testing.B) localcluster.Config {
 // startLoadedCluster restarts the nodes after the load, so that its garbage hides no growth. The
 // stop is graceful, because replaying the log would leave as much.
 func startLoadedCluster(b *testing.B, keyCount int, makeValue func(index int) []byte) *fixture {
-	f := &fixture{cluster: startMeasuredCluster(b), keys: testcluster.MakeKeys("key", keyCount)}
+	f := &fixture{cluster: startMeasuredCluster(b), dataSet: dataSet{keys: testcluster.MakeKeys("key", keyCount)}}
 	f.cluster.PutKeys(b, f.keys, makeValue)
 	waitUntilIdle(b, f.cluster)
 	for _, node := range f.cluster.Nodes() {
