@@ -124,6 +124,8 @@ func (c *Client) sendBatch(ctx context.Context, operations []*operation) error {
 	if _, err := c.GetClusterID(ctx); err != nil {
 		return err
 	}
+	c.callers.addCalls(1)
+	defer c.callers.addCalls(-1)
 	var mayHaveEffect atomic.Bool
 	requests, ctx := errgroup.WithContext(ctx)
 	requests.SetLimit(maxBatchRequests)

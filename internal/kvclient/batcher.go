@@ -57,6 +57,8 @@ func (b *batcher) initialize(c *Client, kind requestKind, send func(context.Cont
 
 // execute sends o and returns its error. After an error, the caller must not read o.
 func (b *batcher) execute(ctx context.Context, o *operation) error {
+	b.client.callers.addCalls(1)
+	defer b.client.callers.addCalls(-1)
 	route := b.client.locateOperation(o)
 	if route == nil || o.getSize() > maxCombinedSize || ctx.Err() != nil {
 		b.send(ctx, []*operation{o}, b.client.newRetryState())

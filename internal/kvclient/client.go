@@ -80,7 +80,7 @@ type Client struct {
 
 	// Puts and deletes do not share requests, because a full disk refuses only puts.
 	puts, deletes, gets batcher
-	sequentialWrites    sequentialDetector
+	callers             sequentialDetector
 	lastSequence        atomic.Uint64
 	// clockOffsetMs is added to the local clock to give an issue time that partitions accept.
 	clockOffsetMs atomic.Int64

@@ -97,9 +97,7 @@ func (c *Client) sendWritePart(ctx context.Context, id requestID, operations []*
 // sendWriteRequest sends request under id, which it replaces if that has expired without effect.
 // It returns errMultiplePartitions if locate does.
 func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest, id *requestID, state *retryState, locate func() (*pb.Route, error)) (*pb.WriteResponse, error) {
-	startTime := time.Now()
-	request.IsSequential = c.sequentialWrites.recordStart(startTime)
-	defer func() { c.sequentialWrites.recordEnd(startTime, time.Now()) }()
+	request.IsSequential = c.callers.isSequential()
 	for renewalCount := 0; ; renewalCount++ {
 		request.ClientId, request.Sequence, request.IssuedAt = c.id, id.sequence, id.issuedAtMs
 		e := exchange[*pb.WriteResponse]{
