@@ -286,3 +286,10 @@ func TestWitnessesAreSpreadOverZones(t *testing.T) {
 	actual := table.chooseWitnesses(nodes, func(nodeID uint64) bool { return nodeID != 2 })
 	require.ElementsMatch(t, []uint64{1, 3, 4, 31, 32, 33, 45, 46, 47}, actual)
 }
+
+func TestNodeWithFewPeersTakesWitnessesFromAnyZone(t *testing.T) {
+	table := peerTable{nodeID: 1}
+	table.setContacts(map[uint64]Contact{2: ContactAlive, 3: ContactAlive}, time.Now())
+	nodes := []*pb.NodeRecord{{Id: 1, Zone: "a"}, {Id: 2, Zone: "a"}, {Id: 3, Zone: "b"}, {Id: 4, Zone: "c"}, {Id: 5, Zone: "c"}}
+	require.ElementsMatch(t, []uint64{2, 3, 4}, table.chooseWitnesses(nodes, func(uint64) bool { return true }))
+}

@@ -17,6 +17,8 @@ const (
 	soleWitnessDelay = time.Minute
 	// maxWitnessCount leaves a majority when one of three zones and one further node are down.
 	maxWitnessCount = 9
+	// Below minWitnessCount any node is a candidate, so that the failure of one leaves no sole witness.
+	minWitnessCount = 3
 )
 
 // Contact is what this process knows about a node that shares a partition with it.
@@ -85,7 +87,7 @@ func (t *peerTable) chooseWitnesses(nodes []*pb.NodeRecord, isEligible func(node
 	if ownIndex < 0 {
 		return nil
 	}
-	var peers, neighbors []*pb.NodeRecord
+	var peers, neighbors, others []*pb.NodeRecord
 	// Starting after this node spreads the work of witnessing.
 	for _, node := range slices.Concat(nodes[ownIndex+1:], nodes[:ownIndex]) {
 		_, isPeer := t.peers[node.Id]
@@ -95,11 +97,14 @@ func (t *peerTable) chooseWitnesses(nodes []*pb.NodeRecord, isEligible func(node
 			peers = append(peers, node)
 		case node.Zone == nodes[ownIndex].Zone && isInService(node):
 			neighbors = append(neighbors, node)
+		case isInService(node):
+			others = append(others, node)
 		}
 	}
+	others = others[:min(len(others), max(0, minWitnessCount-len(peers)-len(neighbors)))]
 	var nodeIDs []uint64
 	ranks, zoneCounts := map[uint64]int{}, map[string]int{}
-	for _, node := range append(peers, neighbors...) {
+	for _, node := range slices.Concat(peers, neighbors, others) {
 		nodeIDs, ranks[node.Id] = append(nodeIDs, node.Id), zoneCounts[node.Zone]
 		zoneCounts[node.Zone]++
 	}
