@@ -53,6 +53,14 @@ func (f *Fence) RecordAnswer(answer Answer) {
 	f.ObserveDescriptor(answer.Descriptor)
 }
 
+// ForgetAnswer makes a member that has failed count as silent again, if the replica, whose log ends at
+// last, has yet to catch up to it. The log that it must reach changes only once a rule holds again.
+func (f *Fence) ForgetAnswer(member *pb.Member, last EntryID) {
+	if index := f.findAnswerIndex(member); f.stage == stageCatchingUp && index >= 0 && last.IsBefore(f.answers[index].Last) {
+		f.answers = slices.Delete(slices.Clone(f.answers), index, index+1)
+	}
+}
+
 func (f *Fence) findAnswerIndex(member *pb.Member) int {
 	return slices.IndexFunc(f.answers, func(answer Answer) bool { return answer.ReplicaID == member.ReplicaId })
 }
@@ -116,9 +124,9 @@ func (f *Fence) isForcedLost(nodeID uint64, evidence Evidence) bool {
 	return evidence.IsForcedLost(nodeID) && !slices.ContainsFunc(f.answers, isUnaware)
 }
 
-// ListAwaitedNodes returns the nodes whose answers a probing fence lacks.
+// ListAwaitedNodes returns the nodes whose answers an active fence lacks.
 func (f *Fence) ListAwaitedNodes(evidence Evidence) []uint64 {
-	if !f.IsProbing() {
+	if !f.IsActive() || f.findSatisfiedRule(evidence) != ruleNone {
 		return nil
 	}
 	state := evidence.Lineage

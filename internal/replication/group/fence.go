@@ -98,6 +98,11 @@ func (g *Group) tickFence() {
 	if !g.fence.IsActive() || g.environment.Tick < g.prober.dueTick {
 		return
 	}
+	for _, member := range g.fence.GetDescriptor().Members {
+		if !g.environment.isAlive(member) {
+			g.fence.ForgetAnswer(member, g.log.getLastEntryID())
+		}
+	}
 	g.CheckMembership()
 	g.advanceFence()
 	if !g.isStopped && g.fence.IsActive() {

@@ -50,26 +50,42 @@ func TestOldDiskAndLaggingReplicaRefuseToServe(t *testing.T) {
 	})
 }
 
-// The restored replica has every answer, and then loses the only voter that has the write.
+// isolateLeaderDuringCatchUp gives a restored replica every answer, and then cuts off the only voter
+// that has the value "new".
+func (c *testCluster) isolateLeaderDuringCatchUp() (leaderID, restoredID uint64) {
+	c.write(c.newPut("key", "old"))
+	leaderID, followers := c.waitForLeader(firstPartitionID).LeaderNodeId, c.listFollowers()
+	restoredID, laggingID := followers[0], followers[1]
+	time.Sleep(time.Second)
+	oldDisk := c.copyDisk(restoredID)
+	c.network.Block(formatHost(leaderID), formatHost(laggingID))
+	c.write(c.newPut("key", "new"))
+
+	c.crashNode(restoredID)
+	c.nodes[restoredID].disk = oldDisk
+	c.startNode(restoredID)
+	c.waitUntil("the probes are answered", func() bool { return len(c.getReport(restoredID, firstPartitionID).AwaitedNodeIds) == 0 })
+	c.isolateNode(leaderID)
+	c.requireNoService("key", restoredID, laggingID)
+	return leaderID, restoredID
+}
+
 func TestOldDiskVotesOnlyForLogsThatReachItsFloor(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
-		c.write(c.newPut("key", "old"))
-		leaderID, followers := c.waitForLeader(firstPartitionID).LeaderNodeId, c.listFollowers()
-		restoredID, laggingID := followers[0], followers[1]
-		time.Sleep(time.Second)
-		oldDisk := c.copyDisk(restoredID)
-		c.network.Block(formatHost(leaderID), formatHost(laggingID))
-		c.write(c.newPut("key", "new"))
-
-		c.crashNode(restoredID)
-		c.nodes[restoredID].disk = oldDisk
-		c.startNode(restoredID)
-		c.waitUntil("the probes are answered", func() bool { return len(c.getReport(restoredID, firstPartitionID).AwaitedNodeIds) == 0 })
-		c.isolateNode(leaderID)
-		c.requireNoService("key", restoredID, laggingID)
-
+		_, restoredID := c.isolateLeaderDuringCatchUp()
 		c.network.Heal()
 		require.Equal(t, "new", c.getValue(restoredID, "key"))
+	})
+}
+
+func TestForcedLossEndsACatchUpThatOnlyTheLostNodeCouldFinish(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		leaderID, restoredID := c.isolateLeaderDuringCatchUp()
+		require.Equal(t, []uint64{leaderID}, c.getReport(restoredID, firstPartitionID).AwaitedNodeIds)
+		c.crashNode(leaderID)
+		c.lostNodes.Store(leaderID, true)
+		c.write(c.newPut("later", ""))
+		require.NotZero(t, c.waitForLeader(firstPartitionID).Partition.RecoveryEpoch)
 	})
 }
 
