@@ -31,7 +31,10 @@ func (s *Scheduler) Run(ctx context.Context, class Class, slice func()) error {
 }
 
 // WaitForDisk calls wait from within a slice of class, and runs other slices in the meantime.
-func (s *Scheduler) WaitForDisk(class Class, wait func()) { s.runQueue.suspend(class, wait) }
+func (s *Scheduler) WaitForDisk(class Class, wait func()) {
+	s.YieldIfDue()
+	s.runQueue.suspend(class, wait)
+}
 
 // Yield waits until class is due. It is for background work that cannot be divided into calls of
 // Run, and that calls Yield about every 200 µs instead. While other classes wait, the time between

@@ -47,7 +47,7 @@ type runMemory struct {
 func newIngester(reader *recordReader, unsynced *blockfile.SyncQueue, maxOpenCount int, metrics *metrics, logger *slog.Logger) *ingester {
 	i := &ingester{reader: reader, unsynced: unsynced, maxUnsyncedCount: min(maxOpenCount, maxUnsyncedFiles), metrics: metrics, logger: logger}
 	i.memory.New = func() any {
-		return &runMemory{encoder: block.Encoder{Codec: blockCodec}, writer: reader.files.NewWriter()}
+		return &runMemory{encoder: block.Encoder{Codec: blockCodec}, writer: reader.files.NewForegroundWriter()}
 	}
 	return i
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/telwick/telwick/internal/base/durable"
+	"github.com/telwick/telwick/internal/base/osfs"
 	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/symbols"
 	"github.com/telwick/telwick/position"
@@ -21,9 +22,10 @@ const WriteChunkSize = 256 << 10
 // Writer creates one block file at a time. Adding blocks does no I/O, so that a scheduler
 // slice never waits for writeback.
 type Writer struct {
-	files   *Set
-	index   Index
-	pending []byte
+	files    *Set
+	category vfs.DiskWriteCategory
+	index    Index
+	pending  []byte
 	// table and codes are the arguments of SetTable, which matter only if hasSymbolBlocks.
 	table           *symbols.Table
 	codes           symbols.Set
@@ -34,7 +36,14 @@ type Writer struct {
 }
 
 // NewWriter returns a writer of files in the set.
-func (s *Set) NewWriter() *Writer { return &Writer{files: s, index: newIndex()} }
+func (s *Set) NewWriter() *Writer {
+	return &Writer{files: s, category: vfs.WriteCategoryUnspecified, index: newIndex()}
+}
+
+// NewForegroundWriter is NewWriter for files that a client's write waits for.
+func (s *Set) NewForegroundWriter() *Writer {
+	return &Writer{files: s, category: osfs.ForegroundWrite, index: newIndex()}
+}
 
 // GetIndex returns the index of the blocks added so far.
 func (w *Writer) GetIndex() *Index { return &w.index }
@@ -98,7 +107,7 @@ func (w *Writer) write(size int) error {
 	}
 	if w.file == nil {
 		w.file = w.files.acquireNew()
-		handle, err := w.files.fs.Create(w.file.path, vfs.WriteCategoryUnspecified)
+		handle, err := w.files.fs.Create(w.file.path, w.category)
 		if err != nil {
 			return err
 		}
