@@ -33,6 +33,10 @@ const (
 	maxBatchInflightSize = 4 << 20
 )
 
+// A batch of minBulkSize bytes is a bulk write, which nodes admit after others. Its requests have
+// bulkRequestSize bytes, so that one delays other writes by a fraction of a millisecond.
+const minBulkSize, bulkRequestSize = 128 << 10, 48 << 10
+
 // Mutation is one put or delete of a batch.
 type Mutation struct {
 	Key   []byte
@@ -59,9 +63,9 @@ func (c *Client) Batch(ctx context.Context, mutations []Mutation) (BatchResult, 
 	if err := validateBatch(mutations); err != nil {
 		return BatchResult{}, err
 	}
-	operations := make([]operation, len(mutations))
+	operations, isBulk := make([]operation, len(mutations)), sumMutationSizes(mutations) >= minBulkSize
 	for i, m := range mutations {
-		operations[i] = operation{hash: position.HashKey(m.Key), mutation: pb.Mutation{Key: m.Key, Value: m.Value, Delete: m.Delete}}
+		operations[i] = operation{isBulk: isBulk, hash: position.HashKey(m.Key), mutation: pb.Mutation{Key: m.Key, Value: m.Value, Delete: m.Delete}}
 		if m.IfAbsent {
 			operations[i].mutation.Condition = pb.Condition_CONDITION_ABSENT
 		}
@@ -81,7 +85,6 @@ func validateBatch(mutations []Mutation) error {
 	if len(mutations) > MaxBatchMutations {
 		return wrapf(ErrTooLarge, "batch has %d mutations; the limit is %d", len(mutations), MaxBatchMutations)
 	}
-	size := 0
 	for i, m := range mutations {
 		if err := pb.ValidateRecord(m.Key, m.Value); err != nil {
 			return classifyError(fmt.Errorf("mutation %d: %w", i, err))
@@ -89,12 +92,18 @@ func validateBatch(mutations []Mutation) error {
 		if m.Delete && len(m.Value) > 0 {
 			return wrapf(ErrInvalidArgument, "mutation %d is a delete with a value", i)
 		}
-		size += len(m.Key) + len(m.Value)
 	}
-	if size > MaxBatchSize {
+	if size := sumMutationSizes(mutations); size > MaxBatchSize {
 		return wrapf(ErrTooLarge, "batch has %d bytes; the limit is %d", size, MaxBatchSize)
 	}
 	return nil
+}
+
+func sumMutationSizes(mutations []Mutation) (size int) {
+	for _, m := range mutations {
+		size += len(m.Key) + len(m.Value)
+	}
+	return size
 }
 
 // selectLastOfEachKey returns the last operation of each key, in position order. With one
@@ -161,7 +170,7 @@ func (c *Client) sendBatch(ctx context.Context, operations []*operation) error {
 
 // measureRequest returns how many of the first operations fit in one request, and their size.
 func measureRequest(operations []*operation) (count, size int) {
-	for count < len(operations) && !isRequestFull(count, size) && size+operations[count].getSize() <= limits.MaxWriteRequestSize {
+	for count < len(operations) && !isRequestFull(count, size) && size < bulkRequestSize && size+operations[count].getSize() <= limits.MaxWriteRequestSize {
 		count, size = count+1, size+operations[count].getSize()
 	}
 	return count, size

@@ -8,7 +8,9 @@ import (
 
 // operation is one put, delete or get of a key, with its result.
 type operation struct {
-	hash uint64
+	// isBulk is set in a batch of at least minBulkSize.
+	isBulk bool
+	hash   uint64
 	// mutation holds the key of a get too.
 	mutation pb.Mutation
 	// reserve, if not nil, may refuse the value of a get.

@@ -79,7 +79,7 @@ func (c *Client) sendWrites(ctx context.Context, operations []*operation, state 
 // sendWritePart sends the operations of request id that one partition owns. After a split, both
 // halves inherit the deduplication table, so the parts keep id and their ordinals.
 func (c *Client) sendWritePart(ctx context.Context, id requestID, operations []*operation, state retryState) {
-	request := &pb.WriteRequest{Mutations: make([]*pb.Mutation, len(operations))}
+	request := &pb.WriteRequest{Mutations: make([]*pb.Mutation, len(operations)), IsBulk: operations[0].isBulk}
 	for i, o := range operations {
 		request.Mutations[i] = &o.mutation
 	}
@@ -101,7 +101,7 @@ func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest,
 	for renewalCount := 0; ; renewalCount++ {
 		request.ClientId, request.Sequence, request.IssuedAt = c.id, id.sequence, id.issuedAtMs
 		e := exchange[*pb.WriteResponse]{
-			client: c, kind: kindWrite, state: state, locate: locate, isLarge: proto.Size(request) > 2*maxRequestSize,
+			client: c, kind: kindWrite, state: state, locate: locate, isLarge: request.IsBulk || proto.Size(request) > 2*maxRequestSize,
 			send: func(partitionID uint64, target wire.Target, done func(*pb.WriteResponse, error)) {
 				request.PartitionId = partitionID
 				wire.MethodWrite.Start(c.calls, target, request, c.getAttemptTimeout(), done)

@@ -773,7 +773,9 @@ type WriteRequest struct {
 	// A request has either mutations or a run.
 	Run *Run `protobuf:"bytes,6,opt,name=run,proto3" json:"run,omitempty"`
 	// The client's next write waits for this one. The leader clears it before the request enters the log.
-	IsSequential  bool `protobuf:"varint,7,opt,name=is_sequential,json=isSequential,proto3" json:"is_sequential,omitempty"`
+	IsSequential bool `protobuf:"varint,7,opt,name=is_sequential,json=isSequential,proto3" json:"is_sequential,omitempty"`
+	// The request is part of a large batch, and gets the capacity that other writes leave. The leader clears it too.
+	IsBulk        bool `protobuf:"varint,8,opt,name=is_bulk,json=isBulk,proto3" json:"is_bulk,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -853,6 +855,13 @@ func (x *WriteRequest) GetRun() *Run {
 func (x *WriteRequest) GetIsSequential() bool {
 	if x != nil {
 		return x.IsSequential
+	}
+	return false
+}
+
+func (x *WriteRequest) GetIsBulk() bool {
+	if x != nil {
+		return x.IsBulk
 	}
 	return false
 }
@@ -2362,7 +2371,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x06delete\x18\x03 \x01(\bR\x06delete\x129\n" +
 	"\tcondition\x18\x04 \x01(\x0e2\x1b.telwick.internal.ConditionR\tcondition\x12)\n" +
 	"\x10expected_version\x18\x05 \x01(\x04R\x0fexpectedVersion\x12\x18\n" +
-	"\aordinal\x18\x06 \x01(\rR\aordinal\"\x8f\x02\n" +
+	"\aordinal\x18\x06 \x01(\rR\aordinal\"\xa8\x02\n" +
 	"\fWriteRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\x06R\bclientId\x12\x1a\n" +
@@ -2370,7 +2379,8 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\tissued_at\x18\x04 \x01(\x03R\bissuedAt\x128\n" +
 	"\tmutations\x18\x05 \x03(\v2\x1a.telwick.internal.MutationR\tmutations\x12'\n" +
 	"\x03run\x18\x06 \x01(\v2\x15.telwick.internal.RunR\x03run\x12#\n" +
-	"\ris_sequential\x18\a \x01(\bR\fisSequential\"\x85\x01\n" +
+	"\ris_sequential\x18\a \x01(\bR\fisSequential\x12\x17\n" +
+	"\ais_bulk\x18\b \x01(\bR\x06isBulk\"\x85\x01\n" +
 	"\x03Run\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +

@@ -1,6 +1,12 @@
 package wire
 
-import "net"
+import (
+	"net"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
 
 const (
 	// A request of over largeRequestSize takes a second connection, so that no small one waits behind it.
@@ -10,6 +16,12 @@ const (
 	minLargeWindow  = 96 << 10
 	largeWindowRate = 256 << 20
 )
+
+// isLargeRequest also counts the parts of a large batch, which are sent together.
+func isLargeRequest(request proto.Message) bool {
+	write, _ := request.(*pb.WriteRequest)
+	return write.GetIsBulk() || proto.Size(request) > largeRequestSize
+}
 
 func (c *Conn) limitBytesInFlight() {
 	tcp, isTCP := c.socket.Conn.(*net.TCPConn)

@@ -70,7 +70,7 @@ func (p *Pool) Close() {
 // start sends a request on the connection to target. After an error, finish is not called.
 func (p *Pool) start(target Target, methodID uint8, request proto.Message, timeout time.Duration, finish func([]byte, error)) (conn *clientConn, callID uint64, err error) {
 	identity := getIdentity(p.dialer.Identity)
-	key := poolKey{target, identity.GetClusterId(), identity.GetNodeId(), proto.Size(request) > largeRequestSize}
+	key := poolKey{target, identity.GetClusterId(), identity.GetNodeId(), isLargeRequest(request)}
 	// A new connection dials only after it has the request, so the second attempt cannot find its
 	// own connection retired, and a refusal reaches the caller.
 	for range 2 {

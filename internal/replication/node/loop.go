@@ -53,6 +53,7 @@ type loop struct {
 	applies    *applyScheduler
 	logReads   *logReader
 	throttle   throttle
+	bulkWrites bulkQueue
 	health     healthMonitor
 	lifecycle  *lifecycleManager
 	snapshots  *snapshotCoordinator
@@ -130,13 +131,14 @@ func (l *loop) finishRound() (dueTime time.Time) {
 	l.throttle.setRateLimit(l.config.Hooks.LimitWriteRate(l.config.Engine.GetWriteRateLimit()))
 	l.environment.StoreLoad = l.throttle.getStoreLoad()
 	l.throttle.admitWaiting(l.runEffects)
+	bulkTime := l.admitBulkWrites()
 	l.advanceDirtyReplicas()
 	hedgeTime := l.hedges.runDue(time.Now(), l.expedite)
 	l.outbox.flushUrgent()
 	l.server.FlushReplies()
 	syncTime := l.syncs.startIfDue(time.Now())
 	l.logReads.startWaiting(l.environment.Tick)
-	return getEarlierTime(hedgeTime, syncTime)
+	return getEarlierTime(getEarlierTime(hedgeTime, syncTime), bulkTime)
 }
 
 // getEarlierTime ignores a zero time.
@@ -275,6 +277,7 @@ func (l *loop) advanceDrain() (isInProgress bool) {
 }
 
 func (l *loop) stopReplicas() {
+	l.bulkWrites.failExpired(time.Now().Add(bulkQueueTimeout), func() error { return errStopped })
 	for r := range l.replicas.running {
 		l.lifecycle.stopReplica(r, stateClosed, errStopped)
 	}

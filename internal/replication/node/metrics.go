@@ -14,7 +14,7 @@ type metrics struct {
 	errors                                *prometheus.CounterVec
 
 	mutations, elections, splits, loadSplits, checks, hedges                prometheus.Counter
-	unresponsivePeers, preloads                                             prometheus.Counter
+	unresponsivePeers, preloads, bulkWrites                                 prometheus.Counter
 	promotedReplicas, removedReplicas, rolledBackMoves, damagedReplicas     prometheus.Counter
 	snapshotsSent, snapshotsInstalled, regressedFollowers, throttledSeconds prometheus.Counter
 
@@ -44,6 +44,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		hedges:             newCounter("standby_hedges", "Times that a follower was late, so that the leader asked its standby too."),
 		unresponsivePeers:  newCounter("peers_unresponsive", "Times that a busy peer fell silent and left a ping unanswered."),
 		preloads:           newCounter("values_preloaded", "Large values that this node has sent to followers ahead of their entries."),
+		bulkWrites:         newCounter("bulk_writes", "Requests of large batches that this node has queued behind other writes."),
 		elections:          newCounter("elections_won", "Leaderships that this node has gained."),
 		splits:             newCounter("splits", "Splits that this node has applied as leader."),
 		loadSplits:         newCounter("load_splits_started", "Splits that this node has started because of load."),

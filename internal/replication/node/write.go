@@ -1,9 +1,12 @@
 package node
 
 import (
+	"math"
 	"slices"
 	"time"
 
+	"github.com/telwick/telwick/internal/admission"
+	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/group"
@@ -23,6 +26,7 @@ func (s *service) write(request *pb.WriteRequest, reply func(*pb.WriteResponse, 
 		return
 	}
 	size, startTime := computeWriteSize(request), time.Now()
+	isBulk := request.IsBulk || int64(size) >= s.loop.config.Hooks.GetSize(testhook.BulkWriteSize, math.MaxInt64)
 	write := &group.Write{Request: request, Size: size, Reply: func(response *pb.WriteResponse, err error) {
 		s.pendingWriteSize.Add(-int64(size))
 		if err != nil {
@@ -31,11 +35,17 @@ func (s *service) write(request *pb.WriteRequest, reply func(*pb.WriteResponse, 
 			return
 		}
 		reply(response, nil)
-		s.observeWrite(request, size, time.Since(startTime))
+		// A large write is slow because of its size, which says nothing about background work.
+		s.observeWrite(request, !isBulk && request.Run == nil && size <= group.MaxCommandSize, time.Since(startTime))
 	}}
-	write.IsSequential, request.IsSequential = request.IsSequential, false
-	hasMemory := s.pendingWriteSize.Add(int64(size)) <= s.loop.config.WriteMemory
-	if !hasMemory || !s.loop.executor.tryPost(func() { s.loop.receiveWrite(write) }) {
+	write.IsSequential, request.IsSequential, request.IsBulk = request.IsSequential, false, false
+	memoryLimit, receive := s.loop.config.WriteMemory, (*loop).receiveWrite
+	if isBulk {
+		// Waiting bulk writes leave a quarter of the memory to the others.
+		memoryLimit, receive = memoryLimit-memoryLimit/4, (*loop).queueBulkWrite
+	}
+	hasMemory := s.pendingWriteSize.Add(int64(size)) <= memoryLimit
+	if !hasMemory || !s.loop.executor.tryPost(func() { receive(s.loop, write) }) {
 		write.Reply(nil, s.newOverloadError("too many writes are pending"))
 	}
 }
@@ -79,11 +89,37 @@ func (s *service) checkRun(run *pb.Run) error {
 }
 
 // observeWrite runs on the loop.
-func (s *service) observeWrite(request *pb.WriteRequest, size int, latency time.Duration) {
+func (s *service) observeWrite(request *pb.WriteRequest, isSmall bool, latency time.Duration) {
 	s.loop.metrics.writeSeconds.Observe(latency.Seconds())
 	s.loop.metrics.mutations.Add(float64(request.CountRecords()))
-	// A large write is slow because of its size, which says nothing about background work.
-	if request.Run == nil && size <= group.MaxCommandSize {
+	if isSmall {
+		s.loop.bulkWrites.controller.observeWrite(latency, time.Now())
 		s.loop.batching.observeWrite(latency)
 	}
+}
+
+func (l *loop) queueBulkWrite(write *group.Write) {
+	// A follower redirects the client at once.
+	if r := l.replicas.findRunning(write.Request.PartitionId); r == nil || !r.group.IsLeader() {
+		l.queueWrite(write)
+		return
+	}
+	l.metrics.bulkWrites.Inc()
+	l.bulkWrites.add(write, time.Now())
+}
+
+// admitBulkWrites returns when it must run again, or the zero time if the next event or tick suffices.
+func (l *loop) admitBulkWrites() (dueTime time.Time) {
+	if len(l.bulkWrites.waiting) == 0 {
+		return time.Time{}
+	}
+	// The latency that is left under the target goes to the load.
+	l.batching.interval = minSyncInterval
+	now, backlog := time.Now(), l.config.Scheduler.GetBacklog()
+	l.bulkWrites.failExpired(now, func() error { return group.NewOverloadError(l.config.NodeID, "too many batches are waiting") })
+	for l.bulkWrites.getAdmissionTime(backlog, now).Equal(now) {
+		l.receiveWrite(l.bulkWrites.admitFirst(now))
+	}
+	l.bulkWrites.controller.canGrow = len(l.bulkWrites.waiting) > 0 && backlog < admission.BacklogSlowsRepair
+	return l.bulkWrites.getAdmissionTime(backlog, now)
 }

@@ -1,0 +1,75 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/telwick/telwick/internal/admission"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/group"
+)
+
+const (
+	// bulkQueueTimeout is well below the timeout of a client's attempt.
+	bulkQueueTimeout = 4 * time.Second
+	// The unanswered bulk writes are limited to those of bulkWindowDuration, so that a slow sync builds no queue.
+	bulkWindowDuration = 4 * time.Millisecond
+	// bulkBurstDuration makes up for a late timer.
+	bulkBurstDuration = time.Millisecond
+)
+
+// bulkQueue holds the requests of large batches and admits them at a limited rate, so that a load gets only
+// the capacity that other writes leave. The loop owns it.
+type bulkQueue struct {
+	controller bulkRateController
+	// nextTime is when the rate admits another write.
+	nextTime time.Time
+	waiting  []waitingBulkWrite
+	// admittedSize is the size of the admitted writes that have not been answered.
+	admittedSize atomic.Int64
+}
+
+type waitingBulkWrite struct {
+	*group.Write
+	deadline time.Time
+}
+
+func (q *bulkQueue) add(write *group.Write, now time.Time) {
+	q.waiting = append(q.waiting, waitingBulkWrite{write, now.Add(bulkQueueTimeout)})
+}
+
+// getAdmissionTime returns when the first write is due, or the zero time if that takes a reply or a lower
+// backlog. A load stops before the backlog slows the other writes.
+func (q *bulkQueue) getAdmissionTime(backlog admission.Backlog, now time.Time) time.Time {
+	if len(q.waiting) == 0 || backlog >= admission.BacklogSlowsRepair || float64(q.admittedSize.Load()) >= q.controller.getRate(now)*bulkWindowDuration.Seconds() {
+		return time.Time{}
+	}
+	return now.Add(max(q.nextTime.Sub(now), 0))
+}
+
+// admitFirst returns the first waiting write, which counts as admitted until its reply.
+func (q *bulkQueue) admitFirst(now time.Time) *group.Write {
+	write := q.takeFirst()
+	q.controller.admissionTime = now
+	q.nextTime = now.Add(time.Duration(float64(write.Size)/q.controller.getRate(now)*float64(time.Second)) - min(now.Sub(q.nextTime), bulkBurstDuration))
+	q.admittedSize.Add(int64(write.Size))
+	reply := write.Reply
+	write.Reply = func(response *pb.WriteResponse, err error) {
+		q.admittedSize.Add(-int64(write.Size))
+		reply(response, err)
+	}
+	return write
+}
+
+// failExpired answers the writes whose deadline is not after now.
+func (q *bulkQueue) failExpired(now time.Time, createError func() error) {
+	for len(q.waiting) > 0 && !q.waiting[0].deadline.After(now) {
+		q.takeFirst().Reply(nil, createError())
+	}
+}
+
+func (q *bulkQueue) takeFirst() *group.Write {
+	write := q.waiting[0].Write
+	q.waiting[0], q.waiting = waitingBulkWrite{}, q.waiting[1:]
+	return write
+}
