@@ -77,3 +77,11 @@ call finished within the run's 8 s: twenty Go batches share the cluster, while t
 Making 128 MiB hold would need smaller working copies inside Pebble, or a smaller largest value, for a size at which the executable alone takes
 30%. The minimum became 256 MiB instead. With `-node-memory 256MiB -node-cgroups`, which kills a node beyond that size, the release build (no cgo)
 peaked at 171 to 241 MiB over 20 of the loads above, and no node was killed. A later run of all 21 with the cgo build peaked at 129 to 230 MiB.
+
+## Callers that disconnect
+
+Puts of 1 MiB over HTTP once peaked at 270 MiB, and usually at 200. Three benchmarks side by side with `-node-processors 32` reproduce it: 241 to 428 MiB in nine runs.
+I first suspected Pebble's memory outside the heap. The collector's trace showed instead that the heap grew only in the last second, when all callers disconnect.
+
+Each waiting request then got its lease, read its body from the socket, was encoded into a connection's buffer, saw the cancellation and released the lease. The buffers take
+32 MiB each, and are copied as they grow. A write with a lease now continues for up to a second without its caller. Six runs of the same kind peaked at 204 to 214 MiB.

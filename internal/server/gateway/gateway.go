@@ -150,6 +150,8 @@ func (g *Gateway) put(ctx context.Context, key, value []byte, condition conditio
 	if err != nil {
 		return 0, err
 	}
+	ctx, release := extendWriteContext(ctx, len(value))
+	defer release()
 	return store.Put(ctx, key, value, options...)
 }
 
@@ -170,6 +172,12 @@ func (g *Gateway) batch(ctx context.Context, mutations []kvclient.Mutation) erro
 	if err != nil {
 		return err
 	}
+	size := 0
+	for _, mutation := range mutations {
+		size += len(mutation.Key) + len(mutation.Value)
+	}
+	ctx, release := extendWriteContext(ctx, size)
+	defer release()
 	_, err = store.Batch(ctx, mutations)
 	return err
 }
