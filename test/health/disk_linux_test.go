@@ -167,7 +167,11 @@ func TestNodesReopenAndDeleteOnDisksWithoutAFreeByte(t *testing.T) {
 		fillDisk(t, mountPoints[i], 0)
 	}
 	c.RestartAll(t)
-	c.waitForProblem(health.KindDiskFull, 1)
+	// A node may free the reserve by itself, as it removes the files that the kill has left.
+	c.waitForStatus("node 1 has a full disk", func(status *admin.Status) bool {
+		fillDisk(t, mountPoints[0], 16<<20)
+		return hasProblem(status, health.KindDiskFull, 1)
+	})
 	require.ElementsMatch(t, keys, c.scanKeys(c.Client, "old"))
 	c.deleteKeys(keys)
 	c.waitUntilHealthy()

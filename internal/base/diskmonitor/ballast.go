@@ -12,10 +12,10 @@ import (
 const (
 	ballastDirectory = "ballast"
 	ballastFileSize  = 4 << 20
-	// The ballast is this fraction of the bytes that the process has written, so that a nearly idle
-	// node takes little space, and at most that fraction of the reserve.
-	ballastDivisor      = 8
-	maxBallastFileCount = 32
+	// The ballast must hold the flushes of the writes that a restart replays. Those are at most half of the
+	// bytes that the process has written, and at most five memtables of 1/16 of the reserve.
+	writtenBytesDivisor, reserveDivisor = 2, 3
+	maxBallastFileCount                 = 128
 )
 
 // ballast is space that the node holds in empty files, so that it can still flush, reopen and delete
@@ -37,14 +37,14 @@ func openBallast(fs vfs.FS, dataDirectory string, logger *slog.Logger) *ballast 
 	return b
 }
 
-// grow adds a file if one is due. Calls must not overlap.
-func (b *ballast) grow(writtenBytes, reserve int64) {
-	expectedCount := min(1+min(writtenBytes, reserve)/ballastDivisor/ballastFileSize, maxBallastFileCount)
-	if int64(len(b.names)) >= expectedCount {
-		return
-	}
-	if err := b.addFile(); err != nil {
-		b.logger.Debug("cannot allocate a ballast file", "error", err)
+// grow adds the files that are due, and that leave the reserve free. Calls must not overlap.
+func (b *ballast) grow(writtenBytes, reserve, freeBytes int64) {
+	expectedCount := min(1+(minFreeBytes+min(writtenBytes/writtenBytesDivisor, reserve/reserveDivisor))/ballastFileSize, maxBallastFileCount)
+	for range min(expectedCount-int64(len(b.names)), (freeBytes-reserve)/ballastFileSize) {
+		if err := b.addFile(); err != nil {
+			b.logger.Debug("cannot allocate a ballast file", "error", err)
+			return
+		}
 	}
 }
 

@@ -117,3 +117,16 @@ func TestWritesUseTheBallastOfAnEarlierProcessAndLeaveSpaceForMetadata(t *testin
 	require.ErrorIs(t, writeFile(maxMetadataSize+1), syscall.ENOSPC)
 	require.NoError(t, writeFile(maxMetadataSize))
 }
+
+func TestBallastHoldsTheFlushesOfReplayedWrites(t *testing.T) {
+	const unflushedSize = 30 << 20
+	fs := sizedFS{vfs.NewMem(), new(atomic.Uint64)}
+	fs.freeSize.Store(50 << 30)
+	space := &New(fs, "/", nil, slog.New(slog.DiscardHandler)).space
+	// The log fills a new file with zeros before it writes entries.
+	require.NoError(t, space.admitWrite(2*unflushedSize, unflushedSize))
+	space.maintain()
+	fs.freeSize.Store(0)
+	space.measure()
+	require.NoError(t, space.admitWrite(unflushedSize, unflushedSize))
+}

@@ -43,9 +43,7 @@ func (g *spaceGuard) measure() {
 
 func (g *spaceGuard) maintain() {
 	g.measure()
-	if reserve := limits.ComputeDiskReserve(g.totalBytes.Load()); g.freeBytes.Load() > reserve+ballastFileSize {
-		g.ballast.grow(g.writtenBytes.Load(), int64(reserve))
-	}
+	g.ballast.grow(g.writtenBytes.Load(), int64(limits.ComputeDiskReserve(g.totalBytes.Load())), int64(g.freeBytes.Load()))
 }
 
 // admitWrite precedes a write of size bytes, after which fileSize have been written to its file.

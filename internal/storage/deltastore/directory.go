@@ -34,7 +34,7 @@ type directory struct {
 // recoverDirectory prepares path for pebble.Open, which deletes every table that the manifest does
 // not name, and takes a directory without a manifest marker for a new database. It returns
 // ErrCorrupt, and changes no file, if the manifest is incomplete, or absent although mustExist.
-func recoverDirectory(fs vfs.FS, path string, mustExist bool) (*directory, error) {
+func recoverDirectory(fs vfs.FS, path string, mustExist bool, options *pebble.Options) (*directory, error) {
 	if err := durable.RecoverDirectory(fs, path); err != nil {
 		return nil, err
 	}
@@ -57,6 +57,9 @@ func recoverDirectory(fs vfs.FS, path string, mustExist bool) (*directory, error
 	}
 	d := &directory{fs: fs, path: path, tables: tableList{lock: chanlock.New()}}
 	d.removeOptionsFiles(names)
+	if description.Exists {
+		d.removeUnusedFiles(names, fs.PathBase(description.ManifestFilename), options)
+	}
 	return d, d.resetSyncedSize(fs.PathBase(description.ManifestFilename), len(manifest))
 }
 
@@ -102,6 +105,30 @@ func (d *directory) removeOptionsFiles(names []string) {
 	for _, name := range names {
 		if strings.HasPrefix(name, optionsPrefix) {
 			_ = d.fs.Remove(d.fs.PathJoin(d.path, name)) // Pebble accepts an intact one.
+		}
+	}
+}
+
+// removeUnusedFiles deletes the tables and manifests that an interrupted or failed process has left. Pebble
+// does so only after it has written new files, for which they may have taken the last space. After an
+// error, the files stay and pebble.Open reports any damage.
+func (d *directory) removeUnusedFiles(names []string, manifestName string, options *pebble.Options) {
+	options.ReadOnly = true
+	db, err := pebble.Open(d.path, options)
+	if err != nil {
+		return
+	}
+	levels, err := db.SSTables()
+	if errors.Join(err, db.Close()) != nil {
+		return
+	}
+	isUsed := map[string]bool{manifestName: true}
+	for _, table := range slices.Concat(levels...) {
+		isUsed[table.BackingSSTNum.String()+tableSuffix] = true
+	}
+	for _, name := range names {
+		if !isUsed[name] && (isTablePath(name) || strings.HasPrefix(name, manifestPrefix)) {
+			_ = d.fs.Remove(d.fs.PathJoin(d.path, name))
 		}
 	}
 }

@@ -72,7 +72,7 @@ func Open(options Options) (*Store, error) {
 }
 
 func (s *Store) openDatabase(options *Options) (err error) {
-	s.directory, err = recoverDirectory(options.FS, options.Directory, options.MustExist)
+	s.directory, err = recoverDirectory(options.FS, options.Directory, options.MustExist, s.buildPebbleOptions(options, &serialScheduler{}))
 	if err != nil {
 		return err
 	}

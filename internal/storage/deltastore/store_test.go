@@ -15,6 +15,7 @@ import (
 
 	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/storage/storeerr"
+	"github.com/telwick/telwick/position"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -93,4 +94,27 @@ func TestStalledCommitEndsWhenTheStoreFails(t *testing.T) {
 		}
 		require.ErrorIs(t, err, syscall.ENOSPC)
 	})
+}
+
+// A failed flush leaves such files on a full disk, and Pebble writes before it removes any.
+func TestOpenRemovesUnusedFilesBeforeItNeedsSpace(t *testing.T) {
+	fs := vfs.NewMem()
+	store, err := Open(buildTestOptions(fs))
+	require.NoError(t, err)
+	commitRows(t, store, 1, 10)
+	require.NoError(t, errors.Join(store.Flush(), store.Close()))
+	unusedPaths := []string{testDirectory + "/000900.sst", testDirectory + "/MANIFEST-000901"}
+	for _, path := range unusedPaths {
+		file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
+	store = openStore(t, buildTestOptions(errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		for _, path := range unusedPaths {
+			if _, err := fs.Stat(path); err == nil && operation.Kind == errorfs.OpCreate {
+				return syscall.ENOSPC
+			}
+		}
+		return nil
+	}))))
+	require.Positive(t, store.MeasureRows(1, position.All()))
 }
