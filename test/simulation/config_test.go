@@ -84,6 +84,7 @@ func drawConfig(random *rand.Rand) config {
 	c.Sizes[testhook.EpochSize] = pick[int64](random, 4<<10, 32<<10, 512<<10)
 	c.HasTextValues = pick(random, true, false)
 	c.Sizes[testhook.PreloadSize] = pick[int64](random, 1, 128<<10, 128<<10)
+	c.Sizes[testhook.BulkWriteSize] = pick[int64](random, 1<<10, 1<<30)
 	return c
 }
 

@@ -22,6 +22,7 @@ var requiredCounters = []string{
 	"telwick_standby_hedges_total",
 	"telwick_peers_unresponsive_total",
 	"telwick_values_preloaded_total",
+	"telwick_bulk_writes_total",
 	"telwick_load_splits_started_total",
 	"telwick_replicas_damaged_total",
 	"telwick_request_errors_total request_expired",

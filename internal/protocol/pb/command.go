@@ -91,6 +91,8 @@ func (r *WriteRequest) decodeField(f field) bool {
 		return decodeFields(f.bytes, r.Run.decodeField)
 	case 7<<3 | varintTag:
 		r.IsSequential = f.integer != 0
+	case 8<<3 | varintTag:
+		r.IsBulk = f.integer != 0
 	default:
 		return false
 	}
