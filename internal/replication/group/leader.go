@@ -77,7 +77,8 @@ func (g *Group) inspectFollowers() (needsTick bool) {
 		}
 		isProbing := follower.State != tracker.StateReplicate
 		hasStalled := follower.Match < g.heartbeat.tickLastIndex && follower.Match == remote.tickMatchIndex
-		if isProbing || hasStalled {
+		remote.recordStall(hasStalled)
+		if isProbing || (hasStalled && remote != g.standby.replica) || remote.stallTicks >= standbyStallTicks {
 			needsTick = true
 		}
 		if isProbing || follower.Match < lastIndex {
