@@ -5,6 +5,7 @@ import (
 	"os"
 	"runtime"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -49,8 +50,8 @@ func newYielder() (*yielder, error) {
 			return true
 		}
 		// Every write is a new edge for the poller, so the counter is never read.
-		_, err := unix.Write(int(fd), one)
-		return err != nil
+		_, _, errno := unix.RawSyscall(unix.SYS_WRITE, fd, uintptr(unsafe.Pointer(&one[0])), uintptr(len(one)))
+		return errno != 0
 	}
 	return y, nil
 }

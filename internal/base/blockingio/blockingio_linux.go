@@ -72,27 +72,41 @@ func Truncate(fd uintptr, size int64) error {
 // ReadAt fills as much of p as it can from offset, and returns how much. The caller finds the
 // reason for a short result with an ordinary read.
 func ReadAt(fd uintptr, p []byte, offset int64) int {
-	size, err := unix.Preadv2(int(fd), [][]byte{p}, offset, unix.RWF_NOWAIT)
-	if size = max(size, 0); size == len(p) || err != nil && err != syscall.EAGAIN { //nolint:errorlint // An errno is not wrapped.
+	size, errno := readCached(fd, p, offset)
+	if size == len(p) || (errno != 0 && errno != syscall.EAGAIN) {
 		return size
 	}
 	rest, _ := call(unix.SYS_PREAD64, fd, uintptr(unsafe.Pointer(&p[size])), uintptr(len(p)-size), uintptr(offset)+uintptr(size))
 	return size + rest
 }
 
+// readCached reads what the page cache holds. Like the other calls that do not wait, it is raw: an
+// ordinary one wakes the runtime's monitor thread, which then polls every 20 µs until the node is idle.
+func readCached(fd uintptr, p []byte, offset int64) (int, syscall.Errno) {
+	vector := unix.Iovec{Base: unsafe.SliceData(p)}
+	vector.SetLen(len(p))
+	// A 64-bit kernel ignores the high half of the offset.
+	size, _, errno := syscall.RawSyscall6(unix.SYS_PREADV2, fd, uintptr(unsafe.Pointer(&vector)), 1, uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
+	return max(int(size), 0), errno
+}
+
 // CheckCached reports whether a range of a file is in the page cache, or is being read into it.
 // Before Linux 6.5 it fails.
 func CheckCached(fd uintptr, offset, size int64) (bool, error) {
 	var status unix.Cachestat_t
-	err := unix.Cachestat(uint(fd), &unix.CachestatRange{Off: uint64(offset), Len: uint64(size)}, &status, 0)
+	extent := unix.CachestatRange{Off: uint64(offset), Len: uint64(size)}
+	_, _, errno := syscall.RawSyscall6(unix.SYS_CACHESTAT, fd, uintptr(unsafe.Pointer(&extent)), uintptr(unsafe.Pointer(&status)), 0, 0, 0)
+	if errno != 0 {
+		return false, errno
+	}
 	pageSize := int64(os.Getpagesize())
-	return int64(status.Cache) > (offset+size-1)/pageSize-offset/pageSize, err
+	return int64(status.Cache) > (offset+size-1)/pageSize-offset/pageSize, nil
 }
 
 // WouldReadBlock reports whether reading the byte at offset is known to wait for the disk.
 func WouldReadBlock(fd uintptr, offset int64) bool {
-	_, err := unix.Preadv2(int(fd), [][]byte{{0}}, offset, unix.RWF_NOWAIT)
-	return err == syscall.EAGAIN //nolint:errorlint // An errno is not wrapped.
+	_, errno := readCached(fd, []byte{0}, offset)
+	return errno == syscall.EAGAIN
 }
 
 // Sendfile sends up to size bytes of source from offset to a non-blocking socket.

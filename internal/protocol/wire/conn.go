@@ -182,7 +182,7 @@ func (c *Conn) writeEncrypted(buffers net.Buffers) error {
 		if err != nil {
 			return err
 		}
-		_, err = c.socket.Conn.Write(*records)
+		err = c.socket.writeAll(*records)
 		putBuffer(records)
 		if err != nil {
 			return err

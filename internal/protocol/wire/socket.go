@@ -107,8 +107,11 @@ func (s *socket) Read(p []byte) (int, error) {
 func (s *socket) recordActivity() { s.slot.Load().RecordActivity() }
 
 func (s *socket) readInput(p []byte) (int, error) {
-	if !s.burst.isActive {
+	if s.raw == nil || len(p) == 0 {
 		return s.Conn.Read(p)
+	}
+	if !s.burst.isActive {
+		return s.waitAndRead(p)
 	}
 	for !s.burst.isExhausted {
 		n, err := readDescriptor(s.burst.fd, p)
@@ -125,6 +128,23 @@ func (s *socket) readInput(p []byte) (int, error) {
 		}
 	}
 	return 0, errWouldBlock
+}
+
+func (s *socket) waitAndRead(p []byte) (size int, err error) {
+	err = s.poll(func() (readErr error) {
+		size, readErr = s.readInput(p)
+		return readErr
+	})
+	return size, err
+}
+
+// writeAll waits only if the socket is full.
+func (s *socket) writeAll(p []byte) error {
+	rest, err := s.tryWrite(p)
+	if len(rest) > 0 {
+		_, err = s.Conn.Write(rest)
+	}
+	return err
 }
 
 func (s *socket) Write(p []byte) (int, error) {

@@ -14,6 +14,10 @@ func readDescriptor(fd uintptr, p []byte) (int, error) {
 	return callDescriptor(syscall.SYS_RECVFROM, fd, p, 0)
 }
 
+func peekDescriptor(fd uintptr, p []byte) (int, error) {
+	return callDescriptor(syscall.SYS_RECVFROM, fd, p, syscall.MSG_PEEK)
+}
+
 func writeDescriptor(fd uintptr, p []byte) (int, error) {
 	return callDescriptor(syscall.SYS_SENDTO, fd, p, syscall.MSG_NOSIGNAL)
 }

@@ -229,7 +229,7 @@ func (t *Transfer) fillVector(limit int) (size int) {
 func (c *Conn) IsClosedByPeer() (isClosed bool) {
 	if c.socket.raw != nil {
 		_ = c.socket.raw.Control(func(fd uintptr) {
-			size, _, err := unix.Recvfrom(int(fd), make([]byte, 1), unix.MSG_PEEK)
+			size, err := peekDescriptor(fd, make([]byte, 1))
 			isClosed = err == nil && size == 0 || errors.Is(err, syscall.ECONNRESET)
 		})
 	}
