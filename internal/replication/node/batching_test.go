@@ -1,0 +1,24 @@
+package node
+
+import (
+	"math"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSyncIntervalTakesOnlyTheSlackUnderTheTarget(t *testing.T) {
+	for otherP99, expected := range map[time.Duration]time.Duration{
+		time.Millisecond: maxSyncInterval, 4 * time.Millisecond: targetWriteLatency - 4*time.Millisecond, 20 * time.Millisecond: minSyncInterval,
+	} {
+		controller, random := newBatchingController(false), rand.New(rand.NewPCG(1, 0))
+		for range 20_000 {
+			controller.observeWrite(controller.getSyncInterval().Duration() + time.Duration(random.ExpFloat64()/math.Log(100)*float64(otherP99)))
+		}
+		require.InDelta(t, expected, controller.getSyncInterval().Duration(), float64(600*time.Microsecond))
+		controller.hasIdleCore = true
+		require.Zero(t, controller.getSyncInterval())
+	}
+}
