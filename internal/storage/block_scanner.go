@@ -47,7 +47,7 @@ func (s *splicer) useTable(table *symbols.Table) {
 }
 
 func (s *splicer) release() {
-	s.Table = nil
+	s.Table, s.Cache = nil, nil
 	splicers.Put(s)
 }
 

@@ -18,6 +18,7 @@ const (
 	defaultMemorySize   = 256 << 20
 	defaultSegmentSize  = 48 << 20
 	defaultMaxOpenFiles = 2048
+	maxValueCacheSize   = 16 << 20
 	minMemtableSize     = 4 << 20
 	maxMemtableSize     = 64 << 20
 )

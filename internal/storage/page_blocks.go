@@ -11,9 +11,9 @@ import (
 // errPageFull reports a block that does not fit.
 var errPageFull = errors.New("page is full")
 
-// encodedRowWeight is how many times more it costs a page to encode a delta row with a symbol table
-// than to read it.
-const encodedRowWeight = 10
+// encodedRowWeight is how many times more it costs a page to splice a delta row into a symbol block
+// than to read it, if its encoded value is usually cached.
+const encodedRowWeight = 5
 
 // blockPageBuilder fills a page with whole blocks.
 type blockPageBuilder struct {
@@ -69,6 +69,7 @@ func (b *blockPageBuilder) selectEncoding() {
 	}
 	b.knownCodes = b.options.KnownCodes[table.ID()]
 	b.scanner.splicer.useTable(table)
+	b.scanner.splicer.Cache, b.scanner.splicer.FillsCache = b.view.reader.encodedValues, true
 	if b.knownCodes.ContainsAll(fileCodes) {
 		b.needsSplice, b.scanner.splicer.CopiedUsage = false, nil
 	}

@@ -14,12 +14,13 @@ import (
 
 // recordReader reads the records of a segment table. It is safe for concurrent use.
 type recordReader struct {
-	table   *segmentTable
-	deltas  *deltastore.Store
-	files   *blockfile.Set
-	runner  sliceRunner
-	sizes   compaction.Sizes
-	metrics *metrics
+	table         *segmentTable
+	deltas        *deltastore.Store
+	files         *blockfile.Set
+	runner        sliceRunner
+	sizes         compaction.Sizes
+	metrics       *metrics
+	encodedValues *block.ValueCache
 }
 
 func (r *recordReader) openView(span Span) (*View, error) {

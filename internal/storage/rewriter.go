@@ -42,7 +42,7 @@ func (r *rewriter) writeFile(view *View, tables *tableSelector) (_ *segment, err
 	}
 	span := view.span
 	c := view.openCursor(span.Interval)
-	r.encoder.AddedUsage, r.encoder.CopiedUsage = &r.usage, &r.usage
+	r.encoder.AddedUsage, r.encoder.CopiedUsage, r.encoder.Cache = &r.usage, &r.usage, view.reader.encodedValues
 	err = c.walk(view.reader.deltas.Context(), walker{
 		class: admission.ClassCompaction, sliceBytes: rewriteSliceBytes, afterSlice: r.writer.WriteChunks,
 		visit: func(row *block.Row) error {

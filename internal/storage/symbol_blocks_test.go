@@ -50,13 +50,24 @@ func startSymbolStore(t *testing.T, revision uint64) (*Engine, model) {
 	return engine, expected
 }
 
-func listTables(t *testing.T, engine *Engine) (tables []*symbols.Table) {
+func listTables(t testing.TB, engine *Engine) (tables []*symbols.Table) {
 	for _, s := range engine.table.listSegments(allData) {
 		table, err := s.file.LoadTable()
 		require.NoError(t, err)
 		tables = append(tables, table)
 	}
 	return tables
+}
+
+func mergeTables(t testing.TB, engine *Engine) (merged *symbols.Table) {
+	for _, table := range listTables(t, engine) {
+		merged = table.Extend(merged)
+	}
+	return merged
+}
+
+func describeKnownCodes(table *symbols.Table) map[symbols.ID]symbols.Set {
+	return map[symbols.ID]symbols.Set{table.ID(): table.Codes()}
 }
 
 func readFileContents(t *testing.T, engine *Engine) (contents [][]byte) {
@@ -111,12 +122,9 @@ func TestSymbolOfDeletedValuesLeavesPagesAndSnapshotsAtOnceAndFilesWithARewrite(
 
 func TestPagesLeaveOutTheSymbolsThatTheClientKnows(t *testing.T) {
 	engine, _ := startSymbolStore(t, 1)
-	var known *symbols.Table
-	for _, table := range listTables(t, engine) {
-		known = table.Extend(known)
-	}
+	known := mergeTables(t, engine)
 	complete := encodePages(t, engine, PageOptions{AcceptsSymbolBlocks: true})
-	for i, body := range encodePages(t, engine, PageOptions{AcceptsSymbolBlocks: true, KnownCodes: map[symbols.ID]symbols.Set{known.ID(): known.Codes()}}) {
+	for i, body := range encodePages(t, engine, PageOptions{AcceptsSymbolBlocks: true, KnownCodes: describeKnownCodes(known)}) {
 		_, err := new(page.Decoder).Decode(body, position.All())
 		require.ErrorIs(t, err, page.ErrChecksum)
 		expected, err := new(page.Decoder).Decode(complete[i], position.All())

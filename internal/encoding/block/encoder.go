@@ -30,6 +30,9 @@ type Encoder struct {
 	Table *symbols.Table
 	// AddedUsage and CopiedUsage, if not nil, receive the codes that Add and Copy write.
 	AddedUsage, CopiedUsage *symbols.Usage
+	// Cache, if not nil, supplies encoded values. It receives new ones only with FillsCache.
+	Cache      *ValueCache
+	FillsCache bool
 
 	// The current block is in symbols, or else in hashes, keys and values.
 	symbols              symbolEncoder
@@ -82,7 +85,7 @@ func (e *Encoder) Copy(source *Decoder, first, limit int) {
 // Add copies a record into the current block. It requires CanAdd and position order.
 func (e *Encoder) Add(hash uint64, key, value []byte, version uint64) {
 	if e.usesSymbols(len(value)) {
-		e.symbols.add(e.Table, e.AddedUsage, hash, Record{Key: key, Value: value, Version: version})
+		e.addToSymbolBlock(hash, Record{Key: key, Value: value, Version: version})
 		return
 	}
 	e.addKey(hash, key, len(value), version)

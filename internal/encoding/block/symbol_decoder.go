@@ -136,11 +136,13 @@ func (d *Decoder) decodeSymbolValues(rows []Row, first int) error {
 func (d *Decoder) markSymbols(usage *symbols.Usage, first, limit int) {
 	for i := first; i < limit; i++ {
 		e, next := &d.entries[i], &d.entries[i+1]
-		if key := d.getStoredKey(i); len(key) != int(next.rawKeyOffset-e.rawKeyOffset) {
-			usage.Mark(key)
-		}
-		if value := d.getStoredValue(i); len(value) != int(next.rawValueOffset-e.rawValueOffset) {
-			usage.Mark(value)
-		}
+		markStored(usage, d.getStoredKey(i), int(next.rawKeyOffset-e.rawKeyOffset))
+		markStored(usage, d.getStoredValue(i), int(next.rawValueOffset-e.rawValueOffset))
+	}
+}
+
+func markStored(usage *symbols.Usage, stored []byte, rawSize int) {
+	if len(stored) != rawSize {
+		usage.Mark(stored)
 	}
 }

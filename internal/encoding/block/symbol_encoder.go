@@ -24,31 +24,55 @@ func (e *symbolEncoder) getSize() int {
 	return e.recordCount*maxRecordFraming + e.rawKeySize + e.rawValueSize
 }
 
-// appendStored appends the codes of raw, or raw itself if that is not larger. usage may be nil.
-func (e *symbolEncoder) appendStored(dst, raw []byte, usage *symbols.Usage) []byte {
-	start := len(dst)
-	dst, isSmaller := e.matcher.AppendEncoded(dst, raw)
-	if !isSmaller {
-		return append(dst[:start], raw...)
+// appendStored appends the codes of raw, or raw itself if that is not larger.
+func (e *Encoder) appendStored(dst, raw []byte) []byte {
+	if e.symbols.matcher == nil {
+		e.symbols.matcher = e.Table.GetMatcher()
 	}
-	if usage != nil {
-		usage.Mark(dst[start:])
+	encoded, isSmaller := e.symbols.matcher.AppendEncoded(dst, raw)
+	if !isSmaller {
+		return append(encoded[:len(dst)], raw...)
+	}
+	return encoded
+}
+
+func (e *Encoder) appendStoredValue(dst []byte, hash uint64, record Record) []byte {
+	// A shorter value is encoded in the time of the cache's two memory accesses.
+	const minCachedSize = 48
+	if e.Cache == nil || len(record.Value) < minCachedSize {
+		return e.appendStored(dst, record.Value)
+	}
+	start, id := len(dst), newValueID(e.Table.ID(), hash, record)
+	dst, isFound := e.Cache.appendStored(dst, id)
+	if isFound {
+		return dst
+	}
+	dst = e.appendStored(dst, record.Value)
+	if e.FillsCache {
+		e.Cache.add(id, dst[start:])
 	}
 	return dst
 }
 
-func (e *symbolEncoder) add(table *symbols.Table, usage *symbols.Usage, hash uint64, record Record) {
-	if e.matcher == nil {
-		e.matcher = table.GetMatcher()
+func (e *Encoder) addToSymbolBlock(hash uint64, record Record) {
+	s := &e.symbols
+	valueOffset := len(s.values)
+	s.key, s.values = e.appendStored(s.key[:0], record.Key), e.appendStoredValue(s.values, hash, record)
+	if e.AddedUsage != nil {
+		markStored(e.AddedUsage, s.key, len(record.Key))
+		markStored(e.AddedUsage, s.values[valueOffset:], len(record.Value))
 	}
-	valueOffset := len(e.values)
-	e.key, e.values = e.appendStored(e.key[:0], record.Key, usage), e.appendStored(e.values, record.Value, usage)
+	s.addEntry(hash, record, len(s.values)-valueOffset)
+}
+
+// addEntry adds the entry of a record whose stored key is in e.key.
+func (e *symbolEncoder) addEntry(hash uint64, record Record, storedValueSize int) {
 	keyField, hasHash := 2*len(record.Key), hash != position.HashKey(record.Key)
 	if hasHash {
 		keyField++
 	}
 	e.keys = binary.AppendUvarint(e.keys, record.Version)
-	for _, field := range [...]int{keyField, len(e.key), len(record.Value), len(e.values) - valueOffset} {
+	for _, field := range [...]int{keyField, len(e.key), len(record.Value), storedValueSize} {
 		e.keys = binary.AppendUvarint(e.keys, uint64(field))
 	}
 	if hasHash {
