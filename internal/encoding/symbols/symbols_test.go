@@ -86,10 +86,12 @@ func TestRestrictedTablesHoldOnlyPartsOfTheirStringsAndExtendEachOther(t *testin
 		// The codes after the end of a string must not count.
 		followed, _ := table.GetMatcher().AppendEncoded(bytes.Clone(encoded), values[99])
 		var usage Usage
-		usage.Mark(followed[:len(encoded)])
+		table.Mark(&usage, followed[:len(encoded)], len(raw))
 		restricted := restrictTable(t, table, usage.ToSet())
 		for code := range restricted.codes.iterate() {
-			require.Contains(t, string(raw), string(restricted.getSymbol(code)))
+			if symbol := restricted.getSymbol(code); len(symbol) > 1 {
+				require.Contains(t, string(raw), string(symbol))
+			}
 		}
 		extended, allEncoded = restricted.Extend(extended), append(allEncoded, encoded)
 	}
