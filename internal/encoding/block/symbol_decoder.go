@@ -136,13 +136,13 @@ func (d *Decoder) decodeSymbolValues(rows []Row, first int) error {
 func (d *Decoder) markSymbols(usage *symbols.Usage, first, limit int) {
 	for i := first; i < limit; i++ {
 		e, next := &d.entries[i], &d.entries[i+1]
-		markStored(d.Table, usage, d.getStoredKey(i), int(next.rawKeyOffset-e.rawKeyOffset))
-		markStored(d.Table, usage, d.getStoredValue(i), int(next.rawValueOffset-e.rawValueOffset))
+		markStored(usage, d.getStoredKey(i), int(next.rawKeyOffset-e.rawKeyOffset))
+		markStored(usage, d.getStoredValue(i), int(next.rawValueOffset-e.rawValueOffset))
 	}
 }
 
-func markStored(table *symbols.Table, usage *symbols.Usage, stored []byte, rawSize int) {
+func markStored(usage *symbols.Usage, stored []byte, rawSize int) {
 	if len(stored) != rawSize {
-		table.Mark(usage, stored, rawSize)
+		usage.Mark(stored)
 	}
 }

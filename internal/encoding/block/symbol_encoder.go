@@ -59,8 +59,8 @@ func (e *Encoder) addToSymbolBlock(hash uint64, record Record) {
 	valueOffset := len(s.values)
 	s.key, s.values = e.appendStored(s.key[:0], record.Key), e.appendStoredValue(s.values, hash, record)
 	if e.AddedUsage != nil {
-		markStored(e.Table, e.AddedUsage, s.key, len(record.Key))
-		markStored(e.Table, e.AddedUsage, s.values[valueOffset:], len(record.Value))
+		markStored(e.AddedUsage, s.key, len(record.Key))
+		markStored(e.AddedUsage, s.values[valueOffset:], len(record.Value))
 	}
 	s.addEntry(hash, record, len(s.values)-valueOffset)
 }

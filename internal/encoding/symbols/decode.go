@@ -2,110 +2,63 @@ package symbols
 
 import "encoding/binary"
 
+// Codes are packed from the least significant bit, and the last byte is padded with zeros. A group
+// of groupCodeCount codes fills groupSize bytes.
 const (
-	// DecodeSlack is the spare capacity that Decode may overwrite after its output.
-	DecodeSlack = maxSymbolSize
+	groupCodeCount = 8
+	groupSize      = codeBits
+	halfGroupBits  = groupCodeCount / 2 * codeBits
 
-	// One load yields at least 57 bits.
-	codesPerLoad = 57 / (maxPrefixBits + codeBits)
+	// DecodeSlack is the spare capacity that Decode may overwrite after its output.
+	DecodeSlack = 256 + maxSymbolSize
 )
 
-// loadBits returns the bits of encoded from bitOffset, which is inside it. Bits are packed from the
-// least significant one. Those after the end are arbitrary.
-func loadBits(encoded []byte, bitOffset uint) uint64 {
-	rest := encoded[bitOffset/8:]
-	if cap(rest) < 8 {
-		var padded [8]byte
-		copy(padded[:], rest)
-		rest = padded[:]
-	}
-	return binary.LittleEndian.Uint64(rest[:8]) >> (bitOffset % 8)
+// loadGroup returns the first and the last four codes of a group, in the low bits of two words.
+func loadGroup(encoded []byte) (low, high uint64) {
+	return binary.LittleEndian.Uint64(encoded), binary.LittleEndian.Uint64(encoded[groupSize-8:]) >> (64 - halfGroupBits)
 }
 
-// codeReader extracts the codes of a string in batches. Its loop has few enough variables to keep the
-// chain from one code to the next in registers.
-type codeReader struct {
-	bitOffset uint
-	step      step
-	codes     [8 * codesPerLoad]uint16
+// loadPartialGroup is loadGroup for fewer than groupSize bytes. The missing codes are 0.
+func loadPartialGroup(encoded []byte) (low, high uint64) {
+	if cap(encoded) >= groupSize {
+		low, high = loadGroup(encoded[:groupSize])
+	} else {
+		var padded [groupSize]byte
+		copy(padded[:], encoded)
+		low, high = loadGroup(padded[:])
+	}
+	bitCount := countCodes(encoded) * codeBits
+	return low & (1<<min(bitCount, halfGroupBits) - 1), high & (1<<max(bitCount-halfGroupBits, 0) - 1)
 }
 
-// readBatch returns the next codes, or none at the end. Up to codesPerLoad-1 codes after the last bit,
-// and any in the padding before it, are arbitrary.
-func (r *codeReader) readBatch(m *model, encoded []byte) []uint16 {
-	s, bitOffset, count := r.step, r.bitOffset, 0
-	for ; count <= len(r.codes)-codesPerLoad && bitOffset < 8*uint(len(encoded)); count += codesPerLoad {
-		input, codes := loadBits(encoded, bitOffset), (*[codesPerLoad]uint16)(r.codes[count:])
-		readCode := func() uint16 {
-			s = m.findStep(s, input)
-			code := s.getCode(input)
-			bitOffset, input = bitOffset+s.getTotalBits(), input>>s.getTotalBits()
-			return uint16(code)
-		}
-		codes[0] = readCode()
-		codes[1] = readCode()
-		codes[2] = readCode()
-	}
-	r.step, r.bitOffset = s, bitOffset
-	return r.codes[:count]
-}
+func countCodes(encoded []byte) int { return 8 * len(encoded) / codeBits }
 
 // Decode fills dst, which must have DecodeSlack bytes of spare capacity. It reports false if encoded
 // has another decoded size, as it does if the table omits one of its symbols.
 func (t *Table) Decode(dst, encoded []byte) bool {
-	m, data := t.model, t.data
-	var offset, bitOffset uint
-	var s step
-	for m != nil && bitOffset < 8*uint(len(encoded)) {
-		input := loadBits(encoded, bitOffset)
-		{
-			s = m.findStep(s, input)
-			entry := uint(t.entries[s.getCode(input)])
-			bitOffset, input = bitOffset+s.getTotalBits(), input>>s.getTotalBits()
-			symbol := *(*[maxSymbolSize]byte)(data[entry>>8 : entry>>8+maxSymbolSize : entry>>8+maxSymbolSize])
-			*(*[maxSymbolSize]byte)(dst[offset : offset+maxSymbolSize : offset+maxSymbolSize]) = symbol
-			offset += entry & 0xff
-			if offset >= uint(len(dst)) {
-				break
-			}
+	size, offset := len(dst), 0
+	dst = dst[:size+DecodeSlack]
+	entries, data := &t.entries, t.data
+	for len(encoded) > 0 && offset <= size {
+		var low, high uint64
+		window := (*[DecodeSlack]byte)(dst[offset:])
+		if len(encoded) >= groupSize {
+			low, high = loadGroup(encoded)
+			encoded = encoded[groupSize:]
+		} else {
+			// Each missing code decodes to one byte after the output.
+			low, high = loadPartialGroup(encoded)
+			offset, encoded = offset-(groupCodeCount-countCodes(encoded)), nil
 		}
-		{
-			s = m.findStep(s, input)
-			entry := uint(t.entries[s.getCode(input)])
-			bitOffset, input = bitOffset+s.getTotalBits(), input>>s.getTotalBits()
+		// Every copy has the same size, so no branch depends on the data.
+		store := func(start uint, code uint64) uint {
+			entry := uint(entries[code&codeMask])
 			symbol := *(*[maxSymbolSize]byte)(data[entry>>8 : entry>>8+maxSymbolSize : entry>>8+maxSymbolSize])
-			*(*[maxSymbolSize]byte)(dst[offset : offset+maxSymbolSize : offset+maxSymbolSize]) = symbol
-			offset += entry & 0xff
-			if offset >= uint(len(dst)) {
-				break
-			}
+			*(*[maxSymbolSize]byte)(window[start&0xff:]) = symbol
+			return start + entry&0xff
 		}
-		{
-			s = m.findStep(s, input)
-			entry := uint(t.entries[s.getCode(input)])
-			bitOffset, input = bitOffset+s.getTotalBits(), input>>s.getTotalBits()
-			symbol := *(*[maxSymbolSize]byte)(data[entry>>8 : entry>>8+maxSymbolSize : entry>>8+maxSymbolSize])
-			*(*[maxSymbolSize]byte)(dst[offset : offset+maxSymbolSize : offset+maxSymbolSize]) = symbol
-			offset += entry & 0xff
-			if offset >= uint(len(dst)) {
-				break
-			}
-		}
+		end := store(store(store(store(0, low), low>>codeBits), low>>(2*codeBits)), low>>(3*codeBits))
+		offset += int(store(store(store(store(end, high), high>>codeBits), high>>(2*codeBits)), high>>(3*codeBits)))
 	}
-	return offset == uint(len(dst)) && (bitOffset+7)/8 == uint(len(encoded))
-}
-
-// Mark adds to usage the codes of a valid string that decodes to size bytes.
-func (t *Table) Mark(usage *Usage, encoded []byte, size int) {
-	var reader codeReader
-	for size > 0 {
-		codes := reader.readBatch(t.model, encoded)
-		if len(codes) == 0 {
-			return
-		}
-		for i := 0; i < len(codes) && size > 0; i++ {
-			usage[codes[i]&codeMask] = 1
-			size -= int(t.entries[codes[i]&codeMask] & 0xff)
-		}
-	}
+	return offset == size
 }

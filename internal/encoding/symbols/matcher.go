@@ -17,8 +17,7 @@ const (
 
 // Matcher encodes strings with one table, by greedy longest match. It is safe for concurrent use.
 type Matcher struct {
-	table    *Table
-	literals [literalCount]uint16
+	table *Table
 	// pairs maps two bytes to their code, or to 0.
 	pairs [1 << 16]uint16
 	// triples and prefixes are hash tables with linear probing, in which 0 is an empty slot. triples
@@ -52,26 +51,17 @@ func (t *Table) GetMatcher() *Matcher {
 			return m
 		}
 	}
-	m := &Matcher{table: t, groups: make([]prefixGroup, 1, codeCount/4)}
-	var longCodes []int
+	m := &Matcher{table: t, groups: make([]prefixGroup, 1, codeCount/4), longSymbols: make([]longSymbol, 0, codeCount/2)}
 	for code := range t.codes.iterate() {
 		switch symbol := t.getSymbol(code); len(symbol) {
-		case 0:
-		case 1:
-			m.literals[symbol[0]] = uint16(code)
 		case 2:
 			m.pairs[binary.LittleEndian.Uint16(symbol)] = uint16(code)
 		case 3:
 			m.tripleKeys[code] = binary.LittleEndian.Uint32(symbol[:prefixSize]) << 8
 			insertSlot(&m.triples, m.tripleKeys[code], code)
 		default:
-			longCodes = append(longCodes, code)
+			m.addLongSymbol(code, symbol)
 		}
-	}
-	slices.SortFunc(longCodes, func(a, b int) int { return bytes.Compare(t.getSymbol(a), t.getSymbol(b)) })
-	m.longSymbols = make([]longSymbol, 0, len(longCodes))
-	for _, code := range longCodes {
-		m.addLongSymbol(code, t.getSymbol(code))
 	}
 	t.matcher.Store(new(weak.Make(m)))
 	return m
@@ -125,7 +115,7 @@ func (m *Matcher) findLongest(window *[maxSymbolSize]byte, inputSize int) (code 
 	if code := m.pairs[uint16(prefix)]; code != 0 && inputSize >= 2 {
 		return code, 2
 	}
-	return m.literals[window[0]], 1
+	return uint16(window[0]), 1
 }
 
 // searchGroup finds the last symbol that is not greater than window. Every symbol that starts window
@@ -166,7 +156,6 @@ func (m *Matcher) AppendEncoded(dst, raw []byte) (_ []byte, isSmaller bool) {
 	dst = slices.Grow(dst, len(raw)+maxExpansion+8)
 	dst = dst[:cap(dst)]
 	var pending, pendingBits uint64
-	model, s := m.table.model, step(0)
 	var tail [2 * maxSymbolSize]byte
 	for len(raw) > 0 && offset+len(raw) < limit+maxExpansion {
 		if cap(raw) < maxSymbolSize {
@@ -174,10 +163,7 @@ func (m *Matcher) AppendEncoded(dst, raw []byte) (_ []byte, isSmaller bool) {
 		}
 		code, size := m.findLongest((*[maxSymbolSize]byte)(raw[:maxSymbolSize]), len(raw))
 		raw = raw[size:]
-		prefix := uint64(model.prefixes[s&stepContextMask>>stepContextShift][model.groupIndexes[code&codeMask]])
-		s = model.findStep(s, prefix)
-		pending |= (uint64(uint(code)-s.getFirstCode())<<s.getPrefixBits() | prefix) << (pendingBits % 8)
-		pendingBits += uint64(s.getTotalBits())
+		pending, pendingBits = pending|uint64(code)<<pendingBits, pendingBits+codeBits
 		binary.LittleEndian.PutUint32(dst[offset:], uint32(pending))
 		offset, pending, pendingBits = offset+int(pendingBits/8), pending>>(pendingBits&^7), pendingBits%8
 	}

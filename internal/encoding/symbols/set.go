@@ -65,13 +65,25 @@ func (s *Set) iterate() iter.Seq[int] {
 // substrings of those strings. It has a byte for each code, so that marking one is a single store.
 type Usage [codeCount]byte
 
-// ToSet returns the marked codes and modelCode.
+// Mark adds the codes of an encoded string.
+func (u *Usage) Mark(encoded []byte) {
+	for ; len(encoded) >= groupSize; encoded = encoded[groupSize:] {
+		low, high := loadGroup(encoded)
+		u[low&codeMask], u[low>>codeBits&codeMask], u[low>>(2*codeBits)&codeMask], u[low>>(3*codeBits)&codeMask] = 1, 1, 1, 1
+		u[high&codeMask], u[high>>codeBits&codeMask], u[high>>(2*codeBits)&codeMask], u[high>>(3*codeBits)&codeMask] = 1, 1, 1, 1
+	}
+	// The missing codes of the last group read as 0, which is a literal.
+	low, high := loadPartialGroup(encoded)
+	u[low&codeMask], u[low>>codeBits&codeMask], u[low>>(2*codeBits)&codeMask], u[low>>(3*codeBits)&codeMask] = 1, 1, 1, 1
+	u[high&codeMask], u[high>>codeBits&codeMask], u[high>>(2*codeBits)&codeMask] = 1, 1, 1
+}
+
+// ToSet returns the marked codes, without those of literals.
 func (u *Usage) ToSet() (set Set) {
 	// The product gathers the lowest bit of each byte in its highest byte.
 	const gatherMultiplier = 0x0102040810204080
-	for i := range set {
+	for i := literalCount / 8; i < len(set); i++ {
 		set[i] = byte(binary.LittleEndian.Uint64(u[8*i:]) * gatherMultiplier >> 56)
 	}
-	set.add(modelCode)
 	return set
 }

@@ -86,12 +86,10 @@ func TestRestrictedTablesHoldOnlyPartsOfTheirStringsAndExtendEachOther(t *testin
 		// The codes after the end of a string must not count.
 		followed, _ := table.GetMatcher().AppendEncoded(bytes.Clone(encoded), values[99])
 		var usage Usage
-		table.Mark(&usage, followed[:len(encoded)], len(raw))
+		usage.Mark(followed[:len(encoded)])
 		restricted := restrictTable(t, table, usage.ToSet())
 		for code := range restricted.codes.iterate() {
-			if symbol := restricted.getSymbol(code); len(symbol) > 1 {
-				require.Contains(t, string(raw), string(symbol))
-			}
+			require.Contains(t, string(raw), string(restricted.getSymbol(code)))
 		}
 		extended, allEncoded = restricted.Extend(extended), append(allEncoded, encoded)
 	}

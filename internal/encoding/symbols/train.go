@@ -26,10 +26,9 @@ func Train(samples [][]byte, yield func()) *Table {
 		// A small table needs few samples.
 		step := min(generation, growthGenerationCount)
 		scale := func(count int) int { return count * step * step / (growthGenerationCount * growthGenerationCount) }
-		t.listSuccessors(t.encodeSamples(samples[:max(scale(len(samples)), min(len(samples), 16))]))
-		t.table = buildTable(t.selectSymbols(t.listCandidates(generation <= growthGenerationCount+1), scale(codeCount-1-literalCount)))
+		t.encodeSamples(samples[:max(scale(len(samples)), min(len(samples), 16))])
+		t.table = buildTable(t.selectSymbols(t.listCandidates(generation <= growthGenerationCount+1), scale(codeCount-literalCount)))
 	}
-	t.table = trainModel(t.table, t.encodeSamples(samples), yield)
 	digest := sha256.Sum256(t.table.AppendEncoded(nil, &t.table.codes))
 	t.table.id = ID(binary.LittleEndian.Uint64(digest[:]))
 	return t.table
@@ -52,38 +51,29 @@ type candidate struct {
 
 func buildTable(sortedSymbols []string) *Table {
 	table := newTable(0, 8*len(sortedSymbols))
-	for literal := range literalCount {
-		table.addSymbol(modelCode+1+literal, []byte{byte(literal)})
-	}
 	for i, symbol := range sortedSymbols {
-		table.addSymbol(modelCode+1+literalCount+i, []byte(symbol))
+		table.addSymbol(literalCount+i, []byte(symbol))
 	}
 	table.addPadding()
 	return table
 }
 
-func (t *trainer) encodeSamples(samples [][]byte) (encoded [][]uint16) {
+func (t *trainer) encodeSamples(samples [][]byte) {
+	clear(t.successors[:])
 	t.matcher = t.table.GetMatcher()
 	var padded []byte
-	var codes []uint16
 	for _, sample := range samples {
-		padded, codes = slices.Grow(append(padded[:0], sample...), maxSymbolSize), codes[:0]
+		padded = slices.Grow(append(padded[:0], sample...), maxSymbolSize)
+		previous := -1
 		for rest := padded; len(rest) > 0; {
 			code, size := t.matcher.findLongest((*[maxSymbolSize]byte)(rest[:maxSymbolSize]), len(rest))
-			codes, rest = append(codes, code), rest[size:]
+			if previous >= 0 {
+				t.successors[previous] = append(t.successors[previous], code)
+			}
+			previous, rest = int(code), rest[size:]
 		}
-		encoded = append(encoded, slices.Clone(codes))
-		t.yield()
-	}
-	return encoded
-}
-
-func (t *trainer) listSuccessors(samples [][]uint16) {
-	clear(t.successors[:])
-	for _, sample := range samples {
-		successor := uint16(endOfSample)
-		for _, code := range slices.Backward(sample) {
-			t.successors[code], successor = append(t.successors[code], successor), code
+		if previous >= 0 {
+			t.successors[previous] = append(t.successors[previous], endOfSample)
 		}
 		t.yield()
 	}
