@@ -232,6 +232,34 @@ func TestMergedRunsBecomeSymbolBlocksAfterALoad(t *testing.T) {
 	})
 }
 
+func TestDamageAnywhereInAFileWithSymbolBlocksFailsItsPages(t *testing.T) {
+	const damageCount = 25
+	source, _ := startSymbolStore(t, 1)
+	snapshot, known := writeSnapshot(t, source, allData), mergeTables(t, source)
+	for i := range damageCount {
+		engine := startEngine(t, vfs.NewMem())
+		require.NoError(t, engine.Replace(Replacement{Clear: allData, Staged: stageSnapshot(t, engine, allData, snapshot)}))
+		editFile(t, engine.options.FS, engine.table.listSegments(allData)[0].file.Path(), func(data []byte) []byte {
+			data[(len(data)-1)*i/(damageCount-1)] ^= 4
+			return data
+		})
+		// The server verifies the blocks whose symbols it looks for, and the client the others.
+		_, _, err := readPage(engine, position.All(), PageOptions{AcceptsSymbolBlocks: true})
+		require.ErrorIs(t, err, ErrCorrupt)
+		view, err := engine.OpenView(allData)
+		require.NoError(t, err)
+		body, _, err := view.ReadPage(PageOptions{AcceptsSymbolBlocks: true, KnownCodes: describeKnownCodes(known)})
+		require.NoError(t, view.Close())
+		if !errors.Is(err, ErrCorrupt) {
+			encoded, err := body.Encode()
+			require.NoError(t, err)
+			body.Release()
+			_, err = (&page.Decoder{KnownTables: []*symbols.Table{known}}).Decode(encoded, position.All())
+			require.ErrorIs(t, err, page.ErrChecksum)
+		}
+	}
+}
+
 func TestIncompressibleRecordsStayInColumnBlocks(t *testing.T) {
 	engine := startEngine(t, vfs.NewMem())
 	newWriteHistory().insertRecords(t, engine, 800)

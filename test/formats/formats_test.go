@@ -46,7 +46,7 @@ func readFile(t *testing.T, elements ...string) []byte {
 
 func TestDataTokenAndCheckpointStillOpen(t *testing.T) {
 	forEachFixtureSet(t, func(t *testing.T, directory string) {
-		cluster := startStoredCluster(t, directory)
+		cluster := startStoredCluster(t, directory, nil)
 		require.Equal(t, buildRecords(), scanRecords(t, cluster.store, kvclient.ScanOptions{}))
 		settings, err := cluster.admin.GetSettings(t.Context())
 		require.NoError(t, err)

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/simnet"
@@ -62,13 +63,13 @@ type storedCluster struct {
 	stop  func()
 }
 
-func startStoredCluster(t *testing.T, directory string) *storedCluster {
+func startStoredCluster(t *testing.T, directory string, hooks *testhook.Hooks) *storedCluster {
 	network, endpoints := simnet.New(1), []string{"db1:7400", "db2:7400", "db3:7400"}
 	ctx, cancel := context.WithCancel(t.Context())
 	var servers sync.WaitGroup
 	for _, address := range endpoints {
 		host, _, _ := strings.Cut(address, ":")
-		config := server.Config{DataDirectory: filepath.Join(directory, host), Listen: address, Join: endpoints, Insecure: true, Network: network.StartHost(host)}
+		config := server.Config{DataDirectory: filepath.Join(directory, host), Listen: address, Join: endpoints, Insecure: true, Network: network.StartHost(host), Hooks: hooks}
 		servers.Go(func() { assert.NoError(t, server.Run(ctx, config)) })
 	}
 	operator := network.StartHost("operator")

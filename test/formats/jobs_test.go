@@ -115,7 +115,7 @@ func runExport(ctx context.Context, source *kvclient.Client, location string, ma
 func writeJobFixtures(t *testing.T, directory string) {
 	dataDirectory := t.TempDir()
 	runTar(t, "-xzf", filepath.Join(directory, dataArchive), "-C", dataDirectory)
-	source := startStoredCluster(t, dataDirectory).store
+	source := startStoredCluster(t, dataDirectory, nil).store
 	require.Equal(t, buildRecords(), scanRecords(t, source, kvclient.ScanOptions{}))
 	interrupt := func(run func(context.Context) error) {
 		ctx, cancel := context.WithCancel(t.Context())
@@ -142,7 +142,7 @@ func writeJobFixtures(t *testing.T, directory string) {
 
 func TestUnfinishedExportStillResumesAndANewerOneIsRefused(t *testing.T) {
 	forEachFixtureSet(t, func(t *testing.T, directory string) {
-		source, location := startStoredCluster(t, directory).store, filepath.Join(directory, unfinishedExport)
+		source, location := startStoredCluster(t, directory, nil).store, filepath.Join(directory, unfinishedExport)
 		unfinished, err := archive.OpenComplete(t.Context(), location, time.Minute)
 		require.ErrorIs(t, err, archive.ErrUnfinished)
 		require.Positive(t, archive.CountRecords(unfinished.Files))
@@ -176,7 +176,7 @@ func TestJobCheckpointsStillResumeAndNewerOnesAreRefused(t *testing.T) {
 		for range len(buildRecords()) {
 			require.NoError(t, destination.Delete(t.Context(), []byte("absent")))
 		}
-		for name, run := range listCheckpointedJobs(t, directory, startStoredCluster(t, directory).store) {
+		for name, run := range listCheckpointedJobs(t, directory, startStoredCluster(t, directory, nil).store) {
 			path := filepath.Join(directory, name)
 			content := bytes.ReplaceAll(readFile(t, path), []byte(destinationPlaceholder), getClusterID(t, destination))
 			require.NoError(t, os.WriteFile(path, raiseFormatVersion(t, content), 0o644))

@@ -5,15 +5,21 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
-	"strings"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/internal/base/limits"
-	"github.com/telwick/telwick/internal/bench/localcluster"
+	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/job"
+	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/test/testcluster"
 )
@@ -28,13 +34,6 @@ func TestWriteFixtures(t *testing.T) {
 	require.NoError(t, os.RemoveAll(directory))
 	require.NoError(t, os.MkdirAll(directory, 0o755))
 	writeDataFixtures(t, directory)
-
-	cluster := testcluster.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: 1})
-	putRecords(t, cluster.NewInternalClient(t), buildRecords())
-	for _, format := range exportFormats {
-		_, _, err := cluster.RunCommand(t.Context(), nil, "export", "--format", format, "--workers", "1", "--output", filepath.Join(directory, format))
-		require.NoError(t, err)
-	}
 	writeJobFixtures(t, directory)
 }
 
@@ -48,14 +47,24 @@ func putRecords(t *testing.T, store *kvclient.Client, records map[string]string)
 }
 
 // writeDataFixtures leaves records in block files, and an overwrite, a deletion and a split after them.
+// It also exports them.
 func writeDataFixtures(t *testing.T, directory string) {
 	dataDirectory := t.TempDir()
-	cluster := startStoredCluster(t, dataDirectory)
+	// These sizes give the few records symbol blocks.
+	sizes := map[testhook.Size]int64{testhook.DataBlockSize: 400, testhook.DataFileSize: 64 << 10, testhook.RewriteSize: 4 << 10}
+	cluster := startStoredCluster(t, dataDirectory, &testhook.Hooks{Sizes: sizes})
 	require.NoError(t, cluster.admin.Init(t.Context(), 1))
 	require.NoError(t, cluster.admin.SetSetting(t.Context(), "dead-after", "17m"))
-	putRecords(t, cluster.store, buildRecords())
-	filler := strings.Repeat("v", limits.MaxValueSize) // A store does not rewrite a small delta.
-	putRecords(t, cluster.store, map[string]string{"deleted": filler, "empty": filler})
+	// The records that are deleted later are the samples of the symbol table.
+	deleted, records := map[string]string{}, buildRecords()
+	for key, value := range records {
+		for i := range 5 {
+			deleted[fmt.Sprint(i, key)] = value
+		}
+	}
+	maps.Copy(records, deleted)
+	records["empty"] = "overwritten"
+	putRecords(t, cluster.store, records)
 	testcluster.WaitUntil(t, "scans have caused a rewrite", func() bool {
 		for range 10 {
 			scanRecords(t, cluster.store, kvclient.ScanOptions{})
@@ -63,11 +72,24 @@ func writeDataFixtures(t *testing.T, directory string) {
 		return len(listFiles(t, filepath.Join(dataDirectory, "*/v1/store/blocks/*.blocks"))) > 0
 	})
 	putRecords(t, cluster.store, map[string]string{"empty": ""})
-	require.NoError(t, cluster.store.Delete(t.Context(), []byte("deleted")))
+	for key := range deleted {
+		require.NoError(t, cluster.store.Delete(t.Context(), []byte(key)))
+	}
 	partition, err := cluster.admin.LocatePartition(t.Context(), []byte("empty"))
 	require.NoError(t, err)
 	_, err = cluster.admin.SplitPartition(t.Context(), partition.ID)
 	require.NoError(t, err)
+
+	for _, format := range exportFormats {
+		store, err := blob.Open(t.Context(), filepath.Join(directory, format), time.Minute)
+		require.NoError(t, err)
+		_, err = job.Export(t.Context(), cluster.store, store, job.ExportOptions{Format: archive.Format(format), Workers: 1})
+		require.NoError(t, err)
+	}
+	require.True(t, slices.ContainsFunc(listFiles(t, filepath.Join(directory, "native/*.native")), func(path string) bool {
+		_, _, err := block.DecodeTable(readFile(t, path)[len("TELWICK\x02"):])
+		return err == nil
+	}), "no file starts with a symbol table")
 
 	errStopped := errors.New("stopped after one page")
 	options := kvclient.ScanOptions{Prefix: []byte(taggedPrefix), PageRecords: tokenRecordCount}
