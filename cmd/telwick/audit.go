@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +20,7 @@ func init() { registerCommand(newAuditCommand) }
 
 type auditFlags struct {
 	*clientFlags
+	control                                 *controlFlags
 	holdsPath, baselineLocation, reportPath string
 	options                                 job.AuditOptions
 }
@@ -34,13 +36,13 @@ FILE is CSV with a key column, a prefix column or both. A prefix holds every key
 not be compared.`,
 		Args: cobra.NoArgs,
 	}
-	flags := &auditFlags{clientFlags: addJobFlags(command)}
+	flags := &auditFlags{clientFlags: addJobFlags(command), control: addControlFlags(command)}
 	command.Flags().StringVar(&flags.holdsPath, "holds", "", "CSV `FILE` of held keys and prefixes, or - for standard input")
 	command.Flags().StringVar(&flags.baselineLocation, "baseline", "", "`EXPORT` taken when the holds were placed")
 	command.Flags().BoolVar(&flags.options.CheckValues, "check-values", false, "also report values that differ from the baseline")
 	command.Flags().BoolVar(&flags.options.AllowForeignBaseline, "allow-foreign-baseline", false, "accept a baseline of another cluster, as after a restore or a copy")
 	command.Flags().StringVar(&flags.reportPath, "report", "", "write the evidence to this JSON `FILE`")
-	addSegmentFlag(command, &flags.options.Segment)
+	addRateFlag(command, &flags.control.MaxRate)
 	addWorkersFlag(command, &flags.options.Workers, job.DefaultAuditWorkers)
 	requireFlags(command, "holds")
 	command.RunE = func(command *cobra.Command, _ []string) error { return flags.run(command) }
@@ -112,10 +114,12 @@ func (f *auditFlags) audit(command *cobra.Command, holds io.Reader) (report *job
 			return nil, fmt.Errorf("baseline: %w", err)
 		}
 	}
-	f.options.Progress = command.ErrOrStderr()
 	err = f.useClient(func(cluster *kvclient.Client) error {
-		report, err = job.Audit(command.Context(), cluster, holds, command.OutOrStdout(), f.options)
-		return err
+		return f.control.run(cluster, func(ctx context.Context, process job.Process) (err error) {
+			f.options.Process = process
+			report, err = job.Audit(ctx, cluster, holds, command.OutOrStdout(), f.options)
+			return err
+		})
 	})
 	return report, err
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
@@ -25,7 +26,7 @@ further pass needs a new one.
 would remove more than both 1,000 keys and a tenth of the destination.`,
 		Args: cobra.NoArgs,
 	}
-	flags := addJobFlags(command)
+	flags, control := addJobFlags(command), addControlFlags(command)
 	var options job.CopyOptions
 	var destinationEndpoints addressList
 	command.Flags().Var(&destinationEndpoints, "to", "--listen addresses of any nodes of the destination")
@@ -34,10 +35,9 @@ would remove more than both 1,000 keys and a tenth of the destination.`,
 	command.Flags().BoolVar(&options.Delete, "delete", false, "also remove the keys that the source lacks")
 	maxDeletes := command.Flags().Int64("max-deletes", 0, "let --delete remove up to `N` keys, in place of its default limit")
 	isDryRun := command.Flags().Bool("dry-run", false, "count what a whole pass would change, and change nothing; needs no --checkpoint")
-	addSegmentFlag(command, &options.Segment)
 	addWorkersFlag(command, &options.Workers, 0)
 	command.Flags().Lookup("workers").Usage += " (default 6 to 32, by the round trip)"
-	addRateFlag(command, &options.MaxRate)
+	addRateFlag(command, &control.MaxRate)
 	addCheckpointAgeFlag(command, &options.MaxCheckpointAge)
 	requireFlags(command, "to")
 	command.RunE = func(command *cobra.Command, _ []string) error {
@@ -54,10 +54,15 @@ would remove more than both 1,000 keys and a tenth of the destination.`,
 			return withExitCode(exitInvalid, errors.New("--checkpoint is required"))
 		}
 		destinationFlags := getDestinationFlags()
-		destinationFlags.endpoints, options.Progress = destinationEndpoints, command.ErrOrStderr()
+		destinationFlags.endpoints = destinationEndpoints
 		return flags.useClient(func(source *kvclient.Client) error {
 			return destinationFlags.useClient(func(destination *kvclient.Client) error {
-				counts, err := runCopy(command.Context(), source, destination, options)
+				var counts job.WriteCounts
+				err := control.run(source, func(ctx context.Context, process job.Process) (err error) {
+					options.Process = process
+					counts, err = runCopy(ctx, source, destination, options)
+					return err
+				})
 				if err != nil {
 					return classifyJobError(err, resumeAdvice)
 				}

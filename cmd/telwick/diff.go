@@ -27,11 +27,11 @@ Each of A and B is an export or telwick://HOST:PORT,... Values are compared, ver
 It exits 1 if there is a difference.`,
 		Args: cobra.ExactArgs(2),
 	}
-	flags := addJobFlags(command)
+	flags, control := addJobFlags(command), addControlFlags(command)
 	command.Flags().Lookup("endpoints").Hidden = true
 	var options job.DiffOptions
-	addSegmentFlag(command, &options.Segment)
 	addWorkersFlag(command, &options.Workers, kvclient.DefaultWorkers)
+	addRateFlag(command, &control.MaxRate)
 	getSecondFlags := flags.addSecondClusterFlags(command, "cluster B")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		var sources [2]job.Source
@@ -48,8 +48,12 @@ It exits 1 if there is a difference.`,
 				defer cluster.Close()
 			}
 		}
-		options.Progress = command.ErrOrStderr()
-		differenceCount, err := job.Diff(command.Context(), sources[0], sources[1], command.OutOrStdout(), options)
+		var differenceCount int64
+		err := control.run(cmp.Or(sources[0].Cluster, sources[1].Cluster), func(ctx context.Context, process job.Process) (err error) {
+			options.Process = process
+			differenceCount, err = job.Diff(ctx, sources[0], sources[1], command.OutOrStdout(), options)
+			return err
+		})
 		if err == nil && differenceCount > 0 {
 			return withExitCode(exitNegative, fmt.Errorf("differences: %d", differenceCount))
 		}

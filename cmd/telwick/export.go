@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -27,15 +28,14 @@ With --segment, N processes on any hosts write to one destination. The last to f
 manifest.json.`,
 		Args: cobra.NoArgs,
 	}
-	flags := addJobFlags(command)
+	flags, control := addJobFlags(command), addControlFlags(command)
 	var options job.ExportOptions
 	location := command.Flags().String("output", "", "a directory, or s3://BUCKET/PREFIX[?endpoint=URL&region=NAME]")
 	command.Flags().StringVar((*string)(&options.Format), "format", string(archive.FormatNative), "native or jsonl")
 	addWorkersFlag(command, &options.Workers, 0)
 	command.Flags().Lookup("workers").Usage += " (default 2 to 64, by the cluster and the throughput)"
-	addRateFlag(command, &options.MaxRate)
+	addRateFlag(command, &control.MaxRate)
 	addCheckpointAgeFlag(command, &options.MaxCheckpointAge)
-	addSegmentFlag(command, &options.Segment)
 	requireFlags(command, "output")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		if !options.Format.IsValid() {
@@ -45,9 +45,13 @@ manifest.json.`,
 		if err != nil {
 			return err
 		}
-		options.Progress = command.ErrOrStderr()
 		return flags.useClient(func(cluster *kvclient.Client) error {
-			result, err := job.Export(command.Context(), cluster, store, options)
+			var result job.ExportResult
+			err := control.run(cluster, func(ctx context.Context, process job.Process) (err error) {
+				options.Process = process
+				result, err = job.Export(ctx, cluster, store, options)
+				return err
+			})
 			if err != nil {
 				return classifyJobError(err, resumeAdvice)
 			}

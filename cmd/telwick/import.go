@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -30,7 +31,7 @@ An import from standard input or a pipe cannot resume. A CSV file needs a header
 value column. The last line of a repeated key wins. It exits 1 if the input has no selected record.`,
 		Args: cobra.ExactArgs(1),
 	}
-	flags := addJobFlags(command)
+	flags, control := addJobFlags(command), addControlFlags(command)
 	var options job.ImportOptions
 	key := command.Flags().String("key", "", "import only this key")
 	prefix := command.Flags().String("prefix", "", "import only keys with this prefix; with a whole {tag}, only its files are read")
@@ -38,17 +39,21 @@ value column. The last line of a repeated key wins. It exits 1 if the input has 
 	command.Flags().BoolVar(&options.AllowPartial, "allow-partial", false, "import the intact files of an unfinished or damaged export, and list the missing intervals")
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "count the keys that would be created and overwritten, and change nothing")
 	command.Flags().StringVar(&options.CheckpointPath, "checkpoint", "", "`FILE` that records progress (default in the user's cache directory)")
-	addSegmentFlag(command, &options.Segment)
 	addWorkersFlag(command, &options.Workers, kvclient.DefaultWorkers)
-	addRateFlag(command, &options.MaxRate)
+	addRateFlag(command, &control.MaxRate)
 	addCheckpointAgeFlag(command, &options.MaxCheckpointAge)
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		options.Key, options.Prefix, options.Progress = []byte(*key), []byte(*prefix), command.ErrOrStderr()
+		options.Key, options.Prefix = []byte(*key), []byte(*prefix)
 		if err := pb.ValidateKey(options.Key); err != nil && command.Flags().Changed("key") {
 			return fmt.Errorf("--key: %w", err)
 		}
 		return flags.useClient(func(cluster *kvclient.Client) error {
-			result, err := importLocation(command, cluster, arguments[0], flags, options)
+			var result job.ImportResult
+			err := control.run(cluster, func(ctx context.Context, process job.Process) (err error) {
+				options.Process = process
+				result, err = importLocation(ctx, command, cluster, arguments[0], flags, options)
+				return err
+			})
 			if err != nil {
 				return err
 			}
@@ -71,8 +76,7 @@ value column. The last line of a repeated key wins. It exits 1 if the input has 
 	return command
 }
 
-func importLocation(command *cobra.Command, cluster *kvclient.Client, location string, flags *clientFlags, options job.ImportOptions) (result job.ImportResult, err error) {
-	ctx := command.Context()
+func importLocation(ctx context.Context, command *cobra.Command, cluster *kvclient.Client, location string, flags *clientFlags, options job.ImportOptions) (result job.ImportResult, err error) {
 	if info, err := os.Stat(location); location != "-" && (blob.IsURL(location) || filepath.Base(location) == archive.ManifestName || err == nil && info.IsDir()) {
 		openExport := archive.Open
 		if options.AllowPartial {

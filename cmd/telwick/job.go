@@ -1,111 +1,83 @@
 package main
 
 import (
-	"errors"
+	"cmp"
+	"context"
 	"fmt"
-	"math"
-	"os"
-	"runtime/debug"
 	"strconv"
-	"time"
 
 	"github.com/spf13/cobra"
 
-	"github.com/telwick/telwick/internal/job/continuity"
-	"github.com/telwick/telwick/internal/job/segment"
-	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/control/admin"
 )
 
-// positiveValue is a flag that holds a number above zero and up to limit.
-type positiveValue[Number int | time.Duration] struct {
-	target   *Number
-	limit    Number
-	typeName string
-	parse    func(string) (Number, error)
+func init() { registerCommand(newJobCommand) }
+
+func newJobCommand() *cobra.Command {
+	command := &cobra.Command{Use: "job", Short: "List, cancel and limit the running jobs"}
+	command.AddCommand(newJobListCommand(), newJobCancelCommand(), newJobSetRateCommand())
+	return command
 }
 
-func (v positiveValue[Number]) Set(text string) error {
-	value, err := v.parse(text)
-	if err == nil && (value <= 0 || value > v.limit) {
-		err = fmt.Errorf("expected a value above 0 and up to %v", v.limit)
-	}
-	*v.target = value
-	return err
-}
-
-func (v positiveValue[Number]) String() string { return fmt.Sprint(*v.target) }
-func (v positiveValue[Number]) Type() string   { return v.typeName }
-
-func addWorkersFlag(command *cobra.Command, workers *int, defaultCount int) {
-	*workers = defaultCount
-	command.Flags().Var(positiveValue[int]{workers, kvclient.MaxWorkers, "N", strconv.Atoi}, "workers", "intervals to process in parallel")
-}
-
-func addCheckpointAgeFlag(command *cobra.Command, maxAge *time.Duration) {
-	*maxAge = kvclient.DefaultMaxCheckpointAge
-	command.Flags().Var(positiveValue[time.Duration]{maxAge, math.MaxInt64, "DURATION", time.ParseDuration},
-		"max-checkpoint-age", "refuse to resume a job that started longer ago")
-}
-
-// rateValue is a flag that holds records per second. Zero means no limit.
-type rateValue float64
-
-func (r *rateValue) Set(text string) error {
-	rate, err := strconv.ParseFloat(text, 64)
-	if err != nil || rate < 0 || math.IsNaN(rate) || math.IsInf(rate, 0) {
-		return errors.New("expected a number of records per second")
-	}
-	*r = rateValue(rate)
-	return nil
-}
-
-func (r *rateValue) String() string { return fmt.Sprint(float64(*r)) }
-func (*rateValue) Type() string     { return "RECORDS_PER_SECOND" }
-
-func addRateFlag(command *cobra.Command, maxRate *float64) {
-	command.Flags().Var((*rateValue)(maxRate), "max-rate", "limit the whole job to this rate (default no limit)")
-}
-
-// classifyJobError keeps exit code 1 for results: a job that failed has either refused its input
-// or could not finish. In the second case it adds advice, if there is any.
-func classifyJobError(err error, advice string) error {
-	switch {
-	case err == nil || getExitCode(err) == exitInvalid:
-		return err
-	case errors.As(err, new(*continuity.RollbackError)): // It has its own advice.
-	case advice != "":
-		err = fmt.Errorf("%w\n%s", err, advice)
-	}
-	return withExitCode(exitIncomplete, err)
-}
-
-// addJobFlags is addClientFlags for a job. It also keeps the job's peak memory near its live
-// buffers, so that a long run needs no more than a short one: it limits idle buffers, and collects
-// garbage early unless GOGC is set. The buffers hold no pointers, so collections cost little.
-func addJobFlags(command *cobra.Command) *clientFlags {
-	flags := addClientFlags(command)
-	flags.idleBufferSize = 12 << 20
-	command.PreRunE = func(*cobra.Command, []string) error {
-		if os.Getenv("GOGC") == "" {
-			debug.SetGCPercent(20)
+func newJobListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "List the running jobs, with their progress and rate", Args: cobra.NoArgs}
+	isJSON := addJSONFlag(command)
+	return setAdminAction(command, func(ctx context.Context, client *admin.Client, _ []string) error {
+		jobs, err := client.ListJobs(ctx)
+		if err != nil {
+			return err
 		}
-		return flags.complete()
+		if *isJSON {
+			return printJSON(command.OutOrStdout(), jobs)
+		}
+		rows := []string{"ID\tNAME\tKIND\tPROCESSES\tPROGRESS\tRECORDS/S\tMAX RATE"}
+		for _, job := range jobs {
+			rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%d/%d\t%.1f%%\t%.0f\t%s",
+				job.ID, cmp.Or(job.Name, "-"), job.Kind, job.ProcessCount, job.SegmentCount, 100*job.Progress, job.RecordsPerSecond, formatMaxRate(job.MaxRate)))
+		}
+		return printTable(command.OutOrStdout(), rows)
+	})
+}
+
+func formatMaxRate(maxRate float64) string {
+	if maxRate == 0 {
+		return "unlimited"
 	}
-	return flags
+	return strconv.FormatFloat(maxRate, 'f', -1, 64)
 }
 
-const resumeAdvice = "Run the same command to resume."
-
-// segmentValue is a flag that holds I/N.
-type segmentValue struct{ *segment.Segment }
-
-func (v segmentValue) Set(text string) (err error) {
-	*v.Segment, err = segment.Parse(text)
-	return err
+func newJobCancelCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "cancel ID",
+		Short: "Stop every process of a job",
+		Long:  "Stop every process of a job. Each saves its checkpoint and exits 3, and its command resumes it.",
+		Args:  cobra.ExactArgs(1),
+	}
+	return setAdminAction(command, func(ctx context.Context, client *admin.Client, arguments []string) error {
+		if err := client.CancelJob(ctx, arguments[0]); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintf(command.OutOrStdout(), "job %s is cancelled\n", arguments[0])
+		return err
+	})
 }
 
-func (segmentValue) Type() string { return "I/N" }
-
-func addSegmentFlag(command *cobra.Command, target *segment.Segment) {
-	command.Flags().Var(segmentValue{target}, "segment", "do only part I of N equal parts of the job, counted from 0")
+func newJobSetRateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "set-rate ID RECORDS_PER_SECOND",
+		Short: "Replace the --max-rate of a running job",
+		Long:  "Replace the --max-rate of a running job. Its segments share the rate equally, and 0 removes the limit.",
+		Args:  cobra.ExactArgs(2),
+	}
+	return setAdminAction(command, func(ctx context.Context, client *admin.Client, arguments []string) error {
+		var maxRate rateValue
+		if err := maxRate.Set(arguments[1]); err != nil {
+			return withExitCode(exitInvalid, fmt.Errorf("invalid rate %q: %w", arguments[1], err))
+		}
+		if err := client.SetJobRate(ctx, arguments[0], float64(maxRate)); err != nil {
+			return err
+		}
+		_, err := fmt.Fprintf(command.OutOrStdout(), "the rate of job %s is %s\n", arguments[0], formatMaxRate(float64(maxRate)))
+		return err
+	})
 }

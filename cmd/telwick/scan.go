@@ -10,7 +10,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/telwick/telwick/internal/base/ratelimit"
+	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/continuity"
+	"github.com/telwick/telwick/internal/job/progress"
+	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/scanrange"
 	"github.com/telwick/telwick/position"
@@ -39,7 +43,8 @@ After --limit records, the resume token is printed on standard error. Pass it as
 same --end, --segment and --prefix. No token is printed if the range ended first.`,
 		Args: cobra.NoArgs,
 	}
-	flags := addClientFlags(command)
+	flags, control := addClientFlags(command), addJobNameFlag(command)
+	addRateFlag(command, &control.MaxRate)
 	var scan scanFlags
 	command.Flags().StringVar(&scan.parameters.Token, "token", "", "start at this token")
 	command.Flags().StringVar(&scan.parameters.End, "end", "", "stop before this token")
@@ -53,14 +58,17 @@ same --end, --segment and --prefix. No token is printed if the range ended first
 		if command.Flags().Changed("limit") && scan.limit < 1 || command.Flags().Changed("workers") && scan.workers < 1 {
 			return withExitCode(exitInvalid, errors.New("--limit and --workers must be at least 1"))
 		}
+		control.Segment, _ = segment.Parse(scan.parameters.Segment) // Above segment.MaxCount, each process is a job.
 		return flags.useClient(func(store *kvclient.Client) error {
-			return scan.run(command.Context(), store, command.OutOrStdout(), command.ErrOrStderr())
+			return control.runWithOutput(store, nil, func(ctx context.Context, process job.Process) error {
+				return scan.run(ctx, store, process, command.OutOrStdout(), command.ErrOrStderr())
+			})
 		})
 	}
 	return command
 }
 
-func (f *scanFlags) run(ctx context.Context, store *kvclient.Client, stdout, stderr io.Writer) error {
+func (f *scanFlags) run(ctx context.Context, store *kvclient.Client, process job.Process, stdout, stderr io.Writer) error {
 	f.parameters.Prefix = []byte(f.prefix)
 	unread, err := f.parameters.Resolve()
 	if err != nil {
@@ -75,13 +83,18 @@ func (f *scanFlags) run(ctx context.Context, store *kvclient.Client, stdout, std
 		defer continuity.Start(ctx, store, continuity.Options{Interval: matching, Advice: "The scan is incomplete."}).Stop()
 	}
 	printer := startRecordPrinter(f, stdout)
+	meter := progress.StartPart(process.Progress, "scan", unread.Fraction(), unread.Fraction())
+	defer meter.Stop()
 	// next is where an ordered scan resumes.
 	next := unread.Start
 	if f.limit == 0 && (f.workers > 1 || f.workers == 0 && f.countOnly) {
-		err = store.ScanParallel(ctx, kvclient.ParallelOptions{ScanOptions: options, Workers: f.workers},
-			func(_ context.Context, page *kvclient.Page) error { return printer.printRecords(page.Records) })
+		err = store.ScanParallel(ctx, kvclient.ParallelOptions{ScanOptions: options, Workers: f.workers, Limiter: process.Limiter},
+			func(_ context.Context, page *kvclient.Page) error {
+				meter.Add(page.Interval.Fraction(), len(page.Records))
+				return printer.printRecords(page.Records)
+			})
 	} else {
-		next, err = f.scanInOrder(ctx, store, options, printer)
+		next, err = f.scanInOrder(ctx, store, options, pacedPrinter{printer, process.Limiter, meter})
 	}
 	// A token is valid only once the records before it are written.
 	if writeErr := printer.finish(); writeErr != nil {
@@ -104,7 +117,7 @@ func (f *scanFlags) run(ctx context.Context, store *kvclient.Client, stdout, std
 }
 
 // scanInOrder returns the position after the records that it has passed to printer.
-func (f *scanFlags) scanInOrder(ctx context.Context, store *kvclient.Client, options kvclient.ScanOptions, printer *recordPrinter) (position.Position, error) {
+func (f *scanFlags) scanInOrder(ctx context.Context, store *kvclient.Client, options kvclient.ScanOptions, printer pacedPrinter) (position.Position, error) {
 	options.PageRecords = f.limit
 	next, remaining := options.Interval.Start, cmp.Or(f.limit, math.MaxInt)
 	for page, err := range store.ScanPages(ctx, options) {
@@ -117,8 +130,8 @@ func (f *scanFlags) scanInOrder(ctx context.Context, store *kvclient.Client, opt
 			next = position.FindSeparator(position.OfKey(records[remaining-1].Key), position.OfKey(records[remaining].Key))
 			records = records[:remaining]
 		}
-		if err := printer.printRecords(records); err != nil {
-			return next, err
+		if unprinted, err := printer.printAtRate(ctx, records, page.Interval.Fraction()); err != nil {
+			return position.OfKey(unprinted[0].Key), err
 		}
 		page.Release()
 		if remaining -= len(records); remaining == 0 {
@@ -126,4 +139,31 @@ func (f *scanFlags) scanInOrder(ctx context.Context, store *kvclient.Client, opt
 		}
 	}
 	return next, nil
+}
+
+// pacedPrinter divides the pages of an ordered scan, whose size does not follow the rate limit.
+type pacedPrinter struct {
+	*recordPrinter
+	limiter *ratelimit.Limiter
+	meter   *progress.Meter
+}
+
+// printAtRate prints records, which cover fraction of the order. With an error, unprinted is not empty.
+func (p pacedPrinter) printAtRate(ctx context.Context, records []kvclient.Record, fraction float64) (unprinted []kvclient.Record, err error) {
+	const batchesPerSecond = 10
+	for len(records) > 0 {
+		burst := p.limiter.GetBatchSize(batchesPerSecond, math.MaxInt32)
+		count := min(burst, len(records))
+		if err := p.limiter.Wait(ctx, count, burst); err != nil {
+			return records, err
+		}
+		if err := p.printRecords(records[:count]); err != nil {
+			return records, err
+		}
+		printedFraction := fraction * float64(count) / float64(len(records))
+		p.meter.Add(printedFraction, count)
+		records, fraction = records[count:], fraction-printedFraction
+	}
+	p.meter.Add(fraction, 0)
+	return nil, nil
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/progress"
-	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/job/textfile"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
@@ -40,10 +39,7 @@ type AuditOptions struct {
 	// CheckValues also compares the values of held keys with the baseline.
 	CheckValues bool
 	Workers     int
-	// Segment is the part of the job that this process does.
-	Segment segment.Segment
-	// Progress may be nil.
-	Progress io.Writer
+	Process
 }
 
 // expectedKey is a held key, and what the audit found out about it.
@@ -133,7 +129,9 @@ func (a *auditor) checkPart(ctx context.Context, part position.Interval) error {
 	tracker := intervalTracker{meter: a.meter, remaining: part}
 	err := mergeCursors(ctx, keyHolds, baseline, func(keyHoldRow, baselineRow *page.Row) error {
 		row := cmp.Or(baselineRow, keyHoldRow)
-		tracker.advance(row)
+		if err := tracker.advanceAtRate(ctx, row, a.options.Limiter); err != nil {
+			return err
+		}
 		if keyHoldRow == nil && !a.holds.hasPrefixOf(row.Key) {
 			return nil
 		}

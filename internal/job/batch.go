@@ -1,13 +1,11 @@
 package job
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync/atomic"
 
-	"golang.org/x/time/rate"
-
+	"github.com/telwick/telwick/internal/base/ratelimit"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
@@ -46,24 +44,22 @@ type batchWriter struct {
 	cluster *kvclient.Client
 	// isIfAbsent makes every put leave an existing key as it is.
 	isIfAbsent                bool
-	limiter                   *rate.Limiter
+	limiter                   *ratelimit.Limiter
 	window                    *writeWindow
 	written, deleted, skipped atomic.Int64
 }
 
-// newBatchWriter returns a writer of at most maxRate mutations a second, or of any rate if it is 0.
-func newBatchWriter(cluster *kvclient.Client, maxRate float64) *batchWriter {
-	limiter := rate.NewLimiter(rate.Inf, kvclient.MaxBatchMutations)
-	if maxRate > 0 {
-		// Batches of a tenth of a second keep the checkpoint close to the writes.
-		limiter = rate.NewLimiter(rate.Limit(maxRate), int(min(max(maxRate/10, 1), kvclient.MaxBatchMutations)))
-	}
+func newBatchWriter(cluster *kvclient.Client, limiter *ratelimit.Limiter) *batchWriter {
 	return &batchWriter{cluster: cluster, limiter: limiter, window: newWriteWindow()}
+}
+
+func (w *batchWriter) getMaxBatchCount() int {
+	return w.limiter.GetBatchSize(batchesPerSecond, kvclient.MaxBatchMutations)
 }
 
 // newBatch returns a batch that is full at size bytes, or at the burst of the rate limit.
 func (w *batchWriter) newBatch(size int) *batch {
-	return &batch{data: make([]byte, 0, size), maxCount: w.limiter.Burst()}
+	return &batch{data: make([]byte, 0, size), maxCount: w.getMaxBatchCount()}
 }
 
 func (w *batchWriter) write(ctx context.Context, mutations []kvclient.Mutation) error {
@@ -77,7 +73,7 @@ func (w *batchWriter) write(ctx context.Context, mutations []kvclient.Mutation) 
 	return w.send(ctx, len(mutations)-deleteCount, deleteCount, size, func() (kvclient.BatchResult, error) { return w.cluster.Batch(ctx, mutations) })
 }
 
-// writeRun writes run, whose records are in interval and within the burst of the rate limit.
+// writeRun writes run, whose records are in interval.
 func (w *batchWriter) writeRun(ctx context.Context, run *kvclient.Run, interval position.Interval) error {
 	var options []kvclient.WriteOption
 	if w.isIfAbsent {
@@ -91,8 +87,8 @@ func (w *batchWriter) send(ctx context.Context, putCount, deleteCount, size int,
 	if size == 0 {
 		return nil
 	}
-	if err := w.limiter.WaitN(ctx, putCount+deleteCount); err != nil {
-		return cmp.Or(context.Cause(ctx), err)
+	if err := w.limiter.Wait(ctx, putCount+deleteCount, w.getMaxBatchCount()); err != nil {
+		return err
 	}
 	return w.window.send(size, func() error {
 		result, err := write()

@@ -19,7 +19,7 @@ func TestWriteIsRepeatedOnlyAfterAnEarlyUnknownOutcome(t *testing.T) {
 		errors.Join(kvclient.ErrOutcomeUnknown, &continuity.RollbackError{}): false,
 		kvclient.ErrPermissionDenied:                                         false,
 	} {
-		writer, nextErr := newBatchWriter(nil, 0), firstErr
+		writer, nextErr := newBatchWriter(nil, nil), firstErr
 		err := writer.send(t.Context(), 1, 0, 1, func() (result kvclient.BatchResult, err error) {
 			err, nextErr = nextErr, nil
 			return result, err

@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"math"
 	"time"
 
 	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/job/continuity"
-	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/watermark"
@@ -35,14 +33,9 @@ type CopyOptions struct {
 	// MaxDeletes, unless it is nil, replaces the default limit on the deletions of a pass.
 	MaxDeletes *int64
 	// Workers is 0 to follow the round trips to both clusters, which needs clients that are not yet connected.
-	Workers int
-	// MaxRate is in source records per second. Zero means no limit.
-	MaxRate          float64
+	Workers          int
 	MaxCheckpointAge time.Duration
-	// Segment is the part of the job that this process does.
-	Segment segment.Segment
-	// Progress may be nil.
-	Progress io.Writer
+	Process
 }
 
 // copyState is the part of a checkpoint that only a copy has.
@@ -126,16 +119,16 @@ func newCopier(ctx context.Context, source, destination *kvclient.Client, option
 		return nil, err
 	}
 	c := &copier{
-		source: source, destination: destination, reconciler: &reconciler{writer: newBatchWriter(destination, 0)}, progress: options.Progress,
+		source: source, destination: destination, reconciler: &reconciler{writer: newBatchWriter(destination, nil)}, progress: options.Progress,
 		segment: options.Segment, runCount: pagesPerCopyWorker * cmp.Or(options.Workers, destinationWorkers),
 		scan: kvclient.ParallelOptions{
 			// Each page fits in one run.
 			ScanOptions: kvclient.ScanOptions{Interval: new(options.Segment.Interval()), PageBytes: pageSize, PageRecords: block.TargetRunRecords},
 			// The age limit is for a resume, not for the later scans of one run.
-			Workers: cmp.Or(options.Workers, sourceWorkers), MaxRate: options.MaxRate, MaxCheckpointAge: math.MaxInt64,
+			Workers: cmp.Or(options.Workers, sourceWorkers), Limiter: options.Limiter, MaxCheckpointAge: math.MaxInt64,
 		},
 	}
-	if options.MaxRate > 0 {
+	if options.Limiter.GetRate() > 0 {
 		c.scan.Workers = max(c.scan.Workers, c.runCount/pagesPerCopyWorker)
 		c.runCount = c.scan.Workers // One page for each worker is the burst of one second.
 	}

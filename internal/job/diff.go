@@ -9,10 +9,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/telwick/telwick/internal/base/ratelimit"
 	"github.com/telwick/telwick/internal/encoding/jsonl"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/progress"
-	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
@@ -28,10 +28,7 @@ const (
 // DiffOptions configures Diff.
 type DiffOptions struct {
 	Workers int
-	// Segment is the part of the job that this process does.
-	Segment segment.Segment
-	// Progress may be nil.
-	Progress io.Writer
+	Process
 }
 
 // Diff writes one line for each key that was added, removed or changed from before to after, in
@@ -60,7 +57,7 @@ func diffParts(ctx context.Context, before, after Source, output io.Writer, opti
 		parts = append(parts, chunks)
 		workers.Go(func() error {
 			defer close(chunks)
-			return diffPart(ctx, before, after, interval, meter, chunks)
+			return diffPart(ctx, before, after, interval, meter, options.Limiter, chunks)
 		})
 	}
 	workers.Go(func() error {
@@ -78,7 +75,7 @@ func diffParts(ctx context.Context, before, after Source, output io.Writer, opti
 	return differenceCount, err
 }
 
-func diffPart(ctx context.Context, before, after Source, interval position.Interval, meter *progress.Meter, chunks chan<- []byte) error {
+func diffPart(ctx context.Context, before, after Source, interval position.Interval, meter *progress.Meter, limiter *ratelimit.Limiter, chunks chan<- []byte) error {
 	var chunk []byte
 	sendChunk := func() error {
 		select {
@@ -91,7 +88,9 @@ func diffPart(ctx context.Context, before, after Source, interval position.Inter
 	}
 	tracker := intervalTracker{meter: meter, remaining: interval}
 	err := mergeCursors(ctx, before.newCursor(interval), after.newCursor(interval), func(beforeRow, afterRow *page.Row) error {
-		tracker.advance(cmp.Or(beforeRow, afterRow))
+		if err := tracker.advanceAtRate(ctx, cmp.Or(beforeRow, afterRow), limiter); err != nil {
+			return err
+		}
 		switch {
 		case beforeRow == nil:
 			chunk = appendResultLine(chunk, afterRow.Key, "change", "added")
@@ -125,9 +124,23 @@ type intervalTracker struct {
 	recordCount int
 }
 
-func (t *intervalTracker) advance(row *page.Row) {
+func (t *intervalTracker) advance(row *page.Row) { t.advanceInSteps(row, progressStep) }
+
+// advanceAtRate is advance for a pass that limiter applies to.
+func (t *intervalTracker) advanceAtRate(ctx context.Context, row *page.Row, limiter *ratelimit.Limiter) error {
+	step := limiter.GetBatchSize(batchesPerSecond*kvclient.DefaultWorkers, progressStep)
+	if t.recordCount+1 >= step {
+		if err := limiter.Wait(ctx, t.recordCount+1, step); err != nil {
+			return err
+		}
+	}
+	t.advanceInSteps(row, step)
+	return nil
+}
+
+func (t *intervalTracker) advanceInSteps(row *page.Row, step int) {
 	t.recordCount++
-	if t.recordCount == progressStep {
+	if t.recordCount >= step {
 		passed := position.Interval{Start: t.remaining.Start, End: row.Position()}
 		t.meter.Add(passed.Fraction(), t.recordCount)
 		t.remaining.Start, t.recordCount = passed.End, 0

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"sync"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/job/continuity"
-	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
@@ -31,15 +29,10 @@ const (
 
 // ExportOptions configures Export.
 type ExportOptions struct {
-	Format  archive.Format
-	Workers int
-	// MaxRate is in records per second. Zero means no limit.
-	MaxRate          float64
+	Format           archive.Format
+	Workers          int
 	MaxCheckpointAge time.Duration
-	// Segment is the part of the job that this process does.
-	Segment segment.Segment
-	// Progress may be nil.
-	Progress io.Writer
+	Process
 }
 
 // exporter turns pages into files, and commits them.
@@ -140,7 +133,7 @@ func writeExportFiles(ctx context.Context, cluster *kvclient.Client, run *archiv
 	e.uploads.SetLimit(workerCount)
 	scan := kvclient.ParallelOptions{
 		ScanOptions: kvclient.ScanOptions{PageBytes: pageSize, SkipCleanValues: options.Format == archive.FormatNative},
-		Workers:     options.Workers, HasLongVisits: true, Checkpoint: checkpoint, MaxRate: options.MaxRate,
+		Workers:     options.Workers, HasLongVisits: true, Checkpoint: checkpoint, Limiter: options.Limiter,
 	}
 	return e.finish(runWithCheckpoints(ctx, func(ctx context.Context) error {
 		return cluster.ScanParallel(ctx, scan, func(_ context.Context, page *kvclient.Page) error {

@@ -15,7 +15,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
@@ -31,15 +30,10 @@ type ImportOptions struct {
 	// DryRun only compares the records with the cluster. It neither reads nor writes a checkpoint.
 	DryRun  bool
 	Workers int
-	// MaxRate is in records per second. Zero means no limit.
-	MaxRate float64
 	// CheckpointPath defaults to a file in the user's cache directory. A finished import removes it.
 	CheckpointPath   string
 	MaxCheckpointAge time.Duration
-	// Segment is the part of the job that this process does.
-	Segment segment.Segment
-	// Progress may be nil.
-	Progress io.Writer
+	Process
 }
 
 // ImportResult describes one run of an import.
@@ -69,7 +63,7 @@ type importWriters struct {
 }
 
 func newImportWriters(cluster *kvclient.Client, options ImportOptions) importWriters {
-	direct := newBatchWriter(cluster, options.MaxRate)
+	direct := newBatchWriter(cluster, options.Limiter)
 	direct.isIfAbsent = options.IfAbsent
 	repairs := &batchWriter{cluster: cluster, isIfAbsent: options.IfAbsent, limiter: direct.limiter, window: direct.window}
 	return importWriters{direct: direct, hasRecordsElsewhere: new(atomic.Bool), reconciler: &reconciler{writer: repairs, prefix: options.Prefix, isDryRun: options.DryRun}}

@@ -152,21 +152,20 @@ func (r *restorer) restoreIntervals(ctx context.Context, phase string, writer re
 func (r *restorer) restorePart(ctx context.Context, part position.Interval, pipeline *runPipeline, writeRun func(*kvclient.Run, position.Interval) error) error {
 	cursor := r.export.NewCursor(part)
 	defer cursor.Close()
-	maxRunRecords := r.writers.direct.limiter.Burst()
-	maxBlockRecords := maxRunRecords
+	getMaxBlockRecords := r.writers.direct.getMaxBatchCount
 	if len(r.options.Key) > 0 || len(r.options.Prefix) > 0 {
-		maxBlockRecords = 1
+		getMaxBlockRecords = func() int { return 1 }
 	}
-	chunk, err := cursor.NextChunk(ctx, maxBlockRecords)
+	chunk, err := cursor.NextChunk(ctx, getMaxBlockRecords())
 	for err == nil && !part.IsEmpty() {
 		var run *kvclient.Run
 		if run, err = pipeline.takeRun(ctx); err != nil {
 			return err
 		}
 		var last position.Position
-		for err == nil && chunk.First != nil && (!r.options.isSelected(chunk.First.Key) || addChunk(run, chunk, maxRunRecords)) {
+		for err == nil && chunk.First != nil && (!r.options.isSelected(chunk.First.Key) || addChunk(run, chunk, r.writers.direct.getMaxBatchCount())) {
 			last = chunk.Last
-			chunk, err = cursor.NextChunk(ctx, maxBlockRecords)
+			chunk, err = cursor.NextChunk(ctx, getMaxBlockRecords())
 		}
 		if err != nil {
 			return err
@@ -188,7 +187,7 @@ func addChunk(run *kvclient.Run, chunk archive.Chunk, maxRunRecords int) bool {
 		recordCount, size = chunk.Header.RecordCount, chunk.Header.RawSize()
 	}
 	switch {
-	case !run.CanAdd(recordCount, size) || run.RecordCount()+recordCount > maxRunRecords:
+	case !run.CanAdd(recordCount, size) || (run.RecordCount() > 0 && run.RecordCount()+recordCount > maxRunRecords):
 		return false
 	case chunk.Block != nil:
 		run.AddBlock(chunk.Block, chunk.Header)

@@ -25,11 +25,11 @@ import (
 // A source that passes IsResumable is checked completely before the first write. Any other source
 // is read once, so an error in it can follow writes.
 func ImportText(ctx context.Context, cluster *kvclient.Client, source io.Reader, options ImportOptions) (ImportResult, error) {
-	if IsResumable(source) {
-		return importFile(ctx, cluster, source.(*os.File), options)
-	}
 	if _, err := cluster.GetClusterID(ctx); err != nil {
 		return ImportResult{}, err
+	}
+	if IsResumable(source) {
+		return importFile(ctx, cluster, source.(*os.File), options)
 	}
 	// The pipe lets an interruption end a read that blocks.
 	pipeReader, pipeWriter := io.Pipe()

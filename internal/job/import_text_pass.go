@@ -93,6 +93,7 @@ func (t *textPass) takeBatch() *textBatch {
 	taken := t.free[len(t.free)-1]
 	t.free = t.free[:len(t.free)-1]
 	taken.reset()
+	taken.maxCount = t.writers.direct.getMaxBatchCount()
 	clear(taken.indexes)
 	return taken
 }

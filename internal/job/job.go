@@ -25,6 +25,9 @@ const (
 	// own limit is four times as large.
 	pageSize = 1 << 20
 
+	// batchesPerSecond keeps the checkpoint and the progress of a rate-limited job close to its work.
+	batchesPerSecond = 10
+
 	minSaveInterval = 200 * time.Millisecond
 	maxSaveInterval = time.Second
 )

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
+	"github.com/telwick/telwick/internal/base/ratelimit"
 	"github.com/telwick/telwick/internal/base/retry"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
@@ -44,6 +44,8 @@ type ParallelOptions struct {
 	// MaxRate limits the whole job, in records per second, with a burst of at most one second.
 	// Zero means no limit.
 	MaxRate float64
+	// Limiter, unless it is nil, replaces MaxRate with a rate that can change during the scan.
+	Limiter *ratelimit.Limiter
 }
 
 func (o *ParallelOptions) validate() error {
@@ -58,12 +60,13 @@ func (o *ParallelOptions) validate() error {
 
 // scanJob is one call of ScanParallel.
 type scanJob struct {
-	client  *Client
-	options ScanOptions
-	tasks   *taskQueue
-	readers *readerController // nil if the number of readers is fixed
-	hints   *cacheHints
-	limiter *rate.Limiter // nil without a limit
+	client       *Client
+	options      ScanOptions
+	tasks        *taskQueue
+	readers      *readerController // nil if the number of readers is fixed
+	hints        *cacheHints
+	limiter      *ratelimit.Limiter
+	handlerCount int
 	// origin supplies every field of a checkpoint but Unread and Watermarks.
 	origin Checkpoint
 
@@ -93,7 +96,7 @@ func (c *Client) ScanParallel(ctx context.Context, options ParallelOptions, hand
 	}
 	workers, ctx := errgroup.WithContext(ctx)
 	defer context.AfterFunc(ctx, job.tasks.close)()
-	handlers := newHandlerPool(workers, cmp.Or(options.Workers, DefaultWorkers), func(p *Page) error { return job.handlePage(ctx, p, handle) })
+	handlers := newHandlerPool(workers, job.handlerCount, func(p *Page) error { return job.handlePage(ctx, p, handle) })
 	for range cmp.Or(options.Workers, MaxAutomaticReaders) {
 		workers.Go(func() error { return job.readPages(ctx, handlers.newSequence()) })
 	}
@@ -116,20 +119,29 @@ func (c *Client) newScanJob(ctx context.Context, options ParallelOptions) (*scan
 	}
 	job := &scanJob{client: c, options: options.ScanOptions, origin: *origin, unread: position.NewSet(origin.Unread...)}
 	job.watermarks = origin.cloneReadWatermarks()
+	job.limiter, job.handlerCount = cmp.Or(options.Limiter, ratelimit.New(options.MaxRate)), cmp.Or(options.Workers, DefaultWorkers)
 	readerCount := options.Workers
 	if readerCount == 0 {
-		job.readers = newReaderController(c.table, options.MaxRate > 0)
+		job.readers = newReaderController(c.table, job.limiter.GetRate() > 0)
 		readerCount = job.readers.count
 	}
 	job.hints = newCacheHints(c)
 	job.tasks = newTaskQueue(newVisitPlanner(c, job.unread, position.OfPrefix(options.Prefix), options.HasLongVisits), readerCount)
-	if options.MaxRate > 0 {
-		// One page for each handler adds up to one second, which also bounds the reads ahead.
-		pageRecords := int(max(1, min(options.MaxRate/float64(cmp.Or(options.Workers, DefaultWorkers)), math.MaxInt32)))
-		job.options.PageRecords = min(cmp.Or(options.PageRecords, pageRecords), pageRecords)
-		job.limiter = rate.NewLimiter(rate.Limit(options.MaxRate), pageRecords)
-	}
 	return job, nil
+}
+
+// getMaxPageRecords makes one page for each handler add up to one second, which also bounds the reads ahead.
+func (j *scanJob) getMaxPageRecords() int {
+	return j.limiter.GetBatchSize(j.handlerCount, math.MaxInt32)
+}
+
+func (j *scanJob) getPageOptions() *ScanOptions {
+	if j.limiter.GetRate() == 0 {
+		return &j.options
+	}
+	options := j.options
+	options.PageRecords = min(cmp.Or(options.PageRecords, math.MaxInt32), j.getMaxPageRecords())
+	return &options
 }
 
 // readPages reads the tasks that one reader takes.
@@ -141,7 +153,7 @@ func (j *scanJob) readPages(ctx context.Context, pages *pageSequence) error {
 		for isActive, isContinuation := true, false; isActive; {
 			startTime := time.Now()
 			state := retryState{deadline: startTime.Add(j.client.timeout), deferAfter: startTime.Add(deferDelay), backoff: backoff}
-			p, err := j.client.readPage(ctx, task.unread, &j.options, &state)
+			p, err := j.client.readPage(ctx, task.unread, j.getPageOptions(), &state)
 			hasTimedOut := errors.Is(err, context.DeadlineExceeded) && ctx.Err() == nil
 			if errors.Is(err, errDeferred) || hasTimedOut {
 				if j.recordStall(startTime) >= j.client.timeout {
@@ -188,17 +200,8 @@ func (j *scanJob) deliverPage(ctx context.Context, pages *pageSequence, p *Page)
 	j.lastPageTime, j.stalledSince = time.Now(), time.Time{}
 	j.watermarks.Add(inRange)
 	j.mu.Unlock()
-	for remaining := len(p.Records); j.limiter != nil && remaining > 0; remaining -= j.limiter.Burst() {
-		// Limiter.WaitN would fail before the deadline of ctx, with an error of its own.
-		delay := j.limiter.ReserveN(time.Now(), min(remaining, j.limiter.Burst())).Delay()
-		if delay == 0 {
-			continue
-		}
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-			return newInterruptedError(context.Cause(ctx), nil)
-		}
+	if err := j.limiter.Wait(ctx, len(p.Records), j.getMaxPageRecords()); err != nil {
+		return newInterruptedError(err, nil)
 	}
 	return pages.submit(ctx, p)
 }

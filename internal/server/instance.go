@@ -15,6 +15,7 @@ import (
 	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/control/jobregistry"
 	"github.com/telwick/telwick/internal/control/membership"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -266,6 +267,9 @@ func (i *instance) runNode() error {
 		ClusterID: identity.ClusterId, Scheduler: i.scheduler, Source: pageserver.NewSource(running.WaitForBarrier), Metrics: i.registry,
 		ListCachedIntervals: i.engine.ListCachedIntervals,
 	})
+	jobs := jobregistry.New()
+	jobs.Register(i.wireServer)
+	i.registry.MustRegister(jobs)
 	i.startProxy()
 	i.node.Store(running)
 	logger.Info("serving", "cluster", identity.ClusterId)

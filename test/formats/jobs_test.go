@@ -17,6 +17,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/base/ratelimit"
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
@@ -81,11 +82,11 @@ func listCheckpointedJobs(t *testing.T, directory string, source *kvclient.Clien
 	textPath := filepath.Join(t.TempDir(), "records.jsonl")
 	require.NoError(t, os.WriteFile(textPath, []byte(lines.String()), 0o644))
 	newImportOptions := func(path string, maxRate float64) job.ImportOptions {
-		return job.ImportOptions{CheckpointPath: path, MaxRate: maxRate, MaxCheckpointAge: math.MaxInt64}
+		return job.ImportOptions{CheckpointPath: path, Process: job.Process{Limiter: ratelimit.New(maxRate)}, MaxCheckpointAge: math.MaxInt64}
 	}
 	return map[string]checkpointedJob{
 		copyCheckpointFile: func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) (job.WriteCounts, error) {
-			return job.Copy(ctx, source, destination, job.CopyOptions{CheckpointPath: path, MaxRate: maxRate, Workers: 1, MaxCheckpointAge: math.MaxInt64})
+			return job.Copy(ctx, source, destination, job.CopyOptions{CheckpointPath: path, Process: job.Process{Limiter: ratelimit.New(maxRate)}, Workers: 1, MaxCheckpointAge: math.MaxInt64})
 		},
 		exportImportCheckpointFile: func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) (job.WriteCounts, error) {
 			export, err := archive.Open(ctx, filepath.Join(directory, "native"), time.Minute)
@@ -106,7 +107,7 @@ func listCheckpointedJobs(t *testing.T, directory string, source *kvclient.Clien
 func runExport(ctx context.Context, source *kvclient.Client, location string, maxRate float64) error {
 	store, err := blob.Open(ctx, location, time.Minute)
 	if err == nil {
-		_, err = job.Export(ctx, source, store, job.ExportOptions{Format: archive.FormatNative, Workers: 1, MaxRate: maxRate, MaxCheckpointAge: math.MaxInt64})
+		_, err = job.Export(ctx, source, store, job.ExportOptions{Format: archive.FormatNative, Workers: 1, Process: job.Process{Limiter: ratelimit.New(maxRate)}, MaxCheckpointAge: math.MaxInt64})
 	}
 	return err
 }

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 
+	"github.com/telwick/telwick/internal/control/jobregistry"
 	"github.com/telwick/telwick/internal/control/loss"
 	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/position"
@@ -34,7 +35,8 @@ type Status struct {
 	AwaitedNodeIDs  []uint64     `json:"awaited_node_ids"`
 	SystemPartition SystemStatus `json:"system_partition"`
 	// Recoveries holds every action of an operator that may have lost acknowledged writes.
-	Recoveries []loss.Recovery `json:"recoveries"`
+	Recoveries []loss.Recovery   `json:"recoveries"`
+	Jobs       []jobregistry.Job `json:"jobs"`
 	// Partitions is what ListPartitions would have returned at the same time.
 	Partitions []Partition `json:"-"`
 }
@@ -94,7 +96,13 @@ type Move struct {
 
 // GetStatus asks every node for its state. It needs no quorum.
 func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
-	return runOperation(ctx, c, func(o *operation) (*Status, error) { return o.surveyNodes().summarize(), context.Cause(o.ctx) })
+	return runOperation(ctx, c, func(o *operation) (*Status, error) {
+		reports := make(chan jobReports, 1)
+		go func() { reports <- c.fetchJobReports(o.ctx) }()
+		status := o.surveyNodes().summarize()
+		status.Jobs = jobregistry.Summarize((<-reports).listAll())
+		return status, context.Cause(o.ctx)
+	})
 }
 
 // ListPartitions returns the data partitions in position order, as their leaders describe them now.

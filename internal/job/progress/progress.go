@@ -52,6 +52,10 @@ func StartPart(output io.Writer, name string, total, remaining float64) *Meter {
 		name: name, startTime: time.Now(), total: cmp.Or(total, 1), initialFraction: initialFraction, fraction: initialFraction,
 		stop: make(chan struct{}), stopped: make(chan struct{}),
 	}
+	if tracker, ok := output.(*Tracker); ok {
+		tracker.setMeter(meter)
+		output = tracker.Writer
+	}
 	go func() {
 		defer close(meter.stopped)
 		if file, ok := output.(*os.File); ok && term.IsTerminal(int(file.Fd())) {

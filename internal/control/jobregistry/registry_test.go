@@ -1,0 +1,48 @@
+package jobregistry
+
+import (
+	"fmt"
+	"math"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+func TestReportsAndMetricsAreBoundedAndExpire(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		registry := New()
+		addReport := func(id int, progress float64) error {
+			_, err := registry.addReport(&pb.JobReport{JobId: fmt.Sprint(id), Name: fmt.Sprint(id), Kind: "scan", ProcessId: uint64(id), SegmentCount: 1, Progress: progress})
+			return err
+		}
+		require.Error(t, addReport(0, math.NaN()))
+		for id := range maxProcessCount {
+			require.NoError(t, addReport(id, 0))
+		}
+		require.Error(t, addReport(maxProcessCount, 0))
+		metrics := make(chan prometheus.Metric, 3*maxProcessCount)
+		registry.Collect(metrics)
+		assert.Len(t, metrics, 3*maxMetricJobCount)
+
+		time.Sleep(ReportLifetime + time.Millisecond)
+		require.NoError(t, addReport(maxProcessCount, 0))
+		assert.Len(t, registry.listReports(), 1)
+	})
+}
+
+func TestSummaryCountsEachProcessOnce(t *testing.T) {
+	jobs := Summarize([]*pb.JobReport{
+		{JobId: "a", ProcessId: 1, SegmentCount: 4, Progress: 0.1, RecordsPerSecond: 7, AgeMs: 3000},
+		{JobId: "a", ProcessId: 1, SegmentCount: 4, Progress: 0.5, RecordsPerSecond: 10},
+		{JobId: "a", ProcessId: 2, SegmentCount: 4, SegmentIndex: 1, Progress: 1, RecordsPerSecond: 5, State: pb.JobState_JOB_STATE_FINISHED},
+		{JobId: "b", ProcessId: 3, SegmentCount: 1, AgeMs: 1000},
+		{JobId: "b", ProcessId: 3, SegmentCount: 1, State: pb.JobState_JOB_STATE_STOPPED},
+	})
+	assert.Equal(t, []Job{{ID: "a", Progress: 0.375, RecordsPerSecond: 10, ProcessCount: 1, SegmentCount: 4}}, jobs)
+}

@@ -1,0 +1,67 @@
+package jobregistry
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+// Job describes the processes of one running job together.
+type Job struct {
+	ID   string `json:"id"`
+	Name string `json:"name"`
+	Kind string `json:"kind"`
+	// Progress is the mean of all segments, from 0 to 1. A segment without a report counts as 0.
+	Progress         float64 `json:"progress"`
+	RecordsPerSecond float64 `json:"records_per_second"`
+	// MaxRate is 0 if there is no limit.
+	MaxRate      float64 `json:"max_rate"`
+	ProcessCount int     `json:"process_count"`
+	SegmentCount int     `json:"segment_count"`
+}
+
+// SelectLatest returns the latest report of each process, the newest first.
+func SelectLatest(reports []*pb.JobReport) []*pb.JobReport {
+	isSelected := map[uint64]bool{}
+	sorted := slices.SortedFunc(slices.Values(reports), func(a, b *pb.JobReport) int { return cmp.Compare(a.AgeMs, b.AgeMs) })
+	return slices.DeleteFunc(sorted, func(report *pb.JobReport) bool {
+		isOlder := isSelected[report.ProcessId]
+		isSelected[report.ProcessId] = true
+		return isOlder
+	})
+}
+
+// Summarize returns the jobs that have a running process, by name. The result is not nil.
+func Summarize(reports []*pb.JobReport) []Job {
+	reportsByJobID := map[string][]*pb.JobReport{}
+	for _, report := range SelectLatest(reports) {
+		reportsByJobID[report.JobId] = append(reportsByJobID[report.JobId], report)
+	}
+	jobs := []Job{}
+	for jobReports := range maps.Values(reportsByJobID) {
+		if job := summarizeJob(jobReports); job.ProcessCount > 0 {
+			jobs = append(jobs, job)
+		}
+	}
+	slices.SortFunc(jobs, func(a, b Job) int { return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.ID, b.ID)) })
+	return jobs
+}
+
+func summarizeJob(reports []*pb.JobReport) Job {
+	job := Job{ID: reports[0].JobId, Name: reports[0].Name, Kind: reports[0].Kind, SegmentCount: int(reports[0].SegmentCount)}
+	progressBySegment := map[uint32]float64{}
+	for _, report := range reports {
+		progressBySegment[report.SegmentIndex] = max(progressBySegment[report.SegmentIndex], report.Progress)
+		if report.State == pb.JobState_JOB_STATE_RUNNING {
+			job.ProcessCount++
+			job.RecordsPerSecond += report.RecordsPerSecond
+			job.MaxRate = max(job.MaxRate, report.MaxRate)
+		}
+	}
+	for _, progress := range progressBySegment {
+		job.Progress = min(job.Progress+progress/float64(job.SegmentCount), 1)
+	}
+	return job
+}

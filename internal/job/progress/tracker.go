@@ -1,0 +1,36 @@
+package progress
+
+import (
+	"io"
+	"sync"
+)
+
+// Tracker is an output for Start that also follows the meters of all phases. It is safe for concurrent use.
+type Tracker struct {
+	io.Writer
+
+	mutex              sync.Mutex
+	current            *Meter
+	earlierRecordCount int64
+}
+
+func (t *Tracker) setMeter(meter *Meter) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	_, t.earlierRecordCount = t.getTotalsLocked()
+	t.current = meter
+}
+
+// GetTotals returns the finished share of the current phase, and the number of records of all phases.
+func (t *Tracker) GetTotals() (fraction float64, recordCount int64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.getTotalsLocked()
+}
+
+func (t *Tracker) getTotalsLocked() (fraction float64, recordCount int64) {
+	if t.current != nil {
+		fraction, recordCount = t.current.GetTotals()
+	}
+	return fraction, t.earlierRecordCount + recordCount
+}
