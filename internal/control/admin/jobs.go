@@ -24,10 +24,10 @@ func (r jobReports) listAll() []*pb.JobReport {
 
 // fetchJobReports leaves out the nodes that do not answer, because their jobs report elsewhere.
 func (c *Client) fetchJobReports(ctx context.Context) jobReports {
-	ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
-	defer cancel()
 	nodes := slices.DeleteFunc(c.router.Table.ListNodes(), func(node *pb.NodeRecord) bool { return node.IsRemoved() || node.IsDown })
 	answers, _ := rpc.CallEach(nodes, func(node *pb.NodeRecord) (*pb.JobReports, error) {
+		ctx, cancel := context.WithTimeout(ctx, nodeTimeout)
+		defer cancel()
 		return rpc.CallNode(ctx, c.router, node.Id, wire.MethodListJobs, &pb.Empty{})
 	})
 	reports := jobReports{}

@@ -7,6 +7,7 @@ import (
 	"context"
 	"maps"
 	"math"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -76,6 +77,8 @@ type Registry struct {
 	jobs         map[string]*entry
 	processCount int
 	expiryTime   time.Time
+	// cancelledIDs holds the latest cancelled processes, for one that was only paused when it expired.
+	cancelledIDs []uint64
 }
 
 // New returns an empty registry.
@@ -125,7 +128,7 @@ func (r *Registry) addReport(report *pb.JobReport) (*pb.JobCommand, error) {
 		if !job.isRunning() {
 			job.maxRate = nil
 		}
-		p = &process{}
+		p = &process{isCancelled: slices.Contains(r.cancelledIDs, report.ProcessId)}
 		r.jobs[report.JobId], job.processes[report.ProcessId] = job, p
 		r.processCount++
 	}
@@ -142,9 +145,12 @@ func (r *Registry) addCommand(command *pb.JobCommand) error {
 	defer r.mutex.Unlock()
 	if job := r.jobs[command.JobId]; job != nil {
 		job.maxRate = cmp.Or(command.MaxRate, job.maxRate)
-		for _, p := range job.processes {
-			p.isCancelled = p.isCancelled || command.Cancel
+		for id, p := range job.processes {
+			if command.Cancel && !p.isCancelled {
+				p.isCancelled, r.cancelledIDs = true, append(r.cancelledIDs, id)
+			}
 		}
+		r.cancelledIDs = r.cancelledIDs[max(len(r.cancelledIDs)-maxProcessCount, 0):]
 	}
 	return nil
 }

@@ -46,3 +46,19 @@ func TestSummaryCountsEachProcessOnce(t *testing.T) {
 	})
 	assert.Equal(t, []Job{{ID: "a", Progress: 0.375, RecordsPerSecond: 10, ProcessCount: 1, SegmentCount: 4}}, jobs)
 }
+
+func TestCancellationReachesAPausedProcessButNotARerun(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		registry := New()
+		isCancelled := func(processID uint64) bool {
+			command, err := registry.addReport(&pb.JobReport{JobId: "a", Kind: "scan", ProcessId: processID, SegmentCount: 1})
+			require.NoError(t, err)
+			return command.Cancel
+		}
+		assert.False(t, isCancelled(1))
+		require.NoError(t, registry.addCommand(&pb.JobCommand{JobId: "a", Cancel: true}))
+		assert.False(t, isCancelled(2))
+		time.Sleep(2 * ReportLifetime)
+		assert.True(t, isCancelled(1))
+	})
+}
