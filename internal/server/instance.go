@@ -269,7 +269,7 @@ func (i *instance) runNode() error {
 	})
 	jobs := jobregistry.New()
 	jobs.Register(i.wireServer)
-	i.registry.MustRegister(jobs)
+	i.registry.MustRegister(jobCollector{jobs})
 	i.startProxy()
 	i.node.Store(running)
 	logger.Info("serving", "cluster", identity.ClusterId)

@@ -7,7 +7,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -26,9 +25,7 @@ func TestReportsAndMetricsAreBoundedAndExpire(t *testing.T) {
 			require.NoError(t, addReport(id, 0))
 		}
 		require.Error(t, addReport(maxProcessCount, 0))
-		metrics := make(chan prometheus.Metric, 3*maxProcessCount)
-		registry.Collect(metrics)
-		assert.Len(t, metrics, 3*maxMetricJobCount)
+		assert.Len(t, registry.SummarizeByName(), maxMetricJobCount)
 
 		time.Sleep(ReportLifetime + time.Millisecond)
 		require.NoError(t, addReport(maxProcessCount, 0))

@@ -65,3 +65,22 @@ func summarizeJob(reports []*pb.JobReport) Job {
 	}
 	return job
 }
+
+// maxMetricJobCount bounds the label values of one node.
+const maxMetricJobCount = 100
+
+// SummarizeByName returns the named jobs for metrics. It combines those of equal name and kind, with their least progress.
+func (r *Registry) SummarizeByName() []*Job {
+	totals := map[[2]string]*Job{}
+	for _, job := range Summarize(r.listReports()) {
+		labels := [2]string{job.Name, job.Kind}
+		if total := totals[labels]; total != nil {
+			total.Progress = min(total.Progress, job.Progress)
+			total.RecordsPerSecond += job.RecordsPerSecond
+			total.ProcessCount += job.ProcessCount
+		} else if job.Name != "" && len(totals) < maxMetricJobCount {
+			totals[labels] = &job
+		}
+	}
+	return slices.Collect(maps.Values(totals))
+}
