@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/watermark"
@@ -40,6 +42,8 @@ type ScanOptions struct {
 	// JobID names the job to which the pages count when a node shares its capacity among jobs.
 	// Zero means one ID for the whole Client.
 	JobID uint64
+	// Changes, unless it is nil, makes this a change scan.
+	Changes *ChangeOptions
 	// Yield, if not nil, is called often while a page is decoded, so that a node can run other work.
 	Yield func()
 }
@@ -69,6 +73,8 @@ type Page struct {
 	// Interval ends at the position where the scan resumes; see Position.Token.
 	Interval position.Interval
 	Records  []Record
+	// Deletions has another proof than page.ProofComplete only in a change scan. Records then holds only the changes.
+	Deletions page.Deletions
 	// Done reports that Interval reaches the end of the requested range. ScanParallel never sets
 	// it, because its pages have no order.
 	Done      bool
@@ -158,6 +164,7 @@ func (c *Client) readPage(ctx context.Context, unread position.Interval, options
 	fetch := &pageFetch{client: c, interval: matching, options: *options}
 	// An attempt can outlive this call, and with it the caller's slice.
 	fetch.options.Prefix = bytes.Clone(options.Prefix)
+	fetch.changes, fetch.interval.End = options.Changes.newRequest(matching)
 	e := exchange[pageReply]{
 		client: c, kind: kindPage, state: state,
 		locate: func() (*pb.Route, error) { return c.table.Locate(matching.Start), nil },
@@ -207,6 +214,7 @@ type pageFetch struct {
 	client   *Client
 	interval position.Interval
 	options  ScanOptions
+	changes  *pb.ChangeRequest
 	// sawCorruption makes the server verify its stored bytes, so that a damaged replica notices.
 	sawCorruption atomic.Bool
 	// sawTimeout lengthens later attempts, which a slow node could otherwise never answer in time.
@@ -226,6 +234,7 @@ func (f *pageFetch) newRequest() *pb.PageRequest {
 		MaxBytes:     uint32(min(f.options.PageBytes, math.MaxInt32)),
 		ClientId:     cmp.Or(f.options.JobID, f.client.id),
 		Verify:       f.sawCorruption.Load(),
+		Changes:      f.changes,
 
 		AcceptsSymbolBlocks: true,
 	}
@@ -265,7 +274,7 @@ func (f *pageFetch) transfer(ctx context.Context, target wire.Target, request *p
 	if header.Error != nil {
 		return header.Error
 	}
-	f.client.counters.pageWireBytes.Add(uint64(header.BodySize))
+	f.client.counters.pageWireBytes.Add(uint64(header.BodySize) + uint64(proto.Size(header.Changes)))
 	if header.Checksum != 0 && header.Checksum != header.ComputeChecksum(request, page.GetBodyChecksum(*buffer.body)) {
 		return fmt.Errorf("%w: its bounds or its body do not belong to the request", page.ErrChecksum)
 	}
@@ -279,6 +288,7 @@ func (f *pageFetch) transfer(ctx context.Context, target wire.Target, request *p
 	result.Records, err = buffer.decoder.Decode(*buffer.body, result.Interval)
 	if err == nil {
 		f.client.symbolTables.add(target.Address, buffer.decoder.Table())
+		result.Deletions, err = checkChangeClaim(request.Changes, header.Changes, result)
 	}
 	return err
 }

@@ -44,6 +44,11 @@ type PageOptions struct {
 	MaxRecords, MaxBytes int
 }
 
+func (o *PageOptions) applyLimits() {
+	o.MaxRecords = min(cmp.Or(max(o.MaxRecords, 0), math.MaxInt), maxPageRecords)
+	o.MaxBytes = min(cmp.Or(max(o.MaxBytes, 0), math.MaxInt), page.MaxRawSize)
+}
+
 // pageUsage is what a page has consumed of its limits.
 type pageUsage struct {
 	recordCount, recordBytes, wireBytes int
@@ -80,8 +85,7 @@ func (u *pageUsage) exceedsWork() bool {
 // ReadPage returns the live records, and nothing else, in [start, next), where start is the start of the span and
 // start < next <= its end. The body outlives the view.
 func (v *View) ReadPage(options PageOptions) (body *page.Body, next position.Position, err error) {
-	options.MaxRecords = min(cmp.Or(max(options.MaxRecords, 0), math.MaxInt), maxPageRecords)
-	options.MaxBytes = min(cmp.Or(max(options.MaxBytes, 0), math.MaxInt), page.MaxRawSize)
+	options.applyLimits()
 	// A page stays in one segment, so that its blocks are in one file.
 	s := v.segments[0]
 	b := pageBuilder{view: v, options: options, segment: s, interval: v.span.Interval.Intersect(s.span.Interval), body: page.NewBody(0)}

@@ -76,6 +76,9 @@ func testExistingCluster(t *testing.T, binary string) {
 	assert.Equal(t, 4, report.Parameters.NodeCount)
 	assert.Greater(t, report.AuditedKeyCount, int64(9000))
 
+	report = runNightly(t, binary, 0, common+" --keys 9000 --scan-interface changes")
+	assert.Greater(t, report.PassCount, int64(3), "no job has made a second pass")
+
 	// A smaller run must not see the records of the first. No run can meet its gate.
 	report = runNightly(t, binary, 1, common+" --keys 2000 --max-requests-per-page 0.5")
 	assert.Contains(t, report.FailedGates[0], "--max-requests-per-page")

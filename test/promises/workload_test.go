@@ -310,6 +310,7 @@ func (w *workload) startLoad() (stopLoad func()) {
 			w.writeRun(ctx)
 		}
 	})
+	workers.Go(func() { w.followChanges(ctx) })
 	for range scannerCount {
 		workers.Go(func() {
 			for ; ctx.Err() == nil; sleepFor(ctx, 50*time.Millisecond) {

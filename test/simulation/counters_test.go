@@ -35,6 +35,7 @@ var requiredCounters = []string{
 	"telwick_write_throttled_seconds_total",
 	"failed syncs",
 	"complete scans",
+	"change pages with deleted keys", "change pages with unchanged keys",
 	"fault: permanent loss of 1",
 	"admin recover",
 }

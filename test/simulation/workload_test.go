@@ -103,6 +103,9 @@ func (w *workload) start(ctx context.Context, actors *sync.WaitGroup) {
 		actors.Go(func() { w.runScans(ctx, c) })
 	}
 	actors.Go(func() { w.runBulkLoad(ctx) })
+	for _, thinkTimeFactor := range []int{4, 60} {
+		actors.Go(func() { w.runChangeScans(ctx, thinkTimeFactor) })
+	}
 }
 
 func (w *workload) runOperation(ctx context.Context, c *client.Client) {

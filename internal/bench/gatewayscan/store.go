@@ -16,6 +16,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/bench/mirror"
 	"github.com/telwick/telwick/internal/bench/workload"
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/kvclient"
@@ -61,6 +62,9 @@ func Open(ctx context.Context, config kvclient.Config, options workload.StoreOpt
 	client, err := kvclient.New(config)
 	if err != nil || cmp.Or(options.ScanInterface, workload.InterfaceGo) == workload.InterfaceGo {
 		return client, err
+	}
+	if options.ScanInterface == workload.InterfaceChanges {
+		return &mirror.Store{Client: client}, nil
 	}
 	s := &store{Client: client, timeout: options.Timeout, readersByAddress: map[string]pageReader{}}
 	if err := s.connect(ctx, config, options); err != nil {

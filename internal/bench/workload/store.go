@@ -25,6 +25,8 @@ const (
 	InterfaceGo   = "go"
 	InterfaceGRPC = "grpc"
 	InterfaceHTTP = "http"
+	// InterfaceChanges is the Go client, with change scans after the first pass.
+	InterfaceChanges = "changes"
 )
 
 // StoreOptions describes one client. Only Timeout is set unless it serves a job.

@@ -16,5 +16,10 @@ func (h *PageHeader) ComputeChecksum(request *PageRequest, bodyChecksum []byte) 
 		claim = append(binary.AppendUvarint(claim, uint64(len(field))), field...)
 	}
 	claim = strconv.AppendBool(strconv.AppendBool(claim, request.KeysOnly), request.ValueDigests)
+	if h.Changes != nil {
+		for _, field := range [...]uint64{request.Changes.GetSinceVersion(), uint64(h.Changes.Proof), uint64(len(h.Changes.Keys)), uint64(len(h.Changes.Versions))} {
+			claim = binary.AppendUvarint(claim, field)
+		}
+	}
 	return xxh3.Hash(claim) | 1
 }

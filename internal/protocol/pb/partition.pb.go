@@ -1272,7 +1272,9 @@ type PageRequest struct {
 	// False from a client of the first release, which decodes only column blocks.
 	AcceptsSymbolBlocks bool `protobuf:"varint,14,opt,name=accepts_symbol_blocks,json=acceptsSymbolBlocks,proto3" json:"accepts_symbol_blocks,omitempty"`
 	// The symbols that the page may leave out.
-	KnownSymbols  []*KnownSymbols `protobuf:"bytes,15,rep,name=known_symbols,json=knownSymbols,proto3" json:"known_symbols,omitempty"`
+	KnownSymbols []*KnownSymbols `protobuf:"bytes,15,rep,name=known_symbols,json=knownSymbols,proto3" json:"known_symbols,omitempty"`
+	// Lets the node answer with a change page. It may always answer with a complete one.
+	Changes       *ChangeRequest `protobuf:"bytes,20,opt,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1391,6 +1393,152 @@ func (x *PageRequest) GetKnownSymbols() []*KnownSymbols {
 	return nil
 }
 
+func (x *PageRequest) GetChanges() *ChangeRequest {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
+// ChangeRequest holds the watermark of a page's interval. See kvclient.ChangeOptions.
+type ChangeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	RecoveryEpoch uint64                 `protobuf:"varint,2,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
+	SinceVersion  uint64                 `protobuf:"varint,3,opt,name=since_version,json=sinceVersion,proto3" json:"since_version,omitempty"`
+	// A page.Proof.
+	FallbackProof    uint32 `protobuf:"varint,4,opt,name=fallback_proof,json=fallbackProof,proto3" json:"fallback_proof,omitempty"`
+	AcceptsUnchanged bool   `protobuf:"varint,5,opt,name=accepts_unchanged,json=acceptsUnchanged,proto3" json:"accepts_unchanged,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *ChangeRequest) Reset() {
+	*x = ChangeRequest{}
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeRequest) ProtoMessage() {}
+
+func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
+func (*ChangeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ChangeRequest) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *ChangeRequest) GetRecoveryEpoch() uint64 {
+	if x != nil {
+		return x.RecoveryEpoch
+	}
+	return 0
+}
+
+func (x *ChangeRequest) GetSinceVersion() uint64 {
+	if x != nil {
+		return x.SinceVersion
+	}
+	return 0
+}
+
+func (x *ChangeRequest) GetFallbackProof() uint32 {
+	if x != nil {
+		return x.FallbackProof
+	}
+	return 0
+}
+
+func (x *ChangeRequest) GetAcceptsUnchanged() bool {
+	if x != nil {
+		return x.AcceptsUnchanged
+	}
+	return false
+}
+
+// ChangeClaim is a page.Deletions.
+type ChangeClaim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Proof         uint32                 `protobuf:"varint,1,opt,name=proof,proto3" json:"proof,omitempty"`
+	Keys          [][]byte               `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	Versions      []uint64               `protobuf:"varint,3,rep,packed,name=versions,proto3" json:"versions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeClaim) Reset() {
+	*x = ChangeClaim{}
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeClaim) ProtoMessage() {}
+
+func (x *ChangeClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeClaim.ProtoReflect.Descriptor instead.
+func (*ChangeClaim) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ChangeClaim) GetProof() uint32 {
+	if x != nil {
+		return x.Proof
+	}
+	return 0
+}
+
+func (x *ChangeClaim) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ChangeClaim) GetVersions() []uint64 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
+}
+
 type KnownSymbols struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	TableId uint64                 `protobuf:"fixed64,1,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
@@ -1402,7 +1550,7 @@ type KnownSymbols struct {
 
 func (x *KnownSymbols) Reset() {
 	*x = KnownSymbols{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1562,7 @@ func (x *KnownSymbols) String() string {
 func (*KnownSymbols) ProtoMessage() {}
 
 func (x *KnownSymbols) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1575,7 @@ func (x *KnownSymbols) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownSymbols.ProtoReflect.Descriptor instead.
 func (*KnownSymbols) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *KnownSymbols) GetTableId() uint64 {
@@ -1460,13 +1608,15 @@ type PageHeader struct {
 	Checksum uint64 `protobuf:"fixed64,15,opt,name=checksum,proto3" json:"checksum,omitempty"`
 	// What pages have read on this node and is probably still cached, the earliest read first.
 	CachedIntervals []*CachedInterval `protobuf:"bytes,13,rep,name=cached_intervals,json=cachedIntervals,proto3" json:"cached_intervals,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If present, the body holds only the records with the request's since_version or more.
+	Changes       *ChangeClaim `protobuf:"bytes,20,opt,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PageHeader) Reset() {
 	*x = PageHeader{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1628,7 @@ func (x *PageHeader) String() string {
 func (*PageHeader) ProtoMessage() {}
 
 func (x *PageHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1641,7 @@ func (x *PageHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageHeader.ProtoReflect.Descriptor instead.
 func (*PageHeader) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PageHeader) GetError() *Error {
@@ -1557,6 +1707,13 @@ func (x *PageHeader) GetCachedIntervals() []*CachedInterval {
 	return nil
 }
 
+func (x *PageHeader) GetChanges() *ChangeClaim {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 // CachedInterval is a hint, so its bounds are bare hashes, which reveal no key.
 type CachedInterval struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1568,7 +1725,7 @@ type CachedInterval struct {
 
 func (x *CachedInterval) Reset() {
 	*x = CachedInterval{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1580,7 +1737,7 @@ func (x *CachedInterval) String() string {
 func (*CachedInterval) ProtoMessage() {}
 
 func (x *CachedInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1593,7 +1750,7 @@ func (x *CachedInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedInterval.ProtoReflect.Descriptor instead.
 func (*CachedInterval) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CachedInterval) GetStartHash() uint64 {
@@ -1624,7 +1781,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1636,7 +1793,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1649,7 +1806,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SplitRequest) GetPartitionId() uint64 {
@@ -1683,7 +1840,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1695,7 +1852,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1708,7 +1865,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SplitResponse) GetLeft() *Route {
@@ -1741,7 +1898,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1753,7 +1910,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1766,7 +1923,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *MoveRequest) GetPartitionId() uint64 {
@@ -1807,7 +1964,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1819,7 +1976,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1832,7 +1989,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *TransferLeaderRequest) GetPartitionId() uint64 {
@@ -1858,7 +2015,7 @@ type PartitionRequest struct {
 
 func (x *PartitionRequest) Reset() {
 	*x = PartitionRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +2027,7 @@ func (x *PartitionRequest) String() string {
 func (*PartitionRequest) ProtoMessage() {}
 
 func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +2040,7 @@ func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRequest.ProtoReflect.Descriptor instead.
 func (*PartitionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *PartitionRequest) GetPartitionId() uint64 {
@@ -1922,7 +2079,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1934,7 +2091,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1947,7 +2104,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReplicaReport) GetRoute() *Route {
@@ -2054,7 +2211,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2066,7 +2223,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2079,7 +2236,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ReplicaChecksum) GetNodeId() uint64 {
@@ -2124,7 +2281,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2136,7 +2293,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2149,7 +2306,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CheckResponse) GetIndex() uint64 {
@@ -2191,7 +2348,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2203,7 +2360,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2216,7 +2373,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecoverRequest) GetPartitionId() uint64 {
@@ -2245,7 +2402,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2414,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2427,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecoverResponse) GetRoute() *Route {
@@ -2295,7 +2452,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2464,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2477,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{30}
 }
 
 var File_internal_protocol_pb_partition_proto protoreflect.FileDescriptor
@@ -2406,7 +2563,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"\x7f\n" +
 	"\vGetResponse\x125\n" +
 	"\aresults\x18\x01 \x03(\v2\x1b.telwick.internal.GetResultR\aresults\x129\n" +
-	"\twatermark\x18\x02 \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\"\xaf\x03\n" +
+	"\twatermark\x18\x02 \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\"\xea\x03\n" +
 	"\vPageRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
@@ -2420,10 +2577,22 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\rvalue_digests\x18\t \x01(\bR\fvalueDigests\x124\n" +
 	"\x16lists_cached_intervals\x18\r \x01(\bR\x14listsCachedIntervals\x122\n" +
 	"\x15accepts_symbol_blocks\x18\x0e \x01(\bR\x13acceptsSymbolBlocks\x12C\n" +
-	"\rknown_symbols\x18\x0f \x03(\v2\x1e.telwick.internal.KnownSymbolsR\fknownSymbols\"?\n" +
+	"\rknown_symbols\x18\x0f \x03(\v2\x1e.telwick.internal.KnownSymbolsR\fknownSymbols\x129\n" +
+	"\achanges\x18\x14 \x01(\v2\x1f.telwick.internal.ChangeRequestR\achanges\"\xce\x01\n" +
+	"\rChangeRequest\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12%\n" +
+	"\x0erecovery_epoch\x18\x02 \x01(\x04R\rrecoveryEpoch\x12#\n" +
+	"\rsince_version\x18\x03 \x01(\x04R\fsinceVersion\x12%\n" +
+	"\x0efallback_proof\x18\x04 \x01(\rR\rfallbackProof\x12+\n" +
+	"\x11accepts_unchanged\x18\x05 \x01(\bR\x10acceptsUnchanged\"S\n" +
+	"\vChangeClaim\x12\x14\n" +
+	"\x05proof\x18\x01 \x01(\rR\x05proof\x12\x12\n" +
+	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x1a\n" +
+	"\bversions\x18\x03 \x03(\x04R\bversions\"?\n" +
 	"\fKnownSymbols\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x06R\atableId\x12\x14\n" +
-	"\x05codes\x18\x02 \x01(\fR\x05codes\"\xf4\x02\n" +
+	"\x05codes\x18\x02 \x01(\fR\x05codes\"\xad\x03\n" +
 	"\n" +
 	"PageHeader\x12-\n" +
 	"\x05error\x18\x01 \x01(\v2\x17.telwick.internal.ErrorR\x05error\x12\x1d\n" +
@@ -2435,7 +2604,8 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x06routes\x18\x06 \x03(\v2\x17.telwick.internal.RouteR\x06routes\x129\n" +
 	"\twatermark\x18\b \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\x12\x1a\n" +
 	"\bchecksum\x18\x0f \x01(\x06R\bchecksum\x12K\n" +
-	"\x10cached_intervals\x18\r \x03(\v2 .telwick.internal.CachedIntervalR\x0fcachedIntervals\"J\n" +
+	"\x10cached_intervals\x18\r \x03(\v2 .telwick.internal.CachedIntervalR\x0fcachedIntervals\x127\n" +
+	"\achanges\x18\x14 \x01(\v2\x1d.telwick.internal.ChangeClaimR\achanges\"J\n" +
 	"\x0eCachedInterval\x12\x1d\n" +
 	"\n" +
 	"start_hash\x18\x01 \x01(\x06R\tstartHash\x12\x19\n" +
@@ -2530,7 +2700,7 @@ func file_internal_protocol_pb_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_protocol_pb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_protocol_pb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_protocol_pb_partition_proto_goTypes = []any{
 	(Role)(0),                     // 0: telwick.internal.Role
 	(Code)(0),                     // 1: telwick.internal.Code
@@ -2550,20 +2720,22 @@ var file_internal_protocol_pb_partition_proto_goTypes = []any{
 	(*GetResult)(nil),             // 15: telwick.internal.GetResult
 	(*GetResponse)(nil),           // 16: telwick.internal.GetResponse
 	(*PageRequest)(nil),           // 17: telwick.internal.PageRequest
-	(*KnownSymbols)(nil),          // 18: telwick.internal.KnownSymbols
-	(*PageHeader)(nil),            // 19: telwick.internal.PageHeader
-	(*CachedInterval)(nil),        // 20: telwick.internal.CachedInterval
-	(*SplitRequest)(nil),          // 21: telwick.internal.SplitRequest
-	(*SplitResponse)(nil),         // 22: telwick.internal.SplitResponse
-	(*MoveRequest)(nil),           // 23: telwick.internal.MoveRequest
-	(*TransferLeaderRequest)(nil), // 24: telwick.internal.TransferLeaderRequest
-	(*PartitionRequest)(nil),      // 25: telwick.internal.PartitionRequest
-	(*ReplicaReport)(nil),         // 26: telwick.internal.ReplicaReport
-	(*ReplicaChecksum)(nil),       // 27: telwick.internal.ReplicaChecksum
-	(*CheckResponse)(nil),         // 28: telwick.internal.CheckResponse
-	(*RecoverRequest)(nil),        // 29: telwick.internal.RecoverRequest
-	(*RecoverResponse)(nil),       // 30: telwick.internal.RecoverResponse
-	(*Empty)(nil),                 // 31: telwick.internal.Empty
+	(*ChangeRequest)(nil),         // 18: telwick.internal.ChangeRequest
+	(*ChangeClaim)(nil),           // 19: telwick.internal.ChangeClaim
+	(*KnownSymbols)(nil),          // 20: telwick.internal.KnownSymbols
+	(*PageHeader)(nil),            // 21: telwick.internal.PageHeader
+	(*CachedInterval)(nil),        // 22: telwick.internal.CachedInterval
+	(*SplitRequest)(nil),          // 23: telwick.internal.SplitRequest
+	(*SplitResponse)(nil),         // 24: telwick.internal.SplitResponse
+	(*MoveRequest)(nil),           // 25: telwick.internal.MoveRequest
+	(*TransferLeaderRequest)(nil), // 26: telwick.internal.TransferLeaderRequest
+	(*PartitionRequest)(nil),      // 27: telwick.internal.PartitionRequest
+	(*ReplicaReport)(nil),         // 28: telwick.internal.ReplicaReport
+	(*ReplicaChecksum)(nil),       // 29: telwick.internal.ReplicaChecksum
+	(*CheckResponse)(nil),         // 30: telwick.internal.CheckResponse
+	(*RecoverRequest)(nil),        // 31: telwick.internal.RecoverRequest
+	(*RecoverResponse)(nil),       // 32: telwick.internal.RecoverResponse
+	(*Empty)(nil),                 // 33: telwick.internal.Empty
 }
 var file_internal_protocol_pb_partition_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.Member.role:type_name -> telwick.internal.Role
@@ -2579,22 +2751,24 @@ var file_internal_protocol_pb_partition_proto_depIdxs = []int32{
 	12, // 10: telwick.internal.WriteResponse.watermark:type_name -> telwick.internal.Watermark
 	15, // 11: telwick.internal.GetResponse.results:type_name -> telwick.internal.GetResult
 	12, // 12: telwick.internal.GetResponse.watermark:type_name -> telwick.internal.Watermark
-	18, // 13: telwick.internal.PageRequest.known_symbols:type_name -> telwick.internal.KnownSymbols
-	7,  // 14: telwick.internal.PageHeader.error:type_name -> telwick.internal.Error
-	6,  // 15: telwick.internal.PageHeader.routes:type_name -> telwick.internal.Route
-	12, // 16: telwick.internal.PageHeader.watermark:type_name -> telwick.internal.Watermark
-	20, // 17: telwick.internal.PageHeader.cached_intervals:type_name -> telwick.internal.CachedInterval
-	6,  // 18: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
-	6,  // 19: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
-	6,  // 20: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
-	27, // 21: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
-	6,  // 22: telwick.internal.RecoverRequest.routes:type_name -> telwick.internal.Route
-	6,  // 23: telwick.internal.RecoverResponse.route:type_name -> telwick.internal.Route
-	24, // [24:24] is the sub-list for method output_type
-	24, // [24:24] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	20, // 13: telwick.internal.PageRequest.known_symbols:type_name -> telwick.internal.KnownSymbols
+	18, // 14: telwick.internal.PageRequest.changes:type_name -> telwick.internal.ChangeRequest
+	7,  // 15: telwick.internal.PageHeader.error:type_name -> telwick.internal.Error
+	6,  // 16: telwick.internal.PageHeader.routes:type_name -> telwick.internal.Route
+	12, // 17: telwick.internal.PageHeader.watermark:type_name -> telwick.internal.Watermark
+	22, // 18: telwick.internal.PageHeader.cached_intervals:type_name -> telwick.internal.CachedInterval
+	19, // 19: telwick.internal.PageHeader.changes:type_name -> telwick.internal.ChangeClaim
+	6,  // 20: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
+	6,  // 21: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
+	6,  // 22: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
+	29, // 23: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
+	6,  // 24: telwick.internal.RecoverRequest.routes:type_name -> telwick.internal.Route
+	6,  // 25: telwick.internal.RecoverResponse.route:type_name -> telwick.internal.Route
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_partition_proto_init() }
@@ -2608,7 +2782,7 @@ func file_internal_protocol_pb_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_partition_proto_rawDesc), len(file_internal_protocol_pb_partition_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   29,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

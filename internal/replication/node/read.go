@@ -80,6 +80,10 @@ func (s *service) newNotOwnerError(p position.Position) *pb.Error {
 // ReadPage returns the records in [interval.Start, next), where next is at most the end of the
 // interval and of the partition. A page that ends at the partition's end comes with routes.
 func (r *Reader) ReadPage(interval position.Interval, options storage.PageOptions) (body *page.Body, next position.Position, routes []*pb.Route, err error) {
+	return r.readView(interval, func(view *storage.View) (*page.Body, position.Position, error) { return view.ReadPage(options) })
+}
+
+func (r *Reader) readView(interval position.Interval, read func(*storage.View) (*page.Body, position.Position, error)) (body *page.Body, next position.Position, routes []*pb.Route, err error) {
 	l := r.service.loop
 	l.config.Hooks.Reach(testhook.ReadAfterBarrier)
 	view, owned, err := r.records.OpenView(interval)
@@ -89,7 +93,7 @@ func (r *Reader) ReadPage(interval position.Interval, options storage.PageOption
 	}
 	if err == nil {
 		l.config.Hooks.Reach(testhook.PageAfterView)
-		body, next, err = view.ReadPage(options)
+		body, next, err = read(view)
 		closeErr := view.Close()
 		if err == nil && closeErr != nil {
 			body.Release()

@@ -34,7 +34,7 @@ type Applier struct {
 
 // NewApplier returns the applier of a state that engine holds.
 func NewApplier(engine *storage.Engine, state *State) *Applier {
-	return &Applier{state: state, batch: engine.NewBatch(), reader: Reader{engine: engine, span: state.span}}
+	return &Applier{state: state, batch: engine.NewBatch(), reader: Reader{engine: engine, recent: state.recent, span: state.span}}
 }
 
 // Result describes the state after Applier.Apply.

@@ -41,6 +41,7 @@ var ErrNotOwner = pb.Errorf(pb.Code_CODE_NOT_OWNER, "the replica does not own th
 // Reader reads the records that a replica owns. It is thread-safe, and holds no resources.
 type Reader struct {
 	engine *storage.Engine
+	recent *RecentWrites
 	mutex  sync.RWMutex
 	// span only shrinks. A split, a removal or a snapshot shrinks it before any record changes.
 	span storage.Span
@@ -51,6 +52,9 @@ func (r *Reader) restrict(span storage.Span) {
 	defer r.mutex.Unlock()
 	r.span.Interval = r.span.Interval.Intersect(span.Interval)
 }
+
+// GetRecentWrites returns a list that includes the last writes of every view opened before its use.
+func (r *Reader) GetRecentWrites() *RecentWrites { return r.recent }
 
 // GetInterval returns the interval that the replica owns, which is empty if it has stopped.
 func (r *Reader) GetInterval() position.Interval {

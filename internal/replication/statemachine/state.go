@@ -26,6 +26,7 @@ type State struct {
 	span       storage.Span
 	applied    *pb.AppliedState
 	requests   requestTable
+	recent     *RecentWrites
 
 	isDescriptorStored bool
 }
@@ -40,7 +41,7 @@ func New(descriptor *pb.Descriptor) *State {
 
 // Import returns the state that Export described. It keeps references into exported.
 func Import(exported *pb.ReplicaState) *State {
-	s := &State{applied: exported.Applied, requests: newRequestTable(exported.Requests)}
+	s := &State{applied: exported.Applied, requests: newRequestTable(exported.Requests), recent: newRecentWrites(exported.Applied.GetNextVersion())}
 	s.setDescriptor(exported.Partition)
 	return s
 }
@@ -124,7 +125,9 @@ func (s *State) ApplySplit(split *pb.Split) *State {
 	right.Applied.Index, right.Applied.Term = initialIndex, initialTerm
 	left.End = split.Position
 	s.setDescriptor(left)
-	return Import(right)
+	rightState := Import(right)
+	rightState.recent = s.recent.clone()
+	return rightState
 }
 
 // The lost majority may have advanced any counter past the survivor's value. These gaps exceed

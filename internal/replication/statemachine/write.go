@@ -41,6 +41,7 @@ func (s *State) ApplyWrite(batch *storage.Batch, request *pb.WriteRequest, comma
 		return Outcome{}, err
 	}
 	s.applied.WriteTime = commandTime
+	s.recent.addRequest(request, record.baseVersion, s.applied.NextVersion, failedOrdinals)
 	s.requests.addRecord(record, failedOrdinals)
 	s.requests.evictRecords(s.applied)
 	return Outcome{Response: &pb.WriteResponse{BaseVersion: record.baseVersion, FailedOrdinals: failedOrdinals, Watermark: watermark}}, nil

@@ -63,8 +63,8 @@ func (g *Gateway) NewGRPCServer(isReady func() bool) *GRPCServer {
 	for _, method := range telwickv1.KeyValue_ServiceDesc.Methods {
 		fullName := "/" + description.ServiceName + "/" + method.MethodName
 		method.Handler = g.boundRequestMemory(method.Handler, grpcMethods[fullName].maxDecompressedSize)
-		if fullName == telwickv1.KeyValue_Scan_FullMethodName {
-			description.Streams = []grpc.StreamDesc{g.newScanStream(method)}
+		if isScanMethod(fullName) {
+			description.Streams = append(description.Streams, g.newScanStream(method))
 		} else {
 			description.Methods = append(description.Methods, method)
 		}
@@ -93,11 +93,12 @@ var grpcMethods = map[string]struct {
 	// maxDecompressedSize admits every valid request.
 	maxDecompressedSize int
 }{
-	telwickv1.KeyValue_Get_FullMethodName:    {"get", wire.RoleRead, maxUnleasedSize},
-	telwickv1.KeyValue_Put_FullMethodName:    {"put", wire.RoleWrite, limits.MaxValueSize + maxUnleasedSize},
-	telwickv1.KeyValue_Delete_FullMethodName: {"delete", wire.RoleWrite, maxUnleasedSize},
-	telwickv1.KeyValue_Batch_FullMethodName:  {"batch", wire.RoleWrite, maxGRPCRequestSize},
-	telwickv1.KeyValue_Scan_FullMethodName:   {"scan", wire.RoleRead, maxUnleasedSize},
+	telwickv1.KeyValue_Get_FullMethodName:         {"get", wire.RoleRead, maxUnleasedSize},
+	telwickv1.KeyValue_Put_FullMethodName:         {"put", wire.RoleWrite, limits.MaxValueSize + maxUnleasedSize},
+	telwickv1.KeyValue_Delete_FullMethodName:      {"delete", wire.RoleWrite, maxUnleasedSize},
+	telwickv1.KeyValue_Batch_FullMethodName:       {"batch", wire.RoleWrite, maxGRPCRequestSize},
+	telwickv1.KeyValue_Scan_FullMethodName:        {"scan", wire.RoleRead, maxUnleasedSize},
+	telwickv1.KeyValue_ScanChanges_FullMethodName: {"changes", wire.RoleRead, 2 * maxUnleasedSize},
 }
 
 // interceptCall authorizes and measures a call, and converts its error. It serves Get and Scan
@@ -109,7 +110,7 @@ func (g *Gateway) interceptCall(ctx context.Context, request any, info *grpc.Una
 	}
 	start := time.Now()
 	caller := getGRPCCaller(ctx)
-	if info.FullMethod != telwickv1.KeyValue_Scan_FullMethodName {
+	if !isScanMethod(info.FullMethod) {
 		caller.conn.setBulk(false)
 	}
 	err = authorizeRole(wire.GetAddressRole(caller.address), method.role, method.operation)
@@ -118,7 +119,9 @@ func (g *Gateway) interceptCall(ctx context.Context, request any, info *grpc.Una
 		case *telwickv1.GetRequest:
 			response, err = g.callGet(ctx, caller, typed)
 		case *telwickv1.ScanRequest:
-			response, err = g.callScan(ctx, caller, typed)
+			response, err = g.callScan(ctx, caller, scanCall{request: typed, encode: g.encodeProtoPage})
+		case *telwickv1.ScanChangesRequest:
+			response, err = g.callScanChanges(ctx, caller, typed)
 		default:
 			response, err = handler(ctx, request)
 		}

@@ -33,8 +33,22 @@ func (g *Gateway) newScanStream(method grpc.MethodDesc) grpc.StreamDesc {
 	}}
 }
 
-func (g *Gateway) callScan(ctx context.Context, caller grpcCaller, request *telwickv1.ScanRequest) (scanReply, error) {
-	call := scanCall{request: request, caller: caller.address.String(), encode: g.encodeProtoPage}
+func isScanMethod(fullName string) bool {
+	return fullName == telwickv1.KeyValue_Scan_FullMethodName || fullName == telwickv1.KeyValue_ScanChanges_FullMethodName
+}
+
+func (g *Gateway) callScanChanges(ctx context.Context, caller grpcCaller, request *telwickv1.ScanChangesRequest) (scanReply, error) {
+	call, err := newChangeCall(request, func(response *telwickv1.ScanChangesResponse) (*[]byte, error) {
+		return g.encodeMessage(response, func() {})
+	})
+	if err != nil {
+		return scanReply{}, err
+	}
+	return g.callScan(ctx, caller, call)
+}
+
+func (g *Gateway) callScan(ctx context.Context, caller grpcCaller, call scanCall) (scanReply, error) {
+	call.caller = caller.address.String()
 	accepted, _ := grpc.ClientSupportedCompressors(ctx) // It fails only outside a call.
 	// Most clients accept gzip without having asked for it, and gain nothing on loopback.
 	if grpcinternal.IsRequestCompressed(ctx) || (slices.Contains(accepted, contentcoding.Gzip.Name) && !caller.conn.isLoopback()) {
@@ -44,15 +58,22 @@ func (g *Gateway) callScan(ctx context.Context, caller grpcCaller, request *telw
 }
 
 func (g *Gateway) encodeProtoPage(page *kvclient.Page, nextOwner *pb.NodeRecord, yield func()) (*[]byte, error) {
-	records := make([]telwickv1.Record, len(page.Records))
-	response := &telwickv1.ScanResponse{
-		Records: make([]*telwickv1.Record, len(records)), NextToken: page.Interval.End.Token(), Done: page.Done, ClusterId: page.ClusterID,
+	return g.encodeMessage(&telwickv1.ScanResponse{
+		Records: convertRecords(page.Records), NextToken: page.Interval.End.Token(), Done: page.Done, ClusterId: page.ClusterID,
 		NextAddress: nextOwner.GetAddress(),
+	}, yield)
+}
+
+func convertRecords(records []kvclient.Record) []*telwickv1.Record {
+	messages, pointers := make([]telwickv1.Record, len(records)), make([]*telwickv1.Record, len(records))
+	for i, record := range records {
+		messages[i].Key, messages[i].Value, messages[i].Version = record.Key, record.Value, record.Version
+		pointers[i] = &messages[i]
 	}
-	for i, record := range page.Records {
-		records[i].Key, records[i].Value, records[i].Version = record.Key, record.Value, record.Version
-		response.Records[i] = &records[i]
-	}
+	return pointers
+}
+
+func (g *Gateway) encodeMessage(response proto.Message, yield func()) (*[]byte, error) {
 	buffer := g.buffers.Get(proto.Size(response))
 	yield()
 	_, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*buffer)[:0], response)

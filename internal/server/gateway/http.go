@@ -39,8 +39,9 @@ var httpRoutes = map[string]map[string]httpRoute{
 		http.MethodPut:    {"put", wire.RoleWrite, requestParts{hasBody: true, conditionHeaders: writeConditionHeaders}, (*Gateway).servePut},
 		http.MethodDelete: {"delete", wire.RoleWrite, requestParts{conditionHeaders: writeConditionHeaders}, (*Gateway).serveDelete},
 	},
-	"/v1/batch": {http.MethodPost: {"batch", wire.RoleWrite, requestParts{hasBody: true}, (*Gateway).serveBatch}},
-	"/v1/scan":  {http.MethodGet: {"scan", wire.RoleRead, requestParts{hasQuery: true, conditionHeaders: cacheConditionHeaders}, (*Gateway).serveScan}},
+	"/v1/batch":   {http.MethodPost: {"batch", wire.RoleWrite, requestParts{hasBody: true}, (*Gateway).serveBatch}},
+	"/v1/scan":    {http.MethodGet: {"scan", wire.RoleRead, requestParts{hasQuery: true, conditionHeaders: cacheConditionHeaders}, (*Gateway).serveScan}},
+	"/v1/changes": {http.MethodGet: {"changes", wire.RoleRead, requestParts{hasQuery: true, conditionHeaders: cacheConditionHeaders}, (*Gateway).serveChanges}},
 }
 
 // NewHTTPHandler returns a handler that serves the data API, and passes other paths to fallback.

@@ -19,15 +19,19 @@ func (g *Gateway) serveScan(response http.ResponseWriter, request *http.Request)
 	if err != nil {
 		return err
 	}
-	reply, err := g.scan(request.Context(), scanCall{
-		request: scanRequest, caller: request.RemoteAddr,
+	return g.servePage(response, request, scanCall{
+		request: scanRequest,
 		encode: func(page *kvclient.Page, nextOwner *pb.NodeRecord, yield func()) (*[]byte, error) {
 			buffer := g.buffers.Get(estimateJSONSize(page) + len(nextOwner.GetHttpAddress()))
 			*buffer = appendJSONPage((*buffer)[:0], page, nextOwner.GetHttpAddress(), scanRequest.KeysOnly, yield)
 			return buffer, nil
 		},
-		coding: contentcoding.Negotiate(request.Header.Values("Accept-Encoding")),
 	})
+}
+
+func (g *Gateway) servePage(response http.ResponseWriter, request *http.Request, call scanCall) error {
+	call.caller, call.coding = request.RemoteAddr, contentcoding.Negotiate(request.Header.Values("Accept-Encoding"))
+	reply, err := g.scan(request.Context(), call)
 	if err != nil {
 		return err
 	}
@@ -43,23 +47,27 @@ func (g *Gateway) serveScan(response http.ResponseWriter, request *http.Request)
 	return nil
 }
 
-// parseScanQuery refuses unknown and repeated parameters, because a misspelled token or segment
-// would otherwise select other records without notice. An empty value has the default.
 func parseScanQuery(query string) (*telwickv1.ScanRequest, error) {
+	request := &telwickv1.ScanRequest{}
+	return request, parseQuery(query, func(name, value string) error { return setScanParameter(request, name, value) })
+}
+
+// parseQuery refuses unknown and repeated parameters, because a misspelled token or segment
+// would otherwise select other records without notice. An empty value has the default.
+func parseQuery(query string, setParameter func(name, value string) error) error {
 	parameters, err := url.ParseQuery(query)
 	if err != nil {
-		return nil, newInvalidError("query: %v", err)
+		return newInvalidError("query: %v", err)
 	}
-	request := &telwickv1.ScanRequest{}
 	for name, values := range parameters {
 		if len(values) > 1 {
-			return nil, newInvalidError("parameter %.40q is given %d times", name, len(values))
+			return newInvalidError("parameter %.40q is given %d times", name, len(values))
 		}
-		if err := setScanParameter(request, name, values[0]); err != nil {
-			return nil, newInvalidError("parameter %.40q with the value %.40q: %v", name, values[0], err)
+		if err := setParameter(name, values[0]); err != nil {
+			return newInvalidError("parameter %.40q with the value %.40q: %v", name, values[0], err)
 		}
 	}
-	return request, nil
+	return nil
 }
 
 func setScanParameter(request *telwickv1.ScanRequest, name, value string) (err error) {

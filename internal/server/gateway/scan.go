@@ -29,6 +29,8 @@ const (
 // scanCall is a request for a page, in either protocol.
 type scanCall struct {
 	request *telwickv1.ScanRequest
+	// changes is nil except in a change scan.
+	changes *kvclient.ChangeOptions
 	// Requests that wait are served fairly among callers.
 	caller string
 	// encode returns the response in a buffer of the gateway's pool. nextOwner may be nil.
@@ -66,7 +68,7 @@ func (g *Gateway) scan(ctx context.Context, call scanCall) (reply scanReply, err
 		pageSize = min(max(int(g.pageMemory.getFairShare()/2), minPageSize), maxPageSize)
 	}
 	options := kvclient.ScanOptions{
-		Interval: &unread, Prefix: request.Prefix, KeysOnly: request.KeysOnly,
+		Interval: &unread, Prefix: request.Prefix, KeysOnly: request.KeysOnly, Changes: call.changes,
 		PageRecords: lowerLimit(request.Limit, pageSize/minRecordCost),
 		PageBytes:   lowerLimit(request.MaxBytes, pageSize),
 		JobID:       xxh3.HashString(call.caller),

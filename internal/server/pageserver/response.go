@@ -7,6 +7,8 @@ import (
 	"os"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -131,15 +133,15 @@ func (r *response) addTokens(size int) {
 }
 
 func (r *response) build() error {
-	body, next, routes, err := r.reader.ReadPage(r.interval, buildPageOptions(&r.request))
+	body, changes, next, routes, err := r.readPage()
 	if err != nil {
 		return err
 	}
 	r.body = body
-	r.memory.Shrink(int64(body.Size()))
+	r.memory.Shrink(int64(min(body.Size()+proto.Size(changes), page.MaxBodySize)))
 	header := &pb.PageHeader{
 		ClusterId: r.ClusterID, From: r.request.From, Next: next.Encode(), BodySize: uint32(body.Size()),
-		Routes: routes, Watermark: r.reader.GetWatermark(),
+		Routes: routes, Watermark: r.reader.GetWatermark(), Changes: changes,
 	}
 	header.Checksum = header.ComputeChecksum(&r.request, body.GetChecksum())
 	err = errors.Join(r.conn.QueueMessage(header), body.Send(r.transfer))

@@ -39,6 +39,8 @@ const (
 type Reader interface {
 	// ReadPage returns the records in [interval.Start, next), and routes to pass to the client.
 	ReadPage(interval position.Interval, options storage.PageOptions) (body *page.Body, next position.Position, routes []*pb.Route, err error)
+	// ReadChanges is ReadPage for the changes since a trusted watermark.
+	ReadChanges(interval position.Interval, options storage.PageOptions, request *pb.ChangeRequest) (body *page.Body, deletions page.Deletions, next position.Position, routes []*pb.Route, err error)
 	// GetWatermark describes the replica as it passed the barrier.
 	GetWatermark() *pb.Watermark
 }
@@ -141,7 +143,7 @@ func validateRequest(request *pb.PageRequest) (position.Interval, error) {
 	case len(request.Prefix) > limits.MaxKeySize:
 		return interval, pb.Errorf(pb.Code_CODE_TOO_LARGE, "prefix has %d bytes; the limit is %d", len(request.Prefix), limits.MaxKeySize)
 	}
-	return interval, nil
+	return interval, validateChangeRequest(request)
 }
 
 func (c *connection) sendError(cause error) error {

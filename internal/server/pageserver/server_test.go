@@ -2,6 +2,7 @@ package pageserver_test
 
 import (
 	"context"
+	"errors"
 	"io"
 	"strings"
 	"sync"
@@ -247,4 +248,8 @@ func TestScannersProgressWhenHalfStopReading(t *testing.T) {
 		require.Less(t, time.Since(start), 15*time.Second, "virtual time")
 		require.Positive(t, f.getCounter("telwick_page_stalled_clients_total"))
 	})
+}
+
+func (*mockReplica) ReadChanges(position.Interval, storage.PageOptions, *pb.ChangeRequest) (*page.Body, page.Deletions, position.Position, []*pb.Route, error) {
+	return nil, page.Deletions{}, position.Position{}, nil, errors.ErrUnsupported
 }

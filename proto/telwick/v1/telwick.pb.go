@@ -718,6 +718,218 @@ func (x *ScanResponse) GetNextAddress() string {
 	return ""
 }
 
+// ScanChangesRequest asks for the page that starts at token. Every other field is repeated on each page.
+type ScanChangesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A watermark of an earlier scan with the same prefix. It names the range. Empty means every record.
+	Since string `protobuf:"bytes,1,opt,name=since,proto3" json:"since,omitempty"`
+	// The next_token of the previous page. Empty means the start of the range.
+	Token string `protobuf:"bytes,2,opt,name=token,proto3" json:"token,omitempty"`
+	// As in ScanRequest. segment excludes since, and the limits bound only records.
+	Segment       string `protobuf:"bytes,3,opt,name=segment,proto3" json:"segment,omitempty"`
+	Prefix        []byte `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	MaxBytes      uint32 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanChangesRequest) Reset() {
+	*x = ScanChangesRequest{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanChangesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanChangesRequest) ProtoMessage() {}
+
+func (x *ScanChangesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanChangesRequest.ProtoReflect.Descriptor instead.
+func (*ScanChangesRequest) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ScanChangesRequest) GetSince() string {
+	if x != nil {
+		return x.Since
+	}
+	return ""
+}
+
+func (x *ScanChangesRequest) GetToken() string {
+	if x != nil {
+		return x.Token
+	}
+	return ""
+}
+
+func (x *ScanChangesRequest) GetSegment() string {
+	if x != nil {
+		return x.Segment
+	}
+	return ""
+}
+
+func (x *ScanChangesRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+func (x *ScanChangesRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ScanChangesRequest) GetMaxBytes() uint32 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+// ScanChangesResponse turns the caller's records of [start, end) into those that were live at one moment
+// during the call.
+type ScanChangesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The live records that were written since the watermark, or all of them if it is not trusted.
+	Records []*Record `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	// These keys are absent. Empty if lists_all_keys is set.
+	DeletedKeys [][]byte `protobuf:"bytes,2,rep,name=deleted_keys,json=deletedKeys,proto3" json:"deleted_keys,omitempty"`
+	// Every key of the page's interval is absent unless it is in records or unchanged_keys.
+	ListsAllKeys  bool     `protobuf:"varint,3,opt,name=lists_all_keys,json=listsAllKeys,proto3" json:"lists_all_keys,omitempty"`
+	UnchangedKeys [][]byte `protobuf:"bytes,4,rep,name=unchanged_keys,json=unchangedKeys,proto3" json:"unchanged_keys,omitempty"`
+	// The page's interval, as tokens of Scan.
+	Start string `protobuf:"bytes,5,opt,name=start,proto3" json:"start,omitempty"`
+	End   string `protobuf:"bytes,6,opt,name=end,proto3" json:"end,omitempty"`
+	// If not empty, it covers the pages since the previous watermark. Together they replace since.
+	Watermark string `protobuf:"bytes,7,opt,name=watermark,proto3" json:"watermark,omitempty"`
+	NextToken string `protobuf:"bytes,8,opt,name=next_token,json=nextToken,proto3" json:"next_token,omitempty"`
+	// Only this field ends a scan.
+	Done          bool   `protobuf:"varint,9,opt,name=done,proto3" json:"done,omitempty"`
+	ClusterId     string `protobuf:"bytes,10,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanChangesResponse) Reset() {
+	*x = ScanChangesResponse{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanChangesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanChangesResponse) ProtoMessage() {}
+
+func (x *ScanChangesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanChangesResponse.ProtoReflect.Descriptor instead.
+func (*ScanChangesResponse) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *ScanChangesResponse) GetRecords() []*Record {
+	if x != nil {
+		return x.Records
+	}
+	return nil
+}
+
+func (x *ScanChangesResponse) GetDeletedKeys() [][]byte {
+	if x != nil {
+		return x.DeletedKeys
+	}
+	return nil
+}
+
+func (x *ScanChangesResponse) GetListsAllKeys() bool {
+	if x != nil {
+		return x.ListsAllKeys
+	}
+	return false
+}
+
+func (x *ScanChangesResponse) GetUnchangedKeys() [][]byte {
+	if x != nil {
+		return x.UnchangedKeys
+	}
+	return nil
+}
+
+func (x *ScanChangesResponse) GetStart() string {
+	if x != nil {
+		return x.Start
+	}
+	return ""
+}
+
+func (x *ScanChangesResponse) GetEnd() string {
+	if x != nil {
+		return x.End
+	}
+	return ""
+}
+
+func (x *ScanChangesResponse) GetWatermark() string {
+	if x != nil {
+		return x.Watermark
+	}
+	return ""
+}
+
+func (x *ScanChangesResponse) GetNextToken() string {
+	if x != nil {
+		return x.NextToken
+	}
+	return ""
+}
+
+func (x *ScanChangesResponse) GetDone() bool {
+	if x != nil {
+		return x.Done
+	}
+	return false
+}
+
+func (x *ScanChangesResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
 var File_telwick_v1_telwick_proto protoreflect.FileDescriptor
 
 const file_telwick_v1_telwick_proto_rawDesc = "" +
@@ -773,13 +985,35 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12!\n" +
-	"\fnext_address\x18\x05 \x01(\tR\vnextAddress2\xb4\x02\n" +
+	"\fnext_address\x18\x05 \x01(\tR\vnextAddress\"\xa5\x01\n" +
+	"\x12ScanChangesRequest\x12\x14\n" +
+	"\x05since\x18\x01 \x01(\tR\x05since\x12\x14\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n" +
+	"\asegment\x18\x03 \x01(\tR\asegment\x12\x16\n" +
+	"\x06prefix\x18\x04 \x01(\fR\x06prefix\x12\x14\n" +
+	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1b\n" +
+	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\"\xcb\x02\n" +
+	"\x13ScanChangesResponse\x12,\n" +
+	"\arecords\x18\x01 \x03(\v2\x12.telwick.v1.RecordR\arecords\x12!\n" +
+	"\fdeleted_keys\x18\x02 \x03(\fR\vdeletedKeys\x12$\n" +
+	"\x0elists_all_keys\x18\x03 \x01(\bR\flistsAllKeys\x12%\n" +
+	"\x0eunchanged_keys\x18\x04 \x03(\fR\runchangedKeys\x12\x14\n" +
+	"\x05start\x18\x05 \x01(\tR\x05start\x12\x10\n" +
+	"\x03end\x18\x06 \x01(\tR\x03end\x12\x1c\n" +
+	"\twatermark\x18\a \x01(\tR\twatermark\x12\x1d\n" +
+	"\n" +
+	"next_token\x18\b \x01(\tR\tnextToken\x12\x12\n" +
+	"\x04done\x18\t \x01(\bR\x04done\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\n" +
+	" \x01(\tR\tclusterId2\x84\x03\n" +
 	"\bKeyValue\x126\n" +
 	"\x03Get\x12\x16.telwick.v1.GetRequest\x1a\x17.telwick.v1.GetResponse\x126\n" +
 	"\x03Put\x12\x16.telwick.v1.PutRequest\x1a\x17.telwick.v1.PutResponse\x12?\n" +
 	"\x06Delete\x12\x19.telwick.v1.DeleteRequest\x1a\x1a.telwick.v1.DeleteResponse\x12<\n" +
 	"\x05Batch\x12\x18.telwick.v1.BatchRequest\x1a\x19.telwick.v1.BatchResponse\x129\n" +
-	"\x04Scan\x12\x17.telwick.v1.ScanRequest\x1a\x18.telwick.v1.ScanResponseB7Z5github.com/telwick/telwick/proto/telwick/v1;telwickv1b\x06proto3"
+	"\x04Scan\x12\x17.telwick.v1.ScanRequest\x1a\x18.telwick.v1.ScanResponse\x12N\n" +
+	"\vScanChanges\x12\x1e.telwick.v1.ScanChangesRequest\x1a\x1f.telwick.v1.ScanChangesResponseB7Z5github.com/telwick/telwick/proto/telwick/v1;telwickv1b\x06proto3"
 
 var (
 	file_telwick_v1_telwick_proto_rawDescOnce sync.Once
@@ -793,39 +1027,44 @@ func file_telwick_v1_telwick_proto_rawDescGZIP() []byte {
 	return file_telwick_v1_telwick_proto_rawDescData
 }
 
-var file_telwick_v1_telwick_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_telwick_v1_telwick_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_telwick_v1_telwick_proto_goTypes = []any{
-	(*GetRequest)(nil),     // 0: telwick.v1.GetRequest
-	(*GetResponse)(nil),    // 1: telwick.v1.GetResponse
-	(*PutRequest)(nil),     // 2: telwick.v1.PutRequest
-	(*PutResponse)(nil),    // 3: telwick.v1.PutResponse
-	(*DeleteRequest)(nil),  // 4: telwick.v1.DeleteRequest
-	(*DeleteResponse)(nil), // 5: telwick.v1.DeleteResponse
-	(*Mutation)(nil),       // 6: telwick.v1.Mutation
-	(*BatchRequest)(nil),   // 7: telwick.v1.BatchRequest
-	(*BatchResponse)(nil),  // 8: telwick.v1.BatchResponse
-	(*ScanRequest)(nil),    // 9: telwick.v1.ScanRequest
-	(*Record)(nil),         // 10: telwick.v1.Record
-	(*ScanResponse)(nil),   // 11: telwick.v1.ScanResponse
+	(*GetRequest)(nil),          // 0: telwick.v1.GetRequest
+	(*GetResponse)(nil),         // 1: telwick.v1.GetResponse
+	(*PutRequest)(nil),          // 2: telwick.v1.PutRequest
+	(*PutResponse)(nil),         // 3: telwick.v1.PutResponse
+	(*DeleteRequest)(nil),       // 4: telwick.v1.DeleteRequest
+	(*DeleteResponse)(nil),      // 5: telwick.v1.DeleteResponse
+	(*Mutation)(nil),            // 6: telwick.v1.Mutation
+	(*BatchRequest)(nil),        // 7: telwick.v1.BatchRequest
+	(*BatchResponse)(nil),       // 8: telwick.v1.BatchResponse
+	(*ScanRequest)(nil),         // 9: telwick.v1.ScanRequest
+	(*Record)(nil),              // 10: telwick.v1.Record
+	(*ScanResponse)(nil),        // 11: telwick.v1.ScanResponse
+	(*ScanChangesRequest)(nil),  // 12: telwick.v1.ScanChangesRequest
+	(*ScanChangesResponse)(nil), // 13: telwick.v1.ScanChangesResponse
 }
 var file_telwick_v1_telwick_proto_depIdxs = []int32{
 	6,  // 0: telwick.v1.BatchRequest.mutations:type_name -> telwick.v1.Mutation
 	10, // 1: telwick.v1.ScanResponse.records:type_name -> telwick.v1.Record
-	0,  // 2: telwick.v1.KeyValue.Get:input_type -> telwick.v1.GetRequest
-	2,  // 3: telwick.v1.KeyValue.Put:input_type -> telwick.v1.PutRequest
-	4,  // 4: telwick.v1.KeyValue.Delete:input_type -> telwick.v1.DeleteRequest
-	7,  // 5: telwick.v1.KeyValue.Batch:input_type -> telwick.v1.BatchRequest
-	9,  // 6: telwick.v1.KeyValue.Scan:input_type -> telwick.v1.ScanRequest
-	1,  // 7: telwick.v1.KeyValue.Get:output_type -> telwick.v1.GetResponse
-	3,  // 8: telwick.v1.KeyValue.Put:output_type -> telwick.v1.PutResponse
-	5,  // 9: telwick.v1.KeyValue.Delete:output_type -> telwick.v1.DeleteResponse
-	8,  // 10: telwick.v1.KeyValue.Batch:output_type -> telwick.v1.BatchResponse
-	11, // 11: telwick.v1.KeyValue.Scan:output_type -> telwick.v1.ScanResponse
-	7,  // [7:12] is the sub-list for method output_type
-	2,  // [2:7] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	10, // 2: telwick.v1.ScanChangesResponse.records:type_name -> telwick.v1.Record
+	0,  // 3: telwick.v1.KeyValue.Get:input_type -> telwick.v1.GetRequest
+	2,  // 4: telwick.v1.KeyValue.Put:input_type -> telwick.v1.PutRequest
+	4,  // 5: telwick.v1.KeyValue.Delete:input_type -> telwick.v1.DeleteRequest
+	7,  // 6: telwick.v1.KeyValue.Batch:input_type -> telwick.v1.BatchRequest
+	9,  // 7: telwick.v1.KeyValue.Scan:input_type -> telwick.v1.ScanRequest
+	12, // 8: telwick.v1.KeyValue.ScanChanges:input_type -> telwick.v1.ScanChangesRequest
+	1,  // 9: telwick.v1.KeyValue.Get:output_type -> telwick.v1.GetResponse
+	3,  // 10: telwick.v1.KeyValue.Put:output_type -> telwick.v1.PutResponse
+	5,  // 11: telwick.v1.KeyValue.Delete:output_type -> telwick.v1.DeleteResponse
+	8,  // 12: telwick.v1.KeyValue.Batch:output_type -> telwick.v1.BatchResponse
+	11, // 13: telwick.v1.KeyValue.Scan:output_type -> telwick.v1.ScanResponse
+	13, // 14: telwick.v1.KeyValue.ScanChanges:output_type -> telwick.v1.ScanChangesResponse
+	9,  // [9:15] is the sub-list for method output_type
+	3,  // [3:9] is the sub-list for method input_type
+	3,  // [3:3] is the sub-list for extension type_name
+	3,  // [3:3] is the sub-list for extension extendee
+	0,  // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_telwick_v1_telwick_proto_init() }
@@ -841,7 +1080,7 @@ func file_telwick_v1_telwick_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_telwick_v1_telwick_proto_rawDesc), len(file_telwick_v1_telwick_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -25,11 +25,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	KeyValue_Get_FullMethodName    = "/telwick.v1.KeyValue/Get"
-	KeyValue_Put_FullMethodName    = "/telwick.v1.KeyValue/Put"
-	KeyValue_Delete_FullMethodName = "/telwick.v1.KeyValue/Delete"
-	KeyValue_Batch_FullMethodName  = "/telwick.v1.KeyValue/Batch"
-	KeyValue_Scan_FullMethodName   = "/telwick.v1.KeyValue/Scan"
+	KeyValue_Get_FullMethodName         = "/telwick.v1.KeyValue/Get"
+	KeyValue_Put_FullMethodName         = "/telwick.v1.KeyValue/Put"
+	KeyValue_Delete_FullMethodName      = "/telwick.v1.KeyValue/Delete"
+	KeyValue_Batch_FullMethodName       = "/telwick.v1.KeyValue/Batch"
+	KeyValue_Scan_FullMethodName        = "/telwick.v1.KeyValue/Scan"
+	KeyValue_ScanChanges_FullMethodName = "/telwick.v1.KeyValue/ScanChanges"
 )
 
 // KeyValueClient is the client API for KeyValue service.
@@ -48,6 +49,8 @@ type KeyValueClient interface {
 	Batch(ctx context.Context, in *BatchRequest, opts ...grpc.CallOption) (*BatchResponse, error)
 	// Scan reads one page. The server keeps nothing between pages.
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
+	// ScanChanges reads one page of the changes since a watermark. The server keeps nothing for it either.
+	ScanChanges(ctx context.Context, in *ScanChangesRequest, opts ...grpc.CallOption) (*ScanChangesResponse, error)
 }
 
 type keyValueClient struct {
@@ -108,6 +111,16 @@ func (c *keyValueClient) Scan(ctx context.Context, in *ScanRequest, opts ...grpc
 	return out, nil
 }
 
+func (c *keyValueClient) ScanChanges(ctx context.Context, in *ScanChangesRequest, opts ...grpc.CallOption) (*ScanChangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ScanChangesResponse)
+	err := c.cc.Invoke(ctx, KeyValue_ScanChanges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // KeyValueServer is the server API for KeyValue service.
 // All implementations must embed UnimplementedKeyValueServer
 // for forward compatibility.
@@ -124,6 +137,8 @@ type KeyValueServer interface {
 	Batch(context.Context, *BatchRequest) (*BatchResponse, error)
 	// Scan reads one page. The server keeps nothing between pages.
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
+	// ScanChanges reads one page of the changes since a watermark. The server keeps nothing for it either.
+	ScanChanges(context.Context, *ScanChangesRequest) (*ScanChangesResponse, error)
 	mustEmbedUnimplementedKeyValueServer()
 }
 
@@ -148,6 +163,9 @@ func (UnimplementedKeyValueServer) Batch(context.Context, *BatchRequest) (*Batch
 }
 func (UnimplementedKeyValueServer) Scan(context.Context, *ScanRequest) (*ScanResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Scan not implemented")
+}
+func (UnimplementedKeyValueServer) ScanChanges(context.Context, *ScanChangesRequest) (*ScanChangesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ScanChanges not implemented")
 }
 func (UnimplementedKeyValueServer) mustEmbedUnimplementedKeyValueServer() {}
 func (UnimplementedKeyValueServer) testEmbeddedByValue()                  {}
@@ -260,6 +278,24 @@ func _KeyValue_Scan_Handler(srv interface{}, ctx context.Context, dec func(inter
 	return interceptor(ctx, in, info, handler)
 }
 
+func _KeyValue_ScanChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ScanChangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeyValueServer).ScanChanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KeyValue_ScanChanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeyValueServer).ScanChanges(ctx, req.(*ScanChangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // KeyValue_ServiceDesc is the grpc.ServiceDesc for KeyValue service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -286,6 +322,10 @@ var KeyValue_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Scan",
 			Handler:    _KeyValue_Scan_Handler,
+		},
+		{
+			MethodName: "ScanChanges",
+			Handler:    _KeyValue_ScanChanges_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

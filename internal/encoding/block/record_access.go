@@ -1,0 +1,35 @@
+package block
+
+// These methods read single records of the open block, for a caller that skips most of them.
+
+// GetVersion returns the version of a record without decoding its key.
+func (d *Decoder) GetVersion(index int) uint64 {
+	if d.hasRows {
+		return d.rows[index].Version
+	}
+	return d.entries[index].version
+}
+
+// DecodeKey returns a record without its value. It is valid until the next call.
+func (d *Decoder) DecodeKey(index int) (*Row, error) { return d.getRow(index) }
+
+// DecodeRecord is DecodeKey with the value. data starts with the whole block.
+func (d *Decoder) DecodeRecord(index int, data []byte) (*Row, error) {
+	row, err := d.getRow(index)
+	switch {
+	case err != nil || d.storedValues != nil:
+	case d.hasRows:
+		err = d.DecodeValues(data)
+	default:
+		err = d.CheckValues(data)
+	}
+	if err == nil && !d.hasRows {
+		err = d.decodeSymbolValues(d.probe[:], index)
+	}
+	return row, err
+}
+
+// SearchRow returns the first index in [first, limit) that does not precede row, and whether it has row's key.
+func (d *Decoder) SearchRow(first, limit int, row *Row) (index int, isFound bool, err error) {
+	return d.searchRecords(first, limit, row.compareKey)
+}

@@ -1,0 +1,82 @@
+package kvclient
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/watermark"
+	"github.com/telwick/telwick/position"
+)
+
+// ChangeOptions makes a scan omit the records that its caller already has. Where Since has no mark that
+// the partition trusts, or the node is of the first release, pages are complete.
+type ChangeOptions struct {
+	// ClusterID names the cluster that Since is from.
+	ClusterID string
+	Since     watermark.Marks
+	// Fallback is the proof of a page whose node does not know the deleted keys.
+	Fallback page.Proof
+	// AcceptsUnchanged admits a complete page wherever that is cheaper.
+	AcceptsUnchanged bool
+}
+
+// newRequest returns the request for the first page of unread, and the end of its mark. o may be nil.
+func (o *ChangeOptions) newRequest(unread position.Interval) (request *pb.ChangeRequest, end position.Position) {
+	if o == nil {
+		return nil, unread.End
+	}
+	mark := o.Since.Find(unread.Start)
+	return &pb.ChangeRequest{
+		ClusterId: o.ClusterID, RecoveryEpoch: mark.RecoveryEpoch, SinceVersion: mark.Version,
+		FallbackProof: uint32(o.Fallback), AcceptsUnchanged: o.AcceptsUnchanged,
+	}, position.Min(unread.End, mark.Interval.End)
+}
+
+// checkChangeClaim returns the deletions of the page p, if claim answers request. Either may be nil.
+func checkChangeClaim(request *pb.ChangeRequest, claim *pb.ChangeClaim, p *Page) (page.Deletions, error) {
+	if claim == nil {
+		return page.Deletions{Proof: page.ProofComplete}, nil
+	}
+	if request.GetSinceVersion() == 0 || (claim.Proof != uint32(page.ProofDeletedKeys) && claim.Proof != request.FallbackProof) {
+		return page.Deletions{}, fmt.Errorf("the page has changes with the proof %d, which were not requested", claim.Proof)
+	}
+	if slices.ContainsFunc(p.Records, func(record Record) bool { return record.Version < request.SinceVersion }) ||
+		slices.ContainsFunc(claim.Versions, func(version uint64) bool { return version >= request.SinceVersion }) {
+		return page.Deletions{}, fmt.Errorf("the page does not divide its records at the version %d", request.SinceVersion)
+	}
+	var previous page.Row
+	for i, key := range claim.Keys {
+		row := page.Row{Hash: position.HashKey(key), Record: Record{Key: key}}
+		if !p.Interval.ContainsKey(row.Hash, key) || (i > 0 && previous.Compare(&row) >= 0) {
+			return page.Deletions{}, fmt.Errorf("key %d of the page's proof is outside %v or out of order", i, p.Interval)
+		}
+		previous = row
+	}
+	return page.Deletions{Proof: page.Proof(claim.Proof), Keys: claim.Keys, Versions: claim.Versions}, nil
+}
+
+// ScanChanges is ScanParallel for the changes since marks of this cluster, with deletions by key. It
+// returns the marks for the next call, also with an error: they cover each page whose handler has returned nil.
+func (c *Client) ScanChanges(ctx context.Context, options ParallelOptions, since watermark.Marks, handle func(context.Context, *Page) error) (watermark.Marks, error) {
+	clusterID, err := c.GetClusterID(ctx)
+	if err != nil {
+		return since, err
+	}
+	options.Changes = &ChangeOptions{ClusterID: clusterID, Since: since, Fallback: page.ProofUnchangedKeys}
+	var mutex sync.Mutex
+	var handled watermark.Collector
+	err = c.ScanParallel(ctx, options, func(ctx context.Context, p *Page) error {
+		if err := handle(ctx, p); err != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		handled.Add(p.Interval, p.Watermark)
+		return nil
+	})
+	return since.Replace(handled.ListMarks()), err
+}

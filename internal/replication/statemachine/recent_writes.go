@@ -1,0 +1,115 @@
+package statemachine
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/position"
+)
+
+const (
+	// A chunk closes at idleChunkSize bytes, or at followedChunkSize if a change scan has read it.
+	idleChunkSize     = 8 << 10
+	followedChunkSize = 128 << 10
+	// An entry is the version (8 bytes), the key size (2) and the key.
+	writeEntryHeaderSize = 10
+)
+
+// RecentWrites remembers which keys a replica has written last, so that a change page since a recent
+// watermark reads only those. It is a cache: it is neither stored nor replicated, and a page that it
+// cannot help searches the records. It may list a write before the store has it. It is thread-safe.
+type RecentWrites struct {
+	mutex sync.Mutex
+	// The chunks together list every write from older.firstVersion on.
+	older, newer writeChunk
+	isFollowed   bool
+	// deletionLimit exceeds the version of every deletion.
+	deletionLimit uint64
+}
+
+// writeChunk only grows, so a reader needs no lock for the entries that it has seen.
+type writeChunk struct {
+	firstVersion uint64
+	entries      []byte
+}
+
+func newRecentWrites(nextVersion uint64) *RecentWrites {
+	empty := writeChunk{firstVersion: nextVersion}
+	return &RecentWrites{older: empty, newer: empty, deletionLimit: nextVersion}
+}
+
+func (w *RecentWrites) clone() *RecentWrites {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return &RecentWrites{older: w.older, newer: writeChunk{w.newer.firstVersion, slices.Clip(w.newer.entries)}, isFollowed: w.isFollowed, deletionLimit: w.deletionLimit}
+}
+
+// addRequest records a request that has used the versions in [baseVersion, nextVersion).
+func (w *RecentWrites) addRequest(request *pb.WriteRequest, baseVersion, nextVersion uint64, failedOrdinals []uint32) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	size, maxSize := 0, idleChunkSize
+	if w.isFollowed {
+		maxSize = followedChunkSize
+	}
+	for _, mutation := range request.Mutations {
+		size += writeEntryHeaderSize + len(mutation.Key)
+		if mutation.Delete {
+			w.deletionLimit = nextVersion
+		}
+	}
+	switch {
+	case request.Run != nil || size > maxSize:
+		w.older, w.newer = writeChunk{firstVersion: nextVersion}, writeChunk{firstVersion: nextVersion}
+		return
+	case len(w.newer.entries)+size > maxSize:
+		w.older, w.newer, w.isFollowed = w.newer, writeChunk{baseVersion, make([]byte, 0, idleChunkSize)}, false
+	}
+	for _, mutation := range request.Mutations {
+		if len(failedOrdinals) > 0 && failedOrdinals[0] == mutation.Ordinal {
+			failedOrdinals = failedOrdinals[1:]
+			continue
+		}
+		entries := binary.LittleEndian.AppendUint64(w.newer.entries, baseVersion+uint64(mutation.Ordinal))
+		w.newer.entries = append(binary.LittleEndian.AppendUint16(entries, uint16(len(mutation.Key))), mutation.Key...)
+	}
+}
+
+// MayHaveDeletions implements storage.ChangeOptions.MayHaveDeletions.
+func (w *RecentWrites) MayHaveDeletions(sinceVersion uint64) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return sinceVersion < w.deletionLimit
+}
+
+// ListWritten implements storage.ChangeOptions.ListWritten.
+func (w *RecentWrites) ListWritten(interval position.Interval, sinceVersion uint64) (written []position.Position, isKnown bool) {
+	w.mutex.Lock()
+	older, newer := w.older, w.newer
+	w.isFollowed = true
+	w.mutex.Unlock()
+	if sinceVersion < older.firstVersion {
+		return nil, false
+	}
+	if sinceVersion < newer.firstVersion {
+		written = older.appendKeys(written, interval, sinceVersion)
+	}
+	written = newer.appendKeys(written, interval, sinceVersion)
+	slices.SortFunc(written, position.Position.Compare)
+	return slices.Compact(written), true
+}
+
+func (c writeChunk) appendKeys(written []position.Position, interval position.Interval, sinceVersion uint64) []position.Position {
+	for entries := c.entries; len(entries) > 0; {
+		key := entries[writeEntryHeaderSize:][:binary.LittleEndian.Uint16(entries[8:])]
+		if binary.LittleEndian.Uint64(entries) >= sinceVersion {
+			if hash := position.HashKey(key); interval.ContainsKey(hash, key) {
+				written = append(written, position.New(hash, key))
+			}
+		}
+		entries = entries[writeEntryHeaderSize+len(key):]
+	}
+	return written
+}

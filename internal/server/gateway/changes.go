@@ -1,0 +1,143 @@
+package gateway
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+
+	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/scanrange"
+	"github.com/telwick/telwick/internal/protocol/watermark"
+	"github.com/telwick/telwick/position"
+	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
+)
+
+// changeCursor is the progress of a change scan. Its token is the mark of the pages since the last
+// watermark that it returned, so a caller gets one watermark for each partition, and not for each page.
+type changeCursor struct {
+	pending   watermark.Mark
+	clusterID string
+	end       position.Position
+}
+
+// newChangeCall returns the call, without caller and coding, that answers request through encode.
+func newChangeCall(request *telwickv1.ScanChangesRequest, encode func(*telwickv1.ScanChangesResponse) (*[]byte, error)) (scanCall, error) {
+	requested, err := scanrange.Parameters{Segment: request.Segment}.Resolve()
+	if err != nil {
+		return scanCall{}, err
+	}
+	changes := &kvclient.ChangeOptions{Fallback: page.ProofUnchangedKeys}
+	if request.Since != "" {
+		since, clusterID, err := watermark.ParseToken(request.Since)
+		switch {
+		case err != nil:
+			return scanCall{}, newInvalidError("since: %v", err)
+		case request.Segment != "":
+			return scanCall{}, newInvalidError("since names its own range, so it excludes segment")
+		}
+		requested, changes.ClusterID, changes.Since = since.Interval, clusterID, watermark.Marks{since}
+	}
+	cursor := changeCursor{pending: watermark.Mark{Interval: position.Interval{Start: requested.Start, End: requested.Start}}, end: requested.End}
+	if request.Token != "" {
+		cursor.pending, cursor.clusterID, err = watermark.ParseToken(request.Token)
+		switch {
+		case err != nil:
+			return scanCall{}, newInvalidError("token: %v", err)
+		case cursor.pending.Interval.Start.Less(requested.Start) || requested.End.Less(cursor.pending.Interval.End):
+			return scanCall{}, newInvalidError("token is outside the requested range; repeat the since or segment of the scan that returned it")
+		}
+	}
+	return scanCall{
+		request: &telwickv1.ScanRequest{
+			Token: cursor.pending.Interval.End.Token(), End: requested.End.Token(), Prefix: request.Prefix, Limit: request.Limit, MaxBytes: request.MaxBytes,
+		},
+		changes: changes,
+		encode: func(p *kvclient.Page, _ *pb.NodeRecord, _ func()) (*[]byte, error) {
+			return encode(cursor.buildResponse(p))
+		},
+	}, nil
+}
+
+func (c changeCursor) buildResponse(p *kvclient.Page) *telwickv1.ScanChangesResponse {
+	response := &telwickv1.ScanChangesResponse{Records: convertRecords(p.Records), Done: p.Done, ClusterId: p.ClusterID}
+	response.DeletedKeys, response.UnchangedKeys, response.ListsAllKeys = p.Deletions.SplitKeys()
+	mark := p.Watermark.ToMark(position.Interval{Start: c.pending.Interval.Start, End: p.Interval.End})
+	if p.Done {
+		mark.Interval.End = c.end // No later key has the prefix.
+	}
+	switch {
+	case c.pending.Interval.IsEmpty():
+	case c.clusterID == p.ClusterID && c.pending.RecoveryEpoch == mark.RecoveryEpoch && c.pending.Version <= mark.Version:
+		mark.Version = c.pending.Version
+	default: // The earlier pages may hold writes that are lost.
+		mark.Version = 0
+	}
+	response.Start, response.End = c.pending.Interval.End.Token(), mark.Interval.End.Token()
+	if p.Done || !p.Watermark.Interval.Contains(mark.Interval.End) {
+		response.Watermark = mark.FormatToken(p.ClusterID)
+		mark.Interval.Start = mark.Interval.End
+	}
+	response.NextToken = mark.FormatToken(p.ClusterID)
+	return response
+}
+
+func (g *Gateway) serveChanges(response http.ResponseWriter, request *http.Request) error {
+	var since string
+	var scan telwickv1.ScanRequest
+	err := parseQuery(request.URL.RawQuery, func(name, value string) error {
+		switch name {
+		case "since":
+			since = value
+			return nil
+		case "token", "segment", "prefix", "limit", "max_bytes":
+			return setScanParameter(&scan, name, value)
+		}
+		return errors.New("expected since, token, segment, prefix, limit or max_bytes")
+	})
+	if err != nil {
+		return err
+	}
+	call, err := newChangeCall(&telwickv1.ScanChangesRequest{
+		Since: since, Token: scan.Token, Segment: scan.Segment, Prefix: scan.Prefix, Limit: scan.Limit, MaxBytes: scan.MaxBytes,
+	}, g.encodeJSONChanges)
+	if err != nil {
+		return err
+	}
+	return g.servePage(response, request, call)
+}
+
+func (g *Gateway) encodeJSONChanges(response *telwickv1.ScanChangesResponse) (*[]byte, error) {
+	type record struct {
+		Key     []byte `json:"key"`
+		Value   []byte `json:"value"`
+		Version uint64 `json:"version,string"`
+	}
+	// No field is ever null.
+	records := make([]record, len(response.Records))
+	for i, r := range response.Records {
+		records[i] = record{r.Key, r.Value, r.Version}
+		if r.Value == nil {
+			records[i].Value = []byte{}
+		}
+	}
+	content, err := json.Marshal(struct {
+		Records       []record `json:"records"`
+		DeletedKeys   [][]byte `json:"deleted_keys"`
+		ListsAllKeys  bool     `json:"lists_all_keys"`
+		UnchangedKeys [][]byte `json:"unchanged_keys"`
+		Start         string   `json:"start"`
+		End           string   `json:"end"`
+		Watermark     string   `json:"watermark"`
+		NextToken     string   `json:"next_token"`
+		Done          bool     `json:"done"`
+		ClusterID     string   `json:"cluster_id"`
+	}{
+		records, append([][]byte{}, response.DeletedKeys...), response.ListsAllKeys, append([][]byte{}, response.UnchangedKeys...),
+		response.Start, response.End, response.Watermark, response.NextToken, response.Done, response.ClusterId,
+	})
+	buffer := g.buffers.Get(len(content))
+	copy(*buffer, content)
+	return buffer, err
+}

@@ -1,0 +1,38 @@
+package pageserver
+
+import (
+	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/position"
+)
+
+// readPage returns a claim only for a change page. Without a trusted watermark, the page is complete.
+func (r *response) readPage() (body *page.Body, claim *pb.ChangeClaim, next position.Position, routes []*pb.Route, err error) {
+	options := buildPageOptions(&r.request)
+	if !isTrusted(r.request.Changes, r.ClusterID, r.reader.GetWatermark()) {
+		body, next, routes, err = r.reader.ReadPage(r.interval, options)
+		return body, nil, next, routes, err
+	}
+	body, deletions, next, routes, err := r.reader.ReadChanges(r.interval, options, r.request.Changes)
+	if deletions.Proof != page.ProofComplete {
+		claim = &pb.ChangeClaim{Proof: uint32(deletions.Proof), Keys: deletions.Keys, Versions: deletions.Versions}
+	}
+	return body, claim, next, routes, err
+}
+
+// isTrusted reports whether a partition with the watermark current continues the history of since, which may be nil.
+func isTrusted(since *pb.ChangeRequest, clusterID string, current *pb.Watermark) bool {
+	return since.GetSinceVersion() != 0 && since.ClusterId == clusterID &&
+		since.RecoveryEpoch == current.RecoveryEpoch && since.SinceVersion <= current.NextVersion
+}
+
+func validateChangeRequest(request *pb.PageRequest) error {
+	switch proof := request.Changes.GetFallbackProof(); {
+	case request.Changes == nil:
+	case request.KeysOnly || request.ValueDigests:
+		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "a change page has whole values, so it excludes keys_only and value_digests")
+	case proof < uint32(page.ProofUnchangedKeys) || proof > uint32(page.ProofNone):
+		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "fallback_proof is %d; expected %d to %d", proof, page.ProofUnchangedKeys, page.ProofNone)
+	}
+	return nil
+}

@@ -1,0 +1,146 @@
+package storage
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/bench/photo"
+	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/position"
+)
+
+// changeModel is a model that also knows the last write of each key.
+type changeModel struct {
+	records      model
+	lastVersions map[position.Position]uint64
+	nextVersion  uint64
+	// hasShortValues keeps a file of the default size too small for a symbol table.
+	hasShortValues bool
+}
+
+func (h *changeModel) writeRandomKeys(t *testing.T, engine *Engine, random *rand.Rand, count int) {
+	batch := engine.NewBatch()
+	for range count {
+		index := random.Uint64N(6000)
+		at := position.OfKey(fmt.Appendf(nil, "%s%d", []string{"a", "b", "{tag}"}[index%3], index))
+		if random.IntN(5) == 0 {
+			h.records.delete(batch, at)
+		} else {
+			value := photo.AppendValue(nil, index, h.nextVersion)
+			if h.hasShortValues {
+				value = value[:60]
+			}
+			h.records.put(batch, at, value, h.nextVersion)
+		}
+		h.lastVersions[at] = h.nextVersion
+		h.nextVersion++
+	}
+	require.NoError(t, batch.Commit())
+}
+
+func (h *changeModel) listWritten(interval position.Interval, sinceVersion uint64) (written []position.Position) {
+	for at, version := range h.lastVersions {
+		if version >= sinceVersion && interval.Contains(at) {
+			written = append(written, at)
+		}
+	}
+	slices.SortFunc(written, position.Position.Compare)
+	return written
+}
+
+// computeChanges returns what the pages of interval must hold together, with sorted versions.
+func (h *changeModel) computeChanges(interval position.Interval, prefix string, sinceVersion uint64, proof page.Proof) (changed []page.Record, deletions page.Deletions) {
+	deletions.Proof = proof
+	for _, record := range h.records.selectRecords(interval, PageOptions{Prefix: []byte(prefix)}) {
+		switch {
+		case record.Version >= sinceVersion:
+			changed = append(changed, record)
+		case proof == page.ProofUnchangedKeys:
+			deletions.Keys = append(deletions.Keys, record.Key)
+		case proof == page.ProofUnchangedVersions:
+			deletions.Versions = append(deletions.Versions, record.Version)
+		}
+	}
+	for _, at := range h.listWritten(interval, sinceVersion) {
+		if _, isLive := h.records[at]; proof == page.ProofDeletedKeys && !isLive && strings.HasPrefix(at.Key(), prefix) {
+			deletions.Keys = append(deletions.Keys, []byte(at.Key()))
+		}
+	}
+	slices.Sort(deletions.Versions)
+	return changed, deletions
+}
+
+func scanChanges(t *testing.T, engine *Engine, interval position.Interval, options PageOptions, changes ChangeOptions) (changed []page.Record, all page.Deletions) {
+	for !interval.IsEmpty() {
+		view, err := engine.OpenView(Span{Keyspace: KeyspaceData, Interval: interval})
+		require.NoError(t, err)
+		body, deletions, next, err := view.ReadChanges(options, changes)
+		require.NoError(t, err)
+		require.NoError(t, view.Close())
+		require.True(t, interval.Start.Less(next), "the page of %v does not advance", interval)
+		covered := position.Interval{Start: interval.Start, End: next}
+		records, err := decodeBody(body, covered)
+		require.NoError(t, err)
+		require.LessOrEqual(t, len(records), options.MaxRecords)
+		require.False(t, slices.ContainsFunc(deletions.Keys, func(key []byte) bool { return !covered.Contains(position.OfKey(key)) }))
+		changed, interval.Start = append(changed, records...), next
+		all = page.Deletions{Proof: deletions.Proof, Keys: append(all.Keys, deletions.Keys...), Versions: append(all.Versions, deletions.Versions...)}
+	}
+	slices.Sort(all.Versions)
+	return changed, all
+}
+
+func TestChangePagesMatchTheModel(t *testing.T) {
+	for name, options := range map[string]Options{"symbol blocks": buildTestOptions(vfs.NewMem()), "column blocks": {FS: vfs.NewMem(), Directory: "store"}} {
+		t.Run(name, func(t *testing.T) {
+			engine, err := Open(options)
+			require.NoError(t, err)
+			defer engine.Close()
+			random := rand.New(rand.NewPCG(1, 2))
+			h := changeModel{records: model{}, lastVersions: map[position.Position]uint64{}, nextVersion: 1, hasShortValues: name == "column blocks"}
+			for step, writeCount := range []int{8000, 0, 200, 0, 1500, 30} {
+				h.writeRandomKeys(t, engine, random, writeCount)
+				if writeCount == 0 {
+					moveToFiles(t, engine)
+				}
+				for range 12 {
+					checkRandomChangeScan(t, engine, &h, random, step)
+				}
+			}
+			table, err := engine.table.listKeyspace(KeyspaceData)[0].file.LoadTable()
+			require.NoError(t, err)
+			require.Equal(t, name == "symbol blocks", table != nil)
+		})
+	}
+}
+
+func checkRandomChangeScan(t *testing.T, engine *Engine, h *changeModel, random *rand.Rand, step int) {
+	isKnown, prefix := random.IntN(4) == 0, []string{"", "", "a", "{tag}"}[random.IntN(4)]
+	changes := ChangeOptions{
+		SinceVersion: h.nextVersion - []uint64{0, 100, 2000}[random.IntN(3)], Fallback: page.ProofUnchangedKeys + page.Proof(random.IntN(3)),
+		MayHaveDeletions: func(uint64) bool { return true },
+		ListWritten: func(interval position.Interval, sinceVersion uint64) ([]position.Position, bool) {
+			if !isKnown {
+				return nil, false
+			}
+			return h.listWritten(interval, sinceVersion), true
+		},
+	}
+	proof, interval := changes.Fallback, position.All()
+	if isKnown && proof != page.ProofNone {
+		proof = page.ProofDeletedKeys
+	}
+	if random.IntN(2) == 0 {
+		interval = position.Segment(random.Uint64N(3), 3)
+	}
+	expectedRecords, expectedDeletions := h.computeChanges(interval, prefix, changes.SinceVersion, proof)
+	records, deletions := scanChanges(t, engine, interval, PageOptions{Prefix: []byte(prefix), MaxRecords: []int{3, 50, 10_000}[random.IntN(3)]}, changes)
+	requireEqualRecords(t, expectedRecords, records)
+	require.Equal(t, expectedDeletions, deletions, "step %d", step)
+}
