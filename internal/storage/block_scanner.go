@@ -54,6 +54,7 @@ func (s *splicer) release() {
 // openBlockScanner requires that s has a file and contains interval.
 func (v *View) openBlockScanner(s *segment, interval position.Interval) (*blockScanner, error) {
 	scanner := &blockScanner{segment: s, interval: interval, deltas: v.openDeltaCursor(interval), splicer: acquireSplicer()}
+	scanner.splicer.MaxSymbolValueSize = v.reader.maxSymbolValueSize
 	err := scanner.blocks.reset(scanner.deltas.getReader(), s.file, interval)
 	if err == nil {
 		scanner.index = scanner.blocks.reader.GetIndex()
@@ -96,15 +97,8 @@ func (s *blockScanner) getBlockKind() block.Kind {
 	return s.blocks.reader.GetDecoder().Header().Kind
 }
 
-// spliceBlock appends to dst the records of a block that are in the interval. apply passes to the splicer
+// spliceOpenBlock appends to dst the records of the open block that are in the interval. apply passes to the splicer
 // each delta row between the block's bounds, deletion markers included. An error ends the use of the scanner.
-func (s *blockScanner) spliceBlock(dst []byte, blockIndex int, apply func(*block.Row) error) ([]byte, error) {
-	if err := s.blocks.openBlock(blockIndex); err != nil {
-		return dst, err
-	}
-	return s.spliceOpenBlock(dst, apply)
-}
-
 func (s *blockScanner) spliceOpenBlock(dst []byte, apply func(*block.Row) error) ([]byte, error) {
 	kept := s.interval
 	if bounds := s.index.GetBounds(s.blocks.current); bounds.Intersect(kept) == bounds {
@@ -122,7 +116,7 @@ func (s *blockScanner) spliceOpenBlock(dst []byte, apply func(*block.Row) error)
 	if err != nil {
 		return dst, err
 	}
-	dst = s.splicer.Finish()
+	dst, err = s.splicer.Finish()
 	s.deltas.view.reader.runner.yieldIfDue()
-	return dst, nil
+	return dst, err
 }

@@ -30,6 +30,7 @@ import (
 
 	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/base/chanlock"
+	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/internal/storage/compaction"
@@ -128,6 +129,7 @@ func openParts(options Options, openDeltas func(deltastore.Options) (*deltastore
 	runner := sliceRunner{scheduler: options.Scheduler, deltas: e.deltas}
 	e.reader = &recordReader{table: e.table, deltas: e.deltas, files: e.files, runner: runner, sizes: e.sizes, metrics: metrics}
 	e.reader.encodedValues = block.NewValueCache(min(options.MemorySize/8, maxValueCacheSize))
+	e.reader.maxSymbolValueSize = int(options.Hooks.GetSize(testhook.SymbolValueSize, block.MaxSymbolValueSize))
 	e.purger.reader = e.reader
 	e.ingester = newIngester(e.reader, unsyncedFiles, options.MaxOpenFiles/4, metrics, options.Logger)
 	e.compactor = &compactor{

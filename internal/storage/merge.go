@@ -45,10 +45,15 @@ func (c *compactor) mergeSegments(sources []*segment) error {
 	}
 	writer := c.files.NewWriter()
 	defer writer.Abort()
+	recordCount := 0
 	for _, s := range sources {
+		recordCount += int(s.file.RecordCount)
 		if err := c.copyBlocks(writer, s); err != nil {
 			return fmt.Errorf("merge %v: %w", span, err)
 		}
+	}
+	if err := writer.CheckRecordCount(recordCount); err != nil {
+		return fmt.Errorf("merge %v: %w", span, err)
 	}
 	file, err := writer.Finish()
 	if err != nil {
@@ -115,7 +120,10 @@ func readAsColumnBlock(reader *blockfile.Reader, blockIndex int, splicer *block.
 	if err := reader.StartSplice(splicer, nil, position.All()); err != nil {
 		return nil, header, err
 	}
-	data = splicer.Finish()
+	data, err = splicer.Finish()
+	if err != nil {
+		return nil, header, err
+	}
 	header, err = block.ParseHeader(data)
 	return data, header, err
 }

@@ -11,6 +11,7 @@ type metrics struct {
 	rewrites, rewrittenBytes, pagesDuringRewrite prometheus.Counter
 	ingestedRuns, decodedRuns, merges, epochs    prometheus.Counter
 	splicedBlocks                                map[block.Kind]prometheus.Counter
+	reusedTables, mixedSplices                   prometheus.Counter
 }
 
 func registerMetrics(registerer prometheus.Registerer, table *segmentTable) *metrics {
@@ -23,6 +24,8 @@ func registerMetrics(registerer prometheus.Registerer, table *segmentTable) *met
 		rewrittenBytes:     newCounter("telwick_storage_rewritten_bytes_total", "Uncompressed bytes that segment rewrites have written."),
 		ingestedRuns:       newCounter("telwick_storage_ingested_runs_total", "Runs of a bulk write that were stored as files."),
 		decodedRuns:        newCounter("telwick_storage_decoded_runs_total", "Runs of a bulk write that were stored record by record."),
+		reusedTables:       newCounter("telwick_storage_reused_tables_total", "Rewrites in which the symbol table of the old file won the trial."),
+		mixedSplices:       newCounter("telwick_storage_mixed_splices_total", "Column blocks that pages have spliced in a file with symbol blocks."),
 		merges:             newCounter("telwick_storage_merges_total", "Files written by joining small ones."),
 		epochs:             newCounter("telwick_storage_epochs_total", "Epochs of recent writes that have ended."),
 		pagesDuringRewrite: newCounter("telwick_pages_during_rewrite_total", "Pages read from a file that a rewrite replaced meanwhile."),

@@ -22,7 +22,7 @@ type blockPageBuilder struct {
 	usage   pageUsage
 	// knownCodes are the codes of the file's table that the client has.
 	knownCodes symbols.Set
-	// needsSplice is true if not even a clean block may leave unread.
+	// needsSplice is true if not even a clean symbol block may leave unread.
 	needsSplice bool
 }
 
@@ -91,17 +91,27 @@ func (b *blockPageBuilder) addBlock(blockIndex int) error {
 	scanner := b.scanner
 	b.usage.wireBytes = b.body.Size()
 	b.usage.addBlock(scanner.index, blockIndex)
-	switch {
-	case b.usage.exceedsSize(&b.options):
+	if b.usage.exceedsSize(&b.options) {
 		return errPageFull
-	case !b.needsSplice && scanner.isClean(blockIndex):
+	}
+	isSentAsStored := scanner.isClean(blockIndex)
+	if b.needsSplice || !isSentAsStored {
+		if err := scanner.blocks.openBlock(blockIndex); err != nil {
+			return err
+		}
+		isSentAsStored = isSentAsStored && scanner.getBlockKind() == block.KindColumns
+	}
+	if isSentAsStored {
 		scanner.blocks.reader.AppendStored(b.body, blockIndex)
 		return nil
 	}
 	storedSize := scanner.index.SumSize(blockIndex, blockIndex+1)
-	spliced, err := scanner.spliceBlock(b.body.GetBlockBuffer(storedSize+storedSize/8), blockIndex, b.applyDeltaRow)
+	spliced, err := scanner.spliceOpenBlock(b.body.GetBlockBuffer(storedSize+storedSize/8), b.applyDeltaRow)
 	if err != nil {
 		return err
+	}
+	if scanner.splicer.Table != nil && scanner.getBlockKind() == block.KindColumns {
+		b.view.reader.metrics.mixedSplices.Inc()
 	}
 	if scanner.hasChanges {
 		b.countSplice(blockIndex)
@@ -130,7 +140,7 @@ func (b *blockPageBuilder) applyDeltaRow(row *block.Row) error {
 	if b.usage.exceedsSize(&b.options) || b.usage.exceedsWork() {
 		return errPageFull
 	}
-	if b.scanner.splicer.Table != nil && row.ValueSize <= block.MaxSymbolValueSize {
+	if b.scanner.splicer.Table != nil && row.ValueSize <= b.view.reader.maxSymbolValueSize {
 		b.segment.scannedBytes.Add(encodedRowWeight * computeRowWork(row))
 	}
 	return b.scanner.blocks.wrapError(b.scanner.splicer.Replace(row))

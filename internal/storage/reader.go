@@ -14,13 +14,14 @@ import (
 
 // recordReader reads the records of a segment table. It is safe for concurrent use.
 type recordReader struct {
-	table         *segmentTable
-	deltas        *deltastore.Store
-	files         *blockfile.Set
-	runner        sliceRunner
-	sizes         compaction.Sizes
-	metrics       *metrics
-	encodedValues *block.ValueCache
+	table              *segmentTable
+	deltas             *deltastore.Store
+	files              *blockfile.Set
+	runner             sliceRunner
+	sizes              compaction.Sizes
+	metrics            *metrics
+	encodedValues      *block.ValueCache
+	maxSymbolValueSize int
 }
 
 func (r *recordReader) openView(span Span) (*View, error) {

@@ -28,6 +28,7 @@ type rewriter struct {
 	usage symbols.Usage
 	// remainingBytes is the work of the records that the file still admits.
 	remainingBytes int64
+	recordCount    int
 	previous       block.Row
 	// blockBound is the lower bound of the block in the encoder.
 	blockBound position.Position
@@ -40,6 +41,7 @@ func (r *rewriter) writeFile(view *View, tables *tableSelector) (_ *segment, err
 	if err != nil {
 		return nil, err
 	}
+	r.encoder.MaxSymbolValueSize = view.reader.maxSymbolValueSize
 	span := view.span
 	c := view.openCursor(span.Interval)
 	r.encoder.AddedUsage, r.encoder.CopiedUsage, r.encoder.Cache = &r.usage, &r.usage, view.reader.encodedValues
@@ -62,6 +64,9 @@ func (r *rewriter) writeFile(view *View, tables *tableSelector) (_ *segment, err
 	case r.encoder.RecordCount() > 0:
 		r.writer.FinishBlock(r.blockBound, &r.encoder)
 	}
+	if err := r.writer.CheckRecordCount(r.recordCount); err != nil {
+		return nil, err
+	}
 	r.writer.SetTable(r.encoder.Table, r.usage.ToSet())
 	file, err := r.writer.Finish()
 	return newFileSegment(span, file), err
@@ -76,6 +81,7 @@ func (r *rewriter) addRecord(c *cursor, row *block.Row) error {
 		}
 	}
 	r.remainingBytes -= computeRowWork(row)
+	r.recordCount++
 	r.previous.Hash, r.previous.Key = row.Hash, append(r.previous.Key[:0], row.Key...)
 	return c.encodeRow(&r.encoder, row)
 }

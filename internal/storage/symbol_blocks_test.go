@@ -197,7 +197,7 @@ func TestPageKeepsSmallAndLargeValuesOfAColumnBlockInAFileWithATable(t *testing.
 	require.NoError(t, engine.Replace(Replacement{Clear: run.Span}))
 	moveToFiles(t, engine)
 	var blocks block.Run
-	for i, size := range []int{100, block.MaxSymbolValueSize + 1, 100} {
+	for i, size := range []int{100, block.MaxSymbolValueSize + 1, 100, 100} {
 		record := page.Record{Key: fmt.Appendf(nil, "{tag}%d", i), Value: newWriteHistory().generateBytes(size), Version: run.FirstVersion + uint64(i)}
 		blocks.Add(record.Key, record.Value)
 		expected[position.OfKey(record.Key)] = record
@@ -207,6 +207,9 @@ func TestPageKeepsSmallAndLargeValuesOfAColumnBlockInAFileWithATable(t *testing.
 	_, err := batch.PutRun(run)
 	require.NoError(t, errors.Join(err, batch.Commit()))
 	require.NoError(t, engine.compactor.mergeSegments(engine.table.listSegments(allData)))
+	requireContents(t, engine, expected)
+	expected.delete(batch, position.OfKey([]byte("{tag}3")))
+	require.NoError(t, batch.Commit())
 	requireContents(t, engine, expected)
 }
 

@@ -54,6 +54,9 @@ func (t *tableSelector) selectTable(view *View, fileBytes int64) (selected *symb
 	if err := trial.start(current, t.latest); err != nil {
 		return nil, err
 	}
+	if current != nil && trial.best != nil && trial.best.ID() == current.ID() {
+		view.reader.metrics.reusedTables.Inc()
+	}
 	if t.latest == nil {
 		t.latest = trial.best
 	}
@@ -105,7 +108,7 @@ func (v *View) sampleRecords(size int64) (rows []block.Row, err error) {
 			return errComplete
 		}
 		remainingWork -= computeRowWork(row)
-		if row.ValueSize > block.MaxSymbolValueSize {
+		if row.ValueSize > v.reader.maxSymbolValueSize {
 			return nil
 		}
 		return copyRecord(row)

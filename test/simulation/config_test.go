@@ -85,6 +85,7 @@ func drawConfig(random *rand.Rand) config {
 	c.HasTextValues = pick(random, true, false)
 	c.Sizes[testhook.PreloadSize] = pick[int64](random, 1, 128<<10, 128<<10)
 	c.Sizes[testhook.BulkWriteSize] = pick[int64](random, 1<<10, 1<<30)
+	c.Sizes[testhook.SymbolValueSize] = pick[int64](random, 80, 80, 16<<10)
 	return c
 }
 

@@ -14,7 +14,7 @@ const (
 	maxRunInterval = 1500 * time.Millisecond
 	recordsPerRun  = 3
 	// runPaddingSize makes a run large enough to be stored as a file.
-	runPaddingSize = 200
+	runPaddingSize = 250
 )
 
 // runBulkLoad puts runs of new keys with consecutive intervals, which replicas store as files and
@@ -53,6 +53,9 @@ func (w *workload) writeRun(ctx context.Context, c *client.Client, keys []string
 		value := fmt.Appendf(nil, "%d:", w.readClock())
 		for range runPaddingSize {
 			value = append(value, byte(w.random.Uint32()))
+		}
+		if w.config.HasTextValues && index == 1 {
+			value = w.generateValue()
 		}
 		run.Add([]byte(key), value)
 		operations[index] = checker.Operation{Kind: checker.Put, IfAbsent: len(options) > 0, ValueID: checker.HashValue(value), Window: checker.Window{Start: start}}

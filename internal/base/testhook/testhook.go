@@ -50,6 +50,8 @@ const (
 	ApplyLagSize
 	// EpochSize is the least bytes of commits that end an epoch of the store.
 	EpochSize
+	// SymbolValueSize is the size of the largest value in a symbol block.
+	SymbolValueSize
 	// BulkWriteSize makes a write of that size a bulk write, although its client has not marked it.
 	BulkWriteSize
 	// PreloadSize is the bytes from which a value is sent ahead of its entry.

@@ -1,6 +1,7 @@
 package block
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 
@@ -28,6 +29,8 @@ type Encoder struct {
 	// Table, if not nil, puts values of up to MaxSymbolValueSize into symbol blocks. It changes only
 	// between blocks.
 	Table *symbols.Table
+	// MaxSymbolValueSize is at most the constant of that name, which 0 stands for.
+	MaxSymbolValueSize int
 	// AddedUsage and CopiedUsage, if not nil, receive the codes that Add and Copy write.
 	AddedUsage, CopiedUsage *symbols.Usage
 	// Cache, if not nil, supplies encoded values. It receives new ones only with FillsCache.
@@ -59,7 +62,7 @@ func (e *Encoder) CanAddSizes(keySize, valueSize int) bool {
 }
 
 func (e *Encoder) usesSymbols(valueSize int) bool {
-	return e.Table != nil && valueSize <= MaxSymbolValueSize
+	return e.Table != nil && valueSize <= cmp.Or(e.MaxSymbolValueSize, MaxSymbolValueSize)
 }
 
 // Reset discards the current block.

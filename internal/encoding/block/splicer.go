@@ -1,6 +1,11 @@
 package block
 
-import "github.com/telwick/telwick/position"
+import (
+	"errors"
+	"fmt"
+
+	"github.com/telwick/telwick/position"
+)
 
 // Splicer copies a block with some records removed or added. Records that the encoder can copy are
 // never decoded. It is not safe for concurrent use.
@@ -9,20 +14,25 @@ type Splicer struct {
 
 	source *Decoder
 	// The records of source in [next, limit) are not yet copied or dropped.
-	next, limit  int
-	hasAdditions bool
+	next, limit int
+	// expectedCount is the records of source in the interval, less those removed, plus those added.
+	expectedCount int
+	hasAdditions  bool
+	// The resulting blocks start at outputOffset.
 	output       []byte
+	outputOffset int
 }
 
 // Start begins a copy of the records in interval of the block that starts data, and that source has
 // opened. Finish appends it to dst.
 func (s *Splicer) Start(dst []byte, source *Decoder, data []byte, interval position.Interval) (err error) {
 	s.Reset()
-	s.source, s.hasAdditions, s.output = source, false, dst
+	s.source, s.hasAdditions, s.output, s.outputOffset = source, false, dst, len(dst)
 	s.next, s.limit, err = source.FindRange(interval)
 	if err != nil {
 		return err
 	}
+	s.expectedCount = s.limit - s.next
 	if s.CanCopy(source) {
 		return source.CheckValues(data)
 	}
@@ -40,7 +50,7 @@ func (s *Splicer) Remove(row *Row) error {
 	}
 	s.copyUntil(index)
 	if isFound {
-		s.next++
+		s.next, s.expectedCount = s.next+1, s.expectedCount-1
 	}
 	return nil
 }
@@ -50,7 +60,7 @@ func (s *Splicer) Replace(row *Row) error {
 	if err := s.Remove(row); err != nil || row.Version == 0 {
 		return err
 	}
-	s.hasAdditions = true
+	s.hasAdditions, s.expectedCount = true, s.expectedCount+1
 	s.addRow(row)
 	return nil
 }
@@ -88,10 +98,32 @@ func (s *Splicer) finishBlock() {
 
 // Finish returns dst with the resulting blocks. There is at most one if no row was added, and the
 // encoder has no table or that of the source.
-func (s *Splicer) Finish() []byte {
+func (s *Splicer) Finish() ([]byte, error) {
 	s.copyUntil(s.limit)
 	s.finishBlock()
 	output := s.output
 	s.source, s.output = nil, nil
-	return output
+	return output, CheckRecordCount(countRecords(output[s.outputOffset:]), s.expectedCount)
+}
+
+func countRecords(blocks []byte) (recordCount int) {
+	for len(blocks) > 0 {
+		header, err := ParseHeader(blocks)
+		if err != nil {
+			break
+		}
+		recordCount, blocks = recordCount+header.RecordCount, blocks[header.Size():]
+	}
+	return recordCount
+}
+
+// ErrRecordCount reports a copy in which a defect has dropped or repeated a record. The source is intact.
+var ErrRecordCount = errors.New("internal error in a copy of records")
+
+// CheckRecordCount returns an ErrRecordCount unless the counts are equal.
+func CheckRecordCount(recordCount, expectedCount int) error {
+	if recordCount != expectedCount {
+		return fmt.Errorf("%w: new blocks hold %d records, expected %d", ErrRecordCount, recordCount, expectedCount)
+	}
+	return nil
 }

@@ -66,7 +66,8 @@ func TestSplicerMatchesModelBetweenAnyEncodings(t *testing.T) {
 		for _, row := range drawRows("new", 0, []int{0, 1, 50, MaxSymbolValueSize}, interval) {
 			require.NoError(t, splicer.Replace(&row))
 		}
-		spliced := splicer.Finish()
+		spliced, err := splicer.Finish()
+		require.NoError(t, err)
 
 		var expected, actual []string
 		for _, at := range slices.SortedFunc(maps.Keys(live), position.Position.Compare) {
@@ -76,7 +77,6 @@ func TestSplicerMatchesModelBetweenAnyEncodings(t *testing.T) {
 		}
 		decoder.Table = nil
 		if splicer.Table != nil {
-			var err error
 			decoder.Table, _, err = DecodeTable(AppendTable(nil, splicer.Table, usage.ToSet()))
 			require.NoError(t, err)
 		}
@@ -86,6 +86,19 @@ func TestSplicerMatchesModelBetweenAnyEncodings(t *testing.T) {
 		}))
 		require.Equal(t, expected, actual)
 	})
+}
+
+func TestSplicerFailsIfItsEncoderLosesRecords(t *testing.T) {
+	rows := buildSortedRows(5)
+	data := encodeOneBlock(CodecMinLZ, rows...)
+	var source Decoder
+	var splicer Splicer
+	require.NoError(t, source.Open(data))
+	require.NoError(t, splicer.Start(nil, &source, data, position.All()))
+	require.NoError(t, splicer.Remove(&rows[2]))
+	splicer.Reset()
+	_, err := splicer.Finish()
+	require.ErrorContains(t, err, "2 records, expected 4")
 }
 
 func TestCheckRunRefusesSymbolBlocks(t *testing.T) {

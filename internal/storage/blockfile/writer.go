@@ -93,6 +93,11 @@ func (w *Writer) FinishBlock(bound position.Position, encoder *block.Encoder) {
 	w.indexBlock(bound, &header)
 }
 
+// CheckRecordCount returns an error unless the blocks added so far hold expectedCount records.
+func (w *Writer) CheckRecordCount(expectedCount int) error {
+	return block.CheckRecordCount(int(w.index.getTotals().RecordOffset), expectedCount)
+}
+
 // WriteChunks writes the whole chunks among the pending bytes.
 func (w *Writer) WriteChunks() error {
 	return w.write(len(w.pending) - len(w.pending)%WriteChunkSize)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/page"
 )
 
@@ -18,6 +19,8 @@ var ErrCorrupt = errors.New("storage is corrupt")
 var temporaryErrors = []error{
 	syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOBUFS, syscall.ENOSPC, syscall.EDQUOT,
 	syscall.EINTR, syscall.EAGAIN, syscall.EBUSY, syscall.ENOLCK, syscall.ETIMEDOUT,
+	// The same defect could otherwise take every replica out of service.
+	block.ErrRecordCount,
 }
 
 // IsTemporary reports whether err is a lack of resources or an interruption. Such an error says
