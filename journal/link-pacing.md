@@ -1,0 +1,55 @@
+# Filling the link without a queue
+
+## Problem
+
+On a 1 Gbit/s link, scans raised write p99 from 4 ms to between 17 and 67 ms. The limit of `background-scheduler.md` fell only after writes had taken 7 ms, and
+looked every 50 ms. By then the queue was long, so the limit kept returning to the link's rate. On virtual networks with noisy round trips, it stayed at its minimum share instead.
+
+## The signal
+
+| Signal | Verdict |
+| --- | --- |
+| Write latency (the old one) | Late, and confounded by the disk. A node that leads nothing has none, and sync batching now spends latency on purpose |
+| TCP's smoothed round trip on bulk sockets (the old one) | Includes the client's queue and delayed acknowledgements, and is stale on an idle connection |
+| Bytes in the local queue discipline | Not built: it cannot see a hypervisor's shaper, or the inbound queue |
+| **Pings on the Raft connections** (kept) | They wait exactly where writes wait, in both directions. Released nodes already answer them. Under a priority queue they see nothing, so pages take the whole link |
+
+A ping every 5 ms goes to the peers in rotation. Only the node's own link delays five in a row. With feedback after 25 ms, the search for the capacity is cheap: a rate that grows
+by *g* of itself a second queues *g t²/2* after crossing it. That is 4 ms once at the start, and about 1 ms every 2 s afterwards.
+
+## What failed
+
+`link_test.go` drives the real pacer against a model queue. The first two faults were found there, and the third on real servers.
+
+| Attempt | Result | Replacement |
+| --- | --- | --- |
+| Believe every queue at or above the last one's rate | Delays of 60 ms in every 700, with no queue, left 26% of the link | Drain at once, but lower the target only for a queue that recurs, or forms within 3% of the known capacity: 92% |
+| Drain by 30% a signal, and count time while pings are delayed | After a fall from 500 to 12 MB/s, the queue's p99 was still 51 ms from 8 s on | Square the decrease, and count only undelayed time: 2.2 ms |
+| Noise is the third quartile of all recent pings | At 100 Mbit/s it had learned 50 ms from the load phase, and then from its own queue: write p99 206 ms. At 1 Gbit/s it crept from 0.3 to 1.1 ms | Ignore pings without bulk data, raise the noise only just after a drain, and cap it: 11.5 ms |
+
+The target grows only after 25 ms of uninterrupted transfers at 85% of it. One page lasts 9 ms, too short for five pings, so paced jobs would otherwise raise it beyond the link undetected.
+
+## Steps and kernel pacing
+
+Three one-core nodes, TLS, random values, 40 jobs, 1,500 writes/s, 16 s including the first search. Five clusters ran side by side on one 32-vCPU guest, which
+overloaded it, so compare only within the table. Three runs each; the first had 9% stolen time.
+
+| Step on the link | `SO_MAX_PACING_RATE` | Link in page bytes, % | Thousand records per CPU-second | Write p99, ms |
+| --- | --- | --- | --- | --- |
+| **1.2 ms** (kept) | No | 71; 75; 78 | 138; 136; 143 | 21; 13; 16 |
+| 2.4 ms | No | 68; 72; 74 | 133; 135; 144 | 24; 15; 15 |
+| 4 ms | 104% of the limit | 71; 74; 73 | 133; 132; 136 | 25; 17; 15 |
+| 9 ms, a whole page | The same | 75; 75; 77 | 137; 133; 139 | 28; 18; 16 |
+
+Fewer wakeups of the sender saved no CPU, so kernel pacing was not kept. It was one `setsockopt` a page.
+
+## Cost
+
+`perf` on one server's core, photo records, in % of the core, one run each:
+
+| Load | Yields | Waits for the pacer | Sending pings | The runtime's scheduler and monitor, for writes too | Building and sending pages |
+| --- | --- | --- | --- | --- | --- |
+| Unpaced, 70% of 1 Gbit/s | 0.8 | 0.9 | 0.3 | 2.5 | 28 |
+| 73,000 records/s | 0.2 | 0.1 | 0.1 | 2.2 | 5.6 |
+
+The first three are about 0.06 µs a record at either rate. A raw system call for the yield was meant to keep the runtime's monitor asleep; it took 0.6% with it and 0.5% without, so that was not kept.
