@@ -19,13 +19,14 @@ by *g* of itself a second queues *g t²/2* after crossing it. That is 4 ms once 
 
 ## What failed
 
-`link_test.go` drives the real pacer against a model queue. The first two faults were found there, and the third on real servers.
+`link_test.go` drives the real pacer against a model queue. The first two faults were found there, and the others on real servers.
 
 | Attempt | Result | Replacement |
 | --- | --- | --- |
 | Believe every queue at or above the last one's rate | Delays of 60 ms in every 700, with no queue, left 26% of the link | Drain at once, but lower the target only for a queue that recurs, or forms within 3% of the known capacity: 92% |
 | Drain by 30% a signal, and count time while pings are delayed | After a fall from 500 to 12 MB/s, the queue's p99 was still 51 ms from 8 s on | Square the decrease, and count only undelayed time: 2.2 ms |
 | Noise is the third quartile of all recent pings | At 100 Mbit/s it had learned 50 ms from the load phase, and then from its own queue: write p99 206 ms. At 1 Gbit/s it crept from 0.3 to 1.1 ms | Ignore pings without bulk data, raise the noise only just after a drain, and cap it: 11.5 ms |
+| One standard of evidence for every host | With 20 to 30% stolen time, pages took 30 to 48% of the link. A model of that, with clustered delays and a sender that pauses, gave 2% | Where delays often *fall* by 3 ms, which a queue cannot do, require ten pings and grow at 70% utilization: 77% in the model, with a queue p99 of 9 ms. Growing at 60% and requiring three queues gave 90%, and 21 ms |
 
 The target grows only after 25 ms of uninterrupted transfers at 85% of it. One page lasts 9 ms, too short for five pings, so paced jobs would otherwise raise it beyond the link undetected.
 

@@ -10,19 +10,19 @@ const (
 	MinSendRate     = 1 << 20
 	initialSendRate = 8 << 20
 
-	// The target grows by minGrowthRate of itself per second after a decrease. That rate doubles every
+	// The target grows by at least minGrowthRate of itself per second. That rate doubles every
 	// growthDoublingTime, up to maxGrowthRate, at which a queue reaches about 4 ms before it is detected.
 	minGrowthRate      = 0.01
 	maxGrowthRate      = 2
 	growthDoublingTime = 500 * time.Millisecond
+	// Each decrease divides the growth rate by growthDivisor, so queues settle at one in four doubling times.
+	growthDivisor = 16
 
 	// minDecrease is the share of the target that a queue removes. It doubles, up to maxDecrease, while
 	// the queue keeps recurring within recurrenceTime.
 	minDecrease    = 0.08
 	maxDecrease    = 0.5
 	recurrenceTime = 200 * time.Millisecond
-	// capacityTolerance is the share by which the rates of two queues on one link may differ.
-	capacityTolerance = 0.03
 	// drainShare of the target is the limit at the first signal of a queue. Each further one more than squares it.
 	drainShare = 0.7
 )
@@ -36,8 +36,11 @@ type rateController struct {
 	// limit equals target, except while a queue drains.
 	limit, target float64
 	// capacity is the target at which a queue last recurred.
-	capacity             float64
-	growthRate, decrease float64
+	capacity   float64
+	growthRate float64
+	// queueCount counts the queues that have followed each other within recurrenceTime.
+	queueCount int
+	profile    evidenceProfile
 	// isDelayed is set from a delayed probe, and isDraining from a standing queue, until the queue is empty.
 	isDelayed, isDraining bool
 	// uncongestedTime is the time spent sending since the last queue.
@@ -45,26 +48,27 @@ type rateController struct {
 }
 
 func newRateController() rateController {
-	return rateController{limit: initialSendRate, target: initialSendRate, growthRate: maxGrowthRate, uncongestedTime: recurrenceTime}
+	return rateController{limit: initialSendRate, target: initialSendRate, growthRate: maxGrowthRate, profile: quietProfile, uncongestedTime: recurrenceTime}
 }
 
 // observeInterval takes a period of uninterrupted transfers. The target grows only if they reached it,
 // so that it never exceeds a tested rate by much.
 func (c *rateController) observeInterval(duration time.Duration, rate float64) {
-	const minUtilization, maxDuration = 0.85, 2 * controlInterval
+	const maxDuration = 2 * controlInterval
 	if c.isDelayed {
 		return
 	}
 	duration = min(duration, maxDuration)
 	c.uncongestedTime = min(c.uncongestedTime+duration, recurrenceTime)
-	if rate >= minUtilization*c.target {
+	if rate >= c.profile.minUtilization*c.target {
 		c.target *= 1 + c.growthRate*duration.Seconds()
 		c.limit = c.target
 		c.growthRate = min(c.growthRate*math.Exp2(float64(duration)/float64(growthDoublingTime)), maxGrowthRate)
 	}
 }
 
-func (c *rateController) observeQueue(signal queueSignal) {
+func (c *rateController) observeQueue(signal queueSignal, profile evidenceProfile) {
+	c.profile = profile
 	c.isDelayed = signal != queueEmpty
 	switch signal {
 	case queueEmpty:
@@ -80,14 +84,15 @@ func (c *rateController) observeQueue(signal queueSignal) {
 }
 
 func (c *rateController) lowerTarget() {
-	switch {
-	case c.uncongestedTime < recurrenceTime:
-		c.capacity, c.decrease = c.target, min(max(2*c.decrease, minDecrease), maxDecrease)
-	case math.Abs(c.target-c.capacity) < capacityTolerance*c.capacity:
-		c.decrease = minDecrease
-	default:
-		c.decrease = 0
+	if c.uncongestedTime >= recurrenceTime {
+		c.queueCount = 0
+	}
+	c.queueCount++
+	decrease := minDecrease
+	if c.queueCount >= 2 {
+		c.capacity, decrease = c.target, min(minDecrease*math.Exp2(float64(c.queueCount-2)), maxDecrease)
+	} else if math.Abs(c.target-c.capacity) >= c.profile.capacityTolerance*c.capacity {
 		return
 	}
-	c.target, c.growthRate = max(c.target*(1-c.decrease), MinSendRate), minGrowthRate
+	c.target, c.growthRate = max(c.target*(1-decrease), MinSendRate), max(c.growthRate/growthDivisor, minGrowthRate)
 }

@@ -22,6 +22,8 @@ type modelLink struct {
 	// pageGap is the sender's idle time after each MiB.
 	pageGap   time.Duration
 	isInbound bool
+	// pausedShare is the share of the time for which the sender does not run, in pauses of 3 ms on average.
+	pausedShare float64
 
 	emptyTime   time.Time
 	probeCount  int
@@ -74,6 +76,9 @@ func (l *modelLink) run(duration time.Duration) (utilization float64, delayP99 t
 		l.emptyTime = time.Now().Add(l.getQueueDelay() + time.Duration(float64(size)/l.capacity*float64(time.Second)))
 		delays, sentSize = append(delays, l.getQueueDelay()), sentSize+size
 		time.Sleep(l.getQueueDelay() - maxQueueDelay)
+		if l.pausedShare > 0 && l.random.Float64() < l.pausedShare*stepDuration.Seconds()/0.003 {
+			time.Sleep(time.Duration(l.random.ExpFloat64() * 3e6))
+		}
 		if sentSize%(1<<20) < size {
 			time.Sleep(l.pageGap)
 		}
@@ -146,6 +151,21 @@ func TestDelaysWithoutAQueueLeaveMostOfTheLink(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestContendedHostStillUsesMostOfTheLink(t *testing.T) {
+	runWithLink(t, 120e6, func(_ *testing.T, link *modelLink) {
+		meanDelay := 1e6
+		link.pausedShare = 0.4
+		link.getNoise = func(int) time.Duration {
+			if link.random.IntN(25) == 0 {
+				meanDelay = []float64{0.5e6, 1e6, 2e6, 8e6}[link.random.IntN(4)]
+			}
+			return time.Duration(link.random.ExpFloat64() * meanDelay)
+		}
+		link.run(5 * time.Second)
+		link.requireSteadyState(0.7, 15*time.Millisecond)
+	})
 }
 
 func TestLastingDelayThatDrainingDoesNotRemoveLeavesAShare(t *testing.T) {

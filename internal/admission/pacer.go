@@ -12,7 +12,7 @@ const (
 	probeInterval = 5 * time.Millisecond
 	maxProbeAge   = time.Second
 	// controlInterval is the time for which transfers must last for a queue to be detected.
-	controlInterval = delayedProbeCount * probeInterval
+	controlInterval = quietProbeCount * probeInterval
 	// burstDuration exceeds the resolution of timers, so that a paced sender reaches its rate.
 	burstDuration = 1250 * time.Microsecond
 	minStepSize   = 16 << 10
@@ -104,5 +104,6 @@ func (p *pacer) observeProbe(delay time.Duration) {
 	if time.Since(p.probeTime) > maxProbeAge {
 		return
 	}
-	p.controller.observeQueue(p.detector.addProbe(delay))
+	signal := p.detector.addProbe(delay)
+	p.controller.observeQueue(signal, p.detector.getProfile())
 }

@@ -7,9 +7,12 @@ import (
 
 const (
 	// queueThreshold is the delay, beyond the network's noise, that a probe must have to count as delayed.
-	queueThreshold = 750 * time.Microsecond
-	// delayedProbeCount consecutive delayed probes indicate a standing queue.
-	delayedProbeCount = 5
+	queueThreshold  = 750 * time.Microsecond
+	quietProbeCount = 5
+	// A spike is a delay that falls by spikeSize from one probe to the next, which no standing queue does.
+	// The network is noisy if more than maxQuietSpikeShare of about the last noiseSampleCount probes are spikes.
+	spikeSize          = 3 * time.Millisecond
+	maxQuietSpikeShare = 0.04
 	// The noise is the third quartile of the last noiseSampleCount delays, computed every noiseUpdateCount probes.
 	noiseSampleCount = 256
 	noiseUpdateCount = 16
@@ -22,6 +25,22 @@ const (
 	// not caused by bulk data, so it is tolerated for toleratedProbeCount probes.
 	maxDrainProbeCount  = 100
 	toleratedProbeCount = 1000
+)
+
+// evidenceProfile is the evidence that a change of the limit needs.
+type evidenceProfile struct {
+	// minProbeCount consecutive delayed probes indicate a standing queue.
+	minProbeCount int
+	// A single queue lowers the target if that differs from the known capacity by less than this share.
+	capacityTolerance float64
+	// minUtilization is the share of the target that transfers must reach for it to grow.
+	minUtilization float64
+}
+
+var (
+	quietProfile = evidenceProfile{minProbeCount: quietProbeCount, capacityTolerance: 0.03, minUtilization: 0.85}
+	// On a contended host, delays come in clusters, and senders pause too.
+	noisyProfile = evidenceProfile{minProbeCount: 10, minUtilization: 0.7}
 )
 
 // queueSignal is the result of one probe.
@@ -40,6 +59,8 @@ type queueDetector struct {
 	sampleCount  int
 	noise        time.Duration
 	delayedCount int
+	lastDelay    time.Duration
+	spikeShare   float64
 	// queueSampleCount is sampleCount at the last standing queue.
 	queueSampleCount int
 	// toleratedDelay counts as noise until sampleCount reaches toleranceEnd.
@@ -48,10 +69,12 @@ type queueDetector struct {
 }
 
 // addProbe takes the excess of a probe's round trip over the minimum of its connection. It returns
-// queueStanding once for every delayedProbeCount consecutive delayed probes.
+// queueStanding once for every minProbeCount consecutive delayed probes.
 func (d *queueDetector) addProbe(delay time.Duration) queueSignal {
-	if d.delayedCount < delayedProbeCount {
-		d.addNoiseSample(delay)
+	minProbeCount := d.getProfile().minProbeCount
+	if d.delayedCount < minProbeCount {
+		d.countSpike(delay)
+		d.addNoiseSample(max(delay-d.toleratedDelay, 0))
 	}
 	if d.delayedCount == maxDrainProbeCount {
 		d.toleratedDelay, d.toleranceEnd = delay, d.sampleCount+toleratedProbeCount
@@ -63,11 +86,27 @@ func (d *queueDetector) addProbe(delay time.Duration) queueSignal {
 		return queueEmpty
 	}
 	d.delayedCount++
-	if d.delayedCount%delayedProbeCount == 0 {
-		d.queueSampleCount = d.sampleCount
+	if d.delayedCount%minProbeCount == 0 {
+		d.queueSampleCount, d.lastDelay = d.sampleCount, 0
 		return queueStanding
 	}
 	return queueUnknown
+}
+
+func (d *queueDetector) getProfile() evidenceProfile {
+	if d.spikeShare > maxQuietSpikeShare {
+		return noisyProfile
+	}
+	return quietProfile
+}
+
+func (d *queueDetector) countSpike(delay time.Duration) {
+	weight := 1 / float64(min(d.sampleCount+2*noiseUpdateCount, noiseSampleCount))
+	d.spikeShare *= 1 - weight
+	if d.lastDelay-delay > spikeSize {
+		d.spikeShare += weight
+	}
+	d.lastDelay = delay
 }
 
 func (d *queueDetector) addNoiseSample(delay time.Duration) {
