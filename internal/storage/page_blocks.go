@@ -48,6 +48,9 @@ func (b *pageBuilder) addBlocks() (next position.Position, err error) {
 		if errors.Is(err, errPageFull) {
 			break
 		}
+		if errors.Is(err, block.ErrRecordCount) {
+			b.view.reader.deltas.LogFailure("building a page failed", err)
+		}
 		if err != nil {
 			return next, err
 		}

@@ -67,6 +67,23 @@ func TestPromises(t *testing.T) {
 		}
 	}
 	assert.Positive(t, totals["splits"]+totals["moves"], "splits and moves")
+	for _, name := range requiredMetrics {
+		assert.Positive(t, totals["seen: "+name], name)
+	}
+}
+
+var requiredMetrics = []string{
+	`telwick_storage_spliced_blocks_total{kind="symbols"}`, "telwick_storage_mixed_splices_total", "telwick_storage_reused_tables_total", "telwick_storage_merges_total",
+}
+
+// countStoragePaths counts the running nodes on which each of requiredMetrics is positive.
+func countStoragePaths(cluster *testcluster.Cluster, h *history) {
+	for _, node := range cluster.Nodes() {
+		metrics, _ := testcluster.ReadMetrics(node)
+		for _, name := range requiredMetrics {
+			h.addCount("seen: "+name, int(min(metrics[name], 1)))
+		}
+	}
 }
 
 // runRound checks one cluster under schedule, and returns the counts of what happened.
@@ -95,6 +112,7 @@ func runRound(t *testing.T, nodeCount int, maxFaultDuration time.Duration, sched
 		t.Logf("%s: %s", w.readClock(), f.name)
 		i.injectFault(f)
 		w.addCount("fault: "+f.name, 1)
+		countStoragePaths(cluster, w.history)
 	}
 	stopAll()
 
@@ -108,7 +126,7 @@ func runRound(t *testing.T, nodeCount int, maxFaultDuration time.Duration, sched
 	return w.copyCounts()
 }
 
-var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*`)
+var crashPattern = regexp.MustCompile(`(?m)^(panic: |fatal error: |WARNING: DATA RACE).*|internal error in a copy.*`)
 
 // countLogEvents shows that the faults had an effect on the nodes.
 func countLogEvents(t *testing.T, cluster *testcluster.Cluster, h *history) {

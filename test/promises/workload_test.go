@@ -73,7 +73,14 @@ func (w *workload) newValue() []byte {
 	if rand.N(2000) == 0 {
 		size = 16 + rand.N(client.MaxValueSize/4)
 	}
-	value := make([]byte, size)
+	if rand.N(500) == 0 {
+		size = pickRandom(16<<10, 16<<10+1) // Nodes store these two sizes in different kinds of blocks.
+	}
+	value := make([]byte, 0, size)
+	for len(value) < size {
+		value = append(value, pickRandom(`"owner":`, `"album":`, "null,", "true,", "7")...)
+	}
+	value = value[:size]
 	for offset := 0; offset+8 <= size; offset += 8 + offset/2 {
 		binary.BigEndian.PutUint64(value[offset:], rand.Uint64())
 	}
@@ -177,6 +184,9 @@ func (w *workload) writeRun(ctx context.Context) {
 	mutations := mapSlice(keys, func(k *keyHistory) mutation {
 		value := append(binary.BigEndian.AppendUint64(nil, uint64(w.readClock())), make([]byte, randomSize)...)
 		_, _ = cryptorand.Read(value[timestampSize:])
+		if rand.N(4) == 0 {
+			value = w.newValue()
+		}
 		run.Add(k.key, value)
 		return mutation{Key: k.key, Value: value}
 	})

@@ -29,6 +29,8 @@ var requiredCounters = []string{
 	"telwick_storage_ingested_runs_total",
 	"telwick_storage_decoded_runs_total",
 	"telwick_storage_merges_total",
+	"telwick_storage_reused_tables_total",
+	"telwick_storage_mixed_splices_total",
 	"telwick_storage_spliced_blocks_total columns",
 	"telwick_storage_spliced_blocks_total symbols",
 	"telwick_storage_epochs_total",

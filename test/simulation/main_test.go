@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -22,6 +23,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/bench/checker"
+	"github.com/telwick/telwick/internal/encoding/block"
 )
 
 const (
@@ -90,6 +92,10 @@ func runChild(t *testing.T, seed uint64) counters {
 		} else if len(failures) < 3 && isFailureLine(line) {
 			failures = append(failures, string(line[:min(len(line)-1, 400)]))
 		}
+	}
+	// Retries hide this error from clients.
+	if bytes.Contains(trace, []byte(block.ErrRecordCount.Error())) {
+		err = errors.Join(err, block.ErrRecordCount)
 	}
 	if err != nil {
 		path := filepath.Join(*traceDirectory, fmt.Sprintf("seed-%d.log", seed))
