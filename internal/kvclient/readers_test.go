@@ -100,11 +100,11 @@ func TestSlowHandlersKeepFewPagesReadAhead(t *testing.T) {
 	})
 }
 
-func TestScanStartsAtEarliestCachedInterval(t *testing.T) {
+func TestScanReadsCachedIntervalsFirst(t *testing.T) {
 	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
 		m.loadKeys("key", 1000)
 		m.listCached = func(context.Context, uint64) *pb.PageHeader {
-			return &pb.PageHeader{CachedIntervals: []*pb.CachedInterval{{StartHash: 3 << 62, EndHash: 3<<62 + 1<<60}, {StartHash: 1 << 62, EndHash: 2 << 62}}}
+			return &pb.PageHeader{CachedIntervals: []*pb.CachedInterval{{StartHash: 1 << 62, EndHash: 2 << 62}, {StartHash: 3 << 62, EndHash: 3<<62 + 1<<60}}}
 		}
 		var starts []position.Position
 		require.NoError(t, m.newClient(t).ScanParallel(t.Context(), kvclient.ParallelOptions{Workers: 1}, func(_ context.Context, p *kvclient.Page) error {

@@ -223,16 +223,27 @@ func findIntervalAfter(intervals []position.Interval, p position.Position) int {
 	return sort.Search(len(intervals), func(i int) bool { return p.Less(intervals[i].End) })
 }
 
-// findFirstCached returns the waiting interval, and the position in it, that has been cached for
-// longest. Without one, it returns the interval that follows the node's latest read: jobs then go
-// round the node's part in one direction, and the next job needs what this one loads.
+// orderHints puts the newest third of the cache first, in order, and then the rest from the newest.
+// Jobs that all began at the oldest would spread over the whole cache, and race its evictions.
+func orderHints(cached []position.Interval) []position.Interval {
+	olderCount := len(cached) * 2 / 3
+	ordered := slices.Concat(cached[olderCount:], cached[:olderCount])
+	slices.Reverse(ordered[len(cached)-olderCount:])
+	return ordered
+}
+
+// findFirstCached returns the first waiting interval that is cached, and the position in it. Without
+// one, it returns the interval that follows the node's latest read: jobs then go round the node's
+// part in one direction, and the next job needs what this one loads.
 func findFirstCached(waiting, cached []position.Interval) (interval position.Interval, start position.Position) {
-	for _, hint := range cached {
+	for _, hint := range orderHints(cached) {
 		index := findIntervalAfter(waiting, hint.Start)
 		if index < len(waiting) && waiting[index].Overlaps(hint) {
 			return waiting[index], position.Max(waiting[index].Start, hint.Start)
 		}
-		start = hint.End
+	}
+	if len(cached) > 0 {
+		start = cached[len(cached)-1].End
 	}
 	interval = waiting[findIntervalAfter(waiting, start)%len(waiting)]
 	return interval, interval.Start
