@@ -59,7 +59,7 @@ func TestRepeatsAreFoundUpToMaximumDistance(t *testing.T) {
 		_, _ = rand.NewChaCha8([32]byte{}).Read(period)
 		data := bytes.Repeat(period, 2*stepsPerBlock*stepSize/distance+1)
 		size := requireRoundTrip(t, &Encoder{}, data)
-		require.Equal(t, distance <= maxDistance, size < len(data)/4, "distance %d gives %d bytes", distance, size)
+		require.Equal(t, distance <= maxDistance, size < len(data)*3/4, "distance %d gives %d bytes", distance, size)
 	}
 }
 

@@ -13,8 +13,8 @@ const (
 	// The hash table fits in the processor's first cache.
 	hashBits = 13
 	// The search skips minStride bytes, and one more for each 1<<strideShift bytes without a match.
-	minStride   = 3
-	strideShift = 5
+	minStride   = 11
+	strideShift = 8
 )
 
 // match repeats earlier bytes, after literalCount bytes that have no match.

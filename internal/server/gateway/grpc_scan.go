@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/encoding/contentcoding"
@@ -39,7 +40,7 @@ func isScanMethod(fullName string) bool {
 
 func (g *Gateway) callScanChanges(ctx context.Context, caller grpcCaller, request *telwickv1.ScanChangesRequest) (scanReply, error) {
 	call, err := newChangeCall(request, func(response *telwickv1.ScanChangesResponse) (*[]byte, error) {
-		return g.encodeMessage(response, func() {})
+		return g.encodeMessage(response)
 	})
 	if err != nil {
 		return scanReply{}, err
@@ -58,10 +59,16 @@ func (g *Gateway) callScan(ctx context.Context, caller grpcCaller, call scanCall
 }
 
 func (g *Gateway) encodeProtoPage(page *kvclient.Page, nextOwner *pb.NodeRecord, yield func()) (*[]byte, error) {
-	return g.encodeMessage(&telwickv1.ScanResponse{
-		Records: convertRecords(page.Records), NextToken: page.Interval.End.Token(), Done: page.Done, ClusterId: page.ClusterID,
-		NextAddress: nextOwner.GetAddress(),
-	}, yield)
+	const maxRecordOverhead = 24
+	rest := &telwickv1.ScanResponse{NextToken: page.Interval.End.Token(), Done: page.Done, ClusterId: page.ClusterID, NextAddress: nextOwner.GetAddress()}
+	size := proto.Size(rest)
+	for _, record := range page.Records {
+		size += maxRecordOverhead + len(record.Key) + len(record.Value)
+	}
+	buffer := g.buffers.Get(size)
+	encoded, err := proto.MarshalOptions{}.MarshalAppend(appendRecords((*buffer)[:0], page.Records, appendProtoRecord, yield), rest)
+	*buffer = encoded
+	return buffer, err
 }
 
 func convertRecords(records []kvclient.Record) []*telwickv1.Record {
@@ -73,9 +80,18 @@ func convertRecords(records []kvclient.Record) []*telwickv1.Record {
 	return pointers
 }
 
-func (g *Gateway) encodeMessage(response proto.Message, yield func()) (*[]byte, error) {
+func (g *Gateway) encodeMessage(response proto.Message) (*[]byte, error) {
 	buffer := g.buffers.Get(proto.Size(response))
-	yield()
 	_, err := proto.MarshalOptions{UseCachedSize: true}.MarshalAppend((*buffer)[:0], response)
 	return buffer, err
+}
+
+// appendProtoRecord appends an element of ScanResponse.records, without the generated type's allocation.
+func appendProtoRecord(dst []byte, record *kvclient.Record) []byte {
+	const recordsField, keyField, valueField, versionField, tagsSize = 1, 1, 2, 3, 3
+	size := tagsSize + protowire.SizeBytes(len(record.Key)) + protowire.SizeBytes(len(record.Value)) + protowire.SizeVarint(record.Version)
+	dst = protowire.AppendVarint(protowire.AppendTag(dst, recordsField, protowire.BytesType), uint64(size))
+	dst = protowire.AppendBytes(protowire.AppendTag(dst, keyField, protowire.BytesType), record.Key)
+	dst = protowire.AppendBytes(protowire.AppendTag(dst, valueField, protowire.BytesType), record.Value)
+	return protowire.AppendVarint(protowire.AppendTag(dst, versionField, protowire.VarintType), record.Version)
 }

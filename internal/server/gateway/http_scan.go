@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"net/http"
@@ -118,24 +119,15 @@ func estimateJSONSize(page *kvclient.Page) int {
 // appendJSONPage encodes a page directly: no field needs escapes, and encoding/json would copy the
 // page twice more.
 func appendJSONPage(dst []byte, page *kvclient.Page, nextAddress string, keysOnly bool, yield func()) []byte {
-	const yieldSize = 32 << 10
-	nextYieldSize := yieldSize
-	dst = append(dst, `{"records":[`...)
-	for i, record := range page.Records {
-		if len(dst) >= nextYieldSize {
-			yield()
-			nextYieldSize = len(dst) + yieldSize
-		}
-		if i > 0 {
-			dst = append(dst, ',')
-		}
+	dst = appendRecords(append(dst, `{"records":[`...), page.Records, func(dst []byte, record *kvclient.Record) []byte {
 		dst = jsonl.AppendBase64(append(dst, `{"key":"`...), record.Key)
 		if !keysOnly {
 			dst = jsonl.AppendBase64(append(dst, `","value":"`...), record.Value)
 		}
 		dst = strconv.AppendUint(append(dst, `","version":"`...), record.Version, 10)
-		dst = append(dst, `"}`...)
-	}
+		return append(dst, `"},`...)
+	}, yield)
+	dst = bytes.TrimSuffix(dst, []byte(","))
 	dst = append(append(dst, `],"next_token":"`...), page.Interval.End.Token()...)
 	dst = strconv.AppendBool(append(dst, `","done":`...), page.Done)
 	dst = jsonl.AppendField(append(dst, ','), "cluster_id", []byte(page.ClusterID))

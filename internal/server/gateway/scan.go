@@ -123,3 +123,16 @@ func (g *Gateway) compressBody(reply *scanReply) {
 	reply.body = g.buffers.Get(len(compressed))
 	copy(*reply.body, compressed)
 }
+
+func appendRecords(dst []byte, records []kvclient.Record, appendRecord func([]byte, *kvclient.Record) []byte, yield func()) []byte {
+	const yieldSize = 32 << 10
+	nextYieldSize := yieldSize
+	for i := range records {
+		dst = appendRecord(dst, &records[i])
+		if len(dst) >= nextYieldSize {
+			yield()
+			nextYieldSize = len(dst) + yieldSize
+		}
+	}
+	return dst
+}
