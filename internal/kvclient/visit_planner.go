@@ -165,6 +165,10 @@ func (p *visitPlanner) chooseInterval(v *visit, cached []position.Interval) {
 		waiting = p.listUndividingIntervals(waiting)
 	}
 	interval, start := findFirstCached(waiting, cached)
+	if p.hasLongVisits && p.estimateBytes(position.Interval{Start: start, End: interval.End}.Fraction()) < maxVisitBytes/2 {
+		start = findCachedRange(cached, start).Intersect(interval).Start
+		canDivide = canDivide && !p.isSmall(v, position.Interval{Start: start, End: interval.End})
+	}
 	if canDivide && !p.isSmall(v, position.Interval{Start: interval.Start, End: start}) {
 		interval.Start = start
 	}
@@ -178,12 +182,20 @@ func (p *visitPlanner) chooseInterval(v *visit, cached []position.Interval) {
 // findCachedEnd ends v where the cache does. Going on from there would load what few other jobs
 // need now, while other intervals are cached.
 func (p *visitPlanner) findCachedEnd(v *visit, start position.Position, cached []position.Interval) position.Position {
-	merged := position.NewSet(cached...).Intervals()
-	index := findIntervalAfter(merged, start)
-	if index == len(merged) || !merged[index].Contains(start) || p.isSmall(v, position.Interval{Start: merged[index].End, End: v.unread.End}) {
+	cachedRange := findCachedRange(cached, start)
+	if cachedRange.IsEmpty() || p.isSmall(v, position.Interval{Start: cachedRange.End, End: v.unread.End}) {
 		return v.unread.End
 	}
-	return position.Min(merged[index].End, v.unread.End)
+	return position.Min(cachedRange.End, v.unread.End)
+}
+
+// findCachedRange returns the largest cached interval that contains p, or the zero value.
+func findCachedRange(cached []position.Interval, p position.Position) position.Interval {
+	merged := position.NewSet(cached...).Intervals()
+	if index := findIntervalAfter(merged, p); index < len(merged) && merged[index].Contains(p) {
+		return merged[index]
+	}
+	return position.Interval{}
 }
 
 // getIntervalLimit also bounds the intervals that a job stores for each page, on average.

@@ -120,6 +120,7 @@ func TestHintsLeaveCheckpointBounded(t *testing.T) {
 func TestLongVisitsLeaveFewShortSequences(t *testing.T) {
 	result := nightModel{nodeCount: 20, partitionsPerNode: 8, pagesPerPartition: 50, jobCount: 10, cacheShare: 0.1, stagger: 1, maxDuration: 4, hasLongVisits: true}.run(t)
 	require.Less(t, result.shortVisitCount, result.visitCount/20)
+	require.Less(t, result.diskShare, 0.7)
 }
 
 func BenchmarkSharedReads(b *testing.B) {
