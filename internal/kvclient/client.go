@@ -55,6 +55,8 @@ type Config struct {
 	Network Network
 	// Priority decides whether a node at its connection limit keeps this client.
 	Priority wire.Priority
+	// FindLocalPages, if not nil, returns nil for a node in another process.
+	FindLocalPages func(wire.Target) LocalPages
 	// PacePageReads is as in wire.Dialer.
 	PacePageReads func(size int)
 }
@@ -74,6 +76,8 @@ type Client struct {
 	budget    *retry.Budget
 	calls     *wire.Pool
 	pageConns *pageConnPool
+	// findLocalPages may be nil.
+	findLocalPages func(wire.Target) LocalPages
 
 	recoveries        recoverySet
 	watermarkObserver atomic.Pointer[WatermarkObserver]
@@ -115,7 +119,7 @@ func New(config Config) (*Client, error) {
 		PacePageReads: config.PacePageReads,
 		OnConflict:    func(err error) { c.endLifetime(classifyError(err)) },
 	})
-	c.table = c.discovery.Table
+	c.table, c.findLocalPages = c.discovery.Table, config.FindLocalPages
 	c.calls, c.pageConns = wire.NewPool(c.discovery.Dialer), newPageConnPool(c.discovery.Dialer)
 	c.puts.initialize(c, kindWrite, c.sendWrites)
 	c.deletes.initialize(c, kindWrite, c.sendWrites)

@@ -264,7 +264,7 @@ func (f *pageFetch) transfer(ctx context.Context, target wire.Target, request *p
 	result.RequestTime = time.Now()
 	buffer.decoder.KnownTables = f.client.symbolTables.listRecent(target.Address)
 	request.KnownSymbols = describeKnownSymbols(buffer.decoder.KnownTables)
-	err := f.client.pageConns.use(ctx, target, func(conn *wire.Conn) error { return f.readReply(conn, request, header, buffer) })
+	err := f.requestPage(ctx, target, request, header, buffer)
 	if errors.Is(err, os.ErrDeadlineExceeded) {
 		f.sawTimeout.Store(true)
 	}
@@ -311,9 +311,7 @@ func (f *pageFetch) readReply(conn *wire.Conn, request *pb.PageRequest, header *
 	}
 	f.receivingCount.Add(1)
 	defer f.receivingCount.Add(-1)
-	f.client.buffers.Put(buffer.body)
-	buffer.body = f.client.buffers.Get(int(header.BodySize))
-	for unread := *buffer.body; len(unread) > 0; {
+	for unread := f.allocateBody(buffer, int(header.BodySize)); len(unread) > 0; {
 		if err := conn.SetReadDeadline(time.Now().Add(min(timeout, f.client.timeout))); err != nil {
 			return err
 		}

@@ -68,6 +68,7 @@ type instance struct {
 
 	// node is nil until the instance has joined.
 	node       atomic.Pointer[node.Node]
+	localPages atomic.Pointer[pageserver.Local]
 	isDraining atomic.Bool
 	goroutines sync.WaitGroup
 	// closers release what open acquired, last first.
@@ -129,7 +130,7 @@ func (i *instance) open() (err error) {
 	}
 	i.client, err = kvclient.New(kvclient.Config{
 		Endpoints: []string{s.config.Advertise}, TLS: s.clientTLS, Timeout: gateway.ClientTimeout, Network: s.config.Network,
-		IdleBufferSize: int(s.memory.gateway / 8), Priority: wire.PriorityGateway, PacePageReads: i.scheduler.PaceReceive,
+		IdleBufferSize: int(s.memory.gateway / 8), Priority: wire.PriorityGateway, FindLocalPages: i.findLocalPages, PacePageReads: i.scheduler.PaceReceive,
 	})
 	if err != nil {
 		return err
@@ -263,10 +264,12 @@ func (i *instance) runNode() error {
 			logger.Warn("the clean stop was not recorded", "error", err)
 		}
 	})
-	pageserver.Register(i.wireServer, pageserver.Config{
+	localPages := pageserver.Register(i.wireServer, pageserver.Config{
 		ClusterID: identity.ClusterId, Scheduler: i.scheduler, Source: pageserver.NewSource(running.WaitForBarrier), Metrics: i.registry,
 		ListCachedIntervals: i.engine.ListCachedIntervals,
 	})
+	i.addCloser(localPages.Close)
+	i.localPages.Store(localPages)
 	jobs := jobregistry.New()
 	jobs.Register(i.wireServer)
 	i.registry.MustRegister(jobCollector{jobs})

@@ -220,16 +220,21 @@ func (b *Body) MarkSendFailed() { b.hasSendFailed = true }
 // Encode returns a copy of the bytes that Send writes.
 func (b *Body) Encode() ([]byte, error) {
 	encoded := make([]byte, b.Size())
+	return encoded, b.CopyTo(encoded)
+}
+
+// CopyTo is Encode into encoded, which has Size bytes.
+func (b *Body) CopyTo(encoded []byte) error {
 	unfilled := encoded[copy(encoded, b.head.data):]
 	for _, p := range b.pieces {
 		unfilled = unfilled[copy(unfilled, p.data):]
 		if _, err := io.ReadFull(io.NewSectionReader(b.file, p.extent.Offset, p.extent.Size), unfilled[:p.extent.Size]); err != nil {
 			b.hasSendFailed = true
-			return nil, err
+			return err
 		}
 		unfilled = unfilled[p.extent.Size:]
 	}
-	return encoded, nil
+	return nil
 }
 
 // Release frees the resources of the body.

@@ -7,13 +7,13 @@ import (
 )
 
 // readPage returns a claim only for a change page. Without a trusted watermark, the page is complete.
-func (r *response) readPage() (body *page.Body, claim *pb.ChangeClaim, next position.Position, routes []*pb.Route, err error) {
-	options := buildPageOptions(&r.request)
-	if !isTrusted(r.request.Changes, r.ClusterID, r.reader.GetWatermark()) {
-		body, next, routes, err = r.reader.ReadPage(r.interval, options)
+func (b *pageBuild) readPage() (body *page.Body, claim *pb.ChangeClaim, next position.Position, routes []*pb.Route, err error) {
+	options := buildPageOptions(b.request)
+	if !isTrusted(b.request.Changes, b.ClusterID, b.reader.GetWatermark()) {
+		body, next, routes, err = b.reader.ReadPage(b.interval, options)
 		return body, nil, next, routes, err
 	}
-	body, deletions, next, routes, err := r.reader.ReadChanges(r.interval, options, r.request.Changes)
+	body, deletions, next, routes, err := b.reader.ReadChanges(b.interval, options, b.request.Changes)
 	if deletions.Proof != page.ProofComplete {
 		claim = &pb.ChangeClaim{Proof: uint32(deletions.Proof), Keys: deletions.Keys, Versions: deletions.Versions}
 	}

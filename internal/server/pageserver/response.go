@@ -1,28 +1,16 @@
 package pageserver
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"os"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/telwick/telwick/internal/admission"
-	"github.com/telwick/telwick/internal/encoding/page"
-	"github.com/telwick/telwick/internal/protocol/pb"
-	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
 const (
-	// admissionTimeout bounds the wait for the barrier, a slot and memory, so that the server
-	// refuses a request before the client abandons it.
-	admissionTimeout = 5 * time.Second
-	// A request that has waited longer than longQueueTime gets at most shortPageBytes of keys and
-	// values, so that an overloaded node gives every job some progress, and its queue stays short.
-	longQueueTime  = 500 * time.Millisecond
-	shortPageBytes = 512 << 10
 	// stallTimeout is how long a client may accept nothing while other requests wait for memory.
 	stallTimeout = time.Second
 	// maxStallTime is how long a client may accept nothing otherwise.
@@ -31,45 +19,15 @@ const (
 
 // response builds and sends one page.
 type response struct {
-	*connection
-	interval position.Interval
+	pageBuild
+	conn     *wire.Conn
+	transfer *wire.Transfer
 
-	reader       Reader
-	slot, memory *admission.Grant
-
-	body *page.Body
 	// unadmittedSize is the part of the body that the pacer has not admitted, and tokens the bytes
 	// that it has admitted and the socket has not taken.
 	unadmittedSize, tokens int
 	isBlocked              bool
 	err                    error
-}
-
-// waitForAdmission passes the barrier first, so that a partition without a quorum holds nothing.
-func (r *response) waitForAdmission(ctx context.Context) (err error) {
-	start := time.Now()
-	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
-	defer cancel()
-	r.reader, err = r.Source(ctx, r.interval.Start)
-	if err != nil {
-		return err
-	}
-	queueStart := time.Now()
-	r.slot, err = r.Scheduler.AcquirePageSlot(ctx, r.request.ClientId)
-	if err == nil {
-		r.memory, err = r.Scheduler.AcquirePage(ctx, r.request.ClientId, page.MaxBodySize)
-	}
-	r.metrics.admissionSeconds.Observe(time.Since(start).Seconds())
-	switch {
-	case errors.Is(err, context.DeadlineExceeded):
-		return pb.NewOverloadError(overloadRetryDelay, "node could not start the page within %d s", int(admissionTimeout.Seconds()))
-	case err != nil || time.Since(queueStart) <= longQueueTime:
-		return err
-	case r.conn.IsClosedByPeer():
-		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "client closed the connection while its request waited")
-	}
-	r.request.MaxBytes = min(cmp.Or(r.request.MaxBytes, shortPageBytes), shortPageBytes)
-	return nil
 }
 
 // buildAndSend does all CPU work in scheduler slices, and all waiting outside them. If neither the
@@ -133,18 +91,11 @@ func (r *response) addTokens(size int) {
 }
 
 func (r *response) build() error {
-	body, changes, next, routes, err := r.readPage()
+	header, err := r.buildPage()
 	if err != nil {
 		return err
 	}
-	r.body = body
-	r.memory.Shrink(int64(min(body.Size()+proto.Size(changes), page.MaxBodySize)))
-	header := &pb.PageHeader{
-		ClusterId: r.ClusterID, From: r.request.From, Next: next.Encode(), BodySize: uint32(body.Size()),
-		Routes: routes, Watermark: r.reader.GetWatermark(), Changes: changes,
-	}
-	header.Checksum = header.ComputeChecksum(&r.request, body.GetChecksum())
-	err = errors.Join(r.conn.QueueMessage(header), body.Send(r.transfer))
+	err = errors.Join(r.conn.QueueMessage(header), r.body.Send(r.transfer))
 	r.unadmittedSize = r.transfer.GetQueuedSize()
 	if r.conn.IsLoopback() {
 		r.addTokens(r.unadmittedSize)
@@ -163,18 +114,6 @@ func (r *response) waitForClient() error {
 		if r.Scheduler.IsMemoryContended() || time.Since(start) >= maxStallTime {
 			r.metrics.stalledClients.Inc()
 			return err
-		}
-	}
-}
-
-func (r *response) release() {
-	r.transfer.Reset()
-	if r.body != nil {
-		r.body.Release()
-	}
-	for _, grant := range []*admission.Grant{r.memory, r.slot} {
-		if grant != nil {
-			grant.Release()
 		}
 	}
 }

@@ -70,11 +70,12 @@ type server struct {
 	connectionCount atomic.Int64
 }
 
-// Register makes wireServer serve pages until it closes.
-func Register(wireServer *wire.Server, config Config) {
+// Register makes wireServer serve pages until it closes. A caller that uses the result must close it.
+func Register(wireServer *wire.Server, config Config) *Local {
 	s := &server{Config: config}
 	s.metrics = newMetrics(s)
 	wireServer.HandleChannel(pb.Channel_CHANNEL_PAGE, wire.RoleRead, s.serveConnection)
+	return newLocal(s)
 }
 
 func (s *server) serveConnection(ctx context.Context, conn *wire.Conn) {
@@ -117,8 +118,8 @@ func (c *connection) serveRequest(ctx context.Context) error {
 	if err != nil {
 		return c.sendError(err)
 	}
-	r := response{connection: c, interval: interval}
-	err = r.waitForAdmission(ctx)
+	r := response{pageBuild: pageBuild{server: c.server, request: &c.request, interval: interval}, conn: c.conn, transfer: c.transfer}
+	err = r.waitForAdmission(ctx, c.conn.IsClosedByPeer)
 	if err == nil {
 		err = r.buildAndSend(ctx)
 	}
@@ -126,6 +127,7 @@ func (c *connection) serveRequest(ctx context.Context) error {
 	if isBuilt && err != nil {
 		r.body.MarkSendFailed()
 	}
+	c.transfer.Reset()
 	r.release()
 	if !isBuilt {
 		return c.sendError(err)
