@@ -48,6 +48,7 @@ func (s *splicer) useTable(table *symbols.Table) {
 
 func (s *splicer) release() {
 	s.Table, s.Cache = nil, nil
+	s.StoresRaw = false
 	splicers.Put(s)
 }
 

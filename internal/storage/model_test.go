@@ -134,6 +134,7 @@ func (m *engineMachine) Scan(t *rapid.T) {
 		MaxBytes:   rapid.SampledFrom([]int{0, 0, 0, 1, 6000, 12_000, 50_000}).Draw(t, "maxBytes"),
 
 		AcceptsSymbolBlocks: rapid.Bool().Draw(t, "acceptsSymbolBlocks"),
+		IsLocal:             rapid.Bool().Draw(t, "isLocal"),
 	}
 	actual, err := scanPages(t, m.engine, interval, options)
 	require.NoError(t, err)

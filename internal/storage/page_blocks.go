@@ -72,6 +72,7 @@ func (b *blockPageBuilder) selectEncoding() {
 	}
 	b.knownCodes = b.options.KnownCodes[table.ID()]
 	b.scanner.splicer.useTable(table)
+	b.scanner.splicer.StoresRaw = b.options.IsLocal
 	b.scanner.splicer.Cache, b.scanner.splicer.FillsCache = b.view.reader.encodedValues, true
 	if b.knownCodes.ContainsAll(fileCodes) {
 		b.needsSplice, b.scanner.splicer.CopiedUsage = false, nil

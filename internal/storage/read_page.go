@@ -39,6 +39,8 @@ type PageOptions struct {
 	// client has already.
 	AcceptsSymbolBlocks bool
 	KnownCodes          map[symbols.ID]symbols.Set
+	// IsLocal leaves recent writes uncompressed, for a page that this process decodes.
+	IsLocal bool
 	// MaxRecords and MaxBytes bound the records and their key and value bytes; 0 means no bound.
 	// A page admits one record of any size.
 	MaxRecords, MaxBytes int

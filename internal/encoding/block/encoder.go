@@ -33,6 +33,8 @@ type Encoder struct {
 	MaxSymbolValueSize int
 	// AddedUsage and CopiedUsage, if not nil, receive the codes that Add and Copy write.
 	AddedUsage, CopiedUsage *symbols.Usage
+	// StoresRaw makes Add leave the records of symbol blocks uncompressed, and ignore Cache.
+	StoresRaw bool
 	// Cache, if not nil, supplies encoded values. It receives new ones only with FillsCache.
 	Cache      *ValueCache
 	FillsCache bool

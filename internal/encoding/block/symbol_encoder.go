@@ -26,6 +26,9 @@ func (e *symbolEncoder) getSize() int {
 
 // appendStored appends the codes of raw, or raw itself if that is not larger.
 func (e *Encoder) appendStored(dst, raw []byte) []byte {
+	if e.StoresRaw {
+		return append(dst, raw...)
+	}
 	if e.symbols.matcher == nil {
 		e.symbols.matcher = e.Table.GetMatcher()
 	}
@@ -39,7 +42,7 @@ func (e *Encoder) appendStored(dst, raw []byte) []byte {
 func (e *Encoder) appendStoredValue(dst []byte, hash uint64, record Record) []byte {
 	// A shorter value is encoded in the time of the cache's two memory accesses.
 	const minCachedSize = 48
-	if e.Cache == nil || len(record.Value) < minCachedSize {
+	if e.Cache == nil || e.StoresRaw || len(record.Value) < minCachedSize {
 		return e.appendStored(dst, record.Value)
 	}
 	start, id := len(dst), newValueID(e.Table.ID(), hash, record)

@@ -9,6 +9,7 @@ import (
 // readPage returns a claim only for a change page. Without a trusted watermark, the page is complete.
 func (b *pageBuild) readPage() (body *page.Body, claim *pb.ChangeClaim, next position.Position, routes []*pb.Route, err error) {
 	options := buildPageOptions(b.request)
+	options.IsLocal = b.isLocal
 	if !isTrusted(b.request.Changes, b.ClusterID, b.reader.GetWatermark()) {
 		body, next, routes, err = b.reader.ReadPage(b.interval, options)
 		return body, nil, next, routes, err
