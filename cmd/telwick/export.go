@@ -24,6 +24,8 @@ func newExportCommand() *cobra.Command {
 The same command resumes an export after any interruption. manifest.json appears last. A
 destination that already holds a finished export is refused.
 
+With --base, it stores only what differs from an earlier export, which it then needs for every read.
+
 With --segment, N processes on any hosts write to one destination. The last to finish writes
 manifest.json.`,
 		Args: cobra.NoArgs,
@@ -32,6 +34,8 @@ manifest.json.`,
 	var options job.ExportOptions
 	location := command.Flags().String("output", "", "a directory, or s3://BUCKET/PREFIX[?endpoint=URL&region=NAME]")
 	command.Flags().StringVar((*string)(&options.Format), "format", string(archive.FormatNative), "native or jsonl")
+	baseLocation := command.Flags().String("base", "", "store only the changes since the finished `EXPORT`")
+	prefix := command.Flags().String("prefix", "", "export only the keys that start with this")
 	addWorkersFlag(command, &options.Workers, 0)
 	command.Flags().Lookup("workers").Usage += " (default 2 to 64, by the cluster and the throughput)"
 	addRateFlag(command, &control.MaxRate)
@@ -45,6 +49,16 @@ manifest.json.`,
 		if err != nil {
 			return err
 		}
+		options.Prefix = []byte(*prefix)
+		if *baseLocation != "" {
+			options.Base, err = archive.OpenComplete(command.Context(), *baseLocation, flags.timeout)
+			if err == nil {
+				options.BaseLink, err = options.Base.NewLink(*location)
+			}
+			if err != nil {
+				return fmt.Errorf("--base: %w", err)
+			}
+		}
 		return flags.useClient(func(cluster *kvclient.Client) error {
 			var result job.ExportResult
 			err := control.run(cluster, func(ctx context.Context, process job.Process) (err error) {
@@ -55,15 +69,18 @@ manifest.json.`,
 			if err != nil {
 				return classifyJobError(err, resumeAdvice)
 			}
-			_, err = fmt.Fprintln(command.OutOrStdout(), formatExportResult(result, options.Segment))
+			_, err = fmt.Fprintln(command.OutOrStdout(), formatExportResult(result, options.Segment, options.Base != nil))
 			return err
 		})
 	}
 	return command
 }
 
-func formatExportResult(result job.ExportResult, part segment.Segment) string {
+func formatExportResult(result job.ExportResult, part segment.Segment, isIncremental bool) string {
 	text := fmt.Sprintf("exported %d records", result.RecordCount)
+	if isIncremental {
+		text += " that the base lacks"
+	}
 	switch {
 	case part.IsWhole():
 		return text

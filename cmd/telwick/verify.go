@@ -19,6 +19,7 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Check an export offline, and print its record count",
 		Long: `Check the checksums, the order and the coverage of an export, and print its record count.
 
+An incremental export is checked with its whole chain.
 It needs no cluster. It exits 1 after naming each missing interval and damaged file.`,
 		Args: cobra.ExactArgs(1),
 	}
@@ -40,13 +41,16 @@ func verifyExport(command *cobra.Command, location string, timeout time.Duration
 	} else if err != nil {
 		return err
 	}
-	problems, err := job.Verify(command.Context(), export, command.ErrOrStderr())
+	recordCount, problems, err := job.Verify(command.Context(), export, command.ErrOrStderr())
 	if err != nil {
 		return classifyJobError(err, "")
 	}
 	if len(problems) > 0 {
 		return withExitCode(exitNegative, fmt.Errorf("verification failed:\n%w", errors.Join(problems...)))
 	}
-	_, err = fmt.Fprintln(command.OutOrStdout(), export.RecordCount)
+	if len(export.Prefix) > 0 {
+		command.PrintErrln(export.DescribePrefix())
+	}
+	_, err = fmt.Fprintln(command.OutOrStdout(), recordCount)
 	return err
 }

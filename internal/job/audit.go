@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strings"
 	"sync"
 	"time"
 
@@ -84,6 +85,9 @@ func Audit(ctx context.Context, cluster *kvclient.Client, holdsFile io.Reader, o
 		return nil, newInputError("--check-values needs --baseline, which supplies the expected values")
 	}
 	for _, hold := range a.holds.inFileOrder {
+		if options.Baseline != nil && !strings.HasPrefix(hold.position.Key(), string(options.Baseline.Prefix)) {
+			return nil, newInputError("holds: line %d: the baseline cannot cover %q, because %s", hold.lineNumber, hold.position.Key(), options.Baseline.DescribePrefix())
+		}
 		if options.Baseline == nil && hold.isPrefix {
 			return nil, newInputError("holds: line %d: the prefix %q needs --baseline, which says what keys it holds", hold.lineNumber, hold.position.Key())
 		}

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -32,6 +33,11 @@ type ExportOptions struct {
 	Format           archive.Format
 	Workers          int
 	MaxCheckpointAge time.Duration
+	// Prefix selects the keys that start with it.
+	Prefix []byte
+	// Base, which must be complete, makes the export incremental unless it is nil. BaseLink then leads to it.
+	Base     *archive.Export
+	BaseLink archive.BaseLink
 	Process
 }
 
@@ -40,7 +46,7 @@ type exporter struct {
 	// ctx is never cancelled, so that an interrupted export still saves what it has read.
 	ctx       context.Context
 	run       *archive.Run
-	monitor   *continuity.Monitor
+	pass      exportPass
 	startTime time.Time
 	encoders  []archive.Encoder // By Page.Worker.
 	uploads   errgroup.Group
@@ -71,7 +77,12 @@ func Export(ctx context.Context, cluster *kvclient.Client, store blob.Store, opt
 	if err != nil {
 		return result, err
 	}
-	header := archive.Header{Format: options.Format, ClusterID: clusterID, StartTime: time.Now().UTC(), SegmentCount: options.Segment.Count}
+	if err := options.checkBase(clusterID); err != nil {
+		return result, err
+	}
+	header := archive.Header{
+		Format: options.Format, ClusterID: clusterID, StartTime: time.Now().UTC(), SegmentCount: options.Segment.Count, Prefix: options.Prefix, Base: options.BaseLink,
+	}
 	if !options.Segment.IsWhole() {
 		return exportSegment(ctx, cluster, store, header, options)
 	}
@@ -90,7 +101,9 @@ func Export(ctx context.Context, cluster *kvclient.Client, store blob.Store, opt
 	if saved != nil {
 		monitor = monitorExport(ctx, cluster, position.All(), saved)
 	}
-	result.RecordCount, err = writeExportFiles(ctx, cluster, run, monitor, options)
+	pass := newMainPass(monitor, options)
+	pass.catchUp = newCatchUp(cluster, store, options)
+	result.RecordCount, err = writeExportFiles(ctx, cluster, run, pass, options)
 	return result, err
 }
 
@@ -106,6 +119,10 @@ func checkExportHeader(store blob.Store, existing, requested archive.Header, opt
 	switch {
 	case existing.Format != requested.Format:
 		return newInputError("cannot resume the export in %s: it has the format %s, not %s", store, existing.Format, requested.Format)
+	case !bytes.Equal(existing.Prefix, requested.Prefix):
+		return newInputError("cannot resume the export in %s: it has the --prefix %q, not %q", store, existing.Prefix, requested.Prefix)
+	case existing.Base.ManifestSHA256 != requested.Base.ManifestSHA256:
+		return newInputError("cannot resume the export in %s: it was started with another --base (%s)", store, cmp.Or(existing.Base.Location, "none"))
 	case existing.SegmentCount == 0 && requested.SegmentCount != 0:
 		return newInputError("cannot resume the export in %s: it was started without --segment", store)
 	case existing.SegmentCount != requested.SegmentCount:
@@ -116,31 +133,32 @@ func checkExportHeader(store blob.Store, existing, requested archive.Header, opt
 }
 
 // writeExportFiles finishes run, and returns the number of records in all files of its segment.
-func writeExportFiles(ctx context.Context, cluster *kvclient.Client, run *archive.Run, monitor *continuity.Monitor, options ExportOptions) (int64, error) {
-	checkpoint, err := cluster.NewCheckpoint(ctx, kvclient.ScanOptions{})
+func writeExportFiles(ctx context.Context, cluster *kvclient.Client, run *archive.Run, pass exportPass, options ExportOptions) (int64, error) {
+	checkpoint, err := cluster.NewCheckpoint(ctx, kvclient.ScanOptions{Prefix: options.Prefix})
 	if err != nil {
 		return 0, err
 	}
 	checkpoint.Unread = archive.FindMissingIn(run.Files, options.Segment.Interval()).Intervals()
-	meter := startMeter(options.Progress, "export", options.Segment, checkpoint.Unread...)
+	meter := startMeter(options.Progress, pass.name, options.Segment, checkpoint.Unread...)
 	defer meter.Stop()
 
 	workerCount := cmp.Or(options.Workers, kvclient.DefaultWorkers)
 	e := &exporter{
-		ctx: context.WithoutCancel(ctx), run: run, monitor: monitor, startTime: time.Now(),
+		ctx: context.WithoutCancel(ctx), run: run, pass: pass, startTime: time.Now(),
 		encoders: make([]archive.Encoder, workerCount), idle: map[position.Position]*archive.FileWriter{},
 	}
 	e.uploads.SetLimit(workerCount)
 	scan := kvclient.ParallelOptions{
-		ScanOptions: kvclient.ScanOptions{PageBytes: pageSize, SkipCleanValues: options.Format == archive.FormatNative},
+		ScanOptions: kvclient.ScanOptions{Prefix: options.Prefix, Changes: pass.changes, PageBytes: pageSize, SkipCleanValues: options.Format == archive.FormatNative},
 		Workers:     options.Workers, HasLongVisits: true, Checkpoint: checkpoint, Limiter: options.Limiter,
 	}
-	return e.finish(runWithCheckpoints(ctx, func(ctx context.Context) error {
+	scanErr, saveErr := runWithCheckpoints(ctx, func(ctx context.Context) error {
 		return cluster.ScanParallel(ctx, scan, func(_ context.Context, page *kvclient.Page) error {
 			meter.Add(page.Interval.Fraction(), len(page.Records))
 			return e.appendPage(page)
 		})
-	}, e.saveProgress))
+	}, e.saveProgress)
+	return e.finish(ctx, scanErr, saveErr)
 }
 
 // appendPage continues the file that ends where page starts, or starts a new one.
@@ -156,7 +174,7 @@ func (e *exporter) appendPage(page *kvclient.Page) (err error) {
 		}
 		file.IsContinuation = page.IsContinuation
 	}
-	if err := file.Append(&e.encoders[page.Worker], page.Interval.End, page.Records, page.CleanBlocks()); err != nil {
+	if err := file.AppendPage(&e.encoders[page.Worker], page); err != nil {
 		file.Abort()
 		return err
 	}
@@ -212,7 +230,7 @@ func (e *exporter) saveProgress() error {
 	files, uploadErr, isMerging := e.finished, e.uploadErr, e.isMerging
 	e.finished = nil
 	e.mutex.Unlock()
-	e.run.Header.Watermarks = e.monitor.Summarize()
+	e.updateHeader()
 	if err := cmp.Or(e.run.Commit(e.ctx, files), uploadErr); err != nil || isMerging {
 		return err
 	}
@@ -241,8 +259,25 @@ func (e *exporter) mergeRemainingFiles() error {
 	return e.run.Commit(e.ctx, e.finished)
 }
 
+func (e *exporter) updateHeader() {
+	if e.pass.monitor != nil {
+		e.run.Header.Watermarks = e.pass.monitor.Summarize()
+	}
+}
+
+// runCatchUp requires that every file is committed. It keeps the lease of the run meanwhile.
+func (e *exporter) runCatchUp(ctx context.Context) (catchUpErr, saveErr error) {
+	// The files are complete, so a recovery from now on takes nothing from them.
+	e.pass.monitor.Stop()
+	header, files := e.run.Header, slices.Clone(e.run.Files)
+	return runWithCheckpoints(ctx, func(ctx context.Context) (err error) {
+		e.run.CatchUpFiles, err = e.pass.catchUp(ctx, header, files)
+		return err
+	}, func() error { return e.run.Commit(e.ctx, nil) })
+}
+
 // finish ends the run once no page and no save is in progress.
-func (e *exporter) finish(scanErr, saveErr error) (recordCount int64, err error) {
+func (e *exporter) finish(ctx context.Context, scanErr, saveErr error) (recordCount int64, err error) {
 	for _, file := range e.idle {
 		if saveErr != nil {
 			file.Abort()
@@ -251,17 +286,20 @@ func (e *exporter) finish(scanErr, saveErr error) (recordCount int64, err error)
 		}
 	}
 	scanErr = cmp.Or(scanErr, e.uploads.Wait())
-	e.run.Header.Watermarks = e.monitor.Summarize()
+	e.updateHeader()
+	if saveErr == nil && scanErr == nil {
+		saveErr = e.mergeRemainingFiles()
+		if saveErr == nil && e.pass.catchUp != nil {
+			scanErr, saveErr = e.runCatchUp(ctx)
+		}
+	}
 	switch {
 	case saveErr != nil:
 	case scanErr != nil:
 		saveErr = e.run.Release(e.ctx, e.finished)
 	default:
-		saveErr = e.mergeRemainingFiles()
-		if saveErr == nil {
-			_, err = e.run.Finish(e.ctx)
-			return archive.CountRecords(e.run.Files), err
-		}
+		_, err = e.run.Finish(e.ctx)
+		return archive.CountRecords(e.run.Files), err
 	}
 	if errors.Is(saveErr, archive.ErrFenced) {
 		return 0, errors.Join(saveErr, e.run.DiscardFiles(e.ctx))

@@ -26,7 +26,7 @@ func exportSegment(ctx context.Context, cluster *kvclient.Client, store blob.Sto
 	if err == nil {
 		defer run.Close()
 		monitor := monitorExport(ctx, cluster, options.Segment.Interval(), run.Header.Watermarks)
-		result.RecordCount, err = writeExportFiles(ctx, cluster, run, monitor, options)
+		result.RecordCount, err = writeExportFiles(ctx, cluster, run, newMainPass(monitor, options), options)
 		monitor.Stop()
 	}
 	result.WasFinished = errors.Is(err, archive.ErrSegmentFinished)
@@ -38,6 +38,6 @@ func exportSegment(ctx context.Context, cluster *kvclient.Client, store blob.Sto
 		defer monitor.Stop()
 		monitor.MarkUsed(position.All())
 		return monitor.Check(ctx)
-	})
+	}, newCatchUp(cluster, store, options))
 	return result, err
 }

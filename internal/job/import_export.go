@@ -35,6 +35,15 @@ func ImportExport(ctx context.Context, cluster *kvclient.Client, export *archive
 		needed.Add(checkpoint.Scan.Interval)
 	}
 	r := &restorer{options: options, writers: newImportWriters(cluster, options)}
+	if options.AllowPartial {
+		export, err = omitDamagedCatchUp(ctx, export, options)
+		if err != nil {
+			return result, err
+		}
+	}
+	if len(export.Prefix) > 0 {
+		printNotice(options.Progress, "%s", export.DescribePrefix())
+	}
 	r.export, err = omitDamagedFiles(ctx, export, needed, options)
 	if err != nil {
 		return result, err
@@ -81,6 +90,17 @@ func newPartialExportError(cause error) error {
 	return fmt.Errorf("%w; --allow-partial imports the intact files", cause)
 }
 
+// omitDamagedCatchUp keeps a damaged file of the catch-up from hiding the intact records below it.
+func omitDamagedCatchUp(ctx context.Context, export *archive.Export, options ImportOptions) (*archive.Export, error) {
+	intact, damage, err := checkFiles(ctx, options.getWorkerCount(), export.CatchUpFiles, export.CheckFile)
+	for _, err := range damage {
+		printNotice(options.Progress, "%v", err)
+	}
+	subset := *export
+	subset.CatchUpFiles = intact
+	return &subset, err
+}
+
 // omitDamagedFiles checks the files that overlap needed, and returns export without the damaged ones.
 func omitDamagedFiles(ctx context.Context, export *archive.Export, needed *position.Set, options ImportOptions) (*archive.Export, error) {
 	files := slices.DeleteFunc(slices.Clone(export.Files), func(file archive.File) bool { return !needed.Overlaps(file.Interval) })
@@ -88,7 +108,7 @@ func omitDamagedFiles(ctx context.Context, export *archive.Export, needed *posit
 	defer meter.Stop()
 	intact, damage, err := checkFiles(ctx, options.getWorkerCount(), files, func(ctx context.Context, file archive.File) error {
 		defer meter.Add(1/float64(len(files)), int(file.RecordCount))
-		return export.CheckFile(ctx, file)
+		return export.CheckInterval(ctx, file.Interval)
 	})
 	if err != nil {
 		return nil, err

@@ -8,14 +8,15 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/progress"
 )
 
-// Verify decodes every record of export, and returns every problem that it finds. An export
-// without problems has exactly export.RecordCount records, which cover the whole order.
-func Verify(ctx context.Context, export *archive.Export, progressOutput io.Writer) (problems []error, err error) {
+// Verify decodes every record of export and its bases, and returns every problem that it finds. An export
+// without problems has exactly recordCount records, which cover the whole order.
+func Verify(ctx context.Context, export *archive.Export, progressOutput io.Writer) (recordCount int64, problems []error, err error) {
 	if err := export.CheckComplete(); err != nil {
 		problems = append(problems, err)
 	}
@@ -25,7 +26,7 @@ func Verify(ctx context.Context, export *archive.Export, progressOutput io.Write
 	if export.IsFinished() {
 		names, err := export.FindStrayFiles(ctx)
 		if err != nil {
-			return nil, err
+			return 0, nil, err
 		}
 		for _, name := range names {
 			problems = append(problems, fmt.Errorf("the manifest does not list the data file %s", name))
@@ -33,17 +34,19 @@ func Verify(ctx context.Context, export *archive.Export, progressOutput io.Write
 	}
 	meter := progress.Start(progressOutput, "verify", 0)
 	defer meter.Stop()
+	var total atomic.Int64
 	_, damage, err := checkFiles(ctx, runtime.GOMAXPROCS(0), export.Files, func(ctx context.Context, file archive.File) error {
-		defer meter.Add(file.Interval.Fraction(), int(file.RecordCount))
 		cursor := export.NewCursor(file.Interval)
 		defer cursor.Close()
-		for {
+		for count := 0; ; count++ {
 			if row, err := cursor.Next(ctx); row == nil {
+				meter.Add(file.Interval.Fraction(), count)
+				total.Add(int64(count))
 				return err
 			}
 		}
 	})
-	return append(problems, damage...), err
+	return total.Load(), append(problems, damage...), err
 }
 
 // checkFiles returns the files that pass check, and the errors of those that are damaged.

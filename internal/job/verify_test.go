@@ -38,7 +38,7 @@ func TestVerifyFindsDamagedValuesUnderAValidFileChecksum(t *testing.T) {
 
 	export, err := archive.OpenComplete(ctx, location, time.Minute)
 	require.NoError(t, err)
-	problems, err := Verify(ctx, export, nil)
+	_, problems, err := Verify(ctx, export, nil)
 	require.NoError(t, err)
 	require.Len(t, problems, 1)
 	require.ErrorIs(t, problems[0], archive.ErrDamaged)

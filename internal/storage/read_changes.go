@@ -43,7 +43,9 @@ func (v *View) ReadChanges(options PageOptions, changes ChangeOptions) (body *pa
 	options.applyLimits()
 	b := changeBuilder{view: v, options: options, changes: changes, body: page.NewBody(0), deletions: page.Deletions{Proof: page.ProofDeletedKeys}}
 	written, isKnown := changes.ListWritten(v.span.Interval, changes.SinceVersion)
-	if changes.Fallback == page.ProofNone || (!isKnown && changes.MayHaveDeletions(changes.SinceVersion)) {
+	// Versions cost so little that they are sent regardless, which lets their reader check its base.
+	knowsDeletions := isKnown || (changes.Fallback == page.ProofUnchangedKeys && !changes.MayHaveDeletions(changes.SinceVersion))
+	if !knowsDeletions || changes.Fallback == page.ProofNone {
 		b.deletions.Proof = changes.Fallback
 	}
 	if isKnown {

@@ -26,11 +26,26 @@ type Export struct {
 	// ManifestSHA256 is empty if the export is unfinished.
 	ManifestSHA256 string
 	Store          blob.Store
+
+	location string
+	// base is nil unless the export is incremental.
+	base *Export
 }
 
 // Open reads the manifest at location, or else the checkpoints. location may also name the
-// manifest itself.
+// manifest itself. It also opens the bases of an incremental export, which must be complete.
 func Open(ctx context.Context, location string, timeout time.Duration) (*Export, error) {
+	export, err := openLink(ctx, location, timeout)
+	if err != nil {
+		return nil, err
+	}
+	if err := export.openBases(ctx, timeout); err != nil {
+		return nil, err
+	}
+	return export, nil
+}
+
+func openLink(ctx context.Context, location string, timeout time.Duration) (*Export, error) {
 	store, err := openStore(ctx, location, timeout)
 	if err != nil {
 		return nil, err
@@ -42,14 +57,21 @@ func Open(ctx context.Context, location string, timeout time.Duration) (*Export,
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
 		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "no export at %s: %v", store, err)
 	}
+	if err == nil {
+		export.location = trimManifestName(location)
+	}
 	return export, err
 }
 
 func openStore(ctx context.Context, location string, timeout time.Duration) (blob.Store, error) {
+	return blob.Open(ctx, trimManifestName(location), timeout)
+}
+
+func trimManifestName(location string) string {
 	if !blob.IsURL(location) && filepath.Base(location) == ManifestName {
-		location = filepath.Dir(location)
+		return filepath.Dir(location)
 	}
-	return blob.Open(ctx, location, timeout)
+	return location
 }
 
 func readManifest(ctx context.Context, store blob.Store) (*Export, error) {
@@ -113,7 +135,11 @@ func OpenComplete(ctx context.Context, location string, timeout time.Duration) (
 
 // FindFiles returns the files that overlap interval, in position order.
 func (e *Export) FindFiles(interval position.Interval) []File {
-	files := e.Files[sort.Search(len(e.Files), func(i int) bool { return interval.Start.Less(e.Files[i].Interval.End) }):]
+	return findOverlapping(e.Files, interval)
+}
+
+func findOverlapping(files []File, interval position.Interval) []File {
+	files = files[sort.Search(len(files), func(i int) bool { return interval.Start.Less(files[i].Interval.End) }):]
 	return files[:sort.Search(len(files), func(i int) bool { return !files[i].Interval.Overlaps(interval) })]
 }
 
@@ -123,4 +149,9 @@ func (e *Export) FindStrayFiles(ctx context.Context) ([]string, error) {
 	isListed := collectNames(e.Files)
 	names := slices.Sorted(maps.Keys(listing))
 	return slices.DeleteFunc(names, func(name string) bool { return isListed[name] || !dataFileName.MatchString(name) }), err
+}
+
+// DescribePrefix tells a user that e, which has a prefix, is not a full export.
+func (e *Export) DescribePrefix() string {
+	return fmt.Sprintf("%s is not a full export: it holds only the keys with the prefix %q", e.Store, e.Prefix)
 }

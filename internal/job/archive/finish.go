@@ -22,8 +22,9 @@ func (m *Manifest) checkFiles(ctx context.Context, store blob.Store, interval po
 	if err != nil {
 		return nil, err
 	}
-	if index := slices.IndexFunc(m.Files, func(file File) bool { return !file.isIn(listing) }); index >= 0 {
-		return nil, fmt.Errorf("%s/%s was removed or truncated during the export", store, m.Files[index].Name)
+	files := slices.Concat(m.Files, m.CatchUpFiles)
+	if index := slices.IndexFunc(files, func(file File) bool { return !file.isIn(listing) }); index >= 0 {
+		return nil, fmt.Errorf("%s/%s was removed or truncated during the export", store, files[index].Name)
 	}
 	return listing, nil
 }
@@ -36,9 +37,12 @@ func (m *Manifest) write(ctx context.Context, store blob.Store, listing map[stri
 	}
 	// The export is finished whatever happens now: readers ignore checkpoints beside a manifest.
 	_ = store.DiscardStaged(ctx, func(name string) bool {
-		return name == ManifestName || isProgressFile(name)
+		return name == ManifestName || isProgressFile(name) || catchUpPrefix.MatchString(name)
 	})
-	_ = deleteFiles(ctx, store, listing, isProgressFile)
+	isListed := collectNames(m.CatchUpFiles)
+	_ = deleteFiles(ctx, store, listing, func(name string) bool {
+		return isProgressFile(name) || (catchUpPrefix.MatchString(name) && !isListed[name])
+	})
 	return nil
 }
 

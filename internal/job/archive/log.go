@@ -106,7 +106,7 @@ func readCheckpoints(ctx context.Context, store blob.Store, listing map[string]i
 		if entry.IsSnapshot {
 			log.files = log.files[:earlierSegmentFileCount]
 		}
-		entry.FormatVersion = entry.Format.getVersion() // The header becomes the manifest's.
+		entry.FormatVersion = entry.getVersion() // The header becomes the manifest's.
 		log.last, log.lastSequence, log.files = entry, sequences[i], append(log.files, entry.Files...)
 	}
 	finishedSegments, err := readDocuments[Manifest](ctx, store, listSegmentManifests(listing), formatVersion)

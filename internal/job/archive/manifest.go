@@ -5,6 +5,7 @@
 package archive
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"regexp"
@@ -20,13 +21,13 @@ import (
 const (
 	// ManifestName is the file whose presence marks a finished export.
 	ManifestName = "manifest.json"
-	// formatVersion 2 added symbol blocks to native files.
+	// formatVersion 2 added symbol blocks, catch-ups, bases and prefixes.
 	formatVersion = 2
 )
 
 // getVersion returns the oldest version that describes the files that this program writes.
-func (f Format) getVersion() int {
-	if f == FormatNative {
+func (h *Header) getVersion() int {
+	if h.Format == FormatNative || len(h.Prefix) > 0 {
 		return formatVersion
 	}
 	return 1
@@ -62,7 +63,13 @@ type Header struct {
 	SegmentCount int `json:"segment_count,omitempty"`
 	// Watermarks holds what the export has seen of the partitions, so that it notices a rollback.
 	Watermarks *watermark.Set `json:"watermarks,omitempty"`
+	// Prefix is common to all keys that the export has selected.
+	Prefix []byte   `json:"prefix,omitempty"`
+	Base   BaseLink `json:"base,omitzero"`
 }
+
+// IsIncremental reports whether the data files hold only the changes since h.Base.
+func (h *Header) IsIncremental() bool { return h.Base != BaseLink{} }
 
 // Manifest describes a finished export.
 type Manifest struct {
@@ -71,6 +78,8 @@ type Manifest struct {
 	RecordCount int64     `json:"record_count"`
 	// Files is in position order.
 	Files []File `json:"files"`
+	// CatchUpFiles, in position order, hold records that were written after Files read their intervals.
+	CatchUpFiles []File `json:"catch_up_files,omitempty"`
 }
 
 // File describes one data file.
@@ -81,6 +90,8 @@ type File struct {
 	Size        int64             `json:"size"`
 	// Checksum is "xxh128:" and the hexadecimal XXH3-128 of the file.
 	Checksum string `json:"checksum"`
+	// Marks is what the next incremental export starts from.
+	Marks watermark.Marks `json:"watermarks,omitempty"`
 }
 
 // A data file is named after the run that wrote it, so two runs never choose the same name.
@@ -88,7 +99,7 @@ var dataFileName = regexp.MustCompile(`^data-(\d{8,15})-\d{6,}\.(native|jsonl)$`
 
 // IsReservedName reports whether an export can have a file called name.
 func IsReservedName(name string) bool {
-	return name == ManifestName || dataFileName.MatchString(name) || isProgressFile(name)
+	return name == ManifestName || dataFileName.MatchString(name) || isProgressFile(name) || catchUpPrefix.MatchString(name)
 }
 
 func formatDataFileName(run, index int, format Format) string {
@@ -134,13 +145,17 @@ func (m *Manifest) validate(name string) error {
 	if m.FormatVersion < 1 || !m.Format.IsValid() || m.ClusterID == "" || m.StartTime.IsZero() {
 		return newDamageError(name, "format_version, format, cluster_id or start_time is missing or invalid")
 	}
-	sortFiles(m.Files)
-	for i, file := range m.Files {
-		if !dataFileName.MatchString(file.Name) || file.Interval.IsEmpty() {
+	return cmp.Or(validateFiles(name, m.Files), validateFiles(name, m.CatchUpFiles))
+}
+
+func validateFiles(name string, files []File) error {
+	sortFiles(files)
+	for i, file := range files {
+		if !dataFileName.MatchString(trimCatchUpPrefix(file.Name)) || file.Interval.IsEmpty() {
 			return newDamageError(name, "file %q has an invalid name or an empty interval", file.Name)
 		}
-		if i > 0 && m.Files[i-1].Interval.Overlaps(file.Interval) {
-			return newDamageError(name, "the intervals of %s and %s overlap", m.Files[i-1].Name, file.Name)
+		if i > 0 && files[i-1].Interval.Overlaps(file.Interval) {
+			return newDamageError(name, "the intervals of %s and %s overlap", files[i-1].Name, file.Name)
 		}
 	}
 	return nil

@@ -65,9 +65,9 @@ func (e *Export) CheckFile(ctx context.Context, file File) error {
 	return content.Close()
 }
 
-// Cursor reads the records of an interval in position order, one file at a time. It checks the
+// fileCursor is the Cursor of files that hold whole intervals. It opens one at a time. It checks the
 // order, the interval and the record count of each file.
-type Cursor struct {
+type fileCursor struct {
 	export   *Export
 	interval position.Interval
 	// files[0] is being read if content is not nil.
@@ -89,18 +89,15 @@ type rowDecoder interface {
 	getBlock() (data []byte, header *block.Header, rows []page.Row)
 }
 
-// NewCursor returns a cursor over interval, which opens only the files that overlap it.
-func (e *Export) NewCursor(interval position.Interval) *Cursor {
-	cursor := &Cursor{export: e, interval: interval, files: e.FindFiles(interval), decoder: &nativeDecoder{}}
+func (e *Export) newFileCursor(interval position.Interval) *fileCursor {
+	cursor := &fileCursor{export: e, interval: interval, files: e.FindFiles(interval), decoder: &nativeDecoder{}}
 	if e.Format == FormatJSONLines {
 		cursor.decoder = &lineDecoder{}
 	}
 	return cursor
 }
 
-// Next returns the next record, which is valid until the next call, or nil after the last one
-// and with an error.
-func (c *Cursor) Next(ctx context.Context) (*page.Row, error) {
+func (c *fileCursor) Next(ctx context.Context) (*page.Row, error) {
 	row, err := c.nextKey(ctx)
 	if row != nil {
 		err = c.loadValue()
@@ -111,7 +108,7 @@ func (c *Cursor) Next(ctx context.Context) (*page.Row, error) {
 	return row, nil
 }
 
-func (c *Cursor) loadValue() error {
+func (c *fileCursor) loadValue() error {
 	if err := c.decoder.loadValue(); err != nil {
 		return c.export.newFileError(c.files[0], err)
 	}
@@ -129,7 +126,7 @@ type Chunk struct {
 
 // NextChunk is Next, but returns a column block whole if it is inside the interval and has at most
 // maxBlockRecords records.
-func (c *Cursor) NextChunk(ctx context.Context, maxBlockRecords int) (Chunk, error) {
+func (c *fileCursor) NextChunk(ctx context.Context, maxBlockRecords int) (Chunk, error) {
 	first, err := c.nextKey(ctx)
 	if first == nil {
 		return Chunk{}, err
@@ -147,7 +144,7 @@ func (c *Cursor) NextChunk(ctx context.Context, maxBlockRecords int) (Chunk, err
 }
 
 // nextKey is Next without the value.
-func (c *Cursor) nextKey(ctx context.Context) (*page.Row, error) {
+func (c *fileCursor) nextKey(ctx context.Context) (*page.Row, error) {
 	for len(c.files) > 0 {
 		if err := ctx.Err(); err != nil {
 			return nil, err
@@ -169,7 +166,7 @@ func (c *Cursor) nextKey(ctx context.Context) (*page.Row, error) {
 }
 
 // readRow returns the next row of files[0], or nil at its end.
-func (c *Cursor) readRow(ctx context.Context) (row *page.Row, err error) {
+func (c *fileCursor) readRow(ctx context.Context) (row *page.Row, err error) {
 	file := &c.files[0]
 	if c.content == nil {
 		if c.content, err = c.export.openFile(ctx, *file); err != nil {
@@ -199,7 +196,7 @@ func (c *Cursor) readRow(ctx context.Context) (row *page.Row, err error) {
 // isIOError reports an error of a decoder that says nothing about the content.
 func isIOError(err error) bool { return errors.As(err, new(*fs.PathError)) }
 
-func (c *Cursor) checkRow(row *page.Row, file *File) error {
+func (c *fileCursor) checkRow(row *page.Row, file *File) error {
 	c.recordCount++
 	switch {
 	case row.Hash != position.HashKey(row.Key):
@@ -216,7 +213,7 @@ func (c *Cursor) checkRow(row *page.Row, file *File) error {
 }
 
 // Close releases the open file.
-func (c *Cursor) Close() {
+func (c *fileCursor) Close() {
 	if c.content != nil {
 		c.content.Close()
 		c.content = nil
@@ -253,14 +250,16 @@ type nativeDecoder struct {
 	hasValues bool
 }
 
-func (d *nativeDecoder) reset(content io.Reader) error {
+func (d *nativeDecoder) reset(content io.Reader) error { return d.readMagic(content, nativeMagic) }
+
+func (d *nativeDecoder) readMagic(content io.Reader, magic string) error {
 	d.content, d.encoded, d.rows, d.readCount = bufio.NewReaderSize(content, readBufferSize), d.encoded[:0], nil, 0
-	if err := d.extendBlock(len(nativeMagic)); err != nil {
+	if err := d.extendBlock(len(magic)); err != nil {
 		return err
 	}
-	version, isNative := bytes.CutPrefix(d.encoded, []byte(nativeMagic[:len(nativeMagic)-1]))
+	version, isNative := bytes.CutPrefix(d.encoded, []byte(magic[:len(magic)-1]))
 	if !isNative || version[0] == 0 {
-		return fmt.Errorf("starts with %q, expected %q", d.encoded, nativeMagic)
+		return fmt.Errorf("starts with %q, expected %q", d.encoded, magic)
 	}
 	if version[0] > formatVersion {
 		return fmt.Errorf("has format version %d, and this program reads up to version %d", version[0], formatVersion)

@@ -60,10 +60,13 @@ type Run struct {
 	indexes          fileIndexes
 	// continuations holds the names of the committed files with FileWriter.IsContinuation.
 	continuations map[string]bool
+	isCatchUp     bool
 
 	Header Header
 	// Files holds the committed files of all runs, in position order.
 	Files []File
+	// CatchUpFiles is for the manifest that Finish writes.
+	CatchUpFiles []File
 }
 
 // deleteUncommittedFiles spares the files of later runs, in case this one has been taken over.
@@ -91,7 +94,10 @@ func (r *Run) CreateFile(start position.Position) (*FileWriter, error) {
 		return nil, err
 	}
 	file := File{Name: name, Interval: position.Interval{Start: start, End: start}}
-	return &FileWriter{file: file, index: index, format: r.Header.Format, output: output, checksum: xxh3.New(), creationTime: time.Now()}, nil
+	return &FileWriter{
+		file: file, index: index, format: r.Header.Format, output: output, checksum: xxh3.New(), creationTime: time.Now(),
+		isIncremental: r.Header.IsIncremental(), isCatchUp: r.isCatchUp,
+	}, nil
 }
 
 // Commit adds staged files to the export, atomically. After an error the run must end.
@@ -200,7 +206,7 @@ func (r *Run) DiscardFiles(ctx context.Context) error {
 
 // Finish writes the manifest, provided that the committed files cover the run's segment.
 func (r *Run) Finish(ctx context.Context) (*Manifest, error) {
-	manifest := &Manifest{Header: r.Header, EndTime: time.Now().UTC(), RecordCount: CountRecords(r.Files), Files: r.Files}
+	manifest := &Manifest{Header: r.Header, EndTime: time.Now().UTC(), RecordCount: CountRecords(r.Files), Files: r.Files, CatchUpFiles: r.CatchUpFiles}
 	listing, err := manifest.checkFiles(ctx, r.store, r.segment.Interval())
 	if err != nil {
 		return nil, err
@@ -221,9 +227,14 @@ func (r *Run) Close() {
 	}
 }
 
+// busyError refuses a whole export that another run is writing.
+type busyError struct{ error }
+
+func (e busyError) Unwrap() error { return e.error }
+
 func (r *Run) newBusyError() error {
 	if r.segment.IsWhole() {
-		return newRefusal("another export is writing to %s", r.store)
+		return busyError{newRefusal("another export is writing to %s", r.store)}
 	}
 	return newRefusal("another export is writing segment %s to %s", r.segment, r.store)
 }

@@ -21,7 +21,7 @@ import (
 // the interval from its first to its last record. JSON Lines files lose their checksum that way.
 func OpenPartial(ctx context.Context, location string, timeout time.Duration) (*Export, error) {
 	export, err := Open(ctx, location, timeout)
-	if !errors.Is(err, ErrDamaged) && (err != nil || len(export.Files) > 0) {
+	if errors.Is(err, errBrokenChain) || (!errors.Is(err, ErrDamaged) && (err != nil || len(export.Files) > 0)) {
 		return export, err
 	}
 	store, err := openStore(ctx, location, timeout)
@@ -58,7 +58,7 @@ func (e *Export) describeFile(ctx context.Context, name string) (File, error) {
 	}
 	defer content.Close()
 	file, checksum := File{Name: name, Interval: position.All()}, xxh3.New()
-	cursor := e.NewCursor(position.All())
+	cursor := e.newFileCursor(position.All())
 	err = cursor.decoder.reset(io.TeeReader(content, checksum))
 	for err == nil && ctx.Err() == nil {
 		row, nextErr := cursor.decoder.next()

@@ -69,7 +69,7 @@ func JoinSegmented(ctx context.Context, store blob.Store, header Header, checkHe
 	if isFinished {
 		return nil, newFinishedError(store)
 	}
-	plan.FormatVersion = plan.Format.getVersion()
+	plan.FormatVersion = plan.getVersion()
 	return &Segmented{store: store, header: plan.Header}, err
 }
 
@@ -126,7 +126,8 @@ func (s *Segmented) checkMember(name string, header Header) error {
 // Finish writes the manifest if every segment is finished and checkWatermarks accepts what they have
 // seen. It returns the number of unfinished segments. Any number of processes may call it at once:
 // each writes its own segment's manifest first, so the last of them sees all.
-func (s *Segmented) Finish(ctx context.Context, checkWatermarks func(*watermark.Set) error) (unfinishedCount int, err error) {
+// While another process runs the catch-up, that counts as one unfinished segment.
+func (s *Segmented) Finish(ctx context.Context, checkWatermarks func(*watermark.Set) error, catchUp CatchUpFunc) (unfinishedCount int, err error) {
 	listing, err := s.store.ListPrefix(ctx, segmentManifestPrefix)
 	if err != nil {
 		return 0, err
@@ -134,7 +135,10 @@ func (s *Segmented) Finish(ctx context.Context, checkWatermarks func(*watermark.
 	names := listSegmentManifests(listing)
 	unfinishedCount = max(s.header.SegmentCount-len(names), 0)
 	if unfinishedCount == 0 {
-		err = s.writeManifest(ctx, names, checkWatermarks)
+		err = s.writeManifest(ctx, names, checkWatermarks, catchUp)
+	}
+	if errors.As(err, new(busyError)) || errors.Is(err, ErrFenced) {
+		unfinishedCount, err = 1, nil
 	}
 	// Another process may have written the manifest, and deleted what this one was reading.
 	isFinished, listErr := hasFile(ctx, s.store, ManifestName)
@@ -144,7 +148,7 @@ func (s *Segmented) Finish(ctx context.Context, checkWatermarks func(*watermark.
 	return unfinishedCount, errors.Join(err, listErr)
 }
 
-func (s *Segmented) writeManifest(ctx context.Context, names []string, checkWatermarks func(*watermark.Set) error) error {
+func (s *Segmented) writeManifest(ctx context.Context, names []string, checkWatermarks func(*watermark.Set) error, catchUp CatchUpFunc) error {
 	parts, err := readDocuments[Manifest](ctx, s.store, names, formatVersion)
 	if err != nil {
 		return err
@@ -161,11 +165,18 @@ func (s *Segmented) writeManifest(ctx context.Context, names []string, checkWate
 		}
 	}
 	manifest.RecordCount, manifest.Watermarks = CountRecords(manifest.Files), new(watermarks.Summarize())
-	listing, err := manifest.checkFiles(ctx, s.store, position.All())
+	if err := checkWatermarks(watermarks); err != nil {
+		return err
+	}
+	manifest.CatchUpFiles, err = catchUp(ctx, s.header, manifest.Files)
 	if err != nil {
 		return err
 	}
-	if err := checkWatermarks(watermarks); err != nil {
+	if len(manifest.CatchUpFiles) > 0 {
+		manifest.EndTime = time.Now().UTC()
+	}
+	listing, err := manifest.checkFiles(ctx, s.store, position.All())
+	if err != nil {
 		return err
 	}
 	return manifest.write(ctx, s.store, listing)

@@ -31,7 +31,7 @@ func newOwner() owner {
 }
 
 func newRun(store blob.Store, header Header) *Run {
-	header.FormatVersion = header.Format.getVersion()
+	header.FormatVersion = header.getVersion()
 	return &Run{store: store, Header: header, continuations: map[string]bool{}, owner: newOwner()}
 }
 

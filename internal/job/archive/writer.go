@@ -12,6 +12,8 @@ import (
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/encoding/symbols"
 	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
 )
 
@@ -35,6 +37,9 @@ type FileWriter struct {
 	creationTime time.Time
 	// table is the symbol table that a reader has at the end of the file, or nil.
 	table *symbols.Table
+	// Either of these makes it a change file.
+	isIncremental, isCatchUp bool
+	marks                    watermark.Collector
 }
 
 // Encoder holds the buffers of FileWriter.Append, so that memory follows the number of workers
@@ -50,14 +55,39 @@ func (w *FileWriter) Size() int64 { return w.file.Size }
 // Age returns the time since the file was created.
 func (w *FileWriter) Age() time.Duration { return time.Since(w.creationTime) }
 
-// Append extends the file's interval to end, with the records up to there. A native file stores
+// Append extends the file's interval to end, with all records up to there. A native file stores
 // cleanBlocks as they are, in place of their records. After an error, the caller must Abort.
 func (w *FileWriter) Append(encoder *Encoder, end position.Position, records []page.Record, cleanBlocks []page.CleanBlock) error {
-	// MinLZ encodes three times as fast as the Go zstd encoder; see journal/export-format.md.
-	encoder.blocks.Codec, encoder.buffer = block.CodecMinLZ, encoder.buffer[:0]
-	if w.format == FormatNative && w.file.Size == 0 {
-		encoder.buffer = append(encoder.buffer, nativeMagic...)
+	return w.appendSection(encoder, &section{end: end, recordCount: uint64(len(records))}, records, cleanBlocks)
+}
+
+// AppendPage is Append for a page of a cluster, which is a change page only if the file is a change file.
+func (w *FileWriter) AppendPage(encoder *Encoder, p *kvclient.Page) error {
+	header := section{end: p.Interval.End, recordCount: uint64(len(p.Records)), Deletions: p.Deletions}
+	if w.isCatchUp {
+		header.Deletions = page.Deletions{Proof: page.ProofNone} // Not even a complete page deletes.
+	} else {
+		w.marks.Add(p.Interval, p.Watermark)
 	}
+	return w.appendSection(encoder, &header, p.Records, p.CleanBlocks())
+}
+
+func (w *FileWriter) appendHeaders(dst []byte, header *section) []byte {
+	isChangeFile := w.isIncremental || w.isCatchUp
+	switch {
+	case isChangeFile && w.file.Size == 0:
+		return header.appendEncoded(append(dst, changeMagic...))
+	case isChangeFile:
+		return header.appendEncoded(dst)
+	case w.format == FormatNative && w.file.Size == 0:
+		return append(dst, nativeMagic...)
+	}
+	return dst
+}
+
+func (w *FileWriter) appendSection(encoder *Encoder, header *section, records []page.Record, cleanBlocks []page.CleanBlock) error {
+	// MinLZ encodes three times as fast as the Go zstd encoder; see journal/export-format.md.
+	encoder.blocks.Codec, encoder.buffer = block.CodecMinLZ, w.appendHeaders(encoder.buffer[:0], header)
 	for index := 0; index < len(records); {
 		switch record := &records[index]; {
 		case w.format == FormatJSONLines:
@@ -81,7 +111,7 @@ func (w *FileWriter) Append(encoder *Encoder, end position.Position, records []p
 		}
 	}
 	encoder.finishBlock()
-	w.file.Interval.End = end
+	w.file.Interval.End = header.end
 	w.file.RecordCount += int64(len(records))
 	return w.flush(encoder)
 }
@@ -120,7 +150,7 @@ func (w *FileWriter) flush(encoder *Encoder) error {
 
 // Finish stages the file. It belongs to the export only after Run.Commit.
 func (w *FileWriter) Finish(ctx context.Context) (StagedFile, error) {
-	w.file.Checksum = formatChecksum(w.checksum)
+	w.file.Checksum, w.file.Marks = formatChecksum(w.checksum), w.marks.ListMarks()
 	stagingID, err := w.output.Stage(ctx)
 	return StagedFile{File: w.file, StagingID: stagingID, index: w.index, isContinuation: w.IsContinuation}, err
 }

@@ -42,6 +42,18 @@ func (m Marks) Find(p position.Position) Mark {
 	}
 }
 
+// HasReached reports whether the holder of m has every write that w reflects.
+func (m Marks) HasReached(w Watermark) bool {
+	for rest := w.Interval; !rest.IsEmpty(); {
+		mark := m.Find(rest.Start)
+		if mark.Version == 0 || mark != w.ToMark(mark.Interval) {
+			return false
+		}
+		rest.Start = mark.Interval.End
+	}
+	return true
+}
+
 // Replace returns the marks of newer, and those of m where newer has none.
 func (m Marks) Replace(newer Marks) Marks {
 	var result Marks
