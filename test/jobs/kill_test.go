@@ -89,7 +89,7 @@ func exportWithKills(t *testing.T, source *testCluster, stable recordMap, locati
 	assert.Subset(t, export.Files, committed, "a resume keeps the committed files")
 	listing, err := export.Store.List(t.Context())
 	require.NoError(t, err)
-	assert.Len(t, listing, len(export.Files)+1, "only the manifest and its files remain")
+	assert.Len(t, listing, len(export.Files)+len(export.CatchUpFiles)+1, "only the manifest and its files remain")
 	records := readExport(t, export, export.Files)
 	assertSameRecords(t, stable, splitChurn(t, records))
 	assert.Equal(t, fmt.Sprintln(len(records)), source.run(t, 0, "verify", location).stdout)
