@@ -129,6 +129,7 @@ func (e *exchange[Response]) run(ctx context.Context) (response Response, err er
 				result.err = e.client.recoveries.checkReply(e.watermark)
 			}
 			if result.err == nil {
+				e.observeLeader(attempt)
 				return result.response, nil
 			}
 			delay, err = e.handleFailure(attempt, result.err)
@@ -251,6 +252,15 @@ func (e *exchange[Response]) finishAttempt(result attemptResult[Response]) pendi
 		e.client.startProbe(attempt.target.NodeID)
 	}
 	return attempt
+}
+
+// observeLeader follows a success. Only a leader applies a write, so a node other than the hinted
+// leader has led in a later term. No redirect or directory may say so.
+func (e *exchange[Response]) observeLeader(attempt pendingAttempt) {
+	route, nodeID := attempt.route, attempt.target.NodeID
+	if e.kind == kindWrite && route.LeaderNodeId != 0 && route.LeaderNodeId != nodeID {
+		e.client.mergeRoutes([]*pb.Route{{Partition: route.Partition, LeaderNodeId: nodeID, Term: route.Term + 1}})
+	}
 }
 
 // handleFailure returns the delay until the next attempt, or the error that ends the exchange.

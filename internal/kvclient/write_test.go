@@ -299,3 +299,26 @@ func TestPartitionsWithDifferentClocksEachCostOneRenewal(t *testing.T) {
 		require.LessOrEqual(t, c.Stats().Requests, uint64(2*partitionCount))
 	})
 }
+
+// The former leader is cut off from its peers. It answers probes, and its directory stays stale.
+func TestSuccessfulWriteRevealsTheNewLeader(t *testing.T) {
+	for _, leaderID := range []uint64{2, 3} {
+		runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+			var heldCount atomic.Int32
+			interceptAll(m, func(ctx context.Context, nodeID uint64, _ *pb.WriteRequest) error {
+				if nodeID != 1 {
+					return nil
+				}
+				heldCount.Add(1)
+				return sleep(ctx, time.Hour)
+			})
+			c := m.newClient(t)
+			m.electLeader(position.Start(), leaderID)
+			for range 5 {
+				_, err := c.Put(t.Context(), testKey, testValue)
+				require.NoError(t, err)
+			}
+			require.EqualValues(t, 1, heldCount.Load())
+		})
+	}
+}
