@@ -36,7 +36,7 @@ func (e *Engine) EstimateSize(span Span) (size int64, err error) {
 }
 
 // estimatePart extrapolates from the index or from the last measurement. It measures again only
-// after writes of half the size, so that its cost is proportional to the writes.
+// after writes of half the size, or all of a large one, so that its cost is proportional to the writes.
 func (v *View) estimatePart(s *segment, interval position.Interval) (int64, error) {
 	changedBytes, addedBytes := s.sumDeltaBytes()
 	s.measurementMutex.Lock()
@@ -49,13 +49,14 @@ func (v *View) estimatePart(s *segment, interval position.Interval) (int64, erro
 		}
 	}
 	share, newBytes := s.computeShare(interval), changedBytes-last.changedBytes
+	maxNewBytes := last.size / 2
 	if blockCount := last.size / v.reader.sizes.Block; blockCount >= minIndexedBlocks || (blockCount >= minWholeFileBlocks && interval == s.span.Interval) {
 		// A large part is costly to measure, so only its share of the segment's writes counts. The
 		// floor covers a tag, which takes writes but has no share of the hashes.
-		isKnown, newBytes = true, int64(float64(newBytes)*max(share, minWriteShare))
+		isKnown, newBytes, maxNewBytes = true, int64(float64(newBytes)*max(share, minWriteShare)), last.size
 	}
-	if isKnown && newBytes <= last.size/2 {
-		return max(0, last.size+int64(float64(addedBytes-last.addedBytes)*share)), nil
+	if isKnown && newBytes <= maxNewBytes {
+		return max(0, last.size+min(int64(float64(addedBytes-last.addedBytes)*share), last.size/2)), nil
 	}
 	size, err := v.measureSize(interval)
 	if err != nil {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/internal/storage/compaction"
@@ -17,6 +18,10 @@ const (
 	// The maintainer flushes, so that it can remove retired files, at this age or 1/retiredSizeDivisor of all files.
 	maxRetiredAge      = 30 * time.Second
 	retiredSizeDivisor = 48
+	// Under heavy writes, the files may also reach the writes of this time, so that few flushes are early.
+	retiredWriteSeconds = 10
+	// stopEpochAge is never reached, so late rewrites slow writes and never stop them.
+	stopEpochAge = compaction.MaxEpochAge + 4
 )
 
 // maintainer measures the store, carries out the decisions of the compaction policy, and reclaims
@@ -95,7 +100,7 @@ func (m *maintainer) maintainEpochs() error {
 		m.droppedEpochLimit, err = limit, m.table.flushAndReleaseFiles()
 	}
 	policy, _ := m.computePolicy()
-	m.deltas.Backlog.SetRewriteLag(policy.ComputeRewriteLag())
+	m.deltas.Backlog.SetRewriteLevel(admission.ScaleBacklog(float64(policy.ComputeRewriteLag()), compaction.SlowEpochAge, stopEpochAge))
 	committedBytes := m.deltas.Backlog.GetCommittedBytes()
 	isSealed := m.table.findMinEpoch((*segment).getActiveEpoch) < deltastore.Epoch(m.purger.schedule.Sealed.Epoch)
 	isDue := isSealed || policy.IsEpochFull(committedBytes-m.epochStartBytes, time.Since(m.epochStartTime))
@@ -109,7 +114,7 @@ func (m *maintainer) maintainEpochs() error {
 // freeFiles removes the tables and block files that hold nothing in use.
 func (m *maintainer) freeFiles() error {
 	err := m.purger.eraseExpiredEpochs(m.droppedEpochLimit)
-	maxRetiredBytes := max(m.table.sumFileSizes()/retiredSizeDivisor, m.sizes.Memtable)
+	maxRetiredBytes := max(m.table.sumFileSizes()/retiredSizeDivisor, int64(m.writeRate*retiredWriteSeconds), m.sizes.Memtable)
 	if m.space.IsLow() {
 		maxRetiredBytes = 0
 	}

@@ -1,7 +1,9 @@
 package compaction
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"time"
 )
 
@@ -29,10 +31,11 @@ const (
 	minEpochsPerCycle, maxEpochsPerCycle = 6, 12
 	// MinEpochMemtables overrides them in a small store, because the end of an epoch costs a flush.
 	MinEpochMemtables = 2
-	// A segment with a delta that is DueEpochAge epochs old is due for a rewrite. At MaxEpochAge,
-	// the current epoch continues until that has happened.
-	DueEpochAge = 16
-	MaxEpochAge = 24
+	// A segment with a delta that is DueEpochAge epochs old is due for a rewrite. A later rewrite costs less
+	// for each row, so writes are slowed only from SlowEpochAge. At MaxEpochAge, the current epoch continues.
+	DueEpochAge  = 16
+	SlowEpochAge = 36
+	MaxEpochAge  = 48
 	// maxEpochDuration bounds the time for which the rows that rewrites have merged stay in Pebble.
 	maxEpochDuration = 2 * time.Hour
 )
@@ -84,8 +87,7 @@ type Policy struct {
 	oldestEpoch uint64
 	// staleShare is the size of a cycle over that of the files.
 	staleShare float64
-	// dueShare is the share of its file at which writes make a segment due.
-	dueShare float64
+	fileBytes  int64
 	// epochBytes is the size of the commits that end an epoch.
 	epochBytes int64
 	// A segment with a delta older than minEpoch is due.
@@ -98,9 +100,9 @@ func IsIdle(writeRate float64) bool { return writeRate < idleWriteRate }
 // NewPolicy derives the thresholds from the write rate and the size of the store.
 func NewPolicy(state State) *Policy {
 	p := &Policy{state: state, oldestEpoch: state.CurrentEpoch, staleShare: idleStaleShare}
-	var fileBytes, staleBytes, oldestEpochUserBytes int64
+	var oldestEpochUserBytes int64
 	for _, s := range state.Segments {
-		fileBytes, staleBytes, p.oldestEpoch = fileBytes+s.FileBytes, staleBytes+s.StaleBytes, min(p.oldestEpoch, s.OldestEpoch)
+		p.fileBytes, p.oldestEpoch = p.fileBytes+s.FileBytes, min(p.oldestEpoch, s.OldestEpoch)
 	}
 	for _, s := range state.Segments {
 		if s.OldestEpoch == p.oldestEpoch {
@@ -108,19 +110,13 @@ func NewPolicy(state State) *Policy {
 		}
 	}
 	if !IsIdle(state.WriteRate) {
-		maxShare := max(maxLargeStaleShare, float64(maxEpochsPerCycle*epochMemtables*state.Sizes.Memtable)/float64(fileBytes+1))
+		maxShare := max(maxLargeStaleShare, float64(maxEpochsPerCycle*epochMemtables*state.Sizes.Memtable)/float64(p.fileBytes+1))
 		p.staleShare = min(max(state.WriteRate/RewriteBudget, minStaleShare), maxShare, maxStaleShare)
 	}
 	if state.Space.IsLow() {
 		p.staleShare = min(p.staleShare, minStaleShare)
 	}
-	cycleBytes := int64(p.staleShare * float64(fileBytes))
-	// Uniform writes would make all segments due together. Holding the mean at half of staleShare spreads
-	// the segments evenly over the cycle, so that rewrites run at a constant rate.
-	p.dueShare = p.staleShare
-	if staleBytes > cycleBytes/2+int64(p.staleShare*float64(state.Sizes.Segment)/2) {
-		p.dueShare /= 2
-	}
+	cycleBytes := int64(p.staleShare * float64(p.fileBytes))
 	p.epochBytes = max(min(epochMemtables*state.Sizes.Memtable, cycleBytes/minEpochsPerCycle), cycleBytes/maxEpochsPerCycle, state.MinEpochBytes)
 	p.minEpoch = state.CurrentEpoch - min(state.CurrentEpoch, DueEpochAge-1)
 	// A few small segments must not keep a whole epoch on disk.
@@ -144,24 +140,57 @@ func (p *Policy) IsEpochFull(committedBytes int64, duration time.Duration) bool 
 // CanEndEpoch reports whether every segment has room for one more delta.
 func (p *Policy) CanEndEpoch() bool { return p.state.CurrentEpoch-p.oldestEpoch < MaxEpochAge }
 
-// ComputeRewriteLag returns 0 while rewrites keep up with the epochs, and 1 once they prevent the next.
-func (p *Policy) ComputeRewriteLag() float64 {
-	return min(max(float64(p.state.CurrentEpoch-p.oldestEpoch)-maxEpochsPerCycle, 0)/(MaxEpochAge-maxEpochsPerCycle), 1)
+// ComputeRewriteLag returns the age in epochs of the oldest delta that a rewrite can be expected to merge.
+func (p *Policy) ComputeRewriteLag() (age uint64) {
+	for i := range p.state.Segments {
+		if s := &p.state.Segments[i]; s.HasSealedDeltas && s.RetryTime.IsZero() {
+			age = max(age, p.state.CurrentEpoch-s.OldestEpoch)
+		}
+	}
+	return min(age, MaxEpochAge)
 }
 
 // PickSegment returns the index of the segment that is furthest past its threshold.
 func (p *Policy) PickSegment() (index int, isFound bool) {
-	maxPriority := 1.0
+	maxPriority, dueProgress := 1.0, p.computeDueProgress()
 	for i := range p.state.Segments {
-		if priority := p.computePriority(&p.state.Segments[i]); priority >= maxPriority {
+		if priority := p.computePriority(&p.state.Segments[i], dueProgress); priority >= maxPriority {
 			index, isFound, maxPriority = i, true, priority
 		}
 	}
 	return index, isFound
 }
 
+// computeProgress returns the part of its cycle that s has completed. The floor keeps a small segment
+// from being rewritten after every few writes.
+func (p *Policy) computeProgress(s *Segment) float64 {
+	return float64(s.StaleBytes) / (p.staleShare * max(float64(s.FileBytes), p.staleShare*float64(p.state.Sizes.Segment)))
+}
+
+// computeDueProgress returns the progress at which a segment is due. Uniform writes would make all segments
+// due together, so rewrites start early if a nearly constant rate would reach some segment too late.
+func (p *Policy) computeDueProgress() float64 {
+	const earlyProgress = 0.25
+	type candidate struct{ progress, fileShare float64 }
+	candidates := make([]candidate, 0, len(p.state.Segments))
+	for i := range p.state.Segments {
+		if s := &p.state.Segments[i]; p.computeProgress(s) >= earlyProgress && !p.state.Now.Before(s.RetryTime) {
+			candidates = append(candidates, candidate{p.computeProgress(s), float64(s.FileBytes) / float64(p.fileBytes+1)})
+		}
+	}
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.progress, a.progress) })
+	var precedingShare float64
+	for _, c := range candidates {
+		if c.progress+(1-earlyProgress)*precedingShare >= 1 {
+			return earlyProgress
+		}
+		precedingShare += c.fileShare
+	}
+	return 1
+}
+
 // computePriority returns at least 1 if s is due for a rewrite.
-func (p *Policy) computePriority(s *Segment) float64 {
+func (p *Policy) computePriority(s *Segment, dueProgress float64) float64 {
 	state := &p.state
 	if (s.StaleBytes == 0 && !s.IsFrozen) || state.Now.Before(s.RetryTime) {
 		return 0
@@ -176,11 +205,10 @@ func (p *Policy) computePriority(s *Segment) float64 {
 	} else if s.OldestEpoch < state.Expired.Epoch || (s.IsCut && s.FileNumber <= state.Expired.FileNumber) {
 		agePriority = 1
 	}
-	// The floors keep small segments from being rewritten after every few writes.
 	if s.StaleBytes < state.Sizes.MinRewrite {
 		return agePriority
 	}
-	writePriority := float64(s.StaleBytes) / (p.dueShare * max(float64(s.FileBytes), p.staleShare*float64(state.Sizes.Segment)))
+	writePriority := p.computeProgress(s) / dueProgress
 	scanPriority := float64(s.ScannedBytes) / (RewriteCostRatio * float64(s.FileBytes+s.StaleBytes))
 	return max(agePriority, writePriority, scanPriority)
 }

@@ -57,3 +57,32 @@ func TestWindowExpiresWhenTheClockGoesBack(t *testing.T) {
 	require.Equal(t, PurgeMark{Epoch: 1}, schedule.Expired)
 	require.False(t, schedule.IsSealDue(earlier, time.Hour))
 }
+
+func TestUniformWritesCauseRewritesAtAConstantRate(t *testing.T) {
+	const segmentCount, fileBytes, bytesPerStep = 100, 1_600_000, 1000
+	state := State{
+		Now: testTime, Sizes: Sizes{Segment: fileBytes, Memtable: 1}, Space: NewDiskSpace(0, 0), WriteRate: RewriteBudget * minStaleShare,
+		Segments: slices.Repeat([]Segment{{FileNumber: 1, FileBytes: fileBytes}}, segmentCount),
+	}
+	// One step is the writes that one rewrite merges at minStaleShare.
+	const stepCount = 10 * segmentCount
+	totalCount := 0
+	for range stepCount {
+		for i := range state.Segments {
+			state.Segments[i].StaleBytes += bytesPerStep
+		}
+		rewriteCount := 0
+		for index, isDue := NewPolicy(state).PickSegment(); isDue; index, isDue = NewPolicy(state).PickSegment() {
+			state.Segments[index].StaleBytes = 0
+			rewriteCount++
+		}
+		require.LessOrEqual(t, rewriteCount, 3)
+		totalCount += rewriteCount
+	}
+	require.InEpsilon(t, stepCount, totalCount, 0.1)
+}
+
+func TestFailingRewriteCausesNoLag(t *testing.T) {
+	state := State{CurrentEpoch: 40, Segments: []Segment{{HasSealedDeltas: true, RetryTime: testTime}, {HasSealedDeltas: true, OldestEpoch: 10}}}
+	require.EqualValues(t, 30, NewPolicy(state).ComputeRewriteLag())
+}

@@ -32,13 +32,8 @@ type Backlog struct {
 	rewriteLevel atomic.Uint64
 }
 
-// SetRewriteLag records how far rewrites are behind, from 0 to 1. That only raises their share of the
-// CPU: a late rewrite merges more rows for the same cost, and one that fails must not stop writes or repair.
-func (b *Backlog) SetRewriteLag(lag float64) {
-	var level admission.Backlog
-	if lag > 0 {
-		level = admission.BacklogRaisesWeight + admission.Backlog(lag)*(admission.BacklogSlowsRepair-admission.BacklogRaisesWeight)*0.99
-	}
+// SetRewriteLevel records how far rewrites are behind.
+func (b *Backlog) SetRewriteLevel(level admission.Backlog) {
 	b.rewriteLevel.Store(math.Float64bits(float64(level)))
 }
 
