@@ -150,6 +150,5 @@ on fresh data. Servers measured at most 20 ms in 89% of the minutes. The writer 
 
 - **In that overload the RSS exceeded `--memory`.** In the last run one node held 191 MiB of memtables of 5.3 MiB each. The likely holders are views of size estimates and splits, which pin flushed
   memtables while they wait for turns; the runs made over two splits a second. A node now searches for at most two medians at a time. In one pair of runs side by side, the peak was 386 MiB without that bound and 349 MiB with it.
-- Uniform writes make all segments due together, so rewrites come in waves.
 - An epoch of a much larger node is many flushes, and is compacted level-wise within itself. By calculation, 200 GB with memtables of 64 MiB cost about 6 table bytes a byte.
 - A point read checks a filter for each delta of its segment. That cost was not measured by itself.

@@ -60,3 +60,10 @@ Three nodes on tmpfs mounts, filled with incompressible values at full speed unt
 
 The ballast is several files of 4 MiB, released one at a time by the write that needs them. Released at a threshold, it
 would go to whatever is filling the disk. It grows with the bytes written, so that 1,000 idle nodes on one machine take 4 GiB and not 128.
+
+## A node that could not reopen
+
+Once, a node on a full disk failed for a minute to write its manifest. That did not recur in 72 runs, so both causes are from reading, and each has a test of its own:
+
+- Pebble writes a new manifest before it removes unused files, and a failed store removes none. The tables of a failed flush could so keep the last space for good. A start now removes them first.
+- The ballast was an eighth of the reserve, and the unflushed writes that a restart replays can be over a quarter. It is now a third, and grows without waiting a tick for each file.

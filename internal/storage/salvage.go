@@ -144,7 +144,8 @@ type rowMerger struct {
 func (m *rowMerger) addRow(row *block.Row) {
 	const maxBatchSize = 1 << 20
 	version, err := m.batch.GetVersion(KeyspaceData, row.Hash, row.Key)
-	if row.Version == 0 || row.Version > version {
+	// A deletion marker has no version, and may be older than the record.
+	if row.Version > version {
 		m.batch.addRow(KeyspaceData, row.Hash, bytes.Clone(row.Key), bytes.Clone(row.Value), row.Version)
 	}
 	if err == nil && m.batch.Size() >= maxBatchSize {

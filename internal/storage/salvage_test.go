@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/storage/deltastore"
 	"github.com/telwick/telwick/position"
 )
 
@@ -105,4 +107,19 @@ func salvageWithout(t *testing.T, fs vfs.FS, lostPatterns []string) *Engine {
 	})
 	require.NoError(t, err)
 	return engine
+}
+
+func TestSalvageWithoutSegmentTableKeepsARecordThatFollowedItsDeletion(t *testing.T) {
+	fs := vfs.NewMem()
+	engine, err := openParts(buildTestOptions(fs), deltastore.Open)
+	require.NoError(t, err)
+	expected, batch := model{}, engine.NewBatch()
+	expected.delete(batch, salvagedPosition)
+	require.NoError(t, errors.Join(batch.Commit(), engine.compactor.startEpoch()))
+	expected.put(batch, salvagedPosition, []byte("value"), 2)
+	require.NoError(t, errors.Join(batch.Commit(), engine.Rewrite(allData), engine.Flush(), engine.Close()))
+
+	salvaged := salvageWithout(t, fs, []string{"MANIFEST-*", "TABLES"})
+	defer salvaged.Close()
+	requireContents(t, salvaged, expected)
 }

@@ -1,0 +1,38 @@
+# Rewriting with symbol blocks
+
+## Problem
+
+[Epochs](delta-compaction.md) assumed that a rewrite costs 4.8 µs a record, and let the deltas reach half of the files. With symbol blocks a rewrite copies records, at under 1 µs.
+Files also became smaller while deltas stayed uncompressed, so the disk space under heavy writes rose to 3.4 times that of loaded data. Large nodes still failed after 30 minutes of overload.
+
+## Smaller, compressed deltas
+
+`BenchmarkSteadyState` at a scale of 8 on two cores and a real disk, with 20,000 writes/s and 10 scanned records a write. One run each.
+
+| Version | Peak disk over loaded | Table bytes a byte | Page, µs a record | CPU a write, µs | Time stalled |
+| --- | --- | --- | --- | --- | --- |
+| Before (`e9110ff`) | 3.38 | 2.95 | 2.84 | 59.2 | 10.8% |
+| Earlier rewrites, each epoch compacted once | 1.75 | 2.62 | 1.78 | 59.5 | 0.3% |
+| **Also MinLZ in that compaction** (kept) | 1.43 | 1.80 | 1.92 | 61.5 | 0.2% |
+
+The CPU did not fall, as I had expected. The first row had not finished a cycle of rewrites, and at this scale the choice of a symbol table, which has a fixed cost for each
+file, is 40% of a rewrite. Compression leaves 0.6 of the bytes for about 2 µs a write. Flushed tables stay uncompressed, because they last for only one epoch.
+
+The largest remaining cost is encoding delta rows with symbols, in pages and in rewrites: a fifth of the profile. Storing them encoded would tie each row to one table, and was not tried.
+
+At a night's rate, `--profile production --jobs 0 --age-share 0 --duration 150s` covers over two cycles. At `21e10e6` the space was 1.10 times that of loaded data, and at most 1.17.
+
+## A constant rate
+
+Uniform writes make all segments due together. The first version held the mean of the deltas at half of the threshold. A model of 100 segments showed that this still
+leaves 32 due in one step of the first cycle. The policy now sorts the segments, and starts early if a constant rate would reach any of them too late; the model then has at most 3.
+
+## Overload
+
+Four 2-core machines with 16 GB of records each, `--memory 2GiB` and 4 jobs, at `4ffb6d6`. At 6,000 writes/s a node, the rate held for 7 minutes and then fell to between a fifth and two thirds.
+
+The records had been loaded as column blocks, so the first cycle encoded all of them, at about ten times the cost of a later one. The node with the most stolen CPU time reached the limit of 24 epochs.
+Its current epoch then grew to 2.7 GB and was compacted again after every 12 flushes, which took the CPU from the rewrites that would have ended it. Size estimates took another 65 s.
+
+A late rewrite is cheaper for each row, and an overlong epoch is not. So a segment may now have 48 epochs, and writes slow down gradually from 36. A segment whose rewrite has failed does
+not count. A large part is measured again only after writes of its whole size.
