@@ -36,3 +36,13 @@ Its current epoch then grew to 2.7 GB and was compacted again after every 12 flu
 
 A late rewrite is cheaper for each row, and an overlong epoch is not. So a segment may now have 48 epochs, and writes slow down gradually from 36. A segment whose rewrite has failed does
 not count. A large part is measured again only after writes of its whole size.
+
+Three one-core servers reproduce the collapse in 210 s: `--profile paced --nodes 3 --cores-per-node 1 --tls --keys 3000000 --server-argument=--memory=256MiB --memory-limit 640MiB --jobs 4
+--workers-per-job 4 --scan-duration 120s --partial-passes --zipf 0 --duration 210s --closed-loop-writers 256 --settle-timeout 1s`. One pair of runs, side by side:
+
+| Version | Writes/s | In the worst 15 s | Write p99; longest, ms |
+| --- | --- | --- | --- |
+| 24 epochs (`371fde4`) | 19,100 | 7,000 | 144; 2,572 |
+| **48 epochs, slowed from 36, fewer early flushes and estimates** (kept) | 21,200 | 17,000 | 46; 418 |
+
+The peak RSS was 265 and 260 MiB, which exceeds `--memory`.
