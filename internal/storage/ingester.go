@@ -95,6 +95,7 @@ func (i *ingester) canIngest(run *Run) bool {
 
 func (i *ingester) writeFile(memory *runMemory, run *Run) (*blockfile.File, error) {
 	defer memory.writer.Abort()
+	memory.writer.Reserve(len(run.Blocks) * 9 / 8)
 	var previous position.Position
 	version := run.FirstVersion
 	err := memory.decoder.VisitBlocks(run.Blocks, func(data []byte, rows []block.Row) error {

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/crc32"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -130,6 +131,10 @@ func appendRecord(buffer []byte, bufferAddress int64, r record, entries []*raftp
 		buffer = binary.AppendUvarint(buffer, entry.GetTerm())
 		buffer = binary.AppendUvarint(buffer, uint64(1+len(entry.Data)))
 		offset := len(buffer)
+		// append grows a large buffer by only a quarter, which allocates five times a batch of large entries.
+		if offset+len(entry.Data) >= cap(buffer) {
+			buffer = slices.Grow(buffer, len(entry.Data)+min(offset+len(entry.Data), maxReusedBufferSize/2))
+		}
 		buffer = append(append(buffer, byte(entry.GetType())), entry.Data...)
 		locations = append(locations, newLocation(entry.GetTerm(), bufferAddress+int64(offset), buffer[offset:]))
 	}

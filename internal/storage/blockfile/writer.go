@@ -3,6 +3,7 @@ package blockfile
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -47,6 +48,9 @@ func (s *Set) NewForegroundWriter() *Writer {
 
 // GetIndex returns the index of the blocks added so far.
 func (w *Writer) GetIndex() *Index { return &w.index }
+
+// Reserve makes room for size more bytes of blocks.
+func (w *Writer) Reserve(size int) { w.pending = slices.Grow(w.pending, size) }
 
 // AddEncodedBlock adds the verified block with header that starts data. bound is its lower bound.
 func (w *Writer) AddEncodedBlock(bound position.Position, data []byte, header *block.Header) {
