@@ -168,6 +168,15 @@ func TestContendedHostStillUsesMostOfTheLink(t *testing.T) {
 	})
 }
 
+func TestSuddenNoiseDoesNotCollapseTheLimit(t *testing.T) {
+	runWithLink(t, 120e6, func(t *testing.T, link *modelLink) {
+		link.run(5 * time.Second)
+		link.getNoise = func(int) time.Duration { return time.Duration(link.random.ExpFloat64() * 4e6) }
+		utilization, _ := link.run(3 * time.Second)
+		require.Greater(t, utilization, 0.5)
+	})
+}
+
 func TestLastingDelayThatDrainingDoesNotRemoveLeavesAShare(t *testing.T) {
 	runWithLink(t, 120e6, func(_ *testing.T, link *modelLink) {
 		link.run(5 * time.Second)

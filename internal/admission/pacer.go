@@ -104,6 +104,6 @@ func (p *pacer) observeProbe(delay time.Duration) {
 	if time.Since(p.probeTime) > maxProbeAge {
 		return
 	}
-	signal := p.detector.addProbe(delay)
+	signal := p.detector.addProbe(delay, p.controller.hasSpareCapacity())
 	p.controller.observeQueue(signal, p.detector.getProfile())
 }

@@ -16,11 +16,10 @@ const (
 	// The noise is the third quartile of the last noiseSampleCount delays, computed every noiseUpdateCount probes.
 	noiseSampleCount = 256
 	noiseUpdateCount = 16
-	// Only the first cleanProbeCount probes after a queue can raise the noise. Later ones may include
-	// the next queue, which would then raise its own threshold.
-	cleanProbeCount = 128
+	// The first initialProbeCount probes precede any high rate, and so measure only noise.
+	initialProbeCount = 32
 	// maxNoise keeps a queue that has been full for a while from passing for noise.
-	maxNoise = 10 * time.Millisecond
+	maxNoise = 4 * time.Millisecond
 	// A delay that lasts for maxDrainProbeCount probes has outlasted all decreases of the limit. It is
 	// not caused by bulk data, so it is tolerated for toleratedProbeCount probes.
 	maxDrainProbeCount  = 100
@@ -60,9 +59,8 @@ type queueDetector struct {
 	noise        time.Duration
 	delayedCount int
 	lastDelay    time.Duration
-	spikeShare   float64
-	// queueSampleCount is sampleCount at the last standing queue.
-	queueSampleCount int
+	// maxSpikeShare is spikeShare when the link last had spare capacity.
+	spikeShare, maxSpikeShare float64
 	// toleratedDelay counts as noise until sampleCount reaches toleranceEnd.
 	toleratedDelay time.Duration
 	toleranceEnd   int
@@ -70,11 +68,15 @@ type queueDetector struct {
 
 // addProbe takes the excess of a probe's round trip over the minimum of its connection. It returns
 // queueStanding once for every minProbeCount consecutive delayed probes.
-func (d *queueDetector) addProbe(delay time.Duration) queueSignal {
+//
+// A probe can raise the estimates of noise only if the link hasSpareCapacity. A queue would otherwise
+// raise its own threshold.
+func (d *queueDetector) addProbe(delay time.Duration, hasSpareCapacity bool) queueSignal {
+	isNoise := hasSpareCapacity || d.sampleCount < initialProbeCount
 	minProbeCount := d.getProfile().minProbeCount
 	if d.delayedCount < minProbeCount {
-		d.countSpike(delay)
-		d.addNoiseSample(max(delay-d.toleratedDelay, 0))
+		d.countSpike(delay, isNoise)
+		d.addNoiseSample(max(delay-d.toleratedDelay, 0), isNoise)
 	}
 	if d.delayedCount == maxDrainProbeCount {
 		d.toleratedDelay, d.toleranceEnd = delay, d.sampleCount+toleratedProbeCount
@@ -87,7 +89,7 @@ func (d *queueDetector) addProbe(delay time.Duration) queueSignal {
 	}
 	d.delayedCount++
 	if d.delayedCount%minProbeCount == 0 {
-		d.queueSampleCount, d.lastDelay = d.sampleCount, 0
+		d.lastDelay = 0
 		return queueStanding
 	}
 	return queueUnknown
@@ -100,17 +102,20 @@ func (d *queueDetector) getProfile() evidenceProfile {
 	return quietProfile
 }
 
-func (d *queueDetector) countSpike(delay time.Duration) {
+func (d *queueDetector) countSpike(delay time.Duration, isNoise bool) {
 	weight := 1 / float64(min(d.sampleCount+2*noiseUpdateCount, noiseSampleCount))
-	d.spikeShare *= 1 - weight
+	share := d.spikeShare * (1 - weight)
 	if d.lastDelay-delay > spikeSize {
-		d.spikeShare += weight
+		share += weight
 	}
-	d.lastDelay = delay
+	if isNoise {
+		d.maxSpikeShare = share
+	}
+	d.spikeShare, d.lastDelay = min(share, d.maxSpikeShare), delay
 }
 
-func (d *queueDetector) addNoiseSample(delay time.Duration) {
-	if d.sampleCount >= d.queueSampleCount+cleanProbeCount {
+func (d *queueDetector) addNoiseSample(delay time.Duration, isNoise bool) {
+	if !isNoise {
 		delay = min(delay, d.noise)
 	}
 	d.delays[d.sampleCount%noiseSampleCount] = delay
