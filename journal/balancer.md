@@ -47,3 +47,9 @@ that, because a real rebalance takes hours, and new nodes should serve scans mea
 
 `BenchmarkPlan` at 1,000 nodes takes 26 ms when settled, 37 ms during growth and 43 ms after the loss of a zone.
 The controller waits 15 times as long as a plan took, so planning stays near 6% of a core.
+
+## Zones of unequal size
+
+After one of twelve nodes was destroyed, the rest of its zone stayed above the mean, and passed small partitions back and forth
+as their estimates changed: 1,080 moves off overfull nodes in 30 minutes, and 54 moves of one partition. Two nodes now exchange a
+replica only if their loads differ by 3% of the mean.

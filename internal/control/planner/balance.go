@@ -93,7 +93,9 @@ func (b *balancePass) consider(best *candidate, c *copyset, from, to *node) {
 		maxWeight = min(maxWeight, (from.load-b.meanLoad*(1-b.tolerance))*from.share, (b.meanLoad*(1+b.tolerance)-to.load)*to.share)
 	}
 	crossesMean := from.load > b.meanLoad && to.load < b.meanLoad
-	if maxWeight <= 0 || (b.isDirect && !crossesMean) || !b.canReplace(c, from, to) {
+	// All nodes of a small zone stay above the mean, and would chase every change of an estimate.
+	isWithinNoise := from.load-to.load < b.meanLoad*loadTolerance/2
+	if maxWeight <= 0 || isWithinNoise || (b.isDirect && !crossesMean) || !b.canReplace(c, from, to) {
 		return
 	}
 	newPeerCount, exceedsLimit := c.countNewPeers(from, to, b.peerLimit)

@@ -240,3 +240,20 @@ func TestSmallClusterMovesOnlyWhatItMust(t *testing.T) {
 	assert.ElementsMatch(t, []float64{10, 11, 11, 11, 11}, s.listReplicaCounts())
 	assert.LessOrEqual(t, s.moveCount, 2+22, "2 voters of the system partition, and at most 22 replicas")
 }
+
+// Zone a has fewer nodes, so both stay above the mean. Their sizes differ only by estimation errors.
+func TestNodesOfASmallZoneExchangeNoReplicasOverASmallDifference(t *testing.T) {
+	state := State{MaxMovesPerNode: 2, IsBalancing: true}
+	for index, zone := range []string{"a", "a", "b", "b", "b", "c", "c", "c"} {
+		state.Nodes = append(state.Nodes, Node{ID: uint64(index + 1), Zone: zone})
+	}
+	for index := range uint64(60) {
+		state.Partitions = append(state.Partitions, Partition{ID: index + 2, NodeIDs: []uint64{1 + index%2, 3 + index%3, 6 + index%3}, Size: 100 << 20})
+	}
+	for index := range uint64(3) {
+		state.Partitions = append(state.Partitions, Partition{ID: index + 100, NodeIDs: []uint64{1, 3 + index, 6 + index}, Size: 1 << 20})
+	}
+	for _, action := range Plan(state) {
+		require.Zero(t, action.Move, action.Reason)
+	}
+}
