@@ -38,6 +38,8 @@ What the trace showed:
 - In those 25 s, pages read 810 MiB of blocks, rewrites 670, the store of recent writes 140, point reads 54 and snapshots 45. So the
   other work alone reads 0.10 bytes for each byte delivered.
 
+Probing every interval for each query took 7.5% of a server's CPU with all data cached, so a node now makes at most 500 probes a second.
+
 Four jobs that start over 12 s read 0.36 bytes for each byte delivered, against 0.73 with the earlier client on the same servers. They got 273,000 records a second
 from each node against 254,000, and cold point reads had a p99 of 10.1 ms against 11.3. Those are single runs.
 

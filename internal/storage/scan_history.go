@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/telwick/telwick/position"
 )
@@ -13,6 +14,8 @@ const (
 	extentsPerSegment = 8
 	// maxScannedExtents bounds the history to about 1 GiB of such extents.
 	maxScannedExtents = 512
+	// probeInterval is the least mean time between two probes, each of which takes a few microseconds.
+	probeInterval = 2 * time.Millisecond
 )
 
 // scanHistory lists what pages have read, so that other jobs can read it while it is cached. No
@@ -20,7 +23,8 @@ const (
 type scanHistory struct {
 	mutex sync.Mutex
 	// extents are parts of segments, in the order of their first reads.
-	extents []position.Interval
+	extents       []position.Interval
+	nextProbeTime time.Time
 }
 
 // addPage records that a page has read interval from the file of s. maxRawSize bounds the growth of an extent.
@@ -54,11 +58,17 @@ func (h *scanHistory) addPage(s *segment, interval position.Interval, maxRawSize
 	h.extents = append(h.extents, interval)
 }
 
-// listExtents returns the extents for which isCached is true, and forgets the others.
+// listExtents returns the extents. If a probe is due, it first forgets those for which isCached is false.
 func (h *scanHistory) listExtents(isCached func(position.Interval) bool) []position.Interval {
 	h.mutex.Lock()
-	extents := slices.Clone(h.extents)
+	extents, isProbeDue := slices.Clone(h.extents), !time.Now().Before(h.nextProbeTime)
+	if isProbeDue {
+		h.nextProbeTime = time.Now().Add(time.Duration(len(extents)) * probeInterval)
+	}
 	h.mutex.Unlock()
+	if !isProbeDue {
+		return extents
+	}
 	evicted := map[position.Interval]bool{}
 	for _, extent := range extents {
 		if !isCached(extent) {
