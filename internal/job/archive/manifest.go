@@ -92,6 +92,9 @@ type File struct {
 	Checksum string `json:"checksum"`
 	// Marks is what the next incremental export starts from.
 	Marks watermark.Marks `json:"watermarks,omitempty"`
+
+	// collected is the source of Marks in the run that wrote the file, which may merge it with others.
+	collected watermark.Collector
 }
 
 // A data file is named after the run that wrote it, so two runs never choose the same name.

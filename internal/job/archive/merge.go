@@ -78,6 +78,7 @@ func (w *FileWriter) appendFile(ctx context.Context, source *Export, file File) 
 	size, err := io.Copy(io.MultiWriter(w.output, w.checksum), content)
 	w.file.Size += size
 	w.file.RecordCount += file.RecordCount
+	w.file.collected.AddAll(&file.collected)
 	w.file.Interval.End = file.Interval.End
 	return err
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/telwick/telwick/internal/encoding/symbols"
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/kvclient"
-	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
 )
 
@@ -39,7 +38,6 @@ type FileWriter struct {
 	table *symbols.Table
 	// Either of these makes it a change file.
 	isIncremental, isCatchUp bool
-	marks                    watermark.Collector
 }
 
 // Encoder holds the buffers of FileWriter.Append, so that memory follows the number of workers
@@ -67,7 +65,7 @@ func (w *FileWriter) AppendPage(encoder *Encoder, p *kvclient.Page) error {
 	if w.isCatchUp {
 		header.Deletions = page.Deletions{Proof: page.ProofNone} // Not even a complete page deletes.
 	} else {
-		w.marks.Add(p.Interval, p.Watermark)
+		w.file.collected.Add(p.Interval, p.Watermark)
 	}
 	return w.appendSection(encoder, &header, p.Records, p.CleanBlocks())
 }
@@ -150,7 +148,7 @@ func (w *FileWriter) flush(encoder *Encoder) error {
 
 // Finish stages the file. It belongs to the export only after Run.Commit.
 func (w *FileWriter) Finish(ctx context.Context) (StagedFile, error) {
-	w.file.Checksum, w.file.Marks = formatChecksum(w.checksum), w.marks.ListMarks()
+	w.file.Checksum, w.file.Marks = formatChecksum(w.checksum), w.file.collected.ListMarks()
 	stagingID, err := w.output.Stage(ctx)
 	return StagedFile{File: w.file, StagingID: stagingID, index: w.index, isContinuation: w.IsContinuation}, err
 }
