@@ -22,6 +22,9 @@ func newCopyCommand() *cobra.Command {
 The same command resumes a copy after any interruption. A finished checkpoint is refused, so each
 further pass needs a new one.
 
+--follow then keeps applying changes, deletions included, and reports its lag. It exits 0 once the
+source is read-only and the destination has everything.
+
 --delete first counts the keys that it would remove. It refuses an empty source, and a pass that
 would remove more than both 1,000 keys and a tenth of the destination.`,
 		Args: cobra.NoArgs,
@@ -33,6 +36,7 @@ would remove more than both 1,000 keys and a tenth of the destination.`,
 	getDestinationFlags := flags.addSecondClusterFlags(command, "the destination")
 	command.Flags().StringVar(&options.CheckpointPath, "checkpoint", "", "`FILE` that records the progress of this pass")
 	command.Flags().BoolVar(&options.Delete, "delete", false, "also remove the keys that the source lacks")
+	command.Flags().BoolVar(&options.Follow, "follow", false, "keep applying changes until the source is read-only; needs --delete unless the destination is empty")
 	maxDeletes := command.Flags().Int64("max-deletes", 0, "let --delete remove up to `N` keys, in place of its default limit")
 	isDryRun := command.Flags().Bool("dry-run", false, "count what a whole pass would change, and change nothing; needs no --checkpoint")
 	addWorkersFlag(command, &options.Workers, 0)
@@ -48,6 +52,8 @@ would remove more than both 1,000 keys and a tenth of the destination.`,
 		switch {
 		case options.MaxDeletes != nil && (!options.Delete || *maxDeletes < 0):
 			return withExitCode(exitInvalid, errors.New("--max-deletes needs --delete, and a value of 0 or more"))
+		case *isDryRun && options.Follow:
+			return withExitCode(exitInvalid, errors.New("--dry-run excludes --follow"))
 		case *isDryRun:
 			runCopy, resultFormat = job.PlanCopy, "would copy %d records, delete %d, leave %d unchanged\n"
 		case options.CheckpointPath == "":

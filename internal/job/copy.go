@@ -30,6 +30,8 @@ type CopyOptions struct {
 	CheckpointPath string
 	// Delete also removes the keys that the source lacks.
 	Delete bool
+	// Follow applies every later change too, deletions included, until the source is read-only.
+	Follow bool
 	// MaxDeletes, unless it is nil, replaces the default limit on the deletions of a pass.
 	MaxDeletes *int64
 	// Workers is 0 to follow the round trips to both clusters, which needs clients that are not yet connected.
@@ -45,6 +47,7 @@ type copyState struct {
 	SourceWatermarks *watermark.Set `json:"source_watermarks"`
 	SourceVersions   startVersions  `json:"source_versions"`
 	Deletions        *deletionState `json:"deletions,omitempty"`
+	Follow           *followState   `json:"follow,omitempty"`
 }
 
 const sourceRollbackAdvice = "The source may lack records that the destination has. Restore them, and then start a new pass with a new --checkpoint."
@@ -70,6 +73,15 @@ func Copy(ctx context.Context, source, destination *kvclient.Client, options Cop
 	defer checkpoint.destination.Stop()
 	if !checkpoint.isResumed {
 		state.SourceVersions = newStartVersions(sourceMonitor.Initial)
+	}
+	if options.Follow && state.Follow == nil {
+		state.Follow, err = newFollowState(ctx, destination, sourceMonitor.Initial, options)
+		if err != nil {
+			return WriteCounts{}, err
+		}
+	}
+	if options.Follow {
+		c.follower = &follower{source: source, writer: newBatchWriter(destination, nil), options: options, since: state.Follow.Since}
 	}
 	if options.Delete {
 		c.reconciler.deletions, err = planDeletions(ctx, source, destination, state.Deletions, options)
@@ -144,6 +156,9 @@ func (c *copier) runPass(ctx context.Context, checkpoint *checkpointFile, source
 		if budget := c.reconciler.deletions; budget != nil {
 			state.Deletions = &deletionState{Limit: budget.limit, PassLimit: budget.passLimit, Count: budget.earlierCount + c.reconciler.writer.deleted.Load()}
 		}
+		if c.follower != nil {
+			c.follower.updateCheckpoint(checkpoint)
+		}
 		return checkpoint.save()
 	}
 	if err := save(); err != nil {
@@ -158,7 +173,13 @@ func (c *copier) runPass(ctx context.Context, checkpoint *checkpointFile, source
 		if err := c.repairEarlierRuns(ctx, copied, state.SourceVersions); err != nil {
 			return err
 		}
-		return repairRecoveries(ctx, checkpoint.destination, c.progress, c.copyIntervals)
+		if err := repairRecoveries(ctx, checkpoint.destination, c.progress, c.copyIntervals); err != nil || c.follower == nil {
+			return err
+		}
+		err := c.follower.run(ctx, checkpoint.destination, c.progress)
+		followed := c.follower.writer.getCounts()
+		counts.Written, counts.Deleted = counts.Written+followed.Written, counts.Deleted+followed.Deleted
+		return err
 	}, save)
 	if saveErr == nil {
 		state.IsFinished = copyErr == nil
@@ -190,6 +211,9 @@ func (c *copier) openCheckpoint(ctx context.Context, options CopyOptions) (*chec
 		return nil, err
 	}
 	checkpoint := &checkpointFile{Job: fmt.Sprintf("copy(to=%s, delete=%t)", destinationID, options.Delete), Scan: new(*c.scan.Checkpoint), path: options.CheckpointPath}
+	if options.Follow {
+		checkpoint.Job += " with --follow"
+	}
 	if err := checkpoint.resume(c.scan.ScanOptions, options.MaxCheckpointAge); err != nil {
 		return nil, err
 	}

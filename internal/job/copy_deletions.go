@@ -75,7 +75,11 @@ func planDeletions(ctx context.Context, source, destination *kvclient.Client, sa
 }
 
 func isClusterEmpty(ctx context.Context, cluster *kvclient.Client) (bool, error) {
-	firstKey := &clusterCursor{cluster: cluster, unread: position.All(), options: kvclient.ScanOptions{KeysOnly: true, PageRecords: 1}}
+	return isIntervalEmpty(ctx, cluster, position.All())
+}
+
+func isIntervalEmpty(ctx context.Context, cluster *kvclient.Client, interval position.Interval) (bool, error) {
+	firstKey := &clusterCursor{cluster: cluster, unread: interval, options: kvclient.ScanOptions{KeysOnly: true, PageRecords: 1}}
 	defer firstKey.Close()
 	row, err := firstKey.Next(ctx)
 	return row == nil, err

@@ -18,6 +18,8 @@ import (
 type copier struct {
 	source, destination *kvclient.Client
 	reconciler          *reconciler
+	// follower is nil unless the copy goes on after its pass.
+	follower *follower
 	// scan.Checkpoint supplies everything but the unread intervals.
 	scan      kvclient.ParallelOptions
 	segment   segment.Segment

@@ -15,9 +15,23 @@ func (c *Client) SetSetting(ctx context.Context, name, value string) error {
 	if err := setting.Validate(request.Name, request.Value); err != nil {
 		return err
 	}
-	return c.run(ctx, func(o *operation) error {
-		return callController(o, wire.MethodSetSetting, request)
-	})
+	storeSetting := func() error {
+		return c.run(ctx, func(o *operation) error { return callController(o, wire.MethodSetSetting, request) })
+	}
+	if name != setting.ReadOnly.Name {
+		return storeSetting()
+	}
+	// The partitions enforce the mode. In this order, the setting is on only while all of them do.
+	isReadOnly := strings.EqualFold(request.Value, "on")
+	if !isReadOnly {
+		if err := storeSetting(); err != nil {
+			return err
+		}
+	}
+	if err := c.setReadOnly(ctx, isReadOnly); err != nil || !isReadOnly {
+		return err
+	}
+	return storeSetting()
 }
 
 // GetSettings returns every setting by name, defaults included. It needs no quorum.

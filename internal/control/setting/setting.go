@@ -43,12 +43,13 @@ var (
 	DeadAfter     = define("dead-after", "5m", "how long a node is down before its replicas are replaced", parseDuration)
 	MaxMoves      = define("max-moves-per-node", "2", "how many replicas a node receives at once, and how many it sends", parseMoveCount)
 	PurgeAfter    = define("purge-after", "24h", "the time within which deleted and overwritten values leave the disks", parseDuration)
+	ReadOnly      = define("read-only", "off", "whether puts and deletes are refused: on or off", parseSwitch)
 	SplitSize     = define("split-size", "256MiB", "the size of keys and values above which a partition splits", parseSize)
 )
 
 // List returns every setting, ordered by name.
 func List() []Definition {
-	return []Definition{Balancer.Definition, CheckInterval.Definition, DeadAfter.Definition, MaxMoves.Definition, PurgeAfter.Definition, SplitSize.Definition}
+	return []Definition{Balancer.Definition, CheckInterval.Definition, DeadAfter.Definition, MaxMoves.Definition, PurgeAfter.Definition, ReadOnly.Definition, SplitSize.Definition}
 }
 
 func define[Value any](name, defaultText, description string, parse func(string) (Value, error)) Setting[Value] {

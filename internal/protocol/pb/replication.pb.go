@@ -74,7 +74,7 @@ func (NodeHealth) EnumDescriptor() ([]byte, []int) {
 	return file_internal_protocol_pb_replication_proto_rawDescGZIP(), []int{0}
 }
 
-// Command is the data of a normal Raft entry. It holds writes, a split, a check or a forced loss.
+// Command is the data of a normal Raft entry. It holds writes, a split, a check, a forced loss or a change of read-only.
 // The context of a configuration change is the next Descriptor.
 type Command struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -87,7 +87,8 @@ type Command struct {
 	// Each replica computes a checksum of its state at this entry, under this ID.
 	CheckId uint64 `protobuf:"fixed64,5,opt,name=check_id,json=checkId,proto3" json:"check_id,omitempty"`
 	// Records the forced loss of this replica as a recovery.
-	ForcedLostReplicaId uint64 `protobuf:"varint,6,opt,name=forced_lost_replica_id,json=forcedLostReplicaId,proto3" json:"forced_lost_replica_id,omitempty"`
+	ForcedLostReplicaId uint64           `protobuf:"varint,6,opt,name=forced_lost_replica_id,json=forcedLostReplicaId,proto3" json:"forced_lost_replica_id,omitempty"`
+	ReadOnly            *ReadOnlyRequest `protobuf:"bytes,12,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -162,6 +163,13 @@ func (x *Command) GetForcedLostReplicaId() uint64 {
 		return x.ForcedLostReplicaId
 	}
 	return 0
+}
+
+func (x *Command) GetReadOnly() *ReadOnlyRequest {
+	if x != nil {
+		return x.ReadOnly
+	}
+	return nil
 }
 
 type Split struct {
@@ -1040,7 +1048,7 @@ var File_internal_protocol_pb_replication_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\n" +
-	"&internal/protocol/pb/replication.proto\x12\x10telwick.internal\x1a!internal/protocol/pb/health.proto\x1a\"internal/protocol/pb/lineage.proto\x1a$internal/protocol/pb/partition.proto\"\xf5\x01\n" +
+	"&internal/protocol/pb/replication.proto\x12\x10telwick.internal\x1a!internal/protocol/pb/health.proto\x1a\"internal/protocol/pb/lineage.proto\x1a$internal/protocol/pb/partition.proto\"\xb5\x02\n" +
 	"\aCommand\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\x04R\n" +
 	"proposalId\x12\x12\n" +
@@ -1048,7 +1056,8 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\x06writes\x18\x03 \x03(\v2\x1e.telwick.internal.WriteRequestR\x06writes\x12-\n" +
 	"\x05split\x18\x04 \x01(\v2\x17.telwick.internal.SplitR\x05split\x12\x19\n" +
 	"\bcheck_id\x18\x05 \x01(\x06R\acheckId\x123\n" +
-	"\x16forced_lost_replica_id\x18\x06 \x01(\x04R\x13forcedLostReplicaId\"g\n" +
+	"\x16forced_lost_replica_id\x18\x06 \x01(\x04R\x13forcedLostReplicaId\x12>\n" +
+	"\tread_only\x18\f \x01(\v2!.telwick.internal.ReadOnlyRequestR\breadOnly\"g\n" +
 	"\x05Split\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\fR\bposition\x12,\n" +
@@ -1147,38 +1156,40 @@ var file_internal_protocol_pb_replication_proto_goTypes = []any{
 	(*ChecksumRequest)(nil),   // 12: telwick.internal.ChecksumRequest
 	(*QuarantineRequest)(nil), // 13: telwick.internal.QuarantineRequest
 	(*WriteRequest)(nil),      // 14: telwick.internal.WriteRequest
-	(*Descriptor)(nil),        // 15: telwick.internal.Descriptor
-	(*Empty)(nil),             // 16: telwick.internal.Empty
-	(*Route)(nil),             // 17: telwick.internal.Route
-	(*StampRequest)(nil),      // 18: telwick.internal.StampRequest
-	(*StampResponse)(nil),     // 19: telwick.internal.StampResponse
-	(*HealthReport)(nil),      // 20: telwick.internal.HealthReport
-	(*Stamp)(nil),             // 21: telwick.internal.Stamp
-	(*Error)(nil),             // 22: telwick.internal.Error
+	(*ReadOnlyRequest)(nil),   // 15: telwick.internal.ReadOnlyRequest
+	(*Descriptor)(nil),        // 16: telwick.internal.Descriptor
+	(*Empty)(nil),             // 17: telwick.internal.Empty
+	(*Route)(nil),             // 18: telwick.internal.Route
+	(*StampRequest)(nil),      // 19: telwick.internal.StampRequest
+	(*StampResponse)(nil),     // 20: telwick.internal.StampResponse
+	(*HealthReport)(nil),      // 21: telwick.internal.HealthReport
+	(*Stamp)(nil),             // 22: telwick.internal.Stamp
+	(*Error)(nil),             // 23: telwick.internal.Error
 }
 var file_internal_protocol_pb_replication_proto_depIdxs = []int32{
 	14, // 0: telwick.internal.Command.writes:type_name -> telwick.internal.WriteRequest
 	2,  // 1: telwick.internal.Command.split:type_name -> telwick.internal.Split
-	4,  // 2: telwick.internal.RequestChunk.records:type_name -> telwick.internal.RequestRecord
-	15, // 3: telwick.internal.ReplicaState.partition:type_name -> telwick.internal.Descriptor
-	3,  // 4: telwick.internal.ReplicaState.applied:type_name -> telwick.internal.AppliedState
-	4,  // 5: telwick.internal.ReplicaState.requests:type_name -> telwick.internal.RequestRecord
-	8,  // 6: telwick.internal.ReplicaControl.probe_answer:type_name -> telwick.internal.ProbeAnswer
-	16, // 7: telwick.internal.ReplicaControl.missing:type_name -> telwick.internal.Empty
-	17, // 8: telwick.internal.ReplicaControl.removal:type_name -> telwick.internal.Route
-	0,  // 9: telwick.internal.ReplicaControl.health:type_name -> telwick.internal.NodeHealth
-	18, // 10: telwick.internal.ReplicaControl.stamp_request:type_name -> telwick.internal.StampRequest
-	19, // 11: telwick.internal.ReplicaControl.stamp_response:type_name -> telwick.internal.StampResponse
-	20, // 12: telwick.internal.ReplicaControl.health_report:type_name -> telwick.internal.HealthReport
-	15, // 13: telwick.internal.ProbeAnswer.partition:type_name -> telwick.internal.Descriptor
-	21, // 14: telwick.internal.ProbeAnswer.stamp:type_name -> telwick.internal.Stamp
-	6,  // 15: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
-	22, // 16: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
-	17, // [17:17] is the sub-list for method output_type
-	17, // [17:17] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	15, // 2: telwick.internal.Command.read_only:type_name -> telwick.internal.ReadOnlyRequest
+	4,  // 3: telwick.internal.RequestChunk.records:type_name -> telwick.internal.RequestRecord
+	16, // 4: telwick.internal.ReplicaState.partition:type_name -> telwick.internal.Descriptor
+	3,  // 5: telwick.internal.ReplicaState.applied:type_name -> telwick.internal.AppliedState
+	4,  // 6: telwick.internal.ReplicaState.requests:type_name -> telwick.internal.RequestRecord
+	8,  // 7: telwick.internal.ReplicaControl.probe_answer:type_name -> telwick.internal.ProbeAnswer
+	17, // 8: telwick.internal.ReplicaControl.missing:type_name -> telwick.internal.Empty
+	18, // 9: telwick.internal.ReplicaControl.removal:type_name -> telwick.internal.Route
+	0,  // 10: telwick.internal.ReplicaControl.health:type_name -> telwick.internal.NodeHealth
+	19, // 11: telwick.internal.ReplicaControl.stamp_request:type_name -> telwick.internal.StampRequest
+	20, // 12: telwick.internal.ReplicaControl.stamp_response:type_name -> telwick.internal.StampResponse
+	21, // 13: telwick.internal.ReplicaControl.health_report:type_name -> telwick.internal.HealthReport
+	16, // 14: telwick.internal.ProbeAnswer.partition:type_name -> telwick.internal.Descriptor
+	22, // 15: telwick.internal.ProbeAnswer.stamp:type_name -> telwick.internal.Stamp
+	6,  // 16: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
+	23, // 17: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_replication_proto_init() }

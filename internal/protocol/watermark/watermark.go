@@ -25,6 +25,8 @@ type Watermark struct {
 	MinVersion, NextVersion uint64
 	// SendTime is when the attempt that got the reply was sent.
 	SendTime time.Time
+	// IsReadOnly reports that the partition rejected all writes when its counter was MinVersion.
+	IsReadOnly bool
 }
 
 // Rollback is an interval that may have lost writes.

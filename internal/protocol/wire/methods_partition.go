@@ -13,4 +13,5 @@ var (
 	MethodCheck          = NewMethod[*pb.PartitionRequest, *pb.CheckResponse](7, "Check", RoleAdmin)
 	MethodRecover        = NewMethod[*pb.RecoverRequest, *pb.RecoverResponse](8, "Recover", RoleAdmin)
 	MethodDirectory      = NewMethod[*pb.DirectoryRequest, *pb.DirectoryUpdate](9, "Directory", RoleRead)
+	MethodSetReadOnly    = NewMethod[*pb.ReadOnlyRequest, *pb.Route](20, "SetReadOnly", RoleAdmin)
 )

@@ -35,6 +35,7 @@ func (s *service) register(server *wire.Server) {
 	wire.MethodWrite.HandleAsync(server, s.write)
 	wire.MethodGet.Handle(server, s.get)
 	wire.MethodMove.Handle(server, s.move)
+	wire.MethodSetReadOnly.Handle(server, s.setReadOnly)
 	wire.MethodTransferLeader.Handle(server, s.transferLeader)
 	wire.MethodGetReplica.Handle(server, s.getReplica)
 }
@@ -47,6 +48,16 @@ func (s *service) newOverloadError(reason string) *pb.Error {
 func (s *service) move(ctx context.Context, request *pb.MoveRequest) (*pb.Route, error) {
 	return callReplica(ctx, s.loop, request.PartitionId, func(r *replica, done func(*pb.Route, error)) {
 		err := r.group.ProposeMove(request, func(err error) { done(r.group.GetRoute(), err) })
+		if err != nil {
+			done(nil, err)
+		}
+	})
+}
+
+// setReadOnly returns once the descriptor has the mode.
+func (s *service) setReadOnly(ctx context.Context, request *pb.ReadOnlyRequest) (*pb.Route, error) {
+	return callReplica(ctx, s.loop, request.PartitionId, func(r *replica, done func(*pb.Route, error)) {
+		err := r.group.ProposeReadOnly(request, func(err error) { done(r.group.GetRoute(), err) })
 		if err != nil {
 			done(nil, err)
 		}

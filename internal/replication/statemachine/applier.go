@@ -92,6 +92,8 @@ func (a *Applier) applyEntry(entry Entry, replicaID uint64, result *Result) (err
 		if result.Right != nil {
 			result.Right.Store(a.batch)
 		}
+	case entry.Command.ReadOnly != nil:
+		a.state.ApplyReadOnly(entry.Command.ReadOnly)
 	case entry.Command.ForcedLostReplicaId != 0:
 		a.state.ApplyForcedLoss(entry.Command.ForcedLostReplicaId)
 	default:

@@ -76,7 +76,8 @@ func (s *State) WriteTime() int64 { return s.applied.WriteTime }
 
 // NewWatermark returns the current bounds, recovery epoch and version counter.
 func (s *State) NewWatermark() *pb.Watermark {
-	return &pb.Watermark{Start: s.descriptor.Start, End: s.descriptor.End, RecoveryEpoch: s.descriptor.RecoveryEpoch, NextVersion: s.applied.NextVersion}
+	d := s.descriptor
+	return &pb.Watermark{Start: d.Start, End: d.End, RecoveryEpoch: d.RecoveryEpoch, NextVersion: s.applied.NextVersion, IsReadOnly: d.IsReadOnly}
 }
 
 // SetApplied records that the entry (index, term) is applied.

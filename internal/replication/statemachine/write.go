@@ -32,6 +32,9 @@ func (s *State) ApplyWrite(batch *storage.Batch, request *pb.WriteRequest, comma
 	if rejection := s.checkIssueTime(request, commandTime); rejection != nil {
 		return Outcome{Rejection: rejection}, nil //nolint:nilerr // A rejection is an outcome.
 	}
+	if s.descriptor.IsReadOnly {
+		return Outcome{Rejection: newReadOnlyError()}, nil
+	}
 	apply := s.applyMutations
 	if request.Run != nil {
 		apply = s.applyRun
