@@ -53,7 +53,7 @@ func assertFinishedExport(t *testing.T, location string, records recordMap) {
 	require.NoError(t, export.CheckComplete())
 	listing, err := export.Store.List(t.Context())
 	require.NoError(t, err)
-	assert.Len(t, listing, len(export.Files)+1)
+	assert.Len(t, listing, len(export.Files)+len(export.CatchUpFiles)+1)
 	assertSameRecords(t, records, readExport(t, export, export.Files))
 }
 
