@@ -82,6 +82,36 @@ Concatenation alone sticks at pairs and quadruples of hex digits; all 4,096 trip
 
 An uncached get took 11.4 µs before and 10.0 after.
 
+## With shared reads and the link's pacer
+
+Thousands of records per server CPU-second at `1a6e764`, beside the first release, whose pages carry dead values.
+
+| Profile | First release | Now |
+| --- | --- | --- |
+| `production` | | 447, at 321,000 records/s a node and 279 bytes |
+| Paced at 73,000 records/s a node | | 207 |
+| `throughput --tls`, alternating; four client CPUs were the limit | 1,666; 1,637 | 1,439; 1,372. With 14 CPUs of a busy machine: 1,882 |
+| `cold --tls` | 408 | 679, mostly from shared reads |
+
+`throughput` is 15% below the release. In its profile sending takes 38% of a server, building pages 19%, listing cached segments 7% and rewrites 2%.
+In the paced run a record takes about 1.0 µs in pages, of which sending is 0.3, and 0.5 in rewrites.
+
+## Export and restore
+
+Thousands of records a second in three alternating runs, on tmpfs and a busy machine.
+
+| Job | Rate | Reference | Ratio of medians |
+| --- | --- | --- | --- |
+| Export after 5% overwrites, 5 cores | 2,523; 1,872; 1,792 | Scanner: 1,768; 2,282; 2,136 | 88% |
+| Export of an idle cluster | 3,793; 3,173; 3,873 | Scanner: 3,212; 3,133; 3,180 | 119% |
+| Restore, 8 cores | 537; 251; 481 | `pg_restore`: 319; 264; 312 | 1.5 |
+
+An export now stores every block as it arrives. Part of its higher share is a slower scanner, which ran at 3,839 while pages could carry dead values.
+
+**Restore misses its target of 2.** The three replicas take 10 µs a record and the tool 3.5, and no part dominates: small files 17% of the servers, merges 14%, the collector 15%.
+Growing two buffers in fewer steps cut allocation by a fifth, and the servers' CPU from 10.1, 9.5 and 11.0 µs to 8.7, 9.7 and 10.0. Not built: symbol blocks in runs. They would save
+the tool's encoding, a fifth of the bytes and the later conversion, but every replica must first be known to apply them.
+
 ## A silent skip
 
 A merge can put a run's column block into a file with a table. A page encoded that block again without checking whether each record fitted, so

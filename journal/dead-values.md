@@ -9,8 +9,8 @@ the Raft log had only a size limit.
 | Option | Result |
 | --- | --- |
 | Merge every page on the server | Simplest, but a store without recent writes loses `sendfile` for nothing |
-| Send touched blocks as rows, the others as stored | Chosen. The format already allowed it, so released clients read it. Rows are uncompressed |
-| Encode touched blocks again | Fewer bytes and more CPU; left for speed work |
+| Send touched blocks as rows, the others as stored | Chosen first. The format already allowed it, so released clients read it. Rows are uncompressed |
+| Encode touched blocks again | Fewer bytes and more CPU; see [clean pages](clean-pages.md), which replaced the rows |
 
 `BenchmarkSteadyState -scale 64 -scans-per-write 10`, in which deltas touch nearly every block, shows the cost. These are three alternating runs on two
 cores of an overloaded machine:
