@@ -21,6 +21,17 @@ file, is 40% of a rewrite. Compression leaves 0.6 of the bytes for about 2 µs a
 The largest remaining cost is encoding delta rows with symbols, in pages and in rewrites: a fifth of the profile. Storing them encoded would tie each row to one table, and was not tried.
 
 At a night's rate, `--profile production --jobs 0 --age-share 0 --duration 150s` covers over two cycles. At `21e10e6` the space was 1.10 times that of loaded data, and at most 1.17.
+One pair of such runs side by side, with 3 nodes and 1.5 million keys, each aged to its own steady state:
+
+| Version | Space over loaded; at most | Process; core time a write, µs | Worst node's write p99, ms |
+| --- | --- | --- | --- |
+| `e9110ff` | 1.83; 2.09 | 473; 545 | 7.7 |
+| `baa6d7e` | 1.12; 1.16 | 510; 562 | 8.0 |
+
+So the space may cost up to 8% more CPU without scans. The commits also differ elsewhere.
+
+`BenchmarkBatchLoad` with 4 million keys and `-node-memory 2GiB`, one run each: a node wrote 4.0 bytes for each loaded byte at 67,000 keys/s in the first release, and 3.1 at 80,000 now.
+The log and the flush account for 2 of them.
 
 ## A constant rate
 
@@ -45,4 +56,5 @@ Three one-core servers reproduce the collapse in 210 s: `--profile paced --nodes
 | 24 epochs (`371fde4`) | 19,100 | 7,000 | 144; 2,572 |
 | **48 epochs, slowed from 36, fewer early flushes and estimates** (kept) | 21,200 | 17,000 | 46; 418 |
 
-The peak RSS was 265 and 260 MiB, which exceeds `--memory`.
+The peak RSS was 265 and 260 MiB, which exceeds `--memory`: Pebble held about 70 MiB outside the heap, where the plan allowed 64. With a quarter more set aside, a run of 160 s without TLS peaked at 249 MiB.
+Its live heap was 71 MiB and still growing, of which the tables of request IDs took 19.

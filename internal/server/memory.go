@@ -73,7 +73,8 @@ func ConfigureRuntime(memory int64) {
 		margin := memory/8 - 16<<20
 		limit := memory - executableSize - margin
 		if isStorageOffHeap {
-			limit -= planMemory(memory).storage
+			// Under sustained writes, the C allocator holds up to a quarter more than the plan.
+			limit -= planMemory(memory).storage * 5 / 4
 		}
 		debug.SetMemoryLimit(limit)
 	}
