@@ -66,6 +66,9 @@ func (s *versionSearch) searchFile(segment *segment, interval position.Interval)
 		if err != nil {
 			return s.blocks.wrapError(err)
 		}
+		if s.blocks.current == first && s.builder.changes.AcceptsUnchanged && s.isBlockMostlyChanged() {
+			return errDenseChanges
+		}
 		s.index, s.lastDelta.Key = s.first, s.lastDelta.Key[:0]
 		if err := s.mergeBlock(); err != nil {
 			return err
@@ -73,6 +76,17 @@ func (s *versionSearch) searchFile(segment *segment, interval position.Interval)
 		s.deltas.view.reader.runner.yieldIfDue()
 	}
 	return nil
+}
+
+// isBlockMostlyChanged finds most dense pages before any record is decoded.
+func (s *versionSearch) isBlockMostlyChanged() bool {
+	changedCount := 0
+	for index := s.first; index < s.limit; index++ {
+		if s.blocks.reader.GetDecoder().GetVersion(index) >= s.builder.changes.SinceVersion {
+			changedCount++
+		}
+	}
+	return changedCount >= densitySampleCount/4 && 2*changedCount > s.limit-s.first
 }
 
 // mergeBlock consumes the records and the delta rows in bounds.

@@ -36,17 +36,6 @@ func writeUntilRefused(ctx context.Context, cluster *kvclient.Client, prefix str
 	}
 }
 
-// waitForCopy returns once destination has a write that source has just acknowledged.
-func waitForCopy(t *testing.T, source, destination *testCluster) {
-	key := fmt.Sprint("marker/", rand.Uint64())
-	source.putRecords(t, recordMap{key: ""})
-	waitUntil(t, "the destination has a new write", func() bool {
-		_, err := destination.client.Get(t.Context(), []byte(key))
-		return err == nil
-	})
-	source.deleteKeys(t, key)
-}
-
 func TestFollowingCopyEndsWithEveryAcknowledgedWrite(t *testing.T) {
 	t.Parallel()
 	source, destination, records := startCluster(t, 4, 4), startCluster(t, 3, 3), makeStableRecords(3000)
@@ -64,15 +53,15 @@ func TestFollowingCopyEndsWithEveryAcknowledgedWrite(t *testing.T) {
 	arguments := []string{"copy", "--follow", "--to", destination.getEndpoints(), "--checkpoint", filepath.Join(t.TempDir(), "checkpoint"), "--timeout", "1m"}
 	command := startCommand(t, source.NewCommand(t.Context(), arguments...))
 	for _, changeCount := range []int{1000, 10, 1000} {
-		waitForCopy(t, source, destination)
-		waitForCopy(t, source, destination)
+		measureLag(t, source, destination, testTimeout)
+		measureLag(t, source, destination, testTimeout)
 		command.kill(t)
 		source.changeRecords(t, records, changeCount)
 		command = startCommand(t, source.NewCommand(t.Context(), arguments...))
 	}
 	waitUntil(t, "a split and a move have succeeded", func() bool { return min(faults.counts.splits.Load(), faults.counts.moves.Load()) > 0 })
 	for range 3 {
-		waitForCopy(t, source, destination)
+		measureLag(t, source, destination, testTimeout)
 	}
 	source.run(t, 0, "cluster", "set", "read-only", "on", "--timeout", "1m")
 	assert.Contains(t, command.wait(t, 0).stderr, "follow: lag")

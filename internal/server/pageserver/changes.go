@@ -21,10 +21,13 @@ func (b *pageBuild) readPage() (body *page.Body, claim *pb.ChangeClaim, next pos
 	return body, claim, next, routes, err
 }
 
+// maxVersionDistance is half of what a recovery adds to the counter. The first release leaves no other sign of one.
+const maxVersionDistance = 1 << 39
+
 // isTrusted reports whether a partition with the watermark current continues the history of since, which may be nil.
 func isTrusted(since *pb.ChangeRequest, clusterID string, current *pb.Watermark) bool {
 	return since.GetSinceVersion() != 0 && since.ClusterId == clusterID &&
-		since.RecoveryEpoch == current.RecoveryEpoch && since.SinceVersion <= current.NextVersion
+		since.RecoveryEpoch == current.RecoveryEpoch && since.SinceVersion <= current.NextVersion && current.NextVersion-since.SinceVersion < maxVersionDistance
 }
 
 func validateChangeRequest(request *pb.PageRequest) error {
