@@ -56,7 +56,11 @@ func (s *versionSearch) searchFile(segment *segment, interval position.Interval)
 		return err
 	}
 	first, limit := reader.GetIndex().FindRange(interval)
-	for s.blocks.current = first; s.blocks.current < min(limit, first+maxSearchedBlocks); s.blocks.current++ {
+	limit, loadedLimit := min(limit, first+maxSearchedBlocks), first
+	for s.blocks.current = first; s.blocks.current < limit; s.blocks.current++ {
+		if s.blocks.current == loadedLimit {
+			loadedLimit = reader.LoadBlocks(loadedLimit, limit, s.deltas.view.reader.runner.waitForDisk)
+		}
 		bounds := reader.GetIndex().GetBounds(s.blocks.current)
 		err := reader.OpenKeySection(s.blocks.current)
 		s.bounds, s.first, s.limit = bounds.Intersect(interval), 0, reader.GetDecoder().Header().RecordCount

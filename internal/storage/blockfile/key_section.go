@@ -24,3 +24,16 @@ func (r *Reader) ReadRecord(recordIndex int) (*block.Row, error) {
 	row, err := r.decoder.DecodeRecord(recordIndex, r.data)
 	return row, r.wrapError(err)
 }
+
+// LoadBlocks brings up to MaxReadSize bytes of the blocks in [first, limit) into the page cache, and returns
+// their end. One large read costs a disk less than a small one for each key section.
+func (r *Reader) LoadBlocks(first, limit int, waitForDisk func(wait func())) (loadedLimit int) {
+	index := &r.contents.index
+	loadedLimit = index.findReadLimit(first, limit, MaxReadSize)
+	handle, err := r.file.handle.pin()
+	if err == nil { // The read of the block reports an error.
+		loadRange(handle, int64(index.entries[first].Offset), int64(index.SumSize(first, loadedLimit)), waitForDisk)
+		r.file.handle.unpin()
+	}
+	return loadedLimit
+}

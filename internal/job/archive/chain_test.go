@@ -1,0 +1,30 @@
+package archive
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/position"
+)
+
+// The stored chain has a catch-up, then an increment with deleted keys, and then one with unchanged versions.
+func TestStoredChainOpens(t *testing.T) {
+	for night, expected := range map[string]map[string]string{
+		"0": {"a": "0", "b": "0", "c": "0", "d": "0", "e": "0", "f": "0"},
+		"1": {"b": "1", "c": "0", "d": "0", "e": "0", "f": "0"},
+		"2": {"b": "1", "d": "2", "e": "0", "f": "0"},
+	} {
+		export, err := OpenComplete(t.Context(), "testdata/chain/"+night, time.Minute)
+		require.NoError(t, err)
+		records, cursor := map[string]string{}, export.NewCursor(position.All())
+		for row, err := cursor.Next(t.Context()); row != nil || err != nil; row, err = cursor.Next(t.Context()) {
+			require.NoError(t, err)
+			records[string(row.Key)] = string(row.Value)
+		}
+		cursor.Close()
+		assert.Equal(t, expected, records, "night %s", night)
+	}
+}
