@@ -8,6 +8,8 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -23,18 +25,23 @@ func init() { registerCommand(newImportCommand) }
 func newImportCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "import PATH",
-		Short: "Load an export, or a JSON Lines or CSV file",
-		Long: `Load an export, or a JSON Lines or CSV file. PATH is - for standard input.
+		Short: "Load an export, or JSON or CSV files",
+		Long: `Load an export, a JSON Lines or CSV file, or a directory of such files, which may be compressed
+with gzip or zstd. PATH is - for standard input.
 
 A file or an export is checked before the first write, and the same command resumes its import.
 An import from standard input or a pipe cannot resume. A CSV file needs a header with a key and a
-value column. The last line of a repeated key wins. It exits 1 if the input has no selected record.`,
+value column. The last line of a repeated key wins. It exits 1 if the input has no selected record.
+
+With --key-field, rows have any columns or fields, as in the exports of other stores: the whole row
+is stored as JSON, and a repeated key is refused.`,
 		Args: cobra.ExactArgs(1),
 	}
 	flags, control := addJobFlags(command), addControlFlags(command)
 	var options job.ImportOptions
 	key := command.Flags().String("key", "", "import only this key")
 	prefix := command.Flags().String("prefix", "", "import only keys with this prefix; with a whole {tag}, only its files are read")
+	command.Flags().StringArrayVar(&options.KeyFields, "key-field", nil, "`NAME` of the column or JSON field that is the key of each row; repeat it to join several with /")
 	command.Flags().BoolVar(&options.IfAbsent, "if-absent", false, "leave existing keys as they are")
 	command.Flags().BoolVar(&options.AllowPartial, "allow-partial", false, "import the intact files of an unfinished or damaged export, and list the missing intervals")
 	command.Flags().BoolVar(&options.DryRun, "dry-run", false, "count the keys that would be created and overwritten, and change nothing")
@@ -46,6 +53,9 @@ value column. The last line of a repeated key wins. It exits 1 if the input has 
 		options.Key, options.Prefix = []byte(*key), []byte(*prefix)
 		if err := pb.ValidateKey(options.Key); err != nil && command.Flags().Changed("key") {
 			return fmt.Errorf("--key: %w", err)
+		}
+		if slices.ContainsFunc(options.KeyFields, func(name string) bool { return strings.TrimSpace(name) == "" }) {
+			return withExitCode(exitInvalid, errors.New("--key-field is empty"))
 		}
 		return flags.useClient(func(cluster *kvclient.Client) error {
 			var result job.ImportResult
@@ -77,7 +87,17 @@ value column. The last line of a repeated key wins. It exits 1 if the input has 
 }
 
 func importLocation(ctx context.Context, command *cobra.Command, cluster *kvclient.Client, location string, flags *clientFlags, options job.ImportOptions) (result job.ImportResult, err error) {
+	if location != "-" && job.IsTextDirectory(location) {
+		result, err = job.ImportTextDirectory(ctx, cluster, location, options)
+		if err != nil {
+			err = fmt.Errorf("%s: %w", location, err)
+		}
+		return result, classifyJobError(err, resumeAdvice)
+	}
 	if info, err := os.Stat(location); location != "-" && (blob.IsURL(location) || filepath.Base(location) == archive.ManifestName || err == nil && info.IsDir()) {
+		if len(options.KeyFields) > 0 {
+			return result, withExitCode(exitInvalid, fmt.Errorf("--key-field applies to local text files, but %s is a Telwick export, an empty directory or a URL", location))
+		}
 		openExport := archive.Open
 		if options.AllowPartial {
 			openExport = archive.OpenPartial

@@ -23,6 +23,8 @@ import (
 type ImportOptions struct {
 	// Key, unless it is empty, and Prefix select the records to import.
 	Key, Prefix []byte
+	// KeyFields, if set, are the columns or JSON fields of a text row that form its key. The row is the value.
+	KeyFields []string
 	// IfAbsent leaves existing keys as they are.
 	IfAbsent bool
 	// AllowPartial imports the intact files of an unfinished or damaged export.

@@ -5,15 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
+	"slices"
 	"sync/atomic"
 
-	"github.com/zeebo/xxh3"
-
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/continuity"
-	"github.com/telwick/telwick/internal/job/progress"
 	"github.com/telwick/telwick/internal/job/textfile"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
@@ -22,8 +20,8 @@ import (
 // ImportText writes the selected records of JSON Lines or CSV to cluster, with the result of
 // writing them in the order of their lines.
 //
-// A source that passes IsResumable is checked completely before the first write. Any other source
-// is read once, so an error in it can follow writes.
+// A source that passes IsResumable or has KeyFields is checked completely before the first write.
+// Any other source is read once, so an error in it can follow writes.
 func ImportText(ctx context.Context, cluster *kvclient.Client, source io.Reader, options ImportOptions) (ImportResult, error) {
 	if _, err := cluster.GetClusterID(ctx); err != nil {
 		return ImportResult{}, err
@@ -39,10 +37,16 @@ func ImportText(ctx context.Context, cluster *kvclient.Client, source io.Reader,
 		_, err := io.Copy(pipeWriter, source)
 		pipeWriter.CloseWithError(err)
 	}()
+	if len(options.KeyFields) > 0 {
+		return importSpooled(ctx, cluster, pipeReader, options)
+	}
 	monitor := continuity.Start(ctx, cluster, continuity.Options{Interval: options.getInterval(), Advice: "Send the whole input again."})
 	defer monitor.Stop()
 	writers := newImportWriters(cluster, options)
-	err := (&textPass{options: options, writers: writers, acknowledgedCount: new(atomic.Int64)}).writeRecords(ctx, pipeReader)
+	readRecords := func(ctx context.Context, visit func(page.Record) error) error {
+		return new(textInput).readStream(ctx, pipeReader, visit)
+	}
+	err := (&textPass{options: options, writers: writers, acknowledgedCount: new(atomic.Int64)}).writeRecords(ctx, readRecords)
 	if err == nil {
 		err = monitor.Check(ctx)
 	}
@@ -59,16 +63,66 @@ func IsResumable(source io.Reader) bool {
 	return err == nil && info.Mode().IsRegular()
 }
 
-func importFile(ctx context.Context, cluster *kvclient.Client, file *os.File, options ImportOptions) (result ImportResult, err error) {
+// IsTextDirectory reports whether directory has entries, and none of them is a file of an export.
+func IsTextDirectory(directory string) bool {
+	entries, err := os.ReadDir(directory)
+	return err == nil && len(entries) > 0 && !slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return archive.IsExportFileName(entry.Name()) })
+}
+
+// ImportTextDirectory imports the text files under directory as one input, in lexical order.
+func ImportTextDirectory(ctx context.Context, cluster *kvclient.Client, directory string, options ImportOptions) (ImportResult, error) {
+	dataFiles, err := textfile.ListDataFiles(directory, archive.IsExportFileName)
+	if err != nil {
+		return ImportResult{}, err
+	}
+	input := &textInput{directory: directory, dataFiles: dataFiles, keyFields: options.KeyFields}
+	for _, dataFile := range dataFiles {
+		input.size += dataFile.Size
+	}
+	if _, err := cluster.GetClusterID(ctx); err != nil {
+		return ImportResult{}, err
+	}
+	return importInput(ctx, cluster, input, options)
+}
+
+// importSpooled copies source to a temporary file, so that its keys are checked before the first write.
+func importSpooled(ctx context.Context, cluster *kvclient.Client, source io.Reader, options ImportOptions) (ImportResult, error) {
+	file, err := os.CreateTemp("", "telwick-import-*")
+	if err != nil {
+		return ImportResult{}, err
+	}
+	defer file.Close()
+	if err := os.Remove(file.Name()); err != nil {
+		return ImportResult{}, err
+	}
+	if _, err := io.Copy(file, source); err != nil {
+		return ImportResult{}, err
+	}
+	return importFile(ctx, cluster, file, options)
+}
+
+func importFile(ctx context.Context, cluster *kvclient.Client, file *os.File, options ImportOptions) (ImportResult, error) {
 	info, err := file.Stat()
 	if err != nil {
-		return result, err
+		return ImportResult{}, err
 	}
-	totalCount, checksum, err := countRecords(ctx, io.NewSectionReader(file, 0, info.Size()), options.Progress)
+	return importInput(ctx, cluster, &textInput{file: file, size: info.Size(), keyFields: options.KeyFields}, options)
+}
+
+func importInput(ctx context.Context, cluster *kvclient.Client, input *textInput, options ImportOptions) (result ImportResult, err error) {
+	var totalCount int64
+	inputKind := "text"
+	if len(options.KeyFields) == 0 {
+		totalCount, err = input.checkRecords(ctx, options.Progress, func([]byte) error { return nil })
+	} else {
+		inputKind = fmt.Sprintf("rows keyed by %q", options.KeyFields)
+		totalCount, err = checkUniqueKeys(ctx, input, options, maxKeyHashCount)
+	}
 	if err != nil {
 		return result, err
 	}
-	checkpoint, err := openImportCheckpoint(ctx, cluster, fmt.Sprintf("text with the checksum xxh128:%x", checksum.Bytes()), options)
+	checksum := input.digest.hasher.Sum128()
+	checkpoint, err := openImportCheckpoint(ctx, cluster, fmt.Sprintf("%s with the checksum xxh128:%x", inputKind, checksum.Bytes()), options)
 	if err != nil {
 		return result, err
 	}
@@ -77,9 +131,8 @@ func importFile(ctx context.Context, cluster *kvclient.Client, file *os.File, op
 	acknowledgedCount.Store(checkpoint.RecordCount)
 	runPass := func(ctx context.Context, positions *position.Set) error {
 		pass := &textPass{options: options, writers: writers, positions: positions, totalCount: totalCount, acknowledgedCount: &acknowledgedCount}
-		hasher := xxh3.New()
-		err := pass.writeRecords(ctx, io.TeeReader(io.NewSectionReader(file, 0, math.MaxInt64), hasher))
-		if err == nil && hasher.Sum128() != checksum {
+		err := pass.writeRecords(ctx, input.readRecords)
+		if err == nil && input.digest.hasher.Sum128() != checksum {
 			return errors.New("the file changed during the import")
 		}
 		return err
@@ -101,39 +154,4 @@ func importFile(ctx context.Context, cluster *kvclient.Client, file *os.File, op
 	result = writers.getResult()
 	result.IsResumed = checkpoint.isResumed
 	return result, err
-}
-
-// readRecords calls visit with each record of source.
-func readRecords(ctx context.Context, source io.Reader, visit func(page.Record) error) error {
-	reader, err := textfile.NewRecordReader(source)
-	for err == nil && ctx.Err() == nil {
-		var record page.Record
-		if record, err = reader.Read(); errors.Is(err, io.EOF) {
-			return nil
-		} else if err == nil {
-			err = visit(record)
-		}
-	}
-	if err == nil {
-		return context.Cause(ctx)
-	}
-	return err
-}
-
-// countRecords checks every line of source.
-func countRecords(ctx context.Context, source *io.SectionReader, progressOutput io.Writer) (recordCount int64, checksum xxh3.Uint128, err error) {
-	meter := progress.Start(progressOutput, "check", 0)
-	defer meter.Stop()
-	var reportedOffset int64
-	hasher := xxh3.New()
-	err = readRecords(ctx, io.TeeReader(source, hasher), func(page.Record) error {
-		recordCount++
-		if recordCount%progressStep == 0 {
-			offset, _ := source.Seek(0, io.SeekCurrent) // It cannot fail.
-			meter.Add(float64(offset-reportedOffset)/float64(source.Size()), progressStep)
-			reportedOffset = offset
-		}
-		return nil
-	})
-	return recordCount, hasher.Sum128(), err
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"io"
 	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
@@ -48,14 +47,14 @@ type textBatch struct {
 	result   chan error
 }
 
-func (t *textPass) writeRecords(ctx context.Context, source io.Reader) error {
+func (t *textPass) writeRecords(ctx context.Context, readRecords recordSource) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	t.meter = progress.Start(t.options.Progress, "import", 0)
 	defer t.meter.Stop()
 	t.comparedCount = t.acknowledgedCount.Load()
 	pending, recordCount, own := t.takeBatch(), int64(0), t.options.Segment.Interval()
-	err := readRecords(ctx, source, func(record page.Record) error {
+	err := readRecords(ctx, func(record page.Record) error {
 		recordCount++
 		isSelected := t.options.isSelected(record.Key) && (t.positions == nil || t.positions.Contains(position.OfKey(record.Key)))
 		if isSelected && !t.options.Segment.IsWhole() && !own.Contains(position.OfKey(record.Key)) {

@@ -23,11 +23,12 @@ const (
 
 // header is the line of a CSV file that names its columns. The lines above it are ignored.
 type header struct {
-	names      []string // In lower case, without surrounding space.
-	separator  rune
-	isSpaced   bool // A space follows every separator, and so is no part of a cell.
-	lineNumber int
-	endOffset  int
+	names         []string // In lower case, without surrounding space.
+	originalNames []string // Without surrounding space.
+	separator     rune
+	isSpaced      bool // A space follows every separator, and so is no part of a cell.
+	lineNumber    int
+	endOffset     int
 }
 
 // findHeader returns the first line of head that isHeader accepts with some separator, or nil.
@@ -46,7 +47,8 @@ func findHeader(head []byte, isHeader func(*header) bool) *header {
 			parser.Comma, parser.TrimLeadingSpace = separator, candidate.isSpaced
 			names, _ := parser.Read() // A line that is not CSV is no header.
 			for _, name := range names {
-				candidate.names = append(candidate.names, strings.ToLower(strings.TrimSpace(name)))
+				candidate.names = append(candidate.names, normalizeName(name))
+				candidate.originalNames = append(candidate.originalNames, strings.TrimSpace(name))
 			}
 			if isHeader(candidate) {
 				return candidate
@@ -55,6 +57,8 @@ func findHeader(head []byte, isHeader func(*header) bool) *header {
 	}
 	return nil
 }
+
+func normalizeName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
 
 func (h *header) hasColumn(name string) bool {
 	return slices.Contains(h.names, name) || slices.Contains(h.names, name+base64Suffix)
@@ -160,6 +164,15 @@ func (t *table) getCell(name string) (result cell, err error) {
 	return cell{content: content, isPresent: true, isExact: true}, nil
 }
 
+// getKeyCell is getCell for a key, in which white space may or may not be deliberate.
+func (t *table) getKeyCell(name string) ([]byte, error) {
+	key, err := t.getCell(name)
+	if err == nil && key.isPadded() {
+		return nil, t.newRowError("key %q starts or ends with white space: remove it, or quote the cell to keep it", key.content)
+	}
+	return key.content, err
+}
+
 // findCell returns the index of the column name, or -1 if the header or the current row lacks it.
 func (t *table) findCell(name string) int {
 	return slices.Index(t.header.names[:min(len(t.header.names), len(t.cells))], name)
@@ -183,10 +196,10 @@ var (
 	errRowTooWide = fmt.Errorf("the row exceeds the limit of %d cells", maxCellCount)
 )
 
-// rowRecorder keeps the bytes that the CSV parser has read, until they are taken. It bounds
+// rowRecorder keeps the bytes that a parser has read, until they are taken. It bounds
 // them, and with them the memory of the parser.
 type rowRecorder struct {
-	separator      string
+	separator      string // Empty if rows have no cells.
 	source         io.Reader
 	pending        bytes.Buffer
 	takenSize      int64
@@ -200,7 +213,7 @@ func (r *rowRecorder) Read(buffer []byte) (int, error) {
 		return 0, errRowTooLong
 	}
 	// Counting each time that the row has doubled keeps the cost linear.
-	if r.pending.Len() > max(2*r.countedSize, maxCellCount) {
+	if r.separator != "" && r.pending.Len() > max(2*r.countedSize, maxCellCount) {
 		r.countedSize = r.pending.Len()
 		if r.countSeparators() >= maxCellCount {
 			return 0, errRowTooWide

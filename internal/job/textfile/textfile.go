@@ -60,7 +60,7 @@ func (t recordTable) Read() (record page.Record, err error) {
 	if err := t.readRow(); err != nil {
 		return record, err
 	}
-	key, err := t.getCell("key")
+	key, err := t.getKeyCell("key")
 	if err != nil {
 		return record, err
 	}
@@ -70,17 +70,19 @@ func (t recordTable) Read() (record page.Record, err error) {
 		return record, err
 	case !value.isPresent:
 		return record, t.newRowError("the row has %d cells and ends before the value column", len(t.cells))
-	case key.isPadded():
-		return record, t.newRowError("key %q starts or ends with white space: remove it, or quote the cell to keep it", key.content)
 	}
-	if err := pb.ValidateRecord(key.content, value.content); err != nil {
+	if err := pb.ValidateRecord(key, value.content); err != nil {
 		return record, t.newRowError("%v", err)
 	}
-	return page.Record{Key: key.content, Value: value.content}, nil
+	return page.Record{Key: key, Value: value.content}, nil
 }
 
-// openText returns source as UTF-8 with line feeds, and a copy of its first headSize bytes.
+// openText returns source decompressed, as UTF-8 with line feeds, and a copy of its first headSize bytes.
 func openText(source io.Reader) (*bufio.Reader, []byte, error) {
+	source, err := decompress(source)
+	if err != nil {
+		return nil, nil, err
+	}
 	encoded := bufio.NewReaderSize(source, headSize)
 	byteOrderMark, err := encoded.Peek(2)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -120,7 +122,7 @@ func replaceCarriageReturns(text []byte) {
 func newMissingHeaderError(head []byte, expected string) error {
 	firstLine, _, _ := bytes.Cut(head, []byte("\n"))
 	if bytes.IndexByte(firstLine, 0) >= 0 {
-		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "line 1: the file is binary (compressed, a workbook, or UTF-16 without a byte-order mark); expected %s, in UTF-8", expected)
+		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "line 1: the file is binary (compressed with neither gzip nor zstd, a workbook, Parquet, or UTF-16 without a byte-order mark); expected %s, in UTF-8", expected)
 	}
 	return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "line 1: expected %s, within the first %d KiB, but the file starts with %.80q", expected, headSize>>10, firstLine)
 }

@@ -1,0 +1,8 @@
+package archive
+
+import "regexp"
+
+var exportFileName = regexp.MustCompile(`^\.?manifest\.json($|\.)|checkpoint-\d{8}\.json|^\.?segment-\d{4,}\.json($|\..*\.tmp$)|data-\d{8,}-\d{6,}\.(native|jsonl)`)
+
+// IsExportFileName reports whether an export, finished or not, has files with such a name.
+func IsExportFileName(name string) bool { return exportFileName.MatchString(name) }
