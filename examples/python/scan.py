@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """Write every record to a JSON Lines file, and resume after any interruption."""
 
+from __future__ import annotations
+
 import argparse
 import gzip
 import http.client
@@ -13,34 +15,49 @@ import urllib.error
 import urllib.parse
 import urllib.request
 import zlib
+from typing import BinaryIO, TypedDict, cast
 
 MAX_ATTEMPTS = 20
 REQUEST_TIMEOUT_SECONDS = 30
 TRANSFER_ERRORS = (OSError, EOFError, http.client.HTTPException, zlib.error)
 
 
-def fetch_page(url, query):
+class Page(TypedDict):
+    records: list[dict[str, str]]
+    next_token: str
+    done: bool
+    cluster_id: str
+    next_address: str
+
+
+class Checkpoint(TypedDict):
+    token: str
+    cluster_id: str
+    output_size: int
+
+
+def fetch_page(url: str, query: str) -> Page:
     request = urllib.request.Request(f"{url}/v1/scan?{query}", headers={"Accept-Encoding": "gzip"})
     with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_SECONDS) as response:
         body = response.read()
-        return json.loads(gzip.decompress(body) if response.headers["Content-Encoding"] == "gzip" else body)
+        return cast(Page, json.loads(gzip.decompress(body) if response.headers["Content-Encoding"] == "gzip" else body))
 
 
 class PageReader:
     """Reads each page from the node that the previous one has named, unless that node has failed before."""
 
-    def __init__(self, url):
+    def __init__(self, url: str) -> None:
         self.url = url
         self.next_address = ""
-        self.failed_addresses = set()
+        self.failed_addresses: set[str] = set()
 
-    def read_page(self, token, limit):
+    def read_page(self, token: str, limit: int) -> Page:
         query = urllib.parse.urlencode({"token": token, "limit": limit})
         page = self.fetch_from_owner(query) or fetch_with_retries(self.url, query)
         self.next_address = page.get("next_address", "")
         return page
 
-    def fetch_from_owner(self, query):
+    def fetch_from_owner(self, query: str) -> Page | None:
         if not self.next_address or self.next_address in self.failed_addresses:
             return None
         try:
@@ -50,7 +67,7 @@ class PageReader:
             return None
 
 
-def fetch_with_retries(url, query):
+def fetch_with_retries(url: str, query: str) -> Page:
     """Return the page of query. A retry sends the same token, so it can neither skip nor repeat."""
     for attempt in range(MAX_ATTEMPTS):
         try:
@@ -60,38 +77,38 @@ def fetch_with_retries(url, query):
             if error.code not in (429, 503):
                 sys.exit(failure)
         except TRANSFER_ERRORS as error:
-            failure = error
+            failure = str(error)
         time.sleep(random.uniform(0.5, 1) * min(0.1 * 2**attempt, 10))
     sys.exit(f"no page after {MAX_ATTEMPTS} attempts: {failure}")
 
 
-def format_record(record):
+def format_record(record: dict[str, str]) -> str:
     """Return the line that `telwick import` reads. The HTTP API sends keys and values in base64."""
     return json.dumps({"key_base64": record["key"], "value_base64": record["value"], "version": record["version"]}) + "\n"
 
 
-def write_durably(file, data):
+def write_durably(file: BinaryIO, data: bytes) -> None:
     file.write(data)
     file.flush()
     os.fsync(file.fileno())
 
 
-def load_checkpoint(path):
+def load_checkpoint(path: str) -> Checkpoint:
     """Return the checkpoint: the first output_size bytes of the output hold the records before token."""
     try:
         with open(path, "rb") as file:
-            return json.load(file)
+            return cast(Checkpoint, json.load(file))
     except FileNotFoundError:
         return {"token": "", "cluster_id": "", "output_size": 0}
 
 
-def save_checkpoint(path, checkpoint):
+def save_checkpoint(path: str, checkpoint: Checkpoint) -> None:
     with open(path + ".tmp", "wb") as file:
         write_durably(file, json.dumps(checkpoint).encode())
     os.replace(path + ".tmp", path)
 
 
-def scan_to_file(url, output_path, limit):
+def scan_to_file(url: str, output_path: str, limit: int) -> None:
     checkpoint_path = output_path + ".checkpoint"
     checkpoint = load_checkpoint(checkpoint_path)
     with open(output_path, "ab") as output:

@@ -1,0 +1,21 @@
+"""Client for Telwick's HTTP API."""
+
+from ._checkpoint import Checkpoint
+from ._client import Client
+from ._errors import ConditionFailedError, Error, InvalidPageError, OutcomeUnknownError, UnavailableError, WrongClusterError
+from ._page import Page, Record
+from ._transport import load_tls
+
+__all__ = [
+    "Checkpoint",
+    "Client",
+    "ConditionFailedError",
+    "Error",
+    "InvalidPageError",
+    "OutcomeUnknownError",
+    "Page",
+    "Record",
+    "UnavailableError",
+    "WrongClusterError",
+    "load_tls",
+]

@@ -1,0 +1,60 @@
+import json
+import zlib
+from dataclasses import dataclass, replace
+
+from ._page import Page
+
+_FORMAT_VERSION = 1
+
+
+@dataclass(frozen=True)
+class Checkpoint:
+    """The unread part of a scan, from Client.start_scan. It never expires, and works on any node.
+
+    tokens maps the index of each unfinished segment to its next token, which is empty at its start.
+    """
+
+    cluster_id: str
+    prefix: bytes
+    segment_count: int
+    tokens: dict[int, str]
+
+    @property
+    def is_done(self) -> bool:
+        return not self.tokens
+
+    def acknowledge_page(self, page: Page) -> None:
+        """Mark page as processed. Raise ValueError if that would skip or repeat a page."""
+        if self.tokens.get(page.segment_index) != page.start_token:
+            raise ValueError(f"page is not the first unacknowledged page of segment {page.segment_index}")
+        if page.is_segment_end:
+            del self.tokens[page.segment_index]
+        else:
+            self.tokens[page.segment_index] = page.next_token
+
+    def split_segments(self) -> dict[int, "Checkpoint"]:
+        """Return an independent checkpoint for each unfinished segment, by segment index."""
+        return {index: replace(self, tokens={index: token}) for index, token in self.tokens.items()}
+
+    def to_json(self) -> str:
+        fields = {
+            "format_version": _FORMAT_VERSION,
+            "cluster_id": self.cluster_id,
+            "prefix_hex": self.prefix.hex(),
+            "segment_count": self.segment_count,
+            "tokens": self.tokens,
+        }
+        return json.dumps({**fields, "checksum": zlib.crc32(json.dumps(fields, sort_keys=True).encode())})
+
+    @classmethod
+    def from_json(cls, text: str | bytes) -> "Checkpoint":
+        """Reverse to_json. Raise ValueError if text is damaged or has another format version."""
+        try:
+            fields = json.loads(text)
+            tokens = {int(index): token for index, token in fields["tokens"].items()}
+            checkpoint = cls(fields["cluster_id"], bytes.fromhex(fields["prefix_hex"]), fields["segment_count"], tokens)
+        except (AttributeError, KeyError, TypeError, ValueError) as error:
+            raise ValueError(f"invalid checkpoint: {error!r}") from error
+        if json.loads(checkpoint.to_json()) != fields:
+            raise ValueError(f"invalid checkpoint: the checksum does not match, or format_version is not {_FORMAT_VERSION}")
+        return checkpoint

@@ -1,0 +1,29 @@
+class Error(Exception):
+    """A failed request. It changed nothing, unless it is an OutcomeUnknownError.
+
+    code is the API's error code, or empty if no node sent one.
+    """
+
+    def __init__(self, message: str, code: str = "") -> None:
+        super().__init__(message)
+        self.code = code
+
+
+class ConditionFailedError(Error):
+    """The key does not meet if_version or if_absent."""
+
+
+class UnavailableError(Error):
+    """No node served the request within the timeout. Repeating it is safe."""
+
+
+class OutcomeUnknownError(Error):
+    """The write may have been applied, or may yet be. Repeating it is a second write."""
+
+
+class InvalidPageError(Error):
+    """A page contradicts its request, so none of its records was delivered."""
+
+
+class WrongClusterError(InvalidPageError):
+    """A page has another cluster ID than the checkpoint."""

@@ -1,0 +1,83 @@
+import json
+import operator
+from binascii import a2b_base64
+from dataclasses import dataclass
+from typing import NamedTuple
+from urllib.parse import urlencode
+
+from ._errors import InvalidPageError, WrongClusterError
+from ._position import compute_interval, locate_key, parse_token
+
+
+class Record(NamedTuple):
+    """A key with its value, which is empty in a keys_only scan, and its version."""
+
+    key: bytes
+    value: bytes
+    version: int
+
+
+@dataclass(frozen=True)
+class Page:
+    """All records of one segment from start_token up to next_token. There may be none."""
+
+    records: list[Record]
+    segment_index: int
+    start_token: str
+    next_token: str
+    is_segment_end: bool
+    next_address: str
+
+
+@dataclass(frozen=True)
+class PageRequest:
+    cluster_id: str
+    prefix: bytes
+    segment_index: int
+    segment_count: int
+    token: str
+    limit: int | None
+    keys_only: bool
+    owner_address: str = ""
+
+    def format_target(self) -> str:
+        parameters = {
+            "token": self.token,
+            "prefix": self.prefix,
+            "segment": f"{self.segment_index}/{self.segment_count}" if self.segment_count > 1 else "",
+            "limit": "" if self.limit is None else self.limit,
+            "keys_only": "true" if self.keys_only else "",
+        }
+        return "/v1/scan?" + urlencode(parameters)
+
+    def parse_reply(self, body: bytes) -> Page:
+        """Return the page in body, or raise InvalidPageError unless it answers this request."""
+        try:
+            reply = json.loads(body)
+            if reply["cluster_id"] != self.cluster_id:
+                raise WrongClusterError(f"the scan started in cluster {self.cluster_id}, but a page is of {reply['cluster_id']}")
+            records = [
+                Record(a2b_base64(record["key"]), b"" if self.keys_only else a2b_base64(record["value"]), int(record["version"]))
+                for record in reply["records"]
+            ]
+            page = Page(
+                records, self.segment_index, self.token, reply["next_token"], reply["done"], reply.get("next_address", "")
+            )
+            self._check_claim(page)
+        except (AttributeError, KeyError, TypeError, ValueError) as error:
+            raise InvalidPageError(f"invalid page of segment {self.segment_index}/{self.segment_count}: {error!r}") from error
+        return page
+
+    def _check_claim(self, page: Page) -> None:
+        segment = compute_interval(self.prefix, self.segment_index, self.segment_count)
+        start = parse_token(self.token) if self.token else segment.start
+        end = parse_token(page.next_token)
+        if not start < end <= segment.end:
+            raise ValueError("next_token does not advance within the segment")
+        if page.is_segment_end is not (end == segment.end):
+            raise ValueError(f"done is {page.is_segment_end!r}, which contradicts next_token")
+        positions = [*(locate_key(record.key) for record in page.records), end]
+        if positions[0] < start or not all(map(operator.lt, positions, positions[1:])):
+            raise ValueError("the records are out of order, or outside the interval from token to next_token")
+        if self.prefix and not all(record.key.startswith(self.prefix) for record in page.records):
+            raise ValueError("a key lacks the prefix")

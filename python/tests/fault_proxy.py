@@ -1,0 +1,38 @@
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import urllib3
+
+Response = tuple[int, bytes]
+Forward = Callable[[], Response]
+
+
+@contextmanager
+def start_proxy(endpoint: str, intercept: Callable[[Forward], Response | None]) -> Iterator[str]:
+    """Yield the address of a proxy to endpoint. It sends the result of intercept, or closes the connection on None."""
+
+    class Handler(BaseHTTPRequestHandler):
+        def serve_request(self) -> None:
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0)))
+
+            def forward() -> Response:
+                reply = urllib3.request(self.command, f"http://{endpoint}{self.path}", body=body, retries=False)
+                return reply.status, reply.data
+
+            response = intercept(forward)
+            if response:
+                self.send_response(response[0])
+                self.send_header("Content-Length", str(len(response[1])))
+                self.end_headers()
+                self.wfile.write(response[1])
+
+        do_GET = do_PUT = do_POST = do_DELETE = serve_request  # noqa: N815
+
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        threading.Thread(target=server.serve_forever, args=(0.01,)).start()
+        try:
+            yield f"127.0.0.1:{server.server_port}"
+        finally:
+            server.shutdown()

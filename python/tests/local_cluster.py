@@ -1,0 +1,45 @@
+import socket
+import subprocess
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+
+REPOSITORY = Path(__file__).resolve().parents[2]
+NODE_COUNT = 3
+TIMEOUT_SECONDS = 120
+
+
+@dataclass
+class Cluster:
+    endpoints: list[str]
+    processes: list[subprocess.Popen[bytes]]
+
+
+def find_free_addresses(count: int) -> list[str]:
+    with ExitStack() as stack:
+        listeners = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(count)]
+        return [f"127.0.0.1:{listener.getsockname()[1]}" for listener in listeners]
+
+
+def run_command(*arguments: str | Path) -> str:
+    return subprocess.run(arguments, check=True, timeout=TIMEOUT_SECONDS, stdout=subprocess.PIPE, text=True).stdout
+
+
+@contextmanager
+def start_cluster(binary: Path, directory: Path, *flags: str) -> Iterator[Cluster]:
+    addresses = find_free_addresses(2 * NODE_COUNT)
+    cluster, peers = Cluster(addresses[NODE_COUNT:], []), ",".join(addresses[:NODE_COUNT])
+    with ExitStack() as stack:
+        for index, endpoint in enumerate(cluster.endpoints):
+            arguments = [str(binary), "server", f"--data-dir={directory}/node{index}", f"--runtime-dir={directory}", *flags]
+            arguments += [f"--listen={addresses[index]}", f"--http-listen={endpoint}", f"--join={peers}"]
+            arguments += ["--exit-on-stdin-close", "--log-level=error", "--memory=512MiB"]
+            cluster.processes.append(stack.enter_context(subprocess.Popen(arguments, stdin=subprocess.PIPE)))
+            stack.callback(cluster.processes[-1].kill)
+        run_command(binary, "cluster", "init", f"--endpoints={peers}", "--partitions=6", *flags)
+        yield cluster
+
+
+def make_records(prefix: bytes, count: int) -> dict[bytes, bytes]:
+    return {prefix + b"%d" % index: b"\xffvalue %d" % index for index in range(count)}

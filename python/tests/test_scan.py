@@ -1,0 +1,133 @@
+import base64
+import json
+import sys
+from collections.abc import Callable, Iterable
+from dataclasses import replace
+from itertools import islice
+from pathlib import Path
+
+import pytest
+
+import telwick
+from fault_proxy import Forward, Response, start_proxy
+from local_cluster import REPOSITORY, Cluster, make_records, run_command, start_cluster
+
+RECORDS = {
+    key: value
+    for prefix in (b"key", b"{tag}", b"{tag}\xff", b"{}", b"{unclosed", b"a +&")
+    for key, value in make_records(prefix, 300).items()
+}
+
+
+def assert_each_record_once(records: Iterable[telwick.Record], prefix: bytes = b"") -> None:
+    assert sorted(record[:2] for record in records) == sorted(item for item in RECORDS.items() if item[0].startswith(prefix))
+
+
+@pytest.mark.parametrize("prefix", [b"", b"key1", b"{tag}", b"{tag}\xff", b"{ta", b"{}", b"a +&", b"{absent}"])
+def test_scan_returns_each_key_of_a_prefix(client: telwick.Client, prefix: bytes) -> None:
+    client.write_batch(RECORDS)
+    assert_each_record_once(client.scan(prefix), prefix)
+    pages = client.scan_pages(client.start_scan(prefix, segment_count=7), worker_count=3, limit=50)
+    assert_each_record_once((record for page in pages for record in page.records), prefix)
+
+
+def test_scan_resumes_after_the_last_acknowledged_page(cluster: Cluster, client: telwick.Client) -> None:
+    client.write_batch(RECORDS)
+    saved = client.start_scan(segment_count=5).to_json()
+    records = []
+    for run_index in range(len(RECORDS)):
+        checkpoint = telwick.Checkpoint.from_json(saved)
+        if checkpoint.is_done:
+            break
+        with telwick.Client(cluster.endpoints[run_index % 3]) as resumed:
+            pages = resumed.scan_pages(checkpoint, limit=60)
+            for page in islice(pages, 3):
+                records += page.records
+                checkpoint.acknowledge_page(page)
+            next(pages, None)  # Delivered, but not processed.
+            saved = checkpoint.to_json()
+    assert_each_record_once(records)
+
+
+def test_scan_and_writes_continue_after_a_node_is_killed(binary: Path, tmp_path: Path) -> None:
+    with start_cluster(binary, tmp_path) as cluster, telwick.Client(cluster.endpoints) as client:
+        client.write_batch(RECORDS)
+        records, killed_endpoint = [], ""
+        for page in client.scan_pages(client.start_scan(), limit=10):
+            records += page.records
+            if len(records) > 200 and page.next_address and not killed_endpoint:
+                killed_endpoint = page.next_address
+                cluster.processes[cluster.endpoints.index(killed_endpoint)].kill()
+        assert killed_endpoint
+        assert_each_record_once(records)
+        for index in range(20):  # Each client starts at a random endpoint.
+            telwick.Client(cluster.endpoints).put(f"new{index}", "", if_absent=True)
+        assert len(list(client.scan("new"))) == 20
+
+
+def test_scan_follows_owners(cluster: Cluster, client: telwick.Client) -> None:
+    client.write_batch(RECORDS)
+    responses = []
+
+    def record_response(forward: Forward) -> Response:
+        responses.append(forward())
+        return responses[-1]
+
+    with start_proxy(cluster.endpoints[0], record_response) as address:
+        pages = list(telwick.Client(address).scan_pages(client.start_scan(segment_count=1), limit=50))
+    assert len(responses) < len(pages) / 2
+
+
+@pytest.mark.parametrize(
+    ("expected", "make_changes"),
+    [
+        ("started in cluster", lambda page, previous: {"cluster_id": "other"}),
+        ("does not advance", lambda page, previous: {"records": [], "next_token": previous["next_token"]}),
+        ("contradicts next_token", lambda page, previous: {"done": True}),
+        ("out of order", lambda page, previous: {"records": page["records"][::-1]}),
+        ("out of order", lambda page, previous: {"records": page["records"][:1] * 2}),
+        ("outside the interval", lambda page, previous: {"records": previous["records"]}),
+        ("format version", lambda page, previous: {"next_token": "t9.AAAA"}),
+        ("value", lambda page, previous: {"records": [{"key": page["records"][0]["key"], "version": "1"}]}),
+    ],
+)
+def test_invalid_page_is_refused(
+    cluster: Cluster, client: telwick.Client, expected: str, make_changes: Callable[[object, object], dict[str, object]]
+) -> None:
+    client.write_batch(RECORDS)
+    replies = []
+
+    def alter_later_pages(forward: Forward) -> Response:
+        reply = json.loads(forward()[1])
+        replies.append(reply)
+        return 200, json.dumps(reply | make_changes(reply, replies[0]) if len(replies) > 1 else reply).encode()
+
+    with start_proxy(cluster.endpoints[0], alter_later_pages) as address:
+        pages = telwick.Client(address, follow_owners=False).scan_pages(client.start_scan(segment_count=1), limit=5)
+        assert next(pages).records
+        with pytest.raises(telwick.InvalidPageError, match=expected):
+            next(pages)
+
+
+def test_checkpoint_refuses_gaps_damage_and_other_clusters(client: telwick.Client) -> None:
+    checkpoint = client.start_scan(segment_count=2)
+    _, second = islice(client.scan_pages(checkpoint, worker_count=1), 2)
+    with pytest.raises(ValueError, match="first unacknowledged page"):
+        checkpoint.acknowledge_page(second)
+    for damaged in ("", "{}", "[]", checkpoint.to_json().replace('"0": "", ', "")):
+        with pytest.raises(ValueError, match="invalid checkpoint"):
+            telwick.Checkpoint.from_json(damaged)
+    with pytest.raises(telwick.WrongClusterError):
+        next(client.scan_pages(replace(checkpoint, cluster_id="other")))
+
+
+def test_dask_example_writes_one_file_for_each_segment(cluster: Cluster, client: telwick.Client, tmp_path: Path) -> None:
+    client.write_batch(RECORDS)
+    example, output_directory = REPOSITORY / "examples/python/dask_export.py", tmp_path / "parts"
+    output = run_command(sys.executable, example, ",".join(cluster.endpoints), output_directory, "--segments=3")
+    assert output == f"exported {len(RECORDS)} records\n"
+    assert len(list(output_directory.iterdir())) == 3
+    rows = [json.loads(line) for path in output_directory.iterdir() for line in path.read_text().splitlines()]
+    assert_each_record_once(
+        telwick.Record(base64.b64decode(row["key_base64"]), base64.b64decode(row["value_base64"]), 0) for row in rows
+    )
