@@ -45,3 +45,21 @@ false finding.
 
 A third series of 124 variants of CSV, JSON Lines and holds misread none. Those that change a key's or
 a value's bytes (decomposed accents, no-break spaces, padded values) are stored as they are.
+
+## Exports of other stores
+
+Rows from MongoDB, DynamoDB, Spark or a catalogue have no `key` and `value`, and come compressed and in directories.
+
+- **A repeated key is refused** under `--key-field`. Last-line-wins would import a DynamoDB table by its partition key alone and drop most of its
+  items, and would merge `1` with `"1"`. Several `--key-field` flags give a composite key; the same check catches `a/b` + `c` against `a` + `b/c`.
+- **The check sorts 64-bit hashes,** and reads the input again to compare the keys whose hashes are equal. Beyond 16 million it narrows the range of
+  hashes and takes more passes, each of at least 12 million. A map of keys has no bound. Writing with `if absent` cannot tell a repeated row from a resumed one, and fails only after writes.
+- **Standard input is copied to a temporary file** under `--key-field`, so that there is one check and not two.
+- **Only named metadata is skipped** in a directory. Hadoop's rule, every name with a leading underscore, would skip `_users.json`.
+  Metadata is also evidence: `_temporary`, a `.crc` without its part and DynamoDB's item counts reveal an incomplete directory.
+- **An export is recognized by any of its file names,** data files included. A missing manifest cannot be the test: an unfinished JSON Lines export
+  is a directory of valid text files.
+- **`year=2031/` directories become columns,** because Spark removes those from the rows.
+
+Nine public `mongoexport` files (31,944 rows) imported with every row counted. Of 143 variants of CSV, JSON Lines and a JSON array, 44 gave the same records and 16 were
+refused with the cause. The others change or add content, which is stored as it is: a totals row, or a line of backticks, becomes a record.

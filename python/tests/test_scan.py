@@ -1,5 +1,6 @@
 import base64
 import json
+import re
 import sys
 from collections.abc import Callable, Iterable
 from dataclasses import replace
@@ -131,3 +132,11 @@ def test_dask_example_writes_one_file_for_each_segment(cluster: Cluster, client:
     assert_each_record_once(
         telwick.Record(base64.b64decode(row["key_base64"]), base64.b64decode(row["value_base64"]), 0) for row in rows
     )
+
+
+def test_documented_code_runs(cluster: Cluster, client: telwick.Client, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    blocks = re.findall(r"```python\n(.*?)```", (REPOSITORY / "docs/python-client.md").read_text(), re.DOTALL)
+    program, replacement_count = re.subn(r'"127\.0\.0\.1:.*?"', repr(cluster.endpoints), "".join(blocks))
+    assert replacement_count == 1
+    monkeypatch.chdir(tmp_path)
+    assert run_command(sys.executable, "-c", program) == "b'{u42}/photo/1' b'sunrise'\nb'{u42}/photo/1'\n"

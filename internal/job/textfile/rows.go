@@ -108,6 +108,9 @@ func (r *csvRows) Read() (page.Record, error) {
 	if err := r.readRow(); err != nil {
 		return page.Record{}, err
 	}
+	if len(r.cells) < len(r.header.names) && !bytes.HasSuffix(r.rowText, []byte("\n")) {
+		return page.Record{}, r.newRowError("the file ends after %d of the row's %d cells: end the line if the file is not truncated", len(r.cells), len(r.header.names))
+	}
 	if err := r.encodeValue(); err != nil {
 		return page.Record{}, err
 	}

@@ -70,6 +70,7 @@ func TestUnusableRowsAreRefusedWithTheirLine(t *testing.T) {
 		"id,a\n,x\n":         `line 2: the key column "id" is empty`,
 		"id,a\n1 ,x\n":       "white space",
 		"id,a\n1,\xe9\n":     "line 2: column 2 is not UTF-8",
+		"id,a,b\n1,x":        "truncated",
 		"id,a,a\n1,2,3\n":    `two "a" columns`,
 		"1,en\n2,id\n3,fr\n": "line 2: this line names the key columns",
 		"a,b\n1,2\n":         "a header that names the key columns",

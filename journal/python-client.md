@@ -1,0 +1,23 @@
+# The Python client
+
+## Problem
+
+Batch jobs are written in Python, and each had to write its own retries, checkpoints and end test. A loop that
+trusts `done` cannot notice a proxy that drops `segment` or serves a cached page.
+
+## Decisions
+
+| Question | Chosen | Not chosen |
+| --- | --- | --- |
+| Protocol | HTTP through urllib3, which pools connections and tells a failed connection attempt from a lost response | gRPC: generated code and a protobuf version that must match the batch framework's. The native protocol: a second decoder of the page format |
+| Coverage | The client decodes each token and hashes each key, so it knows where a segment must end | Opaque tokens, which show only that a token changed. The cost: a new token format needs a new client, and an old one refuses it |
+| Writes after status 503 or a lost response | `OutcomeUnknownError` at once | A retry: a conditional write that had succeeded would then report a failed condition |
+| Checkpoints | The caller acknowledges each page, and one out of order is refused. The JSON has a checksum, because a missing entry means a finished segment | Advancing on delivery, which skips a page whose processing fails |
+| Parallel scans | One request in progress for each of `worker_count` segments, with the next one sent when the page is taken. Processes, through `split_segments`, add cores | A queue between threads and the caller, which needs a bound and a shutdown of its own |
+| A failed `next_address` | Skipped for ten minutes | Trying it for every page: behind a firewall, each would wait for the connection timeout |
+
+## Measurements
+
+500,000 records with 200-byte values, on loopback and a heavily loaded machine; thousands of records/s in three runs.
+One process scanned 149, 170 and 171 with gzip, and 199, 208 and 257 without. Four processes scanned 365, 405 and 430.
+gzip stays the default, because jobs run on other hosts than the nodes. gRPC was not measured.
