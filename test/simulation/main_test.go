@@ -125,14 +125,17 @@ func simulateSeed(t *testing.T, seed uint64) {
 			}
 		}
 	}()
-	synctest.Test(t, func(t *testing.T) {
-		go func() {
-			for sleep(t.Context(), 10*time.Millisecond) {
-				hasAdvanced.Store(true)
-			}
-		}()
-		s = newSimulation(t, seed)
-		s.run()
+	// A failure in the bubble ends only this subtest, so the history is checked even then.
+	t.Run("bubble", func(t *testing.T) {
+		synctest.Test(t, func(t *testing.T) {
+			go func() {
+				for sleep(t.Context(), 10*time.Millisecond) {
+					hasAdvanced.Store(true)
+				}
+			}()
+			s = newSimulation(t, seed)
+			s.run()
+		})
 	})
 	watchdog.Stop()
 	s.t = t // The T of the bubble has completed.
