@@ -181,6 +181,7 @@ None of these gave a wrong answer.
 | A partition stayed down, named no node, and `--force` could not help | A replica was catching up to the answer of a voter whose disk then failed | That answer is forgotten, as a restart would |
 | A reboot 5 s after a peer's death waited, among four nodes | The fourth node was neither a peer nor in the zone, which left a sole witness | Any node can be one of the first three |
 | Each write took 300 ms for as long as a node was cut off, and with skewed clocks failed | The client had its directory from that node. Its hedge reached the new leader directly, so no redirect named it | A successful write does |
+| A batch of over 128 KiB made no progress during a repair | Bulk writes stopped at the backlog level at which received snapshots settle | They keep 256 KiB/s |
 | A node on a full disk hung for a minute, and exited | A flush waited in Pebble's write stall after the store had failed | The stall ends with the store |
 | A returned node waited for a dead one, in 1 of about 25 runs of that scenario | It had missed a split, and the right side arrived by snapshot behind a fence | The evidence of an intact disk covers it |
 

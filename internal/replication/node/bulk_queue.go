@@ -16,6 +16,8 @@ const (
 	bulkWindowDuration = 4 * time.Millisecond
 	// bulkBurstDuration makes up for a late timer.
 	bulkBurstDuration = time.Millisecond
+	// backlogBulkRate is in bytes per second. A repair can sustain a backlog for as long as it lasts.
+	backlogBulkRate = 256 << 10
 )
 
 // bulkQueue holds the requests of large batches and admits them at a limited rate, so that a load gets only
@@ -23,8 +25,8 @@ const (
 type bulkQueue struct {
 	controller bulkRateController
 	// nextTime is when the rate admits another write.
-	nextTime time.Time
-	waiting  []waitingBulkWrite
+	nextTime, nextTimeUnderBacklog time.Time
+	waiting                        []waitingBulkWrite
 	// admittedSize is the size of the admitted writes that have not been answered.
 	admittedSize atomic.Int64
 }
@@ -38,13 +40,17 @@ func (q *bulkQueue) add(write *group.Write, now time.Time) {
 	q.waiting = append(q.waiting, waitingBulkWrite{write, now.Add(bulkQueueTimeout)})
 }
 
-// getAdmissionTime returns when the first write is due, or the zero time if that takes a reply or a lower
-// backlog. A load stops before the backlog slows the other writes.
+// getAdmissionTime returns when the first write is due, or the zero time if that takes a reply. A load
+// drops to backlogBulkRate before the backlog slows the other writes.
 func (q *bulkQueue) getAdmissionTime(backlog admission.Backlog, now time.Time) time.Time {
-	if len(q.waiting) == 0 || backlog >= admission.BacklogSlowsRepair || float64(q.admittedSize.Load()) >= q.controller.getRate(now)*bulkWindowDuration.Seconds() {
+	if len(q.waiting) == 0 || float64(q.admittedSize.Load()) >= q.controller.getRate(now)*bulkWindowDuration.Seconds() {
 		return time.Time{}
 	}
-	return now.Add(max(q.nextTime.Sub(now), 0))
+	dueTime := q.nextTime
+	if backlog >= admission.BacklogSlowsRepair {
+		dueTime = q.nextTimeUnderBacklog
+	}
+	return now.Add(max(dueTime.Sub(now), 0))
 }
 
 // admitFirst returns the first waiting write, which counts as admitted until its reply.
@@ -52,6 +58,7 @@ func (q *bulkQueue) admitFirst(now time.Time) *group.Write {
 	write := q.takeFirst()
 	q.controller.admissionTime = now
 	q.nextTime = now.Add(time.Duration(float64(write.Size)/q.controller.getRate(now)*float64(time.Second)) - min(now.Sub(q.nextTime), bulkBurstDuration))
+	q.nextTimeUnderBacklog = now.Add(time.Duration(write.Size) * time.Second / backlogBulkRate)
 	q.admittedSize.Add(int64(write.Size))
 	reply := write.Reply
 	write.Reply = func(response *pb.WriteResponse, err error) {

@@ -38,12 +38,12 @@ func TestBulkWriteWaitsForRepliesRateAndBacklogUntilItsTimeout(t *testing.T) {
 	for range 2 {
 		queue.add(&group.Write{Size: initialBulkRate, Reply: func(_ *pb.WriteResponse, err error) { replies = append(replies, err) }}, now)
 	}
-	require.Zero(t, queue.getAdmissionTime(admission.BacklogSlowsRepair, now))
 	require.Equal(t, now, queue.getAdmissionTime(0, now))
 	first := queue.admitFirst(now)
 	require.Zero(t, queue.getAdmissionTime(0, now))
 	first.Reply(nil, nil)
 	require.Equal(t, now.Add(time.Second-bulkBurstDuration), queue.getAdmissionTime(0, now))
+	require.Equal(t, now.Add(initialBulkRate/backlogBulkRate*time.Second), queue.getAdmissionTime(admission.BacklogSlowsRepair, now))
 
 	errExpired := errors.New("expired")
 	queue.failExpired(now.Add(bulkQueueTimeout), func() error { return errExpired })
