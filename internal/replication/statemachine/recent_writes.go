@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// A chunk closes at idleChunkSize bytes, or at followedChunkSize if a change scan has read it.
+	// A chunk closes at idleChunkSize bytes, or at followedChunkSize if a change scan has read it or its predecessor.
 	idleChunkSize     = 8 << 10
 	followedChunkSize = 128 << 10
 	// An entry is the version (8 bytes), the key size (2) and the key.
@@ -24,7 +24,8 @@ type RecentWrites struct {
 	mutex sync.Mutex
 	// The chunks together list every write from older.firstVersion on.
 	older, newer writeChunk
-	isFollowed   bool
+	// largeChunkCount is the number of chunks, from newer on, that close at followedChunkSize.
+	largeChunkCount int
 	// deletionLimit exceeds the version of every deletion.
 	deletionLimit uint64
 }
@@ -43,7 +44,7 @@ func newRecentWrites(nextVersion uint64) *RecentWrites {
 func (w *RecentWrites) clone() *RecentWrites {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return &RecentWrites{older: w.older, newer: writeChunk{w.newer.firstVersion, slices.Clip(w.newer.entries)}, isFollowed: w.isFollowed, deletionLimit: w.deletionLimit}
+	return &RecentWrites{older: w.older, newer: writeChunk{w.newer.firstVersion, slices.Clip(w.newer.entries)}, largeChunkCount: w.largeChunkCount, deletionLimit: w.deletionLimit}
 }
 
 // addRequest records a request that has used the versions in [baseVersion, nextVersion).
@@ -51,7 +52,7 @@ func (w *RecentWrites) addRequest(request *pb.WriteRequest, baseVersion, nextVer
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	size, maxSize := 0, idleChunkSize
-	if w.isFollowed {
+	if w.largeChunkCount > 0 {
 		maxSize = followedChunkSize
 	}
 	for _, mutation := range request.Mutations {
@@ -65,7 +66,7 @@ func (w *RecentWrites) addRequest(request *pb.WriteRequest, baseVersion, nextVer
 		w.older, w.newer = writeChunk{firstVersion: nextVersion}, writeChunk{firstVersion: nextVersion}
 		return
 	case len(w.newer.entries)+size > maxSize:
-		w.older, w.newer, w.isFollowed = w.newer, writeChunk{baseVersion, make([]byte, 0, idleChunkSize)}, false
+		w.older, w.newer, w.largeChunkCount = w.newer, writeChunk{baseVersion, make([]byte, 0, idleChunkSize)}, max(w.largeChunkCount-1, 0)
 	}
 	for _, mutation := range request.Mutations {
 		if len(failedOrdinals) > 0 && failedOrdinals[0] == mutation.Ordinal {
@@ -88,7 +89,7 @@ func (w *RecentWrites) MayHaveDeletions(sinceVersion uint64) bool {
 func (w *RecentWrites) ListWritten(interval position.Interval, sinceVersion uint64) (written []position.Position, isKnown bool) {
 	w.mutex.Lock()
 	older, newer := w.older, w.newer
-	w.isFollowed = true
+	w.largeChunkCount = 2
 	w.mutex.Unlock()
 	if sinceVersion < older.firstVersion {
 		return nil, false
