@@ -101,7 +101,7 @@ func startCluster(t testing.TB, nodeCount, partitionCount int) *testCluster {
 		connection.Close()
 		assert.NoError(t, processes.Close())
 		for _, node := range processes.Nodes() {
-			if t.Failed() && testing.Verbose() {
+			if t.Failed() {
 				t.Logf("log of %s:\n%s", node.Address, node.ReadLogTail())
 			}
 		}
