@@ -118,3 +118,11 @@ A merge can put a run's column block into a file with a table. A page encoded th
 values on both sides of 16 KiB went to the encoder's two kinds of block at once, and the large ones were dropped. Checksums cannot see that,
 and no test had such a block; a review found it. Every splice, rewrite and merge now compares the records of its result with those that it was given.
 With the defect planted again, the simulation still passed, because retries hid the error. It now looks for the error itself, and at least three of its 40 seeds fail.
+
+## A cached value outlived its symbols
+
+The cache of encoded delta values was keyed by the table's ID, but a rewritten file keeps only the symbols that it uses. Once the complete table had left
+the memory, a hit could hold omitted codes. Pages with that row failed to decode, and a rewrite stored the record undecodably. A review found it.
+
+The key now includes a digest of the table's codes, which costs nothing per record; checking the codes of each hit would take another pass over the value.
+The rows of a file whose table changes are encoded once more. A file's writer also refuses codes that its table omits, so no other source of them can replace good data.

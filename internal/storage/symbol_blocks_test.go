@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -95,6 +96,16 @@ func encodePages(t *testing.T, engine *Engine, options PageOptions) (bodies [][]
 	return bodies
 }
 
+func deleteFrequentValues(t *testing.T, engine *Engine, expected model) {
+	batch := engine.NewBatch()
+	for at, record := range maps.Clone(expected) {
+		if bytes.Contains(record.Value, []byte(frequentValue)) {
+			expected.delete(batch, at)
+		}
+	}
+	require.NoError(t, batch.Commit())
+}
+
 func TestSymbolOfDeletedValuesLeavesPagesAndSnapshotsAtOnceAndFilesWithARewrite(t *testing.T) {
 	engine, expected := startSymbolStore(t, 1)
 	containsValue := func(parts ...[]byte) bool { return bytes.Contains(slices.Concat(parts...), []byte(frequentValue)) }
@@ -105,19 +116,45 @@ func TestSymbolOfDeletedValuesLeavesPagesAndSnapshotsAtOnceAndFilesWithARewrite(
 		}
 	}
 	require.Equal(t, [...]bool{true, true, true}, findCopies())
-	batch := engine.NewBatch()
-	for at, record := range maps.Clone(expected) {
-		if string(record.Value) == frequentValue {
-			expected.delete(batch, at)
-		}
-	}
-	require.NoError(t, batch.Commit())
+	deleteFrequentValues(t, engine, expected)
 	require.Equal(t, [...]bool{false, false, true}, findCopies())
 	tableID := listTables(t, engine)[0].ID()
 	moveToFiles(t, engine)
 	require.Equal(t, tableID, listTables(t, engine)[0].ID(), "the rewrite keeps the table")
 	require.Equal(t, [...]bool{false, false, false}, findCopies())
 	requireContents(t, engine, expected)
+}
+
+func TestCachedValueIsEncodedAgainForATableThatLacksItsSymbols(t *testing.T) {
+	for _, isRewritten := range []bool{false, true} {
+		t.Run(fmt.Sprint("rewritten=", isRewritten), func(t *testing.T) {
+			engine, expected := startSymbolStore(t, 1)
+			batch := engine.NewBatch()
+			putRecord := func() {
+				expected.put(batch, position.OfKey([]byte("key")), bytes.Repeat([]byte(frequentValue), 10), 1000)
+				require.NoError(t, batch.Commit())
+			}
+			putRecord()
+			requireContents(t, engine, expected)
+			deleteFrequentValues(t, engine, expected)
+			moveToFiles(t, engine)
+			// The complete table leaves the memory, as it does once another has been trained.
+			engine.compactor.lock.Lock()
+			engine.compactor.tables.latest = nil
+			engine.compactor.lock.Unlock()
+			snapshot := writeSnapshot(t, engine, allData)
+			require.NoError(t, engine.Replace(Replacement{Clear: allData}))
+			require.NoError(t, errors.Join(engine.table.flushAndReleaseFiles(), engine.files.RemoveUnreferenced()))
+			runtime.GC()
+			runtime.GC() // The first cycle only moves pooled readers to the victim cache.
+			require.NoError(t, engine.Replace(Replacement{Clear: allData, Staged: stageSnapshot(t, engine, allData, snapshot)}))
+			putRecord()
+			if isRewritten {
+				moveToFiles(t, engine)
+			}
+			requireContents(t, engine, expected)
+		})
+	}
 }
 
 func TestPagesLeaveOutTheSymbolsThatTheClientKnows(t *testing.T) {

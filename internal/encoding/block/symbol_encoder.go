@@ -45,7 +45,7 @@ func (e *Encoder) appendStoredValue(dst []byte, hash uint64, record Record) []by
 	if e.Cache == nil || e.StoresRaw || len(record.Value) < minCachedSize {
 		return e.appendStored(dst, record.Value)
 	}
-	start, id := len(dst), newValueID(e.Table.ID(), hash, record)
+	start, id := len(dst), newValueID(e.Table, hash, record)
 	dst, isFound := e.Cache.appendStored(dst, id)
 	if isFound {
 		return dst

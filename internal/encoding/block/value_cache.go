@@ -22,8 +22,7 @@ type ValueCache struct {
 
 // valueID identifies a write by its version. The checksum guards against a version that is used again.
 type valueID struct {
-	tableID           symbols.ID
-	version, checksum uint64
+	tableFingerprint, version, checksum uint64
 }
 
 type cachedValue struct {
@@ -40,8 +39,8 @@ func (c *ValueCache) allocate() {
 	c.slots, c.ring = make([]cachedValue, slotCount), make([]byte, max(c.size-slotCount*slotSize, MaxSymbolValueSize))
 }
 
-func newValueID(tableID symbols.ID, hash uint64, record Record) valueID {
-	return valueID{tableID: tableID, version: record.Version, checksum: xxh3.Hash(record.Value) ^ hash}
+func newValueID(table *symbols.Table, hash uint64, record Record) valueID {
+	return valueID{tableFingerprint: table.Fingerprint(), version: record.Version, checksum: xxh3.Hash(record.Value) ^ hash}
 }
 
 func (c *ValueCache) findSlot(id valueID) *cachedValue {

@@ -14,9 +14,9 @@ func TestValueCacheReturnsTheLastValueAndNeverAnOverwrittenOne(t *testing.T) {
 		var values [][]byte
 		for last, size := range rapid.SliceOfN(rapid.IntRange(0, MaxSymbolValueSize), 1, 30).Draw(t, "sizes") {
 			values = append(values, bytes.Repeat([]byte{byte(last)}, size))
-			cache.add(valueID{tableID: 1, version: uint64(last)}, values[last])
+			cache.add(valueID{tableFingerprint: 1, version: uint64(last)}, values[last])
 			for i, expected := range values {
-				if actual, isFound := cache.appendStored(nil, valueID{tableID: 1, version: uint64(i)}); isFound || i == last {
+				if actual, isFound := cache.appendStored(nil, valueID{tableFingerprint: 1, version: uint64(i)}); isFound || i == last {
 					require.True(t, isFound && bytes.Equal(expected, actual), "value %d after value %d", i, last)
 				}
 			}

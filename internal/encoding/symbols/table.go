@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"sync/atomic"
 	"weak"
+
+	"github.com/zeebo/xxh3"
 )
 
 const (
@@ -36,8 +38,9 @@ type Table struct {
 	// entries holds offset<<8 | size for each code. An omitted symbol has the size 0.
 	entries [codeCount]uint32
 	// data ends with maxSymbolSize bytes of padding.
-	data  []byte
-	codes Set
+	data        []byte
+	codes       Set
+	codesDigest uint64
 	// matcher is several times larger than the table, so it lasts only while it is in use.
 	matcher atomic.Pointer[weak.Pointer[Matcher]]
 }
@@ -56,7 +59,10 @@ func (t *Table) addSymbol(code int, symbol []byte) {
 	t.codes.add(code)
 }
 
-func (t *Table) addPadding() { t.data = append(t.data, make([]byte, maxSymbolSize)...) }
+// seal follows the last addSymbol.
+func (t *Table) seal() {
+	t.data, t.codesDigest = append(t.data, make([]byte, maxSymbolSize)...), xxh3.Hash(t.codes[:])
+}
 
 func (t *Table) getSymbol(code int) []byte {
 	entry := t.entries[code]
@@ -65,6 +71,9 @@ func (t *Table) getSymbol(code int) []byte {
 
 // ID returns the ID of the table.
 func (t *Table) ID() ID { return t.id }
+
+// Fingerprint also tells apart the tables with one ID, which cannot all decode each other's strings.
+func (t *Table) Fingerprint() uint64 { return uint64(t.id) ^ t.codesDigest }
 
 // Codes returns the codes that have a symbol.
 func (t *Table) Codes() Set { return t.codes }
@@ -126,7 +135,7 @@ func ParseTable(encoded []byte) (*Table, error) {
 		symbol, rest = append(symbol[:sharedSize], rest[:suffixSize]...), rest[suffixSize:]
 		t.addSymbol(code, symbol)
 	}
-	t.addPadding()
+	t.seal()
 	return t, nil
 }
 
@@ -150,6 +159,6 @@ func (t *Table) Extend(other *Table) *Table {
 			extended.addSymbol(code, other.getSymbol(code))
 		}
 	}
-	extended.addPadding()
+	extended.seal()
 	return extended
 }

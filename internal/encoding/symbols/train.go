@@ -54,7 +54,7 @@ func buildTable(sortedSymbols []string) *Table {
 	for i, symbol := range sortedSymbols {
 		table.addSymbol(literalCount+i, []byte(symbol))
 	}
-	table.addPadding()
+	table.seal()
 	return table
 }
 

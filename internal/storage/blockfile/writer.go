@@ -178,6 +178,9 @@ func (w *Writer) finishUnsynced() (*File, vfs.File, error) {
 		if w.table == nil {
 			return nil, nil, errors.New("file has symbol blocks and no symbol table")
 		}
+		if tableCodes := w.table.Codes(); !tableCodes.ContainsAll(&w.codes) {
+			return nil, nil, errors.New("file uses a symbol that its table omits")
+		}
 		w.pending = block.AppendTable(w.pending, w.table, w.codes)
 	}
 	tableSize := uint32(len(w.pending) - tableOffset)
