@@ -37,3 +37,21 @@ One run each on an 8-core virtual machine, where the jobs are short of CPU too. 
 | Scheduler, pacer, `next_address` and the library's gzip | 43 |
 | Pages shrink only after a wait of 0.5 s, not with the number of callers. Under 256 KiB, a node decodes every record itself | 56 |
 | `fastgzip`, every 3rd byte | 76 to 86 |
+
+Of that last profile's 62% of a core for scans, gzip took 25, building pages 10 (5 for encoding recent writes), decoding 8, sending 8, the hop to the
+node itself 6 and protobuf 4. So the gateway now reads its own node's pages in the process, with recent writes left uncompressed, appends protobuf
+directly, and probes every 11th byte. Those four were measured together, and with a cheaper write path.
+
+## Result
+
+The `production` profile with 3 nodes, 300,000 cached keys and 12 s, on a quiet 32-core machine; three runs of each commit. Thousands of records a second for
+each node, and the worst node's write p99 in ms. The middle commit alternated with each of the others.
+
+| Commit | gRPC | p99 | HTTP with gzip | p99 |
+| --- | --- | --- | --- | --- |
+| `d17d3c9`: before | 63; 68; 70 | 39 to 62 | 52; 53; 56, uncompressed | 79 to 125 |
+| `35478d0`: every 3rd byte | 87; 113; 95; 93; 100; 105 | 7.7 to 8.2 | 76; 91; 87; 86; 95; 83 | 7.8 to 8.3 |
+| `612e534`: with the four changes | 112; 125; 95 | 8.1 to 8.3 | 103; 97; 89 | 8.3 to 8.5 |
+
+The node's core is the limit, with the link at 30 to 52%. On loopback, a client that asks for gzip by default, as Go's does, gets half the
+records of the first release in `BenchmarkInterfaces`: 34,000 a second against 61,000 for pages of 1,000 records of 1 KB.

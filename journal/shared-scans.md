@@ -25,8 +25,8 @@ The last column comes from a temporary trace of each page. The first row is an e
 | Shuffled partitions | 0.66 | |
 | The oldest cached interval, for 4 MiB | 0.23 | 0.16 |
 | And the visit ends where the cached range does | 0.19 | 0.11, in the first 50 s |
-| And the newest third of the cache first, and no reads from busy followers | 0.15 | 0.056 |
-| The same with the default concurrency | 0.18 | About 0.09, from 25 s of block requests |
+| And the newest third of the cache first, and no reads from busy followers | 0.15; later 0.15 | 0.056 |
+| The same with the default concurrency | 0.18; later 0.17 | About 0.09, from 25 s of block requests |
 
 What the trace showed:
 
