@@ -124,3 +124,26 @@ counted as normal after 30 s and could take a slow node's leaderships, so a back
 
 The tail is the 5 s or so before the handover. The balancer does not know which node is slow, so it keeps asking for refused transfers, and may leave the other
 nodes uneven meanwhile. A node whose network alone is slow is not detected.
+
+## Half a second after a silent loss
+
+The gap was the 1.5 s of silence. Shortening that for all peers would need more heartbeats from an idle cluster, and a suspicion has other consequences: exclusions, health reports and
+ended snapshots.
+
+| Option | Verdict |
+| --- | --- |
+| A shorter timeout for a peer that has sent entries | Not built. Heartbeats can be 400 ms apart when its traffic ends, so the gap would be 0.7 s or more |
+| A busy leader promises a packet in every tick | Not built. A long round of its loop would start elections, and older nodes make no promise |
+| **Followers ping a busy leader that misses a tick** | Chosen. Its reader answers without the loop, in every release. An unanswered ping starts elections and nothing else |
+
+The timeout is 200 ms plus twice the longest recent round trip or local tick delay. The client's hedge of 1 s would have hidden the gain, so it is 250 ms beyond the node's last latency,
+and a follower that is probing its leader keeps such a write until it knows the next one. The three changes were measured together.
+
+`BenchmarkFailover/SIGSTOP` on an 8-vCPU guest, 4,096 writers, longest gap of six failures each:
+
+| Before | After |
+| --- | --- |
+| 1.54; 1.49; 1.51; 1.54; 1.51; 1.52 s | 0.29; 0.46; 0.40; 0.41; 0.51; 0.59 s |
+
+Five nodes, 40 jobs, 1,000 writes/s and eight busy processes on two CPUs had a write p99 of 137 ms, and no unresponsive peer or election in a minute. Nor does the test with
+one-way delays of 10 to 120 ms. A leader whose whole process pauses for over 0.3 s is now replaced.

@@ -13,6 +13,9 @@ const (
 	// client adds no delay, and a busy one sends few, large requests.
 	maxPartitionRequests = 4
 	busyRequestCount     = 16
+	// Independent callers also get busyNodeRequestCount requests for each node. A write that waits for
+	// another request would take two sync intervals.
+	busyNodeRequestCount = 8
 	// The limits of one request keep its log entry from delaying other partitions on the node.
 	maxRequestOperations = 512
 	maxRequestSize       = 256 << 10
@@ -87,13 +90,18 @@ func (b *batcher) tryStartRequest(partitionID uint64) bool {
 
 func (b *batcher) tryStartRequestLocked(partitionID uint64) bool {
 	queue := b.queues[partitionID]
-	if queue.requestCount > 0 && (len(queue.waiting) > 0 || queue.requestCount >= maxPartitionRequests || b.requestCount >= busyRequestCount) {
+	if queue.requestCount > 0 && (len(queue.waiting) > 0 || queue.requestCount >= maxPartitionRequests || b.isBusy()) {
 		return false
 	}
 	queue.requestCount++
 	b.requestCount++
 	b.queues[partitionID] = queue
 	return true
+}
+
+func (b *batcher) isBusy() bool {
+	c := b.client
+	return b.requestCount >= busyRequestCount && (c.callers.isSequential() || b.requestCount >= busyNodeRequestCount*c.table.CountNodes())
 }
 
 // enqueue adds o to a waiting batch, or returns nil if it started a request for the caller to send.

@@ -164,6 +164,13 @@ func (t *Table) GetNode(nodeID uint64) *pb.NodeRecord {
 	return t.nodes[nodeID].record
 }
 
+// CountNodes returns the number of known nodes.
+func (t *Table) CountNodes() int {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return len(t.nodes)
+}
+
 // ListNodes returns every node, removed ones included, ordered by ID.
 func (t *Table) ListNodes() []*pb.NodeRecord {
 	t.mu.RLock()

@@ -44,6 +44,8 @@ type Environment struct {
 	StoreLoad       StoreLoad
 	// SyncInterval applies to the writes that the node leads. If it is 0, leaders also have no standby.
 	SyncInterval SyncInterval
+	// SequentialSyncInterval limits it for an entry with a sequential write.
+	SequentialSyncInterval SyncInterval
 }
 
 // StoreLoad says whether the node's store limits writes.

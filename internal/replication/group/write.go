@@ -41,7 +41,7 @@ type Write struct {
 	Size int
 	// RequiredTerm, if not 0, is the only term in which the write may be proposed.
 	RequiredTerm uint64
-	// IsSequential is true if the client's next write waits for this one, which is then never delayed.
+	// IsSequential is true if the client's next write waits for this one.
 	IsSequential bool
 	// Reply is for the caller, when it gets the WriteReply. A group never calls it.
 	Reply func(*pb.WriteResponse, error)
@@ -145,7 +145,7 @@ func (g *Group) proposeCommand(term uint64) (entrySize int) {
 	}
 	g.unsynced.limitInterval(g.environment.SyncInterval)
 	if slices.ContainsFunc(g.proposals.queued[:len(command.Writes)], func(write *Write) bool { return write.IsSequential }) {
-		g.unsynced.limitInterval(0)
+		g.unsynced.limitInterval(g.environment.SequentialSyncInterval)
 		g.Expedite()
 	}
 	g.proposals.markProposed(command, data, term, g.environment.Tick+commitTimeoutTicks)

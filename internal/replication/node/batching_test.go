@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"github.com/telwick/telwick/internal/replication/group"
 )
 
 func TestSyncIntervalTakesOnlyTheSlackUnderTheTarget(t *testing.T) {
@@ -15,10 +16,23 @@ func TestSyncIntervalTakesOnlyTheSlackUnderTheTarget(t *testing.T) {
 	} {
 		controller, random := newBatchingController(false), rand.New(rand.NewPCG(1, 0))
 		for range 20_000 {
-			controller.observeWrite(controller.getSyncInterval().Duration() + time.Duration(random.ExpFloat64()/math.Log(100)*float64(otherP99)))
+			controller.observeWrite(controller.getSyncInterval().Duration()+time.Duration(random.ExpFloat64()/math.Log(100)*float64(otherP99)), 1)
 		}
 		require.InDelta(t, expected, controller.getSyncInterval().Duration(), float64(600*time.Microsecond))
 		controller.hasIdleCore = true
 		require.Zero(t, controller.getSyncInterval())
+	}
+}
+
+func TestSequentialWritersWaitOnlyWhileTheySaturateTheNode(t *testing.T) {
+	controller := newBatchingController(false)
+	for _, writerCount := range []int{1, 100, 4} {
+		for range 3 * group.TicksPerSecond {
+			for range group.TickInterval / time.Millisecond {
+				controller.observeWrite(time.Millisecond, writerCount)
+			}
+			controller.tick()
+		}
+		require.Equal(t, writerCount == 100, controller.getSequentialSyncInterval() > 0)
 	}
 }

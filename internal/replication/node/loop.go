@@ -156,6 +156,7 @@ func (l *loop) expedite(r *replica) {
 }
 
 func (l *loop) updateEnvironment() {
+	l.environment.SequentialSyncInterval = l.batching.getSequentialSyncInterval()
 	l.environment.SyncInterval = l.batching.getSyncInterval()
 	l.environment.MustTransferLeadership = l.isDraining || l.health.GetReport().IsDiskStalled
 	l.environment.IsLogBufferFull = l.config.Log.GetUnsyncedSize() > unsyncedSizeFactor*l.config.WriteMemory
@@ -207,6 +208,7 @@ func (l *loop) updateGroups(input func(*group.Group)) {
 
 func (l *loop) advanceTick() {
 	l.environment.Tick++
+	l.batching.tick()
 	l.updateEnvironment()
 	for r := range l.replicas.running {
 		if r.apply.isStalled(l.environment.Tick) {

@@ -7,8 +7,8 @@ import (
 
 const (
 	// A sync that covers amortizedEntryCount entries or amortizedSize bytes is never held.
-	amortizedEntryCount = 16
-	amortizedSize       = 128 << 10
+	amortizedEntryCount = 12
+	amortizedSize       = 32 << 10
 	// One sync in explorationPeriod is held for the whole interval.
 	explorationPeriod = 32
 )

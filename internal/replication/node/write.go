@@ -94,7 +94,7 @@ func (s *service) observeWrite(request *pb.WriteRequest, isSmall bool, latency t
 	s.loop.metrics.mutations.Add(float64(request.CountRecords()))
 	if isSmall {
 		s.loop.bulkWrites.controller.observeWrite(latency, time.Now())
-		s.loop.batching.observeWrite(latency)
+		s.loop.batching.observeWrite(latency, len(request.Mutations))
 	}
 }
 
