@@ -77,8 +77,7 @@ func (g *Group) inspectFollowers() (needsTick bool) {
 		}
 		isProbing := follower.State != tracker.StateReplicate
 		hasStalled := follower.Match < g.heartbeat.tickLastIndex && follower.Match == remote.tickMatchIndex
-		remote.recordStall(hasStalled)
-		if isProbing || (hasStalled && remote != g.standby.replica) || remote.stallTicks >= standbyStallTicks {
+		if isProbing || hasStalled {
 			needsTick = true
 		}
 		if isProbing || follower.Match < lastIndex {

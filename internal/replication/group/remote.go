@@ -26,8 +26,6 @@ type remoteReplica struct {
 	matchIndex uint64
 	// tickMatchIndex is Raft's match index of the replica at the leader's previous tick.
 	tickMatchIndex uint64
-	// stallTicks is how long the replica has lacked entries and acknowledged none.
-	stallTicks uint64
 	// lagTicks is how long the leader has seen the replica behind.
 	lagTicks uint64
 	// resendTick is the first tick at which a heartbeat response may make Raft send stored entries.
@@ -47,13 +45,6 @@ func (r *remoteReplica) recordAppend(message *raftpb.Message) {
 
 func (r *remoteReplica) isSnapshotDue(tick uint64) bool {
 	return !r.isSendingSnapshot && tick >= r.snapshotRetryTick
-}
-
-func (r *remoteReplica) recordStall(hasStalled bool) {
-	r.stallTicks++
-	if !hasStalled {
-		r.stallTicks = 0
-	}
 }
 
 func (r *remoteReplica) recordLag(isAlive, isCaughtUp bool) {

@@ -18,8 +18,6 @@ const (
 	maxMergedSize       = 24 << 10
 	// expeditedTicks is how long both followers get every message after Expedite.
 	expeditedTicks = 2
-	// standbyStallTicks exceeds the time that a lazy append and its acknowledgement wait for packets.
-	standbyStallTicks = 4
 )
 
 // standbyState holds the messages that a leader has not sent to its standby.

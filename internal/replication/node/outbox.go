@@ -8,10 +8,6 @@ import (
 	"github.com/telwick/telwick/internal/replication/transport"
 )
 
-// A peer that got minBusyFlushCount packets in one tick will probably get another in the next, which
-// carries the messages that are not urgent.
-const minBusyFlushCount = 2
-
 // outbox decides when the messages that the transport has buffered for each peer are written, so
 // that one packet carries those of many groups. The loop owns it.
 type outbox struct {
@@ -26,8 +22,6 @@ type outboxPeer struct {
 	nodeID                uint64
 	hasBuffered, isUrgent bool
 	flushTick             uint64
-	// urgentCount counts the urgent flushes since the last tick.
-	urgentCount int
 }
 
 func newOutbox(transport *transport.Transport) outbox {
@@ -57,7 +51,6 @@ func (o *outbox) send(message group.Message) bool {
 func (o *outbox) flushUrgent() {
 	for _, p := range o.urgent {
 		p.isUrgent = false
-		p.urgentCount++
 		o.flushPeer(p)
 	}
 	o.urgent = o.urgent[:0]
@@ -79,10 +72,8 @@ func (o *outbox) tick(neighbors iter.Seq[uint64]) {
 		}
 	}
 	for _, p := range o.peers {
-		isBusy := p.urgentCount >= minBusyFlushCount
-		p.urgentCount = 0
 		switch {
-		case p.isUrgent || isBusy:
+		case p.isUrgent:
 		case p.hasBuffered:
 			o.flushPeer(p)
 		case o.tickCount-p.flushTick >= liveness.SuspicionTicks:
