@@ -55,3 +55,7 @@ each node, and the worst node's write p99 in ms. The middle commit alternated wi
 
 The node's core is the limit, with the link at 30 to 52%. On loopback, a client that asks for gzip by default, as Go's does, gets half the
 records of the first release in `BenchmarkInterfaces`: 34,000 a second against 61,000 for pages of 1,000 records of 1 KB.
+
+A last profile, at 95,000 gRPC records a second: gzip 25% of the core, decoding 10, sending 10, building pages 6 and protobuf 4. So the page in the process
+saves about 1.2 µs a record. Probing every 11th byte saves only 0.15 µs once its extra bytes are sent, and direct protobuf shows no gain beyond yielding to writes more often.
+What is left: Huffman coding in assembly, one system call for several TLS records, and decoding a block at a time.
