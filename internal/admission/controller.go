@@ -11,11 +11,11 @@ const (
 	initialSendRate = 8 << 20
 
 	// The target grows by at least minGrowthRate of itself per second. That rate doubles every
-	// growthDoublingTime, up to maxGrowthRate, at which a queue reaches about 4 ms before it is detected.
+	// growthDoublingTime, up to maxGrowthRate, at which a queue reaches about 3 ms before it is detected.
 	minGrowthRate      = 0.01
-	maxGrowthRate      = 2
+	maxGrowthRate      = 1.25
 	growthDoublingTime = 500 * time.Millisecond
-	// Each decrease divides the growth rate by growthDivisor, so queues settle at one in four doubling times.
+	// Each decrease divides the growth rate by growthDivisor.
 	growthDivisor = 16
 
 	// minDecrease is the share of the target that a queue removes. It doubles, up to maxDecrease, while
@@ -82,6 +82,9 @@ func (c *rateController) observeInterval(duration time.Duration, rate float64) {
 		c.target *= 1 + c.growthRate*duration.Seconds()
 		c.limit = c.target
 		c.growthRate = min(c.growthRate*math.Exp2(float64(duration)/float64(growthDoublingTime)), maxGrowthRate)
+		if share := c.target / c.capacity; share > 1-minDecrease && share < 1 {
+			c.growthRate = min(c.growthRate, c.profile.maxApproachRate)
+		}
 	}
 }
 

@@ -17,7 +17,7 @@ const (
 	burstDuration = 1250 * time.Microsecond
 	minStepSize   = 16 << 10
 	// stepDuration is the time that one step takes on the link, and so the longest that it delays a write.
-	stepDuration = 1200 * time.Microsecond
+	stepDuration = 600 * time.Microsecond
 )
 
 type direction uint8

@@ -34,12 +34,14 @@ type evidenceProfile struct {
 	capacityTolerance float64
 	// minUtilization is the share of the target that transfers must reach for it to grow.
 	minUtilization float64
+	// maxApproachRate bounds the growth rate just below the known capacity, and so sets how often a queue forms.
+	maxApproachRate float64
 }
 
 var (
-	quietProfile = evidenceProfile{minProbeCount: quietProbeCount, capacityTolerance: 0.03, minUtilization: 0.85}
+	quietProfile = evidenceProfile{minProbeCount: quietProbeCount, capacityTolerance: 0.02, minUtilization: 0.85, maxApproachRate: 0.025}
 	// On a contended host, delays come in clusters, and senders pause too.
-	noisyProfile = evidenceProfile{minProbeCount: 10, minUtilization: 0.7}
+	noisyProfile = evidenceProfile{minProbeCount: 10, minUtilization: 0.7, maxApproachRate: maxGrowthRate}
 )
 
 // queueSignal is the result of one probe.
