@@ -28,3 +28,7 @@ in seven alternating runs with 0 to 9% stolen time, whose default took 42, 35, 4
 | Pacing received snapshots | Repair of 650 MiB without scans, one run each | Worst node's p99 15.6 against 12.0 ms | Kept |
 | The disk's bucket | The same | 13.8 against 12.0 ms | Kept |
 | A node stays busy for 5 minutes after a backlog | None | No run ever showed a gain (`failover.md`) | Removed |
+| The command decoder that copies no values | Peak; 1% values of 1 MiB | 44; 37; 43; 42; 38; 43; 44 µs: no difference. But with large values, peak RSS was 277 and 307 MiB against 238 and 237 | Kept |
+
+Not disabled here: the write throttle, deferred acknowledgements and the limit on a snapshot's rows, whose figures are in `failover.md`; keeping the log for a follower;
+short pages after a long wait; and the gateway's fair share. Batching of syncs has its own entry.
