@@ -35,7 +35,7 @@ const (
 	requestTimeout = 2 * time.Second
 	// closeTimeout bounds the closing of an instance, which a stalled disk can block.
 	closeTimeout = time.Minute
-	// statusTimeout bounds the survey of all nodes for the status page.
+	// statusTimeout bounds the collection of every node's status for the status page.
 	statusTimeout = 10 * time.Second
 )
 

@@ -147,7 +147,7 @@ func (c *cluster) waitUntilHealthy(nodeCount int) *admin.Status {
 	return c.waitForStatus("the cluster is healthy", func(status *admin.Status) bool { return len(status.Nodes) == nodeCount && isHealthy(status) })
 }
 
-// getNode returns the process of a founder or of an added node, since IDs follow the order of creation.
+// getNode returns the process of an initial member or of an added node, since IDs follow the order of creation.
 func (c *cluster) getNode(nodeID uint64) *localcluster.Node { return c.Nodes()[nodeID-1] }
 
 func (c *cluster) kill(nodeIDs ...uint64) {

@@ -44,7 +44,7 @@ func TestOneOfSeveralConcurrentInitsSucceeds(t *testing.T) {
 func reserveNodes(c *cluster) (found func() error) {
 	pool, ctx := wire.NewPool(&wire.Dialer{}), c.t.Context()
 	c.t.Cleanup(pool.Close)
-	founding := &pb.Founding{ClusterId: "interrupted", PartitionCount: 5}
+	bootstrapConfig := &pb.BootstrapConfig{ClusterId: "interrupted", PartitionCount: 5}
 	for i, endpoint := range c.Endpoints() {
 		target := wire.Target{Address: endpoint}
 		var description *pb.NodeDescription
@@ -53,13 +53,13 @@ func reserveNodes(c *cluster) (found func() error) {
 			return description != nil
 		})
 		description.Node.Id = uint64(i + 1)
-		founding.Nodes = append(founding.Nodes, description.Node)
-		reservation := &pb.Reservation{ClusterId: founding.ClusterId, CoordinatorAddress: c.Endpoints()[0], IsCoordinator: i == 0, StoreId: description.Node.StoreId}
+		bootstrapConfig.Nodes = append(bootstrapConfig.Nodes, description.Node)
+		reservation := &pb.Reservation{ClusterId: bootstrapConfig.ClusterId, CoordinatorAddress: c.Endpoints()[0], IsCoordinator: i == 0, StoreId: description.Node.StoreId}
 		_, err := wire.MethodReserve.Call(ctx, pool, target, reservation)
 		require.NoError(c.t, err)
 	}
 	return func() error {
-		_, err := wire.MethodFound.Call(ctx, pool, wire.Target{Address: c.Endpoints()[0]}, founding)
+		_, err := wire.MethodBootstrap.Call(ctx, pool, wire.Target{Address: c.Endpoints()[0]}, bootstrapConfig)
 		return err
 	}
 }

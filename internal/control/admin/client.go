@@ -73,8 +73,8 @@ type operation struct {
 	ctx      context.Context
 	timer    *time.Timer
 	deadline time.Time
-	// nextSurveyTime is the earliest start of the next survey.
-	nextSurveyTime time.Time
+	// nextCollectionTime is the earliest start of the next status collection.
+	nextCollectionTime time.Time
 }
 
 // runOperation is Client.run for an operation with a result.

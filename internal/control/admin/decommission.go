@@ -106,7 +106,7 @@ func (o *operation) explainPendingDecommission(nodeID uint64, replicaCount int) 
 	}
 	message := fmt.Sprintf("node %d still holds %d replicas, and the cluster continues to drain it", nodeID, replicaCount)
 	if isStalled := time.Until(o.deadline) < o.config.Timeout/2; isStalled {
-		problems := o.surveyNodes().summarize().Problems
+		problems := o.collectStatus().summarize().Problems
 		for _, problem := range problems[:min(len(problems), maxExplainedProblems)] {
 			message += "\n" + problem.Message
 		}

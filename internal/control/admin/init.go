@@ -35,7 +35,7 @@ func (c *Client) Init(ctx context.Context, partitionCount int) error {
 	if partitionCount < 0 || partitionCount > pb.MaxInitialPartitionCount {
 		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the partition count is %d; it must be from 1 to %d", partitionCount, pb.MaxInitialPartitionCount)
 	}
-	if err := checkFounderCount(len(c.config.Endpoints)); err != nil {
+	if err := checkInitialMemberCount(len(c.config.Endpoints)); err != nil {
 		// A repeated call is the more useful diagnosis, whatever the endpoints.
 		for _, endpoint := range c.config.Endpoints {
 			if description, _ := wire.MethodDescribe.Call(ctx, c.router.Pool, wire.Target{Address: endpoint}, &pb.Empty{}); description.GetClusterId() != "" {
@@ -56,15 +56,15 @@ func (c *Client) Init(ctx context.Context, partitionCount int) error {
 	})
 }
 
-func checkFounderCount(count int) error {
+func checkInitialMemberCount(count int) error {
 	if count < pb.ReplicationFactor {
 		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "--endpoints names %d distinct nodes; a cluster needs at least %d", count, pb.ReplicationFactor)
 	}
 	return nil
 }
 
-// founder is a node that has not joined a cluster.
-type founder struct {
+// initial member is a node that has not joined a cluster.
+type initialMember struct {
 	endpoint string
 	record   *pb.NodeRecord
 	// maxReplicaCount is 0 for no limit.
@@ -72,7 +72,7 @@ type founder struct {
 }
 
 func (o *operation) attemptInit(clusterIDs *[]string, partitionCount int) error {
-	founders, existingClusterID, err := o.describeFounders()
+	initialMembers, existingClusterID, err := o.describeInitialMembers()
 	switch {
 	case slices.Contains(*clusterIDs, existingClusterID):
 		return nil
@@ -81,55 +81,55 @@ func (o *operation) attemptInit(clusterIDs *[]string, partitionCount int) error 
 	case err != nil:
 		return err
 	}
-	founding := &pb.Founding{
+	bootstrapConfig := &pb.BootstrapConfig{
 		ClusterId:      strings.ToLower(rand.Text()),
-		PartitionCount: uint32(cmp.Or(partitionCount, min(DefaultPartitionsPerNode*len(founders), pb.MaxInitialPartitionCount))),
+		PartitionCount: uint32(cmp.Or(partitionCount, min(DefaultPartitionsPerNode*len(initialMembers), pb.MaxInitialPartitionCount))),
 	}
-	*clusterIDs = append(*clusterIDs, founding.ClusterId)
-	for i, f := range founders {
+	*clusterIDs = append(*clusterIDs, bootstrapConfig.ClusterId)
+	for i, f := range initialMembers {
 		f.record.Id = uint64(i + 1)
-		founding.Nodes = append(founding.Nodes, f.record)
+		bootstrapConfig.Nodes = append(bootstrapConfig.Nodes, f.record)
 	}
-	if err := cmp.Or(founding.Validate(), checkReplicaCount(founders, int(founding.PartitionCount))); err != nil {
+	if err := cmp.Or(bootstrapConfig.Validate(), checkReplicaCount(initialMembers, int(bootstrapConfig.PartitionCount))); err != nil {
 		return err
 	}
-	return o.found(founding, founders)
+	return o.found(bootstrapConfig, initialMembers)
 }
 
-// checkReplicaCount refuses more partitions than the founders' memory admits, since they never merge.
-func checkReplicaCount(founders []founder, partitionCount int) error {
-	for _, f := range founders {
-		if limit := f.maxReplicaCount * len(founders) / pb.ReplicationFactor; limit > 0 && partitionCount > limit {
+// checkReplicaCount refuses more partitions than the initial members' memory admits, since they never merge.
+func checkReplicaCount(initialMembers []initialMember, partitionCount int) error {
+	for _, f := range initialMembers {
+		if limit := f.maxReplicaCount * len(initialMembers) / pb.ReplicationFactor; limit > 0 && partitionCount > limit {
 			return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the partition count is %d; the --memory of the node at %s admits %d replicas, so with %d nodes the limit is %d",
-				partitionCount, f.endpoint, f.maxReplicaCount, len(founders), limit)
+				partitionCount, f.endpoint, f.maxReplicaCount, len(initialMembers), limit)
 		}
 	}
 	return nil
 }
 
-func (o *operation) found(founding *pb.Founding, founders []founder) error {
-	coordinator := slices.MinFunc(founders, func(a, b founder) int { return cmp.Compare(a.record.StoreId, b.record.StoreId) })
-	reserve := func(f founder) error {
-		reservation := &pb.Reservation{ClusterId: founding.ClusterId, CoordinatorAddress: coordinator.record.Address, IsCoordinator: f == coordinator, StoreId: f.record.StoreId}
+func (o *operation) found(bootstrapConfig *pb.BootstrapConfig, initialMembers []initialMember) error {
+	coordinator := slices.MinFunc(initialMembers, func(a, b initialMember) int { return cmp.Compare(a.record.StoreId, b.record.StoreId) })
+	reserve := func(f initialMember) error {
+		reservation := &pb.Reservation{ClusterId: bootstrapConfig.ClusterId, CoordinatorAddress: coordinator.record.Address, IsCoordinator: f == coordinator, StoreId: f.record.StoreId}
 		_, err := wire.MethodReserve.Call(o.ctx, o.router.Pool, wire.Target{Address: f.endpoint}, reservation)
 		return err
 	}
 	if err := reserve(coordinator); err != nil {
 		return err
 	}
-	others := slices.DeleteFunc(founders, func(f founder) bool { return f == coordinator })
+	others := slices.DeleteFunc(initialMembers, func(f initialMember) bool { return f == coordinator })
 	// A new attempt must wait for the coordinator's reservation to expire, so this one outlasts a
 	// node that is still dropping the reservation of an interrupted call.
 	retryContext, cancel := context.WithTimeout(o.ctx, nodeTimeout)
 	defer cancel()
-	_, errs := rpc.CallEach(others, func(f founder) (struct{}, error) {
+	_, errs := rpc.CallEach(others, func(f initialMember) (struct{}, error) {
 		return struct{}{}, retry.Do(retryContext, o.budget, func() error { return reserve(f) })
 	})
 	if err := cmp.Or(errs...); err != nil {
 		return err
 	}
-	announce := func(f founder) (*pb.Empty, error) {
-		return wire.MethodFound.Call(o.ctx, o.router.Pool, wire.Target{Address: f.endpoint}, founding)
+	announce := func(f initialMember) (*pb.Empty, error) {
+		return wire.MethodBootstrap.Call(o.ctx, o.router.Pool, wire.Target{Address: f.endpoint}, bootstrapConfig)
 	}
 	if _, err := announce(coordinator); err != nil {
 		return err
@@ -138,8 +138,8 @@ func (o *operation) found(founding *pb.Founding, founders []founder) error {
 	return nil
 }
 
-// describeFounders returns the distinct nodes at the endpoints, or the cluster to which one belongs.
-func (o *operation) describeFounders() (founders []founder, clusterID string, err error) {
+// describeInitialMembers returns the distinct nodes at the endpoints, or the cluster to which one belongs.
+func (o *operation) describeInitialMembers() (initialMembers []initialMember, clusterID string, err error) {
 	descriptions, errs := rpc.CallEach(o.config.Endpoints, func(endpoint string) (*pb.NodeDescription, error) {
 		return wire.MethodDescribe.Call(o.ctx, o.router.Pool, wire.Target{Address: endpoint}, &pb.Empty{})
 	})
@@ -147,12 +147,12 @@ func (o *operation) describeFounders() (founders []founder, clusterID string, er
 		if description.GetClusterId() != "" {
 			return nil, description.ClusterId, nil
 		}
-		isKnown := slices.ContainsFunc(founders, func(f founder) bool { return f.record.StoreId == description.GetNode().GetStoreId() })
+		isKnown := slices.ContainsFunc(initialMembers, func(f initialMember) bool { return f.record.StoreId == description.GetNode().GetStoreId() })
 		if errs[i] == nil && !isKnown {
-			founders = append(founders, founder{o.config.Endpoints[i], description.Node, int(description.MaxInitialReplicaCount)})
+			initialMembers = append(initialMembers, initialMember{o.config.Endpoints[i], description.Node, int(description.MaxInitialReplicaCount)})
 		}
 	}
-	return founders, "", cmp.Or(cmp.Or(errs...), checkFounderCount(len(founders)))
+	return initialMembers, "", cmp.Or(cmp.Or(errs...), checkInitialMemberCount(len(initialMembers)))
 }
 
 // waitUntilServing waits until every node is up and every partition has a leader and all its replicas.
@@ -162,7 +162,7 @@ func (o *operation) waitUntilServing() error {
 		if err := o.refreshDirectory(); err != nil {
 			return err
 		}
-		status := o.surveyNodes().summarize()
+		status := o.collectStatus().summarize()
 		count := status.UnavailablePartitionCount + status.UnderReplicatedPartitionCount
 		if lowestCount < 0 || count < lowestCount {
 			lowestCount = count

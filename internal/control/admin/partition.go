@@ -52,7 +52,7 @@ func (o *operation) waitForLeader(partitionID uint64) (report *pb.ReplicaReport,
 // checkPartitionExists asks the nodes before it fails, since a new partition reaches the directory late.
 func (o *operation) checkPartitionExists(partitionID uint64) error {
 	if o.router.Table.GetRoute(partitionID) == nil {
-		o.surveyNodes()
+		o.collectStatus()
 	}
 	if o.router.Table.GetRoute(partitionID) == nil {
 		return pb.Errorf(pb.Code_CODE_NOT_FOUND, "partition %d does not exist; `telwick partition list` lists the partitions", partitionID)
@@ -72,7 +72,7 @@ func (c *Client) LocatePartition(ctx context.Context, key []byte) (Partition, er
 			leader, _ := o.queryLeader(partitionID) // A partition without a leader still has a location.
 			descriptor := o.router.Table.GetRoute(partitionID).GetPartition()
 			if !descriptor.Interval().Contains(keyPosition) {
-				o.surveyNodes()
+				o.collectStatus()
 				return newPendingError("the partition that owns position %v is unknown", keyPosition)
 			}
 			partition = describePartition(descriptor, leader)
@@ -122,7 +122,7 @@ func (o *operation) attemptSplit(partitionID uint64, original **pb.Descriptor) (
 	}
 	descriptor := leader.Route.Partition
 	if end := descriptor.Interval().End; *original != nil && end != (*original).Interval().End {
-		o.surveyNodes()
+		o.collectStatus()
 		if right := o.router.Table.Locate(end).GetPartition(); right.Interval().Start == end {
 			return right.PartitionId, nil
 		}

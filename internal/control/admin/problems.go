@@ -11,7 +11,7 @@ import (
 const maxListedPartitions = 8
 
 // findProblems returns the problems of the partitions, and then those of the nodes, which are their causes.
-func (s *survey) findProblems(status *Status) []health.Problem {
+func (s *statusCollection) findProblems(status *Status) []health.Problem {
 	problems, reports := findPartitionProblems(status), s.collectHealth()
 	_, targetCount := countTargets(s.table.ListNodes(), func(record *pb.NodeRecord) bool {
 		report, isUp := reports[record.Id]
@@ -53,7 +53,7 @@ func findPartitionProblems(status *Status) []health.Problem {
 	return problems
 }
 
-func (s *survey) collectHealth() health.Reports {
+func (s *statusCollection) collectHealth() health.Reports {
 	reports := make(health.Reports, len(s.answers))
 	for nodeID, answer := range s.answers {
 		reports[nodeID] = answer.Health

@@ -84,14 +84,14 @@ func (o *operation) planRecovery(partitionID uint64) (recovery *Recovery, err er
 		return nil, err
 	}
 	err = o.retry(func() error {
-		recovery, err = o.chooseSurvivor(partitionID, o.surveyNodes())
+		recovery, err = o.chooseSurvivor(partitionID, o.collectStatus())
 		return err
 	})
 	return recovery, err
 }
 
 // chooseSurvivor needs an answer from every voter that is not lost, since any may have the newest log.
-func (o *operation) chooseSurvivor(partitionID uint64, s *survey) (*Recovery, error) {
+func (o *operation) chooseSurvivor(partitionID uint64, s *statusCollection) (*Recovery, error) {
 	descriptor := o.router.Table.GetRoute(partitionID).Partition
 	recovery := &Recovery{PartitionID: partitionID}
 	var survivorNodeIDs []uint64
@@ -139,7 +139,7 @@ func (o *operation) chooseSurvivor(partitionID uint64, s *survey) (*Recovery, er
 
 // describeSpan fills in the partitions that now own the span of the survivor's descriptor. The
 // survivor gives up each one that has another voter, so those voters must answer.
-func (r *Recovery) describeSpan(descriptor *pb.Descriptor, s *survey) error {
+func (r *Recovery) describeSpan(descriptor *pb.Descriptor, s *statusCollection) error {
 	r.Start, r.End = descriptor.Interval().Start, descriptor.Interval().End
 	if r.routes = []*pb.Route{s.table.GetRoute(r.PartitionID)}; !descriptor.IsSystem() {
 		r.routes = s.table.FindRoutes(descriptor.Interval())
@@ -159,7 +159,7 @@ func (r *Recovery) describeSpan(descriptor *pb.Descriptor, s *survey) error {
 
 // findNewestDirectory returns the node with the newest directory, or 0. Ties go to the lowest ID, so
 // that concurrent commands choose the same node.
-func (s *survey) findNewestDirectory() (newestID uint64) {
+func (s *statusCollection) findNewestDirectory() (newestID uint64) {
 	for _, nodeID := range slices.Sorted(maps.Keys(s.answers)) {
 		if !s.isNodeLost(nodeID) && s.answers[nodeID].DirectoryVersion > s.answers[newestID].GetDirectoryVersion() {
 			newestID = nodeID
@@ -168,6 +168,6 @@ func (s *survey) findNewestDirectory() (newestID uint64) {
 	return newestID
 }
 
-func (s *survey) isNodeLost(nodeID uint64) bool {
+func (s *statusCollection) isNodeLost(nodeID uint64) bool {
 	return s.isLost[nodeID] || s.table.GetNode(nodeID).IsLost()
 }

@@ -99,7 +99,7 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 	return runOperation(ctx, c, func(o *operation) (*Status, error) {
 		reports := make(chan jobReports, 1)
 		go func() { reports <- c.fetchJobReports(o.ctx) }()
-		status := o.surveyNodes().summarize()
+		status := o.collectStatus().summarize()
 		status.Jobs = jobregistry.Summarize((<-reports).listAll())
 		return status, context.Cause(o.ctx)
 	})
@@ -109,9 +109,9 @@ func (c *Client) GetStatus(ctx context.Context) (*Status, error) {
 func (c *Client) ListPartitions(ctx context.Context) ([]Partition, error) {
 	return runOperation(ctx, c, func(o *operation) (partitions []Partition, err error) {
 		err = o.retry(func() error {
-			partitions = o.surveyNodes().summarize().Partitions
+			partitions = o.collectStatus().summarize().Partitions
 			if err := checkCoverage(partitions); err != nil {
-				_ = o.refreshDirectory() // The next survey can also fill the gap.
+				_ = o.refreshDirectory() // The next statusCollection can also fill the gap.
 				return err
 			}
 			return o.ctx.Err()

@@ -36,7 +36,7 @@ func (c *Client) CheckStop(ctx context.Context, nodeIDs []uint64) ([]StopRisk, e
 		}
 		endTime := time.Now().Add(min(stopCheckDuration, o.config.Timeout/4))
 		err = o.retry(func() error {
-			s := o.surveyNodes()
+			s := o.collectStatus()
 			risks = s.findStopRisks(o.findCaughtUpReplicas(s, nodeIDs))
 			if len(risks) > 0 && time.Now().Before(endTime) {
 				return newPendingError("%d partitions have no caught-up quorum", len(risks))
@@ -53,7 +53,7 @@ func listAllRoutes(table *directory.Table) []*pb.Route {
 
 // findCaughtUpReplicas returns the replicating voters outside stoppingIDs. Those of a partition that
 // loses a voter must also show that they have every entry that the leader had applied.
-func (o *operation) findCaughtUpReplicas(s *survey, stoppingIDs []uint64) map[replicaKey]bool {
+func (o *operation) findCaughtUpReplicas(s *statusCollection, stoppingIDs []uint64) map[replicaKey]bool {
 	isStopping := func(nodeID uint64) bool { return slices.Contains(stoppingIDs, nodeID) }
 	isCaughtUp := map[replicaKey]bool{}
 	var unconfirmed []replicaKey
@@ -84,7 +84,7 @@ func hasCaughtUp(replica, leader *pb.ReplicaReport) bool {
 	return !replica.IsRecovering && replica.Route.GetLeaderNodeId() != 0 && replica.Route.GetTerm() >= leader.Route.GetTerm() && replica.LastIndex >= leader.AppliedIndex
 }
 
-func (s *survey) findStopRisks(isCaughtUp map[replicaKey]bool) (risks []StopRisk) {
+func (s *statusCollection) findStopRisks(isCaughtUp map[replicaKey]bool) (risks []StopRisk) {
 	reports := s.collectHealth()
 	for _, route := range listAllRoutes(s.table) {
 		descriptor := route.GetPartition()

@@ -70,7 +70,7 @@ func (c *Controller) mergeRouteLocked(route *pb.Route) {
 	case partition == nil:
 		c.addPartitionLocked(route)
 	case route.Partition == partition.route.Partition && route.LeaderNodeId == partition.route.LeaderNodeId:
-		// A new term with the same leader, as after founding or a restart, changes no routing.
+		// A new term with the same leader, as after the bootstrap or a restart, changes no routing.
 		partition.route = route
 		return
 	default:

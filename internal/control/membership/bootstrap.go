@@ -16,7 +16,7 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// reservationTimeout is how long `cluster init` has from reserving the coordinator to founding the
+// reservationTimeout is how long `cluster init` has from reserving the coordinator to bootstrapping the
 // cluster there. Only the coordinator's clock matters: the other nodes ask it for the outcome.
 const reservationTimeout = 10 * time.Second
 
@@ -77,17 +77,17 @@ func (j *joiner) handleReserve(ctx context.Context, request *pb.Reservation) (*p
 
 // handleFound is, on the coordinator, the commit point of `cluster init`. The others receive the
 // request afterwards, which spares them asking.
-func (j *joiner) handleFound(_ context.Context, founding *pb.Founding) (*pb.Empty, error) {
-	if err := founding.Validate(); err != nil {
+func (j *joiner) handleFound(_ context.Context, bootstrapConfig *pb.BootstrapConfig) (*pb.Empty, error) {
+	if err := bootstrapConfig.Validate(); err != nil {
 		return nil, err
 	}
 	defer j.joinSignal.Notify()
 	return &pb.Empty{}, j.identity.Update(func(state *pb.MemberState) error {
-		reservation, record := j.getReservationLocked(state), findInitialMember(founding, state.StoreId)
-		if reservation.GetClusterId() != founding.ClusterId || record == nil {
+		reservation, record := j.getReservationLocked(state), findInitialMember(bootstrapConfig, state.StoreId)
+		if reservation.GetClusterId() != bootstrapConfig.ClusterId || record == nil {
 			return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the reservation of the node at %s has expired", j.identity.GetAddress())
 		}
-		adoptIdentity(state, &pb.JoinResponse{NodeId: record.Id, Founding: founding})
+		adoptIdentity(state, &pb.JoinResponse{NodeId: record.Id, BootstrapConfig: bootstrapConfig})
 		return nil
 	})
 }
@@ -106,28 +106,28 @@ func (j *joiner) resolveReservation(ctx context.Context, reservation *pb.Reserva
 	})
 }
 
-// findInitialMember returns nil if founding is nil or has no node with storeID.
-func findInitialMember(founding *pb.Founding, storeID uint64) *pb.NodeRecord {
-	index := slices.IndexFunc(founding.GetNodes(), func(record *pb.NodeRecord) bool { return record.StoreId == storeID })
+// findInitialMember returns nil if bootstrapConfig is nil or has no node with storeID.
+func findInitialMember(bootstrapConfig *pb.BootstrapConfig, storeID uint64) *pb.NodeRecord {
+	index := slices.IndexFunc(bootstrapConfig.GetNodes(), func(record *pb.NodeRecord) bool { return record.StoreId == storeID })
 	if index < 0 {
 		return nil
 	}
-	return founding.Nodes[index]
+	return bootstrapConfig.Nodes[index]
 }
 
 // buildFirstDirectory gives the same result on every initial member.
-func buildFirstDirectory(founding *pb.Founding) *pb.DirectoryUpdate {
-	nodes := make([]planner.Node, len(founding.Nodes))
-	for i, record := range founding.Nodes {
+func buildFirstDirectory(bootstrapConfig *pb.BootstrapConfig) *pb.DirectoryUpdate {
+	nodes := make([]planner.Node, len(bootstrapConfig.Nodes))
+	for i, record := range bootstrapConfig.Nodes {
 		nodes[i] = planner.Node{ID: record.Id, Zone: record.Zone}
 	}
-	update := &pb.DirectoryUpdate{ClusterId: founding.ClusterId, Version: 1, Nodes: founding.Nodes}
+	update := &pb.DirectoryUpdate{ClusterId: bootstrapConfig.ClusterId, Version: 1, Nodes: bootstrapConfig.Nodes}
 	addRoute := func(partitionID uint64, interval position.Interval, nodeIDs []uint64) {
 		update.Routes = append(update.Routes, &pb.Route{Partition: pb.NewDescriptor(partitionID, interval, nodeIDs), LeaderNodeId: nodeIDs[0]})
 	}
 	addRoute(pb.SystemPartitionID, position.All(), planner.PlaceSystemPartition(nodes))
-	for i, nodeIDs := range planner.PlacePartitions(nodes, int(founding.PartitionCount)) {
-		addRoute(pb.SystemPartitionID+1+uint64(i), position.Segment(uint64(i), uint64(founding.PartitionCount)), nodeIDs)
+	for i, nodeIDs := range planner.PlacePartitions(nodes, int(bootstrapConfig.PartitionCount)) {
+		addRoute(pb.SystemPartitionID+1+uint64(i), position.Segment(uint64(i), uint64(bootstrapConfig.PartitionCount)), nodeIDs)
 	}
 	return update
 }
@@ -135,7 +135,7 @@ func buildFirstDirectory(founding *pb.Founding) *pb.DirectoryUpdate {
 // bootstrap creates an initial member's replicas.
 func (j *joiner) bootstrap(engine *storage.Engine) error {
 	state := j.identity.GetState()
-	first := buildFirstDirectory(state.Founding)
+	first := buildFirstDirectory(state.BootstrapConfig)
 	var systemRecords []*pb.Mutation
 	if first.Routes[0].Partition.FindMemberOnNode(state.NodeId) != nil {
 		var err error

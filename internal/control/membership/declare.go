@@ -96,13 +96,13 @@ func (c *lossCoordinator) describeReplicas(ctx context.Context, witnesses map[ui
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	nodeIDs := slices.Collect(maps.Keys(witnesses))
-	surveys, _ := rpc.CallEach(nodeIDs, func(nodeID uint64) (*pb.NodeSurvey, error) {
-		return rpc.CallNode(ctx, c.relay.Router, nodeID, wire.MethodSurvey, &pb.Empty{})
+	surveys, _ := rpc.CallEach(nodeIDs, func(nodeID uint64) (*pb.StatusReport, error) {
+		return rpc.CallNode(ctx, c.relay.Router, nodeID, wire.MethodGetStatus, &pb.Empty{})
 	})
-	for i, survey := range surveys {
+	for i, statusCollection := range surveys {
 		witness := witnesses[nodeIDs[i]]
-		witness.ServingPartitionIDs = survey.GetServingPartitionIds()
-		for _, replica := range survey.GetReplicas() {
+		witness.ServingPartitionIDs = statusCollection.GetServingPartitionIds()
+		for _, replica := range statusCollection.GetReplicas() {
 			c.relay.Table.MergeRoutes([]*pb.Route{replica.Route})
 			if replica.IsLeader {
 				witness.LedPartitionIDs = append(witness.LedPartitionIDs, replica.Route.GetPartition().GetPartitionId())

@@ -59,7 +59,7 @@ func (j *joiner) join(ctx context.Context, engine *storage.Engine) error {
 func (j *joiner) registerHandlers(server *wire.Server) {
 	wire.MethodDescribe.Handle(server, j.handleDescribe)
 	wire.MethodReserve.Handle(server, j.handleReserve)
-	wire.MethodFound.Handle(server, j.handleFound)
+	wire.MethodBootstrap.Handle(server, j.handleFound)
 	wire.MethodJoin.Handle(server, j.handleJoin)
 }
 
@@ -118,7 +118,7 @@ func (j *joiner) joinThrough(ctx context.Context, address string) error {
 		return err
 	}
 	clusterID := getClusterID(response)
-	if clusterID == "" || response.NodeId == 0 || (response.Founding != nil && response.Founding.Validate() != nil) {
+	if clusterID == "" || response.NodeId == 0 || (response.BootstrapConfig != nil && response.BootstrapConfig.Validate() != nil) {
 		return fmt.Errorf("%s sent a malformed response to a join request", address)
 	}
 	err = j.identity.Update(func(state *pb.MemberState) error {
@@ -142,18 +142,18 @@ func (j *joiner) joinThrough(ctx context.Context, address string) error {
 }
 
 func getClusterID(response *pb.JoinResponse) string {
-	return cmp.Or(response.Founding.GetClusterId(), response.Directory.GetClusterId())
+	return cmp.Or(response.BootstrapConfig.GetClusterId(), response.Directory.GetClusterId())
 }
 
 func adoptIdentity(state *pb.MemberState, response *pb.JoinResponse) {
 	state.ClusterId, state.NodeId, state.Reservation = getClusterID(response), response.NodeId, nil
-	state.Founding, state.NeedsBootstrap = response.Founding, response.Founding != nil
+	state.BootstrapConfig, state.NeedsBootstrap = response.BootstrapConfig, response.BootstrapConfig != nil
 }
 
 func (j *joiner) handleJoin(ctx context.Context, request *pb.NodeRecord) (*pb.JoinResponse, error) {
-	founding := j.identity.GetState().Founding
-	if record := findInitialMember(founding, request.StoreId); record != nil {
-		return &pb.JoinResponse{NodeId: record.Id, Founding: founding}, nil
+	bootstrapConfig := j.identity.GetState().BootstrapConfig
+	if record := findInitialMember(bootstrapConfig, request.StoreId); record != nil {
+		return &pb.JoinResponse{NodeId: record.Id, BootstrapConfig: bootstrapConfig}, nil
 	}
 	if err := j.relay.CheckDirectory(); err != nil {
 		return nil, err

@@ -112,8 +112,8 @@ func Open(config Config) (*Member, error) {
 	m.joiner = &joiner{
 		identity: store, relay: m.relay, seeds: seeds, maxInitialReplicaCount: config.MaxInitialReplicaCount, logger: logger, joinSignal: wakeup.NewSignal(),
 	}
-	if founding := store.GetState().Founding; founding != nil && m.GetDirectoryVersion() == 0 {
-		m.relay.Apply(buildFirstDirectory(founding))
+	if bootstrapConfig := store.GetState().BootstrapConfig; bootstrapConfig != nil && m.GetDirectoryVersion() == 0 {
+		m.relay.Apply(buildFirstDirectory(bootstrapConfig))
 	}
 	return m, nil
 }

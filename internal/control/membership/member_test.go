@@ -65,15 +65,15 @@ type testMember struct {
 }
 
 func startMembers(t *testing.T, count int) []*testMember {
-	network, founding := simnet.New(1), &pb.Founding{ClusterId: "test", PartitionCount: 1}
+	network, bootstrapConfig := simnet.New(1), &pb.BootstrapConfig{ClusterId: "test", PartitionCount: 1}
 	for nodeID := uint64(1); nodeID <= uint64(count); nodeID++ {
-		founding.Nodes = append(founding.Nodes, &pb.NodeRecord{Id: nodeID, Address: fmt.Sprintf("n%d:7400", nodeID), StoreId: nodeID})
+		bootstrapConfig.Nodes = append(bootstrapConfig.Nodes, &pb.NodeRecord{Id: nodeID, Address: fmt.Sprintf("n%d:7400", nodeID), StoreId: nodeID})
 	}
-	first := buildFirstDirectory(founding)
+	first := buildFirstDirectory(bootstrapConfig)
 	mutations, err := controller.EncodeDirectory(first)
 	require.NoError(t, err)
 	var members []*testMember
-	for _, record := range founding.Nodes {
+	for _, record := range bootstrapConfig.Nodes {
 		node := &fakeNode{}
 		if record.Id == 1 {
 			node.records = map[string]page.Record{}

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// initialCopysetsPerNode gives a founder at most twice as many peers, which leaves room under
+// initialCopysetsPerNode gives an initial member at most twice as many peers, which leaves room under
 // PeerLimit for later moves.
 const initialCopysetsPerNode = 6
 
@@ -16,7 +16,7 @@ func PlaceSystemPartition(nodes []Node) []uint64 {
 }
 
 // PlacePartitions returns the nodes of each of partitionCount new partitions, the intended leader
-// first. It requires at least three nodes. Every founder computes the placement by itself, so the
+// first. It requires at least three nodes. Every initial member computes the placement by itself, so the
 // result for a given input is part of the protocol.
 func PlacePartitions(nodes []Node, partitionCount int) [][]uint64 {
 	random := rand.NewPCG(uint64(len(nodes)), uint64(partitionCount))

@@ -36,7 +36,7 @@ func TestInitialPlacementIsEvenAndSeparatesZones(t *testing.T) {
 	}
 }
 
-// Founders that run different builds must agree, so this result must never change.
+// Initial members that run different builds must agree, so this result must never change.
 func TestInitialPlacementIsStable(t *testing.T) {
 	nodes := []Node{{ID: 1, Zone: "a"}, {ID: 2, Zone: "b"}, {ID: 3, Zone: "c"}, {ID: 4, Zone: "a"}, {ID: 5}}
 	assert.Equal(t, "[1 2 3 5 4] [[4 5 2] [3 1 5] [2 3 4] [1 2 3]]", fmt.Sprint(PlaceSystemPartition(nodes), PlacePartitions(nodes, 4)))
@@ -55,7 +55,7 @@ func TestLargeClusterGrowsAndLosesAZone(t *testing.T) {
 		assert.Less(t, s.movedSize/s.getTotalSize(), maxMovedShare, event)
 		assert.Zero(t, s.countEvacuatedReplicas(), event)
 	}
-	checkSettled("founding", 0.01)
+	checkSettled("bootstrap", 0.01)
 	// Each event must move a third of the bytes.
 	s.addNodes(333)
 	checkSettled("growth by half to 1,000 nodes", 0.36)

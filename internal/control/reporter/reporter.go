@@ -87,7 +87,7 @@ func New(config Config) *Reporter {
 // Run reports on node, and serves its status on server, until ctx ends.
 func (r *Reporter) Run(ctx context.Context, server *wire.Server, node Node) {
 	r.refreshReplicas(node)
-	wire.MethodSurvey.Handle(server, func(context.Context, *pb.Empty) (*pb.NodeSurvey, error) { return r.collectStatus(node), nil })
+	wire.MethodGetStatus.Handle(server, func(context.Context, *pb.Empty) (*pb.StatusReport, error) { return r.collectStatus(node), nil })
 	var loops sync.WaitGroup
 	loops.Go(func() { r.watchReplicas(ctx, node) })
 	r.runReports(ctx, node)

@@ -31,23 +31,23 @@ func NewLostError(nodeID uint64) *Error {
 	return err
 }
 
-// MaxInitialPartitionCount bounds the partitions that a cluster is founded with.
+// MaxInitialPartitionCount bounds the partitions that a cluster starts with.
 const MaxInitialPartitionCount = 100_000
 
 // Validate returns an INVALID_ARGUMENT error unless a cluster can be founded as f describes.
-func (f *Founding) Validate() error {
-	// maxReplicasPerFounder bounds the Raft groups, and so the memory, that a node starts with.
-	const maxReplicasPerFounder = 10_000
+func (f *BootstrapConfig) Validate() error {
+	// maxReplicasPerInitialMember bounds the Raft groups, and so the memory, that a node starts with.
+	const maxReplicasPerInitialMember = 10_000
 	if f.ClusterId == "" || len(f.Nodes) < ReplicationFactor {
 		return Errorf(Code_CODE_INVALID_ARGUMENT, "cluster %q has %d nodes; it needs an ID and at least %d nodes", f.ClusterId, len(f.Nodes), ReplicationFactor)
 	}
-	if limit := min(MaxInitialPartitionCount, len(f.Nodes)*maxReplicasPerFounder/ReplicationFactor); f.PartitionCount == 0 || int(f.PartitionCount) > limit {
+	if limit := min(MaxInitialPartitionCount, len(f.Nodes)*maxReplicasPerInitialMember/ReplicationFactor); f.PartitionCount == 0 || int(f.PartitionCount) > limit {
 		return Errorf(Code_CODE_INVALID_ARGUMENT, "the partition count is %d; with %d nodes it must be from 1 to %d", f.PartitionCount, len(f.Nodes), limit)
 	}
 	isUsed := map[string]bool{}
 	for i, node := range f.Nodes {
 		if node.Id != uint64(i+1) {
-			return Errorf(Code_CODE_INVALID_ARGUMENT, "founder %d has the ID %d", i+1, node.Id)
+			return Errorf(Code_CODE_INVALID_ARGUMENT, "initial member %d has the ID %d", i+1, node.Id)
 		}
 		if isUsed[node.Address] {
 			return Errorf(Code_CODE_INVALID_ARGUMENT, "two nodes advertise the address %s; give each its own --advertise", node.Address)

@@ -413,8 +413,8 @@ func (x *NodeDescription) GetIncarnation() uint64 {
 	return 0
 }
 
-// Reservation is the first phase of `cluster init`: the node promises to found no other cluster
-// until the coordinator has founded this one or has let its own reservation expire.
+// Reservation is the first phase of `cluster init`: the node promises to bootstrap no other cluster
+// until the coordinator has bootstrapped this one or has let its own reservation expire.
 type Reservation struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId          string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -484,8 +484,8 @@ func (x *Reservation) GetStoreId() uint64 {
 	return 0
 }
 
-// Founding is the second phase of `cluster init`. It determines the first directory.
-type Founding struct {
+// BootstrapConfig is the second phase of `cluster init`. It determines the first directory.
+type BootstrapConfig struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId      string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Nodes          []*NodeRecord          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
@@ -494,20 +494,20 @@ type Founding struct {
 	sizeCache      protoimpl.SizeCache
 }
 
-func (x *Founding) Reset() {
-	*x = Founding{}
+func (x *BootstrapConfig) Reset() {
+	*x = BootstrapConfig{}
 	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Founding) String() string {
+func (x *BootstrapConfig) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Founding) ProtoMessage() {}
+func (*BootstrapConfig) ProtoMessage() {}
 
-func (x *Founding) ProtoReflect() protoreflect.Message {
+func (x *BootstrapConfig) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -519,40 +519,40 @@ func (x *Founding) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Founding.ProtoReflect.Descriptor instead.
-func (*Founding) Descriptor() ([]byte, []int) {
+// Deprecated: Use BootstrapConfig.ProtoReflect.Descriptor instead.
+func (*BootstrapConfig) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_pb_cluster_proto_rawDescGZIP(), []int{5}
 }
 
-func (x *Founding) GetClusterId() string {
+func (x *BootstrapConfig) GetClusterId() string {
 	if x != nil {
 		return x.ClusterId
 	}
 	return ""
 }
 
-func (x *Founding) GetNodes() []*NodeRecord {
+func (x *BootstrapConfig) GetNodes() []*NodeRecord {
 	if x != nil {
 		return x.Nodes
 	}
 	return nil
 }
 
-func (x *Founding) GetPartitionCount() uint32 {
+func (x *BootstrapConfig) GetPartitionCount() uint32 {
 	if x != nil {
 		return x.PartitionCount
 	}
 	return 0
 }
 
-// JoinResponse holds exactly one of founding, for a founder, and directory.
+// JoinResponse holds exactly one of bootstrap_config, for an initial member, and directory.
 type JoinResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Founding      *Founding              `protobuf:"bytes,2,opt,name=founding,proto3" json:"founding,omitempty"`
-	Directory     *DirectoryUpdate       `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	NodeId          uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	BootstrapConfig *BootstrapConfig       `protobuf:"bytes,2,opt,name=bootstrap_config,json=bootstrapConfig,proto3" json:"bootstrap_config,omitempty"`
+	Directory       *DirectoryUpdate       `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *JoinResponse) Reset() {
@@ -592,9 +592,9 @@ func (x *JoinResponse) GetNodeId() uint64 {
 	return 0
 }
 
-func (x *JoinResponse) GetFounding() *Founding {
+func (x *JoinResponse) GetBootstrapConfig() *BootstrapConfig {
 	if x != nil {
-		return x.Founding
+		return x.BootstrapConfig
 	}
 	return nil
 }
@@ -613,9 +613,9 @@ type MemberState struct {
 	ClusterId   string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	NodeId      uint64                 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Reservation *Reservation           `protobuf:"bytes,4,opt,name=reservation,proto3" json:"reservation,omitempty"`
-	// Kept by founders, so that each can complete an interrupted `cluster init` for the others.
-	Founding *Founding `protobuf:"bytes,5,opt,name=founding,proto3" json:"founding,omitempty"`
-	// The founder has yet to create its replicas.
+	// Kept by initial members, so that each can complete an interrupted `cluster init` for the others.
+	BootstrapConfig *BootstrapConfig `protobuf:"bytes,5,opt,name=bootstrap_config,json=bootstrapConfig,proto3" json:"bootstrap_config,omitempty"`
+	// The initial member has yet to create its replicas.
 	NeedsBootstrap bool `protobuf:"varint,6,opt,name=needs_bootstrap,json=needsBootstrap,proto3" json:"needs_bootstrap,omitempty"`
 	// Sorted. The losses that the first release learned of, which all had the effect of forced ones.
 	LostNodeIds []uint64 `protobuf:"varint,7,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
@@ -688,9 +688,9 @@ func (x *MemberState) GetReservation() *Reservation {
 	return nil
 }
 
-func (x *MemberState) GetFounding() *Founding {
+func (x *MemberState) GetBootstrapConfig() *BootstrapConfig {
 	if x != nil {
-		return x.Founding
+		return x.BootstrapConfig
 	}
 	return nil
 }
@@ -1266,8 +1266,8 @@ func (x *ReportResponse) GetSystemRoute() *Route {
 	return nil
 }
 
-// NodeSurvey is a node's current state, from which `cluster status` is computed.
-type NodeSurvey struct {
+// StatusReport is a node's current state, from which `cluster status` is computed.
+type StatusReport struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Node             *NodeRecord            `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	DirectoryVersion uint64                 `protobuf:"varint,2,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
@@ -1287,26 +1287,26 @@ type NodeSurvey struct {
 	Version             string        `protobuf:"bytes,21,opt,name=version,proto3" json:"version,omitempty"`
 	// The forced losses that the sender's directory lacks.
 	ForcedLosses []*ForcedLoss `protobuf:"bytes,25,rep,name=forced_losses,json=forcedLosses,proto3" json:"forced_losses,omitempty"`
-	// The reports of the peers that accept no connections, and so cannot answer a survey themselves.
+	// The reports of the peers that accept no connections, and so cannot answer a status request themselves.
 	BlockedPeers  map[uint64]*HealthReport `protobuf:"bytes,30,rep,name=blocked_peers,json=blockedPeers,proto3" json:"blocked_peers,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *NodeSurvey) Reset() {
-	*x = NodeSurvey{}
+func (x *StatusReport) Reset() {
+	*x = StatusReport{}
 	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *NodeSurvey) String() string {
+func (x *StatusReport) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*NodeSurvey) ProtoMessage() {}
+func (*StatusReport) ProtoMessage() {}
 
-func (x *NodeSurvey) ProtoReflect() protoreflect.Message {
+func (x *StatusReport) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_protocol_pb_cluster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1318,103 +1318,103 @@ func (x *NodeSurvey) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use NodeSurvey.ProtoReflect.Descriptor instead.
-func (*NodeSurvey) Descriptor() ([]byte, []int) {
+// Deprecated: Use StatusReport.ProtoReflect.Descriptor instead.
+func (*StatusReport) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_pb_cluster_proto_rawDescGZIP(), []int{15}
 }
 
-func (x *NodeSurvey) GetNode() *NodeRecord {
+func (x *StatusReport) GetNode() *NodeRecord {
 	if x != nil {
 		return x.Node
 	}
 	return nil
 }
 
-func (x *NodeSurvey) GetDirectoryVersion() uint64 {
+func (x *StatusReport) GetDirectoryVersion() uint64 {
 	if x != nil {
 		return x.DirectoryVersion
 	}
 	return 0
 }
 
-func (x *NodeSurvey) GetReplicas() []*ReplicaReport {
+func (x *StatusReport) GetReplicas() []*ReplicaReport {
 	if x != nil {
 		return x.Replicas
 	}
 	return nil
 }
 
-func (x *NodeSurvey) GetAlarms() []string {
+func (x *StatusReport) GetAlarms() []string {
 	if x != nil {
 		return x.Alarms
 	}
 	return nil
 }
 
-func (x *NodeSurvey) GetLostNodeIds() []uint64 {
+func (x *StatusReport) GetLostNodeIds() []uint64 {
 	if x != nil {
 		return x.LostNodeIds
 	}
 	return nil
 }
 
-func (x *NodeSurvey) GetSize() uint64 {
+func (x *StatusReport) GetSize() uint64 {
 	if x != nil {
 		return x.Size
 	}
 	return 0
 }
 
-func (x *NodeSurvey) GetWritesPerSecond() float32 {
+func (x *StatusReport) GetWritesPerSecond() float32 {
 	if x != nil {
 		return x.WritesPerSecond
 	}
 	return 0
 }
 
-func (x *NodeSurvey) GetScannedRecordsPerSecond() float32 {
+func (x *StatusReport) GetScannedRecordsPerSecond() float32 {
 	if x != nil {
 		return x.ScannedRecordsPerSecond
 	}
 	return 0
 }
 
-func (x *NodeSurvey) GetWriteP99Seconds() float32 {
+func (x *StatusReport) GetWriteP99Seconds() float32 {
 	if x != nil {
 		return x.WriteP99Seconds
 	}
 	return 0
 }
 
-func (x *NodeSurvey) GetServingPartitionIds() []uint64 {
+func (x *StatusReport) GetServingPartitionIds() []uint64 {
 	if x != nil {
 		return x.ServingPartitionIds
 	}
 	return nil
 }
 
-func (x *NodeSurvey) GetHealth() *HealthReport {
+func (x *StatusReport) GetHealth() *HealthReport {
 	if x != nil {
 		return x.Health
 	}
 	return nil
 }
 
-func (x *NodeSurvey) GetVersion() string {
+func (x *StatusReport) GetVersion() string {
 	if x != nil {
 		return x.Version
 	}
 	return ""
 }
 
-func (x *NodeSurvey) GetForcedLosses() []*ForcedLoss {
+func (x *StatusReport) GetForcedLosses() []*ForcedLoss {
 	if x != nil {
 		return x.ForcedLosses
 	}
 	return nil
 }
 
-func (x *NodeSurvey) GetBlockedPeers() map[uint64]*HealthReport {
+func (x *StatusReport) GetBlockedPeers() map[uint64]*HealthReport {
 	if x != nil {
 		return x.BlockedPeers
 	}
@@ -1513,23 +1513,23 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12/\n" +
 	"\x13coordinator_address\x18\x02 \x01(\tR\x12coordinatorAddress\x12%\n" +
 	"\x0eis_coordinator\x18\x03 \x01(\bR\risCoordinator\x12\x19\n" +
-	"\bstore_id\x18\x04 \x01(\x06R\astoreId\"\x86\x01\n" +
-	"\bFounding\x12\x1d\n" +
+	"\bstore_id\x18\x04 \x01(\x06R\astoreId\"\x8d\x01\n" +
+	"\x0fBootstrapConfig\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.telwick.internal.NodeRecordR\x05nodes\x12'\n" +
-	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\"\xa0\x01\n" +
+	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\"\xb6\x01\n" +
 	"\fJoinResponse\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x126\n" +
-	"\bfounding\x18\x02 \x01(\v2\x1a.telwick.internal.FoundingR\bfounding\x12?\n" +
-	"\tdirectory\x18\x03 \x01(\v2!.telwick.internal.DirectoryUpdateR\tdirectory\"\x81\x05\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12L\n" +
+	"\x10bootstrap_config\x18\x02 \x01(\v2!.telwick.internal.BootstrapConfigR\x0fbootstrapConfig\x12?\n" +
+	"\tdirectory\x18\x03 \x01(\v2!.telwick.internal.DirectoryUpdateR\tdirectory\"\x97\x05\n" +
 	"\vMemberState\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\x12?\n" +
-	"\vreservation\x18\x04 \x01(\v2\x1d.telwick.internal.ReservationR\vreservation\x126\n" +
-	"\bfounding\x18\x05 \x01(\v2\x1a.telwick.internal.FoundingR\bfounding\x12'\n" +
+	"\vreservation\x18\x04 \x01(\v2\x1d.telwick.internal.ReservationR\vreservation\x12L\n" +
+	"\x10bootstrap_config\x18\x05 \x01(\v2!.telwick.internal.BootstrapConfigR\x0fbootstrapConfig\x12'\n" +
 	"\x0fneeds_bootstrap\x18\x06 \x01(\bR\x0eneedsBootstrap\x12\"\n" +
 	"\rlost_node_ids\x18\a \x03(\x04R\vlostNodeIds\x12 \n" +
 	"\vincarnation\x18\b \x01(\x04R\vincarnation\x12`\n" +
@@ -1584,9 +1584,8 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x0eReportResponse\x12#\n" +
 	"\rcontroller_id\x18\x01 \x01(\x06R\fcontrollerId\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12:\n" +
-	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\"\x8c\x06\n" +
-	"\n" +
-	"NodeSurvey\x120\n" +
+	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\"\x90\x06\n" +
+	"\fStatusReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12;\n" +
 	"\breplicas\x18\x03 \x03(\v2\x1f.telwick.internal.ReplicaReportR\breplicas\x12\x16\n" +
@@ -1599,8 +1598,8 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x15serving_partition_ids\x18\t \x03(\x04R\x13servingPartitionIds\x126\n" +
 	"\x06health\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\x06health\x12\x18\n" +
 	"\aversion\x18\x15 \x01(\tR\aversion\x12A\n" +
-	"\rforced_losses\x18\x19 \x03(\v2\x1c.telwick.internal.ForcedLossR\fforcedLosses\x12S\n" +
-	"\rblocked_peers\x18\x1e \x03(\v2..telwick.internal.NodeSurvey.BlockedPeersEntryR\fblockedPeers\x1a_\n" +
+	"\rforced_losses\x18\x19 \x03(\v2\x1c.telwick.internal.ForcedLossR\fforcedLosses\x12U\n" +
+	"\rblocked_peers\x18\x1e \x03(\v20.telwick.internal.StatusReport.BlockedPeersEntryR\fblockedPeers\x1a_\n" +
 	"\x11BlockedPeersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x124\n" +
 	"\x05value\x18\x02 \x01(\v2\x1e.telwick.internal.HealthReportR\x05value:\x028\x01\"*\n" +
@@ -1634,7 +1633,7 @@ var file_internal_protocol_pb_cluster_proto_goTypes = []any{
 	(*DirectoryUpdate)(nil),  // 3: telwick.internal.DirectoryUpdate
 	(*NodeDescription)(nil),  // 4: telwick.internal.NodeDescription
 	(*Reservation)(nil),      // 5: telwick.internal.Reservation
-	(*Founding)(nil),         // 6: telwick.internal.Founding
+	(*BootstrapConfig)(nil),  // 6: telwick.internal.BootstrapConfig
 	(*JoinResponse)(nil),     // 7: telwick.internal.JoinResponse
 	(*MemberState)(nil),      // 8: telwick.internal.MemberState
 	(*Gossip)(nil),           // 9: telwick.internal.Gossip
@@ -1644,11 +1643,11 @@ var file_internal_protocol_pb_cluster_proto_goTypes = []any{
 	(*PartitionReport)(nil),  // 13: telwick.internal.PartitionReport
 	(*PartitionLoad)(nil),    // 14: telwick.internal.PartitionLoad
 	(*ReportResponse)(nil),   // 15: telwick.internal.ReportResponse
-	(*NodeSurvey)(nil),       // 16: telwick.internal.NodeSurvey
+	(*StatusReport)(nil),     // 16: telwick.internal.StatusReport
 	(*StoredVersion)(nil),    // 17: telwick.internal.StoredVersion
 	nil,                      // 18: telwick.internal.DirectoryUpdate.SettingsEntry
 	nil,                      // 19: telwick.internal.MemberState.PeerIncarnationsEntry
-	nil,                      // 20: telwick.internal.NodeSurvey.BlockedPeersEntry
+	nil,                      // 20: telwick.internal.StatusReport.BlockedPeersEntry
 	(*Route)(nil),            // 21: telwick.internal.Route
 	(*ForcedLoss)(nil),       // 22: telwick.internal.ForcedLoss
 	(*NodeProcess)(nil),      // 23: telwick.internal.NodeProcess
@@ -1661,11 +1660,11 @@ var file_internal_protocol_pb_cluster_proto_depIdxs = []int32{
 	21, // 2: telwick.internal.DirectoryUpdate.routes:type_name -> telwick.internal.Route
 	18, // 3: telwick.internal.DirectoryUpdate.settings:type_name -> telwick.internal.DirectoryUpdate.SettingsEntry
 	1,  // 4: telwick.internal.NodeDescription.node:type_name -> telwick.internal.NodeRecord
-	1,  // 5: telwick.internal.Founding.nodes:type_name -> telwick.internal.NodeRecord
-	6,  // 6: telwick.internal.JoinResponse.founding:type_name -> telwick.internal.Founding
+	1,  // 5: telwick.internal.BootstrapConfig.nodes:type_name -> telwick.internal.NodeRecord
+	6,  // 6: telwick.internal.JoinResponse.bootstrap_config:type_name -> telwick.internal.BootstrapConfig
 	3,  // 7: telwick.internal.JoinResponse.directory:type_name -> telwick.internal.DirectoryUpdate
 	5,  // 8: telwick.internal.MemberState.reservation:type_name -> telwick.internal.Reservation
-	6,  // 9: telwick.internal.MemberState.founding:type_name -> telwick.internal.Founding
+	6,  // 9: telwick.internal.MemberState.bootstrap_config:type_name -> telwick.internal.BootstrapConfig
 	19, // 10: telwick.internal.MemberState.peer_incarnations:type_name -> telwick.internal.MemberState.PeerIncarnationsEntry
 	22, // 11: telwick.internal.MemberState.forced_losses:type_name -> telwick.internal.ForcedLoss
 	21, // 12: telwick.internal.MemberState.destroyed_system_route:type_name -> telwick.internal.Route
@@ -1680,12 +1679,12 @@ var file_internal_protocol_pb_cluster_proto_depIdxs = []int32{
 	21, // 21: telwick.internal.PartitionReport.route:type_name -> telwick.internal.Route
 	14, // 22: telwick.internal.PartitionReport.load:type_name -> telwick.internal.PartitionLoad
 	21, // 23: telwick.internal.ReportResponse.system_route:type_name -> telwick.internal.Route
-	1,  // 24: telwick.internal.NodeSurvey.node:type_name -> telwick.internal.NodeRecord
-	25, // 25: telwick.internal.NodeSurvey.replicas:type_name -> telwick.internal.ReplicaReport
-	24, // 26: telwick.internal.NodeSurvey.health:type_name -> telwick.internal.HealthReport
-	22, // 27: telwick.internal.NodeSurvey.forced_losses:type_name -> telwick.internal.ForcedLoss
-	20, // 28: telwick.internal.NodeSurvey.blocked_peers:type_name -> telwick.internal.NodeSurvey.BlockedPeersEntry
-	24, // 29: telwick.internal.NodeSurvey.BlockedPeersEntry.value:type_name -> telwick.internal.HealthReport
+	1,  // 24: telwick.internal.StatusReport.node:type_name -> telwick.internal.NodeRecord
+	25, // 25: telwick.internal.StatusReport.replicas:type_name -> telwick.internal.ReplicaReport
+	24, // 26: telwick.internal.StatusReport.health:type_name -> telwick.internal.HealthReport
+	22, // 27: telwick.internal.StatusReport.forced_losses:type_name -> telwick.internal.ForcedLoss
+	20, // 28: telwick.internal.StatusReport.blocked_peers:type_name -> telwick.internal.StatusReport.BlockedPeersEntry
+	24, // 29: telwick.internal.StatusReport.BlockedPeersEntry.value:type_name -> telwick.internal.HealthReport
 	30, // [30:30] is the sub-list for method output_type
 	30, // [30:30] is the sub-list for method input_type
 	30, // [30:30] is the sub-list for extension type_name

@@ -4,13 +4,13 @@ import "github.com/telwick/telwick/internal/protocol/pb"
 
 // The methods of the control plane have the IDs 32 to 63. Any node serves these.
 var (
-	MethodDescribe = NewMethod[*pb.Empty, *pb.NodeDescription](32, "Describe", RoleAdmin)
-	MethodReserve  = NewMethod[*pb.Reservation, *pb.Empty](33, "Reserve", RoleAdmin)
-	MethodFound    = NewMethod[*pb.Founding, *pb.Empty](34, "Found", RoleAdmin)
-	MethodJoin     = NewMethod[*pb.NodeRecord, *pb.JoinResponse](35, "Join", RoleNode)
-	MethodWatch    = NewMethod[*pb.DirectoryRequest, *pb.DirectoryUpdate](36, "Watch", RoleNode)
-	MethodGossip   = NewMethod[*pb.Gossip, *pb.Gossip](37, "Gossip", RoleNode)
-	MethodSurvey   = NewMethod[*pb.Empty, *pb.NodeSurvey](38, "Survey", RoleRead)
+	MethodDescribe  = NewMethod[*pb.Empty, *pb.NodeDescription](32, "Describe", RoleAdmin)
+	MethodReserve   = NewMethod[*pb.Reservation, *pb.Empty](33, "Reserve", RoleAdmin)
+	MethodBootstrap = NewMethod[*pb.BootstrapConfig, *pb.Empty](34, "Bootstrap", RoleAdmin)
+	MethodJoin      = NewMethod[*pb.NodeRecord, *pb.JoinResponse](35, "Join", RoleNode)
+	MethodWatch     = NewMethod[*pb.DirectoryRequest, *pb.DirectoryUpdate](36, "Watch", RoleNode)
+	MethodGossip    = NewMethod[*pb.Gossip, *pb.Gossip](37, "Gossip", RoleNode)
+	MethodGetStatus = NewMethod[*pb.Empty, *pb.StatusReport](38, "GetStatus", RoleRead)
 	// ID 39 is retired: a node of the first release serves it without a quorum.
 	MethodDeclareLoss   = NewMethod[*pb.LossRequest, *pb.LossResponse](44, "DeclareLoss", RoleAdmin)
 	MethodRebuildSystem = NewMethod[*pb.Route, *pb.Empty](45, "RebuildSystem", RoleAdmin)

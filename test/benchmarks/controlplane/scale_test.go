@@ -174,13 +174,13 @@ func (c *cluster) measurePropagation() {
 	var durations []float64
 	for index := range sampleCount {
 		partition := partitions[index*len(partitions)/sampleCount]
-		surveys, errs := rpc.CallEach(c.Endpoints(), func(address string) (*pb.NodeSurvey, error) {
-			return wire.MethodSurvey.Call(ctx, pool, wire.Target{Address: address}, &pb.Empty{})
+		surveys, errs := rpc.CallEach(c.Endpoints(), func(address string) (*pb.StatusReport, error) {
+			return wire.MethodGetStatus.Call(ctx, pool, wire.Target{Address: address}, &pb.Empty{})
 		})
 		require.NoError(c.b, cmp.Or(errs...))
 		start, done := time.Now(), make(chan error, len(surveys))
-		for _, survey := range surveys {
-			go func() { done <- waitForSplit(ctx, pool, survey, partition) }()
+		for _, statusCollection := range surveys {
+			go func() { done <- waitForSplit(ctx, pool, statusCollection, partition) }()
 		}
 		_, err := c.Admin.SplitPartition(ctx, partition.ID)
 		require.NoError(c.b, err)
@@ -192,10 +192,10 @@ func (c *cluster) measurePropagation() {
 	c.reportDistribution("propagation", "ms", durations)
 }
 
-// waitForSplit returns when the directory of the surveyed node has a smaller interval for partition.
-func waitForSplit(ctx context.Context, pool *wire.Pool, survey *pb.NodeSurvey, partition admin.Partition) error {
-	for version := survey.DirectoryVersion; ; {
-		update, err := wire.MethodWatch.Call(ctx, pool, wire.Target{Address: survey.Node.Address}, &pb.DirectoryRequest{KnownVersion: version})
+// waitForSplit returns when the directory of the queried node has a smaller interval for partition.
+func waitForSplit(ctx context.Context, pool *wire.Pool, statusCollection *pb.StatusReport, partition admin.Partition) error {
+	for version := statusCollection.DirectoryVersion; ; {
+		update, err := wire.MethodWatch.Call(ctx, pool, wire.Target{Address: statusCollection.Node.Address}, &pb.DirectoryRequest{KnownVersion: version})
 		if err != nil {
 			return err
 		}

@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// nodeTimeout is how long a node has to answer a survey, and downNodeTimeout the same for a node
+	// nodeTimeout is how long a node has to answer a status request, and downNodeTimeout the same for a node
 	// that the directory lists as down.
 	nodeTimeout     = 3 * time.Second
 	downNodeTimeout = 500 * time.Millisecond
@@ -27,14 +27,14 @@ const (
 	retryNodeTimeout = time.Second
 	// unreportedVersion is the version of a node of the first release, or of one that only its peers reach.
 	unreportedVersion = "unknown"
-	// surveySpacingPerNode spaces the surveys of one operation.
-	surveySpacingPerNode = 2 * time.Millisecond
+	// collectionSpacingPerNode spaces the status collections of one operation.
+	collectionSpacingPerNode = 2 * time.Millisecond
 )
 
-// survey holds the answers of the nodes.
-type survey struct {
+// statusCollection holds the answers of the nodes.
+type statusCollection struct {
 	table   *directory.Table
-	answers map[uint64]*pb.NodeSurvey
+	answers map[uint64]*pb.StatusReport
 	// leaders holds the report of each partition's leader with the highest term.
 	leaders   map[uint64]*pb.ReplicaReport
 	isLost    map[uint64]bool
@@ -47,15 +47,15 @@ type survey struct {
 
 type replicaKey struct{ partitionID, nodeID uint64 }
 
-// surveyNodes asks every node that is not removed, and merges the routes into the directory.
-func (o *operation) surveyNodes() *survey {
-	_ = wakeup.Sleep(o.ctx, time.Until(o.nextSurveyTime)) // After a timeout, no node answers below.
+// collectStatus asks every node that is not removed, and merges the routes into the directory.
+func (o *operation) collectStatus() *statusCollection {
+	_ = wakeup.Sleep(o.ctx, time.Until(o.nextCollectionTime)) // After a timeout, no node answers below.
 	defer func() {
-		o.nextSurveyTime = time.Now().Add(time.Duration(len(o.router.Table.ListNodes())) * surveySpacingPerNode)
+		o.nextCollectionTime = time.Now().Add(time.Duration(len(o.router.Table.ListNodes())) * collectionSpacingPerNode)
 	}()
 	o.refreshFromController()
-	s := &survey{
-		table: o.router.Table, answers: map[uint64]*pb.NodeSurvey{}, leaders: map[uint64]*pb.ReplicaReport{},
+	s := &statusCollection{
+		table: o.router.Table, answers: map[uint64]*pb.StatusReport{}, leaders: map[uint64]*pb.ReplicaReport{},
 		isLost: map[uint64]bool{}, isServing: map[replicaKey]bool{}, proxyAddresses: map[uint64]string{},
 	}
 	records := slices.DeleteFunc(s.table.ListNodes(), (*pb.NodeRecord).IsRemoved)
@@ -69,7 +69,7 @@ func (o *operation) surveyNodes() *survey {
 }
 
 // chooseProxies spreads records over the nodes that have answered, and can forward a connection.
-func (s *survey) chooseProxies(records []*pb.NodeRecord) {
+func (s *statusCollection) chooseProxies(records []*pb.NodeRecord) {
 	var addresses []string
 	for nodeID, answer := range s.answers {
 		if answer.Health != nil && !answer.Health.IsIsolated {
@@ -84,20 +84,20 @@ func (s *survey) chooseProxies(records []*pb.NodeRecord) {
 	}
 }
 
-func (s *survey) getTarget(nodeID uint64) wire.Target {
+func (s *statusCollection) getTarget(nodeID uint64) wire.Target {
 	return wire.Target{Address: s.table.GetNode(nodeID).GetAddress(), NodeID: nodeID, ProxyAddress: s.proxyAddresses[nodeID]}
 }
 
 // addBlockedNodes counts a node that accepts no connections as up if a peer hears it. Its leaders
 // say whether its replicas keep up.
-func (s *survey) addBlockedNodes() {
+func (s *statusCollection) addBlockedNodes() {
 	blocked := health.Reports{}
 	for _, answer := range s.answers {
 		maps.Copy(blocked, answer.BlockedPeers)
 	}
 	maps.DeleteFunc(blocked, func(nodeID uint64, _ *pb.HealthReport) bool { return s.answers[nodeID] != nil })
 	for nodeID, report := range blocked {
-		answer := &pb.NodeSurvey{Health: report}
+		answer := &pb.StatusReport{Health: report}
 		for partitionID, leader := range s.leaders {
 			if leader.Route.GetPartition().FindMemberOnNode(nodeID) != nil {
 				answer.ServingPartitionIds = append(answer.ServingPartitionIds, partitionID)
@@ -108,11 +108,11 @@ func (s *survey) addBlockedNodes() {
 }
 
 // queryNodes adds to s the answers of the nodes that answer within timeout.
-func (o *operation) queryNodes(s *survey, records []*pb.NodeRecord, timeout time.Duration) {
-	answers, _ := rpc.CallEach(records, func(record *pb.NodeRecord) (*pb.NodeSurvey, error) {
+func (o *operation) queryNodes(s *statusCollection, records []*pb.NodeRecord, timeout time.Duration) {
+	answers, _ := rpc.CallEach(records, func(record *pb.NodeRecord) (*pb.StatusReport, error) {
 		ctx, cancel := context.WithTimeout(o.ctx, min(timeout, getNodeTimeout(record)))
 		defer cancel()
-		return wire.MethodSurvey.Call(ctx, o.router.Pool, s.getTarget(record.Id), &pb.Empty{})
+		return wire.MethodGetStatus.Call(ctx, o.router.Pool, s.getTarget(record.Id), &pb.Empty{})
 	})
 	var routes []*pb.Route
 	for i, answer := range answers {
@@ -133,7 +133,7 @@ func getNodeTimeout(record *pb.NodeRecord) time.Duration {
 	return nodeTimeout
 }
 
-func (s *survey) addAnswer(nodeID uint64, answer *pb.NodeSurvey) {
+func (s *statusCollection) addAnswer(nodeID uint64, answer *pb.StatusReport) {
 	s.answers[nodeID] = answer
 	s.forcedLosses = s.forcedLosses.Add(answer.ForcedLosses...)
 	for _, lostNodeID := range answer.LostNodeIds {
@@ -150,7 +150,7 @@ func (s *survey) addAnswer(nodeID uint64, answer *pb.NodeSurvey) {
 	}
 }
 
-func (s *survey) summarize() *Status {
+func (s *statusCollection) summarize() *Status {
 	status := &Status{ClusterID: s.table.GetClusterID(), AwaitedNodeIDs: s.listAwaitedNodeIDs(), UnavailablePartitionIDs: []uint64{}, Partitions: []Partition{}}
 	replicaCounts, leaderCounts := map[uint64]int{}, map[uint64]int{}
 	for _, route := range s.table.FindRoutes(position.All()) {
@@ -186,7 +186,7 @@ func (s *survey) summarize() *Status {
 	return status
 }
 
-func (s *survey) assess(partition Partition) (isAvailable, isUnderReplicated bool) {
+func (s *statusCollection) assess(partition Partition) (isAvailable, isUnderReplicated bool) {
 	upCount, stayingCount, healthyCount := 0, 0, 0
 	for _, nodeID := range partition.Replicas {
 		isUp := s.answers[nodeID] != nil && !s.isLost[nodeID]
@@ -205,7 +205,7 @@ func (s *survey) assess(partition Partition) (isAvailable, isUnderReplicated boo
 }
 
 // isReplicating reports whether a node's replica is in service and receives its leader's writes.
-func (s *survey) isReplicating(partitionID, nodeID uint64) bool {
+func (s *statusCollection) isReplicating(partitionID, nodeID uint64) bool {
 	return s.isServing[replicaKey{partitionID, nodeID}] && !s.isLost[nodeID] && !s.answers[nodeID].GetHealth().GetIsIsolated() &&
 		!slices.Contains(s.leaders[partitionID].GetLaggingNodeIds(), nodeID)
 }
@@ -216,7 +216,7 @@ func (p Partition) isLeavingVoter(nodeID uint64) bool {
 	return p.Move != nil && p.Move.From == nodeID && slices.Contains(p.Replicas, p.Move.To)
 }
 
-func (s *survey) listAwaitedNodeIDs() []uint64 {
+func (s *statusCollection) listAwaitedNodeIDs() []uint64 {
 	nodeIDs := []uint64{}
 	for _, answer := range s.answers {
 		for _, replica := range answer.Replicas {
@@ -227,7 +227,7 @@ func (s *survey) listAwaitedNodeIDs() []uint64 {
 	return slices.Compact(nodeIDs)
 }
 
-func (s *survey) describeMembership(record *pb.NodeRecord) string {
+func (s *statusCollection) describeMembership(record *pb.NodeRecord) string {
 	switch {
 	case s.isNodeLost(record.Id):
 		return "lost"
@@ -241,7 +241,7 @@ func formatMembership(membership pb.Membership) string {
 	return strings.ToLower(strings.TrimPrefix(membership.String(), "MEMBERSHIP_"))
 }
 
-func (s *survey) describeNode(record *pb.NodeRecord) NodeStatus {
+func (s *statusCollection) describeNode(record *pb.NodeRecord) NodeStatus {
 	answer := s.answers[record.Id]
 	node := NodeStatus{
 		ID: record.Id, Address: record.Address, HTTPAddress: record.HttpAddress, Zone: record.Zone, State: StateUp,

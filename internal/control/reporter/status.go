@@ -1,0 +1,28 @@
+package reporter
+
+import (
+	"github.com/telwick/telwick/internal/base/version"
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+func (r *Reporter) collectStatus(node Node) *pb.StatusReport {
+	status := &pb.StatusReport{Node: r.config.Identity.DescribeNode(), DirectoryVersion: r.relay.Table.GetVersion(), Alarms: node.ListAlarms()}
+	losses := r.config.Losses.ListUnrecorded()
+	status.ForcedLosses, status.LostNodeIds = losses, losses.ListNodeIDs()
+	status.Version, status.Health, status.BlockedPeers = version.Get(), node.GetHealth(), node.ListBlockedPeers()
+	status.WriteP99Seconds = float32(node.GetWriteP99())
+	for _, replica := range node.ListReplicas() {
+		if isReporterOfPartition(replica) || replica.IsRecovering {
+			status.Replicas = append(status.Replicas, replica)
+		}
+		if !replica.IsRecovering {
+			status.ServingPartitionIds = append(status.ServingPartitionIds, replica.Route.GetPartition().GetPartitionId())
+		}
+		if !replica.Route.GetPartition().IsSystem() {
+			status.Size += replica.Size
+			status.WritesPerSecond += replica.WritesPerSecond
+			status.ScannedRecordsPerSecond += replica.ScannedRecordsPerSecond
+		}
+	}
+	return status
+}
