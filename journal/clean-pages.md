@@ -126,3 +126,9 @@ the memory, a hit could hold omitted codes. Pages with that row failed to decode
 
 The key now includes a digest of the table's codes, which costs nothing per record; checking the codes of each hit would take another pass over the value.
 The rows of a file whose table changes are encoded once more. A file's writer also refuses codes that its table omits, so no other source of them can replace good data.
+
+## A page that no client accepted
+
+A job test hung in about one run of twenty. Stopped clients holding page grants was the wrong guess: the metrics showed an idle server that sent one page again and again.
+The client refused it for 188 to 439 raw bytes above 4 MiB. A page counted a spliced row as its key and value, without the framing of a column block, and checked the true
+size only after a splice, not before a clean block. Data that compresses more than fourfold reaches that limit first. The count now follows the body's true size.

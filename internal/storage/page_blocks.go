@@ -93,7 +93,8 @@ func (b *blockPageBuilder) findBlockLimit() int {
 
 func (b *blockPageBuilder) addBlock(blockIndex int) error {
 	scanner := b.scanner
-	b.usage.wireBytes = b.body.Size()
+	// In a column block, a delta row takes more than the key and value that addRecord has counted.
+	b.usage.wireBytes, b.usage.recordBytes = b.body.Size(), max(b.usage.recordBytes, b.body.RawSize())
 	b.usage.addBlock(scanner.index, blockIndex)
 	if b.usage.exceedsSize(&b.options) {
 		return errPageFull

@@ -192,6 +192,9 @@ func (b *Body) SealWithTable(table *symbols.Table, selected symbols.Set) {
 // Size returns the number of bytes that Send writes.
 func (b *Body) Size() int { return len(b.head.data) + b.blocks.Size }
 
+// RawSize returns the uncompressed size of the blocks, which must not exceed MaxRawSize.
+func (b *Body) RawSize() int { return b.blocks.RawSize }
+
 // RecordCount returns the number of records.
 func (b *Body) RecordCount() int { return b.rowCount + b.blocks.RecordCount }
 
