@@ -14,6 +14,7 @@ trusts `done` cannot notice a proxy that drops `segment` or serves a cached page
 | Writes after status 503 or a lost response | `OutcomeUnknownError` at once | A retry: a conditional write that had succeeded would then report a failed condition |
 | Checkpoints | The caller acknowledges each page, and one out of order is refused. The JSON has a checksum, because a missing entry means a finished segment | Advancing on delivery, which skips a page whose processing fails |
 | Parallel scans | One request in progress for each of `worker_count` segments, with the next one sent when the page is taken. Processes, through `split_segments`, add cores | A queue between threads and the caller, which needs a bound and a shutdown of its own |
+| Noticing a recovery | One response field, `recoveries`. Without a token it covers the range, from the node's directory, and the checkpoint keeps that list. A stale directory can only cause a false failure | An epoch in each page alone: the client has no earlier value for a partition that it has not read. One number for the cluster: epochs of different partitions can be equal, and splits change their sum. A request parameter, which an older node would refuse |
 | A failed `next_address` | Skipped for ten minutes | Trying it for every page: behind a firewall, each would wait for the connection timeout |
 
 ## Measurements

@@ -30,6 +30,7 @@ import (
 	"github.com/telwick/telwick/internal/replication/raftlog"
 	"github.com/telwick/telwick/internal/server/gateway"
 	"github.com/telwick/telwick/internal/storage"
+	"github.com/telwick/telwick/position"
 )
 
 const (
@@ -86,7 +87,8 @@ func Run(ctx context.Context, config Config) error {
 	monitor.Go(func() { s.disk.Run(monitorCtx, s.failInstance) })
 
 	s.gateway = gateway.New(gateway.Config{
-		GetClient: s.getClient, GetScheduler: s.getScheduler, MemoryBudget: s.memory.gateway, Connections: s.connections.Gateway, Metrics: config.Registry,
+		GetClient: s.getClient, GetScheduler: s.getScheduler, FindRoutes: s.findRoutes,
+		MemoryBudget: s.memory.gateway, Connections: s.connections.Gateway, Metrics: config.Registry,
 	})
 	defer s.gateway.Close()
 	if s.http, err = s.listenHTTP(); err != nil {
@@ -193,6 +195,14 @@ func (s *server) getScheduler() (*admission.Scheduler, error) {
 		return nil, err
 	}
 	return current.scheduler, nil
+}
+
+func (s *server) findRoutes(interval position.Interval) ([]*pb.Route, error) {
+	current, err := s.getJoinedInstance()
+	if err != nil {
+		return nil, err
+	}
+	return current.member.FindRoutes(interval), nil
 }
 
 func (s *server) getStatus(ctx context.Context) (*admin.Status, error) {

@@ -13,6 +13,7 @@ TIMEOUT_SECONDS = 120
 @dataclass
 class Cluster:
     endpoints: list[str]
+    peer_addresses: list[str]
     processes: list[subprocess.Popen[bytes]]
 
 
@@ -29,7 +30,7 @@ def run_command(*arguments: str | Path) -> str:
 @contextmanager
 def start_cluster(binary: Path, directory: Path, *flags: str) -> Iterator[Cluster]:
     addresses = find_free_addresses(2 * NODE_COUNT)
-    cluster, peers = Cluster(addresses[NODE_COUNT:], []), ",".join(addresses[:NODE_COUNT])
+    cluster, peers = Cluster(addresses[NODE_COUNT:], addresses[:NODE_COUNT], []), ",".join(addresses[:NODE_COUNT])
     with ExitStack() as stack:
         for index, endpoint in enumerate(cluster.endpoints):
             arguments = [str(binary), "server", f"--data-dir={directory}/node{index}", f"--runtime-dir={directory}", *flags]

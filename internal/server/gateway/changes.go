@@ -7,7 +7,6 @@ import (
 
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/kvclient"
-	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/scanrange"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
@@ -54,7 +53,7 @@ func newChangeCall(request *telwickv1.ScanChangesRequest, encode func(*telwickv1
 			Token: cursor.pending.Interval.End.Token(), End: requested.End.Token(), Prefix: request.Prefix, Limit: request.Limit, MaxBytes: request.MaxBytes,
 		},
 		changes: changes,
-		encode: func(p *kvclient.Page, _ *pb.NodeRecord, _ func()) (*[]byte, error) {
+		encode: func(p *kvclient.Page, _ pageMetadata, _ func()) (*[]byte, error) {
 			return encode(cursor.buildResponse(p))
 		},
 	}, nil

@@ -17,6 +17,7 @@ import (
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/connlimit"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/position"
 )
 
 // ClientTimeout is the Timeout for the embedded client. It outlasts an election after a silent
@@ -29,6 +30,8 @@ type Config struct {
 	GetClient func() (*kvclient.Client, error)
 	// GetScheduler returns the scheduler of the node's background work, or such an error.
 	GetScheduler func() (*admission.Scheduler, error)
+	// FindRoutes returns the node's routes of an interval, which are newer than the embedded client's, or such an error.
+	FindRoutes func(position.Interval) ([]*pb.Route, error)
 	// MemoryBudget bounds the bytes of pages until they are sent, and separately those of large
 	// requests and values.
 	MemoryBudget int64
@@ -43,6 +46,7 @@ type Config struct {
 type Gateway struct {
 	getClient              func() (*kvclient.Client, error)
 	getScheduler           func() (*admission.Scheduler, error)
+	findRoutes             func(position.Interval) ([]*pb.Route, error)
 	pageMemory, bodyMemory *budget
 	buffers                *bufferpool.Pool
 	connections            *connlimit.Limiter
@@ -56,6 +60,7 @@ func New(config Config) *Gateway {
 	return &Gateway{
 		getClient:    config.GetClient,
 		getScheduler: config.GetScheduler,
+		findRoutes:   config.FindRoutes,
 		pageMemory:   newBudget(config.MemoryBudget, connectionLimit, metrics.abortedTransfers),
 		// A gRPC request that waits may already have sent a window of data.
 		bodyMemory:  newBudget(config.MemoryBudget, config.MemoryBudget/grpcStreamWindowSize, metrics.abortedTransfers),

@@ -10,7 +10,6 @@ import (
 
 	"github.com/telwick/telwick/internal/encoding/contentcoding"
 	"github.com/telwick/telwick/internal/kvclient"
-	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/server/gateway/grpcinternal"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )
@@ -58,9 +57,11 @@ func (g *Gateway) callScan(ctx context.Context, caller grpcCaller, call scanCall
 	return g.scan(ctx, call)
 }
 
-func (g *Gateway) encodeProtoPage(page *kvclient.Page, nextOwner *pb.NodeRecord, yield func()) (*[]byte, error) {
+func (g *Gateway) encodeProtoPage(page *kvclient.Page, metadata pageMetadata, yield func()) (*[]byte, error) {
 	const maxRecordOverhead = 24
-	rest := &telwickv1.ScanResponse{NextToken: page.Interval.End.Token(), Done: page.Done, ClusterId: page.ClusterID, NextAddress: nextOwner.GetAddress()}
+	rest := &telwickv1.ScanResponse{
+		NextToken: page.Interval.End.Token(), Done: page.Done, ClusterId: page.ClusterID, NextAddress: metadata.nextOwner.GetAddress(), Recoveries: metadata.recoveries,
+	}
 	size := proto.Size(rest)
 	for _, record := range page.Records {
 		size += maxRecordOverhead + len(record.Key) + len(record.Value)

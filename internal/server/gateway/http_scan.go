@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"fmt"
 	"net/http"
 	"net/url"
 	"strconv"
@@ -11,7 +12,6 @@ import (
 	"github.com/telwick/telwick/internal/encoding/contentcoding"
 	"github.com/telwick/telwick/internal/encoding/jsonl"
 	"github.com/telwick/telwick/internal/kvclient"
-	"github.com/telwick/telwick/internal/protocol/pb"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )
 
@@ -22,9 +22,9 @@ func (g *Gateway) serveScan(response http.ResponseWriter, request *http.Request)
 	}
 	return g.servePage(response, request, scanCall{
 		request: scanRequest,
-		encode: func(page *kvclient.Page, nextOwner *pb.NodeRecord, yield func()) (*[]byte, error) {
-			buffer := g.buffers.Get(estimateJSONSize(page) + len(nextOwner.GetHttpAddress()))
-			*buffer = appendJSONPage((*buffer)[:0], page, nextOwner.GetHttpAddress(), scanRequest.KeysOnly, yield)
+		encode: func(page *kvclient.Page, metadata pageMetadata, yield func()) (*[]byte, error) {
+			buffer := g.buffers.Get(estimateJSONSize(page, metadata))
+			*buffer = appendJSONPage((*buffer)[:0], page, metadata, scanRequest.KeysOnly, yield)
 			return buffer, nil
 		},
 	})
@@ -107,9 +107,13 @@ func parseUpperBound(text string) (uint32, error) {
 }
 
 // estimateJSONSize returns an upper bound of the size of appendJSONPage's output.
-func estimateJSONSize(page *kvclient.Page) int {
+func estimateJSONSize(page *kvclient.Page, metadata pageMetadata) int {
 	const recordSyntaxSize = len(`{"key":"===","value":"===","version":"18446744073709551615"},`)
-	size := 256 + len(page.ClusterID) + 2*len(page.Interval.End.Key())
+	const recoverySyntaxSize = len(`{"start":"","end":"","epoch":"18446744073709551615"},`)
+	size := 256 + len(page.ClusterID) + 2*len(page.Interval.End.Key()) + len(metadata.nextOwner.GetHttpAddress())
+	for _, recovery := range metadata.recoveries {
+		size += recoverySyntaxSize + len(recovery.Start) + len(recovery.End)
+	}
 	for _, record := range page.Records {
 		size += recordSyntaxSize + (len(record.Key)+len(record.Value))*4/3
 	}
@@ -118,7 +122,7 @@ func estimateJSONSize(page *kvclient.Page) int {
 
 // appendJSONPage encodes a page directly: no field needs escapes, and encoding/json would copy the
 // page twice more.
-func appendJSONPage(dst []byte, page *kvclient.Page, nextAddress string, keysOnly bool, yield func()) []byte {
+func appendJSONPage(dst []byte, page *kvclient.Page, metadata pageMetadata, keysOnly bool, yield func()) []byte {
 	dst = appendRecords(append(dst, `{"records":[`...), page.Records, func(dst []byte, record *kvclient.Record) []byte {
 		dst = jsonl.AppendBase64(append(dst, `{"key":"`...), record.Key)
 		if !keysOnly {
@@ -131,6 +135,10 @@ func appendJSONPage(dst []byte, page *kvclient.Page, nextAddress string, keysOnl
 	dst = append(append(dst, `],"next_token":"`...), page.Interval.End.Token()...)
 	dst = strconv.AppendBool(append(dst, `","done":`...), page.Done)
 	dst = jsonl.AppendField(append(dst, ','), "cluster_id", []byte(page.ClusterID))
-	dst = jsonl.AppendField(append(dst, ','), "next_address", []byte(nextAddress))
-	return append(dst, "}\n"...)
+	dst = jsonl.AppendField(append(dst, ','), "next_address", []byte(metadata.nextOwner.GetHttpAddress()))
+	dst = append(dst, `,"recoveries":[`...)
+	for _, recovery := range metadata.recoveries {
+		dst = fmt.Appendf(dst, `{"start":%q,"end":%q,"epoch":"%d"},`, recovery.Start, recovery.End, recovery.Epoch)
+	}
+	return append(bytes.TrimSuffix(dst, []byte(",")), "]}\n"...)
 }

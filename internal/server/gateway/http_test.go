@@ -25,8 +25,10 @@ func TestJSONPageRoundTripsWithinItsEstimate(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		next := position.New(1, make([]byte, rapid.IntRange(0, position.MaxKeySize).Draw(t, "bound size")))
 		page := &kvclient.Page{Records: rapid.SliceOf(record).Draw(t, "records"), Interval: position.Interval{End: next}, ClusterID: "id"}
-		encoded := appendJSONPage(nil, page, "", false, func() {})
-		require.LessOrEqual(t, len(encoded), estimateJSONSize(page))
+		page.Watermark.Interval, page.Watermark.RecoveryEpoch = page.Interval, rapid.Uint64().Draw(t, "recovery epoch")
+		metadata := pageMetadata{recoveries: listRecoveries(page, nil)}
+		encoded := appendJSONPage(nil, page, metadata, false, func() {})
+		require.LessOrEqual(t, len(encoded), estimateJSONSize(page, metadata))
 
 		var actual struct {
 			Records []struct {

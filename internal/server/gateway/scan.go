@@ -33,10 +33,17 @@ type scanCall struct {
 	changes *kvclient.ChangeOptions
 	// Requests that wait are served fairly among callers.
 	caller string
-	// encode returns the response in a buffer of the gateway's pool. nextOwner may be nil.
-	encode func(page *kvclient.Page, nextOwner *pb.NodeRecord, yield func()) (*[]byte, error)
+	// encode returns the response in a buffer of the gateway's pool.
+	encode func(page *kvclient.Page, metadata pageMetadata, yield func()) (*[]byte, error)
 	// coding is nil for an uncompressed response.
 	coding *contentcoding.Coding
+}
+
+// pageMetadata is what a response says about the cluster.
+type pageMetadata struct {
+	// nextOwner may be nil.
+	nextOwner  *pb.NodeRecord
+	recoveries []*telwickv1.Recovery
 }
 
 // scanReply is an encoded page. The receiver releases body and lease.
@@ -97,6 +104,13 @@ func (g *Gateway) buildReply(ctx context.Context, call scanCall, options kvclien
 	if err != nil {
 		return err
 	}
+	var routes []*pb.Route
+	if call.request.Token == "" {
+		routes, err = g.findRoutes(*options.Interval)
+		if err != nil {
+			return err
+		}
+	}
 	page, err := store.ReadPage(ctx, options.Interval.Start, options)
 	if err != nil {
 		return err
@@ -105,7 +119,8 @@ func (g *Gateway) buildReply(ctx context.Context, call scanCall, options kvclien
 	g.metrics.scannedRecords.Add(float64(len(page.Records)))
 	runErr := reply.scheduler.Run(ctx, admission.ClassPage, func() {
 		reply.scheduler.YieldIfDue()
-		reply.body, err = call.encode(page, store.LocateLeaderNode(page.Interval.End), reply.scheduler.YieldIfDue)
+		metadata := pageMetadata{nextOwner: store.LocateLeaderNode(page.Interval.End), recoveries: listRecoveries(page, routes)}
+		reply.body, err = call.encode(page, metadata, reply.scheduler.YieldIfDue)
 		page.Release()
 		if err == nil && reply.coding != nil {
 			g.compressBody(reply)

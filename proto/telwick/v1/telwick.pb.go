@@ -648,7 +648,10 @@ type ScanResponse struct {
 	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The gRPC address of the node that holds the records at next_token, or empty. Any node serves the
 	// next page, and that one at the least cost.
-	NextAddress   string `protobuf:"bytes,5,opt,name=next_address,json=nextAddress,proto3" json:"next_address,omitempty"`
+	NextAddress string `protobuf:"bytes,5,opt,name=next_address,json=nextAddress,proto3" json:"next_address,omitempty"`
+	// The recovered intervals that overlap this page or, without a token, the whole range. The cluster may have
+	// lost writes during a scan unless each lies inside one of its first response that has at least that epoch.
+	Recoveries    []*Recovery `protobuf:"bytes,6,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -718,6 +721,76 @@ func (x *ScanResponse) GetNextAddress() string {
 	return ""
 }
 
+func (x *ScanResponse) GetRecoveries() []*Recovery {
+	if x != nil {
+		return x.Recoveries
+	}
+	return nil
+}
+
+// Recovery is an interval in which `partition recover` or a forced loss may have lost writes.
+type Recovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The start and the exclusive end, as tokens.
+	Start string `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	End   string `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	// Increases with each recovery of the interval.
+	Epoch         uint64 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Recovery) Reset() {
+	*x = Recovery{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Recovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Recovery) ProtoMessage() {}
+
+func (x *Recovery) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
+func (*Recovery) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Recovery) GetStart() string {
+	if x != nil {
+		return x.Start
+	}
+	return ""
+}
+
+func (x *Recovery) GetEnd() string {
+	if x != nil {
+		return x.End
+	}
+	return ""
+}
+
+func (x *Recovery) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
 // ScanChangesRequest asks for the page that starts at token. Every other field is repeated on each page.
 type ScanChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -736,7 +809,7 @@ type ScanChangesRequest struct {
 
 func (x *ScanChangesRequest) Reset() {
 	*x = ScanChangesRequest{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[12]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +821,7 @@ func (x *ScanChangesRequest) String() string {
 func (*ScanChangesRequest) ProtoMessage() {}
 
 func (x *ScanChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[12]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +834,7 @@ func (x *ScanChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanChangesRequest.ProtoReflect.Descriptor instead.
 func (*ScanChangesRequest) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{12}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ScanChangesRequest) GetSince() string {
@@ -832,7 +905,7 @@ type ScanChangesResponse struct {
 
 func (x *ScanChangesResponse) Reset() {
 	*x = ScanChangesResponse{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[13]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +917,7 @@ func (x *ScanChangesResponse) String() string {
 func (*ScanChangesResponse) ProtoMessage() {}
 
 func (x *ScanChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[13]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +930,7 @@ func (x *ScanChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanChangesResponse.ProtoReflect.Descriptor instead.
 func (*ScanChangesResponse) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{13}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ScanChangesResponse) GetRecords() []*Record {
@@ -977,7 +1050,7 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
-	"\aversion\x18\x03 \x01(\x04R\aversion\"\xb1\x01\n" +
+	"\aversion\x18\x03 \x01(\x04R\aversion\"\xe7\x01\n" +
 	"\fScanResponse\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.telwick.v1.RecordR\arecords\x12\x1d\n" +
 	"\n" +
@@ -985,7 +1058,14 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"\x04done\x18\x03 \x01(\bR\x04done\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12!\n" +
-	"\fnext_address\x18\x05 \x01(\tR\vnextAddress\"\xa5\x01\n" +
+	"\fnext_address\x18\x05 \x01(\tR\vnextAddress\x124\n" +
+	"\n" +
+	"recoveries\x18\x06 \x03(\v2\x14.telwick.v1.RecoveryR\n" +
+	"recoveries\"H\n" +
+	"\bRecovery\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\tR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\tR\x03end\x12\x14\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xa5\x01\n" +
 	"\x12ScanChangesRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\tR\x05since\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n" +
@@ -1027,7 +1107,7 @@ func file_telwick_v1_telwick_proto_rawDescGZIP() []byte {
 	return file_telwick_v1_telwick_proto_rawDescData
 }
 
-var file_telwick_v1_telwick_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_telwick_v1_telwick_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_telwick_v1_telwick_proto_goTypes = []any{
 	(*GetRequest)(nil),          // 0: telwick.v1.GetRequest
 	(*GetResponse)(nil),         // 1: telwick.v1.GetResponse
@@ -1041,30 +1121,32 @@ var file_telwick_v1_telwick_proto_goTypes = []any{
 	(*ScanRequest)(nil),         // 9: telwick.v1.ScanRequest
 	(*Record)(nil),              // 10: telwick.v1.Record
 	(*ScanResponse)(nil),        // 11: telwick.v1.ScanResponse
-	(*ScanChangesRequest)(nil),  // 12: telwick.v1.ScanChangesRequest
-	(*ScanChangesResponse)(nil), // 13: telwick.v1.ScanChangesResponse
+	(*Recovery)(nil),            // 12: telwick.v1.Recovery
+	(*ScanChangesRequest)(nil),  // 13: telwick.v1.ScanChangesRequest
+	(*ScanChangesResponse)(nil), // 14: telwick.v1.ScanChangesResponse
 }
 var file_telwick_v1_telwick_proto_depIdxs = []int32{
 	6,  // 0: telwick.v1.BatchRequest.mutations:type_name -> telwick.v1.Mutation
 	10, // 1: telwick.v1.ScanResponse.records:type_name -> telwick.v1.Record
-	10, // 2: telwick.v1.ScanChangesResponse.records:type_name -> telwick.v1.Record
-	0,  // 3: telwick.v1.KeyValue.Get:input_type -> telwick.v1.GetRequest
-	2,  // 4: telwick.v1.KeyValue.Put:input_type -> telwick.v1.PutRequest
-	4,  // 5: telwick.v1.KeyValue.Delete:input_type -> telwick.v1.DeleteRequest
-	7,  // 6: telwick.v1.KeyValue.Batch:input_type -> telwick.v1.BatchRequest
-	9,  // 7: telwick.v1.KeyValue.Scan:input_type -> telwick.v1.ScanRequest
-	12, // 8: telwick.v1.KeyValue.ScanChanges:input_type -> telwick.v1.ScanChangesRequest
-	1,  // 9: telwick.v1.KeyValue.Get:output_type -> telwick.v1.GetResponse
-	3,  // 10: telwick.v1.KeyValue.Put:output_type -> telwick.v1.PutResponse
-	5,  // 11: telwick.v1.KeyValue.Delete:output_type -> telwick.v1.DeleteResponse
-	8,  // 12: telwick.v1.KeyValue.Batch:output_type -> telwick.v1.BatchResponse
-	11, // 13: telwick.v1.KeyValue.Scan:output_type -> telwick.v1.ScanResponse
-	13, // 14: telwick.v1.KeyValue.ScanChanges:output_type -> telwick.v1.ScanChangesResponse
-	9,  // [9:15] is the sub-list for method output_type
-	3,  // [3:9] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	12, // 2: telwick.v1.ScanResponse.recoveries:type_name -> telwick.v1.Recovery
+	10, // 3: telwick.v1.ScanChangesResponse.records:type_name -> telwick.v1.Record
+	0,  // 4: telwick.v1.KeyValue.Get:input_type -> telwick.v1.GetRequest
+	2,  // 5: telwick.v1.KeyValue.Put:input_type -> telwick.v1.PutRequest
+	4,  // 6: telwick.v1.KeyValue.Delete:input_type -> telwick.v1.DeleteRequest
+	7,  // 7: telwick.v1.KeyValue.Batch:input_type -> telwick.v1.BatchRequest
+	9,  // 8: telwick.v1.KeyValue.Scan:input_type -> telwick.v1.ScanRequest
+	13, // 9: telwick.v1.KeyValue.ScanChanges:input_type -> telwick.v1.ScanChangesRequest
+	1,  // 10: telwick.v1.KeyValue.Get:output_type -> telwick.v1.GetResponse
+	3,  // 11: telwick.v1.KeyValue.Put:output_type -> telwick.v1.PutResponse
+	5,  // 12: telwick.v1.KeyValue.Delete:output_type -> telwick.v1.DeleteResponse
+	8,  // 13: telwick.v1.KeyValue.Batch:output_type -> telwick.v1.BatchResponse
+	11, // 14: telwick.v1.KeyValue.Scan:output_type -> telwick.v1.ScanResponse
+	14, // 15: telwick.v1.KeyValue.ScanChanges:output_type -> telwick.v1.ScanChangesResponse
+	10, // [10:16] is the sub-list for method output_type
+	4,  // [4:10] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_telwick_v1_telwick_proto_init() }
@@ -1080,7 +1162,7 @@ func file_telwick_v1_telwick_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_telwick_v1_telwick_proto_rawDesc), len(file_telwick_v1_telwick_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -2,7 +2,15 @@
 
 from ._checkpoint import Checkpoint
 from ._client import Client
-from ._errors import ConditionFailedError, Error, InvalidPageError, OutcomeUnknownError, UnavailableError, WrongClusterError
+from ._errors import (
+    ConditionFailedError,
+    Error,
+    InvalidPageError,
+    OutcomeUnknownError,
+    RecoveredError,
+    UnavailableError,
+    WrongClusterError,
+)
 from ._page import Page, Record
 from ._transport import load_tls
 
@@ -15,6 +23,7 @@ __all__ = [
     "OutcomeUnknownError",
     "Page",
     "Record",
+    "RecoveredError",
     "UnavailableError",
     "WrongClusterError",
     "load_tls",

@@ -2,7 +2,7 @@ import json
 import zlib
 from dataclasses import dataclass, replace
 
-from ._page import Page
+from ._page import Page, Recovery, parse_recoveries
 
 _FORMAT_VERSION = 1
 
@@ -12,12 +12,14 @@ class Checkpoint:
     """The unread part of a scan, from Client.start_scan. It never expires, and works on any node.
 
     tokens maps the index of each unfinished segment to its next token, which is empty at its start.
+    recoveries holds those that preceded the scan.
     """
 
     cluster_id: str
     prefix: bytes
     segment_count: int
     tokens: dict[int, str]
+    recoveries: tuple[Recovery, ...]
 
     @property
     def is_done(self) -> bool:
@@ -43,6 +45,7 @@ class Checkpoint:
             "prefix_hex": self.prefix.hex(),
             "segment_count": self.segment_count,
             "tokens": self.tokens,
+            "recoveries": [recovery._asdict() for recovery in self.recoveries],
         }
         return json.dumps({**fields, "checksum": zlib.crc32(json.dumps(fields, sort_keys=True).encode())})
 
@@ -52,7 +55,8 @@ class Checkpoint:
         try:
             fields = json.loads(text)
             tokens = {int(index): token for index, token in fields["tokens"].items()}
-            checkpoint = cls(fields["cluster_id"], bytes.fromhex(fields["prefix_hex"]), fields["segment_count"], tokens)
+            prefix, recoveries = bytes.fromhex(fields["prefix_hex"]), parse_recoveries(fields["recoveries"])
+            checkpoint = cls(fields["cluster_id"], prefix, fields["segment_count"], tokens, recoveries)
         except (AttributeError, KeyError, TypeError, ValueError) as error:
             raise ValueError(f"invalid checkpoint: {error!r}") from error
         if json.loads(checkpoint.to_json()) != fields:

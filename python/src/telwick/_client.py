@@ -7,7 +7,7 @@ from urllib.parse import quote
 
 from ._checkpoint import Checkpoint
 from ._errors import Error
-from ._page import Page, PageRequest, Record
+from ._page import Page, PageRequest, Record, parse_recoveries
 from ._position import find_tag
 from ._scanner import Scanner
 from ._transport import Request, Transport
@@ -96,7 +96,9 @@ class Client:
         response = self._transport.send_with_retries(
             Request("GET", f"/v1/scan?limit=1&keys_only=true&prefix={quote(probe_prefix)}")
         )
-        return Checkpoint(json.loads(response.data)["cluster_id"], prefix, segment_count, dict.fromkeys(range(segment_count), ""))
+        reply = json.loads(response.data)
+        recoveries = parse_recoveries(reply.get("recoveries", ()))
+        return Checkpoint(reply["cluster_id"], prefix, segment_count, dict.fromkeys(range(segment_count), ""), recoveries)
 
     def scan_pages(
         self,
@@ -111,7 +113,16 @@ class Client:
         It does not change checkpoint: call Checkpoint.acknowledge_page after processing each page.
         """
         requests = [
-            PageRequest(checkpoint.cluster_id, checkpoint.prefix, index, checkpoint.segment_count, token, limit, keys_only)
+            PageRequest(
+                checkpoint.cluster_id,
+                checkpoint.prefix,
+                index,
+                checkpoint.segment_count,
+                token,
+                limit,
+                keys_only,
+                checkpoint.recoveries,
+            )
             for index, token in checkpoint.tokens.items()
         ]
         return self._scanner.read_pages(requests, worker_count)

@@ -21,6 +21,10 @@ class OutcomeUnknownError(Error):
     """The write may have been applied, or may yet be. Repeating it is a second write."""
 
 
+class RecoveredError(Error):
+    """An unread interval was recovered after the scan started, so it may have lost records."""
+
+
 class InvalidPageError(Error):
     """A page contradicts its request, so none of its records was delivered."""
 

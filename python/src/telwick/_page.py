@@ -1,11 +1,12 @@
 import json
 import operator
 from binascii import a2b_base64
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 from urllib.parse import urlencode
 
-from ._errors import InvalidPageError, WrongClusterError
+from ._errors import InvalidPageError, RecoveredError, WrongClusterError
 from ._position import compute_interval, locate_key, parse_token
 
 
@@ -15,6 +16,22 @@ class Record(NamedTuple):
     key: bytes
     value: bytes
     version: int
+
+
+class Recovery(NamedTuple):
+    """An interval, between two tokens, that may have lost writes. Each recovery of it raises epoch."""
+
+    start: str
+    end: str
+    epoch: int
+
+    def includes(self, other: "Recovery") -> bool:
+        start, end, other_start, other_end = map(parse_token, (self.start, self.end, other.start, other.end))
+        return start <= other_start and other_end <= end and other.epoch <= self.epoch
+
+
+def parse_recoveries(entries: Iterable[Mapping[str, str]]) -> tuple[Recovery, ...]:
+    return tuple(Recovery(entry["start"], entry["end"], int(entry["epoch"])) for entry in entries)
 
 
 @dataclass(frozen=True)
@@ -38,6 +55,7 @@ class PageRequest:
     token: str
     limit: int | None
     keys_only: bool
+    known_recoveries: tuple[Recovery, ...]
     owner_address: str = ""
 
     def format_target(self) -> str:
@@ -51,7 +69,7 @@ class PageRequest:
         return "/v1/scan?" + urlencode(parameters)
 
     def parse_reply(self, body: bytes) -> Page:
-        """Return the page in body, or raise InvalidPageError unless it answers this request."""
+        """Return the page in body, or raise InvalidPageError unless it answers this request, or RecoveredError."""
         try:
             reply = json.loads(body)
             if reply["cluster_id"] != self.cluster_id:
@@ -64,9 +82,18 @@ class PageRequest:
                 records, self.segment_index, self.token, reply["next_token"], reply["done"], reply.get("next_address", "")
             )
             self._check_claim(page)
+            self._check_recoveries(parse_recoveries(reply.get("recoveries", ())))
         except (AttributeError, KeyError, TypeError, ValueError) as error:
             raise InvalidPageError(f"invalid page of segment {self.segment_index}/{self.segment_count}: {error!r}") from error
         return page
+
+    def _check_recoveries(self, recoveries: Iterable[Recovery]) -> None:
+        for recovery in recoveries:
+            if not any(known.includes(recovery) for known in self.known_recoveries):
+                raise RecoveredError(
+                    f"the interval [{recovery.start}, {recovery.end}) may have lost writes since the scan started, "
+                    "through `partition recover` or a forced loss: restore its records, and start a new scan"
+                )
 
     def _check_claim(self, page: Page) -> None:
         segment = compute_interval(self.prefix, self.segment_index, self.segment_count)

@@ -4,7 +4,7 @@ from concurrent.futures import FIRST_COMPLETED, ThreadPoolExecutor, wait
 from dataclasses import replace
 from itertools import islice
 
-from ._errors import Error
+from ._errors import Error, RecoveredError
 from ._page import Page, PageRequest
 from ._transport import Request, Transport
 
@@ -41,6 +41,8 @@ class Scanner:
         if self._follow_owners and owner and self._retry_times.get(owner, 0) <= time.monotonic():
             try:
                 return page_request.parse_reply(self._transport.send_once(owner, request).data)
+            except RecoveredError:
+                raise
             except Error:  # From this host, the address may be unreachable or belong to another server.
                 self._retry_times[owner] = time.monotonic() + _OWNER_RETRY_SECONDS
         return page_request.parse_reply(self._transport.send_with_retries(request).data)

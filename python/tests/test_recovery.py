@@ -1,0 +1,36 @@
+import json
+from pathlib import Path
+
+import pytest
+
+import telwick
+from local_cluster import make_records, run_command, start_cluster
+
+
+def test_resumed_scan_fails_after_a_recovery_and_a_new_scan_succeeds(binary: Path, tmp_path: Path) -> None:
+    with start_cluster(binary, tmp_path) as cluster, telwick.Client(cluster.endpoints) as client:
+        client.write_batch(make_records(b"key", 300))
+        checkpoint = client.start_scan(segment_count=2)
+        checkpoint.acknowledge_page(next(client.scan_pages(checkpoint, worker_count=1, limit=10)))
+
+        survivor_flag = f"--endpoints={cluster.peer_addresses[0]}"
+        nodes = json.loads(run_command(binary, "cluster", "status", "--json", survivor_flag))["nodes"]
+        partitions = json.loads(run_command(binary, "partition", "list", "--json", survivor_flag))
+        run_command(binary, "cluster", "check", survivor_flag)  # Every replica has applied the batch.
+        for process in cluster.processes[1:]:
+            process.kill()
+            process.wait()
+        for node in nodes:
+            if node["address"] != cluster.peer_addresses[0]:
+                run_command(binary, "node", "declare-lost", str(node["id"]), "--force", survivor_flag)
+        for partition_id in [1, *(partition["id"] for partition in partitions)]:
+            run_command(binary, "partition", "recover", str(partition_id), "--yes", survivor_flag)
+
+        segments = telwick.Checkpoint.from_json(checkpoint.to_json()).split_segments()
+        for index in (0, 1):  # Only the first has a token.
+            with pytest.raises(telwick.RecoveredError, match=r"interval \[t1\..*partition recover"):
+                next(client.scan_pages(segments[index]))
+
+        restarted = telwick.Checkpoint.from_json(client.start_scan().to_json())
+        assert restarted.recoveries
+        assert sum(len(page.records) for page in client.scan_pages(restarted, limit=10)) == 300
