@@ -96,13 +96,13 @@ func (c *lossCoordinator) describeReplicas(ctx context.Context, witnesses map[ui
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	nodeIDs := slices.Collect(maps.Keys(witnesses))
-	surveys, _ := rpc.CallEach(nodeIDs, func(nodeID uint64) (*pb.StatusReport, error) {
+	reports, _ := rpc.CallEach(nodeIDs, func(nodeID uint64) (*pb.StatusReport, error) {
 		return rpc.CallNode(ctx, c.relay.Router, nodeID, wire.MethodGetStatus, &pb.Empty{})
 	})
-	for i, statusCollection := range surveys {
+	for i, report := range reports {
 		witness := witnesses[nodeIDs[i]]
-		witness.ServingPartitionIDs = statusCollection.GetServingPartitionIds()
-		for _, replica := range statusCollection.GetReplicas() {
+		witness.ServingPartitionIDs = report.GetServingPartitionIds()
+		for _, replica := range report.GetReplicas() {
 			c.relay.Table.MergeRoutes([]*pb.Route{replica.Route})
 			if replica.IsLeader {
 				witness.LedPartitionIDs = append(witness.LedPartitionIDs, replica.Route.GetPartition().GetPartitionId())
