@@ -73,15 +73,19 @@ func TestChainOfIncrementsRestoresEachNightUnderFaults(t *testing.T) {
 			arguments = append(arguments, "--segment", "0/2")
 		}
 		cluster.run(t, 0, arguments...)
-		assert.Less(t, openExport(t, getPath(night)).RecordCount, int64(len(records)), "night %d", night)
 	}
 	waitUntil(t, "a split and a move have succeeded", func() bool { return min(faults.counts.splits.Load(), faults.counts.moves.Load()) > 0 })
 	faults.stop()
 	faults.requireEveryFault(t)
-	cluster.changeRecords(t, records, 1000)
+	cluster.run(t, 0, "export", "--output", getPath(incrementCount), "--base", getPath(incrementCount-1))
+	cluster.run(t, 0, "diff", getPath(incrementCount), cluster.getURL())
+	nights = append(nights, maps.Clone(records))
+
+	cluster.changeRecords(t, records, 100)
+	cluster.deleteKeys(t, testcluster.MakeKeys(strings.Repeat("k", 4000), 2000)...) // The replicas forget the earlier writes.
 	cluster.rewriteEverySegment(t)
-	last, full := getPath(incrementCount), t.TempDir()
-	cluster.run(t, 0, "export", "--output", last, "--base", getPath(incrementCount-1))
+	last, full := getPath(incrementCount+1), t.TempDir()
+	assert.Contains(t, cluster.run(t, 0, "export", "--output", last, "--base", getPath(incrementCount)).stdout, "exported 200 records")
 	cluster.run(t, 0, "export", "--output", full)
 
 	for night, expected := range append(nights, records) {
