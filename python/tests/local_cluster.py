@@ -33,7 +33,7 @@ def start_cluster(binary: Path, directory: Path, *flags: str) -> Iterator[Cluste
     cluster, peers = Cluster(addresses[NODE_COUNT:], addresses[:NODE_COUNT], []), ",".join(addresses[:NODE_COUNT])
     with ExitStack() as stack:
         for index, endpoint in enumerate(cluster.endpoints):
-            arguments = [str(binary), "server", f"--data-dir={directory}/node{index}", f"--runtime-dir={directory}", *flags]
+            arguments = [str(binary), "server", f"--data-dir={directory}/data-{index}", f"--runtime-dir={directory}", *flags]
             arguments += [f"--listen={addresses[index]}", f"--http-listen={endpoint}", f"--join={peers}"]
             arguments += ["--exit-on-stdin-close", "--log-level=error", "--memory=512MiB"]
             cluster.processes.append(stack.enter_context(subprocess.Popen(arguments, stdin=subprocess.PIPE)))

@@ -55,7 +55,7 @@ func populate(t *testing.T, message protoreflect.Message) {
 func TestDecodeFieldHandlesEveryFieldOfAWrite(t *testing.T) {
 	expected, actual := &Command{}, &Command{}
 	populate(t, expected.ProtoReflect())
-	expected.Split, expected.CheckId, expected.ForcedLostReplicaId = nil, 0, 0
+	expected.Split, expected.CheckId, expected.ForcedLostReplicaId, expected.ReadOnly = nil, 0, 0, nil
 	require.True(t, decodeFields(Marshal(expected), actual.decodeField), "decodeField lacks a field of %v", expected)
 	require.True(t, proto.Equal(expected, actual), "expected %v, actual %v", expected, actual)
 }
