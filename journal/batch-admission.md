@@ -22,3 +22,11 @@ A window cannot keep the limit: one request in flight at each leader already fil
 writes arrive, and nothing otherwise.
 
 The client marks its batches, because a server cannot tell one from point writes that a busy client has combined. Clients of the first release therefore load as before.
+
+Three alternating runs on a contended host gave 963, 1,679 and 1,999 ms at 47,000 to 53,000 keys/s before (`e9110ff`), and 9.8, 8.9 and 8.6 ms at 7,800 to 9,000 keys/s after (`baa6d7e`).
+Beside 40 jobs, one run had 11.3 ms with the load near its least rate.
+
+## A stall
+
+The first version admitted nothing from a backlog of 0.75. Batches then timed out for a minute on a node whose store was idle. The likely reason is that the backlog counts the sublevels of
+level 0, while Pebble compacts by their greatest overlap, which can be less. A backlog now only lowers the rate, and only beside other writes. Pebble compacts at 12 again instead of 14.

@@ -25,8 +25,8 @@ const (
 type bulkQueue struct {
 	controller bulkRateController
 	// nextTime is when the rate admits another write.
-	nextTime, nextTimeUnderBacklog time.Time
-	waiting                        []waitingBulkWrite
+	nextTime time.Time
+	waiting  []waitingBulkWrite
 	// admittedSize is the size of the admitted writes that have not been answered.
 	admittedSize atomic.Int64
 }
@@ -40,25 +40,28 @@ func (q *bulkQueue) add(write *group.Write, now time.Time) {
 	q.waiting = append(q.waiting, waitingBulkWrite{write, now.Add(bulkQueueTimeout)})
 }
 
-// getAdmissionTime returns when the first write is due, or the zero time if that takes a reply. A load
-// drops to backlogBulkRate before the backlog slows the other writes.
+// getRate slows a load before the backlog slows the other writes. It never stops one, because an idle
+// store can keep a level that only its next flush lowers.
+func (q *bulkQueue) getRate(backlog admission.Backlog, now time.Time) float64 {
+	if backlog >= admission.BacklogSlowsRepair && q.controller.hasOtherWrites(now) {
+		return backlogBulkRate
+	}
+	return q.controller.getRate(now)
+}
+
+// getAdmissionTime returns when the first write is due, or the zero time if that takes a reply.
 func (q *bulkQueue) getAdmissionTime(backlog admission.Backlog, now time.Time) time.Time {
-	if len(q.waiting) == 0 || float64(q.admittedSize.Load()) >= q.controller.getRate(now)*bulkWindowDuration.Seconds() {
+	if len(q.waiting) == 0 || float64(q.admittedSize.Load()) >= q.getRate(backlog, now)*bulkWindowDuration.Seconds() {
 		return time.Time{}
 	}
-	dueTime := q.nextTime
-	if backlog >= admission.BacklogSlowsRepair {
-		dueTime = q.nextTimeUnderBacklog
-	}
-	return now.Add(max(dueTime.Sub(now), 0))
+	return now.Add(max(q.nextTime.Sub(now), 0))
 }
 
 // admitFirst returns the first waiting write, which counts as admitted until its reply.
-func (q *bulkQueue) admitFirst(now time.Time) *group.Write {
+func (q *bulkQueue) admitFirst(backlog admission.Backlog, now time.Time) *group.Write {
 	write := q.takeFirst()
 	q.controller.admissionTime = now
-	q.nextTime = now.Add(time.Duration(float64(write.Size)/q.controller.getRate(now)*float64(time.Second)) - min(now.Sub(q.nextTime), bulkBurstDuration))
-	q.nextTimeUnderBacklog = now.Add(time.Duration(write.Size) * time.Second / backlogBulkRate)
+	q.nextTime = now.Add(time.Duration(float64(write.Size)/q.getRate(backlog, now)*float64(time.Second)) - min(now.Sub(q.nextTime), bulkBurstDuration))
 	q.admittedSize.Add(int64(write.Size))
 	reply := write.Reply
 	write.Reply = func(response *pb.WriteResponse, err error) {

@@ -30,7 +30,7 @@ func TestBulkRateSettlesBelowTheRateThatSlowsOtherWrites(t *testing.T) {
 	}
 }
 
-func TestBulkWriteWaitsForRepliesRateAndBacklogUntilItsTimeout(t *testing.T) {
+func TestBulkWriteWaitsForRepliesAndRateUntilItsTimeout(t *testing.T) {
 	var queue bulkQueue
 	var replies []error
 	now := time.Unix(1e9, 0)
@@ -39,13 +39,28 @@ func TestBulkWriteWaitsForRepliesRateAndBacklogUntilItsTimeout(t *testing.T) {
 		queue.add(&group.Write{Size: initialBulkRate, Reply: func(_ *pb.WriteResponse, err error) { replies = append(replies, err) }}, now)
 	}
 	require.Equal(t, now, queue.getAdmissionTime(0, now))
-	first := queue.admitFirst(now)
+	first := queue.admitFirst(0, now)
 	require.Zero(t, queue.getAdmissionTime(0, now))
 	first.Reply(nil, nil)
 	require.Equal(t, now.Add(time.Second-bulkBurstDuration), queue.getAdmissionTime(0, now))
-	require.Equal(t, now.Add(initialBulkRate/backlogBulkRate*time.Second), queue.getAdmissionTime(admission.BacklogSlowsRepair, now))
 
 	errExpired := errors.New("expired")
 	queue.failExpired(now.Add(bulkQueueTimeout), func() error { return errExpired })
 	require.Equal(t, []error{nil, errExpired}, replies)
+}
+
+func TestConstantBacklogNeverStopsALoadAndSlowsItOnlyBesideOtherWrites(t *testing.T) {
+	for hasOtherWrites, expectedDelay := range map[bool]time.Duration{false: 0, true: time.Second - bulkBurstDuration} {
+		var queue bulkQueue
+		now := time.Unix(1e9, 0)
+		if hasOtherWrites {
+			queue.controller.observeWrite(time.Millisecond, now)
+		}
+		for range 2 {
+			queue.add(&group.Write{Size: backlogBulkRate, Reply: func(*pb.WriteResponse, error) {}}, now)
+		}
+		require.Equal(t, now, queue.getAdmissionTime(admission.BacklogSlowsRepair, now))
+		queue.admitFirst(admission.BacklogSlowsRepair, now).Reply(nil, nil)
+		require.Equal(t, now.Add(expectedDelay), queue.getAdmissionTime(admission.BacklogSlowsRepair, now))
+	}
 }

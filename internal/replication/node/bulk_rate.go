@@ -27,8 +27,12 @@ type bulkRateController struct {
 	admissionTime, writeTime time.Time
 }
 
+func (c *bulkRateController) hasOtherWrites(now time.Time) bool {
+	return now.Sub(c.writeTime) < bulkHistoryDuration
+}
+
 func (c *bulkRateController) getRate(now time.Time) float64 {
-	if now.Sub(c.writeTime) >= bulkHistoryDuration {
+	if !c.hasOtherWrites(now) {
 		return maxBulkRate
 	}
 	return c.rate

@@ -118,7 +118,7 @@ func (l *loop) admitBulkWrites() (dueTime time.Time) {
 	now, backlog := time.Now(), l.config.Scheduler.GetBacklog()
 	l.bulkWrites.failExpired(now, func() error { return group.NewOverloadError(l.config.NodeID, "too many batches are waiting") })
 	for l.bulkWrites.getAdmissionTime(backlog, now).Equal(now) {
-		l.receiveWrite(l.bulkWrites.admitFirst(now))
+		l.receiveWrite(l.bulkWrites.admitFirst(backlog, now))
 	}
 	l.bulkWrites.controller.canGrow = len(l.bulkWrites.waiting) > 0 && backlog < admission.BacklogSlowsRepair
 	return l.bulkWrites.getAdmissionTime(backlog, now)

@@ -20,7 +20,7 @@ const (
 	// partialMemtableCount allows for the memtable that Flush has ended early, and the one that it ends next.
 	partialMemtableCount = 2
 	// compactionSublevelCount flushes are merged into the earlier tables of their epoch at a time. Most epochs end sooner.
-	compactionSublevelCount = 14
+	compactionSublevelCount = 12
 
 	// maxOpenTables bounds the memory of their readers.
 	maxOpenTables = 2000
