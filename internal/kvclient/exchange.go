@@ -289,10 +289,7 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 	}
 	isRefusal := coded.Code == pb.Code_CODE_OVERLOADED || coded.Code == pb.Code_CODE_DISK_FULL
 	if e.kind != kindWrite || !isRefusal {
-		if e.failureCounts == nil {
-			e.failureCounts = map[uint64]int{}
-		}
-		e.failureCounts[attempt.target.NodeID]++
+		e.countFailure(attempt.target.NodeID)
 	}
 	c.mergeRoutes(coded.Routes)
 	hasNewRoute, locateErr := e.checkForNewRoute(attempt.route)
@@ -306,6 +303,19 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 		c.refreshDirectory()
 	}
 	return e.state.backoff.NextDelay(c.budget, err), nil
+}
+
+// countFailure also raises the count of nodeID to the largest. A node that was silent during an outage
+// would otherwise get every attempt until it had failed as often as the leader, which kept refusing.
+func (e *exchange[Response]) countFailure(nodeID uint64) {
+	if e.failureCounts == nil {
+		e.failureCounts = map[uint64]int{}
+	}
+	count := e.failureCounts[nodeID] + 1
+	for _, otherCount := range e.failureCounts {
+		count = max(count, otherCount)
+	}
+	e.failureCounts[nodeID] = count
 }
 
 // isFaultOfOneNode reports whether another replica can succeed after the non-retryable err. A refused

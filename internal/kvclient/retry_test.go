@@ -43,6 +43,22 @@ func TestWriteResumesSoonAfterElection(t *testing.T) {
 	}
 }
 
+// The leader refuses many attempts while each follower holds one.
+func TestWriteResumesSoonAfterSilentFollowersReturn(t *testing.T) {
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		c, returnTime := m.newClient(t), time.Now().Add(6*time.Second)
+		m.intercept = func(ctx context.Context, nodeID uint64, _ proto.Message) error {
+			if nodeID == 1 && time.Now().Before(returnTime) {
+				return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no quorum")
+			}
+			return sleep(ctx, time.Until(returnTime))
+		}
+		_, err := c.Put(t.Context(), testKey, testValue)
+		require.NoError(t, err)
+		require.Less(t, time.Since(returnTime), 1500*time.Millisecond)
+	})
+}
+
 func TestSlowLeaderReceivesWriteOnce(t *testing.T) {
 	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
 		m.afterWrite = func(*pb.WriteRequest) error { return sleep(t.Context(), 5*time.Second) }
