@@ -147,3 +147,12 @@ and a follower that is probing its leader keeps such a write until it knows the 
 
 Five nodes, 40 jobs, 1,000 writes/s and eight busy processes on two CPUs had a write p99 of 137 ms, and no unresponsive peer or election in a minute. Nor does the test with
 one-way delays of 10 to 120 ms. A leader whose whole process pauses for over 0.3 s is now replaced.
+
+## Stalls in a fault run on separate machines
+
+Moves were the wrong guess: 1,600 random schedules of a move and two failed nodes, on virtual time, all wrote within 2.5 s of one node's return.
+
+| Cause | Change | On virtual time |
+| --- | --- | --- |
+| A request went to the replica that had failed it least often. After an outage, followers that had been silent got every attempt until they matched the leader's refusals | A failure raises a node's count to the largest. Plain rotation lost the preference for the leader, and delayed writes after an election by up to 0.3 s | From 11 s after a 6 s outage to under 1.5 s |
+| A leader with a blocked port took up to 3.8 s to learn of it, and then waited 1 s for its peers' reports and up to 0.6 s for the next search | It transfers its leaderships at once | The longest of 120 gaps fell from 5.5 to 4.1 s |

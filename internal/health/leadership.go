@@ -8,7 +8,7 @@ import (
 )
 
 // settleDuration is how long a degraded node keeps its leaderships, so that a fault of the whole
-// cluster shows in its peers' reports first.
+// cluster shows in its peers' reports first. A node that can serve no client does not wait.
 const settleDuration = time.Second
 
 // severity orders faults by how much they hurt the partitions that a node leads.
@@ -41,7 +41,7 @@ func computeSeverity(report *pb.HealthReport) severity {
 
 // MayHaveBetterLeader reports whether this node should look for better leaders of its partitions.
 func (t *Tracker) MayHaveBetterLeader() bool {
-	return t.isDegradationSettled || t.report.IsDiskStalled || len(t.report.UnreachablePeerIds) > 0
+	return t.isDegradationSettled || t.report.IsDiskStalled || isInboundBlocked(t.report) || len(t.report.UnreachablePeerIds) > 0
 }
 
 // IsDegraded reports whether a node has a fault that counts against its leading any partition.

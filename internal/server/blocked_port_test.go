@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/health"
@@ -29,4 +30,24 @@ func TestControllerBehindABlockedPortIsReplacedBesideADeadNode(t *testing.T) {
 		require.Zero(t, status.UnavailablePartitionCount)
 		require.Zero(t, c.getStatusAfter(2 * time.Minute).Nodes[deadIndex].ReplicaCount)
 	})
+}
+
+func TestWritesResumeWithinFiveSecondsOfABlockedPort(t *testing.T) {
+	// The delays cover the interval between two probes. The bound leaves 0.5 s for a real network and disk.
+	for delay := time.Duration(0); delay < 2*time.Second; delay += 250 * time.Millisecond {
+		synctest.Test(t, func(t *testing.T) {
+			c := startClusterOfSize(t, 3, 1)
+			c.writeRecords()
+			time.Sleep(5*time.Second + delay)
+			key := []byte("key")
+			partition, err := c.admin.LocatePartition(t.Context(), key)
+			require.NoError(t, err)
+			c.network.BlockPort(c.nodes[partition.Leader-1].config.Listen)
+			defer c.network.Heal()
+			startTime := time.Now()
+			_, err = c.store.Put(t.Context(), key, nil)
+			require.NoError(t, err)
+			assert.Less(t, time.Since(startTime), 4500*time.Millisecond)
+		})
+	}
 }

@@ -79,7 +79,8 @@ func (l *loop) tickHealth() {
 	if isUrgent || tick%noticeTicks == 0 {
 		l.announceHealth(l.health.GetReport())
 	}
-	if tick%leaderSearchTicks == 0 && l.health.MayHaveBetterLeader() {
+	mustSearchNow := isUrgent && len(sample.BlockedNodeIDs) > 0
+	if (mustSearchNow || tick%leaderSearchTicks == 0) && l.health.MayHaveBetterLeader() {
 		l.updateGroups(func(g *group.Group) {
 			g.TransferLeadership(func(nodeID uint64) bool { return l.health.IsBetterLeader(g.Descriptor(), nodeID, l.config.NodeID) })
 		})
