@@ -63,7 +63,8 @@ func (s *deltaSource) next() (*block.Row, error) {
 
 func (*deltaSource) loadValue() error { return nil }
 
-// blockSource yields the records of a file. It decompresses values only for blocks that need them.
+// blockSource yields the records of a file. It decodes values on demand: singly in a symbol block, and
+// otherwise for the whole block.
 type blockSource struct {
 	reader   *blockfile.Reader
 	interval position.Interval
@@ -112,13 +113,20 @@ func (s *blockSource) enterBlock(blockIndex int) error {
 	return s.wrapError(err)
 }
 
+// checkValues verifies the value column of the current block once.
+func (s *blockSource) checkValues() error {
+	if s.hasCheckedValues {
+		return nil
+	}
+	err := s.reader.CheckValues()
+	s.hasCheckedValues = err == nil
+	return s.wrapError(err)
+}
+
 // copyRow adds the last row to encoder as it is stored. It requires encoder.CanCopy.
 func (s *blockSource) copyRow(encoder *block.Encoder) error {
-	if !s.hasCheckedValues {
-		if err := s.reader.CheckValues(); err != nil {
-			return s.wrapError(err)
-		}
-		s.hasCheckedValues = true
+	if err := s.checkValues(); err != nil {
+		return err
 	}
 	encoder.Copy(s.reader.GetDecoder(), s.nextIndex-1, s.nextIndex)
 	return nil
@@ -127,6 +135,12 @@ func (s *blockSource) copyRow(encoder *block.Encoder) error {
 func (s *blockSource) loadValue() error {
 	if s.hasValues {
 		return nil
+	}
+	if s.reader.GetDecoder().Header().Kind == block.KindSymbols {
+		if err := s.checkValues(); err != nil {
+			return err
+		}
+		return s.wrapError(s.reader.DecodeSymbolValue(s.nextIndex - 1))
 	}
 	err := s.reader.DecodeValues()
 	s.hasValues = err == nil

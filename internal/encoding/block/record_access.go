@@ -29,6 +29,11 @@ func (d *Decoder) DecodeRecord(index int, data []byte) (*Row, error) {
 	return row, err
 }
 
+// DecodeSymbolValue fills in the value of Rows()[index]. It requires a symbol block, DecodeKeys and CheckValues.
+func (d *Decoder) DecodeSymbolValue(index int) error {
+	return d.decodeSymbolValues(d.rows[index:index+1], index)
+}
+
 // SearchRow returns the first index in [first, limit) that does not precede row, and whether it has row's key.
 func (d *Decoder) SearchRow(first, limit int, row *Row) (index int, isFound bool, err error) {
 	return d.searchRecords(first, limit, row.compareKey)

@@ -148,6 +148,11 @@ func (r *Reader) CheckValues() error { return r.wrapError(r.decoder.CheckValues(
 // DecodeValues fills in the values of the rows that ReadKeys has returned.
 func (r *Reader) DecodeValues() error { return r.wrapError(r.decoder.DecodeValues(r.data)) }
 
+// DecodeSymbolValue calls Decoder.DecodeSymbolValue for the current block.
+func (r *Reader) DecodeSymbolValue(index int) error {
+	return r.wrapError(r.decoder.DecodeSymbolValue(index))
+}
+
 func (r *Reader) wrapError(err error) error {
 	if err == nil {
 		return nil
