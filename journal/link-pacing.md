@@ -54,6 +54,15 @@ Fewer wakeups of the sender saved no CPU, so kernel pacing was not kept. It was 
 | FIFO | 1.2 ms | 10%; 2 s | 78.3; 74.0 | 13.9; 9.7 | 0.53; 0.49 |
 | FIFO | 1.2 ms | 15%; 7 s | 73.8 | 13.3 | 0.56 |
 | FIFO | 0.6 ms | 15%; 7 s | 73.1 | 8.8 | 0.55 |
+| **FIFO** (kept) | 0.6 ms | 10%; 5 s | 64.0 | 9.5 | 0.58 |
+
+The first search is a large part of so short a run: in the fourth row it took 13 s, because the jobs did not fill the limit.
+
+With the kept settings and cached data, one run each: 100 Mbit/s gave 77% at a p99 of 9.9 ms, and 10 Gbit/s gave 20%, on 0.87 of the core, at 9.6 ms. During repair without scans, the worst node's p99 was
+8.6, 9.9 and 25.7 ms, with 1, 9 and 14% stolen time.
+
+**Alternating with the old pacer was inconclusive,** because five of six runs had 5 to 33% stolen time. Behind a FIFO queue, with random values for 20 s, the old one gave 80, 37 and 76% at 14, 50 and 19 ms,
+and this one 65, 63 and 69% at 44, 12 and 16 ms. Behind a priority queue, the old pacer with marked sockets gave 85% at 9.7 ms in the one quiet run.
 
 ## Cost
 
