@@ -1,0 +1,44 @@
+package archive
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"github.com/zeebo/xxh3"
+
+	"github.com/telwick/telwick/position"
+)
+
+// The manifest is given the checksum of each input, so that the input reaches the decoder.
+func FuzzApplyChangeFile(f *testing.F) {
+	directory := f.TempDir()
+	require.NoError(f, os.CopyFS(directory, os.DirFS("testdata/chain")))
+	seedPaths, err := filepath.Glob("testdata/chain/*/*.native")
+	require.NoError(f, err)
+	for _, path := range seedPaths {
+		content, err := os.ReadFile(path)
+		require.NoError(f, err)
+		f.Add(content)
+	}
+	export, err := OpenComplete(f.Context(), filepath.Join(directory, "2"), time.Minute)
+	require.NoError(f, err)
+	f.Fuzz(func(t *testing.T, content []byte) {
+		file, checksum := &export.Files[0], xxh3.New()
+		_, _ = checksum.Write(content) // It cannot fail.
+		file.Size, file.Checksum = int64(len(content)), formatChecksum(checksum)
+		require.NoError(t, os.WriteFile(filepath.Join(directory, "2", file.Name), content, 0o600))
+		cursor := export.NewCursor(position.All())
+		defer cursor.Close()
+		row, err := cursor.Next(t.Context())
+		for previous := position.Start(); row != nil; row, err = cursor.Next(t.Context()) {
+			require.True(t, previous.Less(row.Position()))
+			previous = row.Position()
+		}
+		if err != nil {
+			require.ErrorIs(t, err, ErrDamaged)
+		}
+	})
+}
