@@ -77,7 +77,7 @@ func Export(ctx context.Context, cluster *kvclient.Client, store blob.Store, opt
 	if err != nil {
 		return result, err
 	}
-	if err := options.checkBase(clusterID); err != nil {
+	if err := options.checkBase(ctx, clusterID); err != nil {
 		return result, err
 	}
 	header := archive.Header{

@@ -35,9 +35,10 @@ func newMainPass(monitor *continuity.Monitor, options ExportOptions) exportPass 
 }
 
 // checkBase refuses a base that an export of clusterID with o cannot continue.
-func (o *ExportOptions) checkBase(clusterID string) error {
+func (o *ExportOptions) checkBase(ctx context.Context, clusterID string) error {
 	switch {
 	case o.Base == nil:
+		return nil
 	case o.Format != archive.FormatNative:
 		return newInputError("--base needs the native format, because %s has no deletions", o.Format)
 	case o.Base.ClusterID != clusterID:
@@ -45,7 +46,7 @@ func (o *ExportOptions) checkBase(clusterID string) error {
 	case !bytes.Equal(o.Base.Prefix, o.Prefix):
 		return newInputError("the base %s has the --prefix %q, not %q", o.Base.Store, o.Base.Prefix, o.Prefix)
 	}
-	return nil
+	return o.Base.CheckFileSizes(ctx)
 }
 
 // newCatchUp returns the step that stores what was written since an export read each interval.

@@ -66,6 +66,22 @@ func (e *Export) openBases(ctx context.Context, timeout time.Duration) error {
 	return nil
 }
 
+// CheckFileSizes returns an error if a file of e or its bases is missing or has another size. It reads no file.
+func (e *Export) CheckFileSizes(ctx context.Context) error {
+	for _, link := range e.ListChain() {
+		listing, err := link.Store.List(ctx)
+		if err != nil {
+			return err
+		}
+		for _, file := range slices.Concat(link.Files, link.CatchUpFiles) {
+			if !file.isIn(listing) {
+				return link.newFileError(file, fmt.Errorf("the file is missing or does not have %d bytes", file.Size))
+			}
+		}
+	}
+	return nil
+}
+
 // ListMarks returns the watermarks of files, which are in position order.
 func ListMarks(files []File) (marks watermark.Marks) {
 	for _, file := range files {
