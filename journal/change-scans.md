@@ -74,3 +74,12 @@ wire bytes and probably the CPU at 10%. Copying them into symbol blocks has not 
 | 10 million, of 16 B; one run | 0.49 s | 0.59 s | 0.71 s | 11 ms | 18 ms |
 
 That machine could not show a write p99 of 10 ms even without the copy.
+
+## Faults that a comparison with a model found
+
+- A node of the first release that joined after `read-only on` received a replica. It applied a put that the others had refused, served
+  that value as leader, and acknowledged another put. Refusing only its promotion would leave a diverged learner, which an upgrade would
+  make promotable. So the sender of a snapshot refuses that node, and the move is rolled back.
+- `export --base` exited 0 on a chain that lacked a data file. It now compares one listing for each link; checksums would read the whole chain.
+- Open: after a restore of every disk that lost 40 puts, and 200 new puts, an increment had the 40 lost keys and lacked 40 new ones, and
+  `verify` passed. The new history reuses the versions, so a watermark would need an identity of the history.

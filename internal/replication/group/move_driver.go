@@ -26,6 +26,8 @@ type moveDriver struct {
 	confirmableLearnerID uint64
 	// isLearnerFenced is true if the added replica would wait for a voter that is down.
 	isLearnerFenced bool
+	// isLearnerOutdated is true if the added replica's node cannot enforce read-only.
+	isLearnerOutdated bool
 }
 
 // moveStatus is what the leader observes about a move.
@@ -64,7 +66,7 @@ func (d *moveDriver) chooseStep(tick uint64, status moveStatus) moveStep {
 		return stepLeaveJoint
 	case status.canPromote:
 		return stepEnterJoint
-	case status.isSilent || status.isLost || d.isLearnerDiskFull || d.isLearnerFenced || idleTicks >= moveTimeoutTicks:
+	case status.isSilent || status.isLost || d.isLearnerDiskFull || d.isLearnerFenced || d.isLearnerOutdated || idleTicks >= moveTimeoutTicks:
 		return stepRollBack
 	}
 	return stepWait

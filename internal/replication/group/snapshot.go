@@ -85,6 +85,7 @@ func (g *Group) FinishSnapshot(request SnapshotRequest, index uint64, err error)
 	if err != nil {
 		g.logger.Debug("snapshot not sent", "node", remote.nodeID, "error", err)
 		g.move.isLearnerDiskFull = pb.HasCode(err, pb.Code_CODE_DISK_FULL)
+		g.move.isLearnerOutdated = g.descriptor.IsReadOnly && pb.HasCode(err, pb.Code_CODE_FAILED_PRECONDITION)
 	} else if g.IsLeader() {
 		// The recipient durably holds the committed log up to index, which is true in any term.
 		g.stepRaft(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(remote.replicaID), To: new(g.replicaID), Term: new(g.term), Index: &index})

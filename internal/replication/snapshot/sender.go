@@ -45,6 +45,10 @@ func (s *Sender) Send(ctx context.Context, nodeID uint64, snapshot statemachine.
 	if reply.GetIsCurrent() || err != nil {
 		return reply.GetIsCurrent(), err
 	}
+	// Only the first release lacks symbol blocks. It would apply the writes that the other replicas refuse.
+	if snapshot.State.Partition.IsReadOnly && !reply.AcceptsSymbolBlocks {
+		return false, pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "node %d runs the first release, which ignores read-only: upgrade it", nodeID)
+	}
 	s.Hooks.Reach(testhook.SnapshotAfterView)
 	writer := &recordWriter{writer: s.Scheduler.NewPacedWriter(ctx, admission.ClassRepair, stream)}
 	if err := snapshot.View.WriteSnapshot(ctx, writer, reply.AcceptsSymbolBlocks); err != nil {
