@@ -132,7 +132,7 @@ The replicas had stayed missing for 60 s, because a sender notices a recipient's
 
 ## Invariants of state, and a mix for each seed
 
-About 30,000 seeds had passed on the release, and it could still lose writes in six ways. Three causes:
+Over 30,000 seeds had run before the release, and it could still lose writes. Three causes:
 
 - A history shows a forgotten entry only if further faults lose it, and a client reads it before the next put.
 - The faults were missing. No operator made a mistake, no sync failed as on Linux, and `vfs.MemFS` made a killed
@@ -152,7 +152,7 @@ Seeds that failed before each fix, or with the fix removed by a temporary patch:
 | Fault | Selection | Failed | Check |
 | --- | --- | --- | --- |
 | A lost voter counts as an answer | `-faults pause -scenarios outdated` | 4 of 8 on the old fence; 13 of 24 with that rule put back into the new one | Outside its fence |
-| A rebuild discards acknowledged entries | All faults | 3 of about 1,600 | Outside its fence |
+| A rebuild discards acknowledged entries | All faults | 3 of 2,000 | Outside its fence |
 | The same | Read errors, partitions, crashes, pauses and backlogs | 0 of 200 | |
 | The same | `-faults lagging`, with ordinary delays | 0 of 100 | |
 | The same | `-faults lagging`, with the installation delayed by up to 6 s | 2 of 100 on the old fence; 2 of 200 with the fix removed | Outside its fence |
@@ -174,7 +174,7 @@ None of these gave a wrong answer.
 | Symptom | Cause | Fix |
 | --- | --- | --- |
 | A client never reached a node again, in 3 of 800 runs | A clone's address reached it as a hint. The controller never recorded that address, so no later version corrected it | A request names the hinted nodes |
-| An old disk waited for a voter that was up | Only the fence's descriptor named that voter, so it never got the stamp | Those members get it too |
+| An old disk waited for a voter that was up | Only the fence's descriptor named that voter, so it never got the stamp | It now gets it |
 | A partition with two intact replicas stayed down | An exclusion could not end, because one witness was lost and one decommissioned | Exclusions are renewed |
 | A partition stayed down after a power loss | All voters had lost the commit of a move's last step, and waited for the demoted replica, which was already deleted | Its tombstone proves that step |
 | A clean restart during a zone outage never served | The only live peer had just restarted, which reset the others' silence, so the stop named dead witnesses | Witnesses are judged by their whole silence |
@@ -188,3 +188,6 @@ None of these gave a wrong answer.
 Five failures were the test's. It required acknowledged entries of a fenced replica whose rebuild a restart had interrupted.
 It lost a second disk before the system partition was repaired. It expected the status to show a slow disk
 and a blocked port on a node without replicas, which syncs no log and has no peers. It rebooted two of three survivors 0.2 s apart, which is a simultaneous reboot by design.
+
+After the last of these fixes, seeds 24,000 to 25,499 had no failure, on five commits from `ad2d0d5` to `7983c60`, at 3.5 CPU-seconds a seed.
+Until then a new liveness fault appeared about every 500 seeds, so rarer ones probably remain. 100 runs with 7 to 12 nodes found nothing.
