@@ -136,11 +136,13 @@ func (c *Client) sendBatch(ctx context.Context, operations []*operation) error {
 	c.callers.addCalls(1)
 	defer c.callers.addCalls(-1)
 	var mayHaveEffect atomic.Bool
+	// A refusal stops further requests. Cancelling those in flight would make their outcomes unknown.
+	var refusal atomic.Pointer[error]
 	requests, ctx := errgroup.WithContext(ctx)
 	requests.SetLimit(maxBatchRequests)
 	inflight := semaphore.NewWeighted(maxBatchInflightSize)
 	for _, group := range c.groupByPartition(operations) {
-		for len(group) > 0 {
+		for len(group) > 0 && refusal.Load() == nil {
 			count, size := measureRequest(group)
 			request := group[:count]
 			group = group[count:]
@@ -157,11 +159,18 @@ func (c *Client) sendBatch(ctx context.Context, operations []*operation) error {
 						err = o.err
 					}
 				}
+				if errors.Is(err, ErrPermissionDenied) {
+					refusal.Store(new(err))
+					return nil
+				}
 				return err
 			})
 		}
 	}
 	err := requests.Wait()
+	if stored := refusal.Load(); stored != nil {
+		err = *stored
+	}
 	if err != nil && mayHaveEffect.Load() && !errors.Is(err, ErrOutcomeUnknown) {
 		return newOutcomeUnknownError(err)
 	}
