@@ -96,6 +96,24 @@ Thousands of records per server CPU-second at `1a6e764`, beside the first releas
 `throughput` is 15% below the release. In its profile sending takes 38% of a server, building pages 19%, listing cached segments 7% and rewrites 2%.
 In the paced run a record takes about 1.0 µs in pages, of which sending is 0.3, and 0.5 in rewrites.
 
+## A later profile, and small pages
+
+`throughput --tls` at 1,335,000 records per CPU-second, with 7% stolen, in percent of the servers' cores: sending 26, of which AES-GCM is 11; building pages 20, of which
+encoding delta rows is 5, reading them 4 and reading blocks 4; idle 14. Most of the rest is the write path. Listing cached intervals takes at most 1.
+The two avoidable copies of a spliced block take 1.6 and 0.6, which is below the noise of a run, so they stay.
+
+A page of under 256 records decoded every value of each block that it entered. It now verifies the column, and decodes only the values that it returns.
+`BenchmarkReads`, in µs a page, alternating:
+
+| Records | Before | After |
+| --- | --- | --- |
+| 10 | 47; 44; 48 | 19; 17; 16 |
+| 100 | 112; 106; 117 | 67; 92; 73 |
+
+`BenchmarkInterfaces` cannot show that gain: a gRPC page of 10 took 0.5 to 2.2 ms with either binary.
+
+A whole Go scan of 100,000 records took 26 ms, against 18 ms from servers of the first release, in one run each. Decoding symbols is 75% of the client's CPU in that scan.
+
 ## Export and restore
 
 Thousands of records a second in three alternating runs, on tmpfs and a busy machine.

@@ -58,4 +58,7 @@ records of the first release in `BenchmarkInterfaces`: 34,000 a second against 6
 
 A last profile, at 95,000 gRPC records a second: gzip 25% of the core, decoding 10, sending 10, building pages 6 and protobuf 4. So the page in the process
 saves about 1.2 µs a record. Probing every 11th byte saves only 0.15 µs once its extra bytes are sent, and direct protobuf shows no gain beyond yielding to writes more often.
-What is left: Huffman coding in assembly, one system call for several TLS records, and decoding a block at a time.
+What is left: Huffman coding in assembly, and decoding a block at a time.
+
+One system call for all TLS records of a gRPC write was built and dropped. In alternating runs on a virtual machine, sending took 5.1, 5.8 and 4.9% of the core instead of 6.8, 5.9 and 6.6,
+but a node delivered 88, 98 and 85 thousand records a second against 88, 103 and 86. It also buffered replies to TLS key updates until the next write.

@@ -86,3 +86,12 @@ On mock nodes that serve one page in 25 ms (`readers_test.go`):
 | 150; 10 | 94% | 64 |
 | 4; 15 | 100% | 3.8 |
 | 3; 1, with a round trip of 150 ms | 100% | 45 |
+
+The `production` profile keeps 2 workers a job, because its paced variant is worse with the default. One short run each, in thousands of records per server CPU-second:
+
+| Jobs | Default | 2 workers |
+| --- | --- | --- |
+| Unpaced | 520, with 1% stolen; 0.14 bytes read for each byte delivered | 435, with 6% stolen; 0.16 |
+| Paced | 159, with 4% stolen | 220, with 0.3% stolen |
+
+The probable cause is that a rate limit divides one second's records among the handlers, so 8 handlers get pages a quarter as large.
