@@ -20,7 +20,7 @@ var profiles = map[string]string{
 	"paced":      "--nodes=9 --scan-duration=60s --stagger=10s --max-requests-per-page=1.05",
 	"throughput": "--nodes=3 --cores-per-node=1 --keys=1000000 --change-interval=5s",
 	"cold":       "--nodes=4 --cores-per-node=1 --keys=3000000 --write-rate=1500 --change-interval=5s --random-values=true --memory-limit=512MiB",
-	"production": "--nodes=4 --cores-per-node=1 --link-mbit=1000 --tls=true --keys=2000000 --memory-limit=256MiB --min-data-over-cache=4 " +
+	"production": "--nodes=4 --cores-per-node=1 --link-mbit=1000 --tls=true --keys=3000000 --memory-limit=256MiB --min-data-over-cache=4 " +
 		"--zipf=0 --rest-duration=30s --age-share=0.03 --warm-up-duration=5s --stagger=20s --change-interval=5s",
 	"writes": "--nodes=3 --cores-per-node=1 --keys=1000000 --jobs=0 --read-rate=0 --write-only-duration=0s --duration=30s",
 	"faults": "--nodes=5 --keys=100000 --write-rate=1000 --conditional-share=0.05 --scan-duration=30s --duration=5m --page-records=200 " +

@@ -46,7 +46,7 @@ run_scenario() {
       command=("$directory/bin/peers" run "${system%-*}" "$directory/install/${system%-*}/bin")
       [[ $system != *-* ]] || flags+=(--scan-compression "${system#*-}")
       # Each server holds as many records, and applies as many writes, as one of Telwick's four.
-      [[ $scenario != production ]] || flags+=(--nodes 3 --keys 1500000 --partial-passes --rest-duration 1s)
+      [[ $scenario != production ]] || flags+=(--nodes 3 --keys 2250000 --partial-passes --rest-duration 1s)
       ;;
   esac
   # With its smallest cache, mongod holds about 500 MiB. Valkey keeps every record in memory.
