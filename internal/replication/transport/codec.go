@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 )
 
 // An encoded envelope is a payload kind, three IDs and the payload. Integers are varints, and
@@ -16,8 +15,7 @@ const (
 	// payloadCompact is a Raft message without a snapshot or responses, field by field. It decodes
 	// with two allocations, where raftpb's optional fields cost one each.
 	payloadCompact
-	// payloadProto is any other Raft message, in raftpb's own encoding.
-	payloadProto
+	_ // Kind 2 is reserved: the first release decodes it, and never sends it.
 	// payloadInsertion is not an envelope, but the fields of an insertion into the next one.
 	payloadInsertion
 )
@@ -35,11 +33,7 @@ func appendEnvelope(buffer []byte, e Envelope, insertions ...insertion) ([]byte,
 	case len(m.Entries) > maxMessageEntries:
 		return buffer, fmt.Errorf("message has %d entries; the limit is %d", len(m.Entries), maxMessageEntries)
 	case m.Snapshot != nil || len(m.Responses) > 0:
-		encoded, err := proto.Marshal(m)
-		if err != nil {
-			return buffer, err
-		}
-		return appendBytes(appendIntegers(buffer, payloadProto, e.PartitionID, e.FromReplicaID, e.ToReplicaID), encoded), nil
+		return buffer, fmt.Errorf("%v has a snapshot or responses, which the transport does not encode", m.GetType())
 	}
 	for _, i := range insertions {
 		buffer = appendIntegers(buffer, payloadInsertion, i.preloadID, i.size, i.entryIndex, i.offset)
@@ -59,7 +53,7 @@ func appendEnvelope(buffer []byte, e Envelope, insertions ...insertion) ([]byte,
 
 // estimateSize returns about the encoded size of e.
 func estimateSize(e Envelope) int {
-	size := 32 + len(e.Control) + len(e.Raft.GetContext()) + len(e.Raft.GetSnapshot().GetData())
+	size := 32 + len(e.Control) + len(e.Raft.GetContext())
 	for _, entry := range e.Raft.GetEntries() {
 		size += 12 + len(entry.GetData())
 	}
@@ -94,11 +88,6 @@ func decodeEnvelopes(envelopes []Envelope, data []byte, preloads *preloadStore) 
 			}
 		case payloadCompact:
 			e.Raft = d.readMessage()
-		case payloadProto:
-			e.Raft = &raftpb.Message{}
-			if proto.Unmarshal(d.readBytes(), e.Raft) != nil {
-				d.fail()
-			}
 		default:
 			d.fail()
 		}

@@ -20,7 +20,6 @@ func newFullMessage() *raftpb.Message {
 func encodeSamples(t testing.TB) (samples []Envelope, encoded []byte) {
 	samples = []Envelope{
 		{PartitionID: 1 << 52, FromReplicaID: 2, ToReplicaID: 3, Raft: newFullMessage()},
-		{PartitionID: 4, Raft: &raftpb.Message{Snapshot: &raftpb.Snapshot{Data: []byte("snapshot")}}},
 		{PartitionID: 5, Control: []byte("control")},
 		{PartitionID: 6, Control: []byte{}},
 	}
@@ -49,6 +48,18 @@ func TestEnvelopesSurviveEncoding(t *testing.T) {
 
 	_, err = decodeEnvelopes(nil, encoded[:len(encoded)-1], &preloadStore{})
 	require.ErrorIs(t, err, errMalformed)
+}
+
+func TestMessageWithSnapshotOrResponsesIsRefused(t *testing.T) {
+	for _, message := range []*raftpb.Message{{Snapshot: &raftpb.Snapshot{}}, {Responses: []*raftpb.Message{{}}}} {
+		buffer, err := appendEnvelope([]byte("queued"), Envelope{Raft: message})
+		require.Error(t, err)
+		require.Equal(t, "queued", string(buffer))
+	}
+}
+
+func TestPayloadKindsKeepTheirNumbers(t *testing.T) {
+	require.Equal(t, []int{0, 1, 3}, []int{payloadControl, payloadCompact, payloadInsertion})
 }
 
 func FuzzAssembler(f *testing.F) {
