@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/internal/admission"
+	"github.com/telwick/telwick/internal/base/tokenbucket"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/group"
 )
@@ -24,11 +25,15 @@ const (
 // the capacity that other writes leave. The loop owns it.
 type bulkQueue struct {
 	controller bulkRateController
-	// nextTime is when the rate admits another write.
-	nextTime time.Time
-	waiting  []waitingBulkWrite
+	// bucket counts nanoseconds, so that a write is charged at the rate of its admission.
+	bucket  tokenbucket.Bucket
+	waiting []waitingBulkWrite
 	// admittedSize is the size of the admitted writes that have not been answered.
 	admittedSize atomic.Int64
+}
+
+func newBulkQueue() bulkQueue {
+	return bulkQueue{bucket: tokenbucket.New(float64(time.Second), bulkBurstDuration)}
 }
 
 type waitingBulkWrite struct {
@@ -54,14 +59,14 @@ func (q *bulkQueue) getAdmissionTime(backlog admission.Backlog, now time.Time) t
 	if len(q.waiting) == 0 || float64(q.admittedSize.Load()) >= q.getRate(backlog, now)*bulkWindowDuration.Seconds() {
 		return time.Time{}
 	}
-	return now.Add(max(q.nextTime.Sub(now), 0))
+	return now.Add(q.bucket.GetDelay(now))
 }
 
 // admitFirst returns the first waiting write, which counts as admitted until its reply.
 func (q *bulkQueue) admitFirst(backlog admission.Backlog, now time.Time) *group.Write {
 	write := q.takeFirst()
 	q.controller.admissionTime = now
-	q.nextTime = now.Add(time.Duration(float64(write.Size)/q.getRate(backlog, now)*float64(time.Second)) - min(now.Sub(q.nextTime), bulkBurstDuration))
+	q.bucket.Take(now, int(float64(write.Size)/q.getRate(backlog, now)*float64(time.Second)))
 	q.admittedSize.Add(int64(write.Size))
 	reply := write.Reply
 	write.Reply = func(response *pb.WriteResponse, err error) {

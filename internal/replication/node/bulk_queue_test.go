@@ -31,7 +31,7 @@ func TestBulkRateSettlesBelowTheRateThatSlowsOtherWrites(t *testing.T) {
 }
 
 func TestBulkWriteWaitsForRepliesAndRateUntilItsTimeout(t *testing.T) {
-	var queue bulkQueue
+	queue := newBulkQueue()
 	var replies []error
 	now := time.Unix(1e9, 0)
 	queue.controller.observeWrite(time.Millisecond, now)
@@ -51,7 +51,7 @@ func TestBulkWriteWaitsForRepliesAndRateUntilItsTimeout(t *testing.T) {
 
 func TestConstantBacklogNeverStopsALoadAndSlowsItOnlyBesideOtherWrites(t *testing.T) {
 	for hasOtherWrites, expectedDelay := range map[bool]time.Duration{false: 0, true: time.Second - bulkBurstDuration} {
-		var queue bulkQueue
+		queue := newBulkQueue()
 		now := time.Unix(1e9, 0)
 		if hasOtherWrites {
 			queue.controller.observeWrite(time.Millisecond, now)

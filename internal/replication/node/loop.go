@@ -63,14 +63,15 @@ type loop struct {
 func newLoop(config *Config, n *Node, inbox *inbox, server *wire.Server, keeper *lineage.Keeper) *loop {
 	l := &loop{
 		config: config, executor: n.executor, metrics: n.metrics, routes: n.routes, server: server, lineage: keeper,
-		alarms:   alarmSet{logger: config.Logger, messages: map[alarmKey]string{}},
-		replicas: newReplicaSet(),
-		peers:    liveness.NewTracker(),
-		inbox:    inbox,
-		batching: newBatchingController(config.Machine.HasIdleCore()),
-		outbox:   newOutbox(n.transport),
-		throttle: newThrottle(),
-		health:   healthMonitor{Tracker: health.NewTracker(config.NodeID)},
+		alarms:     alarmSet{logger: config.Logger, messages: map[alarmKey]string{}},
+		replicas:   newReplicaSet(),
+		peers:      liveness.NewTracker(),
+		inbox:      inbox,
+		batching:   newBatchingController(config.Machine.HasIdleCore()),
+		outbox:     newOutbox(n.transport),
+		throttle:   newThrottle(),
+		bulkWrites: newBulkQueue(),
+		health:     healthMonitor{Tracker: health.NewTracker(config.NodeID)},
 	}
 	l.environment = group.Environment{
 		NodeID:             config.NodeID,
