@@ -10,8 +10,8 @@ copy of the tree with the block-file storage. Then the simulation's fixed seeds 
 | The same, on removal only | `ownership.revoke` does nothing | `TestPageAfterRemovalIsRefused` | 10 of 40: missed keys |
 | Ownership check of a point read | `readKeys` skips it | `TestPageAfterRemovalIsRefused` | 1 of 24: a missed key |
 | Ownership check of a write | `ApplyWrite` skips it | `TestWriteProposedBeforeSplitIsRejected` | 3 of 40: not linearizable; one did not recover |
-| Iterator error check | `deltaSource.next` and `View.Close` ignore Pebble's iterator error | `TestDamagedFilesFailReadsUntilReplaced` | 0 of 24 |
-| The same for block files | `blockSource.next` takes an error for the end | `TestReadErrorsNeverGiveShortPageOrFalseNotFound`, `TestDamagedFilesFailReadsUntilReplaced` | 2 of 40: missed keys |
+| Iterator error check | `deltaSource.next` and `View.Close` ignore Pebble's iterator error | `TestCorruptFilesFailReadsUntilReplaced` | 0 of 24 |
+| The same for block files | `blockSource.next` takes an error for the end | `TestReadErrorsNeverGiveShortPageOrFalseNotFound`, `TestCorruptFilesFailReadsUntilReplaced` | 2 of 40: missed keys |
 | Key tiebreak | `FindSeparator` returns the next hash between keys with equal hashes | `TestSeparatorAndSuccessorLieBetweenPositions`, `TestCollidingHashesAcrossPagesBlocksAndFiles`, `TestEngineMatchesModel` and two more | 36 of 40: missed keys, replicas that differ |
 | Log sync | `writeAndSync` does not sync | `TestAcknowledgedWritesSurvivePowerLossOnAllNodes`, `TestCrashKeepsSyncedChangesAndPrefixOfOthers` | 9 of 24 |
 | Deduplication | `findRecord` finds nothing | `TestRetryAppliesOnceAcrossSplitMoveAndRestart` | 14 of 24: a value with a second version |
@@ -39,7 +39,7 @@ Each bug was planted again after the changes to the write path and storage. `osf
 | --- | --- | --- | --- |
 | Ownership check of a page | `TestPageAfterRemovalIsRefused` | 21 | Fails |
 | Ownership check of a write | `TestWriteProposedBeforeSplitIsRejected` | 35 | Fails |
-| Iterator error check | `TestDamagedFilesFailReadsUntilReplaced` | 2 | Passes |
+| Iterator error check | `TestCorruptFilesFailReadsUntilReplaced` | 2 | Passes |
 | The same for block files | `TestReadErrorsNeverGiveShortPageOrFalseNotFound` | 1 | Passes |
 | Key tiebreak | `TestCollidingHashesAcrossPagesBlocksAndFiles` | 40 | Fails |
 | Log sync | `TestAcknowledgedWritesSurvivePowerLossOnAllNodes` | 12 | Fails |

@@ -69,7 +69,7 @@ func TestSeparatorAndSuccessorLieBetweenPositions(t *testing.T) {
 	})
 }
 
-func TestTokenRoundTripsAndDetectsDamage(t *testing.T) {
+func TestTokenRoundTripsAndDetectsCorruption(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		expected := positions.Draw(t, "position")
 		token := expected.Token()
@@ -80,9 +80,9 @@ func TestTokenRoundTripsAndDetectsDamage(t *testing.T) {
 
 		index := rapid.IntRange(0, len(token)-1).Draw(t, "index")
 		replacement := string(rapid.RuneFrom([]rune("AZaz09-_.\n")).Draw(t, "replacement"))
-		for _, damaged := range []string{token[:index], token[:index] + replacement + token[index+1:], token + replacement} {
-			if _, err := position.ParseToken(damaged); damaged != token {
-				require.ErrorIs(t, err, position.ErrInvalidToken, damaged)
+		for _, corrupt := range []string{token[:index], token[:index] + replacement + token[index+1:], token + replacement} {
+			if _, err := position.ParseToken(corrupt); corrupt != token {
+				require.ErrorIs(t, err, position.ErrInvalidToken, corrupt)
 			}
 		}
 	})

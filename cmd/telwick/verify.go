@@ -36,7 +36,7 @@ It needs no cluster. It exits 1 after naming each missing interval and damaged f
 
 func verifyExport(command *cobra.Command, location string, timeout time.Duration) error {
 	export, err := archive.Open(command.Context(), location, timeout)
-	if errors.Is(err, archive.ErrDamaged) {
+	if errors.Is(err, archive.ErrCorrupt) {
 		return withExitCode(exitNegative, err)
 	} else if err != nil {
 		return err

@@ -36,7 +36,7 @@ func ImportExport(ctx context.Context, cluster *kvclient.Client, export *archive
 	}
 	r := &restorer{options: options, writers: newImportWriters(cluster, options)}
 	if options.AllowPartial {
-		export, err = omitDamagedCatchUp(ctx, export, options)
+		export, err = omitCorruptCatchUp(ctx, export, options)
 		if err != nil {
 			return result, err
 		}
@@ -44,7 +44,7 @@ func ImportExport(ctx context.Context, cluster *kvclient.Client, export *archive
 	if len(export.Prefix) > 0 {
 		printNotice(options.Progress, "%s", export.DescribePrefix())
 	}
-	r.export, err = omitDamagedFiles(ctx, export, needed, options)
+	r.export, err = omitCorruptFiles(ctx, export, needed, options)
 	if err != nil {
 		return result, err
 	}
@@ -79,7 +79,7 @@ func ImportExport(ctx context.Context, cluster *kvclient.Client, export *archive
 func hasSelectedRecord(ctx context.Context, export *archive.Export, options ImportOptions) (bool, error) {
 	for _, file := range export.FindFiles(options.getSelectedInterval()) {
 		isFound, err := searchExport(ctx, export, file.Interval, options.isSelected)
-		if isFound || (err != nil && !errors.Is(err, archive.ErrDamaged)) {
+		if isFound || (err != nil && !errors.Is(err, archive.ErrCorrupt)) {
 			return isFound, err
 		}
 	}
@@ -90,10 +90,10 @@ func newPartialExportError(cause error) error {
 	return fmt.Errorf("%w; --allow-partial imports the intact files", cause)
 }
 
-// omitDamagedCatchUp keeps a damaged file of the catch-up from hiding the intact records below it.
-func omitDamagedCatchUp(ctx context.Context, export *archive.Export, options ImportOptions) (*archive.Export, error) {
-	intact, damage, err := checkFiles(ctx, options.getWorkerCount(), export.CatchUpFiles, export.CheckFile)
-	for _, err := range damage {
+// omitCorruptCatchUp keeps a damaged file of the catch-up from hiding the intact records below it.
+func omitCorruptCatchUp(ctx context.Context, export *archive.Export, options ImportOptions) (*archive.Export, error) {
+	intact, corruption, err := checkFiles(ctx, options.getWorkerCount(), export.CatchUpFiles, export.CheckFile)
+	for _, err := range corruption {
 		printNotice(options.Progress, "%v", err)
 	}
 	subset := *export
@@ -101,19 +101,19 @@ func omitDamagedCatchUp(ctx context.Context, export *archive.Export, options Imp
 	return &subset, err
 }
 
-// omitDamagedFiles checks the files that overlap needed, and returns export without the damaged ones.
-func omitDamagedFiles(ctx context.Context, export *archive.Export, needed *position.Set, options ImportOptions) (*archive.Export, error) {
+// omitCorruptFiles checks the files that overlap needed, and returns export without the damaged ones.
+func omitCorruptFiles(ctx context.Context, export *archive.Export, needed *position.Set, options ImportOptions) (*archive.Export, error) {
 	files := slices.DeleteFunc(slices.Clone(export.Files), func(file archive.File) bool { return !needed.Overlaps(file.Interval) })
 	meter := progress.Start(options.Progress, "check", 0)
 	defer meter.Stop()
-	intact, damage, err := checkFiles(ctx, options.getWorkerCount(), files, func(ctx context.Context, file archive.File) error {
+	intact, corruption, err := checkFiles(ctx, options.getWorkerCount(), files, func(ctx context.Context, file archive.File) error {
 		defer meter.Add(1/float64(len(files)), int(file.RecordCount))
 		return export.CheckInterval(ctx, file.Interval)
 	})
 	if err != nil {
 		return nil, err
 	}
-	for _, err := range damage {
+	for _, err := range corruption {
 		if !options.AllowPartial {
 			return nil, newPartialExportError(err)
 		}

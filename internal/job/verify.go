@@ -35,7 +35,7 @@ func Verify(ctx context.Context, export *archive.Export, progressOutput io.Write
 	meter := progress.Start(progressOutput, "verify", 0)
 	defer meter.Stop()
 	var total atomic.Int64
-	_, damage, err := checkFiles(ctx, runtime.GOMAXPROCS(0), export.Files, func(ctx context.Context, file archive.File) error {
+	_, corruption, err := checkFiles(ctx, runtime.GOMAXPROCS(0), export.Files, func(ctx context.Context, file archive.File) error {
 		cursor := export.NewCursor(file.Interval)
 		defer cursor.Close()
 		for count := 0; ; count++ {
@@ -46,29 +46,29 @@ func Verify(ctx context.Context, export *archive.Export, progressOutput io.Write
 			}
 		}
 	})
-	return total.Load(), append(problems, damage...), err
+	return total.Load(), append(problems, corruption...), err
 }
 
 // checkFiles returns the files that pass check, and the errors of those that are damaged.
-func checkFiles(ctx context.Context, workerCount int, files []archive.File, check func(context.Context, archive.File) error) (intact []archive.File, damage []error, err error) {
+func checkFiles(ctx context.Context, workerCount int, files []archive.File, check func(context.Context, archive.File) error) (intact []archive.File, corruption []error, err error) {
 	var mutex sync.Mutex
-	damageByName := map[string]error{}
+	corruptionByName := map[string]error{}
 	err = processConcurrently(ctx, workerCount, files, func(ctx context.Context, file archive.File) error {
 		err := check(ctx, file)
-		if !errors.Is(err, archive.ErrDamaged) {
+		if !errors.Is(err, archive.ErrCorrupt) {
 			return err
 		}
 		mutex.Lock()
 		defer mutex.Unlock()
-		damageByName[file.Name] = err
+		corruptionByName[file.Name] = err
 		return nil
 	})
 	intact = slices.DeleteFunc(slices.Clone(files), func(file archive.File) bool {
-		err, isDamaged := damageByName[file.Name]
-		if isDamaged {
-			damage = append(damage, err)
+		err, isCorrupt := corruptionByName[file.Name]
+		if isCorrupt {
+			corruption = append(corruption, err)
 		}
-		return isDamaged
+		return isCorrupt
 	})
-	return intact, damage, err
+	return intact, corruption, err
 }

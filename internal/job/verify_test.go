@@ -14,7 +14,7 @@ import (
 )
 
 // The file's checksum covers the damage, as after a bit flip in the memory of the export.
-func TestVerifyFindsDamagedValuesUnderAValidFileChecksum(t *testing.T) {
+func TestVerifyFindsCorruptValuesUnderAValidFileChecksum(t *testing.T) {
 	record := page.Record{Key: []byte("key"), Value: []byte("value"), Version: 1}
 	var encoder block.Encoder
 	encoder.Add(position.HashKey(record.Key), record.Key, record.Value, record.Version)
@@ -41,6 +41,6 @@ func TestVerifyFindsDamagedValuesUnderAValidFileChecksum(t *testing.T) {
 	_, problems, err := Verify(ctx, export, nil)
 	require.NoError(t, err)
 	require.Len(t, problems, 1)
-	require.ErrorIs(t, problems[0], archive.ErrDamaged)
+	require.ErrorIs(t, problems[0], archive.ErrCorrupt)
 	require.ErrorContains(t, problems[0], file.Name)
 }

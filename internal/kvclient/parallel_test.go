@@ -123,7 +123,7 @@ func TestMismatchedCheckpointIsRefused(t *testing.T) {
 	})
 }
 
-func TestDamagedCheckpointIsRefused(t *testing.T) {
+func TestCorruptCheckpointIsRefused(t *testing.T) {
 	for stored, expected := range map[string]string{
 		`{"format_version": 3, "unread": []}`:                         "format version 3",
 		`{"format_version": 1}`:                                       `no "unread" field`,

@@ -57,7 +57,7 @@ func TestStalledDiskTakesTheNodeOutOfServiceUntilItRecovers(t *testing.T) {
 
 		node.disk.isStalled.Store(false)
 		require.EqualValues(t, originalNodeID, c.requireRepaired(node))
-		require.Empty(t, node.listSetAside(t))
+		require.Empty(t, node.listQuarantined(t))
 	})
 }
 
@@ -84,7 +84,7 @@ func TestTransientWriteErrorsDiscardNothing(t *testing.T) {
 
 		node.disk.failsWrites.Store(false)
 		require.EqualValues(t, originalNodeID, c.requireRepaired(node))
-		require.Empty(t, node.listSetAside(t))
+		require.Empty(t, node.listQuarantined(t))
 	})
 }
 
@@ -123,8 +123,8 @@ func overwriteFiles(t *testing.T, fs vfs.FS, directory string, offset int64) {
 	}
 }
 
-func TestCorruptStateIsSetAsideAndRebuilt(t *testing.T) {
-	for name, damage := range map[string]func(*testing.T, vfs.FS){
+func TestCorruptStateIsQuarantinedAndRebuilt(t *testing.T) {
+	for name, corrupt := range map[string]func(*testing.T, vfs.FS){
 		"log":              func(t *testing.T, fs vfs.FS) { overwriteFiles(t, fs, "/data/v1/log", 100) },
 		"log header":       func(t *testing.T, fs vfs.FS) { overwriteFiles(t, fs, "/data/v1/log", 0) },
 		"store":            func(t *testing.T, fs vfs.FS) { overwriteFiles(t, fs, "/data/v1/store", 20) },
@@ -139,11 +139,11 @@ func TestCorruptStateIsSetAsideAndRebuilt(t *testing.T) {
 				c := startCluster(t)
 				node := c.nodes[2]
 				require.NoError(t, node.stop())
-				damage(t, node.disk)
+				corrupt(t, node.disk)
 				node.start()
 				require.Greater(t, c.requireRepaired(node), uint64(originalNodeID))
-				require.Len(t, node.listSetAside(t), 1)
-				keptFiles, err := node.disk.List(node.listSetAside(t)[0] + "/member")
+				require.Len(t, node.listQuarantined(t), 1)
+				keptFiles, err := node.disk.List(node.listQuarantined(t)[0] + "/member")
 				require.NoError(t, err)
 				require.NotEmpty(t, keptFiles)
 			})
@@ -159,6 +159,6 @@ func TestNodeDeclaredLostReturnsWithNewIdentity(t *testing.T) {
 		require.NoError(t, c.admin.DeclareLost(t.Context(), originalNodeID))
 		node.start()
 		require.Greater(t, c.requireRepaired(node), uint64(originalNodeID))
-		require.Len(t, node.listSetAside(t), 1)
+		require.Len(t, node.listQuarantined(t), 1)
 	})
 }

@@ -46,7 +46,7 @@ func FuzzPartitionCall(f *testing.F) {
 			require.NoError(t, err)
 			require.Empty(t, report.Differences)
 			for _, node := range c.nodes {
-				require.Empty(t, node.listSetAside(t))
+				require.Empty(t, node.listQuarantined(t))
 				require.NoError(t, node.stop())
 			}
 		})

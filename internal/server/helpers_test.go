@@ -88,7 +88,7 @@ func (n *testNode) stop() error {
 	return n.runError
 }
 
-func (n *testNode) listSetAside(t *testing.T) (paths []string) {
+func (n *testNode) listQuarantined(t *testing.T) (paths []string) {
 	names, err := n.disk.List("/data")
 	require.NoError(t, err)
 	for _, name := range names {

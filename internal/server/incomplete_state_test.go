@@ -30,7 +30,7 @@ func TestIncompleteStateIsQuarantinedWholeAndRebuilt(t *testing.T) {
 	renameToSpare := func(fs vfs.FS, path string) error { return fs.Rename(path, strings.TrimSuffix(path, ".log")+".spare") }
 	for name, test := range map[string]struct {
 		directory, namePart string
-		damage              func(fs vfs.FS, path string) error
+		corruption          func(fs vfs.FS, path string) error
 	}{
 		"missing manifest marker": {"store/pebble", "marker.manifest", vfs.FS.Remove},
 		"missing format marker":   {"store/pebble", "marker.format", vfs.FS.Remove},
@@ -45,16 +45,16 @@ func TestIncompleteStateIsQuarantinedWholeAndRebuilt(t *testing.T) {
 				node := c.nodes[2]
 				require.NoError(t, node.stop())
 				for _, name := range listNames(t, node.disk, "/data/v1/"+test.directory, test.namePart) {
-					require.NoError(t, test.damage(node.disk, node.disk.PathJoin("/data/v1", test.directory, name)))
+					require.NoError(t, test.corruption(node.disk, node.disk.PathJoin("/data/v1", test.directory, name)))
 				}
 				expectedTables := listNames(t, node.disk, "/data/v1/store/pebble", ".sst")
 				require.NotEmpty(t, expectedTables)
 				node.start()
 				require.Greater(t, c.requireRepaired(node), uint64(originalNodeID))
-				require.Len(t, node.listSetAside(t), 1)
+				require.Len(t, node.listQuarantined(t), 1)
 				_, metrics := c.send(node, http.MethodGet, "/metrics")
 				require.Contains(t, metrics, "\ntelwick_quarantined_paths 1\n")
-				require.ElementsMatch(t, expectedTables, listNames(t, node.disk, node.listSetAside(t)[0]+"/store/pebble", ".sst"))
+				require.ElementsMatch(t, expectedTables, listNames(t, node.disk, node.listQuarantined(t)[0]+"/store/pebble", ".sst"))
 			})
 		})
 	}
@@ -68,7 +68,7 @@ func TestLogWithoutIdentityOrStoreIsQuarantined(t *testing.T) {
 		require.NoError(t, errors.Join(node.stop(), node.disk.RemoveAll("/data/v1/member"), node.disk.RemoveAll("/data/v1/store")))
 		node.start()
 		c.requireRepaired(node)
-		require.Len(t, node.listSetAside(t), 1)
-		require.NotEmpty(t, findFilesWith(t, node.disk, node.listSetAside(t)[0]+"/log", []byte("key49")))
+		require.Len(t, node.listQuarantined(t), 1)
+		require.NotEmpty(t, findFilesWith(t, node.disk, node.listQuarantined(t)[0]+"/log", []byte("key49")))
 	})
 }

@@ -185,7 +185,7 @@ func (i *instance) openData() (err error) {
 		GetPurgeAfter: i.member.GetPurgeAfter, Log: i.log,
 		// Accepted connections take a half, and outgoing connections and the log the last quarter.
 		MaxOpenFiles: s.descriptorLimit / 4,
-		OnFatal:      i.fail, OnCorruption: i.reportDamage, Logger: logger, Metrics: i.registry, Hooks: s.config.Hooks,
+		OnFatal:      i.fail, OnCorruption: i.reportCorruption, Logger: logger, Metrics: i.registry, Hooks: s.config.Hooks,
 	})
 	if err != nil {
 		return fmt.Errorf("open the store: %w", err)
@@ -224,9 +224,9 @@ func (i *instance) addCloser(closeResource func()) {
 	})
 }
 
-func (i *instance) reportDamage(span storage.Span, err error) {
+func (i *instance) reportCorruption(span storage.Span, err error) {
 	if running := i.node.Load(); running != nil {
-		running.ReportDamage(span, err)
+		running.ReportCorruption(span, err)
 	}
 }
 

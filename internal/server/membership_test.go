@@ -45,7 +45,7 @@ func TestCutOffNodeEvictsNoOther(t *testing.T) {
 		c.network.Heal()
 		require.Equal(t, uint64(originalNodeID), c.requireRepaired(c.nodes[2]))
 		for _, node := range c.nodes {
-			require.Empty(t, node.listSetAside(t))
+			require.Empty(t, node.listQuarantined(t))
 		}
 	})
 }

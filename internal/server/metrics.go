@@ -9,7 +9,7 @@ import (
 )
 
 type serverMetrics struct {
-	restartCount, setAsideCount prometheus.Counter
+	restartCount, quarantineCount prometheus.Counter
 }
 
 func (s *server) registerMetrics() serverMetrics {
@@ -32,7 +32,7 @@ func (s *server) registerMetrics() serverMetrics {
 		restartCount: factory.NewCounter(prometheus.CounterOpts{
 			Name: "telwick_reopens_total", Help: "Times that the node left service after a failure and reopened its data directory.",
 		}),
-		setAsideCount: factory.NewCounter(prometheus.CounterOpts{
+		quarantineCount: factory.NewCounter(prometheus.CounterOpts{
 			Name: "telwick_data_set_aside_total", Help: "Times that the node set all of its data aside and started empty.",
 		}),
 	}

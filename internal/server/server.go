@@ -128,7 +128,7 @@ func (s *server) runInstances(ctx context.Context) error {
 			if moveErr != nil {
 				return fmt.Errorf("set the data aside: %w, after: %w", moveErr, err)
 			}
-			s.metrics.setAsideCount.Inc()
+			s.metrics.quarantineCount.Inc()
 			s.config.Logger.Error("data set aside; the node starts empty with a new identity", "path", path, "error", err)
 		case errors.Is(err, syscall.ENOSPC):
 			// Exiting would free nothing, so the node waits for space, and says so in /readyz.
@@ -157,7 +157,7 @@ func (s *server) runInstances(ctx context.Context) error {
 
 // isStateUnusable reports whether err proves that reopening the same data cannot help.
 func isStateUnusable(err error) bool {
-	causes := []error{storage.ErrCorrupt, raftlog.ErrCorrupt, identity.ErrDamagedFile, membership.ErrIdentityLost, errStateIncomplete}
+	causes := []error{storage.ErrCorrupt, raftlog.ErrCorrupt, identity.ErrCorruptFile, membership.ErrIdentityLost, errStateIncomplete}
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 

@@ -267,7 +267,7 @@ func TestInvalidBatchChangesNothing(t *testing.T) {
 	requireContents(t, engine, model{})
 }
 
-func TestDamagedSnapshotIsRefusedAndLeavesNothing(t *testing.T) {
+func TestCorruptSnapshotIsRefusedAndLeavesNothing(t *testing.T) {
 	source, engine := startEngine(t, vfs.NewMem()), startEngine(t, vfs.NewMem())
 	loadFilesAndDeltas(t, source)
 	stream := writeSnapshot(t, source, allData)

@@ -109,7 +109,7 @@ func TestReadErrorsNeverGiveShortPageOrFalseNotFound(t *testing.T) {
 	require.Positive(t, getFailureCount)
 }
 
-func TestDamagedFilesFailReadsUntilReplaced(t *testing.T) {
+func TestCorruptFilesFailReadsUntilReplaced(t *testing.T) {
 	flipByte := func(findOffset func(size int) int) func([]byte) []byte {
 		return func(data []byte) []byte {
 			data[findOffset(len(data))] ^= 1
@@ -158,8 +158,8 @@ func TestDamagedFilesFailReadsUntilReplaced(t *testing.T) {
 	}
 }
 
-// damageFirstBlock changes a byte of the first file in place.
-func damageFirstBlock(t *testing.T, fs vfs.FS, engine *Engine) {
+// corruptFirstBlock changes a byte of the first file in place.
+func corruptFirstBlock(t *testing.T, fs vfs.FS, engine *Engine) {
 	file, err := fs.OpenReadWrite(engine.table.listSegments(allData)[0].file.Path(), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
 	_, err = file.WriteAt([]byte("damage"), block.HeaderSize)
@@ -187,17 +187,17 @@ func TestPageIsVerifiedAfterItsSendFails(t *testing.T) {
 	require.ErrorIs(t, err, errorfs.ErrInjected)
 }
 
-func TestRewriteReportsDamagedBlock(t *testing.T) {
+func TestRewriteReportsCorruptBlock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		fs, damaged := vfs.NewMem(), make(chan Span, 10)
+		fs, corrupt := vfs.NewMem(), make(chan Span, 10)
 		options := buildTestOptions(fs)
-		options.OnCorruption = func(span Span, _ error) { damaged <- span }
+		options.OnCorruption = func(span Span, _ error) { corrupt <- span }
 		engine, err := Open(options)
 		require.NoError(t, err)
 		defer engine.Close()
 		positions := loadFilesAndDeltas(t, engine).listPositions()
-		damageFirstBlock(t, fs, engine)
-		span := <-damaged
+		corruptFirstBlock(t, fs, engine)
+		span := <-corrupt
 		require.True(t, span.Interval.Contains(positions[0]))
 		require.False(t, span.Interval.Contains(positions[50]))
 	})
@@ -207,7 +207,7 @@ func TestQuarantineKeepsReadableRecords(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	engine := startEngine(t, fs)
 	expected := loadFiles(t, engine)
-	damageFirstBlock(t, fs, engine)
+	corruptFirstBlock(t, fs, engine)
 	path, err := engine.Quarantine(allData, "replica")
 	require.NoError(t, err)
 	file, err := fs.CrashClone(vfs.CrashCloneCfg{}).Open(path)

@@ -58,8 +58,8 @@ func TestIncompleteDatabaseIsCorruptionAndKeepsEveryFile(t *testing.T) {
 		return func(t *testing.T, fs vfs.FS, path string) { editFile(t, fs, path, change) }
 	}
 	for name, test := range map[string]struct {
-		namePart string
-		damage   func(*testing.T, vfs.FS, string)
+		namePart   string
+		corruption func(*testing.T, vfs.FS, string)
 	}{
 		"missing manifest marker": {"marker.manifest", remove},
 		"missing format marker":   {"marker.format", remove},
@@ -75,7 +75,7 @@ func TestIncompleteDatabaseIsCorruptionAndKeepsEveryFile(t *testing.T) {
 			fs, _ := buildClosedStore(t)
 			for _, path := range findPaths(t, fs, testDatabaseDirectory, "") {
 				if strings.Contains(path, test.namePart) {
-					test.damage(t, fs, path)
+					test.corruption(t, fs, path)
 				}
 			}
 			listDataFiles := func() []string {
@@ -243,14 +243,14 @@ func (s *recordingSink) SkipInterval(interval position.Interval, _ error) error 
 	return nil
 }
 
-func TestDamagedSpanYieldsCurrentRecordsAndNamesTheRest(t *testing.T) {
+func TestCorruptSpanYieldsCurrentRecordsAndNamesTheRest(t *testing.T) {
 	fs := vfs.NewMem()
 	engine := openEngine(t, fs)
 	expected := loadRecords(t, engine, 200, 200, 1)
 	moveToFiles(t, engine)
 	maps.Copy(expected, loadRecords(t, engine, 100, 10_000, 2))
 	moveToDisk(t, engine)
-	damageFirstBlock(t, fs, engine)
+	corruptFirstBlock(t, fs, engine)
 	tableName := listRowTables(t, engine)[0]
 	require.NoError(t, engine.Close())
 	editFile(t, fs, fs.PathJoin(testDatabaseDirectory, tableName), func(data []byte) []byte {

@@ -126,7 +126,7 @@ func (l *steadyLoad) write(b *testing.B, writeCount int64) {
 	const batchSize, batchesPerSample = 16, 1024
 	l.stallTime, l.longestStall, l.staleShareSum, l.maxStaleShare, l.sampleCount = 0, 0, 0, 0, 0
 	batch, keys, start := l.engine.NewBatch(), make([][]byte, batchSize), time.Now()
-	var credit float64
+	var tokens float64
 	for batchIndex := range writeCount / batchSize {
 		if *writeRateFlag > 0 {
 			time.Sleep(time.Until(start.Add(time.Duration(float64(batchIndex*batchSize) / *writeRateFlag * float64(time.Second)))))
@@ -140,8 +140,8 @@ func (l *steadyLoad) write(b *testing.B, writeCount int64) {
 		batch.SetMetadata(1, "applied", keys[0])
 		l.writtenBytes.Add(int64(batch.Size()))
 		waitStart := time.Now()
-		for credit -= float64(batch.Size()); credit < 0; {
-			credit += l.waitForCredit()
+		for tokens -= float64(batch.Size()); tokens < 0; {
+			tokens += l.waitForTokens()
 		}
 		require.NoError(b, batch.Commit())
 		if wait := time.Since(waitStart); wait > time.Millisecond {
@@ -153,12 +153,12 @@ func (l *steadyLoad) write(b *testing.B, writeCount int64) {
 	}
 }
 
-// waitForCredit returns the bytes that the store's rate limit admits after a short wait, if it has one.
-func (l *steadyLoad) waitForCredit() float64 {
-	const unlimitedCredit = 64 << 10
+// waitForTokens returns the bytes that the store's rate limit admits after a short wait, if it has one.
+func (l *steadyLoad) waitForTokens() float64 {
+	const unlimitedTokens = 64 << 10
 	rateLimit, start := l.engine.GetWriteRateLimit(), time.Now()
 	if math.IsInf(rateLimit, 1) {
-		return unlimitedCredit
+		return unlimitedTokens
 	}
 	time.Sleep(time.Millisecond)
 	return rateLimit * time.Since(start).Seconds()

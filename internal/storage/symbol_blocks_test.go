@@ -272,15 +272,15 @@ func TestMergedRunsBecomeSymbolBlocksAfterALoad(t *testing.T) {
 	})
 }
 
-func TestDamageAnywhereInAFileWithSymbolBlocksFailsItsPages(t *testing.T) {
-	const damageCount = 25
+func TestCorruptionAnywhereInAFileWithSymbolBlocksFailsItsPages(t *testing.T) {
+	const corruptionCount = 25
 	source, _ := startSymbolStore(t, 1)
 	snapshot, known := writeSnapshot(t, source, allData), mergeTables(t, source)
-	for i := range damageCount {
+	for i := range corruptionCount {
 		engine := startEngine(t, vfs.NewMem())
 		require.NoError(t, engine.Replace(Replacement{Clear: allData, Staged: stageSnapshot(t, engine, allData, snapshot)}))
 		editFile(t, engine.options.FS, engine.table.listSegments(allData)[0].file.Path(), func(data []byte) []byte {
-			data[(len(data)-1)*i/(damageCount-1)] ^= 4
+			data[(len(data)-1)*i/(corruptionCount-1)] ^= 4
 			return data
 		})
 		// The server verifies the blocks whose symbols it looks for, and the client the others.

@@ -80,7 +80,7 @@ func TestExportIsExclusiveAndResumesOnlyTheSameJob(t *testing.T) {
 	})
 }
 
-func TestRestoreFromADamagedExport(t *testing.T) {
+func TestRestoreFromACorruptExport(t *testing.T) {
 	t.Parallel()
 	records := makeStableRecords(3000)
 	source, destination := startCluster(t, 3, 8), startCluster(t, 3, 2)
@@ -94,14 +94,14 @@ func TestRestoreFromADamagedExport(t *testing.T) {
 		return file.RecordCount > 0 && !file.Interval.Overlaps(position.OfPrefix([]byte("{u2}"))) && !file.Interval.Contains(position.OfKey([]byte("large"))) &&
 			!file.Interval.Contains(position.OfKey([]byte("absent")))
 	})
-	damaged := export.Files[index]
+	corrupt := export.Files[index]
 	intact := readExport(t, export, slices.Delete(slices.Clone(export.Files), index, index+1))
-	content := []byte(readMatchingFiles(t, filepath.Join(location, damaged.Name)))
+	content := []byte(readMatchingFiles(t, filepath.Join(location, corrupt.Name)))
 	content[len(content)/2] ^= 1
-	require.NoError(t, os.WriteFile(filepath.Join(location, damaged.Name), content, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(location, corrupt.Name), content, 0o600))
 
-	assert.Contains(t, source.run(t, 1, "verify", location).stderr, damaged.Name)
-	assert.Contains(t, destination.run(t, 2, "import", location).stderr, damaged.Name)
+	assert.Contains(t, source.run(t, 1, "verify", location).stderr, corrupt.Name)
+	assert.Contains(t, destination.run(t, 2, "import", location).stderr, corrupt.Name)
 	source.run(t, 2, "diff", location, source.getURL())
 	assert.Empty(t, destination.readRecords(t))
 
@@ -114,7 +114,7 @@ func TestRestoreFromADamagedExport(t *testing.T) {
 
 	intact["large"] = "newer"
 	destination.putRecords(t, recordMap{"large": "newer"})
-	assert.Contains(t, destination.run(t, 0, "import", location, "--allow-partial", "--if-absent").stdout, archive.FormatInterval(damaged.Interval))
+	assert.Contains(t, destination.run(t, 0, "import", location, "--allow-partial", "--if-absent").stdout, archive.FormatInterval(corrupt.Interval))
 	assertSameRecords(t, intact, destination.readRecords(t))
 }
 

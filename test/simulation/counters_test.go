@@ -8,7 +8,7 @@ import (
 // counters.
 type counters map[string]float64
 
-const setAsideCounter = "telwick_data_set_aside_total"
+const quarantineCounter = "telwick_data_set_aside_total"
 
 // requiredCounters must be positive after the default seeds: they prove that the rare races ran.
 var requiredCounters = []string{
@@ -73,7 +73,7 @@ func (m *machine) collectCounters() {
 			if strings.HasPrefix(name, "telwick_") && metric.Counter != nil {
 				s.counters[name] += metric.Counter.GetValue()
 			}
-			if name == setAsideCounter && metric.Counter.GetValue() > 0 && !m.maySetDataAside.Load() {
+			if name == quarantineCounter && metric.Counter.GetValue() > 0 && !m.maySetDataAside.Load() {
 				s.reportFailure("%s has set its data aside, although its disk is intact and it was not declared lost", m.name)
 			}
 		}

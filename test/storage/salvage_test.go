@@ -107,13 +107,13 @@ func TestSalvage(t *testing.T) {
 		require.Equal(t, before, describeFiles(t, directory))
 		return location, output
 	}
-	copyAndDamage := func(t *testing.T, pattern string, damage func(path string) error) string {
+	copyAndCorrupt := func(t *testing.T, pattern string, corrupt func(path string) error) string {
 		copied := filepath.Join(t.TempDir(), "set-aside-1")
 		require.NoError(t, os.CopyFS(copied, os.DirFS(directory+"/v1")))
 		paths, _ := filepath.Glob(filepath.Join(copied, pattern))
 		require.NotEmpty(t, paths)
 		for _, path := range paths {
-			require.NoError(t, damage(path))
+			require.NoError(t, corrupt(path))
 		}
 		return copied
 	}
@@ -140,7 +140,7 @@ func TestSalvage(t *testing.T) {
 	truncate := func(path string) error { return os.Truncate(path, 100) }
 	for name, test := range map[string]struct {
 		pattern    string
-		damage     func(path string) error
+		corruption func(path string) error
 		hasProblem bool
 	}{
 		"missing markers":    {"store/pebble/marker.*", os.Remove, false},
@@ -151,7 +151,7 @@ func TestSalvage(t *testing.T) {
 		"missing database":   {"store/pebble", os.RemoveAll, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			location, output := salvage(t, copyAndDamage(t, test.pattern, test.damage))
+			location, output := salvage(t, copyAndCorrupt(t, test.pattern, test.corruption))
 			t.Log(output)
 			require.Equal(t, test.hasProblem, strings.Contains(output, "problem: "), output)
 			actual := readExport(t, location)
@@ -160,7 +160,7 @@ func TestSalvage(t *testing.T) {
 	}
 
 	t.Run("truncated block files", func(t *testing.T) {
-		location, output := salvage(t, copyAndDamage(t, "store/blocks/*", func(path string) error { return os.Truncate(path, 1<<20) }))
+		location, output := salvage(t, copyAndCorrupt(t, "store/blocks/*", func(path string) error { return os.Truncate(path, 1<<20) }))
 		require.Contains(t, output, "unreadable")
 		actual := readExport(t, location)
 		require.Greater(t, len(actual), 900)
@@ -171,7 +171,7 @@ func TestSalvage(t *testing.T) {
 
 	for name, pattern := range map[string]string{"missing log": "log", "missing store": "store"} {
 		t.Run(name, func(t *testing.T) {
-			location, output := salvage(t, copyAndDamage(t, pattern, os.RemoveAll))
+			location, output := salvage(t, copyAndCorrupt(t, pattern, os.RemoveAll))
 			require.Contains(t, output, "set-aside-1/"+pattern)
 			actual := readExport(t, location)
 			require.Equal(t, pattern == "store", slices.Contains(slices.Collect(maps.Values(actual)), "after the split"))

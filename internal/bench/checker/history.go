@@ -101,8 +101,8 @@ const (
 	Stale Rule = "stale"
 	// Resurrected is a value that was deleted before the request.
 	Resurrected Rule = "resurrected"
-	// Damaged is a record that no earlier write produced, or whose version is not the write's.
-	Damaged Rule = "damaged"
+	// Corrupt is a record that no earlier write produced, or whose version is not the write's.
+	Corrupt Rule = "damaged"
 	// Misplaced is a record that is out of order, outside its page or without the scan's prefix.
 	Misplaced Rule = "misplaced"
 	// NotTiled is a gap or an overlap between pages, or a page that does not advance.
@@ -115,7 +115,7 @@ const (
 
 // ListRules returns every rule.
 func ListRules() []Rule {
-	return []Rule{Missed, Repeated, Stale, Resurrected, Damaged, Misplaced, NotTiled, NotLinearizable, Undecided}
+	return []Rule{Missed, Repeated, Stale, Resurrected, Corrupt, Misplaced, NotTiled, NotLinearizable, Undecided}
 }
 
 // Violation is one failed check.

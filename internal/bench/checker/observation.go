@@ -27,7 +27,7 @@ func CheckObservation(writes []Operation, observation Observation) *Violation {
 		return checkValue(writes, latestIndex, observation)
 	case observation.IsPresent && !hasVisibleWrite(writes, latestIndex, Put):
 		if latestIndex < 0 {
-			return describeViolation(Damaged, observation, nil)
+			return describeViolation(Corrupt, observation, nil)
 		}
 		return describeViolation(Resurrected, observation, &writes[latestIndex])
 	case !observation.IsPresent && latestIndex >= 0 && !hasVisibleWrite(writes, latestIndex, Delete):
@@ -63,11 +63,11 @@ func hasVisibleWrite(writes []Operation, latestIndex int, kind Kind) bool {
 func checkValue(writes []Operation, latestIndex int, observation Observation) *Violation {
 	sourceIndex := findPut(writes, observation.ValueID)
 	if sourceIndex < 0 {
-		return describeViolation(Damaged, observation, nil)
+		return describeViolation(Corrupt, observation, nil)
 	}
 	source := &writes[sourceIndex]
 	if !source.mayTakeEffect() || source.Version != 0 && source.Version != observation.Version {
-		return describeViolation(Damaged, observation, source)
+		return describeViolation(Corrupt, observation, source)
 	}
 	if isSuperseded(source, writes, latestIndex) {
 		if writes[latestIndex].Kind == Delete {

@@ -68,7 +68,7 @@ func (p *pass) addRecord(record *kvclient.Record) {
 		if isInDeletedRun(record.Key) {
 			p.report(checker.Resurrected, record.Key, "the key was deleted before the scan")
 		} else if ok || !p.parameters.HasForeignKeys {
-			p.report(checker.Damaged, record.Key, "no writer produced the key")
+			p.report(checker.Corrupt, record.Key, "no writer produced the key")
 		}
 		return
 	}
@@ -79,7 +79,7 @@ func (p *pass) addRecord(record *kvclient.Record) {
 	p.returned.add(int(index))
 	revision, ok := parseRevision(record, index)
 	if !ok {
-		p.findings.add(describeDamage(record, p.name))
+		p.findings.add(describeCorruption(record, p.name))
 	} else if revision != 0 {
 		rewritten := &p.rewritten[int(index)/p.layout.shardSize]
 		rewritten.Offsets = append(rewritten.Offsets, uint32(int(index)%p.layout.shardSize))

@@ -65,7 +65,7 @@ func (w *rangeWorker) loadRange(ctx context.Context, keys KeyRange) error {
 
 // KeyState is the reply to one point read.
 type KeyState struct {
-	IsPresent, IsDamaged bool
+	IsPresent, IsCorrupt bool
 	Revision             uint32
 	Version              uint64
 }
@@ -117,7 +117,7 @@ func readKey(ctx context.Context, store Store, index uint64, source string, find
 	}
 	revision, isIntact := parseRevision(&record, index)
 	if !isIntact {
-		findings.add(describeDamage(&record, source))
+		findings.add(describeCorruption(&record, source))
 	}
-	return KeyState{IsPresent: true, IsDamaged: !isIntact, Revision: revision, Version: record.Version}, nil
+	return KeyState{IsPresent: true, IsCorrupt: !isIntact, Revision: revision, Version: record.Version}, nil
 }

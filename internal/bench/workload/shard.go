@@ -206,7 +206,7 @@ func parseRevision(record *kvclient.Record, index uint64) (uint32, bool) {
 	return uint32(revision), ok && valueIndex == index
 }
 
-func describeDamage(record *kvclient.Record, source string) checker.Violation {
+func describeCorruption(record *kvclient.Record, source string) checker.Violation {
 	detail := fmt.Sprintf("%s: no writer produced the value %.60q of %d bytes for this key", source, record.Value, len(record.Value))
-	return checker.Violation{Rule: checker.Damaged, Key: string(record.Key), Detail: detail}
+	return checker.Violation{Rule: checker.Corrupt, Key: string(record.Key), Detail: detail}
 }

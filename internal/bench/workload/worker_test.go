@@ -226,13 +226,13 @@ func TestWorkersReportEachDefect(t *testing.T) {
 		"deleted run":       {restorePrevious(func(key string, _ bool) bool { return key[0] == '{' }), checker.Resurrected},
 		"changed byte": {alterPages(func(p *kvclient.Page) {
 			p.Records[0].Value = bytes.Replace(p.Records[0].Value, []byte("IMG"), []byte("JMG"), 1)
-		}), checker.Damaged},
-		"value of another key": {alterPages(func(p *kvclient.Page) { p.Records[0].Value = p.Records[1].Value }), checker.Damaged},
+		}), checker.Corrupt},
+		"value of another key": {alterPages(func(p *kvclient.Page) { p.Records[0].Value = p.Records[1].Value }), checker.Corrupt},
 		"changed versions": {alterPages(func(p *kvclient.Page) {
 			for index := range p.Records {
 				p.Records[index].Version++
 			}
-		}), checker.Damaged},
+		}), checker.Corrupt},
 		"swapped records": {alterPages(func(p *kvclient.Page) { p.Records[1], p.Records[2] = p.Records[2], p.Records[1] }), checker.Misplaced},
 		"gap between pages": {alterPages(func(p *kvclient.Page) {
 			p.Interval.Start, p.Records = position.OfKey(p.Records[1].Key), p.Records[1:]

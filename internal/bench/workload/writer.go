@@ -220,7 +220,7 @@ func (w *writer) checkKey(ctx context.Context, offset int, source string) error 
 
 // checkState compares state, which was read during window, with the history of its key.
 func (w *writer) checkState(offset int, state KeyState, window checker.Window, source string, findings *Findings) {
-	if state.IsDamaged {
+	if state.IsCorrupt {
 		return
 	}
 	read := checker.Operation{Window: window, Kind: checker.Get, Outcome: checker.NotFound}

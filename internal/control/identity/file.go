@@ -27,8 +27,8 @@ const (
 )
 
 var (
-	// ErrDamagedFile marks a stored file that fails its checksum.
-	ErrDamagedFile = errors.New("the file is damaged")
+	// ErrCorruptFile marks a stored file that fails its checksum.
+	ErrCorruptFile = errors.New("the file is damaged")
 	checksumTable  = crc32.MakeTable(crc32.Castagnoli)
 )
 
@@ -48,16 +48,16 @@ func computeFileChecksum(content []byte) uint32 {
 
 func decodeFile(content []byte, message proto.Message) error {
 	if len(content) < fileHeaderSize || !bytes.HasPrefix(content, []byte(fileMagic)) {
-		return fmt.Errorf("%w: it has no valid header", ErrDamagedFile)
+		return fmt.Errorf("%w: it has no valid header", ErrCorruptFile)
 	}
 	if binary.BigEndian.Uint32(content[fileHeaderSize-crc32.Size:]) != computeFileChecksum(content) {
-		return fmt.Errorf("%w: checksum mismatch", ErrDamagedFile)
+		return fmt.Errorf("%w: checksum mismatch", ErrCorruptFile)
 	}
 	if version := binary.BigEndian.Uint32(content[len(fileMagic):]); version > fileFormatVersion {
 		return fmt.Errorf("the file has format version %d, and this build reads up to version %d; run a newer telwick", version, fileFormatVersion)
 	}
 	if err := proto.Unmarshal(content[fileHeaderSize:], message); err != nil {
-		return fmt.Errorf("%w: %w", ErrDamagedFile, err)
+		return fmt.Errorf("%w: %w", ErrCorruptFile, err)
 	}
 	return nil
 }

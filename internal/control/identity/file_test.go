@@ -20,23 +20,23 @@ func encodeSampleFile(t testing.TB) []byte {
 	return content
 }
 
-func TestEveryDamagedByteIsDetected(t *testing.T) {
+func TestEveryCorruptByteIsDetected(t *testing.T) {
 	content := encodeSampleFile(t)
 	for index := range content {
-		damaged := slices.Clone(content)
-		damaged[index] ^= 0x10
-		assert.ErrorIs(t, decodeFile(damaged, &pb.MemberState{}), ErrDamagedFile, "byte %d", index)
-		assert.ErrorIs(t, decodeFile(content[:index], &pb.MemberState{}), ErrDamagedFile, "length %d", index)
+		corrupt := slices.Clone(content)
+		corrupt[index] ^= 0x10
+		assert.ErrorIs(t, decodeFile(corrupt, &pb.MemberState{}), ErrCorruptFile, "byte %d", index)
+		assert.ErrorIs(t, decodeFile(content[:index], &pb.MemberState{}), ErrCorruptFile, "length %d", index)
 	}
 }
 
-func TestNewerFormatIsRefusedAndIsNotDamage(t *testing.T) {
+func TestNewerFormatIsRefusedAndIsNotCorruption(t *testing.T) {
 	content := encodeSampleFile(t)
 	binary.BigEndian.PutUint32(content[len(fileMagic):], fileFormatVersion+1)
 	binary.BigEndian.PutUint32(content[len(fileMagic)+4:], computeFileChecksum(content))
 	err := decodeFile(content, &pb.MemberState{})
 	assert.ErrorContains(t, err, "format version 3")
-	assert.NotErrorIs(t, err, ErrDamagedFile)
+	assert.NotErrorIs(t, err, ErrCorruptFile)
 }
 
 func TestFileOfTheFirstReleaseIsReadAndMigrated(t *testing.T) {

@@ -29,7 +29,7 @@ func (r *Relay) load() error {
 	update := &pb.DirectoryUpdate{}
 	err := r.identity.ReadFile(directoryFileName, update)
 	switch {
-	case errors.Is(err, identity.ErrDamagedFile):
+	case errors.Is(err, identity.ErrCorruptFile):
 		r.logger.Warn("ignoring the saved directory", "error", err)
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err

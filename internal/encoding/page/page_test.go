@@ -142,11 +142,11 @@ func TestDecodeMergesAndTrims(t *testing.T) {
 
 func TestDecodeDetectsEveryChangedByteAndTruncation(t *testing.T) {
 	rows := buildPhotoRows(6)
-	requireDetectedDamage(t, rows, nil)
-	requireDetectedDamage(t, rows, trainTable(rows))
+	requireDetectedCorruption(t, rows, nil)
+	requireDetectedCorruption(t, rows, trainTable(rows))
 }
 
-func requireDetectedDamage(t *testing.T, rows []Row, table *symbols.Table) {
+func requireDetectedCorruption(t *testing.T, rows []Row, table *symbols.Table) {
 	body := encodeBody(t, encodeBlocks(&block.Encoder{TargetSize: 3000, Table: table}, rows[1:]), rows[:1])
 	var decoder Decoder
 	records, err := decoder.Decode(body, position.All())

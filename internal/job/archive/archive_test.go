@@ -143,9 +143,9 @@ func TestCleanBlocksAreStoredAsTheyAre(t *testing.T) {
 	assert.True(t, bytes.Contains(content, encoded))
 }
 
-func TestDamagedFileYieldsNoRecord(t *testing.T) {
+func TestCorruptFileYieldsNoRecord(t *testing.T) {
 	for _, format := range formats {
-		for expected, damage := range map[string]func(path string, content []byte) error{
+		for expected, corrupt := range map[string]func(path string, content []byte) error{
 			"the file is missing": func(path string, _ []byte) error { return os.Remove(path) },
 			"bytes, expected":     func(path string, content []byte) error { return os.Truncate(path, int64(len(content)-1)) },
 			"checksum mismatch": func(path string, content []byte) error {
@@ -158,11 +158,11 @@ func TestDamagedFileYieldsNoRecord(t *testing.T) {
 			path := filepath.Join(export.Store.String(), file.Name)
 			content, err := os.ReadFile(path)
 			require.NoError(t, err)
-			require.NoError(t, damage(path, content))
+			require.NoError(t, corrupt(path, content))
 
 			actual, err := readInterval(t, export, file.Interval)
 			assert.Empty(t, actual)
-			assert.ErrorIs(t, err, ErrDamaged)
+			assert.ErrorIs(t, err, ErrCorrupt)
 			assert.ErrorContains(t, err, expected)
 			assert.ErrorContains(t, err, file.Name)
 			_, err = readInterval(t, export, export.Files[2].Interval)
@@ -171,7 +171,7 @@ func TestDamagedFileYieldsNoRecord(t *testing.T) {
 	}
 }
 
-func TestWrongContentUnderAValidChecksumIsDamage(t *testing.T) {
+func TestWrongContentUnderAValidChecksumIsCorruption(t *testing.T) {
 	records := selectRecords(makeRecords(), position.Segment(0, 2))
 	for _, format := range formats {
 		for expected, content := range map[string][]page.Record{
@@ -184,7 +184,7 @@ func TestWrongContentUnderAValidChecksumIsDamage(t *testing.T) {
 			file := writeFile(t, run, position.Segment(0, 2), content)
 			file.RecordCount = 2
 			_, err := readInterval(t, finishRun(t, run, file, writeFile(t, run, position.Segment(1, 2), nil)), position.All())
-			assert.ErrorIs(t, err, ErrDamaged)
+			assert.ErrorIs(t, err, ErrCorrupt)
 			assert.ErrorContains(t, err, expected)
 		}
 	}
@@ -220,8 +220,8 @@ func TestDataFilesAreReadableWithoutAManifest(t *testing.T) {
 		location, truncated := original.Store.String(), original.Files[2]
 		require.NoError(t, os.Truncate(filepath.Join(location, truncated.Name), truncated.Size-5))
 		expected := slices.DeleteFunc(slices.Clone(records), func(record page.Record) bool { return truncated.Interval.Contains(position.OfKey(record.Key)) })
-		for _, damage := range []func(string) error{func(path string) error { return os.Truncate(path, 100) }, os.Remove} {
-			require.NoError(t, damage(filepath.Join(location, ManifestName)))
+		for _, corruption := range []func(string) error{func(path string) error { return os.Truncate(path, 100) }, os.Remove} {
+			require.NoError(t, corruption(filepath.Join(location, ManifestName)))
 			export, err := OpenPartial(t.Context(), location, testTimeout)
 			require.NoError(t, err)
 			assert.ErrorIs(t, export.CheckComplete(), ErrUnfinished)
@@ -233,18 +233,18 @@ func TestDataFilesAreReadableWithoutAManifest(t *testing.T) {
 	}
 }
 
-func TestFileWithDamagedValuesIsMissingWithoutAManifest(t *testing.T) {
+func TestFileWithCorruptValuesIsMissingWithoutAManifest(t *testing.T) {
 	original := writeExport(t, FormatNative, makeRecords())
-	location, damaged := original.Store.String(), original.Files[2]
-	content, err := blob.ReadFile(t.Context(), original.Store, damaged.Name)
+	location, corrupt := original.Store.String(), original.Files[2]
+	content, err := blob.ReadFile(t.Context(), original.Store, corrupt.Name)
 	require.NoError(t, err)
 	content[len(content)-1] ^= 1
-	require.NoError(t, os.WriteFile(filepath.Join(location, damaged.Name), content, 0o600))
+	require.NoError(t, os.WriteFile(filepath.Join(location, corrupt.Name), content, 0o600))
 	require.NoError(t, os.Remove(filepath.Join(location, ManifestName)))
 
 	export, err := OpenPartial(t.Context(), location, testTimeout)
 	require.NoError(t, err)
-	assert.True(t, FindMissing(export.Files).Covers(damaged.Interval))
+	assert.True(t, FindMissing(export.Files).Covers(corrupt.Interval))
 	_, err = readInterval(t, export, position.All())
 	require.NoError(t, err)
 }

@@ -16,8 +16,8 @@ import (
 // maxChainLength bounds the open files and the memory of a cursor.
 const maxChainLength = 100
 
-// errBrokenChain is the kind of ErrDamaged that lies in an earlier export of a chain.
-var errBrokenChain = fmt.Errorf("%w: a link of its chain is missing or was replaced", ErrDamaged)
+// errBrokenChain is the kind of ErrCorrupt that lies in an earlier export of a chain.
+var errBrokenChain = fmt.Errorf("%w: a link of its chain is missing or was replaced", ErrCorrupt)
 
 // BaseLink names the export whose state an incremental one changes.
 type BaseLink struct {

@@ -110,16 +110,16 @@ func openUnfinished(ctx context.Context, store blob.Store) (*Export, error) {
 // IsFinished reports whether the export has a manifest.
 func (e *Export) IsFinished() bool { return e.ManifestSHA256 != "" }
 
-// CheckComplete returns ErrUnfinished or ErrDamaged unless a manifest covers the whole order.
+// CheckComplete returns ErrUnfinished or ErrCorrupt unless a manifest covers the whole order.
 func (e *Export) CheckComplete() error {
 	missing := FindMissing(e.Files)
 	switch {
 	case !e.IsFinished():
 		return fmt.Errorf("%w: %s has no %s, and lacks %.3g%% of the order", ErrUnfinished, e.Store, ManifestName, 100*missing.Fraction())
 	case !missing.IsEmpty():
-		return newDamageError(ManifestName, "no file holds the interval %s", FormatInterval(missing.Intervals()[0]))
+		return newCorruptionError(ManifestName, "no file holds the interval %s", FormatInterval(missing.Intervals()[0]))
 	case CountRecords(e.Files) != e.RecordCount:
-		return newDamageError(ManifestName, "its files have %d records, expected %d", CountRecords(e.Files), e.RecordCount)
+		return newCorruptionError(ManifestName, "its files have %d records, expected %d", CountRecords(e.Files), e.RecordCount)
 	}
 	return nil
 }

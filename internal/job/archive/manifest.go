@@ -35,8 +35,8 @@ func (h *Header) getVersion() int {
 
 // Test for these errors with errors.Is. Both have the code of invalid input.
 var (
-	// ErrDamaged reports content that is missing, or contradicts its checksum or the format.
-	ErrDamaged error = pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "damaged export")
+	// ErrCorrupt reports content that is missing, or contradicts its checksum or the format.
+	ErrCorrupt error = pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "damaged export")
 	// ErrUnfinished reports an export without a manifest.
 	ErrUnfinished error = pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "unfinished export")
 )
@@ -138,7 +138,7 @@ func decodeDocument[Document Manifest | checkpoint](name string, content []byte,
 	}
 	document := new(Document)
 	if err := json.Unmarshal(content, document); err != nil {
-		return nil, newDamageError(name, "%v", err)
+		return nil, newCorruptionError(name, "%v", err)
 	}
 	return document, nil
 }
@@ -146,7 +146,7 @@ func decodeDocument[Document Manifest | checkpoint](name string, content []byte,
 // validate sorts the files, and checks everything but their coverage and their content.
 func (m *Manifest) validate(name string) error {
 	if m.FormatVersion < 1 || !m.Format.IsValid() || m.ClusterID == "" || m.StartTime.IsZero() {
-		return newDamageError(name, "format_version, format, cluster_id or start_time is missing or invalid")
+		return newCorruptionError(name, "format_version, format, cluster_id or start_time is missing or invalid")
 	}
 	return cmp.Or(validateFiles(name, m.Files), validateFiles(name, m.CatchUpFiles))
 }
@@ -155,10 +155,10 @@ func validateFiles(name string, files []File) error {
 	sortFiles(files)
 	for i, file := range files {
 		if !dataFileName.MatchString(trimCatchUpPrefix(file.Name)) || file.Interval.IsEmpty() {
-			return newDamageError(name, "file %q has an invalid name or an empty interval", file.Name)
+			return newCorruptionError(name, "file %q has an invalid name or an empty interval", file.Name)
 		}
 		if i > 0 && files[i-1].Interval.Overlaps(file.Interval) {
-			return newDamageError(name, "the intervals of %s and %s overlap", files[i-1].Name, file.Name)
+			return newCorruptionError(name, "the intervals of %s and %s overlap", files[i-1].Name, file.Name)
 		}
 	}
 	return nil
@@ -193,6 +193,6 @@ func FormatInterval(interval position.Interval) string {
 	return fmt.Sprintf("[%s, %s) (%.3g%% of the order)", interval.Start.Token(), interval.End.Token(), 100*interval.Fraction())
 }
 
-func newDamageError(name, format string, arguments ...any) error {
-	return fmt.Errorf("%w: %s: %s", ErrDamaged, name, fmt.Sprintf(format, arguments...))
+func newCorruptionError(name, format string, arguments ...any) error {
+	return fmt.Errorf("%w: %s: %s", ErrCorrupt, name, fmt.Sprintf(format, arguments...))
 }

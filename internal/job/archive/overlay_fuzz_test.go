@@ -38,7 +38,7 @@ func FuzzApplyChangeFile(f *testing.F) {
 			previous = row.Position()
 		}
 		if err != nil {
-			require.ErrorIs(t, err, ErrDamaged)
+			require.ErrorIs(t, err, ErrCorrupt)
 		}
 	})
 }

@@ -53,7 +53,7 @@ func (e *Export) openFile(ctx context.Context, file File) (io.ReadCloser, error)
 }
 
 func (e *Export) newFileError(file File, cause error) error {
-	return newDamageError(e.Store.String()+"/"+file.Name, "%v; it holds the interval %s", cause, FormatInterval(file.Interval))
+	return newCorruptionError(e.Store.String()+"/"+file.Name, "%v; it holds the interval %s", cause, FormatInterval(file.Interval))
 }
 
 // CheckFile compares the size and checksum of file, without decoding it.

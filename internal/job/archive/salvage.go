@@ -21,7 +21,7 @@ import (
 // the interval from its first to its last record. JSON Lines files lose their checksum that way.
 func OpenPartial(ctx context.Context, location string, timeout time.Duration) (*Export, error) {
 	export, err := Open(ctx, location, timeout)
-	if errors.Is(err, errBrokenChain) || (!errors.Is(err, ErrDamaged) && (err != nil || len(export.Files) > 0)) {
+	if errors.Is(err, errBrokenChain) || (!errors.Is(err, ErrCorrupt) && (err != nil || len(export.Files) > 0)) {
 		return export, err
 	}
 	store, err := openStore(ctx, location, timeout)
@@ -39,7 +39,7 @@ func OpenPartial(ctx context.Context, location string, timeout time.Duration) (*
 		}
 		export.Format = Format(path.Ext(name)[1:])
 		file, err := export.describeFile(ctx, name)
-		if err != nil && !errors.Is(err, ErrDamaged) && !errors.Is(err, fs.ErrNotExist) {
+		if err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
 		}
 		if err == nil && file.RecordCount > 0 {
@@ -75,7 +75,7 @@ func (e *Export) describeFile(ctx context.Context, name string) (File, error) {
 	case isIOError(err):
 		return File{}, err
 	case !errors.Is(err, io.EOF):
-		return File{}, newDamageError(name, "%v", err)
+		return File{}, newCorruptionError(name, "%v", err)
 	}
 	file.Interval.End = cursor.previous.Position().Successor()
 	file.RecordCount, file.Checksum = cursor.recordCount, formatChecksum(checksum)

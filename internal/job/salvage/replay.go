@@ -32,7 +32,7 @@ type replayer struct {
 }
 
 // replayLogs applies the logs of the stored replicas and, if the node's state is damaged, the others.
-func (r *replayer) replayLogs(ctx context.Context, isDamaged bool) error {
+func (r *replayer) replayLogs(ctx context.Context, isCorrupt bool) error {
 	stored, err := r.engine.LoadMetadata()
 	if err != nil {
 		return err
@@ -52,10 +52,10 @@ func (r *replayer) replayLogs(ctx context.Context, isDamaged bool) error {
 			return err
 		}
 	}
-	if len(stored) == 0 && isDamaged {
+	if len(stored) == 0 && isCorrupt {
 		r.owned.Add(position.All())
 	}
-	for len(r.logs) > 0 && isDamaged {
+	for len(r.logs) > 0 && isCorrupt {
 		if err := r.replayWithoutState(ctx, r.logs[0].ID.PartitionID); err != nil {
 			return err
 		}

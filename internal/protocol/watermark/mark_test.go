@@ -36,9 +36,9 @@ func TestTokenIsStableAndDetectsEveryChangedCharacter(t *testing.T) {
 	assert.Equal(t, Mark{position.All(), 2, 3}, mark)
 	assert.Equal(t, "id", clusterID)
 	for index := range token {
-		damaged := []byte(token)
-		damaged[index] ^= 1
-		_, _, err := ParseToken(string(damaged))
+		corrupt := []byte(token)
+		corrupt[index] ^= 1
+		_, _, err := ParseToken(string(corrupt))
 		assert.Error(t, err, "character %d", index)
 	}
 }

@@ -190,16 +190,16 @@ func (m *model) sendSnapshot(w *world, p, partition, q int) bool {
 
 // rebuild replaces the damaged replica of p, whose log has been reclaimed, with the state of q.
 func (m *model) rebuild(w *world, p, partition, q int) bool {
-	damaged, source := &w.processes[p].replicas[partition], &w.processes[q].replicas[partition]
-	log, applied := source.log.getPrefix(source.commit), damaged.log.getPrefix(damaged.commit)
+	corrupt, source := &w.processes[p].replicas[partition], &w.processes[q].replicas[partition]
+	log, applied := source.log.getPrefix(source.commit), corrupt.log.getPrefix(corrupt.commit)
 	hasSameEpoch := log.countEntries(kindMoveStep) == applied.countEntries(kindMoveStep) && log.countEntries(kindSplit) == applied.countEntries(kindSplit)
 	if !source.exists || !hasSameEpoch || !connect(w, p, q) {
 		return false
 	}
-	damaged.stepDown()
-	damaged.log, damaged.commit = log, log.length
+	corrupt.stepDown()
+	corrupt.log, corrupt.commit = log, log.length
 	if m.defect != rebuildKeepsFence {
-		damaged.fence = m.internFence(New(getNodeID(p), m.getDescriptor(damaged, partition), 0))
+		corrupt.fence = m.internFence(New(getNodeID(p), m.getDescriptor(corrupt, partition), 0))
 	}
 	return true
 }

@@ -155,7 +155,7 @@ func (m *lifecycleManager) closeReplica(r *replica) {
 
 // takeOutOfService stops r. Its peers then find it missing, and send a snapshot.
 func (m *lifecycleManager) takeOutOfService(r *replica, next replicaState, reason string) {
-	m.loop.metrics.damagedReplicas.Inc()
+	m.loop.metrics.corruptReplicas.Inc()
 	m.loop.alarms.set(r.group.PartitionID(), causeCorruption, fmt.Sprintf("the replica of partition %d left service and is rebuilt from its peers: %s", r.group.PartitionID(), reason))
 	r.group.AnnounceMissing()
 	r.apply.needsCommit = true

@@ -27,7 +27,7 @@ func TestOnlyPermanentReadErrorsTakeAReplicaOutOfService(t *testing.T) {
 				node.readError.Store(nil)
 				c.requireKeys(c.putKeys("key", 3), leaderID)
 				require.NotEmpty(t, c.getValue(leaderID, "{run}050"))
-				require.Equal(t, expectedCount, testutil.ToFloat64(node.metrics.damagedReplicas))
+				require.Equal(t, expectedCount, testutil.ToFloat64(node.metrics.corruptReplicas))
 				require.Equal(t, expectedCount, testutil.ToFloat64(node.metrics.snapshotsInstalled))
 			})
 		})

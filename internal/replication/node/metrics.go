@@ -15,7 +15,7 @@ type metrics struct {
 
 	mutations, elections, splits, loadSplits, checks, hedges                prometheus.Counter
 	unresponsivePeers, preloads, bulkWrites                                 prometheus.Counter
-	promotedReplicas, removedReplicas, rolledBackMoves, damagedReplicas     prometheus.Counter
+	promotedReplicas, removedReplicas, rolledBackMoves, corruptReplicas     prometheus.Counter
 	snapshotsSent, snapshotsInstalled, regressedFollowers, throttledSeconds prometheus.Counter
 
 	// These count rare interleavings, which the simulation requires to occur.
@@ -52,7 +52,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		promotedReplicas:   newCounter("replica_promotions", "Proposals to make a move's added replica a voter."),
 		removedReplicas:    newCounter("replicas_removed", "Replicas deleted from this node."),
 		rolledBackMoves:    newCounter("move_rollbacks", "Proposals to roll a move back."),
-		damagedReplicas:    newCounter("replicas_damaged", "Replicas that left service after a storage error or a comparison."),
+		corruptReplicas:    newCounter("replicas_damaged", "Replicas that left service after a storage error or a comparison."),
 		snapshotsSent:      newCounter("snapshots_sent", "Snapshots that this node has sent."),
 		snapshotsInstalled: newCounter("snapshots_installed", "Snapshots that this node has installed."),
 		regressedFollowers: newCounter("followers_regressed", "Followers found to have lost acknowledged entries."),

@@ -188,17 +188,17 @@ func (c *testCluster) checkPartition() *pb.CheckResponse {
 }
 
 func TestCheckRebuildsTheMinorityReplicaAndKeepsItsData(t *testing.T) {
-	for damagedID := uint64(1); damagedID <= 2; damagedID++ { // Node 1 leads.
-		t.Run(fmt.Sprint("node=", damagedID), func(t *testing.T) {
+	for corruptID := uint64(1); corruptID <= 2; corruptID++ { // Node 1 leads.
+		t.Run(fmt.Sprint("node=", corruptID), func(t *testing.T) {
 			runCluster(t, 3, func(t *testing.T, c *testCluster) {
 				keys := c.putKeys("key", 10)
 				require.False(t, c.checkPartition().HasDifference)
-				c.loseKey(damagedID, keys[3])
-				require.Equal(t, []uint64{damagedID}, c.checkPartition().MinorityNodeIds)
-				require.Len(t, c.nodes[damagedID].ListAlarms(), 1)
-				c.requireKeys(keys, damagedID)
+				c.loseKey(corruptID, keys[3])
+				require.Equal(t, []uint64{corruptID}, c.checkPartition().MinorityNodeIds)
+				require.Len(t, c.nodes[corruptID].ListAlarms(), 1)
+				c.requireKeys(keys, corruptID)
 				require.False(t, c.checkPartition().HasDifference)
-				names, err := c.nodes[damagedID].disk.List("store/set-aside")
+				names, err := c.nodes[corruptID].disk.List("store/set-aside")
 				require.NoError(t, err)
 				require.Len(t, names, 1)
 				for nodeID, node := range c.nodes {

@@ -174,8 +174,8 @@ func (n *Node) ObserveDescriptors(descriptors []*pb.Descriptor) {
 	})
 }
 
-// ReportDamage takes the replicas that overlap span out of service, so that they are rebuilt.
-func (n *Node) ReportDamage(span storage.Span, cause error) {
+// ReportCorruption takes the replicas that overlap span out of service, so that they are rebuilt.
+func (n *Node) ReportCorruption(span storage.Span, cause error) {
 	n.executor.post(func() {
 		for r := range n.loop.replicas.running {
 			if spansOverlap(r.group.Span(), span) {

@@ -111,7 +111,7 @@ func TestReplicaRebuiltFromALaggingPeerIsFenced(t *testing.T) {
 				time.Sleep(10 * time.Second)
 			}
 		}))
-		c.nodes[corruptID].ReportDamage(statemachine.GetSpan(split.Left.Partition), errors.New("checksum mismatch"))
+		c.nodes[corruptID].ReportCorruption(statemachine.GetSpan(split.Left.Partition), errors.New("checksum mismatch"))
 		c.network.ResetConnections(formatHost(laggingID))
 		c.network.Heal()
 		time.Sleep(3 * time.Second)

@@ -47,13 +47,13 @@ func getSegmentBytes(t *testing.T, disk *vfs.MemFS, sequence uint64) []byte {
 	return data
 }
 
-func damageEntry(t *testing.T, disk *vfs.MemFS, group *Group, index uint64) {
+func corruptEntry(t *testing.T, disk *vfs.MemFS, group *Group, index uint64) {
 	address := group.locations[index-group.baseIndex-1].address
 	s := group.log.findSegment(address)
 	getSegmentBytes(t, disk, s.sequence)[address-s.startAddress+9] ^= 1
 }
 
-func TestEveryDamagedByteBeforeTheLastBatchIsReported(t *testing.T) {
+func TestEveryCorruptByteBeforeTheLastBatchIsReported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := vfs.NewCrashableMem()
 		log := requireOpen(t, disk)
@@ -76,7 +76,7 @@ func TestTornLastBatchIsDiscarded(t *testing.T) {
 			log := requireOpen(t, disk)
 			appendAndSync(t, log.OpenGroup(testGroupID), count)
 			clone := disk.CrashClone(vfs.CrashCloneCfg{})
-			damageEntry(t, clone, log.OpenGroup(testGroupID), uint64(count))
+			corruptEntry(t, clone, log.OpenGroup(testGroupID), uint64(count))
 			require.NoError(t, log.Close())
 
 			log = requireOpen(t, clone)
@@ -109,14 +109,14 @@ func TestMissingSegmentIsReported(t *testing.T) {
 	})
 }
 
-func TestDamageAfterRecoveryFailsTheRead(t *testing.T) {
+func TestCorruptionAfterRecoveryFailsTheRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk := vfs.NewMem()
 		log := requireOpen(t, disk)
 		defer log.Close()
 		group := log.OpenGroup(testGroupID)
 		appendAndSync(t, group, 20)
-		damageEntry(t, disk, group, 2)
+		corruptEntry(t, disk, group, 2)
 		_, err := group.Entries(1, 21, math.MaxUint64)
 		require.ErrorIs(t, err, ErrCorrupt)
 	})

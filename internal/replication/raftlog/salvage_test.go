@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-func TestSalvageSkipsADamagedBatchAndReplacedEntries(t *testing.T) {
+func TestSalvageSkipsACorruptBatchAndReplacedEntries(t *testing.T) {
 	fs := vfs.NewMem()
 	log, err := Open(Options{FS: fs, Directory: "log"})
 	require.NoError(t, err)

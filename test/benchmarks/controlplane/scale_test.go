@@ -174,17 +174,17 @@ func (c *cluster) measurePropagation() {
 	var durations []float64
 	for index := range sampleCount {
 		partition := partitions[index*len(partitions)/sampleCount]
-		surveys, errs := rpc.CallEach(c.Endpoints(), func(address string) (*pb.StatusReport, error) {
+		statusCalls, errs := rpc.CallEach(c.Endpoints(), func(address string) (*pb.StatusReport, error) {
 			return wire.MethodGetStatus.Call(ctx, pool, wire.Target{Address: address}, &pb.Empty{})
 		})
 		require.NoError(c.b, cmp.Or(errs...))
-		start, done := time.Now(), make(chan error, len(surveys))
-		for _, statusCollection := range surveys {
+		start, done := time.Now(), make(chan error, len(statusCalls))
+		for _, statusCollection := range statusCalls {
 			go func() { done <- waitForSplit(ctx, pool, statusCollection, partition) }()
 		}
 		_, err := c.Admin.SplitPartition(ctx, partition.ID)
 		require.NoError(c.b, err)
-		for range surveys {
+		for range statusCalls {
 			require.NoError(c.b, <-done)
 		}
 		durations = append(durations, time.Since(start).Seconds()*1000)
