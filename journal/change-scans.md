@@ -25,7 +25,28 @@ block. It does bring whole blocks into the page cache, since a key section for e
 
 A complete page is a valid answer to every request. That one rule covers untrusted watermarks, nodes of the first release, which ignore the request, and
 intervals where most records have changed. The first release marks a recovery only by adding 2⁴⁰ to the counter, so half that distance is not trusted either.
-Nothing shows a restore of every disk once the counter has passed the watermark again.
+
+## A restore of every disk
+
+A restored partition uses its versions and its Raft terms again, and looks restarted.
+
+| Option | Outcome |
+| --- | --- |
+| A digest of the unchanged records in each page | Not built. Versions are reused, so it must cover values, which the node would have to read, and an increment would download its chain |
+| A random ID of each process or leadership | Not built. Every restart would void every chain |
+| **A list of branches in each replica** | Chosen. The first write of a term opens a branch, whose ID hashes that request's random client ID, its sequence and the entry's time. The next term closes it at the version counter |
+
+A restore ends every leader, so it cuts a branch short or removes it. A watermark has a head, a branch and a version, and is trusted only if the replica's branch reaches that version.
+Replicas derive the list from entries that they apply anyway, store it only when it changes, and pass it on in snapshots and splits. No entry's effect and no replica
+checksum depends on it. A replica that comes from the first release starts its own list at its last write, so until the next term it may distrust its peers' watermarks.
+
+The lower bound of a watermark was not enough, because a holder can have later writes, in four ways:
+
+- A page can reflect writes that followed its barrier. So the head is taken after the read.
+- Joined pages keep the lowest version. They also keep the highest head, and join only within one branch.
+- A base's catch-up has later puts. A chain no longer applies it, since the increment repeats those that survive.
+- A killed copy has applied pages after its checkpoint. It resumes with unbounded heads, which only an open branch contains. Saving a checkpoint before
+  each page would avoid the full read after a change of leader, at a sync for each page.
 
 ## The catch-up
 
@@ -81,5 +102,5 @@ That machine could not show a write p99 of 10 ms even without the copy.
   that value as leader, and acknowledged another put. Refusing only its promotion would leave a diverged learner, which an upgrade would
   make promotable. So the sender of a snapshot refuses that node, and the move is rolled back.
 - `export --base` exited 0 on a chain that lacked a data file. It now compares one listing for each link; checksums would read the whole chain.
-- Open: after a restore of every disk that lost 40 puts, and 200 new puts, an increment had the 40 lost keys and lacked 40 new ones, and
-  `verify` passed. The new history reuses the versions, so a watermark would need an identity of the history.
+- After a restore of every disk that lost 40 puts, and 200 new puts, an increment had the 40 lost keys and lacked 40 new ones, and
+  `verify` passed. The new history reuses the versions, so a watermark now has a [head](#a-restore-of-every-disk).

@@ -81,7 +81,7 @@ func Copy(ctx context.Context, source, destination *kvclient.Client, options Cop
 		}
 	}
 	if options.Follow {
-		c.follower = &follower{source: source, writer: newBatchWriter(destination, nil), options: options, since: state.Follow.Since}
+		c.follower = &follower{source: source, writer: newBatchWriter(destination, nil), options: options, since: state.Follow.Since, hasEarlierPass: checkpoint.isResumed}
 	}
 	if options.Delete {
 		c.reconciler.deletions, err = planDeletions(ctx, source, destination, state.Deletions, options)

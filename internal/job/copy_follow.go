@@ -42,6 +42,9 @@ type follower struct {
 	since watermark.Marks
 	// roundTime is the start of the last whole round. The destination has every write that was acknowledged before it.
 	roundTime time.Time
+	// firstPass holds the marks of the pages that are copied while hasEarlierPass is false.
+	firstPass      watermark.Collector
+	hasEarlierPass bool
 }
 
 // newFollowState starts from the watermarks that the source had before the first pass.
@@ -60,6 +63,28 @@ func newFollowState(ctx context.Context, destination *kvclient.Client, initial [
 		marks.Add(w.Interval, w)
 	}
 	return &followState{Since: marks.ListMarks()}, nil
+}
+
+// addPassPage records a page of the current pass. f may be nil.
+func (f *follower) addPassPage(page *kvclient.Page) {
+	if f == nil || f.hasEarlierPass {
+		return
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.firstPass.Add(page.Interval, page.Watermark)
+}
+
+// finishPass makes the heads of f.since follow every write that the destination has. Only the first
+// pass knows them all: an earlier run may have copied writes after its last checkpoint. f may be nil.
+func (f *follower) finishPass() {
+	if f == nil {
+		return
+	}
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.since = f.since.ExtendHeads().Replace(f.firstPass.ListMarks())
+	f.firstPass, f.hasEarlierPass = watermark.Collector{}, true
 }
 
 func (f *follower) getProgress() (since watermark.Marks, roundTime time.Time) {

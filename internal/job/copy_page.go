@@ -35,7 +35,7 @@ func (c *copier) copyIntervals(ctx context.Context, intervals []position.Interva
 	meter := startMeter(c.progress, "copy", c.segment, c.scan.Checkpoint.Unread...)
 	defer meter.Stop()
 	pipeline, ctx := newRunPipeline(ctx, c.runCount)
-	return pipeline.run(func() error {
+	err := pipeline.run(func() error {
 		return c.source.ScanParallel(ctx, c.scan, func(_ context.Context, sourcePage *kvclient.Page) error {
 			run, err := pipeline.takeRun(ctx)
 			if err == nil {
@@ -44,6 +44,7 @@ func (c *copier) copyIntervals(ctx context.Context, intervals []position.Interva
 			if err != nil {
 				return err
 			}
+			c.follower.addPassPage(sourcePage)
 			interval := sourcePage.Interval
 			pipeline.startWrite(run, func() error {
 				if err := c.reconciler.writeRun(ctx, run, interval); err != nil {
@@ -56,6 +57,10 @@ func (c *copier) copyIntervals(ctx context.Context, intervals []position.Interva
 			return nil
 		})
 	})
+	if err == nil {
+		c.follower.finishPass()
+	}
+	return err
 }
 
 func fillRun(run *kvclient.Run, sourcePage *kvclient.Page) error {

@@ -31,7 +31,7 @@ func (o *ChangeOptions) newRequest(unread position.Interval) (request *pb.Change
 	}
 	mark := o.Since.Find(unread.Start)
 	return &pb.ChangeRequest{
-		ClusterId: o.ClusterID, RecoveryEpoch: mark.RecoveryEpoch, SinceVersion: mark.Version,
+		ClusterId: o.ClusterID, RecoveryEpoch: mark.RecoveryEpoch, SinceVersion: mark.Version, HeadBranchId: mark.Head.BranchID, HeadVersion: mark.Head.Version,
 		FallbackProof: uint32(o.Fallback), AcceptsUnchanged: o.AcceptsUnchanged,
 	}, position.Min(unread.End, mark.Interval.End)
 }

@@ -59,7 +59,7 @@ func decodeWatermark(sent *pb.Watermark, attempt pendingAttempt) watermark.Water
 	interval, _ := pb.DecodeInterval(sent.Start, sent.End) // Malformed bounds contain nothing.
 	return watermark.Watermark{
 		Interval: interval, RecoveryEpoch: sent.RecoveryEpoch, MinVersion: sent.NextVersion, NextVersion: sent.NextVersion, SendTime: attempt.startTime,
-		IsReadOnly: sent.IsReadOnly,
+		IsReadOnly: sent.IsReadOnly, Head: watermark.Head{BranchID: sent.HeadBranchId, Version: sent.HeadVersion},
 	}
 }
 

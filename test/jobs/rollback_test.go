@@ -1,11 +1,9 @@
 package jobs
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -163,22 +161,11 @@ func TestJobsThatSpanARecoveryRepeatTheIntervalOrFail(t *testing.T) {
 func TestJobsThatSpanARestoreOfEveryDiskFail(t *testing.T) {
 	t.Parallel()
 	cluster := startClusterWithLargeRecords(t, 3)
-	changeDisks := func(change func(directory, snapshot string) error) {
-		for _, node := range cluster.Nodes() {
-			require.NoError(t, node.Kill())
-		}
-		for _, node := range cluster.Nodes() {
-			require.NoError(t, change(node.DataDirectory, node.DataDirectory+".snapshot"))
-			require.NoError(t, node.Start(t.Context()))
-		}
-	}
-	changeDisks(func(directory, snapshot string) error { return os.CopyFS(snapshot, os.DirFS(directory)) })
+	cluster.snapshotDisks(t)
 	// The writes of one job must not raise the restored counter past what another has seen.
 	cluster.putRecords(t, makeSmallRecords(5000, ""))
 	jobs := suspendJobs(t, cluster)
-	changeDisks(func(directory, snapshot string) error {
-		return errors.Join(os.RemoveAll(directory), os.Rename(snapshot, directory))
-	})
+	cluster.restoreDisks(t)
 	jobs.resume(t)
 
 	for _, command := range slices.Concat(jobs.writers, jobs.others) {

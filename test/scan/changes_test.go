@@ -131,6 +131,7 @@ func TestChangeScansThroughGateways(t *testing.T) {
 			for name, change := range map[string]func(*watermark.Mark, *string){
 				"another cluster":        func(_ *watermark.Mark, clusterID *string) { *clusterID += "0" },
 				"another recovery epoch": func(mark *watermark.Mark, _ *string) { mark.RecoveryEpoch++ },
+				"another history":        func(mark *watermark.Mark, _ *string) { mark.Head.BranchID++ },
 				"above the counter":      func(mark *watermark.Mark, _ *string) { mark.Version++ },
 			} {
 				for i, token := range f.watermarks {

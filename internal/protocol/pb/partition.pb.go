@@ -963,8 +963,11 @@ type Watermark struct {
 	End           []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	RecoveryEpoch uint64                 `protobuf:"varint,3,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
 	// The version counter. The reply reflects every write with a lower version.
-	NextVersion   uint64 `protobuf:"varint,4,opt,name=next_version,json=nextVersion,proto3" json:"next_version,omitempty"`
-	IsReadOnly    bool   `protobuf:"varint,5,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	NextVersion uint64 `protobuf:"varint,4,opt,name=next_version,json=nextVersion,proto3" json:"next_version,omitempty"`
+	IsReadOnly  bool   `protobuf:"varint,5,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	// A watermark.Head, taken after the read. Only for a page or a watermark_position.
+	HeadBranchId  uint64 `protobuf:"fixed64,6,opt,name=head_branch_id,json=headBranchId,proto3" json:"head_branch_id,omitempty"`
+	HeadVersion   uint64 `protobuf:"varint,7,opt,name=head_version,json=headVersion,proto3" json:"head_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1032,6 +1035,20 @@ func (x *Watermark) GetIsReadOnly() bool {
 		return x.IsReadOnly
 	}
 	return false
+}
+
+func (x *Watermark) GetHeadBranchId() uint64 {
+	if x != nil {
+		return x.HeadBranchId
+	}
+	return 0
+}
+
+func (x *Watermark) GetHeadVersion() uint64 {
+	if x != nil {
+		return x.HeadVersion
+	}
+	return 0
 }
 
 type WriteResponse struct {
@@ -1426,8 +1443,11 @@ type ChangeRequest struct {
 	// A page.Proof.
 	FallbackProof    uint32 `protobuf:"varint,4,opt,name=fallback_proof,json=fallbackProof,proto3" json:"fallback_proof,omitempty"`
 	AcceptsUnchanged bool   `protobuf:"varint,5,opt,name=accepts_unchanged,json=acceptsUnchanged,proto3" json:"accepts_unchanged,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A watermark.Head.
+	HeadBranchId  uint64 `protobuf:"fixed64,6,opt,name=head_branch_id,json=headBranchId,proto3" json:"head_branch_id,omitempty"`
+	HeadVersion   uint64 `protobuf:"varint,7,opt,name=head_version,json=headVersion,proto3" json:"head_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeRequest) Reset() {
@@ -1493,6 +1513,20 @@ func (x *ChangeRequest) GetAcceptsUnchanged() bool {
 		return x.AcceptsUnchanged
 	}
 	return false
+}
+
+func (x *ChangeRequest) GetHeadBranchId() uint64 {
+	if x != nil {
+		return x.HeadBranchId
+	}
+	return 0
+}
+
+func (x *ChangeRequest) GetHeadVersion() uint64 {
+	if x != nil {
+		return x.HeadVersion
+	}
+	return 0
 }
 
 // ChangeClaim is a page.Deletions.
@@ -2624,14 +2658,16 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
 	"\x06blocks\x18\x03 \x01(\fR\x06blocks\x12!\n" +
 	"\frecord_count\x18\x04 \x01(\rR\vrecordCount\x12\x1b\n" +
-	"\tif_absent\x18\x05 \x01(\bR\bifAbsent\"\x9f\x01\n" +
+	"\tif_absent\x18\x05 \x01(\bR\bifAbsent\"\xe8\x01\n" +
 	"\tWatermark\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12%\n" +
 	"\x0erecovery_epoch\x18\x03 \x01(\x04R\rrecoveryEpoch\x12!\n" +
 	"\fnext_version\x18\x04 \x01(\x04R\vnextVersion\x12 \n" +
 	"\fis_read_only\x18\x05 \x01(\bR\n" +
-	"isReadOnly\"\x96\x01\n" +
+	"isReadOnly\x12$\n" +
+	"\x0ehead_branch_id\x18\x06 \x01(\x06R\fheadBranchId\x12!\n" +
+	"\fhead_version\x18\a \x01(\x04R\vheadVersion\"\x96\x01\n" +
 	"\rWriteResponse\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12'\n" +
 	"\x0ffailed_ordinals\x18\x02 \x03(\rR\x0efailedOrdinals\x129\n" +
@@ -2661,14 +2697,16 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x16lists_cached_intervals\x18\r \x01(\bR\x14listsCachedIntervals\x122\n" +
 	"\x15accepts_symbol_blocks\x18\x0e \x01(\bR\x13acceptsSymbolBlocks\x12C\n" +
 	"\rknown_symbols\x18\x0f \x03(\v2\x1e.telwick.internal.KnownSymbolsR\fknownSymbols\x129\n" +
-	"\achanges\x18\x14 \x01(\v2\x1f.telwick.internal.ChangeRequestR\achanges\"\xce\x01\n" +
+	"\achanges\x18\x14 \x01(\v2\x1f.telwick.internal.ChangeRequestR\achanges\"\x97\x02\n" +
 	"\rChangeRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12%\n" +
 	"\x0erecovery_epoch\x18\x02 \x01(\x04R\rrecoveryEpoch\x12#\n" +
 	"\rsince_version\x18\x03 \x01(\x04R\fsinceVersion\x12%\n" +
 	"\x0efallback_proof\x18\x04 \x01(\rR\rfallbackProof\x12+\n" +
-	"\x11accepts_unchanged\x18\x05 \x01(\bR\x10acceptsUnchanged\"S\n" +
+	"\x11accepts_unchanged\x18\x05 \x01(\bR\x10acceptsUnchanged\x12$\n" +
+	"\x0ehead_branch_id\x18\x06 \x01(\x06R\fheadBranchId\x12!\n" +
+	"\fhead_version\x18\a \x01(\x04R\vheadVersion\"S\n" +
 	"\vChangeClaim\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\rR\x05proof\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\fR\x04keys\x12\x1a\n" +

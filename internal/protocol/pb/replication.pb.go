@@ -445,10 +445,12 @@ func (x *RequestChunk) GetRecords() []*RequestRecord {
 
 // ReplicaState is the replicated state of a partition, without its records.
 type ReplicaState struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Partition     *Descriptor            `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	Applied       *AppliedState          `protobuf:"bytes,2,opt,name=applied,proto3" json:"applied,omitempty"`
-	Requests      []*RequestRecord       `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Partition *Descriptor            `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	Applied   *AppliedState          `protobuf:"bytes,2,opt,name=applied,proto3" json:"applied,omitempty"`
+	Requests  []*RequestRecord       `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`
+	// Nodes of the first release neither send nor keep it.
+	History       *History `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +506,121 @@ func (x *ReplicaState) GetRequests() []*RequestRecord {
 	return nil
 }
 
+func (x *ReplicaState) GetHistory() *History {
+	if x != nil {
+		return x.History
+	}
+	return nil
+}
+
+// History is a statemachine.History.
+type History struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Branches      []*Branch              `protobuf:"bytes,1,rep,name=branches,proto3" json:"branches,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_internal_protocol_pb_replication_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_replication_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_replication_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *History) GetBranches() []*Branch {
+	if x != nil {
+		return x.Branches
+	}
+	return nil
+}
+
+// Branch is a sequence of writes of one Raft term.
+type Branch struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The version counter after its writes, or the largest value while the branch is open.
+	EndVersion uint64 `protobuf:"varint,2,opt,name=end_version,json=endVersion,proto3" json:"end_version,omitempty"`
+	// The term of an open branch.
+	Term          uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Branch) Reset() {
+	*x = Branch{}
+	mi := &file_internal_protocol_pb_replication_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Branch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Branch) ProtoMessage() {}
+
+func (x *Branch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_replication_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Branch.ProtoReflect.Descriptor instead.
+func (*Branch) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_replication_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Branch) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Branch) GetEndVersion() uint64 {
+	if x != nil {
+		return x.EndVersion
+	}
+	return 0
+}
+
+func (x *Branch) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 // ReplicaControl is a message between replicas that Raft does not see.
 type ReplicaControl struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -524,7 +641,7 @@ type ReplicaControl struct {
 
 func (x *ReplicaControl) Reset() {
 	*x = ReplicaControl{}
-	mi := &file_internal_protocol_pb_replication_proto_msgTypes[6]
+	mi := &file_internal_protocol_pb_replication_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +653,7 @@ func (x *ReplicaControl) String() string {
 func (*ReplicaControl) ProtoMessage() {}
 
 func (x *ReplicaControl) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_replication_proto_msgTypes[6]
+	mi := &file_internal_protocol_pb_replication_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +666,7 @@ func (x *ReplicaControl) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaControl.ProtoReflect.Descriptor instead.
 func (*ReplicaControl) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_replication_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_pb_replication_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReplicaControl) GetKind() isReplicaControl_Kind {
@@ -700,7 +817,7 @@ type ProbeAnswer struct {
 
 func (x *ProbeAnswer) Reset() {
 	*x = ProbeAnswer{}
-	mi := &file_internal_protocol_pb_replication_proto_msgTypes[7]
+	mi := &file_internal_protocol_pb_replication_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +829,7 @@ func (x *ProbeAnswer) String() string {
 func (*ProbeAnswer) ProtoMessage() {}
 
 func (x *ProbeAnswer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_replication_proto_msgTypes[7]
+	mi := &file_internal_protocol_pb_replication_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +842,7 @@ func (x *ProbeAnswer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeAnswer.ProtoReflect.Descriptor instead.
 func (*ProbeAnswer) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_replication_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_pb_replication_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ProbeAnswer) GetNonce() uint64 {
@@ -795,7 +912,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_protocol_pb_replication_proto_msgTypes[8]
+	mi := &file_internal_protocol_pb_replication_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -807,7 +924,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_replication_proto_msgTypes[8]
+	mi := &file_internal_protocol_pb_replication_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -820,7 +937,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_replication_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_pb_replication_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SnapshotHeader) GetState() *ReplicaState {
@@ -842,7 +959,7 @@ type SnapshotTrailer struct {
 
 func (x *SnapshotTrailer) Reset() {
 	*x = SnapshotTrailer{}
-	mi := &file_internal_protocol_pb_replication_proto_msgTypes[9]
+	mi := &file_internal_protocol_pb_replication_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +971,7 @@ func (x *SnapshotTrailer) String() string {
 func (*SnapshotTrailer) ProtoMessage() {}
 
 func (x *SnapshotTrailer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_replication_proto_msgTypes[9]
+	mi := &file_internal_protocol_pb_replication_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +984,7 @@ func (x *SnapshotTrailer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotTrailer.ProtoReflect.Descriptor instead.
 func (*SnapshotTrailer) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_replication_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_pb_replication_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotTrailer) GetLearnerBarrierIndex() uint64 {
@@ -890,7 +1007,7 @@ type SnapshotReply struct {
 
 func (x *SnapshotReply) Reset() {
 	*x = SnapshotReply{}
-	mi := &file_internal_protocol_pb_replication_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_replication_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +1019,7 @@ func (x *SnapshotReply) String() string {
 func (*SnapshotReply) ProtoMessage() {}
 
 func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_replication_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_replication_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +1032,7 @@ func (x *SnapshotReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotReply.ProtoReflect.Descriptor instead.
 func (*SnapshotReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_replication_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_pb_replication_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotReply) GetError() *Error {
@@ -948,7 +1065,7 @@ type ChecksumRequest struct {
 
 func (x *ChecksumRequest) Reset() {
 	*x = ChecksumRequest{}
-	mi := &file_internal_protocol_pb_replication_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_replication_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -960,7 +1077,7 @@ func (x *ChecksumRequest) String() string {
 func (*ChecksumRequest) ProtoMessage() {}
 
 func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_replication_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_replication_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -973,7 +1090,7 @@ func (x *ChecksumRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChecksumRequest.ProtoReflect.Descriptor instead.
 func (*ChecksumRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_replication_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_pb_replication_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ChecksumRequest) GetCheckId() uint64 {
@@ -995,7 +1112,7 @@ type QuarantineRequest struct {
 
 func (x *QuarantineRequest) Reset() {
 	*x = QuarantineRequest{}
-	mi := &file_internal_protocol_pb_replication_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_replication_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1007,7 +1124,7 @@ func (x *QuarantineRequest) String() string {
 func (*QuarantineRequest) ProtoMessage() {}
 
 func (x *QuarantineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_replication_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_replication_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1020,7 +1137,7 @@ func (x *QuarantineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuarantineRequest.ProtoReflect.Descriptor instead.
 func (*QuarantineRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_replication_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_pb_replication_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *QuarantineRequest) GetPartitionId() uint64 {
@@ -1077,11 +1194,19 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\x12'\n" +
 	"\x0ffailed_ordinals\x18\x05 \x03(\rR\x0efailedOrdinals\"I\n" +
 	"\fRequestChunk\x129\n" +
-	"\arecords\x18\x01 \x03(\v2\x1f.telwick.internal.RequestRecordR\arecords\"\xc1\x01\n" +
+	"\arecords\x18\x01 \x03(\v2\x1f.telwick.internal.RequestRecordR\arecords\"\xf6\x01\n" +
 	"\fReplicaState\x12:\n" +
 	"\tpartition\x18\x01 \x01(\v2\x1c.telwick.internal.DescriptorR\tpartition\x128\n" +
 	"\aapplied\x18\x02 \x01(\v2\x1e.telwick.internal.AppliedStateR\aapplied\x12;\n" +
-	"\brequests\x18\x03 \x03(\v2\x1f.telwick.internal.RequestRecordR\brequests\"\xf7\x03\n" +
+	"\brequests\x18\x03 \x03(\v2\x1f.telwick.internal.RequestRecordR\brequests\x123\n" +
+	"\ahistory\x18\x04 \x01(\v2\x19.telwick.internal.HistoryR\ahistory\"?\n" +
+	"\aHistory\x124\n" +
+	"\bbranches\x18\x01 \x03(\v2\x18.telwick.internal.BranchR\bbranches\"M\n" +
+	"\x06Branch\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
+	"\vend_version\x18\x02 \x01(\x04R\n" +
+	"endVersion\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xf7\x03\n" +
 	"\x0eReplicaControl\x12!\n" +
 	"\vprobe_nonce\x18\x01 \x01(\x06H\x00R\n" +
 	"probeNonce\x12B\n" +
@@ -1139,7 +1264,7 @@ func file_internal_protocol_pb_replication_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_replication_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_pb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_protocol_pb_replication_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_protocol_pb_replication_proto_goTypes = []any{
 	(NodeHealth)(0),           // 0: telwick.internal.NodeHealth
 	(*Command)(nil),           // 1: telwick.internal.Command
@@ -1148,48 +1273,52 @@ var file_internal_protocol_pb_replication_proto_goTypes = []any{
 	(*RequestRecord)(nil),     // 4: telwick.internal.RequestRecord
 	(*RequestChunk)(nil),      // 5: telwick.internal.RequestChunk
 	(*ReplicaState)(nil),      // 6: telwick.internal.ReplicaState
-	(*ReplicaControl)(nil),    // 7: telwick.internal.ReplicaControl
-	(*ProbeAnswer)(nil),       // 8: telwick.internal.ProbeAnswer
-	(*SnapshotHeader)(nil),    // 9: telwick.internal.SnapshotHeader
-	(*SnapshotTrailer)(nil),   // 10: telwick.internal.SnapshotTrailer
-	(*SnapshotReply)(nil),     // 11: telwick.internal.SnapshotReply
-	(*ChecksumRequest)(nil),   // 12: telwick.internal.ChecksumRequest
-	(*QuarantineRequest)(nil), // 13: telwick.internal.QuarantineRequest
-	(*WriteRequest)(nil),      // 14: telwick.internal.WriteRequest
-	(*ReadOnlyRequest)(nil),   // 15: telwick.internal.ReadOnlyRequest
-	(*Descriptor)(nil),        // 16: telwick.internal.Descriptor
-	(*Empty)(nil),             // 17: telwick.internal.Empty
-	(*Route)(nil),             // 18: telwick.internal.Route
-	(*StampRequest)(nil),      // 19: telwick.internal.StampRequest
-	(*StampResponse)(nil),     // 20: telwick.internal.StampResponse
-	(*HealthReport)(nil),      // 21: telwick.internal.HealthReport
-	(*Stamp)(nil),             // 22: telwick.internal.Stamp
-	(*Error)(nil),             // 23: telwick.internal.Error
+	(*History)(nil),           // 7: telwick.internal.History
+	(*Branch)(nil),            // 8: telwick.internal.Branch
+	(*ReplicaControl)(nil),    // 9: telwick.internal.ReplicaControl
+	(*ProbeAnswer)(nil),       // 10: telwick.internal.ProbeAnswer
+	(*SnapshotHeader)(nil),    // 11: telwick.internal.SnapshotHeader
+	(*SnapshotTrailer)(nil),   // 12: telwick.internal.SnapshotTrailer
+	(*SnapshotReply)(nil),     // 13: telwick.internal.SnapshotReply
+	(*ChecksumRequest)(nil),   // 14: telwick.internal.ChecksumRequest
+	(*QuarantineRequest)(nil), // 15: telwick.internal.QuarantineRequest
+	(*WriteRequest)(nil),      // 16: telwick.internal.WriteRequest
+	(*ReadOnlyRequest)(nil),   // 17: telwick.internal.ReadOnlyRequest
+	(*Descriptor)(nil),        // 18: telwick.internal.Descriptor
+	(*Empty)(nil),             // 19: telwick.internal.Empty
+	(*Route)(nil),             // 20: telwick.internal.Route
+	(*StampRequest)(nil),      // 21: telwick.internal.StampRequest
+	(*StampResponse)(nil),     // 22: telwick.internal.StampResponse
+	(*HealthReport)(nil),      // 23: telwick.internal.HealthReport
+	(*Stamp)(nil),             // 24: telwick.internal.Stamp
+	(*Error)(nil),             // 25: telwick.internal.Error
 }
 var file_internal_protocol_pb_replication_proto_depIdxs = []int32{
-	14, // 0: telwick.internal.Command.writes:type_name -> telwick.internal.WriteRequest
+	16, // 0: telwick.internal.Command.writes:type_name -> telwick.internal.WriteRequest
 	2,  // 1: telwick.internal.Command.split:type_name -> telwick.internal.Split
-	15, // 2: telwick.internal.Command.read_only:type_name -> telwick.internal.ReadOnlyRequest
+	17, // 2: telwick.internal.Command.read_only:type_name -> telwick.internal.ReadOnlyRequest
 	4,  // 3: telwick.internal.RequestChunk.records:type_name -> telwick.internal.RequestRecord
-	16, // 4: telwick.internal.ReplicaState.partition:type_name -> telwick.internal.Descriptor
+	18, // 4: telwick.internal.ReplicaState.partition:type_name -> telwick.internal.Descriptor
 	3,  // 5: telwick.internal.ReplicaState.applied:type_name -> telwick.internal.AppliedState
 	4,  // 6: telwick.internal.ReplicaState.requests:type_name -> telwick.internal.RequestRecord
-	8,  // 7: telwick.internal.ReplicaControl.probe_answer:type_name -> telwick.internal.ProbeAnswer
-	17, // 8: telwick.internal.ReplicaControl.missing:type_name -> telwick.internal.Empty
-	18, // 9: telwick.internal.ReplicaControl.removal:type_name -> telwick.internal.Route
-	0,  // 10: telwick.internal.ReplicaControl.health:type_name -> telwick.internal.NodeHealth
-	19, // 11: telwick.internal.ReplicaControl.stamp_request:type_name -> telwick.internal.StampRequest
-	20, // 12: telwick.internal.ReplicaControl.stamp_response:type_name -> telwick.internal.StampResponse
-	21, // 13: telwick.internal.ReplicaControl.health_report:type_name -> telwick.internal.HealthReport
-	16, // 14: telwick.internal.ProbeAnswer.partition:type_name -> telwick.internal.Descriptor
-	22, // 15: telwick.internal.ProbeAnswer.stamp:type_name -> telwick.internal.Stamp
-	6,  // 16: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
-	23, // 17: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	7,  // 7: telwick.internal.ReplicaState.history:type_name -> telwick.internal.History
+	8,  // 8: telwick.internal.History.branches:type_name -> telwick.internal.Branch
+	10, // 9: telwick.internal.ReplicaControl.probe_answer:type_name -> telwick.internal.ProbeAnswer
+	19, // 10: telwick.internal.ReplicaControl.missing:type_name -> telwick.internal.Empty
+	20, // 11: telwick.internal.ReplicaControl.removal:type_name -> telwick.internal.Route
+	0,  // 12: telwick.internal.ReplicaControl.health:type_name -> telwick.internal.NodeHealth
+	21, // 13: telwick.internal.ReplicaControl.stamp_request:type_name -> telwick.internal.StampRequest
+	22, // 14: telwick.internal.ReplicaControl.stamp_response:type_name -> telwick.internal.StampResponse
+	23, // 15: telwick.internal.ReplicaControl.health_report:type_name -> telwick.internal.HealthReport
+	18, // 16: telwick.internal.ProbeAnswer.partition:type_name -> telwick.internal.Descriptor
+	24, // 17: telwick.internal.ProbeAnswer.stamp:type_name -> telwick.internal.Stamp
+	6,  // 18: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
+	25, // 19: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
+	20, // [20:20] is the sub-list for method output_type
+	20, // [20:20] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_replication_proto_init() }
@@ -1200,7 +1329,7 @@ func file_internal_protocol_pb_replication_proto_init() {
 	file_internal_protocol_pb_health_proto_init()
 	file_internal_protocol_pb_lineage_proto_init()
 	file_internal_protocol_pb_partition_proto_init()
-	file_internal_protocol_pb_replication_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_protocol_pb_replication_proto_msgTypes[8].OneofWrappers = []any{
 		(*ReplicaControl_ProbeNonce)(nil),
 		(*ReplicaControl_ProbeAnswer)(nil),
 		(*ReplicaControl_Missing)(nil),
@@ -1215,7 +1344,7 @@ func file_internal_protocol_pb_replication_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_replication_proto_rawDesc), len(file_internal_protocol_pb_replication_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

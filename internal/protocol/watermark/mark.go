@@ -3,6 +3,7 @@ package watermark
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"sort"
 
@@ -15,11 +16,30 @@ type Mark struct {
 	Interval      position.Interval `json:"interval"`
 	RecoveryEpoch uint64            `json:"recovery_epoch,omitempty,string"`
 	Version       uint64            `json:"version,string"`
+	// Head follows every write that the holder has. A partition trusts the mark only if its history contains Head.
+	Head Head `json:"head,omitzero"`
+}
+
+// Head is a point in a partition's history; see statemachine.History. A higher Version is always safe.
+type Head struct {
+	BranchID uint64 `json:"branch_id,string"`
+	Version  uint64 `json:"version,string"`
+}
+
+// CanJoin reports whether the versions of m and other are known to be of one history.
+func (m Mark) CanJoin(other Mark) bool {
+	return m.RecoveryEpoch == other.RecoveryEpoch && m.Head.BranchID == other.Head.BranchID
+}
+
+// Join returns one mark from the start of m to the end of next. It requires CanJoin.
+func (m Mark) Join(next Mark) Mark {
+	m.Interval.End, m.Version, m.Head.Version = next.Interval.End, min(m.Version, next.Version), max(m.Head.Version, next.Head.Version)
+	return m
 }
 
 // ToMark returns the mark of a page that covers interval, and was read after w.
 func (w Watermark) ToMark(interval position.Interval) Mark {
-	return Mark{Interval: interval, RecoveryEpoch: w.RecoveryEpoch, Version: w.MinVersion}
+	return Mark{Interval: interval, RecoveryEpoch: w.RecoveryEpoch, Version: w.MinVersion, Head: w.Head}
 }
 
 // Marks is sorted and disjoint, and no interval is empty.
@@ -46,7 +66,7 @@ func (m Marks) Find(p position.Position) Mark {
 func (m Marks) HasReached(w Watermark) bool {
 	for rest := w.Interval; !rest.IsEmpty(); {
 		mark := m.Find(rest.Start)
-		if mark.Version == 0 || mark != w.ToMark(mark.Interval) {
+		if mark.Version == 0 || mark.Version != w.MinVersion || mark.RecoveryEpoch != w.RecoveryEpoch {
 			return false
 		}
 		rest.Start = mark.Interval.End
@@ -74,6 +94,16 @@ func (m Marks) Replace(newer Marks) Marks {
 	}
 	appendGap()
 	return result
+}
+
+// ExtendHeads returns the marks of a holder that may also have any later write. A partition trusts
+// one only while the branch of its head is open.
+func (m Marks) ExtendHeads() Marks {
+	extended := slices.Clone(m)
+	for i := range extended {
+		extended[i].Head.Version = math.MaxUint64
+	}
+	return extended
 }
 
 // UnmarshalJSON checks the order.
@@ -111,7 +141,7 @@ func (c *Collector) Add(interval position.Interval, w Watermark) {
 // AddAll adds the pages of other.
 func (c *Collector) AddAll(other *Collector) {
 	for i, mark := range other.marks {
-		c.Add(mark.Interval, Watermark{Interval: other.partitions[i], RecoveryEpoch: mark.RecoveryEpoch, MinVersion: mark.Version})
+		c.Add(mark.Interval, Watermark{Interval: other.partitions[i], RecoveryEpoch: mark.RecoveryEpoch, MinVersion: mark.Version, Head: mark.Head})
 	}
 }
 
@@ -119,8 +149,8 @@ func (c *Collector) joinWithPrevious(index int) {
 	if index == 0 || index == len(c.marks) || c.partitions[index-1] != c.partitions[index] {
 		return
 	}
-	if previous, mark := &c.marks[index-1], c.marks[index]; previous.Interval.End == mark.Interval.Start && previous.RecoveryEpoch == mark.RecoveryEpoch {
-		previous.Interval.End, previous.Version = mark.Interval.End, min(previous.Version, mark.Version)
+	if previous, mark := &c.marks[index-1], c.marks[index]; previous.Interval.End == mark.Interval.Start && previous.CanJoin(mark) {
+		*previous = previous.Join(mark)
 		c.marks, c.partitions = slices.Delete(c.marks, index, index+1), slices.Delete(c.partitions, index, index+1)
 	}
 }

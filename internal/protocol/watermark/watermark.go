@@ -3,7 +3,7 @@
 // A partition's version counter only grows, also across splits and moves, and its recovery epoch
 // changes only when an operator accepts a loss. So an interval has been rolled back if its recovery
 // epoch has changed, or if its counter is below an earlier value, as after a restore of every disk.
-// The second sign lasts only until new writes have raised the counter again.
+// The second sign lasts only until new writes have raised the counter again, so a Mark also has a Head.
 package watermark
 
 import (
@@ -27,6 +27,8 @@ type Watermark struct {
 	SendTime time.Time
 	// IsReadOnly reports that the partition rejected all writes when its counter was MinVersion.
 	IsReadOnly bool
+	// Head follows every write that a page reflects. Writes and gets of keys have none.
+	Head Head
 }
 
 // Rollback is an interval that may have lost writes.

@@ -153,6 +153,7 @@ func (s *service) getWatermark(ctx context.Context, encodedPosition []byte) (*pb
 	if err != nil {
 		return nil, err
 	}
+	reader.watermark.HeadBranchId, reader.watermark.HeadVersion = reader.GetHead()
 	return &pb.GetResponse{Watermark: reader.watermark}, nil
 }
 

@@ -20,3 +20,11 @@ func (r *Reader) ReadChanges(interval position.Interval, options storage.PageOpt
 	})
 	return body, deletions, next, routes, err
 }
+
+// GetHead is statemachine.History.GetHead.
+func (r *Reader) GetHead() (branchID, version uint64) { return r.records.GetHistory().GetHead() }
+
+// ContainsHead is statemachine.History.Contains.
+func (r *Reader) ContainsHead(branchID, version uint64) bool {
+	return r.records.GetHistory().Contains(branchID, version)
+}

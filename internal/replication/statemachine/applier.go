@@ -34,7 +34,7 @@ type Applier struct {
 
 // NewApplier returns the applier of a state that engine holds.
 func NewApplier(engine *storage.Engine, state *State) *Applier {
-	return &Applier{state: state, batch: engine.NewBatch(), reader: Reader{engine: engine, recent: state.recent, span: state.span}}
+	return &Applier{state: state, batch: engine.NewBatch(), reader: Reader{engine: engine, recent: state.recent, history: state.history, span: state.span}}
 }
 
 // Result describes the state after Applier.Apply.
@@ -114,6 +114,7 @@ func (a *Applier) applyEntry(entry Entry, replicaID uint64, result *Result) (err
 }
 
 func (a *Applier) applyWrites(entry Entry) error {
+	a.state.enterTerm(entry.Raft.GetTerm())
 	for _, request := range entry.Command.Writes {
 		outcome, err := a.state.ApplyWrite(a.batch, request, entry.Command.Time)
 		if err != nil {

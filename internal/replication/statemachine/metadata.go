@@ -22,6 +22,7 @@ const (
 	formatName     = "format"
 	descriptorName = "descriptor"
 	appliedName    = "applied"
+	historyName    = "history"
 	// A chunk's name ends with the big-endian number of records ever added up to its end.
 	chunkNamePrefix = "requests/"
 )
@@ -49,6 +50,10 @@ func (s *State) encodeChanges(setMetadata func(name string, value []byte)) {
 		setMetadata(descriptorName, pb.Marshal(s.descriptor))
 		s.isDescriptorStored = true
 	}
+	if !s.history.isStored {
+		setMetadata(historyName, pb.Marshal(&pb.History{Branches: s.history.branches}))
+		s.history.isStored = true
+	}
 	setMetadata(appliedName, pb.Marshal(s.applied))
 	if table := &s.requests; table.storedCount < len(table.records) {
 		end := s.applied.EvictedCount + uint64(len(table.records))
@@ -66,8 +71,9 @@ func Load(metadata map[string][]byte) (*State, error) {
 	if format := metadata[formatName]; !slices.Equal(format, []byte{formatVersion}) {
 		return nil, fmt.Errorf("replica state has format version %v, and this release reads version %d", format, formatVersion)
 	}
-	exported := &pb.ReplicaState{Partition: &pb.Descriptor{}, Applied: &pb.AppliedState{}}
-	err := errors.Join(proto.Unmarshal(metadata[descriptorName], exported.Partition), proto.Unmarshal(metadata[appliedName], exported.Applied))
+	exported := &pb.ReplicaState{Partition: &pb.Descriptor{}, Applied: &pb.AppliedState{}, History: &pb.History{}}
+	err := errors.Join(proto.Unmarshal(metadata[descriptorName], exported.Partition), proto.Unmarshal(metadata[appliedName], exported.Applied),
+		proto.Unmarshal(metadata[historyName], exported.History))
 	if err != nil {
 		return nil, fmt.Errorf("decode replica state: %w: %w", storage.ErrCorrupt, err)
 	}

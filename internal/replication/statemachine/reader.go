@@ -40,9 +40,10 @@ var ErrNotOwner = pb.Errorf(pb.Code_CODE_NOT_OWNER, "the replica does not own th
 
 // Reader reads the records that a replica owns. It is thread-safe, and holds no resources.
 type Reader struct {
-	engine *storage.Engine
-	recent *RecentWrites
-	mutex  sync.RWMutex
+	engine  *storage.Engine
+	recent  *RecentWrites
+	history *History
+	mutex   sync.RWMutex
 	// span only shrinks. A split, a removal or a snapshot shrinks it before any record changes.
 	span storage.Span
 }
@@ -86,3 +87,6 @@ func (r *Reader) Get(key []byte) (value []byte, version uint64, err error) {
 	}
 	return value, version, err
 }
+
+// GetHistory returns the identity of the writes that the replica has applied.
+func (r *Reader) GetHistory() *History { return r.history }

@@ -27,6 +27,7 @@ type State struct {
 	applied    *pb.AppliedState
 	requests   requestTable
 	recent     *RecentWrites
+	history    *History
 
 	isDescriptorStored bool
 }
@@ -42,13 +43,16 @@ func New(descriptor *pb.Descriptor) *State {
 // Import returns the state that Export described. It keeps references into exported.
 func Import(exported *pb.ReplicaState) *State {
 	s := &State{applied: exported.Applied, requests: newRequestTable(exported.Requests), recent: newRecentWrites(exported.Applied.GetNextVersion())}
+	s.history = newHistory(exported)
 	s.setDescriptor(exported.Partition)
 	return s
 }
 
 // Export returns a description of the state that later changes do not affect.
 func (s *State) Export() *pb.ReplicaState {
-	return &pb.ReplicaState{Partition: s.descriptor, Applied: proto.CloneOf(s.applied), Requests: s.requests.exportRecords(0)}
+	return &pb.ReplicaState{
+		Partition: s.descriptor, Applied: proto.CloneOf(s.applied), Requests: s.requests.exportRecords(0), History: &pb.History{Branches: s.history.branches},
+	}
 }
 
 // GetSpan returns the records that descriptor owns.
@@ -81,7 +85,10 @@ func (s *State) NewWatermark() *pb.Watermark {
 }
 
 // SetApplied records that the entry (index, term) is applied.
-func (s *State) SetApplied(index, term uint64) { s.applied.Index, s.applied.Term = index, term }
+func (s *State) SetApplied(index, term uint64) {
+	s.enterTerm(term)
+	s.applied.Index = index
+}
 
 func (s *State) setDescriptor(descriptor *pb.Descriptor) {
 	s.descriptor, s.span, s.isDescriptorStored = descriptor, GetSpan(descriptor), false
@@ -124,6 +131,7 @@ func (s *State) ApplySplit(split *pb.Split) *State {
 	right.Partition = proto.CloneOf(left)
 	right.Partition.PartitionId, right.Partition.Start = split.RightPartitionId, split.Position
 	right.Applied.Index, right.Applied.Term = initialIndex, initialTerm
+	right.History.Branches = s.history.listClosedBranches(s.applied.NextVersion)
 	left.End = split.Position
 	s.setDescriptor(left)
 	rightState := Import(right)

@@ -44,6 +44,7 @@ func (s *State) ApplyWrite(batch *storage.Batch, request *pb.WriteRequest, comma
 		return Outcome{}, err
 	}
 	s.applied.WriteTime = commandTime
+	s.history.addWrite(record.id, s.applied.NextVersion, s.applied.Term, commandTime)
 	s.recent.addRequest(request, record.baseVersion, s.applied.NextVersion, failedOrdinals)
 	s.requests.addRecord(record, failedOrdinals)
 	s.requests.evictRecords(s.applied)

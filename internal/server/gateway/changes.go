@@ -68,8 +68,8 @@ func (c changeCursor) buildResponse(p *kvclient.Page) *telwickv1.ScanChangesResp
 	}
 	switch {
 	case c.pending.Interval.IsEmpty():
-	case c.clusterID == p.ClusterID && c.pending.RecoveryEpoch == mark.RecoveryEpoch && c.pending.Version <= mark.Version:
-		mark.Version = c.pending.Version
+	case c.clusterID == p.ClusterID && c.pending.CanJoin(mark) && c.pending.Version <= mark.Version:
+		mark = c.pending.Join(mark)
 	default: // The earlier pages may hold writes that are lost.
 		mark.Version = 0
 	}

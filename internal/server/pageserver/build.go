@@ -73,7 +73,7 @@ func (b *pageBuild) buildPage() (*pb.PageHeader, error) {
 	b.memory.Shrink(int64(min(body.Size()+proto.Size(changes), page.MaxBodySize)))
 	header := &pb.PageHeader{
 		ClusterId: b.ClusterID, From: b.request.From, Next: next.Encode(), BodySize: uint32(body.Size()),
-		Routes: routes, Watermark: b.reader.GetWatermark(), Changes: changes,
+		Routes: routes, Watermark: b.completeWatermark(), Changes: changes,
 	}
 	header.Checksum = header.ComputeChecksum(b.request, body.GetChecksum())
 	return header, nil

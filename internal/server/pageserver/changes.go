@@ -10,21 +10,31 @@ import (
 func (b *pageBuild) readPage() (body *page.Body, claim *pb.ChangeClaim, next position.Position, routes []*pb.Route, err error) {
 	options := buildPageOptions(b.request)
 	options.IsLocal = b.isLocal
-	if !isTrusted(b.request.Changes, b.ClusterID, b.reader.GetWatermark()) {
+	since := b.request.Changes
+	if !isTrusted(since, b.ClusterID, b.reader.GetWatermark()) || !b.reader.ContainsHead(since.HeadBranchId, since.HeadVersion) {
 		body, next, routes, err = b.reader.ReadPage(b.interval, options)
 		return body, nil, next, routes, err
 	}
-	body, deletions, next, routes, err := b.reader.ReadChanges(b.interval, options, b.request.Changes)
+	body, deletions, next, routes, err := b.reader.ReadChanges(b.interval, options, since)
 	if deletions.Proof != page.ProofComplete {
 		claim = &pb.ChangeClaim{Proof: uint32(deletions.Proof), Keys: deletions.Keys, Versions: deletions.Versions}
 	}
 	return body, claim, next, routes, err
 }
 
+// completeWatermark must follow readPage, since a page can reflect writes that followed the barrier.
+func (b *pageBuild) completeWatermark() *pb.Watermark {
+	watermark := b.reader.GetWatermark()
+	if watermark != nil {
+		watermark.HeadBranchId, watermark.HeadVersion = b.reader.GetHead()
+	}
+	return watermark
+}
+
 // maxVersionDistance is half of what a recovery adds to the counter. The first release leaves no other sign of one.
 const maxVersionDistance = 1 << 39
 
-// isTrusted reports whether a partition with the watermark current continues the history of since, which may be nil.
+// isTrusted reports whether a partition with the watermark current has the cluster, the recovery epoch and the versions of since, which may be nil.
 func isTrusted(since *pb.ChangeRequest, clusterID string, current *pb.Watermark) bool {
 	return since.GetSinceVersion() != 0 && since.ClusterId == clusterID &&
 		since.RecoveryEpoch == current.RecoveryEpoch && since.SinceVersion <= current.NextVersion && current.NextVersion-since.SinceVersion < maxVersionDistance

@@ -43,6 +43,10 @@ type Reader interface {
 	ReadChanges(interval position.Interval, options storage.PageOptions, request *pb.ChangeRequest) (body *page.Body, deletions page.Deletions, next position.Position, routes []*pb.Route, err error)
 	// GetWatermark describes the replica as it passed the barrier.
 	GetWatermark() *pb.Watermark
+	// GetHead returns a point of the partition's history that follows every write read so far.
+	GetHead() (branchID, version uint64)
+	// ContainsHead reports whether the partition still has every write before that point.
+	ContainsHead(branchID, version uint64) bool
 }
 
 // Source passes the read barrier of the local replica that owns from.

@@ -250,6 +250,10 @@ func TestScannersProgressWhenHalfStopReading(t *testing.T) {
 	})
 }
 
+func (*mockReplica) GetHead() (branchID, version uint64) { return 0, 0 }
+
+func (*mockReplica) ContainsHead(_, _ uint64) bool { return false }
+
 func (*mockReplica) ReadChanges(position.Interval, storage.PageOptions, *pb.ChangeRequest) (*page.Body, page.Deletions, position.Position, []*pb.Route, error) {
 	return nil, page.Deletions{}, position.Position{}, nil, errors.ErrUnsupported
 }

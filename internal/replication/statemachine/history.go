@@ -1,0 +1,103 @@
+package statemachine
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+const (
+	maxBranchCount = 128
+	openEndVersion = math.MaxUint64
+)
+
+// History identifies the writes that a replica has applied, which versions alone do not: a partition
+// whose disks were all restored uses its versions and its Raft terms again.
+//
+// A branch is a sequence of writes of one term. One leader process has ordered them, and a restore ends
+// that process. So replicas that have a branch with the same ID agree on every write before the lower of
+// their two ends. No entry's effect depends on the history. Its exported methods are thread-safe.
+type History struct {
+	// mutex is not needed for the reads of the applier, which is the only writer.
+	mutex sync.Mutex
+	// branches is immutable and never empty. Only the last can be open.
+	branches []*pb.Branch
+	// nextVersion follows the last write. It rises before the store has that write.
+	nextVersion atomic.Uint64
+	isStored    bool
+}
+
+// newHistory starts at the last write of exported, if that has no branches or was changed without them.
+func newHistory(exported *pb.ReplicaState) *History {
+	h, applied := &History{branches: exported.History.GetBranches()}, exported.Applied
+	if len(h.branches) == 0 || (h.isOpen() && h.getLastBranch().Term != applied.GetTerm()) {
+		var last *pb.RequestRecord
+		if count := len(exported.Requests); count > 0 {
+			last = exported.Requests[count-1]
+		}
+		id := computeBranchID(requestID{last.GetClientId(), last.GetSequence()}, applied.GetNextVersion(), 0, applied.GetWriteTime())
+		h.branches = []*pb.Branch{{Id: id, EndVersion: applied.GetNextVersion()}}
+	}
+	h.nextVersion.Store(min(applied.GetNextVersion(), h.getLastBranch().EndVersion))
+	return h
+}
+
+// computeBranchID is unique because client IDs are random. commandTime also separates the retries of a request.
+func computeBranchID(request requestID, version, term uint64, commandTime int64) uint64 {
+	encoded, _ := binary.Append(nil, binary.BigEndian, []uint64{request.clientID, request.sequence, version, term, uint64(commandTime)}) // The size is fixed.
+	return xxh3.Hash(encoded)
+}
+
+// GetHead returns a branch and a version that follow every write in the views opened so far.
+func (h *History) GetHead() (branchID, version uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.getLastBranch().Id, h.nextVersion.Load()
+}
+
+// Contains reports whether the replica, which has passed a read barrier, continues a head of any replica.
+func (h *History) Contains(branchID, version uint64) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return slices.ContainsFunc(h.branches, func(branch *pb.Branch) bool { return branch.Id == branchID && version <= branch.EndVersion })
+}
+
+func (h *History) getLastBranch() *pb.Branch { return h.branches[len(h.branches)-1] }
+
+func (h *History) isOpen() bool { return h.getLastBranch().EndVersion == openEndVersion }
+
+func (h *History) setBranches(branches []*pb.Branch) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.branches, h.isStored = branches, false
+}
+
+// addWrite records a request that has raised the counter to nextVersion.
+func (h *History) addWrite(request requestID, nextVersion, term uint64, commandTime int64) {
+	if !h.isOpen() {
+		branch := &pb.Branch{Id: computeBranchID(request, nextVersion, term, commandTime), Term: term, EndVersion: openEndVersion}
+		h.setBranches(append(slices.Clone(h.branches[max(len(h.branches)+1-maxBranchCount, 0):]), branch))
+	}
+	h.nextVersion.Store(nextVersion)
+}
+
+// listClosedBranches returns the branches with the open one, if any, ending at endVersion.
+func (h *History) listClosedBranches(endVersion uint64) []*pb.Branch {
+	branches, last := slices.Clone(h.branches), h.getLastBranch()
+	branches[len(branches)-1] = &pb.Branch{Id: last.Id, EndVersion: min(last.EndVersion, endVersion)}
+	return branches
+}
+
+// enterTerm must precede the writes of an entry of term.
+func (s *State) enterTerm(term uint64) {
+	if term != s.applied.Term && s.history.isOpen() {
+		s.history.setBranches(s.history.listClosedBranches(s.applied.NextVersion))
+	}
+	s.applied.Term = term
+}
