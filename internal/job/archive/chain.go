@@ -103,11 +103,16 @@ type Cursor interface {
 // NewCursor returns a cursor over the state that e and its bases describe. It opens only the files that
 // overlap interval.
 func (e *Export) NewCursor(interval position.Interval) Cursor {
-	var records Cursor = e.newFileCursor(interval)
-	if e.base != nil {
-		records = e.applyChanges(e.base.NewCursor(interval), e.FindFiles(interval), interval)
+	return e.applyChanges(e.newPassCursor(interval), findOverlapping(e.CatchUpFiles, interval), interval)
+}
+
+// newPassCursor applies no catch-up. An increment starts from the watermarks of its base's pass, so it
+// repeats the writes of that catch-up, except those that the cluster has lost.
+func (e *Export) newPassCursor(interval position.Interval) Cursor {
+	if e.base == nil {
+		return e.newFileCursor(interval)
 	}
-	return e.applyChanges(records, findOverlapping(e.CatchUpFiles, interval), interval)
+	return e.applyChanges(e.base.newPassCursor(interval), e.FindFiles(interval), interval)
 }
 
 // CheckInterval is CheckFile for every file that a cursor over interval opens.

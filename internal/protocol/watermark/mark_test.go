@@ -16,7 +16,7 @@ func TestCollectorKeepsTheLowestVersionOfEachPartition(t *testing.T) {
 		page := uint64(index)
 		collector.Add(position.Segment(page, 16), Watermark{Interval: position.Segment(page/8, 2), RecoveryEpoch: page / 12, MinVersion: 100 - page, NextVersion: 200})
 	}
-	assert.Equal(t, Marks{{position.Segment(0, 2), 0, 93}, {position.Segment(2, 4), 0, 89}, {position.Segment(3, 4), 1, 85}}, collector.ListMarks())
+	assert.Equal(t, Marks{{position.Segment(0, 2), 0, 93, Head{}}, {position.Segment(2, 4), 0, 89, Head{}}, {position.Segment(3, 4), 1, 85, Head{}}}, collector.ListMarks())
 }
 
 func TestReplaceKeepsOlderMarksOnlyInTheGaps(t *testing.T) {
