@@ -30,10 +30,10 @@ func TestReplaceKeepsOlderMarksOnlyInTheGaps(t *testing.T) {
 }
 
 func TestTokenIsStableAndDetectsEveryChangedCharacter(t *testing.T) {
-	const token = "w1.AAAAAAAAAAIAAAAAAAAAAwACAAkAAWlkAAAAAAAAAAAAAfQsqqc"
+	const token = "w1.AAAAAAAAAAIAAAAAAAAAAwAAAAAAAAAEAAAAAAAAAAUAAgAJAAFpZAAAAAAAAAAAAAGomC20"
 	mark, clusterID, err := ParseToken(token)
 	require.NoError(t, err)
-	assert.Equal(t, Mark{position.All(), 2, 3}, mark)
+	assert.Equal(t, Mark{position.All(), 2, 3, Head{4, 5}}, mark)
 	assert.Equal(t, "id", clusterID)
 	for index := range token {
 		corrupt := []byte(token)
