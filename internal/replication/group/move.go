@@ -89,6 +89,7 @@ func (g *Group) getMoveStatus() moveStatus {
 	status.canPromote = isCaughtUp && remote.hasPassedFence && g.hasCaughtUpQuorum(statemachine.EnterJoint(g.descriptor))
 	status.isProgressing = remote.isSendingSnapshot || isReceivingEntries
 	status.isSilent = g.environment.Peers.CountSilentTicks(learner.NodeId) >= learnerSilenceTicks
+	status.isAwaitingDownVoter = progress[learner.ReplicaId].Match > 0 && !remote.hasPassedFence && g.hasDownVoter()
 	status.isLost = g.environment.Directory.IsLost(learner.NodeId)
 	return status
 }

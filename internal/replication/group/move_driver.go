@@ -9,6 +9,8 @@ const (
 	// the replica makes no progress for moveTimeoutTicks.
 	learnerSilenceTicks = 5 * TicksPerSecond
 	moveTimeoutTicks    = 30 * TicksPerSecond
+	// learnerFenceTimeoutTicks replaces moveTimeoutTicks while moveStatus.isAwaitingDownVoter is true.
+	learnerFenceTimeoutTicks = 3 * TicksPerSecond
 	// successorTimeoutTicks is how long a leader that is being removed tries to transfer its leadership.
 	successorTimeoutTicks = 3 * TicksPerSecond
 )
@@ -37,6 +39,8 @@ type moveStatus struct {
 	isLeaderOutgoing bool
 	// These describe the added replica in StageCatchingUp.
 	canPromote, isProgressing, isSilent, isLost bool
+	// isAwaitingDownVoter is true if the added replica has its snapshot and is fenced while a voter is down.
+	isAwaitingDownVoter bool
 }
 
 type moveStep int
@@ -67,6 +71,8 @@ func (d *moveDriver) chooseStep(tick uint64, status moveStatus) moveStep {
 	case status.canPromote:
 		return stepEnterJoint
 	case status.isSilent || status.isLost || d.isLearnerDiskFull || d.isLearnerFenced || d.isLearnerOutdated || idleTicks >= moveTimeoutTicks:
+		return stepRollBack
+	case status.isAwaitingDownVoter && idleTicks >= learnerFenceTimeoutTicks:
 		return stepRollBack
 	}
 	return stepWait

@@ -39,9 +39,12 @@ func (g *Group) handleMissingReplica(replicaID uint64) {
 
 // wouldLearnerStayFenced reports whether a snapshot is due whose recipient could not pass its fence.
 func (g *Group) wouldLearnerStayFenced(replicaID uint64) bool {
-	isDown := func(voter *pb.Member) bool { return !g.environment.isAlive(voter) }
 	isSnapshotDue := g.remotes.find(replicaID).isSnapshotDue(g.environment.Tick)
-	return isSnapshotDue && g.move.confirmableLearnerID != replicaID && slices.ContainsFunc(g.descriptor.ListVoters(), isDown)
+	return isSnapshotDue && g.move.confirmableLearnerID != replicaID && g.hasDownVoter()
+}
+
+func (g *Group) hasDownVoter() bool {
+	return slices.ContainsFunc(g.descriptor.ListVoters(), func(voter *pb.Member) bool { return !g.environment.isAlive(voter) })
 }
 
 // AnnounceMissing tells the other members that this stopped replica needs a snapshot.
