@@ -86,5 +86,6 @@ I first suspected Pebble's memory outside the heap. The collector's trace showed
 Each waiting request then got its lease, read its body from the socket, was encoded into a connection's buffer, saw the cancellation and released the lease. The buffers take
 32 MiB each, and are copied as they grow. A write with a lease now continues for up to a second without its caller. Six runs of the same kind peaked at 204 to 214 MiB.
 
-**Open:** with 32 processors, the same puts from a Go client peak at 383 and 390 MiB, against about 200 with 2. The node decodes each request before it refuses it, which allocates faster than the collector frees.
+With 32 processors, the same puts from a Go client peaked at 383 and 390 MiB, against about 200 with 2. The node decodes each request before it refuses it, which allocates faster than the collector frees.
 Refusing large requests unread for 20 ms after a refusal gave 244 to 297 MiB and only 27 to 104 successful puts, and was not kept.
+One run each with 2, 4, 8 and 32 processors gave 200, 205, 205 and 368 MiB, and 121, 164, 196 and 183 puts. A node now uses at most one processor for each 32 MiB.

@@ -58,9 +58,11 @@ func GetDefaultMemory() int64 {
 }
 
 // ConfigureRuntime tunes the Go runtime for a process that runs one node with Config.Memory equal
-// to memory. It leaves alone each setting that its environment variable sets.
+// to memory. Except for limitProcessorsToMemory, it leaves alone each setting that its environment
+// variable sets.
 func ConfigureRuntime(memory int64) {
 	limitProcessorsToQuota()
+	limitProcessorsToMemory(memory)
 	growDescriptorTable()
 	configureAllocator()
 	if os.Getenv("GOGC") == "" {

@@ -16,6 +16,15 @@ func limitProcessorsToQuota() {
 	}
 }
 
+// limitProcessorsToMemory bounds the allocation rate. Every processor can decode large requests that
+// are then refused, and what they allocate during a collection exceeds the runtime's memory limit.
+func limitProcessorsToMemory(memory int64) {
+	const memoryPerProcessor = 32 << 20
+	if maxCount := int(memory / memoryPerProcessor); runtime.GOMAXPROCS(0) > maxCount {
+		runtime.GOMAXPROCS(maxCount)
+	}
+}
+
 // growDescriptorTable sizes the kernel's table once. Linux doubles it on demand, and each time
 // stops the accepting thread, and with it the only processor of a small node, for 10 to 30 ms.
 func growDescriptorTable() {
