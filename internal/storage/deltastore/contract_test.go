@@ -289,3 +289,18 @@ func TestStopWhileACompactionWaitsForAnother(t *testing.T) {
 		synctest.Wait()
 	})
 }
+
+// Each table overlaps only its predecessor, which adds a sublevel but causes no compaction.
+func TestSublevelsThatPebbleNeverCompactsDoNotLimitWrites(t *testing.T) {
+	store := openStore(t, buildTestOptions(vfs.NewMem()))
+	generation := store.NewGeneration()
+	for hash := range uint64(stallSublevelCount) {
+		require.NoError(t, store.db.Set(appendRowKey(nil, generation, hash, nil), nil, pebble.NoSync))
+		require.NoError(t, store.db.Set(appendRowKey(nil, generation, hash+1, nil), nil, pebble.NoSync))
+		require.NoError(t, store.db.Flush())
+	}
+	require.EqualValues(t, stallSublevelCount, store.db.Metrics().Levels[0].Sublevels)
+	store.measureLevel0()
+	require.False(t, store.Backlog.isLevel0Full.Load())
+	require.Greater(t, store.Backlog.GetWriteRateLimit(), store.Backlog.GetMaxLimitedWriteRate())
+}

@@ -154,7 +154,13 @@ func (s *Store) FindFirstStoredEpoch() (Epoch, error) {
 // measureLevel0 records the depth of level 0. The tables of different epochs do not overlap, so
 // those that wait for a compaction also count by their size.
 func (s *Store) measureLevel0() {
-	sublevelCount := s.db.Metrics().Levels[0].Sublevels
+	metrics := s.db.Metrics()
+	sublevelCount := metrics.Levels[0].Sublevels
+	// Pebble schedules compactions by the greatest overlap at one key. Tables that each overlap only
+	// their predecessor add sublevels that it never compacts, so a stall for them would not end.
+	if metrics.Levels[0].FillFactor < 1 && metrics.Compact.NumInProgress == 0 {
+		sublevelCount = min(sublevelCount, compactionSublevelCount)
+	}
 	s.Backlog.isLevel0Full.Store(sublevelCount >= stallSublevelCount)
 	s.Backlog.sublevelCount.Store(max(sublevelCount, int32(s.sumWaitingBytes()/s.Backlog.memtableSize)))
 }
