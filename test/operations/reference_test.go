@@ -76,8 +76,8 @@ func TestAlertsAndMonitoringPageNameExportedMetrics(t *testing.T) {
 	lint.Stdin = strings.NewReader(string(metrics))
 	runCommand(t, lint)
 	for _, name := range regexp.MustCompile(`telwick_\w+`).FindAllString(readRepositoryFile(t, "deploy/alerts.yml")+readRepositoryFile(t, "docs/monitoring.md"), -1) {
-		// These appear with TLS, and after the first refusal.
-		if name != "telwick_certificate_expiry_timestamp_seconds" && name != "telwick_page_refusals_total" && name != "telwick_request_errors_total" {
+		// These appear while a job runs (test/jobs checks them), with TLS, and after the first refusal.
+		if !strings.HasPrefix(name, "telwick_job_") && name != "telwick_certificate_expiry_timestamp_seconds" && name != "telwick_page_refusals_total" && name != "telwick_request_errors_total" {
 			require.Regexp(t, `\n`+name+`(_count)?[ {]`, string(metrics), name)
 		}
 	}
