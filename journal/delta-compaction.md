@@ -152,3 +152,9 @@ on fresh data. Servers measured at most 20 ms in 89% of the minutes. The writer 
   memtables while they wait for turns; the runs made over two splits a second. A node now searches for at most two medians at a time. In one pair of runs side by side, the peak was 386 MiB without that bound and 349 MiB with it.
 - An epoch of a much larger node is many flushes, and is compacted level-wise within itself. By calculation, 200 GB with memtables of 64 MiB cost about 6 table bytes a byte.
 - A point read checks a filter for each delta of its segment. That cost was not measured by itself.
+
+## A stall that no compaction ended
+
+Commits stalled at 48 sublevels, but Pebble schedules by the greatest overlap at one key. Tables that each overlap only their predecessor
+reached 48 sublevels at an overlap of 2, and the node stopped for good: 5 of 32 runs of one engine test under the race detector.
+Sublevels beyond the compaction threshold now count only while Pebble compacts or is due to. A contract test builds that shape.

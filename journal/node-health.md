@@ -67,3 +67,14 @@ Once, a node on a full disk failed for a minute to write its manifest. That did 
 
 - Pebble writes a new manifest before it removes unused files, and a failed store removes none. The tables of a failed flush could so keep the last space for good. A start now removes them first.
 - The ballast was an eighth of the reserve, and the unflushed writes that a restart replays can be over a quarter. It is now a third, and grows without waiting a tick for each file.
+
+## Overlapping faults on 12 machines
+
+Two runs under the paced pass, with TLS, `--memory 512MiB`, exports in a loop and no operator. A separate writer probed the partitions.
+
+- **First run, 32 minutes, three nodes destroyed.** Nothing was missed, repeated or stale, and 20 of 20 exports verified. It does not count:
+  the benchmark reported the probe's own keys as damaged. A blocked port stopped writes for 5 to 6 s, single partitions stalled for 6 to 8 s,
+  and the balancer moved replicas back and forth. Each got a fix. A full disk during a zone outage refused puts for up to 20 s, since only one replica could write.
+- **Second run, 31 minutes, at `2744420`.** It passed, and 36 of 36 exports did. A partition stayed unavailable for at most 3.75 s beyond
+  the time that it lacked two replicas. It had one destroyed node and one zone outage, both in the first of three cycles; the other faults
+  came in every cycle. Its full disks did not overlap the zone outage.

@@ -79,3 +79,16 @@ Loading 300,000 records in runs took 2.1, 2.1 and 1.8 s before, and 1.8, 1.9 and
   10.5 KB and 45 for `proto.Unmarshal`: 0.45 µs and 1 KB of garbage a write on each follower. The test of an entry's first tag is gone, since entries are now decoded when they commit.
 - **Reading the store's rate limit at the start of a round** looked equivalent, and was not. When the limit ended, a tick applied the short timeout
   to the writes that had waited for it, and refused them just before their admission. It is read right before admission again.
+
+## Timing of the whole restructuring
+
+Three alternating runs on guests with varying stolen time. Clean pages, a correctness change, landed between the two parts, so each part has its own baseline.
+
+| Commit | `throughput`, million records per CPU-second | `paced`, thousand | Peak writes, thousand/s |
+| --- | --- | --- | --- |
+| Before the pure group | 2.81; 3.08; 3.13 | 41.2; 42.2; 44.4 | 39.8; 59.3; 64.2 |
+| After it | 2.80; 2.94; 3.10 | 40.4; 40.9; 42.0 | 62.7; 61.4; 64.7 |
+| With clean pages | 1.20; 1.26; 1.23 | 43.0; 39.6; 41.8 | 48.7; 62.2; 62.0 |
+| After the rest | 1.30; 1.23; 1.44 | 42.4; 41.6; 41.5 | 58.5; 39.5; 59.0 |
+
+The ranges of each pair overlap. Peak writes are the doubtful case: the last median is 6% lower, and the final build's is 7% below the first release's.

@@ -53,3 +53,8 @@ replica's evidence, which also covers a crash during the rebuild and a store tha
 
 A node that missed a split gets the right side by a snapshot, which has no evidence of its own. It inherits that of the replica
 whose span it takes over; without this, 1 in 25 simulated returns of a cut-off node waited for a dead one.
+
+## Size of the search
+
+At `8b57440`, the deep search passed 19 scenarios with 124 million states, 72.7 million of them in the largest. It finds each of six planted defects.
+`ForgetAnswer` was added later and is not in the model.

@@ -191,3 +191,19 @@ and a blocked port on a node without replicas, which syncs no log and has no pee
 
 After the last of these fixes, seeds 24,000 to 25,499 had no failure, on five commits from `ad2d0d5` to `7983c60`, at 3.5 CPU-seconds a seed.
 Until then a new liveness fault appeared about every 500 seeds, so rarer ones probably remain. 100 runs with 7 to 12 nodes found nothing.
+
+## Open: about 1 in 700 fresh seeds fails
+
+Of seeds 100000 to 119999 at `64c694e`, 33 failed. Of the range from 200000 at `efe9cb0`, 23 had failed when the run was stopped, with 12,500 or more seeds done.
+None is fixed. The causes below come from reading traces, not from reruns.
+
+| Seeds | Symptom | Probable cause |
+| --- | --- | --- |
+| 113051; 213861 | Stale reads after two nodes were destroyed and `partition recover` ran | In 113051, a move promoted a learner whose last write was 5 s old and removed the old voter 0.2 s before the loss. The guarantee allows that loss, but a move should not lower redundancy: promote only a learner that has caught up. 213861 is not analysed |
+| 109357, 109753, 113856, 113895, 117356, 119588, 119826, 105743 | Not every key is written within 8 s | The write throttle, with 50 KB values and mostly 4 KiB epochs. Rerun after the fix of the sublevel stall in delta-compaction.md |
+| 101869, 101924 | The system partition is unavailable 200 s after the faults end | Unknown. A member's address answers with node ID 0, and a decommission is pending |
+| 104189 | No quorum for 8 s | The leader died just after a split that a follower had not applied, and the follower refused the right side's snapshot |
+| 101536, 116572, 118858 | `ErrOutcomeUnknown` after a clock step | Documented behaviour that `checkEveryKey` does not retry. The client also does not wait for hedged attempts |
+| 101767 | The controller does not answer | `CallLeader` spends 2 s on each silent member |
+| 102492, 102946, 104170, 105472, 106608, 108538, 108568, 108832, 109524, 109978, 110054, 114694, 115035, 115283, 115343, 119339, 119764 | Those that were read are liveness failures, mostly stuck partitions | Not analysed |
+| 201157, 201460, 201564, 201696, 203259, 203665, 204721, 204865, 204966, 207591, 207640, 208692, 210085, 211489, 211725, 212532, 212613, 214116, 214175, 216405, 218018, 218173 | | Not analysed |
