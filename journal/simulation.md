@@ -194,7 +194,7 @@ Until then a new liveness fault appeared about every 500 seeds, so rarer ones pr
 
 ## Open: about 1 in 700 fresh seeds fails
 
-Of seeds 100000 to 119999 at `64c694e`, 33 failed. Of the range from 200000 at `efe9cb0`, 23 had failed when the run was stopped, with 12,500 or more seeds done.
+Of seeds 100000 to 119999 at `64c694e`, 33 failed. Of the range from 200000 at `efe9cb0`, 24 had failed when the run was stopped, with 18,750 or more seeds done.
 None is fixed. The causes below come from reading traces, not from reruns.
 
 | Seeds | Symptom | Probable cause |
@@ -206,4 +206,5 @@ None is fixed. The causes below come from reading traces, not from reruns.
 | 101536, 116572, 118858 | `ErrOutcomeUnknown` after a clock step | Documented behaviour that `checkEveryKey` does not retry. The client also does not wait for hedged attempts |
 | 101767 | The controller does not answer | `CallLeader` spends 2 s on each silent member |
 | 102492, 102946, 104170, 105472, 106608, 108538, 108568, 108832, 109524, 109978, 110054, 114694, 115035, 115283, 115343, 119339, 119764 | Those that were read are liveness failures, mostly stuck partitions | Not analysed |
-| 201157, 201460, 201564, 201696, 203259, 203665, 204721, 204865, 204966, 207591, 207640, 208692, 210085, 211489, 211725, 212532, 212613, 214116, 214175, 216405, 218018, 218173 | | Not analysed |
+| 201157 | **After disk errors and a power loss, a replica restarts without entries that it acknowledged** | Not analysed. The replica was fenced, and no client saw a wrong answer |
+| 201460, 201564, 201696, 203259, 203665, 204721, 204865, 204966, 207591, 207640, 208692, 210085, 211489, 211725, 211986, 212532, 212613, 214116, 214175, 216405, 218018, 218173 | Reads or writes miss their deadline, or nodes are not ready after the faults end | Not analysed |

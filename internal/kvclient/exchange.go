@@ -302,7 +302,17 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 	if !isRefusal {
 		c.refreshDirectory()
 	}
-	return e.state.backoff.NextDelay(c.budget, err), nil
+	return e.getRetryDelay(err), nil
+}
+
+// getRetryDelay returns the backoff after err. A write without effect so far is not retried in the last
+// 1% of its timeout, because an attempt that is pending at the deadline makes its outcome unknown.
+func (e *exchange[Response]) getRetryDelay(err error) time.Duration {
+	delay, remaining := e.state.backoff.NextDelay(e.client.budget, err), time.Until(e.state.deadline)
+	if e.kind == kindWrite && !e.state.mayHaveEffect && remaining-delay < e.client.timeout/100 {
+		return max(delay, remaining)
+	}
+	return delay
 }
 
 // countFailure also raises the count of nodeID to the largest. A node that was silent during an outage
