@@ -205,6 +205,7 @@ None is fixed. The causes below come from reading traces, not from reruns.
 | 104189 | No quorum for 8 s | The leader died just after a split that a follower had not applied, and the follower refused the right side's snapshot |
 | 101536, 116572, 118858 | `ErrOutcomeUnknown` after a clock step | Documented behaviour that `checkEveryKey` does not retry. The client also does not wait for hedged attempts |
 | 101767 | The controller does not answer | `CallLeader` spends 2 s on each silent member |
-| 102492, 102946, 104170, 105472, 106608, 108538, 108568, 108832, 109524, 109978, 110054, 114694, 115035, 115283, 115343, 119339, 119764 | Those that were read are liveness failures, mostly stuck partitions | Not analysed |
+| 109524, 119339 | A rebooted replica stays fenced beside a voter that lost its disk, and the status names no awaited node | `ListAwaitedNodes` can be empty while no rule of the fence holds |
+| 102492, 102946, 104170, 105472, 106608, 108538, 108568, 108832, 109978, 110054, 114694, 115035, 115283, 115343, 119764 | Those that were read are liveness failures, mostly stuck partitions | Not analysed |
 | 201157 | **After disk errors and a power loss, a replica restarts without entries that it acknowledged** | Not analysed. The replica was fenced, and no client saw a wrong answer |
 | 201460, 201564, 201696, 203259, 203665, 204721, 204865, 204966, 207591, 207640, 208692, 210085, 211489, 211725, 211986, 212532, 212613, 214116, 214175, 216405, 218018, 218173 | Reads or writes miss their deadline, or nodes are not ready after the faults end | Not analysed |
