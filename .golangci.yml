@@ -5,6 +5,9 @@ linters:
   exclusions:
     generated: strict
     presets: [std-error-handling]
+    rules:
+      # Test helpers, exported only for other test packages.
+      - {path: ^test/jobtest/, linters: [revive], text: should have comment}
 formatters:
   enable: [gofmt]
 run:

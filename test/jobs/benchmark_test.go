@@ -26,6 +26,7 @@ import (
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/test/jobtest"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -39,7 +40,7 @@ var (
 const benchmarkPartitionCount = 12
 
 // loadPhotos writes the photo records from first up to limit.
-func loadPhotos(b *testing.B, cluster *testCluster, first, limit int) {
+func loadPhotos(b *testing.B, cluster *jobtest.TestCluster, first, limit int) {
 	const batchSize = 2000
 	var writers errgroup.Group
 	writers.SetLimit(8)
@@ -49,7 +50,7 @@ func loadPhotos(b *testing.B, cluster *testCluster, first, limit int) {
 			for index := uint64(start); index < uint64(min(start+batchSize, limit)); index++ {
 				mutations = append(mutations, kvclient.Mutation{Key: photo.AppendKey(nil, index), Value: photo.AppendValue(nil, index, 1)})
 			}
-			_, err := cluster.client.Batch(b.Context(), mutations)
+			_, err := cluster.Client.Batch(b.Context(), mutations)
 			return err
 		})
 	}
@@ -57,9 +58,9 @@ func loadPhotos(b *testing.B, cluster *testCluster, first, limit int) {
 }
 
 // scanAll is the bare scanner: it decodes every record and does nothing with it.
-func scanAll(b *testing.B, cluster *testCluster) {
+func scanAll(b *testing.B, cluster *jobtest.TestCluster) {
 	var totalCount atomic.Int64
-	require.NoError(b, cluster.client.ScanParallel(b.Context(), kvclient.ParallelOptions{}, func(_ context.Context, page *kvclient.Page) error {
+	require.NoError(b, cluster.Client.ScanParallel(b.Context(), kvclient.ParallelOptions{}, func(_ context.Context, page *kvclient.Page) error {
 		totalCount.Add(int64(len(page.Records)))
 		return nil
 	}))
@@ -67,7 +68,7 @@ func scanAll(b *testing.B, cluster *testCluster) {
 }
 
 // measureStaleShare returns the bytes that the nodes have yet to rewrite, over those of their files.
-func measureStaleShare(b *testing.B, cluster *testCluster) float64 {
+func measureStaleShare(b *testing.B, cluster *jobtest.TestCluster) float64 {
 	var staleBytes, fileBytes float64
 	for _, node := range cluster.Nodes() {
 		metrics, err := testcluster.ReadMetrics(node)
@@ -78,15 +79,15 @@ func measureStaleShare(b *testing.B, cluster *testCluster) float64 {
 }
 
 // waitForRewrites returns once the nodes have rewritten nearly all recent writes into blocks.
-func waitForRewrites(b *testing.B, cluster *testCluster) {
+func waitForRewrites(b *testing.B, cluster *jobtest.TestCluster) {
 	for deadline := time.Now().Add(5 * time.Minute); measureStaleShare(b, cluster) > 0.02; time.Sleep(100 * time.Millisecond) {
 		require.True(b, time.Now().Before(deadline), "timeout while waiting for rewrites")
 	}
 	time.Sleep(2 * time.Second)
 }
 
-func startLoadedCluster(b *testing.B) *testCluster {
-	cluster := startCluster(b, 3, benchmarkPartitionCount)
+func startLoadedCluster(b *testing.B) *jobtest.TestCluster {
+	cluster := jobtest.StartCluster(b, 3, benchmarkPartitionCount)
 	loadPhotos(b, cluster, 0, *recordCount)
 	waitForRewrites(b, cluster)
 	return cluster
@@ -130,12 +131,12 @@ func BenchmarkExportAgainstScanner(b *testing.B) {
 	rates.report(b)
 }
 
-func measureExport(b *testing.B, cluster *testCluster, rates rateTable, name string, format archive.Format) {
-	store, err := blob.Open(b.Context(), b.TempDir(), testTimeout)
+func measureExport(b *testing.B, cluster *jobtest.TestCluster, rates rateTable, name string, format archive.Format) {
+	store, err := blob.Open(b.Context(), b.TempDir(), jobtest.Timeout)
 	require.NoError(b, err)
 	var result job.ExportResult
 	rates.measure(name, func() {
-		result, err = job.Export(b.Context(), cluster.client, store, job.ExportOptions{Format: format})
+		result, err = job.Export(b.Context(), cluster.Client, store, job.ExportOptions{Format: format})
 	})
 	require.NoError(b, err)
 	require.EqualValues(b, *recordCount, result.Whole.RecordCount)
@@ -144,7 +145,7 @@ func measureExport(b *testing.B, cluster *testCluster, rates rateTable, name str
 }
 
 func measureBytesPerRecord(b *testing.B, directory string) float64 {
-	store, err := blob.Open(b.Context(), directory, testTimeout)
+	store, err := blob.Open(b.Context(), directory, jobtest.Timeout)
 	require.NoError(b, err)
 	listing, err := store.List(b.Context())
 	require.NoError(b, err)
@@ -155,14 +156,14 @@ func measureBytesPerRecord(b *testing.B, directory string) float64 {
 	return float64(totalSize) / float64(*recordCount)
 }
 
-func overwritePhotos(b *testing.B, cluster *testCluster, count int) {
+func overwritePhotos(b *testing.B, cluster *jobtest.TestCluster, count int) {
 	mutations := make([]kvclient.Mutation, count)
 	for i := range mutations {
 		index := rand.Uint64N(uint64(*recordCount))
 		mutations[i] = kvclient.Mutation{Key: photo.AppendKey(nil, index), Value: photo.AppendValue(nil, index, 2)}
 	}
 	for batch := range slices.Chunk(mutations, 2000) {
-		_, err := cluster.client.Batch(b.Context(), batch)
+		_, err := cluster.Client.Batch(b.Context(), batch)
 		require.NoError(b, err)
 	}
 }
@@ -173,7 +174,7 @@ func BenchmarkCopyOverDelay(b *testing.B) {
 	rates := rateTable{}
 	for range *roundCount {
 		for _, roundTrip := range []time.Duration{0, 80 * time.Millisecond} {
-			destination := startCluster(b, 3, benchmarkPartitionCount)
+			destination := jobtest.StartCluster(b, 3, benchmarkPartitionCount)
 			proxy := startDelayProxy(b, destination.Endpoints(), roundTrip/2, linkRate)
 			for _, pass := range []string{"first", "repeat"} {
 				if pass == "repeat" {
@@ -184,25 +185,17 @@ func BenchmarkCopyOverDelay(b *testing.B) {
 				var counts job.WriteCounts
 				name, previousSize := fmt.Sprintf("%s-%v", pass, roundTrip), proxy.forwardedSize.Load()
 				rates.measure(name, func() {
-					counts, err = job.Copy(b.Context(), source.client, remote, job.CopyOptions{CheckpointPath: filepath.Join(b.TempDir(), "checkpoint")})
+					counts, err = job.Copy(b.Context(), source.Client, remote, job.CopyOptions{CheckpointPath: filepath.Join(b.TempDir(), "checkpoint")})
 				})
 				require.NoError(b, err)
 				require.EqualValues(b, *recordCount, map[string]int64{"first": counts.Written, "repeat": counts.Skipped}[pass])
 				b.ReportMetric(float64(proxy.forwardedSize.Load()-previousSize)/float64(*recordCount), pass+"-B/record")
 				remote.Close()
 			}
-			destination.discard(b)
+			destination.Discard(b)
 		}
 	}
 	rates.report(b)
-}
-
-// discard stops the cluster and frees its disk space.
-func (c *testCluster) discard(b *testing.B) {
-	require.NoError(b, c.Close())
-	for _, node := range c.Nodes() {
-		require.NoError(b, os.RemoveAll(node.DataDirectory))
-	}
 }
 
 func writeLines(b *testing.B, header string, count int, appendLine func(dst []byte, index uint64) []byte) string {
@@ -221,11 +214,11 @@ func writeLines(b *testing.B, header string, count int, appendLine func(dst []by
 // BenchmarkMemory prints the time and peak memory of each command at 1%, 10% and all of the records.
 func BenchmarkMemory(b *testing.B) {
 	for _, count := range []int{*recordCount / 100, *recordCount / 10, *recordCount} {
-		source, export := startCluster(b, 3, benchmarkPartitionCount), b.TempDir()
+		source, export := jobtest.StartCluster(b, 3, benchmarkPartitionCount), b.TempDir()
 		measure := func(name string, arguments ...string) {
 			startTime := time.Now()
-			command := startCommand(b, source.NewCommand(b.Context(), arguments...))
-			command.wait(b, 0)
+			command := jobtest.StartCommand(b, source.NewCommand(b.Context(), arguments...))
+			command.WaitForExit(b, 0)
 			fmt.Printf("%8d records, %-15s %6.2f s, %4d MiB\n", count, name, time.Since(startTime).Seconds(),
 				command.ProcessState.SysUsage().(*syscall.Rusage).Maxrss>>10)
 		}
@@ -236,20 +229,20 @@ func BenchmarkMemory(b *testing.B) {
 		require.NoError(b, os.Remove(records))
 		measure("export", "export", "--output", export)
 		measure("verify", "verify", export)
-		measure("diff", "diff", export, source.getURL())
-		measure("audit a prefix", "audit", "--holds", writeTemporaryFile(b, "holds", "prefix\nphoto/\n"), "--baseline", export)
+		measure("diff", "diff", export, source.GetURL())
+		measure("audit a prefix", "audit", "--holds", jobtest.WriteTemporaryFile(b, "holds", "prefix\nphoto/\n"), "--baseline", export)
 		holdCount := min(count, 1_000_000)
 		holds := writeLines(b, "key\n", holdCount, func(dst []byte, index uint64) []byte { return append(photo.AppendKey(dst, index), '\n') })
 		measure(fmt.Sprintf("audit %d keys", holdCount), "audit", "--holds", holds, "--report", filepath.Join(b.TempDir(), "report"))
 
-		destination := startCluster(b, 3, benchmarkPartitionCount)
+		destination := jobtest.StartCluster(b, 3, benchmarkPartitionCount)
 		for _, name := range []string{"copy", "repeat copy"} {
-			measure(name, "copy", "--to", destination.getEndpoints(), "--checkpoint", filepath.Join(b.TempDir(), "checkpoint"))
+			measure(name, "copy", "--to", destination.GetEndpoints(), "--checkpoint", filepath.Join(b.TempDir(), "checkpoint"))
 		}
-		destination.discard(b)
-		source.discard(b)
-		source = startCluster(b, 3, benchmarkPartitionCount)
+		destination.Discard(b)
+		source.Discard(b)
+		source = jobtest.StartCluster(b, 3, benchmarkPartitionCount)
 		measure("import export", "import", export)
-		source.discard(b)
+		source.Discard(b)
 	}
 }

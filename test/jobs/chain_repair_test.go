@@ -16,10 +16,11 @@ import (
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/job/blob/blobtest"
 	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/test/jobtest"
 )
 
 func downloadExport(t *testing.T, location, directory string) {
-	store := openExport(t, location).Store
+	store := jobtest.OpenExport(t, location).Store
 	listing, err := store.List(t.Context())
 	require.NoError(t, err)
 	require.NoError(t, os.MkdirAll(directory, 0o700))
@@ -32,60 +33,60 @@ func downloadExport(t *testing.T, location, directory string) {
 
 func TestBaseIsFoundByItsChecksum(t *testing.T) {
 	t.Parallel()
-	cluster, records := startCluster(t, 3, 2), makeStableRecords(300)
+	cluster, records := jobtest.StartCluster(t, 3, 2), jobtest.MakeStableRecords(300)
 	bucket, query, _ := strings.Cut(blobtest.StartServer(t).NewURL(), "?")
 	baseURL, incrementURL := bucket+"/full?"+query, bucket+"/increment?"+query
-	cluster.putRecords(t, records)
-	cluster.run(t, 0, "export", "--output", baseURL)
-	cluster.changeRecords(t, records, 10)
-	cluster.run(t, 0, "export", "--output", incrementURL, "--base", baseURL+"&use_path_style=true")
+	cluster.PutRecords(t, records)
+	cluster.Run(t, 0, "export", "--output", baseURL)
+	cluster.ChangeRecords(t, records, 10)
+	cluster.Run(t, 0, "export", "--output", incrementURL, "--base", baseURL+"&use_path_style=true")
 
 	directory, elsewhere := t.TempDir(), t.TempDir()
 	increment, base := filepath.Join(directory, "increment"), filepath.Join(directory, "renamed")
 	downloadExport(t, incrementURL, increment)
-	assert.Contains(t, cluster.run(t, 0, "verify", increment).stderr, "depends on its base at "+bucket+"/full")
-	assert.NotContains(t, cluster.run(t, 0, "verify", increment, "--base-dir", bucket+"?"+query).stderr, "depends on")
+	assert.Contains(t, cluster.Run(t, 0, "verify", increment).Stderr, "depends on its base at "+bucket+"/full")
+	assert.NotContains(t, cluster.Run(t, 0, "verify", increment, "--base-dir", bucket+"?"+query).Stderr, "depends on")
 	downloadExport(t, baseURL, base)
-	assert.NotContains(t, cluster.run(t, 0, "verify", increment).stderr, "depends on")
-	require.NoError(t, os.Truncate(filepath.Join(base, openExport(t, base).Files[0].Name), 9))
-	assert.Contains(t, cluster.run(t, 1, "verify", increment).stderr, "9 bytes, expected")
+	assert.NotContains(t, cluster.Run(t, 0, "verify", increment).Stderr, "depends on")
+	require.NoError(t, os.Truncate(filepath.Join(base, jobtest.OpenExport(t, base).Files[0].Name), 9))
+	assert.Contains(t, cluster.Run(t, 1, "verify", increment).Stderr, "9 bytes, expected")
 
 	downloadExport(t, baseURL, base)
 	last := filepath.Join(elsewhere, "last")
-	cluster.run(t, 0, "export", "--output", last, "--base", increment)
+	cluster.Run(t, 0, "export", "--output", last, "--base", increment)
 	moved := filepath.Join(t.TempDir(), "moved")
 	require.NoError(t, os.Rename(directory, moved))
-	assert.Contains(t, cluster.run(t, 1, "verify", last).stderr, "--base-dir")
-	cluster.run(t, 2, "verify", last, "--base-dir", directory)
-	holds := writeTemporaryFile(t, "holds.csv", "prefix\nadded/\n")
+	assert.Contains(t, cluster.Run(t, 1, "verify", last).Stderr, "--base-dir")
+	cluster.Run(t, 2, "verify", last, "--base-dir", directory)
+	holds := jobtest.WriteTemporaryFile(t, "holds.csv", "prefix\nadded/\n")
 	for _, arguments := range [][]string{
-		{"verify", last}, {"diff", last, cluster.getURL()}, {"audit", "--holds", holds, "--baseline", last},
+		{"verify", last}, {"diff", last, cluster.GetURL()}, {"audit", "--holds", holds, "--baseline", last},
 		{"export", "--output", filepath.Join(elsewhere, "next"), "--base", last}, {"import", last, "--overwrite"},
 	} {
-		cluster.run(t, 0, append(arguments, "--base-dir", t.TempDir(), "--base-dir", moved)...)
+		cluster.Run(t, 0, append(arguments, "--base-dir", t.TempDir(), "--base-dir", moved)...)
 	}
-	assertSameRecords(t, records, cluster.readRecords(t))
+	jobtest.AssertSameRecords(t, records, cluster.ReadRecords(t))
 }
 
 func TestPartialImportOfAChainReadsWhatRemains(t *testing.T) {
 	t.Parallel()
-	source, records, original := startCluster(t, 3, 8), makeStableRecords(2000), t.TempDir()
-	source.putRecords(t, records)
-	source.run(t, 0, "export", "--output", filepath.Join(original, "full"), "--workers", "7")
+	source, records, original := jobtest.StartCluster(t, 3, 8), jobtest.MakeStableRecords(2000), t.TempDir()
+	source.PutRecords(t, records)
+	source.Run(t, 0, "export", "--output", filepath.Join(original, "full"), "--workers", "7")
 	before := maps.Clone(records)
-	source.changeRecords(t, records, 50)
-	source.run(t, 0, "export", "--output", filepath.Join(original, "1"), "--base", filepath.Join(original, "full"), "--workers", "1")
+	source.ChangeRecords(t, records, 50)
+	source.Run(t, 0, "export", "--output", filepath.Join(original, "1"), "--base", filepath.Join(original, "full"), "--workers", "1")
 	changed := maps.Clone(records)
 	maps.DeleteFunc(changed, func(key, value string) bool { return before[key] == value })
 
-	damagedFile := openExport(t, filepath.Join(original, "full")).Files[1]
+	damagedFile := jobtest.OpenExport(t, filepath.Join(original, "full")).Files[1]
 	undamaged := maps.Clone(records)
 	maps.DeleteFunc(undamaged, func(key, _ string) bool {
 		return damagedFile.Interval.ContainsKey(position.HashKey([]byte(key)), []byte(key))
 	})
 
-	destination := startCluster(t, 3, 1)
-	for lostPattern, expected := range map[string]recordMap{
+	destination := jobtest.StartCluster(t, 3, 1)
+	for lostPattern, expected := range map[string]jobtest.RecordMap{
 		"1/manifest.json": records, "full/manifest.json": records, "*/manifest.json": records,
 		"1/manifest*": changed, "full/manifest*": changed, "full": changed, "full/" + damagedFile.Name: undamaged,
 	} {
@@ -98,16 +99,16 @@ func TestPartialImportOfAChainReadsWhatRemains(t *testing.T) {
 			require.NoError(t, os.RemoveAll(path))
 		}
 		increment := filepath.Join(directory, "1")
-		destination.run(t, 1, "verify", increment)
-		destination.run(t, 2, "import", increment)
+		destination.Run(t, 1, "verify", increment)
+		destination.Run(t, 2, "import", increment)
 		if len(expected) == len(changed) {
-			destination.run(t, 2, "import", increment, "--allow-partial", "--delete")
+			destination.Run(t, 2, "import", increment, "--allow-partial", "--delete")
 		}
-		output := destination.run(t, 0, "import", increment, "--allow-partial").stdout
+		output := destination.Run(t, 0, "import", increment, "--allow-partial").Stdout
 		assert.Equal(t, len(expected) < len(records), strings.Contains(output, "missing"), "%s: %s", lostPattern, output)
 		t.Log(lostPattern)
-		assertSameRecords(t, expected, destination.readRecords(t))
-		destination.deleteKeys(t, slices.Collect(maps.Keys(expected))...)
+		jobtest.AssertSameRecords(t, expected, destination.ReadRecords(t))
+		destination.DeleteKeys(t, slices.Collect(maps.Keys(expected))...)
 	}
 }
 

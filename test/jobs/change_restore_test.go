@@ -2,10 +2,7 @@ package jobs
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"io"
-	"net/http"
 	"net/url"
 	"testing"
 	"time"
@@ -15,29 +12,14 @@ import (
 
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/test/jobtest"
 )
-
-func (c *testCluster) readChangePage(t *testing.T, query url.Values) (page struct {
-	Watermark    string
-	Records      []struct{ Key []byte }
-	ListsAllKeys bool `json:"lists_all_keys"`
-},
-) {
-	response, err := http.Get(c.Nodes()[0].GetURL("/v1/changes?" + query.Encode()))
-	require.NoError(t, err)
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	require.Equal(t, http.StatusOK, response.StatusCode, "%s", body)
-	require.NoError(t, json.Unmarshal(body, &page))
-	return page
-}
 
 // A reader has applied a page whose watermark it has not stored, and a restore then loses that page's write.
 func TestChangeScanUndoesALostWriteThatItsWatermarkDoesNotCover(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 3, 1)
-	reader, err := client.New(client.Config{Endpoints: cluster.Endpoints(), Timeout: testTimeout})
+	cluster := jobtest.StartCluster(t, 3, 1)
+	reader, err := client.New(client.Config{Endpoints: cluster.Endpoints(), Timeout: jobtest.Timeout})
 	require.NoError(t, err)
 	defer reader.Close()
 	readValue := func(options client.ChangeOptions, handlerErr error) (value string, since client.Watermarks) {
@@ -52,32 +34,32 @@ func TestChangeScanUndoesALostWriteThatItsWatermarkDoesNotCover(t *testing.T) {
 		require.ErrorIs(t, err, handlerErr)
 		return value, since
 	}
-	cluster.putRecords(t, recordMap{"key": "kept"})
+	cluster.PutRecords(t, jobtest.RecordMap{"key": "kept"})
 	_, stored := readValue(client.ChangeOptions{}, nil)
-	token := cluster.readChangePage(t, nil).Watermark
+	token := cluster.ReadChangePage(t, nil).Watermark
 	value, _ := readValue(client.ChangeOptions{Since: stored, IsResumed: true}, nil)
 	assert.Empty(t, value, "a resume costs nothing while the leader stays")
-	cluster.snapshotDisks(t)
-	cluster.putRecords(t, recordMap{"key": "lost"})
+	cluster.SnapshotDisks(t)
+	cluster.PutRecords(t, jobtest.RecordMap{"key": "lost"})
 	value, afterFailure := readValue(client.ChangeOptions{Since: stored}, errors.New("the handler has applied a part of the page"))
 	require.Equal(t, "lost", value)
-	cluster.restoreDisks(t)
+	cluster.RestoreDisks(t)
 
 	for _, options := range []client.ChangeOptions{{Since: stored, IsResumed: true}, {Since: afterFailure}} {
 		value, _ = readValue(options, nil)
 		assert.Equal(t, "kept", value)
 	}
-	assert.Len(t, cluster.readChangePage(t, url.Values{"since": {token}, "resumed": {"true"}}).Records, 1)
-	assert.Empty(t, cluster.readChangePage(t, url.Values{"since": {token}}).Records)
+	assert.Len(t, cluster.ReadChangePage(t, url.Values{"since": {token}, "resumed": {"true"}}).Records, 1)
+	assert.Empty(t, cluster.ReadChangePage(t, url.Values{"since": {token}}).Records)
 }
 
 // A process that is resumed from a memory image sees only that its clock has jumped, as after this pause.
 func TestWritesAfterAPauseOfEveryNodeStartANewBranch(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 3, 1)
+	cluster := jobtest.StartCluster(t, 3, 1)
 	writeAndGetBranchID := func() uint64 {
-		cluster.putRecords(t, recordMap{"key": "value"})
-		watermarks, err := cluster.client.FetchWatermarks(t.Context(), position.All())
+		cluster.PutRecords(t, jobtest.RecordMap{"key": "value"})
+		watermarks, err := cluster.Client.FetchWatermarks(t.Context(), position.All())
 		require.NoError(t, err)
 		return watermarks[0].Head.BranchID
 	}
@@ -90,5 +72,5 @@ func TestWritesAfterAPauseOfEveryNodeStartANewBranch(t *testing.T) {
 		require.NoError(t, node.Resume())
 	}
 	assert.NotEqual(t, before, writeAndGetBranchID())
-	cluster.run(t, 0, "cluster", "check")
+	cluster.Run(t, 0, "cluster", "check")
 }

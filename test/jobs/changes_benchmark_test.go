@@ -3,7 +3,6 @@ package jobs
 import (
 	"context"
 	"flag"
-	"fmt"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -11,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
@@ -20,6 +18,7 @@ import (
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/test/jobtest"
 )
 
 var (
@@ -37,14 +36,14 @@ func drawMutation() kvclient.Mutation {
 }
 
 // writeAtRate returns the latencies of the acknowledged writes once ctx ends.
-func writeAtRate(ctx context.Context, cluster *testCluster, writesPerSecond int) (latencies []time.Duration) {
+func writeAtRate(ctx context.Context, cluster *jobtest.TestCluster, writesPerSecond int) (latencies []time.Duration) {
 	var mutex sync.Mutex
 	var writes sync.WaitGroup
 	for dueTime := time.Now(); ctx.Err() == nil; dueTime = dueTime.Add(time.Second / time.Duration(writesPerSecond)) {
 		time.Sleep(time.Until(dueTime))
 		writes.Go(func() {
 			mutation, startTime := drawMutation(), time.Now()
-			if _, err := cluster.client.Batch(ctx, []kvclient.Mutation{mutation}); err == nil {
+			if _, err := cluster.Client.Batch(ctx, []kvclient.Mutation{mutation}); err == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
 				latencies = append(latencies, time.Since(startTime))
@@ -59,23 +58,10 @@ func getQuantile(durations []time.Duration, quantile float64) time.Duration {
 	return slices.Sorted(slices.Values(durations))[int(quantile*float64(len(durations)-1))]
 }
 
-// measureLag returns the time from the acknowledgement of a write until destination has it.
-func measureLag(t testing.TB, source, destination *testCluster, timeout time.Duration) time.Duration {
-	key := fmt.Append(nil, "marker/", rand.Uint64())
-	source.putRecords(t, recordMap{string(key): ""})
-	defer func() { assert.NoError(t, source.client.Delete(t.Context(), key)) }()
-	for startTime := time.Now(); ; time.Sleep(10 * time.Millisecond) {
-		if _, err := destination.client.Get(t.Context(), key); err == nil {
-			return time.Since(startTime)
-		}
-		require.Less(t, time.Since(startTime), timeout, "the destination lacks a write")
-	}
-}
-
 // BenchmarkFollow follows 500 writes/s for each node over a round trip of 80 ms, and then cuts over.
 func BenchmarkFollow(b *testing.B) {
 	const writesPerSecond, batchSize = 3 * 500, 5000
-	source, destination := startCluster(b, 3, benchmarkPartitionCount), startCluster(b, 3, benchmarkPartitionCount)
+	source, destination := jobtest.StartCluster(b, 3, benchmarkPartitionCount), jobtest.StartCluster(b, 3, benchmarkPartitionCount)
 	var tasks errgroup.Group
 	tasks.SetLimit(8)
 	for first := 0; first < *recordCount; first += batchSize {
@@ -84,7 +70,7 @@ func BenchmarkFollow(b *testing.B) {
 			for index := uint64(first); index < uint64(min(first+batchSize, *recordCount)); index++ {
 				mutations = append(mutations, kvclient.Mutation{Key: photo.AppendKey(nil, index), Value: make([]byte, *followValueSize)})
 			}
-			_, err := source.client.Batch(b.Context(), mutations)
+			_, err := source.Client.Batch(b.Context(), mutations)
 			return err
 		})
 	}
@@ -105,20 +91,20 @@ func BenchmarkFollow(b *testing.B) {
 	require.NoError(b, err)
 	defer remote.Close()
 	tasks.Go(func() error {
-		_, err := job.Copy(b.Context(), source.client, remote, job.CopyOptions{CheckpointPath: filepath.Join(b.TempDir(), "checkpoint"), Follow: true})
+		_, err := job.Copy(b.Context(), source.Client, remote, job.CopyOptions{CheckpointPath: filepath.Join(b.TempDir(), "checkpoint"), Follow: true})
 		return err
 	})
 	measureWriteP99(func() {
-		for measureLag(b, source, destination, time.Hour)+measureLag(b, source, destination, time.Hour) > 5*time.Second {
+		for jobtest.MeasureLag(b, source, destination, time.Hour)+jobtest.MeasureLag(b, source, destination, time.Hour) > 5*time.Second {
 			b.Log("the copy is still catching up")
 		}
 	})
 	var lags []time.Duration
-	operator := admin.New(admin.Config{Endpoints: source.Endpoints(), Timeout: testTimeout})
+	operator := admin.New(admin.Config{Endpoints: source.Endpoints(), Timeout: jobtest.Timeout})
 	defer operator.Close()
 	b.ReportMetric(measureWriteP99(func() {
 		for endTime := time.Now().Add(*followDuration); time.Now().Before(endTime); {
-			lags = append(lags, measureLag(b, source, destination, testTimeout))
+			lags = append(lags, jobtest.MeasureLag(b, source, destination, jobtest.Timeout))
 		}
 		startTime := time.Now()
 		require.NoError(b, operator.SetSetting(b.Context(), "read-only", "on"))
@@ -127,5 +113,5 @@ func BenchmarkFollow(b *testing.B) {
 	}), "followed-write-p99-ms")
 	b.ReportMetric(getQuantile(lags, 0.5).Seconds(), "median-lag-s")
 	b.ReportMetric(getQuantile(lags, 1).Seconds(), "max-lag-s")
-	source.run(b, 0, "diff", source.getURL(), destination.getURL())
+	source.Run(b, 0, "diff", source.GetURL(), destination.GetURL())
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/test/jobtest"
 )
 
 var (
@@ -45,9 +46,9 @@ func readMeanStolenSeconds(b *testing.B) float64 {
 // BenchmarkContinuousBackup alternates periods with and without a follower, at 500 uniform writes/s for each node.
 func BenchmarkContinuousBackup(b *testing.B) {
 	const writesPerSecond, warmUpDuration = 3 * 500, 7500 * time.Millisecond
-	cluster, base, location := startCluster(b, 3, *backupPartitionCount), b.TempDir(), b.TempDir()
+	cluster, base, location := jobtest.StartCluster(b, 3, *backupPartitionCount), b.TempDir(), b.TempDir()
 	loadPhotos(b, cluster, 0, *recordCount)
-	cluster.run(b, 0, "export", "--output", base)
+	cluster.Run(b, 0, "export", "--output", base)
 	write := func(duration time.Duration) []time.Duration {
 		ctx, cancel := context.WithTimeout(b.Context(), duration)
 		defer cancel()
@@ -56,9 +57,9 @@ func BenchmarkContinuousBackup(b *testing.B) {
 	measure := func(name string) {
 		write(warmUpDuration) // A follower catches up, and the period then lies between two of its rounds.
 		startMetrics, stolenSeconds := sumMetrics(b, cluster), readMeanStolenSeconds(b)
-		cpuTime, size := cluster.sumServerCPUTime(b), measureDirectorySize(b, location)
+		cpuTime, size := cluster.SumServerCPUTime(b), measureDirectorySize(b, location)
 		latencies := write(*followDuration)
-		cpuTime, size = cluster.sumServerCPUTime(b)-cpuTime, measureDirectorySize(b, location)-size
+		cpuTime, size = cluster.SumServerCPUTime(b)-cpuTime, measureDirectorySize(b, location)-size
 		stolenSeconds = readMeanStolenSeconds(b) - stolenSeconds
 		writeCount, endMetrics := float64(len(latencies)), sumMetrics(b, cluster)
 		getPerWrite := func(metric string) float64 { return (endMetrics[metric] - startMetrics[metric]) / writeCount }
@@ -69,13 +70,13 @@ func BenchmarkContinuousBackup(b *testing.B) {
 	}
 	for range *roundCount {
 		measure("alone")
-		follower := cluster.startFollowing(b, location, base)
+		follower := cluster.StartFollowing(b, location, base)
 		measure("followed")
 		require.NoError(b, follower.Process.Signal(os.Interrupt))
-		follower.wait(b, 3)
+		follower.WaitForExit(b, 3)
 	}
-	cluster.recordState(b, location, base)
-	cluster.run(b, 0, "diff", location, cluster.getURL())
+	cluster.RecordState(b, location, base)
+	cluster.Run(b, 0, "diff", location, cluster.GetURL())
 	fmt.Printf("a put has %d B of key and value\n", len(photo.AppendValue(photo.AppendKey(nil, 1), 1, 2)))
 }
 
@@ -107,9 +108,9 @@ func writeRounds(b *testing.B, writer *archive.RoundWriter, first, limit int, ge
 var peakMemoryLine = regexp.MustCompile(`VmHWM:\s*(\d+ kB)`)
 
 // measureRestore runs an import, and prints its time, its peak memory and its peak of open files.
-func measureRestore(b *testing.B, cluster *testCluster, name string, size float64, arguments ...string) {
+func measureRestore(b *testing.B, cluster *jobtest.TestCluster, name string, size float64, arguments ...string) {
 	startTime, maxFileCount, peakMemory := time.Now(), 0, "?"
-	command := startCommand(b, cluster.NewCommand(b.Context(), append([]string{"import"}, arguments...)...))
+	command := jobtest.StartCommand(b, cluster.NewCommand(b.Context(), append([]string{"import"}, arguments...)...))
 	for ; ; time.Sleep(20 * time.Millisecond) {
 		files, _ := os.ReadDir(fmt.Sprintf("/proc/%d/fd", command.Process.Pid))
 		if len(files) == 0 {
@@ -122,7 +123,7 @@ func measureRestore(b *testing.B, cluster *testCluster, name string, size float6
 			peakMemory = string(match[1])
 		}
 	}
-	command.wait(b, 0)
+	command.WaitForExit(b, 0)
 	seconds := time.Since(startTime).Seconds()
 	fmt.Printf("%-28s %6.2f s, %5.0f MB, %5.1f ns a byte, %s, %3d open files\n", name, seconds, size/1e6, 1e9*seconds/size,
 		peakMemory, maxFileCount)
@@ -131,9 +132,9 @@ func measureRestore(b *testing.B, cluster *testCluster, name string, size float6
 // BenchmarkRestoreAfterADay restores a base, and the states after a tenth, a half and all of a day's rounds.
 func BenchmarkRestoreAfterADay(b *testing.B) {
 	source, base := startLoadedCluster(b), b.TempDir()
-	source.run(b, 0, "export", "--output", base)
-	source.discard(b)
-	writer, location := startRoundWriter(b, base)
+	source.Run(b, 0, "export", "--output", base)
+	source.Discard(b)
+	writer, location := jobtest.StartRoundWriter(b, base)
 	generations, writtenCount := slices.Repeat([]uint64{1}, *recordCount), 0
 	for _, limit := range []int{*dayRoundCount / 10, *dayRoundCount / 2, *dayRoundCount} {
 		writeRounds(b, writer, writtenCount, limit, generations)
@@ -141,30 +142,30 @@ func BenchmarkRestoreAfterADay(b *testing.B) {
 		baseSize := measureDirectorySize(b, base)
 		size := baseSize + measureDirectorySize(b, location)
 		for range *roundCount {
-			restored := startCluster(b, 3, benchmarkPartitionCount)
+			restored := jobtest.StartCluster(b, 3, benchmarkPartitionCount)
 			measureRestore(b, restored, "full export", baseSize, base)
-			restored.discard(b)
-			restored = startCluster(b, 3, benchmarkPartitionCount)
+			restored.Discard(b)
+			restored = jobtest.StartCluster(b, 3, benchmarkPartitionCount)
 			live := slices.DeleteFunc(slices.Clone(generations), func(generation uint64) bool { return generation == 0 })
 			for name, index := range map[string]int{"busiest": 0, "oldest": slices.Index(generations, slices.Min(live))} {
 				measureRestore(b, restored, fmt.Sprintf("%s key of %d rounds", name, limit), size, location, "--key", photo.FormatKey(uint64(index)))
 				requireGenerations(b, restored, generations, 1)
-				require.NoError(b, restored.client.Delete(b.Context(), photo.AppendKey(nil, uint64(index))))
+				require.NoError(b, restored.Client.Delete(b.Context(), photo.AppendKey(nil, uint64(index))))
 			}
 			measureRestore(b, restored, fmt.Sprintf("all of %d rounds", limit), size, location)
 			requireGenerations(b, restored, generations, len(live))
-			restored.discard(b)
+			restored.Discard(b)
 		}
 	}
 }
 
 // requireGenerations checks the number of records of cluster, and each value.
-func requireGenerations(b *testing.B, cluster *testCluster, generations []uint64, expectedCount int) {
+func requireGenerations(b *testing.B, cluster *jobtest.TestCluster, generations []uint64, expectedCount int) {
 	indexes, count := make(map[string]uint64, len(generations)), 0
 	for index := range uint64(len(generations)) {
 		indexes[photo.FormatKey(index)] = index
 	}
-	for record, err := range cluster.client.Scan(b.Context(), kvclient.ScanOptions{}) {
+	for record, err := range cluster.Client.Scan(b.Context(), kvclient.ScanOptions{}) {
 		require.NoError(b, err)
 		if index := indexes[string(record.Key)]; !slices.Equal(record.Value, photo.AppendValue(nil, index, generations[index])) {
 			b.Fatalf("key %q does not have generation %d", record.Key, generations[index])

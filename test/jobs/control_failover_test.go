@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/bench/localcluster"
+	"github.com/telwick/telwick/test/jobtest"
 )
 
 // A job reports to one node, so no other node knows it until its next report.
@@ -22,27 +23,27 @@ func TestJobIsControlledRightAfterItsNodeFails(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			const processCount = 3
-			cluster := startCluster(t, 5, 2)
-			cluster.putRecords(t, makeSmallRecords(10_000, "value"))
+			cluster := jobtest.StartCluster(t, 5, 2)
+			cluster.PutRecords(t, jobtest.MakeSmallRecords(10_000, "value"))
 			arguments := []string{"export", "--output", t.TempDir(), "--job-name", "nightly", "--max-rate", "30", "--timeout", "5m"}
-			commands := cluster.startSegments(t, processCount, arguments...)
-			job := cluster.waitForJob(t, "nightly", processCount)
+			commands := cluster.StartSegments(t, processCount, arguments...)
+			job := cluster.WaitForJob(t, "nightly", processCount)
 			failNodeOfJob := func() {
 				metric := fmt.Sprintf(`telwick_job_processes{job_name="nightly",kind="export"} %d`, processCount)
-				require.NoError(t, fail(cluster.findNodeWithMetric(t, metric)))
+				require.NoError(t, fail(cluster.FindNodeWithMetric(t, metric)))
 			}
 
 			failNodeOfJob()
-			cluster.run(t, 0, "job", "set-rate", job.ID, "60")
-			jobs := cluster.listJobs(t)
+			cluster.Run(t, 0, "job", "set-rate", job.ID, "60")
+			jobs := cluster.ListJobs(t)
 			require.Len(t, jobs, 1)
 			assert.Equal(t, processCount, jobs[0].ProcessCount)
 			assert.InDelta(t, 60, jobs[0].MaxRate, 0.01)
 
 			failNodeOfJob()
-			cluster.run(t, 0, "job", "cancel", job.ID)
+			cluster.Run(t, 0, "job", "cancel", job.ID)
 			for _, command := range commands {
-				assert.Contains(t, command.wait(t, 3).stderr, "job cancel")
+				assert.Contains(t, command.WaitForExit(t, 3).Stderr, "job cancel")
 			}
 		})
 	}
@@ -50,20 +51,20 @@ func TestJobIsControlledRightAfterItsNodeFails(t *testing.T) {
 
 func TestJobIsListedRightAfterItsNodeFails(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 3, 2)
-	cluster.putRecords(t, makeSmallRecords(5000, "value"))
-	startCommand(t, cluster.NewCommand(t.Context(), "scan", "--count", "--job-name", "nightly", "--max-rate", "5"))
-	cluster.waitForJob(t, "nightly", 1)
-	require.NoError(t, cluster.findNodeWithMetric(t, `job_name="nightly"`).Kill())
-	assert.Len(t, cluster.listJobs(t), 1)
+	cluster := jobtest.StartCluster(t, 3, 2)
+	cluster.PutRecords(t, jobtest.MakeSmallRecords(5000, "value"))
+	jobtest.StartCommand(t, cluster.NewCommand(t.Context(), "scan", "--count", "--job-name", "nightly", "--max-rate", "5"))
+	cluster.WaitForJob(t, "nightly", 1)
+	require.NoError(t, cluster.FindNodeWithMetric(t, `job_name="nightly"`).Kill())
+	assert.Len(t, cluster.ListJobs(t), 1)
 }
 
 func TestAbsentJobIsNotReportedAsAbsentWhileANodeMayHoldIt(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 3, 1)
+	cluster := jobtest.StartCluster(t, 3, 1)
 	// Without a quorum, no controller confirms that the nodes are down.
 	for _, node := range cluster.Nodes()[1:] {
 		require.NoError(t, node.Kill())
 	}
-	assert.Contains(t, cluster.run(t, 3, "job", "cancel", "absent").stderr, "may report to nodes 2, 3")
+	assert.Contains(t, cluster.Run(t, 3, "job", "cancel", "absent").Stderr, "may report to nodes 2, 3")
 }

@@ -11,12 +11,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/telwick/telwick/internal/protocol/wire"
-)
-
-// proxyWindow is the bytes in flight on one connection, as under Linux's default TCP buffer limit.
-const (
-	proxyWindow    = 4 << 20
-	proxyChunkSize = 64 << 10
+	"github.com/telwick/telwick/test/jobtest"
 )
 
 // delayProxy is a network that reaches each node through a loopback proxy, which delays both
@@ -30,7 +25,7 @@ type delayProxy struct {
 
 // startDelayProxy limits each direction of all connections together to bytesPerSecond.
 func startDelayProxy(t testing.TB, addresses []string, delay time.Duration, bytesPerSecond rate.Limit) *delayProxy {
-	upstreamLink, downstreamLink := rate.NewLimiter(bytesPerSecond, 4*proxyChunkSize), rate.NewLimiter(bytesPerSecond, 4*proxyChunkSize)
+	upstreamLink, downstreamLink := rate.NewLimiter(bytesPerSecond, 4*jobtest.ProxyChunkSize), rate.NewLimiter(bytesPerSecond, 4*jobtest.ProxyChunkSize)
 	proxy := &delayProxy{delay: delay, proxyAddresses: map[string]string{}}
 	for _, address := range addresses {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -62,10 +57,10 @@ func (p *delayProxy) forward(destination, source net.Conn, link *rate.Limiter) {
 		dueTime time.Time
 	}
 	// A chunk waits for one delay here, but occupies a real window for a whole round trip.
-	chunks := make(chan chunk, proxyWindow/proxyChunkSize/2)
+	chunks := make(chan chunk, jobtest.ProxyWindow/jobtest.ProxyChunkSize/2)
 	go func() {
 		defer close(chunks)
-		buffer := make([]byte, proxyChunkSize)
+		buffer := make([]byte, jobtest.ProxyChunkSize)
 		for size, err := source.Read(buffer); err == nil; size, err = source.Read(buffer) {
 			time.Sleep(link.ReserveN(time.Now(), size).Delay())
 			p.forwardedSize.Add(int64(size))

@@ -14,6 +14,7 @@ import (
 	"github.com/telwick/telwick/internal/bench/photo"
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/job/encryption"
+	"github.com/telwick/telwick/test/jobtest"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -31,11 +32,11 @@ func BenchmarkEncryption(b *testing.B) {
 			}
 			runTimed := func(flags []string, arguments ...string) string {
 				startTime := time.Now()
-				command := startCommand(b, cluster.NewCommand(b.Context(), append(arguments, flags...)...))
-				output := command.wait(b, 0)
+				command := jobtest.StartCommand(b, cluster.NewCommand(b.Context(), append(arguments, flags...)...))
+				output := command.WaitForExit(b, 0)
 				record(arguments[0]+" ms", time.Since(startTime).Seconds()*1000)
 				record(arguments[0]+" CPU ms", (command.ProcessState.UserTime()+command.ProcessState.SystemTime()).Seconds()*1000)
-				return output.stdout
+				return output.Stdout
 			}
 			require.NoError(b, os.RemoveAll(location))
 			runTimed(contender.writerFlags, "export", "--output", location)
@@ -52,7 +53,7 @@ func BenchmarkEncryption(b *testing.B) {
 // encryptFiles writes an encrypted copy of the files of source to destination.
 func encryptFiles(b *testing.B, source, destination string, key testcluster.KeyPair) {
 	require.NoError(b, os.Mkdir(destination, 0o700))
-	store, err := blob.Open(b.Context(), destination, testTimeout)
+	store, err := blob.Open(b.Context(), destination, jobtest.Timeout)
 	require.NoError(b, err)
 	store, err = encryption.NewOutput(store, encryption.OutputKeys{Recipients: encryption.Recipients{key.Recipient}})
 	require.NoError(b, err)
@@ -68,8 +69,8 @@ func encryptFiles(b *testing.B, source, destination string, key testcluster.KeyP
 // BenchmarkEncryptedDay restores one key from a day of rounds, and from an encrypted copy of them.
 func BenchmarkEncryptedDay(b *testing.B) {
 	cluster, key, base, root := startLoadedCluster(b), testcluster.GenerateKeyPair(b), b.TempDir(), b.TempDir()
-	cluster.run(b, 0, "export", "--output", base)
-	writer, plain := startRoundWriter(b, base)
+	cluster.Run(b, 0, "export", "--output", base)
+	writer, plain := jobtest.StartRoundWriter(b, base)
 	generations, encrypted := slices.Repeat([]uint64{1}, *recordCount), filepath.Join(root, "continuous")
 	writeRounds(b, writer, 0, *dayRoundCount, generations)
 	encryptFiles(b, base, filepath.Join(root, "base"), key)

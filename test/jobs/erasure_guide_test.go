@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/test/jobtest"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -16,7 +17,7 @@ func TestErasureGuideDeletesOnlyKeysWithThePrefix(t *testing.T) {
 		jq -nc '{key: ("{u7}/a b", "{u7}/\"", "{u7}/\nother", "{u7}/\u0000other", "{u70}/a", "other"), value: "v"}' | telwick import -
 		telwick copy --to "$NEW_CLUSTER" --checkpoint first-pass.json
 	`}
-	for _, match := range shellBlock.FindAllStringSubmatch(readMatchingFiles(t, "../../docs/erasure.md"), -1) {
+	for _, match := range shellBlock.FindAllStringSubmatch(jobtest.ReadMatchingFiles(t, "../../docs/erasure.md"), -1) {
 		blocks = append(blocks, match[1])
 	}
 	outputs := runShellBlocks(t, append(blocks, `

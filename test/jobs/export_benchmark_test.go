@@ -2,7 +2,6 @@ package jobs
 
 import (
 	"context"
-	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -20,7 +19,7 @@ import (
 	"github.com/telwick/telwick/internal/bench/photo"
 	"github.com/telwick/telwick/internal/job/blob/blobtest"
 	"github.com/telwick/telwick/internal/kvclient"
-	"github.com/telwick/telwick/test/testcluster"
+	"github.com/telwick/telwick/test/jobtest"
 )
 
 var (
@@ -29,44 +28,19 @@ var (
 	chainLength   = flag.Int("chain-length", 1, "exports in the chain that is the base in BenchmarkIncrement")
 )
 
-// sumServerCPUTime reads the scheduler's nanoseconds, because clock ticks are longer than a small increment.
-func (c *testCluster) sumServerCPUTime(b *testing.B) (total time.Duration) {
-	for _, node := range c.Nodes() {
-		paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/schedstat", node.PID()))
-		require.NotEmpty(b, paths, "this benchmark needs Linux")
-		for _, path := range paths {
-			var threadTime time.Duration
-			content, err := os.ReadFile(path)
-			_, parseErr := fmt.Sscan(string(content), &threadTime)
-			require.NoError(b, errors.Join(err, parseErr))
-			total += threadTime
-		}
-	}
-	return total
-}
-
-func (c *testCluster) sumPageBytes(b *testing.B) (total float64) {
-	for _, node := range c.Nodes() {
-		metrics, err := testcluster.ReadMetrics(node)
-		require.NoError(b, err)
-		total += metrics["telwick_page_bytes_total"]
-	}
-	return total
-}
-
 var exportCostNames = []string{"stored B", "wire B", "server CPU s", "client CPU s", "s"}
 
 // measureExportCost replaces the export at location, and returns a value for each of exportCostNames.
-func measureExportCost(b *testing.B, cluster *testCluster, location string, arguments ...string) []float64 {
+func measureExportCost(b *testing.B, cluster *jobtest.TestCluster, location string, arguments ...string) []float64 {
 	require.NoError(b, os.RemoveAll(location))
-	wireSize := cluster.sumPageBytes(b)
-	cpuTime, startTime := cluster.sumServerCPUTime(b), time.Now()
-	command := startCommand(b, cluster.NewCommand(b.Context(), append([]string{"export", "--output", location}, arguments...)...))
-	command.wait(b, 0)
+	wireSize := cluster.SumPageBytes(b)
+	cpuTime, startTime := cluster.SumServerCPUTime(b), time.Now()
+	command := jobtest.StartCommand(b, cluster.NewCommand(b.Context(), append([]string{"export", "--output", location}, arguments...)...))
+	command.WaitForExit(b, 0)
 	duration := time.Since(startTime)
-	cpuTime = cluster.sumServerCPUTime(b) - cpuTime
+	cpuTime = cluster.SumServerCPUTime(b) - cpuTime
 	return []float64{
-		measureBytesPerRecord(b, location) * float64(*recordCount), cluster.sumPageBytes(b) - wireSize,
+		measureBytesPerRecord(b, location) * float64(*recordCount), cluster.SumPageBytes(b) - wireSize,
 		cpuTime.Seconds(), (command.ProcessState.UserTime() + command.ProcessState.SystemTime()).Seconds(), duration.Seconds(),
 	}
 }
@@ -74,7 +48,7 @@ func measureExportCost(b *testing.B, cluster *testCluster, location string, argu
 // churn describes one write to each of writtenPercent of the keys. deletedPercent of those writes are deletes.
 type churn struct{ writtenPercent, deletedPercent int }
 
-func (c churn) apply(b *testing.B, cluster *testCluster) {
+func (c churn) apply(b *testing.B, cluster *jobtest.TestCluster) {
 	for indexes := range slices.Chunk(rand.Perm(*recordCount)[:*recordCount*c.writtenPercent/100], 2000) {
 		mutations := make([]kvclient.Mutation, len(indexes))
 		for i, index := range indexes {
@@ -83,7 +57,7 @@ func (c churn) apply(b *testing.B, cluster *testCluster) {
 				mutations[i].Value = photo.AppendValue(nil, uint64(index), 2+rand.Uint64N(1000))
 			}
 		}
-		_, err := cluster.client.Batch(b.Context(), mutations)
+		_, err := cluster.Client.Batch(b.Context(), mutations)
 		require.NoError(b, err)
 	}
 }
@@ -117,7 +91,7 @@ func BenchmarkIncrement(b *testing.B) {
 				fmt.Printf("  %.3f (%.2f to %.2f) of %.3g %s", ratios[i][median], ratios[i][0], ratios[i][*roundCount-1], fullCosts[i][median], name)
 			}
 			fmt.Println()
-			cluster.run(b, 0, "diff", increment, full)
+			cluster.Run(b, 0, "diff", increment, full)
 		})
 	}
 }
@@ -136,7 +110,7 @@ func BenchmarkSegmentedExport(b *testing.B) {
 		var passTime time.Duration
 		running, markExited := context.WithCancel(b.Context())
 		startTime, writeCount := time.Now(), 0
-		commands := cluster.startSegments(b, segmentCount, "export", "--output", location, "--max-rate", fmt.Sprint(maxRate))
+		commands := cluster.StartSegments(b, segmentCount, "export", "--output", location, "--max-rate", fmt.Sprint(maxRate))
 		go func() {
 			defer markExited()
 			for _, command := range commands {
@@ -154,12 +128,12 @@ func BenchmarkSegmentedExport(b *testing.B) {
 		}
 		totalTime := time.Since(startTime)
 		for _, command := range commands {
-			command.wait(b, 0)
+			command.WaitForExit(b, 0)
 		}
 		fmt.Printf("pass %.1f s, export %.1f s (%.2f times), %.2f times the data, %.3f writes a key during the pass\n",
 			passTime.Seconds(), totalTime.Seconds(), totalTime.Seconds()/passTime.Seconds(),
 			measureBytesPerRecord(b, location)*float64(*recordCount)/dataSize, float64(writeCount)/float64(*recordCount)*passTime.Seconds()/totalTime.Seconds())
-		require.Contains(b, cluster.run(b, 0, "verify", location).stdout, fmt.Sprint(*recordCount))
+		require.Contains(b, cluster.Run(b, 0, "verify", location).Stdout, fmt.Sprint(*recordCount))
 		require.NoError(b, os.RemoveAll(location))
 	}
 }
@@ -187,11 +161,11 @@ func printRequestRates(name string, server *blobtest.Server, period time.Duratio
 func BenchmarkExportRequests(b *testing.B) {
 	const segmentCount, recordsPerSecond = 300, 4e9 / 300 / (4 * 3600)
 	cluster, period := startLoadedCluster(b), *requestPeriod
-	start := func(location string, count int) *runningCommand {
-		return startCommand(b, cluster.NewCommand(b.Context(), "export", "--output", location, "--timeout", "1h",
+	start := func(location string, count int) *jobtest.RunningCommand {
+		return jobtest.StartCommand(b, cluster.NewCommand(b.Context(), "export", "--output", location, "--timeout", "1h",
 			"--segment", fmt.Sprint("0/", count), "--max-rate", fmt.Sprint(recordsPerSecond*float64(count))))
 	}
-	stop := func(command *runningCommand) {
+	stop := func(command *jobtest.RunningCommand) {
 		_ = command.Process.Signal(os.Interrupt) // Another release may have exited.
 		_ = command.Wait()
 	}

@@ -12,6 +12,8 @@ import (
 	"github.com/klauspost/compress/zstd"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/test/jobtest"
 )
 
 func compressGzip(t *testing.T, text string) string {
@@ -41,8 +43,8 @@ func writeDirectory(t *testing.T, files map[string]string) string {
 
 func TestPartFilesImportInSegmentsAndResume(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 3, 2)
-	expected, parts := recordMap{}, make([]string, 3)
+	cluster := jobtest.StartCluster(t, 3, 2)
+	expected, parts := jobtest.RecordMap{}, make([]string, 3)
 	for i := range 3000 {
 		row := fmt.Sprintf(`{"_id":{"$oid":"%024x"},"index":%d}`, i, i)
 		expected[fmt.Sprintf("%024x", i)] = row
@@ -53,19 +55,19 @@ func TestPartFilesImportInSegmentsAndResume(t *testing.T) {
 		"part-0.json": parts[0], "part-1.json.gz": compressGzip(t, parts[1]), "nested/part-2.json.zst": compressZstd(t, parts[2]),
 	})
 	arguments := []string{"import", directory, "--key-field", "_id", "--checkpoint", filepath.Join(t.TempDir(), "checkpoint")}
-	assert.Contains(t, cluster.run(t, 0, append(arguments, "--dry-run")...).stdout, "would create 3000 records")
-	assert.Empty(t, cluster.readRecords(t))
-	cluster.startUntil(t, func() bool { return len(cluster.readRecords(t)) > 0 }, append(arguments, "--segment", "0/2", "--max-rate", "50")...).kill(t)
-	cluster.run(t, 2, append(arguments, "--segment", "0/2", "--key-field", "index")...)
-	assert.Contains(t, cluster.run(t, 0, append(arguments, "--segment", "0/2")...).stdout, "after resuming")
-	assert.Less(t, len(cluster.readRecords(t)), len(expected))
-	cluster.run(t, 0, append(arguments, "--segment", "1/2")...)
-	assertSameRecords(t, expected, cluster.readRecords(t))
+	assert.Contains(t, cluster.Run(t, 0, append(arguments, "--dry-run")...).Stdout, "would create 3000 records")
+	assert.Empty(t, cluster.ReadRecords(t))
+	cluster.StartUntil(t, func() bool { return len(cluster.ReadRecords(t)) > 0 }, append(arguments, "--segment", "0/2", "--max-rate", "50")...).Kill(t)
+	cluster.Run(t, 2, append(arguments, "--segment", "0/2", "--key-field", "index")...)
+	assert.Contains(t, cluster.Run(t, 0, append(arguments, "--segment", "0/2")...).Stdout, "after resuming")
+	assert.Less(t, len(cluster.ReadRecords(t)), len(expected))
+	cluster.Run(t, 0, append(arguments, "--segment", "1/2")...)
+	jobtest.AssertSameRecords(t, expected, cluster.ReadRecords(t))
 }
 
 func TestImportRefusesDirectoriesThatWouldLoseRows(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 3, 2)
+	cluster := jobtest.StartCluster(t, 3, 2)
 	const item, manifest = `{"Item":{"id":{"S":"1"}}}`, `{"itemCount":1,"dataFileS3Key":"AWSDynamoDB/01/data/a.json.gz"}`
 	gzipItem, zstdItem := compressGzip(t, item), compressZstd(t, item)
 	for expected, files := range map[string]map[string]string{
@@ -82,32 +84,32 @@ func TestImportRefusesDirectoriesThatWouldLoseRows(t *testing.T) {
 		"belongs to a Telwick export":               {"night/data-00000001-000000.jsonl": item},
 		"--key-field applies to":                    {"data-00000001-000000.jsonl": item},
 	} {
-		assert.Contains(t, cluster.run(t, 2, "import", writeDirectory(t, files), "--key-field", "id").stderr, expected)
+		assert.Contains(t, cluster.Run(t, 2, "import", writeDirectory(t, files), "--key-field", "id").Stderr, expected)
 	}
 	command := cluster.NewCommand(t.Context(), "import", "-", "--key-field", "id")
 	command.Stdin = strings.NewReader(`{"id":1}` + "\n" + `{"id":"1"}`)
-	assert.Contains(t, startCommand(t, command).wait(t, 2).stderr, `line 1 and line 2 both have the key "1"`)
-	assert.Empty(t, cluster.readRecords(t))
+	assert.Contains(t, jobtest.StartCommand(t, command).WaitForExit(t, 2).Stderr, `line 1 and line 2 both have the key "1"`)
+	assert.Empty(t, cluster.ReadRecords(t))
 
-	cluster.run(t, 0, "import", "--key-field", "id", writeDirectory(t, map[string]string{
+	cluster.Run(t, 0, "import", "--key-field", "id", writeDirectory(t, map[string]string{
 		"01/_started": "", "01/manifest-files.json": manifest, "01/manifest-files.md5": "x", "01/manifest-summary.json": "{}", "01/data/a.json.gz": gzipItem,
 	}))
-	assert.Equal(t, recordMap{"1": item}, cluster.readRecords(t))
+	assert.Equal(t, jobtest.RecordMap{"1": item}, cluster.ReadRecords(t))
 }
 
 func TestDataFilesOfAnUnfinishedExportAreNotImportedAsText(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 3, 2)
-	cluster.run(t, 0, "import", writeDirectory(t, map[string]string{"a.csv.gz": compressGzip(t, "key,value\na,1\nb,2\nc,3\nd,4\ne,5\n")}))
+	cluster := jobtest.StartCluster(t, 3, 2)
+	cluster.Run(t, 0, "import", writeDirectory(t, map[string]string{"a.csv.gz": compressGzip(t, "key,value\na,1\nb,2\nc,3\nd,4\ne,5\n")}))
 	for _, segment := range []string{"0/1", "1/2"} {
 		directory := t.TempDir()
-		cluster.run(t, 0, "export", "--output", directory, "--format", "jsonl", "--segment", segment, "--no-wait")
+		cluster.Run(t, 0, "export", "--output", directory, "--format", "jsonl", "--segment", segment, "--no-wait")
 		metadataPaths, err := filepath.Glob(filepath.Join(directory, "*.json"))
 		require.NoError(t, err)
 		for _, path := range metadataPaths {
 			require.NoError(t, os.Remove(path))
 		}
-		require.NotEmpty(t, readMatchingFiles(t, filepath.Join(directory, "*.jsonl")))
-		assert.Contains(t, cluster.run(t, 2, "import", directory).stderr, "export")
+		require.NotEmpty(t, jobtest.ReadMatchingFiles(t, filepath.Join(directory, "*.jsonl")))
+		assert.Contains(t, cluster.Run(t, 2, "import", directory).Stderr, "export")
 	}
 }

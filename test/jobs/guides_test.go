@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/job/blob/blobtest"
+	"github.com/telwick/telwick/test/jobtest"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -30,7 +31,7 @@ func TestGuides(t *testing.T) {
 		t.Run(guide, func(t *testing.T) {
 			testcluster.RequireTools(t, tools...)
 			var blocks []string
-			for _, match := range shellBlock.FindAllStringSubmatch(readMatchingFiles(t, filepath.Join("..", "..", "docs", guide)), -1) {
+			for _, match := range shellBlock.FindAllStringSubmatch(jobtest.ReadMatchingFiles(t, filepath.Join("..", "..", "docs", guide)), -1) {
 				blocks = append(blocks, match[1])
 			}
 			require.NotEmpty(t, blocks)
@@ -46,17 +47,17 @@ func TestGuides(t *testing.T) {
 // runShellBlocks runs blocks against two new clusters, and returns the combined output of each.
 func runShellBlocks(t *testing.T, blocks []string) []string {
 	const separator = "end of the shell block"
-	source, destination, directory := startCluster(t, 3, 2), startCluster(t, 3, 2), t.TempDir()
-	require.NoError(t, os.Symlink(getBinary(), filepath.Join(directory, "telwick")))
+	source, destination, directory := jobtest.StartCluster(t, 3, 2), jobtest.StartCluster(t, 3, 2), t.TempDir()
+	require.NoError(t, os.Symlink(jobtest.GetBinary(), filepath.Join(directory, "telwick")))
 	script := "exec 2>&1; trap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n" + strings.Join(blocks, "printf '"+separator+"'\n")
 	command := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", script)
 	command.Dir = directory
 	command.Env = append(os.Environ(), "PATH="+directory+":"+os.Getenv("PATH"),
-		"TELWICK_ENDPOINTS="+source.getEndpoints(), "NEW_CLUSTER="+destination.getEndpoints())
+		"TELWICK_ENDPOINTS="+source.GetEndpoints(), "NEW_CLUSTER="+destination.GetEndpoints())
 	if strings.Contains(script, "$BACKUP_URL") {
 		command.Env = append(command.Env, "BACKUP_URL="+blobtest.StartServer(t).NewURL())
 	}
-	outputs := strings.Split(startCommand(t, command).wait(t, 0).stdout, separator)
+	outputs := strings.Split(jobtest.StartCommand(t, command).WaitForExit(t, 0).Stdout, separator)
 	require.Len(t, outputs, len(blocks))
 	return outputs
 }

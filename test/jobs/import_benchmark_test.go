@@ -20,6 +20,7 @@ import (
 	"github.com/telwick/telwick/internal/bench/photo"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/test/jobtest"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -67,7 +68,7 @@ func BenchmarkImportOverRecords(b *testing.B) {
 		}}
 		b.Run(contents+"-"+mode, func(b *testing.B) {
 			for range *roundCount {
-				for index, executable := range append([]string{getBinary()}, strings.Fields(*otherBinaries)...) {
+				for index, executable := range append([]string{jobtest.GetBinary()}, strings.Fields(*otherBinaries)...) {
 					fmt.Printf("%-15s binary %d: %s\n", name, index, scenario.measureImport(b, executable, export))
 				}
 			}
@@ -77,8 +78,8 @@ func BenchmarkImportOverRecords(b *testing.B) {
 
 // exportPhotos returns an export of the photo records whose indexes are the multiples of step below limit.
 func exportPhotos(b *testing.B, limit, step, revision uint64) string {
-	cluster, indexes := startCluster(b, 3, 1), map[position.Position]uint64{}
-	defer cluster.discard(b)
+	cluster, indexes := jobtest.StartCluster(b, 3, 1), map[position.Position]uint64{}
+	defer cluster.Discard(b)
 	for index := uint64(0); index < limit; index += step {
 		indexes[position.OfKey(photo.AppendKey(nil, index))] = index
 	}
@@ -91,10 +92,10 @@ func exportPhotos(b *testing.B, limit, step, revision uint64) string {
 			run.Add([]byte(at.Key()), value)
 		}
 		interval = position.Interval{Start: interval.End, End: positions[len(positions)-1].Successor()}
-		_, err := cluster.client.PutRun(b.Context(), &run, interval)
+		_, err := cluster.Client.PutRun(b.Context(), &run, interval)
 		require.NoError(b, err)
 	}
-	return cluster.exportRecords(b, nil)
+	return cluster.ExportRecords(b, nil)
 }
 
 func (s importScenario) measureImport(b *testing.B, executable, export string) string {
@@ -102,10 +103,10 @@ func (s importScenario) measureImport(b *testing.B, executable, export string) s
 	if *nodeCPUs != "" {
 		config.WrapCommand = func(index int) []string { return []string{"taskset", "-c", strings.Fields(*nodeCPUs)[index]} }
 	}
-	cluster := startClusterWith(b, config, nil)
-	defer cluster.discard(b)
+	cluster := jobtest.StartClusterWith(b, config, nil)
+	defer cluster.Discard(b)
 	if s.existingExport != "" {
-		cluster.run(b, 0, "import", s.existingExport)
+		cluster.Run(b, 0, "import", s.existingExport)
 	}
 	waitUntilIdle(b, cluster)
 	stopWrites := startPuts(b, cluster, *importWriteRate)
@@ -113,9 +114,9 @@ func (s importScenario) measureImport(b *testing.B, executable, export string) s
 	baselineLatencies, before := stopWrites(), sumMetrics(b, cluster)
 	stopWrites = startPuts(b, cluster, *importWriteRate)
 	startTime := time.Now()
-	command := startCommand(b, cluster.NewCommand(b.Context(), slices.Concat([]string{"import", export, "--" + s.mode},
+	command := jobtest.StartCommand(b, cluster.NewCommand(b.Context(), slices.Concat([]string{"import", export, "--" + s.mode},
 		map[string][]string{"delete": {"--max-deletes", fmt.Sprint(*recordCount)}}[s.mode])...))
-	command.wait(b, 0)
+	command.WaitForExit(b, 0)
 	duration, latencies, after := time.Since(startTime), stopWrites(), sumMetrics(b, cluster)
 	s.checkRecords(b, cluster)
 
@@ -135,13 +136,13 @@ func getPercentileMs(sorted []time.Duration, percent int) float64 {
 	return sorted[len(sorted)*percent/100].Seconds() * 1e3
 }
 
-func (s importScenario) checkRecords(b *testing.B, cluster *testCluster) {
+func (s importScenario) checkRecords(b *testing.B, cluster *jobtest.TestCluster) {
 	var expectedCount int64
 	for index := range 2 * uint64(*recordCount) {
 		expectedCount += int64(min(s.getRevision(index), 1))
 	}
 	var actualCount atomic.Int64
-	require.NoError(b, cluster.client.ScanParallel(b.Context(), kvclient.ParallelOptions{}, func(_ context.Context, page *kvclient.Page) error {
+	require.NoError(b, cluster.Client.ScanParallel(b.Context(), kvclient.ParallelOptions{}, func(_ context.Context, page *kvclient.Page) error {
 		for _, record := range page.Records {
 			keyIndex, isPhoto := photo.ParseKey(record.Key)
 			if !isPhoto {
@@ -158,7 +159,7 @@ func (s importScenario) checkRecords(b *testing.B, cluster *testCluster) {
 	require.Equal(b, expectedCount, actualCount.Load())
 }
 
-func sumMetrics(t testing.TB, cluster *testCluster) map[string]float64 {
+func sumMetrics(t testing.TB, cluster *jobtest.TestCluster) map[string]float64 {
 	sums := map[string]float64{}
 	for _, node := range cluster.Nodes() {
 		metrics, err := testcluster.ReadMetrics(node)
@@ -171,7 +172,7 @@ func sumMetrics(t testing.TB, cluster *testCluster) map[string]float64 {
 }
 
 // waitUntilIdle returns once the nodes have used little CPU for longer than a step of maintenance.
-func waitUntilIdle(b *testing.B, cluster *testCluster) {
+func waitUntilIdle(b *testing.B, cluster *jobtest.TestCluster) {
 	previous := sumMetrics(b, cluster)
 	for deadline := time.Now().Add(5 * time.Minute); ; {
 		require.True(b, time.Now().Before(deadline), "timeout while waiting for idle nodes")
@@ -185,7 +186,7 @@ func waitUntilIdle(b *testing.B, cluster *testCluster) {
 }
 
 // startPuts puts new keys at a fixed rate. stop returns their sorted latencies, from their scheduled times.
-func startPuts(b *testing.B, cluster *testCluster, putsPerSecond int) (stop func() []time.Duration) {
+func startPuts(b *testing.B, cluster *jobtest.TestCluster, putsPerSecond int) (stop func() []time.Duration) {
 	var puts sync.WaitGroup
 	var mutex sync.Mutex
 	var latencies []time.Duration
@@ -195,7 +196,7 @@ func startPuts(b *testing.B, cluster *testCluster, putsPerSecond int) (stop func
 		for dueTime := time.Now(); putsPerSecond > 0 && !isStopped.Load(); dueTime = dueTime.Add(time.Second / time.Duration(putsPerSecond)) {
 			time.Sleep(time.Until(dueTime))
 			puts.Go(func() {
-				_, err := cluster.client.Put(b.Context(), fmt.Append(nil, "other/", rand.Uint64()), value)
+				_, err := cluster.Client.Put(b.Context(), fmt.Append(nil, "other/", rand.Uint64()), value)
 				assert.NoError(b, err)
 				mutex.Lock()
 				defer mutex.Unlock()

@@ -19,6 +19,7 @@ import (
 
 	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/test/jobtest"
 )
 
 const (
@@ -31,8 +32,8 @@ const (
 var zstdMagic = []byte{0x28, 0xb5, 0x2f, 0xfd}
 
 // makeSecretRecords returns long keys under one tag, so that every bound between them contains most of a key.
-func makeSecretRecords(count int) recordMap {
-	records := recordMap{}
+func makeSecretRecords(count int) jobtest.RecordMap {
+	records := jobtest.RecordMap{}
 	for i := range count {
 		key := fmt.Sprintf("%s%s%06d", secretTag, strings.Repeat(secretKeyMarker, 10), i)
 		records[key] = strings.Repeat(fmt.Sprint(secretValueMarker, i), 3)

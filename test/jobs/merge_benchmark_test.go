@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/bench/photo"
+	"github.com/telwick/telwick/test/jobtest"
 )
 
 // BenchmarkMerge merges a full export and 6 increments of 5% of the keys each.
@@ -18,12 +19,12 @@ func BenchmarkMerge(b *testing.B) {
 	const incrementCount = 6
 	cluster, root := startLoadedCluster(b), b.TempDir()
 	getPath := func(index int) string { return filepath.Join(root, fmt.Sprint(index)) }
-	cluster.run(b, 0, "export", "--output", getPath(0))
+	cluster.Run(b, 0, "export", "--output", getPath(0))
 	for index := 1; index <= incrementCount; index++ {
 		overwritePhotos(b, cluster, *recordCount/20)
-		cluster.run(b, 0, "export", "--output", getPath(index), "--base", getPath(index-1))
+		cluster.Run(b, 0, "export", "--output", getPath(index), "--base", getPath(index-1))
 	}
-	cluster.discard(b)
+	cluster.Discard(b)
 	exclusions := "key\n"
 	for index := range uint64(1000) {
 		exclusions += photo.FormatKey(index) + "\n"
@@ -33,7 +34,7 @@ func BenchmarkMerge(b *testing.B) {
 		for _, arguments := range [][]string{
 			{"verify", input},
 			{"backup", "merge", input, "--output", output},
-			{"backup", "merge", input, "--output", output, "--exclude", writeTemporaryFile(b, "exclusions.csv", exclusions)},
+			{"backup", "merge", input, "--output", output, "--exclude", jobtest.WriteTemporaryFile(b, "exclusions.csv", exclusions)},
 		} {
 			timeCommand(b, arguments...)
 			if arguments[0] == "backup" {
@@ -50,9 +51,9 @@ func BenchmarkMergeAndPruneADay(b *testing.B) {
 	const roundsPerDay = 17_280
 	cluster, root := startLoadedCluster(b), b.TempDir()
 	base, changes := filepath.Join(root, "base"), filepath.Join(root, "changes")
-	cluster.run(b, 0, "export", "--output", base)
-	cluster.discard(b)
-	writer, location := startRoundWriter(b, base)
+	cluster.Run(b, 0, "export", "--output", base)
+	cluster.Discard(b)
+	writer, location := jobtest.StartRoundWriter(b, base)
 	writeRounds(b, writer, 0, roundsPerDay, make([]uint64, *recordCount))
 	require.NoError(b, os.Rename(location, changes))
 	for index := range *roundCount {
@@ -64,8 +65,8 @@ func BenchmarkMergeAndPruneADay(b *testing.B) {
 
 // timeCommand needs GNU time, because the peak memory that Go reports for a child includes that of its parent.
 func timeCommand(b *testing.B, arguments ...string) {
-	command := exec.Command("time", append([]string{"-f", "%e s, %U s of user CPU, %M KiB", getBinary()}, arguments...)...)
-	result := startCommand(b, command).wait(b, 0)
-	lines := strings.Split(strings.TrimSpace(result.stderr), "\n")
-	fmt.Printf("%s: %.50q: %s\n", arguments[:2], result.stdout, lines[len(lines)-1])
+	command := exec.Command("time", append([]string{"-f", "%e s, %U s of user CPU, %M KiB", jobtest.GetBinary()}, arguments...)...)
+	result := jobtest.StartCommand(b, command).WaitForExit(b, 0)
+	lines := strings.Split(strings.TrimSpace(result.Stderr), "\n")
+	fmt.Printf("%s: %.50q: %s\n", arguments[:2], result.Stdout, lines[len(lines)-1])
 }

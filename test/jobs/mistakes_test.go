@@ -11,62 +11,64 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/test/jobtest"
 )
 
 func TestCopyRefusesImplausibleDeletions(t *testing.T) {
 	t.Parallel()
-	records, source, destination := makeSmallRecords(3000, "value"), startCluster(t, 3, 2), startCluster(t, 3, 3)
-	destination.putRecords(t, records)
+	records, source, destination := jobtest.MakeSmallRecords(3000, "value"), jobtest.StartCluster(t, 3, 2), jobtest.StartCluster(t, 3, 3)
+	destination.PutRecords(t, records)
 	checkpoint := filepath.Join(t.TempDir(), "checkpoint")
 	getArguments := func(extra ...string) []string {
-		return append([]string{"copy", "--to", destination.getEndpoints(), "--checkpoint", checkpoint, "--delete", "--overwrite"}, extra...)
+		return append([]string{"copy", "--to", destination.GetEndpoints(), "--checkpoint", checkpoint, "--delete", "--overwrite"}, extra...)
 	}
-	assert.Regexp(t, "source is empty.*--max-deletes", source.run(t, 2, getArguments()...).stderr)
-	kept := makeSmallRecords(1999, "newer")
-	source.putRecords(t, kept)
-	assert.Regexp(t, "1001 of the destination's 3000 keys.*--max-deletes", source.run(t, 2, getArguments()...).stderr)
-	source.run(t, 2, getArguments("--max-deletes", "1000")...)
-	plan := source.run(t, 0, getArguments("--dry-run")...)
-	assert.Equal(t, "would copy 1999 records, delete 1001, leave 0 unchanged\n", plan.stdout)
-	assert.Contains(t, plan.stderr, "would be refused")
-	assertSameRecords(t, records, destination.readRecords(t))
+	assert.Regexp(t, "source is empty.*--max-deletes", source.Run(t, 2, getArguments()...).Stderr)
+	kept := jobtest.MakeSmallRecords(1999, "newer")
+	source.PutRecords(t, kept)
+	assert.Regexp(t, "1001 of the destination's 3000 keys.*--max-deletes", source.Run(t, 2, getArguments()...).Stderr)
+	source.Run(t, 2, getArguments("--max-deletes", "1000")...)
+	plan := source.Run(t, 0, getArguments("--dry-run")...)
+	assert.Equal(t, "would copy 1999 records, delete 1001, leave 0 unchanged\n", plan.Stdout)
+	assert.Contains(t, plan.Stderr, "would be refused")
+	jobtest.AssertSameRecords(t, records, destination.ReadRecords(t))
 	require.NoFileExists(t, checkpoint)
 
-	assert.Equal(t, "copied 1999 records, deleted 1001, left 0 unchanged\n", source.run(t, 0, getArguments("--max-deletes", "1001")...).stdout)
-	assertSameRecords(t, kept, destination.readRecords(t))
+	assert.Equal(t, "copied 1999 records, deleted 1001, left 0 unchanged\n", source.Run(t, 0, getArguments("--max-deletes", "1001")...).Stdout)
+	jobtest.AssertSameRecords(t, kept, destination.ReadRecords(t))
 
 	// The source loses its keys after they were counted.
 	require.NoError(t, os.Remove(checkpoint))
-	source.startUntil(t, func() bool { return hasSavedProgress(t, checkpoint) }, getArguments("--max-rate", "20")...).kill(t)
-	source.deleteKeys(t, slices.Collect(maps.Keys(kept))[1:]...)
-	assert.Contains(t, source.run(t, 2, getArguments()...).stderr, "limit of 1000 deletions")
-	assert.GreaterOrEqual(t, len(destination.readRecords(t)), len(kept)-1000)
+	source.StartUntil(t, func() bool { return jobtest.HasSavedProgress(t, checkpoint) }, getArguments("--max-rate", "20")...).Kill(t)
+	source.DeleteKeys(t, slices.Collect(maps.Keys(kept))[1:]...)
+	assert.Contains(t, source.Run(t, 2, getArguments()...).Stderr, "limit of 1000 deletions")
+	assert.GreaterOrEqual(t, len(destination.ReadRecords(t)), len(kept)-1000)
 }
 
 func TestDryRunOfAnImportCountsAndChangesNothing(t *testing.T) {
 	t.Parallel()
-	cluster, export := startCluster(t, 3, 2), t.TempDir()
-	records := recordMap{"a1": "old", "a2": "old", "a3": "old", "b1": "old", "b2": "old", "c": "old"}
-	cluster.putRecords(t, records)
-	cluster.run(t, 0, "export", "--output", export)
-	cluster.deleteKeys(t, "a1", "a2", "a3")
-	cluster.putRecords(t, recordMap{"b1": "new", "b2": "new"})
-	for _, input := range []string{export, writeTemporaryFile(t, "records.jsonl", records.formatLines())} {
-		assert.Equal(t, "would create 3 records, overwrite 2, leave 1 unchanged\n", cluster.run(t, 0, "import", input, "--dry-run").stdout)
+	cluster, export := jobtest.StartCluster(t, 3, 2), t.TempDir()
+	records := jobtest.RecordMap{"a1": "old", "a2": "old", "a3": "old", "b1": "old", "b2": "old", "c": "old"}
+	cluster.PutRecords(t, records)
+	cluster.Run(t, 0, "export", "--output", export)
+	cluster.DeleteKeys(t, "a1", "a2", "a3")
+	cluster.PutRecords(t, jobtest.RecordMap{"b1": "new", "b2": "new"})
+	for _, input := range []string{export, jobtest.WriteTemporaryFile(t, "records.jsonl", records.FormatLines())} {
+		assert.Equal(t, "would create 3 records, overwrite 2, leave 1 unchanged\n", cluster.Run(t, 0, "import", input, "--dry-run").Stdout)
 		assert.Equal(t, "would create 0 records, overwrite 0, leave 2 unchanged\n",
-			cluster.run(t, 0, "import", input, "--dry-run", "--if-absent", "--prefix", "b").stdout)
+			cluster.Run(t, 0, "import", input, "--dry-run", "--if-absent", "--prefix", "b").Stdout)
 	}
-	assert.Equal(t, recordMap{"b1": "new", "b2": "new", "c": "old"}, cluster.readRecords(t))
+	assert.Equal(t, jobtest.RecordMap{"b1": "new", "b2": "new", "c": "old"}, cluster.ReadRecords(t))
 }
 
 func TestMistakenArgumentsFailAndChangeNothing(t *testing.T) {
 	t.Parallel()
-	cluster, other, directory := startCluster(t, 3, 2), startCluster(t, 3, 1), t.TempDir()
-	cluster.putRecords(t, recordMap{"a": "old", "p/1": "old"})
-	cluster.run(t, 0, "export", "--output", filepath.Join(directory, "export"))
-	cluster.run(t, 0, "copy", "--to", other.getEndpoints(), "--checkpoint", filepath.Join(directory, "copy.json"))
-	cluster.putRecords(t, recordMap{"a": "new"})
-	cluster.deleteKeys(t, "p/1")
+	cluster, other, directory := jobtest.StartCluster(t, 3, 2), jobtest.StartCluster(t, 3, 1), t.TempDir()
+	cluster.PutRecords(t, jobtest.RecordMap{"a": "old", "p/1": "old"})
+	cluster.Run(t, 0, "export", "--output", filepath.Join(directory, "export"))
+	cluster.Run(t, 0, "copy", "--to", other.GetEndpoints(), "--checkpoint", filepath.Join(directory, "copy.json"))
+	cluster.PutRecords(t, jobtest.RecordMap{"a": "new"})
+	cluster.DeleteKeys(t, "p/1")
 	require.NoError(t, os.Mkdir(filepath.Join(directory, "set-aside-1"), 0o700))
 	for name, content := range map[string]string{
 		"holds.csv": "Case,Key,Key Prefix\n1,a,\n2,,p/\n", "header.csv": "key,value\n", "partial.csv": "case,key\n1,a\n2,\n",
@@ -78,7 +80,7 @@ func TestMistakenArgumentsFailAndChangeNothing(t *testing.T) {
 	describeDirectory := func() string {
 		names, err := filepath.Glob(filepath.Join(directory, "*"))
 		require.NoError(t, err)
-		return fmt.Sprint(names, readMatchingFiles(t, filepath.Join(directory, "*.*")), readMatchingFiles(t, filepath.Join(directory, "*", "*")))
+		return fmt.Sprint(names, jobtest.ReadMatchingFiles(t, filepath.Join(directory, "*.*")), jobtest.ReadMatchingFiles(t, filepath.Join(directory, "*", "*")))
 	}
 	expectedFiles := describeDirectory()
 
@@ -119,10 +121,10 @@ func TestMistakenArgumentsFailAndChangeNothing(t *testing.T) {
 		{"certs issue --certs-dir certs --role read --output=~/reader", 2, "local path"},
 		{"certs issue --role read --output=", 2, "the value is empty"},
 	} {
-		command := cluster.NewCommand(t.Context(), strings.Fields(strings.ReplaceAll(test.commandLine, "OTHER", other.getEndpoints()))...)
+		command := cluster.NewCommand(t.Context(), strings.Fields(strings.ReplaceAll(test.commandLine, "OTHER", other.GetEndpoints()))...)
 		command.Dir = directory
-		assert.Contains(t, startCommand(t, command).wait(t, test.expectedCode).stderr, test.expectedMessage, test.commandLine)
+		assert.Contains(t, jobtest.StartCommand(t, command).WaitForExit(t, test.expectedCode).Stderr, test.expectedMessage, test.commandLine)
 	}
-	assert.Equal(t, recordMap{"a": "new"}, cluster.readRecords(t))
+	assert.Equal(t, jobtest.RecordMap{"a": "new"}, cluster.ReadRecords(t))
 	assert.Equal(t, expectedFiles, describeDirectory())
 }

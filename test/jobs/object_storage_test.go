@@ -15,6 +15,7 @@ import (
 
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob/blobtest"
+	"github.com/telwick/telwick/test/jobtest"
 )
 
 // throttleDataFiles refuses every request for duration, from the first one for a data file.
@@ -33,24 +34,24 @@ func throttleDataFiles(server *blobtest.Server, duration time.Duration) {
 
 func TestJobsOutlastThrottlingUntilTheirTimeout(t *testing.T) {
 	t.Parallel()
-	records, cluster, server := makeSmallRecords(3000, "value"), startCluster(t, 3, 128), blobtest.StartServer(t)
-	cluster.putRecords(t, records)
+	records, cluster, server := jobtest.MakeSmallRecords(3000, "value"), jobtest.StartCluster(t, 3, 128), blobtest.StartServer(t)
+	cluster.PutRecords(t, records)
 	location := server.NewURL()
 	throttleDataFiles(server, time.Hour)
-	assert.Contains(t, cluster.run(t, 3, "export", "--output", location, "--timeout", "3s").stderr, "SlowDown")
+	assert.Contains(t, cluster.Run(t, 3, "export", "--output", location, "--timeout", "3s").Stderr, "SlowDown")
 
 	throttleDataFiles(server, 3*time.Second)
-	cluster.run(t, 0, "export", "--output", location, "--workers", "256")
-	cluster.deleteKeys(t, slices.Collect(maps.Keys(records))...)
+	cluster.Run(t, 0, "export", "--output", location, "--workers", "256")
+	cluster.DeleteKeys(t, slices.Collect(maps.Keys(records))...)
 	throttleDataFiles(server, 3*time.Second)
-	cluster.run(t, 0, "import", location, "--workers", "256")
-	assertSameRecords(t, records, cluster.readRecords(t))
+	cluster.Run(t, 0, "import", location, "--workers", "256")
+	jobtest.AssertSameRecords(t, records, cluster.ReadRecords(t))
 }
 
 func TestRerunLeavesNoStagedUploads(t *testing.T) {
 	t.Parallel()
-	cluster, server := startCluster(t, 3, 4), blobtest.StartServer(t)
-	cluster.putRecords(t, makeSmallRecords(100, "value"))
+	cluster, server := jobtest.StartCluster(t, 3, 4), blobtest.StartServer(t)
+	cluster.PutRecords(t, jobtest.MakeSmallRecords(100, "value"))
 	server.SetFault(func(response http.ResponseWriter, request *http.Request, serve http.HandlerFunc) {
 		if request.URL.Query().Has("partNumber") {
 			blobtest.WriteError(response, http.StatusInternalServerError, "InternalError")
@@ -59,60 +60,60 @@ func TestRerunLeavesNoStagedUploads(t *testing.T) {
 		}
 	})
 	location := server.NewURL()
-	cluster.startUntil(t, func() bool { return server.CountUploads() > 0 }, "export", "--output", location).kill(t)
+	cluster.StartUntil(t, func() bool { return server.CountUploads() > 0 }, "export", "--output", location).Kill(t)
 	server.SetFault(nil)
-	cluster.run(t, 0, "export", "--output", location)
+	cluster.Run(t, 0, "export", "--output", location)
 	assert.Zero(t, server.CountUploads())
-	cluster.run(t, 0, "diff", location, cluster.getURL())
+	cluster.Run(t, 0, "diff", location, cluster.GetURL())
 }
 
 func TestSlowExportHasNoMoreFilesThanAFastOne(t *testing.T) {
 	t.Parallel()
-	records := makeSmallRecords(3000, "value")
+	records := jobtest.MakeSmallRecords(3000, "value")
 	blobtest.RunOnEachStore(t, func(t *testing.T, location string) {
 		t.Parallel()
 		// On a shared cluster, an export could start where the other one is reading, and so need two files.
-		cluster := startCluster(t, 3, 1)
-		cluster.putRecords(t, records)
-		cluster.run(t, 0, "export", "--output", location, "--workers", "1", "--max-rate", "500")
-		export := openExport(t, location)
+		cluster := jobtest.StartCluster(t, 3, 1)
+		cluster.PutRecords(t, records)
+		cluster.Run(t, 0, "export", "--output", location, "--workers", "1", "--max-rate", "500")
+		export := jobtest.OpenExport(t, location)
 		listing, err := export.Store.List(t.Context())
 		require.NoError(t, err)
 		assert.Len(t, listing, 3, "one data file, the manifest and its copy")
-		assertSameRecords(t, records, readExport(t, export, export.Files))
+		jobtest.AssertSameRecords(t, records, jobtest.ReadExport(t, export, export.Files))
 	})
 }
 
 func TestSlowExportDoesNotDoubleAVersionedBucket(t *testing.T) {
 	t.Parallel()
-	records, cluster, server := makeStableRecords(4000), startCluster(t, 3, 1), blobtest.StartServer(t)
+	records, cluster, server := jobtest.MakeStableRecords(4000), jobtest.StartCluster(t, 3, 1), blobtest.StartServer(t)
 	server.EnableVersioning()
-	cluster.putRecords(t, records)
+	cluster.PutRecords(t, records)
 	location := server.NewURL()
-	cluster.run(t, 0, "export", "--output", location, "--max-rate", "800")
+	cluster.Run(t, 0, "export", "--output", location, "--max-rate", "800")
 	presentSize, deletedSize := server.SumSizes()
 	assert.Less(t, deletedSize, presentSize/10)
 	assert.Zero(t, server.CountUploads())
-	assertFinishedExport(t, location, records)
+	jobtest.AssertFinishedExport(t, location, records)
 }
 
 // Each fragment carries the symbol table that the earlier ones of its file have introduced.
 func TestKilledExportsOfSymbolBlocksResumeFromTheirFragments(t *testing.T) {
 	t.Parallel()
-	records, cluster := makeStableRecords(40_000), startCluster(t, 3, 1)
-	cluster.putRecords(t, records)
+	records, cluster := jobtest.MakeStableRecords(40_000), jobtest.StartCluster(t, 3, 1)
+	cluster.PutRecords(t, records)
 	var baseArguments []string
 	for range 2 {
-		cluster.rewriteEverySegment(t)
+		cluster.RewriteEverySegment(t)
 		location := t.TempDir()
 		arguments := append([]string{"export", "--output", location, "--workers", "1"}, baseArguments...)
-		cluster.startUntil(t, func() bool {
-			export, err := archive.Open(t.Context(), location, testTimeout)
+		cluster.StartUntil(t, func() bool {
+			export, err := archive.Open(t.Context(), location, jobtest.Timeout)
 			return err == nil && len(export.Files) >= 3
-		}, append(arguments, "--max-rate", "400")...).kill(t)
-		cluster.run(t, 0, arguments...)
-		assertSameRecords(t, records, readState(t, location))
-		cluster.changeRecords(t, records, 5000)
+		}, append(arguments, "--max-rate", "400")...).Kill(t)
+		cluster.Run(t, 0, arguments...)
+		jobtest.AssertSameRecords(t, records, jobtest.ReadState(t, location))
+		cluster.ChangeRecords(t, records, 5000)
 		baseArguments = []string{"--base", location}
 	}
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/bench/photo"
+	"github.com/telwick/telwick/test/jobtest"
 )
 
 const nobodyID = 65534
@@ -33,7 +34,7 @@ func (p *postgres) run(b *testing.B, program string, arguments ...string) string
 	if os.Getuid() == 0 {
 		command.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Uid: nobodyID, Gid: nobodyID}}
 	}
-	return strings.TrimSpace(startCommand(b, command).wait(b, 0).stdout)
+	return strings.TrimSpace(jobtest.StartCommand(b, command).WaitForExit(b, 0).Stdout)
 }
 
 func startPostgres(b *testing.B, copyCount int) *postgres {
@@ -94,9 +95,9 @@ func BenchmarkAgainstPostgreSQL(b *testing.B) {
 	for range *roundCount {
 		waitForRewrites(b, source)
 		export, overwrittenExport := b.TempDir(), b.TempDir()
-		rates.measure("export", func() { source.run(b, 0, "export", "--output", export) })
+		rates.measure("export", func() { source.Run(b, 0, "export", "--output", export) })
 		overwritePhotos(b, source, *recordCount/20)
-		rates.measure("export-overwritten", func() { source.run(b, 0, "export", "--output", overwrittenExport) })
+		rates.measure("export-overwritten", func() { source.Run(b, 0, "export", "--output", overwrittenExport) })
 		require.NoError(b, os.RemoveAll(overwrittenExport))
 		waitForRewrites(b, source) // They would take CPU from the peer.
 		for _, compression := range []string{"gzip", "zstd:1", "lz4"} {
@@ -105,10 +106,10 @@ func BenchmarkAgainstPostgreSQL(b *testing.B) {
 			b.ReportMetric(measureBytesPerRecord(b, filepath.Join(peer.directory, "dump")), "pg_dump-"+compression+"-B/record")
 		}
 
-		destination := startCluster(b, 3, benchmarkPartitionCount)
-		rates.measure("import", func() { destination.run(b, 0, "import", export) })
-		destination.run(b, 0, "diff", export, destination.getURL())
-		destination.discard(b)
+		destination := jobtest.StartCluster(b, 3, benchmarkPartitionCount)
+		rates.measure("import", func() { destination.Run(b, 0, "import", export) })
+		destination.Run(b, 0, "diff", export, destination.GetURL())
+		destination.Discard(b)
 		require.NoError(b, os.RemoveAll(export))
 
 		peer.run(b, "createdb", "restored")

@@ -7,36 +7,38 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/telwick/telwick/test/jobtest"
 )
 
 // listWritingJobs loads records into source, and returns the command line of each job that stores
 // them in another cluster without locking it.
-func listWritingJobs(t *testing.T, source *testCluster, records recordMap) map[string][]string {
-	source.putRecords(t, records)
+func listWritingJobs(t *testing.T, source *jobtest.TestCluster, records jobtest.RecordMap) map[string][]string {
+	source.PutRecords(t, records)
 	export := t.TempDir()
-	source.run(t, 0, "export", "--output", export)
+	source.Run(t, 0, "export", "--output", export)
 	return map[string][]string{
 		"import export": {"import", export, "--overwrite"},
-		"import text":   {"import", writeTemporaryFile(t, "records.jsonl", records.formatLines())},
+		"import text":   {"import", jobtest.WriteTemporaryFile(t, "records.jsonl", records.FormatLines())},
 	}
 }
 
 func TestResumeRestoresWhatItsCheckpointSkips(t *testing.T) {
 	t.Parallel()
-	records, source, destination := makeSmallRecords(3000, "value"), startCluster(t, 3, 3), startCluster(t, 3, 2)
+	records, source, destination := jobtest.MakeSmallRecords(3000, "value"), jobtest.StartCluster(t, 3, 3), jobtest.StartCluster(t, 3, 2)
 	changes := map[string]func(){
-		"deleted":     func() { destination.deleteKeys(t, slices.Collect(maps.Keys(records))...) },
-		"overwritten": func() { destination.putRecords(t, makeSmallRecords(len(records), "other")) },
+		"deleted":     func() { destination.DeleteKeys(t, slices.Collect(maps.Keys(records))...) },
+		"overwritten": func() { destination.PutRecords(t, jobtest.MakeSmallRecords(len(records), "other")) },
 	}
 	for jobName, arguments := range listWritingJobs(t, source, records) {
 		for changeName, changeDestination := range changes {
 			t.Run(jobName+" "+changeName, func(t *testing.T) {
 				checkpoint := filepath.Join(t.TempDir(), "checkpoint")
 				arguments := slices.Concat(arguments, []string{"--checkpoint", checkpoint})
-				destination.startUntil(t, func() bool { return hasSavedProgress(t, checkpoint) }, slices.Concat(arguments, []string{"--max-rate", "100"})...).kill(t)
+				destination.StartUntil(t, func() bool { return jobtest.HasSavedProgress(t, checkpoint) }, slices.Concat(arguments, []string{"--max-rate", "100"})...).Kill(t)
 				changeDestination()
-				destination.run(t, 0, arguments...)
-				assertSameRecords(t, records, destination.readRecords(t))
+				destination.Run(t, 0, arguments...)
+				jobtest.AssertSameRecords(t, records, destination.ReadRecords(t))
 			})
 		}
 	}
@@ -44,11 +46,11 @@ func TestResumeRestoresWhatItsCheckpointSkips(t *testing.T) {
 
 func TestResumedCopyDoesNotRepeatIntervalsThatOnlyChangedInTheSource(t *testing.T) {
 	t.Parallel()
-	source, destination, checkpoint := startCluster(t, 3, 3), startCluster(t, 3, 1), filepath.Join(t.TempDir(), "checkpoint")
-	source.putRecords(t, makeSmallRecords(3000, "old"))
-	arguments := []string{"copy", "--to", destination.getEndpoints(), "--checkpoint", checkpoint}
-	source.startUntil(t, func() bool { return hasSavedProgress(t, checkpoint) }, append(arguments, "--max-rate", "100")...).kill(t)
-	source.putRecords(t, makeSmallRecords(3000, "new"))
-	source.run(t, 0, arguments...)
-	assert.Equal(t, []string{"new", "old"}, slices.Compact(slices.Sorted(maps.Values(destination.readRecords(t)))))
+	source, destination, checkpoint := jobtest.StartCluster(t, 3, 3), jobtest.StartCluster(t, 3, 1), filepath.Join(t.TempDir(), "checkpoint")
+	source.PutRecords(t, jobtest.MakeSmallRecords(3000, "old"))
+	arguments := []string{"copy", "--to", destination.GetEndpoints(), "--checkpoint", checkpoint}
+	source.StartUntil(t, func() bool { return jobtest.HasSavedProgress(t, checkpoint) }, append(arguments, "--max-rate", "100")...).Kill(t)
+	source.PutRecords(t, jobtest.MakeSmallRecords(3000, "new"))
+	source.Run(t, 0, arguments...)
+	assert.Equal(t, []string{"new", "old"}, slices.Compact(slices.Sorted(maps.Values(destination.ReadRecords(t)))))
 }

@@ -18,6 +18,7 @@ import (
 
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob/blobtest"
+	"github.com/telwick/telwick/test/jobtest"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -26,26 +27,26 @@ type runbookHost struct {
 	directory, settings string
 }
 
-func newRunbookHost(t *testing.T, root string, source, drill *testCluster) *runbookHost {
+func newRunbookHost(t *testing.T, root string, source, drill *jobtest.TestCluster) *runbookHost {
 	if _, err := exec.LookPath("jq"); err != nil || runtime.GOOS != "linux" {
 		t.Skip("the runbook needs Linux and jq")
 	}
 	deployment, err := filepath.Abs("../../deploy/backup")
 	require.NoError(t, err)
 	h := &runbookHost{directory: t.TempDir()}
-	require.NoError(t, os.Symlink(getBinary(), filepath.Join(h.directory, "telwick")))
+	require.NoError(t, os.Symlink(jobtest.GetBinary(), filepath.Join(h.directory, "telwick")))
 	require.NoError(t, os.Symlink(filepath.Join(deployment, "telwick-backup"), filepath.Join(h.directory, "telwick-backup")))
-	h.settings = readMatchingFiles(t, filepath.Join(deployment, "backup.env"))
-	getClusterID := func(cluster *testCluster) string {
-		id, err := cluster.client.GetClusterID(t.Context())
+	h.settings = jobtest.ReadMatchingFiles(t, filepath.Join(deployment, "backup.env"))
+	getClusterID := func(cluster *jobtest.TestCluster) string {
+		id, err := cluster.Client.GetClusterID(t.Context())
 		require.NoError(t, err)
 		return id
 	}
 	for name, value := range map[string]string{
-		"TELWICK_ENDPOINTS": source.getEndpoints(), "TELWICK_CERTS_DIR": "", "BACKUP_CLUSTER_ID": getClusterID(source),
+		"TELWICK_ENDPOINTS": source.GetEndpoints(), "TELWICK_CERTS_DIR": "", "BACKUP_CLUSTER_ID": getClusterID(source),
 		"BACKUP_ROOT": root, "BACKUP_STATE_DIRECTORY": h.directory,
-		"AUDIT_HOLDS": writeTemporaryFile(t, "holds.csv", "prefix\n{u42}/\n"), "AUDIT_BASELINE": filepath.Join(h.directory, "baseline"),
-		"DRILL_ENDPOINTS": drill.getEndpoints(), "DRILL_CLUSTER_ID": getClusterID(drill), "DRILL_CERTS_DIR": "", "BACKUP_POLL_SECONDS": "0.2",
+		"AUDIT_HOLDS": jobtest.WriteTemporaryFile(t, "holds.csv", "prefix\n{u42}/\n"), "AUDIT_BASELINE": filepath.Join(h.directory, "baseline"),
+		"DRILL_ENDPOINTS": drill.GetEndpoints(), "DRILL_CLUSTER_ID": getClusterID(drill), "DRILL_CERTS_DIR": "", "BACKUP_POLL_SECONDS": "0.2",
 	} {
 		h.setVariable(t, name, value)
 	}
@@ -57,64 +58,64 @@ func (h *runbookHost) setVariable(t *testing.T, name, value string) {
 	h.settings += fmt.Sprintf("%s='%s'\n", name, value)
 }
 
-func (h *runbookHost) start(t *testing.T, script string) *runningCommand {
+func (h *runbookHost) start(t *testing.T, script string) *jobtest.RunningCommand {
 	command := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", `set -a; source "$BACKUP_SETTINGS"; `+script)
 	command.Dir, command.SysProcAttr = h.directory, &syscall.SysProcAttr{Setpgid: true}
 	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGKILL) }
-	command.Env = append(os.Environ(), "PATH="+h.directory+":"+os.Getenv("PATH"), "BACKUP_SETTINGS="+writeTemporaryFile(t, "backup.env", h.settings))
-	return startCommand(t, command)
+	command.Env = append(os.Environ(), "PATH="+h.directory+":"+os.Getenv("PATH"), "BACKUP_SETTINGS="+jobtest.WriteTemporaryFile(t, "backup.env", h.settings))
+	return jobtest.StartCommand(t, command)
 }
 
 func (h *runbookHost) readMetrics(t *testing.T) string {
-	return readMatchingFiles(t, filepath.Join(h.directory, "metrics", "*.prom"))
+	return jobtest.ReadMatchingFiles(t, filepath.Join(h.directory, "metrics", "*.prom"))
 }
 
 // TestBackupRunbook runs the sh blocks of the runbook in order, and then makes its tasks fail.
 func TestBackupRunbook(t *testing.T) {
 	t.Parallel()
-	source, drill := startCluster(t, 3, 2), startCluster(t, 3, 2)
-	blocks := shellBlock.FindAllStringSubmatch(readMatchingFiles(t, "../../docs/backup-runbook.md"), -1)
+	source, drill := jobtest.StartCluster(t, 3, 2), jobtest.StartCluster(t, 3, 2)
+	blocks := shellBlock.FindAllStringSubmatch(jobtest.ReadMatchingFiles(t, "../../docs/backup-runbook.md"), -1)
 	require.NotEmpty(t, blocks)
 	for name, root := range map[string]string{"directory": t.TempDir(), "bucket": blobtest.StartServer(t).NewURL()} {
 		t.Run(name, func(t *testing.T) {
-			records := recordMap{"{u42}/photo/1": name, "{u7}/photo/1": name, "invoice/8": name}
-			source.putRecords(t, records)
-			drill.putRecords(t, makeSmallRecords(2000, "of an earlier drill"))
+			records := jobtest.RecordMap{"{u42}/photo/1": name, "{u7}/photo/1": name, "invoice/8": name}
+			source.PutRecords(t, records)
+			drill.PutRecords(t, jobtest.MakeSmallRecords(2000, "of an earlier drill"))
 			host := newRunbookHost(t, root, source, drill)
-			host.start(t, blocks[0][1]).wait(t, 0)
-			assertSameRecords(t, records, drill.readRecords(t))
+			host.start(t, blocks[0][1]).WaitForExit(t, 0)
+			jobtest.AssertSameRecords(t, records, drill.ReadRecords(t))
 			first := listBackups(t, root)[0]
 			assert.Contains(t, host.readMetrics(t), fmt.Sprintf("telwick_backup_state_timestamp_seconds{kind=\"full\"} %d\n", first.EndTime.Unix()))
 			assert.Equal(t, 5, strings.Count(host.readMetrics(t), "\"} 0\n"), "each task has recorded its success")
 
 			follower := host.start(t, "exec telwick-backup follow")
-			host.settings += "before_mistake=" + archive.FormatTime(waitForState(t, getChangesLocation(first.Path))) + "\n"
-			follower.interrupt(t)
-			source.putRecords(t, recordMap{"{u42}/photo/1": "mistake"})
+			host.settings += "before_mistake=" + archive.FormatTime(jobtest.WaitForState(t, getChangesLocation(first.Path))) + "\n"
+			follower.Interrupt(t)
+			source.PutRecords(t, jobtest.RecordMap{"{u42}/photo/1": "mistake"})
 			for _, block := range blocks[1:] {
-				host.start(t, block[1]).wait(t, 0)
+				host.start(t, block[1]).WaitForExit(t, 0)
 			}
-			assertSameRecords(t, records, source.readRecords(t))
-			assertSameRecords(t, records.selectPrefix("{u42}"), readState(t, filepath.Join(host.directory, "erased")))
+			jobtest.AssertSameRecords(t, records, source.ReadRecords(t))
+			jobtest.AssertSameRecords(t, records.SelectPrefix("{u42}"), jobtest.ReadState(t, filepath.Join(host.directory, "erased")))
 
-			source.deleteKeys(t, "{u42}/photo/1")
-			host.start(t, "telwick-backup audit").wait(t, 1)
+			source.DeleteKeys(t, "{u42}/photo/1")
+			host.start(t, "telwick-backup audit").WaitForExit(t, 1)
 			assert.Contains(t, host.readMetrics(t), "telwick_backup_task_exit_code{task=\"audit\"} 1\n")
 
 			// The task resumes an interrupted export.
-			source.putRecords(t, makeSmallRecords(500, "value"))
+			source.PutRecords(t, jobtest.MakeSmallRecords(500, "value"))
 			second := joinLocation(t, root, "interrupted")
-			source.startUntil(t, func() bool { return hasExportedRecords(t, second) }, "export", "--output", second, "--max-rate", "20").kill(t)
-			host.start(t, "telwick-backup export").wait(t, 0)
-			assert.True(t, openExport(t, second).IsFinished())
-			source.deleteKeys(t, slices.Collect(maps.Keys(makeSmallRecords(500, "")))...)
+			source.StartUntil(t, func() bool { return jobtest.HasExportedRecords(t, second) }, "export", "--output", second, "--max-rate", "20").Kill(t)
+			host.start(t, "telwick-backup export").WaitForExit(t, 0)
+			assert.True(t, jobtest.OpenExport(t, second).IsFinished())
+			source.DeleteKeys(t, slices.Collect(maps.Keys(jobtest.MakeSmallRecords(500, "")))...)
 
 			// The drill never writes to the cluster that is backed up.
-			host.setVariable(t, "DRILL_ENDPOINTS", source.getEndpoints())
-			host.start(t, "telwick-backup drill").wait(t, 2)
+			host.setVariable(t, "DRILL_ENDPOINTS", source.GetEndpoints())
+			host.start(t, "telwick-backup drill").WaitForExit(t, 2)
 			host.settings += "DRILL_CLUSTER_ID=$BACKUP_CLUSTER_ID\n"
-			host.start(t, "telwick-backup drill").wait(t, 2)
-			assert.Len(t, source.readRecords(t), 2)
+			host.start(t, "telwick-backup drill").WaitForExit(t, 2)
+			assert.Len(t, source.ReadRecords(t), 2)
 		})
 	}
 }
@@ -124,22 +125,16 @@ func getChangesLocation(base string) string {
 	return path + "-changes" + base[len(path):]
 }
 
-// interrupt ends the task follow.
-func (c *runningCommand) interrupt(t *testing.T) {
-	require.NoError(t, c.Process.Signal(syscall.SIGTERM))
-	c.wait(t, 3)
-}
-
 // The host that writes the backups has no identity.
 func TestRunbookRotatesAndPrunesEncryptedBackups(t *testing.T) {
 	t.Parallel()
-	source, drill, root, keys := startCluster(t, 3, 2), startCluster(t, 3, 2), t.TempDir(), testcluster.GenerateKeyPair(t)
-	host, records := newRunbookHost(t, root, source, drill), recordMap{"key": "value"}
+	source, drill, root, keys := jobtest.StartCluster(t, 3, 2), jobtest.StartCluster(t, 3, 2), t.TempDir(), testcluster.GenerateKeyPair(t)
+	host, records := newRunbookHost(t, root, source, drill), jobtest.RecordMap{"key": "value"}
 	host.setVariable(t, "BACKUP_RECIPIENT", keys.Recipient)
 	host.setVariable(t, "BACKUP_KEEP", "1ms")
 	waitForChanges := func(backupCount int) (newest listedBackup) {
 		startTime := time.Now()
-		waitUntil(t, "the newest continuous backup has a new state", func() bool {
+		jobtest.WaitUntil(t, "the newest continuous backup has a new state", func() bool {
 			time.Sleep(200 * time.Millisecond)
 			backups := listBackups(t, root)
 			newest = backups[len(backups)-1]
@@ -147,50 +142,50 @@ func TestRunbookRotatesAndPrunesEncryptedBackups(t *testing.T) {
 		})
 		return newest
 	}
-	source.putRecords(t, records)
-	host.start(t, "telwick-backup export").wait(t, 0)
+	source.PutRecords(t, records)
+	host.start(t, "telwick-backup export").WaitForExit(t, 0)
 	follower := host.start(t, "exec telwick-backup follow")
 	waitForChanges(2)
-	host.start(t, "sleep 1; telwick-backup export").wait(t, 0)
+	host.start(t, "sleep 1; telwick-backup export").WaitForExit(t, 0)
 	records["late"] = "only in the continuous backup"
-	source.putRecords(t, records)
+	source.PutRecords(t, records)
 	newest := waitForChanges(4)
-	waitUntil(t, "the first continuous backup has stopped", func() bool {
-		return strings.Count(source.run(t, 0, "job", "list").stdout, "continuous-backup") == 1
+	jobtest.WaitUntil(t, "the first continuous backup has stopped", func() bool {
+		return strings.Count(source.Run(t, 0, "job", "list").Stdout, "continuous-backup") == 1
 	})
-	waitUntil(t, "the first export and its continuous backup are pruned", func() bool {
-		host.start(t, "telwick-backup prune; telwick-backup metrics").wait(t, 0)
+	jobtest.WaitUntil(t, "the first export and its continuous backup are pruned", func() bool {
+		host.start(t, "telwick-backup prune; telwick-backup metrics").WaitForExit(t, 0)
 		return len(listBackups(t, root)) == 2
 	})
-	follower.interrupt(t)
+	follower.Interrupt(t)
 	backups := listBackups(t, root)
 	assert.Equal(t, []string{newest.Base, newest.Path}, []string{backups[0].Path, backups[1].Path})
 	assert.Contains(t, host.readMetrics(t), `telwick_backup_state_timestamp_seconds{kind="continuous"} `)
 
 	// The task ends as soon as its follower fails, here for the lack of a recipient.
-	assert.Contains(t, host.start(t, `echo 'BACKUP_RECIPIENT= BACKUP_POLL_SECONDS=3600' >>"$BACKUP_SETTINGS"; exec telwick-backup follow`).wait(t, 3).stderr, "--encrypt-to")
+	assert.Contains(t, host.start(t, `echo 'BACKUP_RECIPIENT= BACKUP_POLL_SECONDS=3600' >>"$BACKUP_SETTINGS"; exec telwick-backup follow`).WaitForExit(t, 3).Stderr, "--encrypt-to")
 
-	host.start(t, "telwick-backup drill").wait(t, 2)
+	host.start(t, "telwick-backup drill").WaitForExit(t, 2)
 	host.setVariable(t, "BACKUP_IDENTITY", keys.Path)
-	host.start(t, "telwick-backup drill").wait(t, 0)
-	assertSameRecords(t, records, drill.readRecords(t))
+	host.start(t, "telwick-backup drill").WaitForExit(t, 0)
+	jobtest.AssertSameRecords(t, records, drill.ReadRecords(t))
 }
 
 func TestExportTaskStartsAgainIfItCannotResume(t *testing.T) {
 	t.Parallel()
-	source, refusedRoot, rolledBackRoot := startCluster(t, 3, 1), t.TempDir(), t.TempDir()
-	records := source.putPrefixedRecords(t, "kept/", 10)
-	source.run(t, 0, "export", "--output", filepath.Join(refusedRoot, "segmented"), "--segment", "0/2", "--no-wait")
-	source.snapshotDisks(t)
-	source.putPrefixedRecords(t, "lost/", 2000)
+	source, refusedRoot, rolledBackRoot := jobtest.StartCluster(t, 3, 1), t.TempDir(), t.TempDir()
+	records := source.PutPrefixedRecords(t, "kept/", 10)
+	source.Run(t, 0, "export", "--output", filepath.Join(refusedRoot, "segmented"), "--segment", "0/2", "--no-wait")
+	source.SnapshotDisks(t)
+	source.PutPrefixedRecords(t, "lost/", 2000)
 	interrupted := filepath.Join(rolledBackRoot, "interrupted")
-	source.startUntil(t, func() bool { return hasExportedRecords(t, interrupted) }, "export", "--output", interrupted, "--max-rate", "20").kill(t)
-	source.restoreDisks(t)
+	source.StartUntil(t, func() bool { return jobtest.HasExportedRecords(t, interrupted) }, "export", "--output", interrupted, "--max-rate", "20").Kill(t)
+	source.RestoreDisks(t)
 
 	for root, expectedMessage := range map[string]string{refusedRoot: "cannot resume", rolledBackRoot: "cannot be completed"} {
-		assert.Contains(t, newRunbookHost(t, root, source, source).start(t, "telwick-backup export").wait(t, 0).stderr, expectedMessage)
+		assert.Contains(t, newRunbookHost(t, root, source, source).start(t, "telwick-backup export").WaitForExit(t, 0).Stderr, expectedMessage)
 		backups := listBackups(t, root)
 		require.Len(t, backups, 2)
-		assertSameRecords(t, records, readState(t, backups[1].Path))
+		jobtest.AssertSameRecords(t, records, jobtest.ReadState(t, backups[1].Path))
 	}
 }

@@ -1,4 +1,4 @@
-package jobs
+package copyjob
 
 import (
 	"errors"
@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/test/jobtest"
 )
 
 var copyFaultCount = flag.Int("copy-faults", 14, "faults of TestFollowingCopyStaysExactUnderRandomFaults")
@@ -25,11 +26,11 @@ var copyFaultCount = flag.Int("copy-faults", 14, "faults of TestFollowingCopySta
 type modelWriter struct {
 	// mutex is held during each write, so holding it pauses the writer.
 	mutex   sync.Mutex
-	records recordMap
+	records jobtest.RecordMap
 }
 
 // writeUntilReadOnly overwrites and deletes a few keys often, and others so rarely that no later write hides a fault.
-func (w *modelWriter) writeUntilReadOnly(t *testing.T, source *testCluster) {
+func (w *modelWriter) writeUntilReadOnly(t *testing.T, source *jobtest.TestCluster) {
 	for index := 0; ; index++ {
 		key := fmt.Sprint("key", rand.N([]int{50, 2000, 50_000}[index%3]))
 		mutation := kvclient.Mutation{Key: []byte(key), Delete: rand.N(4) == 0}
@@ -44,10 +45,10 @@ func (w *modelWriter) writeUntilReadOnly(t *testing.T, source *testCluster) {
 	}
 }
 
-func (w *modelWriter) write(t *testing.T, source *testCluster, mutation kvclient.Mutation) error {
+func (w *modelWriter) write(t *testing.T, source *jobtest.TestCluster, mutation kvclient.Mutation) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if _, err := source.client.Batch(t.Context(), []kvclient.Mutation{mutation}); err != nil {
+	if _, err := source.Client.Batch(t.Context(), []kvclient.Mutation{mutation}); err != nil {
 		return err
 	}
 	w.records[string(mutation.Key)] = string(mutation.Value)
@@ -59,7 +60,7 @@ func (w *modelWriter) write(t *testing.T, source *testCluster, mutation kvclient
 
 // copyProcess is a process whose exit can be polled.
 type copyProcess struct {
-	*runningCommand
+	*jobtest.RunningCommand
 	exited chan struct{}
 }
 
@@ -78,14 +79,14 @@ func (p *copyProcess) sendSignal(signal syscall.Signal) {
 
 func (p *copyProcess) requireExitCode(t *testing.T, expectedCodes ...int) {
 	t.Helper()
-	waitUntil(t, "the copy has exited", p.hasExited)
-	require.Contains(t, expectedCodes, p.ProcessState.ExitCode(), &p.stderr)
+	jobtest.WaitUntil(t, "the copy has exited", p.hasExited)
+	require.Contains(t, expectedCodes, p.ProcessState.ExitCode(), &p.Stderr)
 }
 
 // faultyCopy keeps one process of a following copy running, as a supervisor would.
 type faultyCopy struct {
 	t *testing.T
-	*copyJob
+	*jobtest.CopyJob
 	proxy   *holdingProxy
 	writer  modelWriter
 	current *copyProcess
@@ -96,7 +97,7 @@ type faultyCopy struct {
 }
 
 func (c *faultyCopy) startProcess() {
-	process := &copyProcess{c.start(c.t), make(chan struct{})}
+	process := &copyProcess{c.Start(c.t), make(chan struct{})}
 	go func() {
 		_ = process.Wait() // The exit code tells the outcome.
 		close(process.exited)
@@ -119,7 +120,7 @@ func (c *faultyCopy) killProcess() {
 
 func (c *faultyCopy) kill() {
 	c.killProcess()
-	c.olderCheckpoint = c.readCheckpoint(c.t)
+	c.olderCheckpoint = c.ReadCheckpoint(c.t)
 	c.startProcess()
 }
 
@@ -162,7 +163,7 @@ func (c *faultyCopy) delayRequestsPastTheProcess() {
 
 func (c *faultyCopy) takeSnapshot() {
 	if !c.hasSnapshot {
-		c.destination.snapshotDisks(c.t)
+		c.Destination.SnapshotDisks(c.t)
 		c.hasSnapshot = true
 	}
 }
@@ -172,7 +173,7 @@ func (c *faultyCopy) restoreDestination() {
 		c.takeSnapshot()
 		c.checkExactness()
 	}
-	c.destination.restoreDisks(c.t)
+	c.Destination.RestoreDisks(c.t)
 	c.hasSnapshot = false
 	if rand.N(2) == 0 {
 		c.lateEvents = append(c.lateEvents, c.takeSnapshot)
@@ -181,7 +182,7 @@ func (c *faultyCopy) restoreDestination() {
 
 func (c *faultyCopy) restoreCheckpoint() {
 	c.killProcess()
-	require.NoError(c.t, os.WriteFile(c.checkpointPath, []byte(c.olderCheckpoint), 0o600))
+	require.NoError(c.t, os.WriteFile(c.CheckpointPath, []byte(c.olderCheckpoint), 0o600))
 	c.startProcess()
 }
 
@@ -196,29 +197,29 @@ func (c *faultyCopy) runLateEvent() {
 func (c *faultyCopy) checkExactness() {
 	c.writer.mutex.Lock()
 	defer c.writer.mutex.Unlock()
-	for deadline := time.Now().Add(testTimeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+	for deadline := time.Now().Add(jobtest.Timeout); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		c.restartIfExited()
-		if maps.Equal(c.writer.records, c.destination.readRecords(c.t)) {
+		if maps.Equal(c.writer.records, c.Destination.ReadRecords(c.t)) {
 			return
 		}
 	}
-	assertSameRecords(c.t, c.writer.records, c.destination.readRecords(c.t))
+	jobtest.AssertSameRecords(c.t, c.writer.records, c.Destination.ReadRecords(c.t))
 	c.t.FailNow()
 }
 
 func TestFollowingCopyStaysExactUnderRandomFaults(t *testing.T) {
 	t.Parallel()
-	source := startCluster(t, 3, 3)
+	source := jobtest.StartCluster(t, 3, 3)
 	destination, proxy := startProxiedCluster(t, 4)
-	c := &faultyCopy{t: t, copyJob: newCopyJob(t, source, destination, "--follow"), proxy: proxy}
-	c.writer.records = source.putPrefixedRecords(t, "key", 5000)
+	c := &faultyCopy{t: t, CopyJob: jobtest.NewCopyJob(t, source, destination, "--follow"), proxy: proxy}
+	c.writer.records = source.PutPrefixedRecords(t, "key", 5000)
 	var writing sync.WaitGroup
 	writing.Go(func() { c.writer.writeUntilReadOnly(t, source) })
 	t.Cleanup(writing.Wait)
 	c.startProcess()
 	c.checkExactness()
-	waitUntil(t, "the copy has saved progress", func() bool { return hasSavedProgress(t, c.checkpointPath) })
-	c.olderCheckpoint = c.readCheckpoint(t)
+	jobtest.WaitUntil(t, "the copy has saved progress", func() bool { return jobtest.HasSavedProgress(t, c.CheckpointPath) })
+	c.olderCheckpoint = c.ReadCheckpoint(t)
 
 	faults := map[string]func(){
 		"kill": c.kill, "suspension": c.suspend, "second process": c.startSecondProcess, "delay": c.delayRequests,
@@ -240,15 +241,15 @@ func TestFollowingCopyStaysExactUnderRandomFaults(t *testing.T) {
 		}
 	}
 
-	source.setReadOnly(t)
+	source.SetReadOnly(t)
 	writing.Wait()
 	c.finish()
-	assertSameRecords(t, c.writer.records, destination.readRecords(t))
-	maps.Copy(c.writer.records, destination.putPrefixedRecords(t, "after the cut-over/", 100))
+	jobtest.AssertSameRecords(t, c.writer.records, destination.ReadRecords(t))
+	maps.Copy(c.writer.records, destination.PutPrefixedRecords(t, "after the cut-over/", 100))
 	for len(c.lateEvents) > 0 {
 		c.runLateEvent()
 	}
-	assertSameRecords(t, c.writer.records, destination.readRecords(t))
+	jobtest.AssertSameRecords(t, c.writer.records, destination.ReadRecords(t))
 }
 
 // finish reruns the copy of a read-only source until one process has exited 0, which may be an earlier one that took over.
@@ -256,10 +257,10 @@ func (c *faultyCopy) finish() {
 	for range 5 {
 		c.current.requireExitCode(c.t, 0, 2, 3)
 		if c.current.ProcessState.ExitCode() != 3 {
-			require.Contains(c.t, c.readCheckpoint(c.t), `"finished":true`, &c.current.stderr)
+			require.Contains(c.t, c.ReadCheckpoint(c.t), `"finished":true`, &c.current.Stderr)
 			return
 		}
 		c.startProcess()
 	}
-	require.FailNow(c.t, "the copy does not finish", &c.current.stderr)
+	require.FailNow(c.t, "the copy does not finish", &c.current.Stderr)
 }

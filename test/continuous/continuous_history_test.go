@@ -1,4 +1,4 @@
-package jobs
+package continuous
 
 import (
 	"context"
@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/test/jobtest"
 )
 
 // recordedWrite is a put, or a deletion if its value is empty.
@@ -23,7 +24,7 @@ type recordedWrite struct {
 type writeHistory map[string][]recordedWrite
 
 // recordWrites creates, overwrites and deletes keys. stop returns their history.
-func recordWrites(t *testing.T, cluster *testCluster) (stop func() writeHistory) {
+func recordWrites(t *testing.T, cluster *jobtest.TestCluster) (stop func() writeHistory) {
 	ctx, cancel := context.WithCancel(t.Context())
 	var mutex sync.Mutex
 	var writers sync.WaitGroup
@@ -38,7 +39,7 @@ func recordWrites(t *testing.T, cluster *testCluster) (stop func() writeHistory)
 				if !mutation.Delete {
 					mutation.Value = []byte(write.value)
 				}
-				if _, err := cluster.client.Batch(context.WithoutCancel(ctx), []kvclient.Mutation{mutation}); !assert.NoError(t, err) {
+				if _, err := cluster.Client.Batch(context.WithoutCancel(ctx), []kvclient.Mutation{mutation}); !assert.NoError(t, err) {
 					return
 				}
 				write.ackTime = time.Now()
@@ -59,7 +60,7 @@ func recordWrites(t *testing.T, cluster *testCluster) (stop func() writeHistory)
 }
 
 // findViolations returns the keys of state that lack a write acknowledged before syncTime, or have one sent after endTime.
-func (h writeHistory) findViolations(state recordMap, syncTime, endTime time.Time) (violations []string) {
+func (h writeHistory) findViolations(state jobtest.RecordMap, syncTime, endTime time.Time) (violations []string) {
 	for key, writes := range h {
 		isAllowed := state[key] == ""
 		for _, write := range writes {

@@ -1,4 +1,4 @@
-package jobs
+package copyjob
 
 import (
 	"bytes"
@@ -14,29 +14,30 @@ import (
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/test/jobtest"
 )
 
 // The write lands between the copy's look at the destination and its lock.
 func TestCopyThatLosesARaceWithAWriterLeavesNoLock(t *testing.T) {
 	t.Parallel()
 	for _, hasEarlierCopy := range []bool{false, true} {
-		source, destination := startCluster(t, 3, 1), startCluster(t, 3, 4)
-		source.putRecords(t, recordMap{"key": "source"})
+		source, destination := jobtest.StartCluster(t, 3, 1), jobtest.StartCluster(t, 3, 4)
+		source.PutRecords(t, jobtest.RecordMap{"key": "source"})
 		if hasEarlierCopy {
-			newCopyJob(t, source, destination).run(t, 0)
+			jobtest.NewCopyJob(t, source, destination).Run(t, 0)
 		}
 		path := filepath.Join(t.TempDir(), "checkpoint")
-		network := &interceptingNetwork{beforeWrite: sync.OnceFunc(func() { destination.putRecords(t, recordMap{"key": "other"}) }), trigger: "racing"}
-		remote, err := kvclient.New(kvclient.Config{Endpoints: destination.Endpoints(), Network: network, Timeout: testTimeout})
+		network := &interceptingNetwork{beforeWrite: sync.OnceFunc(func() { destination.PutRecords(t, jobtest.RecordMap{"key": "other"}) }), trigger: "racing"}
+		remote, err := kvclient.New(kvclient.Config{Endpoints: destination.Endpoints(), Network: network, Timeout: jobtest.Timeout})
 		require.NoError(t, err)
-		_, err = job.Copy(t.Context(), source.client, remote, job.CopyOptions{CheckpointPath: path, JobName: network.trigger})
+		_, err = job.Copy(t.Context(), source.Client, remote, job.CopyOptions{CheckpointPath: path, JobName: network.trigger})
 		remote.Close()
 		require.ErrorContains(t, err, "--overwrite")
-		assert.Equal(t, recordMap{"key": "other"}, destination.readRecords(t))
-		assert.Equal(t, "the cluster was not locked\n", destination.run(t, 0, "cluster", "unlock").stdout)
-		source.run(t, 2, "copy", "--to", destination.getEndpoints(), "--checkpoint", path)
-		source.run(t, 0, "copy", "--to", destination.getEndpoints(), "--checkpoint", path, "--overwrite")
-		assert.Equal(t, recordMap{"key": "source"}, destination.readRecords(t))
+		assert.Equal(t, jobtest.RecordMap{"key": "other"}, destination.ReadRecords(t))
+		assert.Equal(t, "the cluster was not locked\n", destination.Run(t, 0, "cluster", "unlock").Stdout)
+		source.Run(t, 2, "copy", "--to", destination.GetEndpoints(), "--checkpoint", path)
+		source.Run(t, 0, "copy", "--to", destination.GetEndpoints(), "--checkpoint", path, "--overwrite")
+		assert.Equal(t, jobtest.RecordMap{"key": "source"}, destination.ReadRecords(t))
 	}
 }
 

@@ -1,4 +1,5 @@
-package jobs
+// Package jobtest holds the clusters, commands and faults that the tests of the jobs share.
+package jobtest
 
 import (
 	"bytes"
@@ -28,12 +29,12 @@ import (
 	"github.com/telwick/telwick/internal/kvclient"
 )
 
-const testTimeout = time.Minute
+const Timeout = time.Minute
 
 var binary string
 
-// getBinary returns the executable that TestMain built.
-func getBinary() string {
+// GetBinary returns the executable that Main built.
+func GetBinary() string {
 	localcluster.TrackSources()
 	return binary
 }
@@ -41,7 +42,8 @@ func getBinary() string {
 // minParallelTests keeps the package within the default timeout on two cores, since its tests mostly wait.
 const minParallelTests = 5
 
-func TestMain(m *testing.M) {
+// Main builds the binary, and runs the tests of a package.
+func Main(m *testing.M) {
 	if err := flag.Set("test.parallel", fmt.Sprint(max(minParallelTests, runtime.GOMAXPROCS(0)))); err != nil {
 		log.Fatal(err)
 	}
@@ -61,12 +63,12 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
-// recordMap maps keys to values.
-type recordMap map[string]string
+// RecordMap maps keys to values.
+type RecordMap map[string]string
 
-// makeStableRecords returns photo records, a tag that spans several pages, and unusual bytes.
-func makeStableRecords(count int) recordMap {
-	records := recordMap{"binary/\xff\x00": "\xfe\n", "empty": "", "large": strings.Repeat("x", kvclient.MaxValueSize)}
+// MakeStableRecords returns photo records, a tag that spans several pages, and unusual bytes.
+func MakeStableRecords(count int) RecordMap {
+	records := RecordMap{"binary/\xff\x00": "\xfe\n", "empty": "", "large": strings.Repeat("x", kvclient.MaxValueSize)}
 	for i := 0; len(records) < count; i++ {
 		key := photo.FormatKey(uint64(i))
 		if i%4 == 0 {
@@ -77,8 +79,8 @@ func makeStableRecords(count int) recordMap {
 	return records
 }
 
-// assertSameRecords names keys, where a comparison of the maps would print megabytes.
-func assertSameRecords(t *testing.T, expected, actual recordMap) {
+// AssertSameRecords names keys, where a comparison of the maps would print megabytes.
+func AssertSameRecords(t *testing.T, expected, actual RecordMap) {
 	t.Helper()
 	var wrongKeys []string
 	for key, value := range expected {
@@ -90,27 +92,27 @@ func assertSameRecords(t *testing.T, expected, actual recordMap) {
 	assert.Equal(t, len(expected), len(actual), "record count")
 }
 
-func (r recordMap) selectPrefix(prefix string) recordMap {
+func (r RecordMap) SelectPrefix(prefix string) RecordMap {
 	selected := maps.Clone(r)
 	maps.DeleteFunc(selected, func(key, _ string) bool { return !strings.HasPrefix(key, prefix) })
 	return selected
 }
 
-type testCluster struct {
+type TestCluster struct {
 	*localcluster.Cluster
-	client *kvclient.Client
+	Client *kvclient.Client
 }
 
-func startCluster(t testing.TB, nodeCount, partitionCount int) *testCluster {
-	return startClusterWith(t, localcluster.Config{NodeCount: nodeCount, PartitionCount: partitionCount}, nil)
+func StartCluster(t testing.TB, nodeCount, partitionCount int) *TestCluster {
+	return StartClusterWith(t, localcluster.Config{NodeCount: nodeCount, PartitionCount: partitionCount}, nil)
 }
 
-// startClusterWith takes the network of the test's own client, or nil.
-func startClusterWith(t testing.TB, config localcluster.Config, network kvclient.Network) *testCluster {
-	config.Binary, config.Directory = cmp.Or(config.Binary, getBinary()), t.TempDir()
+// StartClusterWith takes the network of the test's own client, or nil.
+func StartClusterWith(t testing.TB, config localcluster.Config, network kvclient.Network) *TestCluster {
+	config.Binary, config.Directory = cmp.Or(config.Binary, GetBinary()), t.TempDir()
 	processes, err := localcluster.Start(t.Context(), config)
 	require.NoError(t, err)
-	connection, err := kvclient.New(kvclient.Config{Endpoints: processes.Endpoints(), Timeout: testTimeout, Network: network})
+	connection, err := kvclient.New(kvclient.Config{Endpoints: processes.Endpoints(), Timeout: Timeout, Network: network})
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		connection.Close()
@@ -121,67 +123,67 @@ func startClusterWith(t testing.TB, config localcluster.Config, network kvclient
 			}
 		}
 	})
-	return &testCluster{processes, connection}
+	return &TestCluster{processes, connection}
 }
 
-func (c *testCluster) getEndpoints() string { return strings.Join(c.Endpoints(), ",") }
-func (c *testCluster) getURL() string       { return "telwick://" + c.getEndpoints() }
+func (c *TestCluster) GetEndpoints() string { return strings.Join(c.Endpoints(), ",") }
+func (c *TestCluster) GetURL() string       { return "telwick://" + c.GetEndpoints() }
 
-func (c *testCluster) putRecords(t testing.TB, records recordMap) {
+func (c *TestCluster) PutRecords(t testing.TB, records RecordMap) {
 	for keys := range slices.Chunk(slices.Collect(maps.Keys(records)), 2000) {
 		var mutations []kvclient.Mutation
 		for _, key := range keys {
 			mutations = append(mutations, kvclient.Mutation{Key: []byte(key), Value: []byte(records[key])})
 		}
-		_, err := c.client.Batch(t.Context(), mutations)
+		_, err := c.Client.Batch(t.Context(), mutations)
 		require.NoError(t, err)
 	}
 }
 
-func (c *testCluster) deleteKeys(t *testing.T, keys ...string) {
+func (c *TestCluster) DeleteKeys(t *testing.T, keys ...string) {
 	var mutations []kvclient.Mutation
 	for _, key := range keys {
 		mutations = append(mutations, kvclient.Mutation{Key: []byte(key), Delete: true})
 	}
-	_, err := c.client.Batch(t.Context(), mutations)
+	_, err := c.Client.Batch(t.Context(), mutations)
 	require.NoError(t, err)
 }
 
-func (c *testCluster) readRecords(t *testing.T) recordMap {
-	records := recordMap{}
-	for record, err := range c.client.Scan(t.Context(), kvclient.ScanOptions{}) {
+func (c *TestCluster) ReadRecords(t *testing.T) RecordMap {
+	records := RecordMap{}
+	for record, err := range c.Client.Scan(t.Context(), kvclient.ScanOptions{}) {
 		require.NoError(t, err)
 		records[string(record.Key)] = string(record.Value)
 	}
 	return records
 }
 
-type commandResult struct{ stdout, stderr string }
+type CommandResult struct{ Stdout, Stderr string }
 
-// run runs telwick against c, and requires expectedCode.
-func (c *testCluster) run(t testing.TB, expectedCode int, arguments ...string) commandResult {
+// Run runs telwick against c, and requires expectedCode.
+func (c *TestCluster) Run(t testing.TB, expectedCode int, arguments ...string) CommandResult {
 	t.Helper()
-	return startCommand(t, c.NewCommand(t.Context(), arguments...)).wait(t, expectedCode)
+	return StartCommand(t, c.NewCommand(t.Context(), arguments...)).WaitForExit(t, expectedCode)
 }
 
-type runningCommand struct {
+type RunningCommand struct {
 	*exec.Cmd
-	stdout, stderr bytes.Buffer
+	stdout, Stderr bytes.Buffer
 }
 
-func startCommand(t testing.TB, command *exec.Cmd) *runningCommand {
-	running := &runningCommand{Cmd: command}
-	command.Stdout, command.Stderr = &running.stdout, &running.stderr
+func StartCommand(t testing.TB, command *exec.Cmd) *RunningCommand {
+	running := &RunningCommand{Cmd: command}
+	command.Stdout, command.Stderr = &running.stdout, &running.Stderr
 	require.NoError(t, command.Start())
 	return running
 }
 
-// wait requires expectedCode, which is -1 for a signal.
-func (c *runningCommand) wait(t testing.TB, expectedCode int) commandResult {
+// WaitForExit requires expectedCode, which is -1 for a signal.
+func (c *RunningCommand) WaitForExit(t testing.TB, expectedCode int) CommandResult {
 	t.Helper()
 	_ = c.Wait() // The exit code tells the outcome.
-	require.Equal(t, expectedCode, c.ProcessState.ExitCode(), "%v\nstdout: %.2000s\nstderr: %s", c.Args[1:], &c.stdout, &c.stderr)
-	return commandResult{c.stdout.String(), c.stderr.String()}
+	require.Equal(t, expectedCode, c.ProcessState.ExitCode(), "%v\nstdout: %.2000s\nstderr: %s", c.Args[1:], &c.stdout, &c.Stderr)
+	return CommandResult{c.stdout.String(), c.Stderr.String()}
 }
 
 // outputLine is a line of an export, a diff or an audit, decoded without the product's reader.
@@ -191,9 +193,9 @@ type outputLine struct {
 	ValueBase64                 []byte `json:"value_base64"`
 }
 
-// parseLines maps each key to its value, change or finding, and requires that no key is repeated.
-func parseLines(t *testing.T, text string) recordMap {
-	records := recordMap{}
+// ParseLines maps each key to its value, change or finding, and requires that no key is repeated.
+func ParseLines(t *testing.T, text string) RecordMap {
+	records := RecordMap{}
 	for text := range strings.Lines(text) {
 		var line outputLine
 		require.NoError(t, json.Unmarshal([]byte(text), &line))
@@ -205,7 +207,7 @@ func parseLines(t *testing.T, text string) recordMap {
 	return records
 }
 
-func readMatchingFiles(t *testing.T, pattern string) string {
+func ReadMatchingFiles(t *testing.T, pattern string) string {
 	paths, err := filepath.Glob(pattern)
 	require.NoError(t, err)
 	var text strings.Builder
@@ -217,15 +219,15 @@ func readMatchingFiles(t *testing.T, pattern string) string {
 	return text.String()
 }
 
-func openExport(t testing.TB, location string) *archive.Export {
-	export, err := archive.Open(t.Context(), location, testTimeout)
+func OpenExport(t testing.TB, location string) *archive.Export {
+	export, err := archive.Open(t.Context(), location, Timeout)
 	require.NoError(t, err)
 	return export
 }
 
-// readExport returns the records in files, and requires that no key is repeated.
-func readExport(t *testing.T, export *archive.Export, files []archive.File) recordMap {
-	records := recordMap{}
+// ReadExport returns the records in files, and requires that no key is repeated.
+func ReadExport(t *testing.T, export *archive.Export, files []archive.File) RecordMap {
+	records := RecordMap{}
 	for _, file := range files {
 		cursor := export.NewCursor(file.Interval)
 		for row, err := cursor.Next(t.Context()); row != nil || err != nil; row, err = cursor.Next(t.Context()) {
@@ -239,43 +241,43 @@ func readExport(t *testing.T, export *archive.Export, files []archive.File) reco
 	return records
 }
 
-func writeTemporaryFile(t testing.TB, name, content string) string {
+func WriteTemporaryFile(t testing.TB, name, content string) string {
 	path := filepath.Join(t.TempDir(), name)
 	require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 	return path
 }
 
-// startUntil starts a job, and returns once hasProgress holds.
-func (c *testCluster) startUntil(t testing.TB, hasProgress func() bool, arguments ...string) *runningCommand {
-	command := startCommand(t, c.NewCommand(t.Context(), arguments...))
-	waitUntil(t, arguments[0]+" has made progress", hasProgress)
+// StartUntil starts a job, and returns once hasProgress holds.
+func (c *TestCluster) StartUntil(t testing.TB, hasProgress func() bool, arguments ...string) *RunningCommand {
+	command := StartCommand(t, c.NewCommand(t.Context(), arguments...))
+	WaitUntil(t, arguments[0]+" has made progress", hasProgress)
 	return command
 }
 
-func (c *runningCommand) kill(t *testing.T) {
+func (c *RunningCommand) Kill(t *testing.T) {
 	require.NoError(t, c.Process.Kill())
-	c.wait(t, -1)
+	c.WaitForExit(t, -1)
 }
 
-func hasExportedRecords(t *testing.T, location string) bool {
-	export, err := archive.Open(t.Context(), location, testTimeout)
+func HasExportedRecords(t *testing.T, location string) bool {
+	export, err := archive.Open(t.Context(), location, Timeout)
 	return err == nil && archive.CountRecords(export.Files) > 0
 }
 
-func hasSavedProgress(t *testing.T, checkpointPath string) bool {
-	checkpoint := readCheckpoint(t, checkpointPath)
-	return checkpoint.RecordCount > 0 || checkpoint.getProgress() > 0
+func HasSavedProgress(t *testing.T, checkpointPath string) bool {
+	checkpoint := ReadCheckpoint(t, checkpointPath)
+	return checkpoint.RecordCount > 0 || checkpoint.GetProgress() > 0
 }
 
-func makeSmallRecords(count int, value string) recordMap {
-	records := recordMap{}
+func MakeSmallRecords(count int, value string) RecordMap {
+	records := RecordMap{}
 	for i := range count {
 		records[fmt.Sprint("key", i)] = value
 	}
 	return records
 }
 
-func (r recordMap) formatLines() string {
+func (r RecordMap) FormatLines() string {
 	var lines []byte
 	for key, value := range r {
 		lines = jsonl.AppendRecord(lines, []byte(key), []byte(value), 0)
@@ -283,9 +285,9 @@ func (r recordMap) formatLines() string {
 	return string(lines)
 }
 
-func waitUntil(t testing.TB, description string, isTrue func() bool) {
+func WaitUntil(t testing.TB, description string, isTrue func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(testTimeout); !isTrue(); time.Sleep(10 * time.Millisecond) {
+	for deadline := time.Now().Add(Timeout); !isTrue(); time.Sleep(10 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "timeout while waiting until %s", description)
 	}
 }

@@ -1,4 +1,4 @@
-package jobs
+package copyjob
 
 import (
 	"fmt"
@@ -17,40 +17,27 @@ import (
 
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/kvclient"
-	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
-	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
+	"github.com/telwick/telwick/proto/telwick/v1"
+	"github.com/telwick/telwick/test/jobtest"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
-// lockInterval returns a client whose writes have the generation of the new lock.
-func (c *testCluster) lockInterval(t *testing.T, interval position.Interval, generation uint64) *kvclient.Client {
-	holder, err := kvclient.New(kvclient.Config{Endpoints: c.Endpoints(), Timeout: testTimeout})
-	require.NoError(t, err)
-	t.Cleanup(func() { holder.Close() })
-	locks, _, err := holder.FetchLocks(t.Context(), interval)
-	require.NoError(t, err)
-	next := &pb.WriteLock{State: pb.LockState_LOCK_STATE_HELD, Generation: generation, JobName: "nightly"}
-	require.NoError(t, holder.ReplaceLocks(t.Context(), locks, func(*pb.WriteLock) *pb.WriteLock { return next }))
-	holder.SetLockGeneration(generation)
-	return holder
-}
-
 func TestLockOfASegmentSurvivesMovesSplitsAndRestarts(t *testing.T) {
 	t.Parallel()
-	cluster, segment := startCluster(t, 4, 2), position.Segment(1, 3)
-	operator := admin.New(admin.Config{Endpoints: cluster.Endpoints(), Timeout: testTimeout})
+	cluster, segment := jobtest.StartCluster(t, 4, 2), position.Segment(1, 3)
+	operator := admin.New(admin.Config{Endpoints: cluster.Endpoints(), Timeout: jobtest.Timeout})
 	defer operator.Close()
 	view := &testcluster.Cluster{Cluster: cluster.Cluster, Admin: operator}
-	cluster.run(t, 0, "cluster", "set", "balancer", "off")
-	cluster.putRecords(t, makeSmallRecords(300, "initial"))
-	earlier, holder := cluster.lockInterval(t, segment, 1), cluster.lockInterval(t, segment, 2)
+	cluster.Run(t, 0, "cluster", "set", "balancer", "off")
+	cluster.PutRecords(t, jobtest.MakeSmallRecords(300, "initial"))
+	earlier, holder := cluster.LockInterval(t, segment, 1), cluster.LockInterval(t, segment, 2)
 	// The puts are concurrent, so the client merges locked and unlocked keys into one request.
 	checkWriters := func() {
 		var puts sync.WaitGroup
-		for key := range makeSmallRecords(300, "") {
+		for key := range jobtest.MakeSmallRecords(300, "") {
 			isLocked := segment.Contains(position.OfKey([]byte(key)))
-			for writer, isAllowed := range map[*kvclient.Client]bool{cluster.client: !isLocked, earlier: false} {
+			for writer, isAllowed := range map[*kvclient.Client]bool{cluster.Client: !isLocked, earlier: false} {
 				puts.Go(func() {
 					_, err := writer.Put(t.Context(), []byte(key), []byte("other"))
 					if assert.Equal(t, isAllowed, err == nil, "%s: %v", key, err) && !isAllowed {
@@ -64,7 +51,7 @@ func TestLockOfASegmentSurvivesMovesSplitsAndRestarts(t *testing.T) {
 			}
 		}
 		puts.Wait()
-		for key, value := range cluster.readRecords(t) {
+		for key, value := range cluster.ReadRecords(t) {
 			require.Equal(t, segment.Contains(position.OfKey([]byte(key))), value == "holder", key)
 		}
 	}
@@ -79,29 +66,29 @@ func TestLockOfASegmentSurvivesMovesSplitsAndRestarts(t *testing.T) {
 	checkWriters()
 	view.RestartAll(t)
 	checkWriters()
-	cluster.run(t, 0, "cluster", "check")
+	cluster.Run(t, 0, "cluster", "check")
 
-	assert.Equal(t, "ended the locks of nightly\n", cluster.run(t, 0, "cluster", "unlock").stdout)
-	assert.Equal(t, "the cluster was not locked\n", cluster.run(t, 0, "cluster", "unlock").stdout)
-	records := makeSmallRecords(300, "unlocked")
-	cluster.putRecords(t, records)
+	assert.Equal(t, "ended the locks of nightly\n", cluster.Run(t, 0, "cluster", "unlock").Stdout)
+	assert.Equal(t, "the cluster was not locked\n", cluster.Run(t, 0, "cluster", "unlock").Stdout)
+	records := jobtest.MakeSmallRecords(300, "unlocked")
+	cluster.PutRecords(t, records)
 	for key := range records {
 		require.ErrorIs(t, holder.Delete(t.Context(), []byte(key)), kvclient.ErrPermissionDenied)
 	}
-	assertSameRecords(t, records, cluster.readRecords(t))
+	jobtest.AssertSameRecords(t, records, cluster.ReadRecords(t))
 }
 
 func TestLockedClusterRefusesWritesOfEveryInterfaceWithoutRetries(t *testing.T) {
 	t.Parallel()
-	cluster := startCluster(t, 3, 2)
-	cluster.lockInterval(t, position.All(), 1)
+	cluster := jobtest.StartCluster(t, 3, 2)
+	cluster.LockInterval(t, position.All(), 1)
 	const expectedText = `locked by the job "nightly"`
 
-	_, err := cluster.client.Batch(t.Context(), []kvclient.Mutation{{Key: []byte("a")}, {Key: []byte("b")}, {Key: []byte("c"), Delete: true}})
+	_, err := cluster.Client.Batch(t.Context(), []kvclient.Mutation{{Key: []byte("a")}, {Key: []byte("b")}, {Key: []byte("c"), Delete: true}})
 	require.ErrorContains(t, err, expectedText)
 	assert.False(t, kvclient.IsRetryable(err), err)
-	assert.Contains(t, cluster.run(t, 3, "put", "key", "value").stderr, expectedText)
-	assert.Contains(t, cluster.run(t, 3, "import", writeTemporaryFile(t, "records.jsonl", makeSmallRecords(10, "value").formatLines())).stderr, expectedText)
+	assert.Contains(t, cluster.Run(t, 3, "put", "key", "value").Stderr, expectedText)
+	assert.Contains(t, cluster.Run(t, 3, "import", jobtest.WriteTemporaryFile(t, "records.jsonl", jobtest.MakeSmallRecords(10, "value").FormatLines())).Stderr, expectedText)
 
 	connection, err := grpc.NewClient(cluster.Endpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)
@@ -118,5 +105,5 @@ func TestLockedClusterRefusesWritesOfEveryInterfaceWithoutRetries(t *testing.T) 
 	require.NoError(t, err)
 	assert.Equal(t, http.StatusForbidden, response.StatusCode)
 	assert.Contains(t, string(body), `"retryable":false`)
-	assert.Empty(t, cluster.readRecords(t))
+	assert.Empty(t, cluster.ReadRecords(t))
 }

@@ -1,4 +1,4 @@
-package jobs
+package copyjob
 
 import (
 	"bufio"
@@ -16,6 +16,7 @@ import (
 
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/test/jobtest"
 )
 
 // replyTimeout is how long a node may take to answer the last requests of a closed connection.
@@ -43,7 +44,7 @@ type connectionGroup struct {
 	heldBytes    []byte
 }
 
-func startProxiedCluster(t *testing.T, partitionCount int) (*testCluster, *holdingProxy) {
+func startProxiedCluster(t *testing.T, partitionCount int) (*jobtest.TestCluster, *holdingProxy) {
 	proxy := &holdingProxy{nodeAddresses: map[string]string{}, current: &connectionGroup{}}
 	listeners := make([]net.Listener, 3)
 	for i := range listeners {
@@ -52,7 +53,7 @@ func startProxiedCluster(t *testing.T, partitionCount int) (*testCluster, *holdi
 		require.NoError(t, err)
 		t.Cleanup(func() { listeners[i].Close() })
 	}
-	cluster := startClusterWith(t, localcluster.Config{
+	cluster := jobtest.StartClusterWith(t, localcluster.Config{
 		NodeCount: len(listeners), PartitionCount: partitionCount, SkipInit: true,
 		WrapCommand: func(index int) []string {
 			return []string{"sh", "-c", `exec "$@" --advertise ` + listeners[index].Addr().String(), "sh"}
@@ -120,7 +121,7 @@ func (g *connectionGroup) readChunks(requests io.Reader) <-chan []byte {
 	chunks := make(chan []byte, 1024)
 	go func() {
 		defer close(chunks)
-		buffer := make([]byte, proxyChunkSize)
+		buffer := make([]byte, jobtest.ProxyChunkSize)
 		for size, err := requests.Read(buffer); err == nil; size, err = requests.Read(buffer) {
 			g.mutex.Lock()
 			if g.isHeld {
@@ -169,6 +170,6 @@ func (g *connectionGroup) release() {
 // deliver is release, and returns once the nodes have had time to apply the requests.
 func (g *connectionGroup) deliver(t *testing.T) {
 	g.release()
-	waitUntil(t, "the held requests are delivered", func() bool { return g.pendingCount.Load() == 0 })
+	jobtest.WaitUntil(t, "the held requests are delivered", func() bool { return g.pendingCount.Load() == 0 })
 	time.Sleep(replyTimeout)
 }

@@ -1,0 +1,9 @@
+package jobs
+
+import (
+	"testing"
+
+	"github.com/telwick/telwick/test/jobtest"
+)
+
+func TestMain(m *testing.M) { jobtest.Main(m) }
