@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/replication/snapshot"
 	"github.com/telwick/telwick/position"
 	"github.com/telwick/telwick/test/knownissue"
 )
@@ -92,5 +94,34 @@ func TestMoveOnVerySlowDisksCostsAtMostTwoRequests(t *testing.T) {
 			violation = fmt.Errorf("the move cost %d extra page requests, expected at most 2", stats.PageRequests-stats.Pages)
 		}
 		knownissue.ExpectFailure(t, violation)
+	})
+}
+
+func TestMoveWhoseTargetStaysOverloadedIsRolledBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOfSize(t, 3, snapshot.MaxTransfers+1)
+		require.NoError(t, c.admin.SetSetting(t.Context(), "balancer", "off"))
+		target := c.addNode("n3", newFaultyDisk())
+		c.waitForReadiness(target, http.StatusOK)
+		require.NoError(t, target.stop())
+		var blockedCount atomic.Int64
+		target.config.Hooks = &testhook.Hooks{OnPoint: func(point testhook.Point) {
+			if point == testhook.AfterReplace {
+				blockedCount.Add(1)
+				<-t.Context().Done()
+			}
+		}}
+		target.start()
+		c.waitForReadiness(target, http.StatusOK)
+		partitions := c.getStatusAfter(5 * time.Second).Partitions
+		for _, partition := range partitions[1:] {
+			go func() { _, _ = c.admin.MovePartition(t.Context(), partition.ID, 3, 4) }()
+		}
+		c.waitUntil("the target accepts no further snapshot", func() bool { return blockedCount.Load() == snapshot.MaxTransfers })
+
+		ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
+		defer cancel()
+		_, err := c.admin.MovePartition(ctx, partitions[0].ID, 3, 4)
+		require.ErrorContains(t, err, "rolled back")
 	})
 }

@@ -139,7 +139,7 @@ func (d *moveDriver) recordProposal(tick uint64) { d.retryTick = tick + moveRetr
 
 // recordSnapshot takes the result of a snapshot of a partition that may be read-only.
 func (d *moveDriver) recordSnapshot(tick uint64, err error, isReadOnly bool) {
-	if err == nil || pb.HasCode(err, pb.Code_CODE_OVERLOADED) {
+	if err == nil {
 		d.recordProgress(tick)
 		d.failedTicks = 0
 	} else {
