@@ -30,7 +30,7 @@ const (
 	// watchTimeout is how long a node holds a watch without a change.
 	watchTimeout = 30 * time.Second
 	// The stall timeout is how long a node waits for its parent to deliver a version that the controller has.
-	// It doubles after each failure, since the cause may be a large update or this node's own slowness.
+	// It doubles after each stall, since the cause may be a large update or this node's own slowness.
 	// It grows with the cluster, so that a slow tree sends at most 200 watches a second to other relays.
 	minStallTimeout     = 700 * time.Millisecond
 	stallTimeoutPerNode = 5 * time.Millisecond

@@ -57,9 +57,10 @@ func (r *Relay) ChooseRandomTarget() (target wire.Target, ok bool) {
 	return target, ok && target.Address != r.identity.GetAddress()
 }
 
-// followDirectory watches the best source that works, or any node if none does.
+// followDirectory watches the best source that works, or any node if none does. If that node
+// stalls, it may be as stale as this one, so the sources are tried again.
 func (r *Relay) followDirectory(ctx context.Context) {
-	for failureCount := 0; ctx.Err() == nil; {
+	for failureCount, stallCount := 0, 0; ctx.Err() == nil; {
 		sources := r.listSources()
 		var target wire.Target
 		var ok bool
@@ -69,19 +70,28 @@ func (r *Relay) followDirectory(ctx context.Context) {
 		} else if r.progressSignal.Wait(ctx, r.ScaleInterval(minFallbackDelay, fallbackDelayPerNode)) == nil && slices.Equal(sources, r.listSources()) {
 			target, ok = r.ChooseRandomTarget()
 		}
-		stallTimeout := r.ScaleInterval(minStallTimeout, stallTimeoutPerNode)
-		hasAnswered := ok && r.watch(ctx, target, sources, stallTimeout<<min(failureCount, maxStallDoublings))
-		if hasAnswered || !slices.Equal(sources, r.listSources()) {
+		var hasAnswered, hasStalled bool
+		if ok {
+			stallTimeout := r.ScaleInterval(minStallTimeout, stallTimeoutPerNode)
+			hasAnswered, hasStalled = r.watch(ctx, target, sources, stallTimeout<<min(stallCount, maxStallDoublings))
+		}
+		if hasStalled {
+			stallCount++
+		}
+		switch {
+		case hasAnswered || !slices.Equal(sources, r.listSources()):
+			failureCount, stallCount = 0, 0
+		case hasStalled && failureCount >= len(sources):
 			failureCount = 0
-		} else {
+		default:
 			failureCount++
 		}
 	}
 }
 
-// watch reports whether target answered. It gives up when the sources change, or when the
-// controller has had a newer version for timeout.
-func (r *Relay) watch(ctx context.Context, target wire.Target, sources []uint64, timeout time.Duration) bool {
+// watch gives up when the sources change, or when target has stalled: the controller has had a
+// newer version for timeout.
+func (r *Relay) watch(ctx context.Context, target wire.Target, sources []uint64, timeout time.Duration) (hasAnswered, hasStalled bool) {
 	ctx, cancel := context.WithTimeout(ctx, 2*watchTimeout)
 	defer cancel()
 	knownVersion := r.Table.GetVersion()
@@ -99,6 +109,7 @@ func (r *Relay) watch(ctx context.Context, target wire.Target, sources []uint64,
 		}
 		select {
 		case <-stall:
+			hasStalled = true
 			cancel()
 		case <-r.progressSignal:
 			if !slices.Equal(sources, r.listSources()) {
@@ -106,13 +117,13 @@ func (r *Relay) watch(ctx context.Context, target wire.Target, sources []uint64,
 			}
 		case err := <-done:
 			if err != nil || update.Version == 0 {
-				return err == nil
+				return err == nil, hasStalled
 			}
 			if update.ClusterId != r.identity.GetClusterID() {
-				return false
+				return false, hasStalled
 			}
 			r.Apply(update)
-			return true
+			return true, hasStalled
 		}
 	}
 }
