@@ -13,4 +13,4 @@ A down node still becomes decommissioned, so that a dead one does not stay a mem
 
 **Tests:** `TestLogOfARemovedReplicaIsDroppedAtTheStart`, `TestDecommissionOfADownNodeWaitsForItsErasure`, `TestRestartDoesNotCancelTheErasureOfADecommission`, `TestDecommissionOfADownNodeSaysThatItsRecordsRemain`.
 
-**Cost:** the command fails for a dead node, after the cluster has stopped needing it. `node declare-lost` is the command for that case.
+**Cost:** the command fails for a dead node, after the cluster has stopped needing it. Its message names `node declare-lost`, the command for that case (`TestDecommissionOfADeadNodeNamesTheCommandThatEndsIt`).

@@ -63,6 +63,17 @@ func TestFollowerThatWasCutOffErasesWithinPurgeAfter(t *testing.T) {
 	})
 }
 
+func TestDecommissionOfADeadNodeNamesTheCommandThatEndsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOfSize(t, 4, 4)
+		time.Sleep(5 * time.Second)
+		require.NoError(t, c.nodes[3].stop())
+		require.ErrorContains(t, c.admin.Decommission(t.Context(), 4, nil), "`telwick node declare-lost 4`")
+		require.NoError(t, c.admin.DeclareLost(t.Context(), 4))
+		require.NoError(t, c.admin.Decommission(t.Context(), 4, nil))
+	})
+}
+
 func TestDecommissionOfADownNodeWaitsForItsErasure(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startClusterOfSize(t, 4, 4)

@@ -101,7 +101,7 @@ func newBlockedDecommissionProblem(nodeID uint64, targetCount int) health.Proble
 func explainPendingErasure(record *pb.NodeRecord) error {
 	if record.GetIsDown() {
 		return newPendingError("the cluster no longer needs node %d, but the node is down and has not erased its values; "+
-			"start it and run this command again, or delete its data directory", record.GetId())
+			"start it and run this command again, or delete its data directory and run `telwick node declare-lost %[1]d`", record.GetId())
 	}
 	return newPendingError("the cluster no longer needs node %d, but the node has not erased its values yet; its log names any error", record.GetId())
 }
