@@ -67,6 +67,9 @@ func (t *Tracker) IsBetterLeader(descriptor *pb.Descriptor, candidateID, current
 	if stallDuration := t.peers[candidateID].stallDuration; currentSeverity == severityStalled && getSyncLatency(current) < min(2*stallDuration, maxCommonStall) {
 		return false
 	}
+	if currentID == t.nodeID && currentSeverity == severitySlow && candidateSeverity == severityNone && t.hasRecoveredWithPeer(descriptor) {
+		currentSeverity = severityNone
+	}
 	if candidateSeverity != currentSeverity {
 		// A busy node would be the next slow one.
 		hasCapacity := currentSeverity > severitySlow || !candidate.GetIsBusy()
@@ -74,6 +77,12 @@ func (t *Tracker) IsBetterLeader(descriptor *pb.Descriptor, candidateID, current
 	}
 	// A member that only the candidate hears is up, and behind a cut link.
 	return candidate != nil && countMembers(descriptor, candidate.SuspectedPeerIds) < countMembers(descriptor, current.GetUnreachablePeerIds())
+}
+
+// hasRecoveredWithPeer reports whether this node has not been slow since another voter ceased to report slowness.
+// A node reports that for slowDuration afterwards, so after a shared slowdown, the last report to end shows no fault.
+func (t *Tracker) hasRecoveredWithPeer(descriptor *pb.Descriptor) bool {
+	return slices.ContainsFunc(descriptor.ListVoterNodeIDs(), func(nodeID uint64) bool { return !t.load.wasSlowAfter(t.peers[nodeID].recoveryTime) })
 }
 
 // affectsEveryQuorum reports whether a slow or full node takes part in each write, whichever voter leads.

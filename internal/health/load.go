@@ -50,6 +50,12 @@ func (d *loadDetector) addSample(now time.Time, sample Sample) {
 	}
 }
 
+// wasSlowAfter reports whether samples after startTime have made or kept the node slow.
+func (d *loadDetector) wasSlowAfter(startTime time.Time) bool {
+	endTime := startTime.Add(slowDuration)
+	return d.disk.isSet(endTime) || d.overload.isSet(endTime)
+}
+
 func (f *slowFlag) finishSecond(now time.Time, sampleCount int) {
 	if f.slowSampleCount > sampleCount/2 {
 		f.slowSecondCount++

@@ -68,6 +68,8 @@ type peerReport struct {
 	// stallTime is when the peer last reported a stalled disk, and stallDuration the longest of the stalls that led up to then.
 	stallTime     time.Time
 	stallDuration time.Duration
+	// recoveryTime is when the peer last ceased to report that it is slow.
+	recoveryTime time.Time
 }
 
 // NewTracker returns the tracker of a healthy node.
@@ -119,6 +121,9 @@ func (t *Tracker) SetPeerReport(now time.Time, nodeID uint64, report *pb.HealthR
 		peer.stallTime, peer.stallDuration = now, max(peer.stallDuration, getSyncLatency(report))
 	} else if now.Sub(peer.stallTime) > slowDuration {
 		peer.stallDuration = 0
+	}
+	if isSlow(previous) && !isSlow(report) {
+		peer.recoveryTime = now
 	}
 	t.peers[nodeID] = peer
 	if report.GetDiskSpace() != previous.GetDiskSpace() {

@@ -119,6 +119,19 @@ func TestSlownessNeedsSecondsAndOutlastsItsCause(t *testing.T) {
 	assert.False(t, isDiskSlowAfter(2*time.Second, normalSample))
 }
 
+func TestLeadershipMovesAfterASharedSlowdownOnlyFromANodeThatIsSlowAgain(t *testing.T) {
+	runSlowdown := func() *testCluster {
+		return new(testCluster).run(10*time.Second, slowSample, slowSample, slowSample).run(slowDuration/2, slowSample, normalSample, normalSample)
+	}
+	const remainingDuration = slowDuration/2 + 2*time.Second
+	assert.Equal(t, []uint64{2, 3}, runSlowdown().run(remainingDuration, slowSample, normalSample, normalSample).listBetterLeaders(1))
+
+	c := runSlowdown().run(remainingDuration, normalSample, normalSample, normalSample)
+	require.True(t, c.trackers[0].GetReport().IsDiskSlow)
+	assert.Empty(t, c.listBetterLeaders(1))
+	assert.Equal(t, []uint64{2, 3}, c.run(4*time.Second, slowSample, normalSample, normalSample).listBetterLeaders(1))
+}
+
 func TestBacklogMakesANodeBusy(t *testing.T) {
 	for _, sample := range []Sample{{IsThrottled: true}, {HasLateRewrites: true}} {
 		c := new(testCluster).run(time.Second, sample)

@@ -196,10 +196,6 @@ func TestLastNodeToRecoverFromASharedSlowdownKeepsItsLeadership(t *testing.T) {
 		writeBesideSlowNodes(0, 5*time.Second)
 		require.EqualValues(c, 1, c.fetchStatus().Partitions[0].Leader)
 		writeBesideSlowNodes(0, 40*time.Second)
-		var violation error
-		if leaderID := c.fetchStatus().Partitions[0].Leader; leaderID != 1 {
-			violation = fmt.Errorf("the leadership moved to node %d over 5 s after the last slow sync", leaderID)
-		}
-		knownissue.ExpectFailure(c, violation)
+		require.EqualValues(c, 1, c.fetchStatus().Partitions[0].Leader, "the leadership moved over 5 s after the last slow sync")
 	})
 }
