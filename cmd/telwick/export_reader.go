@@ -36,6 +36,9 @@ func openExportWith(ctx context.Context, command *cobra.Command, open exportOpen
 	if err != nil {
 		return nil, err
 	}
+	if command.Flags().Changed(timeFlag) {
+		ctx = archive.WithRequestedTime(ctx, getRequestedTime(command))
+	}
 	export, err := open(ctx, location, timeout, baseDirectories...)
 	if err == nil {
 		export, err = selectState(command, export)

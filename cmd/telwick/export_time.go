@@ -47,11 +47,15 @@ func refuseTimeFlag(command *cobra.Command, reason string) error {
 	return withExitCode(exitInvalid, fmt.Errorf("--at applies to a continuous backup, and %s", reason))
 }
 
+func getRequestedTime(command *cobra.Command) time.Time {
+	return command.Flags().Lookup(timeFlag).Value.(*timeValue).time
+}
+
 // selectState returns export as of --at, and prints what a state of a continuous backup holds.
 func selectState(command *cobra.Command, export *archive.Export) (_ *archive.Export, err error) {
 	// One side of a diff may be an ordinary export.
 	if command.Flags().Changed(timeFlag) && (export.IsContinuous() || command.Name() != "diff") {
-		export, err = export.At(command.Context(), command.Flags().Lookup(timeFlag).Value.(*timeValue).time)
+		export, err = export.At(command.Context(), getRequestedTime(command))
 		if err != nil {
 			return nil, err
 		}

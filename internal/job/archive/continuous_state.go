@@ -40,10 +40,35 @@ func openLatestState(ctx context.Context, store blob.Store) (*Export, error) {
 		if err != nil || sequence < 0 {
 			return round{}, err
 		}
-		return log.readRound(ctx, sequence)
+		return log.readLastRound(ctx, sequence)
 	})
 	export := &Export{Manifest: Manifest{Header: backup.Header}, Protection: backup.Protection, Store: store, state: &continuousState{Continuous: backup}}
 	return export.withRounds(lastRounds, time.Time{}), err
+}
+
+type requestedTimeKey struct{}
+
+// WithRequestedTime lets Open accept a continuous backup whose last rounds are damaged, if the state at t
+// does not need them. The caller must then read only the result of At for t.
+func WithRequestedTime(ctx context.Context, t time.Time) context.Context {
+	return context.WithValue(ctx, requestedTimeKey{}, t)
+}
+
+// readLastRound returns the round lastSequence or, as WithRequestedTime allows, the last intact one.
+func (l *roundLog) readLastRound(ctx context.Context, lastSequence int) (round, error) {
+	var corruption error
+	last, err := l.readRound(ctx, lastSequence)
+	for sequence := lastSequence - 1; sequence >= 0 && errors.Is(err, ErrCorrupt); sequence-- {
+		corruption = err
+		last, err = l.readRound(ctx, sequence)
+	}
+	if corruption == nil || err != nil {
+		return last, err
+	}
+	if t, isRequested := ctx.Value(requestedTimeKey{}).(time.Time); isRequested && !t.After(last.EndTime) && !last.SyncTime.IsZero() {
+		return last, nil
+	}
+	return round{}, describeLastIntact(corruption, &last)
 }
 
 // IsContinuous reports whether e is a state of a continuous backup. Its Files then only divide the order: each has an
