@@ -13,9 +13,9 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// deletionCounter counts the keys of an increment's base that its pages show to be gone. That needs the keys of
-// the base, because a node does not know whether a changed record had an earlier value. It is safe for concurrent use.
-type deletionCounter struct {
+// baseReaders compares the pages of a change scan with the keys of the export that they follow, because a node
+// does not know whether a changed record had an earlier value. It is safe for concurrent use.
+type baseReaders struct {
 	base *archive.Export
 
 	mutex sync.Mutex
@@ -23,22 +23,49 @@ type deletionCounter struct {
 	idle map[position.Position]*baseReader
 }
 
-func newDeletionCounter(base *archive.Export) *deletionCounter {
-	return &deletionCounter{base: base.WithoutValues(), idle: map[position.Position]*baseReader{}}
+func newBaseReaders(base *archive.Export) *baseReaders {
+	return &baseReaders{base: base, idle: map[position.Position]*baseReader{}}
 }
 
 // countDeleted returns the number of the base's keys in the interval of p that are absent there.
-func (c *deletionCounter) countDeleted(ctx context.Context, p *kvclient.Page) (count int64, err error) {
-	c.mutex.Lock()
-	reader := cmp.Or(c.idle[p.Interval.Start], &baseReader{base: c.base})
-	delete(c.idle, p.Interval.Start)
-	c.mutex.Unlock()
-
+func (c *baseReaders) countDeleted(ctx context.Context, p *kvclient.Page) (count int64, err error) {
+	reader := c.takeReader(p)
 	if p.Deletions.AreNone || (p.Deletions.Proof == page.ProofDeletedKeys && len(p.Deletions.Keys) == 0) {
 		reader.close()
 		return 0, nil
 	}
 	count, err = reader.countDeleted(ctx, p)
+	c.releaseReader(reader, p, err)
+	return count, err
+}
+
+// omitBaseKeys returns a copy of p with only the records whose keys the base lacks.
+func (c *baseReaders) omitBaseKeys(ctx context.Context, p *kvclient.Page) (*kvclient.Page, error) {
+	reader := c.takeReader(p)
+	if len(p.Records) == 0 {
+		reader.close()
+		return p, nil
+	}
+	filtered, nextIndex := *p, 0
+	filtered.Records = nil
+	_, err := reader.matchRows(ctx, p.Interval, len(p.Records), func(index int) []byte { return p.Records[index].Key }, func(index int) {
+		filtered.Records, nextIndex = append(filtered.Records, p.Records[nextIndex:index]...), index+1
+	})
+	filtered.Records = append(filtered.Records, p.Records[nextIndex:]...)
+	c.releaseReader(reader, p, err)
+	return &filtered, err
+}
+
+func (c *baseReaders) takeReader(p *kvclient.Page) *baseReader {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	reader := cmp.Or(c.idle[p.Interval.Start], &baseReader{base: c.base})
+	delete(c.idle, p.Interval.Start)
+	return reader
+}
+
+// releaseReader takes a reader that has read the interval of p, or has failed with err.
+func (c *baseReaders) releaseReader(reader *baseReader, p *kvclient.Page, err error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	// An unavailable partition can postpone a continuation, so the number of readers needs a bound.
@@ -47,11 +74,10 @@ func (c *deletionCounter) countDeleted(ctx context.Context, p *kvclient.Page) (c
 	} else {
 		reader.close()
 	}
-	return count, err
 }
 
-// close accepts a nil counter.
-func (c *deletionCounter) close() {
+// close accepts nil.
+func (c *baseReaders) close() {
 	if c == nil {
 		return
 	}
@@ -87,16 +113,22 @@ func (r *baseReader) countDeleted(ctx context.Context, p *kvclient.Page) (int64,
 // countRows returns the number of rows in interval, and how many of them have one of the keyCount keys of getKey,
 // which are in position order.
 func (r *baseReader) countRows(ctx context.Context, interval position.Interval, keyCount int, getKey func(int) []byte) (rowCount, matchCount int64, err error) {
+	rowCount, err = r.matchRows(ctx, interval, keyCount, getKey, func(int) { matchCount++ })
+	return rowCount, matchCount, err
+}
+
+// matchRows is countRows, but passes the index of each key that has a row to onMatch.
+func (r *baseReader) matchRows(ctx context.Context, interval position.Interval, keyCount int, getKey func(int) []byte, onMatch func(int)) (rowCount int64, err error) {
 	var listed page.Row // Its key is nil before the first one, and precedes every row.
 	for nextIndex := 0; ; r.row, err = r.cursor.Next(ctx) {
 		if err == nil && r.row == nil {
 			err = r.openNextFile(ctx, interval)
 		}
 		if err != nil {
-			return 0, 0, fmt.Errorf("read the keys of the base: %w", err)
+			return 0, fmt.Errorf("read the keys of %s: %w", r.base.Store, err)
 		}
 		if r.row == nil || interval.End.CompareKey(r.row.Hash, r.row.Key) <= 0 {
-			return rowCount, matchCount, nil
+			return rowCount, nil
 		}
 		rowCount++
 		for ; nextIndex < keyCount && listed.Compare(r.row) < 0; nextIndex++ {
@@ -104,7 +136,7 @@ func (r *baseReader) countRows(ctx context.Context, interval position.Interval, 
 			listed.Hash = position.HashKey(listed.Key)
 		}
 		if bytes.Equal(listed.Key, r.row.Key) {
-			matchCount++
+			onMatch(nextIndex - 1)
 		}
 	}
 }

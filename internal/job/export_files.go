@@ -40,7 +40,7 @@ type fileStager struct {
 	ctx     context.Context
 	session *archive.Session
 	// deletions is nil unless the files are those of an increment.
-	deletions *deletionCounter
+	deletions *baseReaders
 	startTime time.Time
 	encoders  []archive.Encoder // By Page.Worker.
 	// uploadSlots has an element for each upload in progress.
@@ -55,7 +55,7 @@ type fileStager struct {
 	uploadErr error
 }
 
-func newFileStager(ctx context.Context, session *archive.Session, deletions *deletionCounter, workerCount int) *fileStager {
+func newFileStager(ctx context.Context, session *archive.Session, deletions *baseReaders, workerCount int) *fileStager {
 	return &fileStager{
 		ctx: context.WithoutCancel(ctx), session: session, deletions: deletions, startTime: time.Now(),
 		encoders: make([]archive.Encoder, workerCount), uploadSlots: make(chan struct{}, workerCount), idle: map[position.Position]*openFile{},

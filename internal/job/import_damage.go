@@ -25,7 +25,7 @@ func (r *restorer) omitDamagedFiles(ctx context.Context) (err error) {
 		return newInputError("the manifest, a base or a file of the catch-up is missing or damaged, " +
 			"so --delete cannot tell which keys the export lacks: pass --overwrite")
 	}
-	if !r.export.IsFinished() && !r.export.IsContinuous() && r.export.Format.HasCatchUp() {
+	if !r.export.IsFinished() && !r.export.IsContinuous() {
 		printNotice(r.options.Progress, "%s has no catch-up, so any interval may lack records that were written or moved after it was read", r.export.Store)
 	}
 	return nil

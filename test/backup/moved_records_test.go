@@ -2,7 +2,9 @@ package backup
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -56,5 +58,23 @@ func TestNativeExportKeepsARecordThatMovesTwice(t *testing.T) {
 
 func TestJSONLinesExportKeepsARecordThatMovesOnce(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, exportMovingRecord(t, "jsonl", 1))
+	require.NoError(t, exportMovingRecord(t, "jsonl", 1))
+}
+
+func TestEncryptedJSONLinesExportKeepsARecordThatMovesOnce(t *testing.T) {
+	t.Parallel()
+	f, location, key := startFixture(t), t.TempDir(), testcluster.GenerateKeyPair(t)
+	keys := testcluster.MakeKeys("moving/", 100)
+	oldKeys, newKeys, getValue := keys[:1], keys[len(keys)-1:], func(int) []byte { return []byte(movingValue) }
+	arguments := []string{"export", "--output", location, "--format", "jsonl", "--encrypt-to", key.Recipient, "--no-wait", "--segment"}
+	f.PutKeys(t, oldKeys, getValue)
+	f.runCommand(t, 0, append(arguments, "1/2")...)
+	f.PutKeys(t, newKeys, getValue)
+	f.DeleteKeys(t, oldKeys)
+	f.runCommand(t, 0, append(arguments, "0/2")...)
+	var violation error
+	if !strings.Contains(f.runCommand(t, 0, "verify", location, "--identity", key.Path), fmt.Sprintln(recordCount+1)) {
+		violation = errors.New("the export lacks a record that the cluster had at every moment")
+	}
+	knownissue.ExpectFailure(t, violation)
 }

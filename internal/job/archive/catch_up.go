@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -24,9 +25,6 @@ import (
 var catchUpPrefix = regexp.MustCompile(`^catchup-[0-9a-f]{16}-`)
 
 func trimCatchUpPrefix(name string) string { return name[len(catchUpPrefix.FindString(name)):] }
-
-// HasCatchUp reports whether an export of format f ends with a catch-up.
-func (f Format) HasCatchUp() bool { return f == FormatNative }
 
 // computeCatchUpID identifies the catch-up after files, which cover the order.
 func computeCatchUpID(files []File) string {
@@ -44,6 +42,8 @@ type CatchUp struct {
 	Segment segment.Segment
 	// Marks are those of the pass over Segment.
 	Marks watermark.Marks
+	// Pass reads the files of that pass.
+	Pass *Export
 
 	passWatermarks *watermark.Set
 	store          prefixedStore
@@ -53,7 +53,10 @@ type CatchUp struct {
 func newCatchUp(store prefixedStore, part segment.Segment, pass *Manifest) *CatchUp {
 	header := pass.Header
 	header.Base, header.Watermarks = BaseLink{}, nil
-	return &CatchUp{Segment: part, Marks: ListMarks(pass.Files), passWatermarks: pass.Watermarks, store: store, header: header}
+	return &CatchUp{
+		Segment: part, Marks: ListMarks(pass.Files), Pass: &Export{Manifest: *pass, Store: store.store},
+		passWatermarks: pass.Watermarks, store: store, header: header,
+	}
 }
 
 // NewCatchUp requires that the committed files of s cover the order.
@@ -77,6 +80,11 @@ func (c *CatchUp) ReadWatermarks(ctx context.Context) (*watermark.Set, error) {
 		header = &manifests[0].Header
 	}
 	return cmp.Or(header.Watermarks, c.passWatermarks), nil
+}
+
+// IsPossible reports false for encrypted JSON Lines, whose writer cannot read which keys the pass has.
+func (c *CatchUp) IsPossible() bool {
+	return c.header.Format == FormatNative || !slices.ContainsFunc(c.Pass.Files, func(file File) bool { return file.EncryptedSize > 0 })
 }
 
 // StartSession takes over the catch-up, or returns ErrPartFinished. The caller must Close the session.

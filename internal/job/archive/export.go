@@ -127,7 +127,7 @@ func readManifestFile(ctx context.Context, store blob.Store, name string) (*Expo
 	if err != nil {
 		return nil, err
 	}
-	manifest, err := decodeDocument[Manifest](name, content, formatVersion)
+	manifest, err := decodeManifest(name, content)
 	if err != nil {
 		return nil, err
 	}
@@ -173,8 +173,8 @@ func (e *Export) CheckComplete() error {
 		return fmt.Errorf("%w: %s has no %s, and lacks %.3g%% of the order", ErrUnfinished, e.Store, ManifestName, 100*missing.Fraction())
 	case !missing.IsEmpty() && !e.IsOutline:
 		return newCorruptionError(ManifestName, "no file holds the interval %s", FormatInterval(missing.Intervals()[0]))
-	case CountRecords(e.Files) != e.RecordCount:
-		return newCorruptionError(ManifestName, "its files have %d records, expected %d", CountRecords(e.Files), e.RecordCount)
+	case e.countListedRecords() != e.RecordCount:
+		return newCorruptionError(ManifestName, "its files have %d records, expected %d", e.countListedRecords(), e.RecordCount)
 	}
 	return nil
 }
@@ -201,9 +201,9 @@ func findOverlapping(files []File, interval position.Interval) []File {
 // FindStrayFiles returns the names of the data files that the export does not list.
 func (e *Export) FindStrayFiles(ctx context.Context) ([]string, error) {
 	listing, err := e.Store.List(ctx)
-	isListed := collectNames(e.Files)
+	isListed := collectNames(slices.Concat(e.Files, e.CatchUpFiles))
 	names := slices.Sorted(maps.Keys(listing))
-	return slices.DeleteFunc(names, func(name string) bool { return isListed[name] || !dataFileName.MatchString(name) }), err
+	return slices.DeleteFunc(names, func(name string) bool { return isListed[name] || !isReadWithoutManifest(name, listing[name]) }), err
 }
 
 // DescribePrefix tells a user that e, which has a prefix, is not a full export.

@@ -71,7 +71,7 @@ func (m *Manifest) writeWithCopy(ctx context.Context, store blob.Store, listing 
 func (m *Manifest) write(ctx context.Context, store blob.Store, listing map[string]int64, content []byte) error {
 	isListed := collectNames(slices.Concat(m.Files, m.CatchUpFiles))
 	isListed[formatManifestCopyName(computeDigest(content))] = true
-	if err := deleteFiles(ctx, store, listing, func(name string) bool { return dataFileName.MatchString(name) && !isListed[name] }); err != nil {
+	if err := deleteFiles(ctx, store, listing, func(name string) bool { return isReadWithoutManifest(name, listing[name]) && !isListed[name] }); err != nil {
 		return err
 	}
 	if err := createExclusively(ctx, store, ManifestName, content); err != nil {

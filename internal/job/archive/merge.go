@@ -79,7 +79,7 @@ func (e *Export) NewPassCursor(interval position.Interval) Cursor {
 
 // NewCatchUpCursor returns a cursor over the records that the catch-up of e adds.
 func (e *Export) NewCatchUpCursor(interval position.Interval) Cursor {
-	return e.applyChanges(&fileCursor{export: e}, findOverlapping(e.CatchUpFiles, interval), interval)
+	return e.applyCatchUp(&fileCursor{export: e}, interval)
 }
 
 // AppendRecords is Append for a merge, whose output may be a catch-up.

@@ -89,12 +89,9 @@ func (s *Segmented) OpenCatchUp(ctx context.Context, catchUpID string, index int
 // BuildManifest requires that every catch-up after passes is finished.
 func (s *Segmented) BuildManifest(ctx context.Context, passes *Passes) (*Manifest, error) {
 	manifest := *passes.manifest
-	if !s.header.Format.HasCatchUp() {
-		return &manifest, nil
-	}
 	store := newCatchUpStore(s.store, passes.CatchUpID)
 	parts, err := readParts(ctx, store, store.prefix, s.listManifestNames())
-	manifest.CatchUpFiles = store.listCatchUpFiles(parts)
+	manifest.SetCatchUpFiles(store.listCatchUpFiles(parts))
 	manifest.Watermarks = &watermark.Set{}
 	for index, part := range parts {
 		manifest.Watermarks.Append(cmp.Or(part.Watermarks, passes.Watermarks), s.getSegment(index).Interval())

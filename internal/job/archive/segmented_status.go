@@ -143,8 +143,7 @@ func (s *Segmented) ReadStatus(ctx context.Context) (*Status, error) {
 	}
 	for index, name := range s.listManifestNames() {
 		_, status.Segments[index].HasFinishedPass = listing[name]
-		_, hasManifest := catchUps[name]
-		status.Segments[index].HasFinishedCatchUp = hasManifest || !s.header.Format.HasCatchUp()
+		_, status.Segments[index].HasFinishedCatchUp = catchUps[name]
 	}
 	// This comes last, because the writer of the manifest deletes the other files afterwards.
 	status.IsFinished, err = hasFile(ctx, s.store, ManifestName)

@@ -234,7 +234,7 @@ func (s *Session) DiscardFiles(ctx context.Context) error {
 // BuildManifest describes the committed files and CatchUpFiles.
 func (s *Session) BuildManifest() *Manifest {
 	manifest := newManifest(s.Header, s.Files, cmp.Or(s.endTime, time.Now().UTC()))
-	manifest.CatchUpFiles = s.CatchUpFiles
+	manifest.SetCatchUpFiles(s.CatchUpFiles)
 	return manifest
 }
 

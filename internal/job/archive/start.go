@@ -122,7 +122,7 @@ func (s *Session) acquireOwnership(ctx context.Context, checkResume func(Header)
 // checkForeignFiles refuses files that a reader would take for a part of the export.
 func checkForeignFiles(store blob.Store, listing map[string]int64, isResumable bool) error {
 	for name := range listing {
-		isData := dataFileName.MatchString(name)
+		isData := dataFileName.MatchString(name) || isLineFile(name)
 		if (isData && !isResumable) || (!isData && strings.HasSuffix(name, ".jsonl")) || IsContinuousFileName(name) {
 			return newRefusal("%s holds %s, which belongs to no resumable export: choose a new --output", store, name)
 		}

@@ -37,7 +37,7 @@ type FileWriter struct {
 	table *symbols.Table
 	// uncut holds the pages since the last CutFragment.
 	uncut Fragment
-	// Either of these makes it a change file.
+	// Either of these makes a native file a change file.
 	isIncremental, isCatchUp bool
 	countsDeletedKeys        bool
 	// prefersSize encodes blocks with Zstandard.
@@ -80,12 +80,12 @@ func (w *FileWriter) AddDeletedKeys(count int64) {
 
 func (w *FileWriter) getMagic() string {
 	switch {
+	case w.format == FormatJSONLines:
+		return ""
 	case w.isIncremental || w.isCatchUp:
 		return changeMagic
-	case w.format == FormatNative:
-		return nativeMagic
 	}
-	return ""
+	return nativeMagic
 }
 
 func (w *FileWriter) appendHeaders(dst []byte, header *section) []byte {

@@ -1,0 +1,112 @@
+package backup
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/test/testcluster"
+)
+
+// putNewRecords adds recordCount keys.
+func (f *fixture) putNewRecords(t *testing.T, value string) {
+	f.PutKeys(t, testcluster.MakeKeys("new", recordCount), func(int) []byte { return []byte(value) })
+}
+
+// assertEachKeyOnce reads the *.jsonl files at location without the manifest, and then verifies the export.
+func (f *fixture) assertEachKeyOnce(t *testing.T, location string, expectedCount int) {
+	t.Helper()
+	isSeen := map[string]bool{}
+	for name := range listFiles(t, location, "") {
+		if !strings.HasSuffix(name, ".jsonl") {
+			continue
+		}
+		file, err := openStore(t, location).Open(t.Context(), name)
+		require.NoError(t, err)
+		lines, err := io.ReadAll(file)
+		require.NoError(t, err)
+		require.NoError(t, file.Close())
+		records, err := testcluster.ParseRecords(lines)
+		require.NoError(t, err)
+		for _, record := range records {
+			require.False(t, isSeen[string(record.Key)], "%s repeats the key %s", name, record.Key)
+			isSeen[string(record.Key)] = true
+		}
+	}
+	assert.Equal(t, expectedCount, len(isSeen))
+	assert.Contains(t, f.runCommand(t, 0, "verify", location), fmt.Sprintln(expectedCount))
+}
+
+func TestResumedCatchUpOfJSONLinesAddsOnlyNewKeysForEveryReader(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	location, merged := f.bucket.NewURL(), t.TempDir()
+	arguments := []string{"export", "--output", location, "--format", "jsonl"}
+	largeValue := strings.Repeat("x", 20<<10) // Each partition has several pages of changes.
+	f.startExportWithCatchUp(t, largeValue, func() {
+		f.putNewRecords(t, largeValue)
+		f.denyWrites("-manifest.json")
+	}, arguments...).waitForExit(t, 3)
+	require.NotEmpty(t, listFiles(t, location, "catchup-"))
+	f.bucket.SetFault(nil)
+	assert.Contains(t, f.runCommand(t, 0, arguments...), fmt.Sprintf("exported %d records", 2*recordCount))
+	f.assertEachKeyOnce(t, location, 2*recordCount)
+
+	f.runCommand(t, 0, "backup", "merge", location, "--output", merged)
+	f.runCommand(t, 0, "diff", location, merged)
+	f.DeleteKeys(t, testcluster.MakeKeys("new", recordCount))
+	f.runCommand(t, 0, "import", location, "--delete")
+	f.runCommand(t, 0, "diff", merged, "telwick://"+f.Endpoints()[0])
+}
+
+func TestRepeatedPassOfJSONLinesDeletesTheEarlierCatchUp(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	location := f.bucket.NewURL()
+	arguments := []string{"export", "--output", location, "--format", "jsonl", "--no-wait", "--segment"}
+	f.runCommand(t, 0, append(arguments, "0/2")...)
+	f.putNewRecords(t, "new")
+	f.denyWrites("/manifest-copy-")
+	f.runCommand(t, 3, append(arguments, "1/2")...)
+	f.bucket.SetFault(nil)
+	for name := range listFiles(t, location, "data-10000") {
+		require.NoError(t, openStore(t, location).Delete(t.Context(), name))
+	}
+	manifest := f.blockRequests(t, http.MethodPut, "/manifest.json")
+	command := f.startCommand(t, append(arguments, "0/2")...)
+	manifest.waitForArrival(t)
+	for name, size := range listFiles(t, location, "catchup-") {
+		assert.False(t, strings.HasSuffix(name, ".jsonl") && size > 0, "a kill after the manifest would leave %s", name)
+	}
+	manifest.release()
+	command.waitForExit(t, 0)
+	f.assertEachKeyOnce(t, location, 2*recordCount)
+}
+
+func TestVerifyNamesADamagedOrUnlistedCatchUpOfJSONLines(t *testing.T) {
+	t.Parallel()
+	f, location := startFixture(t), t.TempDir()
+	arguments := []string{"export", "--output", location, "--format", "jsonl", "--no-wait", "--segment"}
+	f.runCommand(t, 0, append(arguments, "0/2")...)
+	f.putNewRecords(t, "new")
+	f.overwriteRecords(t, "second")
+	f.runCommand(t, 0, append(arguments, "1/2")...)
+	f.assertEachKeyOnce(t, location, 2*recordCount)
+
+	paths, err := filepath.Glob(filepath.Join(location, "catchup-*.jsonl"))
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	const unlistedName = "catchup-0123456789abcdef-data-00000001-000001.jsonl"
+	require.NoError(t, os.Rename(paths[0], filepath.Join(location, unlistedName)))
+	output := f.runCommand(t, 1, "verify", location)
+	assert.Contains(t, output, unlistedName)
+	assert.Contains(t, output, paths[0])
+	f.runCommand(t, 2, "import", location, "--delete", "--allow-partial")
+}
