@@ -1,8 +1,10 @@
-# Segments of a refused import wrote (partly open)
+# Segments of a refused import wrote
 
 - **Found by:** an independent test of the jobs. Without a mode flag, in a cluster whose keys were all in one segment, the other three segments wrote 1,505 records.
 - **Cause:** a segment checked only its own interval, because the others may have written theirs.
-- **Fix:** it also takes the first key of a few intervals elsewhere, and refuses one that the export lacks. A full comparison was not chosen: every late segment would read the whole export.
-  Still open: a key that the export also has looks like the work of another segment, since segments share no state. The same holds for any key with a continuous backup without `--at`.
-- **Test:** `TestEverySegmentOfAnImportRefusesAKeyThatTheExportLacks`. `TestEverySegmentOfAnImportRefusesAKeyThatTheExportHas` is an expected failure.
-- **Cost:** a new segment needs the other partitions to answer, and may need `--if-absent` if clients already write elsewhere.
+- **First attempt:** it also takes the first key of a few intervals elsewhere, and refuses one that the export lacks. A key that the export has still looked like the work of another segment.
+- **Fix:** a segment records its start in the [shared record of the pass](bug-segments-delete-in-a-refused-pass.md) before it writes. A new segment refuses any selected key
+  in a segment that has not started. It reads the record again after it has found the key, since that segment may have started meanwhile. Started segments, also those of an abandoned import, are only sampled.
+- **Test:** `TestEverySegmentOfAnImportRefusesAKeyThatTheExportLacks`, `TestEverySegmentOfAnImportRefusesAKeyThatTheExportHas`.
+- **Cost:** a new segment needs a system quorum and the other partitions. It needs `--if-absent` if clients already write elsewhere,
+  or if other segments ran with a mode flag, with an earlier release, or over 30 days before.

@@ -12,6 +12,17 @@ partitions that only this count reads, so that its checkpoint and its checks sti
 
 **Cost.** `N` segments read the keys of both sides `N` times, and each needs every partition at its start. A segment of `import --delete` reads the whole export once.
 
-**What remains.** A segment does not see what earlier ones have deleted. If more keys become extra between two segments, each stays within the limit, but their sum may not.
-Counts in the destination's locks were considered and not built: nothing identifies a pass, so a segment would take last night's deletions for tonight's and refuse a valid job, and an import has no lock.
-`TestSegmentsInTurnShareTheLimitForKeysThatBecomeExtraBetweenThem` is expected to fail.
+## Segments in turn
+
+**Cause.** A segment did not see what earlier ones had deleted. If more keys became extra between two segments, each stayed within the limit, but their sum did not: 180 keys under a limit of 100.
+
+**Fix.** The destination's controller keeps a record for each segmented pass in the system partition. A segment reserves its count there before its first write, and more before any further deletion.
+The controller refuses a reservation with which the sum exceeds the limit. The destination's locks could not hold this: an import has none.
+
+No flag identifies a pass, so one ends when every segment has finished, or after `--max-checkpoint-age`. Ending it when a segment runs again would give a new budget to each retry of the whole job.
+A recovery of the system partition can lose the record, and a cluster below feature level 1 keeps none. Each segment then still counts the whole order.
+
+**Tests.** The three `TestSegmentsInTurnShare…`, for `copy` and `import`, and `TestReservedDeletionsLastUntilThePassEndsOrExpires`.
+
+**Cost.** Each segment needs a system quorum, for two commits and for logarithmically many more if keys become extra. It reserves an eighth of those in advance.
+An abandoned pass counts against the next one until it expires, and a higher `--max-deletes` overrides that.

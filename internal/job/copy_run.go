@@ -158,6 +158,9 @@ func (r *copyRun) runGeneration(ctx context.Context) error {
 	if err := r.copyRemaining(ctx); err != nil {
 		return err
 	}
+	if r.budget != nil {
+		r.budget.pass.recordFinish(ctx, r.budget.getCount())
+	}
 	var err error
 	var cutOver *pb.CutOver
 	if r.follower != nil {

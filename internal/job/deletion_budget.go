@@ -1,6 +1,7 @@
 package job
 
 import (
+	"context"
 	"encoding/binary"
 	"maps"
 	"slices"
@@ -9,9 +10,14 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
-const keyHashSize = 8
+const (
+	keyHashSize = 8
+	// A segment reserves one deletion in advance for every headroomDivisor unplanned ones, which keeps its requests logarithmic.
+	headroomDivisor = 8
+)
 
 // deletionState is the part of a checkpoint that limits the deletions of all runs of a pass.
 type deletionState struct {
@@ -20,6 +26,8 @@ type deletionState struct {
 	PassLimit int64 `json:"pass_limit"`
 	// IsExplicit reports that PassLimit is from --max-deletes, and so does not apply to a run without that flag.
 	IsExplicit bool `json:"explicit,omitempty"`
+	// PlannedCount is the number of extra keys that a segment has counted before its pass.
+	PlannedCount int64 `json:"planned_count,omitempty"`
 	// Count includes every deletion that may have been sent.
 	Count int64 `json:"count"`
 	// Unacknowledged holds the key hashes of the counted deletions that may not have applied. Repeating one is not counted again.
@@ -32,6 +40,8 @@ type deletionBudget struct {
 	isUnlimited      bool
 	isExplicit       bool
 	limit, passLimit int64
+	plannedCount     int64
+	pass             *sharedPass
 	// saveCheckpoint stores the result of getState durably. It must be set before the first call of reserve.
 	saveCheckpoint func() error
 
@@ -42,13 +52,15 @@ type deletionBudget struct {
 	// saveMutex lets concurrent reservations share one save.
 	saveMutex  sync.Mutex
 	savedCount int64
+	// sharedCount is the number of deletions that this process has reserved in pass.
+	sharedCount int64
 }
 
 func newUnlimitedBudget() *deletionBudget { return &deletionBudget{isUnlimited: true} }
 
 func newDeletionBudget(state deletionState) *deletionBudget {
 	b := &deletionBudget{
-		limit: state.Limit, passLimit: state.PassLimit, isExplicit: state.IsExplicit,
+		limit: state.Limit, passLimit: state.PassLimit, isExplicit: state.IsExplicit, plannedCount: state.PlannedCount,
 		count: state.Count, savedCount: state.Count, unacknowledged: map[uint64]bool{},
 	}
 	for rest := state.Unacknowledged; len(rest) >= keyHashSize; rest = rest[keyHashSize:] {
@@ -57,8 +69,8 @@ func newDeletionBudget(state deletionState) *deletionBudget {
 	return b
 }
 
-// reserve admits all of deletions or none. It returns nil only once the checkpoint counts them.
-func (b *deletionBudget) reserve(deletions []kvclient.Mutation) error {
+// reserve admits all of deletions or none. It returns nil only once the other segments and the checkpoint count them.
+func (b *deletionBudget) reserve(ctx context.Context, deletions []kvclient.Mutation) error {
 	if b.isUnlimited {
 		return nil
 	}
@@ -68,6 +80,9 @@ func (b *deletionBudget) reserve(deletions []kvclient.Mutation) error {
 	}
 	b.saveMutex.Lock()
 	defer b.saveMutex.Unlock()
+	if err := b.raiseSharedCount(ctx, count); err != nil {
+		return err
+	}
 	if b.savedCount >= count {
 		return nil
 	}
@@ -77,6 +92,27 @@ func (b *deletionBudget) reserve(deletions []kvclient.Mutation) error {
 	}
 	b.savedCount = count
 	return nil
+}
+
+func (b *deletionBudget) raiseSharedCount(ctx context.Context, count int64) error {
+	if count <= b.sharedCount {
+		return nil
+	}
+	preferredCount := max(b.plannedCount, count+(count-b.plannedCount)/headroomDivisor)
+	err := b.reserveInPass(ctx, preferredCount, false)
+	if preferredCount > count && pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT) {
+		return b.reserveInPass(ctx, count, false)
+	}
+	return err
+}
+
+// reserveInPass fails if count deletions of this segment, and those of the others, exceed the limit of the pass.
+func (b *deletionBudget) reserveInPass(ctx context.Context, count int64, isDryRun bool) error {
+	_, err := b.pass.sendUpdate(ctx, &pb.JobPassUpdate{DeletionCount: count, DeletionLimit: b.passLimit, IsDefaultLimit: !b.isExplicit, IsDryRun: isDryRun})
+	if err == nil {
+		b.sharedCount = count
+	}
+	return err
 }
 
 func (b *deletionBudget) addDeletions(deletions []kvclient.Mutation) (count int64, err error) {
@@ -116,7 +152,7 @@ func (b *deletionBudget) getCount() int64 {
 func (b *deletionBudget) getState() *deletionState {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	state := &deletionState{Limit: b.limit, PassLimit: b.passLimit, IsExplicit: b.isExplicit, Count: b.count}
+	state := &deletionState{Limit: b.limit, PassLimit: b.passLimit, IsExplicit: b.isExplicit, PlannedCount: b.plannedCount, Count: b.count}
 	for _, hash := range slices.Sorted(maps.Keys(b.unacknowledged)) {
 		state.Unacknowledged = binary.BigEndian.AppendUint64(state.Unacknowledged, hash)
 	}

@@ -29,20 +29,20 @@ func TestDeletionBudgetCoversEveryRun(t *testing.T) {
 		return budget
 	}
 	budget := startRun()
-	require.NoError(t, budget.reserve(makeDeletions("ab")))
+	require.NoError(t, budget.reserve(t.Context(), makeDeletions("ab")))
 	budget.markAcknowledged(makeDeletions("ab"))
-	require.NoError(t, budget.reserve(makeDeletions("cde")))
+	require.NoError(t, budget.reserve(t.Context(), makeDeletions("cde")))
 
 	budget = startRun()
-	assert.ErrorContains(t, budget.reserve(makeDeletions("fg")), "--max-deletes")
-	assert.NoError(t, budget.reserve(makeDeletions("def")), "only f is new")
-	assert.ErrorContains(t, startRun().reserve(makeDeletions("a")), "--max-deletes")
+	assert.ErrorContains(t, budget.reserve(t.Context(), makeDeletions("fg")), "--max-deletes")
+	assert.NoError(t, budget.reserve(t.Context(), makeDeletions("def")), "only f is new")
+	assert.ErrorContains(t, startRun().reserve(t.Context(), makeDeletions("a")), "--max-deletes")
 }
 
 func TestDeletionBudgetAdmitsNothingThatIsNotSaved(t *testing.T) {
 	budget, saveErr := newDeletionBudget(deletionState{Limit: 10}), errors.New("the disk is full")
 	budget.saveCheckpoint = func() error { return saveErr }
 	for range 2 {
-		assert.ErrorIs(t, budget.reserve(makeDeletions("a")), saveErr)
+		assert.ErrorIs(t, budget.reserve(t.Context(), makeDeletions("a")), saveErr)
 	}
 }

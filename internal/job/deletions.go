@@ -37,15 +37,21 @@ type deletionGuard struct {
 	workerCount int
 	// advice says what to check after a refusal.
 	advice string
+	pass   *sharedPass
 	Process
 }
 
 func newCopyDeletionGuard(ctx context.Context, source, destination *kvclient.Client, options CopyOptions) (*deletionGuard, error) {
+	sourceID, err := source.GetClusterID(ctx)
+	if err != nil {
+		return nil, err
+	}
 	isSourceEmpty, err := isIntervalEmpty(ctx, source, position.All())
 	return &deletionGuard{
 		source: Source{Cluster: source}, isSourceEmpty: isSourceEmpty, destination: destination, scope: position.NewSet(position.All()),
 		maxDeletes: options.MaxDeletes, workerCount: cmp.Or(options.Workers, kvclient.DefaultWorkers), Process: options.Process,
 		advice: "check that --endpoints is the source and --to the destination",
+		pass:   newSharedPass(destination, "copy of "+sourceID, cmp.Or(options.MaxCheckpointAge, kvclient.DefaultMaxCheckpointAge), options.Process),
 	}, err
 }
 
@@ -88,18 +94,24 @@ func (g *deletionGuard) planBudget(ctx context.Context, saved *deletionState) (*
 		if g.Segment.IsWhole() {
 			state.Limit = *cmp.Or(g.maxDeletes, &saved.Limit)
 		}
-		return newDeletionBudget(state), nil
+		return g.restoreBudget(state), nil
 	}
 	counts, err := g.countKeys(ctx, "count deletions", g.scope, g.Segment)
 	if err != nil {
 		return nil, err
 	}
-	return g.newBudget(ctx, counts, *cmp.Or(saved, &deletionState{}))
+	return g.newBudget(ctx, counts, *cmp.Or(saved, &deletionState{}), false)
+}
+
+func (g *deletionGuard) restoreBudget(state deletionState) *deletionBudget {
+	budget := newDeletionBudget(state)
+	budget.pass = g.pass
+	return budget
 }
 
 // reportRefusal prints a notice if a pass would be refused whose dry run found differences.
 func (g *deletionGuard) reportRefusal(ctx context.Context, differences DifferenceCounts) error {
-	_, err := g.newBudget(ctx, keyCounts{destination: differences.Changed + differences.Unchanged + differences.Extra, extra: differences.Extra}, deletionState{})
+	_, err := g.newBudget(ctx, keyCounts{destination: differences.Changed + differences.Unchanged + differences.Extra, extra: differences.Extra}, deletionState{}, true)
 	if pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT) {
 		printNotice(g.Progress, "the pass would be refused: %v", err)
 		return nil
@@ -107,10 +119,11 @@ func (g *deletionGuard) reportRefusal(ctx context.Context, differences Differenc
 	return err
 }
 
-// newBudget decides for the whole pass, so that no segment writes if another would be refused. Segments share no
-// state, so each counts the others' keys. A segment may delete its own extra keys, and an equal share of the unused limit.
+// newBudget decides for the whole pass, so that no segment writes if another would be refused. It counts
+// the others' keys, and reserves its own extra keys in g.pass, which also has those that the others have deleted.
+// A segment may delete its own extra keys, and at most an equal share of the unused limit.
 // state holds the deletions of earlier runs.
-func (g *deletionGuard) newBudget(ctx context.Context, own keyCounts, state deletionState) (*deletionBudget, error) {
+func (g *deletionGuard) newBudget(ctx context.Context, own keyCounts, state deletionState, isDryRun bool) (*deletionBudget, error) {
 	own = keyCounts{destination: own.destination + state.Count, extra: own.extra + state.Count}
 	var others keyCounts
 	if !g.Segment.IsWhole() {
@@ -124,9 +137,16 @@ func (g *deletionGuard) newBudget(ctx context.Context, own keyCounts, state dele
 	}
 	whole := keyCounts{destination: own.destination + others.destination, extra: own.extra + others.extra}
 	passLimit, err := g.chooseLimit(whole)
+	if err != nil {
+		return nil, err
+	}
 	state.Limit = own.extra + (passLimit-whole.extra)/int64(g.Segment.GetProcessCount())
 	state.PassLimit, state.IsExplicit = passLimit, g.maxDeletes != nil
-	return newDeletionBudget(state), err
+	if g.pass != nil {
+		state.PlannedCount = own.extra
+	}
+	budget := g.restoreBudget(state)
+	return budget, budget.reserveInPass(ctx, own.extra, isDryRun)
 }
 
 func (g *deletionGuard) countKeys(ctx context.Context, phase string, scope *position.Set, part segment.Segment) (keyCounts, error) {

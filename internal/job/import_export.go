@@ -50,6 +50,7 @@ func ImportExport(ctx context.Context, cluster *kvclient.Client, export *archive
 		cluster: cluster, export: export, checkpoint: checkpoint, options: options, prefix: prefix,
 		selection:  position.NewSet(options.getSelectedInterval().Intersect(position.OfPrefix(prefix))),
 		completion: newCompletionRecord(checkpoint.Scan.ClusterID, inputID, options),
+		pass:       newImportPass(cluster, inputID, options),
 	}
 	if err := r.prepareMode(ctx); err != nil {
 		return result, err
@@ -80,6 +81,7 @@ type restorer struct {
 	export     *archive.Export
 	checkpoint *importCheckpoint
 	completion completionRecord
+	pass       *sharedPass
 	options    ImportOptions
 	// selection and prefix describe the keys, of all segments, that options select and export can hold.
 	selection *position.Set
@@ -112,7 +114,15 @@ func (r *restorer) run(ctx context.Context) error {
 		if err := r.repairIntervals(ctx, slices.Concat(completed.Intervals(), r.contested.listIntervals())); err != nil {
 			return err
 		}
-		return repairRecoveries(ctx, checkpoint.destination, r.options.Progress, r.repairIntervals)
+		if err := repairRecoveries(ctx, checkpoint.destination, r.options.Progress, r.repairIntervals); err != nil || r.options.DryRun {
+			return err
+		}
+		var deletionCount int64
+		if r.merger != nil {
+			deletionCount = r.merger.deletions.getCount()
+		}
+		r.pass.recordFinish(ctx, deletionCount)
+		return nil
 	}, r.saveCheckpoint)
 }
 

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"time"
 
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/segment"
@@ -39,6 +41,21 @@ type importState struct {
 	Rounds []int `json:"rounds,omitempty"`
 }
 
+// defaultImportLifetime is how long the records of a segment of ImportDefault are known to be its own.
+const defaultImportLifetime = 30 * 24 * time.Hour
+
+// newImportPass returns nil for the modes that refuse no cluster.
+func newImportPass(cluster *kvclient.Client, inputID string, options ImportOptions) *sharedPass {
+	description := fmt.Sprintf("import of %s, key=%q, prefix=%q, mode=%s", inputID, options.Key, options.Prefix, options.Mode)
+	switch options.Mode {
+	case ImportDefault:
+		return newSharedPass(cluster, description, defaultImportLifetime, options.Process)
+	case ImportDelete:
+		return newSharedPass(cluster, description, cmp.Or(options.MaxCheckpointAge, kvclient.DefaultMaxCheckpointAge), options.Process)
+	}
+	return nil
+}
+
 // getSelectedPrefix returns the prefix of the keys that options select and export can hold. It
 // reports false if there are no such keys.
 func getSelectedPrefix(export *archive.Export, options ImportOptions) (prefix []byte, hasKeys bool) {
@@ -63,7 +80,11 @@ func (r *restorer) prepareMode(ctx context.Context) error {
 	if mode != ImportDefault || isExempt {
 		return nil
 	}
-	return r.applyRefusal(r.checkSelectionIsEmpty(ctx))
+	err := r.checkSelectionIsEmpty(ctx)
+	if err == nil {
+		err = r.checkUnstartedSegments(ctx)
+	}
+	return r.applyRefusal(err)
 }
 
 // applyRefusal returns err, except that a dry run only prints a refusal.
@@ -138,9 +159,52 @@ func (r *restorer) checkSelectionIsEmpty(ctx context.Context) error {
 				return err
 			}
 		}
-		return newInputError("the cluster already has selected keys, such as %.200q. If --endpoints is the right cluster, pass --if-absent "+
-			"to keep its records, --overwrite to replace them, or --delete to also remove the keys that the export lacks", key)
+		return newExistingKeyError(key)
 	})
+}
+
+// checkUnstartedSegments refuses a cluster that has a selected key in a segment which has written nothing yet.
+func (r *restorer) checkUnstartedSegments(ctx context.Context) error {
+	unstarted, err := r.pass.fetchUnstarted(ctx)
+	if err != nil {
+		return err
+	}
+	for _, unselected := range r.selection.Complement(position.All()).Intervals() {
+		unstarted.Remove(unselected)
+	}
+	workerCount := r.options.getWorkerCount()
+	return processConcurrently(ctx, workerCount, splitScope(unstarted, segment.Segment{}, workerCount), r.checkUnstartedInterval)
+}
+
+func (r *restorer) checkUnstartedInterval(ctx context.Context, interval position.Interval) error {
+	for unread := position.NewSet(interval); !unread.IsEmpty(); {
+		part := unread.Intervals()[0]
+		key, err := findFirstKey(ctx, r.cluster, part, r.prefix)
+		if err != nil {
+			return err
+		}
+		if key == nil {
+			unread.Remove(part)
+			continue
+		}
+		// The key may be from a segment that has started meanwhile.
+		unstarted, err := r.pass.fetchUnstarted(ctx)
+		if err != nil {
+			return err
+		}
+		if unstarted.Contains(position.OfKey(key)) {
+			return newExistingKeyError(key)
+		}
+		for _, started := range unstarted.Complement(interval).Intervals() {
+			unread.Remove(started)
+		}
+	}
+	return nil
+}
+
+func newExistingKeyError(key []byte) error {
+	return newInputError("the cluster already has selected keys, such as %.200q. If --endpoints is the right cluster, pass --if-absent "+
+		"to keep its records, --overwrite to replace them, or --delete to also remove the keys that the export lacks", key)
 }
 
 // isForeignKey reports whether no import of export can have written key. A damaged file proves nothing, and its own segment reports it.
@@ -161,6 +225,9 @@ func (r *restorer) prepareWriters(ctx context.Context) (err error) {
 	mode := r.options.Mode
 	r.writers = newImportWriters(r.cluster, r.options, mode == ImportIfAbsent || (mode == ImportDefault && !r.options.DryRun))
 	r.writers.reconciler.prefix = r.prefix
+	if mode == ImportDefault && !r.options.DryRun {
+		return r.pass.recordStart(ctx)
+	}
 	if mode != ImportDelete {
 		return nil
 	}
@@ -187,7 +254,7 @@ func (r *restorer) newDeletionGuard(ctx context.Context) (*deletionGuard, error)
 	return &deletionGuard{
 		source: Source{Export: r.export}, isSourceEmpty: !hasRecord, destination: r.cluster, scope: scope, prefix: r.prefix,
 		maxDeletes: r.options.MaxDeletes, workerCount: r.options.getWorkerCount(), Process: r.options.Process,
-		advice: "check the export, the selection and --endpoints",
+		advice: "check the export, the selection and --endpoints", pass: r.pass,
 	}, err
 }
 

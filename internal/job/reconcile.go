@@ -170,7 +170,7 @@ func (r *reconciler) deleteKeys(ctx context.Context, extra *batch) error {
 		return nil
 	}
 	defer extra.reset()
-	if err := r.deletions.reserve(extra.mutations); err != nil {
+	if err := r.deletions.reserve(ctx, extra.mutations); err != nil {
 		return err
 	}
 	if err := r.writer.writeWith(ctx, r.writer.cluster.WriteBulkBatch, extra.mutations); err != nil {

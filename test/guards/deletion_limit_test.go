@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/position"
-	"github.com/telwick/telwick/test/knownissue"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -61,15 +60,70 @@ func TestEverySegmentRefusesAPassAboveTheDeletionLimit(t *testing.T) {
 func TestSegmentsInTurnShareTheLimitForKeysThatBecomeExtraBetweenThem(t *testing.T) {
 	t.Parallel()
 	runForCopyAndImport(t, func(t *testing.T, source, destination testCluster, arguments []string) {
-		for index := range 2 {
-			destination.putValue(t, makeKeysIn(position.Segment(uint64(index), 2), "extra/", 90), "extra")
-			_ = source.newCommand(t, addSegmentFlags(t, arguments, index, 100)...).Run() // The second should be refused.
+		for index, expectedCode := range []int{0, 2} {
+			destination.putExtraKeys(t, index, 90)
+			source.runCommand(t, expectedCode, addSegmentFlags(t, arguments, index, 100)...)
 		}
-		var violation error
-		if deletedCount := 180 - destination.countValues(t)["extra"]; deletedCount > 100 {
-			violation = fmt.Errorf("the segments deleted %d keys with --max-deletes 100", deletedCount)
+		// A scheduler repeats the whole job.
+		source.runCommand(t, 0, addSegmentFlags(t, arguments, 0, 100)...)
+		assert.Contains(t, source.runCommand(t, 0, append(addSegmentFlags(t, arguments, 1, 100), "--dry-run")...), "have used or reserved 90")
+		assert.Contains(t, source.runCommand(t, 2, addSegmentFlags(t, arguments, 1, 179)...), "have used or reserved 90")
+		require.Equal(t, 90, destination.countValues(t)["extra"])
+		source.runCommand(t, 0, addSegmentFlags(t, arguments, 1, 180)...)
+
+		// The next pass has the whole limit.
+		destination.putExtraKeys(t, 1, 100)
+		source.runCommand(t, 0, addSegmentFlags(t, arguments, 1, 100)...)
+		source.runCommand(t, 0, addSegmentFlags(t, arguments, 0, 100)...)
+		require.Equal(t, map[string]int{"source": sourceKeyCount}, destination.countValues(t))
+	})
+}
+
+func (c testCluster) putExtraKeys(t *testing.T, segmentIndex, count int) {
+	c.putValue(t, makeKeysIn(position.Segment(uint64(segmentIndex), 2), "extra/", count), "extra")
+}
+
+func TestSegmentsInTurnShareTheLimitForKeysThatBecomeExtraAfterTheirCount(t *testing.T) {
+	t.Parallel()
+	runForCopyAndImport(t, func(t *testing.T, source, destination testCluster, arguments []string) {
+		destination.putExtraKeys(t, 0, 90)
+		source.runCommand(t, 0, addSegmentFlags(t, arguments, 0, 100)...)
+		arguments = addSegmentFlags(t, arguments, 1, 100)
+		previousCount := destination.countValues(t)["source"]
+		command := source.startCommand(t, append(arguments, "--max-rate", "10")...)
+		testcluster.WaitUntil(t, "a record is written", func() bool { return destination.countValues(t)["source"] > previousCount })
+		killCommand(command)
+		if arguments[0] == "copy" { // Its destination is locked.
+			keys := slices.DeleteFunc(testcluster.MakeKeys("photo/", sourceKeyCount), func(key string) bool {
+				return position.Segment(0, 2).Contains(position.OfKey([]byte(key)))
+			})
+			slices.Sort(keys)
+			source.DeleteKeys(t, keys[:45])
+		} else {
+			destination.putExtraKeys(t, 1, 45)
 		}
-		knownissue.ExpectFailure(t, violation)
+		countKeys := func() int {
+			counts := destination.countValues(t)
+			return counts["source"] + counts["destination"] + counts["extra"]
+		}
+		previousCount = countKeys()
+		for range 3 {
+			assert.Contains(t, source.runCommand(t, 2, arguments...), "have used or reserved 90")
+		}
+		require.LessOrEqual(t, previousCount-countKeys(), 10)
+		source.runCommand(t, 0, append(arguments, "--max-deletes", "135")...)
+	})
+}
+
+func TestSegmentsInTurnShareTheDefaultLimit(t *testing.T) {
+	t.Parallel()
+	runForCopyAndImport(t, func(t *testing.T, source, destination testCluster, arguments []string) {
+		for index, expectedCode := range []int{0, 2} {
+			destination.putExtraKeys(t, index, 600)
+			flags := []string{"--segment", fmt.Sprintf("%d/2", index), "--checkpoint", filepath.Join(t.TempDir(), "checkpoint")}
+			source.runCommand(t, expectedCode, slices.Concat(arguments, flags)...)
+		}
+		require.Equal(t, 600, destination.countValues(t)["extra"])
 	})
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/position"
-	"github.com/telwick/telwick/test/knownissue"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -46,5 +45,5 @@ func TestEverySegmentOfAnImportRefusesAKeyThatTheExportLacks(t *testing.T) {
 
 func TestEverySegmentOfAnImportRefusesAKeyThatTheExportHas(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, checkRefusedImport(t, "photo/shared"))
+	require.NoError(t, checkRefusedImport(t, "photo/shared"))
 }

@@ -16,3 +16,6 @@ const (
 	// partition, and so bounds a Raft entry. It admits one mutation of the largest size.
 	MaxWriteRequestSize = MaxKeySize + MaxValueSize
 )
+
+// MaxSegmentCount is the most segments of one job.
+const MaxSegmentCount = 4096

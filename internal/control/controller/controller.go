@@ -66,6 +66,7 @@ type Controller struct {
 	lastNodeID     uint64
 	partitions     []*partitionState
 	partitionsByID map[uint64]*partitionState
+	jobPasses      jobPasses
 	uncommitted    *changeSet
 	// isPlanStale means that an input of the planner has changed since the last plan.
 	isPlanStale bool
@@ -73,9 +74,10 @@ type Controller struct {
 
 // changeSet holds the changes of one commit.
 type changeSet struct {
-	nodes    map[uint64]*pb.NodeRecord
-	routes   map[uint64]*pb.Route
-	settings map[string]string
+	nodes     map[uint64]*pb.NodeRecord
+	routes    map[uint64]*pb.Route
+	settings  map[string]string
+	jobPasses jobPasses
 	// featureLevels is nil unless they have risen.
 	featureLevels *pb.FeatureLevels
 	// publishedSignal is closed when the changes are committed and published.
@@ -83,7 +85,10 @@ type changeSet struct {
 }
 
 func newChangeSet() *changeSet {
-	return &changeSet{nodes: map[uint64]*pb.NodeRecord{}, routes: map[uint64]*pb.Route{}, settings: map[string]string{}, publishedSignal: make(chan struct{})}
+	return &changeSet{
+		nodes: map[uint64]*pb.NodeRecord{}, routes: map[uint64]*pb.Route{}, settings: map[string]string{}, jobPasses: jobPasses{},
+		publishedSignal: make(chan struct{}),
+	}
 }
 
 // Load reads the directory from the system partition, and publishes it under a new version.
@@ -119,6 +124,9 @@ func Load(ctx context.Context, config Config) (*Controller, error) {
 		nodes: map[uint64]*nodeState{}, partitionsByID: map[uint64]*partitionState{},
 	}
 	c.restore(stored)
+	if c.jobPasses, err = decodeJobPasses(records); err != nil {
+		return nil, err
+	}
 
 	// Recovery of the system partition can lose its latest versions. Starting from the clock keeps
 	// their numbers from being used again, and HandleReport covers a clock that is behind.
@@ -181,6 +189,9 @@ func (c *Controller) runCommits(ctx context.Context) error {
 		c.mu.Unlock()
 		if err := writeDirectory(ctx, c.config, update); err != nil {
 			return err
+		}
+		if err := writeJobPasses(ctx, c.config, changes.jobPasses); err != nil {
+			return fmt.Errorf("write the passes of jobs: %w", err)
 		}
 		c.config.Publish(update)
 		close(changes.publishedSignal)

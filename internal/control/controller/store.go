@@ -73,13 +73,20 @@ func writeDirectory(ctx context.Context, config Config, update *pb.DirectoryUpda
 	if err != nil {
 		return err
 	}
+	if err := writeMutations(ctx, config, mutations); err != nil {
+		return fmt.Errorf("write directory version %d: %w", update.Version, err)
+	}
+	return nil
+}
+
+func writeMutations(ctx context.Context, config Config, mutations []*pb.Mutation) error {
 	for len(mutations) > 0 {
 		count, size := 0, 0
 		for ; count < min(len(mutations), limits.MaxBatchMutations) && size < limits.MaxWriteRequestSize/2; count++ {
 			size += len(mutations[count].Key) + len(mutations[count].Value)
 		}
 		if err := config.Store.WriteSystem(ctx, config.Term, mutations[:count]); err != nil {
-			return fmt.Errorf("write directory version %d: %w", update.Version, err)
+			return err
 		}
 		mutations = mutations[count:]
 	}

@@ -4,11 +4,12 @@ package segment
 import (
 	"fmt"
 
+	"github.com/telwick/telwick/internal/base/limits"
 	"github.com/telwick/telwick/position"
 )
 
 // MaxCount is the most segments of one job.
-const MaxCount = 4096
+const MaxCount = limits.MaxSegmentCount
 
 // Segment is interval Index of Count equal hash intervals. The zero value is the whole order.
 type Segment struct{ Index, Count int }

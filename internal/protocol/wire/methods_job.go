@@ -8,3 +8,6 @@ var (
 	MethodListJobs   = NewMethod[*pb.Empty, *pb.JobReports](81, "ListJobs", RoleRead)
 	MethodControlJob = NewMethod[*pb.JobCommand, *pb.Empty](82, "ControlJob", RoleAdmin)
 )
+
+// MethodUpdateJobPass is served by the controller, and needs feature level 1.
+var MethodUpdateJobPass = NewMethod[*pb.JobPassUpdate, *pb.JobPass](83, "UpdateJobPass", RoleWrite)

@@ -1,0 +1,75 @@
+package controller
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+// updateJobPass sends update for a job of two segments whose pass lasts a minute.
+func updateJobPass(t *testing.T, c *Controller, update *pb.JobPassUpdate) error {
+	update.SegmentCount, update.LifetimeMs = 2, time.Minute.Milliseconds()
+	_, err := c.UpdateJobPass(t.Context(), update)
+	return err
+}
+
+func TestReservedDeletionsLastUntilThePassEndsOrExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newStore(t)
+		c, _ := startController(t, store)
+		reserveCount := func(index uint32, count int64) error {
+			return updateJobPass(t, c, &pb.JobPassUpdate{SegmentIndex: index, DeletionCount: count, DeletionLimit: 100})
+		}
+		finishRun := func(index uint32, count int64) {
+			for range 2 {
+				require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{SegmentIndex: index, DeletionCount: count, IsFinished: true}))
+			}
+		}
+		requireAvailable := func(index uint32, count int64) {
+			t.Helper()
+			require.ErrorContains(t, reserveCount(index, count+1), "exceed its limit")
+			require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{SegmentIndex: index, DeletionCount: count, DeletionLimit: 100, IsDryRun: true}))
+		}
+		for _, count := range []int64{90, 90, 20} { // A repeated and a delayed request.
+			require.NoError(t, reserveCount(0, count))
+		}
+		c, _ = startController(t, store)
+		requireAvailable(1, 10)
+		finishRun(0, 80)
+		requireAvailable(1, 20)
+		requireAvailable(0, 20)
+
+		require.NoError(t, reserveCount(1, 15))
+		require.NoError(t, reserveCount(0, 5))
+		finishRun(1, 15)
+		requireAvailable(1, 95)
+		time.Sleep(time.Minute)
+		requireAvailable(1, 100)
+	})
+}
+
+func TestFirstDefaultLimitAppliesToEverySegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := startController(t, newStore(t))
+		require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{DeletionCount: 1000, DeletionLimit: 2000, IsDefaultLimit: true}))
+		require.Error(t, updateJobPass(t, c, &pb.JobPassUpdate{SegmentIndex: 1, DeletionCount: 1001, DeletionLimit: 3000, IsDefaultLimit: true}))
+		require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{SegmentIndex: 1, DeletionCount: 1000, DeletionLimit: 1900, IsDefaultLimit: true}))
+	})
+}
+
+func TestJobPassesAreValidatedAndBounded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := startController(t, newStore(t))
+		for _, update := range []*pb.JobPassUpdate{{SegmentIndex: 2}, {DeletionCount: -1}, {DeletionCount: maxDeletionCount + 1}} {
+			require.ErrorContains(t, updateJobPass(t, c, update), "out of range")
+		}
+		for jobID := range uint64(maxJobPassCount + 10) {
+			require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{JobId: jobID}))
+		}
+		require.Len(t, c.jobPasses, maxJobPassCount)
+	})
+}

@@ -1,0 +1,79 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/position"
+)
+
+// sharedPass is one segment's access to the pb.JobPass of its job. It is nil for a job without segments,
+// and its methods then do nothing. It is safe for concurrent use.
+type sharedPass struct {
+	destination *kvclient.Client
+	jobID       uint64
+	lifetime    time.Duration
+	process     Process
+	noticeOnce  sync.Once
+}
+
+// newSharedPass takes a description that is equal for all segments of the job.
+func newSharedPass(destination *kvclient.Client, description string, lifetime time.Duration, process Process) *sharedPass {
+	if process.Segment.GetProcessCount() == 1 {
+		return nil
+	}
+	return &sharedPass{destination: destination, jobID: xxh3.HashStringSeed(description, uint64(process.Segment.Count)), lifetime: lifetime, process: process}
+}
+
+// sendUpdate completes update. It returns a nil pass if the segments share no state.
+func (p *sharedPass) sendUpdate(ctx context.Context, update *pb.JobPassUpdate) (*pb.JobPass, error) {
+	if p == nil {
+		return nil, nil
+	}
+	update.JobId, update.LifetimeMs = p.jobID, p.lifetime.Milliseconds()
+	update.SegmentIndex, update.SegmentCount = uint32(p.process.Segment.Index), uint32(p.process.Segment.Count)
+	pass, err := p.destination.UpdateJobPass(ctx, update)
+	switch {
+	case errors.Is(err, kvclient.ErrNoJobPasses):
+		p.noticeOnce.Do(func() {
+			printNotice(p.process.Progress, "this segment cannot see what the others have written or deleted: %v", err)
+		})
+		return nil, nil
+	case err != nil && !pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT):
+		return nil, fmt.Errorf("reach the system partition of the destination, which --segment needs: %w", err)
+	}
+	return pass, err
+}
+
+// recordStart must precede the first write of a segment that deletes nothing.
+func (p *sharedPass) recordStart(ctx context.Context) error {
+	_, err := p.sendUpdate(ctx, &pb.JobPassUpdate{})
+	return err
+}
+
+// recordFinish only prints an error, because the segment has succeeded. Its reservation then stays until the pass expires.
+func (p *sharedPass) recordFinish(ctx context.Context, deletionCount int64) {
+	if _, err := p.sendUpdate(ctx, &pb.JobPassUpdate{IsFinished: true, DeletionCount: deletionCount}); err != nil {
+		printNotice(p.process.Progress, "cannot record that the segment has finished: %v", err)
+	}
+}
+
+// fetchUnstarted returns the positions to which no other segment of the pass had written when the call began.
+func (p *sharedPass) fetchUnstarted(ctx context.Context) (*position.Set, error) {
+	pass, err := p.sendUpdate(ctx, &pb.JobPassUpdate{IsDryRun: true})
+	if pass == nil || err != nil {
+		return &position.Set{}, err
+	}
+	unstarted := position.NewSet(position.All())
+	for index := range pass.Segments {
+		unstarted.Remove(position.Segment(uint64(index), uint64(p.process.Segment.Count)))
+	}
+	return unstarted, nil
+}
