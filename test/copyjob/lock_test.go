@@ -1,6 +1,7 @@
 package copyjob
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -78,13 +79,27 @@ func TestLockOfASegmentSurvivesMovesSplitsAndRestarts(t *testing.T) {
 	jobtest.AssertSameRecords(t, records, cluster.ReadRecords(t))
 }
 
+// retryUnknownOutcome calls sendWrite at most three times. On a slow disk, a refusal can follow an attempt
+// that is still unanswered, and its outcome is then unknown.
+func retryUnknownOutcome(sendWrite func() (isUnknown bool)) {
+	for range 3 {
+		if !sendWrite() {
+			return
+		}
+	}
+}
+
 func TestLockedClusterRefusesWritesOfEveryInterfaceWithoutRetries(t *testing.T) {
 	t.Parallel()
 	cluster := jobtest.StartCluster(t, 3, 2)
 	cluster.LockInterval(t, position.All(), 1)
 	const expectedText = `locked by the job "nightly"`
 
-	_, err := cluster.Client.Batch(t.Context(), []kvclient.Mutation{{Key: []byte("a")}, {Key: []byte("b")}, {Key: []byte("c"), Delete: true}})
+	var err error
+	retryUnknownOutcome(func() bool {
+		_, err = cluster.Client.Batch(t.Context(), []kvclient.Mutation{{Key: []byte("a")}, {Key: []byte("b")}, {Key: []byte("c"), Delete: true}})
+		return errors.Is(err, kvclient.ErrOutcomeUnknown)
+	})
 	require.ErrorContains(t, err, expectedText)
 	assert.False(t, kvclient.IsRetryable(err), err)
 	assert.Contains(t, cluster.Run(t, 3, "put", "key", "value").Stderr, expectedText)
@@ -93,17 +108,26 @@ func TestLockedClusterRefusesWritesOfEveryInterfaceWithoutRetries(t *testing.T) 
 	connection, err := grpc.NewClient(cluster.Endpoints()[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
 	require.NoError(t, err)
 	defer connection.Close()
-	_, err = telwickv1.NewKeyValueClient(connection).Put(t.Context(), &telwickv1.PutRequest{Key: []byte("key")})
+	retryUnknownOutcome(func() bool {
+		_, err = telwickv1.NewKeyValueClient(connection).Put(t.Context(), &telwickv1.PutRequest{Key: []byte("key")})
+		return strings.Contains(status.Convert(err).Message(), "outcome unknown")
+	})
 	assert.Equal(t, codes.PermissionDenied, status.Code(err), err)
 
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, "http://"+cluster.Nodes()[0].HTTPAddress+"/v1/kv/key", strings.NewReader("value"))
-	require.NoError(t, err)
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(t, err)
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	assert.Equal(t, http.StatusForbidden, response.StatusCode)
+	var statusCode int
+	var body []byte
+	retryUnknownOutcome(func() bool {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPut, "http://"+cluster.Nodes()[0].HTTPAddress+"/v1/kv/key", strings.NewReader("value"))
+		require.NoError(t, err)
+		response, err := http.DefaultClient.Do(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		body, err = io.ReadAll(response.Body)
+		require.NoError(t, err)
+		statusCode = response.StatusCode
+		return strings.Contains(string(body), `"outcome_unknown"`)
+	})
+	assert.Equal(t, http.StatusForbidden, statusCode)
 	assert.Contains(t, string(body), `"retryable":false`)
 	assert.Empty(t, cluster.ReadRecords(t))
 }

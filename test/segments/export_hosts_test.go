@@ -99,7 +99,8 @@ func TestLastOfSequentialSegmentsCatchesUpAtTheWholeRate(t *testing.T) {
 	t.Parallel()
 	const maxRate = 2000
 	cluster := jobtest.StartCluster(t, 3, 2)
-	export := jobtest.SegmentedExport{Cluster: cluster, Location: t.TempDir(), Count: 32}
+	// In a directory, the syncs of 32 catch-ups would count against the timeout, which is to bound only the rate.
+	export := jobtest.SegmentedExport{Cluster: cluster, Location: blobtest.StartServer(t).NewURL(), Count: 32}
 	for index := range export.Count - 1 {
 		assert.Contains(t, export.Start(t, index, "--no-wait").WaitForExit(t, 0).Stdout, fmt.Sprint("unfinished segments: ", export.Count-1-index))
 	}
