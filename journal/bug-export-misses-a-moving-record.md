@@ -8,7 +8,7 @@ An export reads each interval at another time. A record escapes a pass if it mov
 | --- | --- | --- |
 | Two moves during an export | The second move escapes the catch-up in the same way. With N passes, N moves escape, so more catch-ups are no fix. Repeating them until no key has been deleted never ends under writes. Only a snapshot of the whole cluster closes the gap, and nodes keep no deleted values for a scan | `TestNativeExportKeepsARecordThatMovesTwice`, an expected failure |
 | A move within one batch | A batch is not atomic, so its delete can apply long before its put. The cluster itself then has the record under neither key, and even a snapshot would lack it | None: the export is correct |
-| One move during an encrypted JSON Lines export | Its files must hold each key once, and its writer cannot read which keys they have. Hashes of the keys under the job key would let that key confirm guesses | `TestEncryptedJSONLinesExportKeepsARecordThatMovesOnce`, an expected failure |
+| One move during an encrypted JSON Lines export, for a program that decrypts only the `*.jsonl` files | Its files must hold each key once, and its writer cannot read which keys they have. Hashes of the keys under the job key would let that key confirm guesses. So its catch-up is native, and only `telwick` reads it | `TestEncryptedJSONLinesExportKeepsARecordThatMovesOnce`, whose subtest is an expected failure |
 
 `TestNativeExportKeepsARecordThatMovesOnce` is their control.
 

@@ -3,10 +3,14 @@ package backup
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"filippo.io/age"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/position"
@@ -71,10 +75,27 @@ func TestEncryptedJSONLinesExportKeepsARecordThatMovesOnce(t *testing.T) {
 	f.runCommand(t, 0, append(arguments, "1/2")...)
 	f.PutKeys(t, newKeys, getValue)
 	f.DeleteKeys(t, oldKeys)
+	f.overwriteRecords(t, "second")
 	f.runCommand(t, 0, append(arguments, "0/2")...)
-	var violation error
-	if !strings.Contains(f.runCommand(t, 0, "verify", location, "--identity", key.Path), fmt.Sprintln(recordCount+1)) {
-		violation = errors.New("the export lacks a record that the cluster had at every moment")
-	}
-	knownissue.ExpectFailure(t, violation)
+	assert.Contains(t, f.runCommand(t, 0, "verify", location, "--identity", key.Path), fmt.Sprintln(recordCount+1))
+	f.runCommand(t, 0, "diff", location, "telwick://"+f.Endpoints()[0], "--identity", key.Path)
+
+	t.Run("for other programs", func(t *testing.T) {
+		paths, err := filepath.Glob(filepath.Join(location, "*.jsonl"))
+		require.NoError(t, err)
+		var lines strings.Builder
+		for _, path := range paths {
+			plaintext, err := age.Decrypt(strings.NewReader(readFile(t, path)), key.Identity)
+			require.NoError(t, err)
+			_, err = io.Copy(&lines, plaintext)
+			require.NoError(t, err)
+		}
+		movingCount := strings.Count(lines.String(), `"`+movingValue+`"`)
+		require.Equal(t, recordCount, strings.Count(lines.String(), "\n")-movingCount)
+		var violation error
+		if movingCount == 0 {
+			violation = errors.New("the *.jsonl files lack a record that the cluster had at every moment")
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
 }

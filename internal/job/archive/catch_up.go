@@ -53,6 +53,9 @@ type CatchUp struct {
 func newCatchUp(store prefixedStore, part segment.Segment, pass *Manifest) *CatchUp {
 	header := pass.Header
 	header.Base, header.Watermarks = BaseLink{}, nil
+	if slices.ContainsFunc(pass.Files, func(file File) bool { return file.EncryptedSize > 0 }) {
+		header.Format = FormatNative // The writer cannot read which keys the pass has, and only a change file may repeat one.
+	}
 	return &CatchUp{
 		Segment: part, Marks: ListMarks(pass.Files), Pass: &Export{Manifest: *pass, Store: store.store},
 		passWatermarks: pass.Watermarks, store: store, header: header,
@@ -82,10 +85,8 @@ func (c *CatchUp) ReadWatermarks(ctx context.Context) (*watermark.Set, error) {
 	return cmp.Or(header.Watermarks, c.passWatermarks), nil
 }
 
-// IsPossible reports false for encrypted JSON Lines, whose writer cannot read which keys the pass has.
-func (c *CatchUp) IsPossible() bool {
-	return c.header.Format == FormatNative || !slices.ContainsFunc(c.Pass.Files, func(file File) bool { return file.EncryptedSize > 0 })
-}
+// GetFormat returns the format of the files of the catch-up.
+func (c *CatchUp) GetFormat() Format { return c.header.Format }
 
 // StartSession takes over the catch-up, or returns ErrPartFinished. The caller must Close the session.
 func (c *CatchUp) StartSession(ctx context.Context) (*Session, error) {

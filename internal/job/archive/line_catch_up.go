@@ -10,7 +10,7 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// The catch-up of a JSON Lines export consists of plain data files with the keys that its pass lacks,
+// The catch-up of an unencrypted JSON Lines export consists of plain data files with the keys that its pass lacks,
 // so that the *.jsonl files together hold each key once.
 
 // lineCatchUpVersion is the format version of a manifest that lists such files.
@@ -26,7 +26,7 @@ func decodeManifest(name string, content []byte) (*Manifest, error) {
 }
 
 func (m *Manifest) hasLineCatchUp() bool {
-	return m.Format == FormatJSONLines && len(m.CatchUpFiles) > 0
+	return len(m.CatchUpFiles) > 0 && isLineFile(m.CatchUpFiles[0].Name)
 }
 
 // SetCatchUpFiles adds the catch-up to the manifest of a pass.
@@ -40,7 +40,7 @@ func (m *Manifest) SetCatchUpFiles(files []File) {
 
 // countListedRecords returns the expected m.RecordCount.
 func (m *Manifest) countListedRecords() int64 {
-	if m.Format == FormatJSONLines {
+	if m.hasLineCatchUp() {
 		return CountRecords(m.Files) + CountRecords(m.CatchUpFiles)
 	}
 	return CountRecords(m.Files)
@@ -59,7 +59,7 @@ func isLineFile(name string) bool {
 // applyCatchUp adds the catch-up of e to pass.
 func (e *Export) applyCatchUp(pass Cursor, interval position.Interval) Cursor {
 	files := findOverlapping(e.CatchUpFiles, interval)
-	if e.Format != FormatJSONLines || len(files) == 0 {
+	if !e.hasLineCatchUp() || len(files) == 0 {
 		return e.applyChanges(pass, files, interval)
 	}
 	return &unionCursor{pass: pass, added: &fileCursor{export: e, interval: interval, files: files, decoder: &lineDecoder{}}, needsPass: true, needsAdded: true}
