@@ -16,7 +16,7 @@ the [overlapping inits](bug-concurrent-inits-livelock.md) and the [cost of a mov
 | `TestConnectionsEndWhenTheirCertificateExpires`, once | Issuing a certificate of 10 s took 15 s at a load average of 700 | It lasts 30 s |
 | `TestStatusAsksThroughAPeerIfOnlyItsCallerCannotReachANode`, once | Three partitions had no leader at the moment of its only stop check | It waits for a check that passes. `TestFirstStopCheckAsksThroughAPeer` requires that of the first check, on virtual time |
 | `TestLastOfSequentialSegmentsCatchesUpAtTheWholeRate`, once | With syncs of 0.4 s, those of 32 catch-ups alone exceed its minute | It exports to a bucket in memory. `.ci/run` runs one package for each six processors |
-| `TestLockedClusterRefusesWritesOfEveryInterfaceWithoutRetries`, about 1 of 25 with syncs of 0.4 s | The refusal came after an attempt without a definite answer, so it was reported as `outcome_unknown` | The test repeats a write with that documented error at most twice, and still requires the refusal |
+| `TestLockedClusterRefusesWritesOfEveryInterfaceWithoutRetries`, 2 of 30 with syncs of 0.4 s | The refusal came after an attempt without a definite answer, so it was reported as `outcome_unknown` | The test repeats a write with that documented error at most twice, and still requires the refusal |
 | `TestSlowExportHasNoMoreFilesThanAFastOne`, once | By the sizes of its two files, one export started at the second page, which the other had just cached | Each export has its own cluster |
 | `TestPartitionWithoutQuorumLeavesGatewayMemoryForOthers`, once | The surviving replica refused one of 16 blocked puts as overloaded | The test accepts that refusal of a blocked put |
 | `TestNodeDeclaredLostReturnsWithNewIdentity`, once | By reading, a peer took the last message of the stopped node after the command had begun to listen | The test lets the peers read it first |
