@@ -25,6 +25,7 @@ type Checkpoint struct {
 	Unread []position.Interval
 
 	issuedUnread []position.Interval
+	unanswered   []position.Interval
 	watermarks   watermark.Set
 }
 
@@ -36,7 +37,7 @@ func convertCheckpoint(inner *kvclient.Checkpoint) *Checkpoint {
 	return &Checkpoint{
 		ClusterID: inner.ClusterID, Interval: inner.Interval, Prefix: inner.Prefix, KeysOnly: inner.KeysOnly,
 		ValueDigests: inner.ValueDigests, StartTime: inner.StartTime, Unread: inner.Unread,
-		issuedUnread: inner.IssuedUnread, watermarks: inner.Watermarks,
+		issuedUnread: inner.IssuedUnread, unanswered: inner.Unanswered, watermarks: inner.Watermarks,
 	}
 }
 
@@ -48,6 +49,7 @@ func (c *Checkpoint) convert() *kvclient.Checkpoint {
 	return &kvclient.Checkpoint{
 		ClusterID: c.ClusterID, Interval: c.Interval, Prefix: c.Prefix, KeysOnly: c.KeysOnly,
 		ValueDigests: c.ValueDigests, StartTime: c.StartTime, Unread: c.Unread, IssuedUnread: c.issuedUnread, Watermarks: c.watermarks,
+		Unanswered: c.unanswered,
 	}
 }
 

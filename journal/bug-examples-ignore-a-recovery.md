@@ -6,8 +6,8 @@
 
 **Cause.** Their checkpoints held no state of the cluster from the start of the scan.
 
-**Fix.** The Go program stores a checkpoint for `FindRollbacks`. The HTTP programs store the first `recoveries` and the last `history`, and so miss
-the same restores as the Python client. A history now names its cluster, because another cluster reported it as a restore.
+**Fix.** The Go program stores a checkpoint for `FindRollbacks`. The HTTP programs store the first `recoveries`, the last `history`, and
+[those of all partitions](bug-python-scan-misses-a-restore.md#a-loss-in-another-partition). A history now names its cluster, because another cluster reported it as a restore.
 
 **Test.** `checkLossBetweenRuns` in `TestExamplesResumeAfterAKill`.
 

@@ -14,9 +14,20 @@ which the caller has appended forgets its rollback.
 
 **Tests.** `TestLossInAnUnreadIntervalIsNamedUntilItIsRepeated`, `TestRestoreIsNamedAlsoWhereTheCheckpointHasNoHistory`.
 
-**Cost.** One request to each partition at the start, a delay of 2 s if one is unavailable, and up to 256 heads and a second
+**Cost.** One request to each partition at the start, a delay of 2 s if one is unavailable, and heads and a second
 list of intervals in a checkpoint. `FindRollbacks` needs every partition of the range.
 
-**Still open.** Above 256 partitions, a restore goes unnoticed if it loses writes only where the checkpoint has no head
-(`TestRestoreThatLosesWritesOfOneOfManyPartitionsIsNamed` expects that failure). Keeping every head was rejected: programs
-store a checkpoint with each page, and it would have megabytes at 20,000 partitions.
+## Above 256 partitions, and partitions that were silent at the start
+
+**Symptom.** A restore went unnoticed if it lost writes only where the checkpoint had no head, or had one from after the restore.
+
+**Cause.** A checkpoint kept 256 heads, because all of them would have been megabytes of JSON at 20,000 partitions. A silent partition was asked once.
+
+**Fix.** A checkpoint packs every head. Silent partitions are asked again with a backoff, and the checkpoint lists them, so that a restore which shows
+in any partition names them too. A digest of constant size cannot replace the heads: later writes change every head, and the check needs the old values.
+
+**Tests.** `TestRestoreThatLosesWritesOfOneOfManyPartitionsIsNamed`, `TestRestoreIsNamedForAPartitionThatWasSilentAtTheStart`, `TestCheckpointTakesAtMost40BytesForEachPartition`.
+
+**Cost.** Up to 40 bytes of a checkpoint for each partition. Tokens are unchanged. An older client ignores the packed heads.
+
+**What remains** is [a loss only in partitions that had not yet answered](bug-scan-in-order-ignores-a-recovery.md#what-cannot-be-noticed).

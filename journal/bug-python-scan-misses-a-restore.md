@@ -13,5 +13,16 @@ It is a header because nodes of the previous release refuse unknown parameters. 
 
 **Cost.** One small request inside the cluster for each page.
 
-**Still open.** A restore goes unnoticed if the partition that a segment read last has lost no write; the test's second case expects that failure.
-The heads of all partitions would need a new call, and a checkpoint that grows with the cluster.
+## A loss in another partition
+
+**Symptom.** A restore went unnoticed if the partition that a segment had read last had lost no write. The HTTP examples had the same fault.
+
+**Fix.** `/v1/histories` lists the heads of all partitions at the start, 64 in an entry, which bounds the work of one verification. A segment has its entries verified
+before its last page, and the examples after theirs. Tokens and the requests for a page are unchanged.
+
+**Tests.** The second case of the test above, `TestHistoriesShowARestoreThatLosesOneWriteOfManyPartitions`, and `TestExamplesResumeAfterAKill`.
+
+**Cost.** One HTTP request at the start, which takes 2 s while a partition is unavailable, and one for each entry of a segment. Each is one small request to each of its
+partitions, and none for a range of one partition. A checkpoint grows by about 35 bytes for each partition.
+
+**Still open.** A partition that is unavailable at the start is not asked again, so a restore that loses writes only there goes unnoticed until a segment has read from it.

@@ -7,10 +7,18 @@ output=${2:?arguments: URL OUTPUT [PAGE_RECORDS]}
 limit=${3:-1000}
 checkpoint=$output.checkpoint
 page=$output.page
+start_histories=$output.histories
 
 exit_with_error() {
   echo "$1" >&2
   exit 1
+}
+
+# fetch_response writes the body for a path to $page. curl repeats the request after a 429, a 503, a timeout or a refused connection.
+fetch_response() {
+  curl --silent --show-error --fail-with-body --compressed --retry 8 --retry-connrefused --max-time 30 \
+    --header "Telwick-History: ${history:-none}" --output "$page" "${url%/}$1" ||
+    exit_with_error "the request failed: $(jq -r '.error.message // empty' "$page")"
 }
 
 # A killed run can leave a child behind. Children inherit the lock, so this waits for them too.
@@ -25,13 +33,16 @@ fi
 (($(wc -c <"$output") >= output_size)) || exit_with_error "$output is shorter than its checkpoint says"
 truncate -s "$output_size" "$output"
 
+if [[ -z $token || ! -f $start_histories ]]; then
+  fetch_response /v1/histories
+  jq -r '.histories[].history' "$page" >"$start_histories"
+  sync "$start_histories"
+fi
+
 is_done=false
 while [[ $is_done != true ]]; do
   sent_token=$token
-  # curl sends the same token again after a 429, a 503, a timeout or a refused connection.
-  curl --silent --show-error --fail-with-body --compressed --retry 8 --retry-connrefused --max-time 30 \
-    --header "Telwick-History: ${history:-none}" --output "$page" "${url%/}/v1/scan?token=$token&limit=$limit" ||
-    exit_with_error "no page: $(jq -r '.error.message // empty' "$page")"
+  fetch_response "/v1/scan?token=$token&limit=$limit"
   read -r token page_cluster_id is_done history < <(jq -r '"\(.next_token) \(.cluster_id) \(.done) \(.history // "none")"' "$page")
   [[ ${cluster_id:=$page_cluster_id} == "$page_cluster_id" ]] || exit_with_error "the checkpoint is of another cluster, $cluster_id"
 
@@ -48,4 +59,9 @@ while [[ $is_done != true ]]; do
   sync "$output" "$checkpoint.tmp"
   mv "$checkpoint.tmp" "$checkpoint"
 done
-rm "$checkpoint" "$page"
+
+# This fails if a restore of every disk has lost writes that preceded the scan.
+while read -r start_history; do
+  fetch_response "/v1/histories/verify?history=$start_history"
+done <"$start_histories"
+rm "$checkpoint" "$page" "$start_histories"

@@ -39,13 +39,14 @@ class Checkpoint(TypedDict):
     output_size: int
     recoveries: list[dict[str, str]]
     history: str
+    start_histories: list[str]
 
 
-def fetch_page(url: str, query: str, history: str) -> Page:
-    request = urllib.request.Request(f"{url}/v1/scan?{query}", headers={"Accept-Encoding": "gzip", "Telwick-History": history})
+def fetch_body(url: str, history: str) -> bytes:
+    request = urllib.request.Request(url, headers={"Accept-Encoding": "gzip", "Telwick-History": history})
     with urllib.request.urlopen(request, timeout=REQUEST_TIMEOUT_SECONDS) as response:
-        body = response.read()
-        return cast(Page, json.loads(gzip.decompress(body) if response.headers["Content-Encoding"] == "gzip" else body))
+        body: bytes = response.read()
+        return gzip.decompress(body) if response.headers["Content-Encoding"] == "gzip" else body
 
 
 class PageReader:
@@ -57,26 +58,26 @@ class PageReader:
         self.failed_addresses: set[str] = set()
 
     def read_page(self, token: str, history: str, limit: int) -> Page:
-        query = urllib.parse.urlencode({"token": token, "limit": limit})
-        page = self.fetch_from_owner(query, history) or fetch_with_retries(self.url, query, history)
+        target = "/v1/scan?" + urllib.parse.urlencode({"token": token, "limit": limit})
+        page: Page = json.loads(self.fetch_from_owner(target, history) or fetch_with_retries(self.url + target, history))
         self.next_address = page.get("next_address", "")
         return page
 
-    def fetch_from_owner(self, query: str, history: str) -> Page | None:
+    def fetch_from_owner(self, target: str, history: str) -> bytes | None:
         if not self.next_address or self.next_address in self.failed_addresses:
             return None
         try:
-            return fetch_page(f"{urllib.parse.urlsplit(self.url).scheme}://{self.next_address}", query, history)
+            return fetch_body(f"{urllib.parse.urlsplit(self.url).scheme}://{self.next_address}{target}", history)
         except TRANSFER_ERRORS:
             self.failed_addresses.add(self.next_address)
             return None
 
 
-def fetch_with_retries(url: str, query: str, history: str) -> Page:
-    """Return the page of query. A retry sends the same token, so it can neither skip nor repeat."""
+def fetch_with_retries(url: str, history: str = "none") -> bytes:
+    """Return the body at url. A retry sends the same token, so it can neither skip nor repeat."""
     for attempt in range(MAX_ATTEMPTS):
         try:
-            return fetch_page(url, query, history)
+            return fetch_body(url, history)
         except urllib.error.HTTPError as error:
             failure = error.read().decode()
             if error.code not in (429, 503):
@@ -107,7 +108,14 @@ def write_durably(file: BinaryIO, data: bytes) -> None:
 
 def load_checkpoint(path: str) -> Checkpoint:
     """Return the checkpoint: the first output_size bytes of the output hold the records before token."""
-    initial: Checkpoint = {"token": "", "cluster_id": "", "output_size": 0, "recoveries": [], "history": "none"}
+    initial: Checkpoint = {
+        "token": "",
+        "cluster_id": "",
+        "output_size": 0,
+        "recoveries": [],
+        "history": "none",
+        "start_histories": [],
+    }
     try:
         with open(path, "rb") as file:
             return cast(Checkpoint, {**initial, **json.load(file)})
@@ -129,6 +137,9 @@ def scan_to_file(url: str, output_path: str, limit: int) -> None:
         if output.seek(0, os.SEEK_END) < checkpoint["output_size"]:
             sys.exit(f"{output_path} is shorter than its checkpoint says")
         output.truncate(checkpoint["output_size"])
+        if not checkpoint["token"]:
+            entries = json.loads(fetch_with_retries(f"{url}/v1/histories"))["histories"]
+            checkpoint["start_histories"] = [entry["history"] for entry in entries]
         reader = PageReader(url)
         is_done = False
         while not is_done:
@@ -148,9 +159,14 @@ def scan_to_file(url: str, output_path: str, limit: int) -> None:
                 "output_size": checkpoint["output_size"] + len(lines),
                 "recoveries": known_recoveries,
                 "history": page.get("history", "none"),
+                "start_histories": checkpoint["start_histories"],
             }
             save_checkpoint(checkpoint_path, checkpoint)
-    os.remove(checkpoint_path)
+        for history in checkpoint[
+            "start_histories"
+        ]:  # This fails if a restore of every disk has lost writes that preceded the scan.
+            fetch_with_retries(f"{url}/v1/histories/verify?history={history}")
+        os.remove(checkpoint_path)
 
 
 if __name__ == "__main__":

@@ -41,6 +41,8 @@ type Checkpoint struct {
 	IssuedUnread []position.Interval `json:"issued_unread,omitempty"`
 	// Watermarks summarizes what the scan has seen of the partitions. See Client.FindRollbacks.
 	Watermarks watermark.Set `json:"watermarks"`
+	// Unanswered covers the partitions that gave no watermark at the start of the scan.
+	Unanswered []position.Interval `json:"unanswered,omitempty"`
 }
 
 // NewCheckpoint returns the checkpoint of a scan that starts now.
@@ -110,12 +112,16 @@ type checkpointFields Checkpoint
 type storedCheckpoint struct {
 	FormatVersion int `json:"format_version"`
 	checkpointFields
+	// PackedHeads holds the heads of Watermarks, in a fifth of the size of their JSON.
+	PackedHeads []byte `json:"packed_heads,omitempty"`
 }
 
 // MarshalJSON adds the format version.
 func (c Checkpoint) MarshalJSON() ([]byte, error) {
 	c.Unread = append([]position.Interval{}, c.Unread...)
-	return json.Marshal(storedCheckpoint{FormatVersion: checkpointFormatVersion, checkpointFields: checkpointFields(c)})
+	stored := storedCheckpoint{FormatVersion: checkpointFormatVersion, checkpointFields: checkpointFields(c)}
+	stored.Watermarks, stored.PackedHeads = c.Watermarks.SplitHeads()
+	return json.Marshal(stored)
 }
 
 // UnmarshalJSON refuses another format version, and a checkpoint without its unread intervals,
@@ -131,6 +137,9 @@ func (c *Checkpoint) UnmarshalJSON(data []byte) error {
 	}
 	if stored.Unread == nil {
 		return wrapf(ErrInvalidArgument, `checkpoint has no "unread" field`)
+	}
+	if err := stored.Watermarks.AddPackedHeads(stored.PackedHeads); err != nil {
+		return fmt.Errorf("%w: checkpoint: %w", ErrInvalidArgument, err)
 	}
 	*c = Checkpoint(stored.checkpointFields)
 	if stored.FormatVersion == minCheckpointFormatVersion {

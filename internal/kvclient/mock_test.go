@@ -60,6 +60,8 @@ type mockCluster struct {
 	// responses holds a deduplication table for each partition ID.
 	responses     map[uint64]map[uint64]*pb.WriteResponse
 	requestCounts map[uint64]int
+	// recoveryTimes holds the time of the last recovery of each interval.
+	recoveryTimes sync.Map
 }
 
 func getAddress(nodeID uint64) string { return fmt.Sprintf("db%d:7400", nodeID) }
@@ -425,6 +427,7 @@ func (m *mockCluster) recoverPartition(p position.Position) {
 	route := proto.CloneOf(m.routes.Locate(p))
 	route.Partition.Epoch++
 	route.Partition.RecoveryEpoch = route.Partition.Epoch
+	m.recoveryTimes.Store(route.Partition.Interval(), time.Now())
 	m.routes.MergeRoutes([]*pb.Route{route})
 }
 
@@ -436,5 +439,12 @@ func (m *mockCluster) setLastVersion(version uint64) {
 }
 
 func (m *mockCluster) getWatermarkLocked(owner *pb.Descriptor) *pb.Watermark {
-	return m.editWatermark(&pb.Watermark{Start: owner.Start, End: owner.End, RecoveryEpoch: owner.RecoveryEpoch, NextVersion: m.lastVersion + 1})
+	w := &pb.Watermark{Start: owner.Start, End: owner.End, RecoveryEpoch: owner.RecoveryEpoch, NextVersion: m.lastVersion + 1}
+	if w.RecoveryEpoch != 0 {
+		w.MinRecoveryAge = 1 // After a split, the replica is new.
+		if recoveryTime, isKnown := m.recoveryTimes.Load(owner.Interval()); isKnown {
+			w.MinRecoveryAge += time.Since(recoveryTime.(time.Time)).Nanoseconds()
+		}
+	}
+	return m.editWatermark(w)
 }

@@ -100,6 +100,9 @@ func (c *Client) ScanParallel(ctx context.Context, options ParallelOptions, hand
 		return err
 	}
 	workers, ctx := errgroup.WithContext(ctx)
+	var fetcher sync.WaitGroup
+	defer fetcher.Wait() // workers.Wait ends ctx.
+	fetcher.Go(func() { job.fetchMissingWatermarks(ctx) })
 	defer context.AfterFunc(ctx, job.tasks.close)()
 	handlers := newHandlerPool(workers, job.handlerCount, func(p *Page) error { return job.handlePage(ctx, p, handle) })
 	for range cmp.Or(options.Workers, MaxAutomaticReaders) {
@@ -123,10 +126,9 @@ func (c *Client) newScanJob(ctx context.Context, options ParallelOptions) (*scan
 		origin = options.Checkpoint
 	}
 	job := &scanJob{client: c, options: options.ScanOptions, origin: *origin, unread: position.NewSet(origin.Unread...)}
-	job.watermarks = origin.cloneWatermarks()
+	job.watermarks, job.origin.Unanswered = origin.cloneWatermarks()
 	if options.FetchesInitialWatermarks {
-		matching := origin.getMatchingInterval()
-		c.addInitialWatermarks(&job.watermarks, c.fetchAvailableWatermarks(ctx, job.watermarks.ListGaps(matching)), matching)
+		job.fetchInitialWatermarks(ctx)
 	}
 	job.limiter, job.handlerCount = cmp.Or(options.Limiter, ratelimit.New(options.MaxRate)), cmp.Or(options.Workers, DefaultWorkers)
 	job.minPageRate = cmp.Or(options.Workers, minAutomaticReaders)
@@ -247,7 +249,7 @@ func (p *Page) Checkpoint() *Checkpoint {
 	checkpoint := p.job.origin
 	p.job.mu.Lock()
 	unread := p.job.unread.Clone()
-	checkpoint.Watermarks = p.job.watermarks.Summarize()
+	checkpoint.Watermarks = p.job.watermarks.SummarizeWithEveryHead()
 	p.job.mu.Unlock()
 	unread.Remove(p.Interval)
 	checkpoint.Unread, checkpoint.IssuedUnread = unread.Intervals(), unread.Intervals()

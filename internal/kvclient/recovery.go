@@ -62,6 +62,17 @@ func (s *recoverySet) addRoutes(routes []*pb.Route) {
 	}
 }
 
+// clonePositions returns the recovered positions by recovery epoch.
+func (s *recoverySet) clonePositions() map[uint64]*position.Set {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	positions := map[uint64]*position.Set{}
+	for recoveryEpoch, r := range s.byEpoch {
+		positions[recoveryEpoch] = r.positions.Clone()
+	}
+	return positions
+}
+
 // checkReply records what the reply of nodeID shows, and returns errBeforeRecovery if w precedes a recovery that still holds.
 func (s *recoverySet) checkReply(w watermark.Watermark, nodeID uint64) error {
 	if w.RecoveryEpoch != 0 {

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
@@ -15,12 +16,15 @@ import (
 // InitialWatermarkTimeout bounds how long an unavailable partition delays the start of a job.
 const InitialWatermarkTimeout = 2 * time.Second
 
+// maxUnansweredCount bounds Checkpoint.Unanswered. Further intervals are joined.
+const maxUnansweredCount = 64
+
 func (c *Checkpoint) getMatchingInterval() position.Interval {
 	return c.Interval.Intersect(position.OfPrefix(c.Prefix))
 }
 
-// cloneWatermarks omits the intervals that the caller has added to c.Unread, whose scan starts again.
-func (c *Checkpoint) cloneWatermarks() watermark.Set {
+// cloneWatermarks returns Watermarks and Unanswered without the intervals that the caller has added to c.Unread, whose scan starts again.
+func (c *Checkpoint) cloneWatermarks() (watermark.Set, []position.Interval) {
 	issued, repeated := position.NewSet(c.IssuedUnread...), position.NewSet()
 	for _, interval := range c.Unread {
 		for _, added := range issued.Complement(interval).Intervals() {
@@ -28,23 +32,84 @@ func (c *Checkpoint) cloneWatermarks() watermark.Set {
 		}
 		issued.Remove(interval)
 	}
-	watermarks := c.Watermarks.Clone()
+	watermarks, unanswered := c.Watermarks.Clone(), position.NewSet(c.Unanswered...)
 	for _, interval := range repeated.Intervals() {
 		watermarks.Remove(interval)
+		unanswered.Remove(interval)
 	}
 	for _, head := range watermarks.ListHeads() {
 		if repeated.Covers(head.Interval.Intersect(c.getMatchingInterval())) {
 			watermarks.RemoveHead(head)
 		}
 	}
-	return watermarks
+	return watermarks, unanswered.Intervals()
 }
 
-// fetchAvailableWatermarks returns the watermarks in intervals that arrive within InitialWatermarkTimeout.
-func (c *Client) fetchAvailableWatermarks(ctx context.Context, intervals []position.Interval) []watermark.Watermark {
+// listIntervalsWithoutHead returns the parts of intervals in which watermarks has no head.
+func listIntervalsWithoutHead(watermarks *watermark.Set, intervals ...position.Interval) []position.Interval {
+	rest := position.NewSet(intervals...)
+	for _, head := range watermarks.ListHeads() {
+		rest.Remove(head.Interval)
+	}
+	return rest.Intervals()
+}
+
+// fetchInitialWatermarks must precede the job's goroutines.
+func (j *scanJob) fetchInitialWatermarks(ctx context.Context) {
+	matching := j.origin.getMatchingInterval()
+	gaps := j.addAvailableWatermarks(ctx, j.watermarks.ListGaps(matching))
+	unanswered := position.NewSet(append(gaps, j.origin.Unanswered...)...).Intervals()
+	if len(unanswered) > maxUnansweredCount {
+		unanswered[maxUnansweredCount-1].End = unanswered[len(unanswered)-1].End
+		unanswered = unanswered[:maxUnansweredCount]
+	}
+	j.origin.Unanswered = unanswered
+}
+
+// fetchMissingWatermarks asks the partitions that were silent at the start again, until each has answered.
+func (j *scanJob) fetchMissingWatermarks(ctx context.Context) {
+	j.mu.Lock()
+	missing := listIntervalsWithoutHead(&j.watermarks, j.origin.Unanswered...)
+	j.mu.Unlock()
+	if len(missing) > 0 {
+		repeatWatermarkQuery(ctx, func() bool {
+			missing = j.addAvailableWatermarks(ctx, missing)
+			return len(missing) == 0
+		})
+	}
+}
+
+func (j *scanJob) addAvailableWatermarks(ctx context.Context, intervals []position.Interval) (unanswered []position.Interval) {
+	fetched, rest := j.client.FetchAvailableWatermarks(ctx, intervals...), position.NewSet(intervals...)
+	for _, w := range fetched {
+		rest.Remove(w.Interval)
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.client.addInitialWatermarks(&j.watermarks, fetched, j.origin.getMatchingInterval())
+	return rest.Intervals()
+}
+
+// repeatWatermarkQuery calls query after doubling delays, until it reports completion or ctx ends.
+func repeatWatermarkQuery(ctx context.Context, query func() (isComplete bool)) {
+	for delay := initialWatermarkDelay; wakeup.Sleep(ctx, delay) == nil && !query(); {
+		delay = min(2*delay, maxWatermarkRetryDelay)
+	}
+}
+
+// FetchAvailableWatermarks returns the watermarks in intervals that arrive within InitialWatermarkTimeout.
+func (c *Client) FetchAvailableWatermarks(ctx context.Context, intervals ...position.Interval) []watermark.Watermark {
 	ctx, cancel := context.WithTimeout(ctx, InitialWatermarkTimeout)
 	defer cancel()
-	fetched, _ := c.FetchWatermarks(ctx, intervals...) // The scan itself waits for the other partitions.
+	// A query of an unavailable partition occupies a part of the fan-out until the timeout, so those go last.
+	var parts [2][]position.Interval
+	for _, interval := range intervals {
+		for part := range c.divideByRoute(interval) {
+			index := toInt(c.LacksQuorum(part.Start))
+			parts[index] = append(parts[index], part)
+		}
+	}
+	fetched, _ := c.FetchWatermarks(ctx, slices.Concat(parts[:]...)...) // The scan itself waits for the other partitions.
 	return fetched
 }
 
@@ -71,23 +136,19 @@ func (c *Client) FindRollbacks(ctx context.Context, checkpoint *Checkpoint) ([]w
 	if checkpoint.ClusterID != clusterID {
 		return nil, checkpoint.newClusterMismatchError(clusterID)
 	}
-	watermarks, matching := checkpoint.cloneWatermarks(), checkpoint.getMatchingInterval()
+	watermarks, unanswered := checkpoint.cloneWatermarks()
+	matching := checkpoint.getMatchingInterval()
 	current, err := c.FetchWatermarks(ctx, matching)
 	if err != nil {
 		return nil, err
 	}
-	heads := watermarks.ListHeads()
-	restored, err := c.findRestoredIntervals(ctx, heads)
+	restored, err := c.findRestoredIntervals(ctx, watermarks.ListHeads())
 	if err != nil {
 		return nil, err
 	}
 	if len(restored) > 0 {
-		// A restore affects every partition, and nothing shows that one without a stored head is intact.
-		unverified := position.NewSet(matching)
-		for _, head := range heads {
-			unverified.Remove(head.Interval)
-		}
-		restored = append(restored, unverified.Intervals()...)
+		// A restore affects every partition, and nothing shows that one without a head from the start is intact.
+		restored = slices.Concat(restored, unanswered, listIntervalsWithoutHead(&watermarks, matching))
 	}
 	for _, interval := range restored {
 		watermarks.MarkRestored(interval)

@@ -11,11 +11,13 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 var errStopped = errors.New("the handler has stopped the scan")
@@ -115,12 +117,61 @@ func TestRestoreThatLosesWritesOfOneOfManyPartitionsIsNamed(t *testing.T) {
 		require.Empty(t, findRollbacks(t, c, checkpoint))
 		lostIndex = max(slices.Index(isVerified[:], false), 0)
 		restoreDisks()
-		var violation error
-		if len(findRollbacks(t, c, checkpoint)) == 0 {
-			violation = errors.New("FindRollbacks names no interval")
-		}
-		knownissue.ExpectFailure(t, violation)
+		require.Equal(t, []position.Interval{position.Segment(uint64(lostIndex), partitionCount)}, findRollbacks(t, c, checkpoint))
 	})
+}
+
+func TestCheckpointTakesAtMost40BytesForEachPartition(t *testing.T) {
+	const partitionCount = 5000
+	checkpoint := kvclient.Checkpoint{Interval: position.All()}
+	for index := range uint64(partitionCount) {
+		interval := position.Segment(index, partitionCount)
+		w := watermark.Watermark{Interval: interval, HeadPosition: interval.Start, IsHeadShared: true, Head: watermark.Head{BranchID: ^index, Version: 1 << 32}}
+		checkpoint.Watermarks.Add(w)
+		checkpoint.Watermarks.AddHead(w)
+	}
+	checkpoint.Watermarks = checkpoint.Watermarks.SummarizeWithEveryHead()
+	stored, err := json.Marshal(checkpoint)
+	require.NoError(t, cmp.Or(err, json.Unmarshal(stored, &checkpoint)))
+	require.Less(t, len(stored), 32<<10+40*partitionCount)
+	require.Len(t, checkpoint.Watermarks.ListHeads(), partitionCount)
+}
+
+func TestRestoreIsNamedForAPartitionThatWasSilentAtTheStart(t *testing.T) {
+	first, silent := position.Segment(0, 4), position.Segment(2, 4)
+	for name, test := range map[string]struct {
+		restoreDelay time.Duration
+		lost         position.Interval
+		expected     []position.Interval
+	}{
+		"restore after its first answer":  {20 * time.Second, silent, []position.Interval{silent}},
+		"restore before its first answer": {3 * time.Second, first, []position.Interval{first, silent}},
+		"restart":                         {restoreDelay: 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithMockCluster(t, 3, 4, func(t *testing.T, m *mockCluster) {
+				time.AfterFunc(test.restoreDelay, m.enableHistories(test.lost))
+				c, startTime := m.newPublicClient(t), time.Now()
+				m.intercept = func(_ context.Context, _ uint64, request proto.Message) error {
+					switch request := request.(type) {
+					case *pb.GetRequest:
+						if p, _ := position.Decode(request.WatermarkPosition); silent.Contains(p) && time.Since(startTime) < 5*time.Second {
+							return errUnavailable
+						}
+					case *pb.PageRequest:
+						if time.Since(startTime) < 25*time.Second {
+							return errUnavailable
+						}
+					}
+					return nil
+				}
+				checkpoint := resumeScan(t, c, resumeScan(t, c, nil, errStopped), nil)
+				require.Equal(t, test.expected, findRollbacks(t, c, checkpoint))
+				checkpoint.Unread = append(checkpoint.Unread, first, silent)
+				require.Empty(t, findRollbacks(t, c, resumeScan(t, c, checkpoint, nil)))
+			})
+		})
+	}
 }
 
 func TestFailedChangeScanKeepsIsResumed(t *testing.T) {

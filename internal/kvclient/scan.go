@@ -64,7 +64,7 @@ func (c *Client) readPagesInOrder(ctx context.Context, options ScanOptions, moni
 	for from, isDone := options.getInterval().Start, false; !isDone; {
 		p, err := c.ReadPage(ctx, from, options)
 		if err == nil && monitor != nil {
-			err = monitor.checkPage(ctx, p.Watermark)
+			err = monitor.checkPage(ctx, p)
 		}
 		if err != nil {
 			return err

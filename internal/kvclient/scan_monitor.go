@@ -2,25 +2,28 @@ package kvclient
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
-	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
 )
 
-// initialWatermarkDelay spares a short scan the requests to the partitions that it does not read. It is
-// far below the time in which a serving partition can fail and be recovered or restored.
+// initialWatermarkDelay spares a short scan the requests to the partitions that it does not read.
 const initialWatermarkDelay = 500 * time.Millisecond
+
+// lateWatermarkDelay is the time after the first watermark from which that of another partition may follow a restore.
+const lateWatermarkDelay = 2 * initialWatermarkDelay
 
 // maxWatermarkRetryDelay bounds the doubling delay between the queries of partitions that have not answered.
 const maxWatermarkRetryDelay = time.Minute
 
 // scanMonitor compares each page of a scan in order with the earlier states of its partition.
 type scanMonitor struct {
-	client   *Client
-	interval position.Interval
+	client    *Client
+	interval  position.Interval
+	startTime time.Time
 	// firstPageRead is closed by signalFirstPage.
 	firstPageRead   chan struct{}
 	signalFirstPage func()
@@ -29,10 +32,14 @@ type scanMonitor struct {
 	watermarks watermark.Set
 	// unanswered holds the positions of which watermarks has nothing, or only a cached route.
 	unanswered *position.Set
+	// earlierRecoveries holds those that the client knew at firstWatermarkTime, by recovery epoch.
+	earlierRecoveries  map[uint64]*position.Set
+	firstWatermarkTime time.Time
+	hasLateWatermark   bool
 }
 
 func (c *Client) newScanMonitor(interval position.Interval) *scanMonitor {
-	m := &scanMonitor{client: c, interval: interval, firstPageRead: make(chan struct{}), unanswered: position.NewSet(interval)}
+	m := &scanMonitor{client: c, interval: interval, startTime: time.Now(), firstPageRead: make(chan struct{}), unanswered: position.NewSet(interval)}
 	m.signalFirstPage = sync.OnceFunc(func() { close(m.firstPageRead) })
 	return m
 }
@@ -52,11 +59,7 @@ func (m *scanMonitor) fetchInitialWatermarks(ctx context.Context) {
 	case <-m.firstPageRead:
 	case <-ctx.Done():
 	}
-	for delay := initialWatermarkDelay; wakeup.Sleep(ctx, delay) == nil; delay = min(2*delay, maxWatermarkRetryDelay) {
-		if isComplete := m.addInitialWatermarks(ctx, m.interval); isComplete {
-			return
-		}
-	}
+	repeatWatermarkQuery(ctx, func() bool { return m.addInitialWatermarks(ctx, m.interval) })
 }
 
 func (m *scanMonitor) addInitialWatermarks(ctx context.Context, interval position.Interval) (isComplete bool) {
@@ -68,22 +71,63 @@ func (m *scanMonitor) addInitialWatermarks(ctx context.Context, interval positio
 		}
 	}
 	m.mu.Unlock()
-	fetched := m.client.fetchAvailableWatermarks(ctx, gaps)
+	fetched := m.client.FetchAvailableWatermarks(ctx, gaps...)
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.client.addInitialWatermarks(&m.watermarks, fetched, interval)
 	for _, w := range fetched {
-		m.unanswered.Remove(w.Interval)
+		m.recordAnswerLocked(w)
 	}
 	return m.unanswered.IsEmpty()
 }
 
-// checkPage returns ErrRolledBack if the page with the watermark w may lack writes that its partition had earlier in the scan.
-func (m *scanMonitor) checkPage(ctx context.Context, w watermark.Watermark) error {
+// recordAnswerLocked judges the time before w, if that is the first watermark of its partition.
+func (m *scanMonitor) recordAnswerLocked(w watermark.Watermark) {
+	if !m.unanswered.Overlaps(w.Interval) {
+		return
+	}
+	m.unanswered.Remove(w.Interval)
+	if m.earlierRecoveries == nil {
+		m.earlierRecoveries, m.firstWatermarkTime = m.client.recoveries.clonePositions(), time.Now()
+	}
+	m.hasLateWatermark = time.Since(m.firstWatermarkTime) > lateWatermarkDelay
+	if earlier := m.earlierRecoveries[w.RecoveryEpoch]; w.MaxRecoveryTime.After(m.startTime) && (earlier == nil || !earlier.Covers(w.Interval)) {
+		m.watermarks.Add(watermark.Watermark{Interval: w.Interval}) // Its recovery epoch differs from that of w.
+	}
+}
+
+// checkPage returns ErrRolledBack if p may lack writes that its partition had earlier in the scan.
+func (m *scanMonitor) checkPage(ctx context.Context, p *Page) error {
 	m.signalFirstPage()
-	heads, err := m.addPage(w)
-	if len(heads) == 0 {
+	heads, err := m.addPage(p.Watermark)
+	if err == nil {
+		err = m.verifyHeads(ctx, heads)
+	}
+	if err == nil && p.Done {
+		err = m.checkLateWatermarks(ctx)
+	}
+	return err
+}
+
+// checkLateWatermarks looks for a restore in every available partition, if the first watermark of one may have followed it.
+func (m *scanMonitor) checkLateWatermarks(ctx context.Context) error {
+	var heads []watermark.SeenHead
+	m.mu.Lock()
+	if m.hasLateWatermark {
+		heads = m.watermarks.ListHeads()
+	}
+	m.mu.Unlock()
+	ctx, cancel := context.WithTimeout(ctx, InitialWatermarkTimeout)
+	defer cancel()
+	if err := m.verifyHeads(ctx, heads); errors.Is(err, ErrRolledBack) {
 		return err
+	}
+	return nil
+}
+
+func (m *scanMonitor) verifyHeads(ctx context.Context, heads []watermark.SeenHead) error {
+	if len(heads) == 0 {
+		return nil
 	}
 	restored, err := m.client.findRestoredIntervals(ctx, heads)
 	if len(restored) > 0 {
@@ -97,7 +141,7 @@ func (m *scanMonitor) addPage(w watermark.Watermark) ([]watermark.SeenHead, erro
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	w.Interval = w.Interval.Intersect(m.interval)
-	m.unanswered.Remove(w.Interval)
+	m.recordAnswerLocked(w)
 	if m.watermarks.Add(w) {
 		return nil, wrapf(ErrRolledBack, "%v", m.watermarks.ListRollbacks()[0])
 	}

@@ -87,8 +87,49 @@ func TestScanInOrderReportsARecoveryJustAfterItsFirstPage(t *testing.T) {
 			}
 			recoverOnce()
 		}
-		knownissue.ExpectFailure(t, violation)
+		require.NoError(t, violation)
 	})
+}
+
+func TestScanInOrderIgnoresAKnownRecoveryOnANewReplica(t *testing.T) {
+	runWithMockCluster(t, 3, 8, func(t *testing.T, m *mockCluster) {
+		m.recoverPartition(position.Segment(7, 8).Start)
+		m.publishRoutes()
+		m.splitPartition(position.Segment(15, 16).Start, 1, 2, 3)
+		_, _, err := scanSlowly(t, m.newPublicClient(t), func(int) {})
+		require.NoError(t, err)
+	})
+}
+
+// scanAcrossEarlyRestart stops the cluster for 10 s after the first page. The writes of lost do not survive that.
+func scanAcrossEarlyRestart(t *testing.T, lost position.Interval) (err error) {
+	runWithMockCluster(t, 3, 8, func(t *testing.T, m *mockCluster) {
+		restoreDisks, startTime := m.enableHistories(lost), time.Now()
+		var requestCount atomic.Int32
+		m.intercept = func(_ context.Context, _ uint64, request proto.Message) error {
+			if _, isLookup := request.(*pb.DirectoryRequest); !isLookup && requestCount.Add(1) > 1 && time.Since(startTime) < 10*time.Second {
+				return errUnavailable
+			}
+			return nil
+		}
+		time.AfterFunc(5*time.Second, restoreDisks)
+		_, _, err = scanSlowly(t, m.newPublicClient(t), func(int) {})
+	})
+	return err
+}
+
+func TestScanInOrderReportsARestoreJustAfterItsFirstPage(t *testing.T) {
+	require.NoError(t, scanAcrossEarlyRestart(t, position.Interval{}))
+	require.ErrorIs(t, scanAcrossEarlyRestart(t, position.All()), client.ErrRolledBack)
+}
+
+func TestScanReportsARestoreThatAffectsOnlyPartitionsThatHadNotAnswered(t *testing.T) {
+	violation := errors.New("the scan ended without an error")
+	if err := scanAcrossEarlyRestart(t, position.Segment(7, 8)); err != nil {
+		require.ErrorIs(t, err, client.ErrRolledBack)
+		violation = nil
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 func TestScanInOrderReportsTheRecoveryOfAPartitionThatItWaitsFor(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"iter"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -53,10 +54,14 @@ func decodeWatermark(sent *pb.Watermark, attempt pendingAttempt) (watermark.Wate
 		return watermark.Watermark{}, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the reply has no watermark")
 	}
 	interval, _ := pb.DecodeInterval(sent.Start, sent.End) // Malformed bounds contain nothing.
+	var maxRecoveryTime time.Time
+	if sent.MinRecoveryAge > 0 {
+		maxRecoveryTime = time.Now().Add(-time.Duration(sent.MinRecoveryAge))
+	}
 	return watermark.Watermark{
 		Interval: interval, RecoveryEpoch: sent.RecoveryEpoch, MinVersion: sent.NextVersion, NextVersion: sent.NextVersion, SendTime: attempt.startTime,
 		IsReadOnly: sent.IsReadOnly, Head: watermark.Head{BranchID: sent.HeadBranchId, Version: sent.HeadVersion},
-		IsHeadShared: sent.IsHeadShared, HeadPosition: interval.Start,
+		IsHeadShared: sent.IsHeadShared, HeadPosition: interval.Start, MaxRecoveryTime: maxRecoveryTime,
 	}, nil
 }
 

@@ -4,12 +4,17 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/test/knownissue"
 )
 
 // readHistory reads the only page of tag from the first node, and returns its status and its history.
@@ -89,5 +94,119 @@ func TestHistoryOfAnUnavailablePartitionDelaysOnlyOnePage(t *testing.T) {
 			require.Equal(t, http.StatusOK, status)
 		}
 		require.Less(t, time.Since(startTime), 5*time.Second, "virtual time")
+	})
+}
+
+type rangeHistory struct {
+	position.Interval
+	IsComplete bool `json:"is_complete"`
+	History    string
+}
+
+func (c *testCluster) listHistories(query string) []rangeHistory {
+	status, body := c.send(c.nodes[0], http.MethodGet, "/v1/histories?"+query)
+	require.Equal(c, http.StatusOK, status, body)
+	var response struct{ Histories []rangeHistory }
+	require.NoError(c, json.Unmarshal([]byte(body), &response))
+	return response.Histories
+}
+
+func (c *testCluster) verifyHistory(history string) (status int) {
+	c.waitUntil("the history has a verdict", func() bool {
+		status, _ = c.send(c.nodes[0], http.MethodGet, "/v1/histories/verify?history="+history)
+		return status != http.StatusServiceUnavailable
+	})
+	return status
+}
+
+func (c *recoveryCluster) restartEveryNode(changeDisk func(*testNode)) {
+	for index := range uint64(len(c.nodes)) {
+		c.stopNodes(index + 1)
+	}
+	for _, node := range c.nodes {
+		changeDisk(node)
+		node.start()
+	}
+	for _, node := range c.nodes {
+		c.waitForReadiness(node, http.StatusOK)
+	}
+}
+
+func (c *recoveryCluster) snapshotDisks() (restoreDisks func()) {
+	snapshots := map[*testNode]*faultyDisk{}
+	c.restartEveryNode(func(node *testNode) { snapshots[node] = c.copyDisk(node) })
+	return func() {
+		c.restartEveryNode(func(node *testNode) { node.disk, node.config.FS = snapshots[node], snapshots[node] })
+	}
+}
+
+func TestHistoriesShowARestoreThatLosesOneWriteOfManyPartitions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, key := &recoveryCluster{testCluster: startClusterOfSize(t, 3, 70)}, []byte("key")
+		restoreDisks := c.snapshotDisks()
+		_, err := c.store.Put(t.Context(), key, nil)
+		require.NoError(t, err)
+		require.Empty(t, c.listHistories("prefix={tag}"))
+		histories := c.listHistories("")
+		require.Len(t, histories, 2)
+		for _, damaged := range []string{"", "h1.", histories[0].History[:200], histories[0].History + "A"} {
+			require.Equal(t, http.StatusBadRequest, c.verifyHistory(damaged))
+		}
+
+		c.restartEveryNode(func(*testNode) {})
+		for _, history := range histories {
+			require.True(t, history.IsComplete)
+			require.Equal(t, http.StatusOK, c.verifyHistory(history.History))
+		}
+		restoreDisks()
+		for _, history := range histories {
+			expected := map[bool]int{true: http.StatusPreconditionFailed, false: http.StatusOK}[history.Contains(position.OfKey(key))]
+			require.Equal(t, expected, c.verifyHistory(history.History))
+		}
+	})
+}
+
+func TestHistoriesShowARestoreOfAPartitionThatWasUnavailable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &recoveryCluster{testCluster: startClusterOfSize(t, 5, 20)}
+		require.NoError(t, c.admin.SetSetting(t.Context(), "balancer", "off"))
+		restoreDisks := c.snapshotDisks()
+		key := []byte("key")
+		for !position.Segment(0, 20).Contains(position.OfKey(key)) {
+			key = append(key, '0')
+		}
+		_, err := c.store.Put(t.Context(), key, nil)
+		require.NoError(t, err)
+		stoppedIDs := slices.Sorted(slices.Values(c.fetchStatus().Partitions[0].Replicas))[1:]
+		c.stopNodes(stoppedIDs...)
+		time.Sleep(5 * time.Second)
+		histories := c.listHistories("timeout_ms=500")
+		require.Len(t, histories, 1)
+		require.Equal(t, position.All(), histories[0].Interval)
+		require.False(t, histories[0].IsComplete)
+		require.Equal(t, http.StatusOK, c.verifyHistory(histories[0].History))
+
+		c.startNodes(stoppedIDs...)
+		time.Sleep(5 * time.Second)
+		restoreDisks()
+		var violation error
+		if status := c.verifyHistory(histories[0].History); status != http.StatusPreconditionFailed {
+			violation = fmt.Errorf("the verification has the status %d", status)
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
+}
+
+func TestPageBoundsTheTimeOfARecovery(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.stopNodes(1, 2)
+		c.forceLosses(1, 2)
+		startTime := time.Now()
+		c.recoverPartition()
+		endTime := time.Now()
+		time.Sleep(time.Minute)
+		page, err := c.store.ReadPage(c.Context(), position.Start(), kvclient.ScanOptions{})
+		require.NoError(c, err)
+		require.WithinRange(c, page.Watermark.MaxRecoveryTime, startTime, endTime.Add(time.Second))
 	})
 }

@@ -14,7 +14,7 @@ Forward = Callable[[], Response]
 def start_proxy(endpoint: str, intercept: Callable[[Forward], Response | None]) -> Iterator[str]:
     """Yield the address of a proxy to endpoint. It sends the result of intercept, or closes the connection on None.
 
-    A client's request for the cluster ID is forwarded unchanged.
+    A client's requests for the cluster ID and for histories are forwarded unchanged.
     """
 
     class Handler(BaseHTTPRequestHandler):
@@ -27,7 +27,8 @@ def start_proxy(endpoint: str, intercept: Callable[[Forward], Response | None]) 
                     reply = connection.getresponse()
                     return reply.status, reply.read()
 
-            response = forward() if self.path == DISCOVERY_TARGET else intercept(forward)
+            is_forwarded = self.path == DISCOVERY_TARGET or self.path.startswith("/v1/histories")
+            response = forward() if is_forwarded else intercept(forward)
             if response:
                 self.send_response(response[0])
                 self.send_header("Content-Length", str(len(response[1])))

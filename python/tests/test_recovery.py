@@ -1,3 +1,4 @@
+import base64
 import json
 import shutil
 import subprocess
@@ -9,6 +10,7 @@ import pytest
 
 import telwick
 from local_cluster import TIMEOUT_SECONDS, make_records, run_command, start_cluster
+from telwick._range_history import RangeHistory
 
 
 def test_resumed_scan_fails_after_a_recovery_and_a_new_scan_succeeds(binary: Path, tmp_path: Path) -> None:
@@ -40,15 +42,7 @@ def test_resumed_scan_fails_after_a_recovery_and_a_new_scan_succeeds(binary: Pat
         assert sum(len(page.records) for page in client.scan_pages(restarted, limit=10)) == 300
 
 
-@pytest.mark.parametrize(
-    "lost_prefix",
-    [
-        b"lost",
-        pytest.param(
-            b"{lost}", marks=pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="no page was of its partition")
-        ),
-    ],
-)
+@pytest.mark.parametrize("lost_prefix", [b"lost", b"{lost}"])
 def test_scan_survives_a_restart_and_fails_after_a_restore(binary: Path, tmp_path: Path, lost_prefix: bytes) -> None:
     disks, snapshot = tmp_path / "disks", tmp_path / "snapshot"
     disks.mkdir()
@@ -83,3 +77,14 @@ def test_scan_survives_a_restart_and_fails_after_a_restore(binary: Path, tmp_pat
             with pytest.raises(telwick.RecoveredError, match="restore of every disk"):
                 list(client.scan_pages(segment, limit=20))
         assert len(list(client.scan())) == 3300
+
+
+def test_segment_verifies_every_history_if_its_own_is_incomplete() -> None:
+    middle = "t1." + base64.urlsafe_b64encode(b"\x00\x80" + bytes(11)).decode().rstrip("=")
+    first, second = (
+        RangeHistory("t1.AAAAAAAAAAAAu-Voow", middle, True, "first"),
+        RangeHistory(middle, "t1.AaAW0FI", False, "second"),
+    )
+    checkpoint = telwick.Checkpoint("cluster", b"", 2, {0: "", 1: ""}, (), {}, (first, second))
+    segments = telwick.Checkpoint.from_json(checkpoint.to_json()).split_segments()
+    assert [segment.range_histories for segment in segments.values()] == [(first,), (first, second)]

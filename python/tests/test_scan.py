@@ -151,7 +151,8 @@ def test_scan_reads_other_segments_while_the_first_are_unavailable(
     send, unread_indexes = Sender.send, {4, 5, 6, 7}
 
     def fail_first_half(sender: Sender, address: str, request: Request, cluster_id: str, limit: TimeLimit) -> object:
-        if unread_indexes and request.target != DISCOVERY_TARGET and not re.search("segment=[4-7]", request.target):
+        needs_partition = request.target != DISCOVERY_TARGET and not request.target.startswith("/v1/histories?")
+        if unread_indexes and needs_partition and not re.search("segment=[4-7]", request.target):
             raise telwick.UnavailableError("the partition has no quorum")
         return send(sender, address, request, cluster_id, limit)
 

@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -20,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/bench/localcluster"
+	"github.com/telwick/telwick/position"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -54,7 +56,8 @@ func TestExamplesResumeAfterAKill(t *testing.T) {
 			}
 			checkExample(t, program, getAddress)
 			checkOverlappingRuns(t, program, getAddress)
-			checkLossBetweenRuns(t, program, getAddress)
+			checkLossBetweenRuns(t, program, getAddress, 1)
+			checkLossBetweenRuns(t, program, getAddress, 2)
 		})
 	}
 }
@@ -117,16 +120,17 @@ func checkOverlappingRuns(t *testing.T, program string, getAddress func(*localcl
 	require.Equal(t, expectedKeys, readOutputKeys(t, outputPath))
 }
 
-// checkLossBetweenRuns resumes one scan after a restore of every disk, and another after a recovery.
-func checkLossBetweenRuns(t *testing.T, program string, getAddress func(*localcluster.Node) string) {
-	cluster := testcluster.Start(t, localcluster.Config{NodeCount: 5, PartitionCount: 1})
+// checkLossBetweenRuns resumes one scan after a restore of every disk, which loses writes of the last
+// partition only. With one partition, it resumes another after a recovery.
+func checkLossBetweenRuns(t *testing.T, program string, getAddress func(*localcluster.Node) string, partitionCount int) {
+	cluster := testcluster.Start(t, localcluster.Config{NodeCount: 5, PartitionCount: partitionCount})
 	runTelwick := func(arguments ...string) {
 		_, stderr, err := cluster.RunCommand(t.Context(), nil, arguments...)
 		require.NoError(t, err, stderr)
 	}
 	runTelwick("cluster", "set", "balancer", "off")
-	putKeys := func(prefix string) {
-		cluster.PutKeys(t, testcluster.MakeKeys(prefix, 5000), func(int) []byte { return []byte("value") })
+	putKeys := func(keys []string) {
+		cluster.PutKeys(t, keys, func(int) []byte { return []byte("value") })
 	}
 	changeDisks := func(change func(directory, snapshot string) error) {
 		for _, node := range cluster.Nodes() {
@@ -146,14 +150,18 @@ func checkLossBetweenRuns(t *testing.T, program string, getAddress func(*localcl
 		assert.Contains(t, string(output), "lost writes")
 	}
 
-	putKeys("kept")
+	putKeys(testcluster.MakeKeys("kept", 5000))
 	changeDisks(func(directory, snapshot string) error { return os.CopyFS(snapshot, os.DirFS(directory)) })
-	putKeys("lost")
+	lastPartition := position.Segment(uint64(partitionCount-1), uint64(partitionCount))
+	putKeys(slices.DeleteFunc(testcluster.MakeKeys("lost", 5000), func(key string) bool { return !lastPartition.Contains(position.OfKey([]byte(key))) }))
 	requireFailedResume(cluster.Nodes()[0], func() {
 		changeDisks(func(directory, snapshot string) error {
 			return errors.Join(os.RemoveAll(directory), os.Rename(snapshot, directory))
 		})
 	})
+	if partitionCount > 1 {
+		return
+	}
 
 	nodes, partition := cluster.MapNodes(t), cluster.LocatePartition(t, "key")
 	survivor, lostIDs := nodes[partition.Replicas[0]], partition.Replicas[1:]

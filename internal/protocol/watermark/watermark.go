@@ -19,6 +19,8 @@ type Watermark struct {
 	Interval position.Interval
 	// RecoveryEpoch is 0, or the partition's epoch at the last recovery that may have lost writes.
 	RecoveryEpoch uint64
+	// MaxRecoveryTime is a local time at or after that recovery, or zero if the reply has none.
+	MaxRecoveryTime time.Time
 	// MinVersion is the version counter at a moment after SendTime and before the request was
 	// served. NextVersion is a later value, above every version that the request wrote or read. Both
 	// are 0 in the watermark of a cached route.

@@ -50,6 +50,7 @@ type replica struct {
 	timer        tickTimer
 	summary      replicaSummary
 	startBarrier startBarrier
+	recoveryAge  recoveryAge
 
 	// state changes only in setState, at stateTick.
 	state            replicaState

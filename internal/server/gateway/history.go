@@ -5,6 +5,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
@@ -22,10 +24,14 @@ const (
 	historyTimeout = time.Second
 )
 
-// verifyHistory fails if the cluster has lost the writes of history.
-//
-// A restore of every disk restarts this node too. So if the node is older than history, it needs no
-// answer from that partition, and the other partitions can be read while that one is unavailable.
+// seenHistory holds heads that the partitions of a cluster had at time.
+type seenHistory struct {
+	clusterID string
+	time      time.Time
+	heads     []watermark.SeenHead
+}
+
+// verifyHistory is verifyHeads for the history of a page.
 func (g *Gateway) verifyHistory(ctx context.Context, history string) error {
 	if history == "" || history == emptyHistory {
 		return nil
@@ -35,29 +41,49 @@ func (g *Gateway) verifyHistory(ctx context.Context, history string) error {
 	if err != nil || !isHistory {
 		return newInvalidError("%s is %.40q; expected %s, or the history of a page", historyHeader, history, emptyHistory)
 	}
+	owned := position.Interval{Start: mark.Interval.Start, End: position.End()}
+	heads := []watermark.SeenHead{{Interval: owned, RecoveryEpoch: mark.RecoveryEpoch, Head: mark.Head}}
+	return g.verifyHeads(ctx, seenHistory{historyClusterID, time.UnixMicro(int64(mark.Version)), heads}, position.All(), historyTimeout)
+}
+
+// verifyHeads fails if the cluster has lost the writes of h.
+//
+// A restore of every disk restarts this node too. So only a node that is younger than h needs verdicts, and
+// only in interval. It waits at most timeout for any other, so that a scan can continue while a partition is unavailable.
+func (g *Gateway) verifyHeads(ctx context.Context, h seenHistory, interval position.Interval, timeout time.Duration) error {
 	store, err := g.getClient()
 	if err != nil {
 		return err
 	}
 	if clusterID, err := store.GetClusterID(ctx); err != nil {
 		return err
-	} else if clusterID != historyClusterID {
-		return newInvalidError("%s is of another cluster, %.40q", historyHeader, historyClusterID)
+	} else if clusterID != h.clusterID {
+		return newInvalidError("the history is of another cluster, %.40q", h.clusterID)
 	}
-	needsVerdict := time.Since(g.startTime) < time.Since(time.UnixMicro(int64(mark.Version))).Abs()
-	if !needsVerdict {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, historyTimeout)
-		defer cancel()
+	hasRestarted := time.Since(g.startTime) < time.Since(h.time).Abs()
+	requests, ctx := errgroup.WithContext(ctx)
+	optionalCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for _, head := range h.heads {
+		requests.Go(func() error {
+			isInInterval := head.Interval.Overlaps(interval)
+			needsVerdict, headCtx := hasRestarted && isInInterval, optionalCtx
+			if needsVerdict {
+				headCtx = ctx
+			} else if (!hasRestarted && !isInInterval) || store.LacksQuorum(head.Interval.Start) {
+				return nil
+			}
+			current, verdict, err := store.VerifyHead(headCtx, head.Interval.Start, head.Head)
+			if verdict == pb.HeadVerdict_HEAD_VERDICT_LOST && current.RecoveryEpoch <= head.RecoveryEpoch {
+				return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "the cluster has lost writes that the scan has seen, as after a restore of every disk")
+			}
+			if needsVerdict {
+				return err
+			}
+			return nil
+		})
 	}
-	current, verdict, err := store.VerifyHead(ctx, mark.Interval.Start, mark.Head)
-	if verdict == pb.HeadVerdict_HEAD_VERDICT_LOST && current.RecoveryEpoch <= mark.RecoveryEpoch {
-		return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "the cluster has lost writes that the scan has seen, as after a restore of every disk")
-	}
-	if needsVerdict {
-		return err
-	}
-	return nil
+	return requests.Wait()
 }
 
 func formatHistory(w watermark.Watermark, clusterID string) string {

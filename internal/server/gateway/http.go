@@ -29,6 +29,8 @@ type httpRoute struct {
 	serve func(*Gateway, http.ResponseWriter, *http.Request) error
 }
 
+var queryParts = requestParts{hasQuery: true, conditionHeaders: cacheConditionHeaders}
+
 var getRoute = httpRoute{"get", wire.RoleRead, requestParts{conditionHeaders: cacheConditionHeaders}, (*Gateway).serveGet}
 
 // httpRoutes is indexed by path and method. http.ServeMux cannot route keys: it cleans paths.
@@ -40,8 +42,11 @@ var httpRoutes = map[string]map[string]httpRoute{
 		http.MethodDelete: {"delete", wire.RoleWrite, requestParts{conditionHeaders: writeConditionHeaders}, (*Gateway).serveDelete},
 	},
 	"/v1/batch":   {http.MethodPost: {"batch", wire.RoleWrite, requestParts{hasBody: true}, (*Gateway).serveBatch}},
-	"/v1/scan":    {http.MethodGet: {"scan", wire.RoleRead, requestParts{hasQuery: true, conditionHeaders: cacheConditionHeaders}, (*Gateway).serveScan}},
-	"/v1/changes": {http.MethodGet: {"changes", wire.RoleRead, requestParts{hasQuery: true, conditionHeaders: cacheConditionHeaders}, (*Gateway).serveChanges}},
+	"/v1/scan":    {http.MethodGet: {"scan", wire.RoleRead, queryParts, (*Gateway).serveScan}},
+	"/v1/changes": {http.MethodGet: {"changes", wire.RoleRead, queryParts, (*Gateway).serveChanges}},
+
+	"/v1/histories":        {http.MethodGet: {"histories", wire.RoleRead, queryParts, (*Gateway).serveHistories}},
+	"/v1/histories/verify": {http.MethodGet: {"histories", wire.RoleRead, queryParts, (*Gateway).serveHistoryVerification}},
 }
 
 // NewHTTPHandler returns a handler that serves the data API, and passes other paths to fallback.

@@ -3,6 +3,8 @@ import zlib
 from dataclasses import dataclass, field, replace
 
 from ._page import EMPTY_HISTORY, Page, Recovery, parse_recoveries
+from ._position import compute_interval
+from ._range_history import RangeHistory, select_range_histories
 
 _FORMAT_VERSION = 1
 
@@ -13,7 +15,8 @@ class Checkpoint:
 
     tokens maps the index of each unfinished segment to its next token, which is empty at its start.
     recoveries holds those that preceded the scan.
-    histories holds what each unfinished segment has last seen, by which a node notices a restore of every disk.
+    histories holds what each unfinished segment has last seen, and range_histories the state of all partitions
+    at the start. By those, a node notices a restore of every disk.
     """
 
     cluster_id: str
@@ -22,6 +25,7 @@ class Checkpoint:
     tokens: dict[int, str]
     recoveries: tuple[Recovery, ...]
     histories: dict[int, str] = field(default_factory=dict)
+    range_histories: tuple[RangeHistory, ...] = ()
 
     def __setstate__(self, state: dict[str, object]) -> None:
         self.__dict__.update({"histories": {}} | state)  # A pickle of the previous release has none.
@@ -44,7 +48,14 @@ class Checkpoint:
     def split_segments(self) -> dict[int, "Checkpoint"]:
         """Return an independent checkpoint for each unfinished segment, by segment index."""
         return {
-            index: replace(self, tokens={index: token}, histories={index: self.histories.get(index, EMPTY_HISTORY)})
+            index: replace(
+                self,
+                tokens={index: token},
+                histories={index: self.histories.get(index, EMPTY_HISTORY)},
+                range_histories=select_range_histories(
+                    self.range_histories, compute_interval(self.prefix, index, self.segment_count)
+                ),
+            )
             for index, token in self.tokens.items()
         }
 
@@ -57,6 +68,7 @@ class Checkpoint:
             "tokens": self.tokens,
             "recoveries": [recovery._asdict() for recovery in self.recoveries],
             **({"histories": self.histories} if self.histories else {}),
+            **({"range_histories": self.range_histories} if self.range_histories else {}),
         }
         return json.dumps({**fields, "checksum": zlib.crc32(json.dumps(fields, sort_keys=True).encode())})
 
@@ -68,7 +80,10 @@ class Checkpoint:
             tokens = {int(index): token for index, token in fields["tokens"].items()}
             prefix, recoveries = bytes.fromhex(fields["prefix_hex"]), parse_recoveries(fields["recoveries"])
             histories = {int(index): history for index, history in fields.get("histories", {}).items()}
-            checkpoint = cls(fields["cluster_id"], prefix, fields["segment_count"], tokens, recoveries, histories)
+            range_histories = tuple(RangeHistory(*entry) for entry in fields.get("range_histories", ()))
+            checkpoint = cls(
+                fields["cluster_id"], prefix, fields["segment_count"], tokens, recoveries, histories, range_histories
+            )
         except (AttributeError, KeyError, TypeError, ValueError) as error:
             raise ValueError(f"invalid checkpoint: {error!r}") from error
         if json.loads(checkpoint.to_json()) != fields:

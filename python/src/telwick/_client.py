@@ -9,8 +9,9 @@ from ._checkpoint import Checkpoint
 from ._errors import Error, OutcomeUnknownError
 from ._http import Request
 from ._limits import MAX_BATCH_MUTATION_COUNT, MAX_BATCH_SIZE, MAX_KEY_SIZE, MAX_VALUE_SIZE, check_limit
-from ._page import EMPTY_HISTORY, Page, PageRequest, Record
+from ._page import Page, PageRequest, Record
 from ._position import find_tag
+from ._range_history import fetch_range_histories
 from ._scanner import Scanner
 from ._transport import Transport
 
@@ -114,7 +115,8 @@ class Client:
             segment_count, probe_prefix = 1, prefix
         cluster_id, recoveries, history = self._scanner.read_first_page(probe_prefix)
         histories = dict.fromkeys(range(segment_count), history) if history else {}
-        return Checkpoint(cluster_id, prefix, segment_count, dict.fromkeys(range(segment_count), ""), recoveries, histories)
+        tokens, range_histories = dict.fromkeys(range(segment_count), ""), fetch_range_histories(self._transport, probe_prefix)
+        return Checkpoint(cluster_id, prefix, segment_count, tokens, recoveries, histories, range_histories)
 
     def scan_pages(
         self,
@@ -136,13 +138,14 @@ class Client:
                 checkpoint.prefix,
                 index,
                 checkpoint.segment_count,
-                token,
+                segment.tokens[index],
                 limit,
                 keys_only,
                 checkpoint.recoveries,
-                checkpoint.histories.get(index, EMPTY_HISTORY),
+                segment.histories[index],
+                segment.range_histories,
             )
-            for index, token in checkpoint.tokens.items()
+            for index, segment in checkpoint.split_segments().items()
         ]
         return self._scanner.read_pages(requests, worker_count)
 

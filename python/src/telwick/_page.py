@@ -8,6 +8,7 @@ from urllib.parse import urlencode
 
 from ._errors import InvalidPageError, RecoveredError, WrongClusterError
 from ._position import compute_interval, locate_key, parse_token
+from ._range_history import RangeHistory
 
 HISTORY_HEADER = "Telwick-History"
 EMPTY_HISTORY = "none"
@@ -77,16 +78,20 @@ class PageRequest:
     keys_only: bool
     known_recoveries: tuple[Recovery, ...]
     history: str
+    range_histories: tuple[RangeHistory, ...]
     owner_address: str = ""
 
     def continue_after(self, page: Page) -> "PageRequest":
         return replace(self, token=page.next_token, history=page.history, owner_address=page.next_address)
 
+    def format_segment(self) -> str:
+        return f"{self.segment_index}/{self.segment_count}" if self.segment_count > 1 else ""
+
     def format_target(self) -> str:
         parameters = {
             "token": self.token,
             "prefix": self.prefix,
-            "segment": f"{self.segment_index}/{self.segment_count}" if self.segment_count > 1 else "",
+            "segment": self.format_segment(),
             "limit": "" if self.limit is None else self.limit,
             "keys_only": "true" if self.keys_only else "",
         }

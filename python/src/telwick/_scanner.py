@@ -12,6 +12,7 @@ from ._discovery import LAST_PAGE
 from ._errors import ConditionFailedError, Error, RecoveredError, UnavailableError
 from ._http import Request
 from ._page import EMPTY_HISTORY, HISTORY_HEADER, FirstPage, Page, PageRequest, parse_first_page
+from ._range_history import verify_range_history
 from ._socket import TimeLimit
 from ._threads import start_thread
 from ._transport import Transport
@@ -38,7 +39,7 @@ class Scanner:
             can_defer = len(pending) + len(waiting) > worker_count
             while waiting and len(pending) < worker_count:
                 request = waiting.popleft()
-                pending[start_thread(partial(self._read_page, request, limit, can_defer))] = request
+                pending[start_thread(partial(self._read_verified_page, request, limit, can_defer))] = request
 
         while pending or waiting:
             if process_id != os.getpid():  # A forked process has none of the threads.
@@ -60,6 +61,17 @@ class Scanner:
             yield page
             limit = self._transport.start_call()  # The caller's time does not count.
 
+    def _read_verified_page(self, request: PageRequest, limit: TimeLimit, can_defer: bool) -> Page:
+        """Return the last page of a segment only if no partition of the segment has lost a write that preceded the scan."""
+        try:
+            page = self._read_page(request, limit, can_defer)
+            if page.is_segment_end:
+                for history in request.range_histories:
+                    verify_range_history(self._transport, history, request.prefix, request.format_segment(), can_defer=can_defer)
+        except ConditionFailedError as error:
+            raise RecoveredError(f"{error}: start a new scan", error.code) from error
+        return page
+
     def _read_page(self, page_request: PageRequest, limit: TimeLimit, can_defer: bool) -> Page:
         request = Request("GET", page_request.format_target(), headers={**self._headers, HISTORY_HEADER: page_request.history})
         owner = page_request.owner_address
@@ -70,10 +82,7 @@ class Scanner:
                 raise
             except Error:  # From this host, the address may be unreachable or belong to another server.
                 self._retry_times[owner] = time.monotonic() + _OWNER_RETRY_SECONDS
-        try:
-            return page_request.parse_reply(self._transport.send_with_retries(request, limit, can_defer=can_defer).body)
-        except ConditionFailedError as error:
-            raise RecoveredError(f"{error}: start a new scan", error.code) from error
+        return page_request.parse_reply(self._transport.send_with_retries(request, limit, can_defer=can_defer).body)
 
     def read_first_page(self, prefix: bytes) -> FirstPage:
         """Return what precedes a scan. If the first partition is unavailable, ask for the page at the end, which needs none."""

@@ -1,0 +1,168 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"encoding/base64"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"hash/crc32"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/scanrange"
+	"github.com/telwick/telwick/internal/protocol/watermark"
+	"github.com/telwick/telwick/position"
+)
+
+// A range history is rangeHistoryPrefix, the cluster ID, a dot, and the unpadded URL-safe base64 of its
+// time in Unix microseconds, its packed heads and the CRC-32 of both.
+const (
+	rangeHistoryPrefix   = "h1."
+	rangeHistoryTimeSize = 8
+	// These bound the requests of one verification, and the length of its URL.
+	maxRangeHeadCount = 64
+	maxRangeKeySize   = 2 << 10
+	// partitionHistoryCost stands for the memory of one partition in a listing, in bytes.
+	partitionHistoryCost = 256
+)
+
+func (h seenHistory) formatRange() string {
+	payload := watermark.PackHeads(binary.BigEndian.AppendUint64(nil, uint64(h.time.UnixMicro())), h.heads)
+	payload = binary.BigEndian.AppendUint32(payload, crc32.ChecksumIEEE(payload))
+	return rangeHistoryPrefix + h.clusterID + "." + base64.RawURLEncoding.EncodeToString(payload)
+}
+
+func parseRangeHistory(text string) (h seenHistory, err error) {
+	clusterID, encoded, _ := strings.Cut(strings.TrimPrefix(text, rangeHistoryPrefix), ".")
+	payload, err := base64.RawURLEncoding.DecodeString(encoded)
+	if err == nil && len(payload) > rangeHistoryTimeSize+crc32.Size {
+		h.clusterID, h.time = clusterID, time.UnixMicro(int64(binary.BigEndian.Uint64(payload)))
+		h.heads, err = watermark.UnpackHeads(payload[rangeHistoryTimeSize : len(payload)-crc32.Size])
+	}
+	// Encoding again checks the prefix and the checksum.
+	if err != nil || len(h.heads) == 0 || len(h.heads) > maxRangeHeadCount || h.formatRange() != text {
+		return seenHistory{}, newInvalidError("history is %.40q; expected one from /v1/histories", text)
+	}
+	return h, nil
+}
+
+// rangeHistoryEntry is an element of the response to /v1/histories.
+type rangeHistoryEntry struct {
+	position.Interval
+	// IsComplete is false if the history lacks a partition of the interval.
+	IsComplete bool   `json:"is_complete"`
+	History    string `json:"history"`
+}
+
+// listEntries divides the heads of h, which are sorted, into entries that together cover interval.
+func (h seenHistory) listEntries(interval position.Interval) []rangeHistoryEntry {
+	entries := []rangeHistoryEntry{}
+	for rest := h.heads; len(rest) > 0; {
+		var covered position.Set
+		count := 0
+		for keySize := 0; count < min(len(rest), maxRangeHeadCount) && keySize < maxRangeKeySize; count++ {
+			covered.Add(rest[count].Interval)
+			keySize += len(rest[count].Interval.Start.Key()) + len(rest[count].Interval.End.Key())
+		}
+		h.heads, rest = rest[:count], rest[count:]
+		part := interval
+		if len(rest) > 0 {
+			part.End, interval.Start = rest[0].Interval.Start, rest[0].Interval.Start
+		}
+		entries = append(entries, rangeHistoryEntry{Interval: part, IsComplete: covered.Covers(part), History: h.formatRange()})
+	}
+	return entries
+}
+
+// parseHistoryQuery returns the range and the timeout of request. It accepts the parameter history unless that is nil.
+func parseHistoryQuery(request *http.Request, maxTimeout time.Duration, history *string) (position.Interval, time.Duration, error) {
+	var parameters scanrange.Parameters
+	var timeoutMs uint32
+	queryErr := parseQuery(request.URL.RawQuery, func(name, value string) (err error) {
+		switch {
+		case name == "prefix":
+			parameters.Prefix = []byte(value)
+		case name == "segment":
+			parameters.Segment = value
+		case name == "timeout_ms":
+			timeoutMs, err = parseUpperBound(value)
+		case name == "history" && history != nil:
+			*history = value
+		default:
+			err = errors.New("expected prefix, segment or timeout_ms, or history in a verification")
+		}
+		return err
+	})
+	interval, err := parameters.Resolve()
+	return interval, time.Duration(lowerLimit(timeoutMs, int(maxTimeout.Milliseconds()))) * time.Millisecond, cmp.Or(queryErr, err)
+}
+
+// serveHistories lists the histories of a range. It lists none for one partition, whose pages carry its history.
+func (g *Gateway) serveHistories(response http.ResponseWriter, request *http.Request) error {
+	interval, timeout, err := parseHistoryQuery(request, kvclient.InitialWatermarkTimeout, nil)
+	if err != nil {
+		return err
+	}
+	routes, err := g.findRoutes(interval)
+	if err != nil {
+		return err
+	}
+	lease := &lease{budget: g.batchMemory}
+	if size := int64(len(routes) * partitionHistoryCost); size > maxUnleasedSize {
+		if lease, err = g.batchMemory.acquire(request.Context(), request.RemoteAddr, 2*size); err != nil {
+			return err
+		}
+	}
+	defer lease.release()
+	var history seenHistory
+	if len(routes) != 1 {
+		if history, err = g.fetchHistory(request.Context(), interval, timeout); err != nil {
+			return err
+		}
+	}
+	body, err := json.Marshal(map[string]any{"histories": history.listEntries(interval)})
+	if err == nil {
+		writeLeasedBody(response, getHTTPConn(request), jsonContentType, append(body, '\n'), lease)
+	}
+	return err
+}
+
+// fetchHistory returns the heads of the partitions of interval that answer within timeout.
+func (g *Gateway) fetchHistory(ctx context.Context, interval position.Interval, timeout time.Duration) (h seenHistory, err error) {
+	store, err := g.getClient()
+	if err == nil {
+		h.clusterID, err = store.GetClusterID(ctx)
+	}
+	if err != nil {
+		return h, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	h.time = time.Now()
+	var watermarks watermark.Set
+	for _, w := range store.FetchAvailableWatermarks(ctx, interval) {
+		watermarks.AddHead(w)
+	}
+	h.heads = watermarks.ListHeads()
+	return h, nil
+}
+
+func (g *Gateway) serveHistoryVerification(response http.ResponseWriter, request *http.Request) error {
+	var text string
+	interval, timeout, err := parseHistoryQuery(request, historyTimeout, &text)
+	if err != nil {
+		return err
+	}
+	history, err := parseRangeHistory(text)
+	if err == nil {
+		err = g.verifyHeads(request.Context(), history, interval, timeout)
+	}
+	if err == nil {
+		writeBody(response, jsonContentType, []byte("{}\n"))
+	}
+	return err
+}

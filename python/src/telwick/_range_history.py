@@ -1,0 +1,56 @@
+"""The histories of all partitions at the start of a scan, by which a node notices a restore of every disk."""
+
+import json
+from bisect import bisect_left, bisect_right
+from collections.abc import Sequence
+from typing import NamedTuple
+from urllib.parse import urlencode
+
+from ._errors import Error, InvalidPageError
+from ._http import Request
+from ._position import Interval, parse_token
+from ._transport import Transport
+
+
+class RangeHistory(NamedTuple):
+    """The history of the partitions between two tokens. Unless is_complete, some of them did not answer."""
+
+    start: str
+    end: str
+    is_complete: bool
+    history: str
+
+
+def select_range_histories(histories: Sequence[RangeHistory], segment: Interval) -> tuple[RangeHistory, ...]:
+    """Return the histories that segment must verify: all, if only another partition can show a restore of one of its own."""
+    first_index = bisect_right(histories, segment.start, key=lambda history: parse_token(history.end))
+    own = histories[first_index : bisect_left(histories, segment.end, key=lambda history: parse_token(history.start))]
+    return tuple(own if all(history.is_complete for history in own) else histories)
+
+
+def fetch_range_histories(transport: Transport, prefix: bytes) -> tuple[RangeHistory, ...]:
+    body = _send_request(transport, "/v1/histories", {"prefix": prefix}, can_defer=False)
+    try:
+        entries = [] if body is None else json.loads(body)["histories"]
+        return tuple(RangeHistory(*(entry[name] for name in RangeHistory._fields)) for entry in entries)
+    except (KeyError, TypeError, ValueError) as error:
+        raise InvalidPageError(f"invalid list of histories: {error!r}") from error
+
+
+def verify_range_history(transport: Transport, history: RangeHistory, prefix: bytes, segment: str, *, can_defer: bool) -> None:
+    """Raise ConditionFailedError if the cluster has lost writes of history."""
+    parameters: dict[str, object] = {"prefix": prefix, "segment": segment, "history": history.history}
+    _send_request(transport, "/v1/histories/verify", parameters, can_defer=can_defer)
+
+
+def _send_request(transport: Transport, path: str, parameters: dict[str, object], *, can_defer: bool) -> bytes | None:
+    """Return the body, or None from a node of the previous release, which lacks path."""
+    limit = transport.start_call()
+    # The node must stop waiting for unavailable partitions before it counts as silent.
+    query = urlencode({**parameters, "timeout_ms": max(int(1000 * limit.idle_seconds / 2), 1)})
+    try:
+        return transport.send_with_retries(Request("GET", f"{path}?{query}"), limit, can_defer=can_defer).body
+    except Error as error:
+        if error.code != "not_found":
+            raise
+    return None
