@@ -12,7 +12,7 @@ every 10 s. Routes are hints, so that is safe, with one exception: the parts of 
 restored parent would acknowledge the second as a duplicate. Such a part keeps its own route. Failing it at a reload was the first attempt,
 but a slow split alone can cause a reload, and then failed a write in a healthy cluster.
 
-A recovery cannot be forgotten by a directory, because the replaced replicas have an old one too. The client forgets it only when a
+A recovery cannot be forgotten by a directory, because the replaced replicas have an old one too. The client forgets it when a
 node that had the recovered replica answers a later request from before the recovery.
 
 **Tests.** `TestOpenClientFollowsARestoreOfEveryDisk`, `TestRepliesFromBeforeASeenRecoveryAreRefused`,
@@ -20,5 +20,16 @@ node that had the recovered replica answers a later request from before the reco
 
 **Cost.** One whole directory for each client every 10 s while a route keeps being rejected.
 
-**Limit.** A client that has seen the recovered partition only on nodes which have no replica of it after the restore cannot tell the
-restored replicas from replaced ones. It keeps refusing them until it is restarted.
+## The recovered replicas had moved
+
+**Symptom.** A client that had seen the recovered partition only on nodes without a replica of it after the restore kept refusing it.
+
+**Fix.** At a reload, the client asks those nodes, and forgets the recovery if every one redirects to a route from before it. One does not suffice: its disk alone may be old.
+
+**Tests.** `TestOpenClientFollowsARestoreThatUndoesARecoveryAndItsMoves`, `TestOpenClientFollowsARestoreFromBeforeARecoveryAndAMoveOfEveryReplica`,
+`TestRecoveryHoldsWhileOneOfItsNodesIsUnreachable`.
+
+**Cost.** One request to each of those nodes for each such partition, at most every 10 s.
+
+**Still open.** The client keeps refusing while one of those nodes is unreachable, as it is for good if it joined after the snapshot. A client that is cut off together with
+the replaced replicas gets the same answers, and would read stale values if it accepted them. `TestOpenClientFollowsARestoreFromBeforeTheNodesOfARecoveryJoined` expects that failure.

@@ -110,6 +110,30 @@ func (s *recoverySet) removeIfRestored(recoveryEpoch uint64, w watermark.Waterma
 	return isRestored
 }
 
+func (s *recoverySet) listWitnesses(recoveryEpoch uint64, interval position.Interval) (nodeIDs []uint64) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for nodeID, witness := range s.byEpoch[recoveryEpoch].witnesses {
+		if witness.positions.Overlaps(interval) {
+			nodeIDs = append(nodeIDs, nodeID)
+		}
+	}
+	return nodeIDs
+}
+
+// removeUnlessSeenSince forgets the recovery in interval, unless a witness has been added there since queryTime.
+func (s *recoverySet) removeUnlessSeenSince(recoveryEpoch uint64, interval position.Interval, queryTime time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	r := s.byEpoch[recoveryEpoch]
+	for _, witness := range r.witnesses {
+		if witness.positions.Overlaps(interval) && witness.addTime.After(queryTime) {
+			return
+		}
+	}
+	r.positions.Remove(interval)
+}
+
 func (c *Client) mergeRoutes(routes []*pb.Route) {
 	c.recoveries.addRoutes(routes)
 	c.table.MergeRoutes(routes)

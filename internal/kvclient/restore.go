@@ -8,7 +8,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/position"
 )
 
@@ -58,6 +61,45 @@ func (c *Client) reloadDirectory(interval position.Interval) {
 	defer cancel()
 	if c.discovery.ReloadDirectory(ctx, c.calls, c.listLookupTargets()) == nil {
 		c.recoveries.addRoutes(c.table.ListRecoveredRoutes())
+		var queries sync.WaitGroup
+		defer queries.Wait()
+		queries.Go(func() { c.forgetUndoneRecoveries(ctx) })
 		_, _ = c.FetchWatermarks(ctx, interval) // No call waits for it, and further rejections repeat it.
 	}
+}
+
+// forgetUndoneRecoveries asks the witnesses of each recovery that the routes lack. After a restore they may have no replica there.
+func (c *Client) forgetUndoneRecoveries(ctx context.Context) {
+	var queries errgroup.Group
+	queries.SetLimit(minFanOut)
+	for recoveryEpoch, positions := range c.recoveries.clonePositions() {
+		for _, interval := range positions.Intervals() {
+			for _, known := range c.ListKnownWatermarks(interval) {
+				queries.Go(func() error {
+					if queryTime := time.Now(); known.RecoveryEpoch < recoveryEpoch && c.isRecoveryUndone(ctx, recoveryEpoch, known.Interval) {
+						c.recoveries.removeUnlessSeenSince(recoveryEpoch, known.Interval, queryTime)
+					}
+					return nil
+				})
+			}
+		}
+	}
+	_ = queries.Wait() // No query returns an error.
+}
+
+// isRecoveryUndone reports whether every witness redirects to a route from before the recovery. A silent one may still have the recovered replica.
+func (c *Client) isRecoveryUndone(ctx context.Context, recoveryEpoch uint64, interval position.Interval) (isUndone bool) {
+	isRecovered := func(route *pb.Route) bool { return route.GetPartition().GetRecoveryEpoch() >= recoveryEpoch }
+	for _, nodeID := range c.recoveries.listWitnesses(recoveryEpoch, interval) {
+		node := c.table.GetNode(nodeID)
+		if node == nil {
+			return false
+		}
+		_, err := wire.MethodGet.Call(ctx, c.calls, c.getTarget(node), &pb.GetRequest{WatermarkPosition: interval.Start.Encode()})
+		isUndone = pb.HasCode(err, pb.Code_CODE_NOT_OWNER) && len(pb.ToError(err).Routes) > 0 && !slices.ContainsFunc(pb.ToError(err).Routes, isRecovered)
+		if !isUndone {
+			break
+		}
+	}
+	return isUndone
 }

@@ -83,15 +83,37 @@ func TestDividedWriteIsNotAcknowledgedByARestoredParent(t *testing.T) {
 	})
 }
 
-func TestOpenClientFollowsARestoreFromBeforeARecoveryAndAMoveOfEveryReplica(t *testing.T) {
+// getAfterMovedRecovery returns the result of a get from the original replicas, by a client that has seen their partition recovered on nodes 4 to 6.
+func getAfterMovedRecovery(t *testing.T, change func(*mockCluster)) (err error) {
 	runWithMockCluster(t, 6, 1, func(t *testing.T, m *mockCluster) {
 		calls := listCalls(t.Context(), m.newClient(t))
 		m.recoverPartition(position.Start())
 		m.movePartition(position.Start(), 4, 5, 6)
 		require.NoError(t, calls["Batch"]())
 		m.routes.Replace(m.cloneDirectory())
-		knownissue.ExpectFailure(t, calls["Get"]())
+		change(m)
+		err = calls["Get"]()
 	})
+	return err
+}
+
+func TestOpenClientFollowsARestoreFromBeforeARecoveryAndAMoveOfEveryReplica(t *testing.T) {
+	require.NoError(t, getAfterMovedRecovery(t, func(*mockCluster) {}))
+}
+
+func TestRecoveryHoldsWhileOneOfItsNodesIsUnreachable(t *testing.T) {
+	require.ErrorIs(t, getAfterMovedRecovery(t, func(m *mockCluster) { m.servers[5].Close() }), kvclient.ErrUnavailable)
+}
+
+func TestOpenClientFollowsARestoreFromBeforeTheNodesOfARecoveryJoined(t *testing.T) {
+	knownissue.ExpectFailure(t, getAfterMovedRecovery(t, func(m *mockCluster) {
+		for _, nodeID := range []uint64{4, 5, 6} {
+			m.servers[nodeID].Close()
+		}
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.published.Nodes = m.published.Nodes[:3]
+	}))
 }
 
 func TestDividedWriteOutlastsAReloadOfAnOutdatedDirectory(t *testing.T) {

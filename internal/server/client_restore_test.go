@@ -1,0 +1,30 @@
+package server_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/kvclient"
+)
+
+func TestOpenClientFollowsARestoreThatUndoesARecoveryAndItsMoves(t *testing.T) {
+	runRecoveryCluster(t, 6, func(c *recoveryCluster) {
+		restoreDisks, survivorID := c.snapshotDisks(), c.voterIDs[2]
+		c.stopNodes(c.voterIDs[:2]...)
+		c.recoverPartitions(c.voterIDs[:2]...)
+		require.NoError(c, c.admin.Decommission(c.Context(), survivorID, func(int) {}))
+		time.Sleep(10 * time.Second) // Every directory then has the last route.
+		require.ElementsMatch(c, c.spareIDs, c.fetchStatus().Partitions[0].Replicas)
+		store, err := kvclient.New(kvclient.Config{Endpoints: []string{c.nodes[c.spareIDs[0]-1].config.Listen}, Network: c.network.StartHost("late-client")})
+		require.NoError(c, err)
+		defer store.Close()
+		_, err = store.Put(c.Context(), []byte("key"), nil)
+		require.NoError(c, err)
+
+		restoreDisks()
+		_, err = store.Get(c.Context(), []byte("key"))
+		require.ErrorIs(c, err, kvclient.ErrNotFound)
+	})
+}
