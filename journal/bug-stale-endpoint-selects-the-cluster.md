@@ -28,3 +28,22 @@ A shorter wait for short timeouts was rejected, because the stale endpoint would
 **Test.** `TestTimeoutExcludesTheWaitForOtherEndpoints`.
 
 **Cost.** The first call can outlast its timeout by about 3 s. The deadline of a context still ends it.
+
+## Why the two remaining cases have no fix
+
+Until an endpoint answers, a client sees the same whether it is dead or slow, and so must act alike in both cases.
+
+| Endpoints | If the last is dead | If it is slow | Choice |
+| --- | --- | --- | --- |
+| A majority has agreed | The call is promised to start after 0.5 s | A call that starts then misses the second cluster | Start, and fail later calls |
+| One of two has answered, and the context ends within 3 s | The call could succeed | The first may be the stale one, so the call would use the wrong cluster | Fail with a retryable error |
+
+`ClusterID` removes both. `TestShortContextSufficesBesideOneSilentEndpointOfTwo` expects the second failure.
+
+## A late conflict hid that a command had been applied
+
+**Found by** a review. The administrative client replaced the result of a running command with "wrong cluster", which reads as a refusal.
+
+**Fix.** That error now says that a change may have taken effect, and names the cluster. A command that starts after the conflict sends nothing.
+
+**Test.** `TestLateAnswerOfASecondClusterSaysThatACommandMayHaveApplied`.

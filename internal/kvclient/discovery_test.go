@@ -77,6 +77,25 @@ func TestLateAnswerOfASecondClusterEndsTheAdministrativeClient(t *testing.T) {
 	})
 }
 
+func TestLateAnswerOfASecondClusterSaysThatACommandMayHaveApplied(t *testing.T) {
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		m.startNode(foreignClusterID, foreignNodeID)
+		m.hosts[foreignNodeID].SetPaused(true)
+		m.intercept = func(ctx context.Context, _ uint64, _ proto.Message) error {
+			m.hosts[foreignNodeID].SetPaused(false)
+			return sleep(ctx, 100*time.Millisecond)
+		}
+		c := admin.New(admin.Config{Endpoints: []string{getAddress(1), getAddress(2), getAddress(foreignNodeID)}, Network: m.clientHost})
+		defer c.Close()
+		err := c.SetSetting(t.Context(), "balancer", "off")
+		require.True(t, pb.HasCode(err, pb.Code_CODE_WRONG_CLUSTER), "error: %v", err)
+		require.ErrorContains(t, err, "may have taken effect in cluster "+mockClusterID)
+		err = c.SetSetting(t.Context(), "balancer", "off")
+		require.ErrorContains(t, err, "different clusters")
+		require.NotContains(t, err.Error(), "may have taken effect")
+	})
+}
+
 // deleteBesideSlowEndpoint uses a new client of nodeIDs and of a foreign node, whose handshake takes 2 s.
 func deleteBesideSlowEndpoint(t *testing.T, m *mockCluster, nodeIDs ...uint64) error {
 	m.hosts[foreignNodeID].SetPaused(true)
@@ -117,6 +136,17 @@ func TestOneOfTwoEndpointsSufficesAfterTheDialTimeout(t *testing.T) {
 		require.NoError(t, m.newClientAt(t, "", 1, foreignNodeID).Delete(t.Context(), testKey))
 		require.Less(t, time.Since(startTime), 4*time.Second)
 		m.hosts[foreignNodeID].SetPaused(false)
+	})
+}
+
+func TestShortContextSufficesBesideOneSilentEndpointOfTwo(t *testing.T) {
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		m.hosts[2].SetPaused(true)
+		defer m.hosts[2].SetPaused(false)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.NoError(t, m.newClientAt(t, mockClusterID, 1, 2).Delete(ctx, testKey))
+		knownissue.ExpectFailure(t, m.newClientAt(t, "", 1, 2).Delete(ctx, testKey))
 	})
 }
 

@@ -100,6 +100,9 @@ func (c *Client) run(ctx context.Context, run func(*operation) error) error {
 }
 
 func (c *Client) runWithTimeout(ctx context.Context, run func(*operation) error) error {
+	if err := context.Cause(c.lifetime); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(c.lifetime, func() { cancel(context.Cause(c.lifetime)) })()
@@ -107,7 +110,11 @@ func (c *Client) runWithTimeout(ctx context.Context, run func(*operation) error)
 	timer := time.AfterFunc(timeout, func() { cancel(pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no progress for %s", timeout)) })
 	defer timer.Stop()
 	err := run(&operation{Client: c, ctx: ctx, timer: timer, deadline: time.Now().Add(timeout)})
-	return cmp.Or(context.Cause(c.lifetime), err)
+	cause := context.Cause(c.lifetime)
+	if pb.HasCode(cause, pb.Code_CODE_WRONG_CLUSTER) {
+		return fmt.Errorf("%w; the command had started, so a change may have taken effect in cluster %s", cause, c.discovery.GetSelectedClusterID())
+	}
+	return cmp.Or(cause, err)
 }
 
 func (o *operation) recordProgress() { o.resetTimeout(o.config.Timeout) }

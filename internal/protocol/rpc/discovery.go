@@ -80,6 +80,9 @@ func ValidateEndpoints(endpoints []string) error {
 
 func (d *Discovery) getClusterID() string { return *cmp.Or(d.clusterID.Load(), &d.config.ClusterID) }
 
+// GetSelectedClusterID returns the ID of the only cluster that the client uses, or "" before it has one.
+func (d *Discovery) GetSelectedClusterID() string { return d.getClusterID() }
+
 // CheckClusterID selects the cluster with the ID actual if none is selected, and otherwise returns
 // WRONG_CLUSTER unless it is the selected one.
 func (d *Discovery) CheckClusterID(actual string) error {
