@@ -14,3 +14,8 @@ a quorum, and live nodes lead some that have none.
 **Test.** `TestScanReadsEveryAvailableIntervalBesideTwoFailedNodes`. On real processes, all four jobs read 100% of the available data.
 
 **Cost.** A wrong guess changes only the order of the pages.
+
+## Regression: a disconnection never expired
+
+A review found that the client remembered a failed connection until its next request to that node, which a follower may never get. After one outage, every later
+parallel scan postponed those partitions by 0.5 s. A scan now ignores the disconnections from more than `Timeout` before its start. `TestEarlierDisconnectionDelaysNoScan` shows it.

@@ -199,14 +199,12 @@ func (h *nodeHealth) isResponsive(nodeID uint64) bool {
 	return !now.Before(state.unreachableUntil) && !now.Before(state.silentUntil) && !now.Before(state.refusesReadsUntil)
 }
 
-// mayLackQuorum reports whether too many voters of the partition of p are down or disconnected, as far as the client knows.
-func (c *Client) mayLackQuorum(p position.Position) bool { return c.mayLackQuorumSince(p, time.Time{}) }
-
-// LacksQuorum is mayLackQuorum without the disconnections that are older than Timeout, whose nodes may be back.
+// LacksQuorum is mayLackQuorumSince without the disconnections that are older than Timeout, whose nodes may be back.
 func (c *Client) LacksQuorum(p position.Position) bool {
 	return c.mayLackQuorumSince(p, time.Now().Add(-c.timeout))
 }
 
+// mayLackQuorumSince reports whether too many voters of the partition of p are down, or have been found disconnected since minResultTime.
 func (c *Client) mayLackQuorumSince(p position.Position, minResultTime time.Time) bool {
 	route := c.table.Locate(p)
 	c.health.mu.Lock()

@@ -316,3 +316,18 @@ func TestMaxRateAllowsOneSecondOfBurstAfterASlowHandler(t *testing.T) {
 		})
 	}
 }
+
+func TestEarlierDisconnectionDelaysNoScan(t *testing.T) {
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		calls := listCalls(t.Context(), m.newClient(t))
+		m.close()
+		require.ErrorIs(t, calls["Get"](), kvclient.ErrUnavailable)
+		for nodeID := range m.servers {
+			m.startNode(mockClusterID, nodeID)
+		}
+		time.Sleep(time.Minute)
+		startTime := time.Now()
+		require.NoError(t, calls["ScanParallel"]())
+		require.Less(t, time.Since(startTime), 250*time.Millisecond)
+	})
+}

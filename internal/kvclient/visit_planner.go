@@ -57,6 +57,8 @@ type visitPlanner struct {
 	// matching holds every key with the job's prefix.
 	matching      position.Interval
 	hasLongVisits bool
+	// minDisconnectionTime does not advance, so that a job spends no further timeout on a dead node.
+	minDisconnectionTime time.Time
 
 	// waiting is the union of the waiting sets of nodes, which are disjoint.
 	waiting      position.Set
@@ -70,7 +72,10 @@ type visitPlanner struct {
 }
 
 func newVisitPlanner(client *Client, unread *position.Set, matching position.Interval, hasLongVisits bool) *visitPlanner {
-	return &visitPlanner{client: client, matching: matching, hasLongVisits: hasLongVisits, waiting: *unread.Clone(), nodes: map[uint64]*nodePlan{}}
+	return &visitPlanner{
+		client: client, matching: matching, hasLongVisits: hasLongVisits, waiting: *unread.Clone(), nodes: map[uint64]*nodePlan{},
+		minDisconnectionTime: time.Now().Add(-client.timeout),
+	}
 }
 
 func (p *visitPlanner) isEmpty() bool { return p.waiting.IsEmpty() }
@@ -132,7 +137,7 @@ func (p *visitPlanner) getNextPosition(v *visit) position.Position {
 }
 
 func (p *visitPlanner) mayLackQuorum(v *visit) bool {
-	return p.client.mayLackQuorum(p.getNextPosition(v))
+	return p.client.mayLackQuorumSince(p.getNextPosition(v), p.minDisconnectionTime)
 }
 
 // hasChoice reports whether hints are worth a query: the node has more than one visit's worth to read.
