@@ -91,6 +91,7 @@ type Client struct {
 	// Puts and deletes do not share requests, because a full disk refuses only puts.
 	puts, deletes, gets batcher
 	callers             sequentialDetector
+	transfers           slowTransfers
 	largePuts           largePutWindows
 	lastSequence        atomic.Uint64
 	lockGeneration      atomic.Uint64

@@ -133,7 +133,7 @@ func (e *exchange[Response]) run(ctx context.Context) (response Response, err er
 	}
 	timer := time.NewTimer(min(delay, time.Until(e.state.deadline)))
 	defer timer.Stop()
-	for {
+	for transitTime := time.Duration(0); ; {
 		select {
 		case result := <-e.results:
 			attempt := e.finishAttempt(result)
@@ -155,7 +155,10 @@ func (e *exchange[Response]) run(ctx context.Context) (response Response, err er
 			if e.isReceiving != nil && time.Until(e.state.deadline) <= 0 && e.isReceiving() {
 				continue
 			}
-			if slices.ContainsFunc(e.pending, e.isInTransit) {
+			if index := slices.IndexFunc(e.pending, e.isInTransit); index >= 0 {
+				if transitTime += transferCheckInterval; transitTime > minSlowTransferTime {
+					e.client.transfers.recordProgress(e.pending[index])
+				}
 				timer.Reset(transferCheckInterval)
 				continue
 			}
@@ -171,6 +174,7 @@ func (e *exchange[Response]) run(ctx context.Context) (response Response, err er
 		if err != nil {
 			return response, err
 		}
+		transitTime = 0
 		timer.Reset(min(delay, time.Until(e.state.deadline)))
 	}
 }

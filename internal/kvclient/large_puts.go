@@ -8,6 +8,7 @@ import (
 
 	"github.com/telwick/telwick/internal/base/interruption"
 	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/base/wakeup"
 )
 
 const (
@@ -41,9 +42,16 @@ func (c *Client) sendLargePut(ctx context.Context, o *operation) error {
 		return err
 	}
 	size := int64(o.getSize())
-	waitCtx, cancel := context.WithTimeoutCause(ctx, c.timeout, c.newTimeoutError())
-	defer cancel()
-	window := c.largePuts.getWindow(c.LocateLeader(o.mutation.Key))
+	nodeID := c.LocateLeader(o.mutation.Key)
+	waitCtx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		for timeout := c.timeout; timeout > 0 && wakeup.Sleep(waitCtx, timeout) == nil; {
+			timeout = c.getTimeoutExtension(transferKey{nodeID: nodeID})
+		}
+		cancel(c.newTimeoutError())
+	}()
+	window := c.largePuts.getWindow(nodeID)
 	if window.Acquire(waitCtx, size) != nil {
 		return newInterruptedError(interruption.GetError(waitCtx), nil)
 	}

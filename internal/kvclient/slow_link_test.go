@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/simnet"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 // slowLink needs 42 s for a value of kvclient.MaxValueSize, which exceeds kvclient.DefaultTimeout.
@@ -52,14 +52,32 @@ func TestPutsThatWaitForEachOtherOutlastTheTimeoutOnASlowLink(t *testing.T) {
 	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
 		c := m.newClient(t)
 		m.limitClientLinks(slowLink)
-		var puts errgroup.Group
+		for valueSize, putCount := range map[int]int{25_000: 100, kvclient.MaxValueSize: 8} {
+			var puts errgroup.Group
+			for index := range putCount {
+				puts.Go(func() error {
+					_, err := c.Put(t.Context(), fmt.Append(nil, index), make([]byte, valueSize))
+					return err
+				})
+			}
+			assert.NoError(t, puts.Wait(), "values of %d bytes", valueSize)
+		}
+	})
+}
+
+func TestPutsThatWaitForEachOtherTimeOutOnASlowNode(t *testing.T) {
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		interceptAll(m, func(ctx context.Context, _ uint64, _ *pb.WriteRequest) error { return sleep(ctx, time.Hour) })
+		c, startTime := m.newClient(t), time.Now()
+		var puts sync.WaitGroup
 		for index := range 100 {
-			puts.Go(func() error {
-				_, err := c.Put(t.Context(), fmt.Append(nil, index), make([]byte, slowLink.BytesPerSecond))
-				return err
+			puts.Go(func() {
+				_, err := c.Put(t.Context(), fmt.Append(nil, index), nil)
+				assert.ErrorIs(t, err, kvclient.ErrUnavailable)
 			})
 		}
-		knownissue.ExpectFailure(t, puts.Wait())
+		puts.Wait()
+		require.Less(t, time.Since(startTime), kvclient.DefaultTimeout+time.Second)
 	})
 }
 
