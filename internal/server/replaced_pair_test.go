@@ -90,7 +90,7 @@ func TestMinorityIsNotReadyUntilItReachesHalfOfTheCluster(t *testing.T) {
 		}
 		isLeaseExpired := func() bool {
 			_, body := c.send(c.nodes[otherIDs[0]-1], http.MethodGet, "/readyz")
-			return strings.Contains(body, "nor half of the cluster")
+			return strings.Contains(body, "not reached half of the cluster")
 		}
 		c.stopNodes(systemIDs...)
 		time.Sleep(time.Minute)
@@ -127,6 +127,45 @@ func TestReplacedMinorityServesNothingAfterItsRestart(t *testing.T) {
 		for _, node := range pair {
 			restart(node)
 		}
-		knownissue.ExpectFailure(c, c.findServedRequest(pair))
+		require.NoError(c, c.findServedRequest(pair))
+		for _, node := range pair {
+			status, _ := c.send(node, http.MethodGet, "/readyz")
+			require.Equal(c, http.StatusServiceUnavailable, status)
+		}
+	})
+}
+
+func TestSoleVoterInAMinorityServesNoRead(t *testing.T) {
+	runRecoveryCluster(t, 5, func(c *recoveryCluster) {
+		survivorID := c.voterIDs[2]
+		for _, nodeID := range c.spareIDs {
+			c.nodes[nodeID-1].disk.isFull.Store(true) // Repair then has no target.
+		}
+		c.stopNodes(c.voterIDs[:2]...)
+		c.forceLosses(c.voterIDs[:2]...)
+		c.recoverPartition()
+		getRecordStatus := func() int {
+			status, _ := c.send(c.nodes[survivorID-1], http.MethodGet, "/v1/kv/key0")
+			return status
+		}
+		require.Equal(c, http.StatusOK, getRecordStatus())
+		require.Equal(c, []uint64{survivorID}, c.fetchStatus().Partitions[0].Replicas)
+		c.cutOffNodes(survivorID)
+		time.Sleep(20 * time.Second)
+		require.Equal(c, http.StatusServiceUnavailable, getRecordStatus())
+		c.reconnectNode(survivorID)
+		require.Equal(c, http.StatusOK, getRecordStatus())
+	})
+}
+
+func TestPartitionWithAQuorumServesInAMinorityOfTheCluster(t *testing.T) {
+	runRecoveryCluster(t, 5, func(c *recoveryCluster) {
+		stoppedIDs := slices.Concat(c.voterIDs[2:], c.spareIDs)
+		c.stopNodes(stoppedIDs...)
+		c.writeRecords()
+		time.Sleep(20 * time.Second)
+		knownissue.ExpectFailure(c, c.putRecordsWithin(20*time.Second))
+		c.forceLosses(c.spareIDs[0])
+		require.NoError(c, c.putRecordsWithin(20*time.Second))
 	})
 }

@@ -32,7 +32,9 @@ type HostConfig struct {
 	Publish func(*pb.DirectoryUpdate)
 	// OnStart is called when a controller has begun to serve.
 	OnStart func()
-	Logger  *slog.Logger
+	// GetLeaseAge supplies ReportResponse.LeaseAgeMs.
+	GetLeaseAge func() time.Duration
+	Logger      *slog.Logger
 }
 
 // Host runs the controller while its node leads the system partition. It is safe for concurrent use.
@@ -44,6 +46,9 @@ type Host struct {
 
 // NewHost returns a host without a controller.
 func NewHost(config HostConfig) *Host { return &Host{config: config, termSignal: wakeup.NewSignal()} }
+
+// HasController reports whether the controller runs on this node.
+func (h *Host) HasController() bool { return h.current.Load() != nil }
 
 // CheckLeadership starts or stops the controller if the leader of the system partition has changed.
 func (h *Host) CheckLeadership(node Node) {
@@ -106,7 +111,7 @@ func (h *Host) runController(ctx context.Context, node Node, term uint64) error 
 
 // Register serves the methods of the controller on server.
 func (h *Host) Register(server *wire.Server) {
-	handleOnController(h, server, wire.MethodReport, (*Controller).HandleReport)
+	handleOnController(h, server, wire.MethodReport, h.handleReport)
 	handleOnController(h, server, wire.MethodRegister, (*Controller).Register)
 	handleOnController(h, server, wire.MethodSetSetting, (*Controller).SetSetting)
 	handleOnController(h, server, wire.MethodGetSettings, (*Controller).GetSettings)
@@ -115,6 +120,14 @@ func (h *Host) Register(server *wire.Server) {
 	handleOnController(h, server, wire.MethodDrain, (*Controller).Drain)
 	handleOnController(h, server, wire.MethodRecordLoss, (*Controller).RecordLoss)
 	handleOnController(h, server, wire.MethodRecommission, (*Controller).Recommission)
+}
+
+func (h *Host) handleReport(current *Controller, ctx context.Context, report *pb.NodeReport) (*pb.ReportResponse, error) {
+	response, err := current.HandleReport(ctx, report)
+	if err == nil {
+		response.LeaseAgeMs = uint32(h.config.GetLeaseAge().Milliseconds())
+	}
+	return response, err
 }
 
 // handleOnController serves method with the running controller, or redirects the caller.

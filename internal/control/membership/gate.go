@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,16 +21,16 @@ const (
 )
 
 var errLeaseExpired = pb.Errorf(pb.Code_CODE_UNAVAILABLE,
-	"the node has reached neither the controller nor half of the cluster for %s; reconnect or start the other nodes, or declare them lost", leaseDuration)
+	"the node has not reached half of the cluster within the last %s; reconnect or start the other nodes, or declare them lost", leaseDuration)
 
 // deliveryGate withholds Raft messages from a process that has started or was suspended, until it
-// has checked in with its peers. Every read and write needs a Raft message from a peer, so the
+// has checked in with its peers. Every read and write needs a Raft message from a peer, or asks Member.MayServe, so the
 // process serves nothing meanwhile. Without the gate, two replicas that resume together would still
 // form a quorum after their partition was recovered without them. It also closes while the lease of leaseRenewer has expired.
 type deliveryGate struct {
 	// renewalTime is the last time at which the process is known to have missed nothing.
 	renewalTime atomic.Pointer[time.Time]
-	// leaseTime is nil until the process has first reached the cluster, so a minority that starts alone serves.
+	// leaseTime is nil until the process has first reached half of the cluster.
 	leaseTime     atomic.Pointer[time.Time]
 	stoppedSignal chan struct{}
 
@@ -47,6 +48,11 @@ func measureElapsed(start, now time.Time) time.Duration {
 	return max(now.Sub(start), now.Round(0).Sub(start))
 }
 
+// measureAge is measureElapsed, and returns the longest duration if start is nil.
+func measureAge(start *time.Time, now time.Time) time.Duration {
+	return measureElapsed(*cmp.Or(start, &time.Time{}), now)
+}
+
 func (g *deliveryGate) isOpen(now time.Time) bool {
 	return g.hasCheckedIn(now) && !g.isLeaseExpired(now)
 }
@@ -56,10 +62,11 @@ func (g *deliveryGate) hasCheckedIn(now time.Time) bool {
 	return renewalTime != nil && measureElapsed(*renewalTime, now) < suspensionThreshold
 }
 
-func (g *deliveryGate) isLeaseExpired(now time.Time) bool {
-	leaseTime := g.leaseTime.Load()
-	return leaseTime != nil && measureElapsed(*leaseTime, now) >= leaseDuration
+func (g *deliveryGate) getLeaseAge(now time.Time) time.Duration {
+	return measureAge(g.leaseTime.Load(), now)
 }
+
+func (g *deliveryGate) isLeaseExpired(now time.Time) bool { return g.getLeaseAge(now) >= leaseDuration }
 
 // wait returns nil once the gate is open.
 func (g *deliveryGate) wait() error {
@@ -106,9 +113,12 @@ func (g *deliveryGate) renew(now time.Time) {
 	g.wakeWaiters()
 }
 
+// renewLease never shortens the lease. Only one goroutine may call it.
 func (g *deliveryGate) renewLease(contactTime time.Time) {
-	g.leaseTime.Store(&contactTime)
-	g.wakeWaiters()
+	if now := time.Now(); measureElapsed(contactTime, now) < g.getLeaseAge(now) {
+		g.leaseTime.Store(&contactTime)
+		g.wakeWaiters()
+	}
 }
 
 func (g *deliveryGate) wakeWaiters() {

@@ -33,6 +33,7 @@ type gossiper struct {
 	losses   *lossRegistry
 	peers    *peerRegistry
 	gate     *deliveryGate
+	contacts contactTable
 	// observeRoutes passes routes to the node's replicas.
 	observeRoutes func([]*pb.Route)
 	gossipSignal  wakeup.Signal
@@ -94,6 +95,7 @@ func (g *gossiper) exchangeWithTargets(ctx context.Context, targets []wire.Targe
 }
 
 func (g *gossiper) exchange(ctx context.Context, pool *wire.Pool, target wire.Target, request *pb.Gossip) (*pb.Gossip, error) {
+	requestTime := time.Now()
 	response, err := wire.MethodGossip.Call(ctx, pool, target, request)
 	if err != nil {
 		return nil, err
@@ -104,6 +106,7 @@ func (g *gossiper) exchange(ctx context.Context, pool *wire.Pool, target wire.Ta
 	if err := g.acceptLosses(ctx, pool, target, response); err != nil {
 		return nil, err
 	}
+	g.contacts.recordResponse(response, requestTime)
 	return response, nil
 }
 
@@ -120,7 +123,7 @@ func (g *gossiper) handleGossip(ctx context.Context, request *pb.Gossip) (*pb.Go
 		probed = g.probeNode(ctx, request.ProbeNodeId)
 	}
 	response := g.buildGossip()
-	response.ProbedProcess = probed
+	response.ProbedProcess, response.ContactAgesMs = probed, g.contacts.exportAges()
 	response.CallerAddress, _ = g.relay.Addresses.Find(request.NodeId)
 	if request.IsCheckingIn {
 		response.RecoveredRoutes = g.relay.Table.ListRecoveredRoutes()

@@ -1,15 +1,16 @@
 package membership
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
-	"github.com/telwick/telwick/test/knownissue"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/position"
 )
 
 // listSampledMembers returns the sample of poller, without the controller's node. It requires that poller holds a lease.
@@ -67,10 +68,43 @@ func TestLeaseExpiresInAMinorityThatHoldsHalfOfTheSample(t *testing.T) {
 				member.host.Kill()
 			}
 		}
-		var violation error
-		if !waitForLeaseExpiry(poller) {
-			violation = errors.New("a node in a minority of 8 of 17 nodes kept its lease")
+		require.True(t, waitForLeaseExpiry(poller), "8 of 17 nodes reach each other")
+	})
+}
+
+func TestLeasesOfAMinorityWithTheControllerEndBeforeARecovery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		members := startMembers(t, 5)
+		time.Sleep(5 * time.Second)
+		// Nodes that are down count only if they have replicas.
+		route := proto.CloneOf(members[0].FindRoutes(position.All())[0])
+		route.Partition.Epoch++
+		for index, member := range route.Partition.Members {
+			member.NodeId = uint64(index + 3)
 		}
-		knownissue.ExpectFailure(t, violation)
+		for _, member := range members[:2] {
+			member.relay.Table.MergeRoutes([]*pb.Route{route})
+		}
+		for _, member := range members[2:] {
+			member.host.Kill()
+		}
+		time.Sleep(leaseExpiryDelay)
+		require.True(t, members[1].reporter.IsReporting())
+		require.False(t, members[0].MayServe() || members[1].MayServe())
+	})
+}
+
+func TestSamplesRenewTheLeasesOfALargeMajorityWithoutAController(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		members := startMembers(t, 90)
+		time.Sleep(5 * time.Second)
+		for _, member := range members[:30] {
+			member.host.SetPaused(true)
+		}
+		for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
+			for _, member := range members[30:] {
+				require.Less(t, member.gate.getLeaseAge(time.Now()), leaseDuration-fullPollMargin, "a poll of all nodes is due")
+			}
+		}
 	})
 }

@@ -72,6 +72,7 @@ type Member struct {
 	peers       *peerRegistry
 	guard       *identityGuard
 	gate        *deliveryGate
+	renewer     *leaseRenewer
 	features    *featureGuard
 	rebuilder   *systemRebuilder
 
@@ -108,12 +109,13 @@ func Open(config Config) (*Member, error) {
 		OnRefresh: func() { m.host.CheckLeadership(*m.node.Load()) }, OnFailure: m.observeReportFailure,
 	})
 	m.host = controller.NewHost(controller.HostConfig{Address: config.Address, Router: m.relay.Router,
-		Publish: m.publish, OnStart: m.reporter.RequestReport, Logger: logger})
+		Publish: m.publish, OnStart: m.reporter.RequestReport, GetLeaseAge: func() time.Duration { return m.renewer.getGrantedLeaseAge() }, Logger: logger})
 	m.peers = newPeerRegistry(store, m.gate)
 	m.gossiper = &gossiper{
 		identity: store, relay: m.relay, reporter: m.reporter, losses: m.losses, peers: m.peers, gate: m.gate,
 		observeRoutes: m.observeRoutes, gossipSignal: wakeup.NewSignal(), fetchLock: semaphore.NewWeighted(1),
 	}
+	m.renewer = &leaseRenewer{gossiper: m.gossiper, isController: m.host.HasController, logger: logger, responseSignal: wakeup.NewSignal()}
 	m.coordinator = &lossCoordinator{relay: m.relay, losses: m.losses, gossiper: m.gossiper, logger: logger, reviewSignal: wakeup.NewSignal()}
 	m.guard = &identityGuard{identity: store, relay: m.relay, losses: m.losses, gossiper: m.gossiper,
 		seeds: seeds, logger: logger, changeSignal: wakeup.NewSignal()}
@@ -173,7 +175,7 @@ func (m *Member) Run(ctx context.Context, node Node) error {
 	loops.Go(func() { m.gossiper.runGossip(ctx) })
 	loops.Go(func() { m.coordinator.reviewProvisionalLosses(ctx) })
 	loops.Go(func() { m.gate.run(ctx, m.guard.checkInAfterSuspension) })
-	loops.Go(func() { (&leaseRenewer{gossiper: m.gossiper, logger: m.guard.logger}).run(ctx) })
+	loops.Go(func() { m.renewer.run(ctx) })
 	featureResult := make(chan error, 1)
 	loops.Go(func() { featureResult <- m.features.run(ctx) })
 	for {
@@ -227,14 +229,17 @@ func (m *Member) observeReportFailure(err error) {
 
 // CheckReadiness returns why the node is not ready as a member, or nil.
 func (m *Member) CheckReadiness() error {
-	if m.gate.isLeaseExpired(time.Now()) {
+	if m.node.Load() != nil && m.gate.isLeaseExpired(time.Now()) {
 		return errLeaseExpired
 	}
-	if m.node.Load() == nil || m.GetDirectoryVersion() == 0 || !m.gate.isOpen(time.Now()) {
+	if m.node.Load() == nil || m.GetDirectoryVersion() == 0 || !m.MayServe() {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node is connecting to its cluster")
 	}
 	return checkPredecessors(m.relay.Table, m.identity.DescribeNode())
 }
+
+// MayServe reports whether the node has checked in and holds a lease.
+func (m *Member) MayServe() bool { return m.gate.isOpen(time.Now()) }
 
 // IsLost reports whether a node was declared lost in any way. A provisional loss can be withdrawn.
 func (m *Member) IsLost(nodeID uint64) bool { return m.losses.isLost(nodeID) }

@@ -84,9 +84,9 @@ type Reporter struct {
 
 	// isReporting means that the last report was acknowledged.
 	isReporting atomic.Bool
-	// acknowledgedTime is when the last acknowledged report was sent.
-	acknowledgedTime atomic.Pointer[time.Time]
-	reportSignal     wakeup.Signal
+	// leaseTime is the start of the lease that the last acknowledgement granted.
+	leaseTime    atomic.Pointer[time.Time]
+	reportSignal wakeup.Signal
 	// leaderSignal follows a change of systemLeaderID, the leader after the last directory update.
 	leaderSignal   wakeup.Signal
 	systemLeaderID atomic.Uint64
@@ -113,9 +113,9 @@ func (r *Reporter) Run(ctx context.Context, server *wire.Server, node Node) {
 // IsReporting reports whether the controller acknowledged the last report.
 func (r *Reporter) IsReporting() bool { return r.isReporting.Load() }
 
-// GetAcknowledgedTime returns when the last report that a controller acknowledged was sent, or the zero time.
-func (r *Reporter) GetAcknowledgedTime() time.Time {
-	return *cmp.Or(r.acknowledgedTime.Load(), &time.Time{})
+// GetLeaseTime returns the start of the last lease that a controller granted, or the zero time.
+func (r *Reporter) GetLeaseTime() time.Time {
+	return *cmp.Or(r.leaseTime.Load(), &time.Time{})
 }
 
 // RequestReport sends a report soon if there is an urgent change.
@@ -224,7 +224,7 @@ func (r *Reporter) sendReport(ctx context.Context, s *session, healthReport *pb.
 	if err != nil {
 		return err
 	}
-	r.acknowledgedTime.Store(&sendTime)
+	r.leaseTime.Store(new(sendTime.Add(-time.Duration(response.LeaseAgeMs) * time.Millisecond)))
 	isIncomplete := s.acknowledge(response.ControllerId, changed)
 	if isIncomplete {
 		r.reportSignal.Notify()

@@ -803,6 +803,8 @@ type Gossip struct {
 	ProbeNodeId uint64 `protobuf:"varint,12,opt,name=probe_node_id,json=probeNodeId,proto3" json:"probe_node_id,omitempty"`
 	// In a response: the process of that node, if one answered.
 	ProbedProcess *NodeProcess `protobuf:"bytes,13,opt,name=probed_process,json=probedProcess,proto3" json:"probed_process,omitempty"`
+	// In a response: by node ID, how long ago that node answered the sender, directly or through other nodes.
+	ContactAgesMs map[uint64]uint32 `protobuf:"bytes,14,rep,name=contact_ages_ms,json=contactAgesMs,proto3" json:"contact_ages_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -910,6 +912,13 @@ func (x *Gossip) GetProbeNodeId() uint64 {
 func (x *Gossip) GetProbedProcess() *NodeProcess {
 	if x != nil {
 		return x.ProbedProcess
+	}
+	return nil
+}
+
+func (x *Gossip) GetContactAgesMs() map[uint64]uint32 {
+	if x != nil {
+		return x.ContactAgesMs
 	}
 	return nil
 }
@@ -1291,8 +1300,10 @@ type ReportResponse struct {
 	ControllerId     uint64 `protobuf:"fixed64,1,opt,name=controller_id,json=controllerId,proto3" json:"controller_id,omitempty"`
 	DirectoryVersion uint64 `protobuf:"varint,2,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	SystemRoute      *Route `protobuf:"bytes,3,opt,name=system_route,json=systemRoute,proto3" json:"system_route,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The node's lease counts from this long before it sent the report.
+	LeaseAgeMs    uint32 `protobuf:"varint,4,opt,name=lease_age_ms,json=leaseAgeMs,proto3" json:"lease_age_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportResponse) Reset() {
@@ -1344,6 +1355,13 @@ func (x *ReportResponse) GetSystemRoute() *Route {
 		return x.SystemRoute
 	}
 	return nil
+}
+
+func (x *ReportResponse) GetLeaseAgeMs() uint32 {
+	if x != nil {
+		return x.LeaseAgeMs
+	}
+	return 0
 }
 
 // StatusReport is a node's current state, from which `cluster status` is computed.
@@ -1632,7 +1650,7 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x0efeature_levels\x182 \x01(\v2\x1f.telwick.internal.FeatureLevelsR\rfeatureLevels\x1aC\n" +
 	"\x15PeerIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xf6\x03\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8d\x05\n" +
 	"\x06Gossip\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -1646,7 +1664,11 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	" \x03(\v2\x17.telwick.internal.RouteR\x0frecoveredRoutes\x12%\n" +
 	"\x0ecaller_address\x18\v \x01(\tR\rcallerAddress\x12\"\n" +
 	"\rprobe_node_id\x18\f \x01(\x04R\vprobeNodeId\x12D\n" +
-	"\x0eprobed_process\x18\r \x01(\v2\x1d.telwick.internal.NodeProcessR\rprobedProcessJ\x04\b\x04\x10\x05J\x04\b\a\x10\b\"&\n" +
+	"\x0eprobed_process\x18\r \x01(\v2\x1d.telwick.internal.NodeProcessR\rprobedProcess\x12S\n" +
+	"\x0fcontact_ages_ms\x18\x0e \x03(\v2+.telwick.internal.Gossip.ContactAgesMsEntryR\rcontactAgesMs\x1a@\n" +
+	"\x12ContactAgesMsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\a\x10\b\"&\n" +
 	"\vNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"l\n" +
 	"\x0eSettingRequest\x12\x12\n" +
@@ -1676,11 +1698,13 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x04load\x18\x02 \x01(\v2\x1f.telwick.internal.PartitionLoadR\x04load\"`\n" +
 	"\rPartitionLoad\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x04R\x04size\x12;\n" +
-	"\x1ascanned_records_per_second\x18\x02 \x01(\x02R\x17scannedRecordsPerSecond\"\x9e\x01\n" +
+	"\x1ascanned_records_per_second\x18\x02 \x01(\x02R\x17scannedRecordsPerSecond\"\xc0\x01\n" +
 	"\x0eReportResponse\x12#\n" +
 	"\rcontroller_id\x18\x01 \x01(\x06R\fcontrollerId\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12:\n" +
-	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\"\xd7\x06\n" +
+	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\x12 \n" +
+	"\flease_age_ms\x18\x04 \x01(\rR\n" +
+	"leaseAgeMs\"\xd7\x06\n" +
 	"\fStatusReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12;\n" +
@@ -1722,7 +1746,7 @@ func file_internal_protocol_pb_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_protocol_pb_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_protocol_pb_cluster_proto_goTypes = []any{
 	(Membership)(0),            // 0: telwick.internal.Membership
 	(*NodeRecord)(nil),         // 1: telwick.internal.NodeRecord
@@ -1745,21 +1769,22 @@ var file_internal_protocol_pb_cluster_proto_goTypes = []any{
 	(*StoredVersion)(nil),      // 18: telwick.internal.StoredVersion
 	nil,                        // 19: telwick.internal.DirectoryUpdate.SettingsEntry
 	nil,                        // 20: telwick.internal.MemberState.PeerIncarnationsEntry
-	nil,                        // 21: telwick.internal.StatusReport.BlockedPeersEntry
-	(*Route)(nil),              // 22: telwick.internal.Route
-	(*FeatureLevels)(nil),      // 23: telwick.internal.FeatureLevels
-	(*ForcedLoss)(nil),         // 24: telwick.internal.ForcedLoss
-	(*NodeProcess)(nil),        // 25: telwick.internal.NodeProcess
-	(*HealthReport)(nil),       // 26: telwick.internal.HealthReport
-	(*ReplicaReport)(nil),      // 27: telwick.internal.ReplicaReport
-	(*RetainedSpan)(nil),       // 28: telwick.internal.RetainedSpan
+	nil,                        // 21: telwick.internal.Gossip.ContactAgesMsEntry
+	nil,                        // 22: telwick.internal.StatusReport.BlockedPeersEntry
+	(*Route)(nil),              // 23: telwick.internal.Route
+	(*FeatureLevels)(nil),      // 24: telwick.internal.FeatureLevels
+	(*ForcedLoss)(nil),         // 25: telwick.internal.ForcedLoss
+	(*NodeProcess)(nil),        // 26: telwick.internal.NodeProcess
+	(*HealthReport)(nil),       // 27: telwick.internal.HealthReport
+	(*ReplicaReport)(nil),      // 28: telwick.internal.ReplicaReport
+	(*RetainedSpan)(nil),       // 29: telwick.internal.RetainedSpan
 }
 var file_internal_protocol_pb_cluster_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.NodeRecord.membership:type_name -> telwick.internal.Membership
 	1,  // 1: telwick.internal.DirectoryUpdate.nodes:type_name -> telwick.internal.NodeRecord
-	22, // 2: telwick.internal.DirectoryUpdate.routes:type_name -> telwick.internal.Route
+	23, // 2: telwick.internal.DirectoryUpdate.routes:type_name -> telwick.internal.Route
 	19, // 3: telwick.internal.DirectoryUpdate.settings:type_name -> telwick.internal.DirectoryUpdate.SettingsEntry
-	23, // 4: telwick.internal.DirectoryUpdate.feature_levels:type_name -> telwick.internal.FeatureLevels
+	24, // 4: telwick.internal.DirectoryUpdate.feature_levels:type_name -> telwick.internal.FeatureLevels
 	1,  // 5: telwick.internal.NodeDescription.node:type_name -> telwick.internal.NodeRecord
 	1,  // 6: telwick.internal.BootstrapConfig.nodes:type_name -> telwick.internal.NodeRecord
 	6,  // 7: telwick.internal.JoinResponse.bootstrap_config:type_name -> telwick.internal.BootstrapConfig
@@ -1767,32 +1792,33 @@ var file_internal_protocol_pb_cluster_proto_depIdxs = []int32{
 	5,  // 9: telwick.internal.MemberState.reservation:type_name -> telwick.internal.Reservation
 	6,  // 10: telwick.internal.MemberState.bootstrap_config:type_name -> telwick.internal.BootstrapConfig
 	20, // 11: telwick.internal.MemberState.peer_incarnations:type_name -> telwick.internal.MemberState.PeerIncarnationsEntry
-	24, // 12: telwick.internal.MemberState.forced_losses:type_name -> telwick.internal.ForcedLoss
-	22, // 13: telwick.internal.MemberState.destroyed_system_route:type_name -> telwick.internal.Route
-	23, // 14: telwick.internal.MemberState.feature_levels:type_name -> telwick.internal.FeatureLevels
-	24, // 15: telwick.internal.Gossip.forced_losses:type_name -> telwick.internal.ForcedLoss
-	22, // 16: telwick.internal.Gossip.recovered_routes:type_name -> telwick.internal.Route
-	25, // 17: telwick.internal.Gossip.probed_process:type_name -> telwick.internal.NodeProcess
-	1,  // 18: telwick.internal.NodeReport.node:type_name -> telwick.internal.NodeRecord
-	14, // 19: telwick.internal.NodeReport.partitions:type_name -> telwick.internal.PartitionReport
-	26, // 20: telwick.internal.NodeReport.health:type_name -> telwick.internal.HealthReport
-	24, // 21: telwick.internal.NodeReport.forced_losses:type_name -> telwick.internal.ForcedLoss
-	23, // 22: telwick.internal.NodeReport.feature_levels:type_name -> telwick.internal.FeatureLevels
-	22, // 23: telwick.internal.PartitionReport.route:type_name -> telwick.internal.Route
-	15, // 24: telwick.internal.PartitionReport.load:type_name -> telwick.internal.PartitionLoad
-	22, // 25: telwick.internal.ReportResponse.system_route:type_name -> telwick.internal.Route
-	1,  // 26: telwick.internal.StatusReport.node:type_name -> telwick.internal.NodeRecord
-	27, // 27: telwick.internal.StatusReport.replicas:type_name -> telwick.internal.ReplicaReport
-	26, // 28: telwick.internal.StatusReport.health:type_name -> telwick.internal.HealthReport
-	24, // 29: telwick.internal.StatusReport.forced_losses:type_name -> telwick.internal.ForcedLoss
-	21, // 30: telwick.internal.StatusReport.blocked_peers:type_name -> telwick.internal.StatusReport.BlockedPeersEntry
-	28, // 31: telwick.internal.StatusReport.retained_spans:type_name -> telwick.internal.RetainedSpan
-	26, // 32: telwick.internal.StatusReport.BlockedPeersEntry.value:type_name -> telwick.internal.HealthReport
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	25, // 12: telwick.internal.MemberState.forced_losses:type_name -> telwick.internal.ForcedLoss
+	23, // 13: telwick.internal.MemberState.destroyed_system_route:type_name -> telwick.internal.Route
+	24, // 14: telwick.internal.MemberState.feature_levels:type_name -> telwick.internal.FeatureLevels
+	25, // 15: telwick.internal.Gossip.forced_losses:type_name -> telwick.internal.ForcedLoss
+	23, // 16: telwick.internal.Gossip.recovered_routes:type_name -> telwick.internal.Route
+	26, // 17: telwick.internal.Gossip.probed_process:type_name -> telwick.internal.NodeProcess
+	21, // 18: telwick.internal.Gossip.contact_ages_ms:type_name -> telwick.internal.Gossip.ContactAgesMsEntry
+	1,  // 19: telwick.internal.NodeReport.node:type_name -> telwick.internal.NodeRecord
+	14, // 20: telwick.internal.NodeReport.partitions:type_name -> telwick.internal.PartitionReport
+	27, // 21: telwick.internal.NodeReport.health:type_name -> telwick.internal.HealthReport
+	25, // 22: telwick.internal.NodeReport.forced_losses:type_name -> telwick.internal.ForcedLoss
+	24, // 23: telwick.internal.NodeReport.feature_levels:type_name -> telwick.internal.FeatureLevels
+	23, // 24: telwick.internal.PartitionReport.route:type_name -> telwick.internal.Route
+	15, // 25: telwick.internal.PartitionReport.load:type_name -> telwick.internal.PartitionLoad
+	23, // 26: telwick.internal.ReportResponse.system_route:type_name -> telwick.internal.Route
+	1,  // 27: telwick.internal.StatusReport.node:type_name -> telwick.internal.NodeRecord
+	28, // 28: telwick.internal.StatusReport.replicas:type_name -> telwick.internal.ReplicaReport
+	27, // 29: telwick.internal.StatusReport.health:type_name -> telwick.internal.HealthReport
+	25, // 30: telwick.internal.StatusReport.forced_losses:type_name -> telwick.internal.ForcedLoss
+	22, // 31: telwick.internal.StatusReport.blocked_peers:type_name -> telwick.internal.StatusReport.BlockedPeersEntry
+	29, // 32: telwick.internal.StatusReport.retained_spans:type_name -> telwick.internal.RetainedSpan
+	27, // 33: telwick.internal.StatusReport.BlockedPeersEntry.value:type_name -> telwick.internal.HealthReport
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_cluster_proto_init() }
@@ -1811,7 +1837,7 @@ func file_internal_protocol_pb_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_cluster_proto_rawDesc), len(file_internal_protocol_pb_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

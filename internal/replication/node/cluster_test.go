@@ -108,6 +108,8 @@ func (c *testCluster) IsLost(nodeID uint64) bool {
 	return isLost
 }
 
+func (c *testCluster) MayServe() bool { return true }
+
 func (c *testCluster) IsForcedLost(nodeID uint64) bool {
 	isForced, _ := c.lostNodes.Load(nodeID)
 	return isForced == true

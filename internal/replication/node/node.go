@@ -38,6 +38,8 @@ type Cluster interface {
 	IsLost(nodeID uint64) bool
 	// IsForcedLost reports whether an operator has accepted the loss of what only the node holds.
 	IsForcedLost(nodeID uint64) bool
+	// MayServe is false while the node may have missed a recovery of its partitions.
+	MayServe() bool
 	// ListNodes returns the directory's nodes in order of their IDs.
 	ListNodes() []*pb.NodeRecord
 	// FindRoutes returns the directory's routes for the data partitions that overlap interval.
