@@ -37,7 +37,7 @@ func (r *replayer) replayLogs(ctx context.Context, isCorrupt bool) error {
 	if err != nil {
 		return err
 	}
-	retained, err := statemachine.LoadRetainedSpans(stored[statemachine.RetainedSpansID])
+	retained, err := statemachine.LoadRetainedSpans(r.engine, stored[statemachine.RetainedSpansID])
 	if err != nil {
 		return err
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/statemachine"
 	"github.com/telwick/telwick/internal/storage"
@@ -35,9 +36,9 @@ func createStore(t *testing.T, recentValue []byte, isRetained bool) (directory s
 			Applied:   &pb.AppliedState{NextVersion: 3},
 		})
 		if isRetained {
-			for name, value := range statemachine.EncodeRetainedSpans(&pb.RetainedSpans{Spans: []*pb.RetainedSpan{state.ExportRetainedSpan()}}) {
-				batch.SetMetadata(statemachine.RetainedSpansID, name, value)
-			}
+			var replacement storage.Replacement
+			statemachine.StoreRetainedSpans(&replacement, &pb.RetainedSpans{Spans: []*pb.RetainedSpan{state.ExportRetainedSpan()}}, feature.Newest)
+			require.NoError(t, engine.Replace(replacement))
 		} else {
 			state.Store(batch)
 		}

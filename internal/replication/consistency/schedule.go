@@ -21,7 +21,9 @@ const (
 type LedPartition struct {
 	ID uint64
 	// CheckTime is when the voters were last known to be equal, or zero if that is unknown.
-	CheckTime        time.Time
+	CheckTime time.Time
+	// StoresCheckTime is false if no check sets CheckTime, so that a new leader knows of none.
+	StoresCheckTime  bool
 	HasLaggingMember bool
 }
 
@@ -35,7 +37,7 @@ func computePeriodStart(partitionID uint64, t time.Time, interval time.Duration)
 // checkSchedule is what a leader remembers of one partition's background checks.
 type checkSchedule struct {
 	LedPartition
-	// listTime is when the partition was first listed. It replaces a zero CheckTime.
+	// listTime is when the partition was first listed. It replaces a stored CheckTime of zero.
 	listTime time.Time
 	// attemptTime is the start of the last check, and retryDelay is 0 if that found all voters equal.
 	attemptTime time.Time
@@ -49,7 +51,12 @@ func (s *checkSchedule) isSamePeriod(a, b time.Time, interval time.Duration) boo
 // isDue reports whether the current period lacks a successful check, and another attempt can succeed.
 func (s *checkSchedule) isDue(now time.Time, interval time.Duration) bool {
 	checkTime := s.CheckTime
-	if checkTime.IsZero() {
+	if !s.StoresCheckTime {
+		// The delay saves the checks of the short leaderships in a rolling restart.
+		if s.isSamePeriod(s.listTime, now, interval) && now.Sub(s.listTime) < interval/retryDelayDivisor {
+			return false
+		}
+	} else if checkTime.IsZero() {
 		checkTime = s.listTime
 	}
 	if s.isSamePeriod(checkTime, now, interval) {

@@ -66,6 +66,7 @@ func (s *service) ListLedPartitions() []consistency.LedPartition {
 			return partition, false
 		}
 		partition.ID, partition.HasLaggingMember = r.group.PartitionID(), len(r.group.BuildReport().LaggingNodeIds) > 0
+		partition.StoresCheckTime = storesCheckTimes
 		if checkTime := r.apply.applier.GetCheckTime(); checkTime != 0 && storesCheckTimes {
 			partition.CheckTime = time.UnixMilli(checkTime)
 		}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
@@ -56,6 +57,22 @@ func TestSplitDuringACheckQuarantinesBothSides(t *testing.T) {
 		c.waitUntil("node 3 applies the split", func() bool { return c.getReport(3, rightID) != nil })
 		c.network.Heal()
 		require.Equal(t, []uint64{3}, (<-responses).MinorityNodeIds)
+		c.requireKeys([]string{key}, 3)
+	})
+}
+
+func TestPeriodThatBeginsWithoutALeaderIsCheckedAtTheBaseFeatureLevel(t *testing.T) {
+	runCluster(t, 3, func(_ *testing.T, c *testCluster) {
+		c.featureLevel.Store(uint32(feature.Base))
+		key := c.createDifference()
+		for nodeID := uint64(1); nodeID <= 3; nodeID++ {
+			c.crashNode(nodeID)
+		}
+		time.Sleep(c.GetCheckInterval())
+		for nodeID := uint64(1); nodeID <= 3; nodeID++ {
+			c.startNode(nodeID)
+		}
+		time.Sleep(time.Minute)
 		c.requireKeys([]string{key}, 3)
 	})
 }

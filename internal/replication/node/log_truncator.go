@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -220,7 +221,7 @@ func (t *logTruncator) dropOrphanedLogs() (isDone bool) {
 		return isKnown
 	}
 	saved := vacated.current.Load()
-	if err := vacated.save(); err != nil {
+	if err := errors.Join(vacated.save(), t.config.Engine.Flush()); err != nil {
 		t.config.Logger.Warn("the logs of removed replicas are kept", "error", err)
 		return false
 	}

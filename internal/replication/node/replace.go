@@ -84,7 +84,7 @@ func (p *replacement) vacateSpan(state *statemachine.State, obsolete position.In
 	cleared := state.Span()
 	// Damaged records are quarantined instead.
 	isDamaged := p.replaced.state == stateRepairing && p.failureState != stateSuspended
-	if cleared.Keyspace == storage.KeyspaceData && !isDamaged && p.retained.canStoreSpans() {
+	if cleared.Keyspace == storage.KeyspaceData && !isDamaged {
 		p.retainedChange.added, cleared.Interval = state.ExportRetainedSpan(), cleared.Interval.Intersect(obsolete)
 	}
 	return cleared

@@ -3,14 +3,12 @@ package node
 import (
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/telwick/telwick/internal/base/chanlock"
 	"github.com/telwick/telwick/internal/base/wakeup"
-	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/statemachine"
 	"github.com/telwick/telwick/internal/storage"
@@ -44,18 +42,13 @@ type retainedSpanChange struct {
 }
 
 func (s *retainedSpanStore) load(metadata map[string][]byte) error {
-	spans, err := statemachine.LoadRetainedSpans(metadata)
+	spans, err := statemachine.LoadRetainedSpans(s.config.Engine, metadata)
 	s.current.Store(spans)
 	return err
 }
 
 // listSpans returns an immutable slice.
 func (s *retainedSpanStore) listSpans() []*pb.RetainedSpan { return s.current.Load().GetSpans() }
-
-// canStoreSpans is false while the node can return to a release that cannot load them.
-func (s *retainedSpanStore) canStoreSpans() bool {
-	return s.config.Cluster.GetFeatureLevel() >= feature.Level1
-}
 
 func collectIntervals(spans []*pb.RetainedSpan) *position.Set {
 	intervals := position.NewSet()
@@ -92,11 +85,7 @@ func (s *retainedSpanStore) applyReplacement(replacement storage.Replacement, ch
 		}
 	}
 	next := &pb.RetainedSpans{Spans: append(subtractIntervals(s.listSpans(), change.released), added...)}
-	if s.canStoreSpans() {
-		metadata := map[uint64]map[string][]byte{statemachine.RetainedSpansID: statemachine.EncodeRetainedSpans(next)}
-		maps.Copy(metadata, replacement.AddedMetadata)
-		replacement.AddedMetadata = metadata
-	}
+	statemachine.StoreRetainedSpans(&replacement, next, s.config.Cluster.GetFeatureLevel())
 	if err := s.config.Engine.Replace(replacement); err != nil {
 		return err
 	}

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/storage"
 	"github.com/telwick/telwick/position"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 // missedSplit is a split that the survivor has missed, and whose left side it has since given up or replaced.
@@ -63,9 +61,18 @@ func (c *testCluster) isStored(nodeID uint64, key string) bool {
 }
 
 func TestRightSideOfAMissedSplitIsRecoveredFromItsLastCopy(t *testing.T) {
+	requireRecoveryOfRightSide(t, feature.Newest)
+}
+
+func TestRightSideOfAMissedSplitIsRetainedAtTheBaseFeatureLevel(t *testing.T) {
+	requireRecoveryOfRightSide(t, feature.Base)
+}
+
+func requireRecoveryOfRightSide(t *testing.T, level feature.Level) {
 	for name, isLeftMoved := range map[string]bool{"removal": true, "snapshot": false} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 4, func(t *testing.T, c *testCluster) {
+				c.featureLevel.Store(uint32(level))
 				s := c.missSplit(isLeftMoved)
 				for _, nodeID := range []uint64{1, 2, 3} {
 					c.crashNode(nodeID)
@@ -124,13 +131,17 @@ func TestRetainedSpanIsDeletedOnceARouteLacksItsReplica(t *testing.T) {
 	})
 }
 
-func TestRightSideOfAMissedSplitIsRetainedAtTheBaseFeatureLevel(t *testing.T) {
+func TestRetainedSpanOfTheBaseFeatureLevelEndsAfterTheLevelRises(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testCluster) {
 		c.featureLevel.Store(uint32(feature.Base))
-		var violation error
-		if s := c.missSplit(true); !c.isStored(s.survivorID, s.rightKeys[0]) {
-			violation = errors.New("a voter of the right side has deleted its records")
+		s := c.missSplit(true)
+		require.NotEmpty(t, c.nodes[s.survivorID].ListRetainedSpans())
+		c.featureLevel.Store(uint32(feature.Newest))
+		for range 2 {
+			c.crashNode(s.survivorID)
+			c.startNode(s.survivorID)
+			c.requireKeys(s.rightKeys, s.survivorID)
+			require.Empty(t, c.nodes[s.survivorID].ListRetainedSpans())
 		}
-		knownissue.ExpectFailure(t, violation)
 	})
 }

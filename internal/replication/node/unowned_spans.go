@@ -46,7 +46,7 @@ func (c *unownedSpanCleaner) takeRequested() *position.Set {
 }
 
 func (c *unownedSpanCleaner) run() {
-	// Before feature.Level1, a recovery can leave records of which the next start knows nothing.
+	// An earlier release can leave such records, by a recovery or by dropping the list of retained spans.
 	unsearched := position.NewSet(position.All())
 	for wakeup.Sleep(c.executor.ctx, unownedSpanCheckInterval) == nil {
 		unsearched = c.clearUnownedParts(unsearched, false)

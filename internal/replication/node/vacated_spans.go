@@ -7,11 +7,14 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/telwick/telwick/internal/base/chanlock"
 	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/fence"
 	"github.com/telwick/telwick/internal/replication/group"
+	"github.com/telwick/telwick/internal/storage"
 )
 
 const (
@@ -35,7 +38,11 @@ type vacatedSpanStore struct {
 func openVacatedSpanStore(config *Config) *vacatedSpanStore {
 	stored := &pb.VacatedSpans{}
 	err := config.Files.ReadFile(vacatedFileName, stored)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) {
+		encoded, readErr := config.Engine.ReadRevocable(storage.VacatedSpansKey)
+		err = errors.Join(readErr, proto.Unmarshal(encoded, stored))
+	}
+	if err != nil {
 		config.Logger.Warn("the vacated spans are unreadable", "error", err)
 		stored.Reset()
 	}
@@ -59,18 +66,18 @@ func (s *vacatedSpanStore) forget(replicaID uint64) {
 	s.current.Store(&pb.VacatedSpans{Spans: spans})
 }
 
-// save makes the current spans durable. It waits for feature.Level1, because an earlier release would
-// drop an orphaned log without a call of forget.
+// save stores the current spans. They are durable after the engine's next flush at the latest. Below feature.Level1
+// they are a revocable value, because an earlier release would drop an orphaned log without a call of forget.
 func (s *vacatedSpanStore) save() error {
-	if s.config.Cluster.GetFeatureLevel() < feature.Level1 {
-		return nil
-	}
 	s.saveLock.Lock()
 	defer s.saveLock.Unlock()
+	if s.config.Cluster.GetFeatureLevel() < feature.Level1 {
+		return s.config.Engine.SetRevocable(storage.VacatedSpansKey, pb.Marshal(s.current.Load()))
+	}
 	if err := s.config.Files.WriteFile(vacatedFileName, s.current.Load()); err != nil {
 		return fmt.Errorf("save the vacated spans: %w", err)
 	}
-	return nil
+	return s.config.Engine.SetRevocable(storage.VacatedSpansKey, nil)
 }
 
 // findFence returns the fence that this node's replica of descriptor inherits, or nil.

@@ -2,9 +2,11 @@ package statemachine
 
 import (
 	"fmt"
+	"maps"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/storage"
 )
@@ -27,15 +29,29 @@ func (s *State) ExportRetainedSpan() *pb.RetainedSpan {
 	return &pb.RetainedSpan{Start: s.descriptor.Start, End: s.descriptor.End, State: exported}
 }
 
-// EncodeRetainedSpans returns the metadata of RetainedSpansID.
-func EncodeRetainedSpans(spans *pb.RetainedSpans) map[string][]byte {
-	return map[string][]byte{retainedSpansName: pb.Marshal(spans)}
+// StoreRetainedSpans makes replacement store spans. Below feature.Level1, the node can return to a release that
+// cannot load them, and they are a revocable value instead of metadata.
+func StoreRetainedSpans(replacement *storage.Replacement, spans *pb.RetainedSpans, level feature.Level) {
+	if level < feature.Level1 {
+		replacement.Revocable = map[storage.RevocableKey][]byte{storage.RetainedSpansKey: pb.Marshal(spans)}
+		return
+	}
+	metadata := map[uint64]map[string][]byte{RetainedSpansID: {retainedSpansName: pb.Marshal(spans)}}
+	maps.Copy(metadata, replacement.AddedMetadata)
+	replacement.AddedMetadata, replacement.Revocable = metadata, map[storage.RevocableKey][]byte{storage.RetainedSpansKey: nil}
 }
 
-// LoadRetainedSpans decodes the metadata of RetainedSpansID, which may be nil.
-func LoadRetainedSpans(metadata map[string][]byte) (*pb.RetainedSpans, error) {
+// LoadRetainedSpans returns what StoreRetainedSpans stored in engine. metadata is that of RetainedSpansID, and may be nil.
+func LoadRetainedSpans(engine *storage.Engine, metadata map[string][]byte) (*pb.RetainedSpans, error) {
+	encoded, err := engine.ReadRevocable(storage.RetainedSpansKey)
+	if err != nil {
+		return nil, fmt.Errorf("read the retained spans: %w", err)
+	}
+	if encoded == nil {
+		encoded = metadata[retainedSpansName]
+	}
 	spans := &pb.RetainedSpans{}
-	if err := proto.Unmarshal(metadata[retainedSpansName], spans); err != nil {
+	if err := proto.Unmarshal(encoded, spans); err != nil {
 		return nil, fmt.Errorf("decode the retained spans: %w: %w", storage.ErrCorrupt, err)
 	}
 	return spans, nil

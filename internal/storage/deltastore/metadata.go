@@ -83,7 +83,9 @@ func (s *Store) VisitStaged(visit func(generation Generation, value []byte)) err
 		if len(key) != len(encodeStagedKey(0)) {
 			return fmt.Errorf("%w: staged generation key %x", storeerr.ErrCorrupt, key)
 		}
-		visit(decodeGeneration(key), value)
+		if generation := decodeGeneration(key); !generation.isRevocableKey() {
+			visit(generation, value)
+		}
 		return nil
 	})
 }
