@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/telwick/telwick/internal/base/durable"
+	"github.com/telwick/telwick/internal/control/identity"
 	"github.com/telwick/telwick/internal/replication/raftlog"
 	"github.com/telwick/telwick/internal/storage"
 )
@@ -84,7 +85,7 @@ func (d *dataDirectory) prepareState() error {
 	return nil
 }
 
-// checkStateIsComplete fails if the log or the store is gone. Both exist before a node first joins.
+// checkStateIsComplete fails if the identity, the log or the store is gone. All exist before a node first joins.
 func (d *dataDirectory) checkStateIsComplete() error {
 	checkPart := func(name string, exists func(vfs.FS, string) (bool, error)) error {
 		isPresent, err := exists(d.fs, d.getStatePath(name))
@@ -93,7 +94,7 @@ func (d *dataDirectory) checkStateIsComplete() error {
 		}
 		return err
 	}
-	return errors.Join(checkPart(storeDirectory, storage.Exists), checkPart(logDirectory, raftlog.Exists))
+	return errors.Join(checkPart(memberDirectory, identity.Exists), checkPart(storeDirectory, storage.Exists), checkPart(logDirectory, raftlog.Exists))
 }
 
 // quarantineState atomically moves all state, the identity included, to a directory that nothing

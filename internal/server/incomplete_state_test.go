@@ -1,7 +1,9 @@
 package server_test
 
 import (
+	"crypto/rand"
 	"errors"
+	"fmt"
 	"net/http"
 	"strings"
 	"syscall"
@@ -95,4 +97,38 @@ func TestLogWithoutIdentityOrStoreIsQuarantined(t *testing.T) {
 		require.Len(t, node.listQuarantined(t), 1)
 		require.NotEmpty(t, findFilesWith(t, node.disk, node.listQuarantined(t)[0]+"/log", []byte("key49")))
 	})
+}
+
+func TestReplicasWhoseBlockFilesAreDeletedAreRebuiltWithoutARead(t *testing.T) {
+	const directory = "/data/v1/store/blocks"
+	for name, keepsDirectory := range map[string]bool{"directory": false, "files": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t)
+				node, value := c.nodes[2], make([]byte, 512<<10)
+				_, _ = rand.Read(value)
+				hasValue := func() bool {
+					_, err := node.disk.Stat(directory)
+					return err == nil && len(findFilesWith(t, node.disk, directory, value[:32])) > 0
+				}
+				require.NoError(t, c.admin.SetSetting(t.Context(), "purge-after", "30s")) // A purge writes the records to block files.
+				for index := range 16 {
+					_, err := c.store.Put(t.Context(), fmt.Append(nil, "key", index), value)
+					require.NoError(t, err)
+				}
+				time.Sleep(time.Minute)
+				require.NoError(t, c.admin.SetSetting(t.Context(), "purge-after", "24h"))
+				time.Sleep(10 * time.Second)
+				require.True(t, hasValue())
+				for _, name := range listNames(t, node.disk, directory, "") {
+					require.NoError(t, node.disk.Remove(directory+"/"+name))
+				}
+				if !keepsDirectory {
+					require.NoError(t, node.disk.Remove(directory))
+				}
+				c.waitUntil("a block file has the record again", hasValue)
+				require.EqualValues(t, originalNodeID, c.requireRepaired(node))
+			})
+		})
+	}
 }

@@ -174,14 +174,15 @@ func isStateUnusable(err error) bool {
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
-// watchState fails an instance whose log or store is deleted. Writes to its open files would keep succeeding.
+// watchState fails an instance whose identity, log or store is deleted. Writes to its open files would keep succeeding.
 func (s *server) watchState(ctx context.Context) {
 	for wakeup.Sleep(ctx, stateCheckInterval) == nil {
 		current := s.instance.Load()
 		if current == nil {
 			continue
 		}
-		if err := s.directory.checkStateIsComplete(); errors.Is(err, errStateIncomplete) || errors.Is(err, os.ErrNotExist) {
+		err := errors.Join(s.directory.checkStateIsComplete(), current.engine.CheckBlockDirectory())
+		if errors.Is(err, errStateIncomplete) || errors.Is(err, os.ErrNotExist) {
 			// err is not wrapped: the next instance decides whether anything is left to quarantine.
 			current.fail(errors.New(err.Error()))
 		}

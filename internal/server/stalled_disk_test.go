@@ -67,7 +67,7 @@ func TestLeadershipsStayWhileEverySyncTakesOverASecond(t *testing.T) {
 }
 
 func TestNodeWhoseDataIsDeletedLeavesServiceAndIsRebuilt(t *testing.T) {
-	for _, path := range []string{"/data/v1", "/data/v1/log", "/data/v1/store"} {
+	for _, path := range []string{"/data/v1", "/data/v1/log", "/data/v1/store", "/data/v1/member"} {
 		t.Run(path, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := startCluster(t)

@@ -57,6 +57,15 @@ func Open(config Config) (*Store, error) {
 	return s, err
 }
 
+// Exists reports whether directory holds an identity file, intact or not.
+func Exists(fileSystem vfs.FS, directory string) (bool, error) {
+	_, err := fileSystem.Stat(fileSystem.PathJoin(directory, identityFileName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
 func (s *Store) createIdentityFile(state *pb.MemberState) error {
 	if err := durable.CreateDirectory(s.config.FS, s.config.Directory); err != nil {
 		return err

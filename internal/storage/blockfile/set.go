@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -56,14 +57,24 @@ func (s *Set) OpenDirectory() error {
 	if err := durable.EnsureDurableDirectory(s.fs, s.directory); err != nil {
 		return err
 	}
+	numbers, err := s.ListNumbers()
+	for _, number := range numbers {
+		s.AcquireStored(Summary{Number: number}).Release()
+	}
+	return err
+}
+
+// ListNumbers returns the numbers of the files in the directory, in ascending order.
+func (s *Set) ListNumbers() (numbers []uint64, err error) {
 	names, err := s.fs.List(s.directory)
 	for _, name := range names {
 		digits, isBlockFile := strings.CutSuffix(name, Suffix)
 		if number, err := strconv.ParseUint(digits, 10, 64); isBlockFile && err == nil {
-			s.AcquireStored(Summary{Number: number}).Release()
+			numbers = append(numbers, number)
 		}
 	}
-	return err
+	slices.Sort(numbers)
+	return numbers, err
 }
 
 // AcquireStored returns a reference to a file that the stored table names.
