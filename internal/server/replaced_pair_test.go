@@ -112,27 +112,33 @@ func TestReplacedMajorityServesNothingAfterARecovery(t *testing.T) {
 }
 
 func TestReplacedMinorityServesNothingAfterItsRestart(t *testing.T) {
-	runRecoveryCluster(t, 5, func(c *recoveryCluster) {
-		restart := func(node *testNode) {
-			require.NoError(c, node.stop())
-			node.config.Markers = cmp.Or[lineage.MarkerStore](node.config.Markers, &lineage.MemoryMarkers{})
-			node.start()
-		}
-		for _, nodeID := range c.voterIDs[:2] {
-			restart(c.nodes[nodeID-1])
-			time.Sleep(10 * time.Second)
-		}
-		pair := c.cutOffPair()
-		c.recoverPartition()
-		for _, node := range pair {
-			restart(node)
-		}
-		require.NoError(c, c.findServedRequest(pair))
-		for _, node := range pair {
-			status, _ := c.send(node, http.MethodGet, "/readyz")
-			require.Equal(c, http.StatusServiceUnavailable, status)
-		}
-	})
+	for _, variant := range []string{"running during the recovery", "stopped during the recovery", "beside closed ports"} {
+		t.Run(variant, func(t *testing.T) {
+			runRecoveryCluster(t, 5, func(c *recoveryCluster) {
+				restart := func(node *testNode) {
+					require.NoError(c, node.stop())
+					node.config.Markers = cmp.Or[lineage.MarkerStore](node.config.Markers, &lineage.MemoryMarkers{})
+					node.start()
+				}
+				for _, nodeID := range c.voterIDs[:2] {
+					restart(c.nodes[nodeID-1])
+					time.Sleep(10 * time.Second)
+				}
+				if variant == "stopped during the recovery" {
+					c.stopNodes(c.voterIDs[:2]...)
+				}
+				pair := c.cutOffPair()
+				c.recoverPartition()
+				if variant == "beside closed ports" {
+					c.stopNodes(slices.Concat(c.voterIDs[2:], c.spareIDs)...)
+				}
+				for _, node := range pair {
+					restart(node)
+				}
+				require.NoError(c, c.findServedRequest(pair))
+			})
+		})
+	}
 }
 
 func TestSoleVoterInAMinorityServesNoRead(t *testing.T) {

@@ -21,21 +21,32 @@ type contactTable struct {
 
 // recordResponse merges the sender of response, and its contacts. The request was sent after requestTime.
 func (t *contactTable) recordResponse(response *pb.Gossip, requestTime time.Time) {
+	t.recordContact(response.NodeId, requestTime)
+	for nodeID, ageMilliseconds := range response.ContactAgesMs {
+		t.recordContact(nodeID, requestTime.Add(-time.Duration(ageMilliseconds)*time.Millisecond))
+	}
+}
+
+func (t *contactTable) recordContact(nodeID uint64, contactTime time.Time) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.times == nil {
 		t.times = map[uint64]time.Time{}
 	}
-	now := time.Now()
-	recordContact := func(nodeID uint64, contactTime time.Time) {
-		if measureElapsed(contactTime, now) < measureElapsed(t.times[nodeID], now) {
-			t.times[nodeID] = contactTime
-		}
+	t.times[nodeID] = chooseLater(t.times[nodeID], contactTime)
+}
+
+func (t *contactTable) getContactTime(nodeID uint64) time.Time {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.times[nodeID]
+}
+
+func chooseLater(a, b time.Time) time.Time {
+	if now := time.Now(); measureElapsed(b, now) < measureElapsed(a, now) {
+		return b
 	}
-	recordContact(response.NodeId, requestTime)
-	for nodeID, ageMilliseconds := range response.ContactAgesMs {
-		recordContact(nodeID, requestTime.Add(-time.Duration(ageMilliseconds)*time.Millisecond))
-	}
+	return a
 }
 
 // exportAges returns Gossip.ContactAgesMs, and forgets the contacts that are older than leaseDuration.
@@ -52,18 +63,19 @@ func (t *contactTable) exportAges() map[uint64]uint32 {
 
 // findMajorityTime returns the latest time since which enough of nodes have answered that a node
 // in ownZone is not in a minority. It returns the zero time if there is none.
-func (t *contactTable) findMajorityTime(nodes []*pb.NodeRecord, ownZone string) time.Time {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	now := time.Now()
+func findMajorityTime(nodes []*pb.NodeRecord, ownZone string, getContactTime func(nodeID uint64) time.Time) time.Time {
+	now, times := time.Now(), make(map[uint64]time.Time, len(nodes))
+	for _, node := range nodes {
+		times[node.Id] = getContactTime(node.Id)
+	}
 	nodes = slices.SortedFunc(slices.Values(nodes), func(a, b *pb.NodeRecord) int {
-		return cmp.Compare(measureElapsed(t.times[a.Id], now), measureElapsed(t.times[b.Id], now))
+		return cmp.Compare(measureElapsed(times[a.Id], now), measureElapsed(times[b.Id], now))
 	})
 	requiredCount := sort.Search(len(nodes), func(count int) bool { return !isMinority(len(nodes)+1, ownZone, nodes[count:]) })
 	if requiredCount == 0 {
 		return now
 	}
-	return t.times[nodes[requiredCount-1].Id]
+	return times[nodes[requiredCount-1].Id]
 }
 
 // isMinority reports whether more than half of nodeCount nodes are silent, unless they are one zone other than ownZone.

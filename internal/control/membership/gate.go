@@ -113,12 +113,14 @@ func (g *deliveryGate) renew(now time.Time) {
 	g.wakeWaiters()
 }
 
-// renewLease never shortens the lease. Only one goroutine may call it.
-func (g *deliveryGate) renewLease(contactTime time.Time) {
-	if now := time.Now(); measureElapsed(contactTime, now) < g.getLeaseAge(now) {
-		g.leaseTime.Store(&contactTime)
-		g.wakeWaiters()
+// renewLease reports whether a lease from contactTime is valid, and ends later than the last. Only one goroutine may call it.
+func (g *deliveryGate) renewLease(contactTime time.Time) bool {
+	if now := time.Now(); measureElapsed(contactTime, now) >= min(g.getLeaseAge(now), leaseDuration) {
+		return false
 	}
+	g.leaseTime.Store(&contactTime)
+	g.wakeWaiters()
+	return true
 }
 
 func (g *deliveryGate) wakeWaiters() {
