@@ -126,3 +126,28 @@ func TestOverlappingInitsWithDifferentCoordinatorsDoNotBlockEachOther(t *testing
 		require.NoError(t, <-result)
 	})
 }
+
+func TestDiskCopiedBeforeTheInitStartsAnewAtTheFirstAddressOfItsOriginal(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		nodes, operator := c.startUninitializedNodes("new", []*faultyDisk{newFaultyDisk(), newFaultyDisk(), newFaultyDisk()})
+		first := nodes[0]
+		time.Sleep(time.Second)
+		require.NoError(t, first.stop())
+		image := c.copyDisk(first)
+		first.start()
+		require.NoError(t, operator.Init(t.Context(), 1))
+		c.waitForReadiness(first, http.StatusOK)
+		require.NoError(t, first.stop())
+		original := c.addNode("moved", first.disk, first.config.Join...)
+		c.waitForReadiness(original, http.StatusOK)
+		time.Sleep(10 * time.Second)
+
+		first.config.FS, first.disk = image, image
+		first.start()
+		time.Sleep(20 * time.Second)
+		require.Len(t, first.listQuarantined(t), 1)
+		c.waitForReadiness(first, http.StatusOK)
+		c.waitForReadiness(original, http.StatusOK)
+	})
+}

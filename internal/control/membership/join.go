@@ -172,6 +172,12 @@ func (j *joiner) handleJoin(ctx context.Context, request *pb.NodeRecord) (*pb.Jo
 	}
 	bootstrapConfig := j.identity.GetState().BootstrapConfig
 	if record := findInitialMember(bootstrapConfig, request.StoreId); record != nil {
+		// The response must show a copy at the member's first address that the original has moved.
+		if current := j.relay.Table.GetNode(record.Id); current != nil && current.Address != record.Address {
+			response, err := j.buildJoinResponse(ctx, record.Id)
+			response.BootstrapConfig = bootstrapConfig
+			return response, err
+		}
 		return &pb.JoinResponse{NodeId: record.Id, BootstrapConfig: bootstrapConfig}, nil
 	}
 	if err := j.relay.CheckDirectory(); err != nil {
