@@ -171,7 +171,19 @@ func TestPartitionWithAQuorumServesInAMinorityOfTheCluster(t *testing.T) {
 		c.writeRecords()
 		time.Sleep(20 * time.Second)
 		knownissue.ExpectFailure(c, c.putRecordsWithin(20*time.Second))
-		c.forceLosses(c.spareIDs[0])
+		c.startNodes(c.spareIDs[0])
 		require.NoError(c, c.putRecordsWithin(20*time.Second))
+	})
+}
+
+func TestRecoveryRenewsTheLeasesOfTwoSurvivorsOfSevenNodes(t *testing.T) {
+	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+		systemIDs := c.fetchStatus().SystemPartition.Replicas
+		lostIDs := slices.DeleteFunc(slices.Concat(c.voterIDs[1:], c.spareIDs), func(nodeID uint64) bool { return nodeID == systemIDs[2] })
+		c.stopNodes(lostIDs...)
+		time.Sleep(time.Minute)
+		c.recoverPartitions(lostIDs...)
+		require.Equal(c, recordCount, c.countScannedRecords())
+		c.writeRecords()
 	})
 }

@@ -8,6 +8,40 @@ import (
 
 // After a forced loss, a fence may have passed without the only replica that held some writes. The
 // leader therefore records a recovery before it serves: jobs notice it, and no version is reused.
+//
+// The lost entries can include a split or a move, which the directory and other nodes have acted on. The log
+// cannot continue then, since it would use those epochs again and own the right sides of the splits.
+
+// epochCheck tests whether a committed descriptor is missing from the log, rather than this leader deposed.
+type epochCheck struct {
+	term, epoch uint64
+	// index is that of the first entry that was sent after the leader learned of epoch.
+	index uint64
+}
+
+func (g *Group) hasUnrecordedLoss() bool {
+	return g.findUnrecordedLoss() != nil || g.mayHaveLostDescriptor()
+}
+
+// mayHaveLostDescriptor reports whether a newer descriptor is known, and a member of either has a forced loss.
+func (g *Group) mayHaveLostDescriptor() bool {
+	newest := g.fence.GetDescriptor()
+	return newest.Epoch > g.descriptor.Epoch && (g.findUnrecordedLoss() != nil ||
+		slices.ContainsFunc(newest.Members, func(member *pb.Member) bool { return g.environment.Directory.IsForcedLost(member.NodeId) }))
+}
+
+// HasLostDescriptor reports whether the group leads, and a quorum has confirmed that a forced loss
+// has removed a committed descriptor from the log.
+func (g *Group) HasLostDescriptor() bool {
+	check := g.epochCheck
+	return g.isEstablishedLeader() && check.term == g.term && check.epoch > g.descriptor.Epoch && g.appliedIndex >= check.index
+}
+
+// SharesLostDescriptor reports whether nodeID is known to have the log for which HasLostDescriptor is true.
+// Its replica then has the same span, so the node has no replica of another partition in it.
+func (g *Group) SharesLostDescriptor(nodeID uint64) bool {
+	return g.HasLostDescriptor() && g.getProgress()[g.descriptor.FindMemberOnNode(nodeID).GetReplicaId()].Match >= g.epochCheck.index
+}
 
 // findUnrecordedLoss returns a member whose forced loss the descriptor must record, or nil.
 func (g *Group) findUnrecordedLoss() *pb.Member {
@@ -22,11 +56,22 @@ func (g *Group) findUnrecordedLoss() *pb.Member {
 }
 
 func (g *Group) proposeForcedLoss() {
-	if !g.isEstablishedLeader() || !g.move.isDue(g.environment.Tick) {
+	if g.HasLostDescriptor() {
+		g.effects.addEvent(DescriptorLost)
 		return
 	}
-	if lost := g.findUnrecordedLoss(); lost != nil {
-		g.move.recordProposal(g.environment.Tick)
-		_ = g.proposeControl(&pb.Command{ForcedLostReplicaId: lost.ReplicaId}) // It is proposed again if Raft refuses it.
+	if !g.isEstablishedLeader() || !g.move.isDue(g.environment.Tick) || !g.hasUnrecordedLoss() {
+		return
 	}
+	if g.CheckMembership(); g.isStopped || !g.isEstablishedLeader() {
+		return
+	}
+	g.move.recordProposal(g.environment.Tick)
+	command := &pb.Command{}
+	if !g.mayHaveLostDescriptor() {
+		command.ForcedLostReplicaId = g.findUnrecordedLoss().ReplicaId
+	} else if g.epochCheck.term != g.term || g.epochCheck.epoch <= g.descriptor.Epoch {
+		g.epochCheck = epochCheck{term: g.term, epoch: g.fence.GetDescriptor().Epoch, index: g.log.getLastIndex() + 1}
+	}
+	_ = g.proposeControl(command) // It is proposed again if Raft refuses it.
 }

@@ -55,7 +55,7 @@ func (g *Group) advanceMove() {
 		return
 	}
 	// Only a member's loss can be recorded, and the move may remove that member.
-	if g.findUnrecordedLoss() != nil {
+	if g.hasUnrecordedLoss() {
 		return
 	}
 	// Raft would drop the step if it has yet to learn that the previous one is applied.

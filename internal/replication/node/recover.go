@@ -44,6 +44,18 @@ func (s *service) tryRecovery(ctx context.Context, request *pb.RecoverRequest) (
 	})
 }
 
+// recoverLostDescriptor takes one step of the recovery that completes an operator's forced loss.
+func (c recoverer) recoverLostDescriptor(r *replica) {
+	if len(r.apply.waiters) == 0 {
+		r.apply.afterCommit(func(committed statemachine.Committed) {
+			if r.group.HasLostDescriptor() {
+				newest := new(r.group.Fence()).GetDescriptor()
+				c.advanceRecovery(r, committed.State(), []*pb.Route{{Partition: newest}}, func(*pb.RecoverResponse, error) {}) // The group repeats its notice.
+			}
+		})
+	}
+}
+
 func (c recoverer) advanceRecovery(r *replica, state *statemachine.State, routes []*pb.Route, done func(*pb.RecoverResponse, error)) {
 	l, partitionID := c.loop, r.group.PartitionID()
 	if _, isReceiving := l.replicas.incoming[partitionID]; isReceiving || !r.isRunning() {
@@ -139,10 +151,14 @@ func (c recoverer) listLostParts(g *group.Group, routes []*pb.Route) ([]spanPart
 	nodeID, parts := c.loop.config.NodeID, c.loop.routes.listParts(g.Descriptor(), g.Span().Interval, routes)
 	first := parts[0].descriptor
 	isFencedSoleVoter := g.IsFencedSoleVoter() && slices.Equal(first.ListVoterNodeIDs(), []uint64{nodeID})
-	if err := c.checkQuorumLoss(first); err != nil && !isFencedSoleVoter {
+	if err := c.checkQuorumLoss(first); err != nil && !isFencedSoleVoter && !g.HasLostDescriptor() {
 		return nil, err
 	}
-	isOtherSurvivor := func(member *pb.Member) bool { return member.NodeId != nodeID && c.isSurvivor(member) }
+	isOtherSurvivor := func(member *pb.Member) bool {
+		// `partition recover` refuses a part with two voters that are not lost, so it could not continue from a learner.
+		isIgnored := g.SharesLostDescriptor(member.NodeId) || (g.HasLostDescriptor() && member.Role == pb.Role_ROLE_LEARNER)
+		return member.NodeId != nodeID && c.isSurvivor(member) && !isIgnored
+	}
 	return append(parts[:1], slices.DeleteFunc(parts[1:], func(part spanPart) bool {
 		return slices.ContainsFunc(part.descriptor.Members, isOtherSurvivor)
 	})...), nil

@@ -1,0 +1,101 @@
+package server_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/position"
+)
+
+// loseChanges calls change while the third voter is down. The second then returns on a disk from
+// before that, and the node that change returns is declared lost. It returns the status after the repair.
+func (c *recoveryCluster) loseChanges(change func() (lostID uint64)) (status *admin.Status) {
+	restoredID, absentID := c.voterIDs[1], c.voterIDs[2]
+	oldDisk, _ := c.captureImage(restoredID)
+	c.stopNodes(absentID)
+	lostID := change()
+	time.Sleep(5 * time.Second) // Every directory then has the changes.
+	c.stopNodes(lostID, restoredID)
+	c.nodes[restoredID-1].config.FS, c.nodes[restoredID-1].config.Markers = oldDisk, nil
+	c.startNodes(restoredID, absentID)
+	c.forceLosses(lostID)
+	c.waitUntil("every partition is repaired", func() bool {
+		status = c.fetchStatus()
+		return status.UnderReplicatedPartitionCount+status.UnavailablePartitionCount+status.MovingPartitionCount == 0
+	})
+	require.Equal(c, recordCount, c.countScannedRecords())
+	return status
+}
+
+func (c *recoveryCluster) splitFirstPartition() {
+	_, err := c.admin.SplitPartition(c.Context(), c.partitionID)
+	require.NoError(c, err)
+}
+
+func TestForcedLossOfASplitKeepsTheRightSideOfALiveNode(t *testing.T) {
+	for movedCount := 1; movedCount <= 3; movedCount++ {
+		t.Run(fmt.Sprint(movedCount, " moved replicas"), func(t *testing.T) {
+			runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+				var rightKeys [][]byte
+				status := c.loseChanges(func() uint64 {
+					c.splitFirstPartition()
+					right := c.fetchStatus().Partitions[1]
+					for index := range movedCount {
+						_, err := c.admin.MovePartition(c.Context(), right.ID, c.voterIDs[2-index], c.spareIDs[index])
+						require.NoError(c, err)
+					}
+					for index := range recordCount {
+						if key := fmt.Append(nil, "key", index); position.OfKey(key).Compare(right.Start) >= 0 {
+							_, err := c.store.Put(c.Context(), key, []byte("newer"))
+							require.NoError(c, err)
+							rightKeys = append(rightKeys, key)
+						}
+					}
+					return c.voterIDs[0]
+				})
+				require.Len(c, status.Partitions, 2)
+				require.NotEmpty(c, rightKeys)
+				for _, key := range rightKeys {
+					record, err := c.store.Get(c.Context(), key)
+					require.NoError(c, err)
+					require.Equal(c, "newer", string(record.Value))
+				}
+				c.writeRecords()
+			})
+		})
+	}
+}
+
+func TestEveryIntervalServesAfterTheForcedLossOfTwoSplits(t *testing.T) {
+	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+		status := c.loseChanges(func() uint64 {
+			c.splitFirstPartition()
+			c.splitFirstPartition()
+			return c.voterIDs[0]
+		})
+		require.Len(c, status.Partitions, 3)
+		c.writeRecords()
+	})
+}
+
+func TestForcedLossOfANewVoterReusesNoVersion(t *testing.T) {
+	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+		putRecord := func() uint64 {
+			version, err := c.store.Put(c.Context(), []byte("key0"), nil)
+			require.NoError(c, err)
+			return version
+		}
+		var lostVersion uint64
+		c.loseChanges(func() uint64 {
+			_, err := c.admin.MovePartition(c.Context(), c.partitionID, c.voterIDs[0], c.spareIDs[0])
+			require.NoError(c, err)
+			lostVersion = putRecord()
+			return c.spareIDs[0]
+		})
+		require.Greater(c, putRecord(), lostVersion)
+	})
+}
