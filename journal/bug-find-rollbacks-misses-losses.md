@@ -26,6 +26,9 @@ list of intervals in a checkpoint. `FindRollbacks` needs every partition of the 
 **Fix.** A checkpoint packs every head. Silent partitions are asked again with a backoff, and the checkpoint lists them, so that a restore which shows
 in any partition names them too. A digest of constant size cannot replace the heads: later writes change every head, and the check needs the old values.
 
+**Failed attempt.** Repeating the whole query sent 20 requests a second without a quorum, against the 5 of `TestRequestRateWithoutQuorum`. It now waits until
+the scan makes progress and one silent partition has answered a probe.
+
 **Tests.** `TestRestoreThatLosesWritesOfOneOfManyPartitionsIsNamed`, `TestRestoreIsNamedForAPartitionThatWasSilentAtTheStart`, `TestCheckpointTakesAtMost40BytesForEachPartition`.
 
 **Cost.** Up to 40 bytes of a checkpoint for each partition. Tokens are unchanged. An older client ignores the packed heads.

@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"context"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -73,7 +74,12 @@ func (j *scanJob) fetchMissingWatermarks(ctx context.Context) {
 	j.mu.Unlock()
 	if len(missing) > 0 {
 		repeatWatermarkQuery(ctx, func() bool {
-			missing = j.addAvailableWatermarks(ctx, missing)
+			j.mu.Lock()
+			isStalled := !j.stalledSince.IsZero() // The readers then ask the unavailable partitions themselves.
+			j.mu.Unlock()
+			if !isStalled && j.client.probeRandomPartition(ctx, missing) {
+				missing = j.addAvailableWatermarks(ctx, missing)
+			}
 			return len(missing) == 0
 		})
 	}
@@ -88,6 +94,23 @@ func (j *scanJob) addAvailableWatermarks(ctx context.Context, intervals []positi
 	defer j.mu.Unlock()
 	j.client.addInitialWatermarks(&j.watermarks, fetched, j.origin.getMatchingInterval())
 	return rest.Intervals()
+}
+
+// probeRandomPartition reports whether one partition of intervals answers before two of its replicas have failed.
+// It keeps the request rate during an outage independent of the number of partitions.
+func (c *Client) probeRandomPartition(ctx context.Context, intervals []position.Interval) bool {
+	var starts []position.Position
+	for _, interval := range intervals {
+		for part := range c.divideByRoute(interval) {
+			starts = append(starts, part.Start)
+		}
+	}
+	if len(starts) == 0 {
+		return false
+	}
+	state := retryState{deadline: time.Now().Add(InitialWatermarkTimeout), deferAfter: time.Now()}
+	_, _, err := c.queryPartitionWithState(ctx, starts[rand.N(len(starts))], &pb.GetRequest{}, state)
+	return err == nil
 }
 
 // repeatWatermarkQuery calls query after doubling delays, until it reports completion or ctx ends.

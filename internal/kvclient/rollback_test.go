@@ -152,16 +152,14 @@ func TestRestoreIsNamedForAPartitionThatWasSilentAtTheStart(t *testing.T) {
 			runWithMockCluster(t, 3, 4, func(t *testing.T, m *mockCluster) {
 				time.AfterFunc(test.restoreDelay, m.enableHistories(test.lost))
 				c, startTime := m.newPublicClient(t), time.Now()
-				m.intercept = func(_ context.Context, _ uint64, request proto.Message) error {
+				m.intercept = func(ctx context.Context, _ uint64, request proto.Message) error {
 					switch request := request.(type) {
 					case *pb.GetRequest:
 						if p, _ := position.Decode(request.WatermarkPosition); silent.Contains(p) && time.Since(startTime) < 5*time.Second {
 							return errUnavailable
 						}
 					case *pb.PageRequest:
-						if time.Since(startTime) < 25*time.Second {
-							return errUnavailable
-						}
+						return sleep(ctx, 25*time.Second-time.Since(startTime))
 					}
 					return nil
 				}

@@ -142,7 +142,11 @@ func (c *Client) VerifyHead(ctx context.Context, p position.Position, head water
 
 // queryPartition sends request, which has no keys, to the partition that owns p.
 func (c *Client) queryPartition(ctx context.Context, p position.Position, request *pb.GetRequest) (watermark.Watermark, *pb.GetResponse, error) {
-	state := c.newRetryState()
+	return c.queryPartitionWithState(ctx, p, request, c.newRetryState())
+}
+
+func (c *Client) queryPartitionWithState(ctx context.Context, p position.Position, request *pb.GetRequest, state retryState,
+) (watermark.Watermark, *pb.GetResponse, error) {
 	request.WatermarkPosition = p.Encode()
 	e := exchange[*pb.GetResponse]{
 		client: c, kind: kindGet, state: &state,
