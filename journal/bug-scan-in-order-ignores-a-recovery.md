@@ -14,7 +14,8 @@ partition is queried.
 with them would fail scans that start just after a recovery; they stand in only for partitions that do not answer within 2 s.
 
 **Second path.** In an independent test of that fix, the cluster was silent during the one fetch, and a later restore went unnoticed: 8,811 of 10,000 records.
-Partitions that have not answered are now asked again, with a backoff.
+Partitions that have not answered are now asked again, with a backoff. A probe of one comes first, or the scan would exceed its 5 requests a second
+(`TestScanInOrderBacksOffIfTheClusterStopsAfterItsFirstPage`).
 
 **Tests.** `TestScanInOrderReportsARestoreOfAPartitionThatWasSilentAtItsStart`, `TestScanInOrderReportsALossInAnUnreadInterval`, `TestScanInOrderReportsTheRecoveryOfAPartitionThatItWaitsFor`,
 `TestScanInOrderSucceedsUnlessUnreadRecordsAreLostDuringIt`, `TestShortScanQueriesNoOtherPartition`.

@@ -59,10 +59,16 @@ func (m *scanMonitor) fetchInitialWatermarks(ctx context.Context) {
 	case <-m.firstPageRead:
 	case <-ctx.Done():
 	}
-	repeatWatermarkQuery(ctx, func() bool { return m.addInitialWatermarks(ctx, m.interval) })
+	var missing []position.Interval
+	repeatWatermarkQuery(ctx, func() bool {
+		if len(missing) == 0 || m.client.probeRandomPartition(ctx, missing) {
+			missing = m.addInitialWatermarks(ctx, m.interval)
+		}
+		return len(missing) == 0
+	})
 }
 
-func (m *scanMonitor) addInitialWatermarks(ctx context.Context, interval position.Interval) (isComplete bool) {
+func (m *scanMonitor) addInitialWatermarks(ctx context.Context, interval position.Interval) (unanswered []position.Interval) {
 	var gaps []position.Interval
 	m.mu.Lock()
 	for _, gap := range m.unanswered.Intervals() {
@@ -78,7 +84,7 @@ func (m *scanMonitor) addInitialWatermarks(ctx context.Context, interval positio
 	for _, w := range fetched {
 		m.recordAnswerLocked(w)
 	}
-	return m.unanswered.IsEmpty()
+	return m.unanswered.Intervals()
 }
 
 // recordAnswerLocked judges the time before w, if that is the first watermark of its partition.

@@ -207,3 +207,22 @@ func TestShortScanQueriesNoOtherPartition(t *testing.T) {
 		})
 	}
 }
+
+func TestScanInOrderBacksOffIfTheClusterStopsAfterItsFirstPage(t *testing.T) {
+	runWithMockCluster(t, 3, 50, func(t *testing.T, m *mockCluster) {
+		var requestCount, lateRequestCount atomic.Int32
+		startTime := time.Now()
+		m.intercept = func(_ context.Context, _ uint64, request proto.Message) error {
+			if _, isLookup := request.(*pb.DirectoryRequest); isLookup || requestCount.Add(1) == 1 {
+				return nil
+			}
+			if time.Since(startTime) > 5*time.Second {
+				lateRequestCount.Add(1)
+			}
+			return errUnavailable
+		}
+		_, _, err := scanSlowly(t, m.newPublicClient(t), func(int) {})
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		require.LessOrEqual(t, float64(lateRequestCount.Load())/(time.Since(startTime).Seconds()-5), 5.0)
+	})
+}
