@@ -3,6 +3,7 @@ package server_test
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"net"
@@ -136,28 +137,70 @@ func TestSlowGRPCReaderKeepsItsConnection(t *testing.T) {
 	})
 }
 
+// startSlowScanners makes each of 60 scanners read the first page of prefix at about 40 KiB/s.
+func (c *testCluster) startSlowScanners(prefix string) (wait func()) {
+	c.httpClient.Transport.(*http.Transport).DisableCompression = true
+	var scanners sync.WaitGroup
+	for range 60 {
+		scanners.Go(func() {
+			response, err := c.httpClient.Get("http://" + c.nodes[0].config.HTTPListen + "/v1/scan?prefix=" + prefix)
+			if assert.NoError(c, err) {
+				defer response.Body.Close()
+				_, err = io.Copy(io.Discard, slowReader{response.Body})
+				assert.NoError(c, err)
+			}
+		})
+	}
+	time.Sleep(time.Second)
+	return scanners.Wait
+}
+
 // A new Python client asks for the page at the end of the order before its first call.
 func TestEmptyPageNeedsNoGatewayMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
 		_, err := c.store.Put(t.Context(), []byte("{tag}"), make([]byte, 1<<20))
 		require.NoError(t, err)
-		c.httpClient.Transport.(*http.Transport).DisableCompression = true
-		var scanners sync.WaitGroup
-		defer scanners.Wait()
-		for range 40 {
-			scanners.Go(func() {
-				response, err := c.httpClient.Get("http://" + c.nodes[0].config.HTTPListen + "/v1/scan?prefix={tag}")
-				if assert.NoError(t, err) {
-					defer response.Body.Close()
-					_, _ = io.Copy(io.Discard, slowReader{response.Body})
-				}
-			})
-		}
-		time.Sleep(time.Second)
-		status, body := c.send(c.nodes[0], http.MethodGet, "/v1/scan?limit=1")
-		require.Equal(t, http.StatusTooManyRequests, status, "the scanners must hold all page memory: %s", body)
+		defer c.startSlowScanners("{tag}")()
+		status, body := c.send(c.nodes[0], http.MethodGet, "/v1/scan?prefix={tag}")
+		require.Equal(t, http.StatusTooManyRequests, status, "the scanners must hold all memory for large pages: %.200s", body)
 		status, body = c.send(c.nodes[0], http.MethodGet, "/v1/scan?token="+position.End().Token())
 		require.Equal(t, http.StatusOK, status, body)
 	})
+}
+
+func TestSlowScannersLeaveGatewayMemoryForOtherPages(t *testing.T) {
+	const otherCount = 300
+	for _, valueSize := range []int{10 << 10, 1 << 20} {
+		t.Run(fmt.Sprint(valueSize), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCluster(t)
+				putRecords := func(prefix string, count, size int) {
+					for i := range count {
+						_, err := c.store.Put(t.Context(), fmt.Append(nil, prefix, i), make([]byte, size))
+						require.NoError(t, err)
+					}
+				}
+				putRecords("{slow}", 1<<20/valueSize, valueSize)
+				putRecords("{other}", otherCount, 1000)
+				defer c.startSlowScanners("{slow}")()
+				var page struct {
+					Records   []struct{ Key string }
+					NextToken string `json:"next_token"`
+					Done      bool
+				}
+				keys := map[string]bool{}
+				for !page.Done {
+					status, body := c.send(c.nodes[0], http.MethodGet, "/v1/scan?prefix={other}&token="+page.NextToken)
+					require.Equal(t, http.StatusOK, status, body)
+					require.NoError(t, json.Unmarshal([]byte(body), &page))
+					for _, record := range page.Records {
+						require.NotContains(t, keys, record.Key)
+						keys[record.Key] = true
+					}
+				}
+				require.Len(t, keys, otherCount)
+			})
+		})
+	}
 }

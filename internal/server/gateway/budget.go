@@ -27,46 +27,65 @@ const (
 // It is separate from the node's page budget: a request that holds one while it waits for the
 // other could otherwise deadlock.
 type budget struct {
-	memory                   admission.Budget
+	memory admission.Budget
+	// largePageMemory is the part of memory that large pages may keep; see page_lease.go.
+	largePageMemory          admission.Budget
 	capacity, maxWaiterCount int64
 	abortCount               prometheus.Counter
 	// userCount counts the leases and the waiters.
 	userCount, waiterCount atomic.Int64
+	// shortenedPageCount rises when a page is shortened instead of waiting, which aborts slow transfers as a waiter does.
+	shortenedPageCount atomic.Int64
 	// isDraining aborts slow transfers as a waiter does.
 	isDraining atomic.Bool
 }
 
 func newBudget(capacity, maxWaiterCount int64, abortCount prometheus.Counter) *budget {
-	return &budget{memory: admission.NewBudget(capacity), capacity: capacity, maxWaiterCount: maxWaiterCount, abortCount: abortCount}
+	return &budget{
+		memory: admission.NewBudget(capacity), largePageMemory: admission.NewBudget(max(capacity-smallPageReserve, pageBuildSize)),
+		capacity: capacity, maxWaiterCount: maxWaiterCount, abortCount: abortCount,
+	}
 }
 
-func (b *budget) close() { b.memory.Close() }
+func (b *budget) close() {
+	b.memory.Close()
+	b.largePageMemory.Close()
+}
 
 // getFairShare returns the capacity divided among the current users and one more.
 func (b *budget) getFairShare() int64 { return b.capacity / (b.userCount.Load() + 1) }
 
 // acquire waits for size bytes. Its errors are retryable.
 func (b *budget) acquire(ctx context.Context, caller string, size int64) (*lease, error) {
+	return b.acquireUntil(ctx, caller, size, time.Now().Add(memoryWaitTimeout))
+}
+
+func (b *budget) acquireUntil(ctx context.Context, caller string, size int64, deadline time.Time) (*lease, error) {
 	// A request that need not wait must not count as a waiter, for which others are aborted.
 	if immediate := (&lease{budget: b}); ctx.Err() == nil && immediate.tryReserve(int(size)) {
 		return immediate, nil
 	}
+	b.userCount.Add(1)
+	grant, err := b.waitForGrant(ctx, b.memory, caller, size, deadline)
+	if err != nil {
+		b.userCount.Add(-1)
+		return nil, err
+	}
+	return &lease{budget: b, grant: grant}, nil
+}
+
+func (b *budget) waitForGrant(ctx context.Context, memory admission.Budget, caller string, size int64, deadline time.Time) (*admission.Grant, error) {
 	defer b.waiterCount.Add(-1)
 	if b.waiterCount.Add(1) > b.maxWaiterCount {
 		return nil, newOverloadError("%d requests are waiting for memory", b.maxWaiterCount)
 	}
-	b.userCount.Add(1)
-	waitCtx, cancel := context.WithTimeout(ctx, memoryWaitTimeout)
+	waitCtx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	grant, err := b.memory.Acquire(waitCtx, xxh3.HashString(caller), size)
-	if err == nil {
-		return &lease{budget: b, grant: grant}, nil
-	}
-	b.userCount.Add(-1)
-	if waitCtx.Err() != nil && ctx.Err() == nil {
+	grant, err := memory.Acquire(waitCtx, xxh3.HashString(caller), size)
+	if err != nil && waitCtx.Err() != nil && ctx.Err() == nil {
 		err = newOverloadError("no memory became free within %s", memoryWaitTimeout)
 	}
-	return nil, err
+	return grant, err
 }
 
 // lease is a part of a budget, which may be empty. Its methods are safe for concurrent use.
@@ -76,6 +95,7 @@ type lease struct {
 	mutex      sync.Mutex
 	isReleased bool
 	grant      *admission.Grant // nil while the lease is empty.
+	largeGrant *admission.Grant // nil except for a large page.
 	timer      *time.Timer      // nil outside a transfer.
 }
 
@@ -100,12 +120,16 @@ func (l *lease) shrink(size int) {
 	if l.grant != nil {
 		l.grant.Shrink(int64(size))
 	}
+	if l.largeGrant != nil {
+		l.largeGrant.Shrink(int64(size))
+	}
 }
 
 // beginTransfer watches a transfer of size bytes on conn until endTransfer or release. After transferTimeout, or if
 // the peer is too slow while others wait, the lease calls abort, which must make it fail without blocking, and releases itself.
 func (l *lease) beginTransfer(conn *countedConn, size int, abort func()) {
 	start, meter := time.Now(), newTransferMeter(conn, size)
+	shortenedPageCount := l.budget.shortenedPageCount.Load()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.timer = time.AfterFunc(transferSampleInterval, func() {
@@ -115,7 +139,9 @@ func (l *lease) beginTransfer(conn *countedConn, size int, abort func()) {
 			return
 		}
 		meter.recordSample()
-		isAwaited := l.budget.waiterCount.Load() > 0 || l.budget.isDraining.Load()
+		previousCount := shortenedPageCount
+		shortenedPageCount = l.budget.shortenedPageCount.Load()
+		isAwaited := l.budget.waiterCount.Load() > 0 || l.budget.isDraining.Load() || shortenedPageCount != previousCount
 		if time.Since(start) < transferTimeout && (!meter.isTooSlow() || !isAwaited) {
 			l.timer.Reset(transferSampleInterval)
 			return
@@ -150,6 +176,7 @@ func (l *lease) stopTimerLocked() {
 func (l *lease) releaseLocked() {
 	l.stopTimerLocked()
 	l.isReleased = true
+	l.releaseLargeGrant()
 	if l.grant != nil {
 		l.grant.Release()
 		l.grant = nil
