@@ -217,6 +217,15 @@ func (e *Engine) IsBacklogged() bool {
 // backlog, and 0 just before Commit would stall.
 func (e *Engine) GetWriteRateLimit() float64 { return e.deltas.Backlog.GetWriteRateLimit() }
 
+// GetSmallWriteRateLimit is a finite GetWriteRateLimit for small writes, which is higher beside large values.
+func (e *Engine) GetSmallWriteRateLimit() float64 { return e.deltas.Backlog.GetSmallWriteRateLimit() }
+
+// EstimateReadShare returns the part of the memory for pinned blocks that one page or get can take, which may exceed 1.
+// It is 0 unless recent writes have large values. Pages and gets each have an eighth of Options.MemorySize.
+func (e *Engine) EstimateReadShare() float64 {
+	return float64(e.deltas.EstimatePinnedSize()) / (float64(e.options.MemorySize) / 8)
+}
+
 // IsIngestionBacklogged reports that runs arrive faster than their files are synced and merged.
 func (e *Engine) IsIngestionBacklogged() bool { return e.ingester.exceedsShare(0.5) }
 

@@ -30,6 +30,7 @@ var largeValue = []byte(strings.Repeat("v", limits.MaxValueSize))
 
 // mockReplica holds one record of the largest size.
 type mockReplica struct {
+	readShare           float64
 	barrierErr, readErr error
 	lastOptions         atomic.Pointer[storage.PageOptions]
 }
@@ -68,6 +69,7 @@ func startServer(t *testing.T, serverNetwork, clientNetwork wire.Network, addres
 	server := wire.NewServer(wire.ServerConfig{})
 	pageserver.Register(server, pageserver.Config{
 		ClusterID: "cluster", Scheduler: f.scheduler, Source: pageserver.NewSource(replica.waitForBarrier), Metrics: f.registry,
+		EstimateReadShare: func() float64 { return replica.readShare },
 	})
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() {
@@ -218,6 +220,21 @@ func TestRequestIsRefusedWhenMemoryStaysInUse(t *testing.T) {
 		require.True(t, pb.HasCode(err, pb.Code_CODE_OVERLOADED), "error: %v", err)
 		require.Positive(t, header.Error.RetryAfterMs)
 	})
+}
+
+func TestPageThatCanPinAllReadMemoryWaitsForOtherPages(t *testing.T) {
+	for readShare, isRefused := range map[float64]bool{0: false, 0.5: false, 3: true} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startSimulatedServer(t, &mockReplica{readShare: readShare})
+			otherPage, err := f.scheduler.AcquirePageSlot(t.Context(), 0, 0)
+			require.NoError(t, err)
+			_, err = fetchPage(f.dial(), newRequest(1), io.Discard)
+			require.Equal(t, isRefused, pb.HasCode(err, pb.Code_CODE_OVERLOADED), "readShare %v: error %v", readShare, err)
+			otherPage.Release()
+			_, err = fetchPage(f.dial(), newRequest(1), io.Discard)
+			require.NoError(t, err)
+		})
+	}
 }
 
 func TestScannersProgressWhenHalfStopReading(t *testing.T) {

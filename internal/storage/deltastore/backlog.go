@@ -18,6 +18,8 @@ const (
 	// The limit is 0 from these counts on. committedBytes - flushedBytes can be one memtable too low.
 	fullMemtableCount = stallMemtableCount - 1.5
 	fullSublevelCount = stallSublevelCount - 1
+	// minLargeValueSize is the size from which a value counts in largeBytes.
+	minLargeValueSize = 128 << 10
 )
 
 // Backlog measures the flushes and compactions that are due. Its methods take none of Pebble's locks.
@@ -25,7 +27,9 @@ type Backlog struct {
 	memtableSize int64
 	// committedBytes - flushedBytes approximates the size of all memtables.
 	committedBytes, flushedBytes atomic.Int64
-	sublevelCount                atomic.Int32
+	// largeBytes and flushedLargeBytes are their parts that large values take.
+	largeBytes, flushedLargeBytes atomic.Int64
+	sublevelCount                 atomic.Int32
 	// isLevel0Full ignores the waiting epochs that sublevelCount includes.
 	isLevel0Full atomic.Bool
 	// rewriteLevel holds the bits of an admission.Backlog.
@@ -41,8 +45,9 @@ func (b *Backlog) SetRewriteLevel(level admission.Backlog) {
 func (b *Backlog) GetCommittedBytes() int64 { return b.committedBytes.Load() }
 
 // GetLevel returns the backlog on the node's common scale.
-func (b *Backlog) GetLevel() admission.Backlog {
-	memtableCount := b.countUnflushedMemtables()
+func (b *Backlog) GetLevel() admission.Backlog { return b.computeLevel(b.countUnflushedMemtables()) }
+
+func (b *Backlog) computeLevel(memtableCount float64) admission.Backlog {
 	// The next flush adds a sublevel. Counting it early keeps the level from rising in steps.
 	sublevelCount := float64(b.sublevelCount.Load()) + min(memtableCount, 1)
 	return max(
@@ -65,8 +70,18 @@ func (b *Backlog) waitWhileStalled(ctx context.Context) {
 // GetWriteRateLimit returns the bytes per second that callers should commit at most: +Inf without
 // a backlog, and 0 just before Commit would stall. In between, it falls exponentially, so
 // writes settle at the rate that compactions sustain, whatever that is.
-func (b *Backlog) GetWriteRateLimit() float64 {
-	severity := float64(b.GetLevel() - admission.BacklogSlowsWrites)
+func (b *Backlog) GetWriteRateLimit() float64 { return b.computeRateLimit(b.GetLevel()) }
+
+// GetSmallWriteRateLimit is a finite GetWriteRateLimit for small writes. A few large values take the memtables
+// from no limit to 0, so it ignores as many of them as fit between that point and the stall of Commit.
+func (b *Backlog) GetSmallWriteRateLimit() float64 {
+	largeCount := float64(b.largeBytes.Load()-b.flushedLargeBytes.Load()) / float64(b.memtableSize)
+	level := b.computeLevel(max(b.countUnflushedMemtables()-min(largeCount, partialMemtableCount), 0))
+	return min(b.computeRateLimit(level), b.GetMaxLimitedWriteRate())
+}
+
+func (b *Backlog) computeRateLimit(level admission.Backlog) float64 {
+	severity := float64(level - admission.BacklogSlowsWrites)
 	switch {
 	case severity <= 0:
 		return math.Inf(1)

@@ -19,6 +19,7 @@ func (s *Store) measureLevel0() {
 		s.LogFailure("listing tables failed", err)
 		return
 	}
+	s.pinnedSize.Store(estimatePinnedSize(levels))
 	depth := computeMaxOverlap(levels[0])
 	s.Backlog.isLevel0Full.Store(depth >= stallSublevelCount)
 	s.Backlog.sublevelCount.Store(max(depth, int32(s.sumWaitingBytes()/s.Backlog.memtableSize)))

@@ -36,10 +36,10 @@ type monitor struct {
 	// compactionFailures holds one error of a compaction until compactRange takes it.
 	compactionFailures chan error
 
-	flushingBytes     atomic.Int64
-	flushFailureCount atomic.Int32
-	corruptTables     corruptTableSet
-	hasNewError       atomic.Bool
+	flushingBytes, flushingLargeBytes atomic.Int64
+	flushFailureCount                 atomic.Int32
+	corruptTables                     corruptTableSet
+	hasNewError                       atomic.Bool
 }
 
 func (m *monitor) run(measure func()) {
@@ -69,7 +69,7 @@ func (m *monitor) delayAfterError() {
 
 func (m *monitor) buildEventListener() *pebble.EventListener {
 	return &pebble.EventListener{
-		FlushBegin:      func(pebble.FlushInfo) { m.flushingBytes.Store(m.backlog.committedBytes.Load()) },
+		FlushBegin:      m.observeFlushStart,
 		FlushEnd:        m.observeFlush,
 		CompactionEnd:   m.observeCompaction,
 		BackgroundError: m.observeError,
@@ -80,10 +80,16 @@ func (m *monitor) buildEventListener() *pebble.EventListener {
 	}
 }
 
+func (m *monitor) observeFlushStart(pebble.FlushInfo) {
+	m.flushingBytes.Store(m.backlog.committedBytes.Load())
+	m.flushingLargeBytes.Store(m.backlog.largeBytes.Load())
+}
+
 func (m *monitor) observeFlush(info pebble.FlushInfo) {
 	if info.Err == nil || info.Err.Error() == emptyFlushText {
 		m.flushFailureCount.Store(0)
 		m.backlog.flushedBytes.Store(m.flushingBytes.Load())
+		m.backlog.flushedLargeBytes.Store(m.flushingLargeBytes.Load())
 		m.changed.Notify()
 	} else if m.flushFailureCount.Add(1) == maxFlushFailures {
 		m.status.fail(fmt.Errorf("flush: %w", info.Err))
