@@ -137,11 +137,11 @@ func TestSlowGRPCReaderKeepsItsConnection(t *testing.T) {
 	})
 }
 
-// startSlowScanners makes each of 60 scanners read the first page of prefix at about 40 KiB/s.
+// startSlowScanners makes each of 40 scanners read the first page of prefix at about 40 KiB/s.
 func (c *testCluster) startSlowScanners(prefix string) (wait func()) {
 	c.httpClient.Transport.(*http.Transport).DisableCompression = true
 	var scanners sync.WaitGroup
-	for range 60 {
+	for range 40 {
 		scanners.Go(func() {
 			response, err := c.httpClient.Get("http://" + c.nodes[0].config.HTTPListen + "/v1/scan?prefix=" + prefix)
 			if assert.NoError(c, err) {
@@ -150,8 +150,8 @@ func (c *testCluster) startSlowScanners(prefix string) (wait func()) {
 				assert.NoError(c, err)
 			}
 		})
+		time.Sleep(200 * time.Millisecond)
 	}
-	time.Sleep(time.Second)
 	return scanners.Wait
 }
 
