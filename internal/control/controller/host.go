@@ -111,7 +111,13 @@ func (h *Host) runController(ctx context.Context, node Node, term uint64) error 
 
 // Register serves the methods of the controller on server.
 func (h *Host) Register(server *wire.Server) {
-	handleOnController(h, server, wire.MethodReport, h.handleReport)
+	handleOnController(h, server, wire.MethodReport, func(current *Controller, ctx context.Context, report *pb.NodeReport) (*pb.ReportResponse, error) {
+		response, err := current.HandleReport(ctx, report)
+		if err == nil {
+			response.LeaseAgeMs = uint32(h.config.GetLeaseAge().Milliseconds())
+		}
+		return response, err
+	})
 	handleOnController(h, server, wire.MethodRegister, (*Controller).Register)
 	handleOnController(h, server, wire.MethodSetSetting, (*Controller).SetSetting)
 	handleOnController(h, server, wire.MethodGetSettings, (*Controller).GetSettings)
@@ -120,14 +126,6 @@ func (h *Host) Register(server *wire.Server) {
 	handleOnController(h, server, wire.MethodDrain, (*Controller).Drain)
 	handleOnController(h, server, wire.MethodRecordLoss, (*Controller).RecordLoss)
 	handleOnController(h, server, wire.MethodRecommission, (*Controller).Recommission)
-}
-
-func (h *Host) handleReport(current *Controller, ctx context.Context, report *pb.NodeReport) (*pb.ReportResponse, error) {
-	response, err := current.HandleReport(ctx, report)
-	if err == nil {
-		response.LeaseAgeMs = uint32(h.config.GetLeaseAge().Milliseconds())
-	}
-	return response, err
 }
 
 // handleOnController serves method with the running controller, or redirects the caller.
