@@ -14,6 +14,7 @@ const (
 	frameFragment
 	frameLastFragment
 	framePing
+	// With a body, framePong is a progress frame, which answers no ping. Earlier releases take it for a pong.
 	framePong
 	// The remaining kinds need protocol version 2, and start with the ID of a preload. framePreload
 	// continues with an offset, the value's size and a fragment, and its acknowledgement with the received size.

@@ -18,7 +18,6 @@ import (
 	"github.com/telwick/telwick/internal/protocol/simnet"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/replication/transport"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -173,12 +172,27 @@ func TestConnectionSurvivesALinkThatNeedsSecondsForItsSocketBuffer(t *testing.T)
 		for index := range uint64(50) {
 			require.True(t, s.first.Send(2, newAppend(index, index, 20_000)))
 		}
-		s.flushFor(20 * time.Second)
-		var violation error
-		if count := s.first.disconnectCount.Load(); count > 0 {
-			violation = fmt.Errorf("%d connections ended while their bytes were moving", count)
+		for range 100 {
+			s.second.Flush(1)
+			s.flushFor(300 * time.Millisecond)
 		}
-		knownissue.ExpectFailure(t, violation)
+		require.Zero(t, s.first.disconnectCount.Load()+s.second.disconnectCount.Load())
+		require.Len(t, s.second.envelopes, 50)
+	})
+}
+
+func TestConnectionThatCarriesBytesInOneDirectionOnlyEnds(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		s.flushFor(time.Second)
+		s.Block("n2", "n1")
+		// A ping leaves within 1 s, and times out after 3 s.
+		for index := range uint64(42) {
+			s.first.Send(2, newAppend(index, index, 20_000))
+			s.second.Flush(1)
+			s.flushFor(100 * time.Millisecond)
+		}
+		require.Positive(t, s.first.disconnectCount.Load())
+		require.Positive(t, s.second.disconnectCount.Load())
 	})
 }
 
