@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/protocol/directory"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/rpc"
@@ -16,6 +17,9 @@ import (
 // stopCheckDuration is how long CheckStop repeats a negative check, which a leadership transfer or a
 // split causes for a moment.
 const stopCheckDuration = time.Second
+
+// catchUpPollInterval spaces the requests to a replica that lacks entries.
+const catchUpPollInterval = 50 * time.Millisecond
 
 // StopRisk is a partition that would have no caught-up quorum.
 type StopRisk struct {
@@ -34,7 +38,7 @@ func (c *Client) CheckStop(ctx context.Context, nodeIDs []uint64) ([]StopRisk, e
 				return nil, err
 			}
 		}
-		endTime := time.Now().Add(min(stopCheckDuration, o.config.Timeout/4))
+		endTime := time.Now().Add(o.getStopCheckDuration())
 		err = o.retry(func() error {
 			s := o.collectStatus()
 			risks = s.findStopRisks(o.findCaughtUpReplicas(s, nodeIDs))
@@ -69,15 +73,31 @@ func (o *operation) findCaughtUpReplicas(s *statusCollection, stoppingIDs []uint
 			}
 		}
 	}
-	reports, errs := rpc.CallEach(unconfirmed, func(key replicaKey) (*pb.ReplicaReport, error) {
-		ctx, cancel := context.WithTimeout(o.ctx, nodeTimeout)
-		defer cancel()
-		return wire.MethodGetReplica.Call(ctx, o.router.Pool, s.getTarget(key.nodeID), &pb.PartitionRequest{PartitionId: key.partitionID})
-	})
-	for i, key := range unconfirmed {
-		isCaughtUp[key] = errs[i] == nil && hasCaughtUp(reports[i], s.leaders[key.partitionID])
+	// A leader sends entries to one follower in batches. Under writes, some follower therefore lacks
+	// the latest entry at any instant, so each gets time to reach the index in s.
+	for endTime := time.Now().Add(o.getStopCheckDuration()); len(unconfirmed) > 0; {
+		reports, errs := rpc.CallEach(unconfirmed, func(key replicaKey) (*pb.ReplicaReport, error) {
+			ctx, cancel := context.WithTimeout(o.ctx, nodeTimeout)
+			defer cancel()
+			return wire.MethodGetReplica.Call(ctx, o.router.Pool, s.getTarget(key.nodeID), &pb.PartitionRequest{PartitionId: key.partitionID})
+		})
+		var lagging []replicaKey
+		for i, key := range unconfirmed {
+			isCaughtUp[key] = errs[i] == nil && hasCaughtUp(reports[i], s.leaders[key.partitionID])
+			if errs[i] == nil && reports[i].LastIndex < s.leaders[key.partitionID].AppliedIndex {
+				lagging = append(lagging, key)
+			}
+		}
+		if len(lagging) == 0 || !time.Now().Before(endTime) || wakeup.Sleep(o.ctx, catchUpPollInterval) != nil {
+			break
+		}
+		unconfirmed = lagging
 	}
 	return isCaughtUp
+}
+
+func (o *operation) getStopCheckDuration() time.Duration {
+	return min(stopCheckDuration, o.config.Timeout/4)
 }
 
 func hasCaughtUp(replica, leader *pb.ReplicaReport) bool {
