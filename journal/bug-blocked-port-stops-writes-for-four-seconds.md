@@ -6,6 +6,6 @@
 
 **Cause.** The leader's own connections keep working, so no follower starts an election. It hands over only once its periodic probe has shown that peers cannot connect to it.
 
-**Why it is not fixed.** Only a shorter period or timeout of that probe would help, and would take leaderships from nodes that are merely busy. That was not tried.
+**Why it is not fixed.** A shorter timeout of that probe would take leaderships from nodes that are merely busy. A shorter period was tried: the slowest of 60 runs took 4.17 s with the period of 2 s, 3.06 s with 1 s, and 2.89 s with 0.7 s. That leaves no time for a real network and disk, and nearly triples the connections and probe bytes of every idle node, so it was not kept.
 
 **Tests.** `TestWritesResumeWithinThreeSecondsOfABlockedPort` expects the failure. `TestWritesResumeWithinFiveSecondsOfABlockedPort` bounds it.
