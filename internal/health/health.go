@@ -24,6 +24,8 @@ type Reports map[uint64]*pb.HealthReport
 // link is a pair of node IDs in ascending order.
 type link [2]uint64
 
+func newLink(nodeID, peerID uint64) link { return link{min(nodeID, peerID), max(nodeID, peerID)} }
+
 // IsLinkCut reports whether two nodes are both up and cannot reach each other. Each that has a report
 // must say so, because the reports of a node that has just restarted and of its peers differ in age.
 func (r Reports) IsLinkCut(nodeID, peerID uint64) bool {
@@ -34,12 +36,18 @@ func (r Reports) IsLinkCut(nodeID, peerID uint64) bool {
 	return agrees(nodeID, peerID) && agrees(peerID, nodeID) && (r[nodeID] != nil || r[peerID] != nil)
 }
 
-// findCutLinks returns the links for which IsLinkCut holds, in order.
+// findCutLinks returns, in order, the links for which IsLinkCut holds, and those that pass only small
+// packets although neither end has that fault with every node.
 func (r Reports) findCutLinks() (links []link) {
 	for nodeID, report := range r {
 		for _, peerID := range report.GetUnreachablePeerIds() {
 			if r.IsLinkCut(nodeID, peerID) {
-				links = append(links, link{min(nodeID, peerID), max(nodeID, peerID)})
+				links = append(links, newLink(nodeID, peerID))
+			}
+		}
+		for _, peerID := range report.GetStalledPeerIds() {
+			if peerReport, isUp := r[peerID]; isUp && !isInboundBlocked(report) && !isInboundBlocked(peerReport) {
+				links = append(links, newLink(nodeID, peerID))
 			}
 		}
 	}

@@ -104,7 +104,7 @@ func (r Reports) FindProblems() (problems []Problem) {
 		problems = append(problems, FindNodeProblems(nodeID, r[nodeID])...)
 		if peerIDs := cutPeerIDs[nodeID]; len(peerIDs) > 0 {
 			problems = append(problems, NewProblem(KindPeerUnreachable, nodeID,
-				"cannot reach %s, although both ends are up; check the network between them", FormatNodeIDs(peerIDs)))
+				"cannot reach %s, although both ends are up; check the network and the MTU between them", FormatNodeIDs(peerIDs)))
 		}
 	}
 	return problems

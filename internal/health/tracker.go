@@ -33,6 +33,8 @@ type Sample struct {
 	BlockedAddress string
 	// AreProbesUnanswered means that no node answers the requests behind Reachability. It decides the isolation of a node without peers.
 	AreProbesUnanswered bool
+	// StalledPeerIDs holds the peers with which only small packets pass.
+	StalledPeerIDs []uint64
 	// PeerCount is the number of nodes that share a partition with this one.
 	PeerCount int
 	// SuspectedPeers holds those of them that the failure detector suspects.
@@ -91,6 +93,7 @@ func (t *Tracker) Update(now time.Time, sample Sample) (isUrgent bool) {
 		BlockedNodeIds:          sample.BlockedNodeIDs,
 		BlockedAddress:          sample.BlockedAddress,
 		FlappingPeerIds:         t.outages.addSample(now, sample),
+		StalledPeerIds:          sample.StalledPeerIDs,
 		IsFlapping:              t.isReportedAsFlapping(),
 	}
 	report.IsBusy = now.Before(t.load.busyUntil) || isSlow(report) || report.IsFlapping

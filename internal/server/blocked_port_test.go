@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/protocol/simnet"
 )
@@ -56,6 +58,39 @@ func TestNodeBehindAWrongMTUIsNamedAndLosesItsReplicas(t *testing.T) {
 
 				require.Contains(t, listProblems(c.getStatusAfter(30*time.Second)), fmt.Sprint(faultyIndex+1, " ", health.KindInboundBlocked))
 				require.Zero(t, c.getStatusAfter(2 * time.Minute).Nodes[faultyIndex].ReplicaCount)
+			})
+		})
+	}
+}
+
+func TestWrongMTUBetweenTwoNodesIsNamedAndSeparatesTheirReplicas(t *testing.T) {
+	for name, isBidirectional := range map[string]bool{"from the leader": false, "both directions": true} {
+		t.Run(name, func(t *testing.T) {
+			runRecoveryCluster(t, 4, func(c *recoveryCluster) {
+				require.NoError(c, c.admin.SetSetting(c.Context(), "dead-after", "20s"))
+				leaderID, followerID := c.voterIDs[0], c.voterIDs[1]
+				require.NoError(c, c.admin.TransferLeader(c.Context(), c.partitionID, leaderID))
+				leaderHost, followerHost, limits := fmt.Sprint("n", leaderID-1), fmt.Sprint("n", followerID-1), simnet.LinkLimits{MaxWriteSize: 1400}
+				c.network.LimitLink(leaderHost, followerHost, limits)
+				if isBidirectional {
+					c.network.LimitLink(followerHost, leaderHost, limits)
+				}
+				putAndFetchStatus := func() *admin.Status {
+					_, err := c.store.Put(c.Context(), []byte("key"), make([]byte, 8<<10))
+					require.NoError(c, err)
+					return c.fetchStatus()
+				}
+				c.waitUntil("the status names the link", func() bool {
+					problems := listProblems(putAndFetchStatus())
+					return slices.Contains(problems, fmt.Sprint(leaderID, " ", health.KindPeerUnreachable)) &&
+						slices.Contains(problems, fmt.Sprint(followerID, " ", health.KindPeerUnreachable))
+				})
+				c.waitUntil("one of the two replicas has moved", func() bool {
+					partition := putAndFetchStatus().Partitions[0]
+					return partition.Move == nil && slices.Contains(partition.Replicas, c.spareIDs[0]) && !partition.IsUnderReplicated
+				})
+				c.network.Heal()
+				require.Empty(c, listProblems(c.getStatusAfter(10*time.Second)))
 			})
 		})
 	}

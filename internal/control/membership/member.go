@@ -57,6 +57,7 @@ type Node interface {
 	controller.Node
 	reporter.Node
 	ObserveDescriptors([]*pb.Descriptor)
+	SetStalledPeerIDs(peerIDs []uint64)
 }
 
 // Member is safe for concurrent use. Call Join and then Run, once each.

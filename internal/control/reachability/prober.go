@@ -8,6 +8,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -46,6 +47,8 @@ type Config struct {
 	Dialer *wire.Dialer
 	// ListNodeIDs returns the nodes of the cluster in order.
 	ListNodeIDs func() []uint64
+	// GetNode returns nil unless the replicas run.
+	GetNode func() Node
 }
 
 // Prober is safe for concurrent use.
@@ -74,6 +77,9 @@ func (p *Prober) IsUnanswered() bool { return p.silentRoundCount.Load() >= int64
 
 // Run probes until ctx ends.
 func (p *Prober) Run(ctx context.Context) {
+	var loops sync.WaitGroup
+	defer loops.Wait()
+	loops.Go(func() { p.probeFlappingPeers(ctx) })
 	var reachability health.Reachability
 	firstNodeID := p.config.NodeID + 1
 	for wakeup.Sleep(ctx, probeInterval) == nil {
@@ -133,13 +139,17 @@ func (p *Prober) chooseNodes(firstNodeID uint64, count int) (chosen []uint64) {
 	return chosen
 }
 
-// requestDials omits the nodes that do not answer.
-func (p *Prober) requestDials(ctx context.Context, nodeIDs []uint64, timeout time.Duration) (failedNodeIDs, succeededNodeIDs []uint64) {
+func (p *Prober) callDialBacks(ctx context.Context, nodeIDs []uint64, timeout time.Duration) ([]*pb.DialBackResponse, []error) {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	responses, errs := rpc.CallEach(nodeIDs, func(nodeID uint64) (*pb.DialBackResponse, error) {
+	return rpc.CallEach(nodeIDs, func(nodeID uint64) (*pb.DialBackResponse, error) {
 		return rpc.CallNode(ctx, p.config.Router, nodeID, wire.MethodDialBack, &pb.NodeRequest{NodeId: p.config.NodeID})
 	})
+}
+
+// requestDials omits the nodes that do not answer.
+func (p *Prober) requestDials(ctx context.Context, nodeIDs []uint64, timeout time.Duration) (failedNodeIDs, succeededNodeIDs []uint64) {
+	responses, errs := p.callDialBacks(ctx, nodeIDs, timeout)
 	var stalledNodeIDs []uint64
 	for i, nodeID := range nodeIDs {
 		switch {

@@ -106,6 +106,8 @@ type HealthReport struct {
 	IsFlapping bool `protobuf:"varint,14,opt,name=is_flapping,json=isFlapping,proto3" json:"is_flapping,omitempty"`
 	// The advertised address, if blocked_node_ids is not empty.
 	BlockedAddress string `protobuf:"bytes,15,opt,name=blocked_address,json=blockedAddress,proto3" json:"blocked_address,omitempty"`
+	// The flapping peers with which this node can exchange only small packets.
+	StalledPeerIds []uint64 `protobuf:"varint,16,rep,packed,name=stalled_peer_ids,json=stalledPeerIds,proto3" json:"stalled_peer_ids,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -245,6 +247,13 @@ func (x *HealthReport) GetBlockedAddress() string {
 	return ""
 }
 
+func (x *HealthReport) GetStalledPeerIds() []uint64 {
+	if x != nil {
+		return x.StalledPeerIds
+	}
+	return nil
+}
+
 type DialBackResponse struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	IsReachable bool                   `protobuf:"varint,1,opt,name=is_reachable,json=isReachable,proto3" json:"is_reachable,omitempty"`
@@ -302,7 +311,7 @@ var File_internal_protocol_pb_health_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_health_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/pb/health.proto\x12\x10telwick.internal\"\x81\x05\n" +
+	"!internal/protocol/pb/health.proto\x12\x10telwick.internal\"\xab\x05\n" +
 	"\fHealthReport\x12:\n" +
 	"\n" +
 	"disk_space\x18\x01 \x01(\x0e2\x1b.telwick.internal.DiskSpaceR\tdiskSpace\x12(\n" +
@@ -323,7 +332,8 @@ const file_internal_protocol_pb_health_proto_rawDesc = "" +
 	"\x11flapping_peer_ids\x18\r \x03(\x04R\x0fflappingPeerIds\x12\x1f\n" +
 	"\vis_flapping\x18\x0e \x01(\bR\n" +
 	"isFlapping\x12'\n" +
-	"\x0fblocked_address\x18\x0f \x01(\tR\x0eblockedAddress\"T\n" +
+	"\x0fblocked_address\x18\x0f \x01(\tR\x0eblockedAddress\x12(\n" +
+	"\x10stalled_peer_ids\x18\x10 \x03(\x04R\x0estalledPeerIds\"T\n" +
 	"\x10DialBackResponse\x12!\n" +
 	"\fis_reachable\x18\x01 \x01(\bR\visReachable\x12\x1d\n" +
 	"\n" +

@@ -36,12 +36,18 @@ type Disk interface {
 // healthMonitor connects a health.Tracker to the loop, which owns it.
 type healthMonitor struct {
 	*health.Tracker
-	loopDelay   time.Duration
-	loggedKinds []health.Kind
+	loopDelay      time.Duration
+	loggedKinds    []health.Kind
+	stalledPeerIDs []uint64
 }
 
 // GetHealth returns the node's latest report, or nil. It does not wait for the loop.
 func (n *Node) GetHealth() *pb.HealthReport { return n.healthReport.Load() }
+
+// SetStalledPeerIDs supplies health.Sample.StalledPeerIDs. It does not wait for the loop.
+func (n *Node) SetStalledPeerIDs(peerIDs []uint64) {
+	n.executor.post(func(l *loop) { l.health.stalledPeerIDs = peerIDs })
+}
 
 // ListBlockedPeers returns the reports of the peers that accept no connections.
 func (n *Node) ListBlockedPeers() health.Reports {
@@ -94,7 +100,7 @@ func (l *loop) sampleHealth() health.Sample {
 	sample := health.Sample{
 		SyncLatency: l.config.Disk.GetSyncLatency(), LoopDelay: l.health.loopDelay, BlockedNodeIDs: l.config.ListBlockedNodeIDs(),
 		IsThrottled: l.throttle.isLimiting(), HasWaitingWrites: l.throttle.takeHasDelayed(), HasLateRewrites: l.config.Scheduler.HasLateRewrites(),
-		AreProbesUnanswered: l.config.AreProbesUnanswered(),
+		AreProbesUnanswered: l.config.AreProbesUnanswered(), StalledPeerIDs: l.health.stalledPeerIDs,
 	}
 	if len(sample.BlockedNodeIDs) > 0 {
 		sample.BlockedAddress = l.config.Dialer.Identity().Address
