@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/replication/snapshot"
 	"github.com/telwick/telwick/position"
@@ -121,7 +122,10 @@ func TestMoveWhoseTargetStaysOverloadedIsRolledBack(t *testing.T) {
 
 		ctx, cancel := context.WithTimeout(t.Context(), 40*time.Second)
 		defer cancel()
-		_, err := c.admin.MovePartition(ctx, partitions[0].ID, 3, 4)
+		// The command repeats a move that ends within its timeout, whose default equals that of the move.
+		operator := admin.New(admin.Config{Endpoints: []string{c.nodes[0].config.Listen}, Network: c.network.StartHost("mover"), Timeout: 20 * time.Second})
+		defer operator.Close()
+		_, err := operator.MovePartition(ctx, partitions[0].ID, 3, 4)
 		require.ErrorContains(t, err, "rolled back")
 	})
 }
