@@ -10,4 +10,4 @@
 
 **Test.** `TestEmptyPageNeedsNoGatewayMemory`.
 
-**Limit.** Other pages of that node still get `overloaded` until the slow readers have finished their first, full-size pages.
+For the other pages, see [slow scanners](bug-slow-scanners-hold-all-page-memory.md).

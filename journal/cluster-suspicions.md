@@ -12,12 +12,6 @@ A review of the journal and the documented limits of `195fd36` raised these. The
 | A node outgrows `--memory 256MiB` under long overload | The run of [the rewrite policy](rewrite-policy.md#overload), unpinned; and 4,000 pending puts for 210 s | Peaks of 228 and 188 MiB. The second was flat after 80 s |
 | A job's memory has no bound | An export of 1 GiB in values of 200 KB, from 64 partitions | 80 MiB by default, and 559 MiB with `--workers 1024`. That is the documented cost of each busy worker |
 | The status advises `--force` for nodes that are up | 36 statuses across the creation and a restart of 9,999 partitions; `TestStatusAdvisesForceOnlyForAwaitedNodesThatAreDown` | Never for a node that answered. Once, during `cluster init`, a running node missed the status timeout, and so was listed as down with that advice |
+| The log's index is outside `--memory` | A reading of the code | Entries that are kept for followers are limited by count, to 3/32 of `--memory`. [Recent writes](bug-deduplication-memory.md) have a bound too |
 
-## Not settled
-
-**Collapse under sustained overload.** The run of the rewrite policy averaged 20,400 writes/s with a p99 of 63 ms, and no write failed. The 4,000 pending puts moved no leadership.
-But both loads are closed loops on small stores. The collapse was seen with 16 GB a node at a fixed rate, which was not repeated.
-
-**Small writes beside 300 puts of 1 MiB.** On two saturated cores, their median was 3.0 s, against 0.24 s beside 4 such puts, while about 5 large puts a second succeeded.
-In virtual time with links of 20 MiB/s, it was 15 against 3 ms, and none was refused or sent twice. So [the starvation for memory](write-policy.md#one-client-starved-the-others) is gone.
-A small write still waits behind the large entries before it in the log, of which one client may have 4 MiB on each node. Twelve such puts at five a second would explain the 3 s. An idle machine was not available.
+Two others did reproduce later: [the collapse under overload](bug-overload-collapses-writes.md), and [small writes behind large puts](bug-small-writes-wait-behind-large-puts.md).
