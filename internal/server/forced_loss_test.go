@@ -99,3 +99,37 @@ func TestForcedLossOfANewVoterReusesNoVersion(t *testing.T) {
 		require.Greater(c, putRecord(), lostVersion)
 	})
 }
+
+func TestRecoveryFromARemovedReplicaWaitsForTheNodeThatReplacedIt(t *testing.T) {
+	runRecoveryCluster(t, 4, func(c *recoveryCluster) {
+		lostIDs, removedID, addedID := c.voterIDs[:2], c.voterIDs[2], c.spareIDs[0]
+		c.stopNodes(removedID)
+		_, err := c.admin.MovePartition(c.Context(), c.partitionID, removedID, addedID)
+		require.NoError(c, err)
+		_, err = c.store.Put(c.Context(), []byte("later"), nil)
+		require.NoError(c, err)
+		time.Sleep(2 * time.Second)
+		c.stopNodes(lostIDs[0], lostIDs[1], addedID)
+		c.startNodes(removedID)
+		c.forceLosses(lostIDs...)
+		_, err = c.admin.RecoverPartition(c.Context(), c.partitionID)
+		require.ErrorContains(c, err, fmt.Sprintf("may have moved to nodes [%d]", addedID))
+		c.startNodes(addedID)
+		c.recoverPartitions(lostIDs...)
+		require.Equal(c, recordCount+1, c.countScannedRecords())
+	})
+}
+
+func TestRecoveryKeepsTheEndOfReadOnlyModeThatItsSurvivorMissed(t *testing.T) {
+	runRecoveryCluster(t, 5, func(c *recoveryCluster) {
+		require.NoError(c, c.admin.SetSetting(c.Context(), "read-only", "on"))
+		time.Sleep(2 * time.Second)
+		c.stopNodes(c.voterIDs[2])
+		require.NoError(c, c.admin.SetSetting(c.Context(), "read-only", "off"))
+		time.Sleep(5 * time.Second)
+		c.stopNodes(c.voterIDs[:2]...)
+		c.startNodes(c.voterIDs[2])
+		c.recoverPartitions(c.voterIDs[:2]...)
+		c.writeRecords()
+	})
+}

@@ -84,10 +84,33 @@ func (o *operation) planRecovery(partitionID uint64) (recovery *Recovery, err er
 		return nil, err
 	}
 	err = o.retry(func() error {
-		recovery, err = o.chooseSurvivor(partitionID, o.collectStatus())
-		return err
+		s := o.collectStatus()
+		if recovery, err = o.chooseSurvivor(partitionID, s); err != nil {
+			return err
+		}
+		return s.checkRoutesAreCurrent(partitionID)
 	})
 	return recovery, err
+}
+
+// checkRoutesAreCurrent needs a leader of the system partition, or an answer from every node. Otherwise the
+// nodes that answer may all have been down since before the partition moved to the silent ones.
+func (s *statusCollection) checkRoutesAreCurrent(partitionID uint64) error {
+	for _, replica := range s.listReplicas() {
+		if replica.IsLeader && replica.Route.GetPartition().IsSystem() {
+			return nil
+		}
+	}
+	var silentIDs []uint64
+	for _, node := range s.table.ListNodes() {
+		if s.answers[node.Id] == nil && !node.IsRemoved() && !s.isNodeLost(node.Id) {
+			silentIDs = append(silentIDs, node.Id)
+		}
+	}
+	if len(silentIDs) == 0 {
+		return nil
+	}
+	return newPendingError("partition %d may have moved to nodes %v, which do not answer; start them, or use `telwick node declare-lost --force`", partitionID, silentIDs)
 }
 
 // chooseSurvivor needs an answer from every member that is not lost, since any may have the newest log.
