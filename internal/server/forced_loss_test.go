@@ -13,7 +13,7 @@ import (
 
 // loseChanges calls change while the third voter is down. The second then returns on a disk from
 // before that, and the node that change returns is declared lost. It returns the status after the repair.
-func (c *recoveryCluster) loseChanges(change func() (lostID uint64)) (status *admin.Status) {
+func (c *recoveryCluster) loseChanges(change func() (lostID uint64)) *admin.Status {
 	restoredID, absentID := c.voterIDs[1], c.voterIDs[2]
 	oldDisk, _ := c.captureImage(restoredID)
 	c.stopNodes(absentID)
@@ -23,6 +23,11 @@ func (c *recoveryCluster) loseChanges(change func() (lostID uint64)) (status *ad
 	c.nodes[restoredID-1].config.FS, c.nodes[restoredID-1].config.Markers = oldDisk, nil
 	c.startNodes(restoredID, absentID)
 	c.forceLosses(lostID)
+	return c.waitForRepair()
+}
+
+// waitForRepair also requires that a scan returns every record.
+func (c *recoveryCluster) waitForRepair() (status *admin.Status) {
 	c.waitUntil("every partition is repaired", func() bool {
 		status = c.fetchStatus()
 		return status.UnderReplicatedPartitionCount+status.UnavailablePartitionCount+status.MovingPartitionCount == 0
@@ -133,6 +138,24 @@ func TestRecoveryKeepsTheEndOfReadOnlyModeThatItsSurvivorMissed(t *testing.T) {
 		c.stopNodes(c.voterIDs[:2]...)
 		c.startNodes(c.voterIDs[2])
 		c.recoverPartitions(c.voterIDs[:2]...)
+		c.writeRecords()
+	})
+}
+
+func TestBothSidesServeAfterEveryVoterIsRestoredFromBeforeTheirSplit(t *testing.T) {
+	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+		oldDisks := map[uint64]*faultyDisk{}
+		for _, nodeID := range c.voterIDs {
+			oldDisks[nodeID], _ = c.captureImage(nodeID)
+		}
+		c.splitFirstPartition()
+		time.Sleep(5 * time.Second)
+		c.stopNodes(c.voterIDs...)
+		for nodeID, disk := range oldDisks {
+			c.nodes[nodeID-1].config.FS, c.nodes[nodeID-1].config.Markers = disk, nil
+		}
+		c.startNodes(c.voterIDs...)
+		require.Len(c, c.waitForRepair().Partitions, 2)
 		c.writeRecords()
 	})
 }

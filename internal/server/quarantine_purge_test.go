@@ -42,20 +42,21 @@ func TestDeletedValueLeavesQuarantinedDataWithinPurgeAfter(t *testing.T) {
 func TestQuarantinedDataKeepsTheOnlyCopyOfAWriteInAHealthyCluster(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		require.NoError(c, c.admin.SetSetting(c.Context(), "purge-after", "30s"))
-		oldDisk, _ := c.captureImage(2)
-		firstDisk, _ := c.captureImage(1)
+		require.NoError(c, c.admin.SetSetting(c.Context(), "dead-after", "30s"))
+		time.Sleep(5 * time.Second)
+		synctest.Wait() // No file changes during the copies.
+		firstDisk, secondDisk := c.copyDisk(c.nodes[0]), c.copyDisk(c.nodes[1])
 		node, value := c.nodes[2], []byte(rand.Text())
 		_, err := c.store.Put(c.Context(), []byte(lostKey), value)
 		require.NoError(c, err)
 		time.Sleep(2 * time.Second)
 		c.stopNodes(1, 2, 3)
 		require.NoError(c, node.disk.Remove("/data/v1/member/identity"))
-		c.nodes[0].config.FS, c.nodes[1].config.FS = firstDisk, oldDisk
+		c.nodes[0].config.FS, c.nodes[1].config.FS = firstDisk, secondDisk
 		c.nodes[0].config.IsDiskTrusted, c.nodes[1].config.IsDiskTrusted = true, true
 		c.startNodes(1, 2, 3)
 		time.Sleep(2 * time.Minute)
-		status := c.fetchStatus()
-		require.Zero(c, status.UnderReplicatedPartitionCount+status.UnavailablePartitionCount)
+		c.waitForRepair()
 		require.Error(c, c.findLostWrite())
 		require.NotEmpty(c, findFilesWith(c.T, node.disk, node.listQuarantined(c.T)[0], value))
 	})

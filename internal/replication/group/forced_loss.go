@@ -11,10 +11,14 @@ import (
 //
 // The lost entries can include a split or a move, which the directory and other nodes have acted on. The log
 // cannot continue then, since it would use those epochs again and own the right sides of the splits.
+// A restore of every voter's disk has the same effect.
+
+// epochCheckTimeoutTicks bounds the wait of an epochCheck for the voters beyond its quorum.
+const epochCheckTimeoutTicks = 5 * TicksPerSecond
 
 // epochCheck tests whether a committed descriptor is missing from the log, rather than this leader deposed.
 type epochCheck struct {
-	term, epoch uint64
+	term, epoch, startTick uint64
 	// index is that of the first entry that was sent after the leader learned of epoch.
 	index uint64
 }
@@ -23,15 +27,12 @@ func (g *Group) hasUnrecordedLoss() bool {
 	return g.findUnrecordedLoss() != nil || g.mayHaveLostDescriptor()
 }
 
-// mayHaveLostDescriptor reports whether a newer descriptor is known, and a member of either has a forced loss.
+// mayHaveLostDescriptor reports whether a newer descriptor than the applied one is known to be committed.
 func (g *Group) mayHaveLostDescriptor() bool {
-	newest := g.fence.GetDescriptor()
-	return newest.Epoch > g.descriptor.Epoch && (g.findUnrecordedLoss() != nil ||
-		slices.ContainsFunc(newest.Members, func(member *pb.Member) bool { return g.environment.Directory.IsForcedLost(member.NodeId) }))
+	return g.fence.GetDescriptor().Epoch > g.descriptor.Epoch
 }
 
-// HasLostDescriptor reports whether the group leads, and a quorum has confirmed that a forced loss
-// has removed a committed descriptor from the log.
+// HasLostDescriptor reports whether the group leads, and a quorum has confirmed that the log lacks a committed descriptor.
 func (g *Group) HasLostDescriptor() bool {
 	check := g.epochCheck
 	return g.isEstablishedLeader() && check.term == g.term && check.epoch > g.descriptor.Epoch && g.appliedIndex >= check.index
@@ -57,7 +58,13 @@ func (g *Group) findUnrecordedLoss() *pb.Member {
 
 func (g *Group) proposeForcedLoss() {
 	if g.HasLostDescriptor() {
-		g.effects.addEvent(DescriptorLost)
+		// A right side is left to each voter that does not share the log.
+		isAwaited := func(voter *pb.Member) bool {
+			return !g.environment.Directory.IsLost(voter.NodeId) && !g.SharesLostDescriptor(voter.NodeId)
+		}
+		if !slices.ContainsFunc(g.descriptor.ListVoters(), isAwaited) || g.environment.Tick-g.epochCheck.startTick >= epochCheckTimeoutTicks {
+			g.effects.addEvent(DescriptorLost)
+		}
 		return
 	}
 	if !g.isEstablishedLeader() || !g.move.isDue(g.environment.Tick) || !g.hasUnrecordedLoss() {
@@ -71,7 +78,7 @@ func (g *Group) proposeForcedLoss() {
 	if !g.mayHaveLostDescriptor() {
 		command.ForcedLostReplicaId = g.findUnrecordedLoss().ReplicaId
 	} else if g.epochCheck.term != g.term || g.epochCheck.epoch <= g.descriptor.Epoch {
-		g.epochCheck = epochCheck{term: g.term, epoch: g.fence.GetDescriptor().Epoch, index: g.log.getLastIndex() + 1}
+		g.epochCheck = epochCheck{term: g.term, startTick: g.environment.Tick, epoch: g.fence.GetDescriptor().Epoch, index: g.log.getLastIndex() + 1}
 	}
 	_ = g.proposeControl(command) // It is proposed again if Raft refuses it.
 }
