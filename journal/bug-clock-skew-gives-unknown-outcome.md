@@ -8,4 +8,9 @@
 
 **Why it is not fixed.** Accepting such an ID would let one wrong clock raise the eviction floor, and expire the requests of all other clients. Deduplication by sessions needs another protocol and stored format, and was not built.
 
+| Attempt in the client | Outcome |
+| --- | --- |
+| Repeat the request with its sequence number and the partition's time | Tried on the state machine. Once that record was evicted, a late copy of the first attempt applied again, at versions 1 and 302 |
+| Repeat it unchanged until the leader's clock catches up | Safe, but not built. It covers only a skew below the timeout, and four such requests can block a client's other writes to the partition meanwhile |
+
 **Test.** `TestWriteDuringAFailoverHasAKnownOutcomeWithClockSkew` expects the failure.

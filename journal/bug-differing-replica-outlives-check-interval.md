@@ -12,4 +12,6 @@ A cursor on disk would not follow a leadership. A deadline of one interval after
 **Tests.** `TestRestartsDoNotPostponeTheBackgroundCheck`, `TestBackgroundCheckIsRepeatedForAReplicaThatWasDown`, `TestSplitDuringACheckQuarantinesBothSides`.
 
 **Cost.** One more log entry for each check. A shorter interval makes the overdue checks run at once, one at a time on each node.
-Below feature level 1 no time is recorded, so a period that begins just as the leader changes still has no check.
+
+**Below feature level 1** no time is recorded, so a period that began during a change of leader had no check. A new leader there now checks after 1/256 of the interval,
+which costs one comparison for each leadership that lasts so long. The test is `TestPeriodThatBeginsWithoutALeaderIsCheckedAtTheBaseFeatureLevel`.

@@ -6,6 +6,12 @@
 
 **Cause.** One replica answers a read. Checksums reveal damage on the disk and the network, but not a wrong record with a valid checksum, as from faulty memory or a bug.
 
-**Why it is not fixed.** Only a comparison with a second replica can reveal it. For each read, that would double the cost of every scan. It was not built.
+**Why it is not fixed.** A replica with a wrong record under valid checksums equals a correct replica of another history, so no local check can reveal it.
+Every read would need the records of a second replica. Two ways were tried in a test cluster, and neither was built into the product:
+
+| Attempt | Outcome |
+| --- | --- |
+| Read on two replicas, and compare | Beside eight writers, 23 of 200 pairs of read barriers ended in different states. The store keeps no old versions, so such a difference proves nothing |
+| Compare at one log index before the read, as `cluster check` does | It finds the difference, but each read becomes a log entry and a read on every voter. With one node down, the two checksums tie, so the read could only be refused |
 
 **Test.** `TestDifferingReplicaServesNoWrongDataBeforeACheck` expects the failure.

@@ -25,5 +25,13 @@ A build that runs only that variant passed 400 of 400 seeds, and failed 7 of 200
 so a retry of a request from before the outage expires.
 
 **Not covered.** Entries at the end of the log that belong to an earlier term than the split, and that the node did not know to be committed, are not applied.
-The printed loss time precedes them. Below feature level 1 nothing is retained across a removal or a snapshot, since 195fd36 cannot load the list;
-`TestRightSideOfAMissedSplitIsRetainedAtTheBaseFeatureLevel` is the expected failure.
+The printed loss time precedes them.
+
+## Below feature level 1
+
+At first nothing was retained, since 195fd36 cannot load the list as metadata. A file that it ignores would be unsafe: it can replace and then delete the records, and a later
+recovery would continue from an empty span. The list is now stored under the key of a staged snapshot, which that release deletes before it changes anything.
+
+**Tests.** `TestRightSideOfAMissedSplitIsRetainedAtTheBaseFeatureLevel`, and `TestRollbackAfterAMissedSplitDropsTheListsOfSpans` with the real release.
+
+**Cost.** After a rollback, the records stay on the disk until a snapshot replaces them, or the next upgrade quarantines them.

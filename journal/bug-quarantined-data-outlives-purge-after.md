@@ -6,7 +6,12 @@
 
 **Cause.** No node changes or deletes quarantined data.
 
-**Why it is not fixed.** That data may be the only copy of other writes, and may be too damaged to rewrite. Deleting it by age would turn a late erasure into a loss.
+**Why no rule can always fix it.** Take a put that only the quarantined data still holds. In one history, the key was deleted and purged. In another, the other two disks were restored
+from before the put. In both, the cluster is fully replicated and answers that the key is absent, and the purge has removed every trace of the delete. The first history demands the erasure, and in
+the second it destroys the only copy. Only the quarantined replica's history could tell them apart, and damage to that is one of the causes of a quarantine.
+
+`TestQuarantinedDataKeepsTheOnlyCopyOfAWriteInAHealthyCluster` runs the second history. It rules out deleting by age, once every partition is repaired, or by comparison with the live keys.
+Erasing only where that history is readable and the cluster confirms it would be safe, and was not built.
 `telwick_quarantined_paths` shows it, and the erasure guide has the operator delete it.
 
 **Test.** `TestDeletedValueLeavesQuarantinedDataWithinPurgeAfter` expects the failure.

@@ -17,9 +17,26 @@ and refuses while it reaches a lost member. The rerun had no stale get and no ac
 **Cost.** If more than half of the nodes and the system partition are down, the other partitions stop after 15 s too. The first recovery after a loss takes up to 20 s longer,
 and each one 0.5 s longer if the lost nodes drop packets. The lease assumes that clocks run at about the same rate.
 
+## Minorities that the first lease missed
+
+The first case was known, and the others came from reading.
+
+| Case | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| The pair restarts while it is cut off | A process needed a lease only once it had held one | It starts without one | `TestReplacedMinorityServesNothingAfterItsRestart` |
+| The pair has a quorum of the system partition | Any controller renewed leases | The controller's node polls all nodes every 3 s. From 4 s after it last reached half of them, it grants shorter leases, so all end within 19 s | `TestLeasesOfAMinorityWithTheControllerEndBeforeARecovery` |
+| A sole voter | Its reads need no Raft message | They check the lease | `TestSoleVoterInAMinorityServesNoRead` |
+
+Demanding answers at every start failed `TestTwoOfFiveNodesServeAfterAllHaveStoppedCleanly`. A process that has yet to reach half of the cluster therefore also counts closed ports.
+A firewall can close a port too, so the identity file records an expiry, after which a restart counts only answers.
+
+**Cost.** A minority now also stops beside its controller, which then repairs nothing until the missing nodes return or are declared lost. A minority that starts while the other
+machines are off or silent waits, and a restart no longer ends the wait. The controller's node makes one more call to each node every 3 s.
+`TestPartitionWithAQuorumServesInAMinorityOfTheCluster` is the expected failure for the availability.
+
 ## Still open
 
 | Case | Why | Expected failure |
 | --- | --- | --- |
 | The pair is half of the cluster or more, or all other nodes are one zone | Of three nodes, the pair sees exactly what it sees when the third is dead, and must then serve. No message distinguishes the two, so no protocol can. Of four, and beside a zone, the same holds for an outage that must not stop it | `TestReplacedMajorityServesNothingAfterARecovery` |
-| The pair restarts while it is cut off | It sees what two nodes see that start first after a stop of the whole cluster, and those serve. A process therefore needs the lease only once it has held one | `TestReplacedMinorityServesNothingAfterItsRestart` |
+| The pair stops before its lease expires, and starts while the other nodes' ports are closed to it | It sees what two nodes see that start first after a stop of every process, and those must serve | `TestReplacedMinorityThatStoppedWithALeaseServesNothingBesideClosedPorts` |

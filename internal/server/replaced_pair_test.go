@@ -141,6 +141,22 @@ func TestReplacedMinorityServesNothingAfterItsRestart(t *testing.T) {
 	}
 }
 
+func TestReplacedMinorityThatStoppedWithALeaseServesNothingBesideClosedPorts(t *testing.T) {
+	runRecoveryCluster(t, 5, func(c *recoveryCluster) {
+		var pair []*testNode
+		for _, nodeID := range c.voterIDs[:2] {
+			c.restartNode(nodeID, func(node *testNode) { node.config.Markers, pair = &lineage.MemoryMarkers{}, append(pair, node) })
+			time.Sleep(10 * time.Second)
+		}
+		c.stopNodes(c.voterIDs[:2]...)
+		c.forceLosses(c.voterIDs[:2]...)
+		c.recoverPartition()
+		c.stopNodes(slices.Concat(c.voterIDs[2:], c.spareIDs)...)
+		c.startNodes(c.voterIDs[:2]...)
+		knownissue.ExpectFailure(c, c.findServedRequest(pair))
+	})
+}
+
 func TestSoleVoterInAMinorityServesNoRead(t *testing.T) {
 	runRecoveryCluster(t, 5, func(c *recoveryCluster) {
 		survivorID := c.voterIDs[2]

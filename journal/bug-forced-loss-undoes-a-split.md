@@ -1,0 +1,23 @@
+# A forced loss undid a split or a move
+
+**Found by** an independent test of recovery on real processes. The third case came from reading.
+
+One voter was down across a change of the descriptor, a second returned on an older disk, and the third was declared lost with `--force`.
+
+| How it showed | Test |
+| --- | --- |
+| The two served their whole span beside the live right side of the split. 41 of 41 acknowledged keys were absent, or scans failed for good | `TestForcedLossOfASplitKeepsTheRightSideOfALiveNode` |
+| After two lost splits, the right sides stayed unavailable, and the partition was never repaired | `TestEveryIntervalServesAfterTheForcedLossOfTwoSplits` |
+| The lost node had become a voter only in the lost entries, so no loss was recorded | `TestForcedLossOfANewVoterReusesNoVersion` |
+| With no forced loss, every voter was restored from before a split that the directory had. The right side stayed unavailable | `TestBothSidesServeAfterEveryVoterIsRestoredFromBeforeTheirSplit` |
+
+**Cause.** The log continued from its own descriptor, with bounds and epochs that the rest of the cluster had already superseded.
+
+**Fix.** A leader that knows a newer committed descriptor serves nothing, and commits an empty entry. If its epoch is then still lower, the descriptor is lost rather than the leader deposed.
+It runs the recovery of `partition recover` on its own replica, within the newest bounds. It also recovers each right side whose remaining voters have acknowledged that entry, since those hold no replica of it.
+A new log entry that shrinks the span would have needed another feature level.
+
+**Cost.** Writes to the recovered partitions wait until repair has added a second replica, and the other survivors quarantine their data.
+
+**Not covered.** A change of which no surviving node has heard cannot be noticed. A right side is not continued from a learner. It stays unavailable if one of its voters also lacks the split,
+and is silent for 5 s at that moment without being lost.
