@@ -29,9 +29,9 @@ type Config struct {
 	Incarnation uint64
 	Files       Files
 	Marker      *Marker
-	// LogPosition and LogSequence are those of Disk, and IsDiskTrusted is its IsTrusted.
-	LogPosition, LogSequence uint64
-	IsDiskTrusted            bool
+	// LogPosition, LogSequence and MinLogSequence are those of Disk, and IsDiskTrusted is its IsTrusted.
+	LogPosition, LogSequence, MinLogSequence uint64
+	IsDiskTrusted                            bool
 	// ListNodes returns the directory's nodes in a fixed order.
 	ListNodes func() []*pb.NodeRecord
 	// IsForcedLost reports whether an operator has accepted the loss of what only the node holds.
@@ -87,7 +87,7 @@ func Open(config Config) (*Manager, error) {
 	if err != nil {
 		return nil, err
 	}
-	disk.LogSequence, disk.IsTrusted = config.LogSequence, config.IsDiskTrusted
+	disk.LogSequence, disk.MinLogSequence, disk.IsTrusted = config.LogSequence, config.MinLogSequence, config.IsDiskTrusted
 	if disk.ContradictsMarker {
 		config.Logger.Warn("the data directory is older than its boot marker in --runtime-dir, so it was restored or damaged")
 	} else if !disk.MatchesMarker && len(disk.Record.Stamps) > 0 {

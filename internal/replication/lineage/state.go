@@ -30,9 +30,12 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
-// maxProcessCount bounds the stored stamps. One of an earlier process counts as a fork, which is
-// harmless unless a replica has been fenced ever since.
-const maxProcessCount = 64
+const (
+	// recentStampCount is the number of newest stamps that the record always keeps.
+	recentStampCount = 64
+	// maxFencedStampCount bounds the older stamps that it keeps for fenced replicas: about a day of restarts 5 s apart.
+	maxFencedStampCount = 1 << 14
+)
 
 // State is the lineage of one process. It is immutable and does no I/O: each change returns a new
 // State, or the receiver if nothing changes. The caller saves the record before it uses the result.
@@ -59,6 +62,8 @@ type Disk struct {
 	LogPosition uint64
 	// LogSequence is the largest complete sequence in the log. Record may be older than the log.
 	LogSequence uint64
+	// MinLogSequence is the smallest complete sequence above 0 in the log, or 0 if there is none.
+	MinLogSequence uint64
 	// MatchesMarker is true if Record and the log are as the last process on this machine left them,
 	// and ContradictsMarker if they are not. Both are false if there is no marker.
 	MatchesMarker, ContradictsMarker bool
@@ -71,10 +76,9 @@ func Start(nodeID, incarnation uint64, disk Disk) *State {
 	record, recordSequence := proto.CloneOf(disk.Record), uint64(0)
 	if count := len(record.Stamps); count > 0 {
 		recordSequence = record.Stamps[count-1].Sequence
-		record.Stamps = record.Stamps[max(count+1-maxProcessCount, 0):]
 	}
 	sequence := max(recordSequence, disk.LogSequence) + 1
-	record.Stamps = append(record.Stamps, &pb.Stamp{ProcessId: incarnation, Sequence: sequence})
+	record.Stamps = trimStamps(append(record.Stamps, &pb.Stamp{ProcessId: incarnation, Sequence: sequence}), disk.MinLogSequence)
 	if !disk.MatchesMarker {
 		record.MinSequence, record.ContinuityId = sequence, incarnation
 	}
@@ -95,6 +99,17 @@ func Start(nodeID, incarnation uint64, disk Disk) *State {
 	}
 	s.setExclusions(exclusions)
 	return s
+}
+
+// trimStamps bounds stamps. A dropped stamp that a peer still stores counts as a fork, which harms only
+// a replica that has been fenced ever since. So the first stamps from minCompleteSequence on remain.
+func trimStamps(stamps []*pb.Stamp, minCompleteSequence uint64) []*pb.Stamp {
+	recentIndex := max(len(stamps)-recentStampCount, 0)
+	fencedIndex := slices.IndexFunc(stamps[:recentIndex], func(stamp *pb.Stamp) bool { return stamp.Sequence >= minCompleteSequence })
+	if minCompleteSequence == 0 || fencedIndex < 0 {
+		return stamps[recentIndex:]
+	}
+	return slices.Concat(stamps[fencedIndex:min(fencedIndex+maxFencedStampCount, recentIndex)], stamps[recentIndex:])
 }
 
 // GetRecord returns the durable part. A change that needs no save keeps the pointer.

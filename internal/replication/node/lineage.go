@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -11,13 +12,15 @@ import (
 )
 
 func openLineage(config *Config) (*lineage.Manager, error) {
-	logSequence := uint64(0)
+	var logSequence, minLogSequence uint64
 	for _, id := range config.Log.ListGroups() {
-		logSequence = max(logSequence, config.Log.OpenGroup(id).GetCompleteSequence())
+		if sequence := config.Log.OpenGroup(id).GetCompleteSequence(); sequence != 0 {
+			logSequence, minLogSequence = max(logSequence, sequence), min(cmp.Or(minLogSequence, sequence), sequence)
+		}
 	}
 	manager, err := lineage.Open(lineage.Config{
 		NodeID: config.NodeID, Incarnation: config.Incarnation, Files: config.Files, Marker: config.Marker,
-		LogPosition: config.Log.GetSyncedPosition(), LogSequence: logSequence, IsDiskTrusted: config.IsDiskTrusted,
+		LogPosition: config.Log.GetSyncedPosition(), LogSequence: logSequence, MinLogSequence: minLogSequence, IsDiskTrusted: config.IsDiskTrusted,
 		ListNodes: config.Cluster.ListNodes, IsForcedLost: config.Cluster.IsForcedLost, Logger: config.Logger,
 	})
 	if err != nil {
