@@ -13,6 +13,7 @@ import telwick
 from fault_proxy import DISCOVERY_TARGET, Forward, Response, start_proxy
 from local_cluster import REPOSITORY, Cluster, make_records, run_command, start_cluster
 from telwick._http import Request, Sender
+from telwick._page import EMPTY_HISTORY, HISTORY_HEADER
 from telwick._socket import TimeLimit
 
 RECORDS = {
@@ -163,6 +164,22 @@ def test_scan_reads_other_segments_while_the_first_are_unavailable(
         if page.is_segment_end:
             unread_indexes.discard(page.segment_index)
     assert_each_record_once(records)
+
+
+def test_first_page_of_a_segment_needs_no_verdict_of_the_first_partition(
+    client: telwick.Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client.write_batch(RECORDS)
+    segment, send = client.start_scan(segment_count=4).split_segments()[3], Sender.send
+    histories: list[str | None] = []
+
+    def record_history(sender: Sender, address: str, request: Request, cluster_id: str, limit: TimeLimit) -> object:
+        histories.append(request.headers.get(HISTORY_HEADER))
+        return send(sender, address, request, cluster_id, limit)
+
+    monkeypatch.setattr(Sender, "send", record_history)
+    assert list(client.scan_pages(segment))
+    assert histories[0] == EMPTY_HISTORY
 
 
 def test_page_shares_one_timeout_between_its_owner_and_the_endpoints(

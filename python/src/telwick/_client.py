@@ -114,8 +114,10 @@ class Client:
         if find_tag(prefix):
             segment_count, probe_prefix = 1, prefix
         cluster_id, recoveries, history = self._scanner.read_first_page(probe_prefix)
-        histories = dict.fromkeys(range(segment_count), history) if history else {}
         tokens, range_histories = dict.fromkeys(range(segment_count), ""), fetch_range_histories(self._transport, probe_prefix)
+        # The first page's history makes every segment depend on the first partition, so a range history replaces it.
+        has_range_history = bool(range_histories) and range_histories[0].is_complete
+        histories = dict.fromkeys(range(segment_count), history) if history and not has_range_history else {}
         return Checkpoint(cluster_id, prefix, segment_count, tokens, recoveries, histories, range_histories)
 
     def scan_pages(
