@@ -127,9 +127,7 @@ func (m *lifecycleManager) newInactiveFence(state *statemachine.State) *fence.Fe
 
 // hasStoredLog reports whether the replica of state has a log, whose evidence replaces any inherited fence.
 func (m *lifecycleManager) hasStoredLog(state *statemachine.State) bool {
-	config, descriptor := m.loop.config, state.Descriptor()
-	id := raftlog.GroupID{PartitionID: descriptor.PartitionId, ReplicaID: descriptor.FindMemberOnNode(config.NodeID).GetReplicaId()}
-	return config.Log.OpenGroup(id).IsStored()
+	return m.loop.config.Log.OpenGroup(getLogID(state.Descriptor(), m.loop.config.NodeID)).IsStored()
 }
 
 // findInheritedFence returns the fence that the replica of state inherits from a vacated span, or nil.
