@@ -10,6 +10,9 @@ Other writes wait for up to 2 s, and are then refused without effect. The test's
 
 **Tests.** `TestOpenLoopOverloadKeepsTheWriteRate`, `TestWritesBehindTimedOutEntriesAreRefused`.
 
+**Real processes.** Three one-core nodes with 2,000,000 keys were offered 40,000 writes/s for 10 minutes, once each. Before, the rate fell to 800/s and 11,097 writes failed.
+After, it stayed above 4,900/s and none failed. Other work shared the cores, more so in the first run, so this pair proves little.
+
 **Not verified.** The run with 16 GB a node was not repeated, so it may have had further causes.
 
 **Cost.** None was measured.
