@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -20,9 +21,12 @@ import (
 // QuarantineDirectory is the subdirectory of the store with the data of corrupt replicas.
 const QuarantineDirectory = "set-aside"
 
+var errCopyExceedsSpace = fmt.Errorf("%w beside the reserve", syscall.ENOSPC)
+
 // Quarantine writes the readable records of span to a JSON Lines file, which `telwick import` reads,
 // and links each block file with an unreadable part beside it. Nothing deletes them automatically.
-// It fails, and leaves no copy, after a temporary error or if the copy would fill the disk.
+// If that file does not fit, it links every block file, and writes only the records of the deltas.
+// It fails, and leaves no copy, after a temporary error or if even those would fill the disk.
 func (e *Engine) Quarantine(span Span, name string) (path string, err error) {
 	fs := e.options.FS
 	directory := fs.PathJoin(e.options.Directory, QuarantineDirectory)
@@ -36,25 +40,11 @@ func (e *Engine) Quarantine(span Span, name string) (path string, err error) {
 	// Close only repeats a read error.
 	defer view.Close()
 	w := quarantineWriter{view: view, fs: fs, directory: directory, name: name, logger: e.options.Logger}
-	var expectedSize float64
-	for _, s := range view.segments {
-		expectedSize += float64(s.fileBytes) * s.computeShare(s.span.Interval.Intersect(span.Interval))
+	path, err = w.writeCopy(e.deltas.Context(), name+".jsonl", w.copyRecords)
+	if errors.Is(err, errCopyExceedsSpace) {
+		return w.writeCopy(e.deltas.Context(), name+"-recent.jsonl", w.linkFilesAndCopyDeltas)
 	}
-	if err := w.checkFreeSpace(uint64(expectedSize)); err != nil {
-		return "", err
-	}
-	path = fs.PathJoin(directory, name+".jsonl")
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return "", err
-	}
-	w.file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: blockfile.WriteChunkSize})
-	err = view.VisitReadable(e.deltas.Context(), &w)
-	err = errors.Join(err, w.file.Sync(), w.file.Close(), durable.SyncDirectory(fs, directory))
-	if err != nil {
-		return "", errors.Join(err, fs.Remove(path))
-	}
-	return path, nil
+	return path, err
 }
 
 type quarantineWriter struct {
@@ -64,6 +54,64 @@ type quarantineWriter struct {
 	file            vfs.File
 	logger          *slog.Logger
 	lines           []byte
+	// createdPaths holds the file and the links of the current writeCopy.
+	createdPaths []string
+}
+
+// writeCopy durably creates fileName, which visit fills. After an error, it removes that file and the links.
+func (w *quarantineWriter) writeCopy(ctx context.Context, fileName string, visit func(context.Context) error) (path string, err error) {
+	path = w.fs.PathJoin(w.directory, fileName)
+	file, err := w.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return "", err
+	}
+	w.file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: blockfile.WriteChunkSize})
+	w.lines, w.createdPaths = w.lines[:0], []string{path}
+	err = errors.Join(visit(ctx), w.file.Sync(), w.file.Close(), durable.SyncDirectory(w.fs, w.directory))
+	if err == nil {
+		return path, nil
+	}
+	for _, createdPath := range w.createdPaths {
+		err = errors.Join(err, w.fs.Remove(createdPath))
+	}
+	return "", err
+}
+
+func (w *quarantineWriter) copyRecords(ctx context.Context) error {
+	var expectedSize float64
+	for _, s := range w.view.segments {
+		expectedSize += float64(s.fileBytes) * s.computeShare(s.span.Interval.Intersect(w.view.span.Interval))
+	}
+	if err := w.checkFreeSpace(uint64(expectedSize)); err != nil {
+		return err
+	}
+	return w.view.VisitReadable(ctx, w)
+}
+
+// linkFilesAndCopyDeltas copies all records of a segment only if its file cannot be linked.
+func (w *quarantineWriter) linkFilesAndCopyDeltas(ctx context.Context) error {
+	for _, s := range w.view.segments {
+		openCursor := w.view.openCursor
+		if s.file != nil && w.linkFile(s.file) == nil {
+			openCursor = w.view.openDeltaCursor
+		}
+		if err := w.view.visitReadableSegment(ctx, s, openCursor, w); err != nil {
+			return err
+		}
+	}
+	// The links keep the space that the replacement of the span would free.
+	return w.checkFreeSpace(0)
+}
+
+func (w *quarantineWriter) linkFile(file *blockfile.File) error {
+	path := w.fs.PathJoin(w.directory, w.name+"-"+w.fs.PathBase(file.Path()))
+	err := w.fs.Link(file.Path(), path)
+	if err == nil {
+		w.createdPaths = append(w.createdPaths, path)
+	} else if errors.Is(err, os.ErrExist) {
+		return nil
+	}
+	return err
 }
 
 func (w *quarantineWriter) AddRecord(row *block.Row) {
@@ -86,11 +134,11 @@ func (w *quarantineWriter) SkipInterval(interval position.Interval, cause error)
 	if file == nil {
 		return nil
 	}
-	err := w.fs.Link(file.Path(), w.fs.PathJoin(w.directory, w.name+"-"+w.fs.PathBase(file.Path())))
+	err := w.linkFile(file)
 	if IsTemporary(err) {
 		return err
 	}
-	if err != nil && !errors.Is(err, os.ErrExist) {
+	if err != nil {
 		w.logger.Warn("linking an unreadable block file into the quarantine failed", "error", err)
 	}
 	return nil
@@ -101,7 +149,7 @@ func (w *quarantineWriter) SkipInterval(interval position.Interval, cause error)
 func (w *quarantineWriter) checkFreeSpace(size uint64) error {
 	usage, err := w.fs.GetDiskUsage(w.directory)
 	if reserve := limits.ComputeDiskReserve(usage.TotalBytes); err == nil && usage.AvailBytes < reserve+size {
-		return fmt.Errorf("%w: the copy needs %d more bytes, and %d are free, of which %d are reserved", syscall.ENOSPC, size, usage.AvailBytes, reserve)
+		return fmt.Errorf("%w: the copy needs %d more bytes, and %d are free, of which %d are reserved", errCopyExceedsSpace, size, usage.AvailBytes, reserve)
 	}
 	return nil
 }

@@ -27,20 +27,24 @@ type ReadableSink interface {
 // temporary error instead of skipping an interval for it.
 func (v *View) VisitReadable(ctx context.Context, sink ReadableSink) error {
 	for _, s := range v.segments {
-		for remaining := s.span.Interval.Intersect(v.span.Interval); !remaining.IsEmpty(); {
-			var err error
-			remaining.Start, err = v.visitPastNextCorruption(ctx, remaining, sink)
-			if err != nil {
-				return err
-			}
+		if err := v.visitReadableSegment(ctx, s, v.openCursor, sink); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// visitPastNextCorruption visits a prefix of interval, which is in one segment, and returns its end.
-func (v *View) visitPastNextCorruption(ctx context.Context, interval position.Interval, sink ReadableSink) (end position.Position, err error) {
-	start, unreadable, err := visitUntilCorruption(ctx, v.openCursor(interval), sink)
+func (v *View) visitReadableSegment(ctx context.Context, s *segment, openCursor func(position.Interval) *cursor, sink ReadableSink) (err error) {
+	for remaining := s.span.Interval.Intersect(v.span.Interval); err == nil && !remaining.IsEmpty(); {
+		remaining.Start, err = v.visitPastNextCorruption(ctx, openCursor(remaining), sink)
+	}
+	return err
+}
+
+// visitPastNextCorruption visits a prefix of the interval of c, which is in one segment, and returns its end.
+func (v *View) visitPastNextCorruption(ctx context.Context, c *cursor, sink ReadableSink) (end position.Position, err error) {
+	interval := c.interval
+	start, unreadable, err := visitUntilCorruption(ctx, c, sink)
 	if unreadable == nil {
 		return interval.End, err
 	}

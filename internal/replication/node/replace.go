@@ -12,6 +12,9 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
+// copyRetryTicks separates the snapshots for a replica whose data cannot be quarantined, since each is transferred whole.
+const copyRetryTicks = reopenTicks / 2
+
 // removeReplica deletes a replica that is no longer a member. newer is the descriptor that shows
 // it, or nil. The log goes last: a log without a replica is dropped after the next start, while a
 // replica without its log would have to recover.
@@ -108,6 +111,7 @@ func (p *replacement) start(change storage.Replacement, done func(error)) {
 			p.alarms.set(change.PartitionID, causeCorruption, err.Error())
 			p.executor.post(func(l *loop) {
 				p.replaced.setState(p.failureState, l.environment.Tick)
+				p.replaced.copyRetryTick = l.environment.Tick + copyRetryTicks
 				done(err)
 			})
 			return

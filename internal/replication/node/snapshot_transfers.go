@@ -73,7 +73,13 @@ func (t snapshotTransfers) buildTrailer(partitionID uint64, recipient *pb.Member
 
 // ReserveSpan implements snapshot.Installer.
 func (t snapshotTransfers) ReserveSpan(state *statemachine.State, size uint64) error {
-	_, err := callLoop(t.executor.ctx, t.executor, func(l *loop, done func(struct{}, error)) { done(struct{}{}, l.snapshots.addReservation(state, size)) })
+	_, err := callLoop(t.executor.ctx, t.executor, func(l *loop, done func(struct{}, error)) {
+		if r := l.replicas.find(state.Descriptor().PartitionId); r != nil && l.environment.Tick < r.copyRetryTick {
+			done(struct{}{}, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node %d could not quarantine its replica of partition %d", l.config.NodeID, r.group.PartitionID()))
+			return
+		}
+		done(struct{}{}, l.snapshots.addReservation(state, size))
+	})
 	return err
 }
 

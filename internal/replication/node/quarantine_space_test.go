@@ -1,0 +1,54 @@
+package node
+
+import (
+	"errors"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus/testutil"
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/test/knownissue"
+)
+
+// fullStoreFS reports its usage only while it is full.
+type fullStoreFS struct{ sizedFS }
+
+func (fs fullStoreFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if fs.isFull.Load() {
+		return fs.sizedFS.GetDiskUsage(path)
+	}
+	return fs.FS.GetDiskUsage(path)
+}
+
+func TestDamagedReplicaOnAFullDiskGetsFewSnapshotsUntilItIsRebuilt(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		keys, fullID := c.putKeys("key", 20), c.listFollowers()[0]
+		c.requireKeys(keys, fullID)
+		node, attemptCount := c.nodes[fullID], new(atomic.Int64)
+		node.onPoint.Store(new(func(point testhook.Point) {
+			if point == testhook.BeforeReplace {
+				attemptCount.Add(1)
+			}
+		}))
+		node.isStoreFull.Store(true)
+		replicaID := c.waitForLeader(firstPartitionID).Partition.FindMemberOnNode(fullID).ReplicaId
+		_, err := node.service.Quarantine(t.Context(), &pb.QuarantineRequest{PartitionId: firstPartitionID, ReplicaId: replicaID})
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+		require.Positive(t, attemptCount.Load())
+		require.LessOrEqual(t, attemptCount.Load(), int64(7))
+		var violation error
+		if testutil.ToFloat64(node.metrics.snapshotsInstalled) == 0 {
+			violation = errors.New("the replica is not rebuilt while the free space is below the reserve")
+		}
+		knownissue.ExpectFailure(t, violation)
+
+		node.isStoreFull.Store(false)
+		c.requireKeys(keys, fullID)
+	})
+}

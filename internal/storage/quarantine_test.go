@@ -1,0 +1,82 @@
+package storage
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/encoding/jsonl"
+	"github.com/telwick/telwick/position"
+)
+
+// quarantineQuotaFS has spareBytes for JSON Lines files beside the reserve.
+type quarantineQuotaFS struct {
+	vfs.FS
+	spareBytes int64
+}
+
+func (fs quarantineQuotaFS) GetDiskUsage(directory string) (vfs.DiskUsage, error) {
+	const totalBytes = 1 << 30
+	freeBytes := int64(limits.ComputeDiskReserve(totalBytes)) + fs.spareBytes
+	names, err := fs.List(directory)
+	for _, name := range names {
+		if info, err := fs.Stat(fs.PathJoin(directory, name)); err == nil && strings.HasSuffix(name, ".jsonl") {
+			freeBytes -= info.Size()
+		}
+	}
+	return vfs.DiskUsage{TotalBytes: totalBytes, AvailBytes: uint64(freeBytes)}, err
+}
+
+func TestQuarantineWithoutSpaceForACopyKeepsEveryRecord(t *testing.T) {
+	options := buildTestOptions(quarantineQuotaFS{vfs.Default, 50_000})
+	options.Directory = t.TempDir()
+	engine, err := Open(options)
+	require.NoError(t, err)
+	defer engine.Close()
+	expected := loadFiles(t, engine)
+	for at, record := range loadRecords(t, engine, 20, 200, 2) {
+		require.NotEqual(t, expected[at], record)
+		expected[at] = record
+	}
+	path, err := engine.Quarantine(allData, "replica")
+	require.NoError(t, err)
+	require.Equal(t, "replica-recent.jsonl", filepath.Base(path))
+	require.NoError(t, errors.Join(engine.Replace(Replacement{Clear: allData}), engine.table.flushAndReleaseFiles(), engine.files.RemoveUnreferenced()))
+
+	lines, err := os.ReadFile(path)
+	require.NoError(t, err)
+	source := t.TempDir()
+	require.NoError(t, os.Rename(filepath.Dir(path), filepath.Join(source, blockDirectory)))
+	salvaged, err := OpenSalvaged(SalvageOptions{
+		SourceDirectory: source, WorkDirectory: t.TempDir(), IsSystemKey: func([]byte) bool { return false }, OnProblem: func(err error) { t.Log(err) },
+	})
+	require.NoError(t, err)
+	defer salvaged.Close()
+	records, err := scanPages(t, salvaged, position.All(), PageOptions{})
+	require.NoError(t, err)
+	actual := model{}
+	for _, record := range records {
+		actual[position.OfKey(record.Key)] = record
+	}
+	for reader := jsonl.NewReader(bytes.NewReader(lines)); ; {
+		record, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		require.NoError(t, err)
+		record.Value = bytes.Clone(record.Value)
+		actual[position.OfKey(record.Key)] = record
+	}
+	require.Len(t, actual, len(expected))
+	for at, record := range expected {
+		require.Equal(t, record.Value, actual[at].Value, "%v", at)
+	}
+}
