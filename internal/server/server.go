@@ -43,7 +43,10 @@ const (
 	stableRunTime   = time.Minute
 	// maxFullDiskRestartCount bounds the delay, and not the attempts, while the disk has no space.
 	maxFullDiskRestartCount = 4
-	stateCheckInterval      = time.Second
+	// maxUnreadableCount instances in a row, over at least 15 s, must fail on an unreadable table before the
+	// state is quarantined. An error of the whole disk fails them earlier, on another file.
+	maxUnreadableCount = 7
+	stateCheckInterval = time.Second
 )
 
 type server struct {
@@ -124,10 +127,15 @@ func (s *server) loadConfig() error {
 }
 
 func (s *server) runInstances(ctx context.Context) error {
-	restartCount := 0
+	restartCount, unreadableCount := 0, 0
 	for isFirst := true; ; isFirst = false {
 		startTime := time.Now()
 		hasOpened, err := s.runInstance(ctx)
+		if !errors.Is(err, storage.ErrUnreadableTable) || time.Since(startTime) >= stableRunTime {
+			unreadableCount = 0
+		} else {
+			unreadableCount++
+		}
 		switch {
 		case errors.Is(err, errCloseTimeout), errors.Is(err, membership.ErrDuplicateIdentity), errors.Is(err, identity.ErrOutdatedBinary):
 			return err
@@ -136,7 +144,8 @@ func (s *server) runInstances(ctx context.Context) error {
 			return nil
 		case errors.Is(err, membership.ErrSystemRebuild):
 			s.isSystemRebuildDue.Store(true)
-		case isStateUnusable(err):
+		case isStateUnusable(err), unreadableCount == maxUnreadableCount:
+			unreadableCount = 0
 			path, moveErr := s.directory.quarantineState()
 			if moveErr != nil {
 				return fmt.Errorf("quarantine the data: %w, after: %w", moveErr, err)
@@ -147,6 +156,8 @@ func (s *server) runInstances(ctx context.Context) error {
 			// Exiting would free nothing, so the node waits for space, and says so in /readyz.
 			s.http.start()
 			restartCount = min(restartCount, maxFullDiskRestartCount)
+		case unreadableCount > 0:
+			s.http.start()
 		case isFirst && !hasOpened:
 			return err // An occupied port, a newer format or a permission needs the operator.
 		}

@@ -57,6 +57,8 @@ const (
 var (
 	// ErrCorrupt classifies stored or streamed bytes that fail a checksum.
 	ErrCorrupt = storeerr.ErrCorrupt
+	// ErrUnreadableTable classifies an I/O error in a read of one of Pebble's tables.
+	ErrUnreadableTable = storeerr.ErrUnreadableTable
 	// ErrClosed reports the use of an engine after Close.
 	ErrClosed = deltastore.ErrClosed
 )

@@ -152,7 +152,7 @@ func (p *purger) eraseExpiredEpochs(droppedEpochLimit deltastore.Epoch) error {
 
 // finishFinalPurge ends a final purge of which nothing remains to remove.
 func (p *purger) finishFinalPurge() {
-	isErased := p.erasedEpochLimit == deltastore.Epoch(p.schedule.Expired.Epoch)
+	isErased := p.erasedEpochLimit == deltastore.Epoch(p.schedule.Expired.Epoch) && !p.deltas.HasFailedRemovals() && !p.files.HasFailedRemovals()
 	if isErased && areEmpty(p.table.listKeyspace(KeyspaceData)) && !p.log.HasExpiredFiles() {
 		p.finalPurge.CompareAndSwap(p.startedFinalPurge, nil)
 	}

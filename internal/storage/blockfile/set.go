@@ -4,7 +4,6 @@ package blockfile
 import (
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strconv"
 	"strings"
@@ -33,6 +32,7 @@ type Set struct {
 	readers   sync.Pool
 	tables    tableRegistry
 	handles   handleCache
+	removals  durable.RemovalQueue
 
 	mutex      sync.Mutex
 	byNumber   map[uint64]*File
@@ -108,8 +108,9 @@ func (s *Set) addReleased(file *File) {
 	s.released = append(s.released, file)
 }
 
-// RemoveUnreferenced removes files without references. The next OpenDirectory finds any that it fails on.
+// RemoveUnreferenced removes files without references, including those on which an earlier call has failed.
 func (s *Set) RemoveUnreferenced() (err error) {
+	err = s.removals.RetryRemovals(s.fs)
 	var unreferenced []*File
 	s.mutex.Lock()
 	for _, file := range s.released {
@@ -122,12 +123,13 @@ func (s *Set) RemoveUnreferenced() (err error) {
 	s.mutex.Unlock()
 	for _, file := range unreferenced {
 		file.handle.close()
-		if removeErr := s.fs.Remove(file.path); !errors.Is(removeErr, os.ErrNotExist) {
-			err = errors.Join(err, removeErr)
-		}
+		err = errors.Join(err, s.removals.RemoveFile(s.fs, file.path))
 	}
 	return err
 }
+
+// HasFailedRemovals reports whether RemoveUnreferenced has left a file.
+func (s *Set) HasFailedRemovals() bool { return !s.removals.IsEmpty() }
 
 // Close closes every file.
 func (s *Set) Close() {

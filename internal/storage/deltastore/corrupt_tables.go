@@ -8,9 +8,20 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/telwick/telwick/internal/storage/storeerr"
 )
 
-// corruptTableSet holds the checksum errors of background work, until their tables are removed. It is thread-safe.
+type unreadableTableError struct {
+	path  string
+	cause error
+}
+
+func (e *unreadableTableError) Error() string      { return e.cause.Error() }
+func (e *unreadableTableError) Unwrap() error      { return e.cause }
+func (*unreadableTableError) Is(target error) bool { return target == storeerr.ErrUnreadableTable }
+
+// corruptTableSet holds the checksum and read errors of background work, until their tables are removed. It is thread-safe.
 type corruptTableSet struct {
 	fs    vfs.FS
 	mutex sync.Mutex
@@ -27,6 +38,8 @@ func (s *corruptTableSet) addError(err error) {
 	var path string
 	if info := pebble.ExtractDataCorruptionInfo(err); info != nil {
 		path = info.Path
+	} else if unreadable, ok := errors.AsType[*unreadableTableError](err); ok {
+		path = unreadable.path
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

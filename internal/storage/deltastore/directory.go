@@ -29,6 +29,8 @@ type directory struct {
 	path       string
 	syncedSize vfs.File
 	tables     tableList
+	// removals holds obsolete tables, which Pebble tries to remove only once.
+	removals durable.RemovalQueue
 }
 
 // prepareDirectory prepares path for pebble.Open, which deletes every table that the manifest does
@@ -132,6 +134,17 @@ func (d *directory) removeUnusedFiles(names []string, manifestName string, optio
 		}
 	}
 }
+
+// RetryRemovals removes the obsolete tables that Pebble has failed to remove.
+func (s *Store) RetryRemovals() error {
+	if err := s.Err(); err != nil {
+		return err
+	}
+	return s.directory.removals.RetryRemovals(s.directory.fs)
+}
+
+// HasFailedRemovals reports whether a table waits for RetryRemovals.
+func (s *Store) HasFailedRemovals() bool { return !s.directory.removals.IsEmpty() }
 
 // wrapCreatedFile makes a new manifest record its synced size.
 func (d *directory) wrapCreatedFile(path string, file vfs.File) vfs.File {

@@ -1,7 +1,9 @@
 package deltastore
 
 import (
+	"errors"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -74,7 +76,7 @@ func (fs *failStopFS) createTable(name string, category vfs.DiskWriteCategory) (
 	if err != nil {
 		return nil, err
 	}
-	return tableFile{file, fs}, nil
+	return tableFile{file, fs, name}, nil
 }
 
 func (fs *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -86,7 +88,7 @@ func (fs *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 	if err != nil {
 		return nil, err
 	}
-	return tableFile{file, fs}, nil
+	return tableFile{file, fs, name}, nil
 }
 
 func (fs *failStopFS) OpenDir(name string) (vfs.File, error) {
@@ -98,6 +100,9 @@ func (fs *failStopFS) OpenDir(name string) (vfs.File, error) {
 }
 
 func (fs *failStopFS) Remove(name string) error {
+	if isTablePath(name) {
+		return fs.runUnlessFailed(func() error { return fs.directory.removals.RemoveFile(fs.FS, name) })
+	}
 	return fs.runUnlessFailed(func() error { return fs.FS.Remove(name) })
 }
 
@@ -129,7 +134,8 @@ func (f failStopFile) SyncData() error { return f.fs.runOrFailStore(f.File.SyncD
 
 type tableFile struct {
 	vfs.File
-	fs *failStopFS
+	fs   *failStopFS
+	path string
 }
 
 func (f tableFile) Write(data []byte) (int, error) {
@@ -142,5 +148,9 @@ func (f tableFile) Write(data []byte) (int, error) {
 
 func (f tableFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	f.fs.monitor.delayAfterError()
-	return f.File.ReadAt(buffer, offset)
+	size, err := f.File.ReadAt(buffer, offset)
+	if errors.Is(err, syscall.EIO) {
+		err = &unreadableTableError{path: f.path, cause: err}
+	}
+	return size, err
 }

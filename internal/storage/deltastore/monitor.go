@@ -17,7 +17,7 @@ import (
 const (
 	// maxFlushFailures is the number of consecutive failed flushes that fails the store.
 	maxFlushFailures = 10
-	// maxBackgroundCorruptions is the number of checksum errors in background work that fails it.
+	// maxBackgroundCorruptions is the number of checksum or read errors in background work that fails it.
 	maxBackgroundCorruptions = 50
 	// backgroundRetryDelay follows each failure of Pebble's background work.
 	backgroundRetryDelay = 100 * time.Millisecond
@@ -109,7 +109,7 @@ func (m *monitor) observeCompaction(info pebble.CompactionInfo) {
 
 func (m *monitor) observeError(err error) {
 	m.hasNewError.Store(true)
-	if errors.Is(storeerr.Classify(err), storeerr.ErrCorrupt) {
+	if errors.Is(storeerr.Classify(err), storeerr.ErrCorrupt) || errors.Is(err, storeerr.ErrUnreadableTable) {
 		m.corruptTables.addError(err)
 		m.changed.Notify()
 	}

@@ -16,6 +16,9 @@ import (
 // ErrCorrupt classifies stored or streamed bytes that fail a checksum, or are missing.
 var ErrCorrupt = errors.New("storage is corrupt")
 
+// ErrUnreadableTable classifies an I/O error in a read of one of Pebble's tables. It may be transient.
+var ErrUnreadableTable = errors.New("a storage table is unreadable")
+
 var temporaryErrors = []error{
 	syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOBUFS, syscall.ENOSPC, syscall.EDQUOT,
 	syscall.EINTR, syscall.EAGAIN, syscall.EBUSY, syscall.ENOLCK, syscall.ETIMEDOUT,
