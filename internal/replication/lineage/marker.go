@@ -27,6 +27,12 @@ func (m *Marker) clearIfCopied(fileID uint64) {
 	m.hasFileID = 1
 }
 
+// RecordLostWrites makes m contradict its disk, which is known to lack synced writes. It must precede Open.
+func (m *Marker) RecordLostWrites() {
+	m.revision.Store(unmatchedRevision)
+	m.nextRevision.Store(unmatchedRevision)
+}
+
 // matches reports whether a disk with revision and logPosition has lost nothing that m has seen.
 func (m *Marker) matches(revision, logPosition uint64) bool {
 	isLastRevision := revision == m.revision.Load() || revision == m.nextRevision.Load()

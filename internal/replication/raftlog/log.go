@@ -46,7 +46,8 @@ type Options struct {
 
 // Log holds the Raft logs of one node.
 type Log struct {
-	retainedSize int64
+	hasLostBatches bool
+	retainedSize   int64
 	// neededSize is how many of the newest bytes RetainEntries has found in use.
 	neededSize int64
 	groups     map[GroupID]*Group
@@ -84,9 +85,18 @@ func Open(options Options) (*Log, error) {
 
 // Close syncs what is buffered and closes the files. No other call may be in progress.
 func (l *Log) Close() error {
-	err := l.writer.seal()
+	finishWrites := l.writer.seal
+	if l.hasLostBatches {
+		// An empty batch would overwrite that proof, which the caller may not have recorded yet.
+		finishWrites = l.writer.sync
+	}
+	err := finishWrites()
 	return errors.Join(err, l.allocator.stop(), l.writer.written.close(), closeFiles(l.writer.listUnreleased()), closeFiles(l.logFiles))
 }
+
+// HasLostBatches reports whether Open found proof that the last synced batches are missing or damaged.
+// The log is then a valid earlier one, as on a restored disk.
+func (l *Log) HasLostBatches() bool { return l.hasLostBatches }
 
 // ListGroups returns the IDs of all replayed or opened groups, in order.
 func (l *Log) ListGroups() []GroupID {

@@ -75,6 +75,7 @@ func (l *Log) replayLog(files directory) (logEnd, error) {
 		return logEnd{}, err
 	}
 	last := l.getLastFile()
+	l.hasLostBatches = errors.Is(files.checkSyncedEnd(last.sequence, r.end.address-last.startAddress), ErrCorrupt)
 	// New records go into this log file, so an earlier release must refuse it.
 	if _, err := last.file.WriteAt(encodeFileHeader(last.sequence, last.marker), 0); err != nil {
 		return logEnd{}, err

@@ -43,7 +43,11 @@ func Salvage(fs vfs.FS, path string, onProblem func(error)) []*SalvagedGroup {
 	if sequences[0] > s.firstNeededSequence {
 		onProblem(fmt.Errorf("%s is missing", files.getPath(sequences[0]-1, fileSuffix)))
 	}
-	if err := files.checkWrittenFile(sequences[0]); err != nil {
+	err = files.checkWrittenFile(sequences[0])
+	if err == nil && s.isChainChecked {
+		err = files.checkSyncedEnd(s.endSequence, s.endOffset)
+	}
+	if err != nil {
 		onProblem(fmt.Errorf("%s: %w", path, err))
 	}
 	return slices.DeleteFunc(s.ordered, func(group *SalvagedGroup) bool { return s.groups[group.ID] != group })
@@ -55,6 +59,9 @@ type salvager struct {
 	// isChainChecked is true if the next batch must continue lastChecksum: no damage has been reported since.
 	isChainChecked bool
 	lastChecksum   uint32
+	// The last intact batch ends at endOffset of log file endSequence.
+	endSequence uint64
+	endOffset   int64
 	// firstNeededSequence comes from the last kindRelease record.
 	firstNeededSequence uint64
 }
@@ -81,6 +88,7 @@ func (s *salvager) readFile(files directory, sequence uint64) error {
 			}
 			s.isChainChecked, s.lastChecksum = true, batch.checksum
 			offset += batchHeaderSize + len(batch.records)
+			s.endSequence, s.endOffset = sequence, int64(offset)
 			err = cmp.Or(err, s.readBatch(batch.records))
 			continue
 		}

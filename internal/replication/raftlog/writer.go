@@ -162,7 +162,7 @@ func (w *writer) writeBatch(batch *pendingBatch) error {
 	if err := durable.WriteAt(batch.logFile.file, batch.data, offset); err != nil {
 		return fmt.Errorf("write raft log file %d at offset %d: %w", batch.logFile.sequence, offset, err)
 	}
-	w.written.recordFile(batch.logFile.sequence, max(batch.logFile.createdSize, offset+size))
+	w.written.recordBatch(batch.logFile.sequence, max(batch.logFile.createdSize, offset+size), offset+size)
 	w.setSyncedEnd(batch.logFile, batch.address+size)
 	return nil
 }

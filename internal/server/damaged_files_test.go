@@ -1,0 +1,86 @@
+package server_test
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/test/knownissue"
+)
+
+// editFilesWith passes to edit the content of each file in directory that contains pattern, from that pattern on.
+func editFilesWith(t *testing.T, fs vfs.FS, directory string, pattern []byte, edit func(suffix []byte)) {
+	editedCount := 0
+	for _, name := range listNames(t, fs, directory, "") {
+		file, err := fs.OpenReadWrite(fs.PathJoin(directory, name), vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		content, err := io.ReadAll(file)
+		require.NoError(t, err)
+		if offset := bytes.Index(content, pattern); offset >= 0 {
+			edit(content[offset:])
+			_, err = file.WriteAt(content, 0)
+			editedCount++
+		}
+		require.NoError(t, errors.Join(err, file.Close()))
+	}
+	require.Positive(t, editedCount)
+}
+
+func TestTrustedDiskWithAZeroedLogEndLosesNoWrite(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		time.Sleep(5 * time.Second)
+		c.stopNodes(3)
+		_, err := c.store.Put(c.Context(), []byte(lostKey), []byte("value"))
+		require.NoError(c, err)
+		synctest.Wait() // No file changes during the copy.
+		crashedDisk := c.copyDisk(c.nodes[1])
+		c.stopNodes(1, 2)
+		editFilesWith(c.T, crashedDisk, "/data/v1/log", []byte(lostKey), func(suffix []byte) { clear(suffix) })
+		c.nodes[1].config.FS, c.nodes[1].config.Markers = crashedDisk, nil
+		c.nodes[1].config.IsDiskTrusted, c.nodes[2].config.IsDiskTrusted = true, true
+		for range 2 {
+			c.startNodes(2, 3)
+			require.NoError(c, c.findLostWrite())
+			c.stopNodes(2, 3)
+		}
+		c.startNodes(1, 2, 3)
+		_, err = c.store.Get(c.newTimeoutContext(time.Minute), []byte(lostKey))
+		require.NoError(c, err)
+	})
+}
+
+func TestReplicasWithDifferentDamagedBlocksRepairEachOther(t *testing.T) {
+	const directory = "/data/v1/store/blocks"
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOfSize(t, 3, 1)
+		require.NoError(t, c.admin.SetSetting(t.Context(), "purge-after", "30s")) // A purge writes the records to block files.
+		values := make([][]byte, len(c.nodes))
+		for index := range values {
+			values[index] = make([]byte, 256<<10)
+			_, _ = rand.Read(values[index])
+			_, err := c.store.Put(t.Context(), fmt.Append(nil, "key", index), values[index])
+			require.NoError(t, err)
+		}
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		for index, node := range c.nodes {
+			editFilesWith(t, node.disk, directory, values[index][1000:][:32], func(suffix []byte) { suffix[0] ^= 1 })
+		}
+		_, err := c.store.Put(t.Context(), []byte("key10"), []byte("the rewrite after this put finds the damage"))
+		require.NoError(t, err)
+		time.Sleep(2 * time.Minute)
+		var violation error
+		if len(findFilesWith(t, c.nodes[0].disk, directory, values[0][1000:][:32])) == 0 {
+			violation = errors.New("the damaged block of node 1 is not repaired, although both peers have it intact")
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
+}
