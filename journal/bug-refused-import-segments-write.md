@@ -7,4 +7,4 @@
   in a segment that has not started. It reads the record again after it has found the key, since that segment may have started meanwhile. Started segments, also those of an abandoned import, are only sampled.
 - **Test:** `TestEverySegmentOfAnImportRefusesAKeyThatTheExportLacks`, `TestEverySegmentOfAnImportRefusesAKeyThatTheExportHas`.
 - **Cost:** a new segment needs a system quorum and the other partitions. It needs `--if-absent` if clients already write elsewhere,
-  or if other segments ran with a mode flag, with an earlier release, or over 30 days before.
+  or if a segment [without a recorded start](bug-import-refuses-an-unrecorded-segment.md) is unfinished.

@@ -20,9 +20,13 @@ partitions that only this count reads, so that its checkpoint and its checks sti
 The controller refuses a reservation with which the sum exceeds the limit. The destination's locks could not hold this: an import has none.
 
 No flag identifies a pass, so one ends when every segment has finished, or after `--max-checkpoint-age`. Ending it when a segment runs again would give a new budget to each retry of the whole job.
+[Extra runs](bug-extra-segment-run-shifts-the-pass.md) need a further rule.
 A recovery of the system partition can lose the record, and a cluster below feature level 1 keeps none. Each segment then still counts the whole order.
+Both stay open. A replica that missed the first reservation cannot be told from one before any job, so the only safe answer refuses every such job for 20 hours after a recovery.
+Nodes below level 1 store nothing durable for a job except user keys, and refusing the import there would stop restores that work today.
+`TestReservedDeletionsOutlastARecoveryOfTheSystemPartition` and `TestSegmentsOfAnImportShareTheDeletionLimitBelowLevel1` are expected to fail.
 
 **Tests.** The three `TestSegmentsInTurnShare…`, for `copy` and `import`, and `TestReservedDeletionsLastUntilThePassEndsOrExpires`.
 
-**Cost.** Each segment needs a system quorum, for two commits and for logarithmically many more if keys become extra. It reserves an eighth of those in advance.
+**Cost.** Each segment needs a system quorum, for two commits, and [more as it deletes](bug-killed-segment-deletions-are-forgotten.md).
 An abandoned pass counts against the next one until it expires, and a higher `--max-deletes` overrides that.

@@ -159,7 +159,7 @@ func (r *copyRun) runGeneration(ctx context.Context) error {
 		return err
 	}
 	if r.budget != nil {
-		r.budget.pass.recordFinish(ctx, r.budget.getCount())
+		r.budget.recordFinish(ctx)
 	}
 	var err error
 	var cutOver *pb.CutOver

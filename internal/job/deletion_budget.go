@@ -15,13 +15,15 @@ import (
 
 const (
 	keyHashSize = 8
-	// A segment reserves one deletion in advance for every headroomDivisor unplanned ones, which keeps its requests logarithmic.
+	// A segment records at most one deletion in advance for every headroomDivisor that it has sent, which saves requests.
 	headroomDivisor = 8
 )
 
 // deletionState is the part of a checkpoint that limits the deletions of all runs of a pass.
 type deletionState struct {
-	Limit int64 `json:"limit"`
+	// RunID identifies the checkpoint of a segment in its pb.JobPass.
+	RunID uint64 `json:"run_id,omitempty,string"`
+	Limit int64  `json:"limit"`
 	// PassLimit is the limit of all segments together.
 	PassLimit int64 `json:"pass_limit"`
 	// IsExplicit reports that PassLimit is from --max-deletes, and so does not apply to a run without that flag.
@@ -42,6 +44,7 @@ type deletionBudget struct {
 	limit, passLimit int64
 	plannedCount     int64
 	pass             *sharedPass
+	runID            uint64
 	// saveCheckpoint stores the result of getState durably. It must be set before the first call of reserve.
 	saveCheckpoint func() error
 
@@ -52,7 +55,7 @@ type deletionBudget struct {
 	// saveMutex lets concurrent reservations share one save.
 	saveMutex  sync.Mutex
 	savedCount int64
-	// sharedCount is the number of deletions that this process has reserved in pass.
+	// sharedCount is the number of deletions that this process has recorded in pass as sent.
 	sharedCount int64
 }
 
@@ -61,7 +64,7 @@ func newUnlimitedBudget() *deletionBudget { return &deletionBudget{isUnlimited: 
 func newDeletionBudget(state deletionState) *deletionBudget {
 	b := &deletionBudget{
 		limit: state.Limit, passLimit: state.PassLimit, isExplicit: state.IsExplicit, plannedCount: state.PlannedCount,
-		count: state.Count, savedCount: state.Count, unacknowledged: map[uint64]bool{},
+		runID: state.RunID, count: state.Count, savedCount: state.Count, unacknowledged: map[uint64]bool{},
 	}
 	for rest := state.Unacknowledged; len(rest) >= keyHashSize; rest = rest[keyHashSize:] {
 		b.unacknowledged[binary.BigEndian.Uint64(rest)] = true
@@ -98,7 +101,7 @@ func (b *deletionBudget) raiseSharedCount(ctx context.Context, count int64) erro
 	if count <= b.sharedCount {
 		return nil
 	}
-	preferredCount := max(b.plannedCount, count+(count-b.plannedCount)/headroomDivisor)
+	preferredCount := b.addHeadroom(count)
 	err := b.reserveInPass(ctx, preferredCount, false)
 	if preferredCount > count && pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT) {
 		return b.reserveInPass(ctx, count, false)
@@ -106,13 +109,34 @@ func (b *deletionBudget) raiseSharedCount(ctx context.Context, count int64) erro
 	return err
 }
 
-// reserveInPass fails if count deletions of this segment, and those of the others, exceed the limit of the pass.
+// addHeadroom exceeds b.plannedCount only if count does, because other segments may need the rest of the limit.
+func (b *deletionBudget) addHeadroom(count int64) int64 {
+	if count > b.plannedCount {
+		return count + (count-b.plannedCount)/headroomDivisor
+	}
+	// A run that replaces this one is charged for the headroom, so that shrinks with the unused limit.
+	unusedCount := max(0, b.limit-b.plannedCount)
+	return min(b.plannedCount, count+min(count, unusedCount)/headroomDivisor)
+}
+
+// reserveInPass records that the run may send count deletions, and reserves at least b.plannedCount.
+// It fails if that reservation and those of other runs exceed the limit of the pass.
 func (b *deletionBudget) reserveInPass(ctx context.Context, count int64, isDryRun bool) error {
-	_, err := b.pass.sendUpdate(ctx, &pb.JobPassUpdate{DeletionCount: count, DeletionLimit: b.passLimit, IsDefaultLimit: !b.isExplicit, IsDryRun: isDryRun})
+	_, err := b.pass.sendUpdate(ctx, &pb.JobPassUpdate{
+		RunId: b.runID, DeletionCount: max(b.plannedCount, count), SentDeletionCount: count,
+		DeletionLimit: b.passLimit, IsDefaultLimit: !b.isExplicit, IsDryRun: isDryRun,
+	})
 	if err == nil {
 		b.sharedCount = count
 	}
 	return err
+}
+
+// recordFinish only prints an error, because the segment has succeeded. Its reservation then stays until the pass expires.
+func (b *deletionBudget) recordFinish(ctx context.Context) {
+	if _, err := b.pass.sendUpdate(ctx, &pb.JobPassUpdate{RunId: b.runID, IsFinished: true, DeletionCount: b.getCount()}); err != nil {
+		printNotice(b.pass.process.Progress, "cannot record that the segment has finished: %v", err)
+	}
 }
 
 func (b *deletionBudget) addDeletions(deletions []kvclient.Mutation) (count int64, err error) {
@@ -152,7 +176,7 @@ func (b *deletionBudget) getCount() int64 {
 func (b *deletionBudget) getState() *deletionState {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	state := &deletionState{Limit: b.limit, PassLimit: b.passLimit, IsExplicit: b.isExplicit, PlannedCount: b.plannedCount, Count: b.count}
+	state := &deletionState{RunID: b.runID, Limit: b.limit, PassLimit: b.passLimit, IsExplicit: b.isExplicit, PlannedCount: b.plannedCount, Count: b.count}
 	for _, hash := range slices.Sorted(maps.Keys(b.unacknowledged)) {
 		state.Unacknowledged = binary.BigEndian.AppendUint64(state.Unacknowledged, hash)
 	}

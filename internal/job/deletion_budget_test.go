@@ -46,3 +46,10 @@ func TestDeletionBudgetAdmitsNothingThatIsNotSaved(t *testing.T) {
 		assert.ErrorIs(t, budget.reserve(t.Context(), makeDeletions("a")), saveErr)
 	}
 }
+
+func TestHeadroomStaysWithinThePlannedDeletions(t *testing.T) {
+	budget := newDeletionBudget(deletionState{Limit: 1000, PlannedCount: 500})
+	assert.EqualValues(t, 90, budget.addHeadroom(80))
+	assert.EqualValues(t, 500, budget.addHeadroom(490))
+	assert.EqualValues(t, 80, newDeletionBudget(deletionState{Limit: 500, PlannedCount: 500}).addHeadroom(80))
+}

@@ -3,6 +3,7 @@ package job
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 
 	"github.com/telwick/telwick/internal/encoding/page"
@@ -104,6 +105,9 @@ func (g *deletionGuard) planBudget(ctx context.Context, saved *deletionState) (*
 }
 
 func (g *deletionGuard) restoreBudget(state deletionState) *deletionBudget {
+	if g.pass != nil && state.RunID == 0 {
+		state.RunID = rand.Uint64()
+	}
 	budget := newDeletionBudget(state)
 	budget.pass = g.pass
 	return budget
@@ -146,7 +150,7 @@ func (g *deletionGuard) newBudget(ctx context.Context, own keyCounts, state dele
 		state.PlannedCount = own.extra
 	}
 	budget := g.restoreBudget(state)
-	return budget, budget.reserveInPass(ctx, own.extra, isDryRun)
+	return budget, budget.reserveInPass(ctx, state.Count, isDryRun)
 }
 
 func (g *deletionGuard) countKeys(ctx context.Context, phase string, scope *position.Set, part segment.Segment) (keyCounts, error) {

@@ -114,14 +114,10 @@ func (r *restorer) run(ctx context.Context) error {
 		if err := r.repairIntervals(ctx, slices.Concat(completed.Intervals(), r.contested.listIntervals())); err != nil {
 			return err
 		}
-		if err := repairRecoveries(ctx, checkpoint.destination, r.options.Progress, r.repairIntervals); err != nil || r.options.DryRun {
+		if err := repairRecoveries(ctx, checkpoint.destination, r.options.Progress, r.repairIntervals); err != nil || r.merger == nil {
 			return err
 		}
-		var deletionCount int64
-		if r.merger != nil {
-			deletionCount = r.merger.deletions.getCount()
-		}
-		r.pass.recordFinish(ctx, deletionCount)
+		r.merger.deletions.recordFinish(ctx)
 		return nil
 	}, r.saveCheckpoint)
 }

@@ -163,45 +163,6 @@ func (r *restorer) checkSelectionIsEmpty(ctx context.Context) error {
 	})
 }
 
-// checkUnstartedSegments refuses a cluster that has a selected key in a segment which has written nothing yet.
-func (r *restorer) checkUnstartedSegments(ctx context.Context) error {
-	unstarted, err := r.pass.fetchUnstarted(ctx)
-	if err != nil {
-		return err
-	}
-	for _, unselected := range r.selection.Complement(position.All()).Intervals() {
-		unstarted.Remove(unselected)
-	}
-	workerCount := r.options.getWorkerCount()
-	return processConcurrently(ctx, workerCount, splitScope(unstarted, segment.Segment{}, workerCount), r.checkUnstartedInterval)
-}
-
-func (r *restorer) checkUnstartedInterval(ctx context.Context, interval position.Interval) error {
-	for unread := position.NewSet(interval); !unread.IsEmpty(); {
-		part := unread.Intervals()[0]
-		key, err := findFirstKey(ctx, r.cluster, part, r.prefix)
-		if err != nil {
-			return err
-		}
-		if key == nil {
-			unread.Remove(part)
-			continue
-		}
-		// The key may be from a segment that has started meanwhile.
-		unstarted, err := r.pass.fetchUnstarted(ctx)
-		if err != nil {
-			return err
-		}
-		if unstarted.Contains(position.OfKey(key)) {
-			return newExistingKeyError(key)
-		}
-		for _, started := range unstarted.Complement(interval).Intervals() {
-			unread.Remove(started)
-		}
-	}
-	return nil
-}
-
 func newExistingKeyError(key []byte) error {
 	return newInputError("the cluster already has selected keys, such as %.200q. If --endpoints is the right cluster, pass --if-absent "+
 		"to keep its records, --overwrite to replace them, or --delete to also remove the keys that the export lacks", key)
@@ -225,7 +186,7 @@ func (r *restorer) prepareWriters(ctx context.Context) (err error) {
 	mode := r.options.Mode
 	r.writers = newImportWriters(r.cluster, r.options, mode == ImportIfAbsent || (mode == ImportDefault && !r.options.DryRun))
 	r.writers.reconciler.prefix = r.prefix
-	if mode == ImportDefault && !r.options.DryRun {
+	if mode != ImportDelete && !r.options.DryRun { // prepareMode may have replaced ImportDefault.
 		return r.pass.recordStart(ctx)
 	}
 	if mode != ImportDelete {
@@ -244,15 +205,19 @@ func (r *restorer) prepareWriters(ctx context.Context) (err error) {
 	return nil
 }
 
-// newDeletionGuard leaves out the intervals for which r.export has no file. The pass skips them too.
-func (r *restorer) newDeletionGuard(ctx context.Context) (*deletionGuard, error) {
+// getReadableSelection leaves out the intervals for which r.export has no file. The pass skips them too.
+func (r *restorer) getReadableSelection() *position.Set {
 	scope := r.selection.Clone()
 	for _, missing := range r.export.FindIncomplete(position.All()).Intervals() {
 		scope.Remove(missing)
 	}
+	return scope
+}
+
+func (r *restorer) newDeletionGuard(ctx context.Context) (*deletionGuard, error) {
 	hasRecord, err := hasSelectedRecord(ctx, r.export, r.options)
 	return &deletionGuard{
-		source: Source{Export: r.export}, isSourceEmpty: !hasRecord, destination: r.cluster, scope: scope, prefix: r.prefix,
+		source: Source{Export: r.export}, isSourceEmpty: !hasRecord, destination: r.cluster, scope: r.getReadableSelection(), prefix: r.prefix,
 		maxDeletes: r.options.MaxDeletes, workerCount: r.options.getWorkerCount(), Process: r.options.Process,
 		advice: "check the export, the selection and --endpoints", pass: r.pass,
 	}, err

@@ -52,17 +52,11 @@ func (p *sharedPass) sendUpdate(ctx context.Context, update *pb.JobPassUpdate) (
 	return pass, err
 }
 
-// recordStart must precede the first write of a segment that deletes nothing.
+// recordStart must precede the first write of a segment that deletes nothing. Such a segment
+// records no finish, so it counts as started until the pass expires.
 func (p *sharedPass) recordStart(ctx context.Context) error {
 	_, err := p.sendUpdate(ctx, &pb.JobPassUpdate{})
 	return err
-}
-
-// recordFinish only prints an error, because the segment has succeeded. Its reservation then stays until the pass expires.
-func (p *sharedPass) recordFinish(ctx context.Context, deletionCount int64) {
-	if _, err := p.sendUpdate(ctx, &pb.JobPassUpdate{IsFinished: true, DeletionCount: deletionCount}); err != nil {
-		printNotice(p.process.Progress, "cannot record that the segment has finished: %v", err)
-	}
 }
 
 // fetchUnstarted returns the positions to which no other segment of the pass had written when the call began.

@@ -51,8 +51,12 @@ func (c *Client) sendJobPassUpdate(ctx context.Context, update *pb.JobPassUpdate
 	if len(nodes) == 0 {
 		return nil, wrapf(ErrUnavailable, "no replica of the system partition is known")
 	}
+	method := wire.MethodUpdateJobPass
+	if update.IsDryRun {
+		method = wire.MethodPreviewJobPass
+	}
 	result, err := rpc.CallHedged(ctx, nodes, jobHedgeDelay, func(ctx context.Context, node *pb.NodeRecord) (result attemptResult[*pb.JobPass], _ error) {
-		result.response, result.err = wire.MethodUpdateJobPass.Call(ctx, c.calls, c.getTarget(node), update)
+		result.response, result.err = method.Call(ctx, c.calls, c.getTarget(node), update)
 		if isAnswerOfController(result.err) {
 			return result, nil
 		}

@@ -38,6 +38,17 @@ func TestJobControlNeedsTheAdminRoleAndIsLogged(t *testing.T) {
 	assert.Regexp(t, "method=ControlJob caller=admin .*request.job_id="+jobID, c.readLogs(t))
 }
 
+func TestSegmentedDryRunNeedsOnlyTheReadRole(t *testing.T) {
+	t.Parallel()
+	c, export := getSharedCluster(t, true), t.TempDir()
+	c.run(t, "put", "{dry-run}key", "value").requireSuccess(t)
+	c.run(t, "export", "--prefix", "{dry-run}", "--output", export).requireSuccess(t)
+	c.run(t, "delete", "{dry-run}key").requireSuccess(t)
+	reader := c.withRole(t, "read")
+	reader.run(t, "import", export, "--dry-run", "--segment", "0/2").requireSuccess(t)
+	reader.run(t, "import", export, "--dry-run", "--segment", "0/2", "--delete").requireSuccess(t)
+}
+
 func TestUnlockNeedsTheAdminRoleAndIsLogged(t *testing.T) {
 	t.Parallel()
 	c := getSharedCluster(t, true)

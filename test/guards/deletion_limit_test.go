@@ -160,3 +160,20 @@ func TestResumeWithoutMaxDeletesAppliesTheDefaultLimit(t *testing.T) {
 		require.Equal(t, map[string]int{"source": sourceKeyCount}, destination.countValues(t))
 	})
 }
+
+func TestSegmentWithANewCheckpointIsChargedForTheDeletionsOfKilledRuns(t *testing.T) {
+	t.Parallel()
+	runForCopyAndImport(t, func(t *testing.T, source, destination testCluster, arguments []string) {
+		const extraCount = 600 // Two whole reservations would exceed the limit.
+		destination.putExtraKeys(t, 0, extraCount)
+		command := source.startCommand(t, append(addSegmentFlags(t, arguments, 0, 1000), "--max-rate", "20")...)
+		testcluster.WaitUntil(t, "a key is deleted", func() bool { return destination.countValues(t)["extra"] < extraCount })
+		killCommand(command)
+		if arguments[0] == "copy" {
+			destination.runCommand(t, 0, "cluster", "unlock")
+		}
+		source.runCommand(t, 0, addSegmentFlags(t, arguments, 0, 1000)...)
+		destination.putExtraKeys(t, 1, 401)
+		assert.Contains(t, source.runCommand(t, 2, addSegmentFlags(t, arguments, 1, 1000)...), "would exceed its limit")
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/test/knownissue"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -19,21 +20,18 @@ func checkRefusedImport(t *testing.T, existingPrefix string) error {
 	cluster.putValue(t, keys, "imported")
 	cluster.runCommand(t, 0, "export", "--output", export)
 	cluster.DeleteKeys(t, keys)
-	makeArguments := func(segment string) []string {
-		return []string{"import", export, "--segment", segment, "--checkpoint", filepath.Join(t.TempDir(), "checkpoint")}
-	}
 	existingKeys := makeKeysIn(position.Segment(1, 2), existingPrefix, 1)
 	cluster.putValue(t, existingKeys, "existing")
-	cluster.runCommand(t, 2, makeArguments("1/2")...)
-	output, _ := cluster.newCommand(t, makeArguments("0/2")...).CombinedOutput()
+	cluster.runCommand(t, 2, makeImportArguments(t, export, "1/2")...)
+	output, _ := cluster.newCommand(t, makeImportArguments(t, export, "0/2")...).CombinedOutput()
 	if count := cluster.countValues(t)["imported"]; count > 0 {
 		return fmt.Errorf("segment 0/2 of a refused import wrote %d records", count)
 	}
 	require.Contains(t, string(output), "already has selected keys")
 
 	cluster.DeleteKeys(t, existingKeys)
-	cluster.runCommand(t, 0, makeArguments("0/2")...)
-	cluster.runCommand(t, 0, makeArguments("1/2")...)
+	cluster.runCommand(t, 0, makeImportArguments(t, export, "0/2")...)
+	cluster.runCommand(t, 0, makeImportArguments(t, export, "1/2")...)
 	require.Equal(t, map[string]int{"imported": len(keys)}, cluster.countValues(t))
 	return nil
 }
@@ -46,4 +44,56 @@ func TestEverySegmentOfAnImportRefusesAKeyThatTheExportLacks(t *testing.T) {
 func TestEverySegmentOfAnImportRefusesAKeyThatTheExportHas(t *testing.T) {
 	t.Parallel()
 	require.NoError(t, checkRefusedImport(t, "photo/shared"))
+}
+
+func makeImportArguments(t *testing.T, export, segment string) []string {
+	return []string{"import", export, "--segment", segment, "--checkpoint", filepath.Join(t.TempDir(), "checkpoint")}
+}
+
+// startClusterWithSecondSegment returns a cluster that has only segment 1/2 of an export of keys.
+func startClusterWithSecondSegment(t *testing.T, keys []string, flags ...string) (cluster testCluster, export string) {
+	cluster, export = startCluster(t, 2), t.TempDir()
+	cluster.putValue(t, keys, "imported")
+	cluster.runCommand(t, 0, "export", "--output", export)
+	cluster.DeleteKeys(t, keys)
+	cluster.runCommand(t, 0, append(makeImportArguments(t, export, "1/2"), flags...)...)
+	return cluster, export
+}
+
+func TestSegmentsFillAnEmptyClusterAfterATrialOfOne(t *testing.T) {
+	t.Parallel()
+	keys := testcluster.MakeKeys("photo/", 100)
+	cluster, export := startClusterWithSecondSegment(t, keys)
+	for _, segments := range [][]string{{"0/2", "1/2"}, {"0/2"}, {"1/2", "0/2"}} {
+		cluster.DeleteKeys(t, keys)
+		for _, segment := range segments {
+			cluster.runCommand(t, 0, makeImportArguments(t, export, segment)...)
+		}
+	}
+	require.Equal(t, map[string]int{"imported": len(keys)}, cluster.countValues(t))
+}
+
+func TestEverySegmentOfAnImportRefusesTheKeysOfAnEarlierImport(t *testing.T) {
+	t.Parallel()
+	cluster, export := startClusterWithSecondSegment(t, testcluster.MakeKeys("photo/", 100))
+	previousCount := cluster.countValues(t)["imported"]
+	_ = cluster.newCommand(t, makeImportArguments(t, export, "0/2")...).Run() // It should be refused.
+	cluster.runCommand(t, 2, makeImportArguments(t, export, "1/2")...)
+	var violation error
+	if count := cluster.countValues(t)["imported"] - previousCount; count > 0 {
+		violation = fmt.Errorf("segment 0/2 of a refused import wrote %d records", count)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestSegmentAcceptsAnotherThatFinishedWithoutARecordedStart(t *testing.T) {
+	t.Parallel()
+	changedKeys := makeKeysIn(position.Segment(1, 2), "changed/", 1)
+	keys := append(testcluster.MakeKeys("photo/", 100), changedKeys...)
+	cluster, export := startClusterWithSecondSegment(t, keys, "--overwrite")
+	cluster.putValue(t, changedKeys, "changed")
+	cluster.runCommand(t, 2, makeImportArguments(t, export, "0/2")...)
+	cluster.putValue(t, changedKeys, "imported")
+	cluster.runCommand(t, 0, makeImportArguments(t, export, "0/2")...)
+	require.Equal(t, map[string]int{"imported": len(keys)}, cluster.countValues(t))
 }

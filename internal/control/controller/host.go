@@ -123,6 +123,7 @@ func (h *Host) Register(server *wire.Server) {
 	handleOnController(h, server, wire.MethodGetSettings, (*Controller).GetSettings)
 	handleOnController(h, server, wire.MethodClaimReadOnly, (*Controller).ClaimReadOnly)
 	handleOnController(h, server, wire.MethodUpdateJobPass, (*Controller).UpdateJobPass)
+	handleOnController(h, server, wire.MethodPreviewJobPass, (*Controller).PreviewJobPass)
 	handleOnController(h, server, wire.MethodDrain, (*Controller).Drain)
 	handleOnController(h, server, wire.MethodRecordLoss, (*Controller).RecordLoss)
 	handleOnController(h, server, wire.MethodRecommission, (*Controller).Recommission)

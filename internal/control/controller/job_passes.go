@@ -20,7 +20,7 @@ import (
 const (
 	// jobPassPrefix starts the key of each pb.JobPass. The directory does not include them.
 	jobPassPrefix = "job-pass/"
-	// maxJobPassCount bounds the unfinished passes. A further one evicts the pass that expires first.
+	// maxJobPassCount bounds the stored passes. A further one evicts the least recently updated.
 	maxJobPassCount = 256
 	// maxDeletionCount keeps the sum over all segments from overflowing.
 	maxDeletionCount = math.MaxInt64 / (4 * limits.MaxSegmentCount)
@@ -57,9 +57,10 @@ func writeJobPasses(ctx context.Context, config Config, changes jobPasses) error
 // UpdateJobPass returns the pass of a segmented job once update is durable. It refuses, with INVALID_ARGUMENT,
 // a reservation with which the segments together would exceed their deletion limit.
 func (c *Controller) UpdateJobPass(ctx context.Context, update *pb.JobPassUpdate) (pass *pb.JobPass, err error) {
-	if update.SegmentIndex >= update.SegmentCount || update.SegmentCount > limits.MaxSegmentCount || update.DeletionCount < 0 || update.DeletionCount > maxDeletionCount {
-		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the segment %d/%d or its deletion count %d is out of range",
-			update.SegmentIndex, update.SegmentCount, update.DeletionCount)
+	if update.SegmentIndex >= update.SegmentCount || update.SegmentCount > limits.MaxSegmentCount ||
+		update.SentDeletionCount < 0 || update.DeletionCount < update.SentDeletionCount || update.DeletionCount > maxDeletionCount {
+		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the segment %d/%d, its deletion count %d or its sent count %d is out of range",
+			update.SegmentIndex, update.SegmentCount, update.DeletionCount, update.SentDeletionCount)
 	}
 	var refusal error
 	// A refusal commits too, so that a deposed controller gives none.
@@ -73,16 +74,22 @@ func (c *Controller) UpdateJobPass(ctx context.Context, update *pb.JobPassUpdate
 		pass = &pb.JobPass{ExpiryTimeMs: nowMs + update.LifetimeMs, Segments: map[uint32]*pb.JobPassSegment{}}
 		proto.Merge(pass, c.jobPasses[key])
 		if update.IsFinished {
-			finishSegment(pass, update, nowMs)
+			finishRun(pass, update, nowMs)
 		} else {
-			refusal = reserveDeletions(pass, update)
+			refusal = reserveDeletions(pass, update, nowMs)
 		}
-		if refusal == nil && !update.IsDryRun {
+		if !update.IsDryRun {
 			c.setJobPassLocked(key, pass)
 		}
 		return nil
 	})
 	return pass, cmp.Or(err, refusal)
+}
+
+// PreviewJobPass returns what UpdateJobPass would, and never stores update.
+func (c *Controller) PreviewJobPass(ctx context.Context, update *pb.JobPassUpdate) (*pb.JobPass, error) {
+	update.IsDryRun = true
+	return c.UpdateJobPass(ctx, update)
 }
 
 // setJobPassLocked deletes a pass that is nil or has no segment.
@@ -94,51 +101,8 @@ func (c *Controller) setJobPassLocked(key string, pass *pb.JobPass) {
 	}
 	if len(c.jobPasses) >= maxJobPassCount {
 		c.setJobPassLocked(slices.MinFunc(slices.Collect(maps.Keys(c.jobPasses)), func(a, b string) int {
-			return cmp.Compare(c.jobPasses[a].ExpiryTimeMs, c.jobPasses[b].ExpiryTimeMs)
+			return cmp.Compare(c.jobPasses[a].UpdateTimeMs, c.jobPasses[b].UpdateTimeMs)
 		}), nil)
 	}
 	c.jobPasses[key], c.uncommitted.jobPasses[key] = pass, pass
-}
-
-func reserveDeletions(pass *pb.JobPass, update *pb.JobPassUpdate) error {
-	limit := update.DeletionLimit
-	if update.IsDefaultLimit { // A later segment derives its limit from a destination that the earlier ones have changed.
-		limit = cmp.Or(pass.DefaultDeletionLimit, limit)
-		pass.DefaultDeletionLimit = limit
-	}
-	own := cmp.Or(pass.Segments[update.SegmentIndex], &pb.JobPassSegment{})
-	otherCount := -own.ReservedDeletionCount
-	for _, state := range pass.Segments {
-		otherCount += state.ReservedDeletionCount + state.FinishedDeletionCount
-	}
-	if otherCount+update.DeletionCount > limit {
-		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the pass would exceed its limit of %d deletions: this segment needs %d, and other segments "+
-			"or earlier runs have used or reserved %d. Check the source, or allow it with a higher --max-deletes", limit, update.DeletionCount, otherCount)
-	}
-	own.IsRunning, own.ReservedDeletionCount = true, max(own.ReservedDeletionCount, update.DeletionCount)
-	pass.Segments[update.SegmentIndex] = own
-	return nil
-}
-
-// finishSegment ends the pass if every segment has finished. Those that are running again then start the next one.
-func finishSegment(pass *pb.JobPass, update *pb.JobPassUpdate, nowMs int64) {
-	own := pass.Segments[update.SegmentIndex]
-	if !own.GetIsRunning() {
-		return
-	}
-	pass.Segments[update.SegmentIndex] = &pb.JobPassSegment{
-		HasFinished: true, FinishedDeletionCount: min(own.FinishedDeletionCount+update.DeletionCount, maxDeletionCount),
-	}
-	for index := range update.SegmentCount {
-		if !pass.Segments[index].GetHasFinished() {
-			return
-		}
-	}
-	pass.ExpiryTimeMs, pass.DefaultDeletionLimit = nowMs+update.LifetimeMs, 0
-	for index, state := range pass.Segments {
-		state.HasFinished, state.FinishedDeletionCount = false, 0
-		if !state.IsRunning {
-			delete(pass.Segments, index)
-		}
-	}
 }

@@ -1,6 +1,8 @@
 package controller
 
 import (
+	"errors"
+	"maps"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -8,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/test/knownissue"
 )
 
 // updateJobPass sends update for a job of two segments whose pass lasts a minute.
@@ -21,18 +24,20 @@ func TestReservedDeletionsLastUntilThePassEndsOrExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		store := newStore(t)
 		c, _ := startController(t, store)
+		var runIDs [2]uint64
 		reserveCount := func(index uint32, count int64) error {
-			return updateJobPass(t, c, &pb.JobPassUpdate{SegmentIndex: index, DeletionCount: count, DeletionLimit: 100})
+			return updateJobPass(t, c, &pb.JobPassUpdate{SegmentIndex: index, RunId: runIDs[index], DeletionCount: count, DeletionLimit: 100})
 		}
 		finishRun := func(index uint32, count int64) {
 			for range 2 {
-				require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{SegmentIndex: index, DeletionCount: count, IsFinished: true}))
+				require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{SegmentIndex: index, RunId: runIDs[index], DeletionCount: count, IsFinished: true}))
 			}
+			runIDs[index]++
 		}
 		requireAvailable := func(index uint32, count int64) {
 			t.Helper()
 			require.ErrorContains(t, reserveCount(index, count+1), "exceed its limit")
-			require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{SegmentIndex: index, DeletionCount: count, DeletionLimit: 100, IsDryRun: true}))
+			require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{SegmentIndex: index, RunId: runIDs[index], DeletionCount: count, DeletionLimit: 100, IsDryRun: true}))
 		}
 		for _, count := range []int64{90, 90, 20} { // A repeated and a delayed request.
 			require.NoError(t, reserveCount(0, count))
@@ -64,12 +69,50 @@ func TestFirstDefaultLimitAppliesToEverySegment(t *testing.T) {
 func TestJobPassesAreValidatedAndBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, _ := startController(t, newStore(t))
-		for _, update := range []*pb.JobPassUpdate{{SegmentIndex: 2}, {DeletionCount: -1}, {DeletionCount: maxDeletionCount + 1}} {
+		for _, update := range []*pb.JobPassUpdate{{SegmentIndex: 2}, {DeletionCount: -1}, {SentDeletionCount: 1}, {DeletionCount: maxDeletionCount + 1}} {
 			require.ErrorContains(t, updateJobPass(t, c, update), "out of range")
 		}
 		for jobID := range uint64(maxJobPassCount + 10) {
 			require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{JobId: jobID}))
 		}
 		require.Len(t, c.jobPasses, maxJobPassCount)
+	})
+}
+
+func TestPreviewOfAJobPassStoresNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := startController(t, newStore(t))
+		_, err := c.PreviewJobPass(t.Context(), &pb.JobPassUpdate{SegmentCount: 2, LifetimeMs: 1000})
+		require.NoError(t, err)
+		require.Empty(t, c.jobPasses)
+	})
+}
+
+func TestNewRunIsChargedOnlyForTheSentDeletionsOfAKilledOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := startController(t, newStore(t))
+		require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{RunId: 1, DeletionCount: 90, SentDeletionCount: 30, DeletionLimit: 100}))
+		require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{RunId: 2, DeletionCount: 60, DeletionLimit: 100}))
+		require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{RunId: 1, DeletionCount: 30, IsFinished: true}))
+		require.Error(t, updateJobPass(t, c, &pb.JobPassUpdate{SegmentIndex: 1, DeletionCount: 11, DeletionLimit: 100}))
+		require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{SegmentIndex: 1, DeletionCount: 10, DeletionLimit: 100}))
+	})
+}
+
+func TestReservedDeletionsOutlastARecoveryOfTheSystemPartition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := newStore(t)
+		c, _ := startController(t, store)
+		staleReplica := &memoryStore{records: maps.Clone(store.records), recoveryEpoch: 1}
+		require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{DeletionCount: 90, SentDeletionCount: 90, DeletionLimit: 100}))
+		second := &pb.JobPassUpdate{SegmentIndex: 1, DeletionCount: 90, DeletionLimit: 100}
+		require.ErrorContains(t, updateJobPass(t, c, second), "exceed its limit")
+
+		c, _ = startController(t, staleReplica)
+		var violation error
+		if updateJobPass(t, c, second) == nil {
+			violation = errors.New("the segments reserved 180 deletions with a limit of 100")
+		}
+		knownissue.ExpectFailure(t, violation)
 	})
 }

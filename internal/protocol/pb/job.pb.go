@@ -342,9 +342,15 @@ type JobPass struct {
 	// The first limit that a segment without --max-deletes has derived, or 0.
 	DefaultDeletionLimit int64 `protobuf:"varint,2,opt,name=default_deletion_limit,json=defaultDeletionLimit,proto3" json:"default_deletion_limit,omitempty"`
 	// The segments that may have written, by index.
-	Segments      map[uint32]*JobPassSegment `protobuf:"bytes,3,rep,name=segments,proto3" json:"segments,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Segments map[uint32]*JobPassSegment `protobuf:"bytes,3,rep,name=segments,proto3" json:"segments,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The time of the last accepted update.
+	UpdateTimeMs int64 `protobuf:"varint,4,opt,name=update_time_ms,json=updateTimeMs,proto3" json:"update_time_ms,omitempty"`
+	// The idle time between the previous pass and this one. Absent if there was none, and after a refusal.
+	InitialIdleMs *int64 `protobuf:"varint,5,opt,name=initial_idle_ms,json=initialIdleMs,proto3,oneof" json:"initial_idle_ms,omitempty"`
+	// The idle time before the first run of segment 0.
+	FirstSegmentIdleMs int64 `protobuf:"varint,6,opt,name=first_segment_idle_ms,json=firstSegmentIdleMs,proto3" json:"first_segment_idle_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *JobPass) Reset() {
@@ -398,17 +404,44 @@ func (x *JobPass) GetSegments() map[uint32]*JobPassSegment {
 	return nil
 }
 
+func (x *JobPass) GetUpdateTimeMs() int64 {
+	if x != nil {
+		return x.UpdateTimeMs
+	}
+	return 0
+}
+
+func (x *JobPass) GetInitialIdleMs() int64 {
+	if x != nil && x.InitialIdleMs != nil {
+		return *x.InitialIdleMs
+	}
+	return 0
+}
+
+func (x *JobPass) GetFirstSegmentIdleMs() int64 {
+	if x != nil {
+		return x.FirstSegmentIdleMs
+	}
+	return 0
+}
+
+// JobPassSegment describes the latest run of a segment. The processes that resume one checkpoint are one run.
 type JobPassSegment struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	IsRunning bool                   `protobuf:"varint,1,opt,name=is_running,json=isRunning,proto3" json:"is_running,omitempty"`
-	// True once any run has finished, also while another is running.
+	// Stays true while another run is running, unless the finished one preceded segment 0.
 	HasFinished bool `protobuf:"varint,2,opt,name=has_finished,json=hasFinished,proto3" json:"has_finished,omitempty"`
-	// The deletions that the unfinished run may send.
+	// The part of the limit that the run holds.
 	ReservedDeletionCount int64 `protobuf:"varint,3,opt,name=reserved_deletion_count,json=reservedDeletionCount,proto3" json:"reserved_deletion_count,omitempty"`
-	// The deletions of the finished runs.
-	FinishedDeletionCount int64 `protobuf:"varint,4,opt,name=finished_deletion_count,json=finishedDeletionCount,proto3" json:"finished_deletion_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The deletions that the earlier runs may have sent.
+	EarlierDeletionCount int64 `protobuf:"varint,4,opt,name=earlier_deletion_count,json=earlierDeletionCount,proto3" json:"earlier_deletion_count,omitempty"`
+	// The part of reserved_deletion_count that the run may have sent.
+	SentDeletionCount int64  `protobuf:"varint,5,opt,name=sent_deletion_count,json=sentDeletionCount,proto3" json:"sent_deletion_count,omitempty"`
+	RunId             uint64 `protobuf:"fixed64,6,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// True if the run finished before segment 0 first started.
+	PrecedesFirstSegment bool `protobuf:"varint,7,opt,name=precedes_first_segment,json=precedesFirstSegment,proto3" json:"precedes_first_segment,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *JobPassSegment) Reset() {
@@ -462,11 +495,32 @@ func (x *JobPassSegment) GetReservedDeletionCount() int64 {
 	return 0
 }
 
-func (x *JobPassSegment) GetFinishedDeletionCount() int64 {
+func (x *JobPassSegment) GetEarlierDeletionCount() int64 {
 	if x != nil {
-		return x.FinishedDeletionCount
+		return x.EarlierDeletionCount
 	}
 	return 0
+}
+
+func (x *JobPassSegment) GetSentDeletionCount() int64 {
+	if x != nil {
+		return x.SentDeletionCount
+	}
+	return 0
+}
+
+func (x *JobPassSegment) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *JobPassSegment) GetPrecedesFirstSegment() bool {
+	if x != nil {
+		return x.PrecedesFirstSegment
+	}
+	return false
 }
 
 // JobPassUpdate starts a run of a segment, raises its reservation, or finishes it. It is idempotent.
@@ -475,7 +529,7 @@ type JobPassUpdate struct {
 	JobId        uint64                 `protobuf:"fixed64,1,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
 	SegmentIndex uint32                 `protobuf:"varint,2,opt,name=segment_index,json=segmentIndex,proto3" json:"segment_index,omitempty"`
 	SegmentCount uint32                 `protobuf:"varint,3,opt,name=segment_count,json=segmentCount,proto3" json:"segment_count,omitempty"`
-	// Applies if the update starts a pass.
+	// Counts from the first reserved deletion, or from the start of segment 0 if that is later.
 	LifetimeMs int64 `protobuf:"varint,4,opt,name=lifetime_ms,json=lifetimeMs,proto3" json:"lifetime_ms,omitempty"`
 	// The total of the run: to reserve, or with is_finished as sent.
 	DeletionCount int64 `protobuf:"varint,5,opt,name=deletion_count,json=deletionCount,proto3" json:"deletion_count,omitempty"`
@@ -484,9 +538,12 @@ type JobPassUpdate struct {
 	IsDefaultLimit bool  `protobuf:"varint,7,opt,name=is_default_limit,json=isDefaultLimit,proto3" json:"is_default_limit,omitempty"`
 	IsFinished     bool  `protobuf:"varint,8,opt,name=is_finished,json=isFinished,proto3" json:"is_finished,omitempty"`
 	// Gives the result without storing it.
-	IsDryRun      bool `protobuf:"varint,9,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDryRun bool   `protobuf:"varint,9,opt,name=is_dry_run,json=isDryRun,proto3" json:"is_dry_run,omitempty"`
+	RunId    uint64 `protobuf:"fixed64,10,opt,name=run_id,json=runId,proto3" json:"run_id,omitempty"`
+	// The part of deletion_count that the run may send before its next update.
+	SentDeletionCount int64 `protobuf:"varint,11,opt,name=sent_deletion_count,json=sentDeletionCount,proto3" json:"sent_deletion_count,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *JobPassUpdate) Reset() {
@@ -582,6 +639,20 @@ func (x *JobPassUpdate) GetIsDryRun() bool {
 	return false
 }
 
+func (x *JobPassUpdate) GetRunId() uint64 {
+	if x != nil {
+		return x.RunId
+	}
+	return 0
+}
+
+func (x *JobPassUpdate) GetSentDeletionCount() int64 {
+	if x != nil {
+		return x.SentDeletionCount
+	}
+	return 0
+}
+
 var File_internal_protocol_pb_job_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_job_proto_rawDesc = "" +
@@ -614,20 +685,27 @@ const file_internal_protocol_pb_job_proto_rawDesc = "" +
 	"\x06cancel\x18\x02 \x01(\bR\x06cancel\x12\x1e\n" +
 	"\bmax_rate\x18\x03 \x01(\x01H\x00R\amaxRate\x88\x01\x01\x12!\n" +
 	"\frate_version\x18\x04 \x01(\x03R\vrateVersionB\v\n" +
-	"\t_max_rate\"\x89\x02\n" +
+	"\t_max_rate\"\xa3\x03\n" +
 	"\aJobPass\x12$\n" +
 	"\x0eexpiry_time_ms\x18\x01 \x01(\x03R\fexpiryTimeMs\x124\n" +
 	"\x16default_deletion_limit\x18\x02 \x01(\x03R\x14defaultDeletionLimit\x12C\n" +
-	"\bsegments\x18\x03 \x03(\v2'.telwick.internal.JobPass.SegmentsEntryR\bsegments\x1a]\n" +
+	"\bsegments\x18\x03 \x03(\v2'.telwick.internal.JobPass.SegmentsEntryR\bsegments\x12$\n" +
+	"\x0eupdate_time_ms\x18\x04 \x01(\x03R\fupdateTimeMs\x12+\n" +
+	"\x0finitial_idle_ms\x18\x05 \x01(\x03H\x00R\rinitialIdleMs\x88\x01\x01\x121\n" +
+	"\x15first_segment_idle_ms\x18\x06 \x01(\x03R\x12firstSegmentIdleMs\x1a]\n" +
 	"\rSegmentsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x126\n" +
-	"\x05value\x18\x02 \x01(\v2 .telwick.internal.JobPassSegmentR\x05value:\x028\x01\"\xc2\x01\n" +
+	"\x05value\x18\x02 \x01(\v2 .telwick.internal.JobPassSegmentR\x05value:\x028\x01B\x12\n" +
+	"\x10_initial_idle_ms\"\xbd\x02\n" +
 	"\x0eJobPassSegment\x12\x1d\n" +
 	"\n" +
 	"is_running\x18\x01 \x01(\bR\tisRunning\x12!\n" +
 	"\fhas_finished\x18\x02 \x01(\bR\vhasFinished\x126\n" +
-	"\x17reserved_deletion_count\x18\x03 \x01(\x03R\x15reservedDeletionCount\x126\n" +
-	"\x17finished_deletion_count\x18\x04 \x01(\x03R\x15finishedDeletionCount\"\xc8\x02\n" +
+	"\x17reserved_deletion_count\x18\x03 \x01(\x03R\x15reservedDeletionCount\x124\n" +
+	"\x16earlier_deletion_count\x18\x04 \x01(\x03R\x14earlierDeletionCount\x12.\n" +
+	"\x13sent_deletion_count\x18\x05 \x01(\x03R\x11sentDeletionCount\x12\x15\n" +
+	"\x06run_id\x18\x06 \x01(\x06R\x05runId\x124\n" +
+	"\x16precedes_first_segment\x18\a \x01(\bR\x14precedesFirstSegment\"\x8f\x03\n" +
 	"\rJobPassUpdate\x12\x15\n" +
 	"\x06job_id\x18\x01 \x01(\x06R\x05jobId\x12#\n" +
 	"\rsegment_index\x18\x02 \x01(\rR\fsegmentIndex\x12#\n" +
@@ -640,7 +718,10 @@ const file_internal_protocol_pb_job_proto_rawDesc = "" +
 	"\vis_finished\x18\b \x01(\bR\n" +
 	"isFinished\x12\x1c\n" +
 	"\n" +
-	"is_dry_run\x18\t \x01(\bR\bisDryRun*P\n" +
+	"is_dry_run\x18\t \x01(\bR\bisDryRun\x12\x15\n" +
+	"\x06run_id\x18\n" +
+	" \x01(\x06R\x05runId\x12.\n" +
+	"\x13sent_deletion_count\x18\v \x01(\x03R\x11sentDeletionCount*P\n" +
 	"\bJobState\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x00\x12\x16\n" +
 	"\x12JOB_STATE_FINISHED\x10\x01\x12\x15\n" +
@@ -689,6 +770,7 @@ func file_internal_protocol_pb_job_proto_init() {
 	}
 	file_internal_protocol_pb_job_proto_msgTypes[0].OneofWrappers = []any{}
 	file_internal_protocol_pb_job_proto_msgTypes[2].OneofWrappers = []any{}
+	file_internal_protocol_pb_job_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -9,5 +9,8 @@ var (
 	MethodControlJob = NewMethod[*pb.JobCommand, *pb.Empty](82, "ControlJob", RoleAdmin)
 )
 
-// MethodUpdateJobPass is served by the controller, and needs feature level 1.
-var MethodUpdateJobPass = NewMethod[*pb.JobPassUpdate, *pb.JobPass](83, "UpdateJobPass", RoleWrite)
+// The controller serves these methods, which need feature level 1. PreviewJobPass is UpdateJobPass as a dry run.
+var (
+	MethodUpdateJobPass  = NewMethod[*pb.JobPassUpdate, *pb.JobPass](83, "UpdateJobPass", RoleWrite)
+	MethodPreviewJobPass = NewMethod[*pb.JobPassUpdate, *pb.JobPass](84, "PreviewJobPass", RoleRead)
+)
