@@ -19,5 +19,7 @@ A new log entry that shrinks the span would have needed another feature level.
 
 **Cost.** Writes to the recovered partitions wait until repair has added a second replica, and the other survivors quarantine their data.
 
-**Not covered.** A change of which no surviving node has heard cannot be noticed. A right side is not continued from a learner. It stays unavailable if one of its voters also lacks the split,
-and is silent for 5 s at that moment without being lost.
+If the left side has a live replica elsewhere, or a voter is silent at that moment, no leader recovers the right side. `partition recover` now accepts it once every member that is not lost
+only retains its records. The test is `TestRightSideThatItsVotersOnlyRetainIsRecovered`.
+
+**Not covered.** A change of which no surviving node has heard cannot be noticed. A right side is not continued from a learner.

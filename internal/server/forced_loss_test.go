@@ -159,3 +159,24 @@ func TestBothSidesServeAfterEveryVoterIsRestoredFromBeforeTheirSplit(t *testing.
 		c.writeRecords()
 	})
 }
+
+func TestRightSideThatItsVotersOnlyRetainIsRecovered(t *testing.T) {
+	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+		lostID, restoredID, absentID := c.voterIDs[0], c.voterIDs[1], c.voterIDs[2]
+		oldDisk, _ := c.captureImage(restoredID)
+		c.stopNodes(absentID)
+		c.splitFirstPartition()
+		rightID := c.fetchStatus().Partitions[1].ID
+		_, err := c.admin.MovePartition(c.Context(), c.partitionID, absentID, c.spareIDs[0])
+		require.NoError(c, err)
+		time.Sleep(5 * time.Second)
+		c.stopNodes(lostID, restoredID)
+		c.nodes[restoredID-1].config.FS, c.nodes[restoredID-1].config.Markers = oldDisk, nil
+		c.startNodes(restoredID, absentID)
+		time.Sleep(10 * time.Second)
+		_, err = c.admin.RecoverPartition(c.Context(), rightID)
+		require.ErrorContains(c, err, "needs no recovery", "the node with the only replica may still return")
+		c.recoverPartitions(lostID)
+		c.waitForRepair()
+	})
+}

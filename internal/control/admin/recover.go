@@ -31,8 +31,9 @@ type Recovery struct {
 	// routes holds the newest routes in [Start, End), and lostMemberNodeIDs their lost members.
 	routes            []*pb.Route
 	lostMemberNodeIDs []uint64
-	// retainedStart is RecoverRequest.RetainedStart.
-	retainedStart []byte
+	// retainedStart and isOnlyRetained are those of RecoverRequest.
+	retainedStart  []byte
+	isOnlyRetained bool
 }
 
 // PlanRecovery returns what RecoverPartition would do, and changes nothing.
@@ -59,7 +60,7 @@ func (c *Client) RecoverPartition(ctx context.Context, partitionID uint64) (*Rec
 				return err
 			}
 			response, err := rpc.CallNode(o.ctx, o.router, recovery.SurvivorNodeID, wire.MethodRecover,
-				&pb.RecoverRequest{PartitionId: partitionID, Routes: recovery.routes, RetainedStart: recovery.retainedStart})
+				&pb.RecoverRequest{PartitionId: partitionID, Routes: recovery.routes, RetainedStart: recovery.retainedStart, IsOnlyRetained: recovery.isOnlyRetained})
 			if err != nil {
 				return err
 			}
@@ -192,7 +193,9 @@ func (s *statusCollection) chooseRetainedSpan(partitionID uint64, errNotFound er
 				route, located := s.table.LocateInterval(unread.Start)
 				descriptor, version := route.GetPartition(), span.State.GetApplied().GetNextVersion()
 				isCandidate := descriptor.GetPartitionId() == partitionID && descriptor.FindMemberOnNode(nodeID) != nil && !s.isNodeLost(nodeID)
-				if isCandidate && version > newestVersion && !descriptor.HasQuorum(s.isSurvivor) {
+				isOnlyRetained := isCandidate && s.isOnlyRetained(descriptor, unread.Start)
+				if isCandidate && version > newestVersion && (isOnlyRetained || !descriptor.HasQuorum(s.isSurvivor)) {
+					recovery.isOnlyRetained = isOnlyRetained
 					newestVersion, recovered, recovery.SurvivorNodeID = version, located.Intersect(unread), nodeID
 					_, recovery.LostNodeIDs = s.divideMembers(descriptor.Members)
 				}
@@ -205,6 +208,14 @@ func (s *statusCollection) chooseRetainedSpan(partitionID uint64, errNotFound er
 	}
 	recovery.retainedStart = recovered.Start.Encode()
 	return recovery, recovery.describeSpan(recovered, s)
+}
+
+// isOnlyRetained reports whether every member of descriptor that is not lost retains the records at p, and so has no replica there.
+func (s *statusCollection) isOnlyRetained(descriptor *pb.Descriptor, p position.Position) bool {
+	containsPosition := func(span *pb.RetainedSpan) bool { return span.Interval().Contains(p) }
+	return !slices.ContainsFunc(descriptor.Members, func(member *pb.Member) bool {
+		return s.isSurvivor(member) && !slices.ContainsFunc(s.answers[member.NodeId].GetRetainedSpans(), containsPosition)
+	})
 }
 
 // describeSpan fills in the partitions that now own interval, which the survivor holds. The

@@ -2620,8 +2620,10 @@ type RecoverRequest struct {
 	Routes []*Route `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
 	// If not empty, the survivor has no replica, and continues from this position of a RetainedSpan.
 	RetainedStart []byte `protobuf:"bytes,3,opt,name=retained_start,json=retainedStart,proto3" json:"retained_start,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Every member that is not lost retains the records at retained_start, so none has a replica to offer.
+	IsOnlyRetained bool `protobuf:"varint,4,opt,name=is_only_retained,json=isOnlyRetained,proto3" json:"is_only_retained,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoverRequest) Reset() {
@@ -2673,6 +2675,13 @@ func (x *RecoverRequest) GetRetainedStart() []byte {
 		return x.RetainedStart
 	}
 	return nil
+}
+
+func (x *RecoverRequest) GetIsOnlyRetained() bool {
+	if x != nil {
+		return x.IsOnlyRetained
+	}
+	return false
 }
 
 // RecoverResponse describes a partition that was rebuilt from one surviving replica.
@@ -2966,11 +2975,12 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12=\n" +
 	"\breplicas\x18\x02 \x03(\v2!.telwick.internal.ReplicaChecksumR\breplicas\x12*\n" +
 	"\x11minority_node_ids\x18\x03 \x03(\x04R\x0fminorityNodeIds\x12%\n" +
-	"\x0ehas_difference\x18\x04 \x01(\bR\rhasDifference\"\x8b\x01\n" +
+	"\x0ehas_difference\x18\x04 \x01(\bR\rhasDifference\"\xb5\x01\n" +
 	"\x0eRecoverRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12/\n" +
 	"\x06routes\x18\x02 \x03(\v2\x17.telwick.internal.RouteR\x06routes\x12%\n" +
-	"\x0eretained_start\x18\x03 \x01(\fR\rretainedStart\"h\n" +
+	"\x0eretained_start\x18\x03 \x01(\fR\rretainedStart\x12(\n" +
+	"\x10is_only_retained\x18\x04 \x01(\bR\x0eisOnlyRetained\"h\n" +
 	"\x0fRecoverResponse\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.telwick.internal.RouteR\x05route\x12&\n" +
 	"\x0flast_write_time\x18\x02 \x01(\x03R\rlastWriteTime\"\a\n" +

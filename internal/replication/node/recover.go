@@ -86,7 +86,7 @@ func (c recoverer) recoverRetainedSpan(request *pb.RecoverRequest, done func(*pb
 	}
 	former := statemachine.Import(proto.CloneOf(spans[index].State))
 	part := l.routes.listParts(former.Descriptor(), position.Interval{Start: start, End: spans[index].Interval().End}, request.Routes)[0]
-	if err := c.checkQuorumLoss(part.descriptor); err != nil {
+	if err := c.checkQuorumLoss(part.descriptor); err != nil && !request.IsOnlyRetained {
 		done(nil, err)
 		return
 	}

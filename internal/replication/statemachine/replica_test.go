@@ -3,6 +3,7 @@ package statemachine
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -138,4 +139,13 @@ func TestJointQuorumNeedsBothMajorities(t *testing.T) {
 		actual := HasQuorum(EnterJoint(learning), func(member *pb.Member) bool { return member.NodeId != downNodes[0] && member.NodeId != downNodes[1] })
 		require.Equal(t, expected, actual, "nodes %v are down", downNodes)
 	}
+}
+
+func TestRecoverySkipsTheIDsAndTermsOfARecoveryThatTheSurvivorMissed(t *testing.T) {
+	state := New(pb.NewDescriptor(testPartitionID, position.All(), []uint64{1, 2, 3}))
+	first := state.Recover(testPartitionID, position.All(), state.descriptor.Members[0], state.descriptor, time.UnixMilli(1))
+	second := state.Recover(testPartitionID, position.All(), state.descriptor.Members[1], first.descriptor, time.UnixMilli(2))
+	require.Greater(t, second.descriptor.NextReplicaId, first.descriptor.NextReplicaId)
+	require.Greater(t, second.AppliedTerm(), first.AppliedTerm())
+	require.Equal(t, []int64{1, 2}, second.descriptor.RecoveryTimes)
 }
