@@ -14,12 +14,15 @@ One voter was down across a change of the descriptor, a second returned on an ol
 **Cause.** The log continued from its own descriptor, with bounds and epochs that the rest of the cluster had already superseded.
 
 **Fix.** A leader that knows a newer committed descriptor serves nothing, and commits an empty entry. If its epoch is then still lower, the descriptor is lost rather than the leader deposed.
-It runs the recovery of `partition recover` on its own replica, within the newest bounds. It also recovers each right side whose remaining voters have acknowledged that entry, since those hold no replica of it.
-A new log entry that shrinks the span would have needed another feature level.
+The status then lists the partition, and `partition recover` accepts it once every node that is not lost answers. The command continues from the replica with the latest descriptor, within the newest bounds.
+It also recovers each right side whose remaining members have acknowledged that entry, since those hold no replica of it.
 
-**Cost.** Writes to the recovered partitions wait until repair has added a second replica, and the other survivors quarantine their data.
+**A first fix was undone.** The leader ran that recovery by itself. An independent test showed that it superseded an intact right side on a stale directory, discarded a learner's writes,
+and reduced three replicas to one with no operator. `TestRecoveryOfAnOutdatedLogContinuesFromTheLearnerOfTheLostMove` has the second case, and the tests above now require the wait.
 
-If the left side has a live replica elsewhere, or a voter is silent at that moment, no leader recovers the right side. `partition recover` now accepts it once every member that is not lost
+**Cost.** The partition waits for an operator. As after any recovery, it then has one replica until the repair, and the other survivors quarantine their data.
+
+If the left side has a live replica elsewhere, the right side needs a command of its own. That accepts it once every voter that is not lost
 only retains its records. The test is `TestRightSideThatItsVotersOnlyRetainIsRecovered`.
 
-**Not covered.** A change of which no surviving node has heard cannot be noticed. A right side is not continued from a learner.
+**Not covered.** A change of which no surviving node has heard cannot be noticed.

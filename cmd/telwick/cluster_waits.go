@@ -36,5 +36,7 @@ func describeWaits(status *admin.Status) (lines []string) {
 		"A partition that has lost a majority needs `telwick partition recover`, which can lose acknowledged writes.")
 	addLine(status.SoleVoterPartitionIDs,
 		"As a last resort, `telwick partition recover` continues partitions %s from that disk, and can lose acknowledged writes.")
+	addLine(status.OutdatedLogPartitionIDs, "The logs of partitions %s have lost a split or a move. "+
+		"Start every node that has data. They then need `telwick partition recover`, which can lose acknowledged writes.")
 	return lines
 }

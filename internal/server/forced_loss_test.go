@@ -2,12 +2,16 @@ package server_test
 
 import (
 	"fmt"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
 
@@ -23,7 +27,23 @@ func (c *recoveryCluster) loseChanges(change func() (lostID uint64)) *admin.Stat
 	c.nodes[restoredID-1].config.FS, c.nodes[restoredID-1].config.Markers = oldDisk, nil
 	c.startNodes(restoredID, absentID)
 	c.forceLosses(lostID)
+	c.recoverOutdatedLog()
 	return c.waitForRepair()
+}
+
+// waitForOutdatedLog requires that the partition then waits for an operator.
+func (c *recoveryCluster) waitForOutdatedLog() {
+	c.waitUntil("the status lists the outdated log", func() bool { return slices.Contains(c.fetchStatus().OutdatedLogPartitionIDs, c.partitionID) })
+	time.Sleep(10 * time.Second)
+	require.Contains(c, c.fetchStatus().UnavailablePartitionIDs, c.partitionID)
+	for _, err := range c.store.Scan(c.newTimeoutContext(3*time.Second), kvclient.ScanOptions{}) {
+		require.Error(c, err)
+	}
+}
+
+func (c *recoveryCluster) recoverOutdatedLog() {
+	c.waitForOutdatedLog()
+	c.recoverPartition()
 }
 
 // waitForRepair also requires that a scan returns every record.
@@ -155,6 +175,14 @@ func TestBothSidesServeAfterEveryVoterIsRestoredFromBeforeTheirSplit(t *testing.
 			c.nodes[nodeID-1].config.FS, c.nodes[nodeID-1].config.Markers = disk, nil
 		}
 		c.startNodes(c.voterIDs...)
+		c.waitForOutdatedLog()
+		systemIDs := c.fetchStatus().SystemPartition.Replicas
+		silentID := c.spareIDs[slices.IndexFunc(c.spareIDs, func(nodeID uint64) bool { return !slices.Contains(systemIDs, nodeID) })]
+		c.stopNodes(silentID)
+		_, err := c.admin.RecoverPartition(c.Context(), c.partitionID)
+		require.ErrorContains(c, err, "may have moved")
+		c.startNodes(silentID)
+		c.recoverPartition()
 		require.Len(c, c.waitForRepair().Partitions, 2)
 		c.writeRecords()
 	})
@@ -178,5 +206,31 @@ func TestRightSideThatItsVotersOnlyRetainIsRecovered(t *testing.T) {
 		require.ErrorContains(c, err, "needs no recovery", "the node with the only replica may still return")
 		c.recoverPartitions(lostID)
 		c.waitForRepair()
+	})
+}
+
+func TestRecoveryOfAnOutdatedLogContinuesFromTheLearnerOfTheLostMove(t *testing.T) {
+	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+		learnerID := c.spareIDs[0]
+		cutOffVoter := sync.OnceFunc(func() {
+			c.cutOffNodes(c.voterIDs[0])
+		})
+		c.restartNode(learnerID, func(node *testNode) {
+			node.config.Hooks = &testhook.Hooks{OnPoint: func(point testhook.Point) {
+				if point == testhook.AfterReplace {
+					cutOffVoter()
+				}
+			}}
+		})
+		c.loseChanges(func() uint64 {
+			_, err := c.store.Put(c.Context(), []byte("key0"), []byte("newer"))
+			require.NoError(c, err)
+			_, err = c.admin.MovePartition(c.newTimeoutContext(3*time.Second), c.partitionID, c.voterIDs[2], learnerID)
+			require.Error(c, err)
+			return c.voterIDs[0]
+		})
+		record, err := c.store.Get(c.Context(), []byte("key0"))
+		require.NoError(c, err)
+		require.Equal(c, "newer", string(record.Value))
 	})
 }

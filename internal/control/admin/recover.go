@@ -31,10 +31,13 @@ type Recovery struct {
 	// routes holds the newest routes in [Start, End), and lostMemberNodeIDs their lost members.
 	routes            []*pb.Route
 	lostMemberNodeIDs []uint64
-	// retainedStart and isOnlyRetained are those of RecoverRequest.
-	retainedStart  []byte
-	isOnlyRetained bool
+	// The other fields are those of RecoverRequest.
+	outdatedLogNodeIDs []uint64
+	retainedStart      []byte
+	isOnlyRetained     bool
 }
+
+func (r *Recovery) hasUnusableQuorum() bool { return r.isOnlyRetained || len(r.outdatedLogNodeIDs) > 0 }
 
 // PlanRecovery returns what RecoverPartition would do, and changes nothing.
 func (c *Client) PlanRecovery(ctx context.Context, partitionID uint64) (*Recovery, error) {
@@ -42,8 +45,8 @@ func (c *Client) PlanRecovery(ctx context.Context, partitionID uint64) (*Recover
 }
 
 // RecoverPartition rebuilds a partition from the surviving member with the newest log, which can
-// lose acknowledged writes. It refuses unless the lost voters leave no quorum, or the only voter has
-// no evidence for its disk. If the survivor has missed splits, it also rebuilds their right sides that
+// lose acknowledged writes. It refuses unless the lost voters leave no quorum, the others have lost a split or a move,
+// or the only voter has no evidence for its disk. If the survivor has missed splits, it also rebuilds their right sides that
 // have no other survivor. It returns when the partition has a leader; repair then adds the other replicas.
 func (c *Client) RecoverPartition(ctx context.Context, partitionID uint64) (*Recovery, error) {
 	return runOperation(ctx, c, func(o *operation) (*Recovery, error) {
@@ -60,7 +63,8 @@ func (c *Client) RecoverPartition(ctx context.Context, partitionID uint64) (*Rec
 				return err
 			}
 			response, err := rpc.CallNode(o.ctx, o.router, recovery.SurvivorNodeID, wire.MethodRecover,
-				&pb.RecoverRequest{PartitionId: partitionID, Routes: recovery.routes, RetainedStart: recovery.retainedStart, IsOnlyRetained: recovery.isOnlyRetained})
+				&pb.RecoverRequest{PartitionId: partitionID, Routes: recovery.routes, RetainedStart: recovery.retainedStart,
+					IsOnlyRetained: recovery.isOnlyRetained, OutdatedLogNodeIds: recovery.outdatedLogNodeIDs})
 			if err != nil {
 				return err
 			}
@@ -89,18 +93,17 @@ func (o *operation) planRecovery(partitionID uint64) (recovery *Recovery, err er
 		if recovery, err = o.chooseSurvivor(partitionID, s); err != nil {
 			return err
 		}
-		return s.checkRoutesAreCurrent(partitionID)
+		return s.checkRoutesAreCurrent(recovery)
 	})
 	return recovery, err
 }
 
 // checkRoutesAreCurrent needs a leader of the system partition, or an answer from every node. Otherwise the
 // nodes that answer may all have been down since before the partition moved to the silent ones.
-func (s *statusCollection) checkRoutesAreCurrent(partitionID uint64) error {
-	for _, replica := range s.listReplicas() {
-		if replica.IsLeader && replica.Route.GetPartition().IsSystem() {
-			return nil
-		}
+// If voters have lost a split or a move, the system partition may have been restored too, so its leader is not enough.
+func (s *statusCollection) checkRoutesAreCurrent(recovery *Recovery) error {
+	if s.leaders[pb.SystemPartitionID] != nil && !recovery.hasUnusableQuorum() {
+		return nil
 	}
 	var silentIDs []uint64
 	for _, node := range s.table.ListNodes() {
@@ -111,7 +114,7 @@ func (s *statusCollection) checkRoutesAreCurrent(partitionID uint64) error {
 	if len(silentIDs) == 0 {
 		return nil
 	}
-	return newPendingError("partition %d may have moved to nodes %v, which do not answer; start them, or use `telwick node declare-lost --force`", partitionID, silentIDs)
+	return newPendingError("partition %d may have moved to nodes %v, which do not answer; start them, or use `telwick node declare-lost --force`", recovery.PartitionID, silentIDs)
 }
 
 // chooseSurvivor needs an answer from every member that is not lost, since any may have the newest log.
@@ -119,7 +122,10 @@ func (o *operation) chooseSurvivor(partitionID uint64, s *statusCollection) (*Re
 	o.fetchRemovalRoutes(partitionID, s)
 	descriptor := o.router.Table.GetRoute(partitionID).Partition
 	candidates := descriptor.Members
-	if descriptor.HasQuorum(s.isSurvivor) {
+	recovery := &Recovery{
+		PartitionID: partitionID, outdatedLogNodeIDs: s.mapOutdatedLogs()[partitionID], isOnlyRetained: s.isOnlyRetained(descriptor, descriptor.Interval().Start),
+	}
+	if descriptor.HasQuorum(s.isSurvivor) && !recovery.hasUnusableQuorum() {
 		if !slices.Contains(s.listFencedSoleVoters(), partitionID) {
 			voterNodeIDs, _ := s.divideMembers(descriptor.ListVoters())
 			return s.chooseRetainedSpan(partitionID, pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION,
@@ -129,7 +135,7 @@ func (o *operation) chooseSurvivor(partitionID uint64, s *statusCollection) (*Re
 		candidates = descriptor.ListVoters()
 	}
 	survivorNodeIDs, lostNodeIDs := s.divideMembers(candidates)
-	recovery := &Recovery{PartitionID: partitionID, LostNodeIDs: lostNodeIDs}
+	recovery.LostNodeIDs = lostNodeIDs
 	var newest *pb.ReplicaReport
 	for _, nodeID := range survivorNodeIDs {
 		report, err := o.queryReplica(partitionID, nodeID)
@@ -143,6 +149,10 @@ func (o *operation) chooseSurvivor(partitionID uint64, s *statusCollection) (*Re
 		}
 		// A voter wins a tie, since a learner's log may hold its own removal, at which a recovery stops.
 		order := cmp.Or(cmp.Compare(report.LastTerm, newest.GetLastTerm()), cmp.Compare(report.LastIndex, newest.GetLastIndex()))
+		if len(recovery.outdatedLogNodeIDs) > 0 {
+			// The outdated log has the highest term, although a replica with a later descriptor has more of the writes.
+			order = cmp.Or(cmp.Compare(report.Route.Partition.GetEpoch(), newest.GetRoute().GetPartition().GetEpoch()), order)
+		}
 		if order > 0 || (order == 0 && descriptor.FindMemberOnNode(nodeID).Role != pb.Role_ROLE_LEARNER) {
 			newest, recovery.SurvivorNodeID = report, nodeID
 		}
@@ -210,10 +220,10 @@ func (s *statusCollection) chooseRetainedSpan(partitionID uint64, errNotFound er
 	return recovery, recovery.describeSpan(recovered, s)
 }
 
-// isOnlyRetained reports whether every member of descriptor that is not lost retains the records at p, and so has no replica there.
+// isOnlyRetained reports whether descriptor has a quorum that is not lost, but each such voter retains the records at p, and so has no replica there.
 func (s *statusCollection) isOnlyRetained(descriptor *pb.Descriptor, p position.Position) bool {
 	containsPosition := func(span *pb.RetainedSpan) bool { return span.Interval().Contains(p) }
-	return !slices.ContainsFunc(descriptor.Members, func(member *pb.Member) bool {
+	return !descriptor.IsSystem() && descriptor.HasQuorum(s.isSurvivor) && !slices.ContainsFunc(descriptor.ListVoters(), func(member *pb.Member) bool {
 		return s.isSurvivor(member) && !slices.ContainsFunc(s.answers[member.NodeId].GetRetainedSpans(), containsPosition)
 	})
 }

@@ -44,6 +44,8 @@ type Status struct {
 	AwaitedNodeIDs []uint64 `json:"awaited_node_ids"`
 	// TrustDiskNodeIDs holds the nodes whose restart with --trust-disk would end a wait.
 	TrustDiskNodeIDs []uint64 `json:"trust_disk_node_ids"`
+	// OutdatedLogPartitionIDs holds the partitions whose log has lost a split or a move, and which need a recovery.
+	OutdatedLogPartitionIDs []uint64 `json:"outdated_log_partition_ids,omitempty"`
 	// SoleVoterPartitionIDs holds the partitions whose only voter has no evidence that its disk is current.
 	SoleVoterPartitionIDs []uint64     `json:"waiting_sole_voter_partition_ids"`
 	SystemPartition       SystemStatus `json:"system_partition"`

@@ -156,7 +156,7 @@ func (s *statusCollection) addAnswer(nodeID uint64, answer *pb.StatusReport) {
 	}
 	for _, replica := range answer.Replicas {
 		partitionID := replica.Route.GetPartition().GetPartitionId()
-		if replica.IsLeader && replica.Route.GetTerm() >= s.leaders[partitionID].GetRoute().GetTerm() {
+		if replica.IsLeader && len(replica.OutdatedLogNodeIds) == 0 && replica.Route.GetTerm() >= s.leaders[partitionID].GetRoute().GetTerm() {
 			s.leaders[partitionID] = replica
 		}
 	}
@@ -198,6 +198,7 @@ func (s *statusCollection) summarize() *Status {
 		status.Nodes = append(status.Nodes, node)
 	}
 	status.SoleVoterPartitionIDs, status.TrustDiskNodeIDs = s.listFencedSoleVoters(), s.listTrustDiskNodeIDs()
+	status.OutdatedLogPartitionIDs = slices.Sorted(maps.Keys(s.mapOutdatedLogs()))
 	s.summarizeWriteAccess(status)
 	status.Recoveries = loss.ListRecoveries(s.table, s.forcedLosses)
 	status.Problems = s.findProblems(status)

@@ -31,6 +31,18 @@ func (s *statusCollection) listFencedSoleVoters() []uint64 {
 	return sortDistinctIDs(partitionIDs)
 }
 
+// mapOutdatedLogs returns ReplicaReport.OutdatedLogNodeIds by partition ID. It omits a leader that has yet to learn of its removal.
+func (s *statusCollection) mapOutdatedLogs() map[uint64][]uint64 {
+	nodeIDs := map[uint64][]uint64{}
+	for nodeID, replica := range s.listReplicas() {
+		if descriptor := replica.Route.GetPartition(); len(replica.OutdatedLogNodeIds) > 0 &&
+			s.table.GetRoute(descriptor.GetPartitionId()).GetPartition().FindMember(descriptor.FindMemberOnNode(nodeID).GetReplicaId()) != nil {
+			nodeIDs[descriptor.PartitionId] = replica.OutdatedLogNodeIds
+		}
+	}
+	return nodeIDs
+}
+
 // listTrustDiskNodeIDs omits a replica that waits only for nodes that are up, since they are about to answer.
 func (s *statusCollection) listTrustDiskNodeIDs() []uint64 {
 	nodeIDs := []uint64{}

@@ -2334,9 +2334,11 @@ type ReplicaReport struct {
 	// From a leader: the nodes of the members that are silent, or have been behind for a second.
 	LaggingNodeIds []uint64 `protobuf:"varint,20,rep,packed,name=lagging_node_ids,json=laggingNodeIds,proto3" json:"lagging_node_ids,omitempty"`
 	// The name of a job that holds a lock in the partition, or "".
-	LockedBy      string `protobuf:"bytes,31,opt,name=locked_by,json=lockedBy,proto3" json:"locked_by,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LockedBy string `protobuf:"bytes,31,opt,name=locked_by,json=lockedBy,proto3" json:"locked_by,omitempty"`
+	// From a leader whose log lacks a committed descriptor, and which serves nothing: the nodes that have that log.
+	OutdatedLogNodeIds []uint64 `protobuf:"varint,45,rep,packed,name=outdated_log_node_ids,json=outdatedLogNodeIds,proto3" json:"outdated_log_node_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -2472,6 +2474,13 @@ func (x *ReplicaReport) GetLockedBy() string {
 		return x.LockedBy
 	}
 	return ""
+}
+
+func (x *ReplicaReport) GetOutdatedLogNodeIds() []uint64 {
+	if x != nil {
+		return x.OutdatedLogNodeIds
+	}
+	return nil
 }
 
 type ReplicaChecksum struct {
@@ -2620,10 +2629,12 @@ type RecoverRequest struct {
 	Routes []*Route `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
 	// If not empty, the survivor has no replica, and continues from this position of a RetainedSpan.
 	RetainedStart []byte `protobuf:"bytes,3,opt,name=retained_start,json=retainedStart,proto3" json:"retained_start,omitempty"`
-	// Every member that is not lost retains the records at retained_start, so none has a replica to offer.
+	// Every voter that is not lost only retains the records, and so has no replica.
 	IsOnlyRetained bool `protobuf:"varint,4,opt,name=is_only_retained,json=isOnlyRetained,proto3" json:"is_only_retained,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of the report of the partition's leader.
+	OutdatedLogNodeIds []uint64 `protobuf:"varint,5,rep,packed,name=outdated_log_node_ids,json=outdatedLogNodeIds,proto3" json:"outdated_log_node_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RecoverRequest) Reset() {
@@ -2682,6 +2693,13 @@ func (x *RecoverRequest) GetIsOnlyRetained() bool {
 		return x.IsOnlyRetained
 	}
 	return false
+}
+
+func (x *RecoverRequest) GetOutdatedLogNodeIds() []uint64 {
+	if x != nil {
+		return x.OutdatedLogNodeIds
+	}
+	return nil
 }
 
 // RecoverResponse describes a partition that was rebuilt from one surviving replica.
@@ -2947,7 +2965,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"5\n" +
 	"\x10PartitionRequest\x12!\n" +
-	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"\xd1\x04\n" +
+	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"\x84\x05\n" +
 	"\rReplicaReport\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.telwick.internal.RouteR\x05route\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
@@ -2965,7 +2983,8 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\bhas_size\x18\v \x01(\bR\ahasSize\x126\n" +
 	"\x18is_node_at_replica_limit\x18\x1e \x01(\bR\x14isNodeAtReplicaLimit\x12(\n" +
 	"\x10lagging_node_ids\x18\x14 \x03(\x04R\x0elaggingNodeIds\x12\x1b\n" +
-	"\tlocked_by\x18\x1f \x01(\tR\blockedBy\"\x83\x01\n" +
+	"\tlocked_by\x18\x1f \x01(\tR\blockedBy\x121\n" +
+	"\x15outdated_log_node_ids\x18- \x03(\x04R\x12outdatedLogNodeIds\"\x83\x01\n" +
 	"\x0fReplicaChecksum\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12!\n" +
@@ -2975,12 +2994,13 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12=\n" +
 	"\breplicas\x18\x02 \x03(\v2!.telwick.internal.ReplicaChecksumR\breplicas\x12*\n" +
 	"\x11minority_node_ids\x18\x03 \x03(\x04R\x0fminorityNodeIds\x12%\n" +
-	"\x0ehas_difference\x18\x04 \x01(\bR\rhasDifference\"\xb5\x01\n" +
+	"\x0ehas_difference\x18\x04 \x01(\bR\rhasDifference\"\xe8\x01\n" +
 	"\x0eRecoverRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12/\n" +
 	"\x06routes\x18\x02 \x03(\v2\x17.telwick.internal.RouteR\x06routes\x12%\n" +
 	"\x0eretained_start\x18\x03 \x01(\fR\rretainedStart\x12(\n" +
-	"\x10is_only_retained\x18\x04 \x01(\bR\x0eisOnlyRetained\"h\n" +
+	"\x10is_only_retained\x18\x04 \x01(\bR\x0eisOnlyRetained\x121\n" +
+	"\x15outdated_log_node_ids\x18\x05 \x03(\x04R\x12outdatedLogNodeIds\"h\n" +
 	"\x0fRecoverResponse\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.telwick.internal.RouteR\x05route\x12&\n" +
 	"\x0flast_write_time\x18\x02 \x01(\x03R\rlastWriteTime\"\a\n" +

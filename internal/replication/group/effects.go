@@ -90,8 +90,6 @@ const (
 	FollowerRegressed Notice = "follower regressed"
 	PromotionProposed Notice = "promotion proposed"
 	RollbackProposed  Notice = "rollback proposed"
-	// DescriptorLost is repeated while HasLostDescriptor is true. The caller recovers the partition from this replica.
-	DescriptorLost Notice = "descriptor lost"
 	// CommittedEntryContradicted requires the caller to take the replica out of service and rebuild it.
 	CommittedEntryContradicted Notice = "committed entry contradicted"
 )

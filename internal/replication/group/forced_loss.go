@@ -11,14 +11,11 @@ import (
 //
 // The lost entries can include a split or a move, which the directory and other nodes have acted on. The log
 // cannot continue then, since it would use those epochs again and own the right sides of the splits.
-// A restore of every voter's disk has the same effect.
-
-// epochCheckTimeoutTicks bounds the wait of an epochCheck for the voters beyond its quorum.
-const epochCheckTimeoutTicks = 5 * TicksPerSecond
+// A restore of every voter's disk has the same effect. The group serves nothing until an operator recovers the partition.
 
 // epochCheck tests whether a committed descriptor is missing from the log, rather than this leader deposed.
 type epochCheck struct {
-	term, epoch, startTick uint64
+	term, epoch uint64
 	// index is that of the first entry that was sent after the leader learned of epoch.
 	index uint64
 }
@@ -32,16 +29,25 @@ func (g *Group) mayHaveLostDescriptor() bool {
 	return g.fence.GetDescriptor().Epoch > g.descriptor.Epoch
 }
 
-// HasLostDescriptor reports whether the group leads, and a quorum has confirmed that the log lacks a committed descriptor.
-func (g *Group) HasLostDescriptor() bool {
+// hasLostDescriptor reports whether the group leads, and a quorum has confirmed that the log lacks a committed descriptor.
+func (g *Group) hasLostDescriptor() bool {
 	check := g.epochCheck
 	return g.isEstablishedLeader() && check.term == g.term && check.epoch > g.descriptor.Epoch && g.appliedIndex >= check.index
 }
 
-// SharesLostDescriptor reports whether nodeID is known to have the log for which HasLostDescriptor is true.
-// Its replica then has the same span, so the node has no replica of another partition in it.
-func (g *Group) SharesLostDescriptor(nodeID uint64) bool {
-	return g.HasLostDescriptor() && g.getProgress()[g.descriptor.FindMemberOnNode(nodeID).GetReplicaId()].Match >= g.epochCheck.index
+// listOutdatedLogNodes returns nil unless hasLostDescriptor, and then the nodes that are known to have this log.
+// Their replicas have the same span, so those nodes have no replica of another partition in it.
+func (g *Group) listOutdatedLogNodes() (nodeIDs []uint64) {
+	if !g.hasLostDescriptor() {
+		return nil
+	}
+	progress := g.getProgress()
+	for _, member := range g.descriptor.Members {
+		if progress[member.ReplicaId].Match >= g.epochCheck.index {
+			nodeIDs = append(nodeIDs, member.NodeId)
+		}
+	}
+	return nodeIDs
 }
 
 // findUnrecordedLoss returns a member whose forced loss the descriptor must record, or nil.
@@ -57,17 +63,7 @@ func (g *Group) findUnrecordedLoss() *pb.Member {
 }
 
 func (g *Group) proposeForcedLoss() {
-	if g.HasLostDescriptor() {
-		// A right side is left to each voter that does not share the log.
-		isAwaited := func(voter *pb.Member) bool {
-			return !g.environment.Directory.IsLost(voter.NodeId) && !g.SharesLostDescriptor(voter.NodeId)
-		}
-		if !slices.ContainsFunc(g.descriptor.ListVoters(), isAwaited) || g.environment.Tick-g.epochCheck.startTick >= epochCheckTimeoutTicks {
-			g.effects.addEvent(DescriptorLost)
-		}
-		return
-	}
-	if !g.isEstablishedLeader() || !g.move.isDue(g.environment.Tick) || !g.hasUnrecordedLoss() {
+	if !g.isEstablishedLeader() || !g.move.isDue(g.environment.Tick) || !g.hasUnrecordedLoss() || g.hasLostDescriptor() {
 		return
 	}
 	if g.CheckMembership(); g.isStopped || !g.isEstablishedLeader() {
@@ -78,7 +74,7 @@ func (g *Group) proposeForcedLoss() {
 	if !g.mayHaveLostDescriptor() {
 		command.ForcedLostReplicaId = g.findUnrecordedLoss().ReplicaId
 	} else if g.epochCheck.term != g.term || g.epochCheck.epoch <= g.descriptor.Epoch {
-		g.epochCheck = epochCheck{term: g.term, startTick: g.environment.Tick, epoch: g.fence.GetDescriptor().Epoch, index: g.log.getLastIndex() + 1}
+		g.epochCheck = epochCheck{term: g.term, epoch: g.fence.GetDescriptor().Epoch, index: g.log.getLastIndex() + 1}
 	}
 	_ = g.proposeControl(command) // It is proposed again if Raft refuses it.
 }

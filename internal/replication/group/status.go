@@ -32,6 +32,7 @@ func (g *Group) BuildReport() *pb.ReplicaReport {
 		AwaitedNodeIds: g.listAwaitedNodes(),
 		LaggingNodeIds: g.listLaggingNodes(),
 
+		OutdatedLogNodeIds:   g.listOutdatedLogNodes(),
 		WouldResumeIfTrusted: g.leaderID == raft.None && g.fence.wouldResumeIfTrusted(g.descriptor),
 	}
 }

@@ -39,30 +39,18 @@ func (s *service) tryRecovery(ctx context.Context, request *pb.RecoverRequest) (
 	}
 	return callReplica(ctx, s.executor, request.PartitionId, func(l *loop, r *replica, done func(*pb.RecoverResponse, error)) {
 		r.apply.afterCommit(func(committed statemachine.Committed) {
-			recoverer{l}.advanceRecovery(r, committed.State(), request.Routes, done)
+			recoverer{l}.advanceRecovery(r, committed.State(), request, done)
 		})
 	})
 }
 
-// recoverLostDescriptor takes one step of the recovery that completes an operator's forced loss.
-func (c recoverer) recoverLostDescriptor(r *replica) {
-	if len(r.apply.waiters) == 0 {
-		r.apply.afterCommit(func(committed statemachine.Committed) {
-			if r.group.HasLostDescriptor() {
-				newest := new(r.group.Fence()).GetDescriptor()
-				c.advanceRecovery(r, committed.State(), []*pb.Route{{Partition: newest}}, func(*pb.RecoverResponse, error) {}) // The group repeats its notice.
-			}
-		})
-	}
-}
-
-func (c recoverer) advanceRecovery(r *replica, state *statemachine.State, routes []*pb.Route, done func(*pb.RecoverResponse, error)) {
+func (c recoverer) advanceRecovery(r *replica, state *statemachine.State, request *pb.RecoverRequest, done func(*pb.RecoverResponse, error)) {
 	l, partitionID := c.loop, r.group.PartitionID()
 	if _, isReceiving := l.replicas.incoming[partitionID]; isReceiving || !r.isRunning() {
 		done(nil, nil)
 		return
 	}
-	parts, err := c.listLostParts(r.group, routes)
+	parts, err := c.listLostParts(r.group, request)
 	if err != nil || !c.storeLossTime(r, state) || !r.group.CommitRecoverableEntries() {
 		done(nil, err)
 		return
@@ -86,7 +74,7 @@ func (c recoverer) recoverRetainedSpan(request *pb.RecoverRequest, done func(*pb
 	}
 	former := statemachine.Import(proto.CloneOf(spans[index].State))
 	part := l.routes.listParts(former.Descriptor(), position.Interval{Start: start, End: spans[index].Interval().End}, request.Routes)[0]
-	if err := c.checkQuorumLoss(part.descriptor); err != nil && !request.IsOnlyRetained {
+	if err := c.checkQuorumLoss(part.descriptor); err != nil && !isQuorumUnusable(part.descriptor, request) {
 		done(nil, err)
 		return
 	}
@@ -145,19 +133,25 @@ func (c recoverer) checkQuorumLoss(descriptor *pb.Descriptor) error {
 		descriptor.PartitionId, descriptor.Epoch)
 }
 
+// isQuorumUnusable reports whether request shows that the voters of descriptor cannot serve, although they are not lost.
+// That holds only for the epochs that its sender has seen, so a repeated request does not recover the partition again.
+func isQuorumUnusable(descriptor *pb.Descriptor, request *pb.RecoverRequest) bool {
+	return (request.IsOnlyRetained || len(request.OutdatedLogNodeIds) > 0) && slices.ContainsFunc(request.Routes, func(route *pb.Route) bool {
+		return route.GetPartition().GetPartitionId() == descriptor.PartitionId && route.GetPartition().GetEpoch() == descriptor.Epoch
+	})
+}
+
 // listLostParts returns the first part of the group's span, or an error if that may still have a
 // majority that can serve. It also returns the later parts that have no majority and no other survivor.
-func (c recoverer) listLostParts(g *group.Group, routes []*pb.Route) ([]spanPart, error) {
-	nodeID, parts := c.loop.config.NodeID, c.loop.routes.listParts(g.Descriptor(), g.Span().Interval, routes)
+func (c recoverer) listLostParts(g *group.Group, request *pb.RecoverRequest) ([]spanPart, error) {
+	nodeID, parts := c.loop.config.NodeID, c.loop.routes.listParts(g.Descriptor(), g.Span().Interval, request.Routes)
 	first := parts[0].descriptor
 	isFencedSoleVoter := g.IsFencedSoleVoter() && slices.Equal(first.ListVoterNodeIDs(), []uint64{nodeID})
-	if err := c.checkQuorumLoss(first); err != nil && !isFencedSoleVoter && !g.HasLostDescriptor() {
+	if err := c.checkQuorumLoss(first); err != nil && !isFencedSoleVoter && !isQuorumUnusable(first, request) {
 		return nil, err
 	}
 	isOtherSurvivor := func(member *pb.Member) bool {
-		// `partition recover` refuses a part with two voters that are not lost, so it could not continue from a learner.
-		isIgnored := g.SharesLostDescriptor(member.NodeId) || (g.HasLostDescriptor() && member.Role == pb.Role_ROLE_LEARNER)
-		return member.NodeId != nodeID && c.isSurvivor(member) && !isIgnored
+		return member.NodeId != nodeID && c.isSurvivor(member) && !slices.Contains(request.OutdatedLogNodeIds, member.NodeId)
 	}
 	return append(parts[:1], slices.DeleteFunc(parts[1:], func(part spanPart) bool {
 		return slices.ContainsFunc(part.descriptor.Members, isOtherSurvivor)
