@@ -32,6 +32,8 @@ type copyRun struct {
 	// budget is nil without --delete.
 	budget    *deletionBudget
 	saveMutex sync.Mutex
+	// lostRunID is the run whose deletions the destination has lost, until a new budget continues it.
+	lostRunID uint64
 }
 
 // run leaves the destination locked if it fails and the copy can resume.
@@ -48,7 +50,9 @@ func (r *copyRun) run(ctx context.Context) error {
 
 func (r *copyRun) runGenerations(ctx context.Context) error {
 	for range maxRepairCount {
-		if err := r.lockDestination(ctx); err != nil {
+		if err := r.lockDestination(ctx); r.checkpoint.destination.IsRecovery(err) {
+			continue // The count of deletions has found it, possibly in another segment's part of a partition.
+		} else if err != nil {
 			return err
 		}
 		err, saveErr := runWithCheckpoints(ctx, r.runGeneration, r.save)
@@ -120,7 +124,7 @@ func (r *copyRun) tryLock(ctx context.Context, needsGeneration bool) error {
 	// Where the lock is missing, the extra keys may be those of others, so the limit on deletions applies again.
 	isUnguarded := len(foreign) > 0 && !r.lock.state.PrecedesLocks
 	r.progress.hasFinishedPass = r.progress.hasFinishedPass && !isUnguarded
-	if err := r.planDeletions(ctx, len(lost) > 0 || isUnguarded); err != nil {
+	if err := r.planDeletions(ctx, len(lost) > 0, isUnguarded); err != nil {
 		return err
 	}
 	if needsGeneration {
@@ -132,23 +136,26 @@ func (r *copyRun) tryLock(ctx context.Context, needsGeneration bool) error {
 	return r.lock.acquire(ctx, locks)
 }
 
-// planDeletions counts the keys again if hasChanged, since the saved count is of another state of the destination.
-func (r *copyRun) planDeletions(ctx context.Context, hasChanged bool) (err error) {
+// planDeletions counts the keys again if hasLostWrites or isUnguarded, since the saved count is of another state of the destination.
+func (r *copyRun) planDeletions(ctx context.Context, hasLostWrites, isUnguarded bool) (err error) {
 	state := r.checkpoint.Copy
 	if r.options.Follow && (!r.options.Delete || r.progress.hasFinishedPass) {
 		// Every key that the source lacks is one that this copy has written.
 		r.budget, r.reconciler.deletions = nil, newUnlimitedBudget()
 		return nil
 	}
-	if hasChanged {
+	if hasLostWrites && state.Deletions != nil { // A new run would be charged for the lost deletions.
+		r.lostRunID = state.Deletions.RunID
+	}
+	if hasLostWrites || isUnguarded {
 		state.Deletions, r.budget = nil, nil
 	}
 	if r.options.Delete && r.budget == nil {
-		r.budget, err = planDeletions(ctx, r.source, r.destination, state.Deletions, r.options)
+		r.budget, err = planDeletions(ctx, r.source, r.destination, state.Deletions, r.lostRunID, r.options)
 		if err != nil {
 			return err
 		}
-		r.reconciler.deletions, r.budget.saveCheckpoint = r.budget, r.save
+		r.reconciler.deletions, r.budget.saveCheckpoint, r.lostRunID = r.budget, r.save, 0
 	}
 	return nil
 }

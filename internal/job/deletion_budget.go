@@ -167,6 +167,15 @@ func (b *deletionBudget) markAcknowledged(deletions []kvclient.Mutation) {
 	}
 }
 
+// resetCount is for a destination that has lost writes, and so may have the deleted keys again.
+// No call of reserve may be in progress.
+func (b *deletionBudget) resetCount() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.count, b.savedCount, b.sharedCount = 0, 0, 0
+	clear(b.unacknowledged)
+}
+
 func (b *deletionBudget) getCount() int64 {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

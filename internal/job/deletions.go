@@ -39,6 +39,8 @@ type deletionGuard struct {
 	// advice says what to check after a refusal.
 	advice string
 	pass   *sharedPass
+	// runID, unless it is 0, is the run in pass that a new budget continues.
+	runID uint64
 	Process
 }
 
@@ -57,11 +59,12 @@ func newCopyDeletionGuard(ctx context.Context, source, destination *kvclient.Cli
 }
 
 // planDeletions returns the budget of a copy.
-func planDeletions(ctx context.Context, source, destination *kvclient.Client, saved *deletionState, options CopyOptions) (*deletionBudget, error) {
+func planDeletions(ctx context.Context, source, destination *kvclient.Client, saved *deletionState, runID uint64, options CopyOptions) (*deletionBudget, error) {
 	guard, err := newCopyDeletionGuard(ctx, source, destination, options)
 	if err != nil {
 		return nil, err
 	}
+	guard.runID = runID
 	return guard.planBudget(ctx, saved)
 }
 
@@ -106,7 +109,7 @@ func (g *deletionGuard) planBudget(ctx context.Context, saved *deletionState) (*
 
 func (g *deletionGuard) restoreBudget(state deletionState) *deletionBudget {
 	if g.pass != nil && state.RunID == 0 {
-		state.RunID = rand.Uint64()
+		state.RunID = cmp.Or(g.runID, rand.Uint64())
 	}
 	budget := newDeletionBudget(state)
 	budget.pass = g.pass

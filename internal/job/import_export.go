@@ -104,6 +104,9 @@ func (r *restorer) run(ctx context.Context) error {
 	unread, completed := checkpoint.Scan.Unread, checkpoint.getCompleted()
 	r.remaining.add(unread)
 	return checkpoint.run(ctx, r.writers, func(ctx context.Context) error {
+		if err := r.takeEarlierRecoveries(ctx); err != nil {
+			return err
+		}
 		if err := r.restoreIntervals(ctx, "import", r.writeUnreadRun, unread); err != nil {
 			return err
 		}
@@ -114,7 +117,7 @@ func (r *restorer) run(ctx context.Context) error {
 		if err := r.repairIntervals(ctx, slices.Concat(completed.Intervals(), r.contested.listIntervals())); err != nil {
 			return err
 		}
-		if err := repairRecoveries(ctx, checkpoint.destination, r.options.Progress, r.repairIntervals); err != nil || r.merger == nil {
+		if err := repairRecoveries(ctx, checkpoint.destination, r.options.Progress, r.repairRecovered); err != nil || r.merger == nil {
 			return err
 		}
 		r.merger.deletions.recordFinish(ctx)
@@ -122,12 +125,35 @@ func (r *restorer) run(ctx context.Context) error {
 	}, r.saveCheckpoint)
 }
 
+// takeEarlierRecoveries resets the count of deletions after a recovery since the previous run.
+// That needs no repair of its own, because a resumed run compares every completed interval.
+func (r *restorer) takeEarlierRecoveries(ctx context.Context) error {
+	if r.merger == nil || r.checkpoint.destination.HasSeenRestore() {
+		return nil
+	}
+	return repairRecoveries(ctx, r.checkpoint.destination, r.options.Progress, func(context.Context, []position.Interval) error {
+		r.merger.deletions.resetCount()
+		return nil
+	})
+}
+
+func (r *restorer) repairRecovered(ctx context.Context, intervals []position.Interval) error {
+	if r.merger != nil {
+		r.merger.deletions.resetCount()
+	}
+	return r.repairIntervals(ctx, intervals)
+}
+
 func (r *restorer) saveCheckpoint() error {
 	r.saveMutex.Lock()
 	defer r.saveMutex.Unlock()
 	r.checkpoint.Scan.Unread = r.remaining.listIntervals()
 	if r.merger != nil {
-		r.checkpoint.Import.Deletions = r.merger.deletions.getState()
+		state := r.merger.deletions.getState()
+		if r.checkpoint.destination.HasSeenRestore() { // The next run repeats the lost deletions.
+			state.Count, state.Unacknowledged = 0, nil
+		}
+		r.checkpoint.Import.Deletions = state
 	}
 	return r.checkpoint.save()
 }
