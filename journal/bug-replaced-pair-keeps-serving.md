@@ -28,7 +28,7 @@ The first case was known, and the others came from reading.
 | A sole voter | Its reads need no Raft message | They check the lease | `TestSoleVoterInAMinorityServesNoRead` |
 
 Demanding answers at every start failed `TestTwoOfFiveNodesServeAfterAllHaveStoppedCleanly`. A process that has yet to reach half of the cluster therefore also counts closed ports.
-A firewall can close a port too, so the identity file records an expiry, after which a restart counts only answers.
+An independent test then had a killed and replaced pair serve beside stopped nodes. Closed ports now count only after a clean stop with a lease, which the identity file records (`TestReplacedMinorityThatCrashedServesNothingBesideClosedPorts`).
 
 **Cost.** A minority now also stops beside its controller, which then repairs nothing until the missing nodes return or are declared lost. A minority that starts while the other
 machines are off or silent waits, and a restart no longer ends the wait. The controller's node makes one more call to each node every 3 s.
@@ -39,4 +39,4 @@ machines are off or silent waits, and a restart no longer ends the wait. The con
 | Case | Why | Expected failure |
 | --- | --- | --- |
 | The pair is half of the cluster or more, or all other nodes are one zone | Of three nodes, the pair sees exactly what it sees when the third is dead, and must then serve. No message distinguishes the two, so no protocol can. Of four, and beside a zone, the same holds for an outage that must not stop it | `TestReplacedMajorityServesNothingAfterARecovery` |
-| The pair stops before its lease expires, and starts while the other nodes' ports are closed to it | It sees what two nodes see that start first after a stop of every process, and those must serve | `TestReplacedMinorityThatStoppedWithALeaseServesNothingBesideClosedPorts` |
+| The pair stops cleanly before its lease expires, and starts while the other nodes' ports are closed to it | It sees what two nodes see that start first after a stop of every process, and those must serve | `TestReplacedMinorityThatStoppedWithALeaseServesNothingBesideClosedPorts` |

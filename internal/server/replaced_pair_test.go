@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -142,19 +143,37 @@ func TestReplacedMinorityServesNothingAfterItsRestart(t *testing.T) {
 }
 
 func TestReplacedMinorityThatStoppedWithALeaseServesNothingBesideClosedPorts(t *testing.T) {
+	knownissue.ExpectFailure(t, startReplacedPairAfterClusterStop(t, false))
+}
+
+func TestReplacedMinorityThatCrashedServesNothingBesideClosedPorts(t *testing.T) {
+	require.NoError(t, startReplacedPairAfterClusterStop(t, true))
+}
+
+// startReplacedPairAfterClusterStop returns the result of findServedRequest.
+func startReplacedPairAfterClusterStop(t *testing.T, hasCrashed bool) (violation error) {
 	runRecoveryCluster(t, 5, func(c *recoveryCluster) {
 		var pair []*testNode
 		for _, nodeID := range c.voterIDs[:2] {
 			c.restartNode(nodeID, func(node *testNode) { node.config.Markers, pair = &lineage.MemoryMarkers{}, append(pair, node) })
 			time.Sleep(10 * time.Second)
 		}
+		synctest.Wait() // No file changes during the copies.
+		crashedDisks := []*faultyDisk{c.copyDisk(pair[0]), c.copyDisk(pair[1])}
+		crashedMarkers := []lineage.MarkerStore{pair[0].config.Markers.(*lineage.MemoryMarkers).Clone(), pair[1].config.Markers.(*lineage.MemoryMarkers).Clone()}
 		c.stopNodes(c.voterIDs[:2]...)
+		for index, node := range pair {
+			if hasCrashed {
+				node.config.FS, node.config.Markers = crashedDisks[index], crashedMarkers[index]
+			}
+		}
 		c.forceLosses(c.voterIDs[:2]...)
 		c.recoverPartition()
 		c.stopNodes(slices.Concat(c.voterIDs[2:], c.spareIDs)...)
 		c.startNodes(c.voterIDs[:2]...)
-		knownissue.ExpectFailure(c, c.findServedRequest(pair))
+		violation = c.findServedRequest(pair)
 	})
+	return violation
 }
 
 func TestSoleVoterInAMinorityServesNoRead(t *testing.T) {

@@ -117,6 +117,7 @@ func Open(config Config) (*Member, error) {
 		observeRoutes: m.observeRoutes, gossipSignal: wakeup.NewSignal(), fetchLock: semaphore.NewWeighted(1),
 	}
 	m.renewer = &leaseRenewer{gossiper: m.gossiper, isController: m.host.HasController, logger: logger, responseSignal: wakeup.NewSignal()}
+	m.renewer.countsClosedPorts = store.GetState().HasStoppedWithLease && m.saveCleanStop(false) == nil
 	m.coordinator = &lossCoordinator{relay: m.relay, losses: m.losses, gossiper: m.gossiper, logger: logger, reviewSignal: wakeup.NewSignal()}
 	m.guard = &identityGuard{identity: store, relay: m.relay, losses: m.losses, gossiper: m.gossiper,
 		seeds: seeds, logger: logger, changeSignal: wakeup.NewSignal()}
@@ -237,6 +238,20 @@ func (m *Member) CheckReadiness() error {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node is connecting to its cluster")
 	}
 	return checkPredecessors(m.relay.Table, m.identity.DescribeNode())
+}
+
+// RecordCleanStop lets the next process serve beside stopped nodes, if this one holds a lease. It waits for the disk.
+func (m *Member) RecordCleanStop() {
+	if err := m.saveCleanStop(!m.gate.isLeaseExpired(time.Now())); err != nil {
+		m.guard.logger.Warn("cannot record the clean stop", "error", err)
+	}
+}
+
+func (m *Member) saveCleanStop(hasLease bool) error {
+	return m.identity.Update(func(state *pb.MemberState) error {
+		state.HasStoppedWithLease = hasLease
+		return nil
+	})
 }
 
 // MayServe reports whether the node has checked in and holds a lease.
