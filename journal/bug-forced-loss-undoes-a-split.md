@@ -20,6 +20,14 @@ It also recovers each right side whose remaining members have acknowledged that 
 **A first fix was undone.** The leader ran that recovery by itself. An independent test showed that it superseded an intact right side on a stale directory, discarded a learner's writes,
 and reduced three replicas to one with no operator. `TestRecoveryOfAnOutdatedLogContinuesFromTheLearnerOfTheLostMove` has the second case, and the tests above now require the wait.
 
+**Gaps in the second fix,** found by a review and by the original cases:
+
+| Gap | Change | Test |
+| --- | --- | --- |
+| The waiting leader still split by size. That reused the lost epoch and ended the wait | It refuses splits, moves and changes of read-only mode | `TestOutdatedLogDoesNotSplit` |
+| The status advised nothing for a right side that its voters only retain | It lists that side too | `TestRightSideThatItsVotersOnlyRetainIsRecovered` |
+| For a right side, the command advised restarting voters that were running | It names the left side, which comes first | `TestBothSidesOfALostSplitAreRecoveredIfOneHasALearner` |
+
 **Cost.** The partition waits for an operator. As after any recovery, it then has one replica until the repair, and the other survivors quarantine their data.
 
 If the left side has a live replica elsewhere, the right side needs a command of its own. That accepts it once every voter that is not lost

@@ -3,13 +3,11 @@ package server_test
 import (
 	"fmt"
 	"slices"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
@@ -162,20 +160,24 @@ func TestRecoveryKeepsTheEndOfReadOnlyModeThatItsSurvivorMissed(t *testing.T) {
 	})
 }
 
+func (c *recoveryCluster) restoreVotersAcrossSplit() {
+	oldDisks := map[uint64]*faultyDisk{}
+	for _, nodeID := range c.voterIDs {
+		oldDisks[nodeID], _ = c.captureImage(nodeID)
+	}
+	c.splitFirstPartition()
+	time.Sleep(5 * time.Second)
+	c.stopNodes(c.voterIDs...)
+	for nodeID, disk := range oldDisks {
+		c.nodes[nodeID-1].config.FS, c.nodes[nodeID-1].config.Markers = disk, nil
+	}
+	c.startNodes(c.voterIDs...)
+	c.waitForOutdatedLog()
+}
+
 func TestBothSidesServeAfterEveryVoterIsRestoredFromBeforeTheirSplit(t *testing.T) {
 	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
-		oldDisks := map[uint64]*faultyDisk{}
-		for _, nodeID := range c.voterIDs {
-			oldDisks[nodeID], _ = c.captureImage(nodeID)
-		}
-		c.splitFirstPartition()
-		time.Sleep(5 * time.Second)
-		c.stopNodes(c.voterIDs...)
-		for nodeID, disk := range oldDisks {
-			c.nodes[nodeID-1].config.FS, c.nodes[nodeID-1].config.Markers = disk, nil
-		}
-		c.startNodes(c.voterIDs...)
-		c.waitForOutdatedLog()
+		c.restoreVotersAcrossSplit()
 		systemIDs := c.fetchStatus().SystemPartition.Replicas
 		silentID := c.spareIDs[slices.IndexFunc(c.spareIDs, func(nodeID uint64) bool { return !slices.Contains(systemIDs, nodeID) })]
 		c.stopNodes(silentID)
@@ -204,7 +206,10 @@ func TestRightSideThatItsVotersOnlyRetainIsRecovered(t *testing.T) {
 		time.Sleep(10 * time.Second)
 		_, err = c.admin.RecoverPartition(c.Context(), rightID)
 		require.ErrorContains(c, err, "needs no recovery", "the node with the only replica may still return")
-		c.recoverPartitions(lostID)
+		require.Empty(c, c.fetchStatus().OutdatedLogPartitionIDs)
+		c.forceLosses(lostID)
+		c.waitUntil("the status lists the right side", func() bool { return slices.Contains(c.fetchStatus().OutdatedLogPartitionIDs, rightID) })
+		c.recoverPartitions()
 		c.waitForRepair()
 	})
 }
@@ -212,16 +217,7 @@ func TestRightSideThatItsVotersOnlyRetainIsRecovered(t *testing.T) {
 func TestRecoveryOfAnOutdatedLogContinuesFromTheLearnerOfTheLostMove(t *testing.T) {
 	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
 		learnerID := c.spareIDs[0]
-		cutOffVoter := sync.OnceFunc(func() {
-			c.cutOffNodes(c.voterIDs[0])
-		})
-		c.restartNode(learnerID, func(node *testNode) {
-			node.config.Hooks = &testhook.Hooks{OnPoint: func(point testhook.Point) {
-				if point == testhook.AfterReplace {
-					cutOffVoter()
-				}
-			}}
-		})
+		c.cutOffAfterSnapshot(learnerID, c.voterIDs[0])
 		c.loseChanges(func() uint64 {
 			_, err := c.store.Put(c.Context(), []byte("key0"), []byte("newer"))
 			require.NoError(c, err)

@@ -127,10 +127,7 @@ func (o *operation) chooseSurvivor(partitionID uint64, s *statusCollection) (*Re
 	}
 	if descriptor.HasQuorum(s.isSurvivor) && !recovery.hasUnusableQuorum() {
 		if !slices.Contains(s.listFencedSoleVoters(), partitionID) {
-			voterNodeIDs, _ := s.divideMembers(descriptor.ListVoters())
-			return s.chooseRetainedSpan(partitionID, pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION,
-				"partition %d needs no recovery while a majority of its voters, on nodes %v, can return; restart them, or use `telwick node declare-lost --force`",
-				partitionID, voterNodeIDs))
+			return s.chooseRetainedSpan(partitionID, s.newRecoveryRefusal(descriptor))
 		}
 		candidates = descriptor.ListVoters()
 	}
@@ -197,20 +194,14 @@ func (s *statusCollection) chooseRetainedSpan(partitionID uint64, errNotFound er
 	recovery := &Recovery{PartitionID: partitionID}
 	var newestVersion uint64
 	var recovered position.Interval
-	for _, nodeID := range slices.Sorted(maps.Keys(s.answers)) {
-		for _, span := range s.answers[nodeID].RetainedSpans {
-			for unread := span.Interval(); !unread.IsEmpty(); {
-				route, located := s.table.LocateInterval(unread.Start)
-				descriptor, version := route.GetPartition(), span.State.GetApplied().GetNextVersion()
-				isCandidate := descriptor.GetPartitionId() == partitionID && descriptor.FindMemberOnNode(nodeID) != nil && !s.isNodeLost(nodeID)
-				isOnlyRetained := isCandidate && s.isOnlyRetained(descriptor, unread.Start)
-				if isCandidate && version > newestVersion && (isOnlyRetained || !descriptor.HasQuorum(s.isSurvivor)) {
-					recovery.isOnlyRetained = isOnlyRetained
-					newestVersion, recovered, recovery.SurvivorNodeID = version, located.Intersect(unread), nodeID
-					_, recovery.LostNodeIDs = s.divideMembers(descriptor.Members)
-				}
-				unread.Start = located.End
-			}
+	for _, part := range s.listRetainedParts() {
+		if part.descriptor.PartitionId != partitionID || part.nextVersion <= newestVersion {
+			continue
+		}
+		if isOnlyRetained := s.isOnlyRetained(part.descriptor, part.interval.Start); isOnlyRetained || !part.descriptor.HasQuorum(s.isSurvivor) {
+			recovery.isOnlyRetained = isOnlyRetained
+			newestVersion, recovered, recovery.SurvivorNodeID = part.nextVersion, part.interval, part.nodeID
+			_, recovery.LostNodeIDs = s.divideMembers(part.descriptor.Members)
 		}
 	}
 	if recovered.IsEmpty() {
@@ -218,6 +209,46 @@ func (s *statusCollection) chooseRetainedSpan(partitionID uint64, errNotFound er
 	}
 	recovery.retainedStart = recovered.Start.Encode()
 	return recovery, recovery.describeSpan(recovered, s)
+}
+
+// retainedPart is the part of a node's retained span that one descriptor owns.
+type retainedPart struct {
+	nodeID, nextVersion uint64
+	descriptor          *pb.Descriptor
+	interval            position.Interval
+}
+
+// listRetainedParts returns the parts whose node is a member and is not lost, in the order of the node IDs.
+func (s *statusCollection) listRetainedParts() (parts []retainedPart) {
+	for _, nodeID := range slices.Sorted(maps.Keys(s.answers)) {
+		for _, span := range s.answers[nodeID].RetainedSpans {
+			for unread := span.Interval(); !unread.IsEmpty(); {
+				route, located := s.table.LocateInterval(unread.Start)
+				if route != nil && route.Partition.FindMemberOnNode(nodeID) != nil && !s.isNodeLost(nodeID) {
+					parts = append(parts, retainedPart{nodeID, span.State.GetApplied().GetNextVersion(), route.Partition, located.Intersect(unread)})
+				}
+				unread.Start = located.End
+			}
+		}
+	}
+	return parts
+}
+
+// newRecoveryRefusal returns the error for a descriptor whose majority is not lost.
+func (s *statusCollection) newRecoveryRefusal(descriptor *pb.Descriptor) error {
+	outdatedLogs := s.mapOutdatedLogs()
+	for _, replica := range s.listReplicas() {
+		left := replica.Route.GetPartition()
+		isRightSide := !left.IsSystem() && !descriptor.IsSystem() && left.Interval().Contains(descriptor.Interval().Start)
+		if isRightSide && outdatedLogs[left.PartitionId] != nil && s.findLeader(descriptor) == nil {
+			return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION,
+				"recover partition %d first: its log has lost the split that created partition %d", left.PartitionId, descriptor.PartitionId)
+		}
+	}
+	voterNodeIDs, _ := s.divideMembers(descriptor.ListVoters())
+	return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION,
+		"partition %d needs no recovery while a majority of its voters, on nodes %v, can return; restart them, or use `telwick node declare-lost --force`",
+		descriptor.PartitionId, voterNodeIDs)
 }
 
 // isOnlyRetained reports whether descriptor has a quorum that is not lost, but each such voter retains the records at p, and so has no replica there.

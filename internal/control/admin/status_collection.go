@@ -198,7 +198,7 @@ func (s *statusCollection) summarize() *Status {
 		status.Nodes = append(status.Nodes, node)
 	}
 	status.SoleVoterPartitionIDs, status.TrustDiskNodeIDs = s.listFencedSoleVoters(), s.listTrustDiskNodeIDs()
-	status.OutdatedLogPartitionIDs = slices.Sorted(maps.Keys(s.mapOutdatedLogs()))
+	status.OutdatedLogPartitionIDs = s.listOutdatedLogPartitionIDs()
 	s.summarizeWriteAccess(status)
 	status.Recoveries = loss.ListRecoveries(s.table, s.forcedLosses)
 	status.Problems = s.findProblems(status)

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"iter"
+	"maps"
 	"slices"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -41,6 +42,17 @@ func (s *statusCollection) mapOutdatedLogs() map[uint64][]uint64 {
 		}
 	}
 	return nodeIDs
+}
+
+// listOutdatedLogPartitionIDs includes each right side of a lost split whose voters only retain its records.
+func (s *statusCollection) listOutdatedLogPartitionIDs() []uint64 {
+	partitionIDs := slices.Collect(maps.Keys(s.mapOutdatedLogs()))
+	for _, part := range s.listRetainedParts() {
+		if s.isOnlyRetained(part.descriptor, part.interval.Start) {
+			partitionIDs = append(partitionIDs, part.descriptor.PartitionId)
+		}
+	}
+	return sortDistinctIDs(partitionIDs)
 }
 
 // listTrustDiskNodeIDs omits a replica that waits only for nodes that are up, since they are about to answer.

@@ -66,6 +66,8 @@ func (g *Group) CheckChangeRequest(epoch uint64) error {
 		return g.newNotLeaderError()
 	case g.descriptor.Epoch != epoch:
 		return g.NewError(pb.Code_CODE_FAILED_PRECONDITION, "the epoch is %d, not %d", g.descriptor.Epoch, epoch)
+	case g.mayHaveLostDescriptor(): // The change would reuse an epoch, and so hide the loss.
+		return g.NewError(pb.Code_CODE_UNAVAILABLE, "the replica has not applied the committed epoch %d", g.fence.GetDescriptor().Epoch)
 	case len(g.changes.waiting) >= maxChangeWaiters || g.isTransferringLeadership():
 		return g.newOverloadError("the partition cannot change its descriptor at present")
 	}

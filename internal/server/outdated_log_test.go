@@ -1,0 +1,82 @@
+package server_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/position"
+)
+
+func TestOutdatedLogDoesNotSplit(t *testing.T) {
+	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+		_, err := c.store.Put(c.Context(), []byte("key0"), make([]byte, 4096))
+		require.NoError(c, err)
+		c.restoreVotersAcrossSplit()
+		expected := c.fetchStatus().Partitions
+		require.NoError(c, c.admin.SetSetting(c.Context(), "split-size", "1KiB"))
+		time.Sleep(time.Minute)
+		require.Equal(c, expected, c.fetchStatus().Partitions)
+		c.waitForOutdatedLog()
+	})
+}
+
+func TestBothSidesOfALostSplitAreRecoveredIfOneHasALearner(t *testing.T) {
+	for sideIndex, sideName := range []string{"left", "right"} {
+		t.Run(sideName, func(t *testing.T) {
+			runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+				lostID, restoredID, absentID, learnerID := c.voterIDs[0], c.voterIDs[1], c.voterIDs[2], c.spareIDs[0]
+				c.cutOffAfterSnapshot(learnerID, lostID)
+				oldDisk, _ := c.captureImage(restoredID)
+				c.stopNodes(absentID)
+				c.splitFirstPartition()
+				side := c.fetchStatus().Partitions[sideIndex]
+				var key []byte
+				for index := 0; key == nil || !(position.Interval{Start: side.Start, End: side.End}).Contains(position.OfKey(key)); index++ {
+					key = fmt.Append(nil, "key", index)
+				}
+				_, err := c.store.Put(c.Context(), key, []byte("newer"))
+				require.NoError(c, err)
+				_, err = c.admin.MovePartition(c.newTimeoutContext(3*time.Second), side.ID, absentID, learnerID)
+				require.Error(c, err)
+				time.Sleep(5 * time.Second)
+				c.stopNodes(lostID, restoredID)
+				c.nodes[restoredID-1].config.FS, c.nodes[restoredID-1].config.Markers = oldDisk, nil
+				c.startNodes(restoredID, absentID)
+				c.forceLosses(lostID)
+				c.waitForOutdatedLog()
+				rightID := c.fetchStatus().Partitions[1].ID
+				_, err = c.admin.RecoverPartition(c.Context(), rightID)
+				require.ErrorContains(c, err, fmt.Sprintf("recover partition %d first", c.partitionID))
+				c.recoverPartition()
+				time.Sleep(20 * time.Second)
+				// A learner of the right side rebuilds the voters of that side by snapshots.
+				if side.ID != rightID {
+					require.Equal(c, []uint64{rightID}, c.fetchStatus().OutdatedLogPartitionIDs)
+					_, err = c.admin.RecoverPartition(c.Context(), rightID)
+					require.NoError(c, err)
+				}
+				require.Empty(c, c.waitForRepair().OutdatedLogPartitionIDs)
+				record, err := c.store.Get(c.Context(), key)
+				require.NoError(c, err)
+				require.Equal(c, "newer", string(record.Value))
+			})
+		})
+	}
+}
+
+// cutOffAfterSnapshot cuts voterID off once learnerID has installed a snapshot.
+func (c *recoveryCluster) cutOffAfterSnapshot(learnerID, voterID uint64) {
+	cutOffVoter := sync.OnceFunc(func() { c.cutOffNodes(voterID) })
+	c.restartNode(learnerID, func(node *testNode) {
+		node.config.Hooks = &testhook.Hooks{OnPoint: func(point testhook.Point) {
+			if point == testhook.AfterReplace {
+				cutOffVoter()
+			}
+		}}
+	})
+}
