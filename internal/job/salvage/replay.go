@@ -43,10 +43,6 @@ func (r *replayer) replayLogs(ctx context.Context, isCorrupt bool) error {
 	}
 	for _, span := range retained.Spans {
 		r.owned.Add(span.Interval())
-		// The span includes the log of an unloaded replica, whose entries would overwrite the right side's newer records.
-		if partitionID := span.State.Partition.PartitionId; stored[partitionID] == nil {
-			r.takeEntries(partitionID)
-		}
 	}
 	delete(stored, statemachine.RetainedSpansID)
 	r.takeEntries(pb.SystemPartitionID)

@@ -11,12 +11,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
-	"github.com/telwick/telwick/internal/replication/raftlog"
 	"github.com/telwick/telwick/internal/replication/statemachine"
 	"github.com/telwick/telwick/internal/storage"
 	"github.com/telwick/telwick/position"
@@ -77,20 +75,6 @@ func salvageStore(t *testing.T, directory string) (Result, error) {
 func TestRetainedSpanIsSalvaged(t *testing.T) {
 	result, _ := salvageStore(t, createStore(t, nil, true))
 	require.EqualValues(t, oldRecordCount+100, result.RecordCount)
-}
-
-func TestLogOfAnUnloadedReplicaIsNotReplayed(t *testing.T) {
-	engine, err := storage.Open(storage.Options{FS: vfs.Default, Directory: createStore(t, nil, true)})
-	require.NoError(t, err)
-	defer engine.Close()
-	key := []byte("old0")
-	command := &pb.Command{Time: 1, Writes: []*pb.WriteRequest{{IssuedAt: 1, Mutations: []*pb.Mutation{{Key: key, Value: []byte("outdated")}}}}}
-	log := &raftlog.SalvagedGroup{ID: raftlog.GroupID{PartitionID: pb.SystemPartitionID + 1}, Entries: []*raftpb.Entry{{Data: pb.Marshal(command)}}}
-	r := replayer{engine: engine, logs: []*raftlog.SalvagedGroup{log}, reportProblem: func(error) {}}
-	require.NoError(t, r.replayLogs(t.Context(), true))
-	value, _, err := engine.Get(storage.KeyspaceData, position.HashKey(key), key)
-	require.NoError(t, err)
-	require.Equal(t, "value", string(value))
 }
 
 func TestDamagedTableDoesNotHideIntactBlockFiles(t *testing.T) {

@@ -41,17 +41,6 @@ func (g *Group) FindRequiredIndex(newer *pb.Descriptor, splits []*pb.SplitEntry)
 	return index
 }
 
-// CanUnloadFor reports whether the replica is a member of right, and lacks a quorum among the nodes for which
-// isReachable is true. It is false for a disk that may be old, whose replica a forced loss would need.
-func (g *Group) CanUnloadFor(right *pb.Descriptor, isReachable func(nodeID uint64) bool) bool {
-	nodeID := g.environment.NodeID
-	hasQuorum := g.fence.GetDescriptor().HasQuorum(func(member *pb.Member) bool { return member.NodeId == nodeID || isReachable(member.NodeId) })
-	return !hasQuorum && right.FindMemberOnNode(nodeID).GetReplicaId() == g.replicaID && g.environment.Lineage.IsIntactSince(g.fence.GetCompleteSequence())
-}
-
-// GetLastEntryID returns the end of the log.
-func (g *Group) GetLastEntryID() fence.EntryID { return g.log.getLastEntryID() }
-
 // CommitThrough takes an index of the log that is known to be committed.
 func (g *Group) CommitThrough(index uint64) {
 	if stored := g.log.HardState(); index > stored.GetCommit() {

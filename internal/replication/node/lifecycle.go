@@ -127,7 +127,9 @@ func (m *lifecycleManager) newInactiveFence(state *statemachine.State) *fence.Fe
 
 // hasStoredLog reports whether the replica of state has a log, whose evidence replaces any inherited fence.
 func (m *lifecycleManager) hasStoredLog(state *statemachine.State) bool {
-	return m.loop.config.Log.OpenGroup(getLogID(state.Descriptor(), m.loop.config.NodeID)).IsStored()
+	config, descriptor := m.loop.config, state.Descriptor()
+	id := raftlog.GroupID{PartitionID: descriptor.PartitionId, ReplicaID: descriptor.FindMemberOnNode(config.NodeID).GetReplicaId()}
+	return config.Log.OpenGroup(id).IsStored()
 }
 
 // findInheritedFence returns the fence that the replica of state inherits from a vacated span, or nil.

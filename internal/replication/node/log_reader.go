@@ -2,14 +2,12 @@ package node
 
 import (
 	"fmt"
-	"math"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/group"
-	"github.com/telwick/telwick/internal/replication/raftlog"
 )
 
 const (
@@ -116,15 +114,6 @@ func (read *logRead) isInUse(tick uint64) bool {
 func (r *logReader) startRead(read *logRead, tick uint64) {
 	prepared := read.replica.log.PrepareRead(read.request.Low, read.request.High, read.request.MaxSize)
 	read.size, read.startTick = max(prepared.GetMemorySize(), minLogReadSize), tick
-	r.runRead(prepared, func(entries []*raftpb.Entry) { r.finishRead(read, entries) })
-}
-
-// readSuffix calls done with the entries of log from index on. The caller bounds their memory.
-func (r *logReader) readSuffix(log *raftlog.Group, index uint64, done func([]*raftpb.Entry)) {
-	r.runRead(log.PrepareRead(index, math.MaxUint64, math.MaxUint64), done)
-}
-
-func (r *logReader) runRead(prepared *raftlog.Read, done func([]*raftpb.Entry)) {
 	r.runningCount++
 	r.executor.spawn(func() {
 		entries, err := prepared.Run()
@@ -132,13 +121,7 @@ func (r *logReader) runRead(prepared *raftlog.Read, done func([]*raftpb.Entry)) 
 			r.executor.fail(fmt.Errorf("read the Raft log: %w", err))
 			return
 		}
-		r.executor.post(func(*loop) {
-			done(entries)
-			r.runningCount--
-			if r.onIdle != nil {
-				r.runWhenIdle(r.onIdle)
-			}
-		})
+		r.executor.post(func(*loop) { r.finishRead(read, entries) })
 	})
 }
 
@@ -146,6 +129,10 @@ func (r *logReader) finishRead(read *logRead, entries []*raftpb.Entry) {
 	read.isFinished, read.lastIndex = true, read.request.Low+uint64(len(entries))-1
 	read.replica.group.FinishLogRead(read.request, entries)
 	r.runEffects(read.replica)
+	r.runningCount--
+	if r.onIdle != nil {
+		r.runWhenIdle(r.onIdle)
+	}
 }
 
 // runWhenIdle calls run once no read is in progress, so that it may reclaim the log. It has one

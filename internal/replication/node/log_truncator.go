@@ -52,10 +52,8 @@ func (t *logTruncator) run() {
 		}
 		// Released log files are freed by the next sync.
 		executor.post(func(l *loop) { l.syncs.requestIfUnsynced() })
-		hasOrphanedLogs = t.retained.hasNewUnloadedLog.Swap(false) || hasOrphanedLogs
 		if hasOrphanedLogs && second%orphanSearchSeconds == 0 {
-			hasUnloadedLogs := len(t.retained.listUnloadedReplicas()) > 0
-			hasOrphanedLogs = !t.dropOrphanedLogs() || hasUnloadedLogs
+			hasOrphanedLogs = !t.dropOrphanedLogs()
 		}
 	}
 }
@@ -192,15 +190,7 @@ func (t *logTruncator) updateDurableIndexes() error {
 			return true
 		})
 	}
-	t.executor.post((*loop).releaseUnloadedEntries)
 	return nil
-}
-
-// releaseUnloadedEntries lets the logs of the unloaded replicas discard their applied entries.
-func (l *loop) releaseUnloadedEntries() {
-	for id, appliedIndex := range l.retained.listUnloadedReplicas() {
-		l.config.Log.OpenGroup(id).SetDurableApplied(appliedIndex)
-	}
 }
 
 // dropRemovedLogs repeats the drops that a crash has undone, before a rewrite can carry those entries past a purge.
@@ -254,9 +244,8 @@ func (l *loop) listOrphanedLogs() (ids []raftlog.GroupID, isKnown bool) {
 	if len(replicas.incoming) > 0 || slices.ContainsFunc(replicas.ordered, func(r *replica) bool { return r.group.MayReplaySplit() }) {
 		return nil, false
 	}
-	unloaded := l.retained.listUnloadedReplicas()
 	return slices.DeleteFunc(l.config.Log.ListGroups(), func(id raftlog.GroupID) bool {
 		r := replicas.find(id.PartitionID)
-		return unloaded[id] != 0 || (r != nil && r.group.ReplicaID() == id.ReplicaID)
+		return r != nil && r.group.ReplicaID() == id.ReplicaID
 	}), true
 }

@@ -29,8 +29,6 @@ type retainedSpanStore struct {
 	// current is replaced under changeLock, after the engine has the change.
 	current    atomic.Pointer[pb.RetainedSpans]
 	changeLock chanlock.Lock
-	// hasNewUnloadedLog restarts the search for orphaned logs, which that of an unloaded replica can become.
-	hasNewUnloadedLog atomic.Bool
 }
 
 // retainedSpanChange is the effect of a storage.Replacement on the retained spans.
@@ -86,11 +84,7 @@ func (s *retainedSpanStore) applyReplacement(replacement storage.Replacement, ch
 			return errNotRetained
 		}
 	}
-	return s.storeSpansLocked(replacement, append(subtractIntervals(s.listSpans(), change.released), added...))
-}
-
-func (s *retainedSpanStore) storeSpansLocked(replacement storage.Replacement, spans []*pb.RetainedSpan) error {
-	next := &pb.RetainedSpans{Spans: spans}
+	next := &pb.RetainedSpans{Spans: append(subtractIntervals(s.listSpans(), change.released), added...)}
 	statemachine.StoreRetainedSpans(&replacement, next, s.config.Cluster.GetFeatureLevel())
 	if err := s.config.Engine.Replace(replacement); err != nil {
 		return err

@@ -1,11 +1,9 @@
 package statemachine
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 
-	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/protocol/feature"
@@ -29,23 +27,6 @@ func (s *State) ExportRetainedSpan() *pb.RetainedSpan {
 	}
 	exported.Requests, exported.Splits = nil, nil
 	return &pb.RetainedSpan{Start: s.descriptor.Start, End: s.descriptor.End, State: exported}
-}
-
-// ApplyToRetainedSpan applies entries, which may be uncommitted, to the records of s, of which engine holds no replica.
-// Like a recovery, it skips changes of the bounds and the members. It consumes s. The result, which is valid
-// after an error too, keeps the descriptor, the log position and the write time from before entries.
-func (s *State) ApplyToRetainedSpan(engine *storage.Engine, entries []*raftpb.Entry) (span *pb.RetainedSpan, err error) {
-	descriptor, committed, applier := s.descriptor, proto.CloneOf(s.applied), NewApplier(engine, s)
-	applier.omitsState = true
-	for i := 0; i < len(entries) && err == nil; i++ {
-		if entry := DecodeEntry(entries[i]); entry.Command != nil && entry.Command.Split == nil {
-			_, err = applier.Apply([]Entry{entry}, 0)
-			err = cmp.Or(err, applier.Commit())
-		}
-	}
-	s.setDescriptor(descriptor)
-	s.applied.Index, s.applied.Term, s.applied.WriteTime = committed.Index, committed.Term, committed.WriteTime
-	return s.ExportRetainedSpan(), err
 }
 
 // StoreRetainedSpans makes replacement store spans. Below feature.Level1, the node can return to a release that
