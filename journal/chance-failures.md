@@ -21,3 +21,4 @@ the [overlapping inits](bug-concurrent-inits-livelock.md) and the [cost of a mov
 | `TestPartitionWithoutQuorumLeavesGatewayMemoryForOthers`, once | The surviving replica refused one of 16 blocked puts as overloaded | The test accepts that refusal of a blocked put |
 | `TestNodeDeclaredLostReturnsWithNewIdentity`, once | By reading, a peer took the last message of the stopped node after the command had begun to listen | The test lets the peers read it first |
 | `TestCachedIntervalsFollowFirstReadsUntilEviction`, 5 of 600 | The product's probe, a read with `RWF_NOWAIT`, can succeed for an evicted page | The probe asks `cachestat` first |
+| `TestMoveWhoseTargetStaysOverloadedIsRolledBack`, 5 of 40 | The command's timeout equalled the move's | The command waits longer: 0 of 120 |
