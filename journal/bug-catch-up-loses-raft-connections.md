@@ -7,3 +7,4 @@
 - **Cost:** one more copy of batches over 64 KiB, and a tick or two before a silently lost probe is sent again.
 - **Third cause:** a ping or pong still waited behind the socket's buffer. Each 16 KiB that arrive now restart the receiver's wait for a pong. Once the sender's ping is overdue, the receiver sends a progress frame, which restarts the sender's wait. A connection that works in one direction only carries no such frame, so its sender ends it as before. In one run each, the lost connections fell from 4 to 0 at 2 Mbit/s, and from 37 to 2 at 1 Mbit/s. The times were 44 and 39 s, and 92 and 100 s.
 - **Tests:** `TestBacklogOfSmallEnvelopesCrossesASlowLinkInOrder`, `TestUnansweredProbeCarriesItsEntriesAgainOnlyIfTheyWereLost`, `TestConnectionSurvivesALinkThatNeedsSecondsForItsSocketBuffer`, `TestConnectionThatCarriesBytesInOneDirectionOnlyEnds`.
+- **Open:** a connection that gets under 16 KiB in 3 s is closed and made again. The two losses at 1 Mbit/s were not traced, but match that. Counting fewer bytes as progress would keep a peer connected that cannot follow any load, so it was not tried. `TestConnectionSurvivesASmallShareOfASlowLink` expects the failure.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -23,6 +24,7 @@ import (
 
 	"github.com/telwick/telwick/position"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
+	"github.com/telwick/telwick/test/knownissue"
 )
 
 // slowReader yields about 40 KiB/s.
@@ -155,15 +157,19 @@ func (c *testCluster) startSlowScanners(prefix string) (wait func()) {
 	return scanners.Wait
 }
 
-// A new Python client asks for the page at the end of the order before its first call.
-func TestEmptyPageNeedsNoGatewayMemory(t *testing.T) {
+func TestLargeRecordIsServedBesideSlowScanners(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
 		_, err := c.store.Put(t.Context(), []byte("{tag}"), make([]byte, 1<<20))
 		require.NoError(t, err)
 		defer c.startSlowScanners("{tag}")()
 		status, body := c.send(c.nodes[0], http.MethodGet, "/v1/scan?prefix={tag}")
-		require.Equal(t, http.StatusTooManyRequests, status, "the scanners must hold all memory for large pages: %.200s", body)
+		var violation error
+		if status != http.StatusOK {
+			require.Equal(t, http.StatusTooManyRequests, status, body)
+			violation = errors.New(body)
+		}
+		knownissue.ExpectFailure(t, violation)
 		status, body = c.send(c.nodes[0], http.MethodGet, "/v1/scan?token="+position.End().Token())
 		require.Equal(t, http.StatusOK, status, body)
 	})

@@ -18,6 +18,7 @@ import (
 	"github.com/telwick/telwick/internal/protocol/simnet"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/replication/transport"
+	"github.com/telwick/telwick/test/knownissue"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -165,19 +166,34 @@ func TestBacklogOfSmallEnvelopesCrossesASlowLinkInOrder(t *testing.T) {
 	})
 }
 
+// sendBacklog queues envelopeCount large envelopes on a link of bytesPerSecond, and returns the disconnects of the next 30 s.
+func (s *simulation) sendBacklog(t *testing.T, envelopeCount uint64, bytesPerSecond int) (disconnectCount int64) {
+	s.flushFor(time.Second)
+	s.LimitLink("n1", "n2", simnet.LinkLimits{BytesPerSecond: bytesPerSecond})
+	for index := range envelopeCount {
+		require.True(t, s.first.Send(2, newAppend(index, index, 20_000)))
+	}
+	for range 100 {
+		s.second.Flush(1)
+		s.flushFor(300 * time.Millisecond)
+	}
+	return s.first.disconnectCount.Load() + s.second.disconnectCount.Load()
+}
+
 func TestConnectionSurvivesALinkThatNeedsSecondsForItsSocketBuffer(t *testing.T) {
 	runSimulation(t, func(t *testing.T, s *simulation) {
-		s.flushFor(time.Second)
-		s.LimitLink("n1", "n2", simnet.LinkLimits{BytesPerSecond: 50_000})
-		for index := range uint64(50) {
-			require.True(t, s.first.Send(2, newAppend(index, index, 20_000)))
-		}
-		for range 100 {
-			s.second.Flush(1)
-			s.flushFor(300 * time.Millisecond)
-		}
-		require.Zero(t, s.first.disconnectCount.Load()+s.second.disconnectCount.Load())
+		require.Zero(t, s.sendBacklog(t, 50, 50_000))
 		require.Len(t, s.second.envelopes, 50)
+	})
+}
+
+func TestConnectionSurvivesASmallShareOfASlowLink(t *testing.T) {
+	runSimulation(t, func(t *testing.T, s *simulation) {
+		var violation error
+		if disconnectCount := s.sendBacklog(t, 5, 4000); disconnectCount > 0 {
+			violation = fmt.Errorf("%d disconnects while bytes arrive", disconnectCount)
+		}
+		knownissue.ExpectFailure(t, violation)
 	})
 }
 
