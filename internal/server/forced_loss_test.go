@@ -160,19 +160,51 @@ func TestRecoveryKeepsTheEndOfReadOnlyModeThatItsSurvivorMissed(t *testing.T) {
 	})
 }
 
-func (c *recoveryCluster) restoreVotersAcrossSplit() {
+// restoreVotersAcross calls change, and then restarts every voter on a disk from before it.
+func (c *recoveryCluster) restoreVotersAcross(change func()) {
 	oldDisks := map[uint64]*faultyDisk{}
 	for _, nodeID := range c.voterIDs {
 		oldDisks[nodeID], _ = c.captureImage(nodeID)
 	}
-	c.splitFirstPartition()
+	change()
 	time.Sleep(5 * time.Second)
 	c.stopNodes(c.voterIDs...)
 	for nodeID, disk := range oldDisks {
 		c.nodes[nodeID-1].config.FS, c.nodes[nodeID-1].config.Markers = disk, nil
 	}
 	c.startNodes(c.voterIDs...)
+}
+
+func (c *recoveryCluster) restoreVotersAcrossSplit() {
+	c.restoreVotersAcross(c.splitFirstPartition)
 	c.waitForOutdatedLog()
+}
+
+func TestRightSideOfALostSplitIsRecoveredAfterAVoterHasLeftAndReturned(t *testing.T) {
+	runRecoveryCluster(t, 6, func(c *recoveryCluster) {
+		var rightID uint64
+		c.restoreVotersAcross(func() {
+			c.splitFirstPartition()
+			rightID = c.fetchStatus().Partitions[1].ID
+			c.movePartition(c.partitionID, c.voterIDs[1], c.spareIDs[0])
+			c.movePartition(rightID, c.voterIDs[1], c.spareIDs[1])
+			c.movePartition(rightID, c.spareIDs[1], c.voterIDs[1])
+		})
+		time.Sleep(20 * time.Second) // The voter has then deleted the records of its former replica.
+		require.Equal(c, []uint64{rightID}, c.fetchStatus().OutdatedLogPartitionIDs)
+		c.stopNodes(c.voterIDs[1])
+		_, err := c.admin.RecoverPartition(c.Context(), rightID)
+		require.ErrorContains(c, err, "needs no recovery", "a silent voter may have a replica")
+		c.startNodes(c.voterIDs[1])
+		c.recoverPartitions()
+		c.waitForRepair()
+		c.writeRecords()
+	})
+}
+
+func (c *recoveryCluster) movePartition(partitionID, sourceID, targetID uint64) {
+	_, err := c.admin.MovePartition(c.Context(), partitionID, sourceID, targetID)
+	require.NoError(c, err)
 }
 
 func TestBothSidesServeAfterEveryVoterIsRestoredFromBeforeTheirSplit(t *testing.T) {

@@ -251,12 +251,17 @@ func (s *statusCollection) newRecoveryRefusal(descriptor *pb.Descriptor) error {
 		descriptor.PartitionId, voterNodeIDs)
 }
 
-// isOnlyRetained reports whether descriptor has a quorum that is not lost, but each such voter retains the records at p, and so has no replica there.
+// isOnlyRetained reports whether descriptor has a quorum that is not lost, but each such voter reports that it has no replica at p.
 func (s *statusCollection) isOnlyRetained(descriptor *pb.Descriptor, p position.Position) bool {
-	containsPosition := func(span *pb.RetainedSpan) bool { return span.Interval().Contains(p) }
 	return !descriptor.IsSystem() && descriptor.HasQuorum(s.isSurvivor) && !slices.ContainsFunc(descriptor.ListVoters(), func(member *pb.Member) bool {
-		return s.isSurvivor(member) && !slices.ContainsFunc(s.answers[member.NodeId].GetRetainedSpans(), containsPosition)
+		return s.isSurvivor(member) && !reportsNoReplica(s.answers[member.NodeId], p)
 	})
+}
+
+// reportsNoReplica reports whether answer, which may be nil, proves that its node has no replica of a data partition at p.
+func reportsNoReplica(answer *pb.StatusReport, p position.Position) bool {
+	return slices.ContainsFunc(answer.GetRetainedSpans(), func(span *pb.RetainedSpan) bool { return span.Interval().Contains(p) }) ||
+		slices.ContainsFunc(answer.GetAbsentReplicas(), func(absent *pb.Descriptor) bool { return !absent.IsSystem() && absent.Interval().Contains(p) })
 }
 
 // describeSpan fills in the partitions that now own interval, which the survivor holds. The

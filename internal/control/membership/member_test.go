@@ -38,6 +38,8 @@ func (*fakeNode) GetHealth() *pb.HealthReport           { return nil }
 func (*fakeNode) ListBlockedPeers() health.Reports      { return nil }
 func (*fakeNode) ListRetainedSpans() []*pb.RetainedSpan { return nil }
 
+func (*fakeNode) ListAbsentReplicas() []*pb.Descriptor { return nil }
+
 func (*fakeNode) ListAlarms() []string                { return nil }
 func (*fakeNode) Changes() <-chan struct{}            { return nil }
 func (*fakeNode) ObserveDescriptors([]*pb.Descriptor) {}

@@ -42,6 +42,7 @@ type Node interface {
 	TakeChangedReports() map[uint64]*pb.ReplicaReport
 	ListAlarms() []string
 	ListRetainedSpans() []*pb.RetainedSpan
+	ListAbsentReplicas() []*pb.Descriptor
 	IsPurging() bool
 	GetWriteP99() float64
 	GetHealth() *pb.HealthReport

@@ -1397,8 +1397,10 @@ type StatusReport struct {
 	// The reports of the peers that accept no connections, and so cannot answer a status request themselves.
 	BlockedPeers  map[uint64]*HealthReport `protobuf:"bytes,30,rep,name=blocked_peers,json=blockedPeers,proto3" json:"blocked_peers,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	RetainedSpans []*RetainedSpan          `protobuf:"bytes,35,rep,name=retained_spans,json=retainedSpans,proto3" json:"retained_spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The partitions that give the node a voter, and in whose interval it stores or receives no replica.
+	AbsentReplicas []*Descriptor `protobuf:"bytes,36,rep,name=absent_replicas,json=absentReplicas,proto3" json:"absent_replicas,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *StatusReport) Reset() {
@@ -1532,6 +1534,13 @@ func (x *StatusReport) GetBlockedPeers() map[uint64]*HealthReport {
 func (x *StatusReport) GetRetainedSpans() []*RetainedSpan {
 	if x != nil {
 		return x.RetainedSpans
+	}
+	return nil
+}
+
+func (x *StatusReport) GetAbsentReplicas() []*Descriptor {
+	if x != nil {
+		return x.AbsentReplicas
 	}
 	return nil
 }
@@ -1714,7 +1723,7 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12:\n" +
 	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\x12 \n" +
 	"\flease_age_ms\x18\x04 \x01(\rR\n" +
-	"leaseAgeMs\"\xd7\x06\n" +
+	"leaseAgeMs\"\x9e\a\n" +
 	"\fStatusReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12;\n" +
@@ -1730,7 +1739,8 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\aversion\x18\x15 \x01(\tR\aversion\x12A\n" +
 	"\rforced_losses\x18\x19 \x03(\v2\x1c.telwick.internal.ForcedLossR\fforcedLosses\x12U\n" +
 	"\rblocked_peers\x18\x1e \x03(\v20.telwick.internal.StatusReport.BlockedPeersEntryR\fblockedPeers\x12E\n" +
-	"\x0eretained_spans\x18# \x03(\v2\x1e.telwick.internal.RetainedSpanR\rretainedSpans\x1a_\n" +
+	"\x0eretained_spans\x18# \x03(\v2\x1e.telwick.internal.RetainedSpanR\rretainedSpans\x12E\n" +
+	"\x0fabsent_replicas\x18$ \x03(\v2\x1c.telwick.internal.DescriptorR\x0eabsentReplicas\x1a_\n" +
 	"\x11BlockedPeersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x124\n" +
 	"\x05value\x18\x02 \x01(\v2\x1e.telwick.internal.HealthReportR\x05value:\x028\x01\"*\n" +
@@ -1788,6 +1798,7 @@ var file_internal_protocol_pb_cluster_proto_goTypes = []any{
 	(*HealthReport)(nil),       // 27: telwick.internal.HealthReport
 	(*ReplicaReport)(nil),      // 28: telwick.internal.ReplicaReport
 	(*RetainedSpan)(nil),       // 29: telwick.internal.RetainedSpan
+	(*Descriptor)(nil),         // 30: telwick.internal.Descriptor
 }
 var file_internal_protocol_pb_cluster_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.NodeRecord.membership:type_name -> telwick.internal.Membership
@@ -1823,12 +1834,13 @@ var file_internal_protocol_pb_cluster_proto_depIdxs = []int32{
 	25, // 30: telwick.internal.StatusReport.forced_losses:type_name -> telwick.internal.ForcedLoss
 	22, // 31: telwick.internal.StatusReport.blocked_peers:type_name -> telwick.internal.StatusReport.BlockedPeersEntry
 	29, // 32: telwick.internal.StatusReport.retained_spans:type_name -> telwick.internal.RetainedSpan
-	27, // 33: telwick.internal.StatusReport.BlockedPeersEntry.value:type_name -> telwick.internal.HealthReport
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	30, // 33: telwick.internal.StatusReport.absent_replicas:type_name -> telwick.internal.Descriptor
+	27, // 34: telwick.internal.StatusReport.BlockedPeersEntry.value:type_name -> telwick.internal.HealthReport
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_cluster_proto_init() }

@@ -2629,7 +2629,7 @@ type RecoverRequest struct {
 	Routes []*Route `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
 	// If not empty, the survivor has no replica, and continues from this position of a RetainedSpan.
 	RetainedStart []byte `protobuf:"bytes,3,opt,name=retained_start,json=retainedStart,proto3" json:"retained_start,omitempty"`
-	// Every voter that is not lost only retains the records, and so has no replica.
+	// No voter that is not lost has a replica. Each at most retains the records.
 	IsOnlyRetained bool `protobuf:"varint,4,opt,name=is_only_retained,json=isOnlyRetained,proto3" json:"is_only_retained,omitempty"`
 	// That of the report of the partition's leader.
 	OutdatedLogNodeIds []uint64 `protobuf:"varint,5,rep,packed,name=outdated_log_node_ids,json=outdatedLogNodeIds,proto3" json:"outdated_log_node_ids,omitempty"`

@@ -80,8 +80,7 @@ func (c recoverer) recoverRetainedSpan(request *pb.RecoverRequest, done func(*pb
 	}
 	partitionID := c.choosePartitionID(part)
 	states := c.buildRecoveredStates(former, partitionID, []spanPart{part})
-	// No partition has the ID 0, so every overlap counts.
-	if _, isReceiving := l.replicas.findIncomingOverlap(0, states[0].Span()); isReceiving || l.replicas.findOverlap(0, states[0].Span()) != nil {
+	if !l.replicas.isVacant(states[0].Span()) {
 		done(nil, nil)
 		return
 	}

@@ -101,6 +101,13 @@ func (s *replicaSet) findIncomingOverlap(partitionID uint64, span storage.Span) 
 	return 0, false
 }
 
+// isVacant reports whether span overlaps no replica, in any state, and no incoming snapshot.
+func (s *replicaSet) isVacant(span storage.Span) bool {
+	// No partition has the ID 0, so every overlap counts.
+	_, isReceiving := s.findIncomingOverlap(0, span)
+	return !isReceiving && s.findOverlap(0, span) == nil
+}
+
 func spansOverlap(a, b storage.Span) bool {
 	return a.Keyspace == b.Keyspace && a.Interval.Overlaps(b.Interval)
 }
