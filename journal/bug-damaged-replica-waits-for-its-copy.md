@@ -14,4 +14,4 @@ automatically, so taking the reserve would make a cluster of three refuse every 
 
 **Tests:** `TestQuarantineWithoutSpaceForACopyKeepsEveryRecord`, and `TestDamagedReplicaOnAFullDiskGetsFewSnapshotsUntilItIsRebuilt`, which expects the open failure.
 
-**Cost:** such a copy needs `salvage`, and can include deleted records and those of a neighbor. A repair starts up to 10 s after space is freed.
+**Cost:** such a copy needs `salvage`, and can include deleted records. A repair starts up to 10 s after space is freed.

@@ -1,6 +1,7 @@
-# A quarantine by links restores stale values of a neighbor (open)
+# A quarantine by links restored overwritten values of a neighbor
 
-- **Found by:** an independent test of disk faults. After a split and 500 overwrites, the documented import into an empty cluster gave 97 keys their old value.
-- **Cause:** `linkFilesAndCopyDeltas` links whole block files, but copies deltas only within the span.
-- **Fix left to try:** store the span with the links, and let `salvage` yield only it.
-- **Test:** none yet.
+- **Found by:** an independent test of the quarantine. After a split, the documented import gave about 100 keys an overwritten value.
+- **Cause:** the links cover whole block files, and the copied deltas only the replica's interval.
+- **Fix:** a file beside each link holds the interval, and `salvage` skips the other records.
+- **Test:** `TestLinkedQuarantineYieldsNoRecordOutsideItsSpan`.
+- **Cost:** one small file and one sync for each link.

@@ -2,10 +2,12 @@ package storage
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,6 +22,10 @@ import (
 
 // QuarantineDirectory is the subdirectory of the store with the data of corrupt replicas.
 const QuarantineDirectory = "set-aside"
+
+// spanSuffix extends the path of a linked block file to that of a JSON file with the quarantined interval.
+// It ends in blockfile.Suffix, so that a copy of all block files includes it.
+const spanSuffix = ".span" + blockfile.Suffix
 
 var errCopyExceedsSpace = fmt.Errorf("%w beside the reserve", syscall.ENOSPC)
 
@@ -93,6 +99,9 @@ func (w *quarantineWriter) linkFilesAndCopyDeltas(ctx context.Context) error {
 	for _, s := range w.view.segments {
 		openCursor := w.view.openCursor
 		if s.file != nil && w.linkFile(s.file) == nil {
+			if err := w.writeSpan(s.file); err != nil {
+				return err
+			}
 			openCursor = w.view.openDeltaCursor
 		}
 		if err := w.view.visitReadableSegment(ctx, s, openCursor, w); err != nil {
@@ -103,8 +112,28 @@ func (w *quarantineWriter) linkFilesAndCopyDeltas(ctx context.Context) error {
 	return w.checkFreeSpace(0)
 }
 
+func (w *quarantineWriter) getLinkPath(file *blockfile.File) string {
+	return w.fs.PathJoin(w.directory, w.name+"-"+w.fs.PathBase(file.Path()))
+}
+
+// writeSpan restricts the salvage of a linked file to the view's interval. The copy lacks the deltas of other records.
+func (w *quarantineWriter) writeSpan(linkedFile *blockfile.File) error {
+	path := w.getLinkPath(linkedFile) + spanSuffix
+	content, err := json.Marshal(w.view.span.Interval)
+	if err != nil || slices.Contains(w.createdPaths, path) {
+		return err
+	}
+	file, err := w.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	w.createdPaths = append(w.createdPaths, path)
+	_, err = file.Write(content)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
 func (w *quarantineWriter) linkFile(file *blockfile.File) error {
-	path := w.fs.PathJoin(w.directory, w.name+"-"+w.fs.PathBase(file.Path()))
+	path := w.getLinkPath(file)
 	err := w.fs.Link(file.Path(), path)
 	if err == nil {
 		w.createdPaths = append(w.createdPaths, path)

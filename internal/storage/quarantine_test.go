@@ -36,6 +36,16 @@ func (fs quarantineQuotaFS) GetDiskUsage(directory string) (vfs.DiskUsage, error
 }
 
 func TestQuarantineWithoutSpaceForACopyKeepsEveryRecord(t *testing.T) {
+	checkLinkedQuarantine(t, position.All())
+}
+
+func TestLinkedQuarantineYieldsNoRecordOutsideItsSpan(t *testing.T) {
+	checkLinkedQuarantine(t, position.Interval{Start: position.Segment(1, 7).Start, End: position.Segment(5, 7).End})
+}
+
+func checkLinkedQuarantine(t *testing.T, interval position.Interval) {
+	span := allData
+	span.Interval = interval
 	options := buildTestOptions(quarantineQuotaFS{vfs.Default, 50_000})
 	options.Directory = t.TempDir()
 	engine, err := Open(options)
@@ -46,7 +56,12 @@ func TestQuarantineWithoutSpaceForACopyKeepsEveryRecord(t *testing.T) {
 		require.NotEqual(t, expected[at], record)
 		expected[at] = record
 	}
-	path, err := engine.Quarantine(allData, "replica")
+	for at := range expected {
+		if !interval.Contains(at) {
+			delete(expected, at)
+		}
+	}
+	path, err := engine.Quarantine(span, "replica")
 	require.NoError(t, err)
 	require.Equal(t, "replica-recent.jsonl", filepath.Base(path))
 	require.NoError(t, errors.Join(engine.Replace(Replacement{Clear: allData}), engine.table.flushAndReleaseFiles(), engine.files.RemoveUnreferenced()))

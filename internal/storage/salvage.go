@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"cmp"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -16,6 +17,7 @@ import (
 	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/internal/storage/deltastore"
+	"github.com/telwick/telwick/position"
 )
 
 // SalvageOptions configures OpenSalvaged. Its directories are absolute paths on the real file system.
@@ -109,11 +111,23 @@ func (o *SalvageOptions) listBlockFiles() (paths []string, err error) {
 		return nil, nil
 	}
 	for _, entry := range entries {
-		if strings.HasSuffix(entry.Name(), blockfile.Suffix) {
+		if strings.HasSuffix(entry.Name(), blockfile.Suffix) && !strings.HasSuffix(entry.Name(), spanSuffix) {
 			paths = append(paths, filepath.Join(directory, entry.Name()))
 		}
 	}
 	return paths, err
+}
+
+// readSpan returns the quarantined interval of a block file, or all positions if it has no readable one.
+func (o *SalvageOptions) readSpan(blockPath string) (interval position.Interval) {
+	content, err := os.ReadFile(blockPath + spanSuffix)
+	if err = cmp.Or(err, json.Unmarshal(content, &interval)); err == nil {
+		return interval
+	}
+	if !errors.Is(err, os.ErrNotExist) {
+		o.OnProblem(fmt.Errorf("%s is unreadable, so records of other partitions may be outdated: %w", blockPath+spanSuffix, err))
+	}
+	return position.All()
 }
 
 // OpenMerged returns a new engine, without metadata, with the newest version of each key in any readable block
@@ -170,7 +184,12 @@ func (m *rowMerger) addBlockFiles(deltas *deltastore.Store) error {
 			m.options.OnProblem(cmp.Or(err, fmt.Errorf("%s is damaged or truncated", path)))
 		}
 		if hasData {
-			blockfile.VisitIntactRecords(content, tables, m.addRow)
+			interval := m.options.readSpan(path)
+			blockfile.VisitIntactRecords(content, tables, func(row *block.Row) {
+				if interval.ContainsKey(row.Hash, row.Key) {
+					m.addRow(row)
+				}
+			})
 		}
 	}
 	return err
