@@ -116,3 +116,43 @@ func TestReservedDeletionsOutlastARecoveryOfTheSystemPartition(t *testing.T) {
 		knownissue.ExpectFailure(t, violation)
 	})
 }
+
+func TestLeastRecentlyUpdatedJobPassIsEvicted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := startController(t, newStore(t))
+		reserveLimit := func(jobIndex int, segmentIndex uint32, lifetime time.Duration) error {
+			time.Sleep(time.Millisecond)
+			_, err := c.UpdateJobPass(t.Context(), &pb.JobPassUpdate{
+				JobId: uint64(jobIndex), SegmentIndex: segmentIndex, SegmentCount: 2, DeletionCount: 1, DeletionLimit: 1, LifetimeMs: lifetime.Milliseconds(),
+			})
+			return err
+		}
+		require.NoError(t, reserveLimit(0, 0, time.Hour)) // This pass is created first and expires first.
+		for jobIndex := 1; jobIndex < maxJobPassCount; jobIndex++ {
+			require.NoError(t, reserveLimit(jobIndex, 0, 2*time.Hour))
+		}
+		require.NoError(t, reserveLimit(0, 0, time.Hour))
+		require.NoError(t, reserveLimit(maxJobPassCount, 0, 2*time.Hour))
+		for _, jobIndex := range []int{0, 2, maxJobPassCount} {
+			require.ErrorContains(t, reserveLimit(jobIndex, 1, time.Hour), "exceed its limit")
+		}
+		require.NoError(t, reserveLimit(1, 1, time.Hour))
+	})
+}
+
+func TestOnlyTheStartOfSegmentZeroRenewsAPassWithDeletions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := startController(t, newStore(t))
+		reserveCount := func(index uint32, count int64) error {
+			return updateJobPass(t, c, &pb.JobPassUpdate{SegmentIndex: index, DeletionCount: count, DeletionLimit: 100})
+		}
+		require.NoError(t, reserveCount(1, 10))
+		time.Sleep(50 * time.Second)
+		require.NoError(t, reserveCount(0, 80))
+		time.Sleep(50 * time.Second)
+		require.NoError(t, reserveCount(0, 90))
+		require.ErrorContains(t, reserveCount(0, 91), "exceed its limit")
+		time.Sleep(10 * time.Second)
+		require.NoError(t, reserveCount(1, 100))
+	})
+}
