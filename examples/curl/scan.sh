@@ -16,9 +16,16 @@ exit_with_error() {
 
 # fetch_response writes the body for a path to $page. curl repeats the request after a 429, a 503, a timeout or a refused connection.
 fetch_response() {
-  curl --silent --show-error --fail-with-body --compressed --retry 8 --retry-connrefused --max-time 30 \
-    --header "Telwick-History: ${history:-none}" --output "$page" "${url%/}$1" ||
-    exit_with_error "the request failed: $(jq -r '.error.message // empty' "$page")"
+  local attempt
+  for attempt in 1 2 3 4 5; do
+    curl --silent --show-error --fail-with-body --compressed --retry 8 --retry-connrefused --max-time 30 \
+      --header "Telwick-History: ${history:-none}" --output "$page" "${url%/}$1" && return
+    case $? in
+      18 | 52 | 55 | 56) sleep "$attempt" ;; # --retry does not cover a broken connection.
+      *) break ;;
+    esac
+  done
+  exit_with_error "the request failed: $(jq -r '.error.message // empty' "$page")"
 }
 
 # A killed run can leave a child behind. Children inherit the lock, so this waits for them too.

@@ -26,11 +26,16 @@ import (
 )
 
 // startUnreliableProxy returns the URL of a proxy to node that answers its second request with 503.
+// It closes the connection of the first request of curl without a reply.
 func startUnreliableProxy(t *testing.T, node *localcluster.Node) string {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node.HTTPAddress})
 	var requestCount atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
-		if requestCount.Add(1) == 2 {
+		requestNumber := requestCount.Add(1)
+		if requestNumber == 1 && strings.HasPrefix(request.UserAgent(), "curl/") {
+			panic(http.ErrAbortHandler)
+		}
+		if requestNumber == 2 {
 			http.Error(response, `{"error": {"code": "unavailable", "message": "injected", "retryable": true}}`, http.StatusServiceUnavailable)
 			return
 		}
