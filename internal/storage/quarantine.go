@@ -164,12 +164,13 @@ func (w *quarantineWriter) SkipInterval(interval position.Interval, cause error)
 		return nil
 	}
 	err := w.linkFile(file)
+	if err == nil {
+		return w.writeSpan(file)
+	}
 	if IsTemporary(err) {
 		return err
 	}
-	if err != nil {
-		w.logger.Warn("linking an unreadable block file into the quarantine failed", "error", err)
-	}
+	w.logger.Warn("linking an unreadable block file into the quarantine failed", "error", err)
 	return nil
 }
 

@@ -68,19 +68,7 @@ func checkLinkedQuarantine(t *testing.T, interval position.Interval) {
 
 	lines, err := os.ReadFile(path)
 	require.NoError(t, err)
-	source := t.TempDir()
-	require.NoError(t, os.Rename(filepath.Dir(path), filepath.Join(source, blockDirectory)))
-	salvaged, err := OpenSalvaged(SalvageOptions{
-		SourceDirectory: source, WorkDirectory: t.TempDir(), IsSystemKey: func([]byte) bool { return false }, OnProblem: func(err error) { t.Log(err) },
-	})
-	require.NoError(t, err)
-	defer salvaged.Close()
-	records, err := scanPages(t, salvaged, position.All(), PageOptions{})
-	require.NoError(t, err)
-	actual := model{}
-	for _, record := range records {
-		actual[position.OfKey(record.Key)] = record
-	}
+	actual := salvageLinkedFiles(t, filepath.Dir(path))
 	for reader := jsonl.NewReader(bytes.NewReader(lines)); ; {
 		record, err := reader.Read()
 		if errors.Is(err, io.EOF) {
@@ -94,4 +82,41 @@ func checkLinkedQuarantine(t *testing.T, interval position.Interval) {
 	for at, record := range expected {
 		require.Equal(t, record.Value, actual[at].Value, "%v", at)
 	}
+}
+
+func TestDamagedFileBesideAFullCopyYieldsNoRecordOutsideItsSpan(t *testing.T) {
+	options := buildTestOptions(quarantineQuotaFS{vfs.Default, 1 << 29})
+	options.Directory = t.TempDir()
+	engine, err := Open(options)
+	require.NoError(t, err)
+	defer engine.Close()
+	positions := loadFiles(t, engine).listPositions()
+	corruptFirstBlock(t, vfs.Default, engine)
+	span := allData
+	span.Interval.End = positions[30]
+	require.True(t, engine.table.listSegments(allData)[0].span.Interval.Contains(span.Interval.End), "the file must extend past the span")
+	path, err := engine.Quarantine(span, "replica")
+	require.NoError(t, err)
+	require.Equal(t, "replica.jsonl", filepath.Base(path))
+	actual := salvageLinkedFiles(t, filepath.Dir(path))
+	require.NotEmpty(t, actual)
+	require.Subset(t, positions[:30], actual.listPositions())
+}
+
+// salvageLinkedFiles moves quarantineDirectory, and returns the records that salvage reads from its block files.
+func salvageLinkedFiles(t *testing.T, quarantineDirectory string) model {
+	source := t.TempDir()
+	require.NoError(t, os.Rename(quarantineDirectory, filepath.Join(source, blockDirectory)))
+	salvaged, err := OpenSalvaged(SalvageOptions{
+		SourceDirectory: source, WorkDirectory: t.TempDir(), IsSystemKey: func([]byte) bool { return false }, OnProblem: func(err error) { t.Log(err) },
+	})
+	require.NoError(t, err)
+	defer salvaged.Close()
+	records, err := scanPages(t, salvaged, position.All(), PageOptions{})
+	require.NoError(t, err)
+	actual := model{}
+	for _, record := range records {
+		actual[position.OfKey(record.Key)] = record
+	}
+	return actual
 }
