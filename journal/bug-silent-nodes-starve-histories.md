@@ -1,6 +1,8 @@
-# Silent nodes starve the histories of available partitions (open)
+# Silent nodes starved the histories of available partitions
 
 - **Found by:** an independent test of the clients. Just after two nodes fell silent, most available partitions got no history, so a Python scan missed a restore.
-- **Cause:** the requests to silent nodes use up the timeout of `/v1/histories`.
-- **Fix left to try:** ask again for incomplete histories during the scan.
-- **Test:** none yet.
+- **Cause:** 64 queries of silent partitions occupied the fan-out of `FetchAvailableWatermarks` for its whole timeout. Go scans and jobs had the same fault, and so had many distant partitions.
+- **Fix:** a query may exceed the fan-out when it would otherwise not start in the first half of the timeout. Jobs use that function too.
+- **Rejected:** cancelling silent queries. On a slow cluster that would discard every answer.
+- **Tests:** `TestSilentPartitionsDoNotStarveTheWatermarksOfOthers`, `TestInitialWatermarksOfManyDistantPartitionsArriveInTime`.
+- **Cost:** up to 2,048 more queries in flight for each client or gateway, for 2 s. With more silent partitions than that, the rest is left to the later queries of the scan.

@@ -84,6 +84,9 @@ type Client struct {
 	findLocalPages       func(wire.Target) LocalPages
 	exportLocalDirectory func() *pb.DirectoryUpdate
 
+	// overflowQueries is a semaphore for the queries of FetchAvailableWatermarks that exceed its fan-out.
+	overflowQueries chan struct{}
+
 	recoveries        recoverySet
 	restores          restoreDetector
 	watermarkObserver atomic.Pointer[WatermarkObserver]
@@ -122,6 +125,7 @@ func New(config Config) (*Client, error) {
 		budget:    retry.NewBudget(),
 		buffers:   bufferpool.New(cmp.Or(config.IdleBufferSize, DefaultIdleBufferSize)),
 	}
+	c.overflowQueries = make(chan struct{}, maxOverflowQueryCount)
 	c.lifetime, c.endLifetime = context.WithCancelCause(context.Background())
 	c.discovery = rpc.NewDiscovery(c.lifetime, rpc.DiscoveryConfig{
 		Endpoints: c.endpoints, ClusterID: config.ClusterID, Network: config.Network, TLS: config.TLS, Priority: config.Priority,

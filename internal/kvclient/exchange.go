@@ -145,6 +145,7 @@ func (e *exchange[Response]) run(ctx context.Context) (response Response, err er
 			}
 			if result.err == nil {
 				e.observeLeader(attempt)
+				e.client.reloadIfRecoveryUndone(attempt.route.Partition, e.watermark.RecoveryEpoch)
 				return result.response, nil
 			}
 			delay, err = e.handleFailure(attempt, result.err)
@@ -310,7 +311,7 @@ func (e *exchange[Response]) finishAttempt(result attemptResult[Response]) pendi
 func (e *exchange[Response]) observeLeader(attempt pendingAttempt) {
 	route, nodeID := attempt.route, attempt.target.NodeID
 	if e.kind == kindWrite && route.LeaderNodeId != 0 && route.LeaderNodeId != nodeID {
-		e.client.mergeRoutes([]*pb.Route{{Partition: route.Partition, LeaderNodeId: nodeID, Term: route.Term + 1}})
+		e.client.table.MergeRoutes([]*pb.Route{{Partition: route.Partition, LeaderNodeId: nodeID, Term: route.Term + 1}})
 	}
 }
 

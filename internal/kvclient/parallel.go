@@ -73,7 +73,8 @@ type scanJob struct {
 	// minPageRate is the least pages a second of a rate-limited job. Each page has a fixed cost on its node.
 	minPageRate int
 	// origin supplies every field of a checkpoint but its unread intervals and Watermarks.
-	origin Checkpoint
+	origin   Checkpoint
+	baseline recoveryBaseline
 
 	mu sync.Mutex
 	// unread holds the positions of every page whose handler has not returned nil.
@@ -126,6 +127,7 @@ func (c *Client) newScanJob(ctx context.Context, options ParallelOptions) (*scan
 		origin = options.Checkpoint
 	}
 	job := &scanJob{client: c, options: options.ScanOptions, origin: *origin, unread: position.NewSet(origin.Unread...)}
+	job.baseline = c.newRecoveryBaseline()
 	job.watermarks, job.origin.Unanswered = origin.cloneWatermarks()
 	if options.FetchesInitialWatermarks {
 		job.fetchInitialWatermarks(ctx)

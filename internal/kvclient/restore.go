@@ -54,6 +54,20 @@ func (d *restoreDetector) recordFailure(used *pb.Descriptor, err error) (shouldR
 	return true
 }
 
+// reloadIfRecoveryUndone follows an accepted reply with recoveryEpoch. If that precedes the recovery of used,
+// a restore has undone it, and the other cached routes are outdated too.
+func (c *Client) reloadIfRecoveryUndone(used *pb.Descriptor, recoveryEpoch uint64) {
+	if recoveryEpoch >= used.RecoveryEpoch {
+		return
+	}
+	c.restores.mu.Lock()
+	defer c.restores.mu.Unlock()
+	if time.Since(c.restores.reloadTime) >= minReloadInterval {
+		c.restores.reloadTime = time.Now()
+		go c.reloadDirectory(used.Interval())
+	}
+}
+
 // reloadDirectory gives the client the routes that a new one would get. It then queries the partitions of
 // interval, because only a read reaches every replica, and so any witness of a recovery.
 func (c *Client) reloadDirectory(interval position.Interval) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -16,6 +17,9 @@ import (
 
 // InitialWatermarkTimeout bounds how long an unavailable partition delays the start of a job.
 const InitialWatermarkTimeout = 2 * time.Second
+
+// maxOverflowQueryCount bounds the queries beyond the fan-out, for all calls of one client together.
+const maxOverflowQueryCount = 2048
 
 // maxUnansweredCount bounds Checkpoint.Unanswered. Further intervals are joined.
 const maxUnansweredCount = 64
@@ -57,6 +61,7 @@ func listIntervalsWithoutHead(watermarks *watermark.Set, intervals ...position.I
 
 // fetchInitialWatermarks must precede the job's goroutines.
 func (j *scanJob) fetchInitialWatermarks(ctx context.Context) {
+	defer time.AfterFunc(initialWatermarkDelay, func() { j.baseline.getEarlierRecoveries() }).Stop()
 	matching := j.origin.getMatchingInterval()
 	gaps := j.addAvailableWatermarks(ctx, j.watermarks.ListGaps(matching))
 	unanswered := position.NewSet(append(gaps, j.origin.Unanswered...)...).Intervals()
@@ -93,6 +98,9 @@ func (j *scanJob) addAvailableWatermarks(ctx context.Context, intervals []positi
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.client.addInitialWatermarks(&j.watermarks, fetched, j.origin.getMatchingInterval())
+	for _, w := range fetched {
+		j.baseline.markLaterRecovery(&j.watermarks, w)
+	}
 	return rest.Intervals()
 }
 
@@ -121,19 +129,63 @@ func repeatWatermarkQuery(ctx context.Context, query func() (isComplete bool)) {
 }
 
 // FetchAvailableWatermarks returns the watermarks in intervals that arrive within InitialWatermarkTimeout.
-func (c *Client) FetchAvailableWatermarks(ctx context.Context, intervals ...position.Interval) []watermark.Watermark {
+//
+// Queries of silent partitions can occupy the whole fan-out. So that every query starts in the first
+// half of the timeout, one that is behind that schedule may exceed the fan-out.
+func (c *Client) FetchAvailableWatermarks(ctx context.Context, intervals ...position.Interval) (fetched []watermark.Watermark) {
 	ctx, cancel := context.WithTimeout(ctx, InitialWatermarkTimeout)
 	defer cancel()
-	// A query of an unavailable partition occupies a part of the fan-out until the timeout, so those go last.
-	var parts [2][]position.Interval
+	if _, err := c.GetClusterID(ctx); err != nil {
+		return nil
+	}
+	var parts, partsWithoutQuorum []position.Interval
 	for _, interval := range intervals {
 		for part := range c.divideByRoute(interval) {
-			index := toInt(c.LacksQuorum(part.Start))
-			parts[index] = append(parts[index], part)
+			if c.LacksQuorum(part.Start) {
+				partsWithoutQuorum = append(partsWithoutQuorum, part)
+			} else {
+				parts = append(parts, part)
+			}
 		}
 	}
-	fetched, _ := c.FetchWatermarks(ctx, slices.Concat(parts[:]...)...) // The scan itself waits for the other partitions.
+	var mu sync.Mutex
+	collect := func(w watermark.Watermark, _ *pb.GetResponse) {
+		mu.Lock()
+		defer mu.Unlock()
+		fetched = append(fetched, w)
+	}
+	var queries sync.WaitGroup
+	deadline, _ := ctx.Deadline()
+	startTime, period := time.Now(), time.Until(deadline)/2/time.Duration(max(len(parts), 1))
+	fanOut := make(chan struct{}, c.GetFanOut())
+	for i, part := range slices.Concat(parts, partsWithoutQuorum) {
+		overflowTime := deadline
+		if i < len(parts) {
+			overflowTime = startTime.Add(time.Duration(i) * period)
+		}
+		semaphore := acquireOrOverflow(fanOut, c.overflowQueries, overflowTime)
+		queries.Go(func() {
+			defer func() { <-semaphore }()
+			_ = c.queryPart(ctx, part, false, collect) // The caller itself waits for a partition that fails here.
+		})
+	}
+	queries.Wait()
 	return fetched
+}
+
+// acquireOrOverflow acquires the semaphore primary or, from overflowTime on, overflow. It returns the one to release.
+func acquireOrOverflow(primary, overflow chan struct{}, overflowTime time.Time) chan struct{} {
+	select {
+	case primary <- struct{}{}:
+		return primary
+	case <-time.After(time.Until(overflowTime)):
+	}
+	select {
+	case primary <- struct{}{}:
+		return primary
+	case overflow <- struct{}{}:
+		return overflow
+	}
 }
 
 // addInitialWatermarks adds fetched, and the cached routes of the parts of interval that watermarks then does not cover.

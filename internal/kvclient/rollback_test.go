@@ -193,3 +193,26 @@ func TestFailedChangeScanKeepsIsResumed(t *testing.T) {
 		require.Equal(t, ^uint64(0), headVersion.Load(), "the head must cover every later write of its branch")
 	})
 }
+
+func TestSilentPartitionsDoNotStarveTheWatermarksOfOthers(t *testing.T) {
+	const partitionCount = 1500
+	runWithMockCluster(t, 5, partitionCount, func(t *testing.T, m *mockCluster) {
+		m.intercept = func(ctx context.Context, _ uint64, request proto.Message) error {
+			if query, isQuery := request.(*pb.GetRequest); isQuery {
+				if p, _ := position.Decode(query.WatermarkPosition); m.routes.Locate(p).Partition.PartitionId%3 != 0 {
+					return sleep(ctx, time.Minute)
+				}
+			}
+			return nil
+		}
+		require.Equal(t, partitionCount/3, len(m.newClient(t).FetchAvailableWatermarks(t.Context(), position.All())))
+	})
+}
+
+func TestInitialWatermarksOfManyDistantPartitionsArriveInTime(t *testing.T) {
+	const partitionCount = 1500
+	runWithMockCluster(t, 3, partitionCount, func(t *testing.T, m *mockCluster) {
+		m.intercept = func(ctx context.Context, _ uint64, _ proto.Message) error { return sleep(ctx, 200*time.Millisecond) }
+		require.Equal(t, partitionCount, len(m.newClient(t).FetchAvailableWatermarks(t.Context(), position.All())))
+	})
+}

@@ -19,11 +19,30 @@ const lateWatermarkDelay = 2 * initialWatermarkDelay
 // maxWatermarkRetryDelay bounds the doubling delay between the queries of partitions that have not answered.
 const maxWatermarkRetryDelay = time.Minute
 
+// recoveryBaseline tells the recoveries during a scan from those that preceded it.
+type recoveryBaseline struct {
+	startTime time.Time
+	// getEarlierRecoveries returns the positions, by recovery epoch, that the client knew at its first call.
+	// The scan must call it initialWatermarkDelay after startTime, unless a partition has answered by then.
+	getEarlierRecoveries func() map[uint64]*position.Set
+}
+
+func (c *Client) newRecoveryBaseline() recoveryBaseline {
+	return recoveryBaseline{startTime: time.Now(), getEarlierRecoveries: sync.OnceValue(c.recoveries.clonePositions)}
+}
+
+// markLaterRecovery makes w, the first watermark of its partition, a rollback in watermarks if its recovery may follow startTime.
+func (b recoveryBaseline) markLaterRecovery(watermarks *watermark.Set, w watermark.Watermark) {
+	if earlier := b.getEarlierRecoveries()[w.RecoveryEpoch]; w.MaxRecoveryTime.After(b.startTime) && (earlier == nil || !earlier.Covers(w.Interval)) {
+		watermarks.Add(watermark.Watermark{Interval: w.Interval}) // Its recovery epoch differs from that of w.
+	}
+}
+
 // scanMonitor compares each page of a scan in order with the earlier states of its partition.
 type scanMonitor struct {
-	client    *Client
-	interval  position.Interval
-	startTime time.Time
+	client   *Client
+	interval position.Interval
+	baseline recoveryBaseline
 	// firstPageRead is closed by signalFirstPage.
 	firstPageRead   chan struct{}
 	signalFirstPage func()
@@ -31,15 +50,13 @@ type scanMonitor struct {
 	mu         sync.Mutex
 	watermarks watermark.Set
 	// unanswered holds the positions of which watermarks has nothing, or only a cached route.
-	unanswered *position.Set
-	// earlierRecoveries holds those that the client knew at firstWatermarkTime, by recovery epoch.
-	earlierRecoveries  map[uint64]*position.Set
+	unanswered         *position.Set
 	firstWatermarkTime time.Time
 	hasLateWatermark   bool
 }
 
 func (c *Client) newScanMonitor(interval position.Interval) *scanMonitor {
-	m := &scanMonitor{client: c, interval: interval, startTime: time.Now(), firstPageRead: make(chan struct{}), unanswered: position.NewSet(interval)}
+	m := &scanMonitor{client: c, interval: interval, baseline: c.newRecoveryBaseline(), firstPageRead: make(chan struct{}), unanswered: position.NewSet(interval)}
 	m.signalFirstPage = sync.OnceFunc(func() { close(m.firstPageRead) })
 	return m
 }
@@ -51,6 +68,7 @@ func (m *scanMonitor) fetchInitialWatermarks(ctx context.Context) {
 	case <-m.firstPageRead:
 	case <-ctx.Done():
 	case <-time.After(initialWatermarkDelay):
+		m.baseline.getEarlierRecoveries()
 		if route, bounds := m.client.table.LocateInterval(m.interval.Start); route != nil {
 			m.addInitialWatermarks(ctx, m.interval.Intersect(bounds))
 		}
@@ -93,13 +111,11 @@ func (m *scanMonitor) recordAnswerLocked(w watermark.Watermark) {
 		return
 	}
 	m.unanswered.Remove(w.Interval)
-	if m.earlierRecoveries == nil {
-		m.earlierRecoveries, m.firstWatermarkTime = m.client.recoveries.clonePositions(), time.Now()
+	if m.firstWatermarkTime.IsZero() {
+		m.firstWatermarkTime = time.Now()
 	}
 	m.hasLateWatermark = time.Since(m.firstWatermarkTime) > lateWatermarkDelay
-	if earlier := m.earlierRecoveries[w.RecoveryEpoch]; w.MaxRecoveryTime.After(m.startTime) && (earlier == nil || !earlier.Covers(w.Interval)) {
-		m.watermarks.Add(watermark.Watermark{Interval: w.Interval}) // Its recovery epoch differs from that of w.
-	}
+	m.baseline.markLaterRecovery(&m.watermarks, w)
 }
 
 // checkPage returns ErrRolledBack if p may lack writes that its partition had earlier in the scan.

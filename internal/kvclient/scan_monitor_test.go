@@ -226,3 +226,79 @@ func TestScanInOrderBacksOffIfTheClusterStopsAfterItsFirstPage(t *testing.T) {
 		require.LessOrEqual(t, float64(lateRequestCount.Load())/(time.Since(startTime).Seconds()-5), 5.0)
 	})
 }
+
+func TestScanInOrderReportsARecoveryOfAnotherPartitionBeforeItsFirstPage(t *testing.T) {
+	runWithMockCluster(t, 3, 8, func(t *testing.T, m *mockCluster) {
+		m.enableOutages()(20 * time.Second)
+		time.AfterFunc(4*time.Second, func() {
+			m.recoverPartition(position.Segment(7, 8).Start)
+			m.publishRoutes()
+		})
+		_, _, err := scanSlowly(t, m.newPublicClient(t), func(int) {})
+		require.ErrorIs(t, err, client.ErrRolledBack)
+	})
+}
+
+func TestParallelScanReportsARecoveryWhileItWaitsForInitialWatermarks(t *testing.T) {
+	runWithMockCluster(t, 3, 8, func(t *testing.T, m *mockCluster) {
+		recovered := position.Segment(7, 8)
+		m.enableOutages()(time.Second)
+		time.AfterFunc(time.Second, func() { m.recoverPartition(recovered.Start) })
+		c := m.newPublicClient(t)
+		require.Equal(t, []position.Interval{recovered}, findRollbacks(t, c, resumeScan(t, c, nil, nil)))
+	})
+}
+
+// enableOutages returns a function that makes every partition unavailable for a duration.
+func (m *mockCluster) enableOutages() (startOutage func(time.Duration)) {
+	var endTime atomic.Int64
+	m.intercept = func(_ context.Context, _ uint64, request proto.Message) error {
+		if _, isLookup := request.(*pb.DirectoryRequest); !isLookup && time.Now().UnixNano() < endTime.Load() {
+			return errUnavailable
+		}
+		return nil
+	}
+	return func(duration time.Duration) { endTime.Store(time.Now().Add(duration).UnixNano()) }
+}
+
+func TestScanIgnoresARecoveryThatAnEarlierRestoreHasUndone(t *testing.T) {
+	for _, isReloadRefused := range []bool{false, true} {
+		runWithMockCluster(t, 3, 8, func(t *testing.T, m *mockCluster) { scanAfterUndoneRecovery(t, m, isReloadRefused) })
+	}
+}
+
+func scanAfterUndoneRecovery(t *testing.T, m *mockCluster, isReloadRefused bool) {
+	startOutage, snapshot := m.enableOutages(), m.cloneDirectory()
+	var refusesLookups atomic.Bool
+	intercept := m.intercept
+	m.intercept = func(ctx context.Context, nodeID uint64, request proto.Message) error {
+		if _, isLookup := request.(*pb.DirectoryRequest); isLookup && refusesLookups.Load() {
+			return errUnavailable
+		}
+		return intercept(ctx, nodeID, request)
+	}
+	m.recoverPartition(position.Start())
+	m.recoverPartition(position.Segment(7, 8).Start)
+	m.publishRoutes()
+	c := m.newPublicClient(t)
+	requireScan := func() {
+		_, _, err := scanSlowly(t, c, func(int) {})
+		require.NoError(t, err)
+	}
+	requireScan()
+	m.routes.Replace(snapshot)
+	m.mu.Lock()
+	m.published = snapshot
+	m.mu.Unlock()
+	refusesLookups.Store(isReloadRefused)
+	if isReloadRefused {
+		requireScan()
+	} else { // Only the reload shows that the recovery of the last partition is undone too.
+		_, err := c.ReadPage(t.Context(), position.Start(), client.ScanOptions{})
+		require.NoError(t, err)
+	}
+	startOutage(4 * time.Second)
+	requireScan()
+	startOutage(4 * time.Second)
+	require.Empty(t, findRollbacks(t, c, resumeScan(t, c, nil, nil)))
+}

@@ -66,11 +66,12 @@ func decodeWatermark(sent *pb.Watermark, attempt pendingAttempt) (watermark.Wate
 }
 
 // ListKnownWatermarks returns the recovery epochs of the cached routes in interval, without
-// versions. It sends no request.
+// versions, and without the recoveries that a restore has undone. It sends no request.
 func (c *Client) ListKnownWatermarks(interval position.Interval) (watermarks []watermark.Watermark) {
 	for part, route := range c.divideByRoute(interval) {
 		if route != nil {
-			watermarks = append(watermarks, watermark.Watermark{Interval: part, RecoveryEpoch: route.Partition.RecoveryEpoch})
+			recoveryEpoch := c.recoveries.findLatestEpoch(part, route.Partition.RecoveryEpoch)
+			watermarks = append(watermarks, watermark.Watermark{Interval: part, RecoveryEpoch: recoveryEpoch})
 		}
 	}
 	return watermarks
@@ -111,27 +112,31 @@ func (c *Client) queryPartitions(ctx context.Context, intervals []position.Inter
 	var mu sync.Mutex
 	requests, ctx := errgroup.WithContext(ctx)
 	requests.SetLimit(c.GetFanOut())
-	// A part needs several requests if its partition has split.
-	queryPart := func(part position.Interval) error {
-		for !part.IsEmpty() {
-			w, response, err := c.queryPartition(ctx, part.Start, &pb.GetRequest{ListsLocks: listsLocks})
-			if err != nil {
-				return err
-			}
-			w.Interval = w.Interval.Intersect(part)
-			part.Start = w.Interval.End
-			mu.Lock()
-			collect(w, response)
-			mu.Unlock()
-		}
-		return nil
+	collectWithLock := func(w watermark.Watermark, response *pb.GetResponse) {
+		mu.Lock()
+		defer mu.Unlock()
+		collect(w, response)
 	}
 	for _, interval := range intervals {
 		for part := range c.divideByRoute(interval) {
-			requests.Go(func() error { return queryPart(part) })
+			requests.Go(func() error { return c.queryPart(ctx, part, listsLocks, collectWithLock) })
 		}
 	}
 	return requests.Wait()
+}
+
+// queryPart queries the owners of part in order. There are several if the partition of its route has split.
+func (c *Client) queryPart(ctx context.Context, part position.Interval, listsLocks bool, collect func(watermark.Watermark, *pb.GetResponse)) error {
+	for !part.IsEmpty() {
+		w, response, err := c.queryPartition(ctx, part.Start, &pb.GetRequest{ListsLocks: listsLocks})
+		if err != nil {
+			return err
+		}
+		w.Interval = w.Interval.Intersect(part)
+		part.Start = w.Interval.End
+		collect(w, response)
+	}
+	return nil
 }
 
 // VerifyHead asks the owner of p whether it still has the writes up to a shared head, and returns its present watermark.

@@ -69,6 +69,11 @@ func (c *fakeCluster) FetchWatermarks(_ context.Context, intervals ...position.I
 	return watermarks, err
 }
 
+func (c *fakeCluster) FetchAvailableWatermarks(ctx context.Context, intervals ...position.Interval) []watermark.Watermark {
+	watermarks, _ := c.FetchWatermarks(ctx, intervals...)
+	return watermarks
+}
+
 func (c *fakeCluster) ListKnownWatermarks(interval position.Interval) []watermark.Watermark {
 	return []watermark.Watermark{{Interval: interval, RecoveryEpoch: 3}}
 }
