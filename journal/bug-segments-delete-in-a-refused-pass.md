@@ -21,10 +21,7 @@ The controller refuses a reservation with which the sum exceeds the limit. The d
 
 No flag identifies a pass, so one ends when every segment has finished, or after `--max-checkpoint-age`. Ending it when a segment runs again would give a new budget to each retry of the whole job.
 [Extra runs](bug-extra-segment-run-shifts-the-pass.md) need a further rule.
-A recovery of the system partition can lose the record, and a cluster below feature level 1 keeps none. Each segment then still counts the whole order.
-Both stay open. A replica that missed the first reservation cannot be told from one before any job, so the only safe answer refuses every such job for 20 hours after a recovery.
-Nodes below level 1 store nothing durable for a job except user keys, and refusing the import there would stop restores that work today.
-`TestReservedDeletionsOutlastARecoveryOfTheSystemPartition` and `TestSegmentsOfAnImportShareTheDeletionLimitBelowLevel1` are expected to fail.
+A recovery of the system partition can lose the record, and a cluster below feature level 1 keeps none: see [an unknown count](bug-segments-delete-with-an-unknown-count.md).
 
 **Tests.** The three `TestSegmentsInTurnShare…`, for `copy` and `import`, and `TestReservedDeletionsLastUntilThePassEndsOrExpires`.
 

@@ -3,6 +3,7 @@ package job
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -126,6 +127,9 @@ func (b *deletionBudget) reserveInPass(ctx context.Context, count int64, isDryRu
 		RunId: b.runID, DeletionCount: max(b.plannedCount, count), SentDeletionCount: count,
 		DeletionLimit: b.passLimit, IsDefaultLimit: !b.isExplicit, IsDryRun: isDryRun,
 	})
+	if errors.Is(err, kvclient.ErrNoJobPasses) {
+		return newInputError("segments cannot share the limit on deletions, because %v: finish it, or run the job without --segment", err)
+	}
 	if err == nil {
 		b.sharedCount = count
 	}

@@ -32,7 +32,7 @@ func newSharedPass(destination *kvclient.Client, description string, lifetime ti
 	return &sharedPass{destination: destination, jobID: xxh3.HashStringSeed(description, uint64(process.Segment.Count)), lifetime: lifetime, process: process}
 }
 
-// sendUpdate completes update. It returns a nil pass if the segments share no state.
+// sendUpdate completes update. It returns kvclient.ErrNoJobPasses if the destination cannot store the pass.
 func (p *sharedPass) sendUpdate(ctx context.Context, update *pb.JobPassUpdate) (*pb.JobPass, error) {
 	if p == nil {
 		return nil, nil
@@ -40,14 +40,20 @@ func (p *sharedPass) sendUpdate(ctx context.Context, update *pb.JobPassUpdate) (
 	update.JobId, update.LifetimeMs = p.jobID, p.lifetime.Milliseconds()
 	update.SegmentIndex, update.SegmentCount = uint32(p.process.Segment.Index), uint32(p.process.Segment.Count)
 	pass, err := p.destination.UpdateJobPass(ctx, update)
-	switch {
-	case errors.Is(err, kvclient.ErrNoJobPasses):
+	if err != nil && !errors.Is(err, kvclient.ErrNoJobPasses) && !pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT) {
+		return nil, fmt.Errorf("reach the system partition of the destination, which --segment needs: %w", err)
+	}
+	return pass, err
+}
+
+// sendOptionalUpdate is sendUpdate for a job that deletes nothing. It returns a nil pass if the segments share no state.
+func (p *sharedPass) sendOptionalUpdate(ctx context.Context, update *pb.JobPassUpdate) (*pb.JobPass, error) {
+	pass, err := p.sendUpdate(ctx, update)
+	if errors.Is(err, kvclient.ErrNoJobPasses) {
 		p.noticeOnce.Do(func() {
-			printNotice(p.process.Progress, "this segment cannot see what the others have written or deleted: %v", err)
+			printNotice(p.process.Progress, "this segment cannot see what the others have written: %v", err)
 		})
 		return nil, nil
-	case err != nil && !pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT):
-		return nil, fmt.Errorf("reach the system partition of the destination, which --segment needs: %w", err)
 	}
 	return pass, err
 }
@@ -55,13 +61,13 @@ func (p *sharedPass) sendUpdate(ctx context.Context, update *pb.JobPassUpdate) (
 // recordStart must precede the first write of a segment that deletes nothing. Such a segment
 // records no finish, so it counts as started until the pass expires.
 func (p *sharedPass) recordStart(ctx context.Context) error {
-	_, err := p.sendUpdate(ctx, &pb.JobPassUpdate{})
+	_, err := p.sendOptionalUpdate(ctx, &pb.JobPassUpdate{})
 	return err
 }
 
 // fetchUnstarted returns the positions to which no other segment of the pass had written when the call began.
 func (p *sharedPass) fetchUnstarted(ctx context.Context) (*position.Set, error) {
-	pass, err := p.sendUpdate(ctx, &pb.JobPassUpdate{IsDryRun: true})
+	pass, err := p.sendOptionalUpdate(ctx, &pb.JobPassUpdate{IsDryRun: true})
 	if pass == nil || err != nil {
 		return &position.Set{}, err
 	}

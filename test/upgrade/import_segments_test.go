@@ -1,7 +1,6 @@
 package upgrade
 
 import (
-	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -10,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/position"
-	"github.com/telwick/telwick/test/knownissue"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -18,20 +16,23 @@ func TestSegmentsOfAnImportShareTheDeletionLimitBelowLevel1(t *testing.T) {
 	t.Parallel()
 	release, current := getBuilds(t)
 	cluster, export, keys := startCluster(t, release), t.TempDir(), testcluster.MakeKeys("extra/", 100)
-	release.requireSuccess(t, cluster, "put", "key", "value")
+	release.requireSuccess(t, cluster, "put", "key", "exported")
 	release.requireSuccess(t, cluster, "export", "--output", export)
-	runSegmentWithExtraKey := func(index uint64) error {
+	release.requireSuccess(t, cluster, "put", "key", "changed")
+	makeArguments := func(flags ...string) []string {
+		return append([]string{"import", export, "--delete", "--checkpoint", filepath.Join(t.TempDir(), "checkpoint")}, flags...)
+	}
+	for index := range uint64(2) {
 		key := keys[slices.IndexFunc(keys, func(key string) bool { return position.Segment(index, 2).Contains(position.OfKey([]byte(key))) })]
 		release.requireSuccess(t, cluster, "put", key, "value")
-		_, err := runCommand(current.newCommand(t, cluster, "import", export, "--delete", "--max-deletes", "1",
-			"--segment", fmt.Sprintf("%d/2", index), "--checkpoint", filepath.Join(t.TempDir(), "checkpoint")))
-		return err
+		previousRecords := release.requireSuccess(t, cluster, "scan").stdout
+		arguments := makeArguments("--max-deletes", "2", "--segment", fmt.Sprintf("%d/2", index))
+		require.Contains(t, current.requireSuccess(t, cluster, append(arguments, "--dry-run")...).stderr, "would be refused: segments cannot share the limit")
+		_, err := runCommand(current.newCommand(t, cluster, arguments...))
+		require.ErrorContains(t, err, "exit status 2")
+		require.ErrorContains(t, err, "segments cannot share the limit")
+		require.Equal(t, previousRecords, release.requireSuccess(t, cluster, "scan").stdout)
 	}
-	require.NoError(t, runSegmentWithExtraKey(0))
-	var violation error
-	if runSegmentWithExtraKey(1) == nil {
-		require.NotContains(t, string(release.requireSuccess(t, cluster, "scan").stdout), "extra/")
-		violation = errors.New("the segments deleted 2 keys with --max-deletes 1")
-	}
-	knownissue.ExpectFailure(t, violation)
+	current.requireSuccess(t, cluster, makeArguments("--max-deletes", "2")...)
+	current.requireSuccess(t, cluster, "diff", export, formatLocation(cluster))
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/protocol/directory"
+	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/rpc"
 )
@@ -67,7 +68,9 @@ type Controller struct {
 	partitions     []*partitionState
 	partitionsByID map[uint64]*partitionState
 	jobPasses      jobPasses
-	uncommitted    *changeSet
+	// jobPassLossTimeMs is that of the recoveryRecord.
+	jobPassLossTimeMs int64
+	uncommitted       *changeSet
 	// isPlanStale means that an input of the planner has changed since the last plan.
 	isPlanStale bool
 }
@@ -118,8 +121,8 @@ func Load(ctx context.Context, config Config) (*Controller, error) {
 		stored.Nodes, stored.Settings, missing.Nodes, missing.Settings = update.Nodes, update.Settings, update.Nodes, update.Settings
 	}
 	c := &Controller{
-		lastNodeID: recovery.lastNodeID,
-		config:     config, id: rand.Uint64() | 1, table: directory.New(), uncommitted: newChangeSet(), isPlanStale: true,
+		lastNodeID: recovery.lastNodeID, jobPassLossTimeMs: recovery.jobPassLossTimeMs,
+		config: config, id: rand.Uint64() | 1, table: directory.New(), uncommitted: newChangeSet(), isPlanStale: true,
 		commitSignal: wakeup.NewSignal(), planSignal: wakeup.NewSignal(), stoppedSignal: make(chan struct{}),
 		nodes: map[uint64]*nodeState{}, partitionsByID: map[uint64]*partitionState{},
 	}
@@ -137,7 +140,10 @@ func Load(ctx context.Context, config Config) (*Controller, error) {
 	}
 	if hasLostChanges {
 		c.lastNodeID += recoveryNodeIDGap
-		if err := writeRecoveryRecord(ctx, config, recoveryRecord{config.Store.GetSystemRecoveryEpoch(), c.lastNodeID}); err != nil {
+		if feature.Level(c.table.GetFeatureLevels().GetRequired()) >= feature.Level1 { // A lower level has no job passes.
+			c.jobPassLossTimeMs = time.Now().UnixMilli()
+		}
+		if err := writeRecoveryRecord(ctx, config, recoveryRecord{config.Store.GetSystemRecoveryEpoch(), c.lastNodeID, c.jobPassLossTimeMs}); err != nil {
 			return nil, err
 		}
 	}

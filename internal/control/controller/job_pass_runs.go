@@ -3,12 +3,27 @@ package controller
 import (
 	"cmp"
 	"maps"
+	"time"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 // idleToleranceMs is the difference up to which two idle times of a pass count as equal.
 const idleToleranceMs = 10_000
+
+// checkCountIsKnown refuses a new or higher reservation until a pass that was last updated at lossTimeMs has expired,
+// because lost reservations may have used the whole limit. Those have respected the reservation that a run still holds.
+func checkCountIsKnown(pass *pb.JobPass, update *pb.JobPassUpdate, lossTimeMs, nowMs int64) error {
+	var reservedCount int64
+	if own := pass.Segments[update.SegmentIndex]; own.GetRunId() == update.RunId {
+		reservedCount = own.GetReservedDeletionCount()
+	}
+	if lossTimeMs == 0 || nowMs-lossTimeMs >= update.LifetimeMs || update.DeletionCount <= reservedCount {
+		return nil
+	}
+	return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the destination's system partition was recovered at %s, within --max-checkpoint-age, "+
+		"so the number of keys that other segments have deleted is unknown: run the job without --segment", time.UnixMilli(lossTimeMs).UTC().Format(time.RFC3339))
+}
 
 // reserveDeletions starts the run of update, or raises its counts. The caller must store pass after a refusal too.
 func reserveDeletions(pass *pb.JobPass, update *pb.JobPassUpdate, nowMs int64) error {

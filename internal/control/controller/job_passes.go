@@ -55,7 +55,7 @@ func writeJobPasses(ctx context.Context, config Config, changes jobPasses) error
 }
 
 // UpdateJobPass returns the pass of a segmented job once update is durable. It refuses, with INVALID_ARGUMENT,
-// a reservation with which the segments together would exceed their deletion limit.
+// a reservation with which the segments together could exceed their deletion limit.
 func (c *Controller) UpdateJobPass(ctx context.Context, update *pb.JobPassUpdate) (pass *pb.JobPass, err error) {
 	if update.SegmentIndex >= update.SegmentCount || update.SegmentCount > limits.MaxSegmentCount ||
 		update.SentDeletionCount < 0 || update.DeletionCount < update.SentDeletionCount || update.DeletionCount > maxDeletionCount {
@@ -75,7 +75,7 @@ func (c *Controller) UpdateJobPass(ctx context.Context, update *pb.JobPassUpdate
 		proto.Merge(pass, c.jobPasses[key])
 		if update.IsFinished {
 			finishRun(pass, update, nowMs)
-		} else {
+		} else if refusal = checkCountIsKnown(pass, update, c.jobPassLossTimeMs, nowMs); refusal == nil {
 			refusal = reserveDeletions(pass, update, nowMs)
 		}
 		if !update.IsDryRun {

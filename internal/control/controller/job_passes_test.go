@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"errors"
 	"maps"
 	"testing"
 	"testing/synctest"
@@ -9,8 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 // updateJobPass sends update for a job of two segments whose pass lasts a minute.
@@ -99,21 +99,51 @@ func TestNewRunIsChargedOnlyForTheSentDeletionsOfAKilledOne(t *testing.T) {
 	})
 }
 
+// startControllerAtLevel returns a controller whose stored feature level is level.
+func startControllerAtLevel(t *testing.T, level feature.Level) (*Controller, *memoryStore) {
+	store := newStore(t)
+	levels := &pb.FeatureLevels{Required: uint32(level), Active: uint32(level)}
+	store.records[featureLevelsKey] = page.Record{Key: []byte(featureLevelsKey), Value: pb.Marshal(levels)}
+	c, _ := startController(t, store)
+	return c, store
+}
+
 func TestReservedDeletionsOutlastARecoveryOfTheSystemPartition(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		store := newStore(t)
-		c, _ := startController(t, store)
+		c, store := startControllerAtLevel(t, feature.Level1)
 		staleReplica := &memoryStore{records: maps.Clone(store.records), recoveryEpoch: 1}
 		require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{DeletionCount: 90, SentDeletionCount: 90, DeletionLimit: 100}))
 		second := &pb.JobPassUpdate{SegmentIndex: 1, DeletionCount: 90, DeletionLimit: 100}
 		require.ErrorContains(t, updateJobPass(t, c, second), "exceed its limit")
 
-		c, _ = startController(t, staleReplica)
-		var violation error
-		if updateJobPass(t, c, second) == nil {
-			violation = errors.New("the segments reserved 180 deletions with a limit of 100")
+		for range 2 { // The second controller follows a failover.
+			c, _ = startController(t, staleReplica)
+			require.ErrorContains(t, updateJobPass(t, c, second), "is unknown")
+			require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{SegmentIndex: 1, DeletionLimit: 100}))
+			time.Sleep(time.Minute / 2)
 		}
-		knownissue.ExpectFailure(t, violation)
+		require.NoError(t, updateJobPass(t, c, second))
+	})
+}
+
+func TestRunKeepsOnlyItsReservationAfterARecoveryOfTheSystemPartition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, store := startControllerAtLevel(t, feature.Level1)
+		require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{RunId: 1, DeletionCount: 50, DeletionLimit: 100}))
+		c, _ = startController(t, &memoryStore{records: maps.Clone(store.records), recoveryEpoch: 1})
+		require.ErrorContains(t, updateJobPass(t, c, &pb.JobPassUpdate{RunId: 1, DeletionCount: 51, DeletionLimit: 100}), "is unknown")
+		require.ErrorContains(t, updateJobPass(t, c, &pb.JobPassUpdate{RunId: 2, DeletionCount: 1, DeletionLimit: 100}), "is unknown")
+		require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{RunId: 1, DeletionCount: 50, SentDeletionCount: 50, DeletionLimit: 100}))
+	})
+}
+
+func TestRecoveryBelowLevel1LosesNoJobPass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, store := startControllerAtLevel(t, 0)
+		records := maps.Clone(store.records)
+		records[recoveryKey] = page.Record{Key: []byte(recoveryKey), Value: []byte("1 1003")} // The format of an earlier build.
+		c, _ := startController(t, &memoryStore{records: records, recoveryEpoch: 2})
+		require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{DeletionCount: 1, DeletionLimit: 100}))
 	})
 }
 

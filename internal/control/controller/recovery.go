@@ -20,6 +20,8 @@ type recoveryRecord struct {
 	epoch uint64
 	// lastNodeID is the highest ID that a lost join may have taken.
 	lastNodeID uint64
+	// jobPassLossTimeMs is the Unix time up to which updates of job passes may be lost, or 0.
+	jobPassLossTimeMs int64
 }
 
 func decodeRecoveryRecord(records []page.Record) (decoded recoveryRecord, err error) {
@@ -27,7 +29,8 @@ func decodeRecoveryRecord(records []page.Record) (decoded recoveryRecord, err er
 		if string(record.Key) != recoveryKey {
 			continue
 		}
-		if _, err := fmt.Sscan(string(record.Value), &decoded.epoch, &decoded.lastNodeID); err != nil {
+		// An earlier build wrote no third field.
+		if _, err := fmt.Sscan(string(record.Value)+" 0", &decoded.epoch, &decoded.lastNodeID, &decoded.jobPassLossTimeMs); err != nil {
 			return decoded, fmt.Errorf("system record %q: %w", record.Key, err)
 		}
 	}
@@ -35,7 +38,7 @@ func decodeRecoveryRecord(records []page.Record) (decoded recoveryRecord, err er
 }
 
 func writeRecoveryRecord(ctx context.Context, config Config, record recoveryRecord) error {
-	mutation := &pb.Mutation{Key: []byte(recoveryKey), Value: fmt.Append(nil, record.epoch, record.lastNodeID)}
+	mutation := &pb.Mutation{Key: []byte(recoveryKey), Value: fmt.Append(nil, record.epoch, record.lastNodeID, record.jobPassLossTimeMs)}
 	if err := config.Store.WriteSystem(ctx, config.Term, []*pb.Mutation{mutation}); err != nil {
 		return fmt.Errorf("record the recovery at epoch %d: %w", record.epoch, err)
 	}
