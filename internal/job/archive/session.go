@@ -146,9 +146,7 @@ func (s *Session) commit(ctx context.Context, entry checkpoint) error {
 		return err
 	}
 	// A finished export has no checkpoints, so the name may have been free for that reason.
-	if _, err := readDocument(ctx, s.store, ManifestName); err == nil || encryption.IsKeyMismatch(err) {
-		return errors.Join(ErrFenced, s.store.Delete(ctx, name))
-	} else if !errors.Is(err, fs.ErrNotExist) {
+	if err := s.checkUnfinished(ctx, name); err != nil {
 		return err
 	}
 	s.lastSequence++
@@ -157,6 +155,18 @@ func (s *Session) commit(ctx context.Context, entry checkpoint) error {
 		return err
 	}
 	return s.truncateLog(ctx)
+}
+
+// checkUnfinished returns ErrFenced, and deletes the checkpoint called ownName, if the manifest exists.
+func (s *Session) checkUnfinished(ctx context.Context, ownName string) error {
+	_, err := readDocument(ctx, s.store, ManifestName)
+	switch {
+	case err == nil || encryption.IsKeyMismatch(err):
+		return errors.Join(ErrFenced, s.store.Delete(ctx, ownName))
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	}
+	return err
 }
 
 // addFiles publishes committed files, and removes those that they replace. Where a deleted file would keep

@@ -123,6 +123,34 @@ func TestPausedRunIsFenced(t *testing.T) {
 	}
 }
 
+// A session that is paused at its start can create a checkpoint whose name a snapshot has freed.
+func TestPausedStartDeletesNoFileOfAnExportThatFinishesMeanwhile(t *testing.T) {
+	for _, finishesBeforeSecondWrite := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			store, records := unlockedStore{openTestStore(t, t.TempDir())}, makeRecords()
+			first, writeCount := startSession(t, store, FormatNative), 0
+			var export *Export
+			_, err := tryStartSession(t, faultyStore{store, func(_ string, request func() error) error {
+				writeCount++
+				if writeCount == 1 {
+					for range 2 * minSnapshotPeriod {
+						require.NoError(t, first.Commit(t.Context(), nil))
+					}
+					return request()
+				}
+				if !finishesBeforeSecondWrite {
+					defer func() { export = finishSession(t, first, writeFile(t, first, position.All(), records)) }()
+				} else {
+					export = finishSession(t, first, writeFile(t, first, position.All(), records))
+				}
+				return request()
+			}}, FormatNative)
+			assert.ErrorContains(t, err, "already holds a finished export")
+			assertOnlyListedFilesRemain(t, export)
+		})
+	}
+}
+
 // A session that is killed after it wakes cannot clean up, and neither can the finished successor.
 func TestLateRequestsAddNoFileToAFinishedExport(t *testing.T) {
 	blobtest.RunOnEachStore(t, func(t *testing.T, location string) {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -113,8 +114,9 @@ func (s *Session) acquireOwnership(ctx context.Context, checkResume func(Header)
 	if err := s.Commit(ctx, nil); err != nil {
 		return err
 	}
-	if err := checkCreationIsExclusive(ctx, s.store, formatCheckpointName(s.number), s.encodeCheckpoint(checkpoint{})); err != nil {
-		return err
+	name := formatCheckpointName(s.number)
+	if err := checkCreationIsExclusive(ctx, s.store, name, s.encodeCheckpoint(checkpoint{})); err != nil {
+		return cmp.Or(s.checkUnfinished(ctx, name), err) // The writer of the manifest deletes every checkpoint.
 	}
 	return s.adoptFiles(ctx, log, listing)
 }
@@ -192,6 +194,10 @@ func (s *Session) adoptFiles(ctx context.Context, log *checkpointLog, earlierLis
 		if sequence, ok := parseNumber(checkpointName, name); ok && sequence > s.number {
 			return ErrFenced
 		}
+	}
+	// Those later checkpoints are deleted after the manifest is written, so this check must follow the listing.
+	if err := s.checkUnfinished(ctx, formatCheckpointName(s.number)); err != nil {
+		return err
 	}
 	s.Files = log.selectPresentFiles(listing)
 	return s.deleteUncommittedFiles(ctx, listing)
