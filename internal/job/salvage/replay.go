@@ -73,14 +73,21 @@ func (r *replayer) replayLogs(ctx context.Context, isCorrupt bool) error {
 
 // takeEntries removes the logs of a partition, and returns the entries of its newest replica.
 func (r *replayer) takeEntries(partitionID uint64) (entries []*raftpb.Entry) {
-	var replicaID uint64
-	for _, log := range r.logs {
-		if log.ID.PartitionID == partitionID && log.ID.ReplicaID >= replicaID {
-			replicaID, entries = log.ID.ReplicaID, log.Entries
-		}
+	if log := findNewestLog(r.logs, partitionID); log != nil {
+		entries = log.Entries
 	}
 	r.logs = slices.DeleteFunc(r.logs, func(log *raftlog.SalvagedGroup) bool { return log.ID.PartitionID == partitionID })
 	return entries
+}
+
+// findNewestLog returns the log of the newest replica of a partition, or nil.
+func findNewestLog(logs []*raftlog.SalvagedGroup, partitionID uint64) (newest *raftlog.SalvagedGroup) {
+	for _, log := range logs {
+		if log.ID.PartitionID == partitionID && (newest == nil || log.ID.ReplicaID >= newest.ID.ReplicaID) {
+			newest = log
+		}
+	}
+	return newest
 }
 
 // replayReplica applies the entries that follow state, and then those of the partitions that they split off.
@@ -112,6 +119,11 @@ func (r *replayer) replayReplica(ctx context.Context, state *statemachine.State)
 
 // replayWithoutState applies the writes in the log of a partition whose bounds and versions are unknown.
 func (r *replayer) replayWithoutState(ctx context.Context, partitionID uint64) error {
+	superseded := position.NewSet(findSupersededIntervals(findNewestLog(r.logs, partitionID), position.All(), r.logs)...)
+	entries := r.takeEntries(partitionID)
+	if len(entries) == 0 {
+		return nil
+	}
 	state := statemachine.Import(&pb.ReplicaState{
 		Partition: &pb.Descriptor{PartitionId: partitionID, Start: position.Start().Encode(), End: position.End().Encode()},
 		Applied:   &pb.AppliedState{NextVersion: unknownVersion},
@@ -119,12 +131,15 @@ func (r *replayer) replayWithoutState(ctx context.Context, partitionID uint64) e
 	r.owned.Add(position.All())
 	r.reportProblem(fmt.Errorf("the state that precedes the log of partition %d is unreadable, so its writes with a condition on the version are skipped", partitionID))
 	applier := statemachine.NewApplier(r.engine, state)
-	for _, stored := range r.takeEntries(partitionID) {
+	for _, stored := range entries {
 		if entry := statemachine.DecodeEntry(stored); len(entry.Command.GetWrites()) > 0 {
 			// The locks are unknown too, and would refuse their holder's writes.
 			entry.Command.Writes = slices.DeleteFunc(entry.Command.Writes, func(request *pb.WriteRequest) bool { return request.LockChange != nil })
 			for _, request := range entry.Command.Writes {
 				request.LockGeneration = 0
+				if err := removeSupersededWrites(r.engine, request, superseded); err != nil {
+					r.reportProblem(fmt.Errorf("entry %d of partition %d may overwrite newer records: %w", stored.GetIndex(), partitionID, err))
+				}
 			}
 			if _, err := r.applyEntry(ctx, applier, state, entry); err != nil {
 				return err

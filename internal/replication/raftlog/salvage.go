@@ -17,10 +17,12 @@ type SalvagedGroup struct {
 	ID GroupID
 	// Entries is in index order, and has gaps where the log is damaged.
 	Entries []*raftpb.Entry
+	// ResetIndex is the index at which the log was last created or reset, as for a snapshot, or 0 if that record is gone.
+	ResetIndex uint64
 }
 
 // Salvage reads the intact batches of the log at path into memory, changes nothing, and calls
-// onProblem for the rest. It returns the groups in the order of their first entries, in which a
+// onProblem for the rest. It returns the groups in the order of their first entries or resets, in which a
 // partition precedes those that it has split off.
 func Salvage(fs vfs.FS, path string, onProblem func(error)) []*SalvagedGroup {
 	files, s := directory{fs: fs, path: path}, salvager{groups: map[GroupID]*SalvagedGroup{}, firstNeededSequence: 1}
@@ -116,7 +118,7 @@ func (s *salvager) readBatch(records []byte) error {
 			s.firstNeededSequence = change.index
 		}
 		group := s.groups[change.group]
-		if group == nil && len(locations) == 0 {
+		if group == nil && len(locations) == 0 && change.kind != kindReset {
 			continue
 		}
 		if group == nil {
@@ -127,7 +129,7 @@ func (s *salvager) readBatch(records []byte) error {
 		case kindDrop:
 			delete(s.groups, change.group)
 		case kindReset:
-			group.Entries = nil
+			group.Entries, group.ResetIndex = nil, change.index
 		case kindAppend:
 			group.Entries = group.Entries[:sort.Search(len(group.Entries), func(i int) bool { return group.Entries[i].GetIndex() > change.index })]
 		}
