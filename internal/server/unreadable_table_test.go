@@ -13,8 +13,20 @@ import (
 )
 
 func TestOnlyAPermanentReadErrorOfATableRebuildsTheNode(t *testing.T) {
-	for errorDuration, expectedCount := range map[time.Duration]int{12 * time.Second: 0, time.Hour: 1} {
-		t.Run(errorDuration.String(), func(t *testing.T) {
+	for name, fault := range map[string]struct {
+		operation     errorfs.OpKind
+		cause         syscall.Errno
+		duration      time.Duration
+		expectedCount int
+	}{
+		"transient":          {errorfs.OpFileReadAt, syscall.EIO, 12 * time.Second, 0},
+		"permanent":          {errorfs.OpFileReadAt, syscall.EIO, time.Hour, 1},
+		"checksum of a read": {errorfs.OpFileReadAt, syscall.EBADMSG, time.Hour, 1},
+		"transient open":     {errorfs.OpOpen, syscall.EIO, 12 * time.Second, 0},
+		"permanent open":     {errorfs.OpOpen, syscall.EIO, time.Hour, 1},
+	} {
+		errorDuration, expectedCount := fault.duration, fault.expectedCount
+		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := startCluster(t)
 				node := c.nodes[2]
@@ -22,10 +34,10 @@ func TestOnlyAPermanentReadErrorOfATableRebuildsTheNode(t *testing.T) {
 				tableNames, endTime := listNames(t, node.disk, "/data/v1/store/pebble", ".sst"), time.Now().Add(errorDuration)
 				require.NotEmpty(t, tableNames)
 				node.config.FS = errorfs.Wrap(node.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-					isTableRead := operation.Kind == errorfs.OpFileReadAt && slices.Contains(tableNames, path.Base(operation.Path))
+					isTableRead := operation.Kind == fault.operation && slices.Contains(tableNames, path.Base(operation.Path))
 					// A new store uses the same names for other files.
 					if isTableRead && time.Now().Before(endTime) && len(node.listQuarantined(t)) == 0 {
-						return syscall.EIO
+						return fault.cause
 					}
 					return nil
 				}))

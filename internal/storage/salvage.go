@@ -12,11 +12,11 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/internal/storage/deltastore"
+	"github.com/telwick/telwick/internal/storage/storeerr"
 	"github.com/telwick/telwick/position"
 )
 
@@ -56,7 +56,7 @@ func OpenSalvaged(options SalvageOptions) (*Engine, error) {
 }
 
 func isDataLoss(err error) bool {
-	return errors.Is(err, ErrCorrupt) || errors.Is(err, os.ErrNotExist) || errors.Is(err, syscall.EIO)
+	return errors.Is(err, ErrCorrupt) || errors.Is(err, os.ErrNotExist) || storeerr.IsDiskError(err)
 }
 
 // openCopy opens an engine on links to the block files, and requires that it has metadata.

@@ -21,6 +21,14 @@ func (e *unreadableTableError) Error() string      { return e.cause.Error() }
 func (e *unreadableTableError) Unwrap() error      { return e.cause }
 func (*unreadableTableError) Is(target error) bool { return target == storeerr.ErrUnreadableTable }
 
+// classifyTableError makes a disk error of the table at path match ErrUnreadableTable.
+func classifyTableError(path string, err error) error {
+	if storeerr.IsDiskError(err) {
+		return &unreadableTableError{path: path, cause: err}
+	}
+	return err
+}
+
 // corruptTableSet holds the checksum and read errors of background work, until their tables are removed. It is thread-safe.
 type corruptTableSet struct {
 	fs    vfs.FS

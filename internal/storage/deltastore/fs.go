@@ -1,9 +1,7 @@
 package deltastore
 
 import (
-	"errors"
 	"strings"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -86,7 +84,7 @@ func (fs *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, er
 	fs.monitor.delayAfterError()
 	file, err := fs.FS.Open(name, options...)
 	if err != nil {
-		return nil, err
+		return nil, classifyTableError(name, err)
 	}
 	return tableFile{file, fs, name}, nil
 }
@@ -149,8 +147,5 @@ func (f tableFile) Write(data []byte) (int, error) {
 func (f tableFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	f.fs.monitor.delayAfterError()
 	size, err := f.File.ReadAt(buffer, offset)
-	if errors.Is(err, syscall.EIO) {
-		err = &unreadableTableError{path: f.path, cause: err}
-	}
-	return size, err
+	return size, classifyTableError(f.path, err)
 }

@@ -32,6 +32,15 @@ func IsTemporary(err error) bool {
 	return !errors.Is(err, ErrCorrupt) && slices.ContainsFunc(temporaryErrors, func(target error) bool { return errors.Is(err, target) })
 }
 
+// errStructureNeedsCleaning is EUCLEAN, which package syscall has only for Linux.
+const errStructureNeedsCleaning = syscall.Errno(117)
+
+// IsDiskError reports whether the device or the file system could not return stored bytes. ext4 and XFS
+// report a failed checksum as EBADMSG, and damaged metadata as EUCLEAN.
+func IsDiskError(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, errStructureNeedsCleaning)
+}
+
 // Classify makes every checksum failure match ErrCorrupt.
 func Classify(err error) error {
 	if err == nil || errors.Is(err, ErrCorrupt) || IsTemporary(err) {
