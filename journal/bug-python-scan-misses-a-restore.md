@@ -25,4 +25,4 @@ before its last page, and the examples after theirs. Tokens and the requests for
 **Cost.** One HTTP request at the start, which takes 2 s while a partition is unavailable, and one for each entry of a segment. Each is one small request to each of its
 partitions, and none for a range of one partition. A checkpoint grows by about 35 bytes for each partition.
 
-**Still open.** A partition that is unavailable at the start is not asked again, so a restore that loses writes only there goes unnoticed until a segment has read from it.
+A partition that is unavailable at the start is [asked again](bug-empty-histories-hide-a-restore.md).

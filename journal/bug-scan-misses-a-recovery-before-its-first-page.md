@@ -5,3 +5,10 @@
 - **Fix:** both take them 0.5 s after the start at the latest (`recoveryBaseline`).
 - **Tests:** `TestScanInOrderReportsARecoveryOfAnotherPartitionBeforeItsFirstPage`, `TestParallelScanReportsARecoveryWhileItWaitsForInitialWatermarks`.
 - **Cost:** a new client that reaches no node for 0.5 s knows no recovery. An old one then fails its first scan if the replica has started since.
+
+## Over HTTP
+
+- **Cause:** the examples took the earlier recoveries from their first page, after any number of retries. The Python client waited up to a third of its timeout for that page.
+- **Fix:** `/v1/histories` lists the recoveries that preceded the request, and the examples keep its first list. After 1 s, Python takes the page at the end of the order, which needs no partition.
+- **Rejected:** that page for the examples. It has only the node's directory, which can lack a recovery that the partition itself reports.
+- **Tests:** `TestExamplesResumeAfterAKill`, `test_start_of_a_scan_ignores_the_recoveries_of_a_late_first_page`.

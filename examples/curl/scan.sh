@@ -41,8 +41,16 @@ fi
 truncate -s "$output_size" "$output"
 
 if [[ -z $token || ! -f $start_histories ]]; then
-  fetch_response /v1/histories
-  jq -r '.histories[].history' "$page" >"$start_histories"
+  # The scan needs every partition, so it waits for the history of each.
+  : >"$start_histories"
+  for ((attempt = 0; ; attempt++)); do
+    fetch_response /v1/histories
+    [[ -n $token || -n $known_recoveries ]] || known_recoveries=$(jq -c .recoveries "$page")
+    jq -r '.histories[].history' "$page" >>"$start_histories"
+    [[ $(jq .is_partial "$page") == true ]] || break
+    ((attempt < 20)) || exit_with_error "a partition is still unavailable after $attempt retries"
+    sleep $((attempt < 10 ? attempt : 10))
+  done
   sync "$start_histories"
 fi
 
@@ -55,7 +63,6 @@ while [[ $is_done != true ]]; do
 
   # One more request follows the last page: its response lists the recoveries of the whole order.
   [[ $token == "$sent_token" ]] || is_done=false
-  [[ -n $sent_token ]] || known_recoveries=$(jq -c .recoveries "$page")
   # Any other page can list a part of a known interval, so only its epochs are compared.
   jq -e --argjson known "${known_recoveries:=[]}" --argjson is_whole_order "$is_done" \
     '.recoveries | (if $is_whole_order then . - $known else map(.epoch) - ($known | map(.epoch)) end) == []' "$page" >/dev/null ||

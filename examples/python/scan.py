@@ -88,6 +88,19 @@ def fetch_with_retries(url: str, history: str = "none") -> bytes:
     sys.exit(f"no page after {MAX_ATTEMPTS} attempts: {failure}")
 
 
+def record_start_state(url: str, checkpoint: Checkpoint) -> None:
+    """Record the earlier recoveries, and wait for the history of each partition, because the scan needs them all."""
+    for attempt in range(MAX_ATTEMPTS):
+        response = json.loads(fetch_with_retries(f"{url}/v1/histories"))
+        if attempt == 0:
+            checkpoint["recoveries"] = response["recoveries"]
+        checkpoint["start_histories"] += [entry["history"] for entry in response["histories"]]
+        if not response["is_partial"]:
+            return
+        time.sleep(min(attempt, 10))
+    sys.exit(f"a partition is still unavailable after {MAX_ATTEMPTS} attempts")
+
+
 def has_new_recovery(page: Page, known_recoveries: list[dict[str, str]], *, is_whole_order: bool) -> bool:
     """Compare the bounds only in a list of the whole order, because a page can list a part of a known interval."""
     if is_whole_order:
@@ -138,8 +151,7 @@ def scan_to_file(url: str, output_path: str, limit: int) -> None:
             sys.exit(f"{output_path} is shorter than its checkpoint says")
         output.truncate(checkpoint["output_size"])
         if not checkpoint["token"]:
-            entries = json.loads(fetch_with_retries(f"{url}/v1/histories"))["histories"]
-            checkpoint["start_histories"] = [entry["history"] for entry in entries]
+            record_start_state(url, checkpoint)
         reader = PageReader(url)
         is_done = False
         while not is_done:
@@ -148,8 +160,7 @@ def scan_to_file(url: str, output_path: str, limit: int) -> None:
                 sys.exit(f"the checkpoint is of another cluster, {checkpoint['cluster_id']}")
             # One more request follows the last page: its response lists the recoveries of the whole order.
             is_done = page["done"] and page["next_token"] == checkpoint["token"]
-            known_recoveries = checkpoint["recoveries"] if checkpoint["token"] else page["recoveries"]
-            if has_new_recovery(page, known_recoveries, is_whole_order=is_done):
+            if has_new_recovery(page, checkpoint["recoveries"], is_whole_order=is_done):
                 sys.exit(f"a recovery may have lost writes during the scan: delete {checkpoint_path} to start again")
             lines = "".join(format_record(record) for record in page["records"]).encode()
             write_durably(output, lines)
@@ -157,7 +168,7 @@ def scan_to_file(url: str, output_path: str, limit: int) -> None:
                 "token": page["next_token"],
                 "cluster_id": page["cluster_id"],
                 "output_size": checkpoint["output_size"] + len(lines),
-                "recoveries": known_recoveries,
+                "recoveries": checkpoint["recoveries"],
                 "history": page.get("history", "none"),
                 "start_histories": checkpoint["start_histories"],
             }

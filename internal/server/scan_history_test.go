@@ -146,7 +146,7 @@ func TestHistoriesShowARestoreThatLosesOneWriteOfManyPartitions(t *testing.T) {
 		restoreDisks := c.snapshotDisks()
 		_, err := c.store.Put(t.Context(), key, nil)
 		require.NoError(t, err)
-		require.Empty(t, c.listHistories("prefix={tag}"))
+		require.Len(t, c.listHistories("prefix={tag}"), 1)
 		histories := c.listHistories("")
 		require.Len(t, histories, 2)
 		for _, damaged := range []string{"", "h1.", histories[0].History[:200], histories[0].History + "A"} {
@@ -208,5 +208,29 @@ func TestPageBoundsTheTimeOfARecovery(t *testing.T) {
 		page, err := c.store.ReadPage(c.Context(), position.Start(), kvclient.ScanOptions{})
 		require.NoError(c, err)
 		require.WithinRange(c, page.Watermark.MaxRecoveryTime, startTime, endTime.Add(time.Second))
+	})
+}
+
+func TestHistoryListIsPartialDuringAnOutageAndHasOnlyEarlierRecoveries(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		fetchList := func() (list struct {
+			IsPartial  bool `json:"is_partial"`
+			Recoveries []struct{ Epoch string }
+		}) {
+			status, body := c.send(c.nodes[2], http.MethodGet, "/v1/histories")
+			require.Equal(c, http.StatusOK, status, body)
+			require.NoError(c, json.Unmarshal([]byte(body), &list))
+			return list
+		}
+		require.False(c, fetchList().IsPartial)
+		c.stopNodes(1, 2)
+		time.Sleep(5 * time.Second)
+		list := fetchList()
+		require.True(c, list.IsPartial)
+		require.Empty(c, list.Recoveries)
+		c.forceLosses(1, 2)
+		c.recoverPartition()
+		c.waitUntil("the partition answers", func() bool { return !fetchList().IsPartial })
+		require.Len(c, fetchList().Recoveries, 1)
 	})
 }

@@ -23,7 +23,8 @@ def start_proxy(endpoint: str, intercept: Callable[[Forward], Response | None]) 
 
             def forward() -> Response:
                 with closing(HTTPConnection(endpoint)) as connection:
-                    connection.request(self.command, self.path, body or None)
+                    headers = {name: value for name, value in self.headers.items() if name == "Telwick-History"}
+                    connection.request(self.command, self.path, body or None, headers)
                     reply = connection.getresponse()
                     return reply.status, reply.read()
 

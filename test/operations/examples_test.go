@@ -1,9 +1,12 @@
 package operations
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -27,8 +30,24 @@ import (
 
 // startUnreliableProxy returns the URL of a proxy to node that answers its second request with 503.
 // It closes the connection of the first request of curl without a reply.
-func startUnreliableProxy(t *testing.T, node *localcluster.Node) string {
+// Its first list of histories has firstListFields in place of the node's.
+func startUnreliableProxy(t *testing.T, node *localcluster.Node, firstListFields map[string]any) string {
 	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: node.HTTPAddress})
+	var listCount atomic.Int32
+	proxy.ModifyResponse = func(response *http.Response) error {
+		if response.Request.URL.Path != "/v1/histories" || response.StatusCode != http.StatusOK || listCount.Add(1) > 1 {
+			return nil
+		}
+		var list map[string]any
+		if err := errors.Join(json.NewDecoder(response.Body).Decode(&list), response.Body.Close()); err != nil {
+			return err
+		}
+		maps.Copy(list, firstListFields)
+		body, err := json.Marshal(list)
+		response.Body = io.NopCloser(bytes.NewReader(body))
+		response.Header.Del("Content-Length")
+		return err
+	}
 	var requestCount atomic.Int32
 	server := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, request *http.Request) {
 		requestNumber := requestCount.Add(1)
@@ -52,7 +71,9 @@ func TestExamplesResumeAfterAKill(t *testing.T) {
 			t.Parallel()
 			testcluster.RequireTools(t, tools...)
 			program := filepath.Join(repository, "examples", name)
-			getAddress := func(node *localcluster.Node) string { return startUnreliableProxy(t, node) }
+			getAddress := func(node *localcluster.Node) string {
+				return startUnreliableProxy(t, node, map[string]any{"histories": []any{}, "is_partial": true}) // As during an outage.
+			}
 			if name == "go" {
 				source := program
 				program = filepath.Join(t.TempDir(), "scan")
@@ -181,6 +202,13 @@ func checkLossBetweenRuns(t *testing.T, program string, getAddress func(*localcl
 	})
 	// A recovery that precedes a scan does not fail it.
 	runCommand(t, exec.CommandContext(t.Context(), program, getAddress(survivor), filepath.Join(t.TempDir(), "records.jsonl")))
+	if strings.HasPrefix(getAddress(survivor), "http:") {
+		// A recovery between the first list of histories and the first page does.
+		address := startUnreliableProxy(t, survivor, map[string]any{"recoveries": []any{}, "is_partial": true})
+		output, err := exec.CommandContext(t.Context(), program, address, filepath.Join(t.TempDir(), "records.jsonl")).CombinedOutput()
+		assert.Error(t, err)
+		assert.Contains(t, string(output), "a recovery may have lost writes")
+	}
 }
 
 func readOutputKeys(t *testing.T, outputPath string) (keys []string) {

@@ -145,11 +145,15 @@ func appendJSONPage(dst []byte, page *kvclient.Page, metadata pageMetadata, keys
 	if metadata.history != "" {
 		dst = jsonl.AppendField(append(dst, ','), "history", []byte(metadata.history))
 	}
-	dst = append(dst, `,"recoveries":[`...)
-	for _, recovery := range metadata.recoveries {
+	return append(appendJSONRecoveries(append(dst, `,"recoveries":`...), metadata.recoveries), "}\n"...)
+}
+
+func appendJSONRecoveries(dst []byte, recoveries []*telwickv1.Recovery) []byte {
+	dst = append(dst, '[')
+	for _, recovery := range recoveries {
 		dst = fmt.Appendf(dst, `{"start":%q,"end":%q,"epoch":"%d"},`, recovery.Start, recovery.End, recovery.Epoch)
 	}
-	return append(bytes.TrimSuffix(dst, []byte(",")), "]}\n"...)
+	return append(bytes.TrimSuffix(dst, []byte(",")), ']')
 }
 
 func parseBool(value string) (bool, error) {

@@ -26,7 +26,7 @@ func TestJSONPageRoundTripsWithinItsEstimate(t *testing.T) {
 		next := position.New(1, make([]byte, rapid.IntRange(0, position.MaxKeySize).Draw(t, "bound size")))
 		page := &kvclient.Page{Records: rapid.SliceOf(record).Draw(t, "records"), Interval: position.Interval{End: next}, ClusterID: "id"}
 		page.Watermark.Interval, page.Watermark.RecoveryEpoch = page.Interval, rapid.Uint64().Draw(t, "recovery epoch")
-		metadata := pageMetadata{recoveries: listRecoveries(page, nil)}
+		metadata := pageMetadata{recoveries: listRecoveries(nil, page.Watermark)}
 		encoded := appendJSONPage(nil, page, metadata, false, func() {})
 		require.LessOrEqual(t, len(encoded), estimateJSONSize(page, metadata))
 

@@ -9,10 +9,12 @@ import (
 	"errors"
 	"hash/crc32"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/scanrange"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
@@ -101,7 +103,16 @@ func parseHistoryQuery(request *http.Request, maxTimeout time.Duration, history 
 	return interval, time.Duration(lowerLimit(timeoutMs, int(maxTimeout.Milliseconds()))) * time.Millisecond, cmp.Or(queryErr, err)
 }
 
-// serveHistories lists the histories of a range. It lists none for one partition, whose pages carry its history.
+// historyList is the response to /v1/histories.
+type historyList struct {
+	Histories []rangeHistoryEntry `json:"histories"`
+	// IsPartial is true if a partition has not answered, so that a later list may have more.
+	IsPartial bool `json:"is_partial"`
+	// Recoveries holds those that preceded the request.
+	Recoveries json.RawMessage `json:"recoveries"`
+}
+
+// serveHistories lists the histories of a range.
 func (g *Gateway) serveHistories(response http.ResponseWriter, request *http.Request) error {
 	interval, timeout, err := parseHistoryQuery(request, kvclient.InitialWatermarkTimeout, nil)
 	if err != nil {
@@ -118,37 +129,42 @@ func (g *Gateway) serveHistories(response http.ResponseWriter, request *http.Req
 		}
 	}
 	defer lease.release()
-	var history seenHistory
-	if len(routes) != 1 {
-		if history, err = g.fetchHistory(request.Context(), interval, timeout); err != nil {
-			return err
-		}
+	list, err := g.fetchHistoryList(request.Context(), interval, routes, timeout)
+	if err != nil {
+		return err
 	}
-	body, err := json.Marshal(map[string]any{"histories": history.listEntries(interval)})
+	body, err := json.Marshal(list)
 	if err == nil {
 		writeLeasedBody(response, getHTTPConn(request), jsonContentType, append(body, '\n'), lease)
 	}
 	return err
 }
 
-// fetchHistory returns the heads of the partitions of interval that answer within timeout.
-func (g *Gateway) fetchHistory(ctx context.Context, interval position.Interval, timeout time.Duration) (h seenHistory, err error) {
+// fetchHistoryList returns the heads of the partitions of interval that answer within timeout.
+func (g *Gateway) fetchHistoryList(ctx context.Context, interval position.Interval, routes []*pb.Route, timeout time.Duration) (historyList, error) {
+	var h seenHistory
 	store, err := g.getClient()
 	if err == nil {
 		h.clusterID, err = store.GetClusterID(ctx)
 	}
 	if err != nil {
-		return h, err
+		return historyList{}, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	h.time = time.Now()
 	var watermarks watermark.Set
-	for _, w := range store.FetchAvailableWatermarks(ctx, interval) {
+	var answered position.Set
+	fetched := store.FetchAvailableWatermarks(ctx, interval)
+	for _, w := range fetched {
 		watermarks.AddHead(w)
+		answered.Add(w.Interval)
 	}
 	h.heads = watermarks.ListHeads()
-	return h, nil
+	earlier := slices.DeleteFunc(fetched, func(w watermark.Watermark) bool { return w.MaxRecoveryTime.After(h.time) })
+	return historyList{
+		Histories: h.listEntries(interval), IsPartial: !answered.Covers(interval), Recoveries: appendJSONRecoveries(nil, listRecoveries(routes, earlier...)),
+	}, nil
 }
 
 func (g *Gateway) serveHistoryVerification(response http.ResponseWriter, request *http.Request) error {

@@ -23,7 +23,7 @@ func TestProtoPageListsTheRecoveriesOfItsPartitionAndOfTheRoutes(t *testing.T) {
 	}
 	page := &kvclient.Page{Watermark: watermark.Watermark{Interval: routes[0].Partition.Interval(), RecoveryEpoch: 9}}
 	g := &Gateway{buffers: bufferpool.New(0)}
-	encoded, err := g.encodeProtoPage(page, pageMetadata{recoveries: listRecoveries(page, routes)}, func() {})
+	encoded, err := g.encodeProtoPage(page, pageMetadata{recoveries: listRecoveries(routes, page.Watermark)}, func() {})
 	require.NoError(t, err)
 
 	expected, actual := &telwickv1.ScanResponse{NextToken: page.Interval.End.Token(), Recoveries: []*telwickv1.Recovery{

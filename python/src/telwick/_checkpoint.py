@@ -16,7 +16,8 @@ class Checkpoint:
     tokens maps the index of each unfinished segment to its next token, which is empty at its start.
     recoveries holds those that preceded the scan.
     histories holds what each unfinished segment has last seen, and range_histories the state of all partitions
-    at the start. By those, a node notices a restore of every disk.
+    at the start. By those, a node notices a restore of every disk. late_histories holds the first complete
+    state of each unfinished segment with a partition that range_histories lacks.
     """
 
     cluster_id: str
@@ -26,9 +27,10 @@ class Checkpoint:
     recoveries: tuple[Recovery, ...]
     histories: dict[int, str] = field(default_factory=dict)
     range_histories: tuple[RangeHistory, ...] = ()
+    late_histories: dict[int, tuple[RangeHistory, ...]] = field(default_factory=dict)
 
     def __setstate__(self, state: dict[str, object]) -> None:
-        self.__dict__.update({"histories": {}} | state)  # A pickle of the previous release has none.
+        self.__dict__.update({"histories": {}, "late_histories": {}} | state)  # A pickle of the previous release has neither.
 
     @property
     def is_done(self) -> bool:
@@ -38,9 +40,12 @@ class Checkpoint:
         """Mark page as processed. Raise ValueError if that would skip or repeat a page."""
         if self.tokens.get(page.segment_index) != page.start_token:
             raise ValueError(f"page is not the first unacknowledged page of segment {page.segment_index}")
+        for index in page.late_histories.keys() & self.tokens.keys():
+            self.late_histories.setdefault(index, page.late_histories[index])
         if page.is_segment_end:
             del self.tokens[page.segment_index]
             self.histories.pop(page.segment_index, None)
+            self.late_histories.pop(page.segment_index, None)
         else:
             self.tokens[page.segment_index] = page.next_token
             self.histories[page.segment_index] = page.history
@@ -55,6 +60,7 @@ class Checkpoint:
                 range_histories=select_range_histories(
                     self.range_histories, compute_interval(self.prefix, index, self.segment_count)
                 ),
+                late_histories={index: self.late_histories[index]} if index in self.late_histories else {},
             )
             for index, token in self.tokens.items()
         }
@@ -69,6 +75,7 @@ class Checkpoint:
             "recoveries": [recovery._asdict() for recovery in self.recoveries],
             **({"histories": self.histories} if self.histories else {}),
             **({"range_histories": self.range_histories} if self.range_histories else {}),
+            **({"late_histories": self.late_histories} if self.late_histories else {}),
         }
         return json.dumps({**fields, "checksum": zlib.crc32(json.dumps(fields, sort_keys=True).encode())})
 
@@ -81,8 +88,19 @@ class Checkpoint:
             prefix, recoveries = bytes.fromhex(fields["prefix_hex"]), parse_recoveries(fields["recoveries"])
             histories = {int(index): history for index, history in fields.get("histories", {}).items()}
             range_histories = tuple(RangeHistory(*entry) for entry in fields.get("range_histories", ()))
+            late_histories = {
+                int(index): tuple(RangeHistory(*entry) for entry in entries)
+                for index, entries in fields.get("late_histories", {}).items()
+            }
             checkpoint = cls(
-                fields["cluster_id"], prefix, fields["segment_count"], tokens, recoveries, histories, range_histories
+                fields["cluster_id"],
+                prefix,
+                fields["segment_count"],
+                tokens,
+                recoveries,
+                histories,
+                range_histories,
+                late_histories,
             )
         except (AttributeError, KeyError, TypeError, ValueError) as error:
             raise ValueError(f"invalid checkpoint: {error!r}") from error

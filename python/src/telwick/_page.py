@@ -2,7 +2,7 @@ import json
 import operator
 from binascii import a2b_base64
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple
 from urllib.parse import urlencode
 
@@ -65,6 +65,7 @@ class Page:
     is_segment_end: bool
     next_address: str
     history: str = EMPTY_HISTORY
+    late_histories: Mapping[int, tuple[RangeHistory, ...]] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -79,6 +80,7 @@ class PageRequest:
     known_recoveries: tuple[Recovery, ...]
     history: str
     range_histories: tuple[RangeHistory, ...]
+    lacks_histories: bool
     owner_address: str = ""
 
     def continue_after(self, page: Page) -> "PageRequest":

@@ -21,6 +21,10 @@ class RangeHistory(NamedTuple):
     history: str
 
 
+def are_complete(histories: Sequence[RangeHistory]) -> bool:
+    return bool(histories) and all(history.is_complete for history in histories)
+
+
 def select_range_histories(histories: Sequence[RangeHistory], segment: Interval) -> tuple[RangeHistory, ...]:
     """Return the histories that segment must verify: all, if only another partition can show a restore of one of its own."""
     first_index = bisect_right(histories, segment.start, key=lambda history: parse_token(history.end))
@@ -28,11 +32,15 @@ def select_range_histories(histories: Sequence[RangeHistory], segment: Interval)
     return tuple(own if all(history.is_complete for history in own) else histories)
 
 
-def fetch_range_histories(transport: Transport, prefix: bytes) -> tuple[RangeHistory, ...]:
-    body = _send_request(transport, "/v1/histories", {"prefix": prefix}, can_defer=False)
+def fetch_range_histories(transport: Transport, prefix: bytes, segment: str = "") -> tuple[tuple[RangeHistory, ...], bool]:
+    """Return the histories of a range, and whether a later request may yield more."""
+    body = _send_request(transport, "/v1/histories", {"prefix": prefix, "segment": segment}, can_defer=False)
+    if body is None:
+        return (), True
     try:
-        entries = [] if body is None else json.loads(body)["histories"]
-        return tuple(RangeHistory(*(entry[name] for name in RangeHistory._fields)) for entry in entries)
+        reply = json.loads(body)
+        histories = tuple(RangeHistory(*(entry[name] for name in RangeHistory._fields)) for entry in reply["histories"])
+        return histories, reply.get("is_partial", False)
     except (KeyError, TypeError, ValueError) as error:
         raise InvalidPageError(f"invalid list of histories: {error!r}") from error
 
