@@ -5,4 +5,18 @@
 - **Fix:** while the system partition has no leader, every node that is not lost must answer.
 - **Test:** `TestRecoveryFromARemovedReplicaWaitsForTheNodeThatReplacedIt`.
 - **Cost:** the operator must then start unrelated nodes too, or declare them lost.
-- **Not covered:** a node that joined after every answering node had stopped is unknown to the command.
+
+## A successor that joined later
+
+Found by reading. Node 3 stops, node 4 joins and replaces it, nodes 1 and 2 are destroyed, and node 3 starts. No directory of node 3 lists node 4, and node 4 does not call a lost node.
+
+**If node 4 runs,** the command used only the first endpoint that answered, and recovered from node 3 although `--endpoints` named node 4.
+While the system partition has no leader, it now also merges the directory of each endpoint that is no known node's address. The test is `TestRecoveryFindsASuccessorThatOnlyTheEndpointsName`.
+Such an endpoint costs that command up to 3 s if it is silent.
+
+**If node 4 does not answer, no fix is possible.** Compare the history in which node 3 stops at the same moment, and nodes 1 and 2 are destroyed before any node joins.
+Node 3 has the same disk in both, receives no message in either, and the operator gives the same commands. In that history the recovery must succeed, so it also succeeds in this one.
+The join and the move cannot leave a trace on node 3, since a repair must work while the replaced node is down.
+
+Refusing beside a silent endpoint that is no known node would not remove the case, since endpoints need not name every node. It would also block a recovery beside another name of a destroyed node, or a replacement that has yet to start.
+`TestRecoveryWaitsForAStoppedSuccessorThatNoRunningNodeKnows` is the expected failure.

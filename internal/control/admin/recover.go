@@ -88,14 +88,40 @@ func (o *operation) planRecovery(partitionID uint64) (recovery *Recovery, err er
 	if err := o.checkPartitionExists(partitionID); err != nil {
 		return nil, err
 	}
+	hasAskedEndpoints := false
+	// earlierLosses may have been declared at a node that a newer directory lists as removed, and that is no longer asked.
+	var earlierLosses map[uint64]bool
 	err = o.retry(func() error {
 		s := o.collectStatus()
+		if s.leaders[pb.SystemPartitionID] == nil && !hasAskedEndpoints {
+			hasAskedEndpoints = true
+			if o.refreshFromUnlistedEndpoints() {
+				earlierLosses, s = s.isLost, o.collectStatus()
+			}
+		}
+		maps.Copy(s.isLost, earlierLosses)
 		if recovery, err = o.chooseSurvivor(partitionID, s); err != nil {
 			return err
 		}
 		return s.checkRoutesAreCurrent(recovery)
 	})
 	return recovery, err
+}
+
+// refreshFromUnlistedEndpoints merges the directories of the endpoints that are no known node's address, and reports
+// whether one answered. Such a node may have joined, and replaced a member, after the known nodes had stopped.
+func (o *operation) refreshFromUnlistedEndpoints() (hasAnswer bool) {
+	nodes := o.router.Table.ListNodes()
+	endpoints := slices.DeleteFunc(slices.Clone(o.config.Endpoints), func(endpoint string) bool {
+		return slices.ContainsFunc(nodes, func(node *pb.NodeRecord) bool { return node.Address == endpoint })
+	})
+	defer o.resetTimeout(o.suspendTimeout())
+	ctx, cancel := context.WithTimeout(o.ctx, nodeTimeout)
+	defer cancel()
+	_, errs := rpc.CallEach(endpoints, func(endpoint string) (rpc.Lookup, error) {
+		return o.discovery.RefreshDirectory(ctx, o.router.Pool, []wire.Target{{Address: endpoint}}, nil)
+	})
+	return slices.Contains(errs, nil)
 }
 
 // checkRoutesAreCurrent needs a leader of the system partition, or an answer from every node. Otherwise the
