@@ -1083,7 +1083,10 @@ type FenceAnswer struct {
 	// The members that the node knows to be lost by force.
 	ForcedLostNodeIds []uint64 `protobuf:"varint,7,rep,packed,name=forced_lost_node_ids,json=forcedLostNodeIds,proto3" json:"forced_lost_node_ids,omitempty"`
 	// The node has a tombstone of the replica. Only the nonce is set as well.
-	IsRemoved     bool `protobuf:"varint,8,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	IsRemoved bool `protobuf:"varint,8,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
+	// The last applied entry, which is committed. Both are 0 from an earlier release.
+	AppliedTerm   uint64 `protobuf:"varint,9,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	AppliedIndex  uint64 `protobuf:"varint,10,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1172,6 +1175,20 @@ func (x *FenceAnswer) GetIsRemoved() bool {
 		return x.IsRemoved
 	}
 	return false
+}
+
+func (x *FenceAnswer) GetAppliedTerm() uint64 {
+	if x != nil {
+		return x.AppliedTerm
+	}
+	return 0
+}
+
+func (x *FenceAnswer) GetAppliedIndex() uint64 {
+	if x != nil {
+		return x.AppliedIndex
+	}
+	return 0
 }
 
 // A snapshot is a SnapshotHeader, a SnapshotReply, the records, a SnapshotTrailer, and a second
@@ -1607,7 +1624,7 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\x0estamp_response\x18\x0f \x01(\v2\x1f.telwick.internal.StampResponseH\x00R\rstampResponse\x12C\n" +
 	"\rhealth_report\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\fhealthReport\x12C\n" +
 	"\x0eremoval_splits\x18\x15 \x03(\v2\x1c.telwick.internal.SplitEntryR\rremovalSplitsB\x06\n" +
-	"\x04kind\"\xae\x02\n" +
+	"\x04kind\"\xf6\x02\n" +
 	"\vFenceAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1618,7 +1635,10 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\x05stamp\x18\x06 \x01(\v2\x17.telwick.internal.StampR\x05stamp\x12/\n" +
 	"\x14forced_lost_node_ids\x18\a \x03(\x04R\x11forcedLostNodeIds\x12\x1d\n" +
 	"\n" +
-	"is_removed\x18\b \x01(\bR\tisRemoved\"g\n" +
+	"is_removed\x18\b \x01(\bR\tisRemoved\x12!\n" +
+	"\fapplied_term\x18\t \x01(\x04R\vappliedTerm\x12#\n" +
+	"\rapplied_index\x18\n" +
+	" \x01(\x04R\fappliedIndex\"g\n" +
 	"\x0eSnapshotHeader\x124\n" +
 	"\x05state\x18\x01 \x01(\v2\x1e.telwick.internal.ReplicaStateR\x05state\x12\x1f\n" +
 	"\vstored_size\x18\x02 \x01(\x04R\n" +

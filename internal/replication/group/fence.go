@@ -111,7 +111,7 @@ func (g *Group) answerFenceProbe(received Received, nonce uint64) {
 	if g.appliedIndex < min(g.commitIndex, g.log.confChangeBound) {
 		return
 	}
-	g.fence.sendAnswer(received, nonce, g.raft.BasicStatus().GetTerm(), g.log.getLastEntryID(), g.descriptor)
+	g.fence.sendAnswer(received, nonce, g.raft.BasicStatus().GetTerm(), g.log.getLastEntryID(), g.getAppliedEntryID(), g.descriptor)
 	switch {
 	case g.IsLeader():
 		// The next append shows whether the follower still has what it acknowledged.

@@ -87,11 +87,12 @@ func (e *Environment) NewFenceAnswer(nodeID, nonce uint64) *pb.ReplicaControl {
 	return &pb.ReplicaControl{Kind: &pb.ReplicaControl_FenceAnswer{FenceAnswer: answer}}
 }
 
-// sendAnswer answers probe, which has nonce, with the replica's term, last entry and applied descriptor.
-func (f *fenceGuard) sendAnswer(probe Received, nonce, term uint64, last fence.EntryID, applied *pb.Descriptor) {
+// sendAnswer answers probe, which has nonce, with the replica's term, last entry, last applied entry and applied descriptor.
+func (f *fenceGuard) sendAnswer(probe Received, nonce, term uint64, last, lastApplied fence.EntryID, applied *pb.Descriptor) {
 	control := f.environment.NewFenceAnswer(probe.FromNodeID, nonce)
 	answer := control.GetFenceAnswer()
 	answer.Term, answer.LastTerm, answer.LastIndex, answer.Partition = term, last.Term, last.Index, applied
+	answer.AppliedTerm, answer.AppliedIndex = lastApplied.Term, lastApplied.Index
 	for _, member := range f.GetDescriptor().Members {
 		if f.environment.Directory.IsForcedLost(member.NodeId) {
 			answer.ForcedLostNodeIds = append(answer.ForcedLostNodeIds, member.NodeId)

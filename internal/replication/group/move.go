@@ -5,6 +5,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/fence"
 	"github.com/telwick/telwick/internal/replication/statemachine"
 )
 
@@ -31,8 +32,11 @@ func (g *Group) ProposeMove(request *pb.MoveRequest, callback Callback) error {
 // a fence, so that a repair can finish while a voter is down. It is true at most once for a replica:
 // a second snapshot may go to a clone of the node.
 func (g *Group) ConfirmLearner(replicaID uint64) bool {
-	isAdded := statemachine.GetMoveStage(g.descriptor) == statemachine.StageCatchingUp && g.descriptor.Move.AddedReplicaId == replicaID
-	return isAdded && g.move.takeConfirmation(replicaID)
+	return g.isAddedLearner(replicaID) && g.move.takeConfirmation(replicaID)
+}
+
+func (g *Group) isAddedLearner(replicaID uint64) bool {
+	return statemachine.GetMoveStage(g.descriptor) == statemachine.StageCatchingUp && g.descriptor.Move.AddedReplicaId == replicaID
 }
 
 func (g *Group) hasCaughtUpQuorum(descriptor *pb.Descriptor) bool {
@@ -118,5 +122,17 @@ func (g *Group) updateOutdatedVoter(replicaID uint64, answer *pb.FenceAnswer) {
 	voter := g.descriptor.FindMember(replicaID)
 	if voter != nil && g.descriptor.Move.RemovedReplicaId == g.replicaID && answer.Partition.GetEpoch() < g.descriptor.Epoch {
 		g.requestSnapshot(voter)
+	}
+}
+
+// commitPromotion lets a learner without a leader commit the entries that the sender of answer has applied. If those
+// include its promotion, the voters may need its vote, which Raft refuses if this log is longer. It must then campaign.
+func (g *Group) commitPromotion(answer *pb.FenceAnswer) {
+	if !g.isAddedLearner(g.replicaID) || g.isStopped || g.isRemovalDeferred || g.IsFenced() || g.leaderID != raft.None {
+		return
+	}
+	applied := fence.EntryID{Term: answer.AppliedTerm, Index: answer.AppliedIndex}
+	if answer.Partition.GetEpoch() > g.descriptor.Epoch && g.log.hasEntry(applied) {
+		g.CommitThrough(applied.Index)
 	}
 }
