@@ -70,6 +70,30 @@ func TestOrphanedLogTakesTheInheritedFenceWithIt(t *testing.T) {
 	})
 }
 
+// Replica IDs repeat across partitions.
+func TestOrphanedLogKeepsTheInheritedFenceOfAnotherInterval(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		const nodeID, orphanedPartitionID = 1, 99
+		split, n := c.splitFirstPartition(), c.nodes[nodeID]
+		time.Sleep(time.Second)
+		midpoint, _ := split.Right.Partition.Interval().FindMidpoint()
+		orphan := pb.NewDescriptor(orphanedPartitionID, position.Interval{Start: midpoint, End: position.All().End}, []uint64{1, 2, 3})
+		orphan.Epoch = split.Right.Partition.Epoch + 1
+		n.routes.local.MergeRoutes([]*pb.Route{{Partition: orphan}})
+		queryLoop(n.executor, func(l *loop) bool {
+			left := l.replicas.find(firstPartitionID).group
+			l.vacated.add(left)
+			l.vacated.add(l.replicas.find(split.Right.Partition.PartitionId).group)
+			l.config.Log.OpenGroup(raftlog.GroupID{PartitionID: orphanedPartitionID, ReplicaID: left.ReplicaID()}).Reset(1, 1, &raftpb.HardState{})
+			return true
+		})
+		require.NotNil(t, n.vacated.findFence(orphan))
+		time.Sleep(2 * orphanSearchSeconds * time.Second)
+		require.Nil(t, n.vacated.findFence(orphan))
+		require.NotNil(t, n.vacated.findFence(split.Left.Partition))
+	})
+}
+
 // A crash can undo the drop of a removed replica's log, whose entries would then be copied into new log files.
 func TestLogOfARemovedReplicaIsDroppedAtTheStart(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testCluster) {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -212,7 +213,8 @@ func (t *logTruncator) dropOrphanedLogs() (isDone bool) {
 		for _, id := range orphanIDs {
 			// A tombstone already prevents the replica's return.
 			if id.ReplicaID > l.lifecycle.tombstones[id.PartitionID] {
-				vacated.forget(id.ReplicaID)
+				route := cmp.Or(l.routes.local.GetRoute(id.PartitionID), l.routes.cluster.GetRoute(id.PartitionID))
+				vacated.forget(id.ReplicaID, route.GetPartition())
 			}
 		}
 		return isKnown

@@ -60,9 +60,12 @@ func (s *vacatedSpanStore) add(former *group.Group) {
 	s.current.Store(&pb.VacatedSpans{Spans: append(slices.Clone(spans[max(len(spans)+1-maxVacatedSpans, 0):]), added)})
 }
 
-// forget removes the spans whose fence a replica with replicaID could inherit.
-func (s *vacatedSpanStore) forget(replicaID uint64) {
-	spans := slices.DeleteFunc(slices.Clone(s.current.Load().Spans), func(span *pb.VacatedSpan) bool { return span.ReplicaId == replicaID })
+// forget removes the spans whose fence the replica with replicaID of a partition could inherit. descriptor is that partition's
+// at any epoch, or nil if none is known.
+func (s *vacatedSpanStore) forget(replicaID uint64, descriptor *pb.Descriptor) {
+	spans := slices.DeleteFunc(slices.Clone(s.current.Load().Spans), func(span *pb.VacatedSpan) bool {
+		return span.ReplicaId == replicaID && (descriptor == nil || isAncestorSpan(span, descriptor))
+	})
 	s.current.Store(&pb.VacatedSpans{Spans: spans})
 }
 
@@ -87,10 +90,14 @@ func (s *vacatedSpanStore) findFence(descriptor *pb.Descriptor) *fence.Fence {
 	}
 	replicaID := descriptor.FindMemberOnNode(s.config.NodeID).GetReplicaId()
 	for _, span := range slices.Backward(s.current.Load().Spans) {
-		bounds := pb.Descriptor{Start: span.Start, End: span.End}
-		if span.ReplicaId == replicaID && bounds.Interval().Overlaps(descriptor.Interval()) {
+		if span.ReplicaId == replicaID && isAncestorSpan(span, descriptor) {
 			return new(fence.New(s.config.NodeID, descriptor, span.CompleteSequence))
 		}
 	}
 	return nil
+}
+
+// isAncestorSpan reports whether span contains the start of descriptor's partition, which is the same at every epoch.
+func isAncestorSpan(span *pb.VacatedSpan, descriptor *pb.Descriptor) bool {
+	return (&pb.Descriptor{Start: span.Start, End: span.End}).Interval().Contains(descriptor.Interval().Start)
 }
