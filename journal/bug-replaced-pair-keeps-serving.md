@@ -29,6 +29,8 @@ The first case was known, and the others came from reading.
 
 Demanding answers at every start failed `TestTwoOfFiveNodesServeAfterAllHaveStoppedCleanly`. A process that has yet to reach half of the cluster therefore also counts closed ports.
 An independent test then had a killed and replaced pair serve beside stopped nodes. Closed ports now count only after a clean stop with a lease, which the identity file records (`TestReplacedMinorityThatCrashedServesNothingBesideClosedPorts`).
+That record was first a flag. An earlier release kept it, so it outlasted a rollback and a crash, as a review found. It now names the incarnation that stopped, which any start
+supersedes (`TestReplacedMinorityThatCrashedAfterARollbackServesNothingBesideClosedPorts`).
 
 **Cost.** A minority now also stops beside its controller, which then repairs nothing until the missing nodes return or are declared lost. A minority that starts while the other
 machines are off or silent waits, and a restart no longer ends the wait. The controller's node makes one more call to each node every 3 s.
@@ -39,4 +41,5 @@ machines are off or silent waits, and a restart no longer ends the wait. The con
 | Case | Why | Expected failure |
 | --- | --- | --- |
 | The pair is half of the cluster or more, or all other nodes are one zone | Of three nodes, the pair sees exactly what it sees when the third is dead, and must then serve. No message distinguishes the two, so no protocol can. Of four, and beside a zone, the same holds for an outage that must not stop it | `TestReplacedMajorityServesNothingAfterARecovery` |
+| The pair was half of the cluster, and the other side has since added nodes | No message of a join reaches the pair, so it sees the same as in the row above | `TestReplacedPairServesNothingAfterTheOtherSideHasAddedANode` |
 | The pair stops cleanly before its lease expires, and starts while the other nodes' ports are closed to it | It sees what two nodes see that start first after a stop of every process, and those must serve | `TestReplacedMinorityThatStoppedWithALeaseServesNothingBesideClosedPorts` |

@@ -13,6 +13,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/control/identity"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/test/knownissue"
@@ -143,15 +144,29 @@ func TestReplacedMinorityServesNothingAfterItsRestart(t *testing.T) {
 }
 
 func TestReplacedMinorityThatStoppedWithALeaseServesNothingBesideClosedPorts(t *testing.T) {
-	knownissue.ExpectFailure(t, startReplacedPairAfterClusterStop(t, false))
+	knownissue.ExpectFailure(t, startReplacedPairAfterClusterStop(t, stopClean))
 }
 
 func TestReplacedMinorityThatCrashedServesNothingBesideClosedPorts(t *testing.T) {
-	require.NoError(t, startReplacedPairAfterClusterStop(t, true))
+	require.NoError(t, startReplacedPairAfterClusterStop(t, stopCrash))
 }
 
+func TestReplacedMinorityThatCrashedAfterARollbackServesNothingBesideClosedPorts(t *testing.T) {
+	require.NoError(t, startReplacedPairAfterClusterStop(t, stopCrashAfterRollback))
+}
+
+// stopKind is how the last process of a node ended.
+type stopKind int
+
+const (
+	stopClean stopKind = iota
+	stopCrash
+	// stopCrashAfterRollback is the crash of a process of an earlier release, which followed a clean stop.
+	stopCrashAfterRollback
+)
+
 // startReplacedPairAfterClusterStop returns the result of findServedRequest.
-func startReplacedPairAfterClusterStop(t *testing.T, hasCrashed bool) (violation error) {
+func startReplacedPairAfterClusterStop(t *testing.T, stop stopKind) (violation error) {
 	runRecoveryCluster(t, 5, func(c *recoveryCluster) {
 		var pair []*testNode
 		for _, nodeID := range c.voterIDs[:2] {
@@ -163,8 +178,13 @@ func startReplacedPairAfterClusterStop(t *testing.T, hasCrashed bool) (violation
 		crashedMarkers := []lineage.MarkerStore{pair[0].config.Markers.(*lineage.MemoryMarkers).Clone(), pair[1].config.Markers.(*lineage.MemoryMarkers).Clone()}
 		c.stopNodes(c.voterIDs[:2]...)
 		for index, node := range pair {
-			if hasCrashed {
+			if stop == stopCrash {
 				node.config.FS, node.config.Markers = crashedDisks[index], crashedMarkers[index]
+			}
+			if stop == stopCrashAfterRollback { // That release saves its incarnation, and keeps the fields that it does not know.
+				store, err := identity.Open(identity.Config{FS: node.disk, Directory: "/data/v1/member"})
+				require.NoError(c, err)
+				require.NoError(c, store.ObserveIncarnation(store.GetIncarnation()))
 			}
 		}
 		c.forceLosses(c.voterIDs[:2]...)

@@ -95,9 +95,11 @@ func Open(config Config) (*Member, error) {
 		return nil, err
 	}
 	m := &Member{identity: store, gate: newDeliveryGate()}
+	hasStoppedWithLease := store.GetState().Incarnation != 0 && store.GetState().Incarnation == store.GetState().CleanStopIncarnation
 	// Peers enforce the order of incarnations, so a full disk need not prevent the start.
 	if err := store.ObserveIncarnation(store.GetIncarnation()); err != nil {
 		logger.Warn("cannot save the incarnation", "error", err)
+		hasStoppedWithLease = false // The record would also apply to the start after this process has crashed.
 	}
 	m.relay, err = relay.Open(relay.Config{Identity: store, Seeds: seeds, OnUpdate: m.observeUpdate, Logger: logger})
 	if err != nil {
@@ -117,7 +119,7 @@ func Open(config Config) (*Member, error) {
 		observeRoutes: m.observeRoutes, gossipSignal: wakeup.NewSignal(), fetchLock: semaphore.NewWeighted(1),
 	}
 	m.renewer = &leaseRenewer{gossiper: m.gossiper, isController: m.host.HasController, logger: logger, responseSignal: wakeup.NewSignal()}
-	m.renewer.countsClosedPorts = store.GetState().HasStoppedWithLease && m.saveCleanStop(false) == nil
+	m.renewer.countsClosedPorts = hasStoppedWithLease
 	m.coordinator = &lossCoordinator{relay: m.relay, losses: m.losses, gossiper: m.gossiper, logger: logger, reviewSignal: wakeup.NewSignal()}
 	m.guard = &identityGuard{identity: store, relay: m.relay, losses: m.losses, gossiper: m.gossiper,
 		seeds: seeds, logger: logger, changeSignal: wakeup.NewSignal()}
@@ -242,16 +244,16 @@ func (m *Member) CheckReadiness() error {
 
 // RecordCleanStop lets the next process serve beside stopped nodes, if this one holds a lease. It waits for the disk.
 func (m *Member) RecordCleanStop() {
-	if err := m.saveCleanStop(!m.gate.isLeaseExpired(time.Now())); err != nil {
-		m.guard.logger.Warn("cannot record the clean stop", "error", err)
+	if m.gate.isLeaseExpired(time.Now()) {
+		return
 	}
-}
-
-func (m *Member) saveCleanStop(hasLease bool) error {
-	return m.identity.Update(func(state *pb.MemberState) error {
-		state.HasStoppedWithLease = hasLease
+	err := m.identity.Update(func(state *pb.MemberState) error {
+		state.CleanStopIncarnation = state.Incarnation
 		return nil
 	})
+	if err != nil {
+		m.guard.logger.Warn("cannot record the clean stop", "error", err)
+	}
 }
 
 // MayServe reports whether the node has checked in and holds a lease.

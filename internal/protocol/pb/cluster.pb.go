@@ -661,11 +661,11 @@ type MemberState struct {
 	ForcedLosses     []*ForcedLoss     `protobuf:"bytes,10,rep,name=forced_losses,json=forcedLosses,proto3" json:"forced_losses,omitempty"`
 	// The last route of a system partition without a survivor, which the next start rebuilds.
 	DestroyedSystemRoute *Route `protobuf:"bytes,11,opt,name=destroyed_system_route,json=destroyedSystemRoute,proto3" json:"destroyed_system_route,omitempty"`
-	// The last process began a clean stop while it held a lease.
-	HasStoppedWithLease bool           `protobuf:"varint,12,opt,name=has_stopped_with_lease,json=hasStoppedWithLease,proto3" json:"has_stopped_with_lease,omitempty"`
-	FeatureLevels       *FeatureLevels `protobuf:"bytes,50,opt,name=feature_levels,json=featureLevels,proto3" json:"feature_levels,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Equals incarnation if the last process began a clean stop while it held a lease. The start of any release raises incarnation.
+	CleanStopIncarnation uint64         `protobuf:"varint,13,opt,name=clean_stop_incarnation,json=cleanStopIncarnation,proto3" json:"clean_stop_incarnation,omitempty"`
+	FeatureLevels        *FeatureLevels `protobuf:"bytes,50,opt,name=feature_levels,json=featureLevels,proto3" json:"feature_levels,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *MemberState) Reset() {
@@ -775,11 +775,11 @@ func (x *MemberState) GetDestroyedSystemRoute() *Route {
 	return nil
 }
 
-func (x *MemberState) GetHasStoppedWithLease() bool {
+func (x *MemberState) GetCleanStopIncarnation() uint64 {
 	if x != nil {
-		return x.HasStoppedWithLease
+		return x.CleanStopIncarnation
 	}
-	return false
+	return 0
 }
 
 func (x *MemberState) GetFeatureLevels() *FeatureLevels {
@@ -1650,7 +1650,7 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\fJoinResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12L\n" +
 	"\x10bootstrap_config\x18\x02 \x01(\v2!.telwick.internal.BootstrapConfigR\x0fbootstrapConfig\x12?\n" +
-	"\tdirectory\x18\x03 \x01(\v2!.telwick.internal.DirectoryUpdateR\tdirectory\"\x94\x06\n" +
+	"\tdirectory\x18\x03 \x01(\v2!.telwick.internal.DirectoryUpdateR\tdirectory\"\x9b\x06\n" +
 	"\vMemberState\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
@@ -1664,12 +1664,12 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x11peer_incarnations\x18\t \x03(\v23.telwick.internal.MemberState.PeerIncarnationsEntryR\x10peerIncarnations\x12A\n" +
 	"\rforced_losses\x18\n" +
 	" \x03(\v2\x1c.telwick.internal.ForcedLossR\fforcedLosses\x12M\n" +
-	"\x16destroyed_system_route\x18\v \x01(\v2\x17.telwick.internal.RouteR\x14destroyedSystemRoute\x123\n" +
-	"\x16has_stopped_with_lease\x18\f \x01(\bR\x13hasStoppedWithLease\x12F\n" +
+	"\x16destroyed_system_route\x18\v \x01(\v2\x17.telwick.internal.RouteR\x14destroyedSystemRoute\x124\n" +
+	"\x16clean_stop_incarnation\x18\r \x01(\x04R\x14cleanStopIncarnation\x12F\n" +
 	"\x0efeature_levels\x182 \x01(\v2\x1f.telwick.internal.FeatureLevelsR\rfeatureLevels\x1aC\n" +
 	"\x15PeerIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x8d\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\f\x10\r\"\x8d\x05\n" +
 	"\x06Gossip\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
