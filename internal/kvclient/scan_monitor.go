@@ -3,9 +3,11 @@ package kvclient
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
 )
@@ -123,12 +125,21 @@ func (m *scanMonitor) checkPage(ctx context.Context, p *Page) error {
 	m.signalFirstPage()
 	heads, err := m.addPage(p.Watermark)
 	if err == nil {
-		err = m.verifyHeads(ctx, heads)
+		err = m.verifyHeads(ctx, slices.DeleteFunc(heads, func(head watermark.SeenHead) bool { return m.isInherited(ctx, head, p.Watermark) }))
 	}
 	if err == nil && p.Done {
 		err = m.checkLateWatermarks(ctx)
 	}
 	return err
+}
+
+// isInherited reports whether the partition of w has split off with the writes of head, so that the finished left side is not needed.
+func (m *scanMonitor) isInherited(ctx context.Context, head watermark.SeenHead, w watermark.Watermark) bool {
+	if !head.Interval.Start.Less(w.HeadPosition) {
+		return false
+	}
+	_, verdict, _ := m.client.VerifyHead(ctx, w.HeadPosition, head.Head) // After an error the left side decides.
+	return verdict == pb.HeadVerdict_HEAD_VERDICT_CONTAINED
 }
 
 // checkLateWatermarks looks for a restore in every available partition, if the first watermark of one may have followed it.

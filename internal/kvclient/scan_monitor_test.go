@@ -302,3 +302,31 @@ func scanAfterUndoneRecovery(t *testing.T, m *mockCluster, isReloadRefused bool)
 	startOutage(4 * time.Second)
 	require.Empty(t, findRollbacks(t, c, resumeScan(t, c, nil, nil)))
 }
+
+func TestScanInOrderDoesNotWaitForTheFinishedLeftSideOfASplit(t *testing.T) {
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		expected := m.loadKeys("key", 100)
+		m.enableHistories(position.Interval{})
+		rightStart := getPosition(expected[50])
+		var isLeftFinished atomic.Bool
+		m.intercept = func(_ context.Context, _ uint64, request proto.Message) error {
+			switch request := request.(type) {
+			case *pb.PageRequest:
+				p, _ := position.Decode(request.From)
+				isLeftFinished.Store(!p.Less(rightStart))
+			case *pb.GetRequest:
+				if p, _ := position.Decode(request.WatermarkPosition); p.Less(rightStart) && isLeftFinished.Load() {
+					return errUnavailable
+				}
+			}
+			return nil
+		}
+		keys, _, err := scanSlowly(t, m.newPublicClient(t), func(index int) {
+			if index == 0 {
+				m.splitPartition(rightStart, 1, 2, 3)
+			}
+		})
+		require.NoError(t, err)
+		require.Equal(t, expected, keys)
+	})
+}

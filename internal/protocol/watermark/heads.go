@@ -59,12 +59,18 @@ func (s *Set) ListHeadsToVerify(w Watermark) (heads []SeenHead) {
 	current := w.toSeenHead()
 	index, _ := slices.BinarySearchFunc(s.heads, SeenHead{Interval: current.Interval}, compareHeads)
 	// An earlier head reaches into the partition if that has split off since.
+	if index == len(s.heads) || s.heads[index].Interval.Start != current.Interval.Start {
+		index = 0 // At the partition's first head, newer heads of the left side may lie between.
+	}
 	for index > 0 && s.heads[index-1].Interval.Overlaps(current.Interval) {
 		index--
 	}
 	for _, head := range s.heads[index:] {
 		if !head.Interval.Start.Less(current.Interval.End) {
 			break
+		}
+		if !current.Interval.Start.Less(head.Interval.End) {
+			continue
 		}
 		if compareHeads(head, current) != 0 || (head.Version > current.Version && head.addTime.Before(w.SendTime)) {
 			heads = append(heads, head)

@@ -79,3 +79,12 @@ func FuzzSetJSON(f *testing.F) {
 		}
 	})
 }
+
+func TestHeadFromBeforeASplitIsVerifiedBehindNewerHeadsOfTheLeftSide(t *testing.T) {
+	var set Set
+	set.AddHead(newHeadWatermark(position.All(), 1, 10))
+	set.AddHead(newHeadWatermark(position.Segment(0, 2), 2, 11))
+	heads := set.ListHeadsToVerify(newHeadWatermark(position.Segment(1, 2), 3, 11))
+	require.Len(t, heads, 1)
+	assert.Equal(t, position.All(), heads[0].Interval)
+}
