@@ -1,6 +1,27 @@
-# Scans miss a restore during or after an upgrade (open)
+# Scans and jobs missed a restore during or after an upgrade
 
-- **Found by:** an independent test of the clients. Python, `ScanPages` and `FindRollbacks` missed a restore of every disk after a direct upgrade from `598f809` (2 of 2), and beside one node of `195fd36` (3 of 8).
-- **Cause:** a partition of `598f809` has no branch until a later leader writes. Python takes an old node's `not_found` as a passed verification.
-- **Fix left to try:** start a branch with the first write of a term at level 1, and ask another node after `not_found`.
-- **Test:** none yet.
+**Found by** an independent test of the clients. Python, `ScanPages` and `FindRollbacks` missed a restore of every disk after a direct upgrade from `598f809`, and beside one node of `195fd36`.
+The monitor of `export`, `copy`, `audit` and `import` had the same gap. Change scans did not: a head that a replica does not know gives a complete page.
+
+## A history that starts late
+
+**Cause.** A replica of `598f809`, or the survivor of a recovery, starts its history at a point of its own. Its first two branches were not shared, so it gave no head until a second leader had written.
+
+**Fix.** A new term starts the same branch on every replica, so a placeholder now keeps that branch out of the two local ones. At level 1, a leader without a shared head also
+proposes an empty branch, which covers a partition that takes no write. It is closed, so that the next write's branch does not depend on it.
+
+**Tests.** `TestReadersNoticeARestoreOfDataOfTheFirstRelease`, `TestHistoryThatStartsLateShowsARestoreFromItsFirstNewTerm`.
+
+## Nodes of the last release
+
+**Cause.** Their answers have no shared head and no verdict, and counted as the partition's answer. Python took `not_found` for a passed verification.
+
+**Fix.** A query with such an answer goes to the other voters, and Python asks the other endpoints. A verification waits for those that may be able to answer. A page or a write reply without a
+shared head has the earlier heads verified, unless it is on a known branch.
+
+**Tests.** `TestReadersNoticeARestoreBesideNodesOfTheRelease`, `TestWriteReplyWithoutAHeadIsFollowedByAQuery`, `python/tests/test_upgrade.py`.
+
+**Cost.** During an upgrade, up to three small requests for a query, and up to six for a job's write to an old leader.
+
+**Still open.** Before the level rises, a partition can lack a shared head: if none of its replicas is upgraded, or if it has data of `598f809` and no later write. An old node cannot tell a lost head from one
+that precedes its history, and cannot apply an empty branch. A Python client needs one upgraded endpoint. `TestReadersNoticeARestoreOfPartitionsWithoutAnUpgradedReplica` is an expected failure.

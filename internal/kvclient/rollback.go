@@ -117,7 +117,7 @@ func (c *Client) probeRandomPartition(ctx context.Context, intervals []position.
 		return false
 	}
 	state := retryState{deadline: time.Now().Add(InitialWatermarkTimeout), deferAfter: time.Now()}
-	_, _, err := c.queryPartitionWithState(ctx, starts[rand.N(len(starts))], &pb.GetRequest{}, state)
+	_, err := c.queryPartitionWithState(ctx, starts[rand.N(len(starts))], &pb.GetRequest{}, state)
 	return err == nil
 }
 

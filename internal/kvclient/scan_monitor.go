@@ -123,6 +123,9 @@ func (m *scanMonitor) recordAnswerLocked(w watermark.Watermark) {
 // checkPage returns ErrRolledBack if p may lack writes that its partition had earlier in the scan.
 func (m *scanMonitor) checkPage(ctx context.Context, p *Page) error {
 	m.signalFirstPage()
+	if p.Watermark.HasLocalHead() {
+		m.addInitialWatermarks(ctx, p.Watermark.Interval.Intersect(m.interval))
+	}
 	heads, err := m.addPage(p.Watermark)
 	if err == nil {
 		err = m.verifyHeads(ctx, slices.DeleteFunc(heads, func(head watermark.SeenHead) bool { return m.isInherited(ctx, head, p.Watermark) }))
@@ -181,7 +184,7 @@ func (m *scanMonitor) addPage(w watermark.Watermark) ([]watermark.SeenHead, erro
 	heads := m.watermarks.ListHeadsToVerify(w)
 	for _, head := range heads {
 		// A head that reaches beyond the partition is still needed for the right side of a split.
-		if !w.Interval.End.Less(head.Interval.End) {
+		if w.IsHeadShared && !w.Interval.End.Less(head.Interval.End) {
 			m.watermarks.RemoveHead(head)
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/watermark"
@@ -147,11 +148,16 @@ func (c *Client) VerifyHead(ctx context.Context, p position.Position, head water
 
 // queryPartition sends request, which has no keys, to the partition that owns p.
 func (c *Client) queryPartition(ctx context.Context, p position.Position, request *pb.GetRequest) (watermark.Watermark, *pb.GetResponse, error) {
-	return c.queryPartitionWithState(ctx, p, request, c.newRetryState())
+	state := c.newRetryState()
+	reply, err := c.queryPartitionWithState(ctx, p, request, state)
+	if err == nil && !reply.isConclusive(request) {
+		reply, err = c.queryOtherReplicas(ctx, p, request, reply, state.deadline)
+	}
+	return reply.watermark, reply.response, err
 }
 
-func (c *Client) queryPartitionWithState(ctx context.Context, p position.Position, request *pb.GetRequest, state retryState,
-) (watermark.Watermark, *pb.GetResponse, error) {
+func (c *Client) queryPartitionWithState(ctx context.Context, p position.Position, request *pb.GetRequest, state retryState) (queryReply, error) {
+	request = proto.CloneOf(request) // An attempt of an earlier query may still be pending.
 	request.WatermarkPosition = p.Encode()
 	e := exchange[*pb.GetResponse]{
 		client: c, kind: kindGet, state: &state,
@@ -163,7 +169,7 @@ func (c *Client) queryPartitionWithState(ctx context.Context, p position.Positio
 		},
 	}
 	response, err := e.run(ctx)
-	return e.watermark, response, err
+	return queryReply{e.watermark, response, e.respondingNodeID}, err
 }
 
 // checkOwnership returns a retryable error unless sent contains p. A partition can split while a query waits for its read barrier.

@@ -2,6 +2,7 @@ package continuity
 
 import (
 	"context"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,7 +13,7 @@ import (
 const maxConcurrentVerifications = 64
 
 // followHeads records the heads of watermarks, and verifies the earlier heads of their partitions that
-// they do not continue. That takes requests only after a change of leader, a split or a restore.
+// they do not continue. That takes requests only after a change of leader, a split or a restore, or a reply without a shared head.
 func (m *Monitor) followHeads(ctx context.Context, watermarks ...watermark.Watermark) error {
 	heads := m.addHeads(watermarks)
 	if len(heads) == 0 {
@@ -41,7 +42,7 @@ func (m *Monitor) addHeads(watermarks []watermark.Watermark) (unverified map[wat
 	return unverified
 }
 
-// verifyHead replaces head with the present heads of its interval. It fetches those first, so that
+// verifyHead replaces head with the present heads of its interval, if they are shared. It fetches those first, so that
 // the verdict also shows that they continue head.
 func (m *Monitor) verifyHead(ctx context.Context, head watermark.SeenHead) error {
 	successors, err := m.cluster.FetchWatermarks(ctx, head.Interval)
@@ -59,7 +60,9 @@ func (m *Monitor) verifyHead(ctx context.Context, head watermark.SeenHead) error
 	if isLost && current.RecoveryEpoch == head.RecoveryEpoch {
 		m.watermarks.MarkRestored(head.Interval)
 	}
-	m.watermarks.RemoveHead(head)
+	if isLost || !slices.ContainsFunc(successors, watermark.Watermark.HasLocalHead) {
+		m.watermarks.RemoveHead(head)
+	}
 	for _, w := range successors {
 		m.watermarks.AddHead(w)
 	}

@@ -202,3 +202,24 @@ func TestExactMonitorTakesEachUnprovenIntervalOnce(t *testing.T) {
 		require.NoError(t, monitor.Check(t.Context()))
 	}
 }
+
+func TestWriteReplyWithoutAHeadIsFollowedByAQuery(t *testing.T) {
+	cluster := newFakeCluster()
+	monitor := cluster.start(t, Options{})
+	cluster.startBranch(0, pb.HeadVerdict_HEAD_VERDICT_CONTAINED)
+	reply := cluster.getWatermark(0)
+	reply.Head, reply.IsHeadShared = watermark.Head{}, false
+	require.NoError(t, cluster.observer(reply))
+	cluster.startBranch(0, pb.HeadVerdict_HEAD_VERDICT_LOST)
+	assert.ErrorContains(t, monitor.Check(t.Context()), "versions went back")
+}
+
+func TestHeadIsKeptWhileNoReplicaGivesASharedOne(t *testing.T) {
+	cluster := newFakeCluster()
+	monitor, branchID := cluster.start(t, Options{}), cluster.partitions[0].Head.BranchID
+	cluster.startBranch(0, pb.HeadVerdict_HEAD_VERDICT_UNKNOWN)
+	cluster.partitions[0].IsHeadShared = false
+	require.NoError(t, cluster.sendRequest(0))
+	cluster.partitions[0].IsHeadShared, cluster.verdicts[branchID] = true, pb.HeadVerdict_HEAD_VERDICT_LOST
+	assert.ErrorContains(t, monitor.Check(t.Context()), "versions went back")
+}

@@ -26,10 +26,11 @@ func (w Watermark) toSeenHead() SeenHead {
 	return SeenHead{Interval: position.Interval{Start: w.HeadPosition, End: w.Interval.End}, RecoveryEpoch: w.RecoveryEpoch, Head: w.Head, addTime: time.Now()}
 }
 
-// AddHead records the head of w, if it is shared.
+// AddHead records the head of w, if it is shared, or if another replica has shown its branch to be.
 func (s *Set) AddHead(w Watermark) {
-	if w.IsHeadShared {
-		s.mergeHead(w.toSeenHead())
+	head := w.toSeenHead()
+	if _, isKnown := slices.BinarySearchFunc(s.heads, head, compareHeads); isKnown || w.IsHeadShared {
+		s.mergeHead(head)
 	}
 }
 
@@ -53,9 +54,6 @@ func (s *Set) ListHeads() []SeenHead { return slices.Clone(s.heads) }
 
 // ListHeadsToVerify returns the heads in the partition of w that w does not show to be continued.
 func (s *Set) ListHeadsToVerify(w Watermark) (heads []SeenHead) {
-	if !w.IsHeadShared {
-		return nil
-	}
 	current := w.toSeenHead()
 	index, _ := slices.BinarySearchFunc(s.heads, SeenHead{Interval: current.Interval}, compareHeads)
 	// An earlier head reaches into the partition if that has split off since.

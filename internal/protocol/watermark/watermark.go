@@ -40,6 +40,9 @@ type Watermark struct {
 	HeadPosition position.Position
 }
 
+// HasLocalHead reports whether w has a head that other replicas may not know.
+func (w Watermark) HasLocalHead() bool { return w.Head.BranchID != 0 && !w.IsHeadShared }
+
 // Rollback is an interval that may have lost writes.
 type Rollback struct {
 	Interval position.Interval

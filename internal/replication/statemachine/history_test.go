@@ -144,3 +144,38 @@ func TestRecoverySkipsTheVersionsAfterAForcedLossThatTheSurvivorMissed(t *testin
 	survivor.recoverPartition(lost.Descriptor())
 	assert.Greater(t, survivor.apply(2, testTime, testTime, newPut("key")).Response.BaseVersion, lostVersion)
 }
+
+func TestHistoryThatStartsLateShowsARestoreFromItsFirstNewTerm(t *testing.T) {
+	original, restored := newTestReplica(t), newTestReplica(t)
+	original.putInTerm(6, 1)
+	for _, r := range []*testReplica{restored, original} {
+		snapshot := original.Export()
+		snapshot.History = nil
+		r.State = Import(snapshot)
+	}
+	original.putInTerm(7, 2)
+	restored.putInTerm(7, 3, 4)
+	assert.True(t, original.history.AddHead(&pb.Watermark{}).IsHeadShared)
+	assert.Equal(t, pb.HeadVerdict_HEAD_VERDICT_LOST, restored.history.VerifyHead(original.getHead()))
+}
+
+func TestEmptyBranchIsSharedByReplicasWhoseHistoriesStartApart(t *testing.T) {
+	whole, late := newTestReplica(t), newTestReplica(t)
+	whole.putInTerm(6, 1)
+	snapshot := whole.Export()
+	snapshot.History = nil
+	late.State = Import(snapshot)
+	localBranchID, localVersion := late.getHead()
+	for _, r := range []*testReplica{whole, late} {
+		r.closeBranch()
+		r.addEmptyBranch(20, testTime)
+	}
+	assert.True(t, late.history.AddHead(&pb.Watermark{}).IsHeadShared)
+	assert.True(t, late.history.Contains(localBranchID, localVersion), "an earlier watermark stays valid")
+	for sequence := range uint64(2) {
+		assert.Equal(t, pb.HeadVerdict_HEAD_VERDICT_CONTAINED, whole.history.VerifyHead(late.getHead()))
+		assert.Equal(t, pb.HeadVerdict_HEAD_VERDICT_CONTAINED, late.history.VerifyHead(whole.getHead()))
+		whole.putInTerm(6, 2+sequence)
+		late.putInTerm(6, 2+sequence)
+	}
+}

@@ -34,7 +34,8 @@ def select_range_histories(histories: Sequence[RangeHistory], segment: Interval)
 
 def fetch_range_histories(transport: Transport, prefix: bytes, segment: str = "") -> tuple[tuple[RangeHistory, ...], bool]:
     """Return the histories of a range, and whether a later request may yield more."""
-    body = _send_request(transport, "/v1/histories", {"prefix": prefix, "segment": segment}, can_defer=False)
+    parameters: dict[str, object] = {"prefix": prefix, "segment": segment}
+    body = _send_request(transport, "/v1/histories", parameters, can_defer=False, is_verification=False)
     if body is None:
         return (), True
     try:
@@ -48,17 +49,21 @@ def fetch_range_histories(transport: Transport, prefix: bytes, segment: str = ""
 def verify_range_history(transport: Transport, history: RangeHistory, prefix: bytes, segment: str, *, can_defer: bool) -> None:
     """Raise ConditionFailedError if the cluster has lost writes of history."""
     parameters: dict[str, object] = {"prefix": prefix, "segment": segment, "history": history.history}
-    _send_request(transport, "/v1/histories/verify", parameters, can_defer=can_defer)
+    _send_request(transport, "/v1/histories/verify", parameters, can_defer=can_defer, is_verification=True)
 
 
-def _send_request(transport: Transport, path: str, parameters: dict[str, object], *, can_defer: bool) -> bytes | None:
-    """Return the body, or None from a node of the previous release, which lacks path."""
+def _send_request(
+    transport: Transport, path: str, parameters: dict[str, object], *, can_defer: bool, is_verification: bool
+) -> bytes | None:
+    """Return the body, or None if every endpoint runs the previous release, which lacks path."""
     limit = transport.start_call()
     # The node must stop waiting for unavailable partitions before it counts as silent.
     query = urlencode({**parameters, "timeout_ms": max(int(1000 * limit.idle_seconds / 2), 1)})
+    request = Request("GET", f"{path}?{query}")
     try:
-        return transport.send_with_retries(Request("GET", f"{path}?{query}"), limit, can_defer=can_defer).body
+        return transport.send_with_retries(request, limit, can_defer=can_defer).body
     except Error as error:
         if error.code != "not_found":
             raise
-    return None
+    response = transport.send_to_upgraded_endpoint(request, limit, must_retry=is_verification)
+    return response.body if response else None

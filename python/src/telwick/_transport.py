@@ -85,6 +85,31 @@ class Transport:
 
         return self._retry(send_to_current_endpoint, call_limit, _DEFER_SECONDS if can_defer else math.inf)
 
+    def send_to_upgraded_endpoint(self, request: Request, limit: TimeLimit, *, must_retry: bool) -> Response | None:
+        """Return the response of the first endpoint that has the path of request, or None if every one lacks it.
+
+        An unavailable endpoint may have the path. With must_retry it is retried, and otherwise skipped.
+        """
+
+        def send_to_each_endpoint() -> Response | None:
+            failure = None
+            for address in self._endpoints:
+                try:
+                    response = self.send_once(address, request, limit)
+                except UnavailableError as error:
+                    failure = error
+                except Error as error:
+                    if error.code not in ("not_found", *_ENDPOINT_ERROR_CODES):
+                        raise
+                else:
+                    self._current_endpoint = address
+                    return response
+            if failure and must_retry:
+                raise failure
+            return None
+
+        return self._retry(send_to_each_endpoint, limit)
+
     def can_retry(self, limit: TimeLimit, delay_seconds: float = _MIN_BACKOFF_SECONDS) -> bool:
         return time.monotonic() + delay_seconds < limit.deadline - _FINAL_TIMEOUT_SHARE * self._timeout_seconds
 

@@ -1,0 +1,176 @@
+package upgrade
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"iter"
+	"net/http"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/client"
+	"github.com/telwick/telwick/internal/bench/localcluster"
+	"github.com/telwick/telwick/internal/job/continuity"
+	"github.com/telwick/telwick/internal/protocol/watermark"
+	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/test/jobtest"
+	"github.com/telwick/telwick/test/knownissue"
+	"github.com/telwick/telwick/test/testcluster"
+)
+
+const restoredRecordCount = 200
+
+// restoreCluster is a cluster whose disks are restored while readers are open.
+type restoreCluster struct {
+	*testcluster.Cluster
+	disks *jobtest.TestCluster
+}
+
+func newRestoreCluster(cluster *testcluster.Cluster) restoreCluster {
+	return restoreCluster{cluster, &jobtest.TestCluster{Cluster: cluster.Cluster}}
+}
+
+func (c restoreCluster) importRecords(t *testing.T, b build, prefix string, count, valueSize int) {
+	var lines []byte
+	for _, key := range testcluster.MakeKeys(prefix, count) {
+		line, err := json.Marshal(map[string]string{"key": key, "value": string(slices.Repeat([]byte("v"), valueSize))})
+		require.NoError(t, err)
+		lines = append(append(lines, line...), '\n')
+	}
+	path := t.TempDir() + "/records.jsonl"
+	require.NoError(t, os.WriteFile(path, lines, 0o600))
+	b.requireSuccess(t, c.Cluster, "import", path, "--checkpoint", path+".checkpoint")
+}
+
+func (c restoreCluster) waitUntilReady(t *testing.T) {
+	for _, node := range c.Nodes() {
+		testcluster.WaitUntilReady(t, node)
+	}
+}
+
+// restoreDisks also raises the version counters above the lost values, so that only a head shows the loss.
+func (c restoreCluster) restoreDisks(t *testing.T, b build) {
+	c.disks.RestoreDisks(t)
+	c.waitUntilReady(t)
+	c.importRecords(t, b, "later", 5*restoredRecordCount, 1)
+}
+
+// startReaders returns, for each kind of reader, a function that finishes it and reports whether it has noticed a restore.
+func (c restoreCluster) startReaders(t *testing.T) map[string]func() bool {
+	store, errStopped := c.NewClient(t, client.Config{}), errors.New("stopped")
+	var checkpoint *client.Checkpoint
+	require.ErrorIs(t, store.ScanParallel(t.Context(), client.ParallelOptions{Workers: 1}, func(_ context.Context, page *client.Page) error {
+		checkpoint = page.Checkpoint()
+		return errStopped
+	}), errStopped)
+	readPage, stop := iter.Pull2(store.ScanPages(t.Context(), client.ScanOptions{PageRecords: 10}))
+	t.Cleanup(stop)
+	_, err, _ := readPage()
+	require.NoError(t, err)
+	monitor := continuity.Start(t.Context(), c.NewInternalClient(t), continuity.Options{Interval: position.All()})
+	monitor.MarkUsed(position.All())
+	require.NoError(t, monitor.Check(t.Context()))
+	return map[string]func() bool{
+		"FindRollbacks": func() bool {
+			intervals, err := store.FindRollbacks(t.Context(), checkpoint)
+			require.NoError(t, err)
+			return len(intervals) > 0
+		},
+		"ScanPages": func() bool {
+			for {
+				if _, err, hasPage := readPage(); err != nil || !hasPage {
+					return errors.Is(err, client.ErrRolledBack)
+				}
+			}
+		},
+		"the monitor of the jobs": func() bool { return errors.As(monitor.Check(t.Context()), new(*continuity.RollbackError)) },
+	}
+}
+
+// startHTTPReader is startReaders for the histories of a range of one partition, through node.
+func startHTTPReader(t *testing.T, node *localcluster.Node) func() bool {
+	response, err := http.Get(node.GetURL("/v1/histories?segment=0/2"))
+	require.NoError(t, err)
+	defer response.Body.Close()
+	var list struct{ Histories []struct{ History string } }
+	require.NoError(t, json.NewDecoder(response.Body).Decode(&list))
+	return func() bool {
+		return slices.ContainsFunc(list.Histories, func(entry struct{ History string }) bool {
+			response, err := http.Get(node.GetURL("/v1/histories/verify?history=" + entry.History))
+			require.NoError(t, err)
+			defer response.Body.Close()
+			return response.StatusCode == http.StatusPreconditionFailed
+		})
+	}
+}
+
+func (c restoreCluster) checkRestoreIsNoticed(t *testing.T, current build) {
+	readers := c.startReaders(t)
+	readers["HTTP"] = startHTTPReader(t, c.Nodes()[0])
+	c.restoreDisks(t, current)
+	for name, hasNoticedRestore := range readers {
+		assert.True(t, hasNoticedRestore(), name)
+	}
+}
+
+func TestReadersNoticeARestoreOfDataOfTheFirstRelease(t *testing.T) {
+	t.Parallel()
+	_, current := getBuilds(t)
+	release := getRelease(t, firstReleaseCommit)
+	c := newRestoreCluster(startCluster(t, release))
+	for _, node := range c.Nodes() {
+		node.ExtraArguments = []string{"--memory", "256MiB"}
+	}
+	c.RestartAll(t)
+	// This fills a memtable, so that the upgraded nodes do not build their histories from the whole log.
+	c.importRecords(t, release, "kept", 20_000, 2000)
+	c.disks.SnapshotDisks(t)
+	c.waitUntilReady(t)
+	c.importRecords(t, release, "lost", restoredRecordCount, 1)
+	upgradeAtOnce(t, c.Cluster, current)
+	waitForNewestLevel(t, c.Cluster, current)
+	store := c.NewInternalClient(t)
+	testcluster.WaitUntil(t, "every partition has a shared head without a write", func() bool {
+		watermarks, err := store.FetchWatermarks(t.Context(), position.All())
+		require.NoError(t, err)
+		return !slices.ContainsFunc(watermarks, watermark.Watermark.HasLocalHead)
+	})
+	c.checkRestoreIsNoticed(t, current)
+}
+
+// startMixedCluster returns a cluster with upgradedCount nodes of this build, and writes that its snapshot lacks.
+func startMixedCluster(t *testing.T, upgradedCount int) (c restoreCluster, current build) {
+	release, current := getBuilds(t)
+	c = newRestoreCluster(startCluster(t, release))
+	c.importRecords(t, release, "kept", restoredRecordCount, 1)
+	for _, node := range c.Nodes()[:upgradedCount] {
+		node.Binary = current.binary
+	}
+	c.disks.SnapshotDisks(t)
+	c.waitUntilReady(t)
+	c.importRecords(t, release, "lost", restoredRecordCount, 1)
+	return c, current
+}
+
+func TestReadersNoticeARestoreBesideNodesOfTheRelease(t *testing.T) {
+	t.Parallel()
+	c, current := startMixedCluster(t, 1)
+	c.checkRestoreIsNoticed(t, current)
+}
+
+func TestReadersNoticeARestoreOfPartitionsWithoutAnUpgradedReplica(t *testing.T) {
+	t.Parallel()
+	c, current := startMixedCluster(t, 0)
+	readers := c.startReaders(t)
+	c.restoreDisks(t, current)
+	var violation error
+	if !readers["FindRollbacks"]() {
+		violation = errors.New("FindRollbacks reports no interval after a restore of every disk")
+	}
+	knownissue.ExpectFailure(t, violation)
+}
