@@ -7,7 +7,11 @@
   - A segment that finished before segment 0 and runs again belongs to the job of that segment 0, unless the idle time before it is over 10 s longer than that before segment 0.
 - **Rejected:** ending a pass at each start of segment 0 gives each retry of a refused job a new limit, and does not limit descending jobs. Summing each segment's latest run refuses valid jobs.
 - **Still open:** no rule is exact without a job ID from the user. A trial of 1 and a job 0, 1 start with the same requests as a job 1, 0, so the trial's deletions count against the job.
-  A trial of 0 and a job 1, 0 equal a job 0, 1 and the start of the next, so that job can exceed its limit. Likewise, the records of an earlier import of the same export look like those of a finished segment.
+  A trial of 0 and a job 1, 0 equal a job 0, 1 and the start of the next, so that job can exceed its limit.
+  The same holds for [the records of an earlier import](bug-refused-import-segments-write.md#open-the-records-of-an-earlier-import).
 - **Test:** `TestEachJobOfAScheduleHasExactlyOneLimit`, `TestSegmentsFillAnEmptyClusterAfterATrialOfOne`.
   `TestJobIsSeparatedFromAnIncompleteOneBeforeIt` and `TestEverySegmentOfAnImportRefusesTheKeysOfAnEarlierImport` are expected to fail.
+- **Also fixed:** the count of a trial of segment 0 expired in the middle of a later job, which reset it. A new run of segment 0 with deletions now renews it:
+  `TestDeletionsOfSegmentZeroRenewAPassThatAnEarlierRunOpened`.
+  A delayed request made a finished run count against the next job. It no longer restarts the run: `TestDelayedUpdateOfAFinishedRunDoesNotCountAgainstTheNextJob`.
 - **Cost:** a finished pass stays stored until it expires. Descending jobs with no idle time between them count as ascending ones.

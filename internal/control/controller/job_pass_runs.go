@@ -28,7 +28,10 @@ func checkCountIsKnown(pass *pb.JobPass, update *pb.JobPassUpdate, lossTimeMs, n
 // reserveDeletions starts the run of update, or raises its counts. The caller must store pass after a refusal too.
 func reserveDeletions(pass *pb.JobPass, update *pb.JobPassUpdate, nowMs int64) error {
 	own := pass.Segments[update.SegmentIndex]
-	if own == nil || own.RunId != update.RunId {
+	isNewRun := own == nil || own.RunId != update.RunId
+	// A retry without deletions renews nothing, so that the count of a job that is always refused expires.
+	startsJob := update.SegmentIndex == 0 && isNewRun && update.DeletionCount > 0
+	if isNewRun {
 		removeEarlierJob(pass, update, nowMs)
 		previous := pass.Segments[update.SegmentIndex]
 		precedesFirstSegment := previous.GetPrecedesFirstSegment() || pass.Segments[0] == nil
@@ -53,10 +56,10 @@ func reserveDeletions(pass *pb.JobPass, update *pb.JobPassUpdate, nowMs int64) e
 		return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the pass would exceed its limit of %d deletions: this segment needs %d, and other segments "+
 			"or earlier runs have used or reserved %d. Check the source, or allow it with a higher --max-deletes", limit, update.DeletionCount, otherCount)
 	}
-	if otherCount+own.ReservedDeletionCount == 0 || (update.SegmentIndex == 0 && pass.Segments[0] == nil) {
+	if otherCount+own.ReservedDeletionCount == 0 || startsJob || (update.SegmentIndex == 0 && pass.Segments[0] == nil) {
 		pass.ExpiryTimeMs = nowMs + update.LifetimeMs
 	}
-	own.IsRunning = true
+	own.IsRunning = own.IsRunning || isNewRun // A request can arrive after the finish of its run.
 	own.ReservedDeletionCount = max(own.ReservedDeletionCount, update.DeletionCount)
 	own.SentDeletionCount = max(own.SentDeletionCount, update.SentDeletionCount)
 	pass.Segments[update.SegmentIndex], pass.UpdateTimeMs = own, nowMs

@@ -186,3 +186,45 @@ func TestOnlyTheStartOfSegmentZeroRenewsAPassWithDeletions(t *testing.T) {
 		require.NoError(t, reserveCount(1, 100))
 	})
 }
+
+func TestDeletionsOfSegmentZeroRenewAPassThatAnEarlierRunOpened(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := startController(t, newStore(t))
+		require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{RunId: 1, DeletionCount: 1, SentDeletionCount: 1, DeletionLimit: 100}))
+		time.Sleep(50 * time.Second)
+		require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{RunId: 2, DeletionCount: 90, SentDeletionCount: 90, DeletionLimit: 100}))
+		time.Sleep(50 * time.Second)
+		second := &pb.JobPassUpdate{SegmentIndex: 1, DeletionCount: 90, DeletionLimit: 100}
+		require.ErrorContains(t, updateJobPass(t, c, second), "exceed its limit")
+		require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{RunId: 3, DeletionLimit: 100}))
+		time.Sleep(10 * time.Second)
+		require.NoError(t, updateJobPass(t, c, second))
+	})
+}
+
+func TestFurtherJobPassEvictsTheLeastRecentlyUpdated(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := startController(t, newStore(t))
+		for jobID := range uint64(maxJobPassCount + 10) {
+			time.Sleep(time.Millisecond)
+			require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{DeletionCount: 90, DeletionLimit: 100}))
+			time.Sleep(time.Millisecond)
+			_, err := c.UpdateJobPass(t.Context(), &pb.JobPassUpdate{JobId: jobID + 1, SegmentCount: 2, LifetimeMs: time.Hour.Milliseconds()})
+			require.NoError(t, err)
+			require.ErrorContains(t, updateJobPass(t, c, &pb.JobPassUpdate{SegmentIndex: 1, DeletionCount: 11, DeletionLimit: 100}), "exceed its limit")
+		}
+	})
+}
+
+func TestDelayedUpdateOfAFinishedRunDoesNotCountAgainstTheNextJob(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, _ := startController(t, newStore(t))
+		for index := range uint32(2) {
+			reservation := &pb.JobPassUpdate{SegmentIndex: index, RunId: 1, DeletionCount: 50, SentDeletionCount: 50, DeletionLimit: 100}
+			require.NoError(t, updateJobPass(t, c, reservation))
+			require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{SegmentIndex: index, RunId: 1, DeletionCount: 50, IsFinished: true}))
+			require.NoError(t, updateJobPass(t, c, reservation))
+		}
+		require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{RunId: 2, DeletionCount: 100, DeletionLimit: 100}))
+	})
+}
