@@ -119,7 +119,7 @@ func newCopier(ctx context.Context, source, destination *kvclient.Client, option
 		return nil, err
 	}
 	c := &copier{
-		source: source, destination: destination, reconciler: &reconciler{writer: newBatchWriter(destination, nil)},
+		source: source, destination: destination, reconciler: &reconciler{writer: newBatchWriter(destination, nil), deletionLimiter: options.Limiter},
 		options: options, runCount: pagesPerCopyWorker * cmp.Or(options.Workers, destinationWorkers),
 		scan: kvclient.ParallelOptions{
 			// Each page fits in one run.

@@ -40,7 +40,7 @@ func newFollower(c *copier) *follower {
 	return &follower{
 		source: c.source, options: c.options, progress: c.progress,
 		scan:       kvclient.ParallelOptions{ScanOptions: c.scan.ScanOptions, Workers: cmp.Or(c.options.Workers, maxFollowWorkers), Limiter: c.options.Limiter},
-		reconciler: &reconciler{writer: newBatchWriter(c.destination, nil), deletions: newUnlimitedBudget()},
+		reconciler: &reconciler{writer: newBatchWriter(c.destination, nil), deletions: newUnlimitedBudget(), deletionLimiter: c.options.Limiter},
 	}
 }
 
@@ -126,7 +126,7 @@ func (f *follower) applyPage(ctx context.Context, changes *kvclient.Page) error 
 		mutations = append(mutations, kvclient.Mutation{Key: key, Delete: true})
 	}
 	for chunk := range slices.Chunk(mutations, kvclient.MaxBatchMutations) {
-		if err := f.reconciler.writer.write(ctx, chunk); err != nil {
+		if err := f.writeMutations(ctx, chunk); err != nil {
 			return err
 		}
 	}
@@ -143,6 +143,16 @@ func (f *follower) applyPage(ctx context.Context, changes *kvclient.Page) error 
 	return f.deleteOtherKeys(ctx, changes.Interval, isLive)
 }
 
+// writeMutations requires that the puts of mutations come first. It paces only the deletions, because the scan has paced the puts.
+func (f *follower) writeMutations(ctx context.Context, mutations []kvclient.Mutation) error {
+	if putCount := slices.IndexFunc(mutations, func(mutation kvclient.Mutation) bool { return mutation.Delete }); putCount >= 0 {
+		if err := f.reconciler.paceDeletions(ctx, len(mutations)-putCount); err != nil {
+			return err
+		}
+	}
+	return f.reconciler.writer.write(ctx, mutations)
+}
+
 func (f *follower) deleteOtherKeys(ctx context.Context, interval position.Interval, isLive map[string]bool) error {
 	existing := &clusterCursor{cluster: f.reconciler.writer.cluster, unread: interval, options: kvclient.ScanOptions{KeysOnly: true}}
 	defer existing.Close()
@@ -152,11 +162,11 @@ func (f *follower) deleteOtherKeys(ctx context.Context, interval position.Interv
 		case err != nil:
 			return err
 		case row == nil:
-			return f.reconciler.writer.write(ctx, extra.mutations)
+			return f.writeMutations(ctx, extra.mutations)
 		case isLive[string(row.Key)]:
 			continue
 		case !extra.canAdd(row.Key, nil):
-			if err := f.reconciler.writer.write(ctx, extra.mutations); err != nil {
+			if err := f.writeMutations(ctx, extra.mutations); err != nil {
 				return err
 			}
 			extra.reset()

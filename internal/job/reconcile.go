@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/telwick/telwick/internal/base/ratelimit"
 	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/archive"
@@ -46,6 +47,8 @@ type reconciler struct {
 	isDryRun bool
 	// deletions, unless it is nil, admits the deletion of the keys that a run's interval has besides.
 	deletions *deletionBudget
+	// deletionLimiter, unless it is nil, paces those deletions for a writer without a limiter.
+	deletionLimiter *ratelimit.Limiter
 
 	created, changed, unchanged, kept, extra atomic.Int64
 }
@@ -159,10 +162,14 @@ func (r *reconciler) addExtraKey(ctx context.Context, extra *batch, key []byte) 
 		return nil
 	}
 	extra.add(kvclient.Mutation{Key: key, Delete: true})
-	if len(extra.mutations) < extra.maxCount && len(extra.data) < pageSize {
+	if len(extra.mutations) < r.deletionLimiter.GetBatchSize(batchesPerSecond, extra.maxCount) && len(extra.data) < pageSize {
 		return nil
 	}
 	return r.deleteKeys(ctx, extra)
+}
+
+func (r *reconciler) paceDeletions(ctx context.Context, count int) error {
+	return r.deletionLimiter.Wait(ctx, count, r.deletionLimiter.GetBatchSize(batchesPerSecond, kvclient.MaxBatchMutations))
 }
 
 func (r *reconciler) deleteKeys(ctx context.Context, extra *batch) error {
@@ -170,6 +177,9 @@ func (r *reconciler) deleteKeys(ctx context.Context, extra *batch) error {
 		return nil
 	}
 	defer extra.reset()
+	if err := r.paceDeletions(ctx, len(extra.mutations)); err != nil {
+		return err
+	}
 	if err := r.deletions.reserve(ctx, extra.mutations); err != nil {
 		return err
 	}

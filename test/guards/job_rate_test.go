@@ -1,10 +1,12 @@
 package guards
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -45,4 +47,32 @@ func TestSetRateBindsASegmentThatStartsAfterARestartOfEveryNode(t *testing.T) {
 		require.NoError(t, err)
 		return strings.Contains(string(text), "has set --max-rate to 4")
 	})
+}
+
+// The bound is a minimum duration, which a busy machine cannot violate.
+func TestMaxRateLimitsDeletions(t *testing.T) {
+	t.Parallel()
+	runForCopyAndImport(t, func(t *testing.T, source, destination testCluster, arguments []string) {
+		const extraCount, maxRate = 12000, 2000
+		destination.putValue(t, testcluster.MakeKeys("extra/", extraCount), "extra")
+		startTime := time.Now()
+		source.runCommand(t, 0, append(arguments, "--max-deletes", fmt.Sprint(extraCount), "--max-rate", fmt.Sprint(maxRate),
+			"--checkpoint", filepath.Join(t.TempDir(), "checkpoint"))...)
+		require.Greater(t, time.Since(startTime), (extraCount/maxRate-1)*time.Second)
+		require.Equal(t, map[string]int{"source": sourceKeyCount}, destination.countValues(t))
+	})
+}
+
+func TestMaxRateLimitsTheDeletionsOfAFollowingCopy(t *testing.T) {
+	t.Parallel()
+	const keyCount, maxRate = 4000, 1000
+	source, destination, keys := startCluster(t, 2), startCluster(t, 2), testcluster.MakeKeys("photo/", 2*keyCount)
+	source.putValue(t, keys, "value")
+	source.startCommand(t, "copy", "--to", destination.getEndpoints(), "--follow", "--checkpoint", filepath.Join(t.TempDir(), "checkpoint"),
+		"--max-rate", fmt.Sprint(maxRate))
+	testcluster.WaitUntil(t, "every record is copied", func() bool { return destination.countValues(t)["value"] == len(keys) })
+	startTime := time.Now()
+	source.DeleteKeys(t, keys[:keyCount])
+	testcluster.WaitUntil(t, "every deletion is copied", func() bool { return destination.countValues(t)["value"] == keyCount })
+	require.Greater(t, time.Since(startTime), (keyCount/maxRate-1)*time.Second)
 }
