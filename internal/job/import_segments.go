@@ -61,10 +61,14 @@ func (r *restorer) checkSegmentHasStarted(ctx context.Context, part segment.Segm
 	if !position.NewSet(intervals...).Contains(position.OfKey(existingKey)) {
 		return newExistingKeyError(existingKey)
 	}
+	isSourceCluster := r.export.ClusterID == r.checkpoint.Scan.ClusterID
 	err = processConcurrently(ctx, 1, intervals, func(ctx context.Context, interval position.Interval) error {
 		exported, existing := Source{Export: r.export}.newCursor(interval, scan), Source{Cluster: r.cluster}.newCursor(interval, scan)
 		return mergeCursors(ctx, exported, existing, func(exportedRow, existingRow *page.Row) error {
 			if exportedRow == nil || existingRow == nil || !bytes.Equal(exportedRow.Value, existingRow.Value) {
+				return newExistingKeyError(existingKey)
+			}
+			if isSourceCluster && exportedRow.Version == existingRow.Version { // An import would have given it a new version.
 				return newExistingKeyError(existingKey)
 			}
 			return nil

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/position"
@@ -96,4 +97,18 @@ func TestSegmentAcceptsAnotherThatFinishedWithoutARecordedStart(t *testing.T) {
 	cluster.putValue(t, changedKeys, "imported")
 	cluster.runCommand(t, 0, makeImportArguments(t, export, "0/2")...)
 	require.Equal(t, map[string]int{"imported": len(keys)}, cluster.countValues(t))
+}
+
+func TestEverySegmentOfAnImportRefusesTheOriginalRecordsOfTheExport(t *testing.T) {
+	t.Parallel()
+	cluster, export := startCluster(t, 2), t.TempDir()
+	deletedKeys := makeKeysIn(position.Segment(0, 2), "deleted/", 10)
+	cluster.putValue(t, deletedKeys, "deleted")
+	cluster.putValue(t, makeKeysIn(position.Segment(1, 2), "kept/", 10), "kept")
+	cluster.runCommand(t, 0, "export", "--output", export)
+	cluster.DeleteKeys(t, deletedKeys)
+	for _, segment := range []string{"0/2", "1/2"} {
+		assert.Contains(t, cluster.runCommand(t, 2, makeImportArguments(t, export, segment)...), "already has selected keys")
+	}
+	require.Equal(t, map[string]int{"kept": 10}, cluster.countValues(t))
 }
