@@ -18,7 +18,7 @@ import (
 // ImportExport writes the selected records of export to cluster, or resumes doing so. It checks
 // every file that it needs before the first write, so a refusal changes nothing.
 func ImportExport(ctx context.Context, cluster *kvclient.Client, export *archive.Export, options ImportOptions) (result ImportResult, err error) {
-	if export.ClusterID == "" && len(export.Files) == 0 && options.AllowPartial {
+	if export.ClusterID == "" && len(export.Files)+len(export.CatchUpFiles) == 0 && options.AllowPartial {
 		return result, newInputError("%s holds no part of an export; `telwick salvage` reads the directory of a node", export.Store)
 	}
 	if err := export.CheckComplete(); err != nil && !options.AllowPartial {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -109,4 +110,34 @@ func TestVerifyNamesADamagedOrUnlistedCatchUpOfJSONLines(t *testing.T) {
 	assert.Contains(t, output, unlistedName)
 	assert.Contains(t, output, paths[0])
 	f.runCommand(t, 2, "import", location, "--delete", "--allow-partial")
+}
+
+func TestPartialImportWithoutManifestsLoadsTheCatchUp(t *testing.T) {
+	t.Parallel()
+	key := testcluster.GenerateKeyPair(t)
+	for name, test := range map[string]struct{ exportFlags, readFlags []string }{
+		"native":          {},
+		"jsonl":           {exportFlags: []string{"--format", "jsonl"}},
+		"encrypted jsonl": {[]string{"--format", "jsonl", "--encrypt-to", key.Recipient}, []string{"--identity", key.Path}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, location, intact := startFixture(t), t.TempDir(), t.TempDir()
+			arguments := slices.Concat([]string{"export", "--output", location, "--no-wait"}, test.exportFlags, []string{"--segment"})
+			f.runCommand(t, 0, append(arguments, "0/2")...)
+			f.putNewRecords(t, "new")
+			f.overwriteRecords(t, "second")
+			f.runCommand(t, 0, append(arguments, "1/2")...)
+			require.NoError(t, os.CopyFS(intact, os.DirFS(location)))
+			for name := range listFiles(t, location, "manifest") {
+				require.NoError(t, os.Remove(filepath.Join(location, name)))
+			}
+			f.DeleteKeys(t, testcluster.MakeKeys("new", recordCount))
+			f.overwriteRecords(t, "third")
+
+			arguments = append([]string{"import", location, "--allow-partial"}, test.readFlags...)
+			f.runCommand(t, 2, append(arguments, "--delete")...)
+			assert.Contains(t, f.runCommand(t, 0, append(arguments, "--overwrite")...), "missing interval")
+			f.runCommand(t, 0, append([]string{"diff", intact, "telwick://" + f.Endpoints()[0]}, test.readFlags...)...)
+		})
+	}
 }

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/test/testcluster"
@@ -18,6 +20,28 @@ func hasFiles(t *testing.T, directory, pattern string) func() bool {
 		require.NoError(t, err)
 		return len(paths) > 0
 	}
+}
+
+// The last release has no catch-up for JSON Lines, so its manifest would lack a record that moves between the segments.
+func TestLastReleaseLeavesTheManifestOfASharedJSONLinesExportToThisOne(t *testing.T) {
+	t.Parallel()
+	release, current := getBuilds(t)
+	cluster, export, keys := startCluster(t, release), t.TempDir(), testcluster.MakeKeys("moving/", 100)
+	oldKey, newKey := keys[0], keys[len(keys)-1]
+	arguments := []string{"export", "--output", export, "--format", "jsonl", "--segment"}
+	release.requireSuccess(t, cluster, "put", oldKey, "value")
+	release.requireSuccess(t, cluster, "put", "unmoved", "value")
+	waiting := current.newCommand(t, cluster, append(arguments, "1/2", "--timeout", "5m")...)
+	require.NoError(t, waiting.Start())
+	testcluster.WaitUntil(t, "segment 1 is read", hasFiles(t, export, "segment-0001.json"))
+	require.NoError(t, waiting.Process.Signal(syscall.SIGSTOP))
+	release.requireSuccess(t, cluster, "put", newKey, "value")
+	release.requireSuccess(t, cluster, "delete", oldKey)
+	_, err := runCommand(release.newCommand(t, cluster, append(arguments, "0/2")...))
+	assert.ErrorContains(t, err, "upgrade it")
+	require.NoError(t, waiting.Process.Signal(syscall.SIGCONT))
+	require.NoError(t, waiting.Wait())
+	current.requireSuccess(t, cluster, "diff", export, formatLocation(cluster))
 }
 
 func TestSegmentedExportsAndIncrementsThatTheLastReleaseBeganFinish(t *testing.T) {

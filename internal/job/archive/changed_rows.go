@@ -6,7 +6,7 @@ import (
 	"github.com/telwick/telwick/internal/encoding/page"
 )
 
-// changedRowDecoder reads only the records of a change file, for an increment whose base is lost.
+// changedRowDecoder reads only the records of a change file, for an increment whose base is lost or a catch-up without a manifest.
 type changedRowDecoder struct {
 	nativeDecoder
 	// remainingCount is the number of unread records of the current section.

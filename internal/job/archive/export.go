@@ -36,6 +36,8 @@ type Export struct {
 	base *Export
 	// lacksBase reports that the data files are change files whose base is lost or unknown.
 	lacksBase bool
+	// hasSalvagedCatchUp reports that no manifest lists CatchUpFiles, so they may be incomplete, or of an obsolete pass.
+	hasSalvagedCatchUp bool
 	// omitted holds the intervals of the files that OmitFiles was given.
 	omitted []position.Interval
 	// skipsValues is set by WithoutValues.

@@ -13,7 +13,8 @@ import (
 // The catch-up of an unencrypted JSON Lines export consists of plain data files with the keys that its pass lacks,
 // so that the *.jsonl files together hold each key once.
 
-// lineCatchUpVersion is the format version of a manifest that lists such files.
+// lineCatchUpVersion is the format version of a manifest that lists such files. The manifest of a segment's pass has it
+// too, so that a release without this catch-up does not finish the export.
 const lineCatchUpVersion = 3
 
 // decodeManifest accepts lineCatchUpVersion only where it has that meaning.
@@ -59,13 +60,22 @@ func isLineFile(name string) bool {
 // applyCatchUp adds the catch-up of e to pass.
 func (e *Export) applyCatchUp(pass Cursor, interval position.Interval) Cursor {
 	files := findOverlapping(e.CatchUpFiles, interval)
-	if !e.hasLineCatchUp() || len(files) == 0 {
+	if (!e.hasLineCatchUp() && !e.hasSalvagedCatchUp) || len(files) == 0 {
 		return e.applyChanges(pass, files, interval)
 	}
-	return &unionCursor{pass: pass, added: &fileCursor{export: e, interval: interval, files: files, decoder: &lineDecoder{}}, needsPass: true, needsAdded: true}
+	return &unionCursor{pass: pass, added: e.newCatchUpCursor(files[0].Name, files, interval), needsPass: true, needsAdded: true}
 }
 
-// unionCursor merges two cursors that have no key in common.
+// newCatchUpCursor reads only the records of files, which have the format of the file called name.
+func (e *Export) newCatchUpCursor(name string, files []File, interval position.Interval) *fileCursor {
+	cursor := &fileCursor{export: e, interval: interval, files: files, decoder: &changedRowDecoder{}}
+	if isLineFile(name) {
+		cursor.decoder = &lineDecoder{}
+	}
+	return cursor
+}
+
+// unionCursor merges two cursors. Only a salvaged catch-up may repeat a key of the pass, and the higher version then wins.
 type unionCursor struct {
 	pass  Cursor
 	added *fileCursor
@@ -89,7 +99,13 @@ func (c *unionCursor) Next(ctx context.Context) (_ *page.Row, err error) {
 		c.needsPass = true
 		return c.passRow, nil
 	case c.passRow != nil && c.passRow.Compare(c.addedRow) == 0:
-		return nil, c.added.export.newFileError(c.added.files[0], fmt.Errorf("the key %q is also in a file of the pass", c.addedRow.Key))
+		if !c.added.export.hasSalvagedCatchUp {
+			return nil, c.added.export.newFileError(c.added.files[0], fmt.Errorf("the key %q is also in a file of the pass", c.addedRow.Key))
+		}
+		c.needsPass, c.needsAdded = true, true
+		if c.passRow.Version > c.addedRow.Version {
+			return c.passRow, nil
+		}
 	}
 	c.needsAdded = true
 	return c.addedRow, nil

@@ -121,7 +121,7 @@ func readCheckpoints(ctx context.Context, store blob.Store, listing map[string]i
 			log.last.Watermarks.AddHeadsOf(earlier)
 		}
 	}
-	finishedSegments, err := readDocuments[Manifest](ctx, store, listSegmentManifests(listing), formatVersion)
+	finishedSegments, err := readDocuments[Manifest](ctx, store, listSegmentManifests(listing), lineCatchUpVersion)
 	if err != nil {
 		return nil, err
 	}

@@ -55,7 +55,7 @@ func (s *Session) reopenIfDamaged(ctx context.Context, store blob.Store, checkRe
 	if content == nil || err != nil {
 		return err
 	}
-	manifest, err := decodeDocument[Manifest](name, content, formatVersion)
+	manifest, err := decodeDocument[Manifest](name, content, lineCatchUpVersion)
 	if err != nil {
 		return err
 	}
@@ -120,7 +120,7 @@ func (e *LostFileError) Error() string { return e.path + " is missing or truncat
 
 // readParts returns the manifests called names, which are by segment, or a LostFileError. namePrefix is what store adds to a name.
 func readParts(ctx context.Context, store blob.Store, namePrefix string, names []string) ([]*Manifest, error) {
-	parts, err := readDocuments[Manifest](ctx, store, names, formatVersion)
+	parts, err := readDocuments[Manifest](ctx, store, names, lineCatchUpVersion)
 	if err != nil {
 		return nil, err
 	}

@@ -66,7 +66,7 @@ func openDamagedLink(ctx context.Context, location string, timeout time.Duration
 	return describeFiles(ctx, &Export{Store: store, lacksBase: true})
 }
 
-// describeFiles fills export from its data files alone. It then counts as unfinished, and each file claims only
+// describeFiles fills export from the data files of its pass and catch-up alone. It then counts as unfinished, and each file claims only
 // the interval from its first to its last record. JSON Lines files lose their checksum that way.
 func describeFiles(ctx context.Context, export *Export) (*Export, error) {
 	listing, err := export.Store.List(ctx)
@@ -76,11 +76,14 @@ func describeFiles(ctx context.Context, export *Export) (*Export, error) {
 	var keyErr error
 	hasOpenedFile := false
 	for _, name := range slices.Sorted(maps.Keys(listing)) {
-		if !dataFileName.MatchString(name) {
+		files, cursor := &export.CatchUpFiles, export.newCatchUpCursor(name, nil, position.All())
+		if dataFileName.MatchString(name) {
+			export.Format = Format(path.Ext(name)[1:])
+			files, cursor = &export.Files, export.newFileCursor(position.All())
+		} else if !dataFileName.MatchString(trimCatchUpPrefix(name)) {
 			continue
 		}
-		export.Format = Format(path.Ext(name)[1:])
-		file, err := export.describeFile(ctx, name)
+		file, err := export.describeFile(ctx, name, cursor)
 		switch {
 		case encryption.IsKeyMismatch(err):
 			keyErr = err
@@ -90,7 +93,7 @@ func describeFiles(ctx context.Context, export *Export) (*Export, error) {
 		default:
 			hasOpenedFile = true
 			if file.RecordCount > 0 {
-				export.Files = append(export.Files, file)
+				*files = append(*files, file)
 			}
 		}
 	}
@@ -98,19 +101,18 @@ func describeFiles(ctx context.Context, export *Export) (*Export, error) {
 	if keyErr != nil && !hasOpenedFile {
 		return nil, keyErr
 	}
-	export.Files = selectLatest(export.Files)
+	export.Files, export.CatchUpFiles, export.hasSalvagedCatchUp = selectLatest(export.Files), selectLatest(export.CatchUpFiles), true
 	return export, nil
 }
 
-// describeFile derives the manifest entry of a data file from its content.
-func (e *Export) describeFile(ctx context.Context, name string) (File, error) {
+// describeFile derives the manifest entry of a data file from its content. cursor supplies the decoder and the checks.
+func (e *Export) describeFile(ctx context.Context, name string, cursor *fileCursor) (File, error) {
 	content, err := e.Store.Open(ctx, name)
 	if err != nil {
 		return File{}, err
 	}
 	defer content.Close()
 	file, checksum := File{Name: name, Interval: position.All()}, xxh3.New()
-	cursor := e.newFileCursor(position.All())
 	err = cursor.decoder.reset(io.TeeReader(content, checksum))
 	for err == nil && ctx.Err() == nil {
 		row, nextErr := cursor.decoder.next()
@@ -146,10 +148,20 @@ func (e *Export) OmitFiles(damaged []ChainFile) *Export {
 	return &subset
 }
 
-// ListParts returns the readable parts of interval in position order. Each lies within one of e.Files.
-func (e *Export) ListParts(interval position.Interval) (parts []position.Interval) {
+// ListParts returns the readable parts of interval. Each lies within one of e.Files, or between them in a salvaged file of the catch-up.
+func (e *Export) ListParts(interval position.Interval) []position.Interval {
+	parts := e.listPartsOf(e.Files, interval)
+	if e.hasSalvagedCatchUp {
+		for _, gap := range FindMissingIn(e.Files, interval).Intervals() {
+			parts = append(parts, e.listPartsOf(e.CatchUpFiles, gap)...)
+		}
+	}
+	return parts
+}
+
+func (e *Export) listPartsOf(files []File, interval position.Interval) (parts []position.Interval) {
 	for _, readable := range position.NewSet(e.omitted...).Complement(interval).Intervals() {
-		for _, file := range e.FindFiles(readable) {
+		for _, file := range findOverlapping(files, readable) {
 			parts = append(parts, file.Interval.Intersect(readable))
 		}
 	}
@@ -161,5 +173,5 @@ func (e *Export) FindIncomplete(interval position.Interval) *position.Set {
 	if e.HasLostBase() {
 		return position.NewSet(interval)
 	}
-	return position.NewSet(e.ListParts(interval)...).Complement(interval)
+	return position.NewSet(e.listPartsOf(e.Files, interval)...).Complement(interval)
 }

@@ -79,7 +79,7 @@ func (s *Segmented) CreateBarrier(ctx context.Context, passes *Passes) error {
 
 // OpenCatchUp returns the catch-up of the segment with index. catchUpID is that of Status.
 func (s *Segmented) OpenCatchUp(ctx context.Context, catchUpID string, index int) (*CatchUp, error) {
-	passes, err := readDocuments[Manifest](ctx, s.store, []string{formatSegmentManifestName(index)}, formatVersion)
+	passes, err := readDocuments[Manifest](ctx, s.store, []string{formatSegmentManifestName(index)}, lineCatchUpVersion)
 	if err != nil {
 		return nil, err
 	}

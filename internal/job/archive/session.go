@@ -261,6 +261,9 @@ func (s *Session) Finish(ctx context.Context) (*Manifest, error) {
 	for _, earlier := range s.earlierSessions {
 		_ = earlier.discardFiles(ctx, s.store, s.Header.Format) // As in deleteUncommittedFiles.
 	}
+	if !s.segment.IsWhole() && !s.isCatchUp && manifest.Format == FormatJSONLines {
+		manifest.FormatVersion = lineCatchUpVersion
+	}
 	if s.isPart() {
 		return manifest, manifest.write(ctx, s.store, listing, manifest.encode())
 	}
