@@ -12,7 +12,8 @@ Found by reading. Node 3 stops, node 4 joins and replaces it, nodes 1 and 2 are 
 
 **If node 4 runs,** the command used only the first endpoint that answered, and recovered from node 3 although `--endpoints` named node 4.
 While the system partition has no leader, it now also merges the directory of each endpoint that is no known node's address. The test is `TestRecoveryFindsASuccessorThatOnlyTheEndpointsName`.
-Such an endpoint costs that command up to 3 s if it is silent.
+Such an endpoint costs that command up to 3 s if it is silent. Real processes showed that too, and chose node 3 in none of 10 runs after the fix.
+If only node 3 has heard of the losses and node 4 answers first, the command refuses until they are declared at node 4.
 
 **If node 4 does not answer, no fix is possible.** Compare the history in which node 3 stops at the same moment, and nodes 1 and 2 are destroyed before any node joins.
 Node 3 has the same disk in both, receives no message in either, and the operator gives the same commands. In that history the recovery must succeed, so it also succeeds in this one.

@@ -91,3 +91,22 @@ func TestReplacedPairServesNothingAfterTheOtherSideHasAddedANode(t *testing.T) {
 		knownissue.ExpectFailure(c, c.findServedRequest(pair))
 	})
 }
+
+func TestRestoredFormerVotersServeNothingWhileTheirSuccessorsAreDown(t *testing.T) {
+	runRecoveryCluster(t, 6, func(c *recoveryCluster) {
+		c.restoreVotersAcross(func() {
+			for index, voterID := range c.voterIDs {
+				c.movePartition(c.partitionID, voterID, c.spareIDs[index])
+			}
+			_, err := c.store.Put(c.Context(), []byte("key0"), []byte("newer"))
+			require.NoError(c, err)
+			c.stopNodes(c.spareIDs...)
+		})
+		time.Sleep(20 * time.Second)
+		var violation error
+		if status, body := c.send(c.nodes[c.voterIDs[0]-1], http.MethodGet, "/v1/kv/key0"); status == http.StatusOK && body != "newer" {
+			violation = fmt.Errorf("key0 has the value %q, expected \"newer\"", body)
+		}
+		knownissue.ExpectFailure(c, violation)
+	})
+}
