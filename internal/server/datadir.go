@@ -13,6 +13,7 @@ import (
 
 	"github.com/telwick/telwick/internal/base/durable"
 	"github.com/telwick/telwick/internal/control/identity"
+	"github.com/telwick/telwick/internal/control/membership"
 	"github.com/telwick/telwick/internal/replication/raftlog"
 	"github.com/telwick/telwick/internal/storage"
 )
@@ -105,6 +106,16 @@ func (d *dataDirectory) quarantineState() (string, error) {
 		return "", err
 	}
 	return path, durable.SyncDirectory(d.fs, d.path)
+}
+
+// findFormerCluster returns the cluster of the newest quarantined state that names one.
+func (d *dataDirectory) findFormerCluster() membership.FormerCluster {
+	for _, path := range slices.Backward(listQuarantinePaths(d.fs, d.path, d.getStatePath(""))) {
+		if clusterID := identity.ReadClusterID(d.fs, d.fs.PathJoin(path, memberDirectory)); clusterID != "" {
+			return membership.FormerCluster{ID: clusterID, StatePath: path}
+		}
+	}
+	return membership.FormerCluster{}
 }
 
 // listQuarantinePaths returns the quarantined states in dataPath and the quarantined replicas in statePath.

@@ -12,6 +12,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/base/durable"
+	"github.com/telwick/telwick/internal/protocol/feature"
+	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 // A file is fileMagic, the format version and the CRC-32C of the rest as big-endian 32-bit
@@ -65,15 +67,30 @@ func decodeFile(content []byte, maxVersion uint32, message proto.Message) error 
 
 // ReadFile reads a file beside the identity file. It returns an error that wraps fs.ErrNotExist if there is no file with name.
 func (s *Store) ReadFile(name string, message proto.Message) error {
-	path := s.config.FS.PathJoin(s.config.Directory, name)
-	file, err := s.config.FS.Open(path)
+	return readFile(s.config.FS, s.config.FS.PathJoin(s.config.Directory, name), baseFormatVersion+s.supportedLevel, message)
+}
+
+// ReadClusterID returns the cluster ID in the files of a former identity in directory, or "" if none is readable.
+func ReadClusterID(fs vfs.FS, directory string) string {
+	state, update, maxVersion := &pb.MemberState{}, &pb.DirectoryUpdate{}, baseFormatVersion+uint32(feature.Newest)
+	if readFile(fs, fs.PathJoin(directory, identityFileName), maxVersion, state) == nil {
+		return state.ClusterId
+	}
+	if readFile(fs, fs.PathJoin(directory, DirectoryFileName), maxVersion, update) == nil {
+		return update.ClusterId
+	}
+	return ""
+}
+
+func readFile(fs vfs.FS, path string, maxVersion uint32, message proto.Message) error {
+	file, err := fs.Open(path)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	content, err := io.ReadAll(io.LimitReader(file, maxFileSize))
 	if err == nil {
-		err = decodeFile(content, baseFormatVersion+s.supportedLevel, message)
+		err = decodeFile(content, maxVersion, message)
 	}
 	if err != nil {
 		return fmt.Errorf("read %s: %w", path, err)

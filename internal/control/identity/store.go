@@ -21,6 +21,9 @@ import (
 
 const identityFileName = "identity"
 
+// DirectoryFileName names the node's copy of the cluster's directory, a pb.DirectoryUpdate.
+const DirectoryFileName = "directory"
+
 // Config configures a Store.
 type Config struct {
 	FS vfs.FS

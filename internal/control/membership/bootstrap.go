@@ -119,7 +119,7 @@ func (j *joiner) describeCoordinator(ctx context.Context, reservation *pb.Reserv
 	if err == nil {
 		return coordinator, nil
 	}
-	for _, address := range chooseSeeds(j.seeds) {
+	for _, address := range chooseSeeds(j.seeds, maxSeedsPerRound) {
 		seed, seedErr := describeNode(ctx, j.relay.Router.Pool, wire.Target{Address: address})
 		if seedErr == nil && seed.Node.GetStoreId() == reservation.CoordinatorStoreId {
 			return seed, nil

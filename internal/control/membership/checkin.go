@@ -149,7 +149,7 @@ func (g *identityGuard) findOtherProcess(ctx context.Context, pool *wire.Pool, r
 // checkIn exchanges gossip with the peers and some --join nodes, and returns their responses.
 func (g *identityGuard) checkIn(ctx context.Context, pool *wire.Pool, request *pb.Gossip) []*pb.Gossip {
 	targets := g.gossiper.listTargets(listPeerIDs(g.relay.Table, request.NodeId))
-	for _, address := range chooseSeeds(g.seeds) {
+	for _, address := range chooseSeeds(g.seeds, maxSeedsPerRound) {
 		if !slices.ContainsFunc(targets, func(target wire.Target) bool { return target.Address == address }) {
 			targets = append(targets, wire.Target{Address: address})
 		}

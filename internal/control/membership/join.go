@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -25,10 +24,8 @@ const (
 	minJoinDelay = 50 * time.Millisecond
 	maxJoinDelay = 2 * time.Second
 	// joinTimeout covers the member's own calls to the joining node and to the controller.
-	joinTimeout = 4 * callTimeout
-	// maxSeedsPerRound bounds the addresses of a long --join list that one round tries.
-	maxSeedsPerRound = 3
-	joinLogInterval  = 10 * time.Second
+	joinTimeout     = 4 * callTimeout
+	joinLogInterval = 10 * time.Second
 )
 
 // joiner gives a node its identity, by `cluster init` or through a member, and helps other nodes join.
@@ -37,6 +34,7 @@ type joiner struct {
 	relay    *relay.Relay
 	// seeds holds the --join addresses of other nodes.
 	seeds                  []string
+	formerCluster          FormerCluster
 	maxInitialReplicaCount uint32
 	logger                 *slog.Logger
 	joinSignal             wakeup.Signal
@@ -90,8 +88,13 @@ func (j *joiner) attemptJoin(ctx context.Context) error {
 			errs = append(errs, err)
 		}
 	}
-	if len(seeds) == 0 || len(errs) > 0 {
-		seeds = append(seeds, chooseSeeds(j.seeds)...)
+	if len(seeds) == 0 {
+		var err error
+		if seeds, err = j.findMemberSeeds(ctx); err != nil {
+			return err
+		}
+	} else if len(errs) > 0 {
+		seeds = append(seeds, chooseSeeds(j.seeds, maxSeedsPerRound)...)
 	}
 	for _, address := range seeds {
 		err := j.joinThrough(ctx, address)
@@ -101,14 +104,6 @@ func (j *joiner) attemptJoin(ctx context.Context) error {
 		errs = append(errs, err)
 	}
 	return cmp.Or(errors.Join(errs...), errors.New("--join names no other node"))
-}
-
-// chooseSeeds returns some of seeds, in random order.
-func chooseSeeds(seeds []string) (chosen []string) {
-	for _, index := range rand.Perm(len(seeds))[:min(len(seeds), maxSeedsPerRound)] {
-		chosen = append(chosen, seeds[index])
-	}
-	return chosen
 }
 
 func (j *joiner) joinThrough(ctx context.Context, address string) error {

@@ -45,6 +45,8 @@ type Config struct {
 	Address, HTTPAddress, Zone string
 	// Join holds addresses of other nodes, and may include Address.
 	Join []string
+	// FormerCluster, unless it is zero, is the only cluster that the node joins through Join.
+	FormerCluster FormerCluster
 	// MaxInitialReplicaCount is 0 for no limit.
 	MaxInitialReplicaCount uint32
 	// Hooks is nil outside simulations.
@@ -126,6 +128,7 @@ func Open(config Config) (*Member, error) {
 	m.rebuilder = &systemRebuilder{identity: store, relay: m.relay, losses: m.losses, logger: logger, requestSignal: wakeup.NewSignal()}
 	m.joiner = &joiner{
 		identity: store, relay: m.relay, seeds: seeds, maxInitialReplicaCount: config.MaxInitialReplicaCount, logger: logger, joinSignal: wakeup.NewSignal(),
+		formerCluster: config.FormerCluster,
 	}
 	if bootstrapConfig := store.GetState().BootstrapConfig; bootstrapConfig != nil && m.GetDirectoryVersion() == 0 {
 		m.relay.Apply(buildFirstDirectory(bootstrapConfig))

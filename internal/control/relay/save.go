@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	directoryFileName = "directory"
-
 	// The whole directory is saved at once, so the time between saves grows with its size, and the
 	// rate of writing does not.
 	minSaveSpacing          = time.Second
@@ -28,7 +26,7 @@ func (r *Relay) load() error {
 		return nil
 	}
 	update := &pb.DirectoryUpdate{}
-	err := r.identity.ReadFile(directoryFileName, update)
+	err := r.identity.ReadFile(identity.DirectoryFileName, update)
 	switch {
 	case errors.Is(err, identity.ErrCorruptFile):
 		r.logger.Warn("ignoring the saved directory", "error", err)
@@ -51,7 +49,7 @@ func (r *Relay) writeFile() (routeCount int, err error) {
 	r.saveLock.Lock()
 	defer r.saveLock.Unlock()
 	update := r.Table.Export()
-	return len(update.Routes), r.identity.WriteFile(directoryFileName, update)
+	return len(update.Routes), r.identity.WriteFile(identity.DirectoryFileName, update)
 }
 
 // runSaves saves the directory after it changes, and before it returns. A failure costs only a

@@ -1,0 +1,15 @@
+# A node with a stale `--join` address joined another cluster
+
+**Found by** an independent test of the runbooks.
+
+**Symptom.** A second cluster took over the address of a retired node. A node with a damaged identity, a declared loss or a new disk then joined that cluster in one start of three. It was ready, answered 404 for confirmed keys, and acknowledged writes that its own cluster never had.
+
+**Cause.** A node joined through the first `--join` address that answered, and forgot its cluster when it quarantined its state.
+
+**Fix.** It first asks up to eight addresses for their cluster. With quarantined state, it joins only the cluster that the identity or the saved directory there names. Otherwise it waits while the answers disagree.
+
+**Tests.** `TestEmptyNodeJoinsNeitherOfTwoClusters`, `TestQuarantinedNodeRejoinsOnlyItsFormerCluster`.
+
+**Cost.** A silent `--join` address delays a join by 3 s. To move a node to another cluster without `cluster init`, its quarantined state must leave the data directory.
+
+**Open.** An empty node still joins the other cluster if no other address answers. It sees exactly what a new node of that cluster sees, so only a new setting could tell them apart. `TestEmptyNodeWaitsForItsSilentCluster` expects the failure.
