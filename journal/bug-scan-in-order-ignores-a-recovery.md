@@ -38,7 +38,7 @@ for at most 2 s. A node of 195fd36 sends no such time.
 
 ## What cannot be noticed
 
-A restore that loses writes only in partitions which had not yet answered. Take two clusters with the same snapshot. One then takes a write in such a partition, and is
+By a scan that has written nothing: a restore that loses writes only in partitions which had not yet answered. Take two clusters with the same snapshot. One then takes a write in such a partition, and is
 restored during the scan. The other takes none, and reboots. Both start from disks with the same records, histories and counters, so the scan gets the same answers,
 and must fail both or neither. Asking every partition before the first record would leave only unavailable ones, and was rejected above.
-`TestScanReportsARestoreThatAffectsOnlyPartitionsThatHadNotAnswered` expects that failure.
+`TestScanReportsARestoreThatAffectsOnlyPartitionsThatHadNotAnswered` expects that failure. A [restore marker](bug-scan-misses-a-restore-of-an-unavailable-partition.md) makes the two clusters differ.

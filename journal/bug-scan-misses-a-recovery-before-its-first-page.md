@@ -4,7 +4,8 @@
 - **Cause:** the scan took the recoveries that the client knew at the first answer, however late, as preceding it. `ScanParallel` did the same during its first 2 s.
 - **Fix:** both take them 0.5 s after the start at the latest (`recoveryBaseline`).
 - **Tests:** `TestScanInOrderReportsARecoveryOfAnotherPartitionBeforeItsFirstPage`, `TestParallelScanReportsARecoveryWhileItWaitsForInitialWatermarks`.
-- **Cost:** a new client that reaches no node for 0.5 s knows no recovery. An old one then fails its first scan if the replica has started since.
+- **Cost:** a new client that reaches no node for 0.5 s knows no recovery. An old one then fails its first scan if the replica has started since,
+  because no reply tells the two cases apart (`TestScanOfANewClientIgnoresAnOldRecoveryAfterAClusterStart` expects that).
 
 ## Over HTTP
 

@@ -75,6 +75,8 @@ type scanJob struct {
 	// origin supplies every field of a checkpoint but its unread intervals and Watermarks.
 	origin   Checkpoint
 	baseline recoveryBaseline
+	// hasRestoreMarker belongs to the goroutine that fetches the watermarks.
+	hasRestoreMarker bool
 
 	mu sync.Mutex
 	// unread holds the positions of every page whose handler has not returned nil.

@@ -95,8 +95,13 @@ func (j *scanJob) addAvailableWatermarks(ctx context.Context, intervals []positi
 	for _, w := range fetched {
 		rest.Remove(w.Interval)
 	}
+	var marker watermark.Watermark
+	if !j.hasRestoreMarker {
+		marker, j.hasRestoreMarker = j.client.WriteRestoreMarker(ctx, j.origin.getMatchingInterval(), rest.Intervals())
+	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	j.watermarks.AddHead(marker)
 	j.client.addInitialWatermarks(&j.watermarks, fetched, j.origin.getMatchingInterval())
 	for _, w := range fetched {
 		j.baseline.markLaterRecovery(&j.watermarks, w)

@@ -80,9 +80,11 @@ func (m *scanMonitor) fetchInitialWatermarks(ctx context.Context) {
 	case <-ctx.Done():
 	}
 	var missing []position.Interval
+	var hasRestoreMarker bool
 	repeatWatermarkQuery(ctx, func() bool {
 		if len(missing) == 0 || m.client.probeRandomPartition(ctx, missing) {
 			missing = m.addInitialWatermarks(ctx, m.interval)
+			hasRestoreMarker = hasRestoreMarker || m.addRestoreMarker(ctx, missing)
 		}
 		return len(missing) == 0
 	})
@@ -105,6 +107,14 @@ func (m *scanMonitor) addInitialWatermarks(ctx context.Context, interval positio
 		m.recordAnswerLocked(w)
 	}
 	return m.unanswered.Intervals()
+}
+
+func (m *scanMonitor) addRestoreMarker(ctx context.Context, unanswered []position.Interval) (isWritten bool) {
+	marker, isWritten := m.client.WriteRestoreMarker(ctx, m.interval, unanswered)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.watermarks.AddHead(marker)
+	return isWritten
 }
 
 // recordAnswerLocked judges the time before w, if that is the first watermark of its partition.

@@ -124,8 +124,13 @@ func TestScanInOrderReportsARestoreJustAfterItsFirstPage(t *testing.T) {
 }
 
 func TestScanReportsARestoreThatAffectsOnlyPartitionsThatHadNotAnswered(t *testing.T) {
+	requireExpectedMiss(t, scanAcrossEarlyRestart(t, position.Segment(7, 8)))
+}
+
+// requireExpectedMiss takes the result of a scan that should report a restore, and is known not to.
+func requireExpectedMiss(t *testing.T, err error) {
 	violation := errors.New("the scan ended without an error")
-	if err := scanAcrossEarlyRestart(t, position.Segment(7, 8)); err != nil {
+	if err != nil {
 		require.ErrorIs(t, err, client.ErrRolledBack)
 		violation = nil
 	}
@@ -249,6 +254,13 @@ func TestParallelScanReportsARecoveryWhileItWaitsForInitialWatermarks(t *testing
 	})
 }
 
+func (m *mockCluster) restoreDirectory(snapshot *pb.DirectoryUpdate) {
+	m.routes.Replace(snapshot)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.published = snapshot
+}
+
 // enableOutages returns a function that makes every partition unavailable for a duration.
 func (m *mockCluster) enableOutages() (startOutage func(time.Duration)) {
 	var endTime atomic.Int64
@@ -286,10 +298,7 @@ func scanAfterUndoneRecovery(t *testing.T, m *mockCluster, isReloadRefused bool)
 		require.NoError(t, err)
 	}
 	requireScan()
-	m.routes.Replace(snapshot)
-	m.mu.Lock()
-	m.published = snapshot
-	m.mu.Unlock()
+	m.restoreDirectory(snapshot)
 	refusesLookups.Store(isReloadRefused)
 	if isReloadRefused {
 		requireScan()
@@ -329,4 +338,72 @@ func TestScanInOrderDoesNotWaitForTheFinishedLeftSideOfASplit(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, keys)
 	})
+}
+
+func TestScanInOrderReportsARestoreThatLosesWritesOnlyInAnUnavailablePartition(t *testing.T) {
+	require.ErrorIs(t, scanAcrossRestoreOfUnavailablePartition(t, nil), client.ErrRolledBack)
+}
+
+func TestScanWithoutWriteAccessReportsARestoreThatLosesWritesOnlyInAnUnavailablePartition(t *testing.T) {
+	requireExpectedMiss(t, scanAcrossRestoreOfUnavailablePartition(t, pb.Errorf(pb.Code_CODE_PERMISSION_DENIED, "the cluster is read-only")))
+}
+
+// scanAcrossRestoreOfUnavailablePartition answers every write with writeErr, unless that is nil.
+func scanAcrossRestoreOfUnavailablePartition(t *testing.T, writeErr error) (err error) {
+	runWithMockCluster(t, 3, 2, func(t *testing.T, m *mockCluster) {
+		m.loadKeys("key", 400)
+		m.enableHistories(position.Interval{})
+		var isRestored atomic.Bool
+		m.intercept = func(_ context.Context, _ uint64, request proto.Message) error {
+			if _, isWrite := request.(*pb.WriteRequest); isWrite {
+				return writeErr
+			}
+			if query, isQuery := request.(*pb.GetRequest); isQuery && !isRestored.Load() {
+				if p, _ := position.Decode(query.WatermarkPosition); position.Segment(1, 2).Contains(p) {
+					return errUnavailable
+				}
+			}
+			return nil
+		}
+		_, _, err = scanSlowly(t, m.newPublicClient(t), func(index int) {
+			if index == 10 {
+				m.setLastVersion(100) // Its value at the start of the scan.
+				isRestored.Store(true)
+			}
+		})
+	})
+	return err
+}
+
+func TestScanIgnoresARecoveryThatARestoreHasUndoneWhileItsClientWasIdle(t *testing.T) {
+	var violation error
+	runWithMockCluster(t, 3, 8, func(t *testing.T, m *mockCluster) {
+		startOutage, snapshot := m.enableOutages(), m.cloneDirectory()
+		m.recoverPartition(position.Start())
+		m.publishRoutes()
+		c := m.newPublicClient(t)
+		_, _, err := scanSlowly(t, c, func(int) {})
+		require.NoError(t, err)
+		m.restoreDirectory(snapshot)
+		startOutage(4 * time.Second)
+		if _, _, violation = scanSlowly(t, c, func(int) {}); violation != nil {
+			require.ErrorIs(t, violation, client.ErrRolledBack)
+		}
+	})
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestScanOfANewClientIgnoresAnOldRecoveryAfterAClusterStart(t *testing.T) {
+	var violation error
+	runWithMockCluster(t, 3, 8, func(t *testing.T, m *mockCluster) {
+		m.recoverPartition(position.Start())
+		m.publishRoutes()
+		m.recoveryTimes.Clear() // The replicas start after the scan.
+		readyTime := time.Now().Add(4 * time.Second)
+		m.intercept = func(ctx context.Context, _ uint64, _ proto.Message) error { return sleep(ctx, time.Until(readyTime)) }
+		if _, _, violation = scanSlowly(t, m.newPublicClient(t), func(int) {}); violation != nil {
+			require.ErrorIs(t, violation, client.ErrRolledBack)
+		}
+	})
+	knownissue.ExpectFailure(t, violation)
 }

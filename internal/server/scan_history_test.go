@@ -1,7 +1,9 @@
 package server_test
 
 import (
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"slices"
@@ -14,7 +16,6 @@ import (
 
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 // readHistory reads the only page of tag from the first node, and returns its status and its history.
@@ -166,7 +167,9 @@ func TestHistoriesShowARestoreThatLosesOneWriteOfManyPartitions(t *testing.T) {
 	})
 }
 
-func TestHistoriesShowARestoreOfAPartitionThatWasUnavailable(t *testing.T) {
+// runAcrossRestore calls start while a partition is unavailable. The function that start returns runs after a
+// restart of every node, and after a restore of every disk that loses a write of that partition only.
+func runAcrossRestore(t *testing.T, start func(c *recoveryCluster) (isRestoreReported func() bool)) (isReported bool) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &recoveryCluster{testCluster: startClusterOfSize(t, 5, 20)}
 		require.NoError(t, c.admin.SetSetting(t.Context(), "balancer", "off"))
@@ -180,21 +183,47 @@ func TestHistoriesShowARestoreOfAPartitionThatWasUnavailable(t *testing.T) {
 		stoppedIDs := slices.Sorted(slices.Values(c.fetchStatus().Partitions[0].Replicas))[1:]
 		c.stopNodes(stoppedIDs...)
 		time.Sleep(5 * time.Second)
-		histories := c.listHistories("timeout_ms=500")
-		require.Len(t, histories, 1)
-		require.Equal(t, position.All(), histories[0].Interval)
-		require.False(t, histories[0].IsComplete)
-		require.Equal(t, http.StatusOK, c.verifyHistory(histories[0].History))
-
+		isRestoreReported := start(c)
 		c.startNodes(stoppedIDs...)
 		time.Sleep(5 * time.Second)
+		c.restartEveryNode(func(*testNode) {})
+		require.False(t, isRestoreReported(), "after a restart")
 		restoreDisks()
-		var violation error
-		if status := c.verifyHistory(histories[0].History); status != http.StatusPreconditionFailed {
-			violation = fmt.Errorf("the verification has the status %d", status)
-		}
-		knownissue.ExpectFailure(t, violation)
+		isReported = isRestoreReported()
 	})
+	return isReported
+}
+
+func TestHistoriesShowARestoreOfAPartitionThatWasUnavailable(t *testing.T) {
+	require.True(t, runAcrossRestore(t, func(c *recoveryCluster) func() bool {
+		histories := c.listHistories("timeout_ms=500")
+		require.Len(c, histories, 1)
+		require.Equal(c, position.All(), histories[0].Interval)
+		require.False(c, histories[0].IsComplete)
+		require.Equal(c, http.StatusOK, c.verifyHistory(histories[0].History))
+		return func() bool {
+			status := c.verifyHistory(histories[0].History)
+			require.Contains(c, []int{http.StatusOK, http.StatusPreconditionFailed}, status)
+			return status == http.StatusPreconditionFailed
+		}
+	}))
+}
+
+func TestFindRollbacksNamesARestoredPartitionThatWasUnavailable(t *testing.T) {
+	require.True(t, runAcrossRestore(t, func(c *recoveryCluster) func() bool {
+		var checkpoint *kvclient.Checkpoint
+		errStopped := errors.New("the handler has stopped the scan")
+		options := kvclient.ParallelOptions{Workers: 1, FetchesInitialWatermarks: true}
+		require.ErrorIs(c, c.store.ScanParallel(c.Context(), options, func(_ context.Context, page *kvclient.Page) error {
+			checkpoint = page.Checkpoint()
+			return errStopped
+		}), errStopped)
+		return func() bool {
+			rollbacks, err := c.store.FindRollbacks(c.Context(), checkpoint)
+			require.NoError(c, err)
+			return len(rollbacks) > 0 && rollbacks[0].Interval.Contains(position.Start())
+		}
+	}))
 }
 
 func TestPageBoundsTheTimeOfARecovery(t *testing.T) {

@@ -74,6 +74,15 @@ func (c *fakeCluster) FetchAvailableWatermarks(ctx context.Context, intervals ..
 	return watermarks
 }
 
+func (c *fakeCluster) WriteRestoreMarker(_ context.Context, _ position.Interval, unanswered []position.Interval) (watermark.Watermark, bool) {
+	if len(unanswered) == 0 || c.isUnavailable[0] {
+		return watermark.Watermark{}, false
+	}
+	c.partitions[0].NextVersion++
+	c.partitions[0].Head.Version++
+	return c.getWatermark(0), true
+}
+
 func (c *fakeCluster) ListKnownWatermarks(interval position.Interval) []watermark.Watermark {
 	return []watermark.Watermark{{Interval: interval, RecoveryEpoch: 3}}
 }
@@ -92,6 +101,16 @@ func TestReaderFailsOnlyIfItReadsAfterTheRecovery(t *testing.T) {
 	assert.NoError(t, cluster.sendRequest(1), "a new job does not span the recovery")
 	cluster.start(t, Options{Saved: GetSavedWatermarks(nil)})
 	assert.Error(t, cluster.sendRequest(1))
+}
+
+func TestReaderFailsAfterARestoreOfAPartitionThatWasUnavailableAtItsStart(t *testing.T) {
+	cluster := newFakeCluster()
+	snapshot := cluster.partitions
+	cluster.isUnavailable[1] = true
+	saved := cluster.start(t, Options{}).Summarize()
+	cluster.isUnavailable[1], cluster.partitions = false, snapshot
+	cluster.start(t, Options{Saved: saved})
+	assert.ErrorContains(t, cluster.sendRequest(1), "versions went back")
 }
 
 func TestCheckCoversOnlyUsedPartitions(t *testing.T) {

@@ -150,20 +150,27 @@ func (g *Gateway) fetchHistoryList(ctx context.Context, interval position.Interv
 	if err != nil {
 		return historyList{}, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
 	h.time = time.Now()
-	var watermarks watermark.Set
-	var answered position.Set
-	fetched := store.FetchAvailableWatermarks(ctx, interval)
+	queryCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	fetched, unanswered := store.FetchAvailableWatermarks(queryCtx, interval), position.NewSet(interval)
 	for _, w := range fetched {
-		watermarks.AddHead(w)
-		answered.Add(w.Interval)
+		unanswered.Remove(w.Interval)
+	}
+	markerCtx, cancel := context.WithTimeout(ctx, timeout/2)
+	defer cancel()
+	marker, _ := store.WriteRestoreMarker(markerCtx, interval, unanswered.Intervals())
+	var watermarks watermark.Set
+	watermarks.AddHead(marker)
+	for _, w := range fetched {
+		if w.Interval != marker.Interval || !marker.IsHeadShared {
+			watermarks.AddHead(w)
+		}
 	}
 	h.heads = watermarks.ListHeads()
 	earlier := slices.DeleteFunc(fetched, func(w watermark.Watermark) bool { return w.MaxRecoveryTime.After(h.time) })
 	return historyList{
-		Histories: h.listEntries(interval), IsPartial: !answered.Covers(interval), Recoveries: appendJSONRecoveries(nil, listRecoveries(routes, earlier...)),
+		Histories: h.listEntries(interval), IsPartial: !unanswered.IsEmpty(), Recoveries: appendJSONRecoveries(nil, listRecoveries(routes, earlier...)),
 	}, nil
 }
 
