@@ -197,8 +197,11 @@ type LineageRecord struct {
 	ContinuityId uint64 `protobuf:"fixed64,6,opt,name=continuity_id,json=continuityId,proto3" json:"continuity_id,omitempty"`
 	// The first sequence after all evidence of an old disk. --trust-disk lowers min_sequence to it.
 	MinTrustedSequence uint64 `protobuf:"varint,7,opt,name=min_trusted_sequence,json=minTrustedSequence,proto3" json:"min_trusted_sequence,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set while processes run without their boot marker: the revision and the log position that the first of them found.
+	UnmarkedBaseRevision    uint64 `protobuf:"fixed64,8,opt,name=unmarked_base_revision,json=unmarkedBaseRevision,proto3" json:"unmarked_base_revision,omitempty"`
+	UnmarkedBaseLogPosition uint64 `protobuf:"varint,9,opt,name=unmarked_base_log_position,json=unmarkedBaseLogPosition,proto3" json:"unmarked_base_log_position,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *LineageRecord) Reset() {
@@ -276,6 +279,20 @@ func (x *LineageRecord) GetContinuityId() uint64 {
 func (x *LineageRecord) GetMinTrustedSequence() uint64 {
 	if x != nil {
 		return x.MinTrustedSequence
+	}
+	return 0
+}
+
+func (x *LineageRecord) GetUnmarkedBaseRevision() uint64 {
+	if x != nil {
+		return x.UnmarkedBaseRevision
+	}
+	return 0
+}
+
+func (x *LineageRecord) GetUnmarkedBaseLogPosition() uint64 {
+	if x != nil {
+		return x.UnmarkedBaseLogPosition
 	}
 	return 0
 }
@@ -422,7 +439,7 @@ const file_internal_protocol_pb_lineage_proto_rawDesc = "" +
 	"\tis_proven\x18\a \x01(\bR\bisProven\x1a<\n" +
 	"\x0eWitnessesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xbd\x03\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xb0\x04\n" +
 	"\rLineageRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x06R\brevision\x12/\n" +
 	"\x06stamps\x18\x02 \x03(\v2\x17.telwick.internal.StampR\x06stamps\x12!\n" +
@@ -433,7 +450,9 @@ const file_internal_protocol_pb_lineage_proto_rawDesc = "" +
 	"\vpeer_stamps\x18\x05 \x03(\v2/.telwick.internal.LineageRecord.PeerStampsEntryR\n" +
 	"peerStamps\x12#\n" +
 	"\rcontinuity_id\x18\x06 \x01(\x06R\fcontinuityId\x120\n" +
-	"\x14min_trusted_sequence\x18\a \x01(\x04R\x12minTrustedSequence\x1aV\n" +
+	"\x14min_trusted_sequence\x18\a \x01(\x04R\x12minTrustedSequence\x124\n" +
+	"\x16unmarked_base_revision\x18\b \x01(\x06R\x14unmarkedBaseRevision\x12;\n" +
+	"\x1aunmarked_base_log_position\x18\t \x01(\x04R\x17unmarkedBaseLogPosition\x1aV\n" +
 	"\x0fPeerStampsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.telwick.internal.StampR\x05value:\x028\x01\"\xb0\x01\n" +

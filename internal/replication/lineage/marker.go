@@ -27,6 +27,9 @@ func (m *Marker) clearIfCopied(fileID uint64) {
 	m.hasFileID = 1
 }
 
+// isStored reports whether m comes from a MarkerStore. A process that cannot open its marker uses the zero value.
+func (m *Marker) isStored() bool { return m.hasFileID != 0 }
+
 // RecordLostWrites makes m contradict its disk, which is known to lack synced writes. It must precede Open.
 func (m *Marker) RecordLostWrites() {
 	m.revision.Store(unmatchedRevision)

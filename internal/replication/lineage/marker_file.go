@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"time"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -19,7 +20,12 @@ type markerFile struct {
 	marker   Marker
 }
 
-const markerFileSize = int64(unsafe.Sizeof(markerFile{}))
+const (
+	markerFileSize = int64(unsafe.Sizeof(markerFile{}))
+	// markerLockTimeout bounds the wait for a killed process, whose lock of the data directory ends first.
+	markerLockTimeout       = 2 * time.Second
+	markerLockRetryInterval = 10 * time.Millisecond
+)
 
 // Locate implements MarkerStore. It creates the directory.
 func (d MarkerDirectory) Locate(dataDirectory string) (location MarkerLocation, err error) {
@@ -70,10 +76,11 @@ func (d MarkerDirectory) OpenMarker(storeID uint64) (*Marker, func() error, erro
 	if err != nil {
 		return nil, nil, err
 	}
-	mapping, fileID, err := mapMarkerFile(file)
+	mapping, fileID, err := lockAndMapMarkerFile(file)
 	if err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("%s: %w", path, err), file.Close())
 	}
+	_ = unix.Mlock(mapping)
 	content := (*markerFile)(unsafe.Pointer(&mapping[0]))
 	if bootHash := xxh3.HashString(bootID); content.bootHash != bootHash {
 		clear(mapping)
@@ -84,7 +91,6 @@ func (d MarkerDirectory) OpenMarker(storeID uint64) (*Marker, func() error, erro
 	// The first store into the page can set the change time. Later ones cannot while the page stays in
 	// memory. If it does not, the next start only counts as a reboot.
 	content.marker.fileID.Store(fileID)
-	_ = unix.Mlock(mapping)
 	var status unix.Stat_t
 	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
 		return nil, nil, errors.Join(fmt.Errorf("%s: %w", path, err), release())
@@ -93,9 +99,12 @@ func (d MarkerDirectory) OpenMarker(storeID uint64) (*Marker, func() error, erro
 	return &content.marker, release, nil
 }
 
-// mapMarkerFile also returns the ID that the file had before the call.
-func mapMarkerFile(file *os.File) (mapping []byte, fileID uint64, err error) {
+// lockAndMapMarkerFile also returns the ID that the last holder of the lock left.
+func lockAndMapMarkerFile(file *os.File) (mapping []byte, fileID uint64, err error) {
 	descriptor := int(file.Fd())
+	if err := lockMarkerFile(descriptor); err != nil {
+		return nil, 0, fmt.Errorf("lock the file, which a process on a copy of the data directory may hold: %w", err)
+	}
 	var status unix.Stat_t
 	if err := unix.Fstat(descriptor, &status); err != nil {
 		return nil, 0, err
@@ -103,13 +112,40 @@ func mapMarkerFile(file *os.File) (mapping []byte, fileID uint64, err error) {
 	if int(status.Uid) != os.Geteuid() {
 		return nil, 0, fmt.Errorf("the file belongs to user %d", status.Uid)
 	}
-	if err := unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		return nil, 0, fmt.Errorf("lock the file, which a process on a copy of the data directory may hold: %w", err)
-	}
 	// A write allocates the page. A store into a hole of a full file system would raise SIGBUS.
-	if _, err := file.WriteAt([]byte{0}, markerFileSize); err != nil {
-		return nil, 0, err
+	// It also changes the file's ID, so a kill before the new ID is stored would void an existing marker.
+	if status.Size != markerFileSize+1 || status.Blocks == 0 {
+		if _, err := file.WriteAt([]byte{0}, markerFileSize); err != nil {
+			return nil, 0, err
+		}
 	}
-	mapping, err = unix.Mmap(descriptor, 0, int(markerFileSize), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	mapping, err = mapMarkerFile(file.Name(), &status)
 	return mapping, computeFileID(&status), err
+}
+
+func lockMarkerFile(descriptor int) error {
+	for deadline := time.Now().Add(markerLockTimeout); ; time.Sleep(markerLockRetryInterval) {
+		err := unix.Flock(descriptor, unix.LOCK_EX|unix.LOCK_NB)
+		if !errors.Is(err, unix.EWOULDBLOCK) || !time.Now().Before(deadline) {
+			return err
+		}
+	}
+}
+
+// mapMarkerFile opens path again, which must still be the file with lockedStatus. A mapping of the locked
+// descriptor would hold the lock until the kernel frees the address space, which can outlast the process.
+func mapMarkerFile(path string, lockedStatus *unix.Stat_t) ([]byte, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|unix.O_NOFOLLOW, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	var status unix.Stat_t
+	if err := unix.Fstat(int(file.Fd()), &status); err != nil {
+		return nil, err
+	}
+	if status.Dev != lockedStatus.Dev || status.Ino != lockedStatus.Ino {
+		return nil, errors.New("the file was replaced after it was opened")
+	}
+	return unix.Mmap(int(file.Fd()), 0, int(markerFileSize), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }

@@ -5,9 +5,12 @@ import (
 	"fmt"
 	"os"
 	"testing"
+	"testing/synctest"
+	"time"
 	"unsafe"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 func createMarkerDirectory(t *testing.T) MarkerDirectory {
@@ -60,5 +63,66 @@ func TestMarkerFileLastsForOneBootAndOneHolder(t *testing.T) {
 	marker, release, err = directory.OpenMarker(storeID)
 	require.NoError(t, err)
 	require.False(t, marker.matches(revision, logPosition))
+	require.NoError(t, release())
+}
+
+func TestOpenMarkerWaitsForAHolderThatExits(t *testing.T) {
+	const storeID, revision = 7, 8
+	synctest.Test(t, func(t *testing.T) {
+		directory := createMarkerDirectory(t)
+		holderMarker, releaseHolder, err := directory.OpenMarker(storeID)
+		require.NoError(t, err)
+		holderErrors := make(chan error, 1)
+		time.AfterFunc(time.Second, func() {
+			holderMarker.revision.Store(revision)
+			holderErrors <- releaseHolder()
+		})
+		marker, release, err := directory.OpenMarker(storeID)
+		require.NoError(t, errors.Join(err, <-holderErrors))
+		require.True(t, marker.matches(revision, 0))
+		require.NoError(t, release())
+	})
+}
+
+// The kernel closes the descriptors of a killed process, but may free its mappings later.
+func TestMappingOfTheMarkerDoesNotHoldItsLock(t *testing.T) {
+	const storeID = 7
+	directory := createMarkerDirectory(t)
+	file, err := os.Create(fmt.Sprintf("%s/telwick-%016x", directory, storeID))
+	require.NoError(t, err)
+	mapping, _, err := lockAndMapMarkerFile(file)
+	require.NoError(t, errors.Join(err, file.Close()))
+	_, release, err := directory.OpenMarker(storeID)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(release(), unix.Munmap(mapping)))
+}
+
+func TestMarkerFileThatReplacesTheLockedOneIsNotMapped(t *testing.T) {
+	path := string(createMarkerDirectory(t)) + "/marker"
+	file, err := os.Create(path)
+	require.NoError(t, err)
+	defer file.Close()
+	require.NoError(t, errors.Join(os.Remove(path), os.WriteFile(path, make([]byte, markerFileSize), 0o600)))
+	_, _, err = lockAndMapMarkerFile(file)
+	require.ErrorContains(t, err, "replaced")
+}
+
+func TestMarkerFileSurvivesAProcessThatIsKilledWhileItOpensTheFile(t *testing.T) {
+	const storeID, revision = 7, 8
+	directory := createMarkerDirectory(t)
+	marker, release, err := directory.OpenMarker(storeID)
+	require.NoError(t, err)
+	marker.revision.Store(revision)
+	require.NoError(t, release())
+	time.Sleep(20 * time.Millisecond) // A write within the same clock tick would keep the change time.
+	file, err := os.OpenFile(fmt.Sprintf("%s/telwick-%016x", directory, storeID), os.O_RDWR, 0)
+	require.NoError(t, err)
+	mapping, _, err := lockAndMapMarkerFile(file)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(unix.Munmap(mapping), file.Close()))
+
+	marker, release, err = directory.OpenMarker(storeID)
+	require.NoError(t, err)
+	require.True(t, marker.matches(revision, 0))
 	require.NoError(t, release())
 }

@@ -65,7 +65,7 @@ type Disk struct {
 	// MinLogSequence is the smallest complete sequence above 0 in the log, or 0 if there is none.
 	MinLogSequence uint64
 	// MatchesMarker is true if Record and the log are as the last process on this machine left them,
-	// and ContradictsMarker if they are not. Both are false if there is no marker.
+	// and ContradictsMarker if they are not. Both are false if there is no marker, or that process ran without it.
 	MatchesMarker, ContradictsMarker bool
 	// IsTrusted is the operator's statement that the disk was not restored or cloned.
 	IsTrusted bool

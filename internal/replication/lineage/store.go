@@ -37,7 +37,10 @@ func (s recordStore) load(logPosition uint64) (Disk, error) {
 		return Disk{}, err
 	}
 	disk.MatchesMarker = s.marker.matches(disk.Record.Revision, logPosition)
-	disk.ContradictsMarker = !disk.MatchesMarker && s.marker.revision.Load() != 0
+	// A marker that processes have run without says nothing about their writes, for or against the disk.
+	isMarkerOutdated := s.marker.matches(disk.Record.UnmarkedBaseRevision, min(disk.Record.UnmarkedBaseLogPosition, logPosition))
+	disk.ContradictsMarker = !disk.MatchesMarker && !isMarkerOutdated && s.marker.revision.Load() != 0
+	s.updateUnmarkedBase(disk.Record, logPosition)
 	revision := uint64(0)
 	if disk.MatchesMarker {
 		revision = disk.Record.Revision
@@ -49,6 +52,15 @@ func (s recordStore) load(logPosition uint64) (Disk, error) {
 	s.marker.logPosition.Store(logPosition)
 	deriveMinTrustedSequence(disk.Record)
 	return disk, nil
+}
+
+// updateUnmarkedBase keeps in record the last state of the disk that a stored marker can have seen.
+func (s recordStore) updateUnmarkedBase(record *pb.LineageRecord, logPosition uint64) {
+	if s.marker.isStored() {
+		record.UnmarkedBaseRevision, record.UnmarkedBaseLogPosition = 0, 0
+	} else if record.UnmarkedBaseRevision == 0 {
+		record.UnmarkedBaseRevision, record.UnmarkedBaseLogPosition = record.Revision, logPosition
+	}
 }
 
 // deriveMinTrustedSequence finds a fork that release 195fd36 has recorded only in MinSequence. A reboot

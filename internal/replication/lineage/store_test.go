@@ -89,6 +89,49 @@ func TestMarkerContradictsAnOldDiskUntilItsRecordIsSaved(t *testing.T) {
 	}
 }
 
+func TestMarkerThatProcessesRanWithoutContradictsOnlyAnOlderDisk(t *testing.T) {
+	const markedLogPosition = 10
+	for name, testCase := range map[string]struct {
+		isRecordOld                       bool
+		firstLogPosition, lastLogPosition uint64
+		isContradicted                    bool
+	}{
+		"intact":                 {false, markedLogPosition, markedLogPosition + 2, false},
+		"record restored before": {true, markedLogPosition, markedLogPosition + 2, true},
+		"log restored before":    {false, markedLogPosition - 1, markedLogPosition + 2, true},
+		"log restored after":     {false, markedLogPosition, markedLogPosition - 1, true},
+	} {
+		files := &failingFiles{}
+		marker, _, err := new(MemoryMarkers).OpenMarker(1)
+		require.NoError(t, err)
+		runProcess := func(marker *Marker, logPosition uint64) Disk {
+			store := recordStore{files, marker}
+			disk, err := store.load(logPosition)
+			require.NoError(t, err)
+			require.NoError(t, store.save(Start(1, 100, disk).record))
+			return disk
+		}
+		runProcess(marker, markedLogPosition)
+		oldRecord := files.stored
+		runProcess(marker, markedLogPosition)
+		if testCase.isRecordOld {
+			files.stored = oldRecord
+		}
+		runProcess(&Marker{}, testCase.firstLogPosition)
+		runProcess(&Marker{}, markedLogPosition+1)
+		unmarkedRecord := files.stored
+		disk := runProcess(marker, testCase.lastLogPosition)
+		require.False(t, disk.MatchesMarker, name)
+		require.Equal(t, testCase.isContradicted, disk.ContradictsMarker, name)
+
+		require.True(t, runProcess(marker, testCase.lastLogPosition).MatchesMarker, name)
+		runProcess(&Marker{}, testCase.lastLogPosition)
+		require.False(t, runProcess(marker, testCase.lastLogPosition).ContradictsMarker, "%s: a second run without the marker", name)
+		files.stored = unmarkedRecord
+		require.True(t, runProcess(marker, markedLogPosition+2).ContradictsMarker, "%s: a copy from a run without the marker", name)
+	}
+}
+
 func TestTrustKeepsAForkThatTheLastReleaseRecorded(t *testing.T) {
 	for _, hasFork := range []bool{false, true} {
 		state := Start(1, 2, Disk{Record: Start(1, 1, Disk{Record: &pb.LineageRecord{}}).record})
