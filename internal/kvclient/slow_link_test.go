@@ -65,6 +65,18 @@ func TestPutsThatWaitForEachOtherOutlastTheTimeoutOnASlowLink(t *testing.T) {
 	})
 }
 
+func TestResponseOfASlowLinkIsAwaitedWhileItIsDecoded(t *testing.T) {
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		c, key := m.newClient(t), []byte("key")
+		_, err := c.Put(t.Context(), key, make([]byte, kvclient.MaxValueSize))
+		require.NoError(t, err)
+		m.limitClientLinks(slowLink)
+		response, err := c.GetWithDecodingDelay(t.Context(), key, 100*time.Millisecond)
+		require.NoError(t, err)
+		require.Len(t, response.Results[0].Value, kvclient.MaxValueSize)
+	})
+}
+
 func TestPutsThatWaitForEachOtherTimeOutOnASlowNode(t *testing.T) {
 	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
 		interceptAll(m, func(ctx context.Context, _ uint64, _ *pb.WriteRequest) error { return sleep(ctx, time.Hour) })

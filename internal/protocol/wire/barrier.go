@@ -83,7 +83,8 @@ func (s StartedCall) IsLarge() bool { return s.conn != nil && s.conn.key.isLarge
 // last time at which the connection had input while the request or its response may have been in
 // transit, or the zero time if the link has not delayed the call. It does not wait for the barrier
 // that decides this, so a later result can be zero. Only one delayed barrier counts for a call, so
-// the traffic of other calls cannot extend it without bound.
+// the traffic of other calls cannot extend it without bound. For a call that has ended it returns the
+// current time, because the result may still be on its way to the caller.
 func (s StartedCall) CheckTransfer() time.Time {
 	c := s.conn
 	if c == nil {
@@ -92,7 +93,10 @@ func (s StartedCall) CheckTransfer() time.Time {
 	c.mu.Lock()
 	defer c.unlockAndFlush()
 	call, isPending := c.calls[s.id]
-	if !isPending || c.sender == nil {
+	if !isPending {
+		return time.Now()
+	}
+	if c.sender == nil {
 		return time.Time{}
 	}
 	if b := call.barrier; b == nil || (!b.endTime.IsZero() && !b.wasDelayed() && time.Since(b.endTime) > MaxSilence) {
