@@ -185,7 +185,8 @@ func TestDecodeReusesMemory(t *testing.T) {
 	rows := buildPhotoRows(1000)
 	body := encodeBody(t, encodeBlocks(&block.Encoder{}, rows), rows[:10])
 	var decoder Decoder
-	allocationCount := testing.AllocsPerRun(5, func() {
+	// With the race detector, sync.Pool drops a quarter of the decompressor's tables at random, so the mean needs many runs.
+	allocationCount := testing.AllocsPerRun(200, func() {
 		_, err := decoder.Decode(body, position.All())
 		require.NoError(t, err)
 	})
