@@ -179,6 +179,12 @@ func (c *Client) listLookupTargets() (targets []wire.Target) {
 		targets = append(targets, wire.Target{Address: endpoint})
 	}
 	shuffle(targets)
+	// Any member at a known address can answer. These come last, because they need connections of their own.
+	for _, target := range slices.Clone(targets) {
+		if target.NodeID != 0 && !slices.Contains(c.endpoints, target.Address) {
+			targets = append(targets, wire.Target{Address: target.Address})
+		}
+	}
 	return targets
 }
 
