@@ -38,8 +38,12 @@ func newNodeOKToStopCommand() *cobra.Command {
 		}
 		var rows []string
 		for _, risk := range risks {
-			rows = append(rows, fmt.Sprintf("partition %d: voters on nodes %s; caught up and staying: %s",
-				risk.PartitionID, formatIDs(risk.VoterNodeIDs), cmp.Or(formatIDs(risk.RemainingNodeIDs), "none")))
+			row := fmt.Sprintf("partition %d: voters on nodes %s; caught up and staying: %s",
+				risk.PartitionID, formatIDs(risk.VoterNodeIDs), cmp.Or(formatIDs(risk.RemainingNodeIDs), "none"))
+			if len(risk.MinorityNodeIDs) > 0 {
+				row += "; would not reach half of the cluster: " + formatIDs(risk.MinorityNodeIDs)
+			}
+			rows = append(rows, row)
 		}
 		refusal := fmt.Errorf("%d partitions have no caught-up quorum without %s", len(risks), health.FormatNodeIDs(nodeIDs))
 		return withExitCode(exitNegative, errors.Join(refusal, printTable(command.OutOrStdout(), rows)))

@@ -3,6 +3,7 @@ package server_test
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -34,5 +35,32 @@ func TestStopCheckPassesUnderWritesToManyPartitions(t *testing.T) {
 			require.NoError(t, err)
 			require.Empty(t, risks)
 		}
+	})
+}
+
+func TestStopCheckRefusesToLeaveAMinorityOfTheNodes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterOfSize(t, 3, 5)
+		require.NoError(t, c.admin.SetSetting(t.Context(), "balancer", "off"))
+		partitions, stoppingIDs := c.getStatusAfter(time.Second).Partitions, []uint64{4, 5, 6, 7}
+		for index, nodeID := range stoppingIDs {
+			c.waitForReadiness(c.addNode(fmt.Sprint("added", index), newFaultyDisk()), http.StatusOK)
+			_, err := c.admin.MovePartition(t.Context(), partitions[index].ID, 1, nodeID)
+			require.NoError(t, err)
+		}
+		time.Sleep(time.Minute)
+
+		risks, err := c.admin.CheckStop(t.Context(), stoppingIDs[:3])
+		require.NoError(t, err)
+		require.Empty(t, risks)
+		risks, err = c.admin.CheckStop(t.Context(), stoppingIDs)
+		require.NoError(t, err)
+		require.Len(t, risks, len(partitions)+1)
+		require.Equal(t, []uint64{2, 3}, risks[0].MinorityNodeIDs)
+
+		for _, nodeID := range stoppingIDs {
+			require.NoError(t, c.nodes[nodeID-1].stop())
+		}
+		require.Contains(t, fmt.Sprint(c.getStatusAfter(30*time.Second).Problems), "over half of the nodes do not answer")
 	})
 }

@@ -17,6 +17,10 @@ func (s *statusCollection) findProblems(status *Status) []health.Problem {
 		report, isUp := reports[record.Id]
 		return isUp && !health.IsDiskFull(report)
 	})
+	if status.UnavailablePartitionCount > 0 && len(s.findMinorityNodes(nil)) > 0 {
+		problems = append(problems, health.Problem{Kind: health.KindUnavailable,
+			Message: "over half of the nodes do not answer, and the others serve only while they reach half of the cluster: start more nodes"})
+	}
 	problems = append(problems, reports.FindProblems()...)
 	problems = append(problems, s.findOutdatedNodes()...)
 	for _, node := range status.Nodes {

@@ -27,6 +27,8 @@ type StopRisk struct {
 	VoterNodeIDs []uint64
 	// RemainingNodeIDs holds the voters that stay, have caught up and reach each other.
 	RemainingNodeIDs []uint64
+	// MinorityNodeIDs holds the voters that would lose their lease, because over half of the cluster would be down.
+	MinorityNodeIDs []uint64
 }
 
 // CheckStop returns the partitions, the system partition included, that have no caught-up quorum
@@ -41,7 +43,7 @@ func (c *Client) CheckStop(ctx context.Context, nodeIDs []uint64) ([]StopRisk, e
 		endTime := time.Now().Add(o.getStopCheckDuration())
 		err = o.retry(func() error {
 			s := o.collectStatus()
-			risks = s.findStopRisks(o.findCaughtUpReplicas(s, nodeIDs))
+			risks = s.findStopRisks(o.findCaughtUpReplicas(s, nodeIDs), s.findMinorityNodes(nodeIDs))
 			if len(risks) > 0 && time.Now().Before(endTime) {
 				return newPendingError("%d partitions have no caught-up quorum", len(risks))
 			}
@@ -105,7 +107,22 @@ func hasCaughtUp(replica, leader *pb.ReplicaReport) bool {
 		replica.LastIndex >= leader.AppliedIndex
 }
 
-func (s *statusCollection) findStopRisks(isCaughtUp map[replicaKey]bool) (risks []StopRisk) {
+// findMinorityNodes returns the answering nodes outside stoppingIDs that cannot renew a lease by themselves without those.
+func (s *statusCollection) findMinorityNodes(stoppingIDs []uint64) map[uint64]bool {
+	isStaying := func(node *pb.NodeRecord) bool {
+		return s.answers[node.Id] != nil && !slices.Contains(stoppingIDs, node.Id)
+	}
+	nodes, isMinority := s.table.ListLeaseNodes(s.isNodeLost), map[uint64]bool{}
+	silent := slices.DeleteFunc(slices.Clone(nodes), isStaying)
+	for _, node := range nodes {
+		if isStaying(node) && directory.IsMinority(len(nodes), node.Zone, silent) {
+			isMinority[node.Id] = true
+		}
+	}
+	return isMinority
+}
+
+func (s *statusCollection) findStopRisks(isCaughtUp map[replicaKey]bool, isMinority map[uint64]bool) (risks []StopRisk) {
 	reports := s.collectHealth()
 	isSuspected := func(nodeID, peerID uint64) bool {
 		return slices.Contains(reports[nodeID].GetSuspectedPeerIds(), peerID)
@@ -113,15 +130,17 @@ func (s *statusCollection) findStopRisks(isCaughtUp map[replicaKey]bool) (risks 
 	for _, route := range listAllRoutes(s.table) {
 		descriptor := route.GetPartition()
 		voterIDs := slices.Sorted(slices.Values(descriptor.ListVoterNodeIDs()))
-		var remainingIDs []uint64
+		var remainingIDs, minorityIDs []uint64
 		for _, nodeID := range voterIDs {
 			isCut := func(otherID uint64) bool { return isSuspected(nodeID, otherID) || isSuspected(otherID, nodeID) }
-			if isCaughtUp[replicaKey{descriptor.PartitionId, nodeID}] && !slices.ContainsFunc(remainingIDs, isCut) {
+			if isMinority[nodeID] {
+				minorityIDs = append(minorityIDs, nodeID)
+			} else if isCaughtUp[replicaKey{descriptor.PartitionId, nodeID}] && !slices.ContainsFunc(remainingIDs, isCut) {
 				remainingIDs = append(remainingIDs, nodeID)
 			}
 		}
 		if !descriptor.HasQuorum(func(member *pb.Member) bool { return slices.Contains(remainingIDs, member.NodeId) }) {
-			risks = append(risks, StopRisk{descriptor.PartitionId, voterIDs, remainingIDs})
+			risks = append(risks, StopRisk{descriptor.PartitionId, voterIDs, remainingIDs, minorityIDs})
 		}
 	}
 	return risks

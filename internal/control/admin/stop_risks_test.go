@@ -17,7 +17,7 @@ func TestVotersAreNoQuorumIfOneSuspectsTheOther(t *testing.T) {
 		s.table.MergeRoutes([]*pb.Route{{Partition: pb.NewDescriptor(partitionID, position.All(), []uint64{1, 2, 3})}})
 		isCaughtUp[replicaKey{partitionID, 1}], isCaughtUp[replicaKey{partitionID, 3}] = true, true
 	}
-	require.Empty(t, s.findStopRisks(isCaughtUp))
+	require.Empty(t, s.findStopRisks(isCaughtUp, nil))
 	s.answers[3].Health.SuspectedPeerIds = []uint64{1}
-	require.Len(t, s.findStopRisks(isCaughtUp), 2)
+	require.Len(t, s.findStopRisks(isCaughtUp, nil), 2)
 }

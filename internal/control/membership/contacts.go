@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/telwick/telwick/internal/protocol/directory"
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
@@ -71,17 +72,9 @@ func findMajorityTime(nodes []*pb.NodeRecord, ownZone string, getContactTime fun
 	nodes = slices.SortedFunc(slices.Values(nodes), func(a, b *pb.NodeRecord) int {
 		return cmp.Compare(measureElapsed(times[a.Id], now), measureElapsed(times[b.Id], now))
 	})
-	requiredCount := sort.Search(len(nodes), func(count int) bool { return !isMinority(len(nodes)+1, ownZone, nodes[count:]) })
+	requiredCount := sort.Search(len(nodes), func(count int) bool { return !directory.IsMinority(len(nodes)+1, ownZone, nodes[count:]) })
 	if requiredCount == 0 {
 		return now
 	}
 	return times[nodes[requiredCount-1].Id]
-}
-
-// isMinority reports whether more than half of nodeCount nodes are silent, unless they are one zone other than ownZone.
-func isMinority(nodeCount int, ownZone string, silent []*pb.NodeRecord) bool {
-	return 2*len(silent) > nodeCount &&
-		slices.ContainsFunc(silent, func(node *pb.NodeRecord) bool {
-			return node.Zone == "" || node.Zone == ownZone || node.Zone != silent[0].Zone
-		})
 }
