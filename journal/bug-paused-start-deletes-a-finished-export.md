@@ -6,3 +6,11 @@
 - **Fix:** a starting session looks for the manifest after that listing. Segments and catch-ups start in the same way. A continuous backup deletes no round, and so frees no name.
 - **Test:** `TestPausedStartDeletesNoFileOfAnExportThatFinishesMeanwhile`.
 - **Cost:** one more request at the start of a session.
+
+## The deletion of an empty export (partly open)
+
+An export without a record deletes its files. If it was paused before its listing, it deleted those of a later export in that output. It now lists first, and then commits:
+`TestDeletionOfAnEmptyExportThatIsPausedAtItsListingIsFenced`.
+
+A pause after that commit still deletes the listed names, which a later export may adopt or use again, because a deletion cannot depend on another file.
+Keeping the files instead would make every later run resume the empty pass. `TestDeletionOfAnEmptyExportThatIsPausedAtItsRequestIsFenced` is expected to fail.

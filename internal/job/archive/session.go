@@ -272,13 +272,15 @@ func (s *Session) Finish(ctx context.Context) (*Manifest, error) {
 
 // DeleteExport ends the session, and deletes every file of its export. The checkpoints go last, so that it stays resumable until then.
 func (s *Session) DeleteExport(ctx context.Context) error {
-	if err := s.Commit(ctx, nil); err != nil {
-		return err
-	}
 	listing, err := s.store.List(ctx)
 	if err != nil {
 		return err
 	}
+	// The commit shows that the listing has no file of a later session.
+	if err := s.Commit(ctx, nil); err != nil {
+		return err
+	}
+	listing[formatCheckpointName(s.lastSequence)] = 0
 	err = deleteFiles(ctx, s.store, listing, func(name string) bool { return dataFileName.MatchString(name) || catchUpPrefix.MatchString(name) })
 	if err != nil {
 		return err

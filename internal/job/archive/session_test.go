@@ -18,6 +18,7 @@ import (
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/job/blob/blobtest"
 	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/test/knownissue"
 )
 
 var firstHalf, secondHalf = position.Segment(0, 2), position.Segment(1, 2)
@@ -293,4 +294,47 @@ func TestForeignFilesAreNeverAdoptedOrDeleted(t *testing.T) {
 		assert.ErrorContains(t, err, name)
 		assert.FileExists(t, filepath.Join(store.String(), name))
 	}
+}
+
+// interceptedStore calls beforeRequest before each listing and deletion.
+type interceptedStore struct {
+	blob.Store
+	beforeRequest func(method string)
+}
+
+func (s interceptedStore) List(ctx context.Context) (map[string]int64, error) {
+	s.beforeRequest("List")
+	return s.Store.List(ctx)
+}
+
+func (s interceptedStore) Delete(ctx context.Context, name string) error {
+	s.beforeRequest("Delete")
+	return s.Store.Delete(ctx, name)
+}
+
+// checkPausedDeletion pauses the deletion of an empty export at pausedMethod, while a successor finishes that export.
+func checkPausedDeletion(t *testing.T, pausedMethod string) error {
+	store := unlockedStore{openTestStore(t, t.TempDir())}
+	paused := startSession(t, store, FormatNative)
+	file := writeFile(t, paused, position.All(), nil)
+	require.NoError(t, paused.Commit(t.Context(), []StagedFile{file}))
+	var export *Export
+	paused.store = interceptedStore{store, func(method string) {
+		if method == pausedMethod && export == nil {
+			export = finishSession(t, startSession(t, store, FormatNative))
+		}
+	}}
+	_ = paused.DeleteExport(t.Context()) // Only its effect matters.
+	require.NotNil(t, export)
+	return export.CheckFile(t.Context(), file.File)
+}
+
+func TestDeletionOfAnEmptyExportThatIsPausedAtItsListingIsFenced(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { require.NoError(t, checkPausedDeletion(t, "List")) })
+}
+
+func TestDeletionOfAnEmptyExportThatIsPausedAtItsRequestIsFenced(t *testing.T) {
+	var violation error
+	synctest.Test(t, func(t *testing.T) { violation = checkPausedDeletion(t, "Delete") })
+	knownissue.ExpectFailure(t, violation)
 }

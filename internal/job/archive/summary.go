@@ -48,7 +48,7 @@ func Summarize(ctx context.Context, store blob.Store) (summary *Summary, err err
 	store = encryption.NewReader(ctx, store)
 	// A writer that finishes deletes the checkpoints which the listing has.
 	for range maxLogReads {
-		listing, err := store.List(ctx)
+		listing, err := listConfirmed(ctx, store)
 		if err != nil {
 			return nil, err
 		}
@@ -59,6 +59,27 @@ func Summarize(ctx context.Context, store blob.Store) (summary *Summary, err err
 		}
 	}
 	return summary, nil
+}
+
+// listConfirmed fails for an empty listing unless the root documents are absent too. A server that is shutting down can list no key.
+func listConfirmed(ctx context.Context, store blob.Store) (map[string]int64, error) {
+	listing, err := store.List(ctx)
+	if len(listing) > 0 || err != nil {
+		return listing, err
+	}
+	for _, name := range []string{ManifestName, ContinuousName} {
+		file, openErr := store.Open(ctx, name)
+		if errors.Is(openErr, fs.ErrNotExist) {
+			continue
+		} else if openErr == nil {
+			file.Close()
+		}
+		if listing, err = store.List(ctx); len(listing) > 0 || err != nil { // The file may be new.
+			return listing, err
+		}
+		return nil, fmt.Errorf("the listing of %s is empty, but %w", store, cmp.Or(openErr, fmt.Errorf("it has %s", name)))
+	}
+	return listing, nil
 }
 
 // isOwnName reports whether an export or a prune writes files called name.

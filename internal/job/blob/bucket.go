@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/md5"
 	"encoding/base64"
+	"errors"
 	"fmt"
 	"io"
 	"math"
@@ -115,15 +116,33 @@ func (b *bucket) ListPrefix(ctx context.Context, prefix string) (map[string]int6
 }
 
 func (b *bucket) visitListing(ctx context.Context, prefix string, visit func(*s3.ListObjectsV2Output)) error {
-	pages := s3.NewListObjectsV2Paginator(b.client, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: b.getKey(prefix), Delimiter: new("/")})
-	for pages.HasMorePages() {
-		page, err := sendRequest(ctx, b, "", func() (*s3.ListObjectsV2Output, error) { return pages.NextPage(ctx) })
+	request := &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: b.getKey(prefix), Delimiter: new("/")}
+	for {
+		page, err := sendRequest(ctx, b, "", func() (*s3.ListObjectsV2Output, error) { return b.fetchListingPage(ctx, request) })
 		if err != nil {
 			return err
 		}
 		visit(page)
+		if !aws.ToBool(page.IsTruncated) {
+			return nil
+		}
+		request.ContinuationToken = page.NextContinuationToken
 	}
-	return nil
+}
+
+// fetchListingPage rejects a response without a root element, which the SDK takes for an empty listing, and one that cannot be continued.
+func (b *bucket) fetchListingPage(ctx context.Context, request *s3.ListObjectsV2Input) (*s3.ListObjectsV2Output, error) {
+	page, err := b.client.ListObjectsV2(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	if page.IsTruncated == nil && page.Name == nil {
+		return nil, errors.New("the listing has neither Name nor IsTruncated")
+	}
+	if token := aws.ToString(page.NextContinuationToken); aws.ToBool(page.IsTruncated) && (token == "" || token == aws.ToString(request.ContinuationToken)) {
+		return nil, errors.New("the listing has IsTruncated, but no new NextContinuationToken")
+	}
+	return page, nil
 }
 
 func (b *bucket) Delete(ctx context.Context, name string) error {

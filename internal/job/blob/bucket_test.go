@@ -154,3 +154,32 @@ func TestMissingTemporaryDirectoryIsNoMissingObject(t *testing.T) {
 		assert.NotErrorIs(t, err, fs.ErrNotExist)
 	}
 }
+
+func TestIncompleteListingIsRetried(t *testing.T) {
+	for _, listing := range []string{"", `<?xml version="1.0"?>`, "<ListBucketResult><Name>bucket</Name>", "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"} {
+		server := blobtest.StartServer(t)
+		store := openStore(t, server.NewURL())
+		require.NoError(t, blob.WriteFile(t.Context(), store, "file", nil))
+		server.SetFault(func(response http.ResponseWriter, _ *http.Request, _ http.HandlerFunc) {
+			server.SetFault(nil)
+			_, _ = io.WriteString(response, listing)
+		})
+		sizes, err := store.List(t.Context())
+		require.NoError(t, err)
+		assert.Contains(t, sizes, "file", "after the response %q", listing)
+	}
+}
+
+func TestListingOfSeveralPagesHasEveryFile(t *testing.T) {
+	const fileCount = 1100 // A page has 1,000.
+	store := openStore(t, blobtest.NewURL(t))
+	var writes errgroup.Group
+	writes.SetLimit(16)
+	for index := range fileCount {
+		writes.Go(func() error { return blob.WriteFile(t.Context(), store, strconv.Itoa(index), nil) })
+	}
+	require.NoError(t, writes.Wait())
+	sizes, err := store.List(t.Context())
+	require.NoError(t, err)
+	assert.Len(t, sizes, fileCount)
+}

@@ -2,8 +2,11 @@ package catalog
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -250,4 +253,41 @@ func TestPruneRefusesImplausibleRoots(t *testing.T) {
 		require.ErrorContains(t, err, expectedError)
 	}
 	require.NoDirExists(t, r.getLocation("absent"))
+}
+
+func TestPruneDeletesNothingAfterAFalseEmptyListing(t *testing.T) {
+	t.Parallel()
+	const emptyListing = "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
+	for name, test := range map[string]struct {
+		listing        string
+		failsDownloads bool
+	}{
+		"truncated":               {listing: `<?xml version="1.0" encoding="UTF-8"?>`},
+		"well-formed":             {listing: emptyListing},
+		"well-formed with errors": {emptyListing, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			server := blobtest.StartServer(t)
+			r := &testRoot{t: t, location: server.NewURL()}
+			r.writeChain("monday")
+			r.expireAll()
+			r.finishExport(r.startExport("tuesday", "monday", archive.Header{}))
+			r.writeChain("wednesday")
+			server.SetFault(func(response http.ResponseWriter, request *http.Request, serve http.HandlerFunc) {
+				switch {
+				case strings.HasSuffix(request.URL.Query().Get("prefix"), "/tuesday/"):
+					fmt.Fprint(response, test.listing)
+				case test.failsDownloads && strings.Contains(request.URL.Path, "/tuesday/"):
+					blobtest.WriteError(response, http.StatusInternalServerError, "InternalError")
+				default:
+					serve(response, request)
+				}
+			})
+			deletedNames, err := r.prune(func(p *pruner) { p.Timeout = time.Second })
+			require.Error(t, err)
+			require.Empty(t, deletedNames)
+			server.SetFault(nil)
+			r.requirePruned()
+		})
+	}
 }

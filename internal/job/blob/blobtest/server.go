@@ -149,7 +149,7 @@ func (s *Server) serve(response http.ResponseWriter, request *http.Request) {
 }
 
 func (s *Server) listObjects(response io.Writer, prefix string) {
-	fmt.Fprint(response, "<ListBucketResult>")
+	fmt.Fprint(response, "<ListBucketResult><IsTruncated>false</IsTruncated>")
 	isListed := map[string]bool{}
 	for key, content := range s.objects {
 		rest, hasPrefix := strings.CutPrefix(key, prefix)
