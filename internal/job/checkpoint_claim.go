@@ -18,15 +18,32 @@ import (
 //
 // A save renames a file out of the process's own staging directory, and a claim removes those of the others.
 // Unlike a file lock, that does not wait for a suspended process, and it stops one at any instruction.
-func (c *checkpointFile) claim() (err error) {
-	directory, prefix := filepath.Dir(c.path), fmt.Sprintf(".telwick-owner-%016x-", xxh3.HashString(filepath.Base(c.path)))
-	if err := durable.CreateDirectory(vfs.Default, directory); err != nil {
+func (c *checkpointFile) claim() error {
+	if err := c.registerProcess(); err != nil {
 		return err
 	}
-	c.stagingDirectory, err = os.MkdirTemp(directory, prefix)
-	if err != nil {
+	return c.removeOtherClaims()
+}
+
+func (c *checkpointFile) getStagingPrefix() string {
+	return fmt.Sprintf(".telwick-owner-%016x-", xxh3.HashString(filepath.Base(c.path)))
+}
+
+// registerProcess is the first half of claim. It stops no other process, but lets another stop this one.
+func (c *checkpointFile) registerProcess() (err error) {
+	if err := durable.CreateDirectory(vfs.Default, filepath.Dir(c.path)); err != nil {
 		return err
 	}
+	c.stagingDirectory, err = os.MkdirTemp(filepath.Dir(c.path), c.getStagingPrefix())
+	return err
+}
+
+// removeOtherClaims is the second half of claim. It does nothing unless the process is registered.
+func (c *checkpointFile) removeOtherClaims() error {
+	if c.stagingDirectory == "" {
+		return nil
+	}
+	directory, prefix := filepath.Dir(c.path), c.getStagingPrefix()
 	entries, err := os.ReadDir(directory)
 	for _, entry := range entries {
 		if strings.HasPrefix(entry.Name(), prefix) && entry.Name() != filepath.Base(c.stagingDirectory) {
@@ -50,7 +67,10 @@ func (c *checkpointFile) releaseClaim() {
 
 // checkClaim returns ErrSuperseded if another process has claimed c.
 func (c *checkpointFile) checkClaim() error {
-	if _, err := os.Stat(c.stagingDirectory); c.stagingDirectory != "" && errors.Is(err, fs.ErrNotExist) {
+	if c.stagingDirectory == "" {
+		return nil
+	}
+	if _, err := os.Stat(c.stagingDirectory); errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("%w: another process has taken over the checkpoint %s", ErrSuperseded, c.path)
 	}
 	return nil

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/job/segment"
 )
 
 func TestClaimStopsASaveThatIsAboutToRename(t *testing.T) {
@@ -24,4 +26,29 @@ func TestClaimStopsASaveThatIsAboutToRename(t *testing.T) {
 	first.releaseClaim()
 	assert.NoError(t, second.checkClaim())
 	assert.NoError(t, neighbour.checkClaim())
+}
+
+func TestImportStopsEveryRegisteredProcessOfItsCommand(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	t.Setenv("HOME", t.TempDir())
+	input := filepath.Join(t.TempDir(), "records.csv")
+	require.NoError(t, os.WriteFile(input, nil, 0o600))
+	registerStart := func(options ImportOptions, endpoints string) *importCheckpoint {
+		t.Cleanup(options.RegisterStart(input, endpoints))
+		return &importCheckpoint{start: options.start}
+	}
+	earlier, running := registerStart(ImportOptions{}, "a"), registerStart(ImportOptions{}, "a")
+	unrelated := []*importCheckpoint{
+		registerStart(ImportOptions{}, "b"), registerStart(ImportOptions{Prefix: []byte("p")}, "a"), registerStart(ImportOptions{DryRun: true}, "a"),
+		registerStart(ImportOptions{Process: Process{Segment: segment.Segment{Index: 1, Count: 2}}}, "a"),
+	}
+	require.NoError(t, running.stopOtherProcesses())
+	require.ErrorIs(t, earlier.stopOtherProcesses(), ErrSuperseded)
+
+	later := registerStart(ImportOptions{}, "a")
+	require.NoError(t, running.stopOtherProcesses())
+	require.ErrorIs(t, later.stopOtherProcesses(), ErrSuperseded)
+	for _, checkpoint := range unrelated {
+		assert.NoError(t, checkpoint.stopOtherProcesses())
+	}
 }

@@ -65,12 +65,18 @@ func newUnlimitedBudget() *deletionBudget { return &deletionBudget{isUnlimited: 
 func newDeletionBudget(state deletionState) *deletionBudget {
 	b := &deletionBudget{
 		limit: state.Limit, passLimit: state.PassLimit, isExplicit: state.IsExplicit, plannedCount: state.PlannedCount,
-		runID: state.RunID, count: state.Count, savedCount: state.Count, unacknowledged: map[uint64]bool{},
+		runID: state.RunID,
 	}
+	b.adoptCount(state)
+	return b
+}
+
+// adoptCount replaces the counted deletions with those of state. It must precede every call of reserve.
+func (b *deletionBudget) adoptCount(state deletionState) {
+	b.count, b.savedCount, b.unacknowledged = state.Count, state.Count, map[uint64]bool{}
 	for rest := state.Unacknowledged; len(rest) >= keyHashSize; rest = rest[keyHashSize:] {
 		b.unacknowledged[binary.BigEndian.Uint64(rest)] = true
 	}
-	return b
 }
 
 // reserve admits all of deletions or none. It returns nil only once the other segments and the checkpoint count them.

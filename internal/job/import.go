@@ -45,6 +45,8 @@ type ImportOptions struct {
 	// Identities encrypt the checkpoint, whose bounds can contain keys.
 	Identities encryption.Identities
 	Process
+	// start is set by RegisterStart. It holds only a claim.
+	start checkpointFile
 }
 
 // ImportResult describes one run of an import.
@@ -123,9 +125,13 @@ func (o *ImportOptions) getSelectedInterval() position.Interval {
 }
 
 // importCheckpoint is the checkpoint of one input, one cluster and one selection.
-type importCheckpoint struct{ checkpointFile }
+type importCheckpoint struct {
+	checkpointFile
+	// start is that of ImportOptions.
+	start checkpointFile
+}
 
-// openImportCheckpoint starts or resumes the import of the input that inputID identifies.
+// openImportCheckpoint starts or resumes the import of the input that inputID identifies. The caller must release the claim.
 func openImportCheckpoint(ctx context.Context, cluster *kvclient.Client, inputID string, options ImportOptions) (*importCheckpoint, error) {
 	scan := kvclient.ScanOptions{Interval: new(options.getInterval())}
 	start, err := cluster.NewCheckpoint(ctx, scan)
@@ -137,6 +143,7 @@ func openImportCheckpoint(ctx context.Context, cluster *kvclient.Client, inputID
 		job += " in segment " + options.Segment.String()
 	}
 	checkpoint := &importCheckpoint{checkpointFile: checkpointFile{Job: job, Scan: start, path: options.CheckpointPath, identities: options.Identities}}
+	checkpoint.start = options.start
 	if options.DryRun {
 		checkpoint.path = ""
 		return checkpoint, nil
@@ -154,7 +161,7 @@ func openImportCheckpoint(ctx context.Context, cluster *kvclient.Client, inputID
 	if checkpoint.isResumed {
 		printNotice(options.Progress, "resuming from %s", checkpoint.path)
 	}
-	return checkpoint, nil
+	return checkpoint, checkpoint.registerImport()
 }
 
 // PrepareCacheDirectory creates the directory in which the user's jobs keep their state.
@@ -183,21 +190,15 @@ func prepareCachePath(nameFormat, jobID string) (string, error) {
 
 // run runs work with periodic calls of save. It removes the checkpoint if work succeeds, so that
 // the same command is then a new import. A later process with the same checkpoint stops this one's writers.
-func (c *importCheckpoint) run(ctx context.Context, writers importWriters, work func(context.Context) error, save func() error) (err error) {
+func (c *importCheckpoint) run(ctx context.Context, writers importWriters, work func(context.Context) error, save func() error) error {
 	c.monitorDestination(ctx, writers.direct.cluster)
 	defer c.destination.Stop()
-	if c.path != "" {
-		defer c.releaseClaim()
-		err = c.claim()
-		writers.direct.checkOwner, writers.reconciler.writer.checkOwner = c.checkClaim, c.checkClaim
-	}
-	if err == nil {
-		err = save()
-	}
-	if errors.Is(err, ErrSuperseded) {
+	writers.direct.checkOwner, writers.reconciler.writer.checkOwner = c.checkClaim, c.checkClaim
+	if err := c.stopOtherProcesses(); err != nil {
 		return err
-	} else if err != nil {
-		return newInputError("cannot write the checkpoint %s: %v", c.path, err)
+	}
+	if err := save(); err != nil {
+		return c.describeWriteError(err)
 	}
 	workErr, saveErr := runWithCheckpoints(ctx, work, save)
 	if err := cmp.Or(saveErr, c.checkClaim()); err != nil {
@@ -205,6 +206,9 @@ func (c *importCheckpoint) run(ctx context.Context, writers importWriters, work 
 	}
 	if workErr != nil {
 		return errors.Join(workErr, save())
+	}
+	if err := c.stopOtherProcesses(); err != nil {
+		return err
 	}
 	if err := os.Remove(c.path); !errors.Is(err, fs.ErrNotExist) {
 		return err

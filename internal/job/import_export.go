@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -46,6 +47,7 @@ func ImportExport(ctx context.Context, cluster *kvclient.Client, export *archive
 	if err != nil {
 		return result, err
 	}
+	defer checkpoint.releaseClaim()
 	r := &restorer{
 		cluster: cluster, export: export, checkpoint: checkpoint, options: options, prefix: prefix,
 		selection:  position.NewSet(options.getSelectedInterval().Intersect(position.OfPrefix(prefix))),
@@ -62,6 +64,9 @@ func ImportExport(ctx context.Context, cluster *kvclient.Client, export *archive
 		return result, err
 	}
 	if err := r.prepareWriters(ctx); err != nil {
+		return result, err
+	}
+	if err := r.adoptLatestDeletions(); err != nil {
 		return result, err
 	}
 	err = r.run(ctx)
@@ -123,6 +128,24 @@ func (r *restorer) run(ctx context.Context) error {
 		r.merger.deletions.recordFinish(ctx)
 		return nil
 	}, r.saveCheckpoint)
+}
+
+// adoptLatestDeletions counts what an earlier process has deleted since this one read the checkpoint.
+func (r *restorer) adoptLatestDeletions() error {
+	if r.merger == nil || r.checkpoint.path == "" {
+		return nil
+	}
+	if err := r.checkpoint.stopOtherProcesses(); err != nil {
+		return err
+	}
+	latest := checkpointFile{Job: r.checkpoint.Job, Scan: r.checkpoint.Scan, path: r.checkpoint.path, identities: r.checkpoint.identities}
+	if err := latest.resume(kvclient.ScanOptions{Interval: new(r.options.getInterval())}, math.MaxInt64); err != nil {
+		return err
+	}
+	if latest.Import != nil && latest.Import.Deletions != nil {
+		r.merger.deletions.adoptCount(*latest.Import.Deletions)
+	}
+	return nil
 }
 
 // takeEarlierRecoveries resets the count of deletions after a recovery since the previous run.

@@ -155,6 +155,7 @@ func importInput(ctx context.Context, cluster *kvclient.Client, input *textInput
 	if err != nil {
 		return result, err
 	}
+	defer checkpoint.releaseClaim()
 	writers := newImportWriters(cluster, options, options.Mode == ImportIfAbsent)
 	var acknowledgedCount atomic.Int64
 	acknowledgedCount.Store(checkpoint.RecordCount)

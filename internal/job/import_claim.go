@@ -1,0 +1,78 @@
+package job
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/telwick/telwick/internal/job/blob"
+)
+
+// An import checks its input for a long time before its first write, and may then be refused. So it only registers at
+// its start, and stops the other processes before its first write and again before it succeeds.
+
+// RegisterStart lets another process of the same command stop this one before it has read the input at location, which
+// may determine its checkpoint. endpoints identifies the cluster. The caller must call release.
+func (o *ImportOptions) RegisterStart(location, endpoints string) (release func()) {
+	if o.DryRun {
+		return func() {}
+	}
+	o.start = checkpointFile{path: o.findStartPath(location, endpoints)}
+	if o.start.path != "" {
+		_ = o.start.registerProcess() // openImportCheckpoint reports an unusable directory.
+	}
+	return o.start.releaseClaim
+}
+
+// findStartPath returns "" if the import cannot have a checkpoint.
+func (o *ImportOptions) findStartPath(location, endpoints string) string {
+	if !blob.IsURL(location) {
+		info, statErr := os.Stat(location)
+		path, err := filepath.Abs(location)
+		if location == "-" || cmp.Or(statErr, err) != nil || (!info.IsDir() && !info.Mode().IsRegular()) {
+			return ""
+		}
+		location = path
+		if !info.IsDir() { // A later file of that name is another input.
+			location = fmt.Sprint(path, " ", info.Size(), " ", info.ModTime().UnixNano())
+		}
+	}
+	if o.CheckpointPath != "" {
+		if info, err := os.Stat(o.CheckpointPath); err == nil && !info.Mode().IsRegular() {
+			return ""
+		}
+		return o.CheckpointPath
+	}
+	path, err := prepareCachePath("import-%x.start",
+		fmt.Sprintf("%q %q %q %q %q %v %t", location, endpoints, o.Key, o.Prefix, o.KeySpec, o.Segment, o.Mode == ImportIfAbsent))
+	if err != nil {
+		return ""
+	}
+	return path
+}
+
+// registerImport continues the registration of the start, if that is for the same file.
+func (c *importCheckpoint) registerImport() error {
+	if c.start.path == c.path && c.start.stagingDirectory != "" {
+		c.stagingDirectory = c.start.stagingDirectory
+		return nil
+	}
+	return c.describeWriteError(c.registerProcess())
+}
+
+// stopOtherProcesses returns ErrSuperseded if another process has done so since this one registered.
+func (c *importCheckpoint) stopOtherProcesses() error {
+	if err := cmp.Or(c.checkClaim(), c.start.checkClaim()); err != nil {
+		return err
+	}
+	return c.describeWriteError(errors.Join(c.removeOtherClaims(), c.start.removeOtherClaims()))
+}
+
+func (c *importCheckpoint) describeWriteError(err error) error {
+	if err == nil || errors.Is(err, ErrSuperseded) {
+		return err
+	}
+	return newInputError("cannot write the checkpoint %s: %v", c.path, err)
+}

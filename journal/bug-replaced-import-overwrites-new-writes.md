@@ -1,0 +1,9 @@
+# A replaced import continued after its successor had finished
+
+- **Found by:** an independent test of imports from object storage. A slow `import --delete` was run again, and the second process exited 0. The first then overwrote 3,000 new writes and deleted 500 keys.
+- **Cause:** an import claimed its checkpoint only after it had checked its input, so there was no claim for the second process to remove.
+- **Fix:** it registers at its start, under its command and then under its checkpoint. It removes every other registration before its first write and before it succeeds.
+  Claiming at the start, as `copy` does, would let a refused import stop a running one, and the default checkpoint of a text file is known only after the check.
+- **Also fixed:** the successor kept the count of deletions that it had read before its check. It reads that again after the takeover.
+- **Test:** `TestImportThatIsReplacedBeforeItsFirstWriteChangesNothing`, `TestImportStopsEveryRegisteredProcessOfItsCommand`, `TestImportCountsTheDeletionsThatAnotherSavedDuringItsCheck`.
+- **Cost:** the later process exits 3 if the earlier one starts to write, or finishes, while the later one checks its input.

@@ -1,0 +1,70 @@
+package backup
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/test/testcluster"
+)
+
+func TestImportThatIsReplacedBeforeItsFirstWriteChangesNothing(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		blockedPath string
+		flags       []string
+	}{
+		"manifest":                    {blockedPath: "/manifest.json"},
+		"data file":                   {blockedPath: "/data-"},
+		"manifest with a checkpoint":  {"/manifest.json", []string{"--checkpoint", filepath.Join(t.TempDir(), "checkpoint")}},
+		"data file with a checkpoint": {"/data-", []string{"--checkpoint", filepath.Join(t.TempDir(), "checkpoint")}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t)
+			location, expected := f.bucket.NewURL(), t.TempDir()
+			f.runCommand(t, 0, "export", "--output", location)
+			arguments := append([]string{"import", location, "--delete"}, test.flags...)
+			downloads := f.blockRequests(t, http.MethodGet, test.blockedPath)
+			first := f.startCommand(t, arguments...)
+			downloads.waitForArrival(t)
+			f.bucket.SetFault(nil)
+			f.runCommand(t, 0, arguments...)
+			f.overwriteRecords(t, "second")
+			f.putNewRecords(t, "new")
+			f.runCommand(t, 0, "export", "--output", expected)
+			downloads.release()
+			assert.Contains(t, first.waitForExit(t, 3), "taken over the checkpoint")
+			f.runCommand(t, 0, "diff", expected, "telwick://"+f.Endpoints()[0])
+		})
+	}
+}
+
+func TestImportCountsTheDeletionsThatAnotherSavedDuringItsCheck(t *testing.T) {
+	t.Parallel()
+	f, checkpoint := startFixture(t), filepath.Join(t.TempDir(), "checkpoint")
+	location := f.bucket.NewURL()
+	f.runCommand(t, 0, "export", "--output", location)
+	f.putNewRecords(t, "new")
+	arguments := []string{"import", location, "--delete", "--max-deletes", fmt.Sprint(recordCount), "--checkpoint", checkpoint}
+	countNewKeys := func() int { return strings.Count(f.runCommand(t, 0, "scan", "--prefix", "new"), `"key"`) }
+	first := f.startCommand(t, append(arguments, "--max-rate", "10")...)
+	testcluster.WaitUntil(t, "a key is deleted", func() bool { return countNewKeys() < recordCount })
+	require.NoError(t, first.Process.Signal(os.Interrupt))
+	first.waitForExit(t, 3)
+	f.putNewRecords(t, "new")
+
+	// The second process reads the checkpoint as it was before those deletions.
+	require.NoError(t, os.Rename(checkpoint, checkpoint+".latest"))
+	downloads := f.blockRequests(t, http.MethodGet, "/data-")
+	second := f.startCommand(t, arguments...)
+	downloads.waitForArrival(t)
+	require.NoError(t, os.Rename(checkpoint+".latest", checkpoint))
+	downloads.release()
+	assert.Contains(t, second.waitForExit(t, 2), "would exceed its limit")
+}
