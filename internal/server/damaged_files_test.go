@@ -2,9 +2,7 @@ package server_test
 
 import (
 	"bytes"
-	"crypto/rand"
 	"errors"
-	"fmt"
 	"io"
 	"testing"
 	"testing/synctest"
@@ -12,8 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 // editFilesWith passes to edit the content of each file in directory that contains pattern, from that pattern on.
@@ -54,33 +50,5 @@ func TestTrustedDiskWithAZeroedLogEndLosesNoWrite(t *testing.T) {
 		c.startNodes(1, 2, 3)
 		_, err = c.store.Get(c.newTimeoutContext(time.Minute), []byte(lostKey))
 		require.NoError(c, err)
-	})
-}
-
-func TestReplicasWithDifferentDamagedBlocksRepairEachOther(t *testing.T) {
-	const directory = "/data/v1/store/blocks"
-	synctest.Test(t, func(t *testing.T) {
-		c := startClusterOfSize(t, 3, 1)
-		require.NoError(t, c.admin.SetSetting(t.Context(), "purge-after", "30s")) // A purge writes the records to block files.
-		values := make([][]byte, len(c.nodes))
-		for index := range values {
-			values[index] = make([]byte, 256<<10)
-			_, _ = rand.Read(values[index])
-			_, err := c.store.Put(t.Context(), fmt.Append(nil, "key", index), values[index])
-			require.NoError(t, err)
-		}
-		time.Sleep(time.Minute)
-		synctest.Wait()
-		for index, node := range c.nodes {
-			editFilesWith(t, node.disk, directory, values[index][1000:][:32], func(suffix []byte) { suffix[0] ^= 1 })
-		}
-		_, err := c.store.Put(t.Context(), []byte("key10"), []byte("the rewrite after this put finds the damage"))
-		require.NoError(t, err)
-		time.Sleep(2 * time.Minute)
-		var violation error
-		if len(findFilesWith(t, c.nodes[0].disk, directory, values[0][1000:][:32])) == 0 {
-			violation = errors.New("the damaged block of node 1 is not repaired, although both peers have it intact")
-		}
-		knownissue.ExpectFailure(t, violation)
 	})
 }

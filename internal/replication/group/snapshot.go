@@ -20,6 +20,17 @@ const (
 	splitGraceTicks = TicksPerSecond
 )
 
+// StartDelays count from the creation of a group.
+type StartDelays struct {
+	// CampaignTicks precede its first campaign. It still votes.
+	CampaignTicks uint64
+	// SnapshotTicks precede the first snapshot that it sends without being the leader.
+	SnapshotTicks uint64
+}
+
+// SetStartDelays must precede Start.
+func (g *Group) SetStartDelays(delays StartDelays) { g.delays = delays }
+
 // FindRequiredIndex returns the committed index that the replica must apply before it gives up its span for
 // newer, which follows splits, or 0. If the log holds one of splits, the replica may be half of the quorum of the
 // right side. Otherwise its records are retained for that side, so a running replica applies what it knows to be committed.
@@ -56,6 +67,7 @@ func (g *Group) handleMissingReplica(replicaID uint64) {
 	case replicaID == g.leaderID:
 		g.forgetLeader()
 	case !g.IsLeader() && (g.leaderID != raft.None || member.Role == pb.Role_ROLE_LEARNER):
+	case !g.IsLeader() && g.environment.Tick-g.startTick < g.delays.SnapshotTicks:
 	case member.Role == pb.Role_ROLE_LEARNER && g.wouldLearnerStayFenced(replicaID):
 		g.move.recordFencedLearner()
 	default:

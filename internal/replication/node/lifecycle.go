@@ -47,7 +47,7 @@ func (m *lifecycleManager) loadReplicas() error {
 			route.Partition, err = m.tombstones.load(partitionID, tombstone)
 			m.loop.routes.local.MergeRoutes([]*pb.Route{route})
 		} else {
-			err = m.loadReplica(metadata, partitionID == pb.SystemPartitionID && m.loop.config.IsSystemRebuilt)
+			err = m.loadReplica(metadata, partitionID == pb.SystemPartitionID && m.loop.config.IsSystemRebuilt, group.StartDelays{})
 		}
 		if err != nil {
 			return err
@@ -57,7 +57,7 @@ func (m *lifecycleManager) loadReplicas() error {
 }
 
 // loadReplica starts a replica from the store. isRebuilt is true if this process has just rebuilt it for an operator.
-func (m *lifecycleManager) loadReplica(metadata map[string][]byte, isRebuilt bool) error {
+func (m *lifecycleManager) loadReplica(metadata map[string][]byte, isRebuilt bool, delays group.StartDelays) error {
 	state, err := statemachine.Load(metadata)
 	if err != nil {
 		return err
@@ -75,6 +75,7 @@ func (m *lifecycleManager) loadReplica(metadata map[string][]byte, isRebuilt boo
 		return err
 	}
 	r.lossTime = decodeLossTime(metadata)
+	r.group.SetStartDelays(delays)
 	if reason, isQuarantined := metadata[quarantineName]; isQuarantined {
 		m.takeOutOfService(r, stateQuarantined, string(reason))
 	} else {
@@ -209,10 +210,18 @@ func (m *lifecycleManager) takeOutOfService(r *replica, next replicaState, reaso
 	m.stopReplica(r, next, r.group.NewError(pb.Code_CODE_UNAVAILABLE, "the replica is out of service: %s", reason))
 }
 
+// markCorrupt stops r. If it is reopened, its peers are probably damaged too. They must then take turns
+// to lead, because only a leader sends a learner its snapshot, and the next one resumes it.
 func (m *lifecycleManager) markCorrupt(r *replica, cause error) {
-	if r.isRunning() {
-		m.takeOutOfService(r, stateCorrupt, cause.Error())
+	if !r.isRunning() {
+		return
 	}
+	// A snapshot for a peer would take r out of service again before that peer has reopened to form a quorum.
+	r.reopenDelays.SnapshotTicks = 2 * reopenTicks
+	if r.group.IsLeader() {
+		r.reopenDelays.CampaignTicks = 3 * group.TicksPerSecond
+	}
+	m.takeOutOfService(r, stateCorrupt, cause.Error())
 }
 
 // handleApplyError stops r, whose applier has discarded the entries since its last commit.
@@ -271,7 +280,7 @@ func reloadReplica(s *shared, r *replica, previous replicaState) {
 		}
 		if err == nil {
 			l.lifecycle.closeReplica(r)
-			err = l.lifecycle.loadReplica(stored[r.group.PartitionID()], false)
+			err = l.lifecycle.loadReplica(stored[r.group.PartitionID()], false, r.reopenDelays)
 		}
 		if err != nil {
 			l.executor.fail(fmt.Errorf("reopen the replica of partition %d: %w", r.group.PartitionID(), err))

@@ -59,6 +59,8 @@ type replica struct {
 	isRunningEffects bool
 	// reopenTick is when the replica replaced a corrupt one on the same data, or 0.
 	reopenTick uint64
+	// reopenDelays are for the replica that reopens the same data.
+	reopenDelays group.StartDelays
 	// copyRetryTick is the first tick at which a snapshot is accepted after the data could not be quarantined.
 	copyRetryTick uint64
 	// lossTime is nil until a recovery from the replica begins.
