@@ -9,9 +9,14 @@ it keeps its epochs. Each failed attempt also left a link to the damaged file.
 **Fix:** if the copy does not fit, the node links the block files and writes only the deltas. A failed attempt removes its links, and the node
 refuses snapshots of that partition for 10 s.
 
-**Still open:** a node without space beside its reserve for the snapshot and the deltas waits as before. Quarantined data is never freed
-automatically, so taking the reserve would make a cluster of three refuse every put.
+Links keep a second copy for good, so a node below its reserve still waited. It now falls back to keeping the damaged files and the records that the staged snapshot
+does not have with the same version and value. The others are no only copy: the same storage change installs them. On processes, with 190 MiB free and a reserve of
+200 MiB, the replica was rebuilt and the deleted values left within 15 s. Before, neither had happened after 81 s.
 
-**Tests:** `TestQuarantineWithoutSpaceForACopyKeepsEveryRecord`, and `TestDamagedReplicaOnAFullDiskGetsFewSnapshotsUntilItIsRebuilt`, which expects the open failure.
+**Still open:** a node waits as before if the snapshot or that difference does not fit. Quarantined data is never freed automatically, so taking the reserve would make
+a cluster of three refuse every put. Clearing the old records before the snapshot has arrived could delete the only copy.
 
-**Cost:** such a copy needs `salvage`, and can include deleted records. A repair starts up to 10 s after space is freed.
+**Tests:** `TestQuarantineWithoutSpaceForACopyKeepsEveryRecord`, `TestQuarantineOfADifferenceKeepsWhatTheSnapshotLacks`, `TestReplicaOnAFullDiskIsRebuiltIfTheSnapshotHasAllItsRecords`,
+and `TestDamagedReplicaOnAFullDiskGetsFewSnapshotsUntilItIsRebuilt`, which expects the open failure.
+
+**Cost:** such a copy needs `salvage`, and can include deleted records. A repair starts up to 10 s after space is freed. The fallback reads both copies, and a node that refuses puts can lose up to half of its reserve to it.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,7 +22,7 @@ import (
 // QuarantineDirectory is the subdirectory of the store with the data of corrupt replicas.
 const QuarantineDirectory = "set-aside"
 
-// spanSuffix extends the path of a linked block file to that of a JSON file with the quarantined interval.
+// spanSuffix extends the path of a linked block file to that of a JSON file with the quarantined intervals.
 // It ends in blockfile.Suffix, so that a copy of all block files includes it.
 const spanSuffix = ".span" + blockfile.Suffix
 
@@ -34,6 +33,16 @@ var errCopyExceedsSpace = fmt.Errorf("%w beside the reserve", syscall.ENOSPC)
 // If that file does not fit, it links every block file, and writes only the records of the deltas.
 // It fails, and leaves no copy, after a temporary error or if even those would fill the disk.
 func (e *Engine) Quarantine(span Span, name string) (path string, err error) {
+	return e.runQuarantineWriter(span, name, func(w *quarantineWriter) (string, error) {
+		path, err := w.writeCopy(e.deltas.Context(), name+".jsonl", w.copyRecords)
+		if errors.Is(err, errCopyExceedsSpace) {
+			return w.writeCopy(e.deltas.Context(), name+"-recent.jsonl", w.linkFilesAndCopyDeltas)
+		}
+		return path, err
+	})
+}
+
+func (e *Engine) runQuarantineWriter(span Span, name string, write func(*quarantineWriter) (path string, err error)) (string, error) {
 	fs := e.options.FS
 	directory := fs.PathJoin(e.options.Directory, QuarantineDirectory)
 	if err := durable.EnsureDurableDirectory(fs, directory); err != nil {
@@ -45,12 +54,7 @@ func (e *Engine) Quarantine(span Span, name string) (path string, err error) {
 	}
 	// Close only repeats a read error.
 	defer view.Close()
-	w := quarantineWriter{view: view, fs: fs, directory: directory, name: name, logger: e.options.Logger}
-	path, err = w.writeCopy(e.deltas.Context(), name+".jsonl", w.copyRecords)
-	if errors.Is(err, errCopyExceedsSpace) {
-		return w.writeCopy(e.deltas.Context(), name+"-recent.jsonl", w.linkFilesAndCopyDeltas)
-	}
-	return path, err
+	return write(&quarantineWriter{view: view, fs: fs, directory: directory, name: name, logger: e.options.Logger})
 }
 
 type quarantineWriter struct {
@@ -62,6 +66,9 @@ type quarantineWriter struct {
 	lines           []byte
 	// createdPaths holds the file and the links of the current writeCopy.
 	createdPaths []string
+	// linkedIntervals holds what each of its links keeps, by path, and linkedBytes is about their size.
+	linkedIntervals map[string]*position.Set
+	linkedBytes     uint64
 }
 
 // writeCopy durably creates fileName, which visit fills. After an error, it removes that file and the links.
@@ -73,7 +80,11 @@ func (w *quarantineWriter) writeCopy(ctx context.Context, fileName string, visit
 	}
 	w.file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: blockfile.WriteChunkSize})
 	w.lines, w.createdPaths = w.lines[:0], []string{path}
-	err = errors.Join(visit(ctx), w.file.Sync(), w.file.Close(), durable.SyncDirectory(w.fs, w.directory))
+	w.linkedIntervals, w.linkedBytes = map[string]*position.Set{}, 0
+	if err = visit(ctx); err == nil {
+		err = w.writeSpans()
+	}
+	err = errors.Join(err, w.file.Sync(), w.file.Close(), durable.SyncDirectory(w.fs, w.directory))
 	if err == nil {
 		return path, nil
 	}
@@ -98,10 +109,7 @@ func (w *quarantineWriter) copyRecords(ctx context.Context) error {
 func (w *quarantineWriter) linkFilesAndCopyDeltas(ctx context.Context) error {
 	for _, s := range w.view.segments {
 		openCursor := w.view.openCursor
-		if s.file != nil && w.linkFile(s.file) == nil {
-			if err := w.writeSpan(s.file); err != nil {
-				return err
-			}
+		if s.file != nil && w.linkFile(s.file, w.view.span.Interval) == nil {
 			openCursor = w.view.openDeltaCursor
 		}
 		if err := w.view.visitReadableSegment(ctx, s, openCursor, w); err != nil {
@@ -112,35 +120,41 @@ func (w *quarantineWriter) linkFilesAndCopyDeltas(ctx context.Context) error {
 	return w.checkFreeSpace(0)
 }
 
-func (w *quarantineWriter) getLinkPath(file *blockfile.File) string {
-	return w.fs.PathJoin(w.directory, w.name+"-"+w.fs.PathBase(file.Path()))
+// writeSpans restricts the salvage of each linked file to the intervals of which the copy has the newer records.
+func (w *quarantineWriter) writeSpans() error {
+	for linkPath, intervals := range w.linkedIntervals {
+		content, err := json.Marshal(intervals.Intervals())
+		if err != nil {
+			return err
+		}
+		file, err := w.fs.Create(linkPath+spanSuffix, vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		w.createdPaths = append(w.createdPaths, linkPath+spanSuffix)
+		_, err = file.Write(content)
+		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// writeSpan restricts the salvage of a linked file to the view's interval. The copy lacks the deltas of other records.
-func (w *quarantineWriter) writeSpan(linkedFile *blockfile.File) error {
-	path := w.getLinkPath(linkedFile) + spanSuffix
-	content, err := json.Marshal(w.view.span.Interval)
-	if err != nil || slices.Contains(w.createdPaths, path) {
-		return err
+// linkFile keeps the records that file has in interval.
+func (w *quarantineWriter) linkFile(file *blockfile.File, interval position.Interval) error {
+	path := w.fs.PathJoin(w.directory, w.name+"-"+w.fs.PathBase(file.Path()))
+	if w.linkedIntervals[path] == nil {
+		err := w.fs.Link(file.Path(), path)
+		if err == nil {
+			w.createdPaths = append(w.createdPaths, path)
+		} else if !errors.Is(err, os.ErrExist) {
+			return err
+		}
+		w.linkedIntervals[path] = position.NewSet()
+		w.linkedBytes += uint64(file.IndexOffset)
 	}
-	file, err := w.fs.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	w.createdPaths = append(w.createdPaths, path)
-	_, err = file.Write(content)
-	return errors.Join(err, file.Sync(), file.Close())
-}
-
-func (w *quarantineWriter) linkFile(file *blockfile.File) error {
-	path := w.getLinkPath(file)
-	err := w.fs.Link(file.Path(), path)
-	if err == nil {
-		w.createdPaths = append(w.createdPaths, path)
-	} else if errors.Is(err, os.ErrExist) {
-		return nil
-	}
-	return err
+	w.linkedIntervals[path].Add(interval)
+	return nil
 }
 
 func (w *quarantineWriter) AddRecord(row *block.Row) {
@@ -151,23 +165,29 @@ func (w *quarantineWriter) Flush() error {
 	if err := w.checkFreeSpace(uint64(len(w.lines))); err != nil {
 		return err
 	}
+	return w.writeLines()
+}
+
+func (w *quarantineWriter) writeLines() error {
 	_, err := w.file.Write(w.lines)
 	w.lines = w.lines[:0]
 	return err
 }
 
 func (w *quarantineWriter) SkipInterval(interval position.Interval, cause error) error {
+	return w.linkDamagedFile(interval, w.view.span.Interval, cause)
+}
+
+// linkDamagedFile keeps the part within kept of the file that is unreadable in interval.
+func (w *quarantineWriter) linkDamagedFile(interval, kept position.Interval, cause error) error {
 	w.logger.Warn("quarantined copy lacks an unreadable interval", "interval", interval, "error", cause)
 	first, _ := findOverlap(w.view.segments, interval)
 	file := w.view.segments[first].file
 	if file == nil {
 		return nil
 	}
-	err := w.linkFile(file)
-	if err == nil {
-		return w.writeSpan(file)
-	}
-	if IsTemporary(err) {
+	err := w.linkFile(file, kept)
+	if err == nil || IsTemporary(err) {
 		return err
 	}
 	w.logger.Warn("linking an unreadable block file into the quarantine failed", "error", err)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -69,15 +70,7 @@ func checkLinkedQuarantine(t *testing.T, interval position.Interval) {
 	lines, err := os.ReadFile(path)
 	require.NoError(t, err)
 	actual := salvageLinkedFiles(t, filepath.Dir(path))
-	for reader := jsonl.NewReader(bytes.NewReader(lines)); ; {
-		record, err := reader.Read()
-		if errors.Is(err, io.EOF) {
-			break
-		}
-		require.NoError(t, err)
-		record.Value = bytes.Clone(record.Value)
-		actual[position.OfKey(record.Key)] = record
-	}
+	maps.Copy(actual, parseRecords(t, lines))
 	require.Len(t, actual, len(expected))
 	for at, record := range expected {
 		require.Equal(t, record.Value, actual[at].Value, "%v", at)
@@ -116,6 +109,20 @@ func salvageLinkedFiles(t *testing.T, quarantineDirectory string) model {
 	require.NoError(t, err)
 	actual := model{}
 	for _, record := range records {
+		actual[position.OfKey(record.Key)] = record
+	}
+	return actual
+}
+
+func parseRecords(t *testing.T, lines []byte) model {
+	actual := model{}
+	for reader := jsonl.NewReader(bytes.NewReader(lines)); ; {
+		record, err := reader.Read()
+		if errors.Is(err, io.EOF) {
+			break
+		}
+		require.NoError(t, err)
+		record.Value = bytes.Clone(record.Value)
 		actual[position.OfKey(record.Key)] = record
 	}
 	return actual

@@ -118,16 +118,17 @@ func (o *SalvageOptions) listBlockFiles() (paths []string, err error) {
 	return paths, err
 }
 
-// readSpan returns the quarantined interval of a block file, or all positions if it has no readable one.
-func (o *SalvageOptions) readSpan(blockPath string) (interval position.Interval) {
+// readSpan returns the quarantined intervals of a block file, or all positions if it has no readable list.
+func (o *SalvageOptions) readSpan(blockPath string) *position.Set {
+	var intervals []position.Interval
 	content, err := os.ReadFile(blockPath + spanSuffix)
-	if err = cmp.Or(err, json.Unmarshal(content, &interval)); err == nil {
-		return interval
+	if err = cmp.Or(err, json.Unmarshal(content, &intervals)); err == nil {
+		return position.NewSet(intervals...)
 	}
 	if !errors.Is(err, os.ErrNotExist) {
-		o.OnProblem(fmt.Errorf("%s is unreadable, so records of other partitions may be outdated: %w", blockPath+spanSuffix, err))
+		o.OnProblem(fmt.Errorf("%s is unreadable, so records may be outdated: %w", blockPath+spanSuffix, err))
 	}
-	return position.All()
+	return position.NewSet(position.All())
 }
 
 // OpenMerged returns a new engine, without metadata, with the newest version of each key in any readable block
@@ -184,9 +185,9 @@ func (m *rowMerger) addBlockFiles(deltas *deltastore.Store) error {
 			m.options.OnProblem(cmp.Or(err, fmt.Errorf("%s is damaged or truncated", path)))
 		}
 		if hasData {
-			interval := m.options.readSpan(path)
+			intervals := m.options.readSpan(path)
 			blockfile.VisitIntactRecords(content, tables, func(row *block.Row) {
-				if interval.ContainsKey(row.Hash, row.Key) {
+				if intervals.Contains(row.Position()) {
 					m.addRow(row)
 				}
 			})

@@ -97,12 +97,10 @@ func (r *snapshotReceiver) applyUpdates(ctx context.Context, payload []byte) err
 	if err := checkPrefix(interval, position.Interval{Start: interval.Start, End: r.staged.getEnd()}); err != nil {
 		return err
 	}
-	rows, err := r.records.deltas.OpenView()
+	view, err := r.staged.openView(r.records)
 	if err != nil {
 		return err
 	}
-	view := &View{reader: r.records, span: r.staged.span, segments: r.staged.segments, rows: rows}
-	acquireFiles(view.segments)
 	merger := updateMerger{list: list, write: func(row *block.Row) {
 		index, _ := findOverlap(r.staged.segments, position.Interval{Start: row.Position(), End: end})
 		r.addRow(r.staged.segments[index], row)

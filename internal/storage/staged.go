@@ -50,6 +50,16 @@ func (s *Staged) getEnd() position.Position {
 	return s.segments[len(s.segments)-1].span.Interval.End
 }
 
+// openView captures the segments that s has so far.
+func (s *Staged) openView(reader *recordReader) (*View, error) {
+	rows, err := reader.deltas.OpenView()
+	if err != nil {
+		return nil, err
+	}
+	acquireFiles(s.segments)
+	return &View{reader: reader, span: s.span, segments: s.segments, rows: rows}, nil
+}
+
 // Suspend ends the caller's use of s. The engine keeps its prefix for a later StageSnapshot, also
 // across a restart, and discards it if none comes.
 func (s *Staged) Suspend() {

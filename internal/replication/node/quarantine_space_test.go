@@ -12,6 +12,8 @@ import (
 
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/storage"
+	"github.com/telwick/telwick/position"
 	"github.com/telwick/telwick/test/knownissue"
 )
 
@@ -25,6 +27,25 @@ func (fs fullStoreFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	return fs.FS.GetDiskUsage(path)
 }
 
+// quarantineOnFullStore leaves the node less than half of its reserve.
+func (c *testCluster) quarantineOnFullStore(nodeID uint64) {
+	node := c.nodes[nodeID]
+	node.isStoreFull.Store(true)
+	replicaID := c.waitForLeader(firstPartitionID).Partition.FindMemberOnNode(nodeID).ReplicaId
+	_, err := node.service.Quarantine(c.t.Context(), &pb.QuarantineRequest{PartitionId: firstPartitionID, ReplicaId: replicaID})
+	require.NoError(c.t, err)
+}
+
+func TestReplicaOnAFullDiskIsRebuiltIfTheSnapshotHasAllItsRecords(t *testing.T) {
+	runCluster(t, 3, func(_ *testing.T, c *testCluster) {
+		keys, fullID := c.putKeys("key", 20), c.listFollowers()[0]
+		c.requireKeys(keys, fullID)
+		c.loseKey(fullID, keys[0])
+		c.quarantineOnFullStore(fullID)
+		c.requireKeys(keys, fullID)
+	})
+}
+
 func TestDamagedReplicaOnAFullDiskGetsFewSnapshotsUntilItIsRebuilt(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		keys, fullID := c.putKeys("key", 20), c.listFollowers()[0]
@@ -35,16 +56,16 @@ func TestDamagedReplicaOnAFullDiskGetsFewSnapshotsUntilItIsRebuilt(t *testing.T)
 				attemptCount.Add(1)
 			}
 		}))
-		node.isStoreFull.Store(true)
-		replicaID := c.waitForLeader(firstPartitionID).Partition.FindMemberOnNode(fullID).ReplicaId
-		_, err := node.service.Quarantine(t.Context(), &pb.QuarantineRequest{PartitionId: firstPartitionID, ReplicaId: replicaID})
-		require.NoError(t, err)
+		batch, onlyKey := node.config.Engine.NewBatch(), []byte("only on this node")
+		batch.Put(storage.KeyspaceData, position.HashKey(onlyKey), onlyKey, nil, 1)
+		require.NoError(t, batch.Commit())
+		c.quarantineOnFullStore(fullID)
 		time.Sleep(time.Minute)
 		require.Positive(t, attemptCount.Load())
 		require.LessOrEqual(t, attemptCount.Load(), int64(7))
 		var violation error
 		if testutil.ToFloat64(node.metrics.snapshotsInstalled) == 0 {
-			violation = errors.New("the replica is not rebuilt while the free space is below the reserve")
+			violation = errors.New("the replica is not rebuilt while its differing record does not fit beside half of the reserve")
 		}
 		knownissue.ExpectFailure(t, violation)
 

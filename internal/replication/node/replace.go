@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/protocol/feature"
@@ -104,7 +105,7 @@ func (p *replacement) start(change storage.Replacement, done func(error)) {
 	}
 	p.executor.spawn(func() {
 		p.config.Hooks.Reach(testhook.BeforeReplace)
-		if err := p.copyOldData(change.Clear); err != nil {
+		if err := p.copyOldData(change.Clear, change.Staged); err != nil {
 			if change.Staged != nil {
 				change.Staged.Discard()
 			}
@@ -144,16 +145,21 @@ func (p *replacement) saveVacatedSpan() {
 	}
 }
 
-func (p *replacement) copyOldData(span storage.Span) error {
+func (p *replacement) copyOldData(span storage.Span, staged *storage.Staged) error {
 	if !p.keepsCopy || span.Interval.IsEmpty() {
 		return nil
 	}
-	return p.quarantineSpan(span, p.replaced.group.PartitionID(), p.replaced.group.ReplicaID())
+	return p.quarantineSpan(span, staged, p.replaced.group.PartitionID(), p.replaced.group.ReplicaID())
 }
 
-// quarantineSpan copies the records of span to a file that is named after the replica. It must not be called from the loop.
-func (s *shared) quarantineSpan(span storage.Span, partitionID, replicaID uint64) error {
-	path, err := s.config.Engine.Quarantine(span, fmt.Sprintf("partition-%d-replica-%d-%d", partitionID, replicaID, s.config.Hooks.Now().UnixMilli()))
+// quarantineSpan copies the records of span to a file that is named after the replica. staged is nil, or the
+// snapshot that replaces them. It must not be called from the loop.
+func (s *shared) quarantineSpan(span storage.Span, staged *storage.Staged, partitionID, replicaID uint64) error {
+	name := fmt.Sprintf("partition-%d-replica-%d-%d", partitionID, replicaID, s.config.Hooks.Now().UnixMilli())
+	path, err := s.config.Engine.Quarantine(span, name)
+	if errors.Is(err, syscall.ENOSPC) && staged != nil {
+		path, err = s.config.Engine.QuarantineDifference(span, name, staged)
+	}
 	if err != nil {
 		return fmt.Errorf("the damaged data in %v could not be quarantined: %w", span, err)
 	}
