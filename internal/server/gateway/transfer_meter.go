@@ -15,6 +15,13 @@ const (
 	minBytesPerSample      = minTransferRate / int64(time.Second/transferSampleInterval)
 )
 
+// sendState is what TCP reports about the output of a connection.
+type sendState struct {
+	acknowledgedSize int64
+	// isCongested is set while this host holds back bytes that fit the peer's receive window, because a queue is full.
+	isCongested bool
+}
+
 // transferMeter decides whether the peer of one transfer is too slow. It counts the bytes of the whole
 // connection, because concurrent gRPC calls share its bandwidth. It counts samples instead of time, so a
 // suspension of this process costs the peer at most one sample.
@@ -32,19 +39,25 @@ func newTransferMeter(conn *countedConn, size int) *transferMeter {
 		conn = new(countedConn)
 	}
 	return &transferMeter{
-		conn: conn, lastTransferredSize: conn.transferredSize.Load(), lastAcknowledgedSize: getAcknowledgedSize(wire.GetSocket(conn.Conn)),
+		conn: conn, lastTransferredSize: conn.transferredSize.Load(), lastAcknowledgedSize: getSendState(wire.GetSocket(conn.Conn)).acknowledgedSize,
 		maxDeficit: max(1, int64(size)/limits.MaxValueSize) * minTransferRate,
 	}
 }
 
 // recordSample must be called once for each transferSampleInterval.
-func (m *transferMeter) recordSample() {
+func (m *transferMeter) recordSample() { m.recordSendState(getSendState(wire.GetSocket(m.conn.Conn))) }
+
+func (m *transferMeter) recordSendState(state sendState) {
 	if m.conn.bulk.isWaitingToSend.Load() {
 		return // The node's send limit is the bottleneck, not the peer.
 	}
-	transferredSize, acknowledgedSize := m.conn.transferredSize.Load(), getAcknowledgedSize(wire.GetSocket(m.conn.Conn))
+	transferredSize, acknowledgedSize := m.conn.transferredSize.Load(), state.acknowledgedSize
 	// A write shows no progress until it returns, which can take seconds while the peer keeps reading.
 	progress := max(transferredSize-m.lastTransferredSize, acknowledgedSize-m.lastAcknowledgedSize)
+	if state.isCongested {
+		// Linux retries a local drop only every 500 ms, which is no fault of the peer.
+		progress = max(progress, minBytesPerSample)
+	}
 	m.deficit = min(max(m.deficit+minBytesPerSample-progress, 0), m.maxDeficit)
 	m.lastTransferredSize, m.lastAcknowledgedSize = transferredSize, acknowledgedSize
 }
