@@ -107,7 +107,7 @@ func checkOutputDirectory(directory, outputDirectory string, role wire.Role) err
 
 // AddAuthority makes a new CA, which signs from now on. The older CAs stay trusted.
 func AddAuthority(directory string) error {
-	bundle, err := os.ReadFile(getCertificatePath(directory, authorityName))
+	bundle, err := readPEMFile(getCertificatePath(directory, authorityName))
 	if err != nil {
 		return err
 	}
@@ -123,7 +123,7 @@ func RemoveOldAuthorities(directory string) error {
 	}
 	for _, name := range []string{nodeName, clientName} {
 		path := getCertificatePath(directory, name)
-		if pair, err := tls.LoadX509KeyPair(path, getKeyPath(directory, name)); err == nil && pair.Leaf.CheckSignatureFrom(authority.Leaf) != nil {
+		if pair, err := loadKeyPair(directory, name); err == nil && pair.Leaf.CheckSignatureFrom(authority.Leaf) != nil {
 			return fmt.Errorf("%s is signed by an old CA; replace it with `telwick certs issue` first", path)
 		}
 	}
@@ -162,12 +162,11 @@ func (r Request) buildTemplate() (*x509.Certificate, error) {
 
 // loadAuthority returns the signing CA, which is the first of the bundle, and the bundle.
 func loadAuthority(directory string) (authority tls.Certificate, bundle []byte, err error) {
-	path := getCertificatePath(directory, authorityName)
-	authority, err = tls.LoadX509KeyPair(path, getKeyPath(directory, authorityName))
+	authority, err = loadKeyPair(directory, authorityName)
 	if err != nil {
 		return tls.Certificate{}, nil, fmt.Errorf("load the CA of %s: %w", directory, err)
 	}
-	bundle, err = os.ReadFile(path)
+	bundle, err = readPEMFile(getCertificatePath(directory, authorityName))
 	return authority, bundle, err
 }
 

@@ -162,10 +162,10 @@ func (s *Store) getCredentials(maxAge time.Duration) *credentials {
 
 // read returns s.current if the files have not changed.
 func (s *Store) read() (*credentials, error) {
-	c := &credentials{authorities: x509.NewCertPool()}
+	c := &credentials{}
 	certificatePath := getCertificatePath(s.directory, s.name)
 	for _, path := range []string{getCertificatePath(s.directory, authorityName), certificatePath, getKeyPath(s.directory, s.name)} {
-		content, err := os.ReadFile(path)
+		content, err := readPEMFile(path)
 		if err != nil {
 			return nil, err
 		}
@@ -174,10 +174,11 @@ func (s *Store) read() (*credentials, error) {
 	if s.current != nil && slices.EqualFunc(c.files, s.current.files, bytes.Equal) {
 		return s.current, nil
 	}
-	if !c.authorities.AppendCertsFromPEM(c.files[0]) {
-		return nil, fmt.Errorf("%s.crt holds no PEM certificate", authorityName)
-	}
 	var err error
+	c.authorities, err = parseAuthorities(c.files[0])
+	if err != nil {
+		return nil, err
+	}
 	c.certificate, err = tls.X509KeyPair(c.files[1], c.files[2])
 	if err == nil {
 		err = c.validate(s.name)

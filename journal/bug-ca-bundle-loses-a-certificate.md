@@ -1,0 +1,13 @@
+# A `ca.crt` with a byte order mark lost its first CA
+
+**Found by** an independent test of the runbooks.
+
+**Symptom.** During a CA rotation, nodes logged "certificates reloaded" and then refused every certificate of the new CA.
+
+**Cause.** `AppendCertsFromPEM` skips a block that it cannot parse, and a mark hides the first block.
+
+**Fix.** Every PEM file is read without its byte order marks, and a bundle with a damaged certificate is refused.
+
+**Tests.** `TestFilesWithByteOrderMarksReadLikeCleanOnes`, `TestBundleWithADamagedCertificateIsRefused`.
+
+**Cost.** A process no longer starts with a damaged certificate in `ca.crt`, even if it needs only the others.
