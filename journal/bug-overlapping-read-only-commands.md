@@ -13,3 +13,11 @@ A code review had also suspected that `on` without a system quorum stops writes 
 **Tests.** `TestOverlappingReadOnlyCommandsLeaveOneMode` and `TestReadOnlyChangesNothingWithoutASystemQuorum`.
 
 **Cost.** Two or three more commits of the system partition for each command. Generations need feature level 1, and a command line of the previous release takes none.
+
+## Below level 1
+
+**Found by** a review of upgrades. Without generations, both commands still exited 0 beside partitions that contradicted the setting.
+
+**Fix.** A controller of `195fd36` cannot order commands, so each checks the partitions after its last change. The one that stores the setting last sees their final modes, and exits 3 on a contradiction. Repeating it repairs the mode.
+
+**Test.** `TestOverlappingReadOnlyCommandsReportAMixedModeBelowLevel1`. **Cost.** One more status request to each node.

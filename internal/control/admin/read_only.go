@@ -51,6 +51,9 @@ func (c *Client) setReadOnly(ctx context.Context, request *pb.SettingRequest) er
 	if err == nil {
 		err = storeSetting()
 	}
+	if err == nil && change.generation == 0 {
+		err = c.run(ctx, change.verifyPartitions)
+	}
 	if err != nil {
 		return fmt.Errorf("some partitions may have changed their mode, so check `telwick cluster status`, and repeat the command or reverse it: %w", err)
 	}
@@ -66,6 +69,18 @@ func (r *readOnlyChange) claimGeneration(o *operation) error {
 	response, err := queryController(o, wire.MethodClaimReadOnly, &pb.ReadOnlyGeneration{Generation: r.generation})
 	r.generation = response.GetGeneration()
 	return err
+}
+
+// verifyPartitions follows the last change of a command without a generation. Of overlapping commands, the one that
+// stores the setting last sees the final mode of every partition here, so it fails if one contradicts the setting.
+func (r *readOnlyChange) verifyPartitions(o *operation) error {
+	for _, route := range o.collectStatus().table.FindRoutes(position.All()) {
+		if route.Partition.IsReadOnly != r.isReadOnly {
+			return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "partition %d has the other mode, as if another `telwick cluster set read-only` has overlapped this one",
+				route.Partition.PartitionId)
+		}
+	}
+	return nil
 }
 
 // setPartitions commits the mode in the log of every data partition, those that split off meanwhile
