@@ -1,7 +1,7 @@
 # Scans and jobs missed a restore during or after an upgrade
 
 **Found by** an independent test of the clients. Python, `ScanPages` and `FindRollbacks` missed a restore of every disk after a direct upgrade from `598f809`, and beside one node of `195fd36`.
-The monitor of `export`, `copy`, `audit` and `import` had the same gap. Change scans did not: a head that a replica does not know gives a complete page.
+`export` and `copy` exited 0 in both cases, and `audit` and `import` use the same monitor. Change scans did not: a head that a replica does not know gives a complete page.
 
 ## A history that starts late
 

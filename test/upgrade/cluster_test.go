@@ -47,10 +47,15 @@ func waitForNewestLevel(t *testing.T, cluster *testcluster.Cluster, current buil
 	t.Helper()
 	testcluster.WaitUntil(t, "the status shows the feature level", func() bool { return getStatus(t, cluster, current).FeatureLevel == uint32(feature.Newest) })
 	for _, node := range cluster.Nodes() {
-		testcluster.WaitUntil(t, "the node has stored the feature level", func() bool {
-			metrics, err := testcluster.ReadMetrics(node)
-			require.NoError(t, err)
-			return metrics["telwick_feature_level"] == float64(feature.Newest)
-		})
+		waitUntilLevelIsStored(t, node)
 	}
+}
+
+func waitUntilLevelIsStored(t *testing.T, node *localcluster.Node) {
+	t.Helper()
+	testcluster.WaitUntil(t, "the node has stored the feature level", func() bool {
+		metrics, err := testcluster.ReadMetrics(node)
+		require.NoError(t, err)
+		return metrics["telwick_feature_level"] == float64(feature.Newest)
+	})
 }

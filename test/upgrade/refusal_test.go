@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"crypto/sha256"
+	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -126,6 +127,30 @@ func TestReleaseOnARestoredDiskIsRefusedByItsPeers(t *testing.T) {
 	startNode(t, node, current)
 	waitForNewestLevel(t, cluster, current)
 	current.requireSuccess(t, cluster, "cluster", "check")
+}
+
+func TestSuspendedProcessOfTheReleaseExitsAfterAnUpgradedCopyHasTakenOver(t *testing.T) {
+	t.Parallel()
+	release, current := getBuilds(t)
+	cluster := testcluster.Start(t, localcluster.Config{Binary: release.binary, NodeCount: 4, PartitionCount: 1})
+	nodes, copyDirectory := cluster.MapNodes(t), t.TempDir()
+	release.requireSuccess(t, cluster, "node", "decommission", "4")
+	original, duplicate := nodes[1], nodes[4]
+	killNodes(t, original, duplicate, nodes[2], nodes[3])
+	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(original.DataDirectory)))
+	nodes[2].Binary, nodes[3].Binary = current.binary, current.binary
+	require.NoError(t, errors.Join(nodes[2].Start(t.Context()), nodes[3].Start(t.Context())))
+	startNode(t, original, release)
+	require.NoError(t, original.Pause())
+	duplicate.DataDirectory = copyDirectory
+	startNode(t, duplicate, current)
+	for _, node := range []*localcluster.Node{nodes[2], nodes[3], duplicate} {
+		waitUntilLevelIsStored(t, node)
+	}
+
+	require.NoError(t, original.Resume())
+	testcluster.WaitUntil(t, "the original process exits", func() bool { return original.PID() == 0 })
+	require.Contains(t, original.ReadLogTail(), "which runs at "+duplicate.Address)
 }
 
 func TestNodesAndClientsOfTheFirstReleaseAreRefused(t *testing.T) {

@@ -292,7 +292,7 @@ func (m *Member) AdmitPeer(remote *pb.Identity, channel pb.Channel, conn io.Clos
 		return nil, pb.NewLostError(remote.NodeId)
 	}
 	if err := m.features.admit(remote); err != nil {
-		return nil, err
+		return nil, cmp.Or(m.peers.checkSuperseded(remote), err) // Only that refusal makes the process exit.
 	}
 	admission, err := m.peers.admit(remote, channel, conn)
 	if admission != nil {

@@ -60,6 +60,22 @@ func (p *peer) describeProcess() *pb.NodeProcess {
 	return &pb.NodeProcess{Incarnation: p.process.GetIncarnation(), Address: p.address, IsConnected: p.process.IsConnected()}
 }
 
+func (p *peer) checkSuperseded(remote *pb.Identity) error {
+	if !p.process.IsSuperseded(remote.Incarnation) {
+		return nil
+	}
+	refusal := pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the process of node %d at %s was superseded by a later one", remote.NodeId, remote.Address)
+	refusal.LaterProcess = p.describeProcess()
+	return refusal
+}
+
+// checkSuperseded returns the refusal that admit would give remote, or nil.
+func (r *peerRegistry) checkSuperseded(remote *pb.Identity) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.getPeerLocked(remote.NodeId).checkSuperseded(remote)
+}
+
 // admit refuses an earlier process of a node than the latest, and closes the connections of the
 // processes that remote supersedes. A process that is starting supersedes none.
 func (r *peerRegistry) admit(remote *pb.Identity, channel pb.Channel, conn io.Closer) (wire.Admission, error) {
@@ -72,10 +88,8 @@ func (r *peerRegistry) admit(remote *pb.Identity, channel pb.Channel, conn io.Cl
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := r.getPeerLocked(remote.NodeId)
-	if p.process.IsSuperseded(remote.Incarnation) {
-		refusal := pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the process of node %d at %s was superseded by a later one", remote.NodeId, remote.Address)
-		refusal.LaterProcess = p.describeProcess()
-		return nil, refusal
+	if err := p.checkSuperseded(remote); err != nil {
+		return nil, err
 	}
 	if remote.IsStarting {
 		return nil, nil
