@@ -7,3 +7,12 @@
 - **Also fixed:** the successor kept the count of deletions that it had read before its check. It reads that again after the takeover.
 - **Test:** `TestImportThatIsReplacedBeforeItsFirstWriteChangesNothing`, `TestImportStopsEveryRegisteredProcessOfItsCommand`, `TestImportCountsTheDeletionsThatAnotherSavedDuringItsCheck`.
 - **Cost:** the later process exits 3 if the earlier one starts to write, or finishes, while the later one checks its input.
+
+## Retries (partly open)
+
+- **Found by:** the same test. An import was suspended while it retried during an outage. When it woke after its successor, it overwrote up to 292 new writes.
+- **Cause:** it checked its claim once for each batch, and not before the client's retries.
+- **Fix:** the client checks it before every attempt: `TestWriteGuardStopsRetries`. That costs one `stat` for each request.
+- **Still open:** a request that has passed the check can arrive late. Only the destination can refuse that, as it does for [a copy](bug-late-write-of-an-earlier-copy.md),
+  but that lock stops every other writer, which an import permits. A fence for one client needs new replicated state in every partition, and was not attempted.
+  `TestLateWriteOfAnEarlierImportHasNoEffect` is expected to fail.

@@ -46,8 +46,7 @@ type batchWriter struct {
 	isIfAbsent bool
 	limiter    *ratelimit.Limiter
 	window     *writeWindow
-	// checkOwner, unless it is nil, can refuse each write just before it is sent.
-	checkOwner                func() error
+
 	written, deleted, skipped atomic.Int64
 }
 
@@ -99,11 +98,6 @@ func (w *batchWriter) send(ctx context.Context, putCount, deleteCount, size int,
 		return err
 	}
 	return w.window.send(size, func() error {
-		if w.checkOwner != nil {
-			if err := w.checkOwner(); err != nil {
-				return err
-			}
-		}
 		result, err := write()
 		for attemptCount := 1; attemptCount < maxWriteAttempts && canRepeatWrite(err) && ctx.Err() == nil; attemptCount++ {
 			result, err = write()

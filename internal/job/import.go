@@ -193,7 +193,8 @@ func prepareCachePath(nameFormat, jobID string) (string, error) {
 func (c *importCheckpoint) run(ctx context.Context, writers importWriters, work func(context.Context) error, save func() error) error {
 	c.monitorDestination(ctx, writers.direct.cluster)
 	defer c.destination.Stop()
-	writers.direct.checkOwner, writers.reconciler.writer.checkOwner = c.checkClaim, c.checkClaim
+	writers.direct.cluster.SetWriteGuard(c.checkClaim)
+	defer writers.direct.cluster.SetWriteGuard(nil)
 	if err := c.stopOtherProcesses(); err != nil {
 		return err
 	}

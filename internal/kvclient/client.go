@@ -98,6 +98,7 @@ type Client struct {
 	largePuts           largePutWindows
 	lastSequence        atomic.Uint64
 	lockGeneration      atomic.Uint64
+	writeGuard          atomic.Pointer[func() error]
 	// clockOffsetMs is added to the local clock to give an issue time that partitions accept.
 	clockOffsetMs atomic.Int64
 	pageBuffers   sync.Pool

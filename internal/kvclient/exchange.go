@@ -206,6 +206,11 @@ func (e *exchange[Response]) startAttempt(ctx context.Context) (time.Duration, e
 	if e.shouldDefer() {
 		return 0, errDeferred
 	}
+	if e.kind == kindWrite {
+		if err := c.checkWriteGuard(); err != nil {
+			return 0, err
+		}
+	}
 	if e.awaitedNodeID != 0 {
 		e.handleSilentNode(e.awaitedNodeID)
 		e.awaitedNodeID = 0

@@ -16,6 +16,16 @@ import (
 // SetLockGeneration makes every later write apply only where generation holds the lock. No write may be in progress.
 func (c *Client) SetLockGeneration(generation uint64) { c.lockGeneration.Store(generation) }
 
+// SetWriteGuard makes the client call guard before each attempt of a write, retries included. Its error ends that write. Nil removes it.
+func (c *Client) SetWriteGuard(guard func() error) { c.writeGuard.Store(&guard) }
+
+func (c *Client) checkWriteGuard() error {
+	if guard := c.writeGuard.Load(); guard != nil && *guard != nil {
+		return (*guard)()
+	}
+	return nil
+}
+
 // FetchLocks returns locks that cover interval, in order, and reports whether any partition there is
 // read-only. No lock spans two partitions.
 func (c *Client) FetchLocks(ctx context.Context, interval position.Interval) (locks []*pb.WriteLock, isReadOnly bool, err error) {

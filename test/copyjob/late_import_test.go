@@ -1,0 +1,40 @@
+package copyjob
+
+import (
+	"bytes"
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/telwick/telwick/test/jobtest"
+	"github.com/telwick/telwick/test/knownissue"
+)
+
+func TestLateWriteOfAnEarlierImportHasNoEffect(t *testing.T) {
+	t.Parallel()
+	cluster, proxy := startProxiedCluster(t, 1)
+	input := jobtest.WriteTemporaryFile(t, "records.jsonl", jobtest.MakeSmallRecords(1000, "outdated").FormatLines())
+	arguments := []string{"import", input, "--checkpoint", filepath.Join(t.TempDir(), "checkpoint")}
+	first := cluster.StartUntil(t, func() bool { return len(cluster.ReadRecords(t)) > 0 }, append(arguments, "--max-rate", "10")...)
+	held := proxy.hold()
+	// A write that has already applied may be repeated to each other replica.
+	jobtest.WaitUntil(t, "a new write is held", func() bool {
+		held.mutex.Lock()
+		defer held.mutex.Unlock()
+		return bytes.Count(held.heldBytes, []byte("outdated")) > 3
+	})
+	first.Kill(t)
+	proxy.admitNewConnections()
+	cluster.Run(t, 0, arguments...)
+	records := jobtest.MakeSmallRecords(1000, "newest")
+	cluster.PutRecords(t, records)
+	held.deliver(t)
+
+	var violation error
+	for key, value := range cluster.ReadRecords(t) {
+		if value != records[key] {
+			violation = fmt.Errorf("a request of the killed import has overwritten the key %s", key)
+		}
+	}
+	knownissue.ExpectFailure(t, violation)
+}
