@@ -1,8 +1,10 @@
 package archive
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"runtime"
 	"slices"
@@ -15,6 +17,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -153,6 +156,38 @@ func TestWriterThatWasTakenOverLeavesNoFile(t *testing.T) {
 	require.ErrorIs(t, former.Commit(t.Context(), m.now, m.now), ErrFenced)
 	assert.Equal(t, names, slices.Sorted(maps.Keys(m.store.files)))
 	m.requireHeld(m.openLatest())
+}
+
+// slowStore calls beforeOpen before each download.
+type slowStore struct {
+	blob.Store
+	beforeOpen func()
+}
+
+func (s slowStore) Open(ctx context.Context, name string) (io.ReadSeekCloser, error) {
+	s.beforeOpen()
+	return s.Store.Open(ctx, name)
+}
+
+func TestTakeoverSucceedsIfReadingTheRoundsTakesLongerThanARound(t *testing.T) {
+	const downloadsPerRound = 20
+	for _, roundCount := range []int{70, groupSize - 4} {
+		m := newBackupModel(t, 1, 0, 50)
+		m.commitRounds(roundCount)
+		distant, downloadCount, isClaimed := *m.backup, 0, false
+		distant.Store = slowStore{m.backup.Store, func() {
+			downloadCount++
+			if downloadCount%downloadsPerRound == 0 && !isClaimed {
+				isClaimed = m.writers[0].Commit(t.Context(), m.now, m.now) != nil
+			}
+		}}
+		writer, err := distant.TakeOver(t.Context(), segment.Segment{}, m.base)
+		require.NoError(t, err)
+		require.ErrorIs(t, m.writers[0].Commit(t.Context(), m.now, m.now), ErrFenced)
+		m.writers[0], isClaimed = writer, true
+		m.commitRounds(groupSize)
+		m.requireHeld(m.openLatest())
+	}
 }
 
 func TestWriterEndsWhenItsBackupIsPruned(t *testing.T) {

@@ -206,10 +206,16 @@ func (l *roundLog) readIndex(ctx context.Context, group int) ([]round, error) {
 }
 
 // readGroup returns the rounds of group up to lastSequence, without Marks, provided that each continues the one before.
-func (l *roundLog) readGroup(ctx context.Context, group, lastSequence int) ([]round, error) {
+// It does not download known again.
+func (l *roundLog) readGroup(ctx context.Context, group, lastSequence int, known ...round) ([]round, error) {
 	rounds, err := l.readIndex(ctx, group)
 	if err != nil {
 		return nil, err
+	}
+	for _, r := range known {
+		if r.Sequence/groupSize == group {
+			rounds[r.Sequence%groupSize] = r
+		}
 	}
 	first, previous := group*groupSize, round{}
 	if group > 0 {

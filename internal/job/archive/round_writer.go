@@ -111,8 +111,10 @@ type bufferedPage struct {
 
 // TakeOver returns the only writer of part. base is the export that the header names.
 func (c *Continuous) TakeOver(ctx context.Context, part segment.Segment, base *Export) (w *RoundWriter, err error) {
+	w = &RoundWriter{}
 	for range maxTakeoverAttempts {
-		w = &RoundWriter{log: c.getLog(part.Index), run: rand.Text()}
+		// Reading the whole group again could always take longer than a round of the running writer.
+		w = &RoundWriter{log: c.getLog(part.Index), run: rand.Text(), group: w.group}
 		if err = w.claimNextRound(ctx, base); !errors.Is(err, ErrFenced) {
 			break
 		}
@@ -137,7 +139,7 @@ func (w *RoundWriter) claimNextRound(ctx context.Context, base *Export) error {
 	if sequence >= 0 {
 		w.last, err = w.log.readRound(ctx, sequence)
 		if err == nil {
-			w.group, err = w.log.readGroup(ctx, sequence/groupSize, sequence)
+			w.group, err = w.log.readGroup(ctx, sequence/groupSize, sequence, w.group...)
 		}
 		if errors.Is(err, ErrCorrupt) {
 			return fmt.Errorf("%w; no later state could be restored, so choose a new --output", err)
