@@ -24,4 +24,4 @@ shared head has the earlier heads verified, unless it is on a known branch.
 **Cost.** During an upgrade, up to three small requests for a query, and up to six for a job's write to an old leader.
 
 **Still open.** Before the level rises, a partition can lack a shared head: if none of its replicas is upgraded, or if it has data of `598f809` and no later write. An old node cannot tell a lost head from one
-that precedes its history, and cannot apply an empty branch. A Python client needs one upgraded endpoint. `TestReadersNoticeARestoreOfPartitionsWithoutAnUpgradedReplica` is an expected failure.
+that precedes its history, and cannot apply an empty branch. A Python client needs one upgraded endpoint. `TestReadersNoticeARestoreOfPartitionsWithoutAnUpgradedReplica` and `TestReadersNoticeARestoreOfIdleDataOfTheFirstReleaseBelowLevel1` are expected failures.

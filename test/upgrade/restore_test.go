@@ -57,7 +57,7 @@ func (c restoreCluster) waitUntilReady(t *testing.T) {
 func (c restoreCluster) restoreDisks(t *testing.T, b build) {
 	c.disks.RestoreDisks(t)
 	c.waitUntilReady(t)
-	c.importRecords(t, b, "later", 5*restoredRecordCount, 1)
+	c.importRecords(t, b, "later", 10*restoredRecordCount, 1)
 }
 
 // startReaders returns, for each kind of reader, a function that finishes it and reports whether it has noticed a restore.
@@ -118,20 +118,26 @@ func (c restoreCluster) checkRestoreIsNoticed(t *testing.T, current build) {
 	}
 }
 
-func TestReadersNoticeARestoreOfDataOfTheFirstRelease(t *testing.T) {
-	t.Parallel()
-	_, current := getBuilds(t)
+// startFirstReleaseCluster returns a cluster with writes that its snapshot lacks.
+func startFirstReleaseCluster(t *testing.T) restoreCluster {
 	release := getRelease(t, firstReleaseCommit)
 	c := newRestoreCluster(startCluster(t, release))
 	for _, node := range c.Nodes() {
 		node.ExtraArguments = []string{"--memory", "256MiB"}
 	}
-	c.RestartAll(t)
-	// This fills a memtable, so that the upgraded nodes do not build their histories from the whole log.
-	c.importRecords(t, release, "kept", 20_000, 2000)
+	c.importRecords(t, release, "kept", restoredRecordCount, 1)
 	c.disks.SnapshotDisks(t)
 	c.waitUntilReady(t)
-	c.importRecords(t, release, "lost", restoredRecordCount, 1)
+	// This fills a memtable, so that the upgraded nodes start their histories within the last term.
+	c.importRecords(t, release, "lost", 4*restoredRecordCount, 60_000)
+	release.requireSuccess(t, c.Cluster, "cluster", "check") // Every replica has applied the records.
+	return c
+}
+
+func TestReadersNoticeARestoreOfDataOfTheFirstRelease(t *testing.T) {
+	t.Parallel()
+	_, current := getBuilds(t)
+	c := startFirstReleaseCluster(t)
 	upgradeAtOnce(t, c.Cluster, current)
 	waitForNewestLevel(t, c.Cluster, current)
 	store := c.NewInternalClient(t)
@@ -166,6 +172,31 @@ func TestReadersNoticeARestoreBesideNodesOfTheRelease(t *testing.T) {
 func TestReadersNoticeARestoreOfPartitionsWithoutAnUpgradedReplica(t *testing.T) {
 	t.Parallel()
 	c, current := startMixedCluster(t, 0)
+	c.expectUnnoticedRestore(t, current)
+}
+
+func TestReadersNoticeARestoreOfIdleDataOfTheFirstReleaseBelowLevel1(t *testing.T) {
+	t.Parallel()
+	release, current := getBuilds(t)
+	// An election during the last writes of the first release gives a shared head, so such a cluster is not the case.
+	for range 5 {
+		c := startFirstReleaseCluster(t)
+		for index, b := range []build{current, current, release} {
+			c.Nodes()[index].Binary = b.binary
+		}
+		c.RestartAll(t)
+		watermarks, err := c.NewInternalClient(t).FetchWatermarks(t.Context(), position.All())
+		require.NoError(t, err)
+		if !slices.ContainsFunc(watermarks, func(w watermark.Watermark) bool { return w.IsHeadShared }) {
+			c.expectUnnoticedRestore(t, current)
+			return
+		}
+		killNodes(t, c.Nodes()...)
+	}
+	knownissue.ExpectFailure(t, nil)
+}
+
+func (c restoreCluster) expectUnnoticedRestore(t *testing.T, current build) {
 	readers := c.startReaders(t)
 	c.restoreDisks(t, current)
 	var violation error
