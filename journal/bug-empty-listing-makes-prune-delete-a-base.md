@@ -4,4 +4,6 @@
 - **Cause:** the SDK takes a response without a root element for an empty listing. A server that is shutting down can also send a well-formed empty one.
 - **Fix:** every listing retries a response that is not a listing, or cannot be continued. The search for exports confirms an empty listing by asking for `manifest.json` and `continuous.json`, and fails unless both are absent.
 - **Test:** `TestIncompleteListingIsRetried`, `TestPruneDeletesNothingAfterAFalseEmptyListing`.
-- **Cost:** two requests for each prefix without objects of its own. A well-formed listing that omits a child prefix in both searches is still trusted.
+- **Cost:** two requests for each prefix without objects of its own.
+- **Still open:** a well-formed listing that omits a child prefix in both searches equals that of a root without it, and a base does not name its increments.
+  `TestPruneKeepsTheBaseOfAnIncrementThatListingsOmit` is expected to fail.

@@ -4,8 +4,10 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -14,6 +16,7 @@ import (
 
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob/blobtest"
+	"github.com/telwick/telwick/test/knownissue"
 )
 
 func TestListAndPruneOnEachStore(t *testing.T) {
@@ -255,6 +258,39 @@ func TestPruneRefusesImplausibleRoots(t *testing.T) {
 	require.NoDirExists(t, r.getLocation("absent"))
 }
 
+// startRootWithExpiredBase returns a root in which only the increment "tuesday" keeps "monday".
+func startRootWithExpiredBase(t *testing.T) (*blobtest.Server, *testRoot) {
+	server := blobtest.StartServer(t)
+	r := &testRoot{t: t, location: server.NewURL()}
+	r.writeChain("monday")
+	r.expireAll()
+	r.finishExport(r.startExport("tuesday", "monday", archive.Header{}))
+	r.writeChain("wednesday")
+	return server, r
+}
+
+func TestPruneKeepsTheBaseOfAnIncrementThatListingsOmit(t *testing.T) {
+	t.Parallel()
+	server, r := startRootWithExpiredBase(t)
+	omittedEntry := regexp.MustCompile(`<CommonPrefixes><Prefix>[^<]*/tuesday/</Prefix></CommonPrefixes>`)
+	server.SetFault(func(response http.ResponseWriter, request *http.Request, serve http.HandlerFunc) {
+		if !request.URL.Query().Has("list-type") {
+			serve(response, request)
+			return
+		}
+		recorder := httptest.NewRecorder()
+		serve(recorder, request)
+		fmt.Fprint(response, omittedEntry.ReplaceAllString(recorder.Body.String(), ""))
+	})
+	deletedNames, err := r.prune()
+	require.NoError(t, err)
+	var violation error
+	if len(deletedNames) > 0 {
+		violation = fmt.Errorf("prune deleted %q", deletedNames)
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
 func TestPruneDeletesNothingAfterAFalseEmptyListing(t *testing.T) {
 	t.Parallel()
 	const emptyListing = "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>"
@@ -267,12 +303,7 @@ func TestPruneDeletesNothingAfterAFalseEmptyListing(t *testing.T) {
 		"well-formed with errors": {emptyListing, true},
 	} {
 		t.Run(name, func(t *testing.T) {
-			server := blobtest.StartServer(t)
-			r := &testRoot{t: t, location: server.NewURL()}
-			r.writeChain("monday")
-			r.expireAll()
-			r.finishExport(r.startExport("tuesday", "monday", archive.Header{}))
-			r.writeChain("wednesday")
+			server, r := startRootWithExpiredBase(t)
 			server.SetFault(func(response http.ResponseWriter, request *http.Request, serve http.HandlerFunc) {
 				switch {
 				case strings.HasSuffix(request.URL.Query().Get("prefix"), "/tuesday/"):
