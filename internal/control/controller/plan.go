@@ -89,7 +89,7 @@ func (l *planLoop) captureState(stallDuration time.Duration) (state planner.Stat
 	l.finishDrainsLocked()
 	l.isPlanStale, l.dueTime, l.advice = false, now.Add(maxPlanAge), advice
 
-	hasAllReports := true
+	hasAllReports, nodeCounts := true, l.countNodesByAddressLocked()
 	for nodeID, node := range l.nodes {
 		// Its join may never commit, and a learner on it would then make restarted replicas wait.
 		if !node.hasReported && l.config.Router.Table.GetNode(nodeID) == nil {
@@ -100,8 +100,9 @@ func (l *planLoop) captureState(stallDuration time.Duration) (state planner.Stat
 		nodeAdvice := advice[nodeID]
 		state.Nodes = append(state.Nodes, planner.Node{
 			ID: nodeID, Zone: node.record.Zone, IsDown: isDown, IsEvacuated: node.isDead || !node.record.IsActive(), IsRemoved: node.record.IsRemoved(),
-			IsImpaired: node.isFenced || !node.hasReported || now.Before(node.impairedUntil) || nodeAdvice.IsImpaired,
-			IsDegraded: nodeAdvice.NeedsRepair, IsFull: nodeAdvice.IsFull, IsBusy: nodeAdvice.IsBusy, CutPeerIDs: nodeAdvice.CutPeerIDs,
+			IsProvisional: nodeCounts[node.record.Address] > 1,
+			IsImpaired:    node.isFenced || !node.hasReported || now.Before(node.impairedUntil) || nodeAdvice.IsImpaired,
+			IsDegraded:    nodeAdvice.NeedsRepair, IsFull: nodeAdvice.IsFull, IsBusy: nodeAdvice.IsBusy, CutPeerIDs: nodeAdvice.CutPeerIDs,
 			CapacityBytes: nodeAdvice.CapacityBytes, AvailableBytes: nodeAdvice.AvailableBytes,
 		})
 	}
@@ -110,6 +111,17 @@ func (l *planLoop) captureState(stallDuration time.Duration) (state planner.Stat
 	state.MaxMovesPerNode = setting.MaxMoves.Get(l.table)
 	state.IsBalancing = hasAllReports && setting.Balancer.Get(l.table) && l.checkSizeStability(state.Partitions, now)
 	return state, true
+}
+
+// countNodesByAddressLocked omits removed nodes. While two nodes have one address, either data directory may be the right one.
+func (c *Controller) countNodesByAddressLocked() map[string]int {
+	counts := make(map[string]int, len(c.nodes))
+	for _, node := range c.nodes {
+		if !node.record.IsRemoved() {
+			counts[node.record.Address]++
+		}
+	}
+	return counts
 }
 
 func (c *Controller) collectHealthLocked() health.Reports {

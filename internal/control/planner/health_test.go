@@ -104,6 +104,7 @@ func TestAnyDegradedClusterSettles(t *testing.T) {
 		for i := range s.Nodes {
 			n := &s.Nodes[i]
 			n.CapacityBytes = rapid.Uint64Range(0, 20).Draw(t, "capacity") << 30
+			n.IsProvisional = rapid.Bool().Draw(t, "provisional")
 			switch rapid.IntRange(0, 8).Draw(t, "fault") {
 			case 1:
 				s.fillDisk(n.ID)

@@ -294,9 +294,29 @@ func (c *copyset) countCutLinks(from, n *node) (count int) {
 	return count
 }
 
+// needsProvisionalVoter reports whether `to` is provisional and, once it has replaced from, the
+// voters that are not provisional are no quorum.
+func (c *copyset) needsProvisionalVoter(from, to *node) bool {
+	if !to.IsProvisional {
+		return false
+	}
+	voterCount, provisionalCount := 1, 1
+	for _, other := range c.voters {
+		if other != from {
+			voterCount, provisionalCount = voterCount+1, provisionalCount+toInt(other.IsProvisional)
+		}
+	}
+	return voterCount-provisionalCount <= voterCount/2
+}
+
 // isSuitable reports whether `to` can replace from without needing a repair itself.
 func (p *partition) isSuitable(from, to *node) bool {
 	return to.isTarget() && to.hasRoom(p) && p.countCutLinks(from, to) == 0
+}
+
+// isSafeTarget reports whether a move that is not urgent may replace from with `to`.
+func (p *partition) isSafeTarget(from, to *node) bool {
+	return p.isSuitable(from, to) && !p.needsProvisionalVoter(from, to)
 }
 
 // countNewPeers returns how many peers `to` gains by replacing from, and whether that takes any

@@ -32,6 +32,9 @@ type Node struct {
 	// IsRemoved marks an evacuated node that may be wiped at any time, and so receives nothing. While it
 	// is up, a replica that a late move has given it still counts for a quorum.
 	IsRemoved bool
+	// IsProvisional marks a node that may run on a wrong data directory, and so may be replaced at any time.
+	// Only a repair that has no better target makes such nodes necessary for a partition's quorum.
+	IsProvisional bool
 	// IsImpaired marks a node that is a target only for a repair that has no other.
 	IsImpaired bool
 	// IsDegraded marks an impaired node whose replicas move if a target is healthy and has room.

@@ -55,3 +55,48 @@ func TestNodeInARepairSendsNoBalancingMove(t *testing.T) {
 		require.Equal(t, !test.isRepairing, hasBalancingMove, name)
 	}
 }
+
+func TestRepairUsesASecondProvisionalVoterOnlyWithoutAnotherHealthyTarget(t *testing.T) {
+	for name, test := range map[string]struct {
+		other          Node
+		expectedNodeID uint64
+	}{
+		"healthy":  {Node{ID: 4}, 4},
+		"impaired": {Node{ID: 4, IsImpaired: true}, 3},
+		"down":     {Node{ID: 4, IsDown: true}, 3},
+	} {
+		for _, interruptedNodeID := range []uint64{0, 3} {
+			// Node 3 is empty, and so the best target by load.
+			state := newRepairState([]uint64{1, 2, 5}, []uint64{1, 2, 4})
+			state.Nodes[1].IsProvisional, state.Nodes[2].IsProvisional, state.Nodes[3] = true, true, test.other
+			state.Partitions[0].InterruptedNodeID = interruptedNodeID
+			actions := Plan(state)
+			require.Len(t, actions, 1, name)
+			require.Equal(t, Move{test.expectedNodeID, 5}, actions[0].Move, name)
+		}
+	}
+}
+
+func TestOptionalMovesKeepProvisionalNodesInAMinority(t *testing.T) {
+	for name, prepare := range map[string]func(s *simulation){
+		"balance":         func(*simulation) {},
+		"zone separation": func(s *simulation) { s.getNode(4).Zone, s.getNode(5).Zone = "b", "c" },
+		"degraded replica": func(s *simulation) {
+			s.Nodes[0].IsDegraded, s.Nodes[0].IsImpaired, s.Nodes[1].IsDegraded, s.Nodes[1].IsImpaired = true, true, true, true
+		},
+	} {
+		s := newSimulation(1, 3, 30, "a")
+		s.addNodes(2)
+		prepare(s)
+		countPartitionsOnBoth := func(isProvisional bool) (count int) {
+			s.getNode(4).IsProvisional, s.getNode(5).IsProvisional = isProvisional, isProvisional
+			s.settle(t)
+			for _, p := range s.getDataPartitions() {
+				count += toInt(slices.Contains(p.NodeIDs, 4) && slices.Contains(p.NodeIDs, 5))
+			}
+			return count
+		}
+		require.Zero(t, countPartitionsOnBoth(true), name)
+		require.NotZero(t, countPartitionsOnBoth(false), name)
+	}
+}
