@@ -6,10 +6,11 @@
 
 **Cause.** A node joined through the first `--join` address that answered, and forgot its cluster when it quarantined its state.
 
-**Fix.** It first asks up to eight addresses for their cluster. With quarantined state, it joins only the cluster that the identity or the saved directory there names. Otherwise it waits while the answers disagree.
+**Fix.** It first asks up to eight addresses for their cluster. With quarantined state, it joins only the cluster that the identity or the saved directory there names. Otherwise, answers that disagree stop it until a restart.
+The first fix judged each round alone, and a second test showed that a waiting node then joined the wrong cluster when its own seed restarted.
 
 **Tests.** `TestEmptyNodeJoinsNeitherOfTwoClusters`, `TestQuarantinedNodeRejoinsOnlyItsFormerCluster`.
 
 **Cost.** A silent `--join` address delays a join by 3 s. To move a node to another cluster without `cluster init`, its quarantined state must leave the data directory.
 
-**Open.** An empty node still joins the other cluster if no other address answers. It sees exactly what a new node of that cluster sees, so only a new setting could tell them apart. `TestEmptyNodeWaitsForItsSilentCluster` expects the failure.
+**Open.** An empty node still joins the other cluster if no other address has answered since its start. It sees exactly what a new node of that cluster sees, so only a new setting could tell them apart. `TestEmptyNodeWaitsForItsSilentCluster` expects the failure.

@@ -38,7 +38,12 @@ func TestEmptyNodeJoinsNeitherOfTwoClusters(t *testing.T) {
 		c := startCluster(t)
 		node := c.addNode("new", newFaultyDisk(), "n0:7400", "n1:7400", c.startOtherCluster())
 		c.requireNotJoined(node)
-		require.NoError(t, c.nodes[3].stop())
+		c.blockLinks("new", "n0", "n1")
+		c.requireNotJoined(node)
+		c.network.Heal()
+		require.NoError(t, node.stop())
+		node.config.Join = node.config.Join[:2]
+		node.start()
 		c.requireJoined(node)
 	})
 }

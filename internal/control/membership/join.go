@@ -34,6 +34,7 @@ type joiner struct {
 	relay    *relay.Relay
 	// seeds holds the --join addresses of other nodes.
 	seeds                  []string
+	seedHistory            seedHistory
 	formerCluster          FormerCluster
 	maxInitialReplicaCount uint32
 	logger                 *slog.Logger

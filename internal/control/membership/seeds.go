@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,25 +32,41 @@ func chooseSeeds(seeds []string, maxCount int) (chosen []string) {
 	return chosen
 }
 
+// seedHistory is what the seeds have answered to a node without a former cluster.
+type seedHistory struct {
+	// firstAddress is the first seed that has named a cluster, clusterID.
+	firstAddress, clusterID string
+	// conflictErr lasts until a restart, because a later round may reach only the wrong cluster.
+	conflictErr error
+}
+
 // findMemberSeeds returns the seeds through which a node without a reservation may join. Another cluster
 // may have taken over a stale address, so they must belong to the former cluster or, without one, all to one cluster.
 func (j *joiner) findMemberSeeds(ctx context.Context) (members []string, err error) {
-	seeds, clusterID := chooseSeeds(j.seeds, maxComparedSeedCount), j.formerCluster.ID
+	history := &j.seedHistory
+	if history.conflictErr != nil {
+		return nil, history.conflictErr
+	}
+	seeds := chooseSeeds(j.seeds, maxComparedSeedCount)
 	descriptions, errs := rpc.CallEach(seeds, func(address string) (*pb.NodeDescription, error) {
 		return describeNode(ctx, j.relay.Router.Pool, wire.Target{Address: address})
 	})
 	for index, address := range seeds {
-		switch seedClusterID := descriptions[index].GetClusterId(); {
+		switch clusterID := descriptions[index].GetClusterId(); {
 		case errs[index] != nil:
-		case seedClusterID == "":
+		case clusterID == "":
 			errs[index] = fmt.Errorf("%s has not joined a cluster", address)
-		case clusterID == "" || seedClusterID == clusterID:
-			clusterID, members = seedClusterID, append(members, address)
+		case clusterID == cmp.Or(j.formerCluster.ID, history.clusterID, clusterID):
+			history.firstAddress, history.clusterID = cmp.Or(history.firstAddress, address), clusterID
+			members = append(members, address)
 		case j.formerCluster.ID != "":
 			errs[index] = fmt.Errorf("%s belongs to cluster %s, and the quarantined data in %s to cluster %s; correct --join, or move that data out of the data directory and restart",
-				address, seedClusterID, j.formerCluster.StatePath, clusterID)
+				address, clusterID, j.formerCluster.StatePath, j.formerCluster.ID)
 		default:
-			return nil, fmt.Errorf("--join names two clusters: %s belongs to %s, and %s to %s; remove the wrong address", members[0], clusterID, address, seedClusterID)
+			history.conflictErr = fmt.Errorf("--join names two clusters: %s belongs to %s, and %s to %s; remove the wrong address and restart",
+				history.firstAddress, history.clusterID, address, clusterID)
+			j.logger.Error("the node cannot join", "error", history.conflictErr)
+			return nil, history.conflictErr
 		}
 	}
 	if len(members) == 0 {
