@@ -46,6 +46,8 @@ func (m *Marker) matches(revision, logPosition uint64) bool {
 type MarkerStore interface {
 	// OpenMarker returns the marker of a data directory, for one caller until it calls release.
 	OpenMarker(storeID uint64) (marker *Marker, release func() error, err error)
+	// RemoveMarker succeeds once a data directory has no marker. A holder keeps its copy.
+	RemoveMarker(storeID uint64) error
 	// Locate says where the markers lie in relation to dataDirectory, which exists.
 	Locate(dataDirectory string) (MarkerLocation, error)
 }
@@ -80,6 +82,14 @@ func (s *MemoryMarkers) OpenMarker(storeID uint64) (*Marker, func() error, error
 	s.markers[storeID].clearIfCopied(s.FileID + 1)
 	s.markers[storeID].fileID.Store(s.FileID + 1)
 	return s.markers[storeID], func() error { return nil }, nil
+}
+
+// RemoveMarker implements MarkerStore.
+func (s *MemoryMarkers) RemoveMarker(storeID uint64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	delete(s.markers, storeID)
+	return nil
 }
 
 // Locate implements MarkerStore.

@@ -61,6 +61,20 @@ func isWithin(directory, ancestor string) (bool, error) {
 	}
 }
 
+func (d MarkerDirectory) getMarkerPath(storeID uint64) string {
+	// filepath.Join would remove a ".." after a link, and leave the directory that Locate has checked.
+	return fmt.Sprintf("%s/telwick-%016x", d, storeID)
+}
+
+// RemoveMarker implements MarkerStore.
+func (d MarkerDirectory) RemoveMarker(storeID uint64) error {
+	// A read-only file system refuses to remove even a file that does not exist.
+	if _, err := os.Lstat(d.getMarkerPath(storeID)); errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return os.Remove(d.getMarkerPath(storeID))
+}
+
 // OpenMarker implements MarkerStore.
 func (d MarkerDirectory) OpenMarker(storeID uint64) (*Marker, func() error, error) {
 	bootID, err := readBootID()
@@ -70,8 +84,7 @@ func (d MarkerDirectory) OpenMarker(storeID uint64) (*Marker, func() error, erro
 	if err := os.MkdirAll(string(d), 0o700); err != nil {
 		return nil, nil, err
 	}
-	// filepath.Join would remove a ".." after a link, and leave the directory that Locate has checked.
-	path := fmt.Sprintf("%s/telwick-%016x", d, storeID)
+	path := d.getMarkerPath(storeID)
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
 	if err != nil {
 		return nil, nil, err
