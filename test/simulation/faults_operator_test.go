@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/test/simulation/simdisk"
 )
@@ -56,6 +57,13 @@ func (i *injector) decommission(ctx context.Context, m *machine) bool {
 		shouldCancel = false
 		i.logger.Info("decommission failed", "node", nodeID, "error", err)
 		m.restartIfExited()
+		// A node that finds earlier damage during the drain quarantines its directory, and can never confirm
+		// its erasure. The error then advises declare-lost. The disk now belongs to a new node, and is not wiped.
+		if i.isNodeReplaced(admin.NodeStatus{ID: nodeID, Address: m.address}) && i.admin.DeclareLost(i.t.Context(), nodeID) == nil {
+			if err = i.admin.Decommission(i.t.Context(), nodeID, nil); err == nil {
+				return true
+			}
+		}
 		if ctx.Err() != nil {
 			i.endPermittedWaits(m)
 		}
