@@ -164,3 +164,19 @@ func TestCARotationNeverInterruptsConnections(t *testing.T) {
 		require.ErrorContains(t, err, "unknown authority")
 	})
 }
+
+func TestAddAuthorityRefusesADirectoryForDistribution(t *testing.T) {
+	authority := t.TempDir()
+	require.NoError(t, certs.Create(authority, nil, 0))
+	for _, role := range []wire.Role{wire.RoleNode, wire.RoleRead} {
+		output := t.TempDir()
+		require.NoError(t, certs.Issue(authority, output, certs.Request{Role: role}))
+		require.ErrorContains(t, certs.AddAuthority(output), "no ca.key")
+		require.NoFileExists(t, filepath.Join(output, "ca.key"))
+	}
+
+	// A rotation still starts after the loss of the CA's key.
+	replacement := t.TempDir()
+	require.NoError(t, os.Rename(filepath.Join(authority, "ca.crt"), filepath.Join(replacement, "ca.crt")))
+	require.NoError(t, certs.AddAuthority(replacement))
+}

@@ -105,8 +105,12 @@ func checkOutputDirectory(directory, outputDirectory string, role wire.Role) err
 	return nil
 }
 
-// AddAuthority makes a new CA, which signs from now on. The older CAs stay trusted.
+// AddAuthority makes a new CA, which signs from now on. The older CAs stay trusted. It refuses
+// a directory that Issue has filled for a node or a client, since whoever receives that would get the CA's key.
 func AddAuthority(directory string) error {
+	if !hasFile(getKeyPath(directory, authorityName)) && (hasFile(getKeyPath(directory, nodeName)) || hasFile(getKeyPath(directory, clientName))) {
+		return fmt.Errorf("%s holds the key of a node or a client and no ca.key; use the CA's directory or, if its key is lost, a new directory with only a copy of ca.crt", directory)
+	}
 	bundle, err := readPEMFile(getCertificatePath(directory, authorityName))
 	if err != nil {
 		return err
