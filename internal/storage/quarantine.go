@@ -190,6 +190,10 @@ func (w *quarantineWriter) linkDamagedFile(interval, kept position.Interval, cau
 	if err == nil || IsTemporary(err) {
 		return err
 	}
+	// Such a file may be intact, and nothing of it has been copied.
+	if errors.Is(cause, os.ErrPermission) {
+		return fmt.Errorf("the node's user can neither read nor link the block file %s; correct its owner or mode: %w", file.Path(), err)
+	}
 	w.logger.Warn("linking an unreadable block file into the quarantine failed", "error", err)
 	return nil
 }

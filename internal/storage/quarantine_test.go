@@ -8,13 +8,17 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/base/limits"
 	"github.com/telwick/telwick/internal/encoding/jsonl"
+	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/position"
 )
 
@@ -126,4 +130,31 @@ func parseRecords(t *testing.T, lines []byte) model {
 		actual[position.OfKey(record.Key)] = record
 	}
 	return actual
+}
+
+func TestQuarantineFailsWhileABlockFileIsForbidden(t *testing.T) {
+	var isForbidden atomic.Bool
+	engine := startEngine(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpLink && isForbidden.Load() {
+			return syscall.EPERM
+		}
+		if operation.Kind == errorfs.OpFileReadAt && isForbidden.Load() && strings.HasSuffix(operation.Path, blockfile.Suffix) {
+			return syscall.EACCES
+		}
+		return nil
+	})))
+	expected := loadFiles(t, engine)
+	isForbidden.Store(true)
+	_, err := engine.Quarantine(allData, "replica")
+	require.ErrorIs(t, err, os.ErrPermission)
+
+	isForbidden.Store(false)
+	path, err := engine.Quarantine(allData, "replica")
+	require.NoError(t, err)
+	file, err := engine.options.FS.Open(path)
+	require.NoError(t, err)
+	defer file.Close()
+	lines, err := io.ReadAll(file)
+	require.NoError(t, err)
+	require.Len(t, parseRecords(t, lines), len(expected))
 }
