@@ -15,6 +15,10 @@ While the system partition has no leader, it now also merges the directory of ea
 Such an endpoint costs that command up to 3 s if it is silent. Real processes showed that too, and chose node 3 in none of 10 runs after the fix.
 If only node 3 has heard of the losses and node 4 answers first, the command refuses until they are declared at node 4.
 
+**If the successor has the address of a known node,** as after a new disk, that fix skipped it, and the status request named the former ID and was refused. An independent test of the fix read an overwritten value after the recovery.
+The command now merges the directory at every endpoint and every known node's address at which no node has answered. The test is `TestRecoveryFindsASuccessorAtTheAddressOfAKnownNode`.
+A recovery without a controller takes up to 3 s longer if one of those addresses is silent.
+
 **If node 4 does not answer, no fix is possible.** Compare the history in which node 3 stops at the same moment, and nodes 1 and 2 are destroyed before any node joins.
 Node 3 has the same disk in both, receives no message in either, and the operator gives the same commands. In that history the recovery must succeed, so it also succeeds in this one.
 The join and the move cannot leave a trace on node 3, since a repair must work while the replaced node is down.

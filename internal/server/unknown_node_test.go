@@ -110,3 +110,41 @@ func TestRestoredFormerVotersServeNothingWhileTheirSuccessorsAreDown(t *testing.
 		knownissue.ExpectFailure(c, violation)
 	})
 }
+
+func TestRecoveryFindsASuccessorAtTheAddressOfAKnownNode(t *testing.T) {
+	for name, isEndpoint := range map[string]bool{"endpoint": true, "no endpoint": false} {
+		t.Run(name, func(t *testing.T) {
+			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+				const removedID, successorID = 3, 5
+				replacedID := c.addNode()
+				time.Sleep(10 * time.Second) // Node 3 saves the directory with node 4.
+				c.stopNodes(removedID)
+				c.restartOnDisks([]uint64{replacedID}, newFaultyDisk())
+				c.waitForReadiness(c.nodes[replacedID-1], http.StatusOK)
+				require.NoError(c, c.admin.DeclareLost(c.Context(), removedID))
+				c.requireFullReplication()
+				time.Sleep(5 * time.Second)
+				c.stopNodes(1, 2)
+				c.blockLinks("n2", "n3")
+				c.startNodes(removedID)
+				time.Sleep(5 * time.Second)
+
+				endpoints := []string{"n2:7400"}
+				if isEndpoint {
+					endpoints = append(endpoints, "n3:7400")
+				}
+				c.admin.Close() // It knows node 5.
+				c.admin = admin.New(admin.Config{Endpoints: endpoints, Network: c.network.StartHost("later-operator")})
+				// The client then keeps node 3 as its source of the directory.
+				c.blockLinks("later-operator", "n3")
+				c.forceLosses(1, 2, replacedID)
+				c.network.Heal()
+				for _, partitionID := range []uint64{pb.SystemPartitionID, c.partitionID} {
+					recovery, err := c.admin.RecoverPartition(c.Context(), partitionID)
+					require.NoError(c, err)
+					require.EqualValues(c, successorID, recovery.SurvivorNodeID, "partition %d", partitionID)
+				}
+			})
+		})
+	}
+}

@@ -95,7 +95,7 @@ func (o *operation) planRecovery(partitionID uint64) (recovery *Recovery, err er
 		s := o.collectStatus()
 		if s.leaders[pb.SystemPartitionID] == nil && !hasAskedEndpoints {
 			hasAskedEndpoints = true
-			if o.refreshFromUnlistedEndpoints() {
+			if o.refreshFromUnansweredAddresses(s) {
 				earlierLosses, s = s.isLost, o.collectStatus()
 			}
 		}
@@ -108,18 +108,22 @@ func (o *operation) planRecovery(partitionID uint64) (recovery *Recovery, err er
 	return recovery, err
 }
 
-// refreshFromUnlistedEndpoints merges the directories of the endpoints that are no known node's address, and reports
-// whether one answered. Such a node may have joined, and replaced a member, after the known nodes had stopped.
-func (o *operation) refreshFromUnlistedEndpoints() (hasAnswer bool) {
-	nodes := o.router.Table.ListNodes()
-	endpoints := slices.DeleteFunc(slices.Clone(o.config.Endpoints), func(endpoint string) bool {
-		return slices.ContainsFunc(nodes, func(node *pb.NodeRecord) bool { return node.Address == endpoint })
-	})
+// refreshFromUnansweredAddresses merges the directory at each endpoint and each known node's address at which no node has
+// answered in s, and reports whether it got one. A node there may have joined, and replaced a member, after the known nodes had stopped.
+func (o *operation) refreshFromUnansweredAddresses(s *statusCollection) (hasAnswer bool) {
+	addresses := slices.Clone(o.config.Endpoints)
+	isAnswered := map[string]bool{}
+	for _, node := range s.table.ListNodes() {
+		addresses = append(addresses, node.Address)
+		isAnswered[node.Address] = isAnswered[node.Address] || s.answers[node.Id] != nil
+	}
+	slices.Sort(addresses)
+	addresses = slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return isAnswered[address] })
 	defer o.resetTimeout(o.suspendTimeout())
 	ctx, cancel := context.WithTimeout(o.ctx, nodeTimeout)
 	defer cancel()
-	_, errs := rpc.CallEach(endpoints, func(endpoint string) (rpc.Lookup, error) {
-		return o.discovery.RefreshDirectory(ctx, o.router.Pool, []wire.Target{{Address: endpoint}}, nil)
+	_, errs := rpc.CallEach(addresses, func(address string) (rpc.Lookup, error) {
+		return o.discovery.RefreshDirectory(ctx, o.router.Pool, []wire.Target{{Address: address}}, nil)
 	})
 	return slices.Contains(errs, nil)
 }
