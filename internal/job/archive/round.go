@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -121,8 +122,25 @@ func (l *roundLog) formatIndexName(group int) string {
 	return fmt.Sprintf("%s%08d.json", l.formatIndexPrefix(), group)
 }
 
-// findLastSequence returns -1 if there is no round. It lists only the indexes and the rounds after them.
+// findLastSequence returns -1 if there is no round. It asks for the next round too, because a server that is shutting down can list no key.
 func (l *roundLog) findLastSequence(ctx context.Context) (int, error) {
+	sequence, err := l.findLastListedSequence(ctx)
+	if err != nil {
+		return 0, err
+	}
+	name := l.formatRoundName(sequence + 1)
+	_, readErr := readDocument(ctx, l.store, name)
+	if errors.Is(readErr, fs.ErrNotExist) {
+		return sequence, nil
+	}
+	if later, err := l.findLastListedSequence(ctx); later > sequence || err != nil {
+		return later, err
+	}
+	return 0, cmp.Or(readErr, fmt.Errorf("the listing of %s lacks %s", l.store, name))
+}
+
+// findLastListedSequence lists only the indexes and the rounds after them.
+func (l *roundLog) findLastListedSequence(ctx context.Context) (int, error) {
 	lastGroup, err := l.findHighestNumber(ctx, l.formatIndexPrefix(), indexName)
 	for last := (lastGroup+1)*groupSize - 1; err == nil; {
 		var highest int

@@ -215,7 +215,10 @@ func (w *RoundWriter) Commit(ctx context.Context, syncTime, endTime time.Time) e
 	w.buffered.reset()
 	err := w.commitRound(ctx, next)
 	if errors.Is(err, ErrFenced) && next.File != nil {
-		return errors.Join(err, w.log.store.Delete(ctx, next.File.Name))
+		// A round that cannot be read may be this writer's own.
+		if stored, readErr := w.log.readRound(ctx, next.Sequence); readErr == nil && stored.Run != w.run {
+			return errors.Join(err, w.log.store.Delete(ctx, next.File.Name))
+		}
 	}
 	return err
 }
