@@ -8,19 +8,17 @@ import (
 	"errors"
 	"fmt"
 	"os"
-
-	"golang.org/x/text/encoding/unicode"
-	"golang.org/x/text/transform"
+	"strings"
+	"unicode/utf8"
 )
 
-// readPEMFile returns UTF-8 without byte order marks, behind which encoding/pem would skip a block.
+// encodingRemover turns the ASCII text of a PEM file in UTF-8 or UTF-16, or in a concatenation of both, into plain ASCII.
+var encodingRemover = strings.NewReplacer("\uFEFF", "", "\xff\xfe", "", "\xfe\xff", "", "\x00", "")
+
+// readPEMFile removes byte order marks, behind which encoding/pem would skip a block.
 func readPEMFile(path string) ([]byte, error) {
 	content, err := os.ReadFile(path)
-	if err == nil {
-		content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
-	}
-	// Concatenated files keep their marks.
-	return bytes.ReplaceAll(content, []byte("\uFEFF"), nil), err
+	return []byte(encodingRemover.Replace(string(content))), err
 }
 
 func loadKeyPair(directory, name string) (tls.Certificate, error) {
@@ -44,8 +42,12 @@ func parseAuthorities(bundle []byte) (*x509.CertPool, error) {
 	if parsedCount == 0 {
 		return nil, fmt.Errorf("%s.crt holds no PEM certificate", authorityName)
 	}
-	if count := max(bytes.Count(bundle, []byte("BEGIN CERTIFICATE-")), bytes.Count(bundle, []byte("END CERTIFICATE-"))); parsedCount < count {
-		return nil, fmt.Errorf("%s.crt has %d certificates, of which %d are damaged", authorityName, count, count-parsedCount)
+	// Each certificate has two marker lines, of which damage may have taken one.
+	if count := (bytes.Count(bundle, []byte(" CERTIFICATE-")) + 1) / 2; parsedCount < count {
+		return nil, fmt.Errorf("%s.crt has %d certificates, of which %d are damaged or not of the PEM type CERTIFICATE", authorityName, count, count-parsedCount)
+	}
+	if !utf8.Valid(bundle) {
+		return nil, fmt.Errorf("%s.crt has binary data; convert a DER certificate to PEM", authorityName)
 	}
 	return pool, nil
 }

@@ -1,6 +1,7 @@
 package certs_test
 
 import (
+	"encoding/pem"
 	"os"
 	"path/filepath"
 	"strings"
@@ -28,13 +29,22 @@ func rewriteFile(t *testing.T, path string, convert func(string) string) {
 }
 
 func TestFilesWithByteOrderMarksReadLikeCleanOnes(t *testing.T) {
+	encodeUTF16 := func(text string) string {
+		encoded, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
+		require.NoError(t, err)
+		return encoded
+	}
 	for name, convert := range map[string]func(string) string{
 		"UTF-8":        func(text string) string { return "\uFEFF" + strings.ReplaceAll(text, "\n", "\r\n") },
 		"concatenated": func(text string) string { return strings.ReplaceAll(text, "-----BEGIN", "\uFEFF-----BEGIN") },
-		"UTF-16": func(text string) string {
-			encoded, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(text)
-			require.NoError(t, err)
-			return encoded
+		"UTF-16":       encodeUTF16,
+		"UTF-16 and then UTF-8": func(text string) string {
+			index := strings.LastIndex(text, "-----BEGIN")
+			return encodeUTF16(text[:index]) + text[index:]
+		},
+		"UTF-8 and then UTF-16": func(text string) string {
+			index := strings.LastIndex(text, "-----BEGIN")
+			return text[:index] + encodeUTF16(text[index:])
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -52,10 +62,20 @@ func TestFilesWithByteOrderMarksReadLikeCleanOnes(t *testing.T) {
 }
 
 func TestBundleWithADamagedCertificateIsRefused(t *testing.T) {
-	for original, replacement := range map[string]string{"\nMII": "\nAII", "-----\nM": "-----\n?", "-----BEGIN": "BEGIN"} {
+	for original, replacement := range map[string]string{"\nMII": "\nAII", "-----\nM": "-----\n?", "-----BEGIN": "BEGIN", "BEGIN ": "BEGIN TRUSTED "} {
 		directory := createRotatingDirectory(t)
 		rewriteFile(t, filepath.Join(directory, "ca.crt"), func(text string) string { return strings.Replace(text, original, replacement, 1) })
 		_, err := certs.LoadNode(directory, nil)
 		require.ErrorContains(t, err, "ca.crt has 2 certificates, of which 1 are damaged", replacement)
 	}
+}
+
+func TestBundleWithADERCertificateIsRefused(t *testing.T) {
+	directory := createRotatingDirectory(t)
+	rewriteFile(t, filepath.Join(directory, "ca.crt"), func(text string) string {
+		first, rest := pem.Decode([]byte(text))
+		return string(rest) + string(first.Bytes)
+	})
+	_, err := certs.LoadNode(directory, nil)
+	require.ErrorContains(t, err, "binary data")
 }
