@@ -7,9 +7,9 @@
 **Cause.** A node joined through the first `--join` address that answered, and forgot its cluster when it quarantined its state.
 
 **Fix.** It first asks up to eight addresses for their cluster. With quarantined state, it joins only the cluster that the identity or the saved directory there names. Otherwise, answers that disagree stop it until a restart.
-The first fix judged each round alone, and a second test showed that a waiting node then joined the wrong cluster when its own seed restarted.
+The first fix judged each round alone, and a second test showed that a waiting node then joined the wrong cluster when its own seed restarted. It also took the blank replacement of a missing identity file for the former one. A running process now remembers its cluster too.
 
-**Tests.** `TestEmptyNodeJoinsNeitherOfTwoClusters`, `TestQuarantinedNodeRejoinsOnlyItsFormerCluster`.
+**Tests.** `TestEmptyNodeJoinsNeitherOfTwoClusters`, `TestQuarantinedNodeRejoinsOnlyItsFormerCluster`, `TestNodeWhoseStateIsDeletedWhileItRunsRejoinsOnlyItsCluster`.
 
 **Cost.** A silent `--join` address delays a join by 3 s. To move a node to another cluster without `cluster init`, its quarantined state must leave the data directory.
 

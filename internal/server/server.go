@@ -64,6 +64,8 @@ type server struct {
 	instance atomic.Pointer[instance]
 	// isSystemRebuildDue is true from an operator's request until the next start of the replicas.
 	isSystemRebuildDue atomic.Bool
+	// lastClusterID outlives a data directory that is deleted while the node runs. Only runInstances uses it.
+	lastClusterID string
 }
 
 // Run runs a node until ctx ends, and then hands its leaderships over and returns nil. It returns

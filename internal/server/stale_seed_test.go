@@ -49,19 +49,25 @@ func TestEmptyNodeJoinsNeitherOfTwoClusters(t *testing.T) {
 }
 
 func TestQuarantinedNodeRejoinsOnlyItsFormerCluster(t *testing.T) {
-	for _, path := range []string{"/data/v1/member/identity", "/data/v1/log"} {
-		t.Run(path, func(t *testing.T) {
+	const identityPath = "/data/v1/member/identity"
+	for name, damage := range map[string]func(vfs.FS) error{
+		"missing log":      func(disk vfs.FS) error { return disk.RemoveAll("/data/v1/log") },
+		"missing identity": func(disk vfs.FS) error { return disk.Remove(identityPath) },
+		"empty identity": func(disk vfs.FS) error {
+			file, err := disk.Create(identityPath, vfs.WriteCategoryUnspecified)
+			if err != nil {
+				return err
+			}
+			return file.Close()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := startCluster(t)
 				node := c.nodes[2]
 				time.Sleep(10 * time.Second)
 				require.NoError(t, node.stop())
-				require.NoError(t, node.disk.RemoveAll(path))
-				if path == "/data/v1/member/identity" {
-					file, err := node.disk.Create(path, vfs.WriteCategoryUnspecified)
-					require.NoError(t, err)
-					require.NoError(t, file.Close())
-				}
+				require.NoError(t, damage(node.disk))
 				node.config.Join = []string{"n0:7400", c.startOtherCluster()}
 				c.blockLinks("n2", "n0")
 				node.start()
@@ -72,6 +78,22 @@ func TestQuarantinedNodeRejoinsOnlyItsFormerCluster(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestNodeWhoseStateIsDeletedWhileItRunsRejoinsOnlyItsCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		node := c.nodes[2]
+		require.NoError(t, node.stop())
+		node.config.Join = []string{"n0:7400", c.startOtherCluster()}
+		node.start()
+		c.requireJoined(node)
+		c.blockLinks("n2", "n0")
+		require.NoError(t, node.disk.RemoveAll("/data/v1"))
+		c.requireNotJoined(node)
+		c.network.Heal()
+		c.requireJoined(node)
+	})
 }
 
 func TestEmptyNodeWaitsForItsSilentCluster(t *testing.T) {

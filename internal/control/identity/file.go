@@ -70,10 +70,11 @@ func (s *Store) ReadFile(name string, message proto.Message) error {
 	return readFile(s.config.FS, s.config.FS.PathJoin(s.config.Directory, name), baseFormatVersion+s.supportedLevel, message)
 }
 
-// ReadClusterID returns the cluster ID in the files of a former identity in directory, or "" if none is readable.
+// ReadClusterID returns the cluster ID in the files of a former identity in directory, or "" if none has one.
+// A missing identity file is replaced by a blank one before it is noticed.
 func ReadClusterID(fs vfs.FS, directory string) string {
 	state, update, maxVersion := &pb.MemberState{}, &pb.DirectoryUpdate{}, baseFormatVersion+uint32(feature.Newest)
-	if readFile(fs, fs.PathJoin(directory, identityFileName), maxVersion, state) == nil {
+	if readFile(fs, fs.PathJoin(directory, identityFileName), maxVersion, state) == nil && state.ClusterId != "" {
 		return state.ClusterId
 	}
 	if readFile(fs, fs.PathJoin(directory, DirectoryFileName), maxVersion, update) == nil {

@@ -19,7 +19,7 @@ const (
 	maxComparedSeedCount = 8
 )
 
-// FormerCluster is the cluster of a node's quarantined state.
+// FormerCluster is the cluster of a node's quarantined or deleted state.
 type FormerCluster struct {
 	ID, StatePath string
 }
@@ -60,7 +60,7 @@ func (j *joiner) findMemberSeeds(ctx context.Context) (members []string, err err
 			history.firstAddress, history.clusterID = cmp.Or(history.firstAddress, address), clusterID
 			members = append(members, address)
 		case j.formerCluster.ID != "":
-			errs[index] = fmt.Errorf("%s belongs to cluster %s, and the quarantined data in %s to cluster %s; correct --join, or move that data out of the data directory and restart",
+			errs[index] = fmt.Errorf("%s belongs to cluster %s, and the former data in %s to cluster %s; correct --join, or move that data out of the data directory and restart",
 				address, clusterID, j.formerCluster.StatePath, j.formerCluster.ID)
 		default:
 			history.conflictErr = fmt.Errorf("--join names two clusters: %s belongs to %s, and %s to %s; remove the wrong address and restart",
