@@ -62,7 +62,7 @@ func TestFilesWithByteOrderMarksReadLikeCleanOnes(t *testing.T) {
 }
 
 func TestBundleWithADamagedCertificateIsRefused(t *testing.T) {
-	for original, replacement := range map[string]string{"\nMII": "\nAII", "-----\nM": "-----\n?", "-----BEGIN": "BEGIN", "BEGIN ": "BEGIN TRUSTED "} {
+	for original, replacement := range map[string]string{"\nMII": "\nAII", "-----\nM": "-----\n?", "-----BEGIN": "BEGIN", "BEGIN CERT": "BEGIN TRUSTED CERT"} {
 		directory := createRotatingDirectory(t)
 		rewriteFile(t, filepath.Join(directory, "ca.crt"), func(text string) string { return strings.Replace(text, original, replacement, 1) })
 		_, err := certs.LoadNode(directory, nil)
