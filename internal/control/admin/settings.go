@@ -43,7 +43,7 @@ type Settings struct {
 	IsConfirmed bool
 }
 
-// GetSettings asks the controller, and without a system quorum reads the endpoint's directory.
+// GetSettings asks the controller, and reads the directory without a system quorum, or under a controller of 195fd36.
 func (c *Client) GetSettings(ctx context.Context) (Settings, error) {
 	return runOperation(ctx, c, func(o *operation) (Settings, error) {
 		stored, err := o.fetchSettings()
@@ -67,7 +67,17 @@ func (o *operation) fetchSettings() (stored storedSettings, err error) {
 	err = o.retry(func() error {
 		update, err := callLeader(o, pb.SystemPartitionID, wire.MethodGetSettings, &pb.Empty{})
 		stored = update.GetSettings()
+		if err != nil && o.isControllerAtLevel0() {
+			o.refreshFromController()
+			return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "a controller of feature level 0 cannot confirm the settings")
+		}
 		return err
 	})
 	return stored, err
+}
+
+// isControllerAtLevel0 reports whether the directory names a controller whose binary lacks wire.MethodGetSettings.
+func (o *operation) isControllerAtLevel0() bool {
+	controller := o.router.Table.GetNode(o.router.Table.GetRoute(pb.SystemPartitionID).GetLeaderNodeId())
+	return controller != nil && controller.SupportedFeatureLevel == 0
 }
