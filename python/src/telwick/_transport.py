@@ -2,6 +2,7 @@
 
 import math
 import random
+import re
 import ssl
 import time
 from collections.abc import Callable, Sequence
@@ -21,6 +22,7 @@ _DEFER_SECONDS = 1.0
 _FINAL_TIMEOUT_SHARE = 0.1
 # Another endpoint may accept a request that one has refused with these codes.
 _ENDPOINT_ERROR_CODES = ("unauthenticated", "wrong_cluster")
+_START_TIME_METRIC = re.compile(rb"^process_start_time_seconds (\d+(?:\.\d+)?(?:e\+\d+)?)$", re.MULTILINE)
 
 
 class Transport:
@@ -85,7 +87,9 @@ class Transport:
 
         return self._retry(send_to_current_endpoint, call_limit, _DEFER_SECONDS if can_defer else math.inf)
 
-    def send_to_upgraded_endpoint(self, request: Request, limit: TimeLimit, *, must_retry: bool) -> Response | None:
+    def send_to_upgraded_endpoint(
+        self, request: Request, limit: TimeLimit, *, must_retry: bool, can_defer: bool = False
+    ) -> Response | None:
         """Return the response of the first endpoint that has the path of request, or None if every one lacks it.
 
         An unavailable endpoint may have the path. With must_retry it is retried, and otherwise skipped.
@@ -108,7 +112,18 @@ class Transport:
                 raise failure
             return None
 
-        return self._retry(send_to_each_endpoint, limit)
+        return self._retry(send_to_each_endpoint, limit, _DEFER_SECONDS if can_defer else math.inf)
+
+    def has_endpoint_started_before(self, unix_time: float, limit: TimeLimit) -> bool:
+        """Report whether the metrics of an endpoint show that its process is older than unix_time."""
+        for address in sorted(self._endpoints, key=lambda address: address != self._current_endpoint):
+            try:
+                match = _START_TIME_METRIC.search(self.send_once(address, Request("GET", "/metrics"), limit).body)
+            except Error:
+                continue
+            if match and float(match[1]) < unix_time:
+                return True
+        return False
 
     def can_retry(self, limit: TimeLimit, delay_seconds: float = _MIN_BACKOFF_SECONDS) -> bool:
         return time.monotonic() + delay_seconds < limit.deadline - _FINAL_TIMEOUT_SHARE * self._timeout_seconds
