@@ -13,3 +13,11 @@
 - **Fix:** `/v1/histories` lists the recoveries that preceded the request, and the examples keep its first list. After 1 s, Python takes the page at the end of the order, which needs no partition.
 - **Rejected:** that page for the examples. It has only the node's directory, which can lack a recovery that the partition itself reports.
 - **Tests:** `TestExamplesResumeAfterAKill`, `test_start_of_a_scan_ignores_the_recoveries_of_a_late_first_page`.
+
+## In jobs
+
+- **Found by:** an independent test of that fix. `export` exited 0 with 1,488 of 2,000 records after a recovery 1.1 s into the job.
+- **Cause:** `continuity.Start` took the answers of its first 2 s, and the routes after them, as the state at the start.
+- **Fix:** it takes the routes first. They stand in for a silent partition, and for one whose recovery may follow the start.
+- **Test:** `TestReaderFailsAfterARecoveryDuringItsInitialQueries`.
+- **Cost:** a recovery that the directory still lacks at the start can fail the job. A node of 195fd36 gives no time, so its first answer counts as the start.

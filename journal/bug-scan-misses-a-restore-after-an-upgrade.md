@@ -25,3 +25,16 @@ shared head has the earlier heads verified, unless it is on a known branch.
 
 **Still open.** Before the level rises, a partition can lack a shared head: if none of its replicas is upgraded, or if it has data of `598f809` and no later write. An old node cannot tell a lost head from one
 that precedes its history, and cannot apply an empty branch. A Python client needs one upgraded endpoint. `TestReadersNoticeARestoreOfPartitionsWithoutAnUpgradedReplica` and `TestReadersNoticeARestoreOfIdleDataOfTheFirstReleaseBelowLevel1` are expected failures.
+For Python, `test_scan_without_an_upgraded_endpoint_reports_a_restore` is one.
+
+## Writes during a parallel scan
+
+**Found by** a review of that fix. After a leader change, `FindRollbacks` omitted a partition that had lost records which the scan had read from a node of `195fd36` (5 of 6 runs).
+
+**Cause.** The head of such a page is not shared, so the checkpoint kept only the head from the start.
+
+**Fix.** Before the handler gets such a page, the scan fetches a shared head from another replica, unless the page's head has not moved.
+
+**Tests.** `TestFindRollbacksReportsTheLossOfWritesThatAnOldReplicaServedDuringTheScan`, `TestFindRollbacksReportsTheLossOfAWriteInAPageWithoutASharedHead`.
+
+**Cost.** During an upgrade, up to three small requests for each page of a partition that takes writes. While its upgraded replicas are down, there is no shared head.

@@ -11,3 +11,17 @@
 - **Still open:** no marker exists in a read-only cluster, for a Go client or job with the `read` role, if no partition of the range answers, or if the cluster stops first.
   The marker's partition can also have a later snapshot than the silent one.
   `TestScanWithoutWriteAccessReportsARestoreThatLosesWritesOnlyInAnUnavailablePartition` and `TestScanReportsARestoreThatAffectsOnlyPartitionsThatHadNotAnswered` expect those failures.
+
+## Markers that were not written or not verified
+
+An independent test of that fix found five more ways to 1,000 of about 1,070 records and no error.
+
+| Reader | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Go `Scan`, first partition silent | It asked no other partition before its first page | It does after 3 s, if a probe of one succeeds | `TestScanInOrderReportsARestoreWhileItWaitsForItsFirstPartition` |
+| `telwick scan` | Only a later page of the marker's partition verified it | `CheckUnanswered` at the end. `Check` would fail for the recovery of a finished interval, and need every partition | `TestParallelScanCommandFailsAfterARestoreWhileItWaitsForAPartition` |
+| Python and HTTP, nodes start late | The verdict of a head outside the segment was optional | A history with the prefix `h2.` names the marker's head, and a restarted node needs its verdict | `TestRestartedNodeNeedsTheVerdictOfTheRestoreMarker` |
+| Go `Scan`, nodes start late | The last page waited only 2 s | It waits for the marker's partition | `TestScanInOrderWaitsForTheVerdictOfItsRestoreMarker` |
+| A scan of one tag | No random key has the tag's hash | The start of a partition or of the range is the key | `TestRestoreMarkerIsWrittenInsideATagThatSpansPartitions` |
+
+**Cost.** A scan that wrote a marker can need that partition at its end, although it has finished it.

@@ -82,8 +82,11 @@ type scanJob struct {
 	// unread holds the positions of every page whose handler has not returned nil.
 	unread *position.Set
 	// watermarks includes those of the pages that are in a handler.
-	watermarks   watermark.Set
-	lastPageTime time.Time
+	watermarks watermark.Set
+	// followedHeads holds, by the start of a partition, the last local head that followLocalHead has queried for.
+	// It is nil without ParallelOptions.FetchesInitialWatermarks.
+	followedHeads map[position.Position]watermark.Head
+	lastPageTime  time.Time
 	// stalledSince is the start of the first failed read since the last page, or zero.
 	stalledSince time.Time
 }
@@ -132,6 +135,7 @@ func (c *Client) newScanJob(ctx context.Context, options ParallelOptions) (*scan
 	job.baseline = c.newRecoveryBaseline()
 	job.watermarks, job.origin.Unanswered = origin.cloneWatermarks()
 	if options.FetchesInitialWatermarks {
+		job.followedHeads = map[position.Position]watermark.Head{}
 		job.fetchInitialWatermarks(ctx)
 	}
 	job.limiter, job.handlerCount = cmp.Or(options.Limiter, ratelimit.New(options.MaxRate)), cmp.Or(options.Workers, DefaultWorkers)
@@ -222,6 +226,9 @@ func (j *scanJob) deliverPage(ctx context.Context, pages *pageSequence, p *Page)
 	j.watermarks.Add(inRange)
 	j.watermarks.AddHead(inRange)
 	j.mu.Unlock()
+	if inRange.HasLocalHead() {
+		j.followLocalHead(ctx, inRange)
+	}
 	// Tokens that a page took before a handler was free would add to the burst.
 	return pages.submit(ctx, p, func() error { return j.limiter.Wait(ctx, len(p.Records), j.getMaxPageRecords()) })
 }

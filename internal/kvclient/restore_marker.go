@@ -41,12 +41,24 @@ func (c *Client) WriteRestoreMarker(ctx context.Context, interval position.Inter
 	return w, err == nil
 }
 
-// findAvailableKey returns a random key in positions whose partition seems to have a quorum, or nil.
+// findAvailableKey returns a key in positions whose partition seems to have a quorum, or nil.
 func (c *Client) findAvailableKey(positions *position.Set) (key []byte) {
+	isAvailable := func(key []byte) bool {
+		p := position.OfKey(key)
+		return len(key) > 0 && positions.Contains(p) && !c.LacksQuorum(p)
+	}
 	for i := 0; i < maxMarkerKeyCount && !positions.IsEmpty(); i++ {
 		key = fmt.Appendf(key[:0], "restore-marker-%x", rand.Uint64())
-		if p := position.OfKey(key); positions.Contains(p) && !c.LacksQuorum(p) {
+		if isAvailable(key) {
 			return key
+		}
+	}
+	// No random key has the hash of a tag, but the start of an interval inside a tag has the tag.
+	for _, interval := range positions.Intervals() {
+		for part := range c.divideByRoute(interval) {
+			if key = []byte(part.Start.Key()); isAvailable(key) {
+				return key
+			}
 		}
 	}
 	return nil

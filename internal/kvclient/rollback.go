@@ -109,6 +109,23 @@ func (j *scanJob) addAvailableWatermarks(ctx context.Context, intervals []positi
 	return rest.Intervals()
 }
 
+// followLocalHead records a shared head that covers the writes of w, whose own head only its replica can verify.
+func (j *scanJob) followLocalHead(ctx context.Context, w watermark.Watermark) {
+	j.mu.Lock()
+	isFollowed := j.followedHeads == nil || j.followedHeads[w.HeadPosition] == w.Head
+	j.mu.Unlock()
+	if isFollowed {
+		return
+	}
+	fetched := j.client.FetchAvailableWatermarks(ctx, w.Interval)
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	for _, current := range fetched {
+		j.watermarks.AddHead(current)
+		j.followedHeads[w.HeadPosition] = w.Head
+	}
+}
+
 // probeRandomPartition reports whether one partition of intervals answers before two of its replicas have failed.
 // It keeps the request rate during an outage independent of the number of partitions.
 func (c *Client) probeRandomPartition(ctx context.Context, intervals []position.Interval) bool {

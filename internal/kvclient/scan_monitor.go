@@ -54,7 +54,11 @@ type scanMonitor struct {
 	// unanswered holds the positions of which watermarks has nothing, or only a cached route.
 	unanswered         *position.Set
 	firstWatermarkTime time.Time
-	hasLateWatermark   bool
+	// lateWatermarkTime is that of the last first watermark of a partition that may follow a restore, or zero.
+	lateWatermarkTime time.Time
+	// markerInterval is the partition of the restore marker, and markerPageTime the send time of its last page.
+	markerInterval position.Interval
+	markerPageTime time.Time
 }
 
 func (c *Client) newScanMonitor(interval position.Interval) *scanMonitor {
@@ -64,8 +68,9 @@ func (c *Client) newScanMonitor(interval position.Interval) *scanMonitor {
 }
 
 // fetchInitialWatermarks records the state of the unread partitions, initialWatermarkDelay after the first
-// page. While that page is late it queries only its partition, so that a failover multiplies no requests.
+// page. If that page is late, its partition first gets InitialWatermarkTimeout, so that a failover multiplies no requests.
 func (m *scanMonitor) fetchInitialWatermarks(ctx context.Context) {
+	timeout := time.After(initialWatermarkDelay + InitialWatermarkTimeout)
 	select {
 	case <-m.firstPageRead:
 	case <-ctx.Done():
@@ -75,11 +80,13 @@ func (m *scanMonitor) fetchInitialWatermarks(ctx context.Context) {
 			m.addInitialWatermarks(ctx, m.interval.Intersect(bounds))
 		}
 	}
+	var missing []position.Interval
 	select {
 	case <-m.firstPageRead:
 	case <-ctx.Done():
+	case <-timeout:
+		missing = m.listPartsToProbe()
 	}
-	var missing []position.Interval
 	var hasRestoreMarker bool
 	repeatWatermarkQuery(ctx, func() bool {
 		if len(missing) == 0 || m.client.probeRandomPartition(ctx, missing) {
@@ -88,6 +95,19 @@ func (m *scanMonitor) fetchInitialWatermarks(ctx context.Context) {
 		}
 		return len(missing) == 0
 	})
+}
+
+// listPartsToProbe returns the partitions after the first that seem to have a quorum, or else the whole interval.
+func (m *scanMonitor) listPartsToProbe() (parts []position.Interval) {
+	for part := range m.client.divideByRoute(m.interval) {
+		if part.Start != m.interval.Start && !m.client.LacksQuorum(part.Start) {
+			parts = append(parts, part)
+		}
+	}
+	if len(parts) == 0 {
+		return []position.Interval{m.interval}
+	}
+	return parts
 }
 
 func (m *scanMonitor) addInitialWatermarks(ctx context.Context, interval position.Interval) (unanswered []position.Interval) {
@@ -114,6 +134,9 @@ func (m *scanMonitor) addRestoreMarker(ctx context.Context, unanswered []positio
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.watermarks.AddHead(marker)
+	if isWritten {
+		m.markerInterval = marker.Interval
+	}
 	return isWritten
 }
 
@@ -126,7 +149,9 @@ func (m *scanMonitor) recordAnswerLocked(w watermark.Watermark) {
 	if m.firstWatermarkTime.IsZero() {
 		m.firstWatermarkTime = time.Now()
 	}
-	m.hasLateWatermark = time.Since(m.firstWatermarkTime) > lateWatermarkDelay
+	if time.Since(m.firstWatermarkTime) > lateWatermarkDelay || !m.markerInterval.IsEmpty() {
+		m.lateWatermarkTime = time.Now()
+	}
 	m.baseline.markLaterRecovery(&m.watermarks, w)
 }
 
@@ -156,13 +181,20 @@ func (m *scanMonitor) isInherited(ctx context.Context, head watermark.SeenHead, 
 }
 
 // checkLateWatermarks looks for a restore in every available partition, if the first watermark of one may have followed it.
+// It waits for the partition of the restore marker, which can be the only evidence, unless a later page has verified that.
 func (m *scanMonitor) checkLateWatermarks(ctx context.Context) error {
-	var heads []watermark.SeenHead
+	var heads, markerHeads []watermark.SeenHead
 	m.mu.Lock()
-	if m.hasLateWatermark {
+	if !m.lateWatermarkTime.IsZero() {
 		heads = m.watermarks.ListHeads()
 	}
+	if m.markerPageTime.Before(m.lateWatermarkTime) {
+		markerHeads = slices.DeleteFunc(slices.Clone(heads), func(head watermark.SeenHead) bool { return !head.Interval.Overlaps(m.markerInterval) })
+	}
 	m.mu.Unlock()
+	if err := m.verifyHeads(ctx, markerHeads); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithTimeout(ctx, InitialWatermarkTimeout)
 	defer cancel()
 	if err := m.verifyHeads(ctx, heads); errors.Is(err, ErrRolledBack) {
@@ -190,6 +222,9 @@ func (m *scanMonitor) addPage(w watermark.Watermark) ([]watermark.SeenHead, erro
 	m.recordAnswerLocked(w)
 	if m.watermarks.Add(w) {
 		return nil, wrapf(ErrRolledBack, "%v", m.watermarks.ListRollbacks()[0])
+	}
+	if w.Interval.Overlaps(m.markerInterval) {
+		m.markerPageTime = w.SendTime
 	}
 	heads := m.watermarks.ListHeadsToVerify(w)
 	for _, head := range heads {

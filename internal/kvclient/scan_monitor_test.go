@@ -407,3 +407,112 @@ func TestScanOfANewClientIgnoresAnOldRecoveryAfterAClusterStart(t *testing.T) {
 	})
 	knownissue.ExpectFailure(t, violation)
 }
+
+// getRequestPosition returns the position of a page request or a query.
+func getRequestPosition(request proto.Message) (p position.Position, isPresent bool) {
+	switch request := request.(type) {
+	case *pb.PageRequest:
+		p, _ = position.Decode(request.From)
+	case *pb.GetRequest:
+		p, _ = position.Decode(request.WatermarkPosition)
+	default:
+		return p, false
+	}
+	return p, true
+}
+
+// scanAcrossStaggeredRestart scans two partitions, of which silentIndex is unavailable until every node restarts
+// after 10 s. The other is then unavailable for startDelay. A restore loses only the writes of the scan.
+func scanAcrossStaggeredRestart(t *testing.T, silentIndex uint64, startDelay time.Duration, isRestore bool) (err error) {
+	runWithMockCluster(t, 3, 2, func(t *testing.T, m *mockCluster) {
+		m.loadKeys("key", 10)
+		startBranch, restartTime := m.enableHistories(position.Interval{}), time.Now().Add(10*time.Second)
+		var hasMarker atomic.Bool
+		m.verifyHead = func(owner *pb.Descriptor, branchID uint64) pb.HeadVerdict {
+			if isRestore && hasMarker.Load() && branchID == 0 && !time.Now().Before(restartTime) && owner.Interval() != position.Segment(silentIndex, 2) {
+				return pb.HeadVerdict_HEAD_VERDICT_LOST
+			}
+			return pb.HeadVerdict_HEAD_VERDICT_CONTAINED
+		}
+		m.intercept = func(_ context.Context, _ uint64, request proto.Message) error {
+			if _, isWrite := request.(*pb.WriteRequest); isWrite {
+				hasMarker.Store(true)
+			}
+			p, isPresent := getRequestPosition(request)
+			isSilent, age := position.Segment(silentIndex, 2).Contains(p), time.Since(restartTime)
+			if isPresent && ((isSilent && age <= 0) || (!isSilent && age >= 0 && age < startDelay)) {
+				return errUnavailable
+			}
+			return nil
+		}
+		time.AfterFunc(time.Until(restartTime), startBranch)
+		_, _, err = scanSlowly(t, m.newPublicClient(t), func(int) {})
+	})
+	return err
+}
+
+func TestScanInOrderReportsARestoreWhileItWaitsForItsFirstPartition(t *testing.T) {
+	require.NoError(t, scanAcrossStaggeredRestart(t, 0, 0, false))
+	require.ErrorIs(t, scanAcrossStaggeredRestart(t, 0, 0, true), client.ErrRolledBack)
+}
+
+func TestScanInOrderWaitsForTheVerdictOfItsRestoreMarker(t *testing.T) {
+	require.NoError(t, scanAcrossStaggeredRestart(t, 1, 15*time.Second, false))
+	require.ErrorIs(t, scanAcrossStaggeredRestart(t, 1, 15*time.Second, true), client.ErrRolledBack)
+}
+
+func TestRestoreMarkerIsWrittenInsideATagThatSpansPartitions(t *testing.T) {
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		m.enableHistories(position.Interval{})
+		tag, boundary := position.OfPrefix([]byte("{tag}")), getPosition("{tag}5")
+		m.splitPartition(boundary, 1, 2, 3)
+		m.publishRoutes()
+		c := m.newClient(t)
+		_, err := c.GetClusterID(t.Context())
+		require.NoError(t, err)
+		halves := []position.Interval{{Start: tag.Start, End: boundary}, {Start: boundary, End: tag.End}}
+		for index, unanswered := range halves {
+			marker, isWritten := c.WriteRestoreMarker(t.Context(), tag, []position.Interval{unanswered})
+			require.True(t, isWritten)
+			require.Equal(t, halves[1-index], marker.Interval)
+		}
+	})
+}
+
+func TestFindRollbacksReportsTheLossOfAWriteInAPageWithoutASharedHead(t *testing.T) {
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		m.loadKeys("key", 30)
+		startBranch := m.enableHistories(position.Interval{})
+		var isPageRequest, isRestored atomic.Bool
+		m.intercept = func(_ context.Context, _ uint64, request proto.Message) error {
+			_, isPage := request.(*pb.PageRequest)
+			isPageRequest.Store(isPage)
+			return nil
+		}
+		addSharedHead := m.editWatermark
+		m.editWatermark = func(w *pb.Watermark) *pb.Watermark {
+			if w = addSharedHead(w); isPageRequest.Load() { // A node of 195fd36 serves the pages.
+				w.HeadBranchId, w.IsHeadShared = w.HeadBranchId+1000, false
+			}
+			return w
+		}
+		m.verifyHead = func(_ *pb.Descriptor, branchID uint64) pb.HeadVerdict {
+			if branchID == 1 && isRestored.Load() {
+				return pb.HeadVerdict_HEAD_VERDICT_LOST
+			}
+			return pb.HeadVerdict_HEAD_VERDICT_CONTAINED
+		}
+		c, changeLeader := m.newPublicClient(t), sync.OnceFunc(startBranch)
+		var checkpoint *client.Checkpoint
+		options := client.ParallelOptions{ScanOptions: client.ScanOptions{PageRecords: 5}, Workers: 1}
+		require.NoError(t, c.ScanParallel(t.Context(), options, func(_ context.Context, page *client.Page) error {
+			changeLeader()
+			checkpoint = page.Checkpoint()
+			return nil
+		}))
+		require.Empty(t, findRollbacks(t, c, checkpoint))
+		startBranch()
+		isRestored.Store(true)
+		require.Equal(t, []position.Interval{position.All()}, findRollbacks(t, c, checkpoint))
+	})
+}

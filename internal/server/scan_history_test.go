@@ -263,3 +263,31 @@ func TestHistoryListIsPartialDuringAnOutageAndHasOnlyEarlierRecoveries(t *testin
 		require.Len(c, fetchList().Recoveries, 1)
 	})
 }
+
+func TestRestartedNodeNeedsTheVerdictOfTheRestoreMarker(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &recoveryCluster{testCluster: startClusterOfSize(t, 5, 20)}
+		require.NoError(t, c.admin.SetSetting(t.Context(), "balancer", "off"))
+		restoreDisks := c.snapshotDisks()
+		stoppedIDs := slices.Sorted(slices.Values(c.fetchStatus().Partitions[0].Replicas))[1:]
+		c.stopNodes(stoppedIDs...)
+		time.Sleep(5 * time.Second)
+		history := c.listHistories("")[0].History
+		restoreDisks()
+		// Each pair of nodes is stopped in turn, so the marker's partition is unavailable at least once.
+		statusCounts := map[int]int{}
+		for first := uint64(2); first <= 5; first++ {
+			for second := first + 1; second <= 5; second++ {
+				c.stopNodes(first, second)
+				time.Sleep(5 * time.Second)
+				status, _ := c.send(c.nodes[0], http.MethodGet, "/v1/histories/verify?segment=0/40&history="+history)
+				statusCounts[status]++
+				c.startNodes(first, second)
+				time.Sleep(5 * time.Second)
+			}
+		}
+		require.Zero(t, statusCounts[http.StatusOK], "%v", statusCounts)
+		require.NotZero(t, statusCounts[http.StatusServiceUnavailable], "%v", statusCounts)
+		require.Equal(t, http.StatusPreconditionFailed, c.verifyHistory(history))
+	})
+}

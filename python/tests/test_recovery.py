@@ -130,6 +130,26 @@ def test_scan_reports_a_restore_of_partitions_that_answered_late(
         list(pages)
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: the previous release has no histories")
+def test_scan_without_an_upgraded_endpoint_reports_a_restore(
+    restorable: RestorableCluster, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    client, send = restorable.client, Sender.send
+    client.write_batch(make_records(b"lost", 300))
+
+    def answer_as_previous_release(sender: Sender, address: str, request: Request, cluster_id: str, limit: TimeLimit) -> object:
+        if request.target.startswith("/v1/histories"):
+            raise telwick.Error("no such path", "not_found")
+        headers = {name: value for name, value in request.headers.items() if name != "Telwick-History"}
+        return send(sender, address, replace(request, headers=headers), cluster_id, limit)
+
+    monkeypatch.setattr(Sender, "send", answer_as_previous_release)
+    checkpoint = client.start_scan(segment_count=2)
+    restorable.restore_disks()
+    with pytest.raises(telwick.RecoveredError, match="restore of every disk"):
+        assert sum(len(page.records) for page in client.scan_pages(checkpoint)) == 300
+
+
 def test_start_of_a_scan_ignores_the_recoveries_of_a_late_first_page(cluster: Cluster) -> None:
     def delay_and_add_recovery(forward: Forward) -> Response:
         time.sleep(2)

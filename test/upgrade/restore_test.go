@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -204,4 +206,39 @@ func (c restoreCluster) expectUnnoticedRestore(t *testing.T, current build) {
 		violation = errors.New("FindRollbacks reports no interval after a restore of every disk")
 	}
 	knownissue.ExpectFailure(t, violation)
+}
+
+func TestFindRollbacksReportsTheLossOfWritesThatAnOldReplicaServedDuringTheScan(t *testing.T) {
+	t.Parallel()
+	release, current := getBuilds(t)
+	c := newRestoreCluster(startCluster(t, release))
+	c.importRecords(t, release, "kept", restoredRecordCount, 1)
+	c.Nodes()[0].Binary = current.binary
+	c.disks.SnapshotDisks(t)
+	c.waitUntilReady(t)
+	changeLeadersAndWrite := sync.OnceFunc(func() {
+		c.RestartAll(t)
+		require.NoError(t, c.Nodes()[0].Terminate()) // The old nodes take every leadership.
+		c.importRecords(t, release, "lost", restoredRecordCount, 1)
+		startNode(t, c.Nodes()[0], current)
+	})
+	store := c.NewClient(t, client.Config{})
+	var checkpoint *client.Checkpoint
+	var lostPositions []position.Position
+	options := client.ParallelOptions{ScanOptions: client.ScanOptions{PageRecords: 10}, Workers: 1}
+	require.NoError(t, store.ScanParallel(t.Context(), options, func(_ context.Context, page *client.Page) error {
+		changeLeadersAndWrite()
+		for _, record := range page.Records {
+			if bytes.HasPrefix(record.Key, []byte("lost")) {
+				lostPositions = append(lostPositions, position.OfKey(record.Key))
+			}
+		}
+		checkpoint = page.Checkpoint()
+		return nil
+	}))
+	c.restoreDisks(t, current)
+	intervals, err := store.FindRollbacks(t.Context(), checkpoint)
+	require.NoError(t, err)
+	require.NotEmpty(t, lostPositions)
+	require.Empty(t, slices.DeleteFunc(lostPositions, position.NewSet(intervals...).Contains), "positions of lost records outside %v", intervals)
 }

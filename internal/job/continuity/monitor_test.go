@@ -242,3 +242,53 @@ func TestHeadIsKeptWhileNoReplicaGivesASharedOne(t *testing.T) {
 	cluster.partitions[0].IsHeadShared, cluster.verdicts[branchID] = true, pb.HeadVerdict_HEAD_VERDICT_LOST
 	assert.ErrorContains(t, monitor.Check(t.Context()), "versions went back")
 }
+
+func TestReaderChecksTheRestoreMarkerOnlyIfAPartitionWasUnavailable(t *testing.T) {
+	cluster := newFakeCluster()
+	snapshot, withoutMarker := cluster.partitions, cluster.start(t, Options{})
+	cluster.isUnavailable[1] = true
+	monitor := cluster.start(t, Options{})
+	require.NoError(t, monitor.CheckUnanswered(t.Context()))
+	cluster.isUnavailable = [2]bool{true, false}
+	require.NoError(t, withoutMarker.CheckUnanswered(t.Context()))
+	require.ErrorIs(t, monitor.CheckUnanswered(t.Context()), kvclient.ErrUnavailable)
+	cluster.isUnavailable[0], cluster.partitions = false, snapshot
+	assert.ErrorContains(t, monitor.CheckUnanswered(t.Context()), "versions went back")
+}
+
+func TestCheckOfTheRestoreMarkerIgnoresARecovery(t *testing.T) {
+	cluster := newFakeCluster()
+	snapshot := cluster.partitions
+	cluster.isUnavailable[1] = true
+	monitor := cluster.start(t, Options{})
+	cluster.partitions = snapshot
+	cluster.partitions[0].RecoveryEpoch++
+	assert.NoError(t, monitor.CheckUnanswered(t.Context()))
+}
+
+// recoveringCluster recovers its second partition during FetchAvailableWatermarks, and its routes then show that.
+type recoveringCluster struct{ *fakeCluster }
+
+func (c recoveringCluster) FetchAvailableWatermarks(ctx context.Context, intervals ...position.Interval) []watermark.Watermark {
+	c.partitions[1].RecoveryEpoch, c.partitions[1].MaxRecoveryTime = 4, time.Now().Add(time.Second)
+	return c.fakeCluster.FetchAvailableWatermarks(ctx, intervals...)
+}
+
+func (c recoveringCluster) ListKnownWatermarks(interval position.Interval) (watermarks []watermark.Watermark) {
+	for _, partition := range c.partitions {
+		watermarks = append(watermarks, watermark.Watermark{Interval: partition.Interval.Intersect(interval), RecoveryEpoch: partition.RecoveryEpoch})
+	}
+	return watermarks
+}
+
+func TestReaderFailsAfterARecoveryDuringItsInitialQueries(t *testing.T) {
+	for _, isUnavailable := range []bool{false, true} {
+		cluster := recoveringCluster{newFakeCluster()}
+		cluster.isUnavailable[1] = isUnavailable
+		Start(t.Context(), cluster, Options{Interval: position.All()})
+		require.NoError(t, cluster.sendRequest(0))
+		assert.ErrorContains(t, cluster.sendRequest(1), "recovered", "isUnavailable=%t", isUnavailable)
+		Start(t.Context(), cluster, Options{Interval: position.All()})
+		assert.NoError(t, cluster.sendRequest(1), "a new replica of a known recovery")
+	}
+}

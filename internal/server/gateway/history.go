@@ -29,6 +29,20 @@ type seenHistory struct {
 	clusterID string
 	time      time.Time
 	heads     []watermark.SeenHead
+	// markerPosition is the start of the partition with a restore marker, or nil.
+	markerPosition *position.Position
+}
+
+func (h seenHistory) isMarker(head watermark.SeenHead) bool {
+	return h.markerPosition != nil && head.Interval.Start == *h.markerPosition
+}
+
+func (h seenHistory) coversInterval(interval position.Interval) bool {
+	var covered position.Set
+	for _, head := range h.heads {
+		covered.Add(head.Interval)
+	}
+	return covered.Covers(interval)
 }
 
 // verifyHistory is verifyHeads for the history of a page.
@@ -43,13 +57,14 @@ func (g *Gateway) verifyHistory(ctx context.Context, history string) error {
 	}
 	owned := position.Interval{Start: mark.Interval.Start, End: position.End()}
 	heads := []watermark.SeenHead{{Interval: owned, RecoveryEpoch: mark.RecoveryEpoch, Head: mark.Head}}
-	return g.verifyHeads(ctx, seenHistory{historyClusterID, time.UnixMicro(int64(mark.Version)), heads}, position.All(), historyTimeout)
+	return g.verifyHeads(ctx, seenHistory{clusterID: historyClusterID, time: time.UnixMicro(int64(mark.Version)), heads: heads}, position.All(), historyTimeout)
 }
 
 // verifyHeads fails if the cluster has lost the writes of h.
 //
-// A restore of every disk restarts this node too. So only a node that is younger than h needs verdicts, and
-// only in interval. It waits at most timeout for any other, so that a scan can continue while a partition is unavailable.
+// A restore of every disk restarts this node too. So only a node that is younger than h needs verdicts: those in interval,
+// and that of the restore marker if h lacks a part of interval. It waits at most timeout for any other, so that a scan can
+// continue while a partition is unavailable.
 func (g *Gateway) verifyHeads(ctx context.Context, h seenHistory, interval position.Interval, timeout time.Duration) error {
 	store, err := g.getClient()
 	if err != nil {
@@ -67,7 +82,7 @@ func (g *Gateway) verifyHeads(ctx context.Context, h seenHistory, interval posit
 	for _, head := range h.heads {
 		requests.Go(func() error {
 			isInInterval := head.Interval.Overlaps(interval)
-			needsVerdict, headCtx := hasRestarted && isInInterval, optionalCtx
+			needsVerdict, headCtx := hasRestarted && (isInInterval || (h.isMarker(head) && !h.coversInterval(interval))), optionalCtx
 			if needsVerdict {
 				headCtx = ctx
 			} else if (!hasRestarted && !isInInterval) || store.LacksQuorum(head.Interval.Start) {

@@ -21,9 +21,11 @@ import (
 )
 
 // A range history is rangeHistoryPrefix, the cluster ID, a dot, and the unpadded URL-safe base64 of its
-// time in Unix microseconds, its packed heads and the CRC-32 of both.
+// time in Unix microseconds, its packed heads and the CRC-32 of both. One with a restore marker has
+// markerHistoryPrefix, and after the time one byte with the index of the marker's head.
 const (
 	rangeHistoryPrefix   = "h1."
+	markerHistoryPrefix  = "h2."
 	rangeHistoryTimeSize = 8
 	// These bound the requests of one verification, and the length of its URL.
 	maxRangeHeadCount = 64
@@ -33,17 +35,27 @@ const (
 )
 
 func (h seenHistory) formatRange() string {
-	payload := watermark.PackHeads(binary.BigEndian.AppendUint64(nil, uint64(h.time.UnixMicro())), h.heads)
+	prefix, payload := rangeHistoryPrefix, binary.BigEndian.AppendUint64(nil, uint64(h.time.UnixMicro()))
+	if markerIndex := slices.IndexFunc(h.heads, h.isMarker); markerIndex >= 0 {
+		prefix, payload = markerHistoryPrefix, append(payload, byte(markerIndex))
+	}
+	payload = watermark.PackHeads(payload, h.heads)
 	payload = binary.BigEndian.AppendUint32(payload, crc32.ChecksumIEEE(payload))
-	return rangeHistoryPrefix + h.clusterID + "." + base64.RawURLEncoding.EncodeToString(payload)
+	return prefix + h.clusterID + "." + base64.RawURLEncoding.EncodeToString(payload)
 }
 
 func parseRangeHistory(text string) (h seenHistory, err error) {
-	clusterID, encoded, _ := strings.Cut(strings.TrimPrefix(text, rangeHistoryPrefix), ".")
+	rest, hasMarker := strings.CutPrefix(text, markerHistoryPrefix)
+	clusterID, encoded, _ := strings.Cut(strings.TrimPrefix(rest, rangeHistoryPrefix), ".")
 	payload, err := base64.RawURLEncoding.DecodeString(encoded)
 	if err == nil && len(payload) > rangeHistoryTimeSize+crc32.Size {
 		h.clusterID, h.time = clusterID, time.UnixMicro(int64(binary.BigEndian.Uint64(payload)))
-		h.heads, err = watermark.UnpackHeads(payload[rangeHistoryTimeSize : len(payload)-crc32.Size])
+		packed := payload[rangeHistoryTimeSize : len(payload)-crc32.Size]
+		if !hasMarker {
+			h.heads, err = watermark.UnpackHeads(packed)
+		} else if h.heads, err = watermark.UnpackHeads(packed[1:]); int(packed[0]) < len(h.heads) {
+			h.markerPosition = &h.heads[packed[0]].Interval.Start
+		}
 	}
 	// Encoding again checks the prefix and the checksum.
 	if err != nil || len(h.heads) == 0 || len(h.heads) > maxRangeHeadCount || h.formatRange() != text {
@@ -64,10 +76,8 @@ type rangeHistoryEntry struct {
 func (h seenHistory) listEntries(interval position.Interval) []rangeHistoryEntry {
 	entries := []rangeHistoryEntry{}
 	for rest := h.heads; len(rest) > 0; {
-		var covered position.Set
 		count := 0
 		for keySize := 0; count < min(len(rest), maxRangeHeadCount) && keySize < maxRangeKeySize; count++ {
-			covered.Add(rest[count].Interval)
 			keySize += len(rest[count].Interval.Start.Key()) + len(rest[count].Interval.End.Key())
 		}
 		h.heads, rest = rest[:count], rest[count:]
@@ -75,7 +85,7 @@ func (h seenHistory) listEntries(interval position.Interval) []rangeHistoryEntry
 		if len(rest) > 0 {
 			part.End, interval.Start = rest[0].Interval.Start, rest[0].Interval.Start
 		}
-		entries = append(entries, rangeHistoryEntry{Interval: part, IsComplete: covered.Covers(part), History: h.formatRange()})
+		entries = append(entries, rangeHistoryEntry{Interval: part, IsComplete: h.coversInterval(part), History: h.formatRange()})
 	}
 	return entries
 }
@@ -159,7 +169,10 @@ func (g *Gateway) fetchHistoryList(ctx context.Context, interval position.Interv
 	}
 	markerCtx, cancel := context.WithTimeout(ctx, timeout/2)
 	defer cancel()
-	marker, _ := store.WriteRestoreMarker(markerCtx, interval, unanswered.Intervals())
+	marker, isWritten := store.WriteRestoreMarker(markerCtx, interval, unanswered.Intervals())
+	if isWritten {
+		h.markerPosition = &marker.HeadPosition
+	}
 	var watermarks watermark.Set
 	watermarks.AddHead(marker)
 	for _, w := range fetched {
