@@ -29,6 +29,8 @@ type writeLoad struct {
 	lastPutTime  time.Time
 	maxGap       time.Duration
 	refusalCount atomic.Int64
+	// earlyRefusalCount counts the refusals before the 2 s for which a write may wait for a backlogged store.
+	earlyRefusalCount atomic.Int64
 }
 
 // startLoad starts writerCount writers, each of which waits for interval after a put.
@@ -43,10 +45,14 @@ func (c *testCluster) startLoad(writerCount, valueSize int, interval time.Durati
 			for nodeID := uint64(1); ctx.Err() == nil; time.Sleep(interval) {
 				request := c.newPut(fmt.Sprint("load", c.sequence.Load()%1024), string(value))
 				request.PartitionId = firstPartitionID
+				startTime := time.Now()
 				if _, err := wire.MethodWrite.Call(ctx, c.pool, c.getTarget(nodeID), request); err == nil {
 					load.recordPut()
 				} else if pb.HasCode(err, pb.Code_CODE_OVERLOADED) {
 					load.refusalCount.Add(1)
+					if time.Since(startTime) < 2*time.Second-group.TickInterval {
+						load.earlyRefusalCount.Add(1)
+					}
 				} else {
 					nodeID = nodeID%3 + 1
 				}
@@ -95,8 +101,24 @@ func TestBackloggedClusterSlowsWritesAndKeepsItsLeader(t *testing.T) {
 		c.waitUntil("the leader is overloaded", func() bool { return c.nodes[route.LeaderNodeId].GetHealth().GetIsOverloaded() })
 		time.Sleep(10 * time.Second)
 		require.Less(t, load.recordPut(), time.Second)
-		require.Zero(t, load.refusalCount.Load())
+		// The order of Pebble's goroutines decides whether the lowest limit makes a write wait just under or over 2 s.
+		require.Zero(t, load.earlyRefusalCount.Load())
+		require.Less(t, load.refusalCount.Load(), int64(8), "expected less than one refusal for each writer")
 		require.Equal(t, route.Term, c.getReport(route.LeaderNodeId, firstPartitionID).Route.Term)
+	})
+}
+
+// Each write waits 1.8 s behind the seven others.
+func TestThrottledWritesThatWaitUnderTwoSecondsAreNotRefused(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		for _, node := range c.nodes {
+			node.writeRateLimit.Store(290 << 10)
+		}
+		load := c.startLoad(8, 64<<10, 0)
+		defer load.stop()
+		time.Sleep(12 * time.Second)
+		require.Less(t, load.recordPut(), time.Second)
+		require.Zero(t, load.refusalCount.Load())
 	})
 }
 
