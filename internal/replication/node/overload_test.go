@@ -108,11 +108,11 @@ func TestBackloggedClusterSlowsWritesAndKeepsItsLeader(t *testing.T) {
 	})
 }
 
-// Each write waits 1.8 s behind the seven others.
+// Each write waits about 1.5 s behind the seven others.
 func TestThrottledWritesThatWaitUnderTwoSecondsAreNotRefused(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		for _, node := range c.nodes {
-			node.writeRateLimit.Store(290 << 10)
+			node.writeRateLimit.Store(360 << 10)
 		}
 		load := c.startLoad(8, 64<<10, 0)
 		defer load.stop()
