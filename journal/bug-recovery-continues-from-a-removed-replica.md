@@ -19,6 +19,11 @@ If only node 3 has heard of the losses and node 4 answers first, the command ref
 The command now merges the directory at every endpoint and every known node's address at which no node has answered. The test is `TestRecoveryFindsASuccessorAtTheAddressOfAKnownNode`.
 A recovery without a controller takes up to 3 s longer if one of those addresses is silent.
 
+**If the successor starts after the system partition was recovered from node 3,** the command trusted that leader and asked no other address. The same test found that.
+Each recovery now also asks those addresses, and refuses if a node that the directory lacks has a later descriptor of the interval. Merging would not help, since the two nodes no longer share a system partition.
+The test is `TestRecoveryRefusesBesideASuccessorThatTheRecoveredSystemPartitionLacks`. The check runs beside the one for lost members that still run, and likewise takes an address that is silent for 0.5 s as down.
+If the command takes its directory from the successor, it continues from that node and loses nothing, but the two nodes stay apart until the system partition is recovered there too.
+
 **If node 4 does not answer, no fix is possible.** Compare the history in which node 3 stops at the same moment, and nodes 1 and 2 are destroyed before any node joins.
 Node 3 has the same disk in both, receives no message in either, and the operator gives the same commands. In that history the recovery must succeed, so it also succeeds in this one.
 The join and the move cannot leave a trace on node 3, since a repair must work while the replaced node is down.

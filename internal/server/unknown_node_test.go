@@ -27,29 +27,35 @@ func (c *recoveryCluster) addNode() (nodeID uint64) {
 	return uint64(len(c.nodes))
 }
 
-// recoverBesideUnknownSuccessor replaces node 3 by node 4 while node 3 is down, destroys nodes 1 and 2, and starts node 3.
-// It then follows docs/recovery.md with the endpoints of nodes 3 and 4, and returns an error if the survivor is the removed replica.
+// prepareUnknownSuccessor replaces node 3 by node 4 while node 3 is down, destroys nodes 1 and 2, and starts node 3.
+// It then declares the losses with a client that has the endpoints of nodes 3 and 4.
+func (c *recoveryCluster) prepareUnknownSuccessor(isSuccessorRunning bool) (addedID uint64) {
+	const removedID = 3
+	c.stopNodes(removedID)
+	addedID = c.addNode()
+	require.NoError(c, c.admin.DeclareLost(c.Context(), removedID))
+	c.waitUntil("the system partition is repaired", func() bool { return !c.fetchStatus().SystemPartition.IsUnderReplicated })
+	c.waitForRepair()
+	time.Sleep(5 * time.Second)
+	c.stopNodes(1, 2)
+	if !isSuccessorRunning {
+		c.stopNodes(addedID)
+	}
+	c.startNodes(removedID)
+	time.Sleep(5 * time.Second)
+	c.admin.Close() // It knows node 4.
+	c.admin = admin.New(admin.Config{Endpoints: []string{"n2:7400", "n3:7400"}, Network: c.network.StartHost("later-operator")})
+	// The client then keeps node 3 as its source of the directory.
+	c.blockLinks("later-operator", "n3")
+	c.forceLosses(1, 2)
+	c.network.Heal()
+	return addedID
+}
+
+// recoverBesideUnknownSuccessor follows docs/recovery.md, and returns an error if the survivor is the removed replica.
 func recoverBesideUnknownSuccessor(t *testing.T, isSuccessorRunning bool) (violation error) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		const removedID = 3
-		c.stopNodes(removedID)
-		addedID := c.addNode()
-		require.NoError(c, c.admin.DeclareLost(c.Context(), removedID))
-		c.waitUntil("the system partition is repaired", func() bool { return !c.fetchStatus().SystemPartition.IsUnderReplicated })
-		c.waitForRepair()
-		time.Sleep(5 * time.Second)
-		c.stopNodes(1, 2)
-		if !isSuccessorRunning {
-			c.stopNodes(addedID)
-		}
-		c.startNodes(removedID)
-		time.Sleep(5 * time.Second)
-		c.admin.Close() // It knows node 4.
-		c.admin = admin.New(admin.Config{Endpoints: []string{"n2:7400", "n3:7400"}, Network: c.network.StartHost("later-operator")})
-		// The client then keeps node 3 as its source of the directory.
-		c.blockLinks("later-operator", "n3")
-		c.forceLosses(1, 2)
-		c.network.Heal()
+		addedID := c.prepareUnknownSuccessor(isSuccessorRunning)
 		for _, partitionID := range []uint64{pb.SystemPartitionID, c.partitionID} {
 			recovery, err := c.admin.RecoverPartition(c.Context(), partitionID)
 			require.NoError(c, err)
@@ -147,4 +153,24 @@ func TestRecoveryFindsASuccessorAtTheAddressOfAKnownNode(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestRecoveryRefusesBesideASuccessorThatTheRecoveredSystemPartitionLacks(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		addedID := c.prepareUnknownSuccessor(false)
+		_, err := c.admin.RecoverPartition(c.Context(), pb.SystemPartitionID)
+		require.NoError(c, err)
+		c.blockLinks("n2", "n3") // Node 4 would otherwise find node 3 through its --join list.
+		c.startNodes(addedID)
+		time.Sleep(10 * time.Second)
+		_, err = c.admin.RecoverPartition(c.Context(), c.partitionID)
+		require.ErrorContains(c, err, "node 4 at n3:7400 has a newer replica")
+
+		// docs/recovery.md then advises a new recovery without node 3.
+		c.stopNodes(3)
+		c.admin.Close()
+		c.admin = admin.New(admin.Config{Endpoints: []string{"n3:7400"}, Network: c.network.StartHost("third-operator")})
+		c.recoverPartitions(1, 2)
+		require.Equal(c, []uint64{addedID}, c.fetchStatus().Partitions[0].Replicas)
+	})
 }

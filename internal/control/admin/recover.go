@@ -31,6 +31,8 @@ type Recovery struct {
 	// routes holds the newest routes in [Start, End), and lostMemberNodeIDs their lost members.
 	routes            []*pb.Route
 	lostMemberNodeIDs []uint64
+	// unansweredAddresses is the result of listUnansweredAddresses.
+	unansweredAddresses []string
 	// The other fields are those of RecoverRequest.
 	outdatedLogNodeIDs []uint64
 	retainedStart      []byte
@@ -55,7 +57,11 @@ func (c *Client) RecoverPartition(ctx context.Context, partitionID uint64) (*Rec
 			return nil, err
 		}
 		err = o.retry(func() error {
-			if err := o.confirmLosses(recovery); err != nil {
+			// Both checks wait for the destroyed nodes, so they run concurrently.
+			successorErrors := make(chan error, 1)
+			go func(ctx context.Context) { successorErrors <- o.checkUnlistedSuccessors(ctx, recovery) }(o.ctx)
+			lossErr := o.confirmLosses(recovery)
+			if err := cmp.Or(<-successorErrors, lossErr); err != nil {
 				return err
 			}
 			if recovery.IsFromDirectory {
@@ -103,29 +109,10 @@ func (o *operation) planRecovery(partitionID uint64) (recovery *Recovery, err er
 		if recovery, err = o.chooseSurvivor(partitionID, s); err != nil {
 			return err
 		}
+		recovery.unansweredAddresses = o.listUnansweredAddresses(s)
 		return s.checkRoutesAreCurrent(recovery)
 	})
 	return recovery, err
-}
-
-// refreshFromUnansweredAddresses merges the directory at each endpoint and each known node's address at which no node has
-// answered in s, and reports whether it got one. A node there may have joined, and replaced a member, after the known nodes had stopped.
-func (o *operation) refreshFromUnansweredAddresses(s *statusCollection) (hasAnswer bool) {
-	addresses := slices.Clone(o.config.Endpoints)
-	isAnswered := map[string]bool{}
-	for _, node := range s.table.ListNodes() {
-		addresses = append(addresses, node.Address)
-		isAnswered[node.Address] = isAnswered[node.Address] || s.answers[node.Id] != nil
-	}
-	slices.Sort(addresses)
-	addresses = slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return isAnswered[address] })
-	defer o.resetTimeout(o.suspendTimeout())
-	ctx, cancel := context.WithTimeout(o.ctx, nodeTimeout)
-	defer cancel()
-	_, errs := rpc.CallEach(addresses, func(address string) (rpc.Lookup, error) {
-		return o.discovery.RefreshDirectory(ctx, o.router.Pool, []wire.Target{{Address: address}}, nil)
-	})
-	return slices.Contains(errs, nil)
 }
 
 // checkRoutesAreCurrent needs a leader of the system partition, or an answer from every node. Otherwise the
