@@ -8,6 +8,7 @@
 
 **Fix.** Every PEM file is read without its byte order marks, and a bundle with a damaged certificate is refused.
 A second test found four more forms that lost a CA: UTF-8 and UTF-16 in one file, in either order, which are now read, and DER and `TRUSTED CERTIFICATE`, which are refused.
+Refusing all invalid UTF-8 also refused a Latin-1 comment, so DER is recognized by its version field.
 
 **Tests.** `TestFilesWithByteOrderMarksReadLikeCleanOnes`, `TestBundleWithADamagedCertificateIsRefused`, `TestBundleWithADERCertificateIsRefused`.
 

@@ -9,8 +9,10 @@ import (
 	"fmt"
 	"os"
 	"strings"
-	"unicode/utf8"
 )
+
+// derVersionField occurs in every X.509 v3 certificate in DER.
+const derVersionField = "\xa0\x03\x02\x01\x02"
 
 // encodingRemover turns the ASCII text of a PEM file in UTF-8 or UTF-16, or in a concatenation of both, into plain ASCII.
 var encodingRemover = strings.NewReplacer("\uFEFF", "", "\xff\xfe", "", "\xfe\xff", "", "\x00", "")
@@ -46,7 +48,7 @@ func parseAuthorities(bundle []byte) (*x509.CertPool, error) {
 	if count := (bytes.Count(bundle, []byte(" CERTIFICATE-")) + 1) / 2; parsedCount < count {
 		return nil, fmt.Errorf("%s.crt has %d certificates, of which %d are damaged or not of the PEM type CERTIFICATE", authorityName, count, count-parsedCount)
 	}
-	if !utf8.Valid(bundle) {
+	if bytes.Contains(bundle, []byte(derVersionField)) {
 		return nil, fmt.Errorf("%s.crt has binary data; convert a DER certificate to PEM", authorityName)
 	}
 	return pool, nil

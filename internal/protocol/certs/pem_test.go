@@ -35,9 +35,10 @@ func TestFilesWithByteOrderMarksReadLikeCleanOnes(t *testing.T) {
 		return encoded
 	}
 	for name, convert := range map[string]func(string) string{
-		"UTF-8":        func(text string) string { return "\uFEFF" + strings.ReplaceAll(text, "\n", "\r\n") },
-		"concatenated": func(text string) string { return strings.ReplaceAll(text, "-----BEGIN", "\uFEFF-----BEGIN") },
-		"UTF-16":       encodeUTF16,
+		"UTF-8":           func(text string) string { return "\uFEFF" + strings.ReplaceAll(text, "\n", "\r\n") },
+		"Latin-1 comment": func(text string) string { return "# M\xfcller\n" + text },
+		"concatenated":    func(text string) string { return strings.ReplaceAll(text, "-----BEGIN", "\uFEFF-----BEGIN") },
+		"UTF-16":          encodeUTF16,
 		"UTF-16 and then UTF-8": func(text string) string {
 			index := strings.LastIndex(text, "-----BEGIN")
 			return encodeUTF16(text[:index]) + text[index:]
