@@ -58,6 +58,7 @@ func (a *assembler) addFragment(partitionID uint64, fragment []byte) error {
 	case partial.isDropped:
 	case partial.size+len(fragment) > fragmentSize && len(fragment) > a.memory.getFreeSize():
 		a.memory.add(-partial.size)
+		a.releasePreloads(append(partial.fragments, fragment))
 		partial = partialEnvelope{isDropped: true}
 	default:
 		a.memory.add(len(fragment))
@@ -68,6 +69,16 @@ func (a *assembler) addFragment(partitionID uint64, fragment []byte) error {
 		return fmt.Errorf("the connection has more than %d unfinished envelopes", maxUnfinishedCount)
 	}
 	return nil
+}
+
+// releasePreloads frees the preloads that a dropped envelope names, which the sender has forgotten.
+// Its insertions come first, and only its first fragment can be short.
+func (a *assembler) releasePreloads(fragments [][]byte) {
+	d := decoder{data: bytes.Join(fragments[:min(len(fragments), 2)], nil)}
+	insertions, _ := d.readInsertions(nil)
+	for _, i := range insertions {
+		a.preloads.release(i.preloadID)
+	}
 }
 
 func (a *assembler) discardAll() {

@@ -76,10 +76,8 @@ func appendBytes(buffer, data []byte) []byte {
 func decodeEnvelopes(envelopes []Envelope, d decoder, preloads *preloadStore) ([]Envelope, error) {
 	var insertions []insertion
 	for len(d.data) > 0 {
-		kind := d.readInteger()
-		for insertions = insertions[:0]; kind == payloadInsertion; kind = d.readInteger() {
-			insertions = append(insertions, insertion{d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger()})
-		}
+		var kind uint64
+		insertions, kind = d.readInsertions(insertions[:0])
 		e := Envelope{PartitionID: d.readInteger(), FromReplicaID: d.readInteger(), ToReplicaID: d.readInteger()}
 		switch kind {
 		case payloadControl:
@@ -124,6 +122,14 @@ func (d *decoder) readInteger() uint64 {
 	}
 	d.data = d.data[n:]
 	return value
+}
+
+// readInsertions appends the insertions that precede an envelope, and reads its payload kind.
+func (d *decoder) readInsertions(insertions []insertion) (extended []insertion, kind uint64) {
+	for kind = d.readInteger(); kind == payloadInsertion; kind = d.readInteger() {
+		insertions = append(insertions, insertion{d.readInteger(), d.readInteger(), d.readInteger(), d.readInteger()})
+	}
+	return insertions, kind
 }
 
 // readBytes returns a part of d.data, or nil for an empty string.
