@@ -12,7 +12,7 @@ import (
 const (
 	maxChecks = 1024
 	// startTimeout is how long a replica may take to reach a check's log entry, and resultRetention
-	// how long it keeps the result.
+	// how long it keeps the result, unless the table is full.
 	startTimeout    = 10 * time.Second
 	resultRetention = 30 * time.Second
 )
@@ -34,15 +34,30 @@ type check struct {
 	expiryTime time.Time
 }
 
-// findOrAddLocked returns nil if there are too many checks.
+// findOrAddLocked returns nil if maxChecks checks are unfinished.
 func (t *ChecksumTable) findOrAddLocked(checkID uint64) *check {
 	if t.checks == nil {
 		t.checks = map[uint64]*check{}
 	}
-	if t.checks[checkID] == nil && len(t.checks) < maxChecks {
+	if t.checks[checkID] == nil && (len(t.checks) < maxChecks || t.deleteOldestResultLocked()) {
 		t.checks[checkID] = &check{finished: make(chan struct{}), expiryTime: time.Now().Add(startTimeout)}
 	}
 	return t.checks[checkID]
+}
+
+// deleteOldestResultLocked returns false if no check is finished.
+func (t *ChecksumTable) deleteOldestResultLocked() bool {
+	var oldestID uint64
+	var oldest *check
+	for checkID, c := range t.checks {
+		if c.result != nil && (oldest == nil || c.expiryTime.Before(oldest.expiryTime)) {
+			oldestID, oldest = checkID, c
+		}
+	}
+	if oldest != nil {
+		delete(t.checks, oldestID)
+	}
+	return oldest != nil
 }
 
 // Compute stores the checksum of snapshot, unless the check has one, and closes snapshot. It returns
