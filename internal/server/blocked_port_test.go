@@ -134,3 +134,27 @@ func TestWritesResumeWithinFiveSecondsOfABlockedPort(t *testing.T) {
 		})
 	}
 }
+
+// Raft uses the connection that the blocked node opens, but its peer's own polls get no answer.
+func TestBlockedPortBesideADownNodeEndsNoLease(t *testing.T) {
+	for variant := range 4 {
+		blockedIndex, isBlockedFirst := variant%2, variant < 2
+		runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+			if isBlockedFirst {
+				c.network.BlockPort(c.nodes[blockedIndex].config.Listen)
+				time.Sleep(30 * time.Second)
+			}
+			require.NoError(c, c.nodes[2].stop())
+			time.Sleep(10 * time.Second)
+			c.network.BlockPort(c.nodes[blockedIndex].config.Listen)
+			time.Sleep(20 * time.Second)
+			timeout := 5 * time.Second // The client's idle connection can lead to the blocked port.
+			for range 40 {
+				_, err := c.store.Put(c.newTimeoutContext(timeout), []byte("key"), nil)
+				require.NoError(c, err, "variant %d", variant)
+				timeout = time.Second
+				time.Sleep(time.Second)
+			}
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -34,6 +35,8 @@ type gossiper struct {
 	peers    *peerRegistry
 	gate     *deliveryGate
 	contacts contactTable
+	// receivedPolls holds a receivedPoll by node ID.
+	receivedPolls sync.Map
 	// observeRoutes passes routes to the node's replicas.
 	observeRoutes func([]*pb.Route)
 	gossipSignal  wakeup.Signal
@@ -122,7 +125,9 @@ func (g *gossiper) handleGossip(ctx context.Context, request *pb.Gossip) (*pb.Go
 	if g.relay.Table.GetNode(request.ProbeNodeId) != nil {
 		probed = g.probeNode(ctx, request.ProbeNodeId)
 	}
+	g.acceptConfirmation(request)
 	response := g.buildGossip()
+	response.UnconfirmedIncarnation = g.requestConfirmation(request)
 	response.ProbedProcess, response.ContactAgesMs = probed, g.contacts.exportAges()
 	response.CallerAddress, _ = g.relay.Addresses.Find(request.NodeId)
 	if request.IsCheckingIn {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/telwick/telwick/internal/control/identity"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
@@ -106,5 +107,63 @@ func TestSamplesRenewTheLeasesOfALargeMajorityWithoutAController(t *testing.T) {
 				require.Less(t, member.gate.getLeaseAge(time.Now()), leaseDuration-fullPollMargin, "a poll of all nodes is due")
 			}
 		}
+	})
+}
+
+func TestOnlyAConfirmedPollOfANodeWithoutNewsIsAContact(t *testing.T) {
+	const pollID, confirmationDelay = 7, 3 * time.Second
+	for name, changeConfirmation := range map[string]func(*pb.Gossip){
+		"unchanged":       nil,
+		"another poll":    func(request *pb.Gossip) { request.ConfirmedPollId++ },
+		"another node":    func(request *pb.Gossip) { request.NodeId = 2 },
+		"newer directory": func(request *pb.Gossip) { request.DirectoryVersion += 100 },
+		"unknown loss":    func(request *pb.Gossip) { request.ForcedLosses = []*pb.ForcedLoss{{NodeId: 3}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				members := startMembers(t, 3)
+				members[0].host.Kill()
+				members[1].host.Kill()
+				polled := members[2]
+				require.True(t, waitForLeaseExpiry(polled))
+				time.Sleep(leaseDuration)
+				request, pollTime := polled.gossiper.buildGossip(), time.Now()
+				request.NodeId, request.Address, request.PollId = 1, members[0].Identity().Address, pollID
+				response, err := polled.gossiper.handleGossip(t.Context(), request)
+				require.NoError(t, err)
+				require.Equal(t, polled.Identity().Incarnation, response.UnconfirmedIncarnation)
+				time.Sleep(confirmationDelay)
+				require.True(t, polled.gate.isLeaseExpired(time.Now()), "the poll may have been delayed")
+
+				request.PollId, request.ConfirmedPollId = 0, pollID
+				if changeConfirmation != nil {
+					changeConfirmation(request)
+				}
+				_, err = polled.gossiper.handleGossip(t.Context(), request)
+				require.NoError(t, err)
+				time.Sleep(time.Second)
+				if changeConfirmation != nil {
+					require.True(t, polled.gate.isLeaseExpired(time.Now()))
+				} else {
+					require.Equal(t, time.Since(pollTime), polled.gate.getLeaseAge(time.Now()))
+				}
+			})
+		})
+	}
+}
+
+func TestPollOfASupersededProcessIsNotConfirmed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		members := startMembers(t, 3)
+		poller, polled := members[1].gossiper, members[2]
+		later := polled.Identity()
+		later.Incarnation++
+		poller.peers.mu.Lock()
+		poller.peers.getPeerLocked(later.NodeId).process = identity.NewPeerProcess(later.Incarnation)
+		poller.peers.mu.Unlock()
+		synctest.Wait()
+		polled.gate.leaseTime.Store(new(time.Now().Add(-leasePollAge)))
+		err := poller.pollNode(t.Context(), poller.listTargets([]uint64{later.NodeId})[0], poller.buildGossip())
+		require.ErrorContains(t, err, "superseded")
 	})
 }

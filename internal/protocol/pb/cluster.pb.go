@@ -814,8 +814,14 @@ type Gossip struct {
 	ProbedProcess *NodeProcess `protobuf:"bytes,13,opt,name=probed_process,json=probedProcess,proto3" json:"probed_process,omitempty"`
 	// In a response: by node ID, how long ago that node answered the sender, directly or through other nodes.
 	ContactAgesMs map[uint64]uint32 `protobuf:"bytes,14,rep,name=contact_ages_ms,json=contactAgesMs,proto3" json:"contact_ages_ms,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In a request: a random ID, if the sender confirms the response on demand.
+	PollId uint64 `protobuf:"varint,15,opt,name=poll_id,json=pollId,proto3" json:"poll_id,omitempty"`
+	// In a response: the sender's incarnation, if its lease needs that confirmation.
+	UnconfirmedIncarnation uint64 `protobuf:"varint,16,opt,name=unconfirmed_incarnation,json=unconfirmedIncarnation,proto3" json:"unconfirmed_incarnation,omitempty"`
+	// In a request: the poll whose response the sender has accepted.
+	ConfirmedPollId uint64 `protobuf:"varint,17,opt,name=confirmed_poll_id,json=confirmedPollId,proto3" json:"confirmed_poll_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Gossip) Reset() {
@@ -930,6 +936,27 @@ func (x *Gossip) GetContactAgesMs() map[uint64]uint32 {
 		return x.ContactAgesMs
 	}
 	return nil
+}
+
+func (x *Gossip) GetPollId() uint64 {
+	if x != nil {
+		return x.PollId
+	}
+	return 0
+}
+
+func (x *Gossip) GetUnconfirmedIncarnation() uint64 {
+	if x != nil {
+		return x.UnconfirmedIncarnation
+	}
+	return 0
+}
+
+func (x *Gossip) GetConfirmedPollId() uint64 {
+	if x != nil {
+		return x.ConfirmedPollId
+	}
+	return 0
 }
 
 type NodeRequest struct {
@@ -1669,7 +1696,7 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x0efeature_levels\x182 \x01(\v2\x1f.telwick.internal.FeatureLevelsR\rfeatureLevels\x1aC\n" +
 	"\x15PeerIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\f\x10\r\"\x8d\x05\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\f\x10\r\"\x8b\x06\n" +
 	"\x06Gossip\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -1684,7 +1711,10 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x0ecaller_address\x18\v \x01(\tR\rcallerAddress\x12\"\n" +
 	"\rprobe_node_id\x18\f \x01(\x04R\vprobeNodeId\x12D\n" +
 	"\x0eprobed_process\x18\r \x01(\v2\x1d.telwick.internal.NodeProcessR\rprobedProcess\x12S\n" +
-	"\x0fcontact_ages_ms\x18\x0e \x03(\v2+.telwick.internal.Gossip.ContactAgesMsEntryR\rcontactAgesMs\x1a@\n" +
+	"\x0fcontact_ages_ms\x18\x0e \x03(\v2+.telwick.internal.Gossip.ContactAgesMsEntryR\rcontactAgesMs\x12\x17\n" +
+	"\apoll_id\x18\x0f \x01(\x04R\x06pollId\x127\n" +
+	"\x17unconfirmed_incarnation\x18\x10 \x01(\x04R\x16unconfirmedIncarnation\x12*\n" +
+	"\x11confirmed_poll_id\x18\x11 \x01(\x04R\x0fconfirmedPollId\x1a@\n" +
 	"\x12ContactAgesMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\a\x10\b\"&\n" +
