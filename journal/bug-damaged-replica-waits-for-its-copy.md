@@ -17,6 +17,6 @@ does not have with the same version and value. The others are no only copy: the 
 a cluster of three refuse every put. Clearing the old records before the snapshot has arrived could delete the only copy.
 
 **Tests:** `TestQuarantineWithoutSpaceForACopyKeepsEveryRecord`, `TestQuarantineOfADifferenceKeepsWhatTheSnapshotLacks`, `TestReplicaOnAFullDiskIsRebuiltIfTheSnapshotHasAllItsRecords`,
-and `TestDamagedReplicaOnAFullDiskGetsFewSnapshotsUntilItIsRebuilt`, which expects the open failure.
+and `TestDamagedReplicaOnAFullDiskGetsFewSnapshotsUntilItIsRebuilt` and `TestDamagedReplicaIsRebuiltWithoutSpaceForItsSnapshot`, which expect the open failures.
 
 **Cost:** such a copy needs `salvage`, and can include deleted records. A repair starts up to 10 s after space is freed. The fallback reads both copies, and a node that refuses puts can lose up to half of its reserve to it.

@@ -64,6 +64,7 @@ type testNode struct {
 	host                *simnet.Host
 	isDiskFull          atomic.Bool
 	isStoreFull         atomic.Bool
+	hasNoFreeBytes      atomic.Bool
 	beforeFileOperation atomic.Pointer[func(errorfs.Op)]
 	// readError fails the reads of the store's files.
 	readError atomic.Pointer[syscall.Errno]
@@ -158,7 +159,7 @@ func (c *testCluster) startNode(nodeID uint64, bootstrapped ...*pb.Descriptor) {
 		}
 		return nil
 	}))
-	disk := diskmonitor.New(sizedFS{fs, &node.isDiskFull}, "", nil, logger)
+	disk := diskmonitor.New(exhaustedFS{sizedFS{fs, &node.isDiskFull}, &node.hasNoFreeBytes}, "", nil, logger)
 	monitorCtx, stopMonitor := context.WithCancel(t.Context())
 	go disk.Run(monitorCtx, func(error) {})
 	scheduler := admission.New(admission.Config{MemoryBudget: 16 << 20, Logger: logger})

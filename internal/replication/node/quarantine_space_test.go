@@ -27,6 +27,20 @@ func (fs fullStoreFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
 	return fs.FS.GetDiskUsage(path)
 }
 
+// exhaustedFS reports no free space while isExhausted.
+type exhaustedFS struct {
+	vfs.FS
+	isExhausted *atomic.Bool
+}
+
+func (fs exhaustedFS) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	usage, err := fs.FS.GetDiskUsage(path)
+	if fs.isExhausted.Load() {
+		usage.AvailBytes = 0
+	}
+	return usage, err
+}
+
 // quarantineOnFullStore leaves the node less than half of its reserve.
 func (c *testCluster) quarantineOnFullStore(nodeID uint64) {
 	node := c.nodes[nodeID]
@@ -70,6 +84,27 @@ func TestDamagedReplicaOnAFullDiskGetsFewSnapshotsUntilItIsRebuilt(t *testing.T)
 		knownissue.ExpectFailure(t, violation)
 
 		node.isStoreFull.Store(false)
+		c.requireKeys(keys, fullID)
+	})
+}
+
+func TestDamagedReplicaIsRebuiltWithoutSpaceForItsSnapshot(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		keys, fullID := c.putKeys("key", 20), c.listFollowers()[0]
+		c.requireKeys(keys, fullID)
+		c.loseKey(fullID, keys[0])
+		node := c.nodes[fullID]
+		node.hasNoFreeBytes.Store(true)
+		time.Sleep(5 * time.Second) // The disk monitor then has the new figure.
+		c.quarantineOnFullStore(fullID)
+		time.Sleep(time.Minute)
+		var violation error
+		if testutil.ToFloat64(node.metrics.snapshotsInstalled) == 0 {
+			violation = errors.New("the replica is not rebuilt while the snapshot does not fit beside it")
+		}
+		knownissue.ExpectFailure(t, violation)
+
+		node.hasNoFreeBytes.Store(false)
 		c.requireKeys(keys, fullID)
 	})
 }
