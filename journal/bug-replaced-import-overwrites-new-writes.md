@@ -16,3 +16,11 @@
 - **Still open:** a request that has passed the check can arrive late. Only the destination can refuse that, as it does for [a copy](bug-late-write-of-an-earlier-copy.md),
   but that lock stops every other writer, which an import permits. A fence for one client needs new replicated state in every partition, and was not attempted.
   `TestLateWriteOfAnEarlierImportHasNoEffect` is expected to fail.
+
+## Another spelling of the command
+
+- **Found by:** an independent test of this fix. With the endpoints in another order, a symbolic link or a mirror of the bucket, the first process overwrote 1,000 of 1,000 new writes.
+- **Cause:** the registration at the start is under the literal command, and the default checkpoint is under the cluster and the content.
+- **Fix:** each takeover of a default checkpoint leaves a record with a new name. A process lists the records at its start, and exits 3 if its checkpoint has a new one. No clock is involved.
+- **Test:** `TestImportStopsAProcessThatReachesItsCheckpointThroughAnotherCommand`.
+- **Cost:** one empty file in the cache directory for each default checkpoint, for 90 days.

@@ -52,3 +52,23 @@ func TestImportStopsEveryRegisteredProcessOfItsCommand(t *testing.T) {
 		assert.NoError(t, checkpoint.stopOtherProcesses())
 	}
 }
+
+func TestImportStopsAProcessThatReachesItsCheckpointThroughAnotherCommand(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	t.Setenv("HOME", t.TempDir())
+	startImport := func(location, checkpointID string) *importCheckpoint {
+		var options ImportOptions
+		t.Cleanup(options.RegisterStart(location, location))
+		path, err := prepareCachePath("import-%x.json", checkpointID)
+		require.NoError(t, err)
+		return &importCheckpoint{checkpointFile: checkpointFile{path: path}, start: options.start, takeovers: options.takeovers}
+	}
+	for range 2 { // The second iteration starts beside the records of the first.
+		paused, unrelated, successor := startImport("-", "same"), startImport("s3://other", "other"), startImport("s3://mirror", "same")
+		require.NoError(t, successor.registerImport())
+		require.NoError(t, successor.stopOtherProcesses())
+		successor.releaseClaim()
+		require.ErrorIs(t, paused.registerImport(), ErrSuperseded)
+		require.NoError(t, unrelated.registerImport())
+	}
+}

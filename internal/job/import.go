@@ -45,8 +45,9 @@ type ImportOptions struct {
 	// Identities encrypt the checkpoint, whose bounds can contain keys.
 	Identities encryption.Identities
 	Process
-	// start is set by RegisterStart. It holds only a claim.
-	start checkpointFile
+	// start, which holds only a claim, and takeovers are set by RegisterStart.
+	start     checkpointFile
+	takeovers *takeoverRecords
 }
 
 // ImportResult describes one run of an import.
@@ -127,8 +128,9 @@ func (o *ImportOptions) getSelectedInterval() position.Interval {
 // importCheckpoint is the checkpoint of one input, one cluster and one selection.
 type importCheckpoint struct {
 	checkpointFile
-	// start is that of ImportOptions.
-	start checkpointFile
+	// start and takeovers are those of ImportOptions.
+	start     checkpointFile
+	takeovers *takeoverRecords
 }
 
 // openImportCheckpoint starts or resumes the import of the input that inputID identifies. The caller must release the claim.
@@ -143,7 +145,7 @@ func openImportCheckpoint(ctx context.Context, cluster *kvclient.Client, inputID
 		job += " in segment " + options.Segment.String()
 	}
 	checkpoint := &importCheckpoint{checkpointFile: checkpointFile{Job: job, Scan: start, path: options.CheckpointPath, identities: options.Identities}}
-	checkpoint.start = options.start
+	checkpoint.start, checkpoint.takeovers = options.start, options.takeovers
 	if options.DryRun {
 		checkpoint.path = ""
 		return checkpoint, nil

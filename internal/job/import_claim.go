@@ -19,6 +19,9 @@ func (o *ImportOptions) RegisterStart(location, endpoints string) (release func(
 	if o.DryRun {
 		return func() {}
 	}
+	if o.CheckpointPath == "" {
+		o.takeovers = readTakeoverRecords()
+	}
 	o.start = checkpointFile{path: o.findStartPath(location, endpoints)}
 	if o.start.path != "" {
 		_ = o.start.registerProcess() // openImportCheckpoint reports an unusable directory.
@@ -28,6 +31,9 @@ func (o *ImportOptions) RegisterStart(location, endpoints string) (release func(
 
 // findStartPath returns "" if the import cannot have a checkpoint.
 func (o *ImportOptions) findStartPath(location, endpoints string) string {
+	if location == "-" && o.CheckpointPath != "" {
+		location = "/dev/stdin" // A redirected file has a checkpoint.
+	}
 	if !blob.IsURL(location) {
 		info, statErr := os.Stat(location)
 		path, err := filepath.Abs(location)
@@ -59,13 +65,24 @@ func (c *importCheckpoint) registerImport() error {
 		c.stagingDirectory = c.start.stagingDirectory
 		return nil
 	}
-	return c.describeWriteError(c.registerProcess())
+	if err := c.registerProcess(); err != nil {
+		return c.describeWriteError(err)
+	}
+	err := c.takeovers.checkUnchanged(c.path)
+	if err != nil {
+		c.releaseClaim()
+	}
+	return c.describeWriteError(err)
 }
 
 // stopOtherProcesses returns ErrSuperseded if another process has done so since this one registered.
 func (c *importCheckpoint) stopOtherProcesses() error {
 	if err := cmp.Or(c.checkClaim(), c.start.checkClaim()); err != nil {
 		return err
+	}
+	// The record comes first, so a process that registers too late to be removed finds it.
+	if err := c.takeovers.addRecord(c.path); err != nil {
+		return c.describeWriteError(err)
 	}
 	return c.describeWriteError(errors.Join(c.removeOtherClaims(), c.start.removeOtherClaims()))
 }

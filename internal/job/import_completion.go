@@ -43,7 +43,7 @@ func (c completionRecord) isAfter(startTime time.Time) bool {
 func (c completionRecord) save(notices io.Writer) {
 	path, err := c.preparePath()
 	if err == nil {
-		removeExpiredCompletions(filepath.Dir(path))
+		removeExpiredRecords(filepath.Dir(path), completionNamePrefix)
 		err = renameio.WriteFile(path, time.Now().AppendFormat(nil, time.RFC3339Nano), 0o600)
 	}
 	if err != nil {
@@ -51,12 +51,14 @@ func (c completionRecord) save(notices io.Writer) {
 	}
 }
 
-// removeExpiredCompletions ignores errors, because the next import repeats it.
-func removeExpiredCompletions(directory string) {
+// removeExpiredRecords ignores errors, because the next import repeats it.
+func removeExpiredRecords(directory, namePrefix string) {
 	entries, _ := os.ReadDir(directory)
 	for _, entry := range entries {
-		info, err := entry.Info()
-		if err == nil && strings.HasPrefix(entry.Name(), completionNamePrefix) && time.Since(info.ModTime()) > completionRetention {
+		if !strings.HasPrefix(entry.Name(), namePrefix) {
+			continue
+		}
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > completionRetention {
 			_ = os.Remove(filepath.Join(directory, entry.Name()))
 		}
 	}
