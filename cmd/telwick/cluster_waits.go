@@ -38,5 +38,7 @@ func describeWaits(status *admin.Status) (lines []string) {
 		"As a last resort, `telwick partition recover` continues partitions %s from that disk, and can lose acknowledged writes.")
 	addLine(status.OutdatedLogPartitionIDs, "The logs of partitions %s have lost a split or a move. "+
 		"Start every node that has data. They then need `telwick partition recover`, which can lose acknowledged writes.")
+	addLine(status.ContradictedPartitionIDs, "A restored disk has given partitions %s two histories, and their quarantined replicas cannot be rebuilt. "+
+		"Start every node that has data. If this line stays, they need `telwick partition recover`, which can lose acknowledged writes.")
 	return lines
 }

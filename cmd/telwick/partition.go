@@ -126,8 +126,11 @@ func confirmRecovery(ctx context.Context, command *cobra.Command, client *admin.
 	if err != nil {
 		return err
 	}
-	fmt.Fprintf(command.ErrOrStderr(), "Nodes %s are lost. Rebuilding partition %d from node %d can lose acknowledged writes.\nType the partition's ID to continue: ",
-		formatIDs(plan.LostNodeIDs), partitionID, plan.SurvivorNodeID)
+	if len(plan.LostNodeIDs) > 0 {
+		fmt.Fprintf(command.ErrOrStderr(), "Nodes %s are lost. ", formatIDs(plan.LostNodeIDs))
+	}
+	fmt.Fprintf(command.ErrOrStderr(), "Rebuilding partition %d from node %d can lose acknowledged writes.\nType the partition's ID to continue: ",
+		partitionID, plan.SurvivorNodeID)
 	// The read cannot be cancelled, and Ctrl-C must still end the command.
 	answers := make(chan string, 1)
 	go func() {

@@ -37,9 +37,12 @@ type Recovery struct {
 	outdatedLogNodeIDs []uint64
 	retainedStart      []byte
 	isOnlyRetained     bool
+	isContradicted     bool
 }
 
-func (r *Recovery) hasUnusableQuorum() bool { return r.isOnlyRetained || len(r.outdatedLogNodeIDs) > 0 }
+func (r *Recovery) hasUnusableQuorum() bool {
+	return r.isOnlyRetained || r.isContradicted || len(r.outdatedLogNodeIDs) > 0
+}
 
 // PlanRecovery returns what RecoverPartition would do, and changes nothing.
 func (c *Client) PlanRecovery(ctx context.Context, partitionID uint64) (*Recovery, error) {
@@ -48,7 +51,8 @@ func (c *Client) PlanRecovery(ctx context.Context, partitionID uint64) (*Recover
 
 // RecoverPartition rebuilds a partition from the surviving member with the newest log, which can
 // lose acknowledged writes. It refuses unless the lost voters leave no quorum, the others have lost a split or a move,
-// or the only voter has no evidence for its disk. If the survivor has missed splits, it also rebuilds their right sides that
+// contradicted replicas cannot be rebuilt, or the only voter has no evidence for its disk.
+// If the survivor has missed splits, it also rebuilds their right sides that
 // have no other survivor. It returns when the partition has a leader; repair then adds the other replicas.
 func (c *Client) RecoverPartition(ctx context.Context, partitionID uint64) (*Recovery, error) {
 	return runOperation(ctx, c, func(o *operation) (*Recovery, error) {
@@ -70,7 +74,7 @@ func (c *Client) RecoverPartition(ctx context.Context, partitionID uint64) (*Rec
 			}
 			response, err := rpc.CallNode(o.ctx, o.router, recovery.SurvivorNodeID, wire.MethodRecover,
 				&pb.RecoverRequest{PartitionId: partitionID, Routes: recovery.routes, RetainedStart: recovery.retainedStart,
-					IsOnlyRetained: recovery.isOnlyRetained, OutdatedLogNodeIds: recovery.outdatedLogNodeIDs})
+					IsOnlyRetained: recovery.isOnlyRetained, IsContradicted: recovery.isContradicted, OutdatedLogNodeIds: recovery.outdatedLogNodeIDs})
 			if err != nil {
 				return err
 			}
@@ -138,6 +142,11 @@ func (s *statusCollection) checkRoutesAreCurrent(recovery *Recovery) error {
 func (o *operation) chooseSurvivor(partitionID uint64, s *statusCollection) (*Recovery, error) {
 	o.fetchRemovalRoutes(partitionID, s)
 	descriptor := o.router.Table.GetRoute(partitionID).Partition
+	if survivor, isFound := s.mapContradictedSurvivors()[partitionID]; isFound {
+		recovery := &Recovery{PartitionID: partitionID, SurvivorNodeID: survivor.nodeID, isContradicted: true}
+		_, recovery.LostNodeIDs = s.divideMembers(descriptor.Members)
+		return recovery, recovery.describeSpan(survivor.descriptor.Interval(), s)
+	}
 	candidates := descriptor.Members
 	recovery := &Recovery{
 		PartitionID: partitionID, outdatedLogNodeIDs: s.mapOutdatedLogs()[partitionID], isOnlyRetained: s.isOnlyRetained(descriptor, descriptor.Interval().Start),
@@ -253,11 +262,12 @@ func (s *statusCollection) listRetainedParts() (parts []retainedPart) {
 
 // newRecoveryRefusal returns the error for a descriptor whose majority is not lost.
 func (s *statusCollection) newRecoveryRefusal(descriptor *pb.Descriptor) error {
-	outdatedLogs := s.mapOutdatedLogs()
+	outdatedLogs, contradicted := s.mapOutdatedLogs(), s.mapContradictedSurvivors()
 	for _, replica := range s.listReplicas() {
 		left := replica.Route.GetPartition()
 		isRightSide := !left.IsSystem() && !descriptor.IsSystem() && left.Interval().Contains(descriptor.Interval().Start)
-		if isRightSide && outdatedLogs[left.PartitionId] != nil && s.findLeader(descriptor) == nil {
+		_, isContradicted := contradicted[left.PartitionId]
+		if isRightSide && (isContradicted || outdatedLogs[left.PartitionId] != nil) && s.findLeader(descriptor) == nil {
 			return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION,
 				"recover partition %d first: its log has lost the split that created partition %d", left.PartitionId, descriptor.PartitionId)
 		}

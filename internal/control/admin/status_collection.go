@@ -199,6 +199,7 @@ func (s *statusCollection) summarize() *Status {
 	}
 	status.SoleVoterPartitionIDs, status.TrustDiskNodeIDs = s.listFencedSoleVoters(), s.listTrustDiskNodeIDs()
 	status.OutdatedLogPartitionIDs = s.listOutdatedLogPartitionIDs()
+	status.ContradictedPartitionIDs = slices.Sorted(maps.Keys(s.mapContradictedSurvivors()))
 	s.summarizeWriteAccess(status)
 	status.Recoveries = loss.ListRecoveries(s.table, s.forcedLosses)
 	status.Problems = s.findProblems(status)

@@ -36,12 +36,16 @@ func (s *statusCollection) listFencedSoleVoters() []uint64 {
 func (s *statusCollection) mapOutdatedLogs() map[uint64][]uint64 {
 	nodeIDs := map[uint64][]uint64{}
 	for nodeID, replica := range s.listReplicas() {
-		if descriptor := replica.Route.GetPartition(); len(replica.OutdatedLogNodeIds) > 0 &&
-			s.table.GetRoute(descriptor.GetPartitionId()).GetPartition().FindMember(descriptor.FindMemberOnNode(nodeID).GetReplicaId()) != nil {
+		if descriptor := replica.Route.GetPartition(); len(replica.OutdatedLogNodeIds) > 0 && s.isCurrentMember(descriptor, nodeID) {
 			nodeIDs[descriptor.PartitionId] = replica.OutdatedLogNodeIds
 		}
 	}
 	return nodeIDs
+}
+
+// isCurrentMember reports whether the partition's newest descriptor has the replica that descriptor places on nodeID.
+func (s *statusCollection) isCurrentMember(descriptor *pb.Descriptor, nodeID uint64) bool {
+	return s.table.GetRoute(descriptor.GetPartitionId()).GetPartition().FindMember(descriptor.FindMemberOnNode(nodeID).GetReplicaId()) != nil
 }
 
 // listOutdatedLogPartitionIDs includes each right side of a lost split whose voters only retain its records.

@@ -43,6 +43,7 @@ type Node interface {
 	ListAlarms() []string
 	ListRetainedSpans() []*pb.RetainedSpan
 	ListAbsentReplicas() []*pb.Descriptor
+	ListContradictedReplicas() []*pb.ReplicaReport
 	IsPurging() bool
 	GetWriteP99() float64
 	GetHealth() *pb.HealthReport

@@ -13,6 +13,7 @@ func (r *Reporter) collectStatus(node Node) *pb.StatusReport {
 	status.Version, status.Health, status.BlockedPeers = version.Get(), node.GetHealth(), node.ListBlockedPeers()
 	status.WriteP99Seconds = float32(node.GetWriteP99())
 	status.RetainedSpans, status.AbsentReplicas = node.ListRetainedSpans(), node.ListAbsentReplicas()
+	status.Replicas = node.ListContradictedReplicas()
 	for _, replica := range node.ListReplicas() {
 		if isReporterOfPartition(replica) || replica.IsFenced {
 			status.Replicas = append(status.Replicas, replica)

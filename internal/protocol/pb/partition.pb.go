@@ -2337,8 +2337,10 @@ type ReplicaReport struct {
 	LockedBy string `protobuf:"bytes,31,opt,name=locked_by,json=lockedBy,proto3" json:"locked_by,omitempty"`
 	// From a leader whose log lacks a committed descriptor, and which serves nothing: the nodes that have that log.
 	OutdatedLogNodeIds []uint64 `protobuf:"varint,45,rep,packed,name=outdated_log_node_ids,json=outdatedLogNodeIds,proto3" json:"outdated_log_node_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// In a StatusReport: the replica is quarantined because a leader lacked its committed entries. Only route and applied_index are set.
+	IsContradicted bool `protobuf:"varint,46,opt,name=is_contradicted,json=isContradicted,proto3" json:"is_contradicted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -2481,6 +2483,13 @@ func (x *ReplicaReport) GetOutdatedLogNodeIds() []uint64 {
 		return x.OutdatedLogNodeIds
 	}
 	return nil
+}
+
+func (x *ReplicaReport) GetIsContradicted() bool {
+	if x != nil {
+		return x.IsContradicted
+	}
+	return false
 }
 
 type ReplicaChecksum struct {
@@ -2633,8 +2642,10 @@ type RecoverRequest struct {
 	IsOnlyRetained bool `protobuf:"varint,4,opt,name=is_only_retained,json=isOnlyRetained,proto3" json:"is_only_retained,omitempty"`
 	// That of the report of the partition's leader.
 	OutdatedLogNodeIds []uint64 `protobuf:"varint,5,rep,packed,name=outdated_log_node_ids,json=outdatedLogNodeIds,proto3" json:"outdated_log_node_ids,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// That of the survivor's report. The request fails if the replica has been rebuilt since.
+	IsContradicted bool `protobuf:"varint,6,opt,name=is_contradicted,json=isContradicted,proto3" json:"is_contradicted,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RecoverRequest) Reset() {
@@ -2700,6 +2711,13 @@ func (x *RecoverRequest) GetOutdatedLogNodeIds() []uint64 {
 		return x.OutdatedLogNodeIds
 	}
 	return nil
+}
+
+func (x *RecoverRequest) GetIsContradicted() bool {
+	if x != nil {
+		return x.IsContradicted
+	}
+	return false
 }
 
 // RecoverResponse describes a partition that was rebuilt from one surviving replica.
@@ -2965,7 +2983,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"5\n" +
 	"\x10PartitionRequest\x12!\n" +
-	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"\x84\x05\n" +
+	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"\xad\x05\n" +
 	"\rReplicaReport\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.telwick.internal.RouteR\x05route\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
@@ -2984,7 +3002,8 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x18is_node_at_replica_limit\x18\x1e \x01(\bR\x14isNodeAtReplicaLimit\x12(\n" +
 	"\x10lagging_node_ids\x18\x14 \x03(\x04R\x0elaggingNodeIds\x12\x1b\n" +
 	"\tlocked_by\x18\x1f \x01(\tR\blockedBy\x121\n" +
-	"\x15outdated_log_node_ids\x18- \x03(\x04R\x12outdatedLogNodeIds\"\x83\x01\n" +
+	"\x15outdated_log_node_ids\x18- \x03(\x04R\x12outdatedLogNodeIds\x12'\n" +
+	"\x0fis_contradicted\x18. \x01(\bR\x0eisContradicted\"\x83\x01\n" +
 	"\x0fReplicaChecksum\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12!\n" +
@@ -2994,13 +3013,14 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12=\n" +
 	"\breplicas\x18\x02 \x03(\v2!.telwick.internal.ReplicaChecksumR\breplicas\x12*\n" +
 	"\x11minority_node_ids\x18\x03 \x03(\x04R\x0fminorityNodeIds\x12%\n" +
-	"\x0ehas_difference\x18\x04 \x01(\bR\rhasDifference\"\xe8\x01\n" +
+	"\x0ehas_difference\x18\x04 \x01(\bR\rhasDifference\"\x91\x02\n" +
 	"\x0eRecoverRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12/\n" +
 	"\x06routes\x18\x02 \x03(\v2\x17.telwick.internal.RouteR\x06routes\x12%\n" +
 	"\x0eretained_start\x18\x03 \x01(\fR\rretainedStart\x12(\n" +
 	"\x10is_only_retained\x18\x04 \x01(\bR\x0eisOnlyRetained\x121\n" +
-	"\x15outdated_log_node_ids\x18\x05 \x03(\x04R\x12outdatedLogNodeIds\"h\n" +
+	"\x15outdated_log_node_ids\x18\x05 \x03(\x04R\x12outdatedLogNodeIds\x12'\n" +
+	"\x0fis_contradicted\x18\x06 \x01(\bR\x0eisContradicted\"h\n" +
 	"\x0fRecoverResponse\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.telwick.internal.RouteR\x05route\x12&\n" +
 	"\x0flast_write_time\x18\x02 \x01(\x03R\rlastWriteTime\"\a\n" +

@@ -17,6 +17,8 @@ import (
 const (
 	// quarantineName is the metadata that keeps a replica quarantined across restarts.
 	quarantineName = "quarantine"
+	// contradictionReason is the stored value of quarantineName that identifies a contradicted replica, so it must not change.
+	contradictionReason = "its leader lacks committed entries, so a restored disk has lost acknowledged writes"
 	// inheritedSequenceName is the metadata that holds the complete sequence of the right side of a split,
 	// for a start that finds it in the store and not in the log.
 	inheritedSequenceName = "inherited_sequence"
@@ -202,6 +204,7 @@ func (m *lifecycleManager) closeReplica(r *replica) {
 
 // takeOutOfService stops r. Its peers then find it missing, and send a snapshot.
 func (m *lifecycleManager) takeOutOfService(r *replica, next replicaState, reason string) {
+	r.outOfServiceReason = reason
 	m.loop.metrics.corruptReplicas.Inc()
 	m.loop.alarms.set(r.group.PartitionID(), causeCorruption,
 		fmt.Sprintf("the replica of partition %d left service and is rebuilt from its peers: %s", r.group.PartitionID(), reason))

@@ -37,6 +37,11 @@ func (s *service) tryRecovery(ctx context.Context, request *pb.RecoverRequest) (
 	if len(request.RetainedStart) > 0 {
 		return callLoop(ctx, s.executor, func(l *loop, done func(*pb.RecoverResponse, error)) { recoverer{l}.recoverRetainedSpan(request, done) })
 	}
+	if request.IsContradicted {
+		return callLoop(ctx, s.executor, func(l *loop, done func(*pb.RecoverResponse, error)) {
+			recoverer{l}.recoverContradictedReplica(request, done)
+		})
+	}
 	return callReplica(ctx, s.executor, request.PartitionId, func(l *loop, r *replica, done func(*pb.RecoverResponse, error)) {
 		r.apply.afterCommit(func(committed statemachine.Committed) {
 			recoverer{l}.advanceRecovery(r, committed.State(), request, done)
@@ -55,12 +60,40 @@ func (c recoverer) advanceRecovery(r *replica, state *statemachine.State, reques
 		done(nil, err)
 		return
 	}
-	replacement := l.lifecycle.beginReplacement(r, r.group.NewError(pb.Code_CODE_UNAVAILABLE, "the partition is being recovered"))
+	c.replaceSurvivor(r, state, parts, r.lossTime.unixMilliseconds, done)
+}
+
+// recoverContradictedReplica continues from the applied state of a quarantined replica, which applies no further entry.
+func (c recoverer) recoverContradictedReplica(request *pb.RecoverRequest, done func(*pb.RecoverResponse, error)) {
+	l := c.loop
+	r := l.replicas.find(request.PartitionId)
+	if r == nil {
+		done(nil, l.routes.newMissingError(request.PartitionId))
+		return
+	}
+	r.apply.afterCommit(func(committed statemachine.Committed) {
+		if !r.isContradicted() {
+			done(nil, r.group.NewError(pb.Code_CODE_FAILED_PRECONDITION, "the replica is no longer quarantined; see `telwick cluster status`"))
+			return
+		}
+		parts, err := c.listLostParts(r.group, request)
+		if _, isReceiving := l.replicas.incoming[request.PartitionId]; isReceiving || err != nil {
+			done(nil, err)
+			return
+		}
+		c.replaceSurvivor(r, committed.State(), parts, committed.State().WriteTime(), done)
+	})
+	l.runEffects(r)
+}
+
+// replaceSurvivor replaces r, whose committed state is state, by one partition for each of parts. writeTime is RecoverResponse.LastWriteTime.
+func (c recoverer) replaceSurvivor(r *replica, state *statemachine.State, parts []spanPart, writeTime int64, done func(*pb.RecoverResponse, error)) {
+	replacement := c.loop.lifecycle.beginReplacement(r, r.group.NewError(pb.Code_CODE_UNAVAILABLE, "the partition is being recovered"))
 	if !state.Descriptor().IsSystem() {
 		replacement.retainedChange.added = state.ExportRetainedSpan()
-		replacement.retainedChange.added.State.Applied.WriteTime = r.lossTime.unixMilliseconds
+		replacement.retainedChange.added.State.Applied.WriteTime = writeTime
 	}
-	c.startRecovered(replacement, c.buildRecoveredStates(state, partitionID, parts), r.lossTime.unixMilliseconds, done)
+	c.startRecovered(replacement, c.buildRecoveredStates(state, r.group.PartitionID(), parts), writeTime, done)
 }
 
 // recoverRetainedSpan recovers the partition at request.RetainedStart, of which the node has never had a replica.
@@ -135,7 +168,7 @@ func (c recoverer) checkQuorumLoss(descriptor *pb.Descriptor) error {
 // isQuorumUnusable reports whether request shows that the voters of descriptor cannot serve, although they are not lost.
 // That holds only for the epochs that its sender has seen, so a repeated request does not recover the partition again.
 func isQuorumUnusable(descriptor *pb.Descriptor, request *pb.RecoverRequest) bool {
-	return (request.IsOnlyRetained || len(request.OutdatedLogNodeIds) > 0) && slices.ContainsFunc(request.Routes, func(route *pb.Route) bool {
+	return (request.IsOnlyRetained || request.IsContradicted || len(request.OutdatedLogNodeIds) > 0) && slices.ContainsFunc(request.Routes, func(route *pb.Route) bool {
 		return route.GetPartition().GetPartitionId() == descriptor.PartitionId && route.GetPartition().GetEpoch() == descriptor.Epoch
 	})
 }

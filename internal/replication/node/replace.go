@@ -26,9 +26,10 @@ func (m *lifecycleManager) removeReplica(r *replica, newer *pb.Descriptor) {
 	partitionID, replicaID := r.group.PartitionID(), r.group.ReplicaID()
 	m.tombstones[partitionID] = replicaID
 	replacement := m.beginReplacement(r, m.loop.routes.newMissingError(partitionID))
-	// A recovery from another replica may have lost writes that this one holds.
+	// A recovery from another replica may have lost writes that this one holds. That includes
+	// the records of a right side, which its snapshot would replace without a copy.
 	if newer.GetRecoveryEpoch() > r.group.Descriptor().RecoveryEpoch {
-		replacement.keepsCopy = true
+		replacement.keepsCopy, replacement.copiesWholeSpan = true, true
 	}
 	replacement.hasMissedEntries = newer.GetEpoch() > r.group.Descriptor().Epoch+1
 	// A worker may be applying a split, so the span is known only afterwards.
@@ -58,12 +59,15 @@ type replacement struct {
 	replaced *replica
 	// keepsCopy is true if the old data may be the only correct copy.
 	keepsCopy bool
+	// copiesWholeSpan extends that copy to the records that are retained instead of cleared.
+	copiesWholeSpan bool
 	// hasMissedEntries is true if replaced is removed without having applied the entries before its removal.
 	hasMissedEntries bool
 	// failureState is the state of replaced if that copy fails.
 	failureState replicaState
-	// hasVacatedSpan is true after vacateSpan.
+	// hasVacatedSpan is true after vacateSpan, which sets vacatedSpan.
 	hasVacatedSpan bool
+	vacatedSpan    storage.Span
 	retainedChange retainedSpanChange
 }
 
@@ -84,7 +88,7 @@ func (m *lifecycleManager) beginReplacement(replaced *replica, reason *pb.Error)
 // state is that replica's. It returns the span to clear: the part within obsolete, since the rest is retained.
 func (p *replacement) vacateSpan(state *statemachine.State, obsolete position.Interval) storage.Span {
 	p.vacated.add(p.replaced.group)
-	p.hasVacatedSpan = true
+	p.hasVacatedSpan, p.vacatedSpan = true, state.Span()
 	cleared := state.Span()
 	// Damaged records are quarantined instead.
 	isDamaged := p.replaced.state == stateRepairing && p.failureState != stateSuspended
@@ -103,9 +107,13 @@ func (p *replacement) start(change storage.Replacement, done func(error)) {
 	if change.Clear.Keyspace == storage.KeyspaceData {
 		p.retainedChange.released = append(p.retainedChange.released, change.Clear.Interval)
 	}
+	copied := change.Clear
+	if p.copiesWholeSpan {
+		copied = p.vacatedSpan
+	}
 	p.executor.spawn(func() {
 		p.config.Hooks.Reach(testhook.BeforeReplace)
-		if err := p.copyOldData(change.Clear, change.Staged); err != nil {
+		if err := p.copyOldData(copied, change.Staged); err != nil {
 			if change.Staged != nil {
 				change.Staged.Discard()
 			}

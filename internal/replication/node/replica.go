@@ -57,6 +57,8 @@ type replica struct {
 	stateTick        uint64
 	isDirty          bool
 	isRunningEffects bool
+	// outOfServiceReason is empty until the replica is corrupt or quarantined.
+	outOfServiceReason string
 	// reopenTick is when the replica replaced a corrupt one on the same data, or 0.
 	reopenTick uint64
 	// reopenDelays are for the replica that reopens the same data.
@@ -97,6 +99,11 @@ func (r *replica) isOutOfService() bool {
 func (r *replica) hasPermanentDamage() bool {
 	hasFailedAgain := r.state == stateCorrupt && r.reopenTick != 0 && r.stateTick-r.reopenTick < reopenTicks
 	return r.state == stateQuarantined || hasFailedAgain
+}
+
+// isContradicted reports whether the replica is quarantined with intact data, of a history that a leader did not share.
+func (r *replica) isContradicted() bool {
+	return r.state == stateQuarantined && r.outOfServiceReason == contradictionReason
 }
 
 // isReplaceable reports whether a replacement or the deletion of the replica's data may begin.

@@ -1,0 +1,169 @@
+package server_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/test/knownissue"
+)
+
+const historyKeyCount = 20
+
+// putHistoryKeys writes enough keys that each side of a split has some.
+func (c *recoveryCluster) putHistoryKeys(prefix string) {
+	for index := range historyKeyCount {
+		_, err := c.store.Put(c.Context(), fmt.Appendf(nil, "%s-%02d", prefix, index), []byte("value"))
+		require.NoError(c, err)
+	}
+}
+
+// findMissingHistoryKey returns the first error of a get of the keys of putHistoryKeys.
+func (c *recoveryCluster) findMissingHistoryKey(prefix string) error {
+	for index := range historyKeyCount {
+		if _, err := c.store.Get(c.newTimeoutContext(20*time.Second), fmt.Appendf(nil, "%s-%02d", prefix, index)); err != nil {
+			return fmt.Errorf("get of the acknowledged key %s-%02d: %w", prefix, index, err)
+		}
+	}
+	return nil
+}
+
+func (c *recoveryCluster) requireQuarantinedHistoryKeys(nodeID uint64, prefix string) {
+	for index := range historyKeyCount {
+		key := fmt.Appendf(nil, "%s-%02d", prefix, index)
+		require.NotEmpty(c, findFilesWith(c.T, c.nodes[nodeID-1].disk, "/data/v1/store/set-aside", key), "key %s", key)
+	}
+}
+
+// contradictMajority gives the first voter the keys "before-restore" in a high term. The other two then serve without them
+// on a falsely trusted disk, and write the keys "after-restore". The first voter returns, and wins an election.
+// The arguments change the partition in each of the two histories.
+func (c *recoveryCluster) contradictMajority(beforeRestore, afterRestore func()) {
+	returningID, restoredID, absentID := c.voterIDs[0], c.voterIDs[1], c.voterIDs[2]
+	oldDisk, _ := c.captureImage(restoredID)
+	c.stopNodes(absentID)
+	for index := range 12 {
+		require.NoError(c, c.admin.TransferLeader(c.newTimeoutContext(time.Minute), c.partitionID, c.voterIDs[index%2]))
+	}
+	beforeRestore()
+	c.putHistoryKeys("before-restore")
+	time.Sleep(time.Second)
+	c.stopNodes(returningID, restoredID)
+	restored := &c.nodes[restoredID-1].config
+	restored.FS, restored.Markers, restored.IsDiskTrusted, c.nodes[absentID-1].config.IsDiskTrusted = oldDisk, nil, true, true
+	c.startNodes(restoredID, absentID)
+	c.admin.Close() // It has the routes of the first history.
+	c.admin = admin.New(admin.Config{Endpoints: restored.Join, Network: c.network.StartHost("later-operator")})
+	c.putHistoryKeys("after-restore")
+	afterRestore()
+	c.putHistoryKeys("after-restore")
+	time.Sleep(time.Second)
+	c.blockLinks(fmt.Sprint("n", restoredID-1), fmt.Sprint("n", absentID-1)) // Either could otherwise win with the other's vote.
+	c.startNodes(returningID)
+	time.Sleep(10 * time.Second)
+	c.network.Heal()
+	time.Sleep(20 * time.Second)
+}
+
+func (c *recoveryCluster) waitForHealthyPartitions() {
+	c.waitUntil("every partition is repaired", func() bool {
+		status := c.fetchStatus()
+		return status.UnderReplicatedPartitionCount+status.UnavailablePartitionCount+status.MovingPartitionCount+len(status.ContradictedPartitionIDs) == 0
+	})
+}
+
+func TestContradictedMajorityIsRecoveredAfterASplit(t *testing.T) {
+	for name, prepare := range map[string]func(*recoveryCluster){
+		"at once": func(*recoveryCluster) {},
+		"after a restart": func(c *recoveryCluster) {
+			c.stopNodes(c.voterIDs...)
+			c.startNodes(c.voterIDs...)
+			time.Sleep(10 * time.Second)
+		},
+		"after a refusal beside a down voter": func(c *recoveryCluster) {
+			c.stopNodes(c.voterIDs[0])
+			_, err := c.admin.PlanRecovery(c.Context(), c.partitionID)
+			require.ErrorContains(c, err, "does not answer")
+			c.startNodes(c.voterIDs[0])
+			time.Sleep(10 * time.Second)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+				c.contradictMajority(func() {}, c.splitFirstPartition)
+				prepare(c)
+				status := c.fetchStatus()
+				require.Contains(c, status.UnavailablePartitionIDs, c.partitionID)
+				require.Equal(c, []uint64{c.partitionID}, status.ContradictedPartitionIDs)
+				c.recoverPartition()
+				c.waitForHealthyPartitions()
+				require.NoError(c, c.findMissingHistoryKey("after-restore"))
+				require.Equal(c, recordCount+historyKeyCount, c.countScannedRecords())
+				require.NotEmpty(c, c.fetchStatus().Recoveries)
+				c.requireQuarantinedHistoryKeys(c.voterIDs[0], "before-restore")
+				_, err := c.admin.RecoverPartition(c.Context(), c.partitionID)
+				require.ErrorContains(c, err, "needs no recovery")
+				c.stopNodes(c.voterIDs...)
+				c.startNodes(c.voterIDs...)
+				c.waitForHealthyPartitions()
+				require.NoError(c, c.findMissingHistoryKey("after-restore"))
+			})
+		})
+	}
+}
+
+func TestContradictedMajorityKeepsItsWrites(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.contradictMajority(func() {}, func() {})
+		c.waitForHealthyPartitions()
+		require.NoError(c, c.findMissingHistoryKey("before-restore"))
+		c.requireQuarantinedHistoryKeys(c.voterIDs[2], "after-restore")
+		knownissue.ExpectFailure(c, c.findMissingHistoryKey("after-restore"))
+	})
+}
+
+func TestContradictedMajorityIsRecoveredAfterItsLeaderIsLost(t *testing.T) {
+	runRecoveryCluster(t, 4, func(c *recoveryCluster) {
+		c.contradictMajority(func() {}, func() {
+			for _, value := range []string{"on", "off"} { // Each change raises the epoch.
+				require.NoError(c, c.admin.SetSetting(c.Context(), "read-only", value))
+			}
+		})
+		c.stopNodes(c.voterIDs[0])
+		c.recoverPartitions(c.voterIDs[0])
+		c.waitForHealthyPartitions()
+		require.NoError(c, c.findMissingHistoryKey("after-restore"))
+	})
+}
+
+func TestSplitInBothHistoriesIsRepaired(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.contradictMajority(c.splitFirstPartition, c.splitFirstPartition)
+		time.Sleep(time.Minute)
+		var violation error
+		if status := c.fetchStatus(); status.UnderReplicatedPartitionCount > 0 {
+			violation = fmt.Errorf("all nodes are up, and the status has the problems %v", status.Problems)
+		}
+		knownissue.ExpectFailure(c, violation)
+		// The documented remedy.
+		c.stopNodes(c.voterIDs[0])
+		c.declareLoss(c.voterIDs[0])
+		c.startNodes(c.voterIDs[0])
+		c.waitForHealthyPartitions()
+	})
+}
+
+func (c *recoveryCluster) declareLoss(nodeID uint64) {
+	c.waitUntil("the loss is accepted without --force", func() bool { return c.admin.DeclareLost(c.Context(), nodeID) == nil })
+}
+
+func TestMajorityKeepsItsWritesIfTheReturningNodeIsDeclaredLost(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.contradictMajority(func() {}, func() { c.declareLoss(c.voterIDs[0]) })
+		c.waitForHealthyPartitions()
+		require.NoError(c, c.findMissingHistoryKey("after-restore"))
+	})
+}
