@@ -4,8 +4,18 @@
 - **Cause:** the scan took the recoveries that the client knew at the first answer, however late, as preceding it. `ScanParallel` did the same during its first 2 s.
 - **Fix:** both take them 0.5 s after the start at the latest (`recoveryBaseline`).
 - **Tests:** `TestScanInOrderReportsARecoveryOfAnotherPartitionBeforeItsFirstPage`, `TestParallelScanReportsARecoveryWhileItWaitsForInitialWatermarks`.
-- **Cost:** a new client that reaches no node for 0.5 s knows no recovery. An old one then fails its first scan if the replica has started since,
-  because no reply tells the two cases apart (`TestScanOfANewClientIgnoresAnOldRecoveryAfterAClusterStart` expects that).
+- **Cost:** a new client that reaches no node for 0.5 s knows no recovery. See the next section.
+
+## A false alarm after a restart
+
+- **Found by:** an independent test of that fix. The first scan of a client that started before the nodes failed for a recovery of any age.
+- **Cause:** a replica counted the age of its recovery from the start of its process.
+- **Fix:** a node stores the time for which each replica has run with its recovery, whenever that has doubled (`recoveryAgeStore`). That is a lower bound of the age without any clock.
+- **Rejected:** the recovery's time in the directory, which hides a real recovery if the client's clock is ahead. The client's first directory, which includes a recovery during the wait for it.
+- **Test:** `TestRestartKeepsTheBoundOnTheTimeOfARecovery`.
+- **Cost:** the file `recovery-ages`, which older nodes ignore, and a pass over the replicas every 10 s.
+- **Still open:** a replica without a stored age above the scan's wait: one that was recovered, split or moved just before the stop, last ran an older build, or crashed before its store had the epoch.
+  `TestScanOfANewClientIgnoresAnOldRecoveryAfterAClusterStart` expects that.
 
 ## Over HTTP
 

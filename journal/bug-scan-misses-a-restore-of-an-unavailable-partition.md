@@ -8,7 +8,7 @@
 - **Tests:** `TestHistoriesShowARestoreOfAPartitionThatWasUnavailable`, `TestFindRollbacksNamesARestoredPartitionThatWasUnavailable`,
   `TestScanInOrderReportsARestoreThatLosesWritesOnlyInAnUnavailablePartition`, `TestReaderFailsAfterARestoreOfAPartitionThatWasUnavailableAtItsStart`.
 - **Cost:** one failed conditional write and at most 1 s, only beside a silent partition. Such a scan also reports a restore from before its start that has lost no record.
-- **Still open:** no marker exists in a read-only cluster, for a Go client or job with the `read` role, if no partition of the range answers, or if the cluster stops first.
+- **Still open:** no marker exists in a read-only cluster, for a Go client or job with the `read` role, if no partition of the range answers, if the one attempt fails, or if the cluster stops first.
   The marker's partition can also have a later snapshot than the silent one.
   `TestScanWithoutWriteAccessReportsARestoreThatLosesWritesOnlyInAnUnavailablePartition` and `TestScanReportsARestoreThatAffectsOnlyPartitionsThatHadNotAnswered` expect those failures.
 

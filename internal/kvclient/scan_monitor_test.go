@@ -398,7 +398,7 @@ func TestScanOfANewClientIgnoresAnOldRecoveryAfterAClusterStart(t *testing.T) {
 	runWithMockCluster(t, 3, 8, func(t *testing.T, m *mockCluster) {
 		m.recoverPartition(position.Start())
 		m.publishRoutes()
-		m.recoveryTimes.Clear() // The replicas start after the scan.
+		m.recoveryTimes.Clear() // The replicas start after the scan, without a stored age.
 		readyTime := time.Now().Add(4 * time.Second)
 		m.intercept = func(ctx context.Context, _ uint64, _ proto.Message) error { return sleep(ctx, time.Until(readyTime)) }
 		if _, _, violation = scanSlowly(t, m.newPublicClient(t), func(int) {}); violation != nil {

@@ -67,7 +67,7 @@ type Config struct {
 	Cluster   Cluster
 	// Incarnation identifies this process among those of the node.
 	Incarnation uint64
-	// Files and Marker hold the node's lineage.
+	// Files and Marker hold the node's lineage. Files also holds the ages of its recoveries.
 	Files  lineage.Files
 	Marker *lineage.Marker
 	// IsDiskTrusted is the operator's statement that the disk was not restored or cloned.
@@ -134,6 +134,8 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 		n.Close()
 		return nil, fmt.Errorf("load replicas: %w", err)
 	}
+	recoveryAges := &recoveryAgeStore{shared: n.shared}
+	recoveryAges.load(&l.replicas)
 	n.service = newService(n.shared)
 	router := &rpc.Router{Table: n.routes.local, Pool: config.Pool, FindAddress: config.Cluster.FindAddress}
 	splitter := newSplitter(n.shared, router)
@@ -147,6 +149,7 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 	n.executor.spawn((&logTruncator{shared: n.shared}).run)
 	n.executor.spawn(retainedSpanCleaner{n.shared}.run)
 	n.executor.spawn(n.unowned.run)
+	n.executor.spawn(recoveryAges.run)
 	n.executor.spawn(splitter.runSizeEstimates)
 	n.executor.spawn(splitter.runLoadWindows)
 	n.executor.spawn(func() { n.metrics.recentWrites.run(n.executor.ctx, n.metrics.writeSeconds) })

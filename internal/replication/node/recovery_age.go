@@ -6,7 +6,7 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
-// recoveryAge measures for how long a replica has had its recovery epoch in this process. It belongs to the loop.
+// recoveryAge measures for how long a replica has run with its recovery epoch. It belongs to the loop.
 type recoveryAge struct {
 	epoch     uint64
 	startTime time.Time
