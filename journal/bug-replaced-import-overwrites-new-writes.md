@@ -8,14 +8,21 @@
 - **Test:** `TestImportThatIsReplacedBeforeItsFirstWriteChangesNothing`, `TestImportStopsEveryRegisteredProcessOfItsCommand`, `TestImportCountsTheDeletionsThatAnotherSavedDuringItsCheck`.
 - **Cost:** the later process exits 3 if the earlier one starts to write, or finishes, while the later one checks its input.
 
-## Retries (partly open)
+## Retries
 
 - **Found by:** the same test. An import was suspended while it retried during an outage. When it woke after its successor, it overwrote up to 292 new writes.
 - **Cause:** it checked its claim once for each batch, and not before the client's retries.
 - **Fix:** the client checks it before every attempt: `TestWriteGuardStopsRetries`. That costs one `stat` for each request.
-- **Still open:** a request that has passed the check can arrive late. Only the destination can refuse that, as it does for [a copy](bug-late-write-of-an-earlier-copy.md),
-  but that lock stops every other writer, which an import permits. A fence for one client needs new replicated state in every partition, and was not attempted.
-  `TestLateWriteOfAnEarlierImportHasNoEffect` is expected to fail.
+
+## Requests in flight
+
+- **Cause:** a request that has passed the check can arrive late, and only the destination can refuse it. The lock of [a copy](bug-late-write-of-an-earlier-copy.md) stops every other writer, which an import permits.
+- **Fix:** the checkpoint names the client ID of its last writer. Before the next process writes, it sends each partition a fence: a request of that client with the highest sequence.
+  A partition refuses a client whose fence is in its deduplication table. Once the fence is evicted, the eviction floor refuses every request that was issued before it.
+  So there is no new state, and splits, snapshots and restarts carry the fence with the table.
+- **Test:** `TestLateWriteOfAnEarlierImportHasNoEffect`, `TestFenceRefusesLateRequestsAfterARestartASplitAndItsEviction`.
+- **Cost:** a second lookup in the table for each write request. A resumed import makes one write in each partition of its selection, and waits for all of them before its first record.
+- **Limits:** there is no fence below feature level 1, for a process of an earlier release, or without a shared checkpoint. A recovery or a restore can lose it like any write.
 
 ## Another spelling of the command
 

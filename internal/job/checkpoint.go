@@ -36,6 +36,8 @@ type checkpointFile struct {
 	Scan *kvclient.Checkpoint `json:"scan"`
 	// RecordCount is the number of leading records of a text file that are imported.
 	RecordCount int64 `json:"record_count,omitempty"`
+	// WriterID is the client ID of the last process of an import that may have sent a write.
+	WriterID uint64 `json:"writer_id,omitempty,string"`
 	// Watermarks describes the cluster that the job writes to.
 	Watermarks *watermark.Set `json:"destination_watermarks,omitempty"`
 	Copy       *copyState     `json:"copy,omitempty"`

@@ -200,6 +200,9 @@ func (c *importCheckpoint) run(ctx context.Context, writers importWriters, work 
 	if err := c.stopOtherProcesses(); err != nil {
 		return err
 	}
+	if err := c.fenceEarlierWriter(ctx, writers.direct.cluster); err != nil {
+		return err
+	}
 	if err := save(); err != nil {
 		return c.describeWriteError(err)
 	}

@@ -2,12 +2,15 @@ package job
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 
 	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 // An import checks its input for a long time before its first write, and may then be refused. So it only registers at
@@ -85,6 +88,32 @@ func (c *importCheckpoint) stopOtherProcesses() error {
 		return c.describeWriteError(err)
 	}
 	return c.describeWriteError(errors.Join(c.removeOtherClaims(), c.start.removeOtherClaims()))
+}
+
+// readLatest returns what the checkpoint file holds now, which stopOtherProcesses makes final.
+func (c *importCheckpoint) readLatest() (*checkpointFile, error) {
+	latest := &checkpointFile{Job: c.Job, Scan: c.Scan, path: c.path, identities: c.identities}
+	return latest, latest.resume(kvclient.ScanOptions{Interval: new(c.Scan.Interval)}, math.MaxInt64)
+}
+
+// fenceEarlierWriter makes cluster refuse the requests that the previous process still has in flight. It must follow
+// stopOtherProcesses and precede the first save, so the checkpoint always names the only process that is not fenced.
+func (c *importCheckpoint) fenceEarlierWriter(ctx context.Context, cluster *kvclient.Client) error {
+	if c.path == "" {
+		return nil
+	}
+	latest, err := c.readLatest()
+	if err != nil {
+		return err
+	}
+	c.WriterID = cluster.GetClientID()
+	if latest.WriterID == 0 || latest.WriterID == c.WriterID {
+		return nil
+	}
+	if err := cluster.FenceClient(ctx, latest.WriterID, c.Scan.Interval); err != nil {
+		return cmp.Or(c.checkClaim(), fmt.Errorf("fence the previous process of the import: %w", err))
+	}
+	return nil
 }
 
 func (c *importCheckpoint) describeWriteError(err error) error {

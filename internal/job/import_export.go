@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -138,8 +137,8 @@ func (r *restorer) adoptLatestDeletions() error {
 	if err := r.checkpoint.stopOtherProcesses(); err != nil {
 		return err
 	}
-	latest := checkpointFile{Job: r.checkpoint.Job, Scan: r.checkpoint.Scan, path: r.checkpoint.path, identities: r.checkpoint.identities}
-	if err := latest.resume(kvclient.ScanOptions{Interval: new(r.options.getInterval())}, math.MaxInt64); err != nil {
+	latest, err := r.checkpoint.readLatest()
+	if err != nil {
 		return err
 	}
 	if latest.Import != nil && latest.Import.Deletions != nil {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
@@ -46,7 +47,7 @@ func (c *Client) ReplaceLocks(ctx context.Context, locks []*pb.WriteLock, getNex
 	for _, lock := range locks {
 		next := getNext(lock)
 		requests.Go(func() error {
-			err := c.replaceLock(ctx, lock, next)
+			err := c.replaceLock(ctx, lock, next, 0)
 			if errors.Is(err, ErrConditionFailed) {
 				hasConflict.Store(true)
 				return nil
@@ -61,8 +62,31 @@ func (c *Client) ReplaceLocks(ctx context.Context, locks []*pb.WriteLock, getNex
 	return err
 }
 
-// replaceLock sends one request to each partition that owns a part of expected by now.
-func (c *Client) replaceLock(ctx context.Context, expected, next *pb.WriteLock) (conflict error) {
+// GetClientID returns the ID that the client's write requests carry.
+func (c *Client) GetClientID() uint64 { return c.id }
+
+// FenceClient makes the partitions of interval refuse each request that clientID has issued and they have not applied, however
+// late it arrives. That client must have used this machine's clock, and must issue no more. Below feature level 1, it does nothing.
+func (c *Client) FenceClient(ctx context.Context, clientID uint64, interval position.Interval) error {
+	if feature.Level(c.table.GetFeatureLevels().GetActive()) < feature.Level1 {
+		return nil
+	}
+	requests, ctx := errgroup.WithContext(ctx)
+	requests.SetLimit(c.GetFanOut())
+	for part := range c.divideByRoute(interval) {
+		noLock := new(pb.WriteLock).WithInterval(part)
+		requests.Go(func() error {
+			if err := c.replaceLock(ctx, noLock, noLock, clientID); !errors.Is(err, ErrConditionFailed) { // A lock stays, and the fence applies.
+				return err
+			}
+			return nil
+		})
+	}
+	return requests.Wait()
+}
+
+// replaceLock sends one request to each partition that owns a part of expected by now. Each is a fence unless fencedClientID is 0.
+func (c *Client) replaceLock(ctx context.Context, expected, next *pb.WriteLock, fencedClientID uint64) (conflict error) {
 	state := c.newRetryState()
 	for rest := expected.Interval(); !rest.IsEmpty(); {
 		part := rest
@@ -70,7 +94,11 @@ func (c *Client) replaceLock(ctx context.Context, expected, next *pb.WriteLock) 
 			part = rest.Intersect(owned)
 		}
 		change := &pb.LockChange{ExpectedState: expected.State, ExpectedGeneration: expected.Generation, Next: next.WithInterval(part)}
-		response, err := c.sendWriteRequest(ctx, &pb.WriteRequest{LockChange: change}, new(c.newRequestID()), &state, func() (*pb.Route, error) {
+		request := &pb.WriteRequest{LockChange: change}
+		if fencedClientID != 0 {
+			request.ClientId, request.Sequence = fencedClientID, pb.FenceSequence
+		}
+		response, err := c.sendWriteRequest(ctx, request, new(c.newRequestID()), &state, func() (*pb.Route, error) {
 			return c.locateInterval(part)
 		})
 		switch {

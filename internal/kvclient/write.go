@@ -132,7 +132,10 @@ func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest,
 		method = wire.MethodUnlock
 	}
 	for renewalCount := 0; ; renewalCount++ {
-		request.ClientId, request.Sequence, request.IssuedAt = c.id, id.sequence, id.issuedAtMs
+		request.IssuedAt = id.issuedAtMs
+		if !request.IsFence() {
+			request.ClientId, request.Sequence = c.id, id.sequence
+		}
 		e := exchange[*pb.WriteResponse]{
 			client: c, kind: kindWrite, state: state, locate: locate, isLarge: request.IsBulk || proto.Size(request) > 2*maxRequestSize,
 			send: func(partitionID uint64, target wire.Target, done func(*pb.WriteResponse, error)) wire.StartedCall {

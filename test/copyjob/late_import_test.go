@@ -2,12 +2,12 @@ package copyjob
 
 import (
 	"bytes"
-	"fmt"
 	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/telwick/telwick/test/jobtest"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 func TestLateWriteOfAnEarlierImportHasNoEffect(t *testing.T) {
@@ -30,11 +30,5 @@ func TestLateWriteOfAnEarlierImportHasNoEffect(t *testing.T) {
 	cluster.PutRecords(t, records)
 	held.deliver(t)
 
-	var violation error
-	for key, value := range cluster.ReadRecords(t) {
-		if value != records[key] {
-			violation = fmt.Errorf("a request of the killed import has overwritten the key %s", key)
-		}
-	}
-	knownissue.ExpectFailure(t, violation)
+	require.Equal(t, records, cluster.ReadRecords(t))
 }

@@ -2,6 +2,7 @@ package pb
 
 import (
 	"google.golang.org/protobuf/proto"
+	"math"
 
 	"github.com/telwick/telwick/position"
 )
@@ -92,6 +93,13 @@ func (c *LockChange) validate() error {
 	}
 	return nil
 }
+
+// FenceSequence marks a request as a fence: the partition refuses every request of its ClientId that it has not yet applied.
+// A fence carries a lock change without effect, which gives it an interval and makes it require feature level 1.
+const FenceSequence = math.MaxUint64
+
+// IsFence reports whether r has FenceSequence.
+func (r *WriteRequest) IsFence() bool { return r.Sequence == FenceSequence }
 
 // Interval returns the interval of a run or a lock change.
 func (r *WriteRequest) Interval() position.Interval {

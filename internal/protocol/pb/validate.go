@@ -27,6 +27,9 @@ func (r *WriteRequest) Validate() error {
 	if r.LockChange != nil && len(r.Mutations) == 0 && r.Run == nil {
 		return r.LockChange.validate()
 	}
+	if r.IsFence() {
+		return Errorf(Code_CODE_INVALID_ARGUMENT, "the sequence %d is reserved for a fence, which has only a lock change", r.Sequence)
+	}
 	if r.LockChange != nil || (len(r.Mutations) == 0) == (r.Run == nil) {
 		return Errorf(Code_CODE_INVALID_ARGUMENT, "write request must have exactly one of mutations, a run and a lock change")
 	}

@@ -7,7 +7,11 @@ import (
 // checkWriteAccess is the one place where a partition refuses a writer. Since it runs when the entry
 // applies, it binds every later leader, and a request that arrives after any delay.
 func (s *State) checkWriteAccess(request *pb.WriteRequest) *pb.Error {
+	// Once the fence is evicted, the eviction floor refuses the requests that were issued before it.
+	_, isFenced := s.requests.findResult(requestID{request.ClientId, pb.FenceSequence})
 	switch {
+	case isFenced:
+		return pb.Errorf(pb.Code_CODE_PERMISSION_DENIED, "client %x is fenced, because another process has taken over its job", request.ClientId)
 	case request.LockChange != nil:
 		return s.locks.checkCapacity(request.LockChange)
 	case s.descriptor.IsReadOnly:

@@ -51,6 +51,9 @@ func (s *State) executeWrite(batch *storage.Batch, request *pb.WriteRequest, com
 	if rejection := s.checkWriteAccess(request); rejection != nil {
 		return writeResult{rejection: rejection}, nil //nolint:nilerr // A rejection is an outcome.
 	}
+	if request.IsFence() {
+		record.issuedAt = max(record.issuedAt, commandTime) // The fenced client may have adopted the partition's clock.
+	}
 	apply := s.applyMutations
 	if request.Run != nil {
 		apply = s.applyRun
