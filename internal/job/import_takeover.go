@@ -55,7 +55,7 @@ func (r *takeoverRecords) checkUnchanged(checkpointPath string) error {
 	}
 	names, err := r.listNames(formatTakeoverPrefix(checkpointPath))
 	if slices.ContainsFunc(names, func(name string) bool { return !slices.Contains(r.initialNames, name) }) {
-		return fmt.Errorf("%w: another process has used the checkpoint %s since this one started", ErrSuperseded, checkpointPath)
+		return fmt.Errorf("%w: another process has taken over the checkpoint %s since this one started", ErrSuperseded, checkpointPath)
 	}
 	return err
 }
