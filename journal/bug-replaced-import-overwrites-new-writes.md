@@ -31,3 +31,10 @@
 - **Fix:** each takeover of a default checkpoint leaves a record with a new name. A process lists the records at its start, and exits 3 if its checkpoint has a new one. No clock is involved.
 - **Test:** `TestImportStopsAProcessThatReachesItsCheckpointThroughAnotherCommand`.
 - **Cost:** one empty file in the cache directory for each default checkpoint, for 90 days.
+
+## A replaced segment reserved deletions
+
+- **Found by:** the same test. A job that needed 900 deletions of `--max-deletes 1000` was refused.
+- **Cause:** a process that had been replaced during its count still reserved. That replaced its successor's run, whose deletions then counted twice.
+- **Fix:** it checks its claims before it reserves. A pause between the check and the request can still cause that refusal.
+- **Test:** `TestReplacedImportSegmentReservesNoDeletions`.

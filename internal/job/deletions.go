@@ -41,6 +41,8 @@ type deletionGuard struct {
 	pass   *sharedPass
 	// runID, unless it is 0, is the run in pass that a new budget continues.
 	runID uint64
+	// checkClaim, unless it is nil, fails if another process has replaced this one, whose reservation would then replace that of the other.
+	checkClaim func() error
 	Process
 }
 
@@ -151,6 +153,11 @@ func (g *deletionGuard) newBudget(ctx context.Context, own keyCounts, state dele
 	state.PassLimit, state.IsExplicit = passLimit, g.maxDeletes != nil
 	if g.pass != nil {
 		state.PlannedCount = own.extra
+	}
+	if g.checkClaim != nil {
+		if err := g.checkClaim(); err != nil {
+			return nil, err
+		}
 	}
 	budget := g.restoreBudget(state)
 	return budget, budget.reserveInPass(ctx, state.Count, isDryRun)

@@ -78,9 +78,13 @@ func (c *importCheckpoint) registerImport() error {
 	return c.describeWriteError(err)
 }
 
+func (c *importCheckpoint) checkBothClaims() error {
+	return cmp.Or(c.checkClaim(), c.start.checkClaim())
+}
+
 // stopOtherProcesses returns ErrSuperseded if another process has done so since this one registered.
 func (c *importCheckpoint) stopOtherProcesses() error {
-	if err := cmp.Or(c.checkClaim(), c.start.checkClaim()); err != nil {
+	if err := c.checkBothClaims(); err != nil {
 		return err
 	}
 	// The record comes first, so a process that registers too late to be removed finds it.

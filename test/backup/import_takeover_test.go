@@ -68,3 +68,29 @@ func TestImportCountsTheDeletionsThatAnotherSavedDuringItsCheck(t *testing.T) {
 	downloads.release()
 	assert.Contains(t, second.waitForExit(t, 2), "would exceed its limit")
 }
+
+func TestReplacedImportSegmentReservesNoDeletions(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	location := f.bucket.NewURL()
+	f.runCommand(t, 0, "export", "--output", location)
+	f.putNewRecords(t, "new")
+	makeArguments := func(segment string, flags ...string) []string {
+		return append([]string{"import", location, "--delete", "--max-deletes", fmt.Sprint(recordCount), "--segment", segment}, flags...)
+	}
+	downloads := f.blockRequests(t, http.MethodGet, "/data-")
+	replaced := f.startCommand(t, makeArguments("0/2")...)
+	downloads.waitForArrival(t)
+	f.bucket.SetFault(nil)
+	successor := f.startCommand(t, makeArguments("0/2", "--max-rate", "10")...)
+	testcluster.WaitUntil(t, "a key is deleted", func() bool {
+		return strings.Count(f.runCommand(t, 0, "scan", "--prefix", "new"), `"key"`) < recordCount
+	})
+	require.NoError(t, successor.Process.Signal(os.Interrupt))
+	successor.waitForExit(t, 3)
+	downloads.release()
+	replaced.waitForExit(t, 3)
+	f.runCommand(t, 0, makeArguments("0/2")...)
+	f.runCommand(t, 0, makeArguments("1/2")...)
+	f.runCommand(t, 0, "diff", location, "telwick://"+f.Endpoints()[0])
+}
