@@ -7,3 +7,11 @@
 - **Cost:** two requests for each prefix without objects of its own.
 - **Still open:** a well-formed listing that omits a child prefix in both searches equals that of a root without it, and a base does not name its increments.
   `TestPruneKeepsTheBaseOfAnIncrementThatListingsOmit` is expected to fail.
+
+## Why an omitted prefix cannot be detected
+
+Take a root with the base B and its increment I, and a root with B alone. If listings omit I, every request that names no file of I has the same response in both, and
+the name of I is arbitrary and stored nowhere else. Prune must delete B in the second root, so it does in the first. The same holds for `backup list` and an empty listing of the root.
+
+- A listing without a delimiter, or a third search, only asks the same server again.
+- An increment could write its name into its base. That helps no existing increment, needs write access to finished exports, and would keep a base for ever once an increment is moved or deleted by hand. It was not built.

@@ -21,6 +21,8 @@ type baseSearch struct {
 	acceptsCopy bool
 	// digests holds that of each location that was tried, so that a chain reads each other manifest once.
 	digests map[string]string
+	// outageErr is the first failure of object storage in the search for the current link.
+	outageErr error
 }
 
 // openBases opens the chain below e, as far as it can. Each link holds the digest of the next, so there is no cycle.
@@ -37,6 +39,7 @@ func (s *baseSearch) openBases(ctx context.Context, e *Export) (err error) {
 
 // findBase tries a recorded location in another store last: a copy of a chain must not depend on the original.
 func (s *baseSearch) findBase(ctx context.Context, e *Export) (*Export, error) {
+	s.outageErr = nil
 	recorded, err := blob.Resolve(e.location, e.Base.Location)
 	if err != nil {
 		return nil, err
@@ -53,7 +56,8 @@ func (s *baseSearch) findBase(ctx context.Context, e *Export) (*Export, error) {
 	if err != nil {
 		return nil, err
 	}
-	siblings, _ := blob.ListChildren(ctx, parent, s.timeout) // A reader need not be allowed to list the parent.
+	siblings, err := blob.ListChildren(ctx, parent, s.timeout)
+	s.recordOutage(err) // Other errors are ignored, because a reader need not be allowed to list the parent.
 	if base := s.selectBase(ctx, e.Base, siblings); base != nil {
 		return base, nil
 	}
@@ -70,6 +74,8 @@ func (s *baseSearch) findBase(ctx context.Context, e *Export) (*Export, error) {
 	}
 	base, err := s.openCandidate(ctx, e.Base, recorded)
 	switch {
+	case err != nil && s.outageErr != nil:
+		return nil, fmt.Errorf("search for the base of %s: %w", e.Store, s.outageErr)
 	case pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT):
 		return nil, fmt.Errorf("%w: the base of %s: %s; --base-dir names another directory to search", errBrokenChain, e.Store, err.Error())
 	case err == nil && isRemote:
@@ -91,18 +97,31 @@ func listLikelyLocations(e *Export, recorded string, isRemote bool) ([]string, e
 	return []string{sibling, recorded}, err
 }
 
-// selectBase returns the candidate that link names, or nil. A candidate that cannot be read is another export.
+// selectBase returns the candidate that link names, or nil. It skips a candidate that cannot be read.
 func (s *baseSearch) selectBase(ctx context.Context, link BaseLink, candidates []string) *Export {
 	for _, location := range candidates {
 		digest, isKnown := s.digests[location]
 		if isKnown && digest != link.ManifestSHA256 {
 			continue
 		}
-		if base, err := s.openCandidate(ctx, link, location); err == nil {
+		base, err := s.openCandidate(ctx, link, location)
+		if err == nil {
 			return base
+		}
+		if s.recordOutage(err) {
+			delete(s.digests, location)
 		}
 	}
 	return nil
+}
+
+// recordOutage reports whether err leaves it unknown if a location has the base.
+func (s *baseSearch) recordOutage(err error) bool {
+	isOutage := errors.Is(err, blob.ErrNoProgress)
+	if isOutage && s.outageErr == nil {
+		s.outageErr = err
+	}
+	return isOutage
 }
 
 func (s *baseSearch) openCandidate(ctx context.Context, link BaseLink, location string) (*Export, error) {

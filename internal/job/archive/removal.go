@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 
 	"github.com/telwick/telwick/internal/base/interruption"
@@ -52,6 +53,9 @@ func DeleteMarked(ctx context.Context, store blob.Store) error {
 	listing, err := store.List(ctx)
 	if err := cmp.Or(err, interruption.GetError(ctx)); err != nil {
 		return err
+	}
+	if _, isMarked := listing[markerName]; !isMarked {
+		return fmt.Errorf("the listing of %s lacks %s, so it is incomplete, or another prune is running", store, markerName)
 	}
 	// Checkpoints beside a manifest go first: without it, they would be an unfinished export.
 	for _, isDue := range []func(string) bool{

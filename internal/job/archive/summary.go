@@ -9,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -190,7 +191,7 @@ func mayBeIncremental(ctx context.Context, store blob.Store, listing map[string]
 	names := slices.Collect(maps.Keys(listing))
 	dataNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !dataFileName.MatchString(name) })
 	if len(dataNames) == 0 {
-		return slices.ContainsFunc(names, isProgressFile) || slices.ContainsFunc(names, IsContinuousFileName)
+		return slices.ContainsFunc(names, isRecoverableLogName)
 	}
 	name := slices.MinFunc(dataNames, func(a, b string) int { return cmp.Compare(listing[a], listing[b]) })
 	if strings.HasSuffix(name, string(FormatJSONLines)) {
@@ -204,6 +205,17 @@ func mayBeIncremental(ctx context.Context, store blob.Store, listing map[string]
 	magic := make([]byte, len(nativeMagic)-1)
 	_, err = io.ReadFull(file, magic)
 	return err != nil || !strings.HasPrefix(nativeMagic, string(magic))
+}
+
+// isRecoverableLogName reports whether a repair could make the file called name the start of an export without data files.
+// A late request can leave a barrier, a heartbeat or a later round in an export that was deleted, and those restore nothing.
+func isRecoverableLogName(name string) bool {
+	for _, pattern := range []*regexp.Regexp{roundName, indexName} {
+		if number, isMatch := parseNumber(pattern, name); isMatch {
+			return number == 0
+		}
+	}
+	return name == ContinuousName || checkpointName.MatchString(name) || segmentManifestName.MatchString(name)
 }
 
 // BaseFinder finds bases as the readers of exports do. It is not safe for concurrent use.

@@ -18,6 +18,9 @@ var ErrLocked = errors.New("locked by another process")
 // ErrDiscarded reports that DiscardStaged has removed a file before its Writer.Commit.
 var ErrDiscarded = errors.New("the incomplete file was discarded")
 
+// ErrNoProgress reports that object storage has failed temporarily until the timeout, which proves nothing about a file.
+var ErrNoProgress = errors.New("no progress")
+
 // Store is a flat set of files. It is safe for concurrent use.
 type Store interface {
 	// Create starts a file, which is invisible until Writer.Commit or Publish.

@@ -88,7 +88,7 @@ func (b *bucket) downloadFrom(ctx context.Context, name string, offset int64, fi
 	}
 	object, err := b.client.GetObject(ctx, request)
 	if err != nil {
-		return 0, err
+		return 0, b.retrier.checkAbsence(err)
 	}
 	defer object.Body.Close()
 	if object.ContentRange == nil { // A server may ignore the range.

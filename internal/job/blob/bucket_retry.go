@@ -109,6 +109,8 @@ type retrier struct {
 	timeout               time.Duration
 	invalidateCredentials func()
 	hasSucceeded          atomic.Bool
+	// hasSeenNoSuchKey shows that the server reports an absent object with that error code.
+	hasSeenNoSuchKey atomic.Bool
 
 	mutex sync.Mutex
 	// outageStartTime is the first failure since the last success of any request, or zero. It keeps
@@ -161,12 +163,26 @@ func (r *retrier) run(ctx context.Context, attempt func() error) error {
 		deadline = cmp.Or(deadline, r.recordFailure().Add(r.timeout))
 		remaining := time.Until(deadline)
 		if remaining <= 0 {
-			return fmt.Errorf("no progress for %v; last error: %w", r.timeout, err)
+			return fmt.Errorf("%w for %v; last error: %w", ErrNoProgress, r.timeout, err)
 		}
 		if wakeup.Sleep(ctx, min(delay/2+rand.N(delay/2), remaining)) != nil {
 			return interruption.GetError(ctx)
 		}
 	}
+}
+
+// checkAbsence makes the 404 of a download temporary if it has no error code of S3 although the server sends those. It is then a gateway's.
+func (r *retrier) checkAbsence(err error) error {
+	apiErr, hasCode := errors.AsType[smithy.APIError](err)
+	switch {
+	case classifyError(err) != classNotFound:
+	case hasCode && apiErr.ErrorCode() == "NoSuchKey":
+		r.hasSeenNoSuchKey.Store(true)
+	case hasCode && apiErr.ErrorCode() == "NoSuchBucket":
+	case r.hasSeenNoSuchKey.Load():
+		return fmt.Errorf("status 404 without the error code NoSuchKey: %s", err.Error())
+	}
+	return err
 }
 
 func (r *retrier) recordProgress() {

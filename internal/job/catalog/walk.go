@@ -91,7 +91,7 @@ func readNodes(ctx context.Context, nodes []node) ([]nodeContents, error) {
 		reads.Go(func() (err error) {
 			results[i], err = readNode(ctx, n)
 			switch {
-			case errors.Is(err, fs.ErrNotExist): // It was removed meanwhile.
+			case errors.Is(err, fs.ErrNotExist) && !blob.IsURL(n.Location): // It was removed meanwhile. A removed prefix has an empty listing instead.
 			case errors.Is(err, fs.ErrPermission):
 				results[i].entry = n.newEntry(archive.Summary{Problem: err, HasUnknownBase: true})
 			default:

@@ -1,0 +1,14 @@
+# Faults of object storage passed for absent files, and a late file blocked every prune
+
+- **Found by:** leads of an independent test with faults of object storage, each reproduced with a mock store.
+
+| How it showed | Cause | Fix | Test |
+| --- | --- | --- | --- |
+| Prune deleted the base of an increment whose listing got a 404 | That counted as a removed directory | In a bucket it is an error | `TestPruneDeletesNothingIfTheListingOfAnIncrementIsNotFound` |
+| Prune reported an increment as deleted, left it whole, and deleted its base | The deletion trusted an empty listing | The listing must have the prune's own marker | `TestPruneKeepsTheBaseOfAnIncrementThatItCouldNotDelete` |
+| A barrier or round that arrived after a prune made every later one exit 3 | Any such file might be an increment with an unknown base | Only a header, a checkpoint, a segment's manifest or the first round can be | `TestLateFileInADeletedExportBlocksNoPrune` |
+| During an outage, a chain with a renamed base was corrupt, and `--allow-partial` left the base out | The search skipped every candidate that it could not read | A search that finds no base returns the outage | `TestOutageDoesNotMakeARenamedBaseLookLost` |
+| A gateway's 404 passed for an absent file, on which a continuous backup deletes its round | Only the status counted | Once the server has sent `NoSuchKey`, a download retries a 404 without that code | `TestNotFoundOfAGatewayIsRetried` |
+
+- **Cost:** no request. The late file stays as a `broken` export until it is deleted.
+- **Limits:** a 404 before the first `NoSuchKey` of a store is still trusted. A late data file of an increment still stops a prune, because it equals an increment that has lost its manifests.
