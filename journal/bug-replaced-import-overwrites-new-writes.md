@@ -2,10 +2,10 @@
 
 - **Found by:** an independent test of imports from object storage. A slow `import --delete` was run again, and the second process exited 0. The first then overwrote 3,000 new writes and deleted 500 keys.
 - **Cause:** an import claimed its checkpoint only after it had checked its input, so there was no claim for the second process to remove.
-- **Fix:** it registers at its start, under its command and then under its checkpoint. It removes every other registration before its first write and before it succeeds.
+- **Fix:** it registers at its start, under its checkpoint. It removes every other registration before its first write and before it succeeds.
   Claiming at the start, as `copy` does, would let a refused import stop a running one, and the default checkpoint of a text file is known only after the check.
 - **Also fixed:** the successor kept the count of deletions that it had read before its check. It reads that again after the takeover.
-- **Test:** `TestImportThatIsReplacedBeforeItsFirstWriteChangesNothing`, `TestImportStopsEveryRegisteredProcessOfItsCommand`, `TestImportCountsTheDeletionsThatAnotherSavedDuringItsCheck`.
+- **Test:** `TestImportThatIsReplacedBeforeItsFirstWriteChangesNothing`, `TestImportStopsEveryProcessOfItsCheckpointAndNoOther`, `TestImportCountsTheDeletionsThatAnotherSavedDuringItsCheck`.
 - **Cost:** the later process exits 3 if the earlier one starts to write, or finishes, while the later one checks its input.
 
 ## Retries
@@ -27,9 +27,10 @@
 ## Another spelling of the command
 
 - **Found by:** an independent test of this fix. With the endpoints in another order, a symbolic link or a mirror of the bucket, the first process overwrote 1,000 of 1,000 new writes.
-- **Cause:** the registration at the start is under the literal command, and the default checkpoint is under the cluster and the content.
-- **Fix:** each takeover of a default checkpoint leaves a record with a new name. A process lists the records at its start, and exits 3 if its checkpoint has a new one. No clock is involved.
-- **Test:** `TestImportStopsAProcessThatReachesItsCheckpointThroughAnotherCommand`.
+- **Cause:** the first fix registered under the literal command, and the default checkpoint is under the cluster and the content.
+  That also made an import exit 3, after all its writes, if another input at the same path had been imported meanwhile.
+- **Fix:** each takeover of a default checkpoint leaves a record with a new name. A process lists the records at its start, and exits 3 if its checkpoint has a new one. That replaces the registration under the command, and needs no clock.
+- **Test:** `TestImportStopsEveryProcessOfItsCheckpointAndNoOther`.
 - **Cost:** one empty file in the cache directory for each default checkpoint, for 90 days.
 
 ## A replaced segment reserved deletions

@@ -142,7 +142,7 @@ func checkImportResult(result job.ImportResult, options job.ImportOptions, locat
 
 func importLocation(ctx context.Context, command *cobra.Command, cluster *kvclient.Client, location string, flags *clientFlags,
 	options job.ImportOptions) (result job.ImportResult, err error) {
-	release := options.RegisterStart(location, fmt.Sprint(flags.endpoints))
+	release := options.RegisterStart(location)
 	defer release()
 	isTextDirectory := location != "-" && job.IsTextDirectory(location)
 	isExport := !isTextDirectory && isExportLocation(location)

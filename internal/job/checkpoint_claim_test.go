@@ -7,8 +7,6 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/telwick/telwick/internal/job/segment"
 )
 
 func TestClaimStopsASaveThatIsAboutToRename(t *testing.T) {
@@ -28,47 +26,36 @@ func TestClaimStopsASaveThatIsAboutToRename(t *testing.T) {
 	assert.NoError(t, neighbour.checkClaim())
 }
 
-func TestImportStopsEveryRegisteredProcessOfItsCommand(t *testing.T) {
+func TestImportStopsEveryProcessOfItsCheckpointAndNoOther(t *testing.T) {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir())
 	t.Setenv("HOME", t.TempDir())
-	input := filepath.Join(t.TempDir(), "records.csv")
-	require.NoError(t, os.WriteFile(input, nil, 0o600))
-	registerStart := func(options ImportOptions, endpoints string) *importCheckpoint {
-		t.Cleanup(options.RegisterStart(input, endpoints))
-		return &importCheckpoint{start: options.start}
-	}
-	earlier, running := registerStart(ImportOptions{}, "a"), registerStart(ImportOptions{}, "a")
-	unrelated := []*importCheckpoint{
-		registerStart(ImportOptions{}, "b"), registerStart(ImportOptions{Prefix: []byte("p")}, "a"), registerStart(ImportOptions{DryRun: true}, "a"),
-		registerStart(ImportOptions{Process: Process{Segment: segment.Segment{Index: 1, Count: 2}}}, "a"),
-	}
-	require.NoError(t, running.stopOtherProcesses())
-	require.ErrorIs(t, earlier.stopOtherProcesses(), ErrSuperseded)
+	for _, isExplicit := range []bool{false, false, true} { // The second iteration starts beside the records of the first.
+		startImport := func(location, checkpointID string) *importCheckpoint {
+			path, err := prepareCachePath("import-%x.json", checkpointID)
+			require.NoError(t, err)
+			var options ImportOptions
+			if isExplicit {
+				options.CheckpointPath = path
+			}
+			t.Cleanup(options.RegisterStart(location))
+			return &importCheckpoint{checkpointFile: checkpointFile{path: path}, start: options.start, takeovers: options.takeovers}
+		}
+		takeOver := func(checkpoint *importCheckpoint) error {
+			if err := checkpoint.registerImport(); err != nil {
+				return err
+			}
+			return checkpoint.stopOtherProcesses()
+		}
+		earlier, running := startImport("s3://mirror", "same"), startImport("s3://bucket", "same")
+		unrelated := startImport("s3://bucket", "another content")
+		require.NoError(t, takeOver(running))
+		require.ErrorIs(t, takeOver(earlier), ErrSuperseded)
 
-	later := registerStart(ImportOptions{}, "a")
-	require.NoError(t, running.stopOtherProcesses())
-	require.ErrorIs(t, later.stopOtherProcesses(), ErrSuperseded)
-	for _, checkpoint := range unrelated {
-		assert.NoError(t, checkpoint.stopOtherProcesses())
-	}
-}
-
-func TestImportStopsAProcessThatReachesItsCheckpointThroughAnotherCommand(t *testing.T) {
-	t.Setenv("XDG_CACHE_HOME", t.TempDir())
-	t.Setenv("HOME", t.TempDir())
-	startImport := func(location, checkpointID string) *importCheckpoint {
-		var options ImportOptions
-		t.Cleanup(options.RegisterStart(location, location))
-		path, err := prepareCachePath("import-%x.json", checkpointID)
-		require.NoError(t, err)
-		return &importCheckpoint{checkpointFile: checkpointFile{path: path}, start: options.start, takeovers: options.takeovers}
-	}
-	for range 2 { // The second iteration starts beside the records of the first.
-		paused, unrelated, successor := startImport("-", "same"), startImport("s3://other", "other"), startImport("s3://mirror", "same")
-		require.NoError(t, successor.registerImport())
-		require.NoError(t, successor.stopOtherProcesses())
-		successor.releaseClaim()
-		require.ErrorIs(t, paused.registerImport(), ErrSuperseded)
-		require.NoError(t, unrelated.registerImport())
+		later := startImport("s3://bucket", "same")
+		require.NoError(t, takeOver(unrelated))
+		require.NoError(t, running.stopOtherProcesses())
+		running.releaseClaim()
+		require.ErrorIs(t, takeOver(later), ErrSuperseded)
+		require.NoError(t, unrelated.stopOtherProcesses())
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math"
 	"os"
-	"path/filepath"
 
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/kvclient"
@@ -16,55 +15,38 @@ import (
 // An import checks its input for a long time before its first write, and may then be refused. So it only registers at
 // its start, and stops the other processes before its first write and again before it succeeds.
 
-// RegisterStart lets another process of the same command stop this one before it has read the input at location, which
-// may determine its checkpoint. endpoints identifies the cluster. The caller must call release.
-func (o *ImportOptions) RegisterStart(location, endpoints string) (release func()) {
-	if o.DryRun {
-		return func() {}
-	}
-	if o.CheckpointPath == "" {
+// RegisterStart lets another process with the same checkpoint stop this one before it has read the input at location.
+// The caller must call release.
+func (o *ImportOptions) RegisterStart(location string) (release func()) {
+	switch {
+	case o.DryRun:
+	case o.CheckpointPath == "":
 		o.takeovers = readTakeoverRecords()
-	}
-	o.start = checkpointFile{path: o.findStartPath(location, endpoints)}
-	if o.start.path != "" {
+	case canHaveCheckpoint(location, o.CheckpointPath):
+		o.start = checkpointFile{path: o.CheckpointPath}
 		_ = o.start.registerProcess() // openImportCheckpoint reports an unusable directory.
+		return o.start.releaseClaim
 	}
-	return o.start.releaseClaim
+	return func() {}
 }
 
-// findStartPath returns "" if the import cannot have a checkpoint.
-func (o *ImportOptions) findStartPath(location, endpoints string) string {
-	if location == "-" && o.CheckpointPath != "" {
-		location = "/dev/stdin" // A redirected file has a checkpoint.
+// canHaveCheckpoint is false if location is a pipe or is missing, or if checkpointPath is no regular file.
+func canHaveCheckpoint(location, checkpointPath string) bool {
+	if location == "-" {
+		location = "/dev/stdin" // It may be a redirected file.
 	}
 	if !blob.IsURL(location) {
-		info, statErr := os.Stat(location)
-		path, err := filepath.Abs(location)
-		if location == "-" || cmp.Or(statErr, err) != nil || (!info.IsDir() && !info.Mode().IsRegular()) {
-			return ""
-		}
-		location = path
-		if !info.IsDir() { // A later file of that name is another input.
-			location = fmt.Sprint(path, " ", info.Size(), " ", info.ModTime().UnixNano())
+		if info, err := os.Stat(location); err != nil || (!info.IsDir() && !info.Mode().IsRegular()) {
+			return false
 		}
 	}
-	if o.CheckpointPath != "" {
-		if info, err := os.Stat(o.CheckpointPath); err == nil && !info.Mode().IsRegular() {
-			return ""
-		}
-		return o.CheckpointPath
-	}
-	path, err := prepareCachePath("import-%x.start",
-		fmt.Sprintf("%q %q %q %q %q %v %t", location, endpoints, o.Key, o.Prefix, o.KeySpec, o.Segment, o.Mode == ImportIfAbsent))
-	if err != nil {
-		return ""
-	}
-	return path
+	info, err := os.Stat(checkpointPath)
+	return err != nil || info.Mode().IsRegular()
 }
 
-// registerImport continues the registration of the start, if that is for the same file.
+// registerImport continues the registration of the start, if there was one.
 func (c *importCheckpoint) registerImport() error {
-	if c.start.path == c.path && c.start.stagingDirectory != "" {
+	if c.start.stagingDirectory != "" {
 		c.stagingDirectory = c.start.stagingDirectory
 		return nil
 	}
@@ -78,20 +60,16 @@ func (c *importCheckpoint) registerImport() error {
 	return c.describeWriteError(err)
 }
 
-func (c *importCheckpoint) checkBothClaims() error {
-	return cmp.Or(c.checkClaim(), c.start.checkClaim())
-}
-
 // stopOtherProcesses returns ErrSuperseded if another process has done so since this one registered.
 func (c *importCheckpoint) stopOtherProcesses() error {
-	if err := c.checkBothClaims(); err != nil {
+	if err := c.checkClaim(); err != nil {
 		return err
 	}
 	// The record comes first, so a process that registers too late to be removed finds it.
 	if err := c.takeovers.addRecord(c.path); err != nil {
 		return c.describeWriteError(err)
 	}
-	return c.describeWriteError(errors.Join(c.removeOtherClaims(), c.start.removeOtherClaims()))
+	return c.describeWriteError(c.removeOtherClaims())
 }
 
 // readLatest returns what the checkpoint file holds now, which stopOtherProcesses makes final.

@@ -219,7 +219,7 @@ func (r *restorer) newDeletionGuard(ctx context.Context) (*deletionGuard, error)
 	return &deletionGuard{
 		source: Source{Export: r.export}, isSourceEmpty: !hasRecord, destination: r.cluster, scope: r.getReadableSelection(), prefix: r.prefix,
 		maxDeletes: r.options.MaxDeletes, workerCount: r.options.getWorkerCount(), Process: r.options.Process,
-		advice: "check the export, the selection and --endpoints", pass: r.pass, checkClaim: r.checkpoint.checkBothClaims,
+		advice: "check the export, the selection and --endpoints", pass: r.pass, checkClaim: r.checkpoint.checkClaim,
 	}, err
 }
 
