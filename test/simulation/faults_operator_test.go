@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"github.com/telwick/telwick/internal/control/admin"
@@ -59,7 +60,8 @@ func (i *injector) decommission(ctx context.Context, m *machine) bool {
 		m.restartIfExited()
 		// A node that finds earlier damage during the drain quarantines its directory, and can never confirm
 		// its erasure. The error then advises declare-lost. The disk now belongs to a new node, and is not wiped.
-		if i.isNodeReplaced(admin.NodeStatus{ID: nodeID, Address: m.address}) && i.admin.DeclareLost(i.t.Context(), nodeID) == nil {
+		isLossAdvised := strings.Contains(err.Error(), "telwick node declare-lost")
+		if isLossAdvised && i.isNodeReplaced(admin.NodeStatus{ID: nodeID, Address: m.address}) && i.admin.DeclareLost(i.t.Context(), nodeID) == nil {
 			if err = i.admin.Decommission(i.t.Context(), nodeID, nil); err == nil {
 				return true
 			}
