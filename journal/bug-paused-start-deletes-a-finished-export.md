@@ -7,10 +7,13 @@
 - **Test:** `TestPausedStartDeletesNoFileOfAnExportThatFinishesMeanwhile`.
 - **Cost:** one more request at the start of a session.
 
-## The deletion of an empty export (partly open)
+## The deletion of an empty export
 
 An export without a record deletes its files. If it was paused before its listing, it deleted those of a later export in that output. It now lists first, and then commits:
 `TestDeletionOfAnEmptyExportThatIsPausedAtItsListingIsFenced`.
 
-A pause after that commit still deletes the listed names, which a later export may adopt or use again, because a deletion cannot depend on another file.
-Keeping the files instead would make every later run resume the empty pass. `TestDeletionOfAnEmptyExportThatIsPausedAtItsRequestIsFenced` is expected to fail.
+A pause after that commit still deleted the listed names, which a later export could adopt or use again. A deletion cannot depend on another file, so those names must never be needed again.
+The commit is now a snapshot without files that marks the export as discarded, and the log stays. A later session continues its numbering, with its own header:
+`TestDeletionOfAnEmptyExportThatIsPausedAtItsRequestIsFenced`. Deleting the log last would not do, since a second empty export would then free the names.
+
+**Cost:** the checkpoints stay, and are listed as an unfinished export until one reuses the output or a prune deletes them. `--segment`, `--follow` and other recipients need a new `--output`.

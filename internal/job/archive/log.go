@@ -38,6 +38,8 @@ type checkpoint struct {
 	IsReleased bool `json:"released,omitempty"`
 	// IsSnapshot marks a checkpoint that lists every file, and so supersedes the earlier ones.
 	IsSnapshot bool `json:"snapshot,omitempty"`
+	// IsDiscarded marks a snapshot without files that ends an export. The next session starts one with its own header.
+	IsDiscarded bool `json:"discarded,omitempty"`
 	// OmitsKnownHeads marks a checkpoint whose watermarks lack the heads that are as in the previous one.
 	OmitsKnownHeads bool `json:"omits_known_heads,omitempty"`
 	// Files replace the earlier files that they overlap.

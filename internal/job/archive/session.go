@@ -141,7 +141,7 @@ func (s *Session) encodeCheckpoint(entry checkpoint) []byte {
 
 func (s *Session) commit(ctx context.Context, entry checkpoint) error {
 	name := formatCheckpointName(s.lastSequence + 1)
-	entry.IsSnapshot = s.lastSequence-s.snapshotSequence >= max(minSnapshotPeriod, len(s.Files)/snapshotFilesPerCheckpoint)
+	entry.IsSnapshot = entry.IsDiscarded || s.lastSequence-s.snapshotSequence >= max(minSnapshotPeriod, len(s.Files)/snapshotFilesPerCheckpoint)
 	if err := createExclusively(ctx, s.store, name, s.encodeCheckpoint(entry)); err != nil {
 		return err
 	}
@@ -270,22 +270,19 @@ func (s *Session) Finish(ctx context.Context) (*Manifest, error) {
 	return manifest, manifest.writeWithCopy(ctx, s.store, listing)
 }
 
-// DeleteExport ends the session, and deletes every file of its export. The checkpoints go last, so that it stays resumable until then.
+// DeleteExport ends the session, and deletes the data of its export, so that the next session starts a new one.
+// The log stays. A later session therefore adopts no file and repeats no name, which makes a late deletion harmless.
 func (s *Session) DeleteExport(ctx context.Context) error {
 	listing, err := s.store.List(ctx)
 	if err != nil {
 		return err
 	}
 	// The commit shows that the listing has no file of a later session.
-	if err := s.Commit(ctx, nil); err != nil {
+	s.Files = nil
+	if err := s.commit(ctx, checkpoint{IsReleased: true, IsDiscarded: true}); err != nil {
 		return err
 	}
-	listing[formatCheckpointName(s.lastSequence)] = 0
-	err = deleteFiles(ctx, s.store, listing, func(name string) bool { return dataFileName.MatchString(name) || catchUpPrefix.MatchString(name) })
-	if err != nil {
-		return err
-	}
-	return deleteFiles(ctx, s.store, listing, checkpointName.MatchString)
+	return deleteFiles(ctx, s.store, listing, func(name string) bool { return dataFileName.MatchString(name) || catchUpPrefix.MatchString(name) })
 }
 
 // Close releases the lock of the store.

@@ -18,7 +18,6 @@ import (
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/job/blob/blobtest"
 	"github.com/telwick/telwick/position"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 var firstHalf, secondHalf = position.Segment(0, 2), position.Segment(1, 2)
@@ -299,42 +298,60 @@ func TestForeignFilesAreNeverAdoptedOrDeleted(t *testing.T) {
 // interceptedStore calls beforeRequest before each listing and deletion.
 type interceptedStore struct {
 	blob.Store
-	beforeRequest func(method string)
+	beforeRequest func(method, name string)
 }
 
 func (s interceptedStore) List(ctx context.Context) (map[string]int64, error) {
-	s.beforeRequest("List")
+	s.beforeRequest("List", "")
 	return s.Store.List(ctx)
 }
 
 func (s interceptedStore) Delete(ctx context.Context, name string) error {
-	s.beforeRequest("Delete")
+	s.beforeRequest("Delete", name)
 	return s.Store.Delete(ctx, name)
 }
 
-// checkPausedDeletion pauses the deletion of an empty export at pausedMethod, while a successor finishes that export.
-func checkPausedDeletion(t *testing.T, pausedMethod string) error {
+// requireHarmlessDeletion pauses the deletion of an empty export at pausedMethod. Meanwhile emptyCount
+// successors delete their exports too, and another finishes one.
+func requireHarmlessDeletion(t *testing.T, pausedMethod string, emptyCount int) {
 	store := unlockedStore{openTestStore(t, t.TempDir())}
-	paused := startSession(t, store, FormatNative)
-	file := writeFile(t, paused, position.All(), nil)
-	require.NoError(t, paused.Commit(t.Context(), []StagedFile{file}))
-	var export *Export
-	paused.store = interceptedStore{store, func(method string) {
-		if method == pausedMethod && export == nil {
-			export = finishSession(t, startSession(t, store, FormatNative))
+	writePass := func() *Session {
+		session := startSession(t, store, FormatNative)
+		if len(session.Files) == 0 {
+			require.NoError(t, session.Commit(t.Context(), []StagedFile{writeFile(t, session, position.All(), nil)}))
+		}
+		return session
+	}
+	paused := writePass()
+	resumed, finished := make(chan struct{}), make(chan struct{})
+	paused.store = interceptedStore{store, func(method, name string) {
+		if method == pausedMethod && !checkpointName.MatchString(name) {
+			<-resumed
 		}
 	}}
-	_ = paused.DeleteExport(t.Context()) // Only its effect matters.
-	require.NotNil(t, export)
-	return export.CheckFile(t.Context(), file.File)
+	go func() {
+		defer close(finished)
+		_ = paused.DeleteExport(t.Context()) // Only its effect matters.
+	}()
+	synctest.Wait()
+	for range emptyCount {
+		require.NoError(t, writePass().DeleteExport(t.Context()))
+	}
+	export := finishSession(t, writePass())
+	close(resumed)
+	<-finished
+	require.Len(t, export.Files, 1)
+	require.NoError(t, export.CheckFile(t.Context(), export.Files[0]))
 }
 
 func TestDeletionOfAnEmptyExportThatIsPausedAtItsListingIsFenced(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) { require.NoError(t, checkPausedDeletion(t, "List")) })
+	for emptyCount := range 2 {
+		synctest.Test(t, func(t *testing.T) { requireHarmlessDeletion(t, "List", emptyCount) })
+	}
 }
 
 func TestDeletionOfAnEmptyExportThatIsPausedAtItsRequestIsFenced(t *testing.T) {
-	var violation error
-	synctest.Test(t, func(t *testing.T) { violation = checkPausedDeletion(t, "Delete") })
-	knownissue.ExpectFailure(t, violation)
+	for emptyCount := range 2 {
+		synctest.Test(t, func(t *testing.T) { requireHarmlessDeletion(t, "Delete", emptyCount) })
+	}
 }

@@ -102,7 +102,7 @@ func (s *Session) acquireOwnership(ctx context.Context, checkResume func(Header)
 	s.lastSequence = max(log.lastSequence, s.baseSequence)
 	s.number = s.lastSequence + 1
 	s.snapshotSequence = s.number
-	if log.last != nil {
+	if log.last != nil && !log.last.IsDiscarded {
 		s.Header, s.earlierSessions = log.last.Header, log.last.Sessions
 		if err := checkResume(s.Header); err != nil {
 			return err
