@@ -16,15 +16,27 @@ a file that was damaged everywhere.
 
 Without the fix, neither of two runs on processes had recovered after 5 minutes.
 
-**Still open:**
+A second test found that three idle replicas could fail in a fixed rotation, in which each recipient always got the same sender. If they reopened together, nobody sent at all.
 
-- A sender lists the keys of the part that it resumes, so it cannot pass its own damaged keys. A merged block is sent only once the next one begins, so adjacent blocks can fail too.
-- Scans that keep reading the damage can take each leader out of service before it has sent a snapshot. That depends on timing, and has no test.
-- Nothing is resumed below feature level 1, or for the system partition.
+| Attempt | Outcome |
+| --- | --- |
+| When a leader leaves service, its follower resumes the snapshot at once | No rotation, but mostly no repair: all three then reopened together |
+| Also, a recipient waits 40 s after each of two failed transfers, and a leader reopens 5 s later | 5 of 6 on processes. Two successive leaders can fail together |
+| Instead of the leader's delay, voters reopen 4 s apart, unless they fail again soon (kept) | 8 of 8 on processes, from 0 of 4 |
 
-`salvage` of both survivors and an import into a new cluster restored all 15,000 records of that test.
+In virtual time, 70 of 72 runs over all orders of the damage had a repair within 3 minutes, without further reads.
+With damage that nobody can repair, 42 of 42 runs returned to service; 35 did before, and 40 without the follower's step.
 
-**Tests:** `TestSendersWithDifferentDamagedValuesCompleteOneSnapshot`, `TestReplicasWithDifferentDamagedValuesRepairEachOther`.
-`TestReplicasWithDifferentDamagedKeysRepairEachOther` expects the failure.
+**Still open**, each with an expected failure:
 
-**Cost:** after a transient read error, the reopened replica leads up to 3 s later, and without a quorum repairs a peer up to 40 s later.
+- A sender lists the keys of the part that it resumes, so it cannot pass its own damaged keys. Nobody can send a merged block that spans two adjacent damaged ones.
+- After a lost disk, reads of the damage can take each leader out of service before it has added the learner.
+- A prefix expires after a third of `purge-after`, so that its values can be purged in time. At 30 s, that precedes the next leader's turn.
+- A reopened replica has no alarm until its damage is read again. Keeping the alarm would also keep it after every transient error.
+- Nothing is resumed for the system partition, or (without a test) below feature level 1.
+
+`salvage` of both survivors and an import into a new cluster restored all 15,000 records of the first test.
+
+**Tests:** `TestReopenedFollowerTakesOverTheRepairFromADamagedLeader`, `internal/server/damaged_replicas_test.go` and `internal/storage/snapshot_damage_test.go`.
+
+**Cost:** after a transient read error that no snapshot repairs, a replica reopens up to 8 s later, or 40 s after a failed transfer. It leads up to 3 s later, and without a quorum repairs a peer up to 40 s later.

@@ -1,10 +1,13 @@
 package server_test
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,34 +24,43 @@ const (
 	largeRecordCount = 8
 )
 
-// damageDifferentBlocks gives each node a flipped bit in another block of one file, in its keys or in its values.
-// If replacesDisk, node 3 starts on an empty disk instead. It returns the random records, which each fill a block.
-func (c *recoveryCluster) damageDifferentBlocks(damagesKeys, replacesDisk bool) (values map[string][]byte) {
+type damageOptions struct {
+	// damagesKeys spares the values.
+	damagesKeys bool
+	// hasShortPurge keeps purge-after at 30 s.
+	hasShortPurge bool
+	// replacesDisk starts node 3 on an empty disk instead.
+	replacesDisk bool
+}
+
+// damageDifferentBlocks gives each node a flipped bit in another block of one file.
+// It returns the random records, which each fill a block.
+func (c *recoveryCluster) damageDifferentBlocks(options damageOptions) (values map[string][]byte) {
 	require.NoError(c, c.admin.SetSetting(c.Context(), "purge-after", "30s")) // A purge writes the records to block files.
 	random := rand.NewChaCha8([32]byte{})
-	var keys []string
 	values = map[string][]byte{}
 	for range largeRecordCount {
 		key, value := fmt.Sprintf("%x", random.Uint64()), make([]byte, 256<<10)
 		_, _ = random.Read(value)
 		_, err := c.store.Put(c.Context(), []byte(key), value)
 		require.NoError(c, err)
-		keys, values[key] = append(keys, key), value
+		values[key] = value
 	}
-	slices.SortFunc(keys, func(a, b string) int { return position.OfKey([]byte(a)).Compare(position.OfKey([]byte(b))) })
 	time.Sleep(time.Minute)
-	require.NoError(c, c.admin.SetSetting(c.Context(), "purge-after", "24h"))
+	if !options.hasShortPurge {
+		require.NoError(c, c.admin.SetSetting(c.Context(), "purge-after", "24h"))
+	}
 	time.Sleep(5 * time.Second)
 	synctest.Wait()
 	for index, node := range c.nodes {
-		key := keys[2*index+1]
+		key := findDamagedKey(values, index)
 		pattern := values[key][1000:][:32]
-		if damagesKeys {
+		if options.damagesKeys {
 			pattern = []byte(key)
 		}
 		editFilesWith(c.T, node.disk, blockDirectory, pattern, func(suffix []byte) { suffix[0] ^= 1 })
 	}
-	if replacesDisk {
+	if options.replacesDisk {
 		node := c.nodes[2]
 		require.NoError(c, node.stop())
 		node.disk = newFaultyDisk()
@@ -58,13 +70,37 @@ func (c *recoveryCluster) damageDifferentBlocks(damagesKeys, replacesDisk bool) 
 	return values
 }
 
-// waitForIntactReplica scans until a scan succeeds and a replica has been rebuilt, which takes every block.
-// It fails the test on a wrong answer, and returns an error after 10 minutes.
-func (c *recoveryCluster) waitForIntactReplica(values map[string][]byte) (err error) {
-	isRebuilt := func(node *testNode) bool {
-		names, _ := node.disk.List("/data/v1/store/set-aside") // The directory is absent until then.
-		return len(names) > 0
+// findDamagedKey returns the key of the block that is damaged on the node with nodeIndex.
+func findDamagedKey(values map[string][]byte, nodeIndex int) string {
+	keys := slices.Collect(maps.Keys(values))
+	slices.SortFunc(keys, func(a, b string) int { return position.OfKey([]byte(a)).Compare(position.OfKey([]byte(b))) })
+	return keys[[]int{3, 1, 5}[nodeIndex]] // In this order, the first two senders do not complete a snapshot.
+}
+
+func (c *recoveryCluster) countRebuiltReplicas() (count int) {
+	for _, node := range c.nodes {
+		if names, _ := node.disk.List("/data/v1/store/set-aside"); len(names) > 0 { // The directory is absent until then.
+			count++
+		}
 	}
+	return count
+}
+
+// detectDamageByCheck makes every replica read its damaged block at the same time.
+func (c *recoveryCluster) detectDamageByCheck(map[string][]byte) {
+	_, _ = c.admin.CheckCluster(c.newTimeoutContext(3*time.Second), nil) // A damaged replica has no checksum.
+}
+
+// detectDamageByGets makes one leader after another read its damaged block.
+func (c *recoveryCluster) detectDamageByGets(values map[string][]byte) {
+	for index := range c.nodes {
+		_, _ = c.store.Get(c.newTimeoutContext(time.Second), []byte(findDamagedKey(values, index))) // The partition loses its quorum.
+	}
+}
+
+// waitForRebuiltReplicas scans until a scan succeeds and damagedCount replicas have been rebuilt.
+// It fails the test on a wrong answer, and returns an error after 10 minutes.
+func (c *recoveryCluster) waitForRebuiltReplicas(values map[string][]byte, damagedCount int) (err error) {
 	for deadline := time.Now().Add(10 * time.Minute); time.Now().Before(deadline); {
 		// Frequent scans could take each new leader out of service before it has sent a snapshot.
 		time.Sleep(90 * time.Second)
@@ -80,19 +116,20 @@ func (c *recoveryCluster) waitForIntactReplica(values map[string][]byte) (err er
 		}
 		if err == nil {
 			require.Equal(c, recordCount+largeRecordCount, count)
-			if slices.ContainsFunc(c.nodes, isRebuilt) {
+			if c.countRebuiltReplicas() == damagedCount {
 				return nil
 			}
+			c.detectDamageByCheck(values) // A scan reads only the leader's blocks.
 		}
 	}
-	return errors.Join(errors.New("no replica is rebuilt, although each block is intact on one"), err)
+	return errors.Join(fmt.Errorf("%d of %d replicas are rebuilt, although each block is intact on one", c.countRebuiltReplicas(), damagedCount), err)
 }
 
 func TestReplicasWithDifferentDamagedValuesRepairEachOther(t *testing.T) {
-	for _, replacesDisk := range []bool{false, true} {
+	for replacesDisk, damagedCount := range map[bool]int{false: 3, true: 2} {
 		t.Run(fmt.Sprint("replacesDisk=", replacesDisk), func(t *testing.T) {
 			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-				require.NoError(c, c.waitForIntactReplica(c.damageDifferentBlocks(false, replacesDisk)))
+				require.NoError(c, c.waitForRebuiltReplicas(c.damageDifferentBlocks(damageOptions{replacesDisk: replacesDisk}), damagedCount))
 			})
 		})
 	}
@@ -100,6 +137,61 @@ func TestReplicasWithDifferentDamagedValuesRepairEachOther(t *testing.T) {
 
 func TestReplicasWithDifferentDamagedKeysRepairEachOther(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		knownissue.ExpectFailure(c, c.waitForIntactReplica(c.damageDifferentBlocks(true, true)))
+		knownissue.ExpectFailure(c, c.waitForRebuiltReplicas(c.damageDifferentBlocks(damageOptions{damagesKeys: true, replacesDisk: true}), 2))
+	})
+}
+
+func TestIdleReplicasWithDifferentDamagedValuesRepairEachOther(t *testing.T) {
+	for name, detectDamage := range map[string]func(*recoveryCluster, map[string][]byte){
+		"check": (*recoveryCluster).detectDamageByCheck, "gets": (*recoveryCluster).detectDamageByGets,
+	} {
+		t.Run(name, func(t *testing.T) {
+			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+				values := c.damageDifferentBlocks(damageOptions{})
+				detectDamage(c, values)
+				time.Sleep(3 * time.Minute)
+				require.NotZero(c, c.countRebuiltReplicas())
+				require.NoError(c, c.waitForRebuiltReplicas(values, 3))
+			})
+		})
+	}
+}
+
+func TestReopenedDamagedReplicasAreReported(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.detectDamageByCheck(c.damageDifferentBlocks(damageOptions{damagesKeys: true}))
+		c.waitUntil("the damage is reported", func() bool { return len(c.fetchStatus().Problems) > 0 })
+		var err error
+		for deadline := time.Now().Add(10 * time.Minute); err == nil && time.Now().Before(deadline); time.Sleep(10 * time.Second) {
+			if len(c.fetchStatus().Problems) == 0 {
+				err = errors.New("the status shows no problem, although every replica is damaged")
+			}
+		}
+		require.Zero(c, c.countRebuiltReplicas())
+		knownissue.ExpectFailure(c, err)
+	})
+}
+
+func TestDamagedReplicasRepairEachOtherWithAShortPurgeAfter(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		knownissue.ExpectFailure(c, c.waitForRebuiltReplicas(c.damageDifferentBlocks(damageOptions{hasShortPurge: true, replacesDisk: true}), 2))
+	})
+}
+
+func TestDamagedReplicasRepairEachOtherWhileGetsReadTheDamage(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		values := c.damageDifferentBlocks(damageOptions{replacesDisk: true})
+		ctx, cancel := context.WithCancel(c.Context())
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		defer cancel()
+		for index := range 2 {
+			readers.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+					_, _ = c.store.Get(ctx, []byte(findDamagedKey(values, index))) // It fails while the partition has no quorum.
+				}
+			})
+		}
+		knownissue.ExpectFailure(c, c.waitForRebuiltReplicas(values, 2))
 	})
 }

@@ -65,9 +65,10 @@ func (g *Group) handleMissingReplica(replicaID uint64) {
 	switch {
 	case member == nil:
 	case replicaID == g.leaderID:
+		g.missingLeaderID = replicaID
 		g.forgetLeader()
 	case !g.IsLeader() && (g.leaderID != raft.None || member.Role == pb.Role_ROLE_LEARNER):
-	case !g.IsLeader() && g.environment.Tick-g.startTick < g.delays.SnapshotTicks:
+	case !g.IsLeader() && g.isSnapshotDelayed(replicaID):
 	case member.Role == pb.Role_ROLE_LEARNER && g.wouldLearnerStayFenced(replicaID):
 		g.move.recordFencedLearner()
 	default:
@@ -77,6 +78,13 @@ func (g *Group) handleMissingReplica(replicaID uint64) {
 			g.requestSnapshot(member)
 		}
 	}
+}
+
+// isSnapshotDelayed applies StartDelays.SnapshotTicks. A leader that has left service may have sent the recipient a snapshot
+// up to its own damage. This replica must then resume it, or each recipient could get the same sender forever.
+func (g *Group) isSnapshotDelayed(recipientID uint64) bool {
+	mayResume := g.missingLeaderID != raft.None && g.missingLeaderID != recipientID
+	return !mayResume && g.environment.Tick-g.startTick < g.delays.SnapshotTicks
 }
 
 // wouldLearnerStayFenced reports whether a snapshot is due whose recipient could not pass its fence.

@@ -25,6 +25,12 @@ const (
 	// reopenTicks is how long a corrupt replica waits for a snapshot before it is tried again. The
 	// error may have been transient, and its peers may be corrupt too. Reads detect it again.
 	reopenTicks = 20 * group.TicksPerSecond
+	// reopenStaggerTicks covers an election and the start of a snapshot.
+	reopenStaggerTicks = 4 * group.TicksPerSecond
+	// repeatedFailureTicks covers several rounds of reopening.
+	repeatedFailureTicks = 10 * reopenTicks
+	// maxReopenPostponements allows one failed transfer from each peer.
+	maxReopenPostponements = 2
 )
 
 // lifecycleManager creates, stops, replaces and deletes replicas.
@@ -227,6 +233,15 @@ func (m *lifecycleManager) markCorrupt(r *replica, cause error) {
 	m.takeOutOfService(r, stateCorrupt, cause.Error())
 }
 
+// postponeReopening follows a transfer that has not replaced r, which may be nil. Its sender may have
+// left service at its own damage, so r waits until that sender has reopened to resume the staged prefix.
+func (m *lifecycleManager) postponeReopening(r *replica) {
+	if r != nil && r.state == stateCorrupt && r.failedTransferCount < maxReopenPostponements {
+		r.failedTransferCount++
+		r.minReopenTick = m.loop.environment.Tick + 2*reopenTicks
+	}
+}
+
 // handleApplyError stops r, whose applier has discarded the entries since its last commit.
 func (m *lifecycleManager) handleApplyError(r *replica, cause error) {
 	isFatal := errors.Is(cause, statemachine.ErrCommit)
@@ -264,7 +279,7 @@ func (m *lifecycleManager) reopenIfDue(r *replica) {
 	}
 	r.group.CheckMembership()
 	l.runEffects(r)
-	hasWaited := l.environment.Tick-r.stateTick >= reopenTicks
+	hasWaited := l.environment.Tick >= r.computeReopenTick()
 	if previous := r.state; previous == stateSuspended || (previous == stateCorrupt && hasWaited) {
 		r.setState(stateRepairing, l.environment.Tick)
 		r.apply.afterCommit(func(statemachine.Committed) { l.executor.spawn(func() { reloadReplica(l.shared, r, previous) }) })

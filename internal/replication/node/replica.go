@@ -61,6 +61,9 @@ type replica struct {
 	outOfServiceReason string
 	// reopenTick is when the replica replaced a corrupt one on the same data, or 0.
 	reopenTick uint64
+	// minReopenTick is when a corrupt replica may reopen, before its stagger. failedTransferCount bounds its postponements.
+	minReopenTick       uint64
+	failedTransferCount int
 	// reopenDelays are for the replica that reopens the same data.
 	reopenDelays group.StartDelays
 	// copyRetryTick is the first tick at which a snapshot is accepted after the data could not be quarantined.
@@ -104,6 +107,17 @@ func (r *replica) hasPermanentDamage() bool {
 // isContradicted reports whether the replica is quarantined with intact data, of a history that a leader did not share.
 func (r *replica) isContradicted() bool {
 	return r.state == stateQuarantined && r.outOfServiceReason == contradictionReason
+}
+
+// computeReopenTick returns when the corrupt replica reopens. Voters that fail together take turns, so that two can send
+// the third a snapshot. If they fail again soon, they may be unable to repair each other, and reopen together to serve.
+func (r *replica) computeReopenTick() uint64 {
+	tick := max(r.stateTick+reopenTicks, r.minReopenTick)
+	if r.reopenTick != 0 && r.stateTick-r.reopenTick < repeatedFailureTicks {
+		return tick
+	}
+	voterIndex := slices.IndexFunc(r.group.Descriptor().ListVoters(), func(voter *pb.Member) bool { return voter.ReplicaId == r.group.ReplicaID() })
+	return tick + uint64(max(voterIndex, 0))*reopenStaggerTicks
 }
 
 // isReplaceable reports whether a replacement or the deletion of the replica's data may begin.

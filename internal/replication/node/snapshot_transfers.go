@@ -88,6 +88,7 @@ func (t snapshotTransfers) ReleaseSpan(partitionID uint64) {
 	t.executor.post(func(l *loop) {
 		delete(l.replicas.incoming, partitionID)
 		delete(l.snapshots.reservedSizes, partitionID)
+		l.lifecycle.postponeReopening(l.replicas.find(partitionID))
 	})
 }
 
