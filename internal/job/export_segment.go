@@ -210,7 +210,7 @@ func (p *segmentProcess) coordinate(ctx context.Context, status *archive.Status)
 		return err
 	}
 	if passes.CatchUpID != status.CatchUpID {
-		if err := checkContinuity(ctx, p.cluster, position.OfPrefix(p.options.Prefix), passes.Watermarks); err != nil {
+		if err := p.checkPassContinuity(ctx, passes.Watermarks); err != nil {
 			return err
 		}
 		return p.export.CreateBarrier(ctx, passes)
@@ -232,6 +232,18 @@ func (p *segmentProcess) coordinate(ctx context.Context, status *archive.Status)
 		p.result.Whole = manifest
 	}
 	return err
+}
+
+// checkPassContinuity is checkContinuity for the prefix. It also looks for a restore in every other available
+// partition, since any of them can have the restore marker.
+func (p *segmentProcess) checkPassContinuity(ctx context.Context, saved *watermark.Set) error {
+	interval := position.OfPrefix(p.options.Prefix)
+	if interval != position.All() {
+		monitor := monitorExport(ctx, p.cluster, position.All(), saved)
+		monitor.Stop()
+		saved = monitor.Summarize()
+	}
+	return checkContinuity(ctx, p.cluster, interval, saved)
 }
 
 // checkContinuity fails if any partition of interval has been rolled back since saved.

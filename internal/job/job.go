@@ -90,7 +90,10 @@ func runMonitored(ctx context.Context, clusters []*kvclient.Client, part segment
 	if err := runMonitored(ctx, clusters[1:], part, compare); err != nil {
 		return err
 	}
-	return monitor.Check(ctx)
+	if err := monitor.Check(ctx); err != nil {
+		return err
+	}
+	return monitor.CheckUsedUnanswered(ctx)
 }
 
 func checkDistinctClusters(ctx context.Context, first, second *kvclient.Client) error {
