@@ -9,7 +9,8 @@ import (
 
 func TestWriteRateLimitFallsWithEachSublevelAndEndsBeforeTheStall(t *testing.T) {
 	const memtableSize = 4 << 20
-	const halvingsPerSublevel = rateHalvingCount / (stallSublevelCount/2 - 2.0)
+	// The numbers are literal, because a steeper or lower limit refuses writes under an ordinary backlog.
+	const halvingsPerSublevel = 10 / (stallSublevelCount/2 - 2.0)
 	getLimit := func(memtableCount float64, sublevelCount int32) float64 {
 		backlog := &Backlog{memtableSize: memtableSize}
 		backlog.committedBytes.Store(int64(memtableCount * memtableSize))
@@ -18,7 +19,7 @@ func TestWriteRateLimitFallsWithEachSublevelAndEndsBeforeTheStall(t *testing.T) 
 	}
 	require.Equal(t, math.Inf(1), getLimit(stallMemtableCount/2, stallSublevelCount/2))
 	for count := int32(stallSublevelCount/2 + 2); count < fullSublevelCount; count++ {
-		require.InEpsilon(t, maxLimitedWriteRate*memtableSize/math.Exp2(float64(count-stallSublevelCount/2-1)*halvingsPerSublevel), getLimit(0, count), 0.001)
+		require.InEpsilon(t, 8*memtableSize/math.Exp2(float64(count-stallSublevelCount/2-1)*halvingsPerSublevel), getLimit(0, count), 0.001)
 		require.Equal(t, getLimit(0, count), getLimit(1, count-1), "a flush must not change the limit")
 	}
 	require.Zero(t, getLimit(0, stallSublevelCount-1))
