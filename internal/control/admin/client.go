@@ -178,7 +178,7 @@ func (o *operation) refreshFromNode(nodeID uint64) {
 	request := o.router.Table.BuildRequest()
 	ctx, cancel := context.WithTimeout(o.ctx, downNodeTimeout)
 	defer cancel()
-	if update, err := rpc.CallNode(ctx, o.router, nodeID, wire.MethodDirectory, request); err == nil {
+	if update, err := rpc.CallNode(ctx, o.router, nodeID, wire.MethodDirectory, request); err == nil && !o.isFromBeforeRecovery(update) {
 		o.router.Table.Apply(update)
 	}
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -15,16 +16,20 @@ import (
 // routes of every replica that answers are merged into the directory.
 func (o *operation) queryLeader(partitionID uint64) (*pb.ReplicaReport, error) {
 	var askedNodeIDs []uint64
+	var reason string
 	for {
 		nodeID := o.router.ChooseMember(partitionID, askedNodeIDs)
 		if nodeID == 0 {
 			_ = o.refreshDirectory() // A stale directory is only one possible cause.
-			return nil, newPendingError("partition %d has no leader that answers", partitionID)
+			return nil, newPendingError("partition %d has no leader that answers%s", partitionID, reason)
 		}
 		askedNodeIDs = append(askedNodeIDs, nodeID)
 		report, err := o.queryReplica(partitionID, nodeID)
-		if err != nil && !pb.ToError(err).IsRetryable() && !pb.HasCode(err, pb.Code_CODE_NOT_FOUND) {
+		if err != nil && !pb.ToError(err).IsRetryable() && !pb.HasCode(err, pb.Code_CODE_NOT_FOUND) && !wire.IsNotSent(err) {
 			return nil, err
+		}
+		if wire.IsNotSent(err) && !pb.ToError(err).IsRetryable() {
+			reason = fmt.Sprintf("; node %d: %v", nodeID, err) // A process with another CA may have its address.
 		}
 		// A deposed leader's descriptor can be older than the directory's.
 		if report.GetIsLeader() && report.Route.Partition.GetEpoch() >= o.router.Table.GetRoute(partitionID).Partition.Epoch {

@@ -103,9 +103,13 @@ func (o *operation) planRecovery(partitionID uint64) (recovery *Recovery, err er
 	var earlierLosses map[uint64]bool
 	err = o.retry(func() error {
 		s := o.collectStatus()
-		if s.leaders[pb.SystemPartitionID] == nil && !hasAskedEndpoints {
+		if !s.hasSystemLeader() && !hasAskedEndpoints {
 			hasAskedEndpoints = true
-			if o.refreshFromUnansweredAddresses(s) {
+			hasMerged, err := o.refreshFromUnansweredAddresses(s)
+			if err != nil {
+				return err
+			}
+			if hasMerged {
 				earlierLosses, s = s.isLost, o.collectStatus()
 			}
 		}
@@ -119,11 +123,17 @@ func (o *operation) planRecovery(partitionID uint64) (recovery *Recovery, err er
 	return recovery, err
 }
 
+// hasSystemLeader ignores a leader that a recovery has replaced.
+func (s *statusCollection) hasSystemLeader() bool {
+	leader := s.leaders[pb.SystemPartitionID]
+	return leader != nil && leader.Route.GetPartition().GetRecoveryEpoch() >= s.table.GetRoute(pb.SystemPartitionID).GetPartition().GetRecoveryEpoch()
+}
+
 // checkRoutesAreCurrent needs a leader of the system partition, or an answer from every node. Otherwise the
 // nodes that answer may all have been down since before the partition moved to the silent ones.
 // If voters have lost a split or a move, the system partition may have been restored too, so its leader is not enough.
 func (s *statusCollection) checkRoutesAreCurrent(recovery *Recovery) error {
-	if s.leaders[pb.SystemPartitionID] != nil && !recovery.hasUnusableQuorum() {
+	if s.hasSystemLeader() && !recovery.hasUnusableQuorum() {
 		return nil
 	}
 	var silentIDs []uint64

@@ -23,15 +23,67 @@ func (o *operation) listUnansweredAddresses(s *statusCollection) []string {
 	return slices.DeleteFunc(slices.Compact(addresses), func(address string) bool { return isAnswered[address] })
 }
 
-// refreshFromUnansweredAddresses merges the directories at those addresses, and reports whether it got one.
-func (o *operation) refreshFromUnansweredAddresses(s *statusCollection) (hasAnswer bool) {
+// refreshFromUnansweredAddresses merges the directories at those addresses, and reports whether it merged one.
+//
+// A recovery of the system partition starts a new history, and the replaced nodes can continue the old one. Versions order
+// the directories of one history only. So a directory from before the table's recovery is ignored, one that continues
+// the table is merged, and any other is an error.
+func (o *operation) refreshFromUnansweredAddresses(s *statusCollection) (hasMerged bool, err error) {
 	defer o.resetTimeout(o.suspendTimeout())
 	ctx, cancel := context.WithTimeout(o.ctx, nodeTimeout)
 	defer cancel()
-	_, errs := rpc.CallEach(o.listUnansweredAddresses(s), func(address string) (rpc.Lookup, error) {
-		return o.discovery.RefreshDirectory(ctx, o.router.Pool, []wire.Target{{Address: address}}, nil)
+	lookups, _ := rpc.CallEach(o.listUnansweredAddresses(s), func(address string) (rpc.Lookup, error) {
+		return o.discovery.FetchWholeDirectory(ctx, o.router.Pool, []wire.Target{{Address: address}})
 	})
-	return slices.Contains(errs, nil)
+	// The latest recovery comes first, so that the result does not depend on the order of the addresses.
+	slices.SortFunc(lookups, func(a, b rpc.Lookup) int {
+		return cmp.Compare(findSystemDescriptor(b.Update).GetRecoveryEpoch(), findSystemDescriptor(a.Update).GetRecoveryEpoch())
+	})
+	for _, lookup := range lookups {
+		if lookup.Update == nil || o.isFromBeforeRecovery(lookup.Update) {
+			continue
+		}
+		if o.hasDiverged(lookup.Update) {
+			return false, pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION,
+				"the nodes at %s and at %s have different histories of the system partition, since a recovery has replaced one side; "+
+					"compare `telwick cluster status` at each, stop the nodes that were replaced, and repeat the command",
+				o.config.Endpoints[o.endpointIndex.Load()], lookup.Source.Address)
+		}
+		s.table.Apply(lookup.Update)
+		hasMerged = true
+	}
+	return hasMerged, nil
+}
+
+// findSystemDescriptor returns nil if update, which may be nil, has no route of the system partition.
+func findSystemDescriptor(update *pb.DirectoryUpdate) *pb.Descriptor {
+	for _, route := range update.GetRoutes() {
+		if route.GetPartition().GetPartitionId() == pb.SystemPartitionID {
+			return route.Partition
+		}
+	}
+	return nil
+}
+
+func (o *operation) getSystemRecoveryEpoch() uint64 {
+	return o.router.Table.GetRoute(pb.SystemPartitionID).GetPartition().GetRecoveryEpoch()
+}
+
+// isFromBeforeRecovery reports whether the system route of update lacks a recovery that the table has.
+func (o *operation) isFromBeforeRecovery(update *pb.DirectoryUpdate) bool {
+	system := findSystemDescriptor(update)
+	return system != nil && system.RecoveryEpoch < o.getSystemRecoveryEpoch()
+}
+
+// hasDiverged reports whether the whole directory update has a later recovery than the table but an
+// earlier version, or has a later version but lacks a final loss. Neither happens within one history.
+func (o *operation) hasDiverged(update *pb.DirectoryUpdate) bool {
+	if update.Version < o.router.Table.GetVersion() {
+		return findSystemDescriptor(update).GetRecoveryEpoch() > o.getSystemRecoveryEpoch()
+	}
+	return slices.ContainsFunc(update.Nodes, func(record *pb.NodeRecord) bool {
+		return o.router.Table.GetNode(record.Id).IsLost() && !record.IsRemoved()
+	})
 }
 
 // checkUnlistedSuccessors fails if a node that the directory lacks, or lists as decommissioned, has a newer replica than recovery

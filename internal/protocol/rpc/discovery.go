@@ -119,11 +119,16 @@ func (d *Discovery) RefreshDirectory(ctx context.Context, pool *wire.Pool, targe
 
 // ReloadDirectory is RefreshDirectory for a cluster that may have gone back: a whole directory replaces the table.
 func (d *Discovery) ReloadDirectory(ctx context.Context, pool *wire.Pool, targets []wire.Target) error {
-	lookup, err := d.fetchDirectory(ctx, pool, targets, &pb.DirectoryRequest{}, nil)
+	lookup, err := d.FetchWholeDirectory(ctx, pool, targets)
 	if lookup.Update.GetVersion() > 0 {
 		d.Table.Replace(lookup.Update)
 	}
 	return err
+}
+
+// FetchWholeDirectory returns the directory of the first of targets that answers, and leaves the table unchanged.
+func (d *Discovery) FetchWholeDirectory(ctx context.Context, pool *wire.Pool, targets []wire.Target) (Lookup, error) {
+	return d.fetchDirectory(ctx, pool, targets, &pb.DirectoryRequest{}, nil)
 }
 
 func (d *Discovery) fetchDirectory(ctx context.Context, pool *wire.Pool, targets []wire.Target, request *pb.DirectoryRequest,
