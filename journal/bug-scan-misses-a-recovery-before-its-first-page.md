@@ -31,3 +31,11 @@
 - **Fix:** it takes the routes first. They stand in for a silent partition, and for one whose recovery may follow the start.
 - **Test:** `TestReaderFailsAfterARecoveryDuringItsInitialQueries`.
 - **Cost:** a recovery that the directory still lacks at the start can fail the job. A node of 195fd36 gives no time, so its first answer counts as the start.
+
+## In `copy` and `diff`
+
+- **Found by:** an independent test of that fix. `copy` exited 0 with 1,488 of 2,000 records after a recovery 1.1 s into the job, and with `--overwrite --delete` deleted the other 512 from the destination.
+- **Cause:** before `continuity.Start`, it waited 2 s for the locks of the silent partition, and for the destination. `diff` waited likewise for its second cluster, and `audit` for a title among its holds.
+- **Fix:** these jobs record the routes and the time as soon as a cluster is connected (`RecordBaseline`).
+- **Test:** `TestJobReportsARecoveryWhileItWaitsForItsSecondCluster`.
+- **Cost:** none. A job starts, for each cluster, when that has first answered.

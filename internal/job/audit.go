@@ -124,7 +124,8 @@ func Audit(ctx context.Context, cluster *kvclient.Client, holdsFile io.Reader, o
 		}
 	}
 	report := newAuditReport(fmt.Sprintf("%x", digest.Sum(nil)), a.holds, options)
-	report.ClusterID, err = cluster.GetClusterID(ctx)
+	connected, err := connectCluster(ctx, cluster, options.Segment)
+	report.ClusterID = connected.id
 	if err == nil {
 		if baseline := options.Baseline; baseline != nil && baseline.ClusterID != report.ClusterID && !options.AllowForeignBaseline {
 			return nil, newInputError("the baseline is of cluster %s, not %s: if the records were moved, pass --allow-foreign-baseline",
@@ -138,7 +139,7 @@ func Audit(ctx context.Context, cluster *kvclient.Client, holdsFile io.Reader, o
 	if err == nil {
 		a.checksVersions = options.CheckValues && options.Baseline.ClusterID == report.ClusterID
 		report.CheckVersions = a.checksVersions
-		err = runMonitored(ctx, []*kvclient.Client{cluster}, options.Segment, func() error { return a.checkHolds(ctx) })
+		err = runMonitored(ctx, []connectedCluster{connected}, options.Segment, func() error { return a.checkHolds(ctx) })
 	}
 	if err == nil {
 		report.UnmatchedHoldCount, err = a.reportUnmatchedHolds(ctx)

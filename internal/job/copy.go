@@ -61,7 +61,7 @@ func Copy(ctx context.Context, source, destination *kvclient.Client, options Cop
 	state := checkpoint.Copy
 	c.progress = newCopyProgress(checkpoint)
 	r := &copyRun{copier: c, checkpoint: checkpoint, lock: newDestinationLock(source, destination, checkpoint.Scan.ClusterID, state.Lock, options)}
-	r.sourceMonitor = r.startMonitor(ctx, source, state.SourceWatermarks, continuity.Options{Advice: sourceRollbackAdvice})
+	r.sourceMonitor = r.startMonitor(ctx, source, state.SourceWatermarks, continuity.Options{Baseline: c.sourceBaseline, Advice: sourceRollbackAdvice})
 	defer r.sourceMonitor.Stop()
 	checkpoint.destination = r.startMonitor(ctx, destination, checkpoint.Watermarks, continuity.Options{IsExact: true, Advice: destinationRollbackAdvice})
 	defer checkpoint.destination.Stop()
@@ -81,7 +81,8 @@ func PlanCopy(ctx context.Context, source, destination *kvclient.Client, options
 		return WriteCounts{}, err
 	}
 	c.reconciler.isDryRun, c.progress = true, &copyProgress{remaining: position.NewSet(c.scan.Checkpoint.Unread...)}
-	if err := runMonitored(ctx, []*kvclient.Client{source, destination}, options.Segment, func() error { return c.copyRemaining(ctx) }); err != nil {
+	clusters := []connectedCluster{{client: source, baseline: c.sourceBaseline}, {client: destination, baseline: c.destinationBaseline}}
+	if err := runMonitored(ctx, clusters, options.Segment, func() error { return c.copyRemaining(ctx) }); err != nil {
 		return WriteCounts{}, err
 	}
 	counts := c.reconciler.getCounts()
@@ -111,6 +112,7 @@ func newCopier(ctx context.Context, source, destination *kvclient.Client, option
 	if err != nil {
 		return nil, fmt.Errorf("source: %w", err)
 	}
+	sourceBaseline := continuity.RecordBaseline(source, options.Segment.Interval())
 	destinationWorkers, err := estimateCopyWorkers(ctx, destination)
 	if err != nil {
 		return nil, fmt.Errorf("destination: %w", err)
@@ -120,6 +122,7 @@ func newCopier(ctx context.Context, source, destination *kvclient.Client, option
 	}
 	c := &copier{
 		source: source, destination: destination, reconciler: &reconciler{writer: newBatchWriter(destination, nil), deletionLimiter: options.Limiter},
+		sourceBaseline: sourceBaseline, destinationBaseline: continuity.RecordBaseline(destination, options.Segment.Interval()),
 		options: options, runCount: pagesPerCopyWorker * cmp.Or(options.Workers, destinationWorkers),
 		scan: kvclient.ParallelOptions{
 			// Each page fits in one run.

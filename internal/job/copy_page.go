@@ -7,6 +7,7 @@ import (
 
 	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/job/continuity"
 	"github.com/telwick/telwick/internal/kvclient"
 )
 
@@ -17,6 +18,8 @@ type copier struct {
 	destinationID       string
 	options             CopyOptions
 	reconciler          *reconciler
+	// The baselines are from the moment at which each client connected.
+	sourceBaseline, destinationBaseline *continuity.Baseline
 	// scan.Checkpoint supplies everything but the unread intervals.
 	scan     kvclient.ParallelOptions
 	runCount int

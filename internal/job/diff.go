@@ -50,7 +50,14 @@ func Diff(ctx context.Context, before, after Source, output io.Writer, options D
 	}
 	focus := position.OfPrefix(options.Prefix).Intersect(options.Segment.Interval())
 	before.Export, after.Export = before.Export.Focus(focus), after.Export.Focus(focus)
-	clusters := slices.DeleteFunc([]*kvclient.Client{before.Cluster, after.Cluster}, func(cluster *kvclient.Client) bool { return cluster == nil })
+	var clusters []connectedCluster
+	for _, client := range slices.DeleteFunc([]*kvclient.Client{before.Cluster, after.Cluster}, func(client *kvclient.Client) bool { return client == nil }) {
+		cluster, err := connectCluster(ctx, client, options.Segment)
+		if err != nil {
+			return 0, err
+		}
+		clusters = append(clusters, cluster)
+	}
 	if len(clusters) == 2 {
 		if err := checkDistinctClusters(ctx, before.Cluster, after.Cluster); err != nil {
 			return 0, err

@@ -75,17 +75,28 @@ func processConcurrently[Item any](ctx context.Context, workerCount int, items [
 	return workers.Wait()
 }
 
+// connectedCluster is a cluster with its state at the start of a job.
+type connectedCluster struct {
+	client   *kvclient.Client
+	id       string
+	baseline *continuity.Baseline
+}
+
+// connectCluster must precede every other wait of the job, so that its monitor notices a recovery during them.
+func connectCluster(ctx context.Context, client *kvclient.Client, part segment.Segment) (connectedCluster, error) {
+	id, err := client.GetClusterID(ctx)
+	return connectedCluster{client: client, id: id, baseline: continuity.RecordBaseline(client, part.Interval())}, err
+}
+
 // runMonitored runs a comparison of clusters, and fails it if a part that it has read is rolled
 // back before its end.
-func runMonitored(ctx context.Context, clusters []*kvclient.Client, part segment.Segment, compare func() error) error {
+func runMonitored(ctx context.Context, clusters []connectedCluster, part segment.Segment, compare func() error) error {
 	if len(clusters) == 0 {
 		return compare()
 	}
-	if _, err := clusters[0].GetClusterID(ctx); err != nil {
-		return err
-	}
-	monitor := continuity.Start(ctx, clusters[0],
-		continuity.Options{Interval: part.Interval(), Advice: "The result is incomplete or outdated: run the command again."})
+	monitor := continuity.Start(ctx, clusters[0].client, continuity.Options{
+		Interval: part.Interval(), Baseline: clusters[0].baseline, Advice: "The result is incomplete or outdated: run the command again.",
+	})
 	defer monitor.Stop()
 	if err := runMonitored(ctx, clusters[1:], part, compare); err != nil {
 		return err

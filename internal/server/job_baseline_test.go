@@ -1,0 +1,65 @@
+package server_test
+
+import (
+	"context"
+	"io"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/job"
+	"github.com/telwick/telwick/internal/job/continuity"
+	"github.com/telwick/telwick/internal/kvclient"
+)
+
+func (c *testCluster) newJobClient() *kvclient.Client {
+	config := kvclient.Config{Network: c.network.StartHost("job"), Timeout: time.Hour}
+	for _, node := range c.nodes {
+		config.Endpoints = append(config.Endpoints, node.config.Listen)
+	}
+	store, err := kvclient.New(config)
+	require.NoError(c, err)
+	return store
+}
+
+func TestJobReportsARecoveryWhileItWaitsForItsSecondCluster(t *testing.T) {
+	copyOptions := job.CopyOptions{Overwrite: true, Process: newJobProcess(0, 1)}
+	for name, runJob := range map[string]func(ctx context.Context, directory string, first, second *kvclient.Client) error{
+		"copy": func(ctx context.Context, directory string, first, second *kvclient.Client) error {
+			options := copyOptions
+			options.CheckpointPath = filepath.Join(directory, "checkpoint")
+			_, err := job.Copy(ctx, first, second, options)
+			return err
+		},
+		"dry run": func(ctx context.Context, _ string, first, second *kvclient.Client) error {
+			_, err := job.PlanCopy(ctx, first, second, copyOptions)
+			return err
+		},
+		"diff": func(ctx context.Context, _ string, first, second *kvclient.Client) error {
+			_, err := job.Diff(ctx, job.Source{Cluster: first}, job.Source{Cluster: second}, io.Discard, job.DiffOptions{Process: copyOptions.Process})
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+				other := &recoveryCluster{testCluster: startCluster(c.T)}
+				other.stopNodes(1, 2, 3)
+				c.stopNodes(1, 2)
+				first, second := c.newJobClient(), other.newJobClient()
+				defer first.Close()
+				defer second.Close()
+				result := make(chan error, 1)
+				go func() { result <- runJob(c.Context(), t.TempDir(), first, second) }()
+				c.recoverPartitions(1, 2)
+				_, err := first.Get(c.Context(), []byte("key")) // The client has the new route afterwards.
+				require.ErrorIs(c, err, kvclient.ErrNotFound)
+				other.startNodes(1, 2, 3)
+				require.ErrorAs(c, <-result, new(*continuity.RollbackError))
+				_, err = job.PlanCopy(c.Context(), first, second, copyOptions)
+				require.NoError(c, err, "a new job of the same clients")
+			})
+		})
+	}
+}
