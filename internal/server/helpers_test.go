@@ -116,7 +116,7 @@ type testCluster struct {
 
 func startCluster(t *testing.T) *testCluster { return startClusterOfSize(t, 3, 2) }
 
-func startClusterOfSize(t *testing.T, nodeCount, partitionCount int) *testCluster {
+func startClusterOfSize(t *testing.T, nodeCount, partitionCount int, options ...func(*server.Config)) *testCluster {
 	network := simnet.New(1)
 	var endpoints []string
 	for i := range nodeCount {
@@ -136,6 +136,9 @@ func startClusterOfSize(t *testing.T, nodeCount, partitionCount int) *testCluste
 			DataDirectory: "/data", Listen: address, HTTPListen: host + ":7500", Join: endpoints, Insecure: true,
 			FS: disk, Network: network.StartHost(host), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("host", host),
 		}}
+		for _, option := range options {
+			option(&node.config)
+		}
 		node.start()
 		c.nodes = append(c.nodes, node)
 	}

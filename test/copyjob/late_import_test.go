@@ -2,16 +2,19 @@ package copyjob
 
 import (
 	"bytes"
+	"errors"
+	"maps"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/test/jobtest"
+	"github.com/telwick/telwick/test/knownissue"
 )
 
-func TestLateWriteOfAnEarlierImportHasNoEffect(t *testing.T) {
-	t.Parallel()
+// deliverLateImportWrite kills an import, and delivers its last request after a successor and newer writes.
+func deliverLateImportWrite(t *testing.T, sharesCheckpoint bool) (expected, actual jobtest.RecordMap) {
 	cluster, proxy := startProxiedCluster(t, 1)
 	input := jobtest.WriteTemporaryFile(t, "records.jsonl", jobtest.MakeSmallRecords(1000, "outdated").FormatLines())
 	arguments := []string{"import", input, "--checkpoint", filepath.Join(t.TempDir(), "checkpoint")}
@@ -25,10 +28,27 @@ func TestLateWriteOfAnEarlierImportHasNoEffect(t *testing.T) {
 	})
 	first.Kill(t)
 	proxy.admitNewConnections()
+	if !sharesCheckpoint {
+		arguments[len(arguments)-1] += "-successor"
+	}
 	cluster.Run(t, 0, arguments...)
 	records := jobtest.MakeSmallRecords(1000, "newest")
 	cluster.PutRecords(t, records)
 	held.deliver(t)
+	return records, cluster.ReadRecords(t)
+}
 
-	require.Equal(t, records, cluster.ReadRecords(t))
+func TestLateWriteOfAnEarlierImportHasNoEffect(t *testing.T) {
+	t.Parallel()
+	expected, actual := deliverLateImportWrite(t, true)
+	require.Equal(t, expected, actual)
+}
+
+func TestLateWriteOfAnImportWithAnotherCheckpointHasNoEffect(t *testing.T) {
+	t.Parallel()
+	var violation error
+	if expected, actual := deliverLateImportWrite(t, false); !maps.Equal(expected, actual) {
+		violation = errors.New("the killed import has overwritten newer values")
+	}
+	knownissue.ExpectFailure(t, violation)
 }
