@@ -7,3 +7,11 @@
 - **Rejected:** passing without any evidence. That misses a restore after which the upgraded node starts last.
 - **Tests:** `test_verification_passes_beside_an_unavailable_endpoint_if_another_has_not_restarted`, `test_silent_endpoint_delays_the_start_of_a_scan_by_two_seconds`.
 - **Cost:** one request for the metrics in each such verification. If every old endpoint has restarted during the scan, it still waits.
+
+## A delay in every segment
+
+- **Found by:** an independent test of that fix. With the only upgraded endpoint paused, 16 segments took 43 s with one worker.
+- **Cause:** each verification waited 2 s for that endpoint before it read the start time of another.
+- **Fix:** for 30 s after such a search, verifications read the start time first. If that does not rule out a restore, they wait for the upgraded endpoint as before.
+- **Rejected:** always reading it first, which compares two clocks although an endpoint could give a verdict.
+- **Test:** `test_silent_endpoint_delays_only_the_first_verification`.

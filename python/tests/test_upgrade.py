@@ -68,3 +68,17 @@ def test_silent_endpoint_delays_the_start_of_a_scan_by_two_seconds() -> None:
     transport = ScriptedTransport(repeat(UNAVAILABLE))
     fetch_range_histories(transport, b"")
     assert transport.idle_limits == [2]
+
+
+def test_silent_endpoint_delays_only_the_first_verification() -> None:
+    transport = ScriptedTransport(repeat(UNAVAILABLE), LIST_TIME - 2)
+    for index in range(16):
+        verify_range_history(transport, HISTORY, b"", f"{index}/16", can_defer=True)
+    assert transport.idle_limits == [2]
+
+
+def test_verification_after_a_failed_search_asks_the_upgraded_endpoint_if_the_others_have_restarted() -> None:
+    transport = ScriptedTransport(iter([UNAVAILABLE, telwick.ConditionFailedError("lost writes", "condition_failed")]))
+    fetch_range_histories(transport, b"")
+    with pytest.raises(telwick.ConditionFailedError):
+        verify_range_history(transport, HISTORY, b"", "0/1", can_defer=False)

@@ -61,7 +61,8 @@ def verify_range_history(transport: Transport, history: RangeHistory, prefix: by
     """Raise ConditionFailedError if the cluster has lost writes of history."""
     path, limit = "/v1/histories/verify", transport.start_call()
     parameters: dict[str, object] = {"prefix": prefix, "segment": segment, "history": history.history}
-    if _send_request(transport, path, parameters, limit, can_defer=can_defer) is not None:
+    can_search = not transport.has_search_failed_recently()  # Otherwise a silent endpoint would delay every segment.
+    if _send_request(transport, path, parameters, limit, can_defer=can_defer, can_search=can_search) is not None:
         return
     # A restore of every disk restarts every node, so one that is older than history rules it out.
     if not transport.has_endpoint_started_before(_parse_unix_time(history) - _START_TIME_MARGIN_SECONDS, _shorten_limit(limit)):
@@ -85,14 +86,19 @@ def _build_request(path: str, parameters: dict[str, object], limit: TimeLimit) -
 
 
 def _send_request(
-    transport: Transport, path: str, parameters: dict[str, object], limit: TimeLimit, *, can_defer: bool
+    transport: Transport, path: str, parameters: dict[str, object], limit: TimeLimit, *, can_defer: bool, can_search: bool = True
 ) -> bytes | None:
-    """Return the body, or None if every endpoint that answers runs the previous release, which lacks path."""
+    """Return the body, or None if every endpoint that answers runs the previous release, which lacks path.
+
+    Without can_search, only the first endpoint that answers counts.
+    """
     try:
         return transport.send_with_retries(_build_request(path, parameters, limit), limit, can_defer=can_defer).body
     except Error as error:
         if error.code != "not_found":
             raise
+    if not can_search:
+        return None
     limit = _shorten_limit(limit)
     response = transport.send_to_upgraded_endpoint(_build_request(path, parameters, limit), limit, must_retry=False)
     return response.body if response else None

@@ -18,6 +18,8 @@ _Result = TypeVar("_Result")
 _MIN_BACKOFF_SECONDS = 0.02
 _MAX_BACKOFF_SECONDS = 2.0
 _DEFER_SECONDS = 1.0
+# How long a search that skipped an unavailable endpoint counts as recent.
+_FAILED_SEARCH_SECONDS = 30.0
 # No attempt starts in this share of the timeout: a write that it interrupted would have an unknown outcome.
 _FINAL_TIMEOUT_SHARE = 0.1
 # Another endpoint may accept a request that one has refused with these codes.
@@ -40,6 +42,7 @@ class Transport:
         self._expected_cluster_id = cluster_id
         self._discovered_ids: list[str] = []  # The first one holds, also if threads discover at the same time.
         self._conflicts: list[str] = []
+        self._failed_search_time = -math.inf
 
     def close(self) -> None:
         self._sender.close()
@@ -110,9 +113,15 @@ class Transport:
                     return response
             if failure and must_retry:
                 raise failure
+            if failure:
+                self._failed_search_time = time.monotonic()
             return None
 
         return self._retry(send_to_each_endpoint, limit, _DEFER_SECONDS if can_defer else math.inf)
+
+    def has_search_failed_recently(self) -> bool:
+        """Report whether a recent send_to_upgraded_endpoint has skipped an unavailable endpoint, and found no other."""
+        return time.monotonic() < self._failed_search_time + _FAILED_SEARCH_SECONDS
 
     def has_endpoint_started_before(self, unix_time: float, limit: TimeLimit) -> bool:
         """Report whether the metrics of an endpoint show that its process is older than unix_time."""
