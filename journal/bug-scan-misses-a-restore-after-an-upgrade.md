@@ -38,3 +38,15 @@ For Python, `test_scan_without_an_upgraded_endpoint_reports_a_restore` is one.
 **Tests.** `TestFindRollbacksReportsTheLossOfWritesThatAnOldReplicaServedDuringTheScan`, `TestFindRollbacksReportsTheLossOfAWriteInAPageWithoutASharedHead`.
 
 **Cost.** During an upgrade, up to three small requests for each page of a partition that takes writes. While its upgraded replicas are down, there is no shared head.
+
+## A delay of every page beside a down node
+
+**Found by** an independent test of that fix. With two nodes of `195fd36` and a third one down, 100 MB took 10.8 s instead of 0.2 s.
+
+**Cause.** The query before each page waited 100 to 500 ms for the down voter, and gave no shared head.
+
+**Fix.** After such a query, the scan skips the partitions whose last query gave none, for 20 times its duration and at most 10 s. Other partitions are followed as before. The case takes 0.5 s.
+
+**Test.** `TestDownNodeDoesNotDelayEveryPageOfPartitionsWithoutASharedHead`.
+
+**Cost.** If the first upgraded replica of a partition starts during a scan, pages from the old ones stay without a shared head until that partition's next query.

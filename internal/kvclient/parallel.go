@@ -86,7 +86,10 @@ type scanJob struct {
 	// followedHeads holds, by the start of a partition, the last local head that followLocalHead has queried for.
 	// It is nil without ParallelOptions.FetchesInitialWatermarks.
 	followedHeads map[position.Position]watermark.Head
-	lastPageTime  time.Time
+	// withoutSharedHead holds the partitions whose last query gave only a local head. followLocalHead skips them until headRetryTime.
+	withoutSharedHead position.Set
+	headRetryTime     time.Time
+	lastPageTime      time.Time
 	// stalledSince is the start of the first failed read since the last page, or zero.
 	stalledSince time.Time
 }

@@ -21,6 +21,13 @@ const InitialWatermarkTimeout = 2 * time.Second
 // maxOverflowQueryCount bounds the queries beyond the fan-out, for all calls of one client together.
 const maxOverflowQueryCount = 2048
 
+// A query that yields no shared head can wait for a down replica. Such partitions are then skipped for
+// headRetryFactor times its duration, up to maxHeadRetryDelay.
+const (
+	headRetryFactor   = 20
+	maxHeadRetryDelay = 10 * time.Second
+)
+
 // maxUnansweredCount bounds Checkpoint.Unanswered. Further intervals are joined.
 const maxUnansweredCount = 64
 
@@ -105,6 +112,7 @@ func (j *scanJob) addAvailableWatermarks(ctx context.Context, intervals []positi
 	j.client.addInitialWatermarks(&j.watermarks, fetched, j.origin.getMatchingInterval())
 	for _, w := range fetched {
 		j.baseline.markLaterRecovery(&j.watermarks, w)
+		j.recordHeadKindLocked(w)
 	}
 	return rest.Intervals()
 }
@@ -113,8 +121,10 @@ func (j *scanJob) addAvailableWatermarks(ctx context.Context, intervals []positi
 func (j *scanJob) followLocalHead(ctx context.Context, w watermark.Watermark) {
 	j.mu.Lock()
 	isFollowed := j.followedHeads == nil || j.followedHeads[w.HeadPosition] == w.Head
+	startTime := time.Now()
+	isSkipped := startTime.Before(j.headRetryTime) && j.withoutSharedHead.Covers(w.Interval)
 	j.mu.Unlock()
-	if isFollowed {
+	if isFollowed || isSkipped {
 		return
 	}
 	fetched := j.client.FetchAvailableWatermarks(ctx, w.Interval)
@@ -123,6 +133,19 @@ func (j *scanJob) followLocalHead(ctx context.Context, w watermark.Watermark) {
 	for _, current := range fetched {
 		j.watermarks.AddHead(current)
 		j.followedHeads[w.HeadPosition] = w.Head
+		j.recordHeadKindLocked(current)
+	}
+	if slices.ContainsFunc(fetched, watermark.Watermark.HasLocalHead) {
+		j.headRetryTime = time.Now().Add(min(headRetryFactor*time.Since(startTime), maxHeadRetryDelay))
+	}
+}
+
+// recordHeadKindLocked updates withoutSharedHead with the result w of a query.
+func (j *scanJob) recordHeadKindLocked(w watermark.Watermark) {
+	if w.HasLocalHead() {
+		j.withoutSharedHead.Add(w.Interval)
+	} else {
+		j.withoutSharedHead.Remove(w.Interval)
 	}
 }
 
