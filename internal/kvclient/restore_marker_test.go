@@ -2,6 +2,7 @@ package kvclient_test
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -90,4 +91,29 @@ func TestRestoreMarkerAttemptsAreBounded(t *testing.T) {
 	unavailable := writeMarkerWithFault(t, 64, func(context.Context) error { return errUnavailable })
 	require.False(t, unavailable.isWritten)
 	require.LessOrEqual(t, unavailable.duration, 5*time.Second, "virtual time")
+}
+
+func TestRightSideOfAnUnknownSplitAnswersWhileTheLeftIsSilent(t *testing.T) {
+	for _, leftDelay := range []time.Duration{time.Minute, 1500 * time.Millisecond} {
+		runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+			m.enableHistories(position.Interval{})
+			left, right, availableTime := position.Segment(0, 2), position.Segment(1, 2), time.Now().Add(leftDelay)
+			m.intercept = func(_ context.Context, _ uint64, request proto.Message) error {
+				if p, isPresent := getRequestPosition(request); isPresent && left.Contains(p) && time.Now().Before(availableTime) {
+					return errUnavailable
+				}
+				return nil
+			}
+			c := m.newClient(t)
+			_, err := c.GetClusterID(t.Context())
+			require.NoError(t, err)
+			m.splitPartition(right.Start, 1, 2, 3)
+			m.publishRoutes()
+			var answered []position.Interval
+			for _, w := range c.FetchAvailableWatermarks(t.Context(), position.All()) {
+				answered = append(answered, w.Interval)
+			}
+			require.ElementsMatch(t, []position.Interval{right}, slices.DeleteFunc(answered, left.Overlaps))
+		})
+	}
 }

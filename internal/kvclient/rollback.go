@@ -18,6 +18,9 @@ import (
 // InitialWatermarkTimeout bounds how long an unavailable partition delays the start of a job.
 const InitialWatermarkTimeout = 2 * time.Second
 
+// splitCheckInterval is how often FetchAvailableWatermarks looks for new routes inside its unanswered parts.
+const splitCheckInterval = 100 * time.Millisecond
+
 // maxOverflowQueryCount bounds the queries beyond the fan-out, for all calls of one client together.
 const maxOverflowQueryCount = 2048
 
@@ -194,28 +197,60 @@ func (c *Client) FetchAvailableWatermarks(ctx context.Context, intervals ...posi
 		}
 	}
 	var mu sync.Mutex
+	unanswered := position.NewSet(intervals...)
 	collect := func(w watermark.Watermark, _ *pb.GetResponse) {
 		mu.Lock()
 		defer mu.Unlock()
-		fetched = append(fetched, w)
+		if unanswered.Overlaps(w.Interval) {
+			unanswered.Remove(w.Interval)
+			fetched = append(fetched, w)
+		}
 	}
-	var queries sync.WaitGroup
+	var originalQueries, splitQueries sync.WaitGroup
 	deadline, _ := ctx.Deadline()
 	startTime, period := time.Now(), time.Until(deadline)/2/time.Duration(max(len(parts), 1))
 	fanOut := make(chan struct{}, c.GetFanOut())
+	queriedStarts := map[position.Position]bool{}
+	startQuery := func(group *sync.WaitGroup, part position.Interval, overflowTime time.Time) {
+		queriedStarts[part.Start] = true
+		semaphore := acquireOrOverflow(fanOut, c.overflowQueries, overflowTime)
+		group.Go(func() {
+			defer func() { <-semaphore }()
+			_ = c.queryPart(ctx, part, false, collect) // The caller itself waits for a partition that fails here.
+		})
+	}
 	for i, part := range slices.Concat(parts, partsWithoutQuorum) {
 		overflowTime := deadline
 		if i < len(parts) {
 			overflowTime = startTime.Add(time.Duration(i) * period)
 		}
-		semaphore := acquireOrOverflow(fanOut, c.overflowQueries, overflowTime)
-		queries.Go(func() {
-			defer func() { <-semaphore }()
-			_ = c.queryPart(ctx, part, false, collect) // The caller itself waits for a partition that fails here.
-		})
+		startQuery(&originalQueries, part, overflowTime)
 	}
-	queries.Wait()
-	return fetched
+	finished := make(chan struct{})
+	go func() {
+		originalQueries.Wait()
+		close(finished)
+	}()
+	// queryPart reaches the right side of a split only through the left, which may be silent.
+	for {
+		select {
+		case <-finished:
+			cancel()
+			splitQueries.Wait()
+			return fetched
+		case <-time.After(splitCheckInterval):
+		}
+		mu.Lock()
+		rest := unanswered.Intervals()
+		mu.Unlock()
+		for _, interval := range rest {
+			for part := range c.divideByRoute(interval) {
+				if !queriedStarts[part.Start] {
+					startQuery(&splitQueries, part, startTime)
+				}
+			}
+		}
+	}
 }
 
 // acquireOrOverflow acquires the semaphore primary or, from overflowTime on, overflow. It returns the one to release.
