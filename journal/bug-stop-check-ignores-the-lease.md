@@ -9,5 +9,3 @@
 **Fix.** The check applies the rule of the lease to the nodes that stay, and the status names that rule.
 
 **Test.** `TestStopCheckRefusesToLeaveAMinorityOfTheNodes`.
-
-**Cost.** It also refuses over half of the nodes at once if they hold no replica, although the lease stops counting them once they are marked down.

@@ -59,6 +59,35 @@ func TestReplacedMinorityServesNothingAfterARecovery(t *testing.T) {
 	})
 }
 
+// Nodes 1 to 3 have the system partition's quorum, so their controller marks the others down.
+func TestReplacedMinorityCountsTheEmptyNodesOfTheOtherSide(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		for range 4 {
+			c.addNode()
+		}
+		require.Len(c, c.getStatusAfter(time.Minute).SystemPartition.Replicas, 5)
+		for _, host := range []string{"n0", "n1", "n2"} {
+			c.blockLinks(host, "n3", "n4", "n5", "n6")
+		}
+		time.Sleep(2 * time.Minute)
+		require.NoError(c, c.findServedRequest(c.nodes[:2]))
+	})
+}
+
+func TestEmptyNodesThatStopOneAfterAnotherEndNoLease(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		for range 6 {
+			c.addNode()
+		}
+		time.Sleep(time.Minute)
+		for nodeID := uint64(9); nodeID > 3; nodeID-- {
+			c.stopNodes(nodeID)
+			time.Sleep(40 * time.Second)
+			require.NoError(c, c.putRecordsWithin(time.Second))
+		}
+	})
+}
+
 func TestRecoveryWaitsForTheLeasesOfALostQuorum(t *testing.T) {
 	runRecoveryCluster(t, 5, func(c *recoveryCluster) {
 		c.stopNodes(c.voterIDs[:2]...)

@@ -20,6 +20,8 @@ const (
 	// costs every node a message, downTimeoutPerNode governs.
 	minDownTimeout     = 4 * MinReportInterval
 	downTimeoutPerNode = 3 * ReportIntervalPerNode
+	// RecentlyDownDuration must exceed the time for which a cut-off minority can still commit.
+	RecentlyDownDuration = 30 * time.Second
 )
 
 type nodeState struct {
@@ -198,9 +200,14 @@ func (c *Controller) detectFailuresLocked(stallDuration time.Duration) {
 		node.lastReportTime = now.Add(-silence)
 		if silence > downTimeout && !node.record.IsDown && !node.record.IsLost() {
 			record := proto.CloneOf(node.record)
-			record.IsDown = true
+			record.IsDown, record.IsRecentlyDown = true, true
 			c.setNodeLocked(record)
 			c.config.Logger.Warn("node is down", "node_id", record.Id, "address", record.Address)
+		}
+		if node.record.IsRecentlyDown && silence > downTimeout+RecentlyDownDuration {
+			record := proto.CloneOf(node.record)
+			record.IsRecentlyDown = false
+			c.setNodeLocked(record)
 		}
 		if isDead := silence > max(deadAfter, downTimeout); isDead != node.isDead {
 			node.isDead, c.isPlanStale = isDead, true

@@ -17,7 +17,7 @@ func (t *Table) ListLeaseNodes(isExcluded func(nodeID uint64) bool) []*pb.NodeRe
 	}
 	// A node that is down and was repaired may never return. One without replicas that is up counts for this side.
 	return slices.DeleteFunc(update.Nodes, func(node *pb.NodeRecord) bool {
-		return isExcluded(node.Id) || (!isMember[node.Id] && (node.IsDown || !node.IsActive()))
+		return isExcluded(node.Id) || (!isMember[node.Id] && ((node.IsDown && !node.IsRecentlyDown) || !node.IsActive()))
 	})
 }
 

@@ -100,8 +100,10 @@ type NodeRecord struct {
 	SupportedFeatureLevel uint32 `protobuf:"varint,50,opt,name=supported_feature_level,json=supportedFeatureLevel,proto3" json:"supported_feature_level,omitempty"`
 	// The node was decommissioned while it was down, and has not reported since that its values are erased.
 	IsErasurePending bool `protobuf:"varint,60,opt,name=is_erasure_pending,json=isErasurePending,proto3" json:"is_erasure_pending,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set with is_down, until the controller has outlasted the leases that it had then, and so is not in a cut-off minority.
+	IsRecentlyDown bool `protobuf:"varint,61,opt,name=is_recently_down,json=isRecentlyDown,proto3" json:"is_recently_down,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *NodeRecord) Reset() {
@@ -214,6 +216,13 @@ func (x *NodeRecord) GetSupportedFeatureLevel() uint32 {
 func (x *NodeRecord) GetIsErasurePending() bool {
 	if x != nil {
 		return x.IsErasurePending
+	}
+	return false
+}
+
+func (x *NodeRecord) GetIsRecentlyDown() bool {
+	if x != nil {
+		return x.IsRecentlyDown
 	}
 	return false
 }
@@ -1623,7 +1632,7 @@ var File_internal_protocol_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/pb/cluster.proto\x12\x10telwick.internal\x1a$internal/protocol/pb/handshake.proto\x1a!internal/protocol/pb/health.proto\x1a\x1finternal/protocol/pb/loss.proto\x1a$internal/protocol/pb/partition.proto\x1a&internal/protocol/pb/replication.proto\"\xb8\x03\n" +
+	"\"internal/protocol/pb/cluster.proto\x12\x10telwick.internal\x1a$internal/protocol/pb/handshake.proto\x1a!internal/protocol/pb/health.proto\x1a\x1finternal/protocol/pb/loss.proto\x1a$internal/protocol/pb/partition.proto\x1a&internal/protocol/pb/replication.proto\"\xe2\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -1640,7 +1649,8 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x10forced_loss_time\x18\x1a \x01(\x03R\x0eforcedLossTime\x12&\n" +
 	"\x0fis_address_hint\x18( \x01(\bR\risAddressHint\x126\n" +
 	"\x17supported_feature_level\x182 \x01(\rR\x15supportedFeatureLevel\x12,\n" +
-	"\x12is_erasure_pending\x18< \x01(\bR\x10isErasurePending\"_\n" +
+	"\x12is_erasure_pending\x18< \x01(\bR\x10isErasurePending\x12(\n" +
+	"\x10is_recently_down\x18= \x01(\bR\x0eisRecentlyDown\"_\n" +
 	"\x10DirectoryRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12&\n" +
 	"\x0fhinted_node_ids\x18( \x03(\x04R\rhintedNodeIds\"\x81\x03\n" +
