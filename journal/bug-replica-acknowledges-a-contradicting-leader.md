@@ -12,4 +12,4 @@
 
 **Cost.** One term lookup in memory for each committed entry that is sent again.
 
-**Limit.** It sees nothing if the replica had not stored the commit index of the lost writes, or if the leader sends a snapshot first.
+**Limit.** It sees nothing if the replica had not stored the commit index of the lost writes. A snapshot that comes first is [checked separately](bug-false-trust-reuses-terms.md).

@@ -14,4 +14,6 @@ so the writes since the restore are only in their quarantine files. No recovery 
 | Refuse a vote to a log that lacks the voter's committed entries | A vote request has only the last entry, so a longer log passes. The restored replica's fence also votes only for a log as new as the returning one, so no node could win unless that rule, which prevents losses after ordinary restores, were weakened |
 | A contradicted replica accepts no snapshot until an operator chooses | It cannot tell whether it is in the minority, so the case that now repairs itself would need an operator too |
 
-**Test.** `TestContradictedMajorityKeepsItsWrites` expects the failure, and requires the quarantined copy.
+**Fixed for the flag** by [a term from the clock](bug-false-trust-reuses-terms.md). It stays open for a node that is resumed with its memory, or whose clock is behind.
+
+**Test.** `TestContradictedMajorityKeepsItsWrites` restores the boot marker too, expects the failure, and requires the quarantined copy.

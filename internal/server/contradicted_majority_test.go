@@ -38,22 +38,48 @@ func (c *recoveryCluster) requireQuarantinedHistoryKeys(nodeID uint64, prefix st
 	}
 }
 
-// contradictMajority gives the first voter the keys "before-restore" in a high term. The other two then serve without them
-// on a falsely trusted disk, and write the keys "after-restore". The first voter returns, and wins an election.
-// The arguments change the partition in each of the two histories.
+// contradictMajority is forkHistory in which the first voter returns with a higher term, and wins an election.
 func (c *recoveryCluster) contradictMajority(beforeRestore, afterRestore func()) {
-	returningID, restoredID, absentID := c.voterIDs[0], c.voterIDs[1], c.voterIDs[2]
-	oldDisk, _ := c.captureImage(restoredID)
-	c.stopNodes(absentID)
+	c.forkHistory(restoreWithMarker, func() {
+		c.raiseTerm()
+		beforeRestore()
+	}, afterRestore)
+}
+
+func (c *recoveryCluster) raiseTerm() {
 	for index := range 12 {
 		require.NoError(c, c.admin.TransferLeader(c.newTimeoutContext(time.Minute), c.partitionID, c.voterIDs[index%2]))
 	}
+}
+
+// restoreKind is the reason why a node does not notice that its disk is an old copy.
+type restoreKind int
+
+const (
+	restoreWithTrustFlag restoreKind = iota
+	// restoreWithMarker restores the boot marker too, as a snapshot with the machine's memory does.
+	restoreWithMarker
+)
+
+// forkHistory gives the first voter the keys "before-restore". The other two then serve without them, one on a restored
+// disk, and write the keys "after-restore". The first voter returns while those two cannot reach each other.
+// The functions change the partition in each of the two histories.
+func (c *recoveryCluster) forkHistory(kind restoreKind, beforeRestore, afterRestore func()) {
+	returningID, restoredID, absentID := c.voterIDs[0], c.voterIDs[1], c.voterIDs[2]
+	c.captureImage(returningID) // Both nodes keep their markers from now on.
+	c.captureImage(absentID)
+	require.NoError(c, c.admin.TransferLeader(c.newTimeoutContext(time.Minute), c.partitionID, returningID))
+	oldDisk, oldMarkers := c.captureImage(restoredID)
+	c.stopNodes(absentID)
 	beforeRestore()
 	c.putHistoryKeys("before-restore")
 	time.Sleep(time.Second)
 	c.stopNodes(returningID, restoredID)
 	restored := &c.nodes[restoredID-1].config
-	restored.FS, restored.Markers, restored.IsDiskTrusted, c.nodes[absentID-1].config.IsDiskTrusted = oldDisk, nil, true, true
+	restored.FS, restored.Markers = oldDisk, oldMarkers
+	if kind == restoreWithTrustFlag {
+		restored.Markers, restored.IsDiskTrusted = nil, true
+	}
 	c.startNodes(restoredID, absentID)
 	c.admin.Close() // It has the routes of the first history.
 	c.admin = admin.New(admin.Config{Endpoints: restored.Join, Network: c.network.StartHost("later-operator")})
@@ -61,7 +87,9 @@ func (c *recoveryCluster) contradictMajority(beforeRestore, afterRestore func())
 	afterRestore()
 	c.putHistoryKeys("after-restore")
 	time.Sleep(time.Second)
-	c.blockLinks(fmt.Sprint("n", restoredID-1), fmt.Sprint("n", absentID-1)) // Either could otherwise win with the other's vote.
+	for _, nodeID := range append([]uint64{absentID}, c.spareIDs...) {
+		c.blockLinks(fmt.Sprint("n", restoredID-1), fmt.Sprint("n", nodeID-1)) // Either could otherwise win with the other's vote.
+	}
 	c.startNodes(returningID)
 	time.Sleep(10 * time.Second)
 	c.network.Heal()

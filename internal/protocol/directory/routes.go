@@ -75,8 +75,11 @@ func (x *routeIndex) merge(route *pb.Route, interval position.Interval, version 
 	return x.assign(interval, added) || changed
 }
 
-// adoptLeader takes the leader hint of other if it is newer.
+// adoptLeader takes the leader hint of other if it is newer. A term from before a recovery can exceed those after it.
 func (e *entry) adoptLeader(other *pb.Route) bool {
+	if other.Partition.RecoveryEpoch < e.route.Partition.RecoveryEpoch {
+		return false
+	}
 	isNewer := other.Term > e.route.Term || (other.Term == e.route.Term && e.route.LeaderNodeId == 0 && other.LeaderNodeId != 0)
 	if isNewer {
 		e.route = &pb.Route{Partition: e.route.Partition, LeaderNodeId: other.LeaderNodeId, Term: other.Term}

@@ -193,3 +193,14 @@ func TestShareMembersMergesOnlyEqualMembers(t *testing.T) {
 	require.True(t, proto.Equal(expected, update))
 	require.Same(t, first.Members[0], second.Members[0])
 }
+
+func TestLeaderHintFromBeforeARecoveryIsIgnored(t *testing.T) {
+	replaced, recovered := newRoute(2, 1, position.All()), newRoute(2, 9, position.All())
+	replaced.LeaderNodeId, replaced.Term = 1, 1<<40
+	recovered.LeaderNodeId, recovered.Term, recovered.Partition.RecoveryEpoch = 3, 7, 9
+	table := directory.New()
+	for _, route := range []*pb.Route{replaced, recovered, replaced} {
+		table.MergeRoutes([]*pb.Route{route})
+	}
+	require.EqualValues(t, 3, table.GetRoute(2).LeaderNodeId)
+}

@@ -1,0 +1,65 @@
+package server_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/test/knownissue"
+)
+
+// electOnce makes the first two voters elect a leader in the next term.
+func (c *recoveryCluster) electOnce() {
+	require.NoError(c, c.admin.TransferLeader(c.newTimeoutContext(time.Minute), c.partitionID, c.voterIDs[1]))
+}
+
+func (c *recoveryCluster) moveAbsentVoter() {
+	c.movePartition(c.partitionID, c.voterIDs[2], c.spareIDs[0])
+}
+
+// findDivergentLeader lets each voter lead, and returns an error unless each has exactly the second history.
+func (c *recoveryCluster) findDivergentLeader() error {
+	for _, partition := range c.fetchStatus().Partitions {
+		for _, nodeID := range partition.Replicas {
+			require.NoError(c, c.admin.TransferLeader(c.newTimeoutContext(time.Minute), partition.ID, nodeID))
+			if err := c.findMissingHistoryKey("after-restore"); err != nil {
+				return fmt.Errorf("under the leader %d: %w", nodeID, err)
+			}
+			if count := c.countScannedRecords(); count != recordCount+historyKeyCount {
+				return fmt.Errorf("a scan under the leader %d has %d records, expected %d", nodeID, count, recordCount+historyKeyCount)
+			}
+		}
+	}
+	return nil
+}
+
+func TestWritesAfterAFalselyTrustedDiskSurviveTheReturningNode(t *testing.T) {
+	keepPartition := func(*recoveryCluster) {}
+	for name, test := range map[string]struct {
+		nodeCount                   int
+		beforeRestore, afterRestore func(*recoveryCluster)
+	}{
+		"one election in each history": {3, (*recoveryCluster).electOnce, keepPartition},
+		"many elections in the first":  {3, (*recoveryCluster).raiseTerm, keepPartition},
+		"a split in the second":        {3, (*recoveryCluster).raiseTerm, (*recoveryCluster).splitFirstPartition},
+		"a move in the second":         {4, (*recoveryCluster).raiseTerm, (*recoveryCluster).moveAbsentVoter},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runRecoveryCluster(t, test.nodeCount, func(c *recoveryCluster) {
+				c.forkHistory(restoreWithTrustFlag, func() { test.beforeRestore(c) }, func() { test.afterRestore(c) })
+				c.waitForHealthyPartitions()
+				require.NoError(c, c.findDivergentLeader())
+				c.requireQuarantinedHistoryKeys(c.voterIDs[0], "before-restore")
+			})
+		})
+	}
+}
+
+func TestHistoriesWithEqualTermsConvergeAfterARestoredMarker(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.forkHistory(restoreWithMarker, c.electOnce, func() {})
+		knownissue.ExpectFailure(c, c.findDivergentLeader())
+	})
+}
