@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
+	"syscall"
 )
 
 // Free ports are taken below the ephemeral range, so that no outgoing connection occupies the port
@@ -74,12 +75,19 @@ func FindFreeBasePort(nodeCount int) (int, error) {
 
 // probePort returns the loopback address of port, or an error if it cannot be bound.
 func probePort(port int) (string, error) {
+	// A child that is forked meanwhile would hold the socket until its exec.
+	syscall.ForkLock.RLock()
+	defer syscall.ForkLock.RUnlock()
 	address := net.JoinHostPort("127.0.0.1", strconv.Itoa(port))
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return "", err
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err == nil {
+		err = errors.Join(syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1),
+			syscall.Bind(socket, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}}), syscall.Close(socket))
 	}
-	return address, listener.Close()
+	if err != nil {
+		return "", fmt.Errorf("listen tcp %s: %w", address, err)
+	}
+	return address, nil
 }
 
 func (c Config) chooseAddresses(index int) (address, httpAddress string, err error) {
