@@ -125,18 +125,19 @@ func (l *roundLog) formatIndexName(group int) string {
 // findLastSequence returns -1 if there is no round. It asks for the next round too, because a server that is shutting down can list no key.
 func (l *roundLog) findLastSequence(ctx context.Context) (int, error) {
 	sequence, err := l.findLastListedSequence(ctx)
-	if err != nil {
-		return 0, err
+	// The loop needs a bound, because a running writer can be ahead of every listing.
+	const maxConfirmationCount = 3
+	for i := 0; err == nil && i < maxConfirmationCount; i++ {
+		earlier, name := sequence, l.formatRoundName(sequence+1)
+		_, readErr := readDocument(ctx, l.store, name)
+		if errors.Is(readErr, fs.ErrNotExist) {
+			break
+		}
+		if sequence, err = l.findLastListedSequence(ctx); err == nil && sequence <= earlier {
+			return 0, cmp.Or(readErr, fmt.Errorf("the listing of %s lacks %s", l.store, name))
+		}
 	}
-	name := l.formatRoundName(sequence + 1)
-	_, readErr := readDocument(ctx, l.store, name)
-	if errors.Is(readErr, fs.ErrNotExist) {
-		return sequence, nil
-	}
-	if later, err := l.findLastListedSequence(ctx); later > sequence || err != nil {
-		return later, err
-	}
-	return 0, cmp.Or(readErr, fmt.Errorf("the listing of %s lacks %s", l.store, name))
+	return sequence, err
 }
 
 // findLastListedSequence lists only the indexes and the rounds after them.

@@ -245,11 +245,36 @@ func (w *RoundWriter) commitRound(ctx context.Context, next round) error {
 	}
 	w.last, next.Marks = next, nil
 	w.group = append(w.group, next)
-	// The name may have been free because a prune deleted the backup while this process was paused.
-	backup, err := OpenContinuous(ctx, w.log.store)
-	if errors.Is(err, fs.ErrNotExist) || (err == nil && !backup.StartTime.Equal(w.log.backupTime)) {
-		return errors.Join(newRefusal("the backup in %s was deleted, as by `backup prune`: choose a new --output", w.log.store),
-			w.log.store.Delete(ctx, w.log.formatRoundName(next.Sequence)))
+	return w.deleteOrphanedRound(ctx, w.log.formatRoundName(next.Sequence))
+}
+
+// deleteOrphanedRound undoes the round called name, and returns a refusal, if that name was free because a prune
+// deleted the backup while this process was paused.
+func (w *RoundWriter) deleteOrphanedRound(ctx context.Context, name string) error {
+	store := w.log.store
+	backup, err := OpenContinuous(ctx, store)
+	isOrphaned := false
+	if errors.Is(err, fs.ErrNotExist) {
+		// A failing server can report a false absence. A listing confirms it only if it has the round.
+		listing, listErr := store.List(ctx)
+		if listErr != nil && !errors.Is(listErr, fs.ErrNotExist) {
+			return listErr
+		}
+		if _, hasHeader := listing[ContinuousName]; !hasHeader {
+			_, isOrphaned = listing[name]
+		} else if backup, err = OpenContinuous(ctx, store); errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%s lists %s, but reports it as absent", store, ContinuousName)
+		}
+	}
+	if err == nil {
+		isOrphaned = !backup.StartTime.Equal(w.log.backupTime)
+	}
+	if !isOrphaned && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	err = newRefusal("the backup in %s was deleted, as by `backup prune`: choose a new --output", store)
+	if isOrphaned {
+		err = errors.Join(err, store.Delete(ctx, name))
 	}
 	return err
 }

@@ -147,9 +147,25 @@ func (b *bucket) fetchListingPage(ctx context.Context, request *s3.ListObjectsV2
 
 func (b *bucket) Delete(ctx context.Context, name string) error {
 	_, err := sendRequest(ctx, b, name, func() (*s3.DeleteObjectOutput, error) {
-		return b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: b.getKey(name)})
+		output, err := b.client.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: &b.name, Key: b.getKey(name)})
+		if classifyError(err) == classNotFound && !hasAbsenceCode(err) {
+			err = b.confirmAbsence(ctx, name)
+		}
+		return output, err
 	})
 	return ignoreNotExist(err)
+}
+
+// confirmAbsence follows a 404 that may be a gateway's. It returns a temporary error unless a listing lacks name.
+func (b *bucket) confirmAbsence(ctx context.Context, name string) error {
+	page, err := b.fetchListingPage(ctx, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: b.getKey(name), MaxKeys: new(int32(1))})
+	if err != nil {
+		return fmt.Errorf("status 404 without the error code NoSuchKey, and the listing failed: %s", err.Error())
+	}
+	if len(page.Contents) > 0 && aws.ToString(page.Contents[0].Key) == *b.getKey(name) {
+		return errors.New("status 404 for an object that is still listed")
+	}
+	return nil
 }
 
 func (b *bucket) Create(name string) (Writer, error) {

@@ -178,11 +178,17 @@ func (r *retrier) checkAbsence(err error) error {
 	case classifyError(err) != classNotFound:
 	case hasCode && apiErr.ErrorCode() == "NoSuchKey":
 		r.hasSeenNoSuchKey.Store(true)
-	case hasCode && apiErr.ErrorCode() == "NoSuchBucket":
+	case hasAbsenceCode(err):
 	case r.hasSeenNoSuchKey.Load():
 		return fmt.Errorf("status 404 without the error code NoSuchKey: %s", err.Error())
 	}
 	return err
+}
+
+// hasAbsenceCode reports whether err has an error code with which S3 reports an absent object or bucket.
+func hasAbsenceCode(err error) bool {
+	apiErr, hasCode := errors.AsType[smithy.APIError](err)
+	return hasCode && (apiErr.ErrorCode() == "NoSuchKey" || apiErr.ErrorCode() == "NoSuchBucket")
 }
 
 func (r *retrier) recordProgress() {

@@ -2,7 +2,10 @@ package blob_test
 
 import (
 	"io/fs"
+	"maps"
+	"math"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -37,4 +40,36 @@ func TestNotFoundOfAGatewayIsRetried(t *testing.T) {
 	content, err := blob.ReadFile(t.Context(), store, "present")
 	require.NoError(t, err)
 	require.Equal(t, "content", string(content))
+}
+
+func TestNotFoundForADeletionIsConfirmed(t *testing.T) {
+	t.Parallel()
+	server := blobtest.StartServer(t)
+	store, err := blob.Open(t.Context(), server.NewURL(), time.Minute)
+	require.NoError(t, err)
+	for _, name := range []string{"file", "file-2"} {
+		require.NoError(t, blob.WriteFile(t.Context(), store, name, []byte("content")))
+	}
+	var faultCount atomic.Int64
+	var failsListings atomic.Bool
+	server.SetFault(func(response http.ResponseWriter, request *http.Request, serve http.HandlerFunc) {
+		if (request.Method == http.MethodDelete || failsListings.Load()) && faultCount.Add(-1) >= 0 {
+			http.NotFound(response, request)
+		} else {
+			serve(response, request)
+		}
+	})
+	requireDeleted := func(name string, expected ...string) {
+		require.NoError(t, store.Delete(t.Context(), name))
+		listing, err := store.List(t.Context())
+		require.NoError(t, err)
+		require.ElementsMatch(t, expected, slices.Collect(maps.Keys(listing)))
+	}
+	faultCount.Store(1)
+	requireDeleted("file", "file-2")
+	faultCount.Store(math.MaxInt64) // A server may answer so for every absent object.
+	requireDeleted("file", "file-2")
+	failsListings.Store(true)
+	faultCount.Store(2)
+	requireDeleted("file-2")
 }
