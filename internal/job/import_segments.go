@@ -57,7 +57,10 @@ func (r *restorer) checkSegmentHasStarted(ctx context.Context, part segment.Segm
 		return err
 	}
 	scan := kvclient.ScanOptions{PageBytes: pageSize, Prefix: r.prefix}
-	intervals := splitScope(r.getReadableSelection(), part, 1)
+	var intervals []position.Interval
+	for _, selected := range splitScope(r.selection, part, 1) {
+		intervals = append(intervals, r.export.ListParts(selected)...) // As in restoreIntervals.
+	}
 	if !position.NewSet(intervals...).Contains(position.OfKey(existingKey)) {
 		return newExistingKeyError(existingKey)
 	}

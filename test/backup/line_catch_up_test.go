@@ -141,3 +141,24 @@ func TestPartialImportWithoutManifestsLoadsTheCatchUp(t *testing.T) {
 		})
 	}
 }
+
+func TestPartialImportAcceptsASegmentThatHasLoadedOnlyTheCatchUp(t *testing.T) {
+	t.Parallel()
+	f, location := startFixture(t), t.TempDir()
+	f.runCommand(t, 0, "export", "--output", location, "--no-wait", "--segment", "0/2")
+	f.overwriteRecords(t, "second")
+	f.runCommand(t, 0, "export", "--output", location, "--no-wait", "--segment", "1/2")
+	for _, prefix := range []string{"manifest", "data-10000"} {
+		paths, err := filepath.Glob(filepath.Join(location, prefix+"*"))
+		require.NoError(t, err)
+		require.NotEmpty(t, paths)
+		for _, path := range paths {
+			require.NoError(t, os.Remove(path))
+		}
+	}
+	f.DeleteKeys(t, testcluster.MakeKeys("key", recordCount))
+	// A segment with a mode flag records no start.
+	f.runCommand(t, 0, "import", location, "--allow-partial", "--segment", "0/2", "--if-absent")
+	f.runCommand(t, 0, "import", location, "--allow-partial", "--segment", "1/2")
+	assert.Equal(t, recordCount, strings.Count(f.runCommand(t, 0, "scan"), `"second`))
+}

@@ -278,3 +278,22 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestLeftoverCheckpointHidesNoDataFileWithoutAManifest(t *testing.T) {
+	records, location := makeRecords(), t.TempDir()
+	session := startSession(t, openTestStore(t, location), FormatNative)
+	first, second := position.Segment(0, 2), position.Segment(1, 2)
+	require.NoError(t, session.Commit(t.Context(), []StagedFile{writeFile(t, session, first, selectRecords(records, first))}))
+	leftoverName := formatCheckpointName(session.lastSequence)
+	leftover, err := blob.ReadFile(t.Context(), session.store, leftoverName)
+	require.NoError(t, err)
+	original := finishSession(t, session, writeFile(t, session, second, selectRecords(records, second)))
+	require.NoError(t, blob.WriteFile(t.Context(), session.store, leftoverName, leftover))
+	require.NoError(t, deleteNames(t.Context(), session.store, []string{ManifestName, formatManifestCopyName(original.ManifestSHA256)}))
+
+	export, err := OpenPartial(t.Context(), location, testTimeout)
+	require.NoError(t, err)
+	actual, err := readInterval(t, export, position.All())
+	require.NoError(t, err)
+	assert.True(t, slices.Equal(formatRecords(records), actual), "%d of %d records", len(actual), len(records))
+}

@@ -57,13 +57,35 @@ func openDamagedLink(ctx context.Context, location string, timeout time.Duration
 	case !errors.Is(err, fs.ErrNotExist):
 		return nil, err
 	case export != nil && len(export.Files) > 0:
-		return export, nil
+		if export.IsFinished() || export.IsIncremental() { // Without its header, an increment would lose its base.
+			return export, nil
+		}
+		if isLeftover, err := export.hasLeftoverLog(ctx); err != nil || !isLeftover {
+			return export, err
+		}
 	}
 	export, err = describeFiles(ctx, &Export{Store: store})
 	if err != nil || len(export.Files) > 0 {
 		return export, err
 	}
 	return describeFiles(ctx, &Export{Store: store, lacksBase: true})
+}
+
+// hasLeftoverLog reports whether e, which has no manifest, was read from what a late process left in a finished export.
+// Until an export finishes, each session with data files keeps its first checkpoint or has the manifest of its segment.
+func (e *Export) hasLeftoverLog(ctx context.Context) (bool, error) {
+	listing, err := e.Store.List(ctx)
+	isListed := collectNames(e.Files)
+	for name := range listing {
+		if session, isData := parseNumber(dataFileName, name); isData && !isListed[name] {
+			_, hasCheckpoint := listing[formatCheckpointName(session)]
+			_, hasManifest := listing[formatSegmentManifestName(session/sequencesPerSegment-firstSegmentNumber)]
+			if !hasCheckpoint && !hasManifest {
+				return true, nil
+			}
+		}
+	}
+	return false, err
 }
 
 // describeFiles fills export from the data files of its pass and catch-up alone. It then counts as unfinished, and each file claims only
