@@ -39,3 +39,18 @@
 - **Cause:** a process that had been replaced during its count still reserved. That replaced its successor's run, whose deletions then counted twice.
 - **Fix:** it checks its claims before it reserves. A pause between the check and the request can still cause that refusal.
 - **Test:** `TestReplacedImportSegmentReservesNoDeletions`.
+
+## Rows from a pipe, and a default checkpoint by its name
+
+- **Found by:** an independent test of the takeover records. A stalled `import - --key-field id --checkpoint FILE` overwrote 1,000 of 1,000 new writes after its successor had finished.
+- **Cause:** a pipe did not register at its start, although a spooled one uses its checkpoint. Also, a process that named a default checkpoint with `--checkpoint` left no takeover record.
+- **Fix:** both do so now.
+- **Test:** `TestReplacedImportOfRowsFromAPipeChangesNothing`, `TestImportThatNamesTheDefaultCheckpointStopsAProcessThatChecksItsInput`.
+
+## The fence failed every run after a restore
+
+- **Found by:** an independent test of the fence. After a restore of every disk, an interrupted import exited 3 in each run.
+- **Cause:** the reply to the fence showed the restore before the first save, and only a save drops the outdated watermarks.
+- **Fix:** that run saves, with the ID of the writer that is not yet fenced.
+- **Test:** `TestImportResumesAfterARestoreOfEveryDisk`.
+- **Not changed:** the same test saw a replica of the unreleased b65bf2c apply late requests that its peers refused. That build has feature level 1 without the fence. Only releases can share a cluster, and 195fd36 holds level 0.

@@ -59,3 +59,18 @@ func TestImportStopsEveryProcessOfItsCheckpointAndNoOther(t *testing.T) {
 		require.NoError(t, unrelated.stopOtherProcesses())
 	}
 }
+
+func TestImportThatNamesTheDefaultCheckpointStopsAProcessThatChecksItsInput(t *testing.T) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	t.Setenv("HOME", t.TempDir())
+	path, err := prepareCachePath("import-%x.json", "job")
+	require.NoError(t, err)
+	first, second := ImportOptions{}, ImportOptions{CheckpointPath: path}
+	t.Cleanup(first.RegisterStart("s3://bucket"))
+	t.Cleanup(second.RegisterStart("s3://bucket"))
+	successor := &importCheckpoint{checkpointFile: checkpointFile{path: path}, start: second.start, takeovers: second.takeovers}
+	require.NoError(t, successor.registerImport())
+	require.NoError(t, successor.stopOtherProcesses())
+	replaced := &importCheckpoint{checkpointFile: checkpointFile{path: path}, takeovers: first.takeovers}
+	require.ErrorIs(t, replaced.registerImport(), ErrSuperseded)
+}

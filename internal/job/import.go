@@ -151,7 +151,7 @@ func openImportCheckpoint(ctx context.Context, cluster *kvclient.Client, inputID
 		return checkpoint, nil
 	}
 	if checkpoint.path == "" {
-		checkpoint.path, err = prepareCachePath("import-%x.json", start.ClusterID+job)
+		checkpoint.path, err = prepareCachePath(defaultCheckpointPrefix+"%x.json", start.ClusterID+job)
 		if err != nil {
 			printNotice(options.Progress, "import cannot be resumed unless --checkpoint is given: %v", err)
 			return checkpoint, nil
@@ -200,7 +200,7 @@ func (c *importCheckpoint) run(ctx context.Context, writers importWriters, work 
 	if err := c.stopOtherProcesses(); err != nil {
 		return err
 	}
-	if err := c.fenceEarlierWriter(ctx, writers.direct.cluster); err != nil {
+	if err := c.fenceEarlierWriter(ctx, writers.direct.cluster, save); err != nil {
 		return err
 	}
 	if err := save(); err != nil {

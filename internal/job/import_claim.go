@@ -22,7 +22,10 @@ func (o *ImportOptions) RegisterStart(location string) (release func()) {
 	case o.DryRun:
 	case o.CheckpointPath == "":
 		o.takeovers = readTakeoverRecords()
-	case canHaveCheckpoint(location, o.CheckpointPath):
+	case o.canHaveCheckpoint(location):
+		if isDefaultCheckpointPath(o.CheckpointPath) { // A process without CheckpointPath may be about to use it.
+			o.takeovers = readTakeoverRecords()
+		}
 		o.start = checkpointFile{path: o.CheckpointPath}
 		_ = o.start.registerProcess() // openImportCheckpoint reports an unusable directory.
 		return o.start.releaseClaim
@@ -30,17 +33,17 @@ func (o *ImportOptions) RegisterStart(location string) (release func()) {
 	return func() {}
 }
 
-// canHaveCheckpoint is false if location is a pipe or is missing, or if checkpointPath is no regular file.
-func canHaveCheckpoint(location, checkpointPath string) bool {
+// canHaveCheckpoint is false if location is missing or is a pipe that is not spooled, or if o.CheckpointPath is no regular file.
+func (o *ImportOptions) canHaveCheckpoint(location string) bool {
 	if location == "-" {
 		location = "/dev/stdin" // It may be a redirected file.
 	}
 	if !blob.IsURL(location) {
-		if info, err := os.Stat(location); err != nil || (!info.IsDir() && !info.Mode().IsRegular()) {
+		if info, err := os.Stat(location); err != nil || (!info.IsDir() && !info.Mode().IsRegular() && len(o.KeySpec.Fields) == 0) {
 			return false
 		}
 	}
-	info, err := os.Stat(checkpointPath)
+	info, err := os.Stat(o.CheckpointPath)
 	return err != nil || info.Mode().IsRegular()
 }
 
@@ -80,7 +83,7 @@ func (c *importCheckpoint) readLatest() (*checkpointFile, error) {
 
 // fenceEarlierWriter makes cluster refuse the requests that the previous process still has in flight. It must follow
 // stopOtherProcesses and precede the first save, so the checkpoint always names the only process that is not fenced.
-func (c *importCheckpoint) fenceEarlierWriter(ctx context.Context, cluster *kvclient.Client) error {
+func (c *importCheckpoint) fenceEarlierWriter(ctx context.Context, cluster *kvclient.Client, save func() error) error {
 	if c.path == "" {
 		return nil
 	}
@@ -88,13 +91,16 @@ func (c *importCheckpoint) fenceEarlierWriter(ctx context.Context, cluster *kvcl
 	if err != nil {
 		return err
 	}
+	c.WriterID = latest.WriterID
+	if c.WriterID != 0 && c.WriterID != cluster.GetClientID() {
+		if err := cluster.FenceClient(ctx, c.WriterID, c.Scan.Interval); err != nil {
+			if c.destination.HasSeenRestore() { // Only a save drops the watermarks that would fail the next run too.
+				err = errors.Join(err, save())
+			}
+			return cmp.Or(c.checkClaim(), fmt.Errorf("fence the previous process of the import: %w", err))
+		}
+	}
 	c.WriterID = cluster.GetClientID()
-	if latest.WriterID == 0 || latest.WriterID == c.WriterID {
-		return nil
-	}
-	if err := cluster.FenceClient(ctx, latest.WriterID, c.Scan.Interval); err != nil {
-		return cmp.Or(c.checkClaim(), fmt.Errorf("fence the previous process of the import: %w", err))
-	}
 	return nil
 }
 

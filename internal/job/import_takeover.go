@@ -9,7 +9,10 @@ import (
 	"strings"
 )
 
-const takeoverNamePrefix = "takeover-"
+const (
+	takeoverNamePrefix      = "takeover-"
+	defaultCheckpointPrefix = "import-"
+)
 
 // takeoverRecords detects the takeover of a default checkpoint before the process knew its path, which depends on the
 // content of the input. Each takeover replaces an empty file in the cache directory with one of a new name.
@@ -32,6 +35,17 @@ func readTakeoverRecords() *takeoverRecords {
 		return nil
 	}
 	return records
+}
+
+// isDefaultCheckpointPath reports whether an import without CheckpointPath could choose path.
+func isDefaultCheckpointPath(path string) bool {
+	if !strings.HasPrefix(filepath.Base(path), defaultCheckpointPrefix) {
+		return false
+	}
+	cacheDirectory, _ := PrepareCacheDirectory() // Stat fails too after an error.
+	cacheInfo, cacheErr := os.Stat(cacheDirectory)
+	parentInfo, parentErr := os.Stat(filepath.Dir(path))
+	return cacheErr == nil && parentErr == nil && os.SameFile(cacheInfo, parentInfo)
 }
 
 func formatTakeoverPrefix(checkpointPath string) string {

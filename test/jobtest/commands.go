@@ -25,7 +25,8 @@ import (
 
 type StoredCheckpoint struct {
 	Scan        *kvclient.Checkpoint
-	RecordCount int `json:"record_count"`
+	RecordCount int    `json:"record_count"`
+	WriterID    string `json:"writer_id"`
 }
 
 // ReadCheckpoint returns the zero value if the file does not exist yet.
