@@ -76,7 +76,7 @@ func (c *recoveryCluster) forkHistory(kind restoreKind, beforeRestore, afterRest
 	time.Sleep(time.Second)
 	c.stopNodes(returningID, restoredID)
 	restored := &c.nodes[restoredID-1].config
-	restored.FS, restored.Markers = oldDisk, oldMarkers
+	restored.FS, restored.Markers, c.nodes[restoredID-1].disk = oldDisk, oldMarkers, oldDisk
 	if kind == restoreWithTrustFlag {
 		restored.Markers, restored.IsDiskTrusted = nil, true
 	}

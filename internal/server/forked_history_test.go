@@ -63,3 +63,30 @@ func TestHistoriesWithEqualTermsConvergeAfterARestoredMarker(t *testing.T) {
 		knownissue.ExpectFailure(c, c.findDivergentLeader())
 	})
 }
+
+func TestRecoveryAfterALostSplitKeepsTheWritesSinceTheRestore(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.forkHistory(restoreWithTrustFlag, c.splitFirstPartition, func() {})
+		recovery, err := c.admin.RecoverPartition(c.Context(), c.partitionID)
+		require.NoError(c, err)
+		c.waitForHealthyPartitions()
+		// The recovery removes the replica of one of the two nodes, which keeps a copy of both sides.
+		removedID := c.voterIDs[1]
+		if recovery.SurvivorNodeID == removedID {
+			removedID = c.voterIDs[2]
+		}
+		c.requireQuarantinedHistoryKeys(removedID, "after-restore")
+		knownissue.ExpectFailure(c, c.findMissingHistoryKey("after-restore"))
+	})
+}
+
+func TestRecoveryAfterALostSplitAndALossKeepsTheWritesSinceTheRestore(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.forkHistory(restoreWithTrustFlag, c.splitFirstPartition, func() {})
+		c.stopNodes(c.voterIDs[2])
+		c.forceLosses(c.voterIDs[2])
+		time.Sleep(10 * time.Second)
+		c.recoverPartition()
+		knownissue.ExpectFailure(c, c.findMissingHistoryKey("after-restore"))
+	})
+}

@@ -1,6 +1,9 @@
 package server_test
 
 import (
+	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -101,5 +104,25 @@ func TestRecoverySucceedsBesideAnotherAuthorityAtTheAddressOfALostLeader(t *test
 			node.start()
 		}
 		c.recoverPartitions(1, 2)
+	})
+}
+
+func TestLossIsNotDeclaredAtADecommissionedNode(t *testing.T) {
+	runRecoveryCluster(t, 4, func(c *recoveryCluster) {
+		logFile, err := os.Create(filepath.Join(c.TempDir(), "node.log"))
+		require.NoError(c, err)
+		defer logFile.Close()
+		c.restartNode(1, func(node *testNode) { node.config.Logger = slog.New(slog.NewTextHandler(logFile, nil)) })
+		require.NoError(c, c.admin.Decommission(c.Context(), 1, func(int) {}))
+		time.Sleep(5 * time.Second)
+		c.stopNodes(2, 3)
+		c.connectOperator("later-operator", "n0:7400", "n3:7400")
+		c.blockLinks("later-operator", "n3") // The client then keeps node 1 as its source of the directory.
+		c.fetchStatus()
+		c.network.Heal()
+		c.recoverPartitions(2, 3)
+		output, err := os.ReadFile(logFile.Name())
+		require.NoError(c, err)
+		require.NotContains(c, string(output), "method=DeclareLoss")
 	})
 }

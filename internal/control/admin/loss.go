@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -37,6 +38,7 @@ func (c *Client) declareLoss(ctx context.Context, request *pb.LossRequest) (*pb.
 		if record != nil && !record.IsLost() && o.isAnswering(o.ctx, record.Id) {
 			return nil, pb.NewAnsweringError(record.Id, record.Address)
 		}
+		o.skipRemovedEndpoint()
 		err = o.retry(func() (err error) {
 			target := wire.Target{Address: o.config.Endpoints[o.endpointIndex.Load()]}
 			response, err = wire.MethodDeclareLoss.Call(o.ctx, o.router.Pool, target, request)
@@ -44,12 +46,40 @@ func (c *Client) declareLoss(ctx context.Context, request *pb.LossRequest) (*pb.
 				// The endpoint may run a release without this method. The refresh selects the next that answers.
 				o.endpointIndex.Store((o.endpointIndex.Load() + 1) % int64(len(o.config.Endpoints)))
 				_ = o.refreshDirectory()
+				o.skipRemovedEndpoint()
 				o.resetTimeout(max(time.Until(deadline), time.Millisecond))
 			}
 			return err
 		})
 		return response, err
 	})
+}
+
+// skipRemovedEndpoint selects another endpoint that answers, if the selected one is the address of only removed nodes.
+// Release 195fd36 accepts a provisional loss on a decommissioned node, which no later command asks.
+func (o *operation) skipRemovedEndpoint() {
+	isRemoved := map[string]bool{}
+	for _, record := range o.router.Table.ListNodes() {
+		areOthersRemoved, isShared := isRemoved[record.Address]
+		isRemoved[record.Address] = record.IsRemoved() && (areOthersRemoved || !isShared)
+	}
+	if !isRemoved[o.config.Endpoints[o.endpointIndex.Load()]] {
+		return
+	}
+	var targets []wire.Target
+	for _, address := range o.config.Endpoints {
+		if !isRemoved[address] {
+			targets = append(targets, wire.Target{Address: address})
+		}
+	}
+	if len(targets) == 0 {
+		return
+	}
+	ctx, cancel := context.WithTimeout(o.ctx, nodeTimeout)
+	defer cancel()
+	if lookup, err := o.discovery.FetchWholeDirectory(ctx, o.router.Pool, targets); err == nil {
+		o.endpointIndex.Store(int64(slices.Index(o.config.Endpoints, lookup.Source.Address)))
+	}
 }
 
 // lossAttemptTimeout covers the timeouts of one request to declare a loss.
