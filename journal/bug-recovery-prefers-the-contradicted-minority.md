@@ -4,7 +4,8 @@
 
 **Symptom.** A false `--trust-disk` loses a split. The returning node is contradicted, and one of the other two is lost before the recovery. `partition recover` then continues
 from the returning node, and drops the writes since the restore. The time that it prints is correct.
-Without that loss, the left side keeps those writes, but the right side, of which only the returning node has a replica, does not. They are then in the quarantine file of the removed replica.
+Without that loss, the left side keeps those writes, but the right side, of which only the returning node has a replica, does not. In some runs no node kept a copy of them,
+so the survivor of an outdated log now quarantines its span if another node continues a part of it. On a full disk it only logs that it could not.
 
 **Cause.** The command [continues from the newest contradicted replica](bug-contradicted-split-stops-both-sides.md) if no running one can rebuild it. That assumes that the contradicted side has the later writes.
 

@@ -70,12 +70,7 @@ func TestRecoveryAfterALostSplitKeepsTheWritesSinceTheRestore(t *testing.T) {
 		recovery, err := c.admin.RecoverPartition(c.Context(), c.partitionID)
 		require.NoError(c, err)
 		c.waitForHealthyPartitions()
-		// The recovery removes the replica of one of the two nodes, which keeps a copy of both sides.
-		removedID := c.voterIDs[1]
-		if recovery.SurvivorNodeID == removedID {
-			removedID = c.voterIDs[2]
-		}
-		c.requireQuarantinedHistoryKeys(removedID, "after-restore")
+		c.requireQuarantinedHistoryKeys(recovery.SurvivorNodeID, "after-restore")
 		knownissue.ExpectFailure(c, c.findMissingHistoryKey("after-restore"))
 	})
 }

@@ -60,7 +60,7 @@ func (c recoverer) advanceRecovery(r *replica, state *statemachine.State, reques
 		done(nil, err)
 		return
 	}
-	c.replaceSurvivor(r, state, parts, r.lossTime.unixMilliseconds, done)
+	c.replaceSurvivor(r, state, parts, r.lossTime.unixMilliseconds, len(request.OutdatedLogNodeIds) > 0, done)
 }
 
 // recoverContradictedReplica continues from the applied state of a quarantined replica, which applies no further entry.
@@ -81,17 +81,26 @@ func (c recoverer) recoverContradictedReplica(request *pb.RecoverRequest, done f
 			done(nil, err)
 			return
 		}
-		c.replaceSurvivor(r, committed.State(), parts, committed.State().WriteTime(), done)
+		c.replaceSurvivor(r, committed.State(), parts, committed.State().WriteTime(), false, done)
 	})
 	l.runEffects(r)
 }
 
 // replaceSurvivor replaces r, whose committed state is state, by one partition for each of parts. writeTime is RecoverResponse.LastWriteTime.
-func (c recoverer) replaceSurvivor(r *replica, state *statemachine.State, parts []spanPart, writeTime int64, done func(*pb.RecoverResponse, error)) {
+// isLogOutdated means that r may have written to a right side whose split it has lost.
+func (c recoverer) replaceSurvivor(r *replica, state *statemachine.State, parts []spanPart, writeTime int64, isLogOutdated bool,
+	done func(*pb.RecoverResponse, error)) {
 	replacement := c.loop.lifecycle.beginReplacement(r, r.group.NewError(pb.Code_CODE_UNAVAILABLE, "the partition is being recovered"))
 	if !state.Descriptor().IsSystem() {
 		replacement.retainedChange.added = state.ExportRetainedSpan()
 		replacement.retainedChange.added.State.Applied.WriteTime = writeTime
+		isCovered := parts[len(parts)-1].interval.End == state.Span().Interval.End
+		for index := 1; index < len(parts); index++ {
+			isCovered = isCovered && parts[index-1].interval.End == parts[index].interval.Start
+		}
+		if isLogOutdated && !isCovered {
+			replacement.supersededSpan = state.Span()
+		}
 	}
 	c.startRecovered(replacement, c.buildRecoveredStates(state, r.group.PartitionID(), parts), writeTime, done)
 }

@@ -61,6 +61,8 @@ type replacement struct {
 	keepsCopy bool
 	// copiesWholeSpan extends that copy to the records that are retained instead of cleared.
 	copiesWholeSpan bool
+	// supersededSpan stays in the store, until another history's snapshot replaces a part of it. It is copied if possible.
+	supersededSpan storage.Span
 	// hasMissedEntries is true if replaced is removed without having applied the entries before its removal.
 	hasMissedEntries bool
 	// failureState is the state of replaced if that copy fails.
@@ -125,6 +127,7 @@ func (p *replacement) start(change storage.Replacement, done func(error)) {
 			})
 			return
 		}
+		p.copySupersededSpan()
 		p.saveVacatedSpan()
 		if err := p.retained.applyReplacement(change, p.retainedChange); errors.Is(err, errNotRetained) {
 			p.executor.post(func(*loop) { done(err) })
@@ -141,6 +144,15 @@ func (p *replacement) start(change storage.Replacement, done func(error)) {
 			done(nil)
 		})
 	})
+}
+
+// copySupersededSpan only logs an error, so that a full disk does not take the survivor of a recovery out of service.
+func (p *replacement) copySupersededSpan() {
+	if span := p.supersededSpan; !span.Interval.IsEmpty() {
+		if err := p.quarantineSpan(span, nil, p.replaced.group.PartitionID(), p.replaced.group.ReplicaID()); err != nil {
+			p.replaced.group.Logger().Error("the survivor's records of a lost split's right side will be replaced without a copy", "error", err)
+		}
+	}
 }
 
 // saveVacatedSpan only logs an error, so that a full disk can still remove a replica.
