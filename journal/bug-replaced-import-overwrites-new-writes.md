@@ -23,6 +23,8 @@
 - **Test:** `TestLateWriteOfAnEarlierImportHasNoEffect`, `TestFenceRefusesLateRequestsAfterARestartASplitAndItsEviction`.
 - **Cost:** a second lookup in the table for each write request. A resumed import makes one write in each partition of its selection, and waits for all of them before its first record.
 - **Limits:** there is no fence below feature level 1, for a process of an earlier release, or without a shared checkpoint. A recovery or a restore can lose it like any write.
+- **Open:** if the fenced client had adopted a clock that leads both its machine's and the partition's, a request that is delayed until the fence's eviction can apply. `TestEvictedFenceRefusesARequestFromALeadingClock` is expected to fail.
+  Dating the fence 5 s ahead was rejected: a full table evicts it early, and the floor would then refuse the requests of every client.
 
 ## Another spelling of the command
 

@@ -94,3 +94,21 @@ func TestReplacedImportSegmentReservesNoDeletions(t *testing.T) {
 	f.runCommand(t, 0, makeArguments("1/2")...)
 	f.runCommand(t, 0, "diff", location, "telwick://"+f.Endpoints()[0])
 }
+
+func TestImportOfAnotherSelectionOrADryRunReplacesNoImport(t *testing.T) {
+	t.Parallel()
+	f := startFixture(t)
+	location := f.bucket.NewURL()
+	f.runCommand(t, 0, "export", "--output", location)
+	arguments := []string{"import", location, "--overwrite"}
+	downloads := f.blockRequests(t, http.MethodGet, "/manifest.json")
+	first := f.startCommand(t, arguments...)
+	downloads.waitForArrival(t)
+	f.bucket.SetFault(nil)
+	for _, flag := range []string{"--dry-run", "--prefix=key", "--segment=1/2"} {
+		f.runCommand(t, 0, append(arguments, flag)...)
+	}
+	startFixture(t).runCommand(t, 0, arguments...)
+	downloads.release()
+	first.waitForExit(t, 0)
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/test/knownissue"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -161,4 +162,41 @@ func TestPartialImportAcceptsASegmentThatHasLoadedOnlyTheCatchUp(t *testing.T) {
 	f.runCommand(t, 0, "import", location, "--allow-partial", "--segment", "0/2", "--if-absent")
 	f.runCommand(t, 0, "import", location, "--allow-partial", "--segment", "1/2")
 	assert.Equal(t, recordCount, strings.Count(f.runCommand(t, 0, "scan"), `"second`))
+}
+
+func TestPartialImportOfAnIncrementLoadsTheFilesBesideALeftoverCheckpoint(t *testing.T) {
+	t.Parallel()
+	f, base, location, leftovers := startFixture(t), t.TempDir(), t.TempDir(), t.TempDir()
+	f.runCommand(t, 0, "export", "--output", base)
+	f.overwriteRecords(t, "second")
+	arguments := []string{"export", "--output", location, "--base", base, "--no-wait", "--segment"}
+	// The checkpoints of an interrupted segment stand for those that a late process leaves.
+	first := f.startCommand(t, append(arguments, "0/2", "--max-rate", "1")...)
+	testcluster.WaitUntil(t, "a checkpoint exists", func() bool { return len(listFiles(t, location, "checkpoint-")) > 0 })
+	require.NoError(t, first.Process.Signal(os.Interrupt))
+	first.waitForExit(t, 3)
+	require.NoError(t, os.CopyFS(leftovers, os.DirFS(location)))
+	f.runCommand(t, 0, append(arguments, "0/2")...)
+	manifest, err := os.ReadFile(filepath.Join(location, "segment-0000.json"))
+	require.NoError(t, err)
+	f.runCommand(t, 0, append(arguments, "1/2")...)
+	for name := range listFiles(t, location, "manifest") {
+		require.NoError(t, os.Remove(filepath.Join(location, name)))
+	}
+	countImported := func() int {
+		f.overwriteRecords(t, "third")
+		f.runCommand(t, 0, "import", location, "--allow-partial", "--overwrite")
+		return strings.Count(f.runCommand(t, 0, "scan"), `"second"`)
+	}
+	require.Equal(t, recordCount, countImported())
+
+	require.NoError(t, os.WriteFile(filepath.Join(location, "segment-0000.json"), manifest, 0o600))
+	for name := range listFiles(t, leftovers, "checkpoint-") {
+		require.NoError(t, os.Rename(filepath.Join(leftovers, name), filepath.Join(location, name)))
+	}
+	var violation error
+	if count := countImported(); count != recordCount {
+		violation = fmt.Errorf("imported %d of %d records", count, recordCount)
+	}
+	knownissue.ExpectFailure(t, violation)
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -324,8 +325,10 @@ func requireHarmlessDeletion(t *testing.T, pausedMethod string, emptyCount int) 
 	}
 	paused := writePass()
 	resumed, finished := make(chan struct{}), make(chan struct{})
+	var hasPaused atomic.Bool
 	paused.store = interceptedStore{store, func(method, name string) {
 		if method == pausedMethod && !checkpointName.MatchString(name) {
+			hasPaused.Store(true)
 			<-resumed
 		}
 	}}
@@ -334,6 +337,7 @@ func requireHarmlessDeletion(t *testing.T, pausedMethod string, emptyCount int) 
 		_ = paused.DeleteExport(t.Context()) // Only its effect matters.
 	}()
 	synctest.Wait()
+	require.True(t, hasPaused.Load())
 	for range emptyCount {
 		require.NoError(t, writePass().DeleteExport(t.Context()))
 	}
