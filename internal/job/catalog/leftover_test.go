@@ -10,6 +10,7 @@ import (
 
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/job/blob/blobtest"
+	"github.com/telwick/telwick/test/knownissue"
 )
 
 func TestLateFileInADeletedExportBlocksNoPrune(t *testing.T) {
@@ -23,6 +24,27 @@ func TestLateFileInADeletedExportBlocksNoPrune(t *testing.T) {
 		r.requirePruned("expired")
 		require.Equal(t, StateBroken, r.listStates()["deleted"])
 	}
+}
+
+func TestLateDataFileInADeletedIncrementBlocksNoPrune(t *testing.T) {
+	t.Parallel()
+	r := newTestRoot(t)
+	r.writeChain("expired")
+	r.writeChain("newest", "deleted")
+	store := r.openStore("deleted")
+	files, err := store.List(t.Context())
+	require.NoError(t, err)
+	for name := range files {
+		if strings.HasSuffix(name, ".json") || strings.HasPrefix(name, "checkpoint") {
+			require.NoError(t, store.Delete(t.Context(), name))
+		}
+	}
+	r.expireAll()
+	_, err = r.prune()
+	if err != nil {
+		require.ErrorContains(t, err, "may be its base")
+	}
+	knownissue.ExpectFailure(t, err)
 }
 
 func TestPruneDeletesNothingIfTheListingOfAnIncrementIsNotFound(t *testing.T) {
