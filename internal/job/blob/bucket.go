@@ -158,12 +158,15 @@ func (b *bucket) Delete(ctx context.Context, name string) error {
 
 // confirmAbsence follows a 404 that may be a gateway's. It returns a temporary error unless a listing lacks name.
 func (b *bucket) confirmAbsence(ctx context.Context, name string) error {
-	page, err := b.fetchListingPage(ctx, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: b.getKey(name), MaxKeys: new(int32(1))})
+	page, err := b.fetchListingPage(ctx, &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: b.getKey(name)})
 	if err != nil {
 		return fmt.Errorf("status 404 without the error code NoSuchKey, and the listing failed: %s", err.Error())
 	}
-	if len(page.Contents) > 0 && aws.ToString(page.Contents[0].Key) == *b.getKey(name) {
-		return errors.New("status 404 for an object that is still listed")
+	// Not every server lists keys in order.
+	for _, object := range page.Contents {
+		if aws.ToString(object.Key) == *b.getKey(name) {
+			return errors.New("status 404 for an object that is still listed")
+		}
 	}
 	return nil
 }
