@@ -24,3 +24,6 @@ Every quorum of the second history includes that replica, so the returning node 
 
 **Still open.** A node that is resumed with its memory needs no flag, and one whose clock is behind gets no higher term. All three symptoms remain possible then.
 `TestHistoriesWithEqualTermsConvergeAfterARestoredMarker` and `TestContradictedMajorityKeepsItsWrites` expect the failure. The repeated quarantine depends on a race there, and has no test of its own.
+
+**A restart without the flag** before the first election forgot that term, as a second independent test showed. The lineage record now keeps the time of the latest trusted start.
+The test is `TestWritesAfterAFalselyTrustedDiskSurviveARestartWithoutTheFlag`.

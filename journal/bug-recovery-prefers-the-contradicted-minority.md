@@ -12,3 +12,5 @@ so the survivor of an outdated log now quarantines its span if another node cont
 **Not tried.** One history must go either way. To choose the later one, the command needs the last term of a contradicted replica, and a recovery of a running replica whose partition has no leader to report the outdated log.
 
 **Test.** `TestRecoveryAfterALostSplitAndALossKeepsTheWritesSinceTheRestore` expects the failure. So does `TestRecoveryAfterALostSplitKeepsTheWritesSinceTheRestore`, for the right side, and it requires the copy.
+
+A second independent test showed that the status lists no recovery for that right side, and once, that it stayed unavailable while `partition recover` refused it. Neither was tried.

@@ -56,3 +56,5 @@
 - **Fix:** that run saves, with the ID of the writer that is not yet fenced.
 - **Test:** `TestImportResumesAfterARestoreOfEveryDisk`.
 - **Not changed:** the same test saw a replica of the unreleased b65bf2c apply late requests that its peers refused. That build has feature level 1 without the fence. Only releases can share a cluster, and 195fd36 holds level 0.
+
+**Cost of the fence.** A resumed import writes nothing while a partition of its selection has no quorum. Before, it wrote to the others and then failed in its final check.

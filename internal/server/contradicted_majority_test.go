@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/test/knownissue"
 )
 
@@ -59,6 +60,8 @@ const (
 	restoreWithTrustFlag restoreKind = iota
 	// restoreWithMarker restores the boot marker too, as a snapshot with the machine's memory does.
 	restoreWithMarker
+	// restoreWithTrustFlagAndRestart removes the flag before the first election.
+	restoreWithTrustFlagAndRestart
 )
 
 // forkHistory gives the first voter the keys "before-restore". The other two then serve without them, one on a restored
@@ -77,8 +80,15 @@ func (c *recoveryCluster) forkHistory(kind restoreKind, beforeRestore, afterRest
 	c.stopNodes(returningID, restoredID)
 	restored := &c.nodes[restoredID-1].config
 	restored.FS, restored.Markers, c.nodes[restoredID-1].disk = oldDisk, oldMarkers, oldDisk
-	if kind == restoreWithTrustFlag {
+	if kind != restoreWithMarker {
 		restored.Markers, restored.IsDiskTrusted = nil, true
+	}
+	if kind == restoreWithTrustFlagAndRestart {
+		restored.Markers = &lineage.MemoryMarkers{}
+		c.startNodes(restoredID)
+		time.Sleep(5 * time.Second)
+		c.stopNodes(restoredID)
+		restored.IsDiskTrusted = false
 	}
 	c.startNodes(restoredID, absentID)
 	c.admin.Close() // It has the routes of the first history.

@@ -57,6 +57,14 @@ func TestWritesAfterAFalselyTrustedDiskSurviveTheReturningNode(t *testing.T) {
 	}
 }
 
+func TestWritesAfterAFalselyTrustedDiskSurviveARestartWithoutTheFlag(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.forkHistory(restoreWithTrustFlagAndRestart, c.raiseTerm, func() {})
+		c.waitForHealthyPartitions()
+		require.NoError(c, c.findDivergentLeader())
+	})
+}
+
 func TestHistoriesWithEqualTermsConvergeAfterARestoredMarker(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		c.forkHistory(restoreWithMarker, c.electOnce, func() {})

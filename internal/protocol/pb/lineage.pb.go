@@ -200,8 +200,10 @@ type LineageRecord struct {
 	// Set while processes run without their boot marker: the revision and the log position that the first of them found.
 	UnmarkedBaseRevision    uint64 `protobuf:"fixed64,8,opt,name=unmarked_base_revision,json=unmarkedBaseRevision,proto3" json:"unmarked_base_revision,omitempty"`
 	UnmarkedBaseLogPosition uint64 `protobuf:"varint,9,opt,name=unmarked_base_log_position,json=unmarkedBaseLogPosition,proto3" json:"unmarked_base_log_position,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// The latest start with --trust-disk in Unix milliseconds, or 0. Its effect outlasts that process.
+	TrustedStartTime uint64 `protobuf:"varint,10,opt,name=trusted_start_time,json=trustedStartTime,proto3" json:"trusted_start_time,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LineageRecord) Reset() {
@@ -293,6 +295,13 @@ func (x *LineageRecord) GetUnmarkedBaseRevision() uint64 {
 func (x *LineageRecord) GetUnmarkedBaseLogPosition() uint64 {
 	if x != nil {
 		return x.UnmarkedBaseLogPosition
+	}
+	return 0
+}
+
+func (x *LineageRecord) GetTrustedStartTime() uint64 {
+	if x != nil {
+		return x.TrustedStartTime
 	}
 	return 0
 }
@@ -439,7 +448,7 @@ const file_internal_protocol_pb_lineage_proto_rawDesc = "" +
 	"\tis_proven\x18\a \x01(\bR\bisProven\x1a<\n" +
 	"\x0eWitnessesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xb0\x04\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xde\x04\n" +
 	"\rLineageRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x06R\brevision\x12/\n" +
 	"\x06stamps\x18\x02 \x03(\v2\x17.telwick.internal.StampR\x06stamps\x12!\n" +
@@ -452,7 +461,9 @@ const file_internal_protocol_pb_lineage_proto_rawDesc = "" +
 	"\rcontinuity_id\x18\x06 \x01(\x06R\fcontinuityId\x120\n" +
 	"\x14min_trusted_sequence\x18\a \x01(\x04R\x12minTrustedSequence\x124\n" +
 	"\x16unmarked_base_revision\x18\b \x01(\x06R\x14unmarkedBaseRevision\x12;\n" +
-	"\x1aunmarked_base_log_position\x18\t \x01(\x04R\x17unmarkedBaseLogPosition\x1aV\n" +
+	"\x1aunmarked_base_log_position\x18\t \x01(\x04R\x17unmarkedBaseLogPosition\x12,\n" +
+	"\x12trusted_start_time\x18\n" +
+	" \x01(\x04R\x10trustedStartTime\x1aV\n" +
 	"\x0fPeerStampsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12-\n" +
 	"\x05value\x18\x02 \x01(\v2\x17.telwick.internal.StampR\x05value:\x028\x01\"\xb0\x01\n" +

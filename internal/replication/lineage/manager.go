@@ -32,6 +32,8 @@ type Config struct {
 	// LogPosition, LogSequence and MinLogSequence are those of Disk, and IsDiskTrusted is its IsTrusted.
 	LogPosition, LogSequence, MinLogSequence uint64
 	IsDiskTrusted                            bool
+	// StartTime is the wall clock at this start.
+	StartTime time.Time
 	// ListNodes returns the directory's nodes in a fixed order.
 	ListNodes func() []*pb.NodeRecord
 	// IsForcedLost reports whether an operator has accepted the loss of what only the node holds.
@@ -94,6 +96,9 @@ func Open(config Config) (*Manager, error) {
 		config.Logger.Info("no boot marker in --runtime-dir, so this start counts as a reboot", "trust_disk", disk.IsTrusted)
 	}
 	state := Start(config.NodeID, config.Incarnation, disk)
+	if config.IsDiskTrusted {
+		state.record.TrustedStartTime = max(state.record.TrustedStartTime, uint64(max(config.StartTime.UnixMilli(), 0)))
+	}
 	m.state.Store(state)
 	config.Logger.Debug("lineage opened", "matches_marker", disk.MatchesMarker, "state", state)
 	return m, m.store.save(state.record)
@@ -101,6 +106,9 @@ func Open(config Config) (*Manager, error) {
 
 // GetState returns the saved state.
 func (m *Manager) GetState() *State { return m.state.Load() }
+
+// GetTrustedStartTime returns LineageRecord.TrustedStartTime.
+func (m *Manager) GetTrustedStartTime() uint64 { return m.GetState().record.TrustedStartTime }
 
 // ObserveLogSync must be called after each sync of the log, before anything that it covers is acknowledged.
 func (m *Manager) ObserveLogSync(position uint64) { m.config.Marker.logPosition.Store(position) }

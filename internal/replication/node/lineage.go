@@ -21,6 +21,7 @@ func openLineage(config *Config) (*lineage.Manager, error) {
 	manager, err := lineage.Open(lineage.Config{
 		NodeID: config.NodeID, Incarnation: config.Incarnation, Files: config.Files, Marker: config.Marker,
 		LogPosition: config.Log.GetSyncedPosition(), LogSequence: logSequence, MinLogSequence: minLogSequence, IsDiskTrusted: config.IsDiskTrusted,
+		StartTime: config.Hooks.Now(),
 		ListNodes: config.Cluster.ListNodes, IsForcedLost: config.Cluster.IsForcedLost, Logger: config.Logger,
 	})
 	if err != nil {
