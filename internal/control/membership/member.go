@@ -216,6 +216,9 @@ func (m *Member) observeUpdate(update *pb.DirectoryUpdate) {
 	m.reporter.ObserveDirectory()
 }
 
+// MergeRoutes adds routes of this node's replicas to its directory.
+func (m *Member) MergeRoutes(routes []*pb.Route) { m.relay.Table.MergeRoutes(routes) }
+
 func (m *Member) observeRoutes(routes []*pb.Route) {
 	if node := m.node.Load(); node != nil && len(routes) > 0 {
 		(*node).ObserveDescriptors(listDescriptors(routes))

@@ -42,6 +42,9 @@ const firstPartitionID = 2
 
 // testCluster runs nodes on virtual time, without a controller.
 type testCluster struct {
+	// mergedRoutes holds the last argument of MergeRoutes by partition ID.
+	mergedRoutes sync.Map
+
 	t       *testing.T
 	network *simnet.Network
 	nodes   map[uint64]*testNode
@@ -111,6 +114,12 @@ func (c *testCluster) IsLost(nodeID uint64) bool {
 }
 
 func (c *testCluster) MayServe() bool { return true }
+
+func (c *testCluster) MergeRoutes(routes []*pb.Route) {
+	for _, route := range routes {
+		c.mergedRoutes.Store(route.Partition.PartitionId, route)
+	}
+}
 
 func (c *testCluster) IsForcedLost(nodeID uint64) bool {
 	isForced, _ := c.lostNodes.Load(nodeID)

@@ -46,6 +46,8 @@ type Cluster interface {
 	FindRoutes(interval position.Interval) []*pb.Route
 	// GetRoute returns the directory's route of a partition, or nil.
 	GetRoute(partitionID uint64) *pb.Route
+	// MergeRoutes adds routes to the directory, from which other nodes learn them. It does not block.
+	MergeRoutes(routes []*pb.Route)
 	GetSplitSize() int64
 	IsBalancerOn() bool
 	// GetCheckInterval returns the period of each partition's background replica comparison.

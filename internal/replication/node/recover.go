@@ -155,6 +155,8 @@ func (c recoverer) startRecovered(replacement *replacement, states []*statemachi
 			recovered := l.lifecycle.startSuccessor(state, l.lifecycle.newInactiveFence(state))
 			recovered.group.Campaign()
 			l.runEffects(recovered)
+			// A replaced node may check in before the next report, and would then serve again.
+			l.config.Cluster.MergeRoutes([]*pb.Route{l.routes.local.GetRoute(state.Descriptor().PartitionId)})
 			recovered.group.Logger().Warn("partition recovered from one replica", "last_write_time", time.UnixMilli(writeTime))
 		}
 		done(&pb.RecoverResponse{Route: l.routes.local.GetRoute(partitionID), LastWriteTime: writeTime}, nil)

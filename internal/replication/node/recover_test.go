@@ -71,6 +71,17 @@ func (c *testCluster) recoverOnNode(survivorID uint64, lostNodeIDs []uint64, rou
 	return response
 }
 
+func TestRecoveredRouteIsInTheDirectoryBeforeTheResponse(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		c.isolateWithKeys()
+		expected := c.recoverOnNode(3, []uint64{1, 2}).Route.Partition.RecoveryEpoch
+		route, isMerged := c.mergedRoutes.Load(uint64(firstPartitionID))
+		require.True(t, isMerged)
+		require.NotZero(t, expected)
+		require.Equal(t, expected, route.(*pb.Route).Partition.RecoveryEpoch)
+	})
+}
+
 // isolateWithKeys returns keys that node 3 has, and cuts it off. Node 1 leads.
 func (c *testCluster) isolateWithKeys() []string {
 	keys := c.putKeys("key", 20)
