@@ -152,6 +152,10 @@ func (r *Registry) addReport(report *pb.JobReport) (*pb.JobCommand, error) {
 		r.jobs[report.JobId], job.processes[report.ProcessId] = job, p
 		r.processCount++
 	}
+	// A report that the process has abandoned can arrive after its last one.
+	if p.report.GetState() == pb.JobState_JOB_STATE_FINISHED {
+		return &pb.JobCommand{}, nil
+	}
 	p.report, p.reportTime, job.reportTime = report, time.Now(), time.Now()
 	if report.RateVersion > job.rateVersion {
 		job.maxRate, job.rateVersion = new(report.MaxRate), report.RateVersion

@@ -34,6 +34,17 @@ func TestReportsAndMetricsAreBoundedAndExpire(t *testing.T) {
 	})
 }
 
+func TestLateReportDoesNotReviveAFinishedJob(t *testing.T) {
+	registry, running := New(), &pb.JobReport{JobId: "a", Kind: "export", ProcessId: 1, SegmentCount: 1}
+	finished := &pb.JobReport{JobId: "a", Kind: "export", ProcessId: 1, SegmentCount: 1, State: pb.JobState_JOB_STATE_FINISHED, AgeMs: 10}
+	assert.Empty(t, Summarize([]*pb.JobReport{running, finished}), "on two nodes")
+	for _, report := range []*pb.JobReport{finished, running} {
+		_, err := registry.addReport(report)
+		require.NoError(t, err)
+	}
+	assert.Empty(t, Summarize(registry.listReports()), "on one node")
+}
+
 func TestSummaryCountsEachProcessOnce(t *testing.T) {
 	jobs := Summarize([]*pb.JobReport{
 		{JobId: "a", ProcessId: 1, SegmentCount: 4, Progress: 0.1, RecordsPerSecond: 7, AgeMs: 3000},

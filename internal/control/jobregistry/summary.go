@@ -27,7 +27,13 @@ type Job struct {
 // SelectLatest returns the latest report of each process, the newest first.
 func SelectLatest(reports []*pb.JobReport) []*pb.JobReport {
 	isSelected := map[uint64]bool{}
-	sorted := slices.SortedFunc(slices.Values(reports), func(a, b *pb.JobReport) int { return cmp.Compare(a.AgeMs, b.AgeMs) })
+	getAge := func(report *pb.JobReport) int64 {
+		if report.State == pb.JobState_JOB_STATE_FINISHED {
+			return -1 // It is the last that was sent, although another node may have received an earlier one later.
+		}
+		return int64(report.AgeMs)
+	}
+	sorted := slices.SortedFunc(slices.Values(reports), func(a, b *pb.JobReport) int { return cmp.Compare(getAge(a), getAge(b)) })
 	return slices.DeleteFunc(sorted, func(report *pb.JobReport) bool {
 		isOlder := isSelected[report.ProcessId]
 		isSelected[report.ProcessId] = true
