@@ -27,3 +27,6 @@ Every quorum of the second history includes that replica, so the returning node 
 
 **A restart without the flag** before the first election forgot that term, as a second independent test showed. The lineage record now keeps the time of the latest trusted start.
 The test is `TestWritesAfterAFalselyTrustedDiskSurviveARestartWithoutTheFlag`.
+
+**A slow first election.** Voters that start together raise the term in turn, each to its own clock. Those rounds counted as failed attempts, whose backoff once delayed a leader by 2.5 s and failed a simulated restart.
+A term that rises by more than one now resets the backoff. The test is `TestTrustedQuorumElectsALeaderWithoutABackoff`.

@@ -65,6 +65,25 @@ func TestWritesAfterAFalselyTrustedDiskSurviveARestartWithoutTheFlag(t *testing.
 	})
 }
 
+func TestTrustedQuorumElectsALeaderWithoutABackoff(t *testing.T) {
+	for range 20 {
+		runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+			c.transferLeaderToNode1()
+			c.stopNodes(3)
+			c.blockLinks("n0", "n1")
+			_, _ = c.store.Put(c.newTimeoutContext(50*time.Millisecond), []byte("uncommitted"), nil) // Only node 1 can then win.
+			c.stopNodes(1, 2)
+			c.network.Heal()
+			for _, node := range c.nodes[:2] {
+				node.config.IsDiskTrusted = true
+				node.start()
+				time.Sleep(40 * time.Millisecond)
+			}
+			require.NoError(c, c.putRecordsWithin(2*time.Second))
+		})
+	}
+}
+
 func TestHistoriesWithEqualTermsConvergeAfterARestoredMarker(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		c.forkHistory(restoreWithMarker, c.electOnce, func() {})
