@@ -2,7 +2,8 @@
 
 Each was found by repeating the tests under CPU contention. These were faults of the tests, except the last.
 The [write stall](bug-write-stall-after-compaction.md), the [one-way connection](bug-one-way-raft-connection.md), the [blocked candidate](bug-blocked-node-campaigns.md),
-the [overlapping inits](bug-concurrent-inits-livelock.md) and the [cost of a move](bug-move-costs-more-on-slow-disks.md) have their own files.
+the [overlapping inits](bug-concurrent-inits-livelock.md), the [cost of a move](bug-move-costs-more-on-slow-disks.md), the [revived job](bug-late-report-revives-a-finished-job.md),
+the [unsorted listing](bug-absence-check-assumes-a-sorted-listing.md) and the [probed port](bug-forked-child-holds-a-probed-port.md) have their own files.
 
 | Test | Cause | Change |
 | --- | --- | --- |
@@ -21,9 +22,6 @@ the [overlapping inits](bug-concurrent-inits-livelock.md) and the [cost of a mov
 | `TestPartitionWithoutQuorumLeavesGatewayMemoryForOthers`, once | The surviving replica refused one of 16 blocked puts as overloaded | The test accepts that refusal of a blocked put |
 | `TestNodeDeclaredLostReturnsWithNewIdentity`, once | By reading, a peer took the last message of the stopped node after the command had begun to listen | The test lets the peers read it first |
 | `TestDecodeReusesMemory` with `-race`, 5 of 100 | The race detector makes `sync.Pool` drop entries at random, and the test took the mean of five runs | It takes 200 runs, with the same limit of 100: 81 to 85 allocations, and 0 without the detector |
-| `TestEveryKindOfJobObeysCancelAndSetRate`, once | A finished export was still listed. By reading, an abandoned periodic report had arrived after the last one. A last report that takes over 0.5 s would look the same | The product keeps the report of a finished process; `TestLateReportDoesNotReviveAFinishedJob` |
-| `TestNotFoundForADeletionIsConfirmed`, 6 of 60 | The product read only the first key of a listing, and the test's server lists in any order, as some real ones do | The product reads the whole page |
-| `TestOriginalThatStartsBesideItsRunningCopyExits`, once | A node found its reserved port in use. A child that another test forks during the probe of a port holds that listener until its exec, which `TestFreeAddressCanBeBoundWhileProcessesStart` shows | The probe excludes forks, and does not listen |
 | `TestBackloggedClusterSlowsWritesAndKeepsItsLeader`, once, and in none of 180 repeats | It required no refusal, but its slowest write waits 1.5 to 1.8 s, by the order of Pebble's goroutines, and 2 s is the documented timeout | It accepts up to seven refusals, each only after that timeout. `TestThrottledWritesThatWaitUnderTwoSecondsAreNotRefused` requires none under a fixed limit. A review found that a steeper limit could now pass, so `TestWriteRateLimitFallsWithEachSublevelAndEndsBeforeTheStall` has literal rates |
 | `TestCachedIntervalsFollowFirstReadsUntilEviction`, 5 of 600 | The product's probe, a read with `RWF_NOWAIT`, can succeed for an evicted page | The probe asks `cachestat` first |
 | `TestMoveWhoseTargetStaysOverloadedIsRolledBack`, 5 of 40 | The command's timeout equalled the move's | The command waits longer: 0 of 120 |
