@@ -11,8 +11,8 @@ from ._errors import (
     UnavailableError,
     WrongClusterError,
 )
-from ._http import load_tls
 from ._page import Page, Record
+from ._tls import load_tls
 
 __all__ = [
     "Checkpoint",

@@ -7,7 +7,6 @@ import ssl
 import zlib
 from collections.abc import Mapping
 from dataclasses import dataclass, field
-from pathlib import Path
 from urllib.parse import urlsplit
 
 from ._errors import ConditionFailedError, Error, OutcomeUnknownError, UnavailableError, WrongClusterError
@@ -18,18 +17,6 @@ _MAX_RESPONSE_SIZE = 32 << 20
 _GZIP_WINDOW_BITS = 16 + zlib.MAX_WBITS
 # With TLS 1.3, these arrive in place of the first response, from a node that has read no request.
 _CERTIFICATE_ALERTS = ("ALERT_BAD_CERTIFICATE", "ALERT_CERTIFICATE_", "ALERT_UNKNOWN_CA", "ALERT_UNSUPPORTED_CERTIFICATE")
-
-
-def load_tls(certs_directory: str | os.PathLike[str]) -> ssl.SSLContext:
-    """Load ca.crt, client.crt and client.key from a directory that `telwick certs` wrote."""
-    directory = Path(certs_directory)
-    try:
-        context = ssl.create_default_context(cafile=directory / "ca.crt")
-        context.load_cert_chain(directory / "client.crt", directory / "client.key")
-    except OSError as error:
-        raise ValueError(f"cannot load ca.crt, client.crt and client.key from {directory}: {error}") from error
-    context.minimum_version = ssl.TLSVersion.TLSv1_3
-    return context
 
 
 @dataclass(frozen=True)
