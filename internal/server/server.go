@@ -217,7 +217,7 @@ func (s *server) getJoinedInstance() (*instance, error) {
 	case current == nil:
 		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node is opening its data")
 	case current.member.Identity().GetClusterId() == "":
-		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node has not joined a cluster; a new cluster needs `telwick cluster init`")
+		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node has not joined a cluster; %s", current.member.DescribeJoinWait())
 	}
 	return current, nil
 }

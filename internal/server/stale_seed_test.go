@@ -8,8 +8,10 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/test/knownissue"
 )
 
@@ -45,6 +47,42 @@ func TestEmptyNodeJoinsNeitherOfTwoClusters(t *testing.T) {
 		node.config.Join = node.config.Join[:2]
 		node.start()
 		c.requireJoined(node)
+	})
+}
+
+func TestNodesThatFindTwoClustersFoundNoThird(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		otherAddress := c.startOtherCluster()
+		var endpoints []string
+		for _, host := range []string{"new0", "new1", "new2"} {
+			node := c.addNode(host, newFaultyDisk(), "n0:7400", otherAddress)
+			endpoints = append(endpoints, node.config.Listen)
+			time.Sleep(5 * time.Second)
+			_, body := c.send(node, http.MethodGet, "/readyz")
+			assert.Contains(t, body, "--join names two clusters")
+			assert.NotContains(t, body, "cluster init")
+		}
+		operator := admin.New(admin.Config{Endpoints: endpoints, Network: c.network.StartHost("new-operator")})
+		defer operator.Close()
+		require.ErrorContains(t, operator.Init(t.Context(), 1), "--join names two clusters")
+	})
+}
+
+func TestOnlyANodeThatKnowsNoClusterAdvisesInit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		getReadiness := func(node *testNode) string {
+			time.Sleep(20 * time.Second)
+			_, body := c.send(node, http.MethodGet, "/readyz")
+			return body
+		}
+		require.Contains(t, getReadiness(c.addNode("alone", newFaultyDisk(), "alone:7400")), "cluster init")
+		require.NoError(t, c.nodes[1].stop())
+		c.blockLinks("n2", "n0")
+		require.NoError(t, c.nodes[2].disk.RemoveAll("/data/v1"))
+		assert.Contains(t, getReadiness(c.nodes[2]), "waits for an existing cluster", "a node with a former cluster")
+		assert.Contains(t, getReadiness(c.addNode("new", newFaultyDisk(), "n0:7400")), "waits for an existing cluster", "a seed without a quorum")
 	})
 }
 

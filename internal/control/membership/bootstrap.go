@@ -53,6 +53,9 @@ func (j *joiner) handleReserve(ctx context.Context, request *pb.Reservation) (*p
 	if request.ClusterId == "" {
 		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the reservation has no cluster ID")
 	}
+	if j.seedHistory.hasConflict.Load() {
+		return nil, pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "the node at %s cannot be an initial member: %s", j.identity.GetAddress(), j.describeWait())
+	}
 	if !request.IsCoordinator {
 		// Only the coordinator can end the reservation, so this node must be able to reach it.
 		coordinator, err := describeNode(ctx, j.relay.Router.Pool, wire.Target{Address: request.CoordinatorAddress})

@@ -71,7 +71,7 @@ func (j *joiner) waitForIdentity(ctx context.Context) error {
 			return err
 		}
 		logLimiter.Do(func() {
-			j.logger.Info("waiting for `telwick cluster init` or for a member at a --join address", "reason", err)
+			j.logger.Info("the node has not joined a cluster; "+j.describeWait(), "reason", err)
 		})
 		if err := j.joinSignal.Wait(ctx, delay); err != nil {
 			return err

@@ -165,6 +165,9 @@ func (m *Member) Join(ctx context.Context, server *wire.Server, dialer *wire.Dia
 	return nil
 }
 
+// DescribeJoinWait returns what the node waits for while it has no cluster.
+func (m *Member) DescribeJoinWait() string { return m.joiner.describeWait() }
+
 // Run serves as a member until ctx ends, and then returns nil. It returns an error, such as
 // ErrIdentityLost or ErrDuplicateIdentity, if this process may no longer use its identity.
 func (m *Member) Run(ctx context.Context, node Node) error {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/rpc"
@@ -38,6 +39,19 @@ type seedHistory struct {
 	firstAddress, clusterID string
 	// conflictErr lasts until a restart, because a later round may reach only the wrong cluster.
 	conflictErr error
+	// hasCluster and hasConflict tell other goroutines that clusterID and conflictErr are set.
+	hasCluster, hasConflict atomic.Bool
+}
+
+// describeWait returns what a node without a cluster waits for. /readyz needs no certificate, so it names no address.
+func (j *joiner) describeWait() string {
+	switch {
+	case j.seedHistory.hasConflict.Load():
+		return "--join names two clusters, which its log lists; remove the wrong address and restart it"
+	case j.seedHistory.hasCluster.Load() || j.formerCluster.ID != "":
+		return "it waits for an existing cluster, and logs the reason"
+	}
+	return "a new cluster needs `telwick cluster init`"
 }
 
 // findMemberSeeds returns the seeds through which a node without a reservation may join. Another cluster
@@ -58,6 +72,7 @@ func (j *joiner) findMemberSeeds(ctx context.Context) (members []string, err err
 			errs[index] = fmt.Errorf("%s has not joined a cluster", address)
 		case clusterID == cmp.Or(j.formerCluster.ID, history.clusterID, clusterID):
 			history.firstAddress, history.clusterID = cmp.Or(history.firstAddress, address), clusterID
+			history.hasCluster.Store(true)
 			members = append(members, address)
 		case j.formerCluster.ID != "":
 			errs[index] = fmt.Errorf("%s belongs to cluster %s, and the former data in %s to cluster %s; correct --join, or move that data out of the data directory and restart",
@@ -65,6 +80,7 @@ func (j *joiner) findMemberSeeds(ctx context.Context) (members []string, err err
 		default:
 			history.conflictErr = fmt.Errorf("--join names two clusters: %s belongs to %s, and %s to %s; remove the wrong address and restart",
 				history.firstAddress, history.clusterID, address, clusterID)
+			history.hasConflict.Store(true)
 			j.logger.Error("the node cannot join", "error", history.conflictErr)
 			return nil, history.conflictErr
 		}
