@@ -11,7 +11,7 @@ from before the put. In both, the cluster is fully replicated and answers that t
 the second it destroys the only copy. Only the quarantined replica's history could tell them apart, and damage to that is one of the causes of a quarantine.
 
 `TestQuarantinedDataKeepsTheOnlyCopyOfAWriteInAHealthyCluster` runs the second history. It rules out deleting by age, once every partition is repaired, or by comparison with the live keys.
-A node without space keeps only the records that its new snapshot lacks. Doing so always would not end the bug either: the damaged file stays whole, the differing
+Keeping only the records that the new snapshot lacks would not end the bug either: the damaged file stays whole, the differing
 records include every value that was deleted while the replica was out of service, and a node whose state is quarantined has no snapshot to compare with.
 Erasing only where that history is readable and the cluster confirms it would be safe, and was not built.
 `telwick_quarantined_paths` shows it, and the erasure guide has the operator delete it.

@@ -36,9 +36,20 @@ func (e *Engine) Quarantine(span Span, name string) (path string, err error) {
 	return e.runQuarantineWriter(span, name, func(w *quarantineWriter) (string, error) {
 		path, err := w.writeCopy(e.deltas.Context(), name+".jsonl", w.copyRecords)
 		if errors.Is(err, errCopyExceedsSpace) {
-			return w.writeCopy(e.deltas.Context(), name+"-recent.jsonl", w.linkFilesAndCopyDeltas)
+			return w.writeLinkedCopy(e.deltas.Context())
 		}
 		return path, err
+	})
+}
+
+// QuarantineBelowReserve is Quarantine for a node that would refuse puts even without a copy, once staged has
+// replaced span. Its linked copy may take half of the reserve. On any other node it takes none.
+func (e *Engine) QuarantineBelowReserve(span Span, name string, staged *Staged) (path string, err error) {
+	return e.runQuarantineWriter(span, name, func(w *quarantineWriter) (string, error) {
+		usage, err := w.fs.GetDiskUsage(w.directory)
+		stagedBytes := uint64(estimateStoredSize(staged.segments, staged.span.Interval))
+		w.mayUseHalfOfReserve = err == nil && usage.AvailBytes+stagedBytes < limits.ComputeDiskReserve(usage.TotalBytes)
+		return w.writeLinkedCopy(e.deltas.Context())
 	})
 }
 
@@ -66,9 +77,13 @@ type quarantineWriter struct {
 	lines           []byte
 	// createdPaths holds the file and the links of the current writeCopy.
 	createdPaths []string
-	// linkedIntervals holds what each of its links keeps, by path, and linkedBytes is about their size.
-	linkedIntervals map[string]*position.Set
-	linkedBytes     uint64
+	// linkedIntervals holds what each of its links keeps, by path.
+	linkedIntervals     map[string]*position.Set
+	mayUseHalfOfReserve bool
+}
+
+func (w *quarantineWriter) writeLinkedCopy(ctx context.Context) (path string, err error) {
+	return w.writeCopy(ctx, w.name+"-recent.jsonl", w.linkFilesAndCopyDeltas)
 }
 
 // writeCopy durably creates fileName, which visit fills. After an error, it removes that file and the links.
@@ -80,7 +95,7 @@ func (w *quarantineWriter) writeCopy(ctx context.Context, fileName string, visit
 	}
 	w.file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: blockfile.WriteChunkSize})
 	w.lines, w.createdPaths = w.lines[:0], []string{path}
-	w.linkedIntervals, w.linkedBytes = map[string]*position.Set{}, 0
+	w.linkedIntervals = map[string]*position.Set{}
 	if err = visit(ctx); err == nil {
 		err = w.writeSpans()
 	}
@@ -151,7 +166,6 @@ func (w *quarantineWriter) linkFile(file *blockfile.File, interval position.Inte
 			return err
 		}
 		w.linkedIntervals[path] = position.NewSet()
-		w.linkedBytes += uint64(file.IndexOffset)
 	}
 	w.linkedIntervals[path].Add(interval)
 	return nil
@@ -165,28 +179,20 @@ func (w *quarantineWriter) Flush() error {
 	if err := w.checkFreeSpace(uint64(len(w.lines))); err != nil {
 		return err
 	}
-	return w.writeLines()
-}
-
-func (w *quarantineWriter) writeLines() error {
 	_, err := w.file.Write(w.lines)
 	w.lines = w.lines[:0]
 	return err
 }
 
+// SkipInterval links the file that is unreadable in interval.
 func (w *quarantineWriter) SkipInterval(interval position.Interval, cause error) error {
-	return w.linkDamagedFile(interval, w.view.span.Interval, cause)
-}
-
-// linkDamagedFile keeps the part within kept of the file that is unreadable in interval.
-func (w *quarantineWriter) linkDamagedFile(interval, kept position.Interval, cause error) error {
 	w.logger.Warn("quarantined copy lacks an unreadable interval", "interval", interval, "error", cause)
 	first, _ := findOverlap(w.view.segments, interval)
 	file := w.view.segments[first].file
 	if file == nil {
 		return nil
 	}
-	err := w.linkFile(file, kept)
+	err := w.linkFile(file, w.view.span.Interval)
 	if err == nil || IsTemporary(err) {
 		return err
 	}
@@ -198,11 +204,15 @@ func (w *quarantineWriter) linkDamagedFile(interval, kept position.Interval, cau
 	return nil
 }
 
-// checkFreeSpace fails if size more bytes would make the node refuse puts. A file system that does
-// not report its usage passes.
+// checkFreeSpace fails if size more bytes would take a part of the reserve that the copy may not use. A file system
+// that does not report its usage passes.
 func (w *quarantineWriter) checkFreeSpace(size uint64) error {
 	usage, err := w.fs.GetDiskUsage(w.directory)
-	if reserve := limits.ComputeDiskReserve(usage.TotalBytes); err == nil && usage.AvailBytes < reserve+size {
+	reserve := limits.ComputeDiskReserve(usage.TotalBytes)
+	if w.mayUseHalfOfReserve {
+		reserve /= 2
+	}
+	if err == nil && usage.AvailBytes < reserve+size {
 		return fmt.Errorf("%w: the copy needs %d more bytes, and %d are free, of which %d are reserved", errCopyExceedsSpace, size, usage.AvailBytes, reserve)
 	}
 	return nil

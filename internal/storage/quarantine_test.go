@@ -41,17 +41,18 @@ func (fs quarantineQuotaFS) GetDiskUsage(directory string) (vfs.DiskUsage, error
 }
 
 func TestQuarantineWithoutSpaceForACopyKeepsEveryRecord(t *testing.T) {
-	checkLinkedQuarantine(t, position.All())
+	checkLinkedQuarantine(t, position.All(), 50_000)
 }
 
 func TestLinkedQuarantineYieldsNoRecordOutsideItsSpan(t *testing.T) {
-	checkLinkedQuarantine(t, position.Interval{Start: position.Segment(1, 7).Start, End: position.Segment(5, 7).End})
+	checkLinkedQuarantine(t, position.Interval{Start: position.Segment(1, 7).Start, End: position.Segment(5, 7).End}, 50_000)
 }
 
-func checkLinkedQuarantine(t *testing.T, interval position.Interval) {
+// checkLinkedQuarantine uses a disk with spareBytes beside the reserve, which is negative below it.
+func checkLinkedQuarantine(t *testing.T, interval position.Interval, spareBytes int64) {
 	span := allData
 	span.Interval = interval
-	options := buildTestOptions(quarantineQuotaFS{vfs.Default, 50_000})
+	options := buildTestOptions(quarantineQuotaFS{vfs.Default, spareBytes})
 	options.Directory = t.TempDir()
 	engine, err := Open(options)
 	require.NoError(t, err)
@@ -67,6 +68,12 @@ func checkLinkedQuarantine(t *testing.T, interval position.Interval) {
 		}
 	}
 	path, err := engine.Quarantine(span, "replica")
+	if spareBytes < 0 {
+		require.ErrorIs(t, err, syscall.ENOSPC)
+		staged := engine.StageSnapshot(span)
+		path, err = engine.QuarantineBelowReserve(span, "replica", staged)
+		staged.Discard()
+	}
 	require.NoError(t, err)
 	require.Equal(t, "replica-recent.jsonl", filepath.Base(path))
 	require.NoError(t, errors.Join(engine.Replace(Replacement{Clear: allData}), engine.table.flushAndReleaseFiles(), engine.files.RemoveUnreferenced()))

@@ -66,7 +66,7 @@ type testNode struct {
 	disk                *vfs.MemFS
 	host                *simnet.Host
 	isDiskFull          atomic.Bool
-	isStoreFull         atomic.Bool
+	storeFreeBytes      atomic.Uint64
 	hasNoFreeBytes      atomic.Bool
 	beforeFileOperation atomic.Pointer[func(errorfs.Op)]
 	// readError fails the reads of the store's files.
@@ -178,7 +178,7 @@ func (c *testCluster) startNode(nodeID uint64, bootstrapped ...*pb.Descriptor) {
 		}
 	}}
 	hooks.WriteRateLimit = func() float64 { return cmp.Or(float64(node.writeRateLimit.Load()), math.Inf(1)) }
-	engine, err := storage.Open(storage.Options{FS: fullStoreFS{sizedFS{fs, &node.isStoreFull}}, Directory: "store", MemorySize: 16 << 20, Scheduler: scheduler, Hooks: hooks, Logger: logger})
+	engine, err := storage.Open(storage.Options{FS: fullStoreFS{fs, &node.storeFreeBytes}, Directory: "store", MemorySize: 16 << 20, Scheduler: scheduler, Hooks: hooks, Logger: logger})
 	require.NoError(t, err)
 	log, err := raftlog.Open(raftlog.Options{FS: fs, Directory: "log", RetainedSize: 1 << 20, Logger: logger})
 	require.NoError(t, err)

@@ -178,7 +178,7 @@ func (s *shared) quarantineSpan(span storage.Span, staged *storage.Staged, parti
 	name := fmt.Sprintf("partition-%d-replica-%d-%d", partitionID, replicaID, s.config.Hooks.Now().UnixMilli())
 	path, err := s.config.Engine.Quarantine(span, name)
 	if errors.Is(err, syscall.ENOSPC) && staged != nil {
-		path, err = s.config.Engine.QuarantineDifference(span, name, staged)
+		path, err = s.config.Engine.QuarantineBelowReserve(span, name, staged)
 	}
 	if err != nil {
 		return fmt.Errorf("the damaged data in %v could not be quarantined: %w", span, err)
