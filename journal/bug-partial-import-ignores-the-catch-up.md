@@ -15,5 +15,4 @@
 - **Fix:** the data files are searched if one belongs to a session that has neither its first checkpoint nor the manifest of its segment. The check compares the parts that an import writes.
 - **Test:** `TestLeftoverCheckpointHidesNoDataFileWithoutAManifest`, `TestPartialImportAcceptsASegmentThatHasLoadedOnlyTheCatchUp`.
 - **Cost:** one listing for `--allow-partial` of an unfinished export.
-- **Open:** an increment keeps the leftover, which alone names its base, and reports the other intervals as missing.
-  `TestPartialImportOfAnIncrementLoadsTheFilesBesideALeftoverCheckpoint` is expected to fail.
+- An increment needed [its own fix](bug-leftover-checkpoint-hides-files-of-an-increment.md).

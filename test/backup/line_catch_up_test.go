@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/test/knownissue"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -167,8 +166,12 @@ func TestPartialImportAcceptsASegmentThatHasLoadedOnlyTheCatchUp(t *testing.T) {
 func TestPartialImportOfAnIncrementLoadsTheFilesBesideALeftoverCheckpoint(t *testing.T) {
 	t.Parallel()
 	f, base, location, leftovers := startFixture(t), t.TempDir(), t.TempDir(), t.TempDir()
+	f.putNewRecords(t, "unchanged")
+	deletedKeys := testcluster.MakeKeys("deleted", recordCount)
+	f.PutKeys(t, deletedKeys, func(int) []byte { return nil })
 	f.runCommand(t, 0, "export", "--output", base)
 	f.overwriteRecords(t, "second")
+	f.DeleteKeys(t, deletedKeys)
 	arguments := []string{"export", "--output", location, "--base", base, "--no-wait", "--segment"}
 	// The checkpoints of an interrupted segment stand for those that a late process leaves.
 	first := f.startCommand(t, append(arguments, "0/2", "--max-rate", "1")...)
@@ -194,9 +197,12 @@ func TestPartialImportOfAnIncrementLoadsTheFilesBesideALeftoverCheckpoint(t *tes
 	for name := range listFiles(t, leftovers, "checkpoint-") {
 		require.NoError(t, os.Rename(filepath.Join(leftovers, name), filepath.Join(location, name)))
 	}
-	var violation error
-	if count := countImported(); count != recordCount {
-		violation = fmt.Errorf("imported %d of %d records", count, recordCount)
-	}
-	knownissue.ExpectFailure(t, violation)
+	f.DeleteKeys(t, testcluster.MakeKeys("new", recordCount))
+	require.Equal(t, recordCount, countImported())
+	// The base applies only in the listed files, whose intervals and deletions are known.
+	assert.Empty(t, f.runCommand(t, 0, "scan", "--prefix", "deleted"))
+	unchangedCount := strings.Count(f.runCommand(t, 0, "scan", "--segment", "0/2", "--prefix", "new"), `"unchanged"`)
+	assert.Positive(t, unchangedCount)
+	assert.Equal(t, unchangedCount, strings.Count(f.runCommand(t, 0, "scan"), `"unchanged"`))
+	assert.Contains(t, f.runCommand(t, 0, "import", location, "--allow-partial", "--overwrite"), "missing interval")
 }

@@ -38,6 +38,8 @@ type Export struct {
 	lacksBase bool
 	// hasSalvagedCatchUp reports that no manifest lists CatchUpFiles, so they may be incomplete, or of an obsolete pass.
 	hasSalvagedCatchUp bool
+	// unlisted, unless it is nil, reads the intervals between the Files of an increment, without its base.
+	unlisted *Export
 	// omitted holds the intervals of the files that OmitFiles was given.
 	omitted []position.Interval
 	// skipsValues is set by WithoutValues.

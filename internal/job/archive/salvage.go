@@ -57,11 +57,14 @@ func openDamagedLink(ctx context.Context, location string, timeout time.Duration
 	case !errors.Is(err, fs.ErrNotExist):
 		return nil, err
 	case export != nil && len(export.Files) > 0:
-		if export.IsFinished() || export.IsIncremental() { // Without its header, an increment would lose its base.
+		if export.IsFinished() {
 			return export, nil
 		}
 		if isLeftover, err := export.hasLeftoverLog(ctx); err != nil || !isLeftover {
 			return export, err
+		}
+		if export.IsIncremental() { // Without its header, an increment would lose its base.
+			return export, export.addUnlistedFiles(ctx)
 		}
 	}
 	export, err = describeFiles(ctx, &Export{Store: store})
@@ -86,6 +89,16 @@ func (e *Export) hasLeftoverLog(ctx context.Context) (bool, error) {
 		}
 	}
 	return false, err
+}
+
+// addUnlistedFiles adds to the increment e the catch-up and the changed records that its leftover log does not list.
+// A change file does not store the start of its interval, so the base cannot be applied to those.
+func (e *Export) addUnlistedFiles(ctx context.Context) (err error) {
+	e.unlisted, err = describeFiles(ctx, &Export{Store: e.Store, lacksBase: true})
+	if err == nil {
+		e.CatchUpFiles, e.hasSalvagedCatchUp = e.unlisted.CatchUpFiles, true
+	}
+	return err
 }
 
 // describeFiles fills export from the data files of its pass and catch-up alone. It then counts as unfinished, and each file claims only
@@ -170,12 +183,16 @@ func (e *Export) OmitFiles(damaged []ChainFile) *Export {
 	return &subset
 }
 
-// ListParts returns the readable parts of interval. Each lies within one of e.Files, or between them in a salvaged file of the catch-up.
+// ListParts returns the readable parts of interval. Each lies within one of e.Files, or between them in a salvaged file.
 func (e *Export) ListParts(interval position.Interval) []position.Interval {
 	parts := e.listPartsOf(e.Files, interval)
 	if e.hasSalvagedCatchUp {
 		for _, gap := range FindMissingIn(e.Files, interval).Intervals() {
-			parts = append(parts, e.listPartsOf(e.CatchUpFiles, gap)...)
+			if e.unlisted != nil {
+				parts = append(parts, e.unlisted.ListParts(gap)...)
+			} else {
+				parts = append(parts, e.listPartsOf(e.CatchUpFiles, gap)...)
+			}
 		}
 	}
 	return parts
