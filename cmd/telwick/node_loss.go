@@ -32,6 +32,9 @@ joins as a new node. It is refused while any node reaches that node and, without
 			return withExitCode(max(getExitCode(err), exitInvalid), err) // A refusal is not a negative result.
 		}
 		lines := []string{fmt.Sprintf("node %d is declared lost", nodeID)}
+		if otherNode := client.DescribeOtherNodeAtAddress(ctx, nodeID); otherNode != "" {
+			lines = append(lines, fmt.Sprintf("Note that %s. That node is not declared lost.", otherNode))
+		}
 		if *isForced {
 			lines = append(lines, "Acknowledged writes that no remaining replica holds may be lost. `telwick cluster status` lists this as a recovery.")
 		}

@@ -25,6 +25,8 @@ func (s *statusCollection) findProblems(status *Status) []health.Problem {
 	problems = append(problems, s.findOutdatedNodes()...)
 	for _, node := range status.Nodes {
 		switch {
+		case node.State == StateDown && s.otherNodes[node.ID] != "":
+			problems = append(problems, health.NewProblem(health.KindDown, node.ID, "is down or replaced: %s", s.otherNodes[node.ID]))
 		case node.State == StateDown && s.table.GetNode(node.ID).IsDown:
 			problems = append(problems, health.NewProblem(health.KindDown, node.ID, "is down: it does not answer at %s", node.Address))
 		case node.State == StateDown:

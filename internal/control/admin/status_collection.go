@@ -42,6 +42,8 @@ type statusCollection struct {
 	isServing map[replicaKey]bool
 	// proxyAddresses holds, by node ID, the node through which a node is asked.
 	proxyAddresses map[uint64]string
+	// otherNodes holds, by node ID, the result of describeOtherNode.
+	otherNodes map[uint64]string
 	// forcedLosses holds those that some node knows of and its directory lacks.
 	forcedLosses loss.Set
 }
@@ -57,7 +59,7 @@ func (o *operation) collectStatus() *statusCollection {
 	o.refreshFromController()
 	s := &statusCollection{
 		table: o.router.Table, answers: map[uint64]*pb.StatusReport{}, leaders: map[uint64]*pb.ReplicaReport{},
-		isLost: map[uint64]bool{}, isServing: map[replicaKey]bool{}, proxyAddresses: map[uint64]string{},
+		isLost: map[uint64]bool{}, isServing: map[replicaKey]bool{}, proxyAddresses: map[uint64]string{}, otherNodes: map[uint64]string{},
 	}
 	records := slices.DeleteFunc(s.table.ListNodes(), (*pb.NodeRecord).IsRemoved)
 	o.queryNodes(s, records, nodeTimeout)
@@ -119,7 +121,7 @@ func (s *statusCollection) addBlockedNodes() {
 
 // queryNodes adds to s the answers of the nodes that answer within timeout.
 func (o *operation) queryNodes(s *statusCollection, records []*pb.NodeRecord, timeout time.Duration) {
-	answers, _ := rpc.CallEach(records, func(record *pb.NodeRecord) (*pb.StatusReport, error) {
+	answers, errs := rpc.CallEach(records, func(record *pb.NodeRecord) (*pb.StatusReport, error) {
 		ctx, cancel := context.WithTimeout(o.ctx, min(timeout, getNodeTimeout(record)))
 		defer cancel()
 		answer, err := wire.MethodGetStatus.Call(ctx, o.router.Pool, s.getTarget(record.Id), &pb.Empty{})
@@ -133,6 +135,8 @@ func (o *operation) queryNodes(s *statusCollection, records []*pb.NodeRecord, ti
 	for i, answer := range answers {
 		if answer != nil {
 			s.addAnswer(records[i].Id, answer)
+		} else if s.proxyAddresses[records[i].Id] == "" { // The refusal of a proxy can concern the proxy itself.
+			s.otherNodes[records[i].Id] = describeOtherNode(records[i].Address, errs[i])
 		}
 		for _, replica := range answer.GetReplicas() {
 			routes = append(routes, replica.Route)

@@ -6,11 +6,15 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 const wrongPortMessage = "this port serves plaintext gRPC and Telwick clients; HTTP is on --http-listen"
+
+// unexpectedNodeIDPrefix starts the refusal of a Target.NodeID. It is the same in every release.
+const unexpectedNodeIDPrefix = "the node has ID "
 
 var httpMethodPrefixes = []string{"GET ", "HEAD", "PUT ", "POST", "DELE"}
 
@@ -77,7 +81,7 @@ func (s *Server) checkHandshake(conn *Conn, request, response *pb.Handshake, han
 		return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the node belongs to cluster %s, not to cluster %s", local.ClusterId, remote.ClusterId)
 	}
 	if request.ExpectedNodeId != 0 && request.ExpectedNodeId != local.GetNodeId() {
-		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node has ID %d, expected %d", local.GetNodeId(), request.ExpectedNodeId)
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, unexpectedNodeIDPrefix+"%d, expected %d", local.GetNodeId(), request.ExpectedNodeId)
 	}
 	if handler.serve == nil {
 		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node does not serve %s yet", request.Channel)
@@ -86,4 +90,11 @@ func (s *Server) checkHandshake(conn *Conn, request, response *pb.Handshake, han
 		return err
 	}
 	return conn.admit(s.config.AdmitPeer, request.Channel)
+}
+
+// ParseUnexpectedNodeID returns the ID of the node that has refused a Target.NodeID with err, which may be nil.
+func ParseUnexpectedNodeID(err error) (nodeID uint64, ok bool) {
+	_, suffix, _ := strings.Cut(fmt.Sprint(err), unexpectedNodeIDPrefix)
+	_, scanErr := fmt.Sscanf(suffix, "%d,", &nodeID)
+	return nodeID, scanErr == nil
 }
