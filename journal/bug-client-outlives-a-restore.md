@@ -31,5 +31,5 @@ node that had the recovered replica answers a later request from before the reco
 
 **Cost.** One request to each of those nodes for each such partition, at most every 10 s.
 
-**Still open.** The client keeps refusing while one of those nodes is unreachable, as it is for good if it joined after the snapshot. A client that is cut off together with
+**Still open, and impossible to fix.** The client keeps refusing while one of those nodes is unreachable, as it is for good if it joined after the snapshot. A client that is cut off together with
 the replaced replicas gets the same answers, and would read stale values if it accepted them. `TestOpenClientFollowsARestoreFromBeforeTheNodesOfARecoveryJoined` expects that failure.

@@ -4,5 +4,4 @@
 - **Cause:** a cached route stands in for a silent partition, and it kept the epoch of the recovery that the client had already forgotten.
 - **Fix:** `ListKnownWatermarks` omits forgotten recoveries. An accepted reply from before the recovery of its route also reloads the directory, which corrects the other partitions.
 - **Test:** `TestScanIgnoresARecoveryThatAnEarlierRestoreHasUndone`, with and without a reload.
-- **Cost:** one reload. A scan that starts before the client has had any such reply still reports the rollback: it cannot tell whether the restore preceded it
-  (`TestScanIgnoresARecoveryThatARestoreHasUndoneWhileItsClientWasIdle` expects that).
+- **Cost:** one reload. A scan that starts before the client has had any such reply [still reports the rollback](bug-false-rollback-of-an-idle-client.md).

@@ -13,4 +13,4 @@
 - **Fix:** a sample in the state CWR, with unsent bytes that fit the peer's window, adds no deficit. Six runs had no disconnection, and clients that read nothing were still closed about 1 s after their buffers had filled.
 - **Test:** `TestStallInTheSendQueueIsNotChargedToThePeer`.
 - **Cost:** a peer that disappears in that state keeps its page for one more retransmission timeout.
-- **Limit:** losses elsewhere on the path that stop a connection for a second look like a peer that is gone, and still cost the page.
+- **Limit:** losses elsewhere on the path that stop a connection for a second look like a peer that is gone, and [still cost the page](bug-packet-loss-costs-a-slow-reader-its-page.md).

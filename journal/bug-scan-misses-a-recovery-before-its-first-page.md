@@ -14,8 +14,7 @@
 - **Rejected:** the recovery's time in the directory, which hides a real recovery if the client's clock is ahead. The client's first directory, which includes a recovery during the wait for it.
 - **Test:** `TestRestartKeepsTheBoundOnTheTimeOfARecovery`.
 - **Cost:** the file `recovery-ages`, which older nodes ignore, and a pass over the replicas every 10 s.
-- **Still open:** a replica without a stored age above the scan's wait: one that was recovered, split or moved just before the stop, last ran an older build, or crashed before its store had the epoch.
-  `TestScanOfANewClientIgnoresAnOldRecoveryAfterAClusterStart` expects that.
+- **Still open:** [a replica without a stored age](bug-false-rollback-without-a-recovery-age.md).
 
 ## Over HTTP
 

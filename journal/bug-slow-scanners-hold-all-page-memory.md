@@ -9,4 +9,4 @@ A page whose single record does not fit is dropped, waits, and is read again.
 
 **Test.** `TestSlowScannersLeaveGatewayMemoryForOtherPages`.
 
-**Cost.** Other scanners get short pages meanwhile. A page with one record of over about 48 KiB can still get `overloaded`: bounded memory could take it only by disconnecting a live reader. `TestLargeRecordIsServedBesideSlowScanners` expects that failure.
+**Cost.** Other scanners get short pages meanwhile. A page with [one large record](bug-large-record-is-refused-beside-slow-scanners.md) can still get `overloaded`.

@@ -12,9 +12,7 @@ and the Python client waits 3 s. A late conflict ends the administrative and Pyt
 
 **Cost.** Without a cluster ID, the first call takes 3 s if one of two endpoints is silent.
 
-**What remains.** If a majority of the endpoints is of one cluster, and the others are over 0.5 s slower, the first calls use the majority's cluster. A slow endpoint
-cannot be told from a silent one, so the only fix is that one dead host delays every new client and command by 3 s, and fails those with a shorter timeout. That would be worse.
-`TestSlowEndpointOfASecondClusterIsNoticedBesideAMajority` is expected to fail.
+**What remains.** [A slow minority](bug-slow-minority-of-endpoints-is-missed.md) is noticed late, and [a short context](bug-short-context-beside-a-silent-endpoint.md) fails beside one silent endpoint of two.
 
 ## Regression: a short timeout failed beside one silent endpoint of two
 
@@ -28,17 +26,6 @@ A shorter wait for short timeouts was rejected, because the stale endpoint would
 **Test.** `TestTimeoutExcludesTheWaitForOtherEndpoints`.
 
 **Cost.** The first call can outlast its timeout by about 3 s. The deadline of a context still ends it.
-
-## Why the two remaining cases have no fix
-
-Until an endpoint answers, a client sees the same whether it is dead or slow, and so must act alike in both cases.
-
-| Endpoints | If the last is dead | If it is slow | Choice |
-| --- | --- | --- | --- |
-| A majority has agreed | The call is promised to start after 0.5 s | A call that starts then misses the second cluster | Start, and fail later calls |
-| One of two has answered, and the context ends within 3 s | The call could succeed | The first may be the stale one, so the call would use the wrong cluster | Fail with a retryable error |
-
-`ClusterID` removes both. `TestShortContextSufficesBesideOneSilentEndpointOfTwo` expects the second failure.
 
 ## A late conflict hid that a command had been applied
 

@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"encoding/json"
@@ -155,6 +156,33 @@ func (c *testCluster) startSlowScanners(prefix string) (wait func()) {
 		time.Sleep(200 * time.Millisecond)
 	}
 	return scanners.Wait
+}
+
+func TestSlowReaderKeepsItsPageThroughPacketLoss(t *testing.T) {
+	// readPage reads one page beside other scanners, while the link to the reader delivers nothing for lossDuration.
+	readPage := func(lossDuration time.Duration) (err error) {
+		synctest.Test(t, func(t *testing.T) {
+			c := startCluster(t)
+			_, putErr := c.store.Put(t.Context(), []byte("{tag}"), make([]byte, 1<<20))
+			require.NoError(t, putErr)
+			conn := c.sendPartialRequest("GET /v1/scan?prefix={tag}", 0)
+			response, readErr := http.ReadResponse(bufio.NewReader(conn), nil)
+			require.NoError(t, readErr)
+			defer response.Body.Close()
+			require.Equal(t, http.StatusOK, response.StatusCode)
+			time.AfterFunc(5*time.Second, func() {
+				c.network.Block("n0", "http-client")
+				time.AfterFunc(lossDuration, c.network.Heal)
+			})
+			var reader sync.WaitGroup
+			reader.Go(func() { _, err = io.Copy(io.Discard, slowReader{response.Body}) })
+			c.startSlowScanners("{tag}")()
+			reader.Wait()
+		})
+		return err
+	}
+	require.NoError(t, readPage(0))
+	knownissue.ExpectFailure(t, readPage(3*time.Second))
 }
 
 func TestLargeRecordIsServedBesideSlowScanners(t *testing.T) {
