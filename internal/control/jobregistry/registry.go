@@ -55,7 +55,7 @@ type process struct {
 	isCancelled bool
 }
 
-// entry is one job. It keeps the processes that have finished for as long as any other reports.
+// entry is one job. It keeps a process that has finished, and has no successor, for as long as any other reports.
 type entry struct {
 	processes  map[uint64]*process
 	reportTime time.Time
@@ -83,9 +83,9 @@ func (e *entry) removeSilentProcesses() {
 		}
 	}
 	for id, p := range e.processes {
-		switch {
-		case p.report.State == pb.JobState_JOB_STATE_FINISHED || time.Since(p.reportTime) <= ReportLifetime:
-		case p.report.LagSeconds != nil && p.reportTime.Equal(lastTimes[p.report.SegmentIndex]):
+		switch isLast := p.reportTime.Equal(lastTimes[p.report.SegmentIndex]); {
+		case (p.report.State == pb.JobState_JOB_STATE_FINISHED && isLast) || time.Since(p.reportTime) <= ReportLifetime:
+		case p.report.LagSeconds != nil && isLast:
 			p.report.State = pb.JobState_JOB_STATE_STOPPED
 		default:
 			delete(e.processes, id)

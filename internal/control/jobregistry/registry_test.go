@@ -45,6 +45,34 @@ func TestLateReportDoesNotReviveAFinishedJob(t *testing.T) {
 	assert.Empty(t, Summarize(registry.listReports()), "on one node")
 }
 
+func TestFinishedProcessDoesNotHideItsSuccessor(t *testing.T) {
+	for name, finishedLag := range map[string]*float64{"after a pass": nil, "after a cut-over": new(0.0)} {
+		jobs := Summarize([]*pb.JobReport{
+			{JobId: "a", ProcessId: 1, SegmentCount: 1, Progress: 1, LagSeconds: finishedLag, State: pb.JobState_JOB_STATE_FINISHED, AgeMs: 2000},
+			{JobId: "a", ProcessId: 2, SegmentCount: 1, Progress: 0.5, LagSeconds: new(15.0)},
+		})
+		assert.Equal(t, []Job{{ID: "a", Progress: 0.5, ProcessCount: 1, SegmentCount: 1, LagSeconds: new(15.0)}}, jobs, name)
+	}
+}
+
+func TestFinishedProcessDoesNotStandInForAKilledSuccessor(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		registry := New()
+		addReport := func(report *pb.JobReport) {
+			report.JobId, report.Kind, report.SegmentCount = "a", "copy", 2
+			_, err := registry.addReport(report)
+			require.NoError(t, err)
+			time.Sleep(ReportInterval)
+		}
+		addReport(&pb.JobReport{ProcessId: 1, Progress: 1, LagSeconds: new(0.0), State: pb.JobState_JOB_STATE_FINISHED})
+		addReport(&pb.JobReport{ProcessId: 2}) // It is killed in its first pass.
+		for range 2 * ReportLifetime / ReportInterval {
+			addReport(&pb.JobReport{ProcessId: 3, SegmentIndex: 1, Progress: 1, LagSeconds: new(0.0)})
+		}
+		assert.Equal(t, []Job{{ID: "a", Kind: "copy", Progress: 0.5, ProcessCount: 1, SegmentCount: 2}}, Summarize(registry.listReports()))
+	})
+}
+
 func TestSummaryCountsEachProcessOnce(t *testing.T) {
 	jobs := Summarize([]*pb.JobReport{
 		{JobId: "a", ProcessId: 1, SegmentCount: 4, Progress: 0.1, RecordsPerSecond: 7, AgeMs: 3000},

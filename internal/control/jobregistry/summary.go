@@ -34,11 +34,14 @@ func SelectLatest(reports []*pb.JobReport) []*pb.JobReport {
 		return int64(report.AgeMs)
 	}
 	sorted := slices.SortedFunc(slices.Values(reports), func(a, b *pb.JobReport) int { return cmp.Compare(getAge(a), getAge(b)) })
-	return slices.DeleteFunc(sorted, func(report *pb.JobReport) bool {
+	latest := slices.DeleteFunc(sorted, func(report *pb.JobReport) bool {
 		isOlder := isSelected[report.ProcessId]
 		isSelected[report.ProcessId] = true
 		return isOlder
 	})
+	// Between processes only the real age counts, since a finished one can have a successor.
+	slices.SortStableFunc(latest, func(a, b *pb.JobReport) int { return cmp.Compare(a.AgeMs, b.AgeMs) })
+	return latest
 }
 
 // Summarize returns the jobs that have a running process, by name. The result is not nil.
@@ -61,6 +64,9 @@ func summarizeJob(reports []*pb.JobReport) Job {
 	job := Job{ID: reports[0].JobId, Name: reports[0].Name, Kind: reports[0].Kind, SegmentCount: int(reports[0].SegmentCount)}
 	progressBySegment := map[uint32]float64{}
 	for _, report := range reports {
+		if _, hasSuccessor := progressBySegment[report.SegmentIndex]; hasSuccessor && report.State == pb.JobState_JOB_STATE_FINISHED {
+			continue
+		}
 		progressBySegment[report.SegmentIndex] = max(progressBySegment[report.SegmentIndex], report.Progress)
 		if report.State == pb.JobState_JOB_STATE_RUNNING {
 			job.ProcessCount++
