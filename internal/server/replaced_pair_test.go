@@ -88,23 +88,6 @@ func TestEmptyNodesThatStopOneAfterAnotherEndNoLease(t *testing.T) {
 	})
 }
 
-func TestReplacedMinorityServesNothingIfTheSurvivorFailsRightAfterTheRecovery(t *testing.T) {
-	var violation error
-	// The survivor's next gossip can precede its failure.
-	for attempt := 0; attempt < 16 && violation == nil; attempt++ {
-		runRecoveryCluster(t, 5, func(c *recoveryCluster) {
-			c.stopNodes(c.spareIDs[0])
-			pair := c.cutOffPair()
-			c.forceLosses(c.spareIDs[0])
-			c.recoverPartition()
-			c.getHost(c.voterIDs[2]).Kill()
-			c.network.Heal()
-			violation = c.findServedRequest(pair)
-		})
-	}
-	knownissue.ExpectFailure(t, violation)
-}
-
 func TestRecoveryWaitsForTheLeasesOfALostQuorum(t *testing.T) {
 	runRecoveryCluster(t, 5, func(c *recoveryCluster) {
 		c.stopNodes(c.voterIDs[:2]...)

@@ -33,6 +33,9 @@ type Recovery struct {
 	lostMemberNodeIDs []uint64
 	// unansweredAddresses is the result of listUnansweredAddresses.
 	unansweredAddresses []string
+	// reachableNodeIDs is the result of listReachableNodeIDs.
+	reachableNodeIDs []uint64
+	hasSystemLeader  bool
 	// The other fields are those of RecoverRequest.
 	outdatedLogNodeIDs []uint64
 	retainedStart      []byte
@@ -90,6 +93,9 @@ func (c *Client) RecoverPartition(ctx context.Context, partitionID uint64) (*Rec
 		}
 		o.recordProgress()
 		_, err = o.waitForLeader(recovery.PartitionID)
+		if err == nil && recovery.PartitionID == pb.SystemPartitionID && o.isLostQuorumAMinority(recovery) {
+			err = o.finalizeLosses(recovery)
+		}
 		return recovery, err
 	})
 }
@@ -118,6 +124,7 @@ func (o *operation) planRecovery(partitionID uint64) (recovery *Recovery, err er
 			return err
 		}
 		recovery.unansweredAddresses = o.listUnansweredAddresses(s)
+		recovery.reachableNodeIDs, recovery.hasSystemLeader = s.listReachableNodeIDs(), s.hasSystemLeader()
 		return s.checkRoutesAreCurrent(recovery)
 	})
 	return recovery, err

@@ -3,6 +3,8 @@ package admin
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 
 // confirmLosses tells the survivor, which checks the quorum too, of the losses. It fails if a lost
 // node answers, and waits until the lost nodes have stopped serving if they are a minority that is only cut off.
+// Before the recovery of a data partition, the losses of such a minority must be final.
 func (o *operation) confirmLosses(recovery *Recovery) error {
 	responses, errs := rpc.CallEach(recovery.lostMemberNodeIDs, func(nodeID uint64) (*pb.LossResponse, error) {
 		ctx, cancel := context.WithTimeout(o.ctx, downNodeTimeout)
@@ -22,10 +25,16 @@ func (o *operation) confirmLosses(recovery *Recovery) error {
 			return nil, pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION,
 				"node %d was declared lost but still runs at %s, and may serve partition %d; stop it first", nodeID, o.router.Table.GetNode(nodeID).GetAddress(), recovery.PartitionID)
 		}
-		return rpc.CallNode(o.ctx, o.router, recovery.SurvivorNodeID, wire.MethodDeclareLoss, &pb.LossRequest{NodeId: nodeID, Force: true})
+		return o.forceLossAt(o.ctx, recovery.SurvivorNodeID, nodeID)
 	})
 	if err := cmp.Or(errs...); err != nil || !o.isLostQuorumAMinority(recovery) {
 		return err
+	}
+	if recovery.PartitionID != pb.SystemPartitionID {
+		if err := checkLossesAreFinal(recovery, responses); err != nil {
+			return err
+		}
+		o.broadcastLosses(recovery)
 	}
 	var remainingLease time.Duration
 	for _, response := range responses {
@@ -33,6 +42,68 @@ func (o *operation) confirmLosses(recovery *Recovery) error {
 	}
 	defer o.resetTimeout(o.suspendTimeout())
 	return wakeup.Sleep(o.ctx, remainingLease)
+}
+
+func (o *operation) forceLossAt(ctx context.Context, recipientID, lostNodeID uint64) (*pb.LossResponse, error) {
+	return rpc.CallNode(ctx, o.router, recipientID, wire.MethodDeclareLoss, &pb.LossRequest{NodeId: lostNodeID, Force: true})
+}
+
+// checkLossesAreFinal fails if one of responses is provisional. No node refuses a node with such a loss, so
+// the replaced members could renew their leases at any node that has not learned of the recovery.
+func checkLossesAreFinal(recovery *Recovery, responses []*pb.LossResponse) error {
+	index := slices.IndexFunc(responses, (*pb.LossResponse).GetIsProvisional)
+	if index < 0 {
+		return nil
+	}
+	nodeID := recovery.lostMemberNodeIDs[index]
+	if recovery.hasSystemLeader || recovery.PartitionID == pb.SystemPartitionID {
+		return newPendingError("the loss of node %d is provisional until node %d reaches a majority of the system partition", nodeID, recovery.SurvivorNodeID)
+	}
+	return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION,
+		"recover the system partition (%d) first: the loss of node %d is provisional, so it could return and serve partition %d",
+		pb.SystemPartitionID, nodeID, recovery.PartitionID)
+}
+
+// broadcastLosses declares the losses at each node that has answered, which stores them as final if a majority of the system
+// partition answers. A node that fails, as with a full disk, must not block a recovery, and learns them by gossip.
+func (o *operation) broadcastLosses(recovery *Recovery) {
+	defer o.resetTimeout(o.suspendTimeout())
+	ctx, cancel := context.WithTimeout(o.ctx, lossAttemptTimeout)
+	defer cancel()
+	_, _ = rpc.CallEach(recovery.lostMemberNodeIDs, func(lostNodeID uint64) (struct{}, error) {
+		_, errs := rpc.CallEach(recovery.reachableNodeIDs, func(recipientID uint64) (*pb.LossResponse, error) {
+			return o.forceLossAt(ctx, recipientID, lostNodeID)
+		})
+		return struct{}{}, cmp.Or(errs...)
+	})
+}
+
+// finalizeLosses follows a recovery of the system partition, whose new majority can make the losses final.
+// The replaced members are then refused even if the survivor fails.
+func (o *operation) finalizeLosses(recovery *Recovery) error {
+	o.resetTimeout(max(o.config.Timeout, lossAttemptTimeout))
+	err := o.retry(func() error {
+		responses, errs := rpc.CallEach(recovery.lostMemberNodeIDs, func(nodeID uint64) (*pb.LossResponse, error) {
+			response, err := o.forceLossAt(o.ctx, recovery.SurvivorNodeID, nodeID)
+			if pb.HasCode(err, pb.Code_CODE_FAILED_PRECONDITION) {
+				return nil, nil // The node has returned, and learns of the recovery from its peers.
+			}
+			return response, err
+		})
+		return cmp.Or(cmp.Or(errs...), checkLossesAreFinal(recovery, responses))
+	})
+	if err != nil {
+		return fmt.Errorf("the system partition was rebuilt from node %d, but the losses are not final; see `telwick cluster status`: %w", recovery.SurvivorNodeID, err)
+	}
+	o.broadcastLosses(recovery)
+	return nil
+}
+
+// listReachableNodeIDs returns the nodes that are not lost, and have answered without a proxy.
+func (s *statusCollection) listReachableNodeIDs() []uint64 {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.answers)), func(nodeID uint64) bool {
+		return s.isNodeLost(nodeID) || s.proxyAddresses[nodeID] != "" || s.answers[nodeID].Node == nil
+	})
 }
 
 // isLostQuorumAMinority reports whether the lost members could serve an interval of recovery, but only until their leases end.

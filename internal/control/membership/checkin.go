@@ -159,6 +159,10 @@ func (g *identityGuard) checkIn(ctx context.Context, pool *wire.Pool, request *p
 	responses, _ := rpc.CallEach(targets, func(target wire.Target) (*pb.Gossip, error) {
 		// Any member at the address can answer, also one that has replaced the peer.
 		response, err := g.gossiper.exchange(ctx, pool, wire.Target{Address: target.Address}, request)
+		if err != nil && !wire.IsNotSent(err) && pb.ToError(err).IsRetryable() && ctx.Err() == nil {
+			// A connection from before the peer's restart fails at its first use.
+			response, err = g.gossiper.exchange(ctx, pool, wire.Target{Address: target.Address}, request)
+		}
 		if pb.HasCode(err, pb.Code_CODE_WRONG_CLUSTER) && wire.IsNotSent(err) {
 			g.logger.Warn("a peer's or --join address belongs to another cluster; check --data-dir and --join", "error", err)
 		}

@@ -222,6 +222,17 @@ func (m *Member) observeUpdate(update *pb.DirectoryUpdate) {
 // MergeRoutes adds routes of this node's replicas to its directory.
 func (m *Member) MergeRoutes(routes []*pb.Route) { m.relay.Table.MergeRoutes(routes) }
 
+// SaveRecoveredRoutes saves the directory while a loss is provisional. After a restart, this node admits
+// such a node, and answers its check-in from the saved directory before the replicas are loaded.
+func (m *Member) SaveRecoveredRoutes() {
+	if !slices.ContainsFunc(m.losses.getForced(), (*pb.ForcedLoss).GetIsProvisional) {
+		return
+	}
+	if err := m.relay.Save(); err != nil {
+		m.guard.logger.Warn("cannot save the directory after a recovery", "error", err)
+	}
+}
+
 func (m *Member) observeRoutes(routes []*pb.Route) {
 	if node := m.node.Load(); node != nil && len(routes) > 0 {
 		(*node).ObserveDescriptors(listDescriptors(routes))

@@ -115,6 +115,8 @@ func (c *testCluster) IsLost(nodeID uint64) bool {
 
 func (c *testCluster) MayServe() bool { return true }
 
+func (c *testCluster) SaveRecoveredRoutes() {}
+
 func (c *testCluster) MergeRoutes(routes []*pb.Route) {
 	for _, route := range routes {
 		c.mergedRoutes.Store(route.Partition.PartitionId, route)

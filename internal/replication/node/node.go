@@ -31,7 +31,7 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// Cluster is what a node knows about the other nodes. Its methods are cheap and thread-safe.
+// Cluster is what a node knows about the other nodes. Its methods are thread-safe, and cheap unless noted.
 type Cluster interface {
 	FindAddress(nodeID uint64) (string, bool)
 	// IsLost reports whether the node's disk is known never to return.
@@ -48,6 +48,8 @@ type Cluster interface {
 	GetRoute(partitionID uint64) *pb.Route
 	// MergeRoutes adds routes to the directory, from which other nodes learn them. It does not block.
 	MergeRoutes(routes []*pb.Route)
+	// SaveRecoveredRoutes makes the merged routes durable if a replaced node could still be admitted. It waits for the disk.
+	SaveRecoveredRoutes()
 	GetSplitSize() int64
 	IsBalancerOn() bool
 	// GetCheckInterval returns the period of each partition's background replica comparison.

@@ -22,6 +22,9 @@ type recoverer struct{ loop *loop }
 func (s *service) recoverPartition(ctx context.Context, request *pb.RecoverRequest) (*pb.RecoverResponse, error) {
 	for {
 		response, err := s.tryRecovery(ctx, request)
+		if response != nil {
+			s.config.Cluster.SaveRecoveredRoutes()
+		}
 		if response != nil || err != nil {
 			return response, err
 		}

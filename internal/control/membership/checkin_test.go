@@ -1,0 +1,37 @@
+package membership
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/simnet"
+	"github.com/telwick/telwick/position"
+)
+
+func TestCheckInLearnsARecoveryFromAPeerThatHasRebooted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := simnet.New(1)
+		records := []*pb.NodeRecord{{Id: 1, Address: "n1:7400", StoreId: 1}, {Id: 2, Address: "n2:7400", StoreId: 2}, {Id: 3, Address: "n3:7400", StoreId: 3}}
+		first := buildFirstDirectory(&pb.BootstrapConfig{ClusterId: "test", PartitionCount: 1, Nodes: records})
+		suspended := startMember(t, network, records[0], first, &fakeNode{})
+		survivor := startMember(t, network, records[1], first, &fakeNode{})
+		require.NoError(t, suspended.guard.checkInAfterSuspension(t.Context())) // This opens the connection.
+
+		suspended.host.SetPaused(true)
+		survivor.host.PowerOff()
+		time.Sleep(time.Millisecond)
+		survivor = startMember(t, network, records[1], first, &fakeNode{})
+		recovered := pb.NewDescriptor(77, position.All(), []uint64{2})
+		recovered.Epoch, recovered.RecoveryEpoch = 100, 100
+		survivor.MergeRoutes([]*pb.Route{{Partition: recovered}})
+		suspended.gate.renewalTime.Store(nil)
+		suspended.host.SetPaused(false)
+
+		require.NoError(t, suspended.guard.checkInAfterSuspension(t.Context()))
+		require.NotNil(t, suspended.GetRoute(77))
+	})
+}

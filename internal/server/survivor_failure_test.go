@@ -1,0 +1,87 @@
+package server_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/control/identity"
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+// survivorFailureRunCount repeats a case in which the survivor's next gossip can precede its failure.
+const survivorFailureRunCount = 4
+
+func TestReplacedMinorityServesNothingIfTheSurvivorFailsRightAfterTheRecovery(t *testing.T) {
+	for range survivorFailureRunCount {
+		runRecoveryCluster(t, 5, func(c *recoveryCluster) {
+			c.stopNodes(c.spareIDs[0])
+			pair := c.cutOffPair()
+			c.forceLosses(c.spareIDs[0])
+			_, err := c.admin.RecoverPartition(c.Context(), c.partitionID)
+			require.ErrorContains(c, err, "recover the system partition (1) first")
+			require.Zero(c, c.fetchStatus().Partitions[0].Leader)
+
+			_, err = c.admin.RecoverPartition(c.Context(), pb.SystemPartitionID)
+			require.NoError(c, err)
+			c.recoverPartition()
+			c.getHost(c.voterIDs[2]).Kill()
+			c.network.Heal()
+			require.NoError(c, c.findServedRequest(pair))
+		})
+	}
+}
+
+func TestReplacedSystemVotersLoseNoSettingIfTheSurvivorFailsRightAfterTheRecovery(t *testing.T) {
+	for range survivorFailureRunCount {
+		runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+			systemIDs := c.getStatusAfter(time.Minute).SystemPartition.Replicas
+			require.Len(c, systemIDs, 5)
+			lostIDs := systemIDs[2:]
+			var lostEndpoints []string
+			c.cutOffNodes(lostIDs...)
+			for _, nodeID := range lostIDs {
+				c.blockLinks("operator", fmt.Sprint("n", nodeID-1))
+				lostEndpoints = append(lostEndpoints, c.nodes[nodeID-1].config.Listen)
+			}
+			c.forceLosses(lostIDs...)
+			recovery, err := c.admin.RecoverPartition(c.Context(), pb.SystemPartitionID)
+			require.NoError(c, err)
+			c.getHost(recovery.SurvivorNodeID).SetPaused(true)
+			c.network.Heal()
+			operator := admin.New(admin.Config{Endpoints: lostEndpoints, Network: c.network.StartHost("second-operator"), Timeout: 20 * time.Second})
+			defer operator.Close()
+			err = operator.SetSetting(c.Context(), "balancer", "on")
+			c.getHost(recovery.SurvivorNodeID).SetPaused(false)
+			if err != nil {
+				return
+			}
+			// Repair may have given the recovered partition a quorum without the survivor.
+			time.Sleep(20 * time.Second)
+			settings, err := c.admin.GetSettings(c.Context())
+			require.NoError(c, err)
+			require.Equal(c, "on", settings.Values["balancer"])
+		})
+	}
+}
+
+// A starting node answers check-ins from that file before it has loaded its replicas.
+func TestRecoveredRouteIsSavedBeforeTheResponseWhileALossIsProvisional(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.stopNodes(1, 2)
+		c.forceLosses(1, 2)
+		time.Sleep(5 * time.Second) // No periodic save is then pending.
+		c.recoverPartition()
+		store, err := identity.Open(identity.Config{FS: c.nodes[2].disk, Directory: "/data/v1/member"})
+		require.NoError(c, err)
+		saved := &pb.DirectoryUpdate{}
+		require.NoError(c, store.ReadFile(identity.DirectoryFileName, saved))
+		require.True(c, slices.ContainsFunc(saved.Routes, func(route *pb.Route) bool {
+			return route.Partition.PartitionId == c.partitionID && route.Partition.RecoveryEpoch != 0
+		}))
+	})
+}
