@@ -118,7 +118,10 @@ func (b *bucket) ListPrefix(ctx context.Context, prefix string) (map[string]int6
 func (b *bucket) visitListing(ctx context.Context, prefix string, visit func(*s3.ListObjectsV2Output)) error {
 	request := &s3.ListObjectsV2Input{Bucket: &b.name, Prefix: b.getKey(prefix), Delimiter: new("/")}
 	for {
-		page, err := sendRequest(ctx, b, "", func() (*s3.ListObjectsV2Output, error) { return b.fetchListingPage(ctx, request) })
+		page, err := sendRequest(ctx, b, "", func() (*s3.ListObjectsV2Output, error) {
+			page, err := b.fetchListingPage(ctx, request)
+			return page, b.retrier.checkAbsence(err)
+		})
 		if err != nil {
 			return err
 		}

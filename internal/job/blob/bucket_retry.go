@@ -171,7 +171,7 @@ func (r *retrier) run(ctx context.Context, attempt func() error) error {
 	}
 }
 
-// checkAbsence makes the 404 of a download temporary if it has no error code of S3 although the server sends those. It is then a gateway's.
+// checkAbsence makes the 404 of a download or a listing temporary if it has no error code of S3 although the server sends those. It is then a gateway's.
 func (r *retrier) checkAbsence(err error) error {
 	apiErr, hasCode := errors.AsType[smithy.APIError](err)
 	switch {

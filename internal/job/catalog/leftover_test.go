@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -85,4 +86,22 @@ func TestPruneKeepsTheBaseOfAnIncrementThatItCouldNotDelete(t *testing.T) {
 	require.Error(t, err)
 	require.NoError(t, r.checkState("increment", []string{"base", "increment"}))
 	r.requirePruned("base", "increment")
+}
+
+func TestNotFoundOfAGatewayDoesNotMakeAContinuousBackupLookBroken(t *testing.T) {
+	t.Parallel()
+	server := blobtest.StartServer(t)
+	r := &testRoot{t: t, location: server.NewURL()}
+	r.writeChain("base")
+	r.writeContinuous("changes", "base")
+	var faultCount atomic.Int64
+	server.SetFault(func(response http.ResponseWriter, request *http.Request, serve http.HandlerFunc) {
+		if strings.Contains(request.URL.Query().Get("prefix"), "/changes/round-") && faultCount.Add(1) <= 3 {
+			http.NotFound(response, request)
+		} else {
+			serve(response, request)
+		}
+	})
+	require.Equal(t, StateFinished, r.listStates()["changes"])
+	require.Greater(t, faultCount.Load(), int64(3))
 }
