@@ -68,13 +68,26 @@ func TestIncrementOfAPrefixCountsOnlyItsKeys(t *testing.T) {
 func TestExportWithoutRecordsNeedsAllowEmpty(t *testing.T) {
 	t.Parallel()
 	cluster, records, location := jobtest.StartCluster(t, 3, 2), jobtest.MakeSmallRecords(50, "value"), t.TempDir()
+	refusalCount := 0
 	requireRefusal := func(arguments ...string) {
 		t.Helper()
 		assert.Contains(t, cluster.Run(t, 1, append([]string{"export", "--output", location}, arguments...)...).Stderr, "--allow-empty")
 		entries, err := os.ReadDir(location)
 		require.NoError(t, err)
-		for _, entry := range entries {
+		// Each refused run adds its first checkpoint and a last one that discards the export. Neither lists a file.
+		refusalCount++
+		require.Len(t, entries, 2*refusalCount)
+		for index, entry := range entries {
 			require.Regexp(t, `^checkpoint-\d+\.json$`, entry.Name())
+			content, err := os.ReadFile(filepath.Join(location, entry.Name()))
+			require.NoError(t, err)
+			var checkpoint struct {
+				Files       []archive.File `json:"files"`
+				IsDiscarded bool           `json:"discarded"`
+			}
+			require.NoError(t, json.Unmarshal(content, &checkpoint))
+			require.Empty(t, checkpoint.Files, entry.Name())
+			require.Equal(t, index%2 == 1, checkpoint.IsDiscarded, entry.Name())
 		}
 	}
 	requireRefusal()

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -312,9 +313,9 @@ func (s interceptedStore) Delete(ctx context.Context, name string) error {
 	return s.Store.Delete(ctx, name)
 }
 
-// requireHarmlessDeletion pauses the deletion of an empty export at pausedMethod. Meanwhile emptyCount
+// requireHarmlessDeletion pauses the deletion of an empty export at each request for which isPaused is true. Meanwhile emptyCount
 // successors delete their exports too, and another finishes one.
-func requireHarmlessDeletion(t *testing.T, pausedMethod string, emptyCount int) {
+func requireHarmlessDeletion(t *testing.T, isPaused func(method, name string) bool, emptyCount int) {
 	store := unlockedStore{openTestStore(t, t.TempDir())}
 	writePass := func() *Session {
 		session := startSession(t, store, FormatNative)
@@ -324,10 +325,11 @@ func requireHarmlessDeletion(t *testing.T, pausedMethod string, emptyCount int) 
 		return session
 	}
 	paused := writePass()
+	require.NoError(t, paused.Commit(t.Context(), nil)) // The deletion then has a checkpoint to remove.
 	resumed, finished := make(chan struct{}), make(chan struct{})
 	var hasPaused atomic.Bool
 	paused.store = interceptedStore{store, func(method, name string) {
-		if method == pausedMethod && !checkpointName.MatchString(name) {
+		if isPaused(method, name) {
 			hasPaused.Store(true)
 			<-resumed
 		}
@@ -346,16 +348,23 @@ func requireHarmlessDeletion(t *testing.T, pausedMethod string, emptyCount int) 
 	<-finished
 	require.Len(t, export.Files, 1)
 	require.NoError(t, export.CheckFile(t.Context(), export.Files[0]))
+	assertOnlyListedFilesRemain(t, export)
 }
 
 func TestDeletionOfAnEmptyExportThatIsPausedAtItsListingIsFenced(t *testing.T) {
 	for emptyCount := range 2 {
-		synctest.Test(t, func(t *testing.T) { requireHarmlessDeletion(t, "List", emptyCount) })
+		synctest.Test(t, func(t *testing.T) {
+			requireHarmlessDeletion(t, func(method, _ string) bool { return method == "List" }, emptyCount)
+		})
 	}
 }
 
 func TestDeletionOfAnEmptyExportThatIsPausedAtItsRequestIsFenced(t *testing.T) {
 	for emptyCount := range 2 {
-		synctest.Test(t, func(t *testing.T) { requireHarmlessDeletion(t, "Delete", emptyCount) })
+		for _, pausedName := range []*regexp.Regexp{checkpointName, dataFileName} {
+			synctest.Test(t, func(t *testing.T) {
+				requireHarmlessDeletion(t, func(method, name string) bool { return method == "Delete" && pausedName.MatchString(name) }, emptyCount)
+			})
+		}
 	}
 }
