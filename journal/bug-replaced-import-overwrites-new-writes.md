@@ -23,8 +23,7 @@
 - **Test:** `TestLateWriteOfAnEarlierImportHasNoEffect`, `TestFenceRefusesLateRequestsAfterARestartASplitAndItsEviction`.
 - **Cost:** a second lookup in the table for each write request. A resumed import makes one write in each partition of its selection, and waits for all of them before its first record.
 - **Limits:** there is no fence below feature level 1, for a process of an earlier release, or without a shared checkpoint. A recovery or a restore can lose it like any write.
-- **Open:** if the fenced client had adopted a clock that leads both its machine's and the partition's, a request that is delayed until the fence's eviction can apply. `TestEvictedFenceRefusesARequestFromALeadingClock` is expected to fail.
-  Dating the fence 5 s ahead was rejected: a full table evicts it early, and the floor would then refuse the requests of every client.
+- A fenced client whose clock led needed [a further fix](bug-late-import-write-outlives-its-fence.md), which also has the cases that remain.
 
 ## Another spelling of the command
 
@@ -39,7 +38,7 @@
 
 - **Found by:** the same test. A job that needed 900 deletions of `--max-deletes 1000` was refused.
 - **Cause:** a process that had been replaced during its count still reserved. That replaced its successor's run, whose deletions then counted twice.
-- **Fix:** it checks its claims before it reserves. A pause between the check and the request can still cause that refusal.
+- **Fix:** it checks its claims before it reserves. A pause between the check and the request can [still cause that refusal](bug-replaced-import-segment-reserves-deletions.md).
 - **Test:** `TestReplacedImportSegmentReservesNoDeletions`.
 
 ## Rows from a pipe, and a default checkpoint by its name

@@ -36,5 +36,5 @@
 - **Found by:** an independent test of that fix. `copy` exited 0 with 1,488 of 2,000 records after a recovery 1.1 s into the job, and with `--overwrite --delete` deleted the other 512 from the destination.
 - **Cause:** before `continuity.Start`, it waited 2 s for the locks of the silent partition, and for the destination. `diff` waited likewise for its second cluster, and `audit` for a title among its holds.
 - **Fix:** these jobs record the routes and the time as soon as a cluster is connected (`RecordBaseline`).
-- **Test:** `TestJobReportsARecoveryWhileItWaitsForItsSecondCluster`.
+- **Test:** `TestJobReportsARecoveryWhileItWaitsForItsSecondCluster`, `TestAuditReportsARecoveryWhileItChecksATitle`.
 - **Cost:** none. A job starts, for each cluster, when that has first answered.

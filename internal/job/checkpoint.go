@@ -38,6 +38,8 @@ type checkpointFile struct {
 	RecordCount int64 `json:"record_count,omitempty"`
 	// WriterID is the client ID of the last process of an import that may have sent a write.
 	WriterID uint64 `json:"writer_id,omitempty,string"`
+	// WriterHasAdoptedClock is the kvclient.Client.HasAdoptedClock of that process.
+	WriterHasAdoptedClock bool `json:"writer_adopted_clock,omitempty"`
 	// Watermarks describes the cluster that the job writes to.
 	Watermarks *watermark.Set `json:"destination_watermarks,omitempty"`
 	Copy       *copyState     `json:"copy,omitempty"`
@@ -50,6 +52,8 @@ type checkpointFile struct {
 	// stagingDirectory is empty unless the file is claimed.
 	stagingDirectory string
 	destination      *continuity.Monitor
+	// writer is the client of an import that has started to run, and otherwise nil.
+	writer *kvclient.Client
 }
 
 // resume replaces c with the content of its file, if that exists and matches c.
@@ -107,6 +111,9 @@ func (c *checkpointFile) save() error {
 		return nil
 	}
 	c.FormatVersion, c.Watermarks = checkpointFormatVersion, c.destination.Summarize()
+	if c.writer != nil && c.writer.HasAdoptedClock() {
+		c.WriterHasAdoptedClock = true
+	}
 	content, err := json.Marshal(c)
 	if err == nil {
 		content, err = c.identities.Encrypt(append(content, '\n'))

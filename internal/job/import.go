@@ -192,10 +192,12 @@ func prepareCachePath(nameFormat, jobID string) (string, error) {
 
 // run runs work with periodic calls of save. It removes the checkpoint if work succeeds, so that
 // the same command is then a new import. A later process with the same checkpoint stops this one's writers.
+// save must be safe for concurrent use.
 func (c *importCheckpoint) run(ctx context.Context, writers importWriters, work func(context.Context) error, save func() error) error {
 	c.monitorDestination(ctx, writers.direct.cluster)
 	defer c.destination.Stop()
-	writers.direct.cluster.SetWriteGuard(c.checkClaim)
+	c.writer = writers.direct.cluster
+	writers.direct.cluster.SetWriteGuard(c.newWriteGuard(save))
 	defer writers.direct.cluster.SetWriteGuard(nil)
 	if err := c.stopOtherProcesses(); err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"sync"
 
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/kvclient"
@@ -91,17 +92,30 @@ func (c *importCheckpoint) fenceEarlierWriter(ctx context.Context, cluster *kvcl
 	if err != nil {
 		return err
 	}
-	c.WriterID = latest.WriterID
+	c.WriterID, c.WriterHasAdoptedClock = latest.WriterID, latest.WriterHasAdoptedClock
 	if c.WriterID != 0 && c.WriterID != cluster.GetClientID() {
-		if err := cluster.FenceClient(ctx, c.WriterID, c.Scan.Interval); err != nil {
+		if err := cluster.FenceClient(ctx, c.WriterID, c.WriterHasAdoptedClock, c.Scan.Interval); err != nil {
 			if c.destination.HasSeenRestore() { // Only a save drops the watermarks that would fail the next run too.
 				err = errors.Join(err, save())
 			}
 			return cmp.Or(c.checkClaim(), fmt.Errorf("fence the previous process of the import: %w", err))
 		}
 	}
-	c.WriterID = cluster.GetClientID()
+	c.WriterID, c.WriterHasAdoptedClock = cluster.GetClientID(), false
 	return nil
+}
+
+// newWriteGuard returns a guard that permits a request only if a successor can fence it. save must be safe for concurrent use.
+func (c *importCheckpoint) newWriteGuard(save func() error) func() error {
+	saveOnce := sync.OnceValue(save)
+	return func() error {
+		if c.writer.HasAdoptedClock() {
+			if err := saveOnce(); err != nil {
+				return err
+			}
+		}
+		return c.checkClaim()
+	}
 }
 
 func (c *importCheckpoint) describeWriteError(err error) error {

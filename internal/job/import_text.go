@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/telwick/telwick/internal/base/interruption"
@@ -167,6 +168,7 @@ func importInput(ctx context.Context, cluster *kvclient.Client, input *textInput
 		}
 		return err
 	}
+	var saveMutex sync.Mutex
 	err = checkpoint.run(ctx, writers, func(ctx context.Context) error {
 		if checkpoint.isResumed {
 			checkpoint.destination.MarkUsed(options.getInterval())
@@ -178,6 +180,8 @@ func importInput(ctx context.Context, cluster *kvclient.Client, input *textInput
 			return runPass(ctx, position.NewSet(recovered...))
 		})
 	}, func() error {
+		saveMutex.Lock()
+		defer saveMutex.Unlock()
 		checkpoint.RecordCount = acknowledgedCount.Load()
 		return checkpoint.save()
 	})

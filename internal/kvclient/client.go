@@ -101,10 +101,12 @@ type Client struct {
 	writeGuard          atomic.Pointer[func() error]
 	// clockOffsetMs is added to the local clock to give an issue time that partitions accept.
 	clockOffsetMs atomic.Int64
-	pageBuffers   sync.Pool
-	symbolTables  symbolTableCache
-	buffers       *bufferpool.Pool
-	counters      counters
+	// hasAdoptedClock is set before the first change of clockOffsetMs.
+	hasAdoptedClock atomic.Bool
+	pageBuffers     sync.Pool
+	symbolTables    symbolTableCache
+	buffers         *bufferpool.Pool
+	counters        counters
 
 	// lifetime ends on Close, or when an endpoint of a second cluster answers. Calls fail with its cause.
 	lifetime    context.Context

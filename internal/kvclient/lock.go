@@ -5,9 +5,11 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/watermark"
@@ -65,11 +67,24 @@ func (c *Client) ReplaceLocks(ctx context.Context, locks []*pb.WriteLock, getNex
 // GetClientID returns the ID that the client's write requests carry.
 func (c *Client) GetClientID() uint64 { return c.id }
 
+// HasAdoptedClock reports whether a write may carry the clock of a partition. The write guard sees it before the first such request.
+func (c *Client) HasAdoptedClock() bool { return c.hasAdoptedClock.Load() }
+
+// maxFencedClockLead is how far the clock that a fenced client has adopted may lead that of another node.
+const maxFencedClockLead = 5 * time.Second
+
 // FenceClient makes the partitions of interval refuse each request that clientID has issued and they have not applied, however
-// late it arrives. That client must have used this machine's clock, and must issue no more. Below feature level 1, it does nothing.
-func (c *Client) FenceClient(ctx context.Context, clientID uint64, interval position.Interval) error {
+// late it arrives. That client must have run on this machine, and must issue no more. hasAdoptedClock is its HasAdoptedClock.
+// Below feature level 1, it does nothing.
+func (c *Client) FenceClient(ctx context.Context, clientID uint64, hasAdoptedClock bool, interval position.Interval) error {
 	if feature.Level(c.table.GetFeatureLevels().GetActive()) < feature.Level1 {
 		return nil
+	}
+	// An evicted fence refuses only the requests that were issued before it, so every clock must first pass those.
+	if hasAdoptedClock {
+		if err := wakeup.Sleep(ctx, maxFencedClockLead); err != nil {
+			return err
+		}
 	}
 	requests, ctx := errgroup.WithContext(ctx)
 	requests.SetLimit(c.GetFanOut())

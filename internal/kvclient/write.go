@@ -153,6 +153,7 @@ func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest,
 		isExpired := pb.HasCode(err, pb.Code_CODE_REQUEST_EXPIRED)
 		clockOffsetMs := pb.ToError(err).PartitionTime - time.Now().UnixMilli()
 		if isExpired {
+			c.hasAdoptedClock.Store(true)
 			c.clockOffsetMs.Store(clockOffsetMs)
 			err = classifyError(err)
 		}

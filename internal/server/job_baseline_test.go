@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,10 +13,15 @@ import (
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/continuity"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
 func (c *testCluster) newJobClient() *kvclient.Client {
-	config := kvclient.Config{Network: c.network.StartHost("job"), Timeout: time.Hour}
+	return c.newJobClientOn(c.network.StartHost("job"))
+}
+
+func (c *testCluster) newJobClientOn(network wire.DialNetwork) *kvclient.Client {
+	config := kvclient.Config{Network: network, Timeout: time.Hour}
 	for _, node := range c.nodes {
 		config.Endpoints = append(config.Endpoints, node.config.Listen)
 	}
@@ -62,4 +68,22 @@ func TestJobReportsARecoveryWhileItWaitsForItsSecondCluster(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAuditReportsARecoveryWhileItChecksATitle(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.stopNodes(1, 2)
+		store := c.newJobClient()
+		defer store.Close()
+		runAudit := func() error {
+			// The audit reads the title as a key, and so waits for the partition, before it starts its monitor.
+			_, err := job.Audit(c.Context(), store, strings.NewReader("Legal holds\nkey\nheld\n"), io.Discard, job.AuditOptions{Process: newJobProcess(0, 1)})
+			return err
+		}
+		result := make(chan error, 1)
+		go func() { result <- runAudit() }()
+		c.recoverPartitions(1, 2)
+		require.ErrorAs(c, <-result, new(*continuity.RollbackError))
+		require.NoError(c, runAudit(), "a new job of the same client")
+	})
 }

@@ -26,16 +26,21 @@ import (
 // tagReader is a job that reads only the keys that start with tag.
 type tagReader func(ctx context.Context, store *kvclient.Client, tag string) error
 
+func findTagIn(interval position.Interval) string {
+	tag := "{0}"
+	for i := 1; !interval.Contains(position.OfKey([]byte(tag))); i++ {
+		tag = fmt.Sprintf("{%d}", i)
+	}
+	return tag
+}
+
 // runReaderAcrossRestart starts read while the partition of its tag is unavailable, and restarts every node while
 // it waits. With isRestore, that loses the writes of the job and one record of the tag.
 func runReaderAcrossRestart(t *testing.T, isRestore bool, read tagReader) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &recoveryCluster{testCluster: startClusterOfSize(t, 5, 20)}
 		require.NoError(t, c.admin.SetSetting(t.Context(), "balancer", "off"))
-		tag := "{0}"
-		for i := 1; !position.Segment(0, 20).Contains(position.OfKey([]byte(tag))); i++ {
-			tag = fmt.Sprintf("{%d}", i)
-		}
+		tag := findTagIn(position.Segment(0, 20))
 		_, putErr := c.store.Put(t.Context(), []byte(tag+"kept"), nil)
 		require.NoError(t, putErr)
 		restoreDisks := c.snapshotDisks()

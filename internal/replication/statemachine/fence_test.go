@@ -1,14 +1,12 @@
 package statemachine
 
 import (
-	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 func TestFenceRefusesLateRequestsAfterARestartASplitAndItsEviction(t *testing.T) {
@@ -41,24 +39,4 @@ func TestFenceRefusesLateRequestsAfterARestartASplitAndItsEviction(t *testing.T)
 		}
 		require.Equal(t, pb.Code_CODE_REQUEST_EXPIRED, r.apply(2, testTime+1, laterTime, newPut(key)).Rejection.GetCode())
 	}
-}
-
-func TestEvictedFenceRefusesARequestFromALeadingClock(t *testing.T) {
-	r := newTestReplica(t)
-	change := &pb.LockChange{Next: new(pb.WriteLock).WithInterval(position.All())}
-	outcome, err := r.ApplyWrite(r.batch, &pb.WriteRequest{ClientId: 1, Sequence: pb.FenceSequence, IssuedAt: testTime, LockChange: change}, testTime)
-	require.NoError(t, err)
-	require.Nil(t, outcome.Rejection)
-	// The fenced client had adopted the clock of another partition.
-	const issuedAt, laterTime = testTime + maxClockLeadMilliseconds/2, testTime + 2*retentionMilliseconds
-	require.Equal(t, pb.Code_CODE_PERMISSION_DENIED, r.apply(1, issuedAt, testTime, newPut("key")).Rejection.GetCode())
-	for sequence := range uint64(minRecordCount) {
-		_, err := r.ApplyWrite(r.batch, &pb.WriteRequest{ClientId: 2, Sequence: sequence, IssuedAt: laterTime, Mutations: []*pb.Mutation{newPut("key")}}, laterTime)
-		require.NoError(t, err)
-	}
-	var violation error
-	if r.apply(1, issuedAt, laterTime, newPut("key")).Rejection == nil {
-		violation = errors.New("a request of the fenced client applied after the eviction of its fence")
-	}
-	knownissue.ExpectFailure(t, violation)
 }

@@ -1,0 +1,239 @@
+package server_test
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/job"
+	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/feature"
+	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/internal/server"
+	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/test/knownissue"
+)
+
+// delayingNetwork withholds the bytes of each connection, starting with its first write for which shouldHold is true.
+type delayingNetwork struct {
+	wire.DialNetwork
+	shouldHold func(data []byte) bool
+	// held is closed at the first such write.
+	held chan struct{}
+
+	mutex       sync.Mutex
+	heldOnce    sync.Once
+	connections []*recordedConnection
+}
+
+type recordedConnection struct {
+	net.Conn
+	network   *delayingNetwork
+	address   string
+	written   []byte
+	isHolding bool
+}
+
+func (n *delayingNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	conn, err := n.DialNetwork.Dial(ctx, address)
+	if err != nil {
+		return nil, err
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	recorded := &recordedConnection{Conn: conn, network: n, address: address}
+	n.connections = append(n.connections, recorded)
+	return recorded, nil
+}
+
+func (c *recordedConnection) Write(data []byte) (int, error) {
+	n := c.network
+	n.mutex.Lock()
+	c.written = append(c.written, data...)
+	c.isHolding = c.isHolding || n.shouldHold(data)
+	isHolding := c.isHolding
+	n.mutex.Unlock()
+	if isHolding {
+		n.heldOnce.Do(func() { close(n.held) })
+		return len(data), nil
+	}
+	return c.Conn.Write(data)
+}
+
+// deliverRequests sends the bytes of each connection on a new one, which no idle timeout has closed. The client must be closed.
+func (n *delayingNetwork) deliverRequests(t *testing.T) {
+	for _, recorded := range n.connections {
+		conn, err := n.DialNetwork.Dial(t.Context(), recorded.address)
+		require.NoError(t, err)
+		go func() { _, _ = io.Copy(io.Discard, conn) }()
+		_, err = conn.Write(recorded.written)
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		require.NoError(t, conn.Close())
+	}
+}
+
+// replaceImport runs runImport until shouldHold is true for a request, and then calls runSuccessor. The first import has ended on return.
+func (c *testCluster) replaceImport(shouldHold func(*kvclient.Client, []byte) bool, runImport func(context.Context, *kvclient.Client) error,
+	runSuccessor func(*kvclient.Client)) *delayingNetwork {
+	network := &delayingNetwork{DialNetwork: c.network.StartHost("replaced"), held: make(chan struct{})}
+	replaced, successor := c.newJobClientOn(network), c.newJobClient()
+	defer replaced.Close()
+	defer successor.Close()
+	network.shouldHold = func(data []byte) bool { return shouldHold(replaced, data) }
+	ctx, cancel := context.WithCancel(c.Context())
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- runImport(ctx, replaced) }()
+	select {
+	case <-network.held:
+	case err := <-result:
+		require.FailNow(c, "no request was held", "the import returned %v", err)
+	}
+	runSuccessor(successor)
+	cancel()
+	require.Error(c, <-result)
+	return network
+}
+
+// lateWriteOptions configures deliverLateImportWrite.
+type lateWriteOptions struct {
+	featureLevel feature.Level
+	// clockLead, unless it is 0, is by how much the clock that the first import adopts leads that of its successor's fence.
+	// The fence is then evicted before the delivery.
+	clockLead time.Duration
+}
+
+// deliverLateImportWrite returns an error if the write of a replaced import overwrites a value that follows its successor.
+func deliverLateImportWrite(t *testing.T, options lateWriteOptions) (violation error) {
+	input := filepath.Join(t.TempDir(), "records.jsonl")
+	require.NoError(t, os.WriteFile(input, []byte(`{"key":"key","value":"outdated"}`+"\n"), 0o600))
+	importOptions := job.ImportOptions{Mode: job.ImportOverwrite, CheckpointPath: filepath.Join(t.TempDir(), "checkpoint"), Process: newJobProcess(0, 1)}
+	runImport := func(ctx context.Context, store *kvclient.Client) error {
+		file, err := os.Open(input)
+		if err == nil {
+			defer file.Close()
+			_, err = job.ImportText(ctx, store, file, importOptions)
+		}
+		return err
+	}
+	synctest.Test(t, func(t *testing.T) {
+		var clockOffset atomic.Int64
+		if options.clockLead > 0 {
+			clockOffset.Store(int64(-time.Hour)) // The partition refuses the clock of each client, which then adopts the partition's.
+		}
+		c := startClusterOfSize(t, 3, 1, func(config *server.Config) {
+			config.Hooks = &testhook.Hooks{
+				MaxFeatureLevel: func() uint32 { return uint32(options.featureLevel) },
+				ClockOffset:     func() time.Duration { return time.Duration(clockOffset.Load()) },
+			}
+		})
+		c.waitUntil("the feature level rises", func() bool { return c.getStatusAfter(0).FeatureLevel == uint32(options.featureLevel) })
+		time.Sleep(5 * time.Second) // Every directory then has the level.
+		network := c.replaceImport(func(store *kvclient.Client, data []byte) bool {
+			return bytes.Contains(data, []byte("outdated")) && (options.clockLead == 0 || store.HasAdoptedClock())
+		}, runImport, func(store *kvclient.Client) {
+			clockOffset.Add(int64(-options.clockLead)) // As after a change to a leader with another clock.
+			require.NoError(t, runImport(t.Context(), store))
+		})
+		writer := c.newJobClient() // It has not adopted the leading clock, which would raise the eviction floor.
+		defer writer.Close()
+		putNewest := func() {
+			_, err := writer.Put(t.Context(), []byte("key"), []byte("newest"))
+			require.NoError(t, err)
+		}
+		if options.clockLead > 0 {
+			for range 260 { // A partition keeps its last 256 requests, and those of 30 s.
+				putNewest()
+			}
+			time.Sleep(time.Minute)
+		}
+		putNewest()
+		network.deliverRequests(t)
+		record, err := c.store.Get(t.Context(), []byte("key"))
+		require.NoError(t, err)
+		if string(record.Value) != "newest" {
+			violation = fmt.Errorf("the late write of the replaced import has stored %q", record.Value)
+		}
+	})
+	return violation
+}
+
+func TestLateImportWriteFromALeadingClockHasNoEffect(t *testing.T) {
+	require.NoError(t, deliverLateImportWrite(t, lateWriteOptions{featureLevel: feature.Newest, clockLead: 4 * time.Second}))
+}
+
+func TestLateImportWriteHasNoEffectWithClocksOverFiveSecondsApart(t *testing.T) {
+	knownissue.ExpectFailure(t, deliverLateImportWrite(t, lateWriteOptions{featureLevel: feature.Newest, clockLead: 10 * time.Second}))
+}
+
+func TestLateImportWriteHasNoEffectBelowLevel1(t *testing.T) {
+	require.NoError(t, deliverLateImportWrite(t, lateWriteOptions{featureLevel: feature.Level1}))
+	knownissue.ExpectFailure(t, deliverLateImportWrite(t, lateWriteOptions{}))
+}
+
+// finishAfterReplacedReservation returns the result of an `import --delete` in two segments that needs its whole limit.
+// With isDelivered, the reservation of a replaced process of segment 0 arrives after its successor has counted deletions.
+func finishAfterReplacedReservation(t *testing.T, isDelivered bool) (err error) {
+	t.Setenv("XDG_CACHE_HOME", t.TempDir()) // For the checkpoints.
+	const extraKeyCount, passLifetime = 20, 123456789 * time.Millisecond
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		putKey := func(key string) {
+			_, err := c.store.Put(c.Context(), []byte(key), nil)
+			require.NoError(c, err)
+		}
+		putKey("kept")
+		directory := t.TempDir()
+		require.NoError(c, exportTag(c.Context(), c.store, directory, "", newJobProcess(0, 1)))
+		export, openErr := archive.Open(c.Context(), directory, time.Minute)
+		require.NoError(c, openErr)
+		for i := range uint64(extraKeyCount) {
+			putKey(fmt.Sprint(findTagIn(position.Segment(i%2, 2)), "extra", i))
+		}
+		options := job.ImportOptions{
+			Mode: job.ImportDelete, MaxDeletes: new(int64(extraKeyCount)), MaxCheckpointAge: passLifetime, Process: newJobProcess(0, 2),
+		}
+		runImport := func(ctx context.Context, store *kvclient.Client) error {
+			_, err := job.ImportExport(ctx, store, export, options)
+			return err
+		}
+		// Only a reservation holds the lifetime of the pass.
+		encodedLifetime := binary.AppendUvarint(nil, uint64(passLifetime.Milliseconds()))
+		network := c.replaceImport(func(_ *kvclient.Client, data []byte) bool { return bytes.Contains(data, encodedLifetime) }, runImport,
+			func(*kvclient.Client) {
+				time.Sleep(10 * time.Second) // Every replica of the system partition has then been asked.
+				// The successor is interrupted at its first deletion, which it has counted as sent.
+				c.replaceImport(func(_ *kvclient.Client, data []byte) bool { return bytes.Contains(data, []byte("extra")) }, runImport, func(*kvclient.Client) {})
+			})
+		if isDelivered {
+			network.deliverRequests(c.T)
+		}
+		require.NoError(c, runImport(c.Context(), c.store))
+		options.Process = newJobProcess(1, 2)
+		err = runImport(c.Context(), c.store)
+	})
+	return err
+}
+
+func TestLateReservationOfAReplacedImportSegmentIsNotCounted(t *testing.T) {
+	require.NoError(t, finishAfterReplacedReservation(t, false))
+	err := finishAfterReplacedReservation(t, true)
+	if err != nil {
+		require.ErrorContains(t, err, "would exceed its limit")
+	}
+	knownissue.ExpectFailure(t, err)
+}
