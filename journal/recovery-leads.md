@@ -17,4 +17,4 @@ One build was not healthy 90 s after the loss of two of three nodes. The replay 
 - The controller asked for one repair 11 ms before that partition had a leader, and so waited its 2 s before the next attempt. The limit ended in that wait.
 - When the replay was continued, the cluster was healthy about 1 s later, every key was correct, and the replicas were equal.
 
-The limit is unchanged. It includes the operator's commands, so another seed with over 100 partitions and silent lost nodes can exceed it.
+The limit is unchanged. It includes the operator's commands, which [now wait less](bug-each-recovery-repeats-fixed-waits.md).

@@ -33,9 +33,11 @@ type Recovery struct {
 	lostMemberNodeIDs []uint64
 	// unansweredAddresses is the result of listUnansweredAddresses.
 	unansweredAddresses []string
-	// reachableNodeIDs is the result of listReachableNodeIDs.
-	reachableNodeIDs []uint64
-	hasSystemLeader  bool
+	// silentAddresses is the result of prefetchSilentAddresses.
+	silentAddresses []string
+	// uninformedNodeIDs is the result of listUninformedNodeIDs.
+	uninformedNodeIDs []uint64
+	hasSystemLeader   bool
 	// The other fields are those of RecoverRequest.
 	outdatedLogNodeIDs []uint64
 	retainedStart      []byte
@@ -59,11 +61,13 @@ func (c *Client) PlanRecovery(ctx context.Context, partitionID uint64) (*Recover
 // have no other survivor. It returns when the partition has a leader; repair then adds the other replicas.
 func (c *Client) RecoverPartition(ctx context.Context, partitionID uint64) (*Recovery, error) {
 	return runOperation(ctx, c, func(o *operation) (*Recovery, error) {
+		takeSilentAddresses := o.prefetchSilentAddresses()
 		recovery, err := o.planRecovery(partitionID)
 		if err != nil {
 			return nil, err
 		}
 		err = o.retry(func() error {
+			recovery.silentAddresses = takeSilentAddresses()
 			// Both checks wait for the destroyed nodes, so they run concurrently.
 			successorErrors := make(chan error, 1)
 			go func(ctx context.Context) { successorErrors <- o.checkUnlistedSuccessors(ctx, recovery) }(o.ctx)
@@ -108,6 +112,7 @@ func (o *operation) planRecovery(partitionID uint64) (recovery *Recovery, err er
 	// earlierLosses may have been declared at a node that a newer directory lists as removed, and that is no longer asked.
 	var earlierLosses map[uint64]bool
 	err = o.retry(func() error {
+		knownNodes, knownVersion := o.router.Table.ListNodes(), o.router.Table.GetVersion()
 		s := o.collectStatus()
 		if !s.hasSystemLeader() && !hasAskedEndpoints {
 			hasAskedEndpoints = true
@@ -124,7 +129,7 @@ func (o *operation) planRecovery(partitionID uint64) (recovery *Recovery, err er
 			return err
 		}
 		recovery.unansweredAddresses = o.listUnansweredAddresses(s)
-		recovery.reachableNodeIDs, recovery.hasSystemLeader = s.listReachableNodeIDs(), s.hasSystemLeader()
+		recovery.uninformedNodeIDs, recovery.hasSystemLeader = s.listUninformedNodeIDs(recovery, knownNodes, knownVersion), s.hasSystemLeader()
 		return s.checkRoutesAreCurrent(recovery)
 	})
 	return recovery, err

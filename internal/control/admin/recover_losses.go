@@ -19,7 +19,7 @@ import (
 // Before the recovery of a data partition, the losses of such a minority must be final.
 func (o *operation) confirmLosses(recovery *Recovery) error {
 	responses, errs := rpc.CallEach(recovery.lostMemberNodeIDs, func(nodeID uint64) (*pb.LossResponse, error) {
-		ctx, cancel := context.WithTimeout(o.ctx, downNodeTimeout)
+		ctx, cancel := context.WithTimeout(o.ctx, recovery.getProbeTimeout(o.router.Table.GetNode(nodeID).GetAddress()))
 		defer cancel()
 		if o.isAnswering(ctx, nodeID) {
 			return nil, pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION,
@@ -64,14 +64,14 @@ func checkLossesAreFinal(recovery *Recovery, responses []*pb.LossResponse) error
 		pb.SystemPartitionID, nodeID, recovery.PartitionID)
 }
 
-// broadcastLosses declares the losses at each node that has answered, which stores them as final if a majority of the system
+// broadcastLosses declares the losses at each uninformed node, which stores them as final if a majority of the system
 // partition answers. A node that fails, as with a full disk, must not block a recovery, and learns them by gossip.
 func (o *operation) broadcastLosses(recovery *Recovery) {
 	defer o.resetTimeout(o.suspendTimeout())
 	ctx, cancel := context.WithTimeout(o.ctx, lossAttemptTimeout)
 	defer cancel()
 	_, _ = rpc.CallEach(recovery.lostMemberNodeIDs, func(lostNodeID uint64) (struct{}, error) {
-		_, errs := rpc.CallEach(recovery.reachableNodeIDs, func(recipientID uint64) (*pb.LossResponse, error) {
+		_, errs := rpc.CallEach(recovery.uninformedNodeIDs, func(recipientID uint64) (*pb.LossResponse, error) {
 			return o.forceLossAt(ctx, recipientID, lostNodeID)
 		})
 		return struct{}{}, cmp.Or(errs...)
@@ -99,10 +99,15 @@ func (o *operation) finalizeLosses(recovery *Recovery) error {
 	return nil
 }
 
-// listReachableNodeIDs returns the nodes that are not lost, and have answered without a proxy.
-func (s *statusCollection) listReachableNodeIDs() []uint64 {
+// listUninformedNodeIDs returns the nodes that have answered without a proxy, are not lost, and whose
+// directory may lack a loss of recovery. knownNodes holds the records of the directory at knownVersion.
+func (s *statusCollection) listUninformedNodeIDs(recovery *Recovery, knownNodes []*pb.NodeRecord, knownVersion uint64) []uint64 {
+	areLossesRecorded := !slices.ContainsFunc(recovery.lostMemberNodeIDs, func(nodeID uint64) bool {
+		return !slices.ContainsFunc(knownNodes, func(record *pb.NodeRecord) bool { return record.Id == nodeID && record.IsLost() })
+	})
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(s.answers)), func(nodeID uint64) bool {
-		return s.isNodeLost(nodeID) || s.proxyAddresses[nodeID] != "" || s.answers[nodeID].Node == nil
+		answer := s.answers[nodeID]
+		return s.isNodeLost(nodeID) || s.proxyAddresses[nodeID] != "" || answer.Node == nil || (areLossesRecorded && answer.DirectoryVersion >= knownVersion)
 	})
 }
 

@@ -89,18 +89,25 @@ func (o *operation) hasDiverged(update *pb.DirectoryUpdate) bool {
 // checkUnlistedSuccessors fails if a node that the directory lacks, or lists as decommissioned, has a newer replica than recovery
 // knows of. A leader of the system partition does not rule that out, since it may itself have been recovered from an outdated node.
 func (o *operation) checkUnlistedSuccessors(ctx context.Context, recovery *Recovery) error {
-	_, errs := rpc.CallEach(recovery.unansweredAddresses, func(address string) (struct{}, error) {
-		return struct{}{}, o.checkUnlistedSuccessor(ctx, recovery, wire.Target{Address: address})
+	silentAddresses, errs := rpc.CallEach(recovery.unansweredAddresses, func(address string) (string, error) {
+		target, timeout := wire.Target{Address: address}, recovery.getProbeTimeout(address)
+		describeCtx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		// A silent address cannot block a recovery, since it is usually that of a destroyed node.
+		description, err := wire.MethodDescribe.Call(describeCtx, o.router.Pool, target, &pb.Empty{})
+		if err != nil && describeCtx.Err() != nil && timeout == downNodeTimeout {
+			return address, nil
+		}
+		return "", o.checkUnlistedSuccessor(ctx, recovery, target, description.GetNode().GetId())
 	})
+	if silentAddresses = slices.DeleteFunc(silentAddresses, func(address string) bool { return address == "" }); len(silentAddresses) > 0 {
+		o.exchangeSilentAddresses(ctx, silentAddresses)
+	}
 	return cmp.Or(errs...)
 }
 
-func (o *operation) checkUnlistedSuccessor(ctx context.Context, recovery *Recovery, target wire.Target) error {
-	describeCtx, cancelDescribe := context.WithTimeout(ctx, downNodeTimeout)
-	defer cancelDescribe()
-	// A silent address cannot block a recovery, since it is usually that of a destroyed node.
-	description, _ := wire.MethodDescribe.Call(describeCtx, o.router.Pool, target, &pb.Empty{})
-	nodeID := description.GetNode().GetId()
+// checkUnlistedSuccessor checks the node that has answered at target. nodeID is 0 if there is none.
+func (o *operation) checkUnlistedSuccessor(ctx context.Context, recovery *Recovery, target wire.Target, nodeID uint64) error {
 	if record := o.router.Table.GetNode(nodeID); nodeID == 0 || (record != nil && record.Membership != pb.Membership_MEMBERSHIP_DECOMMISSIONED) {
 		return nil
 	}

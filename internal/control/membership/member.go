@@ -147,6 +147,7 @@ func (m *Member) Join(ctx context.Context, server *wire.Server, dialer *wire.Dia
 	wire.MethodGossip.Handle(server, m.gossiper.handleGossip)
 	wire.MethodDeclareLoss.Handle(server, m.coordinator.handleDeclareLoss)
 	wire.MethodRebuildSystem.Handle(server, m.rebuilder.handleRebuild)
+	wire.MethodExchangeSilentAddresses.Handle(server, new(silentAddressCache).handleExchange)
 	isFirstStart := m.identity.GetNodeID() == 0
 	if err := m.joiner.join(ctx, engine); err != nil {
 		return err

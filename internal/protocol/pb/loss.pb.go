@@ -130,6 +130,52 @@ func (x *LossResponse) GetRemainingLeaseMs() uint32 {
 	return 0
 }
 
+// SilentAddresses holds addresses at which a probe of `partition recover` has had no answer for its full timeout.
+// A request has those that the command has just found, and a response those of the last few seconds.
+type SilentAddresses struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SilentAddresses) Reset() {
+	*x = SilentAddresses{}
+	mi := &file_internal_protocol_pb_loss_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SilentAddresses) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SilentAddresses) ProtoMessage() {}
+
+func (x *SilentAddresses) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_loss_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SilentAddresses.ProtoReflect.Descriptor instead.
+func (*SilentAddresses) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_loss_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SilentAddresses) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
 // ForcedLoss is the result of `node declare-lost --force`.
 type ForcedLoss struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -146,7 +192,7 @@ type ForcedLoss struct {
 
 func (x *ForcedLoss) Reset() {
 	*x = ForcedLoss{}
-	mi := &file_internal_protocol_pb_loss_proto_msgTypes[2]
+	mi := &file_internal_protocol_pb_loss_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -158,7 +204,7 @@ func (x *ForcedLoss) String() string {
 func (*ForcedLoss) ProtoMessage() {}
 
 func (x *ForcedLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_loss_proto_msgTypes[2]
+	mi := &file_internal_protocol_pb_loss_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -171,7 +217,7 @@ func (x *ForcedLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForcedLoss.ProtoReflect.Descriptor instead.
 func (*ForcedLoss) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_loss_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_pb_loss_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ForcedLoss) GetNodeId() uint64 {
@@ -205,7 +251,9 @@ const file_internal_protocol_pb_loss_proto_rawDesc = "" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"c\n" +
 	"\fLossResponse\x12%\n" +
 	"\x0eis_provisional\x18\x01 \x01(\bR\risProvisional\x12,\n" +
-	"\x12remaining_lease_ms\x18\x02 \x01(\rR\x10remainingLeaseMs\"`\n" +
+	"\x12remaining_lease_ms\x18\x02 \x01(\rR\x10remainingLeaseMs\"/\n" +
+	"\x0fSilentAddresses\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"`\n" +
 	"\n" +
 	"ForcedLoss\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x12\n" +
@@ -224,11 +272,12 @@ func file_internal_protocol_pb_loss_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_pb_loss_proto_rawDescData
 }
 
-var file_internal_protocol_pb_loss_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_protocol_pb_loss_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_protocol_pb_loss_proto_goTypes = []any{
-	(*LossRequest)(nil),  // 0: telwick.internal.LossRequest
-	(*LossResponse)(nil), // 1: telwick.internal.LossResponse
-	(*ForcedLoss)(nil),   // 2: telwick.internal.ForcedLoss
+	(*LossRequest)(nil),     // 0: telwick.internal.LossRequest
+	(*LossResponse)(nil),    // 1: telwick.internal.LossResponse
+	(*SilentAddresses)(nil), // 2: telwick.internal.SilentAddresses
+	(*ForcedLoss)(nil),      // 3: telwick.internal.ForcedLoss
 }
 var file_internal_protocol_pb_loss_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -249,7 +298,7 @@ func file_internal_protocol_pb_loss_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_loss_proto_rawDesc), len(file_internal_protocol_pb_loss_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,6 +14,8 @@ var (
 	// ID 39 is retired.
 	MethodDeclareLoss   = NewMethod[*pb.LossRequest, *pb.LossResponse](44, "DeclareLoss", RoleAdmin)
 	MethodRebuildSystem = NewMethod[*pb.Route, *pb.Empty](45, "RebuildSystem", RoleAdmin)
+
+	MethodExchangeSilentAddresses = NewMethod[*pb.SilentAddresses, *pb.SilentAddresses](66, "ExchangeSilentAddresses", RoleAdmin)
 )
 
 // Only the node that runs the controller serves these. Any other answers NOT_LEADER.

@@ -16,6 +16,9 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
+// recoveryPollInterval is short, because every recovery first waits for the disk to store its loss time.
+const recoveryPollInterval = 10 * time.Millisecond
+
 // recoverer makes the local replica the only voter of a partition whose majority is lost. It runs on the loop.
 type recoverer struct{ loop *loop }
 
@@ -28,7 +31,7 @@ func (s *service) recoverPartition(ctx context.Context, request *pb.RecoverReque
 		if response != nil || err != nil {
 			return response, err
 		}
-		if err := wakeup.Sleep(ctx, group.TickInterval); err != nil {
+		if err := wakeup.Sleep(ctx, recoveryPollInterval); err != nil {
 			return nil, err
 		}
 	}
