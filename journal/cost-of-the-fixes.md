@@ -10,4 +10,4 @@ Figures are medians, with the range in parentheses.
 | The same | Million records per server CPU-second | 3 | 2.20 (2.03 to 2.42) | 2.28 (2.26 to 2.53) |
 | The [import fence](bug-replaced-import-overwrites-new-writes.md), `d0a2767` against its parent | Writes/s | 4 | 58,600 (55,700 to 65,400) | 55,600 (53,400 to 61,900) |
 
-The whole range shows no cost beyond the variation between runs. The fence was 3 to 7% slower in each of its four pairs, although the ranges overlap.
+The whole range shows no cost beyond the variation between runs. The fence was 3 to 7% slower in each of its four pairs, although the ranges overlap, and 16% faster in the warm-up pair.
