@@ -9,7 +9,7 @@ recovery, the client refused every answer for that interval.
 
 **Fix.** If nodes reject a route for 2 s without offering a newer one, the client replaces its table with a whole directory, at most
 every 10 s. Routes are hints, so that is safe, with one exception: the parts of a write that a split has divided share an ID, and the
-restored parent would acknowledge the second as a duplicate. Such a part keeps its own route. Failing it at a reload was the first attempt,
+restored parent would acknowledge the second as a duplicate. Such a part keeps its own route, and [the parent refuses it](bug-divided-write-is-taken-for-a-duplicate.md). Failing it at a reload was the first attempt,
 but a slow split alone can cause a reload, and then failed a write in a healthy cluster.
 
 A recovery cannot be forgotten by a directory, because the replaced replicas have an old one too. The client forgets it when a

@@ -52,6 +52,8 @@ type retryState struct {
 	deferAfter time.Time
 	// partRoute is the last route of a part of a divided write, or nil.
 	partRoute *pb.Route
+	// otherParts are the operations of that write which other parts send.
+	otherParts []*operation
 	// releaseWindow, if not nil, lets other large puts proceed. It may be called repeatedly.
 	releaseWindow func()
 	// excludedNodeIDs get no attempt.

@@ -1,6 +1,8 @@
 package kvclient
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -82,7 +84,8 @@ func (c *Client) sendWrites(ctx context.Context, operations []*operation, state 
 // sendWritePart sends the operations of request id that one partition owns. After a split, both
 // halves inherit the deduplication table, so the parts keep id and their ordinals.
 func (c *Client) sendWritePart(ctx context.Context, id requestID, operations []*operation, state retryState) {
-	request := &pb.WriteRequest{Mutations: make([]*pb.Mutation, len(operations)), IsBulk: operations[0].isBulk}
+	request := &pb.WriteRequest{Mutations: make([]*pb.Mutation, len(operations)), IsBulk: operations[0].isBulk,
+		OtherPartKeys: selectAdjacentKeys(state.otherParts, operations[0])}
 	for i, o := range operations {
 		request.Mutations[i] = &o.mutation
 	}
@@ -99,6 +102,7 @@ func (c *Client) sendWritePart(ctx context.Context, id requestID, operations []*
 	case errors.Is(err, errMultiplePartitions):
 		c.sendDivided(operations, state, func(part []*operation, state retryState) {
 			state.narrowPartRoute(c.locateOperation(part[0]))
+			state.otherParts = append(slices.DeleteFunc(slices.Clone(operations), func(o *operation) bool { return slices.Contains(part, o) }), state.otherParts...)
 			c.sendWritePart(ctx, id, part, state)
 		})
 	default:
@@ -109,6 +113,20 @@ func (c *Client) sendWritePart(ctx context.Context, id requestID, operations []*
 			c.sendWritePart(ctx, id, unlocked, state)
 		}
 	}
+}
+
+// selectAdjacentKeys returns the keys of operations that are nearest to that of center, on each side.
+// A partition that owns center and any of operations owns one of them.
+func selectAdjacentKeys(operations []*operation, center *operation) (keys [][]byte) {
+	compare := func(a, b *operation) int {
+		return cmp.Or(cmp.Compare(a.hash, b.hash), bytes.Compare(a.mutation.Key, b.mutation.Key))
+	}
+	sorted := slices.SortedFunc(slices.Values(operations), compare)
+	index, _ := slices.BinarySearchFunc(sorted, center, compare)
+	for _, o := range sorted[max(index-1, 0):min(index+1, len(sorted))] {
+		keys = append(keys, o.mutation.Key)
+	}
+	return keys
 }
 
 // narrowPartRoute returns current, unless a reload of the directory has made that wider than the part's last route.

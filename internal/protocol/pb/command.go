@@ -141,6 +141,8 @@ func (s *writeStorage) decodeField(f field) bool {
 		r.IsBulk = f.integer != 0
 	case 9<<3 | varintTag:
 		r.LockGeneration = f.integer
+	case 11<<3 | bytesTag:
+		r.OtherPartKeys = append(r.OtherPartKeys, f.bytes)
 	default:
 		return false
 	}

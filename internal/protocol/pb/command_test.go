@@ -54,8 +54,10 @@ func populate(t *testing.T, message protoreflect.Message) {
 			populate(t, message.Mutable(field).List().AppendMutable().Message())
 		case field.Message() != nil:
 			populate(t, message.Mutable(field).Message())
+		case isScalar && field.IsList():
+			message.Mutable(field).List().Append(value)
 		default:
-			require.True(t, isScalar && !field.IsList(), "populate and decodeField must handle %s", field.FullName())
+			require.True(t, isScalar, "populate and decodeField must handle %s", field.FullName())
 			message.Set(field, value)
 		}
 	}

@@ -848,8 +848,11 @@ type WriteRequest struct {
 	// Unless it is 0, the request applies only where this generation holds the lock.
 	LockGeneration uint64      `protobuf:"varint,9,opt,name=lock_generation,json=lockGeneration,proto3" json:"lock_generation,omitempty"`
 	LockChange     *LockChange `protobuf:"bytes,10,opt,name=lock_change,json=lockChange,proto3" json:"lock_change,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Keys of other parts of a divided request, which share its ID. A partition that owns one refuses this part,
+	// because it would take that part for a duplicate. The leader clears it too.
+	OtherPartKeys [][]byte `protobuf:"bytes,11,rep,name=other_part_keys,json=otherPartKeys,proto3" json:"other_part_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteRequest) Reset() {
@@ -948,6 +951,13 @@ func (x *WriteRequest) GetLockGeneration() uint64 {
 func (x *WriteRequest) GetLockChange() *LockChange {
 	if x != nil {
 		return x.LockChange
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetOtherPartKeys() [][]byte {
+	if x != nil {
+		return x.OtherPartKeys
 	}
 	return nil
 }
@@ -2861,7 +2871,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x06delete\x18\x03 \x01(\bR\x06delete\x129\n" +
 	"\tcondition\x18\x04 \x01(\x0e2\x1b.telwick.internal.ConditionR\tcondition\x12)\n" +
 	"\x10expected_version\x18\x05 \x01(\x04R\x0fexpectedVersion\x12\x18\n" +
-	"\aordinal\x18\x06 \x01(\rR\aordinal\"\x90\x03\n" +
+	"\aordinal\x18\x06 \x01(\rR\aordinal\"\xb8\x03\n" +
 	"\fWriteRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\x06R\bclientId\x12\x1a\n" +
@@ -2874,7 +2884,8 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x0flock_generation\x18\t \x01(\x04R\x0elockGeneration\x12=\n" +
 	"\vlock_change\x18\n" +
 	" \x01(\v2\x1c.telwick.internal.LockChangeR\n" +
-	"lockChange\"\x85\x01\n" +
+	"lockChange\x12&\n" +
+	"\x0fother_part_keys\x18\v \x03(\fR\rotherPartKeys\"\x85\x01\n" +
 	"\x03Run\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
