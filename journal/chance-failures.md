@@ -22,6 +22,6 @@ the [unsorted listing](bug-absence-check-assumes-a-sorted-listing.md) and the [p
 | `TestPartitionWithoutQuorumLeavesGatewayMemoryForOthers`, once | The surviving replica refused one of 16 blocked puts as overloaded | The test accepts that refusal of a blocked put |
 | `TestNodeDeclaredLostReturnsWithNewIdentity`, once | By reading, a peer took the last message of the stopped node after the command had begun to listen | The test lets the peers read it first |
 | `TestDecodeReusesMemory` with `-race`, 5 of 100 | The race detector makes `sync.Pool` drop entries at random, and the test took the mean of five runs | It takes 200 runs, with the same limit of 100: 81 to 85 allocations, and 0 without the detector |
-| `TestBackloggedClusterSlowsWritesAndKeepsItsLeader`, once, and in none of 180 repeats | It required no refusal, but its slowest write waits 1.5 to 1.8 s, by the order of Pebble's goroutines, and 2 s is the documented timeout | It accepts up to seven refusals, each only after that timeout. `TestThrottledWritesThatWaitUnderTwoSecondsAreNotRefused` requires none under a fixed limit. A review found that a steeper limit could now pass, so `TestWriteRateLimitFallsWithEachSublevelAndEndsBeforeTheStall` has literal rates |
+| `TestBackloggedClusterSlowsWritesAndKeepsItsLeader`, once, and in none of 180 repeats | It required no refusal, but its slowest write waits 1.5 to 1.8 s, by the order of Pebble's goroutines, and 2 s is the documented timeout | It still requires no refusal, and its flushes are slow only while the limit is above 450 KiB/s: the longest gap is under 0.6 s of 1 s in 80 runs. `TestBacklogOfFourMemtablesDelaysWritesAndRefusesNone` stalls the flushes for a fixed number of bytes, and so fails for a steeper or lower limit |
 | `TestCachedIntervalsFollowFirstReadsUntilEviction`, 5 of 600 | The product's probe, a read with `RWF_NOWAIT`, can succeed for an evicted page | The probe asks `cachestat` first |
 | `TestMoveWhoseTargetStaysOverloadedIsRolledBack`, 5 of 40 | The command's timeout equalled the move's | The command waits longer: 0 of 120 |

@@ -29,8 +29,7 @@ type writeLoad struct {
 	lastPutTime  time.Time
 	maxGap       time.Duration
 	refusalCount atomic.Int64
-	// earlyRefusalCount counts the refusals before the 2 s for which a write may wait for a backlogged store.
-	earlyRefusalCount atomic.Int64
+	putCount     atomic.Int64
 }
 
 // startLoad starts writerCount writers, each of which waits for interval after a put.
@@ -43,16 +42,14 @@ func (c *testCluster) startLoad(writerCount, valueSize int, interval time.Durati
 	for range writerCount {
 		writers.Go(func() {
 			for nodeID := uint64(1); ctx.Err() == nil; time.Sleep(interval) {
-				request := c.newPut(fmt.Sprint("load", c.sequence.Load()%1024), string(value))
+				request := c.newPut("", string(value))
+				request.Mutations[0].Key = fmt.Append(nil, "load", request.Sequence%1024)
 				request.PartitionId = firstPartitionID
-				startTime := time.Now()
 				if _, err := wire.MethodWrite.Call(ctx, c.pool, c.getTarget(nodeID), request); err == nil {
+					load.putCount.Add(1)
 					load.recordPut()
 				} else if pb.HasCode(err, pb.Code_CODE_OVERLOADED) {
 					load.refusalCount.Add(1)
-					if time.Since(startTime) < 2*time.Second-group.TickInterval {
-						load.earlyRefusalCount.Add(1)
-					}
 				} else {
 					nodeID = nodeID%3 + 1
 				}
@@ -90,20 +87,49 @@ func (c *testCluster) slowSyncs(nodeID uint64) {
 	c.delayFileOperations(nodeID, errorfs.OpFileSyncData, "log", func() { time.Sleep(50 * time.Millisecond) })
 }
 
+// Flushes are slow only above minWriteRate, so the depth of the backlog does not depend on the order of goroutines.
+// Below 256 KiB/s, the eight writes need over 2 s, and a refusal is correct.
 func TestBackloggedClusterSlowsWritesAndKeepsItsLeader(t *testing.T) {
+	const minWriteRate = 450 << 10
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		route := c.waitForLeader(firstPartitionID)
-		for nodeID := range c.nodes {
-			c.delayFileOperations(nodeID, errorfs.OpFileWrite, ".sst", func() { time.Sleep(10 * time.Millisecond) })
+		for nodeID, node := range c.nodes {
+			c.delayFileOperations(nodeID, errorfs.OpFileWrite, ".sst", func() {
+				if node.config.Engine.GetWriteRateLimit() > minWriteRate {
+					time.Sleep(10 * time.Millisecond)
+				}
+			})
 		}
 		load := c.startLoad(8, 64<<10, 0)
 		defer load.stop()
 		c.waitUntil("the leader is overloaded", func() bool { return c.nodes[route.LeaderNodeId].GetHealth().GetIsOverloaded() })
 		time.Sleep(10 * time.Second)
 		require.Less(t, load.recordPut(), time.Second)
-		// The order of Pebble's goroutines decides whether the lowest limit makes a write wait just under or over 2 s.
-		require.Zero(t, load.earlyRefusalCount.Load())
-		require.Less(t, load.refusalCount.Load(), int64(8), "expected less than one refusal for each writer")
+		require.Zero(t, load.refusalCount.Load())
+		require.Equal(t, route.Term, c.getReport(route.LeaderNodeId, firstPartitionID).Route.Term)
+	})
+}
+
+// No flush ends before putCount puts, so the backlog depends only on their size. The store's own limit is then about 400 KiB/s.
+func TestBacklogOfFourMemtablesDelaysWritesAndRefusesNone(t *testing.T) {
+	const putCount = 252
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		route := c.waitForLeader(firstPartitionID)
+		resumeFlushes := []func(){c.stallFlushes(1), c.stallFlushes(2), c.stallFlushes(3)}
+		resume := func() {
+			for _, resumeFlush := range resumeFlushes {
+				resumeFlush()
+			}
+		}
+		defer resume()
+		load, startTime := c.startLoad(8, 64<<10, 0), time.Now()
+		defer load.stop()
+		c.waitUntil("the backlog is full or a put is refused", func() bool { return load.putCount.Load() >= putCount || load.refusalCount.Load() > 0 })
+		require.Greater(t, time.Since(startTime), time.Second, "expected the limit to delay the puts")
+		resume()
+		c.waitUntil("the waiting puts end", func() bool { return load.putCount.Load() >= putCount+16 })
+		require.Less(t, load.recordPut(), time.Second)
+		require.Zero(t, load.refusalCount.Load())
 		require.Equal(t, route.Term, c.getReport(route.LeaderNodeId, firstPartitionID).Route.Term)
 	})
 }
