@@ -9,6 +9,10 @@ func (s *State) ApplyForcedLoss(replicaID uint64) {
 	next := cloneWithNextEpoch(s.descriptor)
 	next.FindMember(replicaID).IsForcedLost, next.RecoveryEpoch = true, next.Epoch
 	s.setDescriptor(next)
-	s.applied.NextVersion += recoveryVersionGap
+	s.skipVersions(recoveryVersionGap)
+}
+
+func (s *State) skipVersions(count uint64) {
+	s.applied.NextVersion += count
 	s.history.setCounter(s.applied.NextVersion)
 }

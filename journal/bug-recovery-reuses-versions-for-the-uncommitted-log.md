@@ -1,0 +1,21 @@
+# A recovery gave uncommitted writes the versions of lost ones (partly open)
+
+**Found by** an independent check of client histories. A leader was cut off with a put in its log. The other two nodes acknowledged another put of that key, and were destroyed.
+After `partition recover`, the first put had the second one's version, so a false `--if-version` succeeded.
+
+**Cause:** the survivor applied the uncommitted end of its log with the old counter, and skipped versions only afterwards.
+
+**Fix:** a survivor skips 2^36 versions before the first uncommitted entry of a term that it led. A follower's entries keep their versions, since their leader had them too.
+No condition in those entries names a skipped version: the log stores the commit index with every later entry. Other replicas get the result as a snapshot, so no entry applies differently on two of them.
+
+**Still open:**
+
+- A forced loss without a recovery reuses those versions. Every replica applies those entries, so the fix needs a new feature level. Not tried.
+- The survivor applies a conditional put whose retry failed its condition at the lost majority. It has the same log if that majority committed and acknowledged the put, so dropping it would lose writes.
+- By reading, the versions are also reused if the survivor entered a later term and then restarted, or crashes during the command.
+
+**Tests:** `TestRecoveryGivesALeadersUncommittedPutAnUnusedVersion`, which failed before, `TestRecoveryKeepsTheAcknowledgedConditionalPutsOfARestartedLeader` and `TestRecoveryKeepsTheVersionOfAFollowersLastPut`.
+`TestForcedLossGivesALeadersUncommittedPutAnUnusedVersion` and `TestRecoveryAppliesNoPutWhoseRetryHasFailedItsCondition` expect the first two open failures.
+
+**Cost:** the last acknowledged writes of a former leader or candidate that has restarted can get higher versions, because it cannot tell them from replaced ones. A condition on the earlier version then fails.
+By reading, if the command is interrupted between the commit and the replacement and the lost nodes then return, the survivor differs from them until a check rebuilds it. That was already so if they had replaced its entries.
