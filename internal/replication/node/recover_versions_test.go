@@ -47,10 +47,10 @@ func (c *testCluster) restartIsolated(nodeID uint64) {
 	time.Sleep(time.Second) // The pool has then dropped its connection.
 }
 
-// getRecord waits until nodeID serves key.
-func (c *testCluster) getRecord(nodeID uint64, key string) *pb.GetResult {
-	c.getValue(nodeID, key)
-	result, err := c.tryGet(nodeID, key)
+// getContestedRecord waits until nodeID serves contestedKey.
+func (c *testCluster) getContestedRecord(nodeID uint64) *pb.GetResult {
+	c.getValue(nodeID, contestedKey)
+	result, err := c.tryGet(nodeID, contestedKey)
 	require.NoError(c.t, err)
 	return result
 }
@@ -64,7 +64,7 @@ func TestRecoveryGivesALeadersUncommittedPutAnUnusedVersion(t *testing.T) {
 					c.restartIsolated(survivorID)
 				}
 				c.recoverOnNode(survivorID, otherIDs)
-				record := c.getRecord(survivorID, contestedKey)
+				record := c.getContestedRecord(survivorID)
 				require.Equal(t, "uncommitted", string(record.Value))
 				require.Greater(t, record.Version, lostVersion)
 			})
@@ -82,7 +82,7 @@ func TestRecoveryKeepsTheAcknowledgedConditionalPutsOfARestartedLeader(t *testin
 		}
 		c.restartIsolated(leaderID)
 		c.recoverOnNode(leaderID, followerIDs)
-		record := c.getRecord(leaderID, contestedKey)
+		record := c.getContestedRecord(leaderID)
 		require.Equal(t, "third", string(record.Value))
 		require.GreaterOrEqual(t, record.Version, version)
 	})
@@ -96,7 +96,7 @@ func TestRecoveryKeepsTheVersionOfAFollowersLastPut(t *testing.T) {
 		version := c.write(request).BaseVersion
 		time.Sleep(5 * time.Millisecond) // The survivor has the entry, and not its commit index.
 		c.recoverOnNode(followerIDs[0], []uint64{leaderID, followerIDs[1]})
-		require.Equal(t, version, c.getRecord(followerIDs[0], contestedKey).Version)
+		require.Equal(t, version, c.getContestedRecord(followerIDs[0]).Version)
 	})
 }
 
@@ -112,7 +112,7 @@ func TestForcedLossGivesALeadersUncommittedPutAnUnusedVersion(t *testing.T) {
 		c.lostNodes.Store(otherIDs[1], true)
 		c.startNode(restoredID)
 		c.network.Heal()
-		record := c.getRecord(survivorID, contestedKey)
+		record := c.getContestedRecord(survivorID)
 		require.Equal(t, "uncommitted", string(record.Value))
 		var violation error
 		if record.Version == lostVersion {
