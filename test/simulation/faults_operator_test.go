@@ -2,10 +2,12 @@ package simulation
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/control/identity"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/test/simulation/simdisk"
 )
@@ -154,7 +156,43 @@ func startOnWrongDirectories(machines ...*machine) (restore func()) {
 		}
 	}
 	swapDisks()
-	return swapDisks
+	return func() {
+		swapDisks()
+		for index, m := range machines {
+			m.simulation.recordAbandonedStore(disks[index])
+		}
+	}
+}
+
+// recordAbandonedStore adds the store in a wrong data directory to abandonedStoreIDs. Its node ID
+// would not do, since the cluster can register a node that never learns its ID.
+func (s *simulation) recordAbandonedStore(wrongDisk *simdisk.Disk) {
+	if store := openIdentity(wrongDisk); store != nil {
+		s.abandonedStoreIDs.Store(store.GetState().StoreId, true)
+	}
+}
+
+// isAbandonedNode reports whether a start with a wrong data directory has created nodeID, by the directory that any machine has saved.
+func (s *simulation) isAbandonedNode(nodeID uint64) bool {
+	hasAbandonedStore := func(record *pb.NodeRecord) bool {
+		_, isAbandoned := s.abandonedStoreIDs.Load(record.StoreId)
+		return isAbandoned && record.Id == nodeID
+	}
+	return slices.ContainsFunc(s.machines, func(m *machine) bool {
+		store, directory := openIdentity(m.disk), &pb.DirectoryUpdate{}
+		return store != nil && store.ReadFile(identity.DirectoryFileName, directory) == nil && slices.ContainsFunc(directory.Nodes, hasAbandonedStore)
+	})
+}
+
+// openIdentity opens a copy of the identity on disk. It returns nil if that is missing or unreadable.
+func openIdentity(disk *simdisk.Disk) *identity.Store {
+	config := identity.Config{FS: disk.CloneWithCache(), Directory: dataDirectory + "/v1/member"}
+	if hasIdentity, _ := identity.Exists(config.FS, config.Directory); hasIdentity {
+		if store, err := identity.Open(config); err == nil {
+			return store
+		}
+	}
+	return nil
 }
 
 const cloneNameSuffix = "-clone"
