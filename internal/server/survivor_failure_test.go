@@ -85,3 +85,47 @@ func TestRecoveredRouteIsSavedBeforeTheResponseWhileALossIsProvisional(t *testin
 		}))
 	})
 }
+
+func TestRecoveryWaitsForALeaseThatWasRenewedDuringAProvisionalLoss(t *testing.T) {
+	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+		systemIDs := c.getStatusAfter(time.Minute).SystemPartition.Replicas
+		for index, voterID := range c.voterIDs {
+			if !slices.Contains(systemIDs, voterID) {
+				c.voterIDs[index] = systemIDs[slices.IndexFunc(systemIDs, func(nodeID uint64) bool { return !slices.Contains(c.voterIDs, nodeID) })]
+				c.movePartition(c.partitionID, voterID, c.voterIDs[index])
+			}
+		}
+		c.spareIDs = slices.DeleteFunc([]uint64{1, 2, 3, 4, 5, 6, 7}, func(nodeID uint64) bool { return slices.Contains(c.voterIDs, nodeID) })
+		pairIDs, survivorID := c.voterIDs[:2], c.voterIDs[2]
+		stoppedIDs := slices.DeleteFunc(slices.Clone(systemIDs), func(nodeID uint64) bool { return slices.Contains(c.voterIDs, nodeID) })
+		c.admin.Close()
+		c.admin = admin.New(admin.Config{Endpoints: []string{c.nodes[survivorID-1].config.Listen}, Network: c.network.StartHost("operator")})
+		c.cutOffNodes(pairIDs...)
+		time.Sleep(15 * time.Second) // The directory then lists the pair as down, so the commands end within a lease.
+		c.cutOffNodes(stoppedIDs...)
+		for _, nodeID := range stoppedIDs {
+			require.NoError(c, c.nodes[nodeID-1].stop())
+		}
+		pair := c.cutOffPair()
+		c.forceLosses(stoppedIDs...)
+		time.Sleep(30 * time.Second)
+
+		// For a while, the pair reaches the two nodes outside the system partition, but not the survivor.
+		c.network.Heal()
+		for _, nodeID := range pairIDs {
+			c.blockLinks(fmt.Sprint("n", nodeID-1), fmt.Sprint("n", survivorID-1), "operator")
+		}
+		time.Sleep(10 * time.Second)
+		c.cutOffNodes(pairIDs...)
+		for nodeID := range 7 {
+			if !slices.Contains(pairIDs, uint64(nodeID+1)) {
+				c.blockLinks("pair-client", fmt.Sprint("n", nodeID))
+			}
+		}
+
+		_, err := c.admin.RecoverPartition(c.Context(), pb.SystemPartitionID)
+		require.NoError(c, err)
+		c.recoverPartition()
+		require.NoError(c, c.findServedRequest(pair))
+	})
+}

@@ -152,5 +152,8 @@ func (c *lossCoordinator) reviewLoss(ctx context.Context, nodeID uint64) error {
 		return c.losses.withdraw(nodeID)
 	}
 	_, err := c.handleDeclareLoss(ctx, &pb.LossRequest{NodeId: nodeID, Force: true})
+	if pb.HasCode(err, pb.Code_CODE_FAILED_PRECONDITION) {
+		c.losses.restartLeaseWait(nodeID) // Another node reaches it, and can renew its lease.
+	}
 	return err
 }

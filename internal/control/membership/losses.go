@@ -21,7 +21,7 @@ type lossRegistry struct {
 	// onChange follows a change of the forced losses.
 	onChange func()
 	logger   *slog.Logger
-	// additionTimes maps a node ID to when this process added its forced loss. The others precede openTime.
+	// additionTimes maps a node ID to when this process added its forced loss, or last learned that the node was reachable. The others precede openTime.
 	additionTimes sync.Map
 	openTime      time.Time
 }
@@ -34,6 +34,9 @@ func (l *lossRegistry) getRemainingLease(nodeID uint64) time.Duration {
 	}
 	return max(leaseExpiryDelay-time.Since(knownTime), 0)
 }
+
+// restartLeaseWait makes getRemainingLease count from now.
+func (l *lossRegistry) restartLeaseWait(nodeID uint64) { l.additionTimes.Store(nodeID, time.Now()) }
 
 func (l *lossRegistry) getForced() loss.Set { return l.identity.GetState().ForcedLosses }
 
@@ -71,7 +74,7 @@ func (l *lossRegistry) add(losses ...*pb.ForcedLoss) error {
 	}
 	for _, forced := range unknown {
 		if l.getForced().Find(forced.NodeId) == nil {
-			l.additionTimes.Store(forced.NodeId, time.Now())
+			l.restartLeaseWait(forced.NodeId)
 		}
 		l.logger.Warn("a node was declared lost with --force", "node_id", forced.NodeId, "is_provisional", forced.IsProvisional)
 	}
