@@ -86,7 +86,7 @@ groups:
         expr: telwick_quarantined_paths > 0 or telwick_alarms > 0 or increase(telwick_replicas_damaged_total[1h]) > 0
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} found damaged or differing data. Read its log, check its disk, and delete what it has quarantined."
+          summary: "{{ $labels.instance }} found damaged or differing data. Read its log, check its disk, and follow docs/salvage.md before you delete what it has quarantined."
 
       - alert: TelwickNodeReopening
         expr: increase(telwick_reopens_total[15m]) > 0 or (telwick_reopens_total > 0 unless telwick_reopens_total offset 15m)

@@ -31,7 +31,8 @@ func newImportCommand() *cobra.Command {
 with gzip or zstd. PATH is - for standard input.
 
 The import of an export refuses a cluster that has a selected key, unless --if-absent, --overwrite
-or --delete says what to do with existing records. Text overwrites them by default.
+or --delete says what to do with existing records. Text overwrites them by default, except that a
+file which a node has quarantined needs --if-absent or --overwrite.
 
 A file or an export is checked before the first write, and the same command resumes its import.
 An import from standard input or a pipe cannot resume. A CSV file needs a header with a key and a

@@ -31,6 +31,9 @@ func ImportText(ctx context.Context, cluster *kvclient.Client, source io.Reader,
 	}
 	if IsResumable(source) {
 		file := source.(*os.File)
+		if err := checkQuarantinedFile(file.Name(), options.Mode); err != nil {
+			return ImportResult{}, err
+		}
 		if err := textfile.VerifyHadoopChecksums(ctx, file.Name()); err != nil {
 			return ImportResult{}, err
 		}
@@ -94,6 +97,9 @@ func ImportTextDirectory(ctx context.Context, cluster *kvclient.Client, director
 	}
 	input.directory, input.dataFiles = directory, dataFiles
 	for _, dataFile := range dataFiles {
+		if err := checkQuarantinedFile(dataFile.Path, options.Mode); err != nil {
+			return ImportResult{}, err
+		}
 		input.size += dataFile.Size
 	}
 	if _, err := cluster.GetClusterID(ctx); err != nil {
