@@ -40,7 +40,7 @@ the promises about memory and request rates.
 | --- | --- | --- |
 | An old disk, a lost voter and an outdated replica gave a stale read | Reading the fence, then a directed test | Fixed, with a stated limit: `old-disk-fence.md` |
 | No test showed that an acknowledgement waits for the real `fdatasync`: the simulation replaces the file system, and SIGKILL keeps the page cache | Reading a change to that thread | `TestAcknowledgementWaitsForSyncOnMajority` |
-| No test showed that a node with a missing or recovering voter is not ready | Searching the tests | `TestNodeIsNotReadyWhileAVoterIsRecoveringOrMissing`. The code was right |
+| No test showed that a node with a missing or recovering voter is not ready | Searching the tests | `TestNodeIsNotReadyWhileAVoterIsFencedOrMissing`. The code was right |
 | The two tests cited for bounded page cost and scan memory asserted neither bound | Reading every cited test | The guarantees cite the tests that do |
 | Another test process took the port of a killed node | A failure of `TestRequestRateWithoutQuorum` | `localcluster` reserves its ports |
 
