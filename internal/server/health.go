@@ -45,9 +45,10 @@ func (i *instance) collectHealthMetrics(metrics chan<- prometheus.Metric) {
 	}
 	peers := prometheus.NewDesc("telwick_peers_unreachable", "Peers that this node has not heard for seconds, because they are down or cut off.", nil, nil)
 	metrics <- prometheus.MustNewConstMetric(peers, prometheus.GaugeValue, float64(len(report.GetUnreachablePeerIds())))
-	upCount := 0
+	// Without a controller, nothing updates IsDown in this node's directory.
+	upCount, isReporting := 0, i.member.IsReporting()
 	for _, record := range i.member.ListNodes() {
-		if !record.IsDown && !record.IsLost() && slices.Contains(report.GetUnreachablePeerIds(), record.Id) {
+		if isReporting && !record.IsDown && !record.IsLost() && slices.Contains(report.GetUnreachablePeerIds(), record.Id) {
 			upCount++
 		}
 	}

@@ -134,3 +134,16 @@ func TestNodeWaitsForSpaceOnADiskWithoutAny(t *testing.T) {
 		require.EqualValues(t, originalNodeID, c.requireRepaired(node))
 	})
 }
+
+func TestStoppedPeersDoNotCountAsUpWithoutAController(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCluster(t)
+		for _, node := range c.nodes[:2] {
+			require.NoError(t, node.stop())
+		}
+		time.Sleep(time.Minute)
+		_, metrics := c.send(c.nodes[2], http.MethodGet, "/metrics")
+		require.Contains(t, metrics, "\ntelwick_peers_unreachable 2\n")
+		require.Contains(t, metrics, "\ntelwick_peers_unreachable_while_up 0\n")
+	})
+}

@@ -280,6 +280,9 @@ func (m *Member) RecordCleanStop() {
 // MayServe reports whether the node has checked in and holds a lease.
 func (m *Member) MayServe() bool { return m.gate.isOpen(time.Now()) }
 
+// IsReporting reports whether the controller acknowledged this node's last report.
+func (m *Member) IsReporting() bool { return m.reporter.IsReporting() }
+
 // IsLost reports whether a node was declared lost in any way. A provisional loss can be withdrawn.
 func (m *Member) IsLost(nodeID uint64) bool { return m.losses.isLost(nodeID) }
 
