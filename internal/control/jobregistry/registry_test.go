@@ -73,6 +73,15 @@ func TestFinishedProcessDoesNotStandInForAKilledSuccessor(t *testing.T) {
 	})
 }
 
+func TestLagOfAFinishedSegmentGrowsWhileAnotherFollows(t *testing.T) {
+	jobs := Summarize([]*pb.JobReport{
+		{JobId: "a", ProcessId: 1, SegmentCount: 2, LagSeconds: new(0.5), State: pb.JobState_JOB_STATE_FINISHED, AgeMs: 20000},
+		{JobId: "a", ProcessId: 2, SegmentCount: 2, SegmentIndex: 1, LagSeconds: new(0.25)},
+	})
+	require.Len(t, jobs, 1)
+	assert.Equal(t, new(20.5), jobs[0].LagSeconds)
+}
+
 func TestSummaryCountsEachProcessOnce(t *testing.T) {
 	jobs := Summarize([]*pb.JobReport{
 		{JobId: "a", ProcessId: 1, SegmentCount: 4, Progress: 0.1, RecordsPerSecond: 7, AgeMs: 3000},

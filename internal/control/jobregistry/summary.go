@@ -82,6 +82,7 @@ func summarizeJob(reports []*pb.JobReport) Job {
 }
 
 // computeLag takes the newest report of each segment, which is the first, and adds its age.
+// A segment that has cut over counts too, because its source may be writable again.
 func computeLag(reports []*pb.JobReport, segmentCount int) *float64 {
 	lag, isCounted := 0.0, map[uint32]bool{}
 	for _, report := range reports {
@@ -89,7 +90,7 @@ func computeLag(reports []*pb.JobReport, segmentCount int) *float64 {
 		case isCounted[report.SegmentIndex]:
 		case report.LagSeconds == nil:
 			return nil
-		case report.State != pb.JobState_JOB_STATE_FINISHED:
+		default:
 			lag = max(lag, *report.LagSeconds+float64(report.AgeMs)/1000)
 		}
 		isCounted[report.SegmentIndex] = true
