@@ -113,11 +113,11 @@ func (o *operation) checkUnlistedSuccessor(ctx context.Context, recovery *Recove
 	}
 	statusCtx, cancelStatus := context.WithTimeout(ctx, nodeTimeout)
 	defer cancelStatus()
-	answer, err := wire.MethodGetStatus.Call(statusCtx, o.router.Pool, target, &pb.Empty{})
+	replicas, err := o.fetchReplicaReports(statusCtx, target, recovery.routes)
 	if err != nil {
 		return newPendingError("node %d at %s may have a newer replica of partition %d: %v", nodeID, target.Address, recovery.PartitionID, err)
 	}
-	for _, replica := range answer.Replicas {
+	for _, replica := range replicas {
 		if slices.ContainsFunc(recovery.routes, func(route *pb.Route) bool { return isSuperseded(route.Partition, replica.Route.GetPartition()) }) {
 			return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION,
 				"node %d at %s has a newer replica of partition %d than node %d, but the system partition was recovered without it; "+
@@ -126,6 +126,24 @@ func (o *operation) checkUnlistedSuccessor(ctx context.Context, recovery *Recove
 		}
 	}
 	return nil
+}
+
+// fetchReplicaReports returns the replicas in the status of target, which omits followers, and its replicas of routes.
+func (o *operation) fetchReplicaReports(ctx context.Context, target wire.Target, routes []*pb.Route) ([]*pb.ReplicaReport, error) {
+	answer, err := wire.MethodGetStatus.Call(ctx, o.router.Pool, target, &pb.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	for _, route := range routes {
+		if partitionID := route.Partition.PartitionId; slices.Contains(answer.ServingPartitionIds, partitionID) {
+			replica, err := wire.MethodGetReplica.Call(ctx, o.router.Pool, target, &pb.PartitionRequest{PartitionId: partitionID})
+			if err != nil {
+				return nil, err
+			}
+			answer.Replicas = append(answer.Replicas, replica)
+		}
+	}
+	return answer.Replicas, nil
 }
 
 // isSuperseded reports whether other, which may be nil, is a later descriptor of some position of descriptor.

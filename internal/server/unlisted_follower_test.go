@@ -1,0 +1,44 @@
+package server_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+func TestRecoveryRefusesBesideAnUnlistedFollowerOfAnUnnamedLeader(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		const removedID = 3
+		c.stopNodes(removedID)
+		leaderID := c.addNode()
+		require.NoError(c, c.admin.DeclareLost(c.Context(), removedID))
+		c.waitForRepair()
+		followerID := c.addNode()
+		c.movePartition(c.partitionID, 2, followerID)
+		require.NoError(c, c.admin.TransferLeader(c.Context(), c.partitionID, leaderID))
+		require.False(c, slices.Contains(c.getStatusAfter(5 * time.Second).Partitions[0].Replicas, removedID))
+		c.stopNodes(1, 2)
+		followerHost := fmt.Sprint("n", followerID-1)
+		c.cutOffNodes(leaderID, followerID)
+		c.blockLinks("later-operator", followerHost)
+		c.startNodes(removedID)
+		time.Sleep(5 * time.Second)
+
+		c.admin.Close() // It knows the added nodes.
+		c.admin = admin.New(admin.Config{Endpoints: []string{"n2:7400", followerHost + ":7400"}, Network: c.network.StartHost("later-operator")})
+		c.forceLosses(1, 2)
+		_, err := c.admin.RecoverPartition(c.Context(), pb.SystemPartitionID)
+		require.NoError(c, err)
+		time.Sleep(10 * time.Second)
+		c.network.Heal()
+		c.cutOffNodes(leaderID, followerID)
+		_, err = c.admin.RecoverPartition(c.Context(), c.partitionID)
+		require.ErrorContains(c, err, fmt.Sprintf("node %d at %s:7400 has a newer replica", followerID, followerHost))
+	})
+}
