@@ -238,10 +238,11 @@ func (m *mockCluster) applyWrite(nodeID uint64, request *pb.WriteRequest) (*pb.W
 		return nil, &pb.Error{Code: pb.Code_CODE_NOT_LEADER, Message: "not the leader", Routes: []*pb.Route{route}}
 	}
 	requestID := request.ClientId + request.Sequence
+	watermark := m.getWatermarkLocked(m.routes.GetRoute(request.PartitionId).Partition)
 	if response := m.responses[request.PartitionId][requestID]; response != nil {
-		return response, nil
+		return &pb.WriteResponse{BaseVersion: response.BaseVersion, FailedOrdinals: response.FailedOrdinals, Watermark: watermark}, nil
 	}
-	response := &pb.WriteResponse{BaseVersion: m.lastVersion + 1, Watermark: m.getWatermarkLocked(m.routes.GetRoute(request.PartitionId).Partition)}
+	response := &pb.WriteResponse{BaseVersion: m.lastVersion + 1, Watermark: watermark}
 	m.lastVersion += limits.MaxBatchMutations
 	m.responses[request.PartitionId][requestID], m.sorted = response, nil
 	for _, mutation := range mutations {

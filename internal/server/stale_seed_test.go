@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/test/knownissue"
 )
 
@@ -65,7 +66,9 @@ func TestNodesThatFindTwoClustersFoundNoThird(t *testing.T) {
 		}
 		operator := admin.New(admin.Config{Endpoints: endpoints, Network: c.network.StartHost("new-operator")})
 		defer operator.Close()
-		require.ErrorContains(t, operator.Init(t.Context(), 1), "--join names two clusters")
+		initErr := operator.Init(t.Context(), 1)
+		require.ErrorContains(t, initErr, "--join names two clusters")
+		require.Equal(t, pb.Code_CODE_INVALID_ARGUMENT, pb.ToError(initErr).Code, "exit code 1 means that the cluster exists")
 	})
 }
 

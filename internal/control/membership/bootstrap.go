@@ -54,7 +54,7 @@ func (j *joiner) handleReserve(ctx context.Context, request *pb.Reservation) (*p
 		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the reservation has no cluster ID")
 	}
 	if j.seedHistory.hasConflict.Load() {
-		return nil, pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "the node at %s cannot be an initial member: %s", j.identity.GetAddress(), j.describeWait())
+		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the node at %s cannot be an initial member: %s", j.identity.GetAddress(), j.describeWait())
 	}
 	if !request.IsCoordinator {
 		// Only the coordinator can end the reservation, so this node must be able to reach it.
