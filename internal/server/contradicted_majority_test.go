@@ -64,10 +64,9 @@ const (
 	restoreWithTrustFlagAndRestart
 )
 
-// forkHistory gives the first voter the keys "before-restore". The other two then serve without them, one on a restored
-// disk, and write the keys "after-restore". The first voter returns while those two cannot reach each other.
-// The functions change the partition in each of the two histories.
-func (c *recoveryCluster) forkHistory(kind restoreKind, beforeRestore, afterRestore func()) {
+// writeForkedHistories gives the first voter the keys "before-restore", and stops it. The other two then serve without them,
+// one on a restored disk, and write the keys "after-restore". The functions change the partition in each of the two histories.
+func (c *recoveryCluster) writeForkedHistories(kind restoreKind, beforeRestore, afterRestore func()) {
 	returningID, restoredID, absentID := c.voterIDs[0], c.voterIDs[1], c.voterIDs[2]
 	c.captureImage(returningID) // Both nodes keep their markers from now on.
 	c.captureImage(absentID)
@@ -97,6 +96,12 @@ func (c *recoveryCluster) forkHistory(kind restoreKind, beforeRestore, afterRest
 	afterRestore()
 	c.putHistoryKeys("after-restore")
 	time.Sleep(time.Second)
+}
+
+// forkHistory is writeForkedHistories, after which the first voter returns while the other two cannot reach each other.
+func (c *recoveryCluster) forkHistory(kind restoreKind, beforeRestore, afterRestore func()) {
+	returningID, restoredID, absentID := c.voterIDs[0], c.voterIDs[1], c.voterIDs[2]
+	c.writeForkedHistories(kind, beforeRestore, afterRestore)
 	for _, nodeID := range append([]uint64{absentID}, c.spareIDs...) {
 		c.blockLinks(fmt.Sprint("n", restoredID-1), fmt.Sprint("n", nodeID-1)) // Either could otherwise win with the other's vote.
 	}

@@ -38,11 +38,14 @@ type Recovery struct {
 	// uninformedNodeIDs is the result of listUninformedNodeIDs.
 	uninformedNodeIDs []uint64
 	hasSystemLeader   bool
+	// rightSides holds the recoveries that precede this one. See planRightSides.
+	rightSides []*Recovery
 	// The other fields are those of RecoverRequest.
-	outdatedLogNodeIDs []uint64
-	retainedStart      []byte
-	isOnlyRetained     bool
-	isContradicted     bool
+	supersededPartitionIDs []uint64
+	outdatedLogNodeIDs     []uint64
+	retainedStart          []byte
+	isOnlyRetained         bool
+	isContradicted         bool
 }
 
 func (r *Recovery) hasUnusableQuorum() bool {
@@ -58,7 +61,7 @@ func (c *Client) PlanRecovery(ctx context.Context, partitionID uint64) (*Recover
 // lose acknowledged writes. It refuses unless the lost voters leave no quorum, the others have lost a split or a move,
 // contradicted replicas cannot be rebuilt, or the only voter has no evidence for its disk.
 // If the survivor has missed splits, it also rebuilds their right sides that
-// have no other survivor. It returns when the partition has a leader; repair then adds the other replicas.
+// have no other survivor, and after a lost split those that have no quorum. It returns when the partition has a leader; repair then adds the other replicas.
 func (c *Client) RecoverPartition(ctx context.Context, partitionID uint64) (*Recovery, error) {
 	return runOperation(ctx, c, func(o *operation) (*Recovery, error) {
 		takeSilentAddresses := o.prefetchSilentAddresses()
@@ -66,42 +69,62 @@ func (c *Client) RecoverPartition(ctx context.Context, partitionID uint64) (*Rec
 		if err != nil {
 			return nil, err
 		}
-		err = o.retry(func() error {
-			recovery.silentAddresses = takeSilentAddresses()
-			// Both checks wait for the destroyed nodes, so they run concurrently.
-			successorErrors := make(chan error, 1)
-			go func(ctx context.Context) { successorErrors <- o.checkUnlistedSuccessors(ctx, recovery) }(o.ctx)
-			lossErr := o.confirmLosses(recovery)
-			if err := cmp.Or(<-successorErrors, lossErr); err != nil {
-				return err
-			}
-			if recovery.IsFromDirectory {
-				_, err := rpc.CallNode(o.ctx, o.router, recovery.SurvivorNodeID, wire.MethodRebuildSystem, recovery.routes[0])
-				return err
-			}
-			response, err := rpc.CallNode(o.ctx, o.router, recovery.SurvivorNodeID, wire.MethodRecover,
-				&pb.RecoverRequest{PartitionId: partitionID, Routes: recovery.routes, RetainedStart: recovery.retainedStart,
-					IsOnlyRetained: recovery.isOnlyRetained, IsContradicted: recovery.isContradicted, OutdatedLogNodeIds: recovery.outdatedLogNodeIDs})
-			if err != nil {
-				return err
-			}
-			o.router.Table.MergeRoutes([]*pb.Route{response.Route})
-			recovery.PartitionID = response.Route.GetPartition().GetPartitionId()
-			if response.LastWriteTime > 0 {
-				recovery.LastWriteTime = time.UnixMilli(response.LastWriteTime).UTC()
-			}
-			return nil
-		})
-		if err != nil {
+		if err := o.executeRecovery(recovery, takeSilentAddresses); err != nil {
 			return nil, err
 		}
-		o.recordProgress()
 		_, err = o.waitForLeader(recovery.PartitionID)
 		if err == nil && recovery.PartitionID == pb.SystemPartitionID && o.isLostQuorumAMinority(recovery) {
 			err = o.finalizeLosses(recovery)
 		}
 		return recovery, err
 	})
+}
+
+// executeRecovery sets the PartitionID and LastWriteTime of recovery.
+func (o *operation) executeRecovery(recovery *Recovery, takeSilentAddresses func() []string) error {
+	// The right sides come first: once the left side is recovered, they regain a quorum without a record of the loss.
+	for _, right := range recovery.rightSides {
+		if err := o.executeRecovery(right, takeSilentAddresses); err != nil {
+			return err
+		}
+	}
+	err := o.retry(func() error {
+		recovery.silentAddresses = takeSilentAddresses()
+		// Both checks wait for the destroyed nodes, so they run concurrently.
+		successorErrors := make(chan error, 1)
+		go func(ctx context.Context) { successorErrors <- o.checkUnlistedSuccessors(ctx, recovery) }(o.ctx)
+		lossErr := o.confirmLosses(recovery)
+		if err := cmp.Or(<-successorErrors, lossErr); err != nil {
+			return err
+		}
+		if recovery.IsFromDirectory {
+			_, err := rpc.CallNode(o.ctx, o.router, recovery.SurvivorNodeID, wire.MethodRebuildSystem, recovery.routes[0])
+			return err
+		}
+		response, err := rpc.CallNode(o.ctx, o.router, recovery.SurvivorNodeID, wire.MethodRecover,
+			&pb.RecoverRequest{PartitionId: recovery.PartitionID, Routes: recovery.routes, RetainedStart: recovery.retainedStart,
+				IsOnlyRetained: recovery.isOnlyRetained, IsContradicted: recovery.isContradicted, OutdatedLogNodeIds: recovery.outdatedLogNodeIDs,
+				SupersededPartitionIds: recovery.supersededPartitionIDs})
+		if err != nil {
+			return err
+		}
+		o.router.Table.MergeRoutes([]*pb.Route{response.Route})
+		recovery.PartitionID = response.Route.GetPartition().GetPartitionId()
+		if response.LastWriteTime > 0 {
+			recovery.LastWriteTime = time.UnixMilli(response.LastWriteTime).UTC()
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, right := range recovery.rightSides {
+		if right.LastWriteTime.Before(recovery.LastWriteTime) {
+			recovery.LastWriteTime = right.LastWriteTime
+		}
+	}
+	o.recordProgress()
+	return nil
 }
 
 func (o *operation) planRecovery(partitionID uint64) (recovery *Recovery, err error) {
@@ -128,9 +151,18 @@ func (o *operation) planRecovery(partitionID uint64) (recovery *Recovery, err er
 		if recovery, err = o.chooseSurvivor(partitionID, s); err != nil {
 			return err
 		}
-		recovery.unansweredAddresses = o.listUnansweredAddresses(s)
-		recovery.uninformedNodeIDs, recovery.hasSystemLeader = s.listUninformedNodeIDs(recovery, knownNodes, knownVersion), s.hasSystemLeader()
-		return s.checkRoutesAreCurrent(recovery)
+		if err := s.checkRoutesAreCurrent(recovery); err != nil {
+			return err
+		}
+		if err := o.planRightSides(recovery, s); err != nil {
+			return err
+		}
+		unansweredAddresses := o.listUnansweredAddresses(s)
+		for _, planned := range append([]*Recovery{recovery}, recovery.rightSides...) {
+			planned.unansweredAddresses, planned.hasSystemLeader = unansweredAddresses, s.hasSystemLeader()
+			planned.uninformedNodeIDs = s.listUninformedNodeIDs(planned, knownNodes, knownVersion)
+		}
+		return nil
 	})
 	return recovery, err
 }
@@ -181,27 +213,11 @@ func (o *operation) chooseSurvivor(partitionID uint64, s *statusCollection) (*Re
 	}
 	survivorNodeIDs, lostNodeIDs := s.divideMembers(candidates)
 	recovery.LostNodeIDs = lostNodeIDs
-	var newest *pb.ReplicaReport
-	for _, nodeID := range survivorNodeIDs {
-		report, err := o.queryReplica(partitionID, nodeID)
-		if pb.HasCode(err, pb.Code_CODE_NOT_OWNER) {
-			continue
-		} else if err != nil {
-			return nil, newPendingError("node %d is not lost and may have the newest log of partition %d: %v", nodeID, partitionID, err)
-		}
-		if report.Route.Partition.GetEpoch() > descriptor.Epoch {
-			return nil, newPendingError("node %d has a newer descriptor of partition %d", nodeID, partitionID)
-		}
-		// A voter wins a tie, since a learner's log may hold its own removal, at which a recovery stops.
-		order := cmp.Or(cmp.Compare(report.LastTerm, newest.GetLastTerm()), cmp.Compare(report.LastIndex, newest.GetLastIndex()))
-		if len(recovery.outdatedLogNodeIDs) > 0 {
-			// The outdated log has the highest term, although a replica with a later descriptor has more of the writes.
-			order = cmp.Or(cmp.Compare(report.Route.Partition.GetEpoch(), newest.GetRoute().GetPartition().GetEpoch()), order)
-		}
-		if order > 0 || (order == 0 && descriptor.FindMemberOnNode(nodeID).Role != pb.Role_ROLE_LEARNER) {
-			newest, recovery.SurvivorNodeID = report, nodeID
-		}
+	reports, err := o.queryMembers(descriptor, survivorNodeIDs)
+	if err != nil {
+		return nil, err
 	}
+	newest := recovery.chooseNewestReplica(descriptor, reports)
 	switch {
 	case newest != nil:
 		return recovery, recovery.describeSpan(newest.Route.Partition.Interval(), s)
@@ -217,6 +233,48 @@ func (o *operation) chooseSurvivor(partitionID uint64, s *statusCollection) (*Re
 	return s.chooseRetainedSpan(partitionID, newPendingError(
 		"nodes %v serve no replica of partition %d; recover the partitions before it first, and if that does not help, restore an export into a new cluster",
 		survivorNodeIDs, partitionID))
+}
+
+// memberReport is the answer of the running replica on nodeID to GetReplica.
+type memberReport struct {
+	*pb.ReplicaReport
+	nodeID uint64
+}
+
+// queryMembers omits the nodes of nodeIDs that serve no replica of the partition.
+func (o *operation) queryMembers(descriptor *pb.Descriptor, nodeIDs []uint64) (reports []memberReport, err error) {
+	for _, nodeID := range nodeIDs {
+		report, err := o.queryReplica(descriptor.PartitionId, nodeID)
+		if pb.HasCode(err, pb.Code_CODE_NOT_OWNER) {
+			continue
+		} else if err != nil {
+			return nil, newPendingError("node %d is not lost and may have the newest log of partition %d: %v", nodeID, descriptor.PartitionId, err)
+		}
+		if report.Route.Partition.GetEpoch() > descriptor.Epoch {
+			return nil, newPendingError("node %d has a newer descriptor of partition %d", nodeID, descriptor.PartitionId)
+		}
+		reports = append(reports, memberReport{report, nodeID})
+	}
+	return reports, nil
+}
+
+// chooseNewestReplica sets r.SurvivorNodeID and returns that node's report, or nil if reports is empty.
+func (r *Recovery) chooseNewestReplica(descriptor *pb.Descriptor, reports []memberReport) (newest *pb.ReplicaReport) {
+	for _, report := range reports {
+		if r.isSupersededByOutdatedLog(report, reports) {
+			continue
+		}
+		// A voter wins a tie, since a learner's log may hold its own removal, at which a recovery stops.
+		order := cmp.Or(cmp.Compare(report.LastTerm, newest.GetLastTerm()), cmp.Compare(report.LastIndex, newest.GetLastIndex()))
+		if len(r.outdatedLogNodeIDs) > 0 {
+			// The outdated log has the highest term, although a replica with a later descriptor has more of the writes.
+			order = cmp.Or(cmp.Compare(report.Route.Partition.GetEpoch(), newest.GetRoute().GetPartition().GetEpoch()), order)
+		}
+		if order > 0 || (order == 0 && descriptor.FindMemberOnNode(report.nodeID).Role != pb.Role_ROLE_LEARNER) {
+			newest, r.SurvivorNodeID = report.ReplicaReport, report.nodeID
+		}
+	}
+	return newest
 }
 
 // fetchRemovalRoutes asks the members that serve no replica for their routes. One that a move has removed may

@@ -2349,8 +2349,10 @@ type ReplicaReport struct {
 	OutdatedLogNodeIds []uint64 `protobuf:"varint,45,rep,packed,name=outdated_log_node_ids,json=outdatedLogNodeIds,proto3" json:"outdated_log_node_ids,omitempty"`
 	// In a StatusReport: the replica is quarantined because a leader lacked its committed entries. Only route and applied_index are set.
 	IsContradicted bool `protobuf:"varint,46,opt,name=is_contradicted,json=isContradicted,proto3" json:"is_contradicted,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// In answer to GetReplica: AppliedState.write_time. An earlier release omits it.
+	WriteTime     *int64 `protobuf:"varint,47,opt,name=write_time,json=writeTime,proto3,oneof" json:"write_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -2500,6 +2502,13 @@ func (x *ReplicaReport) GetIsContradicted() bool {
 		return x.IsContradicted
 	}
 	return false
+}
+
+func (x *ReplicaReport) GetWriteTime() int64 {
+	if x != nil && x.WriteTime != nil {
+		return *x.WriteTime
+	}
+	return 0
 }
 
 type ReplicaChecksum struct {
@@ -2654,8 +2663,10 @@ type RecoverRequest struct {
 	OutdatedLogNodeIds []uint64 `protobuf:"varint,5,rep,packed,name=outdated_log_node_ids,json=outdatedLogNodeIds,proto3" json:"outdated_log_node_ids,omitempty"`
 	// That of the survivor's report. The request fails if the replica has been rebuilt since.
 	IsContradicted bool `protobuf:"varint,6,opt,name=is_contradicted,json=isContradicted,proto3" json:"is_contradicted,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Right sides of lost splits that have no quorum, and that the survivor rebuilds although another node has a replica.
+	SupersededPartitionIds []uint64 `protobuf:"varint,10,rep,packed,name=superseded_partition_ids,json=supersededPartitionIds,proto3" json:"superseded_partition_ids,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *RecoverRequest) Reset() {
@@ -2728,6 +2739,13 @@ func (x *RecoverRequest) GetIsContradicted() bool {
 		return x.IsContradicted
 	}
 	return false
+}
+
+func (x *RecoverRequest) GetSupersededPartitionIds() []uint64 {
+	if x != nil {
+		return x.SupersededPartitionIds
+	}
+	return nil
 }
 
 // RecoverResponse describes a partition that was rebuilt from one surviving replica.
@@ -2994,7 +3012,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"5\n" +
 	"\x10PartitionRequest\x12!\n" +
-	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"\xad\x05\n" +
+	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"\xe0\x05\n" +
 	"\rReplicaReport\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.telwick.internal.RouteR\x05route\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
@@ -3014,7 +3032,10 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x10lagging_node_ids\x18\x14 \x03(\x04R\x0elaggingNodeIds\x12\x1b\n" +
 	"\tlocked_by\x18\x1f \x01(\tR\blockedBy\x121\n" +
 	"\x15outdated_log_node_ids\x18- \x03(\x04R\x12outdatedLogNodeIds\x12'\n" +
-	"\x0fis_contradicted\x18. \x01(\bR\x0eisContradicted\"\x83\x01\n" +
+	"\x0fis_contradicted\x18. \x01(\bR\x0eisContradicted\x12\"\n" +
+	"\n" +
+	"write_time\x18/ \x01(\x03H\x00R\twriteTime\x88\x01\x01B\r\n" +
+	"\v_write_time\"\x83\x01\n" +
 	"\x0fReplicaChecksum\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12!\n" +
@@ -3024,14 +3045,16 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12=\n" +
 	"\breplicas\x18\x02 \x03(\v2!.telwick.internal.ReplicaChecksumR\breplicas\x12*\n" +
 	"\x11minority_node_ids\x18\x03 \x03(\x04R\x0fminorityNodeIds\x12%\n" +
-	"\x0ehas_difference\x18\x04 \x01(\bR\rhasDifference\"\x91\x02\n" +
+	"\x0ehas_difference\x18\x04 \x01(\bR\rhasDifference\"\xcb\x02\n" +
 	"\x0eRecoverRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12/\n" +
 	"\x06routes\x18\x02 \x03(\v2\x17.telwick.internal.RouteR\x06routes\x12%\n" +
 	"\x0eretained_start\x18\x03 \x01(\fR\rretainedStart\x12(\n" +
 	"\x10is_only_retained\x18\x04 \x01(\bR\x0eisOnlyRetained\x121\n" +
 	"\x15outdated_log_node_ids\x18\x05 \x03(\x04R\x12outdatedLogNodeIds\x12'\n" +
-	"\x0fis_contradicted\x18\x06 \x01(\bR\x0eisContradicted\"h\n" +
+	"\x0fis_contradicted\x18\x06 \x01(\bR\x0eisContradicted\x128\n" +
+	"\x18superseded_partition_ids\x18\n" +
+	" \x03(\x04R\x16supersededPartitionIds\"h\n" +
 	"\x0fRecoverResponse\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.telwick.internal.RouteR\x05route\x12&\n" +
 	"\x0flast_write_time\x18\x02 \x01(\x03R\rlastWriteTime\"\a\n" +
@@ -3164,6 +3187,7 @@ func file_internal_protocol_pb_partition_proto_init() {
 		return
 	}
 	file_internal_protocol_pb_lock_proto_init()
+	file_internal_protocol_pb_partition_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

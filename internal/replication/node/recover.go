@@ -191,7 +191,7 @@ func isQuorumUnusable(descriptor *pb.Descriptor, request *pb.RecoverRequest) boo
 }
 
 // listLostParts returns the first part of the group's span, or an error if that may still have a
-// majority that can serve. It also returns the later parts that have no majority and no other survivor.
+// majority that can serve. It also returns the later parts that have no majority and no other survivor, or that request supersedes.
 func (c recoverer) listLostParts(g *group.Group, request *pb.RecoverRequest) ([]spanPart, error) {
 	nodeID, parts := c.loop.config.NodeID, c.loop.routes.listParts(g.Descriptor(), g.Span().Interval, request.Routes)
 	first := parts[0].descriptor
@@ -203,7 +203,8 @@ func (c recoverer) listLostParts(g *group.Group, request *pb.RecoverRequest) ([]
 		return member.NodeId != nodeID && c.isSurvivor(member) && !slices.Contains(request.OutdatedLogNodeIds, member.NodeId)
 	}
 	return append(parts[:1], slices.DeleteFunc(parts[1:], func(part spanPart) bool {
-		return slices.ContainsFunc(part.descriptor.Members, isOtherSurvivor)
+		isSuperseded := slices.Contains(request.SupersededPartitionIds, part.descriptor.PartitionId) && isQuorumUnusable(part.descriptor, request)
+		return !isSuperseded && slices.ContainsFunc(part.descriptor.Members, isOtherSurvivor)
 	})...), nil
 }
 
