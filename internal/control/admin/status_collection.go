@@ -36,7 +36,7 @@ const (
 type statusCollection struct {
 	table   *directory.Table
 	answers map[uint64]*pb.StatusReport
-	// leaders holds the report of each partition's leader with the highest term.
+	// leaders holds the report of each partition's latest leader, by compareLeaders.
 	leaders   map[uint64]*pb.ReplicaReport
 	isLost    map[uint64]bool
 	isServing map[replicaKey]bool
@@ -160,13 +160,18 @@ func (s *statusCollection) addAnswer(nodeID uint64, answer *pb.StatusReport) {
 	}
 	for _, replica := range answer.Replicas {
 		partitionID := replica.Route.GetPartition().GetPartitionId()
-		if replica.IsLeader && len(replica.OutdatedLogNodeIds) == 0 && replica.Route.GetTerm() >= s.leaders[partitionID].GetRoute().GetTerm() {
+		if replica.IsLeader && len(replica.OutdatedLogNodeIds) == 0 && compareLeaders(replica.Route, s.leaders[partitionID].GetRoute()) >= 0 {
 			s.leaders[partitionID] = replica
 		}
 	}
 	for _, partitionID := range answer.ServingPartitionIds {
 		s.isServing[replicaKey{partitionID, nodeID}] = true
 	}
+}
+
+// compareLeaders orders two routes of one partition, which may be nil. A term from before a recovery can exceed those after it.
+func compareLeaders(a, b *pb.Route) int {
+	return cmp.Or(cmp.Compare(a.GetPartition().GetRecoveryEpoch(), b.GetPartition().GetRecoveryEpoch()), cmp.Compare(a.GetTerm(), b.GetTerm()))
 }
 
 func (s *statusCollection) summarize() *Status {

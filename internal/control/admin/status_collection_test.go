@@ -50,3 +50,18 @@ func TestRightSideThatNoNodeReportsIsUnavailable(t *testing.T) {
 	require.Equal(t, 2, status.PartitionCount)
 	require.Equal(t, 1, status.UnavailablePartitionCount)
 }
+
+func TestRecoveredLeaderPrecedesAReplacedLeaderWithAHigherTerm(t *testing.T) {
+	reports := map[uint64]*pb.ReplicaReport{
+		1: {IsLeader: true, Route: &pb.Route{Partition: &pb.Descriptor{PartitionId: 2, Epoch: 1}, LeaderNodeId: 1, Term: 1 << 40}},
+		2: {IsLeader: true, Route: &pb.Route{Partition: &pb.Descriptor{PartitionId: 2, Epoch: 9, RecoveryEpoch: 9}, LeaderNodeId: 2, Term: 1 << 16}},
+	}
+	for _, nodeIDs := range [][]uint64{{1, 2}, {2, 1}} {
+		s := newCollection()
+		s.leaders = map[uint64]*pb.ReplicaReport{}
+		for _, nodeID := range nodeIDs {
+			s.addAnswer(nodeID, &pb.StatusReport{Replicas: []*pb.ReplicaReport{reports[nodeID]}})
+		}
+		require.EqualValues(t, 2, s.leaders[2].Route.LeaderNodeId, "answers in the order %v", nodeIDs)
+	}
+}
