@@ -23,7 +23,7 @@ Every quorum of the second history includes that replica, so the returning node 
 **Cost.** One more round in such an election, and up to five more bytes for each term in the partition's log and messages from then on.
 
 **Still open.** A node that is resumed with its memory needs no flag, and one whose clock is behind gets no higher term. All three symptoms remain possible then.
-`TestHistoriesWithEqualTermsConvergeAfterARestoredMarker` and `TestContradictedMajorityKeepsItsWrites` expect the failure. The repeated quarantine depends on a race there, and has no test of its own.
+`TestHistoriesWithEqualTermsConvergeAfterARestoredMarker` and `TestContradictedMajorityKeepsItsWrites` expect the failure. The [repeated quarantine](bug-replica-is-quarantined-repeatedly.md) and a [rollback](bug-rollback-forgets-the-trusted-term.md) have their own tests.
 
 **A restart without the flag** before the first election forgot that term, as a second independent test showed. The lineage record now keeps the time of the latest trusted start.
 The test is `TestWritesAfterAFalselyTrustedDiskSurviveARestartWithoutTheFlag`.

@@ -23,4 +23,4 @@ Clocks thus choose only between two histories that really differ, and a recovery
 **Cost.** Two protocol fields. A right side that has only a learner left after a forced loss now gets a recorded recovery too.
 
 **Still open.** [A loss before the recovery](bug-recovery-prefers-the-contradicted-minority.md) selects the older history.
-A right side that has moved, and has a quorum of its own, resumes the lost history without any command.
+So does [a right side that has moved](bug-lost-move-resumes-the-lost-history.md), without a record.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/test/knownissue"
 )
 
@@ -112,5 +113,49 @@ func TestRecoveryAfterALostSplitAndALossKeepsTheWritesSinceTheRestore(t *testing
 		time.Sleep(10 * time.Second)
 		c.recoverPartition()
 		knownissue.ExpectFailure(c, c.findMissingHistoryKey("after-restore"))
+	})
+}
+
+func TestReplicaIsNotQuarantinedRepeatedlyAfterARestoredMarkerAndAMove(t *testing.T) {
+	runRecoveryCluster(t, 4, func(c *recoveryCluster) {
+		returningID, restoredID, addedID := c.voterIDs[0], c.voterIDs[1], c.spareIDs[0]
+		// The link to the added replica opens only for a snapshot, so that the returning node wins each election.
+		blockAddedNode := func() { c.blockLinks(fmt.Sprint("n", restoredID-1), fmt.Sprint("n", addedID-1)) }
+		c.nodes[restoredID-1].config.Hooks = &testhook.Hooks{OnPoint: func(point testhook.Point) {
+			if point == testhook.AfterReplace {
+				blockAddedNode()
+			}
+		}}
+		c.writeForkedHistories(restoreWithMarker, c.raiseTerm, c.moveAbsentVoter)
+		blockAddedNode()
+		c.startNodes(returningID)
+		for range 6 {
+			time.Sleep(15 * time.Second)
+			c.network.Heal()
+		}
+		var violation error
+		if paths := findFilesWith(c.T, c.nodes[restoredID-1].disk, "/data/v1/store/set-aside", []byte("after-restore-00")); len(paths) > 2 {
+			violation = fmt.Errorf("node %d has %d quarantined copies of one replica, expected at most 2", restoredID, len(paths))
+		}
+		knownissue.ExpectFailure(c, violation)
+	})
+}
+
+func TestDroppedWritesAfterALostMoveHaveARecordedRecovery(t *testing.T) {
+	runRecoveryCluster(t, 4, func(c *recoveryCluster) {
+		returningID, addedID := c.voterIDs[0], c.spareIDs[0]
+		c.captureImage(addedID) // The node keeps its marker from now on.
+		c.writeForkedHistories(restoreWithTrustFlag, func() {
+			c.moveAbsentVoter()
+			c.stopNodes(addedID)
+		}, func() {})
+		c.startNodes(returningID, addedID)
+		time.Sleep(time.Minute)
+		c.waitForHealthyPartitions()
+		var violation error
+		if len(c.fetchStatus().Recoveries) == 0 {
+			violation = c.findMissingHistoryKey("after-restore")
+		}
+		knownissue.ExpectFailure(c, violation)
 	})
 }
