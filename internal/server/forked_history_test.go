@@ -107,10 +107,7 @@ func TestRecoveryAfterALostSplitKeepsTheWritesSinceTheRestore(t *testing.T) {
 
 func TestRecoveryAfterALostSplitAndALossKeepsTheWritesSinceTheRestore(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		c.forkHistory(restoreWithTrustFlag, c.splitFirstPartition, func() {})
-		c.stopNodes(c.voterIDs[2])
-		c.forceLosses(c.voterIDs[2])
-		time.Sleep(10 * time.Second)
+		c.loseSplitAndThirdVoter()
 		c.recoverPartition()
 		knownissue.ExpectFailure(c, c.findMissingHistoryKey("after-restore"))
 	})

@@ -83,12 +83,16 @@ func TestRecoveryOfALostSplitRecordsTheRightSideThatTheReturningNodeContinues(t 
 	})
 }
 
+func (c *recoveryCluster) loseSplitAndThirdVoter() {
+	c.forkHistory(restoreWithTrustFlag, c.splitFirstPartition, func() {})
+	c.stopNodes(c.voterIDs[2])
+	c.forceLosses(c.voterIDs[2])
+	time.Sleep(10 * time.Second)
+}
+
 func TestRecoveryAfterALostSplitAndALossRecordsBothSides(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		c.forkHistory(restoreWithTrustFlag, c.splitFirstPartition, func() {})
-		c.stopNodes(c.voterIDs[2])
-		c.forceLosses(c.voterIDs[2])
-		time.Sleep(10 * time.Second)
+		c.loseSplitAndThirdVoter()
 		c.recoverWithRecords()
 		require.NoError(c, c.findMissingHistoryKey("before-restore"))
 		c.requireQuarantinedHistoryKeys(c.voterIDs[1], "after-restore")
