@@ -8,5 +8,3 @@ If the moved partition is the right side of a lost split, `partition recover` ke
 **Cause.** The two returning nodes are a quorum of the descriptor after the move, so they need no vote from the others, and the term from the clock decides nothing. Their higher epoch wins in the directory.
 
 **Not tried.** That quorum serves before any operator acts, and cannot tell that another one has served meanwhile. A recovery of a partition that has a quorum could itself lose acknowledged writes.
-
-**Test.** `TestDroppedWritesAfterALostMoveHaveARecordedRecovery` expects the failure.

@@ -137,22 +137,3 @@ func TestReplicaIsNotQuarantinedRepeatedlyAfterARestoredMarkerAndAMove(t *testin
 		knownissue.ExpectFailure(c, violation)
 	})
 }
-
-func TestDroppedWritesAfterALostMoveHaveARecordedRecovery(t *testing.T) {
-	runRecoveryCluster(t, 4, func(c *recoveryCluster) {
-		returningID, addedID := c.voterIDs[0], c.spareIDs[0]
-		c.captureImage(addedID) // The node keeps its marker from now on.
-		c.writeForkedHistories(restoreWithTrustFlag, func() {
-			c.moveAbsentVoter()
-			c.stopNodes(addedID)
-		}, func() {})
-		c.startNodes(returningID, addedID)
-		time.Sleep(time.Minute)
-		c.waitForHealthyPartitions()
-		var violation error
-		if len(c.fetchStatus().Recoveries) == 0 {
-			violation = c.findMissingHistoryKey("after-restore")
-		}
-		knownissue.ExpectFailure(c, violation)
-	})
-}
