@@ -180,8 +180,8 @@ func TestLossTimePrecedesTheEntriesOfADeposedLeader(t *testing.T) {
 	}
 }
 
-// interruptRecovery restarts a node after a recovery has applied and flushed its whole log.
-func (c *testCluster) interruptRecovery(nodeID uint64) {
+// commitRecoverableEntries runs a recovery on nodeID until it has applied its whole log.
+func (c *testCluster) commitRecoverableEntries(nodeID uint64) {
 	c.waitUntil("the log is applied", func() bool {
 		isApplied, _ := callReplica(c.t.Context(), c.nodes[nodeID].executor, firstPartitionID, func(l *loop, r *replica, done func(bool, error)) {
 			r.apply.afterCommit(func(committed statemachine.Committed) {
@@ -190,6 +190,11 @@ func (c *testCluster) interruptRecovery(nodeID uint64) {
 		})
 		return isApplied
 	})
+}
+
+// interruptRecovery restarts a node after a recovery has applied and flushed its whole log.
+func (c *testCluster) interruptRecovery(nodeID uint64) {
+	c.commitRecoverableEntries(nodeID)
 	require.NoError(c.t, c.nodes[nodeID].config.Engine.Flush())
 	c.crashNode(nodeID)
 	c.startNode(nodeID)

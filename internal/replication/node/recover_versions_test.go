@@ -3,9 +3,12 @@ package node
 import (
 	"context"
 	"errors"
+	"reflect"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -101,7 +104,7 @@ func TestRecoveryKeepsTheVersionOfAFollowersLastPut(t *testing.T) {
 }
 
 func TestForcedLossGivesALeadersUncommittedPutAnUnusedVersion(t *testing.T) {
-	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+	runCluster(t, 3, func(_ *testing.T, c *testCluster) {
 		restoredID := c.listFollowers()[0]
 		time.Sleep(time.Second)
 		image := c.copyDisk(restoredID)
@@ -112,13 +115,90 @@ func TestForcedLossGivesALeadersUncommittedPutAnUnusedVersion(t *testing.T) {
 		c.lostNodes.Store(otherIDs[1], true)
 		c.startNode(restoredID)
 		c.network.Heal()
-		record := c.getContestedRecord(survivorID)
-		require.Equal(t, "uncommitted", string(record.Value))
-		var violation error
-		if record.Version == lostVersion {
-			violation = errors.New("the uncommitted put has the version of the lost, acknowledged put")
-		}
-		knownissue.ExpectFailure(t, violation)
+		c.expectReusedVersion(survivorID, lostVersion)
+	})
+}
+
+// expectReusedVersion requires that survivorID serves the uncommitted put, and expects that it wrongly has lostVersion.
+func (c *testCluster) expectReusedVersion(survivorID, lostVersion uint64) {
+	record := c.getContestedRecord(survivorID)
+	require.Equal(c.t, "uncommitted", string(record.Value))
+	var violation error
+	if record.Version == lostVersion {
+		violation = errors.New("the uncommitted put has the version of the lost, acknowledged put")
+	}
+	knownissue.ExpectFailure(c.t, violation)
+}
+
+// The survivor has the same log as in TestRecoveryKeepsTheVersionOfAFollowersLastPut.
+func TestRecoveryGivesAFollowersReplacedPutAnUnusedVersion(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		leaderID, followerIDs := c.waitForLeader(firstPartitionID).LeaderNodeId, c.listFollowers()
+		survivorID, thirdID := followerIDs[0], followerIDs[1]
+		c.write(c.newPut(contestedKey, "first"))
+		time.Sleep(time.Second)
+		c.isolateNode(thirdID)
+		resumed := make(chan struct{})
+		c.delayFileOperations(leaderID, errorfs.OpFileSyncData, "log", func() { <-resumed })
+		request := c.newPut(contestedKey, "uncommitted")
+		request.PartitionId, request.IsSequential = firstPartitionID, true
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		defer cancel()
+		_, err := wire.MethodWrite.Call(ctx, c.pool, c.getTarget(leaderID), request)
+		require.Error(t, err)
+		// The node can only stop after its sync, which must reach neither the disk nor the marker of the next process.
+		synctest.Wait()
+		image, marker := c.copyDisk(leaderID), &lineage.Marker{}
+		reflect.ValueOf(marker).Elem().Set(reflect.ValueOf(c.markers[leaderID]).Elem())
+		c.nodes[leaderID].host.Kill()
+		close(resumed)
+		c.stopNode(leaderID)
+		c.nodes[leaderID].disk, c.markers[leaderID] = image, marker
+		c.network.ResetConnections(formatHost(thirdID))
+		c.network.Heal()
+		c.isolateNode(survivorID)
+		c.startNode(leaderID)
+		lostVersion := c.write(c.newPut(contestedKey, "acknowledged")).BaseVersion
+		c.recoverOnNode(survivorID, []uint64{leaderID, thirdID})
+		c.expectReusedVersion(survivorID, lostVersion)
+	})
+}
+
+func TestRecoveryGivesAnUnusedVersionAfterALaterTermAndARestart(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		survivorID, otherIDs, lostVersion := c.replaceUncommittedPut()
+		term := c.getReport(otherIDs[0], firstPartitionID).Route.Term
+		_, err := callReplica(t.Context(), c.nodes[survivorID].executor, firstPartitionID, func(l *loop, r *replica, done func(bool, error)) {
+			hardState := r.log.HardState()
+			hardState.Term, hardState.Vote = &term, nil // As after a heartbeat of the new leader.
+			r.log.Append(hardState, nil)
+			r.group.RequireSync()
+			l.runEffects(r)
+			done(true, nil)
+		})
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		c.restartIsolated(survivorID)
+		c.recoverOnNode(survivorID, otherIDs)
+		c.expectReusedVersion(survivorID, lostVersion)
+	})
+}
+
+// The log stores the commit index of the recovery, and the crash precedes the flush of the store.
+func TestInterruptedRecoveryGivesAnUnusedVersion(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		survivorID, otherIDs, lostVersion := c.replaceUncommittedPut()
+		c.commitRecoverableEntries(survivorID)
+		_, err := callReplica(t.Context(), c.nodes[survivorID].executor, firstPartitionID, func(l *loop, r *replica, done func(bool, error)) {
+			r.group.RequireSync() // As by a write to another partition, which shares the log.
+			l.runEffects(r)
+			done(true, nil)
+		})
+		require.NoError(t, err)
+		time.Sleep(100 * time.Millisecond)
+		c.restartIsolated(survivorID)
+		c.recoverOnNode(survivorID, otherIDs)
+		c.expectReusedVersion(survivorID, lostVersion)
 	})
 }
 
