@@ -12,3 +12,6 @@ contradicts its boot marker, which overrides `--trust-disk`. It is not quarantin
 
 **Cost:** one unsynced write of 32 bytes for each sync of the log. After a power loss the file can be as old as the kernel's writeback delay, and
 proves nothing about later batches. Syncing it would double the syncs of each write.
+
+**Open; that second sync was not tried.** With an old `LAST-WRITTEN`, a damaged last batch equals one that was never finished, so `--trust-disk` accepts it.
+`TestTrustedDiskWhoseLastSyncIsDamagedInAPowerLossLosesNoWrite` expects that failure.

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/test/knownissue"
 )
 
 // editFilesWith passes to edit the content of each file in directory that contains pattern, from that pattern on.
@@ -30,25 +32,45 @@ func editFilesWith(t *testing.T, fs vfs.FS, directory string, pattern []byte, ed
 	require.Positive(t, editedCount)
 }
 
+// trustZeroedLogEnd stops every node after a put that node 3 lacks, and zeroes that put in the log of node 2.
+// With isRecordOutdated, a power loss has also undone the last write of that node's record of the synced end.
+func (c *recoveryCluster) trustZeroedLogEnd(isRecordOutdated bool) {
+	const recordPath = "/data/v1/log/LAST-WRITTEN"
+	time.Sleep(5 * time.Second)
+	c.stopNodes(3)
+	synctest.Wait() // No file changes during a copy.
+	earlierDisk := c.copyDisk(c.nodes[1])
+	_, err := c.store.Put(c.Context(), []byte(lostKey), []byte("value"))
+	require.NoError(c, err)
+	synctest.Wait()
+	crashedDisk := c.copyDisk(c.nodes[1])
+	c.stopNodes(1, 2)
+	editFilesWith(c.T, crashedDisk, "/data/v1/log", []byte(lostKey), func(suffix []byte) { clear(suffix) })
+	if isRecordOutdated {
+		require.NoError(c, vfs.CopyAcrossFS(earlierDisk, recordPath, crashedDisk, recordPath))
+	}
+	c.nodes[1].config.FS, c.nodes[1].config.Markers = crashedDisk, nil
+	c.nodes[1].config.IsDiskTrusted, c.nodes[2].config.IsDiskTrusted = true, true
+}
+
+func TestTrustedDiskWhoseLastSyncIsDamagedInAPowerLossLosesNoWrite(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.trustZeroedLogEnd(true)
+		c.startNodes(2, 3)
+		knownissue.ExpectFailure(c, c.findLostWrite())
+	})
+}
+
 func TestTrustedDiskWithAZeroedLogEndLosesNoWrite(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		time.Sleep(5 * time.Second)
-		c.stopNodes(3)
-		_, err := c.store.Put(c.Context(), []byte(lostKey), []byte("value"))
-		require.NoError(c, err)
-		synctest.Wait() // No file changes during the copy.
-		crashedDisk := c.copyDisk(c.nodes[1])
-		c.stopNodes(1, 2)
-		editFilesWith(c.T, crashedDisk, "/data/v1/log", []byte(lostKey), func(suffix []byte) { clear(suffix) })
-		c.nodes[1].config.FS, c.nodes[1].config.Markers = crashedDisk, nil
-		c.nodes[1].config.IsDiskTrusted, c.nodes[2].config.IsDiskTrusted = true, true
+		c.trustZeroedLogEnd(false)
 		for range 2 {
 			c.startNodes(2, 3)
 			require.NoError(c, c.findLostWrite())
 			c.stopNodes(2, 3)
 		}
 		c.startNodes(1, 2, 3)
-		_, err = c.store.Get(c.newTimeoutContext(time.Minute), []byte(lostKey))
+		_, err := c.store.Get(c.newTimeoutContext(time.Minute), []byte(lostKey))
 		require.NoError(c, err)
 	})
 }
