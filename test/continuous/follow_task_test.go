@@ -40,7 +40,8 @@ func TestFollowTaskSkipsAnExportThatItCannotFollow(t *testing.T) {
 	require.NoError(t, err)
 	settings := fmt.Sprintf("TELWICK_ENDPOINTS=%q BACKUP_CLUSTER_ID=%q BACKUP_ROOT=%q BACKUP_STATE_DIRECTORY=%q BACKUP_POLL_SECONDS=0.2\n",
 		cluster.GetEndpoints(), clusterID, root, t.TempDir())
-	settingsPath, base := jobtest.WriteTemporaryFile(t, "backup.env", settings), filepath.Join(root, "nightly")
+	includedPath := jobtest.WriteTemporaryFile(t, "local.env", "")
+	settingsPath, base := jobtest.WriteTemporaryFile(t, "backup.env", settings+"source "+includedPath+"\n"), filepath.Join(root, "nightly")
 	assert.Contains(t, startFollowTask(t, settingsPath).WaitForExit(t, 3).Stderr, "no full export that this host can follow")
 
 	cluster.PutRecords(t, jobtest.RecordMap{"key": "value"})
@@ -57,7 +58,7 @@ func TestFollowTaskSkipsAnExportThatItCannotFollow(t *testing.T) {
 	jobtest.WaitForState(t, base+"-changes")
 
 	// A task with outdated settings must not go on without encryption.
-	require.NoError(t, os.WriteFile(settingsPath, []byte(settings+"BACKUP_RECIPIENT="+recipient+"\n"), 0o644))
+	require.NoError(t, os.WriteFile(includedPath, []byte("BACKUP_RECIPIENT="+recipient+"\n"), 0o644))
 	cluster.Run(t, 0, "export", "--output", filepath.Join(root, "encrypted"), "--encrypt-to", recipient)
 	assert.Contains(t, task.WaitForExit(t, 3).Stderr, "skipping "+filepath.Join(root, "refused"))
 	assert.NotContains(t, cluster.ListBackups(t, root), "refused-changes")

@@ -1,6 +1,7 @@
 package blob
 
 import (
+	"bytes"
 	"context"
 	"crypto/md5"
 	"encoding/base64"
@@ -8,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"net/http"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -15,6 +17,7 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	smithyhttp "github.com/aws/smithy-go/transport/http"
 )
 
 // unversionedID is the version ID of an object in a bucket whose versioning is suspended.
@@ -135,17 +138,36 @@ func (b *bucket) visitListing(ctx context.Context, prefix string, visit func(*s3
 
 // fetchListingPage rejects a response without a root element, which the SDK takes for an empty listing, and one that cannot be continued.
 func (b *bucket) fetchListingPage(ctx context.Context, request *s3.ListObjectsV2Input) (*s3.ListObjectsV2Output, error) {
-	page, err := b.client.ListObjectsV2(ctx, request)
+	var body bytes.Buffer
+	page, err := b.client.ListObjectsV2(ctx, request, copyResponseBody(&body))
 	if err != nil {
 		return nil, err
 	}
-	if page.IsTruncated == nil && page.Name == nil {
-		return nil, errors.New("the listing has neither Name nor IsTruncated")
+	if page.IsTruncated == nil && page.Name == nil && !bytes.Contains(body.Bytes(), []byte("ListBucketResult")) {
+		return nil, errors.New("the response to a listing has no ListBucketResult")
 	}
 	if token := aws.ToString(page.NextContinuationToken); aws.ToBool(page.IsTruncated) && (token == "" || token == aws.ToString(request.ContinuationToken)) {
 		return nil, errors.New("the listing has IsTruncated, but no new NextContinuationToken")
 	}
 	return page, nil
+}
+
+// copyResponseBody makes a request copy what the SDK reads of its last response to body.
+func copyResponseBody(body *bytes.Buffer) func(*s3.Options) {
+	return func(options *s3.Options) {
+		client := options.HTTPClient
+		options.HTTPClient = smithyhttp.ClientDoFunc(func(request *http.Request) (*http.Response, error) {
+			response, err := client.Do(request)
+			if err == nil {
+				body.Reset()
+				response.Body = struct {
+					io.Reader
+					io.Closer
+				}{io.TeeReader(response.Body, body), response.Body}
+			}
+			return response, err
+		})
+	}
 }
 
 func (b *bucket) Delete(ctx context.Context, name string) error {

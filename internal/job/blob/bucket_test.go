@@ -156,7 +156,7 @@ func TestMissingTemporaryDirectoryIsNoMissingObject(t *testing.T) {
 }
 
 func TestIncompleteListingIsRetried(t *testing.T) {
-	for _, listing := range []string{"", `<?xml version="1.0"?>`, "<ListBucketResult><Name>bucket</Name>", "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"} {
+	for _, listing := range []string{"", `<?xml version="1.0"?>`, "<html></html>", "<ListBucketResult>", "<ListBucketResult><Name>bucket</Name>", "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"} {
 		server := blobtest.StartServer(t)
 		store := openStore(t, server.NewURL())
 		require.NoError(t, blob.WriteFile(t.Context(), store, "file", nil))
@@ -167,6 +167,19 @@ func TestIncompleteListingIsRetried(t *testing.T) {
 		sizes, err := store.List(t.Context())
 		require.NoError(t, err)
 		assert.Contains(t, sizes, "file", "after the response %q", listing)
+	}
+}
+
+func TestListingNeedsNeitherNameNorIsTruncated(t *testing.T) {
+	for entries, expected := range map[string]map[string]int64{"": {}, "<Contents><Key>%sfile</Key><Size>7</Size></Contents>": {"file": 7}} {
+		server := blobtest.StartServer(t)
+		store := openStore(t, server.NewURL())
+		server.SetFault(func(response http.ResponseWriter, request *http.Request, _ http.HandlerFunc) {
+			_, _ = io.WriteString(response, "<ListBucketResult>"+strings.ReplaceAll(entries, "%s", request.URL.Query().Get("prefix"))+"</ListBucketResult>")
+		})
+		sizes, err := store.List(t.Context())
+		require.NoError(t, err)
+		assert.Equal(t, expected, sizes)
 	}
 }
 
