@@ -12,4 +12,4 @@
 
 **Cost.** One more request for each such replica, only beside an unlisted node.
 
-**Limit**, by reading. A follower that holds only the right side of a split that no listed node knows is still missed. Name every node in `--endpoints`, as the manual says.
+A follower of only an unknown right side [needed a further fix](bug-recovery-misses-a-follower-of-an-unknown-right-side.md).

@@ -76,13 +76,18 @@ func TestRecoveredRouteIsSavedBeforeTheResponseWhileALossIsProvisional(t *testin
 		c.forceLosses(1, 2)
 		time.Sleep(5 * time.Second) // No periodic save is then pending.
 		c.recoverPartition()
-		store, err := identity.Open(identity.Config{FS: c.nodes[2].disk, Directory: "/data/v1/member"})
-		require.NoError(c, err)
-		saved := &pb.DirectoryUpdate{}
-		require.NoError(c, store.ReadFile(identity.DirectoryFileName, saved))
-		require.True(c, slices.ContainsFunc(saved.Routes, func(route *pb.Route) bool {
-			return route.Partition.PartitionId == c.partitionID && route.Partition.RecoveryEpoch != 0
-		}))
+		require.True(c, c.hasSavedRecovery(3, c.partitionID))
+	})
+}
+
+// hasSavedRecovery reports whether the directory file of nodeID has a recovered route of partitionID.
+func (c *recoveryCluster) hasSavedRecovery(nodeID, partitionID uint64) bool {
+	store, err := identity.Open(identity.Config{FS: c.nodes[nodeID-1].disk, Directory: "/data/v1/member"})
+	require.NoError(c, err)
+	saved := &pb.DirectoryUpdate{}
+	require.NoError(c, store.ReadFile(identity.DirectoryFileName, saved))
+	return slices.ContainsFunc(saved.Routes, func(route *pb.Route) bool {
+		return route.Partition.PartitionId == partitionID && route.Partition.RecoveryEpoch != 0
 	})
 }
 

@@ -13,6 +13,18 @@ import (
 )
 
 func TestRecoveryRefusesBesideAnUnlistedFollowerOfAnUnnamedLeader(t *testing.T) {
+	requireRefusalBesideUnlistedFollower(t, func(c *recoveryCluster) uint64 { return c.partitionID })
+}
+
+func TestRecoveryRefusesBesideAnUnlistedFollowerOfAnUnknownRightSide(t *testing.T) {
+	requireRefusalBesideUnlistedFollower(t, func(c *recoveryCluster) uint64 {
+		c.splitFirstPartition()
+		return c.getStatusAfter(5 * time.Second).Partitions[1].ID
+	})
+}
+
+// requireRefusalBesideUnlistedFollower gives the follower a replica of the partition that choosePartitionID returns.
+func requireRefusalBesideUnlistedFollower(t *testing.T, choosePartitionID func(*recoveryCluster) uint64) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		const removedID = 3
 		c.stopNodes(removedID)
@@ -20,8 +32,9 @@ func TestRecoveryRefusesBesideAnUnlistedFollowerOfAnUnnamedLeader(t *testing.T) 
 		require.NoError(c, c.admin.DeclareLost(c.Context(), removedID))
 		c.waitForRepair()
 		followerID := c.addNode()
-		c.movePartition(c.partitionID, 2, followerID)
-		require.NoError(c, c.admin.TransferLeader(c.Context(), c.partitionID, leaderID))
+		followedID := choosePartitionID(c)
+		c.movePartition(followedID, 2, followerID)
+		require.NoError(c, c.admin.TransferLeader(c.Context(), followedID, leaderID))
 		require.False(c, slices.Contains(c.getStatusAfter(5 * time.Second).Partitions[0].Replicas, removedID))
 		c.stopNodes(1, 2)
 		followerHost := fmt.Sprint("n", followerID-1)

@@ -14,10 +14,36 @@ import (
 	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
+// maxLeaseWaitCount bounds the waits for lost nodes that keep renewing their leases.
+const maxLeaseWaitCount = 4
+
 // confirmLosses tells the survivor, which checks the quorum too, of the losses. It fails if a lost
 // node answers, and waits until the lost nodes have stopped serving if they are a minority that is only cut off.
 // Before the recovery of a data partition, the losses of such a minority must be final.
 func (o *operation) confirmLosses(recovery *Recovery) error {
+	for range maxLeaseWaitCount {
+		responses, err := o.declareLossesAtSurvivor(recovery)
+		if err != nil || !o.isLostQuorumAMinority(recovery) {
+			return err
+		}
+		if recovery.PartitionID != pb.SystemPartitionID {
+			if err := checkLossesAreFinal(recovery, responses); err != nil {
+				return err
+			}
+			o.broadcastLosses(recovery)
+		}
+		// A node with a provisional loss can renew its lease during the wait, so the survivor is asked again.
+		if err := o.waitForLeaseExpiry(responses); err != nil || getRemainingLease(responses) == 0 || !slices.ContainsFunc(responses, (*pb.LossResponse).GetIsProvisional) {
+			return err
+		}
+		o.resetTimeout(max(o.config.Timeout, lossAttemptTimeout))
+	}
+	return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION,
+		"nodes %v were declared lost, but one still reaches another node at times, and may serve partition %d; stop them first", recovery.lostMemberNodeIDs, recovery.PartitionID)
+}
+
+// declareLossesAtSurvivor returns a response for each lost member, and fails if one of them answers.
+func (o *operation) declareLossesAtSurvivor(recovery *Recovery) ([]*pb.LossResponse, error) {
 	responses, errs := rpc.CallEach(recovery.lostMemberNodeIDs, func(nodeID uint64) (*pb.LossResponse, error) {
 		ctx, cancel := context.WithTimeout(o.ctx, recovery.getProbeTimeout(o.router.Table.GetNode(nodeID).GetAddress()))
 		defer cancel()
@@ -27,21 +53,20 @@ func (o *operation) confirmLosses(recovery *Recovery) error {
 		}
 		return o.forceLossAt(o.ctx, recovery.SurvivorNodeID, nodeID)
 	})
-	if err := cmp.Or(errs...); err != nil || !o.isLostQuorumAMinority(recovery) {
-		return err
-	}
-	if recovery.PartitionID != pb.SystemPartitionID {
-		if err := checkLossesAreFinal(recovery, responses); err != nil {
-			return err
-		}
-		o.broadcastLosses(recovery)
-	}
-	var remainingLease time.Duration
+	return responses, cmp.Or(errs...)
+}
+
+// getRemainingLease returns the longest lease of responses, which may hold nil.
+func getRemainingLease(responses []*pb.LossResponse) (remainingLease time.Duration) {
 	for _, response := range responses {
-		remainingLease = max(remainingLease, time.Duration(response.RemainingLeaseMs)*time.Millisecond)
+		remainingLease = max(remainingLease, time.Duration(response.GetRemainingLeaseMs())*time.Millisecond)
 	}
+	return remainingLease
+}
+
+func (o *operation) waitForLeaseExpiry(responses []*pb.LossResponse) error {
 	defer o.resetTimeout(o.suspendTimeout())
-	return wakeup.Sleep(o.ctx, remainingLease)
+	return wakeup.Sleep(o.ctx, getRemainingLease(responses))
 }
 
 func (o *operation) forceLossAt(ctx context.Context, recipientID, lostNodeID uint64) (*pb.LossResponse, error) {
@@ -82,8 +107,10 @@ func (o *operation) broadcastLosses(recovery *Recovery) {
 // The replaced members are then refused even if the survivor fails.
 func (o *operation) finalizeLosses(recovery *Recovery) error {
 	o.resetTimeout(max(o.config.Timeout, lossAttemptTimeout))
+	var responses []*pb.LossResponse
 	err := o.retry(func() error {
-		responses, errs := rpc.CallEach(recovery.lostMemberNodeIDs, func(nodeID uint64) (*pb.LossResponse, error) {
+		var errs []error
+		responses, errs = rpc.CallEach(recovery.lostMemberNodeIDs, func(nodeID uint64) (*pb.LossResponse, error) {
 			response, err := o.forceLossAt(o.ctx, recovery.SurvivorNodeID, nodeID)
 			if pb.HasCode(err, pb.Code_CODE_FAILED_PRECONDITION) {
 				return nil, nil // The node has returned, and learns of the recovery from its peers.
@@ -96,7 +123,7 @@ func (o *operation) finalizeLosses(recovery *Recovery) error {
 		return fmt.Errorf("the system partition was rebuilt from node %d, but the losses are not final; see `telwick cluster status`: %w", recovery.SurvivorNodeID, err)
 	}
 	o.broadcastLosses(recovery)
-	return nil
+	return o.waitForLeaseExpiry(responses) // A lease may have been renewed since confirmLosses.
 }
 
 // listUninformedNodeIDs returns the nodes that have answered without a proxy, are not lost, and whose

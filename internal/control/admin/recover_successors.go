@@ -128,22 +128,21 @@ func (o *operation) checkUnlistedSuccessor(ctx context.Context, recovery *Recove
 	return nil
 }
 
-// fetchReplicaReports returns the replicas in the status of target, which omits followers, and its replicas of routes.
+// fetchReplicaReports returns the replicas in the status of target, which omits followers, and its replicas of routes
+// and of unknown partitions, which may be their right sides.
 func (o *operation) fetchReplicaReports(ctx context.Context, target wire.Target, routes []*pb.Route) ([]*pb.ReplicaReport, error) {
 	answer, err := wire.MethodGetStatus.Call(ctx, o.router.Pool, target, &pb.Empty{})
 	if err != nil {
 		return nil, err
 	}
-	for _, route := range routes {
-		if partitionID := route.Partition.PartitionId; slices.Contains(answer.ServingPartitionIds, partitionID) {
-			replica, err := wire.MethodGetReplica.Call(ctx, o.router.Pool, target, &pb.PartitionRequest{PartitionId: partitionID})
-			if err != nil {
-				return nil, err
-			}
-			answer.Replicas = append(answer.Replicas, replica)
-		}
-	}
-	return answer.Replicas, nil
+	partitionIDs := slices.DeleteFunc(answer.ServingPartitionIds, func(partitionID uint64) bool {
+		return o.router.Table.GetRoute(partitionID) != nil &&
+			!slices.ContainsFunc(routes, func(route *pb.Route) bool { return route.Partition.PartitionId == partitionID })
+	})
+	replicas, errs := rpc.CallEach(partitionIDs, func(partitionID uint64) (*pb.ReplicaReport, error) {
+		return wire.MethodGetReplica.Call(ctx, o.router.Pool, target, &pb.PartitionRequest{PartitionId: partitionID})
+	})
+	return append(answer.Replicas, replicas...), cmp.Or(errs...)
 }
 
 // isSuperseded reports whether other, which may be nil, is a later descriptor of some position of descriptor.

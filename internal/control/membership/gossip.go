@@ -117,8 +117,10 @@ func (g *gossiper) handleGossip(ctx context.Context, request *pb.Gossip) (*pb.Go
 	if err := g.acceptRoutes(request); err != nil {
 		return nil, err
 	}
-	if request.Address != "" && len(g.losses.listUnknown(request.ForcedLosses)) > 0 {
-		// The caller repeats its losses until the directory has them.
+	// A node that has missed joins may know no running peer, and needs the record of the probed node to confirm its loss.
+	hasMissedJoin := request.ProbeNodeId != 0 && g.relay.Table.GetNode(request.ProbeNodeId) == nil && !g.reporter.IsReporting()
+	if request.Address != "" && (hasMissedJoin || len(g.losses.listUnknown(request.ForcedLosses)) > 0) {
+		// The caller repeats its losses until the directory has them, and its probes while a loss is provisional.
 		_ = g.acceptLosses(ctx, g.relay.Router.Pool, wire.Target{Address: request.Address, NodeID: request.NodeId}, request)
 	}
 	var probed *pb.NodeProcess

@@ -1,0 +1,46 @@
+package server_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+func TestRecoveryContinuesFromASystemSurvivorThatMissedJoins(t *testing.T) {
+	for name, isSurvivorEndpoint := range map[string]bool{"through an added node": false, "through the survivor first": true} {
+		t.Run(name, func(t *testing.T) {
+			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+				const survivorID = 3
+				c.stopNodes(survivorID)
+				addedIDs := []uint64{c.addNode(), c.addNode(), c.addNode()}
+				systemIDs := c.getStatusAfter(time.Minute).SystemPartition.Replicas
+				require.Len(c, systemIDs, 5)
+				require.Contains(c, systemIDs, uint64(survivorID))
+				endpointID := addedIDs[slices.IndexFunc(addedIDs, func(nodeID uint64) bool { return !slices.Contains(systemIDs, nodeID) })]
+				lostIDs := slices.DeleteFunc(systemIDs, func(nodeID uint64) bool { return nodeID == survivorID })
+				c.stopNodes(lostIDs...)
+				c.startNodes(survivorID)
+				time.Sleep(time.Minute)
+
+				endpoints := []string{c.nodes[endpointID-1].config.Listen}
+				if isSurvivorEndpoint {
+					endpoints = slices.Insert(endpoints, 0, c.nodes[survivorID-1].config.Listen)
+				}
+				for _, nodeID := range lostIDs {
+					c.connectOperator(fmt.Sprint("operator-", nodeID), endpoints...)
+					_, err := c.admin.ForceLoss(c.Context(), nodeID)
+					require.NoError(c, err)
+				}
+				_, err := c.admin.RecoverPartition(c.Context(), pb.SystemPartitionID)
+				require.NoError(c, err)
+				c.recoverPartition()
+				require.Equal(c, recordCount, c.countScannedRecords())
+			})
+		})
+	}
+}
