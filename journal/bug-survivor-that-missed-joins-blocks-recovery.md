@@ -7,6 +7,7 @@
 **Cause.** The survivor knew no running peer, and fetched a caller's directory only for an unknown final loss. So it never learned of the nodes whose loss it had to confirm.
 
 **Fix.** A node without a controller fetches the newer directory of a caller that asks it to probe a node that it does not know. Each declaration of a loss sends such probes to all members.
+If an endpoint does not know the node of `declare-lost --force`, the command asks one that does. Without that, the test failed 14 of 40 runs; with it, none of 200.
 
 **Failed attempt.** Fetching from any unknown caller made a removed node set its data aside, since that caller refuses it. Two existing tests failed. Probes go only to members.
 
@@ -14,4 +15,4 @@
 
 **Cost.** One fetch of the directory.
 
-**Limit.** The survivor must run this release, and one loss must be declared through a node that knows the joins.
+**Limit.** The survivor must run this release, and `--endpoints` must name a node that knows the joins.

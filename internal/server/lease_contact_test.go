@@ -85,7 +85,7 @@ func TestSystemRecoveryWaitsForALeaseThatWasRenewedDuringItsWait(t *testing.T) {
 
 func TestSystemRecoveryWaitsForALeaseThatWasRenewedBetweenTwoReviews(t *testing.T) {
 	var violation error
-	// The contact must include a poll of the lost nodes and no probe, and their phases are random.
+	// The contact must include a poll of the lost nodes and no probe, and their phases are random. A third of the attempts do.
 	for attempt := 0; attempt < 100 && violation == nil; attempt++ {
 		runRecoveryCluster(t, 7, func(c *recoveryCluster) {
 			survivorIDs, lostIDs := c.cutOffSystemQuorum()
@@ -104,7 +104,7 @@ func TestSystemRecoveryWaitsForALeaseThatWasRenewedBetweenTwoReviews(t *testing.
 
 func TestReplacedSystemVotersServeNothingIfTheSurvivorFailsDuringTheRecovery(t *testing.T) {
 	var violation error
-	// The survivor's next gossip can precede its failure.
+	// The survivor's next gossip precedes its failure in one attempt of 30.
 	for attempt := 0; attempt < 16 && violation == nil; attempt++ {
 		runRecoveryCluster(t, 7, func(c *recoveryCluster) {
 			survivorIDs, lostIDs := c.cutOffSystemQuorum()

@@ -42,6 +42,12 @@ func (c *Client) declareLoss(ctx context.Context, request *pb.LossRequest) (*pb.
 		err = o.retry(func() (err error) {
 			target := wire.Target{Address: o.config.Endpoints[o.endpointIndex.Load()]}
 			response, err = wire.MethodDeclareLoss.Call(o.ctx, o.router.Pool, target, request)
+			if request.Force && pb.HasCode(err, pb.Code_CODE_NOT_FOUND) {
+				if informed, isFound := o.findEndpointWithNode(request.NodeId); isFound {
+					o.resetTimeout(max(c.config.Timeout, lossAttemptTimeout))
+					response, err = wire.MethodDeclareLoss.Call(o.ctx, o.router.Pool, informed, request)
+				}
+			}
 			if err != nil {
 				// The endpoint may run a release without this method. The refresh selects the next that answers.
 				o.endpointIndex.Store((o.endpointIndex.Load() + 1) % int64(len(o.config.Endpoints)))
@@ -53,6 +59,24 @@ func (c *Client) declareLoss(ctx context.Context, request *pb.LossRequest) (*pb.
 		})
 		return response, err
 	})
+}
+
+// findEndpointWithNode returns an endpoint whose directory continues the table's history and lists nodeID.
+// The selected endpoint may have missed that node's join.
+func (o *operation) findEndpointWithNode(nodeID uint64) (endpoint wire.Target, isFound bool) {
+	defer o.resetTimeout(o.suspendTimeout())
+	ctx, cancel := context.WithTimeout(o.ctx, nodeTimeout)
+	defer cancel()
+	lookups, _ := rpc.CallEach(o.config.Endpoints, func(address string) (rpc.Lookup, error) {
+		return o.discovery.FetchWholeDirectory(ctx, o.router.Pool, []wire.Target{{Address: address}})
+	})
+	for _, lookup := range lookups {
+		hasNode := slices.ContainsFunc(lookup.Update.GetNodes(), func(record *pb.NodeRecord) bool { return record.Id == nodeID })
+		if hasNode && !o.isFromBeforeRecovery(lookup.Update) && !o.hasDiverged(lookup.Update) {
+			return lookup.Source, true
+		}
+	}
+	return endpoint, false
 }
 
 // skipRemovedEndpoint selects another endpoint that answers, if the selected one is the address of only removed nodes.
