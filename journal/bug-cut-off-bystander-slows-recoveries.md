@@ -1,4 +1,4 @@
-# A node that only the operator reaches slows each recovery (open)
+# A node that only the operator reaches slows each recovery
 
 **Found by** an independent test of [the broadcast of losses](bug-only-the-survivor-knows-of-a-recovery.md), on seven nodes.
 
