@@ -33,7 +33,7 @@ With damage that nobody can repair, 42 of 42 runs returned to service; 35 did be
 - After a lost disk, reads of the damage can take each leader out of service before it has added the learner.
 - A prefix expires after a third of `purge-after`, so that its values can be purged in time. At 30 s, that precedes the next leader's turn.
 - A reopened replica has no alarm until its damage is read again. Keeping the alarm would also keep it after every transient error.
-- Nothing is resumed for the system partition, or (without a test) below feature level 1.
+- Nothing is resumed for the system partition, or below feature level 1.
 
 `salvage` of both survivors and an import into a new cluster restored all 15,000 records of the first test.
 
