@@ -21,3 +21,6 @@ A new one needs a feature level and a report from the rebuilt replica to its lea
 **Test.** `TestDroppedWritesAfterALostMoveHaveARecordedRecovery` expects the failure. It blocks the links between the returning node and the other history, and so decides a race.
 Without that, the two leaders alternately quarantine and rebuild the returning replica, which is a voter in both histories. In 17 of 120 such runs it then installed the other history's snapshot,
 and the partition stopped. `partition recover` continued the lost history there too, and recorded it.
+
+`TestPartitionStaysAvailableAfterALostMove` expects that stop. It truncates the other history's log, so that the snapshot reaches the returning replica before any append.
+The recovery then continues from the move's target, without the lost writes that followed the move and without the later writes. Both are in quarantined files.

@@ -9,3 +9,5 @@ Stopping that node, `node declare-lost --force` and a restart kept all later wri
 Both right sides have the same epoch. In virtual time, only some new clients see the outage, and a client that already has the other route does not.
 
 **Fix.** Not tried.
+
+**Test.** `TestSplitInBothHistoriesStaysAvailableAfterAFalselyTrustedDisk` expects the failure for a client whose endpoint is the returning node, and checks that remedy.

@@ -67,6 +67,15 @@ const (
 // writeForkedHistories gives the first voter the keys "before-restore", and stops it. The other two then serve without them,
 // one on a restored disk, and write the keys "after-restore". The functions change the partition in each of the two histories.
 func (c *recoveryCluster) writeForkedHistories(kind restoreKind, beforeRestore, afterRestore func()) {
+	c.loseHistory(kind, beforeRestore)
+	c.putHistoryKeys("after-restore")
+	afterRestore()
+	c.putHistoryKeys("after-restore")
+	time.Sleep(time.Second)
+}
+
+// loseHistory is writeForkedHistories up to the start of the other two voters, without a write after the restore.
+func (c *recoveryCluster) loseHistory(kind restoreKind, beforeRestore func()) {
 	returningID, restoredID, absentID := c.voterIDs[0], c.voterIDs[1], c.voterIDs[2]
 	c.captureImage(returningID) // Both nodes keep their markers from now on.
 	c.captureImage(absentID)
@@ -92,10 +101,6 @@ func (c *recoveryCluster) writeForkedHistories(kind restoreKind, beforeRestore, 
 	c.startNodes(restoredID, absentID)
 	c.admin.Close() // It has the routes of the first history.
 	c.admin = admin.New(admin.Config{Endpoints: restored.Join, Network: c.network.StartHost("later-operator")})
-	c.putHistoryKeys("after-restore")
-	afterRestore()
-	c.putHistoryKeys("after-restore")
-	time.Sleep(time.Second)
 }
 
 // forkHistory is writeForkedHistories, after which the first voter returns while the other two cannot reach each other.

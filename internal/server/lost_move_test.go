@@ -44,3 +44,28 @@ func TestDroppedWritesAfterALostMoveHaveARecordedRecovery(t *testing.T) {
 		c.requireQuarantinedHistoryKeys(restoredID, "after-restore")
 	})
 }
+
+func TestPartitionStaysAvailableAfterALostMove(t *testing.T) {
+	runRecoveryCluster(t, 4, func(c *recoveryCluster) {
+		c.limitRetainedLogs()
+		c.loseMove()
+		// No append then contradicts the returning replica, so it installs a snapshot with the lower epoch before the move's target starts.
+		c.truncateLogs()
+		c.startNodes(c.voterIDs[0])
+		time.Sleep(time.Minute)
+		c.startNodes(c.spareIDs[0])
+		time.Sleep(time.Minute)
+		var violation error
+		status := c.fetchStatus()
+		if status.UnavailablePartitionCount > 0 {
+			violation = fmt.Errorf("all nodes are up, and the status has the problems %v", status.Problems)
+		}
+		knownissue.ExpectFailure(c, violation)
+		require.Equal(c, []uint64{c.partitionID}, status.OutdatedLogPartitionIDs)
+		c.recoverWithRecords()
+		c.waitForHealthyPartitions()
+		// The recovery continues from the move's target, which has the keys of neither history.
+		c.requireQuarantinedHistoryKeys(c.voterIDs[0], "before-restore")
+		c.requireQuarantinedHistoryKeys(c.voterIDs[1], "after-restore")
+	})
+}

@@ -8,9 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/control/loss"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/test/knownissue"
 )
 
 // recoverWithRecords recovers the first partition, and requires that the result and the recorded recoveries cover every position.
@@ -99,20 +101,68 @@ func TestRecoveryAfterALostSplitAndALossRecordsBothSides(t *testing.T) {
 	})
 }
 
+// limitRetainedLogs takes effect at the next start of the voters of the second history.
+func (c *recoveryCluster) limitRetainedLogs() {
+	for _, nodeID := range c.voterIDs[1:] {
+		c.nodes[nodeID-1].config.Hooks = &testhook.Hooks{Sizes: map[testhook.Size]int64{testhook.LogRetainedSize: 32 << 10}}
+	}
+}
+
+// truncateLogs writes more than the size of limitRetainedLogs.
+func (c *recoveryCluster) truncateLogs() {
+	for range 100 {
+		_, err := c.store.Put(c.Context(), []byte("after-restore-00"), make([]byte, 64<<10))
+		require.NoError(c, err)
+	}
+	time.Sleep(10 * time.Second)
+}
+
 func TestRecoveryAfterALostSplitKeepsTheWritesOfATruncatedLog(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		for _, nodeID := range c.voterIDs[1:] {
-			c.nodes[nodeID-1].config.Hooks = &testhook.Hooks{Sizes: map[testhook.Size]int64{testhook.LogRetainedSize: 32 << 10}}
-		}
+		c.limitRetainedLogs()
 		// No append then reaches the returning replica, so it keeps running with the higher epoch.
-		c.forkHistory(restoreWithTrustFlag, c.splitFirstPartition, func() {
-			for range 100 {
-				_, err := c.store.Put(c.Context(), []byte("after-restore-00"), make([]byte, 64<<10))
-				require.NoError(c, err)
-			}
-			time.Sleep(10 * time.Second)
-		})
+		c.forkHistory(restoreWithTrustFlag, c.splitFirstPartition, c.truncateLogs)
 		c.recoverBothSides()
 		require.NoError(c, c.findDivergentLeader())
+	})
+}
+
+func TestRecoveryAfterALostSplitWithoutALaterWriteKeepsTheLostWrites(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.loseHistory(restoreWithTrustFlag, c.splitFirstPartition)
+		require.Equal(c, recordCount, c.countScannedRecords())
+		time.Sleep(10 * time.Second)
+		c.startNodes(c.voterIDs[0])
+		time.Sleep(30 * time.Second)
+		c.recoverBothSides()
+		knownissue.ExpectFailure(c, c.findMissingHistoryKey("before-restore"))
+		require.Greater(c, c.countScannedRecords(), recordCount, "the right side continues from the returning node")
+	})
+}
+
+func TestSplitInBothHistoriesStaysAvailableAfterAFalselyTrustedDisk(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		returningID := c.voterIDs[0]
+		c.writeForkedHistories(restoreWithTrustFlag, c.splitFirstPartition, c.splitFirstPartition)
+		c.startNodes(returningID)
+		time.Sleep(time.Minute)
+		// Both right sides have the same epoch, so a client keeps the route that it receives first.
+		operator := admin.New(admin.Config{Endpoints: []string{c.nodes[returningID-1].config.Listen}, Network: c.network.StartHost("new-operator")})
+		defer operator.Close()
+		status, err := operator.GetStatus(c.Context())
+		require.NoError(c, err)
+		var violation error
+		for _, partitionID := range status.UnavailablePartitionIDs {
+			_, err := operator.RecoverPartition(c.Context(), partitionID)
+			require.ErrorContains(c, err, "needs no recovery")
+			violation = fmt.Errorf("all nodes are up, and partition %d is unavailable: %w", partitionID, err)
+		}
+		knownissue.ExpectFailure(c, violation)
+		// The documented remedy.
+		c.stopNodes(returningID)
+		c.forceLosses(returningID)
+		c.startNodes(returningID)
+		c.waitForHealthyPartitions()
+		require.NoError(c, c.findMissingHistoryKey("after-restore"))
 	})
 }

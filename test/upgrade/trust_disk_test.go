@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -85,4 +86,43 @@ func waitUntilTrustIsStored(t *testing.T, node *localcluster.Node) {
 		_, trustedLog, _ := bytes.Cut(log, []byte("trust_disk=true"))
 		return bytes.Contains(trustedLog, []byte("msg=serving"))
 	})
+}
+
+func TestLostSplitIsRecoveredBesideANodeOfTheRelease(t *testing.T) {
+	t.Parallel()
+	release, current := getBuilds(t)
+	cluster := testcluster.Start(t, localcluster.Config{Binary: release.binary, NodeCount: 3, PartitionCount: 1})
+	release.requireSuccess(t, cluster, "cluster", "set", "balancer", "off")
+	nodes, partition := cluster.MapNodes(t), cluster.LocatePartition(t, "key")
+	returning, restored, absent := nodes[partition.Replicas[0]], nodes[partition.Replicas[1]], nodes[partition.Replicas[2]]
+	keys := testcluster.MakeKeys("key", 100)
+	putKeys := func(value string) { cluster.PutKeys(t, keys, func(int) []byte { return []byte(value) }) }
+	putKeys("initial")
+	testcluster.WaitUntil(t, "all replicas are equal", func() bool {
+		_, err := runCommand(release.newCommand(t, cluster, "cluster", "check"))
+		return err == nil
+	})
+	killNodes(t, absent, restored)
+	oldDirectory := filepath.Join(t.TempDir(), "data")
+	require.NoError(t, os.CopyFS(oldDirectory, os.DirFS(restored.DataDirectory)))
+	startNode(t, restored, release)
+	release.requireSuccess(t, cluster, "partition", "split", fmt.Sprint(partition.ID))
+	putKeys("before-restore") // The right side's quorum needs the returning node, so that node has stored the split.
+	killNodes(t, returning, restored)
+
+	require.NoError(t, os.RemoveAll(restored.DataDirectory))
+	require.NoError(t, os.Rename(oldDirectory, restored.DataDirectory))
+	restored.ExtraArguments = []string{"--trust-disk"}
+	startAfterReboot(t, restored, current)
+	startNode(t, absent, current)
+	current.requireSuccess(t, cluster, "put", "key", "after-restore")
+
+	require.NoError(t, returning.Start(t.Context()))
+	testcluster.WaitUntil(t, "the status lists the right side of the lost split as unavailable", func() bool {
+		return slices.ContainsFunc(getStatus(t, cluster, current).UnavailablePartitionIDs, func(id uint64) bool { return id != partition.ID })
+	})
+	_, err := runCommand(current.newCommand(t, cluster, "partition", "recover", fmt.Sprint(partition.ID), "--yes"))
+	knownissue.ExpectFailure(t, err)
+	// The message depends on whether the returning node reports its left side before an append contradicts it.
+	require.Regexp(t, "needs no recovery|has not been declared lost", err.Error())
 }
