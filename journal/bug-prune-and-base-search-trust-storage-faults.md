@@ -12,4 +12,4 @@
 | After a gateway's 404 for a deletion, prune reported success, and the remaining file blocked every later one (found on real processes) | Every 404 counted as deleted | Without `NoSuchKey`, the deletion is retried until a listing lacks the object | `TestNotFoundForADeletionIsConfirmed` |
 
 - **Cost:** one listing after such a 404 for a deletion. The late file stays as a `broken` export until it is deleted.
-- **Limits:** a 404 before the first `NoSuchKey` of a store is still trusted. A late data file of an increment still stops a prune, because it equals an increment that has lost its manifests. `TestLateDataFileInADeletedIncrementBlocksNoPrune` expects that failure.
+- **Limits:** a 404 before the first `NoSuchKey` of a store is still trusted (`TestNotFoundOfAGatewayIsRetriedBeforeTheFirstNoSuchKey` is expected to fail). A late data file of an increment still stops a prune, because it equals an increment that has lost its manifests. `TestLateDataFileInADeletedIncrementBlocksNoPrune` expects that failure.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/job/blob/blobtest"
+	"github.com/telwick/telwick/test/knownissue"
 )
 
 func TestNotFoundOfAGatewayIsRetried(t *testing.T) {
@@ -40,6 +41,32 @@ func TestNotFoundOfAGatewayIsRetried(t *testing.T) {
 	content, err := blob.ReadFile(t.Context(), store, "present")
 	require.NoError(t, err)
 	require.Equal(t, "content", string(content))
+}
+
+func TestNotFoundOfAGatewayIsRetriedBeforeTheFirstNoSuchKey(t *testing.T) {
+	t.Parallel()
+	server := blobtest.StartServer(t)
+	location := server.NewURL()
+	writer, err := blob.Open(t.Context(), location, time.Minute)
+	require.NoError(t, err)
+	require.NoError(t, blob.WriteFile(t.Context(), writer, "present", []byte("content")))
+	reader, err := blob.Open(t.Context(), location, time.Minute)
+	require.NoError(t, err)
+	var hasFailed atomic.Bool
+	server.SetFault(func(response http.ResponseWriter, request *http.Request, serve http.HandlerFunc) {
+		if hasFailed.Swap(true) {
+			serve(response, request)
+		} else {
+			http.NotFound(response, request)
+		}
+	})
+	_, violation := blob.ReadFile(t.Context(), reader, "present")
+	if violation != nil {
+		require.ErrorIs(t, violation, fs.ErrNotExist)
+	}
+	_, err = blob.ReadFile(t.Context(), reader, "present")
+	require.NoError(t, err)
+	knownissue.ExpectFailure(t, violation)
 }
 
 func TestNotFoundForADeletionIsConfirmed(t *testing.T) {
