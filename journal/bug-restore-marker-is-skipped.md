@@ -14,4 +14,5 @@
   An audit or a tag's export that has read the silent partition needs that of the marker at its end. The coordinator of a tag's export always queries every partition once more.
 - **Not changed:** after a restore of a source that loses only a marker, the next `copy` exits 2 and asks for `--overwrite`. A head counts failed conditions like
   any write, so the copy cannot tell that no record is lost, and the refusal destroys nothing.
+- **Still open:** there is no marker if every partition that is tried is locked. `TestScanReportsARestoreIfThePartitionsForItsMarkerAreLocked` is expected to fail.
 - **Rejected:** a lock change whose condition fails would also advance the head of a locked or read-only partition. But a reader would then write to the source of a cut-over.

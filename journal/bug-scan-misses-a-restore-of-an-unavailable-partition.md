@@ -10,7 +10,9 @@
 - **Cost:** one failed conditional write and at most 1 s (now 5 s outside a gateway), only beside a silent partition. Such a scan also reports a restore from before its start that has lost no record.
 - **Still open:** no marker exists in a read-only cluster, for a Go client or job with the `read` role, if no partition of the range answers, if every partition that is tried is locked or takes no write in time, or if the cluster stops first.
   The marker's partition can also have a later snapshot than the silent one.
-  `TestScanWithoutWriteAccessReportsARestoreThatLosesWritesOnlyInAnUnavailablePartition` and `TestScanReportsARestoreThatAffectsOnlyPartitionsThatHadNotAnswered` expect those failures.
+  `TestScanWithoutWriteAccessReportsARestoreThatLosesWritesOnlyInAnUnavailablePartition`, `TestScanReportsARestoreThatAffectsOnlyPartitionsThatHadNotAnswered`,
+  `TestScanReportsARestoreBeforeAnyPartitionOfItsRangeHasAnswered`, `TestScanReportsARestoreIfThePartitionsForItsMarkerAreLocked`
+  and `TestScanReportsARestoreIfThePartitionOfItsMarkerHasALaterSnapshot` expect those failures.
 
 ## Markers that were not written or not verified
 

@@ -348,6 +348,62 @@ func TestScanWithoutWriteAccessReportsARestoreThatLosesWritesOnlyInAnUnavailable
 	requireExpectedMiss(t, scanAcrossRestoreOfUnavailablePartition(t, pb.Errorf(pb.Code_CODE_PERMISSION_DENIED, "the cluster is read-only")))
 }
 
+func TestScanReportsARestoreIfThePartitionsForItsMarkerAreLocked(t *testing.T) {
+	requireExpectedMiss(t, scanAcrossRestoreOfUnavailablePartition(t, refuseAsLocked(t.Context())))
+}
+
+// scanAcrossRestoreDuringOutage scans two partitions. Those in silent are unavailable until a restore after 10 s, which
+// removes the records of the second one, and the latest writes in lost. hasMarker reports a write request before the restore.
+func scanAcrossRestoreDuringOutage(t *testing.T, silent, lost position.Interval) (hasMarker bool, err error) {
+	runWithMockCluster(t, 3, 2, func(t *testing.T, m *mockCluster) {
+		loadedKeys, restoreDisks := m.loadKeys("key", 10), m.enableHistories(lost)
+		var isRestored, hasWrite atomic.Bool
+		m.intercept = func(_ context.Context, _ uint64, request proto.Message) error {
+			if isRestored.Load() {
+				return nil
+			}
+			if _, isWrite := request.(*pb.WriteRequest); isWrite {
+				hasWrite.Store(true)
+			}
+			if p, isPresent := getRequestPosition(request); isPresent && silent.Contains(p) {
+				return errUnavailable
+			}
+			return nil
+		}
+		time.AfterFunc(10*time.Second, func() {
+			m.mu.Lock()
+			for p := range m.records {
+				if position.Segment(1, 2).Contains(p) {
+					delete(m.records, p)
+				}
+			}
+			m.mu.Unlock()
+			restoreDisks()
+			isRestored.Store(true)
+		})
+		var keys []string
+		keys, _, err = scanSlowly(t, m.newPublicClient(t), func(int) {})
+		require.Less(t, len(keys), len(loadedKeys))
+		hasMarker = hasWrite.Load()
+	})
+	return hasMarker, err
+}
+
+func TestScanReportsARestoreIfThePartitionOfItsMarkerHasALaterSnapshot(t *testing.T) {
+	silent := position.Segment(1, 2)
+	_, err := scanAcrossRestoreDuringOutage(t, silent, position.All())
+	require.ErrorIs(t, err, client.ErrRolledBack)
+	hasMarker, err := scanAcrossRestoreDuringOutage(t, silent, silent)
+	require.True(t, hasMarker)
+	requireExpectedMiss(t, err)
+}
+
+func TestScanReportsARestoreBeforeAnyPartitionOfItsRangeHasAnswered(t *testing.T) {
+	hasMarker, err := scanAcrossRestoreDuringOutage(t, position.All(), position.All())
+	require.False(t, hasMarker)
+	requireExpectedMiss(t, err)
+}
+
 // scanAcrossRestoreOfUnavailablePartition answers every write with writeErr, unless that is nil.
 func scanAcrossRestoreOfUnavailablePartition(t *testing.T, writeErr error) (err error) {
 	runWithMockCluster(t, 3, 2, func(t *testing.T, m *mockCluster) {
