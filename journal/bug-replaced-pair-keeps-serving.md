@@ -40,6 +40,6 @@ machines are off or silent waits, and a restart no longer ends the wait. The con
 
 | Case | Why | Expected failure |
 | --- | --- | --- |
-| The pair is half of the cluster or more, or all other nodes are one zone | Of three nodes, the pair sees exactly what it sees when the third is dead, and must then serve. No message distinguishes the two, so no protocol can. Of four, and beside a zone, the same holds for an outage that must not stop it | `TestReplacedMajorityServesNothingAfterARecovery` |
+| The pair is half of the cluster or more, or all other nodes are one zone | Of three nodes, the pair sees exactly what it sees when the third is dead, and must then serve. No message distinguishes the two, so no protocol can. Of four, and beside a zone, the same holds for an outage that must not stop it | `TestReplacedMajorityServesNothingAfterARecovery`, `TestReplacedMinorityServesNothingIfTheOtherNodesAreOneZone` |
 | The pair was half of the cluster, and the other side has since added nodes | No message of a join reaches the pair, so it sees the same as in the row above | `TestReplacedPairServesNothingAfterTheOtherSideHasAddedANode` |
 | The pair stops cleanly before its lease expires, and starts while the other nodes' ports are closed to it | It sees what two nodes see that start first after a stop of every process, and those must serve | `TestReplacedMinorityThatStoppedWithALeaseServesNothingBesideClosedPorts` |

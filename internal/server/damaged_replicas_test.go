@@ -29,6 +29,8 @@ const (
 type damageOptions struct {
 	// damagesKeys spares the values.
 	damagesKeys bool
+	// damagesSameBlock gives every node the damage of node 1.
+	damagesSameBlock bool
 	// hasShortPurge keeps purge-after at 30 s.
 	hasShortPurge bool
 	// replacesDisk starts node 3 on an empty disk instead.
@@ -55,6 +57,9 @@ func (c *recoveryCluster) damageDifferentBlocks(options damageOptions) (values m
 	time.Sleep(5 * time.Second)
 	synctest.Wait()
 	for index, node := range c.nodes {
+		if options.damagesSameBlock {
+			index = 0
+		}
 		key := findDamagedKey(values, index)
 		pattern := values[key][1000:][:32]
 		if options.damagesKeys {
@@ -206,5 +211,19 @@ func TestDamagedReplicasRepairEachOtherWhileGetsReadTheDamage(t *testing.T) {
 			})
 		}
 		knownissue.ExpectFailure(c, c.waitForRebuiltReplicas(values, 2))
+	})
+}
+
+func TestPartitionServesIntactKeysAfterAReadOfABlockThatIsDamagedOnEveryReplica(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		values := c.damageDifferentBlocks(damageOptions{damagesSameBlock: true})
+		getIntactRecord := func() error {
+			_, err := c.store.Get(c.newTimeoutContext(5*time.Second), []byte(findDamagedKey(values, 2)))
+			return err
+		}
+		require.NoError(c, getIntactRecord())
+		_, err := c.store.Get(c.newTimeoutContext(10*time.Second), []byte(findDamagedKey(values, 0)))
+		require.Error(c, err)
+		knownissue.ExpectFailure(c, getIntactRecord())
 	})
 }

@@ -271,3 +271,17 @@ func TestRecoveryRenewsTheLeasesOfTwoSurvivorsOfSevenNodes(t *testing.T) {
 		c.writeRecords()
 	})
 }
+
+// Without the zone, this is TestReplacedMinorityServesNothingAfterARecovery.
+func TestReplacedMinorityServesNothingIfTheOtherNodesAreOneZone(t *testing.T) {
+	runRecoveryCluster(t, 5, func(c *recoveryCluster) {
+		for _, nodeID := range slices.Concat(c.voterIDs[2:], c.spareIDs) {
+			c.restartNode(nodeID, func(node *testNode) { node.config.Zone = "other" })
+			time.Sleep(10 * time.Second)
+		}
+		require.ElementsMatch(c, c.voterIDs, c.getStatusAfter(time.Minute).Partitions[0].Replicas)
+		pair := c.cutOffPair()
+		c.recoverPartition()
+		knownissue.ExpectFailure(c, c.findServedRequest(pair))
+	})
+}

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"reflect"
 	"testing"
 	"testing/synctest"
@@ -209,6 +210,48 @@ func TestRecoveryAppliesNoPutWhoseRetryHasFailedItsCondition(t *testing.T) {
 		var violation error
 		if c.getValue(survivorID, contestedKey) == "uncommitted" {
 			violation = errors.New("the key has the value of a put whose client was told that its condition had failed")
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
+}
+
+// restartLeaderAfterPut returns the version of an acknowledged put of contestedKey, which the commit index
+// in the log of the restarted, isolated leader precedes.
+func (c *testCluster) restartLeaderAfterPut() (leaderID uint64, followerIDs []uint64, version uint64) {
+	c.write(c.newPut(contestedKey, "first"))
+	time.Sleep(time.Second)
+	leaderID, followerIDs = c.waitForLeader(firstPartitionID).LeaderNodeId, c.listFollowers()
+	version = c.write(c.newPut(contestedKey, "acknowledged")).BaseVersion
+	c.restartIsolated(leaderID)
+	return leaderID, followerIDs, version
+}
+
+func TestRecoveryKeepsTheVersionOfARestartedLeadersLastPut(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		survivorID, otherIDs, version := c.restartLeaderAfterPut()
+		c.recoverOnNode(survivorID, otherIDs)
+		record := c.getContestedRecord(survivorID)
+		require.Equal(t, "acknowledged", string(record.Value))
+		require.GreaterOrEqual(t, record.Version, version)
+		var violation error
+		if record.Version != version {
+			violation = fmt.Errorf("the put was acknowledged with version %d, and has version %d", version, record.Version)
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
+}
+
+func TestSurvivorOfAnInterruptedRecoveryEqualsTheReturningReplicas(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		survivorID, _, _ := c.restartLeaderAfterPut()
+		c.commitRecoverableEntries(survivorID)
+		c.write(c.newPut("other", "value")) // One of the other two nodes then leads.
+		c.network.Heal()
+		time.Sleep(10 * time.Second)
+		var violation error
+		if response := c.checkPartition(); response.HasDifference {
+			require.Equal(t, []uint64{survivorID}, response.MinorityNodeIds)
+			violation = fmt.Errorf("the replica on node %d differs from the other two", survivorID)
 		}
 		knownissue.ExpectFailure(t, violation)
 	})
