@@ -23,6 +23,7 @@
 - **Test:** `TestLateWriteOfAnEarlierImportHasNoEffect`, `TestFenceRefusesLateRequestsAfterARestartASplitAndItsEviction`.
 - **Cost:** a second lookup in the table for each write request. A resumed import makes one write in each partition of its selection, and waits for all of them before its first record.
 - **Limits:** there is no fence below feature level 1, for a process of an earlier release, or without a shared checkpoint. A recovery or a restore can lose it like any write.
+  `TestLateImportWriteHasNoEffectAfterARecoveryLosesTheFence` and `TestLateImportWriteHasNoEffectAfterARestoreLosesTheFence` are expected to fail.
 - A fenced client whose clock led needed [a further fix](bug-late-import-write-outlives-its-fence.md), which also has the cases that remain.
 
 ## Another spelling of the command

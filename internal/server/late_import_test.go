@@ -9,6 +9,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -118,12 +119,12 @@ type lateWriteOptions struct {
 	clockLead time.Duration
 }
 
-// deliverLateImportWrite returns an error if the write of a replaced import overwrites a value that follows its successor.
-func deliverLateImportWrite(t *testing.T, options lateWriteOptions) (violation error) {
+// prepareTextImport returns a function that imports the value "outdated" for "key". Its calls share one checkpoint.
+func prepareTextImport(t *testing.T) func(context.Context, *kvclient.Client) error {
 	input := filepath.Join(t.TempDir(), "records.jsonl")
 	require.NoError(t, os.WriteFile(input, []byte(`{"key":"key","value":"outdated"}`+"\n"), 0o600))
 	importOptions := job.ImportOptions{Mode: job.ImportOverwrite, CheckpointPath: filepath.Join(t.TempDir(), "checkpoint"), Process: newJobProcess(0, 1)}
-	runImport := func(ctx context.Context, store *kvclient.Client) error {
+	return func(ctx context.Context, store *kvclient.Client) error {
 		file, err := os.Open(input)
 		if err == nil {
 			defer file.Close()
@@ -131,6 +132,21 @@ func deliverLateImportWrite(t *testing.T, options lateWriteOptions) (violation e
 		}
 		return err
 	}
+}
+
+// findLateImportWrite returns an error unless "key" has the value "newest".
+func findLateImportWrite(t *testing.T, store *kvclient.Client) error {
+	record, err := store.Get(t.Context(), []byte("key"))
+	require.NoError(t, err)
+	if string(record.Value) != "newest" {
+		return fmt.Errorf("the late write of the replaced import has stored %q", record.Value)
+	}
+	return nil
+}
+
+// deliverLateImportWrite returns an error if the write of a replaced import overwrites a value that follows its successor.
+func deliverLateImportWrite(t *testing.T, options lateWriteOptions) (violation error) {
+	runImport := prepareTextImport(t)
 	synctest.Test(t, func(t *testing.T) {
 		var clockOffset atomic.Int64
 		if options.clockLead > 0 {
@@ -164,11 +180,7 @@ func deliverLateImportWrite(t *testing.T, options lateWriteOptions) (violation e
 		}
 		putNewest()
 		network.deliverRequests(t)
-		record, err := c.store.Get(t.Context(), []byte("key"))
-		require.NoError(t, err)
-		if string(record.Value) != "newest" {
-			violation = fmt.Errorf("the late write of the replaced import has stored %q", record.Value)
-		}
+		violation = findLateImportWrite(t, c.store)
 	})
 	return violation
 }
@@ -184,6 +196,51 @@ func TestLateImportWriteHasNoEffectWithClocksOverFiveSecondsApart(t *testing.T) 
 func TestLateImportWriteHasNoEffectBelowLevel1(t *testing.T) {
 	require.NoError(t, deliverLateImportWrite(t, lateWriteOptions{featureLevel: feature.Level1}))
 	knownissue.ExpectFailure(t, deliverLateImportWrite(t, lateWriteOptions{}))
+}
+
+// deliverLateImportWriteAfterRollback is deliverLateImportWrite with a rollback between the successor and the newest value.
+// prepareRollback runs before the successor. Node 1 must survive the rollback.
+func deliverLateImportWriteAfterRollback(t *testing.T, prepareRollback func(*recoveryCluster) (rollBack func())) (violation error) {
+	runImport := prepareTextImport(t)
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		var rollBack func()
+		network := c.replaceImport(func(_ *kvclient.Client, data []byte) bool { return bytes.Contains(data, []byte("outdated")) }, runImport,
+			func(store *kvclient.Client) {
+				time.Sleep(10 * time.Second) // The import has then sent its request to every replica.
+				rollBack = prepareRollback(c)
+				require.NoError(c, runImport(c.Context(), store))
+			})
+		rollBack()
+		writer := c.newJobClient()
+		defer writer.Close()
+		_, err := writer.Put(c.Context(), []byte("key"), []byte("newest"))
+		require.NoError(c, err)
+		c.transferLeadership(c.partitionID, 1)
+		network.connections = slices.DeleteFunc(network.connections, func(conn *recordedConnection) bool { return conn.address != c.nodes[0].config.Listen })
+		require.True(c, slices.ContainsFunc(network.connections, func(conn *recordedConnection) bool { return conn.isHolding }))
+		network.deliverRequests(c.T)
+		violation = findLateImportWrite(c.T, writer)
+	})
+	return violation
+}
+
+func TestLateImportWriteHasNoEffectAfterARestoreLosesTheFence(t *testing.T) {
+	require.NoError(t, deliverLateImportWriteAfterRollback(t, func(c *recoveryCluster) func() {
+		return func() { c.snapshotDisks()() } // This snapshot contains the fence.
+	}))
+	knownissue.ExpectFailure(t, deliverLateImportWriteAfterRollback(t, (*recoveryCluster).snapshotDisks))
+}
+
+func TestLateImportWriteHasNoEffectAfterARecoveryLosesTheFence(t *testing.T) {
+	knownissue.ExpectFailure(t, deliverLateImportWriteAfterRollback(t, func(c *recoveryCluster) func() {
+		c.stopNodes(1)
+		return func() {
+			c.stopNodes(2, 3)
+			c.startNodes(1)
+			c.recoverPartitions(2, 3)
+			c.addNode() // A recovered partition accepts writes only with a second replica.
+		}
+	}))
 }
 
 // finishAfterReplacedReservation returns the result of an `import --delete` in two segments that needs its whole limit.
