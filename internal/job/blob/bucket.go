@@ -146,7 +146,11 @@ func (b *bucket) fetchListingPage(ctx context.Context, request *s3.ListObjectsV2
 	if page.IsTruncated == nil && page.Name == nil && !bytes.Contains(body.Bytes(), []byte("ListBucketResult")) {
 		return nil, errors.New("the response to a listing has no ListBucketResult")
 	}
-	if token := aws.ToString(page.NextContinuationToken); aws.ToBool(page.IsTruncated) && (token == "" || token == aws.ToString(request.ContinuationToken)) {
+	token := aws.ToString(page.NextContinuationToken)
+	if page.IsTruncated == nil {
+		page.IsTruncated = new(token != "")
+	}
+	if *page.IsTruncated && (token == "" || token == aws.ToString(request.ContinuationToken)) {
 		return nil, errors.New("the listing has IsTruncated, but no new NextContinuationToken")
 	}
 	return page, nil

@@ -183,6 +183,21 @@ func TestListingNeedsNeitherNameNorIsTruncated(t *testing.T) {
 	}
 }
 
+func TestListingContinuesAfterATokenWithoutIsTruncated(t *testing.T) {
+	server := blobtest.StartServer(t)
+	store := openStore(t, server.NewURL())
+	server.SetFault(func(response http.ResponseWriter, request *http.Request, _ http.HandlerFunc) {
+		content := "<NextContinuationToken>second</NextContinuationToken>"
+		if query := request.URL.Query(); query.Get("continuation-token") == "second" {
+			content = "<Contents><Key>" + query.Get("prefix") + "file</Key><Size>7</Size></Contents>"
+		}
+		_, _ = io.WriteString(response, "<ListBucketResult>"+content+"</ListBucketResult>")
+	})
+	sizes, err := store.List(t.Context())
+	require.NoError(t, err)
+	assert.Contains(t, sizes, "file")
+}
+
 func TestListingOfSeveralPagesHasEveryFile(t *testing.T) {
 	const fileCount = 1100 // A page has 1,000.
 	store := openStore(t, blobtest.NewURL(t))
