@@ -15,8 +15,10 @@ const (
 	Base Level = 0
 	// Level1 holds what the release after 195fd36 adds.
 	Level1 Level = 1
+	// Level2 holds what the release after 0.3.0 adds.
+	Level2 Level = 2
 	// Newest is the highest level that this build supports.
-	Newest = Level1
+	Newest = Level2
 )
 
 // Require returns a FAILED_PRECONDITION error that names operation if l, the cluster's level, is below needed.
