@@ -11,6 +11,7 @@ import (
 
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/auditjob"
 	"github.com/telwick/telwick/internal/kvclient"
 )
 
@@ -20,7 +21,7 @@ type auditFlags struct {
 	*clientFlags
 	control                                 *controlFlags
 	holdsPath, baselineLocation, reportPath string
-	options                                 job.AuditOptions
+	options                                 auditjob.AuditOptions
 }
 
 func newAuditCommand() *cobra.Command {
@@ -45,7 +46,7 @@ not be compared.`,
 		"accept a baseline of another cluster, as after a restore or a copy")
 	command.Flags().StringVar(&flags.reportPath, "report", "", "write the evidence to this JSON `FILE`")
 	addRateFlag(command, &flags.control.MaxRate)
-	addWorkersFlag(command, &flags.options.Workers, job.DefaultAuditWorkers)
+	addWorkersFlag(command, &flags.options.Workers, auditjob.DefaultAuditWorkers)
 	requireFlags(command, "holds")
 	command.RunE = func(command *cobra.Command, _ []string) error { return flags.run(command) }
 	return command
@@ -102,7 +103,7 @@ func (f *auditFlags) run(command *cobra.Command) error {
 	return nil
 }
 
-func (f *auditFlags) audit(command *cobra.Command, holds io.Reader, output io.Writer) (report *job.AuditReport, err error) {
+func (f *auditFlags) audit(command *cobra.Command, holds io.Reader, output io.Writer) (report *auditjob.AuditReport, err error) {
 	if f.baselineLocation != "" {
 		f.options.Baseline, err = openExport(command, archive.OpenComplete, f.baselineLocation, f.timeout)
 		if err != nil {
@@ -112,7 +113,7 @@ func (f *auditFlags) audit(command *cobra.Command, holds io.Reader, output io.Wr
 	err = f.useClient(func(cluster *kvclient.Client) error {
 		return f.control.run(cluster, func(ctx context.Context, process job.Process) (err error) {
 			f.options.Process = process
-			report, err = job.Audit(ctx, cluster, holds, output, f.options)
+			report, err = auditjob.Audit(ctx, cluster, holds, output, f.options)
 			return err
 		})
 	})

@@ -12,8 +12,9 @@ import (
 	"github.com/spf13/pflag"
 	"golang.org/x/sys/unix"
 
-	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/auditjob"
+	"github.com/telwick/telwick/internal/job/importjob"
 	"github.com/telwick/telwick/internal/job/textfile"
 )
 
@@ -45,7 +46,7 @@ func createReportFile(path, holdsPath string, identityPaths []string) (_ *report
 		err = truncateExclusively(report.file)
 	}
 	if err == nil {
-		report.findings, err = job.CreateSpoolFile()
+		report.findings, err = importjob.CreateSpoolFile()
 	}
 	if err != nil {
 		report.close()
@@ -109,7 +110,7 @@ func isHoldsFile(path string) bool {
 	return textfile.HasHoldsHeader(file)
 }
 
-func (r *reportFile) write(report *job.AuditReport) error {
+func (r *reportFile) write(report *auditjob.AuditReport) error {
 	if _, err := r.findings.Seek(0, io.SeekStart); err != nil {
 		return err
 	}

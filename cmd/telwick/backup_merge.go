@@ -7,8 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/exportjob"
+	"github.com/telwick/telwick/internal/job/mergejob"
 	"github.com/telwick/telwick/internal/job/textfile"
 )
 
@@ -28,7 +29,7 @@ A later increment stores an excluded key again if the cluster still has it.`,
 	flags := addOfflineFlags(command)
 	addEncryptionFlags(command)
 	addTimeFlag(command)
-	var options job.MergeOptions
+	var options mergejob.MergeOptions
 	dialect := textfile.Dialect{OnTitleHold: func(hold textfile.Hold) { options.TitleExclusions = append(options.TitleExclusions, hold) }}
 	location := command.Flags().String("output", "", "a new directory, or s3://BUCKET/PREFIX[?endpoint=URL&region=NAME]")
 	exclusionsPath := command.Flags().String("exclude", "", "CSV `FILE` of the keys and prefixes to erase, or - for standard input")
@@ -53,8 +54,8 @@ A later increment stores an excluded key again if the cluster still has it.`,
 			return err
 		}
 		options.Progress = command.ErrOrStderr()
-		result, err := job.MergeBackup(command.Context(), input, store, options)
-		if errors.Is(err, job.ErrEmptyExport) {
+		result, err := mergejob.MergeBackup(command.Context(), input, store, options)
+		if errors.Is(err, exportjob.ErrEmptyExport) {
 			return withExitCode(exitNegative, fmt.Errorf("%w, so %s has no %s: check --exclude, or give --allow-empty", err, store, archive.ManifestName))
 		} else if err != nil {
 			return classifyJobError(err, resumeAdvice)
@@ -77,7 +78,7 @@ func readExclusions(command *cobra.Command, path string, dialect textfile.Dialec
 	return textfile.ReadHolds(file, dialect)
 }
 
-func formatMergeResult(result job.MergeResult, hasExclusions bool) string {
+func formatMergeResult(result mergejob.MergeResult, hasExclusions bool) string {
 	text := fmt.Sprintf("merged %d records", result.Manifest.RecordCount)
 	if count := archive.CountRecords(result.Manifest.CatchUpFiles); count > 0 {
 		text += fmt.Sprintf(", and %d of the catch-up", count)

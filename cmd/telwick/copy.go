@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/telwick/telwick/internal/job"
+	"github.com/telwick/telwick/internal/job/importjob"
 	"github.com/telwick/telwick/internal/kvclient"
 )
 
@@ -34,7 +35,7 @@ would remove more than both 1,000 keys and a tenth of the destination.`,
 		Args: cobra.NoArgs,
 	}
 	flags, control := addJobFlags(command), addControlFlags(command)
-	var options job.CopyOptions
+	var options importjob.CopyOptions
 	var destinationEndpoints addressList
 	command.Flags().Var(&destinationEndpoints, "to", "--listen addresses of any nodes of the destination")
 	getDestinationFlags := flags.addSecondClusterFlags(command, "the destination")
@@ -53,14 +54,14 @@ would remove more than both 1,000 keys and a tenth of the destination.`,
 		if command.Flags().Changed("max-deletes") {
 			options.MaxDeletes = maxDeletes
 		}
-		runCopy, resultFormat := job.Copy, "copied %d records, deleted %d, left %d unchanged\n"
+		runCopy, resultFormat := importjob.Copy, "copied %d records, deleted %d, left %d unchanged\n"
 		switch {
 		case options.MaxDeletes != nil && (!options.Delete || *maxDeletes < 0):
 			return withExitCode(exitInvalid, errors.New("--max-deletes needs --delete, and a value of 0 or more"))
 		case *isDryRun && options.Follow:
 			return withExitCode(exitInvalid, errors.New("--dry-run excludes --follow"))
 		case *isDryRun:
-			runCopy, resultFormat = job.PlanCopy, "would copy %d records, delete %d, leave %d unchanged\n"
+			runCopy, resultFormat = importjob.PlanCopy, "would copy %d records, delete %d, leave %d unchanged\n"
 		case options.CheckpointPath == "":
 			return withExitCode(exitInvalid, errors.New("--checkpoint is required"))
 		}
@@ -68,7 +69,7 @@ would remove more than both 1,000 keys and a tenth of the destination.`,
 		destinationFlags.endpoints = destinationEndpoints
 		return flags.useClient(func(source *kvclient.Client) error {
 			return destinationFlags.useClient(func(destination *kvclient.Client) error {
-				var counts job.WriteCounts
+				var counts importjob.WriteCounts
 				err := control.run(source, func(ctx context.Context, process job.Process) (err error) {
 					options.Process, options.JobName = process, control.Name
 					counts, err = runCopy(ctx, source, destination, options)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/diffjob"
 	"github.com/telwick/telwick/internal/kvclient"
 )
 
@@ -32,7 +33,7 @@ It exits 1 if there is a difference.`,
 	addBaseDirectoryFlag(command)
 	addTimeFlag(command)
 	command.Flags().Lookup("endpoints").Hidden = true
-	var options job.DiffOptions
+	var options diffjob.DiffOptions
 	prefix := command.Flags().String("prefix", "", "compare only keys with this prefix; with a whole {tag}, only its records are read")
 	addWorkersFlag(command, &options.Workers, kvclient.DefaultWorkers)
 	addRateFlag(command, &control.MaxRate)
@@ -61,7 +62,7 @@ It exits 1 if there is a difference.`,
 		var differenceCount int64
 		err := control.run(cmp.Or(sources[0].Cluster, sources[1].Cluster), func(ctx context.Context, process job.Process) (err error) {
 			options.Process, options.Prefix = process, []byte(*prefix)
-			differenceCount, err = job.Diff(ctx, sources[0], sources[1], command.OutOrStdout(), options)
+			differenceCount, err = diffjob.Diff(ctx, sources[0], sources[1], command.OutOrStdout(), options)
 			return err
 		})
 		if err == nil && differenceCount > 0 {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/exportjob"
 	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/kvclient"
 )
@@ -36,7 +37,7 @@ command resumes after any absence, and --at on import, verify, diff and audit re
 	flags, control := addJobFlags(command), addControlFlags(command)
 	addBaseDirectoryFlag(command)
 	addEncryptionFlags(command)
-	var options job.ExportOptions
+	var options exportjob.ExportOptions
 	location := command.Flags().String("output", "", "a directory, or s3://BUCKET/PREFIX[?endpoint=URL&region=NAME]")
 	command.Flags().StringVar((*string)(&options.Format), "format", string(archive.FormatNative), "native or jsonl")
 	baseLocation := command.Flags().String("base", "", "store only the changes since the finished `EXPORT`")
@@ -77,16 +78,16 @@ command resumes after any absence, and --at on import, verify, diff and audit re
 			}
 		}
 		return flags.useClient(func(cluster *kvclient.Client) error {
-			var result job.ExportResult
+			var result exportjob.ExportResult
 			err := control.run(cluster, func(ctx context.Context, process job.Process) (err error) {
 				options.Process = process
 				if *isFollowing {
-					return job.FollowExport(ctx, cluster, store, options)
+					return exportjob.FollowExport(ctx, cluster, store, options)
 				}
-				result, err = job.Export(ctx, cluster, store, options)
+				result, err = exportjob.Export(ctx, cluster, store, options)
 				return err
 			})
-			if errors.Is(err, job.ErrEmptyExport) {
+			if errors.Is(err, exportjob.ErrEmptyExport) {
 				err = fmt.Errorf("%w, so %s has no %s: check --endpoints and --prefix, or give --allow-empty", err, store, archive.ManifestName)
 				return withExitCode(exitNegative, err)
 			}
@@ -100,7 +101,7 @@ command resumes after any absence, and --at on import, verify, diff and audit re
 	return command
 }
 
-func formatExportResult(result job.ExportResult, part segment.Segment) string {
+func formatExportResult(result exportjob.ExportResult, part segment.Segment) string {
 	if part.IsWhole() {
 		return "exported " + formatExportCounts(result.Whole, "")
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/job/importjob"
 	"github.com/telwick/telwick/internal/job/textfile"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -45,7 +46,7 @@ is stored as JSON, and a repeated key is refused.`,
 	flags, control := addJobFlags(command), addControlFlags(command)
 	addBaseDirectoryFlag(command)
 	addTimeFlag(command)
-	var options job.ImportOptions
+	var options importjob.ImportOptions
 	key := command.Flags().String("key", "", "import only this key")
 	prefix := command.Flags().String("prefix", "", "import only keys with this prefix; with a whole {tag}, only its files are read")
 	command.Flags().StringArrayVar(&options.KeySpec.Fields, "key-field", nil,
@@ -75,7 +76,7 @@ is stored as JSON, and a repeated key is refused.`,
 			return withExitCode(exitInvalid, errors.New("--key-field is empty"))
 		}
 		return flags.useClient(func(cluster *kvclient.Client) error {
-			var result job.ImportResult
+			var result importjob.ImportResult
 			err := control.run(cluster, func(ctx context.Context, process job.Process) (err error) {
 				options.Process = process
 				result, err = importLocation(ctx, command, cluster, arguments[0], flags, options)
@@ -97,19 +98,19 @@ is stored as JSON, and a repeated key is refused.`,
 }
 
 // addImportModeFlags returns a function that sets options.Mode and options.MaxDeletes from the parsed flags.
-func addImportModeFlags(command *cobra.Command, options *job.ImportOptions) (readFlags func() error) {
-	isSet := map[job.ImportMode]*bool{}
-	for mode, usage := range map[job.ImportMode]string{
-		job.ImportIfAbsent:  "leave existing keys as they are",
-		job.ImportOverwrite: "replace the values of existing keys",
-		job.ImportDelete:    "overwrite, and also remove the selected keys that the export lacks",
+func addImportModeFlags(command *cobra.Command, options *importjob.ImportOptions) (readFlags func() error) {
+	isSet := map[importjob.ImportMode]*bool{}
+	for mode, usage := range map[importjob.ImportMode]string{
+		importjob.ImportIfAbsent:  "leave existing keys as they are",
+		importjob.ImportOverwrite: "replace the values of existing keys",
+		importjob.ImportDelete:    "overwrite, and also remove the selected keys that the export lacks",
 	} {
 		isSet[mode] = command.Flags().Bool(string(mode), false, usage)
 	}
 	maxDeletes := command.Flags().Int64("max-deletes", 0, "let --delete remove up to `N` keys, in place of its default limit")
 	return func() error {
 		for mode, value := range isSet {
-			if *value && options.Mode != job.ImportDefault {
+			if *value && options.Mode != importjob.ImportDefault {
 				return errors.New("--if-absent, --overwrite and --delete exclude each other")
 			} else if *value {
 				options.Mode = mode
@@ -119,7 +120,7 @@ func addImportModeFlags(command *cobra.Command, options *job.ImportOptions) (rea
 			return nil
 		}
 		options.MaxDeletes = maxDeletes
-		if options.Mode != job.ImportDelete || *maxDeletes < 0 {
+		if options.Mode != importjob.ImportDelete || *maxDeletes < 0 {
 			return errors.New("--max-deletes needs --delete, and a value of 0 or more")
 		}
 		return nil
@@ -127,7 +128,7 @@ func addImportModeFlags(command *cobra.Command, options *job.ImportOptions) (rea
 }
 
 // checkImportResult returns the negative result of a finished import of location, or nil.
-func checkImportResult(result job.ImportResult, options job.ImportOptions, location string) error {
+func checkImportResult(result importjob.ImportResult, options importjob.ImportOptions, location string) error {
 	switch {
 	case result.ConflictCount > 0:
 		return fmt.Errorf("%d keys keep the values that another client wrote during the import; --overwrite replaces them", result.ConflictCount)
@@ -142,19 +143,19 @@ func checkImportResult(result job.ImportResult, options job.ImportOptions, locat
 }
 
 func importLocation(ctx context.Context, command *cobra.Command, cluster *kvclient.Client, location string, flags *clientFlags,
-	options job.ImportOptions) (result job.ImportResult, err error) {
+	options importjob.ImportOptions) (result importjob.ImportResult, err error) {
 	release := options.RegisterStart(location)
 	defer release()
-	isTextDirectory := location != "-" && job.IsTextDirectory(location)
+	isTextDirectory := location != "-" && importjob.IsTextDirectory(location)
 	isExport := !isTextDirectory && isExportLocation(location)
-	if options.Mode == job.ImportDelete && !isExport {
+	if options.Mode == importjob.ImportDelete && !isExport {
 		return result, withExitCode(exitInvalid, fmt.Errorf("--delete applies to an export, and %s is none", location))
 	}
 	if err := refuseTimeFlag(command, location+" is none"); err != nil && !isExport {
 		return result, err
 	}
 	if isTextDirectory {
-		result, err = job.ImportTextDirectory(ctx, cluster, location, options)
+		result, err = importjob.ImportTextDirectory(ctx, cluster, location, options)
 		if err != nil {
 			err = fmt.Errorf("%s: %w", location, err)
 		}
@@ -172,7 +173,7 @@ func importLocation(ctx context.Context, command *cobra.Command, cluster *kvclie
 		export, err := openExport(command, open, location, flags.timeout)
 		if err == nil {
 			options.Identities = getKeyFlags(command).identities
-			result, err = job.ImportExport(ctx, cluster, export, options)
+			result, err = importjob.ImportExport(ctx, cluster, export, options)
 		}
 		return result, classifyJobError(err, resumeAdvice)
 	}
@@ -185,12 +186,12 @@ func importLocation(ctx context.Context, command *cobra.Command, cluster *kvclie
 		defer file.Close()
 		input, name = file, location
 	}
-	result, err = job.ImportText(ctx, cluster, input, options)
+	result, err = importjob.ImportText(ctx, cluster, input, options)
 	if err == nil {
 		return result, nil
 	}
 	err = fmt.Errorf("%s: %w", name, err)
-	if job.IsResumable(input) {
+	if importjob.IsResumable(input) {
 		return result, classifyJobError(err, resumeAdvice)
 	}
 	if getExitCode(err) == exitInvalid && !options.DryRun {
@@ -204,15 +205,15 @@ func isExportLocation(location string) bool {
 	return location != "-" && (blob.IsURL(location) || filepath.Base(location) == archive.ManifestName || (err == nil && info.IsDir()))
 }
 
-func printImportResult(output io.Writer, result job.ImportResult, options job.ImportOptions) error {
+func printImportResult(output io.Writer, result importjob.ImportResult, options importjob.ImportOptions) error {
 	buffered := bufio.NewWriter(output)
 	switch counts := result.Compared; {
 	case options.DryRun:
 		fmt.Fprintf(buffered, "would create %d records, overwrite %d, leave %d unchanged", counts.Created, counts.Changed, counts.Unchanged)
-		if options.Mode == job.ImportDelete {
+		if options.Mode == importjob.ImportDelete {
 			fmt.Fprintf(buffered, ", delete %d", counts.Extra)
 		}
-	case options.Mode == job.ImportDelete:
+	case options.Mode == importjob.ImportDelete:
 		fmt.Fprintf(buffered, "imported %d records, deleted %d, left %d unchanged", result.Written, result.Deleted, result.Skipped)
 	case result.Skipped > 0:
 		fmt.Fprintf(buffered, "imported %d records, skipped %d existing keys", result.Written, result.Skipped)

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/verifyjob"
 )
 
 func init() { registerCommand(newVerifyCommand) }
@@ -38,7 +38,7 @@ func verifyExport(command *cobra.Command, location string, timeout time.Duration
 	} else if err != nil {
 		return err
 	}
-	recordCount, problems, err := job.Verify(command.Context(), export, command.ErrOrStderr())
+	recordCount, problems, err := verifyjob.Verify(command.Context(), export, command.ErrOrStderr())
 	if err != nil {
 		return classifyJobError(err, "")
 	}

@@ -121,7 +121,7 @@ func (r *reporter) sendReports(ctx context.Context, cancelWork context.CancelCau
 		r.rateVersion = max(r.rateVersion, command.GetRateVersion())
 		if command != nil && command.MaxRate != nil && *command.MaxRate != r.description.MaxRate {
 			r.setMaxRate(*command.MaxRate)
-			printNotice(r.tracker.Writer, "`telwick job set-rate` has set --max-rate to %v", *command.MaxRate)
+			PrintNotice(r.tracker.Writer, "`telwick job set-rate` has set --max-rate to %v", *command.MaxRate)
 		}
 	}
 }

@@ -1,4 +1,4 @@
-// Package job implements export, import, verify, diff, audit and copy.
+// Package job holds what the jobs in its subpackages share: cursors, checkpoint timing, progress and control.
 //
 // Clusters and exports share one order, so every job is a pass over intervals of positions in
 // bounded memory, and its checkpoint is the set of intervals that remain. A refusal of the input
@@ -7,12 +7,14 @@ package job
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/telwick/telwick/internal/base/interruption"
+	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/job/continuity"
 	"github.com/telwick/telwick/internal/job/progress"
 	"github.com/telwick/telwick/internal/job/segment"
@@ -22,26 +24,26 @@ import (
 )
 
 const (
-	// pageSize bounds the key and value bytes of a page, and so the memory of a worker. The server's
+	// PageSize bounds the key and value bytes of a page, and so the memory of a worker. The server's
 	// own limit is four times as large.
-	pageSize = 1 << 20
+	PageSize = 1 << 20
 
-	// batchesPerSecond keeps the checkpoint and the progress of a rate-limited job close to its work.
-	batchesPerSecond = 10
+	// BatchesPerSecond keeps the checkpoint and the progress of a rate-limited job close to its work.
+	BatchesPerSecond = 10
 
 	minSaveInterval = 200 * time.Millisecond
 	maxSaveInterval = time.Second
 )
 
-// getSaveInterval returns the time until the next checkpoint of a run that began at startTime. It
+// GetSaveInterval returns the time until the next checkpoint of a run that began at startTime. It
 // starts short, so that a job makes progress even if it is killed soon after every start.
-func getSaveInterval(startTime time.Time) time.Duration {
+func GetSaveInterval(startTime time.Time) time.Duration {
 	return min(max(time.Since(startTime)/4, minSaveInterval), maxSaveInterval)
 }
 
-// runWithCheckpoints runs work, and meanwhile calls save periodically. An error of save ends the
+// RunWithCheckpoints runs work, and meanwhile calls save periodically. An error of save ends the
 // work, which then fails with that error or a cancellation. No call of save is in progress on return.
-func runWithCheckpoints(ctx context.Context, work func(context.Context) error, save func() error) (workErr, saveErr error) {
+func RunWithCheckpoints(ctx context.Context, work func(context.Context) error, save func() error) (workErr, saveErr error) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	result := make(chan error, 1)
@@ -50,7 +52,7 @@ func runWithCheckpoints(ctx context.Context, work func(context.Context) error, s
 		select {
 		case workErr = <-result:
 			return workErr, nil
-		case <-time.After(getSaveInterval(startTime)):
+		case <-time.After(GetSaveInterval(startTime)):
 		}
 		saveErr = save()
 		if saveErr != nil {
@@ -60,8 +62,8 @@ func runWithCheckpoints(ctx context.Context, work func(context.Context) error, s
 	}
 }
 
-// processConcurrently calls process for each item, on at most workerCount goroutines, until one fails.
-func processConcurrently[Item any](ctx context.Context, workerCount int, items []Item, process func(context.Context, Item) error) error {
+// ProcessConcurrently calls process for each item, on at most workerCount goroutines, until one fails.
+func ProcessConcurrently[Item any](ctx context.Context, workerCount int, items []Item, process func(context.Context, Item) error) error {
 	workers, workerCtx := errgroup.WithContext(ctx)
 	workers.SetLimit(workerCount)
 	for _, item := range items {
@@ -75,30 +77,30 @@ func processConcurrently[Item any](ctx context.Context, workerCount int, items [
 	return workers.Wait()
 }
 
-// connectedCluster is a cluster with its state at the start of a job.
-type connectedCluster struct {
-	client   *kvclient.Client
-	id       string
-	baseline *continuity.Baseline
+// ConnectedCluster is a cluster with its state at the start of a job.
+type ConnectedCluster struct {
+	Client   *kvclient.Client
+	ID       string
+	Baseline *continuity.Baseline
 }
 
-// connectCluster must precede every other wait of the job, so that its monitor notices a recovery during them.
-func connectCluster(ctx context.Context, client *kvclient.Client, part segment.Segment) (connectedCluster, error) {
+// ConnectCluster must precede every other wait of the job, so that its monitor notices a recovery during them.
+func ConnectCluster(ctx context.Context, client *kvclient.Client, part segment.Segment) (ConnectedCluster, error) {
 	id, err := client.GetClusterID(ctx)
-	return connectedCluster{client: client, id: id, baseline: continuity.RecordBaseline(client, part.Interval())}, err
+	return ConnectedCluster{Client: client, ID: id, Baseline: continuity.RecordBaseline(client, part.Interval())}, err
 }
 
-// runMonitored runs a comparison of clusters, and fails it if a part that it has read is rolled
+// RunMonitored runs a comparison of clusters, and fails it if a part that it has read is rolled
 // back before its end.
-func runMonitored(ctx context.Context, clusters []connectedCluster, part segment.Segment, compare func() error) error {
+func RunMonitored(ctx context.Context, clusters []ConnectedCluster, part segment.Segment, compare func() error) error {
 	if len(clusters) == 0 {
 		return compare()
 	}
-	monitor := continuity.Start(ctx, clusters[0].client, continuity.Options{
-		Interval: part.Interval(), Baseline: clusters[0].baseline, Advice: "The result is incomplete or outdated: run the command again.",
+	monitor := continuity.Start(ctx, clusters[0].Client, continuity.Options{
+		Interval: part.Interval(), Baseline: clusters[0].Baseline, Advice: "The result is incomplete or outdated: run the command again.",
 	})
 	defer monitor.Stop()
-	if err := runMonitored(ctx, clusters[1:], part, compare); err != nil {
+	if err := RunMonitored(ctx, clusters[1:], part, compare); err != nil {
 		return err
 	}
 	if err := monitor.Check(ctx); err != nil {
@@ -107,23 +109,41 @@ func runMonitored(ctx context.Context, clusters []connectedCluster, part segment
 	return monitor.CheckUsedUnanswered(ctx)
 }
 
-func checkDistinctClusters(ctx context.Context, first, second *kvclient.Client) error {
+// CheckDistinctClusters refuses two clients of one cluster.
+func CheckDistinctClusters(ctx context.Context, first, second *kvclient.Client) error {
 	firstID, err := first.GetClusterID(ctx)
 	if err != nil {
 		return err
 	}
 	secondID, err := second.GetClusterID(ctx)
 	if err == nil && firstID == secondID {
-		return newInputError("both sides are the same cluster, %s", firstID)
+		return NewInputError("both sides are the same cluster, %s", firstID)
 	}
 	return err
 }
 
-func newInputError(format string, arguments ...any) error {
+// NewInputError returns an INVALID_ARGUMENT error, for which a command exits 2.
+func NewInputError(format string, arguments ...any) error {
 	return pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, format, arguments...)
 }
 
-// startMeter measures a pass over intervals, which are what remains of part.
-func startMeter(output io.Writer, name string, part segment.Segment, intervals ...position.Interval) *progress.Meter {
+// StartMeter measures a pass over intervals, which are what remains of part.
+func StartMeter(output io.Writer, name string, part segment.Segment, intervals ...position.Interval) *progress.Meter {
 	return progress.StartPart(output, name, part.Interval().Fraction(), position.NewSet(intervals...).Fraction())
+}
+
+// ErrSuperseded reports that a copy or an import may write neither records nor its checkpoint any more.
+var ErrSuperseded = errors.New("this process no longer owns the job")
+
+// RunRounds calls runRound until it is done or fails, with at least interval between the starts of two calls.
+func RunRounds(ctx context.Context, interval time.Duration, runRound func() (isDone bool, err error)) error {
+	for {
+		startTime := time.Now()
+		if isDone, err := runRound(); isDone || err != nil {
+			return err
+		}
+		if err := wakeup.Sleep(ctx, interval-time.Since(startTime)); err != nil {
+			return err
+		}
+	}
 }

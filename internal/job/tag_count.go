@@ -16,7 +16,7 @@ func (s Source) NewRecordCounter(prefix []byte) progress.RecordCounter {
 		if s.Export != nil {
 			return archive.CountRecords(s.Export.FindFiles(interval)), nil
 		}
-		for keys, err := range s.Cluster.ScanPages(ctx, kvclient.ScanOptions{Interval: &interval, Prefix: prefix, KeysOnly: true, PageBytes: pageSize}) {
+		for keys, err := range s.Cluster.ScanPages(ctx, kvclient.ScanOptions{Interval: &interval, Prefix: prefix, KeysOnly: true, PageBytes: PageSize}) {
 			if err != nil {
 				return count, err
 			}

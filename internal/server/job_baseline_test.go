@@ -11,7 +11,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/job"
+	"github.com/telwick/telwick/internal/job/auditjob"
 	"github.com/telwick/telwick/internal/job/continuity"
+	"github.com/telwick/telwick/internal/job/diffjob"
+	"github.com/telwick/telwick/internal/job/importjob"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/wire"
 )
@@ -31,20 +34,20 @@ func (c *testCluster) newJobClientOn(network wire.DialNetwork) *kvclient.Client 
 }
 
 func TestJobReportsARecoveryWhileItWaitsForItsSecondCluster(t *testing.T) {
-	copyOptions := job.CopyOptions{Overwrite: true, Process: newJobProcess(0, 1)}
+	copyOptions := importjob.CopyOptions{Overwrite: true, Process: newJobProcess(0, 1)}
 	for name, runJob := range map[string]func(ctx context.Context, directory string, first, second *kvclient.Client) error{
 		"copy": func(ctx context.Context, directory string, first, second *kvclient.Client) error {
 			options := copyOptions
 			options.CheckpointPath = filepath.Join(directory, "checkpoint")
-			_, err := job.Copy(ctx, first, second, options)
+			_, err := importjob.Copy(ctx, first, second, options)
 			return err
 		},
 		"dry run": func(ctx context.Context, _ string, first, second *kvclient.Client) error {
-			_, err := job.PlanCopy(ctx, first, second, copyOptions)
+			_, err := importjob.PlanCopy(ctx, first, second, copyOptions)
 			return err
 		},
 		"diff": func(ctx context.Context, _ string, first, second *kvclient.Client) error {
-			_, err := job.Diff(ctx, job.Source{Cluster: first}, job.Source{Cluster: second}, io.Discard, job.DiffOptions{Process: copyOptions.Process})
+			_, err := diffjob.Diff(ctx, job.Source{Cluster: first}, job.Source{Cluster: second}, io.Discard, diffjob.DiffOptions{Process: copyOptions.Process})
 			return err
 		},
 	} {
@@ -63,7 +66,7 @@ func TestJobReportsARecoveryWhileItWaitsForItsSecondCluster(t *testing.T) {
 				require.ErrorIs(c, err, kvclient.ErrNotFound)
 				other.startNodes(1, 2, 3)
 				require.ErrorAs(c, <-result, new(*continuity.RollbackError))
-				_, err = job.PlanCopy(c.Context(), first, second, copyOptions)
+				_, err = importjob.PlanCopy(c.Context(), first, second, copyOptions)
 				require.NoError(c, err, "a new job of the same clients")
 			})
 		})
@@ -77,7 +80,7 @@ func TestAuditReportsARecoveryWhileItChecksATitle(t *testing.T) {
 		defer store.Close()
 		runAudit := func() error {
 			// The audit reads the title as a key, and so waits for the partition, before it starts its monitor.
-			_, err := job.Audit(c.Context(), store, strings.NewReader("Legal holds\nkey\nheld\n"), io.Discard, job.AuditOptions{Process: newJobProcess(0, 1)})
+			_, err := auditjob.Audit(c.Context(), store, strings.NewReader("Legal holds\nkey\nheld\n"), io.Discard, auditjob.AuditOptions{Process: newJobProcess(0, 1)})
 			return err
 		}
 		result := make(chan error, 1)

@@ -16,8 +16,10 @@ import (
 
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/auditjob"
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/job/continuity"
+	"github.com/telwick/telwick/internal/job/exportjob"
 	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
@@ -72,7 +74,7 @@ func newJobProcess(index, count int) job.Process {
 
 func TestAuditVerifiesARestoreMarkerOutsideItsHolds(t *testing.T) {
 	requireRestoreIsReported(t, func(ctx context.Context, store *kvclient.Client, tag string) error {
-		_, err := job.Audit(ctx, store, strings.NewReader("key\n"+tag+"kept\n"), io.Discard, job.AuditOptions{Process: newJobProcess(0, 1)})
+		_, err := auditjob.Audit(ctx, store, strings.NewReader("key\n"+tag+"kept\n"), io.Discard, auditjob.AuditOptions{Process: newJobProcess(0, 1)})
 		return err
 	})
 }
@@ -80,8 +82,8 @@ func TestAuditVerifiesARestoreMarkerOutsideItsHolds(t *testing.T) {
 func exportTag(ctx context.Context, store *kvclient.Client, directory, tag string, process job.Process) error {
 	output, err := blob.Open(ctx, directory, time.Minute)
 	if err == nil {
-		options := job.ExportOptions{Format: archive.FormatNative, Prefix: []byte(tag), NoWait: true, SilenceTimeout: time.Minute, Process: process}
-		_, err = job.Export(ctx, store, output, options)
+		options := exportjob.ExportOptions{Format: archive.FormatNative, Prefix: []byte(tag), NoWait: true, SilenceTimeout: time.Minute, Process: process}
+		_, err = exportjob.Export(ctx, store, output, options)
 	}
 	return err
 }

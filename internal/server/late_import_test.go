@@ -19,8 +19,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/base/testhook"
-	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/importjob"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/wire"
@@ -123,12 +123,12 @@ type lateWriteOptions struct {
 func prepareTextImport(t *testing.T) func(context.Context, *kvclient.Client) error {
 	input := filepath.Join(t.TempDir(), "records.jsonl")
 	require.NoError(t, os.WriteFile(input, []byte(`{"key":"key","value":"outdated"}`+"\n"), 0o600))
-	importOptions := job.ImportOptions{Mode: job.ImportOverwrite, CheckpointPath: filepath.Join(t.TempDir(), "checkpoint"), Process: newJobProcess(0, 1)}
+	importOptions := importjob.ImportOptions{Mode: importjob.ImportOverwrite, CheckpointPath: filepath.Join(t.TempDir(), "checkpoint"), Process: newJobProcess(0, 1)}
 	return func(ctx context.Context, store *kvclient.Client) error {
 		file, err := os.Open(input)
 		if err == nil {
 			defer file.Close()
-			_, err = job.ImportText(ctx, store, file, importOptions)
+			_, err = importjob.ImportText(ctx, store, file, importOptions)
 		}
 		return err
 	}
@@ -261,11 +261,11 @@ func finishAfterReplacedReservation(t *testing.T, isDelivered bool) (err error) 
 		for i := range uint64(extraKeyCount) {
 			putKey(fmt.Sprint(findTagIn(position.Segment(i%2, 2)), "extra", i))
 		}
-		options := job.ImportOptions{
-			Mode: job.ImportDelete, MaxDeletes: new(int64(extraKeyCount)), MaxCheckpointAge: passLifetime, Process: newJobProcess(0, 2),
+		options := importjob.ImportOptions{
+			Mode: importjob.ImportDelete, MaxDeletes: new(int64(extraKeyCount)), MaxCheckpointAge: passLifetime, Process: newJobProcess(0, 2),
 		}
 		runImport := func(ctx context.Context, store *kvclient.Client) error {
-			_, err := job.ImportExport(ctx, store, export, options)
+			_, err := importjob.ImportExport(ctx, store, export, options)
 			return err
 		}
 		// Only a reservation holds the lifetime of the pass.

@@ -22,6 +22,9 @@ import (
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/job/diffjob"
+	"github.com/telwick/telwick/internal/job/exportjob"
+	"github.com/telwick/telwick/internal/job/importjob"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 	"github.com/telwick/telwick/test/testcluster"
@@ -69,7 +72,7 @@ func getClusterID(t *testing.T, cluster *kvclient.Client) []byte {
 
 // checkpointedJob runs a job that writes to destination, with the checkpoint at path. The
 // counts of an import cover only the records that the checkpoint leaves.
-type checkpointedJob func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) (job.WriteCounts, error)
+type checkpointedJob func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) (importjob.WriteCounts, error)
 
 // listCheckpointedJobs returns the jobs by the names of their fixtures.
 func listCheckpointedJobs(t *testing.T, directory string, source *kvclient.Client) map[string]checkpointedJob {
@@ -81,25 +84,25 @@ func listCheckpointedJobs(t *testing.T, directory string, source *kvclient.Clien
 	}
 	textPath := filepath.Join(t.TempDir(), "records.jsonl")
 	require.NoError(t, os.WriteFile(textPath, []byte(lines.String()), 0o644))
-	newImportOptions := func(path string, maxRate float64) job.ImportOptions {
-		return job.ImportOptions{CheckpointPath: path, Process: job.Process{Limiter: ratelimit.New(maxRate)}, MaxCheckpointAge: math.MaxInt64}
+	newImportOptions := func(path string, maxRate float64) importjob.ImportOptions {
+		return importjob.ImportOptions{CheckpointPath: path, Process: job.Process{Limiter: ratelimit.New(maxRate)}, MaxCheckpointAge: math.MaxInt64}
 	}
 	return map[string]checkpointedJob{
-		copyCheckpointFile: func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) (job.WriteCounts, error) {
-			return job.Copy(ctx, source, destination,
-				job.CopyOptions{CheckpointPath: path, Process: job.Process{Limiter: ratelimit.New(maxRate)}, Workers: 1, MaxCheckpointAge: math.MaxInt64})
+		copyCheckpointFile: func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) (importjob.WriteCounts, error) {
+			return importjob.Copy(ctx, source, destination,
+				importjob.CopyOptions{CheckpointPath: path, Process: job.Process{Limiter: ratelimit.New(maxRate)}, Workers: 1, MaxCheckpointAge: math.MaxInt64})
 		},
-		exportImportCheckpointFile: func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) (job.WriteCounts, error) {
+		exportImportCheckpointFile: func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) (importjob.WriteCounts, error) {
 			export, err := archive.Open(ctx, filepath.Join(directory, "native"), time.Minute)
 			require.NoError(t, err)
-			result, err := job.ImportExport(ctx, destination, export, newImportOptions(path, maxRate))
+			result, err := importjob.ImportExport(ctx, destination, export, newImportOptions(path, maxRate))
 			return result.WriteCounts, err
 		},
-		textImportCheckpointFile: func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) (job.WriteCounts, error) {
+		textImportCheckpointFile: func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) (importjob.WriteCounts, error) {
 			file, err := os.Open(textPath)
 			require.NoError(t, err)
 			defer file.Close()
-			result, err := job.ImportText(ctx, destination, file, newImportOptions(path, maxRate))
+			result, err := importjob.ImportText(ctx, destination, file, newImportOptions(path, maxRate))
 			return result.WriteCounts, err
 		},
 	}
@@ -108,7 +111,7 @@ func listCheckpointedJobs(t *testing.T, directory string, source *kvclient.Clien
 func runExport(ctx context.Context, source *kvclient.Client, location string, maxRate float64) error {
 	store, err := blob.Open(ctx, location, time.Minute)
 	if err == nil {
-		_, err = job.Export(ctx, source, store, job.ExportOptions{Format: archive.FormatNative, Workers: 1,
+		_, err = exportjob.Export(ctx, source, store, exportjob.ExportOptions{Format: archive.FormatNative, Workers: 1,
 			Process: job.Process{Limiter: ratelimit.New(maxRate)}, MaxCheckpointAge: math.MaxInt64})
 	}
 	return err
@@ -164,7 +167,7 @@ func TestUnfinishedExportStillResumesAndANewerOneIsRefused(t *testing.T) {
 		require.NoError(t, err)
 		require.Subset(t, finished.Files, unfinished.Files)
 		var differences strings.Builder
-		_, err = job.Diff(t.Context(), job.Source{Export: finished}, job.Source{Cluster: source}, &differences, job.DiffOptions{})
+		_, err = diffjob.Diff(t.Context(), job.Source{Export: finished}, job.Source{Cluster: source}, &differences, diffjob.DiffOptions{})
 		require.NoError(t, err)
 		require.Empty(t, differences.String())
 	})

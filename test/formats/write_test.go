@@ -20,9 +20,9 @@ import (
 
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/encoding/block"
-	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/job/exportjob"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/storage/deltastore"
 	"github.com/telwick/telwick/test/testcluster"
@@ -89,7 +89,7 @@ func writeDataFixtures(t *testing.T, directory string) {
 	for _, format := range exportFormats {
 		store, err := blob.Open(t.Context(), filepath.Join(directory, format), time.Minute)
 		require.NoError(t, err)
-		_, err = job.Export(t.Context(), cluster.store, store, job.ExportOptions{Format: archive.Format(format), Workers: 1})
+		_, err = exportjob.Export(t.Context(), cluster.store, store, exportjob.ExportOptions{Format: archive.Format(format), Workers: 1})
 		require.NoError(t, err)
 	}
 	require.True(t, slices.ContainsFunc(listFiles(t, filepath.Join(directory, "native/*.native")), func(path string) bool {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/internal/job"
+	"github.com/telwick/telwick/internal/job/importjob"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
@@ -64,7 +64,7 @@ func checkInterruptedRelease(t *testing.T, writeErr error) (violation error) {
 	remote, err := kvclient.New(kvclient.Config{Endpoints: destination.Endpoints(), Network: network, Timeout: testcluster.Timeout})
 	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), "checkpoint")
-	_, err = job.Copy(ctx, source.NewInternalClient(t), remote, job.CopyOptions{CheckpointPath: path})
+	_, err = importjob.Copy(ctx, source.NewInternalClient(t), remote, importjob.CopyOptions{CheckpointPath: path})
 	remote.Close()
 	require.Error(t, ctx.Err(), "the copy ended before its release: %v", err)
 	require.Error(t, err)

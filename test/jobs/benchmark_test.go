@@ -22,9 +22,10 @@ import (
 
 	"github.com/telwick/telwick/internal/bench/photo"
 	"github.com/telwick/telwick/internal/encoding/jsonl"
-	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/job/exportjob"
+	"github.com/telwick/telwick/internal/job/importjob"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/test/jobtest"
 	"github.com/telwick/telwick/test/testcluster"
@@ -134,9 +135,9 @@ func BenchmarkExportAgainstScanner(b *testing.B) {
 func measureExport(b *testing.B, cluster *jobtest.TestCluster, rates rateTable, name string, format archive.Format) {
 	store, err := blob.Open(b.Context(), b.TempDir(), jobtest.Timeout)
 	require.NoError(b, err)
-	var result job.ExportResult
+	var result exportjob.ExportResult
 	rates.measure(name, func() {
-		result, err = job.Export(b.Context(), cluster.Client, store, job.ExportOptions{Format: format})
+		result, err = exportjob.Export(b.Context(), cluster.Client, store, exportjob.ExportOptions{Format: format})
 	})
 	require.NoError(b, err)
 	require.EqualValues(b, *recordCount, result.Whole.RecordCount)
@@ -182,10 +183,10 @@ func BenchmarkCopyOverDelay(b *testing.B) {
 				}
 				remote, err := kvclient.New(kvclient.Config{Endpoints: destination.Endpoints(), Network: proxy})
 				require.NoError(b, err)
-				var counts job.WriteCounts
+				var counts importjob.WriteCounts
 				name, previousSize := fmt.Sprintf("%s-%v", pass, roundTrip), proxy.forwardedSize.Load()
 				rates.measure(name, func() {
-					counts, err = job.Copy(b.Context(), source.Client, remote, job.CopyOptions{CheckpointPath: filepath.Join(b.TempDir(), "checkpoint")})
+					counts, err = importjob.Copy(b.Context(), source.Client, remote, importjob.CopyOptions{CheckpointPath: filepath.Join(b.TempDir(), "checkpoint")})
 				})
 				require.NoError(b, err)
 				require.EqualValues(b, *recordCount, map[string]int64{"first": counts.Written, "repeat": counts.Skipped}[pass])

@@ -15,18 +15,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/bench/photo"
-	"github.com/telwick/telwick/internal/job"
+	"github.com/telwick/telwick/internal/job/auditjob"
 	"github.com/telwick/telwick/position"
 	"github.com/telwick/telwick/test/jobtest"
 )
 
 type holdReport struct {
 	Key, Prefix, Status string
-	job.HoldCounts
+	auditjob.HoldCounts
 }
 
 type auditReport struct {
-	job.AuditReport
+	auditjob.AuditReport
 	Holds    []holdReport
 	Findings []json.RawMessage
 }
@@ -59,12 +59,12 @@ func TestAudit(t *testing.T) {
 	assert.Equal(t, fmt.Sprintf("%x", sha256.Sum256([]byte(content))), report.HoldsSHA256)
 	assert.Equal(t, jobtest.OpenExport(t, baseline).ManifestSHA256, report.Baseline.ManifestSHA256)
 	assert.Equal(t, report.Baseline.ClusterID, report.ClusterID)
-	assert.Equal(t, job.HoldCounts{Checked: 9, Missing: 3, Changed: 2, Rewritten: 1, ValuesCompared: 5}, report.Totals)
+	assert.Equal(t, auditjob.HoldCounts{Checked: 9, Missing: 3, Changed: 2, Rewritten: 1, ValuesCompared: 5}, report.Totals)
 	assert.Subset(t, report.Holds, []holdReport{
-		{Prefix: "{a}", Status: "violated", HoldCounts: job.HoldCounts{Checked: 3, Missing: 1, Changed: 1, ValuesCompared: 2}},
-		{Prefix: "{b}", Status: "violated", HoldCounts: job.HoldCounts{Checked: 1, Rewritten: 1, ValuesCompared: 1}},
+		{Prefix: "{a}", Status: "violated", HoldCounts: auditjob.HoldCounts{Checked: 3, Missing: 1, Changed: 1, ValuesCompared: 2}},
+		{Prefix: "{b}", Status: "violated", HoldCounts: auditjob.HoldCounts{Checked: 1, Rewritten: 1, ValuesCompared: 1}},
 		{Prefix: "{c}", Status: "unmatched"},
-		{Key: "new", Status: "value_not_compared", HoldCounts: job.HoldCounts{Checked: 1}},
+		{Key: "new", Status: "value_not_compared", HoldCounts: auditjob.HoldCounts{Checked: 1}},
 	})
 
 	assert.Contains(t, cluster.Run(t, 2, "audit", "--holds", holds).Stderr, "line 2: the prefix")

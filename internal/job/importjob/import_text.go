@@ -1,0 +1,198 @@
+package importjob
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/telwick/telwick/internal/base/interruption"
+	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/job"
+	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/continuity"
+	"github.com/telwick/telwick/internal/job/textfile"
+	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/position"
+)
+
+// ImportText writes the selected records of JSON Lines or CSV to cluster, with the result of
+// writing them in the order of their lines.
+//
+// A source that passes IsResumable or has key fields is checked completely before the first write.
+// Any other source is read once, so an error in it can follow writes.
+func ImportText(ctx context.Context, cluster *kvclient.Client, source io.Reader, options ImportOptions) (ImportResult, error) {
+	if _, err := cluster.GetClusterID(ctx); err != nil {
+		return ImportResult{}, err
+	}
+	if IsResumable(source) {
+		file := source.(*os.File)
+		if err := checkQuarantinedFile(file.Name(), options.Mode); err != nil {
+			return ImportResult{}, err
+		}
+		if err := textfile.VerifyHadoopChecksums(ctx, file.Name()); err != nil {
+			return ImportResult{}, err
+		}
+		return importFile(ctx, cluster, file, options)
+	}
+	// The pipe lets an interruption end a read that blocks.
+	pipeReader, pipeWriter := io.Pipe()
+	defer pipeReader.Close()
+	defer context.AfterFunc(ctx, func() { pipeWriter.CloseWithError(interruption.GetError(ctx)) })()
+	go func() {
+		_, err := io.Copy(pipeWriter, source)
+		pipeWriter.CloseWithError(err)
+	}()
+	if len(options.KeySpec.Fields) > 0 {
+		return importSpooled(ctx, cluster, pipeReader, options)
+	}
+	monitor := continuity.Start(ctx, cluster, continuity.Options{Interval: options.getInterval(), Advice: "Send the whole input again."})
+	defer monitor.Stop()
+	writers := newImportWriters(cluster, options, options.Mode == ImportIfAbsent)
+	readRecords := func(ctx context.Context, visit func(page.Record) error) error {
+		return newTextInput(options).readStream(ctx, pipeReader, visit)
+	}
+	err := (&textPass{options: options, writers: writers, acknowledgedCount: new(atomic.Int64)}).writeRecords(ctx, readRecords)
+	if err == nil {
+		err = monitor.Check(ctx)
+	}
+	return writers.getResult(), err
+}
+
+// IsResumable reports whether source is a regular file other than standard input.
+func IsResumable(source io.Reader) bool {
+	file, ok := source.(*os.File)
+	if !ok || file == os.Stdin {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode().IsRegular()
+}
+
+// IsTextDirectory reports whether directory has entries, and none of them is a file of an export.
+func IsTextDirectory(directory string) bool {
+	if _, err := os.Stat(filepath.Join(directory, archive.ContinuousName)); err == nil {
+		return false // Its listing grows with its rounds.
+	}
+	entries, err := os.ReadDir(directory)
+	return err == nil && len(entries) > 0 && !slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return archive.IsExportFileName(entry.Name()) })
+}
+
+// ImportTextDirectory imports the text files under directory as one input, in lexical order.
+func ImportTextDirectory(ctx context.Context, cluster *kvclient.Client, directory string, options ImportOptions) (ImportResult, error) {
+	input := newTextInput(options)
+	dataFiles, err := textfile.ListDataFiles(ctx, directory, textfile.ListOptions{
+		IsExportFile: archive.IsExportFileName,
+		OnDefect:     input.reportDefect,
+		OnBackup: func(path, originalPath string) {
+			job.PrintNotice(options.Progress, "skipping %s as a backup of %s", path, originalPath)
+		},
+	})
+	if err != nil {
+		return ImportResult{}, err
+	}
+	input.directory, input.dataFiles = directory, dataFiles
+	for _, dataFile := range dataFiles {
+		if err := checkQuarantinedFile(dataFile.Path, options.Mode); err != nil {
+			return ImportResult{}, err
+		}
+		input.size += dataFile.Size
+	}
+	if _, err := cluster.GetClusterID(ctx); err != nil {
+		return ImportResult{}, err
+	}
+	return importInput(ctx, cluster, input, options)
+}
+
+// CreateSpoolFile returns a temporary file without a name, which disappears however the process ends.
+func CreateSpoolFile() (*os.File, error) {
+	file, err := os.CreateTemp("", "telwick-spool-*")
+	if err != nil {
+		return nil, err
+	}
+	if err := os.Remove(file.Name()); err != nil {
+		file.Close()
+		return nil, err
+	}
+	return file, nil
+}
+
+// importSpooled copies source to a temporary file, so that its keys are checked before the first write.
+func importSpooled(ctx context.Context, cluster *kvclient.Client, source io.Reader, options ImportOptions) (ImportResult, error) {
+	file, err := CreateSpoolFile()
+	if err != nil {
+		return ImportResult{}, err
+	}
+	defer file.Close()
+	if _, err := io.Copy(file, source); err != nil {
+		return ImportResult{}, err
+	}
+	return importFile(ctx, cluster, file, options)
+}
+
+func importFile(ctx context.Context, cluster *kvclient.Client, file *os.File, options ImportOptions) (ImportResult, error) {
+	info, err := file.Stat()
+	if err != nil {
+		return ImportResult{}, err
+	}
+	input := newTextInput(options)
+	input.file, input.size = file, info.Size()
+	return importInput(ctx, cluster, input, options)
+}
+
+func importInput(ctx context.Context, cluster *kvclient.Client, input *textInput, options ImportOptions) (result ImportResult, err error) {
+	var totalCount int64
+	inputKind := "text"
+	if len(options.KeySpec.Fields) == 0 {
+		totalCount, err = input.checkRecords(ctx, options.Progress, func([]byte) error { return nil })
+	} else {
+		inputKind = fmt.Sprintf("rows keyed by %q", options.KeySpec.Fields)
+		totalCount, err = checkUniqueKeys(ctx, input, options, maxKeyHashCount)
+	}
+	if err != nil {
+		return result, err
+	}
+	input.notices = nil // The later reads would repeat them.
+	checksum := input.digest.hasher.Sum128()
+	checkpoint, err := openImportCheckpoint(ctx, cluster, fmt.Sprintf("%s with the checksum xxh128:%x", inputKind, checksum.Bytes()), options)
+	if err != nil {
+		return result, err
+	}
+	defer checkpoint.releaseClaim()
+	writers := newImportWriters(cluster, options, options.Mode == ImportIfAbsent)
+	var acknowledgedCount atomic.Int64
+	acknowledgedCount.Store(checkpoint.RecordCount)
+	runPass := func(ctx context.Context, positions *position.Set) error {
+		pass := &textPass{options: options, writers: writers, positions: positions, totalCount: totalCount, acknowledgedCount: &acknowledgedCount}
+		err := pass.writeRecords(ctx, input.readRecords)
+		if err == nil && input.digest.hasher.Sum128() != checksum {
+			return errors.New("the file changed during the import")
+		}
+		return err
+	}
+	var saveMutex sync.Mutex
+	err = checkpoint.run(ctx, writers, func(ctx context.Context) error {
+		if checkpoint.isResumed {
+			checkpoint.destination.MarkUsed(options.getInterval())
+		}
+		if err := runPass(ctx, nil); err != nil {
+			return err
+		}
+		return repairRecoveries(ctx, checkpoint.destination, options.Progress, func(ctx context.Context, recovered []position.Interval) error {
+			return runPass(ctx, position.NewSet(recovered...))
+		})
+	}, func() error {
+		saveMutex.Lock()
+		defer saveMutex.Unlock()
+		checkpoint.RecordCount = acknowledgedCount.Load()
+		return checkpoint.save()
+	})
+	result = writers.getResult()
+	result.IsResumed = checkpoint.isResumed
+	return result, err
+}
