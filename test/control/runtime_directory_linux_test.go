@@ -14,6 +14,7 @@ import (
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/replication/lineage"
+	"github.com/telwick/telwick/test/prerequisite"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -25,11 +26,13 @@ func createMemoryDirectory(t *testing.T) string {
 }
 
 func createDiskDirectory(t *testing.T) string {
-	directory := t.TempDir()
+	directory, err := os.MkdirTemp("/var/tmp", "telwick-test-") // t.TempDir may be in memory.
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, os.RemoveAll(directory)) })
 	var status unix.Statfs_t
 	require.NoError(t, unix.Statfs(directory, &status))
 	if status.Type == unix.TMPFS_MAGIC {
-		t.Skip("TMPDIR is in memory")
+		prerequisite.Skipf(t, "%s is in memory", directory)
 	}
 	return directory
 }
