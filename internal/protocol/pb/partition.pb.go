@@ -79,6 +79,59 @@ func (Role) EnumDescriptor() ([]byte, []int) {
 	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{0}
 }
 
+// Quorum says which replicas of an interval `cluster recover` has found.
+type Quorum int32
+
+const (
+	// The rebuilt interval may lack acknowledged writes.
+	Quorum_QUORUM_LOST Quorum = 0
+	// The rebuilt interval has every acknowledged write, unless a disk was rolled back without a sign.
+	Quorum_QUORUM_PRESENT Quorum = 1
+	// No node had the records.
+	Quorum_QUORUM_NONE Quorum = 2
+)
+
+// Enum value maps for Quorum.
+var (
+	Quorum_name = map[int32]string{
+		0: "QUORUM_LOST",
+		1: "QUORUM_PRESENT",
+		2: "QUORUM_NONE",
+	}
+	Quorum_value = map[string]int32{
+		"QUORUM_LOST":    0,
+		"QUORUM_PRESENT": 1,
+		"QUORUM_NONE":    2,
+	}
+)
+
+func (x Quorum) Enum() *Quorum {
+	p := new(Quorum)
+	*p = x
+	return p
+}
+
+func (x Quorum) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Quorum) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_pb_partition_proto_enumTypes[1].Descriptor()
+}
+
+func (Quorum) Type() protoreflect.EnumType {
+	return &file_internal_protocol_pb_partition_proto_enumTypes[1]
+}
+
+func (x Quorum) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Quorum.Descriptor instead.
+func (Quorum) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{1}
+}
+
 type Code int32
 
 const (
@@ -151,11 +204,11 @@ func (x Code) String() string {
 }
 
 func (Code) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_pb_partition_proto_enumTypes[1].Descriptor()
+	return file_internal_protocol_pb_partition_proto_enumTypes[2].Descriptor()
 }
 
 func (Code) Type() protoreflect.EnumType {
-	return &file_internal_protocol_pb_partition_proto_enumTypes[1]
+	return &file_internal_protocol_pb_partition_proto_enumTypes[2]
 }
 
 func (x Code) Number() protoreflect.EnumNumber {
@@ -164,7 +217,7 @@ func (x Code) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Code.Descriptor instead.
 func (Code) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{2}
 }
 
 type Condition int32
@@ -200,11 +253,11 @@ func (x Condition) String() string {
 }
 
 func (Condition) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_pb_partition_proto_enumTypes[2].Descriptor()
+	return file_internal_protocol_pb_partition_proto_enumTypes[3].Descriptor()
 }
 
 func (Condition) Type() protoreflect.EnumType {
-	return &file_internal_protocol_pb_partition_proto_enumTypes[2]
+	return &file_internal_protocol_pb_partition_proto_enumTypes[3]
 }
 
 func (x Condition) Number() protoreflect.EnumNumber {
@@ -213,7 +266,7 @@ func (x Condition) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Condition.Descriptor instead.
 func (Condition) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{3}
 }
 
 // HeadVerdict says whether a partition still has the writes up to a head.
@@ -251,11 +304,11 @@ func (x HeadVerdict) String() string {
 }
 
 func (HeadVerdict) Descriptor() protoreflect.EnumDescriptor {
-	return file_internal_protocol_pb_partition_proto_enumTypes[3].Descriptor()
+	return file_internal_protocol_pb_partition_proto_enumTypes[4].Descriptor()
 }
 
 func (HeadVerdict) Type() protoreflect.EnumType {
-	return &file_internal_protocol_pb_partition_proto_enumTypes[3]
+	return &file_internal_protocol_pb_partition_proto_enumTypes[4]
 }
 
 func (x HeadVerdict) Number() protoreflect.EnumNumber {
@@ -264,7 +317,7 @@ func (x HeadVerdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use HeadVerdict.Descriptor instead.
 func (HeadVerdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{4}
 }
 
 type Member struct {
@@ -349,13 +402,15 @@ type Descriptor struct {
 	NextReplicaId uint64                 `protobuf:"varint,6,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
 	// The membership change in progress, which any leader finishes or rolls back.
 	Move *Move `protobuf:"bytes,7,opt,name=move,proto3" json:"move,omitempty"`
-	// The epoch of the last recovery that may have lost acknowledged writes of this interval, or 0.
+	// The epoch of the last recovery of this interval, or 0.
 	// Both sides of a split inherit it.
 	RecoveryEpoch uint64 `protobuf:"varint,8,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
-	// When `partition recover` rebuilt this interval, in Unix milliseconds, oldest first.
+	// When releases up to 0.3.0 rebuilt this interval, in Unix milliseconds, oldest first.
 	RecoveryTimes []int64 `protobuf:"varint,20,rep,packed,name=recovery_times,json=recoveryTimes,proto3" json:"recovery_times,omitempty"`
 	// The partition rejects every write. Both sides of a split inherit it.
-	IsReadOnly    bool `protobuf:"varint,21,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	IsReadOnly bool `protobuf:"varint,21,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
+	// The later recoveries of this interval, oldest first. Both sides of a split inherit them.
+	Recoveries    []*RecoveryRecord `protobuf:"bytes,50,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -460,6 +515,84 @@ func (x *Descriptor) GetIsReadOnly() bool {
 	return false
 }
 
+func (x *Descriptor) GetRecoveries() []*RecoveryRecord {
+	if x != nil {
+		return x.Recoveries
+	}
+	return nil
+}
+
+type RecoveryRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The number of the timeline that the recovery began.
+	Timeline uint64 `protobuf:"varint,1,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// Unix milliseconds.
+	Time   int64  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	Quorum Quorum `protobuf:"varint,3,opt,name=quorum,proto3,enum=telwick.internal.Quorum" json:"quorum,omitempty"`
+	// The recovery epoch of the last recovery up to this one that had no QUORUM_PRESENT, or 0.
+	LossEpoch     uint64 `protobuf:"varint,4,opt,name=loss_epoch,json=lossEpoch,proto3" json:"loss_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryRecord) Reset() {
+	*x = RecoveryRecord{}
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryRecord) ProtoMessage() {}
+
+func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryRecord.ProtoReflect.Descriptor instead.
+func (*RecoveryRecord) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RecoveryRecord) GetTimeline() uint64 {
+	if x != nil {
+		return x.Timeline
+	}
+	return 0
+}
+
+func (x *RecoveryRecord) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *RecoveryRecord) GetQuorum() Quorum {
+	if x != nil {
+		return x.Quorum
+	}
+	return Quorum_QUORUM_LOST
+}
+
+func (x *RecoveryRecord) GetLossEpoch() uint64 {
+	if x != nil {
+		return x.LossEpoch
+	}
+	return 0
+}
+
 // Move names the replicas that a membership change adds and removes. Either may be 0.
 type Move struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -471,7 +604,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[2]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +616,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[2]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +629,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Move) GetAddedReplicaId() uint64 {
@@ -526,7 +659,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[3]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -538,7 +671,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[3]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -551,7 +684,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Route) GetPartition() *Descriptor {
@@ -597,7 +730,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[4]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +742,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[4]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +755,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Error) GetCode() Code {
@@ -693,7 +826,7 @@ type NodeProcess struct {
 
 func (x *NodeProcess) Reset() {
 	*x = NodeProcess{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[5]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -705,7 +838,7 @@ func (x *NodeProcess) String() string {
 func (*NodeProcess) ProtoMessage() {}
 
 func (x *NodeProcess) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[5]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -718,7 +851,7 @@ func (x *NodeProcess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProcess.ProtoReflect.Descriptor instead.
 func (*NodeProcess) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeProcess) GetIncarnation() uint64 {
@@ -758,7 +891,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[6]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +903,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[6]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +916,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Mutation) GetKey() []byte {
@@ -857,7 +990,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[7]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -869,7 +1002,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[7]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -882,7 +1015,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WriteRequest) GetPartitionId() uint64 {
@@ -979,7 +1112,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[8]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1124,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[8]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1137,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Run) GetStart() []byte {
@@ -1065,7 +1198,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[9]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1210,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[9]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1223,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Watermark) GetStart() []byte {
@@ -1169,7 +1302,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1181,7 +1314,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1194,7 +1327,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *WriteResponse) GetBaseVersion() uint64 {
@@ -1236,7 +1369,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1248,7 +1381,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1261,7 +1394,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetRequest) GetPartitionId() uint64 {
@@ -1317,7 +1450,7 @@ type GetResult struct {
 
 func (x *GetResult) Reset() {
 	*x = GetResult{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1462,7 @@ func (x *GetResult) String() string {
 func (*GetResult) ProtoMessage() {}
 
 func (x *GetResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1475,7 @@ func (x *GetResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResult.ProtoReflect.Descriptor instead.
 func (*GetResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetResult) GetVersion() uint64 {
@@ -1374,7 +1507,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1386,7 +1519,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1399,7 +1532,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetResponse) GetResults() []*GetResult {
@@ -1461,7 +1594,7 @@ type PageRequest struct {
 
 func (x *PageRequest) Reset() {
 	*x = PageRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1606,7 @@ func (x *PageRequest) String() string {
 func (*PageRequest) ProtoMessage() {}
 
 func (x *PageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1619,7 @@ func (x *PageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
 func (*PageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *PageRequest) GetFrom() []byte {
@@ -1598,7 +1731,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1743,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1756,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ChangeRequest) GetClusterId() string {
@@ -1687,7 +1820,7 @@ type ChangeClaim struct {
 
 func (x *ChangeClaim) Reset() {
 	*x = ChangeClaim{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1699,7 +1832,7 @@ func (x *ChangeClaim) String() string {
 func (*ChangeClaim) ProtoMessage() {}
 
 func (x *ChangeClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1712,7 +1845,7 @@ func (x *ChangeClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeClaim.ProtoReflect.Descriptor instead.
 func (*ChangeClaim) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangeClaim) GetProof() uint32 {
@@ -1747,7 +1880,7 @@ type KnownSymbols struct {
 
 func (x *KnownSymbols) Reset() {
 	*x = KnownSymbols{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1892,7 @@ func (x *KnownSymbols) String() string {
 func (*KnownSymbols) ProtoMessage() {}
 
 func (x *KnownSymbols) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1905,7 @@ func (x *KnownSymbols) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownSymbols.ProtoReflect.Descriptor instead.
 func (*KnownSymbols) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *KnownSymbols) GetTableId() uint64 {
@@ -1815,7 +1948,7 @@ type PageHeader struct {
 
 func (x *PageHeader) Reset() {
 	*x = PageHeader{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1827,7 +1960,7 @@ func (x *PageHeader) String() string {
 func (*PageHeader) ProtoMessage() {}
 
 func (x *PageHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1840,7 +1973,7 @@ func (x *PageHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageHeader.ProtoReflect.Descriptor instead.
 func (*PageHeader) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PageHeader) GetError() *Error {
@@ -1931,7 +2064,7 @@ type CachedInterval struct {
 
 func (x *CachedInterval) Reset() {
 	*x = CachedInterval{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1943,7 +2076,7 @@ func (x *CachedInterval) String() string {
 func (*CachedInterval) ProtoMessage() {}
 
 func (x *CachedInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1956,7 +2089,7 @@ func (x *CachedInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedInterval.ProtoReflect.Descriptor instead.
 func (*CachedInterval) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CachedInterval) GetStartHash() uint64 {
@@ -1987,7 +2120,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2132,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2145,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SplitRequest) GetPartitionId() uint64 {
@@ -2046,7 +2179,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2191,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2204,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SplitResponse) GetLeft() *Route {
@@ -2104,7 +2237,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2249,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2262,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MoveRequest) GetPartitionId() uint64 {
@@ -2173,7 +2306,7 @@ type ReadOnlyRequest struct {
 
 func (x *ReadOnlyRequest) Reset() {
 	*x = ReadOnlyRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2185,7 +2318,7 @@ func (x *ReadOnlyRequest) String() string {
 func (*ReadOnlyRequest) ProtoMessage() {}
 
 func (x *ReadOnlyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2198,7 +2331,7 @@ func (x *ReadOnlyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOnlyRequest.ProtoReflect.Descriptor instead.
 func (*ReadOnlyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ReadOnlyRequest) GetPartitionId() uint64 {
@@ -2232,7 +2365,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2377,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2390,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *TransferLeaderRequest) GetPartitionId() uint64 {
@@ -2283,7 +2416,7 @@ type PartitionRequest struct {
 
 func (x *PartitionRequest) Reset() {
 	*x = PartitionRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2428,7 @@ func (x *PartitionRequest) String() string {
 func (*PartitionRequest) ProtoMessage() {}
 
 func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2441,7 @@ func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRequest.ProtoReflect.Descriptor instead.
 func (*PartitionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *PartitionRequest) GetPartitionId() uint64 {
@@ -2357,7 +2490,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2369,7 +2502,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2382,7 +2515,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ReplicaReport) GetRoute() *Route {
@@ -2524,7 +2657,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2536,7 +2669,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2549,7 +2682,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplicaChecksum) GetNodeId() uint64 {
@@ -2594,7 +2727,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2739,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2752,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CheckResponse) GetIndex() uint64 {
@@ -2671,7 +2804,7 @@ type RecoverRequest struct {
 
 func (x *RecoverRequest) Reset() {
 	*x = RecoverRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[29]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2683,7 +2816,7 @@ func (x *RecoverRequest) String() string {
 func (*RecoverRequest) ProtoMessage() {}
 
 func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[29]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2696,7 +2829,7 @@ func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
 func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RecoverRequest) GetPartitionId() uint64 {
@@ -2760,7 +2893,7 @@ type RecoverResponse struct {
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +2905,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +2918,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RecoverResponse) GetRoute() *Route {
@@ -2810,7 +2943,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[31]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +2955,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[31]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +2968,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{31}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{32}
 }
 
 var File_internal_protocol_pb_partition_proto protoreflect.FileDescriptor
@@ -2848,7 +2981,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12*\n" +
 	"\x04role\x18\x03 \x01(\x0e2\x16.telwick.internal.RoleR\x04role\x12$\n" +
-	"\x0eis_forced_lost\x18\x04 \x01(\bR\fisForcedLost\"\xe5\x02\n" +
+	"\x0eis_forced_lost\x18\x04 \x01(\bR\fisForcedLost\"\xa7\x03\n" +
 	"\n" +
 	"Descriptor\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x14\n" +
@@ -2861,7 +2994,16 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x0erecovery_epoch\x18\b \x01(\x04R\rrecoveryEpoch\x12%\n" +
 	"\x0erecovery_times\x18\x14 \x03(\x03R\rrecoveryTimes\x12 \n" +
 	"\fis_read_only\x18\x15 \x01(\bR\n" +
-	"isReadOnly\"^\n" +
+	"isReadOnly\x12@\n" +
+	"\n" +
+	"recoveries\x182 \x03(\v2 .telwick.internal.RecoveryRecordR\n" +
+	"recoveries\"\x91\x01\n" +
+	"\x0eRecoveryRecord\x12\x1a\n" +
+	"\btimeline\x18\x01 \x01(\x04R\btimeline\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\x120\n" +
+	"\x06quorum\x18\x03 \x01(\x0e2\x18.telwick.internal.QuorumR\x06quorum\x12\x1d\n" +
+	"\n" +
+	"loss_epoch\x18\x04 \x01(\x04R\tlossEpoch\"^\n" +
 	"\x04Move\x12(\n" +
 	"\x10added_replica_id\x18\x01 \x01(\x04R\x0eaddedReplicaId\x12,\n" +
 	"\x12removed_replica_id\x18\x02 \x01(\x04R\x10removedReplicaId\"}\n" +
@@ -3064,7 +3206,11 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"ROLE_VOTER\x10\x00\x12\x10\n" +
 	"\fROLE_LEARNER\x10\x01\x12\x17\n" +
 	"\x13ROLE_INCOMING_VOTER\x10\x02\x12\x17\n" +
-	"\x13ROLE_OUTGOING_VOTER\x10\x03*\xca\x02\n" +
+	"\x13ROLE_OUTGOING_VOTER\x10\x03*>\n" +
+	"\x06Quorum\x12\x0f\n" +
+	"\vQUORUM_LOST\x10\x00\x12\x12\n" +
+	"\x0eQUORUM_PRESENT\x10\x01\x12\x0f\n" +
+	"\vQUORUM_NONE\x10\x02*\xca\x02\n" +
 	"\x04Code\x12\x11\n" +
 	"\rCODE_INTERNAL\x10\x00\x12\x19\n" +
 	"\x15CODE_INVALID_ARGUMENT\x10\x01\x12\x12\n" +
@@ -3102,83 +3248,87 @@ func file_internal_protocol_pb_partition_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_pb_partition_proto_rawDescData
 }
 
-var file_internal_protocol_pb_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_protocol_pb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_protocol_pb_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_internal_protocol_pb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_internal_protocol_pb_partition_proto_goTypes = []any{
 	(Role)(0),                     // 0: telwick.internal.Role
-	(Code)(0),                     // 1: telwick.internal.Code
-	(Condition)(0),                // 2: telwick.internal.Condition
-	(HeadVerdict)(0),              // 3: telwick.internal.HeadVerdict
-	(*Member)(nil),                // 4: telwick.internal.Member
-	(*Descriptor)(nil),            // 5: telwick.internal.Descriptor
-	(*Move)(nil),                  // 6: telwick.internal.Move
-	(*Route)(nil),                 // 7: telwick.internal.Route
-	(*Error)(nil),                 // 8: telwick.internal.Error
-	(*NodeProcess)(nil),           // 9: telwick.internal.NodeProcess
-	(*Mutation)(nil),              // 10: telwick.internal.Mutation
-	(*WriteRequest)(nil),          // 11: telwick.internal.WriteRequest
-	(*Run)(nil),                   // 12: telwick.internal.Run
-	(*Watermark)(nil),             // 13: telwick.internal.Watermark
-	(*WriteResponse)(nil),         // 14: telwick.internal.WriteResponse
-	(*GetRequest)(nil),            // 15: telwick.internal.GetRequest
-	(*GetResult)(nil),             // 16: telwick.internal.GetResult
-	(*GetResponse)(nil),           // 17: telwick.internal.GetResponse
-	(*PageRequest)(nil),           // 18: telwick.internal.PageRequest
-	(*ChangeRequest)(nil),         // 19: telwick.internal.ChangeRequest
-	(*ChangeClaim)(nil),           // 20: telwick.internal.ChangeClaim
-	(*KnownSymbols)(nil),          // 21: telwick.internal.KnownSymbols
-	(*PageHeader)(nil),            // 22: telwick.internal.PageHeader
-	(*CachedInterval)(nil),        // 23: telwick.internal.CachedInterval
-	(*SplitRequest)(nil),          // 24: telwick.internal.SplitRequest
-	(*SplitResponse)(nil),         // 25: telwick.internal.SplitResponse
-	(*MoveRequest)(nil),           // 26: telwick.internal.MoveRequest
-	(*ReadOnlyRequest)(nil),       // 27: telwick.internal.ReadOnlyRequest
-	(*TransferLeaderRequest)(nil), // 28: telwick.internal.TransferLeaderRequest
-	(*PartitionRequest)(nil),      // 29: telwick.internal.PartitionRequest
-	(*ReplicaReport)(nil),         // 30: telwick.internal.ReplicaReport
-	(*ReplicaChecksum)(nil),       // 31: telwick.internal.ReplicaChecksum
-	(*CheckResponse)(nil),         // 32: telwick.internal.CheckResponse
-	(*RecoverRequest)(nil),        // 33: telwick.internal.RecoverRequest
-	(*RecoverResponse)(nil),       // 34: telwick.internal.RecoverResponse
-	(*Empty)(nil),                 // 35: telwick.internal.Empty
-	(*LockChange)(nil),            // 36: telwick.internal.LockChange
-	(*WriteLock)(nil),             // 37: telwick.internal.WriteLock
+	(Quorum)(0),                   // 1: telwick.internal.Quorum
+	(Code)(0),                     // 2: telwick.internal.Code
+	(Condition)(0),                // 3: telwick.internal.Condition
+	(HeadVerdict)(0),              // 4: telwick.internal.HeadVerdict
+	(*Member)(nil),                // 5: telwick.internal.Member
+	(*Descriptor)(nil),            // 6: telwick.internal.Descriptor
+	(*RecoveryRecord)(nil),        // 7: telwick.internal.RecoveryRecord
+	(*Move)(nil),                  // 8: telwick.internal.Move
+	(*Route)(nil),                 // 9: telwick.internal.Route
+	(*Error)(nil),                 // 10: telwick.internal.Error
+	(*NodeProcess)(nil),           // 11: telwick.internal.NodeProcess
+	(*Mutation)(nil),              // 12: telwick.internal.Mutation
+	(*WriteRequest)(nil),          // 13: telwick.internal.WriteRequest
+	(*Run)(nil),                   // 14: telwick.internal.Run
+	(*Watermark)(nil),             // 15: telwick.internal.Watermark
+	(*WriteResponse)(nil),         // 16: telwick.internal.WriteResponse
+	(*GetRequest)(nil),            // 17: telwick.internal.GetRequest
+	(*GetResult)(nil),             // 18: telwick.internal.GetResult
+	(*GetResponse)(nil),           // 19: telwick.internal.GetResponse
+	(*PageRequest)(nil),           // 20: telwick.internal.PageRequest
+	(*ChangeRequest)(nil),         // 21: telwick.internal.ChangeRequest
+	(*ChangeClaim)(nil),           // 22: telwick.internal.ChangeClaim
+	(*KnownSymbols)(nil),          // 23: telwick.internal.KnownSymbols
+	(*PageHeader)(nil),            // 24: telwick.internal.PageHeader
+	(*CachedInterval)(nil),        // 25: telwick.internal.CachedInterval
+	(*SplitRequest)(nil),          // 26: telwick.internal.SplitRequest
+	(*SplitResponse)(nil),         // 27: telwick.internal.SplitResponse
+	(*MoveRequest)(nil),           // 28: telwick.internal.MoveRequest
+	(*ReadOnlyRequest)(nil),       // 29: telwick.internal.ReadOnlyRequest
+	(*TransferLeaderRequest)(nil), // 30: telwick.internal.TransferLeaderRequest
+	(*PartitionRequest)(nil),      // 31: telwick.internal.PartitionRequest
+	(*ReplicaReport)(nil),         // 32: telwick.internal.ReplicaReport
+	(*ReplicaChecksum)(nil),       // 33: telwick.internal.ReplicaChecksum
+	(*CheckResponse)(nil),         // 34: telwick.internal.CheckResponse
+	(*RecoverRequest)(nil),        // 35: telwick.internal.RecoverRequest
+	(*RecoverResponse)(nil),       // 36: telwick.internal.RecoverResponse
+	(*Empty)(nil),                 // 37: telwick.internal.Empty
+	(*LockChange)(nil),            // 38: telwick.internal.LockChange
+	(*WriteLock)(nil),             // 39: telwick.internal.WriteLock
 }
 var file_internal_protocol_pb_partition_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.Member.role:type_name -> telwick.internal.Role
-	4,  // 1: telwick.internal.Descriptor.members:type_name -> telwick.internal.Member
-	6,  // 2: telwick.internal.Descriptor.move:type_name -> telwick.internal.Move
-	5,  // 3: telwick.internal.Route.partition:type_name -> telwick.internal.Descriptor
-	1,  // 4: telwick.internal.Error.code:type_name -> telwick.internal.Code
-	7,  // 5: telwick.internal.Error.routes:type_name -> telwick.internal.Route
-	9,  // 6: telwick.internal.Error.later_process:type_name -> telwick.internal.NodeProcess
-	2,  // 7: telwick.internal.Mutation.condition:type_name -> telwick.internal.Condition
-	10, // 8: telwick.internal.WriteRequest.mutations:type_name -> telwick.internal.Mutation
-	12, // 9: telwick.internal.WriteRequest.run:type_name -> telwick.internal.Run
-	36, // 10: telwick.internal.WriteRequest.lock_change:type_name -> telwick.internal.LockChange
-	13, // 11: telwick.internal.WriteResponse.watermark:type_name -> telwick.internal.Watermark
-	16, // 12: telwick.internal.GetResponse.results:type_name -> telwick.internal.GetResult
-	13, // 13: telwick.internal.GetResponse.watermark:type_name -> telwick.internal.Watermark
-	37, // 14: telwick.internal.GetResponse.locks:type_name -> telwick.internal.WriteLock
-	3,  // 15: telwick.internal.GetResponse.head_verdict:type_name -> telwick.internal.HeadVerdict
-	21, // 16: telwick.internal.PageRequest.known_symbols:type_name -> telwick.internal.KnownSymbols
-	19, // 17: telwick.internal.PageRequest.changes:type_name -> telwick.internal.ChangeRequest
-	8,  // 18: telwick.internal.PageHeader.error:type_name -> telwick.internal.Error
-	7,  // 19: telwick.internal.PageHeader.routes:type_name -> telwick.internal.Route
-	13, // 20: telwick.internal.PageHeader.watermark:type_name -> telwick.internal.Watermark
-	23, // 21: telwick.internal.PageHeader.cached_intervals:type_name -> telwick.internal.CachedInterval
-	20, // 22: telwick.internal.PageHeader.changes:type_name -> telwick.internal.ChangeClaim
-	7,  // 23: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
-	7,  // 24: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
-	7,  // 25: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
-	31, // 26: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
-	7,  // 27: telwick.internal.RecoverRequest.routes:type_name -> telwick.internal.Route
-	7,  // 28: telwick.internal.RecoverResponse.route:type_name -> telwick.internal.Route
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	5,  // 1: telwick.internal.Descriptor.members:type_name -> telwick.internal.Member
+	8,  // 2: telwick.internal.Descriptor.move:type_name -> telwick.internal.Move
+	7,  // 3: telwick.internal.Descriptor.recoveries:type_name -> telwick.internal.RecoveryRecord
+	1,  // 4: telwick.internal.RecoveryRecord.quorum:type_name -> telwick.internal.Quorum
+	6,  // 5: telwick.internal.Route.partition:type_name -> telwick.internal.Descriptor
+	2,  // 6: telwick.internal.Error.code:type_name -> telwick.internal.Code
+	9,  // 7: telwick.internal.Error.routes:type_name -> telwick.internal.Route
+	11, // 8: telwick.internal.Error.later_process:type_name -> telwick.internal.NodeProcess
+	3,  // 9: telwick.internal.Mutation.condition:type_name -> telwick.internal.Condition
+	12, // 10: telwick.internal.WriteRequest.mutations:type_name -> telwick.internal.Mutation
+	14, // 11: telwick.internal.WriteRequest.run:type_name -> telwick.internal.Run
+	38, // 12: telwick.internal.WriteRequest.lock_change:type_name -> telwick.internal.LockChange
+	15, // 13: telwick.internal.WriteResponse.watermark:type_name -> telwick.internal.Watermark
+	18, // 14: telwick.internal.GetResponse.results:type_name -> telwick.internal.GetResult
+	15, // 15: telwick.internal.GetResponse.watermark:type_name -> telwick.internal.Watermark
+	39, // 16: telwick.internal.GetResponse.locks:type_name -> telwick.internal.WriteLock
+	4,  // 17: telwick.internal.GetResponse.head_verdict:type_name -> telwick.internal.HeadVerdict
+	23, // 18: telwick.internal.PageRequest.known_symbols:type_name -> telwick.internal.KnownSymbols
+	21, // 19: telwick.internal.PageRequest.changes:type_name -> telwick.internal.ChangeRequest
+	10, // 20: telwick.internal.PageHeader.error:type_name -> telwick.internal.Error
+	9,  // 21: telwick.internal.PageHeader.routes:type_name -> telwick.internal.Route
+	15, // 22: telwick.internal.PageHeader.watermark:type_name -> telwick.internal.Watermark
+	25, // 23: telwick.internal.PageHeader.cached_intervals:type_name -> telwick.internal.CachedInterval
+	22, // 24: telwick.internal.PageHeader.changes:type_name -> telwick.internal.ChangeClaim
+	9,  // 25: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
+	9,  // 26: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
+	9,  // 27: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
+	33, // 28: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
+	9,  // 29: telwick.internal.RecoverRequest.routes:type_name -> telwick.internal.Route
+	9,  // 30: telwick.internal.RecoverResponse.route:type_name -> telwick.internal.Route
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_partition_proto_init() }
@@ -3187,14 +3337,14 @@ func file_internal_protocol_pb_partition_proto_init() {
 		return
 	}
 	file_internal_protocol_pb_lock_proto_init()
-	file_internal_protocol_pb_partition_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_protocol_pb_partition_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_partition_proto_rawDesc), len(file_internal_protocol_pb_partition_proto_rawDesc)),
-			NumEnums:      4,
-			NumMessages:   32,
+			NumEnums:      5,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,51 @@
+package pb
+
+import (
+	"strings"
+
+	"github.com/telwick/telwick/position"
+)
+
+// Name returns "present", "lost" or "none".
+func (q Quorum) Name() string { return strings.ToLower(strings.TrimPrefix(q.String(), "QUORUM_")) }
+
+// GetLastRecovery returns the last of Recoveries, or nil.
+func (d *Descriptor) GetLastRecovery() *RecoveryRecord {
+	if count := len(d.GetRecoveries()); count > 0 {
+		return d.Recoveries[count-1]
+	}
+	return nil
+}
+
+// GetLossEpoch returns the recovery epoch of the last recovery that may have lost acknowledged writes, or 0.
+func (d *Descriptor) GetLossEpoch() uint64 {
+	if last := d.GetLastRecovery(); last != nil {
+		return last.LossEpoch
+	}
+	return d.GetRecoveryEpoch()
+}
+
+// IsAbandoned reports whether a recovery has given the interval up. No node serves it.
+func (d *Descriptor) IsAbandoned() bool { return d != nil && len(d.Members) == 0 }
+
+// Interval returns the interval of the span, which is empty if its bounds are malformed.
+func (s *HeldSpan) Interval() position.Interval {
+	interval, _ := DecodeInterval(s.Start, s.End)
+	return interval
+}
+
+// GetLastDescriptor returns the descriptor of the span at the end of its log.
+func (s *HeldSpan) GetLastDescriptor() *Descriptor {
+	if count := len(s.Unapplied); count > 0 {
+		return s.Unapplied[count-1]
+	}
+	return s.Applied
+}
+
+// ListRoutes returns the routes of the rebuilt intervals. p may be nil.
+func (p *RecoveryPlan) ListRoutes() (routes []*Route) {
+	for _, rebuilt := range p.GetIntervals() {
+		routes = append(routes, &Route{Partition: rebuilt.Partition})
+	}
+	return routes
+}
