@@ -15,8 +15,8 @@ import (
 func addDialectFlags(command *cobra.Command, dialect *textfile.Dialect) {
 	command.Flags().Var(positiveValue[int]{&dialect.HeaderLine, math.MaxInt32, "N", strconv.Atoi}, "header-line",
 		"CSV: the header is on this line, and the lines above it are no rows")
-	command.Flags().Func("quoting", "CSV: `MODE` is standard, backslash as by Spark, or none (default standard, unless that is ambiguous)",
-		newChoiceSetter(&dialect.Quoting, textfile.QuotingStandard, textfile.QuotingBackslash, textfile.QuotingNone))
+	command.Flags().Func("quoting", "CSV: `MODE` is standard, backslash as by Spark, escaped as by PostgreSQL and MySQL, or none (default standard, unless that is ambiguous)",
+		newChoiceSetter(&dialect.Quoting, textfile.QuotingStandard, textfile.QuotingBackslash, textfile.QuotingEscaped, textfile.QuotingNone))
 	command.Flags().Func("repeated-headers", "CSV: `ACTION` for a row that equals the header, skip or keep (default refuse it)",
 		newChoiceSetter(&dialect.RepeatedHeaders, textfile.RepeatedHeadersSkip, textfile.RepeatedHeadersKeep))
 }

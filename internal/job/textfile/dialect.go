@@ -25,7 +25,11 @@ const (
 	QuotingBackslash Quoting = "backslash"
 	// QuotingNone makes a quote an ordinary character.
 	QuotingNone Quoting = "none"
+	// QuotingEscaped is the text format of databases: a quote is an ordinary character, and a backslash starts an escape.
+	QuotingEscaped Quoting = "escaped"
 )
+
+func (q Quoting) hasOrdinaryQuotes() bool { return q == QuotingNone || q == QuotingEscaped }
 
 // RepeatedHeaders is the meaning of a row that equals the header.
 type RepeatedHeaders string

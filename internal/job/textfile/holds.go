@@ -144,7 +144,7 @@ func (r *holdReader) readHolds() error {
 		if cell.isPadded() {
 			cell.content = bytes.TrimSpace(cell.content)
 		}
-		if len(cell.content) == 0 || (r.dialect.Quoting == QuotingNone && len(bytes.TrimSpace(cell.content)) == 0) {
+		if len(cell.content) == 0 || (r.dialect.Quoting.hasOrdinaryQuotes() && len(bytes.TrimSpace(cell.content)) == 0) {
 			continue
 		}
 		if err := pb.ValidateKey(cell.content); err != nil {

@@ -20,12 +20,16 @@ var (
 type quoteEvidence struct {
 	// hasDoubledQuote excludes the other kinds of quoting, and hasQuotedHeader excludes QuotingNone.
 	hasDoubledQuote, hasQuotedHeader bool
+	// hasLiteralBackslash excludes QuotingEscaped.
+	hasLiteralBackslash bool
 }
 
 func findQuoteEvidence(header *header) quoteEvidence {
 	return quoteEvidence{
 		hasDoubledQuote: hasDoubledQuote(header.head[header.startOffset:]),
 		hasQuotedHeader: bytes.Contains(header.head[header.startOffset:header.endOffset], []byte(`"`)),
+
+		hasLiteralBackslash: hasLiteralBackslash(header.head[header.endOffset:], header.separator),
 	}
 }
 
@@ -54,7 +58,8 @@ func (t *table) checkQuotes() error {
 			continue
 		}
 		if mayBeUnquoted && !isMultiline && content != "" && !strings.ContainsAny(content, "\t\"") && t.isQuoted(i) {
-			return t.newRowError("the quotes around %.80q may be a part of it: pass --quoting none to keep them, or --quoting standard to drop them", content)
+			return t.newRowError("the quotes around %.80q may be a part of it: pass --quoting standard to drop them, --quoting none to keep them, "+
+				"or --quoting escaped for the text output of a database", content)
 		}
 		if strings.Contains(content, `\`) && backslashEscape.MatchString(content) && t.isQuoted(i) {
 			return t.newRowError("the backslashes in cell %d may be escapes: pass --quoting backslash if Spark wrote the file with its defaults, "+
@@ -83,7 +88,8 @@ func convertQuotes(text *textReader, header *header, quoting Quoting) io.Reader 
 	switch quoting {
 	case QuotingBackslash:
 		converter.convertByte, standard = converter.convertEscapedByte, converter
-	case QuotingNone:
+	case QuotingNone, QuotingEscaped:
+		converter.hasEscapes = quoting == QuotingEscaped
 		converter.convertByte, converter.source = converter.convertUnquotedByte, text.convertLineEnds()
 		return converter
 	default:
@@ -98,7 +104,10 @@ type quoteConverter struct {
 	source      *bufio.Reader
 	separator   byte
 	isSpaced    bool
+	hasEscapes  bool
 	convertByte func(byte)
+	// isEscaped reports that the last byte was a backslash that starts an escape.
+	isEscaped bool
 	// isInQuotes is the state at the end of output.
 	isInQuotes bool
 	output     bytes.Buffer
@@ -141,11 +150,13 @@ func (c *quoteConverter) convertEscapedByte(character byte) {
 	c.output.WriteByte(character)
 }
 
-// convertUnquotedByte encloses each cell that is not empty.
+// convertUnquotedByte encloses each cell that is not empty. Escapes stay, so that the lines keep their numbers.
 func (c *quoteConverter) convertUnquotedByte(character byte) {
+	isEscaped := c.isEscaped
+	c.isEscaped = c.hasEscapes && !isEscaped && character == '\\'
 	switch {
-	case character == '\r' && c.peekByte() == '\n':
-	case character == c.separator || character == '\n':
+	case !isEscaped && character == '\r' && c.peekByte() == '\n':
+	case !isEscaped && (character == c.separator || character == '\n'):
 		c.closeQuotes()
 		c.output.WriteByte(character)
 		return
@@ -160,7 +171,7 @@ func (c *quoteConverter) convertUnquotedByte(character byte) {
 		c.isInQuotes = true
 		c.output.WriteByte(character)
 	}
-	if c.err != nil || c.peekByte() == '\n' {
+	if isLineEnd := c.peekByte() == '\n' && !c.isEscaped; isLineEnd || c.err != nil {
 		c.closeQuotes()
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 var dialects = []Dialect{
 	{}, {Quoting: QuotingStandard, HeaderLine: 2}, {Quoting: QuotingBackslash, RepeatedHeaders: RepeatedHeadersSkip},
-	{Quoting: QuotingNone, AllowShortRows: true, RepeatedHeaders: RepeatedHeadersKeep},
+	{Quoting: QuotingNone, AllowShortRows: true, RepeatedHeaders: RepeatedHeadersKeep}, {Quoting: QuotingEscaped},
 }
 
 func FuzzReadRows(f *testing.F) {

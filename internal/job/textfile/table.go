@@ -87,7 +87,7 @@ func (t *table) readRow() (err error) {
 			err = t.checkFooter()
 		default:
 			t.rowCount++
-			return cmp.Or(t.checkQuotes(), t.checkCellCount(cellCount))
+			return cmp.Or(t.checkQuotes(), t.resolveEscapes(), t.checkCellCount(cellCount))
 		}
 		if err != nil {
 			return err
@@ -134,7 +134,7 @@ func (t *table) hasQuotedSpace() bool {
 	isQuoted := false
 	for text := range bytes.SplitSeq(t.rowText, []byte(`"`)) {
 		if isQuoted && len(text) > 0 {
-			return t.dialect.Quoting != QuotingNone
+			return !t.dialect.Quoting.hasOrdinaryQuotes()
 		}
 		isQuoted = !isQuoted
 	}
@@ -208,7 +208,8 @@ func (t *table) checkFooter() error {
 func (t *table) describeParseError(err error) error {
 	if parseErr, ok := errors.AsType[*csv.ParseError](err); ok {
 		return newLineError(t.header.lineNumber+parseErr.StartLine, "%v: enclose the whole cell in quotes and double each quote in it, "+
-			`or pass --quoting none if quotes are ordinary characters, or --quoting backslash if they are written \" as by Spark`, parseErr.Err)
+			`or pass --quoting escaped for the text output of a database, --quoting none if quotes and backslashes are ordinary characters, `+
+			`or --quoting backslash if quotes are written \" as by Spark`, parseErr.Err)
 	}
 	if errors.Is(err, errRowTooLong) || errors.Is(err, errRowTooWide) {
 		return pb.Errorf(pb.Code_CODE_TOO_LARGE, "line %d: %v", t.header.lineNumber+t.source.takenLineCount+1, err)
