@@ -40,6 +40,7 @@ It can be killed at any point. The same command then completes its work.`,
 		if options.IsDryRun {
 			action = "would delete"
 		}
+		command.PrintErrf("keeping every state since %s\n", time.Now().Add(-options.Keep).UTC().Format(time.RFC3339))
 		var deletedCount, keptCount, deletedSize int64
 		options.Report = func(entry *catalog.Entry, keepReason string) {
 			if keepReason != "" {
@@ -59,7 +60,8 @@ It can be killed at any point. The same command then completes its work.`,
 	return command
 }
 
-// parseRetention is time.ParseDuration, but also accepts whole days.
+// parseRetention is time.ParseDuration, but also accepts whole days. It refuses a period in the
+// unit m alone, which other backup programs read as months.
 func parseRetention(text string) (time.Duration, error) {
 	const day = 24 * time.Hour
 	if number, hasDays := strings.CutSuffix(text, "d"); hasDays {
@@ -67,6 +69,9 @@ func parseRetention(text string) (time.Duration, error) {
 			return time.Duration(dayCount) * day, nil
 		}
 	} else if duration, err := time.ParseDuration(text); err == nil {
+		if unit := strings.TrimLeft(text, "+.0123456789"); unit == "m" {
+			return 0, fmt.Errorf("m may mean months or minutes: write months as days, such as 180d, or minutes as %.0fs", duration.Seconds())
+		}
 		return duration, nil
 	}
 	return 0, errors.New("expected a duration such as 36h, or whole days such as 30d")
