@@ -1,6 +1,7 @@
 package pb
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/telwick/telwick/position"
@@ -48,4 +49,26 @@ func (p *RecoveryPlan) ListRoutes() (routes []*Route) {
 		routes = append(routes, &Route{Partition: rebuilt.Partition})
 	}
 	return routes
+}
+
+// ListAbandoned returns the data intervals of which no present node has records.
+func (p *RecoveryPlan) ListAbandoned() (intervals []position.Interval) {
+	for _, rebuilt := range p.GetIntervals() {
+		if rebuilt.Partition.IsAbandoned() {
+			intervals = append(intervals, rebuilt.Partition.Interval())
+		}
+	}
+	return intervals
+}
+
+// SelectNode returns the part of the plan that nodeID applies, without keys: the intervals of which it has records,
+// the system partition and the abandoned intervals.
+func (p *RecoveryPlan) SelectNode(nodeID uint64) *RecoveryPlan {
+	part := &RecoveryPlan{Timeline: p.Timeline}
+	for _, rebuilt := range p.Intervals {
+		if descriptor := rebuilt.Partition; descriptor.IsSystem() || descriptor.IsAbandoned() || slices.Contains(rebuilt.HolderNodeIds, nodeID) {
+			part.Intervals = append(part.Intervals, &RebuiltInterval{Partition: descriptor, Quorum: rebuilt.Quorum, LineageSequence: rebuilt.LineageSequence})
+		}
+	}
+	return part
 }

@@ -36,7 +36,7 @@ const (
 	SpanState_SPAN_STATE_CORRUPT SpanState = 3
 	// The replica is quarantined because its records differ from those of a majority.
 	SpanState_SPAN_STATE_DIFFERENT SpanState = 4
-	// The replica has stopped because it has met another history of the partition.
+	// The replica has stopped because it has met another history of the partition, or its log has lost a committed descriptor.
 	SpanState_SPAN_STATE_CONTRADICTED SpanState = 5
 	// The records are a RetainedSpan, without a replica.
 	SpanState_SPAN_STATE_RETAINED SpanState = 6
@@ -100,8 +100,10 @@ type SealReport struct {
 	// The lineage's base sequence. A replica that the plan creates on the node is complete at it.
 	LineageSequence  uint64 `protobuf:"varint,3,opt,name=lineage_sequence,json=lineageSequence,proto3" json:"lineage_sequence,omitempty"`
 	DirectoryVersion uint64 `protobuf:"varint,4,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Committed descriptors that spans lack: newer ones of their intervals, and those that removed the node's replicas.
+	KnownPartitions []*Descriptor `protobuf:"bytes,5,rep,name=known_partitions,json=knownPartitions,proto3" json:"known_partitions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SealReport) Reset() {
@@ -162,6 +164,13 @@ func (x *SealReport) GetDirectoryVersion() uint64 {
 	return 0
 }
 
+func (x *SealReport) GetKnownPartitions() []*Descriptor {
+	if x != nil {
+		return x.KnownPartitions
+	}
+	return nil
+}
+
 // HeldSpan is an interval of a node's records, as they are after the node's whole log, committed or not.
 // A replica whose log holds splits has one for each side.
 type HeldSpan struct {
@@ -174,9 +183,7 @@ type HeldSpan struct {
 	LastTerm  uint64      `protobuf:"varint,5,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex uint64      `protobuf:"varint,6,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The descriptors of the interval that the unapplied entries make, in order.
-	Unapplied []*Descriptor `protobuf:"bytes,7,rep,name=unapplied,proto3" json:"unapplied,omitempty"`
-	// The newest descriptors that the node knows for the interval, if one is newer than all of those.
-	Known        []*Descriptor `protobuf:"bytes,8,rep,name=known,proto3" json:"known,omitempty"`
+	Unapplied    []*Descriptor `protobuf:"bytes,7,rep,name=unapplied,proto3" json:"unapplied,omitempty"`
 	AppliedIndex uint64        `protobuf:"varint,9,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	// AppliedState.write_time, and the last branch of the applied history.
 	WriteTime int64  `protobuf:"varint,10,opt,name=write_time,json=writeTime,proto3" json:"write_time,omitempty"`
@@ -263,13 +270,6 @@ func (x *HeldSpan) GetLastIndex() uint64 {
 func (x *HeldSpan) GetUnapplied() []*Descriptor {
 	if x != nil {
 		return x.Unapplied
-	}
-	return nil
-}
-
-func (x *HeldSpan) GetKnown() []*Descriptor {
-	if x != nil {
-		return x.Known
 	}
 	return nil
 }
@@ -378,8 +378,10 @@ type RebuiltInterval struct {
 	// With QUORUM_LOST: those of the member's HeldSpan. The records are kept, although their writers may have seen a failure.
 	UncommittedKeys        [][]byte `protobuf:"bytes,5,rep,name=uncommitted_keys,json=uncommittedKeys,proto3" json:"uncommitted_keys,omitempty"`
 	UncommittedRecordCount uint64   `protobuf:"varint,6,opt,name=uncommitted_record_count,json=uncommittedRecordCount,proto3" json:"uncommitted_record_count,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The nodes that have records of the interval.
+	HolderNodeIds []uint64 `protobuf:"varint,7,rep,packed,name=holder_node_ids,json=holderNodeIds,proto3" json:"holder_node_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RebuiltInterval) Reset() {
@@ -454,17 +456,25 @@ func (x *RebuiltInterval) GetUncommittedRecordCount() uint64 {
 	return 0
 }
 
+func (x *RebuiltInterval) GetHolderNodeIds() []uint64 {
+	if x != nil {
+		return x.HolderNodeIds
+	}
+	return nil
+}
+
 var File_internal_protocol_pb_recovery_plan_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_recovery_plan_proto_rawDesc = "" +
 	"\n" +
-	"(internal/protocol/pb/recovery_plan.proto\x12\x10telwick.internal\x1a$internal/protocol/pb/partition.proto\"\xaf\x01\n" +
+	"(internal/protocol/pb/recovery_plan.proto\x12\x10telwick.internal\x1a$internal/protocol/pb/partition.proto\"\xf8\x01\n" +
 	"\n" +
 	"SealReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x120\n" +
 	"\x05spans\x18\x02 \x03(\v2\x1a.telwick.internal.HeldSpanR\x05spans\x12)\n" +
 	"\x10lineage_sequence\x18\x03 \x01(\x04R\x0flineageSequence\x12+\n" +
-	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersion\"\x8f\x04\n" +
+	"\x11directory_version\x18\x04 \x01(\x04R\x10directoryVersion\x12G\n" +
+	"\x10known_partitions\x18\x05 \x03(\v2\x1c.telwick.internal.DescriptorR\x0fknownPartitions\"\xdb\x03\n" +
 	"\bHeldSpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x121\n" +
@@ -473,8 +483,7 @@ const file_internal_protocol_pb_recovery_plan_proto_rawDesc = "" +
 	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12:\n" +
-	"\tunapplied\x18\a \x03(\v2\x1c.telwick.internal.DescriptorR\tunapplied\x122\n" +
-	"\x05known\x18\b \x03(\v2\x1c.telwick.internal.DescriptorR\x05known\x12#\n" +
+	"\tunapplied\x18\a \x03(\v2\x1c.telwick.internal.DescriptorR\tunapplied\x12#\n" +
 	"\rapplied_index\x18\t \x01(\x04R\fappliedIndex\x12\x1d\n" +
 	"\n" +
 	"write_time\x18\n" +
@@ -484,14 +493,15 @@ const file_internal_protocol_pb_recovery_plan_proto_rawDesc = "" +
 	"\x18uncommitted_record_count\x18\r \x01(\x04R\x16uncommittedRecordCount\"k\n" +
 	"\fRecoveryPlan\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x04R\btimeline\x12?\n" +
-	"\tintervals\x18\x02 \x03(\v2!.telwick.internal.RebuiltIntervalR\tintervals\"\xb7\x02\n" +
+	"\tintervals\x18\x02 \x03(\v2!.telwick.internal.RebuiltIntervalR\tintervals\"\xdf\x02\n" +
 	"\x0fRebuiltInterval\x12:\n" +
 	"\tpartition\x18\x01 \x01(\v2\x1c.telwick.internal.DescriptorR\tpartition\x120\n" +
 	"\x06quorum\x18\x02 \x01(\x0e2\x18.telwick.internal.QuorumR\x06quorum\x12)\n" +
 	"\x10lineage_sequence\x18\x03 \x01(\x04R\x0flineageSequence\x12&\n" +
 	"\x0flast_write_time\x18\x04 \x01(\x03R\rlastWriteTime\x12)\n" +
 	"\x10uncommitted_keys\x18\x05 \x03(\fR\x0funcommittedKeys\x128\n" +
-	"\x18uncommitted_record_count\x18\x06 \x01(\x04R\x16uncommittedRecordCount*\xb9\x01\n" +
+	"\x18uncommitted_record_count\x18\x06 \x01(\x04R\x16uncommittedRecordCount\x12&\n" +
+	"\x0fholder_node_ids\x18\a \x03(\x04R\rholderNodeIds*\xb9\x01\n" +
 	"\tSpanState\x12\x14\n" +
 	"\x10SPAN_STATE_READY\x10\x00\x12\x15\n" +
 	"\x11SPAN_STATE_FENCED\x10\x01\x12\x17\n" +
@@ -526,10 +536,10 @@ var file_internal_protocol_pb_recovery_plan_proto_goTypes = []any{
 }
 var file_internal_protocol_pb_recovery_plan_proto_depIdxs = []int32{
 	2, // 0: telwick.internal.SealReport.spans:type_name -> telwick.internal.HeldSpan
-	0, // 1: telwick.internal.HeldSpan.state:type_name -> telwick.internal.SpanState
-	5, // 2: telwick.internal.HeldSpan.applied:type_name -> telwick.internal.Descriptor
-	5, // 3: telwick.internal.HeldSpan.unapplied:type_name -> telwick.internal.Descriptor
-	5, // 4: telwick.internal.HeldSpan.known:type_name -> telwick.internal.Descriptor
+	5, // 1: telwick.internal.SealReport.known_partitions:type_name -> telwick.internal.Descriptor
+	0, // 2: telwick.internal.HeldSpan.state:type_name -> telwick.internal.SpanState
+	5, // 3: telwick.internal.HeldSpan.applied:type_name -> telwick.internal.Descriptor
+	5, // 4: telwick.internal.HeldSpan.unapplied:type_name -> telwick.internal.Descriptor
 	4, // 5: telwick.internal.RecoveryPlan.intervals:type_name -> telwick.internal.RebuiltInterval
 	5, // 6: telwick.internal.RebuiltInterval.partition:type_name -> telwick.internal.Descriptor
 	6, // 7: telwick.internal.RebuiltInterval.quorum:type_name -> telwick.internal.Quorum

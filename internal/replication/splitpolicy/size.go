@@ -17,8 +17,11 @@ const (
 )
 
 // GeneratePartitionID returns an ID for the right side of a split.
-func GeneratePartitionID() uint64 {
-	return minPartitionID + rand.Uint64N(maxPartitionID-minPartitionID)
+func GeneratePartitionID() uint64 { return DerivePartitionID(rand.Uint64()) }
+
+// DerivePartitionID returns the ID of a new partition for a uniformly distributed hash.
+func DerivePartitionID(hash uint64) uint64 {
+	return minPartitionID + hash%(maxPartitionID-minPartitionID)
 }
 
 const (

@@ -1,0 +1,168 @@
+// Package recoveryplan decides what `cluster recover` rebuilds, as a pure function of the present nodes' reports.
+//
+// The planner divides the order at every bound that it knows, and chooses a source for each part: the records that
+// continue if the part is rebuilt. A part whose partition can serve on the present nodes is kept. A replica is kept or
+// replaced as a whole, so one that has missed a split ties the parts of its span together.
+//
+// Invariant: unless the histories have forked or the records are damaged, the source of a part has every
+// acknowledged write that a present node holds of it. journal/recovery-planner.md has the argument.
+package recoveryplan
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/telwick/telwick/internal/protocol/directory"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/splitpolicy"
+	"github.com/telwick/telwick/position"
+)
+
+const (
+	// Each timeline has 2^timelineEpochBits epochs, so that its routes supersede those that only absent nodes and clients know.
+	timelineEpochBits = 32
+	// maxTimeline keeps versions, which rise by 2^48 for each timeline, below 2^63.
+	maxTimeline = 1<<15 - 1
+	// replicaIDGap exceeds the replica IDs that a lost history can have used.
+	replicaIDGap = 1 << 16
+)
+
+// Input is what a plan depends on.
+type Input struct {
+	// Reports has an element for each present node.
+	Reports []*pb.SealReport
+	// Directory is any copy of the directory. Plan does not change it.
+	Directory *directory.Table
+	// Timeline is the number of the new timeline, which starts at Time.
+	Timeline uint64
+	Time     time.Time
+}
+
+type planner struct {
+	Input
+	// committed holds the newest committed descriptors.
+	committed *directory.Table
+	epoch     uint64
+}
+
+// Plan returns the intervals to rebuild, which are none if every partition can serve. It does not depend on the order of the reports.
+func Plan(input Input) (*pb.RecoveryPlan, error) {
+	if err := input.validate(); err != nil {
+		return nil, fmt.Errorf("plan the recovery: %w", err)
+	}
+	p := &planner{Input: input, committed: directory.New(), epoch: input.Timeline << timelineEpochBits}
+	p.Reports = slices.SortedFunc(slices.Values(input.Reports), compareNodeIDs)
+	p.mergeDescriptors()
+	plan := &pb.RecoveryPlan{Timeline: input.Timeline}
+	system, data := p.divideSpans()
+	system.chooseSource()
+	if !system.canServe() {
+		plan.Intervals = append(plan.Intervals, p.rebuild(system))
+	}
+	for _, linked := range groupLinkedParts(data) {
+		plan.Intervals = append(plan.Intervals, p.planLinkedParts(linked)...)
+	}
+	return plan, nil
+}
+
+func (input Input) validate() error {
+	if input.Timeline == 0 || input.Timeline > maxTimeline {
+		return fmt.Errorf("the timeline number is %d, expected 1 to %d", input.Timeline, maxTimeline)
+	}
+	if len(input.Reports) == 0 {
+		return errors.New("no node has reported")
+	}
+	hasReported := map[uint64]bool{}
+	for _, report := range input.Reports {
+		if report.GetNodeId() == 0 || hasReported[report.NodeId] {
+			return fmt.Errorf("a report has the node ID %d, which is 0 or that of another report", report.GetNodeId())
+		}
+		hasReported[report.NodeId] = true
+		for _, span := range report.Spans {
+			if interval := span.Interval(); interval.IsEmpty() || span.Applied.Interval().Intersect(interval) != interval {
+				return fmt.Errorf("node %d reports the span %v, which is empty or outside its partition %d", report.NodeId, interval, span.Applied.GetPartitionId())
+			}
+		}
+	}
+	return nil
+}
+
+// mergeDescriptors fills p.committed, and raises p.epoch above it.
+func (p *planner) mergeDescriptors() {
+	routes := append(p.Directory.FindRoutes(position.All()), p.Directory.GetRoute(pb.SystemPartitionID))
+	for _, report := range p.Reports {
+		for _, span := range report.Spans {
+			routes = append(routes, &pb.Route{Partition: span.Applied})
+		}
+		for _, descriptor := range report.KnownPartitions {
+			routes = append(routes, &pb.Route{Partition: descriptor})
+		}
+	}
+	p.committed.MergeRoutes(routes)
+	for _, route := range routes {
+		p.epoch = max(p.epoch, (route.GetPartition().GetEpoch()>>timelineEpochBits+1)<<timelineEpochBits)
+	}
+}
+
+// planLinkedParts returns nothing if each of parts can serve, and otherwise rebuilds all of them.
+func (p *planner) planLinkedParts(parts []*part) (intervals []*pb.RebuiltInterval) {
+	for _, part := range parts {
+		part.chooseSource()
+	}
+	if slices.ContainsFunc(parts, func(part *part) bool { return part.isForked }) {
+		for _, part := range parts {
+			part.chooseForkSource()
+		}
+	}
+	if !slices.ContainsFunc(parts, func(part *part) bool { return !part.canServe() }) {
+		return nil
+	}
+	for _, part := range mergeEqualParts(parts) {
+		intervals = append(intervals, p.rebuild(part))
+	}
+	return intervals
+}
+
+func (p *planner) rebuild(part *part) *pb.RebuiltInterval {
+	rebuilt, newest := &pb.RebuiltInterval{Quorum: part.classifyQuorum(), HolderNodeIds: part.listHolderNodeIDs()}, part.committed
+	var host *pb.SealReport
+	if source := part.source; source != nil {
+		host = source.report
+		if last := source.GetLastDescriptor(); last.Epoch > newest.GetEpoch() {
+			newest = last
+		}
+		if rebuilt.Quorum == pb.Quorum_QUORUM_LOST {
+			rebuilt.LastWriteTime, rebuilt.UncommittedRecordCount = source.WriteTime, source.UncommittedRecordCount
+			rebuilt.UncommittedKeys = slices.DeleteFunc(slices.Clone(source.UncommittedKeys), func(key []byte) bool { return !part.interval.Contains(position.OfKey(key)) })
+		}
+	} else if part.isSystem {
+		host = slices.MaxFunc(p.Reports, compareDirectoryVersions)
+	}
+	record := &pb.RecoveryRecord{Timeline: p.Timeline, Time: p.Time.UnixMilli(), Quorum: rebuilt.Quorum, LossEpoch: p.epoch}
+	if rebuilt.Quorum == pb.Quorum_QUORUM_PRESENT {
+		record.LossEpoch = newest.GetLossEpoch()
+	}
+	replicaID := newest.GetNextReplicaId() + replicaIDGap
+	rebuilt.Partition = &pb.Descriptor{
+		PartitionId: p.choosePartitionID(part), Start: part.interval.Start.Encode(), End: part.interval.End.Encode(),
+		Epoch: p.epoch, RecoveryEpoch: p.epoch, NextReplicaId: replicaID + 1, IsReadOnly: newest.GetIsReadOnly(),
+		RecoveryTimes: newest.GetRecoveryTimes(), Recoveries: append(slices.Clone(newest.GetRecoveries()), record),
+	}
+	if host != nil {
+		rebuilt.Partition.Members, rebuilt.LineageSequence = []*pb.Member{{ReplicaId: replicaID, NodeId: host.NodeId}}, host.LineageSequence
+	}
+	return rebuilt
+}
+
+func (p *planner) choosePartitionID(part *part) uint64 {
+	if part.isSystem {
+		return pb.SystemPartitionID
+	}
+	seed := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(part.interval.Start.Encode(), p.epoch), uint64(p.Time.UnixNano()))
+	return splitpolicy.DerivePartitionID(xxh3.Hash(seed))
+}
