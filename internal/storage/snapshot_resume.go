@@ -31,9 +31,9 @@ const (
 
 var errPrefixDiffers = errors.New("the staged prefix lacks a record that the sender expects in it")
 
-// ShouldResume reports whether updating prefix to the view, which holds the writes before nextVersion,
+// ShouldResume reports whether updating prefix to the view, which holds writeCount writes since the origin of prefix,
 // is cheaper than sending it again.
-func (v *View) ShouldResume(prefix StagedPrefix, nextVersion uint64) bool {
+func (v *View) ShouldResume(prefix StagedPrefix, writeCount uint64) bool {
 	var recordCount uint64
 	for _, s := range v.segments {
 		if s.file != nil {
@@ -41,8 +41,7 @@ func (v *View) ShouldResume(prefix StagedPrefix, nextVersion uint64) bool {
 		}
 	}
 	isPrefix := checkPrefix(position.Interval{Start: v.span.Interval.Start, End: prefix.End}, v.span.Interval) == nil
-	return isPrefix && nextVersion >= prefix.Origin.NextVersion &&
-		nextVersion-prefix.Origin.NextVersion <= max(minUpdateLimit, recordCount/updateLimitDivisor)
+	return isPrefix && writeCount <= max(minUpdateLimit, recordCount/updateLimitDivisor)
 }
 
 func addToDigest(digest uint64, row *block.Row) uint64 {

@@ -197,7 +197,7 @@ func TestSenderMayIgnoreThePrefix(t *testing.T) {
 		p.write(writeCount)
 		view, err := p.engines[1].OpenView(allData)
 		require.NoError(t, err)
-		require.Equal(t, writeCount > 1, view.ShouldResume(prefix, p.nextVersion))
+		require.Equal(t, writeCount > 1, view.ShouldResume(prefix, p.nextVersion-prefix.Origin.NextVersion))
 		require.NoError(t, view.Close())
 	}
 	require.NoError(t, target.ReceiveSnapshot(t.Context(), staged, p.getOrigin(), bytes.NewReader(writeSnapshot(t, p.engines[1], allData))))

@@ -97,6 +97,8 @@ func (s *commandStorage) decodeField(f field) bool {
 		c.Time = int64(f.integer)
 	case 13<<3 | varintTag:
 		c.StartsBranch = f.integer != 0
+	case 45<<3 | varintTag:
+		c.VersionJump = f.integer
 	case 3<<3 | bytesTag:
 		write := &s.firstWrite
 		if c.Writes == nil {

@@ -96,8 +96,10 @@ type Command struct {
 	CheckTime int64 `protobuf:"varint,20,opt,name=check_time,json=checkTime,proto3" json:"check_time,omitempty"`
 	// Evicts the deduplication records that have expired at time, as a write would. From feature level 1.
 	EvictsRequests bool `protobuf:"varint,30,opt,name=evicts_requests,json=evictsRequests,proto3" json:"evicts_requests,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Raises the version counter before the writes, which start a new branch of the history. From feature level 2.
+	VersionJump   uint64 `protobuf:"varint,45,opt,name=version_jump,json=versionJump,proto3" json:"version_jump,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Command) Reset() {
@@ -198,6 +200,13 @@ func (x *Command) GetEvictsRequests() bool {
 		return x.EvictsRequests
 	}
 	return false
+}
+
+func (x *Command) GetVersionJump() uint64 {
+	if x != nil {
+		return x.VersionJump
+	}
+	return 0
 }
 
 type Split struct {
@@ -824,8 +833,10 @@ type Branch struct {
 	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// The version counter after its first request, or 0 if unknown.
 	FirstEndVersion uint64 `protobuf:"varint,4,opt,name=first_end_version,json=firstEndVersion,proto3" json:"first_end_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The version counter after the Command.version_jump that began the branch, or 0 if there was none.
+	StartVersion  uint64 `protobuf:"varint,45,opt,name=start_version,json=startVersion,proto3" json:"start_version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Branch) Reset() {
@@ -882,6 +893,13 @@ func (x *Branch) GetTerm() uint64 {
 func (x *Branch) GetFirstEndVersion() uint64 {
 	if x != nil {
 		return x.FirstEndVersion
+	}
+	return 0
+}
+
+func (x *Branch) GetStartVersion() uint64 {
+	if x != nil {
+		return x.StartVersion
 	}
 	return 0
 }
@@ -1552,7 +1570,7 @@ var File_internal_protocol_pb_replication_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\n" +
-	"&internal/protocol/pb/replication.proto\x12\x10telwick.internal\x1a!internal/protocol/pb/health.proto\x1a\"internal/protocol/pb/lineage.proto\x1a\x1finternal/protocol/pb/lock.proto\x1a$internal/protocol/pb/partition.proto\"\xa2\x03\n" +
+	"&internal/protocol/pb/replication.proto\x12\x10telwick.internal\x1a!internal/protocol/pb/health.proto\x1a\"internal/protocol/pb/lineage.proto\x1a\x1finternal/protocol/pb/lock.proto\x1a$internal/protocol/pb/partition.proto\"\xc5\x03\n" +
 	"\aCommand\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\x04R\n" +
 	"proposalId\x12\x12\n" +
@@ -1565,7 +1583,8 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\rstarts_branch\x18\r \x01(\bR\fstartsBranch\x12\x1d\n" +
 	"\n" +
 	"check_time\x18\x14 \x01(\x03R\tcheckTime\x12'\n" +
-	"\x0fevicts_requests\x18\x1e \x01(\bR\x0eevictsRequests\"g\n" +
+	"\x0fevicts_requests\x18\x1e \x01(\bR\x0eevictsRequests\x12!\n" +
+	"\fversion_jump\x18- \x01(\x04R\vversionJump\"g\n" +
 	"\x05Split\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\fR\bposition\x12,\n" +
@@ -1608,13 +1627,14 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"?\n" +
 	"\aHistory\x124\n" +
-	"\bbranches\x18\x01 \x03(\v2\x18.telwick.internal.BranchR\bbranches\"y\n" +
+	"\bbranches\x18\x01 \x03(\v2\x18.telwick.internal.BranchR\bbranches\"\x9e\x01\n" +
 	"\x06Branch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vend_version\x18\x02 \x01(\x04R\n" +
 	"endVersion\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12*\n" +
-	"\x11first_end_version\x18\x04 \x01(\x04R\x0ffirstEndVersion\"\xc7\x04\n" +
+	"\x11first_end_version\x18\x04 \x01(\x04R\x0ffirstEndVersion\x12#\n" +
+	"\rstart_version\x18- \x01(\x04R\fstartVersion\"\xc7\x04\n" +
 	"\x0eReplicaControl\x12,\n" +
 	"\x11fence_probe_nonce\x18\x01 \x01(\x06H\x00R\x0ffenceProbeNonce\x12B\n" +
 	"\ffence_answer\x18\x02 \x01(\v2\x1d.telwick.internal.FenceAnswerH\x00R\vfenceAnswer\x123\n" +

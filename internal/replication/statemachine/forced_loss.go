@@ -1,5 +1,8 @@
 package statemachine
 
+// forcedLossVersionGap is part of the meaning of stored log entries.
+const forcedLossVersionGap = 1 << 40
+
 // ApplyForcedLoss records that the writes that only the replica held are lost. The versions that
 // they may have used are skipped. It changes nothing if the loss is recorded already.
 func (s *State) ApplyForcedLoss(replicaID uint64) {
@@ -9,10 +12,5 @@ func (s *State) ApplyForcedLoss(replicaID uint64) {
 	next := cloneWithNextEpoch(s.descriptor)
 	next.FindMember(replicaID).IsForcedLost, next.RecoveryEpoch = true, next.Epoch
 	s.setDescriptor(next)
-	s.skipVersions(recoveryVersionGap)
-}
-
-func (s *State) skipVersions(count uint64) {
-	s.applied.NextVersion += count
-	s.history.setCounter(s.applied.NextVersion)
+	s.skipVersions(forcedLossVersionGap)
 }
