@@ -8,7 +8,7 @@
 //   - The controller's Advisor decides which nodes receive replicas, and which lose them.
 //   - FindProblems names the faults for the status, the metrics and the readiness check.
 //
-// A nil report is that of a node of an earlier release, or of one that has yet to send any. It shows no fault.
+// A nil report is that of a node that has yet to send any. It shows no fault.
 package health
 
 import (

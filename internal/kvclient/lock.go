@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
-	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
@@ -75,11 +74,7 @@ const maxFencedClockLead = 5 * time.Second
 
 // FenceClient makes the partitions of interval refuse each request that clientID has issued and they have not applied, however
 // late it arrives. That client must have run on this machine, and must issue no more. hasAdoptedClock is its HasAdoptedClock.
-// Below feature level 1, it does nothing.
 func (c *Client) FenceClient(ctx context.Context, clientID uint64, hasAdoptedClock bool, interval position.Interval) error {
-	if feature.Level(c.table.GetFeatureLevels().GetActive()) < feature.Level1 {
-		return nil
-	}
 	// An evicted fence refuses only the requests that were issued before it, so every clock must first pass those.
 	if hasAdoptedClock {
 		if err := wakeup.Sleep(ctx, maxFencedClockLead); err != nil {

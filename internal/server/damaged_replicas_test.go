@@ -14,9 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/kvclient"
-	"github.com/telwick/telwick/internal/server"
 	"github.com/telwick/telwick/position"
 	"github.com/telwick/telwick/test/knownissue"
 )
@@ -145,17 +143,6 @@ func TestReplicasWithDifferentDamagedValuesRepairEachOther(t *testing.T) {
 func TestReplicasWithDifferentDamagedKeysRepairEachOther(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		knownissue.ExpectFailure(c, c.waitForRebuiltReplicas(c.damageDifferentBlocks(damageOptions{damagesKeys: true, replacesDisk: true}), 2))
-	})
-}
-
-func TestReplicasWithDifferentDamagedValuesRepairEachOtherBelowLevel1(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := &recoveryCluster{testCluster: startClusterOfSize(t, 3, 1, func(config *server.Config) {
-			config.Hooks = &testhook.Hooks{MaxFeatureLevel: func() uint32 { return 0 }}
-		})}
-		values := c.damageDifferentBlocks(damageOptions{replacesDisk: true})
-		require.Zero(t, c.fetchStatus().FeatureLevel)
-		knownissue.ExpectFailure(t, c.waitForRebuiltReplicas(values, 2))
 	})
 }
 

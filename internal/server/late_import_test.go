@@ -193,9 +193,8 @@ func TestLateImportWriteHasNoEffectWithClocksOverFiveSecondsApart(t *testing.T) 
 	knownissue.ExpectFailure(t, deliverLateImportWrite(t, lateWriteOptions{featureLevel: feature.Newest, clockLead: 10 * time.Second}))
 }
 
-func TestLateImportWriteHasNoEffectBelowLevel1(t *testing.T) {
+func TestLateImportWriteHasNoEffectAtLevel1(t *testing.T) {
 	require.NoError(t, deliverLateImportWrite(t, lateWriteOptions{featureLevel: feature.Level1}))
-	knownissue.ExpectFailure(t, deliverLateImportWrite(t, lateWriteOptions{}))
 }
 
 // deliverLateImportWriteAfterRollback is deliverLateImportWrite with a rollback between the successor and the newest value.

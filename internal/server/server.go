@@ -139,7 +139,8 @@ func (s *server) runInstances(ctx context.Context) error {
 			unreadableCount++
 		}
 		switch {
-		case errors.Is(err, errCloseTimeout), errors.Is(err, membership.ErrDuplicateIdentity), errors.Is(err, identity.ErrOutdatedBinary):
+		case errors.Is(err, errCloseTimeout), errors.Is(err, membership.ErrDuplicateIdentity), errors.Is(err, identity.ErrOutdatedBinary),
+			errors.Is(err, membership.ErrLevel0Peer):
 			return err
 		case errors.Is(err, errShutDown):
 			s.config.Logger.Info("stopped")

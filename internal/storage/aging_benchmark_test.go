@@ -71,7 +71,7 @@ func BenchmarkAging(b *testing.B) {
 	if *agingIsSkewed {
 		l.pickIndex = rand.NewZipf(l.random, 1.01, 1, uint64(*agingRecordCount-1)).Uint64
 	}
-	options := Options{FS: l.fs, Directory: b.TempDir(), MemorySize: *agingMemoryMiB << 20, GetFeatureLevel: getNewestLevel}
+	options := Options{FS: l.fs, Directory: b.TempDir(), MemorySize: *agingMemoryMiB << 20}
 	if *agingCacheDirectory == "" {
 		l.model.createStore(b, options)
 	} else {

@@ -135,7 +135,7 @@ func openParts(options Options, openDeltas func(deltastore.Options) (*deltastore
 		table: e.table, deltas: e.deltas, files: e.files, reader: e.reader, sizes: e.sizes, metrics: metrics, hooks: options.Hooks, lock: chanlock.New(),
 		getBallastSize: options.GetBallastSize,
 	}
-	encoder := &rowEncoder{reader: e.reader, matchers: newMatcherCache(options.MemorySize / 32), getFeatureLevel: options.GetFeatureLevel}
+	encoder := &rowEncoder{reader: e.reader, matchers: newMatcherCache(options.MemorySize / 32)}
 	e.batchTarget = batchTarget{
 		deltas: e.deltas, table: e.table, reader: e.reader, ingester: e.ingester, encoder: encoder, writeTimes: &e.purger.writeTimes, writes: e.deltas.NewBatch(),
 	}

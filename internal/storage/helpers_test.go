@@ -18,7 +18,6 @@ import (
 	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/encoding/symbols"
-	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/storage/compaction"
 	"github.com/telwick/telwick/internal/storage/deltastore"
 	"github.com/telwick/telwick/position"
@@ -30,12 +29,10 @@ var allData = Span{Keyspace: KeyspaceData, Interval: position.All()}
 
 const testDirectory = "node/storage"
 
-func getNewestLevel() feature.Level { return feature.Newest }
-
 // buildTestOptions selects small blocks and segments.
 func buildTestOptions(fs vfs.FS) Options {
 	sizes := map[testhook.Size]int64{testhook.DataBlockSize: 2 << 10, testhook.DataFileSize: 64 << 10, testhook.RewriteSize: 1 << 10}
-	return Options{FS: fs, Directory: testDirectory, MemorySize: 32 << 20, Hooks: &testhook.Hooks{Sizes: sizes}, GetFeatureLevel: getNewestLevel}
+	return Options{FS: fs, Directory: testDirectory, MemorySize: 32 << 20, Hooks: &testhook.Hooks{Sizes: sizes}}
 }
 
 func openEngine(t require.TestingT, fs vfs.FS) *Engine {

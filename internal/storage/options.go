@@ -10,7 +10,6 @@ import (
 	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/encoding/block"
-	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/storage/compaction"
 	"github.com/telwick/telwick/internal/storage/deltastore"
 )
@@ -37,8 +36,6 @@ type Options struct {
 	// GetPurgeAfter returns the time within which deleted and overwritten values leave the disk.
 	GetPurgeAfter func() time.Duration
 	Log           WriteAheadLog
-	// GetFeatureLevel returns the level whose formats the store may write. The default is feature.Base.
-	GetFeatureLevel func() feature.Level
 	// GetBallastSize returns the bytes that FS does not report as free, and releases when a write needs them.
 	GetBallastSize func() uint64
 	// OnFatal is called once, on its own goroutine, when the whole store becomes unusable.
@@ -64,9 +61,6 @@ func (o *Options) setDefaults() {
 	}
 	if o.GetPurgeAfter == nil {
 		o.GetPurgeAfter = func() time.Duration { return defaultPurgeAfter }
-	}
-	if o.GetFeatureLevel == nil {
-		o.GetFeatureLevel = func() feature.Level { return feature.Base }
 	}
 	if o.GetBallastSize == nil {
 		o.GetBallastSize = func() uint64 { return 0 }

@@ -19,8 +19,8 @@ type Replacement struct {
 	Metadata map[string][]byte
 	// AddedMetadata holds, by partition ID, the metadata of further partitions that have none.
 	AddedMetadata map[uint64]map[string][]byte
-	// Revocable holds further changes, as the arguments of SetRevocable.
-	Revocable map[RevocableKey][]byte
+	// DeletedRevocableKeys names the values that AddedMetadata supersedes.
+	DeletedRevocableKeys []RevocableKey
 	// LastWriteTime is 0, or the Unix time in milliseconds after which the records of Clear have missed writes.
 	// They are purged as if they had died then.
 	LastWriteTime int64
@@ -46,8 +46,8 @@ func (e *Engine) Replace(replacement Replacement) error {
 			writes.SetMetadata(partitionID, name, value)
 		}
 	}
-	for key, value := range replacement.Revocable {
-		writes.SetRevocable(key, value)
+	for _, key := range replacement.DeletedRevocableKeys {
+		writes.DeleteRevocable(key)
 	}
 	if err := e.table.replaceSpan(writes, cleared, staged); err != nil {
 		return fmt.Errorf("replace %v: %w", cleared, err)

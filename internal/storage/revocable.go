@@ -2,7 +2,7 @@ package storage
 
 import "github.com/telwick/telwick/internal/storage/deltastore"
 
-// RevocableKey names a value that may be stored at any feature level, because a rollback deletes it.
+// RevocableKey names a value that release 0.3.0 stored at feature level 0.
 type RevocableKey = deltastore.RevocableKey
 
 // The keys of the revocable values.
@@ -14,9 +14,9 @@ const (
 // ReadRevocable returns the value of key, or nil.
 func (e *Engine) ReadRevocable(key RevocableKey) ([]byte, error) { return e.deltas.ReadRevocable(key) }
 
-// SetRevocable commits value, or deletes key if value is empty. The next Flush or Replace makes that durable.
-func (e *Engine) SetRevocable(key RevocableKey, value []byte) error {
+// DeleteRevocable deletes the value of key. The next Flush or Replace makes that durable.
+func (e *Engine) DeleteRevocable(key RevocableKey) error {
 	writes := e.deltas.NewBatch()
-	writes.SetRevocable(key, value)
+	writes.DeleteRevocable(key)
 	return writes.LockAndCommit()
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/encoding/symbols"
-	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/internal/storage/deltastore"
 )
@@ -22,12 +21,9 @@ const (
 // rowEncoder encodes the value of a new row with the symbol table of its segment's file, so that pages and
 // the next rewrite copy it. Any row may stay raw, which only costs time and space. It is safe for concurrent use.
 type rowEncoder struct {
-	reader          *recordReader
-	matchers        *matcherCache
-	getFeatureLevel func() feature.Level
+	reader   *recordReader
+	matchers *matcherCache
 }
-
-func (e *rowEncoder) isEnabled() bool { return e.getFeatureLevel() >= feature.Level1 }
 
 // acquireFile returns the file of the segment of row, or nil if row is not to be encoded.
 func (e *rowEncoder) acquireFile(row *batchRow) *blockfile.File {
@@ -100,7 +96,7 @@ func (p *encodingPass) encodeRow(row *batchRow, fileTable *symbols.Table) {
 
 // encodeInline encodes raw rows up to maxInlineEncodingSize, without I/O.
 func (e *rowEncoder) encodeInline(rows []batchRow) {
-	if len(rows) == 0 || !e.isEnabled() {
+	if len(rows) == 0 {
 		return
 	}
 	pass := encodingPass{matchers: e.matchers}
@@ -126,7 +122,7 @@ type EncodingTask struct {
 // NewEncodingTask returns a task for the rows of the batch, or nil if it has one already or needs none. It does
 // no I/O. The keys and values must stay unchanged until the task has run, even after a commit.
 func (b *Batch) NewEncodingTask() *EncodingTask {
-	if b.encoding != nil || len(b.rows) == 0 || !b.encoder.isEnabled() {
+	if b.encoding != nil || len(b.rows) == 0 {
 		return nil
 	}
 	for i := range b.rows {

@@ -21,7 +21,6 @@ import (
 	"github.com/telwick/telwick/internal/bench/photo"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/encoding/symbols"
-	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/position"
 )
 
@@ -31,12 +30,11 @@ type encodingTest struct {
 	engine   *Engine
 	expected model
 	version  uint64
-	level    feature.Level
 }
 
-func startEncodingTest(t *testing.T, fs vfs.FS, level feature.Level) *encodingTest {
+func startEncodingTest(t *testing.T, fs vfs.FS) *encodingTest {
 	source, expected := startSymbolStore(t, 1)
-	e := &encodingTest{T: t, expected: expected, version: 1000, level: level}
+	e := &encodingTest{T: t, expected: expected, version: 1000}
 	e.openStore(fs)
 	t.Cleanup(func() { require.NoError(t, e.engine.Close()) })
 	require.NoError(t, e.engine.Replace(Replacement{Clear: allData, Staged: stageSnapshot(t, e.engine, allData, writeSnapshot(t, source, allData))}))
@@ -44,9 +42,8 @@ func startEncodingTest(t *testing.T, fs vfs.FS, level feature.Level) *encodingTe
 }
 
 func (e *encodingTest) openStore(fs vfs.FS) {
-	options, level := buildTestOptions(fs), e.level
+	options := buildTestOptions(fs)
 	options.Hooks.Sizes[testhook.RewriteSize] = 1 << 40
-	options.GetFeatureLevel = func() feature.Level { return level }
 	options.GetPurgeAfter = func() time.Duration { return testPurgeAfter }
 	var err error
 	e.engine, err = Open(options)
@@ -155,12 +152,8 @@ func (e *encodingTest) hasStoredBytes(pathPrefix string, content string) bool {
 	})
 }
 
-func TestRowsAreEncodedFromFeatureLevel1AndEveryReadDecodesThem(t *testing.T) {
-	e := startEncodingTest(t, vfs.NewMem(), feature.Base)
-	e.commitPhotos(0, 40)
-	require.Zero(t, e.countEncodedRows())
-	e.level = feature.Level1
-	e.restartStore()
+func TestRowsAreEncodedAndEveryReadDecodesThem(t *testing.T) {
+	e := startEncodingTest(t, vfs.NewMem())
 	e.commitPhotos(280, 40)
 	require.Equal(t, 40, e.countEncodedRows())
 	e.requireAllReads()
@@ -173,7 +166,7 @@ func TestRowsAreEncodedFromFeatureLevel1AndEveryReadDecodesThem(t *testing.T) {
 }
 
 func TestIncompressibleShortAndLargeValuesStayRaw(t *testing.T) {
-	e := startEncodingTest(t, vfs.NewMem(), feature.Level1)
+	e := startEncodingTest(t, vfs.NewMem())
 	batch := e.engine.NewBatch()
 	for index, value := range [][]byte{nil, []byte(frequentValue), newWriteHistory().generateBytes(1000), bytes.Repeat([]byte(frequentValue), 6000)} {
 		e.putValue(batch, uint64(index), value)
@@ -190,7 +183,7 @@ func TestIncompressibleShortAndLargeValuesStayRaw(t *testing.T) {
 }
 
 func TestCommitTakesAnyPartOfAnEncodingTask(t *testing.T) {
-	e := startEncodingTest(t, vfs.NewMem(), feature.Level1)
+	e := startEncodingTest(t, vfs.NewMem())
 	listTables(t, e.engine)
 	batch := e.putPhotos(e.engine.NewBatch(), 0, 100)
 	unstarted := batch.NewEncodingTask()
@@ -215,7 +208,7 @@ func TestCommitTakesAnyPartOfAnEncodingTask(t *testing.T) {
 }
 
 func TestRowKeepsASymbolThatNoFileHas(t *testing.T) {
-	e := startEncodingTest(t, vfs.NewMem(), feature.Level1)
+	e := startEncodingTest(t, vfs.NewMem())
 	e.commitPhotos(300, 40)
 	deleteFrequentValues(t, e.engine, e.expected)
 	moveToFiles(t, e.engine)
@@ -233,7 +226,7 @@ func TestRowKeepsASymbolThatNoFileHas(t *testing.T) {
 }
 
 func TestRowsOfAnotherTableAreEncodedAgain(t *testing.T) {
-	e := startEncodingTest(t, vfs.NewMem(), feature.Level1)
+	e := startEncodingTest(t, vfs.NewMem())
 	other, otherRecords := startSymbolStore(t, 2)
 	moved := Span{Keyspace: KeyspaceData, Interval: position.Segment(1, 3)}
 	require.NoError(t, e.engine.Replace(Replacement{Clear: moved, Staged: stageSnapshot(t, e.engine, moved, writeSnapshot(t, other, moved))}))
@@ -253,7 +246,7 @@ func TestRowsOfAnotherTableAreEncodedAgain(t *testing.T) {
 
 func TestCrashAtAnyWriteKeepsTheSymbolsOfEveryRow(t *testing.T) {
 	fs := vfs.NewCrashableMem()
-	e := startEncodingTest(t, fs, feature.Level1)
+	e := startEncodingTest(t, fs)
 	require.NoError(t, e.engine.Close())
 	var mutex sync.Mutex
 	var crashes []vfs.FS
@@ -290,7 +283,7 @@ func TestCrashAtAnyWriteKeepsTheSymbolsOfEveryRow(t *testing.T) {
 func TestSymbolOfDeletedRowsLeavesPagesAtOnceAndTheDiskInTime(t *testing.T) {
 	for _, restartCount := range []int{0, 8} {
 		synctest.Test(t, func(t *testing.T) {
-			e := startEncodingTest(t, vfs.NewMem(), feature.Level1)
+			e := startEncodingTest(t, vfs.NewMem())
 			batch := e.engine.NewBatch()
 			e.putValue(batch, 0, bytes.Repeat([]byte(frequentValue), 10))
 			require.NoError(t, errors.Join(encodeAndCommit(batch), e.engine.Flush()))
@@ -317,7 +310,7 @@ func TestSymbolOfDeletedRowsLeavesPagesAtOnceAndTheDiskInTime(t *testing.T) {
 
 func TestLostSymbolsComeFromFilesOrFailTheRead(t *testing.T) {
 	fs := vfs.NewMem()
-	e := startEncodingTest(t, fs, feature.Level1)
+	e := startEncodingTest(t, fs)
 	e.commitPhotos(300, 40)
 	deleteFrequentValues(t, e.engine, e.expected)
 	require.NoError(t, e.engine.compactor.startEpoch())

@@ -20,7 +20,7 @@ import (
 
 // A snapshot is a sequence of frames. For each segment in order, it has frames of blocks, then their symbol
 // table if they need one, then frames of delta rows, then one frame that ends the segment. It ends with the segment
-// that reaches the end of the span. Only 195fd36 sends both blocks and rows for one segment.
+// that reaches the end of the span.
 //
 // A frame is the checksum (8 bytes), format version (1), kind (1), payload size (4) and payload.
 // The checksum is the XXH3 of the rest of the frame, seeded with the frame's index.

@@ -26,13 +26,13 @@ func init() {
 	requiredCounters = append(requiredCounters, "scenario: upgrade with rollbacks")
 }
 
-// checkUpgrade starts a second cluster at the base level, and upgrades and rolls back its nodes under load
-// and faults. Once the level is active, no member's disk may open at the base level.
+// checkUpgrade starts a second cluster at level 1, and upgrades and rolls back its nodes under load
+// and faults. Once the level is active, no member's disk may open at level 1.
 func (i *injector) checkUpgrade() error {
 	s := i.newSecondCluster("upgraded", upgradeFaults)
 	defer i.stopSecondCluster(s)
 	for _, m := range s.machines {
-		m.maxFeatureLevel = feature.Base
+		m.maxFeatureLevel = feature.Level1
 	}
 	if err := s.startCluster(); err != nil {
 		return err
@@ -50,7 +50,7 @@ func (i *injector) checkUpgrade() error {
 		return err
 	}
 	for _, m := range s.machines {
-		if m.maxFeatureLevel == feature.Base {
+		if m.maxFeatureLevel == feature.Level1 {
 			upgradeBinary(m)
 		}
 	}
@@ -104,16 +104,16 @@ func (s *simulation) rollBackBinary(ctx context.Context, m *machine) error {
 	defer m.start()
 	sleep(ctx, drawDuration(s.random, 4*time.Second))
 	status, statusErr := s.admin.GetStatus(s.t.Context())
-	baseHooks := &testhook.Hooks{MaxFeatureLevel: func() uint32 { return uint32(feature.Base) }}
-	_, err := identity.Open(identity.Config{FS: m.copyDisk(), Directory: dataDirectory + "/v1/member", Hooks: baseHooks})
+	releaseHooks := &testhook.Hooks{MaxFeatureLevel: func() uint32 { return uint32(feature.Level1) }}
+	_, err := identity.Open(identity.Config{FS: m.copyDisk(), Directory: dataDirectory + "/v1/member", Hooks: releaseHooks})
 	switch {
 	case err != nil:
 		s.count("rollbacks refused")
 	case statusErr == nil && isAtNewestLevel(status):
-		return fmt.Errorf("the cluster uses level %d, and the disk of %s opens at the base level", status.FeatureLevel, m.name)
+		return fmt.Errorf("the cluster uses level %d, and the disk of %s opens at level 1", status.FeatureLevel, m.name)
 	default:
 		s.count("rollbacks")
-		m.maxFeatureLevel = feature.Base
+		m.maxFeatureLevel = feature.Level1
 	}
 	return nil
 }

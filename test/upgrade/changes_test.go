@@ -13,11 +13,11 @@ import (
 // An increment stores only the changed records if the watermarks of its base are still trusted.
 func TestWatermarksAndAChainOfIncrementsSpanAnUpgrade(t *testing.T) {
 	t.Parallel()
-	release, current := getBuilds(t)
-	cluster := testcluster.Start(t, localcluster.Config{Binary: release.binary, NodeCount: 3, PartitionCount: 6})
+	released, current := getBuilds(t)
+	cluster := testcluster.Start(t, localcluster.Config{Binary: released.binary, NodeCount: 3, PartitionCount: 6})
 	keys, base := testcluster.MakeKeys("key/", 2000), filepath.Join(t.TempDir(), "export")
 	cluster.PutKeys(t, keys, func(int) []byte { return nil })
-	release.requireSuccess(t, cluster, "export", "--output", base)
+	released.requireSuccess(t, cluster, "export", "--output", base)
 	exportIncrement := func(b build) {
 		t.Helper()
 		cluster.DeleteKeys(t, keys[:30])
@@ -28,12 +28,12 @@ func TestWatermarksAndAChainOfIncrementsSpanAnUpgrade(t *testing.T) {
 		base += "+"
 		current.requireSuccess(t, cluster, "diff", base, formatLocation(cluster))
 	}
-	exportIncrement(release)
+	exportIncrement(released)
 	for index, node := range cluster.Nodes() {
 		// The release continues the chain until one node is upgraded.
 		exporter := current
 		if index == 0 {
-			exporter = release
+			exporter = released
 		}
 		require.NoError(t, node.Terminate())
 		startNode(t, node, current)

@@ -24,8 +24,8 @@ type exclusionCluster struct {
 }
 
 // startExclusion returns once restarted, which runs current, has excluded the killed node.
-func startExclusion(t *testing.T, release, current build) exclusionCluster {
-	config := localcluster.Config{Binary: release.binary, NodeCount: 5, PartitionCount: 1, ExtraArguments: []string{"--memory", "256MiB"}}
+func startExclusion(t *testing.T, released, current build) exclusionCluster {
+	config := localcluster.Config{Binary: released.binary, NodeCount: 5, PartitionCount: 1, ExtraArguments: []string{"--memory", "256MiB"}}
 	cluster := testcluster.Start(t, config)
 	nodes, voterIDs := cluster.MapNodes(t), cluster.LocatePartition(t, "key").Replicas
 	c := exclusionCluster{Cluster: cluster, restarted: nodes[voterIDs[0]], survivor: nodes[voterIDs[1]], excluded: nodes[voterIDs[2]], excludedID: voterIDs[2]}
@@ -62,9 +62,9 @@ func startAfterReboot(t *testing.T, node *localcluster.Node, b build) {
 }
 
 func TestEachReleaseReliesOnAnExclusionOfTheOther(t *testing.T) {
-	release, current := getBuilds(t)
-	c := startExclusion(t, release, current)
-	for _, next := range []build{release, current, release} {
+	released, current := getBuilds(t)
+	c := startExclusion(t, released, current)
+	for _, next := range []build{released, current, released} {
 		killNodes(t, c.restarted)
 		startAfterReboot(t, c.restarted, next)
 		c.putValue(t, "value")
@@ -73,8 +73,8 @@ func TestEachReleaseReliesOnAnExclusionOfTheOther(t *testing.T) {
 
 // The exclusion ends on one of its three witnesses, so the release must not rely on the other two.
 func TestRollbackOnAnOldDiskServesNothingStale(t *testing.T) {
-	release, current := getBuilds(t)
-	c := startExclusion(t, release, current)
+	released, current := getBuilds(t)
+	c := startExclusion(t, released, current)
 	c.putValue(t, "stale")
 	killNodes(t, c.restarted, c.survivor, c.others[0])
 	oldDirectory := c.restarted.DataDirectory + "-copy"
@@ -87,7 +87,7 @@ func TestRollbackOnAnOldDiskServesNothingStale(t *testing.T) {
 	require.NoError(t, c.survivor.Start(t.Context()))
 	require.NoError(t, c.others[0].Start(t.Context()))
 	c.restarted.DataDirectory = oldDirectory
-	startAfterReboot(t, c.restarted, release)
+	startAfterReboot(t, c.restarted, released)
 	output, err := runCommand(current.newCommand(t, c.Cluster, "get", "key", "--timeout", "5s"))
 	require.ErrorContains(t, err, "no progress", "the value is %q", output.stdout)
 

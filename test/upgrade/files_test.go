@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/test/release"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -47,13 +48,13 @@ func interruptJob(t *testing.T, b build, cluster *testcluster.Cluster, hasProgre
 }
 
 // forEachRelease runs test in parallel with each release whose files must open.
-func forEachRelease(t *testing.T, test func(t *testing.T, release, current build)) {
+func forEachRelease(t *testing.T, test func(t *testing.T, released, current build)) {
 	t.Parallel()
-	for _, commit := range []string{firstReleaseCommit, releaseCommit} {
-		t.Run(commit[:7], func(t *testing.T) {
+	for _, r := range []release.Release{release.First, release.Second, release.Last} {
+		t.Run(r.Version, func(t *testing.T) {
 			t.Parallel()
 			_, current := getBuilds(t)
-			test(t, getRelease(t, commit), current)
+			test(t, getRelease(t, r), current)
 		})
 	}
 }
@@ -62,19 +63,19 @@ func TestDataDirectoriesTokensAndExportsOfEachReleaseOpenWhole(t *testing.T) {
 	forEachRelease(t, checkFilesOpenWhole)
 }
 
-func checkFilesOpenWhole(t *testing.T, release, current build) {
-	cluster, expected := startLoadedCluster(t, release)
-	release.requireSuccess(t, cluster, "cluster", "set", "dead-after", "17m")
-	head := release.requireSuccess(t, cluster, "scan", "--limit", fmt.Sprint(fileRecordCount/2))
+func checkFilesOpenWhole(t *testing.T, released, current build) {
+	cluster, expected := startLoadedCluster(t, released)
+	released.requireSuccess(t, cluster, "cluster", "set", "dead-after", "17m")
+	head := released.requireSuccess(t, cluster, "scan", "--limit", fmt.Sprint(fileRecordCount/2))
 	native, lines, resumed := t.TempDir(), t.TempDir(), t.TempDir()
-	release.requireSuccess(t, cluster, "export", "--output", native)
-	release.requireSuccess(t, cluster, "export", "--output", lines, "--format", "jsonl")
+	released.requireSuccess(t, cluster, "export", "--output", native)
+	released.requireSuccess(t, cluster, "export", "--output", lines, "--format", "jsonl")
 	listExportedFiles := func() []string {
 		paths, err := filepath.Glob(filepath.Join(resumed, "data-*"))
 		require.NoError(t, err)
 		return paths
 	}
-	interruptJob(t, release, cluster, func() bool { return len(listExportedFiles()) > 0 }, "export", "--output", resumed)
+	interruptJob(t, released, cluster, func() bool { return len(listExportedFiles()) > 0 }, "export", "--output", resumed)
 	filesOfRelease := listExportedFiles()
 
 	upgradeAtOnce(t, cluster, current)
@@ -101,10 +102,10 @@ func TestJobsThatEachReleaseBeganFinishAfterAnUpgrade(t *testing.T) {
 	forEachRelease(t, checkJobsFinish)
 }
 
-func checkJobsFinish(t *testing.T, release, current build) {
-	source, lines := startLoadedCluster(t, release)
+func checkJobsFinish(t *testing.T, released, current build) {
+	source, lines := startLoadedCluster(t, released)
 	export, textPath := t.TempDir(), filepath.Join(t.TempDir(), "records.jsonl")
-	release.requireSuccess(t, source, "export", "--output", export)
+	released.requireSuccess(t, source, "export", "--output", export)
 	require.NoError(t, os.WriteFile(textPath, lines, 0o600))
 
 	jobs := map[string][]string{
@@ -114,10 +115,10 @@ func checkJobsFinish(t *testing.T, release, current build) {
 	}
 	destinations := map[string]*testcluster.Cluster{}
 	for name, job := range jobs {
-		destination, checkpointPath := startCluster(t, release), filepath.Join(t.TempDir(), "checkpoint")
+		destination, checkpointPath := startCluster(t, released), filepath.Join(t.TempDir(), "checkpoint")
 		jobs[name], destinations[name] = slices.Concat(job, []string{strings.Join(destination.Endpoints(), ","), "--checkpoint", checkpointPath}), destination
-		interruptJob(t, release, source, func() bool {
-			return bytes.Count(release.requireSuccess(t, destination, "scan", "--keys-only").stdout, []byte("\n")) > 2*interruptedRate
+		interruptJob(t, released, source, func() bool {
+			return bytes.Count(released.requireSuccess(t, destination, "scan", "--keys-only").stdout, []byte("\n")) > 2*interruptedRate
 		}, jobs[name]...)
 		require.FileExists(t, checkpointPath)
 		upgradeAtOnce(t, destination, current)

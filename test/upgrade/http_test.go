@@ -86,8 +86,8 @@ func (m *httpMirror) applyPage(t *testing.T, page changePage) {
 func TestHTTPWatermarksAndTokensPassBetweenBothBuilds(t *testing.T) {
 	t.Parallel()
 	const changeCount = 10
-	release, current := getBuilds(t)
-	cluster := testcluster.Start(t, localcluster.Config{Binary: release.binary, NodeCount: 3, PartitionCount: 2})
+	released, current := getBuilds(t)
+	cluster := testcluster.Start(t, localcluster.Config{Binary: released.binary, NodeCount: 3, PartitionCount: 2})
 	keys, expected := testcluster.MakeKeys("key/", 400), map[string]string{}
 	putKeys := func(keys []string, value string) {
 		cluster.PutKeys(t, keys, func(int) []byte { return []byte(value) })

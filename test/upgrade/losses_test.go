@@ -13,8 +13,8 @@ import (
 )
 
 func TestLossesOfBothReleasesHoldInAMixedCluster(t *testing.T) {
-	release, current := getBuilds(t)
-	cluster := testcluster.Start(t, localcluster.Config{Binary: release.binary, NodeCount: 3, PartitionCount: 2, ExtraArguments: []string{"--memory", "256MiB"}})
+	released, current := getBuilds(t)
+	cluster := testcluster.Start(t, localcluster.Config{Binary: released.binary, NodeCount: 3, PartitionCount: 2, ExtraArguments: []string{"--memory", "256MiB"}})
 	nodes, keys := cluster.Nodes(), testcluster.MakeKeys("key", 200)
 	makeValue := func(int) []byte { return []byte("value") }
 	restartNode := func(index int, next build) {
@@ -34,7 +34,7 @@ func TestLossesOfBothReleasesHoldInAMixedCluster(t *testing.T) {
 
 	// The upgraded node needs its lost set to form a quorum without node 3.
 	require.NoError(t, nodes[2].Kill())
-	release.requireSuccess(t, cluster, "node", "declare-lost", "3")
+	released.requireSuccess(t, cluster, "node", "declare-lost", "3")
 	restartNode(0, current)
 	cluster.PutKeys(t, keys[:100], makeValue)
 	restartNode(2, current)
@@ -42,7 +42,7 @@ func TestLossesOfBothReleasesHoldInAMixedCluster(t *testing.T) {
 
 	// The released node must stop waiting for node 4.
 	require.NoError(t, nodes[2].Kill())
-	restartNode(1, release)
+	restartNode(1, released)
 	current.requireSuccess(t, cluster, "node", "declare-lost", "4", "--force")
 	cluster.PutKeys(t, keys[100:], makeValue)
 	restartNode(2, current)

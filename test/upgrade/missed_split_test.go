@@ -29,15 +29,15 @@ func countRevocableValues(t *testing.T, node *localcluster.Node) (count int) {
 
 // The release can change a retained span, so the lists that describe it must not outlive a rollback.
 func TestRollbackAfterAMissedSplitDropsTheListsOfSpans(t *testing.T) {
-	release, current := getBuilds(t)
-	cluster := testcluster.Start(t, localcluster.Config{Binary: release.binary, NodeCount: 4, PartitionCount: 1, ExtraArguments: []string{"--memory", "256MiB"}})
-	release.requireSuccess(t, cluster, "cluster", "set", "balancer", "off")
+	released, current := getBuilds(t)
+	cluster := testcluster.Start(t, localcluster.Config{Binary: released.binary, NodeCount: 4, PartitionCount: 1, ExtraArguments: []string{"--memory", "256MiB"}})
+	released.requireSuccess(t, cluster, "cluster", "set", "balancer", "off")
 	keys := testcluster.MakeKeys("key", 100)
 	cluster.PutKeys(t, keys, func(int) []byte { return []byte("value") })
 	nodes, partition := cluster.MapNodes(t), cluster.LocatePartition(t, "key")
 	upgraded, peers := nodes[partition.Replicas[0]], []*localcluster.Node{nodes[partition.Replicas[1]], nodes[partition.Replicas[2]]}
 	killNodes(t, upgraded)
-	release.requireSuccess(t, cluster, "partition", "split", fmt.Sprint(partition.ID))
+	released.requireSuccess(t, cluster, "partition", "split", fmt.Sprint(partition.ID))
 	cluster.MoveReplica(t, partition, partition.Replicas[0])
 	cluster.DeleteKeys(t, keys[50:])
 	killNodes(t, peers...)
@@ -54,9 +54,9 @@ func TestRollbackAfterAMissedSplitDropsTheListsOfSpans(t *testing.T) {
 	for _, peer := range peers {
 		require.NoError(t, peer.Start(t.Context()))
 	}
-	startNode(t, upgraded, release)
+	startNode(t, upgraded, released)
 	testcluster.WaitUntil(t, "all replicas are equal", func() bool {
-		_, err := runCommand(release.newCommand(t, cluster, "cluster", "check"))
+		_, err := runCommand(released.newCommand(t, cluster, "cluster", "check"))
 		return err == nil
 	})
 	killNodes(t, upgraded)

@@ -15,10 +15,11 @@ import (
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/protocol/feature"
+	"github.com/telwick/telwick/test/release"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
-const levelRefusal = "supports feature level 0, and the cluster requires level 1; upgrade that node"
+const levelRefusal = "supports feature level 1, and the cluster requires level 2; upgrade that node"
 
 func hashFiles(t *testing.T, directory string) map[string][sha256.Size]byte {
 	hashes := map[string][sha256.Size]byte{}
@@ -71,27 +72,27 @@ func requireJoinRefused(t *testing.T, cluster *testcluster.Cluster, b, current b
 
 func TestNewClusterStartsAtTheNewestLevelAndRefusesTheRelease(t *testing.T) {
 	t.Parallel()
-	release, current := getBuilds(t)
+	released, current := getBuilds(t)
 	cluster := startCluster(t, current)
 	require.EqualValues(t, feature.Newest, getStatus(t, cluster, current).FeatureLevel)
-	requireJoinRefused(t, cluster, release, current, levelRefusal)
+	requireJoinRefused(t, cluster, released, current, levelRefusal)
 	require.NoError(t, cluster.Nodes()[0].Kill())
-	requireDataRefused(t, cluster.Nodes()[0], release)
+	requireDataRefused(t, cluster.Nodes()[0], released)
 }
 
-func TestClusterOfBothBuildsStartsAtTheBaseLevel(t *testing.T) {
+func TestClusterOfBothBuildsStartsAtLevel1(t *testing.T) {
 	t.Parallel()
-	release, current := getBuilds(t)
-	for _, initializer := range []build{release, current} {
+	released, current := getBuilds(t)
+	for _, initializer := range []build{released, current} {
 		cluster := testcluster.Start(t, localcluster.Config{NodeCount: 3, SkipInit: true})
 		node := cluster.Nodes()[1]
 		require.NoError(t, node.Terminate())
-		node.Binary = release.binary
+		node.Binary = released.binary
 		require.NoError(t, node.Start(t.Context()))
 		initializer.requireSuccess(t, cluster, "cluster", "init", "--partitions", "1")
 		current.requireSuccess(t, cluster, "put", "key", "value")
 		current.requireSuccess(t, cluster, "cluster", "check")
-		require.EqualValues(t, feature.Base, getStatus(t, cluster, current).FeatureLevel)
+		require.EqualValues(t, feature.Level1, getStatus(t, cluster, current).FeatureLevel)
 
 		require.NoError(t, node.Terminate())
 		startNode(t, node, current)
@@ -102,18 +103,18 @@ func TestClusterOfBothBuildsStartsAtTheBaseLevel(t *testing.T) {
 // A disk from before the level rose opens with the release, so only the peers can refuse the node.
 func TestReleaseOnARestoredDiskIsRefusedByItsPeers(t *testing.T) {
 	t.Parallel()
-	release, current := getBuilds(t)
-	cluster, backup := startCluster(t, release), t.TempDir()
+	released, current := getBuilds(t)
+	cluster, backup := startCluster(t, released), t.TempDir()
 	node := cluster.Nodes()[2]
 	require.NoError(t, node.Terminate())
 	require.NoError(t, os.CopyFS(backup, os.DirFS(node.DataDirectory)))
-	startNode(t, node, release)
+	startNode(t, node, released)
 	upgradeAtOnce(t, cluster, current)
 	waitForNewestLevel(t, cluster, current)
 	current.requireSuccess(t, cluster, "put", "key", "written after the backup")
 
 	require.NoError(t, node.Terminate())
-	node.Binary, node.DataDirectory = release.binary, backup
+	node.Binary, node.DataDirectory = released.binary, backup
 	require.NoError(t, node.Start(t.Context()))
 	waitForLogText(t, cluster.Nodes()[0], levelRefusal)
 	testcluster.WaitUntil(t, "the status names the outdated node", func() bool {
@@ -131,16 +132,16 @@ func TestReleaseOnARestoredDiskIsRefusedByItsPeers(t *testing.T) {
 
 func TestSuspendedProcessOfTheReleaseExitsAfterAnUpgradedCopyHasTakenOver(t *testing.T) {
 	t.Parallel()
-	release, current := getBuilds(t)
-	cluster := testcluster.Start(t, localcluster.Config{Binary: release.binary, NodeCount: 4, PartitionCount: 1})
+	released, current := getBuilds(t)
+	cluster := testcluster.Start(t, localcluster.Config{Binary: released.binary, NodeCount: 4, PartitionCount: 1})
 	nodes, copyDirectory := cluster.MapNodes(t), t.TempDir()
-	release.requireSuccess(t, cluster, "node", "decommission", "4")
+	released.requireSuccess(t, cluster, "node", "decommission", "4")
 	original, duplicate := nodes[1], nodes[4]
 	killNodes(t, original, duplicate, nodes[2], nodes[3])
 	require.NoError(t, os.CopyFS(copyDirectory, os.DirFS(original.DataDirectory)))
 	nodes[2].Binary, nodes[3].Binary = current.binary, current.binary
 	require.NoError(t, errors.Join(nodes[2].Start(t.Context()), nodes[3].Start(t.Context())))
-	startNode(t, original, release)
+	startNode(t, original, released)
 	require.NoError(t, original.Pause())
 	duplicate.DataDirectory = copyDirectory
 	startNode(t, duplicate, current)
@@ -157,7 +158,7 @@ func TestNodesAndClientsOfTheFirstReleaseAreRefused(t *testing.T) {
 	t.Parallel()
 	const refusal = "one end uses protocol version 1"
 	_, current := getBuilds(t)
-	first := getRelease(t, firstReleaseCommit)
+	first := getRelease(t, release.First)
 	currentCluster, firstCluster := startCluster(t, current), startCluster(t, first)
 	for b, cluster := range map[build]*testcluster.Cluster{first: currentCluster, current: firstCluster} {
 		for _, arguments := range [][]string{{"put", "key", "value"}, {"get", "key"}, {"scan"}, {"cluster", "status"}} {

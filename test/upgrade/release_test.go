@@ -5,23 +5,13 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"path/filepath"
-	"runtime"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/test/prerequisite"
+	"github.com/telwick/telwick/test/release"
 	"github.com/telwick/telwick/test/testcluster"
-)
-
-const (
-	// releaseCommit is the last release. Change it with each release.
-	releaseCommit = "195fd36b5f1790139635e0c581edae248c444098"
-	// firstReleaseCommit is the oldest release. Its data opens, and its nodes and clients are refused.
-	firstReleaseCommit = "598f80943cb66f2d48cea8ade1d16b0d6d77921c"
 )
 
 func TestMain(m *testing.M) { os.Exit(testcluster.Main(m)) }
@@ -29,54 +19,15 @@ func TestMain(m *testing.M) { os.Exit(testcluster.Main(m)) }
 // build is one telwick executable.
 type build struct{ name, binary string }
 
-func getBuilds(t *testing.T) (release, current build) {
+// getBuilds returns the last release and this build.
+func getBuilds(t *testing.T) (last, current build) {
 	t.Helper()
-	return getRelease(t, releaseCommit), build{"current", testcluster.GetBinary(t)}
+	return getRelease(t, release.Last), build{"current", testcluster.GetBinary(t)}
 }
 
-// buildMutex keeps parallel tests from building one release twice.
-var buildMutex sync.Mutex
-
-func getRelease(t *testing.T, commit string) build {
+func getRelease(t *testing.T, r release.Release) build {
 	t.Helper()
-	if _, err := runCommand(exec.Command("git", "cat-file", "-e", commit)); err != nil {
-		prerequisite.Skipf(t, "the history lacks commit %s: %v", commit, err)
-	}
-	buildMutex.Lock()
-	defer buildMutex.Unlock()
-	binary, err := buildRelease(commit)
-	require.NoError(t, err)
-	return build{commit[:7], binary}
-}
-
-func buildRelease(commit string) (string, error) {
-	cacheDirectory, err := os.UserCacheDir()
-	if err != nil {
-		return "", err
-	}
-	binary := filepath.Join(cacheDirectory, "telwick-test", commit+"-"+runtime.GOARCH)
-	if _, err := os.Stat(binary); err == nil {
-		return binary, nil
-	}
-	if err := os.MkdirAll(filepath.Dir(binary), 0o700); err != nil {
-		return "", err
-	}
-	sourceDirectory, err := os.MkdirTemp(filepath.Dir(binary), "source-")
-	if err != nil {
-		return "", err
-	}
-	defer os.RemoveAll(sourceDirectory)
-	archivePath := filepath.Join(sourceDirectory, "source.tar")
-	for _, command := range []*exec.Cmd{
-		exec.Command("git", "-C", "../..", "archive", "--output", archivePath, commit),
-		exec.Command("tar", "-xf", archivePath, "-C", sourceDirectory),
-		exec.Command("go", "-C", sourceDirectory, "build", "-buildvcs=false", "-ldflags=-w", "-o", "telwick", "./cmd/telwick"),
-	} {
-		if _, err := runCommand(command); err != nil {
-			return "", err
-		}
-	}
-	return binary, os.Rename(filepath.Join(sourceDirectory, "telwick"), binary)
+	return build{r.Version, r.GetBinary(t)}
 }
 
 type commandOutput struct {

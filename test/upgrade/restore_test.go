@@ -21,7 +21,7 @@ import (
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
 	"github.com/telwick/telwick/test/jobtest"
-	"github.com/telwick/telwick/test/knownissue"
+	"github.com/telwick/telwick/test/release"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -122,17 +122,17 @@ func (c restoreCluster) checkRestoreIsNoticed(t *testing.T, current build) {
 
 // startFirstReleaseCluster returns a cluster with writes that its snapshot lacks.
 func startFirstReleaseCluster(t *testing.T) restoreCluster {
-	release := getRelease(t, firstReleaseCommit)
-	c := newRestoreCluster(startCluster(t, release))
+	first := getRelease(t, release.First)
+	c := newRestoreCluster(startCluster(t, first))
 	for _, node := range c.Nodes() {
 		node.ExtraArguments = []string{"--memory", "256MiB"}
 	}
-	c.importRecords(t, release, "kept", restoredRecordCount, 1)
+	c.importRecords(t, first, "kept", restoredRecordCount, 1)
 	c.disks.SnapshotDisks(t)
 	c.waitUntilReady(t)
 	// This fills a memtable, so that the upgraded nodes start their histories within the last term.
-	c.importRecords(t, release, "lost", 4*restoredRecordCount, 60_000)
-	release.requireSuccess(t, c.Cluster, "cluster", "check") // Every replica has applied the records.
+	c.importRecords(t, first, "lost", 4*restoredRecordCount, 60_000)
+	first.requireSuccess(t, c.Cluster, "cluster", "check") // Every replica has applied the records.
 	return c
 }
 
@@ -153,15 +153,15 @@ func TestReadersNoticeARestoreOfDataOfTheFirstRelease(t *testing.T) {
 
 // startMixedCluster returns a cluster with upgradedCount nodes of this build, and writes that its snapshot lacks.
 func startMixedCluster(t *testing.T, upgradedCount int) (c restoreCluster, current build) {
-	release, current := getBuilds(t)
-	c = newRestoreCluster(startCluster(t, release))
-	c.importRecords(t, release, "kept", restoredRecordCount, 1)
+	released, current := getBuilds(t)
+	c = newRestoreCluster(startCluster(t, released))
+	c.importRecords(t, released, "kept", restoredRecordCount, 1)
 	for _, node := range c.Nodes()[:upgradedCount] {
 		node.Binary = current.binary
 	}
 	c.disks.SnapshotDisks(t)
 	c.waitUntilReady(t)
-	c.importRecords(t, release, "lost", restoredRecordCount, 1)
+	c.importRecords(t, released, "lost", restoredRecordCount, 1)
 	return c, current
 }
 
@@ -174,52 +174,21 @@ func TestReadersNoticeARestoreBesideNodesOfTheRelease(t *testing.T) {
 func TestReadersNoticeARestoreOfPartitionsWithoutAnUpgradedReplica(t *testing.T) {
 	t.Parallel()
 	c, current := startMixedCluster(t, 0)
-	c.expectUnnoticedRestore(t, current)
-}
-
-func TestReadersNoticeARestoreOfIdleDataOfTheFirstReleaseBelowLevel1(t *testing.T) {
-	t.Parallel()
-	release, current := getBuilds(t)
-	// An election during the last writes of the first release gives a shared head, so such a cluster is not the case.
-	for range 5 {
-		c := startFirstReleaseCluster(t)
-		for index, b := range []build{current, current, release} {
-			c.Nodes()[index].Binary = b.binary
-		}
-		c.RestartAll(t)
-		watermarks, err := c.NewInternalClient(t).FetchWatermarks(t.Context(), position.All())
-		require.NoError(t, err)
-		if !slices.ContainsFunc(watermarks, func(w watermark.Watermark) bool { return w.IsHeadShared }) {
-			c.expectUnnoticedRestore(t, current)
-			return
-		}
-		killNodes(t, c.Nodes()...)
-	}
-	knownissue.ExpectFailure(t, nil)
-}
-
-func (c restoreCluster) expectUnnoticedRestore(t *testing.T, current build) {
-	readers := c.startReaders(t)
-	c.restoreDisks(t, current)
-	var violation error
-	if !readers["FindRollbacks"]() {
-		violation = errors.New("FindRollbacks reports no interval after a restore of every disk")
-	}
-	knownissue.ExpectFailure(t, violation)
+	c.checkRestoreIsNoticed(t, current)
 }
 
 func TestFindRollbacksReportsTheLossOfWritesThatAnOldReplicaServedDuringTheScan(t *testing.T) {
 	t.Parallel()
-	release, current := getBuilds(t)
-	c := newRestoreCluster(startCluster(t, release))
-	c.importRecords(t, release, "kept", restoredRecordCount, 1)
+	released, current := getBuilds(t)
+	c := newRestoreCluster(startCluster(t, released))
+	c.importRecords(t, released, "kept", restoredRecordCount, 1)
 	c.Nodes()[0].Binary = current.binary
 	c.disks.SnapshotDisks(t)
 	c.waitUntilReady(t)
 	changeLeadersAndWrite := sync.OnceFunc(func() {
 		c.RestartAll(t)
 		require.NoError(t, c.Nodes()[0].Terminate()) // The old nodes take every leadership.
-		c.importRecords(t, release, "lost", restoredRecordCount, 1)
+		c.importRecords(t, released, "lost", restoredRecordCount, 1)
 		startNode(t, c.Nodes()[0], current)
 	})
 	store := c.NewClient(t, client.Config{})

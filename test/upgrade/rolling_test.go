@@ -13,9 +13,9 @@ import (
 
 func TestRollingUpgradeAndRollbackUnderLoadFailNoCall(t *testing.T) {
 	t.Parallel()
-	release, current := getBuilds(t)
-	cluster := testcluster.Start(t, localcluster.Config{Binary: release.binary, NodeCount: 4, PartitionCount: 4})
-	nodes, load := cluster.Nodes(), startWorkload(t, cluster, release, current)
+	released, current := getBuilds(t)
+	cluster := testcluster.Start(t, localcluster.Config{Binary: released.binary, NodeCount: 4, PartitionCount: 4})
+	nodes, load := cluster.Nodes(), startWorkload(t, cluster, released, current)
 	restartNode := func(index int, stop func(*localcluster.Node) error, next build) {
 		t.Logf("restarting node %d with build %s", index+1, next.name)
 		testcluster.WaitUntil(t, "the node may stop", func() bool {
@@ -26,50 +26,44 @@ func TestRollingUpgradeAndRollbackUnderLoadFailNoCall(t *testing.T) {
 		load.waitForProgress()
 	}
 	compareReplicas := func() {
-		release.requireSuccess(t, cluster, "cluster", "check")
+		released.requireSuccess(t, cluster, "cluster", "check")
 		current.requireSuccess(t, cluster, "cluster", "check")
 	}
 	terminate, kill := (*localcluster.Node).Terminate, (*localcluster.Node).Kill
-	terminateAndHoldLevel := func(node *localcluster.Node) error {
-		require.NoError(t, node.Terminate())
-		_, err := runCommand(current.newCommand(t, cluster, "cluster", "set", "max-feature-level", "0"))
-		return err
-	}
 
 	load.waitForProgress()
-	_, err := runCommand(current.newCommand(t, cluster, "cluster", "set", "max-feature-level", "0"))
-	require.ErrorContains(t, err, "the controller runs on a node that is not upgraded yet")
 	restartNode(0, terminate, current)
 	restartNode(1, terminate, current)
-	restartNode(2, kill, release)
+	restartNode(2, kill, released)
 	restartNode(0, kill, current)
-	restartNode(3, terminate, release)
+	restartNode(3, terminate, released)
 	restartNode(1, terminate, current)
 	compareReplicas()
 	restartNode(2, terminate, current)
 	require.Contains(t, string(current.requireSuccess(t, cluster, "cluster", "status").stdout), "down or not upgraded: nodes 4")
-	restartNode(3, terminateAndHoldLevel, current)
+	released.requireSuccess(t, cluster, "cluster", "set", "max-feature-level", "1")
+	restartNode(3, terminate, current)
 	restartNode(0, kill, current)
 	restartNode(1, terminate, current)
-	require.Contains(t, string(current.requireSuccess(t, cluster, "cluster", "status").stdout), "Feature level: 0 of 1; max-feature-level is 0")
+	require.Contains(t, string(current.requireSuccess(t, cluster, "cluster", "status").stdout), "Feature level: 1 of 2; max-feature-level is 1")
 
 	for index, stop := range []func(*localcluster.Node) error{terminate, kill, kill, terminate} {
-		restartNode(index, stop, release)
+		restartNode(index, stop, released)
 	}
 	compareReplicas()
 	for index := range nodes {
 		restartNode(index, terminate, current)
 	}
-	require.EqualValues(t, feature.Base, getStatus(t, cluster, current).FeatureLevel, "the release's controller has kept the setting")
+	require.EqualValues(t, feature.Level1, getStatus(t, cluster, current).FeatureLevel, "the release's controller has kept the setting")
 
 	current.requireSuccess(t, cluster, "cluster", "set", "max-feature-level", "auto")
 	waitForNewestLevel(t, cluster, current)
-	_, err = runCommand(current.newCommand(t, cluster, "cluster", "set", "max-feature-level", "0"))
+	_, err := runCommand(current.newCommand(t, cluster, "cluster", "set", "max-feature-level", "1"))
 	require.ErrorContains(t, err, "never falls")
 	restartNode(0, kill, current)
 	restartNode(1, func(node *localcluster.Node) error {
 		require.NoError(t, node.Terminate())
-		requireDataRefused(t, node, release)
+		requireDataRefused(t, node, released)
 		return nil
 	}, current)
 
@@ -81,5 +75,5 @@ func TestRollingUpgradeAndRollbackUnderLoadFailNoCall(t *testing.T) {
 		require.Empty(t, status.Recoveries)
 		return status.UnderReplicatedPartitionCount+status.UnavailablePartitionCount == 0
 	})
-	release.requireSuccess(t, cluster, "cluster", "status")
+	released.requireSuccess(t, cluster, "cluster", "status")
 }

@@ -28,8 +28,8 @@ func hasSymbolBlocks(t *testing.T, node *localcluster.Node) bool {
 func TestSymbolBlocksReachClientsAndNodesOfTheRelease(t *testing.T) {
 	t.Parallel()
 	const recordCount = 6000
-	release, current := getBuilds(t)
-	cluster := testcluster.Start(t, localcluster.Config{Binary: release.binary, NodeCount: 4, PartitionCount: 1})
+	released, current := getBuilds(t)
+	cluster := testcluster.Start(t, localcluster.Config{Binary: released.binary, NodeCount: 4, PartitionCount: 1})
 	partition, err := cluster.Admin.LocatePartition(t.Context(), []byte("key"))
 	require.NoError(t, err)
 	var upgraded []*localcluster.Node
@@ -71,12 +71,12 @@ func TestSymbolBlocksReachClientsAndNodesOfTheRelease(t *testing.T) {
 		})
 	}
 	putPhotos(500, 2)
-	requireRecords(release)
+	requireRecords(released)
 	current.requireSuccess(t, cluster, "partition", "move", fmt.Sprint(partition.ID), "--from",
 		fmt.Sprint(partition.Replicas[0]), "--to", fmt.Sprint(releaseNodeID))
 	current.requireSuccess(t, cluster, "cluster", "check")
 
-	for exporter, importFlags := range map[build][]string{release: nil, current: {"--overwrite"}} {
+	for exporter, importFlags := range map[build][]string{released: nil, current: {"--overwrite"}} {
 		location := filepath.Join(t.TempDir(), "export")
 		exporter.requireSuccess(t, cluster, "export", "--output", location)
 		exporter.requireSuccess(t, cluster, append([]string{"import", location, "--checkpoint", filepath.Join(t.TempDir(), "checkpoint")}, importFlags...)...)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
-	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/rpc"
 	"github.com/telwick/telwick/internal/protocol/wire"
@@ -26,7 +25,6 @@ const readOnlyRoundDelay = 200 * time.Millisecond
 type readOnlyChange struct {
 	*Client
 	isReadOnly bool
-	// generation is 0 below feature level 1, where the controller may not issue any.
 	generation uint64
 	// remaining holds the positions whose partitions have not applied the mode.
 	remaining *position.Set
@@ -51,9 +49,6 @@ func (c *Client) setReadOnly(ctx context.Context, request *pb.SettingRequest) er
 	if err == nil {
 		err = storeSetting()
 	}
-	if err == nil && change.generation == 0 {
-		err = c.run(ctx, change.verifyPartitions)
-	}
 	if err != nil {
 		return fmt.Errorf("some partitions may have changed their mode, so check `telwick cluster status`, and repeat the command or reverse it: %w", err)
 	}
@@ -62,25 +57,9 @@ func (c *Client) setReadOnly(ctx context.Context, request *pb.SettingRequest) er
 
 // claimGeneration obtains or confirms r.generation. It fails without a system quorum, which the reverse command would need.
 func (r *readOnlyChange) claimGeneration(o *operation) error {
-	if feature.Level(o.router.Table.GetFeatureLevels().GetActive()) < feature.Level1 {
-		_, err := o.waitForLeader(pb.SystemPartitionID)
-		return err
-	}
 	response, err := queryController(o, wire.MethodClaimReadOnly, &pb.ReadOnlyGeneration{Generation: r.generation})
 	r.generation = response.GetGeneration()
 	return err
-}
-
-// verifyPartitions follows the last change of a command without a generation. Of overlapping commands, the one that
-// stores the setting last sees the final mode of every partition here, so it fails if one contradicts the setting.
-func (r *readOnlyChange) verifyPartitions(o *operation) error {
-	for _, route := range o.collectStatus().table.FindRoutes(position.All()) {
-		if route.Partition.IsReadOnly != r.isReadOnly {
-			return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "partition %d has the other mode, as if another `telwick cluster set read-only` has overlapped this one",
-				route.Partition.PartitionId)
-		}
-	}
-	return nil
 }
 
 // setPartitions commits the mode in the log of every data partition, those that split off meanwhile
@@ -107,7 +86,7 @@ func (r *readOnlyChange) setPartitions(ctx context.Context) error {
 // partitionErr is a failure that the next round may overcome.
 func (r *readOnlyChange) runRound(ctx context.Context) (partitionErr, err error) {
 	partitions, err := r.ListPartitions(ctx)
-	if err == nil && r.generation != 0 {
+	if err == nil {
 		err = r.runWithTimeout(ctx, r.claimGeneration)
 	}
 	if err != nil {

@@ -38,7 +38,7 @@ func (o *operation) prefetchSilentAddresses() (take func() []string) {
 }
 
 // exchangeSilentAddresses reports addresses to the endpoint, and returns those that it holds. After
-// an error, as from an earlier release, it returns none, so that every probe has the full timeout.
+// an error, it returns none, so that every probe has the full timeout.
 func (o *operation) exchangeSilentAddresses(ctx context.Context, addresses []string) []string {
 	ctx, cancel := context.WithTimeout(ctx, downNodeTimeout)
 	defer cancel()

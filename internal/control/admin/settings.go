@@ -16,9 +16,6 @@ func (c *Client) SetSetting(ctx context.Context, name, value string) error {
 	if err := setting.Validate(request.Name, request.Value); err != nil {
 		return err
 	}
-	if name == setting.MaxFeatureLevel.Name {
-		return c.setMaxFeatureLevel(ctx, request)
-	}
 	if name != setting.ReadOnly.Name {
 		return c.storeSetting(ctx, request)
 	}
@@ -43,7 +40,7 @@ type Settings struct {
 	IsConfirmed bool
 }
 
-// GetSettings asks the controller, and reads the directory without a system quorum, or under a controller of 195fd36.
+// GetSettings asks the controller, and reads the directory without a system quorum.
 func (c *Client) GetSettings(ctx context.Context) (Settings, error) {
 	return runOperation(ctx, c, func(o *operation) (Settings, error) {
 		stored, err := o.fetchSettings()
@@ -67,17 +64,7 @@ func (o *operation) fetchSettings() (stored storedSettings, err error) {
 	err = o.retry(func() error {
 		update, err := callLeader(o, pb.SystemPartitionID, wire.MethodGetSettings, &pb.Empty{})
 		stored = update.GetSettings()
-		if err != nil && o.isControllerAtLevel0() {
-			o.refreshFromController()
-			return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "a controller of feature level 0 cannot confirm the settings")
-		}
 		return err
 	})
 	return stored, err
-}
-
-// isControllerAtLevel0 reports whether the directory names a controller whose binary lacks wire.MethodGetSettings.
-func (o *operation) isControllerAtLevel0() bool {
-	controller := o.router.Table.GetNode(o.router.Table.GetRoute(pb.SystemPartitionID).GetLeaderNodeId())
-	return controller != nil && controller.SupportedFeatureLevel == 0
 }

@@ -21,7 +21,6 @@ import (
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/protocol/directory"
-	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/rpc"
 )
@@ -140,9 +139,7 @@ func Load(ctx context.Context, config Config) (*Controller, error) {
 	}
 	if hasLostChanges {
 		c.lastNodeID += recoveryNodeIDGap
-		if feature.Level(c.table.GetFeatureLevels().GetRequired()) >= feature.Level1 { // A lower level has no job passes.
-			c.jobPassLossTimeMs = time.Now().UnixMilli()
-		}
+		c.jobPassLossTimeMs = time.Now().UnixMilli()
 		if err := writeRecoveryRecord(ctx, config, recoveryRecord{config.Store.GetSystemRecoveryEpoch(), c.lastNodeID, c.jobPassLossTimeMs}); err != nil {
 			return nil, err
 		}

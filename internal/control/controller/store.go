@@ -41,7 +41,7 @@ func EncodeDirectory(update *pb.DirectoryUpdate) ([]*pb.Mutation, error) {
 		{Key: []byte(versionKey), Value: strconv.AppendUint(nil, update.Version, 10)},
 		{Key: []byte(formatKey), Value: strconv.AppendUint(nil, formatVersion, 10)},
 	}
-	// A cluster at the base level has no record, like one that release 195fd36 creates.
+	// An update that raises no level has none.
 	if update.FeatureLevels.GetRequired() > 0 {
 		mutations = append(mutations, &pb.Mutation{Key: []byte(featureLevelsKey), Value: pb.Marshal(update.FeatureLevels)})
 	}

@@ -95,12 +95,16 @@ func (g *identityGuard) checkInAfterSuspension(ctx context.Context) error {
 	return g.check(ctx)
 }
 
-// checkInAtStart also looks for a running process with this identity, which keeps it. Its connections
-// say that this process is starting, so they do not supersede that one.
-func (g *identityGuard) checkInAtStart(ctx context.Context, dialer *wire.Dialer) error {
+// newStartingDialer returns a dialer whose connections say that this process is starting, so they supersede no other process.
+func (g *identityGuard) newStartingDialer(dialer *wire.Dialer) *wire.Dialer {
 	starting := dialer.Identity()
 	starting.IsStarting = true
-	pool := wire.NewPool(&wire.Dialer{Network: dialer.Network, TLS: dialer.TLS, Identity: func() *pb.Identity { return starting }, OnRefusal: g.observeRefusal})
+	return &wire.Dialer{Network: dialer.Network, TLS: dialer.TLS, Identity: func() *pb.Identity { return starting }, OnRefusal: g.observeRefusal}
+}
+
+// checkInAtStart also looks for a running process with this identity, which keeps it.
+func (g *identityGuard) checkInAtStart(ctx context.Context, dialer *wire.Dialer) error {
+	starting, pool := dialer.Identity(), wire.NewPool(g.newStartingDialer(dialer))
 	defer pool.Close()
 
 	request := g.gossiper.buildGossip()
@@ -146,17 +150,22 @@ func (g *identityGuard) findOtherProcess(ctx context.Context, pool *wire.Pool, r
 	return nil
 }
 
-// checkIn exchanges gossip with the peers and some --join nodes, and returns their responses.
-func (g *identityGuard) checkIn(ctx context.Context, pool *wire.Pool, request *pb.Gossip) []*pb.Gossip {
-	targets := g.gossiper.listTargets(listPeerIDs(g.relay.Table, request.NodeId))
+// listCheckInTargets returns the peers and some --join nodes.
+func (g *identityGuard) listCheckInTargets() []wire.Target {
+	targets := g.gossiper.listTargets(listPeerIDs(g.relay.Table, g.identity.GetNodeID()))
 	for _, address := range chooseSeeds(g.seeds, maxSeedsPerRound) {
 		if !slices.ContainsFunc(targets, func(target wire.Target) bool { return target.Address == address }) {
 			targets = append(targets, wire.Target{Address: address})
 		}
 	}
+	return targets
+}
+
+// checkIn exchanges gossip with listCheckInTargets, and returns their responses.
+func (g *identityGuard) checkIn(ctx context.Context, pool *wire.Pool, request *pb.Gossip) []*pb.Gossip {
 	ctx, cancel := context.WithTimeout(ctx, checkInTimeout)
 	defer cancel()
-	responses, _ := rpc.CallEach(targets, func(target wire.Target) (*pb.Gossip, error) {
+	responses, _ := rpc.CallEach(g.listCheckInTargets(), func(target wire.Target) (*pb.Gossip, error) {
 		// Any member at the address can answer, also one that has replaced the peer.
 		response, err := g.gossiper.exchange(ctx, pool, wire.Target{Address: target.Address}, request)
 		if err != nil && !wire.IsNotSent(err) && pb.ToError(err).IsRetryable() && ctx.Err() == nil {

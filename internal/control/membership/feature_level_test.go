@@ -23,12 +23,12 @@ func TestLevelRisesOnEveryMemberAndOutlastsTheController(t *testing.T) {
 			assert.Equal(t, feature.Newest, restarted.GetFeatureLevel(), "node %d", member.Identity().NodeId)
 		}
 
-		const refusal = "supports feature level 0, and the cluster requires level 1"
+		const refusal = "supports feature level 1, and the cluster requires level 2"
 		outdated := members[2].Identity()
-		outdated.SupportedFeatureLevel, outdated.FeatureLevels = 0, nil
+		outdated.SupportedFeatureLevel, outdated.FeatureLevels = 1, &pb.FeatureLevels{Required: 1, Active: 1}
 		_, err := members[1].AdmitPeer(outdated, pb.Channel_CHANNEL_RAFT, nil)
 		assert.ErrorContains(t, err, refusal)
-		_, err = members[1].joiner.handleJoin(t.Context(), &pb.NodeRecord{Address: "new:7400", StoreId: 77})
+		_, err = members[1].joiner.handleJoin(t.Context(), &pb.NodeRecord{Address: "new:7400", StoreId: 77, SupportedFeatureLevel: 1})
 		assert.ErrorContains(t, err, refusal)
 	})
 }
@@ -44,7 +44,7 @@ func TestRestoredDiskStoresTheLevelBeforeItAdmitsAPeer(t *testing.T) {
 		}))
 		restored, err := Open(members[2].config)
 		require.NoError(t, err)
-		require.Equal(t, feature.Base, restored.GetFeatureLevel())
+		require.Zero(t, restored.GetFeatureLevel())
 
 		_, err = restored.AdmitPeer(members[1].Identity(), pb.Channel_CHANNEL_RAFT, nil)
 		require.NoError(t, err)

@@ -138,7 +138,7 @@ func Open(config Config) (*Member, error) {
 
 // Join serves the control plane on server, and returns once the node has an identity: a stored one,
 // one from `cluster init`, or one from a member at a Config.Join address. It can return
-// ErrIdentityLost or ErrDuplicateIdentity.
+// ErrIdentityLost, ErrDuplicateIdentity or ErrLevel0Peer.
 func (m *Member) Join(ctx context.Context, server *wire.Server, dialer *wire.Dialer, pool *wire.Pool, engine *storage.Engine) error {
 	m.server = server
 	m.relay.Register(server, pool)
@@ -155,6 +155,9 @@ func (m *Member) Join(ctx context.Context, server *wire.Server, dialer *wire.Dia
 	// A disk that was copied during `cluster init` gets the ID of the original, which is recorded at another address.
 	if isFirstStart && m.relay.Table.GetNode(m.identity.GetNodeID()).GetAddress() == m.identity.GetAddress() {
 		return nil
+	}
+	if err := m.features.leaveLevel0(ctx, m.guard.newStartingDialer(dialer), m.guard.listCheckInTargets()); err != nil {
+		return err
 	}
 	if err := m.guard.checkInAtStart(ctx, dialer); err != nil {
 		return err
@@ -305,6 +308,9 @@ func (m *Member) Identity() *pb.Identity {
 // AdmitPeer is a wire.AdmitFunc. It refuses a lost node, an outdated binary and a superseded process,
 // and learns the address of any other.
 func (m *Member) AdmitPeer(remote *pb.Identity, channel pb.Channel, conn io.Closer) (wire.Admission, error) {
+	if err := m.features.checkLevel0Peer(remote); err != nil {
+		return nil, pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "%v", err)
+	}
 	isSelf := remote.NodeId == m.identity.GetNodeID() && channel == pb.Channel_CHANNEL_CALL
 	if isSelf || remote.ClusterId != m.identity.GetClusterID() {
 		return nil, nil

@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/job/blob"
-	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/statemachine"
 	"github.com/telwick/telwick/internal/storage"
@@ -37,7 +36,7 @@ func createStore(t *testing.T, recentValue []byte, isRetained bool) (directory s
 		})
 		if isRetained {
 			var replacement storage.Replacement
-			statemachine.StoreRetainedSpans(&replacement, &pb.RetainedSpans{Spans: []*pb.RetainedSpan{state.ExportRetainedSpan()}}, feature.Newest)
+			statemachine.StoreRetainedSpans(&replacement, &pb.RetainedSpans{Spans: []*pb.RetainedSpan{state.ExportRetainedSpan()}})
 			require.NoError(t, engine.Replace(replacement))
 		} else {
 			state.Store(batch)

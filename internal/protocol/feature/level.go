@@ -11,9 +11,7 @@ import "github.com/telwick/telwick/internal/protocol/pb"
 type Level uint32
 
 const (
-	// Base is the level of a node that reports none, as in release 195fd36.
-	Base Level = 0
-	// Level1 holds what the release after 195fd36 adds.
+	// Level1 is the level of release 0.3.0, and the lowest at which this build runs. Stored data of level 0 opens at it.
 	Level1 Level = 1
 	// Level2 holds what the release after 0.3.0 adds.
 	Level2 Level = 2

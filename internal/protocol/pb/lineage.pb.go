@@ -94,8 +94,6 @@ type Exclusion struct {
 	LogPosition uint64 `protobuf:"varint,4,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
 	// The sequence of the stamp that ends the exclusion, or 0.
 	EndSequence uint64 `protobuf:"varint,5,opt,name=end_sequence,json=endSequence,proto3" json:"end_sequence,omitempty"`
-	// The nodes of all exclusions in the record. Feature level 0 lets any other voter end this one.
-	ConcurrentNodeIds []uint64 `protobuf:"varint,6,rep,packed,name=concurrent_node_ids,json=concurrentNodeIds,proto3" json:"concurrent_node_ids,omitempty"`
 	// False from a start without the boot marker until the witnesses have proven the exclusion.
 	IsProven      bool `protobuf:"varint,7,opt,name=is_proven,json=isProven,proto3" json:"is_proven,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -165,13 +163,6 @@ func (x *Exclusion) GetEndSequence() uint64 {
 		return x.EndSequence
 	}
 	return 0
-}
-
-func (x *Exclusion) GetConcurrentNodeIds() []uint64 {
-	if x != nil {
-		return x.ConcurrentNodeIds
-	}
-	return nil
 }
 
 func (x *Exclusion) GetIsProven() bool {
@@ -437,18 +428,17 @@ const file_internal_protocol_pb_lineage_proto_rawDesc = "" +
 	"\x05Stamp\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x01 \x01(\x06R\tprocessId\x12\x1a\n" +
-	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xe2\x02\n" +
+	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xb8\x02\n" +
 	"\tExclusion\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12H\n" +
 	"\twitnesses\x18\x02 \x03(\v2*.telwick.internal.Exclusion.WitnessesEntryR\twitnesses\x12!\n" +
 	"\fmin_sequence\x18\x03 \x01(\x04R\vminSequence\x12!\n" +
 	"\flog_position\x18\x04 \x01(\x04R\vlogPosition\x12!\n" +
-	"\fend_sequence\x18\x05 \x01(\x04R\vendSequence\x12.\n" +
-	"\x13concurrent_node_ids\x18\x06 \x03(\x04R\x11concurrentNodeIds\x12\x1b\n" +
+	"\fend_sequence\x18\x05 \x01(\x04R\vendSequence\x12\x1b\n" +
 	"\tis_proven\x18\a \x01(\bR\bisProven\x1a<\n" +
 	"\x0eWitnessesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xde\x04\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x06\x10\a\"\xde\x04\n" +
 	"\rLineageRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x06R\brevision\x12/\n" +
 	"\x06stamps\x18\x02 \x03(\v2\x17.telwick.internal.StampR\x06stamps\x12!\n" +

@@ -1449,8 +1449,6 @@ type PageRequest struct {
 	ValueDigests bool `protobuf:"varint,9,opt,name=value_digests,json=valueDigests,proto3" json:"value_digests,omitempty"`
 	// Asks for a header with cached_intervals, and no page.
 	ListsCachedIntervals bool `protobuf:"varint,13,opt,name=lists_cached_intervals,json=listsCachedIntervals,proto3" json:"lists_cached_intervals,omitempty"`
-	// Always true. Without it, a node of 195fd36 converts each block to a column block.
-	AcceptsSymbolBlocks bool `protobuf:"varint,14,opt,name=accepts_symbol_blocks,json=acceptsSymbolBlocks,proto3" json:"accepts_symbol_blocks,omitempty"`
 	// The symbols that the page may leave out.
 	KnownSymbols []*KnownSymbols `protobuf:"bytes,15,rep,name=known_symbols,json=knownSymbols,proto3" json:"known_symbols,omitempty"`
 	// Lets the node answer with a change page. It may always answer with a complete one.
@@ -1555,13 +1553,6 @@ func (x *PageRequest) GetValueDigests() bool {
 func (x *PageRequest) GetListsCachedIntervals() bool {
 	if x != nil {
 		return x.ListsCachedIntervals
-	}
-	return false
-}
-
-func (x *PageRequest) GetAcceptsSymbolBlocks() bool {
-	if x != nil {
-		return x.AcceptsSymbolBlocks
 	}
 	return false
 }
@@ -2349,7 +2340,7 @@ type ReplicaReport struct {
 	OutdatedLogNodeIds []uint64 `protobuf:"varint,45,rep,packed,name=outdated_log_node_ids,json=outdatedLogNodeIds,proto3" json:"outdated_log_node_ids,omitempty"`
 	// In a StatusReport: the replica is quarantined because a leader lacked its committed entries. Only route and applied_index are set.
 	IsContradicted bool `protobuf:"varint,46,opt,name=is_contradicted,json=isContradicted,proto3" json:"is_contradicted,omitempty"`
-	// In answer to GetReplica: AppliedState.write_time. An earlier release omits it.
+	// In answer to GetReplica: AppliedState.write_time.
 	WriteTime     *int64 `protobuf:"varint,47,opt,name=write_time,json=writeTime,proto3,oneof" json:"write_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2941,7 +2932,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x1b.telwick.internal.GetResultR\aresults\x129\n" +
 	"\twatermark\x18\x02 \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\x121\n" +
 	"\x05locks\x18\x03 \x03(\v2\x1b.telwick.internal.WriteLockR\x05locks\x12@\n" +
-	"\fhead_verdict\x18\x04 \x01(\x0e2\x1d.telwick.internal.HeadVerdictR\vheadVerdict\"\xea\x03\n" +
+	"\fhead_verdict\x18\x04 \x01(\x0e2\x1d.telwick.internal.HeadVerdictR\vheadVerdict\"\xbc\x03\n" +
 	"\vPageRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
@@ -2953,10 +2944,9 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\tclient_id\x18\a \x01(\x06R\bclientId\x12\x16\n" +
 	"\x06verify\x18\b \x01(\bR\x06verify\x12#\n" +
 	"\rvalue_digests\x18\t \x01(\bR\fvalueDigests\x124\n" +
-	"\x16lists_cached_intervals\x18\r \x01(\bR\x14listsCachedIntervals\x122\n" +
-	"\x15accepts_symbol_blocks\x18\x0e \x01(\bR\x13acceptsSymbolBlocks\x12C\n" +
+	"\x16lists_cached_intervals\x18\r \x01(\bR\x14listsCachedIntervals\x12C\n" +
 	"\rknown_symbols\x18\x0f \x03(\v2\x1e.telwick.internal.KnownSymbolsR\fknownSymbols\x129\n" +
-	"\achanges\x18\x14 \x01(\v2\x1f.telwick.internal.ChangeRequestR\achanges\"\x97\x02\n" +
+	"\achanges\x18\x14 \x01(\v2\x1f.telwick.internal.ChangeRequestR\achangesJ\x04\b\x0e\x10\x0f\"\x97\x02\n" +
 	"\rChangeRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12%\n" +

@@ -1103,7 +1103,7 @@ type FenceAnswer struct {
 	ForcedLostNodeIds []uint64 `protobuf:"varint,7,rep,packed,name=forced_lost_node_ids,json=forcedLostNodeIds,proto3" json:"forced_lost_node_ids,omitempty"`
 	// The node has a tombstone of the replica. Only the nonce is set as well.
 	IsRemoved bool `protobuf:"varint,8,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
-	// The last applied entry, which is committed. Both are 0 from an earlier release.
+	// The last applied entry, which is committed.
 	AppliedTerm   uint64 `protobuf:"varint,9,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
 	AppliedIndex  uint64 `protobuf:"varint,10,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1317,8 +1317,6 @@ type SnapshotReply struct {
 	Error *Error                 `protobuf:"bytes,1,opt,name=error,proto3" json:"error,omitempty"`
 	// The recipient has already applied the snapshot's index, so the transfer ends with success.
 	IsCurrent bool `protobuf:"varint,2,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
-	// Always true. Without it, a node of 195fd36 sends only column blocks, and no read-only partition.
-	AcceptsSymbolBlocks bool `protobuf:"varint,3,opt,name=accepts_symbol_blocks,json=acceptsSymbolBlocks,proto3" json:"accepts_symbol_blocks,omitempty"`
 	// What the recipient has kept of an interrupted transfer. The sender may update it instead of sending it again.
 	Prefix        *StagedPrefix `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1365,13 +1363,6 @@ func (x *SnapshotReply) GetError() *Error {
 func (x *SnapshotReply) GetIsCurrent() bool {
 	if x != nil {
 		return x.IsCurrent
-	}
-	return false
-}
-
-func (x *SnapshotReply) GetAcceptsSymbolBlocks() bool {
-	if x != nil {
-		return x.AcceptsSymbolBlocks
 	}
 	return false
 }
@@ -1665,13 +1656,12 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\vstored_size\x18\x02 \x01(\x04R\n" +
 	"storedSize\"E\n" +
 	"\x0fSnapshotTrailer\x122\n" +
-	"\x15learner_barrier_index\x18\x01 \x01(\x04R\x13learnerBarrierIndex\"\xc9\x01\n" +
+	"\x15learner_barrier_index\x18\x01 \x01(\x04R\x13learnerBarrierIndex\"\x9b\x01\n" +
 	"\rSnapshotReply\x12-\n" +
 	"\x05error\x18\x01 \x01(\v2\x17.telwick.internal.ErrorR\x05error\x12\x1d\n" +
 	"\n" +
-	"is_current\x18\x02 \x01(\bR\tisCurrent\x122\n" +
-	"\x15accepts_symbol_blocks\x18\x03 \x01(\bR\x13acceptsSymbolBlocks\x126\n" +
-	"\x06prefix\x18\x04 \x01(\v2\x1e.telwick.internal.StagedPrefixR\x06prefix\"`\n" +
+	"is_current\x18\x02 \x01(\bR\tisCurrent\x126\n" +
+	"\x06prefix\x18\x04 \x01(\v2\x1e.telwick.internal.StagedPrefixR\x06prefixJ\x04\b\x03\x10\x04\"`\n" +
 	"\fStagedPrefix\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\fR\x03end\x12\x1b\n" +
 	"\tbranch_id\x18\x02 \x01(\x06R\bbranchId\x12!\n" +

@@ -11,9 +11,9 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
-// A barrier is a call that a node answers on its reader goroutine; one of an older release refuses it
-// there. Either answer proves that the node has all earlier requests, and that all responses that
-// it had queued have arrived. A probe is a barrier with padding, which the answer repeats.
+// A barrier is a call that a node answers on its reader goroutine. The answer proves that the node
+// has all earlier requests, and that all responses that it had queued have arrived.
+// A probe is a barrier with padding, which the answer repeats.
 
 const (
 	// probeSize exceeds the payload of a jumbo frame, so that a probe fails on a path that drops full packets.

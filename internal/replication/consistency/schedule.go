@@ -21,9 +21,7 @@ const (
 type LedPartition struct {
 	ID uint64
 	// CheckTime is when the voters were last known to be equal, or zero if that is unknown.
-	CheckTime time.Time
-	// StoresCheckTime is false if no check sets CheckTime, so that a new leader knows of none.
-	StoresCheckTime  bool
+	CheckTime        time.Time
 	HasLaggingMember bool
 }
 
@@ -51,12 +49,7 @@ func (s *checkSchedule) isSamePeriod(a, b time.Time, interval time.Duration) boo
 // isDue reports whether the current period lacks a successful check, and another attempt can succeed.
 func (s *checkSchedule) isDue(now time.Time, interval time.Duration) bool {
 	checkTime := s.CheckTime
-	if !s.StoresCheckTime {
-		// The delay saves the checks of the short leaderships in a rolling restart.
-		if s.isSamePeriod(s.listTime, now, interval) && now.Sub(s.listTime) < interval/retryDelayDivisor {
-			return false
-		}
-	} else if checkTime.IsZero() {
+	if checkTime.IsZero() {
 		checkTime = s.listTime
 	}
 	if s.isSamePeriod(checkTime, now, interval) {

@@ -1,7 +1,6 @@
 package group
 
 import (
-	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
@@ -12,7 +11,7 @@ const evictionIntervalTicks = 5 * TicksPerSecond
 // nothing unless the group may do so now, so the caller repeats it.
 func (g *Group) ProposeEviction() {
 	environment := g.environment
-	if environment.FeatureLevel < feature.Level1 || !g.isEstablishedLeader() || environment.Tick < g.nextEvictionTick {
+	if !g.isEstablishedLeader() || environment.Tick < g.nextEvictionTick {
 		return
 	}
 	g.nextEvictionTick = environment.Tick + evictionIntervalTicks

@@ -7,11 +7,8 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
-// The stored form is that of feature level 0, so a node can be rolled back. A process of that level
-// needs the same proof quorum, and an end quorum that is at least as large.
-
-// allNodes is the node ID of the exclusion that feature level 0 records at a clean stop. It is no
-// evidence here, but must be ended like any other, because that level can rely on a copy of it.
+// allNodes is the node ID of the exclusion that release 0.2.0 recorded at a clean stop. It is no
+// evidence, and is ended like any other.
 const allNodes = 0
 
 func decodeExclusion(stored *pb.Exclusion) exclusion {
@@ -32,14 +29,10 @@ func decodeExclusion(stored *pb.Exclusion) exclusion {
 }
 
 func encodeExclusions(exclusions []exclusion) (encoded []*pb.Exclusion) {
-	var nodeIDs []uint64
-	for _, e := range exclusions {
-		nodeIDs = append(nodeIDs, e.nodeID)
-	}
 	for _, e := range exclusions {
 		stored := &pb.Exclusion{
 			NodeId: e.nodeID, Witnesses: maps.Clone(e.witnesses.continuityIDs), MinSequence: e.minSequence, LogPosition: e.logPosition,
-			EndSequence: e.endSequence, ConcurrentNodeIds: nodeIDs, IsProven: e.state != stateUnproven,
+			EndSequence: e.endSequence, IsProven: e.state != stateUnproven,
 		}
 		// chooseWitnesses exceeds a majority by at most this one entry.
 		if len(stored.Witnesses)/2+1 < e.witnesses.proofCount {

@@ -166,7 +166,6 @@ func TestExcludedVotersDoNotEndEachOthersExclusions(t *testing.T) {
 	descriptor := pb.NewDescriptor(pb.SystemPartitionID, testDescriptor.Interval(), []uint64{1, 2, 3, 4, 5})
 	state, view := newConfirmedState("-------", 4, 5)
 	state = state.UpdateExclusions(view).SealExclusions(1)
-	require.Equal(t, []uint64{4, 5}, state.GetRecord().Exclusions[0].ConcurrentNodeIds, "feature level 0 needs them")
 	view.Peers[4], view.Peers[5] = ContactAlive, ContactAlive
 	require.True(t, confirmStamp(state.UpdateExclusions(view), 4, 5).IsExcluded(4, descriptor))
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/consistency"
 	"github.com/telwick/telwick/internal/replication/statemachine"
@@ -18,14 +17,10 @@ func (s *service) ProposeCheck(ctx context.Context, partitionID, checkID uint64)
 	})
 }
 
-func (s *service) storesCheckTimes() bool {
-	return s.config.Cluster.GetFeatureLevel() >= feature.Level1
-}
-
 // ProposeCheckTime implements consistency.Replicas.
 func (s *service) ProposeCheckTime(partitionID uint64, startTime time.Time) {
 	s.executor.post(func(l *loop) {
-		if r := l.replicas.findRunning(partitionID); r != nil && s.storesCheckTimes() {
+		if r := l.replicas.findRunning(partitionID); r != nil {
 			_ = r.group.ProposeCheckTime(startTime.UnixMilli()) // The next leader then repeats the check.
 			l.runEffects(r)
 		}
@@ -36,7 +31,7 @@ func (s *service) ProposeCheckTime(partitionID uint64, startTime time.Time) {
 func (s *service) Quarantine(ctx context.Context, request *pb.QuarantineRequest) (*pb.Empty, error) {
 	span := statemachine.GetSpan(&pb.Descriptor{PartitionId: request.PartitionId, Start: request.Start, End: request.End})
 	response, err := callLoop(ctx, s.executor, func(l *loop, done func(*pb.Empty, error)) {
-		// The right side of a split inherits the replica ID. A request of release 195fd36 has no interval.
+		// The right side of a split inherits the replica ID.
 		replicas := slices.DeleteFunc(slices.Collect(l.replicas.running), func(r *replica) bool {
 			return r.group.ReplicaID() != request.ReplicaId || (r.group.PartitionID() != request.PartitionId && !spansOverlap(r.group.Span(), span))
 		})
@@ -60,14 +55,12 @@ func (s *service) Quarantine(ctx context.Context, request *pb.QuarantineRequest)
 
 // ListLedPartitions implements consistency.Replicas.
 func (s *service) ListLedPartitions() []consistency.LedPartition {
-	storesCheckTimes := s.storesCheckTimes()
 	return queryReplicas(s.executor, func(_ *loop, r *replica) (partition consistency.LedPartition, isLeader bool) {
 		if !r.group.IsLeader() {
 			return partition, false
 		}
 		partition.ID, partition.HasLaggingMember = r.group.PartitionID(), len(r.group.BuildReport().LaggingNodeIds) > 0
-		partition.StoresCheckTime = storesCheckTimes
-		if checkTime := r.apply.applier.GetCheckTime(); checkTime != 0 && storesCheckTimes {
+		if checkTime := r.apply.applier.GetCheckTime(); checkTime != 0 {
 			partition.CheckTime = time.UnixMilli(checkTime)
 		}
 		return partition, true

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
@@ -61,9 +60,8 @@ func TestSplitDuringACheckQuarantinesBothSides(t *testing.T) {
 	})
 }
 
-func TestPeriodThatBeginsWithoutALeaderIsCheckedAtTheBaseFeatureLevel(t *testing.T) {
+func TestPeriodThatBeginsWithoutALeaderIsChecked(t *testing.T) {
 	runCluster(t, 3, func(_ *testing.T, c *testCluster) {
-		c.featureLevel.Store(uint32(feature.Base))
 		key := c.createDifference()
 		for nodeID := uint64(1); nodeID <= 3; nodeID++ {
 			c.crashNode(nodeID)

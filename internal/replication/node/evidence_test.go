@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/fence"
 	"github.com/telwick/telwick/internal/replication/lineage"
@@ -19,13 +18,7 @@ import (
 )
 
 func TestNodeThatMissedASplitRestartsBeforeTheRightSideArrives(t *testing.T) {
-	t.Run("base level", func(t *testing.T) { restartAfterMissedSplit(t, feature.Base) })
-	t.Run("newest level", func(t *testing.T) { restartAfterMissedSplit(t, feature.Newest) })
-}
-
-func restartAfterMissedSplit(t *testing.T, level feature.Level) {
 	runCluster(t, 4, func(t *testing.T, c *testCluster) {
-		c.featureLevel.Store(uint32(level))
 		keys, followerIDs := c.putKeys("key", 20), c.listFollowers()
 		isolatedID, deadID := followerIDs[0], followerIDs[1]
 		time.Sleep(time.Second)

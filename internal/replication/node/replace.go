@@ -6,7 +6,6 @@ import (
 	"syscall"
 
 	"github.com/telwick/telwick/internal/base/testhook"
-	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/statemachine"
 	"github.com/telwick/telwick/internal/storage"
@@ -38,9 +37,6 @@ func (m *lifecycleManager) removeReplica(r *replica, newer *pb.Descriptor) {
 			newer = nil
 		}
 		cleared := replacement.vacateSpan(committed.State(), newer.Interval())
-		if m.loop.environment.FeatureLevel < feature.Level1 { // An earlier release reads only the replica's ID.
-			newer = nil
-		}
 		replacement.start(storage.Replacement{Clear: cleared, PartitionID: partitionID, Metadata: encodeTombstone(replicaID, newer)}, func(err error) {
 			if err == nil {
 				r.log.Drop()

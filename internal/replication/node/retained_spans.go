@@ -85,7 +85,7 @@ func (s *retainedSpanStore) applyReplacement(replacement storage.Replacement, ch
 		}
 	}
 	next := &pb.RetainedSpans{Spans: append(subtractIntervals(s.listSpans(), change.released), added...)}
-	statemachine.StoreRetainedSpans(&replacement, next, s.config.Cluster.GetFeatureLevel())
+	statemachine.StoreRetainedSpans(&replacement, next)
 	if err := s.config.Engine.Replace(replacement); err != nil {
 		return err
 	}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/storage"
@@ -61,18 +60,9 @@ func (c *testCluster) isStored(nodeID uint64, key string) bool {
 }
 
 func TestRightSideOfAMissedSplitIsRecoveredFromItsLastCopy(t *testing.T) {
-	requireRecoveryOfRightSide(t, feature.Newest)
-}
-
-func TestRightSideOfAMissedSplitIsRetainedAtTheBaseFeatureLevel(t *testing.T) {
-	requireRecoveryOfRightSide(t, feature.Base)
-}
-
-func requireRecoveryOfRightSide(t *testing.T, level feature.Level) {
 	for name, isLeftMoved := range map[string]bool{"removal": true, "snapshot": false} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 4, func(t *testing.T, c *testCluster) {
-				c.featureLevel.Store(uint32(level))
 				s := c.missSplit(isLeftMoved)
 				for _, nodeID := range []uint64{1, 2, 3} {
 					c.crashNode(nodeID)
@@ -128,20 +118,5 @@ func TestRetainedSpanIsDeletedOnceARouteLacksItsReplica(t *testing.T) {
 		c.directoryRoute.Store(c.waitForLeader(rightID))
 		c.waitUntil("the records are erased", func() bool { return !survivor.IsPurging() })
 		require.False(t, c.isStored(s.survivorID, s.rightKeys[0]))
-	})
-}
-
-func TestRetainedSpanOfTheBaseFeatureLevelEndsAfterTheLevelRises(t *testing.T) {
-	runCluster(t, 4, func(t *testing.T, c *testCluster) {
-		c.featureLevel.Store(uint32(feature.Base))
-		s := c.missSplit(true)
-		require.NotEmpty(t, c.nodes[s.survivorID].ListRetainedSpans())
-		c.featureLevel.Store(uint32(feature.Newest))
-		for range 2 {
-			c.crashNode(s.survivorID)
-			c.startNode(s.survivorID)
-			c.requireKeys(s.rightKeys, s.survivorID)
-			require.Empty(t, c.nodes[s.survivorID].ListRetainedSpans())
-		}
 	})
 }

@@ -19,7 +19,7 @@ type snapshotTransfers struct{ *shared }
 func (t snapshotTransfers) register(server *wire.Server) {
 	receiver := &snapshot.Receiver{
 		Scheduler: t.config.Scheduler, NodeID: t.config.NodeID, Engine: t.config.Engine, Installer: t, IsPeerAlive: t.isPeerAlive,
-		GetFeatureLevel: t.config.Cluster.GetFeatureLevel, Logger: t.config.Logger,
+		Logger: t.config.Logger,
 	}
 	server.HandleChannel(pb.Channel_CHANNEL_SNAPSHOT, wire.RoleNode, func(_ context.Context, conn *wire.Conn) { receiver.Serve(t.executor.ctx, conn) })
 }

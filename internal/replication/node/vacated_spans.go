@@ -10,7 +10,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/base/chanlock"
-	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/fence"
 	"github.com/telwick/telwick/internal/replication/group"
@@ -69,18 +68,14 @@ func (s *vacatedSpanStore) forget(replicaID uint64, descriptor *pb.Descriptor) {
 	s.current.Store(&pb.VacatedSpans{Spans: spans})
 }
 
-// save stores the current spans. They are durable after the engine's next flush at the latest. Below feature.Level1
-// they are a revocable value, because an earlier release would drop an orphaned log without a call of forget.
+// save stores the current spans durably.
 func (s *vacatedSpanStore) save() error {
 	s.saveLock.Lock()
 	defer s.saveLock.Unlock()
-	if s.config.Cluster.GetFeatureLevel() < feature.Level1 {
-		return s.config.Engine.SetRevocable(storage.VacatedSpansKey, pb.Marshal(s.current.Load()))
-	}
 	if err := s.config.Files.WriteFile(vacatedFileName, s.current.Load()); err != nil {
 		return fmt.Errorf("save the vacated spans: %w", err)
 	}
-	return s.config.Engine.SetRevocable(storage.VacatedSpansKey, nil)
+	return s.config.Engine.DeleteRevocable(storage.VacatedSpansKey)
 }
 
 // findFence returns the fence that this node's replica of descriptor inherits, or nil.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/bench/photo"
-	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/storage"
 	"github.com/telwick/telwick/position"
@@ -26,7 +25,7 @@ type applierTest struct {
 func startApplierTest(t *testing.T) *applierTest {
 	sizes := map[testhook.Size]int64{testhook.DataBlockSize: 2 << 10, testhook.DataFileSize: 1 << 20, testhook.RewriteSize: 1 << 40}
 	engine, err := storage.Open(storage.Options{
-		FS: vfs.NewMem(), Directory: "store", Hooks: &testhook.Hooks{Sizes: sizes}, GetFeatureLevel: func() feature.Level { return feature.Level1 },
+		FS: vfs.NewMem(), Directory: "store", Hooks: &testhook.Hooks{Sizes: sizes},
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, engine.Close()) })

@@ -6,7 +6,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/storage"
 )
@@ -29,16 +28,11 @@ func (s *State) ExportRetainedSpan() *pb.RetainedSpan {
 	return &pb.RetainedSpan{Start: s.descriptor.Start, End: s.descriptor.End, State: exported}
 }
 
-// StoreRetainedSpans makes replacement store spans. Below feature.Level1, the node can return to a release that
-// cannot load them, and they are a revocable value instead of metadata.
-func StoreRetainedSpans(replacement *storage.Replacement, spans *pb.RetainedSpans, level feature.Level) {
-	if level < feature.Level1 {
-		replacement.Revocable = map[storage.RevocableKey][]byte{storage.RetainedSpansKey: pb.Marshal(spans)}
-		return
-	}
+// StoreRetainedSpans makes replacement store spans.
+func StoreRetainedSpans(replacement *storage.Replacement, spans *pb.RetainedSpans) {
 	metadata := map[uint64]map[string][]byte{RetainedSpansID: {retainedSpansName: pb.Marshal(spans)}}
 	maps.Copy(metadata, replacement.AddedMetadata)
-	replacement.AddedMetadata, replacement.Revocable = metadata, map[storage.RevocableKey][]byte{storage.RetainedSpansKey: nil}
+	replacement.AddedMetadata, replacement.DeletedRevocableKeys = metadata, []storage.RevocableKey{storage.RetainedSpansKey}
 }
 
 // LoadRetainedSpans returns what StoreRetainedSpans stored in engine. metadata is that of RetainedSpansID, and may be nil.

@@ -2,9 +2,8 @@ package deltastore
 
 import "github.com/cockroachdb/pebble/v2"
 
-// RevocableKey names a value that an earlier release deletes when it opens the store, so the value cannot
-// become outdated by what that release changes. Its key is that of a staged generation at the end of the
-// first epoch, which has no rows. That release takes it for an unfinished snapshot.
+// RevocableKey names a value that release 0.3.0 stored at feature level 0. It is only read and deleted.
+// Its key is that of a staged generation at the end of the first epoch, which has no rows.
 type RevocableKey Generation
 
 // The keys of the revocable values.
@@ -17,14 +16,8 @@ func (g Generation) isRevocableKey() bool {
 	return RevocableKey(g) == RetainedSpansKey || RevocableKey(g) == VacatedSpansKey
 }
 
-// SetRevocable stores value, or deletes key if value is empty.
-func (b *Batch) SetRevocable(key RevocableKey, value []byte) {
-	if len(value) == 0 {
-		b.UnmarkStaged(Generation(key))
-	} else {
-		b.MarkStaged(Generation(key), value)
-	}
-}
+// DeleteRevocable deletes the value of key.
+func (b *Batch) DeleteRevocable(key RevocableKey) { b.UnmarkStaged(Generation(key)) }
 
 // ReadRevocable returns the value of key, or nil.
 func (s *Store) ReadRevocable(key RevocableKey) (stored []byte, err error) {

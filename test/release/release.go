@@ -1,0 +1,89 @@
+// Package release gives tests the telwick executables of earlier releases.
+//
+// Each is built from the git history, and cached in the user's cache directory. A test is skipped
+// if the history lacks the commit.
+package release
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/test/prerequisite"
+)
+
+// Release is one published version.
+type Release struct{ Version, Commit string }
+
+// The releases whose stored data must open.
+var (
+	First  = Release{"0.1.0", "598f80943cb66f2d48cea8ade1d16b0d6d77921c"}
+	Second = Release{"0.2.0", "195fd36b5f1790139635e0c581edae248c444098"}
+	// Last runs beside this build, and its clients are served.
+	Last = Release{"0.3.0", "eebdd1ab9b233888884532bdccade533e5f2fc8b"}
+)
+
+// buildMutex keeps parallel tests from building one release twice.
+var buildMutex sync.Mutex
+
+// GetBinary returns the path of the release's executable, for localcluster.Config.Binary or exec.Cmd.Path.
+func (r Release) GetBinary(t testing.TB) string {
+	t.Helper()
+	if _, err := runCommand("git", "cat-file", "-e", r.Commit); err != nil {
+		prerequisite.Skipf(t, "the history lacks release %s: %v", r.Version, err)
+	}
+	buildMutex.Lock()
+	defer buildMutex.Unlock()
+	binary, err := r.buildBinary()
+	require.NoError(t, err)
+	return binary
+}
+
+func (r Release) buildBinary() (string, error) {
+	cacheDirectory, err := os.UserCacheDir()
+	if err != nil {
+		return "", err
+	}
+	binary := filepath.Join(cacheDirectory, "telwick-test", r.Commit+"-"+runtime.GOARCH)
+	if _, err := os.Stat(binary); err == nil {
+		return binary, nil
+	}
+	if err := os.MkdirAll(filepath.Dir(binary), 0o700); err != nil {
+		return "", err
+	}
+	sourceDirectory, err := os.MkdirTemp(filepath.Dir(binary), "source-")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(sourceDirectory)
+	rootDirectory, err := runCommand("git", "rev-parse", "--show-toplevel")
+	if err != nil {
+		return "", err
+	}
+	archivePath := filepath.Join(sourceDirectory, "source.tar")
+	for _, arguments := range [][]string{
+		{"git", "-C", rootDirectory, "archive", "--output", archivePath, r.Commit},
+		{"tar", "-xf", archivePath, "-C", sourceDirectory},
+		{"go", "-C", sourceDirectory, "build", "-buildvcs=false", "-ldflags=-w", "-o", "telwick", "./cmd/telwick"},
+	} {
+		if _, err := runCommand(arguments...); err != nil {
+			return "", err
+		}
+	}
+	return binary, os.Rename(filepath.Join(sourceDirectory, "telwick"), binary)
+}
+
+func runCommand(arguments ...string) (string, error) {
+	output, err := exec.Command(arguments[0], arguments[1:]...).CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("%s: %w: %s", strings.Join(arguments, " "), err, output)
+	}
+	return strings.TrimSpace(string(output)), nil
+}
