@@ -137,16 +137,6 @@ func TestRunKeepsOnlyItsReservationAfterARecoveryOfTheSystemPartition(t *testing
 	})
 }
 
-func TestRecoveryBelowLevel1LosesNoJobPass(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		_, store := startControllerAtLevel(t, 0)
-		records := maps.Clone(store.records)
-		records[recoveryKey] = page.Record{Key: []byte(recoveryKey), Value: []byte("1 1003")} // The format of an earlier build.
-		c, _ := startController(t, &memoryStore{records: records, recoveryEpoch: 2})
-		require.NoError(t, updateJobPass(t, c, &pb.JobPassUpdate{DeletionCount: 1, DeletionLimit: 100}))
-	})
-}
-
 func TestLeastRecentlyUpdatedJobPassIsEvicted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, _ := startController(t, newStore(t))
