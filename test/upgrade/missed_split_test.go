@@ -11,25 +11,25 @@ import (
 
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/storage"
+	"github.com/telwick/telwick/test/release"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
-// countRevocableValues opens the store of a stopped node.
-func countRevocableValues(t *testing.T, node *localcluster.Node) (count int) {
+// hasRevocableValue opens the store of a stopped node.
+func hasRevocableValue(t *testing.T, node *localcluster.Node, key storage.RevocableKey) bool {
 	engine, err := storage.Open(storage.Options{Directory: filepath.Join(node.DataDirectory, "v1", "store")})
 	require.NoError(t, err)
 	defer engine.Close()
-	for _, key := range []storage.RevocableKey{storage.RetainedSpansKey, storage.VacatedSpansKey} {
-		value, err := engine.ReadRevocable(key)
-		require.NoError(t, err)
-		count += min(len(value), 1)
-	}
-	return count
+	value, err := engine.ReadRevocable(key)
+	require.NoError(t, err)
+	return len(value) > 0
 }
 
-// The release can change a retained span, so the lists that describe it must not outlive a rollback.
-func TestRollbackAfterAMissedSplitDropsTheListsOfSpans(t *testing.T) {
-	released, current := getBuilds(t)
+// The list of level 0 is deleted only when a span in it is replaced, so its deletion shows that it was read.
+func TestRetainedSpanOfLevel0EndsAfterAnUpgrade(t *testing.T) {
+	t.Parallel()
+	last, current := getBuilds(t)
+	released := getRelease(t, release.Second)
 	cluster := testcluster.Start(t, localcluster.Config{Binary: released.binary, NodeCount: 4, PartitionCount: 1, ExtraArguments: []string{"--memory", "256MiB"}})
 	released.requireSuccess(t, cluster, "cluster", "set", "balancer", "off")
 	keys := testcluster.MakeKeys("key", 100)
@@ -42,25 +42,24 @@ func TestRollbackAfterAMissedSplitDropsTheListsOfSpans(t *testing.T) {
 	cluster.DeleteKeys(t, keys[50:])
 	killNodes(t, peers...)
 
-	upgraded.Binary = current.binary
+	upgraded.Binary = last.binary
 	require.NoError(t, upgraded.Start(t.Context()))
 	testcluster.WaitUntil(t, "the node gives up the left side", func() bool {
 		log, err := os.ReadFile(upgraded.LogPath)
 		return err == nil && bytes.Contains(log, []byte("replica removed"))
 	})
 	killNodes(t, upgraded)
-	require.Equal(t, 2, countRevocableValues(t, upgraded))
+	require.True(t, hasRevocableValue(t, upgraded, storage.RetainedSpansKey))
+	require.True(t, hasRevocableValue(t, upgraded, storage.VacatedSpansKey))
 
-	for _, peer := range peers {
-		require.NoError(t, peer.Start(t.Context()))
-	}
-	startNode(t, upgraded, released)
+	upgradeAtOnce(t, cluster, current)
 	testcluster.WaitUntil(t, "all replicas are equal", func() bool {
-		_, err := runCommand(released.newCommand(t, cluster, "cluster", "check"))
+		_, err := runCommand(current.newCommand(t, cluster, "cluster", "check"))
 		return err == nil
 	})
+	require.Equal(t, 50, bytes.Count(current.requireSuccess(t, cluster, "scan").stdout, []byte("\n")))
 	killNodes(t, upgraded)
-	require.Zero(t, countRevocableValues(t, upgraded))
+	require.False(t, hasRevocableValue(t, upgraded, storage.RetainedSpansKey))
 	startNode(t, upgraded, current)
 	current.requireSuccess(t, cluster, "cluster", "check")
 }

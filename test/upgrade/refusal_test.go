@@ -54,7 +54,7 @@ func waitForLogText(t *testing.T, node *localcluster.Node, text string) {
 }
 
 // requireJoinRefused starts b on an empty directory at the address of a stopped member, which it must not replace.
-func requireJoinRefused(t *testing.T, cluster *testcluster.Cluster, b, current build, refusal string) {
+func requireJoinRefused(t *testing.T, cluster *testcluster.Cluster, b, member build, refusal string) {
 	t.Helper()
 	node := cluster.Nodes()[2]
 	require.NoError(t, node.Terminate())
@@ -63,11 +63,11 @@ func requireJoinRefused(t *testing.T, cluster *testcluster.Cluster, b, current b
 	require.NoError(t, node.Start(t.Context()))
 	waitForLogText(t, node, refusal)
 	require.NoError(t, node.Terminate())
-	status := getStatus(t, cluster, current)
+	status := getStatus(t, cluster, member)
 	require.Len(t, status.Nodes, len(cluster.Nodes()))
 	require.Equal(t, "active", status.Nodes[2].Membership)
 	node.DataDirectory = dataDirectory
-	startNode(t, node, current)
+	startNode(t, node, member)
 }
 
 func TestNewClusterStartsAtTheNewestLevelAndRefusesTheRelease(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/test/release"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -20,31 +21,53 @@ func hasFiles(t *testing.T, directory, pattern string) func() bool {
 	}
 }
 
-func TestSegmentedExportsAndIncrementsThatTheLastReleaseBeganFinish(t *testing.T) {
+func TestSegmentedExportsAndIncrementsThatEachReleaseBeganFinish(t *testing.T) {
 	t.Parallel()
-	released, current := getBuilds(t)
-	cluster, lines := startLoadedCluster(t, released)
-	inPass, inCatchUp, increment := t.TempDir(), t.TempDir(), t.TempDir()
-	released.requireSuccess(t, cluster, "export", "--output", inPass, "--segment", "0/2")
-	interruptJob(t, released, cluster, hasFiles(t, inPass, "data-10001*"), "export", "--output", inPass, "--segment", "1/2")
-	current.requireSuccess(t, cluster, "export", "--output", inPass, "--segment", "1/2")
+	// Release 0.1.0 has no segments, and those of 0.2.0 never wait for each other.
+	for r, flags := range map[release.Release][]string{release.Second: nil, release.Last: {"--no-wait"}} {
+		t.Run(r.Version, func(t *testing.T) {
+			t.Parallel()
+			checkSegmentedExportsFinish(t, getRelease(t, r), flags)
+		})
+	}
+}
 
-	released.requireSuccess(t, cluster, "export", "--output", inCatchUp, "--segment", "0/2")
+// checkSegmentedExportsFinish passes firstSegmentFlags to each segment that must exit before the other starts.
+func checkSegmentedExportsFinish(t *testing.T, released build, firstSegmentFlags []string) {
+	last, current := getBuilds(t)
+	cluster, lines := startLoadedCluster(t, released)
+	base, inPass, inCatchUp, increment := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
+	released.requireSuccess(t, cluster, "export", "--output", base)
+	for _, export := range []string{inPass, inCatchUp} {
+		released.requireSuccess(t, cluster, append([]string{"export", "--output", export, "--segment", "0/2"}, firstSegmentFlags...)...)
+	}
+	interruptJob(t, released, cluster, hasFiles(t, inPass, "data-10001*"), "export", "--output", inPass, "--segment", "1/2")
+
 	path := filepath.Join(t.TempDir(), "records.jsonl")
 	require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(lines, []byte(`"value":"0`), []byte(`"value":"1`)), 0o600))
-	released.requireSuccess(t, cluster, "import", path, "--checkpoint", path+".checkpoint")
+	released.requireSuccess(t, cluster, append([]string{"import", path, "--checkpoint", path + ".checkpoint"}, listOverwriteFlags(released)...)...)
 	catchUp := released.newCommand(t, cluster, "export", "--output", inCatchUp, "--segment", "1/2", "--max-rate", fmt.Sprint(fileRecordCount/4))
 	require.NoError(t, catchUp.Start())
 	testcluster.WaitUntil(t, "the catch-up has a file", hasFiles(t, inCatchUp, "catchup-*.native"))
 	require.NoError(t, catchUp.Process.Kill())
 	require.Error(t, catchUp.Wait())
-	current.requireSuccess(t, cluster, "export", "--output", inCatchUp, "--segment", "0/2")
+	interruptJob(t, released, cluster, hasFiles(t, increment, "data-*"), "export", "--output", increment, "--base", base)
 
-	interruptJob(t, released, cluster, hasFiles(t, increment, "data-*"), "export", "--output", increment, "--base", inPass)
-	require.Contains(t, string(current.requireSuccess(t, cluster, "export", "--output", increment, "--base", inPass).stdout), "did not count the keys")
-	for _, b := range []build{released, current} {
-		b.requireSuccess(t, cluster, "verify", inPass)
-		b.requireSuccess(t, cluster, "diff", inCatchUp, formatLocation(cluster))
-		b.requireSuccess(t, cluster, "diff", increment, formatLocation(cluster))
+	upgradeAtOnce(t, cluster, current)
+	current.requireSuccess(t, cluster, "export", "--output", inPass, "--segment", "1/2")
+	current.requireSuccess(t, cluster, "export", "--output", inCatchUp, "--segment", "0/2")
+	current.requireSuccess(t, cluster, "export", "--output", increment, "--base", base)
+	for _, b := range []build{last, current} {
+		for _, export := range []string{inPass, inCatchUp, increment} {
+			b.requireSuccess(t, cluster, "diff", export, formatLocation(cluster))
+		}
 	}
+}
+
+// listOverwriteFlags returns the flags with which an import of b replaces existing records.
+func listOverwriteFlags(b build) []string {
+	if b.name == release.First.Version || b.name == release.Second.Version {
+		return nil
+	}
+	return []string{"--overwrite"}
 }

@@ -76,10 +76,10 @@ func TestSymbolBlocksReachClientsAndNodesOfTheRelease(t *testing.T) {
 		fmt.Sprint(partition.Replicas[0]), "--to", fmt.Sprint(releaseNodeID))
 	current.requireSuccess(t, cluster, "cluster", "check")
 
-	for exporter, importFlags := range map[build][]string{released: nil, current: {"--overwrite"}} {
+	for _, exporter := range []build{released, current} {
 		location := filepath.Join(t.TempDir(), "export")
 		exporter.requireSuccess(t, cluster, "export", "--output", location)
-		exporter.requireSuccess(t, cluster, append([]string{"import", location, "--checkpoint", filepath.Join(t.TempDir(), "checkpoint")}, importFlags...)...)
+		exporter.requireSuccess(t, cluster, "import", location, "--overwrite", "--checkpoint", filepath.Join(t.TempDir(), "checkpoint"))
 		current.requireSuccess(t, cluster, "cluster", "check")
 		requireRecords(exporter)
 	}

@@ -38,7 +38,7 @@ func (g *featureGuard) leaveLevel0(ctx context.Context, dialer *wire.Dialer, pee
 	_, errs := rpc.CallEach(peers, func(peer wire.Target) (struct{}, error) {
 		conn, err := dialer.Dial(dialContext, wire.Target{Address: peer.Address}, pb.Channel_CHANNEL_CALL)
 		if err != nil {
-			return struct{}{}, nil //nolint:nilerr // If that member runs, its later handshakes raise its level or are refused.
+			return struct{}{}, nil // If that member runs, its later handshakes raise its level or are refused.
 		}
 		defer conn.Close()
 		if conn.Remote().NodeId == 0 {
