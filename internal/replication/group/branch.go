@@ -11,7 +11,7 @@ import (
 func (g *Group) markBranchStart(command *pb.Command, term uint64) {
 	hasClockJumped := g.proposals.clockJumpCount != g.environment.clockJumpCount
 	if g.environment.FeatureLevel < feature.Level2 {
-		command.StartsBranch = hasClockJumped && g.environment.FeatureLevel >= feature.Level1
+		command.StartsBranch = hasClockJumped
 	} else if hasClockJumped || g.proposals.versionJumpTerm != term {
 		command.VersionJump = statemachine.ComputeVersionJump(command, term)
 	}
