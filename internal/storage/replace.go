@@ -17,6 +17,8 @@ type Replacement struct {
 	PartitionID uint64
 	// Metadata replaces all metadata of the partition.
 	Metadata map[string][]byte
+	// RemovedPartitionIDs holds further partitions whose metadata is deleted.
+	RemovedPartitionIDs []uint64
 	// AddedMetadata holds, by partition ID, the metadata of further partitions that have none.
 	AddedMetadata map[uint64]map[string][]byte
 	// DeletedRevocableKeys names the values that AddedMetadata supersedes.
@@ -38,7 +40,9 @@ func (e *Engine) Replace(replacement Replacement) error {
 		return fmt.Errorf("replace %v: staged %v is outside it or already used", cleared, staged.span)
 	}
 	writes := e.deltas.NewBatch()
-	writes.DeleteAllMetadata(replacement.PartitionID)
+	for _, partitionID := range append([]uint64{replacement.PartitionID}, replacement.RemovedPartitionIDs...) {
+		writes.DeleteAllMetadata(partitionID)
+	}
 	allMetadata := map[uint64]map[string][]byte{replacement.PartitionID: replacement.Metadata}
 	maps.Copy(allMetadata, replacement.AddedMetadata)
 	for partitionID, metadata := range allMetadata {

@@ -26,8 +26,8 @@ import (
 const (
 	// Each timeline has 2^timelineEpochBits epochs, so that its routes supersede those that only absent nodes and clients know.
 	timelineEpochBits = 32
-	// maxTimeline keeps versions, which rise by 2^48 for each timeline, below 2^63.
-	maxTimeline = 1<<15 - 1
+	// maxTimeline keeps versions, which rise by 2^48 for each timeline, within the limit of statemachine.State.SkipTimelines.
+	maxTimeline = 1 << 12
 	// replicaIDGap exceeds the replica IDs that a lost history can have used.
 	replicaIDGap = 1 << 16
 )
@@ -143,14 +143,16 @@ func (p *planner) rebuild(part *part) *pb.RebuiltInterval {
 	} else if part.isSystem {
 		host = slices.MaxFunc(p.Reports, compareDirectoryVersions)
 	}
-	record := &pb.RecoveryRecord{Timeline: p.Timeline, Time: p.Time.UnixMilli(), Quorum: rebuilt.Quorum, LossEpoch: p.epoch}
-	if rebuilt.Quorum == pb.Quorum_QUORUM_PRESENT {
-		record.LossEpoch = newest.GetLossEpoch()
+	record := &pb.RecoveryRecord{Timeline: p.Timeline, Time: p.Time.UnixMilli(), Quorum: rebuilt.Quorum}
+	// The system partition keeps its ID, and routes order its terms by the recovery epoch.
+	recoveryEpoch := p.epoch
+	if rebuilt.Quorum == pb.Quorum_QUORUM_PRESENT && !part.isSystem {
+		recoveryEpoch = newest.RecoveryEpoch
 	}
 	replicaID := newest.GetNextReplicaId() + replicaIDGap
 	rebuilt.Partition = &pb.Descriptor{
 		PartitionId: p.choosePartitionID(part), Start: part.interval.Start.Encode(), End: part.interval.End.Encode(),
-		Epoch: p.epoch, RecoveryEpoch: p.epoch, NextReplicaId: replicaID + 1, IsReadOnly: newest.GetIsReadOnly(),
+		Epoch: p.epoch, RecoveryEpoch: recoveryEpoch, NextReplicaId: replicaID + 1, IsReadOnly: newest.GetIsReadOnly(),
 		RecoveryTimes: newest.GetRecoveryTimes(), Recoveries: append(slices.Clone(newest.GetRecoveries()), record),
 	}
 	if host != nil {

@@ -34,7 +34,7 @@ func (p *part) classifyQuorum() pb.Quorum {
 
 // hasAcknowledgedEntries reports whether c still has every entry of the source's log that it has acknowledged.
 func (p *part) hasAcknowledgedEntries(c *candidate) bool {
-	if c.countRecoveries() != p.source.countRecoveries() {
+	if c.Applied.CountRecoveries() != p.source.Applied.CountRecoveries() {
 		return false
 	}
 	if c.isRetained() {
@@ -58,7 +58,7 @@ func (p *part) canServe() bool {
 // isReplicaOfSource reports whether c is a replica of the source's partition, or becomes one by applying its own log.
 func (p *part) isReplicaOfSource(c *candidate) bool {
 	partitionID := p.source.Applied.PartitionId
-	return c.countRecoveries() == p.source.countRecoveries() &&
+	return c.Applied.CountRecoveries() == p.source.Applied.CountRecoveries() &&
 		slices.ContainsFunc(c.listDescriptors(), func(descriptor *pb.Descriptor) bool { return descriptor.PartitionId == partitionID })
 }
 

@@ -14,11 +14,6 @@ func (c *candidate) isDamaged() bool {
 	return c.State == pb.SpanState_SPAN_STATE_CORRUPT || c.State == pb.SpanState_SPAN_STATE_DIFFERENT
 }
 
-// countRecoveries orders the records from before and after a rebuild, whose logs have nothing in common.
-func (c *candidate) countRecoveries() int {
-	return len(c.Applied.RecoveryTimes) + len(c.Applied.Recoveries)
-}
-
 func compareBooleans(a, b bool) int {
 	switch {
 	case a == b:
@@ -31,7 +26,7 @@ func compareBooleans(a, b bool) int {
 
 // compareEligibility prefers intact records, and then those that a recovery has not replaced.
 func compareEligibility(a, b *candidate) int {
-	return cmp.Or(compareBooleans(!a.isDamaged(), !b.isDamaged()), cmp.Compare(a.countRecoveries(), b.countRecoveries()))
+	return cmp.Or(compareBooleans(!a.isDamaged(), !b.isDamaged()), cmp.Compare(a.Applied.CountRecoveries(), b.Applied.CountRecoveries()))
 }
 
 // compareLogs orders candidates of one history by the acknowledged writes that they have. The right side of a split

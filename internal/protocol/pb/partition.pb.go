@@ -402,7 +402,7 @@ type Descriptor struct {
 	NextReplicaId uint64                 `protobuf:"varint,6,opt,name=next_replica_id,json=nextReplicaId,proto3" json:"next_replica_id,omitempty"`
 	// The membership change in progress, which any leader finishes or rolls back.
 	Move *Move `protobuf:"bytes,7,opt,name=move,proto3" json:"move,omitempty"`
-	// The epoch of the last recovery of this interval, or 0.
+	// The epoch of the last recovery that may have lost acknowledged writes of this interval, or 0.
 	// Both sides of a split inherit it.
 	RecoveryEpoch uint64 `protobuf:"varint,8,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
 	// When releases up to 0.3.0 rebuilt this interval, in Unix milliseconds, oldest first.
@@ -527,10 +527,8 @@ type RecoveryRecord struct {
 	// The number of the timeline that the recovery began.
 	Timeline uint64 `protobuf:"varint,1,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// Unix milliseconds.
-	Time   int64  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
-	Quorum Quorum `protobuf:"varint,3,opt,name=quorum,proto3,enum=telwick.internal.Quorum" json:"quorum,omitempty"`
-	// The recovery epoch of the last recovery up to this one that had no QUORUM_PRESENT, or 0.
-	LossEpoch     uint64 `protobuf:"varint,4,opt,name=loss_epoch,json=lossEpoch,proto3" json:"loss_epoch,omitempty"`
+	Time          int64  `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	Quorum        Quorum `protobuf:"varint,3,opt,name=quorum,proto3,enum=telwick.internal.Quorum" json:"quorum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -584,13 +582,6 @@ func (x *RecoveryRecord) GetQuorum() Quorum {
 		return x.Quorum
 	}
 	return Quorum_QUORUM_LOST
-}
-
-func (x *RecoveryRecord) GetLossEpoch() uint64 {
-	if x != nil {
-		return x.LossEpoch
-	}
-	return 0
 }
 
 // Move names the replicas that a membership change adds and removes. Either may be 0.
@@ -2988,13 +2979,11 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"isReadOnly\x12@\n" +
 	"\n" +
 	"recoveries\x182 \x03(\v2 .telwick.internal.RecoveryRecordR\n" +
-	"recoveries\"\x91\x01\n" +
+	"recoveries\"r\n" +
 	"\x0eRecoveryRecord\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x04R\btimeline\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x120\n" +
-	"\x06quorum\x18\x03 \x01(\x0e2\x18.telwick.internal.QuorumR\x06quorum\x12\x1d\n" +
-	"\n" +
-	"loss_epoch\x18\x04 \x01(\x04R\tlossEpoch\"^\n" +
+	"\x06quorum\x18\x03 \x01(\x0e2\x18.telwick.internal.QuorumR\x06quorum\"^\n" +
 	"\x04Move\x12(\n" +
 	"\x10added_replica_id\x18\x01 \x01(\x04R\x0eaddedReplicaId\x12,\n" +
 	"\x12removed_replica_id\x18\x02 \x01(\x04R\x10removedReplicaId\"}\n" +

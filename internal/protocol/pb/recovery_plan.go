@@ -18,13 +18,8 @@ func (d *Descriptor) GetLastRecovery() *RecoveryRecord {
 	return nil
 }
 
-// GetLossEpoch returns the recovery epoch of the last recovery that may have lost acknowledged writes, or 0.
-func (d *Descriptor) GetLossEpoch() uint64 {
-	if last := d.GetLastRecovery(); last != nil {
-		return last.LossEpoch
-	}
-	return d.GetRecoveryEpoch()
-}
+// CountRecoveries returns how often the interval was rebuilt.
+func (d *Descriptor) CountRecoveries() int { return len(d.GetRecoveryTimes()) + len(d.GetRecoveries()) }
 
 // IsAbandoned reports whether a recovery has given the interval up. No node serves it.
 func (d *Descriptor) IsAbandoned() bool { return d != nil && len(d.Members) == 0 }

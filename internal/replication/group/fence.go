@@ -24,6 +24,11 @@ func (g *Group) GetKnownDescriptors() (applied, fenced *pb.Descriptor) {
 // IsFenced reports whether the fence is active.
 func (g *Group) IsFenced() bool { return g.fence.IsActive() }
 
+// IsReady reports whether the replica takes part in Raft with every live member, and would pass its fence again after a restart of the process.
+func (g *Group) IsReady() bool {
+	return g.fence.IsSettled() && !g.isRemovalDeferred && !g.fence.excludesLiveMember(g.environment.Lineage, g.descriptor)
+}
+
 // IsFencedSoleVoter reports whether only a newer descriptor or an operator can end the replica's wait.
 func (g *Group) IsFencedSoleVoter() bool { return g.fence.IsProbing() && g.fence.IsSoleVoter() }
 

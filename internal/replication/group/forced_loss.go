@@ -29,16 +29,16 @@ func (g *Group) mayHaveLostDescriptor() bool {
 	return g.fence.GetDescriptor().Epoch > g.descriptor.Epoch
 }
 
-// hasLostDescriptor reports whether the group leads, and a quorum has confirmed that the log lacks a committed descriptor.
-func (g *Group) hasLostDescriptor() bool {
+// HasLostDescriptor reports whether the group leads, and a quorum has confirmed that the log lacks a committed descriptor.
+func (g *Group) HasLostDescriptor() bool {
 	check := g.epochCheck
 	return g.isEstablishedLeader() && check.term == g.term && check.epoch > g.descriptor.Epoch && g.appliedIndex >= check.index
 }
 
-// listOutdatedLogNodes returns nil unless hasLostDescriptor, and then the nodes that are known to have this log.
+// listOutdatedLogNodes returns nil unless HasLostDescriptor, and then the nodes that are known to have this log.
 // Their replicas have the same span, so those nodes have no replica of another partition in it.
 func (g *Group) listOutdatedLogNodes() (nodeIDs []uint64) {
-	if !g.hasLostDescriptor() {
+	if !g.HasLostDescriptor() {
 		return nil
 	}
 	progress := g.getProgress()
@@ -63,7 +63,7 @@ func (g *Group) findUnrecordedLoss() *pb.Member {
 }
 
 func (g *Group) proposeForcedLoss() {
-	if !g.isEstablishedLeader() || !g.move.isDue(g.environment.Tick) || !g.hasUnrecordedLoss() || g.hasLostDescriptor() {
+	if !g.isEstablishedLeader() || !g.move.isDue(g.environment.Tick) || !g.hasUnrecordedLoss() || g.HasLostDescriptor() {
 		return
 	}
 	if g.CheckMembership(); g.isStopped || !g.isEstablishedLeader() {

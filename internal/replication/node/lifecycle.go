@@ -41,35 +41,26 @@ type lifecycleManager struct {
 
 // loadReplicas runs before the loop starts.
 func (m *lifecycleManager) loadReplicas() error {
-	stored, err := m.loop.config.Engine.LoadMetadata()
+	data, err := loadStoredData(m.loop.config.Engine)
 	if err != nil {
 		return err
 	}
-	if err := m.loop.retained.load(stored[statemachine.RetainedSpansID]); err != nil {
-		return err
+	m.tombstones = data.tombstones
+	m.loop.retained.current.Store(&pb.RetainedSpans{Spans: data.retained})
+	for _, removal := range data.removals {
+		m.loop.routes.local.MergeRoutes([]*pb.Route{{Partition: removal}})
 	}
-	delete(stored, statemachine.RetainedSpansID)
-	for partitionID, metadata := range stored {
-		if tombstone, isRemoved := metadata[tombstoneName]; isRemoved && len(metadata) == 1 {
-			route := &pb.Route{}
-			route.Partition, err = m.tombstones.load(partitionID, tombstone)
-			m.loop.routes.local.MergeRoutes([]*pb.Route{route})
-		} else {
-			err = m.loadReplica(metadata, partitionID == pb.SystemPartitionID && m.loop.config.IsSystemRebuilt, group.StartDelays{})
-		}
-		if err != nil {
+	for _, stored := range data.replicas {
+		if err := m.loadReplica(stored, stored.state.Descriptor().IsSystem() && m.loop.config.IsSystemRebuilt, group.StartDelays{}); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// loadReplica starts a replica from the store. isRebuilt is true if this process has just rebuilt it for an operator.
-func (m *lifecycleManager) loadReplica(metadata map[string][]byte, isRebuilt bool, delays group.StartDelays) error {
-	state, err := statemachine.Load(metadata)
-	if err != nil {
-		return err
-	}
+// loadReplica starts a replica from the store.
+func (m *lifecycleManager) loadReplica(stored storedReplica, isRebuilt bool, delays group.StartDelays) error {
+	state, metadata := stored.state, stored.metadata
 	initial := m.findInheritedFence(state)
 	sequence, _ := binary.Uvarint(metadata[inheritedSequenceName]) // It is 0 if the metadata is absent.
 	if sequence != 0 && !m.hasStoredLog(state) {
@@ -290,7 +281,7 @@ func (m *lifecycleManager) reopenIfDue(r *replica) {
 // reloadReplica replaces r by what the store holds, or after a temporary error returns it to the
 // state previous. It runs outside the loop.
 func reloadReplica(s *shared, r *replica, previous replicaState) {
-	stored, err := s.config.Engine.LoadMetadata()
+	stored, err := loadStoredReplica(s.config.Engine, r.group.PartitionID())
 	s.executor.post(func(l *loop) {
 		if storage.IsTemporary(err) {
 			r.setState(previous, l.environment.Tick)
@@ -298,7 +289,7 @@ func reloadReplica(s *shared, r *replica, previous replicaState) {
 		}
 		if err == nil {
 			l.lifecycle.closeReplica(r)
-			err = l.lifecycle.loadReplica(stored[r.group.PartitionID()], false, r.reopenDelays)
+			err = l.lifecycle.loadReplica(stored, false, r.reopenDelays)
 		}
 		if err != nil {
 			l.executor.fail(fmt.Errorf("reopen the replica of partition %d: %w", r.group.PartitionID(), err))

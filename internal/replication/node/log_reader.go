@@ -129,6 +129,10 @@ func (r *logReader) finishRead(read *logRead, entries []*raftpb.Entry) {
 	read.isFinished, read.lastIndex = true, read.request.Low+uint64(len(entries))-1
 	read.replica.group.FinishLogRead(read.request, entries)
 	r.runEffects(read.replica)
+	r.endRead()
+}
+
+func (r *logReader) endRead() {
 	r.runningCount--
 	if r.onIdle != nil {
 		r.runWhenIdle(r.onIdle)

@@ -11,6 +11,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -108,6 +109,8 @@ type Node struct {
 	*shared
 	transport *transport.Transport
 	service   *service
+	sealOnce  func() (*pb.SealReport, error)
+	closeOnce sync.Once
 }
 
 // Start loads the node's replicas and serves them on server.
@@ -126,6 +129,7 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{shared: newShared(&config, executor)}
+	n.sealOnce = sync.OnceValues(n.seal)
 	n.transport = transport.New(transport.Config{
 		Dialer: config.Dialer, FindAddress: config.Cluster.FindAddress, Handler: transportHandler{n.shared}, Logger: config.Logger,
 		// This lets the queues of two followers each hold every accepted write.
@@ -170,8 +174,10 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 
 // Close stops the node. Requests in progress fail with a retryable error.
 func (n *Node) Close() {
-	n.executor.stop()
-	n.transport.Close()
+	n.closeOnce.Do(func() {
+		n.executor.stop()
+		n.transport.Close()
+	})
 }
 
 // Drain transfers every leadership that has a successor, and waits for the writes in progress.

@@ -41,12 +41,6 @@ type retainedSpanChange struct {
 	mustBeRetained bool
 }
 
-func (s *retainedSpanStore) load(metadata map[string][]byte) error {
-	spans, err := statemachine.LoadRetainedSpans(s.config.Engine, metadata)
-	s.current.Store(spans)
-	return err
-}
-
 // listSpans returns an immutable slice.
 func (s *retainedSpanStore) listSpans() []*pb.RetainedSpan { return s.current.Load().GetSpans() }
 

@@ -98,6 +98,14 @@ func (l *Log) Close() error {
 // The log is then a valid earlier one, as on a restored disk.
 func (l *Log) HasLostBatches() bool { return l.hasLostBatches }
 
+// FindGroup returns the log of id, or nil if it is not stored.
+func (l *Log) FindGroup(id GroupID) *Group {
+	if group := l.groups[id]; group != nil && group.IsStored() {
+		return group
+	}
+	return nil
+}
+
 // ListGroups returns the IDs of all replayed or opened groups, in order.
 func (l *Log) ListGroups() []GroupID {
 	return slices.SortedFunc(maps.Keys(l.groups), func(a, b GroupID) int {
