@@ -26,7 +26,7 @@ func (p *part) classifyQuorum() pb.Quorum {
 	switch {
 	case p.source == nil:
 		return pb.Quorum_QUORUM_NONE
-	case p.isForked || p.source.lacks(p.committed) || !p.hasQuorum(p.hasAcknowledgedEntries):
+	case p.isForked || p.source.isRetained() || p.source.lacks(p.committed) || !p.hasQuorum(p.hasAcknowledgedEntries):
 		return pb.Quorum_QUORUM_LOST
 	}
 	return pb.Quorum_QUORUM_PRESENT

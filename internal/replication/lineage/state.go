@@ -168,7 +168,9 @@ func (s *State) AssumeTrusted() *State {
 
 // IsOldSince reports whether there is evidence that the disk lacks what a replica acknowledged after it was
 // complete at sequence. A replica with sequence 0 may never have been complete.
-func (s *State) IsOldSince(sequence uint64) bool { return sequence < max(s.record.MinTrustedSequence, 1) }
+func (s *State) IsOldSince(sequence uint64) bool {
+	return sequence < max(s.record.MinTrustedSequence, 1)
+}
 
 // IsCurrent reports whether a node that stores stamp has revealed every fork that it knows.
 func (s *State) IsCurrent(stamp *pb.Stamp) bool {

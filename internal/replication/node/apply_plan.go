@@ -93,13 +93,13 @@ func (a *planApplier) replayIfReplaced(replica storedReplica) error {
 // are no retained span, so unless they continue, they are quarantined as unowned ones.
 func (a *planApplier) replay(state *statemachine.State, isDifferent bool) error {
 	partitionID := state.Descriptor().PartitionId
-	id, isFound := a.findLog(partitionID)
+	id := a.findLog(state.Descriptor())
 	a.change.RemovedPartitionIDs = append(a.change.RemovedPartitionIDs, partitionID)
 	tail, err := a.logs.findTail(id, getAppliedEntryID(state))
 	if err != nil {
 		return err
 	}
-	if isFound {
+	if tail.isStored {
 		a.replacedLogs = append(a.replacedLogs, id)
 	}
 	applier, rightSides := statemachine.NewApplier(a.engine, state), []*statemachine.State{}
@@ -141,14 +141,19 @@ func (a *planApplier) replay(state *statemachine.State, isDifferent bool) error 
 	return nil
 }
 
-// findLog returns the newest log of a partition. The stored descriptor does not name it after an interrupted replay of the replica's removal.
-func (a *planApplier) findLog(partitionID uint64) (id raftlog.GroupID, isFound bool) {
+// findLog returns the newest log of the partition if descriptor lacks the node, as after an interrupted replay of its removal.
+func (a *planApplier) findLog(descriptor *pb.Descriptor) raftlog.GroupID {
+	id := raftlog.GroupID{PartitionID: descriptor.PartitionId}
+	if member := descriptor.FindMemberOnNode(a.nodeID); member != nil {
+		id.ReplicaID = member.ReplicaId
+		return id
+	}
 	for _, listed := range a.logs.log.ListGroups() {
-		if listed.PartitionID == partitionID && listed.ReplicaID > id.ReplicaID {
-			id, isFound = listed, true
+		if listed.PartitionID == id.PartitionID {
+			id.ReplicaID = max(id.ReplicaID, listed.ReplicaID)
 		}
 	}
-	return id, isFound
+	return id
 }
 
 func (a *planApplier) rebuildInterval(rebuilt *pb.RebuiltInterval, data *storedData) error {
@@ -196,7 +201,8 @@ func (a *planApplier) findSource(rebuilt *pb.RebuiltInterval, data *storedData) 
 		}
 	}
 	for _, span := range data.retained {
-		if isSource(span.State.Partition, span.Interval()) {
+		// A span that a failed replay has left must not pass for the replica that had a quorum.
+		if rebuilt.Quorum != pb.Quorum_QUORUM_PRESENT && isSource(span.State.Partition, span.Interval()) {
 			return statemachine.Import(span.State)
 		}
 	}
