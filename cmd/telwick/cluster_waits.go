@@ -5,40 +5,46 @@ import (
 	"slices"
 
 	"github.com/telwick/telwick/internal/control/admin"
-	"github.com/telwick/telwick/internal/control/loss"
 )
 
-// describeWaits returns what fenced replicas wait for, and then the remedies in order of their risk.
+// describeWaits returns what unavailable partitions wait for, and then the remedies in order of their risk.
 func describeWaits(status *admin.Status) (lines []string) {
-	var downIDs, forcedIDs []uint64
-	for _, nodeID := range status.AwaitedNodeIDs {
-		isForced := slices.ContainsFunc(status.Recoveries, func(recovery loss.Recovery) bool { return recovery.NodeID == nodeID })
-		isUp := slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool {
-			return node.ID == nodeID && (node.State == admin.StateUp || node.State == admin.StateDraining)
-		})
-		if isForced {
-			forcedIDs = append(forcedIDs, nodeID)
-		} else if !isUp {
-			downIDs = append(downIDs, nodeID)
-		}
-	}
 	addLine := func(ids []uint64, format string) {
 		if len(ids) > 0 {
 			lines = append(lines, fmt.Sprintf(format, formatIDs(ids)))
 		}
 	}
+	addLine(status.AbandonedPartitionIDs, "Partitions %s were abandoned, and refuse every request. Restore a backup into a new cluster.")
 	addLine(status.AwaitedNodeIDs, "Recovering replicas wait for nodes %s.")
+	addLine(status.SoleVoterPartitionIDs, "The only voter of partitions %s has no evidence that its disk is current.")
+	addLine(status.OutdatedLogPartitionIDs, "The logs of partitions %s have lost a split or a move.")
+	addLine(status.ContradictedPartitionIDs, "A restored disk has given partitions %s two histories.")
+	if !needsRecovery(status) {
+		return lines
+	}
+	var downIDs []uint64
+	for _, node := range status.Nodes {
+		if node.State == admin.StateDown {
+			downIDs = append(downIDs, node.ID)
+		}
+	}
 	addLine(downIDs, "Start nodes %s on their data.")
-	addLine(status.SoleVoterPartitionIDs, "The only voter of partitions %s has no evidence that its disk is current. Start every node that is down.")
-	addLine(status.TrustDiskNodeIDs, "If the disks of nodes %s were not restored or cloned, restart those nodes with --trust-disk. That loses no write.")
-	addLine(downIDs, "If nodes %s will never return, `telwick node declare-lost ID --force` continues without them, and can lose acknowledged writes.")
-	addLine(forcedIDs, "Nodes %s were declared lost. "+
-		"A partition that has lost a majority needs `telwick partition recover`, which can lose acknowledged writes.")
-	addLine(status.SoleVoterPartitionIDs,
-		"As a last resort, `telwick partition recover` continues partitions %s from that disk, and can lose acknowledged writes.")
-	addLine(status.OutdatedLogPartitionIDs, "The logs of partitions %s have lost a split or a move. "+
-		"Start every node that has data. They then need `telwick partition recover`, which can lose acknowledged writes.")
-	addLine(status.ContradictedPartitionIDs, "A restored disk has given partitions %s two histories, and their quarantined replicas cannot be rebuilt. "+
-		"Start every node that has data. If this line stays, they need `telwick partition recover`, which can lose acknowledged writes.")
-	return lines
+	remedy, risk := "If the wait does not end, `telwick cluster recover` ends it.", "It loses no acknowledged write, unless a disk was restored or cloned."
+	if len(downIDs) > 0 {
+		remedy = fmt.Sprintf("If nodes %s will never return, `telwick cluster recover` continues without them.", formatIDs(downIDs))
+	}
+	if len(status.AtRiskPartitionIDs) > 0 {
+		risk = fmt.Sprintf("It can lose acknowledged writes of partitions %s.", formatIDs(status.AtRiskPartitionIDs))
+	}
+	return append(lines, remedy+" "+risk)
+}
+
+// needsRecovery reports whether a partition waits for something other than the nodes that are up, which are about to answer.
+func needsRecovery(status *admin.Status) bool {
+	isNotUp := func(nodeID uint64) bool {
+		return !slices.ContainsFunc(status.Nodes, func(node admin.NodeStatus) bool {
+			return node.ID == nodeID && (node.State == admin.StateUp || node.State == admin.StateDraining)
+		})
+	}
+	return len(status.AtRiskPartitionIDs)+len(status.SoleVoterPartitionIDs) > 0 || slices.ContainsFunc(status.AwaitedNodeIDs, isNotUp)
 }

@@ -1,25 +1,22 @@
 package main
 
 import (
-	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strconv"
-	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"github.com/telwick/telwick/internal/control/admin"
-	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 func init() { registerCommand(newPartitionCommand) }
 
 func newPartitionCommand() *cobra.Command {
-	command := &cobra.Command{Use: "partition", Short: "List, split, move and recover partitions"}
+	command := &cobra.Command{Use: "partition", Short: "List, split and move partitions"}
 	command.AddCommand(newPartitionListCommand(), newPartitionLocateCommand(), newPartitionSplitCommand(), newPartitionMoveCommand(),
 		newPartitionTransferLeaderCommand(), newPartitionRecoverCommand())
 	return command
@@ -95,72 +92,12 @@ func newPartitionTransferLeaderCommand() *cobra.Command {
 }
 
 func newPartitionRecoverCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "recover ID",
-		Short: "Rebuild a partition from its surviving replica; can lose writes",
-		Long: `Rebuild a partition from its surviving replica, after a majority of its voters was
-declared lost. Acknowledged writes that the survivor lacks are lost. Confirm with
---yes, or by typing the partition's ID. ID 1 is the system partition.`,
+	return &cobra.Command{
+		Use: "recover", Hidden: true, DisableFlagParsing: true,
+		RunE: func(*cobra.Command, []string) error {
+			return withExitCode(exitInvalid, errors.New("`partition recover` was removed: `telwick cluster recover` rebuilds every partition that needs it"))
+		},
 	}
-	isJSON := addJSONFlag(command)
-	isConfirmed := command.Flags().BoolP("yes", "y", false, "confirm that acknowledged writes may be lost")
-	return setIDAction(command, func(ctx context.Context, client *admin.Client, partitionID uint64) error {
-		if !*isConfirmed {
-			if err := confirmRecovery(ctx, command, client, partitionID); err != nil {
-				return err
-			}
-		}
-		recovery, err := client.RecoverPartition(ctx, partitionID)
-		if err != nil {
-			return err
-		}
-		if *isJSON {
-			return printJSON(command.OutOrStdout(), recovery)
-		}
-		return printRecovery(command.OutOrStdout(), recovery)
-	})
-}
-
-func confirmRecovery(ctx context.Context, command *cobra.Command, client *admin.Client, partitionID uint64) error {
-	plan, err := client.PlanRecovery(ctx, partitionID)
-	if err != nil {
-		return err
-	}
-	if len(plan.LostNodeIDs) > 0 {
-		fmt.Fprintf(command.ErrOrStderr(), "Nodes %s are lost. ", formatIDs(plan.LostNodeIDs))
-	}
-	fmt.Fprintf(command.ErrOrStderr(), "Rebuilding partition %d from node %d can lose acknowledged writes.\nType the partition's ID to continue: ",
-		partitionID, plan.SurvivorNodeID)
-	// The read cannot be cancelled, and Ctrl-C must still end the command.
-	answers := make(chan string, 1)
-	go func() {
-		scanner := bufio.NewScanner(command.InOrStdin())
-		scanner.Scan()
-		answers <- scanner.Text()
-	}()
-	select {
-	case answer := <-answers:
-		if strings.TrimSpace(answer) != strconv.FormatUint(partitionID, 10) {
-			return withExitCode(exitInvalid, fmt.Errorf("the recovery of partition %d was not confirmed, and nothing changed; type its ID or pass --yes", partitionID))
-		}
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-func printRecovery(output io.Writer, recovery *admin.Recovery) error {
-	scope := fmt.Sprintf("Writes to the positions from %s to %s", recovery.Start.Token(), recovery.End.Token())
-	if recovery.PartitionID == pb.SystemPartitionID {
-		scope = "Changes of nodes and settings"
-	}
-	period := "at any time"
-	if !recovery.LastWriteTime.IsZero() {
-		period = "after " + recovery.LastWriteTime.Format(time.RFC3339Nano)
-	}
-	_, err := fmt.Fprintf(output, "Partition %d was rebuilt from node %d.\n%s that were acknowledged %s may be lost.\n",
-		recovery.PartitionID, recovery.SurvivorNodeID, scope, period)
-	return err
 }
 
 func printPartition(output io.Writer, isJSON bool, partition admin.Partition) error {

@@ -38,8 +38,8 @@ On SIGTERM it hands its leaderships over before it exits.`,
 	config.Markers = &runtimeDirectory
 	flags.StringVar((*string)(&runtimeDirectory), "runtime-dir", string(runtimeDirectory),
 		"directory on a tmpfs, outside --data-dir, for the boot marker, which tells a restart from a restored disk; also TELWICK_RUNTIME_DIR")
-	flags.BoolVar(&config.IsDiskTrusted, "trust-disk", false,
-		"state that this disk was not restored or cloned, so that a reboot counts as a restart of the process; if that is false, writes can be lost")
+	isDiskTrusted := flags.Bool("trust-disk", false, "removed")
+	_ = flags.MarkHidden("trust-disk") // The flag exists.
 	flags.StringVar(&config.Zone, "zone", "", "failure domain; the replicas of a partition go to distinct zones")
 	flags.Var((*sizeValue)(&config.Memory), "memory", "memory of the whole process (default half of the machine or cgroup, at most 4GiB)")
 	flags.StringVar(&config.CertsDirectory, "certs-dir", "", "use TLS with this directory from 'telwick certs create'")
@@ -49,6 +49,10 @@ On SIGTERM it hands its leaderships over before it exits.`,
 	exitOnStdinClose := flags.Bool("exit-on-stdin-close", false, "shut down when standard input closes, as it does when a parent process ends")
 
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if *isDiskTrusted {
+			return withExitCode(exitInvalid, errors.New("--trust-disk was removed: start the node without it, and end a wait with "+
+				"`telwick cluster recover`, or for disks that are never restored, with `telwick cluster set auto-recover-after`"))
+		}
 		config.Registry = prometheus.NewRegistry()
 		log, err := startServerLog(command.ErrOrStderr(), *logFormat, *logLevel, config.Registry)
 		if err != nil {

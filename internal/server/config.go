@@ -44,7 +44,6 @@ type Config struct {
 	Memory         int64
 	CertsDirectory string
 	Insecure       bool
-	IsDiskTrusted  bool
 	// OwnsRuntime lets the node change GOMAXPROCS while it runs. The process must run nothing else.
 	OwnsRuntime bool
 	// Markers holds the boot marker. It defaults to the memory of this call of Run.

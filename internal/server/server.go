@@ -29,6 +29,7 @@ import (
 	"github.com/telwick/telwick/internal/protocol/certs"
 	"github.com/telwick/telwick/internal/protocol/connlimit"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/internal/replication/raftlog"
 	"github.com/telwick/telwick/internal/server/gateway"
 	"github.com/telwick/telwick/internal/storage"
@@ -62,8 +63,8 @@ type server struct {
 	metrics              serverMetrics
 	// instance is nil between instances.
 	instance atomic.Pointer[instance]
-	// isSystemRebuildDue is true from an operator's request until the next start of the replicas.
-	isSystemRebuildDue atomic.Bool
+	// unstoredMarkers holds, by store ID, the markers that last only as long as the process. Only runInstances uses it.
+	unstoredMarkers map[uint64]*lineage.Marker
 	// lastClusterID outlives a data directory that is deleted while the node runs. Only runInstances uses it.
 	lastClusterID string
 }
@@ -72,7 +73,7 @@ type server struct {
 // an error if the node cannot start or keeps failing. It changes no process-wide setting.
 func Run(ctx context.Context, config Config) error {
 	config.setDefaults()
-	s := &server{config: config, memory: planMemory(config.Memory)}
+	s := &server{config: config, memory: planMemory(config.Memory), unstoredMarkers: map[uint64]*lineage.Marker{}}
 	if err := s.loadConfig(); err != nil {
 		return fmt.Errorf("%w: %w", ErrInvalidConfig, err)
 	}
@@ -145,8 +146,6 @@ func (s *server) runInstances(ctx context.Context) error {
 		case errors.Is(err, errShutDown):
 			s.config.Logger.Info("stopped")
 			return nil
-		case errors.Is(err, membership.ErrSystemRebuild):
-			s.isSystemRebuildDue.Store(true)
 		case isStateUnusable(err), unreadableCount == maxUnreadableCount:
 			unreadableCount = 0
 			path, moveErr := s.directory.quarantineState()

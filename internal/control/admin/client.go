@@ -219,3 +219,11 @@ func (o *operation) findNode(nodeID uint64) (*pb.NodeRecord, error) {
 	}
 	return nil, pb.Errorf(pb.Code_CODE_NOT_FOUND, "node %d does not exist; `telwick cluster status` lists the nodes", nodeID)
 }
+
+// isFromBeforeRecovery reports whether the system route of update lacks a recovery that the table has.
+func (o *operation) isFromBeforeRecovery(update *pb.DirectoryUpdate) bool {
+	recoveryEpoch := o.router.Table.GetRoute(pb.SystemPartitionID).GetPartition().GetRecoveryEpoch()
+	return slices.ContainsFunc(update.GetRoutes(), func(route *pb.Route) bool {
+		return route.GetPartition().IsSystem() && route.Partition.RecoveryEpoch < recoveryEpoch
+	})
+}

@@ -25,7 +25,7 @@ func (s *statusCollection) mapContradictedSurvivors() map[uint64]reportedReplica
 	survivors := map[uint64]reportedReplica{}
 	for partitionID, replicas := range contradicted {
 		canVote := func(member *pb.Member) bool {
-			return s.isSurvivor(member) && !slices.ContainsFunc(replicas, func(replica reportedReplica) bool { return replica.nodeID == member.NodeId })
+			return !s.isNodeLost(member.NodeId) && !slices.ContainsFunc(replicas, func(replica reportedReplica) bool { return replica.nodeID == member.NodeId })
 		}
 		if !s.table.GetRoute(partitionID).GetPartition().HasQuorum(canVote) {
 			// Ties go to the lowest node ID, so that concurrent commands choose the same survivor.

@@ -72,7 +72,7 @@ func (o *operation) findEndpointWithNode(nodeID uint64) (endpoint wire.Target, i
 	})
 	for _, lookup := range lookups {
 		hasNode := slices.ContainsFunc(lookup.Update.GetNodes(), func(record *pb.NodeRecord) bool { return record.Id == nodeID })
-		if hasNode && !o.isFromBeforeRecovery(lookup.Update) && !o.hasDiverged(lookup.Update) {
+		if hasNode {
 			return lookup.Source, true
 		}
 	}

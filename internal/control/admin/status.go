@@ -42,8 +42,10 @@ type Status struct {
 	MovingPartitionCount    int      `json:"moving_partition_count"`
 	// AwaitedNodeIDs holds the nodes whose answers recovering replicas wait for.
 	AwaitedNodeIDs []uint64 `json:"awaited_node_ids"`
-	// TrustDiskNodeIDs holds the nodes whose restart with --trust-disk would end a wait.
-	TrustDiskNodeIDs []uint64 `json:"trust_disk_node_ids"`
+	// AtRiskPartitionIDs holds the unavailable partitions of which `cluster recover` can lose acknowledged writes.
+	AtRiskPartitionIDs []uint64 `json:"at_risk_partition_ids"`
+	// AbandonedPartitionIDs holds the unavailable partitions of which a recovery has found no records.
+	AbandonedPartitionIDs []uint64 `json:"abandoned_partition_ids,omitempty"`
 	// OutdatedLogPartitionIDs holds the partitions whose log has lost a split or a move, and which need a recovery.
 	OutdatedLogPartitionIDs []uint64 `json:"outdated_log_partition_ids,omitempty"`
 	// ContradictedPartitionIDs holds the partitions that lack a quorum because of quarantined replicas which no peer can rebuild.

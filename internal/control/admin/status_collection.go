@@ -80,6 +80,20 @@ func (o *operation) fetchNewestDirectory(s *statusCollection) {
 	}
 }
 
+// findNewestDirectory returns the node with the newest directory, or 0.
+func (s *statusCollection) findNewestDirectory() (newestID uint64) {
+	for _, nodeID := range slices.Sorted(maps.Keys(s.answers)) {
+		if !s.isNodeLost(nodeID) && s.answers[nodeID].DirectoryVersion > s.answers[newestID].GetDirectoryVersion() {
+			newestID = nodeID
+		}
+	}
+	return newestID
+}
+
+func (s *statusCollection) isNodeLost(nodeID uint64) bool {
+	return s.isLost[nodeID] || s.table.GetNode(nodeID).IsLost()
+}
+
 // chooseProxies spreads records over the nodes that have answered, and can forward a connection.
 func (s *statusCollection) chooseProxies(records []*pb.NodeRecord) {
 	var addresses []string
@@ -160,7 +174,7 @@ func (s *statusCollection) addAnswer(nodeID uint64, answer *pb.StatusReport) {
 	}
 	for _, replica := range answer.Replicas {
 		partitionID := replica.Route.GetPartition().GetPartitionId()
-		if replica.IsLeader && len(replica.OutdatedLogNodeIds) == 0 && compareLeaders(replica.Route, s.leaders[partitionID].GetRoute()) >= 0 {
+		if replica.IsLeader && !replica.HasOutdatedLog && compareLeaders(replica.Route, s.leaders[partitionID].GetRoute()) >= 0 {
 			s.leaders[partitionID] = replica
 		}
 	}
@@ -206,9 +220,10 @@ func (s *statusCollection) summarize() *Status {
 		node.ReplicaCount, node.LeaderCount = replicaCounts[record.Id], leaderCounts[record.Id]
 		status.Nodes = append(status.Nodes, node)
 	}
-	status.SoleVoterPartitionIDs, status.TrustDiskNodeIDs = s.listFencedSoleVoters(), s.listTrustDiskNodeIDs()
+	status.SoleVoterPartitionIDs = s.listFencedSoleVoters()
 	status.OutdatedLogPartitionIDs = s.listOutdatedLogPartitionIDs()
 	status.ContradictedPartitionIDs = slices.Sorted(maps.Keys(s.mapContradictedSurvivors()))
+	status.AtRiskPartitionIDs, status.AbandonedPartitionIDs = s.listAtRiskPartitionIDs(status), s.listAbandonedPartitionIDs(status)
 	s.summarizeWriteAccess(status)
 	status.Recoveries = loss.ListRecoveries(s.table, s.forcedLosses)
 	status.Problems = s.findProblems(status)

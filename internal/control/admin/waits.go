@@ -32,43 +32,44 @@ func (s *statusCollection) listFencedSoleVoters() []uint64 {
 	return sortDistinctIDs(partitionIDs)
 }
 
-// mapOutdatedLogs returns ReplicaReport.OutdatedLogNodeIds by partition ID. It omits a leader that has yet to learn of its removal.
-func (s *statusCollection) mapOutdatedLogs() map[uint64][]uint64 {
-	nodeIDs := map[uint64][]uint64{}
-	for nodeID, replica := range s.listReplicas() {
-		if descriptor := replica.Route.GetPartition(); len(replica.OutdatedLogNodeIds) > 0 && s.isCurrentMember(descriptor, nodeID) {
-			nodeIDs[descriptor.PartitionId] = replica.OutdatedLogNodeIds
-		}
-	}
-	return nodeIDs
-}
-
 // isCurrentMember reports whether the partition's newest descriptor has the replica that descriptor places on nodeID.
 func (s *statusCollection) isCurrentMember(descriptor *pb.Descriptor, nodeID uint64) bool {
 	return s.table.GetRoute(descriptor.GetPartitionId()).GetPartition().FindMember(descriptor.FindMemberOnNode(nodeID).GetReplicaId()) != nil
 }
 
-// listOutdatedLogPartitionIDs includes each right side of a lost split whose voters only retain its records.
-func (s *statusCollection) listOutdatedLogPartitionIDs() []uint64 {
-	partitionIDs := slices.Collect(maps.Keys(s.mapOutdatedLogs()))
-	for _, part := range s.listRetainedParts() {
-		if s.isOnlyRetained(part.descriptor, part.interval.Start) {
-			partitionIDs = append(partitionIDs, part.descriptor.PartitionId)
+// listOutdatedLogPartitionIDs omits a leader that has yet to learn of its removal.
+func (s *statusCollection) listOutdatedLogPartitionIDs() (partitionIDs []uint64) {
+	for nodeID, replica := range s.listReplicas() {
+		if descriptor := replica.Route.GetPartition(); replica.HasOutdatedLog && s.isCurrentMember(descriptor, nodeID) {
+			partitionIDs = append(partitionIDs, descriptor.PartitionId)
 		}
 	}
 	return sortDistinctIDs(partitionIDs)
 }
 
-// listTrustDiskNodeIDs omits a replica that waits only for nodes that are up, since they are about to answer.
-func (s *statusCollection) listTrustDiskNodeIDs() []uint64 {
-	nodeIDs := []uint64{}
+// listAtRiskPartitionIDs returns the unavailable partitions of status that have no quorum of intact replicas on the nodes that answer.
+func (s *statusCollection) listAtRiskPartitionIDs(status *Status) []uint64 {
+	isIntact := maps.Clone(s.isServing)
 	for nodeID, replica := range s.listReplicas() {
-		awaitsDownNode := slices.ContainsFunc(replica.AwaitedNodeIds, func(awaitedID uint64) bool { return s.answers[awaitedID] == nil })
-		if replica.WouldResumeIfTrusted && (awaitsDownNode || s.isNewestSoleVoter(nodeID, replica)) {
-			nodeIDs = append(nodeIDs, nodeID)
-		}
+		isIntact[replicaKey{replica.Route.GetPartition().GetPartitionId(), nodeID}] = !replica.HasOldDisk && !replica.IsContradicted
 	}
-	return sortDistinctIDs(nodeIDs)
+	unavailableIDs := slices.Clone(status.UnavailablePartitionIDs)
+	if !status.SystemPartition.IsAvailable {
+		unavailableIDs = append(unavailableIDs, pb.SystemPartitionID)
+	}
+	atRiskIDs := slices.DeleteFunc(unavailableIDs, func(partitionID uint64) bool {
+		descriptor := s.table.GetRoute(partitionID).GetPartition()
+		return descriptor == nil || descriptor.IsAbandoned() ||
+			descriptor.HasQuorum(func(member *pb.Member) bool { return isIntact[replicaKey{partitionID, member.NodeId}] })
+	})
+	return sortDistinctIDs(append(append(atRiskIDs, status.OutdatedLogPartitionIDs...), status.ContradictedPartitionIDs...))
+}
+
+// listAbandonedPartitionIDs returns the unavailable partitions of status that a recovery has given up.
+func (s *statusCollection) listAbandonedPartitionIDs(status *Status) []uint64 {
+	return slices.DeleteFunc(slices.Clone(status.UnavailablePartitionIDs), func(partitionID uint64) bool {
+		return !s.table.GetRoute(partitionID).GetPartition().IsAbandoned()
+	})
 }
 
 func (s *statusCollection) isNewestSoleVoter(nodeID uint64, replica *pb.ReplicaReport) bool {

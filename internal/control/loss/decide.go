@@ -96,6 +96,5 @@ func (e Evidence) isWorking(descriptor *pb.Descriptor) bool {
 
 func (e Evidence) newRiskError(reason string) error {
 	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node %d was not declared lost, and nothing changed: %s. Restart the nodes that are down. "+
-		"`telwick cluster status` says whether --trust-disk would end the wait. "+
-		"--force continues without node %d, and can lose acknowledged writes that no remaining replica holds", e.NodeID, reason, e.NodeID)
+		"If they will never return, see `telwick cluster recover --dry-run`", e.NodeID, reason)
 }

@@ -7,7 +7,6 @@ package membership
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"log/slog"
 	"slices"
@@ -77,7 +76,6 @@ type Member struct {
 	gate        *deliveryGate
 	renewer     *leaseRenewer
 	features    *featureGuard
-	rebuilder   *systemRebuilder
 
 	// server is nil before Join.
 	server *wire.Server
@@ -125,7 +123,6 @@ func Open(config Config) (*Member, error) {
 	m.coordinator = &lossCoordinator{relay: m.relay, losses: m.losses, gossiper: m.gossiper, logger: logger, reviewSignal: wakeup.NewSignal()}
 	m.guard = &identityGuard{identity: store, relay: m.relay, losses: m.losses, gossiper: m.gossiper,
 		seeds: seeds, logger: logger, changeSignal: wakeup.NewSignal()}
-	m.rebuilder = &systemRebuilder{identity: store, relay: m.relay, losses: m.losses, logger: logger, requestSignal: wakeup.NewSignal()}
 	m.joiner = &joiner{
 		identity: store, relay: m.relay, seeds: seeds, maxInitialReplicaCount: config.MaxInitialReplicaCount, logger: logger, joinSignal: wakeup.NewSignal(),
 		formerCluster: config.FormerCluster,
@@ -146,7 +143,6 @@ func (m *Member) Join(ctx context.Context, server *wire.Server, dialer *wire.Dia
 	m.joiner.registerHandlers(server)
 	wire.MethodGossip.Handle(server, m.gossiper.handleGossip)
 	wire.MethodDeclareLoss.Handle(server, m.coordinator.handleDeclareLoss)
-	wire.MethodRebuildSystem.Handle(server, m.rebuilder.handleRebuild)
 	wire.MethodExchangeSilentAddresses.Handle(server, new(silentAddressCache).handleExchange)
 	isFirstStart := m.identity.GetNodeID() == 0
 	if err := m.joiner.join(ctx, engine); err != nil {
@@ -163,9 +159,6 @@ func (m *Member) Join(ctx context.Context, server *wire.Server, dialer *wire.Dia
 		return err
 	}
 	m.joiner.checkReplicaCount()
-	if err := m.rebuilder.rebuildIfRequested(engine); err != nil {
-		return fmt.Errorf("rebuild the system partition: %w", err)
-	}
 	return nil
 }
 
@@ -200,8 +193,6 @@ func (m *Member) Run(ctx context.Context, node Node) error {
 		case <-m.guard.changeSignal:
 		case err := <-featureResult:
 			return err
-		case <-m.rebuilder.requestSignal:
-			return ErrSystemRebuild
 		case <-ctx.Done():
 			return nil
 		}
@@ -221,20 +212,6 @@ func (m *Member) observeUpdate(update *pb.DirectoryUpdate) {
 		m.guard.changeSignal.Notify()
 	}
 	m.reporter.ObserveDirectory()
-}
-
-// MergeRoutes adds routes of this node's replicas to its directory.
-func (m *Member) MergeRoutes(routes []*pb.Route) { m.relay.Table.MergeRoutes(routes) }
-
-// SaveRecoveredRoutes saves the directory while a loss is provisional. After a restart, this node admits
-// such a node, and answers its check-in from the saved directory before the replicas are loaded.
-func (m *Member) SaveRecoveredRoutes() {
-	if !slices.ContainsFunc(m.losses.getForced(), (*pb.ForcedLoss).GetIsProvisional) {
-		return
-	}
-	if err := m.relay.Save(); err != nil {
-		m.guard.logger.Warn("cannot save the directory after a recovery", "error", err)
-	}
 }
 
 func (m *Member) observeRoutes(routes []*pb.Route) {
@@ -289,9 +266,9 @@ func (m *Member) IsReporting() bool { return m.reporter.IsReporting() }
 // IsLost reports whether a node was declared lost in any way. A provisional loss can be withdrawn.
 func (m *Member) IsLost(nodeID uint64) bool { return m.losses.isLost(nodeID) }
 
-// IsForcedLost reports whether an operator has accepted the loss of whatever only that node holds.
+// IsEvicted reports whether an operator has accepted the loss of whatever only that node holds.
 // The node is never admitted again.
-func (m *Member) IsForcedLost(nodeID uint64) bool { return m.losses.isForced(nodeID) }
+func (m *Member) IsEvicted(nodeID uint64) bool { return m.losses.isForced(nodeID) }
 
 // FindAddress returns the advertised address of a node.
 func (m *Member) FindAddress(nodeID uint64) (string, bool) { return m.relay.Addresses.Find(nodeID) }

@@ -32,13 +32,10 @@ type fakeNode struct {
 	records map[string]page.Record
 }
 
-func (*fakeNode) ListReplicas() []*pb.ReplicaReport     { return nil }
-func (*fakeNode) IsPurging() bool                       { return false }
-func (*fakeNode) GetHealth() *pb.HealthReport           { return nil }
-func (*fakeNode) ListBlockedPeers() health.Reports      { return nil }
-func (*fakeNode) ListRetainedSpans() []*pb.RetainedSpan { return nil }
-
-func (*fakeNode) ListAbsentReplicas() []*pb.Descriptor { return nil }
+func (*fakeNode) ListReplicas() []*pb.ReplicaReport { return nil }
+func (*fakeNode) IsPurging() bool                   { return false }
+func (*fakeNode) GetHealth() *pb.HealthReport       { return nil }
+func (*fakeNode) ListBlockedPeers() health.Reports  { return nil }
 
 func (*fakeNode) ListContradictedReplicas() []*pb.ReplicaReport { return nil }
 

@@ -41,8 +41,6 @@ type Node interface {
 	ListReplicas() []*pb.ReplicaReport
 	TakeChangedReports() map[uint64]*pb.ReplicaReport
 	ListAlarms() []string
-	ListRetainedSpans() []*pb.RetainedSpan
-	ListAbsentReplicas() []*pb.Descriptor
 	ListContradictedReplicas() []*pb.ReplicaReport
 	IsPurging() bool
 	GetWriteP99() float64

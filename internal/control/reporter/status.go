@@ -12,7 +12,6 @@ func (r *Reporter) collectStatus(node Node) *pb.StatusReport {
 	status.ForcedLosses, status.LostNodeIds = losses, append(losses.ListNodeIDs(), r.config.Losses.ListUnlistedNodeIDs()...)
 	status.Version, status.Health, status.BlockedPeers = version.Get(), node.GetHealth(), node.ListBlockedPeers()
 	status.WriteP99Seconds = float32(node.GetWriteP99())
-	status.RetainedSpans, status.AbsentReplicas = node.ListRetainedSpans(), node.ListAbsentReplicas()
 	status.Replicas = node.ListContradictedReplicas()
 	for _, replica := range node.ListReplicas() {
 		if isReporterOfPartition(replica) || replica.IsFenced {

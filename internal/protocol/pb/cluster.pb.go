@@ -1432,11 +1432,8 @@ type StatusReport struct {
 	ForcedLosses []*ForcedLoss `protobuf:"bytes,25,rep,name=forced_losses,json=forcedLosses,proto3" json:"forced_losses,omitempty"`
 	// The reports of the peers that accept no connections, and so cannot answer a status request themselves.
 	BlockedPeers  map[uint64]*HealthReport `protobuf:"bytes,30,rep,name=blocked_peers,json=blockedPeers,proto3" json:"blocked_peers,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	RetainedSpans []*RetainedSpan          `protobuf:"bytes,35,rep,name=retained_spans,json=retainedSpans,proto3" json:"retained_spans,omitempty"`
-	// The partitions that give the node a voter, and in whose interval it stores or receives no replica.
-	AbsentReplicas []*Descriptor `protobuf:"bytes,36,rep,name=absent_replicas,json=absentReplicas,proto3" json:"absent_replicas,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusReport) Reset() {
@@ -1567,20 +1564,6 @@ func (x *StatusReport) GetBlockedPeers() map[uint64]*HealthReport {
 	return nil
 }
 
-func (x *StatusReport) GetRetainedSpans() []*RetainedSpan {
-	if x != nil {
-		return x.RetainedSpans
-	}
-	return nil
-}
-
-func (x *StatusReport) GetAbsentReplicas() []*Descriptor {
-	if x != nil {
-		return x.AbsentReplicas
-	}
-	return nil
-}
-
 // StoredVersion follows the encoding of a NodeRecord or Route in the system partition. Its field
 // number is one that neither of them uses.
 type StoredVersion struct {
@@ -1632,7 +1615,7 @@ var File_internal_protocol_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/pb/cluster.proto\x12\x10telwick.internal\x1a$internal/protocol/pb/handshake.proto\x1a!internal/protocol/pb/health.proto\x1a\x1finternal/protocol/pb/loss.proto\x1a$internal/protocol/pb/partition.proto\x1a&internal/protocol/pb/replication.proto\"\xe2\x03\n" +
+	"\"internal/protocol/pb/cluster.proto\x12\x10telwick.internal\x1a$internal/protocol/pb/handshake.proto\x1a!internal/protocol/pb/health.proto\x1a\x1finternal/protocol/pb/loss.proto\x1a$internal/protocol/pb/partition.proto\"\xe2\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -1763,7 +1746,7 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12:\n" +
 	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\x12 \n" +
 	"\flease_age_ms\x18\x04 \x01(\rR\n" +
-	"leaseAgeMs\"\x9e\a\n" +
+	"leaseAgeMs\"\x9c\x06\n" +
 	"\fStatusReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12;\n" +
@@ -1778,12 +1761,10 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x06health\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\x06health\x12\x18\n" +
 	"\aversion\x18\x15 \x01(\tR\aversion\x12A\n" +
 	"\rforced_losses\x18\x19 \x03(\v2\x1c.telwick.internal.ForcedLossR\fforcedLosses\x12U\n" +
-	"\rblocked_peers\x18\x1e \x03(\v20.telwick.internal.StatusReport.BlockedPeersEntryR\fblockedPeers\x12E\n" +
-	"\x0eretained_spans\x18# \x03(\v2\x1e.telwick.internal.RetainedSpanR\rretainedSpans\x12E\n" +
-	"\x0fabsent_replicas\x18$ \x03(\v2\x1c.telwick.internal.DescriptorR\x0eabsentReplicas\x1a_\n" +
+	"\rblocked_peers\x18\x1e \x03(\v20.telwick.internal.StatusReport.BlockedPeersEntryR\fblockedPeers\x1a_\n" +
 	"\x11BlockedPeersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x124\n" +
-	"\x05value\x18\x02 \x01(\v2\x1e.telwick.internal.HealthReportR\x05value:\x028\x01\"*\n" +
+	"\x05value\x18\x02 \x01(\v2\x1e.telwick.internal.HealthReportR\x05value:\x028\x01J\x04\b#\x10$J\x04\b$\x10%\"*\n" +
 	"\rStoredVersion\x12\x19\n" +
 	"\aversion\x18\xe8\a \x01(\x04R\aversion*p\n" +
 	"\n" +
@@ -1837,8 +1818,6 @@ var file_internal_protocol_pb_cluster_proto_goTypes = []any{
 	(*NodeProcess)(nil),        // 26: telwick.internal.NodeProcess
 	(*HealthReport)(nil),       // 27: telwick.internal.HealthReport
 	(*ReplicaReport)(nil),      // 28: telwick.internal.ReplicaReport
-	(*RetainedSpan)(nil),       // 29: telwick.internal.RetainedSpan
-	(*Descriptor)(nil),         // 30: telwick.internal.Descriptor
 }
 var file_internal_protocol_pb_cluster_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.NodeRecord.membership:type_name -> telwick.internal.Membership
@@ -1873,14 +1852,12 @@ var file_internal_protocol_pb_cluster_proto_depIdxs = []int32{
 	27, // 29: telwick.internal.StatusReport.health:type_name -> telwick.internal.HealthReport
 	25, // 30: telwick.internal.StatusReport.forced_losses:type_name -> telwick.internal.ForcedLoss
 	22, // 31: telwick.internal.StatusReport.blocked_peers:type_name -> telwick.internal.StatusReport.BlockedPeersEntry
-	29, // 32: telwick.internal.StatusReport.retained_spans:type_name -> telwick.internal.RetainedSpan
-	30, // 33: telwick.internal.StatusReport.absent_replicas:type_name -> telwick.internal.Descriptor
-	27, // 34: telwick.internal.StatusReport.BlockedPeersEntry.value:type_name -> telwick.internal.HealthReport
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	27, // 32: telwick.internal.StatusReport.BlockedPeersEntry.value:type_name -> telwick.internal.HealthReport
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_cluster_proto_init() }
@@ -1892,7 +1869,6 @@ func file_internal_protocol_pb_cluster_proto_init() {
 	file_internal_protocol_pb_health_proto_init()
 	file_internal_protocol_pb_loss_proto_init()
 	file_internal_protocol_pb_partition_proto_init()
-	file_internal_protocol_pb_replication_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -186,15 +186,13 @@ type LineageRecord struct {
 	PeerStamps map[uint64]*Stamp `protobuf:"bytes,5,rep,name=peer_stamps,json=peerStamps,proto3" json:"peer_stamps,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The ID of the last process that started without the boot marker.
 	ContinuityId uint64 `protobuf:"fixed64,6,opt,name=continuity_id,json=continuityId,proto3" json:"continuity_id,omitempty"`
-	// The first sequence after all evidence of an old disk. --trust-disk lowers min_sequence to it.
-	MinTrustedSequence uint64 `protobuf:"varint,7,opt,name=min_trusted_sequence,json=minTrustedSequence,proto3" json:"min_trusted_sequence,omitempty"`
+	// The first sequence after all evidence of an old disk.
+	OldDiskEndSequence uint64 `protobuf:"varint,7,opt,name=old_disk_end_sequence,json=oldDiskEndSequence,proto3" json:"old_disk_end_sequence,omitempty"`
 	// Set while processes run without their boot marker: the revision and the log position that the first of them found.
 	UnmarkedBaseRevision    uint64 `protobuf:"fixed64,8,opt,name=unmarked_base_revision,json=unmarkedBaseRevision,proto3" json:"unmarked_base_revision,omitempty"`
 	UnmarkedBaseLogPosition uint64 `protobuf:"varint,9,opt,name=unmarked_base_log_position,json=unmarkedBaseLogPosition,proto3" json:"unmarked_base_log_position,omitempty"`
-	// The latest start with --trust-disk in Unix milliseconds, or 0. Its effect outlasts that process.
-	TrustedStartTime uint64 `protobuf:"varint,10,opt,name=trusted_start_time,json=trustedStartTime,proto3" json:"trusted_start_time,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *LineageRecord) Reset() {
@@ -269,9 +267,9 @@ func (x *LineageRecord) GetContinuityId() uint64 {
 	return 0
 }
 
-func (x *LineageRecord) GetMinTrustedSequence() uint64 {
+func (x *LineageRecord) GetOldDiskEndSequence() uint64 {
 	if x != nil {
-		return x.MinTrustedSequence
+		return x.OldDiskEndSequence
 	}
 	return 0
 }
@@ -286,13 +284,6 @@ func (x *LineageRecord) GetUnmarkedBaseRevision() uint64 {
 func (x *LineageRecord) GetUnmarkedBaseLogPosition() uint64 {
 	if x != nil {
 		return x.UnmarkedBaseLogPosition
-	}
-	return 0
-}
-
-func (x *LineageRecord) GetTrustedStartTime() uint64 {
-	if x != nil {
-		return x.TrustedStartTime
 	}
 	return 0
 }
@@ -438,7 +429,7 @@ const file_internal_protocol_pb_lineage_proto_rawDesc = "" +
 	"\tis_proven\x18\a \x01(\bR\bisProven\x1a<\n" +
 	"\x0eWitnessesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x06\x10\a\"\xde\x04\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x06\x10\a\"\xb7\x04\n" +
 	"\rLineageRecord\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x06R\brevision\x12/\n" +
 	"\x06stamps\x18\x02 \x03(\v2\x17.telwick.internal.StampR\x06stamps\x12!\n" +
@@ -448,15 +439,14 @@ const file_internal_protocol_pb_lineage_proto_rawDesc = "" +
 	"exclusions\x12P\n" +
 	"\vpeer_stamps\x18\x05 \x03(\v2/.telwick.internal.LineageRecord.PeerStampsEntryR\n" +
 	"peerStamps\x12#\n" +
-	"\rcontinuity_id\x18\x06 \x01(\x06R\fcontinuityId\x120\n" +
-	"\x14min_trusted_sequence\x18\a \x01(\x04R\x12minTrustedSequence\x124\n" +
+	"\rcontinuity_id\x18\x06 \x01(\x06R\fcontinuityId\x121\n" +
+	"\x15old_disk_end_sequence\x18\a \x01(\x04R\x12oldDiskEndSequence\x124\n" +
 	"\x16unmarked_base_revision\x18\b \x01(\x06R\x14unmarkedBaseRevision\x12;\n" +
-	"\x1aunmarked_base_log_position\x18\t \x01(\x04R\x17unmarkedBaseLogPosition\x12,\n" +
-	"\x12trusted_start_time\x18\n" +
-	" \x01(\x04R\x10trustedStartTime\x1aV\n" +
+	"\x1aunmarked_base_log_position\x18\t \x01(\x04R\x17unmarkedBaseLogPosition\x1aV\n" +
 	"\x0fPeerStampsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12-\n" +
-	"\x05value\x18\x02 \x01(\v2\x17.telwick.internal.StampR\x05value:\x028\x01\"\xb0\x01\n" +
+	"\x05value\x18\x02 \x01(\v2\x17.telwick.internal.StampR\x05value:\x028\x01J\x04\b\n" +
+	"\x10\v\"\xb0\x01\n" +
 	"\fStampRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x123\n" +
 	"\bexpected\x18\x02 \x01(\v2\x17.telwick.internal.StampR\bexpected\x12-\n" +

@@ -326,7 +326,7 @@ type Member struct {
 	ReplicaId uint64 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	NodeId    uint64 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Role      Role   `protobuf:"varint,3,opt,name=role,proto3,enum=telwick.internal.Role" json:"role,omitempty"`
-	// The partition has recorded the forced loss of the node as a recovery.
+	// A release up to 0.3.0 has recorded the forced loss of the node as a recovery.
 	IsForcedLost  bool `protobuf:"varint,4,opt,name=is_forced_lost,json=isForcedLost,proto3" json:"is_forced_lost,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2447,11 +2447,11 @@ type ReplicaReport struct {
 	IsFenced bool `protobuf:"varint,6,opt,name=is_fenced,json=isFenced,proto3" json:"is_fenced,omitempty"`
 	// The nodes that a replica without a leader waits for. A sole voter names its own.
 	AwaitedNodeIds []uint64 `protobuf:"varint,7,rep,packed,name=awaited_node_ids,json=awaitedNodeIds,proto3" json:"awaited_node_ids,omitempty"`
-	// A restart of the node with --trust-disk would end the wait for them.
-	WouldResumeIfTrusted bool   `protobuf:"varint,40,opt,name=would_resume_if_trusted,json=wouldResumeIfTrusted,proto3" json:"would_resume_if_trusted,omitempty"`
-	AppliedIndex         uint64 `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
-	LastIndex            uint64 `protobuf:"varint,9,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
-	LastTerm             uint64 `protobuf:"varint,10,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	// The replica is fenced, and there is evidence that its disk lacks writes that it has acknowledged.
+	HasOldDisk   bool   `protobuf:"varint,50,opt,name=has_old_disk,json=hasOldDisk,proto3" json:"has_old_disk,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,8,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	LastIndex    uint64 `protobuf:"varint,9,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm     uint64 `protobuf:"varint,10,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	// False for up to a second after the replica starts or splits, while size is a guess.
 	HasSize bool `protobuf:"varint,11,opt,name=has_size,json=hasSize,proto3" json:"has_size,omitempty"`
 	// In answer to GetReplica: the node holds as many replicas as its memory permits, so the partition must not split.
@@ -2460,14 +2460,12 @@ type ReplicaReport struct {
 	LaggingNodeIds []uint64 `protobuf:"varint,20,rep,packed,name=lagging_node_ids,json=laggingNodeIds,proto3" json:"lagging_node_ids,omitempty"`
 	// The name of a job that holds a lock in the partition, or "".
 	LockedBy string `protobuf:"bytes,31,opt,name=locked_by,json=lockedBy,proto3" json:"locked_by,omitempty"`
-	// From a leader whose log lacks a committed descriptor, and which serves nothing: the nodes that have that log.
-	OutdatedLogNodeIds []uint64 `protobuf:"varint,45,rep,packed,name=outdated_log_node_ids,json=outdatedLogNodeIds,proto3" json:"outdated_log_node_ids,omitempty"`
+	// From a leader whose log lacks a committed descriptor, and which serves nothing.
+	HasOutdatedLog bool `protobuf:"varint,51,opt,name=has_outdated_log,json=hasOutdatedLog,proto3" json:"has_outdated_log,omitempty"`
 	// In a StatusReport: the replica is quarantined because a leader lacked its committed entries. Only route and applied_index are set.
 	IsContradicted bool `protobuf:"varint,46,opt,name=is_contradicted,json=isContradicted,proto3" json:"is_contradicted,omitempty"`
-	// In answer to GetReplica: AppliedState.write_time.
-	WriteTime     *int64 `protobuf:"varint,47,opt,name=write_time,json=writeTime,proto3,oneof" json:"write_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -2549,9 +2547,9 @@ func (x *ReplicaReport) GetAwaitedNodeIds() []uint64 {
 	return nil
 }
 
-func (x *ReplicaReport) GetWouldResumeIfTrusted() bool {
+func (x *ReplicaReport) GetHasOldDisk() bool {
 	if x != nil {
-		return x.WouldResumeIfTrusted
+		return x.HasOldDisk
 	}
 	return false
 }
@@ -2605,11 +2603,11 @@ func (x *ReplicaReport) GetLockedBy() string {
 	return ""
 }
 
-func (x *ReplicaReport) GetOutdatedLogNodeIds() []uint64 {
+func (x *ReplicaReport) GetHasOutdatedLog() bool {
 	if x != nil {
-		return x.OutdatedLogNodeIds
+		return x.HasOutdatedLog
 	}
-	return nil
+	return false
 }
 
 func (x *ReplicaReport) GetIsContradicted() bool {
@@ -2617,13 +2615,6 @@ func (x *ReplicaReport) GetIsContradicted() bool {
 		return x.IsContradicted
 	}
 	return false
-}
-
-func (x *ReplicaReport) GetWriteTime() int64 {
-	if x != nil && x.WriteTime != nil {
-		return *x.WriteTime
-	}
-	return 0
 }
 
 type ReplicaChecksum struct {
@@ -2765,158 +2756,6 @@ func (x *CheckResponse) GetHasDifference() bool {
 	return false
 }
 
-type RecoverRequest struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	PartitionId uint64                 `protobuf:"varint,1,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
-	// The newest routes in the span of the surviving replica, which may have missed splits and moves.
-	Routes []*Route `protobuf:"bytes,2,rep,name=routes,proto3" json:"routes,omitempty"`
-	// If not empty, the survivor has no replica, and continues from this position of a RetainedSpan.
-	RetainedStart []byte `protobuf:"bytes,3,opt,name=retained_start,json=retainedStart,proto3" json:"retained_start,omitempty"`
-	// No voter that is not lost has a replica. Each at most retains the records.
-	IsOnlyRetained bool `protobuf:"varint,4,opt,name=is_only_retained,json=isOnlyRetained,proto3" json:"is_only_retained,omitempty"`
-	// That of the report of the partition's leader.
-	OutdatedLogNodeIds []uint64 `protobuf:"varint,5,rep,packed,name=outdated_log_node_ids,json=outdatedLogNodeIds,proto3" json:"outdated_log_node_ids,omitempty"`
-	// That of the survivor's report. The request fails if the replica has been rebuilt since.
-	IsContradicted bool `protobuf:"varint,6,opt,name=is_contradicted,json=isContradicted,proto3" json:"is_contradicted,omitempty"`
-	// Right sides of lost splits that have no quorum, and that the survivor rebuilds although another node has a replica.
-	SupersededPartitionIds []uint64 `protobuf:"varint,10,rep,packed,name=superseded_partition_ids,json=supersededPartitionIds,proto3" json:"superseded_partition_ids,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
-}
-
-func (x *RecoverRequest) Reset() {
-	*x = RecoverRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RecoverRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RecoverRequest) ProtoMessage() {}
-
-func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
-func (*RecoverRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{30}
-}
-
-func (x *RecoverRequest) GetPartitionId() uint64 {
-	if x != nil {
-		return x.PartitionId
-	}
-	return 0
-}
-
-func (x *RecoverRequest) GetRoutes() []*Route {
-	if x != nil {
-		return x.Routes
-	}
-	return nil
-}
-
-func (x *RecoverRequest) GetRetainedStart() []byte {
-	if x != nil {
-		return x.RetainedStart
-	}
-	return nil
-}
-
-func (x *RecoverRequest) GetIsOnlyRetained() bool {
-	if x != nil {
-		return x.IsOnlyRetained
-	}
-	return false
-}
-
-func (x *RecoverRequest) GetOutdatedLogNodeIds() []uint64 {
-	if x != nil {
-		return x.OutdatedLogNodeIds
-	}
-	return nil
-}
-
-func (x *RecoverRequest) GetIsContradicted() bool {
-	if x != nil {
-		return x.IsContradicted
-	}
-	return false
-}
-
-func (x *RecoverRequest) GetSupersededPartitionIds() []uint64 {
-	if x != nil {
-		return x.SupersededPartitionIds
-	}
-	return nil
-}
-
-// RecoverResponse describes a partition that was rebuilt from one surviving replica.
-type RecoverResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Route *Route                 `protobuf:"bytes,1,opt,name=route,proto3" json:"route,omitempty"`
-	// Writes acknowledged after this time, in Unix milliseconds, may be lost.
-	LastWriteTime int64 `protobuf:"varint,2,opt,name=last_write_time,json=lastWriteTime,proto3" json:"last_write_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RecoverResponse) Reset() {
-	*x = RecoverResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[31]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RecoverResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RecoverResponse) ProtoMessage() {}
-
-func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[31]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
-func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{31}
-}
-
-func (x *RecoverResponse) GetRoute() *Route {
-	if x != nil {
-		return x.Route
-	}
-	return nil
-}
-
-func (x *RecoverResponse) GetLastWriteTime() int64 {
-	if x != nil {
-		return x.LastWriteTime
-	}
-	return 0
-}
-
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2925,7 +2764,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[32]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +2776,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[32]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +2789,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{32}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{30}
 }
 
 var File_internal_protocol_pb_partition_proto protoreflect.FileDescriptor
@@ -3133,7 +2972,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"5\n" +
 	"\x10PartitionRequest\x12!\n" +
-	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"\xe0\x05\n" +
+	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\"\xa1\x05\n" +
 	"\rReplicaReport\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.telwick.internal.RouteR\x05route\x12\x1b\n" +
 	"\tis_leader\x18\x02 \x01(\bR\bisLeader\x12\x12\n" +
@@ -3141,8 +2980,9 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x11writes_per_second\x18\x04 \x01(\x02R\x0fwritesPerSecond\x12;\n" +
 	"\x1ascanned_records_per_second\x18\x05 \x01(\x02R\x17scannedRecordsPerSecond\x12\x1b\n" +
 	"\tis_fenced\x18\x06 \x01(\bR\bisFenced\x12(\n" +
-	"\x10awaited_node_ids\x18\a \x03(\x04R\x0eawaitedNodeIds\x125\n" +
-	"\x17would_resume_if_trusted\x18( \x01(\bR\x14wouldResumeIfTrusted\x12#\n" +
+	"\x10awaited_node_ids\x18\a \x03(\x04R\x0eawaitedNodeIds\x12 \n" +
+	"\fhas_old_disk\x182 \x01(\bR\n" +
+	"hasOldDisk\x12#\n" +
 	"\rapplied_index\x18\b \x01(\x04R\fappliedIndex\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\t \x01(\x04R\tlastIndex\x12\x1b\n" +
@@ -3151,12 +2991,9 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\bhas_size\x18\v \x01(\bR\ahasSize\x126\n" +
 	"\x18is_node_at_replica_limit\x18\x1e \x01(\bR\x14isNodeAtReplicaLimit\x12(\n" +
 	"\x10lagging_node_ids\x18\x14 \x03(\x04R\x0elaggingNodeIds\x12\x1b\n" +
-	"\tlocked_by\x18\x1f \x01(\tR\blockedBy\x121\n" +
-	"\x15outdated_log_node_ids\x18- \x03(\x04R\x12outdatedLogNodeIds\x12'\n" +
-	"\x0fis_contradicted\x18. \x01(\bR\x0eisContradicted\x12\"\n" +
-	"\n" +
-	"write_time\x18/ \x01(\x03H\x00R\twriteTime\x88\x01\x01B\r\n" +
-	"\v_write_time\"\x83\x01\n" +
+	"\tlocked_by\x18\x1f \x01(\tR\blockedBy\x12(\n" +
+	"\x10has_outdated_log\x183 \x01(\bR\x0ehasOutdatedLog\x12'\n" +
+	"\x0fis_contradicted\x18. \x01(\bR\x0eisContradictedJ\x04\b(\x10)J\x04\b-\x10.J\x04\b/\x100\"\x83\x01\n" +
 	"\x0fReplicaChecksum\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1a\n" +
 	"\bchecksum\x18\x02 \x01(\fR\bchecksum\x12!\n" +
@@ -3166,19 +3003,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12=\n" +
 	"\breplicas\x18\x02 \x03(\v2!.telwick.internal.ReplicaChecksumR\breplicas\x12*\n" +
 	"\x11minority_node_ids\x18\x03 \x03(\x04R\x0fminorityNodeIds\x12%\n" +
-	"\x0ehas_difference\x18\x04 \x01(\bR\rhasDifference\"\xcb\x02\n" +
-	"\x0eRecoverRequest\x12!\n" +
-	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12/\n" +
-	"\x06routes\x18\x02 \x03(\v2\x17.telwick.internal.RouteR\x06routes\x12%\n" +
-	"\x0eretained_start\x18\x03 \x01(\fR\rretainedStart\x12(\n" +
-	"\x10is_only_retained\x18\x04 \x01(\bR\x0eisOnlyRetained\x121\n" +
-	"\x15outdated_log_node_ids\x18\x05 \x03(\x04R\x12outdatedLogNodeIds\x12'\n" +
-	"\x0fis_contradicted\x18\x06 \x01(\bR\x0eisContradicted\x128\n" +
-	"\x18superseded_partition_ids\x18\n" +
-	" \x03(\x04R\x16supersededPartitionIds\"h\n" +
-	"\x0fRecoverResponse\x12-\n" +
-	"\x05route\x18\x01 \x01(\v2\x17.telwick.internal.RouteR\x05route\x12&\n" +
-	"\x0flast_write_time\x18\x02 \x01(\x03R\rlastWriteTime\"\a\n" +
+	"\x0ehas_difference\x18\x04 \x01(\bR\rhasDifference\"\a\n" +
 	"\x05Empty*Z\n" +
 	"\x04Role\x12\x0e\n" +
 	"\n" +
@@ -3228,7 +3053,7 @@ func file_internal_protocol_pb_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_protocol_pb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_protocol_pb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
 var file_internal_protocol_pb_partition_proto_goTypes = []any{
 	(Role)(0),                     // 0: telwick.internal.Role
 	(Quorum)(0),                   // 1: telwick.internal.Quorum
@@ -3265,11 +3090,9 @@ var file_internal_protocol_pb_partition_proto_goTypes = []any{
 	(*ReplicaReport)(nil),         // 32: telwick.internal.ReplicaReport
 	(*ReplicaChecksum)(nil),       // 33: telwick.internal.ReplicaChecksum
 	(*CheckResponse)(nil),         // 34: telwick.internal.CheckResponse
-	(*RecoverRequest)(nil),        // 35: telwick.internal.RecoverRequest
-	(*RecoverResponse)(nil),       // 36: telwick.internal.RecoverResponse
-	(*Empty)(nil),                 // 37: telwick.internal.Empty
-	(*LockChange)(nil),            // 38: telwick.internal.LockChange
-	(*WriteLock)(nil),             // 39: telwick.internal.WriteLock
+	(*Empty)(nil),                 // 35: telwick.internal.Empty
+	(*LockChange)(nil),            // 36: telwick.internal.LockChange
+	(*WriteLock)(nil),             // 37: telwick.internal.WriteLock
 }
 var file_internal_protocol_pb_partition_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.Member.role:type_name -> telwick.internal.Role
@@ -3284,11 +3107,11 @@ var file_internal_protocol_pb_partition_proto_depIdxs = []int32{
 	3,  // 9: telwick.internal.Mutation.condition:type_name -> telwick.internal.Condition
 	12, // 10: telwick.internal.WriteRequest.mutations:type_name -> telwick.internal.Mutation
 	14, // 11: telwick.internal.WriteRequest.run:type_name -> telwick.internal.Run
-	38, // 12: telwick.internal.WriteRequest.lock_change:type_name -> telwick.internal.LockChange
+	36, // 12: telwick.internal.WriteRequest.lock_change:type_name -> telwick.internal.LockChange
 	15, // 13: telwick.internal.WriteResponse.watermark:type_name -> telwick.internal.Watermark
 	18, // 14: telwick.internal.GetResponse.results:type_name -> telwick.internal.GetResult
 	15, // 15: telwick.internal.GetResponse.watermark:type_name -> telwick.internal.Watermark
-	39, // 16: telwick.internal.GetResponse.locks:type_name -> telwick.internal.WriteLock
+	37, // 16: telwick.internal.GetResponse.locks:type_name -> telwick.internal.WriteLock
 	4,  // 17: telwick.internal.GetResponse.head_verdict:type_name -> telwick.internal.HeadVerdict
 	23, // 18: telwick.internal.PageRequest.known_symbols:type_name -> telwick.internal.KnownSymbols
 	21, // 19: telwick.internal.PageRequest.changes:type_name -> telwick.internal.ChangeRequest
@@ -3301,13 +3124,11 @@ var file_internal_protocol_pb_partition_proto_depIdxs = []int32{
 	9,  // 26: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
 	9,  // 27: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
 	33, // 28: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
-	9,  // 29: telwick.internal.RecoverRequest.routes:type_name -> telwick.internal.Route
-	9,  // 30: telwick.internal.RecoverResponse.route:type_name -> telwick.internal.Route
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_partition_proto_init() }
@@ -3316,14 +3137,13 @@ func file_internal_protocol_pb_partition_proto_init() {
 		return
 	}
 	file_internal_protocol_pb_lock_proto_init()
-	file_internal_protocol_pb_partition_proto_msgTypes[27].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_partition_proto_rawDesc), len(file_internal_protocol_pb_partition_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   33,
+			NumMessages:   31,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

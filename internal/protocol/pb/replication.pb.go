@@ -86,7 +86,7 @@ type Command struct {
 	Split  *Split          `protobuf:"bytes,4,opt,name=split,proto3" json:"split,omitempty"`
 	// Each replica computes a checksum of its state at this entry, under this ID.
 	CheckId uint64 `protobuf:"fixed64,5,opt,name=check_id,json=checkId,proto3" json:"check_id,omitempty"`
-	// Records the forced loss of this replica as a recovery.
+	// Only in logs of releases up to 0.3.0: records the forced loss of this replica as a recovery.
 	ForcedLostReplicaId uint64           `protobuf:"varint,6,opt,name=forced_lost_replica_id,json=forcedLostReplicaId,proto3" json:"forced_lost_replica_id,omitempty"`
 	ReadOnly            *ReadOnlyRequest `protobuf:"bytes,12,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
 	// The writes start a new branch of the history, because the leader may have been resumed from a memory image.
@@ -1099,8 +1099,6 @@ type FenceAnswer struct {
 	Partition *Descriptor `protobuf:"bytes,5,opt,name=partition,proto3" json:"partition,omitempty"`
 	// What the node stores for the prober's node: empty if nothing, and absent before stamps existed.
 	Stamp *Stamp `protobuf:"bytes,6,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	// The members that the node knows to be lost by force.
-	ForcedLostNodeIds []uint64 `protobuf:"varint,7,rep,packed,name=forced_lost_node_ids,json=forcedLostNodeIds,proto3" json:"forced_lost_node_ids,omitempty"`
 	// The node has a tombstone of the replica. Only the nonce is set as well.
 	IsRemoved bool `protobuf:"varint,8,opt,name=is_removed,json=isRemoved,proto3" json:"is_removed,omitempty"`
 	// The last applied entry, which is committed.
@@ -1178,13 +1176,6 @@ func (x *FenceAnswer) GetPartition() *Descriptor {
 func (x *FenceAnswer) GetStamp() *Stamp {
 	if x != nil {
 		return x.Stamp
-	}
-	return nil
-}
-
-func (x *FenceAnswer) GetForcedLostNodeIds() []uint64 {
-	if x != nil {
-		return x.ForcedLostNodeIds
 	}
 	return nil
 }
@@ -1636,7 +1627,7 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\x0estamp_response\x18\x0f \x01(\v2\x1f.telwick.internal.StampResponseH\x00R\rstampResponse\x12C\n" +
 	"\rhealth_report\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\fhealthReport\x12C\n" +
 	"\x0eremoval_splits\x18\x15 \x03(\v2\x1c.telwick.internal.SplitEntryR\rremovalSplitsB\x06\n" +
-	"\x04kind\"\xf6\x02\n" +
+	"\x04kind\"\xcb\x02\n" +
 	"\vFenceAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1644,13 +1635,12 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12:\n" +
 	"\tpartition\x18\x05 \x01(\v2\x1c.telwick.internal.DescriptorR\tpartition\x12-\n" +
-	"\x05stamp\x18\x06 \x01(\v2\x17.telwick.internal.StampR\x05stamp\x12/\n" +
-	"\x14forced_lost_node_ids\x18\a \x03(\x04R\x11forcedLostNodeIds\x12\x1d\n" +
+	"\x05stamp\x18\x06 \x01(\v2\x17.telwick.internal.StampR\x05stamp\x12\x1d\n" +
 	"\n" +
 	"is_removed\x18\b \x01(\bR\tisRemoved\x12!\n" +
 	"\fapplied_term\x18\t \x01(\x04R\vappliedTerm\x12#\n" +
 	"\rapplied_index\x18\n" +
-	" \x01(\x04R\fappliedIndex\"g\n" +
+	" \x01(\x04R\fappliedIndexJ\x04\b\a\x10\b\"g\n" +
 	"\x0eSnapshotHeader\x124\n" +
 	"\x05state\x18\x01 \x01(\v2\x1e.telwick.internal.ReplicaStateR\x05state\x12\x1f\n" +
 	"\vstored_size\x18\x02 \x01(\x04R\n" +

@@ -11,7 +11,6 @@ var (
 	MethodTransferLeader = NewMethod[*pb.TransferLeaderRequest, *pb.Empty](5, "TransferLeader", RoleAdmin)
 	MethodGetReplica     = NewMethod[*pb.PartitionRequest, *pb.ReplicaReport](6, "GetReplica", RoleRead)
 	MethodCheck          = NewMethod[*pb.PartitionRequest, *pb.CheckResponse](7, "Check", RoleAdmin)
-	MethodRecover        = NewMethod[*pb.RecoverRequest, *pb.RecoverResponse](8, "Recover", RoleAdmin)
 	MethodDirectory      = NewMethod[*pb.DirectoryRequest, *pb.DirectoryUpdate](9, "Directory", RoleRead)
 	MethodSetReadOnly    = NewMethod[*pb.ReadOnlyRequest, *pb.Route](20, "SetReadOnly", RoleAdmin)
 	// MethodUnlock is MethodWrite for a request that abandons a lock.

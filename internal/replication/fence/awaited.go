@@ -9,12 +9,11 @@ import (
 
 // ListAwaitedNodes returns the nodes that an active fence waits for, which after Advance are at least
 // one. A sole voter names its own node, since no answer can end its wait.
-func (f *Fence) ListAwaitedNodes(evidence Evidence) []uint64 {
-	state := evidence.Lineage
+func (f *Fence) ListAwaitedNodes(state *lineage.State) []uint64 {
 	switch {
 	case !f.IsActive():
 		return nil
-	case f.findSatisfiedRule(evidence) != ruleNone:
+	case f.findSatisfiedRule(state) != ruleNone:
 		return f.listOtherNodes(func(member *pb.Member) bool {
 			index := f.findAnswerIndex(member)
 			return index >= 0 && !f.answers[index].Last.IsBefore(f.minLastEntryID)
@@ -26,7 +25,7 @@ func (f *Fence) ListAwaitedNodes(evidence Evidence) []uint64 {
 	needsWitness := f.HasExcludedAnswer(state)
 	neededIDs := f.listOtherNodes(func(member *pb.Member) bool {
 		isNeeded := needsWitness || !state.IsCoveredSince(f.completeSequence, member.NodeId)
-		return isSilent(member) && isNeeded && !f.isAnswerExcluded(member, state) && !evidence.IsForcedLost(member.NodeId)
+		return isSilent(member) && isNeeded && !f.isAnswerExcluded(member, state)
 	})
 	if len(neededIDs) > 0 {
 		return neededIDs
@@ -43,15 +42,6 @@ func (f *Fence) HasExcludedAnswer(state *lineage.State) bool {
 
 func (f *Fence) isAnswerExcluded(member *pb.Member, state *lineage.State) bool {
 	return f.findAnswerIndex(member) >= 0 && state.IsExcluded(member.NodeId, f.descriptor)
-}
-
-// WouldPassIfTrusted reports whether only the lack of a marker keeps the fence waiting for answers.
-func (f *Fence) WouldPassIfTrusted(evidence Evidence) bool {
-	if !f.IsActive() || f.findSatisfiedRule(evidence) != ruleNone {
-		return false
-	}
-	evidence.Lineage = evidence.Lineage.AssumeTrusted()
-	return f.findSatisfiedRule(evidence) != ruleNone
 }
 
 func (f *Fence) listOtherNodes(isListed func(*pb.Member) bool) (nodeIDs []uint64) {

@@ -9,12 +9,11 @@
 //     would have been revealed. The replica is complete.
 //  2. Every other voter has answered. Whatever the replica promised, one of them knows.
 //  3. A quorum has answered, and so has every other member that an exclusion does not cover.
-//  4. As 3, except for members whose loss an operator has forced. Only this can lose writes.
 //
 // A sole voter, which a recovery creates, has only rule 1. Any node, including one that joined
 // later, may have become a voter since its disk was copied, so no set of answers is evidence.
 //
-// After 2 to 4, the replica moves to the largest term among the answers with its vote spent, so it
+// After 2 or 3, the replica moves to the largest term among the answers with its vote spent, so it
 // neither votes twice in a term nor acknowledges a deposed leader. Until its log reaches the most
 // up-to-date answer, it does not campaign, and votes only for a log that does.
 package fence
@@ -72,8 +71,8 @@ func New(nodeID uint64, descriptor *pb.Descriptor, completeSequence uint64) Fenc
 	return Fence{nodeID: nodeID, descriptor: descriptor, completeSequence: completeSequence}
 }
 
-// NewInactive returns the fence of a replica that no process has held before, or that an operator has
-// just recovered. sequence is the base sequence of the lineage.
+// NewInactive returns the fence of a replica that no process has held before.
+// sequence is the base sequence of the lineage.
 func NewInactive(nodeID uint64, descriptor *pb.Descriptor, sequence uint64) Fence {
 	return Fence{nodeID: nodeID, stage: stageInactive, descriptor: descriptor, completeSequence: sequence, passedSequence: sequence}
 }
@@ -134,21 +133,19 @@ type Step struct {
 	MustStepDown bool
 	// HasPassed is true if probing has ended, and IsBehind if an answer then had a longer log.
 	HasPassed, IsBehind bool
-	// IsForced is true if probing has ended, or the log to reach has become shorter, only because of a forced loss.
-	IsForced bool
 	// SpentTerm, unless 0, is a term that the replica must reach, and in which it must not vote.
 	SpentTerm uint64
 }
 
 // Advance evaluates the answers and the evidence. last is the end of the replica's log, and applied
 // its last applied entry.
-func (f *Fence) Advance(evidence Evidence, last, applied EntryID) (step Step) {
-	if !f.IsProbing() && !evidence.Lineage.IsIntactSince(f.passedSequence) {
+func (f *Fence) Advance(state *lineage.State, last, applied EntryID) (step Step) {
+	if !f.IsProbing() && !state.IsIntactSince(f.passedSequence) {
 		*f = New(f.nodeID, f.descriptor, f.completeSequence)
 		step.MustStepDown = true
 	}
 	if f.IsActive() {
-		f.evaluateAnswers(evidence, last, &step)
+		f.evaluateAnswers(state, last, &step)
 	}
 	if f.stage == stageCatchingUp && !last.IsBefore(f.minLastEntryID) {
 		f.stage, f.answers, f.minLastEntryID = stageInactive, nil, EntryID{}
@@ -160,8 +157,8 @@ func (f *Fence) Advance(evidence Evidence, last, applied EntryID) (step Step) {
 	return step
 }
 
-func (f *Fence) evaluateAnswers(evidence Evidence, last EntryID, step *Step) {
-	satisfied := f.findSatisfiedRule(evidence)
+func (f *Fence) evaluateAnswers(state *lineage.State, last EntryID, step *Step) {
+	satisfied := f.findSatisfiedRule(state)
 	if satisfied == ruleNone {
 		return
 	}
@@ -174,9 +171,9 @@ func (f *Fence) evaluateAnswers(evidence Evidence, last EntryID, step *Step) {
 		}
 	}
 	if f.IsProbing() {
-		f.stage, f.passedSequence = stageCatchingUp, evidence.Lineage.GetBaseSequence()
+		f.stage, f.passedSequence = stageCatchingUp, state.GetBaseSequence()
 		f.minLastEntryID, f.maxReplayedEntryID = longest, maxEntryID(last, longest)
-		step.HasPassed, step.IsBehind, step.IsForced = true, last.IsBefore(longest), satisfied == ruleForced
+		step.HasPassed, step.IsBehind = true, last.IsBefore(longest)
 		if satisfied != ruleIntact {
 			step.SpentTerm = term
 		}
@@ -185,6 +182,6 @@ func (f *Fence) evaluateAnswers(evidence Evidence, last EntryID, step *Step) {
 		longest = EntryID{}
 	}
 	if longest.IsBefore(f.minLastEntryID) {
-		f.minLastEntryID, step.IsForced = longest, satisfied == ruleForced
+		f.minLastEntryID = longest
 	}
 }

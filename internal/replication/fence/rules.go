@@ -9,13 +9,6 @@ import (
 	"github.com/telwick/telwick/internal/replication/statemachine"
 )
 
-// Evidence is what the node knows beside the answers.
-type Evidence struct {
-	Lineage *lineage.State
-	// IsForcedLost reports whether an operator has accepted the loss of what only nodeID holds.
-	IsForcedLost func(nodeID uint64) bool
-}
-
 // Answer is the state of another member at a time after the fence became active.
 type Answer struct {
 	ReplicaID uint64
@@ -27,8 +20,6 @@ type Answer struct {
 	// Stamp is what the member's node stores for this node. It is nil if that node runs a release
 	// without stamps.
 	Stamp *pb.Stamp
-	// ForcedLostNodeIDs are the members that the member's node knows to be lost by force.
-	ForcedLostNodeIDs []uint64
 }
 
 // rule is one of the conditions in the package comment.
@@ -39,7 +30,6 @@ const (
 	ruleIntact
 	ruleAllVoters
 	ruleCovered
-	ruleForced
 )
 
 // RecordAnswer takes the answer to a probe.
@@ -81,8 +71,7 @@ func (f *Fence) findAnswer(member *pb.Member, state *lineage.State) *Answer {
 	return answer
 }
 
-func (f *Fence) findSatisfiedRule(evidence Evidence) rule {
-	state := evidence.Lineage
+func (f *Fence) findSatisfiedRule(state *lineage.State) rule {
 	isSilent := func(member *pb.Member) bool { return member.NodeId != f.nodeID && f.findAnswer(member, state) == nil }
 	storesStamp := func(member *pb.Member) bool {
 		answer := f.findAnswer(member, state)
@@ -90,16 +79,12 @@ func (f *Fence) findSatisfiedRule(evidence Evidence) rule {
 	}
 	isCovered := func(member *pb.Member) bool { return state.IsCoveredSince(f.completeSequence, member.NodeId) }
 	lacksEvidence := func(member *pb.Member) bool { return !storesStamp(member) && !isCovered(member) }
-	isAwaited := func(member *pb.Member) bool {
-		return isSilent(member) && !isCovered(member) && !f.isForcedLost(member.NodeId, evidence)
-	}
 	// A demoted replica may not know of its demotion, and could be elected with the vote of a clone.
 	isSilentVoter := func(member *pb.Member) bool {
 		isDemoted := member.ReplicaId == f.descriptor.Move.GetRemovedReplicaId()
 		return (member.Role != pb.Role_ROLE_LEARNER || isDemoted) && isSilent(member)
 	}
 	hasStampQuorum := statemachine.HasQuorum(f.descriptor, storesStamp)
-	hasQuorum := statemachine.HasQuorum(f.descriptor, func(member *pb.Member) bool { return !isSilent(member) })
 	switch {
 	case hasStampQuorum && state.IsIntactSince(f.completeSequence):
 		return ruleIntact
@@ -109,21 +94,8 @@ func (f *Fence) findSatisfiedRule(evidence Evidence) rule {
 		return ruleAllVoters
 	case hasStampQuorum && !slices.ContainsFunc(f.descriptor.Members, lacksEvidence):
 		return ruleCovered
-	case hasQuorum && !slices.ContainsFunc(f.descriptor.Members, isAwaited):
-		return ruleForced
 	}
 	return ruleNone
-}
-
-// isForcedLost also requires the members that have answered to know of the loss, so that whichever
-// of them leads records the recovery.
-func (f *Fence) isForcedLost(nodeID uint64, evidence Evidence) bool {
-	isUnaware := func(answer Answer) bool {
-		member := f.descriptor.FindMember(answer.ReplicaID)
-		canLead := answer.Descriptor != nil && member != nil && !evidence.IsForcedLost(member.NodeId)
-		return canLead && answer.Stamp != nil && !slices.Contains(answer.ForcedLostNodeIDs, nodeID)
-	}
-	return evidence.IsForcedLost(nodeID) && !slices.ContainsFunc(f.answers, isUnaware)
 }
 
 // IsSoleVoter reports whether the replica is a quorum by itself.

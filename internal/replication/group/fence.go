@@ -69,9 +69,6 @@ func (g *Group) advanceFence() {
 	if step.MustStepDown {
 		g.restartRaft()
 	}
-	if step.IsForced {
-		g.logger.Warn("the replica resumes without the answer of a node that was declared lost with --force")
-	}
 	if step.IsBehind {
 		g.MarkBehind()
 	}
@@ -141,7 +138,7 @@ func (g *Group) recordFenceAnswer(replicaID uint64, answer *pb.FenceAnswer) {
 		g.ObserveDescriptor(answer.Partition)
 	}
 	g.fence.recordAnswer(replicaID, answer)
-	// After a forced loss, only the directory may know that the voters have been replaced.
+	// After a restore of its peers, only the directory may know that the voters have been replaced.
 	g.CheckMembership()
 	g.advanceFence()
 }

@@ -24,12 +24,8 @@ type fenceGuard struct {
 	evidenceSyncID uint64
 }
 
-func (f *fenceGuard) getEvidence() fence.Evidence {
-	return fence.Evidence{Lineage: f.environment.Lineage, IsForcedLost: f.environment.Directory.IsForcedLost}
-}
-
 func (f *fenceGuard) advance(last, applied fence.EntryID) fence.Step {
-	step := f.Advance(f.getEvidence(), last, applied)
+	step := f.Advance(f.environment.Lineage, last, applied)
 	if step.MustStepDown {
 		f.nonce, f.probeTick = f.environment.Random.Uint64(), 0
 	}
@@ -93,11 +89,6 @@ func (f *fenceGuard) sendAnswer(probe Received, nonce, term uint64, last, lastAp
 	answer := control.GetFenceAnswer()
 	answer.Term, answer.LastTerm, answer.LastIndex, answer.Partition = term, last.Term, last.Index, applied
 	answer.AppliedTerm, answer.AppliedIndex = lastApplied.Term, lastApplied.Index
-	for _, member := range f.GetDescriptor().Members {
-		if f.environment.Directory.IsForcedLost(member.NodeId) {
-			answer.ForcedLostNodeIds = append(answer.ForcedLostNodeIds, member.NodeId)
-		}
-	}
 	f.controls.send(probe.FromNodeID, probe.FromReplicaID, control)
 }
 
@@ -110,7 +101,7 @@ func (f *fenceGuard) isAnswerCurrent(answer *pb.FenceAnswer) bool {
 func (f *fenceGuard) recordAnswer(replicaID uint64, answer *pb.FenceAnswer) {
 	f.RecordAnswer(fence.Answer{
 		ReplicaID: replicaID, Term: answer.Term, Last: fence.EntryID{Term: answer.LastTerm, Index: answer.LastIndex},
-		Descriptor: answer.Partition, Stamp: answer.Stamp, ForcedLostNodeIDs: answer.ForcedLostNodeIds,
+		Descriptor: answer.Partition, Stamp: answer.Stamp,
 	})
 }
 
@@ -127,9 +118,10 @@ func (f *fenceGuard) markMissingEvidence(message *raftpb.Message, finishedSyncID
 func hasStoredEvidence(message *raftpb.Message) bool { return message.GetVote() == 0 }
 
 // listAwaitedNodes returns the nodes that the fence waits for and, if a voter of applied that has returned stays
-// excluded for lack of witnesses, the silent voters whose return or forced loss would end that.
+// excluded for lack of witnesses, the silent voters whose return or eviction would end that.
 func (f *fenceGuard) listAwaitedNodes(applied *pb.Descriptor) []uint64 {
-	nodeIDs, state := f.ListAwaitedNodes(f.getEvidence()), f.environment.Lineage
+	state := f.environment.Lineage
+	nodeIDs := f.ListAwaitedNodes(state)
 	if !f.excludesLiveMember(state, applied) && !f.HasExcludedAnswer(state) {
 		return nodeIDs
 	}
@@ -145,14 +137,4 @@ func (f *fenceGuard) excludesLiveMember(state *lineage.State, applied *pb.Descri
 	return slices.ContainsFunc(applied.Members, func(member *pb.Member) bool {
 		return member.ReplicaId != f.controls.replicaID && f.environment.isAlive(member) && state.IsExcluded(member.NodeId, applied)
 	})
-}
-
-// wouldResumeIfTrusted reports whether a restart with --trust-disk would let the replica pass its
-// fence, or end the exclusion of a live member of applied.
-func (f *fenceGuard) wouldResumeIfTrusted(applied *pb.Descriptor) bool {
-	if f.IsProbing() {
-		return f.WouldPassIfTrusted(f.getEvidence())
-	}
-	state := f.environment.Lineage
-	return f.excludesLiveMember(state, applied) && !f.excludesLiveMember(state.AssumeTrusted(), applied)
 }

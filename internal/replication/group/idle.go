@@ -36,7 +36,7 @@ func (g *Group) hasPendingWork() bool {
 	case !g.IsLeader():
 		return g.isLeaderSuspected()
 	}
-	return g.heartbeat.hasActivity || g.heartbeat.isRequested || g.environment.MustTransferLeadership || g.hasUnrecordedLoss() ||
+	return g.heartbeat.hasActivity || g.heartbeat.isRequested || g.environment.MustTransferLeadership || g.mayHaveLostDescriptor() ||
 		slices.ContainsFunc(g.remotes.replicas, func(remote *remoteReplica) bool { return remote.pendingCommitUpdate != nil })
 }
 

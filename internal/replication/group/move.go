@@ -58,8 +58,8 @@ func (g *Group) advanceMove() {
 	if descriptor.Move == nil || !g.isEstablishedLeader() || !g.move.isDue(tick) {
 		return
 	}
-	// Only a member's loss can be recorded, and the move may remove that member.
-	if g.hasUnrecordedLoss() {
+	// A step would reuse an epoch.
+	if g.mayHaveLostDescriptor() {
 		return
 	}
 	// Raft would drop the step if it has yet to learn that the previous one is applied.

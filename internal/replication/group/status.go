@@ -32,8 +32,8 @@ func (g *Group) BuildReport() *pb.ReplicaReport {
 		AwaitedNodeIds: g.listAwaitedNodes(),
 		LaggingNodeIds: g.listLaggingNodes(),
 
-		OutdatedLogNodeIds:   g.listOutdatedLogNodes(),
-		WouldResumeIfTrusted: g.leaderID == raft.None && g.fence.wouldResumeIfTrusted(g.descriptor),
+		HasOutdatedLog: g.HasLostDescriptor(),
+		HasOldDisk:     g.IsFenced() && g.environment.Lineage.IsOldSince(g.fence.GetCompleteSequence()),
 	}
 }
 

@@ -108,7 +108,7 @@ func (c *testCluster) launch(nodeID uint64) {
 	c.lastIncarnation++
 	manager, err := Open(Config{
 		NodeID: nodeID, Incarnation: c.lastIncarnation, Files: n, Marker: n.marker, LogPosition: n.logPosition, IsDiskTrusted: n.isDiskTrusted,
-		IsForcedLost: func(uint64) bool { return false }, Logger: slog.New(slog.DiscardHandler),
+		IsEvicted: func(uint64) bool { return false }, Logger: slog.New(slog.DiscardHandler),
 		ListNodes: func() []*pb.NodeRecord {
 			n.updateCount.Add(1)
 			return n.directory

@@ -68,7 +68,7 @@ type exclusion struct {
 func (e exclusion) restart(disk Disk, sequence uint64) exclusion {
 	switch {
 	case e.state == stateEnding:
-	case e.nodeID == allNodes || disk.IsTrusted:
+	case e.nodeID == allNodes:
 		e.state, e.endSequence = stateEnding, sequence
 	case disk.MatchesMarker:
 	// Counterexample without stateUnsealed: the node saves the exclusion and is copied, and a replica
@@ -176,7 +176,7 @@ func (s *State) SettleExclusions(peerIDs []uint64) *State {
 	})
 }
 
-// AssumeLost lets exclusions end without nodeID, whose loss an operator has forced.
+// AssumeLost lets exclusions end without nodeID, which a recovery has evicted.
 func (s *State) AssumeLost(nodeID uint64) *State {
 	if slices.Contains(s.lostNodeIDs, nodeID) {
 		return s
@@ -242,9 +242,7 @@ func (s *State) hasEnded(e *exclusion, voterIDs []uint64) bool {
 		return false
 	}
 	isEndingWitness := func(witnessID uint64) bool {
-		// A trusted disk has no earlier copies, and so ends its exclusions even after every witness has rebooted.
-		isTrusted := e.endSequence <= s.maxTrustedEndSequence && s.isConfirmedBy(witnessID, e.endSequence)
-		return isTrusted || s.isWitnessing(e.witnesses, witnessID, e.endSequence) || slices.Contains(s.lostNodeIDs, witnessID)
+		return s.isWitnessing(e.witnesses, witnessID, e.endSequence) || slices.Contains(s.lostNodeIDs, witnessID)
 	}
 	lacksEnd := func(nodeID uint64) bool {
 		return nodeID != s.nodeID && nodeID != e.nodeID && !s.isConfirmedBy(nodeID, e.endSequence) && !slices.Contains(s.lostNodeIDs, nodeID)

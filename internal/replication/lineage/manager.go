@@ -29,16 +29,13 @@ type Config struct {
 	Incarnation uint64
 	Files       Files
 	Marker      *Marker
-	// LogPosition, LogSequence and MinLogSequence are those of Disk, and IsDiskTrusted is its IsTrusted.
+	// LogPosition, LogSequence and MinLogSequence are those of Disk.
 	LogPosition, LogSequence, MinLogSequence uint64
-	IsDiskTrusted                            bool
-	// StartTime is the wall clock at this start.
-	StartTime time.Time
 	// ListNodes returns the directory's nodes in a fixed order.
 	ListNodes func() []*pb.NodeRecord
-	// IsForcedLost reports whether an operator has accepted the loss of what only the node holds.
-	IsForcedLost func(nodeID uint64) bool
-	Logger       *slog.Logger
+	// IsEvicted reports whether a recovery has continued without the node.
+	IsEvicted func(nodeID uint64) bool
+	Logger    *slog.Logger
 }
 
 // Replicas are the Raft groups that use a Manager's state.
@@ -89,16 +86,13 @@ func Open(config Config) (*Manager, error) {
 	if err != nil {
 		return nil, err
 	}
-	disk.LogSequence, disk.MinLogSequence, disk.IsTrusted = config.LogSequence, config.MinLogSequence, config.IsDiskTrusted
+	disk.LogSequence, disk.MinLogSequence = config.LogSequence, config.MinLogSequence
 	if disk.ContradictsMarker {
 		config.Logger.Warn("the data directory is older than its boot marker in --runtime-dir, so it was restored or damaged")
 	} else if !disk.MatchesMarker && len(disk.Record.Stamps) > 0 {
-		config.Logger.Info("no boot marker in --runtime-dir, so this start counts as a reboot", "trust_disk", disk.IsTrusted)
+		config.Logger.Info("no boot marker in --runtime-dir, so this start counts as a reboot")
 	}
 	state := Start(config.NodeID, config.Incarnation, disk)
-	if config.IsDiskTrusted {
-		state.record.TrustedStartTime = max(state.record.TrustedStartTime, uint64(max(config.StartTime.UnixMilli(), 0)))
-	}
 	m.state.Store(state)
 	config.Logger.Debug("lineage opened", "matches_marker", disk.MatchesMarker, "state", state)
 	return m, m.store.save(state.record)
@@ -106,9 +100,6 @@ func Open(config Config) (*Manager, error) {
 
 // GetState returns the saved state.
 func (m *Manager) GetState() *State { return m.state.Load() }
-
-// GetTrustedStartTime returns LineageRecord.TrustedStartTime.
-func (m *Manager) GetTrustedStartTime() uint64 { return m.GetState().record.TrustedStartTime }
 
 // ObserveLogSync must be called after each sync of the log, before anything that it covers is acknowledged.
 func (m *Manager) ObserveLogSync(position uint64) { m.config.Marker.logPosition.Store(position) }
@@ -179,7 +170,7 @@ func (m *Manager) advanceState(ctx context.Context, replicas Replicas) error {
 	m.isUpdateDue = false
 	view := m.contacts.buildView(m.config.ListNodes(), state.listWitnesses(), time.Now())
 	for _, node := range view.Nodes {
-		if m.config.IsForcedLost(node.Id) {
+		if m.config.IsEvicted(node.Id) {
 			state = state.AssumeLost(node.Id)
 		}
 	}

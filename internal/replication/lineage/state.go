@@ -18,14 +18,11 @@
 package lineage
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
@@ -42,10 +39,7 @@ const (
 type State struct {
 	nodeID        uint64
 	startSequence uint64
-	isDiskTrusted bool
-	// maxTrustedEndSequence bounds the ends that a trusted start has found or caused. Witnesses count for those despite a gap.
-	maxTrustedEndSequence uint64
-	record                *pb.LineageRecord
+	record        *pb.LineageRecord
 	// exclusions is the decoded form of record.Exclusions.
 	exclusions []exclusion
 	// responses holds the last response of each other node.
@@ -67,8 +61,6 @@ type Disk struct {
 	// MatchesMarker is true if Record and the log are as the last process on this machine left them,
 	// and ContradictsMarker if they are not. Both are false if there is no marker, or that process ran without it.
 	MatchesMarker, ContradictsMarker bool
-	// IsTrusted is the operator's statement that the disk was not restored or cloned.
-	IsTrusted bool
 }
 
 // Start returns the state of the process with incarnation.
@@ -83,16 +75,9 @@ func Start(nodeID, incarnation uint64, disk Disk) *State {
 		record.MinSequence, record.ContinuityId = sequence, incarnation
 	}
 	if disk.ContradictsMarker || recordSequence < disk.LogSequence {
-		record.MinTrustedSequence = sequence
+		record.OldDiskEndSequence = sequence
 	}
-	s := &State{nodeID: nodeID, startSequence: sequence, isDiskTrusted: disk.IsTrusted, record: record, responses: map[uint64]*pb.StampResponse{}}
-	if disk.IsTrusted {
-		record.MinSequence, s.maxTrustedEndSequence = s.getMinTrustedSequence(), sequence
-		// The disk has every stamp that it has stored, so the node remains a witness.
-		if record.MinTrustedSequence < sequence {
-			record.ContinuityId = cmp.Or(disk.Record.ContinuityId, incarnation)
-		}
-	}
+	s := &State{nodeID: nodeID, startSequence: sequence, record: record, responses: map[uint64]*pb.StampResponse{}}
 	var exclusions []exclusion
 	for _, stored := range record.Exclusions {
 		exclusions = append(exclusions, decodeExclusion(stored).restart(disk, sequence))
@@ -117,8 +102,8 @@ func (s *State) GetRecord() *pb.LineageRecord { return s.record }
 
 // String describes all of s. Two states with equal descriptions behave alike.
 func (s *State) String() string {
-	text := fmt.Appendf(nil, "node %d start %d trusted %t lost %v", s.nodeID, s.startSequence, s.isDiskTrusted, s.lostNodeIDs)
-	text = fmt.Appendf(text, " min %d min trusted %d continuity %d stamps", s.record.MinSequence, s.record.MinTrustedSequence, s.record.ContinuityId)
+	text := fmt.Appendf(nil, "node %d start %d lost %v", s.nodeID, s.startSequence, s.lostNodeIDs)
+	text = fmt.Appendf(text, " min %d old disk end %d continuity %d stamps", s.record.MinSequence, s.record.OldDiskEndSequence, s.record.ContinuityId)
 	for _, stamp := range s.record.Stamps {
 		text = fmt.Appendf(text, " %d/%d", stamp.ProcessId, stamp.Sequence)
 	}
@@ -142,9 +127,6 @@ func (s *State) cloneRecord() *State {
 	return &next
 }
 
-// getMinTrustedSequence is at least 1, because a replica with complete sequence 0 has no evidence.
-func (s *State) getMinTrustedSequence() uint64 { return max(s.record.MinTrustedSequence, 1) }
-
 // GetBaseSequence returns the first sequence after this process's start and every known fork. A
 // replica that passes its fence now is complete at that sequence.
 func (s *State) GetBaseSequence() uint64 { return max(s.startSequence, s.record.MinSequence) }
@@ -152,24 +134,10 @@ func (s *State) GetBaseSequence() uint64 { return max(s.startSequence, s.record.
 // IsIntactSince reports whether every gap after sequence is closed, and no fork after it is known.
 func (s *State) IsIntactSince(sequence uint64) bool { return sequence >= s.record.MinSequence }
 
-// AssumeTrusted returns the evidence that a restart with Disk.IsTrusted would have, once the same
-// responses have arrived. It only predicts that restart: no replica may act on the result.
-func (s *State) AssumeTrusted() *State {
-	// The report of each fenced replica calls this, so the copy shares the stamps and the exclusions.
-	next := *s
-	next.record = &pb.LineageRecord{}
-	s.record.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
-		next.record.ProtoReflect().Set(field, value)
-		return true
-	})
-	next.maxTrustedEndSequence, next.record.MinSequence = math.MaxUint64, s.getMinTrustedSequence()
-	return &next
-}
-
 // IsOldSince reports whether there is evidence that the disk lacks what a replica acknowledged after it was
 // complete at sequence. A replica with sequence 0 may never have been complete.
 func (s *State) IsOldSince(sequence uint64) bool {
-	return sequence < max(s.record.MinTrustedSequence, 1)
+	return sequence < max(s.record.OldDiskEndSequence, 1)
 }
 
 // IsCurrent reports whether a node that stores stamp has revealed every fork that it knows.
@@ -272,10 +240,7 @@ func (s *State) recordFork(sequence uint64) *State {
 	next, exclusions := s.cloneRecord(), slices.Clone(s.exclusions)
 	next.getStamp().Sequence = max(next.getStamp().Sequence, sequence)
 	next.record.MinSequence = max(next.record.MinSequence, sequence)
-	next.record.MinTrustedSequence = max(next.record.MinTrustedSequence, sequence)
-	if s.isDiskTrusted { // The statement that kept the continuity ID was false.
-		next.record.ContinuityId = next.getStamp().ProcessId
-	}
+	next.record.OldDiskEndSequence = max(next.record.OldDiskEndSequence, sequence)
 	for index := range exclusions {
 		exclusions[index].minSequence = max(exclusions[index].minSequence, sequence)
 	}

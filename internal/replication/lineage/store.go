@@ -50,7 +50,7 @@ func (s recordStore) load(logPosition uint64) (Disk, error) {
 	s.marker.revision.Store(revision)
 	s.marker.nextRevision.Store(revision)
 	s.marker.logPosition.Store(logPosition)
-	deriveMinTrustedSequence(disk.Record)
+	deriveOldDiskEndSequence(disk.Record)
 	return disk, nil
 }
 
@@ -63,12 +63,12 @@ func (s recordStore) updateUnmarkedBase(record *pb.LineageRecord, logPosition ui
 	}
 }
 
-// deriveMinTrustedSequence finds a fork that release 195fd36 has recorded only in MinSequence. A reboot
+// deriveOldDiskEndSequence finds a fork that release 195fd36 has recorded only in MinSequence. A reboot
 // sets that to the successor of the previous process's sequence, so a larger one comes from a fork.
-func deriveMinTrustedSequence(record *pb.LineageRecord) {
+func deriveOldDiskEndSequence(record *pb.LineageRecord) {
 	index := slices.IndexFunc(record.Stamps, func(stamp *pb.Stamp) bool { return stamp.Sequence >= record.MinSequence })
 	if index > 0 && record.MinSequence > record.Stamps[index-1].Sequence+1 {
-		record.MinTrustedSequence = max(record.MinTrustedSequence, record.MinSequence)
+		record.OldDiskEndSequence = max(record.OldDiskEndSequence, record.MinSequence)
 	}
 }
 

@@ -138,7 +138,7 @@ func TestTrustKeepsAForkThatTheLastReleaseRecorded(t *testing.T) {
 		if hasFork {
 			state = state.HandleResponse(2, &pb.StampResponse{Stored: &pb.Stamp{ProcessId: 3, Sequence: 2}})
 		}
-		state.record.MinTrustedSequence = 0 // Release 195fd36 lacks the field.
+		state.record.OldDiskEndSequence = 0 // Release 195fd36 lacks the field.
 		files := &failingFiles{stored: state.record}
 		require.Equal(t, !hasFork, startTrusted(t, recordStore{files, &Marker{}}, 0).IsIntactSince(1))
 	}

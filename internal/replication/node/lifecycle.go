@@ -19,8 +19,8 @@ const (
 	quarantineName = "quarantine"
 	// contradictionReason is the stored value of quarantineName that identifies a contradicted replica, so it must not change.
 	contradictionReason = "its leader lacks committed entries, so a restored disk has lost acknowledged writes"
-	// inheritedSequenceName is the metadata that holds the complete sequence of the right side of a split,
-	// for a start that finds it in the store and not in the log.
+	// inheritedSequenceName is the metadata that holds the complete sequence of the right side of a split
+	// or of a rebuilt partition, for a start that finds it in the store and not in the log.
 	inheritedSequenceName = "inherited_sequence"
 	// reopenTicks is how long a corrupt replica waits for a snapshot before it is tried again. The
 	// error may have been transient, and its peers may be corrupt too. Reads detect it again.
@@ -51,7 +51,7 @@ func (m *lifecycleManager) loadReplicas() error {
 		m.loop.routes.local.MergeRoutes([]*pb.Route{{Partition: removal}})
 	}
 	for _, stored := range data.replicas {
-		if err := m.loadReplica(stored, stored.state.Descriptor().IsSystem() && m.loop.config.IsSystemRebuilt, group.StartDelays{}); err != nil {
+		if err := m.loadReplica(stored, group.StartDelays{}); err != nil {
 			return err
 		}
 	}
@@ -59,21 +59,17 @@ func (m *lifecycleManager) loadReplicas() error {
 }
 
 // loadReplica starts a replica from the store.
-func (m *lifecycleManager) loadReplica(stored storedReplica, isRebuilt bool, delays group.StartDelays) error {
+func (m *lifecycleManager) loadReplica(stored storedReplica, delays group.StartDelays) error {
 	state, metadata := stored.state, stored.metadata
 	initial := m.findInheritedFence(state)
 	sequence, _ := binary.Uvarint(metadata[inheritedSequenceName]) // It is 0 if the metadata is absent.
 	if sequence != 0 && !m.hasStoredLog(state) {
 		initial = new(fence.New(m.loop.config.NodeID, state.Descriptor(), sequence))
 	}
-	if isRebuilt {
-		initial = m.newInactiveFence(state)
-	}
 	r, err := m.createReplica(state, initial)
 	if err != nil {
 		return err
 	}
-	r.lossTime = decodeLossTime(metadata)
 	r.group.SetStartDelays(delays)
 	if reason, isQuarantined := metadata[quarantineName]; isQuarantined {
 		m.takeOutOfService(r, stateQuarantined, string(reason))
@@ -110,7 +106,7 @@ func (m *lifecycleManager) startReplica(r *replica) {
 	m.loop.inbox.replayPreVote(r)
 }
 
-// startSuccessor starts a replica in a span that a split, a snapshot or a recovery has provided.
+// startSuccessor starts a replica in a span that a split or a snapshot has provided.
 func (m *lifecycleManager) startSuccessor(state *statemachine.State, initial *fence.Fence) *replica {
 	r, err := m.createReplica(state, initial)
 	if err != nil {
@@ -289,7 +285,7 @@ func reloadReplica(s *shared, r *replica, previous replicaState) {
 		}
 		if err == nil {
 			l.lifecycle.closeReplica(r)
-			err = l.lifecycle.loadReplica(stored, false, r.reopenDelays)
+			err = l.lifecycle.loadReplica(stored, r.reopenDelays)
 		}
 		if err != nil {
 			l.executor.fail(fmt.Errorf("reopen the replica of partition %d: %w", r.group.PartitionID(), err))

@@ -20,9 +20,8 @@ func openLineage(config *Config) (*lineage.Manager, error) {
 	}
 	manager, err := lineage.Open(lineage.Config{
 		NodeID: config.NodeID, Incarnation: config.Incarnation, Files: config.Files, Marker: config.Marker,
-		LogPosition: config.Log.GetSyncedPosition(), LogSequence: logSequence, MinLogSequence: minLogSequence, IsDiskTrusted: config.IsDiskTrusted,
-		StartTime: config.Hooks.Now(),
-		ListNodes: config.Cluster.ListNodes, IsForcedLost: config.Cluster.IsForcedLost, Logger: config.Logger,
+		LogPosition: config.Log.GetSyncedPosition(), LogSequence: logSequence, MinLogSequence: minLogSequence,
+		ListNodes: config.Cluster.ListNodes, IsEvicted: config.Cluster.IsEvicted, Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, fmt.Errorf("open the lineage: %w", err)

@@ -37,8 +37,8 @@ type Cluster interface {
 	FindAddress(nodeID uint64) (string, bool)
 	// IsLost reports whether the node's disk is known never to return.
 	IsLost(nodeID uint64) bool
-	// IsForcedLost reports whether an operator has accepted the loss of what only the node holds.
-	IsForcedLost(nodeID uint64) bool
+	// IsEvicted reports whether a recovery has continued without the node.
+	IsEvicted(nodeID uint64) bool
 	// MayServe is false while the node may have missed a recovery of its partitions.
 	MayServe() bool
 	// ListNodes returns the directory's nodes in order of their IDs.
@@ -47,10 +47,6 @@ type Cluster interface {
 	FindRoutes(interval position.Interval) []*pb.Route
 	// GetRoute returns the directory's route of a partition, or nil.
 	GetRoute(partitionID uint64) *pb.Route
-	// MergeRoutes adds routes to the directory, from which other nodes learn them. It does not block.
-	MergeRoutes(routes []*pb.Route)
-	// SaveRecoveredRoutes makes the merged routes durable if a replaced node could still be admitted. It waits for the disk.
-	SaveRecoveredRoutes()
 	GetSplitSize() int64
 	IsBalancerOn() bool
 	// GetCheckInterval returns the period of each partition's background replica comparison.
@@ -75,11 +71,6 @@ type Config struct {
 	// Files and Marker hold the node's lineage. Files also holds the ages of its recoveries.
 	Files  lineage.Files
 	Marker *lineage.Marker
-	// IsDiskTrusted is the operator's statement that the disk was not restored or cloned.
-	IsDiskTrusted bool
-	// IsSystemRebuilt is true if this process has accepted an operator's request to rebuild the system
-	// partition, and has since written its only replica. A request that it only found on the disk may be outdated.
-	IsSystemRebuilt bool
 	// WriteMemory bounds the bytes of the writes that the node has accepted and not answered. It
 	// defaults to 32 MiB.
 	WriteMemory int64
@@ -168,7 +159,6 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 	snapshotTransfers{n.shared}.register(server)
 	checker.Register(server)
 	wire.MethodSplit.Handle(server, splitter.split)
-	wire.MethodRecover.Handle(server, n.service.recoverPartition)
 	return n, nil
 }
 

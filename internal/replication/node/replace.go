@@ -57,8 +57,8 @@ type replacement struct {
 	keepsCopy bool
 	// copiesWholeSpan extends that copy to the records that are retained instead of cleared.
 	copiesWholeSpan bool
-	// supersededSpan stays in the store, until another history's snapshot replaces a part of it. It is copied if possible.
-	supersededSpan storage.Span
+	// installed is the state of the snapshot, or nil.
+	installed *statemachine.State
 	// hasMissedEntries is true if replaced is removed without having applied the entries before its removal.
 	hasMissedEntries bool
 	// failureState is the state of replaced if that copy fails.
@@ -117,18 +117,16 @@ func (p *replacement) start(change storage.Replacement, done func(error)) {
 			}
 			p.alarms.set(change.PartitionID, causeCorruption, err.Error())
 			p.executor.post(func(l *loop) {
-				p.replaced.setState(p.failureState, l.environment.Tick)
-				p.replaced.copyRetryTick = l.environment.Tick + copyRetryTicks
+				if p.replaced != nil {
+					p.replaced.setState(p.failureState, l.environment.Tick)
+					p.replaced.copyRetryTick = l.environment.Tick + copyRetryTicks
+				}
 				done(err)
 			})
 			return
 		}
-		p.copySupersededSpan()
 		p.saveVacatedSpan()
-		if err := p.retained.applyReplacement(change, p.retainedChange); errors.Is(err, errNotRetained) {
-			p.executor.post(func(*loop) { done(err) })
-			return
-		} else if err != nil {
+		if err := p.retained.applyReplacement(change, p.retainedChange); err != nil {
 			p.executor.fail(fmt.Errorf("replace the data of partition %d: %w", change.PartitionID, err))
 			return
 		}
@@ -142,15 +140,6 @@ func (p *replacement) start(change storage.Replacement, done func(error)) {
 	})
 }
 
-// copySupersededSpan only logs an error, so that a full disk does not take the survivor of a recovery out of service.
-func (p *replacement) copySupersededSpan() {
-	if span := p.supersededSpan; !span.Interval.IsEmpty() {
-		if err := p.quarantineSpan(span, nil, p.replaced.group.PartitionID(), p.replaced.group.ReplicaID()); err != nil {
-			p.replaced.group.Logger().Error("the survivor's records of a lost split's right side will be replaced without a copy", "error", err)
-		}
-	}
-}
-
 // saveVacatedSpan only logs an error, so that a full disk can still remove a replica.
 func (p *replacement) saveVacatedSpan() {
 	if !p.hasVacatedSpan {
@@ -162,10 +151,32 @@ func (p *replacement) saveVacatedSpan() {
 }
 
 func (p *replacement) copyOldData(span storage.Span, staged *storage.Staged) error {
+	if err := p.copyReplacedSpans(); err != nil {
+		return err
+	}
 	if !p.keepsCopy || span.Interval.IsEmpty() {
 		return nil
 	}
 	return p.quarantineSpan(span, staged, p.replaced.group.PartitionID(), p.replaced.group.ReplicaID())
+}
+
+// copyReplacedSpans copies the retained records from before a recovery that the snapshot would replace, and whose writes it may lack.
+func (p *replacement) copyReplacedSpans() error {
+	if p.installed == nil || p.installed.Descriptor().IsSystem() {
+		return nil
+	}
+	descriptor := p.installed.Descriptor()
+	for _, span := range p.retained.listSpans() {
+		former, overlap := span.State.Partition, span.Interval().Intersect(descriptor.Interval())
+		if overlap.IsEmpty() || !isFromBeforeRecovery(former, descriptor) || p.installed.HasWritesOf(statemachine.Import(span.State)) {
+			continue
+		}
+		copied := storage.Span{Keyspace: storage.KeyspaceData, Interval: overlap}
+		if err := p.quarantineSpan(copied, nil, former.PartitionId, former.FindMemberOnNode(p.config.NodeID).GetReplicaId()); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // quarantineSpan copies the records of span to a file that is named after the replica. staged is nil, or the

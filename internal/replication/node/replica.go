@@ -68,8 +68,6 @@ type replica struct {
 	reopenDelays group.StartDelays
 	// copyRetryTick is the first tick at which a snapshot is accepted after the data could not be quarantined.
 	copyRetryTick uint64
-	// lossTime is nil until a recovery from the replica begins.
-	lossTime *lossTime
 
 	size        splitpolicy.SizeTracker
 	load        splitpolicy.LoadTracker

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
-	"github.com/telwick/telwick/internal/replication/statemachine"
 )
 
 // Changes signals that a descriptor or a leader has changed. It has one consumer.
@@ -14,19 +13,6 @@ func (n *Node) Changes() <-chan struct{} { return n.routes.changes }
 // ListReplicas reports on each replica that is in service or fenced.
 func (n *Node) ListReplicas() []*pb.ReplicaReport {
 	return queryReplicas(n.executor, func(l *loop, r *replica) (*pb.ReplicaReport, bool) { return l.buildReport(r), true })
-}
-
-// ListAbsentReplicas returns the partitions that give the node a voter, and in whose interval it stores or receives no replica.
-// A replica that is out of service, or has yet to apply a split, is not absent: it may have the newest log.
-func (n *Node) ListAbsentReplicas() []*pb.Descriptor {
-	return queryLoop(n.executor, func(l *loop) (descriptors []*pb.Descriptor) {
-		for _, descriptor := range l.replicas.missing {
-			if l.replicas.isVacant(statemachine.GetSpan(descriptor)) {
-				descriptors = append(descriptors, descriptor)
-			}
-		}
-		return descriptors
-	})
 }
 
 // ListContradictedReplicas reports on each replica that is quarantined because a leader lacked its committed entries.

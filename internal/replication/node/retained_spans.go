@@ -20,7 +20,7 @@ const retainedSpanCheckInterval = time.Second
 var errNotRetained = pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "the node no longer retains the records of the interval")
 
 // retainedSpanStore holds the records that a replica gave up without applying the splits in its span.
-// The node may still be a voter of their right sides, and have the last copy. No request reads them.
+// The node may still be a voter of their right sides, and have the last copy. It also holds those of the replicas that a recovery has replaced. No request reads them.
 // They stay until a snapshot replaces them, a recovery continues from them, or a route lacks the replica.
 //
 // Invariant: no retained span overlaps a stored replica. The store is thread-safe.
@@ -87,8 +87,10 @@ func (s *retainedSpanStore) applyReplacement(replacement storage.Replacement, ch
 	return nil
 }
 
-// ListRetainedSpans returns the records without a replica from which a partition can be recovered. The slice is immutable.
-func (n *Node) ListRetainedSpans() []*pb.RetainedSpan { return n.retained.listSpans() }
+// isFromBeforeRecovery reports whether newer follows a recovery that former, a descriptor of the same positions, lacks.
+func isFromBeforeRecovery(former, newer *pb.Descriptor) bool {
+	return newer.RecoveryEpoch > former.RecoveryEpoch || newer.CountRecoveries() > former.CountRecoveries()
+}
 
 // retainedSpanCleaner deletes the retained records of the intervals of which the node is no member. It runs outside the loop.
 type retainedSpanCleaner struct{ *shared }
@@ -104,13 +106,15 @@ func (c retainedSpanCleaner) run() {
 func (c retainedSpanCleaner) deleteRemovedParts(span *pb.RetainedSpan) {
 	former := span.State.Partition
 	replicaID := former.FindMemberOnNode(c.config.NodeID).GetReplicaId()
-	for _, part := range c.routes.listParts(former, span.Interval(), nil) {
-		if part.descriptor.FindMember(replicaID) != nil {
+	for _, part := range c.routes.listParts(former, span.Interval()) {
+		// Until repair has ended, a second recovery may need the records.
+		isReplaced := isFromBeforeRecovery(former, part.descriptor)
+		if part.descriptor.FindMember(replicaID) != nil || (isReplaced && len(part.descriptor.ListVoters()) < pb.ReplicationFactor) {
 			continue
 		}
 		cleared := storage.Span{Keyspace: storage.KeyspaceData, Interval: part.interval}
 		// A recovery from another replica may have lost writes that these records include.
-		if part.descriptor.RecoveryEpoch > former.RecoveryEpoch {
+		if isReplaced {
 			if err := c.quarantineSpan(cleared, nil, part.descriptor.PartitionId, replicaID); err != nil {
 				c.config.Logger.Warn("retained records are not deleted", "error", err)
 				continue

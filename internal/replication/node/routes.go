@@ -49,9 +49,6 @@ func (t *routeTable) publishLeader(g *group.Group) {
 	}
 }
 
-// IsForcedLost implements group.Directory.
-func (t *routeTable) IsForcedLost(nodeID uint64) bool { return t.cluster.IsForcedLost(nodeID) }
-
 // IsLost implements group.Directory.
 func (t *routeTable) IsLost(nodeID uint64) bool { return t.cluster.IsLost(nodeID) }
 
@@ -77,15 +74,12 @@ type spanPart struct {
 	descriptor *pb.Descriptor
 }
 
-// listParts divides interval, which former contains, by the newest of former, the known routes and
-// routes. The replica that had former may have missed splits and moves.
-func (t *routeTable) listParts(former *pb.Descriptor, interval position.Interval, routes []*pb.Route) (parts []spanPart) {
+// listParts divides interval, which former contains, by the newest of former and the known routes.
+// The replica that had former may have missed splits and moves.
+func (t *routeTable) listParts(former *pb.Descriptor, interval position.Interval) (parts []spanPart) {
 	table, bounds := directory.New(), former.Interval()
 	table.MergeRoutes([]*pb.Route{{Partition: former}})
-	table.MergeRoutes(slices.Concat([]*pb.Route{t.cluster.GetRoute(former.PartitionId)}, t.cluster.FindRoutes(bounds), t.local.FindRoutes(bounds), routes))
-	if former.IsSystem() {
-		return []spanPart{{interval: interval, descriptor: table.GetRoute(former.PartitionId).Partition}}
-	}
+	table.MergeRoutes(slices.Concat([]*pb.Route{t.cluster.GetRoute(former.PartitionId)}, t.cluster.FindRoutes(bounds), t.local.FindRoutes(bounds)))
 	for unread := interval; !unread.IsEmpty(); {
 		route, located := table.LocateInterval(unread.Start)
 		parts, unread.Start = append(parts, spanPart{located.Intersect(unread), route.Partition}), located.End

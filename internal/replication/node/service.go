@@ -76,7 +76,6 @@ func (s *service) getReplica(ctx context.Context, request *pb.PartitionRequest) 
 	return callReplica(ctx, s.executor, request.PartitionId, func(l *loop, r *replica, done func(*pb.ReplicaReport, error)) {
 		report := r.buildReport()
 		report.IsNodeAtReplicaLimit = l.replicas.hasReached(s.config.MaxReplicaCount)
-		report.WriteTime = new(r.apply.applier.GetAppliedWriteTime())
 		done(report, nil)
 	})
 }
