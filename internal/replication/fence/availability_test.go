@@ -46,34 +46,22 @@ func TestAvailabilityWhileOneVoterIsAbsent(t *testing.T) {
 				require.True(t, m.applyStep(&w, s), s)
 			}
 			require.Equal(t, test.isAvailable, m.electAmong(&w, test.reachable...))
-			require.False(t, w.hasRecovery)
 			if test.isAvailable {
 				return
 			}
-			awaitedIDs := m.getFence(&w.processes[restarted].replicas[left]).ListAwaitedNodes(m.getEvidence(&w, restarted))
+			awaitedIDs := m.getFence(&w.processes[restarted].replicas[left]).ListAwaitedNodes(m.getUsedLineage(&w, restarted))
 			require.Equal(t, []uint64{getNodeID(absent)}, awaitedIDs)
 
 			forced := w
 			forced.remaining.losses = 1
 			require.True(t, m.applyStep(&forced, step{kind: stepForceLoss, process: absent}))
-			require.True(t, m.electAmong(&forced, test.reachable...))
-			require.True(t, forced.hasRecovery)
+			require.False(t, m.electAmong(&forced, test.reachable...), "a loss is no answer")
 
 			m.applyStep(&w, step{kind: stepPlan, process: restarted})
 			require.True(t, m.electAmong(&w, restarted, survivor, absent))
 			require.False(t, m.getFence(&w.processes[restarted].replicas[left]).IsActive())
 		})
 	}
-}
-
-func TestWaitNamesTheSilentVotersIfAllAreForcedLost(t *testing.T) {
-	m := newModel("----", nil, noDefect)
-	w := m.newWorld(absent, budget{})
-	evidence := m.getEvidence(&w, restarted)
-	evidence.IsForcedLost = func(uint64) bool { return true }
-	f := New(getNodeID(restarted), m.descriptors[left][0], 0)
-	require.False(t, f.Advance(evidence, EntryID{}, EntryID{}).HasPassed)
-	require.Equal(t, []uint64{getNodeID(survivor), getNodeID(absent)}, f.ListAwaitedNodes(evidence))
 }
 
 // isTolerated reports whether the processes in downMask are in one zone, or are a minority of at most two.

@@ -15,7 +15,6 @@ import (
 const (
 	reboots = 1 << iota
 	copiesDisk
-	trustsDisk
 	// swapsLog and swapsRecord start from that part of the image, and keep the former part in the image.
 	swapsLog
 	swapsRecord
@@ -53,8 +52,7 @@ func spendRestart(w *world, p, flags int) bool {
 		remaining = &w.remaining.logRestores
 	}
 	mayCopy := flags&copiesDisk == 0 || spend(&w.remaining.copies)
-	mayTrust := flags&trustsDisk == 0 || spend(&w.remaining.trustedStarts)
-	return spend(remaining) && mayCopy && mayTrust && (flags&swapsDisk == 0 || w.image.lineage != 0)
+	return spend(remaining) && mayCopy && (flags&swapsDisk == 0 || w.image.lineage != 0)
 }
 
 func (m *model) restart(w *world, p, flags int) bool {
@@ -75,15 +73,12 @@ func (m *model) restart(w *world, p, flags int) bool {
 		process.acceptedID, image.acceptedID = image.acceptedID, process.acceptedID
 	}
 	hasMarker, isOldDisk := flags&reboots == 0, flags&swapsDisk != 0 && m.defect != markerIsRestored
-	// Only a scenario that sets trustedStarts distinguishes more states by these two facts.
-	isTrustPossible := flags&trustsDisk != 0 || w.remaining.trustedStarts > 0
-	w.hasHiddenFork = isTrustPossible && (w.hasHiddenFork || (isOldDisk && !hasMarker))
-	m.start(w, p, startConditions{hasMarker && !isOldDisk, hasMarker && isOldDisk && isTrustPossible, flags&trustsDisk != 0})
-	return flags&trustsDisk == 0 || !w.hasHiddenFork || m.defect == falseTrustIsAllowed
+	m.start(w, p, startConditions{matchesMarker: hasMarker && !isOldDisk})
+	return true
 }
 
 func (m *model) startClone(w *world) bool {
-	w.processes[cloneIndex], w.image, w.hasHiddenFork = w.image, modelProcess{}, w.remaining.trustedStarts > 0
+	w.processes[cloneIndex], w.image = w.image, modelProcess{}
 	m.start(w, cloneIndex, startConditions{})
 	return true
 }
@@ -99,7 +94,7 @@ func (m *model) swapWitness(w *world) {
 }
 
 // startConditions are fields of lineage.Disk.
-type startConditions struct{ matchesMarker, contradictsMarker, isTrusted bool }
+type startConditions struct{ matchesMarker bool }
 
 func (m *model) start(w *world, p int, conditions startConditions) {
 	process := &w.processes[p]
@@ -111,7 +106,7 @@ func (m *model) start(w *world, p int, conditions startConditions) {
 	process.id = w.lastID
 	disk := lineage.Disk{
 		LogPosition: process.getLogPosition(), LogSequence: uint64(max(process.replicas[left].completeSequence, process.replicas[right].completeSequence)),
-		MatchesMarker: conditions.matchesMarker, ContradictsMarker: conditions.contradictsMarker, IsTrusted: conditions.isTrusted,
+		MatchesMarker: conditions.matchesMarker,
 	}
 	if m.defect == logPositionIsIgnored {
 		disk.LogPosition = math.MaxUint64

@@ -179,7 +179,7 @@ func (m *model) probe(w *world, p, partition, q int, exchangesStamps bool) bool 
 	if exchangesStamps && (!m.announce(w, p, q, false) || !m.announce(w, q, p, false)) {
 		return false
 	}
-	input := answerInput{prober.fence, w.processes[q].lineage, uint8(getNodeID(q)), member.term, w.lostID, nil, member.log.getLastEntryID()}
+	input := answerInput{prober.fence, w.processes[q].lineage, uint8(getNodeID(q)), member.term, nil, member.log.getLastEntryID()}
 	if member.exists {
 		input.descriptor = m.getDescriptor(member, partition)
 	}
@@ -187,7 +187,7 @@ func (m *model) probe(w *world, p, partition, q int, exchangesStamps bool) bool 
 		f := *m.getFence(prober)
 		f.RecordAnswer(Answer{
 			ReplicaID: f.descriptor.FindMemberOnNode(getNodeID(q)).ReplicaId, Term: uint64(input.term), Last: input.last, Descriptor: input.descriptor,
-			Stamp: m.getLineage(w, q).GetAnswerStamp(getNodeID(p)), ForcedLostNodeIDs: []uint64{uint64(w.lostID)},
+			Stamp: m.getLineage(w, q).GetAnswerStamp(getNodeID(p)),
 		})
 		return m.internFence(f)
 	})

@@ -101,8 +101,8 @@ type budget struct {
 	// lateElections become elections once the restores and clones have happened.
 	lateElections uint8
 	// These happen to node 1. Without copies, its image is from the start. A log restore leaves the
-	// lineage file alone, or replaces only that. A trusted start is a restart or restore with --trust-disk.
-	restarts, copies, restores, logRestores, clones, rebuilds, trustedStarts uint8
+	// lineage file alone, or replaces only that.
+	restarts, copies, restores, logRestores, clones, rebuilds uint8
 	// exclusions start or renew one on node 1. forgottenAnswers are calls of ForgetAnswer, and
 	// earlyProbes are answered before the two nodes have exchanged stamps.
 	exclusions, forgottenAnswers, earlyProbes uint8
@@ -117,17 +117,13 @@ type budget struct {
 type world struct {
 	processes [processCount]modelProcess
 	// image is a copy of node 1's disk, and pausedWitness the lineage of the process that a swap has replaced.
-	image         modelProcess
-	pausedWitness uint32
-	// hasHiddenFork is true once --trust-disk would be a false statement that no marker refutes.
-	hasHiddenFork          bool
+	image                  modelProcess
+	pausedWitness          uint32
 	committed              [2]modelLog
 	remaining              budget
 	lastID, exclusionCount uint8
 	lostID                 uint8
-	// hasRecovery is true once a fence has reported that it relied on a forced loss.
-	hasRecovery bool
-	violation   string
+	violation              string
 }
 
 // defect is a protection that a scenario removes, to show that the search can fail.
@@ -146,7 +142,6 @@ const (
 	soleVoterNeedsNoEvidence defect = "a sole voter needs no evidence"
 	logPositionIsIgnored     defect = "the log position is ignored"
 	exclusionIsSealedAtOnce  defect = "an exclusion is sealed before the replicas use it"
-	falseTrustIsAllowed      defect = "a restored disk is trusted"
 	witnessesIgnoreOutages   defect = "witnesses are chosen as if a cluster had four nodes and no zones"
 )
 
@@ -191,10 +186,10 @@ type advanceOutput struct {
 }
 
 type answerInput struct {
-	fence, lineage          uint32
-	replicaID, term, lostID uint8
-	descriptor              *pb.Descriptor
-	last                    EntryID
+	fence, lineage  uint32
+	replicaID, term uint8
+	descriptor      *pb.Descriptor
+	last            EntryID
 }
 
 type lineageInput struct {
@@ -294,7 +289,7 @@ func (m *model) internFence(f Fence) uint32 {
 	key := fmt.Appendln(nil, f.nodeID, f.stage, f.descriptor.PartitionId, f.descriptor.Epoch)
 	key = fmt.Appendln(key, f.completeSequence, f.passedSequence, f.minLastEntryID, f.maxReplayedEntryID)
 	for _, a := range f.answers {
-		key = fmt.Appendln(key, a.ReplicaID, a.Term, a.Last, a.Descriptor.GetEpoch(), a.Stamp.GetProcessId(), a.Stamp.GetSequence(), a.ForcedLostNodeIDs)
+		key = fmt.Appendln(key, a.ReplicaID, a.Term, a.Last, a.Descriptor.GetEpoch(), a.Stamp.GetProcessId(), a.Stamp.GetSequence())
 	}
 	return m.fences.intern(string(key), f)
 }
@@ -386,12 +381,14 @@ func (m *model) advanceFence(w *world, p, partition int) {
 		if m.defect == soleVoterNeedsNoEvidence && f.IsProbing() && f.IsSoleVoter() {
 			f = NewInactive(getNodeID(p), input.descriptor, m.getLineage(w, p).GetBaseSequence())
 		}
-		step := f.Advance(m.getEvidence(w, p), input.last, input.applied)
+		if lost := f.descriptor.FindMemberOnNode(uint64(w.lostID)); m.defect == lossCountsAsAnswer && lost != nil {
+			f.RecordAnswer(Answer{ReplicaID: lost.ReplicaId, Descriptor: f.descriptor})
+		}
+		step := f.Advance(m.getUsedLineage(w, p), input.last, input.applied)
 		return advanceOutput{m.internFence(f), step}
 	})
 	r.fence = output.fence
 	r.completeSequence = uint8(m.getFence(r).GetCompleteSequence())
-	w.hasRecovery = w.hasRecovery || (output.step.IsForced && m.defect != lossCountsAsAnswer)
 	if output.step.MustStepDown {
 		r.stepDown()
 	}
@@ -401,9 +398,4 @@ func (m *model) advanceFence(w *world, p, partition int) {
 	if m.getFence(r).GetDescriptor().FindMemberOnNode(getNodeID(p)) == nil {
 		*r = modelReplica{isRemoved: true}
 	}
-}
-
-func (m *model) getEvidence(w *world, p int) Evidence {
-	lostID := uint64(w.lostID)
-	return Evidence{m.getUsedLineage(w, p), func(nodeID uint64) bool { return nodeID == lostID }}
 }

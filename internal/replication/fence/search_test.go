@@ -59,8 +59,6 @@ var scenarios = []scenario{
 		budget: budget{writes: 1, copies: 1, restores: 1, earlyProbes: 1, forgottenAnswers: 1, lateElections: 1}},
 	{name: "forgotten answer of a lost node", zones: "---", prefix: []step{proposeOnNode3},
 		budget: budget{writes: 1, restores: 1, losses: 1, forgottenAnswers: 1, lateElections: 1}},
-	{name: "trusted disk", zones: "---", defects: []defect{falseTrustIsAllowed}, prefix: []step{proposeOnNode3},
-		budget: budget{writes: 1, restarts: 1, restores: 1, trustedStarts: 1, lateElections: 1}},
 	{name: "old disk from an exclusion", zones: "----", defects: []defect{exclusionIsIgnored},
 		prefix: excludeAndCopy, budget: budget{writes: 1, copies: 1, restores: 1, exclusions: 1, lateElections: 1}},
 	{name: "old disk from a stop during an exclusion", zones: "----", defects: []defect{markerDropsExclusion},
@@ -107,8 +105,6 @@ var scenarios = []scenario{
 	{name: "old disk from a renewal with other witnesses", zones: "abcabc", isDeep: true,
 		prefix: []step{proposeOnNode3, excludeNode3, {kind: stepPlan, argument: 1<<2 | 1<<5}, {kind: stepCopyDisk}},
 		budget: budget{writes: 1, copies: 1, restores: 1, exclusions: 2, lateElections: 1}},
-	{name: "trusted disk with an exclusion", zones: "----", isDeep: true, prefix: excludeAndCopy,
-		budget: budget{writes: 1, restarts: 1, copies: 1, restores: 1, trustedStarts: 1, exclusions: 1, witnessReboots: 1, lateElections: 1}},
 	{name: "clone from a recovery", zones: "---", moves: repairAfterRecovery, isDeep: true,
 		budget: budget{moves: 1, restarts: 1, copies: 1, clones: 1, lateElections: 1}},
 	{name: "outages of three zones with restarts", zones: "abcabc", checksOutages: true, isDeep: true,
@@ -145,10 +141,10 @@ type search struct {
 	path    []step
 }
 
-// findViolation returns the first violation that no reported recovery explains, with its steps.
+// findViolation returns the first violation, with its steps.
 func (s *search) findViolation(w *world) string {
 	hash := maphash.Comparable(s.seed, *w)
-	if _, isVisited := s.visited[hash]; isVisited || w.hasRecovery {
+	if _, isVisited := s.visited[hash]; isVisited {
 		return ""
 	}
 	s.visited[hash] = struct{}{}

@@ -103,8 +103,6 @@ func (n *testNode) IsProbed(uint64) bool { return false }
 
 func (n *testNode) IsLost(uint64) bool { return false }
 
-func (n *testNode) IsForcedLost(uint64) bool { return false }
-
 func (n *testNode) ListKnownRoutes(*pb.Descriptor) []*pb.Route { return nil }
 
 func (n *testNode) findReplica(partitionID uint64) *testReplica {

@@ -24,18 +24,17 @@ var testDescriptor = pb.NewDescriptor(2, position.All(), []uint64{1, 2, 3})
 
 // testNode is a machine with a disk, and implements Files and Replicas.
 type testNode struct {
-	cluster       *testCluster
-	nodeID        uint64
-	record        atomic.Pointer[pb.LineageRecord]
-	saveCount     atomic.Int64
-	updateCount   atomic.Int64
-	isDiskFull    atomic.Bool
-	isDiskTrusted bool
-	marker        *Marker
-	logPosition   uint64
-	directory     []*pb.NodeRecord
-	manager       atomic.Pointer[Manager]
-	stop          func()
+	cluster     *testCluster
+	nodeID      uint64
+	record      atomic.Pointer[pb.LineageRecord]
+	saveCount   atomic.Int64
+	updateCount atomic.Int64
+	isDiskFull  atomic.Bool
+	marker      *Marker
+	logPosition uint64
+	directory   []*pb.NodeRecord
+	manager     atomic.Pointer[Manager]
+	stop        func()
 }
 
 func (n *testNode) ReadFile(_ string, message proto.Message) error {
@@ -68,6 +67,7 @@ func (n *testNode) SyncLog(context.Context) (uint64, error) { return n.logPositi
 func (n *testNode) getState() *State { return n.manager.Load().GetState() }
 
 type testCluster struct {
+	evictedNodeID   atomic.Uint64
 	t               *testing.T
 	nodes           map[uint64]*testNode
 	records         []*pb.NodeRecord
@@ -107,8 +107,8 @@ func (c *testCluster) launch(nodeID uint64) {
 	n := c.nodes[nodeID]
 	c.lastIncarnation++
 	manager, err := Open(Config{
-		NodeID: nodeID, Incarnation: c.lastIncarnation, Files: n, Marker: n.marker, LogPosition: n.logPosition, IsDiskTrusted: n.isDiskTrusted,
-		IsEvicted: func(uint64) bool { return false }, Logger: slog.New(slog.DiscardHandler),
+		NodeID: nodeID, Incarnation: c.lastIncarnation, Files: n, Marker: n.marker, LogPosition: n.logPosition,
+		IsEvicted: func(nodeID uint64) bool { return nodeID == c.evictedNodeID.Load() }, Logger: slog.New(slog.DiscardHandler),
 		ListNodes: func() []*pb.NodeRecord {
 			n.updateCount.Add(1)
 			return n.directory

@@ -30,13 +30,12 @@ func TestMarkerDistinguishesCrashFromOldDisk(t *testing.T) {
 
 func TestLogThatIsNewerThanTheRecordIsNotIntact(t *testing.T) {
 	const completeSequence = 5
-	for _, isTrusted := range []bool{false, true} {
-		state := Start(1, 1, Disk{Record: &pb.LineageRecord{}, LogSequence: completeSequence, IsTrusted: isTrusted})
-		require.False(t, state.IsIntactSince(completeSequence))
-	}
+	state := Start(1, 1, Disk{Record: &pb.LineageRecord{}, LogSequence: completeSequence})
+	require.False(t, state.IsIntactSince(completeSequence))
+	require.True(t, state.IsOldSince(completeSequence))
 }
 
-func TestCloneOnAnotherMachineRefutesTheMarkerAndTheOperator(t *testing.T) {
+func TestCloneOnAnotherMachineRefutesTheMarker(t *testing.T) {
 	runCluster(t, "---", 3, func(c *testCluster, first *testNode) {
 		record, marker := first.record.Load(), first.marker
 		c.reboot(1)
@@ -45,11 +44,10 @@ func TestCloneOnAnotherMachineRefutesTheMarkerAndTheOperator(t *testing.T) {
 		first.marker = marker
 		c.start(1)
 		require.False(t, first.getState().IsIntactSince(1))
-		require.False(t, first.getState().AssumeTrusted().IsIntactSince(1))
+		require.True(t, first.getState().IsOldSince(1))
 
-		first.isDiskTrusted = true
 		c.reboot(1)
-		require.False(t, first.getState().IsIntactSince(1), "the peers no longer store the clone's stamp")
+		require.True(t, first.getState().IsOldSince(1), "the peers no longer store the clone's stamp")
 	})
 }
 
@@ -82,54 +80,35 @@ func TestStampIsNotConfirmedUntilItIsSaved(t *testing.T) {
 	})
 }
 
-func TestTrustedDiskClosesEarlierGapsAndCoversALaterRebootWithoutTrust(t *testing.T) {
+func TestRebootIsNoEvidenceOfAnOldDisk(t *testing.T) {
 	runCluster(t, "----", 4, func(c *testCluster, first *testNode) {
 		c.reboot(1)
 		require.False(t, first.getState().IsIntactSince(1))
-		require.True(t, first.getState().AssumeTrusted().IsIntactSince(1))
-
-		first.isDiskTrusted = true
-		c.reboot(1)
-		require.True(t, first.getState().IsIntactSince(1))
-		require.False(t, first.getState().IsIntactSince(0))
-		c.stopForOutage(3)
-		first.isDiskTrusted = false
-		c.reboot(1)
-		require.True(t, first.getState().IsCoveredSince(1, 3))
+		require.False(t, first.getState().IsOldSince(1))
+		require.True(t, first.getState().IsOldSince(0))
 	})
 }
 
-func TestTrustedWitnessEndsAnExclusionAfterItsReboot(t *testing.T) {
-	runCluster(t, "----", 3, func(c *testCluster, first *testNode) {
-		c.stopForOutage(3)
-		c.stop(2)
-		c.nodes[4].isDiskTrusted = true
-		c.reboot(4)
-		c.start(3)
-		require.False(t, first.getState().IsExcluded(3, testDescriptor))
-	})
-}
-
-func TestTrustedDiskMustNotContradictItsMarker(t *testing.T) {
+func TestDiskThatContradictedItsMarkerStaysOldAfterAReboot(t *testing.T) {
 	runCluster(t, "---", 3, func(c *testCluster, first *testNode) {
 		first.manager.Load().ObserveLogSync(first.logPosition + 1)
 		first.stop()
 		c.start(1)
-		first.isDiskTrusted = true
 		c.reboot(1)
-		require.False(t, first.getState().IsIntactSince(1))
+		require.True(t, first.getState().IsOldSince(1))
 	})
 }
 
-func TestTrustedDiskEndsAnExclusionAfterAllWitnessesHaveRebooted(t *testing.T) {
+func TestEvictionEndsAnExclusionAfterAllWitnessesHaveRebooted(t *testing.T) {
 	runCluster(t, "----", 3, func(c *testCluster, first *testNode) {
 		c.stopForOutage(3)
 		c.stop(2)
 		c.reboot(1, 4)
 		c.start(3)
 		require.True(t, first.getState().IsExcluded(3, testDescriptor))
-		first.isDiskTrusted = true
-		c.reboot(1)
+		c.evictedNodeID.Store(2)
+		first.stop()
+		c.start(1)
 		require.False(t, first.getState().IsExcluded(3, testDescriptor))
 	})
 }

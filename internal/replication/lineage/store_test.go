@@ -59,10 +59,9 @@ func TestMarkerMatchesAfterAnySequenceOfFailedSaves(t *testing.T) {
 	}
 }
 
-func startTrusted(t *testing.T, store recordStore, logPosition uint64) *State {
+func startFromStore(t *testing.T, store recordStore, logPosition uint64) *State {
 	disk, err := store.load(logPosition)
 	require.NoError(t, err)
-	disk.IsTrusted = true
 	return Start(1, 100, disk)
 }
 
@@ -79,12 +78,12 @@ func TestMarkerContradictsAnOldDiskUntilItsRecordIsSaved(t *testing.T) {
 			} else {
 				store.marker.logPosition.Store(oldLogPosition + 1)
 			}
-			state := startTrusted(t, store, oldLogPosition)
-			require.False(t, state.IsIntactSince(1))
+			state := startFromStore(t, store, oldLogPosition)
+			require.True(t, state.IsOldSince(1))
 			if files.outcome = writeFailsBeforeRename; attemptsSave {
 				require.Error(t, store.save(state.record))
 			}
-			require.False(t, startTrusted(t, store, oldLogPosition).IsIntactSince(1), "isRecordOld %t, attemptsSave %t", isRecordOld, attemptsSave)
+			require.True(t, startFromStore(t, store, oldLogPosition).IsOldSince(1), "isRecordOld %t, attemptsSave %t", isRecordOld, attemptsSave)
 		}
 	}
 }
@@ -132,7 +131,7 @@ func TestMarkerThatProcessesRanWithoutContradictsOnlyAnOlderDisk(t *testing.T) {
 	}
 }
 
-func TestTrustKeepsAForkThatTheLastReleaseRecorded(t *testing.T) {
+func TestForkThatAnEarlierReleaseRecordedShowsAnOldDisk(t *testing.T) {
 	for _, hasFork := range []bool{false, true} {
 		state := Start(1, 2, Disk{Record: Start(1, 1, Disk{Record: &pb.LineageRecord{}}).record})
 		if hasFork {
@@ -140,6 +139,6 @@ func TestTrustKeepsAForkThatTheLastReleaseRecorded(t *testing.T) {
 		}
 		state.record.OldDiskEndSequence = 0 // Release 195fd36 lacks the field.
 		files := &failingFiles{stored: state.record}
-		require.Equal(t, !hasFork, startTrusted(t, recordStore{files, &Marker{}}, 0).IsIntactSince(1))
+		require.Equal(t, hasFork, startFromStore(t, recordStore{files, &Marker{}}, 0).IsOldSince(1))
 	}
 }

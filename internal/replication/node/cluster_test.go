@@ -42,18 +42,17 @@ const firstPartitionID = 2
 
 // testCluster runs nodes on virtual time, without a controller.
 type testCluster struct {
-	// mergedRoutes holds the last argument of MergeRoutes by partition ID.
-	mergedRoutes sync.Map
-
 	t       *testing.T
 	network *simnet.Network
 	nodes   map[uint64]*testNode
 	pool    *wire.Pool
-	// lostNodes maps the ID of each lost node to whether its loss was forced.
+	// lostNodes maps the ID of each lost node to whether a recovery has evicted it.
 	lostNodes sync.Map
 	// markers holds the boot marker of each node's machine.
 	markers map[uint64]*lineage.Marker
 	records []*pb.NodeRecord
+	// plan is that of the last recovery, which every start applies.
+	plan *pb.RecoveryPlan
 	// directoryRoute is the only route in the directory, or nil.
 	directoryRoute atomic.Pointer[pb.Route]
 	splitSize      atomic.Int64
@@ -74,6 +73,7 @@ type testNode struct {
 	onPoint   atomic.Pointer[func(testhook.Point)]
 	// writeRateLimit, unless 0, is in bytes per second.
 	writeRateLimit atomic.Int64
+	beforeStart    func(Config)
 	close          func()
 }
 
@@ -115,17 +115,9 @@ func (c *testCluster) IsLost(nodeID uint64) bool {
 
 func (c *testCluster) MayServe() bool { return true }
 
-func (c *testCluster) SaveRecoveredRoutes() {}
-
-func (c *testCluster) MergeRoutes(routes []*pb.Route) {
-	for _, route := range routes {
-		c.mergedRoutes.Store(route.Partition.PartitionId, route)
-	}
-}
-
-func (c *testCluster) IsForcedLost(nodeID uint64) bool {
-	isForced, _ := c.lostNodes.Load(nodeID)
-	return isForced == true
+func (c *testCluster) IsEvicted(nodeID uint64) bool {
+	isEvicted, _ := c.lostNodes.Load(nodeID)
+	return isEvicted == true
 }
 
 func (c *testCluster) ListNodes() []*pb.NodeRecord              { return c.records }
@@ -185,6 +177,9 @@ func (c *testCluster) startNode(nodeID uint64, bootstrapped ...*pb.Descriptor) {
 	log, err := raftlog.Open(raftlog.Options{FS: fs, Directory: "log", RetainedSize: 1 << 20, Logger: logger})
 	require.NoError(t, err)
 	require.NoError(t, Bootstrap(engine, nodeID, bootstrapped, nil))
+	if c.plan != nil {
+		require.NoError(t, ApplyPlan(engine, log, nodeID, c.plan.SelectNode(nodeID), logger))
+	}
 
 	files, err := identity.Open(identity.Config{FS: fs, Directory: "member"})
 	require.NoError(t, err)
@@ -193,13 +188,17 @@ func (c *testCluster) startNode(nodeID uint64, bootstrapped ...*pb.Descriptor) {
 	getIdentity := func() *pb.Identity { return &pb.Identity{ClusterId: "test", NodeId: nodeID, Address: address} }
 	dialer := &wire.Dialer{Network: node.host, Identity: getIdentity}
 	server, pool := wire.NewServer(wire.ServerConfig{Identity: getIdentity}), wire.NewPool(dialer)
-	node.Node, err = Start(Config{
+	config := Config{
 		NodeID: nodeID, Engine: engine, Log: log, Dialer: dialer, Pool: pool, Scheduler: scheduler, Cluster: c,
 		Disk: disk, ListBlockedNodeIDs: func() []uint64 { return nil }, AreProbesUnanswered: func() bool { return false },
 		Incarnation: rand.Uint64(), Files: files, Marker: c.markers[nodeID],
 		OnFatal: func(err error) { t.Errorf("node %d failed: %v", nodeID, err) }, Logger: logger,
 		Hooks: hooks,
-	}, server)
+	}
+	if node.beforeStart != nil {
+		node.beforeStart(config)
+	}
+	node.Node, err = Start(config, server)
 	require.NoError(t, err)
 	listener, err := node.host.Listen(address)
 	require.NoError(t, err)

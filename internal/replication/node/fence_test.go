@@ -83,14 +83,14 @@ func TestOldDiskVotesOnlyForLogsThatReachItsFloor(t *testing.T) {
 	})
 }
 
-func TestForcedLossEndsACatchUpThatOnlyTheLostNodeCouldFinish(t *testing.T) {
+func TestRecoveryEndsACatchUpThatOnlyTheLostNodeCouldFinish(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		leaderID, restoredID := c.isolateLeaderDuringCatchUp()
 		require.Equal(t, []uint64{leaderID}, c.getReport(restoredID, firstPartitionID).AwaitedNodeIds)
-		c.crashNode(leaderID)
-		c.lostNodes.Store(leaderID, true)
-		c.write(c.newPut("later", ""))
-		require.NotZero(t, c.waitForLeader(firstPartitionID).Partition.RecoveryEpoch)
+		rebuilt := c.recoverWithout([]uint64{leaderID})[0]
+		require.Equal(t, pb.Quorum_QUORUM_LOST, rebuilt.Quorum, "the marker shows the old disk")
+		c.addReplicas(rebuilt, 1, 2, 3)
+		require.NotZero(t, c.write(c.newPut("later", "")).Watermark.RecoveryEpoch)
 	})
 }
 
@@ -131,7 +131,7 @@ func TestOldDiskWithReplacedPeersRefusesToServe(t *testing.T) {
 }
 
 // The old disk names a voter that is lost, and one that was cut off before it was replaced. That one
-// confirms the old descriptor. After a forced loss, only the directory contradicts it.
+// confirms the old descriptor.
 func TestOldDiskAndOutdatedReplicaDoNotReviveOldVoters(t *testing.T) {
 	for _, isForced := range []bool{false, true} {
 		restoreDiskBesideOutdatedReplica(t, isForced)

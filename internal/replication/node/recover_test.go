@@ -1,84 +1,159 @@
 package node
 
 import (
+	"fmt"
+	"log/slog"
 	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/control/recoveryplan"
+	"github.com/telwick/telwick/internal/protocol/directory"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/simnet"
 	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/internal/replication/statemachine"
+	"github.com/telwick/telwick/internal/storage"
 	"github.com/telwick/telwick/position"
 )
 
-func TestRecoverRebuildsPartitionFromOneSurvivor(t *testing.T) {
+func (c *testCluster) sealNode(nodeID uint64) *pb.SealReport {
+	report, err := c.nodes[nodeID].Seal()
+	require.NoError(c.t, err)
+	return report
+}
+
+// planReports omits the system partition, which a test cluster lacks. routes are those of the directory.
+func planReports(t *testing.T, timeline uint64, reports []*pb.SealReport, routes ...*pb.Route) *pb.RecoveryPlan {
+	input := recoveryplan.Input{Reports: reports, Directory: directory.New(), Timeline: timeline, Time: time.Now()}
+	input.Directory.MergeRoutes(routes)
+	plan, err := recoveryplan.Plan(input)
+	require.NoError(t, err)
+	plan.Intervals = plan.Intervals[1:]
+	return plan
+}
+
+func (c *testCluster) planRecovery(getReport func(nodeID uint64) *pb.SealReport, routes ...*pb.Route) *pb.RecoveryPlan {
+	var reports []*pb.SealReport
+	for _, nodeID := range c.listRunningNodes() {
+		reports = append(reports, getReport(nodeID))
+	}
+	return planReports(c.t, c.plan.GetTimeline()+1, reports, routes...)
+}
+
+func (c *testCluster) previewRecovery() *pb.RecoveryPlan {
+	return c.planRecovery(func(nodeID uint64) *pb.SealReport {
+		report, err := c.nodes[nodeID].ReportSpans(c.t.Context())
+		require.NoError(c.t, err)
+		return report
+	})
+}
+
+// sealWithout destroys absentIDs, and returns the plan for the other nodes, which it seals.
+func (c *testCluster) sealWithout(absentIDs []uint64, routes ...*pb.Route) *pb.RecoveryPlan {
+	for _, nodeID := range absentIDs {
+		c.crashNode(nodeID)
+	}
+	for nodeID, node := range c.nodes {
+		if node.Node == nil {
+			c.lostNodes.Store(nodeID, true)
+		}
+	}
+	return c.planRecovery(c.sealNode, routes...)
+}
+
+// activatePlan restarts the running nodes without their unsynced writes.
+func (c *testCluster) activatePlan(plan *pb.RecoveryPlan) {
+	c.plan = plan
+	nodeIDs := c.listRunningNodes()
+	for _, nodeID := range nodeIDs {
+		c.crashNode(nodeID)
+	}
+	c.network.Heal()
+	for _, nodeID := range nodeIDs {
+		c.startNode(nodeID)
+	}
+}
+
+// recoverWithout destroys absentIDs, and recovers the cluster on the nodes that run.
+func (c *testCluster) recoverWithout(absentIDs []uint64, routes ...*pb.Route) []*pb.RebuiltInterval {
+	c.activatePlan(c.sealWithout(absentIDs, routes...))
+	return c.plan.Intervals
+}
+
+// addReplicas repairs rebuilt with those of nodeIDs that run and have no replica of it.
+func (c *testCluster) addReplicas(rebuilt *pb.RebuiltInterval, nodeIDs ...uint64) {
+	for _, nodeID := range nodeIDs {
+		if c.nodes[nodeID].Node != nil && rebuilt.Partition.FindMemberOnNode(nodeID) == nil {
+			c.startMove(rebuilt.Partition.PartitionId, nodeID, 0)
+			c.waitForMove(rebuilt.Partition.PartitionId)
+		}
+	}
+}
+
+func getSourceID(rebuilt *pb.RebuiltInterval) uint64 { return rebuilt.Partition.Members[0].NodeId }
+
+func filterKeys(keys []string, interval position.Interval) []string {
+	return slices.DeleteFunc(slices.Clone(keys), func(key string) bool { return !interval.Contains(position.OfKey([]byte(key))) })
+}
+
+// requireRebuiltKeys requires that each of intervals serves its keys.
+func (c *testCluster) requireRebuiltKeys(intervals []*pb.RebuiltInterval, keys []string) {
+	c.t.Helper()
+	servedCount := 0
+	for _, rebuilt := range intervals {
+		served := filterKeys(keys, rebuilt.Partition.Interval())
+		c.requireKeys(served, getSourceID(rebuilt))
+		servedCount += len(served)
+	}
+	require.Equal(c.t, len(keys), servedCount)
+}
+
+func TestRecoveryRebuildsPartitionFromOneSurvivor(t *testing.T) {
 	runCluster(t, 5, func(t *testing.T, c *testCluster) {
 		keys := c.putKeys("key", 10)
 		last := c.newPut("versioned", "")
 		last.IsSequential = true // Both followers get it at once.
-		oldVersion := c.write(last).BaseVersion
-		survivorID, request := c.listFollowers()[0], &pb.RecoverRequest{PartitionId: firstPartitionID}
+		oldVersion, leaderID, followerIDs := c.write(last).BaseVersion, c.waitForLeader(firstPartitionID).LeaderNodeId, c.listFollowers()
 		time.Sleep(5 * time.Millisecond) // The survivor has the last entry, and not its commit index.
-		_, err := wire.MethodRecover.Call(t.Context(), c.pool, c.getTarget(survivorID), request)
-		require.True(t, pb.HasCode(err, pb.Code_CODE_FAILED_PRECONDITION), "error: %v", err)
-		for _, nodeID := range []uint64{1, 2, 3} {
-			if nodeID != survivorID {
-				c.crashNode(nodeID)
-				c.lostNodes.Store(nodeID, true)
-			}
-		}
-		_, err = wire.MethodRecover.Call(t.Context(), c.pool, c.getTarget(survivorID), request)
-		require.NoError(t, err)
-		c.requireKeys(keys, survivorID)
-		_, err = c.tryWrite(c.newPut("unreplicated", ""))
+		require.Empty(t, c.previewRecovery().Intervals)
+
+		rebuilt := c.recoverWithout([]uint64{leaderID, followerIDs[1]})[0]
+		require.Equal(t, pb.Quorum_QUORUM_LOST, rebuilt.Quorum)
+		c.requireKeys(keys, followerIDs[0])
+		_, err := c.tryWrite(c.newPut("unreplicated", ""))
 		require.Error(t, err, "a write with one replica")
-		for _, nodeID := range []uint64{4, 5} {
-			c.startMove(firstPartitionID, nodeID, 0)
-			c.waitForMove(firstPartitionID)
-		}
+		c.addReplicas(rebuilt, 4, 5)
+		require.Equal(t, oldVersion, c.write(last).BaseVersion, "a retry")
 		require.Greater(t, c.write(c.newPut("versioned", "")).BaseVersion, oldVersion)
 		c.requireKeys(keys, 4, 5)
 	})
 }
 
-func TestRecoverKeepsWritesThatStorageHasNotReceived(t *testing.T) {
+func TestRecoveryKeepsAPartitionWhoseQuorumServes(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
-		leaderID, followerIDs := c.waitForLeader(firstPartitionID).LeaderNodeId, c.listFollowers()
-		keys := c.putKeys("key", 3)
-		for _, nodeID := range followerIDs {
-			c.lostNodes.Store(nodeID, true)
-		}
-		leader := c.nodes[leaderID].Node
-		require.True(t, queryLoop(leader.executor, func(l *loop) bool { return l.replicas.find(firstPartitionID).apply.applier.HasPendingBatch() }))
-		_, err := wire.MethodRecover.Call(t.Context(), c.pool, c.getTarget(leaderID), &pb.RecoverRequest{PartitionId: firstPartitionID})
-		require.NoError(t, err)
-		c.requireKeys(keys, leaderID)
+		keys := c.putKeys("key", 10)
+		require.Empty(t, c.recoverWithout([]uint64{1}))
+		c.requireKeys(append(keys, c.putKeys("later", 1)...), 2, 3)
 	})
 }
 
-// recoverOnNode destroys lostNodeIDs, and recovers the first partition on survivorID, which learns
-// of routes only from the request.
-func (c *testCluster) recoverOnNode(survivorID uint64, lostNodeIDs []uint64, routes ...*pb.Route) *pb.RecoverResponse {
-	for _, nodeID := range lostNodeIDs {
-		c.crashNode(nodeID)
-		c.lostNodes.Store(nodeID, true)
-	}
-	response, err := wire.MethodRecover.Call(c.t.Context(), c.pool, c.getTarget(survivorID), &pb.RecoverRequest{PartitionId: firstPartitionID, Routes: routes})
-	require.NoError(c.t, err)
-	return response
-}
-
-func TestRecoveredRouteIsInTheDirectoryBeforeTheResponse(t *testing.T) {
+func TestRecoveryKeepsWritesThatStorageHasNotReceived(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
-		c.isolateWithKeys()
-		expected := c.recoverOnNode(3, []uint64{1, 2}).Route.Partition.RecoveryEpoch
-		route, isMerged := c.mergedRoutes.Load(uint64(firstPartitionID))
-		require.True(t, isMerged)
-		require.NotZero(t, expected)
-		require.Equal(t, expected, route.(*pb.Route).Partition.RecoveryEpoch)
+		leaderID, followerIDs := c.waitForLeader(firstPartitionID).LeaderNodeId, c.listFollowers()
+		keys := c.putKeys("key", 3)
+		leader := c.nodes[leaderID].Node
+		require.True(t, queryLoop(leader.executor, func(l *loop) bool { return l.replicas.find(firstPartitionID).apply.applier.HasPendingBatch() }))
+		c.sealNode(leaderID)
+		c.recoverWithout(followerIDs)
+		c.requireKeys(keys, leaderID)
 	})
 }
 
@@ -90,24 +165,24 @@ func (c *testCluster) isolateWithKeys() []string {
 	return keys
 }
 
-func TestRecoverOnSurvivorThatMissedAMove(t *testing.T) {
+func TestRecoveryOnSurvivorThatMissedAMove(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testCluster) {
 		keys := c.isolateWithKeys()
 		lostVersion := c.write(c.newPut("versioned", "")).BaseVersion
 		c.startMove(firstPartitionID, 4, 2)
 		c.waitForMove(firstPartitionID)
 		c.waitForRemoval(2)
-		c.recoverOnNode(3, []uint64{1, 4}, c.waitForLeader(firstPartitionID))
+		lostEpoch := c.waitForLeader(firstPartitionID).Partition.Epoch
+		rebuilt := c.recoverWithout([]uint64{1, 4})[0]
+		require.Equal(t, pb.Quorum_QUORUM_LOST, rebuilt.Quorum)
+		require.Greater(t, rebuilt.Partition.RecoveryEpoch, lostEpoch)
 		c.requireKeys(keys, 3)
-
-		c.network.Heal()
-		c.startMove(firstPartitionID, 2, 0)
-		c.waitForMove(firstPartitionID)
+		c.addReplicas(rebuilt, 2)
 		require.Greater(t, c.write(c.newPut("versioned", "")).BaseVersion, lostVersion)
 	})
 }
 
-func TestRecoverOnSurvivorThatMissedASplit(t *testing.T) {
+func TestRecoveryOnSurvivorThatMissedASplit(t *testing.T) {
 	for name, isRightKnown := range map[string]bool{"both sides are known": true, "only the left side is known": false} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 3, func(t *testing.T, c *testCluster) {
@@ -117,46 +192,76 @@ func TestRecoverOnSurvivorThatMissedASplit(t *testing.T) {
 				if isRightKnown {
 					routes = append(routes, split.Right)
 				}
-				c.recoverOnNode(3, []uint64{1, 2}, routes...)
+				rebuilt := c.recoverWithout([]uint64{1, 2}, routes...)
+				time.Sleep(time.Second)
 				c.crashNode(3)
 				c.startNode(3)
 				c.requireKeys(keys, 3)
-				right := c.nodes[3].routes.local.Locate(split.Right.Partition.Interval().Start).Partition
-				require.Equal(t, split.Right.Partition.Interval(), right.Interval())
-				require.Equal(t, isRightKnown, right.PartitionId == split.Right.Partition.PartitionId)
+				require.Len(t, rebuilt, 2)
+				require.Equal(t, split.Right.Partition.Interval(), rebuilt[1].Partition.Interval())
 			})
 		})
 	}
 }
 
-func TestRecoverLeavesRightSideThatHasAnotherSurvivor(t *testing.T) {
+func TestRecoveryContinuesARightSideFromItsOwnReplica(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testCluster) {
 		keys := c.isolateWithKeys()
-		split := c.splitFirstPartition()
-		rightID := split.Right.Partition.PartitionId
-		c.startMove(rightID, 4, 2)
-		c.waitForMove(rightID)
-		c.recoverOnNode(3, []uint64{1, 2}, split.Left, c.waitForLeader(rightID))
-		require.Equal(t, split.Left.Partition.Interval(), c.waitForLeader(firstPartitionID).Partition.Interval())
-		require.Nil(t, c.getReport(3, rightID))
-		isRight := func(key string) bool { return split.Right.Partition.Interval().Contains(position.OfKey([]byte(key))) }
-		c.requireKeys(slices.DeleteFunc(keys, isRight), 3)
+		right := c.splitFirstPartition().Right.Partition
+		c.startMove(right.PartitionId, 4, 2)
+		c.waitForMove(right.PartitionId)
+		laterKeys := filterKeys(c.putKeys("later", 20), right.Interval())
+		c.requireKeys(laterKeys, 4)
+		rebuilt := c.recoverWithout([]uint64{1, 2})
+		require.Equal(t, []uint64{3, 4}, []uint64{getSourceID(rebuilt[0]), getSourceID(rebuilt[1])})
+		c.requireRebuiltKeys(rebuilt, append(keys, laterKeys...))
 	})
 }
 
-func TestRecoverIgnoresSplitThatIsNotCommitted(t *testing.T) {
+func TestRecoveryKeepsBothSidesOfAnUncommittedSplit(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		keys, route := c.putKeys("key", 20), c.waitForLeader(firstPartitionID)
 		c.isolateNode(1)
 		_, err := wire.MethodSplit.Call(t.Context(), c.pool, c.getTarget(1), &pb.SplitRequest{PartitionId: firstPartitionID, Epoch: route.Partition.Epoch})
 		require.True(t, pb.HasCode(err, pb.Code_CODE_UNAVAILABLE), "error: %v", err)
-		c.recoverOnNode(1, []uint64{2, 3})
+		require.Len(t, c.recoverWithout([]uint64{2, 3}), 2)
 		c.requireKeys(keys, 1)
 	})
 }
 
+// The crash undoes the split in the store, and no replica starts before the plan. The right side's log has acknowledged writes.
+func TestRecoveryKeepsTheLogOfARightSideThatACrashHasUndone(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		keys, leaderID, followerIDs := c.putKeys("key", 20), c.waitForLeader(firstPartitionID).LeaderNodeId, c.listFollowers()
+		right := c.splitFirstPartition().Right.Partition
+		require.Equal(t, leaderID, c.waitForLeader(right.PartitionId).LeaderNodeId)
+		for index := range 20 {
+			if key := fmt.Sprint("later", index); right.Interval().Contains(position.OfKey([]byte(key))) {
+				c.write(c.newPut(key, key))
+				keys = append(keys, key)
+			}
+		}
+		for _, nodeID := range append(followerIDs, leaderID) {
+			c.crashNode(nodeID)
+		}
+		var report *pb.SealReport
+		c.nodes[leaderID].beforeStart = func(config Config) {
+			stored, err := loadStoredData(config.Engine)
+			require.NoError(t, err)
+			require.Len(t, stored.replicas, 1)
+			report, err = ReportStoredSpans(config)
+			require.NoError(t, err)
+			c.plan = planReports(t, 1, []*pb.SealReport{report})
+			require.NoError(t, ApplyPlan(config.Engine, config.Log, leaderID, c.plan, config.Logger))
+		}
+		c.startNode(leaderID)
+		require.Equal(t, right.PartitionId, report.Spans[1].Applied.PartitionId)
+		c.requireKeys(keys, leaderID)
+	})
+}
+
 func TestLossTimePrecedesTheEntriesOfADeposedLeader(t *testing.T) {
-	for name, isInterrupted := range map[string]bool{"one attempt": false, "restart after the log is applied": true} {
+	for name, isInterrupted := range map[string]bool{"one attempt": false, "restart after a seal": true} {
 		t.Run(name, func(t *testing.T) {
 			runCluster(t, 3, func(t *testing.T, c *testCluster) {
 				leaderID, followerIDs := c.waitForLeader(firstPartitionID).LeaderNodeId, c.listFollowers()
@@ -170,35 +275,15 @@ func TestLossTimePrecedesTheEntriesOfADeposedLeader(t *testing.T) {
 				_, err := wire.MethodWrite.Call(t.Context(), c.pool, c.getTarget(leaderID), request)
 				require.Error(t, err)
 				if isInterrupted {
-					c.interruptRecovery(leaderID)
+					c.sealNode(leaderID)
+					c.restartIsolated(leaderID)
 				}
-				response := c.recoverOnNode(leaderID, followerIDs)
+				rebuilt := c.recoverWithout(followerIDs)[0]
 				c.requireKeys([]string{"uncommitted"}, leaderID)
-				require.WithinRange(t, time.UnixMilli(response.LastWriteTime), startTime, isolationTime)
+				require.WithinRange(t, time.UnixMilli(rebuilt.LastWriteTime), startTime, isolationTime)
 			})
 		})
 	}
-}
-
-// commitRecoverableEntries runs a recovery on nodeID until it has applied its whole log.
-func (c *testCluster) commitRecoverableEntries(nodeID uint64) {
-	c.waitUntil("the log is applied", func() bool {
-		isApplied, _ := callReplica(c.t.Context(), c.nodes[nodeID].executor, firstPartitionID, func(l *loop, r *replica, done func(bool, error)) {
-			r.apply.afterCommit(func(committed statemachine.Committed) {
-				done(recoverer{l}.storeLossTime(r, committed.State()) && r.group.CommitRecoverableEntries(), nil)
-			})
-		})
-		return isApplied
-	})
-}
-
-// interruptRecovery restarts a node after a recovery has applied and flushed its whole log.
-func (c *testCluster) interruptRecovery(nodeID uint64) {
-	c.commitRecoverableEntries(nodeID)
-	require.NoError(c.t, c.nodes[nodeID].config.Engine.Flush())
-	c.crashNode(nodeID)
-	c.startNode(nodeID)
-	time.Sleep(time.Second) // The pool drops its connection to the earlier process.
 }
 
 // waitForJointStage returns as soon as a node has applied the promotion of a learner of the first partition.
@@ -208,7 +293,7 @@ func (c *testCluster) waitForJointStage(nodeID uint64) {
 	})
 }
 
-func TestRecoverIgnoresAnUncommittedChangeThatWouldRestoreAQuorum(t *testing.T) {
+func TestRecoveryCountsNoQuorumOfAnUncommittedChange(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testCluster) {
 		keys, leaderID, followerIDs := c.putKeys("key", 5), c.waitForLeader(firstPartitionID).LeaderNodeId, c.listFollowers()
 		c.network.SetConditions(simnet.Conditions{MinDelay: 10 * time.Millisecond, MaxDelay: 11 * time.Millisecond})
@@ -219,30 +304,113 @@ func TestRecoverIgnoresAnUncommittedChangeThatWouldRestoreAQuorum(t *testing.T) 
 			return report.LastIndex > report.AppliedIndex
 		})
 		c.isolateNode(leaderID)
-		require.NotZero(t, c.recoverOnNode(leaderID, followerIDs).Route.Partition.RecoveryEpoch)
-		c.requireKeys(keys, leaderID)
+		rebuilt := c.recoverWithout(followerIDs)
+		require.NotZero(t, rebuilt[0].Partition.RecoveryEpoch)
+		c.requireRebuiltKeys(rebuilt, keys)
 	})
 }
 
-func TestMoveRemovesNoMemberBeforeItsForcedLossIsRecorded(t *testing.T) {
-	runCluster(t, 4, func(t *testing.T, c *testCluster) {
-		leaderID, lostID := c.waitForLeader(firstPartitionID).LeaderNodeId, c.listFollowers()[0]
-		c.crashNode(lostID)
-		time.Sleep(10 * time.Second)
-		c.startMove(firstPartitionID, 4, lostID)
-		c.waitForJointStage(leaderID)
-		c.lostNodes.Store(lostID, true)
-		require.NotContains(t, c.waitForMove(firstPartitionID), lostID)
-		require.NotZero(t, c.waitForLeader(firstPartitionID).Partition.RecoveryEpoch)
+// loseThirdVoter returns keys, of which the last are only in the logs, after a power failure from which node 1 does not return.
+func (c *testCluster) loseThirdVoter() []string {
+	keys := c.putKeys("key", 20)
+	c.splitFirstPartition()
+	keys = append(keys, c.putKeys("later", 20)...)
+	for nodeID := range uint64(3) {
+		c.crashNode(nodeID + 1)
+		c.markers[nodeID+1] = &lineage.Marker{}
+	}
+	c.startNode(2)
+	c.startNode(3)
+	time.Sleep(time.Second)
+	return keys
+}
+
+func TestSecondRecoveryContinuesFromAReplacedReplica(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		keys := c.loseThirdVoter()
+		time.Sleep(time.Minute)
+		first := c.recoverWithout(nil)
+		routes := c.plan.ListRoutes()
+		c.directoryRoute.Store(routes[0])
+		time.Sleep(time.Minute)
+		sourceID := getSourceID(first[0])
+		second := c.recoverWithout([]uint64{sourceID}, routes...)
+		require.Equal(t, pb.Quorum_QUORUM_LOST, second[0].Quorum)
+		require.Len(t, second[0].Partition.Recoveries, 2)
+		c.requireKeys(filterKeys(keys, second[0].Partition.Interval())[:3], getSourceID(second[0]))
 	})
 }
 
-func TestForcedLossIsRecordedBeforeAWriteWhileALearnerIsSilent(t *testing.T) {
-	runCluster(t, 4, func(t *testing.T, c *testCluster) {
-		lostID := c.listFollowers()[0]
-		c.crashNode(lostID)
-		c.startMove(firstPartitionID, 5, lostID) // Node 5 has never sent a message.
-		c.lostNodes.Store(lostID, true)
-		require.NotZero(t, c.write(c.newPut("key", "")).Watermark.RecoveryEpoch)
+func TestRebuiltReplicaWaitsOnADiskFromBeforeThePlanWasApplied(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		keys := c.isolateWithKeys()
+		plan := c.sealWithout([]uint64{1, 2})
+		oldDisk := c.copyDisk(3)
+		c.activatePlan(plan)
+		c.requireKeys(keys, 3)
+		c.crashNode(3)
+		c.nodes[3].disk = oldDisk
+		c.startNode(3)
+		c.requireNoService(keys[0], 3)
 	})
+}
+
+func TestPlanIsAppliedAfterACrashAtAnyFileOperation(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		keys := c.loseThirdVoter()
+		c.plan = c.sealWithout(nil)
+		for _, rebuilt := range c.plan.Intervals {
+			require.Equal(t, pb.Quorum_QUORUM_PRESENT, rebuilt.Quorum)
+		}
+		nodeID := getSourceID(c.plan.Intervals[0])
+		node, marker := c.nodes[nodeID], cloneMarker(c.markers[nodeID])
+		var mutex sync.Mutex
+		var images []*vfs.MemFS
+		node.beforeFileOperation.Store(new(func(operation errorfs.Op) {
+			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && !strings.HasPrefix(operation.Path, "member") {
+				mutex.Lock()
+				defer mutex.Unlock()
+				images = append(images, node.disk.CrashClone(vfs.CrashCloneCfg{}))
+			}
+		}))
+		require.NoError(t, ApplyPlan(node.config.Engine, node.config.Log, nodeID, c.plan, slog.New(slog.DiscardHandler)))
+		require.NoError(t, node.config.Log.Sync())
+		node.beforeFileOperation.Store(nil)
+		mutex.Lock()
+		defer mutex.Unlock()
+		require.Greater(t, len(images), 5)
+		for _, image := range append(images, c.copyDisk(nodeID)) {
+			c.crashNode(nodeID)
+			c.nodes[nodeID].disk, c.markers[nodeID] = image, cloneMarker(marker)
+			c.startNode(nodeID)
+			c.requireKeys(filterKeys(keys, c.plan.Intervals[0].Partition.Interval()), nodeID)
+		}
+	})
+}
+
+func TestReplacedRecordsAreQuarantinedOnlyIfTheSnapshotLacksTheirWrites(t *testing.T) {
+	for name, hasOwnWrite := range map[string]bool{"prefix": false, "deposed leader": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 3, func(t *testing.T, c *testCluster) {
+				replacedID, otherIDs := c.waitForLeader(firstPartitionID).LeaderNodeId, c.listFollowers()
+				if hasOwnWrite {
+					c.replaceUncommittedPut()
+				} else {
+					c.putKeys("key", 3)
+					replacedID, otherIDs[0] = otherIDs[0], replacedID
+					c.isolateNode(replacedID)
+					c.putKeys("later", 3)
+				}
+				c.requireKeys(c.putKeys("last", 1), otherIDs...)
+				c.crashNode(otherIDs[0])
+				c.rebootNode(otherIDs[1])
+				rebuilt := c.recoverWithout(nil)[0]
+				require.Equal(t, otherIDs[1], getSourceID(rebuilt))
+				c.addReplicas(rebuilt, replacedID)
+				names, _ := c.nodes[replacedID].disk.List("store/" + storage.QuarantineDirectory) // The directory may be absent.
+				require.Equal(t, hasOwnWrite, len(names) > 0)
+				require.Empty(t, c.nodes[replacedID].retained.listSpans())
+			})
+		})
+	}
 }

@@ -55,7 +55,7 @@ func TestExclusionOutlastsTheReplayOfAMove(t *testing.T) {
 	})
 }
 
-func TestPowerLossBesideADeadNodeWaitsUntilItsLossIsForced(t *testing.T) {
+func TestPowerLossBesideADeadNodeWaitsUntilARecovery(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testCluster) {
 		keys := c.putKeys("key", 5)
 		c.crashNode(1)
@@ -64,12 +64,12 @@ func TestPowerLossBesideADeadNodeWaitsUntilItsLossIsForced(t *testing.T) {
 		c.requireNoService(keys[0], 2, 3)
 		require.Equal(t, []uint64{1}, c.getReport(2, firstPartitionID).AwaitedNodeIds)
 
-		c.lostNodes.Store(uint64(1), true)
-		require.Greater(t, c.write(c.newPut("later", "")).BaseVersion, uint64(1<<32), "the versions of any lost writes are skipped")
-		require.NotZero(t, c.waitForLeader(firstPartitionID).Partition.RecoveryEpoch)
-		c.requireKeys(keys, 2, 3)
-		c.startMove(firstPartitionID, 4, 1)
-		require.ElementsMatch(t, []uint64{2, 3, 4}, c.waitForMove(firstPartitionID))
+		rebuilt := c.recoverWithout(nil)[0]
+		require.Equal(t, pb.Quorum_QUORUM_PRESENT, rebuilt.Quorum)
+		require.Zero(t, rebuilt.Partition.RecoveryEpoch)
+		c.addReplicas(rebuilt, 2, 3, 4)
+		require.Greater(t, c.write(c.newPut("later", "")).BaseVersion, uint64(1<<48), "the versions of any lost writes are skipped")
+		c.requireKeys(keys, 2, 3, 4)
 	})
 }
 

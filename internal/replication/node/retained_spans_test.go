@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
-	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/storage"
 	"github.com/telwick/telwick/position"
 )
@@ -73,34 +72,30 @@ func TestRightSideOfAMissedSplitIsRecoveredFromItsLastCopy(t *testing.T) {
 				c.startNode(s.survivorID)
 				time.Sleep(10 * time.Second)
 				require.True(t, c.isStored(s.survivorID, s.rightKeys[0]))
-				_, err := wire.MethodRecover.Call(t.Context(), c.pool, c.getTarget(s.survivorID), s.newRecoverRequest())
-				require.NoError(t, err)
+				rebuilt := c.recoverWithout(nil, s.right)
+				right := rebuilt[len(rebuilt)-1]
+				require.Equal(t, pb.Quorum_QUORUM_LOST, right.Quorum)
 				c.requireKeys(s.rightKeys, s.survivorID)
 
 				c.crashNode(s.survivorID)
 				c.startNode(s.survivorID)
-				require.Empty(t, c.nodes[s.survivorID].ListRetainedSpans())
-				require.NotNil(t, c.getReport(s.survivorID, s.right.Partition.PartitionId))
+				require.Empty(t, c.nodes[s.survivorID].retained.listSpans())
+				require.NotNil(t, c.getReport(s.survivorID, right.Partition.PartitionId))
 				c.requireKeys(s.rightKeys, s.survivorID)
 			})
 		})
 	}
 }
 
-func (s missedSplit) newRecoverRequest() *pb.RecoverRequest {
-	return &pb.RecoverRequest{PartitionId: s.right.Partition.PartitionId, Routes: []*pb.Route{s.right}, RetainedStart: s.right.Partition.Start}
-}
-
 func TestRetainedSpanIsNotRecoveredBesideAQuorumAndEndsWithASnapshot(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *testCluster) {
 		s := c.missSplit(true)
-		_, err := wire.MethodRecover.Call(t.Context(), c.pool, c.getTarget(s.survivorID), s.newRecoverRequest())
-		require.ErrorContains(t, err, "has not been declared lost")
+		require.Empty(t, c.previewRecovery().Intervals)
 		c.write(c.newPut(s.rightKeys[0], "newer"))
 		c.crashNode(s.survivorID)
 		c.startNode(s.survivorID)
 		require.Equal(t, "newer", c.getValue(s.survivorID, s.rightKeys[0]))
-		require.Empty(t, c.nodes[s.survivorID].ListRetainedSpans())
+		require.Empty(t, c.nodes[s.survivorID].retained.listSpans())
 	})
 }
 

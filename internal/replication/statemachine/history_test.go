@@ -2,9 +2,9 @@ package statemachine
 
 import (
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
@@ -113,8 +113,13 @@ func TestReplicasWhoseHistoriesStartApartNeverReportALoss(t *testing.T) {
 	}
 }
 
-func (r *testReplica) recoverPartition(known *pb.Descriptor) {
-	r.State = r.Recover(testPartitionID, position.All(), r.Descriptor().Members[0], known, time.UnixMilli(testTime))
+// rebuildInTimeline returns state as a recovery that starts timeline rebuilds it in interval.
+func rebuildInTimeline(t *testing.T, state *State, interval position.Interval, timeline uint64) *State {
+	descriptor := pb.NewDescriptor(testPartitionID, interval, []uint64{1})
+	descriptor.RecoveryEpoch, descriptor.Recoveries = timeline<<32, []*pb.RecoveryRecord{{Timeline: timeline}}
+	rebuilt, err := state.Rebuild(descriptor)
+	require.NoError(t, err)
+	return rebuilt
 }
 
 func TestWatermarkOfARecoveryDoesNotContinueInAnotherWithTheSameEpoch(t *testing.T) {
@@ -124,8 +129,8 @@ func TestWatermarkOfARecoveryDoesNotContinueInAnotherWithTheSameEpoch(t *testing
 	restored.State = Import(first.Export())
 	restored.putInTerm(7, 2)
 	restored.enterTerm(8)
-	first.recoverPartition(first.Descriptor())
-	restored.recoverPartition(restored.Descriptor())
+	first.State = rebuildInTimeline(t, first.State, position.All(), 1)
+	restored.State = rebuildInTimeline(t, restored.State, position.All(), 1)
 	assert.Equal(t, first.Descriptor().RecoveryEpoch, restored.Descriptor().RecoveryEpoch)
 
 	since := &pb.ChangeRequest{SinceVersion: first.NewWatermark().NextVersion}
@@ -141,7 +146,7 @@ func TestRecoverySkipsTheVersionsAfterAForcedLossThatTheSurvivorMissed(t *testin
 	lost, survivor := newTestReplica(t), newTestReplica(t)
 	lost.ApplyForcedLoss(lost.Descriptor().Members[1].ReplicaId)
 	lostVersion := lost.apply(1, testTime, testTime, newPut("key")).Response.BaseVersion
-	survivor.recoverPartition(lost.Descriptor())
+	survivor.State = rebuildInTimeline(t, survivor.State, position.All(), 1)
 	assert.Greater(t, survivor.apply(2, testTime, testTime, newPut("key")).Response.BaseVersion, lostVersion)
 }
 

@@ -5,7 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -104,7 +103,7 @@ func TestLocksSurviveARestartASplitAndARecovery(t *testing.T) {
 	require.True(t, r.changeLock(stateNone, 0, newLock(stateHeld, 1, getTagInterval("c", "f"))))
 	require.Len(t, r.ListLocks(), 1, "equal neighbours join")
 	right := r.ApplySplit(&pb.Split{Epoch: 1, Position: position.OfKey([]byte("{tag}d")).Encode(), RightPartitionId: 9})
-	recovered := right.Recover(9, getTagInterval("e", "z"), right.descriptor.Members[0], right.Descriptor(), time.Now())
+	recovered := rebuildInTimeline(t, right, getTagInterval("e", "z"), 1)
 	for expected, metadata := range map[position.Interval]map[string][]byte{
 		getTagInterval("b", "d"): r.commit(), getTagInterval("d", "f"): right.EncodeMetadata(), getTagInterval("e", "f"): recovered.EncodeMetadata(),
 	} {

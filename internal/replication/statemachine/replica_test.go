@@ -3,7 +3,6 @@ package statemachine
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -141,11 +140,11 @@ func TestJointQuorumNeedsBothMajorities(t *testing.T) {
 	}
 }
 
-func TestRecoverySkipsTheIDsAndTermsOfARecoveryThatTheSurvivorMissed(t *testing.T) {
+func TestRebuildSkipsTheVersionsOfEachTimelineThatTheSurvivorMissed(t *testing.T) {
 	state := New(pb.NewDescriptor(testPartitionID, position.All(), []uint64{1, 2, 3}))
-	first := state.Recover(testPartitionID, position.All(), state.descriptor.Members[0], state.descriptor, time.UnixMilli(1))
-	second := state.Recover(testPartitionID, position.All(), state.descriptor.Members[1], first.descriptor, time.UnixMilli(2))
-	require.Greater(t, second.descriptor.NextReplicaId, first.descriptor.NextReplicaId)
-	require.Greater(t, second.AppliedTerm(), first.AppliedTerm())
-	require.Equal(t, []int64{1, 2}, second.descriptor.RecoveryTimes)
+	first := rebuildInTimeline(t, state, position.All(), 1)
+	require.Equal(t, uint64(initialVersion+timelineVersionGap), first.applied.NextVersion)
+	for _, survivor := range []*State{state, first} {
+		require.Equal(t, uint64(initialVersion+3*timelineVersionGap), rebuildInTimeline(t, survivor, position.All(), 3).applied.NextVersion)
+	}
 }
