@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -193,7 +194,7 @@ func TestRecoveryOnSurvivorThatMissedASplit(t *testing.T) {
 					routes = append(routes, split.Right)
 				}
 				rebuilt := c.recoverWithout([]uint64{1, 2}, routes...)
-				time.Sleep(time.Second)
+				synctest.Wait() // No sync follows the copy of the disk.
 				c.crashNode(3)
 				c.startNode(3)
 				c.requireKeys(keys, 3)
