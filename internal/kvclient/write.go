@@ -166,7 +166,7 @@ func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest,
 	}
 	for renewalCount := 0; ; renewalCount++ {
 		request.IssuedAt = id.issuedAtMs
-		if !request.IsFence() {
+		if request.Kind() != pb.WriteFence {
 			request.ClientId, request.Sequence = c.id, id.sequence
 		}
 		e := exchange[*pb.WriteResponse]{

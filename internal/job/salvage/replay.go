@@ -135,7 +135,7 @@ func (r *replayer) replayWithoutState(ctx context.Context, partitionID uint64) e
 		if entry := statemachine.DecodeEntry(stored); len(entry.Command.GetWrites()) > 0 {
 			// The locks are unknown too, and would refuse their holder's writes.
 			entry.Command.Writes = slices.DeleteFunc(entry.Command.Writes, func(request *pb.WriteRequest) bool {
-				return request.LockChange != nil && !request.IsFence()
+				return request.Kind() == pb.WriteLockChange
 			})
 			for _, request := range entry.Command.Writes {
 				request.LockGeneration = 0

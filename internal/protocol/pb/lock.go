@@ -95,11 +95,8 @@ func (c *LockChange) validate() error {
 }
 
 // FenceSequence marks a request as a fence: the partition refuses every request of its ClientId that it has not yet applied.
-// A fence carries a lock change without effect, which gives it an interval and makes it require feature level 1.
+// A fence carries a lock change without effect, which gives it an interval.
 const FenceSequence = math.MaxUint64
-
-// IsFence reports whether r has FenceSequence.
-func (r *WriteRequest) IsFence() bool { return r.Sequence == FenceSequence }
 
 // Interval returns the interval of a run or a lock change.
 func (r *WriteRequest) Interval() position.Interval {

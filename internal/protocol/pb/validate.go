@@ -24,15 +24,28 @@ func ValidateRecord(key, value []byte) error {
 // Validate returns a non-retryable error if the request is malformed or too large. It does not
 // examine a run.
 func (r *WriteRequest) Validate() error {
-	if r.LockChange != nil && len(r.Mutations) == 0 && r.Run == nil {
-		return r.LockChange.validate()
-	}
-	if r.IsFence() {
+	if r.Kind() == WriteFence && r.LockChange == nil {
 		return Errorf(Code_CODE_INVALID_ARGUMENT, "the sequence %d is reserved for a fence, which has only a lock change", r.Sequence)
 	}
-	if r.LockChange != nil || (len(r.Mutations) == 0) == (r.Run == nil) {
-		return Errorf(Code_CODE_INVALID_ARGUMENT, "write request must have exactly one of mutations, a run and a lock change")
+	//exhaustive:enforce
+	switch r.Kind() {
+	case WriteMutations:
+		if len(r.Mutations) > 0 {
+			return r.validateMutations()
+		}
+	case WriteRun:
+		if len(r.Mutations) == 0 && r.LockChange == nil {
+			return nil
+		}
+	case WriteLockChange, WriteFence:
+		if len(r.Mutations) == 0 && r.Run == nil {
+			return r.LockChange.validate()
+		}
 	}
+	return Errorf(Code_CODE_INVALID_ARGUMENT, "write request must have exactly one of mutations, a run and a lock change")
+}
+
+func (r *WriteRequest) validateMutations() error {
 	size := 0
 	for i, mutation := range r.Mutations {
 		if err := ValidateRecord(mutation.Key, mutation.Value); err != nil {

@@ -8,12 +8,16 @@ import (
 // applies, it binds every later leader, and a request that arrives after any delay.
 func (s *State) checkWriteAccess(request *pb.WriteRequest) *pb.Error {
 	// Once the fence is evicted, the eviction floor refuses the requests that were issued before it.
-	_, isFenced := s.requests.findResult(requestID{request.ClientId, pb.FenceSequence})
-	switch {
-	case isFenced:
+	if _, isFenced := s.requests.findResult(requestID{request.ClientId, pb.FenceSequence}); isFenced {
 		return pb.Errorf(pb.Code_CODE_PERMISSION_DENIED, "client %x is fenced, because another process has taken over its job", request.ClientId)
-	case request.LockChange != nil:
+	}
+	//exhaustive:enforce
+	switch request.Kind() {
+	case pb.WriteLockChange, pb.WriteFence:
 		return s.locks.checkCapacity(request.LockChange)
+	case pb.WriteMutations, pb.WriteRun:
+	}
+	switch {
 	case s.descriptor.IsReadOnly:
 		return pb.Errorf(pb.Code_CODE_PERMISSION_DENIED, "the cluster is read-only; `telwick cluster set read-only off` allows writes again")
 	case request.LockGeneration != 0:

@@ -8,7 +8,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
-	"github.com/telwick/telwick/internal/storage"
 	"github.com/telwick/telwick/position"
 )
 
@@ -151,17 +150,17 @@ func (t *lockTable) listWith(next *pb.WriteLock) []*pb.WriteLock {
 }
 
 // applyLockChange uses a version, so that the history shows whether a restore has undone the change.
-func (s *State) applyLockChange(_ *storage.Batch, request *pb.WriteRequest) (failedOrdinals []uint32, err error) {
+func (s *State) applyLockChange(request *pb.WriteRequest) (failedOrdinals []uint32) {
 	change := request.LockChange
 	s.applied.NextVersion++
 	for _, lock := range pb.CoverWithLocks(s.locks.list, change.Next.Interval()) {
 		isExpected := lock.State == change.ExpectedState && lock.Generation == change.ExpectedGeneration
 		if !isExpected && (lock.State != change.Next.State || lock.Generation != change.Next.Generation) {
-			return []uint32{0}, nil
+			return []uint32{0}
 		}
 	}
 	s.locks.set(s.locks.listWith(change.Next))
-	return nil, nil
+	return nil
 }
 
 // ListLocks returns the partition's locks, which are immutable.

@@ -161,8 +161,7 @@ func FuzzLockChanges(f *testing.F) {
 			}
 			lock := newLock(next.state, next.generation, getTagInterval(fmt.Sprint(start), fmt.Sprint(end)))
 			change := &pb.LockChange{ExpectedState: expected.state, ExpectedGeneration: expected.generation, Next: lock}
-			failed, err := s.applyLockChange(nil, &pb.WriteRequest{LockChange: change})
-			require.NoError(t, err)
+			failed := s.applyLockChange(&pb.WriteRequest{LockChange: change})
 			hasConflict := slices.ContainsFunc(model[start:end], func(actual keyLock) bool { return actual != expected && actual != next })
 			require.Equal(t, hasConflict, len(failed) > 0)
 			for index := range model {

@@ -51,16 +51,20 @@ func (s *State) executeWrite(batch *storage.Batch, request *pb.WriteRequest, com
 	if rejection := s.checkWriteAccess(request); rejection != nil {
 		return writeResult{rejection: rejection}, nil //nolint:nilerr // A rejection is an outcome.
 	}
-	if request.IsFence() {
+	var failedOrdinals []uint32
+	var err error
+	//exhaustive:enforce
+	switch request.Kind() {
+	case pb.WriteMutations:
+		failedOrdinals, err = s.applyMutations(batch, request)
+	case pb.WriteRun:
+		failedOrdinals, err = s.applyRun(batch, request)
+	case pb.WriteLockChange:
+		failedOrdinals = s.applyLockChange(request)
+	case pb.WriteFence:
 		record.issuedAt = max(record.issuedAt, commandTime) // The fenced client may have adopted the partition's clock.
+		failedOrdinals = s.applyLockChange(request)
 	}
-	apply := s.applyMutations
-	if request.Run != nil {
-		apply = s.applyRun
-	} else if request.LockChange != nil {
-		apply = s.applyLockChange
-	}
-	failedOrdinals, err := apply(batch, request)
 	if err != nil {
 		return writeResult{}, err
 	}

@@ -1,0 +1,63 @@
+package pb
+
+// CommandKind is the action of a Command. A switch on it carries //exhaustive:enforce, so that lint finds a missing kind.
+type CommandKind int
+
+const (
+	// CommandWrites applies Writes, which may be empty, after the effects of the flags on the history and the request table.
+	CommandWrites CommandKind = iota
+	// CommandSplit divides the partition.
+	CommandSplit
+	// CommandReadOnly sets the read-only mode.
+	CommandReadOnly
+	// CommandCheck makes each replica compute a checksum.
+	CommandCheck
+	// CommandCheckTime records a check that found all voters equal.
+	CommandCheckTime
+	// CommandForcedLoss records the forced loss of a replica.
+	CommandForcedLoss
+)
+
+// Kind returns the action of c. A proposer sets the fields of only one.
+func (c *Command) Kind() CommandKind {
+	switch {
+	case c.Split != nil:
+		return CommandSplit
+	case c.ReadOnly != nil:
+		return CommandReadOnly
+	case c.CheckTime != 0:
+		return CommandCheckTime
+	case c.ForcedLostReplicaId != 0:
+		return CommandForcedLoss
+	case c.CheckId != 0:
+		return CommandCheck
+	}
+	return CommandWrites
+}
+
+// WriteKind is the action of a WriteRequest. A switch on it carries //exhaustive:enforce.
+type WriteKind int
+
+const (
+	// WriteMutations puts and deletes single keys.
+	WriteMutations WriteKind = iota
+	// WriteRun puts the records of a Run.
+	WriteRun
+	// WriteLockChange replaces the lock of an interval.
+	WriteLockChange
+	// WriteFence makes the partition refuse the later requests of ClientId; see FenceSequence.
+	WriteFence
+)
+
+// Kind returns the action of r. Validate refuses a request with the fields of several.
+func (r *WriteRequest) Kind() WriteKind {
+	switch {
+	case r.Sequence == FenceSequence:
+		return WriteFence
+	case r.Run != nil:
+		return WriteRun
+	case r.LockChange != nil:
+		return WriteLockChange
+	}
+	return WriteMutations
+}
