@@ -291,24 +291,3 @@ func TestRestartedNodeNeedsTheVerdictOfTheRestoreMarker(t *testing.T) {
 		require.Equal(t, http.StatusPreconditionFailed, c.verifyHistory(history))
 	})
 }
-
-func TestRestartKeepsTheBoundOnTheTimeOfARecovery(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		c.stopNodes(1, 2)
-		c.forceLosses(1, 2)
-		startTime := time.Now()
-		c.recoverPartition()
-		time.Sleep(2 * time.Minute)
-		c.nodes[2].config.IsDiskTrusted = true // The only voter has no witness.
-		for range 2 {
-			c.stopNodes(3)
-			stopTime := time.Now()
-			time.Sleep(5 * time.Second)
-			c.startNodes(3)
-			page, err := c.store.ReadPage(c.Context(), position.Start(), kvclient.ScanOptions{})
-			require.NoError(c, err)
-			require.WithinRange(c, page.Watermark.MaxRecoveryTime, startTime, stopTime.Add(-30*time.Second))
-			time.Sleep(15 * time.Second)
-		}
-	})
-}

@@ -1059,8 +1059,10 @@ type Watermark struct {
 	IsHeadShared bool `protobuf:"varint,8,opt,name=is_head_shared,json=isHeadShared,proto3" json:"is_head_shared,omitempty"`
 	// For how many nanoseconds the replica has had recovery_epoch. It is 0 without a recovery, and in the reply to a write.
 	MinRecoveryAge int64 `protobuf:"varint,9,opt,name=min_recovery_age,json=minRecoveryAge,proto3" json:"min_recovery_age,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Uptime.duration of the node. It is 0 in the reply to a write.
+	Uptime        int64 `protobuf:"varint,60,opt,name=uptime,proto3" json:"uptime,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Watermark) Reset() {
@@ -1156,6 +1158,13 @@ func (x *Watermark) GetMinRecoveryAge() int64 {
 	return 0
 }
 
+func (x *Watermark) GetUptime() int64 {
+	if x != nil {
+		return x.Uptime
+	}
+	return 0
+}
+
 type WriteResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An applied mutation has the version base_version + ordinal.
@@ -1227,7 +1236,7 @@ type GetRequest struct {
 	WatermarkPosition []byte `protobuf:"bytes,3,opt,name=watermark_position,json=watermarkPosition,proto3" json:"watermark_position,omitempty"`
 	// With watermark_position: asks for GetResponse.locks.
 	ListsLocks bool `protobuf:"varint,4,opt,name=lists_locks,json=listsLocks,proto3" json:"lists_locks,omitempty"`
-	// With watermark_position: a shared head, for GetResponse.head_verdict.
+	// With watermark_position: a shared head, for GetResponse.head_verdict. Without a branch, head_version is a value of the counter.
 	HeadBranchId  uint64 `protobuf:"fixed64,5,opt,name=head_branch_id,json=headBranchId,proto3" json:"head_branch_id,omitempty"`
 	HeadVersion   uint64 `protobuf:"varint,6,opt,name=head_version,json=headVersion,proto3" json:"head_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2900,7 +2909,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
 	"\x06blocks\x18\x03 \x01(\fR\x06blocks\x12!\n" +
 	"\frecord_count\x18\x04 \x01(\rR\vrecordCount\x12\x1b\n" +
-	"\tif_absent\x18\x05 \x01(\bR\bifAbsent\"\xb8\x02\n" +
+	"\tif_absent\x18\x05 \x01(\bR\bifAbsent\"\xd0\x02\n" +
 	"\tWatermark\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12%\n" +
@@ -2911,7 +2920,8 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x0ehead_branch_id\x18\x06 \x01(\x06R\fheadBranchId\x12!\n" +
 	"\fhead_version\x18\a \x01(\x04R\vheadVersion\x12$\n" +
 	"\x0eis_head_shared\x18\b \x01(\bR\fisHeadShared\x12(\n" +
-	"\x10min_recovery_age\x18\t \x01(\x03R\x0eminRecoveryAge\"\x96\x01\n" +
+	"\x10min_recovery_age\x18\t \x01(\x03R\x0eminRecoveryAge\x12\x16\n" +
+	"\x06uptime\x18< \x01(\x03R\x06uptime\"\x96\x01\n" +
 	"\rWriteResponse\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12'\n" +
 	"\x0ffailed_ordinals\x18\x02 \x03(\rR\x0efailedOrdinals\x129\n" +

@@ -70,6 +70,8 @@ type Manager struct {
 	sent map[uint64]*pb.StampRequest
 	// isUpdateDue is true if exclusions or requests may be due although the state is unchanged.
 	isUpdateDue bool
+	// idleLogPosition is the log position at the last saveIfIdle.
+	idleLogPosition uint64
 }
 
 // receivedMessage has a stamp request, a stamp response or a probe answer.
@@ -148,10 +150,14 @@ func offer[Item any](queue chan<- Item, item Item, hasWork wakeup.Signal) {
 func (m *Manager) Run(ctx context.Context, replicas Replicas) {
 	ticker := time.NewTicker(pollInterval)
 	defer ticker.Stop()
+	idleTicker := time.NewTicker(idleSaveInterval)
+	defer idleTicker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
 			return
+		case <-idleTicker.C:
+			m.saveIfIdle()
 		case <-m.hasWork:
 		case <-ticker.C:
 			m.isUpdateDue = true

@@ -285,7 +285,7 @@ func TestLastingOutageCostsNoSavesAndOneUpdateForEachPollInterval(t *testing.T) 
 		state, saveCount, updateCount := first.getState(), c.nodes[2].saveCount.Load(), first.updateCount.Load()
 		time.Sleep(time.Minute)
 		require.Same(t, state, first.getState())
-		require.Equal(t, saveCount, c.nodes[2].saveCount.Load())
+		require.EqualValues(t, time.Minute/idleSaveInterval, c.nodes[2].saveCount.Load()-saveCount, "only the saves of any idle node")
 		require.EqualValues(t, time.Minute/pollInterval, first.updateCount.Load()-updateCount)
 	})
 }

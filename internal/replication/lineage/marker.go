@@ -15,6 +15,7 @@ type Marker struct {
 	hasFileID uint8
 	// fileID identifies the file that held the marker.
 	fileID atomic.Uint64
+	uptime storedUptime
 }
 
 // clearIfCopied clears a marker whose file no longer has the ID that its last process left. It was
@@ -81,6 +82,7 @@ func (s *MemoryMarkers) OpenMarker(storeID uint64) (*Marker, func() error, error
 	}
 	s.markers[storeID].clearIfCopied(s.FileID + 1)
 	s.markers[storeID].fileID.Store(s.FileID + 1)
+	s.markers[storeID].uptime.recordOpen(false)
 	return s.markers[storeID], func() error { return nil }, nil
 }
 
@@ -101,7 +103,7 @@ func (s *MemoryMarkers) Clone() *MemoryMarkers {
 	defer s.mu.Unlock()
 	clone := &MemoryMarkers{Location: s.Location, FileID: s.FileID, markers: map[uint64]*Marker{}}
 	for storeID, marker := range s.markers {
-		copied := &Marker{hasFileID: marker.hasFileID}
+		copied := &Marker{hasFileID: marker.hasFileID, uptime: marker.uptime}
 		copied.revision.Store(marker.revision.Load())
 		copied.nextRevision.Store(marker.nextRevision.Load())
 		copied.logPosition.Store(marker.logPosition.Load())

@@ -101,6 +101,7 @@ func (d MarkerDirectory) OpenMarker(storeID uint64) (*Marker, func() error, erro
 	}
 	release := func() error { return errors.Join(unix.Munmap(mapping), file.Close()) }
 	content.marker.clearIfCopied(fileID)
+	content.marker.uptime.recordOpen(true)
 	// The first store into the page can set the change time. Later ones cannot while the page stays in
 	// memory. If it does not, the next start only counts as a reboot.
 	content.marker.fileID.Store(fileID)

@@ -41,6 +41,7 @@ func (s recordStore) load(logPosition uint64) (Disk, error) {
 	isMarkerOutdated := s.marker.matches(disk.Record.UnmarkedBaseRevision, min(disk.Record.UnmarkedBaseLogPosition, logPosition))
 	disk.ContradictsMarker = !disk.MatchesMarker && !isMarkerOutdated && s.marker.revision.Load() != 0
 	s.updateUnmarkedBase(disk.Record, logPosition)
+	s.marker.uptime.restartUnless(disk.MatchesMarker)
 	revision := uint64(0)
 	if disk.MatchesMarker {
 		revision = disk.Record.Revision

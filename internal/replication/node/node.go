@@ -138,8 +138,6 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 		n.Close()
 		return nil, fmt.Errorf("load replicas: %w", err)
 	}
-	recoveryAges := &recoveryAgeStore{shared: n.shared}
-	recoveryAges.load(&l.replicas)
 	n.service = newService(n.shared)
 	router := &rpc.Router{Table: n.routes.local, Pool: config.Pool, FindAddress: config.Cluster.FindAddress}
 	splitter := newSplitter(n.shared, router)
@@ -153,7 +151,6 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 	n.executor.spawn((&logTruncator{shared: n.shared}).run)
 	n.executor.spawn(retainedSpanCleaner{n.shared}.run)
 	n.executor.spawn(n.unowned.run)
-	n.executor.spawn(recoveryAges.run)
 	n.executor.spawn(splitter.runSizeEstimates)
 	n.executor.spawn(splitter.runLoadWindows)
 	n.executor.spawn(func() { n.metrics.recentWrites.run(n.executor.ctx, n.metrics.writeSeconds) })

@@ -10,11 +10,13 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/replication/group"
+	"github.com/telwick/telwick/internal/replication/lineage"
 )
 
 // service answers the requests of clients and peers. Its handlers run outside the loop.
 type service struct {
 	*shared
+	uptime        lineage.Uptime
 	writeMemory   *writeMemory
 	blockDecoders sync.Pool
 	// getSlots admits Config.MaxConcurrentGets.
@@ -24,6 +26,7 @@ type service struct {
 func newService(shared *shared) *service {
 	return &service{
 		shared:        shared,
+		uptime:        shared.config.Marker.GetUptime(),
 		writeMemory:   newWriteMemory(shared.config.WriteMemory),
 		blockDecoders: sync.Pool{New: func() any { return new(block.Decoder) }},
 		getSlots:      semaphore.NewWeighted(shared.config.MaxConcurrentGets),
@@ -34,6 +37,7 @@ func (s *service) register(server *wire.Server) {
 	wire.MethodWrite.HandleAsync(server, s.writeUnlessUnlock)
 	wire.MethodUnlock.HandleAsync(server, s.write)
 	wire.MethodGet.Handle(server, s.get)
+	wire.MethodGetUptime.Handle(server, s.getUptime)
 	wire.MethodMove.Handle(server, s.move)
 	wire.MethodSetReadOnly.Handle(server, s.setReadOnly)
 	wire.MethodTransferLeader.Handle(server, s.transferLeader)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
@@ -177,5 +178,18 @@ func TestEmptyBranchIsSharedByReplicasWhoseHistoriesStartApart(t *testing.T) {
 		assert.Equal(t, pb.HeadVerdict_HEAD_VERDICT_CONTAINED, late.history.VerifyHead(whole.getHead()))
 		whole.putInTerm(6, 2+sequence)
 		late.putInTerm(6, 2+sequence)
+	}
+}
+
+func TestCounterOfAnotherHistoryIsLostAlsoAfterAJumpHasPassedIt(t *testing.T) {
+	original, restored := startApplierTest(t), startApplierTest(t)
+	keptVersion := restored.state.applied.NextVersion
+	lostVersion := original.applyEncoded(6, newPutCommand(1)).BaseVersion + 1
+	for range 2 {
+		history, nextVersion := restored.state.history, restored.state.applied.NextVersion
+		require.Equal(t, pb.HeadVerdict_HEAD_VERDICT_CONTAINED, history.VerifyCounter(keptVersion, nextVersion))
+		require.Equal(t, pb.HeadVerdict_HEAD_VERDICT_CONTAINED, history.VerifyCounter(nextVersion, nextVersion))
+		require.Equal(t, pb.HeadVerdict_HEAD_VERDICT_LOST, history.VerifyCounter(lostVersion, nextVersion))
+		restored.applyEncoded(6, newJumpingCommand(2, 6))
 	}
 }
