@@ -20,7 +20,7 @@ var startExampleCluster = sync.OnceValue(func() client.Config {
 	network, endpoints := simnet.New(1), []string{"db1:7400", "db2:7400", "db3:7400"}
 	for _, address := range endpoints {
 		host, _, _ := strings.Cut(address, ":")
-		config := server.Config{DataDirectory: "/data", FS: vfs.NewMem(), Listen: address, Join: endpoints, Insecure: true, Network: network.StartHost(host)}
+		config := server.Config{DataDirectory: "/data", FS: vfs.NewMem(), Listen: address, Join: endpoints, ClusterName: "test", Insecure: true, Network: network.StartHost(host)}
 		go func() { checkError(server.Run(context.Background(), config)) }()
 	}
 	host := network.StartHost("application")

@@ -77,7 +77,7 @@ func printStatus(output io.Writer, status *admin.Status) error {
 		rows = append(rows, fmt.Sprintf("%d\t%s\t%s\t%s\t%d\t%d\t%s\t%s\t%s", node.ID, node.Address, cmp.Or(node.Zone, "-"), state,
 			node.ReplicaCount, node.LeaderCount, humanize.IBytes(node.Size), freeSpace, cmp.Or(node.Version, "-")))
 	}
-	rows = append(rows, "", "Cluster: "+status.ClusterID, describeFeatureLevel(status),
+	rows = append(rows, "", "Cluster: "+status.ClusterID, "Cluster name: "+status.ClusterName, describeFeatureLevel(status),
 		fmt.Sprintf("Partitions: %d (%d unavailable, %d under-replicated, %d moving)",
 			status.PartitionCount, status.UnavailablePartitionCount, status.UnderReplicatedPartitionCount, status.MovingPartitionCount),
 		describeSystemPartition(status.SystemPartition))

@@ -34,6 +34,8 @@ On SIGTERM it hands its leaderships over before it exits.`,
 	flags.StringVar(&config.HTTPListen, "http-listen", "127.0.0.1:7500", "address for HTTP, metrics and the status page")
 	flags.StringVar(&config.Advertise, "advertise", "", "address at which others reach --listen (default --listen)")
 	flags.Var((*addressList)(&config.Join), "join", "--listen addresses of some nodes of the cluster, which may include this one")
+	flags.StringVar(&config.ClusterName, "cluster-name", os.Getenv("TELWICK_CLUSTER_NAME"),
+		"name of the only cluster that an empty node joins or creates, required unless --listen is a loopback address; also TELWICK_CLUSTER_NAME")
 	runtimeDirectory := lineage.MarkerDirectory(cmp.Or(os.Getenv("TELWICK_RUNTIME_DIR"), lineage.DefaultMarkerDirectory))
 	config.Markers = &runtimeDirectory
 	flags.StringVar((*string)(&runtimeDirectory), "runtime-dir", string(runtimeDirectory),

@@ -23,8 +23,8 @@ import (
 	"github.com/telwick/telwick/internal/server/gateway"
 )
 
-// maxZoneSize bounds a name that every copy of the directory holds for every node.
-const maxZoneSize = 255
+// maxNameSize bounds --cluster-name, and --zone, which every copy of the directory holds for every node.
+const maxNameSize = 255
 
 // ErrInvalidConfig marks an error of Run that only another configuration can fix.
 var ErrInvalidConfig = errors.New("invalid configuration")
@@ -39,6 +39,8 @@ type Config struct {
 	Advertise string
 	Zone      string
 	Join      []string
+	// ClusterName is required at the first start, unless Listen is a loopback address.
+	ClusterName string
 	// Memory is divided among the node's caches and budgets. It defaults to MinMemory.
 	// See also ConfigureRuntime.
 	Memory         int64
@@ -87,12 +89,26 @@ func (c *Config) validate() error {
 		return errors.New("--certs-dir and --insecure exclude each other")
 	case c.Memory < MinMemory:
 		return fmt.Errorf("--memory is %s; the minimum is %s", humanize.IBytes(uint64(c.Memory)), humanize.IBytes(MinMemory))
-	case len(c.Zone) > maxZoneSize || !utf8.ValidString(c.Zone) || strings.ContainsFunc(c.Zone, unicode.IsControl):
-		return fmt.Errorf("--zone is %.80q; expected up to %d bytes of UTF-8 without control characters", c.Zone, maxZoneSize)
 	case isWildcard(c.Advertise) && slices.ContainsFunc(c.Join, isRemote):
 		return fmt.Errorf("other machines cannot reach this node at %s; pass --advertise HOST:PORT", c.Advertise)
 	}
-	return validateAddress("--advertise", c.Advertise)
+	return cmp.Or(validateName("--zone", c.Zone), validateName("--cluster-name", c.ClusterName), validateAddress("--advertise", c.Advertise))
+}
+
+func validateName(flag, name string) error {
+	if len(name) > maxNameSize || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) {
+		return fmt.Errorf("%s is %.80q; expected up to %d bytes of UTF-8 without control characters", flag, name, maxNameSize)
+	}
+	return nil
+}
+
+// validateForEmptyNode applies to a node that has never belonged to a cluster.
+func (c *Config) validateForEmptyNode() error {
+	if c.ClusterName != "" || isLoopback(c.Listen) {
+		return nil
+	}
+	return fmt.Errorf("%w: the data directory belongs to no cluster and --listen %s is not a loopback address, so pass --cluster-name: "+
+		"the name that `telwick cluster status` shows, or a unique one for a new cluster", ErrInvalidConfig, c.Listen)
 }
 
 // validateMarkers refuses a boot marker that could be restored together with the data directory, which must exist.

@@ -133,7 +133,7 @@ func startClusterOfSize(t *testing.T, nodeCount, partitionCount int, options ...
 	for i, address := range endpoints {
 		host, disk := fmt.Sprint("n", i), newFaultyDisk()
 		node := &testNode{disk: disk, config: server.Config{
-			DataDirectory: "/data", Listen: address, HTTPListen: host + ":7500", Join: endpoints, Insecure: true,
+			DataDirectory: "/data", Listen: address, HTTPListen: host + ":7500", Join: endpoints, ClusterName: "test", Insecure: true,
 			FS: disk, Network: network.StartHost(host), Logger: slog.New(slog.NewTextHandler(t.Output(), nil)).With("host", host),
 		}}
 		for _, option := range options {

@@ -1,7 +1,6 @@
 package server_test
 
 import (
-	"errors"
 	"net/http"
 	"testing"
 	"testing/synctest"
@@ -13,7 +12,6 @@ import (
 
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/protocol/pb"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 // startOtherCluster returns the address of the first node of a new cluster.
@@ -134,19 +132,5 @@ func TestNodeWhoseStateIsDeletedWhileItRunsRejoinsOnlyItsCluster(t *testing.T) {
 		c.requireNotJoined(node)
 		c.network.Heal()
 		c.requireJoined(node)
-	})
-}
-
-func TestEmptyNodeWaitsForItsSilentCluster(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := startCluster(t)
-		c.blockLinks("new", "n0", "n1")
-		node := c.addNode("new", newFaultyDisk(), "n0:7400", "n1:7400", c.startOtherCluster())
-		time.Sleep(time.Minute)
-		var violation error
-		if status, body := c.send(node, http.MethodGet, "/v1/kv/key0"); status == http.StatusNotFound {
-			violation = errors.New(body)
-		}
-		knownissue.ExpectFailure(t, violation)
 	})
 }

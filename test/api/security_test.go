@@ -155,7 +155,7 @@ func TestServerRefusesUnsafeOrInvalidFlags(t *testing.T) {
 		"--data-dir=": "--data-dir", "--listen 7400": "HOST:PORT", "--advertise node": "--advertise", "--join node": "HOST:PORT",
 		"--memory 255MiB": "the minimum is 256 MiB", "--memory much": "64MiB", "--certs-dir " + t.TempDir(): "certs create",
 		"--insecure --certs-dir x": "exclude", "--log-format xml": "--log-format",
-		"--zone caf\xe9": "UTF-8", "--zone " + strings.Repeat("z", 256): "255 bytes",
+		"--listen " + wildcard + " --insecure --cluster-name \x01": "control characters", "--zone caf\xe9": "UTF-8", "--zone " + strings.Repeat("z", 256): "255 bytes",
 	} {
 		runServer(flags).requireFailure(t, 2, expectedMessage)
 	}

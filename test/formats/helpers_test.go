@@ -70,7 +70,7 @@ func startStoredCluster(t *testing.T, directory string, hooks *testhook.Hooks) *
 	var servers sync.WaitGroup
 	startNode := func(address string) {
 		host, _, _ := strings.Cut(address, ":")
-		config := server.Config{DataDirectory: filepath.Join(directory, host), Listen: address, Join: endpoints,
+		config := server.Config{DataDirectory: filepath.Join(directory, host), Listen: address, Join: endpoints, ClusterName: "test",
 			Insecure: true, Network: network.StartHost(host), Hooks: hooks}
 		servers.Go(func() { assert.NoError(t, server.Run(ctx, config)) })
 	}

@@ -88,6 +88,7 @@ func (m *machine) startWithTrust(isDiskTrusted bool) {
 	logger := slog.New(processLogHandler{s.logger.Handler(), p}).With("host", m.name)
 	maxFeatureLevel := uint32(m.maxFeatureLevel)
 	config := server.Config{
+		ClusterName:   "simulation",
 		DataDirectory: dataDirectory, Listen: m.address, Zone: m.zone, Join: listEndpoints(s.machines), Insecure: true, Memory: s.config.Memory,
 		FS: p.wrapDisk(m.disk), Markers: m.markers, IsDiskTrusted: isDiskTrusted, Network: p.host, Registry: p.registry, Logger: logger,
 		Hooks: &testhook.Hooks{

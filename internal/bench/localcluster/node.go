@@ -187,7 +187,7 @@ func (n *Node) startProcess() error {
 	defer log.Close()
 	commandLine := n.buildCommandLine()
 	command := exec.Command(commandLine[0], commandLine[1:]...)
-	command.Env = append(os.Environ(), "TELWICK_RUNTIME_DIR="+n.GetRuntimeDirectory())
+	command.Env = append(os.Environ(), "TELWICK_RUNTIME_DIR="+n.GetRuntimeDirectory(), "TELWICK_CLUSTER_NAME="+n.cluster.config.getClusterName())
 	command.Stdout, command.Stderr, command.SysProcAttr = log, log, newProcessAttributes()
 	// The command holds the write end until Wait returns, or until this process ends.
 	if _, err := command.StdinPipe(); err != nil {

@@ -22,8 +22,8 @@ const DefaultPartitionsPerNode = 6
 // ErrAlreadyInitialized reports that Init found a node that belongs to a cluster.
 var ErrAlreadyInitialized = pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "the cluster is already initialized")
 
-// Init creates a cluster on the endpoints, and returns when every partition serves. With a
-// partitionCount of 0 it creates DefaultPartitionsPerNode for each node.
+// Init creates a cluster on the endpoints, with their --cluster-name, and returns when every partition serves.
+// With a partitionCount of 0 it creates DefaultPartitionsPerNode for each node.
 //
 // It reserves every node, and then founds the cluster with one request to the coordinator, the
 // node with the lowest store ID. The others can learn the outcome from the coordinator, so an
@@ -145,16 +145,20 @@ func (o *operation) describeInitialMembers() (initialMembers []initialMember, cl
 	descriptions, errs := rpc.CallEach(o.config.Endpoints, func(endpoint string) (*pb.NodeDescription, error) {
 		return wire.MethodDescribe.Call(o.ctx, o.router.Pool, wire.Target{Address: endpoint}, &pb.Empty{})
 	})
+	var first *pb.NodeDescription
+	var nameErr error
 	for i, description := range descriptions {
 		if description.GetClusterId() != "" {
 			return nil, description.ClusterId, nil
 		}
 		isKnown := slices.ContainsFunc(initialMembers, func(f initialMember) bool { return f.record.StoreId == description.GetNode().GetStoreId() })
 		if errs[i] == nil && !isKnown {
+			first = cmp.Or(first, description)
+			nameErr = cmp.Or(nameErr, first.CheckEqualClusterName(description.Node.GetAddress(), description.ClusterName))
 			initialMembers = append(initialMembers, initialMember{o.config.Endpoints[i], description.Node, int(description.MaxInitialReplicaCount)})
 		}
 	}
-	return initialMembers, "", cmp.Or(cmp.Or(errs...), checkInitialMemberCount(len(initialMembers)))
+	return initialMembers, "", cmp.Or(nameErr, cmp.Or(errs...), checkInitialMemberCount(len(initialMembers)))
 }
 
 // waitUntilServing waits until every node is up and every partition has a leader and all its replicas.

@@ -20,6 +20,8 @@ const (
 // Status is the state of the cluster. Its counts cover data partitions only.
 type Status struct {
 	ClusterID string `json:"cluster_id"`
+	// ClusterName is the --cluster-name with which an empty node joins.
+	ClusterName string `json:"cluster_name"`
 	// FeatureLevel is the level in use, and MaxFeatureLevel the setting that limits it.
 	FeatureLevel    uint32 `json:"feature_level"`
 	MaxFeatureLevel string `json:"-"`

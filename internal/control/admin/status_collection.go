@@ -174,8 +174,16 @@ func compareLeaders(a, b *pb.Route) int {
 	return cmp.Or(cmp.Compare(a.GetPartition().GetRecoveryEpoch(), b.GetPartition().GetRecoveryEpoch()), cmp.Compare(a.GetTerm(), b.GetTerm()))
 }
 
+func (s *statusCollection) findClusterName() (name string) {
+	for _, answer := range s.answers {
+		name = max(name, answer.GetClusterName())
+	}
+	return cmp.Or(name, s.table.GetClusterID())
+}
+
 func (s *statusCollection) summarize() *Status {
 	status := &Status{ClusterID: s.table.GetClusterID(), AwaitedNodeIDs: s.listAwaitedNodeIDs(), UnavailablePartitionIDs: []uint64{}, Partitions: []Partition{}}
+	status.ClusterName = s.findClusterName()
 	status.FeatureLevel, status.MaxFeatureLevel = s.table.GetFeatureLevels().GetActive(), setting.MaxFeatureLevel.GetText(s.table)
 	replicaCounts, leaderCounts := map[uint64]int{}, map[uint64]int{}
 	for _, route := range s.table.FindRoutes(position.All()) {

@@ -3,6 +3,7 @@
 package identity
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"math/rand/v2"
@@ -84,6 +85,12 @@ func (s *Store) GetNodeID() uint64 { return s.GetState().NodeId }
 
 // GetClusterID returns "" before the node has joined.
 func (s *Store) GetClusterID() string { return s.GetState().ClusterId }
+
+// GetClusterName returns "" before the node has joined. A cluster that was created without a name has its ID as its name.
+func (s *Store) GetClusterName() string {
+	state := s.GetState()
+	return cmp.Or(state.ClusterName, state.ClusterId)
+}
 
 // GetIncarnation returns the number that orders this opening of the data among the node's processes.
 func (s *Store) GetIncarnation() uint64 { return s.incarnation }

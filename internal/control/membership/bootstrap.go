@@ -30,7 +30,10 @@ func (j *joiner) handleDescribe(context.Context, *pb.Empty) (*pb.NodeDescription
 			description.ClusterId, description.ReservedClusterId = state.ClusterId, j.getReservationLocked(state).GetClusterId()
 		})
 	}
-	description.Node = j.identity.DescribeNode()
+	description.Node, description.ClusterName = j.identity.DescribeNode(), j.clusterName
+	if description.ClusterId != "" {
+		description.ClusterName = j.identity.GetState().ClusterName
+	}
 	return description, nil
 }
 
@@ -66,6 +69,10 @@ func (j *joiner) handleReserve(ctx context.Context, request *pb.Reservation) (*p
 			return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node that %s reaches at %s does not hold the reservation",
 				j.identity.GetAddress(), request.CoordinatorAddress)
 		}
+		// The `cluster init` of release 0.3.0 does not compare the names.
+		if err := coordinator.CheckEqualClusterName(j.identity.GetAddress(), j.clusterName); err != nil {
+			return nil, err
+		}
 	}
 	return &pb.Empty{}, j.identity.Update(func(state *pb.MemberState) error {
 		if state.ClusterId != "" || state.StoreId != request.StoreId {
@@ -100,7 +107,7 @@ func (j *joiner) handleFound(_ context.Context, bootstrapConfig *pb.BootstrapCon
 		if reservation.GetClusterId() != bootstrapConfig.ClusterId || record == nil {
 			return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the reservation of the node at %s has expired", j.identity.GetAddress())
 		}
-		adoptIdentity(state, &pb.JoinResponse{NodeId: record.Id, BootstrapConfig: bootstrapConfig})
+		adoptIdentity(state, &pb.JoinResponse{NodeId: record.Id, BootstrapConfig: bootstrapConfig, ClusterName: j.clusterName})
 		return nil
 	})
 }

@@ -33,8 +33,10 @@ type joiner struct {
 	identity *identity.Store
 	relay    *relay.Relay
 	// seeds holds the --join addresses of other nodes.
-	seeds                  []string
-	seedHistory            seedHistory
+	seeds       []string
+	seedHistory seedHistory
+	// clusterName is --cluster-name, which may be empty.
+	clusterName            string
 	formerCluster          FormerCluster
 	maxInitialReplicaCount uint32
 	logger                 *slog.Logger
@@ -52,6 +54,9 @@ func (j *joiner) join(ctx context.Context, engine *storage.Engine) error {
 		if err := j.bootstrap(engine); err != nil {
 			return fmt.Errorf("create the first replicas: %w", err)
 		}
+	}
+	if name := j.identity.GetClusterName(); j.clusterName != "" && j.clusterName != name {
+		j.logger.Warn("--cluster-name is not the name of this node's cluster, so the node would not rejoin with an empty disk", "flag", j.clusterName, "cluster_name", name)
 	}
 	return nil
 }
@@ -118,6 +123,9 @@ func (j *joiner) joinThrough(ctx context.Context, address string) error {
 	if clusterID == "" || response.NodeId == 0 || (response.BootstrapConfig != nil && response.BootstrapConfig.Validate() != nil) {
 		return fmt.Errorf("%s sent a malformed response to a join request", address)
 	}
+	if err := checkClusterName(j.clusterName, address, cmp.Or(response.ClusterName, clusterID)); err != nil {
+		return err
+	}
 	err = j.identity.Update(func(state *pb.MemberState) error {
 		if promisedID := cmp.Or(state.ClusterId, j.getReservationLocked(state).GetClusterId(), clusterID); promisedID != clusterID {
 			return fmt.Errorf("%s belongs to cluster %s, and this node is reserved for cluster %s", address, clusterID, promisedID)
@@ -157,7 +165,7 @@ func getClusterID(response *pb.JoinResponse) string {
 }
 
 func adoptIdentity(state *pb.MemberState, response *pb.JoinResponse) {
-	state.ClusterId, state.NodeId, state.Reservation = getClusterID(response), response.NodeId, nil
+	state.ClusterId, state.ClusterName, state.NodeId, state.Reservation = getClusterID(response), response.ClusterName, response.NodeId, nil
 	state.BootstrapConfig, state.NeedsBootstrap = response.BootstrapConfig, response.BootstrapConfig != nil
 	state.FeatureLevels = state.FeatureLevels.Merge(response.Directory.GetFeatureLevels()).Merge(response.BootstrapConfig.ComputeFeatureLevels())
 }
@@ -174,7 +182,7 @@ func (j *joiner) handleJoin(ctx context.Context, request *pb.NodeRecord) (*pb.Jo
 			response.BootstrapConfig = bootstrapConfig
 			return response, err
 		}
-		return &pb.JoinResponse{NodeId: record.Id, BootstrapConfig: bootstrapConfig}, nil
+		return &pb.JoinResponse{NodeId: record.Id, BootstrapConfig: bootstrapConfig, ClusterName: j.identity.GetState().ClusterName}, nil
 	}
 	if err := j.relay.CheckDirectory(); err != nil {
 		return nil, err
@@ -187,6 +195,9 @@ func (j *joiner) handleJoin(ctx context.Context, request *pb.NodeRecord) (*pb.Jo
 	}
 	if description.Node.GetStoreId() != request.StoreId {
 		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "another node answers at the advertised address %s", request.Address)
+	}
+	if err := checkClusterName(description.ClusterName, j.identity.GetAddress(), j.identity.GetClusterName()); err != nil {
+		return nil, err
 	}
 	// A disk from just before a join lacks its ID, and the system partition may be waiting for that node.
 	for _, record := range j.relay.Table.ListNodes() {
@@ -209,5 +220,5 @@ func (j *joiner) handleJoin(ctx context.Context, request *pb.NodeRecord) (*pb.Jo
 
 func (j *joiner) buildJoinResponse(ctx context.Context, nodeID uint64) (*pb.JoinResponse, error) {
 	whole, err := j.relay.ExportSince(ctx, 0)
-	return &pb.JoinResponse{NodeId: nodeID, Directory: whole}, err
+	return &pb.JoinResponse{NodeId: nodeID, Directory: whole, ClusterName: j.identity.GetState().ClusterName}, err
 }

@@ -45,6 +45,8 @@ type Config struct {
 	Address, HTTPAddress, Zone string
 	// Join holds addresses of other nodes, and may include Address.
 	Join []string
+	// ClusterName, unless it is empty, is the name of the only cluster that an empty node joins or creates.
+	ClusterName string
 	// FormerCluster, unless it is zero, is the only cluster that the node joins through Join.
 	FormerCluster FormerCluster
 	// MaxInitialReplicaCount is 0 for no limit.
@@ -128,7 +130,7 @@ func Open(config Config) (*Member, error) {
 	m.rebuilder = &systemRebuilder{identity: store, relay: m.relay, losses: m.losses, logger: logger, requestSignal: wakeup.NewSignal()}
 	m.joiner = &joiner{
 		identity: store, relay: m.relay, seeds: seeds, maxInitialReplicaCount: config.MaxInitialReplicaCount, logger: logger, joinSignal: wakeup.NewSignal(),
-		formerCluster: config.FormerCluster,
+		formerCluster: config.FormerCluster, clusterName: config.ClusterName,
 	}
 	if bootstrapConfig := store.GetState().BootstrapConfig; bootstrapConfig != nil && m.GetDirectoryVersion() == 0 {
 		m.relay.Apply(buildFirstDirectory(bootstrapConfig))

@@ -33,6 +33,16 @@ func chooseSeeds(seeds []string, maxCount int) (chosen []string) {
 	return chosen
 }
 
+// checkClusterName returns WRONG_CLUSTER if expectedName, the --cluster-name of an empty node, is set and
+// is not actualName, the name of the cluster of the member at address.
+func checkClusterName(expectedName, address, actualName string) error {
+	if expectedName == "" || expectedName == actualName {
+		return nil
+	}
+	return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "%s belongs to the cluster named %q, and --cluster-name is %q; correct --join or --cluster-name",
+		address, actualName, expectedName)
+}
+
 // seedHistory is what the seeds have answered to a node without a former cluster.
 type seedHistory struct {
 	// firstAddress is the first seed that has named a cluster, clusterID.
@@ -41,6 +51,8 @@ type seedHistory struct {
 	conflictErr error
 	// hasCluster and hasConflict tell other goroutines that clusterID and conflictErr are set.
 	hasCluster, hasConflict atomic.Bool
+	// hasOtherName is set once a seed has belonged to a cluster with another name than --cluster-name.
+	hasOtherName atomic.Bool
 }
 
 // describeWait returns what a node without a cluster waits for. /readyz needs no certificate, so it names no address.
@@ -50,12 +62,14 @@ func (j *joiner) describeWait() string {
 		return "--join names two clusters, which its log lists; remove the wrong address and restart it"
 	case j.seedHistory.hasCluster.Load() || j.formerCluster.ID != "":
 		return "it waits for an existing cluster, and logs the reason"
+	case j.seedHistory.hasOtherName.Load():
+		return "--join leads to a cluster whose name is not --cluster-name, which its log lists; correct either, unless the node is for a new cluster"
 	}
 	return "a new cluster needs `telwick cluster init`"
 }
 
 // findMemberSeeds returns the seeds through which a node without a reservation may join. Another cluster
-// may have taken over a stale address, so they must belong to the former cluster or, without one, all to one cluster.
+// may have taken over a stale address, so they must have --cluster-name, and belong to the former cluster or else all to one cluster.
 func (j *joiner) findMemberSeeds(ctx context.Context) (members []string, err error) {
 	history := &j.seedHistory
 	if history.conflictErr != nil {
@@ -66,10 +80,14 @@ func (j *joiner) findMemberSeeds(ctx context.Context) (members []string, err err
 		return describeNode(ctx, j.relay.Router.Pool, wire.Target{Address: address})
 	})
 	for index, address := range seeds {
-		switch clusterID := descriptions[index].GetClusterId(); {
+		clusterID := descriptions[index].GetClusterId()
+		switch nameErr := checkClusterName(j.clusterName, address, cmp.Or(descriptions[index].GetClusterName(), clusterID)); {
 		case errs[index] != nil:
 		case clusterID == "":
 			errs[index] = fmt.Errorf("%s has not joined a cluster", address)
+		case nameErr != nil:
+			errs[index] = nameErr
+			history.hasOtherName.Store(true)
 		case clusterID == cmp.Or(j.formerCluster.ID, history.clusterID, clusterID):
 			history.firstAddress, history.clusterID = cmp.Or(history.firstAddress, address), clusterID
 			history.hasCluster.Store(true)

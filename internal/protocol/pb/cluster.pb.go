@@ -378,7 +378,9 @@ type NodeDescription struct {
 	// The most replicas that the node's memory admits at `cluster init`, or 0 for no limit.
 	MaxInitialReplicaCount uint32 `protobuf:"varint,4,opt,name=max_initial_replica_count,json=maxInitialReplicaCount,proto3" json:"max_initial_replica_count,omitempty"`
 	// See Identity.
-	Incarnation   uint64 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// From a member, as in MemberState. From any other node, its --cluster-name.
+	ClusterName   string `protobuf:"bytes,40,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +450,13 @@ func (x *NodeDescription) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *NodeDescription) GetClusterName() string {
+	if x != nil {
+		return x.ClusterName
+	}
+	return ""
+}
+
 // Reservation is the first phase of `cluster init`: the node promises to bootstrap no other cluster
 // until the coordinator has bootstrapped this one or has let its own reservation expire.
 type Reservation struct {
@@ -457,7 +466,7 @@ type Reservation struct {
 	IsCoordinator      bool                   `protobuf:"varint,3,opt,name=is_coordinator,json=isCoordinator,proto3" json:"is_coordinator,omitempty"`
 	// The request fails if the node has another store ID.
 	StoreId uint64 `protobuf:"fixed64,4,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	// Identifies the coordinator at another address. It is 0 in a reservation of release 195fd36.
+	// Identifies the coordinator at another address. It is 0 in a reservation of release 0.2.0.
 	CoordinatorStoreId uint64 `protobuf:"fixed64,5,opt,name=coordinator_store_id,json=coordinatorStoreId,proto3" json:"coordinator_store_id,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -595,8 +604,10 @@ type JoinResponse struct {
 	NodeId          uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	BootstrapConfig *BootstrapConfig       `protobuf:"bytes,2,opt,name=bootstrap_config,json=bootstrapConfig,proto3" json:"bootstrap_config,omitempty"`
 	Directory       *DirectoryUpdate       `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in MemberState.
+	ClusterName   string `protobuf:"bytes,40,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JoinResponse) Reset() {
@@ -650,6 +661,13 @@ func (x *JoinResponse) GetDirectory() *DirectoryUpdate {
 	return nil
 }
 
+func (x *JoinResponse) GetClusterName() string {
+	if x != nil {
+		return x.ClusterName
+	}
+	return ""
+}
+
 // MemberState is the content of a node's identity file.
 type MemberState struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -671,10 +689,12 @@ type MemberState struct {
 	// The last route of a system partition without a survivor, which the next start rebuilds.
 	DestroyedSystemRoute *Route `protobuf:"bytes,11,opt,name=destroyed_system_route,json=destroyedSystemRoute,proto3" json:"destroyed_system_route,omitempty"`
 	// Equals incarnation if the last process began a clean stop while it held a lease. The start of any release raises incarnation.
-	CleanStopIncarnation uint64         `protobuf:"varint,13,opt,name=clean_stop_incarnation,json=cleanStopIncarnation,proto3" json:"clean_stop_incarnation,omitempty"`
-	FeatureLevels        *FeatureLevels `protobuf:"bytes,50,opt,name=feature_levels,json=featureLevels,proto3" json:"feature_levels,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	CleanStopIncarnation uint64 `protobuf:"varint,13,opt,name=clean_stop_incarnation,json=cleanStopIncarnation,proto3" json:"clean_stop_incarnation,omitempty"`
+	// If it is empty, the name is cluster_id.
+	ClusterName   string         `protobuf:"bytes,40,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
+	FeatureLevels *FeatureLevels `protobuf:"bytes,50,opt,name=feature_levels,json=featureLevels,proto3" json:"feature_levels,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberState) Reset() {
@@ -789,6 +809,13 @@ func (x *MemberState) GetCleanStopIncarnation() uint64 {
 		return x.CleanStopIncarnation
 	}
 	return 0
+}
+
+func (x *MemberState) GetClusterName() string {
+	if x != nil {
+		return x.ClusterName
+	}
+	return ""
 }
 
 func (x *MemberState) GetFeatureLevels() *FeatureLevels {
@@ -1435,8 +1462,10 @@ type StatusReport struct {
 	RetainedSpans []*RetainedSpan          `protobuf:"bytes,35,rep,name=retained_spans,json=retainedSpans,proto3" json:"retained_spans,omitempty"`
 	// The partitions that give the node a voter, and in whose interval it stores or receives no replica.
 	AbsentReplicas []*Descriptor `protobuf:"bytes,36,rep,name=absent_replicas,json=absentReplicas,proto3" json:"absent_replicas,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in MemberState.
+	ClusterName   string `protobuf:"bytes,44,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StatusReport) Reset() {
@@ -1581,6 +1610,13 @@ func (x *StatusReport) GetAbsentReplicas() []*Descriptor {
 	return nil
 }
 
+func (x *StatusReport) GetClusterName() string {
+	if x != nil {
+		return x.ClusterName
+	}
+	return ""
+}
+
 // StoredVersion follows the encoding of a NodeRecord or Route in the system partition. Its field
 // number is one that neither of them uses.
 type StoredVersion struct {
@@ -1664,14 +1700,15 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x0efeature_levels\x182 \x01(\v2\x1f.telwick.internal.FeatureLevelsR\rfeatureLevels\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xef\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x02\n" +
 	"\x0fNodeDescription\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x120\n" +
 	"\x04node\x18\x02 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12.\n" +
 	"\x13reserved_cluster_id\x18\x03 \x01(\tR\x11reservedClusterId\x129\n" +
 	"\x19max_initial_replica_count\x18\x04 \x01(\rR\x16maxInitialReplicaCount\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\xd1\x01\n" +
+	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12!\n" +
+	"\fcluster_name\x18( \x01(\tR\vclusterName\"\xd1\x01\n" +
 	"\vReservation\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12/\n" +
@@ -1683,11 +1720,12 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.telwick.internal.NodeRecordR\x05nodes\x12'\n" +
-	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\"\xb6\x01\n" +
+	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\"\xd9\x01\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12L\n" +
 	"\x10bootstrap_config\x18\x02 \x01(\v2!.telwick.internal.BootstrapConfigR\x0fbootstrapConfig\x12?\n" +
-	"\tdirectory\x18\x03 \x01(\v2!.telwick.internal.DirectoryUpdateR\tdirectory\"\x9b\x06\n" +
+	"\tdirectory\x18\x03 \x01(\v2!.telwick.internal.DirectoryUpdateR\tdirectory\x12!\n" +
+	"\fcluster_name\x18( \x01(\tR\vclusterName\"\xbe\x06\n" +
 	"\vMemberState\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
@@ -1702,7 +1740,8 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\rforced_losses\x18\n" +
 	" \x03(\v2\x1c.telwick.internal.ForcedLossR\fforcedLosses\x12M\n" +
 	"\x16destroyed_system_route\x18\v \x01(\v2\x17.telwick.internal.RouteR\x14destroyedSystemRoute\x124\n" +
-	"\x16clean_stop_incarnation\x18\r \x01(\x04R\x14cleanStopIncarnation\x12F\n" +
+	"\x16clean_stop_incarnation\x18\r \x01(\x04R\x14cleanStopIncarnation\x12!\n" +
+	"\fcluster_name\x18( \x01(\tR\vclusterName\x12F\n" +
 	"\x0efeature_levels\x182 \x01(\v2\x1f.telwick.internal.FeatureLevelsR\rfeatureLevels\x1aC\n" +
 	"\x15PeerIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
@@ -1763,7 +1802,7 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12:\n" +
 	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\x12 \n" +
 	"\flease_age_ms\x18\x04 \x01(\rR\n" +
-	"leaseAgeMs\"\x9e\a\n" +
+	"leaseAgeMs\"\xc1\a\n" +
 	"\fStatusReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12;\n" +
@@ -1780,7 +1819,8 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\rforced_losses\x18\x19 \x03(\v2\x1c.telwick.internal.ForcedLossR\fforcedLosses\x12U\n" +
 	"\rblocked_peers\x18\x1e \x03(\v20.telwick.internal.StatusReport.BlockedPeersEntryR\fblockedPeers\x12E\n" +
 	"\x0eretained_spans\x18# \x03(\v2\x1e.telwick.internal.RetainedSpanR\rretainedSpans\x12E\n" +
-	"\x0fabsent_replicas\x18$ \x03(\v2\x1c.telwick.internal.DescriptorR\x0eabsentReplicas\x1a_\n" +
+	"\x0fabsent_replicas\x18$ \x03(\v2\x1c.telwick.internal.DescriptorR\x0eabsentReplicas\x12!\n" +
+	"\fcluster_name\x18, \x01(\tR\vclusterName\x1a_\n" +
 	"\x11BlockedPeersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x124\n" +
 	"\x05value\x18\x02 \x01(\v2\x1e.telwick.internal.HealthReportR\x05value:\x028\x01\"*\n" +
