@@ -89,8 +89,8 @@ type Command struct {
 	// Records the forced loss of this replica as a recovery.
 	ForcedLostReplicaId uint64           `protobuf:"varint,6,opt,name=forced_lost_replica_id,json=forcedLostReplicaId,proto3" json:"forced_lost_replica_id,omitempty"`
 	ReadOnly            *ReadOnlyRequest `protobuf:"bytes,12,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
-	// The writes start a new branch of the history, because the leader may have been resumed from a memory image.
-	// Without writes, it adds an empty branch, because the leader has no shared head.
+	// Adds an empty branch to the history, because the leader has no shared head. Release 0.3.0 also
+	// sets it with writes, which then start a new branch.
 	StartsBranch bool `protobuf:"varint,13,opt,name=starts_branch,json=startsBranch,proto3" json:"starts_branch,omitempty"`
 	// Sets AppliedState.check_time.
 	CheckTime int64 `protobuf:"varint,20,opt,name=check_time,json=checkTime,proto3" json:"check_time,omitempty"`

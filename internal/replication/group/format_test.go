@@ -10,12 +10,25 @@ import (
 	"github.com/telwick/telwick/internal/replication/group"
 )
 
+// countTerms returns what term would be without random terms.
+func countTerms(term uint64) uint64 {
+	const initialTerm = 5
+	if electionCount := term >> group.RandomTermBits; electionCount > 0 {
+		return initialTerm + electionCount
+	}
+	return term
+}
+
 func formatMessage(received group.Received) string {
 	message := received.Raft
 	if message == nil {
 		return strings.TrimPrefix(fmt.Sprintf("%T", received.Control.Kind), "*pb.ReplicaControl_")
 	}
-	text := fmt.Sprintf("%s term=%d", message.GetType(), message.GetTerm())
+	term := countTerms(message.GetTerm())
+	if message.GetType() == raftpb.MsgPreVote || (message.GetType() == raftpb.MsgPreVoteResp && !message.GetReject()) {
+		term = countTerms(message.GetTerm()-1) + 1
+	}
+	text := fmt.Sprintf("%s term=%d", message.GetType(), term)
 	switch message.GetType() {
 	case raftpb.MsgApp:
 		text += fmt.Sprintf(" entries=%s commit=%d", formatEntries(message.Entries), message.GetCommit())
@@ -48,7 +61,7 @@ func formatEntries(entries []*raftpb.Entry) string {
 func formatNotice(g *group.Group, notice group.Notice) string {
 	switch notice {
 	case group.LeaderChanged:
-		return fmt.Sprintf("%s: node=%d term=%d", notice, g.GetRoute().LeaderNodeId, g.Term())
+		return fmt.Sprintf("%s: node=%d term=%d", notice, g.GetRoute().LeaderNodeId, countTerms(g.Term()))
 	case group.DescriptorChanged:
 		text := fmt.Sprintf("%s: epoch=%d share=%.2f", notice, g.Descriptor().Epoch, g.Span().Interval.Fraction())
 		for _, member := range g.Descriptor().Members {

@@ -148,7 +148,15 @@ func TestRecoverIgnoresSplitThatIsNotCommitted(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *testCluster) {
 		keys, route := c.putKeys("key", 20), c.waitForLeader(firstPartitionID)
 		c.isolateNode(1)
-		_, err := wire.MethodSplit.Call(t.Context(), c.pool, c.getTarget(1), &pb.SplitRequest{PartitionId: firstPartitionID, Epoch: route.Partition.Epoch})
+		midpoint, _ := route.Partition.Interval().FindMidpoint()
+		// A split request would first wait for the isolated peers, until the leader has stepped down.
+		_, err := callReplica(t.Context(), c.nodes[1].executor, firstPartitionID, func(l *loop, r *replica, done func(bool, error)) {
+			split := &pb.Split{Epoch: route.Partition.Epoch, Position: midpoint.Encode(), RightPartitionId: firstPartitionID + 1}
+			if err := r.group.ProposeSplit(split, func(err error) { done(false, err) }); err != nil {
+				done(false, err)
+			}
+			l.runEffects(r)
+		})
 		require.True(t, pb.HasCode(err, pb.Code_CODE_UNAVAILABLE), "error: %v", err)
 		c.recoverOnNode(1, []uint64{2, 3})
 		c.requireKeys(keys, 1)
