@@ -9,12 +9,15 @@ import (
 	"github.com/telwick/telwick/internal/control/admin"
 )
 
-func TestStatusAdvisesForceOnlyForAwaitedNodesThatAreDown(t *testing.T) {
+func TestStatusAdvisesARecoveryOnlyForAwaitedNodesThatAreDown(t *testing.T) {
 	status := &admin.Status{
 		Nodes:          []admin.NodeStatus{{ID: 1, State: admin.StateUp}, {ID: 2, State: admin.StateDraining}, {ID: 3, State: admin.StateDown}},
 		AwaitedNodeIDs: []uint64{1, 2},
 	}
-	require.NotContains(t, strings.Join(describeWaits(status), "\n"), "--force")
+	require.NotContains(t, strings.Join(describeWaits(status), "\n"), "cluster recover")
 	status.AwaitedNodeIDs = []uint64{1, 2, 3}
-	require.Contains(t, strings.Join(describeWaits(status), "\n"), "If nodes 3 will never return, `telwick node declare-lost ID --force`")
+	const advice = "If nodes 3 will never return, `telwick cluster recover` continues without them. "
+	require.Contains(t, describeWaits(status), advice+"It loses no acknowledged write, unless a disk was restored or cloned.")
+	status.AtRiskPartitionIDs = []uint64{7}
+	require.Contains(t, describeWaits(status), advice+"It can lose acknowledged writes of partitions 7.")
 }

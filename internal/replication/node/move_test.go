@@ -38,7 +38,9 @@ func TestDemotedReplicaEndsTheJointConfigurationOfTheOthers(t *testing.T) {
 			}
 			engine, err := storage.Open(storage.Options{FS: c.nodes[nodeID].disk, Directory: "store", MemorySize: 16 << 20})
 			require.NoError(t, err)
-			require.NoError(t, engine.Replace(storage.Replacement{PartitionID: firstPartitionID, Metadata: state.EncodeMetadata()}))
+			metadata := state.EncodeMetadata()
+			metadata[inheritedSequenceName] = []byte{1} // The replica is complete at the node's first start.
+			require.NoError(t, engine.Replace(storage.Replacement{PartitionID: firstPartitionID, Metadata: metadata}))
 			require.NoError(t, engine.Close())
 			c.startNode(nodeID)
 		}
