@@ -26,6 +26,14 @@ const (
 	BeforeSizeEstimate
 	// SnapshotAfterSegment follows each segment that the receiver of a resumable snapshot has staged.
 	SnapshotAfterSegment
+	// The next points follow the steps of a recovery on each node, before its response. RecoveryAfterDecision
+	// also follows an abort, and RecoveryAfterApply lies between the change of the replicas and that of the identity.
+	RecoveryAfterExclusion
+	RecoveryAfterSeal
+	RecoveryAfterStore
+	RecoveryAfterVote
+	RecoveryAfterDecision
+	RecoveryAfterApply
 )
 
 // Size is a limit that a simulation may lower.

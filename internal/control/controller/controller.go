@@ -41,6 +41,8 @@ type Config struct {
 	Store Store
 	// Term is the term in which this node leads the system partition.
 	Term uint64
+	// Timeline is that of the host.
+	Timeline *pb.Timeline
 	// Router holds the host's copy of the directory, which Publish updates.
 	Router  *rpc.Router
 	Publish func(*pb.DirectoryUpdate)
@@ -82,6 +84,10 @@ type changeSet struct {
 	jobPasses jobPasses
 	// featureLevels is nil unless they have risen.
 	featureLevels *pb.FeatureLevels
+	// leaseMemberships has at most one element.
+	leaseMemberships []*pb.LeaseMembership
+	// droppedPartitionIDs holds the partitions that a recovery has replaced.
+	droppedPartitionIDs []uint64
 	// publishedSignal is closed when the changes are committed and published.
 	publishedSignal chan struct{}
 }
@@ -149,10 +155,11 @@ func Load(ctx context.Context, config Config) (*Controller, error) {
 }
 
 func (c *Controller) restore(stored *pb.DirectoryUpdate) {
-	c.table.Apply(&pb.DirectoryUpdate{Routes: stored.Routes, Settings: stored.Settings, FeatureLevels: stored.FeatureLevels})
+	c.table.Apply(&pb.DirectoryUpdate{Routes: stored.Routes, Settings: stored.Settings, FeatureLevels: stored.FeatureLevels, LeaseMemberships: stored.LeaseMemberships})
 	for _, route := range stored.Routes {
 		c.addPartitionLocked(route)
 	}
+	c.dropSupersededPartitionsLocked(stored.Routes)
 	for _, record := range stored.Nodes {
 		c.addNodeLocked(record)
 	}
@@ -163,6 +170,7 @@ func (c *Controller) restore(stored *pb.DirectoryUpdate) {
 			c.setNodeLocked(record)
 		}
 	}
+	c.adoptTimelineLocked()
 }
 
 // Run works until ctx ends or a commit fails, after which the controller is unusable.
@@ -186,12 +194,15 @@ func (c *Controller) runCommits(ctx context.Context) error {
 		c.uncommitted = newChangeSet()
 		c.version++
 		update := &pb.DirectoryUpdate{
-			Version: c.version, Settings: changes.settings, FeatureLevels: changes.featureLevels,
+			Version: c.version, Settings: changes.settings, FeatureLevels: changes.featureLevels, LeaseMemberships: changes.leaseMemberships,
 			Nodes: slices.Collect(maps.Values(changes.nodes)), Routes: slices.Collect(maps.Values(changes.routes)),
 		}
 		c.mu.Unlock()
 		if err := writeDirectory(ctx, c.config, update); err != nil {
 			return err
+		}
+		if err := deleteRoutes(ctx, c.config, changes.droppedPartitionIDs); err != nil {
+			return fmt.Errorf("delete the routes of replaced partitions: %w", err)
 		}
 		if err := writeJobPasses(ctx, c.config, changes.jobPasses); err != nil {
 			return fmt.Errorf("write the passes of jobs: %w", err)

@@ -27,6 +27,8 @@ type Node interface {
 type HostConfig struct {
 	// Address is the node's advertised address.
 	Address string
+	// GetTimeline returns the node's timeline, which does not change while the node runs its replicas.
+	GetTimeline func() *pb.Timeline
 	// Router holds the node's copy of the directory, which Publish updates.
 	Router  *rpc.Router
 	Publish func(*pb.DirectoryUpdate)
@@ -98,7 +100,9 @@ func (h *Host) superviseController(ctx context.Context, node Node, term uint64) 
 func (h *Host) runController(ctx context.Context, node Node, term uint64) error {
 	loadContext, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
-	current, err := Load(loadContext, Config{Store: node, Term: term, Router: h.config.Router, Publish: h.config.Publish, Logger: h.config.Logger})
+	current, err := Load(loadContext, Config{
+		Store: node, Term: term, Timeline: h.config.GetTimeline(), Router: h.config.Router, Publish: h.config.Publish, Logger: h.config.Logger,
+	})
 	if err != nil {
 		return err
 	}

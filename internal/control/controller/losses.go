@@ -16,24 +16,15 @@ func (c *Controller) RecordLoss(ctx context.Context, request *pb.NodeRequest) (*
 			return pb.Errorf(pb.Code_CODE_NOT_FOUND, "node %d does not exist", request.NodeId)
 		}
 		if !node.record.IsLost() {
-			c.markLostLocked(node, 0)
+			c.markLostLocked(node)
 		}
 		return nil
 	})
 }
 
-// recordForcedLossesLocked records losses that a majority of the system partition's voters has confirmed.
-func (c *Controller) recordForcedLossesLocked(losses []*pb.ForcedLoss) {
-	for _, forced := range losses {
-		if node := c.nodes[forced.NodeId]; node != nil && node.record.ForcedLossTime == 0 {
-			c.markLostLocked(node, forced.Time)
-		}
-	}
-}
-
-func (c *Controller) markLostLocked(node *nodeState, forcedLossTime int64) {
+func (c *Controller) markLostLocked(node *nodeState) {
 	node.record = proto.CloneOf(node.record)
-	node.record.ForcedLossTime, node.record.IsReplaced = forcedLossTime, false
+	node.record.IsReplaced = false
 	c.setMembershipLocked(node, pb.Membership_MEMBERSHIP_LOST)
 }
 

@@ -30,6 +30,10 @@ type nodeState struct {
 	// lastReportTime starts when this controller learns of the node.
 	lastReportTime time.Time
 	hasReported    bool
+	// upTime is that of the first report since the node was down, or since this controller has started.
+	upTime time.Time
+	// storedMembershipIndex is the LeaseMembership.Index in the node's identity file, by its last report.
+	storedMembershipIndex uint64
 	// isDead means that the node has been silent for dead-after.
 	isDead       bool
 	isFenced     bool
@@ -144,7 +148,6 @@ func (c *Controller) HandleReport(_ context.Context, report *pb.NodeReport) (*pb
 		return nil, err
 	}
 	c.raiseFeatureLevelsLocked(report.FeatureLevels) // A recovery of the system partition may have lost them.
-	c.recordForcedLossesLocked(report.ForcedLosses)
 	for _, partition := range report.Partitions {
 		c.updatePartitionLocked(partition)
 	}
@@ -184,6 +187,10 @@ func (c *Controller) updateNodeLocked(report *pb.NodeReport) error {
 		c.isPlanStale = true
 		c.planSignal.Notify()
 	}
+	if !node.hasReported || known.IsDown {
+		node.upTime = time.Now()
+	}
+	node.storedMembershipIndex = report.LeaseMembershipIndex
 	node.lastReportTime, node.hasReported, node.isDead = time.Now(), true, false
 	node.isFenced, node.replicaCount, node.mayHoldValues = report.IsFenced, report.ReplicaCount, mayHoldValues
 	node.health, node.storedRequiredLevel = report.Health, report.FeatureLevels.GetRequired()

@@ -44,7 +44,11 @@ type partitionState struct {
 	pinnedUntil  time.Time
 }
 
+// addPartitionLocked ignores an abandoned interval, which has no replica to repair from.
 func (c *Controller) addPartitionLocked(route *pb.Route) {
+	if route.Partition.IsAbandoned() {
+		return
+	}
 	partition := &partitionState{}
 	partition.setRoute(route)
 	c.partitions = append(c.partitions, partition)
@@ -65,10 +69,15 @@ func (c *Controller) updatePartitionLocked(report *pb.PartitionReport) {
 }
 
 func (c *Controller) mergeRouteLocked(route *pb.Route) {
-	if !c.table.MergeRoutes([]*pb.Route{route}) {
+	var overlapped []*pb.Route
+	partitionID := route.GetPartition().GetPartitionId()
+	if route.GetPartition().CountRecoveries() > 0 && !route.Partition.IsSystem() {
+		overlapped = c.table.FindRoutes(route.Partition.Interval())
+	}
+	if !c.table.MergeRoutes([]*pb.Route{route}) || c.table.IsSuperseded(route.Partition) {
 		return
 	}
-	partitionID := route.Partition.PartitionId
+	c.dropSupersededPartitionsLocked(overlapped)
 	route = c.table.GetRoute(partitionID)
 	switch partition := c.partitionsByID[partitionID]; {
 	case partition == nil:

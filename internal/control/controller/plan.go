@@ -51,6 +51,8 @@ type planLoop struct {
 	partitionInputs []planner.Partition
 	// dueTime is when to plan even if no input has changed.
 	dueTime time.Time
+	// membershipReviewTime is that of the last advanceLeaseMembershipLocked.
+	membershipReviewTime time.Time
 	// The total size has been near referenceSize since referenceTime.
 	referenceSize float64
 	referenceTime time.Time
@@ -82,6 +84,10 @@ func (l *planLoop) captureState(stallDuration time.Duration) (state planner.Stat
 	l.detectFailuresLocked(stallDuration)
 	l.advanceFeatureLevelsLocked()
 	now := time.Now()
+	if now.Sub(l.membershipReviewTime) >= membershipReviewInterval {
+		l.membershipReviewTime = now
+		l.advanceLeaseMembershipLocked()
+	}
 	advice := l.advisor.Advise(now, l.collectHealthLocked(), setting.DeadAfter.Get(l.table))
 	if !l.isPlanStale && now.Before(l.dueTime) && maps.EqualFunc(advice, l.advice, health.Advice.IsEquivalent) {
 		return state, false

@@ -21,6 +21,7 @@ const (
 	formatKey        = "format"
 	versionKey       = "version"
 	featureLevelsKey = "feature-levels"
+	leaseMembershipKey = "lease-membership"
 	// recoveryKey holds a recoveryRecord. A cluster has none until its system partition has a recovery.
 	recoveryKey   = "recovery"
 	nodePrefix    = "node/"
@@ -64,6 +65,10 @@ func EncodeDirectory(update *pb.DirectoryUpdate) ([]*pb.Mutation, error) {
 	for _, name := range slices.Sorted(maps.Keys(update.Settings)) {
 		mutations = append(mutations, &pb.Mutation{Key: []byte(settingPrefix + name), Value: []byte(update.Settings[name])})
 	}
+	// This goes last: a controller that finds the membership of a timeline takes its absent nodes for lost.
+	for _, membership := range update.LeaseMemberships {
+		mutations = append(mutations, &pb.Mutation{Key: []byte(leaseMembershipKey), Value: pb.Marshal(membership)})
+	}
 	return mutations, nil
 }
 
@@ -77,6 +82,14 @@ func writeDirectory(ctx context.Context, config Config, update *pb.DirectoryUpda
 		return fmt.Errorf("write directory version %d: %w", update.Version, err)
 	}
 	return nil
+}
+
+func deleteRoutes(ctx context.Context, config Config, partitionIDs []uint64) error {
+	var mutations []*pb.Mutation
+	for _, partitionID := range partitionIDs {
+		mutations = append(mutations, &pb.Mutation{Key: strconv.AppendUint([]byte(routePrefix), partitionID, 10), Delete: true})
+	}
+	return writeMutations(ctx, config, mutations)
 }
 
 func writeMutations(ctx context.Context, config Config, mutations []*pb.Mutation) error {
@@ -108,7 +121,7 @@ func decodeDirectory(records []page.Record, knownVersion uint64) (whole, missing
 			missing.Routes = append(missing.Routes, whole.Routes[routeCount:]...)
 		}
 	}
-	missing.Settings, missing.FeatureLevels = whole.Settings, whole.FeatureLevels
+	missing.Settings, missing.FeatureLevels, missing.LeaseMemberships = whole.Settings, whole.FeatureLevels, whole.LeaseMemberships
 	return whole, missing, nil
 }
 
@@ -127,6 +140,9 @@ func decodeRecord(update *pb.DirectoryUpdate, key string, value []byte) (version
 	case key == featureLevelsKey:
 		update.FeatureLevels = &pb.FeatureLevels{}
 		err = proto.Unmarshal(value, update.FeatureLevels)
+	case key == leaseMembershipKey:
+		update.LeaseMemberships = []*pb.LeaseMembership{{}}
+		err = proto.Unmarshal(value, update.LeaseMemberships[0])
 	case strings.HasPrefix(key, nodePrefix):
 		record := &pb.NodeRecord{}
 		update.Nodes = append(update.Nodes, record)

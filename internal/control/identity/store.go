@@ -85,6 +85,13 @@ func (s *Store) GetNodeID() uint64 { return s.GetState().NodeId }
 // GetClusterID returns "" before the node has joined.
 func (s *Store) GetClusterID() string { return s.GetState().ClusterId }
 
+// IsEvicted reports whether a node was absent from a recovery, or declared lost with --force by an earlier release.
+func (s *Store) IsEvicted(nodeID uint64) bool {
+	state := s.GetState()
+	isFinalLoss := func(forced *pb.ForcedLoss) bool { return forced.NodeId == nodeID && !forced.IsProvisional }
+	return state.Timeline.HasEvicted(nodeID) || slices.Contains(state.LostNodeIds, nodeID) || slices.ContainsFunc(state.ForcedLosses, isFinalLoss)
+}
+
 // GetIncarnation returns the number that orders this opening of the data among the node's processes.
 func (s *Store) GetIncarnation() uint64 { return s.incarnation }
 

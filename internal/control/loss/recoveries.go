@@ -10,55 +10,63 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// Recovery is an operator's action at Time that may have lost acknowledged writes in [Start, End).
+// Recovery is an operator's action at Time that has rebuilt [Start, End), or may have lost acknowledged writes there.
 type Recovery struct {
 	Start position.Position `json:"start"`
 	End   position.Position `json:"end"`
 	Time  time.Time         `json:"time"`
 	Kind  RecoveryKind      `json:"kind"`
+	// Quorum is the name of a pb.Quorum. It is "lost" for the actions of earlier releases.
+	Quorum string `json:"quorum"`
 	// NodeID is the node of a forced loss.
 	NodeID uint64 `json:"node_id,omitempty"`
 }
 
-// RecoveryKind names the command behind a Recovery.
+// RecoveryKind says what a Recovery concerns.
 type RecoveryKind string
 
-// The kinds. A forced loss spans every position, since any partition may have had a replica on the
-// node. A recovery of the system partition can lose only changes of nodes and settings.
+// The kinds. A forced loss, which only earlier releases record, spans every position, since any partition may have
+// had a replica on the node. A recovery of the system partition can lose only changes of nodes and settings.
 const (
 	KindForcedLoss      RecoveryKind = "forced_loss"
 	KindPartition       RecoveryKind = "partition"
 	KindSystemPartition RecoveryKind = "system_partition"
 )
 
-// ListRecoveries returns the recoveries in table and the forced losses that it may lack, oldest
-// first. The result is never nil.
-func ListRecoveries(table *directory.Table, unrecorded Set) []Recovery {
+// ListRecoveries returns the recoveries in table, oldest first. The result is never nil.
+func ListRecoveries(table *directory.Table) []Recovery {
 	recoveries := []Recovery{}
-	add := func(kind RecoveryKind, interval position.Interval, milliseconds int64, nodeID uint64) {
-		recoveries = append(recoveries, Recovery{interval.Start, interval.End, time.UnixMilli(milliseconds).UTC(), kind, nodeID})
+	add := func(kind RecoveryKind, interval position.Interval, record *pb.RecoveryRecord, nodeID uint64) {
+		recoveries = append(recoveries, Recovery{interval.Start, interval.End, time.UnixMilli(record.Time).UTC(), kind, record.Quorum.Name(), nodeID})
 	}
-	for _, record := range table.ListNodes() {
-		if milliseconds := cmp.Or(record.ForcedLossTime, unrecorded.Find(record.Id).GetTime()); milliseconds != 0 {
-			add(KindForcedLoss, position.All(), milliseconds, record.Id)
+	for _, node := range table.ListNodes() {
+		if node.ForcedLossTime != 0 {
+			add(KindForcedLoss, position.All(), &pb.RecoveryRecord{Time: node.ForcedLossTime}, node.Id)
 		}
 	}
-	for _, milliseconds := range table.GetRoute(pb.SystemPartitionID).GetPartition().GetRecoveryTimes() {
-		add(KindSystemPartition, position.All(), milliseconds, 0)
+	for _, record := range listRecords(table.GetRoute(pb.SystemPartitionID).GetPartition()) {
+		add(KindSystemPartition, position.All(), record, 0)
 	}
-	// Both sides of a split inherit a recovery, which is listed once.
+	// Adjacent intervals with an equal record, such as both sides of a later split, are listed once.
 	indexByTime := map[int64]int{}
 	for _, route := range table.FindRoutes(position.All()) {
-		for _, milliseconds := range route.Partition.RecoveryTimes {
-			interval := route.Partition.Interval()
-			if index, isListed := indexByTime[milliseconds]; isListed && recoveries[index].End == interval.Start {
+		interval := route.Partition.Interval()
+		for _, record := range listRecords(route.Partition) {
+			if index, isListed := indexByTime[record.Time]; isListed && recoveries[index].End == interval.Start && recoveries[index].Quorum == record.Quorum.Name() {
 				recoveries[index].End = interval.End
 			} else {
-				indexByTime[milliseconds] = len(recoveries)
-				add(KindPartition, interval, milliseconds, 0)
+				indexByTime[record.Time] = len(recoveries)
+				add(KindPartition, interval, record, 0)
 			}
 		}
 	}
 	slices.SortStableFunc(recoveries, func(a, b Recovery) int { return a.Time.Compare(b.Time) })
 	return recoveries
+}
+
+func listRecords(descriptor *pb.Descriptor) (records []*pb.RecoveryRecord) {
+	for _, milliseconds := range descriptor.GetRecoveryTimes() {
+		records = append(records, &pb.RecoveryRecord{Time: milliseconds, Quorum: pb.Quorum_QUORUM_LOST})
+	}
+	return append(records, descriptor.GetRecoveries()...)
 }

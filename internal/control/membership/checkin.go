@@ -25,7 +25,7 @@ const (
 )
 
 var (
-	// ErrIdentityLost reports that the cluster has declared this node lost. Its data must not be used again.
+	// ErrIdentityLost reports that the cluster has declared this node lost, or has recovered without it. Its data must not be used again.
 	ErrIdentityLost = errors.New("this node's identity was declared lost")
 	// ErrDuplicateIdentity reports that another process runs on a copy of this node's data. It needs the operator.
 	ErrDuplicateIdentity = errors.New("another process has this node's identity")
@@ -37,7 +37,6 @@ var (
 type identityGuard struct {
 	identity *identity.Store
 	relay    *relay.Relay
-	losses   *lossRegistry
 	gossiper *gossiper
 	// seeds holds the --join addresses of other nodes.
 	seeds  []string
@@ -65,7 +64,7 @@ func (g *identityGuard) observeRefusal(refusal *pb.Error) {
 
 // check returns why this process must stop, or nil.
 func (g *identityGuard) check(ctx context.Context) error {
-	if g.isRefusedAsLost.Load() || g.losses.isEvicted(g.identity.GetNodeID()) {
+	if g.isRefusedAsLost.Load() || g.gossiper.isLost(g.identity.GetNodeID()) {
 		return ErrIdentityLost
 	}
 	later := g.laterProcess.Load()
@@ -89,7 +88,7 @@ func (g *identityGuard) newDuplicateError(otherAddress string) error {
 		ErrDuplicateIdentity, g.identity.GetAddress(), g.identity.GetNodeID(), otherAddress)
 }
 
-// checkInAfterSuspension learns the losses and recoveries that this process has missed.
+// checkInAfterSuspension finds out whether this node was lost or superseded meanwhile.
 func (g *identityGuard) checkInAfterSuspension(ctx context.Context) error {
 	g.checkIn(ctx, g.relay.Router.Pool, g.gossiper.buildGossip())
 	return g.check(ctx)

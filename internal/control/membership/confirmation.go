@@ -50,11 +50,11 @@ func (g *gossiper) requestConfirmation(request *pb.Gossip) (incarnation uint64) 
 	return g.identity.GetIncarnation()
 }
 
-// acceptConfirmation records a contact only if this node knows the sender's directory and losses, as after its own exchange.
+// acceptConfirmation records a contact only if this node knows the sender's directory, and so its lease membership, as after its own exchange.
 func (g *gossiper) acceptConfirmation(request *pb.Gossip) {
 	stored, _ := g.receivedPolls.Load(request.NodeId)
 	poll, isPolled := stored.(receivedPoll)
-	isInformed := request.DirectoryVersion <= g.relay.Table.GetVersion() && len(g.losses.listUnknown(request.ForcedLosses)) == 0
+	isInformed := request.DirectoryVersion <= g.relay.Table.GetVersion()
 	if isPolled && poll.id == request.ConfirmedPollId && isInformed {
 		g.contacts.recordContact(request.NodeId, poll.arrivalTime)
 	}

@@ -37,10 +37,10 @@ func (t *contactTable) recordContact(nodeID uint64, contactTime time.Time) {
 	t.times[nodeID] = chooseLater(t.times[nodeID], contactTime)
 }
 
-func (t *contactTable) getContactTime(nodeID uint64) time.Time {
+func (t *contactTable) copyTimes() map[uint64]time.Time {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.times[nodeID]
+	return maps.Clone(t.times)
 }
 
 func chooseLater(a, b time.Time) time.Time {
@@ -62,19 +62,18 @@ func (t *contactTable) exportAges() map[uint64]uint32 {
 	return ages
 }
 
-// findMajorityTime returns the latest time since which enough of nodes have answered that a node
-// in ownZone is not in a minority. It returns the zero time if there is none.
-func findMajorityTime(nodes []*pb.NodeRecord, ownZone string, getContactTime func(nodeID uint64) time.Time) time.Time {
-	now, times := time.Now(), make(map[uint64]time.Time, len(nodes))
-	for _, node := range nodes {
-		times[node.Id] = getContactTime(node.Id)
-	}
-	nodes = slices.SortedFunc(slices.Values(nodes), func(a, b *pb.NodeRecord) int {
-		return cmp.Compare(measureElapsed(times[a.Id], now), measureElapsed(times[b.Id], now))
+// findMajorityTime returns the latest time since which enough nodes of membership have answered
+// selfID to renew its lease. It returns the zero time if there is none.
+func findMajorityTime(membership *pb.LeaseMembership, selfID uint64, contactTimes map[uint64]time.Time) time.Time {
+	now := time.Now()
+	times := append(slices.Collect(maps.Values(contactTimes)), now)
+	slices.SortFunc(times, func(a, b time.Time) int { return cmp.Compare(measureElapsed(a, now), measureElapsed(b, now)) })
+	index := sort.Search(len(times), func(index int) bool {
+		maxAge := measureElapsed(times[index], now)
+		return membership.CanRenew(func(nodeID uint64) bool { return nodeID == selfID || measureElapsed(contactTimes[nodeID], now) <= maxAge })
 	})
-	requiredCount := sort.Search(len(nodes), func(count int) bool { return !directory.IsMinority(len(nodes)+1, ownZone, nodes[count:]) })
-	if requiredCount == 0 {
-		return now
+	if index == len(times) {
+		return time.Time{}
 	}
-	return times[nodes[requiredCount-1].Id]
+	return times[index]
 }

@@ -17,64 +17,33 @@ import (
 	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
-const (
-	// responseTimeout covers a peer's own call to a suspended node.
-	responseTimeout = callTimeout + 3*heartbeatTimeout
-	// Each review of a provisional loss costs every node a request.
-	minReviewInterval     = 500 * time.Millisecond
-	reviewIntervalPerNode = 10 * time.Millisecond
-)
+// responseTimeout covers a peer's own call to a suspended node.
+const responseTimeout = callTimeout + 3*heartbeatTimeout
 
-// lossCoordinator collects the evidence for loss.Decide, and carries out its verdict.
+// lossCoordinator collects the evidence for loss.Check, and has the controller record the loss.
 type lossCoordinator struct {
 	relay    *relay.Relay
-	losses   *lossRegistry
 	gossiper *gossiper
-	logger   *slog.Logger
-	// reviewSignal follows a new provisional loss.
-	reviewSignal wakeup.Signal
 }
 
-func (c *lossCoordinator) handleDeclareLoss(ctx context.Context, request *pb.LossRequest) (*pb.LossResponse, error) {
+func (c *lossCoordinator) handleDeclareLoss(ctx context.Context, request *pb.LossRequest) (*pb.Empty, error) {
+	if request.Force {
+		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "--force no longer exists; use `telwick cluster recover` of the node's release")
+	}
 	if err := c.relay.CheckDirectory(); err != nil {
 		return nil, err
 	}
-	// Commands ask only members for provisional losses.
-	if self := c.relay.Table.GetNode(c.gossiper.identity.GetNodeID()); self.IsRemoved() {
-		return nil, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node %d is decommissioned or lost; name a member in --endpoints", self.Id)
-	}
-	record := c.relay.Table.GetNode(request.NodeId)
-	if (request.Force && c.losses.getForced().IsFinal(request.NodeId)) || (!request.Force && record.IsLost()) {
-		return c.buildResponse(request.NodeId, false), nil
+	switch record := c.relay.Table.GetNode(request.NodeId); {
+	case record == nil:
+		return nil, pb.Errorf(pb.Code_CODE_NOT_FOUND, "node %d does not exist; `telwick cluster status` lists the nodes", request.NodeId)
+	case record.IsLost():
+		return &pb.Empty{}, nil
 	}
 	evidence := c.collectEvidence(ctx, request)
-	if err := ctx.Err(); err != nil {
+	if err := cmp.Or(ctx.Err(), loss.Check(evidence)); err != nil {
 		return nil, err
 	}
-	// A power loss can leave a node that had just joined in no saved directory, but in the system
-	// partition. Its fences then wait for that node, and no controller runs to list it again.
-	// A recovery of the system partition can also lose the join of a data partition's member.
-	isMember := evidence.System.FindMemberOnNode(request.NodeId) != nil || len(evidence.Partitions) > 0
-	if record == nil && (!request.Force || !isMember) {
-		return nil, pb.Errorf(pb.Code_CODE_NOT_FOUND, "node %d does not exist; `telwick cluster status` lists the nodes", request.NodeId)
-	}
-	verdict, err := loss.Decide(evidence)
-	switch verdict {
-	case loss.Ordinary:
-		err = c.recordLoss(ctx, request.NodeId)
-	case loss.Forced, loss.Provisional:
-		requestTime := cmp.Or(c.losses.getForced().Find(request.NodeId).GetTime(), time.Now().UnixMilli())
-		err = c.losses.add(&pb.ForcedLoss{NodeId: request.NodeId, Time: requestTime, IsProvisional: verdict == loss.Provisional})
-	}
-	if verdict == loss.Forced {
-		// Reports and gossip reach a node that misses this.
-		c.gossiper.exchangeWithNodes(ctx, slices.Collect(maps.Keys(evidence.Responses)), c.gossiper.buildGossip(), callTimeout)
-	}
-	return c.buildResponse(request.NodeId, verdict == loss.Provisional), err
-}
-
-func (c *lossCoordinator) buildResponse(nodeID uint64, isProvisional bool) *pb.LossResponse {
-	return &pb.LossResponse{IsProvisional: isProvisional, RemainingLeaseMs: uint32(c.losses.getRemainingLease(nodeID).Milliseconds())}
+	return &pb.Empty{}, c.recordLoss(ctx, request.NodeId)
 }
 
 func (c *lossCoordinator) recordLoss(ctx context.Context, nodeID uint64) error {
@@ -90,8 +59,8 @@ func (c *lossCoordinator) recordLoss(ctx context.Context, nodeID uint64) error {
 // collectEvidence has every node try to reach the node in question. Their answers also bring this
 // node's directory up to date.
 func (c *lossCoordinator) collectEvidence(ctx context.Context, request *pb.LossRequest) loss.Evidence {
-	evidence := loss.Evidence{NodeID: request.NodeId, IsForced: request.Force, Responses: map[uint64]loss.Response{}}
-	nodeIDs := slices.DeleteFunc(slices.Clone(c.relay.ListNodeIDs()), func(nodeID uint64) bool { return nodeID == request.NodeId || c.losses.isLost(nodeID) })
+	evidence := loss.Evidence{NodeID: request.NodeId, Responses: map[uint64]loss.Response{}}
+	nodeIDs := slices.DeleteFunc(slices.Clone(c.relay.ListNodeIDs()), func(nodeID uint64) bool { return nodeID == request.NodeId || c.gossiper.isLost(nodeID) })
 	probe := c.gossiper.buildGossip()
 	probe.ProbeNodeId = request.NodeId
 	for i, response := range c.gossiper.exchangeWithNodes(ctx, nodeIDs, probe, responseTimeout) {
@@ -124,36 +93,4 @@ func (c *lossCoordinator) describeReplicas(ctx context.Context, responses map[ui
 		}
 		responses[nodeIDs[i]] = response
 	}
-}
-
-// reviewProvisionalLosses withdraws each once its node answers, or makes it final once a quorum does.
-func (c *lossCoordinator) reviewProvisionalLosses(ctx context.Context) {
-	for ctx.Err() == nil {
-		held := c.losses.getForced()
-		nodeIDs := slices.DeleteFunc(held.ListNodeIDs(), held.IsFinal)
-		if len(nodeIDs) == 0 {
-			select {
-			case <-c.reviewSignal:
-			case <-ctx.Done():
-			}
-			continue
-		}
-		_, errs := rpc.CallEach(nodeIDs, func(nodeID uint64) (struct{}, error) { return struct{}{}, c.reviewLoss(ctx, nodeID) })
-		c.logger.Debug("reviewed provisional losses", "node_ids", nodeIDs, "error", errors.Join(errs...))
-		_ = wakeup.Sleep(ctx, c.relay.ScaleInterval(minReviewInterval, reviewIntervalPerNode)) // The loop's condition checks ctx.
-	}
-}
-
-func (c *lossCoordinator) reviewLoss(ctx context.Context, nodeID uint64) error {
-	// The node must learn which of its partitions were recovered without it.
-	request := c.gossiper.buildGossip()
-	request.RecoveredRoutes = c.relay.Table.ListRecoveredRoutes()
-	if c.gossiper.exchangeWithNodes(ctx, []uint64{nodeID}, request, gossipTimeout)[0] != nil {
-		return c.losses.withdraw(nodeID)
-	}
-	_, err := c.handleDeclareLoss(ctx, &pb.LossRequest{NodeId: nodeID, Force: true})
-	if pb.HasCode(err, pb.Code_CODE_FAILED_PRECONDITION) {
-		c.losses.restartLeaseWait(nodeID) // Another node reaches it, and can renew its lease.
-	}
-	return err
 }

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	featureLevelRetryDelay = time.Second
+	saveRetryDelay = time.Second
 	refusalLogInterval     = 10 * time.Second
 )
 
@@ -50,7 +50,7 @@ func (g *featureGuard) run(ctx context.Context) error {
 		}
 		if err != nil {
 			g.logger.Warn("cannot save the feature level", "error", err)
-			_ = wakeup.Sleep(ctx, featureLevelRetryDelay) // The loop's condition checks ctx.
+			_ = wakeup.Sleep(ctx, saveRetryDelay) // The loop's condition checks ctx.
 			continue
 		}
 		select {

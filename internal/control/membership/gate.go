@@ -21,7 +21,7 @@ const (
 )
 
 var errLeaseExpired = pb.Errorf(pb.Code_CODE_UNAVAILABLE,
-	"the node has not reached half of the cluster within the last %s; reconnect or start the other nodes, or declare them lost", leaseDuration)
+	"the node has not reached half of the cluster within the last %s; reconnect or start the other nodes; see `telwick cluster recover` if they never return", leaseDuration)
 
 // deliveryGate withholds Raft messages from a process that has started or was suspended, until it
 // has checked in with its peers. Every read and write needs a Raft message from a peer, or asks Member.MayServe, so the

@@ -25,29 +25,26 @@ const (
 	gossipTimeout         = time.Second
 )
 
-// gossiper spreads new addresses and final forced losses from node to node until the directory has
+// gossiper spreads new addresses from node to node until the directory has
 // them, since the system partition's own quorum can depend on them. It decides nothing.
 type gossiper struct {
 	identity *identity.Store
 	relay    *relay.Relay
 	reporter *reporter.Reporter
-	losses   *lossRegistry
 	peers    *peerRegistry
 	gate     *deliveryGate
 	contacts contactTable
 	// receivedPolls holds a receivedPoll by node ID.
 	receivedPolls sync.Map
-	// observeRoutes passes routes to the node's replicas.
-	observeRoutes func([]*pb.Route)
 	gossipSignal  wakeup.Signal
 	// fetchLock is held while the directory's changes are fetched from another node.
 	fetchLock *semaphore.Weighted
 }
 
-// runGossip talks to a random node while the controller is unreachable or lacks a final loss.
+// runGossip talks to a random node while the controller is unreachable.
 func (g *gossiper) runGossip(ctx context.Context) {
 	for ctx.Err() == nil {
-		if g.reporter.IsReporting() && len(g.losses.ListUnrecorded().ListFinal()) == 0 {
+		if g.reporter.IsReporting() {
 			select {
 			case <-g.gossipSignal:
 			case <-ctx.Done():
@@ -103,38 +100,33 @@ func (g *gossiper) exchange(ctx context.Context, pool *wire.Pool, target wire.Ta
 	if err != nil {
 		return nil, err
 	}
-	if err := g.acceptRoutes(response); err != nil {
+	if err := g.acceptSender(response); err != nil {
 		return nil, err
 	}
-	if err := g.acceptLosses(ctx, pool, target, response); err != nil {
-		return nil, err
+	if response.DirectoryVersion > g.relay.Table.GetVersion() {
+		if err := g.fetchDirectory(ctx, pool, target, response.DirectoryVersion); err != nil {
+			return nil, err
+		}
 	}
 	g.contacts.recordResponse(response, requestTime)
 	return response, nil
 }
 
 func (g *gossiper) handleGossip(ctx context.Context, request *pb.Gossip) (*pb.Gossip, error) {
-	if err := g.acceptRoutes(request); err != nil {
+	if err := g.acceptSender(request); err != nil {
 		return nil, err
-	}
-	// A node that has missed joins may know no running peer, and needs the record of the probed node to confirm its loss.
-	hasMissedJoin := request.ProbeNodeId != 0 && g.relay.Table.GetNode(request.ProbeNodeId) == nil && !g.reporter.IsReporting()
-	if request.Address != "" && (hasMissedJoin || len(g.losses.listUnknown(request.ForcedLosses)) > 0) {
-		// The caller repeats its losses until the directory has them, and its probes while a loss is provisional.
-		_ = g.acceptLosses(ctx, g.relay.Router.Pool, wire.Target{Address: request.Address, NodeID: request.NodeId}, request)
 	}
 	var probed *pb.NodeProcess
 	if g.relay.Table.GetNode(request.ProbeNodeId) != nil {
 		probed = g.probeNode(ctx, request.ProbeNodeId)
 	}
 	g.acceptConfirmation(request)
+	// The directory version is read second, so that it includes the membership that came with each contact.
+	contactAges := g.contacts.exportAges()
 	response := g.buildGossip()
 	response.UnconfirmedIncarnation = g.requestConfirmation(request)
-	response.ProbedProcess, response.ContactAgesMs = probed, g.contacts.exportAges()
+	response.ProbedProcess, response.ContactAgesMs = probed, contactAges
 	response.CallerAddress, _ = g.relay.Addresses.Find(request.NodeId)
-	if request.IsCheckingIn {
-		response.RecoveredRoutes = g.relay.Table.ListRecoveredRoutes()
-	}
 	return response, ctx.Err()
 }
 
@@ -156,40 +148,37 @@ func describeProcess(ctx context.Context, pool *wire.Pool, target wire.Target) (
 }
 
 func (g *gossiper) buildGossip() *pb.Gossip {
-	// The version is read after the losses, so that it is at least the one that they were accepted with.
-	losses := g.losses.getForced().ListFinal()
 	return &pb.Gossip{
 		ClusterId: g.identity.GetClusterID(), NodeId: g.identity.GetNodeID(), Address: g.identity.GetAddress(),
-		ForcedLosses: losses, DirectoryVersion: g.relay.Table.GetVersion(),
+		TimelineId: g.identity.GetState().Timeline.GetId(), DirectoryVersion: g.relay.Table.GetVersion(),
 		NewAddresses: g.relay.Addresses.ListHintedAddresses(), IsCheckingIn: !g.gate.isOpen(time.Now()),
 	}
 }
 
-// acceptRoutes takes the sender's address and routes. It checks the cluster ID itself, since a
-// connection can date from before either node joined.
-func (g *gossiper) acceptRoutes(gossip *pb.Gossip) error {
-	if clusterID := g.identity.GetClusterID(); clusterID == "" || gossip.ClusterId != clusterID {
+// acceptSender takes the sender's address. It repeats the checks of the handshake, since a connection
+// can date from before either node joined, and this node's outgoing calls pass no admission.
+func (g *gossiper) acceptSender(gossip *pb.Gossip) error {
+	state := g.identity.GetState()
+	switch {
+	case state.ClusterId == "" || gossip.ClusterId != state.ClusterId:
 		return pb.Errorf(pb.Code_CODE_WRONG_CLUSTER, "the node at %s does not belong to cluster %s", g.identity.GetAddress(), gossip.ClusterId)
-	}
-	if g.losses.isEvicted(gossip.NodeId) {
+	case g.isLost(gossip.NodeId):
 		return pb.NewLostError(gossip.NodeId)
+	case gossip.TimelineId != state.Timeline.GetId():
+		return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "node %d is in another timeline than the node at %s", gossip.NodeId, g.identity.GetAddress())
+	}
+	if err := g.peers.checkExclusion(gossip.NodeId); err != nil {
+		return err
 	}
 	if gossip.Address != "" {
 		g.relay.Addresses.Learn(gossip.NodeId, gossip.Address)
 	}
-	g.relay.Table.MergeRoutes(gossip.RecoveredRoutes)
-	g.observeRoutes(gossip.RecoveredRoutes)
 	return nil
 }
 
-// acceptLosses fetches the changes of a newer directory from sender, and then takes its losses.
-func (g *gossiper) acceptLosses(ctx context.Context, pool *wire.Pool, sender wire.Target, gossip *pb.Gossip) error {
-	if gossip.DirectoryVersion > g.relay.Table.GetVersion() {
-		if err := g.fetchDirectory(ctx, pool, sender, gossip.DirectoryVersion); err != nil {
-			return err
-		}
-	}
-	return g.losses.add(gossip.ForcedLosses...)
+// isLost reports whether a node was declared lost, or absent from a recovery.
+func (g *gossiper) isLost(nodeID uint64) bool {
+	return g.identity.IsEvicted(nodeID) || g.relay.Table.GetNode(nodeID).IsLost()
 }
 
 func (g *gossiper) fetchDirectory(ctx context.Context, pool *wire.Pool, source wire.Target, version uint64) error {

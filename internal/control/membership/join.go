@@ -158,6 +158,7 @@ func getClusterID(response *pb.JoinResponse) string {
 
 func adoptIdentity(state *pb.MemberState, response *pb.JoinResponse) {
 	state.ClusterId, state.NodeId, state.Reservation = getClusterID(response), response.NodeId, nil
+	state.Timeline = response.Timeline
 	state.BootstrapConfig, state.NeedsBootstrap = response.BootstrapConfig, response.BootstrapConfig != nil
 	state.FeatureLevels = state.FeatureLevels.Merge(response.Directory.GetFeatureLevels()).Merge(response.BootstrapConfig.ComputeFeatureLevels())
 }
@@ -209,5 +210,5 @@ func (j *joiner) handleJoin(ctx context.Context, request *pb.NodeRecord) (*pb.Jo
 
 func (j *joiner) buildJoinResponse(ctx context.Context, nodeID uint64) (*pb.JoinResponse, error) {
 	whole, err := j.relay.ExportSince(ctx, 0)
-	return &pb.JoinResponse{NodeId: nodeID, Directory: whole}, err
+	return &pb.JoinResponse{NodeId: nodeID, Directory: whole, Timeline: j.identity.GetState().Timeline}, err
 }

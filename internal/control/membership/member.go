@@ -70,15 +70,16 @@ type Member struct {
 	host        *controller.Host
 	joiner      *joiner
 	gossiper    *gossiper
-	losses      *lossRegistry
 	coordinator *lossCoordinator
 	peers       *peerRegistry
 	guard       *identityGuard
 	gate        *deliveryGate
 	renewer     *leaseRenewer
 	features    *featureGuard
-	rebuilder   *systemRebuilder
+	memberships *membershipSaver
 
+	// hasAdoptedTimeline is set before Join, if the node has just met its peers in a recovery.
+	hasAdoptedTimeline bool
 	// server is nil before Join.
 	server *wire.Server
 	// node is nil outside Run.
@@ -97,35 +98,31 @@ func Open(config Config) (*Member, error) {
 		return nil, err
 	}
 	m := &Member{identity: store, gate: newDeliveryGate()}
-	hasStoppedWithLease := store.GetState().Incarnation != 0 && store.GetState().Incarnation == store.GetState().CleanStopIncarnation
 	// Peers enforce the order of incarnations, so a full disk need not prevent the start.
 	if err := store.ObserveIncarnation(store.GetIncarnation()); err != nil {
 		logger.Warn("cannot save the incarnation", "error", err)
-		hasStoppedWithLease = false // The record would also apply to the start after this process has crashed.
 	}
 	m.relay, err = relay.Open(relay.Config{Identity: store, Seeds: seeds, OnUpdate: m.observeUpdate, Logger: logger})
 	if err != nil {
 		return nil, err
 	}
 	m.features = newFeatureGuard(store, m.relay.Table, logger)
-	m.losses = &lossRegistry{identity: store, relay: m.relay, onChange: m.observeLosses, logger: logger, openTime: time.Now()}
 	m.reporter = reporter.New(reporter.Config{
-		Identity: store, Relay: m.relay, Losses: m.losses, Logger: logger,
+		Identity: store, Relay: m.relay, Logger: logger,
 		OnRefresh: func() { m.host.CheckLeadership(*m.node.Load()) }, OnFailure: m.observeReportFailure,
 	})
-	m.host = controller.NewHost(controller.HostConfig{Address: config.Address, Router: m.relay.Router,
+	m.host = controller.NewHost(controller.HostConfig{Address: config.Address, Router: m.relay.Router, GetTimeline: func() *pb.Timeline { return store.GetState().Timeline },
 		Publish: m.publish, OnStart: m.reporter.RequestReport, GetLeaseAge: func() time.Duration { return m.renewer.getGrantedLeaseAge() }, Logger: logger})
 	m.peers = newPeerRegistry(store, m.gate)
 	m.gossiper = &gossiper{
-		identity: store, relay: m.relay, reporter: m.reporter, losses: m.losses, peers: m.peers, gate: m.gate,
-		observeRoutes: m.observeRoutes, gossipSignal: wakeup.NewSignal(), fetchLock: semaphore.NewWeighted(1),
+		identity: store, relay: m.relay, reporter: m.reporter, peers: m.peers, gate: m.gate,
+		gossipSignal: wakeup.NewSignal(), fetchLock: semaphore.NewWeighted(1),
 	}
 	m.renewer = &leaseRenewer{gossiper: m.gossiper, isController: m.host.HasController, logger: logger, responseSignal: wakeup.NewSignal()}
-	m.renewer.countsClosedPorts = hasStoppedWithLease
-	m.coordinator = &lossCoordinator{relay: m.relay, losses: m.losses, gossiper: m.gossiper, logger: logger, reviewSignal: wakeup.NewSignal()}
-	m.guard = &identityGuard{identity: store, relay: m.relay, losses: m.losses, gossiper: m.gossiper,
+	m.memberships = newMembershipSaver(store, m.relay.Table, m.peers, logger)
+	m.coordinator = &lossCoordinator{relay: m.relay, gossiper: m.gossiper}
+	m.guard = &identityGuard{identity: store, relay: m.relay, gossiper: m.gossiper,
 		seeds: seeds, logger: logger, changeSignal: wakeup.NewSignal()}
-	m.rebuilder = &systemRebuilder{identity: store, relay: m.relay, losses: m.losses, logger: logger, requestSignal: wakeup.NewSignal()}
 	m.joiner = &joiner{
 		identity: store, relay: m.relay, seeds: seeds, maxInitialReplicaCount: config.MaxInitialReplicaCount, logger: logger, joinSignal: wakeup.NewSignal(),
 		formerCluster: config.FormerCluster,
@@ -146,8 +143,9 @@ func (m *Member) Join(ctx context.Context, server *wire.Server, dialer *wire.Dia
 	m.joiner.registerHandlers(server)
 	wire.MethodGossip.Handle(server, m.gossiper.handleGossip)
 	wire.MethodDeclareLoss.Handle(server, m.coordinator.handleDeclareLoss)
-	wire.MethodRebuildSystem.Handle(server, m.rebuilder.handleRebuild)
-	wire.MethodExchangeSilentAddresses.Handle(server, new(silentAddressCache).handleExchange)
+	if m.hasAdoptedTimeline || m.peers.isRestricted() {
+		return nil
+	}
 	isFirstStart := m.identity.GetNodeID() == 0
 	if err := m.joiner.join(ctx, engine); err != nil {
 		return err
@@ -163,9 +161,6 @@ func (m *Member) Join(ctx context.Context, server *wire.Server, dialer *wire.Dia
 		return err
 	}
 	m.joiner.checkReplicaCount()
-	if err := m.rebuilder.rebuildIfRequested(engine); err != nil {
-		return fmt.Errorf("rebuild the system partition: %w", err)
-	}
 	return nil
 }
 
@@ -187,7 +182,7 @@ func (m *Member) Run(ctx context.Context, node Node) error {
 	loops.Go(func() { m.host.Run(ctx, node) })
 	loops.Go(func() { m.relay.Run(ctx) })
 	loops.Go(func() { m.gossiper.runGossip(ctx) })
-	loops.Go(func() { m.coordinator.reviewProvisionalLosses(ctx) })
+	loops.Go(func() { m.memberships.run(ctx) })
 	loops.Go(func() { m.gate.run(ctx, m.guard.checkInAfterSuspension) })
 	loops.Go(func() { m.renewer.run(ctx) })
 	featureResult := make(chan error, 1)
@@ -200,8 +195,6 @@ func (m *Member) Run(ctx context.Context, node Node) error {
 		case <-m.guard.changeSignal:
 		case err := <-featureResult:
 			return err
-		case <-m.rebuilder.requestSignal:
-			return ErrSystemRebuild
 		case <-ctx.Done():
 			return nil
 		}
@@ -216,8 +209,10 @@ func (m *Member) publish(update *pb.DirectoryUpdate) {
 func (m *Member) observeUpdate(update *pb.DirectoryUpdate) {
 	m.observeRoutes(update.Routes)
 	m.features.observeUpdate(update)
+	if len(update.LeaseMemberships) > 0 {
+		m.memberships.updateSignal.Notify()
+	}
 	if len(update.Nodes) > 0 {
-		m.losses.addRecorded(update.Nodes)
 		m.guard.changeSignal.Notify()
 	}
 	m.reporter.ObserveDirectory()
@@ -226,28 +221,10 @@ func (m *Member) observeUpdate(update *pb.DirectoryUpdate) {
 // MergeRoutes adds routes of this node's replicas to its directory.
 func (m *Member) MergeRoutes(routes []*pb.Route) { m.relay.Table.MergeRoutes(routes) }
 
-// SaveRecoveredRoutes saves the directory while a loss is provisional. After a restart, this node admits
-// such a node, and answers its check-in from the saved directory before the replicas are loaded.
-func (m *Member) SaveRecoveredRoutes() {
-	if !slices.ContainsFunc(m.losses.getForced(), (*pb.ForcedLoss).GetIsProvisional) {
-		return
-	}
-	if err := m.relay.Save(); err != nil {
-		m.guard.logger.Warn("cannot save the directory after a recovery", "error", err)
-	}
-}
-
 func (m *Member) observeRoutes(routes []*pb.Route) {
 	if node := m.node.Load(); node != nil && len(routes) > 0 {
-		(*node).ObserveDescriptors(listDescriptors(routes))
+		(*node).ObserveDescriptors(slices.DeleteFunc(listDescriptors(routes), m.relay.Table.IsSuperseded))
 	}
-}
-
-func (m *Member) observeLosses() {
-	m.guard.changeSignal.Notify()
-	m.coordinator.reviewSignal.Notify()
-	m.reporter.RequestReport()
-	m.gossiper.gossipSignal.Notify()
 }
 
 func (m *Member) observeReportFailure(err error) {
@@ -266,32 +243,20 @@ func (m *Member) CheckReadiness() error {
 	return checkPredecessors(m.relay.Table, m.identity.DescribeNode())
 }
 
-// RecordCleanStop lets the next process serve beside stopped nodes, if this one holds a lease. It waits for the disk.
-func (m *Member) RecordCleanStop() {
-	if m.gate.isLeaseExpired(time.Now()) {
-		return
-	}
-	err := m.identity.Update(func(state *pb.MemberState) error {
-		state.CleanStopIncarnation = state.Incarnation
-		return nil
-	})
-	if err != nil {
-		m.guard.logger.Warn("cannot record the clean stop", "error", err)
-	}
-}
-
 // MayServe reports whether the node has checked in and holds a lease.
 func (m *Member) MayServe() bool { return m.gate.isOpen(time.Now()) }
 
 // IsReporting reports whether the controller acknowledged this node's last report.
 func (m *Member) IsReporting() bool { return m.reporter.IsReporting() }
 
-// IsLost reports whether a node was declared lost in any way. A provisional loss can be withdrawn.
-func (m *Member) IsLost(nodeID uint64) bool { return m.losses.isLost(nodeID) }
+// IsLost reports whether a node was declared lost, or IsEvicted.
+func (m *Member) IsLost(nodeID uint64) bool { return m.gossiper.isLost(nodeID) }
 
-// IsForcedLost reports whether an operator has accepted the loss of whatever only that node holds.
+// IsEvicted reports whether an operator has accepted the loss of whatever only that node holds.
 // The node is never admitted again.
-func (m *Member) IsForcedLost(nodeID uint64) bool { return m.losses.isForced(nodeID) }
+func (m *Member) IsEvicted(nodeID uint64) bool {
+	return m.identity.IsEvicted(nodeID) || m.relay.Table.GetNode(nodeID).GetForcedLossTime() != 0
+}
 
 // FindAddress returns the advertised address of a node.
 func (m *Member) FindAddress(nodeID uint64) (string, bool) { return m.relay.Addresses.Find(nodeID) }
@@ -302,20 +267,26 @@ func (m *Member) Identity() *pb.Identity {
 	return &pb.Identity{
 		ClusterId: state.ClusterId, NodeId: state.NodeId, Address: m.identity.GetAddress(), Incarnation: m.identity.GetIncarnation(),
 		SupportedFeatureLevel: m.identity.GetSupportedFeatureLevel(), FeatureLevels: state.FeatureLevels,
+		TimelineNumber: state.Timeline.GetNumber(), TimelineId: state.Timeline.GetId(),
 	}
 }
 
-// AdmitPeer is a wire.AdmitFunc. It refuses a lost node, an outdated binary and a superseded process,
+// AdmitPeer is a wire.AdmitFunc. It refuses another timeline, a lost node, an outdated binary and a superseded process,
 // and learns the address of any other.
 func (m *Member) AdmitPeer(remote *pb.Identity, channel pb.Channel, conn io.Closer) (wire.Admission, error) {
 	if err := m.features.checkLevel0Peer(remote); err != nil {
 		return nil, pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "%v", err)
 	}
-	isSelf := remote.NodeId == m.identity.GetNodeID() && channel == pb.Channel_CHANNEL_CALL
-	if isSelf || remote.ClusterId != m.identity.GetClusterID() {
+	if remote.ClusterId != m.identity.GetClusterID() {
 		return nil, nil
 	}
-	if m.losses.isEvicted(remote.NodeId) {
+	if err := checkTimeline(m.identity.GetState().Timeline, remote); err != nil {
+		return nil, err
+	}
+	if remote.NodeId == m.identity.GetNodeID() && channel == pb.Channel_CHANNEL_CALL {
+		return nil, nil
+	}
+	if m.IsLost(remote.NodeId) {
 		return nil, pb.NewLostError(remote.NodeId)
 	}
 	if err := m.features.admit(remote); err != nil {
@@ -364,6 +335,9 @@ func (m *Member) ExportDirectory() *pb.DirectoryUpdate { return m.relay.Table.Ex
 
 // GetIdentityStore returns the store of the node's small files.
 func (m *Member) GetIdentityStore() *identity.Store { return m.identity }
+
+// GetRelay returns the node's copy of the directory.
+func (m *Member) GetRelay() *relay.Relay { return m.relay }
 
 // GetDirectoryVersion returns the version of this node's copy of the directory.
 func (m *Member) GetDirectoryVersion() uint64 { return m.relay.Table.GetVersion() }

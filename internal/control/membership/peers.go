@@ -31,6 +31,8 @@ type peerRegistry struct {
 	mu               sync.Mutex
 	peers            map[uint64]*peer
 	lastConnectionID uint64
+	// admittedIDs is nil unless a recovery is in progress. It is sorted.
+	admittedIDs []uint64
 	// changeSignal is closed and replaced when a Raft connection is released.
 	changeSignal chan struct{}
 }
@@ -80,15 +82,11 @@ func (r *peerRegistry) checkSuperseded(remote *pb.Identity) error {
 // processes that remote supersedes. A process that is starting supersedes none.
 func (r *peerRegistry) admit(remote *pb.Identity, channel pb.Channel, conn io.Closer) (wire.Admission, error) {
 	var revoked []io.Closer
-	defer func() {
-		for _, closer := range revoked {
-			_ = closer.Close() // Its reader reports the end.
-		}
-	}()
+	defer func() { closeConnections(revoked) }()
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	p := r.getPeerLocked(remote.NodeId)
-	if err := p.checkSuperseded(remote); err != nil {
+	if err := cmp.Or(p.checkSuperseded(remote), r.checkExclusionLocked(remote.NodeId)); err != nil {
 		return nil, err
 	}
 	if remote.IsStarting {
@@ -101,6 +99,45 @@ func (r *peerRegistry) admit(remote *pb.Identity, channel pb.Channel, conn io.Cl
 		revoked = append(revoked, p.closers[earlier.ID])
 	}
 	return &admission{registry: r, peer: p, connection: connection}, nil
+}
+
+func closeConnections(closers []io.Closer) {
+	for _, closer := range closers {
+		_ = closer.Close() // Its reader reports the end.
+	}
+}
+
+// restrict closes the connections of every node outside admittedIDs, and refuses new ones. nil admits every node.
+func (r *peerRegistry) restrict(admittedIDs []uint64) {
+	var revoked []io.Closer
+	defer func() { closeConnections(revoked) }()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.admittedIDs = admittedIDs
+	for nodeID, p := range r.peers {
+		if r.checkExclusionLocked(nodeID) != nil {
+			revoked = slices.AppendSeq(revoked, maps.Values(p.closers))
+		}
+	}
+}
+
+func (r *peerRegistry) isRestricted() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.admittedIDs != nil
+}
+
+func (r *peerRegistry) checkExclusion(nodeID uint64) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.checkExclusionLocked(nodeID)
+}
+
+func (r *peerRegistry) checkExclusionLocked(nodeID uint64) error {
+	if _, isAdmitted := slices.BinarySearch(r.admittedIDs, nodeID); r.admittedIDs == nil || isAdmitted {
+		return nil
+	}
+	return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node at %s refuses node %d while `telwick cluster recover` is in progress", r.identity.GetAddress(), nodeID)
 }
 
 // saveIncarnations makes the incarnation of every peer durable, so that peers that connect together

@@ -25,14 +25,16 @@ func (r *Relay) load() error {
 	if r.identity.GetClusterID() == "" {
 		return nil
 	}
-	update := &pb.DirectoryUpdate{}
+	// A crash can separate a change of the cluster ID from the next save.
+	update, clusterIDs := &pb.DirectoryUpdate{}, []string{r.identity.GetClusterID(), r.identity.GetState().Timeline.GetFormerClusterId()}
 	err := r.identity.ReadFile(identity.DirectoryFileName, update)
 	switch {
 	case errors.Is(err, identity.ErrCorruptFile):
 		r.logger.Warn("ignoring the saved directory", "error", err)
 	case err != nil && !errors.Is(err, fs.ErrNotExist):
 		return err
-	case err == nil && update.ClusterId == r.identity.GetClusterID():
+	case err == nil && update.ClusterId != "" && slices.Contains(clusterIDs, update.ClusterId):
+		update.ClusterId = clusterIDs[0]
 		directory.ShareMembers(update.Routes)
 		r.merge(update)
 	}

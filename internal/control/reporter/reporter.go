@@ -51,19 +51,10 @@ type Node interface {
 	Changes() <-chan struct{}
 }
 
-// Losses is what a node knows about lost nodes beyond its directory.
-type Losses interface {
-	// ListUnrecorded returns the forced losses that the directory lacks.
-	ListUnrecorded() loss.Set
-	// ListUnlistedNodeIDs returns the lost nodes of which the directory has no record.
-	ListUnlistedNodeIDs() []uint64
-}
-
 // Config configures a Reporter.
 type Config struct {
 	Identity *identity.Store
 	Relay    *relay.Relay
-	Losses   Losses
 	// OnRefresh is called after the replicas may have changed, and at least every second.
 	OnRefresh func()
 	// OnFailure is called after each report that was not acknowledged.
@@ -207,16 +198,15 @@ func (r *Reporter) sendReport(ctx context.Context, s *session, healthReport *pb.
 	changes, isPurging := r.takeChanges()
 	s.updateReplicas(changes)
 	changed := s.findChanges()
-	losses := r.config.Losses.ListUnrecorded().ListFinal()
+	state := r.config.Identity.GetState()
 	report := &pb.NodeReport{
 		Node: r.config.Identity.DescribeNode(), DirectoryVersion: r.relay.Table.GetVersion(), ReplicaCount: uint32(len(s.replicas)), Partitions: changed,
-		ForcedLosses: losses,
 		IsFenced:     len(s.fencedIDs) > 0, IsPurging: isPurging, Health: healthReport,
-		FeatureLevels: r.config.Identity.GetState().FeatureLevels,
+		FeatureLevels: state.FeatureLevels, LeaseMembershipIndex: state.LeaseMembership.GetIndex(),
 	}
 	// The ticks that prompt reports are MinReportInterval apart, so half of that absorbs their jitter.
 	isDue := time.Since(s.lastTime) > r.relay.ScaleInterval(0, controller.ReportIntervalPerNode)-controller.MinReportInterval/2
-	if !isDue && len(losses) == 0 && !slices.ContainsFunc(changed, s.isUrgent) && r.isReporting.Load() && s.leaderID == r.relay.GetSystemLeaderID() {
+	if !isDue && !slices.ContainsFunc(changed, s.isUrgent) && r.isReporting.Load() && s.leaderID == r.relay.GetSystemLeaderID() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)

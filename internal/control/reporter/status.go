@@ -6,10 +6,7 @@ import (
 )
 
 func (r *Reporter) collectStatus(node Node) *pb.StatusReport {
-	// The version is read second, so that its directory has every loss that the list omits.
-	losses := r.config.Losses.ListUnrecorded()
 	status := &pb.StatusReport{Node: r.config.Identity.DescribeNode(), DirectoryVersion: r.relay.Table.GetVersion(), Alarms: node.ListAlarms()}
-	status.ForcedLosses, status.LostNodeIds = losses, append(losses.ListNodeIDs(), r.config.Losses.ListUnlistedNodeIDs()...)
 	status.Version, status.Health, status.BlockedPeers = version.Get(), node.GetHealth(), node.ListBlockedPeers()
 	status.WriteP99Seconds = float32(node.GetWriteP99())
 	status.RetainedSpans, status.AbsentReplicas = node.ListRetainedSpans(), node.ListAbsentReplicas()

@@ -41,6 +41,9 @@ type Setting[Value any] struct {
 
 // The settings.
 var (
+	AutoRecoverAfter = define("auto-recover-after", "off",
+		"how long replicas wait for a missing node before a recovery that has every quorum starts by itself: a duration or off; "+
+			"only for disks that are never restored", parseOptionalDuration)
 	Balancer = define("balancer", "on", "whether replicas and leaders are rebalanced and busy partitions split: on or off; repair continues when off",
 		parseSwitch)
 	CheckInterval   = define("check-interval", "24h", "how often the replicas of each partition are compared in the background", parseDuration)
@@ -58,7 +61,7 @@ var (
 // List returns every setting, ordered by name.
 func List() []Definition {
 	return []Definition{
-		Balancer.Definition, CheckInterval.Definition, DeadAfter.Definition, MaxFeatureLevel.Definition,
+		AutoRecoverAfter.Definition, Balancer.Definition, CheckInterval.Definition, DeadAfter.Definition, MaxFeatureLevel.Definition,
 		MaxMoves.Definition, PurgeAfter.Definition, ReadOnly.Definition, SplitSize.Definition, WriteLatencyTarget.Definition,
 	}
 }
@@ -124,6 +127,18 @@ func parseDuration(text string) (time.Duration, error) {
 	duration, err := time.ParseDuration(text)
 	if err != nil || duration < time.Second {
 		return 0, errors.New("expected a duration of at least 1s, such as 30s or 5m")
+	}
+	return duration, nil
+}
+
+// parseOptionalDuration returns 0 for off.
+func parseOptionalDuration(text string) (time.Duration, error) {
+	if strings.EqualFold(text, "off") {
+		return 0, nil
+	}
+	duration, err := parseDuration(text)
+	if err != nil {
+		return 0, fmt.Errorf("%w, or off", err)
 	}
 	return duration, nil
 }

@@ -6,25 +6,41 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
-// ListLeaseNodes returns the nodes among which a node must not be in a minority to keep its lease.
-// isExcluded must hold for the lost nodes.
-func (t *Table) ListLeaseNodes(isExcluded func(nodeID uint64) bool) []*pb.NodeRecord {
-	update, isMember := t.Export(), map[uint64]bool{}
-	for _, route := range update.Routes {
-		for _, member := range route.Partition.Members {
-			isMember[member.NodeId] = true
-		}
-	}
-	// A node that is down and was repaired may never return. One without replicas that is up counts for this side.
-	return slices.DeleteFunc(update.Nodes, func(node *pb.NodeRecord) bool {
-		return isExcluded(node.Id) || (!isMember[node.Id] && ((node.IsDown && !node.IsRecentlyDown) || !node.IsActive()))
-	})
+// GetLeaseMembership returns the newest membership that Apply has received, or nil.
+func (t *Table) GetLeaseMembership() *pb.LeaseMembership {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.leaseMembership
 }
 
-// IsMinority reports whether more than half of nodeCount nodes are silent, unless they are one zone other than ownZone.
-func IsMinority(nodeCount int, ownZone string, silent []*pb.NodeRecord) bool {
-	return 2*len(silent) > nodeCount &&
-		slices.ContainsFunc(silent, func(node *pb.NodeRecord) bool {
-			return node.Zone == "" || node.Zone == ownZone || node.Zone != silent[0].Zone
-		})
+// FindLeaseMembership is GetLeaseMembership. Until the controller has recorded a membership, which needs
+// feature level 2, it derives the one that release 0.3.0 uses.
+func (t *Table) FindLeaseMembership() *pb.LeaseMembership {
+	if recorded := t.GetLeaseMembership(); recorded != nil {
+		return recorded
+	}
+	hasReplicas := t.MapReplicaHolders()
+	return &pb.LeaseMembership{Members: pb.NewLeaseSet(slices.DeleteFunc(t.ListNodes(), func(node *pb.NodeRecord) bool {
+		return node.IsLost() || (node.IsDispensable() && !hasReplicas[node.Id])
+	}))}
+}
+
+// MapReplicaHolders returns the nodes that are members of a partition. It visits every route.
+func (t *Table) MapReplicaHolders() map[uint64]bool {
+	hasReplicas := map[uint64]bool{}
+	t.exportEntries(0, func(e *entry) {
+		for _, member := range e.route.Partition.Members {
+			hasReplicas[member.NodeId] = true
+		}
+	})
+	return hasReplicas
+}
+
+// mergeLeaseMembershipsLocked keeps the newest membership, which holders of version need not be sent.
+func (t *Table) mergeLeaseMembershipsLocked(memberships []*pb.LeaseMembership, version uint64) {
+	for _, membership := range memberships {
+		if membership.Compare(t.leaseMembership) >= 0 {
+			t.leaseMembership, t.leaseMembershipVersion = membership, version
+		}
+	}
 }

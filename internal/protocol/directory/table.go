@@ -27,6 +27,9 @@ type Table struct {
 	nodeIDs       []uint64
 	settings      map[string]string
 	featureLevels *pb.FeatureLevels
+	// leaseMembershipVersion is the first directory version whose holders need not be sent leaseMembership.
+	leaseMembership        *pb.LeaseMembership
+	leaseMembershipVersion uint64
 }
 
 type versionedNode struct {
@@ -61,6 +64,7 @@ func (t *Table) Replace(update *pb.DirectoryUpdate) {
 func (t *Table) applyLocked(update *pb.DirectoryUpdate, routes []decodedRoute) (changed bool) {
 	changed = t.mergeLocked(routes, max(update.Version, t.version+1))
 	t.featureLevels = t.featureLevels.Merge(update.FeatureLevels)
+	t.mergeLeaseMembershipsLocked(update.LeaseMemberships, max(update.Version, t.version+1))
 	if update.Version < t.version {
 		return changed
 	}
@@ -178,6 +182,12 @@ func (t *Table) ListRecoveredRoutes() []*pb.Route {
 	return slices.DeleteFunc(routes, func(route *pb.Route) bool { return route.GetPartition().GetRecoveryEpoch() == 0 })
 }
 
+// IsSuperseded reports whether a later recovery has rebuilt the start of descriptor's interval. A split never changes its owner.
+func (t *Table) IsSuperseded(descriptor *pb.Descriptor) bool {
+	owner := t.Locate(descriptor.Interval().Start).GetPartition()
+	return !descriptor.IsSystem() && owner.GetPartitionId() != descriptor.PartitionId && owner.GetEpoch() > descriptor.Epoch
+}
+
 // GetRoute returns the newest route of a data partition or of the system partition, or nil.
 func (t *Table) GetRoute(partitionID uint64) *pb.Route {
 	t.mu.RLock()
@@ -253,6 +263,13 @@ func (t *Table) GetClusterID() string {
 	return t.clusterID
 }
 
+// SetClusterID replaces the cluster ID.
+func (t *Table) SetClusterID(clusterID string) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.clusterID = clusterID
+}
+
 // GetSetting returns the value of a cluster setting, or "" if it is not set.
 func (t *Table) GetSetting(name string) string {
 	t.mu.RLock()
@@ -325,11 +342,15 @@ func (t *Table) exportEntries(knownVersion uint64, visit func(*entry)) *pb.Direc
 	if system := t.routes.newest[pb.SystemPartitionID]; system != nil && system.version > knownVersion {
 		visit(system)
 	}
-	return &pb.DirectoryUpdate{
+	update := &pb.DirectoryUpdate{
 		ClusterId:     t.clusterID,
 		Version:       t.version,
 		Nodes:         t.listNodesLocked(knownVersion),
 		Settings:      maps.Clone(t.settings),
 		FeatureLevels: t.featureLevels,
 	}
+	if t.leaseMembershipVersion > knownVersion {
+		update.LeaseMemberships = []*pb.LeaseMembership{t.leaseMembership}
+	}
+	return update
 }

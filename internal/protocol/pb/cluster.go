@@ -13,6 +13,9 @@ func (n *NodeRecord) IsActive() bool {
 	return n != nil && n.Membership == Membership_MEMBERSHIP_ACTIVE
 }
 
+// IsDispensable reports whether a lease need not count the node once it has no replicas: it is leaving, or may never return.
+func (n *NodeRecord) IsDispensable() bool { return !n.IsActive() || (n.IsDown && !n.IsRecentlyDown) }
+
 // ListVoterNodeIDs returns the nodes of the members that ListVoters returns.
 func (d *Descriptor) ListVoterNodeIDs() []uint64 {
 	nodeIDs := make([]uint64, 0, len(d.GetMembers()))

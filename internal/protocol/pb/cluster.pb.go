@@ -92,7 +92,7 @@ type NodeRecord struct {
 	// Another node has taken the address while this one was down, and that is why it is draining or
 	// decommissioned. It is active again as soon as it reports.
 	IsReplaced bool `protobuf:"varint,25,opt,name=is_replaced,json=isReplaced,proto3" json:"is_replaced,omitempty"`
-	// When the node was declared lost with --force, in Unix milliseconds, or 0.
+	// When release 0.3.0 or an earlier one declared the node lost with --force, in Unix milliseconds, or 0.
 	ForcedLossTime int64 `protobuf:"varint,26,opt,name=forced_loss_time,json=forcedLossTime,proto3" json:"forced_loss_time,omitempty"`
 	// Only in a reply to a client: the controller has not recorded this address, and may never do so.
 	IsAddressHint bool `protobuf:"varint,40,opt,name=is_address_hint,json=isAddressHint,proto3" json:"is_address_hint,omitempty"`
@@ -291,8 +291,10 @@ type DirectoryUpdate struct {
 	Routes        []*Route          `protobuf:"bytes,4,rep,name=routes,proto3" json:"routes,omitempty"`
 	Settings      map[string]string `protobuf:"bytes,5,rep,name=settings,proto3" json:"settings,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	FeatureLevels *FeatureLevels    `protobuf:"bytes,50,opt,name=feature_levels,json=featureLevels,proto3" json:"feature_levels,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Only the newest counts. The field is repeated, because concatenated updates would merge a single one.
+	LeaseMemberships []*LeaseMembership `protobuf:"bytes,55,rep,name=lease_memberships,json=leaseMemberships,proto3" json:"lease_memberships,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DirectoryUpdate) Reset() {
@@ -363,6 +365,13 @@ func (x *DirectoryUpdate) GetSettings() map[string]string {
 func (x *DirectoryUpdate) GetFeatureLevels() *FeatureLevels {
 	if x != nil {
 		return x.FeatureLevels
+	}
+	return nil
+}
+
+func (x *DirectoryUpdate) GetLeaseMemberships() []*LeaseMembership {
+	if x != nil {
+		return x.LeaseMemberships
 	}
 	return nil
 }
@@ -595,6 +604,7 @@ type JoinResponse struct {
 	NodeId          uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	BootstrapConfig *BootstrapConfig       `protobuf:"bytes,2,opt,name=bootstrap_config,json=bootstrapConfig,proto3" json:"bootstrap_config,omitempty"`
 	Directory       *DirectoryUpdate       `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
+	Timeline        *Timeline              `protobuf:"bytes,55,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -650,6 +660,13 @@ func (x *JoinResponse) GetDirectory() *DirectoryUpdate {
 	return nil
 }
 
+func (x *JoinResponse) GetTimeline() *Timeline {
+	if x != nil {
+		return x.Timeline
+	}
+	return nil
+}
+
 // MemberState is the content of a node's identity file.
 type MemberState struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -667,14 +684,15 @@ type MemberState struct {
 	Incarnation uint64 `protobuf:"varint,8,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	// By node ID, the highest incarnation whose Raft messages this node may have accepted.
 	PeerIncarnations map[uint64]uint64 `protobuf:"bytes,9,rep,name=peer_incarnations,json=peerIncarnations,proto3" json:"peer_incarnations,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	ForcedLosses     []*ForcedLoss     `protobuf:"bytes,10,rep,name=forced_losses,json=forcedLosses,proto3" json:"forced_losses,omitempty"`
-	// The last route of a system partition without a survivor, which the next start rebuilds.
-	DestroyedSystemRoute *Route `protobuf:"bytes,11,opt,name=destroyed_system_route,json=destroyedSystemRoute,proto3" json:"destroyed_system_route,omitempty"`
-	// Equals incarnation if the last process began a clean stop while it held a lease. The start of any release raises incarnation.
-	CleanStopIncarnation uint64         `protobuf:"varint,13,opt,name=clean_stop_incarnation,json=cleanStopIncarnation,proto3" json:"clean_stop_incarnation,omitempty"`
-	FeatureLevels        *FeatureLevels `protobuf:"bytes,50,opt,name=feature_levels,json=featureLevels,proto3" json:"feature_levels,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Only earlier releases add to these.
+	ForcedLosses []*ForcedLoss `protobuf:"bytes,10,rep,name=forced_losses,json=forcedLosses,proto3" json:"forced_losses,omitempty"`
+	// Absent in timeline 0.
+	Timeline *Timeline `protobuf:"bytes,55,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	// The newest that the node has stored.
+	LeaseMembership *LeaseMembership `protobuf:"bytes,56,opt,name=lease_membership,json=leaseMembership,proto3" json:"lease_membership,omitempty"`
+	FeatureLevels   *FeatureLevels   `protobuf:"bytes,50,opt,name=feature_levels,json=featureLevels,proto3" json:"feature_levels,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MemberState) Reset() {
@@ -777,18 +795,18 @@ func (x *MemberState) GetForcedLosses() []*ForcedLoss {
 	return nil
 }
 
-func (x *MemberState) GetDestroyedSystemRoute() *Route {
+func (x *MemberState) GetTimeline() *Timeline {
 	if x != nil {
-		return x.DestroyedSystemRoute
+		return x.Timeline
 	}
 	return nil
 }
 
-func (x *MemberState) GetCleanStopIncarnation() uint64 {
+func (x *MemberState) GetLeaseMembership() *LeaseMembership {
 	if x != nil {
-		return x.CleanStopIncarnation
+		return x.LeaseMembership
 	}
-	return 0
+	return nil
 }
 
 func (x *MemberState) GetFeatureLevels() *FeatureLevels {
@@ -807,14 +825,10 @@ type Gossip struct {
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// Addresses at which the sender has met nodes, and that its directory lacks.
 	NewAddresses []string `protobuf:"bytes,5,rep,name=new_addresses,json=newAddresses,proto3" json:"new_addresses,omitempty"`
-	// A recipient with an older directory fetches the changes before it accepts a loss.
+	// A recipient with an older directory fetches the changes before it counts the sender for its lease.
 	DirectoryVersion uint64 `protobuf:"varint,6,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
-	// Those that are not provisional.
-	ForcedLosses []*ForcedLoss `protobuf:"bytes,8,rep,name=forced_losses,json=forcedLosses,proto3" json:"forced_losses,omitempty"`
 	// The sender has started or was suspended, and has yet to hear from its peers.
 	IsCheckingIn bool `protobuf:"varint,9,opt,name=is_checking_in,json=isCheckingIn,proto3" json:"is_checking_in,omitempty"`
-	// The routes with a recovery epoch, for a node that may have missed a recovery.
-	RecoveredRoutes []*Route `protobuf:"bytes,10,rep,name=recovered_routes,json=recoveredRoutes,proto3" json:"recovered_routes,omitempty"`
 	// In a response: the address that the sender has for the caller.
 	CallerAddress string `protobuf:"bytes,11,opt,name=caller_address,json=callerAddress,proto3" json:"caller_address,omitempty"`
 	// In a request: a node that the recipient tries to reach before it responds.
@@ -829,6 +843,7 @@ type Gossip struct {
 	UnconfirmedIncarnation uint64 `protobuf:"varint,16,opt,name=unconfirmed_incarnation,json=unconfirmedIncarnation,proto3" json:"unconfirmed_incarnation,omitempty"`
 	// In a request: the poll whose response the sender has accepted.
 	ConfirmedPollId uint64 `protobuf:"varint,17,opt,name=confirmed_poll_id,json=confirmedPollId,proto3" json:"confirmed_poll_id,omitempty"`
+	TimelineId      uint64 `protobuf:"fixed64,55,opt,name=timeline_id,json=timelineId,proto3" json:"timeline_id,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -898,25 +913,11 @@ func (x *Gossip) GetDirectoryVersion() uint64 {
 	return 0
 }
 
-func (x *Gossip) GetForcedLosses() []*ForcedLoss {
-	if x != nil {
-		return x.ForcedLosses
-	}
-	return nil
-}
-
 func (x *Gossip) GetIsCheckingIn() bool {
 	if x != nil {
 		return x.IsCheckingIn
 	}
 	return false
-}
-
-func (x *Gossip) GetRecoveredRoutes() []*Route {
-	if x != nil {
-		return x.RecoveredRoutes
-	}
-	return nil
 }
 
 func (x *Gossip) GetCallerAddress() string {
@@ -964,6 +965,13 @@ func (x *Gossip) GetUnconfirmedIncarnation() uint64 {
 func (x *Gossip) GetConfirmedPollId() uint64 {
 	if x != nil {
 		return x.ConfirmedPollId
+	}
+	return 0
+}
+
+func (x *Gossip) GetTimelineId() uint64 {
+	if x != nil {
+		return x.TimelineId
 	}
 	return 0
 }
@@ -1133,12 +1141,11 @@ type NodeReport struct {
 	// The node is still erasing the values of removed replicas.
 	IsPurging bool          `protobuf:"varint,15,opt,name=is_purging,json=isPurging,proto3" json:"is_purging,omitempty"`
 	Health    *HealthReport `protobuf:"bytes,20,opt,name=health,proto3" json:"health,omitempty"`
-	// The forced losses that the sender's directory lacks.
-	ForcedLosses []*ForcedLoss `protobuf:"bytes,25,rep,name=forced_losses,json=forcedLosses,proto3" json:"forced_losses,omitempty"`
 	// Those that the sender has stored.
-	FeatureLevels *FeatureLevels `protobuf:"bytes,50,opt,name=feature_levels,json=featureLevels,proto3" json:"feature_levels,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FeatureLevels        *FeatureLevels `protobuf:"bytes,50,opt,name=feature_levels,json=featureLevels,proto3" json:"feature_levels,omitempty"`
+	LeaseMembershipIndex uint64         `protobuf:"varint,55,opt,name=lease_membership_index,json=leaseMembershipIndex,proto3" json:"lease_membership_index,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeReport) Reset() {
@@ -1220,18 +1227,18 @@ func (x *NodeReport) GetHealth() *HealthReport {
 	return nil
 }
 
-func (x *NodeReport) GetForcedLosses() []*ForcedLoss {
-	if x != nil {
-		return x.ForcedLosses
-	}
-	return nil
-}
-
 func (x *NodeReport) GetFeatureLevels() *FeatureLevels {
 	if x != nil {
 		return x.FeatureLevels
 	}
 	return nil
+}
+
+func (x *NodeReport) GetLeaseMembershipIndex() uint64 {
+	if x != nil {
+		return x.LeaseMembershipIndex
+	}
+	return 0
 }
 
 type PartitionReport struct {
@@ -1415,9 +1422,8 @@ type StatusReport struct {
 	Node             *NodeRecord            `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
 	DirectoryVersion uint64                 `protobuf:"varint,2,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
 	// The replicas that lead, know no leader, or are recovering.
-	Replicas    []*ReplicaReport `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Alarms      []string         `protobuf:"bytes,4,rep,name=alarms,proto3" json:"alarms,omitempty"`
-	LostNodeIds []uint64         `protobuf:"varint,5,rep,packed,name=lost_node_ids,json=lostNodeIds,proto3" json:"lost_node_ids,omitempty"`
+	Replicas []*ReplicaReport `protobuf:"bytes,3,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Alarms   []string         `protobuf:"bytes,4,rep,name=alarms,proto3" json:"alarms,omitempty"`
 	// Totals over the node's replicas of data partitions.
 	Size                    uint64  `protobuf:"varint,6,opt,name=size,proto3" json:"size,omitempty"`
 	WritesPerSecond         float32 `protobuf:"fixed32,7,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
@@ -1428,8 +1434,6 @@ type StatusReport struct {
 	ServingPartitionIds []uint64      `protobuf:"varint,9,rep,packed,name=serving_partition_ids,json=servingPartitionIds,proto3" json:"serving_partition_ids,omitempty"`
 	Health              *HealthReport `protobuf:"bytes,20,opt,name=health,proto3" json:"health,omitempty"`
 	Version             string        `protobuf:"bytes,21,opt,name=version,proto3" json:"version,omitempty"`
-	// The forced losses that the sender's directory lacks.
-	ForcedLosses []*ForcedLoss `protobuf:"bytes,25,rep,name=forced_losses,json=forcedLosses,proto3" json:"forced_losses,omitempty"`
 	// The reports of the peers that accept no connections, and so cannot answer a status request themselves.
 	BlockedPeers  map[uint64]*HealthReport `protobuf:"bytes,30,rep,name=blocked_peers,json=blockedPeers,proto3" json:"blocked_peers,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	RetainedSpans []*RetainedSpan          `protobuf:"bytes,35,rep,name=retained_spans,json=retainedSpans,proto3" json:"retained_spans,omitempty"`
@@ -1497,13 +1501,6 @@ func (x *StatusReport) GetAlarms() []string {
 	return nil
 }
 
-func (x *StatusReport) GetLostNodeIds() []uint64 {
-	if x != nil {
-		return x.LostNodeIds
-	}
-	return nil
-}
-
 func (x *StatusReport) GetSize() uint64 {
 	if x != nil {
 		return x.Size
@@ -1551,13 +1548,6 @@ func (x *StatusReport) GetVersion() string {
 		return x.Version
 	}
 	return ""
-}
-
-func (x *StatusReport) GetForcedLosses() []*ForcedLoss {
-	if x != nil {
-		return x.ForcedLosses
-	}
-	return nil
 }
 
 func (x *StatusReport) GetBlockedPeers() map[uint64]*HealthReport {
@@ -1632,7 +1622,7 @@ var File_internal_protocol_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/pb/cluster.proto\x12\x10telwick.internal\x1a$internal/protocol/pb/handshake.proto\x1a!internal/protocol/pb/health.proto\x1a\x1finternal/protocol/pb/loss.proto\x1a$internal/protocol/pb/partition.proto\x1a&internal/protocol/pb/replication.proto\"\xe2\x03\n" +
+	"\"internal/protocol/pb/cluster.proto\x12\x10telwick.internal\x1a$internal/protocol/pb/handshake.proto\x1a!internal/protocol/pb/health.proto\x1a\x1finternal/protocol/pb/loss.proto\x1a$internal/protocol/pb/partition.proto\x1a&internal/protocol/pb/replication.proto\x1a#internal/protocol/pb/timeline.proto\"\xe2\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -1653,7 +1643,7 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x10is_recently_down\x18= \x01(\bR\x0eisRecentlyDown\"_\n" +
 	"\x10DirectoryRequest\x12#\n" +
 	"\rknown_version\x18\x01 \x01(\x04R\fknownVersion\x12&\n" +
-	"\x0fhinted_node_ids\x18( \x03(\x04R\rhintedNodeIds\"\x81\x03\n" +
+	"\x0fhinted_node_ids\x18( \x03(\x04R\rhintedNodeIds\"\xd1\x03\n" +
 	"\x0fDirectoryUpdate\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -1661,7 +1651,8 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x05nodes\x18\x03 \x03(\v2\x1c.telwick.internal.NodeRecordR\x05nodes\x12/\n" +
 	"\x06routes\x18\x04 \x03(\v2\x17.telwick.internal.RouteR\x06routes\x12K\n" +
 	"\bsettings\x18\x05 \x03(\v2/.telwick.internal.DirectoryUpdate.SettingsEntryR\bsettings\x12F\n" +
-	"\x0efeature_levels\x182 \x01(\v2\x1f.telwick.internal.FeatureLevelsR\rfeatureLevels\x1a;\n" +
+	"\x0efeature_levels\x182 \x01(\v2\x1f.telwick.internal.FeatureLevelsR\rfeatureLevels\x12N\n" +
+	"\x11lease_memberships\x187 \x03(\v2!.telwick.internal.LeaseMembershipR\x10leaseMemberships\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xef\x01\n" +
@@ -1683,11 +1674,12 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.telwick.internal.NodeRecordR\x05nodes\x12'\n" +
-	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\"\xb6\x01\n" +
+	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\"\xee\x01\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12L\n" +
 	"\x10bootstrap_config\x18\x02 \x01(\v2!.telwick.internal.BootstrapConfigR\x0fbootstrapConfig\x12?\n" +
-	"\tdirectory\x18\x03 \x01(\v2!.telwick.internal.DirectoryUpdateR\tdirectory\"\x9b\x06\n" +
+	"\tdirectory\x18\x03 \x01(\v2!.telwick.internal.DirectoryUpdateR\tdirectory\x126\n" +
+	"\btimeline\x187 \x01(\v2\x1a.telwick.internal.TimelineR\btimeline\"\xa8\x06\n" +
 	"\vMemberState\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
@@ -1700,34 +1692,34 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\vincarnation\x18\b \x01(\x04R\vincarnation\x12`\n" +
 	"\x11peer_incarnations\x18\t \x03(\v23.telwick.internal.MemberState.PeerIncarnationsEntryR\x10peerIncarnations\x12A\n" +
 	"\rforced_losses\x18\n" +
-	" \x03(\v2\x1c.telwick.internal.ForcedLossR\fforcedLosses\x12M\n" +
-	"\x16destroyed_system_route\x18\v \x01(\v2\x17.telwick.internal.RouteR\x14destroyedSystemRoute\x124\n" +
-	"\x16clean_stop_incarnation\x18\r \x01(\x04R\x14cleanStopIncarnation\x12F\n" +
+	" \x03(\v2\x1c.telwick.internal.ForcedLossR\fforcedLosses\x126\n" +
+	"\btimeline\x187 \x01(\v2\x1a.telwick.internal.TimelineR\btimeline\x12L\n" +
+	"\x10lease_membership\x188 \x01(\v2!.telwick.internal.LeaseMembershipR\x0fleaseMembership\x12F\n" +
 	"\x0efeature_levels\x182 \x01(\v2\x1f.telwick.internal.FeatureLevelsR\rfeatureLevels\x1aC\n" +
 	"\x15PeerIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\f\x10\r\"\x8b\x06\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\v\x10\fJ\x04\b\f\x10\rJ\x04\b\r\x10\x0e\"\xb1\x05\n" +
 	"\x06Gossip\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12#\n" +
 	"\rnew_addresses\x18\x05 \x03(\tR\fnewAddresses\x12+\n" +
-	"\x11directory_version\x18\x06 \x01(\x04R\x10directoryVersion\x12A\n" +
-	"\rforced_losses\x18\b \x03(\v2\x1c.telwick.internal.ForcedLossR\fforcedLosses\x12$\n" +
-	"\x0eis_checking_in\x18\t \x01(\bR\fisCheckingIn\x12B\n" +
-	"\x10recovered_routes\x18\n" +
-	" \x03(\v2\x17.telwick.internal.RouteR\x0frecoveredRoutes\x12%\n" +
+	"\x11directory_version\x18\x06 \x01(\x04R\x10directoryVersion\x12$\n" +
+	"\x0eis_checking_in\x18\t \x01(\bR\fisCheckingIn\x12%\n" +
 	"\x0ecaller_address\x18\v \x01(\tR\rcallerAddress\x12\"\n" +
 	"\rprobe_node_id\x18\f \x01(\x04R\vprobeNodeId\x12D\n" +
 	"\x0eprobed_process\x18\r \x01(\v2\x1d.telwick.internal.NodeProcessR\rprobedProcess\x12S\n" +
 	"\x0fcontact_ages_ms\x18\x0e \x03(\v2+.telwick.internal.Gossip.ContactAgesMsEntryR\rcontactAgesMs\x12\x17\n" +
 	"\apoll_id\x18\x0f \x01(\x04R\x06pollId\x127\n" +
 	"\x17unconfirmed_incarnation\x18\x10 \x01(\x04R\x16unconfirmedIncarnation\x12*\n" +
-	"\x11confirmed_poll_id\x18\x11 \x01(\x04R\x0fconfirmedPollId\x1a@\n" +
+	"\x11confirmed_poll_id\x18\x11 \x01(\x04R\x0fconfirmedPollId\x12\x1f\n" +
+	"\vtimeline_id\x187 \x01(\x06R\n" +
+	"timelineId\x1a@\n" +
 	"\x12ContactAgesMsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\a\x10\b\"&\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\x04\x10\x05J\x04\b\a\x10\bJ\x04\b\b\x10\tJ\x04\b\n" +
+	"\x10\v\"&\n" +
 	"\vNodeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\"l\n" +
 	"\x0eSettingRequest\x12\x12\n" +
@@ -1737,7 +1729,7 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x12ReadOnlyGeneration\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x01 \x01(\x04R\n" +
-	"generation\"\xd8\x03\n" +
+	"generation\"\xd1\x03\n" +
 	"\n" +
 	"NodeReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12+\n" +
@@ -1749,9 +1741,9 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\tis_fenced\x18\x06 \x01(\bR\bisFenced\x12\x1d\n" +
 	"\n" +
 	"is_purging\x18\x0f \x01(\bR\tisPurging\x126\n" +
-	"\x06health\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\x06health\x12A\n" +
-	"\rforced_losses\x18\x19 \x03(\v2\x1c.telwick.internal.ForcedLossR\fforcedLosses\x12F\n" +
-	"\x0efeature_levels\x182 \x01(\v2\x1f.telwick.internal.FeatureLevelsR\rfeatureLevelsJ\x04\b\x04\x10\x05\"u\n" +
+	"\x06health\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\x06health\x12F\n" +
+	"\x0efeature_levels\x182 \x01(\v2\x1f.telwick.internal.FeatureLevelsR\rfeatureLevels\x124\n" +
+	"\x16lease_membership_index\x187 \x01(\x04R\x14leaseMembershipIndexJ\x04\b\x04\x10\x05J\x04\b\x19\x10\x1a\"u\n" +
 	"\x0fPartitionReport\x12-\n" +
 	"\x05route\x18\x01 \x01(\v2\x17.telwick.internal.RouteR\x05route\x123\n" +
 	"\x04load\x18\x02 \x01(\v2\x1f.telwick.internal.PartitionLoadR\x04load\"`\n" +
@@ -1763,27 +1755,25 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12:\n" +
 	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\x12 \n" +
 	"\flease_age_ms\x18\x04 \x01(\rR\n" +
-	"leaseAgeMs\"\x9e\a\n" +
+	"leaseAgeMs\"\xc3\x06\n" +
 	"\fStatusReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12;\n" +
 	"\breplicas\x18\x03 \x03(\v2\x1f.telwick.internal.ReplicaReportR\breplicas\x12\x16\n" +
-	"\x06alarms\x18\x04 \x03(\tR\x06alarms\x12\"\n" +
-	"\rlost_node_ids\x18\x05 \x03(\x04R\vlostNodeIds\x12\x12\n" +
+	"\x06alarms\x18\x04 \x03(\tR\x06alarms\x12\x12\n" +
 	"\x04size\x18\x06 \x01(\x04R\x04size\x12*\n" +
 	"\x11writes_per_second\x18\a \x01(\x02R\x0fwritesPerSecond\x12;\n" +
 	"\x1ascanned_records_per_second\x18\b \x01(\x02R\x17scannedRecordsPerSecond\x12*\n" +
 	"\x11write_p99_seconds\x18\x0f \x01(\x02R\x0fwriteP99Seconds\x122\n" +
 	"\x15serving_partition_ids\x18\t \x03(\x04R\x13servingPartitionIds\x126\n" +
 	"\x06health\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\x06health\x12\x18\n" +
-	"\aversion\x18\x15 \x01(\tR\aversion\x12A\n" +
-	"\rforced_losses\x18\x19 \x03(\v2\x1c.telwick.internal.ForcedLossR\fforcedLosses\x12U\n" +
+	"\aversion\x18\x15 \x01(\tR\aversion\x12U\n" +
 	"\rblocked_peers\x18\x1e \x03(\v20.telwick.internal.StatusReport.BlockedPeersEntryR\fblockedPeers\x12E\n" +
 	"\x0eretained_spans\x18# \x03(\v2\x1e.telwick.internal.RetainedSpanR\rretainedSpans\x12E\n" +
 	"\x0fabsent_replicas\x18$ \x03(\v2\x1c.telwick.internal.DescriptorR\x0eabsentReplicas\x1a_\n" +
 	"\x11BlockedPeersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x124\n" +
-	"\x05value\x18\x02 \x01(\v2\x1e.telwick.internal.HealthReportR\x05value:\x028\x01\"*\n" +
+	"\x05value\x18\x02 \x01(\v2\x1e.telwick.internal.HealthReportR\x05value:\x028\x01J\x04\b\x05\x10\x06J\x04\b\x19\x10\x1a\"*\n" +
 	"\rStoredVersion\x12\x19\n" +
 	"\aversion\x18\xe8\a \x01(\x04R\aversion*p\n" +
 	"\n" +
@@ -1833,12 +1823,14 @@ var file_internal_protocol_pb_cluster_proto_goTypes = []any{
 	nil,                        // 22: telwick.internal.StatusReport.BlockedPeersEntry
 	(*Route)(nil),              // 23: telwick.internal.Route
 	(*FeatureLevels)(nil),      // 24: telwick.internal.FeatureLevels
-	(*ForcedLoss)(nil),         // 25: telwick.internal.ForcedLoss
-	(*NodeProcess)(nil),        // 26: telwick.internal.NodeProcess
-	(*HealthReport)(nil),       // 27: telwick.internal.HealthReport
-	(*ReplicaReport)(nil),      // 28: telwick.internal.ReplicaReport
-	(*RetainedSpan)(nil),       // 29: telwick.internal.RetainedSpan
-	(*Descriptor)(nil),         // 30: telwick.internal.Descriptor
+	(*LeaseMembership)(nil),    // 25: telwick.internal.LeaseMembership
+	(*Timeline)(nil),           // 26: telwick.internal.Timeline
+	(*ForcedLoss)(nil),         // 27: telwick.internal.ForcedLoss
+	(*NodeProcess)(nil),        // 28: telwick.internal.NodeProcess
+	(*HealthReport)(nil),       // 29: telwick.internal.HealthReport
+	(*ReplicaReport)(nil),      // 30: telwick.internal.ReplicaReport
+	(*RetainedSpan)(nil),       // 31: telwick.internal.RetainedSpan
+	(*Descriptor)(nil),         // 32: telwick.internal.Descriptor
 }
 var file_internal_protocol_pb_cluster_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.NodeRecord.membership:type_name -> telwick.internal.Membership
@@ -1846,41 +1838,40 @@ var file_internal_protocol_pb_cluster_proto_depIdxs = []int32{
 	23, // 2: telwick.internal.DirectoryUpdate.routes:type_name -> telwick.internal.Route
 	19, // 3: telwick.internal.DirectoryUpdate.settings:type_name -> telwick.internal.DirectoryUpdate.SettingsEntry
 	24, // 4: telwick.internal.DirectoryUpdate.feature_levels:type_name -> telwick.internal.FeatureLevels
-	1,  // 5: telwick.internal.NodeDescription.node:type_name -> telwick.internal.NodeRecord
-	1,  // 6: telwick.internal.BootstrapConfig.nodes:type_name -> telwick.internal.NodeRecord
-	6,  // 7: telwick.internal.JoinResponse.bootstrap_config:type_name -> telwick.internal.BootstrapConfig
-	3,  // 8: telwick.internal.JoinResponse.directory:type_name -> telwick.internal.DirectoryUpdate
-	5,  // 9: telwick.internal.MemberState.reservation:type_name -> telwick.internal.Reservation
-	6,  // 10: telwick.internal.MemberState.bootstrap_config:type_name -> telwick.internal.BootstrapConfig
-	20, // 11: telwick.internal.MemberState.peer_incarnations:type_name -> telwick.internal.MemberState.PeerIncarnationsEntry
-	25, // 12: telwick.internal.MemberState.forced_losses:type_name -> telwick.internal.ForcedLoss
-	23, // 13: telwick.internal.MemberState.destroyed_system_route:type_name -> telwick.internal.Route
-	24, // 14: telwick.internal.MemberState.feature_levels:type_name -> telwick.internal.FeatureLevels
-	25, // 15: telwick.internal.Gossip.forced_losses:type_name -> telwick.internal.ForcedLoss
-	23, // 16: telwick.internal.Gossip.recovered_routes:type_name -> telwick.internal.Route
-	26, // 17: telwick.internal.Gossip.probed_process:type_name -> telwick.internal.NodeProcess
-	21, // 18: telwick.internal.Gossip.contact_ages_ms:type_name -> telwick.internal.Gossip.ContactAgesMsEntry
-	1,  // 19: telwick.internal.NodeReport.node:type_name -> telwick.internal.NodeRecord
-	14, // 20: telwick.internal.NodeReport.partitions:type_name -> telwick.internal.PartitionReport
-	27, // 21: telwick.internal.NodeReport.health:type_name -> telwick.internal.HealthReport
-	25, // 22: telwick.internal.NodeReport.forced_losses:type_name -> telwick.internal.ForcedLoss
+	25, // 5: telwick.internal.DirectoryUpdate.lease_memberships:type_name -> telwick.internal.LeaseMembership
+	1,  // 6: telwick.internal.NodeDescription.node:type_name -> telwick.internal.NodeRecord
+	1,  // 7: telwick.internal.BootstrapConfig.nodes:type_name -> telwick.internal.NodeRecord
+	6,  // 8: telwick.internal.JoinResponse.bootstrap_config:type_name -> telwick.internal.BootstrapConfig
+	3,  // 9: telwick.internal.JoinResponse.directory:type_name -> telwick.internal.DirectoryUpdate
+	26, // 10: telwick.internal.JoinResponse.timeline:type_name -> telwick.internal.Timeline
+	5,  // 11: telwick.internal.MemberState.reservation:type_name -> telwick.internal.Reservation
+	6,  // 12: telwick.internal.MemberState.bootstrap_config:type_name -> telwick.internal.BootstrapConfig
+	20, // 13: telwick.internal.MemberState.peer_incarnations:type_name -> telwick.internal.MemberState.PeerIncarnationsEntry
+	27, // 14: telwick.internal.MemberState.forced_losses:type_name -> telwick.internal.ForcedLoss
+	26, // 15: telwick.internal.MemberState.timeline:type_name -> telwick.internal.Timeline
+	25, // 16: telwick.internal.MemberState.lease_membership:type_name -> telwick.internal.LeaseMembership
+	24, // 17: telwick.internal.MemberState.feature_levels:type_name -> telwick.internal.FeatureLevels
+	28, // 18: telwick.internal.Gossip.probed_process:type_name -> telwick.internal.NodeProcess
+	21, // 19: telwick.internal.Gossip.contact_ages_ms:type_name -> telwick.internal.Gossip.ContactAgesMsEntry
+	1,  // 20: telwick.internal.NodeReport.node:type_name -> telwick.internal.NodeRecord
+	14, // 21: telwick.internal.NodeReport.partitions:type_name -> telwick.internal.PartitionReport
+	29, // 22: telwick.internal.NodeReport.health:type_name -> telwick.internal.HealthReport
 	24, // 23: telwick.internal.NodeReport.feature_levels:type_name -> telwick.internal.FeatureLevels
 	23, // 24: telwick.internal.PartitionReport.route:type_name -> telwick.internal.Route
 	15, // 25: telwick.internal.PartitionReport.load:type_name -> telwick.internal.PartitionLoad
 	23, // 26: telwick.internal.ReportResponse.system_route:type_name -> telwick.internal.Route
 	1,  // 27: telwick.internal.StatusReport.node:type_name -> telwick.internal.NodeRecord
-	28, // 28: telwick.internal.StatusReport.replicas:type_name -> telwick.internal.ReplicaReport
-	27, // 29: telwick.internal.StatusReport.health:type_name -> telwick.internal.HealthReport
-	25, // 30: telwick.internal.StatusReport.forced_losses:type_name -> telwick.internal.ForcedLoss
-	22, // 31: telwick.internal.StatusReport.blocked_peers:type_name -> telwick.internal.StatusReport.BlockedPeersEntry
-	29, // 32: telwick.internal.StatusReport.retained_spans:type_name -> telwick.internal.RetainedSpan
-	30, // 33: telwick.internal.StatusReport.absent_replicas:type_name -> telwick.internal.Descriptor
-	27, // 34: telwick.internal.StatusReport.BlockedPeersEntry.value:type_name -> telwick.internal.HealthReport
-	35, // [35:35] is the sub-list for method output_type
-	35, // [35:35] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	30, // 28: telwick.internal.StatusReport.replicas:type_name -> telwick.internal.ReplicaReport
+	29, // 29: telwick.internal.StatusReport.health:type_name -> telwick.internal.HealthReport
+	22, // 30: telwick.internal.StatusReport.blocked_peers:type_name -> telwick.internal.StatusReport.BlockedPeersEntry
+	31, // 31: telwick.internal.StatusReport.retained_spans:type_name -> telwick.internal.RetainedSpan
+	32, // 32: telwick.internal.StatusReport.absent_replicas:type_name -> telwick.internal.Descriptor
+	29, // 33: telwick.internal.StatusReport.BlockedPeersEntry.value:type_name -> telwick.internal.HealthReport
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_cluster_proto_init() }
@@ -1893,6 +1884,7 @@ func file_internal_protocol_pb_cluster_proto_init() {
 	file_internal_protocol_pb_loss_proto_init()
 	file_internal_protocol_pb_partition_proto_init()
 	file_internal_protocol_pb_replication_proto_init()
+	file_internal_protocol_pb_timeline_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -153,8 +153,11 @@ type Identity struct {
 	// From a node: the newest feature level of its binary, and the levels that it has stored.
 	SupportedFeatureLevel uint32         `protobuf:"varint,50,opt,name=supported_feature_level,json=supportedFeatureLevel,proto3" json:"supported_feature_level,omitempty"`
 	FeatureLevels         *FeatureLevels `protobuf:"bytes,51,opt,name=feature_levels,json=featureLevels,proto3" json:"feature_levels,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// From a node: its Timeline.
+	TimelineNumber uint64 `protobuf:"varint,55,opt,name=timeline_number,json=timelineNumber,proto3" json:"timeline_number,omitempty"`
+	TimelineId     uint64 `protobuf:"fixed64,56,opt,name=timeline_id,json=timelineId,proto3" json:"timeline_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -234,6 +237,20 @@ func (x *Identity) GetFeatureLevels() *FeatureLevels {
 		return x.FeatureLevels
 	}
 	return nil
+}
+
+func (x *Identity) GetTimelineNumber() uint64 {
+	if x != nil {
+		return x.TimelineNumber
+	}
+	return 0
+}
+
+func (x *Identity) GetTimelineId() uint64 {
+	if x != nil {
+		return x.TimelineId
+	}
+	return 0
 }
 
 // Handshake follows the 4-byte preamble in each direction. The dialer speaks first.
@@ -344,7 +361,7 @@ const file_internal_protocol_pb_handshake_proto_rawDesc = "" +
 	"$internal/protocol/pb/handshake.proto\x12\x10telwick.internal\x1a$internal/protocol/pb/partition.proto\"C\n" +
 	"\rFeatureLevels\x12\x1a\n" +
 	"\brequired\x18\x01 \x01(\rR\brequired\x12\x16\n" +
-	"\x06active\x18\x02 \x01(\rR\x06active\"\x9f\x02\n" +
+	"\x06active\x18\x02 \x01(\rR\x06active\"\xe9\x02\n" +
 	"\bIdentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x17\n" +
@@ -354,7 +371,10 @@ const file_internal_protocol_pb_handshake_proto_rawDesc = "" +
 	"\vis_starting\x18\x05 \x01(\bR\n" +
 	"isStarting\x126\n" +
 	"\x17supported_feature_level\x182 \x01(\rR\x15supportedFeatureLevel\x12F\n" +
-	"\x0efeature_levels\x183 \x01(\v2\x1f.telwick.internal.FeatureLevelsR\rfeatureLevels\"\xbe\x02\n" +
+	"\x0efeature_levels\x183 \x01(\v2\x1f.telwick.internal.FeatureLevelsR\rfeatureLevels\x12'\n" +
+	"\x0ftimeline_number\x187 \x01(\x04R\x0etimelineNumber\x12\x1f\n" +
+	"\vtimeline_id\x188 \x01(\x06R\n" +
+	"timelineId\"\xbe\x02\n" +
 	"\tHandshake\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x126\n" +
 	"\bidentity\x18\x02 \x01(\v2\x1a.telwick.internal.IdentityR\bidentity\x123\n" +

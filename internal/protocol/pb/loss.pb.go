@@ -26,7 +26,7 @@ const (
 type LossRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// The operator accepts that acknowledged writes may be lost.
+	// Set by `node declare-lost --force` of release 0.3.0, which a node refuses.
 	Force         bool `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -76,115 +76,11 @@ func (x *LossRequest) GetForce() bool {
 	return false
 }
 
-type LossResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// See ForcedLoss.
-	IsProvisional bool `protobuf:"varint,1,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
-	// After a forced loss: how long the node may still serve, if it runs in a minority that is cut off.
-	RemainingLeaseMs uint32 `protobuf:"varint,2,opt,name=remaining_lease_ms,json=remainingLeaseMs,proto3" json:"remaining_lease_ms,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
-}
-
-func (x *LossResponse) Reset() {
-	*x = LossResponse{}
-	mi := &file_internal_protocol_pb_loss_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LossResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LossResponse) ProtoMessage() {}
-
-func (x *LossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_loss_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LossResponse.ProtoReflect.Descriptor instead.
-func (*LossResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_loss_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *LossResponse) GetIsProvisional() bool {
-	if x != nil {
-		return x.IsProvisional
-	}
-	return false
-}
-
-func (x *LossResponse) GetRemainingLeaseMs() uint32 {
-	if x != nil {
-		return x.RemainingLeaseMs
-	}
-	return 0
-}
-
-// SilentAddresses holds addresses at which a probe of `partition recover` has had no answer for its full timeout.
-// A request has those that the command has just found, and a response those of the last few seconds.
-type SilentAddresses struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Addresses     []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SilentAddresses) Reset() {
-	*x = SilentAddresses{}
-	mi := &file_internal_protocol_pb_loss_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SilentAddresses) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SilentAddresses) ProtoMessage() {}
-
-func (x *SilentAddresses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_loss_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SilentAddresses.ProtoReflect.Descriptor instead.
-func (*SilentAddresses) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_loss_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *SilentAddresses) GetAddresses() []string {
-	if x != nil {
-		return x.Addresses
-	}
-	return nil
-}
-
-// ForcedLoss is the result of `node declare-lost --force`.
+// ForcedLoss is the stored result of that command.
 type ForcedLoss struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	NodeId uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// Unix milliseconds.
-	Time int64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
-	// No majority of the system partition's voters has confirmed that the node is silent. Such a loss
-	// stays on the node that received the request, permits only `partition recover`, and is withdrawn
-	// if the node answers.
+	// No majority of the system partition's voters has confirmed the loss, so it has no effect.
 	IsProvisional bool `protobuf:"varint,3,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -192,7 +88,7 @@ type ForcedLoss struct {
 
 func (x *ForcedLoss) Reset() {
 	*x = ForcedLoss{}
-	mi := &file_internal_protocol_pb_loss_proto_msgTypes[3]
+	mi := &file_internal_protocol_pb_loss_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +100,7 @@ func (x *ForcedLoss) String() string {
 func (*ForcedLoss) ProtoMessage() {}
 
 func (x *ForcedLoss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_loss_proto_msgTypes[3]
+	mi := &file_internal_protocol_pb_loss_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,19 +113,12 @@ func (x *ForcedLoss) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForcedLoss.ProtoReflect.Descriptor instead.
 func (*ForcedLoss) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_loss_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_pb_loss_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ForcedLoss) GetNodeId() uint64 {
 	if x != nil {
 		return x.NodeId
-	}
-	return 0
-}
-
-func (x *ForcedLoss) GetTime() int64 {
-	if x != nil {
-		return x.Time
 	}
 	return 0
 }
@@ -248,17 +137,11 @@ const file_internal_protocol_pb_loss_proto_rawDesc = "" +
 	"\x1finternal/protocol/pb/loss.proto\x12\x10telwick.internal\"<\n" +
 	"\vLossRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x14\n" +
-	"\x05force\x18\x02 \x01(\bR\x05force\"c\n" +
-	"\fLossResponse\x12%\n" +
-	"\x0eis_provisional\x18\x01 \x01(\bR\risProvisional\x12,\n" +
-	"\x12remaining_lease_ms\x18\x02 \x01(\rR\x10remainingLeaseMs\"/\n" +
-	"\x0fSilentAddresses\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"`\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\"R\n" +
 	"\n" +
 	"ForcedLoss\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x03R\x04time\x12%\n" +
-	"\x0eis_provisional\x18\x03 \x01(\bR\risProvisionalB1Z/github.com/telwick/telwick/internal/protocol/pbb\x06proto3"
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12%\n" +
+	"\x0eis_provisional\x18\x03 \x01(\bR\risProvisionalJ\x04\b\x02\x10\x03B1Z/github.com/telwick/telwick/internal/protocol/pbb\x06proto3"
 
 var (
 	file_internal_protocol_pb_loss_proto_rawDescOnce sync.Once
@@ -272,12 +155,10 @@ func file_internal_protocol_pb_loss_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_pb_loss_proto_rawDescData
 }
 
-var file_internal_protocol_pb_loss_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_protocol_pb_loss_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_protocol_pb_loss_proto_goTypes = []any{
-	(*LossRequest)(nil),     // 0: telwick.internal.LossRequest
-	(*LossResponse)(nil),    // 1: telwick.internal.LossResponse
-	(*SilentAddresses)(nil), // 2: telwick.internal.SilentAddresses
-	(*ForcedLoss)(nil),      // 3: telwick.internal.ForcedLoss
+	(*LossRequest)(nil), // 0: telwick.internal.LossRequest
+	(*ForcedLoss)(nil),  // 1: telwick.internal.ForcedLoss
 }
 var file_internal_protocol_pb_loss_proto_depIdxs = []int32{
 	0, // [0:0] is the sub-list for method output_type
@@ -298,7 +179,7 @@ func file_internal_protocol_pb_loss_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_loss_proto_rawDesc), len(file_internal_protocol_pb_loss_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -54,9 +54,6 @@ func (d *Dialer) Dial(ctx context.Context, target Target, channel pb.Channel) (*
 		if IsLookupPending(err) {
 			return nil, pendingLookupError{notSentError{failure}}
 		}
-		if errors.Is(err, syscall.ECONNREFUSED) {
-			return nil, closedPortError{notSentError{failure}}
-		}
 		return nil, notSentError{failure}
 	}
 	d.certificates.addUntilClosed(conn, d.TLS)
@@ -189,15 +186,4 @@ func (e notSentError) Unwrap() error { return e.cause }
 func IsNotSent(err error) bool {
 	_, ok := errors.AsType[notSentError](err)
 	return ok
-}
-
-// closedPortError marks a dial that the target's machine, or a firewall, refused.
-type closedPortError struct{ notSentError }
-
-func (e closedPortError) Unwrap() error { return e.notSentError }
-
-// IsPortClosed reports whether err is from a dial that ended with ECONNREFUSED.
-func IsPortClosed(err error) bool {
-	_, isClosed := errors.AsType[closedPortError](err)
-	return isClosed
 }

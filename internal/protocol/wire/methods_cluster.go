@@ -11,11 +11,8 @@ var (
 	MethodWatch     = NewMethod[*pb.DirectoryRequest, *pb.DirectoryUpdate](36, "Watch", RoleNode)
 	MethodGossip    = NewMethod[*pb.Gossip, *pb.Gossip](37, "Gossip", RoleNode)
 	MethodGetStatus = NewMethod[*pb.Empty, *pb.StatusReport](38, "GetStatus", RoleRead)
-	// ID 39 is retired.
-	MethodDeclareLoss   = NewMethod[*pb.LossRequest, *pb.LossResponse](44, "DeclareLoss", RoleAdmin)
-	MethodRebuildSystem = NewMethod[*pb.Route, *pb.Empty](45, "RebuildSystem", RoleAdmin)
-
-	MethodExchangeSilentAddresses = NewMethod[*pb.SilentAddresses, *pb.SilentAddresses](66, "ExchangeSilentAddresses", RoleAdmin)
+	// The IDs 39, 45 and 66 are retired.
+	MethodDeclareLoss = NewMethod[*pb.LossRequest, *pb.Empty](44, "DeclareLoss", RoleAdmin)
 )
 
 // Only the node that runs the controller serves these. Any other answers NOT_LEADER.

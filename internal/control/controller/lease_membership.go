@@ -1,0 +1,93 @@
+package controller
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/protocol/feature"
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+const (
+	membershipReviewInterval = MinReportInterval / 2
+	// minMemberUptime lets the controller notice the failure of the node that a new one replaces.
+	minMemberUptime = minDownTimeout + MinReportInterval
+)
+
+// advanceLeaseMembershipLocked changes the nodes that a lease counts, in two commits. The first names the
+// new set beside the former one. The second drops the former set, once the first is confirmed.
+//
+// Counterexample with one commit: nodes 1 and 2 of three add nodes 4 and 5, and node 3 learns of neither.
+// Nodes 2 and 3 then recover without the others, while 1, 4 and 5 renew their leases.
+func (c *Controller) advanceLeaseMembershipLocked() {
+	if feature.Level(c.table.GetFeatureLevels().GetActive()) < feature.Level2 {
+		return
+	}
+	current := c.config.Router.Table.FindLeaseMembership()
+	if current.Compare(c.table.GetLeaseMembership()) < 0 {
+		return // The last change is not yet committed.
+	}
+	mapHolders := sync.OnceValue(c.table.MapReplicaHolders)
+	next := &pb.LeaseMembership{TimelineNumber: current.TimelineNumber, Index: current.Index + 1, Members: current.Members}
+	if len(current.FormerMembers) > 0 {
+		if c.isMembershipConfirmedLocked(current, mapHolders) {
+			c.setLeaseMembershipLocked(next)
+		}
+		return
+	}
+	chosen := c.chooseLeaseMembersLocked(current.ListNodeIDs(), mapHolders)
+	if len(chosen) > 0 && !slices.EqualFunc(chosen, current.Members, func(a, b *pb.ZoneMembers) bool { return proto.Equal(a, b) }) {
+		next.Members, next.FormerMembers = chosen, current.Members
+	} else if current.Index > 0 {
+		return
+	}
+	c.setLeaseMembershipLocked(next)
+}
+
+func (c *Controller) setLeaseMembershipLocked(membership *pb.LeaseMembership) {
+	c.uncommitted.leaseMemberships = []*pb.LeaseMembership{membership}
+	c.table.Apply(&pb.DirectoryUpdate{LeaseMemberships: c.uncommitted.leaseMemberships})
+	c.scheduleCommitLocked()
+	c.config.Logger.Info("the lease's membership changed", "index", membership.Index,
+		"node_count", len(pb.LeaseSet(membership.Members).ListNodeIDs()), "is_confirmed", len(membership.FormerMembers) == 0)
+}
+
+// isMembershipConfirmedLocked reports whether no node can serve without having stored membership. That is so
+// if the other nodes cannot renew a lease, or hold no replica. The nodes of any recovery then include one that has it.
+func (c *Controller) isMembershipConfirmedLocked(membership *pb.LeaseMembership, mapHolders func() map[uint64]bool) bool {
+	hasStored := func(nodeID uint64) bool {
+		return c.nodes[nodeID] != nil && c.nodes[nodeID].storedMembershipIndex >= membership.Index
+	}
+	lacksMembership := func(nodeID uint64) bool { return !hasStored(nodeID) }
+	return membership.BlocksLeases(hasStored) ||
+		(membership.CanRenew(hasStored) && !slices.ContainsFunc(slices.Collect(maps.Keys(mapHolders())), lacksMembership))
+}
+
+// chooseLeaseMembersLocked returns the successor of the set memberIDs. Any choice is safe. This one counts
+// each machine once, so that the former identities of one machine cannot become half of the cluster.
+func (c *Controller) chooseLeaseMembersLocked(memberIDs []uint64, mapHolders func() map[uint64]bool) pb.LeaseSet {
+	var upMembers, downMembers []*pb.NodeRecord
+	addedCount := 0
+	for _, nodeID := range slices.Sorted(maps.Keys(c.nodes)) {
+		node := c.nodes[nodeID]
+		_, isMember := slices.BinarySearch(memberIDs, nodeID)
+		switch record := node.record; {
+		case record.IsLost() || record.IsReplaced:
+		case !isMember:
+			if record.IsActive() && !record.IsDown && node.replicaCount > 0 && node.lastReportTime.Sub(node.upTime) >= minMemberUptime {
+				upMembers, addedCount = append(upMembers, record), addedCount+1
+			}
+		case record.IsDispensable() && !mapHolders()[nodeID]:
+		case record.IsDown:
+			downMembers = append(downMembers, record)
+		default:
+			upMembers = append(upMembers, record)
+		}
+	}
+	// An added node takes the position of one that is down. That one is added again when it returns.
+	return pb.NewLeaseSet(append(upMembers, downMembers[min(addedCount, len(downMembers)):]...))
+}
