@@ -24,7 +24,7 @@ func init() { registerCommand(newClusterCommand) }
 func newClusterCommand() *cobra.Command {
 	command := &cobra.Command{Use: "cluster", Short: "Create, inspect and configure a cluster"}
 	command.AddCommand(newClusterInitCommand(), newClusterStatusCommand(), newClusterSetCommand(), newClusterGetCommand(), newClusterCheckCommand())
-	command.AddCommand(newClusterUnlockCommand())
+	command.AddCommand(newClusterRecoverCommand(), newClusterUnlockCommand())
 	return command
 }
 

@@ -109,14 +109,13 @@ func hasCaughtUp(replica, leader *pb.ReplicaReport) bool {
 
 // findMinorityNodes returns the answering nodes outside stoppingIDs that cannot renew a lease by themselves without those.
 func (s *statusCollection) findMinorityNodes(stoppingIDs []uint64) map[uint64]bool {
-	isStaying := func(node *pb.NodeRecord) bool {
-		return s.answers[node.Id] != nil && !slices.Contains(stoppingIDs, node.Id)
-	}
-	nodes, isMinority := s.table.ListLeaseNodes(s.isNodeLost), map[uint64]bool{}
-	silent := slices.DeleteFunc(slices.Clone(nodes), isStaying)
-	for _, node := range nodes {
-		if isStaying(node) && directory.IsMinority(len(nodes), node.Zone, silent) {
-			isMinority[node.Id] = true
+	isStaying := func(nodeID uint64) bool { return s.answers[nodeID] != nil && !slices.Contains(stoppingIDs, nodeID) }
+	isMinority := map[uint64]bool{}
+	if !s.table.FindLeaseMembership().CanRenew(isStaying) {
+		for nodeID := range s.answers {
+			if isStaying(nodeID) {
+				isMinority[nodeID] = true
+			}
 		}
 	}
 	return isMinority

@@ -218,9 +218,6 @@ func (m *Member) observeUpdate(update *pb.DirectoryUpdate) {
 	m.reporter.ObserveDirectory()
 }
 
-// MergeRoutes adds routes of this node's replicas to its directory.
-func (m *Member) MergeRoutes(routes []*pb.Route) { m.relay.Table.MergeRoutes(routes) }
-
 func (m *Member) observeRoutes(routes []*pb.Route) {
 	if node := m.node.Load(); node != nil && len(routes) > 0 {
 		(*node).ObserveDescriptors(slices.DeleteFunc(listDescriptors(routes), m.relay.Table.IsSuperseded))

@@ -97,7 +97,8 @@ func (c *coordinator) handleRecover(ctx context.Context, request *pb.RecoveryReq
 		return nil, err
 	}
 	if current := c.participant.attempt.Load(); current != nil && current.coordinatorNodeID != state.NodeId && c.participant.change.Load() == nil {
-		return &pb.RecoveryProgress{Step: fmt.Sprintf("waiting for the recovery that node %d coordinates", current.coordinatorNodeID)}, nil
+		step := fmt.Sprintf("waiting for the recovery that node %d coordinates", current.coordinatorNodeID)
+		return &pb.RecoveryProgress{Step: step}, wakeup.Sleep(ctx, renewalInterval)
 	}
 	running := c.startCommand(request, false)
 	select {

@@ -9,7 +9,6 @@ func (r *Reporter) collectStatus(node Node) *pb.StatusReport {
 	status := &pb.StatusReport{Node: r.config.Identity.DescribeNode(), DirectoryVersion: r.relay.Table.GetVersion(), Alarms: node.ListAlarms()}
 	status.Version, status.Health, status.BlockedPeers = version.Get(), node.GetHealth(), node.ListBlockedPeers()
 	status.WriteP99Seconds = float32(node.GetWriteP99())
-	status.RetainedSpans, status.AbsentReplicas = node.ListRetainedSpans(), node.ListAbsentReplicas()
 	status.Replicas = node.ListContradictedReplicas()
 	for _, replica := range node.ListReplicas() {
 		if isReporterOfPartition(replica) || replica.IsFenced {
