@@ -387,7 +387,9 @@ type NodeDescription struct {
 	// The most replicas that the node's memory admits at `cluster init`, or 0 for no limit.
 	MaxInitialReplicaCount uint32 `protobuf:"varint,4,opt,name=max_initial_replica_count,json=maxInitialReplicaCount,proto3" json:"max_initial_replica_count,omitempty"`
 	// See Identity.
-	Incarnation   uint64 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Incarnation uint64 `protobuf:"varint,5,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// From a member, as in MemberState. From any other node, its --cluster-name.
+	ClusterName   string `protobuf:"bytes,40,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -457,6 +459,13 @@ func (x *NodeDescription) GetIncarnation() uint64 {
 	return 0
 }
 
+func (x *NodeDescription) GetClusterName() string {
+	if x != nil {
+		return x.ClusterName
+	}
+	return ""
+}
+
 // Reservation is the first phase of `cluster init`: the node promises to bootstrap no other cluster
 // until the coordinator has bootstrapped this one or has let its own reservation expire.
 type Reservation struct {
@@ -466,7 +475,7 @@ type Reservation struct {
 	IsCoordinator      bool                   `protobuf:"varint,3,opt,name=is_coordinator,json=isCoordinator,proto3" json:"is_coordinator,omitempty"`
 	// The request fails if the node has another store ID.
 	StoreId uint64 `protobuf:"fixed64,4,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`
-	// Identifies the coordinator at another address. It is 0 in a reservation of release 195fd36.
+	// Identifies the coordinator at another address. It is 0 in a reservation of release 0.2.0.
 	CoordinatorStoreId uint64 `protobuf:"fixed64,5,opt,name=coordinator_store_id,json=coordinatorStoreId,proto3" json:"coordinator_store_id,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -604,9 +613,11 @@ type JoinResponse struct {
 	NodeId          uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	BootstrapConfig *BootstrapConfig       `protobuf:"bytes,2,opt,name=bootstrap_config,json=bootstrapConfig,proto3" json:"bootstrap_config,omitempty"`
 	Directory       *DirectoryUpdate       `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"`
-	Timeline        *Timeline              `protobuf:"bytes,55,opt,name=timeline,proto3" json:"timeline,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in MemberState.
+	ClusterName   string    `protobuf:"bytes,40,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
+	Timeline      *Timeline `protobuf:"bytes,55,opt,name=timeline,proto3" json:"timeline,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JoinResponse) Reset() {
@@ -660,6 +671,13 @@ func (x *JoinResponse) GetDirectory() *DirectoryUpdate {
 	return nil
 }
 
+func (x *JoinResponse) GetClusterName() string {
+	if x != nil {
+		return x.ClusterName
+	}
+	return ""
+}
+
 func (x *JoinResponse) GetTimeline() *Timeline {
 	if x != nil {
 		return x.Timeline
@@ -690,9 +708,11 @@ type MemberState struct {
 	Timeline *Timeline `protobuf:"bytes,55,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// The newest that the node has stored.
 	LeaseMembership *LeaseMembership `protobuf:"bytes,56,opt,name=lease_membership,json=leaseMembership,proto3" json:"lease_membership,omitempty"`
-	FeatureLevels   *FeatureLevels   `protobuf:"bytes,50,opt,name=feature_levels,json=featureLevels,proto3" json:"feature_levels,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If it is empty, the name is cluster_id.
+	ClusterName   string         `protobuf:"bytes,40,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
+	FeatureLevels *FeatureLevels `protobuf:"bytes,50,opt,name=feature_levels,json=featureLevels,proto3" json:"feature_levels,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MemberState) Reset() {
@@ -807,6 +827,13 @@ func (x *MemberState) GetLeaseMembership() *LeaseMembership {
 		return x.LeaseMembership
 	}
 	return nil
+}
+
+func (x *MemberState) GetClusterName() string {
+	if x != nil {
+		return x.ClusterName
+	}
+	return ""
 }
 
 func (x *MemberState) GetFeatureLevels() *FeatureLevels {
@@ -1435,7 +1462,9 @@ type StatusReport struct {
 	Health              *HealthReport `protobuf:"bytes,20,opt,name=health,proto3" json:"health,omitempty"`
 	Version             string        `protobuf:"bytes,21,opt,name=version,proto3" json:"version,omitempty"`
 	// The reports of the peers that accept no connections, and so cannot answer a status request themselves.
-	BlockedPeers  map[uint64]*HealthReport `protobuf:"bytes,30,rep,name=blocked_peers,json=blockedPeers,proto3" json:"blocked_peers,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	BlockedPeers map[uint64]*HealthReport `protobuf:"bytes,30,rep,name=blocked_peers,json=blockedPeers,proto3" json:"blocked_peers,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// As in MemberState.
+	ClusterName   string `protobuf:"bytes,44,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1554,6 +1583,13 @@ func (x *StatusReport) GetBlockedPeers() map[uint64]*HealthReport {
 	return nil
 }
 
+func (x *StatusReport) GetClusterName() string {
+	if x != nil {
+		return x.ClusterName
+	}
+	return ""
+}
+
 // StoredVersion follows the encoding of a NodeRecord or Route in the system partition. Its field
 // number is one that neither of them uses.
 type StoredVersion struct {
@@ -1638,14 +1674,15 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x11lease_memberships\x187 \x03(\v2!.telwick.internal.LeaseMembershipR\x10leaseMemberships\x1a;\n" +
 	"\rSettingsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xef\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x02\n" +
 	"\x0fNodeDescription\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x120\n" +
 	"\x04node\x18\x02 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12.\n" +
 	"\x13reserved_cluster_id\x18\x03 \x01(\tR\x11reservedClusterId\x129\n" +
 	"\x19max_initial_replica_count\x18\x04 \x01(\rR\x16maxInitialReplicaCount\x12 \n" +
-	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\"\xd1\x01\n" +
+	"\vincarnation\x18\x05 \x01(\x04R\vincarnation\x12!\n" +
+	"\fcluster_name\x18( \x01(\tR\vclusterName\"\xd1\x01\n" +
 	"\vReservation\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12/\n" +
@@ -1657,12 +1694,13 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x122\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x1c.telwick.internal.NodeRecordR\x05nodes\x12'\n" +
-	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\"\xee\x01\n" +
+	"\x0fpartition_count\x18\x03 \x01(\rR\x0epartitionCount\"\x91\x02\n" +
 	"\fJoinResponse\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12L\n" +
 	"\x10bootstrap_config\x18\x02 \x01(\v2!.telwick.internal.BootstrapConfigR\x0fbootstrapConfig\x12?\n" +
-	"\tdirectory\x18\x03 \x01(\v2!.telwick.internal.DirectoryUpdateR\tdirectory\x126\n" +
-	"\btimeline\x187 \x01(\v2\x1a.telwick.internal.TimelineR\btimeline\"\xa8\x06\n" +
+	"\tdirectory\x18\x03 \x01(\v2!.telwick.internal.DirectoryUpdateR\tdirectory\x12!\n" +
+	"\fcluster_name\x18( \x01(\tR\vclusterName\x126\n" +
+	"\btimeline\x187 \x01(\v2\x1a.telwick.internal.TimelineR\btimeline\"\xcb\x06\n" +
 	"\vMemberState\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x06R\astoreId\x12\x1d\n" +
 	"\n" +
@@ -1677,7 +1715,8 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\rforced_losses\x18\n" +
 	" \x03(\v2\x1c.telwick.internal.ForcedLossR\fforcedLosses\x126\n" +
 	"\btimeline\x187 \x01(\v2\x1a.telwick.internal.TimelineR\btimeline\x12L\n" +
-	"\x10lease_membership\x188 \x01(\v2!.telwick.internal.LeaseMembershipR\x0fleaseMembership\x12F\n" +
+	"\x10lease_membership\x188 \x01(\v2!.telwick.internal.LeaseMembershipR\x0fleaseMembership\x12!\n" +
+	"\fcluster_name\x18( \x01(\tR\vclusterName\x12F\n" +
 	"\x0efeature_levels\x182 \x01(\v2\x1f.telwick.internal.FeatureLevelsR\rfeatureLevels\x1aC\n" +
 	"\x15PeerIncarnationsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
@@ -1738,7 +1777,7 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12:\n" +
 	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\x12 \n" +
 	"\flease_age_ms\x18\x04 \x01(\rR\n" +
-	"leaseAgeMs\"\xc1\x05\n" +
+	"leaseAgeMs\"\xe4\x05\n" +
 	"\fStatusReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12;\n" +
@@ -1751,7 +1790,8 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x15serving_partition_ids\x18\t \x03(\x04R\x13servingPartitionIds\x126\n" +
 	"\x06health\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\x06health\x12\x18\n" +
 	"\aversion\x18\x15 \x01(\tR\aversion\x12U\n" +
-	"\rblocked_peers\x18\x1e \x03(\v20.telwick.internal.StatusReport.BlockedPeersEntryR\fblockedPeers\x1a_\n" +
+	"\rblocked_peers\x18\x1e \x03(\v20.telwick.internal.StatusReport.BlockedPeersEntryR\fblockedPeers\x12!\n" +
+	"\fcluster_name\x18, \x01(\tR\vclusterName\x1a_\n" +
 	"\x11BlockedPeersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x124\n" +
 	"\x05value\x18\x02 \x01(\v2\x1e.telwick.internal.HealthReportR\x05value:\x028\x01J\x04\b\x05\x10\x06J\x04\b\x19\x10\x1aJ\x04\b#\x10$J\x04\b$\x10%\"*\n" +
