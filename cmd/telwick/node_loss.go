@@ -3,12 +3,10 @@ package main
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/telwick/telwick/internal/control/admin"
-	"github.com/telwick/telwick/internal/control/loss"
 )
 
 func newNodeDeclareLostCommand() *cobra.Command {

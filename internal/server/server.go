@@ -25,6 +25,7 @@ import (
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/control/identity"
 	"github.com/telwick/telwick/internal/control/membership"
+	"github.com/telwick/telwick/internal/control/recovery"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/certs"
 	"github.com/telwick/telwick/internal/protocol/connlimit"

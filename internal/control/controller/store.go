@@ -18,9 +18,9 @@ import (
 
 // The system partition holds one record for each node, route and setting, some decimal numbers and the feature levels.
 const (
-	formatKey        = "format"
-	versionKey       = "version"
-	featureLevelsKey = "feature-levels"
+	formatKey          = "format"
+	versionKey         = "version"
+	featureLevelsKey   = "feature-levels"
 	leaseMembershipKey = "lease-membership"
 	// recoveryKey holds a recoveryRecord. A cluster has none until its system partition has a recovery.
 	recoveryKey   = "recovery"

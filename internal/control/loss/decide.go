@@ -21,7 +21,7 @@ type Response struct {
 
 // Evidence is what the node that received a request has found out.
 type Evidence struct {
-	NodeID   uint64
+	NodeID uint64
 	// System is the newest descriptor of the system partition, and Partitions holds those of the
 	// data partitions with a member on the node.
 	System     *pb.Descriptor

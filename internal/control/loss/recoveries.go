@@ -1,7 +1,6 @@
 package loss
 
 import (
-	"cmp"
 	"slices"
 	"time"
 

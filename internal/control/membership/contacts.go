@@ -8,7 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/telwick/telwick/internal/protocol/directory"
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
@@ -70,7 +69,9 @@ func findMajorityTime(membership *pb.LeaseMembership, selfID uint64, contactTime
 	slices.SortFunc(times, func(a, b time.Time) int { return cmp.Compare(measureElapsed(a, now), measureElapsed(b, now)) })
 	index := sort.Search(len(times), func(index int) bool {
 		maxAge := measureElapsed(times[index], now)
-		return membership.CanRenew(func(nodeID uint64) bool { return nodeID == selfID || measureElapsed(contactTimes[nodeID], now) <= maxAge })
+		return membership.CanRenew(func(nodeID uint64) bool {
+			return nodeID == selfID || measureElapsed(contactTimes[nodeID], now) <= maxAge
+		})
 	})
 	if index == len(times) {
 		return time.Time{}

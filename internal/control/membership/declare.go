@@ -3,13 +3,9 @@ package membership
 import (
 	"cmp"
 	"context"
-	"errors"
-	"log/slog"
 	"maps"
 	"slices"
-	"time"
 
-	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/control/loss"
 	"github.com/telwick/telwick/internal/control/relay"
 	"github.com/telwick/telwick/internal/protocol/pb"

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	saveRetryDelay = time.Second
-	refusalLogInterval     = 10 * time.Second
+	saveRetryDelay     = time.Second
+	refusalLogInterval = 10 * time.Second
 )
 
 // featureGuard stores the cluster's feature levels, and keeps out the nodes below them.

@@ -3,7 +3,6 @@ package recovery
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -132,7 +131,9 @@ func (s *survey) findNewest(compare func(a, b answer) int) answer {
 	return slices.MaxFunc(slices.Collect(maps.Values(s.answers)), compare)
 }
 
-func compareDirectoryVersions(a, b answer) int { return cmp.Compare(a.DirectoryVersion, b.DirectoryVersion) }
+func compareDirectoryVersions(a, b answer) int {
+	return cmp.Compare(a.DirectoryVersion, b.DirectoryVersion)
+}
 
 func (s *survey) fetchNewestDirectory(ctx context.Context) error {
 	if !s.isPresent(s.identity.GetNodeID()) {

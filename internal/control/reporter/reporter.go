@@ -14,7 +14,6 @@ import (
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/control/controller"
 	"github.com/telwick/telwick/internal/control/identity"
-	"github.com/telwick/telwick/internal/control/loss"
 	"github.com/telwick/telwick/internal/control/relay"
 	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -199,7 +198,7 @@ func (r *Reporter) sendReport(ctx context.Context, s *session, healthReport *pb.
 	state := r.config.Identity.GetState()
 	report := &pb.NodeReport{
 		Node: r.config.Identity.DescribeNode(), DirectoryVersion: r.relay.Table.GetVersion(), ReplicaCount: uint32(len(s.replicas)), Partitions: changed,
-		IsFenced:     len(s.fencedIDs) > 0, IsPurging: isPurging, Health: healthReport,
+		IsFenced: len(s.fencedIDs) > 0, IsPurging: isPurging, Health: healthReport,
 		FeatureLevels: state.FeatureLevels, LeaseMembershipIndex: state.LeaseMembership.GetIndex(),
 	}
 	// The ticks that prompt reports are MinReportInterval apart, so half of that absorbs their jitter.
