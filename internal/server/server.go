@@ -25,6 +25,7 @@ import (
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/control/identity"
 	"github.com/telwick/telwick/internal/control/membership"
+	"github.com/telwick/telwick/internal/control/recovery"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/certs"
 	"github.com/telwick/telwick/internal/protocol/connlimit"
@@ -146,6 +147,8 @@ func (s *server) runInstances(ctx context.Context) error {
 		case errors.Is(err, errShutDown):
 			s.config.Logger.Info("stopped")
 			return nil
+		case errors.Is(err, recovery.ErrReopen):
+			continue
 		case isStateUnusable(err), unreadableCount == maxUnreadableCount:
 			unreadableCount = 0
 			path, moveErr := s.directory.quarantineState()

@@ -38,14 +38,11 @@ type statusCollection struct {
 	answers map[uint64]*pb.StatusReport
 	// leaders holds the report of each partition's latest leader, by compareLeaders.
 	leaders   map[uint64]*pb.ReplicaReport
-	isLost    map[uint64]bool
 	isServing map[replicaKey]bool
 	// proxyAddresses holds, by node ID, the node through which a node is asked.
 	proxyAddresses map[uint64]string
 	// otherNodes holds, by node ID, the result of describeOtherNode.
 	otherNodes map[uint64]string
-	// forcedLosses holds those that some node knows of and its directory lacks.
-	forcedLosses loss.Set
 }
 
 type replicaKey struct{ partitionID, nodeID uint64 }
@@ -59,7 +56,7 @@ func (o *operation) collectStatus() *statusCollection {
 	o.refreshFromController()
 	s := &statusCollection{
 		table: o.router.Table, answers: map[uint64]*pb.StatusReport{}, leaders: map[uint64]*pb.ReplicaReport{},
-		isLost: map[uint64]bool{}, isServing: map[replicaKey]bool{}, proxyAddresses: map[uint64]string{}, otherNodes: map[uint64]string{},
+		isServing: map[replicaKey]bool{}, proxyAddresses: map[uint64]string{}, otherNodes: map[uint64]string{},
 	}
 	records := slices.DeleteFunc(s.table.ListNodes(), (*pb.NodeRecord).IsRemoved)
 	o.queryNodes(s, records, nodeTimeout)
@@ -72,8 +69,7 @@ func (o *operation) collectStatus() *statusCollection {
 	return s
 }
 
-// fetchNewestDirectory makes the directory as new as every answer, since an answer omits the losses
-// that its node's directory has.
+// fetchNewestDirectory makes the directory as new as every answer.
 func (o *operation) fetchNewestDirectory(s *statusCollection) {
 	if nodeID := s.findNewestDirectory(); s.answers[nodeID].GetDirectoryVersion() > s.table.GetVersion() {
 		o.refreshFromNode(nodeID)
@@ -91,7 +87,7 @@ func (s *statusCollection) findNewestDirectory() (newestID uint64) {
 }
 
 func (s *statusCollection) isNodeLost(nodeID uint64) bool {
-	return s.isLost[nodeID] || s.table.GetNode(nodeID).IsLost()
+	return s.table.GetNode(nodeID).IsLost()
 }
 
 // chooseProxies spreads records over the nodes that have answered, and can forward a connection.
@@ -168,10 +164,6 @@ func getNodeTimeout(record *pb.NodeRecord) time.Duration {
 
 func (s *statusCollection) addAnswer(nodeID uint64, answer *pb.StatusReport) {
 	s.answers[nodeID] = answer
-	s.forcedLosses = s.forcedLosses.Add(answer.ForcedLosses...)
-	for _, lostNodeID := range answer.LostNodeIds {
-		s.isLost[lostNodeID] = true
-	}
 	for _, replica := range answer.Replicas {
 		partitionID := replica.Route.GetPartition().GetPartitionId()
 		if replica.IsLeader && !replica.HasOutdatedLog && compareLeaders(replica.Route, s.leaders[partitionID].GetRoute()) >= 0 {
@@ -233,7 +225,7 @@ func (s *statusCollection) summarize() *Status {
 	status.ContradictedPartitionIDs = slices.Sorted(maps.Keys(s.mapContradictedSurvivors()))
 	status.AtRiskPartitionIDs, status.AbandonedPartitionIDs = s.listAtRiskPartitionIDs(status), s.listAbandonedPartitionIDs(status)
 	s.summarizeWriteAccess(status)
-	status.Recoveries = loss.ListRecoveries(s.table, s.forcedLosses)
+	status.Recoveries = loss.ListRecoveries(s.table)
 	status.Problems = s.findProblems(status)
 	return status
 }
@@ -251,7 +243,7 @@ func (s *statusCollection) findLeader(descriptor *pb.Descriptor) *pb.ReplicaRepo
 func (s *statusCollection) assess(partition Partition) (isAvailable, isUnderReplicated bool) {
 	upCount, healthyCount := 0, 0
 	for _, nodeID := range partition.Replicas {
-		isUp := s.answers[nodeID] != nil && !s.isLost[nodeID]
+		isUp := s.answers[nodeID] != nil && !s.isNodeLost(nodeID)
 		if isUp {
 			upCount++
 		}
@@ -265,7 +257,7 @@ func (s *statusCollection) assess(partition Partition) (isAvailable, isUnderRepl
 // isReplicating reports whether a node's replica is in service, and receives and syncs its leader's writes.
 func (s *statusCollection) isReplicating(partitionID, nodeID uint64) bool {
 	report := s.answers[nodeID].GetHealth()
-	return s.isServing[replicaKey{partitionID, nodeID}] && !s.isLost[nodeID] && !report.GetIsIsolated() && !report.GetIsDiskStalled() &&
+	return s.isServing[replicaKey{partitionID, nodeID}] && !s.isNodeLost(nodeID) && !report.GetIsIsolated() && !report.GetIsDiskStalled() &&
 		!slices.Contains(s.leaders[partitionID].GetLaggingNodeIds(), nodeID)
 }
 
@@ -296,7 +288,7 @@ func (s *statusCollection) describeNode(record *pb.NodeRecord) NodeStatus {
 		node.Version = cmp.Or(answer.Version, unreportedVersion)
 	}
 	switch {
-	case record.IsRemoved() || s.isLost[record.Id]:
+	case record.IsRemoved():
 		node.State = StateRemoved
 	case answer == nil:
 		node.State = StateDown

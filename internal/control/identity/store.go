@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io/fs"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -90,6 +91,13 @@ func (s *Store) GetClusterID() string { return s.GetState().ClusterId }
 func (s *Store) GetClusterName() string {
 	state := s.GetState()
 	return cmp.Or(state.ClusterName, state.ClusterId)
+}
+
+// IsEvicted reports whether a node was absent from a recovery, or declared lost with --force by an earlier release.
+func (s *Store) IsEvicted(nodeID uint64) bool {
+	state := s.GetState()
+	isFinalLoss := func(forced *pb.ForcedLoss) bool { return forced.NodeId == nodeID && !forced.IsProvisional }
+	return state.Timeline.HasEvicted(nodeID) || slices.Contains(state.LostNodeIds, nodeID) || slices.ContainsFunc(state.ForcedLosses, isFinalLoss)
 }
 
 // GetIncarnation returns the number that orders this opening of the data among the node's processes.

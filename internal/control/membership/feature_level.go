@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	featureLevelRetryDelay = time.Second
-	refusalLogInterval     = 10 * time.Second
+	saveRetryDelay     = time.Second
+	refusalLogInterval = 10 * time.Second
 )
 
 // featureGuard stores the cluster's feature levels, and keeps out the nodes below them.
@@ -50,7 +50,7 @@ func (g *featureGuard) run(ctx context.Context) error {
 		}
 		if err != nil {
 			g.logger.Warn("cannot save the feature level", "error", err)
-			_ = wakeup.Sleep(ctx, featureLevelRetryDelay) // The loop's condition checks ctx.
+			_ = wakeup.Sleep(ctx, saveRetryDelay) // The loop's condition checks ctx.
 			continue
 		}
 		select {
