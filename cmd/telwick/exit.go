@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
@@ -40,6 +41,9 @@ func getExitCode(err error) int {
 	}
 	if errors.Is(err, position.ErrInvalidToken) {
 		return exitInvalid
+	}
+	if errors.Is(err, kvclient.ErrCutLost) || errors.Is(err, kvclient.ErrCutsUnsupported) {
+		return exitIncomplete
 	}
 	switch pb.ToError(err).Code {
 	case pb.Code_CODE_INVALID_ARGUMENT, pb.Code_CODE_TOO_LARGE, pb.Code_CODE_WRONG_CLUSTER:

@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/telwick/telwick/internal/protocol/watermark"
@@ -29,11 +30,12 @@ var ErrCheckpointMismatch = fmt.Errorf("%w: cannot resume from the checkpoint", 
 // of workers. Store it with encoding/json.
 type Checkpoint struct {
 	ClusterID string `json:"cluster_id"`
-	// Interval, Prefix, KeysOnly and ValueDigests are the options of the scan.
+	// Interval, Prefix, KeysOnly, ValueDigests and Cut are the options of the scan.
 	Interval     position.Interval `json:"interval"`
 	Prefix       []byte            `json:"prefix"`
 	KeysOnly     bool              `json:"keys_only"`
 	ValueDigests bool              `json:"value_digests,omitempty"`
+	Cut          string            `json:"cut,omitempty"`
 	StartTime    time.Time         `json:"start_time"`
 	// Unread holds the positions that remain.
 	Unread []position.Interval `json:"unread"`
@@ -60,6 +62,7 @@ func (c *Client) NewCheckpoint(ctx context.Context, options ScanOptions) (*Check
 		Prefix:       bytes.Clone(options.Prefix),
 		KeysOnly:     options.KeysOnly,
 		ValueDigests: options.ValueDigests,
+		Cut:          options.Cut,
 		StartTime:    time.Now().UTC(),
 		Unread:       position.NewSet(options.getInterval()).Intervals(),
 	}, nil
@@ -91,6 +94,8 @@ func (c *Checkpoint) Validate(clusterID string, options ScanOptions, maxAge time
 		return wrapf(ErrCheckpointMismatch, "it has keys-only %t, not %t", c.KeysOnly, options.KeysOnly)
 	case c.ValueDigests != options.ValueDigests:
 		return wrapf(ErrCheckpointMismatch, "it has value digests %t, not %t", c.ValueDigests, options.ValueDigests)
+	case !strings.EqualFold(c.Cut, options.Cut):
+		return wrapf(ErrCheckpointMismatch, "it has the cut %q, not %q", c.Cut, options.Cut)
 	case age > maxAge:
 		return wrapf(ErrCheckpointMismatch, "its scan started %v ago; the limit is %v", age.Round(time.Second), maxAge)
 	}

@@ -87,6 +87,7 @@ type Client struct {
 	// overflowQueries is a semaphore for the queries of FetchAvailableWatermarks that exceed its fan-out.
 	overflowQueries chan struct{}
 
+	cutLocators       cutLocators
 	recoveries        recoverySet
 	restores          restoreDetector
 	watermarkObserver atomic.Pointer[WatermarkObserver]

@@ -107,6 +107,8 @@ type exchange[Response reply] struct {
 	state  *retryState
 	// isLarge is true for a request that is costly to send twice.
 	isLarge bool
+	// isOfCut is true for a page of a cut, which may precede a recovery.
+	isOfCut bool
 	// locate returns the current route, which is nil if none is known, or errMultiplePartitions.
 	locate func() (*pb.Route, error)
 	// send starts one attempt, and calls done exactly once.
@@ -144,6 +146,9 @@ func (e *exchange[Response]) run(ctx context.Context) (response Response, err er
 			attempt := e.finishAttempt(result)
 			if result.err == nil {
 				e.watermark, result.err = decodeWatermark(result.response.GetWatermark(), attempt)
+			}
+			if result.err == nil && e.isOfCut {
+				return result.response, nil
 			}
 			if result.err == nil {
 				result.err = e.client.recoveries.checkReply(e.watermark, attempt.target.NodeID)

@@ -137,7 +137,7 @@ func (c *Client) newScanJob(ctx context.Context, options ParallelOptions) (*scan
 	job := &scanJob{client: c, options: options.ScanOptions, origin: *origin, unread: position.NewSet(origin.Unread...)}
 	job.baseline = c.newRecoveryBaseline()
 	job.watermarks, job.origin.Unanswered = origin.cloneWatermarks()
-	if options.FetchesInitialWatermarks {
+	if options.FetchesInitialWatermarks && options.Cut == "" {
 		job.followedHeads = map[position.Position]watermark.Head{}
 		job.fetchInitialWatermarks(ctx)
 	}

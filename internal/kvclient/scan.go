@@ -40,7 +40,7 @@ func (c *Client) ScanPages(ctx context.Context, options ScanOptions) iter.Seq2[*
 		pages := make(chan *Page)
 		var err error
 		var monitor *scanMonitor
-		if matching := options.getInterval().Intersect(position.OfPrefix(options.Prefix)); options.FailsOnRollback && !matching.IsEmpty() {
+		if matching := options.getInterval().Intersect(position.OfPrefix(options.Prefix)); options.FailsOnRollback && options.Cut == "" && !matching.IsEmpty() {
 			monitor = c.newScanMonitor(matching)
 			reader.Go(func() { monitor.fetchInitialWatermarks(ctx) })
 		}

@@ -41,6 +41,8 @@ func TestFollowerThatWasCutOffErasesWithinPurgeAfter(t *testing.T) {
 		// The node's windows get another phase than those of its peers, whose logs then outlast its outage.
 		node := c.nodes[2]
 		require.NoError(t, c.admin.SetSetting(t.Context(), "purge-after", purgeAfter.String()))
+		// The windows of the stores and the logs then take all of purgeAfter.
+		require.NoError(t, c.admin.SetSetting(t.Context(), "max-cut-age", "1s"))
 		require.NoError(t, node.stop())
 		time.Sleep(25 * time.Second)
 		node.start()

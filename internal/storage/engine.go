@@ -14,7 +14,7 @@
 //   - ingester stores bulk writes as files.
 //   - compactor rewrites and merges segments.
 //   - purger bounds the time for which dead values stay on disk.
-//   - maintainer runs the last two as package compaction decides.
+//   - maintainer runs the last two as package compaction decides, and limits the pins of cuts.
 //
 // docs/storage-format.md describes the stored bytes.
 package storage
@@ -82,6 +82,7 @@ type Engine struct {
 	compactor   *compactor
 	purger      *purger
 	staging     *stagingArea
+	pins        *pinSet
 	batchTarget batchTarget
 
 	background sync.WaitGroup
@@ -103,7 +104,7 @@ func Open(options Options) (*Engine, error) {
 // openParts returns an engine that compacts and removes nothing.
 func openParts(options Options, openDeltas func(deltastore.Options) (*deltastore.Store, error)) (*Engine, error) {
 	options.setDefaults()
-	e := &Engine{options: options, sizes: options.computeSizes()}
+	e := &Engine{options: options, sizes: options.computeSizes(), pins: newPinSet()}
 	names, err := options.FS.List(options.Directory)
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return nil, err
@@ -125,11 +126,12 @@ func openParts(options Options, openDeltas func(deltastore.Options) (*deltastore
 		options.Scheduler.PublishBacklog(e.deltas.Backlog.GetLevel)
 	}
 	metrics := registerMetrics(options.Metrics, e.table)
+	e.pins.registerMetrics(options.Metrics)
 	runner := sliceRunner{scheduler: options.Scheduler, deltas: e.deltas}
 	e.reader = &recordReader{table: e.table, deltas: e.deltas, files: e.files, runner: runner, sizes: e.sizes, metrics: metrics}
 	e.reader.splices = newSpliceCache(min(options.MemorySize/8, maxSpliceCacheSize))
 	e.reader.maxSymbolValueSize = int(options.Hooks.GetSize(testhook.SymbolValueSize, block.MaxSymbolValueSize))
-	e.purger.reader = e.reader
+	e.purger.reader, e.pins.reader = e.reader, e.reader
 	e.ingester = newIngester(e.reader, unsyncedFiles, &options, metrics)
 	e.compactor = &compactor{
 		table: e.table, deltas: e.deltas, files: e.files, reader: e.reader, sizes: e.sizes, metrics: metrics, hooks: options.Hooks, lock: chanlock.New(),
@@ -165,7 +167,7 @@ func (e *Engine) loadState() error {
 func (e *Engine) newMaintainer() *maintainer {
 	return &maintainer{
 		options: &e.options, sizes: e.sizes, deltas: e.deltas, files: e.files, table: e.table,
-		compactor: e.compactor, ingester: e.ingester, purger: e.purger,
+		compactor: e.compactor, ingester: e.ingester, purger: e.purger, pins: e.pins,
 	}
 }
 
@@ -174,6 +176,7 @@ func (e *Engine) Close() (err error) {
 	e.closeOnce.Do(func() {
 		e.deltas.Stop()
 		e.background.Wait()
+		e.pins.closeSelected(func(*Pin) bool { return true })
 		err = e.deltas.Close()
 		e.files.Close()
 	})

@@ -34,8 +34,9 @@ type Options struct {
 	// Scheduler admits background work. If it is nil, that work runs at once.
 	Scheduler *admission.Scheduler
 	// GetPurgeAfter returns the time within which deleted and overwritten values leave the disk.
-	GetPurgeAfter func() time.Duration
-	Log           WriteAheadLog
+	// A Pin keeps them for up to GetMaxPinAge longer.
+	GetPurgeAfter, GetMaxPinAge func() time.Duration
+	Log                         WriteAheadLog
 	// GetBallastSize returns the bytes that FS does not report as free, and releases when a write needs them.
 	GetBallastSize func() uint64
 	// OnFatal is called once, on its own goroutine, when the whole store becomes unusable.
@@ -61,6 +62,9 @@ func (o *Options) setDefaults() {
 	}
 	if o.GetPurgeAfter == nil {
 		o.GetPurgeAfter = func() time.Duration { return defaultPurgeAfter }
+	}
+	if o.GetMaxPinAge == nil {
+		o.GetMaxPinAge = o.GetPurgeAfter
 	}
 	if o.GetBallastSize == nil {
 		o.GetBallastSize = func() uint64 { return 0 }

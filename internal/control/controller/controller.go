@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/control/cuts"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/protocol/directory"
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -54,6 +55,7 @@ type Controller struct {
 	id uint64
 	// table holds the routes, settings and feature levels, uncommitted ones included.
 	table         *directory.Table
+	cuts          *cuts.Coordinator
 	commitSignal  wakeup.Signal
 	planSignal    wakeup.Signal
 	stoppedSignal chan struct{}
@@ -144,6 +146,9 @@ func Load(ctx context.Context, config Config) (*Controller, error) {
 			return nil, err
 		}
 	}
+	if c.cuts, err = loadCuts(config, c.version, records); err != nil {
+		return nil, err
+	}
 	config.Publish(missing)
 	return c, nil
 }
@@ -171,6 +176,7 @@ func (c *Controller) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return c.runCommits(ctx) })
 	group.Go(func() error { return c.runPlans(ctx) })
+	group.Go(func() error { return c.cuts.Run(ctx) })
 	return group.Wait()
 }
 

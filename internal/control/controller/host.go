@@ -124,6 +124,7 @@ func (h *Host) Register(server *wire.Server) {
 	handleOnController(h, server, wire.MethodClaimReadOnly, (*Controller).ClaimReadOnly)
 	handleOnController(h, server, wire.MethodUpdateJobPass, (*Controller).UpdateJobPass)
 	handleOnController(h, server, wire.MethodPreviewJobPass, (*Controller).PreviewJobPass)
+	h.registerCutMethods(server)
 	handleOnController(h, server, wire.MethodDrain, (*Controller).Drain)
 	handleOnController(h, server, wire.MethodRecordLoss, (*Controller).RecordLoss)
 	handleOnController(h, server, wire.MethodRecommission, (*Controller).Recommission)

@@ -45,6 +45,7 @@ var (
 		parseSwitch)
 	CheckInterval   = define("check-interval", "24h", "how often the replicas of each partition are compared in the background", parseDuration)
 	DeadAfter       = define("dead-after", "5m", "how long a node is down before its replicas are replaced", parseDuration)
+	MaxCutAge       = define("max-cut-age", "auto", "how long a cut can last: a duration, of which half of purge-after counts, or auto for a third of purge-after", parseCutAge)
 	MaxFeatureLevel = define("max-feature-level", "auto", "the highest feature level, which keeps a rollback possible: a number or auto", parseFeatureLevel)
 	MaxMoves        = define("max-moves-per-node", "2", "how many replicas a node receives at once, and how many it sends", parseMoveCount)
 	PurgeAfter      = define("purge-after", "24h", "the time within which deleted and overwritten values leave the disks", parseDuration)
@@ -58,7 +59,7 @@ var (
 // List returns every setting, ordered by name.
 func List() []Definition {
 	return []Definition{
-		Balancer.Definition, CheckInterval.Definition, DeadAfter.Definition, MaxFeatureLevel.Definition,
+		Balancer.Definition, CheckInterval.Definition, DeadAfter.Definition, MaxCutAge.Definition, MaxFeatureLevel.Definition,
 		MaxMoves.Definition, PurgeAfter.Definition, ReadOnly.Definition, SplitSize.Definition, WriteLatencyTarget.Definition,
 	}
 }

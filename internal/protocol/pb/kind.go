@@ -12,6 +12,8 @@ const (
 	CommandReadOnly
 	// CommandCheck makes each replica compute a checksum.
 	CommandCheck
+	// CommandCut makes each replica pin its state.
+	CommandCut
 	// CommandCheckTime records a check that found all voters equal.
 	CommandCheckTime
 	// CommandForcedLoss records the forced loss of a replica.
@@ -31,6 +33,8 @@ func (c *Command) Kind() CommandKind {
 		return CommandForcedLoss
 	case c.CheckId != 0:
 		return CommandCheck
+	case c.CutPauseId != 0:
+		return CommandCut
 	}
 	return CommandWrites
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // ComputeChecksum returns the checksum of a page's claim, which is never 0. It ties the bounds to the
-// filters of request and to the body, given the body's own checksum. Intact frames alone would not
+// filters and the cut of request and to the body, given the body's own checksum. Intact frames alone would not
 // show that the three belong together.
 func (h *PageHeader) ComputeChecksum(request *PageRequest, bodyChecksum []byte) uint64 {
 	claim := binary.LittleEndian.AppendUint32(make([]byte, 0, 128), h.BodySize)
@@ -20,6 +20,9 @@ func (h *PageHeader) ComputeChecksum(request *PageRequest, bodyChecksum []byte) 
 		for _, field := range [...]uint64{request.Changes.GetSinceVersion(), uint64(h.Changes.Proof), uint64(len(h.Changes.Keys)), uint64(len(h.Changes.Versions))} {
 			claim = binary.AppendUvarint(claim, field)
 		}
+	}
+	if request.CutId != 0 {
+		claim = binary.LittleEndian.AppendUint64(append(claim, "cut"...), request.CutId)
 	}
 	return xxh3.Hash(claim) | 1
 }

@@ -590,7 +590,8 @@ type Error struct {
 	// With UNAVAILABLE: the process that has superseded the caller under its node ID.
 	LaterProcess *NodeProcess `protobuf:"bytes,15,opt,name=later_process,json=laterProcess,proto3" json:"later_process,omitempty"`
 	// With PERMISSION_DENIED: the mutations whose keys a copy has locked.
-	LockedOrdinals []uint32 `protobuf:"varint,16,rep,packed,name=locked_ordinals,json=lockedOrdinals,proto3" json:"locked_ordinals,omitempty"`
+	LockedOrdinals []uint32   `protobuf:"varint,16,rep,packed,name=locked_ordinals,json=lockedOrdinals,proto3" json:"locked_ordinals,omitempty"`
+	CutFailure     CutFailure `protobuf:"varint,65,opt,name=cut_failure,json=cutFailure,proto3,enum=telwick.internal.CutFailure" json:"cut_failure,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -679,6 +680,13 @@ func (x *Error) GetLockedOrdinals() []uint32 {
 		return x.LockedOrdinals
 	}
 	return nil
+}
+
+func (x *Error) GetCutFailure() CutFailure {
+	if x != nil {
+		return x.CutFailure
+	}
+	return CutFailure_CUT_FAILURE_NONE
 }
 
 // NodeProcess is one process of a node, as another node knows it.
@@ -1461,7 +1469,9 @@ type PageRequest struct {
 	// The symbols that the page may leave out.
 	KnownSymbols []*KnownSymbols `protobuf:"bytes,15,rep,name=known_symbols,json=knownSymbols,proto3" json:"known_symbols,omitempty"`
 	// Lets the node answer with a change page. It may always answer with a complete one.
-	Changes       *ChangeRequest `protobuf:"bytes,20,opt,name=changes,proto3" json:"changes,omitempty"`
+	Changes *ChangeRequest `protobuf:"bytes,20,opt,name=changes,proto3" json:"changes,omitempty"`
+	// Unless it is 0, the page comes from the node's pin of this cut.
+	CutId         uint64 `protobuf:"fixed64,65,opt,name=cut_id,json=cutId,proto3" json:"cut_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1578,6 +1588,13 @@ func (x *PageRequest) GetChanges() *ChangeRequest {
 		return x.Changes
 	}
 	return nil
+}
+
+func (x *PageRequest) GetCutId() uint64 {
+	if x != nil {
+		return x.CutId
+	}
+	return 0
 }
 
 // ChangeRequest holds the watermark of a page's interval. See kvclient.ChangeOptions.
@@ -2842,7 +2859,7 @@ var File_internal_protocol_pb_partition_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\n" +
-	"$internal/protocol/pb/partition.proto\x12\x10telwick.internal\x1a\x1finternal/protocol/pb/lock.proto\"\x92\x01\n" +
+	"$internal/protocol/pb/partition.proto\x12\x10telwick.internal\x1a\x1einternal/protocol/pb/cut.proto\x1a\x1finternal/protocol/pb/lock.proto\"\x92\x01\n" +
 	"\x06Member\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
@@ -2868,7 +2885,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x05Route\x12:\n" +
 	"\tpartition\x18\x01 \x01(\v2\x1c.telwick.internal.DescriptorR\tpartition\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xda\x02\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\x99\x03\n" +
 	"\x05Error\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.telwick.internal.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +
@@ -2878,7 +2895,9 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\flost_node_id\x18\x06 \x01(\x04R\n" +
 	"lostNodeId\x12B\n" +
 	"\rlater_process\x18\x0f \x01(\v2\x1d.telwick.internal.NodeProcessR\flaterProcess\x12'\n" +
-	"\x0flocked_ordinals\x18\x10 \x03(\rR\x0elockedOrdinals\"l\n" +
+	"\x0flocked_ordinals\x18\x10 \x03(\rR\x0elockedOrdinals\x12=\n" +
+	"\vcut_failure\x18A \x01(\x0e2\x1c.telwick.internal.CutFailureR\n" +
+	"cutFailure\"l\n" +
 	"\vNodeProcess\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
@@ -2942,7 +2961,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x1b.telwick.internal.GetResultR\aresults\x129\n" +
 	"\twatermark\x18\x02 \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\x121\n" +
 	"\x05locks\x18\x03 \x03(\v2\x1b.telwick.internal.WriteLockR\x05locks\x12@\n" +
-	"\fhead_verdict\x18\x04 \x01(\x0e2\x1d.telwick.internal.HeadVerdictR\vheadVerdict\"\xbc\x03\n" +
+	"\fhead_verdict\x18\x04 \x01(\x0e2\x1d.telwick.internal.HeadVerdictR\vheadVerdict\"\xd3\x03\n" +
 	"\vPageRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
@@ -2956,7 +2975,8 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\rvalue_digests\x18\t \x01(\bR\fvalueDigests\x124\n" +
 	"\x16lists_cached_intervals\x18\r \x01(\bR\x14listsCachedIntervals\x12C\n" +
 	"\rknown_symbols\x18\x0f \x03(\v2\x1e.telwick.internal.KnownSymbolsR\fknownSymbols\x129\n" +
-	"\achanges\x18\x14 \x01(\v2\x1f.telwick.internal.ChangeRequestR\achangesJ\x04\b\x0e\x10\x0f\"\x97\x02\n" +
+	"\achanges\x18\x14 \x01(\v2\x1f.telwick.internal.ChangeRequestR\achanges\x12\x15\n" +
+	"\x06cut_id\x18A \x01(\x06R\x05cutIdJ\x04\b\x0e\x10\x0f\"\x97\x02\n" +
 	"\rChangeRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12%\n" +
@@ -3141,8 +3161,9 @@ var file_internal_protocol_pb_partition_proto_goTypes = []any{
 	(*RecoverRequest)(nil),        // 33: telwick.internal.RecoverRequest
 	(*RecoverResponse)(nil),       // 34: telwick.internal.RecoverResponse
 	(*Empty)(nil),                 // 35: telwick.internal.Empty
-	(*LockChange)(nil),            // 36: telwick.internal.LockChange
-	(*WriteLock)(nil),             // 37: telwick.internal.WriteLock
+	(CutFailure)(0),               // 36: telwick.internal.CutFailure
+	(*LockChange)(nil),            // 37: telwick.internal.LockChange
+	(*WriteLock)(nil),             // 38: telwick.internal.WriteLock
 }
 var file_internal_protocol_pb_partition_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.Member.role:type_name -> telwick.internal.Role
@@ -3152,33 +3173,34 @@ var file_internal_protocol_pb_partition_proto_depIdxs = []int32{
 	1,  // 4: telwick.internal.Error.code:type_name -> telwick.internal.Code
 	7,  // 5: telwick.internal.Error.routes:type_name -> telwick.internal.Route
 	9,  // 6: telwick.internal.Error.later_process:type_name -> telwick.internal.NodeProcess
-	2,  // 7: telwick.internal.Mutation.condition:type_name -> telwick.internal.Condition
-	10, // 8: telwick.internal.WriteRequest.mutations:type_name -> telwick.internal.Mutation
-	12, // 9: telwick.internal.WriteRequest.run:type_name -> telwick.internal.Run
-	36, // 10: telwick.internal.WriteRequest.lock_change:type_name -> telwick.internal.LockChange
-	13, // 11: telwick.internal.WriteResponse.watermark:type_name -> telwick.internal.Watermark
-	16, // 12: telwick.internal.GetResponse.results:type_name -> telwick.internal.GetResult
-	13, // 13: telwick.internal.GetResponse.watermark:type_name -> telwick.internal.Watermark
-	37, // 14: telwick.internal.GetResponse.locks:type_name -> telwick.internal.WriteLock
-	3,  // 15: telwick.internal.GetResponse.head_verdict:type_name -> telwick.internal.HeadVerdict
-	21, // 16: telwick.internal.PageRequest.known_symbols:type_name -> telwick.internal.KnownSymbols
-	19, // 17: telwick.internal.PageRequest.changes:type_name -> telwick.internal.ChangeRequest
-	8,  // 18: telwick.internal.PageHeader.error:type_name -> telwick.internal.Error
-	7,  // 19: telwick.internal.PageHeader.routes:type_name -> telwick.internal.Route
-	13, // 20: telwick.internal.PageHeader.watermark:type_name -> telwick.internal.Watermark
-	23, // 21: telwick.internal.PageHeader.cached_intervals:type_name -> telwick.internal.CachedInterval
-	20, // 22: telwick.internal.PageHeader.changes:type_name -> telwick.internal.ChangeClaim
-	7,  // 23: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
-	7,  // 24: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
-	7,  // 25: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
-	31, // 26: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
-	7,  // 27: telwick.internal.RecoverRequest.routes:type_name -> telwick.internal.Route
-	7,  // 28: telwick.internal.RecoverResponse.route:type_name -> telwick.internal.Route
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	36, // 7: telwick.internal.Error.cut_failure:type_name -> telwick.internal.CutFailure
+	2,  // 8: telwick.internal.Mutation.condition:type_name -> telwick.internal.Condition
+	10, // 9: telwick.internal.WriteRequest.mutations:type_name -> telwick.internal.Mutation
+	12, // 10: telwick.internal.WriteRequest.run:type_name -> telwick.internal.Run
+	37, // 11: telwick.internal.WriteRequest.lock_change:type_name -> telwick.internal.LockChange
+	13, // 12: telwick.internal.WriteResponse.watermark:type_name -> telwick.internal.Watermark
+	16, // 13: telwick.internal.GetResponse.results:type_name -> telwick.internal.GetResult
+	13, // 14: telwick.internal.GetResponse.watermark:type_name -> telwick.internal.Watermark
+	38, // 15: telwick.internal.GetResponse.locks:type_name -> telwick.internal.WriteLock
+	3,  // 16: telwick.internal.GetResponse.head_verdict:type_name -> telwick.internal.HeadVerdict
+	21, // 17: telwick.internal.PageRequest.known_symbols:type_name -> telwick.internal.KnownSymbols
+	19, // 18: telwick.internal.PageRequest.changes:type_name -> telwick.internal.ChangeRequest
+	8,  // 19: telwick.internal.PageHeader.error:type_name -> telwick.internal.Error
+	7,  // 20: telwick.internal.PageHeader.routes:type_name -> telwick.internal.Route
+	13, // 21: telwick.internal.PageHeader.watermark:type_name -> telwick.internal.Watermark
+	23, // 22: telwick.internal.PageHeader.cached_intervals:type_name -> telwick.internal.CachedInterval
+	20, // 23: telwick.internal.PageHeader.changes:type_name -> telwick.internal.ChangeClaim
+	7,  // 24: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
+	7,  // 25: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
+	7,  // 26: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
+	31, // 27: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
+	7,  // 28: telwick.internal.RecoverRequest.routes:type_name -> telwick.internal.Route
+	7,  // 29: telwick.internal.RecoverResponse.route:type_name -> telwick.internal.Route
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_partition_proto_init() }
@@ -3186,6 +3208,7 @@ func file_internal_protocol_pb_partition_proto_init() {
 	if File_internal_protocol_pb_partition_proto != nil {
 		return
 	}
+	file_internal_protocol_pb_cut_proto_init()
 	file_internal_protocol_pb_lock_proto_init()
 	file_internal_protocol_pb_partition_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}

@@ -97,7 +97,9 @@ type Command struct {
 	// Evicts the deduplication records that have expired at time, as a write would. From feature level 1.
 	EvictsRequests bool `protobuf:"varint,30,opt,name=evicts_requests,json=evictsRequests,proto3" json:"evicts_requests,omitempty"`
 	// Raises the version counter before the writes, which start a new branch of the history. From feature level 2.
-	VersionJump   uint64 `protobuf:"varint,45,opt,name=version_jump,json=versionJump,proto3" json:"version_jump,omitempty"`
+	VersionJump uint64 `protobuf:"varint,45,opt,name=version_jump,json=versionJump,proto3" json:"version_jump,omitempty"`
+	// Each replica pins its state at this entry, for the cuts of this pause. From feature level 2.
+	CutPauseId    uint64 `protobuf:"fixed64,65,opt,name=cut_pause_id,json=cutPauseId,proto3" json:"cut_pause_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +207,13 @@ func (x *Command) GetEvictsRequests() bool {
 func (x *Command) GetVersionJump() uint64 {
 	if x != nil {
 		return x.VersionJump
+	}
+	return 0
+}
+
+func (x *Command) GetCutPauseId() uint64 {
+	if x != nil {
+		return x.CutPauseId
 	}
 	return 0
 }
@@ -1561,7 +1570,7 @@ var File_internal_protocol_pb_replication_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\n" +
-	"&internal/protocol/pb/replication.proto\x12\x10telwick.internal\x1a!internal/protocol/pb/health.proto\x1a\"internal/protocol/pb/lineage.proto\x1a\x1finternal/protocol/pb/lock.proto\x1a$internal/protocol/pb/partition.proto\"\xc5\x03\n" +
+	"&internal/protocol/pb/replication.proto\x12\x10telwick.internal\x1a!internal/protocol/pb/health.proto\x1a\"internal/protocol/pb/lineage.proto\x1a\x1finternal/protocol/pb/lock.proto\x1a$internal/protocol/pb/partition.proto\"\xe7\x03\n" +
 	"\aCommand\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\x04R\n" +
 	"proposalId\x12\x12\n" +
@@ -1575,7 +1584,9 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\n" +
 	"check_time\x18\x14 \x01(\x03R\tcheckTime\x12'\n" +
 	"\x0fevicts_requests\x18\x1e \x01(\bR\x0eevictsRequests\x12!\n" +
-	"\fversion_jump\x18- \x01(\x04R\vversionJump\"g\n" +
+	"\fversion_jump\x18- \x01(\x04R\vversionJump\x12 \n" +
+	"\fcut_pause_id\x18A \x01(\x06R\n" +
+	"cutPauseId\"g\n" +
 	"\x05Split\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\fR\bposition\x12,\n" +

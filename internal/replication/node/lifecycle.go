@@ -268,6 +268,9 @@ func (m *lifecycleManager) quarantineReplica(r *replica, reason string, done fun
 		}
 	})
 	r.apply.afterCommit(func(statemachine.Committed) { done() })
+	// The replica's records may be wrong although they are readable.
+	interval := r.group.Span().Interval
+	r.apply.afterCommit(func(statemachine.Committed) { m.loop.executor.spawn(func() { m.loop.pins.Drop(interval) }) })
 	m.takeOutOfService(r, stateQuarantined, reason)
 }
 

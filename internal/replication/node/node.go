@@ -151,6 +151,7 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 	n.executor.spawn((&logTruncator{shared: n.shared}).run)
 	n.executor.spawn(retainedSpanCleaner{n.shared}.run)
 	n.executor.spawn(n.unowned.run)
+	n.executor.spawn(func() { n.pins.Run(n.executor.ctx) })
 	n.executor.spawn(splitter.runSizeEstimates)
 	n.executor.spawn(splitter.runLoadWindows)
 	n.executor.spawn(func() { n.metrics.recentWrites.run(n.executor.ctx, n.metrics.writeSeconds) })
@@ -158,6 +159,7 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 
 	n.transport.Register(server)
 	n.service.register(server)
+	n.service.registerCutMethods(server)
 	snapshotTransfers{n.shared}.register(server)
 	checker.Register(server)
 	wire.MethodSplit.Handle(server, splitter.split)

@@ -24,8 +24,11 @@ func (n *Node) IsPurging() bool {
 	if !status.isStable || !status.isEmpty {
 		return !status.isStable || engine.IsPurgingLastRecords()
 	}
+	if isLeaving {
+		n.pins.Drop(position.All())
+	}
 	if isLeaving && engine.IsFinalPurgeDeferred() {
 		n.unowned.requestClear(position.All())
 	}
-	return !engine.IsPurged()
+	return !engine.IsPurged() || (isLeaving && engine.HoldsPinnedFiles())
 }

@@ -10,11 +10,7 @@ import (
 // ReadChanges is ReadPage for the changes since a watermark that GetWatermark continues.
 func (r *Reader) ReadChanges(interval position.Interval, options storage.PageOptions, request *pb.ChangeRequest) (body *page.Body,
 	deletions page.Deletions, next position.Position, routes []*pb.Route, err error) {
-	recent := r.records.GetRecentWrites()
-	changes := storage.ChangeOptions{
-		SinceVersion: request.SinceVersion, ListWritten: recent.ListWritten, MayHaveDeletions: recent.MayHaveDeletions,
-		Fallback: page.Proof(request.FallbackProof), AcceptsUnchanged: request.AcceptsUnchanged,
-	}
+	changes := r.records.GetRecentWrites().NewChangeOptions(request)
 	body, next, routes, err = r.readView(interval, func(view *storage.View) (body *page.Body, next position.Position, err error) {
 		body, deletions, next, err = view.ReadChanges(options, changes)
 		return body, next, err

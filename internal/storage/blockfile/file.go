@@ -59,6 +59,9 @@ func (f *File) Release() {
 	}
 }
 
+// CountReferences returns the number of references.
+func (f *File) CountReferences() int { return int(f.referenceCount.Load()) }
+
 // Path returns the path of the file.
 func (f *File) Path() string { return f.path }
 

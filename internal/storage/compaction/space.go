@@ -37,6 +37,16 @@ func (s DiskSpace) LimitMemtableSize(size int64) int64 { return s.limitSize(size
 // IsLow reports whether reclaiming space matters more than the writes that it costs.
 func (s DiskSpace) IsLow() bool { return s.freeBytes < lowSpaceReserves*s.reserveBytes }
 
+// HasRoomForPins reports whether pins may go on holding space.
+func (s DiskSpace) HasRoomForPins() bool {
+	return s.freeBytes >= int64(limits.ComputePinReserve(uint64(s.reserveBytes)))
+}
+
+// AddFreeBytes returns the disk with size more free bytes.
+func (s DiskSpace) AddFreeBytes(size int64) DiskSpace {
+	return DiskSpace{s.freeBytes + min(size, math.MaxInt64-s.freeBytes), s.reserveBytes}
+}
+
 // limitSize lowers size until count of it fit in the reserve.
 func (s DiskSpace) limitSize(size, count int64) int64 {
 	return min(size, max(s.reserveBytes/count, minScaledSize))

@@ -1,0 +1,215 @@
+package cuts
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/position"
+)
+
+const (
+	// stepTimeout bounds each step during which no write waits.
+	stepTimeout = time.Second
+	// The pins are listed after firstPinDelay, and then at doubling intervals up to lastPinDelay.
+	firstPinDelay = 25 * time.Millisecond
+	lastPinDelay  = 1600 * time.Millisecond
+	// requiredPinCount nodes hold each position of a cut.
+	requiredPinCount = 2
+)
+
+func (c *Coordinator) runAttempts(ctx context.Context) error {
+	pauser := &pauser{fanOut: c.fanOut}
+	for {
+		select {
+		case <-c.attemptSignal:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if a := c.startAttempt(); len(a.cuts) > 0 {
+			a.run(ctx, pauser)
+			c.finishAttempt(a)
+		}
+	}
+}
+
+// attempt makes the cuts of all requests that have waited, with one pause.
+type attempt struct {
+	fanOut  *fanOut
+	pauseID uint64
+	leases  *pb.CutLeases
+	// pinCount is requiredPinCount, unless the cluster has fewer nodes.
+	pinCount     int
+	cuts         []*attemptedCut
+	decisionTime time.Time
+}
+
+type attemptedCut struct {
+	record   *pb.Cut
+	interval position.Interval
+	requests []*request
+	err      error
+}
+
+// startAttempt takes the waiting requests. Every write that was acknowledged before one of them precedes the pause.
+func (c *Coordinator) startAttempt() *attempt {
+	a := &attempt{fanOut: c.fanOut, pauseID: rand.Uint64() | 1, pinCount: min(requiredPinCount, len(c.fanOut.listMemberIDs()))}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, r := range c.waiting {
+		if existing := c.findExistingLocked(r); existing != nil || r.ctx.Err() != nil {
+			r.finish(existing, r.ctx.Err())
+			continue
+		}
+		index := slices.IndexFunc(a.cuts, func(cut *attemptedCut) bool { return r.isShared() && cut.record.IsShared && cut.interval == r.interval })
+		if index < 0 {
+			record := &pb.Cut{
+				Id: rand.Uint64() | 1, PauseId: a.pauseID, RequestId: r.RequestId, Range: r.Range, IsShort: r.IsShort || r.isShared(), IsShared: r.isShared(),
+				ExpiryTimeMs: time.Now().Add(attemptLeaseDuration).UnixMilli(),
+			}
+			index, a.cuts, c.attempted = len(a.cuts), append(a.cuts, &attemptedCut{record: record, interval: r.interval}), append(c.attempted, record)
+		}
+		a.cuts[index].requests = append(a.cuts[index].requests, r)
+	}
+	c.waiting, a.leases = nil, c.buildLeasesLocked()
+	return a
+}
+
+func (c *Coordinator) finishAttempt(a *attempt) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, cut := range a.cuts {
+		var record *pb.Cut
+		if cut.err == nil {
+			record = proto.CloneOf(cut.record)
+			record.TimeMs = a.decisionTime.UnixMilli()
+			record.ExpiryTimeMs = c.computeExpiry(record, slices.MaxFunc(cut.requests, func(a, b *request) int { return cmp.Compare(a.TtlMs, b.TtlMs) }).TtlMs)
+			c.addLocked(record)
+		} else {
+			c.config.Logger.Debug("an attempt to make a cut failed", "error", cut.err)
+		}
+		for _, r := range cut.requests {
+			r.finish(record, cut.err)
+		}
+	}
+	c.attempted = nil
+	if !a.decisionTime.IsZero() { // Otherwise no node has a pin.
+		c.uncommitted.changesLeases = true
+		c.commitSignal.Notify()
+	}
+}
+
+// run sets the error of each cut that it does not make.
+func (a *attempt) run(ctx context.Context, pauser *pauser) {
+	prepare := &pb.CutStep{Kind: pb.CutStep_KIND_PREPARE, Leases: a.leases, Intervals: pb.EncodeSet(a.listRemaining())}
+	nodes, failure := separateFailures(a.fanOut.run(ctx, prepare, a.fanOut.omitDownNodes(a.fanOut.listMemberIDs()), stepTimeout))
+	a.checkPreparation(nodes, failure)
+	remaining := a.listRemaining()
+	if remaining.IsEmpty() {
+		return
+	}
+	isShared := !slices.ContainsFunc(a.cuts, func(cut *attemptedCut) bool { return cut.err == nil && !cut.record.IsShared })
+	logged, err := pauser.run(ctx, pause{id: a.pauseID, positions: remaining, isShared: isShared}, selectNodes(nodes, remaining, getLedIntervals), &a.decisionTime)
+	if err != nil {
+		a.failSelected(func(*attemptedCut) error { return err })
+		return
+	}
+	// A node whose reply is missing may have logged the cut all the same.
+	if answers, failure := separateFailures(logged); failure == "" {
+		a.failUncovered(findCovered(answers, getIntervals, 1), "changed its leader during the pause", "")
+	}
+	a.waitForPins(ctx, listNodeIDs(selectNodes(nodes, remaining, getIntervals)))
+}
+
+// checkPreparation fails the cuts for which a pause would be in vain, or is not due.
+func (a *attempt) checkPreparation(nodes []*pb.CutStepResult, failure string) {
+	a.failUncovered(findCovered(nodes, getLedIntervals, 1), "has no leader, or is changing its leader or its bounds", failure)
+	a.failUncovered(findCovered(nodes, getIntervals, a.pinCount), fmt.Sprintf("has fewer than %d replicas that answer", a.pinCount), failure)
+	for _, isShort := range []bool{true, false} {
+		a.checkRoom(nodes, isShort)
+	}
+	a.failSelected(func(cut *attemptedCut) error {
+		for _, node := range nodes {
+			delayMs := node.PauseDelayMs
+			if cut.record.IsShared {
+				delayMs = node.SharedPauseDelayMs
+			}
+			if delay := time.Duration(delayMs) * time.Millisecond; delay > 0 && pb.DecodeSet(node.LedIntervals).Overlaps(cut.interval) {
+				return pb.NewOverloadError(delay, "node %d has spent its share of time in pauses, and admits the next in %v", node.NodeId, delay)
+			}
+		}
+		return nil
+	})
+}
+
+func (a *attempt) checkRoom(nodes []*pb.CutStepResult, isShort bool) {
+	getRefusal := (*pb.CutStepResult).GetLongRefusal
+	if isShort {
+		getRefusal = (*pb.CutStepResult).GetShortRefusal
+	}
+	refusing := slices.DeleteFunc(slices.Clone(nodes), func(node *pb.CutStepResult) bool { return getRefusal(node) == "" })
+	if len(refusing) == 0 {
+		return
+	}
+	covered := findCovered(slices.DeleteFunc(slices.Clone(nodes), func(node *pb.CutStepResult) bool { return getRefusal(node) != "" }), getIntervals, a.pinCount)
+	a.failSelected(func(cut *attemptedCut) error {
+		if gaps := covered.Complement(cut.interval); cut.record.IsShort == isShort && !gaps.IsEmpty() {
+			return pb.NewCutError(pb.CutFailure_CUT_FAILURE_NO_ROOM, "%s", getRefusal(append(selectNodes(refusing, gaps, getIntervals), refusing...)[0]))
+		}
+		return nil
+	})
+}
+
+func (a *attempt) waitForPins(ctx context.Context, nodeIDs []uint64) {
+	step := &pb.CutStep{Kind: pb.CutStep_KIND_LIST_PINS, PauseId: a.pauseID}
+	for delay := firstPinDelay; !a.listRemaining().IsEmpty(); delay *= 2 {
+		_ = wakeup.Sleep(ctx, delay) // The step then fails.
+		answers, failure := separateFailures(a.fanOut.run(ctx, step, nodeIDs, stepTimeout))
+		pinned := findCovered(answers, getIntervals, a.pinCount)
+		if delay >= lastPinDelay || ctx.Err() != nil || !slices.ContainsFunc(a.listRemaining().Intervals(), func(i position.Interval) bool { return !pinned.Covers(i) }) {
+			a.failUncovered(pinned, fmt.Sprintf("has fewer than %d pins", a.pinCount), failure)
+			return
+		}
+		nodeIDs = listNodeIDs(answers)
+	}
+}
+
+// listRemaining returns the positions of the cuts that have not failed.
+func (a *attempt) listRemaining() *position.Set {
+	remaining := &position.Set{}
+	for _, cut := range a.cuts {
+		if cut.err == nil {
+			remaining.Add(cut.interval)
+		}
+	}
+	return remaining
+}
+
+func (a *attempt) failSelected(check func(*attemptedCut) error) {
+	for _, cut := range a.cuts {
+		if cut.err == nil {
+			cut.err = check(cut)
+		}
+	}
+}
+
+// failUncovered names the first partition with problem, and nodeFailure unless that is "".
+func (a *attempt) failUncovered(covered *position.Set, problem, nodeFailure string) {
+	if nodeFailure != "" {
+		problem += "; " + nodeFailure
+	}
+	a.failSelected(func(cut *attemptedCut) error {
+		if covered.Covers(cut.interval) {
+			return nil
+		}
+		gap := covered.Complement(cut.interval).Intervals()[0]
+		return pb.NewCutError(pb.CutFailure_CUT_FAILURE_NOT_MADE, "partition %d %s", a.fanOut.router.Table.Locate(gap.Start).GetPartition().GetPartitionId(), problem)
+	})
+}

@@ -1,0 +1,119 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/internal/replication/pins"
+	"github.com/telwick/telwick/internal/replication/statemachine"
+	"github.com/telwick/telwick/position"
+)
+
+// defaultMaxPinCount applies without Config.MaxReplicaCount. A pin takes about the memory of a replica.
+const defaultMaxPinCount = 1 << 16
+
+func (s *service) registerCutMethods(server *wire.Server) {
+	wire.MethodRunCutStep.Handle(server, s.runCutStep)
+	wire.MethodListPins.Handle(server, func(_ context.Context, request *pb.PinRequest) (*pb.PinList, error) {
+		return &pb.PinList{Intervals: pb.EncodeSet(s.pins.ListServed(request.CutId))}, nil
+	})
+}
+
+func (s *service) runCutStep(ctx context.Context, step *pb.CutStep) (*pb.CutStepResult, error) {
+	if step.Leases != nil {
+		s.pins.SetLeases(step.Leases)
+	}
+	switch step.Kind {
+	case pb.CutStep_KIND_SET_LEASES:
+		return &pb.CutStepResult{}, nil
+	case pb.CutStep_KIND_PREPARE:
+		return s.prepareCut(ctx, step)
+	case pb.CutStep_KIND_LIST_PINS:
+		return &pb.CutStepResult{Intervals: pb.EncodeSet(s.pins.ListPinned(step.PauseId))}, nil
+	case pb.CutStep_KIND_PAUSE:
+		paused := pb.DecodeSet(step.Intervals)
+		return callLoop(ctx, s.executor, func(l *loop, done func(*pb.CutStepResult, error)) {
+			l.startPause(step, paused)
+			done(&pb.CutStepResult{}, nil)
+		})
+	case pb.CutStep_KIND_RESUME, pb.CutStep_KIND_ABORT:
+		logged, err := callLoop(ctx, s.executor, func(l *loop, done func([]position.Interval, error)) {
+			done(l.endPause(step.PauseId, step.Kind == pb.CutStep_KIND_RESUME), nil)
+		})
+		return &pb.CutStepResult{Intervals: pb.EncodeSet(position.NewSet(logged...))}, err
+	}
+	return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the step of a cut has the unknown kind %d", step.Kind)
+}
+
+// prepareCut answers from the loop, so that the controller learns whether a pause would be answered promptly.
+func (s *service) prepareCut(ctx context.Context, step *pb.CutStep) (*pb.CutStepResult, error) {
+	requested := pb.DecodeSet(step.Intervals)
+	var running, led []position.Interval
+	result, err := callLoop(ctx, s.executor, func(l *loop, done func(*pb.CutStepResult, error)) {
+		for r := range l.listDataReplicas(requested) {
+			running = append(running, r.group.Span().Interval)
+			if r.group.CanLogCut() {
+				led = append(led, r.group.Span().Interval)
+			}
+		}
+		delay, sharedDelay := l.pause.budget.getDelays(time.Now())
+		done(&pb.CutStepResult{PauseDelayMs: delay.Milliseconds(), SharedPauseDelayMs: sharedDelay.Milliseconds()}, nil)
+	})
+	if err != nil {
+		return nil, err
+	}
+	result.Intervals, result.LedIntervals = pb.EncodeSet(position.NewSet(running...)), pb.EncodeSet(position.NewSet(led...))
+	result.ShortRefusal, result.LongRefusal = s.checkRoomForPins(len(running), step.Leases)
+	return result, nil
+}
+
+// checkRoomForPins returns why the node cannot keep pinCount more pins for a short time, and for a long one.
+func (s *service) checkRoomForPins(pinCount int, leases *pb.CutLeases) (shortRefusal, longRefusal string) {
+	if !s.pins.HasRoom(pinCount) {
+		refusal := fmt.Sprintf("node %d has no memory for %d more pins", s.config.NodeID, pinCount)
+		return refusal, refusal
+	}
+	totalBytes, freeBytes := s.config.Disk.GetSpace() // It counts what pins hold as free.
+	if totalBytes == 0 {
+		return "", ""
+	}
+	// Under writes, each long pause comes to hold its own copy of the tables, and of the blocks in its range.
+	shares := map[uint64]float64{}
+	for _, cut := range leases.GetCuts() {
+		if !cut.IsShort {
+			shares[cut.PauseId] = max(shares[cut.PauseId], cut.ComputeUnreleased().Fraction())
+		}
+	}
+	usage, neededBytes := s.config.Engine.GetPinUsage(), limits.ComputePinReserve(limits.ComputeDiskReserve(totalBytes))
+	for _, share := range shares {
+		neededBytes += uint64(usage.TableBytes) + uint64(share*float64(usage.BlockBytes))
+	}
+	if freeBytes >= neededBytes {
+		return "", ""
+	}
+	return "", fmt.Sprintf("node %d has %s free, and needs %s for its reserve and %d more copies of its store",
+		s.config.NodeID, humanize.IBytes(freeBytes), humanize.IBytes(neededBytes), len(shares))
+}
+
+// pinIfCut runs on the worker that has just applied entries. Without the pin, the cut has other replicas or fails.
+func (s *shared) pinIfCut(applier *statemachine.Applier, entries []statemachine.Entry) {
+	if pauseID := entries[len(entries)-1].Command.GetCutPauseId(); pauseID != 0 {
+		if err := s.pins.Add(pauseID, applier); err != nil {
+			s.config.Logger.Debug("a replica was not pinned", "error", err)
+		}
+	}
+}
+
+// OpenCutReader returns the reader for a page of a cut that starts at from.
+func (n *Node) OpenCutReader(cutID uint64, from position.Position) (*pins.Reader, error) {
+	return n.pins.OpenReader(cutID, from, func(err error) {
+		n.metrics.damagedPins.Inc()
+		n.config.Logger.Warn("closed a pin that is unreadable", "cut", pb.FormatCutID(cutID), "error", err)
+	})
+}

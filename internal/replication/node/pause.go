@@ -1,0 +1,112 @@
+package node
+
+import (
+	"iter"
+	"time"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/position"
+)
+
+const (
+	// maxPauseTimeout bounds the timeout that a controller asks for.
+	maxPauseTimeout = 2 * time.Second
+	// Pauses may take 1/pauseShareDivisor of a node's time, after a burst of maxPauseBurst. Those of shared cuts, which
+	// never stop, cost sharedPauseFactor times as much and leave half of the burst to the others.
+	pauseShareDivisor = 100
+	sharedPauseFactor = 5
+	maxPauseBurst     = 2 * time.Second
+)
+
+// writePause stops the proposals of a node's leaders while the controller makes a cut.
+type writePause struct {
+	// id is 0 between pauses.
+	id        uint64
+	isShared  bool
+	startTime time.Time
+	timer     *time.Timer
+	replicas  []*replica
+	budget    pauseBudget
+}
+
+// pauseBudget is a token bucket of paused time. The zero value is full.
+type pauseBudget struct {
+	// fullTime is when the bucket is full again.
+	fullTime time.Time
+}
+
+func (b *pauseBudget) charge(now time.Time, cost time.Duration) {
+	if b.fullTime.Before(now) {
+		b.fullTime = now
+	}
+	// A suspension of the process within a pause must not prevent cuts for hours.
+	b.fullTime = b.fullTime.Add(min(cost, maxPauseBurst/4) * pauseShareDivisor)
+}
+
+// getDelays returns the time until the budget admits a pause, and one for shared cuts.
+func (b *pauseBudget) getDelays(now time.Time) (delay, sharedDelay time.Duration) {
+	const refillDuration = maxPauseBurst * pauseShareDivisor
+	if b.fullTime.Before(now) {
+		return 0, 0
+	}
+	return max(b.fullTime.Sub(now)-refillDuration, 0), max(b.fullTime.Sub(now)-refillDuration/2, 0)
+}
+
+// listDataReplicas yields the running replicas of data partitions that overlap positions.
+func (l *loop) listDataReplicas(positions *position.Set) iter.Seq[*replica] {
+	return func(yield func(*replica) bool) {
+		for r := range l.replicas.running {
+			if r.group.PartitionID() != pb.SystemPartitionID && positions.Overlaps(r.group.Span().Interval) && !yield(r) {
+				return
+			}
+		}
+	}
+}
+
+// startPause pauses the replicas that lead positions now. One that comes to lead later, as the right side
+// of a split does, is not paused and logs no cut, so the controller repeats the attempt.
+func (l *loop) startPause(step *pb.CutStep, positions *position.Set) {
+	pause := &l.pause
+	l.endPause(pause.id, false)
+	pause.id, pause.isShared, pause.startTime = step.PauseId, step.IsShared, time.Now()
+	for r := range l.listDataReplicas(positions) {
+		if r.group.PauseProposals() {
+			pause.replicas = append(pause.replicas, r)
+		}
+	}
+	pause.timer = time.AfterFunc(min(time.Duration(step.PauseTimeoutMs)*time.Millisecond, maxPauseTimeout), func() {
+		l.executor.post(func(l *loop) {
+			if l.pause.id == step.PauseId {
+				l.metrics.pauseTimeouts.Inc()
+				l.endPause(step.PauseId, false)
+			}
+		})
+	})
+}
+
+// endPause does nothing if the pause has already ended. It returns the intervals of the cut's entries.
+func (l *loop) endPause(pauseID uint64, logsCut bool) (logged []position.Interval) {
+	pause := &l.pause
+	if pause.id == 0 || pause.id != pauseID {
+		return nil
+	}
+	pause.timer.Stop()
+	for _, r := range pause.replicas {
+		if !r.isRunning() {
+			continue
+		}
+		if logsCut && r.group.ProposeCut(pauseID) {
+			logged = append(logged, r.group.Span().Interval)
+		}
+		r.group.ResumeProposals()
+		l.runEffects(r)
+	}
+	duration := time.Since(pause.startTime)
+	l.metrics.pauseSeconds.Observe(duration.Seconds())
+	if pause.isShared {
+		duration *= sharedPauseFactor
+	}
+	pause.budget.charge(time.Now(), duration)
+	pause.id, pause.replicas = 0, nil
+	return logged
+}

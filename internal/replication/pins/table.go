@@ -1,0 +1,196 @@
+// Package pins holds a node's replicas as they were at cuts, for as long as the controller's leases last.
+//
+// Pins are in memory, and belong to no replica: they outlast its splits and its removal, and end with the process.
+package pins
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/statemachine"
+	"github.com/telwick/telwick/position"
+)
+
+// sweepInterval is the longest time for which a pin outlasts its leases. It serves no page meanwhile.
+const sweepInterval = time.Second
+
+// Table is safe for concurrent use. Only Add, Drop and Run wait for the store.
+type Table struct {
+	maxPinCount int
+	sweepSignal wakeup.Signal
+
+	mutex                       sync.Mutex
+	controllerVersion, sequence uint64
+	// leases is keyed by cut ID, and pins by pause ID.
+	leases   map[uint64]lease
+	pins     map[uint64][]pin
+	pinCount int
+}
+
+type lease struct {
+	pauseID    uint64
+	expiryTime time.Time
+	unreleased *position.Set
+}
+
+type pin struct {
+	*statemachine.Pin
+	interval position.Interval
+}
+
+// NewTable returns a table that opens at most maxPinCount pins.
+func NewTable(maxPinCount int) *Table {
+	return &Table{maxPinCount: maxPinCount, sweepSignal: wakeup.NewSignal(), pins: map[uint64][]pin{}}
+}
+
+// SetLeases replaces the leases, unless the table has later ones.
+func (t *Table) SetLeases(update *pb.CutLeases) {
+	leases, now := map[uint64]lease{}, time.Now()
+	for _, cut := range update.GetCuts() {
+		leases[cut.Id] = lease{cut.PauseId, now.Add(time.Duration(cut.ExpiryTimeMs-update.TimeMs) * time.Millisecond), cut.ComputeUnreleased()}
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if cmp.Or(cmp.Compare(update.GetControllerVersion(), t.controllerVersion), cmp.Compare(update.GetSequence(), t.sequence)) > 0 {
+		t.controllerVersion, t.sequence, t.leases = update.ControllerVersion, update.Sequence, leases
+		t.sweepSignal.Notify()
+	}
+}
+
+// HasRoom reports whether the table admits pinCount more pins.
+func (t *Table) HasRoom(pinCount int) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.pinCount+pinCount <= t.maxPinCount
+}
+
+// Add pins the replica of applier, which has just applied the entry of pauseID. It does nothing if no lease
+// names that pause, as when a restarted or lagging replica applies the entry of a cut that has ended.
+func (t *Table) Add(pauseID uint64, applier *statemachine.Applier) error {
+	if t.findNeeded(pauseID).IsEmpty() || !t.HasRoom(1) {
+		return nil
+	}
+	opened, err := applier.OpenPin(pauseID)
+	if err != nil {
+		return err
+	}
+	interval, _ := pb.DecodeInterval(opened.Watermark.Start, opened.Watermark.End) // The descriptor's bounds are valid.
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.pins[pauseID] = append(t.pins[pauseID], pin{opened, interval})
+	t.pinCount++
+	return nil
+}
+
+// findNeeded returns the positions that the current leases need of a pause.
+func (t *Table) findNeeded(pauseID uint64) *position.Set {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	var intervals []position.Interval
+	for _, l := range t.leases {
+		if l.pauseID == pauseID && time.Now().Before(l.expiryTime) {
+			intervals = append(intervals, l.unreleased.Intervals()...)
+		}
+	}
+	return position.NewSet(intervals...)
+}
+
+// findLease reports false for a cut that is unknown or has expired.
+func (t *Table) findLease(cutID uint64) (lease, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	l := t.leases[cutID]
+	return l, time.Now().Before(l.expiryTime)
+}
+
+// listPins returns a slice that nobody changes.
+func (t *Table) listPins(pauseID uint64) []pin {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.pins[pauseID]
+}
+
+// Find returns the pin of a cut whose replica owned p, or nil. The pin may have been closed.
+func (t *Table) Find(cutID uint64, p position.Position) *statemachine.Pin {
+	if l, isValid := t.findLease(cutID); isValid && l.unreleased.Contains(p) {
+		// A replica that has applied the entry again has the later pin.
+		for _, candidate := range slices.Backward(t.listPins(l.pauseID)) {
+			if candidate.interval.Contains(p) {
+				return candidate.Pin
+			}
+		}
+	}
+	return nil
+}
+
+// ListPinned returns the positions that the pins of a pause hold.
+func (t *Table) ListPinned(pauseID uint64) *position.Set {
+	var intervals []position.Interval
+	for _, p := range t.listPins(pauseID) {
+		intervals = append(intervals, p.Records.ListIntervals()...)
+	}
+	return position.NewSet(intervals...)
+}
+
+// ListServed returns the positions for which Find returns an open pin.
+func (t *Table) ListServed(cutID uint64) *position.Set {
+	l, isValid := t.findLease(cutID)
+	if !isValid {
+		return &position.Set{}
+	}
+	served := t.ListPinned(l.pauseID)
+	for _, interval := range l.unreleased.Complement(position.All()).Intervals() {
+		served.Remove(interval)
+	}
+	return served
+}
+
+// Drop closes the pins that overlap interval. The next sweep forgets them.
+func (t *Table) Drop(interval position.Interval) {
+	for _, pins := range t.listPinsByPause() {
+		for _, p := range pins {
+			if p.interval.Overlaps(interval) {
+				p.Records.Close()
+			}
+		}
+	}
+}
+
+func (t *Table) listPinsByPause() map[uint64][]pin {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return maps.Clone(t.pins)
+}
+
+// Run releases what no lease needs until ctx ends. The engine closes the remaining pins.
+func (t *Table) Run(ctx context.Context) {
+	for t.sweepSignal.Wait(ctx, sweepInterval) == nil {
+		for pauseID, pins := range t.listPinsByPause() {
+			needed, closed := t.findNeeded(pauseID), map[*statemachine.Pin]bool{}
+			for _, p := range pins {
+				if isOpen := p.Records.Retain(needed); !isOpen {
+					closed[p.Pin] = true
+				}
+			}
+			if len(closed) > 0 {
+				t.forget(pauseID, closed)
+			}
+		}
+	}
+}
+
+func (t *Table) forget(pauseID uint64, closed map[*statemachine.Pin]bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	remaining := slices.DeleteFunc(slices.Clone(t.pins[pauseID]), func(p pin) bool { return closed[p.Pin] })
+	t.pinCount -= len(t.pins[pauseID]) - len(remaining)
+	if t.pins[pauseID] = remaining; len(remaining) == 0 {
+		delete(t.pins, pauseID)
+	}
+}

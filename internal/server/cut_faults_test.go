@@ -1,0 +1,132 @@
+package server_test
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/kvclient"
+)
+
+// isolateHost blocks the links of the node at index in both directions.
+func (c *testCluster) isolateHost(index int) {
+	host := fmt.Sprint("n", index)
+	for otherIndex := range len(c.nodes) + 1 {
+		other := fmt.Sprint("n", otherIndex)
+		if otherIndex == len(c.nodes) {
+			other = "operator"
+		}
+		c.network.Block(host, other)
+		c.network.Block(other, host)
+	}
+}
+
+func TestCutOutlastsTheLossOfAnyOneNode(t *testing.T) {
+	for index := range 4 {
+		t.Run(fmt.Sprint("node ", index+1), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := startCutCluster(t, 4, 8)
+				expected := c.readCut("")
+				cut := c.createCut(kvclient.CutOptions{TTL: time.Minute})
+				c.isolateHost(index)
+				c.replaceRecords()
+				require.Equal(t, expected, c.readCut(cut.ID))
+
+				// One of the cases has a new controller, and each makes a cut without the node.
+				_, err := c.store.RenewCut(t.Context(), cut.ID, time.Hour)
+				require.NoError(t, err)
+				require.Equal(t, c.readCut(""), c.readCut(c.createCut(kvclient.CutOptions{}).ID))
+				time.Sleep(2 * time.Minute)
+				require.Equal(t, expected, c.readCut(cut.ID))
+				c.network.Heal()
+			})
+		})
+	}
+}
+
+func TestCutOutlastsSplitsAndTheMoveOfEveryReplica(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCutCluster(t, 3, 1)
+		expected := c.readCut("")
+		cut := c.createCut(kvclient.CutOptions{})
+		c.replaceRecords()
+		_, err := c.admin.SplitPartition(t.Context(), c.listDataPartitions()[0].ID)
+		require.NoError(t, err)
+		for nodeID := uint64(4); nodeID <= 6; nodeID++ {
+			c.waitForReadiness(c.addNode(fmt.Sprint("n", nodeID-1), newFaultyDisk()), http.StatusOK)
+			for _, partition := range c.listDataPartitions() {
+				_, err := c.admin.MovePartition(t.Context(), partition.ID, nodeID-3, nodeID)
+				require.NoError(t, err)
+			}
+			require.Equal(t, expected, c.readCut(cut.ID))
+		}
+		require.NoError(t, c.nodes[0].stop())
+		time.Sleep(time.Minute) // The former replicas' files are rewritten.
+
+		store := c.newStore()
+		actual, err := scanValues(t.Context(), store, kvclient.ScanOptions{Cut: cut.ID, PageRecords: 1})
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+		stats := store.Stats()
+		require.LessOrEqual(t, stats.PageRequests, stats.Pages+3, "each present replica refuses at most once")
+	})
+}
+
+func TestCutServesWithoutTheController(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCutCluster(t, 3, 2)
+		expected := c.readCut("")
+		cut := c.createCut(kvclient.CutOptions{})
+		c.replaceRecords()
+		require.NoError(t, c.nodes[0].stop())
+		require.NoError(t, c.nodes[1].stop())
+		require.Equal(t, expected, c.readCut(cut.ID))
+		_, err := c.store.CreateCut(t.Context(), kvclient.CutOptions{})
+		require.ErrorIs(t, err, kvclient.ErrCutUnavailable)
+		require.True(t, kvclient.IsRetryable(err))
+	})
+}
+
+func TestRollingRestartLosesACut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCutCluster(t, 3, 2)
+		expected := c.readCut("")
+		cut := c.createCut(kvclient.CutOptions{})
+		c.replaceRecords()
+		time.Sleep(time.Second)
+		for _, node := range c.nodes[:2] {
+			c.restart(node)
+			require.Equal(t, expected, c.readCut(cut.ID))
+		}
+		c.restart(c.nodes[2])
+		c.requireCutLost(cut.ID)
+		require.Equal(t, c.readCut(""), c.readCut(c.createCut(kvclient.CutOptions{}).ID))
+	})
+}
+
+func TestUnavailablePartitionPreventsACutWithoutAPause(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCutCluster(t, 7, 14)
+		status, err := c.admin.GetStatus(t.Context())
+		require.NoError(t, err)
+		isOutsideSystem := func(nodeID uint64) bool { return !slices.Contains(status.SystemPartition.Replicas, nodeID) }
+		index := slices.IndexFunc(status.Partitions, func(p admin.Partition) bool { return slices.ContainsFunc(p.Replicas, isOutsideSystem) })
+		voters := status.Partitions[index].Replicas
+		first := slices.IndexFunc(voters, isOutsideSystem)
+		for _, nodeID := range []uint64{max(voters[first], voters[(first+1)%3]), min(voters[first], voters[(first+1)%3])} {
+			require.NoError(t, c.nodes[nodeID-1].stop())
+			c.nodes = slices.Delete(c.nodes, int(nodeID-1), int(nodeID))
+		}
+		time.Sleep(5 * time.Second)
+		_, err = c.store.CreateCut(t.Context(), kvclient.CutOptions{})
+		require.ErrorIs(t, err, kvclient.ErrCutUnavailable)
+		require.ErrorContains(t, err, "has no leader")
+		require.Zero(t, c.sumMetric("telwick_cut_pause_duration_seconds_count"))
+	})
+}

@@ -1,0 +1,169 @@
+package server_test
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"regexp"
+	"slices"
+	"strconv"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+// startCutCluster returns a cluster that can make cuts, and moves no replica by itself.
+func startCutCluster(t *testing.T, nodeCount, partitionCount int) *testCluster {
+	c := startClusterOfSize(t, nodeCount, partitionCount)
+	require.NoError(t, c.admin.SetSetting(t.Context(), "balancer", "off"))
+	c.waitUntil("the cluster has feature level 2", func() bool {
+		_, err := c.store.GetCut(t.Context(), "0123456789abcdef")
+		return pb.GetCutFailure(err) == pb.CutFailure_CUT_FAILURE_LOST
+	})
+	return c
+}
+
+func (c *testCluster) createCut(options kvclient.CutOptions) kvclient.Cut {
+	c.Helper()
+	cut, err := c.store.CreateCut(c.Context(), options)
+	require.NoError(c, err)
+	return cut
+}
+
+// newStore returns a client that knows nothing of any cut.
+func (c *testCluster) newStore() *kvclient.Client {
+	var endpoints []string
+	for _, node := range c.nodes {
+		endpoints = append(endpoints, node.config.Listen)
+	}
+	store, err := kvclient.New(kvclient.Config{Endpoints: endpoints, Network: c.network.StartHost(fmt.Sprint("reader", time.Now().UnixNano()))})
+	require.NoError(c, err)
+	c.Cleanup(func() { _ = store.Close() })
+	return store
+}
+
+func scanValues(ctx context.Context, store *kvclient.Client, options kvclient.ScanOptions) (map[string]string, error) {
+	values := map[string]string{}
+	for record, err := range store.Scan(ctx, options) {
+		if err != nil {
+			return nil, err
+		}
+		values[string(record.Key)] = string(record.Value)
+	}
+	return values, nil
+}
+
+// readCut returns the live records if cutID is "".
+func (c *testCluster) readCut(cutID string) map[string]string {
+	c.Helper()
+	values, err := scanValues(c.Context(), c.store, kvclient.ScanOptions{Cut: cutID, PageRecords: 7})
+	require.NoError(c, err)
+	return values
+}
+
+func (c *testCluster) requireCutLost(cutID string) {
+	c.Helper()
+	_, err := scanValues(c.Context(), c.store, kvclient.ScanOptions{Cut: cutID})
+	require.ErrorIs(c, err, kvclient.ErrCutLost)
+	require.False(c, kvclient.IsRetryable(err))
+}
+
+// replaceRecords deletes half of the first records, overwrites the others, and adds new ones.
+func (c *testCluster) replaceRecords() {
+	for i := range recordCount {
+		key := fmt.Append(nil, "key", i)
+		if i%2 == 0 {
+			require.NoError(c, c.store.Delete(c.Context(), key))
+			key = fmt.Append(nil, "later", i)
+		}
+		_, err := c.store.Put(c.Context(), key, []byte("later"))
+		require.NoError(c, err)
+	}
+}
+
+func (c *testCluster) readMetric(node *testNode, name string) float64 {
+	c.Helper()
+	_, metrics := c.send(node, http.MethodGet, "/metrics")
+	match := regexp.MustCompile(`(?m)^` + name + ` (\S+)$`).FindStringSubmatch(metrics)
+	require.NotNil(c, match, "the node has no metric %s", name)
+	value, err := strconv.ParseFloat(match[1], 64)
+	require.NoError(c, err)
+	return value
+}
+
+func (c *testCluster) sumMetric(name string) (sum float64) {
+	c.Helper()
+	for _, node := range c.nodes {
+		sum += c.readMetric(node, name)
+	}
+	return sum
+}
+
+func (c *testCluster) restart(node *testNode) {
+	require.NoError(c, node.stop())
+	node.start()
+	c.waitForReadiness(node, http.StatusOK)
+}
+
+// listDataPartitions returns the partitions in order.
+func (c *testCluster) listDataPartitions() []admin.Partition {
+	partitions, err := c.admin.ListPartitions(c.Context())
+	require.NoError(c, err)
+	return slices.DeleteFunc(partitions, func(partition admin.Partition) bool { return partition.ID == pb.SystemPartitionID })
+}
+
+// movers are records that keep moving: each puts its next key, and then deletes its previous one.
+type movers struct {
+	stop func()
+	// maxLatencies holds the longest write of each mover. It may be read after stop.
+	maxLatencies []time.Duration
+}
+
+func (c *testCluster) startMovers(count int) *movers {
+	ctx, cancel := context.WithCancel(c.Context())
+	var running sync.WaitGroup
+	m := &movers{maxLatencies: make([]time.Duration, count), stop: func() {
+		cancel()
+		running.Wait()
+	}}
+	c.Cleanup(m.stop)
+	for mover := range count {
+		formatKey := func(step int) []byte { return fmt.Appendf(nil, "mover/%d/%d", mover, step) }
+		_, err := c.store.Put(ctx, formatKey(0), nil)
+		require.NoError(c, err)
+		running.Go(func() {
+			for step := 1; ; step++ {
+				startTime := time.Now()
+				_, err := c.store.Put(ctx, formatKey(step), nil)
+				m.maxLatencies[mover] = max(m.maxLatencies[mover], time.Since(startTime))
+				if err != nil || c.store.Delete(ctx, formatKey(step-1)) != nil {
+					return
+				}
+				time.Sleep(time.Millisecond)
+			}
+		})
+	}
+	return m
+}
+
+// requireConsistent checks that each mover has one key, or two consecutive ones.
+func (m *movers) requireConsistent(t *testing.T, values map[string]string) {
+	t.Helper()
+	steps := make([][]int, len(m.maxLatencies))
+	for key := range values {
+		var mover, step int
+		if _, err := fmt.Sscanf(key, "mover/%d/%d", &mover, &step); err == nil {
+			steps[mover] = append(steps[mover], step)
+		}
+	}
+	for mover, actual := range steps {
+		require.NotEmpty(t, actual, "mover %d has no key", mover)
+		require.LessOrEqual(t, slices.Max(actual)-slices.Min(actual), 1, "mover %d has the steps %v", mover, actual)
+	}
+}
