@@ -13,7 +13,7 @@ func TestOpenClientFollowsARestoreThatUndoesARecoveryAndItsMoves(t *testing.T) {
 	runRecoveryCluster(t, 6, func(c *recoveryCluster) {
 		restoreDisks, survivorID := c.snapshotDisks(), c.voterIDs[2]
 		c.stopNodes(c.voterIDs[:2]...)
-		c.recoverPartitions(c.voterIDs[:2]...)
+		c.recoverCluster()
 		require.NoError(c, c.admin.Decommission(c.Context(), survivorID, func(int) {}))
 		time.Sleep(10 * time.Second) // Every directory then has the last route.
 		require.ElementsMatch(c, c.spareIDs, c.fetchStatus().Partitions[0].Replicas)

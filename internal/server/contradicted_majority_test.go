@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/control/admin"
-	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/test/knownissue"
 )
 
@@ -41,7 +40,7 @@ func (c *recoveryCluster) requireQuarantinedHistoryKeys(nodeID uint64, prefix st
 
 // contradictMajority is forkHistory in which the first voter returns with a higher term, and wins an election.
 func (c *recoveryCluster) contradictMajority(beforeRestore, afterRestore func()) {
-	c.forkHistory(restoreWithMarker, func() {
+	c.forkHistory(func() {
 		c.raiseTerm()
 		beforeRestore()
 	}, afterRestore)
@@ -53,21 +52,10 @@ func (c *recoveryCluster) raiseTerm() {
 	}
 }
 
-// restoreKind is the reason why a node does not notice that its disk is an old copy.
-type restoreKind int
-
-const (
-	restoreWithTrustFlag restoreKind = iota
-	// restoreWithMarker restores the boot marker too, as a snapshot with the machine's memory does.
-	restoreWithMarker
-	// restoreWithTrustFlagAndRestart removes the flag before the first election.
-	restoreWithTrustFlagAndRestart
-)
-
 // writeForkedHistories gives the first voter the keys "before-restore", and stops it. The other two then serve without them,
 // one on a restored disk, and write the keys "after-restore". The functions change the partition in each of the two histories.
-func (c *recoveryCluster) writeForkedHistories(kind restoreKind, beforeRestore, afterRestore func()) {
-	c.loseHistory(kind, beforeRestore)
+func (c *recoveryCluster) writeForkedHistories(beforeRestore, afterRestore func()) {
+	c.loseHistory(beforeRestore)
 	c.putHistoryKeys("after-restore")
 	afterRestore()
 	c.putHistoryKeys("after-restore")
@@ -75,7 +63,7 @@ func (c *recoveryCluster) writeForkedHistories(kind restoreKind, beforeRestore, 
 }
 
 // loseHistory is writeForkedHistories up to the start of the other two voters, without a write after the restore.
-func (c *recoveryCluster) loseHistory(kind restoreKind, beforeRestore func()) {
+func (c *recoveryCluster) loseHistory(beforeRestore func()) {
 	returningID, restoredID, absentID := c.voterIDs[0], c.voterIDs[1], c.voterIDs[2]
 	c.captureImage(returningID) // Both nodes keep their markers from now on.
 	c.captureImage(absentID)
@@ -88,25 +76,15 @@ func (c *recoveryCluster) loseHistory(kind restoreKind, beforeRestore func()) {
 	c.stopNodes(returningID, restoredID)
 	restored := &c.nodes[restoredID-1].config
 	restored.FS, restored.Markers, c.nodes[restoredID-1].disk = oldDisk, oldMarkers, oldDisk
-	if kind != restoreWithMarker {
-		restored.Markers, restored.IsDiskTrusted = nil, true
-	}
-	if kind == restoreWithTrustFlagAndRestart {
-		restored.Markers = &lineage.MemoryMarkers{}
-		c.startNodes(restoredID)
-		time.Sleep(5 * time.Second)
-		c.stopNodes(restoredID)
-		restored.IsDiskTrusted = false
-	}
 	c.startNodes(restoredID, absentID)
 	c.admin.Close() // It has the routes of the first history.
 	c.admin = admin.New(admin.Config{Endpoints: restored.Join, Network: c.network.StartHost("later-operator")})
 }
 
 // forkHistory is writeForkedHistories, after which the first voter returns while the other two cannot reach each other.
-func (c *recoveryCluster) forkHistory(kind restoreKind, beforeRestore, afterRestore func()) {
+func (c *recoveryCluster) forkHistory(beforeRestore, afterRestore func()) {
 	returningID, restoredID, absentID := c.voterIDs[0], c.voterIDs[1], c.voterIDs[2]
-	c.writeForkedHistories(kind, beforeRestore, afterRestore)
+	c.writeForkedHistories(beforeRestore, afterRestore)
 	for _, nodeID := range append([]uint64{absentID}, c.spareIDs...) {
 		c.blockLinks(fmt.Sprint("n", restoredID-1), fmt.Sprint("n", nodeID-1)) // Either could otherwise win with the other's vote.
 	}
@@ -131,13 +109,6 @@ func TestContradictedMajorityIsRecoveredAfterASplit(t *testing.T) {
 			c.startNodes(c.voterIDs...)
 			time.Sleep(10 * time.Second)
 		},
-		"after a refusal beside a down voter": func(c *recoveryCluster) {
-			c.stopNodes(c.voterIDs[0])
-			_, err := c.admin.PlanRecovery(c.Context(), c.partitionID)
-			require.ErrorContains(c, err, "does not answer")
-			c.startNodes(c.voterIDs[0])
-			time.Sleep(10 * time.Second)
-		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
@@ -146,14 +117,13 @@ func TestContradictedMajorityIsRecoveredAfterASplit(t *testing.T) {
 				status := c.fetchStatus()
 				require.Contains(c, status.UnavailablePartitionIDs, c.partitionID)
 				require.Equal(c, []uint64{c.partitionID}, status.ContradictedPartitionIDs)
-				c.recoverPartition()
+				c.recoverCluster()
 				c.waitForHealthyPartitions()
 				require.NoError(c, c.findMissingHistoryKey("after-restore"))
 				require.Equal(c, recordCount+historyKeyCount, c.countScannedRecords())
 				require.NotEmpty(c, c.fetchStatus().Recoveries)
 				c.requireQuarantinedHistoryKeys(c.voterIDs[0], "before-restore")
-				_, err := c.admin.RecoverPartition(c.Context(), c.partitionID)
-				require.ErrorContains(c, err, "needs no recovery")
+				c.requireNothingToRecover()
 				c.stopNodes(c.voterIDs...)
 				c.startNodes(c.voterIDs...)
 				c.waitForHealthyPartitions()
@@ -181,7 +151,7 @@ func TestContradictedMajorityIsRecoveredAfterItsLeaderIsLost(t *testing.T) {
 			}
 		})
 		c.stopNodes(c.voterIDs[0])
-		c.recoverPartitions(c.voterIDs[0])
+		c.recoverCluster()
 		c.waitForHealthyPartitions()
 		require.NoError(c, c.findMissingHistoryKey("after-restore"))
 	})

@@ -4,14 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"io"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
-
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 // editFilesWith passes to edit the content of each file in directory that contains pattern, from that pattern on.
@@ -32,9 +31,9 @@ func editFilesWith(t *testing.T, fs vfs.FS, directory string, pattern []byte, ed
 	require.Positive(t, editedCount)
 }
 
-// trustZeroedLogEnd stops every node after a put that node 3 lacks, and zeroes that put in the log of node 2.
+// zeroLogEnd stops every node after a put that node 3 lacks, and zeroes that put in the log of node 2.
 // With isRecordOutdated, a power loss has also undone the last write of that node's record of the synced end.
-func (c *recoveryCluster) trustZeroedLogEnd(isRecordOutdated bool) {
+func (c *recoveryCluster) zeroLogEnd(isRecordOutdated bool) {
 	const recordPath = "/data/v1/log/LAST-WRITTEN"
 	time.Sleep(5 * time.Second)
 	c.stopNodes(3)
@@ -50,27 +49,31 @@ func (c *recoveryCluster) trustZeroedLogEnd(isRecordOutdated bool) {
 		require.NoError(c, vfs.CopyAcrossFS(earlierDisk, recordPath, crashedDisk, recordPath))
 	}
 	c.nodes[1].config.FS, c.nodes[1].config.Markers = crashedDisk, nil
-	c.nodes[1].config.IsDiskTrusted, c.nodes[2].config.IsDiskTrusted = true, true
 }
 
-func TestTrustedDiskWhoseLastSyncIsDamagedInAPowerLossLosesNoWrite(t *testing.T) {
+func TestDiskWithAZeroedLogEndLosesNoWrite(t *testing.T) {
+	for name, isRecordOutdated := range map[string]bool{"damage": false, "damage in a power loss": true} {
+		t.Run(name, func(t *testing.T) {
+			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+				c.zeroLogEnd(isRecordOutdated)
+				for range 2 {
+					c.startNodes(2, 3)
+					require.NoError(c, c.findLostWrite())
+					require.Equal(c, !isRecordOutdated, slices.Contains(c.fetchStatus().AtRiskPartitionIDs, c.partitionID))
+					c.stopNodes(2, 3)
+				}
+				c.startNodes(1, 2, 3)
+				_, err := c.store.Get(c.newTimeoutContext(time.Minute), []byte(lostKey))
+				require.NoError(c, err)
+			})
+		})
+	}
+}
+
+func TestRecoveryBesideAZeroedLogEndRecordsALostQuorum(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		c.trustZeroedLogEnd(true)
+		c.zeroLogEnd(false)
 		c.startNodes(2, 3)
-		knownissue.ExpectFailure(c, c.findLostWrite())
-	})
-}
-
-func TestTrustedDiskWithAZeroedLogEndLosesNoWrite(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		c.trustZeroedLogEnd(false)
-		for range 2 {
-			c.startNodes(2, 3)
-			require.NoError(c, c.findLostWrite())
-			c.stopNodes(2, 3)
-		}
-		c.startNodes(1, 2, 3)
-		_, err := c.store.Get(c.newTimeoutContext(time.Minute), []byte(lostKey))
-		require.NoError(c, err)
+		require.Equal(c, []string{"lost"}, listQuorums(c.recoverCluster()))
 	})
 }

@@ -14,7 +14,7 @@ import (
 // The parts of a divided request share its ID. If the recovered parent applied one, both sides of its next split would
 // take the other for a duplicate.
 func TestDividedBatchIsNotAcknowledgedInPartAfterALostSplit(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	runMinorityLossCluster(t, func(c *recoveryCluster) {
 		c.transferLeaderToNode1()
 		writer := c.newJobClient()
 		defer func() { require.NoError(c, writer.Close()) }()
@@ -37,7 +37,7 @@ func TestDividedBatchIsNotAcknowledgedInPartAfterALostSplit(t *testing.T) {
 		c.stopNodes(1)
 		c.startNodes(3)
 		c.connectOperator("new-operator", c.nodes[2].config.Listen) // The first one would report the split.
-		c.recoverPartitions(1, 2)
+		c.recoverCluster()
 		c.addNode()
 		c.addNode()
 		time.Sleep(30 * time.Second) // The partition takes writes again.

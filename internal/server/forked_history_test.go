@@ -36,80 +36,10 @@ func (c *recoveryCluster) findDivergentLeader() error {
 	return nil
 }
 
-func TestWritesAfterAFalselyTrustedDiskSurviveTheReturningNode(t *testing.T) {
-	keepPartition := func(*recoveryCluster) {}
-	for name, test := range map[string]struct {
-		nodeCount                   int
-		beforeRestore, afterRestore func(*recoveryCluster)
-	}{
-		"one election in each history": {3, (*recoveryCluster).electOnce, keepPartition},
-		"many elections in the first":  {3, (*recoveryCluster).raiseTerm, keepPartition},
-		"a split in the second":        {3, (*recoveryCluster).raiseTerm, (*recoveryCluster).splitFirstPartition},
-		"a move in the second":         {4, (*recoveryCluster).raiseTerm, (*recoveryCluster).moveAbsentVoter},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runRecoveryCluster(t, test.nodeCount, func(c *recoveryCluster) {
-				c.forkHistory(restoreWithTrustFlag, func() { test.beforeRestore(c) }, func() { test.afterRestore(c) })
-				c.waitForHealthyPartitions()
-				require.NoError(c, c.findDivergentLeader())
-				c.requireQuarantinedHistoryKeys(c.voterIDs[0], "before-restore")
-			})
-		})
-	}
-}
-
-func TestWritesAfterAFalselyTrustedDiskSurviveARestartWithoutTheFlag(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		c.forkHistory(restoreWithTrustFlagAndRestart, c.raiseTerm, func() {})
-		c.waitForHealthyPartitions()
-		require.NoError(c, c.findDivergentLeader())
-	})
-}
-
-func TestTrustedQuorumElectsALeaderWithoutABackoff(t *testing.T) {
-	for range 20 {
-		runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-			c.transferLeaderToNode1()
-			c.stopNodes(3)
-			c.blockLinks("n0", "n1")
-			_, _ = c.store.Put(c.newTimeoutContext(50*time.Millisecond), []byte("uncommitted"), nil) // Only node 1 can then win.
-			c.stopNodes(1, 2)
-			c.network.Heal()
-			for _, node := range c.nodes[:2] {
-				node.config.IsDiskTrusted = true
-				node.start()
-				time.Sleep(40 * time.Millisecond)
-			}
-			require.NoError(c, c.putRecordsWithin(2*time.Second))
-		})
-	}
-}
-
 func TestHistoriesWithEqualTermsConvergeAfterARestoredMarker(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		c.forkHistory(restoreWithMarker, c.electOnce, func() {})
+		c.forkHistory(c.electOnce, func() {})
 		knownissue.ExpectFailure(c, c.findDivergentLeader())
-	})
-}
-
-func TestRecoveryAfterALostSplitKeepsTheWritesSinceTheRestore(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		c.forkHistory(restoreWithTrustFlag, c.splitFirstPartition, func() {})
-		c.recoverBothSides()
-		require.NoError(c, c.findDivergentLeader())
-		c.requireQuarantinedHistoryKeys(c.voterIDs[0], "before-restore")
-		c.stopNodes(c.voterIDs...)
-		c.startNodes(c.voterIDs...)
-		c.waitForHealthyPartitions()
-		require.NoError(c, c.findDivergentLeader())
-	})
-}
-
-func TestRecoveryAfterALostSplitAndALossKeepsTheWritesSinceTheRestore(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		c.loseSplitAndThirdVoter()
-		c.recoverPartition()
-		knownissue.ExpectFailure(c, c.findMissingHistoryKey("after-restore"))
 	})
 }
 
@@ -123,7 +53,7 @@ func TestReplicaIsNotQuarantinedRepeatedlyAfterARestoredMarkerAndAMove(t *testin
 				blockAddedNode()
 			}
 		}}
-		c.writeForkedHistories(restoreWithMarker, c.raiseTerm, c.moveAbsentVoter)
+		c.writeForkedHistories(c.raiseTerm, c.moveAbsentVoter)
 		blockAddedNode()
 		c.startNodes(returningID)
 		for range 6 {

@@ -52,7 +52,7 @@ func TestJobReportsARecoveryWhileItWaitsForItsSecondCluster(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+			runMinorityLossCluster(t, func(c *recoveryCluster) {
 				other := &recoveryCluster{testCluster: startCluster(c.T)}
 				other.stopNodes(1, 2, 3)
 				c.stopNodes(1, 2)
@@ -61,7 +61,7 @@ func TestJobReportsARecoveryWhileItWaitsForItsSecondCluster(t *testing.T) {
 				defer second.Close()
 				result := make(chan error, 1)
 				go func() { result <- runJob(c.Context(), t.TempDir(), first, second) }()
-				c.recoverPartitions(1, 2)
+				c.recoverCluster()
 				_, err := first.Get(c.Context(), []byte("key")) // The client has the new route afterwards.
 				require.ErrorIs(c, err, kvclient.ErrNotFound)
 				other.startNodes(1, 2, 3)
@@ -74,7 +74,7 @@ func TestJobReportsARecoveryWhileItWaitsForItsSecondCluster(t *testing.T) {
 }
 
 func TestAuditReportsARecoveryWhileItChecksATitle(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	runMinorityLossCluster(t, func(c *recoveryCluster) {
 		c.stopNodes(1, 2)
 		store := c.newJobClient()
 		defer store.Close()
@@ -85,7 +85,7 @@ func TestAuditReportsARecoveryWhileItChecksATitle(t *testing.T) {
 		}
 		result := make(chan error, 1)
 		go func() { result <- runAudit() }()
-		c.recoverPartitions(1, 2)
+		c.recoverCluster()
 		require.ErrorAs(c, <-result, new(*continuity.RollbackError))
 		require.NoError(c, runAudit(), "a new job of the same client")
 	})

@@ -201,7 +201,7 @@ func TestLateImportWriteHasNoEffectAtLevel1(t *testing.T) {
 // prepareRollback runs before the successor. Node 1 must survive the rollback.
 func deliverLateImportWriteAfterRollback(t *testing.T, prepareRollback func(*recoveryCluster) (rollBack func())) (violation error) {
 	runImport := prepareTextImport(t)
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	runMinorityLossCluster(t, func(c *recoveryCluster) {
 		var rollBack func()
 		network := c.replaceImport(func(_ *kvclient.Client, data []byte) bool { return bytes.Contains(data, []byte("outdated")) }, runImport,
 			func(store *kvclient.Client) {
@@ -236,7 +236,7 @@ func TestLateImportWriteHasNoEffectAfterARecoveryLosesTheFence(t *testing.T) {
 		return func() {
 			c.stopNodes(2, 3)
 			c.startNodes(1)
-			c.recoverPartitions(2, 3)
+			c.recoverCluster()
 			c.addNode() // A recovered partition accepts writes only with a second replica.
 		}
 	}))

@@ -13,7 +13,7 @@ import (
 // loseMove is writeForkedHistories with a move in the first history, whose target is stopped too.
 func (c *recoveryCluster) loseMove() {
 	c.captureImage(c.spareIDs[0]) // The node keeps its marker from now on.
-	c.writeForkedHistories(restoreWithTrustFlag, func() {
+	c.writeForkedHistories(func() {
 		c.moveAbsentVoter()
 		c.stopNodes(c.spareIDs[0])
 	}, func() {})

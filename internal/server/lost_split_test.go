@@ -44,7 +44,7 @@ func (c *recoveryCluster) transferLeadership(partitionID, nodeID uint64) {
 
 func TestRecoveryAfterTwoLostSplitsKeepsTheWritesSinceTheRestore(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		c.forkHistory(restoreWithTrustFlag, func() {
+		c.forkHistory(func() {
 			c.splitFirstPartition()
 			c.splitFirstPartition()
 		}, func() {})
@@ -56,7 +56,7 @@ func TestRecoveryAfterTwoLostSplitsKeepsTheWritesSinceTheRestore(t *testing.T) {
 func TestLostSplitIsRecoveredIfTheDirectoryHasOnlyItsRightSide(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		returningID, leaderID, controllerID := c.voterIDs[0], c.voterIDs[1], c.voterIDs[2]
-		c.writeForkedHistories(restoreWithTrustFlag, c.splitFirstPartition, func() {
+		c.writeForkedHistories(c.splitFirstPartition, func() {
 			c.transferLeadership(c.partitionID, leaderID)
 			c.transferLeadership(pb.SystemPartitionID, controllerID)
 		})
@@ -78,7 +78,7 @@ func TestRecoveryOfALostSplitRecordsTheRightSideThatTheReturningNodeContinues(t 
 			node.config.Hooks = &testhook.Hooks{ClockOffset: func() time.Duration { return 20 * time.Second }}
 		})
 		time.Sleep(5 * time.Second)
-		c.forkHistory(restoreWithTrustFlag, c.splitFirstPartition, func() {})
+		c.forkHistory(c.splitFirstPartition, func() {})
 		c.recoverBothSides()
 		status := c.fetchStatus()
 		require.Len(c, status.Recoveries, 2, "each side has its own survivor")
@@ -86,9 +86,8 @@ func TestRecoveryOfALostSplitRecordsTheRightSideThatTheReturningNodeContinues(t 
 }
 
 func (c *recoveryCluster) loseSplitAndThirdVoter() {
-	c.forkHistory(restoreWithTrustFlag, c.splitFirstPartition, func() {})
+	c.forkHistory(c.splitFirstPartition, func() {})
 	c.stopNodes(c.voterIDs[2])
-	c.forceLosses(c.voterIDs[2])
 	time.Sleep(10 * time.Second)
 }
 
@@ -121,7 +120,7 @@ func TestRecoveryAfterALostSplitKeepsTheWritesOfATruncatedLog(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		c.limitRetainedLogs()
 		// No append then reaches the returning replica, so it keeps running with the higher epoch.
-		c.forkHistory(restoreWithTrustFlag, c.splitFirstPartition, c.truncateLogs)
+		c.forkHistory(c.splitFirstPartition, c.truncateLogs)
 		c.recoverBothSides()
 		require.NoError(c, c.findDivergentLeader())
 	})
@@ -129,7 +128,7 @@ func TestRecoveryAfterALostSplitKeepsTheWritesOfATruncatedLog(t *testing.T) {
 
 func TestRecoveryAfterALostSplitWithoutALaterWriteKeepsTheLostWrites(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		c.loseHistory(restoreWithTrustFlag, c.splitFirstPartition)
+		c.loseHistory(c.splitFirstPartition)
 		require.Equal(c, recordCount, c.countScannedRecords())
 		time.Sleep(10 * time.Second)
 		c.startNodes(c.voterIDs[0])
@@ -143,7 +142,7 @@ func TestRecoveryAfterALostSplitWithoutALaterWriteKeepsTheLostWrites(t *testing.
 func TestSplitInBothHistoriesStaysAvailableAfterAFalselyTrustedDisk(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		returningID := c.voterIDs[0]
-		c.writeForkedHistories(restoreWithTrustFlag, c.splitFirstPartition, c.splitFirstPartition)
+		c.writeForkedHistories(c.splitFirstPartition, c.splitFirstPartition)
 		c.startNodes(returningID)
 		time.Sleep(time.Minute)
 		// Both right sides have the same epoch, so a client keeps the route that it receives first.
@@ -160,7 +159,6 @@ func TestSplitInBothHistoriesStaysAvailableAfterAFalselyTrustedDisk(t *testing.T
 		knownissue.ExpectFailure(c, violation)
 		// The documented remedy.
 		c.stopNodes(returningID)
-		c.forceLosses(returningID)
 		c.startNodes(returningID)
 		c.waitForHealthyPartitions()
 		require.NoError(c, c.findMissingHistoryKey("after-restore"))

@@ -47,19 +47,7 @@ func TestBothSidesOfALostSplitAreRecoveredIfOneHasALearner(t *testing.T) {
 				c.stopNodes(lostID, restoredID)
 				c.nodes[restoredID-1].config.FS, c.nodes[restoredID-1].config.Markers = oldDisk, nil
 				c.startNodes(restoredID, absentID)
-				c.forceLosses(lostID)
-				c.waitForOutdatedLog()
-				rightID := c.fetchStatus().Partitions[1].ID
-				_, err = c.admin.RecoverPartition(c.Context(), rightID)
-				require.ErrorContains(c, err, fmt.Sprintf("recover partition %d first", c.partitionID))
-				c.recoverPartition()
-				time.Sleep(20 * time.Second)
-				// A learner of the right side rebuilds the voters of that side by snapshots.
-				if side.ID != rightID {
-					require.Equal(c, []uint64{rightID}, c.fetchStatus().OutdatedLogPartitionIDs)
-					_, err = c.admin.RecoverPartition(c.Context(), rightID)
-					require.NoError(c, err)
-				}
+				require.Len(c, c.recoverCluster().Intervals, 2)
 				require.Empty(c, c.waitForRepair().OutdatedLogPartitionIDs)
 				record, err := c.store.Get(c.Context(), key)
 				require.NoError(c, err)

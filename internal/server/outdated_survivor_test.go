@@ -1,14 +1,11 @@
 package server_test
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 func TestRecoveryContinuesFromASystemSurvivorThatMissedJoins(t *testing.T) {
@@ -31,14 +28,8 @@ func TestRecoveryContinuesFromASystemSurvivorThatMissedJoins(t *testing.T) {
 				if isSurvivorEndpoint {
 					endpoints = slices.Insert(endpoints, 0, c.nodes[survivorID-1].config.Listen)
 				}
-				for _, nodeID := range lostIDs {
-					c.connectOperator(fmt.Sprint("operator-", nodeID), endpoints...)
-					_, err := c.admin.ForceLoss(c.Context(), nodeID)
-					require.NoError(c, err)
-				}
-				_, err := c.admin.RecoverPartition(c.Context(), pb.SystemPartitionID)
-				require.NoError(c, err)
-				c.recoverPartition()
+				c.connectOperator("later-operator", endpoints...)
+				require.ElementsMatch(c, lostIDs, c.recoverCluster().AbsentNodeIDs)
 				require.Equal(c, recordCount, c.countScannedRecords())
 			})
 		})

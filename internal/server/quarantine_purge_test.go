@@ -53,8 +53,8 @@ func TestQuarantinedDataKeepsTheOnlyCopyOfAWriteInAHealthyCluster(t *testing.T) 
 		c.stopNodes(1, 2, 3)
 		require.NoError(c, node.disk.Remove("/data/v1/member/identity"))
 		c.nodes[0].config.FS, c.nodes[1].config.FS = firstDisk, secondDisk
-		c.nodes[0].config.IsDiskTrusted, c.nodes[1].config.IsDiskTrusted = true, true
 		c.startNodes(1, 2, 3)
+		c.recoverCluster()
 		time.Sleep(2 * time.Minute)
 		c.waitForRepair()
 		require.Error(c, c.findLostWrite())

@@ -15,7 +15,6 @@ import (
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/feature"
-	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 // recoveryCluster has one data partition, and no balancer.
@@ -40,6 +39,21 @@ func runRecoveryCluster(t *testing.T, nodeCount int, test func(c *recoveryCluste
 				c.spareIDs = append(c.spareIDs, node.ID)
 			}
 		}
+		test(c)
+	})
+}
+
+// runMinorityLossCluster has the partition on nodes 1 to 3 of five, so that a recovery without two of those keeps the cluster ID.
+func runMinorityLossCluster(t *testing.T, test func(c *recoveryCluster)) {
+	runRecoveryCluster(t, 5, func(c *recoveryCluster) {
+		for index, spareID := range c.spareIDs {
+			if spareID <= 3 {
+				c.movePartition(c.partitionID, c.voterIDs[2-index], spareID)
+			}
+		}
+		time.Sleep(5 * time.Second) // Every directory then has the moves.
+		c.voterIDs, c.spareIDs = []uint64{1, 2, 3}, []uint64{4, 5}
+		require.Equal(c, c.voterIDs, c.fetchStatus().Partitions[0].Replicas)
 		test(c)
 	})
 }
@@ -71,28 +85,43 @@ func (c *recoveryCluster) stopNodes(nodeIDs ...uint64) {
 	c.network.Heal()
 }
 
-func (c *recoveryCluster) forceLosses(nodeIDs ...uint64) {
-	for _, nodeID := range nodeIDs {
-		c.waitUntil("no delayed message of the node arrives, and its loss is accepted", func() bool {
-			_, err := c.admin.ForceLoss(c.Context(), nodeID)
-			return err == nil
-		})
+// recoverCluster follows docs/recovery.md. After a new cluster ID, it replaces c.admin and c.store.
+func (c *recoveryCluster) recoverCluster() *admin.RecoveryResult {
+	c.Helper()
+	time.Sleep(10 * time.Second) // A partition with a quorum then has a leader.
+	preview, err := c.admin.PreviewRecovery(c.Context())
+	require.NoError(c, err)
+	result, err := c.admin.RecoverCluster(c.Context(), admin.RecoverOptions{CreatesCluster: preview.NeedsNewClusterID})
+	require.NoError(c, err)
+	if preview.NeedsNewClusterID {
+		c.connectClients(result.ClusterID)
 	}
+	c.partitionID = c.fetchStatus().Partitions[0].ID
+	return result
 }
 
-// recoverPartitions follows docs/recovery.md.
-func (c *recoveryCluster) recoverPartitions(lostNodeIDs ...uint64) {
-	c.forceLosses(lostNodeIDs...)
-	time.Sleep(10 * time.Second) // A partition with a quorum then has a leader.
-	status := c.fetchStatus()
-	partitionIDs := status.UnavailablePartitionIDs
-	if !status.SystemPartition.IsAvailable {
-		partitionIDs = slices.Insert(partitionIDs, 0, pb.SystemPartitionID)
+// connectClients replaces c.admin and c.store by clients of clusterID that know no route.
+func (c *recoveryCluster) connectClients(clusterID string) {
+	var endpoints []string
+	for _, node := range c.nodes {
+		endpoints = append(endpoints, node.config.Listen)
 	}
-	for _, partitionID := range partitionIDs {
-		_, err := c.admin.RecoverPartition(c.Context(), partitionID)
-		require.NoError(c, err, "partition %d", partitionID)
+	host := c.network.StartHost(fmt.Sprint("operator-", time.Now().UnixNano()))
+	store, err := kvclient.New(kvclient.Config{Endpoints: endpoints, ClusterID: clusterID, Network: host})
+	require.NoError(c, err)
+	operator := admin.New(admin.Config{Endpoints: endpoints, ClusterID: clusterID, Network: host})
+	c.Cleanup(func() {
+		_ = store.Close()
+		operator.Close()
+	})
+	c.admin, c.store = operator, store
+}
+
+func listQuorums(result *admin.RecoveryResult) (quorums []string) {
+	for _, interval := range result.Intervals {
+		quorums = append(quorums, interval.Quorum)
 	}
+	return quorums
 }
 
 func (c *recoveryCluster) countScannedRecords() (count int) {
@@ -114,7 +143,7 @@ func TestRecoveryFindsTheRightSideOnANodeThatTheLeftSideHasLeft(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		c.stopNodes(lostIDs...)
 		c.nodes[survivorID-1].start()
-		c.recoverPartitions(lostIDs...)
+		c.recoverCluster()
 		require.Equal(c, recordCount, c.countScannedRecords())
 	})
 }
@@ -142,7 +171,7 @@ func TestRecoveryContinuesFromALearnerWithTheNewestLog(t *testing.T) {
 				if lostCount == 2 {
 					c.nodes[outdatedID-1].start()
 				}
-				c.recoverPartitions(c.voterIDs[:lostCount]...)
+				c.recoverCluster()
 				require.Equal(c, recordCount+1, c.countScannedRecords())
 			})
 		})
@@ -178,7 +207,7 @@ func TestRecoveryLearnsOfAMoveFromTheTombstoneThatItLeft(t *testing.T) {
 		c.nodes[survivorID-1].start()
 		removed.start()
 		time.Sleep(5 * time.Second)
-		c.recoverPartitions(lostID, targetID)
+		c.recoverCluster()
 		require.Equal(c, recordCount, c.countScannedRecords())
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,7 +14,6 @@ import (
 
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/replication/lineage"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 const lostKey = "acknowledged-by-two-nodes"
@@ -60,12 +60,11 @@ func (c *recoveryCluster) startNodes(nodeIDs ...uint64) {
 	}
 }
 
-// startWithFalseTrust leaves node 1 down, as the only one that has lostKey.
-func (c *recoveryCluster) startWithFalseTrust() *kvclient.Checkpoint {
+// startOnOldDisk leaves node 1 down, as the only one that has lostKey. Nothing shows that the disk of node 2 is old.
+func (c *recoveryCluster) startOnOldDisk() *kvclient.Checkpoint {
 	oldDisk, _ := c.captureImage(2)
 	checkpoint := c.writeWithoutNode3()
 	c.nodes[1].config.FS, c.nodes[1].config.Markers = oldDisk, nil
-	c.nodes[1].config.IsDiskTrusted, c.nodes[2].config.IsDiskTrusted = true, true
 	c.startNodes(2, 3)
 	return checkpoint
 }
@@ -78,61 +77,75 @@ func (c *recoveryCluster) findLostWrite() error {
 	return nil
 }
 
-func TestFalselyTrustedDiskLosesNoWrite(t *testing.T) {
+func TestOldDiskWaitsForTheNodeWithTheNewerWrites(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		c.startWithFalseTrust()
-		knownissue.ExpectFailure(c, c.findLostWrite())
+		c.startOnOldDisk()
+		require.NoError(c, c.findLostWrite())
+		require.Equal(c, []uint64{1}, c.fetchStatus().AwaitedNodeIDs)
+		c.startNodes(1)
+		_, err := c.store.Get(c.Context(), []byte(lostKey))
+		require.NoError(c, err)
 	})
 }
 
-func TestTwoRestoredDisksLoseNoWrite(t *testing.T) {
+// requireNoticedLoss requires that lostKey is lost, and that the scan with checkpoint notices that.
+func (c *recoveryCluster) requireNoticedLoss(checkpoint *kvclient.Checkpoint) {
+	c.Helper()
+	c.writeRecords() // The version counter passes its earlier value.
+	require.Error(c, c.findLostWrite())
+	rollbacks, err := c.store.FindRollbacks(c.Context(), checkpoint)
+	require.NoError(c, err)
+	require.NotEmpty(c, rollbacks)
+}
+
+// The cluster is then the same as if the write had never been sent, and the machines had rebooted.
+func TestScanNoticesThatEveryDiskWithAWriteWasRestored(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		firstDisk, _ := c.captureImage(1)
 		secondDisk, _ := c.captureImage(2)
-		c.writeWithoutNode3()
+		checkpoint := c.writeWithoutNode3()
 		c.nodes[0].config.FS, c.nodes[1].config.FS = firstDisk, secondDisk
 		c.startNodes(1, 2, 3)
-		knownissue.ExpectFailure(c, c.findLostWrite())
+		c.requireNoticedLoss(checkpoint)
 	})
 }
 
-func TestDiskThatIsRestoredWithItsMemoryLosesNoWrite(t *testing.T) {
+// The cluster is then the same as if node 2 had been paused, and node 1 had failed before the write.
+func TestScanNoticesADiskThatWasRestoredWithItsMemory(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		c.restartNode(3, func(node *testNode) { node.config.Markers = &lineage.MemoryMarkers{} })
 		oldDisk, oldMarkers := c.captureImage(2)
-		c.writeWithoutNode3()
+		checkpoint := c.writeWithoutNode3()
 		c.nodes[1].config.FS, c.nodes[1].config.Markers = oldDisk, oldMarkers
 		c.startNodes(2, 3)
-		knownissue.ExpectFailure(c, c.findLostWrite())
+		c.requireNoticedLoss(checkpoint)
 	})
 }
 
-func TestScanNoticesWritesThatAFalselyTrustedDiskHasLost(t *testing.T) {
+func TestScanNoticesWritesThatARecoveryWithAQuorumHasLost(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		checkpoint := c.startWithFalseTrust()
-		c.writeRecords() // The version counter passes its earlier value.
-		rollbacks, err := c.store.FindRollbacks(c.Context(), checkpoint)
-		require.NoError(c, err)
-		require.NotEmpty(c, rollbacks)
+		checkpoint := c.startOnOldDisk()
+		require.Equal(c, []string{"present"}, listQuorums(c.recoverCluster()))
+		c.requireNoticedLoss(checkpoint)
 	})
 }
 
-func TestReplicaWithCommittedEntriesThatItsLeaderLacksIsQuarantined(t *testing.T) {
-	for name, putCount := range map[string]int{"shorter leader log": 1, "longer leader log": 30} {
+func TestNodeThatReturnsAfterARecoveryKeepsACopyOfTheLostWrites(t *testing.T) {
+	for name, putCount := range map[string]int{"shorter new log": 1, "longer new log": 30} {
 		t.Run(name, func(t *testing.T) {
 			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-				c.startWithFalseTrust()
+				c.startOnOldDisk()
+				c.recoverCluster()
 				for index := range putCount {
 					_, err := c.store.Put(c.Context(), fmt.Append(nil, "later", index), []byte("value"))
 					require.NoError(c, err)
 				}
 				c.startNodes(1)
-				c.waitForReadiness(c.nodes[0], http.StatusOK)
-				require.NoError(c, c.admin.TransferLeader(c.newTimeoutContext(time.Minute), c.partitionID, 1))
+				c.waitForHealthyPartitions()
+				c.transferLeadership(c.partitionID, slices.Max(c.fetchStatus().Partitions[0].Replicas))
 				c.stopNodes(2)
 				require.Equal(c, recordCount+putCount, c.countScannedRecords())
-				paths := findFilesWith(c.T, c.nodes[0].disk, "/data", []byte(lostKey))
-				require.Contains(c, fmt.Sprint(paths), fmt.Sprintf("partition-%d-replica-", c.partitionID))
+				require.NotEmpty(c, findFilesWith(c.T, c.nodes[0].disk, c.nodes[0].listQuarantined(c.T)[0], []byte(lostKey)))
 			})
 		})
 	}

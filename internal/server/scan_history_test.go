@@ -227,11 +227,10 @@ func TestFindRollbacksNamesARestoredPartitionThatWasUnavailable(t *testing.T) {
 }
 
 func TestPageBoundsTheTimeOfARecovery(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	runMinorityLossCluster(t, func(c *recoveryCluster) {
 		c.stopNodes(1, 2)
-		c.forceLosses(1, 2)
 		startTime := time.Now()
-		c.recoverPartition()
+		c.recoverCluster()
 		endTime := time.Now()
 		time.Sleep(time.Minute)
 		page, err := c.store.ReadPage(c.Context(), position.Start(), kvclient.ScanOptions{})
@@ -241,7 +240,7 @@ func TestPageBoundsTheTimeOfARecovery(t *testing.T) {
 }
 
 func TestHistoryListIsPartialDuringAnOutageAndHasOnlyEarlierRecoveries(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	runMinorityLossCluster(t, func(c *recoveryCluster) {
 		fetchList := func() (list struct {
 			IsPartial  bool `json:"is_partial"`
 			Recoveries []struct{ Epoch string }
@@ -257,8 +256,7 @@ func TestHistoryListIsPartialDuringAnOutageAndHasOnlyEarlierRecoveries(t *testin
 		list := fetchList()
 		require.True(c, list.IsPartial)
 		require.Empty(c, list.Recoveries)
-		c.forceLosses(1, 2)
-		c.recoverPartition()
+		c.recoverCluster()
 		c.waitUntil("the partition answers", func() bool { return !fetchList().IsPartial })
 		require.Len(c, fetchList().Recoveries, 1)
 	})

@@ -9,8 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/control/admin"
-	"github.com/telwick/telwick/internal/control/identity"
-	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 // survivorFailureRunCount repeats a case in which the survivor's next gossip can precede its failure.
@@ -19,16 +17,8 @@ const survivorFailureRunCount = 4
 func TestReplacedMinorityServesNothingIfTheSurvivorFailsRightAfterTheRecovery(t *testing.T) {
 	for range survivorFailureRunCount {
 		runRecoveryCluster(t, 5, func(c *recoveryCluster) {
-			c.stopNodes(c.spareIDs[0])
 			pair := c.cutOffPair()
-			c.forceLosses(c.spareIDs[0])
-			_, err := c.admin.RecoverPartition(c.Context(), c.partitionID)
-			require.ErrorContains(c, err, "recover the system partition (1) first")
-			require.Zero(c, c.fetchStatus().Partitions[0].Leader)
-
-			_, err = c.admin.RecoverPartition(c.Context(), pb.SystemPartitionID)
-			require.NoError(c, err)
-			c.recoverPartition()
+			c.recoverCluster()
 			c.getHost(c.voterIDs[2]).Kill()
 			c.network.Heal()
 			require.NoError(c, c.findServedRequest(pair))
@@ -48,15 +38,14 @@ func TestReplacedSystemVotersLoseNoSettingIfTheSurvivorFailsRightAfterTheRecover
 				c.blockLinks("operator", fmt.Sprint("n", nodeID-1))
 				lostEndpoints = append(lostEndpoints, c.nodes[nodeID-1].config.Listen)
 			}
-			c.forceLosses(lostIDs...)
-			recovery, err := c.admin.RecoverPartition(c.Context(), pb.SystemPartitionID)
-			require.NoError(c, err)
-			c.getHost(recovery.SurvivorNodeID).SetPaused(true)
+			c.recoverCluster()
+			survivorID := c.fetchStatus().SystemPartition.Leader
+			c.getHost(survivorID).SetPaused(true)
 			c.network.Heal()
 			operator := admin.New(admin.Config{Endpoints: lostEndpoints, Network: c.network.StartHost("second-operator"), Timeout: 20 * time.Second})
 			defer operator.Close()
-			err = operator.SetSetting(c.Context(), "balancer", "on")
-			c.getHost(recovery.SurvivorNodeID).SetPaused(false)
+			err := operator.SetSetting(c.Context(), "balancer", "on")
+			c.getHost(survivorID).SetPaused(false)
 			if err != nil {
 				return
 			}
@@ -69,29 +58,7 @@ func TestReplacedSystemVotersLoseNoSettingIfTheSurvivorFailsRightAfterTheRecover
 	}
 }
 
-// A starting node answers check-ins from that file before it has loaded its replicas.
-func TestRecoveredRouteIsSavedBeforeTheResponseWhileALossIsProvisional(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		c.stopNodes(1, 2)
-		c.forceLosses(1, 2)
-		time.Sleep(5 * time.Second) // No periodic save is then pending.
-		c.recoverPartition()
-		require.True(c, c.hasSavedRecovery(3, c.partitionID))
-	})
-}
-
-// hasSavedRecovery reports whether the directory file of nodeID has a recovered route of partitionID.
-func (c *recoveryCluster) hasSavedRecovery(nodeID, partitionID uint64) bool {
-	store, err := identity.Open(identity.Config{FS: c.nodes[nodeID-1].disk, Directory: "/data/v1/member"})
-	require.NoError(c, err)
-	saved := &pb.DirectoryUpdate{}
-	require.NoError(c, store.ReadFile(identity.DirectoryFileName, saved))
-	return slices.ContainsFunc(saved.Routes, func(route *pb.Route) bool {
-		return route.Partition.PartitionId == partitionID && route.Partition.RecoveryEpoch != 0
-	})
-}
-
-func TestRecoveryWaitsForALeaseThatWasRenewedDuringAProvisionalLoss(t *testing.T) {
+func TestRecoveryWaitsForALeaseThatWasRenewedJustBeforeIt(t *testing.T) {
 	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
 		systemIDs := c.getStatusAfter(time.Minute).SystemPartition.Replicas
 		for index, voterID := range c.voterIDs {
@@ -107,12 +74,8 @@ func TestRecoveryWaitsForALeaseThatWasRenewedDuringAProvisionalLoss(t *testing.T
 		c.admin = admin.New(admin.Config{Endpoints: []string{c.nodes[survivorID-1].config.Listen}, Network: c.network.StartHost("operator")})
 		c.cutOffNodes(pairIDs...)
 		time.Sleep(15 * time.Second) // The directory then lists the pair as down, so the commands end within a lease.
-		c.cutOffNodes(stoppedIDs...)
-		for _, nodeID := range stoppedIDs {
-			require.NoError(c, c.nodes[nodeID-1].stop())
-		}
+		c.stopNodes(stoppedIDs[0])
 		pair := c.cutOffPair()
-		c.forceLosses(stoppedIDs...)
 		time.Sleep(30 * time.Second)
 
 		// For a while, the pair reaches the two nodes outside the system partition, but not the survivor.
@@ -128,9 +91,8 @@ func TestRecoveryWaitsForALeaseThatWasRenewedDuringAProvisionalLoss(t *testing.T
 			}
 		}
 
-		_, err := c.admin.RecoverPartition(c.Context(), pb.SystemPartitionID)
+		_, err := c.admin.RecoverCluster(c.Context(), admin.RecoverOptions{})
 		require.NoError(c, err)
-		c.recoverPartition()
 		require.NoError(c, c.findServedRequest(pair))
 	})
 }

@@ -9,14 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/control/admin"
-	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
-func TestRecoveryRefusesBesideAnUnlistedFollowerOfAnUnnamedLeader(t *testing.T) {
+func TestRemovedNodeKeepsNoClusterIDBesideAnUnlistedFollowerOfAnUnnamedLeader(t *testing.T) {
 	requireRefusalBesideUnlistedFollower(t, func(c *recoveryCluster) uint64 { return c.partitionID })
 }
 
-func TestRecoveryRefusesBesideAnUnlistedFollowerOfAnUnknownRightSide(t *testing.T) {
+func TestRemovedNodeKeepsNoClusterIDBesideAnUnlistedFollowerOfAnUnknownRightSide(t *testing.T) {
 	requireRefusalBesideUnlistedFollower(t, func(c *recoveryCluster) uint64 {
 		c.splitFirstPartition()
 		return c.getStatusAfter(5 * time.Second).Partitions[1].ID
@@ -45,13 +44,9 @@ func requireRefusalBesideUnlistedFollower(t *testing.T, choosePartitionID func(*
 
 		c.admin.Close() // It knows the added nodes.
 		c.admin = admin.New(admin.Config{Endpoints: []string{"n2:7400", followerHost + ":7400"}, Network: c.network.StartHost("later-operator")})
-		c.forceLosses(1, 2)
-		_, err := c.admin.RecoverPartition(c.Context(), pb.SystemPartitionID)
-		require.NoError(c, err)
-		time.Sleep(10 * time.Second)
 		c.network.Heal()
 		c.cutOffNodes(leaderID, followerID)
-		_, err = c.admin.RecoverPartition(c.Context(), c.partitionID)
-		require.ErrorContains(c, err, fmt.Sprintf("node %d at %s:7400 has a newer replica", followerID, followerHost))
+		_, err := c.admin.RecoverCluster(c.Context(), admin.RecoverOptions{})
+		require.ErrorContains(c, err, "--new-cluster-id")
 	})
 }

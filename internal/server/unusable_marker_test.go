@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"net/http"
 	"os"
 	"testing"
 	"time"
@@ -8,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/replication/lineage"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 // unusableMarkers opens no marker, and removes one only if removalErr is nil.
@@ -36,10 +36,11 @@ func (c *recoveryCluster) restoreAcrossARun(replaceMarkers func(lineage.MarkerSt
 	time.Sleep(5 * time.Second)
 	c.stopNodes(3, 2)
 	oldDisk := c.copyDisk(node)
-	node.config.Markers, node.config.IsDiskTrusted = replaceMarkers(markers), true
-	node.start()
+	node.config.Markers = replaceMarkers(markers)
+	c.startNodes(2, 3) // Without its marker, node 2 needs the answer of node 3.
+	c.waitForReadiness(node, http.StatusOK)
 	c.writeWithoutNode3()
-	node.config.FS, node.config.Markers, node.config.IsDiskTrusted = oldDisk, markers, false
+	node.config.FS, node.config.Markers = oldDisk, markers
 	c.startNodes(2, 3)
 }
 
@@ -56,20 +57,18 @@ func TestMarkerThatARunCouldNotOpenVouchesForNoDisk(t *testing.T) {
 func TestMarkerInAnotherDirectoryVouchesForNoDisk(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		c.restoreAcrossARun(func(lineage.MarkerStore) lineage.MarkerStore { return &lineage.MemoryMarkers{} })
-		knownissue.ExpectFailure(c, c.findLostWrite())
+		require.NoError(c, c.findLostWrite())
 	})
 }
 
-func TestDiskIsNotTrustedBesideAMarkerThatCannotBeRemoved(t *testing.T) {
+func TestRecoverySucceedsWithoutAUsableMarker(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		node := c.nodes[1]
-		c.restartNode(2, func(node *testNode) {
+		c.stopNodes(1, 2, 3)
+		for _, node := range c.nodes[1:] {
 			node.config.Markers = unusableMarkers{&lineage.MemoryMarkers{}, os.ErrPermission}
-		})
-		c.stopNodes(2)
-		node.config.IsDiskTrusted = true
-		node.start()
-		time.Sleep(time.Second)
-		require.ErrorContains(c, node.stop(), "--trust-disk needs a boot marker")
+			node.start()
+		}
+		require.Equal(c, []string{"present"}, listQuorums(c.recoverCluster()))
+		c.writeRecords()
 	})
 }

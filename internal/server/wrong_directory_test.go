@@ -53,7 +53,7 @@ func TestRepairFinishesAfterTwoDisksAreReplacedTogether(t *testing.T) {
 				nodeIDs := c.getStatusAfter(10 * time.Second).Partitions[0].Replicas[:2]
 				c.restartOnDisks(nodeIDs, newFaultyDisk(), newFaultyDisk())
 				time.Sleep(20 * time.Second)
-				c.recoverPartitions(nodeIDs...)
+				c.recoverCluster()
 				c.requireFullReplication()
 			})
 		})

@@ -10,11 +10,12 @@ import (
 
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
 
 // loseChanges calls change while the third voter is down. The second then returns on a disk from
-// before that, and the node that change returns is declared lost. It returns the status after the repair.
+// before that, and the node that change returns is lost. It returns the status after a recovery and the repair.
 func (c *recoveryCluster) loseChanges(change func() (lostID uint64)) *admin.Status {
 	restoredID, absentID := c.voterIDs[1], c.voterIDs[2]
 	oldDisk, _ := c.captureImage(restoredID)
@@ -24,8 +25,7 @@ func (c *recoveryCluster) loseChanges(change func() (lostID uint64)) *admin.Stat
 	c.stopNodes(lostID, restoredID)
 	c.nodes[restoredID-1].config.FS, c.nodes[restoredID-1].config.Markers = oldDisk, nil
 	c.startNodes(restoredID, absentID)
-	c.forceLosses(lostID)
-	c.recoverOutdatedLog()
+	require.Contains(c, listQuorums(c.recoverCluster()), "lost")
 	return c.waitForRepair()
 }
 
@@ -39,11 +39,6 @@ func (c *recoveryCluster) waitForOutdatedLog() {
 	}
 }
 
-func (c *recoveryCluster) recoverOutdatedLog() {
-	c.waitForOutdatedLog()
-	c.recoverPartition()
-}
-
 // waitForRepair also requires that a scan returns every record.
 func (c *recoveryCluster) waitForRepair() (status *admin.Status) {
 	c.waitUntil("every partition is repaired", func() bool {
@@ -54,12 +49,22 @@ func (c *recoveryCluster) waitForRepair() (status *admin.Status) {
 	return status
 }
 
+func (c *recoveryCluster) requireNothingToRecover() {
+	c.Helper()
+	_, err := c.admin.RecoverCluster(c.Context(), admin.RecoverOptions{})
+	require.ErrorIs(c, err, pb.ErrNothingToRecover)
+}
+
+func (c *recoveryCluster) transferLeadership(partitionID, nodeID uint64) {
+	require.NoError(c, c.admin.TransferLeader(c.newTimeoutContext(time.Minute), partitionID, nodeID))
+}
+
 func (c *recoveryCluster) splitFirstPartition() {
 	_, err := c.admin.SplitPartition(c.Context(), c.partitionID)
 	require.NoError(c, err)
 }
 
-func TestForcedLossOfASplitKeepsTheRightSideOfALiveNode(t *testing.T) {
+func TestLossOfASplitKeepsTheRightSideOfALiveNode(t *testing.T) {
 	for movedCount := 1; movedCount <= 3; movedCount++ {
 		t.Run(fmt.Sprint(movedCount, " moved replicas"), func(t *testing.T) {
 			runRecoveryCluster(t, 7, func(c *recoveryCluster) {
@@ -93,7 +98,7 @@ func TestForcedLossOfASplitKeepsTheRightSideOfALiveNode(t *testing.T) {
 	}
 }
 
-func TestEveryIntervalServesAfterTheForcedLossOfTwoSplits(t *testing.T) {
+func TestEveryIntervalServesAfterTheLossOfTwoSplits(t *testing.T) {
 	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
 		status := c.loseChanges(func() uint64 {
 			c.splitFirstPartition()
@@ -105,7 +110,7 @@ func TestEveryIntervalServesAfterTheForcedLossOfTwoSplits(t *testing.T) {
 	})
 }
 
-func TestForcedLossOfANewVoterReusesNoVersion(t *testing.T) {
+func TestLossOfANewVoterReusesNoVersion(t *testing.T) {
 	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
 		putRecord := func() uint64 {
 			version, err := c.store.Put(c.Context(), []byte("key0"), nil)
@@ -123,7 +128,7 @@ func TestForcedLossOfANewVoterReusesNoVersion(t *testing.T) {
 	})
 }
 
-func TestRecoveryFromARemovedReplicaWaitsForTheNodeThatReplacedIt(t *testing.T) {
+func TestPreviewNamesTheAbsentNodeThatReplacedARemovedReplica(t *testing.T) {
 	runRecoveryCluster(t, 4, func(c *recoveryCluster) {
 		lostIDs, removedID, addedID := c.voterIDs[:2], c.voterIDs[2], c.spareIDs[0]
 		c.stopNodes(removedID)
@@ -134,14 +139,15 @@ func TestRecoveryFromARemovedReplicaWaitsForTheNodeThatReplacedIt(t *testing.T) 
 		time.Sleep(2 * time.Second)
 		c.stopNodes(lostIDs[0], lostIDs[1], addedID)
 		c.startNodes(removedID)
-		c.forceLosses(lostIDs...)
 		// c.admin remembers the move.
 		operator := admin.New(admin.Config{Endpoints: c.nodes[0].config.Join, Network: c.network.StartHost("other-operator")})
 		defer operator.Close()
-		_, err = operator.RecoverPartition(c.Context(), c.partitionID)
-		require.ErrorContains(c, err, fmt.Sprintf("may have moved to nodes [%d]", addedID))
+		preview, err := operator.PreviewRecovery(c.Context())
+		require.NoError(c, err)
+		require.Contains(c, preview.AbsentNodeIDs, addedID)
+		require.Equal(c, []string{"lost"}, listQuorums(preview))
 		c.startNodes(addedID)
-		c.recoverPartitions(lostIDs...)
+		c.recoverCluster()
 		require.Equal(c, recordCount+1, c.countScannedRecords())
 	})
 }
@@ -155,7 +161,7 @@ func TestRecoveryKeepsTheEndOfReadOnlyModeThatItsSurvivorMissed(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		c.stopNodes(c.voterIDs[:2]...)
 		c.startNodes(c.voterIDs[2])
-		c.recoverPartitions(c.voterIDs[:2]...)
+		c.recoverCluster()
 		c.writeRecords()
 	})
 }
@@ -191,12 +197,8 @@ func TestRightSideOfALostSplitIsRecoveredAfterAVoterHasLeftAndReturned(t *testin
 			c.movePartition(rightID, c.spareIDs[1], c.voterIDs[1])
 		})
 		time.Sleep(20 * time.Second) // The voter has then deleted the records of its former replica.
-		require.Equal(c, []uint64{rightID}, c.fetchStatus().OutdatedLogPartitionIDs)
-		c.stopNodes(c.voterIDs[1])
-		_, err := c.admin.RecoverPartition(c.Context(), rightID)
-		require.ErrorContains(c, err, "needs no recovery", "a silent voter may have a replica")
-		c.startNodes(c.voterIDs[1])
-		c.recoverPartitions()
+		require.Equal(c, []uint64{rightID}, c.fetchStatus().AtRiskPartitionIDs)
+		c.recoverCluster()
 		c.waitForRepair()
 		c.writeRecords()
 	})
@@ -210,13 +212,7 @@ func (c *recoveryCluster) movePartition(partitionID, sourceID, targetID uint64) 
 func TestBothSidesServeAfterEveryVoterIsRestoredFromBeforeTheirSplit(t *testing.T) {
 	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
 		c.restoreVotersAcrossSplit()
-		systemIDs := c.fetchStatus().SystemPartition.Replicas
-		silentID := c.spareIDs[slices.IndexFunc(c.spareIDs, func(nodeID uint64) bool { return !slices.Contains(systemIDs, nodeID) })]
-		c.stopNodes(silentID)
-		_, err := c.admin.RecoverPartition(c.Context(), c.partitionID)
-		require.ErrorContains(c, err, "may have moved")
-		c.startNodes(silentID)
-		c.recoverPartition()
+		require.Equal(c, []string{"lost", "lost"}, listQuorums(c.recoverCluster()))
 		require.Len(c, c.waitForRepair().Partitions, 2)
 		c.writeRecords()
 	})
@@ -236,12 +232,8 @@ func TestRightSideThatItsVotersOnlyRetainIsRecovered(t *testing.T) {
 		c.nodes[restoredID-1].config.FS, c.nodes[restoredID-1].config.Markers = oldDisk, nil
 		c.startNodes(restoredID, absentID)
 		time.Sleep(10 * time.Second)
-		_, err = c.admin.RecoverPartition(c.Context(), rightID)
-		require.ErrorContains(c, err, "needs no recovery", "the node with the only replica may still return")
-		require.Empty(c, c.fetchStatus().OutdatedLogPartitionIDs)
-		c.forceLosses(lostID)
-		c.waitUntil("the status lists the right side", func() bool { return slices.Contains(c.fetchStatus().OutdatedLogPartitionIDs, rightID) })
-		c.recoverPartitions()
+		require.Contains(c, c.fetchStatus().AtRiskPartitionIDs, rightID)
+		c.recoverCluster()
 		c.waitForRepair()
 	})
 }
