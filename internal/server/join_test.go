@@ -89,8 +89,9 @@ func TestDecommissionedNodeLeavesALossToTheMembers(t *testing.T) {
 
 		operator := admin.New(admin.Config{Endpoints: []string{"n3:7400"}, Network: c.network.StartHost("other-operator")})
 		defer operator.Close()
-		_, err := operator.ForceLoss(t.Context(), 1)
-		require.ErrorContains(t, err, "node 4 is decommissioned")
+		require.ErrorContains(t, operator.DeclareLost(t.Context(), 1), "no majority")
+		_, err := operator.RecoverCluster(t.Context(), admin.RecoverOptions{})
+		require.ErrorContains(t, err, "could still renew their leases")
 	})
 }
 

@@ -8,19 +8,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/control/admin"
-	"github.com/telwick/telwick/internal/protocol/pb"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
-// cutOffSystemQuorum isolates three of five system voters from the other nodes and the operator, and declares them lost.
+// cutOffSystemQuorum isolates three of five system voters from the other nodes and the operator.
 func (c *recoveryCluster) cutOffSystemQuorum() (survivorIDs, lostIDs []uint64) {
 	systemIDs := c.getStatusAfter(time.Minute).SystemPartition.Replicas
 	require.Len(c, systemIDs, 5)
 	survivorIDs, lostIDs = systemIDs[:2], systemIDs[2:]
 	c.cutOffNodes(lostIDs...)
 	c.blockHostLinks("operator", lostIDs)
-	c.forceLosses(lostIDs...)
+	time.Sleep(3 * time.Second)
 	return survivorIDs, lostIDs
 }
 
@@ -33,7 +32,7 @@ func (c *recoveryCluster) blockHostLinks(host string, nodeIDs []uint64) {
 // allowContact lets lostIDs reach the nodes outside the system partition for duration.
 func (c *recoveryCluster) allowContact(survivorIDs, lostIDs []uint64, duration time.Duration) {
 	c.network.Heal()
-	c.blockHostLinks("operator", lostIDs)
+	c.blockHostLinks("survivors-operator", lostIDs)
 	for _, survivorID := range survivorIDs {
 		c.blockHostLinks(fmt.Sprint("n", survivorID-1), lostIDs)
 	}
@@ -63,65 +62,50 @@ func (c *recoveryCluster) findAcknowledgedSetting(replacedIDs []uint64) error {
 func (c *recoveryCluster) startSystemRecovery() <-chan error {
 	result := make(chan error, 1)
 	go func() {
-		_, err := c.admin.RecoverPartition(c.Context(), pb.SystemPartitionID)
+		_, err := c.admin.RecoverCluster(c.Context(), admin.RecoverOptions{AbandonsIntervals: true})
 		result <- err
 	}()
 	return result
 }
 
-func TestSystemRecoveryWaitsForALeaseThatWasRenewedDuringItsWait(t *testing.T) {
-	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
-		survivorIDs, lostIDs := c.cutOffSystemQuorum()
-		result := c.startSystemRecovery()
-		time.Sleep(15 * time.Second)
-		c.allowContact(survivorIDs, lostIDs, 10*time.Second)
-		if err := <-result; err != nil {
-			require.ErrorContains(c, err, "stop it first") // The command's own probe has coincided with the contact.
-			require.NoError(c, <-c.startSystemRecovery())
+func TestContactWithSomePresentNodesDuringARecoveryRenewsNoLease(t *testing.T) {
+	for _, duration := range []time.Duration{600 * time.Millisecond, 10 * time.Second} {
+		for delay := 9 * time.Second; delay <= 42*time.Second; delay += 3 * time.Second {
+			t.Run(fmt.Sprint(duration, " after ", delay), func(t *testing.T) {
+				t.Parallel()
+				runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+					survivorIDs, lostIDs := c.cutOffSystemQuorum()
+					// A coordinator that reached the replaced voters would keep them.
+					c.admin = c.newOperator("survivors-operator", survivorIDs...)
+					c.blockHostLinks("survivors-operator", lostIDs)
+					result := c.startSystemRecovery()
+					time.Sleep(delay)
+					c.allowContact(survivorIDs, lostIDs, duration)
+					require.NoError(c, <-result)
+					require.NoError(c, c.findAcknowledgedSetting(lostIDs))
+				})
+			})
 		}
-		require.NoError(c, c.findAcknowledgedSetting(lostIDs))
-	})
-}
-
-func TestSystemRecoveryWaitsForALeaseThatWasRenewedBetweenTwoReviews(t *testing.T) {
-	var violation error
-	// The contact must include a poll of the lost nodes and no probe, and their phases are random. A third of the attempts do.
-	for attempt := 0; attempt < 100 && violation == nil; attempt++ {
-		runRecoveryCluster(t, 7, func(c *recoveryCluster) {
-			survivorIDs, lostIDs := c.cutOffSystemQuorum()
-			result := c.startSystemRecovery()
-			time.Sleep(24 * time.Second)
-			c.allowContact(survivorIDs, lostIDs, 600*time.Millisecond)
-			if err := <-result; err != nil {
-				require.ErrorContains(c, err, "stop it first")
-				return
-			}
-			violation = c.findAcknowledgedSetting(lostIDs)
-		})
 	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestReplacedSystemVotersServeNothingIfTheSurvivorFailsDuringTheRecovery(t *testing.T) {
-	var violation error
-	// The survivor's next gossip precedes its failure in one attempt of 30.
-	for attempt := 0; attempt < 16 && violation == nil; attempt++ {
-		runRecoveryCluster(t, 7, func(c *recoveryCluster) {
-			survivorIDs, lostIDs := c.cutOffSystemQuorum()
-			result := c.startSystemRecovery()
-			index := -1
-			for index < 0 {
-				require.Empty(c, result, "the command ended before a survivor saved the recovered route")
-				time.Sleep(10 * time.Millisecond)
-				index = slices.IndexFunc(survivorIDs, func(nodeID uint64) bool { return c.hasSavedRecovery(nodeID, pb.SystemPartitionID) })
-			}
-			survivor := c.getHost(survivorIDs[index])
-			survivor.SetPaused(true)
-			defer survivor.SetPaused(false)
-			require.Error(c, <-result)
-			c.network.Heal()
-			violation = c.findAcknowledgedSetting(lostIDs)
-		})
-	}
-	knownissue.ExpectFailure(t, violation)
+	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+		// The survivor enters the timeline, and is paused before it has sent a message there.
+		for _, nodeID := range c.getStatusAfter(time.Minute).SystemPartition.Replicas[:2] {
+			c.restartNode(nodeID, func(node *testNode) {
+				node.config.Hooks = &testhook.Hooks{OnPoint: func(point testhook.Point) {
+					if point == testhook.RecoveryAfterApply {
+						c.getHost(nodeID).SetPaused(true)
+					}
+				}}
+			})
+			defer c.getHost(nodeID).SetPaused(false)
+			time.Sleep(10 * time.Second)
+		}
+		_, lostIDs := c.cutOffSystemQuorum()
+		require.ErrorContains(c, <-c.startSystemRecovery(), "the recovery is complete")
+		c.network.Heal()
+		require.NoError(c, c.findAcknowledgedSetting(lostIDs))
+	})
 }

@@ -38,10 +38,9 @@ func TestCutOffNodeEvictsNoOther(t *testing.T) {
 		c.blockLinks("cut-off-operator", "n0", "n1")
 		for _, nodeID := range []uint64{1, 2} {
 			require.ErrorContains(t, operator.DeclareLost(t.Context(), nodeID), "no majority")
-			isProvisional, err := operator.ForceLoss(t.Context(), nodeID)
-			require.NoError(t, err)
-			require.True(t, isProvisional)
 		}
+		_, err := operator.RecoverCluster(t.Context(), admin.RecoverOptions{})
+		require.ErrorContains(t, err, "could still renew their leases")
 		c.network.Heal()
 		require.Equal(t, uint64(originalNodeID), c.requireRepaired(c.nodes[2]))
 		for _, node := range c.nodes {
@@ -54,7 +53,7 @@ func TestNodeThatOnlyOnePeerReachesIsNotDeclaredLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
 		c.blockLinks("n2", "n0", "operator")
-		_, err := c.admin.ForceLoss(t.Context(), originalNodeID)
+		err := c.admin.DeclareLost(t.Context(), originalNodeID)
 		require.ErrorContains(t, err, "node 3 answers at n2:7400")
 		c.network.Heal()
 	})

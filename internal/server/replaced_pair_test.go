@@ -13,13 +13,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/internal/control/identity"
+	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/test/knownissue"
 )
 
-// cutOffPair isolates two voters of the partition from the other nodes and the operator, and declares them lost.
+// cutOffPair isolates two voters of the partition from the other nodes and the operator.
 func (c *recoveryCluster) cutOffPair() (pair []*testNode) {
 	c.cutOffNodes(c.voterIDs[:2]...)
 	for _, nodeID := range c.voterIDs[:2] {
@@ -29,7 +30,6 @@ func (c *recoveryCluster) cutOffPair() (pair []*testNode) {
 	for _, nodeID := range slices.Concat(c.voterIDs[2:], c.spareIDs) {
 		c.blockLinks("pair-client", fmt.Sprint("n", nodeID-1))
 	}
-	c.forceLosses(c.voterIDs[:2]...)
 	return pair
 }
 
@@ -46,15 +46,43 @@ func (c *recoveryCluster) findServedRequest(pair []*testNode) error {
 	return nil
 }
 
-func (c *recoveryCluster) recoverPartition() {
-	_, err := c.admin.RecoverPartition(c.Context(), c.partitionID)
+// recoverAsSameCluster runs `cluster recover` once the partition has stopped.
+func (c *recoveryCluster) recoverAsSameCluster() {
+	time.Sleep(3 * time.Second)
+	_, err := c.admin.RecoverCluster(c.Context(), admin.RecoverOptions{})
 	require.NoError(c, err)
+}
+
+// requireNewClusterID requires that the present nodes continue only as another cluster, which pair never joins.
+func (c *recoveryCluster) requireNewClusterID(pair []*testNode, presentID uint64) {
+	formerID := c.getStatusAfter(3 * time.Second).ClusterID
+	operator := c.newOperator("present-operator", presentID)
+	for _, node := range pair {
+		c.blockLinks("present-operator", strings.Split(node.config.Listen, ":")[0])
+	}
+	_, err := operator.RecoverCluster(c.Context(), admin.RecoverOptions{})
+	require.True(c, pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT), "error: %v", err)
+	require.Empty(c, c.fetchStatus().Recoveries)
+	result, err := operator.RecoverCluster(c.Context(), admin.RecoverOptions{CreatesCluster: true})
+	require.NoError(c, err)
+	require.NotEqual(c, formerID, result.ClusterID)
+
+	c.network.Heal()
+	time.Sleep(time.Minute)
+	for index, node := range c.nodes {
+		status, err := c.newOperator(fmt.Sprint("inspector", index), uint64(index+1)).GetStatus(c.Context())
+		require.NoError(c, err)
+		require.Equal(c, slices.Contains(pair, node), status.ClusterID == formerID)
+		require.Empty(c, node.listQuarantined(c.T))
+	}
+	status, body := c.send(c.nodes[presentID-1], http.MethodGet, "/v1/kv/key0")
+	require.Equal(c, []any{http.StatusOK, "value"}, []any{status, body})
 }
 
 func TestReplacedMinorityServesNothingAfterARecovery(t *testing.T) {
 	runRecoveryCluster(t, 5, func(c *recoveryCluster) {
 		pair := c.cutOffPair()
-		c.recoverPartition()
+		c.recoverAsSameCluster()
 		require.NoError(c, c.findServedRequest(pair))
 	})
 }
@@ -91,22 +119,19 @@ func TestEmptyNodesThatStopOneAfterAnotherEndNoLease(t *testing.T) {
 func TestRecoveryWaitsForTheLeasesOfALostQuorum(t *testing.T) {
 	runRecoveryCluster(t, 5, func(c *recoveryCluster) {
 		c.stopNodes(c.voterIDs[:2]...)
-		c.forceLosses(c.voterIDs[:2]...)
-		lossTime := time.Now()
-		c.recoverPartition()
-		require.Greater(c, time.Since(lossTime), 15*time.Second)
+		stopTime := time.Now()
+		c.recoverAsSameCluster()
+		require.Greater(c, time.Since(stopTime), 20*time.Second)
 	})
 }
 
-func TestRecoveryIsRefusedWhileALostNodeAnswers(t *testing.T) {
+func TestRecoveryKeepsANodeThatAnswers(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		c.stopNodes(1, 2)
-		c.forceLosses(1, 2)
-		c.cutOffNodes(1, 2)
-		c.nodes[0].start()
-		time.Sleep(5 * time.Second)
-		_, err := c.admin.RecoverPartition(c.Context(), c.partitionID)
-		require.ErrorContains(c, err, "node 1 was declared lost but still runs")
+		c.startNodes(1)
+		result, err := c.admin.RecoverCluster(c.Context(), admin.RecoverOptions{})
+		require.NoError(c, err)
+		require.Equal(c, []uint64{2}, result.AbsentNodeIDs)
 	})
 }
 
@@ -134,12 +159,8 @@ func TestMinorityIsNotReadyUntilItReachesHalfOfTheCluster(t *testing.T) {
 	})
 }
 
-func TestReplacedMajorityServesNothingAfterARecovery(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		pair := c.cutOffPair()
-		c.recoverPartition()
-		knownissue.ExpectFailure(c, c.findServedRequest(pair))
-	})
+func TestMajorityIsReplacedOnlyByAnotherCluster(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) { c.requireNewClusterID(c.cutOffPair(), c.voterIDs[2]) })
 }
 
 func TestReplacedMinorityServesNothingAfterItsRestart(t *testing.T) {
@@ -159,7 +180,7 @@ func TestReplacedMinorityServesNothingAfterItsRestart(t *testing.T) {
 					c.stopNodes(c.voterIDs[:2]...)
 				}
 				pair := c.cutOffPair()
-				c.recoverPartition()
+				c.recoverAsSameCluster()
 				if variant == "beside closed ports" {
 					c.stopNodes(slices.Concat(c.voterIDs[2:], c.spareIDs)...)
 				}
@@ -173,15 +194,11 @@ func TestReplacedMinorityServesNothingAfterItsRestart(t *testing.T) {
 }
 
 func TestReplacedMinorityThatStoppedWithALeaseServesNothingBesideClosedPorts(t *testing.T) {
-	knownissue.ExpectFailure(t, startReplacedPairAfterClusterStop(t, stopClean))
+	require.NoError(t, startReplacedPairAfterClusterStop(t, stopClean))
 }
 
 func TestReplacedMinorityThatCrashedServesNothingBesideClosedPorts(t *testing.T) {
 	require.NoError(t, startReplacedPairAfterClusterStop(t, stopCrash))
-}
-
-func TestReplacedMinorityThatCrashedAfterARollbackServesNothingBesideClosedPorts(t *testing.T) {
-	require.NoError(t, startReplacedPairAfterClusterStop(t, stopCrashAfterRollback))
 }
 
 // stopKind is how the last process of a node ended.
@@ -190,8 +207,6 @@ type stopKind int
 const (
 	stopClean stopKind = iota
 	stopCrash
-	// stopCrashAfterRollback is the crash of a process of an earlier release, which followed a clean stop.
-	stopCrashAfterRollback
 )
 
 // startReplacedPairAfterClusterStop returns the result of findServedRequest.
@@ -210,14 +225,8 @@ func startReplacedPairAfterClusterStop(t *testing.T, stop stopKind) (violation e
 			if stop == stopCrash {
 				node.config.FS, node.config.Markers = crashedDisks[index], crashedMarkers[index]
 			}
-			if stop == stopCrashAfterRollback { // That release saves its incarnation, and keeps the fields that it does not know.
-				store, err := identity.Open(identity.Config{FS: node.disk, Directory: "/data/v1/member"})
-				require.NoError(c, err)
-				require.NoError(c, store.ObserveIncarnation(store.GetIncarnation()))
-			}
 		}
-		c.forceLosses(c.voterIDs[:2]...)
-		c.recoverPartition()
+		c.recoverAsSameCluster()
 		c.stopNodes(slices.Concat(c.voterIDs[2:], c.spareIDs)...)
 		c.startNodes(c.voterIDs[:2]...)
 		violation = c.findServedRequest(pair)
@@ -232,8 +241,7 @@ func TestSoleVoterInAMinorityServesNoRead(t *testing.T) {
 			c.nodes[nodeID-1].disk.isFull.Store(true) // Repair then has no target.
 		}
 		c.stopNodes(c.voterIDs[:2]...)
-		c.forceLosses(c.voterIDs[:2]...)
-		c.recoverPartition()
+		c.recoverAsSameCluster()
 		getRecordStatus := func() int {
 			status, _ := c.send(c.nodes[survivorID-1], http.MethodGet, "/v1/kv/key0")
 			return status
@@ -266,22 +274,27 @@ func TestRecoveryRenewsTheLeasesOfTwoSurvivorsOfSevenNodes(t *testing.T) {
 		lostIDs := slices.DeleteFunc(slices.Concat(c.voterIDs[1:], c.spareIDs), func(nodeID uint64) bool { return nodeID == systemIDs[2] })
 		c.stopNodes(lostIDs...)
 		time.Sleep(time.Minute)
-		c.recoverPartitions(lostIDs...)
+		result, err := c.admin.RecoverCluster(c.Context(), admin.RecoverOptions{CreatesCluster: true})
+		require.NoError(c, err)
+		time.Sleep(time.Minute)
+		c.store, err = kvclient.New(kvclient.Config{
+			Endpoints: []string{c.nodes[c.voterIDs[0]-1].config.Listen}, ClusterID: result.ClusterID, Network: c.network.StartHost("later-client"),
+		})
+		require.NoError(c, err)
+		defer c.store.Close()
 		require.Equal(c, recordCount, c.countScannedRecords())
 		c.writeRecords()
 	})
 }
 
 // Without the zone, this is TestReplacedMinorityServesNothingAfterARecovery.
-func TestReplacedMinorityServesNothingIfTheOtherNodesAreOneZone(t *testing.T) {
+func TestMinorityIsReplacedOnlyByAnotherClusterIfThePresentNodesAreOneZone(t *testing.T) {
 	runRecoveryCluster(t, 5, func(c *recoveryCluster) {
 		for _, nodeID := range slices.Concat(c.voterIDs[2:], c.spareIDs) {
 			c.restartNode(nodeID, func(node *testNode) { node.config.Zone = "other" })
 			time.Sleep(10 * time.Second)
 		}
 		require.ElementsMatch(c, c.voterIDs, c.getStatusAfter(time.Minute).Partitions[0].Replicas)
-		pair := c.cutOffPair()
-		c.recoverPartition()
-		knownissue.ExpectFailure(c, c.findServedRequest(pair))
+		c.requireNewClusterID(c.cutOffPair(), c.voterIDs[2])
 	})
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/control/admin"
-	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/test/knownissue"
 )
 
@@ -28,7 +27,7 @@ func (c *recoveryCluster) addNode() (nodeID uint64) {
 }
 
 // prepareUnknownSuccessor replaces node 3 by node 4 while node 3 is down, destroys nodes 1 and 2, and starts node 3.
-// It then declares the losses with a client that has the endpoints of nodes 3 and 4.
+// The client then has the endpoints of nodes 3 and 4.
 func (c *recoveryCluster) prepareUnknownSuccessor(isSuccessorRunning bool) (addedID uint64) {
 	const removedID = 3
 	c.stopNodes(removedID)
@@ -36,6 +35,7 @@ func (c *recoveryCluster) prepareUnknownSuccessor(isSuccessorRunning bool) (adde
 	require.NoError(c, c.admin.DeclareLost(c.Context(), removedID))
 	c.waitUntil("the system partition is repaired", func() bool { return !c.fetchStatus().SystemPartition.IsUnderReplicated })
 	c.waitForRepair()
+	c.putNewerValue()
 	time.Sleep(5 * time.Second)
 	c.stopNodes(1, 2)
 	if !isSuccessorRunning {
@@ -43,39 +43,47 @@ func (c *recoveryCluster) prepareUnknownSuccessor(isSuccessorRunning bool) (adde
 	}
 	c.startNodes(removedID)
 	time.Sleep(5 * time.Second)
-	c.admin.Close() // It knows node 4.
-	c.admin = admin.New(admin.Config{Endpoints: []string{"n2:7400", "n3:7400"}, Network: c.network.StartHost("later-operator")})
-	// The client then keeps node 3 as its source of the directory.
-	c.blockLinks("later-operator", "n3")
-	c.forceLosses(1, 2)
-	c.network.Heal()
+	c.admin = c.newOperator("later-operator", removedID, addedID) // The former client knows node 4.
 	return addedID
 }
 
-// recoverBesideUnknownSuccessor follows docs/recovery.md, and returns an error if the survivor is the removed replica.
-func recoverBesideUnknownSuccessor(t *testing.T, isSuccessorRunning bool) (violation error) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		addedID := c.prepareUnknownSuccessor(isSuccessorRunning)
-		for _, partitionID := range []uint64{pb.SystemPartitionID, c.partitionID} {
-			recovery, err := c.admin.RecoverPartition(c.Context(), partitionID)
-			require.NoError(c, err)
-			if recovery.SurvivorNodeID != addedID {
-				violation = fmt.Errorf("partition %d continues from node %d, expected node %d", partitionID, recovery.SurvivorNodeID, addedID)
-			}
-		}
-	})
-	return violation
+// requireSurvivor requires that a recovery continues from nodeID alone, with a write that the outdated node 3 lacks.
+func (c *recoveryCluster) requireSurvivor(nodeID uint64, node *testNode) {
+	_, err := c.admin.RecoverCluster(c.Context(), admin.RecoverOptions{CreatesCluster: true})
+	require.NoError(c, err)
+	status, body := c.send(node, http.MethodGet, "/v1/kv/key0")
+	require.Equal(c, []any{http.StatusOK, "newer"}, []any{status, body}, "node %d", nodeID)
+}
+
+func (c *recoveryCluster) putNewerValue() {
+	_, err := c.store.Put(c.Context(), []byte("key0"), []byte("newer"))
+	require.NoError(c, err)
 }
 
 func TestRecoveryFindsASuccessorThatOnlyTheEndpointsName(t *testing.T) {
-	require.NoError(t, recoverBesideUnknownSuccessor(t, true))
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		addedID := c.prepareUnknownSuccessor(true)
+		c.requireSurvivor(addedID, c.nodes[addedID-1])
+	})
 }
 
-func TestRecoveryWaitsForAStoppedSuccessorThatNoRunningNodeKnows(t *testing.T) {
-	knownissue.ExpectFailure(t, recoverBesideUnknownSuccessor(t, false))
+func TestRemovedNodeDoesNotContinueTheClusterOfAStoppedSuccessor(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		addedID := c.prepareUnknownSuccessor(false)
+		_, err := c.admin.RecoverCluster(c.Context(), admin.RecoverOptions{})
+		require.ErrorContains(c, err, "--new-cluster-id")
+
+		// The successor keeps its data even if the operator lets the removed node continue.
+		_, err = c.admin.RecoverCluster(c.Context(), admin.RecoverOptions{CreatesCluster: true})
+		require.NoError(c, err)
+		c.startNodes(addedID)
+		time.Sleep(10 * time.Second)
+		c.admin = c.newOperator("third-operator", addedID)
+		c.requireSurvivor(addedID, c.nodes[addedID-1])
+	})
 }
 
-func TestReplacedPairServesNothingAfterTheOtherSideHasAddedANode(t *testing.T) {
+func TestHalfOfTheClusterIsReplacedOnlyByAnotherClusterAfterANodeWasAdded(t *testing.T) {
 	runRecoveryCluster(t, 4, func(c *recoveryCluster) {
 		// The pair must leave the other side a quorum of the system partition.
 		systemIDs := c.fetchStatus().SystemPartition.Replicas
@@ -93,8 +101,8 @@ func TestReplacedPairServesNothingAfterTheOtherSideHasAddedANode(t *testing.T) {
 		}
 		c.spareIDs = append(c.spareIDs, c.addNode())
 		pair := c.cutOffPair()
-		c.recoverPartition()
-		knownissue.ExpectFailure(c, c.findServedRequest(pair))
+		time.Sleep(time.Minute) // The added node cannot become a member of the lease's set without the pair.
+		c.requireNewClusterID(pair, c.voterIDs[2])
 	})
 }
 
@@ -129,48 +137,21 @@ func TestRecoveryFindsASuccessorAtTheAddressOfAKnownNode(t *testing.T) {
 				c.waitForReadiness(c.nodes[replacedID-1], http.StatusOK)
 				require.NoError(c, c.admin.DeclareLost(c.Context(), removedID))
 				c.requireFullReplication()
+				c.putNewerValue()
 				time.Sleep(5 * time.Second)
 				c.stopNodes(1, 2)
 				c.blockLinks("n2", "n3")
 				c.startNodes(removedID)
 				time.Sleep(5 * time.Second)
 
-				endpoints := []string{"n2:7400"}
+				endpointIDs := []uint64{removedID}
 				if isEndpoint {
-					endpoints = append(endpoints, "n3:7400")
+					endpointIDs = append(endpointIDs, replacedID)
 				}
-				c.admin.Close() // It knows node 5.
-				c.admin = admin.New(admin.Config{Endpoints: endpoints, Network: c.network.StartHost("later-operator")})
-				// The client then keeps node 3 as its source of the directory.
-				c.blockLinks("later-operator", "n3")
-				c.forceLosses(1, 2, replacedID)
+				c.admin = c.newOperator("later-operator", endpointIDs...) // The former client knows node 5.
 				c.network.Heal()
-				for _, partitionID := range []uint64{pb.SystemPartitionID, c.partitionID} {
-					recovery, err := c.admin.RecoverPartition(c.Context(), partitionID)
-					require.NoError(c, err)
-					require.EqualValues(c, successorID, recovery.SurvivorNodeID, "partition %d", partitionID)
-				}
+				c.requireSurvivor(successorID, c.nodes[replacedID-1])
 			})
 		})
 	}
-}
-
-func TestRecoveryRefusesBesideASuccessorThatTheRecoveredSystemPartitionLacks(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		addedID := c.prepareUnknownSuccessor(false)
-		_, err := c.admin.RecoverPartition(c.Context(), pb.SystemPartitionID)
-		require.NoError(c, err)
-		c.blockLinks("n2", "n3") // Node 4 would otherwise find node 3 through its --join list.
-		c.startNodes(addedID)
-		time.Sleep(10 * time.Second)
-		_, err = c.admin.RecoverPartition(c.Context(), c.partitionID)
-		require.ErrorContains(c, err, "node 4 at n3:7400 has a newer replica")
-
-		// docs/recovery.md then advises a new recovery without node 3.
-		c.stopNodes(3)
-		c.admin.Close()
-		c.admin = admin.New(admin.Config{Endpoints: []string{"n3:7400"}, Network: c.network.StartHost("third-operator")})
-		c.recoverPartitions(1, 2)
-		require.Equal(c, []uint64{addedID}, c.fetchStatus().Partitions[0].Replicas)
-	})
 }

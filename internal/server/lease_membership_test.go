@@ -1,0 +1,112 @@
+package server_test
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// requireServingAfterLeases requires that every partition serves once a lease without renewals would have ended.
+func (c *recoveryCluster) requireServingAfterLeases() {
+	time.Sleep(50 * time.Second)
+	require.NoError(c, c.putRecordsWithin(5*time.Second))
+}
+
+func TestFormerIdentitiesOfOneMachineEndNoLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &recoveryCluster{testCluster: startClusterOfSize(t, 3, 12)}
+		require.NoError(t, c.admin.SetSetting(t.Context(), "max-moves-per-node", "1"))
+		for replacementID := uint64(4); replacementID <= 5; replacementID++ {
+			disk := newFaultyDisk()
+			disk.syncDelay.Store(int64(20 * time.Millisecond)) // Each identity then keeps some replicas.
+			c.restartOnDisks([]uint64{3}, disk)
+			c.waitUntil("a repair to the new identity has finished", func() bool {
+				nodes := c.fetchStatus().Nodes
+				return uint64(len(nodes)) == replacementID && nodes[replacementID-1].ReplicaCount > 1
+			})
+		}
+		c.stopNodes(3)
+		c.requireServingAfterLeases()
+	})
+}
+
+func TestSuccessiveContainersOfOneMachineEndNoLease(t *testing.T) {
+	for _, lifetime := range []time.Duration{3 * time.Second, 20 * time.Second} {
+		t.Run(lifetime.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := &recoveryCluster{testCluster: startClusterOfSize(t, 3, 12)}
+				require.NoError(t, c.admin.SetSetting(t.Context(), "balancer", "off"))
+				c.stopNodes(3)
+				for index := range 6 {
+					containerID := c.addNode()
+					if lifetime > 5*time.Second { // Such a container holds a replica, and so counts.
+						c.movePartition(c.fetchStatus().Partitions[index].ID, 3, containerID)
+					}
+					time.Sleep(lifetime)
+					c.stopNodes(containerID)
+				}
+				c.requireServingAfterLeases()
+			})
+		})
+	}
+}
+
+func TestAddedNodesWithoutDataThatStopTogetherEndNoLease(t *testing.T) {
+	for _, lifetime := range []time.Duration{3 * time.Second, 10 * time.Minute} {
+		t.Run(lifetime.String(), func(t *testing.T) {
+			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+				addedIDs := []uint64{c.addNode(), c.addNode(), c.addNode(), c.addNode()}
+				time.Sleep(lifetime)
+				c.stopNodes(addedIDs...)
+				c.requireServingAfterLeases()
+			})
+		})
+	}
+}
+
+func TestAddedNodesThatHoldTheDataOutlastTheInitialOnes(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		for _, initialID := range c.voterIDs {
+			c.movePartition(c.partitionID, initialID, c.addNode())
+		}
+		time.Sleep(15 * time.Second)
+		c.stopNodes(c.voterIDs...)
+		c.requireServingAfterLeases()
+	})
+}
+
+// Three of six nodes can renew a lease, and cannot confirm a change of its membership by their number alone.
+func TestLeaseMembershipShrinksBesideAHalfThatHoldsNothing(t *testing.T) {
+	runRecoveryCluster(t, 6, func(c *recoveryCluster) {
+		systemIDs := c.fetchStatus().SystemPartition.Replicas
+		keptIDs, lostIDs := systemIDs[:3], []uint64{systemIDs[3], systemIDs[4], 21}
+		for _, nodeID := range systemIDs {
+			lostIDs[2] -= nodeID
+		}
+		c.moveReplicasTo(keptIDs)
+		c.stopNodes(lostIDs...)
+		for _, nodeID := range lostIDs {
+			c.declareLoss(nodeID)
+		}
+		time.Sleep(time.Minute)
+		c.stopNodes(keptIDs[0])
+		c.requireServingAfterLeases()
+		c.waitForReadiness(c.nodes[keptIDs[1]-1], http.StatusOK)
+	})
+}
+
+// moveReplicasTo makes nodeIDs the voters of the data partition.
+func (c *recoveryCluster) moveReplicasTo(nodeIDs []uint64) {
+	targetIDs := slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID uint64) bool { return slices.Contains(c.voterIDs, nodeID) })
+	for _, voterID := range c.voterIDs {
+		if !slices.Contains(nodeIDs, voterID) {
+			c.movePartition(c.partitionID, voterID, targetIDs[0])
+			targetIDs = targetIDs[1:]
+		}
+	}
+	c.voterIDs = nodeIDs
+}
