@@ -2,8 +2,6 @@ package kvclient_test
 
 import (
 	"context"
-	"errors"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -83,52 +81,6 @@ func TestDividedWriteIsNotAcknowledgedByARestoredParent(t *testing.T) {
 		_, err := c.Batch(t.Context(), []kvclient.Mutation{{Key: []byte(keys[0])}, {Key: []byte(keys[1])}})
 		require.ErrorIs(t, err, kvclient.ErrOutcomeUnknown)
 	})
-}
-
-// sendBatchAcrossRestoredSplit sends a divided batch to a restored parent that ignores OtherPartKeys, as 195fd36 does, and then splits again.
-// It returns the violation if the batch succeeds without its right part.
-func sendBatchAcrossRestoredSplit(t *testing.T, isParentReplyLost bool) (violation error) {
-	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
-		keys, c := m.loadKeys("key", 2), m.newClient(t)
-		split := func() { m.splitPartition(getPosition(keys[1]), 1, 2, 3) }
-		var isRestored, hasSplitAgain atomic.Bool
-		var restoreOnce sync.Once
-		interceptAll(m, func(_ context.Context, _ uint64, request *pb.WriteRequest) error {
-			if len(request.Mutations) == 1 {
-				restoreOnce.Do(func() { m.routes.Replace(m.cloneDirectory()); isRestored.Store(true) })
-			}
-			return nil
-		})
-		m.afterWrite = func(*pb.WriteRequest) error {
-			if !isRestored.Load() || hasSplitAgain.Swap(true) {
-				return nil
-			}
-			split()
-			if isParentReplyLost {
-				return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the connection was reset")
-			}
-			return nil
-		}
-		split()
-		m.responses = map[uint64]map[uint64]*pb.WriteResponse{2: {}} // The second split then uses the same partition ID.
-		_, err := c.Batch(t.Context(), []kvclient.Mutation{{Key: []byte(keys[0])}, {Key: []byte(keys[1])}})
-		require.True(t, hasSplitAgain.Load())
-		require.Zero(t, m.getAppliedCount([]byte(keys[1])))
-		if err == nil {
-			violation = errors.New("the batch succeeded without its second key")
-			return
-		}
-		require.ErrorIs(t, err, kvclient.ErrOutcomeUnknown)
-	})
-	return violation
-}
-
-func TestDividedWriteFailsIfAParentOfTheLastReleaseHasAppliedAPart(t *testing.T) {
-	require.NoError(t, sendBatchAcrossRestoredSplit(t, false))
-}
-
-func TestDividedWriteFailsIfTheReplyOfThatParentIsLost(t *testing.T) {
-	knownissue.ExpectFailure(t, sendBatchAcrossRestoredSplit(t, true))
 }
 
 // getAfterMovedRecovery returns the result of a get from the original replicas, by a client that has seen their partition recovered on nodes 4 to 6.

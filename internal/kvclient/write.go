@@ -97,8 +97,6 @@ func (c *Client) sendWritePart(ctx context.Context, id requestID, operations []*
 		return route, err
 	})
 	switch {
-	case err == nil && coversAnyKey(response.Watermark, request.OtherPartKeys):
-		failOperations(operations, errLostSplit)
 	case err == nil:
 		recordWriteResults(operations, response)
 	case errors.Is(err, errMultiplePartitions):
@@ -107,9 +105,6 @@ func (c *Client) sendWritePart(ctx context.Context, id requestID, operations []*
 			state.otherParts = append(slices.DeleteFunc(slices.Clone(operations), func(o *operation) bool { return slices.Contains(part, o) }), state.otherParts...)
 			c.sendWritePart(ctx, id, part, state)
 		})
-		if slices.ContainsFunc(operations, func(o *operation) bool { return errors.Is(o.err, errLostSplit) }) {
-			failOperations(operations, errLostSplit)
-		}
 	default:
 		failOperations(operations, err)
 		if unlocked := selectUnlocked(operations, state.lockedOrdinals); len(unlocked) > 0 && len(unlocked) < len(operations) {
@@ -118,16 +113,6 @@ func (c *Client) sendWritePart(ctx context.Context, id requestID, operations []*
 			c.sendWritePart(ctx, id, unlocked, state)
 		}
 	}
-}
-
-// errLostSplit ends every part of a divided write once a leader that ignores OtherPartKeys has applied one beside the keys of another.
-var errLostSplit = newOutcomeUnknownError(errors.New("a recovery or a restore has undone the split that divided the request"))
-
-func coversAnyKey(watermark *pb.Watermark, keys [][]byte) bool {
-	return slices.ContainsFunc(keys, func(key []byte) bool {
-		interval, err := pb.DecodeInterval(watermark.GetStart(), watermark.GetEnd())
-		return err == nil && interval.Contains(position.OfKey(key))
-	})
 }
 
 // selectAdjacentKeys returns the keys of operations that are nearest to that of center, on each side.

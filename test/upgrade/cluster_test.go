@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"encoding/json"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -13,9 +14,11 @@ import (
 )
 
 // startCluster uses only the commands of b, so the result has no Go client.
-func startCluster(t *testing.T, b build) *testcluster.Cluster {
-	cluster := testcluster.Start(t, localcluster.Config{Binary: b.binary, NodeCount: 3, SkipInit: true})
-	b.requireSuccess(t, cluster, "cluster", "init", "--partitions", "2")
+func startCluster(t *testing.T, b build) *testcluster.Cluster { return startClusterOfSize(t, b, 3, 2) }
+
+func startClusterOfSize(t *testing.T, b build, nodeCount, partitionCount int) *testcluster.Cluster {
+	cluster := testcluster.Start(t, localcluster.Config{Binary: b.binary, NodeCount: nodeCount, SkipInit: true})
+	b.requireSuccess(t, cluster, "cluster", "init", "--partitions", strconv.Itoa(partitionCount))
 	b.requireSuccess(t, cluster, "cluster", "set", "balancer", "off")
 	return cluster
 }

@@ -13,16 +13,16 @@ import (
 const level0Refusal = "a rolling upgrade needs release 0.3.0 at feature level 1"
 
 // startClusterHeldAtLevel0 returns a cluster of release 0.3.0 that may still return to 0.2.0.
-func startClusterHeldAtLevel0(t *testing.T, last build) *testcluster.Cluster {
-	cluster := startCluster(t, getRelease(t, release.Second))
+func startClusterHeldAtLevel0(t *testing.T, last build, nodeCount, partitionCount int) *testcluster.Cluster {
+	cluster := startClusterOfSize(t, getRelease(t, release.Second), nodeCount, partitionCount)
 	nodes := cluster.Nodes()
 	killNodes(t, nodes...)
-	for _, node := range nodes[:2] {
+	for _, node := range nodes[1:] {
 		node.Binary = last.binary
 		require.NoError(t, node.Start(t.Context()))
 	}
 	last.requireSuccess(t, cluster, "cluster", "set", "max-feature-level", "0")
-	startNode(t, nodes[2], last)
+	startNode(t, nodes[0], last)
 	return cluster
 }
 
@@ -35,9 +35,14 @@ func TestRollingUpgradeAtLevel0IsRefusedAndAStoppedClusterOpens(t *testing.T) {
 			t.Parallel()
 			var cluster *testcluster.Cluster
 			if released == last {
-				cluster = startClusterHeldAtLevel0(t, last)
+				cluster = startClusterHeldAtLevel0(t, last, 3, 2)
 			} else {
 				cluster = startCluster(t, second)
+				for _, arguments := range [][]string{{"put", "key", "refused"}, {"cluster", "status"}} {
+					_, err := runCommand(current.newCommand(t, cluster, arguments...))
+					require.ErrorContains(t, err, "exit status 2")
+					require.ErrorContains(t, err, "upgrade the nodes first")
+				}
 			}
 			released.requireSuccess(t, cluster, "put", "key", "value")
 			node := cluster.Nodes()[0]

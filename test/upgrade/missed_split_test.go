@@ -9,9 +9,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/storage"
-	"github.com/telwick/telwick/test/release"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -29,20 +29,18 @@ func hasRevocableValue(t *testing.T, node *localcluster.Node, key storage.Revoca
 func TestRetainedSpanOfLevel0EndsAfterAnUpgrade(t *testing.T) {
 	t.Parallel()
 	last, current := getBuilds(t)
-	released := getRelease(t, release.Second)
-	cluster := testcluster.Start(t, localcluster.Config{Binary: released.binary, NodeCount: 4, PartitionCount: 1, ExtraArguments: []string{"--memory", "256MiB"}})
-	released.requireSuccess(t, cluster, "cluster", "set", "balancer", "off")
+	cluster := startClusterHeldAtLevel0(t, last, 4, 1)
+	cluster.Client = cluster.NewClient(t, client.Config{})
 	keys := testcluster.MakeKeys("key", 100)
 	cluster.PutKeys(t, keys, func(int) []byte { return []byte("value") })
 	nodes, partition := cluster.MapNodes(t), cluster.LocatePartition(t, "key")
 	upgraded, peers := nodes[partition.Replicas[0]], []*localcluster.Node{nodes[partition.Replicas[1]], nodes[partition.Replicas[2]]}
 	killNodes(t, upgraded)
-	released.requireSuccess(t, cluster, "partition", "split", fmt.Sprint(partition.ID))
+	last.requireSuccess(t, cluster, "partition", "split", fmt.Sprint(partition.ID))
 	cluster.MoveReplica(t, partition, partition.Replicas[0])
 	cluster.DeleteKeys(t, keys[50:])
 	killNodes(t, peers...)
 
-	upgraded.Binary = last.binary
 	require.NoError(t, upgraded.Start(t.Context()))
 	testcluster.WaitUntil(t, "the node gives up the left side", func() bool {
 		log, err := os.ReadFile(upgraded.LogPath)

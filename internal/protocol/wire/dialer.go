@@ -129,12 +129,19 @@ func (d *Dialer) startConn(stream net.Conn, target Target, channel pb.Channel) (
 		return nil, response.Error
 	case writeErr != nil:
 		return nil, writeErr
+	case request.Identity.GetAddress() == "" && predatesFeatureLevels(conn.Remote()):
+		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the node runs a release before 0.3.0, which this client cannot use safely; upgrade the nodes first")
 	}
 	conn.selectChannel(channel)
 	if channel == pb.Channel_CHANNEL_PAGE {
 		conn.PaceReads(d.PacePageReads)
 	}
 	return conn, checkVersion(response.Version)
+}
+
+// predatesFeatureLevels reports whether node runs release 0.2.0, which can apply only a part of a divided write.
+func predatesFeatureLevels(node *pb.Identity) bool {
+	return node.Address != "" && node.Incarnation != 0 && node.SupportedFeatureLevel == 0
 }
 
 func classifyDialError(err error) pb.Code {
