@@ -128,6 +128,8 @@ type exchange[Response reply] struct {
 	awaitedNodeID uint64
 	// refusingNodeID is the first node that refused a connection with a non-retryable error.
 	refusingNodeID uint64
+	// refusal ends a write once no attempt is pending; see endAfterPendingAttempts.
+	refusal error
 }
 
 // run returns the first successful response.
@@ -205,6 +207,9 @@ func (e *exchange[Response]) isInTransit(attempt pendingAttempt) bool {
 // startAttempt sends the request to one more replica if it can, and returns the delay until the
 // next attempt.
 func (e *exchange[Response]) startAttempt(ctx context.Context) (time.Duration, error) {
+	if e.refusal != nil {
+		return 0, e.refusal // The deadline has passed.
+	}
 	c := e.client
 	route, err := e.waitForRoute(ctx)
 	if err != nil {
@@ -339,15 +344,18 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 	if (coded.Code == pb.Code_CODE_UNAVAILABLE || coded.Code == pb.Code_CODE_INTERNAL) && !wire.IsNotSent(err) {
 		e.state.mayHaveEffect = true
 	}
+	if e.refusal != nil {
+		return e.endAfterPendingAttempts(e.refusal)
+	}
 	if prefix := fmt.Sprintf("partition %d on node %d: ", attempt.route.Partition.PartitionId, attempt.target.NodeID); !strings.HasPrefix(err.Error(), prefix) {
 		err = fmt.Errorf("%s%w", prefix, err)
 	}
 	if coded.Code == pb.Code_CODE_REQUEST_EXPIRED {
-		return 0, err
+		return e.endAfterPendingAttempts(err)
 	}
 	if !coded.IsRetryable() && !e.isFaultOfOneNode(attempt.target.NodeID, err) {
 		e.state.lockedOrdinals = coded.LockedOrdinals
-		return 0, classifyError(err)
+		return e.endAfterPendingAttempts(classifyError(err))
 	}
 	if !coded.IsRetryable() && wire.IsNotSent(err) {
 		err = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "%v", err)
@@ -378,6 +386,17 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 		}
 	}
 	return e.getRetryDelay(err), nil
+}
+
+// endAfterPendingAttempts returns the results of handleFailure for refusal. A partition does not remember a refused
+// write, so a pending attempt may still apply, and only its answer makes the outcome known.
+func (e *exchange[Response]) endAfterPendingAttempts(refusal error) (time.Duration, error) {
+	remaining := time.Until(e.state.deadline)
+	if e.kind != kindWrite || e.state.mayHaveEffect || len(e.pending) == 0 || remaining <= 0 {
+		return 0, refusal
+	}
+	e.refusal = refusal
+	return remaining, nil
 }
 
 // getRetryDelay returns the backoff after err. A write without effect so far is not retried in the last
