@@ -13,4 +13,17 @@ The first fix judged each round alone, and a second test showed that a waiting n
 
 **Cost.** A silent `--join` address delays a join by 3 s. To move a node to another cluster without `cluster init`, its quarantined state must leave the data directory.
 
-**Open.** An empty node still joins the other cluster if no other address has answered since its start. It sees exactly what a new node of that cluster sees, so only a new setting could tell them apart. `TestEmptyNodeWaitsForItsSilentCluster` expects the failure.
+## A name for the cluster
+
+An empty node still joined the other cluster if no other address had answered since its start. It sees exactly what a new node of that cluster sees, so only a setting can tell them apart.
+
+| Option | Why not |
+| --- | --- |
+| Pin the cluster at first use | An empty node has no first use |
+| Rely on the certificate authority | Clusters can share one |
+| A cluster ID that the operator chooses before `cluster init` | A cluster that is created again would have the old ID, and pass for the old one with checkpoints and watermarks |
+| **`--cluster-name`, beside a random ID** | Chosen |
+
+The name is in each member's identity file, and travels in the join response, so it needs no feature level. A cluster without one has its ID as its name. The seed checks the name too, before
+it registers the node, because an address can change its cluster between the two requests. A member whose flag differs only warns: a mistake in a flag that a member does not need must not cause an outage.
+`TELWICK_CLUSTER_NAME` exists because release 0.3.0 would refuse the flag after a rollback. `TestEmptyNodeWaitsForItsSilentCluster` was an expected failure, and passes.

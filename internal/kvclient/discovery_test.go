@@ -2,7 +2,7 @@ package kvclient_test
 
 import (
 	"context"
-	"errors"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -117,14 +117,44 @@ func TestMinorityOfEndpointsDoesNotSelectTheCluster(t *testing.T) {
 	})
 }
 
-func TestSlowEndpointOfASecondClusterIsNoticedBesideAMajority(t *testing.T) {
-	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
-		m.startNode(foreignClusterID, foreignNodeID)
-		var violation error
-		if deleteBesideSlowEndpoint(t, m, 1, 2) == nil {
-			violation = errors.New("the first call used the cluster of two of the three endpoints")
+// A silent endpoint looks like one of another cluster that has yet to answer, so the first calls use the majority's cluster.
+func TestEndpointOfASecondClusterEndsTheClientHoweverLateItAnswers(t *testing.T) {
+	for _, silence := range []time.Duration{2 * time.Second, 10 * time.Second, time.Hour} {
+		for name, isPortClosed := range map[string]bool{"paused": false, "stopped": true} {
+			t.Run(fmt.Sprint(name, " for ", silence), func(t *testing.T) {
+				runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+					if isPortClosed {
+						m.network.StartHost(fmt.Sprint("db", foreignNodeID))
+					} else {
+						m.startNode(foreignClusterID, foreignNodeID)
+						m.hosts[foreignNodeID].SetPaused(true)
+					}
+					c := m.newClientAt(t, "", 1, 2, foreignNodeID)
+					require.NoError(t, c.Delete(t.Context(), testKey))
+					time.Sleep(silence)
+					require.NoError(t, c.Delete(t.Context(), testKey))
+					if isPortClosed {
+						m.startNode(foreignClusterID, foreignNodeID)
+					} else {
+						m.hosts[foreignNodeID].SetPaused(false)
+					}
+					time.Sleep(2 * time.Second)
+					requireBothClustersNamed(t, c.Delete(t.Context(), testKey))
+				})
+			})
 		}
-		knownissue.ExpectFailure(t, violation)
+	}
+}
+
+func TestSecondClusterAtTheAddressOfADeadMemberDoesNotEndTheClient(t *testing.T) {
+	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+		m.servers[3].Close()
+		c := m.newClientAt(t, "", 1, 2, 3)
+		require.NoError(t, c.Delete(t.Context(), testKey))
+		time.Sleep(time.Minute)
+		m.startNode(foreignClusterID, 3)
+		time.Sleep(time.Minute)
+		require.NoError(t, c.Delete(t.Context(), testKey))
 	})
 }
 

@@ -39,12 +39,13 @@ def test_minority_of_endpoints_does_not_select_the_cluster(
             telwick.Client([proxy.address, other_cluster.endpoints[0]]).get("a")
 
 
+def repeat_gets(client: telwick.Client, deadline: float) -> None:
+    while time.monotonic() < deadline:
+        client.get("a")
+
+
 def test_late_answer_of_a_second_cluster_ends_the_client(cluster: Cluster, other_cluster: Cluster) -> None:
     first_call_done = threading.Event()
-
-    def repeat_gets(client: telwick.Client, deadline: float) -> None:
-        while time.monotonic() < deadline:
-            client.get("a")
 
     def relay_late(data: bytes, destination: socket.socket) -> bool:
         return first_call_done.wait(120) and relay_unchanged(data, destination)
@@ -56,6 +57,15 @@ def test_late_answer_of_a_second_cluster_ends_the_client(cluster: Cluster, other
         first_call_done.set()
         with pytest.raises(telwick.WrongClusterError, match="different clusters"):
             repeat_gets(mixed, time.monotonic() + 60)
+
+
+def test_endpoint_that_was_down_ends_the_client_if_it_is_of_a_second_cluster(cluster: Cluster, other_cluster: Cluster) -> None:
+    with start_tcp_proxy(find_free_addresses(1)[0]) as proxy:
+        mixed = telwick.Client([*cluster.endpoints[:2], proxy.address])
+        assert mixed.get("a") is None
+        proxy.target = other_cluster.endpoints[0]
+        with pytest.raises(telwick.WrongClusterError, match="different clusters"):
+            repeat_gets(mixed, time.monotonic() + 20)
 
 
 def test_cluster_id_selects_the_endpoints(cluster: Cluster, other_cluster: Cluster, client: telwick.Client) -> None:

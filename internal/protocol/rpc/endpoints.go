@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +17,11 @@ import (
 // answered. A minority may be stale, so without a majority the client waits for every handshake to end.
 const endpointGracePeriod = 500 * time.Millisecond
 
-const endpointRetryDelay = 250 * time.Millisecond
+const (
+	endpointRetryDelay = 250 * time.Millisecond
+	// endpointWatchDelay separates the handshakes with an endpoint that has not answered since the cluster was selected.
+	endpointWatchDelay = time.Second
+)
 
 var errNoCluster = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the node belongs to no cluster yet; a new cluster needs `telwick cluster init`")
 
@@ -50,13 +55,13 @@ func (d *Discovery) selectCluster(ctx context.Context, suspendTimeout SuspendTim
 		return d.config.Endpoints[0], nil
 	}
 	identities := d.identifyEndpoints()
-	first, err := waitForFirstIdentity(ctx, identities)
+	first, failures, err := waitForFirstIdentity(ctx, identities)
 	if err == nil && d.config.ClusterID == "" {
 		if suspendTimeout != nil {
 			restartTimeout := suspendTimeout()
 			defer restartTimeout()
 		}
-		err = d.waitForConflict(first, identities)
+		err = d.waitForConflict(first, failures, identities)
 	}
 	if err != nil {
 		return "", err
@@ -96,19 +101,19 @@ func (d *Discovery) identifyEndpoints() <-chan endpointIdentity {
 func identifyEndpoint(ctx context.Context, dialer *wire.Dialer, endpoint string) endpointIdentity {
 	conn, err := dialer.Dial(ctx, wire.Target{Address: endpoint}, pb.Channel_CHANNEL_CALL)
 	if err != nil {
-		return endpointIdentity{err: err}
+		return endpointIdentity{endpoint: endpoint, err: err}
 	}
 	defer conn.Close()
 	if conn.Remote().ClusterId == "" {
-		return endpointIdentity{err: fmt.Errorf("connect to %s: %w", endpoint, errNoCluster)}
+		return endpointIdentity{endpoint: endpoint, err: fmt.Errorf("connect to %s: %w", endpoint, errNoCluster)}
 	}
 	return endpointIdentity{endpoint: endpoint, clusterID: conn.Remote().ClusterId}
 }
 
-// waitForFirstIdentity returns the first success. If there is none, a refusal takes precedence over
+// waitForFirstIdentity returns the first success, and the failures before it. If there is none, a refusal takes precedence over
 // a retryable error, because a dead endpoint must not hide a wrong certificate. But one of another
 // cluster is only named, since the dead endpoint may be the one of the expected cluster.
-func waitForFirstIdentity(ctx context.Context, identities <-chan endpointIdentity) (endpointIdentity, error) {
+func waitForFirstIdentity(ctx context.Context, identities <-chan endpointIdentity) (first endpointIdentity, failures []endpointIdentity, err error) {
 	var retryable, refusal error
 	for isOpen := true; isOpen; {
 		var identity endpointIdentity
@@ -120,17 +125,17 @@ func waitForFirstIdentity(ctx context.Context, identities <-chan endpointIdentit
 		switch {
 		case !isOpen:
 		case identity.err == nil:
-			return identity, nil
+			return identity, failures, nil
 		case pb.ToError(identity.err).IsRetryable():
-			retryable = identity.err
+			retryable, failures = identity.err, append(failures, identity)
 		default:
 			refusal = cmp.Or(refusal, identity.err)
 		}
 	}
 	if retryable != nil && pb.HasCode(refusal, pb.Code_CODE_WRONG_CLUSTER) {
-		return endpointIdentity{}, fmt.Errorf("%w; %s", retryable, refusal.Error())
+		return first, nil, fmt.Errorf("%w; %s", retryable, refusal.Error())
 	}
-	return endpointIdentity{}, cmp.Or(refusal, retryable)
+	return first, nil, cmp.Or(refusal, retryable)
 }
 
 func (d *Discovery) isMajority(endpointCount int) bool {
@@ -139,35 +144,52 @@ func (d *Discovery) isMajority(endpointCount int) bool {
 
 // waitForConflict compares the remaining identities with first. It returns nil endpointGracePeriod after
 // a majority of the endpoints has agreed, and continues in the background.
-func (d *Discovery) waitForConflict(first endpointIdentity, identities <-chan endpointIdentity) error {
-	for agreedCount := 1; !d.isMajority(agreedCount); {
-		identity, isOpen := <-identities
-		if err := first.checkSameCluster(identity); err != nil || !isOpen {
-			return err
+func (d *Discovery) waitForConflict(first endpointIdentity, failures []endpointIdentity, identities <-chan endpointIdentity) error {
+	var graceEnd <-chan time.Time
+	for agreedCount, isWaiting := 1, true; isWaiting; {
+		if graceEnd == nil && d.isMajority(agreedCount) {
+			graceEnd = time.After(endpointGracePeriod)
 		}
-		if identity.err == nil {
+		var identity endpointIdentity
+		select {
+		case identity, isWaiting = <-identities:
+		case <-graceEnd:
+			isWaiting = false
+		}
+		switch err := first.checkSameCluster(identity); {
+		case err != nil:
+			return err
+		case identity.err != nil:
+			failures = append(failures, identity)
+		default:
 			agreedCount++
 		}
 	}
-	conflict := make(chan error, 1)
-	go func() {
-		defer close(conflict)
-		for identity := range identities {
-			if err := first.checkSameCluster(identity); err != nil {
-				conflict <- err
-				return
-			}
-		}
-	}()
-	select {
-	case err := <-conflict:
-		return err
-	case <-time.After(endpointGracePeriod):
+	if d.config.OnConflict == nil {
+		return nil
+	}
+	for _, identity := range failures {
+		go d.watchEndpoint(first, identity)
 	}
 	go func() {
-		if err := <-conflict; err != nil && d.config.OnConflict != nil {
-			d.config.OnConflict(err)
+		for identity := range identities {
+			go d.watchEndpoint(first, identity)
 		}
 	}()
 	return nil
+}
+
+// watchEndpoint repeats the handshake that has yielded identity until it succeeds, and reports a conflict with first.
+// It ends with the client, or once the directory shows that the endpoint belongs to the selected cluster.
+func (d *Discovery) watchEndpoint(first, identity endpointIdentity) {
+	isAtEndpoint := func(node *pb.NodeRecord) bool { return node.Address == identity.endpoint && !node.IsRemoved() }
+	for identity.err != nil && pb.ToError(identity.err).IsRetryable() {
+		if wakeup.Sleep(d.lifetime, endpointWatchDelay) != nil || slices.ContainsFunc(d.Table.ListNodes(), isAtEndpoint) {
+			return
+		}
+		identity = identifyEndpoint(d.lifetime, d.endpointDialer, identity.endpoint)
+	}
+	if err := first.checkSameCluster(identity); err != nil {
+		d.config.OnConflict(err)
+	}
 }

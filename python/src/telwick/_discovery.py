@@ -3,7 +3,7 @@
 import json
 import random
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
 from functools import partial
 
@@ -17,22 +17,60 @@ from ._threads import start_thread
 _GRACE_SECONDS = 0.5
 _MINORITY_GRACE_SECONDS = 3.0
 _MAX_PROBE_COUNT = 64
+_PROBE_INTERVAL_SECONDS = 1.0
 # The page at the end of the order names the cluster, and needs no partition.
 LAST_PAGE = Request("GET", "/v1/scan?token=t1.AaAW0FI")
 
 
+class LateEndpoints:
+    """Compares the endpoints that have yet to answer with the selected cluster. Calls drive it, so it survives a fork."""
+
+    def __init__(self, sender: Sender) -> None:
+        self._sender = sender
+        self._selected: dict[str, list[str]] = {}
+        self._next_probe_times: dict[str, float] = {}
+        self._conflicts: list[str] = []
+
+    def add(self, selected: dict[str, list[str]], probes: dict[Future[str], str], limit: TimeLimit) -> None:
+        """Follow probes, which are pending or have failed. selected maps the cluster's ID to its endpoints."""
+        self._selected = self._selected or selected
+        for probe, address in probes.items():
+            self._follow_probe(probe, address, limit)
+
+    def check(self, limit: TimeLimit) -> None:
+        """Raise WrongClusterError if an endpoint has answered for another cluster, and repeat the probes that are due."""
+        if self._conflicts:
+            raise WrongClusterError(self._conflicts[0], "wrong_cluster")
+        for address, probe_time in self._next_probe_times.copy().items():
+            if probe_time <= time.monotonic():
+                self._follow_probe(start_thread(partial(_fetch_cluster_id, self._sender, address, "", limit)), address, limit)
+
+    def _follow_probe(self, probe: Future[str], address: str, limit: TimeLimit) -> None:
+        self._next_probe_times[address] = limit.deadline
+        probe.add_done_callback(partial(self._record_result, address))
+
+    def _record_result(self, address: str, probe: Future[str]) -> None:
+        if isinstance(probe.exception(), UnavailableError):
+            self._next_probe_times[address] = time.monotonic() + _PROBE_INTERVAL_SECONDS
+            return
+        self._next_probe_times.pop(address, None)
+        if not probe.exception() and probe.result() not in self._selected:
+            self._conflicts.append(_describe_conflict({**self._selected, probe.result(): [address]}))
+
+
 def discover_cluster(
-    sender: Sender, endpoints: Sequence[str], expected_id: str, limit: TimeLimit, on_conflict: Callable[[str], None]
+    sender: Sender, endpoints: Sequence[str], expected_id: str, limit: TimeLimit, late_endpoints: LateEndpoints
 ) -> tuple[str, str]:
     """Ask all endpoints at once, and return their cluster ID and a random endpoint that answered.
 
     Raise WrongClusterError if they disagree. With expected_id, the endpoints of other clusters are ignored.
-    on_conflict receives the message for an endpoint of another cluster that answers after the return.
+    Without it, late_endpoints receives those that have not answered.
     """
     probed = random.sample(endpoints, min(len(endpoints), _MAX_PROBE_COUNT))
     pending = {start_thread(partial(_fetch_cluster_id, sender, address, expected_id, limit)): address for address in probed}
     addresses_by_id: dict[str, list[str]] = {}
     errors: list[Error] = []
+    failed: dict[Future[str], str] = {}
     end_time = limit.deadline
     while pending and time.monotonic() < end_time:
         for future in wait(pending, end_time - time.monotonic(), FIRST_COMPLETED).done:
@@ -44,18 +82,14 @@ def discover_cluster(
                 end_time = min(end_time, time.monotonic() + min(grace_seconds, limit.idle_seconds))
             except Error as probe_error:
                 errors.append(probe_error)
+                failed[future] = address
     if len(addresses_by_id) > 1:
         raise WrongClusterError(_describe_conflict(addresses_by_id), "wrong_cluster")
     if not addresses_by_id:
         raise _select_error(errors + [UnavailableError("no endpoint has answered") for _ in pending])
-    cluster_id, addresses = addresses_by_id.popitem()
-
-    def check_late_answer(probe: Future[str]) -> None:
-        if not probe.exception() and probe.result() != cluster_id:
-            on_conflict(_describe_conflict({cluster_id: addresses, probe.result(): [pending[probe]]}))
-
-    for future in pending:
-        future.add_done_callback(check_late_answer)
+    if not expected_id:
+        late_endpoints.add(addresses_by_id, pending | failed, limit)
+    [(cluster_id, addresses)] = addresses_by_id.items()
     return cluster_id, random.choice(addresses)
 
 

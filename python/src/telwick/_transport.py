@@ -8,8 +8,8 @@ import time
 from collections.abc import Callable, Sequence
 from typing import TypeVar
 
-from ._discovery import discover_cluster
-from ._errors import Error, OutcomeUnknownError, UnavailableError, WrongClusterError
+from ._discovery import LateEndpoints, discover_cluster
+from ._errors import Error, OutcomeUnknownError, UnavailableError
 from ._http import Request, Response, Sender, split_address
 from ._socket import TimeLimit
 
@@ -41,7 +41,7 @@ class Transport:
         self._sender = Sender(tls)
         self._expected_cluster_id = cluster_id
         self._discovered_ids: list[str] = []  # The first one holds, also if threads discover at the same time.
-        self._conflicts: list[str] = []
+        self._late_endpoints = LateEndpoints(self._sender)
         self._failed_search_time = -math.inf
 
     def close(self) -> None:
@@ -54,12 +54,11 @@ class Transport:
     def get_cluster_id(self, limit: TimeLimit) -> str:
         if not self._discovered_ids:
             cluster_id, self._current_endpoint = self._retry(
-                lambda: discover_cluster(self._sender, self._endpoints, self._expected_cluster_id, limit, self._conflicts.append),
+                lambda: discover_cluster(self._sender, self._endpoints, self._expected_cluster_id, limit, self._late_endpoints),
                 limit,
             )
             self._discovered_ids.append(cluster_id)
-        if self._conflicts:
-            raise WrongClusterError(self._conflicts[0], "wrong_cluster")
+        self._late_endpoints.check(limit)
         return self._discovered_ids[0]
 
     def send_once(self, address: str, request: Request, limit: TimeLimit) -> Response:
