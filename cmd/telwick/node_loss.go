@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -18,7 +19,12 @@ once. It cannot be undone: if the node does return, it quarantines its data and
 joins as a new node. It is refused while any node reaches that node, and while one
 of its partitions or the system partition needs it. See "telwick cluster recover".`,
 	}
+	isForced := command.Flags().Bool("force", false, "removed")
+	_ = command.Flags().MarkHidden("force") // The flag exists.
 	return setIDAction(command, func(ctx context.Context, client *admin.Client, nodeID uint64) error {
+		if *isForced {
+			return withExitCode(exitInvalid, errors.New("--force was removed: `telwick cluster recover` continues without every node that does not answer"))
+		}
 		if err := client.DeclareLost(ctx, nodeID); err != nil {
 			return withExitCode(max(getExitCode(err), exitInvalid), err) // A refusal is not a negative result.
 		}

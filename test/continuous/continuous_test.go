@@ -201,8 +201,6 @@ func TestContinuousBackupOutlastsALostPartitionAndItsRecovery(t *testing.T) {
 	lacksQuorum := func(p admin.Partition) bool {
 		return slices.Contains(p.Replicas, lostIDs[0]) && slices.Contains(p.Replicas, lostIDs[1])
 	}
-	partitions, err := operator.ListPartitions(t.Context())
-	require.NoError(t, err)
 	keys := slices.Collect(maps.Keys(records))
 	availableKey := keys[slices.IndexFunc(keys, func(key string) bool { return !lacksQuorum(view.LocatePartition(t, key)) })]
 
@@ -222,14 +220,7 @@ func TestContinuousBackupOutlastsALostPartitionAndItsRecovery(t *testing.T) {
 	}
 	assert.Less(t, jobtest.OpenExport(t, location).GetSyncTime(), lossTime)
 
-	for _, nodeID := range lostIDs {
-		cluster.Run(t, 0, "node", "declare-lost", fmt.Sprint(nodeID), "--force")
-	}
-	for _, p := range partitions {
-		if lacksQuorum(p) {
-			cluster.Run(t, 0, "partition", "recover", fmt.Sprint(p.ID), "--yes")
-		}
-	}
+	cluster.Run(t, 0, "cluster", "recover", "--yes")
 	jobtest.WaitForState(t, location)
 	jobtest.AssertSameRecords(t, records, jobtest.ReadState(t, location))
 	assert.Equal(t, "lost", readStateAt(t, location, beforeTime)["key0"])

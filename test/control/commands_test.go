@@ -78,8 +78,10 @@ func TestImpossibleRequestsGetClearErrors(t *testing.T) {
 	c.requireFailure(1, "node 9 does not exist", "node decommission 9")
 	c.requireFailure(2, "node 9 does not exist", "node declare-lost 9")
 	c.requireFailure(2, "node 2 answers", "node declare-lost 2")
-	c.requireFailure(2, "node 2 answers", "node declare-lost 2 --force")
-	c.requireFailure(1, "needs no recovery", "partition recover %d --yes", p.ID)
+	c.requireFailure(2, "cluster recover", "node declare-lost 2 --force")
+	c.requireFailure(2, "cluster recover", "partition recover %d --yes", p.ID)
+	c.requireFailure(2, "cluster recover", "server --data-dir %s --trust-disk", t.TempDir())
+	c.requireFailure(1, "every partition serves", "cluster recover --yes")
 
 	c.kill(freeNodeID)
 	c.requireFailure(3, "does not answer", "partition move %d --from %d --to %d --timeout 2s", p.ID, p.Replicas[0], freeNodeID)

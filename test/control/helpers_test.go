@@ -108,6 +108,16 @@ func runJSON[Result any](c *cluster, format string, arguments ...any) (result Re
 	return result
 }
 
+// recoverAsNewCluster also replaces the clients, which are pinned to the former cluster.
+func (c *cluster) recoverAsNewCluster() admin.RecoveryResult {
+	c.t.Helper()
+	result := runJSON[admin.RecoveryResult](c, "cluster recover --yes --new-cluster-id")
+	c.Admin = admin.New(admin.Config{Endpoints: c.Endpoints(), ClusterID: result.ClusterID, Timeout: testcluster.Timeout})
+	c.t.Cleanup(c.Admin.Close)
+	c.Client = c.NewClient(c.t, client.Config{ClusterID: result.ClusterID})
+	return result
+}
+
 func (c *cluster) getStatus() *admin.Status {
 	c.t.Helper()
 	status, err := c.Admin.GetStatus(c.t.Context())

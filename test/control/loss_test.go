@@ -2,7 +2,6 @@ package control
 
 import (
 	"context"
-	"errors"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -21,7 +20,6 @@ import (
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/control/loss"
 	"github.com/telwick/telwick/internal/protocol/pb"
-	"github.com/telwick/telwick/internal/protocol/rpc"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/test/testcluster"
 )
@@ -94,8 +92,8 @@ func loseOnlyCurrentReplica(c *cluster) (olderKeys []string) {
 func TestLossOfTheOnlyCurrentReplicaIsRefused(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 3, PartitionCount: 4}, 500)
 	loseOnlyCurrentReplica(c)
-	assert.Contains(t, c.run("cluster status"), "--force")
-	c.requireFailure(3, "can lose acknowledged writes", "node declare-lost 1 --timeout 2s")
+	assert.Contains(t, c.run("cluster status"), "It can lose acknowledged writes")
+	c.requireFailure(3, "cluster recover", "node declare-lost 1 --timeout 2s")
 
 	c.start(1)
 	status := c.waitUntilHealthy(3)
@@ -104,21 +102,21 @@ func TestLossOfTheOnlyCurrentReplicaIsRefused(t *testing.T) {
 	c.requireKeys()
 }
 
-func TestForcedLossReleasesAWaitingSystemPartitionAndIsRemembered(t *testing.T) {
+func TestRecoveryReleasesAWaitingSystemPartitionAndIsRemembered(t *testing.T) {
 	startTime := time.Now()
 	c := startCluster(t, localcluster.Config{NodeCount: 3, PartitionCount: 4}, 500)
 	c.keys = loseOnlyCurrentReplica(c)
-	assert.NotContains(t, c.run("node declare-lost 1 --force"), "provisional")
+	assert.Equal(t, []uint64{1}, runJSON[admin.RecoveryResult](c, "cluster recover --yes").AbsentNodeIDs)
 	c.kill(2, 3)
 	c.start(2, 3)
-	c.putKeys("forced", 100)
+	c.putKeys("recovered", 100)
 	c.requireKeys()
 
 	c.start(1)
 	status := c.waitUntilHealthy(4)
 	assert.Equal(t, []string{"removed", "up", "up", "up"}, listStates(status))
-	require.Len(t, status.Recoveries, 1)
-	assert.Equal(t, uint64(1), status.Recoveries[0].NodeID)
+	require.ElementsMatch(t, []loss.RecoveryKind{loss.KindPartition, loss.KindSystemPartition}, listRecoveryKinds(status))
+	assert.Equal(t, "lost", status.Recoveries[0].Quorum)
 	assert.WithinRange(t, status.Recoveries[0].Time, startTime, time.Now())
 	assert.Len(t, c.listQuarantinedDirectories(1), 1)
 	c.requireKeys()
@@ -129,7 +127,7 @@ func TestMinorityEvictsNoNode(t *testing.T) {
 	minority := c.getNode(3).Address
 	c.pause(1, 2)
 	c.requireFailure(3, "no majority", "node declare-lost 1 --endpoints %s --timeout 2s", minority)
-	assert.Contains(t, c.run("node declare-lost 2 --force --endpoints %s", minority), "provisional")
+	c.requireFailure(2, "--new-cluster-id", "cluster recover --yes --endpoints %s", minority)
 	c.resume(1, 2)
 
 	status := c.waitUntilHealthy(3)
@@ -195,40 +193,31 @@ func (c *cluster) countServedRequests(partitionID uint64, nodeIDs []uint64, run 
 }
 
 func TestSuspendedQuorumServesNothingAfterARecovery(t *testing.T) {
-	for name, nodeCount := range map[string]int{"provisional losses": 3, "final losses": 5} {
-		t.Run(name, func(t *testing.T) {
-			c := startCluster(t, localcluster.Config{NodeCount: nodeCount, PartitionCount: 1}, 100)
-			c.run("cluster check") // The survivor then has every write.
-			partition := c.getStatus().Partitions[0]
-			followerIDs := slices.DeleteFunc(slices.Clone(partition.Replicas), func(nodeID uint64) bool { return nodeID == partition.Leader })
-			suspendedIDs, survivorID := []uint64{partition.Leader, followerIDs[0]}, followerIDs[1]
-			c.pause(suspendedIDs...)
-			_, errs := rpc.CallEach(suspendedIDs, func(nodeID uint64) (bool, error) { return c.Admin.ForceLoss(t.Context(), nodeID) })
-			require.NoError(t, errors.Join(errs...))
-			c.run("partition recover %d --yes", partition.ID)
-			// A partition accepts writes only once it has a second replica again.
-			if nodeCount > pb.ReplicationFactor {
-				c.Client = c.NewClient(t, client.Config{})
-				c.putKeys("later", 100)
-			}
+	const nodeCount = 5
+	c := startCluster(t, localcluster.Config{NodeCount: nodeCount, PartitionCount: 1}, 100)
+	c.run("cluster check") // The survivor then has every write.
+	partition := c.getStatus().Partitions[0]
+	followerIDs := slices.DeleteFunc(slices.Clone(partition.Replicas), func(nodeID uint64) bool { return nodeID == partition.Leader })
+	suspendedIDs := []uint64{partition.Leader, followerIDs[0]}
+	c.pause(suspendedIDs...)
+	c.run("cluster recover --yes")
+	c.Client = c.NewClient(t, client.Config{})
+	c.putKeys("later", 100)
 
-			// The other nodes answer late, so that the two would meet each other first.
-			var otherIDs []uint64
-			for len(otherIDs) < nodeCount-len(suspendedIDs) {
-				otherIDs = append(otherIDs, findOtherNodeID(slices.Concat(suspendedIDs, otherIDs)...))
-			}
-			assert.Zero(t, c.countServedRequests(partition.ID, suspendedIDs, func() {
-				c.pause(otherIDs...)
-				c.resume(suspendedIDs...)
-				time.Sleep(400 * time.Millisecond)
-				c.resume(otherIDs...)
-				c.waitForStatus("the recovered partition is available", func(status *admin.Status) bool { return status.Partitions[0].Leader == survivorID })
-			}))
-			c.waitForStatus("the cluster is healthy", isHealthy)
-			c.requireKeys()
-			c.run("cluster check")
-		})
+	// The other nodes answer late, so that the two would meet each other first.
+	var otherIDs []uint64
+	for len(otherIDs) < nodeCount-len(suspendedIDs) {
+		otherIDs = append(otherIDs, findOtherNodeID(slices.Concat(suspendedIDs, otherIDs)...))
 	}
+	assert.Zero(t, c.countServedRequests(partition.ID, suspendedIDs, func() {
+		c.pause(otherIDs...)
+		c.resume(suspendedIDs...)
+		time.Sleep(400 * time.Millisecond)
+		c.resume(otherIDs...)
+		c.waitUntilHealthy(nodeCount + len(suspendedIDs))
+	}))
+	c.requireKeys()
+	c.run("cluster check")
 }
 
 func TestDestroyedSystemPartitionIsRebuiltFromTheNodes(t *testing.T) {
@@ -250,11 +239,7 @@ func TestDestroyedSystemPartitionIsRebuiltFromTheNodes(t *testing.T) {
 		return err == nil && strings.Contains(update.Settings["dead-after"], "1h")
 	})
 	c.kill(systemIDs...)
-	c.requireFailure(1, "needs no recovery", "partition recover %d --yes", pb.SystemPartitionID)
-	for _, nodeID := range systemIDs {
-		c.run("node declare-lost %d --force", nodeID)
-	}
-	assert.True(t, runJSON[admin.Recovery](c, "partition recover %d --yes", pb.SystemPartitionID).IsFromDirectory)
+	assert.Equal(t, "none", c.recoverAsNewCluster().SystemQuorum)
 
 	assert.Contains(t, listRecoveryKinds(c.waitUntilHealthy(8)), loss.KindSystemPartition)
 	assert.Contains(t, c.run("cluster get dead-after"), "1h")

@@ -141,7 +141,7 @@ func TestZoneRebootsBesideADeadNode(t *testing.T) {
 }
 
 // The nodes lose power before they have saved a directory that lists the two newest voters of the system partition.
-func TestLossOfASystemMemberThatNoDirectoryListsCanBeForced(t *testing.T) {
+func TestRecoveryContinuesWithoutSystemMembersThatNoDirectoryLists(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 3, PartitionCount: 1}, 50)
 	getDirectoryPath := func(nodeID uint64) string {
 		return filepath.Join(c.getNode(nodeID).DataDirectory, "v1", "member", "directory")
@@ -167,9 +167,7 @@ func TestLossOfASystemMemberThatNoDirectoryListsCanBeForced(t *testing.T) {
 		err := json.Unmarshal([]byte(runCommand(t, c.Cluster.Cluster, "", "cluster status --json").stdout), &status)
 		return err == nil && len(status.Nodes) == 3 && slices.Equal(status.AwaitedNodeIDs, []uint64{4, 5})
 	})
-	c.requireFailure(2, "node 9 does not exist", "node declare-lost 9 --force")
-	c.run("node declare-lost 4 --force")
-	c.run("node declare-lost 5 --force")
+	c.run("cluster recover --yes")
 	c.waitForStatus("the system partition serves", func(status *admin.Status) bool { return status.SystemPartition.IsAvailable })
 	c.requireService()
 }

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"strconv"
 	"testing"
 	"time"
 
@@ -11,7 +10,7 @@ import (
 	"github.com/telwick/telwick/internal/bench/localcluster"
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/control/loss"
-	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/position"
 )
 
 func TestReplicasOfADeadControllerAreReplaced(t *testing.T) {
@@ -55,28 +54,26 @@ func TestRecoverRebuildsEveryPartitionFromOneSurvivor(t *testing.T) {
 	c.run("cluster check") // The survivor then has every write.
 	partitions := c.getStatus().Partitions
 	c.kill(1, 2)
-	c.run("node declare-lost 1 --force")
-	c.requireFailure(1, "needs no recovery", "partition recover %d --yes", partitions[0].ID)
 	c.startWithEmptyDisk(1)
 	c.startWithEmptyDisk(2)
-	c.requireFailure(1, "needs no recovery", "partition recover %d --yes", partitions[0].ID)
-	c.run("node declare-lost 2 --force")
-	c.requireFailure(2, "was not confirmed", "partition recover %d", partitions[0].ID)
+	c.requireFailure(2, "--yes", "cluster recover --new-cluster-id")
+	c.requireFailure(2, "--new-cluster-id", "cluster recover --yes")
+	preview := runJSON[admin.RecoveryResult](c, "cluster recover --dry-run")
+	assert.Equal(t, []uint64{1, 2}, preview.AbsentNodeIDs)
+	assert.Len(t, preview.Intervals, 2)
 	assert.Equal(t, 2, c.getStatus().UnavailablePartitionCount)
 
-	recovery := runJSON[admin.Recovery](c, "partition recover %d --yes", partitions[0].ID)
-	assert.Equal(t, uint64(3), recovery.SurvivorNodeID)
-	assert.Equal(t, partitions[0].End, recovery.End)
-	assert.WithinRange(t, recovery.LastWriteTime, startTime, time.Now())
-	result := runCommand(t, c.Cluster.Cluster, strconv.FormatUint(partitions[1].ID, 10)+"\n", "partition recover %d", partitions[1].ID)
-	require.Zero(t, result.exitCode, result.stderr)
-	assert.Contains(t, result.stdout, partitions[1].Start.Token())
+	result := c.recoverAsNewCluster()
+	require.Len(t, result.Intervals, 2)
+	for index, interval := range result.Intervals {
+		assert.Equal(t, partitions[index].End, interval.End)
+		assert.Equal(t, "lost", interval.Quorum)
+		assert.WithinRange(t, interval.LastWriteTime, startTime, time.Now())
+	}
 	c.requireKeys()
 
-	c.run("partition recover %d --yes", pb.SystemPartitionID)
 	assert.Equal(t, []string{"removed", "removed", "up", "up", "up"}, listStates(c.waitUntilHealthy(5)))
-	expectedKinds := []loss.RecoveryKind{loss.KindForcedLoss, loss.KindForcedLoss, loss.KindPartition, loss.KindPartition, loss.KindSystemPartition}
-	assert.ElementsMatch(t, expectedKinds, listRecoveryKinds(c.getStatus()))
+	assert.ElementsMatch(t, []loss.RecoveryKind{loss.KindPartition, loss.KindSystemPartition}, listRecoveryKinds(c.getStatus()))
 	c.putKeys("later", 100)
 	c.requireKeys()
 	c.run("cluster check")
@@ -91,9 +88,7 @@ func TestRecoverOnSurvivorThatMissedASplitReportsBothSides(t *testing.T) {
 	c.run("partition split %d", whole.ID)
 	c.kill(lostIDs...)
 	c.start(survivorID)
-	for _, nodeID := range lostIDs {
-		c.run("node declare-lost %d --force", nodeID)
-	}
-	assert.Equal(t, whole.End, runJSON[admin.Recovery](c, "partition recover %d --yes", whole.ID).End)
+	intervals := c.recoverAsNewCluster().Intervals
+	assert.Equal(t, []position.Position{whole.Start, whole.End}, []position.Position{intervals[0].Start, intervals[len(intervals)-1].End})
 	c.requireKeys()
 }

@@ -98,7 +98,7 @@ func TestPowerLossOfAllNodesWaitsForTheLast(t *testing.T) {
 	c.startAfterReboot(2, 3)
 	c.waitForStatus("the survivors wait for node 1", func(status *admin.Status) bool { return slices.Equal(status.AwaitedNodeIDs, []uint64{1}) })
 	c.requireFailure(3, "no progress", "get %s --timeout 2s", c.keys[0])
-	require.Contains(t, c.run("cluster status"), "--force")
+	require.Contains(t, c.run("cluster status"), "cluster recover")
 	c.startAfterReboot(1)
 	c.requireKeys()
 }

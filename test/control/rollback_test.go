@@ -32,22 +32,15 @@ func (c *cluster) requireRollbacks(checkpoint *client.Checkpoint, expected ...po
 }
 
 func TestScanCheckpointShowsALaterRecovery(t *testing.T) {
-	c := startCluster(t, localcluster.Config{NodeCount: 3, PartitionCount: 1}, 500)
+	c := startCluster(t, localcluster.Config{NodeCount: 5, PartitionCount: 1}, 500)
 	checkpoint := c.scanToCheckpoint()
 	c.run("partition split %d", c.getStatus().Partitions[0].ID)
 	c.putKeys("later", 100)
 	c.requireRollbacks(checkpoint)
 
 	c.run("cluster check") // The survivor then has every write, so no version goes back.
-	partitions := c.getStatus().Partitions
-	c.kill(1, 2)
-	c.run("node declare-lost 1 --force")
-	c.run("node declare-lost 2 --force")
-	c.startWithEmptyDisk(1)
-	c.startWithEmptyDisk(2)
-	for _, partition := range partitions {
-		c.run("partition recover %d --yes", partition.ID)
-	}
+	c.kill(c.getStatus().Partitions[0].Replicas[:2]...)
+	c.run("cluster recover --yes")
 	c.requireRollbacks(checkpoint, position.All())
 }
 

@@ -22,14 +22,9 @@ const soleVoterID = 3
 func startClusterWithSoleVoter(t *testing.T) (c *cluster, partitionIDs []uint64) {
 	c = startCluster(t, localcluster.Config{NodeCount: 3, PartitionCount: 1}, 58)
 	c.run("cluster check") // The survivor then has every write.
-	partitionIDs = []uint64{pb.SystemPartitionID, c.getStatus().Partitions[0].ID}
 	c.kill(1, 2)
-	c.run("node declare-lost 1 --force")
-	c.run("node declare-lost 2 --force")
-	for _, partitionID := range partitionIDs {
-		c.run("partition recover %d --yes", partitionID)
-	}
-	return c, partitionIDs
+	c.recoverAsNewCluster()
+	return c, []uint64{pb.SystemPartitionID, c.getStatus().Partitions[0].ID}
 }
 
 // replaceLostNodes returns once two new nodes have made every partition healthy.
@@ -98,16 +93,14 @@ func TestSoleVoterServesAfterACrashAndWaitsAfterAReboot(t *testing.T) {
 	c.kill(soleVoterID)
 	c.start(soleVoterID)
 	c.requireKeys()
-	c.requireFailure(1, "needs no recovery", "partition recover %d --yes", partitionIDs[1])
+	c.requireFailure(1, "every partition serves", "cluster recover --yes")
 
 	c.kill(soleVoterID)
 	c.startAfterReboot(soleVoterID)
 	c.waitForFencedSoleVoters(partitionIDs)
-	require.Contains(t, c.run("cluster status"), "partition recover")
+	require.Contains(t, c.run("cluster status"), "cluster recover")
 	recoveryCount := len(c.getStatus().Recoveries)
-	for _, partitionID := range partitionIDs {
-		c.run("partition recover %d --yes", partitionID)
-	}
+	require.Equal(t, "present", runJSON[admin.RecoveryResult](c, "cluster recover --yes").Intervals[0].Quorum)
 	require.Len(t, c.getStatus().Recoveries, recoveryCount+len(partitionIDs))
 	c.replaceLostNodes()
 	c.putKeys("later", 42)

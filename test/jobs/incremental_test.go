@@ -143,10 +143,7 @@ func TestIncrementAfterALossOfWritesEqualsTheCluster(t *testing.T) {
 	cluster.ChangeRecords(t, records, 20)
 	cluster.Run(t, 0, "export", "--output", base)
 	require.NoError(t, errors.Join(nodes[lostIDs[0]].Kill(), nodes[lostIDs[1]].Kill(), survivor.Start(t.Context())))
-	for _, nodeID := range lostIDs {
-		cluster.Run(t, 0, "node", "declare-lost", fmt.Sprint(nodeID), "--force")
-	}
-	cluster.Run(t, 0, "partition", "recover", fmt.Sprint(partition.ID), "--yes")
+	cluster.Run(t, 0, "cluster", "recover", "--yes")
 
 	increment := t.TempDir()
 	cluster.Run(t, 0, "export", "--output", increment, "--base", base)

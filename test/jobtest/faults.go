@@ -159,8 +159,5 @@ func (c *TestCluster) LoseWrites(t *testing.T, write func()) {
 		require.NoError(t, nodes[nodeID].Kill())
 	}
 	require.NoError(t, survivor.Start(t.Context()))
-	for _, nodeID := range lostIDs {
-		c.Run(t, 0, "node", "declare-lost", fmt.Sprint(nodeID), "--force")
-	}
-	c.Run(t, 0, "partition", "recover", fmt.Sprint(partition.ID), "--yes")
+	c.Run(t, 0, "cluster", "recover", "--yes")
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"maps"
 	"net/http"
@@ -195,10 +194,7 @@ func checkLossBetweenRuns(t *testing.T, program string, getAddress func(*localcl
 		for _, nodeID := range lostIDs {
 			require.NoError(t, nodes[nodeID].Kill())
 		}
-		for _, nodeID := range lostIDs {
-			runTelwick("node", "declare-lost", fmt.Sprint(nodeID), "--force")
-		}
-		runTelwick("partition", "recover", fmt.Sprint(partition.ID), "--yes")
+		runTelwick("cluster", "recover", "--yes")
 	})
 	// A recovery that precedes a scan does not fail it.
 	runCommand(t, exec.CommandContext(t.Context(), program, getAddress(survivor), filepath.Join(t.TempDir(), "records.jsonl")))

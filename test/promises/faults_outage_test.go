@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/telwick/telwick/internal/bench/localcluster"
+	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -72,16 +73,25 @@ func (i *injector) restartAllButOne(nodes []*localcluster.Node) {
 	i.startNode(absent)
 }
 
-// rebootAllButOneWithTrust is a power failure of the site, after which one machine stays down.
-func (i *injector) rebootAllButOneWithTrust(nodes []*localcluster.Node) {
+// rebootAllButOneAndRecover is a power failure of the site, after which one machine returns only after a recovery.
+func (i *injector) rebootAllButOneAndRecover(nodes []*localcluster.Node) {
 	absent := i.chooseLosingNode(nodes)
 	i.stopAll(nodes, (*localcluster.Node).Kill)
 	for _, node := range nodes[1:] {
 		require.NoError(i.t, os.RemoveAll(node.GetRuntimeDirectory()))
-		node.ExtraArguments = []string{"--trust-disk"}
 		i.startNode(node)
-		node.ExtraArguments = nil
 	}
+	i.recoverCluster()
 	i.requireServing()
 	i.startNode(absent)
+}
+
+// recoverCluster runs `cluster recover`, unless every partition serves. The checker allows it no loss.
+func (i *injector) recoverCluster() {
+	_, stderr, err := i.cluster.RunCommand(i.t.Context(), nil, "cluster", "recover", "--yes")
+	if err == nil {
+		i.workload.addCount("recoveries", 1)
+		return
+	}
+	require.Contains(i.t, stderr, pb.ErrNothingToRecover.Message)
 }

@@ -56,7 +56,7 @@ var faults = []fault{
 
 // slowFaults occur only with -duration.
 var slowFaults = []fault{
-	{"reboot of all but one with trusted disks", (*injector).rebootAllButOneWithTrust},
+	{"reboot of all but one, and a recovery", (*injector).rebootAllButOneAndRecover},
 	{"interrupted move", (*injector).interruptMove},
 	{"old disk from an outage", (*injector).restoreDiskFromOutage},
 	{"old disks in turn", (*injector).restoreDisksInTurn},

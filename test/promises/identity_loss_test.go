@@ -22,7 +22,7 @@ func (i *injector) countIdentityLosses() (count int) {
 }
 
 // endWaitAfterIdentityLoss covers a corrupted node that finds its damage only during a later fault, in
-// which others reboot. Those may wait for it, and --trust-disk must end that: see docs/restarts.md.
+// which others reboot. Those may wait for it, and `cluster recover` must end that: see docs/recovery.md.
 func (i *injector) endWaitAfterIdentityLoss(earlierCount int) {
 	delete(i.rebootedNodes, i.corruptedNode)
 	if i.corruptedNode == nil || len(i.rebootedNodes) == 0 {
@@ -37,11 +37,5 @@ func (i *injector) endWaitAfterIdentityLoss(earlierCount int) {
 	if !hasLostIdentity() {
 		return
 	}
-	i.workload.addCount("trusted restarts beside a corrupted node", 1)
-	for node := range i.rebootedNodes {
-		i.killNode(node)
-		node.ExtraArguments = []string{"--trust-disk"}
-		i.startNode(node)
-		node.ExtraArguments = nil
-	}
+	i.recoverCluster()
 }

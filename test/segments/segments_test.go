@@ -147,10 +147,7 @@ func TestRecoveryBetweenSegmentsPreventsTheManifest(t *testing.T) {
 	for _, nodeID := range lostIDs {
 		require.NoError(t, nodes[nodeID].Kill())
 	}
-	for _, nodeID := range lostIDs {
-		cluster.Run(t, 0, "node", "declare-lost", fmt.Sprint(nodeID), "--force")
-	}
-	cluster.Run(t, 0, "partition", "recover", fmt.Sprint(recovered.ID), "--yes")
+	cluster.Run(t, 0, "cluster", "recover", "--yes")
 
 	for index, location := range locations {
 		for range 2 {

@@ -40,10 +40,9 @@ func TestLossesOfBothReleasesHoldInAMixedCluster(t *testing.T) {
 	restartNode(2, current)
 	waitForMemberships("active", "active", "lost", "active")
 
-	// The released node must stop waiting for node 4.
 	require.NoError(t, nodes[2].Kill())
 	restartNode(1, released)
-	current.requireSuccess(t, cluster, "node", "declare-lost", "4", "--force")
+	current.requireSuccess(t, cluster, "node", "declare-lost", "4")
 	cluster.PutKeys(t, keys[100:], makeValue)
 	restartNode(2, current)
 	waitForMemberships("active", "active", "lost", "lost", "active")

@@ -3,7 +3,6 @@ package control
 import (
 	"os"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,58 +11,49 @@ import (
 	"github.com/telwick/telwick/internal/control/admin"
 )
 
-// setServerFlags applies to the later starts of the nodes.
-func (c *cluster) setServerFlags(nodeIDs []uint64, flags ...string) {
-	for _, nodeID := range nodeIDs {
-		c.getNode(nodeID).ExtraArguments = flags
+// recoverWithoutLoss requires that the status advises a recovery without awaitedID that loses nothing, and runs that.
+func (c *cluster) recoverWithoutLoss(awaitedID uint64) {
+	c.t.Helper()
+	c.waitForStatus("the replicas wait, and none is at risk", func(status *admin.Status) bool {
+		return slices.Equal(status.AwaitedNodeIDs, []uint64{awaitedID}) && len(status.AtRiskPartitionIDs) == 0
+	})
+	require.Contains(c.t, c.run("cluster status"), "`telwick cluster recover` continues without them. It loses no acknowledged write")
+	result := runJSON[admin.RecoveryResult](c, "cluster recover --yes")
+	require.Equal(c.t, []uint64{awaitedID}, result.AbsentNodeIDs)
+	require.NotEmpty(c.t, result.Intervals)
+	for _, recovery := range c.getStatus().Recoveries {
+		require.Equal(c.t, "present", recovery.Quorum)
 	}
+	c.requireService()
 }
 
-func (c *cluster) restartWithTrustedDisks(nodeIDs ...uint64) {
-	c.t.Helper()
-	c.stopCleanly(nodeIDs...)
-	c.setServerFlags(nodeIDs, "--trust-disk")
-	c.start(nodeIDs...)
-}
-
-// requireTrustAdvice requires that the status names --trust-disk for exactly nodeIDs, and before riskyAdvice.
-func (c *cluster) requireTrustAdvice(riskyAdvice string, nodeIDs ...uint64) {
-	c.t.Helper()
-	c.waitForStatus("the status advises --trust-disk", func(status *admin.Status) bool { return slices.Equal(status.TrustDiskNodeIDs, nodeIDs) })
-	before, _, isFound := strings.Cut(c.run("cluster status"), riskyAdvice)
-	require.True(c.t, isFound)
-	require.Contains(c.t, before, "--trust-disk")
-}
-
-func TestTrustedDisksServeAfterAllMachinesRebootAndOneNeverReturns(t *testing.T) {
-	survivorIDs := []uint64{2, 3, 4}
+func TestRecoveryLosesNothingAfterAllMachinesRebootAndOneNeverReturns(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 4, PartitionCount: 8}, 200)
-	c.setServerFlags(survivorIDs, "--trust-disk")
+	checkpoint := c.scanToCheckpoint()
 	c.kill(1, 2, 3, 4)
-	c.startAfterReboot(survivorIDs...)
-	c.requireRepairWithoutRecovery()
+	c.startAfterReboot(2, 3, 4)
+	c.recoverWithoutLoss(1)
+	c.waitUntilHealthy(4)
+	c.requireKeys()
+	c.requireRollbacks(checkpoint)
 }
 
-func TestOneStartWithTrustedDisksEndsAWait(t *testing.T) {
+func TestRecoveryEndsAWaitInAClusterOfThree(t *testing.T) {
 	for name, stop := range map[string]func(*cluster, ...uint64){"power loss": (*cluster).kill, "clean stop": (*cluster).stopCleanly} {
 		t.Run(name, func(t *testing.T) {
 			c := startCluster(t, localcluster.Config{NodeCount: 3, PartitionCount: 4}, 200)
 			stop(c, 1, 2, 3)
 			c.startAfterReboot(2, 3)
-			c.requireTrustAdvice("--force", 2, 3)
-			require.Equal(t, []uint64{1}, c.getStatus().AwaitedNodeIDs)
+			c.recoverWithoutLoss(1)
 			log, err := os.ReadFile(c.getNode(2).LogPath)
 			require.NoError(t, err)
 			require.Contains(t, string(log), "no boot marker")
 
-			c.restartWithTrustedDisks(2, 3)
-			c.requireService()
 			c.kill(2, 3)
-			c.setServerFlags([]uint64{2, 3})
 			c.start(2, 3)
 			c.requireService()
 			c.startAfterReboot(1)
-			require.Empty(t, c.waitUntilHealthy(3).Recoveries)
+			c.waitUntilHealthy(4)
 			c.requireKeys()
 		})
 	}
@@ -78,25 +68,10 @@ func TestRebootBesideADeadNodeInAClusterOfThreeWaits(t *testing.T) {
 	c.kill(2)
 	c.startAfterReboot(2)
 	c.requireFailure(3, "no progress", "get %s --timeout 2s", c.keys[0])
-	c.requireTrustAdvice("--force", 2)
-	c.restartWithTrustedDisks(2)
-	c.requireService()
-	require.Empty(t, c.getStatus().Recoveries)
+	c.recoverWithoutLoss(1)
 }
 
-func TestTrustedDiskEndsTheWaitOfASoleVoter(t *testing.T) {
-	c, partitionIDs := startClusterWithSoleVoter(t)
-	recoveries := c.getStatus().Recoveries
-	c.kill(soleVoterID)
-	c.startAfterReboot(soleVoterID)
-	c.waitForFencedSoleVoters(partitionIDs)
-	c.requireTrustAdvice("As a last resort", soleVoterID)
-	c.restartWithTrustedDisks(soleVoterID)
-	c.requireKeys()
-	require.Len(t, c.getStatus().Recoveries, len(recoveries))
-}
-
-func TestEvidenceOfAnOldDiskOverridesTrust(t *testing.T) {
+func TestStatusNamesTheRiskOfAnOldDisk(t *testing.T) {
 	for name, hasMarker := range map[string]bool{"a peer's stamp": false, "the boot marker": true} {
 		t.Run(name, func(t *testing.T) {
 			const restoredID = 2
@@ -119,7 +94,6 @@ func TestEvidenceOfAnOldDiskOverridesTrust(t *testing.T) {
 			}
 			c.getNode(restoredID).DataDirectory = oldDirectory
 			c.start(3)
-			c.setServerFlags([]uint64{restoredID}, "--trust-disk")
 			// The second start finds a marker that matches, and must remember the evidence.
 			for range 2 {
 				c.kill(restoredID)
@@ -127,11 +101,12 @@ func TestEvidenceOfAnOldDiskOverridesTrust(t *testing.T) {
 				c.requireFailure(3, "no progress", "get %s --timeout 3s", c.keys[0])
 			}
 			c.waitForStatus("node 2 waits for node 1", func(status *admin.Status) bool {
-				return slices.Equal(status.AwaitedNodeIDs, []uint64{1}) && len(status.TrustDiskNodeIDs) == 0
+				return slices.Equal(status.AwaitedNodeIDs, []uint64{1}) && len(status.AtRiskPartitionIDs) > status.PartitionCount
 			})
-			advice := c.run("cluster status")
-			require.NotContains(t, advice, "--trust-disk")
-			require.Contains(t, advice, "--force` continues without them, and can lose acknowledged writes")
+			require.Contains(t, c.run("cluster status"), "continues without them. It can lose acknowledged writes")
+			for _, interval := range runJSON[admin.RecoveryResult](c, "cluster recover --dry-run").Intervals {
+				require.Equal(t, "lost", interval.Quorum)
+			}
 			c.start(1)
 			c.requireKeys()
 		})
