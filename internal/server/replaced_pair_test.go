@@ -88,7 +88,7 @@ func TestReplacedMinorityServesNothingAfterARecovery(t *testing.T) {
 }
 
 // Nodes 1 to 3 have the system partition's quorum, so their controller marks the others down.
-func TestReplacedMinorityCountsTheEmptyNodesOfTheOtherSide(t *testing.T) {
+func TestNodesThatHoldAllDataAreNotReplacedByAMajorityOfEmptyNodes(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		for range 4 {
 			c.addNode()
@@ -98,7 +98,20 @@ func TestReplacedMinorityCountsTheEmptyNodesOfTheOtherSide(t *testing.T) {
 			c.blockLinks(host, "n3", "n4", "n5", "n6")
 		}
 		time.Sleep(2 * time.Minute)
-		require.NoError(c, c.findServedRequest(c.nodes[:2]))
+		c.blockLinks("other-operator", "n0", "n1", "n2")
+		_, err := c.newOperator("other-operator", 4).RecoverCluster(c.Context(), admin.RecoverOptions{AbandonsIntervals: true})
+		require.ErrorContains(c, err, "could still renew their leases")
+		c.writeRecords()
+	})
+}
+
+func TestReplacedMinorityCountsTheEmptyNodesOfTheOtherSide(t *testing.T) {
+	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+		minorityIDs := c.fetchStatus().SystemPartition.Replicas[:3]
+		c.moveReplicasTo(minorityIDs)
+		c.cutOffNodes(minorityIDs...)
+		time.Sleep(2 * time.Minute)
+		require.NoError(c, c.findServedRequest([]*testNode{c.nodes[minorityIDs[0]-1], c.nodes[minorityIDs[1]-1]}))
 	})
 }
 

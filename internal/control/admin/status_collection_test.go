@@ -12,7 +12,7 @@ import (
 
 // newCollection returns a collection in which servingNodeIDs serve partition 2.
 func newCollection(servingNodeIDs ...uint64) *statusCollection {
-	s := &statusCollection{answers: map[uint64]*pb.StatusReport{}, isLost: map[uint64]bool{}, isServing: map[replicaKey]bool{}}
+	s := &statusCollection{table: directory.New(), answers: map[uint64]*pb.StatusReport{}, isServing: map[replicaKey]bool{}}
 	for _, nodeID := range servingNodeIDs {
 		s.addAnswer(nodeID, &pb.StatusReport{ServingPartitionIds: []uint64{2}})
 	}
@@ -29,7 +29,7 @@ func TestVoterWithoutReplicaLeavesPartitionUnderReplicated(t *testing.T) {
 
 func TestJointConfigurationWithLostVoterIsUnderReplicated(t *testing.T) {
 	s := newCollection(2, 3, 4)
-	s.isLost[1] = true
+	s.table.Apply(&pb.DirectoryUpdate{Nodes: []*pb.NodeRecord{{Id: 1, Membership: pb.Membership_MEMBERSHIP_LOST}}})
 	for _, leavingNodeID := range []uint64{1, 2} {
 		isAvailable, isUnderReplicated := s.assess(Partition{ID: 2, Leader: 4, Replicas: []uint64{1, 2, 3, 4}, Move: &Move{From: leavingNodeID, To: 3}})
 		require.True(t, isAvailable)

@@ -247,7 +247,7 @@ func FuzzDecodeDirectory(f *testing.F) {
 func FuzzHandleReport(f *testing.F) {
 	partition := &pb.PartitionReport{Route: makeRoute(2, position.All()), Load: &pb.PartitionLoad{Size: 1}}
 	partition.Route.Partition.Move = &pb.Move{AddedReplicaId: 3, RemovedReplicaId: 1}
-	f.Add(pb.Marshal(&pb.NodeReport{Node: makeRecord(1), ForcedLosses: []*pb.ForcedLoss{{NodeId: 3, Time: 1}}, Partitions: []*pb.PartitionReport{partition}}))
+	f.Add(pb.Marshal(&pb.NodeReport{Node: makeRecord(1), LeaseMembershipIndex: 1, Partitions: []*pb.PartitionReport{partition}}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		report := &pb.NodeReport{}
 		if proto.Unmarshal(encoded, report) != nil {

@@ -185,14 +185,14 @@ func (l *planLoop) schedulePlan(dueTime time.Time) {
 	}
 }
 
-// startActions skips the partitions whose members changed while the planner ran. Actions are in
+// startActions skips the partitions that changed or were dropped while the planner ran. Actions are in
 // order of priority, and those beyond the rate limit are left to the next plan.
 func (l *planLoop) startActions(ctx context.Context, actions []planner.Action) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, action := range actions {
 		partition := l.partitionsByID[action.PartitionID]
-		if partition.route.Partition.Epoch != partition.plannedEpoch {
+		if partition == nil || partition.route.Partition.Epoch != partition.plannedEpoch {
 			continue
 		}
 		if !l.actionLimiter.Allow() {

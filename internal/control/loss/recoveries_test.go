@@ -20,13 +20,28 @@ func TestRecoveryIsListedOnceAfterASplit(t *testing.T) {
 	}
 	table := directory.New()
 	table.Apply(&pb.DirectoryUpdate{
-		Nodes:  []*pb.NodeRecord{{Id: 1, ForcedLossTime: 10}, {Id: 2}, {Id: 3}},
+		Nodes:  []*pb.NodeRecord{{Id: 1, ForcedLossTime: 10}, {Id: 2, ForcedLossTime: 30}, {Id: 3}},
 		Routes: []*pb.Route{buildRoute(2, left, 20), buildRoute(3, right, 20, 40)},
 	})
 	assert.Equal(t, []Recovery{
-		{position.Start(), position.End(), time.UnixMilli(10).UTC(), KindForcedLoss, 1},
-		{position.Start(), position.End(), time.UnixMilli(20).UTC(), KindPartition, 0},
-		{position.Start(), position.End(), time.UnixMilli(30).UTC(), KindForcedLoss, 2},
-		{right.Start, right.End, time.UnixMilli(40).UTC(), KindPartition, 0},
-	}, ListRecoveries(table, Set{{NodeId: 2, Time: 30}}))
+		{position.Start(), position.End(), time.UnixMilli(10).UTC(), KindForcedLoss, "lost", 1},
+		{position.Start(), position.End(), time.UnixMilli(20).UTC(), KindPartition, "lost", 0},
+		{position.Start(), position.End(), time.UnixMilli(30).UTC(), KindForcedLoss, "lost", 2},
+		{right.Start, right.End, time.UnixMilli(40).UTC(), KindPartition, "lost", 0},
+	}, ListRecoveries(table))
+}
+
+func TestAdjacentIntervalsAreListedOnceOnlyWithEqualQuorums(t *testing.T) {
+	table := directory.New()
+	for index, quorum := range []pb.Quorum{pb.Quorum_QUORUM_PRESENT, pb.Quorum_QUORUM_PRESENT, pb.Quorum_QUORUM_LOST, pb.Quorum_QUORUM_NONE} {
+		descriptor := pb.NewDescriptor(uint64(index+2), position.Segment(uint64(index), 4), []uint64{3})
+		descriptor.Recoveries = []*pb.RecoveryRecord{{Timeline: 1, Time: 20, Quorum: quorum}}
+		table.MergeRoutes([]*pb.Route{{Partition: descriptor}})
+	}
+	second, third, planTime := position.Segment(2, 4), position.Segment(3, 4), time.UnixMilli(20).UTC()
+	assert.Equal(t, []Recovery{
+		{position.Start(), second.Start, planTime, KindPartition, "present", 0},
+		{second.Start, second.End, planTime, KindPartition, "lost", 0},
+		{third.Start, third.End, planTime, KindPartition, "none", 0},
+	}, ListRecoveries(table))
 }

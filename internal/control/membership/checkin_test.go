@@ -9,7 +9,6 @@ import (
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/simnet"
-	"github.com/telwick/telwick/position"
 )
 
 func TestCheckInLearnsARecoveryFromAPeerThatHasRebooted(t *testing.T) {
@@ -25,13 +24,12 @@ func TestCheckInLearnsARecoveryFromAPeerThatHasRebooted(t *testing.T) {
 		survivor.host.PowerOff()
 		time.Sleep(time.Millisecond)
 		survivor = startMember(t, network, records[1], first, &fakeNode{})
-		recovered := pb.NewDescriptor(77, position.All(), []uint64{2})
-		recovered.Epoch, recovered.RecoveryEpoch = 100, 100
-		survivor.MergeRoutes([]*pb.Route{{Partition: recovered}})
+		require.NoError(t, survivor.AdoptTimeline(&pb.TimelineChange{
+			Timeline: &pb.Timeline{Number: 1, Id: 7, PresentNodeIds: []uint64{2, 3}, LastNodeId: 3}, LeaseMembership: &pb.LeaseMembership{TimelineNumber: 1},
+		}))
 		suspended.gate.renewalTime.Store(nil)
 		suspended.host.SetPaused(false)
 
-		require.NoError(t, suspended.guard.checkInAfterSuspension(t.Context()))
-		require.NotNil(t, suspended.GetRoute(77))
+		require.ErrorIs(t, suspended.guard.checkInAfterSuspension(t.Context()), ErrIdentityLost)
 	})
 }

@@ -17,10 +17,10 @@ import (
 // listSampledMembers returns the sample of poller, without the controller's node. It requires that poller holds a lease.
 func listSampledMembers(t *testing.T, members []*testMember, poller *testMember) (sampled []*testMember) {
 	require.NotNil(t, poller.gate.leaseTime.Load())
-	renewer := &leaseRenewer{gossiper: poller.gossiper}
-	for _, node := range sampleNodes(renewer.listPolledNodes(), poller.Identity().NodeId) {
-		if node.Id != 1 {
-			sampled = append(sampled, members[node.Id-1])
+	renewer := &leaseRenewer{gossiper: poller.gossiper, membership: poller.relay.Table.FindLeaseMembership()}
+	for _, nodeID := range sampleNodeIDs(renewer.listPolledNodeIDs(), poller.Identity().NodeId) {
+		if nodeID != 1 {
+			sampled = append(sampled, members[nodeID-1])
 		}
 	}
 	return sampled
@@ -89,7 +89,7 @@ func TestLeasesOfAMinorityWithTheControllerEndBeforeARecovery(t *testing.T) {
 		for _, member := range members[2:] {
 			member.host.Kill()
 		}
-		time.Sleep(leaseExpiryDelay)
+		time.Sleep(LeaseExpiryDelay)
 		require.True(t, members[1].reporter.IsReporting())
 		require.False(t, members[0].MayServe() || members[1].MayServe())
 	})
@@ -117,7 +117,6 @@ func TestOnlyAConfirmedPollOfANodeWithoutNewsIsAContact(t *testing.T) {
 		"another poll":    func(request *pb.Gossip) { request.ConfirmedPollId++ },
 		"another node":    func(request *pb.Gossip) { request.NodeId = 2 },
 		"newer directory": func(request *pb.Gossip) { request.DirectoryVersion += 100 },
-		"unknown loss":    func(request *pb.Gossip) { request.ForcedLosses = []*pb.ForcedLoss{{NodeId: 3}} },
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -23,7 +23,6 @@ import (
 	"github.com/telwick/telwick/internal/protocol/rpc"
 	"github.com/telwick/telwick/internal/protocol/simnet"
 	"github.com/telwick/telwick/internal/protocol/wire"
-	"github.com/telwick/telwick/position"
 )
 
 // fakeNode has no replicas. If it has records, it leads the system partition.
@@ -180,41 +179,6 @@ func TestLargeClusterWaitsLongerForASlowRelay(t *testing.T) {
 	})
 }
 
-func TestForcedLossSpreadsWithoutTheController(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		members := startMembers(t, 30)
-		members[0].host.Kill()
-		require.NoError(t, members[4].losses.add(&pb.ForcedLoss{NodeId: 7, Time: 1}))
-		time.Sleep(10 * time.Second)
-		for _, member := range slices.Concat(members[1:6], members[7:]) {
-			assert.True(t, member.IsForcedLost(7), "node %d", member.Identity().NodeId)
-		}
-		require.Len(t, members[6].done, 1)
-		assert.ErrorIs(t, <-members[6].done, ErrIdentityLost)
-		_, err := members[4].AdmitPeer(members[6].Identity(), pb.Channel_CHANNEL_RAFT, nil)
-		assert.Equal(t, uint64(7), pb.ToError(err).LostNodeId)
-	})
-}
-
-func TestForcedLossIsNeverKnownWithoutTheDirectoryOfItsInformer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		members := startMembers(t, 5)
-		informer, outdated := members[1], members[2]
-		members[0].host.Kill()
-		version := informer.relay.Table.GetVersion() + 1
-		informer.relay.Table.Apply(&pb.DirectoryUpdate{ClusterId: "test", Version: version}) // No watcher is woken.
-		require.NoError(t, informer.losses.add(&pb.ForcedLoss{NodeId: 5, Time: 1}))
-		for deadline := time.Now().Add(time.Minute); !outdated.IsLost(5); time.Sleep(time.Millisecond) {
-			require.True(t, time.Now().Before(deadline), "node 3 learns of the loss")
-		}
-		assert.Equal(t, version, outdated.relay.Table.GetVersion())
-		restarted, err := Open(outdated.config)
-		require.NoError(t, err)
-		assert.True(t, restarted.IsLost(5))
-		assert.Equal(t, version, restarted.relay.Table.GetVersion())
-	})
-}
-
 func TestRegisteredStoreLearnsItsIDWithoutTheController(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		members := startMembers(t, 3)
@@ -222,21 +186,5 @@ func TestRegisteredStoreLearnsItsIDWithoutTheController(t *testing.T) {
 		response, err := members[1].joiner.handleJoin(t.Context(), members[2].identity.DescribeNode())
 		require.NoError(t, err)
 		assert.Equal(t, uint64(3), response.NodeId)
-	})
-}
-
-func TestLossOfADataMemberThatNoDirectoryListsCanBeForced(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		member, request := startMembers(t, 3)[1], &pb.LossRequest{NodeId: 9, Force: true}
-		_, err := member.coordinator.handleDeclareLoss(t.Context(), request)
-		require.ErrorContains(t, err, "does not exist")
-		descriptor := pb.NewDescriptor(77, position.All(), []uint64{1, 2, 9})
-		descriptor.Epoch = 100
-		member.relay.Table.MergeRoutes([]*pb.Route{{Partition: descriptor}})
-		_, err = member.coordinator.handleDeclareLoss(t.Context(), request)
-		require.NoError(t, err)
-		status, err := rpc.CallNode(t.Context(), member.relay.Router, 3, wire.MethodGetStatus, &pb.Empty{})
-		require.NoError(t, err)
-		assert.Equal(t, []uint64{9}, status.LostNodeIds)
 	})
 }

@@ -14,7 +14,7 @@ func (p *RecoveryPreview) Check(request *RecoveryRequest) error {
 		return ErrNothingToRecover
 	}
 	if p.CanAbsentNodesServe && !request.CreatesCluster {
-		return Errorf(Code_CODE_INVALID_ARGUMENT, "the absent nodes %v could still renew their leases and serve, because they are half of the cluster or more, "+
+		return Errorf(Code_CODE_INVALID_ARGUMENT, "the absent nodes %v could still renew their leases and serve, because they are half or more of the nodes that leases count, "+
 			"or the %d present ones are one other zone; nothing changed. Start more nodes, or pass --new-cluster-id to continue as another cluster",
 			p.AbsentNodeIds, len(p.PresentNodeIds))
 	}
