@@ -3,7 +3,9 @@ package server_test
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -95,9 +97,21 @@ func (c *recoveryCluster) recoverCluster() *admin.RecoveryResult {
 	require.NoError(c, err)
 	if preview.NeedsNewClusterID {
 		c.connectClients(result.ClusterID)
+		c.renameCluster(result.ClusterID)
 	}
 	c.partitionID = c.fetchStatus().Partitions[0].ID
 	return result
+}
+
+// renameCluster gives every later start of a node the cluster's new name, and restarts the nodes that wait to join.
+func (c *recoveryCluster) renameCluster(name string) {
+	for _, node := range c.nodes {
+		node.config.ClusterName = name
+		if _, body := c.send(node, http.MethodGet, "/readyz"); strings.Contains(body, "has not joined") {
+			require.NoError(c, node.stop())
+			node.start()
+		}
+	}
 }
 
 // connectClients replaces c.admin and c.store by clients of clusterID that know no route.

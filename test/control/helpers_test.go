@@ -115,6 +115,9 @@ func (c *cluster) recoverAsNewCluster() admin.RecoveryResult {
 	c.Admin = admin.New(admin.Config{Endpoints: c.Endpoints(), ClusterID: result.ClusterID, Timeout: testcluster.Timeout})
 	c.t.Cleanup(c.Admin.Close)
 	c.Client = c.NewClient(c.t, client.Config{ClusterID: result.ClusterID})
+	for _, node := range c.Nodes() {
+		node.ExtraArguments = []string{"--cluster-name", result.ClusterID}
+	}
 	return result
 }
 

@@ -72,6 +72,8 @@ func TestRecoverRebuildsEveryPartitionFromOneSurvivor(t *testing.T) {
 	}
 	c.requireKeys()
 
+	c.kill(1, 2)
+	c.start(1, 2) // They now have the new cluster's name.
 	assert.Equal(t, []string{"removed", "removed", "up", "up", "up"}, listStates(c.waitUntilHealthy(5)))
 	assert.ElementsMatch(t, []loss.RecoveryKind{loss.KindPartition, loss.KindSystemPartition}, listRecoveryKinds(c.getStatus()))
 	c.putKeys("later", 100)

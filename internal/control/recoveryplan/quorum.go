@@ -26,7 +26,7 @@ func (p *part) classifyQuorum() pb.Quorum {
 	switch {
 	case p.source == nil:
 		return pb.Quorum_QUORUM_NONE
-	case p.isForked || p.source.isRetained() || p.source.lacks(p.committed) || !p.hasQuorum(p.hasAcknowledgedEntries):
+	case p.isForked || p.source.isRetained() || p.source.lacks(p.committed) || !p.hasQuorum(p.hasAcknowledgedEntries) || p.haveVotersLostEntries():
 		return pb.Quorum_QUORUM_LOST
 	}
 	return pb.Quorum_QUORUM_PRESENT
@@ -44,12 +44,21 @@ func (p *part) hasAcknowledgedEntries(c *candidate) bool {
 	return c.State == pb.SpanState_SPAN_STATE_READY || c.State == pb.SpanState_SPAN_STATE_FENCED
 }
 
+// haveVotersLostEntries reports whether the source is a learner, and has applied an entry that no present voter has.
+// A quorum has acknowledged that entry, so a voter's disk was rolled back.
+func (p *part) haveVotersLostEntries() bool {
+	hasEntry := func(c *candidate) bool {
+		return c.Applied.PartitionId == p.source.Applied.PartitionId && c.LastIndex >= p.source.AppliedIndex
+	}
+	return !slices.ContainsFunc(p.source.Applied.ListVoters(), func(voter *pb.Member) bool { return p.hasCandidate(voter, hasEntry) })
+}
+
 // canServe reports whether the part needs no recovery.
 func (p *part) canServe() bool {
 	if p.committed.IsAbandoned() {
 		return true
 	}
-	if p.source == nil || p.isForked || p.source.isRetained() || p.source.lacks(p.committed) {
+	if p.source == nil || p.isForked || p.source.isRetained() || p.source.lacks(p.committed) || p.haveVotersLostEntries() {
 		return false
 	}
 	return p.hasQuorum(func(c *candidate) bool { return c.State == pb.SpanState_SPAN_STATE_READY && p.isReplicaOfSource(c) }) || p.hasEveryVoter()

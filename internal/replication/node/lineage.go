@@ -26,6 +26,7 @@ func openLineage(config *Config) (*lineage.Manager, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open the lineage: %w", err)
 	}
+	config.Log.ForgetLostBatches()
 	return manager, nil
 }
 

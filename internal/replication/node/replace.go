@@ -179,10 +179,20 @@ func (p *replacement) copyReplacedSpans() error {
 	return nil
 }
 
+// takeQuarantineTime returns the Unix time in milliseconds, and never the same twice. Two copies from one replica would otherwise share a file.
+func (s *shared) takeQuarantineTime() int64 {
+	for {
+		last := s.lastQuarantineTime.Load()
+		if next := max(last+1, s.config.Hooks.Now().UnixMilli()); s.lastQuarantineTime.CompareAndSwap(last, next) {
+			return next
+		}
+	}
+}
+
 // quarantineSpan copies the records of span to a file that is named after the replica. staged is nil, or the
 // snapshot that replaces them. It must not be called from the loop.
 func (s *shared) quarantineSpan(span storage.Span, staged *storage.Staged, partitionID, replicaID uint64) error {
-	name := fmt.Sprintf("partition-%d-replica-%d-%d", partitionID, replicaID, s.config.Hooks.Now().UnixMilli())
+	name := fmt.Sprintf("partition-%d-replica-%d-%d", partitionID, replicaID, s.takeQuarantineTime())
 	path, err := s.config.Engine.Quarantine(span, name)
 	if errors.Is(err, syscall.ENOSPC) && staged != nil {
 		path, err = s.config.Engine.QuarantineBelowReserve(span, name, staged)

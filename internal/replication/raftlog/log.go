@@ -98,6 +98,9 @@ func (l *Log) Close() error {
 // The log is then a valid earlier one, as on a restored disk.
 func (l *Log) HasLostBatches() bool { return l.hasLostBatches }
 
+// ForgetLostBatches lets Close overwrite that proof, once the caller has recorded it. The next Open would otherwise find it again.
+func (l *Log) ForgetLostBatches() { l.hasLostBatches = false }
+
 // FindGroup returns the log of id, or nil if it is not stored.
 func (l *Log) FindGroup(id GroupID) *Group {
 	if group := l.groups[id]; group != nil && group.IsStored() {
