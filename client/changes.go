@@ -36,10 +36,11 @@ type ChangeOptions struct {
 	// IsResumed states that the caller may have applied pages that Since does not cover, as before a crash.
 	// A restore may have lost their writes, so a partition whose leader has changed sends every record.
 	IsResumed bool
-	// Interval, Prefix, PageRecords and PageBytes are as in ScanOptions.
+	// Interval, Prefix, PageRecords, PageBytes and Cut are as in ScanOptions.
 	Interval               *position.Interval
 	Prefix                 []byte
 	PageRecords, PageBytes int
+	Cut                    string
 	// Workers is the number of concurrent handlers. Zero means DefaultWorkers.
 	Workers int
 }
@@ -77,7 +78,7 @@ func (c *Client) ScanChanges(ctx context.Context, options ChangeOptions, handle 
 		since = storedWatermarks{Scope: scope}
 	}
 	scan := kvclient.ParallelOptions{Workers: options.Workers, ScanOptions: kvclient.ScanOptions{
-		Interval: options.Interval, Prefix: options.Prefix, PageRecords: options.PageRecords, PageBytes: options.PageBytes,
+		Interval: options.Interval, Prefix: options.Prefix, PageRecords: options.PageRecords, PageBytes: options.PageBytes, Cut: options.Cut,
 	}}
 	since.Marks, err = c.inner.ScanChanges(ctx, scan, since.Marks, func(ctx context.Context, p *kvclient.Page) error {
 		changes := &ChangePage{Interval: p.Interval, Records: convertRecords(p.Records), RequestTime: p.RequestTime, Worker: p.Worker}

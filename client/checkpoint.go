@@ -14,11 +14,12 @@ import (
 type Checkpoint struct {
 	// ClusterID is the ID of the only cluster on which the scan can resume.
 	ClusterID string
-	// Interval, Prefix, KeysOnly and ValueDigests are the options that a resumed scan must repeat.
+	// Interval, Prefix, KeysOnly, ValueDigests and Cut are the options that a resumed scan must repeat.
 	Interval     position.Interval
 	Prefix       []byte
 	KeysOnly     bool
 	ValueDigests bool
+	Cut          string
 	// StartTime is when the scan first started.
 	StartTime time.Time
 	// Unread holds the positions that remain.
@@ -36,7 +37,7 @@ func convertCheckpoint(inner *kvclient.Checkpoint) *Checkpoint {
 	}
 	return &Checkpoint{
 		ClusterID: inner.ClusterID, Interval: inner.Interval, Prefix: inner.Prefix, KeysOnly: inner.KeysOnly,
-		ValueDigests: inner.ValueDigests, StartTime: inner.StartTime, Unread: inner.Unread,
+		ValueDigests: inner.ValueDigests, Cut: inner.Cut, StartTime: inner.StartTime, Unread: inner.Unread,
 		issuedUnread: inner.IssuedUnread, unanswered: inner.Unanswered, watermarks: inner.Watermarks,
 	}
 }
@@ -48,7 +49,7 @@ func (c *Checkpoint) convert() *kvclient.Checkpoint {
 	}
 	return &kvclient.Checkpoint{
 		ClusterID: c.ClusterID, Interval: c.Interval, Prefix: c.Prefix, KeysOnly: c.KeysOnly,
-		ValueDigests: c.ValueDigests, StartTime: c.StartTime, Unread: c.Unread, IssuedUnread: c.issuedUnread, Watermarks: c.watermarks,
+		ValueDigests: c.ValueDigests, Cut: c.Cut, StartTime: c.StartTime, Unread: c.Unread, IssuedUnread: c.issuedUnread, Watermarks: c.watermarks,
 		Unanswered: c.unanswered,
 	}
 }

@@ -13,6 +13,7 @@ import (
 func TestConstantsAreThoseInUse(t *testing.T) {
 	assert.Equal(t, kvclient.DefaultTimeout, client.DefaultTimeout)
 	assert.Equal(t, kvclient.DefaultIdleBufferSize, client.DefaultIdleBufferSize)
+	assert.Equal(t, kvclient.DefaultCutTTL, client.DefaultCutTTL)
 	assert.Equal(t, kvclient.DefaultWorkers, client.DefaultWorkers)
 	assert.Equal(t, kvclient.MaxWorkers, client.MaxWorkers)
 	assert.Equal(t, kvclient.DefaultMaxCheckpointAge, client.DefaultMaxCheckpointAge)

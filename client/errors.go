@@ -27,7 +27,7 @@ var (
 	ErrUnavailable error
 	// ErrOverloaded reports that nodes refused the call until it timed out.
 	ErrOverloaded error
-	// ErrDiskFull reports that a full disk refused a put until it timed out.
+	// ErrDiskFull reports that a full disk refused a put until it timed out, or that a cut does not fit.
 	ErrDiskFull error
 	// ErrOutcomeUnknown reports a write that may have taken effect, or may yet. It wraps the cause.
 	// A write that fails with any other error had no effect.
@@ -37,6 +37,9 @@ var (
 	// ErrRolledBack reports that a recovery, or a restore of every disk, may have lost records that
 	// Scan or ScanPages had yet to read.
 	ErrRolledBack error
+	// ErrCutLost reports a cut that has expired or was deleted, or that the nodes no longer hold, as after
+	// a rolling restart. It is not retryable.
+	ErrCutLost error
 )
 
 // The values are set here, so that the documentation names no internal package.
@@ -55,6 +58,7 @@ func init() {
 	ErrOutcomeUnknown = kvclient.ErrOutcomeUnknown
 	ErrClosed = kvclient.ErrClosed
 	ErrRolledBack = kvclient.ErrRolledBack
+	ErrCutLost = kvclient.ErrCutLost
 }
 
 // IsRetryable reports whether the call that returned err can succeed later on the same Client. A

@@ -27,6 +27,9 @@ type ScanOptions struct {
 	// JobID names the job to which the pages count when a node shares its capacity among jobs.
 	// Zero means one ID for the whole Client.
 	JobID uint64
+	// Cut, unless it is empty, is the Cut.ID of the state to read in place of the live records. Tokens are the same.
+	// Such a scan can fail with ErrCutLost, and never fails with ErrRolledBack.
+	Cut string
 }
 
 func (o *ScanOptions) convert() kvclient.ScanOptions {
@@ -38,13 +41,14 @@ func (o *ScanOptions) convert() kvclient.ScanOptions {
 		PageRecords:  o.PageRecords,
 		PageBytes:    o.PageBytes,
 		JobID:        o.JobID,
+		Cut:          o.Cut,
 
 		FailsOnRollback: true,
 	}
 }
 
 // Page holds exactly the matching records that were live in Interval at one moment during the
-// call. A page can be empty and still advance.
+// call, or at its cut. A page can be empty and still advance.
 type Page struct {
 	// Interval ends at the position where the scan resumes; see Position.Token.
 	Interval position.Interval

@@ -82,6 +82,7 @@ func printStatus(output io.Writer, status *admin.Status) error {
 			status.PartitionCount, status.UnavailablePartitionCount, status.UnderReplicatedPartitionCount, status.MovingPartitionCount),
 		describeSystemPartition(status.SystemPartition))
 	rows = append(rows, describeWriteAccess(status)...)
+	rows = append(rows, describeCuts(status)...)
 	if len(status.UnavailablePartitionIDs) > 0 {
 		rows = append(rows, "IDs of unavailable partitions: "+formatIDs(status.UnavailablePartitionIDs))
 	}

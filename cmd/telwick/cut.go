@@ -2,11 +2,15 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/kvclient"
 )
 
@@ -125,4 +129,32 @@ func newCutDeleteCommand() *cobra.Command {
 		_, err := fmt.Fprintf(command.OutOrStdout(), "cut %s is deleted\n", arguments[0])
 		return err
 	})
+}
+
+// cutIDValue is the value of --cut. It refuses an empty ID, with which a script's unset variable would read the live records.
+type cutIDValue string
+
+func (v *cutIDValue) String() string { return string(*v) }
+
+func (v *cutIDValue) Type() string { return "ID" }
+
+func (v *cutIDValue) Set(text string) error {
+	*v = cutIDValue(strings.TrimSpace(text))
+	if err := kvclient.ValidateCutID(string(*v)); !errors.Is(err, kvclient.ErrCutLost) {
+		return err
+	}
+	return nil
+}
+
+// describeCuts returns the rows of `cluster status`.
+func describeCuts(status *admin.Status) []string {
+	if len(status.Cuts) == 0 {
+		return nil
+	}
+	var pinnedBytes uint64
+	for _, node := range status.Nodes {
+		pinnedBytes += node.PinnedBytes
+	}
+	return []string{fmt.Sprintf("Cuts: %d, the oldest from %s. They hold %s of disk space, which DISK FREE counts as free.",
+		len(status.Cuts), status.Cuts[0].Time.Format(time.RFC3339), humanize.IBytes(pinnedBytes))}
 }

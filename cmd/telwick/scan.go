@@ -28,7 +28,7 @@ const maxUnmonitoredLimit = 1000
 
 type scanFlags struct {
 	parameters          scanrange.Parameters
-	prefix              string
+	prefix, cutID       string
 	keysOnly, countOnly bool
 	workers, limit      int
 }
@@ -40,7 +40,7 @@ func newScanCommand() *cobra.Command {
 		Long: `Print the records of a range as JSON Lines, in position order unless --workers is above 1.
 
 After --limit records, the resume token is printed on standard error. Pass it as --token, with the
-same --end, --segment and --prefix. No token is printed if the range ended first.`,
+same --end, --segment, --prefix and --cut. No token is printed if the range ended first.`,
 		Args: cobra.NoArgs,
 	}
 	flags, control := addClientFlags(command), addJobNameFlag(command)
@@ -50,6 +50,7 @@ same --end, --segment and --prefix. No token is printed if the range ended first
 	command.Flags().StringVar(&scan.parameters.End, "end", "", "stop before this token")
 	command.Flags().StringVar(&scan.parameters.Segment, "segment", "", "read only segment `I/N`: interval I of N equal hash intervals, counted from 0")
 	command.Flags().StringVar(&scan.prefix, "prefix", "", "print only keys with this prefix; with a whole {tag}, only that interval is read")
+	command.Flags().Var((*cutIDValue)(&scan.cutID), "cut", "read the state of the cut `ID`, from telwick cut create")
 	command.Flags().BoolVar(&scan.keysOnly, "keys-only", false, "omit values")
 	command.Flags().BoolVar(&scan.countOnly, "count", false, "print only the number of records")
 	command.Flags().IntVar(&scan.workers, "workers", 0, "intervals to read in parallel (default 1, or 2 to 64 with --count)")
@@ -74,9 +75,9 @@ func (f *scanFlags) run(ctx context.Context, store *kvclient.Client, process job
 	if err != nil {
 		return err
 	}
-	options := kvclient.ScanOptions{Interval: &unread, Prefix: f.parameters.Prefix, KeysOnly: f.keysOnly || f.countOnly}
+	options := kvclient.ScanOptions{Interval: &unread, Prefix: f.parameters.Prefix, KeysOnly: f.keysOnly || f.countOnly, Cut: f.cutID}
 	var monitor *continuity.Monitor
-	if f.limit == 0 || f.limit > maxUnmonitoredLimit {
+	if f.cutID == "" && (f.limit == 0 || f.limit > maxUnmonitoredLimit) {
 		if _, err := store.GetClusterID(ctx); err != nil {
 			return err
 		}
@@ -109,7 +110,7 @@ func (f *scanFlags) run(ctx context.Context, store *kvclient.Client, process job
 		}
 	}
 	count := int(printer.count.Load())
-	if errors.As(err, new(*continuity.RollbackError)) {
+	if errors.As(err, new(*continuity.RollbackError)) || errors.Is(err, kvclient.ErrCutLost) {
 		return err
 	}
 	if err != nil && count > 0 && next != unread.Start && !f.countOnly {

@@ -113,6 +113,6 @@ func TestGRPCHealthAndReflection(t *testing.T) {
 		}))
 		response, err := stream.Recv()
 		require.NoError(t, err)
-		require.Len(t, response.GetFileDescriptorResponse().GetFileDescriptorProto(), 1)
+		require.Len(t, response.GetFileDescriptorResponse().GetFileDescriptorProto(), 3, "the service and its two well-known types")
 	})
 }

@@ -56,6 +56,8 @@ type Status struct {
 	// Recoveries holds every action of an operator that may have lost acknowledged writes.
 	Recoveries []loss.Recovery   `json:"recoveries"`
 	Jobs       []jobregistry.Job `json:"jobs"`
+	// Cuts is oldest first.
+	Cuts []CutStatus `json:"cuts"`
 	// Partitions is what ListPartitions would have returned at the same time.
 	Partitions []Partition `json:"-"`
 }
@@ -90,6 +92,8 @@ type NodeStatus struct {
 	DiskTotalBytes          uint64   `json:"disk_total_bytes"`
 	DiskFreeBytes           uint64   `json:"disk_free_bytes"`
 	Alarms                  []string `json:"alarms,omitempty"`
+	// PinnedBytes is the part of DiskFreeBytes that cuts hold until the node needs it.
+	PinnedBytes uint64 `json:"pinned_bytes"`
 }
 
 // Partition describes one partition.

@@ -182,7 +182,8 @@ func (s *statusCollection) findClusterName() (name string) {
 }
 
 func (s *statusCollection) summarize() *Status {
-	status := &Status{ClusterID: s.table.GetClusterID(), AwaitedNodeIDs: s.listAwaitedNodeIDs(), UnavailablePartitionIDs: []uint64{}, Partitions: []Partition{}}
+	status := &Status{
+		Cuts: s.listCuts(), ClusterID: s.table.GetClusterID(), AwaitedNodeIDs: s.listAwaitedNodeIDs(), UnavailablePartitionIDs: []uint64{}, Partitions: []Partition{}}
 	status.ClusterName = s.findClusterName()
 	status.FeatureLevel, status.MaxFeatureLevel = s.table.GetFeatureLevels().GetActive(), setting.MaxFeatureLevel.GetText(s.table)
 	replicaCounts, leaderCounts := map[uint64]int{}, map[uint64]int{}
@@ -274,7 +275,7 @@ func (s *statusCollection) describeNode(record *pb.NodeRecord) NodeStatus {
 		ID: record.Id, Address: record.Address, HTTPAddress: record.HttpAddress, Zone: record.Zone, State: StateUp,
 		Membership: s.describeMembership(record), SupportedFeatureLevel: cmp.Or(answer.GetNode(), record).SupportedFeatureLevel,
 		Size: answer.GetSize(), WritesPerSecond: answer.GetWritesPerSecond(), ScannedRecordsPerSecond: answer.GetScannedRecordsPerSecond(),
-		Alarms: answer.GetAlarms(), WriteP99Seconds: answer.GetWriteP99Seconds(),
+		Alarms: answer.GetAlarms(), PinnedBytes: answer.GetPinnedBytes(), WriteP99Seconds: answer.GetWriteP99Seconds(),
 		DiskTotalBytes: answer.GetHealth().GetDiskTotalBytes(), DiskFreeBytes: answer.GetHealth().GetDiskFreeBytes(),
 	}
 	if answer != nil {

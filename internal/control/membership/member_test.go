@@ -243,3 +243,5 @@ func TestLossOfADataMemberThatNoDirectoryListsCanBeForced(t *testing.T) {
 		assert.Equal(t, []uint64{9}, status.LostNodeIds)
 	})
 }
+
+func (*fakeNode) DescribeCuts() (*pb.CutLeases, uint64) { return nil, 0 }

@@ -45,6 +45,7 @@ type Node interface {
 	ListAbsentReplicas() []*pb.Descriptor
 	ListContradictedReplicas() []*pb.ReplicaReport
 	IsPurging() bool
+	DescribeCuts() (leases *pb.CutLeases, pinnedBytes uint64)
 	GetWriteP99() float64
 	GetHealth() *pb.HealthReport
 	ListBlockedPeers() health.Reports

@@ -84,3 +84,8 @@ func GetCutFailure(err error) CutFailure {
 	}
 	return ToError(err).CutFailure
 }
+
+// Follows reports whether l is later than other. Either may be nil.
+func (l *CutLeases) Follows(other *CutLeases) bool {
+	return cmp.Or(cmp.Compare(l.GetControllerVersion(), other.GetControllerVersion()), cmp.Compare(l.GetSequence(), other.GetSequence())) > 0
+}

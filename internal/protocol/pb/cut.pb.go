@@ -206,8 +206,9 @@ type Cut struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The pause whose pins hold the cut. Concurrent requests share one.
-	PauseId      uint64           `protobuf:"fixed64,2,opt,name=pause_id,json=pauseId,proto3" json:"pause_id,omitempty"`
-	RequestId    uint64           `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	PauseId   uint64 `protobuf:"fixed64,2,opt,name=pause_id,json=pauseId,proto3" json:"pause_id,omitempty"`
+	RequestId uint64 `protobuf:"fixed64,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// 0 in the leases of an attempt.
 	TimeMs       int64            `protobuf:"varint,4,opt,name=time_ms,json=timeMs,proto3" json:"time_ms,omitempty"`
 	ExpiryTimeMs int64            `protobuf:"varint,5,opt,name=expiry_time_ms,json=expiryTimeMs,proto3" json:"expiry_time_ms,omitempty"`
 	Range        *EncodedInterval `protobuf:"bytes,6,opt,name=range,proto3" json:"range,omitempty"`

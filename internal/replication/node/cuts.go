@@ -117,3 +117,8 @@ func (n *Node) OpenCutReader(cutID uint64, from position.Position) (*pins.Reader
 		n.config.Logger.Warn("closed a pin that is unreadable", "cut", pb.FormatCutID(cutID), "error", err)
 	})
 }
+
+// DescribeCuts returns the cuts that the node knows of, and the disk space that only their pins hold.
+func (n *Node) DescribeCuts() (leases *pb.CutLeases, pinnedBytes uint64) {
+	return n.pins.DescribeLeases(), uint64(n.config.Engine.GetPinnedBytes())
+}

@@ -4,7 +4,6 @@
 package pins
 
 import (
-	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -25,8 +24,9 @@ type Table struct {
 	maxPinCount int
 	sweepSignal wakeup.Signal
 
-	mutex                       sync.Mutex
-	controllerVersion, sequence uint64
+	mutex sync.Mutex
+	// update is the source of leases, or nil.
+	update *pb.CutLeases
 	// leases is keyed by cut ID, and pins by pause ID.
 	leases   map[uint64]lease
 	pins     map[uint64][]pin
@@ -57,10 +57,23 @@ func (t *Table) SetLeases(update *pb.CutLeases) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if cmp.Or(cmp.Compare(update.GetControllerVersion(), t.controllerVersion), cmp.Compare(update.GetSequence(), t.sequence)) > 0 {
-		t.controllerVersion, t.sequence, t.leases = update.ControllerVersion, update.Sequence, leases
+	if update.Follows(t.update) {
+		t.update, t.leases = update, leases
 		t.sweepSignal.Notify()
 	}
+}
+
+// DescribeLeases returns the IDs and times of the cuts that have been made and have not expired.
+func (t *Table) DescribeLeases() *pb.CutLeases {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	description := &pb.CutLeases{ControllerVersion: t.update.GetControllerVersion(), Sequence: t.update.GetSequence()}
+	for _, cut := range t.update.GetCuts() {
+		if cut.TimeMs != 0 && time.Now().Before(t.leases[cut.Id].expiryTime) {
+			description.Cuts = append(description.Cuts, &pb.Cut{Id: cut.Id, TimeMs: cut.TimeMs, ExpiryTimeMs: cut.ExpiryTimeMs})
+		}
+	}
+	return description
 }
 
 // HasRoom reports whether the table admits pinCount more pins.

@@ -69,6 +69,7 @@ func (g *Gateway) newChangeCall(ctx context.Context, request *telwickv1.ScanChan
 	return scanCall{
 		request: &telwickv1.ScanRequest{
 			Token: cursor.pending.Interval.End.Token(), End: requested.End.Token(), Prefix: request.Prefix, Limit: request.Limit, MaxBytes: request.MaxBytes,
+			Cut: request.Cut,
 		},
 		changes: changes,
 		encode: func(p *kvclient.Page, _ pageMetadata, _ func()) (*[]byte, error) {
@@ -112,16 +113,17 @@ func (g *Gateway) serveChanges(response http.ResponseWriter, request *http.Reque
 		case "resumed":
 			isResumed, err = parseBool(value)
 			return err
-		case "token", "segment", "prefix", "limit", "max_bytes":
+		case "token", "segment", "prefix", "limit", "max_bytes", "cut":
 			return setScanParameter(&scan, name, value)
 		}
-		return errors.New("expected since, resumed, token, segment, prefix, limit or max_bytes")
+		return errors.New("expected since, resumed, token, segment, prefix, limit, max_bytes or cut")
 	})
 	if err != nil {
 		return err
 	}
 	call, err := g.newChangeCall(request.Context(), &telwickv1.ScanChangesRequest{
 		Since: since, Resumed: isResumed, Token: scan.Token, Segment: scan.Segment, Prefix: scan.Prefix, Limit: scan.Limit, MaxBytes: scan.MaxBytes,
+		Cut: scan.Cut,
 	}, g.encodeJSONChanges)
 	if err != nil {
 		return err

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/genproto/googleapis/rpc/errdetails"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/protoadapt"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	"github.com/telwick/telwick/internal/kvclient"
@@ -33,6 +34,8 @@ func classifyError(err error) errorClass {
 	switch {
 	case errors.Is(err, kvclient.ErrOutcomeUnknown):
 		return errorClass{"outcome_unknown", http.StatusServiceUnavailable, codes.Unavailable, true}
+	case errors.Is(err, kvclient.ErrCutLost):
+		return errorClass{"cut_lost", http.StatusGone, codes.FailedPrecondition, false}
 	case errors.Is(err, errWrongCluster):
 		return errorClass{"wrong_cluster", http.StatusBadRequest, codes.InvalidArgument, false}
 	case errors.Is(err, errMethodNotAllowed):
@@ -80,10 +83,15 @@ func WriteError(response http.ResponseWriter, err error) {
 func convertToGRPCError(err error) error {
 	class := classifyError(err)
 	result := status.New(class.grpcCode, err.Error())
+	var details []protoadapt.MessageV1
 	if class.isRetryable {
-		if detailed, err := result.WithDetails(&errdetails.RetryInfo{RetryDelay: durationpb.New(retryDelay)}); err == nil {
-			result = detailed
-		}
+		details = append(details, &errdetails.RetryInfo{RetryDelay: durationpb.New(retryDelay)})
+	}
+	if errors.Is(err, kvclient.ErrCutLost) {
+		details = append(details, &errdetails.ErrorInfo{Reason: class.name, Domain: "telwick"})
+	}
+	if detailed, err := result.WithDetails(details...); err == nil {
+		result = detailed
 	}
 	return result.Err()
 }

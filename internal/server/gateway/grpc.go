@@ -112,6 +112,10 @@ var grpcMethods = map[string]struct {
 	telwickv1.KeyValue_Batch_FullMethodName:       {"batch", wire.RoleWrite, maxGRPCRequestSize},
 	telwickv1.KeyValue_Scan_FullMethodName:        {"scan", wire.RoleRead, maxUnleasedSize},
 	telwickv1.KeyValue_ScanChanges_FullMethodName: {"changes", wire.RoleRead, 2 * maxUnleasedSize},
+	telwickv1.KeyValue_CreateCut_FullMethodName:   {"create_cut", wire.RoleRead, maxUnleasedSize},
+	telwickv1.KeyValue_RenewCut_FullMethodName:    {"renew_cut", wire.RoleRead, maxUnleasedSize},
+	telwickv1.KeyValue_DeleteCut_FullMethodName:   {"delete_cut", wire.RoleRead, maxUnleasedSize},
+	telwickv1.KeyValue_ListCuts_FullMethodName:    {"list_cuts", wire.RoleRead, maxUnleasedSize},
 }
 
 // interceptCall authorizes and measures a call, and converts its error. It serves Get and Scan

@@ -41,6 +41,15 @@ var httpRoutes = map[string]map[string]httpRoute{
 		http.MethodPut:    {"put", wire.RoleWrite, requestParts{hasBody: true, conditionHeaders: writeConditionHeaders}, (*Gateway).servePut},
 		http.MethodDelete: {"delete", wire.RoleWrite, requestParts{conditionHeaders: writeConditionHeaders}, (*Gateway).serveDelete},
 	},
+	cutsPath: {
+		http.MethodPost: {"create_cut", wire.RoleRead, requestParts{hasQuery: true}, (*Gateway).serveCreateCut},
+		http.MethodGet:  {"list_cuts", wire.RoleRead, getRoute.parts, (*Gateway).serveListCuts},
+	},
+	cutPathPrefix: {
+		http.MethodGet:    {"list_cuts", wire.RoleRead, getRoute.parts, (*Gateway).serveGetCut},
+		http.MethodPut:    {"renew_cut", wire.RoleRead, requestParts{hasQuery: true}, (*Gateway).serveRenewCut},
+		http.MethodDelete: {"delete_cut", wire.RoleRead, requestParts{}, (*Gateway).serveDeleteCut},
+	},
 	"/v1/batch":   {http.MethodPost: {"batch", wire.RoleWrite, requestParts{hasBody: true}, (*Gateway).serveBatch}},
 	"/v1/scan":    {http.MethodGet: {"scan", wire.RoleRead, queryParts, (*Gateway).serveScan}},
 	"/v1/changes": {http.MethodGet: {"changes", wire.RoleRead, queryParts, (*Gateway).serveChanges}},
@@ -56,8 +65,10 @@ func (g *Gateway) NewHTTPHandler(fallback http.Handler) http.Handler {
 			return
 		}
 		path := request.URL.Path
-		if strings.HasPrefix(path, keyPathPrefix) {
-			path = keyPathPrefix
+		for _, prefix := range [...]string{keyPathPrefix, cutPathPrefix} {
+			if strings.HasPrefix(path, prefix) {
+				path = prefix
+			}
 		}
 		methods := httpRoutes[path]
 		if methods == nil {

@@ -21,6 +21,9 @@ func (g *Gateway) serveScan(response http.ResponseWriter, request *http.Request)
 		return err
 	}
 	history := request.Header.Get(historyHeader)
+	if scanRequest.Cut != "" { // No later loss of writes changes a cut.
+		history = ""
+	}
 	if err := g.verifyHistory(request.Context(), history); err != nil {
 		return err
 	}
@@ -96,8 +99,10 @@ func setScanParameter(request *telwickv1.ScanRequest, name, value string) (err e
 		request.MaxBytes, err = parseUpperBound(value)
 	case "keys_only":
 		request.KeysOnly, err = parseBool(value)
+	case "cut":
+		request.Cut, err = parseCutParameter(value)
 	default:
-		err = errors.New("expected token, end, segment, prefix, limit, max_bytes or keys_only")
+		err = errors.New("expected token, end, segment, prefix, limit, max_bytes, keys_only or cut")
 	}
 	return err
 }

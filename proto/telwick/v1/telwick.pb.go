@@ -15,6 +15,8 @@ package telwickv1
 import (
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
+	durationpb "google.golang.org/protobuf/types/known/durationpb"
+	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -490,9 +492,11 @@ type ScanRequest struct {
 	Prefix []byte `protobuf:"bytes,4,opt,name=prefix,proto3" json:"prefix,omitempty"`
 	// Upper bounds on records, and on their key and value bytes, which the server may lower.
 	// 0 leaves the choice to the server. A page admits one record of any size.
-	Limit         uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
-	MaxBytes      uint32 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
-	KeysOnly      bool   `protobuf:"varint,7,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	Limit    uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
+	MaxBytes uint32 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	KeysOnly bool   `protobuf:"varint,7,opt,name=keys_only,json=keysOnly,proto3" json:"keys_only,omitempty"`
+	// The ID of the cut to read. Empty means the live records.
+	Cut           string `protobuf:"bytes,65,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -574,6 +578,13 @@ func (x *ScanRequest) GetKeysOnly() bool {
 		return x.KeysOnly
 	}
 	return false
+}
+
+func (x *ScanRequest) GetCut() string {
+	if x != nil {
+		return x.Cut
+	}
+	return ""
 }
 
 type Record struct {
@@ -791,6 +802,334 @@ func (x *Recovery) GetEpoch() uint64 {
 	return 0
 }
 
+// Cut is a state of the cluster: if write B was sent after write A was acknowledged or read, and B is in the cut, then so is A.
+type Cut struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Time          *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	Expires       *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=expires,proto3" json:"expires,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Cut) Reset() {
+	*x = Cut{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Cut) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Cut) ProtoMessage() {}
+
+func (x *Cut) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Cut.ProtoReflect.Descriptor instead.
+func (*Cut) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *Cut) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Cut) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *Cut) GetExpires() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Expires
+	}
+	return nil
+}
+
+type CreateCutRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// From a second up to the setting max-cut-age. Absent means an hour.
+	Ttl *durationpb.Duration `protobuf:"bytes,1,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	// A prefix that contains a whole {tag} limits the cut to its keys.
+	Prefix        []byte `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CreateCutRequest) Reset() {
+	*x = CreateCutRequest{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CreateCutRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CreateCutRequest) ProtoMessage() {}
+
+func (x *CreateCutRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CreateCutRequest.ProtoReflect.Descriptor instead.
+func (*CreateCutRequest) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *CreateCutRequest) GetTtl() *durationpb.Duration {
+	if x != nil {
+		return x.Ttl
+	}
+	return nil
+}
+
+func (x *CreateCutRequest) GetPrefix() []byte {
+	if x != nil {
+		return x.Prefix
+	}
+	return nil
+}
+
+type RenewCutRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// As in CreateCutRequest, counted from now.
+	Ttl           *durationpb.Duration `protobuf:"bytes,2,opt,name=ttl,proto3" json:"ttl,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewCutRequest) Reset() {
+	*x = RenewCutRequest{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewCutRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewCutRequest) ProtoMessage() {}
+
+func (x *RenewCutRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewCutRequest.ProtoReflect.Descriptor instead.
+func (*RenewCutRequest) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RenewCutRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *RenewCutRequest) GetTtl() *durationpb.Duration {
+	if x != nil {
+		return x.Ttl
+	}
+	return nil
+}
+
+type DeleteCutRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteCutRequest) Reset() {
+	*x = DeleteCutRequest{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteCutRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteCutRequest) ProtoMessage() {}
+
+func (x *DeleteCutRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteCutRequest.ProtoReflect.Descriptor instead.
+func (*DeleteCutRequest) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *DeleteCutRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+type DeleteCutResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteCutResponse) Reset() {
+	*x = DeleteCutResponse{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteCutResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteCutResponse) ProtoMessage() {}
+
+func (x *DeleteCutResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteCutResponse.ProtoReflect.Descriptor instead.
+func (*DeleteCutResponse) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{17}
+}
+
+type ListCutsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCutsRequest) Reset() {
+	*x = ListCutsRequest{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCutsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCutsRequest) ProtoMessage() {}
+
+func (x *ListCutsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCutsRequest.ProtoReflect.Descriptor instead.
+func (*ListCutsRequest) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{18}
+}
+
+type ListCutsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cuts          []*Cut                 `protobuf:"bytes,1,rep,name=cuts,proto3" json:"cuts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListCutsResponse) Reset() {
+	*x = ListCutsResponse{}
+	mi := &file_telwick_v1_telwick_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListCutsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListCutsResponse) ProtoMessage() {}
+
+func (x *ListCutsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_telwick_v1_telwick_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListCutsResponse.ProtoReflect.Descriptor instead.
+func (*ListCutsResponse) Descriptor() ([]byte, []int) {
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ListCutsResponse) GetCuts() []*Cut {
+	if x != nil {
+		return x.Cuts
+	}
+	return nil
+}
+
 // ScanChangesRequest asks for the page that starts at token. Every other field is repeated on each page.
 type ScanChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -804,14 +1143,16 @@ type ScanChangesRequest struct {
 	Limit    uint32 `protobuf:"varint,5,opt,name=limit,proto3" json:"limit,omitempty"`
 	MaxBytes uint32 `protobuf:"varint,6,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
 	// The caller may have applied pages that since does not cover, as before a crash.
-	Resumed       bool `protobuf:"varint,7,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	Resumed bool `protobuf:"varint,7,opt,name=resumed,proto3" json:"resumed,omitempty"`
+	// As in ScanRequest. The pages then lead to the state of that cut.
+	Cut           string `protobuf:"bytes,65,opt,name=cut,proto3" json:"cut,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanChangesRequest) Reset() {
 	*x = ScanChangesRequest{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[13]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -823,7 +1164,7 @@ func (x *ScanChangesRequest) String() string {
 func (*ScanChangesRequest) ProtoMessage() {}
 
 func (x *ScanChangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[13]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -836,7 +1177,7 @@ func (x *ScanChangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanChangesRequest.ProtoReflect.Descriptor instead.
 func (*ScanChangesRequest) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{13}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ScanChangesRequest) GetSince() string {
@@ -888,6 +1229,13 @@ func (x *ScanChangesRequest) GetResumed() bool {
 	return false
 }
 
+func (x *ScanChangesRequest) GetCut() string {
+	if x != nil {
+		return x.Cut
+	}
+	return ""
+}
+
 // ScanChangesResponse turns the caller's records of [start, end) into those that were live at one moment
 // during the call.
 type ScanChangesResponse struct {
@@ -914,7 +1262,7 @@ type ScanChangesResponse struct {
 
 func (x *ScanChangesResponse) Reset() {
 	*x = ScanChangesResponse{}
-	mi := &file_telwick_v1_telwick_proto_msgTypes[14]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -926,7 +1274,7 @@ func (x *ScanChangesResponse) String() string {
 func (*ScanChangesResponse) ProtoMessage() {}
 
 func (x *ScanChangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_telwick_v1_telwick_proto_msgTypes[14]
+	mi := &file_telwick_v1_telwick_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -939,7 +1287,7 @@ func (x *ScanChangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanChangesResponse.ProtoReflect.Descriptor instead.
 func (*ScanChangesResponse) Descriptor() ([]byte, []int) {
-	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{14}
+	return file_telwick_v1_telwick_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ScanChangesResponse) GetRecords() []*Record {
@@ -1017,7 +1365,7 @@ var File_telwick_v1_telwick_proto protoreflect.FileDescriptor
 const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"\n" +
 	"\x18telwick/v1/telwick.proto\x12\n" +
-	"telwick.v1\"\x1e\n" +
+	"telwick.v1\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x1e\n" +
 	"\n" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"=\n" +
@@ -1047,7 +1395,7 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"\x06delete\x18\x03 \x01(\bR\x06delete\"B\n" +
 	"\fBatchRequest\x122\n" +
 	"\tmutations\x18\x01 \x03(\v2\x14.telwick.v1.MutationR\tmutations\"\x0f\n" +
-	"\rBatchResponse\"\xb7\x01\n" +
+	"\rBatchResponse\"\xc9\x01\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05token\x18\x01 \x01(\tR\x05token\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\tR\x03end\x12\x18\n" +
@@ -1055,7 +1403,8 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"\x06prefix\x18\x04 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1b\n" +
 	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x12\x1b\n" +
-	"\tkeys_only\x18\a \x01(\bR\bkeysOnly\"J\n" +
+	"\tkeys_only\x18\a \x01(\bR\bkeysOnly\x12\x10\n" +
+	"\x03cut\x18A \x01(\tR\x03cut\"J\n" +
 	"\x06Record\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x18\n" +
@@ -1074,7 +1423,23 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"\bRecovery\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\tR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\tR\x03end\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xbf\x01\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"{\n" +
+	"\x03Cut\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x124\n" +
+	"\aexpires\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\aexpires\"W\n" +
+	"\x10CreateCutRequest\x12+\n" +
+	"\x03ttl\x18\x01 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\x12\x16\n" +
+	"\x06prefix\x18\x02 \x01(\fR\x06prefix\"N\n" +
+	"\x0fRenewCutRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12+\n" +
+	"\x03ttl\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\x03ttl\"\"\n" +
+	"\x10DeleteCutRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\x13\n" +
+	"\x11DeleteCutResponse\"\x11\n" +
+	"\x0fListCutsRequest\"7\n" +
+	"\x10ListCutsResponse\x12#\n" +
+	"\x04cuts\x18\x01 \x03(\v2\x0f.telwick.v1.CutR\x04cuts\"\xd1\x01\n" +
 	"\x12ScanChangesRequest\x12\x14\n" +
 	"\x05since\x18\x01 \x01(\tR\x05since\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\x12\x18\n" +
@@ -1082,7 +1447,8 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"\x06prefix\x18\x04 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05limit\x18\x05 \x01(\rR\x05limit\x12\x1b\n" +
 	"\tmax_bytes\x18\x06 \x01(\rR\bmaxBytes\x12\x18\n" +
-	"\aresumed\x18\a \x01(\bR\aresumed\"\xcb\x02\n" +
+	"\aresumed\x18\a \x01(\bR\aresumed\x12\x10\n" +
+	"\x03cut\x18A \x01(\tR\x03cut\"\xcb\x02\n" +
 	"\x13ScanChangesResponse\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.telwick.v1.RecordR\arecords\x12!\n" +
 	"\fdeleted_keys\x18\x02 \x03(\fR\vdeletedKeys\x12$\n" +
@@ -1096,14 +1462,18 @@ const file_telwick_v1_telwick_proto_rawDesc = "" +
 	"\x04done\x18\t \x01(\bR\x04done\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\n" +
-	" \x01(\tR\tclusterId2\x84\x03\n" +
+	" \x01(\tR\tclusterId2\x8b\x05\n" +
 	"\bKeyValue\x126\n" +
 	"\x03Get\x12\x16.telwick.v1.GetRequest\x1a\x17.telwick.v1.GetResponse\x126\n" +
 	"\x03Put\x12\x16.telwick.v1.PutRequest\x1a\x17.telwick.v1.PutResponse\x12?\n" +
 	"\x06Delete\x12\x19.telwick.v1.DeleteRequest\x1a\x1a.telwick.v1.DeleteResponse\x12<\n" +
 	"\x05Batch\x12\x18.telwick.v1.BatchRequest\x1a\x19.telwick.v1.BatchResponse\x129\n" +
 	"\x04Scan\x12\x17.telwick.v1.ScanRequest\x1a\x18.telwick.v1.ScanResponse\x12N\n" +
-	"\vScanChanges\x12\x1e.telwick.v1.ScanChangesRequest\x1a\x1f.telwick.v1.ScanChangesResponseB7Z5github.com/telwick/telwick/proto/telwick/v1;telwickv1b\x06proto3"
+	"\vScanChanges\x12\x1e.telwick.v1.ScanChangesRequest\x1a\x1f.telwick.v1.ScanChangesResponse\x12:\n" +
+	"\tCreateCut\x12\x1c.telwick.v1.CreateCutRequest\x1a\x0f.telwick.v1.Cut\x128\n" +
+	"\bRenewCut\x12\x1b.telwick.v1.RenewCutRequest\x1a\x0f.telwick.v1.Cut\x12H\n" +
+	"\tDeleteCut\x12\x1c.telwick.v1.DeleteCutRequest\x1a\x1d.telwick.v1.DeleteCutResponse\x12E\n" +
+	"\bListCuts\x12\x1b.telwick.v1.ListCutsRequest\x1a\x1c.telwick.v1.ListCutsResponseB7Z5github.com/telwick/telwick/proto/telwick/v1;telwickv1b\x06proto3"
 
 var (
 	file_telwick_v1_telwick_proto_rawDescOnce sync.Once
@@ -1117,46 +1487,68 @@ func file_telwick_v1_telwick_proto_rawDescGZIP() []byte {
 	return file_telwick_v1_telwick_proto_rawDescData
 }
 
-var file_telwick_v1_telwick_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_telwick_v1_telwick_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_telwick_v1_telwick_proto_goTypes = []any{
-	(*GetRequest)(nil),          // 0: telwick.v1.GetRequest
-	(*GetResponse)(nil),         // 1: telwick.v1.GetResponse
-	(*PutRequest)(nil),          // 2: telwick.v1.PutRequest
-	(*PutResponse)(nil),         // 3: telwick.v1.PutResponse
-	(*DeleteRequest)(nil),       // 4: telwick.v1.DeleteRequest
-	(*DeleteResponse)(nil),      // 5: telwick.v1.DeleteResponse
-	(*Mutation)(nil),            // 6: telwick.v1.Mutation
-	(*BatchRequest)(nil),        // 7: telwick.v1.BatchRequest
-	(*BatchResponse)(nil),       // 8: telwick.v1.BatchResponse
-	(*ScanRequest)(nil),         // 9: telwick.v1.ScanRequest
-	(*Record)(nil),              // 10: telwick.v1.Record
-	(*ScanResponse)(nil),        // 11: telwick.v1.ScanResponse
-	(*Recovery)(nil),            // 12: telwick.v1.Recovery
-	(*ScanChangesRequest)(nil),  // 13: telwick.v1.ScanChangesRequest
-	(*ScanChangesResponse)(nil), // 14: telwick.v1.ScanChangesResponse
+	(*GetRequest)(nil),            // 0: telwick.v1.GetRequest
+	(*GetResponse)(nil),           // 1: telwick.v1.GetResponse
+	(*PutRequest)(nil),            // 2: telwick.v1.PutRequest
+	(*PutResponse)(nil),           // 3: telwick.v1.PutResponse
+	(*DeleteRequest)(nil),         // 4: telwick.v1.DeleteRequest
+	(*DeleteResponse)(nil),        // 5: telwick.v1.DeleteResponse
+	(*Mutation)(nil),              // 6: telwick.v1.Mutation
+	(*BatchRequest)(nil),          // 7: telwick.v1.BatchRequest
+	(*BatchResponse)(nil),         // 8: telwick.v1.BatchResponse
+	(*ScanRequest)(nil),           // 9: telwick.v1.ScanRequest
+	(*Record)(nil),                // 10: telwick.v1.Record
+	(*ScanResponse)(nil),          // 11: telwick.v1.ScanResponse
+	(*Recovery)(nil),              // 12: telwick.v1.Recovery
+	(*Cut)(nil),                   // 13: telwick.v1.Cut
+	(*CreateCutRequest)(nil),      // 14: telwick.v1.CreateCutRequest
+	(*RenewCutRequest)(nil),       // 15: telwick.v1.RenewCutRequest
+	(*DeleteCutRequest)(nil),      // 16: telwick.v1.DeleteCutRequest
+	(*DeleteCutResponse)(nil),     // 17: telwick.v1.DeleteCutResponse
+	(*ListCutsRequest)(nil),       // 18: telwick.v1.ListCutsRequest
+	(*ListCutsResponse)(nil),      // 19: telwick.v1.ListCutsResponse
+	(*ScanChangesRequest)(nil),    // 20: telwick.v1.ScanChangesRequest
+	(*ScanChangesResponse)(nil),   // 21: telwick.v1.ScanChangesResponse
+	(*timestamppb.Timestamp)(nil), // 22: google.protobuf.Timestamp
+	(*durationpb.Duration)(nil),   // 23: google.protobuf.Duration
 }
 var file_telwick_v1_telwick_proto_depIdxs = []int32{
 	6,  // 0: telwick.v1.BatchRequest.mutations:type_name -> telwick.v1.Mutation
 	10, // 1: telwick.v1.ScanResponse.records:type_name -> telwick.v1.Record
 	12, // 2: telwick.v1.ScanResponse.recoveries:type_name -> telwick.v1.Recovery
-	10, // 3: telwick.v1.ScanChangesResponse.records:type_name -> telwick.v1.Record
-	0,  // 4: telwick.v1.KeyValue.Get:input_type -> telwick.v1.GetRequest
-	2,  // 5: telwick.v1.KeyValue.Put:input_type -> telwick.v1.PutRequest
-	4,  // 6: telwick.v1.KeyValue.Delete:input_type -> telwick.v1.DeleteRequest
-	7,  // 7: telwick.v1.KeyValue.Batch:input_type -> telwick.v1.BatchRequest
-	9,  // 8: telwick.v1.KeyValue.Scan:input_type -> telwick.v1.ScanRequest
-	13, // 9: telwick.v1.KeyValue.ScanChanges:input_type -> telwick.v1.ScanChangesRequest
-	1,  // 10: telwick.v1.KeyValue.Get:output_type -> telwick.v1.GetResponse
-	3,  // 11: telwick.v1.KeyValue.Put:output_type -> telwick.v1.PutResponse
-	5,  // 12: telwick.v1.KeyValue.Delete:output_type -> telwick.v1.DeleteResponse
-	8,  // 13: telwick.v1.KeyValue.Batch:output_type -> telwick.v1.BatchResponse
-	11, // 14: telwick.v1.KeyValue.Scan:output_type -> telwick.v1.ScanResponse
-	14, // 15: telwick.v1.KeyValue.ScanChanges:output_type -> telwick.v1.ScanChangesResponse
-	10, // [10:16] is the sub-list for method output_type
-	4,  // [4:10] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	22, // 3: telwick.v1.Cut.time:type_name -> google.protobuf.Timestamp
+	22, // 4: telwick.v1.Cut.expires:type_name -> google.protobuf.Timestamp
+	23, // 5: telwick.v1.CreateCutRequest.ttl:type_name -> google.protobuf.Duration
+	23, // 6: telwick.v1.RenewCutRequest.ttl:type_name -> google.protobuf.Duration
+	13, // 7: telwick.v1.ListCutsResponse.cuts:type_name -> telwick.v1.Cut
+	10, // 8: telwick.v1.ScanChangesResponse.records:type_name -> telwick.v1.Record
+	0,  // 9: telwick.v1.KeyValue.Get:input_type -> telwick.v1.GetRequest
+	2,  // 10: telwick.v1.KeyValue.Put:input_type -> telwick.v1.PutRequest
+	4,  // 11: telwick.v1.KeyValue.Delete:input_type -> telwick.v1.DeleteRequest
+	7,  // 12: telwick.v1.KeyValue.Batch:input_type -> telwick.v1.BatchRequest
+	9,  // 13: telwick.v1.KeyValue.Scan:input_type -> telwick.v1.ScanRequest
+	20, // 14: telwick.v1.KeyValue.ScanChanges:input_type -> telwick.v1.ScanChangesRequest
+	14, // 15: telwick.v1.KeyValue.CreateCut:input_type -> telwick.v1.CreateCutRequest
+	15, // 16: telwick.v1.KeyValue.RenewCut:input_type -> telwick.v1.RenewCutRequest
+	16, // 17: telwick.v1.KeyValue.DeleteCut:input_type -> telwick.v1.DeleteCutRequest
+	18, // 18: telwick.v1.KeyValue.ListCuts:input_type -> telwick.v1.ListCutsRequest
+	1,  // 19: telwick.v1.KeyValue.Get:output_type -> telwick.v1.GetResponse
+	3,  // 20: telwick.v1.KeyValue.Put:output_type -> telwick.v1.PutResponse
+	5,  // 21: telwick.v1.KeyValue.Delete:output_type -> telwick.v1.DeleteResponse
+	8,  // 22: telwick.v1.KeyValue.Batch:output_type -> telwick.v1.BatchResponse
+	11, // 23: telwick.v1.KeyValue.Scan:output_type -> telwick.v1.ScanResponse
+	21, // 24: telwick.v1.KeyValue.ScanChanges:output_type -> telwick.v1.ScanChangesResponse
+	13, // 25: telwick.v1.KeyValue.CreateCut:output_type -> telwick.v1.Cut
+	13, // 26: telwick.v1.KeyValue.RenewCut:output_type -> telwick.v1.Cut
+	17, // 27: telwick.v1.KeyValue.DeleteCut:output_type -> telwick.v1.DeleteCutResponse
+	19, // 28: telwick.v1.KeyValue.ListCuts:output_type -> telwick.v1.ListCutsResponse
+	19, // [19:29] is the sub-list for method output_type
+	9,  // [9:19] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_telwick_v1_telwick_proto_init() }
@@ -1172,7 +1564,7 @@ func file_telwick_v1_telwick_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_telwick_v1_telwick_proto_rawDesc), len(file_telwick_v1_telwick_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -31,6 +31,10 @@ const (
 	KeyValue_Batch_FullMethodName       = "/telwick.v1.KeyValue/Batch"
 	KeyValue_Scan_FullMethodName        = "/telwick.v1.KeyValue/Scan"
 	KeyValue_ScanChanges_FullMethodName = "/telwick.v1.KeyValue/ScanChanges"
+	KeyValue_CreateCut_FullMethodName   = "/telwick.v1.KeyValue/CreateCut"
+	KeyValue_RenewCut_FullMethodName    = "/telwick.v1.KeyValue/RenewCut"
+	KeyValue_DeleteCut_FullMethodName   = "/telwick.v1.KeyValue/DeleteCut"
+	KeyValue_ListCuts_FullMethodName    = "/telwick.v1.KeyValue/ListCuts"
 )
 
 // KeyValueClient is the client API for KeyValue service.
@@ -51,6 +55,17 @@ type KeyValueClient interface {
 	Scan(ctx context.Context, in *ScanRequest, opts ...grpc.CallOption) (*ScanResponse, error)
 	// ScanChanges reads one page of the changes since a watermark. The server keeps nothing for it either.
 	ScanChanges(ctx context.Context, in *ScanChangesRequest, opts ...grpc.CallOption) (*ScanChangesResponse, error)
+	// CreateCut makes a consistent state that scans can read. It holds every write that was acknowledged before the call.
+	//
+	// A call that names a cut which is lost, has expired or was deleted fails with FAILED_PRECONDITION,
+	// and a google.rpc.ErrorInfo detail whose reason is "cut_lost".
+	CreateCut(ctx context.Context, in *CreateCutRequest, opts ...grpc.CallOption) (*Cut, error)
+	// RenewCut sets when a cut expires.
+	RenewCut(ctx context.Context, in *RenewCutRequest, opts ...grpc.CallOption) (*Cut, error)
+	// DeleteCut releases a cut. It also succeeds if the cut has already ended.
+	DeleteCut(ctx context.Context, in *DeleteCutRequest, opts ...grpc.CallOption) (*DeleteCutResponse, error)
+	// ListCuts returns the cuts, oldest first.
+	ListCuts(ctx context.Context, in *ListCutsRequest, opts ...grpc.CallOption) (*ListCutsResponse, error)
 }
 
 type keyValueClient struct {
@@ -121,6 +136,46 @@ func (c *keyValueClient) ScanChanges(ctx context.Context, in *ScanChangesRequest
 	return out, nil
 }
 
+func (c *keyValueClient) CreateCut(ctx context.Context, in *CreateCutRequest, opts ...grpc.CallOption) (*Cut, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Cut)
+	err := c.cc.Invoke(ctx, KeyValue_CreateCut_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *keyValueClient) RenewCut(ctx context.Context, in *RenewCutRequest, opts ...grpc.CallOption) (*Cut, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Cut)
+	err := c.cc.Invoke(ctx, KeyValue_RenewCut_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *keyValueClient) DeleteCut(ctx context.Context, in *DeleteCutRequest, opts ...grpc.CallOption) (*DeleteCutResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeleteCutResponse)
+	err := c.cc.Invoke(ctx, KeyValue_DeleteCut_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *keyValueClient) ListCuts(ctx context.Context, in *ListCutsRequest, opts ...grpc.CallOption) (*ListCutsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListCutsResponse)
+	err := c.cc.Invoke(ctx, KeyValue_ListCuts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // KeyValueServer is the server API for KeyValue service.
 // All implementations must embed UnimplementedKeyValueServer
 // for forward compatibility.
@@ -139,6 +194,17 @@ type KeyValueServer interface {
 	Scan(context.Context, *ScanRequest) (*ScanResponse, error)
 	// ScanChanges reads one page of the changes since a watermark. The server keeps nothing for it either.
 	ScanChanges(context.Context, *ScanChangesRequest) (*ScanChangesResponse, error)
+	// CreateCut makes a consistent state that scans can read. It holds every write that was acknowledged before the call.
+	//
+	// A call that names a cut which is lost, has expired or was deleted fails with FAILED_PRECONDITION,
+	// and a google.rpc.ErrorInfo detail whose reason is "cut_lost".
+	CreateCut(context.Context, *CreateCutRequest) (*Cut, error)
+	// RenewCut sets when a cut expires.
+	RenewCut(context.Context, *RenewCutRequest) (*Cut, error)
+	// DeleteCut releases a cut. It also succeeds if the cut has already ended.
+	DeleteCut(context.Context, *DeleteCutRequest) (*DeleteCutResponse, error)
+	// ListCuts returns the cuts, oldest first.
+	ListCuts(context.Context, *ListCutsRequest) (*ListCutsResponse, error)
 	mustEmbedUnimplementedKeyValueServer()
 }
 
@@ -166,6 +232,18 @@ func (UnimplementedKeyValueServer) Scan(context.Context, *ScanRequest) (*ScanRes
 }
 func (UnimplementedKeyValueServer) ScanChanges(context.Context, *ScanChangesRequest) (*ScanChangesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ScanChanges not implemented")
+}
+func (UnimplementedKeyValueServer) CreateCut(context.Context, *CreateCutRequest) (*Cut, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreateCut not implemented")
+}
+func (UnimplementedKeyValueServer) RenewCut(context.Context, *RenewCutRequest) (*Cut, error) {
+	return nil, status.Error(codes.Unimplemented, "method RenewCut not implemented")
+}
+func (UnimplementedKeyValueServer) DeleteCut(context.Context, *DeleteCutRequest) (*DeleteCutResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteCut not implemented")
+}
+func (UnimplementedKeyValueServer) ListCuts(context.Context, *ListCutsRequest) (*ListCutsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListCuts not implemented")
 }
 func (UnimplementedKeyValueServer) mustEmbedUnimplementedKeyValueServer() {}
 func (UnimplementedKeyValueServer) testEmbeddedByValue()                  {}
@@ -296,6 +374,78 @@ func _KeyValue_ScanChanges_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _KeyValue_CreateCut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CreateCutRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeyValueServer).CreateCut(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KeyValue_CreateCut_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeyValueServer).CreateCut(ctx, req.(*CreateCutRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KeyValue_RenewCut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RenewCutRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeyValueServer).RenewCut(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KeyValue_RenewCut_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeyValueServer).RenewCut(ctx, req.(*RenewCutRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KeyValue_DeleteCut_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteCutRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeyValueServer).DeleteCut(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KeyValue_DeleteCut_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeyValueServer).DeleteCut(ctx, req.(*DeleteCutRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _KeyValue_ListCuts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListCutsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(KeyValueServer).ListCuts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: KeyValue_ListCuts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(KeyValueServer).ListCuts(ctx, req.(*ListCutsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // KeyValue_ServiceDesc is the grpc.ServiceDesc for KeyValue service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -326,6 +476,22 @@ var KeyValue_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ScanChanges",
 			Handler:    _KeyValue_ScanChanges_Handler,
+		},
+		{
+			MethodName: "CreateCut",
+			Handler:    _KeyValue_CreateCut_Handler,
+		},
+		{
+			MethodName: "RenewCut",
+			Handler:    _KeyValue_RenewCut_Handler,
+		},
+		{
+			MethodName: "DeleteCut",
+			Handler:    _KeyValue_DeleteCut_Handler,
+		},
+		{
+			MethodName: "ListCuts",
+			Handler:    _KeyValue_ListCuts_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
