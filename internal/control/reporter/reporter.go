@@ -42,6 +42,7 @@ type Node interface {
 	ListAlarms() []string
 	ListContradictedReplicas() []*pb.ReplicaReport
 	IsPurging() bool
+	DescribeCuts() (leases *pb.CutLeases, pinnedBytes uint64)
 	GetWriteP99() float64
 	GetHealth() *pb.HealthReport
 	ListBlockedPeers() health.Reports
