@@ -30,9 +30,9 @@ def run_command(*arguments: str | Path) -> str:
 
 
 @contextmanager
-def start_cluster(binary: Path, directory: Path, *flags: str) -> Iterator[Cluster]:
-    addresses = find_free_addresses(2 * CLUSTER_SIZE)
-    cluster, peers = Cluster(addresses[CLUSTER_SIZE:], addresses[:CLUSTER_SIZE], []), ",".join(addresses[:CLUSTER_SIZE])
+def start_cluster(binary: Path, directory: Path, *flags: str, node_count: int = CLUSTER_SIZE) -> Iterator[Cluster]:
+    addresses = find_free_addresses(2 * node_count)
+    cluster, peers = Cluster(addresses[node_count:], addresses[:node_count], []), ",".join(addresses[:node_count])
     with ExitStack() as stack:
         marker_directory = stack.enter_context(TemporaryDirectory(dir="/dev/shm" if sys.platform == "linux" else None))
         server_flags = [f"--runtime-dir={marker_directory}", *flags]

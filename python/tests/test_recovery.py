@@ -21,27 +21,31 @@ from telwick._socket import TimeLimit
 
 
 def test_resumed_scan_fails_after_a_recovery_and_a_new_scan_succeeds(binary: Path, tmp_path: Path) -> None:
-    with start_cluster(binary, tmp_path) as cluster, telwick.Client(cluster.endpoints) as client:
+    with start_cluster(binary, tmp_path, node_count=5) as cluster, telwick.Client(cluster.endpoints) as client:
         client.write_batch(make_records(b"key", 300))
         checkpoint = client.start_scan(segment_count=2)
         checkpoint.acknowledge_page(next(client.scan_pages(checkpoint, worker_count=1, limit=10)))
 
-        survivor_flag = f"--endpoints={cluster.peer_addresses[0]}"
-        nodes = json.loads(run_command(binary, "cluster", "status", "--json", survivor_flag))["nodes"]
-        partitions = json.loads(run_command(binary, "partition", "list", "--json", survivor_flag))
-        run_command(binary, "cluster", "check", survivor_flag)  # Every replica has applied the batch.
-        for process in cluster.processes[1:]:
-            process.kill()
-            process.wait()
+        flag = f"--endpoints={','.join(cluster.peer_addresses)}"
+        run_command(binary, "cluster", "set", "balancer", "off", flag)
+        nodes = json.loads(run_command(binary, "cluster", "status", "--json", flag))["nodes"]
+        partitions = json.loads(run_command(binary, "partition", "list", "--json", flag))
+        lost_ids = partitions[0]["replicas"][:2]
+        last = partitions[-1]  # It loses its quorum too, so that each segment has a recovery.
+        kept_ids = [node_id for node_id in last["replicas"] if node_id not in lost_ids]
+        for source_id, target_id in zip(kept_ids, set(lost_ids) - set(last["replicas"]), strict=False):
+            run_command(binary, "partition", "move", str(last["id"]), f"--from={source_id}", f"--to={target_id}", flag)
+        run_command(binary, "cluster", "check", flag)  # Every replica has applied the batch.
         for node in nodes:
-            if node["address"] != cluster.peer_addresses[0]:
-                run_command(binary, "node", "declare-lost", str(node["id"]), "--force", survivor_flag)
-        for partition_id in [1, *(partition["id"] for partition in partitions)]:
-            run_command(binary, "partition", "recover", str(partition_id), "--yes", survivor_flag)
+            if node["id"] in lost_ids:
+                process = cluster.processes[cluster.peer_addresses.index(node["address"])]
+                process.kill()
+                process.wait()
+        run_command(binary, "cluster", "recover", "--yes", flag)
 
         segments = telwick.Checkpoint.from_json(checkpoint.to_json()).split_segments()
         for index in (0, 1):  # Only the first has a token.
-            with pytest.raises(telwick.RecoveredError, match=r"interval \[t1\..*partition recover"):
+            with pytest.raises(telwick.RecoveredError, match=r"interval \[t1\..*cluster recover"):
                 next(client.scan_pages(segments[index]))
 
         restarted = telwick.Checkpoint.from_json(client.start_scan().to_json())

@@ -123,7 +123,7 @@ func (s *simulation) getStatusWithNewClient() (*admin.Status, error) {
 }
 
 // mayWaitForNode reports whether each partition that waits for the node has a voter with an unconfirmed reboot,
-// as docs/restarts.md requires. Any other wait fails the liveness check.
+// as docs/recovery.md requires. Any other wait fails the liveness check.
 func (s *simulation) mayWaitForNode(status *admin.Status, nodeID uint64) bool {
 	waiting := slices.DeleteFunc(listUnavailablePartitions(status), func(partition admin.Partition) bool {
 		// A fence also asks the replicas that a move adds and demotes, since it may not know the move's stage.

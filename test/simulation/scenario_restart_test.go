@@ -112,7 +112,7 @@ func (i *injector) waitForReturn(m, next *machine, status *admin.Status) error {
 	return fmt.Errorf("a replica is still fenced after %v", resumeTimeout)
 }
 
-// hasEnoughWitnesses reports whether m may reboot beside a dead node, by docs/restarts.md: it needs none, or the other
+// hasEnoughWitnesses reports whether m may reboot beside a dead node, by docs/recovery.md: it needs none, or the other
 // survivors are more than a minority of at most two nodes, and are not all in one other zone.
 func (i *injector) hasEnoughWitnesses(m *machine, survivors []*machine) bool {
 	witnesses := slices.DeleteFunc(slices.Clone(survivors), func(other *machine) bool { return other == m })

@@ -4,8 +4,6 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
-
-	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 // MaxIdleTicks bounds the distance from Environment.Tick to the result of GetDueTick.
@@ -20,9 +18,6 @@ func (g *Group) GetDueTick() uint64 {
 		return tick + 1
 	case !g.IsLeader():
 		return max(g.election.getLeaderDeadlineTick(), tick+1)
-	case slices.ContainsFunc(g.descriptor.Members, func(member *pb.Member) bool { return !g.environment.isAlive(member) }):
-		// No input reports the forced loss of that member.
-		return min(g.getIdleHeartbeatTick(tick), tick+TicksPerSecond)
 	}
 	return g.getIdleHeartbeatTick(tick)
 }

@@ -739,7 +739,7 @@ func (x *ScanResponse) GetRecoveries() []*Recovery {
 	return nil
 }
 
-// Recovery is an interval in which `partition recover` or a forced loss may have lost writes.
+// Recovery is an interval in which `cluster recover` may have lost writes.
 type Recovery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The start and the exclusive end, as tokens.

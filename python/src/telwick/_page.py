@@ -124,7 +124,7 @@ class PageRequest:
             if not any(known.includes(recovery) for known in self.known_recoveries):
                 raise RecoveredError(
                     f"the interval [{recovery.start}, {recovery.end}) may have lost writes since the scan started, "
-                    "through `partition recover` or a forced loss: restore its records, and start a new scan"
+                    "through `cluster recover`: restore its records, and start a new scan"
                 )
 
     def _check_claim(self, page: Page) -> None:
