@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/telwick/telwick/internal/bench/checker"
 )
 
 // detectStandstill panics if hasAdvanced stays false for 20 s of real time in which this process runs. Virtual time stands
@@ -53,7 +51,7 @@ func simulateSeed(t *testing.T, seed uint64) {
 	})
 	stopWatchdog()
 	s.t = t // The T of the bubble has completed.
-	for _, violation := range checker.Check(s.workload.history, s.workload.scans) {
+	for _, violation := range s.workload.checkHistory() {
 		s.reportFailure("%v", violation)
 	}
 	encoded, err := json.Marshal(s.counters)

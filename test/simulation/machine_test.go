@@ -92,7 +92,7 @@ func (m *machine) startWithTrust(isDiskTrusted bool) {
 		DataDirectory: dataDirectory, Listen: m.address, Zone: m.zone, Join: listEndpoints(s.machines), Insecure: true, Memory: s.config.Memory,
 		FS: p.wrapDisk(m.disk), Markers: m.markers, IsDiskTrusted: isDiskTrusted, Network: p.host, Registry: p.registry, Logger: logger,
 		Hooks: &testhook.Hooks{
-			OnPoint: p.delayAtPoint, OnReplicaStep: p.checkReplicaStep, OnLogReclaim: p.checkLogReclaim,
+			OnPoint: func(point testhook.Point) { p.delayAtPoint(m, point) }, OnReplicaStep: p.checkReplicaStep, OnLogReclaim: p.checkLogReclaim,
 			Sizes: s.config.Sizes, WriteRateLimit: p.getWriteRateLimit,
 			MaxFeatureLevel: func() uint32 { return maxFeatureLevel },
 			ClockOffset:     func() time.Duration { return time.Duration(m.clockOffset.Load()) },
@@ -227,7 +227,7 @@ func (p *process) waitWhilePaused() {
 	}
 }
 
-func (p *process) delayAtPoint(point testhook.Point) {
+func (p *process) delayAtPoint(m *machine, point testhook.Point) {
 	s := p.simulation
 	p.waitWhilePaused()
 	if slowPoint := p.slowPoint.Load(); slowPoint != nil && *slowPoint == point && !p.isKilled.Load() {
@@ -246,6 +246,9 @@ func (p *process) delayAtPoint(point testhook.Point) {
 		oneIn = 12
 	case testhook.SnapshotAfterSegment:
 		p.stagedSegmentCount.Add(1)
+		return
+	case testhook.BeforeCutPause, testhook.BeforeCutResume:
+		p.delayCutStep(m, point)
 		return
 	case testhook.PageAfterView:
 		oneIn = 8

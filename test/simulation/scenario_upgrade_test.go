@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/telwick/telwick/internal/base/testhook"
-	"github.com/telwick/telwick/internal/bench/checker"
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/control/identity"
 	"github.com/telwick/telwick/internal/protocol/feature"
@@ -57,7 +56,7 @@ func (i *injector) checkUpgrade() error {
 	if err := s.checkRecovery(recoveryTimeout, func() {}); err != nil {
 		return err
 	}
-	for _, violation := range checker.Check(s.workload.history, s.workload.scans) {
+	for _, violation := range s.workload.checkHistory() {
 		s.reportFailure("upgraded cluster: %v", violation)
 	}
 	_, err := newInjector(s).waitForStatus(recoveryTimeout, "the feature level has risen", isAtNewestLevel)

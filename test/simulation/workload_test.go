@@ -29,6 +29,7 @@ type workload struct {
 	historyMu sync.Mutex
 	history   checker.History
 	scans     []checker.Scan
+	cuts      []checker.Cut
 	// ticks holds the first value of clock in each instant of virtual time.
 	ticks        []tick
 	seenVersions map[string]uint64
@@ -103,6 +104,7 @@ func (w *workload) start(ctx context.Context, actors *sync.WaitGroup) {
 		actors.Go(func() { w.runScans(ctx, c) })
 	}
 	actors.Go(func() { w.runBulkLoad(ctx) })
+	actors.Go(func() { w.runCuts(ctx) })
 	for _, thinkTimeFactor := range []int{4, 60} {
 		actors.Go(func() { w.runChangeScans(ctx, thinkTimeFactor) })
 	}

@@ -26,6 +26,9 @@ const (
 	BeforeSizeEstimate
 	// SnapshotAfterSegment follows each segment that the receiver of a resumable snapshot has staged.
 	SnapshotAfterSegment
+	// BeforeCutPause and BeforeCutResume precede a node's steps of a cut. The second also precedes an abort.
+	BeforeCutPause
+	BeforeCutResume
 )
 
 // Size is a limit that a simulation may lower.
@@ -68,6 +71,10 @@ const (
 	KeyFilterSize
 	// SegmentsPerStep is the number of segments for which a plan of the store's maintenance lasts one step longer.
 	SegmentsPerStep
+	// CutPauseTimeoutMs replaces the timeout that the controller gives a pause.
+	CutPauseTimeoutMs
+	// CutPauseCostMs is the most that one pause takes from the node's budget.
+	CutPauseCostMs
 )
 
 // Hooks holds a simulation's overrides for one node. Every field is optional.

@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 
 	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/replication/pins"
@@ -37,12 +38,14 @@ func (s *service) runCutStep(ctx context.Context, step *pb.CutStep) (*pb.CutStep
 	case pb.CutStep_KIND_LIST_PINS:
 		return &pb.CutStepResult{Intervals: pb.EncodeSet(s.pins.ListPinned(step.PauseId))}, nil
 	case pb.CutStep_KIND_PAUSE:
+		s.config.Hooks.Reach(testhook.BeforeCutPause)
 		paused := pb.DecodeSet(step.Intervals)
 		return callLoop(ctx, s.executor, func(l *loop, done func(*pb.CutStepResult, error)) {
 			l.startPause(step, paused)
 			done(&pb.CutStepResult{}, nil)
 		})
 	case pb.CutStep_KIND_RESUME, pb.CutStep_KIND_ABORT:
+		s.config.Hooks.Reach(testhook.BeforeCutResume)
 		logged, err := callLoop(ctx, s.executor, func(l *loop, done func([]position.Interval, error)) {
 			done(l.endPause(step.PauseId, step.Kind == pb.CutStep_KIND_RESUME), nil)
 		})

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
@@ -16,6 +17,8 @@ const (
 	pauseShareDivisor = 100
 	sharedPauseFactor = 5
 	maxPauseBurst     = 2 * time.Second
+	// maxPauseCost keeps a suspension of the process within a pause from preventing cuts for hours.
+	maxPauseCost = 500 * time.Millisecond
 )
 
 // writePause stops the proposals of a node's leaders while the controller makes a cut.
@@ -39,8 +42,7 @@ func (b *pauseBudget) charge(now time.Time, cost time.Duration) {
 	if b.fullTime.Before(now) {
 		b.fullTime = now
 	}
-	// A suspension of the process within a pause must not prevent cuts for hours.
-	b.fullTime = b.fullTime.Add(min(cost, maxPauseBurst/4) * pauseShareDivisor)
+	b.fullTime = b.fullTime.Add(cost * pauseShareDivisor)
 }
 
 // getDelays returns the time until the budget admits a pause, and one for shared cuts.
@@ -74,7 +76,8 @@ func (l *loop) startPause(step *pb.CutStep, positions *position.Set) {
 			pause.replicas = append(pause.replicas, r)
 		}
 	}
-	pause.timer = time.AfterFunc(min(time.Duration(step.PauseTimeoutMs)*time.Millisecond, maxPauseTimeout), func() {
+	timeout := time.Duration(l.config.Hooks.GetSize(testhook.CutPauseTimeoutMs, int64(step.PauseTimeoutMs))) * time.Millisecond
+	pause.timer = time.AfterFunc(min(timeout, maxPauseTimeout), func() {
 		l.executor.post(func(l *loop) {
 			if l.pause.id == step.PauseId {
 				l.metrics.pauseTimeouts.Inc()
@@ -106,7 +109,7 @@ func (l *loop) endPause(pauseID uint64, logsCut bool) (logged []position.Interva
 	if pause.isShared {
 		duration *= sharedPauseFactor
 	}
-	pause.budget.charge(time.Now(), duration)
+	pause.budget.charge(time.Now(), min(duration, time.Duration(l.config.Hooks.GetSize(testhook.CutPauseCostMs, maxPauseCost.Milliseconds()))*time.Millisecond))
 	pause.id, pause.replicas = 0, nil
 	return logged
 }

@@ -1,6 +1,7 @@
 // Command overlay writes a build overlay under which a testing/synctest bubble replays exactly from
 // the environment variable REPLAY_SEED. It edits copies of the installed toolchain's files, and prints
-// the path for go test -overlay. Never build a server with it.
+// the path for go test -overlay. Never build a server with it. With PLANTED_BUG, it also edits the
+// repository in the working directory; see plantedBugs.
 package main
 
 import (
@@ -9,10 +10,12 @@ import (
 	"errors"
 	"fmt"
 	"log"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -74,7 +77,11 @@ var edits = []edit{
 
 func main() {
 	if len(os.Args) != 2 {
-		log.Fatal("usage: overlay OUTPUT_DIRECTORY")
+		log.Fatal("usage: overlay OUTPUT_DIRECTORY | -list-bugs")
+	}
+	if os.Args[1] == "-list-bugs" {
+		fmt.Println(strings.Join(slices.Sorted(maps.Keys(plantedBugs)), "\n"))
+		return
 	}
 	path, err := generateOverlay(os.Args[1])
 	if err != nil {
@@ -98,6 +105,11 @@ func generateOverlay(outputDirectory string) (overlayPath string, err error) {
 	for path, name := range addedFiles {
 		contents[filepath.Join(sourceDirectory, path)], err = additions.ReadFile(name)
 		if err != nil {
+			return "", err
+		}
+	}
+	if name := os.Getenv("PLANTED_BUG"); name != "" {
+		if err := plantBug(".", name, contents); err != nil {
 			return "", err
 		}
 	}

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"path/filepath"
+	"slices"
+)
+
+const (
+	controllerPausePath = "internal/control/cuts/pause.go"
+	nodePausePath       = "internal/replication/node/pause.go"
+	groupCutPath        = "internal/replication/group/cut.go"
+)
+
+// plantedBugs holds edits of the repository's files, each of which breaks the protocol of cuts. The simulation must find them all.
+var plantedBugs = map[string][]edit{
+	"early-resume": {{controllerPausePath, `\tpausedCount, failure :=`, `
+		if *decisionTime = time.Now(); len(leaders) > 0 {
+			var results []*pb.CutStepResult
+			for i := range leaders {
+				p.pauseNodes(ctx, current, leaders[i:i+1], slowTimeout, 2*slowTimeout)
+				results = append(results, p.fanOut.run(ctx, &pb.CutStep{Kind: pb.CutStep_KIND_RESUME, PauseId: current.id}, listNodeIDs(leaders[i:i+1]), stepTimeout)...)
+			}
+			return results, nil
+		}
+		$0`, 1}},
+	"entry-after-timeout": {
+		{nodePausePath, `l\.endPause\(step\.PauseId, false\)`, "for _, r := range l.pause.replicas { r.group.ResumeProposals(); l.runEffects(r) }", 1},
+		{groupCutPath, `g\.pause = pauseState\{\}`, "g.pause.isPaused = false", 1},
+		{groupCutPath, `!g\.pause\.isPaused \|\| `, "", 1},
+	},
+	"entry-in-later-term": {{groupCutPath, `g\.getLeaderTerm\(\) != g\.pause\.term`, "g.getLeaderTerm() == 0", 1}},
+	"resume-of-late-node": {{controllerPausePath, `if failure != "" \{`, `if failure != "" && pausedCount < len(leaders) {`, 1}},
+	"entry-in-right-side": {
+		{nodePausePath, `\tpause\.timer\.Stop\(\)`, `$0
+		for r := range l.listDataReplicas(position.NewSet(position.All())) {
+			if !pause.isKnown[r.group.PartitionID()] && r.group.PauseProposals() {
+				pause.replicas = append(pause.replicas, r)
+			}
+		}`, 1},
+		{nodePausePath, `\tbudget +pauseBudget`, "$0; isKnown map[uint64]bool", 1},
+		{nodePausePath, `\tfor r := range l\.listDataReplicas\(positions\) \{`, "pause.isKnown = map[uint64]bool{}; $0 pause.isKnown[r.group.PartitionID()] = true", 1},
+	},
+}
+
+// plantBug stores the edited files below root in contents, by their absolute paths.
+func plantBug(root, name string, contents map[string][]byte) error {
+	root, err := filepath.Abs(root)
+	if err != nil {
+		return err
+	}
+	if plantedBugs[name] == nil {
+		return fmt.Errorf("PLANTED_BUG is %q; expected one of %v", name, slices.Sorted(maps.Keys(plantedBugs)))
+	}
+	for _, e := range plantedBugs[name] {
+		if err := e.editFiles(root, contents); err != nil {
+			return fmt.Errorf("plant the bug %s: %w", name, err)
+		}
+	}
+	return nil
+}
