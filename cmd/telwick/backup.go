@@ -48,24 +48,26 @@ func addCatalogFlags(command *cobra.Command) func() (catalog.Options, error) {
 
 // listedExport is an element of `backup list --json`.
 type listedExport struct {
-	Path        string     `json:"path"`
-	Kind        string     `json:"kind"`
-	State       string     `json:"state"`
-	Base        *string    `json:"base"`
-	StartTime   *time.Time `json:"start_time"`
-	EndTime     *time.Time `json:"end_time"`
-	RecordCount int64      `json:"record_count"`
-	Bytes       int64      `json:"bytes"`
-	ClusterID   *string    `json:"cluster_id"`
-	HasPrefix   bool       `json:"has_prefix"`
-	SyncTime    time.Time  `json:"sync_time,omitzero"`
-	Problem     string     `json:"problem,omitempty"`
+	Path         string     `json:"path"`
+	Kind         string     `json:"kind"`
+	State        string     `json:"state"`
+	Base         *string    `json:"base"`
+	StartTime    *time.Time `json:"start_time"`
+	EndTime      *time.Time `json:"end_time"`
+	RecordCount  int64      `json:"record_count"`
+	Bytes        int64      `json:"bytes"`
+	ClusterID    *string    `json:"cluster_id"`
+	IsConsistent bool       `json:"is_consistent"`
+	HasPrefix    bool       `json:"has_prefix"`
+	SyncTime     time.Time  `json:"sync_time,omitzero"`
+	Problem      string     `json:"problem,omitempty"`
 }
 
 func newListedExport(entry *catalog.Entry) listedExport {
 	listed := listedExport{
 		Path: entry.Path, Kind: entry.GetKind(), State: entry.GetState(), Base: omitZero(entry.BasePath), StartTime: omitZero(entry.GetFirstTime()),
 		EndTime: omitZero(entry.EndTime), RecordCount: entry.RecordCount, Bytes: entry.Size, ClusterID: omitZero(entry.ClusterID), HasPrefix: len(entry.Prefix) > 0,
+		IsConsistent: entry.IsConsistent,
 	}
 	if entry.Recorded != nil {
 		listed.SyncTime = entry.Recorded.SyncTime

@@ -80,9 +80,6 @@ func readExclusions(command *cobra.Command, path string, dialect textfile.Dialec
 
 func formatMergeResult(result mergejob.MergeResult, hasExclusions bool) string {
 	text := fmt.Sprintf("merged %d records", result.Manifest.RecordCount)
-	if count := archive.CountRecords(result.Manifest.CatchUpFiles); count > 0 {
-		text += fmt.Sprintf(", and %d of the catch-up", count)
-	}
 	switch count := len(result.UnmatchedLines); {
 	case !hasExclusions:
 	case result.IsResumed:

@@ -22,6 +22,9 @@ func newExportCommand() *cobra.Command {
 		Short: "Back up every record to a directory or to object storage",
 		Long: `Back up every record to a directory or to s3://BUCKET/PREFIX.
 
+The export is a cut: a state that the cluster had between the first start and the end. If the cut is
+lost, or the disks have no room for it, the export continues, and brings itself up to a later one.
+
 The same command resumes an export after any interruption. manifest.json appears last. A
 destination that already holds a finished export is refused.
 
@@ -43,6 +46,8 @@ command resumes after any absence, and --at on import, verify, diff and audit re
 	baseLocation := command.Flags().String("base", "", "store only the changes since the finished `EXPORT`")
 	isFollowing := command.Flags().Bool("follow", false, "continuous backup: keep appending the changes since --base, until interrupted")
 	prefix := command.Flags().String("prefix", "", "export only the keys that start with this")
+	command.Flags().StringVar(&options.CutID, "cut", "", "export the cut with this `ID`, from cut create, and exit 3 if it is lost")
+	command.Flags().BoolVar(&options.AllowInconsistent, "allow-inconsistent", false, "use no cut: a record that moves between keys meanwhile can be missing")
 	command.Flags().BoolVar(&options.AllowEmpty, "allow-empty", false, "finish the export even if it has no record")
 	command.Flags().BoolVar(&options.NoWait, "no-wait", false, "for segments that run one after another: each but the last exits 0 after its own pass")
 	addWorkersFlag(command, &options.Workers, 0)
@@ -56,6 +61,9 @@ command resumes after any absence, and --at on import, verify, diff and audit re
 		}
 		if *isFollowing && *baseLocation == "" {
 			return withExitCode(exitInvalid, errors.New("--follow needs --base: take an export first, and name it"))
+		}
+		if options.CutID != "" && (*isFollowing || options.AllowInconsistent) {
+			return withExitCode(exitInvalid, errors.New("--cut excludes --follow and --allow-inconsistent"))
 		}
 		store, err := openOutput(command, *location, flags.timeout, nil)
 		if err != nil {
@@ -119,6 +127,9 @@ func formatExportResult(result exportjob.ExportResult, part segment.Segment) str
 }
 
 func formatExportCounts(manifest *archive.Manifest, scope string) string {
+	if len(manifest.UpdateFiles) > 0 {
+		scope += fmt.Sprintf(", and %d of the update to a later cut", archive.CountRecords(manifest.UpdateFiles))
+	}
 	if !manifest.IsIncremental() {
 		return fmt.Sprintf("%d records%s", manifest.RecordCount, scope)
 	}

@@ -27,7 +27,11 @@ func openExport(command *cobra.Command, open exportOpener, location string, time
 	if err != nil {
 		return nil, err
 	}
-	return openExportWith(encryption.WithIdentities(command.Context(), identities), command, open, location, timeout)
+	export, err := openExportWith(encryption.WithIdentities(command.Context(), identities), command, open, location, timeout)
+	if err == nil && export.IsFinished() && !export.IsConsistent && !export.IsContinuous() {
+		command.PrintErrf("%s is not a cut: its intervals were read at different times, so a record that moved between keys can be missing or repeated\n", export.Store)
+	}
+	return export, err
 }
 
 // openExportWith is openExport with the keys of ctx.

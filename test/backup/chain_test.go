@@ -22,12 +22,15 @@ func TestCommandsAgreeOnTheFilesThatAChainNeeds(t *testing.T) {
 	f := startFixture(t)
 	root := f.bucket.NewURL()
 	getURL := func(name string) string { return strings.Replace(root, "?", "/"+name+"?", 1) }
-	base, increment := getURL("monday"), getURL("tuesday")
-	f.startExportWithCatchUp(t, "second", func() {}, "export", "--output", base).waitForExit(t, 0)
-	f.startExportWithCatchUp(t, "third", func() {}, "export", "--output", increment, "--base", base).waitForExit(t, 0)
+	full, base, increment := getURL("sunday"), getURL("monday"), getURL("tuesday")
+	f.runLastRelease(t, "export", "--output", full, "--segment", "0/2", "--no-wait")
+	f.overwriteRecords(t, "caught up")
+	f.runLastRelease(t, "export", "--output", full, "--segment", "1/2")
+	f.startExportWithUpdate(t, "second", func() {}, "export", "--output", base, "--base", full).waitForExit(t, 0)
+	f.startExportWithUpdate(t, "third", func() {}, "export", "--output", increment, "--base", base).waitForExit(t, 0)
 	export, err := archive.OpenComplete(t.Context(), increment, testcluster.Timeout)
 	require.NoError(t, err)
-	baseExport := export.ListChain()[1]
+	baseExport, fullExport := export.ListChain()[1], export.ListChain()[2]
 
 	for name, test := range map[string]struct {
 		link     *archive.Export
@@ -35,9 +38,10 @@ func TestCommandsAgreeOnTheFilesThatAChainNeeds(t *testing.T) {
 		isNeeded bool
 	}{
 		"pass":          {export, export.Files, true},
-		"catch-up":      {export, export.CatchUpFiles, true},
+		"update":        {export, export.UpdateFiles, true},
 		"base-pass":     {baseExport, baseExport.Files, true},
-		"base-catch-up": {baseExport, baseExport.CatchUpFiles, false},
+		"base-update":   {baseExport, baseExport.UpdateFiles, true},
+		"base-catch-up": {fullExport, fullExport.CatchUpFiles, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			require.NotEmpty(t, test.files)
@@ -57,9 +61,6 @@ func TestCommandsAgreeOnTheFilesThatAChainNeeds(t *testing.T) {
 			assert.Equal(t, expectedState, entries[index].GetState())
 			f.runCommand(t, verifyCode, "verify", increment)
 			f.runCommand(t, refusalCode, "import", increment, "--overwrite", "--dry-run")
-			if name == "catch-up" { // The next increment has it as the catch-up of a base.
-				refusalCode = 0
-			}
 			f.runCommand(t, refusalCode, "export", "--output", getURL(name), "--base", increment)
 			if refusalCode == 0 {
 				f.assertExport(t, getURL(name), "third")
@@ -81,11 +82,11 @@ func TestIncrementFailsIfItsChainIsDamagedWhileItRuns(t *testing.T) {
 				f.runCommand(t, 0, append(arguments, "--segment", "0/2", "--no-wait")...)
 				arguments = append(arguments, "--segment", "1/2")
 			}
-			catchUp := f.blockRequests(t, http.MethodPut, "/catchup-")
+			uploads := f.blockRequests(t, http.MethodPost, "/data-")
 			command := f.startCommand(t, arguments...)
-			catchUp.waitForArrival(t)
+			uploads.waitForArrival(t)
 			lostName := deleteLargestFile(t, full, lostPrefix)
-			catchUp.release()
+			uploads.release()
 			assert.Contains(t, command.waitForExit(t, 2), lostName)
 			assert.Empty(t, listFiles(t, increment, archive.ManifestName))
 		})

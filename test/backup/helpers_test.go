@@ -19,7 +19,9 @@ import (
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/job/blob/blobtest"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/test/release"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -30,12 +32,14 @@ func TestMain(m *testing.M) { os.Exit(testcluster.Main(m)) }
 // fixture is a cluster with recordCount records, and an empty bucket.
 type fixture struct {
 	*testcluster.Cluster
-	bucket        *blobtest.Server
-	homeDirectory string
+	bucket         *blobtest.Server
+	homeDirectory  string
+	internalClient *kvclient.Client
 }
 
 func startFixture(t *testing.T) *fixture {
-	f := &fixture{testcluster.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: 4}), blobtest.StartServer(t), t.TempDir()}
+	cluster := testcluster.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: 4})
+	f := &fixture{cluster, blobtest.StartServer(t), t.TempDir(), cluster.NewInternalClient(t)}
 	f.overwriteRecords(t, "first")
 	return f
 }
@@ -50,7 +54,18 @@ type runningCommand struct {
 }
 
 func (f *fixture) startCommand(t *testing.T, arguments ...string) *runningCommand {
+	return f.startExecutable(t, testcluster.GetBinary(t), arguments)
+}
+
+// runLastRelease requires that a command of the last release succeeds. Its exports end with a catch-up.
+func (f *fixture) runLastRelease(t *testing.T, arguments ...string) {
+	t.Helper()
+	f.startExecutable(t, release.Last.GetBinary(t), arguments).waitForExit(t, 0)
+}
+
+func (f *fixture) startExecutable(t *testing.T, path string, arguments []string) *runningCommand {
 	command := &runningCommand{Cmd: f.NewCommand(t.Context(), arguments...)}
+	command.Path = path
 	command.Args = append(command.Args, "--timeout", testcluster.Timeout.String())
 	command.Env = append(command.Env, "HOME="+f.homeDirectory, "XDG_CACHE_HOME="+f.homeDirectory)
 	command.Stdout, command.Stderr = &command.output, &command.output
@@ -108,10 +123,23 @@ func (f *fixture) denyWrites(pathPart string) {
 	})
 }
 
-// startExportWithCatchUp sets every record to value once the export has read some, and calls setFault before the export continues.
-func (f *fixture) startExportWithCatchUp(t *testing.T, value string, setFault func(), arguments ...string) *runningCommand {
-	uploads := f.blockRequests(t, http.MethodPost, "/data-")
+// These start the names of the files of the first update of an export without segments, or of segment 0.
+const (
+	updateDataPrefix       = "data-1000001"
+	updateCheckpointPrefix = "checkpoint-1000001"
+)
+
+func (f *fixture) deleteCuts(t *testing.T) { testcluster.DeleteCuts(t, f.internalClient) }
+
+// startExportWithUpdate deletes the cut of an export to the bucket before its first page. It sets every record to value once
+// the export has read some, and calls setFault before the export continues.
+func (f *fixture) startExportWithUpdate(t *testing.T, value string, setFault func(), arguments ...string) *runningCommand {
+	firstCheckpoint := f.blockRequests(t, http.MethodPut, "/checkpoint-")
 	command := f.startCommand(t, arguments...)
+	firstCheckpoint.waitForArrival(t)
+	f.deleteCuts(t)
+	uploads := f.blockRequests(t, http.MethodPost, "/data-")
+	firstCheckpoint.release()
 	uploads.waitForArrival(t)
 	f.overwriteRecords(t, value)
 	setFault()

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -14,15 +13,14 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/position"
-	"github.com/telwick/telwick/test/knownissue"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
 const movingValue = "moving"
 
-// exportMovingRecord moves a record moveCount times, at most twice, each time into a segment that the export has just
-// read. It returns an error if the finished export has the record under no key.
-func exportMovingRecord(t *testing.T, format string, moveCount int) error {
+// checkMovingRecord moves a record moveCount times, at most twice, each time into a segment that the export has just
+// read. If losesCut, the export ends with an update, during which the second move happens.
+func checkMovingRecord(t *testing.T, format string, moveCount int, losesCut bool) {
 	f := startFixture(t)
 	keys := testcluster.MakeKeys("moving/", 100)
 	firstKey, secondKey, thirdKey := keys[0], keys[len(keys)-1], keys[1]
@@ -35,52 +33,69 @@ func exportMovingRecord(t *testing.T, format string, moveCount int) error {
 	f.runCommand(t, 0, append(arguments, "1/2")...)
 	putRecord(secondKey)
 	f.DeleteKeys(t, []string{firstKey})
-	firstCatchUp := f.blockRequests(t, http.MethodPut, "-segment-0000.json")
+	lastPartOfSegment0 := "/segment-0000.json"
+	if losesCut {
+		f.deleteCuts(t)
+		lastPartOfSegment0 = "/segment-update-01-0000.json"
+	}
+	finish := f.blockRequests(t, http.MethodPut, lastPartOfSegment0)
 	command := f.startCommand(t, append(arguments, "0/2")...)
+	finish.waitForArrival(t)
 	if moveCount == 2 {
-		firstCatchUp.waitForArrival(t)
 		putRecord(thirdKey)
 		f.DeleteKeys(t, []string{secondKey})
 	}
-	firstCatchUp.release()
+	finish.release()
 	require.Contains(t, command.waitForExit(t, 0), "the export is finished")
-	if countValues(t, location)[movingValue] == 0 {
-		return errors.New("the export lacks a record that the cluster had at every moment")
-	}
-	return nil
+	assert.Equal(t, 1, countValues(t, location)[movingValue], "the cluster had the record under one key at the moment of each cut")
+}
+
+func checkMovingRecordWithEachCut(t *testing.T, format string, moveCount int) {
+	t.Parallel()
+	t.Run("first cut", func(t *testing.T) { checkMovingRecord(t, format, moveCount, false) })
+	t.Run("later cut", func(t *testing.T) { checkMovingRecord(t, format, moveCount, true) })
 }
 
 func TestNativeExportKeepsARecordThatMovesOnce(t *testing.T) {
-	t.Parallel()
-	require.NoError(t, exportMovingRecord(t, "native", 1))
+	checkMovingRecordWithEachCut(t, "native", 1)
 }
 
 func TestNativeExportKeepsARecordThatMovesTwice(t *testing.T) {
-	t.Parallel()
-	knownissue.ExpectFailure(t, exportMovingRecord(t, "native", 2))
+	checkMovingRecordWithEachCut(t, "native", 2)
 }
 
 func TestJSONLinesExportKeepsARecordThatMovesOnce(t *testing.T) {
-	t.Parallel()
-	require.NoError(t, exportMovingRecord(t, "jsonl", 1))
+	checkMovingRecordWithEachCut(t, "jsonl", 1)
+}
+
+func TestJSONLinesExportKeepsARecordThatMovesTwice(t *testing.T) {
+	checkMovingRecordWithEachCut(t, "jsonl", 2)
 }
 
 func TestEncryptedJSONLinesExportKeepsARecordThatMovesOnce(t *testing.T) {
 	t.Parallel()
-	f, location, key := startFixture(t), t.TempDir(), testcluster.GenerateKeyPair(t)
+	f, key := startFixture(t), testcluster.GenerateKeyPair(t)
 	keys := testcluster.MakeKeys("moving/", 100)
 	oldKeys, newKeys, getValue := keys[:1], keys[len(keys)-1:], func(int) []byte { return []byte(movingValue) }
-	arguments := []string{"export", "--output", location, "--format", "jsonl", "--encrypt-to", key.Recipient, "--no-wait", "--segment"}
-	f.PutKeys(t, oldKeys, getValue)
-	f.runCommand(t, 0, append(arguments, "1/2")...)
-	f.PutKeys(t, newKeys, getValue)
-	f.DeleteKeys(t, oldKeys)
-	f.overwriteRecords(t, "second")
-	f.runCommand(t, 0, append(arguments, "0/2")...)
-	assert.Contains(t, f.runCommand(t, 0, "verify", location, "--identity", key.Path), fmt.Sprintln(recordCount+1))
-	f.runCommand(t, 0, "diff", location, "telwick://"+f.Endpoints()[0], "--identity", key.Path)
+	for _, losesCut := range []bool{false, true} {
+		location := t.TempDir()
+		arguments := []string{"export", "--output", location, "--format", "jsonl", "--encrypt-to", key.Recipient, "--no-wait", "--segment"}
+		f.PutKeys(t, oldKeys, getValue)
+		f.DeleteKeys(t, newKeys)
+		f.runCommand(t, 0, append(arguments, "1/2")...)
+		f.PutKeys(t, newKeys, getValue)
+		f.DeleteKeys(t, oldKeys)
+		f.overwriteRecords(t, location)
+		expectedDiffCode := 1
+		if losesCut {
+			f.deleteCuts(t)
+			expectedDiffCode = 0
+		}
+		f.runCommand(t, 0, append(arguments, "0/2")...)
+		assert.Contains(t, f.runCommand(t, 0, "verify", location, "--identity", key.Path), fmt.Sprintln(recordCount+1))
+		f.runCommand(t, expectedDiffCode, "diff", location, "telwick://"+f.Endpoints()[0], "--identity", key.Path)
 
-	t.Run("for other programs", func(t *testing.T) {
+		// Other programs read only the *.jsonl files.
 		paths, err := filepath.Glob(filepath.Join(location, "*.jsonl"))
 		require.NoError(t, err)
 		var lines strings.Builder
@@ -90,12 +105,7 @@ func TestEncryptedJSONLinesExportKeepsARecordThatMovesOnce(t *testing.T) {
 			_, err = io.Copy(&lines, plaintext)
 			require.NoError(t, err)
 		}
-		movingCount := strings.Count(lines.String(), `"`+movingValue+`"`)
-		require.Equal(t, recordCount, strings.Count(lines.String(), "\n")-movingCount)
-		var violation error
-		if movingCount == 0 {
-			violation = errors.New("the *.jsonl files lack a record that the cluster had at every moment")
-		}
-		knownissue.ExpectFailure(t, violation)
-	})
+		assert.Equal(t, recordCount+1, strings.Count(lines.String(), "\n"))
+		assert.Equal(t, 1, strings.Count(lines.String(), `"`+movingValue+`"`))
+	}
 }

@@ -27,14 +27,14 @@ func TestImportOfAMergeDoesNotResumeThatOfItsInput(t *testing.T) {
 	assert.Contains(t, f.runCommand(t, 0, "import", original, "--checkpoint", checkpointPath), "after resuming")
 }
 
-func TestExportWithoutItsCatchUpDeletesNoKey(t *testing.T) {
+func TestExportWithoutItsManifestDeletesNoKey(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	location := f.bucket.NewURL()
-	f.denyWrites("/catchup-")
+	f.denyWrites("/manifest")
 	f.runCommand(t, 3, "export", "--output", location)
 	assert.Contains(t, f.runCommand(t, 2, "import", location, "--allow-partial", "--delete"), "cannot tell which keys the export lacks")
-	assert.Contains(t, f.runCommand(t, 0, "import", location, "--allow-partial", "--if-absent"), "has no catch-up")
+	assert.Contains(t, f.runCommand(t, 0, "import", location, "--allow-partial", "--if-absent"), "is unfinished, so any interval may lack")
 }
 
 func TestMergeOfAStaleStateStaysStale(t *testing.T) {

@@ -18,19 +18,19 @@ import (
 	"github.com/telwick/telwick/test/testcluster"
 )
 
-func TestFailedCatchUpKeepsTheFilesOfThePass(t *testing.T) {
+func TestFailedUpdateKeepsTheFilesOfThePass(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	location := f.bucket.NewURL()
 	// The rate limit makes the pass save fragments, which its files then replace.
-	output := f.startExportWithCatchUp(t, "second", func() { f.denyWrites("/catchup-") }, "export", "--output", location, "--max-rate", "100").waitForExit(t, 3)
-	require.Contains(t, output, "catch up:")
+	output := f.startExportWithUpdate(t, "second", func() { f.denyWrites(updateCheckpointPrefix) }, "export", "--output", location, "--max-rate", "100").waitForExit(t, 3)
+	require.Contains(t, output, "update to a later cut:")
 	assert.Contains(t, f.runCommand(t, 1, "verify", location), "lacks 0% of the order")
-	passFiles := listFiles(t, location, "data-")
+	passFiles := listFiles(t, location, "data-0")
 
 	f.bucket.SetFault(nil)
 	f.runCommand(t, 0, "export", "--output", location)
-	assert.Equal(t, passFiles, listFiles(t, location, "data-"))
+	assert.Equal(t, passFiles, listFiles(t, location, "data-0"))
 	f.assertExport(t, location, "second")
 }
 
@@ -39,9 +39,9 @@ func TestWokenExportDoesNotStopItsSuccessor(t *testing.T) {
 	f := startFixture(t)
 	location := f.bucket.NewURL()
 	var commit *blockedRequests
-	blockCatchUp := func() { commit = f.blockRequests(t, http.MethodPut, "-checkpoint-00000002") }
-	// The rate limit keeps that checkpoint from being the last of the catch-up.
-	paused := f.startExportWithCatchUp(t, "second", blockCatchUp, "export", "--output", location, "--max-rate", "100")
+	blockUpdate := func() { commit = f.blockRequests(t, http.MethodPut, updateCheckpointPrefix+"00000002") }
+	// The rate limit keeps that checkpoint from being the last of the update.
+	paused := f.startExportWithUpdate(t, "second", blockUpdate, "export", "--output", location, "--max-rate", "100")
 	commit.waitForArrival(t)
 	require.NoError(t, paused.Process.Signal(syscall.SIGSTOP))
 	var status syscall.WaitStatus
@@ -49,8 +49,8 @@ func TestWokenExportDoesNotStopItsSuccessor(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, status.Stopped())
 
-	// The successor owns the export once it waits for the lease of the catch-up.
-	leasePoll := f.blockRequests(t, http.MethodGet, "-checkpoint-00000002")
+	// The successor owns the export once it waits for the lease of the update.
+	leasePoll := f.blockRequests(t, http.MethodGet, updateCheckpointPrefix+"00000002")
 	successor := f.startCommand(t, "export", "--output", location)
 	leasePoll.waitForArrival(t)
 	commit.release()
@@ -90,7 +90,7 @@ func TestFinishedSegmentExportsALostFileAgain(t *testing.T) {
 	}
 }
 
-func TestFinishedCatchUpExportsALostFileAgain(t *testing.T) {
+func TestFinishedUpdateThatLosesAFileIsRepeated(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	for _, segment := range []string{"", "1/2"} {
@@ -100,9 +100,9 @@ func TestFinishedCatchUpExportsALostFileAgain(t *testing.T) {
 			f.runCommand(t, 0, "export", "--output", location, "--segment", "0/2", "--no-wait")
 			arguments = append(arguments, "--segment", segment)
 		}
-		f.startExportWithCatchUp(t, location, func() { f.denyWrites("/manifest") }, arguments...).waitForExit(t, 3)
+		f.startExportWithUpdate(t, location, func() { f.denyWrites("/manifest") }, arguments...).waitForExit(t, 3)
 		f.bucket.SetFault(nil)
-		deleteLargestFile(t, location, "-data-")
+		deleteLargestFile(t, location, updateDataPrefix)
 		f.runCommand(t, 0, arguments...)
 		f.assertExport(t, location, location)
 	}

@@ -58,13 +58,14 @@ func TestMergedChainReplacesItsInputAndServesAsBase(t *testing.T) {
 		full, increment, merged, next := joinLocation(t, root, "full"), joinLocation(t, root, "increment"), joinLocation(t, root, "merged"), joinLocation(t, root, "next")
 		cluster.Run(t, 0, "export", "--output", full, "--format", "jsonl")
 		cluster.ChangeRecords(t, records, 50)
-		// The catch-up of the second segment stores the writes to the first.
+		// The update stores the writes to the first segment.
 		cluster.Run(t, 0, "export", "--output", increment, "--base", full, "--segment", "0/2", "--no-wait")
 		late := jobtest.MakeSmallRecords(40, root)
 		cluster.PutRecords(t, late)
 		maps.Copy(records, late)
+		cluster.DeleteCuts(t)
 		cluster.Run(t, 0, "export", "--output", increment, "--base", full, "--segment", "1/2", "--no-wait")
-		require.NotEmpty(t, jobtest.OpenExport(t, increment).CatchUpFiles)
+		require.NotEmpty(t, jobtest.OpenExport(t, increment).UpdateFiles)
 
 		runOffline(t, 0, "backup", "merge", increment, "--output", merged)
 		runOffline(t, 2, "backup", "merge", increment, "--output", merged)
@@ -106,8 +107,9 @@ func TestMergeErasesKeysAndTheNextIncrementStoresTheLiveOnes(t *testing.T) {
 		erased[fmt.Sprint("erased-late/", i)] = "erased"
 	}
 	cluster.PutRecords(t, erased.SelectPrefix("erased-late/"))
+	cluster.DeleteCuts(t)
 	cluster.Run(t, 0, "export", "--output", full, "--segment", "1/2", "--no-wait")
-	require.NotEmpty(t, jobtest.OpenExport(t, full).CatchUpFiles)
+	require.NotEmpty(t, jobtest.OpenExport(t, full).UpdateFiles)
 	require.Contains(t, formatBounds(jobtest.OpenExport(t, full)), "erased", "a partition's bound has an erased key")
 
 	exclusions := jobtest.WriteTemporaryFile(t, "erase.csv", "Key;Prefix\r\nerased-gone;\r\nerased-live;erased-late/\r\nabsent;{tag}erased/\r\n")
@@ -130,7 +132,7 @@ func TestMergeErasesKeysAndTheNextIncrementStoresTheLiveOnes(t *testing.T) {
 // formatBounds returns the keys in the positions of a manifest.
 func formatBounds(export *archive.Export) (keys string) {
 	add := func(interval position.Interval) { keys += interval.Start.Key() + " " + interval.End.Key() + " " }
-	for _, file := range append(export.Files, export.CatchUpFiles...) {
+	for _, file := range append(export.Files, export.UpdateFiles...) {
 		add(file.Interval)
 		for _, mark := range file.Marks {
 			add(mark.Interval)

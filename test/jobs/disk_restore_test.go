@@ -17,18 +17,27 @@ import (
 
 func TestIncrementAfterARestoreOfEveryDiskEqualsTheCluster(t *testing.T) {
 	t.Parallel()
-	cluster, base, caughtUpBase := jobtest.StartCluster(t, 3, 2), t.TempDir(), t.TempDir()
+	cluster, base, updatedBase, caughtUpBase := jobtest.StartCluster(t, 3, 2), t.TempDir(), t.TempDir(), t.TempDir()
 	records := cluster.PutPrefixedRecords(t, "kept/", 2000)
 	cluster.SnapshotDisks(t)
-	cluster.Run(t, 0, "export", "--output", caughtUpBase, "--segment", "0/2", "--no-wait")
+	cluster.Run(t, 0, "export", "--output", updatedBase, "--segment", "0/2", "--no-wait")
+	cluster.RunLastRelease(t, "export", "--output", caughtUpBase, "--segment", "0/2", "--no-wait")
 	cluster.PutPrefixedRecords(t, "lost/", 40)
-	cluster.Run(t, 0, "export", "--output", caughtUpBase, "--segment", "1/2")
+	cluster.DeleteCuts(t)
+	cluster.Run(t, 0, "export", "--output", updatedBase, "--segment", "1/2")
+	require.NotEmpty(t, jobtest.OpenExport(t, updatedBase).UpdateFiles)
+	cluster.RunLastRelease(t, "export", "--output", caughtUpBase, "--segment", "1/2")
+	mergedBase := t.TempDir()
+	cluster.Run(t, 0, "backup", "merge", caughtUpBase, "--output", mergedBase)
 	require.NotEmpty(t, jobtest.OpenExport(t, caughtUpBase).CatchUpFiles)
 	cluster.Run(t, 0, "export", "--output", base)
 	cluster.RestoreDisks(t)
 	maps.Copy(records, cluster.PutPrefixedRecords(t, "new/", 200))
 
-	for name, location := range map[string]string{"lost writes in the pass": base, "lost writes in the catch-up": caughtUpBase} {
+	for name, location := range map[string]string{
+		"lost writes in the pass": base, "lost writes in the update": updatedBase,
+		"lost writes in the catch-up": caughtUpBase, "lost writes in a merged catch-up": mergedBase,
+	} {
 		t.Run(name, func(t *testing.T) {
 			increment := t.TempDir()
 			cluster.Run(t, 0, "export", "--output", increment, "--base", location)
@@ -112,8 +121,8 @@ func TestIncrementStaysSmallAcrossRestartsSplitsAndMoves(t *testing.T) {
 	assert.Less(t, int(jobtest.OpenExport(t, increment).RecordCount), 100)
 }
 
-// The catch-up would lose the new writes, whose versions are below those of the lost ones in the pass.
-func TestRestoreOfEveryDiskBeforeTheEndOfACatchUpFailsTheExport(t *testing.T) {
+// The update would lose the new writes, whose versions are below those of the lost ones in the pass.
+func TestRestoreOfEveryDiskBeforeTheEndOfAnUpdateFailsTheExport(t *testing.T) {
 	t.Parallel()
 	cluster := jobtest.StartCluster(t, 3, 2)
 	export := jobtest.SegmentedExport{Cluster: cluster, Location: t.TempDir(), Count: 2}
@@ -123,8 +132,9 @@ func TestRestoreOfEveryDiskBeforeTheEndOfACatchUpFailsTheExport(t *testing.T) {
 	cluster.PutRecords(t, jobtest.MakeSmallRecords(20, "lost"))
 	export.Start(t, 0, "--no-wait").WaitForExit(t, 0)
 	cluster.PutPrefixedRecords(t, "late/", 2000)
+	cluster.DeleteCuts(t)
 	killed := export.Start(t, 1, "--max-rate", "400")
-	export.WaitForFiles(t, "catchup-*", 1)
+	export.WaitForFiles(t, "checkpoint-1????01*", 1)
 	killed.Kill(t)
 	cluster.RestoreDisks(t)
 	cluster.PutRecords(t, jobtest.MakeSmallRecords(20, "new"))

@@ -88,7 +88,8 @@ func TestEncryptedChainNeedsTheIdentityOnlyToRead(t *testing.T) {
 		unfinished, err := jobtest.OpenEncryptedExport(t, key, full)
 		require.NoError(t, err)
 		assert.Contains(t, cluster.Run(t, 1, "verify", full, "--identity", key.Path).Stderr, "missing interval")
-		cluster.ChangeRecords(t, records, 100) // For the catch-up.
+		cluster.ChangeRecords(t, records, 100) // For the update.
+		cluster.DeleteCuts(t)
 		cluster.Run(t, 0, append([]string{"export", "--output", full}, encrypt...)...)
 		finished, err := jobtest.OpenEncryptedExport(t, key, full)
 		require.NoError(t, err)
@@ -136,6 +137,7 @@ func TestSegmentsOnSeveralHostsShareAJobKeyThatReadsNoRecord(t *testing.T) {
 		cluster.RunOnOtherHost(t, 0, append(arguments, "--segment", "0/2", "--identity", jobKey.Path)...)
 		assert.Contains(t, cluster.RunOnOtherHost(t, 2, append(arguments, "--segment", "1/2")...).Stderr, "another job key")
 		cluster.PutRecords(t, jobtest.MakeSmallRecords(100, location))
+		cluster.DeleteCuts(t)
 		cluster.RunOnOtherHost(t, 0, append(arguments, "--segment", "1/2", "--identity", jobKey.Path)...)
 		cluster.Run(t, 0, "diff", location, cluster.GetURL(), "--identity", key.Path)
 		baseArguments = []string{"--base", location}
@@ -144,8 +146,8 @@ func TestSegmentsOnSeveralHostsShareAJobKeyThatReadsNoRecord(t *testing.T) {
 
 	export, err := jobtest.OpenEncryptedExport(t, key, location)
 	require.NoError(t, err)
-	require.NotEmpty(t, export.CatchUpFiles)
-	for _, file := range slices.Concat(export.Files, export.CatchUpFiles) {
+	require.NotEmpty(t, export.UpdateFiles)
+	for _, file := range slices.Concat(export.Files, export.UpdateFiles) {
 		content := jobtest.ReadMatchingFiles(t, filepath.Join(location, file.Name))
 		_, err := age.Decrypt(strings.NewReader(content), jobKey.Identity)
 		require.ErrorAs(t, err, new(*age.NoIdentityMatchError))

@@ -157,7 +157,7 @@ func printRequestRates(name string, server *blobtest.Server, period time.Duratio
 }
 
 // BenchmarkExportRequests counts the requests of one process to a bucket, at the rate of one of 300 segments
-// that export 4 billion records in 4 hours. The catch-up is a pass too.
+// that export 4 billion records in 4 hours.
 func BenchmarkExportRequests(b *testing.B) {
 	const segmentCount, recordsPerSecond = 300, 4e9 / 300 / (4 * 3600)
 	cluster, period := startLoadedCluster(b), *requestPeriod

@@ -23,9 +23,10 @@ import (
 func TestIncrementCountsTheKeysOfItsBaseThatAreGone(t *testing.T) {
 	t.Parallel()
 	cluster, records, base := jobtest.StartCluster(t, 3, 3), jobtest.MakeStableRecords(6000), t.TempDir()
-	// The first base has all of one segment's keys in its catch-up.
+	// The first base has all of one segment's keys in its update.
 	cluster.Run(t, 0, "export", "--output", base, "--segment", "0/2", "--no-wait")
 	cluster.PutRecords(t, records)
+	cluster.DeleteCuts(t)
 	cluster.Run(t, 0, "export", "--output", base, "--segment", "1/2")
 	// The changes are listed by key, proved by versions, and sent in complete pages.
 	for night, changeCount := range []int{10, 5, 600, 600, 2900, 700} {

@@ -186,7 +186,7 @@ func TestExportKeepsRecordsThatMoveBetweenKeys(t *testing.T) {
 		}
 		close(exported)
 		<-moved
-		assert.NotEmpty(t, jobtest.OpenExport(t, location).CatchUpFiles)
+		assert.True(t, jobtest.OpenExport(t, location).IsConsistent)
 		assert.Len(t, slices.Compact(slices.Sorted(maps.Values(jobtest.ReadState(t, location)))), photoCount, name)
 
 		increment := t.TempDir()
@@ -196,24 +196,25 @@ func TestExportKeepsRecordsThatMoveBetweenKeys(t *testing.T) {
 	}
 }
 
-func TestKilledCatchUpResumes(t *testing.T) {
+func TestKilledUpdateResumes(t *testing.T) {
 	t.Parallel()
 	cluster, location, records := jobtest.StartCluster(t, 3, 4), t.TempDir(), jobtest.MakeSmallRecords(2000, "value")
 	cluster.Run(t, 0, "export", "--output", location, "--segment", "0/2", "--no-wait")
 	maps.DeleteFunc(records, func(key, _ string) bool { return !position.Segment(0, 2).Contains(position.OfKey([]byte(key))) })
 	cluster.PutRecords(t, records)
+	cluster.DeleteCuts(t)
 	arguments := []string{"export", "--output", location, "--segment", "1/2"}
 	listNames := func(pattern string) []string {
 		names, err := fs.Glob(os.DirFS(location), pattern)
 		require.NoError(t, err)
 		return names
 	}
-	cluster.StartUntil(t, func() bool { return len(listNames("catchup-*.native")) > 0 }, append(arguments, "--max-rate", "100")...).Kill(t)
+	cluster.StartUntil(t, func() bool { return len(listNames(jobtest.UpdateFiles)) > 0 }, append(arguments, "--max-rate", "100")...).Kill(t)
 	cluster.Run(t, 1, "verify", location)
 	cluster.Run(t, 0, arguments...)
 	jobtest.AssertSameRecords(t, records, jobtest.ReadState(t, location))
 	export, expectedNames := jobtest.OpenExport(t, location), append(listNames("manifest-copy-*"), archive.ManifestName)
-	for _, file := range slices.Concat(export.Files, export.CatchUpFiles) {
+	for _, file := range slices.Concat(export.Files, export.UpdateFiles) {
 		expectedNames = append(expectedNames, file.Name)
 	}
 	assert.ElementsMatch(t, expectedNames, listNames("*"))

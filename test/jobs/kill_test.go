@@ -88,10 +88,13 @@ func exportWithKills(t *testing.T, source *jobtest.TestCluster, stable jobtest.R
 
 	source.Run(t, 0, arguments...)
 	export := jobtest.OpenExport(t, location)
-	assert.Subset(t, export.Files, committed, "a resume keeps the committed files")
+	assert.True(t, export.IsConsistent)
+	if format == "native" || export.Cut.ID == committed[0].CutID { // JSON Lines start again if the restarts of the nodes lose their cut.
+		assert.Subset(t, export.Files, committed, "a resume keeps the committed files")
+	}
 	listing, err := export.Store.List(t.Context())
 	require.NoError(t, err)
-	assert.Len(t, listing, len(export.Files)+len(export.CatchUpFiles)+2, "only the manifest, its copy and its files remain")
+	assert.Len(t, listing, len(export.Files)+len(export.UpdateFiles)+2, "only the manifest, its copy and its files remain")
 	records := jobtest.ReadExport(t, export, export.Files)
 	jobtest.AssertSameRecords(t, stable, splitChurn(t, records))
 	assert.Equal(t, fmt.Sprintln(len(records)), source.Run(t, 0, "verify", location).Stdout)

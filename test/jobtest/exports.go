@@ -25,6 +25,7 @@ import (
 	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/test/release"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -173,13 +174,27 @@ func (r RecordMap) SelectInterval(interval position.Interval) RecordMap {
 	return selected
 }
 
-// KillDuringCatchUp leaves an export whose catch-up has stored a part of the records that were written after its pass.
-func (e SegmentedExport) KillDuringCatchUp(t *testing.T) {
+// UpdateFiles matches the data files of an export's first update.
+const UpdateFiles = "data-1????01*"
+
+// RunLastRelease requires that a command of the last release succeeds. Its exports end with a catch-up.
+func (c *TestCluster) RunLastRelease(t *testing.T, arguments ...string) {
+	command := c.NewCommand(t.Context(), arguments...)
+	command.Path = release.Last.GetBinary(t)
+	StartCommand(t, command).WaitForExit(t, 0)
+}
+
+// DeleteCuts makes every unfinished export lose its cut, so that it ends with an update.
+func (c *TestCluster) DeleteCuts(t testing.TB) { testcluster.DeleteCuts(t, c.Client) }
+
+// KillDuringUpdate leaves an export whose update has stored a part of the records that were written after its pass.
+func (e SegmentedExport) KillDuringUpdate(t *testing.T) {
 	const recordCount = 20_000
 	late := MakeSmallRecords(recordCount, "late").SelectInterval(position.Segment(0, 2))
 	e.Cluster.PutRecords(t, late)
+	e.Cluster.DeleteCuts(t)
 	killed := e.Start(t, 1, "--max-rate", fmt.Sprint(recordCount/100))
-	e.WaitForFiles(t, "catchup-*-data-*", 1)
+	e.WaitForFiles(t, UpdateFiles, 1)
 	killed.Kill(t)
 }
 

@@ -32,6 +32,7 @@ const (
 	splitsPerMove = 5
 	keyCount      = 4000
 	writerCount   = 4
+	segmentCount  = 3
 	// callTimeout is no speed target: 44 busy processes may share two cores with other tests.
 	callTimeout = 5 * time.Minute
 )
@@ -43,6 +44,7 @@ type workload struct {
 	keys                                 []string
 	sentRevisions, acknowledgedRevisions [keyCount]atomic.Uint32
 	isStopping                           atomic.Bool
+	moving                               *testcluster.MovingRecords
 }
 
 func makeValue(index int, revision uint32) []byte {
@@ -75,6 +77,9 @@ func readExport(ctx context.Context, directory string) (records []client.Record,
 	if err != nil {
 		return nil, err
 	}
+	if !export.IsConsistent {
+		return nil, fmt.Errorf("the manifest of %s lacks is_consistent", directory)
+	}
 	cursor := export.NewCursor(position.All())
 	defer cursor.Close()
 	for {
@@ -86,20 +91,32 @@ func readExport(ctx context.Context, directory string) (records []client.Record,
 	}
 }
 
-// runCheckedExport fails unless the export has each key once, with a value that it had during the command.
-func (w *workload) runCheckedExport(ctx context.Context, cluster *testcluster.Cluster, directory string, maxRate int) error {
+// runCheckedExport fails unless the export has each key once, with a value that it had during the command, and is a cut.
+func (w *workload) runCheckedExport(ctx context.Context, cluster *testcluster.Cluster, directory string, maxRate, processCount int) error {
 	var minRevisions [keyCount]uint32
+	minMoveCounts := w.moving.CountMoves()
 	for index := range minRevisions {
 		minRevisions[index] = w.acknowledgedRevisions[index].Load()
 	}
-	_, _, err := cluster.RunCommand(ctx, nil, "export", "--output", directory, "--max-rate", fmt.Sprint(maxRate), "--timeout", callTimeout.String())
-	if err != nil {
+	var processes errgroup.Group
+	for index := range processCount {
+		processes.Go(func() error {
+			_, _, err := cluster.RunCommand(ctx, nil, "export", "--output", directory, "--segment", fmt.Sprint(index, "/", processCount),
+				"--max-rate", fmt.Sprint(maxRate), "--timeout", callTimeout.String())
+			return err
+		})
+	}
+	if err := processes.Wait(); err != nil {
 		return err
 	}
 	records, err := readExport(ctx, directory)
 	if err != nil {
 		return err
 	}
+	if err := testcluster.CheckMovingRecords(testcluster.ListKeys(records), minMoveCounts); err != nil {
+		return fmt.Errorf("%s is not a cut: %w", directory, err)
+	}
+	records = slices.DeleteFunc(records, func(record client.Record) bool { return bytes.HasPrefix(record.Key, []byte(testcluster.MovingPrefix)) })
 	if !slices.Equal(testcluster.ListKeys(records), w.keys) {
 		return fmt.Errorf("the %d keys of %s differ from the %d of the cluster", len(records), directory, keyCount)
 	}
@@ -112,9 +129,17 @@ func (w *workload) runCheckedExport(ctx context.Context, cluster *testcluster.Cl
 	return nil
 }
 
+// splitAndMovePartitions also kills a node halfway, and starts it again after the next splits.
 func splitAndMovePartitions(ctx context.Context, t *testing.T, cluster *testcluster.Cluster) {
 	getFraction := func(p admin.Partition) float64 { return position.Interval{Start: p.Start, End: p.End}.Fraction() }
 	for index := 0; index < splitCount && ctx.Err() == nil; index++ {
+		switch killed := cluster.Nodes()[0]; index {
+		case splitCount/2 + 1:
+			require.NoError(t, killed.Kill())
+		case splitCount/2 + splitsPerMove:
+			require.NoError(t, killed.Start(t.Context()))
+			testcluster.WaitUntilReady(t, killed)
+		}
 		partitions, err := cluster.Admin.ListPartitions(t.Context())
 		require.NoError(t, err)
 		widest := slices.MaxFunc(partitions, func(a, b admin.Partition) int { return cmp.Compare(getFraction(a), getFraction(b)) })
@@ -126,13 +151,14 @@ func splitAndMovePartitions(ctx context.Context, t *testing.T, cluster *testclus
 	}
 }
 
-func TestFortyExportsStayExactThroughSplitsAndMoves(t *testing.T) {
+func TestFortyExportsAndASegmentedOneAreCutsThroughSplitsMovesAndAKill(t *testing.T) {
 	executable := testcluster.GetBinary(t)
 	// With one processor for each process, pages wait between their read barrier and their view.
 	t.Setenv("GOMAXPROCS", "1")
 	cluster := testcluster.Start(t, localcluster.Config{Binary: executable, NodeCount: 4, PartitionCount: 2})
 	w := &workload{keys: testcluster.MakeKeys("photo/", keyCount)}
 	cluster.PutKeys(t, w.keys, func(index int) []byte { return makeValue(index, 0) })
+	w.moving = testcluster.StartMovingRecords(t, cluster.NewInternalClient(t))
 	writer, backupDirectory := cluster.NewClient(t, client.Config{Timeout: callTimeout}), t.TempDir()
 	getDirectory := func(jobIndex int) string { return filepath.Join(backupDirectory, fmt.Sprint(jobIndex)) }
 
@@ -142,19 +168,22 @@ func TestFortyExportsStayExactThroughSplitsAndMoves(t *testing.T) {
 		jobs.Go(func() error { return w.overwriteKeys(ctx, writer, index) })
 	}
 	var exportCount atomic.Int64
-	for index := range jobCount {
-		maxRate := 0
+	for index := range jobCount + 1 {
+		maxRate, processCount := 0, 1
+		if index == jobCount {
+			maxRate, processCount = keyCount/4, segmentCount
+		}
 		if index%2 == 1 {
 			maxRate = keyCount / 4 // These exports span many splits also on a fast machine.
 		}
 		jobs.Go(func() (err error) {
 			for ; err == nil && !w.isStopping.Load(); exportCount.Add(1) {
-				err = cmp.Or(os.RemoveAll(getDirectory(index)), w.runCheckedExport(ctx, cluster, getDirectory(index), maxRate))
+				err = cmp.Or(os.RemoveAll(getDirectory(index)), w.runCheckedExport(ctx, cluster, getDirectory(index), maxRate, processCount))
 			}
 			return err
 		})
 	}
-	for index := range jobCount {
+	for index := range jobCount + 1 {
 		testcluster.WaitUntil(t, "the export has started", func() bool {
 			_, err := os.Stat(getDirectory(index))
 			return err == nil || ctx.Err() != nil
@@ -165,7 +194,7 @@ func TestFortyExportsStayExactThroughSplitsAndMoves(t *testing.T) {
 	require.NoError(t, jobs.Wait())
 	t.Logf("%d exports were exact", exportCount.Load())
 
-	for index := range 2 {
+	for _, index := range []int{0, 1, jobCount} {
 		t.Run(fmt.Sprint("restore ", index), func(t *testing.T) { requireExactRestore(t, getDirectory(index)) })
 	}
 }

@@ -58,7 +58,7 @@ func TestSegmentWaitsBeyondItsTimeoutForOneThatIsAlive(t *testing.T) {
 	slow.WaitForExit(t, 0)
 }
 
-func TestEverySegmentCatchesUpItsOwnIntervalAfterTheLastPass(t *testing.T) {
+func TestEverySegmentUpdatesItsOwnIntervalAfterTheLastPass(t *testing.T) {
 	t.Parallel()
 	cluster, server := jobtest.StartCluster(t, 3, 3), blobtest.StartServer(t)
 	export, lastStart := jobtest.SegmentedExport{Cluster: cluster, Location: server.NewURL(), Count: 4}, make(chan struct{})
@@ -66,13 +66,13 @@ func TestEverySegmentCatchesUpItsOwnIntervalAfterTheLastPass(t *testing.T) {
 	server.SetFault(func(response http.ResponseWriter, request *http.Request, serve http.HandlerFunc) {
 		body, _ := io.ReadAll(request.Body)
 		request.Body = io.NopCloser(bytes.NewReader(body))
-		_, sequence, isCheckpoint := strings.Cut(request.URL.Path, "-checkpoint-1000")
+		_, sequence, isCheckpoint := strings.Cut(request.URL.Path, "/checkpoint-1000")
 		var checkpoint struct {
 			Owner struct {
 				ProcessID int `json:"process_id"`
 			}
 		}
-		if isCheckpoint && json.Unmarshal(body, &checkpoint) == nil {
+		if isCheckpoint && sequence[1:3] == "01" && json.Unmarshal(body, &checkpoint) == nil {
 			writersBySegment.Store(sequence[:1], checkpoint.Owner.ProcessID)
 		}
 		if strings.HasSuffix(request.URL.Path, "/segment-0003.json") && request.Method == http.MethodPut {
@@ -80,8 +80,13 @@ func TestEverySegmentCatchesUpItsOwnIntervalAfterTheLastPass(t *testing.T) {
 		}
 		serve(response, request)
 	})
-	commands := cluster.StartSegments(t, export.Count, "export", "--output", export.Location)
+	var commands []*jobtest.RunningCommand
+	for index := range export.Count - 1 {
+		commands = append(commands, export.Start(t, index))
+	}
 	export.WaitForFiles(t, passManifests, export.Count-1)
+	cluster.DeleteCuts(t)
+	commands = append(commands, export.Start(t, export.Count-1))
 	export.WaitForFiles(t, "data-10003*", 1)
 	records := jobtest.MakeSmallRecords(400, "written after its interval was read")
 	cluster.PutRecords(t, records)
@@ -89,23 +94,24 @@ func TestEverySegmentCatchesUpItsOwnIntervalAfterTheLastPass(t *testing.T) {
 	for index, command := range commands {
 		command.WaitForExit(t, 0)
 		writer, _ := writersBySegment.Load(fmt.Sprint(index))
-		assert.Equal(t, command.Process.Pid, writer, "the process that caught up segment %d", index)
+		assert.Equal(t, command.Process.Pid, writer, "the process that updated segment %d", index)
 	}
 	jobtest.AssertFinishedExport(t, export.Location, records)
 }
 
 // At its share of the rate, the last process would need 128 s, which exceeds testTimeout.
-func TestLastOfSequentialSegmentsCatchesUpAtTheWholeRate(t *testing.T) {
+func TestLastOfSequentialSegmentsUpdatesAtTheWholeRate(t *testing.T) {
 	t.Parallel()
 	const maxRate = 2000
 	cluster := jobtest.StartCluster(t, 3, 2)
-	// In a directory, the syncs of 32 catch-ups would count against the timeout, which is to bound only the rate.
+	// In a directory, the syncs of 32 updates would count against the timeout, which is to bound only the rate.
 	export := jobtest.SegmentedExport{Cluster: cluster, Location: blobtest.StartServer(t).NewURL(), Count: 32}
 	for index := range export.Count - 1 {
 		assert.Contains(t, export.Start(t, index, "--no-wait").WaitForExit(t, 0).Stdout, fmt.Sprint("unfinished segments: ", export.Count-1-index))
 	}
 	records := jobtest.MakeSmallRecords(8000, "value")
 	cluster.PutRecords(t, records)
+	cluster.DeleteCuts(t)
 	startTime, last := time.Now(), export.Start(t, export.Count-1, "--no-wait", "--max-rate", fmt.Sprint(maxRate))
 	export.WaitForFiles(t, archive.ManifestName, 1)
 	assert.Greater(t, time.Since(startTime).Seconds()+1, float64(len(records))/maxRate)
@@ -113,7 +119,7 @@ func TestLastOfSequentialSegmentsCatchesUpAtTheWholeRate(t *testing.T) {
 	jobtest.AssertFinishedExport(t, export.Location, records)
 }
 
-func TestSegmentThatIsKilledInItsCatchUpIsNamedAndResumes(t *testing.T) {
+func TestSegmentThatIsKilledInItsUpdateIsNamedAndResumes(t *testing.T) {
 	t.Parallel()
 	cluster := jobtest.StartCluster(t, 3, 2)
 	export := jobtest.SegmentedExport{Cluster: cluster, Location: t.TempDir(), Count: 3}
@@ -122,8 +128,9 @@ func TestSegmentThatIsKilledInItsCatchUpIsNamedAndResumes(t *testing.T) {
 	export.WaitForFiles(t, passManifests, 2)
 	records := jobtest.MakeSmallRecords(3000, "value").SelectInterval(position.Segment(1, 3))
 	cluster.PutRecords(t, records)
+	cluster.DeleteCuts(t)
 	survivor := export.Start(t, 2, "--timeout", "8s")
-	export.WaitForFiles(t, "catchup-*-data-10001*", 1)
+	export.WaitForFiles(t, "data-1000101*", 1)
 	killed.Kill(t)
 	assert.Contains(t, survivor.WaitForExit(t, 3).Stderr, "from segment 1/3.")
 	cluster.Run(t, 1, "verify", export.Location)
@@ -154,6 +161,7 @@ func TestSegmentedExportIsExactWhateverProcessesAreKilled(t *testing.T) {
 		}
 		records = jobtest.MakeSmallRecords(len(records), location)
 		cluster.PutRecords(t, records)
+		cluster.DeleteCuts(t)
 		start(export.Count - 1)
 		for deadline := time.Now().Add(jobtest.Timeout); time.Now().Before(deadline) && len(export.ListNames(t, archive.ManifestName)) == 0; {
 			killOne(export.Count)
@@ -240,8 +248,8 @@ func TestLostClaimAdmitsNoOtherSegmentCount(t *testing.T) {
 	jobtest.AssertFinishedExport(t, export.Location, records)
 }
 
-// A record that moves out of the repeated segment is in the export only if the other one catches up again.
-func TestRepeatedPassIsFollowedByANewCatchUp(t *testing.T) {
+// A record that moves out of the repeated segment is in the export only if the other one is updated again.
+func TestRepeatedPassIsFollowedByANewUpdate(t *testing.T) {
 	t.Parallel()
 	cluster := jobtest.StartCluster(t, 3, 2)
 	export := jobtest.SegmentedExport{Cluster: cluster, Location: t.TempDir(), Count: 2}
@@ -250,11 +258,12 @@ func TestRepeatedPassIsFollowedByANewCatchUp(t *testing.T) {
 	cluster.PutRecords(t, moved)
 	export.Start(t, 1, "--no-wait").WaitForExit(t, 0)
 	cluster.PutRecords(t, moved)
+	cluster.DeleteCuts(t)
 	killed := export.Start(t, 0, "--max-rate", "2")
-	export.WaitForFiles(t, "catchup-*-segment-0000.json", 1)
+	export.WaitForFiles(t, "segment-update-01-0000.json", 1)
 	killed.Kill(t)
 
-	lostName := export.ListNames(t, "data-10001*")[0]
+	lostName := export.ListNames(t, "data-1000100*")[0]
 	require.NoError(t, os.Remove(filepath.Join(export.Location, lostName)))
 	assert.Contains(t, export.Start(t, 0).WaitForExit(t, 3).Stderr, lostName+" is missing or truncated: run --segment 1/2 again")
 	require.NoError(t, os.Remove(filepath.Join(export.Location, "segment-0001.json")))

@@ -54,14 +54,40 @@ func checkSegmentedExportsFinish(t *testing.T, released build, firstSegmentFlags
 	interruptJob(t, released, cluster, hasFiles(t, increment, "data-*"), "export", "--output", increment, "--base", base)
 
 	upgradeAtOnce(t, cluster, current)
+	waitForNewestLevel(t, cluster, current)
 	current.requireSuccess(t, cluster, "export", "--output", inPass, "--segment", "1/2")
-	current.requireSuccess(t, cluster, "export", "--output", inCatchUp, "--segment", "0/2")
+	current.requireSuccess(t, cluster, "export", "--output", inCatchUp, "--segment", "1/2")
 	current.requireSuccess(t, cluster, "export", "--output", increment, "--base", base)
-	for _, b := range []build{last, current} {
-		for _, export := range []string{inPass, inCatchUp, increment} {
-			b.requireSuccess(t, cluster, "diff", export, formatLocation(cluster))
-		}
+	for _, export := range []string{inPass, inCatchUp, increment} {
+		require.NotContains(t, current.requireSuccess(t, cluster, "diff", export, formatLocation(cluster)).stderr, "not a cut")
+		_, err := runCommand(last.newCommand(t, cluster, "verify", export))
+		require.ErrorContains(t, err, "upgrade it", "the last release would ignore the update")
 	}
+}
+
+func TestExportBelowFeatureLevel2NeedsAllowInconsistent(t *testing.T) {
+	t.Parallel()
+	const exitIncomplete = 3
+	last, current := getBuilds(t)
+	cluster, _ := startLoadedCluster(t, last)
+	whole, segmented, consistent := filepath.Join(t.TempDir(), "export"), t.TempDir(), t.TempDir()
+	for _, arguments := range [][]string{{"export", "--output", whole}, {"export", "--output", segmented, "--no-wait", "--segment", "0/2"}} {
+		command := current.newCommand(t, cluster, arguments...)
+		_, err := runCommand(command)
+		require.Equal(t, exitIncomplete, command.ProcessState.ExitCode())
+		require.Regexp(t, "(?s)feature level 2.*--allow-inconsistent", err.Error())
+		current.requireSuccess(t, cluster, append(arguments, "--allow-inconsistent")...)
+	}
+	require.Contains(t, current.requireSuccess(t, cluster, "verify", whole).stderr, "not a cut")
+	_, err := runCommand(last.newCommand(t, cluster, "export", "--output", segmented, "--segment", "1/2"))
+	require.ErrorContains(t, err, "upgrade it")
+
+	upgradeAtOnce(t, cluster, current)
+	waitForNewestLevel(t, cluster, current)
+	current.requireSuccess(t, cluster, "export", "--output", segmented, "--segment", "1/2")
+	require.NotContains(t, current.requireSuccess(t, cluster, "diff", segmented, whole).stderr, segmented+" is not a cut")
+	current.requireSuccess(t, cluster, "export", "--output", consistent)
+	last.requireSuccess(t, cluster, "diff", whole, consistent)
 }
 
 // listOverwriteFlags returns the flags with which an import of b replaces existing records.

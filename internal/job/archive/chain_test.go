@@ -29,6 +29,24 @@ func TestStoredChainOpens(t *testing.T) {
 	}
 }
 
+// Release 0.3.0 merged the pass and the catch-up into separate files.
+func TestResumedMergeKeepsNoFileThatLacksTheCatchUp(t *testing.T) {
+	input, err := OpenComplete(t.Context(), "testdata/chain/0", time.Minute)
+	require.NoError(t, err)
+	store := openTestStore(t, t.TempDir())
+	header := Header{Format: FormatNative, ClusterID: input.ClusterID, StartTime: input.StartTime, Merge: &MergeInfo{InputSHA256: input.ManifestSHA256}}
+	session, err := StartSession(t.Context(), store, header, nil)
+	require.NoError(t, err)
+	for expectedCount, interval := range []position.Interval{position.Segment(0, 2), position.Segment(1, 2)} {
+		require.NoError(t, session.Release(t.Context(), []StagedFile{writeFile(t, session, interval, nil)}))
+		session.Close()
+		session, _, err = input.StartMerge(t.Context(), store, "")
+		require.NoError(t, err)
+		assert.Len(t, session.Files, expectedCount)
+	}
+	session.Close()
+}
+
 // The stored backup has two segments, each with two writers.
 func TestStoredContinuousBackupOpens(t *testing.T) {
 	latest, err := OpenComplete(t.Context(), "testdata/continuous/changes", time.Minute)

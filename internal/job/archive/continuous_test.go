@@ -116,7 +116,7 @@ func TestRecordedRangeIsThatOfEverySegment(t *testing.T) {
 	latest := m.openLatest()
 	m.requireHeld(latest)
 	assert.Contains(t, latest.DescribeState(), "segment 1/2 was 51s behind")
-	assert.Equal(t, clipMarks(writers[1].GetMarks(), position.All())[0].Version, ListMarks(latest.Files).Find(position.Segment(1, 2).Start).Version)
+	assert.Equal(t, clipMarks(writers[1].GetMarks(), position.All())[0].Version, latest.ListMarks().Find(position.Segment(1, 2).Start).Version)
 	for at, isInside := range map[time.Time]bool{startTime.Add(-1): false, startTime: true, endTime: true, endTime.Add(1): false} {
 		_, err := latest.At(t.Context(), at)
 		assert.Equal(t, !isInside, pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT), "%v: %v", at, err)

@@ -36,7 +36,8 @@ type Export struct {
 	base *Export
 	// lacksBase reports that the data files are change files whose base is lost or unknown.
 	lacksBase bool
-	// hasSalvagedCatchUp reports that no manifest lists CatchUpFiles, so they may be incomplete, or of an obsolete pass.
+	// hasSalvagedCatchUp reports that no manifest lists CatchUpFiles. They are then the files of a catch-up or of updates, which
+	// may be incomplete or follow an obsolete pass, so only their records are read.
 	hasSalvagedCatchUp bool
 	// unlisted, unless it is nil, reads the intervals between the Files of an increment, without its base.
 	unlisted *Export
@@ -145,7 +146,7 @@ func readManifestFile(ctx context.Context, store blob.Store, name string) (*Expo
 }
 
 func openUnfinished(ctx context.Context, store blob.Store) (*Export, error) {
-	log, _, err := readLog(ctx, store)
+	log, _, err := readLog(ctx, store, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -157,6 +158,9 @@ func openUnfinished(ctx context.Context, store blob.Store) (*Export, error) {
 			return nil, err
 		}
 		export.Header, export.Files = log.last.Header, log.selectPresentFiles(listing)
+		if err := export.addUnfinishedUpdates(ctx, listing); err != nil {
+			return nil, err
+		}
 		return export, export.validate("checkpoints")
 	}
 	return export, nil
@@ -177,6 +181,8 @@ func (e *Export) CheckComplete() error {
 		return fmt.Errorf("%w: %s has no %s, and lacks %.3g%% of the order", ErrUnfinished, e.Store, ManifestName, 100*missing.Fraction())
 	case !missing.IsEmpty() && !e.IsOutline:
 		return newCorruptionError(ManifestName, "no file holds the interval %s", FormatInterval(missing.Intervals()[0]))
+	case len(e.UpdateFiles) > 0 && !e.IsOutline && !FindMissing(e.UpdateFiles).IsEmpty():
+		return newCorruptionError(ManifestName, "no update file holds the interval %s", FormatInterval(FindMissing(e.UpdateFiles).Intervals()[0]))
 	case e.countListedRecords() != e.RecordCount:
 		return newCorruptionError(ManifestName, "its files have %d records, expected %d", e.countListedRecords(), e.RecordCount)
 	}
@@ -205,7 +211,7 @@ func findOverlapping(files []File, interval position.Interval) []File {
 // FindStrayFiles returns the names of the data files that the export does not list.
 func (e *Export) FindStrayFiles(ctx context.Context) ([]string, error) {
 	listing, err := e.Store.List(ctx)
-	isListed := collectNames(slices.Concat(e.Files, e.CatchUpFiles))
+	isListed := collectNames(e.listAllFiles())
 	names := slices.Sorted(maps.Keys(listing))
 	return slices.DeleteFunc(names, func(name string) bool { return isListed[name] || !isReadWithoutManifest(name, listing[name]) }), err
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/telwick/telwick/internal/job/blob"
@@ -13,23 +12,30 @@ import (
 
 // newManifest derives the totals from files.
 func newManifest(header Header, files []File, endTime time.Time) *Manifest {
-	manifest := &Manifest{Header: header, EndTime: endTime, RecordCount: CountRecords(files), Files: files}
-	var deletedKeyCount int64
+	return &Manifest{Header: header, EndTime: endTime, RecordCount: CountRecords(files), DeletedKeyCount: sumDeletedKeys(files), Files: files}
+}
+
+// sumDeletedKeys returns nil unless each of files has a count.
+func sumDeletedKeys(files []File) *int64 {
+	var count int64
 	for _, file := range files {
 		if file.DeletedKeyCount == nil {
-			return manifest
+			return nil
 		}
-		deletedKeyCount += *file.DeletedKeyCount
+		count += *file.DeletedKeyCount
 	}
-	manifest.DeletedKeyCount = &deletedKeyCount
-	return manifest
+	return &count
 }
 
 // HasRecords reports whether the state that m describes has a record. Its files are in store, and base is nil for a full export.
 func (m *Manifest) HasRecords(ctx context.Context, store blob.Store, base *Export) (bool, error) {
-	hasOwnRecords := m.RecordCount > 0 || len(m.CatchUpFiles) > 0
-	if hasOwnRecords || base == nil {
-		return hasOwnRecords, nil
+	// The writer may have no key for the files of the pass, so it cannot tell if an update has deleted all of their records.
+	isPassKept := len(m.UpdateFiles) == 0 || m.Files[0].EncryptedSize > 0
+	switch {
+	case CountRecords(m.UpdateFiles) > 0 || (m.RecordCount > 0 && isPassKept):
+		return true, nil
+	case m.RecordCount == 0 && base == nil:
+		return false, nil
 	}
 	cursor := (&Export{Manifest: *m, Store: store, base: base}).WithoutValues().NewCursor(position.All())
 	defer cursor.Close()
@@ -49,10 +55,14 @@ func (m *Manifest) checkFiles(ctx context.Context, store blob.Store, interval po
 	if err != nil {
 		return nil, err
 	}
-	if file := findLostFile(slices.Concat(m.Files, m.CatchUpFiles), listing); file != nil {
-		return nil, fmt.Errorf("%s/%s was removed or truncated during the export", store, file.Name)
+	if file := findLostFile(m.listAllFiles(), listing); file != nil {
+		return nil, newRemovalError(store, file)
 	}
 	return listing, nil
+}
+
+func newRemovalError(store blob.Store, file *File) error {
+	return fmt.Errorf("%s/%s was removed or truncated during the export", store, file.Name)
 }
 
 // writeWithCopy is write for a whole export.
@@ -69,7 +79,7 @@ func (m *Manifest) writeWithCopy(ctx context.Context, store blob.Store, listing 
 
 // write stores content, which encodes m, and deletes the files of listing that it supersedes. listing must be the result of checkFiles.
 func (m *Manifest) write(ctx context.Context, store blob.Store, listing map[string]int64, content []byte) error {
-	isListed := collectNames(slices.Concat(m.Files, m.CatchUpFiles))
+	isListed := collectNames(m.listAllFiles())
 	isListed[formatManifestCopyName(computeDigest(content))] = true
 	if err := deleteFiles(ctx, store, listing, func(name string) bool { return isReadWithoutManifest(name, listing[name]) && !isListed[name] }); err != nil {
 		return err
@@ -92,5 +102,6 @@ func (m *Manifest) encode() []byte {
 }
 
 func isProgressFile(name string) bool {
-	return checkpointName.MatchString(name) || segmentManifestName.MatchString(name) || heartbeatName.MatchString(name) || barrierName.MatchString(name)
+	return checkpointName.MatchString(name) || partManifestName.MatchString(name) || updatePlanName.MatchString(name) ||
+		heartbeatName.MatchString(name) || barrierName.MatchString(name)
 }

@@ -45,7 +45,7 @@ func (s *Session) StageFragment(ctx context.Context, fragment Fragment) (StagedF
 	if err != nil {
 		return StagedFile{}, err
 	}
-	fragment.file.Name = writer.file.Name
+	fragment.file.Name, fragment.file.CutID = writer.file.Name, writer.file.CutID
 	writer.file, writer.marks, writer.deletedKeyCount = fragment.file, fragment.marks, fragment.deletedKeyCount
 	writer.file.Size, err = fragment.writeTo(io.MultiWriter(writer.output, writer.checksum))
 	if err != nil {

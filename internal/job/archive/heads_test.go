@@ -25,7 +25,7 @@ func TestLogKeepsEveryHeadAndRepeatsOnlyChangedOnes(t *testing.T) {
 	store, err := blob.Open(t.Context(), t.TempDir(), time.Minute)
 	require.NoError(t, err)
 	header := Header{Format: FormatNative, ClusterID: "cluster", StartTime: time.Now(), Watermarks: new(seen.Clone())}
-	session, err := StartSession(t.Context(), store, header, acceptHeader)
+	session, err := StartSession(t.Context(), store, header, nil)
 	require.NoError(t, err)
 	for index := range uint64(commitCount) {
 		addHead(index, 2)
@@ -37,7 +37,7 @@ func TestLogKeepsEveryHeadAndRepeatsOnlyChangedOnes(t *testing.T) {
 	require.NoError(t, err)
 	require.Less(t, listing[formatCheckpointName(session.lastSequence)], int64(partitionCount))
 
-	resumed, err := StartSession(t.Context(), store, header, acceptHeader)
+	resumed, err := StartSession(t.Context(), store, header, func(Header) error { return nil })
 	require.NoError(t, err)
 	defer resumed.Close()
 	require.Len(t, resumed.Header.Watermarks.ListHeads(), partitionCount)

@@ -9,6 +9,7 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -19,8 +20,8 @@ import (
 const (
 	// maxStoreRequests bounds the small requests that are in flight to a store.
 	maxStoreRequests = 32
-	// checkpointFormatVersion 2 added snapshots, and files that replace earlier ones.
-	checkpointFormatVersion = 2
+	// checkpointFormatVersion 2 added snapshots, and files that replace earlier ones. 3 added cuts and updates.
+	checkpointFormatVersion = 3
 	// maxLogReads bounds the attempts to read a log whose writer deletes checkpoints meanwhile.
 	maxLogReads = 3
 )
@@ -66,6 +67,13 @@ type owner struct {
 	Nonce string `json:"nonce"`
 }
 
+// hasExited reports whether the process o is known to have ended, which only a process of the same host can tell.
+func (o owner) hasExited(observer owner) bool {
+	return o.isOnHostOf(observer) && errors.Is(syscall.Kill(o.ProcessID, 0), syscall.ESRCH)
+}
+
+func (o owner) isOnHostOf(other owner) bool { return o.Host == other.Host && o.Host != "" }
+
 // checkpointLog is the sum of the checkpoints in a store.
 type checkpointLog struct {
 	last         *checkpoint // nil if there is none.
@@ -75,14 +83,14 @@ type checkpointLog struct {
 	files  []StagedFile
 }
 
-// readLog returns the log in store, and the listing that led to it.
-func readLog(ctx context.Context, store blob.Store) (log *checkpointLog, listing map[string]int64, err error) {
+// readLog returns the logs of one update in store, or with updateNumber 0 those of the passes, and the listing that led to them.
+func readLog(ctx context.Context, store blob.Store, updateNumber int) (log *checkpointLog, listing map[string]int64, err error) {
 	for range maxLogReads {
 		listing, err = store.List(ctx)
 		if err != nil {
 			break
 		}
-		log, err = readCheckpoints(ctx, store, listing)
+		log, err = readCheckpoints(ctx, store, listing, updateNumber)
 		if !errors.Is(err, fs.ErrNotExist) {
 			break
 		}
@@ -90,10 +98,10 @@ func readLog(ctx context.Context, store blob.Store) (log *checkpointLog, listing
 	return log, listing, err
 }
 
-func readCheckpoints(ctx context.Context, store blob.Store, listing map[string]int64) (*checkpointLog, error) {
+func readCheckpoints(ctx context.Context, store blob.Store, listing map[string]int64, updateNumber int) (*checkpointLog, error) {
 	var sequences []int
 	for name := range listing {
-		if sequence, ok := parseNumber(checkpointName, name); ok {
+		if sequence, ok := parseNumber(checkpointName, name); ok && findPart(sequence).updateNumber == updateNumber {
 			sequences = append(sequences, sequence)
 		}
 	}
@@ -123,7 +131,7 @@ func readCheckpoints(ctx context.Context, store blob.Store, listing map[string]i
 			log.last.Watermarks.AddHeadsOf(earlier)
 		}
 	}
-	finishedSegments, err := readDocuments[Manifest](ctx, store, listSegmentManifests(listing), lineCatchUpVersion)
+	finishedSegments, err := readDocuments[Manifest](ctx, store, listPartManifests(listing, updateNumber), updateVersion)
 	if err != nil {
 		return nil, err
 	}
@@ -136,14 +144,16 @@ func readCheckpoints(ctx context.Context, store blob.Store, listing map[string]i
 	return log, nil
 }
 
-// listSegmentManifests returns their names in the order of the segments.
-func listSegmentManifests(listing map[string]int64) []string {
-	names := slices.DeleteFunc(slices.Collect(maps.Keys(listing)), func(name string) bool { return !segmentManifestName.MatchString(name) })
+// listPartManifests returns their names in the order of the segments.
+func listPartManifests(listing map[string]int64, updateNumber int) []string {
+	names := slices.DeleteFunc(slices.Collect(maps.Keys(listing)), func(name string) bool {
+		return !partManifestName.MatchString(name) || findUpdateNumber(name) != updateNumber
+	})
 	slices.Sort(names)
 	return names
 }
 
-func readDocuments[Document Manifest | checkpoint](ctx context.Context, store blob.Store, names []string, supportedVersion int) ([]*Document, error) {
+func readDocuments[Document Manifest | checkpoint | updatePlan](ctx context.Context, store blob.Store, names []string, supportedVersion int) ([]*Document, error) {
 	documents := make([]*Document, len(names))
 	reads, ctx := errgroup.WithContext(ctx)
 	reads.SetLimit(maxStoreRequests)

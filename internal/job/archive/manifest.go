@@ -68,6 +68,8 @@ type Header struct {
 	Base   BaseLink `json:"base,omitzero"`
 	// Salt is random if there is a Prefix, so that the public digest of an encrypted document confirms no guess of that.
 	Salt string `json:"salt,omitempty"`
+	// Cut is nil unless the export reads a cut. In a manifest, it is nil unless IsConsistent.
+	Cut *Cut `json:"cut,omitempty"`
 	// Merge is nil unless `backup merge` writes the export. The times are then those of its input.
 	Merge *MergeInfo `json:"merge,omitempty"`
 	// IsOutline marks the public part of an encrypted document, which has no interval, watermark or checksum.
@@ -80,13 +82,17 @@ func (h *Header) IsIncremental() bool { return h.Base != BaseLink{} }
 // Manifest describes a finished export.
 type Manifest struct {
 	Header
-	EndTime     time.Time `json:"end_time"`
-	RecordCount int64     `json:"record_count"`
-	// DeletedKeyCount is the sum over Files, if each has one.
+	// IsConsistent reports that the state equals one cut of the cluster.
+	IsConsistent bool      `json:"is_consistent"`
+	EndTime      time.Time `json:"end_time"`
+	RecordCount  int64     `json:"record_count"`
+	// DeletedKeyCount is the sum over Files and UpdateFiles, if each has one.
 	DeletedKeyCount *int64 `json:"deleted_key_count,omitempty"`
 	// Files is in position order.
 	Files []File `json:"files"`
-	// CatchUpFiles, in position order, hold records that were written after Files read their intervals.
+	// UpdateFiles is empty, or covers the order with change files that apply after Files.
+	UpdateFiles []File `json:"update_files,omitempty"`
+	// CatchUpFiles, in position order, are those of an earlier release's catch-up.
 	CatchUpFiles []File `json:"catch_up_files,omitempty"`
 }
 
@@ -103,6 +109,8 @@ type File struct {
 	EncryptedSize int64 `json:"encrypted_size,omitempty"`
 	// Checksum is "xxh128:" and the hexadecimal XXH3-128 of the file.
 	Checksum string `json:"checksum"`
+	// CutID names the cut that every page of the file is from.
+	CutID string `json:"cut_id,omitempty"`
 	// Marks is what the next incremental export starts from.
 	Marks watermark.Marks `json:"watermarks,omitempty"`
 }
@@ -143,7 +151,7 @@ func CheckFormatVersion(name string, content []byte, supportedVersion int) error
 }
 
 // decodeDocument decodes the manifest or checkpoint called name.
-func decodeDocument[Document Manifest | checkpoint | roundsDocument](name string, content []byte, supportedVersion int) (*Document, error) {
+func decodeDocument[Document Manifest | checkpoint | updatePlan | roundsDocument](name string, content []byte, supportedVersion int) (*Document, error) {
 	if err := CheckFormatVersion(name, content, supportedVersion); err != nil {
 		return nil, err
 	}
@@ -154,6 +162,15 @@ func decodeDocument[Document Manifest | checkpoint | roundsDocument](name string
 	return document, nil
 }
 
+// decodeManifest accepts a version above formatVersion only where it has its meaning.
+func decodeManifest(name string, content []byte) (*Manifest, error) {
+	manifest, err := decodeDocument[Manifest](name, content, updateVersion)
+	if err == nil && manifest.FormatVersion > formatVersion && !manifest.hasLineCatchUp() && len(manifest.UpdateFiles) == 0 {
+		return nil, CheckFormatVersion(name, content, formatVersion)
+	}
+	return manifest, err
+}
+
 // validate sorts the files, and checks everything but their coverage and their content.
 func (m *Manifest) validate(name string) error {
 	if m.FormatVersion < 1 || !m.Format.IsValid() || m.ClusterID == "" || m.StartTime.IsZero() {
@@ -162,7 +179,7 @@ func (m *Manifest) validate(name string) error {
 	if m.IsOutline {
 		return nil
 	}
-	return cmp.Or(validateFiles(name, m.Files), validateFiles(name, m.CatchUpFiles))
+	return cmp.Or(validateFiles(name, m.Files), validateFiles(name, m.UpdateFiles), validateFiles(name, m.CatchUpFiles))
 }
 
 func validateFiles(name string, files []File) error {

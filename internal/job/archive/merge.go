@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
@@ -21,6 +20,8 @@ type MergeInfo struct {
 	InputSHA256      string    `json:"manifest_sha256,omitempty"`
 	InputStartTime   time.Time `json:"start_time,omitzero"`
 	ExclusionsSHA256 string    `json:"exclusions_sha256,omitempty"`
+	// IncludesCatchUp is set if the files have the records of the input's catch-up, which release 0.3.0 wrote separately.
+	IncludesCatchUp bool `json:"includes_catch_up,omitempty"`
 	// Sequences is set if the input is the state of a continuous backup that was the latest at the first start.
 	Sequences []int `json:"sequences,omitempty"`
 }
@@ -32,7 +33,7 @@ func (e *Export) StartMerge(ctx context.Context, store blob.Store, exclusionsSHA
 		return nil, nil, err
 	}
 	info := &MergeInfo{Time: time.Now().UTC(), InputSHA256: e.ManifestSHA256, InputStartTime: e.StartTime, ExclusionsSHA256: exclusionsSHA256}
-	info.SyncTime, info.IsStale = e.GetSyncTime(), e.IsStale()
+	info.SyncTime, info.IsStale, info.IncludesCatchUp = e.GetSyncTime(), e.IsStale(), len(e.CatchUpFiles) > 0
 	header := Header{Format: FormatNative, ClusterID: e.ClusterID, StartTime: e.StartTime, Prefix: e.Prefix, Merge: info}
 	if e.IsContinuous() {
 		header.StartTime = e.GetSyncTime()
@@ -55,36 +56,24 @@ func (e *Export) StartMerge(ctx context.Context, store blob.Store, exclusionsSHA
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := e.checkChainUnmarked(ctx); err != nil { // From here on, a concurrent prune sees that e is needed.
+	err = e.checkChainUnmarked(ctx) // From here on, a concurrent prune sees that e is needed.
+	if err == nil && info.IncludesCatchUp && !session.Header.Merge.IncludesCatchUp {
+		session.Header.Merge, session.Files = info, nil
+		err = session.commit(ctx, checkpoint{IsSnapshot: true})
+	}
+	if err != nil {
 		session.Close()
 		return nil, nil, err
 	}
-	session.endTime = e.EndTime
 	return session, e, nil
 }
 
-// FinishMerge is Finish for a session of StartMerge.
-func (s *Session) FinishMerge(ctx context.Context) (*Manifest, error) {
-	s.Header.Merge = &MergeInfo{Time: time.Now().UTC(), SyncTime: s.Header.Merge.SyncTime, IsStale: s.Header.Merge.IsStale}
-	return s.Finish(ctx)
-}
-
-// NewPassCursor returns a cursor over the state of e before its catch-up, which the watermarks of its files describe.
-func (e *Export) NewPassCursor(interval position.Interval) Cursor {
-	if e.IsContinuous() {
-		return e.NewCursor(interval)
-	}
-	return e.newPassCursor(interval)
-}
-
-// NewCatchUpCursor returns a cursor over the records that the catch-up of e adds.
-func (e *Export) NewCatchUpCursor(interval position.Interval) Cursor {
-	return e.applyCatchUp(&fileCursor{export: e}, interval)
-}
-
-// AppendRecords is Append for a merge, whose output may be a catch-up.
-func (w *FileWriter) AppendRecords(encoder *Encoder, end position.Position, records []page.Record) error {
-	return w.appendSection(encoder, &section{end: end, recordCount: uint64(len(records)), Deletions: page.Deletions{Proof: page.ProofNone}}, records, nil)
+// FinishMerge is Finish for a session of StartMerge, which returned input.
+func (s *Session) FinishMerge(ctx context.Context, input *Export) (*Manifest, error) {
+	manifest := s.BuildManifest()
+	manifest.Merge = &MergeInfo{Time: manifest.EndTime, SyncTime: s.Header.Merge.SyncTime, IsStale: s.Header.Merge.IsStale}
+	manifest.EndTime, manifest.IsConsistent, manifest.Cut = input.EndTime, input.IsConsistent, input.Cut
+	return s.finishWith(ctx, manifest)
 }
 
 // FinishWithMarks is Finish for a file whose records are not from pages. The file gets its part of marks, outside omitted.

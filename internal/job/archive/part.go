@@ -11,55 +11,46 @@ import (
 	"slices"
 
 	"github.com/telwick/telwick/internal/job/blob"
-	"github.com/telwick/telwick/internal/job/segment"
 )
 
-// A part is a segment's pass or a catch-up. It is written like an export of its own, through a view of the
-// store, so it has its own log, lease and manifest.
+// A part is a segment's pass or its share of an update. It is written like an export of its own, through a
+// partStore, so it has its own log, lease and manifest.
 
-// ErrPartFinished reports that an earlier session has finished the pass or the catch-up.
+// ErrPartFinished reports that an earlier session has finished the pass or the update of the segment.
 var ErrPartFinished = errors.New("the part of the export is finished")
 
-func newPartSession(store blob.Store, header Header, part segment.Segment) *Session {
-	if part.IsWhole() {
-		return newSession(store, header)
-	}
-	view := segmentStore{store, part.Index}
+// startPart takes over the part with id, or returns ErrPartFinished. header has the watermarks of the whole order.
+func (u *Unfinished) startPart(ctx context.Context, id partID, header Header) (*Session, error) {
+	view, interval := partStore{u.store, id}, u.getSegment(id.segmentIndex).Interval()
 	session := newSession(view, header)
-	session.segment, session.baseSequence = part, view.getBaseSequence()
-	return session
-}
-
-func (s *Session) isPart() bool { return s.isCatchUp || !s.segment.IsWhole() }
-
-// startPart takes the store that newPartSession was given.
-func (s *Session) startPart(ctx context.Context, store blob.Store, checkResume func(Header) error) error {
-	if err := s.reopenIfDamaged(ctx, store, checkResume); err != nil {
-		return err
+	session.segment, session.baseSequence = u.getSegment(id.segmentIndex), id.getBaseSequence()
+	session.Header.Watermarks = clipWatermarks(header.Watermarks, interval)
+	checkResume := func(existing Header) error { return u.checkMember("checkpoints", existing) }
+	if id.updateNumber == 0 { // Another update replaces one that has lost a file.
+		if err := session.reopenIfDamaged(ctx, view, checkResume); err != nil {
+			return nil, err
+		}
 	}
-	err := s.start(ctx, checkResume)
+	err := session.start(ctx, checkResume)
 	if errors.As(err, new(finishedError)) {
-		return ErrPartFinished
+		return nil, ErrPartFinished
 	}
-	return err
+	return session, err
 }
 
 // reopenIfDamaged turns the finished part of s, which has not started, back into an unfinished one if one of its files is
-// missing or truncated. store is the argument of newPartSession.
-func (s *Session) reopenIfDamaged(ctx context.Context, store blob.Store, checkResume func(Header) error) error {
-	name := ManifestName
-	if !s.segment.IsWhole() {
-		name = formatSegmentManifestName(s.segment.Index)
-	}
-	content, err := readPartManifest(ctx, store, name)
+// missing or truncated.
+func (s *Session) reopenIfDamaged(ctx context.Context, view partStore, checkResume func(Header) error) error {
+	name := view.formatManifestName()
+	content, err := readOptionalDocument(ctx, view.Store, name)
 	if content == nil || err != nil {
 		return err
 	}
-	manifest, err := decodeDocument[Manifest](name, content, lineCatchUpVersion)
+	manifest, err := decodeDocument[Manifest](name, content, updateVersion)
 	if err != nil {
 		return err
 	}
-	listing, err := s.store.List(ctx)
+	listing, err := view.List(ctx)
 	if err != nil || findLostFile(manifest.Files, listing) == nil {
 		return err
 	}
@@ -79,21 +70,18 @@ func (s *Session) reopenIfDamaged(ctx context.Context, store blob.Store, checkRe
 		snapshot.Files = append(snapshot.Files, StagedFile{File: file})
 	}
 	encoded, _ := json.Marshal(snapshot) // No field can fail.
-	if err := createExclusively(ctx, s.store, formatCheckpointName(lastSequence+1), encoded); err != nil {
+	if err := createExclusively(ctx, view, formatCheckpointName(lastSequence+1), encoded); err != nil {
 		return err
 	}
 	// Another process may have repaired the part meanwhile.
-	if current, err := readPartManifest(ctx, store, name); err != nil || !bytes.Equal(current, content) {
+	if current, err := readOptionalDocument(ctx, view.Store, name); err != nil || !bytes.Equal(current, content) {
 		return err
 	}
-	return store.Delete(ctx, name)
+	return view.Delete(ctx, name)
 }
 
-// readPartManifest returns nil if the file is absent. Unlike the Open of a part's store, it does not fall back on the export's manifest.
-func readPartManifest(ctx context.Context, store blob.Store, name string) ([]byte, error) {
-	if view, isPrefixed := store.(prefixedStore); isPrefixed {
-		store, name = view.store, view.prefix+name
-	}
+// readOptionalDocument returns nil if the file is absent.
+func readOptionalDocument(ctx context.Context, store blob.Store, name string) ([]byte, error) {
 	content, err := readDocument(ctx, store, name)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -109,29 +97,23 @@ func findLostFile(files []File, listing map[string]int64) *File {
 	return nil
 }
 
-// LostFileError reports that a file of a finished part is missing or truncated. The next session of the part exports its interval again.
+// LostFileError reports that a file of a finished pass is missing or truncated. The next session of that pass exports its interval again.
 type LostFileError struct {
-	// SegmentIndex is 0 in an export without segments.
 	SegmentIndex int
 	path         string
 }
 
 func (e *LostFileError) Error() string { return e.path + " is missing or truncated" }
 
-// readParts returns the manifests called names, which are by segment, or a LostFileError. namePrefix is what store adds to a name.
-func readParts(ctx context.Context, store blob.Store, namePrefix string, names []string) ([]*Manifest, error) {
-	parts, err := readDocuments[Manifest](ctx, store, names, lineCatchUpVersion)
-	if err != nil {
-		return nil, err
+// checkPassFiles returns a *LostFileError unless listing has each of files, which are of finished passes.
+func (u *Unfinished) checkPassFiles(files []File, listing map[string]int64) error {
+	file := findLostFile(files, listing)
+	switch {
+	case file == nil:
+		return nil
+	case u.whole != nil:
+		return newRemovalError(u.store, file)
 	}
-	listing, err := store.List(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for i, part := range parts {
-		if file := findLostFile(part.Files, listing); file != nil {
-			return nil, &LostFileError{SegmentIndex: i, path: fmt.Sprintf("%s/%s%s", store, namePrefix, file.Name)}
-		}
-	}
-	return parts, nil
+	sequence, _ := parseNumber(dataFileName, file.Name)
+	return &LostFileError{SegmentIndex: findPart(sequence).segmentIndex, path: fmt.Sprintf("%s/%s", u.store, file.Name)}
 }

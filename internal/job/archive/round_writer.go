@@ -135,7 +135,7 @@ func (w *RoundWriter) claimNextRound(ctx context.Context, base *Export) error {
 	if err != nil {
 		return err
 	}
-	w.last = round{Sequence: -1, Marks: clipMarks(ListMarks(base.Files), w.log.segment.Interval())}
+	w.last = round{Sequence: -1, Marks: clipMarks(base.ListMarks(), w.log.segment.Interval())}
 	if sequence >= 0 {
 		w.last, err = w.log.readRound(ctx, sequence)
 		if err == nil {

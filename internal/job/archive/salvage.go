@@ -82,13 +82,33 @@ func (e *Export) hasLeftoverLog(ctx context.Context) (bool, error) {
 	for name := range listing {
 		if session, isData := parseNumber(dataFileName, name); isData && !isListed[name] {
 			_, hasCheckpoint := listing[formatCheckpointName(session)]
-			_, hasManifest := listing[formatSegmentManifestName(session/sequencesPerSegment-firstSegmentNumber)]
+			_, hasManifest := listing[findPart(session).formatManifestName()]
 			if !hasCheckpoint && !hasManifest {
 				return true, nil
 			}
 		}
 	}
 	return false, err
+}
+
+// addUnfinishedUpdates adds the records of the updates to e, which has no manifest. They may be the only copy of writes that
+// the cluster has lost.
+func (e *Export) addUnfinishedUpdates(ctx context.Context, listing map[string]int64) error {
+	lastNumber := 0
+	for name := range listing {
+		lastNumber = max(lastNumber, findUpdateNumber(name))
+	}
+	var files []File
+	for number := 1; number <= lastNumber; number++ {
+		log, _, err := readLog(ctx, e.Store, number)
+		if err != nil {
+			return err
+		}
+		files = append(files, log.selectPresentFiles(listing)...)
+	}
+	e.CatchUpFiles = selectLatest(slices.DeleteFunc(files, func(file File) bool { return file.RecordCount == 0 }))
+	e.hasSalvagedCatchUp = len(e.CatchUpFiles) > 0
+	return nil
 }
 
 // addUnlistedFiles adds to the increment e the catch-up and the changed records that its leftover log does not list.
@@ -101,7 +121,7 @@ func (e *Export) addUnlistedFiles(ctx context.Context) (err error) {
 	return err
 }
 
-// describeFiles fills export from the data files of its pass and catch-up alone. It then counts as unfinished, and each file claims only
+// describeFiles fills export from the data files of its pass, updates and catch-up alone. It then counts as unfinished, and each file claims only
 // the interval from its first to its last record. JSON Lines files lose their checksum that way.
 func describeFiles(ctx context.Context, export *Export) (*Export, error) {
 	listing, err := export.Store.List(ctx)
@@ -110,9 +130,13 @@ func describeFiles(ctx context.Context, export *Export) (*Export, error) {
 	}
 	var keyErr error
 	hasOpenedFile := false
+	// A JSON Lines update replaces the pass.
+	hasPass := slices.ContainsFunc(slices.Collect(maps.Keys(listing)), func(name string) bool {
+		return dataFileName.MatchString(name) && (findUpdateNumber(name) == 0 || !isLineFile(name))
+	})
 	for _, name := range slices.Sorted(maps.Keys(listing)) {
 		files, cursor := &export.CatchUpFiles, export.newCatchUpCursor(name, nil, position.All())
-		if dataFileName.MatchString(name) {
+		if dataFileName.MatchString(name) && (findUpdateNumber(name) == 0 || !hasPass) {
 			export.Format = Format(path.Ext(name)[1:])
 			files, cursor = &export.Files, export.newFileCursor(position.All())
 		} else if !dataFileName.MatchString(trimCatchUpPrefix(name)) {

@@ -2,7 +2,6 @@ package archive
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -53,7 +52,7 @@ type Session struct {
 	lock    io.Closer
 	owner   owner
 	segment segment.Segment
-	// baseSequence precedes every sequence of the segment.
+	// baseSequence precedes every sequence of a part. It is 0 in any other session.
 	baseSequence int
 	// number is the sequence of the session's first checkpoint.
 	number       int
@@ -64,20 +63,26 @@ type Session struct {
 	indexes          fileIndexes
 	// unpublished holds the staging ID of each committed fragment that stays staged, by name.
 	unpublished map[string]string
-	isCatchUp   bool
+	// plan, unless it is nil, completes the header of a new export.
+	plan func(*Header) error
+	// hasEnded is set once the session may commit nothing more.
+	hasEnded bool
 	// committedWatermarks is Header.Watermarks as of the session's last checkpoint.
 	committedWatermarks *watermark.Set
 
 	Header Header
 	// Files holds the committed files of all sessions, in position order.
 	Files []File
-	// CatchUpFiles is for the manifest that Finish writes.
-	CatchUpFiles []File
-	// endTime, unless zero, is that of the manifest.
-	endTime time.Time
+	// CutID is the File.CutID of new files. It may change only while no file is open.
+	CutID string
 	// SkipsDeletedKeyCount is for an increment that cannot read the keys of its base.
 	SkipsDeletedKeyCount bool
 }
+
+func (s *Session) getUpdateNumber() int { return findPart(s.baseSequence).updateNumber }
+
+// GetSegment returns the segment whose files the session writes.
+func (s *Session) GetSegment() segment.Segment { return s.segment }
 
 // deleteUncommittedFiles spares the files of later sessions, in case this one has been taken over.
 func (s *Session) deleteUncommittedFiles(ctx context.Context, listing map[string]int64) error {
@@ -103,10 +108,10 @@ func (s *Session) CreateFile(start position.Position) (*FileWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := File{Name: name, Interval: position.Interval{Start: start, End: start}}
+	file := File{Name: name, Interval: position.Interval{Start: start, End: start}, CutID: s.CutID}
 	writer := &FileWriter{
 		file: file, index: index, format: s.Header.Format, output: output, checksum: xxh3.New(),
-		isIncremental: s.Header.IsIncremental(), isCatchUp: s.isCatchUp, countsDeletedKeys: s.Header.IsIncremental() && !s.SkipsDeletedKeyCount,
+		isIncremental: s.Header.IsIncremental() || s.getUpdateNumber() > 0, countsDeletedKeys: s.Header.IsIncremental() && !s.SkipsDeletedKeyCount,
 	}
 	writer.startFragment()
 	return writer, nil
@@ -139,9 +144,10 @@ func (s *Session) encodeCheckpoint(entry checkpoint) []byte {
 	return content
 }
 
-func (s *Session) commit(ctx context.Context, entry checkpoint) error {
+func (s *Session) commit(ctx context.Context, entry checkpoint) (err error) {
+	defer func() { s.hasEnded = s.hasEnded || entry.IsReleased || err != nil }()
 	name := formatCheckpointName(s.lastSequence + 1)
-	entry.IsSnapshot = entry.IsDiscarded || s.lastSequence-s.snapshotSequence >= max(minSnapshotPeriod, len(s.Files)/snapshotFilesPerCheckpoint)
+	entry.IsSnapshot = entry.IsSnapshot || s.lastSequence-s.snapshotSequence >= max(minSnapshotPeriod, len(s.Files)/snapshotFilesPerCheckpoint)
 	if err := createExclusively(ctx, s.store, name, s.encodeCheckpoint(entry)); err != nil {
 		return err
 	}
@@ -241,33 +247,36 @@ func (s *Session) DiscardFiles(ctx context.Context) error {
 	})
 }
 
-// BuildManifest describes the committed files and CatchUpFiles.
+// BuildManifest describes the committed files.
 func (s *Session) BuildManifest() *Manifest {
-	manifest := newManifest(s.Header, s.Files, cmp.Or(s.endTime, time.Now().UTC()))
-	manifest.SetCatchUpFiles(s.CatchUpFiles)
-	return manifest
+	return newManifest(s.Header, s.Files, time.Now().UTC())
 }
 
-// Finish writes the manifest, provided that the committed files cover the session's segment.
+// Finish writes the manifest of a session of StartSession, provided that the committed files cover the order.
 func (s *Session) Finish(ctx context.Context) (*Manifest, error) {
-	manifest := s.BuildManifest()
-	listing, err := manifest.checkFiles(ctx, s.store, s.segment.Interval())
+	return s.finishWith(ctx, s.BuildManifest())
+}
+
+func (s *Session) finishWith(ctx context.Context, manifest *Manifest) (*Manifest, error) {
+	listing, err := manifest.checkFiles(ctx, s.store, position.All())
+	if err == nil {
+		err = s.discardLeftovers(ctx, listing)
+	}
 	if err != nil {
 		return nil, err
 	}
+	return manifest, manifest.writeWithCopy(ctx, s.store, listing)
+}
+
+// discardLeftovers removes what this and the earlier sessions have written and not committed.
+func (s *Session) discardLeftovers(ctx context.Context, listing map[string]int64) error {
 	if err := s.deleteUncommittedFiles(ctx, listing); err != nil {
-		return nil, err
+		return err
 	}
 	for _, earlier := range s.earlierSessions {
 		_ = earlier.discardFiles(ctx, s.store, s.Header.Format) // As in deleteUncommittedFiles.
 	}
-	if !s.segment.IsWhole() && !s.isCatchUp && manifest.Format == FormatJSONLines {
-		manifest.FormatVersion = lineCatchUpVersion
-	}
-	if s.isPart() {
-		return manifest, manifest.write(ctx, s.store, listing, manifest.encode())
-	}
-	return manifest, manifest.writeWithCopy(ctx, s.store, listing)
+	return nil
 }
 
 // DeleteExport ends the session, and deletes the data of its export, so that the next session starts a new one.
@@ -279,7 +288,7 @@ func (s *Session) DeleteExport(ctx context.Context) error {
 	}
 	// The commit shows that the listing has no file of a later session.
 	s.Files = nil
-	if err := s.commit(ctx, checkpoint{IsReleased: true, IsDiscarded: true}); err != nil {
+	if err := s.commit(ctx, checkpoint{IsReleased: true, IsSnapshot: true, IsDiscarded: true}); err != nil {
 		return err
 	}
 	return deleteFiles(ctx, s.store, listing, func(name string) bool { return dataFileName.MatchString(name) || catchUpPrefix.MatchString(name) })

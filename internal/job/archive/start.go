@@ -76,8 +76,8 @@ func newFinishedError(store blob.Store) error {
 }
 
 // readWritableLog is readLog for a store that must have no finished export.
-func readWritableLog(ctx context.Context, store blob.Store) (*checkpointLog, map[string]int64, error) {
-	log, listing, err := readLog(ctx, store)
+func readWritableLog(ctx context.Context, store blob.Store, updateNumber int) (*checkpointLog, map[string]int64, error) {
+	log, listing, err := readLog(ctx, store, updateNumber)
 	_, isFinished := listing[ManifestName]
 	switch {
 	case isFinished:
@@ -91,12 +91,12 @@ func readWritableLog(ctx context.Context, store blob.Store) (*checkpointLog, map
 }
 
 func (s *Session) acquireOwnership(ctx context.Context, checkResume func(Header) error) error {
-	log, listing, err := readWritableLog(ctx, s.store)
+	log, listing, err := readWritableLog(ctx, s.store, s.getUpdateNumber())
 	if err != nil {
 		return err
 	}
 	// A part that has lost its log is in a resumable export, and starts again.
-	if err := checkForeignFiles(s.store, listing, log.last != nil || s.isPart()); err != nil {
+	if err := checkForeignFiles(s.store, listing, log.last != nil || s.baseSequence > 0); err != nil {
 		return err
 	}
 	s.lastSequence = max(log.lastSequence, s.baseSequence)
@@ -110,7 +110,12 @@ func (s *Session) acquireOwnership(ctx context.Context, checkResume func(Header)
 		if err := s.waitForLease(ctx, log.last); err != nil {
 			return err
 		}
+	} else if s.plan != nil {
+		if err := s.plan(&s.Header); err != nil {
+			return err
+		}
 	}
+	s.hasEnded = false // An earlier attempt may have been fenced.
 	if err := s.Commit(ctx, nil); err != nil {
 		return err
 	}
@@ -135,8 +140,7 @@ func checkForeignFiles(store blob.Store, listing map[string]int64, isResumable b
 // waitForLease returns nil once the session that wrote last has ended, or has been silent for too long.
 // It returns ErrFenced if that session ends meanwhile, so that the caller reads the log again.
 func (s *Session) waitForLease(ctx context.Context, last *checkpoint) error {
-	isLocal := last.Owner.Host == s.owner.Host && s.owner.Host != ""
-	if last.IsReleased || (isLocal && (s.lock != nil || errors.Is(syscall.Kill(last.Owner.ProcessID, 0), syscall.ESRCH))) {
+	if last.IsReleased || (s.lock != nil && last.Owner.isOnHostOf(s.owner)) || last.Owner.hasExited(s.owner) {
 		return nil
 	}
 	name := formatCheckpointName(s.number)
@@ -191,7 +195,7 @@ func (s *Session) adoptFiles(ctx context.Context, log *checkpointLog, earlierLis
 	}
 	for name := range listing {
 		// A live session deletes its old checkpoints, so the name may have been free for that reason.
-		if sequence, ok := parseNumber(checkpointName, name); ok && sequence > s.number {
+		if sequence, ok := parseNumber(checkpointName, name); ok && sequence > s.number && findPart(sequence).updateNumber == s.getUpdateNumber() {
 			return ErrFenced
 		}
 	}

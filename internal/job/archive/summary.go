@@ -27,6 +27,7 @@ type Summary struct {
 	// ManifestSHA256 is empty unless the export has or had a manifest. EndTime is zero if it never had a state.
 	ManifestSHA256 string
 	EndTime        time.Time
+	IsConsistent   bool
 	// Recorded is nil unless it is a continuous backup.
 	Recorded    *RecordedRange
 	RecordCount int64
@@ -143,6 +144,7 @@ func isForeignDocument(ctx context.Context, store blob.Store, name string) bool 
 
 func (s *Summary) setManifest(export *Export) {
 	s.Header, s.ManifestSHA256, s.EndTime, s.RecordCount = export.Header, export.ManifestSHA256, export.EndTime, export.RecordCount
+	s.IsConsistent = export.IsConsistent
 }
 
 func (s *Summary) readFinished(ctx context.Context, store blob.Store, listing map[string]int64) error {
@@ -154,7 +156,7 @@ func (s *Summary) readFinished(ctx context.Context, store blob.Store, listing ma
 	if export.EndTime.IsZero() {
 		return newCorruptionError(ManifestName, "end_time is missing")
 	}
-	if err := cmp.Or(export.CheckComplete(), export.checkListing(listing, export.Files)); err != nil {
+	if err := cmp.Or(export.CheckComplete(), export.checkListing(listing, export.listOwnFiles())); err != nil {
 		return err
 	}
 	s.HasIntactPass = true
@@ -175,7 +177,7 @@ func (s *Summary) readContinuous(ctx context.Context, store blob.Store) error {
 }
 
 func (s *Summary) readUnfinished(ctx context.Context, store blob.Store, listing map[string]int64) error {
-	log, err := readCheckpoints(ctx, store, listing)
+	log, err := readCheckpoints(ctx, store, listing, 0)
 	if err != nil {
 		return err
 	}
@@ -189,7 +191,9 @@ func (s *Summary) readUnfinished(ctx context.Context, store blob.Store, listing 
 // mayBeIncremental judges an export without a readable header by the start of its smallest data file.
 func mayBeIncremental(ctx context.Context, store blob.Store, listing map[string]int64) bool {
 	names := slices.Collect(maps.Keys(listing))
-	dataNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !dataFileName.MatchString(name) })
+	dataNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return !dataFileName.MatchString(name) || findUpdateNumber(name) > 0
+	})
 	if len(dataNames) == 0 {
 		return slices.ContainsFunc(names, isRecoverableLogName)
 	}
@@ -215,7 +219,7 @@ func isRecoverableLogName(name string) bool {
 			return number == 0
 		}
 	}
-	return name == ContinuousName || checkpointName.MatchString(name) || segmentManifestName.MatchString(name)
+	return name == ContinuousName || checkpointName.MatchString(name) || partManifestName.MatchString(name)
 }
 
 // BaseFinder finds bases as the readers of exports do. It is not safe for concurrent use.

@@ -37,9 +37,9 @@ type FileWriter struct {
 	table *symbols.Table
 	// uncut holds the pages since the last CutFragment.
 	uncut Fragment
-	// Either of these makes a native file a change file.
-	isIncremental, isCatchUp bool
-	countsDeletedKeys        bool
+	// isIncremental makes a native file a change file.
+	isIncremental     bool
+	countsDeletedKeys bool
 	// prefersSize encodes blocks with Zstandard.
 	prefersSize bool
 }
@@ -63,12 +63,8 @@ func (w *FileWriter) Append(encoder *Encoder, end position.Position, records []p
 // AppendPage is Append for a page of a cluster, which is a change page only if the file is a change file.
 func (w *FileWriter) AppendPage(encoder *Encoder, p *kvclient.Page) error {
 	header := section{end: p.Interval.End, recordCount: uint64(len(p.Records)), Deletions: p.Deletions}
-	if w.isCatchUp {
-		header.Deletions = page.Deletions{Proof: page.ProofNone} // Not even a complete page deletes.
-	} else {
-		w.marks.Add(p.Interval, p.Watermark)
-		w.uncut.marks.Add(p.Interval, p.Watermark)
-	}
+	w.marks.Add(p.Interval, p.Watermark)
+	w.uncut.marks.Add(p.Interval, p.Watermark)
 	return w.appendSection(encoder, &header, p.Records, p.CleanBlocks())
 }
 
@@ -82,7 +78,7 @@ func (w *FileWriter) getMagic() string {
 	switch {
 	case w.format == FormatJSONLines:
 		return ""
-	case w.isIncremental || w.isCatchUp:
+	case w.isIncremental:
 		return changeMagic
 	}
 	return nativeMagic

@@ -43,6 +43,8 @@ type AuditOptions struct {
 	AllowForeignBaseline bool
 	// CheckValues also compares the values of held keys with the baseline, and their versions if it is of the same cluster.
 	CheckValues bool
+	// CutID, unless it is empty, names the cut to audit in place of the live records.
+	CutID string
 	// Dialect applies to the holds. The audit sets its OnTitle and OnTitleHold.
 	Dialect textfile.Dialect
 	Workers int
@@ -138,6 +140,9 @@ func Audit(ctx context.Context, cluster *kvclient.Client, holdsFile io.Reader, o
 			return nil, fmt.Errorf("holds: %w", err)
 		}
 	}
+	if err == nil && options.CutID != "" {
+		err = report.addCut(ctx, cluster, options.CutID)
+	}
 	if err == nil {
 		a.checksVersions = options.CheckValues && options.Baseline.ClusterID == report.ClusterID
 		report.CheckVersions = a.checksVersions
@@ -216,12 +221,15 @@ func (a *auditor) checkPart(ctx context.Context, part position.Interval) error {
 	return err
 }
 
-// checkKeys reads the pages that hold keys, confirms each discrepancy with a point read, and then
+// checkKeys reads the pages that hold keys, confirms each live discrepancy with a point read, and then
 // reports and counts keys.
 func (a *auditor) checkKeys(ctx context.Context, keys []expectedKey) error {
-	suspects, err := findDiscrepancies(ctx, a.cluster, keys, a.options.CheckValues)
+	suspects, err := findDiscrepancies(ctx, a.cluster, keys, kvclient.ScanOptions{KeysOnly: !a.options.CheckValues, Cut: a.options.CutID})
 	if err != nil {
 		return err
+	}
+	if a.options.CutID != "" {
+		return a.recordResults(keys)
 	}
 	err = job.ProcessConcurrently(ctx, maxConfirmations, suspects, func(ctx context.Context, key *expectedKey) error {
 		record, err := a.cluster.Get(ctx, []byte(key.position.Key()))

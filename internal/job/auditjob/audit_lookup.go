@@ -18,12 +18,12 @@ const (
 )
 
 // findDiscrepancies merges keys, which are in position order, with pages of the cluster, and
-// returns those that a page lacks or has with another value or version.
+// returns those that have a finding: a page lacks them, or has another value or version.
 //
 // Each page starts at the first key that is still unresolved. Pages grow while keys are dense and
 // shrink while they are sparse, so the cost follows the number of keys and not the cluster's size.
-func findDiscrepancies(ctx context.Context, cluster *kvclient.Client, keys []expectedKey, readValues bool) (suspects []*expectedKey, err error) {
-	options := kvclient.ScanOptions{KeysOnly: !readValues, PageRecords: minLookupRecords, PageBytes: job.PageSize}
+func findDiscrepancies(ctx context.Context, cluster *kvclient.Client, keys []expectedKey, options kvclient.ScanOptions) (suspects []*expectedKey, err error) {
+	options.PageRecords, options.PageBytes = minLookupRecords, job.PageSize
 	for len(keys) > 0 {
 		options.Interval = &position.Interval{Start: keys[0].position, End: keys[findLastToRead(keys)].position.Successor()}
 		page, err := cluster.ReadPage(ctx, keys[0].position, options)
@@ -36,7 +36,11 @@ func findDiscrepancies(ctx context.Context, cluster *kvclient.Client, keys []exp
 			for len(records) > 0 && key.position.CompareKey(position.HashKey(records[0].Key), records[0].Key) > 0 {
 				records = records[1:]
 			}
-			if len(records) == 0 || string(records[0].Key) != key.position.Key() || key.compareRecord(records[0].Value, records[0].Version) != "" {
+			key.finding = findingMissing
+			if len(records) > 0 && string(records[0].Key) == key.position.Key() {
+				key.finding = key.compareRecord(records[0].Value, records[0].Version)
+			}
+			if key.finding != "" {
 				suspects = append(suspects, key)
 			}
 		}

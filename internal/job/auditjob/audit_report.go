@@ -3,6 +3,7 @@ package auditjob
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -10,6 +11,8 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/internal/encoding/jsonl"
+	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 const reportFormatVersion = 1
@@ -76,6 +79,7 @@ type AuditReport struct {
 	IsComplete         bool            `json:"complete"`
 	ClusterID          string          `json:"cluster_id"`
 	Segment            string          `json:"segment,omitempty"`
+	Cut                *archive.Cut    `json:"cut,omitempty"`
 	StartTime          time.Time       `json:"start_time"`
 	EndTime            time.Time       `json:"end_time"`
 	HoldsSHA256        string          `json:"holds_sha256"`
@@ -111,6 +115,16 @@ func newAuditReport(holdsSHA256 string, holds *HoldIndex, options AuditOptions) 
 		report.Baseline = &BaselineReport{export.Store.String(), export.ManifestSHA256, export.ClusterID, export.StartTime, export.EndTime}
 	}
 	return report
+}
+
+// addCut records the cut with id, or fails if it is lost.
+func (r *AuditReport) addCut(ctx context.Context, cluster *kvclient.Client, id string) error {
+	cut, err := cluster.GetCut(ctx, id)
+	if err != nil {
+		return fmt.Errorf("--cut: %w", err)
+	}
+	r.Cut = &archive.Cut{ID: cut.ID, Time: cut.Time.UTC()}
+	return nil
 }
 
 // CountFindings returns the number of lines that the audit printed.

@@ -91,7 +91,7 @@ func (r *testRoot) startExport(name, baseName string, header archive.Header) *ar
 		}
 		writer, err := session.CreateFile(interval.Start)
 		require.NoError(r.t, err)
-		require.NoError(r.t, writer.AppendRecords(&archive.Encoder{}, interval.End, records))
+		require.NoError(r.t, writer.AppendPage(&archive.Encoder{}, &kvclient.Page{Interval: interval, Records: records, Deletions: page.Deletions{Proof: page.ProofNone}}))
 		file, err := writer.Finish(ctx)
 		require.NoError(r.t, err)
 		files = append(files, file)

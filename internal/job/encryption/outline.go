@@ -10,8 +10,8 @@ import (
 // here. None may hold a key, a position or a hash of either: the hash of a short key or tag can be inverted.
 var publicFields = []string{
 	"format_version", "format", "cluster_id", "start_time", "end_time", "time", "sync_time", "segment_count",
-	"merge", "base", "location", "manifest_sha256",
-	"files", "catch_up_files", "name", "size", "encrypted_size", "record_count", "deleted_key_count",
+	"is_consistent", "merge", "base", "location", "manifest_sha256",
+	"files", "update_files", "catch_up_files", "name", "size", "encrypted_size", "record_count", "deleted_key_count",
 	"owner", "host", "process_id", "released", "snapshot",
 }
 

@@ -7,9 +7,10 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"time"
 
-	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/base/interruption"
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
@@ -22,8 +23,14 @@ import (
 // deploy/backup/telwick-backup matches the start of exportRollbackAdvice.
 const exportRollbackAdvice = "This export cannot be completed: start one with a new --output. `import --allow-partial` restores the records that it has."
 
-// maxCatchUpAttempts bounds the wait for a process that has been taken over.
-const maxCatchUpAttempts = 60
+const (
+	minHeartbeatInterval = time.Second
+	// intervalPerSegment lengthens that interval and minStatusInterval, so that all processes together read the status and
+	// send a heartbeat fewer than 200 times a second.
+	intervalPerSegment = 5 * time.Millisecond
+	// heartbeatsPerTimeout is the least number of heartbeats within ExportOptions.SilenceTimeout.
+	heartbeatsPerTimeout = 4
+)
 
 // ErrEmptyExport reports that an export has no record, and therefore no manifest.
 var ErrEmptyExport = errors.New("the export has no record")
@@ -40,6 +47,10 @@ type ExportOptions struct {
 	BaseLink archive.BaseLink
 	// CheckBaseLink fails unless a reader of the output finds a whole chain through the link. Base requires it.
 	CheckBaseLink func(archive.BaseLink) error
+	// CutID, unless it is empty, names the cut to read. The export fails once that is lost.
+	CutID string
+	// AllowInconsistent reads no cut. It excludes CutID.
+	AllowInconsistent bool
 	// AllowEmpty finishes an export whose whole state has no record.
 	AllowEmpty bool
 	// NoWait ends the process of a segment after its pass, unless every other pass is finished.
@@ -59,40 +70,89 @@ type ExportResult struct {
 	UnfinishedSegmentCount int
 }
 
+// exporter is one process of an export. After the pass over its segment, which may be the whole order, it takes whichever step
+// the status of the export assigns to it, until the manifest exists. Two processes may see different statuses and take the same
+// step: a lease keeps them from sharing a part, and the other steps can be repeated.
+type exporter struct {
+	cluster   *kvclient.Client
+	store     blob.Store
+	options   ExportOptions
+	clusterID string
+	export    *archive.Unfinished
+	silence   silenceDetector
+	// updateCount counts the updates that the process has planned.
+	updateCount int
+	result      ExportResult
+}
+
 // Export writes every record of options.Segment to store, or resumes doing so.
-func Export(ctx context.Context, cluster *kvclient.Client, store blob.Store, options ExportOptions) (result ExportResult, err error) {
-	header, err := options.newHeader(ctx, cluster)
+func Export(ctx context.Context, cluster *kvclient.Client, store blob.Store, options ExportOptions) (ExportResult, error) {
+	e := &exporter{cluster: cluster, store: store, options: options}
+	if err := e.join(ctx); err != nil {
+		return e.result, err
+	}
+	saveCtx := context.WithoutCancel(ctx)
+	defer e.export.Close(saveCtx)
+	if err := options.checkBase(ctx, e.clusterID); err != nil { // A prune may have missed the first checkpoint.
+		return e.result, err
+	}
+	if err := e.runPass(ctx); err != nil {
+		return e.result, err
+	}
+	workErr, leaseErr := job.RunWithCheckpoints(ctx, e.finishExport, func() error { return e.export.KeepLease(saveCtx) })
+	if workErr != nil && leaseErr != nil {
+		return e.result, fmt.Errorf("save progress: %w", leaseErr)
+	}
+	return e.result, workErr
+}
+
+// join sets e.export. The process that starts the export makes its cut.
+func (e *exporter) join(ctx context.Context) error {
+	options := &e.options
+	header, err := options.newHeader(ctx, e.cluster)
 	if err != nil {
-		return result, err
+		return err
 	}
-	if !options.Segment.IsWhole() {
-		return exportSegment(ctx, cluster, store, header, options)
+	e.clusterID = header.ClusterID
+	if options.CutID != "" {
+		if header.Cut, err = options.fetchNamedCut(ctx, e.cluster); err != nil {
+			return err
+		}
+		if header.Cut.Time.Before(header.StartTime) { // An export has every write before its start.
+			header.StartTime = header.Cut.Time
+		}
 	}
-	monitor := monitorExport(ctx, cluster, position.All(), nil)
-	defer func() { monitor.Stop() }()
-	header.Watermarks = monitor.Summarize()
-	var saved *watermark.Set
-	session, err := archive.StartSession(ctx, store, header, func(existing archive.Header) error {
-		saved = continuity.GetSavedWatermarks(existing.Watermarks)
-		return checkExportHeader(store, existing, header, options)
+	var ownCut *archive.Cut
+	baseline := continuity.RecordBaseline(e.cluster, position.All())
+	e.export, err = archive.Join(ctx, e.store, archive.JoinOptions{
+		Segment: options.Segment, Header: header,
+		Plan: func(header *archive.Header) (err error) {
+			if header.Cut == nil && !options.AllowInconsistent {
+				if ownCut, err = e.createFirstCut(ctx); err != nil {
+					return err
+				}
+				header.Cut = ownCut
+			}
+			header.Watermarks = e.fetchWatermarks(ctx, continuity.Options{Baseline: baseline})
+			return interruption.GetError(ctx)
+		},
+		CheckHeader:            func(existing archive.Header) error { return checkExportHeader(e.store, existing, header, *options) },
+		MaxStartTimeDifference: cmp.Or(options.MaxCheckpointAge, kvclient.DefaultMaxCheckpointAge),
+		HeartbeatInterval:      min(minHeartbeatInterval+time.Duration(options.Segment.Count)*intervalPerSegment, options.SilenceTimeout/heartbeatsPerTimeout),
 	})
-	if err != nil {
-		return result, err
+	if ownCut != nil && (err != nil || e.export.GetCutID() != ownCut.ID) {
+		e.deleteCut(ctx, ownCut)
 	}
-	defer session.Close()
-	if err := options.checkBase(ctx, header.ClusterID); err != nil { // A prune may have missed the first checkpoint.
-		return result, err
-	}
-	if saved != nil {
-		monitor = monitorExport(ctx, cluster, position.All(), saved)
-	}
-	if err := newMainPass(cluster, monitor, options).writeFiles(ctx, session); err != nil {
-		return result, err
-	}
-	monitor.Stop()
-	result.Whole, err = finishWholeExport(ctx, cluster, store, session, options)
-	result.Pass = result.Whole
-	return result, err
+	return err
+}
+
+// fetchWatermarks returns the state of the available partitions, added to options.Saved. The pages of a cut do not
+// reach a monitor, so only a call after the cut lets the export notice that the cluster has lost their writes.
+func (e *exporter) fetchWatermarks(ctx context.Context, options continuity.Options) *watermark.Set {
+	options.Interval, options.Advice = position.All(), exportRollbackAdvice
+	monitor := continuity.Start(ctx, e.cluster, options)
+	defer monitor.Stop()
+	return monitor.Summarize()
 }
 
 // newHeader describes an export of cluster with o that starts now, provided that it can continue the base.
@@ -113,54 +173,9 @@ func (o *ExportOptions) newHeader(ctx context.Context, cluster *kvclient.Client)
 	return header, err
 }
 
-// finishWholeExport runs the catch-up after the pass of session, and writes the manifest.
-func finishWholeExport(ctx context.Context, cluster *kvclient.Client, store blob.Store, session *archive.Session,
-	options ExportOptions) (*archive.Manifest, error) {
-	saveCtx := context.WithoutCancel(ctx)
-	catchUp, manifest := session.NewCatchUp(), session.BuildManifest()
-	workErr, saveErr := job.RunWithCheckpoints(ctx, func(ctx context.Context) (err error) {
-		err = RetryWhileTaken(ctx, func() error { return runCatchUp(ctx, cluster, catchUp, options) })
-		if err == nil {
-			manifest.CatchUpFiles, err = catchUp.ListFiles(ctx)
-		}
-		if err != nil {
-			return err
-		}
-		return options.prepareManifest(ctx, cluster, store, manifest)
-	}, func() error { return session.Commit(saveCtx, nil) })
-	if saveErr == nil && errors.Is(workErr, ErrEmptyExport) {
-		return nil, cmp.Or(session.DeleteExport(saveCtx), workErr)
-	}
-	if workErr == nil && saveErr == nil {
-		saveErr = session.Commit(saveCtx, nil) // A process that was taken over leaves the manifest to its successor.
-	}
-	if workErr != nil || saveErr != nil {
-		return nil, AbandonSession(saveCtx, session, nil, workErr, saveErr)
-	}
-	session.CatchUpFiles, session.Header.Base = manifest.CatchUpFiles, manifest.Base
-	return session.Finish(saveCtx)
-}
-
-// RetryWhileTaken runs the catch-up of the export's owner. Any other writer of that catch-up is a process that has
-// been taken over, and that stops at its next commit to the export's own log.
-func RetryWhileTaken(ctx context.Context, writeCatchUp func() error) error {
-	for range maxCatchUpAttempts {
-		if err := writeCatchUp(); !archive.IsTaken(err) {
-			return err
-		}
-		if err := wakeup.Sleep(ctx, archive.MaxCommitInterval); err != nil {
-			return err
-		}
-	}
-	return errors.New("catch up: an earlier process of the export is still writing")
-}
-
 // prepareManifest fails unless manifest, of a whole export in store, may be written. It sets the link of this
 // process, because the export or its base may have moved since the first session.
 func (o *ExportOptions) prepareManifest(ctx context.Context, cluster *kvclient.Client, store blob.Store, manifest *archive.Manifest) error {
-	if err := checkContinuity(ctx, cluster, position.OfPrefix(o.Prefix), manifest.Watermarks); err != nil {
-		return err
-	}
 	if err := o.checkHasRecords(ctx, cluster, store, manifest); err != nil || o.Base == nil {
 		return err
 	}
@@ -202,10 +217,6 @@ func (o *ExportOptions) checkBase(ctx context.Context, clusterID string) error {
 	return o.Base.CheckFileSizes(ctx)
 }
 
-func monitorExport(ctx context.Context, cluster *kvclient.Client, interval position.Interval, saved *watermark.Set) *continuity.Monitor {
-	return continuity.Start(ctx, cluster, continuity.Options{Interval: interval, Saved: saved, Advice: exportRollbackAdvice})
-}
-
 // checkExportHeader refuses to resume or join existing, unless it is the export that requested describes.
 func checkExportHeader(store blob.Store, existing, requested archive.Header, options ExportOptions) error {
 	switch {
@@ -217,6 +228,8 @@ func checkExportHeader(store blob.Store, existing, requested archive.Header, opt
 		return job.NewInputError("cannot resume the export in %s: it has the --prefix %q, not %q", store, existing.Prefix, requested.Prefix)
 	case existing.Base.ManifestSHA256 != requested.Base.ManifestSHA256:
 		return job.NewInputError("cannot resume the export in %s: it was started with another --base (%s)", store, cmp.Or(existing.Base.Location, "none"))
+	case existing.GetNamedCutID() != requested.GetNamedCutID():
+		return job.NewInputError("cannot resume the export in %s: it was started with another --cut (%s)", store, cmp.Or(existing.GetNamedCutID(), "none"))
 	case existing.SegmentCount == 0 && requested.SegmentCount != 0:
 		return job.NewInputError("cannot resume the export in %s: it was started without --segment", store)
 	case existing.SegmentCount != requested.SegmentCount:

@@ -40,23 +40,6 @@ func (c *baseReaders) countDeleted(ctx context.Context, p *kvclient.Page) (count
 	return count, err
 }
 
-// omitBaseKeys returns a copy of p with only the records whose keys the base lacks.
-func (c *baseReaders) omitBaseKeys(ctx context.Context, p *kvclient.Page) (*kvclient.Page, error) {
-	reader := c.takeReader(p)
-	if len(p.Records) == 0 {
-		reader.close()
-		return p, nil
-	}
-	filtered, nextIndex := *p, 0
-	filtered.Records = nil
-	_, err := reader.matchRows(ctx, p.Interval, len(p.Records), func(index int) []byte { return p.Records[index].Key }, func(index int) {
-		filtered.Records, nextIndex = append(filtered.Records, p.Records[nextIndex:index]...), index+1
-	})
-	filtered.Records = append(filtered.Records, p.Records[nextIndex:]...)
-	c.releaseReader(reader, p, err)
-	return &filtered, err
-}
-
 func (c *baseReaders) takeReader(p *kvclient.Page) *baseReader {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -77,11 +60,7 @@ func (c *baseReaders) releaseReader(reader *baseReader, p *kvclient.Page, err er
 	}
 }
 
-// close accepts nil.
 func (c *baseReaders) close() {
-	if c == nil {
-		return
-	}
 	for _, reader := range c.idle {
 		reader.close()
 	}
@@ -114,22 +93,16 @@ func (r *baseReader) countDeleted(ctx context.Context, p *kvclient.Page) (int64,
 // countRows returns the number of rows in interval, and how many of them have one of the keyCount keys of getKey,
 // which are in position order.
 func (r *baseReader) countRows(ctx context.Context, interval position.Interval, keyCount int, getKey func(int) []byte) (rowCount, matchCount int64, err error) {
-	rowCount, err = r.matchRows(ctx, interval, keyCount, getKey, func(int) { matchCount++ })
-	return rowCount, matchCount, err
-}
-
-// matchRows is countRows, but passes the index of each key that has a row to onMatch.
-func (r *baseReader) matchRows(ctx context.Context, interval position.Interval, keyCount int, getKey func(int) []byte, onMatch func(int)) (rowCount int64, err error) {
 	var listed page.Row // Its key is nil before the first one, and precedes every row.
 	for nextIndex := 0; ; r.row, err = r.cursor.Next(ctx) {
 		if err == nil && r.row == nil {
 			err = r.openNextFile(ctx, interval)
 		}
 		if err != nil {
-			return 0, fmt.Errorf("read the keys of %s: %w", r.base.Store, err)
+			return 0, 0, fmt.Errorf("read the keys of %s: %w", r.base.Store, err)
 		}
 		if r.row == nil || interval.End.CompareKey(r.row.Hash, r.row.Key) <= 0 {
-			return rowCount, nil
+			return rowCount, matchCount, nil
 		}
 		rowCount++
 		for ; nextIndex < keyCount && listed.Compare(r.row) < 0; nextIndex++ {
@@ -137,7 +110,7 @@ func (r *baseReader) matchRows(ctx context.Context, interval position.Interval, 
 			listed.Hash = position.HashKey(listed.Key)
 		}
 		if bytes.Equal(listed.Key, r.row.Key) {
-			onMatch(nextIndex - 1)
+			matchCount++
 		}
 	}
 }

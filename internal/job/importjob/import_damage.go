@@ -28,11 +28,7 @@ func (r *restorer) omitDamagedFiles(ctx context.Context) (err error) {
 			"so --delete cannot tell which keys the export lacks: pass --overwrite")
 	}
 	if !r.export.IsFinished() && !r.export.IsContinuous() {
-		cause := "has no catch-up"
-		if catchUpFileCount > 0 {
-			cause = "may have only a part of its catch-up"
-		}
-		job.PrintNotice(r.options.Progress, "%s %s, so any interval may lack records that were written or moved after it was read", r.export.Store, cause)
+		job.PrintNotice(r.options.Progress, "%s is unfinished, so any interval may lack records that were written or moved after it was read", r.export.Store)
 	}
 	return nil
 }

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
 	"runtime"
@@ -54,8 +53,6 @@ type MergeResult struct {
 }
 
 // MergeBackup writes the state of requested, which must be complete, to store as a full export, or resumes doing so.
-//
-// Its catch-up stays a catch-up: it has no watermarks, so an increment must be able to skip it.
 func MergeBackup(ctx context.Context, requested *archive.Export, store blob.Store, options MergeOptions) (result MergeResult, err error) {
 	if err := auditjob.CheckTitleHolds(ctx, nil, requested, options.TitleExclusions); err != nil {
 		return result, fmt.Errorf("--exclude: %w", err)
@@ -72,30 +69,18 @@ func MergeBackup(ctx context.Context, requested *archive.Export, store blob.Stor
 		fmt.Fprintln(options.Progress, "resuming the merge of an earlier state:", input.DescribeState())
 	}
 	result.IsResumed = len(session.Files) > 0
-	m := &backupMerge{input: input, exclusions: auditjob.NewHoldIndex(options.Exclusions), progress: options.Progress, marks: archive.ListMarks(input.Files)}
+	m := &backupMerge{input: input, exclusions: auditjob.NewHoldIndex(options.Exclusions), progress: options.Progress, marks: input.ListMarks()}
 	for _, exclusion := range m.exclusions.InFileOrder {
 		exclusion.IsUnmatched = true
 	}
-	if err := m.writeFiles(ctx, session, "merge", input.NewPassCursor); err != nil {
+	if err := m.writeFiles(ctx, session); err != nil {
 		return result, err
 	}
 	saveCtx := context.WithoutCancel(ctx)
-	if len(input.CatchUpFiles) > 0 {
-		catchUp := session.NewCatchUp()
-		workErr, saveErr := job.RunWithCheckpoints(ctx, func(ctx context.Context) error {
-			return exportjob.RetryWhileTaken(ctx, func() error { return m.writeCatchUp(ctx, catchUp) })
-		}, func() error { return session.Commit(saveCtx, nil) })
-		if workErr != nil || saveErr != nil {
-			return result, exportjob.AbandonSession(saveCtx, session, nil, workErr, saveErr)
-		}
-		if session.CatchUpFiles, err = catchUp.ListFiles(ctx); err != nil {
-			return result, err
-		}
-	}
-	if len(options.Exclusions) > 0 && !options.AllowEmpty && archive.CountRecords(session.Files) == 0 && len(session.CatchUpFiles) == 0 {
+	if len(options.Exclusions) > 0 && !options.AllowEmpty && archive.CountRecords(session.Files) == 0 {
 		return result, cmp.Or(session.DeleteExport(saveCtx), exportjob.ErrEmptyExport)
 	}
-	result.Manifest, err = session.FinishMerge(saveCtx)
+	result.Manifest, err = session.FinishMerge(saveCtx, input)
 	result.ExcludedCount = m.excludedCount
 	for _, exclusion := range m.exclusions.InFileOrder {
 		if exclusion.IsUnmatched {
@@ -117,8 +102,7 @@ type backupMerge struct {
 	input      *archive.Export
 	exclusions *auditjob.HoldIndex
 	progress   io.Writer
-	// marks is nil during the catch-up.
-	marks watermark.Marks
+	marks      watermark.Marks
 
 	// mutex also guards hold.isUnmatched.
 	mutex         sync.Mutex
@@ -127,37 +111,21 @@ type backupMerge struct {
 	staged []archive.StagedFile
 }
 
-func (m *backupMerge) writeCatchUp(ctx context.Context, catchUp *archive.CatchUp) error {
-	session, err := catchUp.StartSession(ctx)
-	if errors.Is(err, archive.ErrPartFinished) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	defer session.Close()
-	m.marks = nil
-	if err := m.writeFiles(ctx, session, "merge the catch-up", m.input.NewCatchUpCursor); err != nil {
-		return err
-	}
-	_, err = session.Finish(context.WithoutCancel(ctx))
-	return err
-}
-
 // writeFiles commits files for every interval that session lacks. An error ends the session.
-func (m *backupMerge) writeFiles(ctx context.Context, session *archive.Session, name string, newCursor func(position.Interval) archive.Cursor) error {
+func (m *backupMerge) writeFiles(ctx context.Context, session *archive.Session) error {
 	workerCount := min(runtime.GOMAXPROCS(0), maxMergeWorkers)
 	var intervals []position.Interval
 	for index := range workerCount {
 		intervals = append(intervals, archive.FindMissingIn(session.Files, position.Segment(uint64(index), uint64(workerCount))).Intervals()...)
 	}
-	meter := job.StartMeter(m.progress, name, segment.Segment{}, intervals...)
+	meter := job.StartMeter(m.progress, "merge", segment.Segment{}, intervals...)
 	defer meter.Stop()
 	saveCtx := context.WithoutCancel(ctx)
 	workErr, saveErr := job.RunWithCheckpoints(ctx, func(ctx context.Context) error {
 		return job.ProcessConcurrently(ctx, workerCount, intervals, func(ctx context.Context, interval position.Interval) error {
-			cursor := newCursor(interval)
+			cursor := m.input.NewCursor(interval)
 			defer cursor.Close()
-			writer := &mergeWriter{backupMerge: m, session: session, meter: meter, start: interval.Start, unmarked: m.findKeyedCells()}
+			writer := &mergeWriter{backupMerge: m, session: session, meter: meter, start: interval.Start, unmarked: m.findUnmarked()}
 			return writer.copyRecords(ctx, cursor, interval)
 		})
 	}, func() error { return session.Commit(saveCtx, m.takeStaged()) })
@@ -177,9 +145,10 @@ func (m *backupMerge) takeStaged() []archive.StagedFile {
 	return staged
 }
 
-// findKeyedCells returns the cells in which the bound of a watermark has bytes of a key, if keys are to be erased.
-func (m *backupMerge) findKeyedCells() *position.Set {
-	cells := &position.Set{}
+// findUnmarked returns the positions that get no watermark: those of a catch-up, whose writes the watermarks do not cover,
+// and the cells in which the bound of a watermark has bytes of a key, if keys are to be erased.
+func (m *backupMerge) findUnmarked() *position.Set {
+	cells := archive.FindMissing(m.input.CatchUpFiles).Complement(position.All())
 	for _, mark := range m.marks {
 		for _, bound := range []position.Position{mark.Interval.Start, mark.Interval.End} {
 			if bound.Key() != "" && len(m.exclusions.InFileOrder) > 0 {
@@ -264,7 +233,7 @@ func (w *mergeWriter) flush(ctx context.Context, end position.Position, isLast b
 			return err
 		}
 	}
-	if err := w.file.AppendRecords(&w.encoder, end, w.records); err != nil {
+	if err := w.file.Append(&w.encoder, end, w.records, nil); err != nil {
 		return err
 	}
 	w.meter.AddInterval(position.Interval{Start: w.start, End: end}, len(w.records))

@@ -42,7 +42,7 @@ func Verify(ctx context.Context, export *archive.Export, progressOutput io.Write
 	}
 	// These are the files that an import checks. Those of a full export's pass are left to the decoding, which opens each by itself.
 	otherFiles := slices.DeleteFunc(export.ListNeededFiles(position.NewSet(position.All())), func(file archive.ChainFile) bool {
-		return !export.IsIncremental() && !file.IsCatchUp()
+		return !export.IsIncremental() && file.IsInPass()
 	})
 	corruption, err := CheckChecksums(ctx, runtime.GOMAXPROCS(0), otherFiles, progressOutput)
 	if err != nil {

@@ -6,13 +6,13 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/test/release"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -21,8 +21,8 @@ func (f *fixture) putNewRecords(t *testing.T, value string) {
 	f.PutKeys(t, testcluster.MakeKeys("new", recordCount), func(int) []byte { return []byte(value) })
 }
 
-// assertEachKeyOnce reads the *.jsonl files at location without the manifest, and then verifies the export.
-func (f *fixture) assertEachKeyOnce(t *testing.T, location string, expectedCount int) {
+// countDistinctLines reads the *.jsonl files at location without the manifest, and requires that they repeat no key.
+func countDistinctLines(t *testing.T, location string) int {
 	t.Helper()
 	isSeen := map[string]bool{}
 	for name := range listFiles(t, location, "") {
@@ -41,24 +41,56 @@ func (f *fixture) assertEachKeyOnce(t *testing.T, location string, expectedCount
 			isSeen[string(record.Key)] = true
 		}
 	}
-	assert.Equal(t, expectedCount, len(isSeen))
+	return len(isSeen)
+}
+
+// assertEachKeyOnce expects the first records and the new ones.
+func (f *fixture) assertEachKeyOnce(t *testing.T, location string) {
+	t.Helper()
+	const expectedCount = 2 * recordCount
+	assert.Equal(t, expectedCount, countDistinctLines(t, location))
 	assert.Contains(t, f.runCommand(t, 0, "verify", location), fmt.Sprintln(expectedCount))
 }
 
-func TestResumedCatchUpOfJSONLinesAddsOnlyNewKeysForEveryReader(t *testing.T) {
+func TestResumedUpdateOfJSONLinesHasEachKeyOnce(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
-	location, merged := f.bucket.NewURL(), t.TempDir()
-	arguments := []string{"export", "--output", location, "--format", "jsonl"}
-	largeValue := strings.Repeat("x", 20<<10) // Each partition has several pages of changes.
-	f.startExportWithCatchUp(t, largeValue, func() {
-		f.putNewRecords(t, largeValue)
-		f.denyWrites("-manifest.json")
-	}, arguments...).waitForExit(t, 3)
-	require.NotEmpty(t, listFiles(t, location, "catchup-"))
+	location := f.bucket.NewURL()
+	arguments := []string{"export", "--output", location, "--format", "jsonl", "--no-wait", "--segment"}
+	largeValue := strings.Repeat("x", 20<<10) // Each partition has several pages.
+	f.runCommand(t, 0, append(arguments, "0/2")...)
+	f.overwriteRecords(t, largeValue)
+	f.putNewRecords(t, largeValue)
+	f.deleteCuts(t)
+	f.denyWrites("/segment-update-01-0000.json")
+	f.runCommand(t, 3, append(arguments, "1/2")...)
+	require.NotEmpty(t, listFiles(t, location, updateDataPrefix))
 	f.bucket.SetFault(nil)
-	assert.Contains(t, f.runCommand(t, 0, arguments...), fmt.Sprintf("exported %d records", 2*recordCount))
-	f.assertEachKeyOnce(t, location, 2*recordCount)
+	assert.Contains(t, f.runCommand(t, 0, append(arguments, "1/2")...), fmt.Sprintf("finished, with %d records", 2*recordCount))
+	f.assertEachKeyOnce(t, location)
+	assert.Equal(t, map[string]int{largeValue: 2 * recordCount}, countValues(t, location))
+}
+
+// exportAroundWrites calls write between two segments. The last release stores those writes in a catch-up, and this one in an update.
+func (f *fixture) exportAroundWrites(t *testing.T, isLastRelease bool, write func(), flags ...string) {
+	for _, segment := range []string{"0/2", "1/2"} {
+		if segment == "1/2" {
+			write()
+			f.deleteCuts(t)
+		}
+		if arguments := append([]string{"export", "--no-wait", "--segment", segment}, flags...); isLastRelease {
+			f.runLastRelease(t, arguments...)
+		} else {
+			f.runCommand(t, 0, arguments...)
+		}
+	}
+}
+
+func TestCatchUpOfJSONLinesAddsItsKeysForEveryReader(t *testing.T) {
+	t.Parallel()
+	f, location, merged := startFixture(t), t.TempDir(), t.TempDir()
+	f.exportAroundWrites(t, true, func() { f.putNewRecords(t, "new") }, "--output", location, "--format", "jsonl")
+	f.assertEachKeyOnce(t, location)
 
 	f.runCommand(t, 0, "backup", "merge", location, "--output", merged)
 	f.runCommand(t, 0, "diff", location, merged)
@@ -67,39 +99,33 @@ func TestResumedCatchUpOfJSONLinesAddsOnlyNewKeysForEveryReader(t *testing.T) {
 	f.runCommand(t, 0, "diff", merged, "telwick://"+f.Endpoints()[0])
 }
 
-func TestRepeatedPassOfJSONLinesDeletesTheEarlierCatchUp(t *testing.T) {
+func TestUpdateOfJSONLinesDeletesEveryEarlierFileBeforeTheManifest(t *testing.T) {
 	t.Parallel()
 	f := startFixture(t)
 	location := f.bucket.NewURL()
 	arguments := []string{"export", "--output", location, "--format", "jsonl", "--no-wait", "--segment"}
-	f.runCommand(t, 0, append(arguments, "0/2")...)
+	f.runLastRelease(t, append(arguments, "0/2")...)
 	f.putNewRecords(t, "new")
 	f.denyWrites("/manifest-copy-")
-	f.runCommand(t, 3, append(arguments, "1/2")...)
-	f.bucket.SetFault(nil)
-	for name := range listFiles(t, location, "data-10000") {
-		require.NoError(t, openStore(t, location).Delete(t.Context(), name))
-	}
+	f.startExecutable(t, release.Last.GetBinary(t), append(arguments, "1/2")).waitForExit(t, 3)
+	require.NotEmpty(t, listFiles(t, location, "catchup-"))
 	manifest := f.blockRequests(t, http.MethodPut, "/manifest.json")
 	command := f.startCommand(t, append(arguments, "0/2")...)
 	manifest.waitForArrival(t)
-	for name, size := range listFiles(t, location, "catchup-") {
-		assert.False(t, strings.HasSuffix(name, ".jsonl") && size > 0, "a kill after the manifest would leave %s", name)
-	}
+	assert.Equal(t, 2*recordCount, countDistinctLines(t, location), "a kill after the manifest would leave these files")
 	manifest.release()
 	command.waitForExit(t, 0)
-	f.assertEachKeyOnce(t, location, 2*recordCount)
+	f.assertEachKeyOnce(t, location)
 }
 
 func TestVerifyNamesADamagedOrUnlistedCatchUpOfJSONLines(t *testing.T) {
 	t.Parallel()
 	f, location := startFixture(t), t.TempDir()
-	arguments := []string{"export", "--output", location, "--format", "jsonl", "--no-wait", "--segment"}
-	f.runCommand(t, 0, append(arguments, "0/2")...)
-	f.putNewRecords(t, "new")
-	f.overwriteRecords(t, "second")
-	f.runCommand(t, 0, append(arguments, "1/2")...)
-	f.assertEachKeyOnce(t, location, 2*recordCount)
+	f.exportAroundWrites(t, true, func() {
+		f.putNewRecords(t, "new")
+		f.overwriteRecords(t, "second")
+	}, "--output", location, "--format", "jsonl")
+	f.assertEachKeyOnce(t, location)
 
 	paths, err := filepath.Glob(filepath.Join(location, "catchup-*.jsonl"))
 	require.NoError(t, err)
@@ -112,21 +138,27 @@ func TestVerifyNamesADamagedOrUnlistedCatchUpOfJSONLines(t *testing.T) {
 	f.runCommand(t, 2, "import", location, "--delete", "--allow-partial")
 }
 
-func TestPartialImportWithoutManifestsLoadsTheCatchUp(t *testing.T) {
+func TestPartialImportWithoutManifestsLoadsTheCatchUpOrTheUpdate(t *testing.T) {
 	t.Parallel()
 	key := testcluster.GenerateKeyPair(t)
-	for name, test := range map[string]struct{ exportFlags, readFlags []string }{
-		"native":          {},
-		"jsonl":           {exportFlags: []string{"--format", "jsonl"}},
-		"encrypted jsonl": {[]string{"--format", "jsonl", "--encrypt-to", key.Recipient}, []string{"--identity", key.Path}},
+	encryptedLines, identity := []string{"--format", "jsonl", "--encrypt-to", key.Recipient}, []string{"--identity", key.Path}
+	for name, test := range map[string]struct {
+		isLastRelease          bool
+		exportFlags, readFlags []string
+	}{
+		"native catch-up":          {true, nil, nil},
+		"jsonl catch-up":           {true, encryptedLines[:2], nil},
+		"encrypted jsonl catch-up": {true, encryptedLines, identity},
+		"native update":            {false, nil, nil},
+		"jsonl update":             {false, encryptedLines[:2], nil},
+		"encrypted jsonl update":   {false, encryptedLines, identity},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f, location, intact := startFixture(t), t.TempDir(), t.TempDir()
-			arguments := slices.Concat([]string{"export", "--output", location, "--no-wait"}, test.exportFlags, []string{"--segment"})
-			f.runCommand(t, 0, append(arguments, "0/2")...)
-			f.putNewRecords(t, "new")
-			f.overwriteRecords(t, "second")
-			f.runCommand(t, 0, append(arguments, "1/2")...)
+			f.exportAroundWrites(t, test.isLastRelease, func() {
+				f.putNewRecords(t, "new")
+				f.overwriteRecords(t, "second")
+			}, append([]string{"--output", location}, test.exportFlags...)...)
 			require.NoError(t, os.CopyFS(intact, os.DirFS(location)))
 			for name := range listFiles(t, location, "manifest") {
 				require.NoError(t, os.Remove(filepath.Join(location, name)))
@@ -134,7 +166,7 @@ func TestPartialImportWithoutManifestsLoadsTheCatchUp(t *testing.T) {
 			f.DeleteKeys(t, testcluster.MakeKeys("new", recordCount))
 			f.overwriteRecords(t, "third")
 
-			arguments = append([]string{"import", location, "--allow-partial"}, test.readFlags...)
+			arguments := append([]string{"import", location, "--allow-partial"}, test.readFlags...)
 			f.runCommand(t, 2, append(arguments, "--delete")...)
 			assert.Contains(t, f.runCommand(t, 0, append(arguments, "--overwrite")...), "missing interval")
 			f.runCommand(t, 0, append([]string{"diff", intact, "telwick://" + f.Endpoints()[0]}, test.readFlags...)...)
@@ -142,13 +174,11 @@ func TestPartialImportWithoutManifestsLoadsTheCatchUp(t *testing.T) {
 	}
 }
 
-func TestPartialImportAcceptsASegmentThatHasLoadedOnlyTheCatchUp(t *testing.T) {
+func TestPartialImportAcceptsASegmentThatHasLoadedOnlyTheUpdate(t *testing.T) {
 	t.Parallel()
 	f, location := startFixture(t), t.TempDir()
-	f.runCommand(t, 0, "export", "--output", location, "--no-wait", "--segment", "0/2")
-	f.overwriteRecords(t, "second")
-	f.runCommand(t, 0, "export", "--output", location, "--no-wait", "--segment", "1/2")
-	for _, prefix := range []string{"manifest", "data-10000"} {
+	f.exportAroundWrites(t, false, func() { f.overwriteRecords(t, "second") }, "--output", location)
+	for _, prefix := range []string{"manifest", "data-1000000"} {
 		paths, err := filepath.Glob(filepath.Join(location, prefix+"*"))
 		require.NoError(t, err)
 		require.NotEmpty(t, paths)

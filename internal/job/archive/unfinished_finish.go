@@ -1,0 +1,153 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/telwick/telwick/internal/protocol/watermark"
+	"github.com/telwick/telwick/position"
+)
+
+// Result is the sum of the finished parts of an export.
+type Result struct {
+	// Manifest covers the order unless HasGaps.
+	Manifest *Manifest
+	// HasGaps is set if JSON Lines parts have stopped because their cut was lost.
+	HasGaps bool
+
+	updateNumber int
+	passID       string
+}
+
+// ReadResult requires that every pass is finished, and every part of the update with updateNumber, which is the last one or 0.
+// It returns a *LostFileError if the result needs a file that a pass has lost.
+func (u *Unfinished) ReadResult(ctx context.Context, updateNumber int) (*Result, error) {
+	manifest, err := u.joinParts(ctx, 0)
+	if err != nil {
+		return nil, err
+	}
+	result := &Result{Manifest: manifest, updateNumber: updateNumber, passID: computePassID(manifest)}
+	var update *Manifest
+	if updateNumber > 0 {
+		if update, err = u.readUpdate(ctx, result); err != nil {
+			return nil, err
+		}
+	}
+	listing, err := u.store.List(ctx)
+	if err != nil {
+		return nil, err
+	}
+	lastFiles := manifest.Files
+	if update != nil {
+		manifest.Watermarks, manifest.EndTime = update.Watermarks, findLater(manifest.EndTime, update.EndTime)
+	}
+	if update != nil && FindMissing(update.Files).IsEmpty() && findLostFile(update.Files, listing) == nil {
+		manifest.applyUpdate(update)
+		lastFiles = update.Files
+	}
+	result.HasGaps = !FindMissing(manifest.Files).IsEmpty()
+	manifest.IsConsistent = manifest.Cut != nil && !result.HasGaps &&
+		!slices.ContainsFunc(lastFiles, func(file File) bool { return file.CutID != manifest.Cut.ID })
+	return result, u.checkPassFiles(manifest.Files, listing)
+}
+
+// readUpdate returns the sum of the parts of the last update, or nil if that follows other passes than those of result.
+func (u *Unfinished) readUpdate(ctx context.Context, result *Result) (*Manifest, error) {
+	plan, err := u.readUpdatePlan(ctx, result.updateNumber)
+	if err != nil || plan.PassID != result.passID {
+		return nil, err
+	}
+	update, err := u.joinParts(ctx, result.updateNumber)
+	if err == nil {
+		update.Cut = plan.Cut
+	}
+	return update, err
+}
+
+// applyUpdate takes the manifest of an update that covers the order.
+func (m *Manifest) applyUpdate(update *Manifest) {
+	m.Cut = update.Cut
+	if m.Format == FormatJSONLines {
+		m.Files, m.RecordCount = update.Files, update.RecordCount
+		return
+	}
+	m.FormatVersion, m.UpdateFiles, m.DeletedKeyCount = updateVersion, update.Files, sumDeletedKeys(slices.Concat(m.Files, update.Files))
+}
+
+func (u *Unfinished) listManifestNames(updateNumber int) []string {
+	names := make([]string, u.segment.GetProcessCount())
+	for index := range names {
+		names[index] = partID{index, updateNumber}.formatManifestName()
+	}
+	return names
+}
+
+// joinParts returns one manifest for the passes of all segments, or for the parts of one update.
+func (u *Unfinished) joinParts(ctx context.Context, updateNumber int) (*Manifest, error) {
+	if updateNumber == 0 && u.whole != nil {
+		return u.buildWholePass(), nil
+	}
+	names := u.listManifestNames(updateNumber)
+	parts, err := readDocuments[Manifest](ctx, u.store, names, updateVersion)
+	if err != nil {
+		return nil, err
+	}
+	header, endTime := u.header, u.header.StartTime
+	header.Watermarks = &watermark.Set{}
+	var files []File
+	for index, part := range parts {
+		if err := u.checkMember(names[index], part.Header); err != nil {
+			return nil, err
+		}
+		header.Watermarks.Append(part.Watermarks, u.getSegment(index).Interval())
+		files = append(files, part.Files...)
+		header.StartTime, endTime = findEarlier(header.StartTime, part.StartTime), findLater(endTime, part.EndTime)
+	}
+	return newManifest(header, files, endTime), nil
+}
+
+// WriteManifest finishes the export with the manifest of a Result. Several processes may call it at once.
+func (u *Unfinished) WriteManifest(ctx context.Context, manifest *Manifest) error {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.whole != nil { // A process that was taken over leaves the manifest to its successor.
+		if err := u.whole.Commit(ctx, nil); err != nil {
+			return err
+		}
+	}
+	listing, err := manifest.checkFiles(ctx, u.store, position.All())
+	if err == nil && u.whole != nil {
+		err = u.whole.discardLeftovers(ctx, listing)
+	}
+	if err != nil {
+		return err
+	}
+	if !manifest.IsConsistent {
+		manifest.Cut = nil
+	}
+	err = manifest.writeWithCopy(ctx, u.store, listing)
+	if err == nil && u.whole != nil {
+		u.whole.hasEnded = true
+	}
+	return err
+}
+
+// RefuseEmpty returns cause. It first deletes the data of an export without segments, so that another can use its store.
+func (u *Unfinished) RefuseEmpty(ctx context.Context, cause error) error {
+	if u.whole == nil {
+		return cause
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return cmp.Or(u.whole.DeleteExport(ctx), cause)
+}
+
+// ReadManifest returns the manifest of the export, which another process has finished.
+func (u *Unfinished) ReadManifest(ctx context.Context) (*Manifest, error) {
+	export, err := readManifest(ctx, u.store)
+	if err != nil {
+		return nil, err
+	}
+	return &export.Manifest, nil
+}

@@ -1,0 +1,52 @@
+package archive
+
+import (
+	"context"
+	"maps"
+	"slices"
+)
+
+// Status is the state of an unfinished export.
+type Status struct {
+	// IsFinished reports that the manifest exists. The other fields are then meaningless.
+	IsFinished bool
+	// UpdateNumber is that of the last update, or 0.
+	UpdateNumber int
+	// Segments is by index.
+	Segments []SegmentStatus
+}
+
+// SegmentStatus is the state of one segment.
+type SegmentStatus struct {
+	HasFinishedPass bool
+	// NeedsUpdate reports that the segment's share of the last update is unfinished.
+	NeedsUpdate bool
+	// Heartbeat changes while a process of the segment runs. It is empty if none has started, or all have left.
+	Heartbeat string
+}
+
+// ReadStatus makes two listings, whatever the size of the export. It requires that the process has finished its pass once.
+func (u *Unfinished) ReadStatus(ctx context.Context) (*Status, error) {
+	listing, err := u.store.ListPrefix(ctx, segmentManifestPrefix)
+	if err != nil {
+		return nil, err
+	}
+	status := &Status{Segments: make([]SegmentStatus, u.segment.GetProcessCount())}
+	for _, name := range slices.Sorted(maps.Keys(listing)) {
+		index, isHeartbeat := parseNumber(heartbeatName, name)
+		if isHeartbeat && index < len(status.Segments) {
+			status.Segments[index].Heartbeat += name
+		}
+		number, _ := parseNumber(updatePlanName, name)
+		status.UpdateNumber = max(status.UpdateNumber, number)
+	}
+	for index := range status.Segments {
+		_, hasPass := listing[partID{segmentIndex: index}.formatManifestName()]
+		_, hasUpdate := listing[partID{index, status.UpdateNumber}.formatManifestName()]
+		status.Segments[index].HasFinishedPass = hasPass || u.whole != nil
+		status.Segments[index].NeedsUpdate = status.UpdateNumber > 0 && !hasUpdate
+	}
+	// This comes last, because the writer of the manifest deletes the other files afterwards.
+	status.IsFinished, err = hasFile(ctx, u.store, ManifestName)
+	return status, err
+}

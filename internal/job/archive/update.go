@@ -1,0 +1,137 @@
+package archive
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/telwick/telwick/internal/protocol/watermark"
+)
+
+// An update brings the passes, which have not all read one cut, up to a cut that was made after them. A native
+// update has the changes since the passes, and one of JSON Lines has every record. Each update starts from the
+// passes, so only the last one counts.
+//
+// Its plan is created only once every part before it is finished, and a finished part never changes unless it loses
+// a file. So every process finds the same next step, which is either the manifest or that plan.
+
+const (
+	updatePlanPrefix = segmentManifestPrefix + "update-"
+	// updateVersion is the format version of a manifest with update_files, of a plan, and of the manifest of a part.
+	updateVersion = 4
+)
+
+var updatePlanName = regexp.MustCompile(`^` + updatePlanPrefix + `(\d\d)\.json$`)
+
+func formatUpdatePlanName(number int) string {
+	return fmt.Sprintf("%s%02d.json", updatePlanPrefix, number)
+}
+
+// Cut identifies the state of the cluster that an export reads.
+type Cut struct {
+	ID   string    `json:"id"`
+	Time time.Time `json:"time"`
+	// IsNamed marks the cut of --cut, which the export neither renews, releases nor replaces.
+	IsNamed bool `json:"named,omitempty"`
+}
+
+// GetNamedCutID returns the --cut of the export, which is usually empty.
+func (h *Header) GetNamedCutID() string {
+	if h.Cut == nil || !h.Cut.IsNamed {
+		return ""
+	}
+	return h.Cut.ID
+}
+
+// updatePlan has the cut of an update in its Header, with the watermarks of the whole order.
+type updatePlan struct {
+	Header
+	// PassID changes if a pass is repeated, which voids the update.
+	PassID string `json:"pass_id"`
+}
+
+func computePassID(passes *Manifest) string {
+	digest := xxh3.New()
+	fmt.Fprint(digest, passes.StartTime.UnixNano())
+	for _, file := range passes.Files {
+		fmt.Fprint(digest, file.Name, file.Checksum)
+	}
+	return fmt.Sprintf("%016x", digest.Sum64())
+}
+
+// PlanUpdate starts the update that follows result, unless another process has done so. cut may be nil.
+func (u *Unfinished) PlanUpdate(ctx context.Context, result *Result, cut *Cut, watermarks *watermark.Set) (isPlanned bool, err error) {
+	if result.updateNumber == maxUpdateNumber {
+		return false, newRefusal("the export in %s has lost %d cuts: choose a new --output", u.store, maxUpdateNumber)
+	}
+	plan := updatePlan{Header: u.header, PassID: result.passID}
+	plan.FormatVersion, plan.Cut, plan.Watermarks = updateVersion, cut, watermarks
+	content, _ := json.Marshal(plan) // No field can fail.
+	err = createExclusively(ctx, u.store, formatUpdatePlanName(result.updateNumber+1), content)
+	if errors.Is(err, ErrFenced) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+func (u *Unfinished) readUpdatePlan(ctx context.Context, number int) (*updatePlan, error) {
+	plans, err := readDocuments[updatePlan](ctx, u.store, []string{formatUpdatePlanName(number)}, updateVersion)
+	return plans[0], err
+}
+
+// StartUpdate takes over one segment's share of the update with number, or returns ErrPartFinished.
+func (u *Unfinished) StartUpdate(ctx context.Context, number, segmentIndex int) (*Session, error) {
+	plan, err := u.readUpdatePlan(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	header := u.header
+	header.Cut, header.Watermarks = plan.Cut, plan.Watermarks
+	return u.startPart(ctx, partID{segmentIndex, number}, header)
+}
+
+// OpenPass returns the state of one segment after its pass, or a *LostFileError. base is nil for a full export.
+func (u *Unfinished) OpenPass(ctx context.Context, segmentIndex int, base *Export) (*Export, error) {
+	pass := &Export{Store: u.store, base: base}
+	if u.whole != nil {
+		pass.Manifest = *u.buildWholePass()
+		return pass, nil
+	}
+	view := partStore{u.store, partID{segmentIndex: segmentIndex}}
+	manifests, err := readDocuments[Manifest](ctx, u.store, []string{view.formatManifestName()}, updateVersion)
+	if err != nil {
+		return nil, err
+	}
+	pass.Manifest = *manifests[0]
+	listing, err := view.List(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return pass, u.checkPassFiles(pass.Files, listing)
+}
+
+// listOwnFiles returns the files that an increment needs of m, which excludes a catch-up.
+func (m *Manifest) listOwnFiles() []File { return slices.Concat(m.Files, m.UpdateFiles) }
+
+// listAllFiles returns every data file of m.
+func (m *Manifest) listAllFiles() []File {
+	return slices.Concat(m.Files, m.UpdateFiles, m.CatchUpFiles)
+}
+
+// ListMarks returns the watermarks from which an increment of m starts.
+func (m *Manifest) ListMarks() (marks watermark.Marks) {
+	files := m.UpdateFiles
+	if len(files) == 0 {
+		files = m.Files
+	}
+	for _, file := range files {
+		marks = append(marks, file.Marks...)
+	}
+	return marks
+}

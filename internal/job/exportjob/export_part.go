@@ -1,0 +1,150 @@
+package exportjob
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/job"
+	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/continuity"
+	"github.com/telwick/telwick/internal/kvclient"
+)
+
+// partWriter writes the pass of a segment, or that segment's share of an update.
+type partWriter struct {
+	*exporter
+	session  *archive.Session
+	isUpdate bool
+	// earlier is the state whose changes the part stores, or nil if it stores every record.
+	earlier *archive.Export
+	// monitor supplies the watermarks of the checkpoints.
+	monitor *continuity.Monitor
+}
+
+// writePart finishes the part. If its cut is lost, a native pass goes on without one, since an update needs it as its base. Any
+// other part then stops, because the next update replaces it. An error ends the session.
+func (w *partWriter) writePart(ctx context.Context) (*archive.Manifest, error) {
+	header := &w.session.Header
+	w.monitor = continuity.Start(ctx, w.cluster, continuity.Options{
+		Interval: w.session.GetSegment().Interval(), Saved: continuity.GetSavedWatermarks(header.Watermarks), Advice: exportRollbackAdvice,
+	})
+	defer w.monitor.Stop()
+	needsLiveRead := w.options.AllowInconsistent || (!w.isUpdate && header.Format == archive.FormatNative)
+	if header.Cut != nil && !w.options.AllowInconsistent {
+		switch err := w.writeFiles(ctx, header.Cut); {
+		case err == nil:
+			return w.export.FinishPart(context.WithoutCancel(ctx), w.session)
+		case !isReplaceableCutLoss(err, header.Cut):
+			return nil, err
+		default:
+			job.PrintNotice(w.options.Progress, "%v; the export continues, and ends with a new cut", err)
+		}
+	}
+	w.deleteCut(ctx, header.Cut) // No other segment gains from reading it.
+	if needsLiveRead {
+		if err := w.writeFiles(ctx, nil); err != nil {
+			return nil, err
+		}
+	}
+	return w.export.FinishPart(context.WithoutCancel(ctx), w.session)
+}
+
+func isReplaceableCutLoss(err error, cut *archive.Cut) bool {
+	return errors.Is(err, kvclient.ErrCutLost) && !cut.IsNamed
+}
+
+// newScan returns the options that read the intervals which the session lacks, as of cut unless that is nil.
+func (w *partWriter) newScan(ctx context.Context, cut *archive.Cut) (scan kvclient.ParallelOptions, err error) {
+	options := &w.options
+	scan = kvclient.ParallelOptions{
+		ScanOptions: kvclient.ScanOptions{Prefix: options.Prefix, PageBytes: job.PageSize, SkipCleanValues: options.Format == archive.FormatNative},
+		Workers:     options.Workers, HasLongVisits: true, Limiter: options.Limiter,
+	}
+	if cut != nil {
+		scan.Cut = cut.ID
+	}
+	scan.Checkpoint, err = w.cluster.NewCheckpoint(ctx, scan.ScanOptions)
+	if err != nil {
+		return scan, err
+	}
+	scan.Checkpoint.Unread = archive.FindMissingIn(w.session.Files, w.session.GetSegment().Interval()).Intervals()
+	if w.earlier != nil {
+		scan.Changes = &kvclient.ChangeOptions{
+			ClusterID: w.earlier.ClusterID, Since: w.earlier.ListMarks(), Fallback: page.ProofUnchangedVersions, AcceptsUnchanged: true,
+		}
+	}
+	return scan, nil
+}
+
+// writeFiles commits files for every interval that the session lacks, as of cut unless that is nil. An error ends
+// the session, unless it is the loss of a cut that the export can replace.
+func (w *partWriter) writeFiles(ctx context.Context, cut *archive.Cut) error {
+	session, options, name := w.session, &w.options, "export"
+	scan, err := w.newScan(ctx, cut)
+	if err != nil {
+		return err
+	}
+	if w.isUpdate {
+		name = "update"
+	}
+	meter := job.StartMeter(options.Progress, name, session.GetSegment(), scan.Checkpoint.Unread...)
+	defer meter.Stop()
+	if w.earlier == nil {
+		meter.CountTagsWith(ctx, job.Source{Cluster: w.cluster}.NewRecordCounter(options.Prefix))
+	}
+	var deletions *baseReaders
+	if options.Base != nil && !options.Base.LacksIdentity {
+		deletions = newBaseReaders(w.earlier.WithoutValues())
+		defer deletions.close()
+	}
+	session.SkipsDeletedKeyCount, session.CutID = deletions == nil, scan.Cut
+	lease := startCutLease(ctx, w.cluster, cut)
+	defer lease.end(session)
+
+	saveCtx, files := context.WithoutCancel(ctx), newFileStager(ctx, session, deletions, cmp.Or(options.Workers, kvclient.DefaultWorkers))
+	scanErr, saveErr := job.RunWithCheckpoints(ctx, func(ctx context.Context) error {
+		err := w.cluster.ScanParallel(ctx, scan, func(ctx context.Context, page *kvclient.Page) error {
+			meter.AddInterval(page.Interval, len(page.Records))
+			return files.appendPage(ctx, page)
+		})
+		if err == nil || errors.Is(err, kvclient.ErrCutLost) {
+			files.finishFiles() // The saves keep the lease meanwhile.
+		}
+		return err
+	}, func() error {
+		staged, uploadErr := files.takeStaged()
+		session.Header.Watermarks = w.monitor.Summarize()
+		defer lease.recordCommit(session)
+		return cmp.Or(session.Commit(saveCtx, staged), uploadErr)
+	})
+	if saveErr == nil {
+		files.finishFiles()
+	} else {
+		files.abortFiles()
+	}
+	staged, uploadErr := files.takeStaged()
+	session.Header.Watermarks = w.monitor.Summarize()
+	if saveErr == nil && uploadErr == nil && (scanErr == nil || isReplaceableCutLoss(scanErr, cut)) {
+		if saveErr = session.Commit(saveCtx, staged); saveErr == nil {
+			return scanErr
+		}
+	}
+	return AbandonSession(saveCtx, session, staged, cmp.Or(uploadErr, scanErr), saveErr)
+}
+
+// AbandonSession ends a session whose work or whose save has failed, and returns the error to report. It commits staged if it can.
+func AbandonSession(ctx context.Context, session *archive.Session, staged []archive.StagedFile, workErr, saveErr error) error {
+	if saveErr == nil {
+		saveErr = session.Release(ctx, staged)
+	}
+	switch {
+	case errors.Is(saveErr, archive.ErrFenced):
+		return errors.Join(saveErr, session.DiscardFiles(ctx))
+	case saveErr != nil:
+		return fmt.Errorf("save progress: %w", saveErr)
+	}
+	return workErr
+}
