@@ -44,7 +44,7 @@ not be compared.`,
 	addDialectFlags(command, &flags.options.Dialect)
 	command.Flags().BoolVar(&flags.options.AllowForeignBaseline, "allow-foreign-baseline", false,
 		"accept a baseline of another cluster, as after a restore or a copy")
-	command.Flags().StringVar(&flags.options.CutID, "cut", "", "audit the cut with this `ID`, from cut create, and exit 3 if it is lost")
+	command.Flags().Var((*cutIDValue)(&flags.options.CutID), "cut", "audit the cut with this `ID`, from cut create, and exit 3 if it is lost")
 	command.Flags().StringVar(&flags.reportPath, "report", "", "write the evidence to this JSON `FILE`")
 	addRateFlag(command, &flags.control.MaxRate)
 	addWorkersFlag(command, &flags.options.Workers, auditjob.DefaultAuditWorkers)

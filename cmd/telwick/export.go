@@ -46,7 +46,7 @@ command resumes after any absence, and --at on import, verify, diff and audit re
 	baseLocation := command.Flags().String("base", "", "store only the changes since the finished `EXPORT`")
 	isFollowing := command.Flags().Bool("follow", false, "continuous backup: keep appending the changes since --base, until interrupted")
 	prefix := command.Flags().String("prefix", "", "export only the keys that start with this")
-	command.Flags().StringVar(&options.CutID, "cut", "", "export the cut with this `ID`, from cut create, and exit 3 if it is lost")
+	command.Flags().Var((*cutIDValue)(&options.CutID), "cut", "export the cut with this `ID`, from cut create, and exit 3 if it is lost")
 	command.Flags().BoolVar(&options.AllowInconsistent, "allow-inconsistent", false, "use no cut: a record that moves between keys meanwhile can be missing")
 	command.Flags().BoolVar(&options.AllowEmpty, "allow-empty", false, "finish the export even if it has no record")
 	command.Flags().BoolVar(&options.NoWait, "no-wait", false, "for segments that run one after another: each but the last exits 0 after its own pass")
