@@ -39,6 +39,7 @@ const (
 	KindDecommissionBlocked Kind = "decommission_blocked"
 	KindUnderReplicated     Kind = "under_replicated"
 	KindUnavailable         Kind = "unavailable"
+	KindForked              Kind = "forked"
 )
 
 // PreventsServing reports whether requests should go to another node. A full or slow node still

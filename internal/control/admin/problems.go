@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -45,6 +46,10 @@ func findPartitionProblems(status *Status) []health.Problem {
 	problems := []health.Problem{}
 	addProblem := func(kind health.Kind, format string, arguments ...any) {
 		problems = append(problems, health.Problem{Kind: kind, Message: fmt.Sprintf(format, arguments...)})
+	}
+	if ids := sortDistinctIDs(slices.Concat(status.ContradictedPartitionIDs, status.OutdatedLogPartitionIDs)); len(ids) > 0 {
+		addProblem(health.KindForked, "%d partitions have stopped, among them %v: a node that was restored has given them two histories; "+
+			"`telwick cluster recover` continues the one with the latest write, and quarantines the other", len(ids), ids[:min(len(ids), maxListedPartitions)])
 	}
 	if ids := status.UnavailablePartitionIDs; len(ids) > 0 {
 		addProblem(health.KindUnavailable, "%d of %d partitions are unavailable, among them %v", len(ids),

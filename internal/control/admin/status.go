@@ -50,7 +50,7 @@ type Status struct {
 	AbandonedPartitionIDs []uint64 `json:"abandoned_partition_ids,omitempty"`
 	// OutdatedLogPartitionIDs holds the partitions whose log has lost a split or a move, and which need a recovery.
 	OutdatedLogPartitionIDs []uint64 `json:"outdated_log_partition_ids,omitempty"`
-	// ContradictedPartitionIDs holds the partitions that lack a quorum because of quarantined replicas which no peer can rebuild.
+	// ContradictedPartitionIDs holds the partitions that have stopped because they have two histories.
 	ContradictedPartitionIDs []uint64 `json:"contradicted_partition_ids,omitempty"`
 	// SoleVoterPartitionIDs holds the partitions whose only voter has no evidence that its disk is current.
 	SoleVoterPartitionIDs []uint64     `json:"waiting_sole_voter_partition_ids"`

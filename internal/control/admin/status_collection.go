@@ -223,7 +223,7 @@ func (s *statusCollection) summarize() *Status {
 	}
 	status.SoleVoterPartitionIDs = s.listFencedSoleVoters()
 	status.OutdatedLogPartitionIDs = s.listOutdatedLogPartitionIDs()
-	status.ContradictedPartitionIDs = slices.Sorted(maps.Keys(s.mapContradictedSurvivors()))
+	status.ContradictedPartitionIDs = s.listContradictedPartitionIDs()
 	status.AtRiskPartitionIDs, status.AbandonedPartitionIDs = s.listAtRiskPartitionIDs(status), s.listAbandonedPartitionIDs(status)
 	s.summarizeWriteAccess(status)
 	status.Recoveries = loss.ListRecoveries(s.table)

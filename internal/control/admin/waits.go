@@ -47,6 +47,15 @@ func (s *statusCollection) listOutdatedLogPartitionIDs() (partitionIDs []uint64)
 	return sortDistinctIDs(partitionIDs)
 }
 
+func (s *statusCollection) listContradictedPartitionIDs() (partitionIDs []uint64) {
+	for _, replica := range s.listReplicas() {
+		if replica.IsContradicted {
+			partitionIDs = append(partitionIDs, replica.Route.GetPartition().GetPartitionId())
+		}
+	}
+	return sortDistinctIDs(partitionIDs)
+}
+
 // listAtRiskPartitionIDs returns the unavailable partitions of status that have no quorum of intact replicas on the nodes that answer.
 func (s *statusCollection) listAtRiskPartitionIDs(status *Status) []uint64 {
 	isIntact := maps.Clone(s.isServing)

@@ -2488,7 +2488,7 @@ type ReplicaReport struct {
 	LockedBy string `protobuf:"bytes,31,opt,name=locked_by,json=lockedBy,proto3" json:"locked_by,omitempty"`
 	// From a leader whose log lacks a committed descriptor, and which serves nothing.
 	HasOutdatedLog bool `protobuf:"varint,51,opt,name=has_outdated_log,json=hasOutdatedLog,proto3" json:"has_outdated_log,omitempty"`
-	// In a StatusReport: the replica is quarantined because a leader lacked its committed entries. Only route and applied_index are set.
+	// In a StatusReport: the replica has stopped because its partition has two histories. Only route and applied_index are set.
 	IsContradicted bool `protobuf:"varint,46,opt,name=is_contradicted,json=isContradicted,proto3" json:"is_contradicted,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache

@@ -925,6 +925,7 @@ type ReplicaControl struct {
 	//	*ReplicaControl_Health
 	//	*ReplicaControl_StampRequest
 	//	*ReplicaControl_StampResponse
+	//	*ReplicaControl_Fork
 	Kind         isReplicaControl_Kind `protobuf_oneof:"kind"`
 	HealthReport *HealthReport         `protobuf:"bytes,20,opt,name=health_report,json=healthReport,proto3" json:"health_report,omitempty"`
 	// With removal: the partition's splits. The recipient applies those in its log before it deletes its data.
@@ -1033,6 +1034,15 @@ func (x *ReplicaControl) GetStampResponse() *StampResponse {
 	return nil
 }
 
+func (x *ReplicaControl) GetFork() *Empty {
+	if x != nil {
+		if x, ok := x.Kind.(*ReplicaControl_Fork); ok {
+			return x.Fork
+		}
+	}
+	return nil
+}
+
 func (x *ReplicaControl) GetHealthReport() *HealthReport {
 	if x != nil {
 		return x.HealthReport
@@ -1084,6 +1094,11 @@ type ReplicaControl_StampResponse struct {
 	StampResponse *StampResponse `protobuf:"bytes,15,opt,name=stamp_response,json=stampResponse,proto3,oneof"`
 }
 
+type ReplicaControl_Fork struct {
+	// The sender has met another history of the partition, and has stopped. The recipient stops too.
+	Fork *Empty `protobuf:"bytes,45,opt,name=fork,proto3,oneof"`
+}
+
 func (*ReplicaControl_FenceProbeNonce) isReplicaControl_Kind() {}
 
 func (*ReplicaControl_FenceAnswer) isReplicaControl_Kind() {}
@@ -1097,6 +1112,8 @@ func (*ReplicaControl_Health) isReplicaControl_Kind() {}
 func (*ReplicaControl_StampRequest) isReplicaControl_Kind() {}
 
 func (*ReplicaControl_StampResponse) isReplicaControl_Kind() {}
+
+func (*ReplicaControl_Fork) isReplicaControl_Kind() {}
 
 type FenceAnswer struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -1627,7 +1644,7 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"endVersion\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12*\n" +
 	"\x11first_end_version\x18\x04 \x01(\x04R\x0ffirstEndVersion\x12#\n" +
-	"\rstart_version\x18- \x01(\x04R\fstartVersion\"\xc7\x04\n" +
+	"\rstart_version\x18- \x01(\x04R\fstartVersion\"\xf6\x04\n" +
 	"\x0eReplicaControl\x12,\n" +
 	"\x11fence_probe_nonce\x18\x01 \x01(\x06H\x00R\x0ffenceProbeNonce\x12B\n" +
 	"\ffence_answer\x18\x02 \x01(\v2\x1d.telwick.internal.FenceAnswerH\x00R\vfenceAnswer\x123\n" +
@@ -1635,7 +1652,8 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\aremoval\x18\x04 \x01(\v2\x17.telwick.internal.RouteH\x00R\aremoval\x126\n" +
 	"\x06health\x18\x05 \x01(\x0e2\x1c.telwick.internal.NodeHealthH\x00R\x06health\x12E\n" +
 	"\rstamp_request\x18\x0e \x01(\v2\x1e.telwick.internal.StampRequestH\x00R\fstampRequest\x12H\n" +
-	"\x0estamp_response\x18\x0f \x01(\v2\x1f.telwick.internal.StampResponseH\x00R\rstampResponse\x12C\n" +
+	"\x0estamp_response\x18\x0f \x01(\v2\x1f.telwick.internal.StampResponseH\x00R\rstampResponse\x12-\n" +
+	"\x04fork\x18- \x01(\v2\x17.telwick.internal.EmptyH\x00R\x04fork\x12C\n" +
 	"\rhealth_report\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\fhealthReport\x12C\n" +
 	"\x0eremoval_splits\x18\x15 \x03(\v2\x1c.telwick.internal.SplitEntryR\rremovalSplitsB\x06\n" +
 	"\x04kind\"\xcb\x02\n" +
@@ -1751,18 +1769,19 @@ var file_internal_protocol_pb_replication_proto_depIdxs = []int32{
 	0,  // 17: telwick.internal.ReplicaControl.health:type_name -> telwick.internal.NodeHealth
 	27, // 18: telwick.internal.ReplicaControl.stamp_request:type_name -> telwick.internal.StampRequest
 	28, // 19: telwick.internal.ReplicaControl.stamp_response:type_name -> telwick.internal.StampResponse
-	29, // 20: telwick.internal.ReplicaControl.health_report:type_name -> telwick.internal.HealthReport
-	10, // 21: telwick.internal.ReplicaControl.removal_splits:type_name -> telwick.internal.SplitEntry
-	23, // 22: telwick.internal.FenceAnswer.partition:type_name -> telwick.internal.Descriptor
-	30, // 23: telwick.internal.FenceAnswer.stamp:type_name -> telwick.internal.Stamp
-	6,  // 24: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
-	31, // 25: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
-	18, // 26: telwick.internal.SnapshotReply.prefix:type_name -> telwick.internal.StagedPrefix
-	27, // [27:27] is the sub-list for method output_type
-	27, // [27:27] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	25, // 20: telwick.internal.ReplicaControl.fork:type_name -> telwick.internal.Empty
+	29, // 21: telwick.internal.ReplicaControl.health_report:type_name -> telwick.internal.HealthReport
+	10, // 22: telwick.internal.ReplicaControl.removal_splits:type_name -> telwick.internal.SplitEntry
+	23, // 23: telwick.internal.FenceAnswer.partition:type_name -> telwick.internal.Descriptor
+	30, // 24: telwick.internal.FenceAnswer.stamp:type_name -> telwick.internal.Stamp
+	6,  // 25: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
+	31, // 26: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
+	18, // 27: telwick.internal.SnapshotReply.prefix:type_name -> telwick.internal.StagedPrefix
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_replication_proto_init() }
@@ -1782,6 +1801,7 @@ func file_internal_protocol_pb_replication_proto_init() {
 		(*ReplicaControl_Health)(nil),
 		(*ReplicaControl_StampRequest)(nil),
 		(*ReplicaControl_StampResponse)(nil),
+		(*ReplicaControl_Fork)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

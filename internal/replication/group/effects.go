@@ -90,8 +90,8 @@ const (
 	FollowerRegressed Notice = "follower regressed"
 	PromotionProposed Notice = "promotion proposed"
 	RollbackProposed  Notice = "rollback proposed"
-	// CommittedEntryContradicted requires the caller to take the replica out of service and rebuild it.
-	CommittedEntryContradicted Notice = "committed entry contradicted"
+	// ForkDetected requires the caller to stop the replica until a recovery, and to call AnnounceFork.
+	ForkDetected Notice = "fork detected"
 )
 
 // Removal reports that Descriptor is committed and lacks this replica. The caller answers with

@@ -3,9 +3,10 @@ package group
 import (
 	"slices"
 
-	"github.com/telwick/telwick/internal/replication/fence"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/telwick/telwick/internal/replication/fence"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
@@ -98,10 +99,12 @@ func (g *Group) hasDownVoter() bool {
 }
 
 // AnnounceMissing tells the other members that this stopped replica needs a snapshot.
-func (g *Group) AnnounceMissing() {
+func (g *Group) AnnounceMissing() { g.sendToOtherMembers(NewMissingNotice()) }
+
+func (g *Group) sendToOtherMembers(control *pb.ReplicaControl) {
 	for _, member := range g.descriptor.Members {
 		if member.ReplicaId != g.replicaID {
-			g.controls.send(member.NodeId, member.ReplicaId, NewMissingNotice())
+			g.controls.send(member.NodeId, member.ReplicaId, control)
 		}
 	}
 }

@@ -17,8 +17,6 @@ import (
 const (
 	// quarantineName is the metadata that keeps a replica quarantined across restarts.
 	quarantineName = "quarantine"
-	// contradictionReason is the stored value of quarantineName that identifies a contradicted replica, so it must not change.
-	contradictionReason = "its leader lacks committed entries, so a restored disk has lost acknowledged writes"
 	// inheritedSequenceName is the metadata that holds the complete sequence of the right side of a split
 	// or of a rebuilt partition, for a start that finds it in the store and not in the log.
 	inheritedSequenceName = "inherited_sequence"
@@ -195,13 +193,18 @@ func (m *lifecycleManager) closeReplica(r *replica) {
 	m.loop.alarms.endAll(r.group.PartitionID())
 }
 
-// takeOutOfService stops r. Its peers then find it missing, and send a snapshot.
+// takeOutOfService stops r. Unless it is contradicted, its peers then find it missing, and send a snapshot.
 func (m *lifecycleManager) takeOutOfService(r *replica, next replicaState, reason string) {
 	r.outOfServiceReason = reason
 	m.loop.metrics.corruptReplicas.Inc()
-	m.loop.alarms.set(r.group.PartitionID(), causeCorruption,
-		fmt.Sprintf("the replica of partition %d left service and is rebuilt from its peers: %s", r.group.PartitionID(), reason))
-	r.group.AnnounceMissing()
+	alarm := fmt.Sprintf("the replica of partition %d left service and is rebuilt from its peers: %s", r.group.PartitionID(), reason)
+	if reason == contradictionReason {
+		alarm = formatForkAlarm(r.group.PartitionID())
+		r.group.AnnounceFork()
+	} else {
+		r.group.AnnounceMissing()
+	}
+	m.loop.alarms.set(r.group.PartitionID(), causeCorruption, alarm)
 	r.apply.needsCommit = true
 	m.stopReplica(r, next, r.group.NewError(pb.Code_CODE_UNAVAILABLE, "the replica is out of service: %s", reason))
 }

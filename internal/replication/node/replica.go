@@ -22,7 +22,7 @@ const (
 	stateSuspended replicaState = "suspended"
 	// stateCorrupt follows any other storage error. The replica waits for a snapshot, and is reopened if none comes.
 	stateCorrupt replicaState = "corrupt"
-	// stateQuarantined is for data that is readable but wrong, so only a snapshot ends it.
+	// stateQuarantined is for data that is readable but wrong, so only a snapshot ends it. See also isContradicted.
 	stateQuarantined replicaState = "quarantined"
 	// stateReplacing lasts while a worker deletes or replaces the data of an intact replica.
 	stateReplacing replicaState = "replacing"
@@ -100,11 +100,6 @@ func (r *replica) isOutOfService() bool {
 func (r *replica) hasPermanentDamage() bool {
 	hasFailedAgain := r.state == stateCorrupt && r.reopenTick != 0 && r.stateTick-r.reopenTick < reopenTicks
 	return r.state == stateQuarantined || hasFailedAgain
-}
-
-// isContradicted reports whether the replica is quarantined with intact data, of a history that a leader did not share.
-func (r *replica) isContradicted() bool {
-	return r.state == stateQuarantined && r.outOfServiceReason == contradictionReason
 }
 
 // computeReopenTick returns when the corrupt replica reopens. Voters that fail together take turns, so that two can send

@@ -15,18 +15,6 @@ func (n *Node) ListReplicas() []*pb.ReplicaReport {
 	return queryReplicas(n.executor, func(l *loop, r *replica) (*pb.ReplicaReport, bool) { return l.buildReport(r), true })
 }
 
-// ListContradictedReplicas reports on each replica that is quarantined because a leader lacked its committed entries.
-func (n *Node) ListContradictedReplicas() []*pb.ReplicaReport {
-	return queryLoop(n.executor, func(l *loop) (reports []*pb.ReplicaReport) {
-		for _, r := range l.replicas.ordered {
-			if r.isContradicted() {
-				reports = append(reports, &pb.ReplicaReport{Route: &pb.Route{Partition: r.group.Descriptor()}, AppliedIndex: r.group.AppliedIndex(), IsContradicted: true})
-			}
-		}
-		return reports
-	})
-}
-
 // TakeChangedReports returns, by partition, the elements of ListReplicas whose route, fence, size or scan rate
 // may have changed since the last call. It is nil for a replica that has stopped. It has one consumer.
 func (n *Node) TakeChangedReports() map[uint64]*pb.ReplicaReport {
