@@ -71,7 +71,7 @@ func salvageState(command *cobra.Command, state *server.OfflineState, output blo
 		command.PrintErrf("not included: %s\n", path)
 	}
 	result, err := salvage.Run(command.Context(), output, salvage.Options{
-		StoreDirectory: state.StoreDirectory, LogDirectory: state.LogDirectory, IsSystemKey: controller.IsSystemKey,
+		StoreDirectory: state.StoreDirectory, LogDirectory: state.LogDirectory, LostWritesPath: state.LostWritesPath, IsSystemKey: controller.IsSystemKey,
 		OnProblem: func(problem error) { command.PrintErrf("problem: %v\n", problem) },
 	})
 	if err != nil {

@@ -36,6 +36,7 @@ const (
 	KindPeerUnreachable     Kind = "peer_unreachable"
 	KindOutdated            Kind = "outdated"
 	KindAlarm               Kind = "alarm"
+	KindLostWrites          Kind = "lost_writes"
 	KindDecommissionBlocked Kind = "decommission_blocked"
 	KindUnderReplicated     Kind = "under_replicated"
 	KindUnavailable         Kind = "unavailable"

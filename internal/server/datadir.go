@@ -15,6 +15,7 @@ import (
 	"github.com/telwick/telwick/internal/control/identity"
 	"github.com/telwick/telwick/internal/control/membership"
 	"github.com/telwick/telwick/internal/replication/raftlog"
+	"github.com/telwick/telwick/internal/server/quarantine"
 	"github.com/telwick/telwick/internal/storage"
 )
 
@@ -29,11 +30,7 @@ const (
 	logDirectory    = "log"
 )
 
-// The other entries of a data directory.
-const (
-	lockName         = "LOCK"
-	quarantinePrefix = "set-aside-"
-)
+const lockName = "LOCK"
 
 // errStateIncomplete reports that a part of the state was deleted.
 var errStateIncomplete = errors.New("the data directory is incomplete")
@@ -98,10 +95,10 @@ func (d *dataDirectory) checkStateIsComplete() error {
 	return errors.Join(checkPart(memberDirectory, identity.Exists), checkPart(storeDirectory, storage.Exists), checkPart(logDirectory, raftlog.Exists))
 }
 
-// quarantineState atomically moves all state, the identity included, to a directory that nothing
-// deletes, and returns its path.
+// quarantineState atomically moves all state, the identity included, to a directory that
+// quarantine.Eraser judges, and returns its path.
 func (d *dataDirectory) quarantineState() (string, error) {
-	path := d.fs.PathJoin(d.path, quarantinePrefix+time.Now().UTC().Format("20060102T150405.000Z"))
+	path := d.fs.PathJoin(d.path, quarantine.FormatStateName(time.Now()))
 	if err := d.fs.Rename(d.getStatePath(""), path); err != nil {
 		return "", err
 	}
@@ -120,10 +117,10 @@ func (d *dataDirectory) findFormerCluster() membership.FormerCluster {
 
 // listQuarantinePaths returns the quarantined states in dataPath and the quarantined replicas in statePath.
 func listQuarantinePaths(fs vfs.FS, dataPath, statePath string) (paths []string) {
-	for directory, prefix := range map[string]string{dataPath: quarantinePrefix, fs.PathJoin(statePath, storeDirectory, storage.QuarantineDirectory): ""} {
+	for directory, prefix := range map[string]string{dataPath: quarantine.StatePrefix, fs.PathJoin(statePath, storeDirectory, storage.QuarantineDirectory): ""} {
 		names, _ := fs.List(directory) // The second directory is usually absent.
 		for _, name := range names {
-			if strings.HasPrefix(name, prefix) {
+			if strings.HasPrefix(name, prefix) && !strings.HasSuffix(name, storage.QuarantineHistorySuffix) {
 				paths = append(paths, fs.PathJoin(directory, name))
 			}
 		}

@@ -9,12 +9,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/telwick/telwick/internal/replication/offline"
+	"github.com/telwick/telwick/internal/server/quarantine"
 )
 
 // OfflineState is the state of a node that no server can open until Close.
 type OfflineState struct {
 	// The directories are absolute. One of them may be missing.
 	StoreDirectory, LogDirectory string
+	// LostWritesPath is empty unless the state is quarantined and erased, except for the lost writes in that file.
+	LostWritesPath string
 	// QuarantinePaths are the quarantined states and replicas nearby, which are no part of this state.
 	QuarantinePaths []string
 	lock            *os.File
@@ -35,6 +40,10 @@ func OpenOfflineState(path string) (*OfflineState, error) {
 		return nil, err
 	}
 	statePath := directory.getStatePath("")
+	lostWritesPath := filepath.Join(path, offline.StateStem+offline.LostWritesSuffix)
+	if _, err := os.Stat(lostWritesPath); err == nil {
+		return &OfflineState{LostWritesPath: lostWritesPath}, nil
+	}
 	if isStateDirectory(path) {
 		statePath, directory.path = path, filepath.Dir(path)
 	}
@@ -43,7 +52,7 @@ func OpenOfflineState(path string) (*OfflineState, error) {
 		QuarantinePaths: listQuarantinePaths(vfs.Default, path, statePath),
 	}
 	if !isStateDirectory(statePath) {
-		return nil, fmt.Errorf("%s holds no store and no log; expected a data directory or a %s* directory in one", path, quarantinePrefix)
+		return nil, fmt.Errorf("%s holds no store and no log; expected a data directory or a %s* directory in one", path, quarantine.StatePrefix)
 	}
 	if statePath == directory.getStatePath("") {
 		state.lock, err = lockForReading(filepath.Join(directory.path, lockName))

@@ -123,17 +123,20 @@ func overwriteFiles(t *testing.T, fs vfs.FS, directory string, offset int64) {
 	}
 }
 
+// stateCorruptions holds damage for which a node quarantines its whole state.
+var stateCorruptions = map[string]func(*testing.T, vfs.FS){
+	"log":              func(t *testing.T, fs vfs.FS) { overwriteFiles(t, fs, "/data/v1/log", 100) },
+	"log header":       func(t *testing.T, fs vfs.FS) { overwriteFiles(t, fs, "/data/v1/log", 0) },
+	"store":            func(t *testing.T, fs vfs.FS) { overwriteFiles(t, fs, "/data/v1/store", 20) },
+	"store headers":    func(t *testing.T, fs vfs.FS) { overwriteFiles(t, fs, "/data/v1/store", 0) },
+	"identity":         func(t *testing.T, fs vfs.FS) { overwriteFiles(t, fs, "/data/v1/member", 0) },
+	"missing log":      func(t *testing.T, fs vfs.FS) { require.NoError(t, fs.RemoveAll("/data/v1/log")) },
+	"missing store":    func(t *testing.T, fs vfs.FS) { require.NoError(t, fs.RemoveAll("/data/v1/store")) },
+	"missing identity": func(t *testing.T, fs vfs.FS) { require.NoError(t, fs.Remove("/data/v1/member/identity")) },
+}
+
 func TestCorruptStateIsQuarantinedAndRebuilt(t *testing.T) {
-	for name, corrupt := range map[string]func(*testing.T, vfs.FS){
-		"log":              func(t *testing.T, fs vfs.FS) { overwriteFiles(t, fs, "/data/v1/log", 100) },
-		"log header":       func(t *testing.T, fs vfs.FS) { overwriteFiles(t, fs, "/data/v1/log", 0) },
-		"store":            func(t *testing.T, fs vfs.FS) { overwriteFiles(t, fs, "/data/v1/store", 20) },
-		"store headers":    func(t *testing.T, fs vfs.FS) { overwriteFiles(t, fs, "/data/v1/store", 0) },
-		"identity":         func(t *testing.T, fs vfs.FS) { overwriteFiles(t, fs, "/data/v1/member", 0) },
-		"missing log":      func(t *testing.T, fs vfs.FS) { require.NoError(t, fs.RemoveAll("/data/v1/log")) },
-		"missing store":    func(t *testing.T, fs vfs.FS) { require.NoError(t, fs.RemoveAll("/data/v1/store")) },
-		"missing identity": func(t *testing.T, fs vfs.FS) { require.NoError(t, fs.Remove("/data/v1/member/identity")) },
-	} {
+	for name, corrupt := range stateCorruptions {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := startCluster(t)

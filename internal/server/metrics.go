@@ -24,7 +24,7 @@ func (s *server) registerMetrics() serverMetrics {
 		}
 		return 0
 	})
-	s.registerGauge("telwick_quarantined_paths", "Quarantined directories and files, which only an operator deletes.", func() float64 {
+	s.registerGauge("telwick_quarantined_paths", "Quarantined directories and files that are not erased yet, or that hold lost writes.", func() float64 {
 		return float64(len(listQuarantinePaths(s.directory.fs, s.directory.path, s.directory.getStatePath(""))))
 	})
 	s.config.Registry.MustRegister(instanceCollector{s})

@@ -22,6 +22,9 @@ import (
 // QuarantineDirectory is the subdirectory of the store with the data of corrupt replicas.
 const QuarantineDirectory = "set-aside"
 
+// QuarantineHistorySuffix extends the name of quarantined data to that of the file of StoreQuarantineHistory.
+const QuarantineHistorySuffix = ".history"
+
 // spanSuffix extends the path of a linked block file to that of a JSON file with the quarantined intervals.
 // It ends in blockfile.Suffix, so that a copy of all block files includes it.
 const spanSuffix = ".span" + blockfile.Suffix
@@ -51,6 +54,13 @@ func (e *Engine) QuarantineBelowReserve(span Span, name string, staged *Staged) 
 		w.mayUseHalfOfReserve = err == nil && usage.AvailBytes+stagedBytes < limits.ComputeDiskReserve(usage.TotalBytes)
 		return w.writeLinkedCopy(e.deltas.Context())
 	})
+}
+
+// StoreQuarantineHistory durably stores content beside the data that was quarantined under name.
+func (e *Engine) StoreQuarantineHistory(name string, content []byte) error {
+	fs := e.options.FS
+	directory := fs.PathJoin(e.options.Directory, QuarantineDirectory)
+	return errors.Join(durable.WriteFile(fs, fs.PathJoin(directory, name+QuarantineHistorySuffix), content), durable.SyncDirectory(fs, directory))
 }
 
 func (e *Engine) runQuarantineWriter(span Span, name string, write func(*quarantineWriter) (path string, err error)) (string, error) {
@@ -142,13 +152,8 @@ func (w *quarantineWriter) writeSpans() error {
 		if err != nil {
 			return err
 		}
-		file, err := w.fs.Create(linkPath+spanSuffix, vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return err
-		}
 		w.createdPaths = append(w.createdPaths, linkPath+spanSuffix)
-		_, err = file.Write(content)
-		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		if err := durable.WriteFile(w.fs, linkPath+spanSuffix, content); err != nil {
 			return err
 		}
 	}

@@ -112,6 +112,7 @@ func salvageLinkedFiles(t *testing.T, quarantineDirectory string) model {
 	source := t.TempDir()
 	require.NoError(t, os.Rename(quarantineDirectory, filepath.Join(source, blockDirectory)))
 	salvaged, err := OpenSalvaged(SalvageOptions{
+		FS: vfs.Default, Link: os.Symlink,
 		SourceDirectory: source, WorkDirectory: t.TempDir(), IsSystemKey: func([]byte) bool { return false }, OnProblem: func(err error) { t.Log(err) },
 	})
 	require.NoError(t, err)

@@ -13,6 +13,9 @@ import (
 	"strings"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/telwick/telwick/internal/base/durable"
 	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/internal/storage/deltastore"
@@ -20,8 +23,15 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// SalvageOptions configures OpenSalvaged. Its directories are absolute paths on the real file system.
+// SalvageOptions configures OpenSalvaged. Its directories are absolute paths.
 type SalvageOptions struct {
+	FS vfs.FS
+	// Link gives a file of SourceDirectory a name in WorkDirectory, as os.Symlink or FS.Link does.
+	Link func(oldPath, newPath string) error
+	// MemorySize is Options.MemorySize.
+	MemorySize int64
+	// CheckMerge may be nil. OpenMerged, which copies every record, calls it after each batch, and fails with its error.
+	CheckMerge func() error
 	// SourceDirectory holds a store that no process has open. It is only read.
 	SourceDirectory string
 	// WorkDirectory is empty. The caller removes it after closing the engine.
@@ -37,7 +47,7 @@ type SalvageOptions struct {
 func OpenSalvaged(options SalvageOptions) (*Engine, error) {
 	source := filepath.Join(options.SourceDirectory, deltaDirectory)
 	engine, err := options.openCopy("linked", func(deltaOptions deltastore.Options) (*deltastore.Store, error) {
-		return deltastore.OpenLinkedCopy(source, deltaOptions)
+		return deltastore.OpenLinkedCopy(source, deltaOptions, options.Link)
 	})
 	if !isDataLoss(err) {
 		return engine, err
@@ -63,14 +73,14 @@ func isDataLoss(err error) bool {
 func (o *SalvageOptions) openCopy(name string, openDeltas func(deltastore.Options) (*deltastore.Store, error)) (*Engine, error) {
 	directory := filepath.Join(o.WorkDirectory, name)
 	paths, err := o.listBlockFiles()
-	err = errors.Join(err, os.MkdirAll(filepath.Join(directory, blockDirectory), 0o700))
+	err = errors.Join(err, o.FS.MkdirAll(filepath.Join(directory, blockDirectory), 0o700))
 	for _, path := range paths {
-		err = errors.Join(err, os.Symlink(path, filepath.Join(directory, blockDirectory, filepath.Base(path))))
+		err = errors.Join(err, o.Link(path, filepath.Join(directory, blockDirectory, filepath.Base(path))))
 	}
 	if err != nil {
 		return nil, err
 	}
-	engine, err := openParts(Options{Directory: directory}, openDeltas)
+	engine, err := openParts(Options{FS: o.FS, Directory: directory, MemorySize: o.MemorySize}, openDeltas)
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +91,7 @@ func (o *SalvageOptions) openCopy(name string, openDeltas func(deltastore.Option
 	if err != nil {
 		return nil, errors.Join(err, engine.Close())
 	}
-	loadTables := sync.OnceValue(func() blockfile.SalvagedTables { return salvageTables(paths) })
+	loadTables := sync.OnceValue(func() blockfile.SalvagedTables { return o.salvageTables(paths) })
 	for _, s := range engine.table.listKeyspace(KeyspaceData) {
 		if s.file == nil {
 			continue
@@ -93,11 +103,11 @@ func (o *SalvageOptions) openCopy(name string, openDeltas func(deltastore.Option
 	return engine, nil
 }
 
-func salvageTables(paths []string) blockfile.SalvagedTables {
+func (o *SalvageOptions) salvageTables(paths []string) blockfile.SalvagedTables {
 	tables := blockfile.SalvagedTables{}
 	for _, path := range paths {
 		// The reader of the file's records reports an error.
-		content, _ := os.ReadFile(path)
+		content, _ := durable.ReadFile(o.FS, path)
 		tables.AddFile(content)
 	}
 	return tables
@@ -106,13 +116,13 @@ func salvageTables(paths []string) blockfile.SalvagedTables {
 // listBlockFiles returns the paths of the source's block files, oldest first.
 func (o *SalvageOptions) listBlockFiles() (paths []string, err error) {
 	directory := filepath.Join(o.SourceDirectory, blockDirectory)
-	entries, err := os.ReadDir(directory)
+	names, err := o.FS.List(directory)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil, nil
 	}
-	for _, entry := range entries {
-		if strings.HasSuffix(entry.Name(), blockfile.Suffix) && !strings.HasSuffix(entry.Name(), spanSuffix) {
-			paths = append(paths, filepath.Join(directory, entry.Name()))
+	for _, name := range slices.Sorted(slices.Values(names)) {
+		if strings.HasSuffix(name, blockfile.Suffix) && !strings.HasSuffix(name, spanSuffix) {
+			paths = append(paths, filepath.Join(directory, name))
 		}
 	}
 	return paths, err
@@ -121,7 +131,7 @@ func (o *SalvageOptions) listBlockFiles() (paths []string, err error) {
 // readSpan returns the quarantined intervals of a block file, or all positions if it has no readable list.
 func (o *SalvageOptions) readSpan(blockPath string) *position.Set {
 	var intervals []position.Interval
-	content, err := os.ReadFile(blockPath + spanSuffix)
+	content, err := durable.ReadFile(o.FS, blockPath+spanSuffix)
 	if err = cmp.Or(err, json.Unmarshal(content, &intervals)); err == nil {
 		return position.NewSet(intervals...)
 	}
@@ -134,7 +144,7 @@ func (o *SalvageOptions) readSpan(blockPath string) *position.Set {
 // OpenMerged returns a new engine, without metadata, with the newest version of each key in any readable block
 // file or table. It may have records that were deleted or moved away.
 func OpenMerged(o SalvageOptions) (*Engine, error) {
-	engine, err := Open(Options{Directory: filepath.Join(o.WorkDirectory, "merged")})
+	engine, err := Open(Options{FS: o.FS, Directory: filepath.Join(o.WorkDirectory, "merged"), MemorySize: o.MemorySize})
 	if err != nil {
 		return nil, err
 	}
@@ -161,6 +171,9 @@ type rowMerger struct {
 
 func (m *rowMerger) addRow(row *block.Row) {
 	const maxBatchSize = 1 << 20
+	if m.err != nil {
+		return
+	}
 	version, err := m.batch.GetVersion(KeyspaceData, row.Hash, row.Key)
 	// A deletion marker has no version, and may be older than the record.
 	if row.Version > version {
@@ -168,17 +181,23 @@ func (m *rowMerger) addRow(row *block.Row) {
 	}
 	if err == nil && m.batch.Size() >= maxBatchSize {
 		err = m.batch.Commit()
+		if err == nil && m.options.CheckMerge != nil {
+			err = m.options.CheckMerge()
+		}
 	}
-	m.err = cmp.Or(m.err, err)
+	m.err = err
 }
 
 // addBlockFiles also gives the symbols of the files to deltas.
 func (m *rowMerger) addBlockFiles(deltas *deltastore.Store) error {
 	paths, err := m.options.listBlockFiles()
-	tables := salvageTables(paths)
+	tables := m.options.salvageTables(paths)
 	deltas.AddSymbols(slices.Collect(maps.Values(tables)))
 	for _, path := range paths {
-		content, err := os.ReadFile(path)
+		if m.err != nil {
+			break
+		}
+		content, err := durable.ReadFile(m.options.FS, path)
 		hasData := false
 		unreadableSize := blockfile.VisitIntactRecords(content, tables, func(row *block.Row) { hasData = hasData || !m.options.IsSystemKey(row.Key) })
 		if err != nil || unreadableSize > 0 {

@@ -104,6 +104,7 @@ func salvageWithout(t *testing.T, fs vfs.FS, lostPatterns []string) *Engine {
 		}
 	}
 	engine, err := OpenSalvaged(SalvageOptions{
+		FS: vfs.Default, Link: os.Symlink,
 		SourceDirectory: source, WorkDirectory: t.TempDir(), IsSystemKey: func([]byte) bool { return false }, OnProblem: func(error) {},
 	})
 	require.NoError(t, err)

@@ -3,6 +3,7 @@ package durable
 
 import (
 	"errors"
+	"io"
 	"os"
 	"syscall"
 
@@ -68,4 +69,24 @@ func WriteAt(file vfs.File, data []byte, offset int64) error {
 		return err
 	}
 	return file.SyncData()
+}
+
+// WriteFile creates or replaces path, and syncs its content. The caller syncs the directory.
+func WriteFile(fs vfs.FS, path string, content []byte) error {
+	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return errors.Join(err, file.Sync(), file.Close())
+}
+
+// ReadFile is os.ReadFile for fs.
+func ReadFile(fs vfs.FS, path string) ([]byte, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := io.ReadAll(file)
+	return content, errors.Join(err, file.Close())
 }

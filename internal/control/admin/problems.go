@@ -37,8 +37,20 @@ func (s *statusCollection) findProblems(status *Status) []health.Problem {
 		for _, alarm := range node.Alarms {
 			problems = append(problems, health.NewProblem(health.KindAlarm, node.ID, "has an alarm: %s", alarm))
 		}
+		for _, lost := range s.answers[node.ID].GetLostWrites() {
+			problems = append(problems, newLostWritesProblem(node.ID, lost))
+		}
 	}
 	return problems
+}
+
+func newLostWritesProblem(nodeID uint64, lost *pb.LostWrites) health.Problem {
+	content := fmt.Sprintf("%d records and %d deletions that the cluster lacks", lost.RecordCount, lost.DeletionCount)
+	if lost.IsInseparable {
+		content = "records that the cluster may lack"
+	}
+	return health.NewProblem(health.KindLostWrites, nodeID, "has quarantined %s in %s; restore what you need (see `telwick salvage --help`), and then delete that path",
+		content, lost.Path)
 }
 
 func findPartitionProblems(status *Status) []health.Problem {

@@ -40,6 +40,8 @@ func (*fakeNode) ListRetainedSpans() []*pb.RetainedSpan { return nil }
 
 func (*fakeNode) ListAbsentReplicas() []*pb.Descriptor { return nil }
 
+func (*fakeNode) ListLostWrites() []*pb.LostWrites { return nil }
+
 func (*fakeNode) ListContradictedReplicas() []*pb.ReplicaReport { return nil }
 
 func (*fakeNode) ListAlarms() []string                { return nil }

@@ -41,6 +41,7 @@ type Node interface {
 	ListReplicas() []*pb.ReplicaReport
 	TakeChangedReports() map[uint64]*pb.ReplicaReport
 	ListAlarms() []string
+	ListLostWrites() []*pb.LostWrites
 	ListRetainedSpans() []*pb.RetainedSpan
 	ListAbsentReplicas() []*pb.Descriptor
 	ListContradictedReplicas() []*pb.ReplicaReport

@@ -13,7 +13,7 @@ func (r *Reporter) collectStatus(node Node) *pb.StatusReport {
 	status.ForcedLosses, status.LostNodeIds = losses, append(losses.ListNodeIDs(), r.config.Losses.ListUnlistedNodeIDs()...)
 	status.Version, status.Health, status.BlockedPeers = version.Get(), node.GetHealth(), node.ListBlockedPeers()
 	status.CutLeases, status.PinnedBytes = node.DescribeCuts()
-	status.WriteP99Seconds = float32(node.GetWriteP99())
+	status.WriteP99Seconds, status.LostWrites = float32(node.GetWriteP99()), node.ListLostWrites()
 	status.RetainedSpans, status.AbsentReplicas = node.ListRetainedSpans(), node.ListAbsentReplicas()
 	status.Replicas = node.ListContradictedReplicas()
 	for _, replica := range node.ListReplicas() {

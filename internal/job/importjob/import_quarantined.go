@@ -11,7 +11,7 @@ import (
 
 // quarantinedFileName matches the names that a node gives to quarantined records, with any further extension such as .gz.
 // Its group is the partition ID.
-var quarantinedFileName = regexp.MustCompile(`^(?:partition-(\d+)-replica-\d+|unowned-[0-9a-f]{16})-\d+(?:-recent)?\.jsonl`)
+var quarantinedFileName = regexp.MustCompile(`^(?:(?:partition-(\d+)-replica-\d+|unowned-[0-9a-f]{16})-\d+(?:-recent|-lost-writes)?|quarantined-lost-writes)\.jsonl`)
 
 // checkQuarantinedFile refuses a quarantined file at path if it is of the system partition, or if mode is
 // ImportDefault, which would replace newer values with those of an outdated replica.

@@ -4,9 +4,7 @@ package salvage
 import (
 	"cmp"
 	"context"
-	"errors"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -14,9 +12,8 @@ import (
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/protocol/pb"
-	"github.com/telwick/telwick/internal/replication/raftlog"
+	"github.com/telwick/telwick/internal/replication/offline"
 	"github.com/telwick/telwick/internal/storage"
-	"github.com/telwick/telwick/position"
 )
 
 // clusterID keeps `export` from resuming the result into a finished backup of some cluster.
@@ -25,6 +22,8 @@ const clusterID = "salvaged"
 // Options configures Run. Its directories are absolute, and no server may have them open.
 type Options struct {
 	StoreDirectory, LogDirectory string
+	// LostWritesPath, unless empty, is the file that an erasure has left in place of those directories.
+	LostWritesPath string
 	// IsSystemKey recognizes the keys of the system partition.
 	IsSystemKey func(key []byte) bool
 	// OnProblem is called for each part that is unreadable or uncertain.
@@ -58,30 +57,17 @@ func Run(ctx context.Context, output blob.Store, options Options) (result Result
 	defer cancel(nil)
 	reportProblem := func(problem error) {
 		// Such an error says nothing about the data, and another attempt can read it.
-		if storage.IsTemporary(problem) || errors.Is(problem, os.ErrPermission) {
+		if !offline.IsDamage(problem) {
 			cancel(problem)
 			return
 		}
 		result.ProblemCount++
 		options.OnProblem(problem)
 	}
-	storeOptions := storage.SalvageOptions{
-		SourceDirectory: options.StoreDirectory, WorkDirectory: workDirectory, IsSystemKey: options.IsSystemKey, OnProblem: reportProblem,
-	}
-	engine, err := storage.OpenSalvaged(storeOptions)
-	if err != nil {
-		return result, err
-	}
-	defer engine.Close()
-	logs := raftlog.Salvage(vfs.Default, options.LogDirectory, reportProblem)
-	r := replayer{engine: engine, logs: slices.Clone(logs), reportProblem: reportProblem}
-	if err := r.replayLogs(ctx, result.ProblemCount > 0); err != nil {
-		return result, err
-	}
-	uncertain, err := writeIntervals(ctx, session, engine, &r.owned, reportProblem)
-	if err == nil && !uncertain.IsEmpty() {
-		err = writeFromAllFiles(ctx, session, storeOptions, logs, uncertain)
-	}
+	err = writeState(ctx, session, options.LostWritesPath, offline.Options{LogDirectory: options.LogDirectory, SalvageOptions: storage.SalvageOptions{
+		FS: vfs.Default, Link: os.Symlink, SourceDirectory: options.StoreDirectory, WorkDirectory: workDirectory,
+		IsSystemKey: options.IsSystemKey, OnProblem: reportProblem,
+	}})
 	if err != nil {
 		return result, cmp.Or(context.Cause(ctx), err)
 	}
@@ -89,18 +75,26 @@ func Run(ctx context.Context, output blob.Store, options Options) (result Result
 	return result, cmp.Or(context.Cause(ctx), session.Release(ctx, nil))
 }
 
-// writeFromAllFiles exports, for each key in intervals, the newest value that any readable file or logs has.
-func writeFromAllFiles(ctx context.Context, session *archive.Session, options storage.SalvageOptions, logs []*raftlog.SalvagedGroup,
-	intervals *position.Set) error {
-	engine, err := storage.OpenMerged(options)
+func writeState(ctx context.Context, session *archive.Session, lostWritesPath string, options offline.Options) (err error) {
+	var records *offline.Copy
+	if lostWritesPath != "" {
+		records, err = offline.OpenLostWrites(lostWritesPath, options.SalvageOptions)
+	} else {
+		records, err = offline.Open(ctx, options)
+	}
 	if err != nil {
 		return err
 	}
-	defer engine.Close()
-	r := replayer{engine: engine, logs: logs, reportProblem: options.OnProblem}
-	if err := r.replayLogs(ctx, true); err != nil {
+	defer records.Engine.Close()
+	uncertain, err := writeIntervals(ctx, session, records.Engine, &records.Owned, options.OnProblem)
+	if err != nil || uncertain.IsEmpty() {
 		return err
 	}
-	_, err = writeIntervals(ctx, session, engine, intervals, options.OnProblem)
+	merged, err := offline.OpenMerged(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer merged.Engine.Close()
+	_, err = writeIntervals(ctx, session, merged.Engine, uncertain, options.OnProblem)
 	return err
 }

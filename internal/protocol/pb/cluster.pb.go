@@ -1464,7 +1464,8 @@ type StatusReport struct {
 	AbsentReplicas []*Descriptor `protobuf:"bytes,36,rep,name=absent_replicas,json=absentReplicas,proto3" json:"absent_replicas,omitempty"`
 	CutLeases      *CutLeases    `protobuf:"bytes,65,opt,name=cut_leases,json=cutLeases,proto3" json:"cut_leases,omitempty"`
 	// The disk space that only the pins of cuts hold. HealthReport counts it as free.
-	PinnedBytes uint64 `protobuf:"varint,66,opt,name=pinned_bytes,json=pinnedBytes,proto3" json:"pinned_bytes,omitempty"`
+	PinnedBytes uint64        `protobuf:"varint,66,opt,name=pinned_bytes,json=pinnedBytes,proto3" json:"pinned_bytes,omitempty"`
+	LostWrites  []*LostWrites `protobuf:"bytes,45,rep,name=lost_writes,json=lostWrites,proto3" json:"lost_writes,omitempty"`
 	// As in MemberState.
 	ClusterName   string `protobuf:"bytes,44,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1627,6 +1628,13 @@ func (x *StatusReport) GetPinnedBytes() uint64 {
 	return 0
 }
 
+func (x *StatusReport) GetLostWrites() []*LostWrites {
+	if x != nil {
+		return x.LostWrites
+	}
+	return nil
+}
+
 func (x *StatusReport) GetClusterName() string {
 	if x != nil {
 		return x.ClusterName
@@ -1685,7 +1693,7 @@ var File_internal_protocol_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/pb/cluster.proto\x12\x10telwick.internal\x1a\x1einternal/protocol/pb/cut.proto\x1a$internal/protocol/pb/handshake.proto\x1a!internal/protocol/pb/health.proto\x1a\x1finternal/protocol/pb/loss.proto\x1a$internal/protocol/pb/partition.proto\x1a&internal/protocol/pb/replication.proto\"\xe2\x03\n" +
+	"\"internal/protocol/pb/cluster.proto\x12\x10telwick.internal\x1a\x1einternal/protocol/pb/cut.proto\x1a$internal/protocol/pb/handshake.proto\x1a!internal/protocol/pb/health.proto\x1a\x1finternal/protocol/pb/loss.proto\x1a$internal/protocol/pb/partition.proto\x1a%internal/protocol/pb/quarantine.proto\x1a&internal/protocol/pb/replication.proto\"\xe2\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -1819,7 +1827,7 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12:\n" +
 	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\x12 \n" +
 	"\flease_age_ms\x18\x04 \x01(\rR\n" +
-	"leaseAgeMs\"\xa0\b\n" +
+	"leaseAgeMs\"\xdf\b\n" +
 	"\fStatusReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12;\n" +
@@ -1839,7 +1847,9 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x0fabsent_replicas\x18$ \x03(\v2\x1c.telwick.internal.DescriptorR\x0eabsentReplicas\x12:\n" +
 	"\n" +
 	"cut_leases\x18A \x01(\v2\x1b.telwick.internal.CutLeasesR\tcutLeases\x12!\n" +
-	"\fpinned_bytes\x18B \x01(\x04R\vpinnedBytes\x12!\n" +
+	"\fpinned_bytes\x18B \x01(\x04R\vpinnedBytes\x12=\n" +
+	"\vlost_writes\x18- \x03(\v2\x1c.telwick.internal.LostWritesR\n" +
+	"lostWrites\x12!\n" +
 	"\fcluster_name\x18, \x01(\tR\vclusterName\x1a_\n" +
 	"\x11BlockedPeersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x124\n" +
@@ -1900,6 +1910,7 @@ var file_internal_protocol_pb_cluster_proto_goTypes = []any{
 	(*RetainedSpan)(nil),       // 29: telwick.internal.RetainedSpan
 	(*Descriptor)(nil),         // 30: telwick.internal.Descriptor
 	(*CutLeases)(nil),          // 31: telwick.internal.CutLeases
+	(*LostWrites)(nil),         // 32: telwick.internal.LostWrites
 }
 var file_internal_protocol_pb_cluster_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.NodeRecord.membership:type_name -> telwick.internal.Membership
@@ -1937,12 +1948,13 @@ var file_internal_protocol_pb_cluster_proto_depIdxs = []int32{
 	29, // 32: telwick.internal.StatusReport.retained_spans:type_name -> telwick.internal.RetainedSpan
 	30, // 33: telwick.internal.StatusReport.absent_replicas:type_name -> telwick.internal.Descriptor
 	31, // 34: telwick.internal.StatusReport.cut_leases:type_name -> telwick.internal.CutLeases
-	27, // 35: telwick.internal.StatusReport.BlockedPeersEntry.value:type_name -> telwick.internal.HealthReport
-	36, // [36:36] is the sub-list for method output_type
-	36, // [36:36] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	32, // 35: telwick.internal.StatusReport.lost_writes:type_name -> telwick.internal.LostWrites
+	27, // 36: telwick.internal.StatusReport.BlockedPeersEntry.value:type_name -> telwick.internal.HealthReport
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_cluster_proto_init() }
@@ -1955,6 +1967,7 @@ func file_internal_protocol_pb_cluster_proto_init() {
 	file_internal_protocol_pb_health_proto_init()
 	file_internal_protocol_pb_loss_proto_init()
 	file_internal_protocol_pb_partition_proto_init()
+	file_internal_protocol_pb_quarantine_proto_init()
 	file_internal_protocol_pb_replication_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

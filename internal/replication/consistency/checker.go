@@ -79,14 +79,14 @@ func (c *Checker) checkPartition(ctx context.Context, request *pb.PartitionReque
 	response.Index = own.index
 	c.CheckCount.Inc()
 	c.quarantineMinority(ctx, request.PartitionId, own.descriptor, voters, response)
-	if areAllEqual(response) {
+	if AreAllEqual(response) {
 		c.Replicas.ProposeCheckTime(request.PartitionId, startTime)
 	}
 	return response, nil
 }
 
-// areAllEqual reports whether every voter gave the same checksum.
-func areAllEqual(response *pb.CheckResponse) bool {
+// AreAllEqual reports whether every voter gave the same checksum.
+func AreAllEqual(response *pb.CheckResponse) bool {
 	return !response.HasDifference && !slices.ContainsFunc(response.Replicas, func(result *pb.ReplicaChecksum) bool { return result.Failure != "" })
 }
 
@@ -142,7 +142,7 @@ func (c *Checker) quarantineMinority(ctx context.Context, partitionID uint64, ch
 	}
 	// A quarantined replica has an alarm of its own.
 	isQuarantined := len(minorityIndexes) > 0 && len(response.MinorityNodeIds) == len(minorityIndexes)
-	if isQuarantined || areAllEqual(response) {
+	if isQuarantined || AreAllEqual(response) {
 		c.SetAlarm(partitionID, "")
 	}
 }

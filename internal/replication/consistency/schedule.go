@@ -104,5 +104,5 @@ func (c *Checker) checkIfDue(ctx context.Context, schedule *checkSchedule) {
 	if err != nil {
 		c.Logger.Debug("background check failed", "partition", schedule.ID, "error", err)
 	}
-	schedule.recordAttempt(startTime, interval, err == nil && areAllEqual(response))
+	schedule.recordAttempt(startTime, interval, err == nil && AreAllEqual(response))
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"errors"
 	"fmt"
-	"syscall"
 
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -145,7 +144,7 @@ func (p *replacement) start(change storage.Replacement, done func(error)) {
 // copySupersededSpan only logs an error, so that a full disk does not take the survivor of a recovery out of service.
 func (p *replacement) copySupersededSpan() {
 	if span := p.supersededSpan; !span.Interval.IsEmpty() {
-		if err := p.quarantineSpan(span, nil, p.replaced.group.PartitionID(), p.replaced.group.ReplicaID()); err != nil {
+		if err := p.quarantineSpan(span, nil, p.replaced.describeHistory(), p.replaced.group.ReplicaID()); err != nil {
 			p.replaced.group.Logger().Error("the survivor's records of a lost split's right side will be replaced without a copy", "error", err)
 		}
 	}
@@ -165,20 +164,5 @@ func (p *replacement) copyOldData(span storage.Span, staged *storage.Staged) err
 	if !p.keepsCopy || span.Interval.IsEmpty() {
 		return nil
 	}
-	return p.quarantineSpan(span, staged, p.replaced.group.PartitionID(), p.replaced.group.ReplicaID())
-}
-
-// quarantineSpan copies the records of span to a file that is named after the replica. staged is nil, or the
-// snapshot that replaces them. It must not be called from the loop.
-func (s *shared) quarantineSpan(span storage.Span, staged *storage.Staged, partitionID, replicaID uint64) error {
-	name := fmt.Sprintf("partition-%d-replica-%d-%d", partitionID, replicaID, s.config.Hooks.Now().UnixMilli())
-	path, err := s.config.Engine.Quarantine(span, name)
-	if errors.Is(err, syscall.ENOSPC) && staged != nil {
-		path, err = s.config.Engine.QuarantineBelowReserve(span, name, staged)
-	}
-	if err != nil {
-		return fmt.Errorf("the damaged data in %v could not be quarantined: %w", span, err)
-	}
-	s.config.Logger.Error("the data of a damaged replica is kept", "partition", partitionID, "replica", replicaID, "path", path)
-	return nil
+	return p.quarantineSpan(span, staged, p.replaced.describeHistory(), p.replaced.group.ReplicaID())
 }

@@ -117,7 +117,9 @@ func (c retainedSpanCleaner) deleteRemovedParts(span *pb.RetainedSpan) {
 		cleared := storage.Span{Keyspace: storage.KeyspaceData, Interval: part.interval}
 		// A recovery from another replica may have lost writes that these records include.
 		if part.descriptor.RecoveryEpoch > former.RecoveryEpoch {
-			if err := c.quarantineSpan(cleared, nil, part.descriptor.PartitionId, replicaID); err != nil {
+			history := statemachine.DescribeRetainedSpan(span)
+			history.PartitionId = part.descriptor.PartitionId
+			if err := c.quarantineSpan(cleared, nil, history, replicaID); err != nil {
 				c.config.Logger.Warn("retained records are not deleted", "error", err)
 				continue
 			}

@@ -42,6 +42,7 @@ func (s *service) register(server *wire.Server) {
 	wire.MethodSetReadOnly.Handle(server, s.setReadOnly)
 	wire.MethodTransferLeader.Handle(server, s.transferLeader)
 	wire.MethodGetReplica.Handle(server, s.getReplica)
+	MethodGetHistory.Handle(server, s.getHistory)
 }
 
 func (s *service) newOverloadError(reason string) *pb.Error {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
@@ -21,8 +22,9 @@ const (
 // covers. Nothing else would erase their records, or rebuild their damaged files, which stop the node's purge.
 // It runs outside the loop.
 type unownedSpanCleaner struct {
-	config   *Config
-	executor *executor
+	config              *Config
+	executor            *executor
+	quarantineCopyCount *atomic.Int64
 	// quarantined holds the intervals that are copied, and not cleared yet. Only run uses it.
 	quarantined position.Set
 
@@ -90,6 +92,8 @@ func (c *unownedSpanCleaner) clearSpan(span *storage.UnownedSpan, isRequested bo
 	}
 	// Nothing tells whether another node has these records.
 	if hasRecords && !c.quarantined.Covers(span.Interval) {
+		c.quarantineCopyCount.Add(1)
+		defer c.quarantineCopyCount.Add(-1)
 		path, err := c.config.Engine.Quarantine(span.Span, fmt.Sprintf("unowned-%016x-%d", span.Interval.Start.Hash(), c.config.Hooks.Now().UnixNano()))
 		if err != nil {
 			return err

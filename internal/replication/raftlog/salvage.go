@@ -19,13 +19,20 @@ type SalvagedGroup struct {
 	Entries []*raftpb.Entry
 	// ResetIndex is the index at which the log was last created or reset, as for a snapshot, or 0 if that record is gone.
 	ResetIndex uint64
+	// CommitIndex is the last that the log has stored.
+	CommitIndex uint64
 }
 
 // Salvage reads the intact batches of the log at path into memory, changes nothing, and calls
 // onProblem for the rest. It returns the groups in the order of their first entries or resets, in which a
 // partition precedes those that it has split off.
 func Salvage(fs vfs.FS, path string, onProblem func(error)) []*SalvagedGroup {
-	files, s := directory{fs: fs, path: path}, salvager{groups: map[GroupID]*SalvagedGroup{}, firstNeededSequence: 1}
+	return SalvageFrom(fs, path, onProblem, func(uint64) uint64 { return 0 })
+}
+
+// SalvageFrom is Salvage without the entries of each partition that precede getFirstIndex.
+func SalvageFrom(fs vfs.FS, path string, onProblem func(error), getFirstIndex func(partitionID uint64) uint64) []*SalvagedGroup {
+	files, s := directory{fs: fs, path: path}, salvager{groups: map[GroupID]*SalvagedGroup{}, firstNeededSequence: 1, getFirstIndex: getFirstIndex}
 	sequences, err := files.listSequences(fileSuffix)
 	if len(sequences) == 0 {
 		onProblem(cmp.Or(err, fmt.Errorf("%s has no log file", path)))
@@ -56,8 +63,9 @@ func Salvage(fs vfs.FS, path string, onProblem func(error)) []*SalvagedGroup {
 }
 
 type salvager struct {
-	groups  map[GroupID]*SalvagedGroup
-	ordered []*SalvagedGroup
+	groups        map[GroupID]*SalvagedGroup
+	ordered       []*SalvagedGroup
+	getFirstIndex func(partitionID uint64) uint64
 	// isChainChecked is true if the next batch must continue lastChecksum: no damage has been reported since.
 	isChainChecked bool
 	lastChecksum   uint32
@@ -133,8 +141,12 @@ func (s *salvager) readBatch(records []byte) error {
 		case kindAppend:
 			group.Entries = group.Entries[:sort.Search(len(group.Entries), func(i int) bool { return group.Entries[i].GetIndex() > change.index })]
 		}
+		group.CommitIndex = max(group.CommitIndex, change.state.commit)
 		for i, l := range locations {
-			group.Entries = append(group.Entries, decodeEntry(change.index+1+uint64(i), l.term, records[l.address:][:l.size]))
+			if index := change.index + 1 + uint64(i); index >= s.getFirstIndex(change.group.PartitionID) {
+				// A reference to records would keep its whole file in memory.
+				group.Entries = append(group.Entries, decodeEntry(index, l.term, bytes.Clone(records[l.address:][:l.size])))
+			}
 		}
 	}
 	return nil

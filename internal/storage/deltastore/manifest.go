@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
+	"github.com/telwick/telwick/internal/base/durable"
 	"github.com/telwick/telwick/internal/storage/storeerr"
 )
 
@@ -35,7 +36,7 @@ func encodeSyncedSize(manifestName string, size uint64) []byte {
 
 // readSyncedSize returns a lower bound of the durable size of the manifest at path.
 func readSyncedSize(fs vfs.FS, path string) (uint64, error) {
-	content, err := readFile(fs, fs.PathJoin(fs.PathDir(path), syncedSizeName))
+	content, err := durable.ReadFile(fs, fs.PathJoin(fs.PathDir(path), syncedSizeName))
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return 0, err
 	}
@@ -43,15 +44,6 @@ func readSyncedSize(fs vfs.FS, path string) (uint64, error) {
 		return 0, nil
 	}
 	return binary.LittleEndian.Uint64(content), nil
-}
-
-func readFile(fs vfs.FS, path string) ([]byte, error) {
-	file, err := fs.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	content, err := io.ReadAll(file)
-	return content, errors.Join(err, file.Close())
 }
 
 // readManifest returns the valid records of the manifest at path, or ErrCorrupt if it has damage
@@ -62,7 +54,7 @@ func readManifest(fs vfs.FS, path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	content, err := readFile(fs, path)
+	content, err := durable.ReadFile(fs, path)
 	if err != nil {
 		return nil, classifyMissingFile(err)
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/atomicfs"
 
+	"github.com/telwick/telwick/internal/base/durable"
 	"github.com/telwick/telwick/internal/storage/storeerr"
 )
 
@@ -22,9 +23,9 @@ import (
 var ErrNoManifest = errors.New("the store has no usable manifest")
 
 // OpenLinkedCopy opens a copy of the database at source, which it does not change. options.Directory
-// must be empty, and both must be on the real file system. The database may lack its markers, and a
+// must be empty, and link gives a table a name in it. The database may lack its markers, and a
 // table that is missing or truncated fails only the reads that need it.
-func OpenLinkedCopy(source string, options Options) (*Store, error) {
+func OpenLinkedCopy(source string, options Options, link func(oldPath, newPath string) error) (*Store, error) {
 	fs := options.FS
 	names, err := fs.List(source)
 	if err != nil {
@@ -46,7 +47,7 @@ func OpenLinkedCopy(source string, options Options) (*Store, error) {
 		setMarker(fs, options.Directory, formatMarkerName, pebbleFormat.String()))
 	for _, name := range names {
 		if isTablePath(name) {
-			err = errors.Join(err, os.Symlink(fs.PathJoin(source, name), fs.PathJoin(options.Directory, name)))
+			err = errors.Join(err, link(fs.PathJoin(source, name), fs.PathJoin(options.Directory, name)))
 		}
 	}
 	if err := errors.Join(err, createMissingTables(fs, options.Directory)); err != nil {
@@ -103,8 +104,8 @@ func createMissingTables(fs vfs.FS, directory string) error {
 	levels, err := db.SSTables()
 	for _, table := range slices.Concat(levels...) {
 		path := fs.PathJoin(directory, table.BackingSSTNum.String()+tableSuffix)
-		if _, statErr := os.Lstat(path); errors.Is(statErr, os.ErrNotExist) {
-			err = errors.Join(err, os.WriteFile(path, nil, 0o600))
+		if _, statErr := fs.Stat(path); errors.Is(statErr, os.ErrNotExist) {
+			err = errors.Join(err, durable.WriteFile(fs, path, nil))
 		}
 	}
 	return errors.Join(err, db.Close())
@@ -207,7 +208,7 @@ func (s *Store) applyTableEntry(key pebble.InternalKey, value []byte) {
 // visitTable visits the range deletions of a table, with their end as the value, and then its other
 // keys. The store takes no Pebble snapshots, so those are newer than the deletions that cover them.
 func visitTable(fs vfs.FS, path string, visit func(key pebble.InternalKey, value []byte)) error {
-	content, err := readFile(fs, path)
+	content, err := durable.ReadFile(fs, path)
 	if err != nil {
 		return err
 	}

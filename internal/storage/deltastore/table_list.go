@@ -75,7 +75,7 @@ func encodeTableList(levels [][]pebble.SSTableInfo) []byte {
 // readTableList returns the names of the tables in directory, oldest first.
 func readTableList(fs vfs.FS, directory string) (names []string, err error) {
 	path := fs.PathJoin(directory, tableListName)
-	content, err := readFile(fs, path)
+	content, err := durable.ReadFile(fs, path)
 	if err != nil {
 		return nil, err
 	}

@@ -1,4 +1,4 @@
-package salvage
+package offline
 
 import (
 	"errors"
@@ -64,9 +64,9 @@ func TestWritesBeforeASplitDoNotOverwriteALaterSnapshotOfTheRightSide(t *testing
 			}
 			require.NoError(t, batch.Commit())
 
-			r := replayer{engine: engine, reportProblem: func(err error) { require.ErrorContains(t, err, "the state that precedes the log") }}
+			r := replayer{Copy: Copy{Engine: engine}, reportProblem: func(err error) { require.ErrorContains(t, err, "the state that precedes the log") }}
 			r.logs = raftlog.Salvage(fs, "log", r.reportProblem)
-			require.NoError(t, r.replayLogs(t.Context(), true))
+			require.NoError(t, r.replayLogs(t.Context(), nil, true))
 			var values []string
 			for _, at := range positions {
 				value, _, err := engine.Get(storage.KeyspaceData, at.Hash(), []byte(at.Key()))

@@ -1,4 +1,4 @@
-package salvage
+package offline
 
 import (
 	"bytes"
@@ -53,7 +53,7 @@ func removeSupersededWrites(engine *storage.Engine, request *pb.WriteRequest, su
 		}
 		_, version, getErr := engine.Get(storage.KeyspaceData, at.Hash(), mutation.Key)
 		err = cmp.Or(err, getErr)
-		return version != 0 && version < unknownVersion
+		return version != 0 && version < UnknownVersion
 	})
 	return err
 }

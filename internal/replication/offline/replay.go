@@ -1,4 +1,4 @@
-package salvage
+package offline
 
 import (
 	"cmp"
@@ -8,60 +8,51 @@ import (
 	"maps"
 	"slices"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/raftlog"
 	"github.com/telwick/telwick/internal/replication/statemachine"
-	"github.com/telwick/telwick/internal/storage"
 	"github.com/telwick/telwick/position"
 )
 
-// unknownVersion starts the versions of a partition whose counter is lost. No condition expects it.
-const unknownVersion = 1 << 62
+// UnknownVersion starts the versions of a partition whose counter is lost. No condition expects it.
+const UnknownVersion = 1 << 62
 
 // replayer applies every entry of the logs, committed or not: a follower learns of a commit only
 // after the write has been acknowledged.
 type replayer struct {
-	engine *storage.Engine
+	Copy
 	// logs holds the logs that are not applied yet.
 	logs          []*raftlog.SalvagedGroup
 	reportProblem func(error)
-	// owned is the intervals of the replicas.
-	owned position.Set
 }
 
-// replayLogs applies the logs of the stored replicas and, if the node's state is damaged, the others.
-func (r *replayer) replayLogs(ctx context.Context, isCorrupt bool) error {
-	stored, err := r.engine.LoadMetadata()
+// finish returns the copy, or closes it after err.
+func (r *replayer) finish(err error) (*Copy, error) {
 	if err != nil {
-		return err
+		return nil, errors.Join(err, r.Engine.Close())
 	}
-	retained, err := statemachine.LoadRetainedSpans(r.engine, stored[statemachine.RetainedSpansID])
-	if err != nil {
-		return err
+	return &r.Copy, nil
+}
+
+func (r *replayer) addRetainedSpans(spans []*pb.RetainedSpan) {
+	for _, span := range spans {
+		r.Owned.Add(span.Interval())
+		r.Histories = append(r.Histories, statemachine.DescribeRetainedSpan(span))
 	}
-	for _, span := range retained.Spans {
-		r.owned.Add(span.Interval())
-	}
-	delete(stored, statemachine.RetainedSpansID)
-	r.takeEntries(pb.SystemPartitionID)
-	delete(stored, pb.SystemPartitionID)
-	for _, partitionID := range slices.Sorted(maps.Keys(stored)) {
-		if !statemachine.HasState(stored[partitionID]) {
-			r.takeEntries(partitionID) // The replica was removed.
-			continue
-		}
-		state, err := statemachine.Load(stored[partitionID])
-		if err != nil {
-			return err
-		}
-		if err := r.replayReplica(ctx, state); err != nil {
+}
+
+// replayLogs applies the logs of the replicas that have states and, if the node's state is damaged, the others.
+func (r *replayer) replayLogs(ctx context.Context, states map[uint64]*statemachine.State, isCorrupt bool) error {
+	r.takeLog(pb.SystemPartitionID)
+	for _, partitionID := range slices.Sorted(maps.Keys(states)) {
+		if state := states[partitionID]; state == nil {
+			r.takeLog(partitionID) // The replica was removed.
+		} else if err := r.replayReplica(ctx, state, state.DescribeHistory().CommittedVersion); err != nil {
 			return err
 		}
 	}
-	if len(stored) == 0 && isCorrupt {
-		r.owned.Add(position.All())
+	if len(states) == 0 && isCorrupt {
+		r.Owned.Add(position.All())
 	}
 	for len(r.logs) > 0 && isCorrupt {
 		if err := r.replayWithoutState(ctx, r.logs[0].ID.PartitionID); err != nil {
@@ -71,13 +62,11 @@ func (r *replayer) replayLogs(ctx context.Context, isCorrupt bool) error {
 	return nil
 }
 
-// takeEntries removes the logs of a partition, and returns the entries of its newest replica.
-func (r *replayer) takeEntries(partitionID uint64) (entries []*raftpb.Entry) {
-	if log := findNewestLog(r.logs, partitionID); log != nil {
-		entries = log.Entries
-	}
+// takeLog removes the logs of a partition, and returns that of its newest replica, which may be empty.
+func (r *replayer) takeLog(partitionID uint64) *raftlog.SalvagedGroup {
+	newest := cmp.Or(findNewestLog(r.logs, partitionID), &raftlog.SalvagedGroup{})
 	r.logs = slices.DeleteFunc(r.logs, func(log *raftlog.SalvagedGroup) bool { return log.ID.PartitionID == partitionID })
-	return entries
+	return newest
 }
 
 // findNewestLog returns the log of the newest replica of a partition, or nil.
@@ -91,12 +80,14 @@ func findNewestLog(logs []*raftlog.SalvagedGroup, partitionID uint64) (newest *r
 }
 
 // replayReplica applies the entries that follow state, and then those of the partitions that they split off.
-func (r *replayer) replayReplica(ctx context.Context, state *statemachine.State) error {
-	r.owned.Add(state.Span().Interval)
-	partitionID, applier, lastIndex := state.Descriptor().PartitionId, statemachine.NewApplier(r.engine, state), state.AppliedIndex()
-	for _, entry := range r.takeEntries(partitionID) {
+// committedVersion is that of state in a pb.SpanHistory.
+func (r *replayer) replayReplica(ctx context.Context, state *statemachine.State, committedVersion uint64) error {
+	r.Owned.Add(state.Span().Interval)
+	partitionID, applier, lastIndex := state.Descriptor().PartitionId, statemachine.NewApplier(r.Engine, state), state.AppliedIndex()
+	log := r.takeLog(partitionID)
+	for _, entry := range log.Entries {
 		if entry.GetIndex() == lastIndex && entry.GetTerm() != state.AppliedTerm() {
-			return nil // A snapshot has superseded this log.
+			break // A snapshot has superseded this log.
 		}
 		if entry.GetIndex() <= lastIndex {
 			continue
@@ -107,30 +98,36 @@ func (r *replayer) replayReplica(ctx context.Context, state *statemachine.State)
 		}
 		lastIndex = entry.GetIndex()
 		right, err := r.applyEntry(ctx, applier, state, statemachine.DecodeEntry(entry))
+		if lastIndex <= log.CommitIndex {
+			committedVersion = state.GetSnapshotOrigin().NextVersion
+		}
 		if err == nil && right != nil {
-			err = r.replayReplica(ctx, right)
+			err = r.replayReplica(ctx, right, committedVersion)
 		}
 		if err != nil {
 			return err
 		}
 	}
+	history := state.DescribeHistory()
+	history.CommittedVersion = committedVersion
+	r.Histories = append(r.Histories, history)
 	return nil
 }
 
 // replayWithoutState applies the writes in the log of a partition whose bounds and versions are unknown.
 func (r *replayer) replayWithoutState(ctx context.Context, partitionID uint64) error {
 	superseded := position.NewSet(findSupersededIntervals(findNewestLog(r.logs, partitionID), position.All(), r.logs)...)
-	entries := r.takeEntries(partitionID)
+	entries := r.takeLog(partitionID).Entries
 	if len(entries) == 0 {
 		return nil
 	}
 	state := statemachine.Import(&pb.ReplicaState{
 		Partition: &pb.Descriptor{PartitionId: partitionID, Start: position.Start().Encode(), End: position.End().Encode()},
-		Applied:   &pb.AppliedState{NextVersion: unknownVersion},
+		Applied:   &pb.AppliedState{NextVersion: UnknownVersion},
 	})
-	r.owned.Add(position.All())
+	r.Owned.Add(position.All())
 	r.reportProblem(fmt.Errorf("the state that precedes the log of partition %d is unreadable, so its writes with a condition on the version are skipped", partitionID))
-	applier := statemachine.NewApplier(r.engine, state)
+	applier := statemachine.NewApplier(r.Engine, state)
 	for _, stored := range entries {
 		if entry := statemachine.DecodeEntry(stored); len(entry.Command.GetWrites()) > 0 {
 			// The locks are unknown too, and would refuse their holder's writes.
@@ -139,7 +136,7 @@ func (r *replayer) replayWithoutState(ctx context.Context, partitionID uint64) e
 			})
 			for _, request := range entry.Command.Writes {
 				request.LockGeneration = 0
-				if err := removeSupersededWrites(r.engine, request, superseded); err != nil {
+				if err := removeSupersededWrites(r.Engine, request, superseded); err != nil {
 					r.reportProblem(fmt.Errorf("entry %d of partition %d may overwrite newer records: %w", stored.GetIndex(), partitionID, err))
 				}
 			}

@@ -1,0 +1,56 @@
+package statemachine
+
+import (
+	"slices"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+// Describe returns the history of a replica that has descriptor and has applied only committed entries. It is thread-safe.
+func (h *History) Describe(descriptor *pb.Descriptor) *pb.SpanHistory {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	headVersion := h.nextVersion.Load()
+	return &pb.SpanHistory{
+		Start: descriptor.Start, End: descriptor.End, PartitionId: descriptor.PartitionId, RecoveryEpoch: descriptor.RecoveryEpoch,
+		Branches: h.listClosedBranches(headVersion), CommittedVersion: headVersion,
+	}
+}
+
+// DescribeHistory is History.Describe for s.
+func (s *State) DescribeHistory() *pb.SpanHistory { return s.history.Describe(s.descriptor) }
+
+// DescribeHistory is History.Describe for the applier's state. It is thread-safe.
+func (a *Applier) DescribeHistory(descriptor *pb.Descriptor) *pb.SpanHistory {
+	return a.reader.history.Describe(descriptor)
+}
+
+// DescribeRetainedSpan is History.Describe for the records of span.
+func DescribeRetainedSpan(span *pb.RetainedSpan) *pb.SpanHistory {
+	history := newHistory(span.State).Describe(span.State.Partition)
+	history.Start, history.End = span.Start, span.End
+	return history
+}
+
+// FindSharedVersion returns a version below which a and b have the same writes, or 0 if they provably share none that follows a
+// version jump. Before the first jump, the two may have used the same versions for different writes.
+func FindSharedVersion(a, b *pb.SpanHistory) uint64 {
+	firstJumpIndex := slices.IndexFunc(a.Branches, func(branch *pb.Branch) bool { return branch.StartVersion != 0 })
+	if firstJumpIndex < 0 {
+		return 0
+	}
+	for _, own := range slices.Backward(a.Branches[firstJumpIndex:]) {
+		if index := slices.IndexFunc(b.Branches, func(other *pb.Branch) bool { return other.Id == own.Id }); index >= 0 {
+			return min(own.EndVersion, b.Branches[index].EndVersion)
+		}
+	}
+	return 0
+}
+
+// HasUsedVersion reports whether a branch of history that began with a version jump has used version. Unless
+// two jumps have overlapped, the history then has every write of its interval with that version.
+func HasUsedVersion(history *pb.SpanHistory, version uint64) bool {
+	return slices.ContainsFunc(history.Branches, func(branch *pb.Branch) bool {
+		return branch.StartVersion != 0 && branch.StartVersion <= version && version < branch.EndVersion
+	})
+}
