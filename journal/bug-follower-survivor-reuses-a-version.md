@@ -1,4 +1,4 @@
-# A survivor that was a follower reuses the version of a lost write (open)
+# A survivor that was a follower reuses the version of a lost write
 
 **Found by** an independent test of [the fix for a leader](bug-recovery-reuses-versions-for-the-uncommitted-log.md). A leader sent put A to one follower, and crashed before its own log had A.
 It and the third node then acknowledged put B with version V, and were destroyed. After `partition recover` from the follower, A had version V, so a false `--if-version V` succeeded.
@@ -17,3 +17,5 @@ The follower has received the same messages in both histories, and every other r
 Versions that include the term would tell A from B. That changes how every entry applies, and needs a new feature level. Not tried.
 
 **Tests:** `TestRecoveryGivesAFollowersReplacedPutAnUnusedVersion` expects the failure. `TestRecoveryKeepsTheVersionOfAFollowersLastPut` is the other history.
+
+**Fixed** by [version jumps](version-jumps.md). The tests now assert it.

@@ -1,4 +1,4 @@
-# Deleted values outlive `purge-after` in quarantined data (open)
+# Deleted values outlive `purge-after` in quarantined data
 
 **Found by** a review of the documented limits, and then shown on a cluster in virtual time.
 
@@ -17,3 +17,5 @@ Erasing only where that history is readable and the cluster confirms it would be
 `telwick_quarantined_paths` shows it, and the erasure guide has the operator delete it.
 
 **Test.** `TestDeletedValueLeavesQuarantinedDataWithinPurgeAfter` expects the failure.
+
+**Fixed** by [comparing histories](quarantine-erasure.md). The test now asserts the erasure.

@@ -24,3 +24,5 @@ No condition in those entries names a skipped version: the log stores the commit
 **Cost:** the last acknowledged writes of a former leader or candidate that has restarted, or whose successor acknowledged them, can get higher versions, because it cannot tell them from replaced ones. A condition on the earlier version then fails.
 If the command is interrupted between the commit and the replacement and the lost nodes then return, the survivor differs from them until a check rebuilds it. That was already so if they had replaced its entries.
 `TestRecoveryKeepsTheVersionOfARestartedLeadersLastPut` and `TestSurvivorOfAnInterruptedRecoveryEqualsTheReturningReplicas` expect these two failures.
+
+[Version jumps](version-jumps.md) have replaced this fix, and closed the reuse of versions. The put that failed its condition remains.

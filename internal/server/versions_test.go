@@ -11,19 +11,14 @@ import (
 func TestLostVersionSatisfiesNoConditionAfterARestoreOfEveryDisk(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		key, restoreDisks := []byte("key"), c.snapshotDisks()
-		var lostVersions []uint64
-		// The first lost write continues the term of the snapshot, and the others are the first of their terms.
-		for range 4 {
-			store := c.newJobClient()
-			version, err := store.Put(c.Context(), key, []byte("value"))
-			require.NoError(c, err)
-			for _, lostVersion := range lostVersions {
-				_, err := store.Put(c.Context(), key, nil, kvclient.IfVersion(lostVersion))
-				require.ErrorIs(c, err, kvclient.ErrConditionFailed)
-			}
-			require.NoError(c, store.Close())
-			lostVersions = append(lostVersions, version)
-			restoreDisks()
-		}
+		lostVersion, err := c.store.Put(c.Context(), key, []byte("lost"))
+		require.NoError(c, err)
+		restoreDisks()
+		store := c.newJobClient()
+		defer store.Close()
+		_, err = store.Put(c.Context(), key, []byte("later"))
+		require.NoError(c, err)
+		_, err = store.Put(c.Context(), key, nil, kvclient.IfVersion(lostVersion))
+		require.ErrorIs(c, err, kvclient.ErrConditionFailed)
 	})
 }

@@ -1,0 +1,32 @@
+# Erasing quarantined data
+
+## Problem
+
+Quarantined data [kept deleted values](bug-quarantined-data-outlives-purge-after.md) until an operator removed it, and nothing told the operator whether it held the only copy of a write.
+Age, a healthy cluster and a comparison with the live keys all fail as rules, because a deleted key and a lost put look the same.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Erase a record if its version lies in a live branch that began with a [jump](version-jumps.md) | The first design. It has two faults, below. It remains for data without a readable history |
+| Compare the quarantined history with the live one, by branch IDs | Chosen. The last shared branch gives a version below which both have the same writes |
+| Also keep no record whose value the cluster has | Chosen. It removes retried writes from the report, and needs no history |
+
+**Versions alone can erase the only copy.** After an undeclared restore, the lost branch and its successor start at random points of one range of 2^32. A successor with 10^8 writes covers a given lost version with
+a probability of about 2%. One condition is wrong with a probability of 2^-32, but a range is not one condition. `TestOnlyLostWritesAreReportedAndKept` has that case.
+
+**Versions alone report every old record.** A history keeps 128 branches. A record from before them, or from before feature level 2, lies in none, so each one that was overwritten during the node's absence would be a lost write.
+A shared branch vouches for everything before it. The branch must still follow a jump, so nothing is erased on the evidence of feature level 1 alone.
+
+A replica's JSON Lines file has no history, so a `*.history` file now accompanies it. In the usual case the live history contains the quarantined one, and no record is read.
+
+## Decisions
+
+- **Report at once, erase late.** Erasing at once would take `salvage` from an operator who distrusts the verdict. Three quarters of `purge-after` leave time for the comparisons.
+- **Compare the live replicas first.** The history says that the cluster had a write, not that it can still read it. All three replicas can have damaged blocks.
+- **The end of a log.** A leader that fails under load has entries that its successor replaces. Counting them would raise `lost_writes` after ordinary disk failures. They count only after a recovery.
+  That leaves one gap: both other disks are restored, and this one is quarantined before it has stored the commit index of its last write.
+- **Lost deletes** leave no record. They are the live records from before the shared version that the quarantined data lacks. An erasure that was lost matters most, so the judge merges both sides.
+- **The remainder is committed first,** even if it is empty. A state that is half removed would look damaged, and be judged without its history.
+- **Memory.** `salvage` kept the whole log, up to 128 MiB. Inside a node, that could exceed `--memory`, so the reader now drops the entries that the store has applied.

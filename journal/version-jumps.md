@@ -1,0 +1,31 @@
+# Versions that are never reused
+
+## Problem
+
+A version came from a counter that rose by one for each mutation. Whenever one history replaced another, after a recovery or a restore, the same numbers went to other
+writes, and a stale condition succeeded. Recoveries skipped 2^40 versions, and renumbered the survivor's own uncommitted entries. Each refinement of that rule had a counterexample:
+[a follower as the survivor](bug-follower-survivor-reuses-a-version.md), [a successor's condition](bug-recovery-drops-a-successors-conditional-write.md), and an interrupted recovery
+whose survivor then differed from its peers. A restore of every disk had no rule at all.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| Renumber more carefully at a recovery | Two survivors with equal logs need opposite answers, so no rule can work |
+| A hybrid logical clock | An estimated 5 or 6 more bytes in a record of 287, and safety would depend on clocks |
+| Random low bits in every version | Clients of 0.3.0 compute a version as a base plus an ordinal |
+| The first write entry of each term raises the counter by up to 2^32 | Chosen. An estimated 2 more bytes in that record. A prototype turned six expected failures into passes |
+
+A lost write's version matches a later one of the same key with a probability of 2^-32. A recovery adds 2^48 for each timeline, so that versions also keep increasing across it.
+
+## Details
+
+- **The entry states the jump.** The prototype hashed it at apply time and reused `starts_branch`, so it gave logs of 0.3.0 other versions than that release. With its own field at feature level 2, old logs replay
+  unchanged, and the size of the jump is no part of the format. The gap of a forced loss stays 2^40 for the same reason.
+- **The leader hashes it** from the first request's ID, the term and the time. A random source would repeat its values after a resume from a memory image.
+- **Budget.** The store has 63 bits, and `salvage` uses the versions from 2^62. A recovery is refused above 2^61, which admits about 8,000 timelines and leaves 2^29 terms at the largest jump.
+- **A fall of the counter no longer shows a restore.** One write takes the counter past the lost ones, so heads are the check. The replies to the jump's own entry still report the counter before the jump, for clients that compare counters.
+- **Snapshot resumption** estimated the writes since a prefix as a difference of versions. It now adds up the branches.
+- **A recovery keeps the history.** It used to discard an open branch, because the term changed. Closing the branch first lets heads be verified across a recovery.
+
+Entries from before feature level 2 have no jump, so a recovery of them can still reuse a version.
