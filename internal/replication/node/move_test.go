@@ -219,7 +219,7 @@ func TestCheckRebuildsTheMinorityReplicaAndKeepsItsData(t *testing.T) {
 				require.False(t, c.checkPartition().HasDifference)
 				names, err := c.nodes[corruptID].disk.List("store/set-aside")
 				require.NoError(t, err)
-				require.Len(t, names, 1)
+				require.Len(t, names, 2, "the records and their history")
 				for nodeID, node := range c.nodes {
 					require.Empty(t, node.ListAlarms(), "node %d after the rebuild", nodeID)
 				}

@@ -155,6 +155,6 @@ func TestRemovedReplicaThatFailsAgainBeforeASplitIsDeleted(t *testing.T) {
 		require.Empty(t, holder.ListReplicas())
 		names, err := holder.disk.List("store/set-aside")
 		require.NoError(t, err)
-		require.Len(t, names, 1)
+		require.Len(t, names, 2, "the records and their history")
 	})
 }

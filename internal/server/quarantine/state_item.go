@@ -132,7 +132,7 @@ func (s *stateItem) open(ctx context.Context) (recordSource, error) {
 	source := &stateSource{eraser: e}
 	var err error
 	source.copy, err = offline.Open(ctx, offline.Options{LogDirectory: s.joinPath(layout.LogName), SalvageOptions: storage.SalvageOptions{
-		FS: layout.FS, Link: layout.FS.Link, MemorySize: workMemorySize, SourceDirectory: s.joinPath(layout.StoreName), WorkDirectory: e.getWorkDirectory(),
+		FS: unsyncedFS{layout.FS}, Link: layout.FS.Link, MemorySize: workMemorySize, SourceDirectory: s.joinPath(layout.StoreName), WorkDirectory: e.getWorkDirectory(),
 		IsSystemKey: e.IsSystemKey, OnProblem: source.recordProblem,
 		CheckMerge: func() error { return cmp.Or(ctx.Err(), checkFreeSpace(layout.FS, s.directory, 0)) },
 	}})
