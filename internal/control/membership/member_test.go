@@ -36,6 +36,8 @@ func (*fakeNode) IsPurging() bool                   { return false }
 func (*fakeNode) GetHealth() *pb.HealthReport       { return nil }
 func (*fakeNode) ListBlockedPeers() health.Reports  { return nil }
 
+func (*fakeNode) ListLostWrites() []*pb.LostWrites { return nil }
+
 func (*fakeNode) ListContradictedReplicas() []*pb.ReplicaReport { return nil }
 
 func (*fakeNode) ListAlarms() []string                { return nil }

@@ -40,6 +40,7 @@ type Node interface {
 	ListReplicas() []*pb.ReplicaReport
 	TakeChangedReports() map[uint64]*pb.ReplicaReport
 	ListAlarms() []string
+	ListLostWrites() []*pb.LostWrites
 	ListContradictedReplicas() []*pb.ReplicaReport
 	IsPurging() bool
 	DescribeCuts() (leases *pb.CutLeases, pinnedBytes uint64)

@@ -10,7 +10,7 @@ func (r *Reporter) collectStatus(node Node) *pb.StatusReport {
 	status.ClusterName = r.config.Identity.GetState().ClusterName
 	status.Version, status.Health, status.BlockedPeers = version.Get(), node.GetHealth(), node.ListBlockedPeers()
 	status.CutLeases, status.PinnedBytes = node.DescribeCuts()
-	status.WriteP99Seconds = float32(node.GetWriteP99())
+	status.WriteP99Seconds, status.LostWrites = float32(node.GetWriteP99()), node.ListLostWrites()
 	status.Replicas = node.ListContradictedReplicas()
 	for _, replica := range node.ListReplicas() {
 		if isReporterOfPartition(replica) || replica.IsFenced {

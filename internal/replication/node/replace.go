@@ -1,9 +1,7 @@
 package node
 
 import (
-	"errors"
 	"fmt"
-	"syscall"
 
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -157,7 +155,7 @@ func (p *replacement) copyOldData(span storage.Span, staged *storage.Staged) err
 	if !p.keepsCopy || span.Interval.IsEmpty() {
 		return nil
 	}
-	return p.quarantineSpan(span, staged, p.replaced.group.PartitionID(), p.replaced.group.ReplicaID())
+	return p.quarantineSpan(span, staged, p.replaced.describeHistory(), p.replaced.group.ReplicaID())
 }
 
 // copyReplacedSpans copies the retained records from before a recovery that the snapshot would replace, and whose writes it may lack.
@@ -172,34 +170,9 @@ func (p *replacement) copyReplacedSpans() error {
 			continue
 		}
 		copied := storage.Span{Keyspace: storage.KeyspaceData, Interval: overlap}
-		if err := p.quarantineSpan(copied, nil, former.PartitionId, former.FindMemberOnNode(p.config.NodeID).GetReplicaId()); err != nil {
+		if err := p.quarantineSpan(copied, nil, statemachine.DescribeRetainedSpan(span), former.FindMemberOnNode(p.config.NodeID).GetReplicaId()); err != nil {
 			return err
 		}
 	}
-	return nil
-}
-
-// takeQuarantineTime returns the Unix time in milliseconds, and never the same twice. Two copies from one replica would otherwise share a file.
-func (s *shared) takeQuarantineTime() int64 {
-	for {
-		last := s.lastQuarantineTime.Load()
-		if next := max(last+1, s.config.Hooks.Now().UnixMilli()); s.lastQuarantineTime.CompareAndSwap(last, next) {
-			return next
-		}
-	}
-}
-
-// quarantineSpan copies the records of span to a file that is named after the replica. staged is nil, or the
-// snapshot that replaces them. It must not be called from the loop.
-func (s *shared) quarantineSpan(span storage.Span, staged *storage.Staged, partitionID, replicaID uint64) error {
-	name := fmt.Sprintf("partition-%d-replica-%d-%d", partitionID, replicaID, s.takeQuarantineTime())
-	path, err := s.config.Engine.Quarantine(span, name)
-	if errors.Is(err, syscall.ENOSPC) && staged != nil {
-		path, err = s.config.Engine.QuarantineBelowReserve(span, name, staged)
-	}
-	if err != nil {
-		return fmt.Errorf("the damaged data in %v could not be quarantined: %w", span, err)
-	}
-	s.config.Logger.Error("the data of a damaged replica is kept", "partition", partitionID, "replica", replicaID, "path", path)
 	return nil
 }
