@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/control/admin"
-	"github.com/telwick/telwick/test/knownissue"
+	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 const historyKeyCount = 20
@@ -116,7 +116,7 @@ func TestContradictedMajorityIsRecoveredAfterASplit(t *testing.T) {
 				prepare(c)
 				status := c.fetchStatus()
 				require.Contains(c, status.UnavailablePartitionIDs, c.partitionID)
-				require.Equal(c, []uint64{c.partitionID}, status.ContradictedPartitionIDs)
+				require.Equal(c, []uint64{pb.SystemPartitionID, c.partitionID}, status.ContradictedPartitionIDs)
 				c.recoverCluster()
 				c.waitForHealthyPartitions()
 				require.NoError(c, c.findMissingHistoryKey("after-restore"))
@@ -136,10 +136,7 @@ func TestContradictedMajorityIsRecoveredAfterASplit(t *testing.T) {
 func TestContradictedMajorityKeepsItsWrites(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		c.contradictMajority(func() {}, func() {})
-		c.waitForHealthyPartitions()
-		require.NoError(c, c.findMissingHistoryKey("before-restore"))
-		c.requireQuarantinedHistoryKeys(c.voterIDs[2], "after-restore")
-		knownissue.ExpectFailure(c, c.findMissingHistoryKey("after-restore"))
+		c.requireStopAndRecovery()
 	})
 }
 
@@ -161,16 +158,7 @@ func TestSplitInBothHistoriesIsRepaired(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		c.contradictMajority(c.splitFirstPartition, c.splitFirstPartition)
 		time.Sleep(time.Minute)
-		var violation error
-		if status := c.fetchStatus(); status.UnderReplicatedPartitionCount > 0 {
-			violation = fmt.Errorf("all nodes are up, and the status has the problems %v", status.Problems)
-		}
-		knownissue.ExpectFailure(c, violation)
-		// The documented remedy.
-		c.stopNodes(c.voterIDs[0])
-		c.declareLoss(c.voterIDs[0])
-		c.startNodes(c.voterIDs[0])
-		c.waitForHealthyPartitions()
+		c.requireStopAndRecovery()
 	})
 }
 

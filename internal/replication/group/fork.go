@@ -7,6 +7,7 @@ import (
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/fence"
+	"github.com/telwick/telwick/internal/replication/statemachine"
 )
 
 // A partition has forked if a leader lacks an entry that another replica has committed. That takes a voter that has
@@ -34,6 +35,14 @@ func (g *Group) isContradictedBy(id fence.EntryID) bool {
 		return id.Term > truncatedTerm
 	}
 	return !g.log.hasEntry(id)
+}
+
+// IsContradictedBySnapshot reports whether snapshot, a state of the partition, lacks an entry that this replica has committed.
+// lacksAppliedWrites is true if the history of snapshot lacks a write that the replica has applied.
+func (g *Group) IsContradictedBySnapshot(snapshot *statemachine.State, lacksAppliedWrites bool) bool {
+	descriptor, id := snapshot.Descriptor(), fence.EntryID{Term: snapshot.AppliedTerm(), Index: snapshot.AppliedIndex()}
+	lacksAppliedEntries := id.Index >= g.commitIndex && (lacksAppliedWrites || descriptor.Epoch < g.descriptor.Epoch)
+	return descriptor.FindMember(g.replicaID) != nil && (lacksAppliedEntries || g.isContradictedBy(id))
 }
 
 // AnnounceFork tells the other members that this replica stops because it has met another history.
