@@ -128,8 +128,9 @@ func TestSearchFindsEachOmittedCheck(t *testing.T) {
 			e.System = pb.NewDescriptor(pb.SystemPartitionID, position.All(), slices.Collect(maps.Keys(e.Responses)))
 		},
 		"a serving node is evicted": func(e *Evidence) {
-			for nodeID := range e.Responses {
-				e.Responses[nodeID] = Response{}
+			for nodeID, response := range e.Responses {
+				response.ReachedAddress = ""
+				e.Responses[nodeID] = response
 			}
 		},
 		"leaves a write without a quorum": func(e *Evidence) { e.Partitions = nil },

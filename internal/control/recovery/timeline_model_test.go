@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"flag"
 	"fmt"
 	"math/bits"
 	"testing"
@@ -19,6 +20,8 @@ const (
 	maxMembershipCount = 5
 	maxAttemptCount    = 3
 )
+
+var isDeep = flag.Bool("deep", false, "let any node run the controller and make any small change: 4 minutes and 10 GB")
 
 // nodeSet has bit i set if node i is a member.
 type nodeSet uint8
@@ -59,9 +62,11 @@ type timelineState struct {
 
 type timelineModel struct {
 	timelineRules
-	nodeCount, changeLimit, attemptLimit int
-	initialMembers                       nodeSet
-	zones                                [maxModelNodeCount]string
+	nodeCount, attemptLimit int
+	initialMembers          nodeSet
+	// changes holds the successive members.
+	changes []nodeSet
+	zones   [maxModelNodeCount]string
 	// canRenew holds the results of pb.LeaseSet.CanRenew, by members and reached nodes.
 	canRenew [1 << maxModelNodeCount][1 << maxModelNodeCount]bool
 }
@@ -132,14 +137,15 @@ func (m *timelineModel) expandMemberships(s timelineState, visit func(timelineSt
 			visit(next)
 		}
 		switch {
-		case !holders.hasNode(index):
+		case !holders.hasNode(index) || (index > 0 && !*isDeep):
 		case newest.members != newest.formerMembers:
 			if m.skipsConfirmation || (m.blocksLeases(holders, newest.members) && m.blocksLeases(holders, newest.formerMembers)) {
 				commitMembership(modelMembership{newest.members, newest.members})
 			}
-		case int(s.newestMembership) < 2*m.changeLimit:
+		case int(s.newestMembership) < 2*len(m.changes):
 			for members := nodeSet(1); members < 1<<m.nodeCount; members++ {
-				if changeCount := bits.OnesCount8(uint8(members ^ newest.members)); changeCount == 1 || (changeCount == 2 && m.changeLimit == 1) {
+				changeCount := bits.OnesCount8(uint8(members ^ newest.members))
+				if members == m.changes[s.newestMembership/2] || (*isDeep && changeCount > 0 && changeCount <= 3-len(m.changes)) {
 					commitMembership(modelMembership{members, newest.members})
 				}
 			}
@@ -240,10 +246,10 @@ func (m *timelineModel) findViolation(s timelineState) string {
 func TestOneTimelineServes(t *testing.T) {
 	attempts := timelineModel{nodeCount: 5, attemptLimit: 2, initialMembers: 0b11111}
 	threeAttempts := timelineModel{nodeCount: 4, attemptLimit: 3, initialMembers: 0b1111}
-	zones := timelineModel{nodeCount: 5, changeLimit: 1, attemptLimit: 1, initialMembers: 0b11111, zones: [...]string{"a", "a", "a", "b", "c"}}
-	joins := timelineModel{nodeCount: 5, changeLimit: 1, attemptLimit: 1, initialMembers: 0b00111}
-	twoChanges := timelineModel{nodeCount: 4, changeLimit: 2, attemptLimit: 1, initialMembers: 0b0111}
-	joinAndAttempts := timelineModel{nodeCount: 4, changeLimit: 1, attemptLimit: 2, initialMembers: 0b0111}
+	zones := timelineModel{nodeCount: 5, attemptLimit: 1, initialMembers: 0b11111, changes: []nodeSet{0b11101}, zones: [...]string{"a", "a", "a", "b", "c"}}
+	joins := timelineModel{nodeCount: 5, attemptLimit: 1, initialMembers: 0b00111, changes: []nodeSet{0b11111}}
+	twoChanges := timelineModel{nodeCount: 4, attemptLimit: 1, initialMembers: 0b0111, changes: []nodeSet{0b1011, 0b1001}}
+	joinAndAttempts := timelineModel{nodeCount: 4, attemptLimit: 2, initialMembers: 0b0111, changes: []nodeSet{0b1111}}
 	for name, test := range map[string]struct {
 		model timelineModel
 		rules timelineRules

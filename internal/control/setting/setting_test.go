@@ -30,7 +30,7 @@ func TestGetParsesTheValueOrTheDefault(t *testing.T) {
 
 func TestValidateNamesTheCause(t *testing.T) {
 	for _, test := range []struct{ name, value, expected string }{
-		{"splitsize", "1MiB", "the settings are balancer,"},
+		{"splitsize", "1MiB", "the settings are auto-recover-after, balancer,"},
 		{"balancer", "", "expected on or off"},
 		{"dead-after", "30", "such as 30s"},
 		{"dead-after", "-5m", "at least 1s"},
