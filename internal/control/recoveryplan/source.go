@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
@@ -13,6 +15,9 @@ func (c *candidate) isRetained() bool { return c.State == pb.SpanState_SPAN_STAT
 func (c *candidate) isDamaged() bool {
 	return c.State == pb.SpanState_SPAN_STATE_CORRUPT || c.State == pb.SpanState_SPAN_STATE_DIFFERENT
 }
+
+// hashPlacement spreads the sources of equal logs, and so the snapshots of the repair, over the nodes.
+func (c *candidate) hashPlacement() uint64 { return xxh3.HashSeed(c.Applied.Start, c.report.NodeId) }
 
 func compareBooleans(a, b bool) int {
 	switch {
@@ -36,7 +41,7 @@ func compareLogs(a, b *candidate) int {
 	return cmp.Or(compareEligibility(a, b), a.Applied.Interval().Start.Compare(b.Applied.Interval().Start),
 		cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex),
 		// A retained span has no deduplication table, and a higher applied index leaves less to replay.
-		compareBooleans(!a.isRetained(), !b.isRetained()), cmp.Compare(a.AppliedIndex, b.AppliedIndex))
+		compareBooleans(!a.isRetained(), !b.isRetained()), cmp.Compare(a.AppliedIndex, b.AppliedIndex), cmp.Compare(a.hashPlacement(), b.hashPlacement()))
 }
 
 func (p *part) chooseSource() {

@@ -154,16 +154,12 @@ func (r *replayer) replayWithoutState(ctx context.Context, partitionID uint64) e
 // applyEntry returns the right side of a split. It skips an entry that needs an unreadable record.
 func (r *replayer) applyEntry(ctx context.Context, applier *statemachine.Applier, state *statemachine.State,
 	entry statemachine.Entry) (*statemachine.State, error) {
-	// No replica has the ID 0, so each change of members is reported as a removal.
-	result, err := applier.Apply([]statemachine.Entry{entry}, 0)
+	result, err := applier.Apply([]statemachine.Entry{entry}, statemachine.NoReplicaID)
 	if errors.Is(err, statemachine.ErrCommit) {
 		return nil, err
 	}
 	if err != nil {
 		r.reportProblem(fmt.Errorf("entry %d of partition %d is skipped: %w", entry.Raft.GetIndex(), state.Descriptor().PartitionId, err))
-	}
-	if result.Removal != nil {
-		state.ApplyDescriptor(result.Removal)
 	}
 	return result.Right, cmp.Or(context.Cause(ctx), applier.Commit())
 }
