@@ -188,3 +188,5 @@ func TestRegisteredStoreLearnsItsIDWithoutTheController(t *testing.T) {
 		assert.Equal(t, uint64(3), response.NodeId)
 	})
 }
+
+func (*fakeNode) DescribeCuts() (*pb.CutLeases, uint64) { return nil, 0 }

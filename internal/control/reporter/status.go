@@ -9,6 +9,7 @@ func (r *Reporter) collectStatus(node Node) *pb.StatusReport {
 	status := &pb.StatusReport{Node: r.config.Identity.DescribeNode(), DirectoryVersion: r.relay.Table.GetVersion(), Alarms: node.ListAlarms()}
 	status.ClusterName = r.config.Identity.GetState().ClusterName
 	status.Version, status.Health, status.BlockedPeers = version.Get(), node.GetHealth(), node.ListBlockedPeers()
+	status.CutLeases, status.PinnedBytes = node.DescribeCuts()
 	status.WriteP99Seconds = float32(node.GetWriteP99())
 	status.Replicas = node.ListContradictedReplicas()
 	for _, replica := range node.ListReplicas() {

@@ -1463,6 +1463,9 @@ type StatusReport struct {
 	Version             string        `protobuf:"bytes,21,opt,name=version,proto3" json:"version,omitempty"`
 	// The reports of the peers that accept no connections, and so cannot answer a status request themselves.
 	BlockedPeers map[uint64]*HealthReport `protobuf:"bytes,30,rep,name=blocked_peers,json=blockedPeers,proto3" json:"blocked_peers,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	CutLeases    *CutLeases               `protobuf:"bytes,65,opt,name=cut_leases,json=cutLeases,proto3" json:"cut_leases,omitempty"`
+	// The disk space that only the pins of cuts hold. HealthReport counts it as free.
+	PinnedBytes uint64 `protobuf:"varint,66,opt,name=pinned_bytes,json=pinnedBytes,proto3" json:"pinned_bytes,omitempty"`
 	// As in MemberState.
 	ClusterName   string `protobuf:"bytes,44,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1583,6 +1586,20 @@ func (x *StatusReport) GetBlockedPeers() map[uint64]*HealthReport {
 	return nil
 }
 
+func (x *StatusReport) GetCutLeases() *CutLeases {
+	if x != nil {
+		return x.CutLeases
+	}
+	return nil
+}
+
+func (x *StatusReport) GetPinnedBytes() uint64 {
+	if x != nil {
+		return x.PinnedBytes
+	}
+	return 0
+}
+
 func (x *StatusReport) GetClusterName() string {
 	if x != nil {
 		return x.ClusterName
@@ -1641,7 +1658,7 @@ var File_internal_protocol_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/pb/cluster.proto\x12\x10telwick.internal\x1a$internal/protocol/pb/handshake.proto\x1a!internal/protocol/pb/health.proto\x1a\x1finternal/protocol/pb/loss.proto\x1a$internal/protocol/pb/partition.proto\x1a#internal/protocol/pb/timeline.proto\"\xe2\x03\n" +
+	"\"internal/protocol/pb/cluster.proto\x12\x10telwick.internal\x1a\x1einternal/protocol/pb/cut.proto\x1a$internal/protocol/pb/handshake.proto\x1a!internal/protocol/pb/health.proto\x1a\x1finternal/protocol/pb/loss.proto\x1a$internal/protocol/pb/partition.proto\x1a#internal/protocol/pb/timeline.proto\"\xe2\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -1777,7 +1794,7 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12:\n" +
 	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\x12 \n" +
 	"\flease_age_ms\x18\x04 \x01(\rR\n" +
-	"leaseAgeMs\"\xe4\x05\n" +
+	"leaseAgeMs\"\xc3\x06\n" +
 	"\fStatusReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12;\n" +
@@ -1790,7 +1807,10 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x15serving_partition_ids\x18\t \x03(\x04R\x13servingPartitionIds\x126\n" +
 	"\x06health\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\x06health\x12\x18\n" +
 	"\aversion\x18\x15 \x01(\tR\aversion\x12U\n" +
-	"\rblocked_peers\x18\x1e \x03(\v20.telwick.internal.StatusReport.BlockedPeersEntryR\fblockedPeers\x12!\n" +
+	"\rblocked_peers\x18\x1e \x03(\v20.telwick.internal.StatusReport.BlockedPeersEntryR\fblockedPeers\x12:\n" +
+	"\n" +
+	"cut_leases\x18A \x01(\v2\x1b.telwick.internal.CutLeasesR\tcutLeases\x12!\n" +
+	"\fpinned_bytes\x18B \x01(\x04R\vpinnedBytes\x12!\n" +
 	"\fcluster_name\x18, \x01(\tR\vclusterName\x1a_\n" +
 	"\x11BlockedPeersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x124\n" +
@@ -1850,6 +1870,7 @@ var file_internal_protocol_pb_cluster_proto_goTypes = []any{
 	(*NodeProcess)(nil),        // 28: telwick.internal.NodeProcess
 	(*HealthReport)(nil),       // 29: telwick.internal.HealthReport
 	(*ReplicaReport)(nil),      // 30: telwick.internal.ReplicaReport
+	(*CutLeases)(nil),          // 31: telwick.internal.CutLeases
 }
 var file_internal_protocol_pb_cluster_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.NodeRecord.membership:type_name -> telwick.internal.Membership
@@ -1883,12 +1904,13 @@ var file_internal_protocol_pb_cluster_proto_depIdxs = []int32{
 	30, // 28: telwick.internal.StatusReport.replicas:type_name -> telwick.internal.ReplicaReport
 	29, // 29: telwick.internal.StatusReport.health:type_name -> telwick.internal.HealthReport
 	22, // 30: telwick.internal.StatusReport.blocked_peers:type_name -> telwick.internal.StatusReport.BlockedPeersEntry
-	29, // 31: telwick.internal.StatusReport.BlockedPeersEntry.value:type_name -> telwick.internal.HealthReport
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	31, // 31: telwick.internal.StatusReport.cut_leases:type_name -> telwick.internal.CutLeases
+	29, // 32: telwick.internal.StatusReport.BlockedPeersEntry.value:type_name -> telwick.internal.HealthReport
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_cluster_proto_init() }
@@ -1896,6 +1918,7 @@ func file_internal_protocol_pb_cluster_proto_init() {
 	if File_internal_protocol_pb_cluster_proto != nil {
 		return
 	}
+	file_internal_protocol_pb_cut_proto_init()
 	file_internal_protocol_pb_handshake_proto_init()
 	file_internal_protocol_pb_health_proto_init()
 	file_internal_protocol_pb_loss_proto_init()
