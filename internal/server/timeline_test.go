@@ -371,7 +371,9 @@ func TestRecoveryRaisesTheFeatureLevelOnceThePresentNodesAreUpgraded(t *testing.
 		_, err := c.admin.RecoverCluster(t.Context(), admin.RecoverOptions{})
 		require.ErrorContains(t, err, "node 4 at n3:7400 runs an earlier release")
 
-		c.restartNode(4, func(node *testNode) { node.config.Hooks = nil })
+		c.stopNodes(4)
+		c.nodes[3].config.Hooks = nil
+		c.startNodes(4)
 		_, err = c.admin.RecoverCluster(t.Context(), admin.RecoverOptions{})
 		require.NoError(t, err)
 		require.EqualValues(t, feature.Level2, c.fetchStatus().FeatureLevel)

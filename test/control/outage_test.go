@@ -80,12 +80,13 @@ func TestNodeReturnsAfterTwoOthersHaveFailed(t *testing.T) {
 	c.requireService()
 }
 
-func TestTwoOfFiveNodesServeAfterAllHaveStoppedCleanly(t *testing.T) {
+func TestThreeOfFiveNodesServeAfterAllHaveStoppedCleanly(t *testing.T) {
 	c := startCluster(t, localcluster.Config{NodeCount: 5, PartitionCount: 1}, 200)
 	voterIDs := c.getStatus().Partitions[0].Replicas
 	c.requireKeys()
 	c.stopCleanly(1, 2, 3, 4, 5)
-	c.start(voterIDs[:2]...)
+	otherIDs := slices.DeleteFunc([]uint64{1, 2, 3, 4, 5}, func(nodeID uint64) bool { return slices.Contains(voterIDs, nodeID) })
+	c.start(voterIDs[0], voterIDs[1], otherIDs[0])
 	c.requireService()
 }
 

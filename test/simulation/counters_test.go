@@ -46,7 +46,8 @@ var requiredCounters = []string{
 	"complete scans",
 	"change pages with deleted keys", "change pages with unchanged keys",
 	"fault: permanent loss of 1",
-	"admin recover",
+	"admin recover", "admin recover --new-cluster-id", "returns after a recovery", "faults at a step of a recovery",
+	"recovered intervals with quorum present", "recovered intervals with quorum lost",
 }
 
 func (c counters) addAll(other counters) {

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"context"
-	"slices"
 	"strings"
 	"time"
 
@@ -69,18 +68,16 @@ func (i *injector) decommission(ctx context.Context, m *machine) bool {
 			}
 		}
 		if ctx.Err() != nil {
-			i.endPermittedWaits(m)
+			i.endPermittedWaits()
 		}
 		if time.Now().After(deadline) {
 			i.reportFailure("decommission node %d: %v", nodeID, err)
 			return false
 		}
 	}
-	m.crash(crashKill)
-	m.replaceDisk(m.newEmptyDisk())
+	m.wipe()
 	// An earlier image holds the decommissioned identity, which rightly never serves again.
 	*i.backups[m] = nil
-	m.start()
 	return true
 }
 
@@ -156,32 +153,7 @@ func startOnWrongDirectories(machines ...*machine) (restore func()) {
 		}
 	}
 	swapDisks()
-	return func() {
-		swapDisks()
-		for index, m := range machines {
-			m.simulation.recordAbandonedStore(disks[index])
-		}
-	}
-}
-
-// recordAbandonedStore adds the store in a wrong data directory to abandonedStoreIDs. Its node ID
-// would not do, since the cluster can register a node that never learns its ID.
-func (s *simulation) recordAbandonedStore(wrongDisk *simdisk.Disk) {
-	if store := openIdentity(wrongDisk); store != nil {
-		s.abandonedStoreIDs.Store(store.GetState().StoreId, true)
-	}
-}
-
-// isAbandonedNode reports whether a start with a wrong data directory has created nodeID, by the directory that any machine has saved.
-func (s *simulation) isAbandonedNode(nodeID uint64) bool {
-	hasAbandonedStore := func(record *pb.NodeRecord) bool {
-		_, isAbandoned := s.abandonedStoreIDs.Load(record.StoreId)
-		return isAbandoned && record.Id == nodeID
-	}
-	return slices.ContainsFunc(s.machines, func(m *machine) bool {
-		store, directory := openIdentity(m.disk), &pb.DirectoryUpdate{}
-		return store != nil && store.ReadFile(identity.DirectoryFileName, directory) == nil && slices.ContainsFunc(directory.Nodes, hasAbandonedStore)
-	})
+	return swapDisks
 }
 
 // openIdentity opens a copy of the identity on disk. It returns nil if that is missing or unreadable.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math"
@@ -50,22 +51,22 @@ type machine struct {
 // process is one server.Run. A goroutine cannot be killed, so a crash gives the machine a copy of
 // the disk, cuts the process off from the network, and lets it shut down unobserved.
 type process struct {
-	simulation    *simulation
-	host          *simnet.Host
-	invariants    *invariant.Process
-	fences        fenceTracker
-	registry      *prometheus.Registry
-	cancel        context.CancelFunc
-	exited        chan struct{}
-	isDiskTrusted bool
-	isKilled      atomic.Bool
+	simulation *simulation
+	host       *simnet.Host
+	invariants *invariant.Process
+	fences     fenceTracker
+	registry   *prometheus.Registry
+	cancel     context.CancelFunc
+	exited     chan struct{}
+	isKilled   atomic.Bool
 	// resumed is set during a pause, and closed at its end.
 	resumed   atomic.Pointer[chan struct{}]
 	diskFault atomic.Pointer[diskFault]
 	// writeRateLimit is in bytes per second, or nil.
 	writeRateLimit atomic.Pointer[float64]
 	// slowPoint is delayed each time, by up to maxSlowPointDelay.
-	slowPoint atomic.Pointer[testhook.Point]
+	slowPoint  atomic.Pointer[testhook.Point]
+	breakpoint atomic.Pointer[breakpoint]
 	// stagedSegmentCount counts the segments of snapshots that the process has received.
 	stagedSegmentCount atomic.Int64
 }
@@ -76,21 +77,18 @@ func newMachine(s *simulation, name, zone string) *machine {
 	return m
 }
 
-func (m *machine) start() { m.startWithTrust(m.simulation.config.IsDiskTrusted) }
-
-func (m *machine) startWithTrust(isDiskTrusted bool) {
+func (m *machine) start() {
 	s := m.simulation
 	ctx, cancel := context.WithCancel(context.Background())
 	p := &process{simulation: s, host: s.network.StartHost(m.name), registry: prometheus.NewRegistry(), cancel: cancel, exited: make(chan struct{})}
 	m.process, p.invariants = p, s.invariants.StartProcess(m.name, m.diskID)
 	m.fences.Store(&p.fences)
-	p.isDiskTrusted = isDiskTrusted
 	logger := slog.New(processLogHandler{s.logger.Handler(), p}).With("host", m.name)
 	maxFeatureLevel := uint32(m.maxFeatureLevel)
 	config := server.Config{
-		ClusterName:   "simulation",
+		ClusterName:   cmp.Or(s.clusterID, "simulation"),
 		DataDirectory: dataDirectory, Listen: m.address, Zone: m.zone, Join: listEndpoints(s.machines), Insecure: true, Memory: s.config.Memory,
-		FS: p.wrapDisk(m.disk), Markers: m.markers, IsDiskTrusted: isDiskTrusted, Network: p.host, Registry: p.registry, Logger: logger,
+		FS: p.wrapDisk(m.disk), Markers: m.markers, Network: p.host, Registry: p.registry, Logger: logger,
 		Hooks: &testhook.Hooks{
 			OnPoint: func(point testhook.Point) { p.delayAtPoint(m, point) }, OnReplicaStep: p.checkReplicaStep, OnLogReclaim: p.checkLogReclaim,
 			Sizes: s.config.Sizes, WriteRateLimit: p.getWriteRateLimit,
@@ -230,6 +228,10 @@ func (p *process) waitWhilePaused() {
 func (p *process) delayAtPoint(m *machine, point testhook.Point) {
 	s := p.simulation
 	p.waitWhilePaused()
+	if stop := p.breakpoint.Load(); stop != nil && stop.point == point && p.breakpoint.CompareAndSwap(stop, nil) {
+		close(stop.reachedSignal)
+		<-stop.resumeSignal
+	}
 	if slowPoint := p.slowPoint.Load(); slowPoint != nil && *slowPoint == point && !p.isKilled.Load() {
 		time.Sleep(drawDuration(s.random, maxSlowPointDelay))
 		return

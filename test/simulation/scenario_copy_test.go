@@ -120,7 +120,7 @@ func (c *lockedCopy) newClient(s *simulation, role string) *kvclient.Client {
 func (c *lockedCopy) waitUntil(description string, condition func() bool) error {
 	for startTime := time.Now(); !condition(); time.Sleep(500 * time.Millisecond) {
 		if c.isRestored && time.Since(startTime) > copyClientTimeout {
-			c.destination.forceAwaitedLosses()
+			c.destination.endPermittedWaits()
 		}
 		if time.Since(startTime) > recoveryTimeout {
 			return fmt.Errorf("timed out after %v waiting until %s", recoveryTimeout, description)
@@ -160,7 +160,7 @@ func (c *lockedCopy) runRound() error {
 		return errors.New("the copy succeeded while its source took writes")
 	}
 	c.isRestored = false
-	return s.waitUntilHealthy(recoveryTimeout, s.forceAwaitedLosses)
+	return s.waitUntilHealthy(recoveryTimeout, s.endPermittedWaits)
 }
 
 func (c *lockedCopy) writeSource(ctx context.Context) {

@@ -1,11 +1,7 @@
 package simulation
 
 import (
-	"fmt"
-	"slices"
 	"time"
-
-	"github.com/telwick/telwick/internal/control/admin"
 )
 
 // These scenarios restore a disk together with whatever could vouch for it. The invariants and the
@@ -23,7 +19,7 @@ func (i *injector) checkOldDiskOfSoleVoter() error {
 	}
 	voters := i.pickVoters(status)
 	survivor, destroyed := voters[0], voters[1:]
-	if err := i.destroyAndRecover(status, destroyed); err != nil {
+	if err := i.destroyAndRecover(destroyed); err != nil {
 		return err
 	}
 	image := survivor.copyDisk()
@@ -35,7 +31,7 @@ func (i *injector) checkOldDiskOfSoleVoter() error {
 	for _, m := range destroyed {
 		m.start()
 	}
-	if err := i.checkRecovery(i.getRepairTimeout(), i.recoverPartitions); err != nil {
+	if err := i.checkRecovery(i.getRepairTimeout(), i.recoverIfWaiting); err != nil {
 		return err
 	}
 	i.invariants.Restart()
@@ -57,27 +53,14 @@ func (i *injector) checkOldDiskOfSoleVoter() error {
 }
 
 // destroyAndRecover gives machines empty disks, and recovers the partitions that have lost a majority.
-func (i *injector) destroyAndRecover(status *admin.Status, machines []*machine) error {
+func (i *injector) destroyAndRecover(machines []*machine) error {
+	time.Sleep(2 * time.Second) // Every replica then has every write.
 	i.invariants.Stop()
-	var lostIDs []uint64
 	for _, m := range machines {
-		lostIDs = append(lostIDs, m.findNode(status).ID)
 		m.crash(i.drawCrashKind())
 		m.replaceDisk(m.newEmptyDisk())
 	}
-	for _, nodeID := range lostIDs {
-		if _, err := i.admin.ForceLoss(i.t.Context(), nodeID); err != nil {
-			return fmt.Errorf("declare node %d lost: %w", nodeID, err)
-		}
-	}
-	// The system partition comes last, so that repair starts late.
-	for _, partition := range slices.Backward(listAllPartitions(status)) {
-		if slices.Contains(partition.Replicas, lostIDs[0]) && slices.Contains(partition.Replicas, lostIDs[1]) {
-			_, err := i.admin.RecoverPartition(i.t.Context(), partition.ID)
-			i.logger.Info("admin recover ended", "partition", partition.ID, "error", err)
-		}
-	}
-	return nil
+	return i.recoverOrRepair()
 }
 
 // checkOldDiskWithMarker rolls back a volume that also holds the boot marker, while only a stopped node has the newer writes.

@@ -7,6 +7,7 @@ import (
 
 	"github.com/telwick/telwick/internal/base/diskmonitor"
 	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 func init() {
@@ -77,7 +78,7 @@ func (i *injector) checkTwoOutagesInARow() error {
 	return i.checkService(resumeTimeout)
 }
 
-// checkRestartOfBareQuorum stops every process cleanly, and starts only those that the data partitions need.
+// checkRestartOfBareQuorum stops every process cleanly, and starts only those that the data partitions and the lease need.
 func (i *injector) checkRestartOfBareQuorum() error {
 	status, err := i.freezeReplicas()
 	if err != nil {
@@ -85,7 +86,7 @@ func (i *injector) checkRestartOfBareQuorum() error {
 	}
 	var absent []*machine
 	for _, m := range i.shuffleMachines() {
-		if hasQuorumsWithout(append(absent, m), status.Partitions, status) {
+		if risks, err := i.admin.CheckStop(i.t.Context(), listNodeIDs(append(absent, m), status)); err == nil && !slices.ContainsFunc(risks, isDataRisk) {
 			absent = append(absent, m)
 		}
 	}
@@ -93,6 +94,15 @@ func (i *injector) checkRestartOfBareQuorum() error {
 	startMachines(i.listOtherMachines(absent...))
 	defer startMachines(absent)
 	return i.checkService(resumeTimeout)
+}
+
+func isDataRisk(risk admin.StopRisk) bool { return risk.PartitionID != pb.SystemPartitionID }
+
+func listNodeIDs(machines []*machine, status *admin.Status) (nodeIDs []uint64) {
+	for _, m := range machines {
+		nodeIDs = append(nodeIDs, m.findNode(status).ID)
+	}
+	return nodeIDs
 }
 
 // checkPowerLossAfterStart lets a node die while its peer is down, so only the peer's next process can exclude it.

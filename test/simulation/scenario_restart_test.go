@@ -117,7 +117,7 @@ func (i *injector) waitForReturn(m, next *machine, status *admin.Status) error {
 func (i *injector) hasEnoughWitnesses(m *machine, survivors []*machine) bool {
 	witnesses := slices.DeleteFunc(slices.Clone(survivors), func(other *machine) bool { return other == m })
 	isSpread := slices.ContainsFunc(witnesses, func(witness *machine) bool { return witness.zone == m.zone || witness.zone != witnesses[0].zone })
-	return i.config.IsDiskTrusted || (isSpread && len(witnesses) > min(2, (len(i.machines)-1)/2))
+	return isSpread && len(witnesses) > min(2, (len(i.machines)-1)/2)
 }
 
 // pickFailureDomain returns the machines of a zone, or one machine if a partition needs more of that zone.
@@ -172,7 +172,7 @@ func (i *injector) checkRestartOfAllButOne() error {
 	return i.checkService(resumeTimeout)
 }
 
-// checkPowerLossWithAbsentVoter requires a wait, unless --trust-disk states that the disks are current.
+// checkPowerLossWithAbsentVoter requires a wait.
 func (i *injector) checkPowerLossWithAbsentVoter() error {
 	status, err := i.freezePlacement()
 	if err != nil {
@@ -181,9 +181,6 @@ func (i *injector) checkPowerLossWithAbsentVoter() error {
 	absent := i.pickVoters(status)[0]
 	i.restartAllButOne(absent, pick(i.random, (*machine).cutPower, (*machine).terminateAndReboot))
 	defer absent.start()
-	if i.config.IsDiskTrusted {
-		return i.checkService(resumeTimeout)
-	}
 	return i.checkWaitForNode(absent.findNode(status).ID)
 }
 

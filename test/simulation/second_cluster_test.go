@@ -7,8 +7,7 @@ import "context"
 func (s *simulation) newSecondCluster(name string, faultNames []string) *simulation {
 	second := newSimulation(s.t, s.random.Uint64())
 	second.logger = s.logger.With("role", name)
-	// With these faults, --trust-disk could be a false statement.
-	second.config.FaultWeights, second.config.IsDiskTrusted = map[string]int{}, false
+	second.config.FaultWeights = map[string]int{}
 	for range 3 {
 		second.config.FaultWeights[pick(s.random, faultNames...)]++
 	}

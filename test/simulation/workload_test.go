@@ -43,10 +43,15 @@ type tick struct {
 func newWorkload(s *simulation) *workload {
 	w := &workload{simulation: s, history: checker.History{}, seenVersions: map[string]uint64{}}
 	w.stableKeys, w.churnKeys = w.generateKeys("s", s.config.StableKeyCount), w.generateKeys("c", s.config.ChurnKeyCount)
-	for _, host := range clientHosts {
-		w.clients = append(w.clients, w.newClient(host, s.config.ClientTimeout, s.machines...))
-	}
+	w.connectClients()
 	return w
+}
+
+func (w *workload) connectClients() {
+	w.clients = nil
+	for _, host := range clientHosts {
+		w.clients = append(w.clients, w.newClient(host, w.config.ClientTimeout, w.machines...))
+	}
 }
 
 func (w *workload) generateKeys(suffix string, count int) (keys []string) {
@@ -61,7 +66,7 @@ func (w *workload) generateKeys(suffix string, count int) (keys []string) {
 }
 
 func (w *workload) newClient(host string, timeout time.Duration, machines ...*machine) *client.Client {
-	c, err := client.New(client.Config{Endpoints: listEndpoints(machines), Network: w.network.StartHost(host), Timeout: timeout})
+	c, err := client.New(client.Config{Endpoints: listEndpoints(machines), ClusterID: w.clusterID, Network: w.network.StartHost(host), Timeout: timeout})
 	if err != nil {
 		w.t.Fatal(err)
 	}
@@ -94,19 +99,23 @@ func (w *workload) findClock(instant time.Time) int64 {
 
 func (w *workload) start(ctx context.Context, actors *sync.WaitGroup) {
 	for _, c := range w.clients {
-		for range workersPerClient {
-			actors.Go(func() {
-				for sleep(ctx, drawDuration(w.random, w.config.MaxThinkTime)) {
-					w.runOperation(ctx, c)
-				}
-			})
-		}
+		w.startOperations(ctx, actors, c, w.config.MaxThinkTime)
 		actors.Go(func() { w.runScans(ctx, c) })
 	}
 	actors.Go(func() { w.runBulkLoad(ctx) })
 	actors.Go(func() { w.runCuts(ctx) })
 	for _, thinkTimeFactor := range []int{4, 60} {
 		actors.Go(func() { w.runChangeScans(ctx, thinkTimeFactor) })
+	}
+}
+
+func (w *workload) startOperations(ctx context.Context, actors *sync.WaitGroup, c *client.Client, maxThinkTime time.Duration) {
+	for range workersPerClient {
+		actors.Go(func() {
+			for sleep(ctx, drawDuration(w.random, maxThinkTime)) {
+				w.runOperation(ctx, c)
+			}
+		})
 	}
 }
 

@@ -121,6 +121,12 @@ func (r *recoveryCommand) fetchPreview() error {
 	s := r.collectStatus()
 	status, firstIndex := s.summarize(), int(r.endpointIndex.Load())
 	r.addresses = slices.Concat(r.config.Endpoints[firstIndex:], r.config.Endpoints[:firstIndex])
+	// Every endpoint may be a node that was lost.
+	for _, record := range s.table.ListNodes() {
+		if !slices.Contains(r.addresses, record.Address) && !record.IsRemoved() {
+			r.addresses = append(r.addresses, record.Address)
+		}
+	}
 	if countWaitingPartitions(status) == 0 {
 		r.preview = &pb.RecoveryPreview{CanPresentNodesServe: true}
 		for _, node := range status.Nodes {

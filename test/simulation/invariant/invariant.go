@@ -74,7 +74,9 @@ func (p *Process) CheckStep(step testhook.ReplicaStep) error {
 	if c.isStopped || p.endOrder != 0 {
 		return nil
 	}
-	state := c.getPartition(step.PartitionID)
+	// A rebuilt system partition keeps its ID, but is another Raft group, whose replica IDs follow a gap.
+	const replicaIDGapBits, partitionIDBits = 16, 53
+	state := c.getPartition(step.PartitionID + step.Status.ID>>replicaIDGapBits<<partitionIDBits)
 	err := cmp.Or(state.checkLeader(p, step), state.recordMessages(p, step), state.checkAcknowledgements(p, step),
 		state.moves.checkStep(step), state.checkLedTerms(p, step), checkWait(step))
 	if err == nil {

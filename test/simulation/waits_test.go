@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"sync"
@@ -12,7 +13,7 @@ import (
 	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
-// This file decides where the liveness check may help the cluster with `declare-lost --force` or `--trust-disk`.
+// This file decides where the liveness check may help the cluster with `cluster recover`.
 
 // evidenceSyncTimeout is the time in which a node without a fault stores that its replicas have passed their fences.
 const evidenceSyncTimeout = time.Second
@@ -71,12 +72,9 @@ func (i *injector) confirmReboots() {
 	}
 }
 
-// forceAwaitedLosses follows the advice of `cluster status`. Every machine runs, so an awaited node that
+// endPermittedWaits follows the advice of `cluster status`. Every machine runs, so an awaited node that
 // is down has lost its disk. Only one disk is bad at a time, so this may lose no write.
-func (s *simulation) forceAwaitedLosses() { s.endPermittedWaits(nil) }
-
-// endPermittedWaits is forceAwaitedLosses for a caller that has reserved a machine.
-func (s *simulation) endPermittedWaits(reserved *machine) {
+func (s *simulation) endPermittedWaits() {
 	status, err := s.admin.GetStatus(s.t.Context())
 	if err == nil && len(status.AwaitedNodeIDs) > 0 {
 		status, err = s.getStatusWithNewClient()
@@ -84,21 +82,24 @@ func (s *simulation) endPermittedWaits(reserved *machine) {
 	if err != nil {
 		return
 	}
-	s.trustExcludingVoters(status, reserved)
 	s.declareStoppedClonesLost(status)
-	for _, nodeID := range status.AwaitedNodeIDs {
-		// A node that the directory lacks never learned its ID, and cannot while the system partition waits for it.
+	// A node that the directory lacks never learned its ID, and cannot while the system partition waits for it.
+	isDestroyed := func(nodeID uint64) bool {
 		index := slices.IndexFunc(status.Nodes, func(node admin.NodeStatus) bool { return node.ID == nodeID })
-		isDown := index < 0 || status.Nodes[index].State != admin.StateUp
-		if isDown && s.mayWaitForNode(status, nodeID) && (index < 0 || s.isNodeReplaced(status.Nodes[index])) {
-			_, err := s.admin.ForceLoss(s.t.Context(), nodeID)
-			s.count("admin declare-lost --force")
-			s.logger.Info("admin declare-lost --force ended", "node", nodeID, "error", err)
-		}
+		return index < 0 || (status.Nodes[index].State != admin.StateUp && s.isNodeReplaced(status.Nodes[index]))
 	}
+	if !slices.ContainsFunc(status.AwaitedNodeIDs, func(nodeID uint64) bool { return s.mayWaitForNode(status, nodeID) && isDestroyed(nodeID) }) {
+		return
+	}
+	_, _ = s.recoverCluster(s.t.Context(), s.machines, admin.RecoverOptions{Confirm: func(preview *admin.RecoveryResult) error {
+		if slices.ContainsFunc(preview.AbsentNodeIDs, func(nodeID uint64) bool { return !isDestroyed(nodeID) }) {
+			return errors.New("a node with an intact disk does not answer")
+		}
+		return nil
+	}}) // The next status shows the outcome.
 }
 
-// declareStoppedClonesLost uses no --force. A clone of an empty disk joins as a new node and never returns,
+// declareStoppedClonesLost needs no recovery. A clone of an empty disk joins as a new node and never returns,
 // and the cluster replaces its replicas only after dead-after. Below recoveryTimeout, it gets no help.
 func (s *simulation) declareStoppedClonesLost(status *admin.Status) {
 	if deadAfter, err := time.ParseDuration(s.config.Settings["dead-after"]); err != nil || deadAfter < recoveryTimeout {
@@ -131,59 +132,14 @@ func (s *simulation) mayWaitForNode(status *admin.Status, nodeID uint64) bool {
 		return !slices.Contains(partition.Replicas, nodeID) && !isMoving
 	})
 	mustServe := func(partition admin.Partition) bool {
-		return !slices.ContainsFunc(s.listRunningMachines(status, partition.Replicas), (*machine).hasUnconfirmedReboot)
-	}
-	return !s.config.IsDiskTrusted && len(waiting) > 0 && !slices.ContainsFunc(waiting, mustServe)
-}
-
-// trustExcludingVoters ends the one wait of voters that have not rebooted: one excludes another that runs, and a
-// witness has rebooted. It restarts those that the status names with --trust-disk, which risks no write.
-func (s *simulation) trustExcludingVoters(status *admin.Status, reserved *machine) {
-	if !slices.ContainsFunc(s.machines, (*machine).hasUnconfirmedReboot) {
-		return
-	}
-	advised := s.listRunningMachines(status, status.TrustDiskNodeIDs)
-	for _, partition := range listUnavailablePartitions(status) {
 		voters := s.listRunningMachines(status, partition.Replicas)
-		if slices.ContainsFunc(voters, (*machine).hasUnconfirmedReboot) {
-			continue
+		excludesRunningNode := func(m *machine) bool {
+			return len(s.listRunningMachines(status, m.fences.Load().listExcludedNodes(partition.ID))) > 0
 		}
-		for _, m := range voters {
-			excluded := s.listRunningMachines(status, m.fences.Load().listExcludedNodes(partition.ID))
-			if len(excluded) > 0 && slices.Contains(advised, m) {
-				m.restartOnceWithTrust(m == reserved)
-			}
-		}
+		hasLostWitness := slices.ContainsFunc(s.machines, (*machine).hasUnconfirmedReboot) && slices.ContainsFunc(voters, excludesRunningNode)
+		return !slices.ContainsFunc(voters, (*machine).hasUnconfirmedReboot) && !hasLostWitness
 	}
-}
-
-func (m *machine) restartOnceWithTrust(isReserved bool) {
-	if !isReserved {
-		if !m.reservation.TryLock() {
-			return
-		}
-		defer m.reservation.Unlock()
-	}
-	if !m.process.isDiskTrusted {
-		m.simulation.count("restarts with --trust-disk after the reboot of a witness")
-		m.terminate()
-		m.startWithTrust(true)
-	}
-}
-
-// withdrawTrust undoes restartOnceWithTrust, since a scenario may restore the disk.
-func (s *simulation) withdrawTrust() error {
-	for _, m := range s.machines {
-		if m.process.isDiskTrusted == s.config.IsDiskTrusted {
-			continue
-		}
-		m.terminate()
-		m.start()
-		if err := s.waitUntilHealthy(recoveryTimeout, func() {}); err != nil {
-			return err
-		}
-	}
-	return nil
+	return len(waiting) > 0 && !slices.ContainsFunc(waiting, mustServe)
 }
 
 func (m *machine) hasUnconfirmedReboot() bool { return m.hasRebooted.Load() }

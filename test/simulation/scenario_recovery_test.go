@@ -1,0 +1,176 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+func init() {
+	scenarios["recovery under faults after a power loss of all"] = (*injector).checkRecoveryUnderFaults
+	scenarios["recovery from an old disk, and the return of lost splits and moves"] = (*injector).checkRecoveryFromOldDisk
+	scenarios["recovery beside a running pair"] = (*injector).checkRecoveryBesideRunningPair
+}
+
+// recoveryFaultDuration covers the command's surveys, the wait for leases and the last step.
+const recoveryFaultDuration = 45 * time.Second
+
+// checkRecoveryUnderFaults requires that a recovery after a power loss loses nothing and evicts no present
+// node, whatever happens to those nodes and to the command at any step. Clients, splits and moves run meanwhile.
+func (i *injector) checkRecoveryUnderFaults() error {
+	before, err := i.freezeReplicas()
+	if err != nil {
+		return err
+	}
+	absent := i.pickVoters(before)[0]
+	present := i.listOtherMachines(absent)
+	i.restartAllButOne(absent, pick(i.random, (*machine).cutPower, (*machine).terminateAndReboot))
+	absent.distrustDisk()
+	if err := i.checkWaitForNode(absent.findNode(before).ID); err != nil {
+		return err
+	}
+	options := admin.RecoverOptions{Confirm: i.acceptOnlyAbsent(before, absent)}
+
+	ctx, cancel := context.WithTimeout(i.t.Context(), recoveryFaultDuration)
+	defer cancel()
+	var actors sync.WaitGroup
+	i.workload.startOperations(ctx, &actors, i.workload.clients[0], 10*i.config.MaxThinkTime)
+	actors.Go(func() { i.runAdministrator(ctx, 5*time.Second) })
+	for _, m := range present[:1+i.random.IntN(len(present))] {
+		actors.Go(func() { i.failAtRecoveryStep(ctx, m) })
+	}
+	commandContext, kill := context.WithTimeout(ctx, pick(i.random, recoveryFaultDuration, drawDuration(i.random, recoveryFaultDuration)))
+	defer kill()
+	_, _ = i.recoverCluster(commandContext, present, options) // Any outcome must be safe.
+	actors.Wait()
+	i.network.Heal()
+
+	// A reboot after the recovery can need another.
+	for deadline := time.Now().Add(2 * recoveryTimeout); !errors.Is(err, pb.ErrNothingToRecover) || i.checkService(failoverTimeout) != nil; time.Sleep(time.Second) {
+		if time.Now().After(deadline) {
+			return errors.Join(errors.New("repeated recoveries have not ended the wait"), err)
+		}
+		_, err = i.recoverCluster(i.t.Context(), present, options)
+	}
+	absent.start()
+	return nil
+}
+
+// failAtRecoveryStep crashes m or cuts it off when it reaches a random step of a recovery.
+func (i *injector) failAtRecoveryStep(ctx context.Context, m *machine) {
+	stop := &breakpoint{reachedSignal: make(chan struct{}), resumeSignal: make(chan struct{}), point: pick(i.random,
+		testhook.RecoveryAfterExclusion, testhook.RecoveryAfterSeal, testhook.RecoveryAfterStore, testhook.RecoveryAfterStore,
+		testhook.RecoveryAfterVote, testhook.RecoveryAfterVote, testhook.RecoveryAfterDecision, testhook.RecoveryAfterApply)}
+	m.process.breakpoint.Store(stop)
+	select {
+	case <-stop.reachedSignal:
+	case <-ctx.Done():
+		m.process.breakpoint.Store(nil)
+		close(stop.resumeSignal)
+		return
+	}
+	i.count("faults at a step of a recovery")
+	duration := drawDuration(i.random, pick(i.random, time.Second, 12*time.Second))
+	if i.random.IntN(3) == 0 {
+		i.blockBetween([]*machine{m})
+		close(stop.resumeSignal)
+		time.Sleep(duration)
+		i.network.Heal()
+		return
+	}
+	m.crash(i.drawCrashKind())
+	close(stop.resumeSignal)
+	time.Sleep(duration)
+	m.start()
+}
+
+// breakpoint stops the first goroutine of a process that reaches point, until resumeSignal is closed.
+type breakpoint struct {
+	point                       testhook.Point
+	reachedSignal, resumeSignal chan struct{}
+}
+
+// checkRecoveryFromOldDisk loses splits, moves and elections that only a stopped node still has. The others continue with
+// splits and moves of their own, and then that node returns. No client writes in the lost history, so none may be lost.
+func (i *injector) checkRecoveryFromOldDisk() error {
+	status, err := i.freezeReplicas()
+	if err != nil {
+		return err
+	}
+	voters := i.pickVoters(status)
+	newer, restored, lagging := voters[0], voters[1], voters[2]
+	time.Sleep(2 * time.Second) // Every replica then has every write.
+	image := restored.copyDisk()
+	lagging.stopRandomly()
+	i.invariants.Stop()
+	i.failDuringChanges(func() {
+		time.Sleep(drawDuration(i.random, 3*time.Second))
+		newer.stopRandomly()
+		restored.stopRandomly()
+	})
+	newer.distrustDisk()
+	restored.replaceDisk(image)
+	restored.start()
+	lagging.start()
+	time.Sleep(resumeTimeout)
+	if err := i.recoverWithEitherClusterID(i.acceptOnlyAbsent(status, newer)); err != nil && !errors.Is(err, pb.ErrNothingToRecover) {
+		return fmt.Errorf("recover: %w", err)
+	}
+	i.invariants.Restart()
+	if err := i.checkService(failoverTimeout); err != nil {
+		return err
+	}
+	i.failDuringChanges(func() { i.startReturning(newer) })
+	return nil
+}
+
+// startReturning starts a machine that was absent from a recovery. One of a former cluster can only be wiped.
+func (i *injector) startReturning(m *machine) {
+	m.start()
+	i.count("returns after a recovery")
+	_ = i.checkServiceThrough([]*machine{m}, resumeTimeout) // A refusal is correct.
+	if i.clusterID != "" && m.readClusterID() != i.clusterID {
+		m.wipe()
+	}
+}
+
+// checkRecoveryBesideRunningPair cuts two voters off, which remain a quorum. A recovery of the others must be refused, or must
+// have stopped the pair: the history shows whether a client that reaches only those two then gets an answer.
+func (i *injector) checkRecoveryBesideRunningPair() error {
+	status, err := i.freezeReplicas()
+	if err != nil {
+		return err
+	}
+	pair := i.pickVoters(status)[:2]
+	others := i.listOtherMachines(pair...)
+	time.Sleep(2 * time.Second) // Every replica then has every write.
+	defer i.network.Heal()
+	i.blockBetween(pair)
+	for _, m := range pair {
+		i.blockLink("operator-of-recoveries", m.name)
+	}
+	time.Sleep(3 * time.Second)
+	if _, err := i.recoverCluster(i.t.Context(), others, admin.RecoverOptions{}); pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT) {
+		i.count("recoveries refused beside a running pair")
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("recover: %w", err)
+	}
+	if err := i.checkServiceThrough(others, failoverTimeout); err != nil {
+		return err
+	}
+	for _, m := range others {
+		i.blockLink(verifierHost, m.name)
+	}
+	_ = i.checkServiceThrough(pair, resumeTimeout) // A refusal is correct.
+	for _, m := range pair {
+		m.distrustDisk()
+	}
+	return nil
+}
