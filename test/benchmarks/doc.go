@@ -6,5 +6,6 @@
 //	go test ./test/benchmarks -bench MemoryUnderOverload -benchtime 1x -node-memory 256MiB
 //	go test ./test/benchmarks -bench Moves -benchtime 1x -loaded-keys 8000000 -link-mbit 1000
 //	go test ./test/benchmarks -bench IdleReplicas -benchtime 1x -replicas 3000
+//	go test ./test/benchmarks -bench Recovery -benchtime 1x -recovery-nodes 100
 //	go test ./test/benchmarks -bench WriteLatencyBesideScans -benchtime 1x
 package benchmarks

@@ -1,0 +1,107 @@
+package upgrade
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/bench/localcluster"
+	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/control/loss"
+	"github.com/telwick/telwick/test/testcluster"
+)
+
+const recoveryKeyCount = 500
+
+func startRecoveryCluster(t *testing.T, servers build, nodeCount int) *testcluster.Cluster {
+	t.Parallel()
+	cluster := testcluster.Start(t, localcluster.Config{Binary: servers.binary, NodeCount: nodeCount, PartitionCount: 1, ExtraArguments: []string{"--memory", "256MiB"}})
+	cluster.PutKeys(t, testcluster.MakeKeys("key", recoveryKeyCount), func(int) []byte { return []byte("value") })
+	servers.requireSuccess(t, cluster, "cluster", "check") // Every replica then has every write.
+	return cluster
+}
+
+// failPower reboots every node of cluster but the one with absentID, which stays down.
+func failPower(t *testing.T, cluster *testcluster.Cluster, absentID uint64) {
+	nodes := cluster.MapNodes(t)
+	running := slices.DeleteFunc(cluster.Nodes(), func(node *localcluster.Node) bool { return node.PID() == 0 })
+	for _, node := range running {
+		require.NoError(t, node.Kill())
+	}
+	for _, node := range slices.DeleteFunc(running, func(node *localcluster.Node) bool { return node == nodes[absentID] }) {
+		require.NoError(t, os.RemoveAll(node.GetRuntimeDirectory()))
+		require.NoError(t, node.Start(t.Context()))
+	}
+}
+
+func TestWaitingScanOfTheReleasedClientFollowsARebuiltPartition(t *testing.T) {
+	released, current := getBuilds(t)
+	cluster := startRecoveryCluster(t, current, 4)
+	failPower(t, cluster, cluster.LocatePartition(t, "key").Replicas[0])
+	var output bytes.Buffer
+	scan := released.newCommand(t, cluster, "scan", "--timeout", "2m")
+	scan.Stdout = &output
+	require.NoError(t, scan.Start())
+	current.requireSuccess(t, cluster, "cluster", "recover", "--yes")
+	require.NoError(t, scan.Wait())
+	require.Equal(t, recoveryKeyCount, bytes.Count(output.Bytes(), []byte("\n")))
+}
+
+func TestReleasedClientTakesNoAbandonedIntervalForEmpty(t *testing.T) {
+	released, current := getBuilds(t)
+	cluster := startRecoveryCluster(t, current, 7)
+	nodes := cluster.MapNodes(t)
+	for _, nodeID := range cluster.LocatePartition(t, "key").Replicas {
+		require.NoError(t, nodes[nodeID].Kill())
+	}
+	current.requireSuccess(t, cluster, "cluster", "recover", "--yes", "--abandon-intervals")
+	for _, client := range []build{released, current} {
+		for _, arguments := range [][]string{{"get", "key"}, {"put", "key", "value"}, {"scan"}} {
+			output, err := runCommand(client.newCommand(t, cluster, append(arguments, "--timeout", "1s")...))
+			var exit *exec.ExitError
+			require.ErrorAs(t, err, &exit, "%s: %v", client.name, arguments)
+			require.Equal(t, 3, exit.ExitCode(), "%s: %v", client.name, err)
+			t.Log(client.name, output.stderr)
+		}
+		client.requireSuccess(t, cluster, "partition", "list")
+	}
+}
+
+func TestRecoveriesOfTheReleaseStayListedAfterAnother(t *testing.T) {
+	released, current := getBuilds(t)
+	cluster := startRecoveryCluster(t, released, 5)
+	nodes, partition := cluster.MapNodes(t), cluster.LocatePartition(t, "key")
+	for _, nodeID := range partition.Replicas[1:] {
+		require.NoError(t, nodes[nodeID].Kill())
+	}
+	for _, nodeID := range partition.Replicas[1:] {
+		released.requireSuccess(t, cluster, "node", "declare-lost", fmt.Sprint(nodeID), "--force")
+	}
+	released.requireSuccess(t, cluster, "partition", "recover", fmt.Sprint(partition.ID), "--yes")
+	var status *admin.Status
+	testcluster.WaitUntil(t, "the partition is repaired", func() bool {
+		status, _ = cluster.Admin.GetStatus(t.Context())
+		return status != nil && !testcluster.HasFault(status) && status.MovingPartitionCount == 0 && status.SystemPartition.Move == nil
+	})
+	require.Len(t, status.Recoveries, 3)
+	time.Sleep(3 * time.Second) // Every node has then saved its directory.
+
+	for _, node := range cluster.Nodes() {
+		node.Binary = current.binary
+	}
+	failPower(t, cluster, partition.Replicas[0])
+	current.requireSuccess(t, cluster, "cluster", "recover", "--yes")
+	later, err := cluster.Admin.GetStatus(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, status.Recoveries, later.Recoveries[:3])
+	require.True(t, slices.ContainsFunc(later.Recoveries[3:], func(recovery loss.Recovery) bool {
+		return recovery.Kind == loss.KindPartition && recovery.Quorum == "present"
+	}))
+	require.Equal(t, recoveryKeyCount, bytes.Count(current.requireSuccess(t, cluster, "scan").stdout, []byte("\n")))
+}
