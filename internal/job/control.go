@@ -96,7 +96,8 @@ type reporter struct {
 
 	hasReported bool
 	rateVersion int64
-	// sampleTime and sampleRecordCount are those of the previous report.
+	// sampleTime and sampleRecordCount are those of the last report with new records, so that a page that has
+	// waited for several reports does not count as the work of one.
 	sampleTime        time.Time
 	sampleRecordCount int64
 }
@@ -149,7 +150,9 @@ func (r *reporter) buildReport() *pb.JobReport {
 		// The first report would otherwise show the limiter's burst as a rate.
 		RecordsPerSecond: float64(recordCount-r.sampleRecordCount) / max(time.Since(r.sampleTime), jobregistry.ReportInterval).Seconds(),
 	}
-	r.sampleTime, r.sampleRecordCount = time.Now(), recordCount
+	if recordCount != r.sampleRecordCount {
+		r.sampleTime, r.sampleRecordCount = time.Now(), recordCount
+	}
 	lag, isFollowing := r.tracker.GetLag()
 	if isFollowing {
 		report.LagSeconds = new(lag.Seconds())
