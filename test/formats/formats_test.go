@@ -125,3 +125,18 @@ func TestNewerDataTokenAndCheckpointAreRefused(t *testing.T) {
 		require.Equal(t, expectedFiles, listFiles(t, filepath.Join(dataDirectory, "*")))
 	})
 }
+
+// Between the passes of this export's two segments, four keys were renamed and three overwritten. The catch-up
+// only added the new keys of the first segment, so release 0.3.0 restores these records too.
+func TestJSONLinesExportWithACatchUpStillImports(t *testing.T) {
+	t.Parallel()
+	const path = "testdata/eebdd1a/jsonl-catch-up"
+	require.NotEmpty(t, listFiles(t, filepath.Join(path, "catchup-*.jsonl")))
+	cluster := testcluster.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: 1})
+	_, stderr, err := cluster.RunCommand(t.Context(), nil, "import", path, "--checkpoint", filepath.Join(t.TempDir(), "checkpoint"))
+	require.NoError(t, err, stderr)
+	require.Equal(t, map[string]string{
+		"moved0": "first", "moved1": "first", "moved2": "first", "moved3": "first",
+		"key0": "first", "key1": "first", "key2": "first", "key3": "first", "key4": "second", "key5": "first", "key6": "second", "key7": "first",
+	}, scanRecords(t, cluster.NewInternalClient(t), kvclient.ScanOptions{}))
+}

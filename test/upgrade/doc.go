@@ -1,6 +1,5 @@
 // Package upgrade runs this build with the last release, on real processes: a rolling upgrade under
 // load, each command line against the other's servers, and the files that the release leaves.
 //
-// The release is built from the git history, and cached in the user's cache directory. Without that
-// history the tests are skipped, and the fixtures of test/formats remain.
+// Without the git history the tests are skipped, and the fixtures of test/formats remain.
 package upgrade
