@@ -45,3 +45,19 @@ The node that is rolled back between the two is refused, holds the second commit
 Protocol version 1, except for recognizing its handshake in order to refuse it; the five side effects; the conversion of symbol blocks for pages and
 snapshots; replies without a watermark or a page checksum; the lost-node lists of gossip and reports.
 The client's merge of rows into blocks stays, because change pages hold both. The version distance guarded against a recovery by the first release. Such a replica has no history, so no watermark's head is in it.
+
+## Level 1 as the floor
+
+Running beside 0.2.0 cost 14 checks of the level, a second stored form of two lists of spans, a read-only command without generations, and client code for leaders that
+apply a part of a divided write. Two known issues and clauses of five others existed only in such a cluster. A rolling upgrade now starts from 0.3.0 at level 1.
+
+A stopped directory of level 0 must still open, and a node cannot see from its disk whether the others have stopped.
+
+| Option | Why not |
+| --- | --- |
+| Store level 1 when the directory opens | After a mistaken rolling upgrade, 0.2.0 cannot reopen that node. Its handshake would also raise the level of 0.3.0 peers that the operator holds at 0 |
+| Keep the stored level 0, and write the formats of level 1 | The earlier release could reopen the directory, and would misread it |
+| A flag that confirms the stop | A false statement has the first effect |
+| **Ask the peers first** | Chosen. If one answers at level 0, the node exits before it starts a replica. Otherwise it stores level 1 |
+
+If every peer is unreachable for that 1.5 s, the first effect remains. It loses nothing: 0.2.0 is refused from then on, and 0.3.0 supports level 1.

@@ -22,7 +22,7 @@ func TestReadOnlyClusterWithSlowSyncsRefusesABatchWithAKnownOutcome(t *testing.T
 		for index := range 100 {
 			mutations = append(mutations, kvclient.Mutation{Key: fmt.Append(nil, "key", index)})
 		}
-		// A write can wait for three syncs. After the commit timeout of 2 s, the leader itself reports an unknown outcome.
+		// With syncs of about 700 ms, leaderships change, and a write that outlasts the commit timeout has an unknown outcome.
 		for delay := 100 * time.Millisecond; delay <= 500*time.Millisecond; delay += 10 * time.Millisecond {
 			for _, node := range c.nodes {
 				node.disk.syncDelay.Store(int64(delay))
