@@ -72,7 +72,7 @@ func TestJobsOfTheReleaseWorkAtBothFeatureLevels(t *testing.T) {
 		require.Contains(t, string(released.requireSuccess(t, source, "export", "--output", increment, "--base", export).stdout), "exported 1 records")
 		runAndCompare(destination, "import", increment)
 		released.requireSuccess(t, source, "delete", "added")
-		runAndCompare(source, "copy", "--to", strings.Join(destination.Endpoints(), ","))
+		runAndCompare(source, "copy", "--overwrite", "--to", strings.Join(destination.Endpoints(), ","))
 		require.Equal(t, lines, released.requireSuccess(t, source, "scan").stdout)
 	}
 	runJobs(feature.Level1)

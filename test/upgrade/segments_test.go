@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/position"
 	"github.com/telwick/telwick/test/release"
 	"github.com/telwick/telwick/test/testcluster"
 )
@@ -38,15 +40,20 @@ func checkSegmentedExportsFinish(t *testing.T, released build, firstSegmentFlags
 	cluster, lines := startLoadedCluster(t, released)
 	base, inPass, inCatchUp, increment := t.TempDir(), t.TempDir(), t.TempDir(), t.TempDir()
 	released.requireSuccess(t, cluster, "export", "--output", base)
-	for _, export := range []string{inPass, inCatchUp} {
-		released.requireSuccess(t, cluster, append([]string{"export", "--output", export, "--segment", "0/2"}, firstSegmentFlags...)...)
+	released.requireSuccess(t, cluster, append([]string{"export", "--output", inPass, "--segment", "0/2"}, firstSegmentFlags...)...)
+	// One segment has every key of the tag, so the other can only be interrupted in its catch-up of that one.
+	taggedSegment, emptySegment := "0/2", "1/2"
+	if position.Segment(1, 2).Contains(position.OfKey([]byte("{tag}/"))) {
+		taggedSegment, emptySegment = emptySegment, taggedSegment
 	}
+	exportTag := []string{"export", "--output", inCatchUp, "--prefix", "{tag}/", "--segment"}
+	released.requireSuccess(t, cluster, slices.Concat(exportTag, []string{taggedSegment}, firstSegmentFlags)...)
 	interruptJob(t, released, cluster, hasFiles(t, inPass, "data-10001*"), "export", "--output", inPass, "--segment", "1/2")
 
 	path := filepath.Join(t.TempDir(), "records.jsonl")
 	require.NoError(t, os.WriteFile(path, bytes.ReplaceAll(lines, []byte(`"value":"0`), []byte(`"value":"1`)), 0o600))
 	released.requireSuccess(t, cluster, append([]string{"import", path, "--checkpoint", path + ".checkpoint"}, listOverwriteFlags(released)...)...)
-	catchUp := released.newCommand(t, cluster, "export", "--output", inCatchUp, "--segment", "1/2", "--max-rate", fmt.Sprint(fileRecordCount/4))
+	catchUp := released.newCommand(t, cluster, append(exportTag, emptySegment, "--max-rate", fmt.Sprint(interruptedRate/2))...)
 	require.NoError(t, catchUp.Start())
 	testcluster.WaitUntil(t, "the catch-up has a file", hasFiles(t, inCatchUp, "catchup-*.native"))
 	require.NoError(t, catchUp.Process.Kill())
@@ -56,10 +63,10 @@ func checkSegmentedExportsFinish(t *testing.T, released build, firstSegmentFlags
 	upgradeAtOnce(t, cluster, current)
 	waitForNewestLevel(t, cluster, current)
 	current.requireSuccess(t, cluster, "export", "--output", inPass, "--segment", "1/2")
-	current.requireSuccess(t, cluster, "export", "--output", inCatchUp, "--segment", "1/2")
+	current.requireSuccess(t, cluster, append(exportTag, emptySegment)...)
 	current.requireSuccess(t, cluster, "export", "--output", increment, "--base", base)
-	for _, export := range []string{inPass, inCatchUp, increment} {
-		require.NotContains(t, current.requireSuccess(t, cluster, "diff", export, formatLocation(cluster)).stderr, "not a cut")
+	for export, flags := range map[string][]string{inPass: nil, inCatchUp: {"--prefix", "{tag}/"}, increment: nil} {
+		require.NotContains(t, current.requireSuccess(t, cluster, append([]string{"diff", export, formatLocation(cluster)}, flags...)...).stderr, "not a cut")
 		_, err := runCommand(last.newCommand(t, cluster, "verify", export))
 		require.ErrorContains(t, err, "upgrade it", "the last release would ignore the update")
 	}
