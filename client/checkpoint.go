@@ -74,7 +74,8 @@ func (c *Checkpoint) Progress() float64 { return c.convert().Progress() }
 // whether or not it has read them: those that an operator has recovered, and those that a restore of
 // every disk has set back. To read them again, append them to checkpoint.Unread and resume the scan.
 //
-// It sends up to two small requests to each partition in the range.
+// It also names a partition that first answered the scan after every node had rebooted, since that looks like a restore.
+// It sends one or a few small requests to each partition in the range.
 func (c *Client) FindRollbacks(ctx context.Context, checkpoint *Checkpoint) ([]position.Interval, error) {
 	rollbacks, err := c.inner.FindRollbacks(ctx, checkpoint.convert())
 	var intervals []position.Interval

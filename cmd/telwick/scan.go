@@ -76,13 +76,12 @@ func (f *scanFlags) run(ctx context.Context, store *kvclient.Client, process job
 		return err
 	}
 	options := kvclient.ScanOptions{Interval: &unread, Prefix: f.parameters.Prefix, KeysOnly: f.keysOnly || f.countOnly, Cut: f.cutID}
-	var monitor *continuity.Monitor
 	if f.cutID == "" && (f.limit == 0 || f.limit > maxUnmonitoredLimit) {
 		if _, err := store.GetClusterID(ctx); err != nil {
 			return err
 		}
 		matching := unread.Intersect(position.OfPrefix(options.Prefix))
-		monitor = continuity.Start(ctx, store, continuity.Options{Interval: matching, Advice: "The scan is incomplete."})
+		monitor := continuity.Start(ctx, store, continuity.Options{Interval: matching, Advice: "The scan is incomplete."})
 		defer monitor.Stop()
 	}
 	printer := startRecordPrinter(f, stdout)
@@ -103,11 +102,6 @@ func (f *scanFlags) run(ctx context.Context, store *kvclient.Client, process job
 	// A token is valid only once the records before it are written.
 	if writeErr := printer.finish(); writeErr != nil {
 		return writeErr
-	}
-	if err == nil && monitor != nil {
-		if err := monitor.CheckUnanswered(ctx); err != nil {
-			return err
-		}
 	}
 	count := int(printer.count.Load())
 	if errors.As(err, new(*continuity.RollbackError)) || errors.Is(err, kvclient.ErrCutLost) {

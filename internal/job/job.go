@@ -103,10 +103,7 @@ func RunMonitored(ctx context.Context, clusters []ConnectedCluster, part segment
 	if err := RunMonitored(ctx, clusters[1:], part, compare); err != nil {
 		return err
 	}
-	if err := monitor.Check(ctx); err != nil {
-		return err
-	}
-	return monitor.CheckUsedUnanswered(ctx)
+	return monitor.Check(ctx)
 }
 
 // CheckDistinctClusters refuses two clients of one cluster.

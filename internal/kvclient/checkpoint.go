@@ -41,9 +41,9 @@ type Checkpoint struct {
 	Unread []position.Interval `json:"unread"`
 	// IssuedUnread is Unread as Page.Checkpoint returned it, which shows what the caller has added.
 	IssuedUnread []position.Interval `json:"issued_unread,omitempty"`
-	// Watermarks summarizes what the scan has seen of the partitions. See Client.FindRollbacks.
+	// Watermarks holds what the scan has seen of the partitions. See Client.FindRollbacks.
 	Watermarks watermark.Set `json:"watermarks"`
-	// Unanswered covers the partitions that gave no watermark at the start of the scan.
+	// Unanswered is from release 0.3.0, which recorded no witnesses. A restore of any partition counts for these intervals too.
 	Unanswered []position.Interval `json:"unanswered,omitempty"`
 }
 

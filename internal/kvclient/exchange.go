@@ -56,8 +56,6 @@ type retryState struct {
 	otherParts []*operation
 	// releaseWindow, if not nil, lets other large puts proceed. It may be called repeatedly.
 	releaseWindow func()
-	// excludedNodeIDs get no attempt.
-	excludedNodeIDs []uint64
 }
 
 func (c *Client) newRetryState() retryState { return retryState{deadline: time.Now().Add(c.timeout)} }
@@ -116,9 +114,8 @@ type exchange[Response reply] struct {
 	// isReceiving, if not nil, reports whether a response is arriving, which outlasts the deadline.
 	isReceiving func() bool
 
-	// watermark and respondingNodeID describe the response that run has returned.
-	watermark        watermark.Watermark
-	respondingNodeID uint64
+	// watermark is that of the response that run has returned.
+	watermark watermark.Watermark
 
 	results chan attemptResult[Response]
 	pending []pendingAttempt
@@ -156,7 +153,6 @@ func (e *exchange[Response]) run(ctx context.Context) (response Response, err er
 				result.err = e.client.recoveries.checkReply(e.watermark, attempt.target.NodeID)
 			}
 			if result.err == nil {
-				e.respondingNodeID = attempt.target.NodeID
 				e.observeLeader(attempt)
 				e.client.reloadIfRecoveryUndone(attempt.route.Partition, e.watermark.RecoveryEpoch)
 				return result.response, nil
@@ -287,7 +283,7 @@ func (e *exchange[Response]) shouldDefer() bool {
 func (e *exchange[Response]) appendCandidates(candidates []candidate, route *pb.Route) []candidate {
 	for _, member := range route.Partition.Members {
 		isLeader := member.NodeId == route.LeaderNodeId
-		if (member.Role == pb.Role_ROLE_LEARNER && !isLeader) || slices.Contains(e.state.excludedNodeIDs, member.NodeId) {
+		if member.Role == pb.Role_ROLE_LEARNER && !isLeader {
 			continue
 		}
 		node := e.client.table.GetNode(member.NodeId)

@@ -62,6 +62,8 @@ type mockCluster struct {
 	requestCounts map[uint64]int
 	// recoveryTimes holds the time of the last recovery of each interval.
 	recoveryTimes sync.Map
+	// bootTimes holds, by node ID, the time of the last reboot.
+	bootTimes sync.Map
 }
 
 func getAddress(nodeID uint64) string { return fmt.Sprintf("db%d:7400", nodeID) }
@@ -138,6 +140,10 @@ func (m *mockCluster) startNode(clusterID string, nodeID uint64) {
 			return nil, err
 		}
 		return m.readKeys(nodeID, request)
+	})
+	m.bootTimes.LoadOrStore(nodeID, time.Now().Add(-time.Hour))
+	wire.MethodGetUptime.Handle(server, func(ctx context.Context, request *pb.Empty) (*pb.Uptime, error) {
+		return m.getUptime(nodeID), m.intercept(ctx, nodeID, request)
 	})
 	server.HandleChannel(pb.Channel_CHANNEL_PAGE, wire.RoleRead, func(ctx context.Context, conn *wire.Conn) {
 		for request := (&pb.PageRequest{}); conn.ReadMessage(request) == nil; request = (&pb.PageRequest{}) {
@@ -300,8 +306,15 @@ func (m *mockCluster) readKeys(nodeID uint64, request *pb.GetRequest) (*pb.GetRe
 	if p, err := position.Decode(request.WatermarkPosition); err == nil {
 		owner := m.routes.Locate(p).Partition
 		response := &pb.GetResponse{Watermark: m.getWatermarkLocked(owner)}
-		if request.HeadVersion != 0 {
+		response.Watermark.Uptime = m.getUptime(nodeID).Duration
+		switch {
+		case request.HeadVersion == 0:
+		case request.HeadBranchId != 0:
 			response.HeadVerdict = m.verifyHead(owner, request.HeadBranchId)
+		case request.HeadVersion > response.Watermark.NextVersion:
+			response.HeadVerdict = pb.HeadVerdict_HEAD_VERDICT_LOST
+		default:
+			response.HeadVerdict = pb.HeadVerdict_HEAD_VERDICT_CONTAINED
 		}
 		return response, m.checkOwner(nodeID, owner.PartitionId, p)
 	}
@@ -334,6 +347,7 @@ func (m *mockCluster) servePage(ctx context.Context, nodeID uint64, conn *wire.C
 	}
 	m.mu.Lock()
 	current := m.getWatermarkLocked(owner)
+	current.Uptime = m.getUptime(nodeID).Duration
 	m.mu.Unlock()
 	body, next := m.buildPage(interval.Intersect(owner.Interval()), request)
 	return m.sendPage(conn, request, &pb.PageHeader{ClusterId: mockClusterID, Watermark: current, From: request.From,
@@ -430,6 +444,21 @@ func (m *mockCluster) recoverPartition(p position.Position) {
 	route.Partition.RecoveryEpoch = route.Partition.Epoch
 	m.recoveryTimes.Store(route.Partition.Interval(), time.Now())
 	m.routes.MergeRoutes([]*pb.Route{route})
+}
+
+// rebootNodes ends the uptime of nodeIDs, or of every node if there are none.
+func (m *mockCluster) rebootNodes(nodeIDs ...uint64) {
+	for nodeID := range m.bootTimes.Range {
+		if len(nodeIDs) == 0 || slices.Contains(nodeIDs, nodeID.(uint64)) {
+			m.bootTimes.Store(nodeID, time.Now())
+		}
+	}
+}
+
+func (m *mockCluster) getUptime(nodeID uint64) *pb.Uptime {
+	stored, _ := m.bootTimes.Load(nodeID)
+	bootTime := stored.(time.Time)
+	return &pb.Uptime{Id: uint64(bootTime.UnixNano()), Duration: max(time.Since(bootTime).Nanoseconds(), 1)}
 }
 
 // setLastVersion sets the version counter, which all partitions share.

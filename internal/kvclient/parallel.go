@@ -73,23 +73,14 @@ type scanJob struct {
 	// minPageRate is the least pages a second of a rate-limited job. Each page has a fixed cost on its node.
 	minPageRate int
 	// origin supplies every field of a checkpoint but its unread intervals and Watermarks.
-	origin   Checkpoint
-	baseline recoveryBaseline
-	// hasRestoreMarker belongs to the goroutine that fetches the watermarks.
-	hasRestoreMarker bool
+	origin Checkpoint
+	// monitor includes the watermarks of the pages that are in a handler.
+	monitor *watermark.Monitor
 
 	mu sync.Mutex
 	// unread holds the positions of every page whose handler has not returned nil.
-	unread *position.Set
-	// watermarks includes those of the pages that are in a handler.
-	watermarks watermark.Set
-	// followedHeads holds, by the start of a partition, the last local head that followLocalHead has queried for.
-	// It is nil without ParallelOptions.FetchesInitialWatermarks.
-	followedHeads map[position.Position]watermark.Head
-	// withoutSharedHead holds the partitions whose last query gave only a local head. followLocalHead skips them until headRetryTime.
-	withoutSharedHead position.Set
-	headRetryTime     time.Time
-	lastPageTime      time.Time
+	unread       *position.Set
+	lastPageTime time.Time
 	// stalledSince is the start of the first failed read since the last page, or zero.
 	stalledSince time.Time
 }
@@ -111,7 +102,7 @@ func (c *Client) ScanParallel(ctx context.Context, options ParallelOptions, hand
 	workers, ctx := errgroup.WithContext(ctx)
 	var fetcher sync.WaitGroup
 	defer fetcher.Wait() // workers.Wait ends ctx.
-	fetcher.Go(func() { job.fetchMissingWatermarks(ctx) })
+	fetcher.Go(func() { job.monitor.ObserveUnanswered(ctx, job.isStalled) })
 	defer context.AfterFunc(ctx, job.tasks.close)()
 	handlers := newHandlerPool(workers, job.handlerCount, func(p *Page) error { return job.handlePage(ctx, p, handle) })
 	for range cmp.Or(options.Workers, MaxAutomaticReaders) {
@@ -135,12 +126,13 @@ func (c *Client) newScanJob(ctx context.Context, options ParallelOptions) (*scan
 		origin = options.Checkpoint
 	}
 	job := &scanJob{client: c, options: options.ScanOptions, origin: *origin, unread: position.NewSet(origin.Unread...)}
-	job.baseline = c.newRecoveryBaseline()
-	job.watermarks, job.origin.Unanswered = origin.cloneWatermarks()
+	baseline := &watermark.Baseline{}
 	if options.FetchesInitialWatermarks && options.Cut == "" {
-		job.followedHeads = map[position.Position]watermark.Head{}
-		job.fetchInitialWatermarks(ctx)
+		baseline = watermark.RecordBaseline(c, origin.getMatchingInterval())
 	}
+	seen, unanswered := origin.cloneWatermarks()
+	job.monitor, job.origin.Unanswered = watermark.NewMonitor(c, seen, baseline), unanswered
+	job.monitor.ObserveAvailable(ctx, job.monitor.ListUnanswered()...)
 	job.limiter, job.handlerCount = cmp.Or(options.Limiter, ratelimit.New(options.MaxRate)), cmp.Or(options.Workers, DefaultWorkers)
 	job.minPageRate = cmp.Or(options.Workers, minAutomaticReaders)
 	readerCount := options.Workers
@@ -221,17 +213,20 @@ func (j *scanJob) recordStall(startTime time.Time) time.Duration {
 	return min(time.Since(j.stalledSince), time.Since(j.lastPageTime))
 }
 
+// isStalled reports whether the readers themselves are asking unavailable partitions.
+func (j *scanJob) isStalled() bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return !j.stalledSince.IsZero()
+}
+
 func (j *scanJob) deliverPage(ctx context.Context, pages *pageSequence, p *Page) error {
 	inRange := p.Watermark
 	inRange.Interval = inRange.Interval.Intersect(j.origin.getMatchingInterval())
+	j.monitor.Update(func(seen *watermark.Set) { seen.Add(inRange) }) // FindRollbacks does the checks that this leaves due.
 	j.mu.Lock()
 	j.lastPageTime, j.stalledSince = time.Now(), time.Time{}
-	j.watermarks.Add(inRange)
-	j.watermarks.AddHead(inRange)
 	j.mu.Unlock()
-	if inRange.HasLocalHead() {
-		j.followLocalHead(ctx, inRange)
-	}
 	// Tokens that a page took before a handler was free would add to the burst.
 	return pages.submit(ctx, p, func() error { return j.limiter.Wait(ctx, len(p.Records), j.getMaxPageRecords()) })
 }
@@ -263,8 +258,8 @@ func (p *Page) Checkpoint() *Checkpoint {
 	checkpoint := p.job.origin
 	p.job.mu.Lock()
 	unread := p.job.unread.Clone()
-	checkpoint.Watermarks = p.job.watermarks.SummarizeWithEveryHead()
 	p.job.mu.Unlock()
+	checkpoint.Watermarks = p.job.monitor.CloneSet()
 	unread.Remove(p.Interval)
 	checkpoint.Unread, checkpoint.IssuedUnread = unread.Intervals(), unread.Intervals()
 	return &checkpoint

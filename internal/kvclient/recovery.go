@@ -97,16 +97,6 @@ func (s *recoverySet) listLaterEpochs(w watermark.Watermark) (epochs []uint64) {
 	return epochs
 }
 
-// findLatestEpoch returns the highest recovery epoch in interval that is at most maxEpoch, or 0.
-func (s *recoverySet) findLatestEpoch(interval position.Interval, maxEpoch uint64) (latest uint64) {
-	for _, recoveryEpoch := range s.listLaterEpochs(watermark.Watermark{Interval: interval}) {
-		if recoveryEpoch <= maxEpoch {
-			latest = max(latest, recoveryEpoch)
-		}
-	}
-	return latest
-}
-
 // removeIfRestored forgets the recovery in the interval of w, which precedes it, if nodeID is a witness.
 func (s *recoverySet) removeIfRestored(recoveryEpoch uint64, w watermark.Watermark, nodeID uint64) (isRestored bool) {
 	s.mu.Lock()

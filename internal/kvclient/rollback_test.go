@@ -29,15 +29,17 @@ func (m *mockCluster) newPublicClient(t *testing.T) *client.Client {
 	return c
 }
 
-// enableHistories gives replies a head. restoreDisks starts a new branch with higher versions, and loses the first one in lostInterval.
-func (m *mockCluster) enableHistories(lostInterval position.Interval) (restoreDisks func()) {
+// enableHistories gives replies a head. startBranch starts a new branch with higher versions. Unless lostInterval is
+// empty, it is a restore of every disk, which loses the earlier branches there.
+func (m *mockCluster) enableHistories(lostInterval position.Interval) (startBranch func()) {
 	var branchID atomic.Uint64
+	branchID.Store(1)
 	m.editWatermark = func(w *pb.Watermark) *pb.Watermark {
 		w.HeadBranchId, w.HeadVersion, w.IsHeadShared = branchID.Load(), w.NextVersion, true
 		return w
 	}
 	m.verifyHead = func(owner *pb.Descriptor, headBranchID uint64) pb.HeadVerdict {
-		if headBranchID != branchID.Load() && owner.Interval().Overlaps(lostInterval) {
+		if headBranchID != branchID.Load() && !lostInterval.IsEmpty() && owner.Interval().Overlaps(lostInterval) {
 			return pb.HeadVerdict_HEAD_VERDICT_LOST
 		}
 		return pb.HeadVerdict_HEAD_VERDICT_CONTAINED
@@ -46,6 +48,9 @@ func (m *mockCluster) enableHistories(lostInterval position.Interval) (restoreDi
 	return func() {
 		branchID.Add(1)
 		m.setLastVersion(200)
+		if !lostInterval.IsEmpty() {
+			m.rebootNodes()
+		}
 	}
 }
 
@@ -128,9 +133,7 @@ func TestCheckpointTakesAtMost40BytesForEachPartition(t *testing.T) {
 		interval := position.Segment(index, partitionCount)
 		w := watermark.Watermark{Interval: interval, HeadPosition: interval.Start, IsHeadShared: true, Head: watermark.Head{BranchID: ^index, Version: 1 << 32}}
 		checkpoint.Watermarks.Add(w)
-		checkpoint.Watermarks.AddHead(w)
 	}
-	checkpoint.Watermarks = checkpoint.Watermarks.SummarizeWithEveryHead()
 	stored, err := json.Marshal(checkpoint)
 	require.NoError(t, cmp.Or(err, json.Unmarshal(stored, &checkpoint)))
 	require.Less(t, len(stored), 32<<10+40*partitionCount)
@@ -214,5 +217,67 @@ func TestInitialWatermarksOfManyDistantPartitionsArriveInTime(t *testing.T) {
 	runWithMockCluster(t, 3, partitionCount, func(t *testing.T, m *mockCluster) {
 		m.intercept = func(ctx context.Context, _ uint64, _ proto.Message) error { return sleep(ctx, 200*time.Millisecond) }
 		require.Equal(t, partitionCount, len(m.newClient(t).FetchAvailableWatermarks(t.Context(), position.All())))
+	})
+}
+
+func TestRightSideOfAnUnknownSplitAnswersWhileTheLeftIsSilent(t *testing.T) {
+	for _, leftDelay := range []time.Duration{time.Minute, 1500 * time.Millisecond} {
+		runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
+			m.enableHistories(position.Interval{})
+			left, right, availableTime := position.Segment(0, 2), position.Segment(1, 2), time.Now().Add(leftDelay)
+			m.intercept = func(_ context.Context, _ uint64, request proto.Message) error {
+				if p, isPresent := getRequestPosition(request); isPresent && left.Contains(p) && time.Now().Before(availableTime) {
+					return errUnavailable
+				}
+				return nil
+			}
+			c := m.newClient(t)
+			_, err := c.GetClusterID(t.Context())
+			require.NoError(t, err)
+			m.splitPartition(right.Start, 1, 2, 3)
+			m.publishRoutes()
+			var answered []position.Interval
+			for _, w := range c.FetchAvailableWatermarks(t.Context(), position.All()) {
+				answered = append(answered, w.Interval)
+			}
+			require.ElementsMatch(t, []position.Interval{right}, slices.DeleteFunc(answered, left.Overlaps))
+		})
+	}
+}
+
+// The stored start time is from the clock of another machine, so only the stored witnesses count.
+func TestStoredCheckpointKeepsTheWitnessesOfASilentPartition(t *testing.T) {
+	silent := position.Segment(2, 4)
+	for _, rebootedIDs := range [][]uint64{{1, 2}, {1, 2, 3}} {
+		runWithMockCluster(t, 3, 4, func(t *testing.T, m *mockCluster) {
+			m.enableHistories(position.Interval{})
+			var isAvailable atomic.Bool
+			m.intercept = func(_ context.Context, _ uint64, request proto.Message) error {
+				if p, isPresent := getRequestPosition(request); isPresent && silent.Contains(p) && !isAvailable.Load() {
+					return errUnavailable
+				}
+				return nil
+			}
+			interrupted := resumeScan(t, m.newPublicClient(t), nil, errStopped)
+			m.rebootNodes(rebootedIDs...)
+			time.Sleep(time.Hour)
+			interrupted.StartTime = time.Now()
+			isAvailable.Store(true)
+			c := m.newPublicClient(t)
+			for _, checkpoint := range []*client.Checkpoint{interrupted, resumeScan(t, c, interrupted, nil)} {
+				require.Equal(t, map[int][]position.Interval{3: {silent}}[len(rebootedIDs)], findRollbacks(t, c, checkpoint))
+			}
+		})
+	}
+}
+
+func TestCheckpointOfTheLastReleaseCountsAnyRestoreForItsUnansweredIntervals(t *testing.T) {
+	runWithMockCluster(t, 3, 4, func(t *testing.T, m *mockCluster) {
+		restoreDisks, c := m.enableHistories(position.Segment(0, 4)), m.newClient(t)
+		checkpoint := scanToCheckpoint(t, c, nil)
+		checkpoint.Unanswered = []position.Interval{position.Segment(2, 4)}
+		requireRollbacks(t, c, checkpoint)
+		restoreDisks()
+		requireRollbacks(t, c, checkpoint, watermark.Rollback{Interval: position.Segment(0, 4)}, watermark.Rollback{Interval: position.Segment(2, 4)})
 	})
 }

@@ -39,15 +39,10 @@ func (c *Client) ScanPages(ctx context.Context, options ScanOptions) iter.Seq2[*
 		defer cancel()
 		pages := make(chan *Page)
 		var err error
-		var monitor *scanMonitor
-		if matching := options.getInterval().Intersect(position.OfPrefix(options.Prefix)); options.FailsOnRollback && options.Cut == "" && !matching.IsEmpty() {
-			monitor = c.newScanMonitor(matching)
-			reader.Go(func() { monitor.fetchInitialWatermarks(ctx) })
-		}
 		reader.Go(func() {
 			defer cancel()
 			defer close(pages)
-			err = c.readPagesInOrder(ctx, options, monitor, pages)
+			err = c.readPagesInOrder(ctx, options, &reader, pages)
 		})
 		for p := range pages {
 			if !yield(p, nil) {
@@ -60,11 +55,17 @@ func (c *Client) ScanPages(ctx context.Context, options ScanOptions) iter.Seq2[*
 	}
 }
 
-func (c *Client) readPagesInOrder(ctx context.Context, options ScanOptions, monitor *scanMonitor, pages chan<- *Page) error {
+func (c *Client) readPagesInOrder(ctx context.Context, options ScanOptions, group *sync.WaitGroup, pages chan<- *Page) (err error) {
+	checkPage := func(*Page) error { return nil }
+	if options.FailsOnRollback && options.Cut == "" && options.validate() == nil {
+		if checkPage, err = c.startScanMonitor(ctx, group, options.getInterval().Intersect(position.OfPrefix(options.Prefix))); err != nil {
+			return err
+		}
+	}
 	for from, isDone := options.getInterval().Start, false; !isDone; {
 		p, err := c.ReadPage(ctx, from, options)
-		if err == nil && monitor != nil {
-			err = monitor.checkPage(ctx, p)
+		if err == nil {
+			err = checkPage(p)
 		}
 		if err != nil {
 			return err

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/watermark"
@@ -21,6 +20,9 @@ const (
 	minFanOut     = 64
 	fanOutPerNode = 2
 )
+
+// minRestoreDuration stands for the uptime in a reply without one. It spares a prompt answer of release 0.3.0 a witness.
+const minRestoreDuration = watermark.InitialTimeout + 2*initialWatermarkDelay
 
 // WatermarkObserver receives the watermark of every page and write reply, concurrently, before the
 // call returns. Its error fails the call; a write then fails with ErrOutcomeUnknown, which wraps it.
@@ -36,13 +38,8 @@ func (c *Client) observeWatermark(w watermark.Watermark) error {
 	return nil
 }
 
-// observeWrite adds the versions that request has used to w, and passes it to the observer.
-func (c *Client) observeWrite(request *pb.WriteRequest, response *pb.WriteResponse, w watermark.Watermark) error {
-	versionCount := request.Run.GetRecordCount()
-	if len(request.Mutations) > 0 {
-		versionCount = request.Mutations[len(request.Mutations)-1].Ordinal + 1
-	}
-	w.NextVersion = max(w.NextVersion, response.BaseVersion+uint64(versionCount))
+// observeWrite passes the watermark of a write reply to the observer.
+func (c *Client) observeWrite(w watermark.Watermark) error {
 	if err := c.observeWatermark(w); err != nil {
 		return newOutcomeUnknownError(err)
 	}
@@ -63,17 +60,17 @@ func decodeWatermark(sent *pb.Watermark, attempt pendingAttempt) (watermark.Wate
 		Interval: interval, RecoveryEpoch: sent.RecoveryEpoch, MinVersion: sent.NextVersion, NextVersion: sent.NextVersion, SendTime: attempt.startTime,
 		IsReadOnly: sent.IsReadOnly, Head: watermark.Head{BranchID: sent.HeadBranchId, Version: sent.HeadVersion},
 		IsHeadShared: sent.IsHeadShared, HeadPosition: interval.Start, MaxRecoveryTime: maxRecoveryTime,
+		MaxBootTime: computeMaxBootTime(cmp.Or(sent.Uptime, int64(minRestoreDuration))),
 	}, nil
 }
 
-// ListKnownWatermarks returns the recovery epochs of the cached routes in interval, without
-// versions, and without the recoveries that a restore has undone. It sends no request.
+// ListKnownWatermarks covers interval with the recovery epochs of the cached routes. It sends no request.
 func (c *Client) ListKnownWatermarks(interval position.Interval) (watermarks []watermark.Watermark) {
+	if len(c.table.ListRecoveredRoutes()) == 0 {
+		return []watermark.Watermark{{Interval: interval}}
+	}
 	for part, route := range c.divideByRoute(interval) {
-		if route != nil {
-			recoveryEpoch := c.recoveries.findLatestEpoch(part, route.Partition.RecoveryEpoch)
-			watermarks = append(watermarks, watermark.Watermark{Interval: part, RecoveryEpoch: recoveryEpoch})
-		}
+		watermarks = append(watermarks, watermark.Watermark{Interval: part, RecoveryEpoch: route.GetPartition().GetRecoveryEpoch()})
 	}
 	return watermarks
 }
@@ -140,7 +137,7 @@ func (c *Client) queryPart(ctx context.Context, part position.Interval, listsLoc
 	return nil
 }
 
-// VerifyHead asks the owner of p whether it still has the writes up to a shared head, and returns its present watermark.
+// VerifyHead asks the owner of p whether it still has the writes up to head, and returns its present watermark.
 func (c *Client) VerifyHead(ctx context.Context, p position.Position, head watermark.Head) (watermark.Watermark, pb.HeadVerdict, error) {
 	w, response, err := c.queryPartition(ctx, p, &pb.GetRequest{HeadBranchId: head.BranchID, HeadVersion: head.Version})
 	return w, response.GetHeadVerdict(), err
@@ -148,16 +145,10 @@ func (c *Client) VerifyHead(ctx context.Context, p position.Position, head water
 
 // queryPartition sends request, which has no keys, to the partition that owns p.
 func (c *Client) queryPartition(ctx context.Context, p position.Position, request *pb.GetRequest) (watermark.Watermark, *pb.GetResponse, error) {
-	state := c.newRetryState()
-	reply, err := c.queryPartitionWithState(ctx, p, request, state)
-	if err == nil && !reply.isConclusive(request) {
-		reply, err = c.queryOtherReplicas(ctx, p, request, reply, state.deadline)
-	}
-	return reply.watermark, reply.response, err
+	return c.queryPartitionWithState(ctx, p, request, c.newRetryState())
 }
 
-func (c *Client) queryPartitionWithState(ctx context.Context, p position.Position, request *pb.GetRequest, state retryState) (queryReply, error) {
-	request = proto.CloneOf(request) // An attempt of an earlier query may still be pending.
+func (c *Client) queryPartitionWithState(ctx context.Context, p position.Position, request *pb.GetRequest, state retryState) (watermark.Watermark, *pb.GetResponse, error) {
 	request.WatermarkPosition = p.Encode()
 	e := exchange[*pb.GetResponse]{
 		client: c, kind: kindGet, state: &state,
@@ -169,7 +160,7 @@ func (c *Client) queryPartitionWithState(ctx context.Context, p position.Positio
 		},
 	}
 	response, err := e.run(ctx)
-	return queryReply{e.watermark, response, e.respondingNodeID}, err
+	return e.watermark, response, err
 }
 
 // checkOwnership returns a retryable error unless sent contains p. A partition can split while a query waits for its read barrier.

@@ -49,7 +49,7 @@ func TestCheckpointShowsWhatWasRolledBackAfterItWasRead(t *testing.T) {
 		m.splitPartition(recovered.Start, 1, 2, 3)
 		requireRollbacks(t, c, checkpoint)
 		m.recoverPartition(recovered.Start)
-		requireRollbacks(t, c, checkpoint, watermark.Rollback{Interval: recovered, IsRecovery: true})
+		requireRollbacks(t, c, checkpoint, watermark.Rollback{Interval: recovered, Cause: watermark.CauseRecovery})
 
 		checkpoint.Unread = append(checkpoint.Unread, recovered)
 		checkpoint = scanToCheckpoint(t, c, checkpoint)
@@ -73,13 +73,36 @@ func TestCheckpointOfTheFirstReleaseResumes(t *testing.T) {
 		finished := scanToCheckpoint(t, c, &checkpoint)
 		requireRollbacks(t, c, finished)
 		m.recoverPartition(position.Start())
-		requireRollbacks(t, c, finished, watermark.Rollback{Interval: position.Segment(0, 4), IsRecovery: true})
+		requireRollbacks(t, c, finished, watermark.Rollback{Interval: position.Segment(0, 4), Cause: watermark.CauseRecovery})
 	})
 }
 
-func TestObserverSeesTheVersionsOfWritesAndCanFailCalls(t *testing.T) {
+// Release 0.2.0 stored only counters, each the lowest of several partitions.
+func TestCheckpointOfTheSecondReleaseShowsARestoreOfEachPartition(t *testing.T) {
+	runWithMockCluster(t, 3, 4, func(t *testing.T, m *mockCluster) {
+		stored, err := json.Marshal(map[string]any{
+			"format_version": 2, "cluster_id": mockClusterID, "interval": position.All(), "start_time": time.Now(), "unread": []int{},
+			"watermarks": []any{map[string]any{"interval": position.All(), "next_version": "90"}},
+		})
+		require.NoError(t, err)
+		var checkpoint kvclient.Checkpoint
+		require.NoError(t, json.Unmarshal(stored, &checkpoint))
+		m.enableHistories(position.Interval{})
+		c, lost, addHead := m.newClient(t), position.Segment(2, 4), m.editWatermark
+		requireRollbacks(t, c, &checkpoint)
+		m.editWatermark = func(w *pb.Watermark) *pb.Watermark {
+			if interval, _ := pb.DecodeInterval(w.Start, w.End); interval == lost {
+				w.NextVersion = 89
+			}
+			return addHead(w)
+		}
+		requireRollbacks(t, c, &checkpoint, watermark.Rollback{Interval: lost})
+	})
+}
+
+func TestObserverSeesTheHeadsOfWritesAndCanFailCalls(t *testing.T) {
 	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
-		m.setLastVersion(99)
+		m.enableHistories(position.Interval{})
 		c, startTime := m.newClient(t), time.Now()
 		var observed watermark.Watermark
 		var observerErr error
@@ -89,7 +112,9 @@ func TestObserverSeesTheVersionsOfWritesAndCanFailCalls(t *testing.T) {
 		})
 		_, err := c.Batch(t.Context(), []kvclient.Mutation{{Key: []byte("a")}, {Key: []byte("b")}})
 		require.NoError(t, err)
-		require.Equal(t, watermark.Watermark{Interval: position.All(), MinVersion: 100, NextVersion: 102, SendTime: startTime}, observed)
+		require.Equal(t, watermark.Head{BranchID: 1, Version: 101}, observed.Head)
+		require.Equal(t, position.All(), observed.Interval)
+		require.Equal(t, startTime, observed.SendTime)
 
 		observerErr = errors.New("rolled back")
 		_, err = c.Put(t.Context(), testKey, nil)
@@ -107,7 +132,7 @@ func TestCheckpointFormatWithWatermarksIsStable(t *testing.T) {
 		"watermarks":[{"interval":` + all + `,"recovery_epoch":"65540","next_version":"1099511627790","recovered":true,"restored":true}]}`
 	var checkpoint kvclient.Checkpoint
 	require.NoError(t, json.Unmarshal([]byte(stored), &checkpoint))
-	require.Equal(t, []watermark.Rollback{{Interval: position.All(), IsRecovery: true}}, checkpoint.Watermarks.ListRollbacks())
+	require.Equal(t, []watermark.Rollback{{Interval: position.All(), Cause: watermark.CauseRecovery}}, checkpoint.Watermarks.ListRollbacks(position.All()))
 	encoded, err := json.Marshal(checkpoint)
 	require.NoError(t, err)
 	require.JSONEq(t, stored, string(encoded))

@@ -163,7 +163,7 @@ func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest,
 		}
 		response, err := e.run(ctx)
 		if err == nil {
-			return response, c.observeWrite(request, response, e.watermark)
+			return response, c.observeWrite(e.watermark)
 		}
 		if errors.Is(err, errMultiplePartitions) {
 			return nil, err

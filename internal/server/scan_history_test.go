@@ -15,12 +15,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/position"
 )
 
 // readHistory reads the only page of tag from the first node, and returns its status and its history.
 func (c *testCluster) readHistory(tag, previousHistory string) (status int, history string) {
-	request, err := http.NewRequest(http.MethodGet, "http://"+c.nodes[0].config.HTTPListen+"/v1/scan?prefix="+tag, nil)
+	return c.readHistoryFrom(c.nodes[0], tag, previousHistory)
+}
+
+func (c *testCluster) readHistoryFrom(node *testNode, tag, previousHistory string) (status int, history string) {
+	request, err := http.NewRequest(http.MethodGet, "http://"+node.config.HTTPListen+"/v1/scan?prefix="+tag, nil)
 	require.NoError(c, err)
 	request.Header.Set("Telwick-History", previousHistory)
 	response, err := c.httpClient.Do(request)
@@ -133,9 +138,12 @@ func (c *recoveryCluster) restartEveryNode(changeDisk func(*testNode)) {
 	}
 }
 
+// snapshotDisks also gives each node a boot marker, so that a later restart or restore is no reboot.
 func (c *recoveryCluster) snapshotDisks() (restoreDisks func()) {
 	snapshots := map[*testNode]*faultyDisk{}
-	c.restartEveryNode(func(node *testNode) { snapshots[node] = c.copyDisk(node) })
+	c.restartEveryNode(func(node *testNode) {
+		snapshots[node], node.config.Markers = c.copyDisk(node), &lineage.MemoryMarkers{}
+	})
 	return func() {
 		c.restartEveryNode(func(node *testNode) { node.disk, node.config.FS = snapshots[node], snapshots[node] })
 	}
@@ -264,30 +272,55 @@ func TestHistoryListIsPartialDuringAnOutageAndHasOnlyEarlierRecoveries(t *testin
 	})
 }
 
-func TestRestartedNodeNeedsTheVerdictOfTheRestoreMarker(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := &recoveryCluster{testCluster: startClusterOfSize(t, 5, 20)}
-		require.NoError(t, c.admin.SetSetting(t.Context(), "balancer", "off"))
-		restoreDisks := c.snapshotDisks()
-		stoppedIDs := slices.Sorted(slices.Values(c.fetchStatus().Partitions[0].Replicas))[1:]
-		c.stopNodes(stoppedIDs...)
-		time.Sleep(5 * time.Second)
-		history := c.listHistories("")[0].History
-		restoreDisks()
-		// Each pair of nodes is stopped in turn, so the marker's partition is unavailable at least once.
-		statusCounts := map[int]int{}
-		for first := uint64(2); first <= 5; first++ {
-			for second := first + 1; second <= 5; second++ {
-				c.stopNodes(first, second)
-				time.Sleep(5 * time.Second)
-				status, _ := c.send(c.nodes[0], http.MethodGet, "/v1/histories/verify?segment=0/40&history="+history)
-				statusCounts[status]++
-				c.startNodes(first, second)
-				time.Sleep(5 * time.Second)
+// Either event ends the uptime of every node, and nothing else shows the restore of a partition without a head.
+func TestIncompleteHistoryFailsAfterARestoreOrARebootOfEveryNode(t *testing.T) {
+	for _, isRestore := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			c := &recoveryCluster{testCluster: startClusterOfSize(t, 5, 20)}
+			require.NoError(t, c.admin.SetSetting(t.Context(), "balancer", "off"))
+			restoreDisks := c.snapshotDisks()
+			stoppedIDs := slices.Sorted(slices.Values(c.fetchStatus().Partitions[0].Replicas))[1:]
+			c.stopNodes(stoppedIDs...)
+			time.Sleep(5 * time.Second)
+			history := c.listHistories("")[0].History
+			if isRestore {
+				restoreDisks()
+			} else {
+				c.restartEveryNode(func(node *testNode) { node.config.Markers = nil })
 			}
+			// Each pair of nodes is stopped in turn, so each witness is silent at least once.
+			statusCounts := map[int]int{}
+			for first := uint64(2); first <= 5; first++ {
+				for second := first + 1; second <= 5; second++ {
+					c.stopNodes(first, second)
+					time.Sleep(5 * time.Second)
+					status, _ := c.send(c.nodes[0], http.MethodGet, "/v1/histories/verify?segment=0/40&history="+history)
+					statusCounts[status]++
+					c.startNodes(first, second)
+					time.Sleep(5 * time.Second)
+				}
+			}
+			require.Zero(t, statusCounts[http.StatusOK], "%v", statusCounts)
+			require.NotZero(t, statusCounts[http.StatusServiceUnavailable], "%v", statusCounts)
+			require.Equal(t, http.StatusPreconditionFailed, c.verifyHistory(history))
+		})
+	}
+}
+
+func TestNodeOtherThanTheIssuerServesAPageBesideTheUnavailablePartitionOfItsHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, histories := startClusterOfSize(t, 5, 20), map[string]string{}
+		c.waitForReadiness(c.nodes[4], http.StatusOK)
+		for i := range 100 {
+			tag := fmt.Sprintf("{%d}", i)
+			_, histories[tag] = c.readHistoryFrom(c.nodes[4], tag, "none")
 		}
-		require.Zero(t, statusCounts[http.StatusOK], "%v", statusCounts)
-		require.NotZero(t, statusCounts[http.StatusServiceUnavailable], "%v", statusCounts)
-		require.Equal(t, http.StatusPreconditionFailed, c.verifyHistory(history))
+		require.NoError(t, c.nodes[3].stop())
+		require.NoError(t, c.nodes[4].stop())
+		tagsByStatus := c.findTagsByPutStatus()
+		history := histories[tagsByStatus[http.StatusServiceUnavailable]]
+		require.NotContains(t, []string{"", "none"}, history)
+		status, _ := c.readHistory(tagsByStatus[http.StatusOK], history)
+		require.Equal(t, http.StatusOK, status)
 	})
 }

@@ -146,7 +146,7 @@ func TestReadersNoticeARestoreOfDataOfTheFirstRelease(t *testing.T) {
 	testcluster.WaitUntil(t, "every partition has a shared head without a write", func() bool {
 		watermarks, err := store.FetchWatermarks(t.Context(), position.All())
 		require.NoError(t, err)
-		return !slices.ContainsFunc(watermarks, watermark.Watermark.HasLocalHead)
+		return !slices.ContainsFunc(watermarks, func(w watermark.Watermark) bool { return !w.IsHeadShared })
 	})
 	c.checkRestoreIsNoticed(t, current)
 }

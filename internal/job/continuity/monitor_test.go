@@ -27,6 +27,8 @@ type fakeCluster struct {
 	// verdicts holds the verdict on each ended branch.
 	verdicts          map[uint64]pb.HeadVerdict
 	verificationCount atomic.Int64
+	// rebootCount is the ID of the only node's uptime, less 1.
+	rebootCount uint64
 }
 
 func newFakeCluster() *fakeCluster {
@@ -47,6 +49,9 @@ func (c *fakeCluster) start(t *testing.T, options Options) *Monitor {
 func (c *fakeCluster) getWatermark(index int) watermark.Watermark {
 	w := c.partitions[index]
 	w.MinVersion, w.SendTime = w.NextVersion, time.Now().Add(time.Hour)
+	if c.rebootCount == 0 {
+		w.MaxBootTime = time.Now().Add(-time.Hour)
+	}
 	return w
 }
 
@@ -74,13 +79,14 @@ func (c *fakeCluster) FetchAvailableWatermarks(ctx context.Context, intervals ..
 	return watermarks
 }
 
-func (c *fakeCluster) WriteRestoreMarker(_ context.Context, _ position.Interval, unanswered []position.Interval) (watermark.Watermark, bool) {
-	if len(unanswered) == 0 || c.isUnavailable[0] {
-		return watermark.Watermark{}, false
-	}
-	c.partitions[0].NextVersion++
-	c.partitions[0].Head.Version++
-	return c.getWatermark(0), true
+func (c *fakeCluster) ProbeRandomPartition(context.Context, []position.Interval) bool { return false }
+
+func (c *fakeCluster) FetchWitnesses(context.Context, time.Time) watermark.Witnesses {
+	return watermark.Witnesses{{NodeID: 1, UptimeID: c.rebootCount + 1}}
+}
+
+func (c *fakeCluster) HasWitness(ctx context.Context, start watermark.Start) (bool, error) {
+	return start.Witnesses == c.FetchWitnesses(ctx, start.Time), nil
 }
 
 func (c *fakeCluster) ListKnownWatermarks(interval position.Interval) []watermark.Watermark {
@@ -91,7 +97,8 @@ func TestReaderFailsOnlyIfItReadsAfterTheRecovery(t *testing.T) {
 	cluster := newFakeCluster()
 	cluster.isUnavailable[1] = true
 	monitor := cluster.start(t, Options{})
-	cluster.isUnavailable[1], cluster.partitions[1].RecoveryEpoch = false, 4
+	cluster.isUnavailable[1], cluster.partitions[1].RecoveryEpoch, cluster.partitions[1].MaxRecoveryTime = false, 4, time.Now().Add(time.Microsecond)
+	time.Sleep(time.Millisecond)
 	for range 2 {
 		require.NoError(t, cluster.sendRequest(0))
 		require.ErrorContains(t, cluster.sendRequest(1), archive.FormatInterval(cluster.partitions[1].Interval))
@@ -103,14 +110,41 @@ func TestReaderFailsOnlyIfItReadsAfterTheRecovery(t *testing.T) {
 	assert.Error(t, cluster.sendRequest(1))
 }
 
-func TestReaderFailsAfterARestoreOfAPartitionThatWasUnavailableAtItsStart(t *testing.T) {
+func TestPartitionThatWasUnavailableAtTheStartNeedsAWitnessInEachRun(t *testing.T) {
+	for _, rebootCount := range []uint64{0, 1} {
+		for _, isResumed := range []bool{false, true} {
+			cluster := newFakeCluster()
+			cluster.isUnavailable[1] = true
+			saved := reloadSet(t, cluster.start(t, Options{}).Summarize())
+			cluster.isUnavailable[1], cluster.rebootCount = false, rebootCount
+			if isResumed {
+				cluster.start(t, Options{Saved: saved})
+			}
+			require.NoError(t, cluster.sendRequest(0), "it has a head from the start")
+			if err := cluster.sendRequest(1); rebootCount == 0 {
+				assert.NoError(t, err)
+			} else {
+				assert.ErrorContains(t, err, "restore of every disk")
+			}
+		}
+	}
+}
+
+func TestWriterRepeatsAPartitionThatHasNoWitness(t *testing.T) {
 	cluster := newFakeCluster()
-	snapshot := cluster.partitions
 	cluster.isUnavailable[1] = true
-	saved := cluster.start(t, Options{}).Summarize()
-	cluster.isUnavailable[1], cluster.partitions = false, snapshot
-	cluster.start(t, Options{Saved: saved})
-	assert.ErrorContains(t, cluster.sendRequest(1), "versions went back")
+	monitor := cluster.start(t, Options{CanRedo: true})
+	cluster.isUnavailable[1], cluster.rebootCount = false, 1
+	require.NoError(t, cluster.sendRequest(1))
+	repeated, err := monitor.TakeRecovered(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, []position.Interval{cluster.partitions[1].Interval}, repeated)
+}
+
+func reloadSet(t *testing.T, set *watermark.Set) (loaded *watermark.Set) {
+	encoded, err := json.Marshal(set)
+	require.NoError(t, cmp.Or(err, json.Unmarshal(encoded, &loaded)))
+	return loaded
 }
 
 func TestCheckCoversOnlyUsedPartitions(t *testing.T) {
@@ -119,10 +153,11 @@ func TestCheckCoversOnlyUsedPartitions(t *testing.T) {
 	require.NoError(t, cluster.sendRequest(0))
 	cluster.isUnavailable[1] = true
 	require.NoError(t, monitor.Check(t.Context()))
-	cluster.partitions[0].RecoveryEpoch++
-	assert.ErrorContains(t, monitor.Check(t.Context()), "recovered")
 	cluster.isUnavailable[0] = true
 	assert.ErrorIs(t, monitor.Check(t.Context()), kvclient.ErrUnavailable)
+	cluster.isUnavailable[0] = false
+	cluster.partitions[0].RecoveryEpoch++
+	assert.ErrorContains(t, monitor.Check(t.Context()), "recovered")
 }
 
 func TestWriterTakesEachRecoveryOnce(t *testing.T) {
@@ -143,12 +178,11 @@ func TestRestoreFailsAReaderForeverAndAWriterOnce(t *testing.T) {
 	for _, canRedo := range []bool{false, true} {
 		cluster := newFakeCluster()
 		saved := cluster.start(t, Options{CanRedo: canRedo}).Summarize()
-		cluster.partitions[0].NextVersion--
+		cluster.startBranch(0, pb.HeadVerdict_HEAD_VERDICT_LOST)
 		saved = cluster.start(t, Options{CanRedo: canRedo, Saved: saved}).Summarize()
 		for range 2 {
 			require.ErrorContains(t, cluster.sendRequest(1), "versions went back")
 		}
-		cluster.partitions[0].NextVersion += 1000
 		cluster.start(t, Options{CanRedo: canRedo, Saved: saved})
 		assert.Equal(t, canRedo, cluster.sendRequest(1) == nil)
 	}
@@ -183,10 +217,7 @@ func TestRestoreIsNoticedAfterTheCounterHasRisenAgain(t *testing.T) {
 		require.EqualValues(t, 2, cluster.verificationCount.Load(), "one for each change of leader")
 		cluster.startBranch(0, pb.HeadVerdict_HEAD_VERDICT_LOST)
 		if isResumed {
-			var saved watermark.Set
-			encoded, err := json.Marshal(monitor.Summarize())
-			require.NoError(t, cmp.Or(err, json.Unmarshal(encoded, &saved)))
-			cluster.start(t, Options{Saved: &saved})
+			cluster.start(t, Options{Saved: reloadSet(t, monitor.Summarize())})
 		}
 		assert.ErrorContains(t, cluster.sendRequest(0), archive.FormatInterval(cluster.partitions[0].Interval)+": its versions went back")
 	}
@@ -195,7 +226,7 @@ func TestRestoreIsNoticedAfterTheCounterHasRisenAgain(t *testing.T) {
 func TestCheckpointKeepsTheHeadOfEveryPartition(t *testing.T) {
 	const partitionCount = 600
 	cluster := newFakeCluster()
-	cluster.partitions[0].IsHeadShared, cluster.partitions[1].IsHeadShared = false, false
+	cluster.isUnavailable = [2]bool{true, true}
 	monitor := cluster.start(t, Options{})
 	for index := range uint64(partitionCount) {
 		w := cluster.getWatermark(0)
@@ -220,50 +251,6 @@ func TestExactMonitorTakesEachUnprovenIntervalOnce(t *testing.T) {
 		}
 		require.NoError(t, monitor.Check(t.Context()))
 	}
-}
-
-func TestWriteReplyWithoutAHeadIsFollowedByAQuery(t *testing.T) {
-	cluster := newFakeCluster()
-	monitor := cluster.start(t, Options{})
-	cluster.startBranch(0, pb.HeadVerdict_HEAD_VERDICT_CONTAINED)
-	reply := cluster.getWatermark(0)
-	reply.Head, reply.IsHeadShared = watermark.Head{}, false
-	require.NoError(t, cluster.observer(reply))
-	cluster.startBranch(0, pb.HeadVerdict_HEAD_VERDICT_LOST)
-	assert.ErrorContains(t, monitor.Check(t.Context()), "versions went back")
-}
-
-func TestHeadIsKeptWhileNoReplicaGivesASharedOne(t *testing.T) {
-	cluster := newFakeCluster()
-	monitor, branchID := cluster.start(t, Options{}), cluster.partitions[0].Head.BranchID
-	cluster.startBranch(0, pb.HeadVerdict_HEAD_VERDICT_UNKNOWN)
-	cluster.partitions[0].IsHeadShared = false
-	require.NoError(t, cluster.sendRequest(0))
-	cluster.partitions[0].IsHeadShared, cluster.verdicts[branchID] = true, pb.HeadVerdict_HEAD_VERDICT_LOST
-	assert.ErrorContains(t, monitor.Check(t.Context()), "versions went back")
-}
-
-func TestReaderChecksTheRestoreMarkerOnlyIfAPartitionWasUnavailable(t *testing.T) {
-	cluster := newFakeCluster()
-	snapshot, withoutMarker := cluster.partitions, cluster.start(t, Options{})
-	cluster.isUnavailable[1] = true
-	monitor := cluster.start(t, Options{})
-	require.NoError(t, monitor.CheckUnanswered(t.Context()))
-	cluster.isUnavailable = [2]bool{true, false}
-	require.NoError(t, withoutMarker.CheckUnanswered(t.Context()))
-	require.ErrorIs(t, monitor.CheckUnanswered(t.Context()), kvclient.ErrUnavailable)
-	cluster.isUnavailable[0], cluster.partitions = false, snapshot
-	assert.ErrorContains(t, monitor.CheckUnanswered(t.Context()), "versions went back")
-}
-
-func TestCheckOfTheRestoreMarkerIgnoresARecovery(t *testing.T) {
-	cluster := newFakeCluster()
-	snapshot := cluster.partitions
-	cluster.isUnavailable[1] = true
-	monitor := cluster.start(t, Options{})
-	cluster.partitions = snapshot
-	cluster.partitions[0].RecoveryEpoch++
-	assert.NoError(t, monitor.CheckUnanswered(t.Context()))
 }
 
 // recoveringCluster recovers its second partition during FetchAvailableWatermarks, and its routes then show that.

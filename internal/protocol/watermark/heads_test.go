@@ -40,7 +40,7 @@ func TestHeadNeedsVerificationUnlessItsBranchGoesOn(t *testing.T) {
 
 func TestSummaryKeepsTheHeadsThatAdvancedLast(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const partitionCount = 4 * summaryEntryCount
+		const partitionCount = 4 * summaryHeadCount
 		var set Set
 		for i := range uint64(partitionCount) {
 			set.AddHead(newHeadWatermark(position.Segment(i, partitionCount), i, 10))
@@ -49,9 +49,9 @@ func TestSummaryKeepsTheHeadsThatAdvancedLast(t *testing.T) {
 		last := position.Segment(partitionCount-1, partitionCount)
 		set.AddHead(newHeadWatermark(last, partitionCount-1, 11))
 		summary := set.Summarize()
-		assert.Len(t, summary.heads, summaryEntryCount)
+		assert.Len(t, summary.heads, summaryHeadCount)
 		assert.Len(t, summary.ListHeadsToVerify(newHeadWatermark(last, 0, 20)), 1)
-		assert.Len(t, set.SummarizeWithEveryHead().heads, partitionCount)
+		assert.Len(t, set.heads, partitionCount)
 	})
 }
 
@@ -60,7 +60,6 @@ func FuzzSetJSON(f *testing.F) {
 	for i := range uint64(2) {
 		w := newHeadWatermark(position.Segment(i, 2), 7, 10+i)
 		set.Add(w)
-		set.AddHead(w)
 	}
 	seed, err := json.Marshal(set)
 	require.NoError(f, err)
@@ -73,7 +72,7 @@ func FuzzSetJSON(f *testing.F) {
 		encoded, err := json.Marshal(first)
 		require.NoError(t, err)
 		require.NoError(t, json.Unmarshal(encoded, &second))
-		require.Equal(t, first.heads, second.heads)
+		require.Equal(t, PackHeads(nil, first.heads), PackHeads(nil, second.heads))
 		for _, head := range first.ListHeadsToVerify(newHeadWatermark(position.All(), 0, 0)) {
 			first.MarkRestored(head.Interval)
 		}
@@ -84,7 +83,9 @@ func TestHeadFromBeforeASplitIsVerifiedBehindNewerHeadsOfTheLeftSide(t *testing.
 	var set Set
 	set.AddHead(newHeadWatermark(position.All(), 1, 10))
 	set.AddHead(newHeadWatermark(position.Segment(0, 2), 2, 11))
-	heads := set.ListHeadsToVerify(newHeadWatermark(position.Segment(1, 2), 3, 11))
+	right := newHeadWatermark(position.Segment(1, 2), 3, 11)
+	set.AddHead(right)
+	heads := set.ListHeadsToVerify(right)
 	require.Len(t, heads, 1)
 	assert.Equal(t, position.All(), heads[0].Interval)
 }

@@ -18,14 +18,14 @@ func newInterval(start, end uint64) position.Interval {
 // newWatermark describes a read that is sent after every earlier call of Add.
 func newWatermark(start, end, recoveryEpoch, version uint64) Watermark {
 	return Watermark{Interval: newInterval(start, end), RecoveryEpoch: recoveryEpoch, MinVersion: version,
-		NextVersion: version, SendTime: time.Now().Add(time.Hour)}
+		HeadPosition: position.New(start, nil), SendTime: time.Now().Add(time.Hour)}
 }
 
 func TestSetMatchesAModelOfSinglePositions(t *testing.T) {
 	const positionCount = 12
 	type model struct {
 		isKnown, isRecovered, isRestored bool
-		recoveryEpoch, version           uint64
+		recoveryEpoch                    uint64
 	}
 	for seed := range uint64(2000) {
 		random := rand.New(rand.NewPCG(seed, 0))
@@ -39,17 +39,23 @@ func TestSetMatchesAModelOfSinglePositions(t *testing.T) {
 				clear(models[start:end])
 				continue
 			}
-			w, isExpected := newWatermark(start, end, random.Uint64N(10)/9, 1+step+random.Uint64N(3)), false
+			if random.IntN(4) == 0 {
+				set.MarkRestored(newInterval(start, end))
+				for i := start; i < end; i++ {
+					models[i].isRestored = models[i].isKnown
+				}
+				continue
+			}
+			w := newWatermark(start, end, random.Uint64N(10)/9, 1+step)
 			for i := start; i < end; i++ {
 				m := models[i]
 				models[i] = model{
-					isKnown: true, recoveryEpoch: w.RecoveryEpoch, version: max(m.version, w.NextVersion),
+					isKnown: true, recoveryEpoch: w.RecoveryEpoch,
 					isRecovered: m.isRecovered || (m.isKnown && m.recoveryEpoch != w.RecoveryEpoch),
-					isRestored:  m.isRestored || w.MinVersion < m.version,
+					isRestored:  m.isRestored,
 				}
-				isExpected = isExpected || models[i].isRecovered || models[i].isRestored
 			}
-			require.Equal(t, isExpected, set.Add(w), "seed %d", seed)
+			set.Add(w)
 		}
 		expected, actual := map[uint64]bool{}, map[uint64]bool{}
 		for i, m := range models {
@@ -57,29 +63,16 @@ func TestSetMatchesAModelOfSinglePositions(t *testing.T) {
 				expected[uint64(i)] = m.isRecovered
 			}
 		}
-		for _, rollback := range set.ListRollbacks() {
+		for _, rollback := range set.ListRollbacks(position.All()) {
 			for i := rollback.Interval.Start.Hash(); i < rollback.Interval.End.Hash(); i++ {
-				actual[i] = rollback.IsRecovery
+				actual[i] = rollback.Cause == CauseRecovery
 			}
 		}
 		require.Equal(t, expected, actual, "seed %d", seed)
 	}
 }
 
-func TestOnlyALaterRequestWithACounterShowsARestore(t *testing.T) {
-	var set Set
-	concurrent := newWatermark(0, 10, 0, 50)
-	concurrent.SendTime = time.Now()
-	require.False(t, set.Add(newWatermark(0, 10, 0, 100)))
-	require.False(t, set.Add(concurrent))
-	require.False(t, set.Add(newWatermark(0, 10, 0, 0)))
-
-	largeWrite := newWatermark(0, 10, 0, 99)
-	largeWrite.NextVersion = 5000
-	require.True(t, set.Add(largeWrite))
-}
-
-func TestStoredSummaryIsBoundedAndFindsRollbacks(t *testing.T) {
+func TestStoredSummaryIsBoundedAndFindsRecoveries(t *testing.T) {
 	const partitionCount, earlierRecovery = 20_000, 7777
 	getWatermark := func(i uint64) Watermark {
 		w := newWatermark(i, i+1, 0, 1000+i%13)
@@ -98,11 +91,10 @@ func TestStoredSummaryIsBoundedAndFindsRollbacks(t *testing.T) {
 	require.NoError(t, json.Unmarshal(encoded, &loaded))
 
 	loaded.Add(newWatermark(300, 301, 5, 1<<40))
-	loaded.Add(newWatermark(900, 901, 0, 999))
 	for i := range uint64(partitionCount) {
 		loaded.Add(getWatermark(i))
 	}
-	require.Equal(t, []Rollback{{newInterval(300, 301), true}, {newInterval(900, 901), false}}, loaded.ListRollbacks())
+	require.Equal(t, []Rollback{{newInterval(300, 301), CauseRecovery}}, loaded.ListRollbacks(position.All()))
 }
 
 func TestOverlappingStoredEntriesAreRefused(t *testing.T) {

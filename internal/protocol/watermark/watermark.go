@@ -1,9 +1,10 @@
-// Package watermark detects that a partition has lost writes which a client has seen.
+// Package watermark detects that a partition has lost writes which preceded a scan or a job, or which that has seen.
 //
-// A partition's version counter only grows, also across splits and moves, and its recovery epoch
-// changes only when an operator accepts a loss. So an interval has been rolled back if its recovery
-// epoch has changed, or if its counter is below an earlier value, as after a restore of every disk.
-// The second sign lasts only until new writes have raised the counter again, so a Mark also has a Head.
+// Each reply carries the history value of its partition: a recovery epoch and a Head. The epoch changes when an
+// operator accepts a loss. A later request presents the head, and the partition answers whether it continues it.
+// A partition that first answers late has no earlier head, so a witness must rule out a restore of every disk.
+//
+// Set tracks those values without I/O, and Monitor sends the requests that a Set calls for.
 package watermark
 
 import (
@@ -19,15 +20,12 @@ type Watermark struct {
 	Interval position.Interval
 	// RecoveryEpoch is 0, or the partition's epoch at the last recovery that may have lost writes.
 	RecoveryEpoch uint64
-	// MaxRecoveryTime is a local time at or after that recovery, or zero if the reply has none.
-	MaxRecoveryTime time.Time
-	// MinVersion is the version counter at a moment after SendTime and before the request was
-	// served. NextVersion is a later value, above every version that the request wrote or read. Both
-	// are 0 in the watermark of a cached route.
+	// MaxRecoveryTime and MaxBootTime are local times at or after that recovery, and the start of the answering
+	// node's uptime. Each is zero if it is unknown.
+	MaxRecoveryTime, MaxBootTime time.Time
+	// MinVersion is the version counter at a moment after SendTime and before the request was served. NextVersion
+	// is also above every version in a page. Both are 0 in the watermark of a cached route.
 	MinVersion, NextVersion uint64
-	// PageEnd is the end of a page, and the zero value in any other reply. From there on only MinVersion
-	// holds: the page may follow a split, whose right side has its own counter.
-	PageEnd position.Position
 	// SendTime is when the attempt that got the reply was sent.
 	SendTime time.Time
 	// IsReadOnly reports that the partition rejected all writes when its counter was MinVersion.
@@ -40,20 +38,36 @@ type Watermark struct {
 	HeadPosition position.Position
 }
 
-// HasLocalHead reports whether w has a head that other replicas may not know.
-func (w Watermark) HasLocalHead() bool { return w.Head.BranchID != 0 && !w.IsHeadShared }
+// Cause says why an interval may have lost writes.
+type Cause int
+
+// The values of Cause.
+const (
+	// CauseRestore is a head that the partition does not continue.
+	CauseRestore Cause = iota
+	// CauseRecovery is a change of the recovery epoch.
+	CauseRecovery
+	// CauseReboot is a first answer without a witness. The partition may be intact.
+	CauseReboot
+)
+
+// String describes the cause for "it", an interval.
+func (c Cause) String() string {
+	return [...]string{
+		CauseRestore:  "its versions went back, as after a restore of every disk",
+		CauseRecovery: "it was recovered after a loss of replicas",
+		CauseReboot:   "it first answered after a reboot of the cluster, which cannot be told from a restore of every disk",
+	}[c]
+}
 
 // Rollback is an interval that may have lost writes.
 type Rollback struct {
 	Interval position.Interval
-	// IsRecovery is false if only the version counter shows the loss.
-	IsRecovery bool
+	Cause    Cause
 }
 
+// IsRestore reports whether the loss is certain, and no recovery explains it.
+func (r Rollback) IsRestore() bool { return r.Cause == CauseRestore }
+
 // String names the interval and the cause.
-func (r Rollback) String() string {
-	if r.IsRecovery {
-		return fmt.Sprintf("the interval %v was recovered after a loss of replicas", r.Interval)
-	}
-	return fmt.Sprintf("the versions of the interval %v went back, as after a restore of its disks", r.Interval)
-}
+func (r Rollback) String() string { return fmt.Sprintf("interval %v: %v", r.Interval, r.Cause) }

@@ -7,6 +7,7 @@ package gateway
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -55,7 +56,7 @@ type Gateway struct {
 	grpcCalls   countLimit
 	activity    requestActivity
 	metrics     metrics
-	startTime   time.Time
+	witnesses   atomic.Pointer[fetchedWitnesses]
 }
 
 // New returns a gateway, which the caller must close.
@@ -73,7 +74,6 @@ func New(config Config) *Gateway {
 		connections: config.Connections,
 		grpcCalls:   countLimit{limit: connectionLimit, subject: "gRPC calls in progress"},
 		metrics:     metrics,
-		startTime:   time.Now(),
 	}
 }
 

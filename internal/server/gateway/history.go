@@ -1,71 +1,85 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
-	"strings"
+	"errors"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
 )
 
-// A history is the head of a page, as a token whose Version is the time of the page in Unix microseconds.
-// A scanner sends it with its next request, and so notices a restore of every disk.
+// A history is an opaque value that a caller presents later, and so notices a restore of every disk.
 const (
 	historyHeader = "Telwick-History"
 	// emptyHistory is that of a scan without a page.
 	emptyHistory = "none"
-	// The scope of a history is historyScopePrefix and the cluster ID.
-	historyScopePrefix = "/history/"
 	// historyTimeout bounds how long an unavailable partition delays the page of another.
 	historyTimeout = time.Second
+	// witnessRenewalInterval only keeps the witnesses useful. An uptime that began earlier covers any later history.
+	witnessRenewalInterval = 30 * time.Second
 )
 
-// seenHistory holds heads that the partitions of a cluster had at time.
-type seenHistory struct {
-	clusterID string
-	time      time.Time
-	heads     []watermark.SeenHead
-	// markerPosition is the start of the partition with a restore marker, or nil.
-	markerPosition *position.Position
+var (
+	errLostWrites error = pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "the cluster has lost writes that the scan has seen, as after a restore of every disk")
+	errRebooted   error = pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION,
+		"a partition was unavailable at the start of the scan, and the cluster has rebooted since, which cannot be told from a restore of every disk")
+)
+
+// fetchedWitnesses are those that the gateway puts into histories.
+type fetchedWitnesses struct {
+	watermark.Witnesses
+	fetchTime time.Time
 }
 
-func (h seenHistory) isMarker(head watermark.SeenHead) bool {
-	return h.markerPosition != nil && head.Interval.Start == *h.markerPosition
-}
-
-func (h seenHistory) coversInterval(interval position.Interval) bool {
-	var covered position.Set
-	for _, head := range h.heads {
-		covered.Add(head.Interval)
+// getWitnesses returns none only if no node has ever answered. One caller at a time renews them.
+func (g *Gateway) getWitnesses(ctx context.Context, store *kvclient.Client) watermark.Witnesses {
+	cached, now := g.witnesses.Load(), time.Now()
+	if cached == nil {
+		cached = &fetchedWitnesses{}
+	} else if now.Sub(cached.fetchTime) < witnessRenewalInterval || !g.witnesses.CompareAndSwap(cached, &fetchedWitnesses{cached.Witnesses, now}) {
+		return cached.Witnesses
 	}
-	return covered.Covers(interval)
+	fetched := store.FetchWitnesses(ctx, now)
+	if fetched == (watermark.Witnesses{}) {
+		return cached.Witnesses
+	}
+	g.witnesses.Store(&fetchedWitnesses{fetched, now})
+	return fetched
 }
 
-// verifyHistory is verifyHeads for the history of a page.
-func (g *Gateway) verifyHistory(ctx context.Context, history string) error {
-	if history == "" || history == emptyHistory {
+// verifyPageHistory is verifyHistory for the value of historyHeader.
+func (g *Gateway) verifyPageHistory(ctx context.Context, text string) error {
+	if text == "" || text == emptyHistory {
 		return nil
 	}
-	mark, scope, err := watermark.ParseToken(history)
-	historyClusterID, isHistory := strings.CutPrefix(string(scope), historyScopePrefix)
-	if err != nil || !isHistory {
-		return newInvalidError("%s is %.40q; expected %s, or the history of a page", historyHeader, history, emptyHistory)
+	h, err := parsePageHistory(text)
+	if err != nil {
+		return err
 	}
-	owned := position.Interval{Start: mark.Interval.Start, End: position.End()}
-	heads := []watermark.SeenHead{{Interval: owned, RecoveryEpoch: mark.RecoveryEpoch, Head: mark.Head}}
-	return g.verifyHeads(ctx, seenHistory{clusterID: historyClusterID, time: time.UnixMicro(int64(mark.Version)), heads: heads}, position.All(), historyTimeout)
+	return g.verifyHistory(ctx, h, position.All(), historyTimeout)
 }
 
-// verifyHeads fails if the cluster has lost the writes of h.
+// isCompleteIn reports whether the heads cover the part of h.interval that is in interval.
+func (h seenHistory) isCompleteIn(interval position.Interval) bool {
+	rest := position.NewSet(h.interval.Intersect(interval))
+	for _, head := range h.heads {
+		rest.Remove(head.Interval)
+	}
+	return rest.IsEmpty()
+}
+
+// verifyHistory fails if the cluster may have lost writes in interval that preceded h.
 //
-// A restore of every disk restarts this node too. So only a node that is younger than h needs verdicts: those in interval,
-// and that of the restore marker if h lacks a part of interval. It waits at most timeout for any other, so that a scan can
-// continue while a partition is unavailable.
-func (g *Gateway) verifyHeads(ctx context.Context, h seenHistory, interval position.Interval, timeout time.Duration) error {
+// A witness stands in for a partition without a head, and for one that gives no verdict within timeout.
+// Without a witness, the available partitions outside interval can show a restore too.
+func (g *Gateway) verifyHistory(ctx context.Context, h seenHistory, interval position.Interval, timeout time.Duration) error {
 	store, err := g.getClient()
 	if err != nil {
 		return err
@@ -75,34 +89,65 @@ func (g *Gateway) verifyHeads(ctx context.Context, h seenHistory, interval posit
 	} else if clusterID != h.clusterID {
 		return newInvalidError("the history is of another cluster, %.40q", h.clusterID)
 	}
-	hasRestarted := time.Since(g.startTime) < time.Since(h.time).Abs()
-	requests, ctx := errgroup.WithContext(ctx)
-	optionalCtx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
+	var needed, others []watermark.SeenHead
+	isComplete := h.isCompleteIn(interval)
 	for _, head := range h.heads {
-		requests.Go(func() error {
-			isInInterval := head.Interval.Overlaps(interval)
-			needsVerdict, headCtx := hasRestarted && (isInInterval || (h.isMarker(head) && !h.coversInterval(interval))), optionalCtx
-			if needsVerdict {
-				headCtx = ctx
-			} else if (!hasRestarted && !isInInterval) || store.LacksQuorum(head.Interval.Start) {
-				return nil
-			}
-			current, verdict, err := store.VerifyHead(headCtx, head.Interval.Start, head.Head)
-			if verdict == pb.HeadVerdict_HEAD_VERDICT_LOST && current.RecoveryEpoch <= head.RecoveryEpoch {
-				return pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "the cluster has lost writes that the scan has seen, as after a restore of every disk")
-			}
-			if needsVerdict {
-				return err
-			}
-			return nil
-		})
+		if head.Interval.Overlaps(interval) || (!isComplete && head == h.marker) {
+			needed = append(needed, head)
+		} else {
+			others = append(others, head)
+		}
+	}
+	silent, err := verifyAvailableHeads(ctx, store, needed, timeout)
+	if err != nil || (isComplete && len(silent)+len(others) == 0) {
+		return err
+	}
+	witnessCtx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	hasWitness, witnessErr := store.HasWitness(witnessCtx, watermark.Start{Witnesses: h.witnesses})
+	if hasWitness {
+		return nil
+	}
+	if _, err := verifyAvailableHeads(ctx, store, others, timeout); err != nil {
+		return err
+	}
+	if !isComplete && h.witnesses != (watermark.Witnesses{}) {
+		return cmp.Or(witnessErr, errRebooted)
+	}
+	requests, ctx := errgroup.WithContext(ctx)
+	for _, head := range silent {
+		requests.Go(func() error { return verifyHead(ctx, store, head) })
 	}
 	return requests.Wait()
 }
 
-func formatHistory(w watermark.Watermark, clusterID string) string {
-	mark := w.ToMark(position.Interval{Start: w.HeadPosition, End: w.HeadPosition})
-	mark.Version = uint64(w.SendTime.UnixMicro())
-	return mark.FormatToken(watermark.Scope(historyScopePrefix + clusterID))
+// verifyAvailableHeads returns errLostWrites, or else the heads without a verdict within timeout.
+func verifyAvailableHeads(ctx context.Context, store *kvclient.Client, heads []watermark.SeenHead, timeout time.Duration) (silent []watermark.SeenHead, err error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	var requests sync.WaitGroup
+	errs := make([]error, len(heads))
+	for i, head := range heads {
+		if errs[i] = kvclient.ErrUnavailable; !store.LacksQuorum(head.Interval.Start) {
+			requests.Go(func() { errs[i] = verifyHead(ctx, store, head) })
+		}
+	}
+	requests.Wait()
+	for i, err := range errs {
+		if errors.Is(err, errLostWrites) {
+			return nil, err
+		} else if err != nil {
+			silent = append(silent, heads[i])
+		}
+	}
+	return silent, nil
+}
+
+// verifyHead leaves a recovery to the list of recoveries.
+func verifyHead(ctx context.Context, store *kvclient.Client, head watermark.SeenHead) error {
+	current, verdict, err := store.VerifyHead(ctx, head.Interval.Start, head.Head)
+	if verdict == pb.HeadVerdict_HEAD_VERDICT_LOST && current.RecoveryEpoch <= head.RecoveryEpoch {
+		return errLostWrites
+	}
+	return err
 }

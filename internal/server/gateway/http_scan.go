@@ -12,6 +12,7 @@ import (
 	"github.com/telwick/telwick/internal/encoding/contentcoding"
 	"github.com/telwick/telwick/internal/encoding/jsonl"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/watermark"
 	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 )
 
@@ -24,15 +25,19 @@ func (g *Gateway) serveScan(response http.ResponseWriter, request *http.Request)
 	if scanRequest.Cut != "" { // No later loss of writes changes a cut.
 		history = ""
 	}
-	if err := g.verifyHistory(request.Context(), history); err != nil {
+	if err := g.verifyPageHistory(request.Context(), history); err != nil {
 		return err
+	}
+	var witnesses watermark.Witnesses
+	if store, err := g.getClient(); err == nil && history != "" {
+		witnesses = g.getWitnesses(request.Context(), store)
 	}
 	return g.servePage(response, request, scanCall{
 		request: scanRequest, hasHistory: history != "",
 		encode: func(page *kvclient.Page, metadata pageMetadata, yield func()) (*[]byte, error) {
 			metadata.history = history
 			if history != "" && page.Watermark.IsHeadShared {
-				metadata.history = formatHistory(page.Watermark, page.ClusterID)
+				metadata.history = formatPageHistory(page.Watermark, page.ClusterID, witnesses)
 			}
 			buffer := g.buffers.Get(estimateJSONSize(page, metadata))
 			*buffer = appendJSONPage((*buffer)[:0], page, metadata, scanRequest.KeysOnly, yield)

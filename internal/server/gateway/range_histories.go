@@ -3,66 +3,25 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"encoding/base64"
-	"encoding/binary"
 	"encoding/json"
 	"errors"
-	"hash/crc32"
 	"net/http"
 	"slices"
-	"strings"
+	"sync"
 	"time"
 
-	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/scanrange"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/position"
 )
 
-// A range history is rangeHistoryPrefix, the cluster ID, a dot, and the unpadded URL-safe base64 of its
-// time in Unix microseconds, its packed heads and the CRC-32 of both. One with a restore marker has
-// markerHistoryPrefix, and after the time one byte with the index of the marker's head.
 const (
-	rangeHistoryPrefix   = "h1."
-	markerHistoryPrefix  = "h2."
-	rangeHistoryTimeSize = 8
-	// These bound the requests of one verification, and the length of its URL.
-	maxRangeHeadCount = 64
-	maxRangeKeySize   = 2 << 10
+	// maxRangeKeySize bounds the keys in the heads of an entry, and so the URL of its verification.
+	maxRangeKeySize = 2 << 10
 	// partitionHistoryCost stands for the memory of one partition in a listing, in bytes.
 	partitionHistoryCost = 256
 )
-
-func (h seenHistory) formatRange() string {
-	prefix, payload := rangeHistoryPrefix, binary.BigEndian.AppendUint64(nil, uint64(h.time.UnixMicro()))
-	if markerIndex := slices.IndexFunc(h.heads, h.isMarker); markerIndex >= 0 {
-		prefix, payload = markerHistoryPrefix, append(payload, byte(markerIndex))
-	}
-	payload = watermark.PackHeads(payload, h.heads)
-	payload = binary.BigEndian.AppendUint32(payload, crc32.ChecksumIEEE(payload))
-	return prefix + h.clusterID + "." + base64.RawURLEncoding.EncodeToString(payload)
-}
-
-func parseRangeHistory(text string) (h seenHistory, err error) {
-	rest, hasMarker := strings.CutPrefix(text, markerHistoryPrefix)
-	clusterID, encoded, _ := strings.Cut(strings.TrimPrefix(rest, rangeHistoryPrefix), ".")
-	payload, err := base64.RawURLEncoding.DecodeString(encoded)
-	if err == nil && len(payload) > rangeHistoryTimeSize+crc32.Size {
-		h.clusterID, h.time = clusterID, time.UnixMicro(int64(binary.BigEndian.Uint64(payload)))
-		packed := payload[rangeHistoryTimeSize : len(payload)-crc32.Size]
-		if !hasMarker {
-			h.heads, err = watermark.UnpackHeads(packed)
-		} else if h.heads, err = watermark.UnpackHeads(packed[1:]); int(packed[0]) < len(h.heads) {
-			h.markerPosition = &h.heads[packed[0]].Interval.Start
-		}
-	}
-	// Encoding again checks the prefix and the checksum.
-	if err != nil || len(h.heads) == 0 || len(h.heads) > maxRangeHeadCount || h.formatRange() != text {
-		return seenHistory{}, newInvalidError("history is %.40q; expected one from /v1/histories", text)
-	}
-	return h, nil
-}
 
 // rangeHistoryEntry is an element of the response to /v1/histories.
 type rangeHistoryEntry struct {
@@ -72,20 +31,19 @@ type rangeHistoryEntry struct {
 	History    string `json:"history"`
 }
 
-// listEntries divides the heads of h, which are sorted, into entries that together cover interval.
-func (h seenHistory) listEntries(interval position.Interval) []rangeHistoryEntry {
+// listEntries divides the heads of h, which are sorted, into entries that together cover h.interval.
+func (h seenHistory) listEntries(listTime time.Time) []rangeHistoryEntry {
 	entries := []rangeHistoryEntry{}
-	for rest := h.heads; len(rest) > 0; {
+	for heads, rest := h.heads, h.interval; !rest.IsEmpty(); rest.Start = h.interval.End {
 		count := 0
-		for keySize := 0; count < min(len(rest), maxRangeHeadCount) && keySize < maxRangeKeySize; count++ {
-			keySize += len(rest[count].Interval.Start.Key()) + len(rest[count].Interval.End.Key())
+		for keySize := 0; count < min(len(heads), maxRangeHeadCount-watermark.MaxWitnessCount) && keySize < maxRangeKeySize; count++ {
+			keySize += len(heads[count].Interval.Start.Key()) + len(heads[count].Interval.End.Key())
 		}
-		h.heads, rest = rest[:count], rest[count:]
-		part := interval
-		if len(rest) > 0 {
-			part.End, interval.Start = rest[0].Interval.Start, rest[0].Interval.Start
+		h.heads, heads, h.interval = heads[:count], heads[count:], rest
+		if len(heads) > 0 {
+			h.interval.End = position.Max(heads[0].Interval.Start, rest.Start.Successor())
 		}
-		entries = append(entries, rangeHistoryEntry{Interval: part, IsComplete: h.coversInterval(part), History: h.formatRange()})
+		entries = append(entries, rangeHistoryEntry{Interval: h.interval, IsComplete: h.isCompleteIn(rest), History: h.formatRange(listTime)})
 	}
 	return entries
 }
@@ -124,7 +82,7 @@ type historyList struct {
 
 // serveHistories lists the histories of a range.
 func (g *Gateway) serveHistories(response http.ResponseWriter, request *http.Request) error {
-	interval, timeout, err := parseHistoryQuery(request, kvclient.InitialWatermarkTimeout, nil)
+	interval, timeout, err := parseHistoryQuery(request, watermark.InitialTimeout, nil)
 	if err != nil {
 		return err
 	}
@@ -152,7 +110,7 @@ func (g *Gateway) serveHistories(response http.ResponseWriter, request *http.Req
 
 // fetchHistoryList returns the heads of the partitions of interval that answer within timeout.
 func (g *Gateway) fetchHistoryList(ctx context.Context, interval position.Interval, routes []*pb.Route, timeout time.Duration) (historyList, error) {
-	var h seenHistory
+	h, listTime := seenHistory{interval: interval}, time.Now()
 	store, err := g.getClient()
 	if err == nil {
 		h.clusterID, err = store.GetClusterID(ctx)
@@ -160,30 +118,25 @@ func (g *Gateway) fetchHistoryList(ctx context.Context, interval position.Interv
 	if err != nil {
 		return historyList{}, err
 	}
-	h.time = time.Now()
-	queryCtx, cancel := context.WithTimeout(ctx, timeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	fetched, unanswered := store.FetchAvailableWatermarks(queryCtx, interval), position.NewSet(interval)
+	var witnessQuery sync.WaitGroup
+	witnessQuery.Go(func() { h.witnesses = g.getWitnesses(ctx, store) })
+	fetched, unanswered := store.FetchAvailableWatermarks(ctx, interval), position.NewSet(interval)
+	witnessQuery.Wait()
+	var seen watermark.Set
 	for _, w := range fetched {
 		unanswered.Remove(w.Interval)
-	}
-	markerCtx, cancel := context.WithTimeout(ctx, timeout/2)
-	defer cancel()
-	marker, isWritten := store.WriteRestoreMarker(markerCtx, interval, unanswered.Intervals())
-	if isWritten {
-		h.markerPosition = &marker.HeadPosition
-	}
-	var watermarks watermark.Set
-	watermarks.AddHead(marker)
-	for _, w := range fetched {
-		if w.Interval != marker.Interval || !marker.IsHeadShared {
-			watermarks.AddHead(w)
+		if w.IsHeadShared {
+			seen.AddHead(w)
 		}
 	}
-	h.heads = watermarks.ListHeads()
-	earlier := slices.DeleteFunc(fetched, func(w watermark.Watermark) bool { return w.MaxRecoveryTime.After(h.time) })
+	if h.heads = seen.ListHeads(); !h.isCompleteIn(interval) && h.witnesses == (watermark.Witnesses{}) {
+		return historyList{}, pb.Errorf(pb.Code_CODE_UNAVAILABLE, "a partition has not answered, and no node has reported its uptime")
+	}
+	earlier := slices.DeleteFunc(fetched, func(w watermark.Watermark) bool { return w.MaxRecoveryTime.After(listTime) })
 	return historyList{
-		Histories: h.listEntries(interval), IsPartial: !unanswered.IsEmpty(), Recoveries: appendJSONRecoveries(nil, listRecoveries(routes, earlier...)),
+		Histories: h.listEntries(listTime), IsPartial: !unanswered.IsEmpty(), Recoveries: appendJSONRecoveries(nil, listRecoveries(routes, earlier...)),
 	}, nil
 }
 
@@ -195,7 +148,7 @@ func (g *Gateway) serveHistoryVerification(response http.ResponseWriter, request
 	}
 	history, err := parseRangeHistory(text)
 	if err == nil {
-		err = g.verifyHeads(request.Context(), history, interval, timeout)
+		err = g.verifyHistory(request.Context(), history, interval, timeout)
 	}
 	if err == nil {
 		writeBody(response, jsonContentType, []byte("{}\n"))

@@ -3,6 +3,7 @@ package kvclient_test
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -14,7 +15,6 @@ import (
 	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 // scanSlowly spends one second on each page, and then calls afterPage with its index.
@@ -124,17 +124,7 @@ func TestScanInOrderReportsARestoreJustAfterItsFirstPage(t *testing.T) {
 }
 
 func TestScanReportsARestoreThatAffectsOnlyPartitionsThatHadNotAnswered(t *testing.T) {
-	requireExpectedMiss(t, scanAcrossEarlyRestart(t, position.Segment(7, 8)))
-}
-
-// requireExpectedMiss takes the result of a scan that should report a restore, and is known not to.
-func requireExpectedMiss(t *testing.T, err error) {
-	violation := errors.New("the scan ended without an error")
-	if err != nil {
-		require.ErrorIs(t, err, client.ErrRolledBack)
-		violation = nil
-	}
-	knownissue.ExpectFailure(t, violation)
+	require.ErrorIs(t, scanAcrossEarlyRestart(t, position.Segment(7, 8)), client.ErrRolledBack)
 }
 
 func TestScanInOrderReportsTheRecoveryOfAPartitionThatItWaitsFor(t *testing.T) {
@@ -341,29 +331,18 @@ func TestScanInOrderDoesNotWaitForTheFinishedLeftSideOfASplit(t *testing.T) {
 }
 
 func TestScanInOrderReportsARestoreThatLosesWritesOnlyInAnUnavailablePartition(t *testing.T) {
-	require.ErrorIs(t, scanAcrossRestoreOfUnavailablePartition(t, nil), client.ErrRolledBack)
-}
-
-func TestScanWithoutWriteAccessReportsARestoreThatLosesWritesOnlyInAnUnavailablePartition(t *testing.T) {
-	requireExpectedMiss(t, scanAcrossRestoreOfUnavailablePartition(t, pb.Errorf(pb.Code_CODE_PERMISSION_DENIED, "the cluster is read-only")))
-}
-
-func TestScanReportsARestoreIfThePartitionsForItsMarkerAreLocked(t *testing.T) {
-	requireExpectedMiss(t, scanAcrossRestoreOfUnavailablePartition(t, refuseAsLocked(t.Context())))
+	require.ErrorIs(t, scanAcrossRestoreOfUnavailablePartition(t), client.ErrRolledBack)
 }
 
 // scanAcrossRestoreDuringOutage scans two partitions. Those in silent are unavailable until a restore after 10 s, which
-// removes the records of the second one, and the latest writes in lost. hasMarker reports a write request before the restore.
-func scanAcrossRestoreDuringOutage(t *testing.T, silent, lost position.Interval) (hasMarker bool, err error) {
+// removes the records of the second one, and the latest writes in lost.
+func scanAcrossRestoreDuringOutage(t *testing.T, silent, lost position.Interval) (err error) {
 	runWithMockCluster(t, 3, 2, func(t *testing.T, m *mockCluster) {
 		loadedKeys, restoreDisks := m.loadKeys("key", 10), m.enableHistories(lost)
-		var isRestored, hasWrite atomic.Bool
+		var isRestored atomic.Bool
 		m.intercept = func(_ context.Context, _ uint64, request proto.Message) error {
 			if isRestored.Load() {
 				return nil
-			}
-			if _, isWrite := request.(*pb.WriteRequest); isWrite {
-				hasWrite.Store(true)
 			}
 			if p, isPresent := getRequestPosition(request); isPresent && silent.Contains(p) {
 				return errUnavailable
@@ -384,35 +363,29 @@ func scanAcrossRestoreDuringOutage(t *testing.T, silent, lost position.Interval)
 		var keys []string
 		keys, _, err = scanSlowly(t, m.newPublicClient(t), func(int) {})
 		require.Less(t, len(keys), len(loadedKeys))
-		hasMarker = hasWrite.Load()
 	})
-	return hasMarker, err
+	return err
 }
 
-func TestScanReportsARestoreIfThePartitionOfItsMarkerHasALaterSnapshot(t *testing.T) {
+func TestScanReportsARestoreWhateverTheSnapshotsOfTheAvailablePartitions(t *testing.T) {
 	silent := position.Segment(1, 2)
-	_, err := scanAcrossRestoreDuringOutage(t, silent, position.All())
-	require.ErrorIs(t, err, client.ErrRolledBack)
-	hasMarker, err := scanAcrossRestoreDuringOutage(t, silent, silent)
-	require.True(t, hasMarker)
-	requireExpectedMiss(t, err)
+	require.ErrorIs(t, scanAcrossRestoreDuringOutage(t, silent, position.All()), client.ErrRolledBack)
+	require.ErrorIs(t, scanAcrossRestoreDuringOutage(t, silent, silent), client.ErrRolledBack)
 }
 
 func TestScanReportsARestoreBeforeAnyPartitionOfItsRangeHasAnswered(t *testing.T) {
-	hasMarker, err := scanAcrossRestoreDuringOutage(t, position.All(), position.All())
-	require.False(t, hasMarker)
-	requireExpectedMiss(t, err)
+	require.ErrorIs(t, scanAcrossRestoreDuringOutage(t, position.All(), position.All()), client.ErrRolledBack)
 }
 
-// scanAcrossRestoreOfUnavailablePartition answers every write with writeErr, unless that is nil.
-func scanAcrossRestoreOfUnavailablePartition(t *testing.T, writeErr error) (err error) {
+// scanAcrossRestoreOfUnavailablePartition must need no write, which the read role, a read-only cluster and a lock refuse.
+func scanAcrossRestoreOfUnavailablePartition(t *testing.T) (err error) {
 	runWithMockCluster(t, 3, 2, func(t *testing.T, m *mockCluster) {
 		m.loadKeys("key", 400)
 		m.enableHistories(position.Interval{})
 		var isRestored atomic.Bool
 		m.intercept = func(_ context.Context, _ uint64, request proto.Message) error {
 			if _, isWrite := request.(*pb.WriteRequest); isWrite {
-				return writeErr
+				t.Error("the scan has sent a write")
 			}
 			if query, isQuery := request.(*pb.GetRequest); isQuery && !isRestored.Load() {
 				if p, _ := position.Decode(query.WatermarkPosition); position.Segment(1, 2).Contains(p) {
@@ -423,7 +396,7 @@ func scanAcrossRestoreOfUnavailablePartition(t *testing.T, writeErr error) (err 
 		}
 		_, _, err = scanSlowly(t, m.newPublicClient(t), func(index int) {
 			if index == 10 {
-				m.setLastVersion(100) // Its value at the start of the scan.
+				m.rebootNodes()
 				isRestored.Store(true)
 			}
 		})
@@ -432,7 +405,6 @@ func scanAcrossRestoreOfUnavailablePartition(t *testing.T, writeErr error) (err 
 }
 
 func TestScanIgnoresARecoveryThatARestoreHasUndoneWhileItsClientWasIdle(t *testing.T) {
-	var violation error
 	runWithMockCluster(t, 3, 8, func(t *testing.T, m *mockCluster) {
 		startOutage, snapshot := m.enableOutages(), m.cloneDirectory()
 		m.recoverPartition(position.Start())
@@ -441,27 +413,24 @@ func TestScanIgnoresARecoveryThatARestoreHasUndoneWhileItsClientWasIdle(t *testi
 		_, _, err := scanSlowly(t, c, func(int) {})
 		require.NoError(t, err)
 		m.restoreDirectory(snapshot)
+		m.rebootNodes()
+		time.Sleep(time.Second)
 		startOutage(4 * time.Second)
-		if _, _, violation = scanSlowly(t, c, func(int) {}); violation != nil {
-			require.ErrorIs(t, violation, client.ErrRolledBack)
-		}
+		_, _, err = scanSlowly(t, c, func(int) {})
+		require.NoError(t, err)
 	})
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestScanOfANewClientIgnoresAnOldRecoveryAfterAClusterStart(t *testing.T) {
-	var violation error
 	runWithMockCluster(t, 3, 8, func(t *testing.T, m *mockCluster) {
 		m.recoverPartition(position.Start())
 		m.publishRoutes()
-		m.recoveryTimes.Clear() // The replicas start after the scan, without a stored age.
+		m.recoveryTimes.Clear() // The replicas start after the scan.
 		readyTime := time.Now().Add(4 * time.Second)
 		m.intercept = func(ctx context.Context, _ uint64, _ proto.Message) error { return sleep(ctx, time.Until(readyTime)) }
-		if _, _, violation = scanSlowly(t, m.newPublicClient(t), func(int) {}); violation != nil {
-			require.ErrorIs(t, violation, client.ErrRolledBack)
-		}
+		_, _, err := scanSlowly(t, m.newPublicClient(t), func(int) {})
+		require.NoError(t, err)
 	})
-	knownissue.ExpectFailure(t, violation)
 }
 
 // getRequestPosition returns the position of a page request or a query.
@@ -478,97 +447,62 @@ func getRequestPosition(request proto.Message) (p position.Position, isPresent b
 }
 
 // scanAcrossStaggeredRestart scans two partitions, of which silentIndex is unavailable until every node restarts
-// after 10 s. The other is then unavailable for startDelay. A restore loses only the writes of the scan.
-func scanAcrossStaggeredRestart(t *testing.T, silentIndex uint64, startDelay time.Duration, isRestore bool) (err error) {
+// after 10 s. The other is then unavailable for startDelay. No head is lost.
+func scanAcrossStaggeredRestart(t *testing.T, silentIndex uint64, startDelay time.Duration, rebootedIDs ...uint64) (err error) {
 	runWithMockCluster(t, 3, 2, func(t *testing.T, m *mockCluster) {
 		m.loadKeys("key", 10)
 		startBranch, restartTime := m.enableHistories(position.Interval{}), time.Now().Add(10*time.Second)
-		var hasMarker atomic.Bool
-		m.verifyHead = func(owner *pb.Descriptor, branchID uint64) pb.HeadVerdict {
-			if isRestore && hasMarker.Load() && branchID == 0 && !time.Now().Before(restartTime) && owner.Interval() != position.Segment(silentIndex, 2) {
-				return pb.HeadVerdict_HEAD_VERDICT_LOST
-			}
-			return pb.HeadVerdict_HEAD_VERDICT_CONTAINED
-		}
-		m.intercept = func(_ context.Context, _ uint64, request proto.Message) error {
-			if _, isWrite := request.(*pb.WriteRequest); isWrite {
-				hasMarker.Store(true)
-			}
+		m.intercept = func(_ context.Context, nodeID uint64, request proto.Message) error {
 			p, isPresent := getRequestPosition(request)
 			isSilent, age := position.Segment(silentIndex, 2).Contains(p), time.Since(restartTime)
-			if isPresent && ((isSilent && age <= 0) || (!isSilent && age >= 0 && age < startDelay)) {
+			isStarting := age >= 0 && age < startDelay
+			if isPresent && ((isSilent && age <= 0) || (!isSilent && isStarting)) {
+				return errUnavailable
+			}
+			if _, isUptimeRequest := request.(*pb.Empty); isUptimeRequest && isStarting && !slices.Contains(rebootedIDs, nodeID) {
 				return errUnavailable
 			}
 			return nil
 		}
-		time.AfterFunc(time.Until(restartTime), startBranch)
+		time.AfterFunc(time.Until(restartTime), func() {
+			startBranch()
+			for _, nodeID := range rebootedIDs {
+				m.rebootNodes(nodeID)
+			}
+		})
 		_, _, err = scanSlowly(t, m.newPublicClient(t), func(int) {})
 	})
 	return err
 }
 
-func TestScanInOrderReportsARestoreWhileItWaitsForItsFirstPartition(t *testing.T) {
-	require.NoError(t, scanAcrossStaggeredRestart(t, 0, 0, false))
-	require.ErrorIs(t, scanAcrossStaggeredRestart(t, 0, 0, true), client.ErrRolledBack)
+// A reboot of every node and a restore of every disk give the same replies, so both must fail the scan.
+func TestLateFirstAnswerNeedsOneNodeThatHasNotRebooted(t *testing.T) {
+	for silentIndex := range uint64(2) {
+		for _, startDelay := range []time.Duration{0, 15 * time.Second} {
+			for _, rebootedIDs := range [][]uint64{{}, {1, 2}, {1, 3}, {2, 3}} {
+				require.NoError(t, scanAcrossStaggeredRestart(t, silentIndex, startDelay, rebootedIDs...))
+			}
+			err := scanAcrossStaggeredRestart(t, silentIndex, startDelay, 1, 2, 3)
+			require.ErrorIs(t, err, client.ErrRolledBack)
+			require.ErrorContains(t, err, "after a reboot of the cluster")
+		}
+	}
 }
 
-func TestScanInOrderWaitsForTheVerdictOfItsRestoreMarker(t *testing.T) {
-	require.NoError(t, scanAcrossStaggeredRestart(t, 1, 15*time.Second, false))
-	require.ErrorIs(t, scanAcrossStaggeredRestart(t, 1, 15*time.Second, true), client.ErrRolledBack)
+func TestLateFirstAnswerIsUnavailableWhileOnlyASilentNodeMayBeAWitness(t *testing.T) {
+	err := scanAcrossStaggeredRestart(t, 0, time.Hour, 1, 2)
+	require.ErrorIs(t, err, client.ErrUnavailable)
+	require.ErrorContains(t, err, "node 3")
 }
 
-func TestRestoreMarkerIsWrittenInsideATagThatSpansPartitions(t *testing.T) {
-	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
-		m.enableHistories(position.Interval{})
-		tag, boundary := position.OfPrefix([]byte("{tag}")), getPosition("{tag}5")
-		m.splitPartition(boundary, 1, 2, 3)
-		m.publishRoutes()
-		c := m.newClient(t)
-		_, err := c.GetClusterID(t.Context())
+func TestRebootOfEveryNodeIsNoRollbackOnceEveryPartitionHasAnswered(t *testing.T) {
+	runWithMockCluster(t, 3, 8, func(t *testing.T, m *mockCluster) {
+		expected, startBranch := m.loadKeys("key", 400), m.enableHistories(position.Interval{})
+		keys, _, err := scanSlowly(t, m.newPublicClient(t), func(int) {
+			startBranch()
+			m.rebootNodes()
+		})
 		require.NoError(t, err)
-		halves := []position.Interval{{Start: tag.Start, End: boundary}, {Start: boundary, End: tag.End}}
-		for index, unanswered := range halves {
-			marker, isWritten := c.WriteRestoreMarker(t.Context(), tag, []position.Interval{unanswered})
-			require.True(t, isWritten)
-			require.Equal(t, halves[1-index], marker.Interval)
-		}
-	})
-}
-
-func TestFindRollbacksReportsTheLossOfAWriteInAPageWithoutASharedHead(t *testing.T) {
-	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
-		m.loadKeys("key", 30)
-		startBranch := m.enableHistories(position.Interval{})
-		var isPageRequest, isRestored atomic.Bool
-		m.intercept = func(_ context.Context, _ uint64, request proto.Message) error {
-			_, isPage := request.(*pb.PageRequest)
-			isPageRequest.Store(isPage)
-			return nil
-		}
-		addSharedHead := m.editWatermark
-		m.editWatermark = func(w *pb.Watermark) *pb.Watermark {
-			if w = addSharedHead(w); isPageRequest.Load() { // A node of 195fd36 serves the pages.
-				w.HeadBranchId, w.IsHeadShared = w.HeadBranchId+1000, false
-			}
-			return w
-		}
-		m.verifyHead = func(_ *pb.Descriptor, branchID uint64) pb.HeadVerdict {
-			if branchID == 1 && isRestored.Load() {
-				return pb.HeadVerdict_HEAD_VERDICT_LOST
-			}
-			return pb.HeadVerdict_HEAD_VERDICT_CONTAINED
-		}
-		c, changeLeader := m.newPublicClient(t), sync.OnceFunc(startBranch)
-		var checkpoint *client.Checkpoint
-		options := client.ParallelOptions{ScanOptions: client.ScanOptions{PageRecords: 5}, Workers: 1}
-		require.NoError(t, c.ScanParallel(t.Context(), options, func(_ context.Context, page *client.Page) error {
-			changeLeader()
-			checkpoint = page.Checkpoint()
-			return nil
-		}))
-		require.Empty(t, findRollbacks(t, c, checkpoint))
-		startBranch()
-		isRestored.Store(true)
-		require.Equal(t, []position.Interval{position.All()}, findRollbacks(t, c, checkpoint))
+		require.Equal(t, expected, keys)
 	})
 }

@@ -37,7 +37,7 @@ func findTagIn(interval position.Interval) string {
 }
 
 // runReaderAcrossRestart starts read while the partition of its tag is unavailable, and restarts every node while
-// it waits. With isRestore, that loses the writes of the job and one record of the tag.
+// it waits. With isRestore, that loses one record of the tag.
 func runReaderAcrossRestart(t *testing.T, isRestore bool, read tagReader) (err error) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &recoveryCluster{testCluster: startClusterOfSize(t, 5, 20)}
@@ -72,7 +72,7 @@ func newJobProcess(index, count int) job.Process {
 	return job.Process{Segment: segment.Segment{Index: index, Count: count}, Progress: io.Discard}
 }
 
-func TestAuditVerifiesARestoreMarkerOutsideItsHolds(t *testing.T) {
+func TestAuditReportsARestoreOfThePartitionThatItWaitsFor(t *testing.T) {
 	requireRestoreIsReported(t, func(ctx context.Context, store *kvclient.Client, tag string) error {
 		_, err := auditjob.Audit(ctx, store, strings.NewReader("key\n"+tag+"kept\n"), io.Discard, auditjob.AuditOptions{Process: newJobProcess(0, 1)})
 		return err
@@ -88,7 +88,7 @@ func exportTag(ctx context.Context, store *kvclient.Client, directory, tag strin
 	return err
 }
 
-func TestExportVerifiesARestoreMarkerOutsideItsPrefix(t *testing.T) {
+func TestExportReportsARestoreOfThePartitionThatItWaitsFor(t *testing.T) {
 	requireRestoreIsReported(t, func(ctx context.Context, store *kvclient.Client, tag string) error {
 		directory := t.TempDir()
 		if exportTag(ctx, store, directory, tag, newJobProcess(0, 1)) == nil {
@@ -98,7 +98,7 @@ func TestExportVerifiesARestoreMarkerOutsideItsPrefix(t *testing.T) {
 	})
 }
 
-func TestSegmentedExportVerifiesARestoreMarkerOutsideItsPrefix(t *testing.T) {
+func TestSegmentedExportReportsARestoreOfThePartitionThatItWaitsFor(t *testing.T) {
 	const segmentCount = 20
 	requireRestoreIsReported(t, func(ctx context.Context, store *kvclient.Client, tag string) error {
 		directory := t.TempDir()
