@@ -1,23 +1,14 @@
 import base64
 import json
-import shutil
-import subprocess
-import time
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack
-from dataclasses import dataclass, replace
-from itertools import count
+from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 
 import telwick
-from fault_proxy import Forward, Response, start_proxy
-from local_cluster import TIMEOUT_SECONDS, Cluster, make_records, run_command, start_cluster
-from telwick._http import Request, Sender
-from telwick._position import compute_interval, locate_key
-from telwick._range_history import RangeHistory
-from telwick._socket import TimeLimit
+from local_cluster import TIMEOUT_SECONDS, make_records, run_command, start_cluster
+from restorable_cluster import RestorableCluster, start_restorable_cluster
+from telwick._page import RangeHistory, parse_history_list
 
 
 def test_resumed_scan_fails_after_a_recovery_and_a_new_scan_succeeds(binary: Path, tmp_path: Path) -> None:
@@ -41,7 +32,7 @@ def test_resumed_scan_fails_after_a_recovery_and_a_new_scan_succeeds(binary: Pat
 
         segments = telwick.Checkpoint.from_json(checkpoint.to_json()).split_segments()
         for index in (0, 1):  # Only the first has a token.
-            with pytest.raises(telwick.RecoveredError, match=r"interval \[t1\..*partition recover"):
+            with pytest.raises(telwick.RecoveredError, match=r"interval \[t1\..*through a recovery"):
                 next(client.scan_pages(segments[index]))
 
         restarted = telwick.Checkpoint.from_json(client.start_scan().to_json())
@@ -49,38 +40,10 @@ def test_resumed_scan_fails_after_a_recovery_and_a_new_scan_succeeds(binary: Pat
         assert sum(len(page.records) for page in client.scan_pages(restarted, limit=10)) == 300
 
 
-@dataclass
-class RestorableCluster:
-    client: telwick.Client
-    restart_nodes: Callable[[], None]
-    restore_disks: Callable[[], None]
-
-
 @pytest.fixture
 def restorable(binary: Path, tmp_path: Path) -> Iterator[RestorableCluster]:
-    """Yield a cluster with 300 records, and a snapshot of them."""
-    disks, snapshot = tmp_path / "disks", tmp_path / "snapshot"
-    disks.mkdir()
-    with start_cluster(binary, disks) as cluster, ExitStack() as stack:
-
-        def restart_nodes(change_disks: Callable[[], object]) -> None:
-            for process in cluster.processes:
-                process.kill()
-                process.wait()
-            change_disks()
-            for index, process in enumerate(cluster.processes):
-                cluster.processes[index] = stack.enter_context(subprocess.Popen(process.args, stdin=subprocess.PIPE))
-                stack.callback(cluster.processes[index].kill)
-            assert list(client.scan())  # Every partition has a leader again.
-
-        def restore_disks() -> None:
-            shutil.rmtree(disks)
-            snapshot.rename(disks)
-
-        client = telwick.Client(cluster.endpoints, timeout_seconds=TIMEOUT_SECONDS)
-        client.write_batch(make_records(b"kept", 300))
-        restart_nodes(lambda: shutil.copytree(disks, snapshot))
-        yield RestorableCluster(client, lambda: restart_nodes(lambda: None), lambda: restart_nodes(restore_disks))
+    with start_restorable_cluster(binary, tmp_path) as started:
+        yield started
 
 
 @pytest.mark.parametrize("lost_prefix", [b"lost", b"{lost}"])
@@ -100,64 +63,28 @@ def test_scan_survives_a_restart_and_fails_after_a_restore(restorable: Restorabl
     assert len(list(client.scan())) == 3300
 
 
-@pytest.mark.parametrize("is_resumed", [False, True])
-def test_scan_reports_a_restore_of_partitions_that_answered_late(
-    restorable: RestorableCluster, monkeypatch: pytest.MonkeyPatch, is_resumed: bool
-) -> None:
-    client, send, second_half = restorable.client, Sender.send, compute_interval(b"", 1, 2)
-    client.write_batch({key: b"" for key in make_records(b"lost", 300) if second_half.start <= locate_key(key)})
-    list_numbers = count(1)
-
-    def answer_without_partitions(sender: Sender, address: str, request: Request, cluster_id: str, limit: TimeLimit) -> object:
-        response = send(sender, address, request, cluster_id, limit)
-        if request.target.startswith("/v1/histories?") and next(list_numbers) <= 3:  # The start, and the first round.
-            return replace(response, body=b'{"histories": [], "is_partial": true}')
-        return response
-
-    monkeypatch.setattr(Sender, "send", answer_without_partitions)
-    checkpoint = client.start_scan(segment_count=2)
-    pages = client.scan_pages(checkpoint, worker_count=1, limit=1)
-    for page in pages:
-        assert page.segment_index == 0
-        checkpoint.acknowledge_page(page)
-        if len(checkpoint.late_histories) == 2:
-            break
-        time.sleep(0.5)
-    restorable.restore_disks()
-    if is_resumed:
-        pages = client.scan_pages(telwick.Checkpoint.from_json(checkpoint.to_json()).split_segments()[1])
-    with pytest.raises(telwick.RecoveredError, match="restore of every disk"):
-        list(pages)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: the previous release has no histories")
-def test_scan_without_an_upgraded_endpoint_reports_a_restore(
-    restorable: RestorableCluster, monkeypatch: pytest.MonkeyPatch
-) -> None:
-    client, send = restorable.client, Sender.send
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_scan_that_starts_during_an_outage_fails_only_after_a_restore(restorable: RestorableCluster, is_restored: bool) -> None:
+    client = telwick.Client(restorable.cluster.endpoints[0], timeout_seconds=TIMEOUT_SECONDS)
     client.write_batch(make_records(b"lost", 300))
+    for process in restorable.cluster.processes[1:]:
+        process.kill()
+        process.wait()
+    checkpoint = telwick.Checkpoint.from_json(client.start_scan(segment_count=2).to_json())
+    assert [history.is_complete for history in checkpoint.range_histories] == [False]
+    if is_restored:
+        restorable.restore_disks()
+        for segment in checkpoint.split_segments().values():
+            with pytest.raises(telwick.RecoveredError, match="restore of every disk"):
+                list(client.scan_pages(segment))
+    else:
+        restorable.restart_nodes()
+        assert sum(len(page.records) for page in client.scan_pages(checkpoint)) == 600
 
-    def answer_as_previous_release(sender: Sender, address: str, request: Request, cluster_id: str, limit: TimeLimit) -> object:
-        if request.target.startswith("/v1/histories"):
-            raise telwick.Error("no such path", "not_found")
-        headers = {name: value for name, value in request.headers.items() if name != "Telwick-History"}
-        return send(sender, address, replace(request, headers=headers), cluster_id, limit)
 
-    monkeypatch.setattr(Sender, "send", answer_as_previous_release)
-    checkpoint = client.start_scan(segment_count=2)
-    restorable.restore_disks()
-    with pytest.raises(telwick.RecoveredError, match="restore of every disk"):
-        assert sum(len(page.records) for page in client.scan_pages(checkpoint)) == 300
-
-
-def test_start_of_a_scan_ignores_the_recoveries_of_a_late_first_page(cluster: Cluster) -> None:
-    def delay_and_add_recovery(forward: Forward) -> Response:
-        time.sleep(2)
-        recovery = {"start": "t1.AAAAAAAAAAAAu-Voow", "end": "t1.AaAW0FI", "epoch": "7"}
-        return 200, json.dumps(json.loads(forward()[1]) | {"recoveries": [recovery]}).encode()
-
-    with start_proxy(cluster.endpoints[0], delay_and_add_recovery) as address:
-        assert not telwick.Client(address).start_scan().recoveries
+def test_scan_does_not_start_from_a_partial_list_of_the_last_release() -> None:
+    with pytest.raises(telwick.UnavailableError, match=r"newer than release 0\.3\.0"):
+        parse_history_list(b'{"histories": [], "is_partial": true, "recoveries": []}')
 
 
 def test_segment_verifies_every_history_if_its_own_is_incomplete() -> None:

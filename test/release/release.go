@@ -5,6 +5,7 @@
 package release
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -36,14 +37,43 @@ var buildMutex sync.Mutex
 // GetBinary returns the path of the release's executable, for localcluster.Config.Binary or exec.Cmd.Path.
 func (r Release) GetBinary(t testing.TB) string {
 	t.Helper()
-	if _, err := runCommand("git", "cat-file", "-e", r.Commit); err != nil {
-		prerequisite.Skipf(t, "the history lacks release %s: %v", r.Version, err)
-	}
+	r.skipWithoutCommit(t)
 	buildMutex.Lock()
 	defer buildMutex.Unlock()
 	binary, err := r.buildBinary()
 	require.NoError(t, err)
 	return binary
+}
+
+// BuildProgram builds the Go file at path with the packages of the release, and returns the executable.
+func (r Release) BuildProgram(t testing.TB, path string) string {
+	t.Helper()
+	r.skipWithoutCommit(t)
+	directory := t.TempDir()
+	path, err := filepath.Abs(path)
+	require.NoError(t, errors.Join(err, r.extractSource(directory)))
+	_, err = runCommand("go", "-C", directory, "build", "-trimpath", "-buildvcs=false", "-o", "program", path)
+	require.NoError(t, err)
+	return filepath.Join(directory, "program")
+}
+
+func (r Release) skipWithoutCommit(t testing.TB) {
+	t.Helper()
+	if _, err := runCommand("git", "cat-file", "-e", r.Commit); err != nil {
+		prerequisite.Skipf(t, "the history lacks release %s: %v", r.Version, err)
+	}
+}
+
+func (r Release) extractSource(directory string) error {
+	rootDirectory, err := runCommand("git", "rev-parse", "--show-toplevel")
+	archivePath := filepath.Join(directory, "source.tar")
+	if err == nil {
+		_, err = runCommand("git", "-C", rootDirectory, "archive", "--output", archivePath, r.Commit)
+	}
+	if err == nil {
+		_, err = runCommand("tar", "-xf", archivePath, "-C", directory)
+	}
+	return err
 }
 
 func (r Release) buildBinary() (string, error) {
@@ -63,19 +93,11 @@ func (r Release) buildBinary() (string, error) {
 		return "", err
 	}
 	defer os.RemoveAll(sourceDirectory)
-	rootDirectory, err := runCommand("git", "rev-parse", "--show-toplevel")
-	if err != nil {
+	if err := r.extractSource(sourceDirectory); err != nil {
 		return "", err
 	}
-	archivePath := filepath.Join(sourceDirectory, "source.tar")
-	for _, arguments := range [][]string{
-		{"git", "-C", rootDirectory, "archive", "--output", archivePath, r.Commit},
-		{"tar", "-xf", archivePath, "-C", sourceDirectory},
-		{"go", "-C", sourceDirectory, "build", "-buildvcs=false", "-ldflags=-w", "-o", "telwick", "./cmd/telwick"},
-	} {
-		if _, err := runCommand(arguments...); err != nil {
-			return "", err
-		}
+	if _, err := runCommand("go", "-C", sourceDirectory, "build", "-buildvcs=false", "-ldflags=-w", "-o", "telwick", "./cmd/telwick"); err != nil {
+		return "", err
 	}
 	return binary, os.Rename(filepath.Join(sourceDirectory, "telwick"), binary)
 }

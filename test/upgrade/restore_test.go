@@ -94,29 +94,48 @@ func (c restoreCluster) startReaders(t *testing.T) map[string]func() bool {
 	}
 }
 
-// startHTTPReader is startReaders for the histories of a range of one partition, through node.
-func startHTTPReader(t *testing.T, node *localcluster.Node) func() bool {
-	response, err := http.Get(node.GetURL("/v1/histories?segment=0/2"))
+// sendHistoryRequest returns the status, and decodes the body into response.
+func sendHistoryRequest(t *testing.T, node *localcluster.Node, target, history string, response any) (status int) {
+	request, err := http.NewRequest(http.MethodGet, node.GetURL(target), nil)
 	require.NoError(t, err)
-	defer response.Body.Close()
+	request.Header.Set("Telwick-History", history)
+	reply, err := http.DefaultClient.Do(request)
+	require.NoError(t, err)
+	defer reply.Body.Close()
+	require.NoError(t, json.NewDecoder(reply.Body).Decode(response))
+	return reply.StatusCode
+}
+
+// fetchHTTPHistories returns a function that presents both kinds of histories of issuer to every node.
+func (c restoreCluster) fetchHTTPHistories(t *testing.T, issuer *localcluster.Node) (requireStatus func(expected int)) {
 	var list struct{ Histories []struct{ History string } }
-	require.NoError(t, json.NewDecoder(response.Body).Decode(&list))
-	return func() bool {
-		return slices.ContainsFunc(list.Histories, func(entry struct{ History string }) bool {
-			response, err := http.Get(node.GetURL("/v1/histories/verify?history=" + entry.History))
-			require.NoError(t, err)
-			defer response.Body.Close()
-			return response.StatusCode == http.StatusPreconditionFailed
-		})
+	var page struct{ History string }
+	require.Equal(t, http.StatusOK, sendHistoryRequest(t, issuer, "/v1/histories?segment=0/2", "", &list))
+	require.Equal(t, http.StatusOK, sendHistoryRequest(t, issuer, "/v1/scan?limit=1", "none", &page))
+	require.Len(t, list.Histories, 1)
+	return func(expected int) {
+		for _, node := range c.Nodes() {
+			for target, history := range map[string]string{"/v1/histories/verify?history=" + list.Histories[0].History: "", "/v1/scan?limit=1": page.History} {
+				assert.Equal(t, expected, sendHistoryRequest(t, node, target, history, &struct{}{}), "%.20s from %s to %s", target, issuer.Binary, node.Binary)
+			}
+		}
 	}
 }
 
 func (c restoreCluster) checkRestoreIsNoticed(t *testing.T, current build) {
 	readers := c.startReaders(t)
-	readers["HTTP"] = startHTTPReader(t, c.Nodes()[0])
+	var httpChecks []func(int)
+	for _, issuer := range c.Nodes() {
+		requireStatus := c.fetchHTTPHistories(t, issuer)
+		requireStatus(http.StatusOK)
+		httpChecks = append(httpChecks, requireStatus)
+	}
 	c.restoreDisks(t, current)
 	for name, hasNoticedRestore := range readers {
 		assert.True(t, hasNoticedRestore(), name)
+	}
+	for _, requireStatus := range httpChecks {
+		requireStatus(http.StatusPreconditionFailed)
 	}
 }
 

@@ -76,6 +76,8 @@ type historyList struct {
 	Histories []rangeHistoryEntry `json:"histories"`
 	// IsPartial is true if a partition has not answered, so that a later list may have more.
 	IsPartial bool `json:"is_partial"`
+	// HasWitnesses tells that the histories also cover such a partition, unlike those of release 0.3.0.
+	HasWitnesses bool `json:"has_witnesses"`
 	// Recoveries holds those that preceded the request.
 	Recoveries json.RawMessage `json:"recoveries"`
 }
@@ -136,7 +138,8 @@ func (g *Gateway) fetchHistoryList(ctx context.Context, interval position.Interv
 	}
 	earlier := slices.DeleteFunc(fetched, func(w watermark.Watermark) bool { return w.MaxRecoveryTime.After(listTime) })
 	return historyList{
-		Histories: h.listEntries(listTime), IsPartial: !unanswered.IsEmpty(), Recoveries: appendJSONRecoveries(nil, listRecoveries(routes, earlier...)),
+		Histories: h.listEntries(listTime), IsPartial: !unanswered.IsEmpty(), HasWitnesses: h.witnesses != watermark.Witnesses{},
+		Recoveries: appendJSONRecoveries(nil, listRecoveries(routes, earlier...)),
 	}, nil
 }
 

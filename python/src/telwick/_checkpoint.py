@@ -1,12 +1,16 @@
 import json
+import sys
 import zlib
+from bisect import bisect_left, bisect_right
 from dataclasses import dataclass, field, replace
 
-from ._page import EMPTY_HISTORY, Page, Recovery, parse_recoveries
-from ._position import compute_interval
-from ._range_history import RangeHistory, select_range_histories
+from ._page import EMPTY_HISTORY, Page, RangeHistory, Recovery, parse_recoveries
+from ._position import compute_interval, parse_token
 
 _FORMAT_VERSION = 1
+
+# A pickle of release 0.3.0 names RangeHistory in this module.
+sys.modules[f"{__package__}._range_history"] = sys.modules[RangeHistory.__module__]
 
 
 @dataclass(frozen=True)
@@ -16,8 +20,8 @@ class Checkpoint:
     tokens maps the index of each unfinished segment to its next token, which is empty at its start.
     recoveries holds those that preceded the scan.
     histories holds what each unfinished segment has last seen, and range_histories the state of all partitions
-    at the start. By those, a node notices a restore of every disk. late_histories holds the first complete
-    state of each unfinished segment with a partition that range_histories lacks.
+    at the start. By those, a node notices a restore of every disk. late_histories holds further
+    ones for some segments, and is empty unless release 0.3.0 has started the scan.
     """
 
     cluster_id: str
@@ -40,8 +44,6 @@ class Checkpoint:
         """Mark page as processed. Raise ValueError if that would skip or repeat a page."""
         if self.tokens.get(page.segment_index) != page.start_token:
             raise ValueError(f"page is not the first unacknowledged page of segment {page.segment_index}")
-        for index in page.late_histories.keys() & self.tokens.keys():
-            self.late_histories.setdefault(index, page.late_histories[index])
         if page.is_segment_end:
             del self.tokens[page.segment_index]
             self.histories.pop(page.segment_index, None)
@@ -57,13 +59,18 @@ class Checkpoint:
                 self,
                 tokens={index: token},
                 histories={index: self.histories.get(index, EMPTY_HISTORY)},
-                range_histories=select_range_histories(
-                    self.range_histories, compute_interval(self.prefix, index, self.segment_count)
-                ),
+                range_histories=self._select_range_histories(index),
                 late_histories={index: self.late_histories[index]} if index in self.late_histories else {},
             )
             for index, token in self.tokens.items()
         }
+
+    def _select_range_histories(self, segment_index: int) -> tuple[RangeHistory, ...]:
+        """Return those that the segment must verify. In release 0.3.0, an incomplete one depends on all others."""
+        segment, histories = compute_interval(self.prefix, segment_index, self.segment_count), self.range_histories
+        first_index = bisect_right(histories, segment.start, key=lambda history: parse_token(history.end))
+        own = histories[first_index : bisect_left(histories, segment.end, key=lambda history: parse_token(history.start))]
+        return own if all(history.is_complete for history in own) else histories
 
     def to_json(self) -> str:
         fields = {

@@ -11,7 +11,6 @@ from ._http import Request
 from ._limits import MAX_BATCH_MUTATION_COUNT, MAX_BATCH_SIZE, MAX_KEY_SIZE, MAX_VALUE_SIZE, check_limit
 from ._page import Page, PageRequest, Record
 from ._position import find_tag
-from ._range_history import are_complete, fetch_range_histories
 from ._scanner import Scanner
 from ._transport import Transport
 
@@ -109,17 +108,11 @@ class Client:
         if segment_count < 1:
             raise ValueError(f"segment_count is {segment_count}: expected at least 1")
         prefix = _encode_key(prefix)
-        # Only a tag narrows the first page, so that the scan does not depend on another partition.
-        probe_prefix = b""
         if find_tag(prefix):
-            segment_count, probe_prefix = 1, prefix
-        cluster_id, recoveries, history = self._scanner.read_first_page(probe_prefix)
-        range_histories, _ = fetch_range_histories(self._transport, probe_prefix)
-        tokens = dict.fromkeys(range(segment_count), "")
-        # The first page's history makes every segment depend on the first partition, so a range history replaces it.
-        has_range_history = segment_count > 1 and bool(range_histories) and range_histories[0].is_complete
-        histories = dict.fromkeys(range(segment_count), history) if history and not has_range_history else {}
-        return Checkpoint(cluster_id, prefix, segment_count, tokens, recoveries, histories, range_histories)
+            segment_count = 1
+        recoveries, histories = self._scanner.fetch_histories(prefix)
+        cluster_id = self._transport.get_cluster_id(self._transport.start_call())
+        return Checkpoint(cluster_id, prefix, segment_count, dict.fromkeys(range(segment_count), ""), recoveries, {}, histories)
 
     def scan_pages(
         self,
@@ -147,7 +140,6 @@ class Client:
                 checkpoint.recoveries,
                 segment.histories[index],
                 segment.range_histories + segment.late_histories.get(index, ()),
-                lacks_histories=not segment.late_histories and not are_complete(segment.range_histories),
             )
             for index, segment in checkpoint.split_segments().items()
         ]

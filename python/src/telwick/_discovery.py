@@ -19,7 +19,7 @@ _MINORITY_GRACE_SECONDS = 3.0
 _MAX_PROBE_COUNT = 64
 _PROBE_INTERVAL_SECONDS = 1.0
 # The page at the end of the order names the cluster, and needs no partition.
-LAST_PAGE = Request("GET", "/v1/scan?token=t1.AaAW0FI")
+_LAST_PAGE = Request("GET", "/v1/scan?token=t1.AaAW0FI")
 
 
 class LateEndpoints:
@@ -108,7 +108,7 @@ def _select_error(errors: list[Error]) -> Error:
 
 
 def _fetch_cluster_id(sender: Sender, address: str, expected_id: str, limit: TimeLimit) -> str:
-    body = sender.send(address, LAST_PAGE, expected_id, limit).body
+    body = sender.send(address, _LAST_PAGE, expected_id, limit).body
     try:
         cluster_id = str(json.loads(body)["cluster_id"])
     except (KeyError, TypeError, ValueError) as error:

@@ -2,13 +2,12 @@ import json
 import operator
 from binascii import a2b_base64
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from typing import NamedTuple
 from urllib.parse import urlencode
 
-from ._errors import InvalidPageError, RecoveredError, WrongClusterError
+from ._errors import InvalidPageError, RecoveredError, UnavailableError, WrongClusterError
 from ._position import compute_interval, locate_key, parse_token
-from ._range_history import RangeHistory
 
 HISTORY_HEADER = "Telwick-History"
 EMPTY_HISTORY = "none"
@@ -38,20 +37,25 @@ def parse_recoveries(entries: Iterable[Mapping[str, str]]) -> tuple[Recovery, ..
     return tuple(Recovery(entry["start"], entry["end"], int(entry["epoch"])) for entry in entries)
 
 
-class FirstPage(NamedTuple):
-    """The state of the cluster at the start of a scan."""
+class RangeHistory(NamedTuple):
+    """An opaque value by which a node later tells whether the partitions between two tokens have lost writes."""
 
-    cluster_id: str
-    recoveries: tuple[Recovery, ...]
+    start: str
+    end: str
+    is_complete: bool
     history: str
 
 
-def parse_first_page(body: bytes) -> FirstPage:
+def parse_history_list(body: bytes) -> tuple[tuple[Recovery, ...], tuple[RangeHistory, ...]]:
+    """Return the recoveries and the histories in a response of /v1/histories."""
     try:
         reply = json.loads(body)
-        return FirstPage(reply["cluster_id"], parse_recoveries(reply.get("recoveries", ())), reply.get("history", ""))
+        if reply["is_partial"] and not reply.get("has_witnesses"):
+            raise UnavailableError("a partition is unavailable, and a scan then needs nodes that are newer than release 0.3.0")
+        histories = tuple(RangeHistory(*(entry[name] for name in RangeHistory._fields)) for entry in reply["histories"])
+        return parse_recoveries(reply["recoveries"]), histories
     except (AttributeError, KeyError, TypeError, ValueError) as error:
-        raise InvalidPageError(f"invalid first page: {error!r}") from error
+        raise InvalidPageError(f"invalid list of histories: {error!r}") from error
 
 
 @dataclass(frozen=True)
@@ -65,7 +69,6 @@ class Page:
     is_segment_end: bool
     next_address: str
     history: str = EMPTY_HISTORY
-    late_histories: Mapping[int, tuple[RangeHistory, ...]] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)
@@ -80,7 +83,6 @@ class PageRequest:
     known_recoveries: tuple[Recovery, ...]
     history: str
     range_histories: tuple[RangeHistory, ...]
-    lacks_histories: bool
     owner_address: str = ""
 
     def continue_after(self, page: Page) -> "PageRequest":
@@ -124,7 +126,7 @@ class PageRequest:
             if not any(known.includes(recovery) for known in self.known_recoveries):
                 raise RecoveredError(
                     f"the interval [{recovery.start}, {recovery.end}) may have lost writes since the scan started, "
-                    "through `partition recover` or a forced loss: restore its records, and start a new scan"
+                    "through a recovery: restore its records, and start a new scan"
                 )
 
     def _check_claim(self, page: Page) -> None:

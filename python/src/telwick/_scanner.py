@@ -2,26 +2,19 @@ import os
 import random
 import time
 from collections import deque
-from collections.abc import Generator, Iterable, Sequence
+from collections.abc import Generator, Mapping, Sequence
 from concurrent.futures import FIRST_COMPLETED, Future, wait
-from contextlib import closing
-from dataclasses import replace
 from functools import partial
-from urllib.parse import quote
+from urllib.parse import urlencode
 
-from ._discovery import LAST_PAGE
 from ._errors import ConditionFailedError, Error, RecoveredError, UnavailableError
 from ._http import Request
-from ._late_history import LateHistoryFetcher
-from ._page import EMPTY_HISTORY, HISTORY_HEADER, FirstPage, Page, PageRequest, parse_first_page
-from ._range_history import verify_range_history
+from ._page import HISTORY_HEADER, Page, PageRequest, RangeHistory, Recovery, parse_history_list
 from ._socket import TimeLimit
 from ._threads import start_thread
 from ._transport import Transport
 
 _OWNER_RETRY_SECONDS = 600.0
-# A recovery while a scan waits for its first page counts as an earlier one, so that wait is short.
-_FIRST_PAGE_SECONDS = 1.0
 
 
 class Scanner:
@@ -36,12 +29,6 @@ class Scanner:
 
         An unavailable segment waits for the others. Raise UnavailableError once no page has arrived for the timeout.
         """
-        with closing(LateHistoryFetcher(self._transport, first_requests)) as fetcher:
-            yield from self._read_segments(first_requests, worker_count, fetcher)
-
-    def _read_segments(
-        self, first_requests: Iterable[PageRequest], worker_count: int, fetcher: LateHistoryFetcher
-    ) -> Generator[Page, None, None]:
         waiting, process_id, limit = deque(first_requests), os.getpid(), self._transport.start_call()
         pending: dict[Future[Page], PageRequest] = {}
 
@@ -49,14 +36,13 @@ class Scanner:
             can_defer = len(pending) + len(waiting) > worker_count
             while waiting and len(pending) < worker_count:
                 request = waiting.popleft()
-                pending[start_thread(partial(self._read_verified_page, request, limit, can_defer, fetcher))] = request
+                pending[start_thread(partial(self._read_verified_page, request, limit, can_defer))] = request
 
         while pending or waiting:
             if process_id != os.getpid():  # A forked process has none of the threads.
                 process_id = os.getpid()
                 waiting.extendleft(pending.values())
                 pending.clear()
-            fetcher.start_round_if_due()
             start_reads()
             completed = wait(pending, return_when=FIRST_COMPLETED).done
             future = next(future for future in pending if future in completed)  # The oldest, so that no segment starves.
@@ -66,21 +52,20 @@ class Scanner:
                 waiting.append(request)
                 continue
             page, limit = future.result(), self._transport.start_call()
-            if page.is_segment_end:
-                fetcher.cancel_segment(page.segment_index)
-            else:
+            if not page.is_segment_end:
                 waiting.appendleft(request.continue_after(page))
             start_reads()
-            yield replace(page, late_histories=fetcher.take_unreported())
+            yield page
             limit = self._transport.start_call()  # The caller's time does not count.
 
-    def _read_verified_page(self, request: PageRequest, limit: TimeLimit, can_defer: bool, fetcher: LateHistoryFetcher) -> Page:
+    def _read_verified_page(self, request: PageRequest, limit: TimeLimit, can_defer: bool) -> Page:
         """Return the last page of a segment only if no partition of the segment has lost a write that preceded the scan."""
         try:
             page = self._read_page(request, limit, can_defer)
             if page.is_segment_end:
-                for history in request.range_histories + fetcher.get_histories(request.segment_index):
-                    verify_range_history(self._transport, history, request.prefix, request.format_segment(), can_defer=can_defer)
+                for entry in request.range_histories:
+                    parameters = {"prefix": request.prefix, "segment": request.format_segment(), "history": entry.history}
+                    self._send_history_request("/v1/histories/verify", parameters, can_defer=can_defer)
         except ConditionFailedError as error:
             raise RecoveredError(f"{error}: start a new scan", error.code) from error
         return page
@@ -97,17 +82,12 @@ class Scanner:
                 self._retry_times[owner] = time.monotonic() + _OWNER_RETRY_SECONDS
         return page_request.parse_reply(self._transport.send_with_retries(request, limit, can_defer=can_defer).body)
 
-    def read_first_page(self, prefix: bytes) -> FirstPage:
-        """Return what precedes a scan. If the first partition is unavailable, ask for the page at the end, which needs none."""
-        limit, headers = self._transport.start_call(), {HISTORY_HEADER: EMPTY_HISTORY}
-        request = Request("GET", f"/v1/scan?limit=1&keys_only=true&prefix={quote(prefix)}", headers=headers)
-        self._transport.get_cluster_id(limit)
-        first_limit = replace(limit, deadline=min(limit.deadline, time.monotonic() + _FIRST_PAGE_SECONDS))
-        try:
-            return parse_first_page(self._transport.send_with_retries(request, first_limit).body)
-        except UnavailableError:
-            if not self._transport.can_retry(limit):
-                raise
-        last_page = parse_first_page(self._transport.send_with_retries(replace(LAST_PAGE, headers=headers), limit).body)
-        # A node of the previous release sends no history, and lists no recoveries there.
-        return last_page if last_page.history else parse_first_page(self._transport.send_with_retries(request, limit).body)
+    def fetch_histories(self, prefix: bytes) -> tuple[tuple[Recovery, ...], tuple[RangeHistory, ...]]:
+        """Return the recoveries and the histories that precede a scan."""
+        return parse_history_list(self._send_history_request("/v1/histories", {"prefix": prefix}, can_defer=False))
+
+    def _send_history_request(self, path: str, parameters: Mapping[str, object], *, can_defer: bool) -> bytes:
+        limit = self._transport.start_call()
+        # The node must stop waiting for unavailable partitions before it counts as silent.
+        query = urlencode({**parameters, "timeout_ms": max(int(1000 * limit.idle_seconds / 2), 1)})
+        return self._transport.send_with_retries(Request("GET", f"{path}?{query}"), limit, can_defer=can_defer).body

@@ -2,7 +2,6 @@
 
 import math
 import random
-import re
 import ssl
 import time
 from collections.abc import Callable, Sequence
@@ -18,13 +17,10 @@ _Result = TypeVar("_Result")
 _MIN_BACKOFF_SECONDS = 0.02
 _MAX_BACKOFF_SECONDS = 2.0
 _DEFER_SECONDS = 1.0
-# How long a search that skipped an unavailable endpoint counts as recent.
-_FAILED_SEARCH_SECONDS = 30.0
 # No attempt starts in this share of the timeout: a write that it interrupted would have an unknown outcome.
 _FINAL_TIMEOUT_SHARE = 0.1
 # Another endpoint may accept a request that one has refused with these codes.
 _ENDPOINT_ERROR_CODES = ("unauthenticated", "wrong_cluster")
-_START_TIME_METRIC = re.compile(rb"^process_start_time_seconds (\d+(?:\.\d+)?(?:e\+\d+)?)$", re.MULTILINE)
 
 
 class Transport:
@@ -42,7 +38,6 @@ class Transport:
         self._expected_cluster_id = cluster_id
         self._discovered_ids: list[str] = []  # The first one holds, also if threads discover at the same time.
         self._late_endpoints = LateEndpoints(self._sender)
-        self._failed_search_time = -math.inf
 
     def close(self) -> None:
         self._sender.close()
@@ -88,50 +83,6 @@ class Transport:
                 raise
 
         return self._retry(send_to_current_endpoint, call_limit, _DEFER_SECONDS if can_defer else math.inf)
-
-    def send_to_upgraded_endpoint(
-        self, request: Request, limit: TimeLimit, *, must_retry: bool, can_defer: bool = False
-    ) -> Response | None:
-        """Return the response of the first endpoint that has the path of request, or None if every one lacks it.
-
-        An unavailable endpoint may have the path. With must_retry it is retried, and otherwise skipped.
-        """
-
-        def send_to_each_endpoint() -> Response | None:
-            failure = None
-            for address in self._endpoints:
-                try:
-                    response = self.send_once(address, request, limit)
-                except UnavailableError as error:
-                    failure = error
-                except Error as error:
-                    if error.code not in ("not_found", *_ENDPOINT_ERROR_CODES):
-                        raise
-                else:
-                    self._current_endpoint = address
-                    return response
-            if failure and must_retry:
-                raise failure
-            if failure:
-                self._failed_search_time = time.monotonic()
-            return None
-
-        return self._retry(send_to_each_endpoint, limit, _DEFER_SECONDS if can_defer else math.inf)
-
-    def has_search_failed_recently(self) -> bool:
-        """Report whether a recent send_to_upgraded_endpoint has skipped an unavailable endpoint, and found no other."""
-        return time.monotonic() < self._failed_search_time + _FAILED_SEARCH_SECONDS
-
-    def has_endpoint_started_before(self, unix_time: float, limit: TimeLimit) -> bool:
-        """Report whether the metrics of an endpoint show that its process is older than unix_time."""
-        for address in sorted(self._endpoints, key=lambda address: address != self._current_endpoint):
-            try:
-                match = _START_TIME_METRIC.search(self.send_once(address, Request("GET", "/metrics"), limit).body)
-            except Error:
-                continue
-            if match and float(match[1]) < unix_time:
-                return True
-        return False
 
     def can_retry(self, limit: TimeLimit, delay_seconds: float = _MIN_BACKOFF_SECONDS) -> bool:
         return time.monotonic() + delay_seconds < limit.deadline - _FINAL_TIMEOUT_SHARE * self._timeout_seconds
