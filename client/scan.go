@@ -65,8 +65,8 @@ type Page struct {
 	// Worker is the index of the ScanParallel handler that has the page.
 	Worker int
 	// RecoveryEpoch increases whenever an operator recovers Interval with a possible loss of writes.
-	// NextVersion exceeds every version in the page, and falls only if disks are restored; it is 0
-	// if unknown.
+	// NextVersion exceeds every version in the page, and is 0 if unknown. It need not fall after a restore
+	// of every disk, so use Client.FindRollbacks to notice one.
 	RecoveryEpoch, NextVersion uint64
 
 	inner *kvclient.Page
