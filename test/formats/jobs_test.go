@@ -178,16 +178,12 @@ func TestUnfinishedExportStillResumesAndANewerOneIsRefused(t *testing.T) {
 func TestJobCheckpointsStillResumeAndNewerOnesAreRefused(t *testing.T) {
 	forEachFixtureSet(t, func(t *testing.T, directory string) {
 		destination := testcluster.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: 1}).NewInternalClient(t)
-		// The destination stands for the fixture's, whose versions must not have gone back.
-		for range len(buildRecords()) {
-			require.NoError(t, destination.Delete(t.Context(), []byte("absent")))
-		}
 		for name, run := range listCheckpointedJobs(t, directory, startStoredCluster(t, directory, nil).store) {
 			path := filepath.Join(directory, name)
 			content := bytes.ReplaceAll(readFile(t, path), []byte(destinationPlaceholder), getClusterID(t, destination))
 			if name != copyCheckpointFile {
-				// An import's heads would show that this is another destination. The copy's stay, and it repairs that.
-				content = regexp.MustCompile(`,"heads":\[[^\]]*\]`).ReplaceAll(content, nil)
+				// An import's heads and counters would show that this is another destination. The copy's stay, and it repairs that.
+				content = regexp.MustCompile(`,"heads":\[[^\]]*\]|,"next_version":"\d+"`).ReplaceAll(content, nil)
 			}
 			require.NoError(t, os.WriteFile(path, raiseFormatVersion(t, content), 0o644))
 			_, err := run(t.Context(), destination, path, 0)
