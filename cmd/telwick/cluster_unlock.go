@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/telwick/telwick/internal/job/importjob"
+	"github.com/telwick/telwick/internal/job/copyjob"
 	"github.com/telwick/telwick/internal/kvclient"
 )
 
@@ -22,7 +22,7 @@ That copy cannot write or resume afterwards, and the cluster may hold only a par
 	flags := addClientFlags(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		return flags.useClient(func(cluster *kvclient.Client) error {
-			jobNames, err := importjob.Unlock(command.Context(), cluster)
+			jobNames, err := copyjob.Unlock(command.Context(), cluster)
 			if err != nil {
 				return classifyJobError(err, "")
 			}

@@ -8,7 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/telwick/telwick/internal/job"
-	"github.com/telwick/telwick/internal/job/importjob"
+	"github.com/telwick/telwick/internal/job/copyjob"
+	"github.com/telwick/telwick/internal/job/writejob"
 	"github.com/telwick/telwick/internal/kvclient"
 )
 
@@ -34,8 +35,8 @@ source is read-only and the destination has everything.
 would remove more than both 1,000 keys and a tenth of the destination.`,
 		Args: cobra.NoArgs,
 	}
-	flags, control := addJobFlags(command), addControlFlags(command)
-	var options importjob.CopyOptions
+	flags, control := addJobFlags(command), addWriteJobFlags(command)
+	var options copyjob.CopyOptions
 	var destinationEndpoints addressList
 	command.Flags().Var(&destinationEndpoints, "to", "--listen addresses of any nodes of the destination")
 	getDestinationFlags := flags.addSecondClusterFlags(command, "the destination")
@@ -51,17 +52,21 @@ would remove more than both 1,000 keys and a tenth of the destination.`,
 	addCheckpointAgeFlag(command, &options.MaxCheckpointAge)
 	requireFlags(command, "to")
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if err := control.checkJobID(); err != nil {
+			return err
+		}
+		options.JobID = control.jobID
 		if command.Flags().Changed("max-deletes") {
 			options.MaxDeletes = maxDeletes
 		}
-		runCopy, resultFormat := importjob.Copy, "copied %d records, deleted %d, left %d unchanged\n"
+		runCopy, resultFormat := copyjob.Copy, "copied %d records, deleted %d, left %d unchanged\n"
 		switch {
 		case options.MaxDeletes != nil && (!options.Delete || *maxDeletes < 0):
 			return withExitCode(exitInvalid, errors.New("--max-deletes needs --delete, and a value of 0 or more"))
 		case *isDryRun && options.Follow:
 			return withExitCode(exitInvalid, errors.New("--dry-run excludes --follow"))
 		case *isDryRun:
-			runCopy, resultFormat = importjob.PlanCopy, "would copy %d records, delete %d, leave %d unchanged\n"
+			runCopy, resultFormat = copyjob.PlanCopy, "would copy %d records, delete %d, leave %d unchanged\n"
 		case options.CheckpointPath == "":
 			return withExitCode(exitInvalid, errors.New("--checkpoint is required"))
 		}
@@ -69,7 +74,7 @@ would remove more than both 1,000 keys and a tenth of the destination.`,
 		destinationFlags.endpoints = destinationEndpoints
 		return flags.useClient(func(source *kvclient.Client) error {
 			return destinationFlags.useClient(func(destination *kvclient.Client) error {
-				var counts importjob.WriteCounts
+				var counts writejob.WriteCounts
 				err := control.run(source, func(ctx context.Context, process job.Process) (err error) {
 					options.Process, options.JobName = process, control.Name
 					counts, err = runCopy(ctx, source, destination, options)

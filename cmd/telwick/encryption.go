@@ -10,10 +10,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/job/encryption"
-	"github.com/telwick/telwick/internal/job/importjob"
 )
 
 const (
@@ -100,7 +100,7 @@ func loadOutputKeys(command *cobra.Command, inputRecipients encryption.Recipient
 }
 
 func loadDefaultJobKey(ctx context.Context, recipients encryption.Recipients) (encryption.Identities, error) {
-	directory, err := importjob.PrepareCacheDirectory()
+	directory, err := job.PrepareCacheDirectory()
 	if err != nil {
 		return nil, err
 	}

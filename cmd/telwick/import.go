@@ -6,8 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
@@ -15,7 +13,7 @@ import (
 
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
-	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/job/encryption"
 	"github.com/telwick/telwick/internal/job/importjob"
 	"github.com/telwick/telwick/internal/job/textfile"
 	"github.com/telwick/telwick/internal/kvclient"
@@ -43,7 +41,7 @@ With --key-field, rows have any columns or fields, as in the exports of other st
 is stored as JSON, and a repeated key is refused.`,
 		Args: cobra.ExactArgs(1),
 	}
-	flags, control := addJobFlags(command), addControlFlags(command)
+	flags, control := addJobFlags(command), addWriteJobFlags(command)
 	addBaseDirectoryFlag(command)
 	addTimeFlag(command)
 	var options importjob.ImportOptions
@@ -75,12 +73,24 @@ is stored as JSON, and a repeated key is refused.`,
 		if slices.ContainsFunc(options.KeySpec.Fields, func(name string) bool { return strings.TrimSpace(name) == "" }) {
 			return withExitCode(exitInvalid, errors.New("--key-field is empty"))
 		}
+		if err := control.checkJobID(); err != nil {
+			return err
+		}
+		options.JobID = control.jobID
+		location := newImportLocation(command, arguments[0], flags, options.AllowPartial)
+		if err := refuseTimeFlag(command, location.Path+" is none"); err != nil && !location.IsExport() {
+			return err
+		}
+		advice := resumeAdvice
+		if location.IsStream() {
+			advice = "An import from a pipe or standard input cannot resume: send the whole input again."
+		}
 		return flags.useClient(func(cluster *kvclient.Client) error {
 			var result importjob.ImportResult
 			err := control.run(cluster, func(ctx context.Context, process job.Process) (err error) {
 				options.Process = process
-				result, err = importLocation(ctx, command, cluster, arguments[0], flags, options)
-				return err
+				result, err = importjob.Import(ctx, cluster, location, options)
+				return classifyJobError(err, advice)
 			})
 			if err != nil {
 				return err
@@ -95,6 +105,17 @@ is stored as JSON, and a repeated key is refused.`,
 		})
 	}
 	return command
+}
+
+func newImportLocation(command *cobra.Command, path string, flags *clientFlags, allowsPartial bool) importjob.Location {
+	open := archive.Open
+	if allowsPartial {
+		open = archive.OpenPartial
+	}
+	return importjob.Location{Path: path, StandardInput: command.InOrStdin(), OpenExport: func() (*archive.Export, encryption.Identities, error) {
+		export, err := openExport(command, open, path, flags.timeout)
+		return export, getKeyFlags(command).identities, err
+	}}
 }
 
 // addImportModeFlags returns a function that sets options.Mode and options.MaxDeletes from the parsed flags.
@@ -140,69 +161,6 @@ func checkImportResult(result importjob.ImportResult, options importjob.ImportOp
 		return fmt.Errorf("no key of the input has the prefix %q", options.Prefix)
 	}
 	return errors.New("the input has no records")
-}
-
-func importLocation(ctx context.Context, command *cobra.Command, cluster *kvclient.Client, location string, flags *clientFlags,
-	options importjob.ImportOptions) (result importjob.ImportResult, err error) {
-	release := options.RegisterStart(location)
-	defer release()
-	isTextDirectory := location != "-" && importjob.IsTextDirectory(location)
-	isExport := !isTextDirectory && isExportLocation(location)
-	if options.Mode == importjob.ImportDelete && !isExport {
-		return result, withExitCode(exitInvalid, fmt.Errorf("--delete applies to an export, and %s is none", location))
-	}
-	if err := refuseTimeFlag(command, location+" is none"); err != nil && !isExport {
-		return result, err
-	}
-	if isTextDirectory {
-		result, err = importjob.ImportTextDirectory(ctx, cluster, location, options)
-		if err != nil {
-			err = fmt.Errorf("%s: %w", location, err)
-		}
-		return result, classifyJobError(err, resumeAdvice)
-	}
-	if isExport {
-		if len(options.KeySpec.Fields) > 0 {
-			return result, withExitCode(exitInvalid,
-				fmt.Errorf("--key-field applies to local text files, but %s is a Telwick export, an empty directory or a URL", location))
-		}
-		open := archive.Open
-		if options.AllowPartial {
-			open = archive.OpenPartial
-		}
-		export, err := openExport(command, open, location, flags.timeout)
-		if err == nil {
-			options.Identities = getKeyFlags(command).identities
-			result, err = importjob.ImportExport(ctx, cluster, export, options)
-		}
-		return result, classifyJobError(err, resumeAdvice)
-	}
-	input, name := command.InOrStdin(), "standard input"
-	if location != "-" {
-		file, err := os.Open(location)
-		if err != nil {
-			return result, withExitCode(exitInvalid, err)
-		}
-		defer file.Close()
-		input, name = file, location
-	}
-	result, err = importjob.ImportText(ctx, cluster, input, options)
-	if err == nil {
-		return result, nil
-	}
-	err = fmt.Errorf("%s: %w", name, err)
-	if importjob.IsResumable(input) {
-		return result, classifyJobError(err, resumeAdvice)
-	}
-	if getExitCode(err) == exitInvalid && !options.DryRun {
-		err = fmt.Errorf("%w; earlier lines may have been imported", err)
-	}
-	return result, classifyJobError(err, "An import from a pipe or standard input cannot resume: send the whole input again.")
-}
-
-func isExportLocation(location string) bool {
-	info, err := os.Stat(location)
-	return location != "-" && (blob.IsURL(location) || filepath.Base(location) == archive.ManifestName || (err == nil && info.IsDir()))
 }
 
 func printImportResult(output io.Writer, result importjob.ImportResult, options importjob.ImportOptions) error {

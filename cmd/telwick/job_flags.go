@@ -116,6 +116,8 @@ func (segmentValue) Type() string { return "I/N" }
 type controlFlags struct {
 	job.Description
 	command *cobra.Command
+	// jobID is set only by addWriteJobFlags.
+	jobID string
 }
 
 // addControlFlags adds --job-name and --segment.
@@ -123,6 +125,24 @@ func addControlFlags(command *cobra.Command) *controlFlags {
 	flags := addJobNameFlag(command)
 	command.Flags().Var(segmentValue{&flags.Segment}, "segment", "do only part I of N equal parts of the job, counted from 0")
 	return flags
+}
+
+// addWriteJobFlags is addControlFlags with --job-id, for a job that has a record in its destination.
+func addWriteJobFlags(command *cobra.Command) *controlFlags {
+	flags := addControlFlags(command)
+	command.Flags().Func("job-id", "`ID` of the job in the cluster that it writes to: the same for all its segments and resumes, "+
+		"and new for each job; required with --segment", func(id string) error {
+		flags.jobID = id
+		return jobregistry.ValidateName(id)
+	})
+	return flags
+}
+
+func (f *controlFlags) checkJobID() error {
+	if f.command.Flags().Changed("segment") && f.jobID == "" {
+		return withExitCode(exitInvalid, errors.New("--segment requires --job-id: pass one ID to every segment of this job, and a new one to the next job"))
+	}
+	return nil
 }
 
 func addJobNameFlag(command *cobra.Command) *controlFlags {
@@ -145,6 +165,9 @@ func (f *controlFlags) runWithOutput(cluster *kvclient.Client, progressOutput io
 		if flag := f.command.Flags().Lookup(name); flag != nil {
 			f.Operands = append(f.Operands, flag.Value.String())
 		}
+	}
+	if f.jobID != "" {
+		f.Operands = append(f.Operands, f.jobID)
 	}
 	return job.RunControlled(f.command.Context(), cluster, f.Description, progressOutput, work)
 }

@@ -98,16 +98,12 @@ type Client struct {
 	transfers           slowTransfers
 	largePuts           largePutWindows
 	lastSequence        atomic.Uint64
-	lockGeneration      atomic.Uint64
-	writeGuard          atomic.Pointer[func() error]
 	// clockOffsetMs is added to the local clock to give an issue time that partitions accept.
 	clockOffsetMs atomic.Int64
-	// hasAdoptedClock is set before the first change of clockOffsetMs.
-	hasAdoptedClock atomic.Bool
-	pageBuffers     sync.Pool
-	symbolTables    symbolTableCache
-	buffers         *bufferpool.Pool
-	counters        counters
+	pageBuffers   sync.Pool
+	symbolTables  symbolTableCache
+	buffers       *bufferpool.Pool
+	counters      counters
 
 	// lifetime ends on Close, or when an endpoint of a second cluster answers. Calls fail with its cause.
 	lifetime    context.Context

@@ -46,8 +46,12 @@ type retryState struct {
 	lastErr error
 	// mayHaveEffect is set once an attempt has ended without proof that it had no effect.
 	mayHaveEffect bool
-	// lockedOrdinals is from the refusal that has ended a write.
+	// lockedOrdinals and isGrantMissing are from the refusal that has ended a write.
 	lockedOrdinals []uint32
+	isGrantMissing bool
+	// lockGeneration and grant are those of the Writer.
+	lockGeneration uint64
+	grant          *Grant
 	// deferAfter, unless zero, is the time after which repeated failures give errDeferred.
 	deferAfter time.Time
 	// partRoute is the last route of a part of a divided write, or nil.
@@ -214,11 +218,6 @@ func (e *exchange[Response]) startAttempt(ctx context.Context) (time.Duration, e
 	if e.shouldDefer() {
 		return 0, errDeferred
 	}
-	if e.kind == kindWrite {
-		if err := c.checkWriteGuard(); err != nil {
-			return 0, err
-		}
-	}
 	if e.awaitedNodeID != 0 {
 		e.handleSilentNode(e.awaitedNodeID)
 		e.awaitedNodeID = 0
@@ -350,7 +349,7 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 		return e.endAfterPendingAttempts(err)
 	}
 	if !coded.IsRetryable() && !e.isFaultOfOneNode(attempt.target.NodeID, err) {
-		e.state.lockedOrdinals = coded.LockedOrdinals
+		e.state.lockedOrdinals, e.state.isGrantMissing = coded.LockedOrdinals, coded.IsGrantMissing
 		return e.endAfterPendingAttempts(classifyError(err))
 	}
 	if !coded.IsRetryable() && wire.IsNotSent(err) {
@@ -388,7 +387,7 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 // write, so a pending attempt may still apply, and only its answer makes the outcome known.
 func (e *exchange[Response]) endAfterPendingAttempts(refusal error) (time.Duration, error) {
 	remaining := time.Until(e.state.deadline)
-	if e.kind != kindWrite || e.state.mayHaveEffect || len(e.pending) == 0 || remaining <= 0 {
+	if e.kind != kindWrite || e.state.mayHaveEffect || e.state.isGrantMissing || len(e.pending) == 0 || remaining <= 0 {
 		return 0, refusal
 	}
 	e.refusal = refusal

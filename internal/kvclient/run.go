@@ -29,22 +29,27 @@ func ValidateRecord(key, value []byte) error {
 // small part of the CPU of a Batch; consecutive runs should then have consecutive intervals. The
 // only option is IfAbsent.
 func (c *Client) PutRun(ctx context.Context, run *Run, interval position.Interval, options ...WriteOption) (BatchResult, error) {
+	return Writer{Client: c}.PutRun(ctx, run, interval, options...)
+}
+
+// PutRun is Client.PutRun.
+func (w Writer) PutRun(ctx context.Context, run *Run, interval position.Interval, options ...WriteOption) (BatchResult, error) {
 	if len(options) > 1 || (len(options) == 1 && options[0] != IfAbsent()) {
 		return BatchResult{}, wrapf(ErrInvalidArgument, "a run takes no other condition than IfAbsent")
 	}
-	w := runWrite{client: c, isIfAbsent: len(options) == 1}
-	if err := w.send(ctx, run, interval); err != nil {
-		if len(w.result.Versions) > 0 && !errors.Is(err, ErrOutcomeUnknown) {
+	write := runWrite{Writer: w, isIfAbsent: len(options) == 1}
+	if err := write.send(ctx, run, interval); err != nil {
+		if len(write.result.Versions) > 0 && !errors.Is(err, ErrOutcomeUnknown) {
 			err = newOutcomeUnknownError(err)
 		}
 		return BatchResult{}, err
 	}
-	return w.result, nil
+	return write.result, nil
 }
 
 // runWrite is one call of PutRun. It sends the parts of a divided run in order.
 type runWrite struct {
-	client     *Client
+	Writer
 	isIfAbsent bool
 	// result describes the parts that have succeeded.
 	result BatchResult
@@ -54,7 +59,7 @@ func (w *runWrite) send(ctx context.Context, run *Run, interval position.Interva
 	if run.RecordCount() == 0 {
 		return nil
 	}
-	c, state := w.client, w.client.newRetryState()
+	c, state := w.Client, w.newRetryState()
 	request := &pb.WriteRequest{IsBulk: true, Run: &pb.Run{
 		Start: interval.Start.Encode(), End: interval.End.Encode(),
 		Blocks: run.Encode(), RecordCount: uint32(run.RecordCount()), IfAbsent: w.isIfAbsent,
@@ -87,7 +92,7 @@ func (w *runWrite) send(ctx context.Context, run *Run, interval position.Interva
 		c.sendWritePart(ctx, id, operations, state)
 	case rest.End.Less(interval.End):
 		// Among three or more partitions, the parts are too small to gain from being runs.
-		if err := c.sendBatch(ctx, operations); err != nil {
+		if err := w.sendBatch(ctx, operations); err != nil {
 			return err
 		}
 	default:

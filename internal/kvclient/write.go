@@ -144,24 +144,24 @@ func (s *retryState) narrowPartRoute(current *pb.Route) *pb.Route {
 // It returns errMultiplePartitions if locate does.
 func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest, id *requestID, state *retryState,
 	locate func() (*pb.Route, error)) (*pb.WriteResponse, error) {
-	request.IsSequential, request.LockGeneration = c.callers.isSequential(), c.lockGeneration.Load()
+	request.IsSequential, request.LockGeneration = c.callers.isSequential(), state.lockGeneration
 	method := wire.MethodWrite
 	if request.LockChange.IsUnlock() {
 		method = wire.MethodUnlock
 	}
 	for renewalCount := 0; ; renewalCount++ {
-		request.IssuedAt = id.issuedAtMs
-		if request.Kind() != pb.WriteFence {
-			request.ClientId, request.Sequence = c.id, id.sequence
-		}
+		request.ClientId, request.Sequence, request.IssuedAt = c.id, id.sequence, id.issuedAtMs
 		e := exchange[*pb.WriteResponse]{
 			client: c, kind: kindWrite, state: state, locate: locate, isLarge: request.IsBulk || proto.Size(request) > 2*maxRequestSize,
 			send: func(partitionID uint64, target wire.Target, done func(*pb.WriteResponse, error)) wire.StartedCall {
-				request.PartitionId = partitionID
+				request.PartitionId, request.GrantToken = partitionID, state.getGrantToken(partitionID)
 				return method.Start(c.calls, target, request, c.getAttemptTimeout(), done)
 			},
 		}
-		response, err := e.run(ctx)
+		response, err := runWithGrant(ctx, &e, request)
+		if err == nil && request.GrantRequest != nil {
+			return response, nil // The job has not used the partition yet.
+		}
 		if err == nil {
 			return response, c.observeWrite(e.watermark)
 		}
@@ -171,7 +171,6 @@ func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest,
 		isExpired := pb.HasCode(err, pb.Code_CODE_REQUEST_EXPIRED)
 		clockOffsetMs := pb.ToError(err).PartitionTime - time.Now().UnixMilli()
 		if isExpired {
-			c.hasAdoptedClock.Store(true)
 			c.clockOffsetMs.Store(clockOffsetMs)
 			err = classifyError(err)
 		}

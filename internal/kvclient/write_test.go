@@ -3,7 +3,6 @@ package kvclient_test
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -415,28 +414,5 @@ func TestLargePutThatWaitedForTheWindowHasTimeToFinish(t *testing.T) {
 		}
 		puts.Wait()
 		require.Equal(t, 12, m.getAppliedCount([]byte("key")), "three windows of four puts start within the timeout")
-	})
-}
-
-func TestWriteGuardStopsRetries(t *testing.T) {
-	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
-		var attemptCount atomic.Int32
-		interceptAll(m, func(context.Context, uint64, *pb.WriteRequest) error {
-			attemptCount.Add(1)
-			return pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no leader")
-		})
-		client, errRefused := m.newClient(t), errors.New("refused by the guard")
-		client.SetWriteGuard(func() error {
-			if attemptCount.Load() > 0 {
-				return errRefused
-			}
-			return nil
-		})
-		_, err := client.Put(t.Context(), testKey, testValue)
-		require.ErrorIs(t, err, errRefused)
-		require.ErrorIs(t, err, kvclient.ErrOutcomeUnknown)
-		require.EqualValues(t, 1, attemptCount.Load())
-		_, err = client.Get(t.Context(), testKey)
-		require.ErrorIs(t, err, kvclient.ErrNotFound)
 	})
 }

@@ -13,8 +13,8 @@ import (
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/auditjob"
 	"github.com/telwick/telwick/internal/job/continuity"
+	"github.com/telwick/telwick/internal/job/copyjob"
 	"github.com/telwick/telwick/internal/job/diffjob"
-	"github.com/telwick/telwick/internal/job/importjob"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/wire"
 )
@@ -34,16 +34,16 @@ func (c *testCluster) newJobClientOn(network wire.DialNetwork) *kvclient.Client 
 }
 
 func TestJobReportsARecoveryWhileItWaitsForItsSecondCluster(t *testing.T) {
-	copyOptions := importjob.CopyOptions{Overwrite: true, Process: newJobProcess(0, 1)}
+	copyOptions := copyjob.CopyOptions{Overwrite: true, Process: newJobProcess(0, 1)}
 	for name, runJob := range map[string]func(ctx context.Context, directory string, first, second *kvclient.Client) error{
 		"copy": func(ctx context.Context, directory string, first, second *kvclient.Client) error {
 			options := copyOptions
 			options.CheckpointPath = filepath.Join(directory, "checkpoint")
-			_, err := importjob.Copy(ctx, first, second, options)
+			_, err := copyjob.Copy(ctx, first, second, options)
 			return err
 		},
 		"dry run": func(ctx context.Context, _ string, first, second *kvclient.Client) error {
-			_, err := importjob.PlanCopy(ctx, first, second, copyOptions)
+			_, err := copyjob.PlanCopy(ctx, first, second, copyOptions)
 			return err
 		},
 		"diff": func(ctx context.Context, _ string, first, second *kvclient.Client) error {
@@ -66,7 +66,7 @@ func TestJobReportsARecoveryWhileItWaitsForItsSecondCluster(t *testing.T) {
 				require.ErrorIs(c, err, kvclient.ErrNotFound)
 				other.startNodes(1, 2, 3)
 				require.ErrorAs(c, <-result, new(*continuity.RollbackError))
-				_, err = importjob.PlanCopy(c.Context(), first, second, copyOptions)
+				_, err = copyjob.PlanCopy(c.Context(), first, second, copyOptions)
 				require.NoError(c, err, "a new job of the same clients")
 			})
 		})

@@ -3,7 +3,6 @@ package server_test
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
@@ -22,11 +21,10 @@ import (
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/importjob"
 	"github.com/telwick/telwick/internal/kvclient"
-	"github.com/telwick/telwick/internal/protocol/feature"
+	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/server"
 	"github.com/telwick/telwick/position"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 // delayingNetwork withholds the bytes of each connection, starting with its first write for which shouldHold is true.
@@ -89,13 +87,12 @@ func (n *delayingNetwork) deliverRequests(t *testing.T) {
 }
 
 // replaceImport runs runImport until shouldHold is true for a request, and then calls runSuccessor. The first import has ended on return.
-func (c *testCluster) replaceImport(shouldHold func(*kvclient.Client, []byte) bool, runImport func(context.Context, *kvclient.Client) error,
+func (c *testCluster) replaceImport(shouldHold func(data []byte) bool, runImport func(context.Context, *kvclient.Client) error,
 	runSuccessor func(*kvclient.Client)) *delayingNetwork {
-	network := &delayingNetwork{DialNetwork: c.network.StartHost("replaced"), held: make(chan struct{})}
+	network := &delayingNetwork{DialNetwork: c.network.StartHost("replaced"), shouldHold: shouldHold, held: make(chan struct{})}
 	replaced, successor := c.newJobClientOn(network), c.newJobClient()
 	defer replaced.Close()
 	defer successor.Close()
-	network.shouldHold = func(data []byte) bool { return shouldHold(replaced, data) }
 	ctx, cancel := context.WithCancel(c.Context())
 	defer cancel()
 	result := make(chan error, 1)
@@ -109,14 +106,6 @@ func (c *testCluster) replaceImport(shouldHold func(*kvclient.Client, []byte) bo
 	cancel()
 	require.Error(c, <-result)
 	return network
-}
-
-// lateWriteOptions configures deliverLateImportWrite.
-type lateWriteOptions struct {
-	featureLevel feature.Level
-	// clockLead, unless it is 0, is by how much the clock that the first import adopts leads that of its successor's fence.
-	// The fence is then evicted before the delivery.
-	clockLead time.Duration
 }
 
 // prepareTextImport returns a function that imports the value "outdated" for "key". Its calls share one checkpoint.
@@ -145,25 +134,29 @@ func findLateImportWrite(t *testing.T, store *kvclient.Client) error {
 }
 
 // deliverLateImportWrite returns an error if the write of a replaced import overwrites a value that follows its successor.
-func deliverLateImportWrite(t *testing.T, options lateWriteOptions) (violation error) {
+// The clock that the first import adopts leads that of its successor by clockLead, and the partition forgets both before the delivery.
+func deliverLateImportWrite(t *testing.T, clockLead time.Duration) (violation error) {
 	runImport := prepareTextImport(t)
 	synctest.Test(t, func(t *testing.T) {
 		var clockOffset atomic.Int64
-		if options.clockLead > 0 {
-			clockOffset.Store(int64(-time.Hour)) // The partition refuses the clock of each client, which then adopts the partition's.
+		heldAttempt := 1
+		if clockLead > 0 {
+			// The partition refuses the clock of each client, which then adopts the partition's for its second attempt.
+			clockOffset.Store(int64(-time.Hour))
+			heldAttempt = 2
 		}
 		c := startClusterOfSize(t, 3, 1, func(config *server.Config) {
-			config.Hooks = &testhook.Hooks{
-				MaxFeatureLevel: func() uint32 { return uint32(options.featureLevel) },
-				ClockOffset:     func() time.Duration { return time.Duration(clockOffset.Load()) },
-			}
+			config.Hooks = &testhook.Hooks{ClockOffset: func() time.Duration { return time.Duration(clockOffset.Load()) }}
 		})
-		c.waitUntil("the feature level rises", func() bool { return c.getStatusAfter(0).FeatureLevel == uint32(options.featureLevel) })
-		time.Sleep(5 * time.Second) // Every directory then has the level.
-		network := c.replaceImport(func(store *kvclient.Client, data []byte) bool {
-			return bytes.Contains(data, []byte("outdated")) && (options.clockLead == 0 || store.HasAdoptedClock())
+		attemptCount := 0
+		network := c.replaceImport(func(data []byte) bool {
+			if !bytes.Contains(data, []byte("outdated")) {
+				return false
+			}
+			attemptCount++
+			return attemptCount >= heldAttempt
 		}, runImport, func(store *kvclient.Client) {
-			clockOffset.Add(int64(-options.clockLead)) // As after a change to a leader with another clock.
+			clockOffset.Add(int64(-clockLead)) // As after a change to a leader with another clock.
 			require.NoError(t, runImport(t.Context(), store))
 		})
 		writer := c.newJobClient() // It has not adopted the leading clock, which would raise the eviction floor.
@@ -172,7 +165,7 @@ func deliverLateImportWrite(t *testing.T, options lateWriteOptions) (violation e
 			_, err := writer.Put(t.Context(), []byte("key"), []byte("newest"))
 			require.NoError(t, err)
 		}
-		if options.clockLead > 0 {
+		if clockLead > 0 {
 			for range 260 { // A partition keeps its last 256 requests, and those of 30 s.
 				putNewest()
 			}
@@ -185,16 +178,16 @@ func deliverLateImportWrite(t *testing.T, options lateWriteOptions) (violation e
 	return violation
 }
 
+func TestLateImportWriteHasNoEffect(t *testing.T) {
+	require.NoError(t, deliverLateImportWrite(t, 0))
+}
+
 func TestLateImportWriteFromALeadingClockHasNoEffect(t *testing.T) {
-	require.NoError(t, deliverLateImportWrite(t, lateWriteOptions{featureLevel: feature.Newest, clockLead: 4 * time.Second}))
+	require.NoError(t, deliverLateImportWrite(t, 4*time.Second))
 }
 
 func TestLateImportWriteHasNoEffectWithClocksOverFiveSecondsApart(t *testing.T) {
-	knownissue.ExpectFailure(t, deliverLateImportWrite(t, lateWriteOptions{featureLevel: feature.Newest, clockLead: 10 * time.Second}))
-}
-
-func TestLateImportWriteHasNoEffectAtLevel1(t *testing.T) {
-	require.NoError(t, deliverLateImportWrite(t, lateWriteOptions{featureLevel: feature.Level1}))
+	require.NoError(t, deliverLateImportWrite(t, 10*time.Second))
 }
 
 // deliverLateImportWriteAfterRollback is deliverLateImportWrite with a rollback between the successor and the newest value.
@@ -203,7 +196,7 @@ func deliverLateImportWriteAfterRollback(t *testing.T, prepareRollback func(*rec
 	runImport := prepareTextImport(t)
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		var rollBack func()
-		network := c.replaceImport(func(_ *kvclient.Client, data []byte) bool { return bytes.Contains(data, []byte("outdated")) }, runImport,
+		network := c.replaceImport(func(data []byte) bool { return bytes.Contains(data, []byte("outdated")) }, runImport,
 			func(store *kvclient.Client) {
 				time.Sleep(10 * time.Second) // The import has then sent its request to every replica.
 				rollBack = prepareRollback(c)
@@ -223,15 +216,15 @@ func deliverLateImportWriteAfterRollback(t *testing.T, prepareRollback func(*rec
 	return violation
 }
 
-func TestLateImportWriteHasNoEffectAfterARestoreLosesTheFence(t *testing.T) {
+func TestLateImportWriteHasNoEffectAfterARestoreLosesTheTakeover(t *testing.T) {
 	require.NoError(t, deliverLateImportWriteAfterRollback(t, func(c *recoveryCluster) func() {
-		return func() { c.snapshotDisks()() } // This snapshot contains the fence.
+		return func() { c.snapshotDisks()() } // This snapshot contains the takeover.
 	}))
-	knownissue.ExpectFailure(t, deliverLateImportWriteAfterRollback(t, (*recoveryCluster).snapshotDisks))
+	require.NoError(t, deliverLateImportWriteAfterRollback(t, (*recoveryCluster).snapshotDisks))
 }
 
-func TestLateImportWriteHasNoEffectAfterARecoveryLosesTheFence(t *testing.T) {
-	knownissue.ExpectFailure(t, deliverLateImportWriteAfterRollback(t, func(c *recoveryCluster) func() {
+func TestLateImportWriteHasNoEffectAfterARecoveryLosesTheTakeover(t *testing.T) {
+	require.NoError(t, deliverLateImportWriteAfterRollback(t, func(c *recoveryCluster) func() {
 		c.stopNodes(1)
 		return func() {
 			c.stopNodes(2, 3)
@@ -246,7 +239,7 @@ func TestLateImportWriteHasNoEffectAfterARecoveryLosesTheFence(t *testing.T) {
 // With isDelivered, the reservation of a replaced process of segment 0 arrives after its successor has counted deletions.
 func finishAfterReplacedReservation(t *testing.T, isDelivered bool) (err error) {
 	t.Setenv("XDG_CACHE_HOME", t.TempDir()) // For the checkpoints.
-	const extraKeyCount, passLifetime = 20, 123456789 * time.Millisecond
+	const extraKeyCount, maxCheckpointAge = 20, 123456789 * time.Millisecond
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		putKey := func(key string) {
 			_, err := c.store.Put(c.Context(), []byte(key), nil)
@@ -261,19 +254,19 @@ func finishAfterReplacedReservation(t *testing.T, isDelivered bool) (err error) 
 			putKey(fmt.Sprint(findTagIn(position.Segment(i%2, 2)), "extra", i))
 		}
 		options := importjob.ImportOptions{
-			Mode: importjob.ImportDelete, MaxDeletes: new(int64(extraKeyCount)), MaxCheckpointAge: passLifetime, Process: newJobProcess(0, 2),
+			Mode: importjob.ImportDelete, MaxDeletes: new(int64(extraKeyCount)), MaxCheckpointAge: maxCheckpointAge, Process: newJobProcess(0, 2), JobID: "job",
 		}
 		runImport := func(ctx context.Context, store *kvclient.Client) error {
 			_, err := importjob.ImportExport(ctx, store, export, options)
 			return err
 		}
-		// Only a reservation holds the lifetime of the pass.
-		encodedLifetime := binary.AppendUvarint(nil, uint64(passLifetime.Milliseconds()))
-		network := c.replaceImport(func(_ *kvclient.Client, data []byte) bool { return bytes.Contains(data, encodedLifetime) }, runImport,
+		// Only a reservation has a limit, which precedes the maximum age.
+		encodedLimit := pb.Marshal(&pb.JobUpdate{DeletionLimit: options.MaxDeletes, MaxCheckpointAgeMs: maxCheckpointAge.Milliseconds()})
+		network := c.replaceImport(func(data []byte) bool { return bytes.Contains(data, encodedLimit) }, runImport,
 			func(*kvclient.Client) {
 				time.Sleep(10 * time.Second) // Every replica of the system partition has then been asked.
 				// The successor is interrupted at its first deletion, which it has counted as sent.
-				c.replaceImport(func(_ *kvclient.Client, data []byte) bool { return bytes.Contains(data, []byte("extra")) }, runImport, func(*kvclient.Client) {})
+				c.replaceImport(func(data []byte) bool { return bytes.Contains(data, []byte("extra")) }, runImport, func(*kvclient.Client) {})
 			})
 		if isDelivered {
 			network.deliverRequests(c.T)
@@ -287,9 +280,5 @@ func finishAfterReplacedReservation(t *testing.T, isDelivered bool) (err error) 
 
 func TestLateReservationOfAReplacedImportSegmentIsNotCounted(t *testing.T) {
 	require.NoError(t, finishAfterReplacedReservation(t, false))
-	err := finishAfterReplacedReservation(t, true)
-	if err != nil {
-		require.ErrorContains(t, err, "would exceed its limit")
-	}
-	knownissue.ExpectFailure(t, err)
+	require.NoError(t, finishAfterReplacedReservation(t, true))
 }

@@ -45,8 +45,8 @@ func TestSegmentedDryRunNeedsOnlyTheReadRole(t *testing.T) {
 	c.run(t, "export", "--prefix", "{dry-run}", "--output", export).requireSuccess(t)
 	c.run(t, "delete", "{dry-run}key").requireSuccess(t)
 	reader := c.withRole(t, "read")
-	reader.run(t, "import", export, "--dry-run", "--segment", "0/2").requireSuccess(t)
-	reader.run(t, "import", export, "--dry-run", "--segment", "0/2", "--delete").requireSuccess(t)
+	reader.run(t, "import", export, "--dry-run", "--segment", "0/2", "--job-id", "dry-run").requireSuccess(t)
+	reader.run(t, "import", export, "--dry-run", "--segment", "0/2", "--job-id", "dry-run", "--delete").requireSuccess(t)
 }
 
 func TestUnlockNeedsTheAdminRoleAndIsLogged(t *testing.T) {

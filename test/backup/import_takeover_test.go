@@ -39,7 +39,7 @@ func TestImportThatIsReplacedBeforeItsFirstWriteChangesNothing(t *testing.T) {
 			f.putNewRecords(t, "new")
 			f.runCommand(t, 0, "export", "--output", expected)
 			downloads.release()
-			assert.Contains(t, first.waitForExit(t, 3), "taken over the checkpoint")
+			assert.Contains(t, first.waitForExit(t, 3), "another process has taken it over")
 			f.runCommand(t, 0, "diff", expected, "telwick://"+f.Endpoints()[0])
 		})
 	}
@@ -51,7 +51,7 @@ func TestImportCountsTheDeletionsThatAnotherSavedDuringItsCheck(t *testing.T) {
 	location := f.bucket.NewURL()
 	f.runCommand(t, 0, "export", "--output", location)
 	f.putNewRecords(t, "new")
-	arguments := []string{"import", location, "--delete", "--max-deletes", fmt.Sprint(recordCount), "--checkpoint", checkpoint}
+	arguments := []string{"import", location, "--delete", "--max-deletes", fmt.Sprint(recordCount), "--job-id", "job", "--checkpoint", checkpoint}
 	countNewKeys := func() int { return strings.Count(f.runCommand(t, 0, "scan", "--prefix", "new"), `"key"`) }
 	first := f.startCommand(t, append(arguments, "--max-rate", "10")...)
 	testcluster.WaitUntil(t, "a key is deleted", func() bool { return countNewKeys() < recordCount })
@@ -76,7 +76,7 @@ func TestReplacedImportSegmentReservesNoDeletions(t *testing.T) {
 	f.runCommand(t, 0, "export", "--output", location)
 	f.putNewRecords(t, "new")
 	makeArguments := func(segment string, flags ...string) []string {
-		return append([]string{"import", location, "--delete", "--max-deletes", fmt.Sprint(recordCount), "--segment", segment}, flags...)
+		return append([]string{"import", location, "--delete", "--max-deletes", fmt.Sprint(recordCount), "--job-id", "job", "--segment", segment}, flags...)
 	}
 	downloads := f.blockRequests(t, http.MethodGet, "/data-")
 	replaced := f.startCommand(t, makeArguments("0/2")...)
@@ -105,8 +105,8 @@ func TestImportOfAnotherSelectionOrADryRunReplacesNoImport(t *testing.T) {
 	first := f.startCommand(t, arguments...)
 	downloads.waitForArrival(t)
 	f.bucket.SetFault(nil)
-	for _, flag := range []string{"--dry-run", "--prefix=key", "--segment=1/2"} {
-		f.runCommand(t, 0, append(arguments, flag)...)
+	for _, flags := range [][]string{{"--dry-run"}, {"--prefix=key"}, {"--segment=1/2", "--job-id=other"}} {
+		f.runCommand(t, 0, append(arguments, flags...)...)
 	}
 	startFixture(t).runCommand(t, 0, arguments...)
 	downloads.release()

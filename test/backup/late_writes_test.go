@@ -187,9 +187,8 @@ func TestPartialImportAcceptsASegmentThatHasLoadedOnlyTheUpdate(t *testing.T) {
 		}
 	}
 	f.DeleteKeys(t, testcluster.MakeKeys("key", recordCount))
-	// A segment with a mode flag records no start.
-	f.runCommand(t, 0, "import", location, "--allow-partial", "--segment", "0/2", "--if-absent")
-	f.runCommand(t, 0, "import", location, "--allow-partial", "--segment", "1/2")
+	f.runCommand(t, 0, "import", location, "--allow-partial", "--job-id", "restore", "--segment", "0/2")
+	f.runCommand(t, 0, "import", location, "--allow-partial", "--job-id", "restore", "--segment", "1/2")
 	assert.Equal(t, recordCount, strings.Count(f.runCommand(t, 0, "scan"), `"second`))
 }
 

@@ -134,8 +134,8 @@ func TestEveryReaderTakesATime(t *testing.T) {
 	cluster.Run(t, 0, "import", location, "--key", added[0], "--at", at)
 	assert.Equal(t, jobtest.RecordMap{added[0]: first[added[0]]}, cluster.ReadRecords(t).SelectPrefix("added/"))
 	restored := jobtest.StartCluster(t, 3, 2)
-	restored.Run(t, 0, "import", location, "--at", at, "--segment", "0/2")
-	restored.Run(t, 0, "import", location, "--at", at, "--segment", "1/2")
+	restored.Run(t, 0, "import", location, "--at", at, "--job-id", "restore", "--segment", "0/2")
+	restored.Run(t, 0, "import", location, "--at", at, "--job-id", "restore", "--segment", "1/2")
 	jobtest.AssertSameRecords(t, first, restored.ReadRecords(t))
 }
 

@@ -178,14 +178,17 @@ func TestUnlockEndsEverySegmentOfACopyForGood(t *testing.T) {
 	t.Parallel()
 	source, destination, records := jobtest.StartCluster(t, 3, 2), jobtest.StartCluster(t, 3, 1), jobtest.MakeSmallRecords(6000, "value")
 	source.PutRecords(t, records)
-	killed, running := jobtest.NewCopyJob(t, source, destination, "--segment", "0/3"), jobtest.NewCopyJob(t, source, destination, "--segment", "1/3")
+	newSegment := func(segment string) *jobtest.CopyJob {
+		return jobtest.NewCopyJob(t, source, destination, "--job-id", "job", "--segment", segment)
+	}
+	killed, running := newSegment("0/3"), newSegment("1/3")
 	killed.StartSlowPass(t).Kill(t)
 	command := running.StartSlowPass(t)
 	for key := range jobtest.MakeSmallRecords(30, "") {
 		_, err := destination.Client.Put(t.Context(), []byte(key), []byte("other"))
 		assert.Equal(t, position.Segment(2, 3).Contains(position.OfKey([]byte(key))), err == nil, "%s: %v", key, err)
 	}
-	assert.Contains(t, jobtest.NewCopyJob(t, source, destination, "--segment", "2/3").Run(t, 2).Stderr, "has records")
+	assert.Contains(t, newSegment("2/3").Run(t, 2).Stderr, "has records")
 
 	destination.Run(t, 0, "cluster", "unlock")
 	expected := destination.ReadRecords(t)
@@ -265,7 +268,7 @@ func TestPassRepairsARestoreThatOtherWritesHide(t *testing.T) {
 	source, destination, records := jobtest.StartCluster(t, 3, 2), jobtest.StartCluster(t, 3, 1), jobtest.MakeSmallRecords(8000, "value")
 	source.PutRecords(t, records)
 	destination.PutRecords(t, jobtest.RecordMap{"key1": "old", "key2": "old", "surplus1": "", "surplus2": "", "surplus3": "", "surplus4": ""})
-	job := jobtest.NewCopyJob(t, source, destination, "--segment", "0/2", "--delete", "--overwrite")
+	job := jobtest.NewCopyJob(t, source, destination, "--job-id", "job", "--segment", "0/2", "--delete", "--overwrite")
 	job.StartSlowPass(t).Kill(t)
 	destination.SnapshotDisks(t)
 	progress := jobtest.ReadCheckpoint(t, job.CheckpointPath).GetProgress()
@@ -273,7 +276,7 @@ func TestPassRepairsARestoreThatOtherWritesHide(t *testing.T) {
 	jobtest.WaitUntil(t, "the copy has saved more progress", func() bool { return jobtest.ReadCheckpoint(t, job.CheckpointPath).GetProgress() > progress+0.05 })
 	command.Kill(t)
 	destination.RestoreDisks(t)
-	jobtest.NewCopyJob(t, source, destination, "--segment", "1/2", "--delete", "--overwrite").Run(t, 0)
+	jobtest.NewCopyJob(t, source, destination, "--job-id", "job", "--segment", "1/2", "--delete", "--overwrite").Run(t, 0)
 
 	assert.Contains(t, job.Run(t, 0).Stderr, "repeating the interval")
 	jobtest.AssertSameRecords(t, records, destination.ReadRecords(t))

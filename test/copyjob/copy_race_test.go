@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/internal/job/importjob"
+	"github.com/telwick/telwick/internal/job/copyjob"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/test/jobtest"
@@ -30,7 +30,7 @@ func TestCopyThatLosesARaceWithAWriterLeavesNoLock(t *testing.T) {
 		network := &interceptingNetwork{beforeWrite: sync.OnceFunc(func() { destination.PutRecords(t, jobtest.RecordMap{"key": "other"}) }), trigger: "racing"}
 		remote, err := kvclient.New(kvclient.Config{Endpoints: destination.Endpoints(), Network: network, Timeout: jobtest.Timeout})
 		require.NoError(t, err)
-		_, err = importjob.Copy(t.Context(), source.Client, remote, importjob.CopyOptions{CheckpointPath: path, JobName: network.trigger})
+		_, err = copyjob.Copy(t.Context(), source.Client, remote, copyjob.CopyOptions{CheckpointPath: path, JobName: network.trigger})
 		remote.Close()
 		require.ErrorContains(t, err, "--overwrite")
 		assert.Equal(t, jobtest.RecordMap{"key": "other"}, destination.ReadRecords(t))

@@ -20,10 +20,7 @@ func TestImportResumesAfterARestoreOfEveryDisk(t *testing.T) {
 	cluster.SnapshotDisks(t)
 	cluster.StartUntil(t, func() bool { return jobtest.HasSavedProgress(t, checkpoint) }, append(arguments, "--max-rate", "50")...).Interrupt(t)
 	cluster.RestoreDisks(t)
-	writerID := jobtest.ReadCheckpoint(t, checkpoint).WriterID
-	require.NotEmpty(t, writerID)
 	require.Contains(t, cluster.Run(t, 3, arguments...).Stderr, "its versions went back")
-	require.Equal(t, writerID, jobtest.ReadCheckpoint(t, checkpoint).WriterID, "the next run must repeat the fence")
 	cluster.Run(t, 0, arguments...)
 	jobtest.AssertSameRecords(t, records, cluster.ReadRecords(t))
 }
@@ -47,6 +44,6 @@ func TestReplacedImportOfRowsFromAPipeChangesNothing(t *testing.T) {
 	records := jobtest.MakeSmallRecords(1, "newest")
 	cluster.PutRecords(t, records)
 	require.NoError(t, input.Close())
-	require.Contains(t, first.WaitForExit(t, 3).Stderr, "taken over the checkpoint")
+	require.Contains(t, first.WaitForExit(t, 3).Stderr, "another process has taken it over")
 	jobtest.AssertSameRecords(t, records, cluster.ReadRecords(t))
 }

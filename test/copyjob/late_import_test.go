@@ -2,15 +2,12 @@ package copyjob
 
 import (
 	"bytes"
-	"errors"
-	"maps"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/test/jobtest"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 // deliverLateImportWrite kills an import, and delivers its last request after a successor and newer writes.
@@ -46,9 +43,6 @@ func TestLateWriteOfAnEarlierImportHasNoEffect(t *testing.T) {
 
 func TestLateWriteOfAnImportWithAnotherCheckpointHasNoEffect(t *testing.T) {
 	t.Parallel()
-	var violation error
-	if expected, actual := deliverLateImportWrite(t, false); !maps.Equal(expected, actual) {
-		violation = errors.New("the killed import has overwritten newer values")
-	}
-	knownissue.ExpectFailure(t, violation)
+	expected, actual := deliverLateImportWrite(t, false)
+	require.Equal(t, expected, actual)
 }

@@ -19,7 +19,7 @@ import (
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
-	"github.com/telwick/telwick/proto/telwick/v1"
+	telwickv1 "github.com/telwick/telwick/proto/telwick/v1"
 	"github.com/telwick/telwick/test/jobtest"
 	"github.com/telwick/telwick/test/testcluster"
 )
@@ -38,16 +38,21 @@ func TestLockOfASegmentSurvivesMovesSplitsAndRestarts(t *testing.T) {
 		var puts sync.WaitGroup
 		for key := range jobtest.MakeSmallRecords(300, "") {
 			isLocked := segment.Contains(position.OfKey([]byte(key)))
-			for writer, isAllowed := range map[*kvclient.Client]bool{cluster.Client: !isLocked, earlier: false} {
+			for writer, isAllowed := range map[kvclient.Writer]bool{{Client: cluster.Client}: !isLocked, earlier: false} {
 				puts.Go(func() {
-					_, err := writer.Put(t.Context(), []byte(key), []byte("other"))
+					var err error
+					if writer.LockGeneration == 0 {
+						_, err = writer.Client.Put(t.Context(), []byte(key), []byte("other"))
+					} else {
+						_, err = writer.Batch(t.Context(), []kvclient.Mutation{{Key: []byte(key), Value: []byte("other")}})
+					}
 					if assert.Equal(t, isAllowed, err == nil, "%s: %v", key, err) && !isAllowed {
 						assert.ErrorIs(t, err, kvclient.ErrPermissionDenied)
 					}
 				})
 			}
 			if isLocked {
-				_, err := holder.Put(t.Context(), []byte(key), []byte("holder"))
+				_, err := holder.Batch(t.Context(), []kvclient.Mutation{{Key: []byte(key), Value: []byte("holder")}})
 				require.NoError(t, err)
 			}
 		}
@@ -74,7 +79,8 @@ func TestLockOfASegmentSurvivesMovesSplitsAndRestarts(t *testing.T) {
 	records := jobtest.MakeSmallRecords(300, "unlocked")
 	cluster.PutRecords(t, records)
 	for key := range records {
-		require.ErrorIs(t, holder.Delete(t.Context(), []byte(key)), kvclient.ErrPermissionDenied)
+		_, err := holder.Batch(t.Context(), []kvclient.Mutation{{Key: []byte(key), Delete: true}})
+		require.ErrorIs(t, err, kvclient.ErrPermissionDenied)
 	}
 	jobtest.AssertSameRecords(t, records, cluster.ReadRecords(t))
 }

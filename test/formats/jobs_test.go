@@ -22,9 +22,11 @@ import (
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/job/copyjob"
 	"github.com/telwick/telwick/internal/job/diffjob"
 	"github.com/telwick/telwick/internal/job/exportjob"
 	"github.com/telwick/telwick/internal/job/importjob"
+	"github.com/telwick/telwick/internal/job/writejob"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 	"github.com/telwick/telwick/test/testcluster"
@@ -72,7 +74,7 @@ func getClusterID(t *testing.T, cluster *kvclient.Client) []byte {
 
 // checkpointedJob runs a job that writes to destination, with the checkpoint at path. The
 // counts of an import cover only the records that the checkpoint leaves.
-type checkpointedJob func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) (importjob.WriteCounts, error)
+type checkpointedJob func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) (writejob.WriteCounts, error)
 
 // listCheckpointedJobs returns the jobs by the names of their fixtures.
 func listCheckpointedJobs(t *testing.T, directory string, source *kvclient.Client) map[string]checkpointedJob {
@@ -88,17 +90,17 @@ func listCheckpointedJobs(t *testing.T, directory string, source *kvclient.Clien
 		return importjob.ImportOptions{CheckpointPath: path, Process: job.Process{Limiter: ratelimit.New(maxRate)}, MaxCheckpointAge: math.MaxInt64}
 	}
 	return map[string]checkpointedJob{
-		copyCheckpointFile: func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) (importjob.WriteCounts, error) {
-			return importjob.Copy(ctx, source, destination,
-				importjob.CopyOptions{CheckpointPath: path, Process: job.Process{Limiter: ratelimit.New(maxRate)}, Workers: 1, MaxCheckpointAge: math.MaxInt64})
+		copyCheckpointFile: func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) (writejob.WriteCounts, error) {
+			return copyjob.Copy(ctx, source, destination,
+				copyjob.CopyOptions{CheckpointPath: path, Process: job.Process{Limiter: ratelimit.New(maxRate)}, Workers: 1, MaxCheckpointAge: math.MaxInt64})
 		},
-		exportImportCheckpointFile: func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) (importjob.WriteCounts, error) {
+		exportImportCheckpointFile: func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) (writejob.WriteCounts, error) {
 			export, err := archive.Open(ctx, filepath.Join(directory, "native"), time.Minute)
 			require.NoError(t, err)
 			result, err := importjob.ImportExport(ctx, destination, export, newImportOptions(path, maxRate))
 			return result.WriteCounts, err
 		},
-		textImportCheckpointFile: func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) (importjob.WriteCounts, error) {
+		textImportCheckpointFile: func(ctx context.Context, destination *kvclient.Client, path string, maxRate float64) (writejob.WriteCounts, error) {
 			file, err := os.Open(textPath)
 			require.NoError(t, err)
 			defer file.Close()

@@ -53,13 +53,13 @@ func TestLastSegmentNoticesThatAnotherFinishedInAnAbortedCutOver(t *testing.T) {
 	source, destination := startCluster(t, 3), startCluster(t, 2)
 	source.putValue(t, []string{"old"}, "old")
 	source.setReadOnly(t, "on")
-	source.runCommand(t, 0, makeFollowArguments(t, destination, "--segment", "0/2")...)
+	source.runCommand(t, 0, makeFollowArguments(t, destination, "--job-id", "job", "--segment", "0/2")...)
 	source.repeatCutOver(t)
-	lastSegment := makeFollowArguments(t, destination, "--segment", "1/2")
+	lastSegment := makeFollowArguments(t, destination, "--job-id", "job", "--segment", "1/2")
 	require.Contains(t, source.runCommand(t, 3, lastSegment...), "since another segment finished")
 	require.ErrorIs(t, destination.Client.Delete(t.Context(), []byte(makeKeysIn(position.Segment(1, 2), "key", 1)[0])), client.ErrPermissionDenied)
 
-	source.runCommand(t, 0, makeFollowArguments(t, destination, "--segment", "0/2")...)
+	source.runCommand(t, 0, makeFollowArguments(t, destination, "--job-id", "job", "--segment", "0/2")...)
 	for _, cluster := range []testCluster{source, destination} {
 		partitions, err := cluster.Admin.ListPartitions(t.Context())
 		require.NoError(t, err)

@@ -26,12 +26,15 @@ func runForCopyAndImport(t *testing.T, test func(t *testing.T, source, destinati
 			destination := startCluster(t, 4)
 			destination.putValue(t, keys, "destination")
 			test(t, source, destination, map[string][]string{
-				"copy":   {"copy", "--to", destination.getEndpoints(), "--delete", "--overwrite"},
-				"import": {"import", export, "--endpoints", destination.getEndpoints(), "--delete"},
+				"copy":   {"copy", "--to", destination.getEndpoints(), "--delete", "--overwrite", "--job-id", "job"},
+				"import": {"import", export, "--endpoints", destination.getEndpoints(), "--delete", "--job-id", "job"},
 			}[name])
 		})
 	}
 }
+
+// removeJobID takes the arguments of runForCopyAndImport.
+func removeJobID(arguments []string) []string { return slices.Clone(arguments[:len(arguments)-2]) }
 
 func addSegmentFlags(t *testing.T, arguments []string, index, maxDeletes int) []string {
 	return slices.Concat(arguments, []string{
@@ -71,7 +74,9 @@ func TestSegmentsInTurnShareTheLimitForKeysThatBecomeExtraBetweenThem(t *testing
 		require.Equal(t, 90, destination.countValues(t)["extra"])
 		source.runCommand(t, 0, addSegmentFlags(t, arguments, 1, 180)...)
 
-		// The next pass has the whole limit.
+		// The next job has the whole limit.
+		assert.Contains(t, source.runCommand(t, 2, addSegmentFlags(t, arguments, 1, 100)...), `the job "job" has finished`)
+		arguments = append(removeJobID(arguments), "--job-id", "next")
 		destination.putExtraKeys(t, 1, 100)
 		source.runCommand(t, 0, addSegmentFlags(t, arguments, 1, 100)...)
 		source.runCommand(t, 0, addSegmentFlags(t, arguments, 0, 100)...)
@@ -132,7 +137,7 @@ func TestKilledPassCountsEachDeletionExactlyOnce(t *testing.T) {
 	runForCopyAndImport(t, func(t *testing.T, source, destination testCluster, arguments []string) {
 		const extraCount = 1000
 		destination.putValue(t, testcluster.MakeKeys("extra/", extraCount), "extra")
-		arguments = append(arguments, "--checkpoint", filepath.Join(t.TempDir(), "checkpoint"), "--max-deletes", fmt.Sprint(extraCount))
+		arguments = append(removeJobID(arguments), "--checkpoint", filepath.Join(t.TempDir(), "checkpoint"), "--max-deletes", fmt.Sprint(extraCount))
 		for range 3 {
 			previousCount := destination.countValues(t)["extra"]
 			command := source.startCommand(t, append(arguments, "--max-rate", "20")...)
@@ -151,11 +156,11 @@ func TestResumeWithoutMaxDeletesAppliesTheDefaultLimit(t *testing.T) {
 	runForCopyAndImport(t, func(t *testing.T, source, destination testCluster, arguments []string) {
 		const extraCount = 3000
 		destination.putValue(t, testcluster.MakeKeys("extra/", extraCount), "extra")
-		arguments = append(arguments, "--checkpoint", filepath.Join(t.TempDir(), "checkpoint"))
+		arguments = append(removeJobID(arguments), "--checkpoint", filepath.Join(t.TempDir(), "checkpoint"))
 		command := source.startCommand(t, append(arguments, "--max-deletes", "1000000", "--max-rate", "20")...)
 		testcluster.WaitUntil(t, "a key is deleted", func() bool { return destination.countValues(t)["extra"] < extraCount })
 		killCommand(command)
-		assert.Contains(t, source.runCommand(t, 2, arguments...), "the limit is 1000:")
+		assert.Contains(t, source.runCommand(t, 2, arguments...), "its limit of 1000 deletions")
 		source.runCommand(t, 0, append(arguments, "--max-deletes", fmt.Sprint(extraCount))...)
 		require.Equal(t, map[string]int{"source": sourceKeyCount}, destination.countValues(t))
 	})
@@ -175,5 +180,25 @@ func TestSegmentWithANewCheckpointIsChargedForTheDeletionsOfKilledRuns(t *testin
 		source.runCommand(t, 0, addSegmentFlags(t, arguments, 0, 1000)...)
 		destination.putExtraKeys(t, 1, 401)
 		assert.Contains(t, source.runCommand(t, 2, addSegmentFlags(t, arguments, 1, 1000)...), "would exceed its limit")
+	})
+}
+
+// Only its ID tells a job from the lone segment before it: their requests are otherwise those of one job.
+func TestJobIsSeparatedFromAnIncompleteOneBeforeIt(t *testing.T) {
+	t.Parallel()
+	runForCopyAndImport(t, func(t *testing.T, source, destination testCluster, arguments []string) {
+		runSegment := func(jobID string, index, extraCount, expectedCode int) string {
+			destination.putExtraKeys(t, index, extraCount)
+			return source.runCommand(t, expectedCode, addSegmentFlags(t, append(removeJobID(arguments), "--job-id", jobID), index, 100)...)
+		}
+		// The job is not charged for the trial.
+		runSegment("first trial", 1, 60, 0)
+		runSegment("ascending", 0, 60, 0)
+		runSegment("ascending", 1, 0, 0)
+		// The trial does not make the job's first segment end it.
+		runSegment("second trial", 0, 0, 0)
+		runSegment("descending", 1, 90, 0)
+		assert.Contains(t, runSegment("descending", 0, 11, 2), "have used or reserved 90")
+		require.Equal(t, 11, destination.countValues(t)["extra"])
 	})
 }

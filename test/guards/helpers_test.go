@@ -41,7 +41,7 @@ func (c testCluster) countValues(t *testing.T) map[string]int {
 	return counts
 }
 
-// newCommand gives the command its own cache directory, in which an import records its completion.
+// newCommand gives the command its own cache directory, as on a host of its own.
 func (c testCluster) newCommand(t *testing.T, arguments ...string) *exec.Cmd {
 	command, directory := c.NewCommand(t.Context(), arguments...), t.TempDir()
 	command.Env = append(command.Env, "HOME="+directory, "XDG_CACHE_HOME="+directory)

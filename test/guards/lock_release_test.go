@@ -2,7 +2,6 @@ package guards
 
 import (
 	"context"
-	"errors"
 	"net"
 	"path/filepath"
 	"slices"
@@ -10,12 +9,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/internal/job/importjob"
+	"github.com/telwick/telwick/internal/job/copyjob"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/position"
-	"github.com/telwick/telwick/test/knownissue"
 	"github.com/telwick/telwick/test/testcluster"
 )
 
@@ -42,20 +40,20 @@ func (c faultConn) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-// checkInterruptedRelease cancels a copy once it has released a lock, and from then on fails its writes with writeErr,
-// unless that is nil. It returns an error if a lock stays released.
-func checkInterruptedRelease(t *testing.T, writeErr error) (violation error) {
+// checkInterruptedRelease cancels a copy once a lock is released, and from then on fails its writes with writeErr,
+// unless that is nil. The destination must be complete at that moment, and must unlock without the process.
+func checkInterruptedRelease(t *testing.T, writeErr error) {
 	source, destination := startCluster(t, 1), startCluster(t, 8)
 	source.putValue(t, []string{"key"}, "source")
 	observer := destination.NewInternalClient(t)
-	hasReleasedLock := func() (bool, error) {
-		locks, _, err := observer.FetchLocks(t.Context(), position.All())
-		return slices.ContainsFunc(locks, func(lock *pb.WriteLock) bool { return lock.State == pb.LockState_LOCK_STATE_FINISHED }), err
+	hasLockIn := func(state pb.LockState) bool {
+		locks, _, _ := observer.FetchLocks(t.Context(), position.All())
+		return slices.ContainsFunc(locks, func(lock *pb.WriteLock) bool { return lock.State == state })
 	}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	network := &faultNetwork{checkWrite: func() error {
-		if isReleased, _ := hasReleasedLock(); !isReleased {
+		if !hasLockIn(pb.LockState_LOCK_STATE_FINISHED) {
 			return nil
 		}
 		cancel()
@@ -64,26 +62,25 @@ func checkInterruptedRelease(t *testing.T, writeErr error) (violation error) {
 	remote, err := kvclient.New(kvclient.Config{Endpoints: destination.Endpoints(), Network: network, Timeout: testcluster.Timeout})
 	require.NoError(t, err)
 	path := filepath.Join(t.TempDir(), "checkpoint")
-	_, err = importjob.Copy(ctx, source.NewInternalClient(t), remote, importjob.CopyOptions{CheckpointPath: path})
+	_, err = copyjob.Copy(ctx, source.NewInternalClient(t), remote, copyjob.CopyOptions{CheckpointPath: path, JobID: "job"})
 	remote.Close()
 	require.Error(t, ctx.Err(), "the copy ended before its release: %v", err)
 	require.Error(t, err)
-	isReleased, err := hasReleasedLock()
-	require.NoError(t, err)
-	if isReleased {
-		violation = errors.New("the copy has failed, and a partition is unlocked")
-	}
-	source.runCommand(t, 0, "copy", "--to", destination.getEndpoints(), "--checkpoint", path)
+	require.Equal(t, map[string]int{"source": 1}, destination.countValues(t))
+	testcluster.WaitUntil(t, "the controller has released every lock", func() bool { return !hasLockIn(pb.LockState_LOCK_STATE_HELD) })
 	require.Contains(t, destination.runCommand(t, 0, "cluster", "unlock"), "was not locked")
-	return violation
+	arguments := []string{"copy", "--to", destination.getEndpoints(), "--checkpoint", path, "--job-id", "job"}
+	source.runCommand(t, 0, arguments...)
+	require.Contains(t, destination.runCommand(t, 0, "cluster", "unlock"), "was not locked")
+	source.runCommand(t, 2, arguments...)
 }
 
-func TestCopyWhoseReleaseFailsLocksEveryPartitionAgain(t *testing.T) {
+func TestCopyThatIsInterruptedDuringItsReleaseLeavesNoPartitionLocked(t *testing.T) {
 	t.Parallel()
-	require.NoError(t, checkInterruptedRelease(t, nil))
+	checkInterruptedRelease(t, nil)
 }
 
-func TestCopyThatIsDisconnectedDuringItsReleaseKeepsTheLock(t *testing.T) {
+func TestCopyThatIsDisconnectedDuringItsReleaseLeavesNoPartitionLocked(t *testing.T) {
 	t.Parallel()
-	knownissue.ExpectFailure(t, checkInterruptedRelease(t, net.ErrClosed))
+	checkInterruptedRelease(t, net.ErrClosed)
 }

@@ -24,8 +24,9 @@ import (
 	"github.com/telwick/telwick/internal/encoding/jsonl"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
+	"github.com/telwick/telwick/internal/job/copyjob"
 	"github.com/telwick/telwick/internal/job/exportjob"
-	"github.com/telwick/telwick/internal/job/importjob"
+	"github.com/telwick/telwick/internal/job/writejob"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/test/jobtest"
 	"github.com/telwick/telwick/test/testcluster"
@@ -183,10 +184,10 @@ func BenchmarkCopyOverDelay(b *testing.B) {
 				}
 				remote, err := kvclient.New(kvclient.Config{Endpoints: destination.Endpoints(), Network: proxy})
 				require.NoError(b, err)
-				var counts importjob.WriteCounts
+				var counts writejob.WriteCounts
 				name, previousSize := fmt.Sprintf("%s-%v", pass, roundTrip), proxy.forwardedSize.Load()
 				rates.measure(name, func() {
-					counts, err = importjob.Copy(b.Context(), source.Client, remote, importjob.CopyOptions{CheckpointPath: filepath.Join(b.TempDir(), "checkpoint")})
+					counts, err = copyjob.Copy(b.Context(), source.Client, remote, copyjob.CopyOptions{CheckpointPath: filepath.Join(b.TempDir(), "checkpoint")})
 				})
 				require.NoError(b, err)
 				require.EqualValues(b, *recordCount, map[string]int64{"first": counts.Written, "repeat": counts.Skipped}[pass])

@@ -16,7 +16,7 @@ import (
 
 	"github.com/telwick/telwick/internal/bench/photo"
 	"github.com/telwick/telwick/internal/control/admin"
-	"github.com/telwick/telwick/internal/job/importjob"
+	"github.com/telwick/telwick/internal/job/copyjob"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/test/jobtest"
 )
@@ -91,7 +91,7 @@ func BenchmarkFollow(b *testing.B) {
 	require.NoError(b, err)
 	defer remote.Close()
 	tasks.Go(func() error {
-		_, err := importjob.Copy(b.Context(), source.Client, remote, importjob.CopyOptions{CheckpointPath: filepath.Join(b.TempDir(), "checkpoint"), Follow: true})
+		_, err := copyjob.Copy(b.Context(), source.Client, remote, copyjob.CopyOptions{CheckpointPath: filepath.Join(b.TempDir(), "checkpoint"), Follow: true})
 		return err
 	})
 	measureWriteP99(func() {

@@ -54,7 +54,7 @@ func TestPartFilesImportInSegmentsAndResume(t *testing.T) {
 		"_SUCCESS": "", "._SUCCESS.crc": "crc\x00", ".part-0.json.crc": "crc\x00", "part-3.json": "",
 		"part-0.json": parts[0], "part-1.json.gz": compressGzip(t, parts[1]), "nested/part-2.json.zst": compressZstd(t, parts[2]),
 	})
-	arguments := []string{"import", directory, "--key-field", "_id", "--checkpoint", filepath.Join(t.TempDir(), "checkpoint")}
+	arguments := []string{"import", directory, "--key-field", "_id", "--job-id", "job", "--checkpoint", filepath.Join(t.TempDir(), "checkpoint")}
 	assert.Contains(t, cluster.Run(t, 0, append(arguments, "--dry-run")...).Stdout, "would create 3000 records")
 	assert.Empty(t, cluster.ReadRecords(t))
 	cluster.StartUntil(t, func() bool { return len(cluster.ReadRecords(t)) > 0 }, append(arguments, "--segment", "0/2", "--max-rate", "50")...).Kill(t)

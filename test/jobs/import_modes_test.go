@@ -33,7 +33,7 @@ func TestImportOfABackupIntoItsLiveSourceIsRefused(t *testing.T) {
 	cluster.DeleteKeys(t, "{gone}/1", "lost")
 	live := jobtest.MergeRecords(older, newer)
 	// The second refusal shows that the first left no checkpoint to resume.
-	for _, selection := range [][]string{nil, nil, {"--prefix", "key1"}, {"--key", "key1"}, {"--segment", "1/2"}, {"--allow-partial"}} {
+	for _, selection := range [][]string{nil, nil, {"--prefix", "key1"}, {"--key", "key1"}, {"--segment", "1/2", "--job-id", "job"}, {"--allow-partial"}} {
 		refusal := cluster.Run(t, 2, slices.Concat([]string{"import", export, "--checkpoint", checkpoint}, selection)...).Stderr
 		assert.Regexp(t, `such as "key\d+".*--if-absent.*--overwrite.*--delete`, refusal)
 	}
@@ -199,12 +199,9 @@ func TestASuspendedImportStopsOnceAnotherHasTakenItsCheckpoint(t *testing.T) {
 		live := jobtest.MergeRecords(jobtest.MakeSmallRecords(len(records), "new"), makeRecordsWithPrefix("added/", 500, "new"))
 		cluster.PutRecords(t, live)
 		require.NoError(t, first.Process.Signal(syscall.SIGCONT))
-		assert.Contains(t, first.WaitForExit(t, 3).Stderr, "taken over the checkpoint")
+		assert.Contains(t, first.WaitForExit(t, 3).Stderr, "another process has taken it over")
 
-		// Only the writes that were being sent at the suspension can still arrive, each with one record at this rate.
-		actual := cluster.ReadRecords(t)
-		maps.DeleteFunc(live, func(key, value string) bool { return actual[key] == value })
-		assert.LessOrEqual(t, len(live), 10)
+		jobtest.AssertSameRecords(t, live, cluster.ReadRecords(t))
 		entries, err := os.ReadDir(directory)
 		require.NoError(t, err)
 		assert.Empty(t, entries)

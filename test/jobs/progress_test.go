@@ -85,7 +85,7 @@ func TestLagOfAJobIsThatOfItsSlowestSegment(t *testing.T) {
 	source, destination := jobtest.StartCluster(t, 3, 2), jobtest.StartCluster(t, 3, 1)
 	var commands []*jobtest.RunningCommand
 	for index := range 2 {
-		commands = append(commands, jobtest.NewCopyJob(t, source, destination, "--follow", "--segment", fmt.Sprint(index, "/2")).Start(t))
+		commands = append(commands, jobtest.NewCopyJob(t, source, destination, "--follow", "--job-id", "job", "--segment", fmt.Sprint(index, "/2")).Start(t))
 	}
 	source.WaitForLag(t, "small", func(lag float64) bool { return lag < 1.5 })
 	require.NoError(t, commands[0].Process.Signal(syscall.SIGSTOP))

@@ -1,6 +1,7 @@
 package jobtest
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -25,8 +26,7 @@ import (
 
 type StoredCheckpoint struct {
 	Scan        *kvclient.Checkpoint
-	RecordCount int    `json:"record_count"`
-	WriterID    string `json:"writer_id"`
+	RecordCount int `json:"record_count"`
 }
 
 // ReadCheckpoint returns the zero value if the file does not exist yet.
@@ -51,7 +51,11 @@ func (c *RunningCommand) Interrupt(t *testing.T) {
 }
 
 // StartSegments starts count processes, and replaces SEGMENT in arguments with the index of each.
+// An import or a copy without --job-id gets a new one.
 func (c *TestCluster) StartSegments(t testing.TB, count int, arguments ...string) (commands []*RunningCommand) {
+	if (arguments[0] == "import" || arguments[0] == "copy") && !slices.Contains(arguments, "--job-id") {
+		arguments = slices.Concat(arguments, []string{"--job-id", rand.Text()})
+	}
 	for index := range count {
 		own := []string{}
 		for _, argument := range arguments {

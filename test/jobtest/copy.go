@@ -111,8 +111,8 @@ func (c *TestCluster) WaitForLag(t *testing.T, description string, isExpected fu
 	return progress
 }
 
-// LockInterval returns a client whose writes have the generation of the new lock.
-func (c *TestCluster) LockInterval(t *testing.T, interval position.Interval, generation uint64) *kvclient.Client {
+// LockInterval returns a writer whose writes have the generation of the new lock.
+func (c *TestCluster) LockInterval(t *testing.T, interval position.Interval, generation uint64) kvclient.Writer {
 	holder, err := kvclient.New(kvclient.Config{Endpoints: c.Endpoints(), Timeout: Timeout})
 	require.NoError(t, err)
 	t.Cleanup(func() { holder.Close() })
@@ -120,8 +120,7 @@ func (c *TestCluster) LockInterval(t *testing.T, interval position.Interval, gen
 	require.NoError(t, err)
 	next := &pb.WriteLock{State: pb.LockState_LOCK_STATE_HELD, Generation: generation, JobName: "nightly"}
 	require.NoError(t, holder.ReplaceLocks(t.Context(), locks, func(*pb.WriteLock) *pb.WriteLock { return next }))
-	holder.SetLockGeneration(generation)
-	return holder
+	return kvclient.Writer{Client: holder, LockGeneration: generation}
 }
 
 // WriteAccess is what the status and the metrics say about refused writes.

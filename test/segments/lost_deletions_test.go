@@ -29,7 +29,7 @@ func TestDeletionsThatTheDestinationLostAreCountedOnce(t *testing.T) {
 			if name == "copy and recovery" {
 				cluster, arguments = source, []string{"copy", "--to", destination.GetEndpoints(), "--overwrite"}
 			}
-			arguments = append(arguments, "--delete", "--segment", "0/2", "--checkpoint", filepath.Join(t.TempDir(), "checkpoint"))
+			arguments = append(arguments, "--delete", "--segment", "0/2", "--job-id", "job", "--checkpoint", filepath.Join(t.TempDir(), "checkpoint"))
 			deleteSomeKeys := func() {
 				hasDeleted := func() bool { return len(destination.ReadRecords(t).SelectPrefix("key")) < len(extraRecords)-100 }
 				cluster.StartUntil(t, hasDeleted, append(arguments, "--max-rate", "200")...).Interrupt(t)

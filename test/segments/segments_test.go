@@ -1,6 +1,7 @@
 package segments
 
 import (
+	"crypto/rand"
 	"fmt"
 	"maps"
 	"net/http"
@@ -178,7 +179,7 @@ func TestSegmentedImportsEqualOneProcess(t *testing.T) {
 			}
 		}
 		cluster.DeleteKeys(t, "empty")
-		cluster.Run(t, 0, "import", input, "--segment", "1/3")
+		cluster.Run(t, 0, "import", input, "--segment", "1/3", "--job-id", rand.Text())
 		expected := maps.Clone(records)
 		maps.DeleteFunc(expected, func(key, _ string) bool { return !position.Segment(1, 3).Contains(position.OfKey([]byte(key))) })
 		jobtest.AssertSameRecords(t, expected, cluster.ReadRecords(t))
@@ -224,9 +225,9 @@ func TestSegmentsOfACopyShareItsDeletionLimit(t *testing.T) {
 	maps.Copy(records, extraRecords)
 	source.PutRecords(t, records)
 	directory := t.TempDir()
-	arguments := []string{"copy", "--to", destination.GetEndpoints(), "--delete", "--checkpoint", filepath.Join(directory, "1")}
+	arguments := []string{"copy", "--to", destination.GetEndpoints(), "--delete", "--job-id", "job", "--checkpoint", filepath.Join(directory, "1")}
 	source.StartUntil(t, func() bool { return len(destination.ReadRecords(t)) > 1 }, append(arguments, "--segment", "1/2", "--max-rate", "100")...).Kill(t)
 	source.Run(t, 2, append(arguments, "--segment", "0/2")...)
-	source.RunSegments(t, 0, 2, append(arguments[:5], filepath.Join(directory, "SEGMENT"))...)
+	source.RunSegments(t, 0, 2, append(arguments[:7], filepath.Join(directory, "SEGMENT"))...)
 	jobtest.AssertSameRecords(t, records, destination.ReadRecords(t))
 }

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/internal/job"
-	"github.com/telwick/telwick/internal/job/importjob"
+	"github.com/telwick/telwick/internal/job/copyjob"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/simnet"
@@ -77,7 +77,7 @@ func (j *copyJob) startProcess(checkpointPath string) {
 	j.processes = append(j.processes, p)
 	s.logger.Info("copy starts", "process", name, "checkpoint", filepath.Base(checkpointPath))
 	source, destination := newInternalClient(j.source, p.sourceHost), newInternalClient(s, p.destinationNetwork)
-	options := importjob.CopyOptions{
+	options := copyjob.CopyOptions{
 		CheckpointPath: checkpointPath, JobName: copyJobName, Follow: true, Delete: true, Overwrite: j.isOverwriting,
 		Workers: pick(s.random, 1, 4), MaxCheckpointAge: time.Hour,
 	}
@@ -85,7 +85,7 @@ func (j *copyJob) startProcess(checkpointPath string) {
 		defer close(p.exited)
 		defer source.Close()
 		defer destination.Close()
-		_, p.err = importjob.Copy(ctx, source, destination, options)
+		_, p.err = copyjob.Copy(ctx, source, destination, options)
 		s.logger.Info("copy ended", "process", name, "error", strings.ReplaceAll(fmt.Sprint(p.err), j.directory, ""))
 		if errors.Is(p.err, job.ErrSuperseded) {
 			s.count("copy processes superseded")

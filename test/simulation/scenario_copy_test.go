@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/telwick/telwick/internal/bench/checker"
-	"github.com/telwick/telwick/internal/job/importjob"
+	"github.com/telwick/telwick/internal/job/copyjob"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
@@ -204,8 +204,8 @@ func (c *lockedCopy) runOtherCopy(ctx context.Context) error {
 	source, destination := c.newClient(c.source, "other-copy"), c.newClient(c.destination, "other-copy")
 	defer source.Close()
 	defer destination.Close()
-	options := importjob.CopyOptions{CheckpointPath: filepath.Join(c.job.directory, fmt.Sprint("other", c.source.workload.readClock())), Overwrite: true, Workers: 1}
-	if _, err := importjob.Copy(ctx, source, destination, options); err == nil {
+	options := copyjob.CopyOptions{CheckpointPath: filepath.Join(c.job.directory, fmt.Sprint("other", c.source.workload.readClock())), Overwrite: true, Workers: 1}
+	if _, err := copyjob.Copy(ctx, source, destination, options); err == nil {
 		return errors.New("a copy with a new checkpoint succeeded on the locked destination")
 	}
 	return nil

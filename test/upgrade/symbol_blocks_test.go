@@ -79,7 +79,7 @@ func TestSymbolBlocksReachClientsAndNodesOfTheRelease(t *testing.T) {
 	for exporter, flags := range map[build][]string{released: nil, current: {"--allow-inconsistent"}} {
 		location := filepath.Join(t.TempDir(), "export")
 		exporter.requireSuccess(t, cluster, append([]string{"export", "--output", location}, flags...)...)
-		exporter.requireSuccess(t, cluster, "import", location, "--overwrite", "--checkpoint", filepath.Join(t.TempDir(), "checkpoint"))
+		released.requireSuccess(t, cluster, "import", location, "--overwrite", "--checkpoint", filepath.Join(t.TempDir(), "checkpoint"))
 		current.requireSuccess(t, cluster, "cluster", "check")
 		requireRecords(exporter)
 	}

@@ -20,6 +20,7 @@ import (
 
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/control/cuts"
+	"github.com/telwick/telwick/internal/control/jobrecord"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/protocol/directory"
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -43,9 +44,10 @@ type Config struct {
 	// Term is the term in which this node leads the system partition.
 	Term uint64
 	// Router holds the host's copy of the directory, which Publish updates.
-	Router  *rpc.Router
-	Publish func(*pb.DirectoryUpdate)
-	Logger  *slog.Logger
+	Router      *rpc.Router
+	Publish     func(*pb.DirectoryUpdate)
+	ReleaseLock jobrecord.LockReleaser
+	Logger      *slog.Logger
 }
 
 // Controller is safe for concurrent use. Its request methods need a concurrent Run.
@@ -56,6 +58,7 @@ type Controller struct {
 	// table holds the routes, settings and feature levels, uncommitted ones included.
 	table         *directory.Table
 	cuts          *cuts.Coordinator
+	jobs          *jobrecord.Store
 	commitSignal  wakeup.Signal
 	planSignal    wakeup.Signal
 	stoppedSignal chan struct{}
@@ -68,20 +71,16 @@ type Controller struct {
 	lastNodeID     uint64
 	partitions     []*partitionState
 	partitionsByID map[uint64]*partitionState
-	jobPasses      jobPasses
-	// jobPassLossTimeMs is that of the recoveryRecord.
-	jobPassLossTimeMs int64
-	uncommitted       *changeSet
+	uncommitted    *changeSet
 	// isPlanStale means that an input of the planner has changed since the last plan.
 	isPlanStale bool
 }
 
 // changeSet holds the changes of one commit.
 type changeSet struct {
-	nodes     map[uint64]*pb.NodeRecord
-	routes    map[uint64]*pb.Route
-	settings  map[string]string
-	jobPasses jobPasses
+	nodes    map[uint64]*pb.NodeRecord
+	routes   map[uint64]*pb.Route
+	settings map[string]string
 	// featureLevels is nil unless they have risen.
 	featureLevels *pb.FeatureLevels
 	// publishedSignal is closed when the changes are committed and published.
@@ -90,7 +89,7 @@ type changeSet struct {
 
 func newChangeSet() *changeSet {
 	return &changeSet{
-		nodes: map[uint64]*pb.NodeRecord{}, routes: map[uint64]*pb.Route{}, settings: map[string]string{}, jobPasses: jobPasses{},
+		nodes: map[uint64]*pb.NodeRecord{}, routes: map[uint64]*pb.Route{}, settings: map[string]string{},
 		publishedSignal: make(chan struct{}),
 	}
 }
@@ -122,15 +121,12 @@ func Load(ctx context.Context, config Config) (*Controller, error) {
 		stored.Nodes, stored.Settings, missing.Nodes, missing.Settings = update.Nodes, update.Settings, update.Nodes, update.Settings
 	}
 	c := &Controller{
-		lastNodeID: recovery.lastNodeID, jobPassLossTimeMs: recovery.jobPassLossTimeMs,
-		config: config, id: rand.Uint64() | 1, table: directory.New(), uncommitted: newChangeSet(), isPlanStale: true,
+		lastNodeID: recovery.lastNodeID,
+		config:     config, id: rand.Uint64() | 1, table: directory.New(), uncommitted: newChangeSet(), isPlanStale: true,
 		commitSignal: wakeup.NewSignal(), planSignal: wakeup.NewSignal(), stoppedSignal: make(chan struct{}),
 		nodes: map[uint64]*nodeState{}, partitionsByID: map[uint64]*partitionState{},
 	}
 	c.restore(stored)
-	if c.jobPasses, err = decodeJobPasses(records); err != nil {
-		return nil, err
-	}
 
 	// Recovery of the system partition can lose its latest versions. Starting from the clock keeps
 	// their numbers from being used again, and HandleReport covers a clock that is behind.
@@ -141,12 +137,15 @@ func Load(ctx context.Context, config Config) (*Controller, error) {
 	}
 	if hasLostChanges {
 		c.lastNodeID += recoveryNodeIDGap
-		c.jobPassLossTimeMs = time.Now().UnixMilli()
-		if err := writeRecoveryRecord(ctx, config, recoveryRecord{config.Store.GetSystemRecoveryEpoch(), c.lastNodeID, c.jobPassLossTimeMs}); err != nil {
+		recovery.jobPassLossTimeMs = time.Now().UnixMilli()
+		if err := writeRecoveryRecord(ctx, config, recoveryRecord{config.Store.GetSystemRecoveryEpoch(), c.lastNodeID, recovery.jobPassLossTimeMs}); err != nil {
 			return nil, err
 		}
 	}
 	if c.cuts, err = loadCuts(config, c.version, records); err != nil {
+		return nil, err
+	}
+	if c.jobs, err = loadJobRecords(config, records, recovery.jobPassLossTimeMs); err != nil {
 		return nil, err
 	}
 	config.Publish(missing)
@@ -177,6 +176,7 @@ func (c *Controller) Run(ctx context.Context) error {
 	group.Go(func() error { return c.runCommits(ctx) })
 	group.Go(func() error { return c.runPlans(ctx) })
 	group.Go(func() error { return c.cuts.Run(ctx) })
+	group.Go(func() error { return c.jobs.Run(ctx) })
 	return group.Wait()
 }
 
@@ -198,9 +198,6 @@ func (c *Controller) runCommits(ctx context.Context) error {
 		c.mu.Unlock()
 		if err := writeDirectory(ctx, c.config, update); err != nil {
 			return err
-		}
-		if err := writeJobPasses(ctx, c.config, changes.jobPasses); err != nil {
-			return fmt.Errorf("write the passes of jobs: %w", err)
 		}
 		c.config.Publish(update)
 		close(changes.publishedSignal)

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/control/jobrecord"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/rpc"
 	"github.com/telwick/telwick/internal/protocol/wire"
@@ -34,6 +35,7 @@ type HostConfig struct {
 	OnStart func()
 	// GetLeaseAge supplies ReportResponse.LeaseAgeMs.
 	GetLeaseAge func() time.Duration
+	ReleaseLock jobrecord.LockReleaser
 	Logger      *slog.Logger
 }
 
@@ -98,7 +100,8 @@ func (h *Host) superviseController(ctx context.Context, node Node, term uint64) 
 func (h *Host) runController(ctx context.Context, node Node, term uint64) error {
 	loadContext, cancel := context.WithTimeout(ctx, loadTimeout)
 	defer cancel()
-	current, err := Load(loadContext, Config{Store: node, Term: term, Router: h.config.Router, Publish: h.config.Publish, Logger: h.config.Logger})
+	current, err := Load(loadContext, Config{Store: node, Term: term, Router: h.config.Router, Publish: h.config.Publish,
+		ReleaseLock: h.config.ReleaseLock, Logger: h.config.Logger})
 	if err != nil {
 		return err
 	}
@@ -122,9 +125,8 @@ func (h *Host) Register(server *wire.Server) {
 	handleOnController(h, server, wire.MethodSetSetting, (*Controller).SetSetting)
 	handleOnController(h, server, wire.MethodGetSettings, (*Controller).GetSettings)
 	handleOnController(h, server, wire.MethodClaimReadOnly, (*Controller).ClaimReadOnly)
-	handleOnController(h, server, wire.MethodUpdateJobPass, (*Controller).UpdateJobPass)
-	handleOnController(h, server, wire.MethodPreviewJobPass, (*Controller).PreviewJobPass)
 	h.registerCutMethods(server)
+	h.registerJobMethods(server)
 	handleOnController(h, server, wire.MethodDrain, (*Controller).Drain)
 	handleOnController(h, server, wire.MethodRecordLoss, (*Controller).RecordLoss)
 	handleOnController(h, server, wire.MethodRecommission, (*Controller).Recommission)

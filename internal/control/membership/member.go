@@ -22,6 +22,7 @@ import (
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/control/controller"
 	"github.com/telwick/telwick/internal/control/identity"
+	"github.com/telwick/telwick/internal/control/jobrecord"
 	"github.com/telwick/telwick/internal/control/relay"
 	"github.com/telwick/telwick/internal/control/reporter"
 	"github.com/telwick/telwick/internal/control/setting"
@@ -51,6 +52,7 @@ type Config struct {
 	FormerCluster FormerCluster
 	// MaxInitialReplicaCount is 0 for no limit.
 	MaxInitialReplicaCount uint32
+	ReleaseLock            jobrecord.LockReleaser
 	// Hooks is nil outside simulations.
 	Hooks  *testhook.Hooks
 	Logger *slog.Logger
@@ -116,7 +118,8 @@ func Open(config Config) (*Member, error) {
 		OnRefresh: func() { m.host.CheckLeadership(*m.node.Load()) }, OnFailure: m.observeReportFailure,
 	})
 	m.host = controller.NewHost(controller.HostConfig{Address: config.Address, Router: m.relay.Router,
-		Publish: m.publish, OnStart: m.reporter.RequestReport, GetLeaseAge: func() time.Duration { return m.renewer.getGrantedLeaseAge() }, Logger: logger})
+		ReleaseLock: config.ReleaseLock,
+		Publish:     m.publish, OnStart: m.reporter.RequestReport, GetLeaseAge: func() time.Duration { return m.renewer.getGrantedLeaseAge() }, Logger: logger})
 	m.peers = newPeerRegistry(store, m.gate)
 	m.gossiper = &gossiper{
 		identity: store, relay: m.relay, reporter: m.reporter, losses: m.losses, peers: m.peers, gate: m.gate,

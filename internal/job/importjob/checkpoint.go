@@ -3,133 +3,172 @@ package importjob
 import (
 	"cmp"
 	"context"
-	"encoding/json"
+	"crypto/sha256"
 	"errors"
-	"io/fs"
-	"os"
+	"fmt"
 	"path/filepath"
 	"sync"
-	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/google/renameio/v2"
-
-	"github.com/telwick/telwick/internal/base/durable"
+	"github.com/telwick/telwick/internal/base/chanlock"
 	"github.com/telwick/telwick/internal/job"
-	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/continuity"
-	"github.com/telwick/telwick/internal/job/encryption"
+	"github.com/telwick/telwick/internal/job/writejob"
 	"github.com/telwick/telwick/internal/kvclient"
-	"github.com/telwick/telwick/internal/protocol/watermark"
+	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
 
-// checkpointFormatVersion 2 added the watermarks and the state of a copy, and 3 the heads and the lock.
-const checkpointFormatVersion = 3
-
-// checkpointFile is the progress of an import or a copy. Both only repeat idempotent writes when
-// they resume, so it may lag behind the acknowledged work, but never leads it.
-type checkpointFile struct {
-	FormatVersion int `json:"format_version"`
-	// Job describes everything besides Scan that must be equal on a resume.
-	Job string `json:"job"`
-	// Scan holds the cluster, the start time and the remaining intervals.
-	Scan *kvclient.Checkpoint `json:"scan"`
+// storedCheckpoint is the content of an import's checkpoint file.
+type storedCheckpoint struct {
+	writejob.Checkpoint
 	// RecordCount is the number of leading records of a text file that are imported.
-	RecordCount int64 `json:"record_count,omitempty"`
-	// WriterID is the client ID of the last process of an import that may have sent a write.
-	WriterID uint64 `json:"writer_id,omitempty,string"`
-	// WriterHasAdoptedClock is the kvclient.Client.HasAdoptedClock of that process.
-	WriterHasAdoptedClock bool `json:"writer_adopted_clock,omitempty"`
-	// Watermarks describes the cluster that the job writes to.
-	Watermarks *watermark.Set `json:"destination_watermarks,omitempty"`
-	Copy       *copyState     `json:"copy,omitempty"`
-	Import     *importState   `json:"import,omitempty"`
-
-	path      string
-	isResumed bool
-	// identities encrypt the file, unless there is none.
-	identities encryption.Identities
-	// stagingDirectory is empty unless the file is claimed.
-	stagingDirectory string
-	destination      *continuity.Monitor
-	// writer is the client of an import that has started to run, and otherwise nil.
-	writer *kvclient.Client
+	RecordCount int64        `json:"record_count,omitempty"`
+	Import      *importState `json:"import,omitempty"`
 }
 
-// resume replaces c with the content of its file, if that exists and matches c.
-func (c *checkpointFile) resume(scan kvclient.ScanOptions, maxAge time.Duration) error {
-	if info, err := os.Stat(c.path); err == nil && !info.Mode().IsRegular() {
-		return job.NewInputError("checkpoint %s is not a regular file", c.path)
-	}
-	content, err := os.ReadFile(c.path)
-	if err == nil {
-		content, err = c.identities.Decrypt(content)
-	}
-	if errors.Is(err, fs.ErrNotExist) || (err == nil && len(content) == 0) { // mktemp leaves an empty file.
-		return nil
-	} else if err != nil {
-		return job.NewInputError("checkpoint %s: %v", c.path, err)
-	}
-	if err := archive.CheckFormatVersion("checkpoint "+c.path, content, checkpointFormatVersion); err != nil {
-		return err
-	}
-	stored := checkpointFile{path: c.path, isResumed: true, identities: c.identities}
-	err = json.Unmarshal(content, &stored)
-	switch {
-	case err != nil:
-	case stored.Scan == nil || stored.FormatVersion < 1 || stored.RecordCount < 0:
-		err = errors.New("it is not a checkpoint")
-	case stored.Job != c.Job:
-		err = errors.New("it belongs to the job " + stored.Job + ", not " + c.Job)
-	default:
-		err = stored.Scan.Validate(c.Scan.ClusterID, scan, maxAge)
-	}
+// importCheckpoint is the checkpoint of one input, one cluster and one selection.
+type importCheckpoint struct {
+	storedCheckpoint
+	file   writejob.CheckpointFile
+	record *writejob.Record
+	// destination is set by run.
+	destination *continuity.Monitor
+	saveLock    chanlock.Lock
+	// updateProgress brings storedCheckpoint up to date for a save.
+	updateProgress func()
+}
+
+// identifyJob selects the record of the import of the input that inputID identifies. Without --job-id, the imports of one
+// input and selection are one job, whatever their mode, host and checkpoint.
+func identifyJob(inputID string, options ImportOptions, checkpointGeneration uint64) writejob.Identity {
+	selection := fmt.Sprintf("import(%s, key=%q, prefix=%q)", inputID, options.Key, options.Prefix)
+	identity := writejob.ChooseIdentity(options.JobID, selection)
+	options.record.Identify(identity, selection+string(options.Mode), &pb.JobTakeover{CheckpointGeneration: checkpointGeneration})
+	return identity
+}
+
+// openImportCheckpoint starts or resumes the import of the input that inputID identifies, and inspects its record.
+func openImportCheckpoint(ctx context.Context, cluster *kvclient.Client, inputID string, options ImportOptions) (*importCheckpoint, error) {
+	scan := kvclient.ScanOptions{Interval: new(options.getInterval())}
+	start, err := cluster.NewCheckpoint(ctx, scan)
 	if err != nil {
-		return job.NewInputError("checkpoint %s: %v; to start again, remove it or name a new --checkpoint", c.path, err)
+		return nil, err
 	}
-	*c = stored
-	return nil
+	c := &importCheckpoint{record: options.record, saveLock: chanlock.New()}
+	c.Scan, c.Job = start, fmt.Sprintf("import(%s, key=%q, prefix=%q, if-absent=%t)", inputID, options.Key, options.Prefix, options.Mode == ImportIfAbsent)
+	if !options.Segment.IsWhole() {
+		c.Job += " in segment " + options.Segment.String()
+	}
+	c.file = writejob.CheckpointFile{Path: chooseCheckpointPath(start.ClusterID+c.Job, options), Identities: options.Identities}
+	stored, err := readStoredCheckpoint(&c.file, &c.Checkpoint, scan, options)
+	if err != nil {
+		return nil, err
+	}
+	identity := identifyJob(inputID, options, stored.Generation)
+	if err := options.applyRefusal(c.record.Inspect(ctx)); err != nil {
+		return nil, err
+	}
+	if stored.IsResumed && c.record.IsObsolete(stored.Generation) {
+		job.PrintNotice(options.Progress, "ignoring %s, since this import has finished or started again after it was saved", c.file.Path)
+	} else if stored.IsResumed {
+		job.PrintNotice(options.Progress, "resuming from %s", c.file.Path)
+		c.storedCheckpoint = stored
+	}
+	c.Identity = identity
+	return c, nil
 }
 
-// monitorDestination sets c.destination, which the caller must stop.
-func (c *checkpointFile) monitorDestination(ctx context.Context, cluster *kvclient.Client) {
-	options := continuity.Options{Interval: c.Scan.Interval, CanRedo: true, Advice: destinationRollbackAdvice}
-	if c.isResumed {
-		options.Saved = continuity.GetSavedWatermarks(c.Watermarks)
+// chooseCheckpointPath returns "" if the import has no checkpoint. description determines the default.
+func chooseCheckpointPath(description string, options ImportOptions) string {
+	if options.DryRun {
+		return ""
+	} else if options.CheckpointPath != "" {
+		return options.CheckpointPath
 	}
-	c.destination = continuity.Start(ctx, cluster, options)
+	directory, err := job.PrepareCacheDirectory()
+	if err != nil {
+		job.PrintNotice(options.Progress, "import cannot be resumed unless --checkpoint is given: %v", err)
+		return ""
+	}
+	digest := sha256.Sum256([]byte(description))
+	return filepath.Join(directory, fmt.Sprintf("import-%x.json", digest[:16]))
+}
+
+// readStoredCheckpoint returns the zero value if file is absent, or is a default checkpoint that another job has left.
+func readStoredCheckpoint(file *writejob.CheckpointFile, expected *writejob.Checkpoint, scan kvclient.ScanOptions,
+	options ImportOptions) (stored storedCheckpoint, err error) {
+	err = file.Read(&stored, expected, scan, options.MaxCheckpointAge)
+	switch {
+	case options.CheckpointPath == "" && !stored.BelongsTo(options.JobID):
+		return storedCheckpoint{}, nil
+	case err != nil:
+		return stored, err
+	case stored.RecordCount < 0:
+		return stored, file.NewRefusal(errors.New("its record count is negative"))
+	}
+	return stored, file.CheckIdentity(&stored.Checkpoint, options.JobID)
 }
 
 // getCompleted returns the positions that the checkpoint lets a run skip.
-func (c *checkpointFile) getCompleted() *position.Set {
+func (c *importCheckpoint) getCompleted() *position.Set {
 	return position.NewSet(c.Scan.Unread...).Complement(c.Scan.Interval)
 }
 
-// save requires monitorDestination. It does nothing if c has no path.
-func (c *checkpointFile) save() error {
-	if c.path == "" {
-		return nil
+// run takes the job over with budget, which may be nil, and runs work with periodic saves. If work succeeds,
+// it finishes the job and removes the checkpoint, so that the same command is then a new import.
+func (c *importCheckpoint) run(ctx context.Context, writers importWriters, budget *writejob.DeletionBudget, work func(context.Context) error) error {
+	options := continuity.Options{Interval: c.Scan.Interval, CanRedo: true, Advice: writejob.DestinationRollbackAdvice}
+	if c.IsResumed {
+		options.Saved = continuity.GetSavedWatermarks(c.Watermarks)
 	}
-	c.FormatVersion, c.Watermarks = checkpointFormatVersion, c.destination.Summarize()
-	if c.writer != nil && c.writer.HasAdoptedClock() {
-		c.WriterHasAdoptedClock = true
+	c.destination = continuity.Start(ctx, writers.direct.Cluster.Client, options)
+	defer c.destination.Stop()
+	if writers.reconciler.IsDryRun {
+		return work(ctx)
 	}
-	content, err := json.Marshal(c)
-	if err == nil {
-		content, err = c.identities.Encrypt(append(content, '\n'))
+	hasPredecessor := c.IsResumed || c.record.GetUnfinishedState() != nil
+	save := func() error { return c.save(ctx) }
+	if budget != nil {
+		budget.SaveCheckpoint = save
 	}
-	if err != nil {
+	var err error
+	if c.Generation, err = c.record.TakeOver(ctx, &pb.SegmentState{}, budget); err != nil {
 		return err
 	}
-	directory := filepath.Dir(c.path)
-	if err := durable.CreateDirectory(vfs.Default, directory); err != nil {
+	if err := c.file.Prepare(); err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(c.path, content, 0o600, renameio.WithTempDir(cmp.Or(c.stagingDirectory, directory))); err != nil {
-		return cmp.Or(c.checkClaim(), err)
+	if err := save(); err != nil {
+		return err
 	}
-	return durable.SyncDirectory(vfs.Default, directory)
+	if err := writers.stopPredecessors(ctx, c.Scan.Interval, hasPredecessor); err != nil {
+		return err
+	}
+	workErr, saveErr := job.RunWithCheckpoints(ctx, work, save)
+	if workErr == nil && saveErr == nil {
+		workErr = c.record.Finish(ctx)
+	}
+	if errors.Is(workErr, writejob.ErrForgotten) { // Only a save that knows of a restore lets the next run repair it.
+		workErr = cmp.Or(c.destination.Check(ctx), workErr)
+	}
+	switch {
+	case saveErr != nil:
+		return saveErr
+	case errors.Is(workErr, job.ErrSuperseded):
+		return workErr
+	case workErr != nil:
+		return errors.Join(workErr, save())
+	}
+	return c.file.Remove()
+}
+
+// save is safe for concurrent use. It reads the progress first, so that the saved heads of the destination follow every write that it covers.
+func (c *importCheckpoint) save(ctx context.Context) error {
+	c.saveLock.Lock()
+	defer c.saveLock.Unlock()
+	c.updateProgress()
+	c.Watermarks = c.destination.Summarize()
+	return c.file.Save(ctx, &c.storedCheckpoint, c.record)
 }
 
 // remainingSet tracks the intervals whose writes are not yet acknowledged. It is safe for

@@ -1,23 +1,18 @@
-// Package importjob writes the records of an export, a text file or another cluster into a cluster.
+// Package importjob writes the records of an export or of text files into a cluster.
 package importjob
 
 import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"os/user"
-	"path/filepath"
 	"sync/atomic"
 	"time"
 
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/encryption"
 	"github.com/telwick/telwick/internal/job/textfile"
+	"github.com/telwick/telwick/internal/job/writejob"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
@@ -45,18 +40,38 @@ type ImportOptions struct {
 	MaxCheckpointAge time.Duration
 	// Identities encrypt the checkpoint, whose bounds can contain keys.
 	Identities encryption.Identities
+	// JobID may be empty unless the job has segments.
+	JobID string
 	job.Process
-	// start, which holds only a claim, and takeovers are set by RegisterStart.
-	start     checkpointFile
-	takeovers *takeoverRecords
+	// record is set by startProcess.
+	record *writejob.Record
+}
+
+// startProcess must precede every read of the input, so that a process which is overtaken during its checks changes nothing.
+func (o *ImportOptions) startProcess(ctx context.Context, cluster *kvclient.Client) (err error) {
+	if o.record == nil {
+		o.record, err = writejob.NewRecord(ctx, cluster, writejob.RecordOptions{
+			JobID: o.JobID, Segment: o.Segment, MaxCheckpointAge: o.MaxCheckpointAge, IsDryRun: o.DryRun,
+		})
+	}
+	return err
+}
+
+// applyRefusal returns err, except that a dry run only prints a refusal.
+func (o *ImportOptions) applyRefusal(err error) error {
+	if o.DryRun && writejob.IsRefusal(err) {
+		job.PrintNotice(o.Progress, "the import would be refused: %v", err)
+		return nil
+	}
+	return err
 }
 
 // ImportResult describes one run of an import.
 type ImportResult struct {
-	// WriteCounts leaves out the records that were compared, but has every deletion.
-	WriteCounts
+	// writejob.WriteCounts leaves out the records that were compared, but has every deletion.
+	writejob.WriteCounts
 	// Compared counts the records of a dry run, or those that were checked after a resume or a recovery.
-	Compared DifferenceCounts
+	Compared writejob.DifferenceCounts
 	// ConflictCount counts the records that ImportDefault left with the value of another client.
 	ConflictCount int64
 	IsResumed     bool
@@ -73,35 +88,44 @@ func (r ImportResult) IsEmpty() bool {
 
 // importWriters holds the two ways in which an import stores records, which share one rate limit.
 type importWriters struct {
-	direct     *batchWriter
-	reconciler *reconciler
+	direct     *writejob.BatchWriter
+	reconciler *writejob.Reconciler
 	// hasRecordsElsewhere is set by a reader that leaves a selected record to another segment.
 	hasRecordsElsewhere *atomic.Bool
 }
 
+// newImportWriters requires that options.record is identified.
 func newImportWriters(cluster *kvclient.Client, options ImportOptions, isIfAbsent bool) importWriters {
-	direct := newBatchWriter(cluster, options.Limiter)
-	direct.isIfAbsent = isIfAbsent
-	repairs := &batchWriter{cluster: cluster, isIfAbsent: isIfAbsent, limiter: direct.limiter, window: direct.window}
-	return importWriters{direct: direct, hasRecordsElsewhere: new(atomic.Bool), reconciler: &reconciler{writer: repairs, isDryRun: options.DryRun}}
+	direct := writejob.NewBatchWriter(cluster, options.Limiter)
+	direct.IsIfAbsent = isIfAbsent
+	direct.Cluster.Grant = options.record.NewGrant()
+	return importWriters{direct: direct, hasRecordsElsewhere: new(atomic.Bool), reconciler: &writejob.Reconciler{Writer: direct.Fork(), IsDryRun: options.DryRun}}
+}
+
+// stopPredecessors must follow the takeover. Afterwards no write of an earlier process applies in interval, however late
+// it arrives. Without a predecessor it sends nothing, so that a small import needs only the partitions that it writes to.
+func (w importWriters) stopPredecessors(ctx context.Context, interval position.Interval, hasPredecessor bool) error {
+	if !hasPredecessor {
+		return nil
+	}
+	if err := w.direct.Cluster.Grant.Open(ctx, interval); err != nil {
+		return fmt.Errorf("stop the earlier processes of the import: %w", err)
+	}
+	return nil
 }
 
 // getFirstWriter returns the writer for the records that no run has written yet.
-func (w importWriters) getFirstWriter() recordWriter {
-	if w.reconciler.isDryRun {
+func (w importWriters) getFirstWriter() writejob.RecordWriter {
+	if w.reconciler.IsDryRun {
 		return w.reconciler
 	}
 	return w.direct
 }
 
 func (w importWriters) getResult() ImportResult {
-	result := ImportResult{WriteCounts: w.direct.getCounts(), Compared: w.reconciler.getCounts(), HasRecordsElsewhere: w.hasRecordsElsewhere.Load()}
-	result.Deleted = w.countDeletions()
+	result := ImportResult{WriteCounts: w.direct.GetCounts(), Compared: w.reconciler.GetCounts(), HasRecordsElsewhere: w.hasRecordsElsewhere.Load()}
+	result.Deleted += w.reconciler.Writer.GetCounts().Deleted
 	return result
-}
-
-func (w importWriters) countDeletions() int64 {
-	return w.direct.deleted.Load() + w.reconciler.writer.deleted.Load()
 }
 
 func (o *ImportOptions) getWorkerCount() int { return cmp.Or(o.Workers, kvclient.DefaultWorkers) }
@@ -124,103 +148,4 @@ func (o *ImportOptions) getSelectedInterval() position.Interval {
 	}
 	start := position.OfKey(o.Key)
 	return position.Interval{Start: start, End: start.Successor()}
-}
-
-// importCheckpoint is the checkpoint of one input, one cluster and one selection.
-type importCheckpoint struct {
-	checkpointFile
-	// start and takeovers are those of ImportOptions.
-	start     checkpointFile
-	takeovers *takeoverRecords
-}
-
-// openImportCheckpoint starts or resumes the import of the input that inputID identifies. The caller must release the claim.
-func openImportCheckpoint(ctx context.Context, cluster *kvclient.Client, inputID string, options ImportOptions) (*importCheckpoint, error) {
-	scan := kvclient.ScanOptions{Interval: new(options.getInterval())}
-	start, err := cluster.NewCheckpoint(ctx, scan)
-	if err != nil {
-		return nil, err
-	}
-	jobName := fmt.Sprintf("import(%s, key=%q, prefix=%q, if-absent=%t)", inputID, options.Key, options.Prefix, options.Mode == ImportIfAbsent)
-	if !options.Segment.IsWhole() {
-		jobName += " in segment " + options.Segment.String()
-	}
-	checkpoint := &importCheckpoint{checkpointFile: checkpointFile{Job: jobName, Scan: start, path: options.CheckpointPath, identities: options.Identities}}
-	checkpoint.start, checkpoint.takeovers = options.start, options.takeovers
-	if options.DryRun {
-		checkpoint.path = ""
-		return checkpoint, nil
-	}
-	if checkpoint.path == "" {
-		checkpoint.path, err = prepareCachePath(defaultCheckpointPrefix+"%x.json", start.ClusterID+jobName)
-		if err != nil {
-			job.PrintNotice(options.Progress, "import cannot be resumed unless --checkpoint is given: %v", err)
-			return checkpoint, nil
-		}
-	}
-	if err := checkpoint.resume(scan, options.MaxCheckpointAge); err != nil {
-		return nil, err
-	}
-	if checkpoint.isResumed {
-		job.PrintNotice(options.Progress, "resuming from %s", checkpoint.path)
-	}
-	return checkpoint, checkpoint.registerImport()
-}
-
-// PrepareCacheDirectory creates the directory in which the user's jobs keep their state.
-func PrepareCacheDirectory() (string, error) {
-	directory, err := os.UserCacheDir()
-	if err != nil { // A scheduler may set no environment.
-		account, err := user.Current()
-		if err != nil {
-			return "", err
-		}
-		directory = filepath.Join(account.HomeDir, ".cache")
-	}
-	directory = filepath.Join(directory, "telwick")
-	return directory, os.MkdirAll(directory, 0o700)
-}
-
-// prepareCachePath returns a path in a directory that exists. nameFormat formats the digest of jobID.
-func prepareCachePath(nameFormat, jobID string) (string, error) {
-	directory, err := PrepareCacheDirectory()
-	if err != nil {
-		return "", err
-	}
-	digest := sha256.Sum256([]byte(jobID))
-	return filepath.Join(directory, fmt.Sprintf(nameFormat, digest[:16])), nil
-}
-
-// run runs work with periodic calls of save. It removes the checkpoint if work succeeds, so that
-// the same command is then a new import. A later process with the same checkpoint stops this one's writers.
-// save must be safe for concurrent use.
-func (c *importCheckpoint) run(ctx context.Context, writers importWriters, work func(context.Context) error, save func() error) error {
-	c.monitorDestination(ctx, writers.direct.cluster)
-	defer c.destination.Stop()
-	c.writer = writers.direct.cluster
-	writers.direct.cluster.SetWriteGuard(c.newWriteGuard(save))
-	defer writers.direct.cluster.SetWriteGuard(nil)
-	if err := c.stopOtherProcesses(); err != nil {
-		return err
-	}
-	if err := c.fenceEarlierWriter(ctx, writers.direct.cluster, save); err != nil {
-		return err
-	}
-	if err := save(); err != nil {
-		return c.describeWriteError(err)
-	}
-	workErr, saveErr := job.RunWithCheckpoints(ctx, work, save)
-	if err := cmp.Or(saveErr, c.checkClaim()); err != nil {
-		return err
-	}
-	if workErr != nil {
-		return errors.Join(workErr, save())
-	}
-	if err := c.stopOtherProcesses(); err != nil {
-		return err
-	}
-	if err := os.Remove(c.path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
 }

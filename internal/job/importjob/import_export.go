@@ -6,11 +6,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/writejob"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
@@ -18,6 +18,9 @@ import (
 // ImportExport writes the selected records of export to cluster, or resumes doing so. It checks
 // every file that it needs before the first write, so a refusal changes nothing.
 func ImportExport(ctx context.Context, cluster *kvclient.Client, export *archive.Export, options ImportOptions) (result ImportResult, err error) {
+	if err := options.startProcess(ctx, cluster); err != nil {
+		return result, err
+	}
 	if export.ClusterID == "" && len(export.Files)+len(export.CatchUpFiles) == 0 && options.AllowPartial {
 		return result, job.NewInputError("%s holds no part of an export; `telwick salvage` reads the directory of a node", export.Store)
 	}
@@ -46,12 +49,9 @@ func ImportExport(ctx context.Context, cluster *kvclient.Client, export *archive
 	if err != nil {
 		return result, err
 	}
-	defer checkpoint.releaseClaim()
 	r := &restorer{
 		cluster: cluster, export: export, checkpoint: checkpoint, options: options, prefix: prefix,
-		selection:  position.NewSet(options.getSelectedInterval().Intersect(position.OfPrefix(prefix))),
-		completion: newCompletionRecord(checkpoint.Scan.ClusterID, inputID, options),
-		pass:       newImportPass(cluster, inputID, options),
+		selection: position.NewSet(options.getSelectedInterval().Intersect(position.OfPrefix(prefix))),
 	}
 	if err := r.prepareMode(ctx); err != nil {
 		return result, err
@@ -65,13 +65,7 @@ func ImportExport(ctx context.Context, cluster *kvclient.Client, export *archive
 	if err := r.prepareWriters(ctx); err != nil {
 		return result, err
 	}
-	if err := r.adoptLatestDeletions(); err != nil {
-		return result, err
-	}
 	err = r.run(ctx)
-	if err == nil && !options.DryRun {
-		r.completion.save(options.Progress)
-	}
 	result = r.getResult()
 	if err == nil && result.IsEmpty() && !options.Segment.IsWhole() {
 		result.HasRecordsElsewhere, err = job.HasSelectedRecord(ctx, r.export, options.getSelectedInterval(), options.isSelected)
@@ -84,8 +78,6 @@ type restorer struct {
 	cluster    *kvclient.Client
 	export     *archive.Export
 	checkpoint *importCheckpoint
-	completion completionRecord
-	pass       *sharedPass
 	options    ImportOptions
 	// selection and prefix describe the keys, of all segments, that options select and export can hold.
 	selection *position.Set
@@ -93,21 +85,21 @@ type restorer struct {
 
 	writers importWriters
 	// guard is nil unless the mode is ImportDelete, and merger also in a dry run.
-	guard  *deletionGuard
-	merger *reconciler
+	guard  *writejob.DeletionGuard
+	merger *writejob.Reconciler
 	// pacedCount is the number of the merger's unchanged records that the rate limit has admitted.
 	pacedCount atomic.Int64
 	remaining  remainingSet
 	// contested holds the runs in which ImportDefault may have found an existing key.
 	contested remainingSet
-	saveMutex sync.Mutex
 }
 
 func (r *restorer) run(ctx context.Context) error {
 	checkpoint := r.checkpoint
 	unread, completed := checkpoint.Scan.Unread, checkpoint.getCompleted()
 	r.remaining.add(unread)
-	return checkpoint.run(ctx, r.writers, func(ctx context.Context) error {
+	checkpoint.updateProgress = r.updateCheckpoint
+	return checkpoint.run(ctx, r.writers, r.writers.reconciler.Deletions, func(ctx context.Context) error {
 		if err := r.takeEarlierRecoveries(ctx); err != nil {
 			return err
 		}
@@ -115,36 +107,14 @@ func (r *restorer) run(ctx context.Context) error {
 			return err
 		}
 		if r.options.DryRun && r.guard != nil {
-			return r.guard.reportRefusal(ctx, r.writers.reconciler.getCounts())
+			return r.guard.ReportRefusal(ctx, r.writers.reconciler.GetCounts())
 		}
 		// The check comes last, so that a job that is often interrupted still advances.
 		if err := r.repairIntervals(ctx, slices.Concat(completed.Intervals(), r.contested.listIntervals())); err != nil {
 			return err
 		}
-		if err := repairRecoveries(ctx, checkpoint.destination, r.options.Progress, r.repairRecovered); err != nil || r.merger == nil {
-			return err
-		}
-		r.merger.deletions.recordFinish(ctx)
-		return nil
-	}, r.saveCheckpoint)
-}
-
-// adoptLatestDeletions counts what an earlier process has deleted since this one read the checkpoint.
-func (r *restorer) adoptLatestDeletions() error {
-	if r.merger == nil || r.checkpoint.path == "" {
-		return nil
-	}
-	if err := r.checkpoint.stopOtherProcesses(); err != nil {
-		return err
-	}
-	latest, err := r.checkpoint.readLatest()
-	if err != nil {
-		return err
-	}
-	if latest.Import != nil && latest.Import.Deletions != nil {
-		r.merger.deletions.adoptCount(*latest.Import.Deletions)
-	}
-	return nil
+		return writejob.RepairRecoveries(ctx, checkpoint.destination, r.options.Progress, r.repairRecovered)
+	})
 }
 
 // takeEarlierRecoveries resets the count of deletions after a recovery since the previous run.
@@ -153,38 +123,36 @@ func (r *restorer) takeEarlierRecoveries(ctx context.Context) error {
 	if r.merger == nil || r.checkpoint.destination.HasSeenRestore() {
 		return nil
 	}
-	return repairRecoveries(ctx, r.checkpoint.destination, r.options.Progress, func(context.Context, []position.Interval) error {
-		r.merger.deletions.resetCount()
-		return nil
+	return writejob.RepairRecoveries(ctx, r.checkpoint.destination, r.options.Progress, func(ctx context.Context, _ []position.Interval) error {
+		return r.merger.Deletions.ResetCount(ctx)
 	})
 }
 
 func (r *restorer) repairRecovered(ctx context.Context, intervals []position.Interval) error {
 	if r.merger != nil {
-		r.merger.deletions.resetCount()
+		if err := r.merger.Deletions.ResetCount(ctx); err != nil {
+			return err
+		}
 	}
 	return r.repairIntervals(ctx, intervals)
 }
 
-func (r *restorer) saveCheckpoint() error {
-	r.saveMutex.Lock()
-	defer r.saveMutex.Unlock()
+func (r *restorer) updateCheckpoint() {
 	r.checkpoint.Scan.Unread = r.remaining.listIntervals()
 	if r.merger != nil {
-		state := r.merger.deletions.getState()
+		state := r.merger.Deletions.GetState()
 		if r.checkpoint.destination.HasSeenRestore() { // The next run repeats the lost deletions.
 			state.Count, state.Unacknowledged = 0, nil
 		}
 		r.checkpoint.Import.Deletions = state
 	}
-	return r.checkpoint.save()
 }
 
 func (r *restorer) getResult() ImportResult {
 	result := r.writers.getResult()
-	result.IsResumed = r.checkpoint.isResumed
+	result.IsResumed = r.checkpoint.IsResumed
 	if r.merger != nil {
-		result.Skipped = r.merger.unchanged.Load()
+		result.Skipped = r.merger.GetCounts().Unchanged
 	}
 	if r.options.Mode == ImportDefault {
 		result.Skipped, result.ConflictCount = 0, result.Compared.Kept
@@ -197,7 +165,7 @@ func (r *restorer) getResult() ImportResult {
 type runWriter func(context.Context, *kvclient.Run, position.Interval) error
 
 func (r *restorer) repairIntervals(ctx context.Context, intervals []position.Interval) error {
-	return r.restoreIntervals(ctx, "compare", r.writers.reconciler.writeRun, intervals)
+	return r.restoreIntervals(ctx, "compare", r.writers.reconciler.WriteRun, intervals)
 }
 
 func (r *restorer) restoreIntervals(ctx context.Context, phase string, write runWriter, intervals []position.Interval) error {
@@ -212,7 +180,7 @@ func (r *restorer) restoreIntervals(ctx context.Context, phase string, write run
 	rand.Shuffle(len(parts), func(i, j int) { parts[i], parts[j] = parts[j], parts[i] })
 
 	workerCount := r.options.getWorkerCount()
-	pipeline, ctx := newRunPipeline(ctx, 2*workerCount)
+	pipeline, ctx := writejob.NewRunPipeline(ctx, 2*workerCount)
 	// The writes outlive the reader of their part, so they must not use its context.
 	writeRun := func(run *kvclient.Run, covered position.Interval) error {
 		if err := write(ctx, run, covered); err != nil {
@@ -222,7 +190,7 @@ func (r *restorer) restoreIntervals(ctx context.Context, phase string, write run
 		meter.AddInterval(covered, run.RecordCount())
 		return nil
 	}
-	return pipeline.run(func() error {
+	return pipeline.Run(func() error {
 		return job.ProcessConcurrently(ctx, workerCount, parts, func(ctx context.Context, part position.Interval) error {
 			return r.restorePart(ctx, part, pipeline, writeRun)
 		})
@@ -230,23 +198,23 @@ func (r *restorer) restoreIntervals(ctx context.Context, phase string, write run
 }
 
 // restorePart cuts part into runs with consecutive intervals, and starts their writes.
-func (r *restorer) restorePart(ctx context.Context, part position.Interval, pipeline *runPipeline,
+func (r *restorer) restorePart(ctx context.Context, part position.Interval, pipeline *writejob.RunPipeline,
 	writeRun func(*kvclient.Run, position.Interval) error) error {
 	cursor := r.export.NewCursor(part)
 	defer cursor.Close()
-	getMaxBlockRecords := r.writers.direct.getMaxBatchCount
+	getMaxBlockRecords := r.writers.direct.GetMaxBatchCount
 	if len(r.options.Key) > 0 || len(r.options.Prefix) > 0 {
 		getMaxBlockRecords = func() int { return 1 }
 	}
 	chunk, err := cursor.NextChunk(ctx, getMaxBlockRecords())
 	for err == nil && !part.IsEmpty() {
 		var run *kvclient.Run
-		run, err = pipeline.takeRun(ctx)
+		run, err = pipeline.TakeRun(ctx)
 		if err != nil {
 			return err
 		}
 		var last position.Position
-		for err == nil && chunk.First != nil && (!r.options.isSelected(chunk.First.Key) || addChunk(run, chunk, r.writers.direct.getMaxBatchCount())) {
+		for err == nil && chunk.First != nil && (!r.options.isSelected(chunk.First.Key) || addChunk(run, chunk, r.writers.direct.GetMaxBatchCount())) {
 			last = chunk.Last
 			chunk, err = cursor.NextChunk(ctx, getMaxBlockRecords())
 		}
@@ -258,7 +226,7 @@ func (r *restorer) restorePart(ctx context.Context, part position.Interval, pipe
 			covered.End = position.FindSeparator(last, chunk.First.Position())
 		}
 		part.Start = covered.End
-		pipeline.startWrite(run, func() error { return writeRun(run, covered) })
+		pipeline.StartWrite(run, func() error { return writeRun(run, covered) })
 	}
 	return err
 }

@@ -5,14 +5,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"time"
 
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
+	"github.com/telwick/telwick/internal/job/continuity"
 	"github.com/telwick/telwick/internal/job/segment"
+	"github.com/telwick/telwick/internal/job/writejob"
 	"github.com/telwick/telwick/internal/kvclient"
-	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
 
@@ -36,25 +35,10 @@ const (
 // it is of a release in which ImportDefault overwrote.
 type importState struct {
 	// Mode is that of the latest run. It may change, because a resumed run compares every completed interval.
-	Mode      ImportMode     `json:"mode,omitempty"`
-	Deletions *deletionState `json:"deletions,omitempty"`
+	Mode      ImportMode              `json:"mode,omitempty"`
+	Deletions *writejob.DeletionState `json:"deletions,omitempty"`
 	// Rounds identifies the state of a continuous backup, which may have grown by the time of a resume.
 	Rounds []int `json:"rounds,omitempty"`
-}
-
-// defaultImportLifetime is how long the records of a segment of ImportDefault are known to be its own.
-const defaultImportLifetime = 30 * 24 * time.Hour
-
-// newImportPass returns nil for the modes that refuse no cluster.
-func newImportPass(cluster *kvclient.Client, inputID string, options ImportOptions) *sharedPass {
-	description := fmt.Sprintf("import of %s, key=%q, prefix=%q, mode=%s", inputID, options.Key, options.Prefix, options.Mode)
-	switch options.Mode {
-	case ImportDefault:
-		return newSharedPass(cluster, description, defaultImportLifetime, options.Process)
-	case ImportDelete:
-		return newSharedPass(cluster, description, cmp.Or(options.MaxCheckpointAge, kvclient.DefaultMaxCheckpointAge), options.Process)
-	}
-	return nil
 }
 
 // getSelectedPrefix returns the prefix of the keys that options select and export can hold. It
@@ -70,47 +54,36 @@ func getSelectedPrefix(export *archive.Export, options ImportOptions) (prefix []
 // prepareMode records the mode in the checkpoint, and applies the refusal of ImportDefault.
 func (r *restorer) prepareMode(ctx context.Context) error {
 	checkpoint, mode := r.checkpoint, r.options.Mode
-	isInterrupted := checkpoint.isResumed && !r.completion.isAfter(checkpoint.Scan.StartTime)
-	if isInterrupted && checkpoint.Import == nil && mode == ImportDefault {
+	if checkpoint.IsResumed && checkpoint.Import == nil && mode == ImportDefault {
 		r.options.Mode = ImportOverwrite
 		return nil
 	}
-	isExempt := isInterrupted && checkpoint.Import != nil && checkpoint.Import.Mode == ImportDefault
+	isExempt := checkpoint.IsResumed && checkpoint.Import != nil && checkpoint.Import.Mode == ImportDefault
 	checkpoint.Import = cmp.Or(checkpoint.Import, &importState{})
 	checkpoint.Import.Mode = mode
+	if mode != ImportDelete {
+		checkpoint.Import.Deletions = nil // This run reserves none. The record keeps their count.
+	}
 	if mode != ImportDefault || isExempt {
 		return nil
 	}
-	err := r.checkSelectionIsEmpty(ctx)
-	if err == nil {
-		err = r.checkUnstartedSegments(ctx)
-	}
-	return r.applyRefusal(err)
-}
-
-// applyRefusal returns err, except that a dry run only prints a refusal.
-func (r *restorer) applyRefusal(err error) error {
-	if r.options.DryRun && pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT) {
-		job.PrintNotice(r.options.Progress, "the import would be refused: %v", err)
-		return nil
-	}
-	return err
+	return r.options.applyRefusal(r.options.record.RunCheck(ctx, func() error { return r.checkSelectionIsEmpty(ctx) }))
 }
 
 // prepareState refuses a stale state. It keeps an import of a continuous backup at the state with which it began, and checks the rounds of that.
 func (r *restorer) prepareState(ctx context.Context) (err error) {
 	if !r.export.IsContinuous() {
-		return r.applyRefusal(r.checkStateIsCurrent())
+		return r.options.applyRefusal(r.checkStateIsCurrent())
 	}
 	state := cmp.Or(r.checkpoint.Import, &importState{})
-	if state.Rounds != nil && !r.completion.isAfter(r.checkpoint.Scan.StartTime) {
+	if state.Rounds != nil {
 		r.export, err = r.export.AtSequences(ctx, state.Rounds)
 		if err != nil {
 			return err
 		}
 		job.PrintNotice(r.options.Progress, "as in the interrupted import, %s", r.export.DescribeState())
 	}
-	if err := r.applyRefusal(r.checkStateIsCurrent()); err != nil {
+	if err := r.options.applyRefusal(r.checkStateIsCurrent()); err != nil {
 		return err
 	}
 	state.Rounds, r.export = r.export.ListSequences(), r.export.Focus(r.getReadInterval())
@@ -118,12 +91,12 @@ func (r *restorer) prepareState(ctx context.Context) (err error) {
 }
 
 func (r *restorer) mustCountDeletions() bool {
-	return r.options.Mode == ImportDelete && r.checkpoint.Import.Deletions == nil
+	return r.options.Mode == ImportDelete && (r.checkpoint.Import.Deletions == nil || !r.options.record.HasReservation())
 }
 
-// getReadInterval returns the part of the export that the run may read. The count of deletions covers all segments.
+// getReadInterval returns the part of the export that the run may read. The count of deletions that admits the job covers all segments.
 func (r *restorer) getReadInterval() position.Interval {
-	if r.mustCountDeletions() {
+	if r.mustCountDeletions() && !r.options.record.IsAdmitted() {
 		return r.options.getSelectedInterval()
 	}
 	return r.checkpoint.Scan.Interval
@@ -138,58 +111,28 @@ func (r *restorer) checkStateIsCurrent() error {
 		archive.FormatTime(r.export.GetSyncTime()), r.options.Mode)
 }
 
-// checkSelectionIsEmpty refuses a cluster that has a selected key in the segment. Elsewhere, the other segments
-// may already have written theirs, so it checks only that the export has the first key of each of a few intervals.
+// checkSelectionIsEmpty refuses a cluster that has a selected key in any segment, unless the job has been admitted.
 func (r *restorer) checkSelectionIsEmpty(ctx context.Context) error {
-	workerCount := r.options.getWorkerCount()
-	intervals := job.SplitScope(r.selection, r.options.Segment, workerCount)
-	own := r.options.Segment.Interval()
-	// Without --at, the segments may import different states of a continuous backup.
-	if !r.export.IsContinuous() || !r.export.GetRequestedTime().IsZero() {
-		others := r.selection.Clone()
-		others.Remove(own)
-		intervals = append(intervals, job.SplitScope(others, segment.Segment{}, workerCount)...)
+	if r.options.record.IsAdmitted() {
+		return nil
 	}
+	workerCount := r.options.getWorkerCount()
+	intervals := job.SplitScope(r.selection, segment.Segment{}, workerCount)
 	return job.ProcessConcurrently(ctx, workerCount, intervals, func(ctx context.Context, interval position.Interval) error {
 		key, err := job.FindFirstKey(ctx, r.cluster, interval, r.prefix)
 		if key == nil {
 			return err
 		}
-		if !own.Contains(position.OfKey(key)) {
-			if isForeign, err := isForeignKey(ctx, r.export, key); !isForeign {
-				return err
-			}
-		}
-		return newExistingKeyError(key)
+		return job.NewInputError("the cluster already has selected keys, such as %.200q. If --endpoints is the right cluster, pass --if-absent "+
+			"to keep its records, --overwrite to replace them, or --delete to also remove the keys that the export lacks", key)
 	})
-}
-
-func newExistingKeyError(key []byte) error {
-	return job.NewInputError("the cluster already has selected keys, such as %.200q. If --endpoints is the right cluster, pass --if-absent "+
-		"to keep its records, --overwrite to replace them, or --delete to also remove the keys that the export lacks", key)
-}
-
-// isForeignKey reports whether no import of export can have written key. A damaged file proves nothing, and its own segment reports it.
-func isForeignKey(ctx context.Context, export *archive.Export, key []byte) (bool, error) {
-	selection := ImportOptions{Key: key}
-	if len(export.FindIncomplete(selection.getSelectedInterval()).Intervals()) > 0 {
-		return false, nil
-	}
-	isFound, err := job.SearchExport(ctx, export, selection.getSelectedInterval(), selection.isSelected)
-	if errors.Is(err, archive.ErrCorrupt) {
-		return false, nil
-	}
-	return err == nil && !isFound, err
 }
 
 // prepareWriters also applies the limit on deletions.
 func (r *restorer) prepareWriters(ctx context.Context) (err error) {
 	mode := r.options.Mode
 	r.writers = newImportWriters(r.cluster, r.options, mode == ImportIfAbsent || (mode == ImportDefault && !r.options.DryRun))
-	r.writers.reconciler.prefix = r.prefix
-	if mode != ImportDelete && !r.options.DryRun { // prepareMode may have replaced ImportDefault.
-		return r.pass.recordStart(ctx)
-	}
+	r.writers.reconciler.Prefix = r.prefix
 	if mode != ImportDelete {
 		return nil
 	}
@@ -197,13 +140,27 @@ func (r *restorer) prepareWriters(ctx context.Context) (err error) {
 	if err != nil || r.options.DryRun {
 		return err
 	}
-	budget, err := r.guard.planBudget(ctx, r.checkpoint.Import.Deletions)
-	if err != nil {
-		return err
+	budget, err := r.prepareBudget(ctx)
+	r.merger, r.writers.reconciler.Deletions = &writejob.Reconciler{Writer: r.writers.direct, Prefix: r.prefix, Deletions: budget}, budget
+	return err
+}
+
+func (r *restorer) prepareBudget(ctx context.Context) (*writejob.DeletionBudget, error) {
+	saved := r.checkpoint.Import.Deletions
+	if !r.mustCountDeletions() {
+		return r.guard.ResumeBudget(*saved)
+	} else if saved == nil {
+		return r.guard.PlanBudget(ctx, nil, false)
 	}
-	budget.saveCheckpoint = r.saveCheckpoint
-	r.merger, r.writers.reconciler.deletions = &reconciler{writer: r.writers.direct, prefix: r.prefix, deletions: budget}, budget
-	return nil
+	// Whatever has lost the reservation may have brought the deleted keys back, which would then count twice.
+	err := continuity.CheckOnce(ctx, r.cluster, continuity.Options{
+		Interval: r.checkpoint.Scan.Interval, Saved: continuity.GetSavedWatermarks(r.checkpoint.Watermarks),
+	})
+	_, hasLostWrites := errors.AsType[*continuity.RollbackError](err)
+	if err != nil && !hasLostWrites {
+		return nil, err
+	}
+	return r.guard.PlanBudget(ctx, saved, hasLostWrites)
 }
 
 // getReadableSelection leaves out the intervals for which r.export has no file. The pass skips them too.
@@ -215,13 +172,18 @@ func (r *restorer) getReadableSelection() *position.Set {
 	return scope
 }
 
-func (r *restorer) newDeletionGuard(ctx context.Context) (*deletionGuard, error) {
+func (r *restorer) newDeletionGuard(ctx context.Context) (guard *writejob.DeletionGuard, err error) {
+	guard = &writejob.DeletionGuard{
+		Source: job.Source{Export: r.export}, Record: r.options.record, Scope: r.getReadableSelection(), Prefix: r.prefix,
+		MaxDeletes: r.options.MaxDeletes, WorkerCount: r.options.getWorkerCount(), Process: r.options.Process,
+		Advice: "check the export, the selection and --endpoints",
+	}
+	if r.options.record.IsAdmitted() { // An export does not change.
+		return guard, nil
+	}
 	hasRecord, err := job.HasSelectedRecord(ctx, r.export, r.options.getSelectedInterval(), r.options.isSelected)
-	return &deletionGuard{
-		source: job.Source{Export: r.export}, isSourceEmpty: !hasRecord, destination: r.cluster, scope: r.getReadableSelection(), prefix: r.prefix,
-		maxDeletes: r.options.MaxDeletes, workerCount: r.options.getWorkerCount(), Process: r.options.Process,
-		advice: "check the export, the selection and --endpoints", pass: r.pass, checkClaim: r.checkpoint.checkClaim,
-	}, err
+	guard.IsSourceEmpty = !hasRecord
+	return guard, err
 }
 
 // writeUnreadRun is the runWriter for the intervals that no earlier run has completed.
@@ -229,10 +191,10 @@ func (r *restorer) writeUnreadRun(ctx context.Context, run *kvclient.Run, interv
 	if r.merger != nil {
 		return r.mergeRun(ctx, run, interval)
 	}
-	skippedCount := r.writers.direct.skipped.Load()
-	err := r.writers.getFirstWriter().writeRun(ctx, run, interval)
+	skippedCount := r.writers.direct.GetCounts().Skipped
+	err := r.writers.getFirstWriter().WriteRun(ctx, run, interval)
 	// A skip in a concurrent run costs only a needless comparison of this one.
-	if r.options.Mode == ImportDefault && r.writers.direct.skipped.Load() != skippedCount {
+	if r.options.Mode == ImportDefault && r.writers.direct.GetCounts().Skipped != skippedCount {
 		r.contested.add([]position.Interval{interval})
 	}
 	return err
@@ -240,12 +202,12 @@ func (r *restorer) writeUnreadRun(ctx context.Context, run *kvclient.Run, interv
 
 // mergeRun also charges the rate limit for the records that need no write.
 func (r *restorer) mergeRun(ctx context.Context, run *kvclient.Run, interval position.Interval) error {
-	if err := r.merger.writeRun(ctx, run, interval); err != nil {
+	if err := r.merger.WriteRun(ctx, run, interval); err != nil {
 		return err
 	}
-	pacedCount, unchangedCount := r.pacedCount.Load(), r.merger.unchanged.Load()
+	pacedCount, unchangedCount := r.pacedCount.Load(), r.merger.GetCounts().Unchanged
 	if !r.pacedCount.CompareAndSwap(pacedCount, unchangedCount) {
 		return nil // Another run has charged, and the next one charges the rest.
 	}
-	return r.options.Limiter.Wait(ctx, int(unchangedCount-pacedCount), r.writers.direct.getMaxBatchCount())
+	return r.options.Limiter.Wait(ctx, int(unchangedCount-pacedCount), r.writers.direct.GetMaxBatchCount())
 }

@@ -2,13 +2,13 @@ package importjob
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"sync/atomic"
 
 	"github.com/telwick/telwick/internal/base/interruption"
@@ -17,20 +17,22 @@ import (
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/continuity"
 	"github.com/telwick/telwick/internal/job/textfile"
+	"github.com/telwick/telwick/internal/job/writejob"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
 
 // ImportText writes the selected records of JSON Lines or CSV to cluster, with the result of
 // writing them in the order of their lines.
 //
-// A source that passes IsResumable or has key fields is checked completely before the first write.
+// A source that passes isResumable or has key fields is checked completely before the first write.
 // Any other source is read once, so an error in it can follow writes.
 func ImportText(ctx context.Context, cluster *kvclient.Client, source io.Reader, options ImportOptions) (ImportResult, error) {
-	if _, err := cluster.GetClusterID(ctx); err != nil {
+	if err := options.startProcess(ctx, cluster); err != nil {
 		return ImportResult{}, err
 	}
-	if IsResumable(source) {
+	if isResumable(source) {
 		file := source.(*os.File)
 		if err := checkQuarantinedFile(file.Name(), options.Mode); err != nil {
 			return ImportResult{}, err
@@ -51,21 +53,45 @@ func ImportText(ctx context.Context, cluster *kvclient.Client, source io.Reader,
 	if len(options.KeySpec.Fields) > 0 {
 		return importSpooled(ctx, cluster, pipeReader, options)
 	}
+	return importStream(ctx, cluster, pipeReader, options)
+}
+
+// importStream writes the records of source as it reads them. Only --job-id can relate two such processes.
+func importStream(ctx context.Context, cluster *kvclient.Client, source io.Reader, options ImportOptions) (ImportResult, error) {
+	inputID := "stream"
+	if options.JobID == "" {
+		inputID += " " + rand.Text()
+	}
+	identifyJob(inputID, options, 0)
+	if err := options.applyRefusal(options.record.Inspect(ctx)); err != nil {
+		return ImportResult{}, err
+	}
 	monitor := continuity.Start(ctx, cluster, continuity.Options{Interval: options.getInterval(), Advice: "Send the whole input again."})
 	defer monitor.Stop()
 	writers := newImportWriters(cluster, options, options.Mode == ImportIfAbsent)
+	if !options.DryRun {
+		if _, err := options.record.TakeOver(ctx, &pb.SegmentState{}, nil); err != nil {
+			return ImportResult{}, err
+		}
+		if err := writers.stopPredecessors(ctx, options.getInterval(), options.record.GetUnfinishedState() != nil); err != nil {
+			return ImportResult{}, err
+		}
+	}
 	readRecords := func(ctx context.Context, visit func(page.Record) error) error {
-		return newTextInput(options).readStream(ctx, pipeReader, visit)
+		return newTextInput(options).readStream(ctx, source, visit)
 	}
 	err := (&textPass{options: options, writers: writers, acknowledgedCount: new(atomic.Int64)}).writeRecords(ctx, readRecords)
 	if err == nil {
 		err = monitor.Check(ctx)
 	}
+	if err == nil && !options.DryRun {
+		err = options.record.Finish(ctx)
+	}
 	return writers.getResult(), err
 }
 
-// IsResumable reports whether source is a regular file other than standard input.
-func IsResumable(source io.Reader) bool {
+// isResumable reports whether source is a regular file other than standard input.
+func isResumable(source io.Reader) bool {
 	file, ok := source.(*os.File)
 	if !ok || file == os.Stdin {
 		return false
@@ -74,8 +100,8 @@ func IsResumable(source io.Reader) bool {
 	return err == nil && info.Mode().IsRegular()
 }
 
-// IsTextDirectory reports whether directory has entries, and none of them is a file of an export.
-func IsTextDirectory(directory string) bool {
+// isTextDirectory reports whether directory has entries, and none of them is a file of an export.
+func isTextDirectory(directory string) bool {
 	if _, err := os.Stat(filepath.Join(directory, archive.ContinuousName)); err == nil {
 		return false // Its listing grows with its rounds.
 	}
@@ -83,8 +109,8 @@ func IsTextDirectory(directory string) bool {
 	return err == nil && len(entries) > 0 && !slices.ContainsFunc(entries, func(entry os.DirEntry) bool { return archive.IsExportFileName(entry.Name()) })
 }
 
-// ImportTextDirectory imports the text files under directory as one input, in lexical order.
-func ImportTextDirectory(ctx context.Context, cluster *kvclient.Client, directory string, options ImportOptions) (ImportResult, error) {
+// importTextDirectory imports the text files under directory as one input, in lexical order.
+func importTextDirectory(ctx context.Context, cluster *kvclient.Client, directory string, options ImportOptions) (ImportResult, error) {
 	input := newTextInput(options)
 	dataFiles, err := textfile.ListDataFiles(ctx, directory, textfile.ListOptions{
 		IsExportFile: archive.IsExportFileName,
@@ -102,9 +128,6 @@ func ImportTextDirectory(ctx context.Context, cluster *kvclient.Client, director
 			return ImportResult{}, err
 		}
 		input.size += dataFile.Size
-	}
-	if _, err := cluster.GetClusterID(ctx); err != nil {
-		return ImportResult{}, err
 	}
 	return importInput(ctx, cluster, input, options)
 }
@@ -163,7 +186,6 @@ func importInput(ctx context.Context, cluster *kvclient.Client, input *textInput
 	if err != nil {
 		return result, err
 	}
-	defer checkpoint.releaseClaim()
 	writers := newImportWriters(cluster, options, options.Mode == ImportIfAbsent)
 	var acknowledgedCount atomic.Int64
 	acknowledgedCount.Store(checkpoint.RecordCount)
@@ -175,24 +197,19 @@ func importInput(ctx context.Context, cluster *kvclient.Client, input *textInput
 		}
 		return err
 	}
-	var saveMutex sync.Mutex
-	err = checkpoint.run(ctx, writers, func(ctx context.Context) error {
-		if checkpoint.isResumed {
+	checkpoint.updateProgress = func() { checkpoint.RecordCount = acknowledgedCount.Load() }
+	err = checkpoint.run(ctx, writers, nil, func(ctx context.Context) error {
+		if checkpoint.IsResumed {
 			checkpoint.destination.MarkUsed(options.getInterval())
 		}
 		if err := runPass(ctx, nil); err != nil {
 			return err
 		}
-		return repairRecoveries(ctx, checkpoint.destination, options.Progress, func(ctx context.Context, recovered []position.Interval) error {
+		return writejob.RepairRecoveries(ctx, checkpoint.destination, options.Progress, func(ctx context.Context, recovered []position.Interval) error {
 			return runPass(ctx, position.NewSet(recovered...))
 		})
-	}, func() error {
-		saveMutex.Lock()
-		defer saveMutex.Unlock()
-		checkpoint.RecordCount = acknowledgedCount.Load()
-		return checkpoint.save()
 	})
 	result = writers.getResult()
-	result.IsResumed = checkpoint.isResumed
+	result.IsResumed = checkpoint.IsResumed
 	return result, err
 }

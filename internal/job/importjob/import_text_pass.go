@@ -10,6 +10,7 @@ import (
 
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/job/progress"
+	"github.com/telwick/telwick/internal/job/writejob"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
@@ -39,7 +40,7 @@ type textPass struct {
 }
 
 type textBatch struct {
-	*batch
+	*writejob.Batch
 	// indexes maps the hash of each whole key to one of its mutations.
 	indexes map[uint64]int
 	// endCount is the number of records in the input up to the end of the batch.
@@ -61,7 +62,7 @@ func (t *textPass) writeRecords(ctx context.Context, readRecords recordSource) e
 			isSelected = false
 			t.writers.hasRecordsElsewhere.Store(true)
 		}
-		if recordCount == t.comparedCount+1 || (isSelected && !pending.canAdd(record.Key, record.Value)) {
+		if recordCount == t.comparedCount+1 || (isSelected && !pending.CanAdd(record.Key, record.Value)) {
 			if err := t.startBatch(ctx, pending, recordCount-1); err != nil {
 				return err
 			}
@@ -87,12 +88,11 @@ func (t *textPass) writeRecords(ctx context.Context, readRecords recordSource) e
 
 func (t *textPass) takeBatch() *textBatch {
 	if len(t.free) == 0 {
-		return &textBatch{batch: t.writers.direct.newBatch(textBatchSize), indexes: map[uint64]int{}, result: make(chan error, 1)}
+		return &textBatch{Batch: t.writers.direct.NewBatch(textBatchSize), indexes: map[uint64]int{}, result: make(chan error, 1)}
 	}
 	taken := t.free[len(t.free)-1]
 	t.free = t.free[:len(t.free)-1]
-	taken.reset()
-	taken.maxCount = t.writers.direct.getMaxBatchCount()
+	taken.Reset()
 	clear(taken.indexes)
 	return taken
 }
@@ -100,12 +100,12 @@ func (t *textPass) takeBatch() *textBatch {
 func (t *textPass) addRecord(pending *textBatch, record page.Record) {
 	hash := xxh3.Hash(record.Key)
 	// A batch applies the last mutation of a key, but with IfAbsent the first line wins.
-	if index, ok := pending.indexes[hash]; ok && t.writers.direct.isIfAbsent && bytes.Equal(pending.mutations[index].Key, record.Key) {
-		t.writers.direct.skipped.Add(1)
+	if index, ok := pending.indexes[hash]; ok && t.writers.direct.IsIfAbsent && bytes.Equal(pending.Mutations[index].Key, record.Key) {
+		t.writers.direct.CountSkipped()
 		return
 	}
-	pending.indexes[hash] = len(pending.mutations)
-	pending.add(kvclient.Mutation{Key: record.Key, Value: record.Value, IfAbsent: t.writers.direct.isIfAbsent})
+	pending.indexes[hash] = len(pending.Mutations)
+	pending.Add(kvclient.Mutation{Key: record.Key, Value: record.Value, IfAbsent: t.writers.direct.IsIfAbsent})
 }
 
 func (t *textPass) startBatch(ctx context.Context, pending *textBatch, endCount int64) error {
@@ -123,7 +123,7 @@ func (t *textPass) startBatch(ctx context.Context, pending *textBatch, endCount 
 	if endCount <= t.comparedCount {
 		writer = t.writers.reconciler
 	}
-	go func() { pending.result <- writer.write(ctx, pending.mutations) }()
+	go func() { pending.result <- writer.Write(ctx, pending.Mutations) }()
 	return nil
 }
 
@@ -148,7 +148,7 @@ func (t *textPass) waitForOldest() error {
 	}
 	t.completedCount = oldest.endCount
 	t.acknowledgedCount.Store(max(t.completedCount, t.comparedCount))
-	t.meter.Add(fraction, len(oldest.mutations))
+	t.meter.Add(fraction, len(oldest.Mutations))
 	t.free = append(t.free, oldest)
 	return nil
 }

@@ -145,6 +145,8 @@ func (s *writeStorage) decodeField(f field) bool {
 		r.LockGeneration = f.integer
 	case 11<<3 | bytesTag:
 		r.OtherPartKeys = append(r.OtherPartKeys, f.bytes)
+	case 76<<3 | fixed64Tag:
+		r.GrantToken = f.integer
 	default:
 		return false
 	}

@@ -49,7 +49,7 @@ func populate(t *testing.T, message protoreflect.Message) {
 			protoreflect.BytesKind:   protoreflect.ValueOfBytes([]byte(field.Name())),
 		}[field.Kind()]
 		switch {
-		case field.Name() == "lock_change": // It is rare, and has no value to copy.
+		case field.Name() == "lock_change", field.Name() == "grant_request": // They are rare, and have no value to copy.
 		case field.Message() != nil && field.IsList():
 			populate(t, message.Mutable(field).List().AppendMutable().Message())
 		case field.Message() != nil:

@@ -49,8 +49,10 @@ const (
 	WriteRun
 	// WriteLockChange replaces the lock of an interval.
 	WriteLockChange
-	// WriteFence makes the partition refuse the later requests of ClientId; see FenceSequence.
+	// WriteFence makes the partition refuse the later requests of ClientId; see FenceSequence. Only release 0.3.0 sends it.
 	WriteFence
+	// WriteGrant changes no state; see GrantRequest.
+	WriteGrant
 )
 
 // Kind returns the action of r. Validate refuses a request with the fields of several.
@@ -58,6 +60,8 @@ func (r *WriteRequest) Kind() WriteKind {
 	switch {
 	case r.Sequence == FenceSequence:
 		return WriteFence
+	case r.GrantRequest != nil:
+		return WriteGrant
 	case r.Run != nil:
 		return WriteRun
 	case r.LockChange != nil:

@@ -1,8 +1,9 @@
 package pb
 
 import (
-	"google.golang.org/protobuf/proto"
 	"math"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/position"
 )
@@ -98,10 +99,13 @@ func (c *LockChange) validate() error {
 // A fence carries a lock change without effect, which gives it an interval.
 const FenceSequence = math.MaxUint64
 
-// Interval returns the interval of a run or a lock change.
+// Interval returns the interval of a run, a grant request or a lock change.
 func (r *WriteRequest) Interval() position.Interval {
 	if r.Run != nil {
 		return r.Run.Interval()
+	}
+	if r.GrantRequest != nil {
+		return r.GrantRequest.Interval()
 	}
 	return r.LockChange.GetNext().Interval()
 }

@@ -592,6 +592,8 @@ type Error struct {
 	// With PERMISSION_DENIED: the mutations whose keys a copy has locked.
 	LockedOrdinals []uint32   `protobuf:"varint,16,rep,packed,name=locked_ordinals,json=lockedOrdinals,proto3" json:"locked_ordinals,omitempty"`
 	CutFailure     CutFailure `protobuf:"varint,65,opt,name=cut_failure,json=cutFailure,proto3,enum=telwick.internal.CutFailure" json:"cut_failure,omitempty"`
+	// With FAILED_PRECONDITION: the leader does not know WriteRequest.grant_token.
+	IsGrantMissing bool `protobuf:"varint,75,opt,name=is_grant_missing,json=isGrantMissing,proto3" json:"is_grant_missing,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -687,6 +689,13 @@ func (x *Error) GetCutFailure() CutFailure {
 		return x.CutFailure
 	}
 	return CutFailure_CUT_FAILURE_NONE
+}
+
+func (x *Error) GetIsGrantMissing() bool {
+	if x != nil {
+		return x.IsGrantMissing
+	}
+	return false
 }
 
 // NodeProcess is one process of a node, as another node knows it.
@@ -847,7 +856,7 @@ type WriteRequest struct {
 	// Unix milliseconds. It only orders eviction from the deduplication table.
 	IssuedAt  int64       `protobuf:"varint,4,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`
 	Mutations []*Mutation `protobuf:"bytes,5,rep,name=mutations,proto3" json:"mutations,omitempty"`
-	// A request has mutations, a run or a lock change.
+	// A request has mutations, a run, a lock change or a grant request.
 	Run *Run `protobuf:"bytes,6,opt,name=run,proto3" json:"run,omitempty"`
 	// The client's next write waits for this one. The leader clears it before the request enters the log.
 	IsSequential bool `protobuf:"varint,7,opt,name=is_sequential,json=isSequential,proto3" json:"is_sequential,omitempty"`
@@ -858,7 +867,10 @@ type WriteRequest struct {
 	LockChange     *LockChange `protobuf:"bytes,10,opt,name=lock_change,json=lockChange,proto3" json:"lock_change,omitempty"`
 	// Keys of other parts of a divided request, which share its ID. A partition that owns one refuses this part,
 	// because it would take that part for a duplicate. The leader clears it too.
-	OtherPartKeys [][]byte `protobuf:"bytes,11,rep,name=other_part_keys,json=otherPartKeys,proto3" json:"other_part_keys,omitempty"`
+	OtherPartKeys [][]byte      `protobuf:"bytes,11,rep,name=other_part_keys,json=otherPartKeys,proto3" json:"other_part_keys,omitempty"`
+	GrantRequest  *GrantRequest `protobuf:"bytes,75,opt,name=grant_request,json=grantRequest,proto3" json:"grant_request,omitempty"`
+	// Unless it is 0, only the leader that has issued this token, and not revoked it, proposes the request. The leader clears it too.
+	GrantToken    uint64 `protobuf:"fixed64,76,opt,name=grant_token,json=grantToken,proto3" json:"grant_token,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -968,6 +980,20 @@ func (x *WriteRequest) GetOtherPartKeys() [][]byte {
 		return x.OtherPartKeys
 	}
 	return nil
+}
+
+func (x *WriteRequest) GetGrantRequest() *GrantRequest {
+	if x != nil {
+		return x.GrantRequest
+	}
+	return nil
+}
+
+func (x *WriteRequest) GetGrantToken() uint64 {
+	if x != nil {
+		return x.GrantToken
+	}
+	return 0
 }
 
 // Run puts records that are already sorted and compressed. Its effect is that of one mutation for
@@ -1180,8 +1206,10 @@ type WriteResponse struct {
 	// The mutations whose condition failed, which had no effect.
 	FailedOrdinals []uint32   `protobuf:"varint,2,rep,packed,name=failed_ordinals,json=failedOrdinals,proto3" json:"failed_ordinals,omitempty"`
 	Watermark      *Watermark `protobuf:"bytes,3,opt,name=watermark,proto3" json:"watermark,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The answer to a grant request.
+	GrantToken    uint64 `protobuf:"fixed64,75,opt,name=grant_token,json=grantToken,proto3" json:"grant_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WriteResponse) Reset() {
@@ -1233,6 +1261,13 @@ func (x *WriteResponse) GetWatermark() *Watermark {
 		return x.Watermark
 	}
 	return nil
+}
+
+func (x *WriteResponse) GetGrantToken() uint64 {
+	if x != nil {
+		return x.GrantToken
+	}
+	return 0
 }
 
 // GetRequest reads keys of one partition linearizably, on any of its replicas.
@@ -2859,7 +2894,7 @@ var File_internal_protocol_pb_partition_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\n" +
-	"$internal/protocol/pb/partition.proto\x12\x10telwick.internal\x1a\x1einternal/protocol/pb/cut.proto\x1a\x1finternal/protocol/pb/lock.proto\"\x92\x01\n" +
+	"$internal/protocol/pb/partition.proto\x12\x10telwick.internal\x1a\x1einternal/protocol/pb/cut.proto\x1a internal/protocol/pb/grant.proto\x1a\x1finternal/protocol/pb/lock.proto\"\x92\x01\n" +
 	"\x06Member\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
@@ -2885,7 +2920,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x05Route\x12:\n" +
 	"\tpartition\x18\x01 \x01(\v2\x1c.telwick.internal.DescriptorR\tpartition\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x99\x03\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xc3\x03\n" +
 	"\x05Error\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.telwick.internal.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +
@@ -2897,7 +2932,8 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\rlater_process\x18\x0f \x01(\v2\x1d.telwick.internal.NodeProcessR\flaterProcess\x12'\n" +
 	"\x0flocked_ordinals\x18\x10 \x03(\rR\x0elockedOrdinals\x12=\n" +
 	"\vcut_failure\x18A \x01(\x0e2\x1c.telwick.internal.CutFailureR\n" +
-	"cutFailure\"l\n" +
+	"cutFailure\x12(\n" +
+	"\x10is_grant_missing\x18K \x01(\bR\x0eisGrantMissing\"l\n" +
 	"\vNodeProcess\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
@@ -2908,7 +2944,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x06delete\x18\x03 \x01(\bR\x06delete\x129\n" +
 	"\tcondition\x18\x04 \x01(\x0e2\x1b.telwick.internal.ConditionR\tcondition\x12)\n" +
 	"\x10expected_version\x18\x05 \x01(\x04R\x0fexpectedVersion\x12\x18\n" +
-	"\aordinal\x18\x06 \x01(\rR\aordinal\"\xb8\x03\n" +
+	"\aordinal\x18\x06 \x01(\rR\aordinal\"\x9e\x04\n" +
 	"\fWriteRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\x06R\bclientId\x12\x1a\n" +
@@ -2922,7 +2958,10 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\vlock_change\x18\n" +
 	" \x01(\v2\x1c.telwick.internal.LockChangeR\n" +
 	"lockChange\x12&\n" +
-	"\x0fother_part_keys\x18\v \x03(\fR\rotherPartKeys\"\x85\x01\n" +
+	"\x0fother_part_keys\x18\v \x03(\fR\rotherPartKeys\x12C\n" +
+	"\rgrant_request\x18K \x01(\v2\x1e.telwick.internal.GrantRequestR\fgrantRequest\x12\x1f\n" +
+	"\vgrant_token\x18L \x01(\x06R\n" +
+	"grantToken\"\x85\x01\n" +
 	"\x03Run\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
@@ -2940,11 +2979,13 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\fhead_version\x18\a \x01(\x04R\vheadVersion\x12$\n" +
 	"\x0eis_head_shared\x18\b \x01(\bR\fisHeadShared\x12(\n" +
 	"\x10min_recovery_age\x18\t \x01(\x03R\x0eminRecoveryAge\x12\x16\n" +
-	"\x06uptime\x18< \x01(\x03R\x06uptime\"\x96\x01\n" +
+	"\x06uptime\x18< \x01(\x03R\x06uptime\"\xb7\x01\n" +
 	"\rWriteResponse\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12'\n" +
 	"\x0ffailed_ordinals\x18\x02 \x03(\rR\x0efailedOrdinals\x129\n" +
-	"\twatermark\x18\x03 \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\"\xdc\x01\n" +
+	"\twatermark\x18\x03 \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\x12\x1f\n" +
+	"\vgrant_token\x18K \x01(\x06R\n" +
+	"grantToken\"\xdc\x01\n" +
 	"\n" +
 	"GetRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x12\n" +
@@ -3163,7 +3204,8 @@ var file_internal_protocol_pb_partition_proto_goTypes = []any{
 	(*Empty)(nil),                 // 35: telwick.internal.Empty
 	(CutFailure)(0),               // 36: telwick.internal.CutFailure
 	(*LockChange)(nil),            // 37: telwick.internal.LockChange
-	(*WriteLock)(nil),             // 38: telwick.internal.WriteLock
+	(*GrantRequest)(nil),          // 38: telwick.internal.GrantRequest
+	(*WriteLock)(nil),             // 39: telwick.internal.WriteLock
 }
 var file_internal_protocol_pb_partition_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.Member.role:type_name -> telwick.internal.Role
@@ -3178,29 +3220,30 @@ var file_internal_protocol_pb_partition_proto_depIdxs = []int32{
 	10, // 9: telwick.internal.WriteRequest.mutations:type_name -> telwick.internal.Mutation
 	12, // 10: telwick.internal.WriteRequest.run:type_name -> telwick.internal.Run
 	37, // 11: telwick.internal.WriteRequest.lock_change:type_name -> telwick.internal.LockChange
-	13, // 12: telwick.internal.WriteResponse.watermark:type_name -> telwick.internal.Watermark
-	16, // 13: telwick.internal.GetResponse.results:type_name -> telwick.internal.GetResult
-	13, // 14: telwick.internal.GetResponse.watermark:type_name -> telwick.internal.Watermark
-	38, // 15: telwick.internal.GetResponse.locks:type_name -> telwick.internal.WriteLock
-	3,  // 16: telwick.internal.GetResponse.head_verdict:type_name -> telwick.internal.HeadVerdict
-	21, // 17: telwick.internal.PageRequest.known_symbols:type_name -> telwick.internal.KnownSymbols
-	19, // 18: telwick.internal.PageRequest.changes:type_name -> telwick.internal.ChangeRequest
-	8,  // 19: telwick.internal.PageHeader.error:type_name -> telwick.internal.Error
-	7,  // 20: telwick.internal.PageHeader.routes:type_name -> telwick.internal.Route
-	13, // 21: telwick.internal.PageHeader.watermark:type_name -> telwick.internal.Watermark
-	23, // 22: telwick.internal.PageHeader.cached_intervals:type_name -> telwick.internal.CachedInterval
-	20, // 23: telwick.internal.PageHeader.changes:type_name -> telwick.internal.ChangeClaim
-	7,  // 24: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
-	7,  // 25: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
-	7,  // 26: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
-	31, // 27: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
-	7,  // 28: telwick.internal.RecoverRequest.routes:type_name -> telwick.internal.Route
-	7,  // 29: telwick.internal.RecoverResponse.route:type_name -> telwick.internal.Route
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	38, // 12: telwick.internal.WriteRequest.grant_request:type_name -> telwick.internal.GrantRequest
+	13, // 13: telwick.internal.WriteResponse.watermark:type_name -> telwick.internal.Watermark
+	16, // 14: telwick.internal.GetResponse.results:type_name -> telwick.internal.GetResult
+	13, // 15: telwick.internal.GetResponse.watermark:type_name -> telwick.internal.Watermark
+	39, // 16: telwick.internal.GetResponse.locks:type_name -> telwick.internal.WriteLock
+	3,  // 17: telwick.internal.GetResponse.head_verdict:type_name -> telwick.internal.HeadVerdict
+	21, // 18: telwick.internal.PageRequest.known_symbols:type_name -> telwick.internal.KnownSymbols
+	19, // 19: telwick.internal.PageRequest.changes:type_name -> telwick.internal.ChangeRequest
+	8,  // 20: telwick.internal.PageHeader.error:type_name -> telwick.internal.Error
+	7,  // 21: telwick.internal.PageHeader.routes:type_name -> telwick.internal.Route
+	13, // 22: telwick.internal.PageHeader.watermark:type_name -> telwick.internal.Watermark
+	23, // 23: telwick.internal.PageHeader.cached_intervals:type_name -> telwick.internal.CachedInterval
+	20, // 24: telwick.internal.PageHeader.changes:type_name -> telwick.internal.ChangeClaim
+	7,  // 25: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
+	7,  // 26: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
+	7,  // 27: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
+	31, // 28: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
+	7,  // 29: telwick.internal.RecoverRequest.routes:type_name -> telwick.internal.Route
+	7,  // 30: telwick.internal.RecoverResponse.route:type_name -> telwick.internal.Route
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_partition_proto_init() }
@@ -3209,6 +3252,7 @@ func file_internal_protocol_pb_partition_proto_init() {
 		return
 	}
 	file_internal_protocol_pb_cut_proto_init()
+	file_internal_protocol_pb_grant_proto_init()
 	file_internal_protocol_pb_lock_proto_init()
 	file_internal_protocol_pb_partition_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}

@@ -38,11 +38,15 @@ func (r *WriteRequest) Validate() error {
 			return nil
 		}
 	case WriteLockChange, WriteFence:
-		if len(r.Mutations) == 0 && r.Run == nil {
+		if len(r.Mutations) == 0 && r.Run == nil && r.GrantRequest == nil {
 			return r.LockChange.validate()
 		}
+	case WriteGrant:
+		if len(r.Mutations) == 0 && r.Run == nil && r.LockChange == nil {
+			return r.GrantRequest.validate()
+		}
 	}
-	return Errorf(Code_CODE_INVALID_ARGUMENT, "write request must have exactly one of mutations, a run and a lock change")
+	return Errorf(Code_CODE_INVALID_ARGUMENT, "write request must have exactly one of mutations, a run, a lock change and a grant request")
 }
 
 func (r *WriteRequest) validateMutations() error {

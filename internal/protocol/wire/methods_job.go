@@ -9,8 +9,14 @@ var (
 	MethodControlJob = NewMethod[*pb.JobCommand, *pb.Empty](82, "ControlJob", RoleAdmin)
 )
 
-// The controller serves these methods, which need feature level 1. PreviewJobPass is UpdateJobPass as a dry run.
+// The controller serves the records of jobs, from feature level 2.
 var (
-	MethodUpdateJobPass  = NewMethod[*pb.JobPassUpdate, *pb.JobPass](83, "UpdateJobPass", RoleWrite)
-	MethodPreviewJobPass = NewMethod[*pb.JobPassUpdate, *pb.JobPass](84, "PreviewJobPass", RoleRead)
+	MethodUpdateJob  = NewMethod[*pb.JobUpdate, *pb.JobStatus](170, "UpdateJob", RoleWrite)
+	MethodPreviewJob = NewMethod[*pb.JobUpdate, *pb.JobStatus](171, "PreviewJob", RoleRead)
+)
+
+// Any node refuses these methods of release 0.3.0 with an explanation.
+var (
+	MethodUpdateJobPass  = NewMethod[*pb.Empty, *pb.Empty](83, "UpdateJobPass", RoleWrite)
+	MethodPreviewJobPass = NewMethod[*pb.Empty, *pb.Empty](84, "PreviewJobPass", RoleRead)
 )

@@ -4,10 +4,10 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
-// checkWriteAccess is the one place where a partition refuses a writer. Since it runs when the entry
-// applies, it binds every later leader, and a request that arrives after any delay.
+// checkWriteAccess is the one place where a partition's replicated state refuses a writer. Since it runs when
+// the entry applies, it binds every later leader, and a request that arrives after any delay.
 func (s *State) checkWriteAccess(request *pb.WriteRequest) *pb.Error {
-	// Once the fence is evicted, the eviction floor refuses the requests that were issued before it.
+	// An import of release 0.3.0 fences its predecessor. Once the fence is evicted, the eviction floor takes its place.
 	if _, isFenced := s.requests.findResult(requestID{request.ClientId, pb.FenceSequence}); isFenced {
 		return pb.Errorf(pb.Code_CODE_PERMISSION_DENIED, "client %x is fenced, because another process has taken over its job", request.ClientId)
 	}
@@ -15,7 +15,7 @@ func (s *State) checkWriteAccess(request *pb.WriteRequest) *pb.Error {
 	switch request.Kind() {
 	case pb.WriteLockChange, pb.WriteFence:
 		return s.locks.checkCapacity(request.LockChange)
-	case pb.WriteMutations, pb.WriteRun:
+	case pb.WriteMutations, pb.WriteRun, pb.WriteGrant:
 	}
 	switch {
 	case s.descriptor.IsReadOnly:

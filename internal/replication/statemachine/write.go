@@ -41,6 +41,9 @@ func (s *State) executeWrite(batch *storage.Batch, request *pb.WriteRequest, com
 	if rejection := CheckOwnership(s.descriptor, s.span, request); rejection != nil {
 		return writeResult{rejection: rejection}, nil //nolint:nilerr // A rejection is an outcome.
 	}
+	if request.Kind() == pb.WriteGrant { // It is only a barrier.
+		return writeResult{}, nil
+	}
 	record := requestRecord{requestID{request.ClientId, request.Sequence}, request.IssuedAt, s.applied.NextVersion}
 	if result, isApplied := s.requests.findResult(record.id); isApplied {
 		return result, nil
@@ -64,6 +67,7 @@ func (s *State) executeWrite(batch *storage.Batch, request *pb.WriteRequest, com
 	case pb.WriteFence:
 		record.issuedAt = max(record.issuedAt, commandTime) // The fenced client may have adopted the partition's clock.
 		failedOrdinals = s.applyLockChange(request)
+	case pb.WriteGrant:
 	}
 	if err != nil {
 		return writeResult{}, err

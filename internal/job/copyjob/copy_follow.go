@@ -1,0 +1,164 @@
+package copyjob
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/job"
+	"github.com/telwick/telwick/internal/job/progress"
+	"github.com/telwick/telwick/internal/job/writejob"
+	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/watermark"
+	"github.com/telwick/telwick/position"
+)
+
+const (
+	// followInterval is the least time between the starts of two rounds, each of which asks every partition.
+	followInterval   = 500 * time.Millisecond
+	maxFollowWorkers = 64
+	// A check of every partition of the destination follows the previous one after minCheckInterval, or
+	// after checkIntervalFactor times its duration if that is more.
+	minCheckInterval    = 2 * time.Second
+	checkIntervalFactor = 10
+)
+
+// follower applies the changes of the source to the destination, in rounds.
+type follower struct {
+	source     *kvclient.Client
+	options    CopyOptions
+	scan       kvclient.ParallelOptions
+	reconciler *writejob.Reconciler
+	progress   *copyProgress
+}
+
+func newFollower(c *copier) *follower {
+	return &follower{
+		source: c.source, options: c.options, progress: c.progress,
+		scan:       kvclient.ParallelOptions{ScanOptions: c.scan.ScanOptions, Workers: cmp.Or(c.options.Workers, maxFollowWorkers), Limiter: c.options.Limiter},
+		reconciler: &writejob.Reconciler{Writer: writejob.NewBatchWriter(c.destination, nil), Deletions: writejob.NewUnlimitedBudget(), DeletionLimiter: c.options.Limiter},
+	}
+}
+
+// run succeeds once the source is read-only and the destination has all of it. It calls checkDestination
+// periodically, since a destination that gets no writes would not show that it has changed.
+func (f *follower) run(ctx context.Context, checkDestination func(context.Context) error) (cutOver *pb.CutOver, err error) {
+	_, syncTime := f.progress.startRound()
+	meter := progress.StartFollowing(f.options.Progress, f.options.Segment.Interval().Fraction(), syncTime, func() string {
+		counts := f.reconciler.Writer.GetCounts()
+		return fmt.Sprintf("%d records copied, %d deleted", counts.Written, counts.Deleted)
+	})
+	defer meter.Stop()
+	nextCheckTime := time.Now().Add(minCheckInterval)
+	err = job.RunRounds(ctx, followInterval, func() (isDone bool, err error) {
+		cutOver, err = f.runRound(ctx, meter)
+		if checkTime := time.Now(); err == nil && cutOver == nil && checkTime.After(nextCheckTime) {
+			err = checkDestination(ctx)
+			nextCheckTime = time.Now().Add(max(minCheckInterval, checkIntervalFactor*time.Since(checkTime)))
+		}
+		return cutOver != nil, err
+	})
+	return cutOver, err
+}
+
+// runRound returns a cut-over if every partition was read-only before it was read.
+func (f *follower) runRound(ctx context.Context, meter *progress.Meter) (*pb.CutOver, error) {
+	var mutex sync.Mutex
+	var collector watermark.Collector
+	isReadOnly := true
+	since, _ := f.progress.startRound()
+	startTime := time.Now()
+	since, err := f.source.ScanChanges(ctx, f.scan, since, func(ctx context.Context, changes *kvclient.Page) error {
+		mutex.Lock()
+		isReadOnly = isReadOnly && changes.Watermark.IsReadOnly
+		collector.Add(changes.Interval, changes.Watermark)
+		mutex.Unlock()
+		if err := f.applyPage(ctx, changes); err != nil {
+			return fmt.Errorf("destination: %w", err)
+		}
+		meter.Add(changes.Interval.Fraction(), len(changes.Records))
+		return nil
+	})
+	if err != nil {
+		f.progress.finishRound(since, time.Time{})
+		return nil, err
+	}
+	f.progress.finishRound(since, startTime)
+	meter.FinishRound(startTime)
+	if !isReadOnly {
+		return nil, nil
+	}
+	return newCutOver(collector.ListMarks(), f.options.Segment.Interval()), nil
+}
+
+func (f *follower) applyPage(ctx context.Context, changes *kvclient.Page) error {
+	if changes.Deletions.Proof == page.ProofComplete {
+		// The destination probably has most of these records, so they are compared as in a pass.
+		run := new(kvclient.Run)
+		if err := fillRun(run, changes); err != nil {
+			return err
+		}
+		return f.reconciler.WriteRun(ctx, run, changes.Interval)
+	}
+	deletedKeys, unchangedKeys, listsAllKeys := changes.Deletions.SplitKeys()
+	var mutations []kvclient.Mutation
+	for _, record := range changes.Records {
+		mutations = append(mutations, kvclient.Mutation{Key: record.Key, Value: record.Value})
+	}
+	for _, key := range deletedKeys {
+		mutations = append(mutations, kvclient.Mutation{Key: key, Delete: true})
+	}
+	for chunk := range slices.Chunk(mutations, kvclient.MaxBatchMutations) {
+		if err := f.writeMutations(ctx, chunk); err != nil {
+			return err
+		}
+	}
+	if !listsAllKeys {
+		return nil
+	}
+	isLive := make(map[string]bool, len(unchangedKeys)+len(changes.Records))
+	for _, key := range unchangedKeys {
+		isLive[string(key)] = true
+	}
+	for _, record := range changes.Records {
+		isLive[string(record.Key)] = true
+	}
+	return f.deleteOtherKeys(ctx, changes.Interval, isLive)
+}
+
+// writeMutations requires that the puts of mutations come first. It paces only the deletions, because the scan has paced the puts.
+func (f *follower) writeMutations(ctx context.Context, mutations []kvclient.Mutation) error {
+	if putCount := slices.IndexFunc(mutations, func(mutation kvclient.Mutation) bool { return mutation.Delete }); putCount >= 0 {
+		if err := f.reconciler.PaceDeletions(ctx, len(mutations)-putCount); err != nil {
+			return err
+		}
+	}
+	return f.reconciler.Writer.Write(ctx, mutations)
+}
+
+func (f *follower) deleteOtherKeys(ctx context.Context, interval position.Interval, isLive map[string]bool) error {
+	existing := &job.ClusterCursor{Cluster: f.reconciler.Writer.Cluster.Client, Unread: interval, Options: kvclient.ScanOptions{KeysOnly: true}}
+	defer existing.Close()
+	for extra := f.reconciler.Writer.NewBatch(job.PageSize / 16); ; {
+		row, err := existing.Next(ctx)
+		switch {
+		case err != nil:
+			return err
+		case row == nil:
+			return f.writeMutations(ctx, extra.Mutations)
+		case isLive[string(row.Key)]:
+			continue
+		case !extra.CanAdd(row.Key, nil):
+			if err := f.writeMutations(ctx, extra.Mutations); err != nil {
+				return err
+			}
+			extra.Reset()
+		}
+		extra.Add(kvclient.Mutation{Key: row.Key, Delete: true})
+	}
+}

@@ -1,0 +1,143 @@
+package writejob
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+
+	"github.com/telwick/telwick/internal/base/ratelimit"
+	"github.com/telwick/telwick/internal/job"
+	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/position"
+)
+
+// Batch collects mutations, and owns their bytes.
+type Batch struct {
+	Mutations []kvclient.Mutation
+	data      []byte
+	maxCount  int
+	writer    *BatchWriter
+}
+
+// CanAdd reports whether a record fits. An empty batch admits any record.
+func (b *Batch) CanAdd(key, value []byte) bool {
+	return len(b.Mutations) == 0 || (len(b.Mutations) < b.maxCount && len(b.data)+len(key)+len(value) <= cap(b.data))
+}
+
+// Add copies mutation into the batch.
+func (b *Batch) Add(mutation kvclient.Mutation) {
+	start := len(b.data)
+	b.data = append(append(b.data, mutation.Key...), mutation.Value...)
+	mutation.Key, mutation.Value = b.data[start:][:len(mutation.Key)], b.data[start+len(mutation.Key):]
+	b.Mutations = append(b.Mutations, mutation)
+}
+
+// Reset empties the batch, and adapts it to the present rate limit.
+func (b *Batch) Reset() {
+	b.Mutations, b.data, b.maxCount = b.Mutations[:0], b.data[:0], b.writer.GetMaxBatchCount()
+}
+
+// WriteCounts holds what one run of an import or a copy did.
+type WriteCounts struct {
+	Written, Deleted int64
+	// Skipped counts the records that the destination already had.
+	Skipped int64
+}
+
+// BatchWriter writes batches and counts their mutations. It is safe for concurrent use.
+type BatchWriter struct {
+	// Cluster may change while no write is in progress.
+	Cluster kvclient.Writer
+	// IsIfAbsent makes every put leave an existing key as it is.
+	IsIfAbsent bool
+	limiter    *ratelimit.Limiter
+	window     *writeWindow
+
+	written, deleted, skipped atomic.Int64
+}
+
+// NewBatchWriter returns a writer without a lock or a grant. limiter may be nil.
+func NewBatchWriter(cluster *kvclient.Client, limiter *ratelimit.Limiter) *BatchWriter {
+	return &BatchWriter{Cluster: kvclient.Writer{Client: cluster}, limiter: limiter, window: newWriteWindow()}
+}
+
+// Fork returns a writer with counts of its own, which shares the rate limit and the window of w.
+func (w *BatchWriter) Fork() *BatchWriter {
+	return &BatchWriter{Cluster: w.Cluster, IsIfAbsent: w.IsIfAbsent, limiter: w.limiter, window: w.window}
+}
+
+// CountSkipped adds a record that its caller has left out.
+func (w *BatchWriter) CountSkipped() { w.skipped.Add(1) }
+
+// GetMaxBatchCount returns the burst of the rate limit, in records.
+func (w *BatchWriter) GetMaxBatchCount() int {
+	return w.limiter.GetBatchSize(job.BatchesPerSecond, kvclient.MaxBatchMutations)
+}
+
+// NewBatch returns a batch that is full at size bytes, or at the burst of the rate limit.
+func (w *BatchWriter) NewBatch(size int) *Batch {
+	return &Batch{data: make([]byte, 0, size), maxCount: w.GetMaxBatchCount(), writer: w}
+}
+
+// Write applies mutations as one batch.
+func (w *BatchWriter) Write(ctx context.Context, mutations []kvclient.Mutation) error {
+	return w.writeWith(ctx, w.Cluster.Batch, mutations)
+}
+
+type batchFunc func(context.Context, []kvclient.Mutation) (kvclient.BatchResult, error)
+
+func (w *BatchWriter) writeWith(ctx context.Context, writeBatch batchFunc, mutations []kvclient.Mutation) error {
+	deleteCount, size := 0, 0
+	for _, mutation := range mutations {
+		size += len(mutation.Key) + len(mutation.Value)
+		if mutation.Delete {
+			deleteCount++
+		}
+	}
+	return w.send(ctx, len(mutations)-deleteCount, deleteCount, size, func() (kvclient.BatchResult, error) { return writeBatch(ctx, mutations) })
+}
+
+// WriteRun writes run, whose records are in interval.
+func (w *BatchWriter) WriteRun(ctx context.Context, run *kvclient.Run, interval position.Interval) error {
+	var options []kvclient.WriteOption
+	if w.IsIfAbsent {
+		options = append(options, kvclient.IfAbsent())
+	}
+	return w.send(ctx, run.RecordCount(), 0, len(run.Encode()), func() (kvclient.BatchResult, error) { return w.Cluster.PutRun(ctx, run, interval, options...) })
+}
+
+// send calls write, which sends size bytes, once the rate limit and the window admit it.
+func (w *BatchWriter) send(ctx context.Context, putCount, deleteCount, size int, write func() (kvclient.BatchResult, error)) error {
+	if size == 0 {
+		return nil
+	}
+	if err := w.limiter.Wait(ctx, putCount+deleteCount, w.GetMaxBatchCount()); err != nil {
+		return err
+	}
+	return w.window.send(size, func() error {
+		result, err := write()
+		for attemptCount := 1; attemptCount < maxWriteAttempts && canRepeatWrite(err) && ctx.Err() == nil; attemptCount++ {
+			result, err = write()
+		}
+		if err == nil {
+			w.written.Add(int64(putCount - result.SkippedCount))
+			w.deleted.Add(int64(deleteCount))
+			w.skipped.Add(int64(result.SkippedCount))
+		}
+		return err
+	})
+}
+
+// maxWriteAttempts bounds the calls for one write, each of which the client retries itself.
+const maxWriteAttempts = 10
+
+// canRepeatWrite reports whether the client gave up before its timeout, because the partition could
+// no longer deduplicate the request. A job's writes are idempotent.
+func canRepeatWrite(err error) bool {
+	return errors.Is(err, kvclient.ErrOutcomeUnknown) && errors.Is(err, kvclient.ErrUnavailable) && !errors.Is(err, context.DeadlineExceeded)
+}
+
+// GetCounts returns what the writer has done so far.
+func (w *BatchWriter) GetCounts() WriteCounts {
+	return WriteCounts{Written: w.written.Load(), Deleted: w.deleted.Load(), Skipped: w.skipped.Load()}
+}

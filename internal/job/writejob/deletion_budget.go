@@ -1,0 +1,169 @@
+package writejob
+
+import (
+	"context"
+	"encoding/binary"
+	"maps"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/telwick/telwick/internal/base/chanlock"
+	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+const keyHashSize = 8
+
+// DeletionState is the part of a checkpoint with which a resumed process counts each deletion once.
+type DeletionState struct {
+	// Count includes every deletion that may have been sent.
+	Count int64 `json:"count"`
+	// Unacknowledged holds the key hashes of the counted deletions that may not have applied. Repeating one is not counted again.
+	Unacknowledged []byte `json:"unacknowledged,omitempty"`
+}
+
+// DeletionBudget counts the deletions of a segment in the job's record, which enforces the limit: a source can lose keys
+// after they were counted. It is safe for concurrent use.
+//
+// A deletion is counted in the checkpoint, then in the record, and then sent. So the record covers every deletion
+// of a process without a usable checkpoint, and never exceeds the latest checkpoint.
+type DeletionBudget struct {
+	// record is nil if there is no limit.
+	record *Record
+	// SaveCheckpoint stores the result of GetState durably. It must be set before the first deletion.
+	SaveCheckpoint func() error
+	// maxDeletes is nil unless the user chose the limit. defaultLimit is 0 unless this process has counted the whole destination.
+	maxDeletes    *int64
+	defaultLimit  int64
+	reservedCount int64
+	// ignoresEarlierCount is set if the deletions of earlier processes may be lost.
+	ignoresEarlierCount bool
+
+	mutex          sync.Mutex
+	count          int64
+	unacknowledged map[uint64]bool
+	// changeCount numbers the changes of count.
+	changeCount uint64
+
+	// commitLock lets concurrent reservations share one save and one update. It guards committedChangeCount.
+	commitLock           chanlock.Lock
+	committedChangeCount uint64
+}
+
+// NewUnlimitedBudget returns a budget that admits every deletion, and counts none.
+func NewUnlimitedBudget() *DeletionBudget { return &DeletionBudget{} }
+
+func newDeletionBudget(record *Record, maxDeletes *int64, saved DeletionState) *DeletionBudget {
+	b := &DeletionBudget{record: record, maxDeletes: maxDeletes, count: saved.Count, unacknowledged: map[uint64]bool{}, commitLock: chanlock.New()}
+	for rest := saved.Unacknowledged; len(rest) >= keyHashSize; rest = rest[keyHashSize:] {
+		b.unacknowledged[binary.BigEndian.Uint64(rest)] = true
+	}
+	return b
+}
+
+// fillTakeover adds the reservation of b to update. If b is nil, no limit applies to what earlier processes have deleted.
+func (b *DeletionBudget) fillTakeover(update *pb.JobUpdate) {
+	if b == nil {
+		update.DeletionLimit = new(int64(math.MaxInt64))
+		return
+	}
+	update.State.DeletionCount, update.State.ReservedDeletionCount = b.count, b.reservedCount
+	update.DeletionLimit, update.Takeover.DefaultDeletionLimit = b.maxDeletes, b.defaultLimit
+}
+
+// adoptCount takes the count with which the record has accepted a takeover. b may be nil.
+func (b *DeletionBudget) adoptCount(ctx context.Context, count int64) error {
+	switch {
+	case b == nil:
+	case b.ignoresEarlierCount:
+		b.ignoresEarlierCount = false
+		return b.ResetCount(ctx)
+	default:
+		b.count = count
+	}
+	return nil
+}
+
+// reserve admits all of deletions or none.
+func (b *DeletionBudget) reserve(ctx context.Context, deletions []kvclient.Mutation) error {
+	if b.record == nil {
+		return nil
+	}
+	newHashes, changeCount := b.addDeletions(deletions)
+	if err := b.commitLock.LockContext(ctx); err != nil {
+		b.removeDeletions(newHashes)
+		return err
+	}
+	defer b.commitLock.Unlock()
+	if b.committedChangeCount >= changeCount {
+		return nil
+	}
+	b.mutex.Lock()
+	count, changeCount := b.count, b.changeCount
+	b.mutex.Unlock()
+	err := b.SaveCheckpoint()
+	if err == nil {
+		err = b.record.Update(ctx, func(state *pb.SegmentState) { state.DeletionCount = count })
+	}
+	if IsRefusal(err) {
+		b.removeDeletions(newHashes)
+	} else if err == nil {
+		b.committedChangeCount = changeCount
+	}
+	return err
+}
+
+func (b *DeletionBudget) addDeletions(deletions []kvclient.Mutation) (newHashes []uint64, changeCount uint64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, deletion := range deletions {
+		if hash := xxh3.Hash(deletion.Key); !b.unacknowledged[hash] {
+			b.unacknowledged[hash], newHashes = true, append(newHashes, hash)
+		}
+	}
+	b.count += int64(len(newHashes))
+	b.changeCount++
+	return newHashes, b.changeCount
+}
+
+// removeDeletions undoes addDeletions for deletions that will not be sent.
+func (b *DeletionBudget) removeDeletions(hashes []uint64) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, hash := range hashes {
+		delete(b.unacknowledged, hash)
+	}
+	b.count -= int64(len(hashes))
+}
+
+// markAcknowledged records that the destination has applied deletions.
+func (b *DeletionBudget) markAcknowledged(deletions []kvclient.Mutation) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for _, deletion := range deletions {
+		delete(b.unacknowledged, xxh3.Hash(deletion.Key))
+	}
+}
+
+// ResetCount is for a destination that has lost writes, and so may have the deleted keys again. No deletion may be in progress.
+func (b *DeletionBudget) ResetCount(ctx context.Context) error {
+	b.mutex.Lock()
+	b.count = 0
+	clear(b.unacknowledged)
+	b.mutex.Unlock()
+	return b.record.Update(ctx, func(state *pb.SegmentState) { state.DeletionCount = 0 })
+}
+
+// GetState returns the state for a checkpoint.
+func (b *DeletionBudget) GetState() *DeletionState {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	state := &DeletionState{Count: b.count}
+	for _, hash := range slices.Sorted(maps.Keys(b.unacknowledged)) {
+		state.Unacknowledged = binary.BigEndian.AppendUint64(state.Unacknowledged, hash)
+	}
+	return state
+}
