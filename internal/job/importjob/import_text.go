@@ -1,6 +1,7 @@
 package importjob
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -81,8 +82,8 @@ func importStream(ctx context.Context, cluster *kvclient.Client, source io.Reade
 		return newTextInput(options).readStream(ctx, source, visit)
 	}
 	err := (&textPass{options: options, writers: writers, acknowledgedCount: new(atomic.Int64)}).writeRecords(ctx, readRecords)
-	if err == nil {
-		err = monitor.Check(ctx)
+	if err == nil || errors.Is(err, writejob.ErrForgotten) {
+		err = cmp.Or(monitor.Check(ctx), err)
 	}
 	if err == nil && !options.DryRun {
 		err = options.record.Finish(ctx)
