@@ -119,11 +119,14 @@ func runOnCluster(ctx context.Context, config Config, target Target, local *loca
 		var group sync.WaitGroup
 		changing, stopChanging := context.WithCancel(stop)
 		group.Go(func() { changer.run(changing, config.ChangeInterval, config.Seed) })
+		var cuts CutReport
+		var cutErr error
+		group.Go(func() { cuts, cutErr = makeCuts(changing, &config) })
 		err := injector.run(ctx, stop)
 		stopChanging()
 		group.Wait()
-		changer.counts.Faults = injector.counts
-		return changer.counts, err
+		changer.counts.Faults, changer.counts.Cuts = injector.counts, cuts
+		return changer.counts, errors.Join(err, cutErr)
 	}
 	return RunWorkload(ctx, config, target)
 }

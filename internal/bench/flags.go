@@ -102,6 +102,7 @@ func (c *Config) addClusterFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&c.KeepDirectory, "keep", false, "keep that directory after a correct run")
 	flags.StringVar(&c.StoreDirectory, "store", "", "keep the local cluster in this directory, and reuse its loaded data in later runs")
 	flags.DurationVar(&c.ChangeInterval, "change-interval", Automatic, "time between moves or splits; 0 means none, and -1ns means --scan-duration / 80")
+	flags.DurationVar(&c.CutInterval, "cut-interval", 0, "time between cuts, each of which lasts for six intervals; 0 means none")
 	flags.StringSliceVar(&c.Faults, "faults", nil, "faults to inject at random into the local cluster: "+strings.Join(ListFaults(), ", "))
 	flags.DurationVar(&c.FaultInterval, "fault-interval", 5*time.Second, "mean time from the repair of one fault to the next fault")
 	flags.IntVar(&c.MaxFaultCount, "max-faults", 0, "most faults to inject; 0 means no limit")

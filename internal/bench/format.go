@@ -34,6 +34,9 @@ func (r *Report) WriteText(output io.Writer) error {
 	fmt.Fprintf(table, "Host\tquiet %t: probe p99 %.2f ms before and %.2f ms after; of the servers' CPUs, %.1f%% used by others and %.1f%% stolen\n",
 		r.IsHostQuiet, r.Probe.P99, r.FinalProbe.P99, 100*r.ForeignCPUShare, 100*r.StolenCPUShare)
 	fmt.Fprintf(table, "Cluster changes\t%d moves, %d splits, %d failed; faults: %s\n", r.Moves, r.Splits, r.FailedChanges, formatFaults(r.Faults))
+	if config.CutInterval > 0 {
+		fmt.Fprintf(table, "Cuts\t%d made, %d failed; longest pause of each: %s\n", r.Cuts.Pause.Count, r.Cuts.FailedCount, r.Cuts.Pause)
+	}
 	r.writeCheckRows(table)
 	return table.Flush()
 }

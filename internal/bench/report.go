@@ -213,6 +213,7 @@ func (r *Report) applyGates() {
 	failureCount := r.UnknownWriteCount + r.RejectedWriteCount + r.FailedReadCount
 	require(r.ViolationCount == 0, "%.0f violations", float64(r.ViolationCount))
 	require(failureCount == 0 || config.hasFaults(), "%.0f operations failed without a fault", float64(failureCount))
+	require(r.Cuts.FailedCount == 0 || config.hasFaults(), "%.0f cuts failed without a fault", float64(r.Cuts.FailedCount))
 	require(config.MaxRequestsPerPage == 0 || config.hasFaults() || r.RequestsPerPage <= config.MaxRequestsPerPage,
 		"%.3f requests per page exceed --max-requests-per-page", r.RequestsPerPage)
 	require(config.MemoryLimit == 0 || config.JobCount == 0 || r.DataOverCache >= config.MinDataOverCache,

@@ -51,6 +51,8 @@ type Cut struct {
 	Interval position.Interval `json:"-"`
 	// IsShared is true for a cut of CutOptions.MaxSharedAge.
 	IsShared bool `json:"-"`
+	// LongestPause is the longest time for which a node has held its writes to make the cut.
+	LongestPause time.Duration `json:"-"`
 }
 
 // CutOptions describes a new cut. The zero value holds the whole order for DefaultCutTTL.
@@ -233,7 +235,7 @@ func (c *Client) checkCutsAreSupported(ctx context.Context) error {
 func newCut(record *pb.Cut) Cut {
 	return Cut{
 		ID: pb.FormatCutID(record.Id), Time: time.UnixMilli(record.TimeMs).UTC(), Expires: time.UnixMilli(record.ExpiryTimeMs).UTC(),
-		Interval: record.Range.Decode(), IsShared: record.IsShared,
+		Interval: record.Range.Decode(), IsShared: record.IsShared, LongestPause: time.Duration(record.LongestPauseUs) * time.Microsecond,
 	}
 }
 

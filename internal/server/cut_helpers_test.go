@@ -16,11 +16,12 @@ import (
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/server"
 )
 
 // startCutCluster returns a cluster that can make cuts, and moves no replica by itself.
-func startCutCluster(t *testing.T, nodeCount, partitionCount int) *testCluster {
-	c := startClusterOfSize(t, nodeCount, partitionCount)
+func startCutCluster(t *testing.T, nodeCount, partitionCount int, options ...func(*server.Config)) *testCluster {
+	c := startClusterOfSize(t, nodeCount, partitionCount, options...)
 	require.NoError(t, c.admin.SetSetting(t.Context(), "balancer", "off"))
 	c.waitUntil("the cluster has feature level 2", func() bool {
 		_, err := c.store.GetCut(t.Context(), "0123456789abcdef")

@@ -41,13 +41,14 @@ func runNightly(t *testing.T, binary string, expectedExitCode int, arguments str
 }
 
 func testQuickProfile(t *testing.T, binary string) {
-	report := runNightly(t, binary, 0, "")
+	report := runNightly(t, binary, 0, "--cut-interval 2s")
 	assert.GreaterOrEqual(t, report.PassCount, int64(40))
 	assert.Greater(t, report.RecordCount, int64(39*report.Parameters.KeyCount))
 	assert.Greater(t, report.AuditedKeyCount, int64(report.Parameters.KeyCount))
 	assert.Equal(t, map[string]int{"kill": 1}, report.Faults)
 	assert.Positive(t, report.Moves)
 	assert.Positive(t, report.Splits)
+	assert.Positive(t, report.Cuts.Pause.P50)
 }
 
 func testReusedStore(t *testing.T, binary string) {

@@ -247,6 +247,8 @@ func (p *process) delayAtPoint(m *machine, point testhook.Point) {
 	case testhook.SnapshotAfterSegment:
 		p.stagedSegmentCount.Add(1)
 		return
+	case testhook.BeforeCutStep:
+		limit, oneIn = min(limit, maxCutStepDelay), 20
 	case testhook.BeforeCutPause, testhook.BeforeCutResume:
 		p.delayCutStep(m, point)
 		return

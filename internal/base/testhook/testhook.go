@@ -26,7 +26,8 @@ const (
 	BeforeSizeEstimate
 	// SnapshotAfterSegment follows each segment that the receiver of a resumable snapshot has staged.
 	SnapshotAfterSegment
-	// BeforeCutPause and BeforeCutResume precede a node's steps of a cut. The second also precedes an abort.
+	// BeforeCutStep precedes each step of a cut on a node. The next two follow it in a pause, and in its end.
+	BeforeCutStep
 	BeforeCutPause
 	BeforeCutResume
 )

@@ -46,9 +46,10 @@ type attempt struct {
 	pauseID uint64
 	leases  *pb.CutLeases
 	// pinCount is requiredPinCount, unless the cluster has fewer nodes.
-	pinCount     int
-	cuts         []*attemptedCut
-	decisionTime time.Time
+	pinCount       int
+	cuts           []*attemptedCut
+	decisionTime   time.Time
+	longestPauseUs int64
 }
 
 type attemptedCut struct {
@@ -89,7 +90,7 @@ func (c *Coordinator) finishAttempt(a *attempt) {
 		var record *pb.Cut
 		if cut.err == nil {
 			record = proto.CloneOf(cut.record)
-			record.TimeMs = a.decisionTime.UnixMilli()
+			record.TimeMs, record.LongestPauseUs = a.decisionTime.UnixMilli(), a.longestPauseUs
 			record.ExpiryTimeMs = c.computeExpiry(record, slices.MaxFunc(cut.requests, func(a, b *request) int { return cmp.Compare(a.TtlMs, b.TtlMs) }).TtlMs)
 			c.addLocked(record)
 		} else {
@@ -120,6 +121,9 @@ func (a *attempt) run(ctx context.Context, pauser *pauser) {
 	if err != nil {
 		a.failSelected(func(*attemptedCut) error { return err })
 		return
+	}
+	for _, result := range logged {
+		a.longestPauseUs = max(a.longestPauseUs, result.PauseUs)
 	}
 	// A node whose reply is missing may have logged the cut all the same.
 	if answers, failure := separateFailures(logged); failure == "" {

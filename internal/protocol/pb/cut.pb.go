@@ -217,9 +217,11 @@ type Cut struct {
 	IsShort  bool               `protobuf:"varint,8,opt,name=is_short,json=isShort,proto3" json:"is_short,omitempty"`
 	IsShared bool               `protobuf:"varint,9,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
 	// A later shared cut does not supersede one that a client has renewed.
-	IsRenewed     bool `protobuf:"varint,10,opt,name=is_renewed,json=isRenewed,proto3" json:"is_renewed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsRenewed bool `protobuf:"varint,10,opt,name=is_renewed,json=isRenewed,proto3" json:"is_renewed,omitempty"`
+	// The longest time for which a node that answered has held its writes.
+	LongestPauseUs int64 `protobuf:"varint,11,opt,name=longest_pause_us,json=longestPauseUs,proto3" json:"longest_pause_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Cut) Reset() {
@@ -320,6 +322,13 @@ func (x *Cut) GetIsRenewed() bool {
 		return x.IsRenewed
 	}
 	return false
+}
+
+func (x *Cut) GetLongestPauseUs() int64 {
+	if x != nil {
+		return x.LongestPauseUs
+	}
+	return 0
 }
 
 type CutList struct {
@@ -689,8 +698,10 @@ type CutStepResult struct {
 	// After PREPARE: the time until the node's budget admits a pause, and one for shared cuts.
 	PauseDelayMs       int64 `protobuf:"varint,8,opt,name=pause_delay_ms,json=pauseDelayMs,proto3" json:"pause_delay_ms,omitempty"`
 	SharedPauseDelayMs int64 `protobuf:"varint,9,opt,name=shared_pause_delay_ms,json=sharedPauseDelayMs,proto3" json:"shared_pause_delay_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// After RESUME: how long the pause has lasted.
+	PauseUs       int64 `protobuf:"varint,10,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CutStepResult) Reset() {
@@ -782,6 +793,13 @@ func (x *CutStepResult) GetPauseDelayMs() int64 {
 func (x *CutStepResult) GetSharedPauseDelayMs() int64 {
 	if x != nil {
 		return x.SharedPauseDelayMs
+	}
+	return 0
+}
+
+func (x *CutStepResult) GetPauseUs() int64 {
+	if x != nil {
+		return x.PauseUs
 	}
 	return 0
 }
@@ -987,7 +1005,7 @@ const file_internal_protocol_pb_cut_proto_rawDesc = "" +
 	"\x1einternal/protocol/pb/cut.proto\x12\x10telwick.internal\"9\n" +
 	"\x0fEncodedInterval\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\xdd\x02\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\x87\x03\n" +
 	"\x03Cut\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x19\n" +
 	"\bpause_id\x18\x02 \x01(\x06R\apauseId\x12\x1d\n" +
@@ -1001,7 +1019,8 @@ const file_internal_protocol_pb_cut_proto_rawDesc = "" +
 	"\tis_shared\x18\t \x01(\bR\bisShared\x12\x1d\n" +
 	"\n" +
 	"is_renewed\x18\n" +
-	" \x01(\bR\tisRenewed\"4\n" +
+	" \x01(\bR\tisRenewed\x12(\n" +
+	"\x10longest_pause_us\x18\v \x01(\x03R\x0elongestPauseUs\"4\n" +
 	"\aCutList\x12)\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x15.telwick.internal.CutR\x04cuts\"\xc1\x01\n" +
 	"\n" +
@@ -1037,7 +1056,7 @@ const file_internal_protocol_pb_cut_proto_rawDesc = "" +
 	"\vKIND_RESUME\x10\x03\x12\x0e\n" +
 	"\n" +
 	"KIND_ABORT\x10\x04\x12\x12\n" +
-	"\x0eKIND_LIST_PINS\x10\x05\"\x90\x03\n" +
+	"\x0eKIND_LIST_PINS\x10\x05\"\xab\x03\n" +
 	"\rCutStepResult\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12\"\n" +
@@ -1047,7 +1066,9 @@ const file_internal_protocol_pb_cut_proto_rawDesc = "" +
 	"\rshort_refusal\x18\x06 \x01(\tR\fshortRefusal\x12!\n" +
 	"\flong_refusal\x18\a \x01(\tR\vlongRefusal\x12$\n" +
 	"\x0epause_delay_ms\x18\b \x01(\x03R\fpauseDelayMs\x121\n" +
-	"\x15shared_pause_delay_ms\x18\t \x01(\x03R\x12sharedPauseDelayMs\"y\n" +
+	"\x15shared_pause_delay_ms\x18\t \x01(\x03R\x12sharedPauseDelayMs\x12\x19\n" +
+	"\bpause_us\x18\n" +
+	" \x01(\x03R\apauseUs\"y\n" +
 	"\x0eRelayedCutStep\x12-\n" +
 	"\x04step\x18\x01 \x01(\v2\x19.telwick.internal.CutStepR\x04step\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\x04R\anodeIds\x12\x1d\n" +

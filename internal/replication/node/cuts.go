@@ -27,6 +27,7 @@ func (s *service) registerCutMethods(server *wire.Server) {
 }
 
 func (s *service) runCutStep(ctx context.Context, step *pb.CutStep) (*pb.CutStepResult, error) {
+	s.config.Hooks.Reach(testhook.BeforeCutStep)
 	if step.Leases != nil {
 		s.pins.SetLeases(step.Leases)
 	}
@@ -46,10 +47,10 @@ func (s *service) runCutStep(ctx context.Context, step *pb.CutStep) (*pb.CutStep
 		})
 	case pb.CutStep_KIND_RESUME, pb.CutStep_KIND_ABORT:
 		s.config.Hooks.Reach(testhook.BeforeCutResume)
-		logged, err := callLoop(ctx, s.executor, func(l *loop, done func([]position.Interval, error)) {
-			done(l.endPause(step.PauseId, step.Kind == pb.CutStep_KIND_RESUME), nil)
+		return callLoop(ctx, s.executor, func(l *loop, done func(*pb.CutStepResult, error)) {
+			logged, duration := l.endPause(step.PauseId, step.Kind == pb.CutStep_KIND_RESUME)
+			done(&pb.CutStepResult{Intervals: pb.EncodeSet(position.NewSet(logged...)), PauseUs: duration.Microseconds()}, nil)
 		})
-		return &pb.CutStepResult{Intervals: pb.EncodeSet(position.NewSet(logged...))}, err
 	}
 	return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the step of a cut has the unknown kind %d", step.Kind)
 }

@@ -87,11 +87,11 @@ func (l *loop) startPause(step *pb.CutStep, positions *position.Set) {
 	})
 }
 
-// endPause does nothing if the pause has already ended. It returns the intervals of the cut's entries.
-func (l *loop) endPause(pauseID uint64, logsCut bool) (logged []position.Interval) {
+// endPause does nothing if the pause has already ended. It returns the intervals of the cut's entries, and the length of the pause.
+func (l *loop) endPause(pauseID uint64, logsCut bool) (logged []position.Interval, duration time.Duration) {
 	pause := &l.pause
 	if pause.id == 0 || pause.id != pauseID {
-		return nil
+		return nil, 0
 	}
 	pause.timer.Stop()
 	for _, r := range pause.replicas {
@@ -104,12 +104,13 @@ func (l *loop) endPause(pauseID uint64, logsCut bool) (logged []position.Interva
 		r.group.ResumeProposals()
 		l.runEffects(r)
 	}
-	duration := time.Since(pause.startTime)
+	duration = time.Since(pause.startTime)
 	l.metrics.pauseSeconds.Observe(duration.Seconds())
+	cost := duration
 	if pause.isShared {
-		duration *= sharedPauseFactor
+		cost *= sharedPauseFactor
 	}
-	pause.budget.charge(time.Now(), min(duration, time.Duration(l.config.Hooks.GetSize(testhook.CutPauseCostMs, maxPauseCost.Milliseconds()))*time.Millisecond))
+	pause.budget.charge(time.Now(), min(cost, time.Duration(l.config.Hooks.GetSize(testhook.CutPauseCostMs, maxPauseCost.Milliseconds()))*time.Millisecond))
 	pause.id, pause.replicas = 0, nil
-	return logged
+	return logged, duration
 }

@@ -1,0 +1,16 @@
+package pb
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// A node of an earlier release ignores the cut, and its page of live records must not pass for one of the cut.
+func TestPageChecksumCoversTheCut(t *testing.T) {
+	checksums := map[uint64]bool{}
+	for cutID := range uint64(3) {
+		checksums[(&PageHeader{}).ComputeChecksum(&PageRequest{CutId: cutID}, nil)] = true
+	}
+	require.Len(t, checksums, 3)
+}
