@@ -82,7 +82,7 @@ func (c *Client) CreateCut(ctx context.Context, options CutOptions) (Cut, error)
 		return Cut{}, wrapf(ErrInvalidArgument, "the range of the cut is empty")
 	}
 	request := &pb.CutRequest{
-		RequestId: rand.Uint64() | 1, TtlMs: ttlMs, Range: pb.EncodeInterval(interval), IsShort: options.IsShort, MaxSharedAgeMs: options.MaxSharedAge.Milliseconds(),
+		RequestId: rand.Uint64() | 1, TtlMs: ttlMs, Range: pb.EncodeSet(position.NewSet(interval)), IsShort: options.IsShort, MaxSharedAgeMs: options.MaxSharedAge.Milliseconds(),
 	}
 	isShort := options.IsShort || request.MaxSharedAgeMs > 0
 	// Other short cuts soon make room.
@@ -235,7 +235,7 @@ func (c *Client) checkCutsAreSupported(ctx context.Context) error {
 func newCut(record *pb.Cut) Cut {
 	return Cut{
 		ID: pb.FormatCutID(record.Id), Time: time.UnixMilli(record.TimeMs).UTC(), Expires: time.UnixMilli(record.ExpiryTimeMs).UTC(),
-		Interval: record.Range.Decode(), IsShared: record.IsShared, LongestPause: time.Duration(record.LongestPauseUs) * time.Microsecond,
+		Interval: pb.DecodeRange(record.Range), IsShared: record.IsShared, LongestPause: time.Duration(record.LongestPauseUs) * time.Microsecond,
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
@@ -18,9 +17,9 @@ import (
 const (
 	// stepTimeout bounds each step during which no write waits.
 	stepTimeout = time.Second
-	// The pins are listed after firstPinDelay, and then at doubling intervals up to lastPinDelay.
-	firstPinDelay = 25 * time.Millisecond
-	lastPinDelay  = 1600 * time.Millisecond
+	// A node that lacks a pin answers after firstPinTimeout, which admits a standby's delay, and then after twice as long each time.
+	firstPinTimeout = 300 * time.Millisecond
+	pinRoundCount   = 4
 	// requiredPinCount nodes hold each position of a cut.
 	requiredPinCount = 2
 )
@@ -117,7 +116,8 @@ func (a *attempt) run(ctx context.Context, pauser *pauser) {
 		return
 	}
 	isShared := !slices.ContainsFunc(a.cuts, func(cut *attemptedCut) bool { return cut.err == nil && !cut.record.IsShared })
-	logged, err := pauser.run(ctx, pause{id: a.pauseID, positions: remaining, isShared: isShared}, selectNodes(nodes, remaining, getLedIntervals), &a.decisionTime)
+	leaders := selectResults(nodes, func(node *pb.CutStepResult) bool { return hasOverlap(node.Intervals, remaining) })
+	logged, err := pauser.run(ctx, pause{id: a.pauseID, positions: remaining, isShared: isShared}, leaders, &a.decisionTime)
 	if err != nil {
 		a.failSelected(func(*attemptedCut) error { return err })
 		return
@@ -127,15 +127,14 @@ func (a *attempt) run(ctx context.Context, pauser *pauser) {
 	}
 	// A node whose reply is missing may have logged the cut all the same.
 	if answers, failure := separateFailures(logged); failure == "" {
-		a.failUncovered(findCovered(answers, getIntervals, 1), "changed its leader during the pause", "")
+		a.failUncovered(findCovered(answers, (*pb.CutStepResult).GetIntervals, 1), "changed its leader or its bounds during the pause", "")
 	}
-	a.waitForPins(ctx, listNodeIDs(selectNodes(nodes, remaining, getIntervals)))
+	a.waitForPins(ctx, listNodeIDs(selectResults(nodes, func(node *pb.CutStepResult) bool { return node.ReplicaCount > 0 })))
 }
 
 // checkPreparation fails the cuts for which a pause would be in vain, or is not due.
 func (a *attempt) checkPreparation(nodes []*pb.CutStepResult, failure string) {
-	a.failUncovered(findCovered(nodes, getLedIntervals, 1), "has no leader, or is changing its leader or its bounds", failure)
-	a.failUncovered(findCovered(nodes, getIntervals, a.pinCount), fmt.Sprintf("has fewer than %d replicas that answer", a.pinCount), failure)
+	a.failUncovered(findCovered(nodes, (*pb.CutStepResult).GetIntervals, 1), "has no leader, or is changing its leader or its bounds", failure)
 	for _, isShort := range []bool{true, false} {
 		a.checkRoom(nodes, isShort)
 	}
@@ -145,7 +144,7 @@ func (a *attempt) checkPreparation(nodes []*pb.CutStepResult, failure string) {
 			if cut.record.IsShared {
 				delayMs = node.SharedPauseDelayMs
 			}
-			if delay := time.Duration(delayMs) * time.Millisecond; delay > 0 && pb.DecodeSet(node.LedIntervals).Overlaps(cut.interval) {
+			if delay := time.Duration(delayMs) * time.Millisecond; delay > 0 && hasOverlap(node.Intervals, position.NewSet(cut.interval)) {
 				return pb.NewOverloadError(delay, "node %d has spent its share of time in pauses, and admits the next in %v", node.NodeId, delay)
 			}
 		}
@@ -153,31 +152,33 @@ func (a *attempt) checkPreparation(nodes []*pb.CutStepResult, failure string) {
 	})
 }
 
+// checkRoom fails a cut if two replicas of a position lack room, since the third could not outlast a failure.
 func (a *attempt) checkRoom(nodes []*pb.CutStepResult, isShort bool) {
 	getRefusal := (*pb.CutStepResult).GetLongRefusal
 	if isShort {
 		getRefusal = (*pb.CutStepResult).GetShortRefusal
 	}
-	refusing := slices.DeleteFunc(slices.Clone(nodes), func(node *pb.CutStepResult) bool { return getRefusal(node) == "" })
-	if len(refusing) == 0 {
-		return
-	}
-	covered := findCovered(slices.DeleteFunc(slices.Clone(nodes), func(node *pb.CutStepResult) bool { return getRefusal(node) != "" }), getIntervals, a.pinCount)
+	refusing := selectResults(nodes, func(node *pb.CutStepResult) bool { return getRefusal(node) != "" })
+	refused := findCovered(refusing, (*pb.CutStepResult).GetRefusedIntervals, a.pinCount)
 	a.failSelected(func(cut *attemptedCut) error {
-		if gaps := covered.Complement(cut.interval); cut.record.IsShort == isShort && !gaps.IsEmpty() {
-			return pb.NewCutError(pb.CutFailure_CUT_FAILURE_NO_ROOM, "%s", getRefusal(append(selectNodes(refusing, gaps, getIntervals), refusing...)[0]))
+		if cut.record.IsShort != isShort || !refused.Overlaps(cut.interval) {
+			return nil
 		}
-		return nil
+		index := slices.IndexFunc(refusing, func(node *pb.CutStepResult) bool {
+			return hasOverlap(node.RefusedIntervals, position.NewSet(cut.interval))
+		})
+		return pb.NewCutError(pb.CutFailure_CUT_FAILURE_NO_ROOM, "%s", getRefusal(refusing[index]))
 	})
 }
 
 func (a *attempt) waitForPins(ctx context.Context, nodeIDs []uint64) {
-	step := &pb.CutStep{Kind: pb.CutStep_KIND_LIST_PINS, PauseId: a.pauseID}
-	for delay := firstPinDelay; !a.listRemaining().IsEmpty(); delay *= 2 {
-		_ = wakeup.Sleep(ctx, delay) // The step then fails.
-		answers, failure := separateFailures(a.fanOut.run(ctx, step, nodeIDs, stepTimeout))
-		pinned := findCovered(answers, getIntervals, a.pinCount)
-		if delay >= lastPinDelay || ctx.Err() != nil || !slices.ContainsFunc(a.listRemaining().Intervals(), func(i position.Interval) bool { return !pinned.Covers(i) }) {
+	remaining := a.listRemaining()
+	for round := 1; !remaining.IsEmpty(); round++ {
+		timeout := firstPinTimeout << (round - 1)
+		step := &pb.CutStep{Kind: pb.CutStep_KIND_LIST_PINS, PauseId: a.pauseID, Intervals: pb.EncodeSet(remaining), PinTimeoutMs: uint32(timeout.Milliseconds())}
+		answers, failure := separateFailures(a.fanOut.run(ctx, step, nodeIDs, timeout+stepTimeout))
+		pinned := findCovered(answers, (*pb.CutStepResult).GetIntervals, a.pinCount)
+		if round == pinRoundCount || !slices.ContainsFunc(remaining.Intervals(), func(i position.Interval) bool { return !pinned.Covers(i) }) {
 			a.failUncovered(pinned, fmt.Sprintf("has fewer than %d pins", a.pinCount), failure)
 			return
 		}

@@ -13,6 +13,7 @@
 package cuts
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -129,7 +130,7 @@ func (c *Coordinator) checkFeatureLevel() error {
 
 // Create returns a cut that holds every write that was acknowledged before the call, or a recent shared one. It makes one attempt.
 func (c *Coordinator) Create(ctx context.Context, received *pb.CutRequest) (cut *pb.Cut, err error) {
-	r := &request{CutRequest: received, interval: received.Range.Decode(), ctx: ctx, done: make(chan struct{})}
+	r := &request{CutRequest: received, interval: pb.DecodeRange(received.Range), ctx: ctx, done: make(chan struct{})}
 	if r.interval.IsEmpty() || r.TtlMs <= 0 {
 		return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "a cut has the range %v and the TTL %d ms; neither may be empty", r.interval, r.TtlMs)
 	}
@@ -255,7 +256,7 @@ func (c *Coordinator) addLocked(added *pb.Cut) {
 	c.setLocked(added.Id, added)
 	sharedCount := 0
 	for _, cut := range slices.Backward(c.listLocked()) {
-		if cut.IsShared && proto.Equal(cut.Range, added.Range) {
+		if cut.IsShared && bytes.Equal(cut.Range, added.Range) {
 			if sharedCount++; sharedCount > maxSharedCutCount && !cut.IsRenewed {
 				c.setLocked(cut.Id, nil)
 			}

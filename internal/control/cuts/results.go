@@ -8,12 +8,6 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// intervalGetter selects a field of a result, whose intervals are disjoint.
-type intervalGetter func(*pb.CutStepResult) []*pb.EncodedInterval
-
-func getIntervals(result *pb.CutStepResult) []*pb.EncodedInterval    { return result.Intervals }
-func getLedIntervals(result *pb.CutStepResult) []*pb.EncodedInterval { return result.LedIntervals }
-
 // separateFailures returns the results that have no failure, and describes the first of the others.
 func separateFailures(results []*pb.CutStepResult) (answers []*pb.CutStepResult, failure string) {
 	for _, result := range results {
@@ -35,28 +29,30 @@ func listNodeIDs(results []*pb.CutStepResult) []uint64 {
 	return nodeIDs
 }
 
-// selectNodes returns the results with an interval that overlaps positions.
-func selectNodes(results []*pb.CutStepResult, positions *position.Set, get intervalGetter) []*pb.CutStepResult {
-	overlaps := func(interval *pb.EncodedInterval) bool { return positions.Overlaps(interval.Decode()) }
-	return slices.DeleteFunc(slices.Clone(results), func(result *pb.CutStepResult) bool { return !slices.ContainsFunc(get(result), overlaps) })
+func selectResults(results []*pb.CutStepResult, isSelected func(*pb.CutStepResult) bool) []*pb.CutStepResult {
+	return slices.DeleteFunc(slices.Clone(results), func(result *pb.CutStepResult) bool { return !isSelected(result) })
 }
 
-// findCovered returns the positions that at least nodeCount of results have. nodeCount is 1 or 2.
-func findCovered(results []*pb.CutStepResult, get intervalGetter, nodeCount int) *position.Set {
+func hasOverlap(encoded []byte, positions *position.Set) bool {
+	return slices.ContainsFunc(pb.AppendIntervals(nil, encoded), positions.Overlaps)
+}
+
+// findCovered returns the positions that are in the set which getSet selects of at least nodeCount results. nodeCount is 1 or 2.
+func findCovered(results []*pb.CutStepResult, getSet func(*pb.CutStepResult) []byte, nodeCount int) *position.Set {
 	var intervals []position.Interval
 	for _, result := range results {
-		for _, interval := range get(result) {
-			intervals = append(intervals, interval.Decode())
-		}
-	}
-	if nodeCount <= 1 {
-		return position.NewSet(intervals...)
+		intervals = pb.AppendIntervals(intervals, getSet(result))
 	}
 	slices.SortFunc(intervals, func(a, b position.Interval) int { return a.Start.Compare(b.Start) })
 	covered := &position.Set{}
+	// The intervals of one node are disjoint, so any overlap with the earlier ones is on a second node.
 	var maxEnd position.Position
 	for _, interval := range intervals {
-		covered.Add(position.Interval{Start: interval.Start, End: position.Min(interval.End, maxEnd)})
+		part := interval
+		if nodeCount > 1 {
+			part.End = position.Min(part.End, maxEnd)
+		}
+		covered.Add(part)
 		maxEnd = position.Max(maxEnd, interval.End)
 	}
 	return covered

@@ -5,56 +5,63 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/encoding/protowire"
+
 	"github.com/telwick/telwick/position"
 )
 
 // maxReleasedIntervals bounds Cut.Released. It admits every other segment of a job.
 const maxReleasedIntervals = 4096
 
-// EncodeInterval returns the message for interval.
-func EncodeInterval(interval position.Interval) *EncodedInterval {
-	return &EncodedInterval{Start: interval.Start.Encode(), End: interval.End.Encode()}
-}
-
-// Decode returns an empty interval if the bounds are malformed.
-func (e *EncodedInterval) Decode() position.Interval {
-	interval, err := DecodeInterval(e.GetStart(), e.GetEnd())
-	if err != nil {
-		return position.Interval{}
-	}
-	return interval
-}
-
-// EncodeSet returns the intervals of set.
-func EncodeSet(set *position.Set) []*EncodedInterval { return encodeIntervals(set.Intervals()) }
-
-// EncodeReleasedSet is EncodeSet for the longest intervals that Cut.Released admits.
-func EncodeReleasedSet(set *position.Set) []*EncodedInterval {
-	intervals := set.Intervals()
-	slices.SortStableFunc(intervals, func(a, b position.Interval) int { return cmp.Compare(b.Fraction(), a.Fraction()) })
-	return encodeIntervals(intervals[:min(len(intervals), maxReleasedIntervals)])
-}
-
-func encodeIntervals(intervals []position.Interval) []*EncodedInterval {
-	encoded := make([]*EncodedInterval, len(intervals))
-	for i, interval := range intervals {
-		encoded[i] = EncodeInterval(interval)
+// EncodeSet returns the bounds of the intervals of set in order, each after its size.
+func EncodeSet(set *position.Set) (encoded []byte) {
+	var bound []byte
+	for _, interval := range set.Intervals() {
+		for _, p := range [...]position.Position{interval.Start, interval.End} {
+			bound = p.AppendEncoded(bound[:0])
+			encoded = protowire.AppendBytes(encoded, bound)
+		}
 	}
 	return encoded
 }
 
-// DecodeSet returns the union of the well-formed intervals.
-func DecodeSet(encoded []*EncodedInterval) *position.Set {
-	intervals := make([]position.Interval, len(encoded))
-	for i, interval := range encoded {
-		intervals[i] = interval.Decode()
+// EncodeReleasedSet is EncodeSet for the longest intervals that Cut.Released admits.
+func EncodeReleasedSet(set *position.Set) []byte {
+	intervals := set.Intervals()
+	slices.SortStableFunc(intervals, func(a, b position.Interval) int { return cmp.Compare(b.Fraction(), a.Fraction()) })
+	return EncodeSet(position.NewSet(intervals[:min(len(intervals), maxReleasedIntervals)]...))
+}
+
+// AppendIntervals appends the intervals of one or more results of EncodeSet, up to the first that is malformed.
+func AppendIntervals(intervals []position.Interval, encoded []byte) []position.Interval {
+	for len(encoded) > 0 {
+		start, startSize := protowire.ConsumeBytes(encoded)
+		end, endSize := protowire.ConsumeBytes(encoded[max(startSize, 0):])
+		interval, err := DecodeInterval(start, end)
+		if startSize < 0 || endSize < 0 || err != nil {
+			break
+		}
+		intervals, encoded = append(intervals, interval), encoded[startSize+endSize:]
 	}
-	return position.NewSet(intervals...)
+	return intervals
+}
+
+// DecodeSet returns the union of AppendIntervals.
+func DecodeSet(encoded []byte) *position.Set {
+	return position.NewSet(AppendIntervals(nil, encoded)...)
+}
+
+// DecodeRange returns an empty interval unless encoded holds exactly one.
+func DecodeRange(encoded []byte) position.Interval {
+	if intervals := AppendIntervals(nil, encoded); len(intervals) == 1 {
+		return intervals[0]
+	}
+	return position.Interval{}
 }
 
 // ComputeUnreleased returns the positions that the cut still holds.
 func (c *Cut) ComputeUnreleased() *position.Set {
-	return DecodeSet(c.Released).Complement(c.Range.Decode())
+	return DecodeSet(c.Released).Complement(DecodeRange(c.Range))
 }
 
 // FormatCutID returns the ID that users see.

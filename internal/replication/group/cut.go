@@ -28,6 +28,10 @@ func (g *Group) PauseProposals() (isPaused bool) {
 //
 // In a later term it must not: another leader, which was not paused, may have added entries since the decision.
 func (g *Group) ProposeCut(pauseID uint64) (isProposed bool) {
+	// A split before the entry would leave its right side without a pin, which the controller would learn much later.
+	if len(g.changes.waiting) > 0 {
+		return false
+	}
 	if !g.pause.isPaused || g.getLeaderTerm() != g.pause.term || g.proposeControl(&pb.Command{CutPauseId: pauseID}) != nil {
 		return false
 	}

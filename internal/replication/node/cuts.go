@@ -3,12 +3,14 @@ package node
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
 
 	"github.com/telwick/telwick/internal/base/limits"
 	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/replication/pins"
@@ -16,8 +18,11 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// defaultMaxPinCount applies without Config.MaxReplicaCount. A pin takes about the memory of a replica.
-const defaultMaxPinCount = 1 << 16
+const (
+	// defaultMaxPinCount applies without Config.MaxReplicaCount. A pin takes about the memory of a replica.
+	defaultMaxPinCount = 1 << 16
+	pinPollInterval    = 20 * time.Millisecond
+)
 
 func (s *service) registerCutMethods(server *wire.Server) {
 	wire.MethodRunCutStep.Handle(server, s.runCutStep)
@@ -37,7 +42,7 @@ func (s *service) runCutStep(ctx context.Context, step *pb.CutStep) (*pb.CutStep
 	case pb.CutStep_KIND_PREPARE:
 		return s.prepareCut(ctx, step)
 	case pb.CutStep_KIND_LIST_PINS:
-		return &pb.CutStepResult{Intervals: pb.EncodeSet(s.pins.ListPinned(step.PauseId))}, nil
+		return s.waitForPins(ctx, step)
 	case pb.CutStep_KIND_PAUSE:
 		s.config.Hooks.Reach(testhook.BeforeCutPause)
 		paused := pb.DecodeSet(step.Intervals)
@@ -72,9 +77,27 @@ func (s *service) prepareCut(ctx context.Context, step *pb.CutStep) (*pb.CutStep
 	if err != nil {
 		return nil, err
 	}
-	result.Intervals, result.LedIntervals = pb.EncodeSet(position.NewSet(running...)), pb.EncodeSet(position.NewSet(led...))
-	result.ShortRefusal, result.LongRefusal = s.checkRoomForPins(len(running), step.Leases)
+	result.Intervals, result.ReplicaCount = pb.EncodeSet(position.NewSet(led...)), uint32(len(running))
+	if result.ShortRefusal, result.LongRefusal = s.checkRoomForPins(len(running), step.Leases); result.LongRefusal != "" {
+		result.RefusedIntervals = pb.EncodeSet(position.NewSet(running...))
+	}
 	return result, nil
+}
+
+// waitForPins answers once the running replicas have their pins, so that the controller usually asks only once.
+func (s *service) waitForPins(ctx context.Context, step *pb.CutStep) (*pb.CutStepResult, error) {
+	requested := pb.DecodeSet(step.Intervals)
+	expectedCount, err := callLoop(ctx, s.executor, func(l *loop, done func(int, error)) {
+		done(len(slices.Collect(l.listDataReplicas(requested))), nil)
+	})
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(step.PinTimeoutMs)*time.Millisecond)
+	defer cancel()
+	for s.pins.CountPins(step.PauseId) < expectedCount {
+		if wakeup.Sleep(ctx, pinPollInterval) != nil {
+			break
+		}
+	}
+	return &pb.CutStepResult{Intervals: pb.EncodeSet(s.pins.ListPinned(step.PauseId))}, err
 }
 
 // checkRoomForPins returns why the node cannot keep pinCount more pins for a short time, and for a long one.

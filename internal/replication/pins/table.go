@@ -129,6 +129,9 @@ func (t *Table) listPins(pauseID uint64) []pin {
 	return t.pins[pauseID]
 }
 
+// CountPins returns the number of replicas that are pinned for a pause.
+func (t *Table) CountPins(pauseID uint64) int { return len(t.listPins(pauseID)) }
+
 // Find returns the pin of a cut whose replica owned p, or nil. The pin may have been closed.
 func (t *Table) Find(cutID uint64, p position.Position) *statemachine.Pin {
 	if l, isValid := t.findLease(cutID); isValid && l.unreleased.Contains(p) {
