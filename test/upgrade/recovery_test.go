@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -67,7 +68,7 @@ func TestReleasedClientTakesNoAbandonedIntervalForEmpty(t *testing.T) {
 			var exit *exec.ExitError
 			require.ErrorAs(t, err, &exit, "%s: %v", client.name, arguments)
 			require.Equal(t, 3, exit.ExitCode(), "%s: %v", client.name, err)
-			t.Log(client.name, output.stderr)
+			require.Equal(t, client == current, strings.Contains(output.stderr, "has abandoned"), output.stderr)
 		}
 		client.requireSuccess(t, cluster, "partition", "list")
 	}

@@ -34,7 +34,8 @@ const (
 	RecoveryAfterVote
 	RecoveryAfterDecision
 	RecoveryAfterApply
-	// BeforeCutPause and BeforeCutResume precede a node's steps of a cut. The second also precedes an abort.
+	// BeforeCutStep precedes each step of a cut on a node. The next two follow it in a pause, and in its end.
+	BeforeCutStep
 	BeforeCutPause
 	BeforeCutResume
 )

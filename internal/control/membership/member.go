@@ -21,6 +21,7 @@ import (
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/control/controller"
 	"github.com/telwick/telwick/internal/control/identity"
+	"github.com/telwick/telwick/internal/control/jobrecord"
 	"github.com/telwick/telwick/internal/control/relay"
 	"github.com/telwick/telwick/internal/control/reporter"
 	"github.com/telwick/telwick/internal/control/setting"
@@ -50,6 +51,7 @@ type Config struct {
 	FormerCluster FormerCluster
 	// MaxInitialReplicaCount is 0 for no limit.
 	MaxInitialReplicaCount uint32
+	ReleaseLock            jobrecord.LockReleaser
 	// Hooks is nil outside simulations.
 	Hooks  *testhook.Hooks
 	Logger *slog.Logger
@@ -113,7 +115,8 @@ func Open(config Config) (*Member, error) {
 		OnRefresh: func() { m.host.CheckLeadership(*m.node.Load()) }, OnFailure: m.observeReportFailure,
 	})
 	m.host = controller.NewHost(controller.HostConfig{Address: config.Address, Router: m.relay.Router, GetTimeline: func() *pb.Timeline { return store.GetState().Timeline },
-		Publish: m.publish, OnStart: m.reporter.RequestReport, GetLeaseAge: func() time.Duration { return m.renewer.getGrantedLeaseAge() }, Logger: logger})
+		ReleaseLock: config.ReleaseLock,
+		Publish:     m.publish, OnStart: m.reporter.RequestReport, GetLeaseAge: func() time.Duration { return m.renewer.getGrantedLeaseAge() }, Logger: logger})
 	m.peers = newPeerRegistry(store, m.gate)
 	m.gossiper = &gossiper{
 		identity: store, relay: m.relay, reporter: m.reporter, peers: m.peers, gate: m.gate,

@@ -7,6 +7,9 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
+// TimelineEpochBits gives each timeline 2^32 epochs, so that its routes supersede those that only absent nodes and clients know.
+const TimelineEpochBits = 32
+
 // Name returns "present", "lost" or "none".
 func (q Quorum) Name() string { return strings.ToLower(strings.TrimPrefix(q.String(), "QUORUM_")) }
 
