@@ -7,6 +7,7 @@ import (
 
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/health"
+	"github.com/telwick/telwick/position"
 )
 
 const (
@@ -18,6 +19,7 @@ const (
 type eventKind string
 
 const (
+	kindRecovery eventKind = "recovery"
 	kindSplit    eventKind = "split"
 	kindMove     eventKind = "move"
 	kindElection eventKind = "election"
@@ -33,7 +35,7 @@ type event struct {
 	Message     string `json:"message"`
 }
 
-// change holds one partition in two successive reports. old is zero after a split.
+// change holds one partition in two successive reports. old is zero after a split or a recovery, which give new IDs.
 type change struct{ old, current admin.Partition }
 
 // listEvents returns the differences between two successive reports, and then the events of previous.
@@ -42,8 +44,8 @@ func listEvents(previous, next *report) []event {
 	if len(previous.Partitions) == 0 {
 		return events
 	}
-	changesByKind := findChanges(previous.Status.Partitions, next.Status.Partitions)
-	for _, kind := range []eventKind{kindSplit, kindMove, kindElection} {
+	changesByKind := findChanges(previous.Status.Partitions, next.Status.Partitions, findRebuiltPositions(previous.Status.Recoveries, next.Status.Recoveries))
+	for _, kind := range []eventKind{kindRecovery, kindSplit, kindMove, kindElection} {
 		changes := changesByKind[kind]
 		for _, c := range changes[:min(len(changes), maxEventsPerKind)] {
 			events = append(events, event{previous.Time, next.Time, kind, c.current.ID, describeChange(kind, c, previous.Status.Partitions)})
@@ -56,7 +58,7 @@ func listEvents(previous, next *report) []event {
 	return events[:min(len(events), maxEventCount)]
 }
 
-func findChanges(oldPartitions, newPartitions []admin.Partition) map[eventKind][]change {
+func findChanges(oldPartitions, newPartitions []admin.Partition, rebuilt *position.Set) map[eventKind][]change {
 	oldByID, newByID, changes := indexByID(oldPartitions), indexByID(newPartitions), map[eventKind][]change{}
 	for _, current := range newPartitions {
 		if current.Epoch < newByID[current.ID].Epoch {
@@ -64,7 +66,11 @@ func findChanges(oldPartitions, newPartitions []admin.Partition) map[eventKind][
 		}
 		old := oldByID[current.ID]
 		if old == nil {
-			changes[kindSplit] = append(changes[kindSplit], change{current: current})
+			kind := kindSplit
+			if rebuilt.Contains(current.Start) {
+				kind = kindRecovery
+			}
+			changes[kind] = append(changes[kind], change{current: current})
 			continue
 		}
 		if !slices.Equal(old.Replicas, current.Replicas) {
@@ -90,6 +96,8 @@ func indexByID(partitions []admin.Partition) map[uint64]*admin.Partition {
 
 func describeChange(kind eventKind, c change, oldPartitions []admin.Partition) string {
 	switch kind {
+	case kindRecovery:
+		return "rebuilt by a recovery"
 	case kindMove:
 		return describeMove(c.old.Replicas, c.current.Replicas)
 	case kindElection:

@@ -15,8 +15,9 @@ type report struct {
 	Partitions []partition `json:"partitions"`
 	// DataSize is from the latest report in which every partition had a leader, or nil.
 	DataSize *dataSize `json:"data_size"`
-	// Events holds the newest first.
-	Events []event `json:"events"`
+	// Events and Recoveries hold the newest first.
+	Events     []event    `json:"events"`
+	Recoveries []recovery `json:"recoveries"`
 }
 
 // partition omits the bounds, which can contain keys.
@@ -45,7 +46,7 @@ func buildReport(previous *report, status *admin.Status) *report {
 	if size, isComplete := sumSizes(status.Partitions); isComplete {
 		next.DataSize = &dataSize{size, next.Time}
 	}
-	next.Events = listEvents(previous, next)
+	next.Events, next.Recoveries = listEvents(previous, next), summarizeRecoveries(status.Recoveries, next.Time)
 	return next
 }
 

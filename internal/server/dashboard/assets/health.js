@@ -2,11 +2,12 @@
 
 import { createElement, getElement, updateChildren } from "./dom.js";
 import { formatKind, formatList, formatTime } from "./format.js";
+import { listRecentLosses } from "./recoveries.js";
 
 const MAX_PROBLEMS = 100;
 // A longer list may need scrolling, so its heading counts each kind.
 const VISIBLE_PROBLEM_COUNT = 5;
-const SEVERE_KINDS = new Set(["unavailable", "down"]);
+const SEVERE_KINDS = new Set(["unavailable", "down", "lost_writes", "recovery"]);
 
 function setBadge(text, color) {
   updateChildren("health", text);
@@ -28,6 +29,8 @@ function listNotices(report) {
 function classifyHealth(report, notices) {
   if (report.unavailable_partition_count === report.partition_count) return ["Unavailable", "down"];
   if (report.unavailable_partition_count > 0) return ["Partly unavailable", "down"];
+  if (report.problems.some((problem) => problem.kind === "lost_writes")) return ["Lost writes", "down"];
+  if (notices.some((notice) => notice.kind === "recovery")) return ["Writes may be lost", "down"];
   if (report.problems.length > 0 || notices.some((notice) => notice.kind === "waiting")) return ["Degraded", "degraded"];
   if (report.read_only) return ["Read-only", "degraded"];
   if (report.locked_by !== null) return ["Locked", "degraded"];
@@ -40,7 +43,7 @@ function createProblemItem({ kind, node_id: nodeId, message }) {
 }
 
 export function renderHealth(report) {
-  const notices = listNotices(report);
+  const notices = [...listRecentLosses(report.recoveries), ...listNotices(report)];
   const problems = [...notices, ...report.problems].sort((a, b) => SEVERE_KINDS.has(b.kind) - SEVERE_KINDS.has(a.kind));
   const items = problems.slice(0, MAX_PROBLEMS).map(createProblemItem);
   if (problems.length > MAX_PROBLEMS) items.push(createElement("li", {}, `and ${problems.length - MAX_PROBLEMS} more; telwick cluster status lists all`));

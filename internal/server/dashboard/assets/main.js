@@ -9,6 +9,7 @@ import { renderNodes } from "./node-table.js";
 import { renderPartitions } from "./partitions.js";
 import "./partition-search.js";
 import { pollReports } from "./polling.js";
+import { renderRecoveries } from "./recoveries.js";
 import { renderSummary } from "./summary.js";
 
 let latest = null;
@@ -22,6 +23,7 @@ function renderReport(report) {
   renderPartitions(report);
   renderCharts(nodes);
   renderNodes(nodes);
+  renderRecoveries(report.recoveries);
   renderEvents(report.events);
 }
 
