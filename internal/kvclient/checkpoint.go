@@ -16,8 +16,10 @@ import (
 // DefaultMaxCheckpointAge keeps last night's checkpoint from passing for tonight's.
 const DefaultMaxCheckpointAge = 20 * time.Hour
 
-// A checkpoint of version 1 has no watermarks, and is otherwise equal.
+// A checkpoint of version 1 has no watermarks, and is otherwise equal. Only that of a cut has version 3,
+// so that an earlier release refuses it instead of resuming with the live records.
 const (
+	cutCheckpointFormatVersion = 3
 	checkpointFormatVersion    = 2
 	minCheckpointFormatVersion = 1
 )
@@ -125,6 +127,9 @@ type storedCheckpoint struct {
 func (c Checkpoint) MarshalJSON() ([]byte, error) {
 	c.Unread = append([]position.Interval{}, c.Unread...)
 	stored := storedCheckpoint{FormatVersion: checkpointFormatVersion, checkpointFields: checkpointFields(c)}
+	if c.Cut != "" {
+		stored.FormatVersion = cutCheckpointFormatVersion
+	}
 	stored.Watermarks, stored.PackedHeads = c.Watermarks.SplitHeads()
 	return json.Marshal(stored)
 }
@@ -136,9 +141,9 @@ func (c *Checkpoint) UnmarshalJSON(data []byte) error {
 	if err := json.Unmarshal(data, &stored); err != nil {
 		return fmt.Errorf("%w: checkpoint: %w", ErrInvalidArgument, err)
 	}
-	if stored.FormatVersion < minCheckpointFormatVersion || stored.FormatVersion > checkpointFormatVersion {
+	if stored.FormatVersion < minCheckpointFormatVersion || stored.FormatVersion > cutCheckpointFormatVersion {
 		return wrapf(ErrInvalidArgument, "checkpoint format version %d is not supported: expected %d to %d",
-			stored.FormatVersion, minCheckpointFormatVersion, checkpointFormatVersion)
+			stored.FormatVersion, minCheckpointFormatVersion, cutCheckpointFormatVersion)
 	}
 	if stored.Unread == nil {
 		return wrapf(ErrInvalidArgument, `checkpoint has no "unread" field`)

@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"net/http"
 	"net/url"
 	"slices"
@@ -158,6 +159,10 @@ func TestGoClientResumesAScanOnlyAtItsCut(t *testing.T) {
 		return nil
 	}
 	require.ErrorIs(t, store.ScanParallel(ctx, options, handlePage), context.Canceled)
+	saved, err := json.Marshal(options.Checkpoint)
+	require.NoError(t, err)
+	require.Contains(t, string(saved), `"format_version":3`, "an earlier release must refuse it")
+	options.Checkpoint = new(decodeJSON[client.Checkpoint](t, string(saved)))
 	live := options
 	live.Cut = ""
 	require.ErrorIs(t, store.ScanParallel(ctx, live, handlePage), client.ErrCheckpointMismatch)

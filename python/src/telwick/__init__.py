@@ -2,8 +2,10 @@
 
 from ._checkpoint import Checkpoint
 from ._client import Client
+from ._cut import Cut
 from ._errors import (
     ConditionFailedError,
+    CutLostError,
     Error,
     InvalidPageError,
     OutcomeUnknownError,
@@ -18,6 +20,8 @@ __all__ = [
     "Checkpoint",
     "Client",
     "ConditionFailedError",
+    "Cut",
+    "CutLostError",
     "Error",
     "InvalidPageError",
     "OutcomeUnknownError",

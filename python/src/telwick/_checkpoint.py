@@ -22,6 +22,7 @@ class Checkpoint:
     histories holds what each unfinished segment has last seen, and range_histories the state of all partitions
     at the start. By those, a node notices a restore of every disk. late_histories holds further
     ones for some segments, and is empty unless release 0.3.0 has started the scan.
+    cut_id is empty for a scan of the live records. A scan of a cut needs no histories, and ends with its cut.
     """
 
     cluster_id: str
@@ -32,6 +33,7 @@ class Checkpoint:
     histories: dict[int, str] = field(default_factory=dict)
     range_histories: tuple[RangeHistory, ...] = ()
     late_histories: dict[int, tuple[RangeHistory, ...]] = field(default_factory=dict)
+    cut_id: str = ""
 
     def __setstate__(self, state: dict[str, object]) -> None:
         self.__dict__.update({"histories": {}, "late_histories": {}} | state)  # A pickle of the previous release has neither.
@@ -83,6 +85,7 @@ class Checkpoint:
             **({"histories": self.histories} if self.histories else {}),
             **({"range_histories": self.range_histories} if self.range_histories else {}),
             **({"late_histories": self.late_histories} if self.late_histories else {}),
+            **({"cut": self.cut_id} if self.cut_id else {}),
         }
         return json.dumps({**fields, "checksum": zlib.crc32(json.dumps(fields, sort_keys=True).encode())})
 
@@ -108,6 +111,7 @@ class Checkpoint:
                 histories,
                 range_histories,
                 late_histories,
+                fields.get("cut", ""),
             )
         except (AttributeError, KeyError, TypeError, ValueError) as error:
             raise ValueError(f"invalid checkpoint: {error!r}") from error

@@ -6,6 +6,7 @@ from typing import TypeVar
 from urllib.parse import quote
 
 from ._checkpoint import Checkpoint
+from ._cut import Cut, build_create_request, build_delete_request, build_renew_request, get_cut_id, parse_cuts
 from ._errors import Error, OutcomeUnknownError
 from ._http import Request
 from ._limits import MAX_BATCH_MUTATION_COUNT, MAX_BATCH_SIZE, MAX_KEY_SIZE, MAX_VALUE_SIZE, check_limit
@@ -18,6 +19,7 @@ _Key = TypeVar("_Key", bound=bytes | str)
 
 _DEFAULT_SEGMENT_COUNT = 16
 _DEFAULT_WORKER_COUNT = 4
+_DEFAULT_CUT_TTL_SECONDS = 3600.0
 
 
 class Client:
@@ -98,21 +100,46 @@ class Client:
         if encoded:
             self._transport.send_with_retries(Request("POST", "/v1/batch", json.dumps({"mutations": encoded}).encode()))
 
-    def scan(self, prefix: bytes | str = b"", *, keys_only: bool = False) -> Generator[Record, None, None]:
+    def create_cut(self, prefix: bytes | str = b"", *, ttl_seconds: float = _DEFAULT_CUT_TTL_SECONDS) -> Cut:
+        """Return a cut with every write that was acknowledged before the call. A prefix with a whole {tag} limits its keys."""
+        return parse_cuts(self._transport.send_with_retries(build_create_request(ttl_seconds, _encode_key(prefix))).body)[0]
+
+    def renew_cut(self, cut: Cut | str, *, ttl_seconds: float = _DEFAULT_CUT_TTL_SECONDS) -> Cut:
+        """Make cut expire ttl_seconds from now, within the setting max-cut-age. Raise CutLostError if it has ended."""
+        return parse_cuts(self._transport.send_with_retries(build_renew_request(cut, ttl_seconds)).body)[0]
+
+    def delete_cut(self, cut: Cut | str) -> None:
+        """Release cut, which may have ended."""
+        self._transport.send_with_retries(build_delete_request(cut))
+
+    def list_cuts(self) -> list[Cut]:
+        """Return the cuts, oldest first."""
+        return parse_cuts(self._transport.send_with_retries(Request("GET", "/v1/cuts")).body)
+
+    def scan(
+        self, prefix: bytes | str = b"", *, keys_only: bool = False, cut: Cut | str | None = None
+    ) -> Generator[Record, None, None]:
         """Yield the records whose keys start with prefix: in key order if it has a whole {tag}, otherwise unordered."""
-        for page in self.scan_pages(self.start_scan(prefix, segment_count=_DEFAULT_WORKER_COUNT), keys_only=keys_only):
+        for page in self.scan_pages(self.start_scan(prefix, segment_count=_DEFAULT_WORKER_COUNT, cut=cut), keys_only=keys_only):
             yield from page.records
 
-    def start_scan(self, prefix: bytes | str = b"", *, segment_count: int = _DEFAULT_SEGMENT_COUNT) -> Checkpoint:
-        """Return the checkpoint of a scan that has read nothing. A prefix with a whole {tag} gets one segment."""
+    def start_scan(
+        self, prefix: bytes | str = b"", *, segment_count: int = _DEFAULT_SEGMENT_COUNT, cut: Cut | str | None = None
+    ) -> Checkpoint:
+        """Return the checkpoint of a scan that has read nothing. A prefix with a whole {tag} gets one segment.
+
+        With cut, all pages show that state in place of the live records.
+        """
         if segment_count < 1:
             raise ValueError(f"segment_count is {segment_count}: expected at least 1")
         prefix = _encode_key(prefix)
         if find_tag(prefix):
             segment_count = 1
-        recoveries, histories = self._scanner.fetch_histories(prefix)
+        cut_id = "" if cut is None else get_cut_id(cut)
+        recoveries, histories = ((), ()) if cut_id else self._scanner.fetch_histories(prefix)
         cluster_id = self._transport.get_cluster_id(self._transport.start_call())
-        return Checkpoint(cluster_id, prefix, segment_count, dict.fromkeys(range(segment_count), ""), recoveries, {}, histories)
+        tokens = dict.fromkeys(range(segment_count), "")
+        return Checkpoint(cluster_id, prefix, segment_count, tokens, recoveries, {}, histories, cut_id=cut_id)
 
     def scan_pages(
         self,
@@ -140,6 +167,7 @@ class Client:
                 checkpoint.recoveries,
                 segment.histories[index],
                 segment.range_histories + segment.late_histories.get(index, ()),
+                checkpoint.cut_id,
             )
             for index, segment in checkpoint.split_segments().items()
         ]

@@ -25,6 +25,10 @@ class RecoveredError(Error):
     """After the scan started, an unread interval was recovered or every disk was restored, so records may be lost."""
 
 
+class CutLostError(Error):
+    """The cut has expired or was deleted, or the nodes no longer hold it, as after a rolling restart."""
+
+
 class InvalidPageError(Error):
     """A page contradicts its request, so none of its records was delivered."""
 

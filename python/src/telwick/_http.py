@@ -9,7 +9,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass, field
 from urllib.parse import urlsplit
 
-from ._errors import ConditionFailedError, Error, OutcomeUnknownError, UnavailableError, WrongClusterError
+from ._errors import ConditionFailedError, CutLostError, Error, OutcomeUnknownError, UnavailableError, WrongClusterError
 from ._pool import SocketPool
 from ._socket import LimitedSocket, TimeLimit
 
@@ -25,10 +25,11 @@ class Request:
     target: str
     body: bytes | None = None
     headers: Mapping[str, str] = field(default_factory=dict)
+    is_repeatable: bool = False
 
     @property
     def is_write(self) -> bool:
-        return self.method != "GET"
+        return self.method != "GET" and not self.is_repeatable
 
 
 @dataclass(frozen=True)
@@ -126,6 +127,8 @@ def _convert_error_response(address: str, response: Response, *, may_apply: bool
         return OutcomeUnknownError(message, code)
     if code == "condition_failed":
         return ConditionFailedError(message, code)
+    if code == "cut_lost":
+        return CutLostError(message, code)
     if code == "wrong_cluster":
         return WrongClusterError(message, code)
     return UnavailableError(message, code) if is_retryable else Error(message, code)

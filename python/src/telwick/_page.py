@@ -83,6 +83,7 @@ class PageRequest:
     known_recoveries: tuple[Recovery, ...]
     history: str
     range_histories: tuple[RangeHistory, ...]
+    cut_id: str = ""
     owner_address: str = ""
 
     def continue_after(self, page: Page) -> "PageRequest":
@@ -98,6 +99,7 @@ class PageRequest:
             "segment": self.format_segment(),
             "limit": "" if self.limit is None else self.limit,
             "keys_only": "true" if self.keys_only else "",
+            **({"cut": self.cut_id} if self.cut_id else {}),
         }
         return "/v1/scan?" + urlencode(parameters)
 

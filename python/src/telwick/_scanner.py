@@ -7,7 +7,7 @@ from concurrent.futures import FIRST_COMPLETED, Future, wait
 from functools import partial
 from urllib.parse import urlencode
 
-from ._errors import ConditionFailedError, Error, RecoveredError, UnavailableError
+from ._errors import ConditionFailedError, CutLostError, Error, RecoveredError, UnavailableError
 from ._http import Request
 from ._page import HISTORY_HEADER, Page, PageRequest, RangeHistory, Recovery, parse_history_list
 from ._socket import TimeLimit
@@ -76,7 +76,7 @@ class Scanner:
         if self._follow_owners and owner and self._retry_times.get(owner, 0) <= time.monotonic():
             try:
                 return page_request.parse_reply(self._transport.send_once(owner, request, limit).body)
-            except RecoveredError:
+            except (CutLostError, RecoveredError):
                 raise
             except Error:  # From this host, the address may be unreachable or belong to another server.
                 self._retry_times[owner] = time.monotonic() + _OWNER_RETRY_SECONDS
