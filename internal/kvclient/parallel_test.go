@@ -127,7 +127,7 @@ func TestMismatchedCheckpointIsRefused(t *testing.T) {
 
 func TestCorruptCheckpointIsRefused(t *testing.T) {
 	for stored, expected := range map[string]string{
-		`{"format_version": 3, "unread": []}`:                             "format version 3",
+		`{"format_version": 4, "unread": []}`:                             "format version 4",
 		`{"format_version": 2, "unread": [], "packed_heads": "AAEBAAk="}`: "packed heads",
 		`{"format_version": 1}`:                                           `no "unread" field`,
 		`{"format_version": 1, "unread": [{"start": "t1.AAAAAAAA"}]}`:     "invalid token",
