@@ -60,6 +60,8 @@ with absolute times. The controller chooses a new ID for each attempt: with the 
 ## Large clusters
 
 - The pauses need only overlap, so slow nodes pause first. With one node 30 ms slower than three others, those pause for under 10 ms on virtual time.
+- One leadership transfer or split anywhere fails an attempt. With 40 partitions and about 300 transfers a second on virtual time, which stands in for a large cluster that rebalances, no cut succeeded within 3 s.
+  So the preparation delays those until the pause ends, and the client's retry finds the earlier ones finished. A hold lasts at most half of the time, or a cut that keeps failing would stop the repair that it waits for.
 - The reply to a pause is empty. Coverage is checked before the pause, since it only saves a useless attempt.
 - The first version sent one message for each interval, sorted all replicas in the preparation too, and polled for pins from 25 ms on. With 200 processes and 10,000 partitions, a cut every 5 s took the controller from 7% to 20% of a core.
   Packed intervals, fewer lists and a wait on the nodes replaced that. [Performance](../docs/performance.md#cuts) has the present figures.

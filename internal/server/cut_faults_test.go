@@ -1,17 +1,23 @@
 package server_test
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/simnet"
+	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
 // isolateHost blocks the links of the node at index in both directions.
@@ -128,5 +134,54 @@ func TestUnavailablePartitionPreventsACutWithoutAPause(t *testing.T) {
 		require.ErrorIs(t, err, kvclient.ErrCutUnavailable)
 		require.ErrorContains(t, err, "has no leader")
 		require.Zero(t, c.sumMetric("telwick_cut_pause_duration_seconds_count"))
+	})
+}
+
+// A thousand nodes that rebalance have a transfer in progress at almost every moment.
+func TestCutSucceedsWhileLeadershipsKeepMoving(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCutCluster(t, 5, 40)
+		partitions, expected := c.listDataPartitions(), c.readCut("")
+		c.network.SetConditions(simnet.Conditions{MinDelay: 2 * time.Millisecond, MaxDelay: 5 * time.Millisecond})
+		pool := wire.NewPool(&wire.Dialer{Network: c.network.StartHost("balancer")})
+		defer pool.Close()
+		var transfers sync.WaitGroup
+		defer transfers.Wait()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for index, partition := range partitions {
+			transfers.Go(func() {
+				for step := 0; wakeup.Sleep(ctx, time.Duration(100+index)*time.Millisecond) == nil; step++ {
+					from, to := partition.Replicas[step%3], partition.Replicas[(step+1)%3]
+					request := &pb.TransferLeaderRequest{PartitionId: partition.ID, NodeId: to}
+					_, _ = wire.MethodTransferLeader.Call(ctx, pool, wire.Target{Address: c.nodes[from-1].config.Listen}, request) // Another node may lead.
+				}
+			})
+		}
+		time.Sleep(time.Second)
+		electionCount, startTime := c.sumMetric("telwick_elections_won_total"), time.Now()
+		for range 5 {
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+			cut, err := c.store.CreateCut(ctx, kvclient.CutOptions{})
+			cancel()
+			require.NoError(t, err)
+			require.Equal(t, expected, c.readCut(cut.ID))
+		}
+		require.Greater(t, (c.sumMetric("telwick_elections_won_total")-electionCount)/time.Since(startTime).Seconds(), 100.0)
+	})
+}
+
+func TestNewControllerTellsTheNodesOfADeletion(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCutCluster(t, 4, 8)
+		cut, system := c.createCut(kvclient.CutOptions{}), c.getStatusAfter(0).SystemPartition
+		absentIndex := int(1+2+3+4-system.Replicas[0]-system.Replicas[1]-system.Replicas[2]) - 1
+		c.isolateHost(absentIndex)
+		time.Sleep(10 * time.Second)
+		require.NoError(t, c.store.DeleteCut(t.Context(), cut.ID))
+		c.restart(c.nodes[system.Leader-1])
+		c.network.Heal()
+		time.Sleep(20 * time.Second)
+		require.Zero(t, c.sumMetric("telwick_cut_pins"))
 	})
 }

@@ -24,7 +24,7 @@ func (m *maintainer) limitPins() compaction.DiskSpace {
 			m.pins.measure()
 		}
 		heldBytes := m.pins.heldBytes.Load()
-		if heldBytes == 0 || space.HasRoomForPins() || !m.pins.closeOldestGroup() {
+		if heldBytes == 0 || space.HasRoomForPins(heldBytes) || !m.pins.closeOldestGroup() {
 			return space.AddFreeBytes(heldBytes)
 		}
 		m.pins.evictions.Inc()

@@ -158,3 +158,22 @@ func TestOldestPinsGiveWayBeforeTheReserveIsUsed(t *testing.T) {
 		requirePinContents(t, pins[len(pins)-1], position.All(), expected)
 	})
 }
+
+func TestSmallPinLastsOnADiskNearItsReserve(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := newSizedFS()
+		engine := startEngine(t, fs)
+		reserve := limits.ComputeDiskReserve(testDiskSize)
+		expected := loadRecords(t, engine, 200, 1000, 1)
+		require.NoError(t, engine.Rewrite(allData))
+		pin := openPin(t, engine, 1)
+		fs.freeBytes.Store(reserve)
+		loadRecords(t, engine, 200, 1000, 2)
+		time.Sleep(2 * maxRetiredAge)
+		require.Positive(t, engine.GetPinnedBytes())
+		requirePinContents(t, pin, position.All(), expected)
+		fs.freeBytes.Store(reserve/2 - 1)
+		time.Sleep(2 * maintenanceInterval)
+		require.Empty(t, pin.ListIntervals())
+	})
+}

@@ -84,6 +84,8 @@ const (
 	CutPauseTimeoutMs
 	// CutPauseCostMs is the most that one pause takes from the node's budget.
 	CutPauseCostMs
+	// CutHoldMs is how long the preparation of a cut delays splits and transfers.
+	CutHoldMs
 )
 
 // Hooks holds a simulation's overrides for one node. Every field is optional.

@@ -102,6 +102,9 @@ func (c *Coordinator) buildLeasesLocked() *pb.CutLeases {
 }
 
 func encodeChanges(cuts map[uint64]*pb.Cut) (mutations []*pb.Mutation) {
+	if len(cuts) > 0 {
+		mutations = append(mutations, &pb.Mutation{Key: []byte(KeyPrefix)})
+	}
 	for _, id := range slices.Sorted(maps.Keys(cuts)) {
 		mutation := &pb.Mutation{Key: []byte(KeyPrefix + pb.FormatCutID(id)), Delete: cuts[id] == nil}
 		if !mutation.Delete {

@@ -38,6 +38,7 @@ import (
 
 const (
 	// KeyPrefix starts the key of each pb.Cut in the system partition. The directory does not include them.
+	// By itself, it is the key of an empty record which says that the cluster has had a cut.
 	KeyPrefix = "cut/"
 	// maxCutCount bounds the stored cuts together with the requests that wait.
 	maxCutCount = 256
@@ -99,7 +100,10 @@ func Load(config Config, records []page.Record) (*Coordinator, error) {
 		attemptSignal: wakeup.NewSignal(), commitSignal: wakeup.NewSignal(), stoppedSignal: make(chan struct{}),
 	}
 	for _, record := range records {
-		if strings.HasPrefix(string(record.Key), KeyPrefix) {
+		if string(record.Key) == KeyPrefix {
+			// The last controller may have stopped before every node had its leases.
+			c.uncommitted.changesLeases = true
+		} else if strings.HasPrefix(string(record.Key), KeyPrefix) {
 			cut := &pb.Cut{}
 			if err := proto.Unmarshal(record.Value, cut); err != nil {
 				return nil, fmt.Errorf("system record %q: %w", record.Key, err)
@@ -107,8 +111,6 @@ func Load(config Config, records []page.Record) (*Coordinator, error) {
 			c.cuts[cut.Id] = cut
 		}
 	}
-	// The last controller may have stopped between a commit and its leases.
-	c.uncommitted.changesLeases = len(c.cuts) > 0
 	return c, nil
 }
 

@@ -81,7 +81,9 @@ func (g *Group) advanceMove() {
 		g.effects.addEvent(RollbackProposed)
 		g.proposeDescriptor(statemachine.EndMove(descriptor))
 	case stepTransferLeadership:
-		g.TransferLeadership(nil)
+		if isCutPending := g.environment.IsCutPending; isCutPending == nil || !isCutPending() {
+			g.TransferLeadership(nil)
+		}
 	case stepLeaveJoint:
 		g.proposeDescriptor(statemachine.LeaveJoint(descriptor))
 	case stepEnd:

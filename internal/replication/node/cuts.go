@@ -54,6 +54,7 @@ func (s *service) runCutStep(ctx context.Context, step *pb.CutStep) (*pb.CutStep
 		s.config.Hooks.Reach(testhook.BeforeCutResume)
 		return callLoop(ctx, s.executor, func(l *loop, done func(*pb.CutStepResult, error)) {
 			logged, duration := l.endPause(step.PauseId, step.Kind == pb.CutStep_KIND_RESUME)
+			l.cutHold.end()
 			done(&pb.CutStepResult{Intervals: pb.EncodeSet(position.NewSet(logged...)), PauseUs: duration.Microseconds()}, nil)
 		})
 	}
@@ -72,6 +73,9 @@ func (s *service) prepareCut(ctx context.Context, step *pb.CutStep) (*pb.CutStep
 			}
 		}
 		delay, sharedDelay := l.pause.budget.getDelays(time.Now())
+		if len(running) > 0 && delay == 0 {
+			l.cutHold.start(time.Duration(l.config.Hooks.GetSize(testhook.CutHoldMs, maxCutHold.Milliseconds())) * time.Millisecond)
+		}
 		done(&pb.CutStepResult{PauseDelayMs: delay.Milliseconds(), SharedPauseDelayMs: sharedDelay.Milliseconds()}, nil)
 	})
 	if err != nil {

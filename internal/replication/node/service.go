@@ -51,6 +51,7 @@ func (s *service) newOverloadError(reason string) *pb.Error {
 
 // move returns once the descriptor records the move.
 func (s *service) move(ctx context.Context, request *pb.MoveRequest) (*pb.Route, error) {
+	s.cutHold.wait(ctx)
 	return callReplica(ctx, s.executor, request.PartitionId, func(_ *loop, r *replica, done func(*pb.Route, error)) {
 		err := r.group.ProposeMove(request, func(err error) { done(r.group.GetRoute(), err) })
 		if err != nil {
@@ -71,6 +72,7 @@ func (s *service) setReadOnly(ctx context.Context, request *pb.ReadOnlyRequest) 
 
 // transferLeader starts a transfer of a partition's leadership. The directory shows the result.
 func (s *service) transferLeader(ctx context.Context, request *pb.TransferLeaderRequest) (*pb.Empty, error) {
+	s.cutHold.wait(ctx)
 	return callReplica(ctx, s.executor, request.PartitionId, func(l *loop, r *replica, done func(*pb.Empty, error)) {
 		isLessHealthy := l.health.IsBetterLeader(r.group.Descriptor(), l.config.NodeID, request.NodeId)
 		done(&pb.Empty{}, r.group.TransferLeadershipTo(request.NodeId, isLessHealthy))

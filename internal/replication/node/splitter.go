@@ -75,6 +75,7 @@ func (s *splitter) splitWithFallback(ctx context.Context, request *pb.SplitReque
 	if err := s.checkReplicaLimits(ctx, request); err != nil {
 		return nil, err
 	}
+	s.cutHold.wait(ctx)
 	return callReplica(ctx, s.executor, request.PartitionId, func(_ *loop, r *replica, done func(*pb.SplitResponse, error)) {
 		err := r.group.ProposeSplit(split, func(err error) {
 			done(&pb.SplitResponse{Left: r.group.GetRoute(), Right: s.routes.local.Locate(r.group.Span().Interval.End)}, err)

@@ -37,9 +37,10 @@ func (s DiskSpace) LimitMemtableSize(size int64) int64 { return s.limitSize(size
 // IsLow reports whether reclaiming space matters more than the writes that it costs.
 func (s DiskSpace) IsLow() bool { return s.freeBytes < lowSpaceReserves*s.reserveBytes }
 
-// HasRoomForPins reports whether pins may go on holding space.
-func (s DiskSpace) HasRoomForPins() bool {
-	return s.freeBytes >= int64(limits.ComputePinReserve(uint64(s.reserveBytes)))
+// HasRoomForPins reports whether pins may go on holding heldBytes. A nearly full disk still admits those of a short cut.
+func (s DiskSpace) HasRoomForPins(heldBytes int64) bool {
+	isSmall := heldBytes <= s.reserveBytes/segmentsPerReserve && s.freeBytes >= s.reserveBytes/2
+	return isSmall || s.freeBytes >= int64(limits.ComputePinReserve(uint64(s.reserveBytes)))
 }
 
 // AddFreeBytes returns the disk with size more free bytes.
