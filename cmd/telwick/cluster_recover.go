@@ -165,6 +165,9 @@ func describeNewCluster(clusterID string) []string {
 func describeRecovery(recovery loss.Recovery) string {
 	var action string
 	switch {
+	case recovery.Kind == loss.KindFailedCheck:
+		return fmt.Sprintf("Failed check at %s: exports, copies and reads since %s may have wrong records in the positions from %s to %s",
+			recovery.Time.Format(time.RFC3339), recovery.Since.Format(time.RFC3339), recovery.Start.Token(), recovery.End.Token())
 	case recovery.Kind == loss.KindForcedLoss:
 		action = fmt.Sprintf("node %d was declared lost with --force", recovery.NodeID)
 	case recovery.Kind == loss.KindSystemPartition:

@@ -10,6 +10,7 @@ import (
 )
 
 // Recovery is an operator's action at Time that has rebuilt [Start, End), or may have lost acknowledged writes there.
+// A failed check is listed too, because jobs treat it as a recovery.
 type Recovery struct {
 	Start position.Position `json:"start"`
 	End   position.Position `json:"end"`
@@ -19,6 +20,8 @@ type Recovery struct {
 	Quorum string `json:"quorum"`
 	// NodeID is the node of a forced loss.
 	NodeID uint64 `json:"node_id,omitempty"`
+	// Since is when the replicas of a failed check were last known to be equal.
+	Since time.Time `json:"since,omitzero"`
 }
 
 // RecoveryKind says what a Recovery concerns.
@@ -30,13 +33,16 @@ const (
 	KindForcedLoss      RecoveryKind = "forced_loss"
 	KindPartition       RecoveryKind = "partition"
 	KindSystemPartition RecoveryKind = "system_partition"
+	KindFailedCheck     RecoveryKind = "failed_check"
 )
 
 // ListRecoveries returns the recoveries in table, oldest first. The result is never nil.
 func ListRecoveries(table *directory.Table) []Recovery {
 	recoveries := []Recovery{}
 	add := func(kind RecoveryKind, interval position.Interval, record *pb.RecoveryRecord, nodeID uint64) {
-		recoveries = append(recoveries, Recovery{interval.Start, interval.End, time.UnixMilli(record.Time).UTC(), kind, record.Quorum.Name(), nodeID})
+		recoveries = append(recoveries, Recovery{
+			Start: interval.Start, End: interval.End, Time: time.UnixMilli(record.Time).UTC(), Kind: kind, Quorum: record.Quorum.Name(), NodeID: nodeID,
+		})
 	}
 	for _, node := range table.ListNodes() {
 		if node.ForcedLossTime != 0 {
@@ -57,6 +63,10 @@ func ListRecoveries(table *directory.Table) []Recovery {
 				indexByTime[record.Time] = len(recoveries)
 				add(KindPartition, interval, record, 0)
 			}
+		}
+		for _, check := range route.Partition.FailedChecks {
+			add(KindFailedCheck, interval, &pb.RecoveryRecord{Time: check.Time, Quorum: pb.Quorum_QUORUM_PRESENT}, 0)
+			recoveries[len(recoveries)-1].Since = time.UnixMilli(check.CleanTime).UTC()
 		}
 	}
 	slices.SortStableFunc(recoveries, func(a, b Recovery) int { return a.Time.Compare(b.Time) })

@@ -24,10 +24,10 @@ func TestRecoveryIsListedOnceAfterASplit(t *testing.T) {
 		Routes: []*pb.Route{buildRoute(2, left, 20), buildRoute(3, right, 20, 40)},
 	})
 	assert.Equal(t, []Recovery{
-		{position.Start(), position.End(), time.UnixMilli(10).UTC(), KindForcedLoss, "lost", 1},
-		{position.Start(), position.End(), time.UnixMilli(20).UTC(), KindPartition, "lost", 0},
-		{position.Start(), position.End(), time.UnixMilli(30).UTC(), KindForcedLoss, "lost", 2},
-		{right.Start, right.End, time.UnixMilli(40).UTC(), KindPartition, "lost", 0},
+		{position.Start(), position.End(), time.UnixMilli(10).UTC(), KindForcedLoss, "lost", 1, time.Time{}},
+		{position.Start(), position.End(), time.UnixMilli(20).UTC(), KindPartition, "lost", 0, time.Time{}},
+		{position.Start(), position.End(), time.UnixMilli(30).UTC(), KindForcedLoss, "lost", 2, time.Time{}},
+		{right.Start, right.End, time.UnixMilli(40).UTC(), KindPartition, "lost", 0, time.Time{}},
 	}, ListRecoveries(table))
 }
 
@@ -40,8 +40,8 @@ func TestAdjacentIntervalsAreListedOnceOnlyWithEqualQuorums(t *testing.T) {
 	}
 	second, third, planTime := position.Segment(2, 4), position.Segment(3, 4), time.UnixMilli(20).UTC()
 	assert.Equal(t, []Recovery{
-		{position.Start(), second.Start, planTime, KindPartition, "present", 0},
-		{second.Start, second.End, planTime, KindPartition, "lost", 0},
-		{third.Start, third.End, planTime, KindPartition, "none", 0},
+		{position.Start(), second.Start, planTime, KindPartition, "present", 0, time.Time{}},
+		{second.Start, second.End, planTime, KindPartition, "lost", 0, time.Time{}},
+		{third.Start, third.End, planTime, KindPartition, "none", 0, time.Time{}},
 	}, ListRecoveries(table))
 }

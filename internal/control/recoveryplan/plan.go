@@ -153,7 +153,7 @@ func (p *planner) rebuild(part *part) *pb.RebuiltInterval {
 	rebuilt.Partition = &pb.Descriptor{
 		PartitionId: p.choosePartitionID(part), Start: part.interval.Start.Encode(), End: part.interval.End.Encode(),
 		Epoch: p.epoch, RecoveryEpoch: recoveryEpoch, NextReplicaId: replicaID + 1, IsReadOnly: newest.GetIsReadOnly(),
-		RecoveryTimes: newest.GetRecoveryTimes(), Recoveries: append(slices.Clone(newest.GetRecoveries()), record),
+		RecoveryTimes: newest.GetRecoveryTimes(), Recoveries: append(slices.Clone(newest.GetRecoveries()), record), FailedChecks: newest.GetFailedChecks(),
 	}
 	if host != nil {
 		rebuilt.Partition.Members, rebuilt.LineageSequence = []*pb.Member{{ReplicaId: replicaID, NodeId: host.NodeId}}, host.LineageSequence

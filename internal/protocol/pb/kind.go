@@ -16,6 +16,8 @@ const (
 	CommandCut
 	// CommandCheckTime records a check that found all voters equal.
 	CommandCheckTime
+	// CommandFailedCheck records a check that found a difference.
+	CommandFailedCheck
 	// CommandForcedLoss records the forced loss of a replica.
 	CommandForcedLoss
 )
@@ -29,6 +31,8 @@ func (c *Command) Kind() CommandKind {
 		return CommandReadOnly
 	case c.CheckTime != 0:
 		return CommandCheckTime
+	case c.FailedCheck != nil:
+		return CommandFailedCheck
 	case c.ForcedLostReplicaId != 0:
 		return CommandForcedLoss
 	case c.CheckId != 0:

@@ -410,7 +410,9 @@ type Descriptor struct {
 	// The partition rejects every write. Both sides of a split inherit it.
 	IsReadOnly bool `protobuf:"varint,21,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
 	// The later recoveries of this interval, oldest first. Both sides of a split inherit them.
-	Recoveries    []*RecoveryRecord `protobuf:"bytes,50,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	Recoveries []*RecoveryRecord `protobuf:"bytes,50,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	// The last comparisons that have found different replicas, oldest first. Each has raised recovery_epoch. From feature level 2.
+	FailedChecks  []*FailedCheck `protobuf:"bytes,45,rep,name=failed_checks,json=failedChecks,proto3" json:"failed_checks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +524,67 @@ func (x *Descriptor) GetRecoveries() []*RecoveryRecord {
 	return nil
 }
 
+func (x *Descriptor) GetFailedChecks() []*FailedCheck {
+	if x != nil {
+		return x.FailedChecks
+	}
+	return nil
+}
+
+// FailedCheck bounds, in Unix milliseconds, when a replica may have served wrong records.
+type FailedCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// AppliedState.check_time before the comparison.
+	CleanTime     int64 `protobuf:"varint,1,opt,name=clean_time,json=cleanTime,proto3" json:"clean_time,omitempty"`
+	Time          int64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailedCheck) Reset() {
+	*x = FailedCheck{}
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailedCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailedCheck) ProtoMessage() {}
+
+func (x *FailedCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailedCheck.ProtoReflect.Descriptor instead.
+func (*FailedCheck) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FailedCheck) GetCleanTime() int64 {
+	if x != nil {
+		return x.CleanTime
+	}
+	return 0
+}
+
+func (x *FailedCheck) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 type RecoveryRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of the timeline that the recovery began.
@@ -535,7 +598,7 @@ type RecoveryRecord struct {
 
 func (x *RecoveryRecord) Reset() {
 	*x = RecoveryRecord{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[2]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +610,7 @@ func (x *RecoveryRecord) String() string {
 func (*RecoveryRecord) ProtoMessage() {}
 
 func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[2]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +623,7 @@ func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRecord.ProtoReflect.Descriptor instead.
 func (*RecoveryRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RecoveryRecord) GetTimeline() uint64 {
@@ -595,7 +658,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[3]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +670,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[3]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +683,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Move) GetAddedReplicaId() uint64 {
@@ -650,7 +713,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[4]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +725,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[4]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +738,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Route) GetPartition() *Descriptor {
@@ -722,7 +785,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[5]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +797,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[5]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +810,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Error) GetCode() Code {
@@ -825,7 +888,7 @@ type NodeProcess struct {
 
 func (x *NodeProcess) Reset() {
 	*x = NodeProcess{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[6]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +900,7 @@ func (x *NodeProcess) String() string {
 func (*NodeProcess) ProtoMessage() {}
 
 func (x *NodeProcess) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[6]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +913,7 @@ func (x *NodeProcess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProcess.ProtoReflect.Descriptor instead.
 func (*NodeProcess) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeProcess) GetIncarnation() uint64 {
@@ -890,7 +953,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[7]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -902,7 +965,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[7]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -915,7 +978,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Mutation) GetKey() []byte {
@@ -989,7 +1052,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[8]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1064,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[8]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1077,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriteRequest) GetPartitionId() uint64 {
@@ -1111,7 +1174,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[9]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1186,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[9]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1199,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Run) GetStart() []byte {
@@ -1199,7 +1262,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1211,7 +1274,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1224,7 +1287,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Watermark) GetStart() []byte {
@@ -1310,7 +1373,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1322,7 +1385,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1335,7 +1398,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriteResponse) GetBaseVersion() uint64 {
@@ -1377,7 +1440,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1389,7 +1452,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1402,7 +1465,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetRequest) GetPartitionId() uint64 {
@@ -1458,7 +1521,7 @@ type GetResult struct {
 
 func (x *GetResult) Reset() {
 	*x = GetResult{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1470,7 +1533,7 @@ func (x *GetResult) String() string {
 func (*GetResult) ProtoMessage() {}
 
 func (x *GetResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1483,7 +1546,7 @@ func (x *GetResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResult.ProtoReflect.Descriptor instead.
 func (*GetResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetResult) GetVersion() uint64 {
@@ -1515,7 +1578,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1527,7 +1590,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1540,7 +1603,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetResponse) GetResults() []*GetResult {
@@ -1602,7 +1665,7 @@ type PageRequest struct {
 
 func (x *PageRequest) Reset() {
 	*x = PageRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1677,7 @@ func (x *PageRequest) String() string {
 func (*PageRequest) ProtoMessage() {}
 
 func (x *PageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1690,7 @@ func (x *PageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
 func (*PageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PageRequest) GetFrom() []byte {
@@ -1739,7 +1802,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1751,7 +1814,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1764,7 +1827,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangeRequest) GetClusterId() string {
@@ -1828,7 +1891,7 @@ type ChangeClaim struct {
 
 func (x *ChangeClaim) Reset() {
 	*x = ChangeClaim{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1903,7 @@ func (x *ChangeClaim) String() string {
 func (*ChangeClaim) ProtoMessage() {}
 
 func (x *ChangeClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1916,7 @@ func (x *ChangeClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeClaim.ProtoReflect.Descriptor instead.
 func (*ChangeClaim) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeClaim) GetProof() uint32 {
@@ -1888,7 +1951,7 @@ type KnownSymbols struct {
 
 func (x *KnownSymbols) Reset() {
 	*x = KnownSymbols{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1900,7 +1963,7 @@ func (x *KnownSymbols) String() string {
 func (*KnownSymbols) ProtoMessage() {}
 
 func (x *KnownSymbols) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1913,7 +1976,7 @@ func (x *KnownSymbols) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownSymbols.ProtoReflect.Descriptor instead.
 func (*KnownSymbols) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *KnownSymbols) GetTableId() uint64 {
@@ -1956,7 +2019,7 @@ type PageHeader struct {
 
 func (x *PageHeader) Reset() {
 	*x = PageHeader{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2031,7 @@ func (x *PageHeader) String() string {
 func (*PageHeader) ProtoMessage() {}
 
 func (x *PageHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2044,7 @@ func (x *PageHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageHeader.ProtoReflect.Descriptor instead.
 func (*PageHeader) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PageHeader) GetError() *Error {
@@ -2072,7 +2135,7 @@ type CachedInterval struct {
 
 func (x *CachedInterval) Reset() {
 	*x = CachedInterval{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2147,7 @@ func (x *CachedInterval) String() string {
 func (*CachedInterval) ProtoMessage() {}
 
 func (x *CachedInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2160,7 @@ func (x *CachedInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedInterval.ProtoReflect.Descriptor instead.
 func (*CachedInterval) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CachedInterval) GetStartHash() uint64 {
@@ -2128,7 +2191,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2140,7 +2203,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2153,7 +2216,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SplitRequest) GetPartitionId() uint64 {
@@ -2187,7 +2250,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2199,7 +2262,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2212,7 +2275,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SplitResponse) GetLeft() *Route {
@@ -2245,7 +2308,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2257,7 +2320,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2270,7 +2333,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MoveRequest) GetPartitionId() uint64 {
@@ -2314,7 +2377,7 @@ type ReadOnlyRequest struct {
 
 func (x *ReadOnlyRequest) Reset() {
 	*x = ReadOnlyRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2326,7 +2389,7 @@ func (x *ReadOnlyRequest) String() string {
 func (*ReadOnlyRequest) ProtoMessage() {}
 
 func (x *ReadOnlyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2339,7 +2402,7 @@ func (x *ReadOnlyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOnlyRequest.ProtoReflect.Descriptor instead.
 func (*ReadOnlyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReadOnlyRequest) GetPartitionId() uint64 {
@@ -2373,7 +2436,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2385,7 +2448,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2398,7 +2461,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TransferLeaderRequest) GetPartitionId() uint64 {
@@ -2424,7 +2487,7 @@ type PartitionRequest struct {
 
 func (x *PartitionRequest) Reset() {
 	*x = PartitionRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2436,7 +2499,7 @@ func (x *PartitionRequest) String() string {
 func (*PartitionRequest) ProtoMessage() {}
 
 func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2449,7 +2512,7 @@ func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRequest.ProtoReflect.Descriptor instead.
 func (*PartitionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PartitionRequest) GetPartitionId() uint64 {
@@ -2496,7 +2559,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2508,7 +2571,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2521,7 +2584,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplicaReport) GetRoute() *Route {
@@ -2656,7 +2719,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2668,7 +2731,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2681,7 +2744,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplicaChecksum) GetNodeId() uint64 {
@@ -2726,7 +2789,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[29]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2738,7 +2801,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[29]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2751,7 +2814,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CheckResponse) GetIndex() uint64 {
@@ -2790,7 +2853,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2802,7 +2865,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2815,7 +2878,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{31}
 }
 
 var File_internal_protocol_pb_partition_proto protoreflect.FileDescriptor
@@ -2828,7 +2891,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12*\n" +
 	"\x04role\x18\x03 \x01(\x0e2\x16.telwick.internal.RoleR\x04role\x12$\n" +
-	"\x0eis_forced_lost\x18\x04 \x01(\bR\fisForcedLost\"\xa7\x03\n" +
+	"\x0eis_forced_lost\x18\x04 \x01(\bR\fisForcedLost\"\xeb\x03\n" +
 	"\n" +
 	"Descriptor\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x14\n" +
@@ -2844,7 +2907,12 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"isReadOnly\x12@\n" +
 	"\n" +
 	"recoveries\x182 \x03(\v2 .telwick.internal.RecoveryRecordR\n" +
-	"recoveries\"r\n" +
+	"recoveries\x12B\n" +
+	"\rfailed_checks\x18- \x03(\v2\x1d.telwick.internal.FailedCheckR\ffailedChecks\"@\n" +
+	"\vFailedCheck\x12\x1d\n" +
+	"\n" +
+	"clean_time\x18\x01 \x01(\x03R\tcleanTime\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\"r\n" +
 	"\x0eRecoveryRecord\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x04R\btimeline\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x120\n" +
@@ -3083,7 +3151,7 @@ func file_internal_protocol_pb_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_protocol_pb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_protocol_pb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_protocol_pb_partition_proto_goTypes = []any{
 	(Role)(0),                     // 0: telwick.internal.Role
 	(Quorum)(0),                   // 1: telwick.internal.Quorum
@@ -3092,75 +3160,77 @@ var file_internal_protocol_pb_partition_proto_goTypes = []any{
 	(HeadVerdict)(0),              // 4: telwick.internal.HeadVerdict
 	(*Member)(nil),                // 5: telwick.internal.Member
 	(*Descriptor)(nil),            // 6: telwick.internal.Descriptor
-	(*RecoveryRecord)(nil),        // 7: telwick.internal.RecoveryRecord
-	(*Move)(nil),                  // 8: telwick.internal.Move
-	(*Route)(nil),                 // 9: telwick.internal.Route
-	(*Error)(nil),                 // 10: telwick.internal.Error
-	(*NodeProcess)(nil),           // 11: telwick.internal.NodeProcess
-	(*Mutation)(nil),              // 12: telwick.internal.Mutation
-	(*WriteRequest)(nil),          // 13: telwick.internal.WriteRequest
-	(*Run)(nil),                   // 14: telwick.internal.Run
-	(*Watermark)(nil),             // 15: telwick.internal.Watermark
-	(*WriteResponse)(nil),         // 16: telwick.internal.WriteResponse
-	(*GetRequest)(nil),            // 17: telwick.internal.GetRequest
-	(*GetResult)(nil),             // 18: telwick.internal.GetResult
-	(*GetResponse)(nil),           // 19: telwick.internal.GetResponse
-	(*PageRequest)(nil),           // 20: telwick.internal.PageRequest
-	(*ChangeRequest)(nil),         // 21: telwick.internal.ChangeRequest
-	(*ChangeClaim)(nil),           // 22: telwick.internal.ChangeClaim
-	(*KnownSymbols)(nil),          // 23: telwick.internal.KnownSymbols
-	(*PageHeader)(nil),            // 24: telwick.internal.PageHeader
-	(*CachedInterval)(nil),        // 25: telwick.internal.CachedInterval
-	(*SplitRequest)(nil),          // 26: telwick.internal.SplitRequest
-	(*SplitResponse)(nil),         // 27: telwick.internal.SplitResponse
-	(*MoveRequest)(nil),           // 28: telwick.internal.MoveRequest
-	(*ReadOnlyRequest)(nil),       // 29: telwick.internal.ReadOnlyRequest
-	(*TransferLeaderRequest)(nil), // 30: telwick.internal.TransferLeaderRequest
-	(*PartitionRequest)(nil),      // 31: telwick.internal.PartitionRequest
-	(*ReplicaReport)(nil),         // 32: telwick.internal.ReplicaReport
-	(*ReplicaChecksum)(nil),       // 33: telwick.internal.ReplicaChecksum
-	(*CheckResponse)(nil),         // 34: telwick.internal.CheckResponse
-	(*Empty)(nil),                 // 35: telwick.internal.Empty
-	(CutFailure)(0),               // 36: telwick.internal.CutFailure
-	(*LockChange)(nil),            // 37: telwick.internal.LockChange
-	(*WriteLock)(nil),             // 38: telwick.internal.WriteLock
+	(*FailedCheck)(nil),           // 7: telwick.internal.FailedCheck
+	(*RecoveryRecord)(nil),        // 8: telwick.internal.RecoveryRecord
+	(*Move)(nil),                  // 9: telwick.internal.Move
+	(*Route)(nil),                 // 10: telwick.internal.Route
+	(*Error)(nil),                 // 11: telwick.internal.Error
+	(*NodeProcess)(nil),           // 12: telwick.internal.NodeProcess
+	(*Mutation)(nil),              // 13: telwick.internal.Mutation
+	(*WriteRequest)(nil),          // 14: telwick.internal.WriteRequest
+	(*Run)(nil),                   // 15: telwick.internal.Run
+	(*Watermark)(nil),             // 16: telwick.internal.Watermark
+	(*WriteResponse)(nil),         // 17: telwick.internal.WriteResponse
+	(*GetRequest)(nil),            // 18: telwick.internal.GetRequest
+	(*GetResult)(nil),             // 19: telwick.internal.GetResult
+	(*GetResponse)(nil),           // 20: telwick.internal.GetResponse
+	(*PageRequest)(nil),           // 21: telwick.internal.PageRequest
+	(*ChangeRequest)(nil),         // 22: telwick.internal.ChangeRequest
+	(*ChangeClaim)(nil),           // 23: telwick.internal.ChangeClaim
+	(*KnownSymbols)(nil),          // 24: telwick.internal.KnownSymbols
+	(*PageHeader)(nil),            // 25: telwick.internal.PageHeader
+	(*CachedInterval)(nil),        // 26: telwick.internal.CachedInterval
+	(*SplitRequest)(nil),          // 27: telwick.internal.SplitRequest
+	(*SplitResponse)(nil),         // 28: telwick.internal.SplitResponse
+	(*MoveRequest)(nil),           // 29: telwick.internal.MoveRequest
+	(*ReadOnlyRequest)(nil),       // 30: telwick.internal.ReadOnlyRequest
+	(*TransferLeaderRequest)(nil), // 31: telwick.internal.TransferLeaderRequest
+	(*PartitionRequest)(nil),      // 32: telwick.internal.PartitionRequest
+	(*ReplicaReport)(nil),         // 33: telwick.internal.ReplicaReport
+	(*ReplicaChecksum)(nil),       // 34: telwick.internal.ReplicaChecksum
+	(*CheckResponse)(nil),         // 35: telwick.internal.CheckResponse
+	(*Empty)(nil),                 // 36: telwick.internal.Empty
+	(CutFailure)(0),               // 37: telwick.internal.CutFailure
+	(*LockChange)(nil),            // 38: telwick.internal.LockChange
+	(*WriteLock)(nil),             // 39: telwick.internal.WriteLock
 }
 var file_internal_protocol_pb_partition_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.Member.role:type_name -> telwick.internal.Role
 	5,  // 1: telwick.internal.Descriptor.members:type_name -> telwick.internal.Member
-	8,  // 2: telwick.internal.Descriptor.move:type_name -> telwick.internal.Move
-	7,  // 3: telwick.internal.Descriptor.recoveries:type_name -> telwick.internal.RecoveryRecord
-	1,  // 4: telwick.internal.RecoveryRecord.quorum:type_name -> telwick.internal.Quorum
-	6,  // 5: telwick.internal.Route.partition:type_name -> telwick.internal.Descriptor
-	2,  // 6: telwick.internal.Error.code:type_name -> telwick.internal.Code
-	9,  // 7: telwick.internal.Error.routes:type_name -> telwick.internal.Route
-	11, // 8: telwick.internal.Error.later_process:type_name -> telwick.internal.NodeProcess
-	36, // 9: telwick.internal.Error.cut_failure:type_name -> telwick.internal.CutFailure
-	3,  // 10: telwick.internal.Mutation.condition:type_name -> telwick.internal.Condition
-	12, // 11: telwick.internal.WriteRequest.mutations:type_name -> telwick.internal.Mutation
-	14, // 12: telwick.internal.WriteRequest.run:type_name -> telwick.internal.Run
-	37, // 13: telwick.internal.WriteRequest.lock_change:type_name -> telwick.internal.LockChange
-	15, // 14: telwick.internal.WriteResponse.watermark:type_name -> telwick.internal.Watermark
-	18, // 15: telwick.internal.GetResponse.results:type_name -> telwick.internal.GetResult
-	15, // 16: telwick.internal.GetResponse.watermark:type_name -> telwick.internal.Watermark
-	38, // 17: telwick.internal.GetResponse.locks:type_name -> telwick.internal.WriteLock
-	4,  // 18: telwick.internal.GetResponse.head_verdict:type_name -> telwick.internal.HeadVerdict
-	23, // 19: telwick.internal.PageRequest.known_symbols:type_name -> telwick.internal.KnownSymbols
-	21, // 20: telwick.internal.PageRequest.changes:type_name -> telwick.internal.ChangeRequest
-	10, // 21: telwick.internal.PageHeader.error:type_name -> telwick.internal.Error
-	9,  // 22: telwick.internal.PageHeader.routes:type_name -> telwick.internal.Route
-	15, // 23: telwick.internal.PageHeader.watermark:type_name -> telwick.internal.Watermark
-	25, // 24: telwick.internal.PageHeader.cached_intervals:type_name -> telwick.internal.CachedInterval
-	22, // 25: telwick.internal.PageHeader.changes:type_name -> telwick.internal.ChangeClaim
-	9,  // 26: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
-	9,  // 27: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
-	9,  // 28: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
-	33, // 29: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	9,  // 2: telwick.internal.Descriptor.move:type_name -> telwick.internal.Move
+	8,  // 3: telwick.internal.Descriptor.recoveries:type_name -> telwick.internal.RecoveryRecord
+	7,  // 4: telwick.internal.Descriptor.failed_checks:type_name -> telwick.internal.FailedCheck
+	1,  // 5: telwick.internal.RecoveryRecord.quorum:type_name -> telwick.internal.Quorum
+	6,  // 6: telwick.internal.Route.partition:type_name -> telwick.internal.Descriptor
+	2,  // 7: telwick.internal.Error.code:type_name -> telwick.internal.Code
+	10, // 8: telwick.internal.Error.routes:type_name -> telwick.internal.Route
+	12, // 9: telwick.internal.Error.later_process:type_name -> telwick.internal.NodeProcess
+	37, // 10: telwick.internal.Error.cut_failure:type_name -> telwick.internal.CutFailure
+	3,  // 11: telwick.internal.Mutation.condition:type_name -> telwick.internal.Condition
+	13, // 12: telwick.internal.WriteRequest.mutations:type_name -> telwick.internal.Mutation
+	15, // 13: telwick.internal.WriteRequest.run:type_name -> telwick.internal.Run
+	38, // 14: telwick.internal.WriteRequest.lock_change:type_name -> telwick.internal.LockChange
+	16, // 15: telwick.internal.WriteResponse.watermark:type_name -> telwick.internal.Watermark
+	19, // 16: telwick.internal.GetResponse.results:type_name -> telwick.internal.GetResult
+	16, // 17: telwick.internal.GetResponse.watermark:type_name -> telwick.internal.Watermark
+	39, // 18: telwick.internal.GetResponse.locks:type_name -> telwick.internal.WriteLock
+	4,  // 19: telwick.internal.GetResponse.head_verdict:type_name -> telwick.internal.HeadVerdict
+	24, // 20: telwick.internal.PageRequest.known_symbols:type_name -> telwick.internal.KnownSymbols
+	22, // 21: telwick.internal.PageRequest.changes:type_name -> telwick.internal.ChangeRequest
+	11, // 22: telwick.internal.PageHeader.error:type_name -> telwick.internal.Error
+	10, // 23: telwick.internal.PageHeader.routes:type_name -> telwick.internal.Route
+	16, // 24: telwick.internal.PageHeader.watermark:type_name -> telwick.internal.Watermark
+	26, // 25: telwick.internal.PageHeader.cached_intervals:type_name -> telwick.internal.CachedInterval
+	23, // 26: telwick.internal.PageHeader.changes:type_name -> telwick.internal.ChangeClaim
+	10, // 27: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
+	10, // 28: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
+	10, // 29: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
+	34, // 30: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_partition_proto_init() }
@@ -3176,7 +3246,7 @@ func file_internal_protocol_pb_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_partition_proto_rawDesc), len(file_internal_protocol_pb_partition_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -97,7 +97,8 @@ type Command struct {
 	// Evicts the deduplication records that have expired at time, as a write would. From feature level 1.
 	EvictsRequests bool `protobuf:"varint,30,opt,name=evicts_requests,json=evictsRequests,proto3" json:"evicts_requests,omitempty"`
 	// Raises the version counter before the writes, which start a new branch of the history. From feature level 2.
-	VersionJump uint64 `protobuf:"varint,45,opt,name=version_jump,json=versionJump,proto3" json:"version_jump,omitempty"`
+	VersionJump uint64       `protobuf:"varint,45,opt,name=version_jump,json=versionJump,proto3" json:"version_jump,omitempty"`
+	FailedCheck *FailedCheck `protobuf:"bytes,46,opt,name=failed_check,json=failedCheck,proto3" json:"failed_check,omitempty"`
 	// Each replica pins its state at this entry, for the cuts of this pause. From feature level 2.
 	CutPauseId    uint64 `protobuf:"fixed64,65,opt,name=cut_pause_id,json=cutPauseId,proto3" json:"cut_pause_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -209,6 +210,13 @@ func (x *Command) GetVersionJump() uint64 {
 		return x.VersionJump
 	}
 	return 0
+}
+
+func (x *Command) GetFailedCheck() *FailedCheck {
+	if x != nil {
+		return x.FailedCheck
+	}
+	return nil
 }
 
 func (x *Command) GetCutPauseId() uint64 {
@@ -1578,7 +1586,7 @@ var File_internal_protocol_pb_replication_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\n" +
-	"&internal/protocol/pb/replication.proto\x12\x10telwick.internal\x1a!internal/protocol/pb/health.proto\x1a\"internal/protocol/pb/lineage.proto\x1a\x1finternal/protocol/pb/lock.proto\x1a$internal/protocol/pb/partition.proto\"\xe7\x03\n" +
+	"&internal/protocol/pb/replication.proto\x12\x10telwick.internal\x1a!internal/protocol/pb/health.proto\x1a\"internal/protocol/pb/lineage.proto\x1a\x1finternal/protocol/pb/lock.proto\x1a$internal/protocol/pb/partition.proto\"\xa9\x04\n" +
 	"\aCommand\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\x04R\n" +
 	"proposalId\x12\x12\n" +
@@ -1592,7 +1600,8 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\n" +
 	"check_time\x18\x14 \x01(\x03R\tcheckTime\x12'\n" +
 	"\x0fevicts_requests\x18\x1e \x01(\bR\x0eevictsRequests\x12!\n" +
-	"\fversion_jump\x18- \x01(\x04R\vversionJump\x12 \n" +
+	"\fversion_jump\x18- \x01(\x04R\vversionJump\x12@\n" +
+	"\ffailed_check\x18. \x01(\v2\x1d.telwick.internal.FailedCheckR\vfailedCheck\x12 \n" +
 	"\fcut_pause_id\x18A \x01(\x06R\n" +
 	"cutPauseId\"g\n" +
 	"\x05Split\x12\x14\n" +
@@ -1738,50 +1747,52 @@ var file_internal_protocol_pb_replication_proto_goTypes = []any{
 	(*QuarantineRequest)(nil), // 20: telwick.internal.QuarantineRequest
 	(*WriteRequest)(nil),      // 21: telwick.internal.WriteRequest
 	(*ReadOnlyRequest)(nil),   // 22: telwick.internal.ReadOnlyRequest
-	(*Descriptor)(nil),        // 23: telwick.internal.Descriptor
-	(*WriteLock)(nil),         // 24: telwick.internal.WriteLock
-	(*Empty)(nil),             // 25: telwick.internal.Empty
-	(*Route)(nil),             // 26: telwick.internal.Route
-	(*StampRequest)(nil),      // 27: telwick.internal.StampRequest
-	(*StampResponse)(nil),     // 28: telwick.internal.StampResponse
-	(*HealthReport)(nil),      // 29: telwick.internal.HealthReport
-	(*Stamp)(nil),             // 30: telwick.internal.Stamp
-	(*Error)(nil),             // 31: telwick.internal.Error
+	(*FailedCheck)(nil),       // 23: telwick.internal.FailedCheck
+	(*Descriptor)(nil),        // 24: telwick.internal.Descriptor
+	(*WriteLock)(nil),         // 25: telwick.internal.WriteLock
+	(*Empty)(nil),             // 26: telwick.internal.Empty
+	(*Route)(nil),             // 27: telwick.internal.Route
+	(*StampRequest)(nil),      // 28: telwick.internal.StampRequest
+	(*StampResponse)(nil),     // 29: telwick.internal.StampResponse
+	(*HealthReport)(nil),      // 30: telwick.internal.HealthReport
+	(*Stamp)(nil),             // 31: telwick.internal.Stamp
+	(*Error)(nil),             // 32: telwick.internal.Error
 }
 var file_internal_protocol_pb_replication_proto_depIdxs = []int32{
 	21, // 0: telwick.internal.Command.writes:type_name -> telwick.internal.WriteRequest
 	2,  // 1: telwick.internal.Command.split:type_name -> telwick.internal.Split
 	22, // 2: telwick.internal.Command.read_only:type_name -> telwick.internal.ReadOnlyRequest
-	4,  // 3: telwick.internal.RequestChunk.records:type_name -> telwick.internal.RequestRecord
-	23, // 4: telwick.internal.ReplicaState.partition:type_name -> telwick.internal.Descriptor
-	3,  // 5: telwick.internal.ReplicaState.applied:type_name -> telwick.internal.AppliedState
-	4,  // 6: telwick.internal.ReplicaState.requests:type_name -> telwick.internal.RequestRecord
-	11, // 7: telwick.internal.ReplicaState.history:type_name -> telwick.internal.History
-	24, // 8: telwick.internal.ReplicaState.locks:type_name -> telwick.internal.WriteLock
-	9,  // 9: telwick.internal.ReplicaState.splits:type_name -> telwick.internal.SplitEntries
-	6,  // 10: telwick.internal.RetainedSpan.state:type_name -> telwick.internal.ReplicaState
-	7,  // 11: telwick.internal.RetainedSpans.spans:type_name -> telwick.internal.RetainedSpan
-	10, // 12: telwick.internal.SplitEntries.entries:type_name -> telwick.internal.SplitEntry
-	12, // 13: telwick.internal.History.branches:type_name -> telwick.internal.Branch
-	14, // 14: telwick.internal.ReplicaControl.fence_answer:type_name -> telwick.internal.FenceAnswer
-	25, // 15: telwick.internal.ReplicaControl.missing:type_name -> telwick.internal.Empty
-	26, // 16: telwick.internal.ReplicaControl.removal:type_name -> telwick.internal.Route
-	0,  // 17: telwick.internal.ReplicaControl.health:type_name -> telwick.internal.NodeHealth
-	27, // 18: telwick.internal.ReplicaControl.stamp_request:type_name -> telwick.internal.StampRequest
-	28, // 19: telwick.internal.ReplicaControl.stamp_response:type_name -> telwick.internal.StampResponse
-	25, // 20: telwick.internal.ReplicaControl.fork:type_name -> telwick.internal.Empty
-	29, // 21: telwick.internal.ReplicaControl.health_report:type_name -> telwick.internal.HealthReport
-	10, // 22: telwick.internal.ReplicaControl.removal_splits:type_name -> telwick.internal.SplitEntry
-	23, // 23: telwick.internal.FenceAnswer.partition:type_name -> telwick.internal.Descriptor
-	30, // 24: telwick.internal.FenceAnswer.stamp:type_name -> telwick.internal.Stamp
-	6,  // 25: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
-	31, // 26: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
-	18, // 27: telwick.internal.SnapshotReply.prefix:type_name -> telwick.internal.StagedPrefix
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	23, // 3: telwick.internal.Command.failed_check:type_name -> telwick.internal.FailedCheck
+	4,  // 4: telwick.internal.RequestChunk.records:type_name -> telwick.internal.RequestRecord
+	24, // 5: telwick.internal.ReplicaState.partition:type_name -> telwick.internal.Descriptor
+	3,  // 6: telwick.internal.ReplicaState.applied:type_name -> telwick.internal.AppliedState
+	4,  // 7: telwick.internal.ReplicaState.requests:type_name -> telwick.internal.RequestRecord
+	11, // 8: telwick.internal.ReplicaState.history:type_name -> telwick.internal.History
+	25, // 9: telwick.internal.ReplicaState.locks:type_name -> telwick.internal.WriteLock
+	9,  // 10: telwick.internal.ReplicaState.splits:type_name -> telwick.internal.SplitEntries
+	6,  // 11: telwick.internal.RetainedSpan.state:type_name -> telwick.internal.ReplicaState
+	7,  // 12: telwick.internal.RetainedSpans.spans:type_name -> telwick.internal.RetainedSpan
+	10, // 13: telwick.internal.SplitEntries.entries:type_name -> telwick.internal.SplitEntry
+	12, // 14: telwick.internal.History.branches:type_name -> telwick.internal.Branch
+	14, // 15: telwick.internal.ReplicaControl.fence_answer:type_name -> telwick.internal.FenceAnswer
+	26, // 16: telwick.internal.ReplicaControl.missing:type_name -> telwick.internal.Empty
+	27, // 17: telwick.internal.ReplicaControl.removal:type_name -> telwick.internal.Route
+	0,  // 18: telwick.internal.ReplicaControl.health:type_name -> telwick.internal.NodeHealth
+	28, // 19: telwick.internal.ReplicaControl.stamp_request:type_name -> telwick.internal.StampRequest
+	29, // 20: telwick.internal.ReplicaControl.stamp_response:type_name -> telwick.internal.StampResponse
+	26, // 21: telwick.internal.ReplicaControl.fork:type_name -> telwick.internal.Empty
+	30, // 22: telwick.internal.ReplicaControl.health_report:type_name -> telwick.internal.HealthReport
+	10, // 23: telwick.internal.ReplicaControl.removal_splits:type_name -> telwick.internal.SplitEntry
+	24, // 24: telwick.internal.FenceAnswer.partition:type_name -> telwick.internal.Descriptor
+	31, // 25: telwick.internal.FenceAnswer.stamp:type_name -> telwick.internal.Stamp
+	6,  // 26: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
+	32, // 27: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
+	18, // 28: telwick.internal.SnapshotReply.prefix:type_name -> telwick.internal.StagedPrefix
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_replication_proto_init() }

@@ -14,6 +14,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/rpc"
 	"github.com/telwick/telwick/internal/protocol/wire"
@@ -31,6 +32,8 @@ type Replicas interface {
 	ProposeCheck(ctx context.Context, partitionID, checkID uint64) ([]*pb.Member, error)
 	// ProposeCheckTime tries to set LedPartition.CheckTime on every replica.
 	ProposeCheckTime(partitionID uint64, startTime time.Time)
+	// RecordFailedCheck returns once the descriptor of a data partition that the node leads has a new pb.FailedCheck.
+	RecordFailedCheck(ctx context.Context, request *pb.PartitionRequest) (*pb.Route, error)
 	// Quarantine durably takes a replica out of service, and those that have since split off.
 	Quarantine(ctx context.Context, request *pb.QuarantineRequest) (*pb.Empty, error)
 	ListLedPartitions() []LedPartition
@@ -45,7 +48,8 @@ type Checker struct {
 	// Stopped is closed when the node stops.
 	Stopped <-chan struct{}
 	// GetInterval returns the period of each partition's background check.
-	GetInterval func() time.Duration
+	GetInterval     func() time.Duration
+	GetFeatureLevel func() feature.Level
 	// SetAlarm gets a difference that no quarantine resolves, or an empty message after a comparison without one.
 	SetAlarm   func(partitionID uint64, message string)
 	CheckCount prometheus.Counter
@@ -57,6 +61,7 @@ func (c *Checker) Register(server *wire.Server) {
 	wire.MethodCheck.Handle(server, c.checkPartition)
 	methodGetChecksum.Handle(server, c.getChecksum)
 	methodQuarantine.Handle(server, c.Replicas.Quarantine)
+	methodRecordFailedCheck.Handle(server, c.Replicas.RecordFailedCheck)
 }
 
 // checkPartition compares the voters' checksums at one log index, and quarantines a minority.
@@ -78,7 +83,9 @@ func (c *Checker) checkPartition(ctx context.Context, request *pb.PartitionReque
 	}
 	response.Index = own.index
 	c.CheckCount.Inc()
-	c.quarantineMinority(ctx, request.PartitionId, own.descriptor, voters, response)
+	if err := c.quarantineMinority(ctx, request.PartitionId, own.descriptor, voters, response); err != nil {
+		return nil, err
+	}
 	if AreAllEqual(response) {
 		c.Replicas.ProposeCheckTime(request.PartitionId, startTime)
 	}
@@ -123,11 +130,17 @@ func (c *Checker) waitForCheck(ctx context.Context, checkID uint64) (*check, err
 }
 
 // quarantineMinority fills in the verdict of response, whose replicas correspond to voters.
-func (c *Checker) quarantineMinority(ctx context.Context, partitionID uint64, checked *pb.Descriptor, voters []*pb.Member, response *pb.CheckResponse) {
+func (c *Checker) quarantineMinority(ctx context.Context, partitionID uint64, checked *pb.Descriptor, voters []*pb.Member, response *pb.CheckResponse) error {
 	var minorityIndexes []int
 	minorityIndexes, response.HasDifference = findMinority(response.Replicas)
 	if response.HasDifference {
 		c.SetAlarm(partitionID, fmt.Sprintf("the replicas of partition %d differ at index %d", partitionID, response.Index))
+	}
+	// The record comes first, because no later check finds the difference once the replica is rebuilt.
+	if response.HasDifference && checked != nil && !checked.IsSystem() && c.GetFeatureLevel() >= feature.Level2 {
+		if err := c.recordFailedCheck(ctx, checked); err != nil {
+			return err
+		}
 	}
 	for _, index := range minorityIndexes {
 		voter := voters[index]
@@ -145,6 +158,7 @@ func (c *Checker) quarantineMinority(ctx context.Context, partitionID uint64, ch
 	if isQuarantined || AreAllEqual(response) {
 		c.SetAlarm(partitionID, "")
 	}
+	return nil
 }
 
 // findMinority returns the indexes of the checksums that differ from that of a majority of results.

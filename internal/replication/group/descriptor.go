@@ -99,6 +99,18 @@ func (g *Group) ProposeCheckTime(unixMilliseconds int64) error {
 	return g.proposeControl(&pb.Command{CheckTime: unixMilliseconds})
 }
 
+// ProposeFailedCheck proposes check. Unless it returns an error, callback completes once it is applied.
+func (g *Group) ProposeFailedCheck(check *pb.FailedCheck, callback Callback) error {
+	if err := g.CheckChangeRequest(g.descriptor.Epoch); err != nil {
+		return err
+	}
+	if err := g.proposeControl(&pb.Command{FailedCheck: check}); err != nil {
+		return err
+	}
+	g.changes.add(g.environment.Tick, func(next *pb.Descriptor) bool { return next.RecoveryEpoch == next.Epoch }, callback)
+	return nil
+}
+
 func (g *Group) proposeControl(command *pb.Command) error {
 	if g.raft.Propose(pb.Marshal(command)) != nil {
 		return g.newNotLeaderError()

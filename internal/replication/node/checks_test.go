@@ -56,6 +56,9 @@ func TestSplitDuringACheckQuarantinesBothSides(t *testing.T) {
 		c.waitUntil("node 3 applies the split", func() bool { return c.getReport(3, rightID) != nil })
 		c.network.Heal()
 		require.Equal(t, []uint64{3}, (<-responses).MinorityNodeIds)
+		for _, partitionID := range []uint64{firstPartitionID, rightID} {
+			require.Len(t, c.waitForLeader(partitionID).Partition.FailedChecks, 1)
+		}
 		c.requireKeys([]string{key}, 3)
 	})
 }

@@ -138,7 +138,8 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 	splitter := newSplitter(n.shared, router)
 	checker := &consistency.Checker{
 		NodeID: config.NodeID, Replicas: n.service, Checksums: &n.checksums, Stopped: n.executor.ctx.Done(),
-		Router: router, GetInterval: config.Cluster.GetCheckInterval, SetAlarm: n.alarms.setDifference, CheckCount: n.metrics.checks, Logger: config.Logger,
+		GetFeatureLevel: config.Cluster.GetFeatureLevel,
+		Router:          router, GetInterval: config.Cluster.GetCheckInterval, SetAlarm: n.alarms.setDifference, CheckCount: n.metrics.checks, Logger: config.Logger,
 	}
 	n.executor.spawn(l.run)
 	n.executor.spawn(func() { l.syncs.run(config.Disk) })

@@ -26,6 +26,8 @@ func PreviewDescriptors(descriptor *pb.Descriptor, entry Entry) (next, right *pb
 		}
 	case command.GetReadOnly() != nil:
 		state.ApplyReadOnly(command.ReadOnly)
+	case command.GetFailedCheck() != nil:
+		state.ApplyFailedCheck(command.FailedCheck)
 	case command.GetForcedLostReplicaId() != 0:
 		state.ApplyForcedLoss(command.ForcedLostReplicaId)
 	}
