@@ -46,8 +46,12 @@ type retryState struct {
 	lastErr error
 	// mayHaveEffect is set once an attempt has ended without proof that it had no effect.
 	mayHaveEffect bool
-	// lockedOrdinals is from the refusal that has ended a write.
+	// lockedOrdinals and isGrantMissing are from the refusal that has ended a write.
 	lockedOrdinals []uint32
+	isGrantMissing bool
+	// lockGeneration and grant are those of the Writer.
+	lockGeneration uint64
+	grant          *Grant
 	// deferAfter, unless zero, is the time after which repeated failures give errDeferred.
 	deferAfter time.Time
 	// partRoute is the last route of a part of a divided write, or nil.
@@ -56,8 +60,6 @@ type retryState struct {
 	otherParts []*operation
 	// releaseWindow, if not nil, lets other large puts proceed. It may be called repeatedly.
 	releaseWindow func()
-	// excludedNodeIDs get no attempt.
-	excludedNodeIDs []uint64
 }
 
 func (c *Client) newRetryState() retryState { return retryState{deadline: time.Now().Add(c.timeout)} }
@@ -116,9 +118,8 @@ type exchange[Response reply] struct {
 	// isReceiving, if not nil, reports whether a response is arriving, which outlasts the deadline.
 	isReceiving func() bool
 
-	// watermark and respondingNodeID describe the response that run has returned.
-	watermark        watermark.Watermark
-	respondingNodeID uint64
+	// watermark is that of the response that run has returned.
+	watermark watermark.Watermark
 
 	results chan attemptResult[Response]
 	pending []pendingAttempt
@@ -156,7 +157,6 @@ func (e *exchange[Response]) run(ctx context.Context) (response Response, err er
 				result.err = e.client.recoveries.checkReply(e.watermark, attempt.target.NodeID)
 			}
 			if result.err == nil {
-				e.respondingNodeID = attempt.target.NodeID
 				e.observeLeader(attempt)
 				e.client.reloadIfRecoveryUndone(attempt.route.Partition, e.watermark.RecoveryEpoch)
 				return result.response, nil
@@ -218,11 +218,6 @@ func (e *exchange[Response]) startAttempt(ctx context.Context) (time.Duration, e
 	if e.shouldDefer() {
 		return 0, errDeferred
 	}
-	if e.kind == kindWrite {
-		if err := c.checkWriteGuard(); err != nil {
-			return 0, err
-		}
-	}
 	if e.awaitedNodeID != 0 {
 		e.handleSilentNode(e.awaitedNodeID)
 		e.awaitedNodeID = 0
@@ -231,6 +226,9 @@ func (e *exchange[Response]) startAttempt(ctx context.Context) (time.Duration, e
 	if len(candidates) == 0 || len(e.pending) == maxPendingAttempts {
 		if len(e.pending) == 0 {
 			e.state.lastErr = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "no replica of partition %d has a known address", route.Partition.PartitionId)
+			if route.Partition.IsAbandoned() {
+				e.state.lastErr = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "a recovery has abandoned partition %d, because no node had its records", route.Partition.PartitionId)
+			}
 		}
 		return silentHedgeDelay, nil
 	}
@@ -287,7 +285,7 @@ func (e *exchange[Response]) shouldDefer() bool {
 func (e *exchange[Response]) appendCandidates(candidates []candidate, route *pb.Route) []candidate {
 	for _, member := range route.Partition.Members {
 		isLeader := member.NodeId == route.LeaderNodeId
-		if (member.Role == pb.Role_ROLE_LEARNER && !isLeader) || slices.Contains(e.state.excludedNodeIDs, member.NodeId) {
+		if member.Role == pb.Role_ROLE_LEARNER && !isLeader {
 			continue
 		}
 		node := e.client.table.GetNode(member.NodeId)
@@ -354,7 +352,7 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 		return e.endAfterPendingAttempts(err)
 	}
 	if !coded.IsRetryable() && !e.isFaultOfOneNode(attempt.target.NodeID, err) {
-		e.state.lockedOrdinals = coded.LockedOrdinals
+		e.state.lockedOrdinals, e.state.isGrantMissing = coded.LockedOrdinals, coded.IsGrantMissing
 		return e.endAfterPendingAttempts(classifyError(err))
 	}
 	if !coded.IsRetryable() && wire.IsNotSent(err) {
@@ -392,7 +390,7 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 // write, so a pending attempt may still apply, and only its answer makes the outcome known.
 func (e *exchange[Response]) endAfterPendingAttempts(refusal error) (time.Duration, error) {
 	remaining := time.Until(e.state.deadline)
-	if e.kind != kindWrite || e.state.mayHaveEffect || len(e.pending) == 0 || remaining <= 0 {
+	if e.kind != kindWrite || e.state.mayHaveEffect || e.state.isGrantMissing || len(e.pending) == 0 || remaining <= 0 {
 		return 0, refusal
 	}
 	e.refusal = refusal

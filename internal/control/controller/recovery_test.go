@@ -1,6 +1,7 @@
 package controller
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/telwick/telwick/internal/control/setting"
 	"github.com/telwick/telwick/internal/protocol/directory"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/position"
 )
 
 // loseChanges returns a recovered system partition, and a directory with what that has lost: the
@@ -61,4 +63,25 @@ func TestNodeIDOfALostJoinIsNotReused(t *testing.T) {
 		require.NoError(t, err)
 		assert.Equal(t, uint64(4+recoveryNodeIDGap), record.Id)
 	})
+}
+
+func TestOnlyARecoveryWithoutAQuorumMayLoseJobRecords(t *testing.T) {
+	present, lost := pb.Quorum_QUORUM_PRESENT, pb.Quorum_QUORUM_LOST
+	for name, quorums := range map[string][]pb.Quorum{"present": {present}, "lost": {lost}, "lost before a controller ran": {lost, present}} {
+		synctest.Test(t, func(t *testing.T) {
+			store, host, descriptor := newStore(t), directory.New(), pb.NewDescriptor(pb.SystemPartitionID, position.All(), []uint64{1})
+			for index, quorum := range quorums {
+				descriptor.Recoveries = append(descriptor.Recoveries, &pb.RecoveryRecord{Timeline: uint64(index + 1), Quorum: quorum})
+			}
+			store.recoveryEpoch = uint64(len(quorums)) << pb.TimelineEpochBits
+			descriptor.Epoch, descriptor.RecoveryEpoch = store.recoveryEpoch, store.recoveryEpoch
+			host.MergeRoutes([]*pb.Route{{Partition: descriptor}})
+			startControllerOnHost(t, store, host)
+			records, err := store.ReadSystem(t.Context())
+			require.NoError(t, err)
+			handled, err := decodeRecoveryRecord(records)
+			require.NoError(t, err)
+			assert.Equal(t, slices.Contains(quorums, lost), handled.jobPassLossTimeMs != 0, name)
+		})
+	}
 }
