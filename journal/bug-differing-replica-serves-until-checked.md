@@ -1,4 +1,4 @@
-# A differing replica serves wrong data until it is checked (open)
+# A differing replica serves wrong data until it is checked
 
 **Found by** a review of the documented limits, and then shown by deleting a record from one replica's store.
 
@@ -15,3 +15,11 @@ Every read would need the records of a second replica. Two ways were tried in a 
 | Compare at one log index before the read, as `cluster check` does | It finds the difference, but each read becomes a log entry and a read on every voter. With one node down, the two checksums tie, so the read could only be refused |
 
 **Test.** `TestDifferingReplicaServesNoWrongDataBeforeACheck` expects the failure.
+
+## Recording the failed check
+
+This is now a case of the fault model, with a detection. A check that finds a difference raises the partition's recovery epoch, and stores the time of the last clean check in its descriptor.
+Jobs already notice that epoch, and a change scan then distrusts its watermark, so an increment does not keep the error for good.
+
+The record precedes the quarantine. In the other order, a crash between the two would leave no difference for a later check to find. The cost is a few milliseconds in which the differing replica serves under the new epoch.
+If the record fails, the replica is not quarantined, and the check is repeated. `TestFailedCheckRecordsWhenAReplicaMayHaveServedWrongData` has replaced the expected failure.

@@ -1,4 +1,4 @@
-# After a resumed memory snapshot and a move, a replica is quarantined repeatedly (open)
+# After a resumed memory snapshot and a move, a replica is quarantined repeatedly
 
 **Found by** an independent test of restored disks.
 
@@ -11,3 +11,5 @@
 The loop ends if the added replica wins an election, or the returning node is declared lost.
 
 **Test.** `TestReplicaIsNotQuarantinedRepeatedlyAfterARestoredMarkerAndAMove` expects the failure. It opens the added replica's link only for each snapshot, which decides the race of the elections.
+
+**Fixed:** [a fork now stops](undeclared-forks.md) until a recovery, and the test asserts that.

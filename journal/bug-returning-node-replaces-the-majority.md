@@ -1,4 +1,4 @@
-# After a false `--trust-disk`, the returning node can replace the majority's writes (open)
+# After a false `--trust-disk`, the returning node can replace the majority's writes
 
 **Found by** an independent test of restored disks.
 
@@ -17,3 +17,5 @@ so the writes since the restore are only in their quarantine files. No recovery 
 **Fixed for the flag** by [a term from the clock](bug-false-trust-reuses-terms.md). It stays open for a node that is resumed with its memory, or whose clock is behind.
 
 **Test.** `TestContradictedMajorityKeepsItsWrites` restores the boot marker too, expects the failure, and requires the quarantined copy.
+
+**Fixed:** [a fork now stops](undeclared-forks.md) until a recovery, and the test asserts that.

@@ -1,4 +1,4 @@
-# After a false `--trust-disk`, a split in both histories stays under-replicated (open)
+# After a false `--trust-disk`, a split in both histories stays under-replicated
 
 **Found by** variations of [a related bug](bug-contradicted-split-stops-both-sides.md), in virtual time.
 
@@ -9,3 +9,5 @@
 **Not fixed.** The node would have to discard a replica without a descriptor that removes it. An operator can stop that node, declare it lost and start it again, which sets its data aside.
 
 **Test.** `TestSplitInBothHistoriesIsRepaired` expects the failure, and checks that remedy.
+
+**Fixed:** [a fork now stops](undeclared-forks.md) until a recovery, and the test asserts that.

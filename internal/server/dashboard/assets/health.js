@@ -7,7 +7,7 @@ import { listRecentLosses } from "./recoveries.js";
 const MAX_PROBLEMS = 100;
 // A longer list may need scrolling, so its heading counts each kind.
 const VISIBLE_PROBLEM_COUNT = 5;
-const SEVERE_KINDS = new Set(["unavailable", "down", "lost_writes", "recovery"]);
+const SEVERE_KINDS = new Set(["unavailable", "down", "lost_writes", "forked", "recovery"]);
 
 function setBadge(text, color) {
   updateChildren("health", text);

@@ -1,0 +1,38 @@
+# An undeclared fork stops
+
+## Problem
+
+A node that resumes from a memory image has a valid boot marker, so it serves with an outdated peer, without the writes that only a stopped node has. No design prevents that, because it equals a pause.
+When the stopped node returned, the result depended on Raft's terms. With equal terms both histories stayed in service. With a higher one, the returning node [replaced the writes since](bug-returning-node-replaces-the-majority.md).
+In a prototype's 60 runs on the unchanged code, 27 served the wrong history and reported nothing. With random terms, and no snapshot for a contradicted replica, none did.
+
+## Random terms
+
+Raft takes two entries with equal terms and indexes for equal, so the two histories must share no term.
+
+| Option | Result |
+| --- | --- |
+| Raise the term before the pre-vote | An isolated follower would depose its leader on its return |
+| Raise it after the pre-vote, and repeat the pre-vote | The prototype. One more round trip in each election, and no jump at a transfer |
+| Let Raft become a candidate, and repeat that campaign in a random term before its requests leave | Chosen. The scripts of `group` print the same messages and syncs as before, and transfers are covered |
+
+The upper 32 bits count elections, and the lower are random. With a plain random increment, the scripts and logs would no longer show how many elections have passed.
+The random bits mix in the clock, because an image also holds the state of the random source. Each term takes up to four more bytes in messages and log records.
+
+A resumed leader would continue its own term. It now campaigns again after a clock jump of 2 s, and when its quorum is suspected. The first rule replaces the new branch that a clock jump used to start.
+A leader whose clock has not jumped, and which reaches a follower before it suspects the other, is still missed. Closing that would hold back writes at every reconnection.
+
+A hypervisor's VM generation ID was left out. We know of no file through which Linux shows it to an unprivileged process, and had no hypervisor to test with.
+
+## Stopping
+
+| Option | Result |
+| --- | --- |
+| Rebuild the contradicted replica, as before | It cannot tell whether it is in the minority |
+| Only that replica stops | The prototype. The other history kept serving in 35 of 60 runs, and two returning nodes can be a quorum of the lost one |
+| Every member that hears of it stops | Chosen. The outcome no longer depends on who wins an election. The price is an outage where the majority used to continue by itself |
+
+**A wrong guess:** that appends and installed snapshots cover every meeting. A returning leader with a truncated log sends only snapshots, and followers that had split refused those for their overlap before anything was compared.
+The partition hung without a report in 2 of the 36 cases of `TestUndeclaredForkStopsUntilARecovery`. The header of a snapshot is now compared first. An append is also compared at its previous entry, and below the start of the log, where terms can only be lower.
+
+A fork stays unnoticed if the returning replica does not know that its entries were committed, or has been removed. The later history then continues, which is also what a recovery would choose.
