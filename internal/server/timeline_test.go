@@ -318,6 +318,7 @@ func TestMinorityWithAnUndecidedPlanContinuesOnlyAsANewCluster(t *testing.T) {
 		c.startNodes(1, 2)
 		time.Sleep(time.Minute)
 		require.True(c, c.isSealed(1) && c.isSealed(2))
+		require.Contains(c, fmt.Sprint(c.fetchStatus().Nodes[0].Alarms), "sealed")
 		operator := c.newOperator("second-command", 1, 2)
 		_, err := operator.RecoverCluster(c.Context(), admin.RecoverOptions{AbandonsIntervals: true})
 		require.ErrorContains(c, err, "--new-cluster-id")

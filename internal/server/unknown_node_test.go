@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/control/admin"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 // addNode starts a node that no other node's --join list names, and waits until it is ready.
@@ -106,22 +105,30 @@ func TestHalfOfTheClusterIsReplacedOnlyByAnotherClusterAfterANodeWasAdded(t *tes
 	})
 }
 
-func TestRestoredFormerVotersServeNothingWhileTheirSuccessorsAreDown(t *testing.T) {
+// The restored nodes are half of the cluster, and their disks equal those of a cluster in which the moves never
+// happened, which must serve. So they serve, and a reader that has seen the lost write notices.
+func TestReaderNoticesRestoredFormerVotersWhileTheirSuccessorsAreDown(t *testing.T) {
 	runRecoveryCluster(t, 6, func(c *recoveryCluster) {
+		var history string
+		var version uint64
 		c.restoreVotersAcross(func() {
 			for index, voterID := range c.voterIDs {
 				c.movePartition(c.partitionID, voterID, c.spareIDs[index])
 			}
-			_, err := c.store.Put(c.Context(), []byte("key0"), []byte("newer"))
+			var err error
+			version, err = c.store.Put(c.Context(), []byte("{album}/photo"), []byte("lost"))
 			require.NoError(c, err)
+			_, history = c.readHistory("{album}", "none")
 			c.stopNodes(c.spareIDs...)
 		})
 		time.Sleep(20 * time.Second)
-		var violation error
-		if status, body := c.send(c.nodes[c.voterIDs[0]-1], http.MethodGet, "/v1/kv/key0"); status == http.StatusOK && body != "newer" {
-			violation = fmt.Errorf("key0 has the value %q, expected \"newer\"", body)
-		}
-		knownissue.ExpectFailure(c, violation)
+		restored := c.nodes[c.voterIDs[0]-1]
+		status, _ := c.send(restored, http.MethodPut, "/v1/kv/%7Balbum%7D/photo")
+		require.Less(c, status, http.StatusMultipleChoices)
+		status, _ = c.readHistory("{album}", history)
+		require.Equal(c, http.StatusConflict, status)
+		status, _ = c.send(restored, http.MethodPut, fmt.Sprint("/v1/kv/%7Balbum%7D/photo?if_version=", version))
+		require.Equal(c, http.StatusPreconditionFailed, status)
 	})
 }
 

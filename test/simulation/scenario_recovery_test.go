@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -18,8 +19,12 @@ func init() {
 	scenarios["recovery beside a running pair"] = (*injector).checkRecoveryBesideRunningPair
 }
 
-// recoveryFaultDuration covers the command's surveys, the wait for leases and the last step.
-const recoveryFaultDuration = 45 * time.Second
+const (
+	// recoveryFaultDuration covers the command's surveys, the wait for leases and the last step.
+	recoveryFaultDuration = 45 * time.Second
+	// rebuildTimeout covers the repair of the second replica, without which a rebuilt partition takes no write.
+	rebuildTimeout = client.DefaultTimeout
+)
 
 // checkRecoveryUnderFaults requires that a recovery after a power loss loses nothing and evicts no present
 // node, whatever happens to those nodes and to the command at any step. Clients, splits and moves run meanwhile.
@@ -122,11 +127,15 @@ func (i *injector) checkRecoveryFromOldDisk() error {
 	if err := i.recoverWithEitherClusterID(i.acceptOnlyAbsent(status, newer)); err != nil && !errors.Is(err, pb.ErrNothingToRecover) {
 		return fmt.Errorf("recover: %w", err)
 	}
-	i.invariants.Restart()
-	if err := i.checkService(failoverTimeout); err != nil {
+	if err := i.checkService(rebuildTimeout); err != nil {
 		return err
 	}
 	i.failDuringChanges(func() { i.startReturning(newer) })
+	// The invariants cannot start in the middle of a move.
+	if _, err := i.freezePlacement(); err != nil {
+		return err
+	}
+	i.invariants.Restart()
 	return nil
 }
 
@@ -162,15 +171,15 @@ func (i *injector) checkRecoveryBesideRunningPair() error {
 	} else if err != nil {
 		return fmt.Errorf("recover: %w", err)
 	}
-	if err := i.checkServiceThrough(others, failoverTimeout); err != nil {
+	for _, m := range pair {
+		m.maySetDataAside.Store(true)
+	}
+	if err := i.checkServiceThrough(others, rebuildTimeout); err != nil {
 		return err
 	}
 	for _, m := range others {
 		i.blockLink(verifierHost, m.name)
 	}
 	_ = i.checkServiceThrough(pair, resumeTimeout) // A refusal is correct.
-	for _, m := range pair {
-		m.distrustDisk()
-	}
 	return nil
 }

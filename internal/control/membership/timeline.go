@@ -64,6 +64,9 @@ func (m *Member) AdoptTimeline(change *pb.TimelineChange) error {
 		return err
 	}
 	m.hasAdoptedTimeline = true
+	if change.Directory != nil {
+		m.relay.Apply(change.Directory)
+	}
 	m.relay.Table.SetClusterID(m.identity.GetClusterID())
 	m.relay.Table.Apply(&pb.DirectoryUpdate{Routes: change.Plan.ListRoutes(), LeaseMemberships: []*pb.LeaseMembership{change.LeaseMembership}})
 	for nodeID, address := range change.Addresses {

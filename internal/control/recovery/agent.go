@@ -100,6 +100,10 @@ func (a *Agent) SetReplicas(replicas Replicas) { a.participant.replicas.Store(&r
 
 // Register serves the protocol on server.
 func (a *Agent) Register(server *wire.Server) {
+	a.participant.server = server
+	if a.IsSealed() {
+		a.participant.serveSealedStatus()
+	}
 	wire.MethodPreviewRecovery.Handle(server, a.coordinator.handlePreview)
 	wire.MethodRecoverCluster.Handle(server, a.coordinator.handleRecover)
 	wire.MethodSurvey.Handle(server, a.participant.handleSurvey)

@@ -163,10 +163,17 @@ func (a *attemptRunner) storeChange(ctx context.Context) error {
 	a.timeline.Time = planTime.UnixMilli()
 	leaseMembership, addresses := a.describePresentNodes()
 	return a.runStep(ctx, "storing the plan", func(ctx context.Context, target wire.Target) error {
-		_, err := wire.MethodStoreChange.Call(ctx, a.pool, target, &pb.TimelineChange{
+		change := &pb.TimelineChange{
 			Reference: a.reference, SealId: getSeal(target.NodeID).SealId, Timeline: a.timeline, LeaseMembership: leaseMembership,
 			Plan: a.preview.Plan.SelectNode(target.NodeID), Addresses: addresses,
+		}
+		isSystemHost := slices.ContainsFunc(change.Plan.Intervals, func(rebuilt *pb.RebuiltInterval) bool {
+			return rebuilt.Partition.IsSystem() && rebuilt.Partition.FindMemberOnNode(target.NodeID) != nil
 		})
+		if isSystemHost && a.answers[target.NodeID].DirectoryVersion < a.table.GetVersion() {
+			change.Directory = a.table.Export()
+		}
+		_, err := wire.MethodStoreChange.Call(ctx, a.pool, target, change)
 		return err
 	})
 }

@@ -80,6 +80,7 @@ func (p *participant) handleVote(_ context.Context, request *pb.VoteRequest) (*p
 	}
 	return response, p.runStep(point, func() (err error) {
 		reference, state := request.Change, p.identity.GetState()
+		clusterIDs := []string{reference.GetClusterId(), reference.GetNextClusterId()}
 		response.Vote, err = p.voteLocked(request)
 		switch {
 		case err != nil || response.Vote != nil:
@@ -92,7 +93,7 @@ func (p *participant) handleVote(_ context.Context, request *pb.VoteRequest) (*p
 				p.leaveAttemptLocked("it was aborted")
 			}
 			response.Vote = &pb.ChangeVote{Decided: abort}
-		case state.Timeline.GetNumber() > reference.GetBaseTimelineNumber() && (state.ClusterId == reference.ClusterId || state.ClusterId == reference.NextClusterId):
+		case state.Timeline.GetNumber() > reference.GetBaseTimelineNumber() && slices.Contains(clusterIDs, state.ClusterId):
 			response.IsObsolete = true
 		default:
 			return newRefusal("the node at %s knows nothing of the change", p.identity.GetAddress())

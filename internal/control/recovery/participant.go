@@ -14,10 +14,12 @@ import (
 
 	"github.com/telwick/telwick/internal/base/chanlock"
 	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/base/version"
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/control/membership"
 	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/wire"
 )
 
 const (
@@ -42,6 +44,7 @@ type attempt struct {
 // participant performs the steps of an attempt on this node.
 type participant struct {
 	*environment
+	server *wire.Server
 	// replicas is nil while the node is starting.
 	replicas atomic.Pointer[Replicas]
 	isSealed atomic.Bool
@@ -214,6 +217,7 @@ func (p *participant) handleSeal(_ context.Context, reference *pb.ChangeReferenc
 		p.isSealed.Store(true)
 		report, err := (*p.replicas.Load()).Seal()
 		p.Member.ExcludeAll()
+		p.serveSealedStatus()
 		if err != nil {
 			return newRefusal("the node cannot seal its replicas: %v", err)
 		}
@@ -221,6 +225,16 @@ func (p *participant) handleSeal(_ context.Context, reference *pb.ChangeReferenc
 		return nil
 	})
 	return response, err
+}
+
+// serveSealedStatus lets `cluster status` tell a sealed node from one that is down.
+func (p *participant) serveSealedStatus() {
+	wire.MethodGetStatus.Handle(p.server, func(context.Context, *pb.Empty) (*pb.StatusReport, error) {
+		return &pb.StatusReport{
+			Node: p.identity.DescribeNode(), DirectoryVersion: p.relay.Table.GetVersion(), Version: version.Get(), ClusterName: p.identity.GetState().ClusterName,
+			Alarms: []string{"it is sealed until most nodes of a recovery agree on its outcome; if this lasts, start the nodes that are down"},
+		}, nil
+	})
 }
 
 // getLeaseWait returns the time from the exclusion to the seal. The nodes that remain another cluster may keep their leases.

@@ -715,7 +715,9 @@ type TimelineChange struct {
 	Addresses map[uint64]string `protobuf:"bytes,6,rep,name=addresses,proto3" json:"addresses,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Vote      *ChangeVote       `protobuf:"bytes,7,opt,name=vote,proto3" json:"vote,omitempty"`
 	// An earlier change that could not be decided. Only a change of the cluster ID has one.
-	Superseded    *TimelineChange `protobuf:"bytes,8,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	Superseded *TimelineChange `protobuf:"bytes,8,opt,name=superseded,proto3" json:"superseded,omitempty"`
+	// For the node of a rebuilt system partition, if another has a newer directory. Its controller starts from that one.
+	Directory     *DirectoryUpdate `protobuf:"bytes,9,opt,name=directory,proto3" json:"directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -802,6 +804,13 @@ func (x *TimelineChange) GetVote() *ChangeVote {
 func (x *TimelineChange) GetSuperseded() *TimelineChange {
 	if x != nil {
 		return x.Superseded
+	}
+	return nil
+}
+
+func (x *TimelineChange) GetDirectory() *DirectoryUpdate {
+	if x != nil {
+		return x.Directory
 	}
 	return nil
 }
@@ -1081,7 +1090,7 @@ const file_internal_protocol_pb_timeline_change_proto_rawDesc = "" +
 	"\x16lease_membership_index\x18\x04 \x01(\x04R\x14leaseMembershipIndex\"]\n" +
 	"\fSealResponse\x12\x17\n" +
 	"\aseal_id\x18\x01 \x01(\x06R\x06sealId\x124\n" +
-	"\x06report\x18\x02 \x01(\v2\x1c.telwick.internal.SealReportR\x06report\"\xa5\x04\n" +
+	"\x06report\x18\x02 \x01(\v2\x1c.telwick.internal.SealReportR\x06report\"\xe6\x04\n" +
 	"\x0eTimelineChange\x12?\n" +
 	"\treference\x18\x01 \x01(\v2!.telwick.internal.ChangeReferenceR\treference\x12\x17\n" +
 	"\aseal_id\x18\x02 \x01(\x06R\x06sealId\x126\n" +
@@ -1092,7 +1101,8 @@ const file_internal_protocol_pb_timeline_change_proto_rawDesc = "" +
 	"\x04vote\x18\a \x01(\v2\x1c.telwick.internal.ChangeVoteR\x04vote\x12@\n" +
 	"\n" +
 	"superseded\x18\b \x01(\v2 .telwick.internal.TimelineChangeR\n" +
-	"superseded\x1a<\n" +
+	"superseded\x12?\n" +
+	"\tdirectory\x18\t \x01(\v2!.telwick.internal.DirectoryUpdateR\tdirectory\x1a<\n" +
 	"\x0eAddressesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xd6\x01\n" +
@@ -1154,6 +1164,7 @@ var file_internal_protocol_pb_timeline_change_proto_goTypes = []any{
 	(*NodeRecord)(nil),       // 16: telwick.internal.NodeRecord
 	(*LeaseMembership)(nil),  // 17: telwick.internal.LeaseMembership
 	(*SealReport)(nil),       // 18: telwick.internal.SealReport
+	(*DirectoryUpdate)(nil),  // 19: telwick.internal.DirectoryUpdate
 }
 var file_internal_protocol_pb_timeline_change_proto_depIdxs = []int32{
 	14, // 0: telwick.internal.RecoveryPreview.plan:type_name -> telwick.internal.RecoveryPlan
@@ -1171,16 +1182,17 @@ var file_internal_protocol_pb_timeline_change_proto_depIdxs = []int32{
 	13, // 12: telwick.internal.TimelineChange.addresses:type_name -> telwick.internal.TimelineChange.AddressesEntry
 	10, // 13: telwick.internal.TimelineChange.vote:type_name -> telwick.internal.ChangeVote
 	9,  // 14: telwick.internal.TimelineChange.superseded:type_name -> telwick.internal.TimelineChange
-	0,  // 15: telwick.internal.ChangeVote.accepted:type_name -> telwick.internal.ChangeOutcome
-	0,  // 16: telwick.internal.ChangeVote.decided:type_name -> telwick.internal.ChangeOutcome
-	6,  // 17: telwick.internal.VoteRequest.change:type_name -> telwick.internal.ChangeReference
-	0,  // 18: telwick.internal.VoteRequest.proposal:type_name -> telwick.internal.ChangeOutcome
-	10, // 19: telwick.internal.VoteResponse.vote:type_name -> telwick.internal.ChangeVote
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	19, // 15: telwick.internal.TimelineChange.directory:type_name -> telwick.internal.DirectoryUpdate
+	0,  // 16: telwick.internal.ChangeVote.accepted:type_name -> telwick.internal.ChangeOutcome
+	0,  // 17: telwick.internal.ChangeVote.decided:type_name -> telwick.internal.ChangeOutcome
+	6,  // 18: telwick.internal.VoteRequest.change:type_name -> telwick.internal.ChangeReference
+	0,  // 19: telwick.internal.VoteRequest.proposal:type_name -> telwick.internal.ChangeOutcome
+	10, // 20: telwick.internal.VoteResponse.vote:type_name -> telwick.internal.ChangeVote
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_timeline_change_proto_init() }
