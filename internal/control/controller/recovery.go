@@ -3,6 +3,7 @@ package controller
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/telwick/telwick/internal/control/setting"
 	"github.com/telwick/telwick/internal/encoding/page"
@@ -35,6 +36,17 @@ func decodeRecoveryRecord(records []page.Record) (decoded recoveryRecord, err er
 		}
 	}
 	return decoded, nil
+}
+
+// hasKeptEveryWrite reports whether each recovery of the system partition since handled had a quorum present.
+func hasKeptEveryWrite(config Config, handled recoveryRecord) bool {
+	descriptor := config.Router.Table.GetRoute(pb.SystemPartitionID).GetPartition()
+	if descriptor.GetRecoveryEpoch() != config.Store.GetSystemRecoveryEpoch() || descriptor.GetLastRecovery().GetQuorum() != pb.Quorum_QUORUM_PRESENT {
+		return false
+	}
+	return !slices.ContainsFunc(descriptor.Recoveries, func(record *pb.RecoveryRecord) bool {
+		return record.Timeline<<pb.TimelineEpochBits > handled.epoch && record.Quorum != pb.Quorum_QUORUM_PRESENT
+	})
 }
 
 func writeRecoveryRecord(ctx context.Context, config Config, record recoveryRecord) error {

@@ -24,8 +24,6 @@ import (
 )
 
 const (
-	// Each timeline has 2^timelineEpochBits epochs, so that its routes supersede those that only absent nodes and clients know.
-	timelineEpochBits = 32
 	// maxTimeline keeps versions, which rise by 2^48 for each timeline, within the limit of statemachine.State.SkipTimelines.
 	maxTimeline = 1 << 12
 	// replicaIDGap exceeds the replica IDs that a lost history can have used.
@@ -55,7 +53,7 @@ func Plan(input Input) (*pb.RecoveryPlan, error) {
 	if err := input.validate(); err != nil {
 		return nil, fmt.Errorf("plan the recovery: %w", err)
 	}
-	p := &planner{Input: input, committed: directory.New(), epoch: input.Timeline << timelineEpochBits}
+	p := &planner{Input: input, committed: directory.New(), epoch: input.Timeline << pb.TimelineEpochBits}
 	p.Reports = slices.SortedFunc(slices.Values(input.Reports), compareNodeIDs)
 	p.mergeDescriptors()
 	plan := &pb.RecoveryPlan{Timeline: input.Timeline}
@@ -105,7 +103,7 @@ func (p *planner) mergeDescriptors() {
 	}
 	p.committed.MergeRoutes(routes)
 	for _, route := range routes {
-		p.epoch = max(p.epoch, (route.GetPartition().GetEpoch()>>timelineEpochBits+1)<<timelineEpochBits)
+		p.epoch = max(p.epoch, (route.GetPartition().GetEpoch()>>pb.TimelineEpochBits+1)<<pb.TimelineEpochBits)
 	}
 }
 
