@@ -314,6 +314,7 @@ func TestMinorityWithAnUndecidedPlanContinuesOnlyAsANewCluster(t *testing.T) {
 	runPowerCutCluster(t, nil, func(c *powerCutCluster) {
 		_, kill := c.startCommandUntil(3, testhook.RecoveryAfterStore)
 		kill()
+		synctest.Wait() // The others then store the plan too.
 		c.crashAtBreakpoint(1, 2, 3, 4)
 		c.startNodes(1, 2)
 		time.Sleep(time.Minute)

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/kvclient"
 )
 
 // addNode starts a node that no other node's --join list names, and waits until it is ready.
@@ -111,6 +112,7 @@ func TestReaderNoticesRestoredFormerVotersWhileTheirSuccessorsAreDown(t *testing
 	runRecoveryCluster(t, 6, func(c *recoveryCluster) {
 		var history string
 		var version uint64
+		gateway := &testCluster{T: c.T, httpClient: c.httpClient, nodes: c.nodes[c.voterIDs[0]-1:]}
 		c.restoreVotersAcross(func() {
 			for index, voterID := range c.voterIDs {
 				c.movePartition(c.partitionID, voterID, c.spareIDs[index])
@@ -118,16 +120,17 @@ func TestReaderNoticesRestoredFormerVotersWhileTheirSuccessorsAreDown(t *testing
 			var err error
 			version, err = c.store.Put(c.Context(), []byte("{album}/photo"), []byte("lost"))
 			require.NoError(c, err)
-			_, history = c.readHistory("{album}", "none")
+			_, history = gateway.readHistory("{album}", "none")
 			c.stopNodes(c.spareIDs...)
 		})
 		time.Sleep(20 * time.Second)
-		restored := c.nodes[c.voterIDs[0]-1]
-		status, _ := c.send(restored, http.MethodPut, "/v1/kv/%7Balbum%7D/photo")
-		require.Less(c, status, http.StatusMultipleChoices)
-		status, _ = c.readHistory("{album}", history)
-		require.Equal(c, http.StatusConflict, status)
-		status, _ = c.send(restored, http.MethodPut, fmt.Sprint("/v1/kv/%7Balbum%7D/photo?if_version=", version))
+		store, err := kvclient.New(kvclient.Config{Endpoints: []string{gateway.nodes[0].config.Listen}, Network: c.network.StartHost("later-client")})
+		require.NoError(c, err)
+		defer store.Close()
+		laterVersion, err := store.Put(c.Context(), []byte("{album}/photo"), []byte("later"))
+		require.NoError(c, err)
+		require.NotEqual(c, version, laterVersion)
+		status, _ := gateway.readHistory("{album}", history)
 		require.Equal(c, http.StatusPreconditionFailed, status)
 	})
 }

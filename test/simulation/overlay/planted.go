@@ -13,7 +13,7 @@ const (
 	groupCutPath        = "internal/replication/group/cut.go"
 )
 
-// plantedBugs holds edits of the repository's files, each of which breaks the protocol of cuts. The simulation must find them all.
+// plantedBugs holds edits of the repository's files, each of which breaks the protocol of cuts or of recoveries. The simulation must find them all.
 var plantedBugs = map[string][]edit{
 	"early-resume": {{controllerPausePath, `\tpausedCount, failure :=`, `
 		if *decisionTime = time.Now(); len(leaders) > 0 {
@@ -42,6 +42,10 @@ var plantedBugs = map[string][]edit{
 		{nodePausePath, `\tbudget +pauseBudget`, "$0; isKnown map[uint64]bool", 1},
 		{nodePausePath, `\tfor r := range l\.listDataReplicas\(positions\) \{`, "pause.isKnown = map[uint64]bool{}; $0 pause.isKnown[r.group.PartitionID()] = true", 1},
 	},
+	"recovery-without-guard":       {{"internal/protocol/pb/timeline_change.go", `p\.CanAbsentNodesServe && `, "false && ", 1}},
+	"recovery-forgets-stored-plan": {{"internal/control/recovery/participant.go", `case change\.Reference == nil:`, "case change.Vote.GetDecided() == undecided:", 1}},
+	"recovery-commits-before-all-store": {{"internal/control/recovery/attempt.go", `err = a\.storeChange\(attemptContext\); err == nil \{`,
+		"err = a.storeChange(attemptContext); err == nil || a.timeline.Time != 0 { err = nil", 1}},
 }
 
 // plantBug stores the edited files below root in contents, by their absolute paths.
