@@ -28,7 +28,7 @@ func TestOneOfSeveralConcurrentInitsSucceeds(t *testing.T) {
 	var calls sync.WaitGroup
 	for i, subset := range [][]string{endpoints[:3], endpoints[1:], endpoints, endpoints} {
 		calls.Go(func() {
-			exitCodes[i] = runCommand(t, c.Cluster.Cluster, "", "cluster init --timeout 1m --endpoints %s", strings.Join(subset, ",")).exitCode
+			exitCodes[i] = runCommand(t, c.Cluster.Cluster, "cluster init --timeout 1m --endpoints %s", strings.Join(subset, ",")).exitCode
 		})
 	}
 	calls.Wait()

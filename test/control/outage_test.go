@@ -165,7 +165,7 @@ func TestRecoveryContinuesWithoutSystemMembersThatNoDirectoryLists(t *testing.T)
 	// Unlike c.Admin, a new command has no directory of its own.
 	testcluster.WaitUntil(t, "unlisted nodes are awaited", func() bool {
 		var status admin.Status
-		err := json.Unmarshal([]byte(runCommand(t, c.Cluster.Cluster, "", "cluster status --json").stdout), &status)
+		err := json.Unmarshal([]byte(runCommand(t, c.Cluster.Cluster, "cluster status --json").stdout), &status)
 		return err == nil && len(status.Nodes) == 3 && slices.Equal(status.AwaitedNodeIDs, []uint64{4, 5})
 	})
 	c.run("cluster recover --yes")
