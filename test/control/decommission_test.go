@@ -82,7 +82,7 @@ func TestOKToStopNamesThePartitionsThatWouldLoseTheirQuorum(t *testing.T) {
 
 	first, second := status.Partitions[0].Replicas[0], status.Partitions[0].Replicas[1]
 	requireRefusal := func(nodeIDs string) {
-		result := runCommand(t, c.Cluster.Cluster, "", "node ok-to-stop %s", nodeIDs)
+		result := runCommand(t, c.Cluster.Cluster, "node ok-to-stop %s", nodeIDs)
 		require.Equal(t, 1, result.exitCode, result.stderr)
 		for _, partition := range status.Partitions {
 			expected := slices.Contains(partition.Replicas, first) && slices.Contains(partition.Replicas, second)
@@ -98,7 +98,7 @@ func TestOKToStopNamesThePartitionsThatWouldLoseTheirQuorum(t *testing.T) {
 
 	c.start(first)
 	testcluster.WaitUntil(t, "the second node can stop", func() bool {
-		return runCommand(t, c.Cluster.Cluster, "", "node ok-to-stop %d", second).exitCode == 0
+		return runCommand(t, c.Cluster.Cluster, "node ok-to-stop %d", second).exitCode == 0
 	})
 	c.kill(second)
 	c.putKeys("last", 100)

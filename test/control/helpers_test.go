@@ -77,10 +77,10 @@ type commandResult struct {
 }
 
 // runCommand splits the formatted command line at spaces.
-func runCommand(t *testing.T, processes *localcluster.Cluster, stdin, format string, arguments ...any) commandResult {
+func runCommand(t *testing.T, processes *localcluster.Cluster, format string, arguments ...any) commandResult {
 	command := processes.NewCommand(t.Context(), strings.Fields(fmt.Sprintf(format, arguments...))...)
 	var stdout, stderr strings.Builder
-	command.Stdin, command.Stdout, command.Stderr = strings.NewReader(stdin), &stdout, &stderr
+	command.Stdout, command.Stderr = &stdout, &stderr
 	if err := command.Run(); err != nil {
 		stderr.WriteString(err.Error())
 	}
@@ -90,14 +90,14 @@ func runCommand(t *testing.T, processes *localcluster.Cluster, stdin, format str
 // run requires success, and returns stdout.
 func (c *cluster) run(format string, arguments ...any) string {
 	c.t.Helper()
-	result := runCommand(c.t, c.Cluster.Cluster, "", format, arguments...)
+	result := runCommand(c.t, c.Cluster.Cluster, format, arguments...)
 	require.Zero(c.t, result.exitCode, "%s: %s%s", fmt.Sprintf(format, arguments...), result.stdout, result.stderr)
 	return result.stdout
 }
 
 func (c *cluster) requireFailure(expectedExitCode int, expectedMessage, format string, arguments ...any) {
 	c.t.Helper()
-	result := runCommand(c.t, c.Cluster.Cluster, "", format, arguments...)
+	result := runCommand(c.t, c.Cluster.Cluster, format, arguments...)
 	require.Contains(c.t, result.stderr, expectedMessage)
 	require.Equal(c.t, expectedExitCode, result.exitCode, result.stderr)
 }

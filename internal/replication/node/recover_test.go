@@ -351,7 +351,7 @@ func TestSecondRecoveryContinuesFromAReplacedReplica(t *testing.T) {
 }
 
 func TestRebuiltReplicaWaitsOnADiskFromBeforeThePlanWasApplied(t *testing.T) {
-	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+	runCluster(t, 3, func(_ *testing.T, c *testCluster) {
 		keys := c.isolateWithKeys()
 		plan := c.sealWithout([]uint64{1, 2})
 		oldDisk := c.copyDisk(3)
