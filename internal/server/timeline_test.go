@@ -314,10 +314,12 @@ func TestMinorityWithAnUndecidedPlanContinuesOnlyAsANewCluster(t *testing.T) {
 	runPowerCutCluster(t, nil, func(c *powerCutCluster) {
 		_, kill := c.startCommandUntil(3, testhook.RecoveryAfterStore)
 		kill()
+		synctest.Wait() // The others then store the plan too.
 		c.crashAtBreakpoint(1, 2, 3, 4)
 		c.startNodes(1, 2)
 		time.Sleep(time.Minute)
 		require.True(c, c.isSealed(1) && c.isSealed(2))
+		require.Contains(c, fmt.Sprint(c.fetchStatus().Nodes[0].Alarms), "sealed")
 		operator := c.newOperator("second-command", 1, 2)
 		_, err := operator.RecoverCluster(c.Context(), admin.RecoverOptions{AbandonsIntervals: true})
 		require.ErrorContains(c, err, "--new-cluster-id")
