@@ -13,7 +13,7 @@ const (
 	groupCutPath        = "internal/replication/group/cut.go"
 )
 
-// plantedBugs holds edits of the repository's files, each of which breaks the protocol of cuts or of recoveries. The simulation must find them all.
+// plantedBugs holds edits of the repository's files, each of which breaks cuts, recoveries, versions or the stop of a fork. The simulation must find them all.
 var plantedBugs = map[string][]edit{
 	"early-resume": {{controllerPausePath, `\tpausedCount, failure :=`, `
 		if *decisionTime = time.Now(); len(leaders) > 0 {
@@ -42,6 +42,10 @@ var plantedBugs = map[string][]edit{
 		{nodePausePath, `\tbudget +pauseBudget`, "$0; isKnown map[uint64]bool", 1},
 		{nodePausePath, `\tfor r := range l\.listDataReplicas\(positions\) \{`, "pause.isKnown = map[uint64]bool{}; $0 pause.isKnown[r.group.PartitionID()] = true", 1},
 	},
+	"version-jump-omitted":         {{"internal/replication/group/write.go", `g\.proposals\.versionJumpTerm != term && `, "false && ", 1}},
+	"version-jump-repeats":         {{"internal/replication/statemachine/versions.go", `return 1 \+ computeBranchID\(.*`, "return 1<<31 + first.Sequence*0", 1}},
+	"fork-with-equal-terms":        {{"internal/replication/group/term.go", `random>>\(64-RandomTermBits\)`, "random*0", 1}},
+	"fork-stops-only-follower":     {{"internal/replication/group/receive.go", `case \*pb\.ReplicaControl_Fork:`, "$0 if true { return }", 1}},
 	"recovery-without-guard":       {{"internal/protocol/pb/timeline_change.go", `p\.CanAbsentNodesServe && `, "false && ", 1}},
 	"recovery-forgets-stored-plan": {{"internal/control/recovery/participant.go", `case change\.Reference == nil:`, "case change.Vote.GetDecided() == undecided:", 1}},
 	"recovery-commits-before-all-store": {{"internal/control/recovery/attempt.go", `err = a\.storeChange\(attemptContext\); err == nil \{`,
