@@ -98,11 +98,13 @@ chain is present and has its size. Only verify reads the files.`,
 		Args: cobra.ExactArgs(1),
 	}
 	getOptions, isJSON := addCatalogFlags(command), addJSONFlag(command)
+	firstName := command.Flags().String("from", "", "skip the directories directly under ROOT whose names sort before `NAME`, such as 2031-03-04")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		options, err := getOptions()
 		if err != nil {
 			return err
 		}
+		options.FirstName = *firstName
 		entries, err := catalog.List(command.Context(), arguments[0], options)
 		if err != nil {
 			return classifyJobError(err, "")

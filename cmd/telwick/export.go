@@ -78,6 +78,10 @@ command resumes after any absence, and --at on import, verify, diff and audit re
 			if err != nil {
 				return fmt.Errorf("--base: %w", err)
 			}
+			// A base may be read-only. A prune then relies on its listings, or adds the reference itself.
+			if err := options.Base.AddDependent(command.Context(), *location); err != nil {
+				command.PrintErrf("cannot record in %s that this export needs it: %v\n", options.Base.Store, err)
+			}
 			options.CheckBaseLink = func(link archive.BaseLink) error {
 				if _, err := openBase(command, link.OpenBase, *location, flags.timeout); err != nil {
 					return fmt.Errorf("open the chain as a restore would: %w", err)

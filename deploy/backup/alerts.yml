@@ -15,6 +15,13 @@ groups:
         annotations:
           summary: "The continuous backup is {{ $value | humanizeDuration }} behind. Run journalctl -u telwick-backup-follow on {{ $labels.instance }}."
 
+      - alert: TelwickContinuousBackupMissing
+        expr: telwick_backup_state_timestamp_seconds{kind="full"} unless on (instance) telwick_backup_state_timestamp_seconds{kind="continuous"}
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster has no continuous backup. Run journalctl -u telwick-backup-follow on {{ $labels.instance }}."
+
       - alert: TelwickBackupMissing
         expr: absent(telwick_backup_state_timestamp_seconds) or (telwick_backup_broken_exports unless on (instance) telwick_backup_state_timestamp_seconds)
         for: 15m
@@ -41,3 +48,10 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The task {{ $labels.task }} has not run for {{ $value | humanizeDuration }}. Run systemctl list-timers on {{ $labels.instance }}."
+
+      - alert: TelwickBackupTaskNeverRan
+        expr: absent(telwick_backup_task_timestamp_seconds{task="prune"}) or absent(telwick_backup_task_timestamp_seconds{task="drill"})
+        for: 8d
+        labels: {severity: warning}
+        annotations:
+          summary: "No host has run the task {{ $labels.task }}. Enable telwick-backup-{{ $labels.task }}.timer."

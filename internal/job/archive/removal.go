@@ -62,6 +62,7 @@ func DeleteMarked(ctx context.Context, store blob.Store) error {
 		isProgressFile,
 		isRootDocument,
 		func(name string) bool { return isOwnName(name) && !isHeaderName(name) && name != markerName },
+		dependentName.MatchString,
 	} {
 		if err := deleteFiles(ctx, store, listing, isDue); err != nil {
 			return err

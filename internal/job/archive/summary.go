@@ -45,29 +45,63 @@ type Summary struct {
 	NamesDigest uint64
 }
 
-// Summarize returns nil if store holds no export. Its error is that of the listing.
-func Summarize(ctx context.Context, store blob.Store) (summary *Summary, err error) {
+// Summarize returns nil if store holds no export. listing is a recent result of store.List, or nil. An error is that of a listing.
+func Summarize(ctx context.Context, store blob.Store, listing map[string]int64) (summary *Summary, err error) {
 	store = encryption.NewReader(ctx, store)
 	// A writer that finishes deletes the checkpoints which the listing has.
-	for range maxLogReads {
-		listing, err := listConfirmed(ctx, store)
-		if err != nil {
+	for attempt := range maxLogReads {
+		if listing == nil || attempt > 0 {
+			if listing, err = store.List(ctx); err != nil {
+				return nil, err
+			}
+		}
+		if listing, err = confirmListing(ctx, store, listing); err != nil {
 			return nil, err
 		}
 		maps.DeleteFunc(listing, func(name string, _ int64) bool { return !isOwnName(name) })
 		summary = summarizeListing(ctx, store, listing)
 		if summary == nil || !errors.Is(summary.Problem, fs.ErrNotExist) {
-			break
+			return summary, nil
 		}
+	}
+	if !hasAnyFile(ctx, store, listing) {
+		return nil, nil
 	}
 	return summary, nil
 }
 
-// listConfirmed fails for an empty listing unless the root documents are absent too. A server that is shutting down can list no key.
-func listConfirmed(ctx context.Context, store blob.Store) (map[string]int64, error) {
-	listing, err := store.List(ctx)
-	if len(listing) > 0 || err != nil {
-		return listing, err
+// hasAnyFile is false if every listed file is absent. Some servers go on listing an object after its deletion.
+func hasAnyFile(ctx context.Context, store blob.Store, listing map[string]int64) bool {
+	names := slices.SortedFunc(maps.Keys(listing), func(a, b string) int { return cmp.Compare(listing[a], listing[b]) })
+	return slices.ContainsFunc(names, func(name string) bool {
+		file, err := store.Open(ctx, name)
+		if err == nil {
+			file.Close()
+		}
+		return !errors.Is(err, fs.ErrNotExist)
+	})
+}
+
+// listedStore answers listings from an earlier one.
+type listedStore struct {
+	blob.Store
+	listing map[string]int64
+}
+
+func (s listedStore) ListPrefix(_ context.Context, prefix string) (map[string]int64, error) {
+	selected := map[string]int64{}
+	for name, size := range s.listing {
+		if strings.HasPrefix(name, prefix) {
+			selected[name] = size
+		}
+	}
+	return selected, nil
+}
+
+// confirmListing fails for an empty listing unless the root documents are absent too. A server that is shutting down can list no key.
+func confirmListing(ctx context.Context, store blob.Store, listing map[string]int64) (_ map[string]int64, err error) {
+	if len(listing) > 0 {
+		return listing, nil
 	}
 	for _, name := range []string{ManifestName, ContinuousName} {
 		file, openErr := store.Open(ctx, name)
@@ -111,7 +145,9 @@ func summarizeListing(ctx context.Context, store blob.Store, listing map[string]
 	}
 	switch {
 	case slices.Contains(names, ContinuousName):
-		s.Problem = s.readContinuous(ctx, store)
+		if s.Problem = s.readContinuous(ctx, listedStore{store, listing}); s.Problem != nil { // A follower may be ahead of listing.
+			s.Problem = s.readContinuous(ctx, store)
+		}
 	case slices.Contains(names, ManifestName):
 		s.Problem = s.readFinished(ctx, store, listing)
 	case slices.ContainsFunc(names, isHeaderName):

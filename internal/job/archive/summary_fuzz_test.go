@@ -39,7 +39,7 @@ func FuzzSummarize(f *testing.F) {
 		replaced := documents[int(documentIndex)%len(documents)]
 		store := &memoryStore{files: maps.Clone(replaced.files)}
 		store.files[replaced.name] = content
-		summary, err := Summarize(t.Context(), store)
+		summary, err := Summarize(t.Context(), store, nil)
 		require.NoError(t, err)
 		require.NotNil(t, summary, "damage must not hide an export")
 		require.False(t, summary.IsRemnant, "damage must not let a prune delete an export")

@@ -26,7 +26,7 @@ type Store interface {
 	// Create starts a file, which is invisible until Writer.Commit or Publish.
 	Create(name string) (Writer, error)
 	// Publish makes a staged file visible, durably. It does nothing if the file is no longer
-	// staged, because it has been published or discarded.
+	// staged, because it has been published or discarded, and discards a file that the server can never publish.
 	Publish(ctx context.Context, name, stagingID string) error
 	// DiscardStaged discards the staged and the incomplete files for which isObsolete returns true.
 	DiscardStaged(ctx context.Context, isObsolete func(name string) bool) error

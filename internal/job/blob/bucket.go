@@ -104,18 +104,27 @@ func (b *bucket) downloadFrom(ctx context.Context, name string, offset int64, fi
 func (b *bucket) List(ctx context.Context) (map[string]int64, error) { return b.ListPrefix(ctx, "") }
 
 func (b *bucket) ListPrefix(ctx context.Context, prefix string) (map[string]int64, error) {
-	sizes := map[string]int64{}
-	err := b.visitListing(ctx, prefix, func(page *s3.ListObjectsV2Output) {
+	sizes, _, err := b.listEntries(ctx, prefix)
+	return sizes, err
+}
+
+// listEntries returns the objects and the child prefixes whose names start with prefix.
+func (b *bucket) listEntries(ctx context.Context, prefix string) (sizes map[string]int64, childNames []string, err error) {
+	sizes = map[string]int64{}
+	err = b.visitListing(ctx, prefix, func(page *s3.ListObjectsV2Output) {
 		for _, object := range page.Contents {
 			if name := strings.TrimPrefix(aws.ToString(object.Key), b.prefix); name != "" {
 				sizes[name] = aws.ToInt64(object.Size)
 			}
 		}
+		for _, common := range page.CommonPrefixes {
+			childNames = append(childNames, strings.TrimSuffix(strings.TrimPrefix(aws.ToString(common.Prefix), b.prefix), "/"))
+		}
 	})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return sizes, nil
+	return sizes, childNames, nil
 }
 
 func (b *bucket) visitListing(ctx context.Context, prefix string, visit func(*s3.ListObjectsV2Output)) error {

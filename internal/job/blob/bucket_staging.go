@@ -10,6 +10,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
+	"github.com/aws/smithy-go"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -43,11 +44,21 @@ func (w *bucketWriter) Stage(ctx context.Context) (string, error) {
 
 func (b *bucket) Publish(ctx context.Context, name, stagingID string) error {
 	entityTag, uploadID, _ := strings.Cut(stagingID, " ")
+	// Amazon S3 requires a new upload after a conflict, and other servers only a repetition.
+	const maxConflictCount = 3
+	conflictCount := 0
 	_, err := sendRequest(ctx, b, name, func() (*s3.CompleteMultipartUploadOutput, error) {
-		return b.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
+		output, err := b.client.CompleteMultipartUpload(ctx, &s3.CompleteMultipartUploadInput{
 			Bucket: &b.name, Key: b.getKey(name), UploadId: &uploadID, IfNoneMatch: new("*"),
 			MultipartUpload: &types.CompletedMultipartUpload{Parts: []types.CompletedPart{{ETag: &entityTag, PartNumber: new(partNumber)}}},
 		})
+		if apiErr, ok := errors.AsType[smithy.APIError](err); ok && apiErr.ErrorCode() == "ConditionalRequestConflict" {
+			conflictCount++
+		}
+		if conflictCount >= maxConflictCount {
+			_, err = b.client.AbortMultipartUpload(ctx, &s3.AbortMultipartUploadInput{Bucket: &b.name, Key: b.getKey(name), UploadId: &uploadID})
+		}
+		return output, err
 	})
 	if errors.Is(err, fs.ErrExist) { // Only this upload has the name.
 		return nil

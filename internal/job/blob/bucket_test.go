@@ -211,3 +211,19 @@ func TestListingOfSeveralPagesHasEveryFile(t *testing.T) {
 	require.NoError(t, err)
 	assert.Len(t, sizes, fileCount)
 }
+
+func TestUploadInALastingConflictIsDiscarded(t *testing.T) {
+	t.Parallel()
+	server := blobtest.StartServer(t)
+	store := openStore(t, server.NewURL())
+	stagingID := stageFile(t, store, "staged", "content")
+	server.SetFault(func(response http.ResponseWriter, request *http.Request, serve http.HandlerFunc) {
+		if request.Method == http.MethodPost {
+			blobtest.WriteError(response, http.StatusConflict, "ConditionalRequestConflict")
+		} else {
+			serve(response, request)
+		}
+	})
+	require.NoError(t, store.Publish(t.Context(), "staged", stagingID))
+	assert.Zero(t, server.CountUploads())
+}

@@ -5,11 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path"
-	"strings"
 	"time"
-
-	"github.com/aws/aws-sdk-go-v2/aws"
-	"github.com/aws/aws-sdk-go-v2/service/s3"
 )
 
 // ListChildren returns the locations of the directories or prefixes directly under location.
@@ -23,7 +19,7 @@ func ListChildren(ctx context.Context, location string, timeout time.Duration) (
 	case directory:
 		names, err = store.listDirectories()
 	case *bucket:
-		names, err = store.listPrefixes(ctx)
+		_, names, err = store.listEntries(ctx, "")
 	}
 	for _, name := range names {
 		child, err := Resolve(location, "./"+name)
@@ -51,14 +47,5 @@ func (d directory) listDirectories() (names []string, err error) {
 			names = append(names, entry.Name())
 		}
 	}
-	return names, err
-}
-
-func (b *bucket) listPrefixes(ctx context.Context) (names []string, err error) {
-	err = b.visitListing(ctx, "", func(page *s3.ListObjectsV2Output) {
-		for _, common := range page.CommonPrefixes {
-			names = append(names, strings.TrimSuffix(strings.TrimPrefix(aws.ToString(common.Prefix), b.prefix), "/"))
-		}
-	})
 	return names, err
 }

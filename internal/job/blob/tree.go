@@ -38,36 +38,57 @@ type Link struct {
 	IsFile bool
 }
 
-// ListDirectories returns the directories directly under d by name, and the symbolic links in d whose targets exist.
-func (d Directory) ListDirectories(ctx context.Context) (children map[string]Directory, links []Link, err error) {
-	children = map[string]Directory{}
+// Contents is what a directory holds directly.
+type Contents struct {
+	// Files is the result of Store.List.
+	Files    map[string]int64
+	Children map[string]Directory
+	// Links are the symbolic links whose targets exist.
+	Links []Link
+}
+
+// ReadContents lists a prefix of a bucket once.
+func (d Directory) ReadContents(ctx context.Context) (contents Contents, err error) {
+	contents.Children = map[string]Directory{}
 	if b, isBucket := d.Store.(*bucket); isBucket {
-		names, err := b.listPrefixes(ctx)
+		var names []string
+		contents.Files, names, err = b.listEntries(ctx, "")
 		for _, name := range names {
-			location, err := Resolve(d.Location, "./"+name)
-			if err != nil {
-				return nil, nil, err
-			}
-			if name != "" && name != "." && name != ".." { // No URL names such a prefix, so it holds no export.
-				children[name] = Directory{&bucket{client: b.client, retrier: b.retrier, name: b.name, prefix: b.prefix + name + "/"}, location}
+			if child, isValid := d.OpenDescendant(name); isValid { // No URL names another prefix, so it holds no export.
+				contents.Children[name] = child
 			}
 		}
-		return children, nil, err
+		return contents, err
+	}
+	if contents.Files, err = d.List(ctx); err != nil {
+		return contents, err
 	}
 	entries, err := os.ReadDir(d.Location)
 	for _, entry := range entries {
 		path := filepath.Join(d.Location, entry.Name())
 		if entry.IsDir() {
-			children[entry.Name()] = Directory{directory(path), path}
+			contents.Children[entry.Name()] = Directory{directory(path), path}
 		} else if entry.Type()&fs.ModeSymlink != 0 {
 			if link, err := readLink(path); err == nil {
-				links = append(links, link)
+				contents.Links = append(contents.Links, link)
 			} else if !errors.Is(err, fs.ErrNotExist) {
-				return nil, nil, err
+				return contents, err
 			}
 		}
 	}
-	return children, links, err
+	return contents, err
+}
+
+// OpenDescendant returns the directory at a clean relative path, unless that is not below d. It need not exist.
+func (d Directory) OpenDescendant(path string) (descendant Directory, isValid bool) {
+	location, err := Resolve(d.Location, "./"+path)
+	if err != nil || path == "." || !filepath.IsLocal(path) {
+		return Directory{}, false
+	}
+	if b, isBucket := d.Store.(*bucket); isBucket {
+		return Directory{&bucket{client: b.client, retrier: b.retrier, name: b.name, prefix: b.prefix + path + "/"}, location}, true
+	}
+	return Directory{directory(location), location}, true
 }
 
 func readLink(path string) (Link, error) {

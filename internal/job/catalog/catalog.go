@@ -33,6 +33,8 @@ type Options struct {
 	BaseDirectories []string
 	// Identities, which may be empty, reveal the prefixes of encrypted exports.
 	Identities encryption.Identities
+	// FirstName excludes the directories directly under the root whose names sort before it.
+	FirstName string
 }
 
 // Entry is an export. Its Problem and HasIntactPass include the passes of its bases.
@@ -44,6 +46,8 @@ type Entry struct {
 	BasePath string
 
 	directory blob.Directory
+	// dependents holds the locations that the export's back references name.
+	dependents []string
 	// isLinked reports that a symbolic link under the root leads to the export or to one of its files.
 	isLinked bool
 	// isOutside reports that the export is not itself under the root.
@@ -120,7 +124,7 @@ func openRoot(ctx context.Context, root string, timeout time.Duration) (blob.Dir
 
 func readCatalog(ctx context.Context, root string, directory blob.Directory, options Options) (*catalog, error) {
 	ctx = encryption.WithOutlines(ctx, options.Identities)
-	entries, err := findEntries(ctx, root, directory)
+	entries, err := findEntries(ctx, root, directory, options.FirstName)
 	if err != nil {
 		return nil, err
 	}
@@ -139,6 +143,19 @@ func (c *catalog) addDigest(entry *Entry) {
 	if entry.ManifestSHA256 != "" {
 		c.byDigest[entry.ManifestSHA256] = append(c.byDigest[entry.ManifestSHA256], entry)
 	}
+}
+
+// findReferrers returns the exports that have a back reference to entry.
+func (c *catalog) findReferrers(entry *Entry) []*Entry {
+	return slices.DeleteFunc(slices.Clone(c.entries), func(other *Entry) bool { return !slices.Contains(other.dependents, entry.directory.Location) })
+}
+
+// findBases returns each copy of the base of entry. Only back references show that of an unreadable export.
+func (c *catalog) findBases(entry *Entry) []*Entry {
+	if entry.HasUnknownBase {
+		return c.findReferrers(entry)
+	}
+	return c.byDigest[entry.Base.ManifestSHA256]
 }
 
 // resolveBase sets the fields of entry that depend on its bases. Each link holds the digest of the next, so there is no cycle.
@@ -191,7 +208,7 @@ func (c *catalog) addOutsideBase(ctx context.Context, entry *Entry) error {
 	if err != nil {
 		return err
 	}
-	summary, err := archive.Summarize(ctx, directory.Store)
+	summary, err := archive.Summarize(ctx, directory.Store, nil)
 	if err != nil {
 		return err
 	}

@@ -61,6 +61,8 @@ func TestContinuousBackupWithoutARecentWholeStateSupersedesNothing(t *testing.T)
 	}, r.listStates())
 
 	r.writeFile("lagging", "continuous.json", "{")
+	r.requirePruned() // The first prune has added a back reference.
+	r.deleteFiles("base", "dependent-")
 	_, err := r.prune()
 	require.ErrorContains(t, err, "any export may be its base")
 }

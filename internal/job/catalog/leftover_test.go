@@ -11,7 +11,6 @@ import (
 
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/job/blob/blobtest"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 func TestLateFileInADeletedExportBlocksNoPrune(t *testing.T) {
@@ -32,6 +31,7 @@ func TestLateDataFileInADeletedIncrementBlocksNoPrune(t *testing.T) {
 	r := newTestRoot(t)
 	r.writeChain("expired")
 	r.writeChain("newest", "deleted")
+	require.NoError(t, r.openExport("newest").AddDependent(t.Context(), r.getLocation("deleted")))
 	store := r.openStore("deleted")
 	files, err := store.List(t.Context())
 	require.NoError(t, err)
@@ -40,12 +40,10 @@ func TestLateDataFileInADeletedIncrementBlocksNoPrune(t *testing.T) {
 			require.NoError(t, store.Delete(t.Context(), name))
 		}
 	}
+	r.writeChain("later")
 	r.expireAll()
-	_, err = r.prune()
-	if err != nil {
-		require.ErrorContains(t, err, "may be its base")
-	}
-	knownissue.ExpectFailure(t, err)
+	r.requirePruned("expired")
+	require.Equal(t, map[string]string{"newest": StateFinished, "deleted": StateBroken, "later": StateFinished}, r.listStates())
 }
 
 func TestPruneDeletesNothingIfTheListingOfAnIncrementIsNotFound(t *testing.T) {
@@ -96,7 +94,7 @@ func TestNotFoundOfAGatewayDoesNotMakeAContinuousBackupLookBroken(t *testing.T) 
 	r.writeContinuous("changes", "base")
 	var faultCount atomic.Int64
 	server.SetFault(func(response http.ResponseWriter, request *http.Request, serve http.HandlerFunc) {
-		if strings.Contains(request.URL.Query().Get("prefix"), "/changes/round-") && faultCount.Add(1) <= 3 {
+		if strings.HasSuffix(request.URL.Query().Get("prefix"), "/changes/") && faultCount.Add(1) <= 3 {
 			http.NotFound(response, request)
 		} else {
 			serve(response, request)

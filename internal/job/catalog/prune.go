@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/telwick/telwick/internal/base/interruption"
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
@@ -19,6 +21,8 @@ const (
 	maxPlanCount = 8
 	// maxWriterSilence is three leases of an export, and three rounds of a continuous backup.
 	maxWriterSilence = 15 * time.Second
+	// maxClockLead bounds how far the host's clock may be ahead of the store's.
+	maxClockLead = 5 * time.Minute
 )
 
 // PruneOptions configures Prune.
@@ -39,11 +43,14 @@ type pruner struct {
 	// namesDigests holds the Summary.NamesDigest of the first search, by location.
 	namesDigests map[string]uint64
 	isRunning    map[string]bool
+	failures     map[string]error
+	catalog      *catalog
 
 	// Tests replace these.
 	getStore       func(*Entry) blob.Store
 	findKept       func(retention, *catalog) (map[*Entry]string, error)
 	getTime        func() time.Time
+	getHostTime    func() time.Time
 	waitForWriters func(context.Context) error
 }
 
@@ -54,7 +61,7 @@ func Prune(ctx context.Context, root string, options PruneOptions) error {
 
 func newPruner(root string, options PruneOptions) *pruner {
 	return &pruner{
-		PruneOptions: options, rootPath: root, isRunning: map[string]bool{}, getTime: time.Now,
+		PruneOptions: options, rootPath: root, isRunning: map[string]bool{}, failures: map[string]error{}, getTime: time.Now, getHostTime: time.Now,
 		waitForWriters: func(ctx context.Context) error { return wakeup.Sleep(ctx, maxWriterSilence) },
 		getStore:       func(entry *Entry) blob.Store { return entry.directory.Store }, findKept: retention.findKept,
 	}
@@ -77,6 +84,9 @@ func (p *pruner) run(ctx context.Context) (err error) {
 	case lock != nil:
 		defer lock.Close()
 	}
+	if err := p.checkClock(ctx); err != nil {
+		return err
+	}
 	entries, reasons, err := p.planDeletions(ctx)
 	if err == nil && slices.ContainsFunc(entries, func(entry *Entry) bool { return reasons[entry] == "" && entry.mayBeRunning() }) {
 		if err = p.waitForWriters(ctx); err == nil {
@@ -90,6 +100,21 @@ func (p *pruner) run(ctx context.Context) (err error) {
 		return err
 	}
 	return p.applyPlan(ctx, entries, reasons)
+}
+
+// checkClock refuses a host whose clock is ahead, for which new exports look expired.
+func (p *pruner) checkClock(ctx context.Context) error {
+	hostTime := p.getHostTime()
+	storeTime, err := p.root.ReadClock(ctx)
+	switch {
+	case err != nil && blob.IsURL(p.root.Location):
+		return err
+	case storeTime.IsZero(): // The root itself is read-only or full, which must not stop its pruning.
+	case hostTime.Sub(storeTime) > maxClockLead:
+		return newRefusal("the clock of this host shows %s, and that of %s shows %s: correct the wrong one",
+			hostTime.UTC().Format(time.RFC3339), p.root, storeTime.UTC().Format(time.RFC3339))
+	}
+	return nil
 }
 
 func (e *Entry) mayBeRunning() bool { return !e.IsRemnant && (e.EndTime.IsZero() || e.Recorded != nil) }
@@ -114,7 +139,8 @@ func (p *pruner) planDeletions(ctx context.Context) ([]*Entry, map[*Entry]string
 			p.isRunning[location] = true
 		}
 	}
-	reasons, err := p.findKept(retention{now: p.getTime(), keep: p.Keep, isRunning: p.isRunning}, c)
+	reasons, err := p.findKept(retention{now: p.getTime(), keep: p.Keep, isRunning: p.isRunning, failures: p.failures}, c)
+	p.catalog = c
 	return c.entries, reasons, err
 }
 
@@ -122,13 +148,15 @@ func (p *pruner) planDeletions(ctx context.Context) ([]*Entry, map[*Entry]string
 // bases, and one that starts later refuses them.
 func (p *pruner) markExpired(ctx context.Context, entries []*Entry, reasons map[*Entry]string) ([]*Entry, map[*Entry]string, error) {
 	for range maxPlanCount {
-		unmarked := slices.DeleteFunc(slices.Clone(entries), func(entry *Entry) bool { return reasons[entry] != "" || entry.IsMarked })
+		unmarked := slices.DeleteFunc(slices.Clone(entries), func(entry *Entry) bool {
+			return reasons[entry] != "" || entry.IsMarked || p.failures[entry.directory.Location] != nil
+		})
 		if len(unmarked) == 0 {
 			return entries, reasons, nil
 		}
 		for _, entry := range unmarked {
 			if err := archive.Mark(ctx, p.getStore(entry)); err != nil {
-				return nil, nil, err
+				p.failures[entry.directory.Location] = err
 			}
 		}
 		var err error
@@ -139,32 +167,55 @@ func (p *pruner) markExpired(ctx context.Context, entries []*Entry, reasons map[
 	return nil, nil, fmt.Errorf("the exports under %s have changed during each of %d searches", p.root, maxPlanCount)
 }
 
-// applyPlan deletes each export before its bases, so that an interruption leaves none without them.
+// applyPlan deletes each export before its bases, so that an interruption leaves none without them. An export that
+// cannot be deleted keeps its bases, and no others.
 func (p *pruner) applyPlan(ctx context.Context, entries []*Entry, reasons map[*Entry]string) error {
 	var expired []*Entry
 	for _, entry := range entries {
 		if reasons[entry] == "" {
 			expired = append(expired, entry)
-			continue
+		} else {
+			p.keepExport(ctx, entry, reasons[entry])
 		}
-		if entry.IsMarked && !entry.isOutside && !p.IsDryRun {
-			if err := archive.Unmark(ctx, p.getStore(entry)); err != nil {
-				return err
+	}
+	slices.SortStableFunc(expired, func(a, b *Entry) int { return cmp.Compare(b.chainLength, a.chainLength) })
+	for _, entry := range expired {
+		if reasons[entry] == "" && !p.IsDryRun {
+			if err := p.deleteExport(ctx, entry); err != nil {
+				p.failures[entry.directory.Location], reasons[entry] = err, describeFailure(err)
+			}
+		}
+		if reasons[entry] != "" { // Its bases follow it in expired. They stay marked, for the next run.
+			for _, base := range p.catalog.findBases(entry) {
+				reasons[base] = cmp.Or(reasons[base], "a base of "+entry.Path)
 			}
 		}
 		p.Report(entry, reasons[entry])
 	}
-	slices.SortStableFunc(expired, func(a, b *Entry) int { return cmp.Compare(b.chainLength, a.chainLength) })
-	for _, entry := range expired {
-		if !p.IsDryRun {
-			if err := archive.DeleteMarked(ctx, p.getStore(entry)); err != nil {
-				return err
-			}
-			if err := entry.directory.RemoveIfEmpty(); err != nil {
-				return err
-			}
-		}
-		p.Report(entry, "")
+	return cmp.Or(interruption.GetError(ctx), errors.Join(slices.Collect(maps.Values(p.failures))...))
+}
+
+// keepExport also adds the back references that entry's writer did not, for later runs.
+func (p *pruner) keepExport(ctx context.Context, entry *Entry, reason string) {
+	p.Report(entry, reason)
+	if entry.isOutside || p.IsDryRun {
+		return
 	}
-	return nil
+	if entry.IsMarked {
+		if err := archive.Unmark(ctx, p.getStore(entry)); err != nil {
+			p.failures[entry.directory.Location] = err
+		}
+	}
+	for _, base := range p.catalog.findBases(entry) {
+		if !base.isOutside && !slices.Contains(base.dependents, entry.directory.Location) {
+			_ = archive.AddDependent(ctx, base.directory, entry.directory.Location) // A base that cannot be written cannot be marked either.
+		}
+	}
+}
+
+func (p *pruner) deleteExport(ctx context.Context, entry *Entry) error {
+	if err := archive.DeleteMarked(ctx, p.getStore(entry)); err != nil {
+		return err
+	}
+	return entry.directory.RemoveIfEmpty()
 }

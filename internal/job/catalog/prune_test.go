@@ -16,7 +16,6 @@ import (
 
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob/blobtest"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 func TestListAndPruneOnEachStore(t *testing.T) {
@@ -271,24 +270,32 @@ func startRootWithExpiredBase(t *testing.T) (*blobtest.Server, *testRoot) {
 
 func TestPruneKeepsTheBaseOfAnIncrementThatListingsOmit(t *testing.T) {
 	t.Parallel()
-	server, r := startRootWithExpiredBase(t)
-	omittedEntry := regexp.MustCompile(`<CommonPrefixes><Prefix>[^<]*/tuesday/</Prefix></CommonPrefixes>`)
-	server.SetFault(func(response http.ResponseWriter, request *http.Request, serve http.HandlerFunc) {
-		if !request.URL.Query().Has("list-type") {
-			serve(response, request)
-			return
-		}
-		recorder := httptest.NewRecorder()
-		serve(recorder, request)
-		fmt.Fprint(response, omittedEntry.ReplaceAllString(recorder.Body.String(), ""))
-	})
-	deletedNames, err := r.prune()
-	require.NoError(t, err)
-	var violation error
-	if len(deletedNames) > 0 {
-		violation = fmt.Errorf("prune deleted %q", deletedNames)
+	for name, addReference := range map[string]func(*testRoot){
+		"by the writer": func(r *testRoot) {
+			require.NoError(r.t, r.openExport("monday").AddDependent(r.t.Context(), r.getLocation("tuesday")))
+		},
+		"by an earlier prune": func(r *testRoot) { r.requirePruned() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			server, r := startRootWithExpiredBase(t)
+			addReference(r)
+			omittedEntry := regexp.MustCompile(`<CommonPrefixes><Prefix>[^<]*/tuesday/</Prefix></CommonPrefixes>`)
+			server.SetFault(func(response http.ResponseWriter, request *http.Request, serve http.HandlerFunc) {
+				if !request.URL.Query().Has("list-type") {
+					serve(response, request)
+					return
+				}
+				recorder := httptest.NewRecorder()
+				serve(recorder, request)
+				fmt.Fprint(response, omittedEntry.ReplaceAllString(recorder.Body.String(), ""))
+			})
+			r.requirePruned()
+			require.NoError(t, r.checkState("tuesday", []string{"monday", "tuesday"}))
+			r.expireAll()
+			r.requirePruned("monday", "tuesday")
+			require.Empty(t, r.listFiles("monday"))
+		})
 	}
-	knownissue.ExpectFailure(t, violation)
 }
 
 func TestPruneDeletesNothingAfterAFalseEmptyListing(t *testing.T) {

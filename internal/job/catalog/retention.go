@@ -15,6 +15,8 @@ type retention struct {
 	keep time.Duration
 	// isRunning holds the locations of the exports that a process is writing.
 	isRunning map[string]bool
+	// failures holds, by location, why this run cannot delete an export.
+	failures map[string]error
 }
 
 // findKept returns the reason for each export that stays.
@@ -30,14 +32,17 @@ func (r retention) findKept(c *catalog) (map[*Entry]string, error) {
 		if entry.IsRemnant && entry.isOutside {
 			reasons[entry] = "outside ROOT"
 		}
-		if entry.HasUnknownBase {
+		if entry.HasUnknownBase && len(c.findReferrers(entry)) == 0 {
 			return nil, fmt.Errorf("%s is unreadable, so any export may be its base: repair it, or move it out of ROOT: %s", entry.Path, entry.Problem.Error())
+		}
+		if err := r.failures[entry.directory.Location]; err != nil {
+			reasons[entry], pending = describeFailure(err), append(pending, entry)
 		}
 		keepEntry(entry, r.explainKeeping(entry, c.entries))
 	}
 	for ; len(pending) > 0; pending = pending[1:] {
 		entry := pending[0]
-		for _, base := range c.byDigest[entry.Base.ManifestSHA256] {
+		for _, base := range c.findBases(entry) {
 			keepEntry(base, "a base of "+entry.Path)
 		}
 		if entry.Merge == nil && !entry.isBaseMissing {
@@ -55,6 +60,8 @@ func (r retention) findKept(c *catalog) (map[*Entry]string, error) {
 	}
 	return reasons, nil
 }
+
+func describeFailure(err error) string { return "it cannot be deleted: " + err.Error() }
 
 // explainKeeping returns why entry stays whether or not it is a base, or "".
 func (r retention) explainKeeping(entry *Entry, entries []*Entry) string {

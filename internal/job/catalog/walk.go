@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -8,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,12 +24,17 @@ const (
 	maxConcurrentReads = 8
 )
 
+// skippedNames are the directories that only root may read, and those in which a file system shows its read-only snapshots.
+var skippedNames = []string{"lost+found", ".snapshot", ".snapshots", ".snap", ".zfs", "#snapshot", "~snapshot"}
+
 // node is a directory to search.
 type node struct {
 	blob.Directory
 	path string
 	// isOutside reports that a symbolic link has led out of the root, and isLeaf that the search ends here.
 	isOutside, isLeaf bool
+	// firstName excludes the children and links whose names sort before it.
+	firstName string
 }
 
 // nodeContents is what a node holds. entry may be nil.
@@ -38,12 +45,14 @@ type nodeContents struct {
 	linkTargets []string
 }
 
-// findEntries searches the whole tree of root. Of a symbolic link that leaves it, it searches the target and its children.
-func findEntries(ctx context.Context, rootPath string, root blob.Directory) (entries []*Entry, err error) {
+// findEntries searches the tree of root, and the directories in it that back references name. Of a symbolic link that
+// leaves the tree, it searches the target and its children.
+func findEntries(ctx context.Context, rootPath string, root blob.Directory, firstName string) (entries []*Entry, err error) {
 	isVisited, isLinkTarget := map[string]bool{}, map[string]bool{}
 	isLinkedDirectory := map[string]bool{}
-	var links []node
-	for level := []node{{Directory: root, path: rootPath}}; len(level) > 0; {
+	var links, dependents []node
+	rootNode := node{Directory: root, path: rootPath, firstName: firstName}
+	for level := []node{rootNode}; len(level) > 0; {
 		level = slices.DeleteFunc(level, func(n node) bool {
 			wasVisited := isVisited[n.Location]
 			isVisited[n.Location] = true
@@ -60,6 +69,7 @@ func findEntries(ctx context.Context, rootPath string, root blob.Directory) (ent
 		for _, result := range results {
 			if result.entry != nil {
 				entries = append(entries, result.entry)
+				dependents = append(dependents, rootNode.locateDescendants(result.entry.dependents)...)
 			}
 			level, links = append(level, result.children...), append(links, result.links...)
 			for _, link := range result.links {
@@ -70,7 +80,7 @@ func findEntries(ctx context.Context, rootPath string, root blob.Directory) (ent
 			}
 		}
 		if len(level) == 0 { // The links come last, so that each export under the root has its own path.
-			level, links = links, nil
+			level, links, dependents = append(links, dependents...), nil, nil
 		}
 	}
 	for _, entry := range entries {
@@ -92,6 +102,7 @@ func readNodes(ctx context.Context, nodes []node) ([]nodeContents, error) {
 			results[i], err = readNode(ctx, n)
 			switch {
 			case errors.Is(err, fs.ErrNotExist) && !blob.IsURL(n.Location): // It was removed meanwhile. A removed prefix has an empty listing instead.
+			case errors.Is(err, syscall.ENOTDIR): // A file has replaced the export that a back reference names.
 			case errors.Is(err, fs.ErrPermission):
 				results[i].entry = n.newEntry(archive.Summary{Problem: err, HasUnknownBase: true})
 			default:
@@ -107,26 +118,54 @@ func (n node) newEntry(summary archive.Summary) *Entry {
 	return &Entry{Summary: summary, Path: n.path, directory: n.Directory, isOutside: n.isOutside}
 }
 
+// newDescendant returns the node of directory, which is at the relative path below n.
+func (n node) newDescendant(directory blob.Directory, path string) node {
+	descendant := node{Directory: directory, isOutside: n.isOutside, isLeaf: n.isOutside, path: directory.Location}
+	if !blob.IsURL(directory.Location) {
+		descendant.path = joinPath(n.path, path)
+	}
+	return descendant
+}
+
+// locateDescendants omits the locations that are not below n.
+func (n node) locateDescendants(locations []string) (descendants []node) {
+	for _, location := range locations {
+		path, err := blob.FindRelative(n.Location, location)
+		if directory, isValid := n.OpenDescendant(path); err == nil && isValid && !blob.IsURL(path) {
+			descendants = append(descendants, n.newDescendant(directory, path))
+		}
+	}
+	return descendants
+}
+
+func (n node) readEntry(ctx context.Context, files map[string]int64) (*Entry, error) {
+	summary, err := archive.Summarize(ctx, n.Store, files)
+	if summary == nil {
+		return nil, err
+	}
+	entry := n.newEntry(*summary)
+	if entry.dependents, err = archive.ReadDependents(ctx, n.Directory); err != nil && !errors.Is(err, blob.ErrNoProgress) {
+		entry.Problem, err = cmp.Or(entry.Problem, err), nil
+	}
+	return entry, err
+}
+
 func readNode(ctx context.Context, n node) (contents nodeContents, err error) {
-	summary, err := archive.Summarize(ctx, n.Store)
-	if summary != nil {
-		contents.entry = n.newEntry(*summary)
+	listed, err := n.ReadContents(ctx)
+	if err == nil {
+		contents.entry, err = n.readEntry(ctx, listed.Files)
 	}
 	if err != nil || n.isLeaf {
 		return contents, err
 	}
-	children, links, err := n.ListDirectories(ctx)
-	delete(children, "lost+found") // Only root may read it, at the top of a file system.
-	for _, name := range slices.Sorted(maps.Keys(children)) {
-		child := node{Directory: children[name], isOutside: n.isOutside, isLeaf: n.isOutside, path: children[name].Location}
-		if !blob.IsURL(child.Location) {
-			child.path = joinPath(n.path, name)
+	for _, name := range slices.Sorted(maps.Keys(listed.Children)) {
+		if name >= n.firstName && !slices.Contains(skippedNames, name) {
+			contents.children = append(contents.children, n.newDescendant(listed.Children[name], name))
 		}
-		contents.children = append(contents.children, child)
 	}
-	for _, link := range links {
+	for _, link := range listed.Links {
 		contents.linkTargets = append(contents.linkTargets, link.Target.Location)
-		if !link.IsFile && !n.isOutside {
+		if !link.IsFile && !n.isOutside && link.Name >= n.firstName {
 			contents.links = append(contents.links, node{Directory: link.Target, path: joinPath(n.path, link.Name), isOutside: true})
 		}
 	}

@@ -6,6 +6,7 @@ tests:
       - {series: 'telwick_backup_state_timestamp_seconds{instance="current", kind="full"}', values: 687600+0x2592} # 25 hours
       - {series: 'telwick_backup_state_timestamp_seconds{instance="current", kind="incremental"}', values: 0+0x2592}
       - {series: 'telwick_backup_state_timestamp_seconds{instance="following", kind="continuous"}', values: 777000+0x2592} # 10 minutes
+      - {series: 'telwick_backup_state_timestamp_seconds{instance="following", kind="full"}', values: 687600+0x2592}
       - {series: 'telwick_backup_state_timestamp_seconds{instance="stopped", kind="continuous"}', values: 776400+0x2592} # 20 minutes
       - {series: 'telwick_backup_broken_exports{instance="current"}', values: 0+0x2590 1 1}
       - {series: 'telwick_backup_state_timestamp_seconds{instance="old", kind="full"}', values: 680400+0x2592} # 27 hours
@@ -23,6 +24,8 @@ tests:
         exp_samples:
           - {labels: '{alertname="TelwickBackupTooOld", instance="old"}', value: 1}
           - {labels: '{alertname="TelwickContinuousBackupBehind", instance="stopped"}', value: 1}
+          - {labels: '{alertname="TelwickContinuousBackupMissing", instance="current"}', value: 1}
+          - {labels: '{alertname="TelwickContinuousBackupMissing", instance="old"}', value: 1}
           - {labels: '{alertname="TelwickBackupBroken", instance="old"}', value: 1}
           - {labels: '{alertname="TelwickBackupMissing", instance="empty"}', value: 1}
           - {labels: '{alertname="TelwickBackupTaskFailed", instance="finding"}', value: 1}
@@ -36,3 +39,8 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="TelwickBackupMissing"}', value: 1}
+      - expr: count by (alertname, task) (ALERTS{alertstate="firing", task!=""})
+        eval_time: 9d
+        exp_samples:
+          - {labels: '{alertname="TelwickBackupTaskNeverRan", task="prune"}', value: 1}
+          - {labels: '{alertname="TelwickBackupTaskNeverRan", task="drill"}', value: 1}
