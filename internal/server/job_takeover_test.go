@@ -221,29 +221,37 @@ func TestNoWriteOfAReplacedImportApplies(t *testing.T) {
 	}
 }
 
-// The successor finds nothing to write, so only its grant requests reach the partition.
+// checkLateDeletion delivers the deletion of a replaced import. Its successor finds nothing to write, so only its grant requests reach the partition.
+func checkLateDeletion(t *testing.T, beforeSuccessor, afterSuccessor func(*recoveryCluster)) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		export, _ := c.exportRecords()
+		c.transferLeadership(c.partitionID, 1)
+		c.replaceValues([]string{"extra"}, "before")
+		runImport := func(ctx context.Context, store *kvclient.Client) error {
+			_, err := importjob.ImportExport(ctx, store, export, c.newImportOptions(importjob.ImportDelete))
+			return err
+		}
+		network := c.replaceImport(func(data []byte) bool { return bytes.Contains(data, []byte("extra")) }, runImport, func(store *kvclient.Client) {
+			time.Sleep(10 * time.Second) // The import has then sent its request to every replica.
+			c.replaceValues([]string{"extra"}, "")
+			beforeSuccessor(c)
+			require.NoError(c, runImport(c.Context(), store))
+		})
+		afterSuccessor(c)
+		c.replaceValues([]string{"extra"}, "newest")
+		network.deliverRequests(c.T)
+		require.Equal(c, "newest", c.readValues()["extra"])
+	})
+}
+
 func TestLateDeletionHasNoEffectAfterASuccessorThatWroteNothing(t *testing.T) {
 	for name, injectFault := range grantFaults {
-		t.Run(name, func(t *testing.T) {
-			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-				export, _ := c.exportRecords()
-				c.replaceValues([]string{"extra"}, "before")
-				runImport := func(ctx context.Context, store *kvclient.Client) error {
-					_, err := importjob.ImportExport(ctx, store, export, c.newImportOptions(importjob.ImportDelete))
-					return err
-				}
-				network := c.replaceImport(func(data []byte) bool { return bytes.Contains(data, []byte("extra")) }, runImport, func(store *kvclient.Client) {
-					time.Sleep(10 * time.Second) // The import has then sent its request to every replica.
-					c.replaceValues([]string{"extra"}, "")
-					require.NoError(c, runImport(c.Context(), store))
-				})
-				injectFault(c)
-				c.replaceValues([]string{"extra"}, "newest")
-				network.deliverRequests(c.T)
-				require.Equal(c, "newest", c.readValues()["extra"])
-			})
-		})
+		t.Run(name, func(t *testing.T) { checkLateDeletion(t, grantFaults["none"], injectFault) })
 	}
+}
+
+func TestLateDeletionHasNoEffectOnALeaderThatMissedTheSuccessor(t *testing.T) {
+	checkLateDeletion(t, func(c *recoveryCluster) { c.transferLeadership(c.partitionID, 2) }, func(c *recoveryCluster) { c.transferLeadership(c.partitionID, 1) })
 }
 
 func TestImportRenewsItsGrantsAndWritesEachRecordOnce(t *testing.T) {

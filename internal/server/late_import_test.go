@@ -3,6 +3,7 @@ package server_test
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"net"
@@ -139,22 +140,17 @@ func deliverLateImportWrite(t *testing.T, clockLead time.Duration) (violation er
 	runImport := prepareTextImport(t)
 	synctest.Test(t, func(t *testing.T) {
 		var clockOffset atomic.Int64
-		heldAttempt := 1
 		if clockLead > 0 {
-			// The partition refuses the clock of each client, which then adopts the partition's for its second attempt.
-			clockOffset.Store(int64(-time.Hour))
-			heldAttempt = 2
+			clockOffset.Store(int64(-time.Hour)) // The partition refuses the clock of each client, which then adopts the partition's.
 		}
 		c := startClusterOfSize(t, 3, 1, func(config *server.Config) {
 			config.Hooks = &testhook.Hooks{ClockOffset: func() time.Duration { return time.Duration(clockOffset.Load()) }}
 		})
-		attemptCount := 0
+		time.Sleep(5 * time.Second) // Every directory then has the leaders.
 		network := c.replaceImport(func(data []byte) bool {
-			if !bytes.Contains(data, []byte("outdated")) {
-				return false
-			}
-			attemptCount++
-			return attemptCount >= heldAttempt
+			// These bytes of the issue time change every 35 minutes.
+			partitionTime := binary.AppendUvarint(nil, uint64(time.Now().Add(time.Duration(clockOffset.Load())).UnixMilli()))[3:]
+			return bytes.Contains(data, []byte("outdated")) && bytes.Contains(data, partitionTime)
 		}, runImport, func(store *kvclient.Client) {
 			clockOffset.Add(int64(-clockLead)) // As after a change to a leader with another clock.
 			require.NoError(t, runImport(t.Context(), store))
