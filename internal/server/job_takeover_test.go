@@ -280,7 +280,11 @@ func TestImportRenewsItsGrantsAndWritesEachRecordOnce(t *testing.T) {
 
 // The rollback loses the takeover, so the record names the suspended process again.
 func TestSuspendedImportWritesNothingAfterARecoveryLosesItsSuccessor(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+		// Two voters of the system partition miss the takeover, and the other three are lost. The data partition keeps a replica.
+		systemIDs := c.fetchStatus().SystemPartition.Replicas
+		slices.SortFunc(systemIDs, func(a, b uint64) int { return slices.Index(c.voterIDs, b) - slices.Index(c.voterIDs, a) })
+		outdatedIDs, lostIDs := []uint64{systemIDs[0], systemIDs[4]}, systemIDs[1:4]
 		export, keys := c.exportRecords()
 		c.replaceValues(keys, "before")
 		store, network := c.newStallingClient()
@@ -294,13 +298,12 @@ func TestSuspendedImportWritesNothingAfterARecoveryLosesItsSuccessor(t *testing.
 		time.Sleep(5 * time.Second)
 		network.stallAfter(0)
 		require.True(c, network.waitForStall(c.T, result))
-		c.stopNodes(1)
+		c.stopNodes(outdatedIDs...)
 		_, err := c.runImport(export, c.newImportOptions(importjob.ImportOverwrite))
 		require.NoError(c, err)
-		c.stopNodes(2, 3)
-		c.startNodes(1)
-		c.recoverPartitions(2, 3)
-		c.addNode() // A recovered partition accepts writes only with a second replica.
+		c.stopNodes(lostIDs...)
+		c.startNodes(outdatedIDs...)
+		c.recoverCluster()
 		c.replaceValues(keys, "newest")
 		expected := c.readValues()
 		network.resume()

@@ -226,7 +226,6 @@ func TestLateImportWriteHasNoEffectAfterARecoveryLosesTheTakeover(t *testing.T) 
 			c.stopNodes(2, 3)
 			c.startNodes(1)
 			c.recoverCluster()
-			c.addNode() // A recovered partition accepts writes only with a second replica.
 		}
 	}))
 }
