@@ -16,6 +16,7 @@ func (s *State) ApplyFailedCheck(check *pb.FailedCheck) {
 	next.RecoveryEpoch = next.Epoch
 	// A difference that lasts fails many checks since the same clean one.
 	checks := slices.DeleteFunc(next.FailedChecks, func(earlier *pb.FailedCheck) bool { return earlier.CleanTime == check.CleanTime })
-	next.FailedChecks = append(checks[max(len(checks)+1-maxFailedCheckCount, 0):], check)
+	checks = append(checks, check)
+	next.FailedChecks = checks[max(len(checks)-maxFailedCheckCount, 0):]
 	s.setDescriptor(next)
 }
