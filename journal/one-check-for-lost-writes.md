@@ -47,6 +47,8 @@ Rejected: a save when a witness is requested, which does nothing for a scan that
 - **Checkpoints of 0.2.0** have only counters. The partition judges such a number too: it is lost if it exceeds the counter, or if a jump has skipped it. The counters of 0.3.0 are dropped,
   since each is the lowest of several partitions, and may lie in a jump of the others. Those checkpoints have heads.
 - **Python** no longer fetches late histories. The witnesses cover a silent partition until the end of the segment.
+- **The client no longer refuses replies from before a recovery that it has seen.** The lease stops the replaced replicas, or else they have another cluster ID.
+  The refusal could outlast a restore that had undone the recovery, which was an open bug. The reload of routes after a restore stays.
 
 ## Wrong guesses
 

@@ -88,8 +88,7 @@ type Client struct {
 	overflowQueries chan struct{}
 
 	cutLocators       cutLocators
-	recoveries        recoverySet
-	restores          restoreDetector
+	reloads           reloadTrigger
 	watermarkObserver atomic.Pointer[WatermarkObserver]
 
 	// Puts and deletes do not share requests, because a full disk refuses only puts.

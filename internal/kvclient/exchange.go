@@ -154,9 +154,6 @@ func (e *exchange[Response]) run(ctx context.Context) (response Response, err er
 				return result.response, nil
 			}
 			if result.err == nil {
-				result.err = e.client.recoveries.checkReply(e.watermark, attempt.target.NodeID)
-			}
-			if result.err == nil {
 				e.observeLeader(attempt)
 				e.client.reloadIfRecoveryUndone(attempt.route.Partition, e.watermark.RecoveryEpoch)
 				return result.response, nil
@@ -366,7 +363,7 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 	if e.kind != kindWrite || !isRefusal {
 		e.countFailure(attempt.target.NodeID)
 	}
-	c.mergeRoutes(coded.Routes)
+	c.table.MergeRoutes(coded.Routes)
 	hasNewRoute, locateErr := e.checkForNewRoute(attempt.route)
 	if hasNewRoute || locateErr != nil {
 		return 0, locateErr
@@ -379,8 +376,9 @@ func (e *exchange[Response]) handleFailure(attempt pendingAttempt, err error) (t
 	}
 	if !isRefusal {
 		c.refreshDirectory()
-		if used := attempt.route.Partition; c.restores.recordFailure(used, err) {
-			go c.reloadDirectory(used.Interval())
+		isUsable := func(member *pb.Member) bool { return c.isUsable(c.table.GetNode(member.NodeId)) }
+		if used := attempt.route.Partition; c.reloads.recordFailure(used, err, wire.IsNotSent(err) && !slices.ContainsFunc(used.Members, isUsable)) {
+			go c.reloadDirectory()
 		}
 	}
 	return e.getRetryDelay(err), nil

@@ -117,8 +117,7 @@ func (c *Client) fetchDirectory(pool *wire.Pool, suspendTimeout rpc.SuspendTimeo
 	ctx, cancel := context.WithTimeout(c.lifetime, c.getAttemptTimeout())
 	defer cancel()
 	answer, err := c.discovery.RefreshDirectory(ctx, pool, targets, suspendTimeout)
-	c.restores.isDirectoryOlder.Store(err == nil && answer.Update.Version < c.table.GetVersion())
-	c.recoveries.addRoutes(answer.Update.GetRoutes())
+	c.reloads.isDirectoryOlder.Store(err == nil && answer.Update.Version < c.table.GetVersion())
 	return err
 }
 
@@ -130,7 +129,6 @@ func (c *Client) adoptLocalDirectory(update *pb.DirectoryUpdate) error {
 	if err := c.discovery.CheckClusterID(update.ClusterId); err != nil {
 		return err
 	}
-	c.recoveries.addRoutes(update.Routes)
 	c.table.Apply(update)
 	return nil
 }

@@ -447,7 +447,7 @@ func getRequestPosition(request proto.Message) (p position.Position, isPresent b
 }
 
 // scanAcrossStaggeredRestart scans two partitions, of which silentIndex is unavailable until every node restarts
-// after 10 s. The other is then unavailable for startDelay. No head is lost.
+// after 10 s. The other, and the nodes that do not reboot, are then unavailable for startDelay. No head is lost.
 func scanAcrossStaggeredRestart(t *testing.T, silentIndex uint64, startDelay time.Duration, rebootedIDs ...uint64) (err error) {
 	runWithMockCluster(t, 3, 2, func(t *testing.T, m *mockCluster) {
 		m.loadKeys("key", 10)
@@ -459,7 +459,7 @@ func scanAcrossStaggeredRestart(t *testing.T, silentIndex uint64, startDelay tim
 			if isPresent && ((isSilent && age <= 0) || (!isSilent && isStarting)) {
 				return errUnavailable
 			}
-			if _, isUptimeRequest := request.(*pb.Empty); isUptimeRequest && isStarting && !slices.Contains(rebootedIDs, nodeID) {
+			if isStarting && !slices.Contains(rebootedIDs, nodeID) {
 				return errUnavailable
 			}
 			return nil

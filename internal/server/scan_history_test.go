@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/job/continuity"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/position"
@@ -320,5 +321,35 @@ func TestNodeOtherThanTheIssuerServesAPageBesideTheUnavailablePartitionOfItsHist
 		require.NotContains(t, []string{"", "none"}, history)
 		status, _ := c.readHistory(tagsByStatus[http.StatusOK], history)
 		require.Equal(t, http.StatusOK, status)
+	})
+}
+
+func TestScansContinueAcrossARecoveryWithAQuorum(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &recoveryCluster{testCluster: startClusterOfSize(t, 5, 20)}
+		c.putHistoryKeys("key")
+		store := c.newJobClient()
+		defer store.Close()
+		startMonitor := func() *continuity.Monitor {
+			_, err := store.GetClusterID(t.Context())
+			require.NoError(t, err)
+			monitor := continuity.Start(t.Context(), store, continuity.Options{Interval: position.All()})
+			t.Cleanup(monitor.Stop)
+			monitor.MarkUsed(position.All())
+			return monitor
+		}
+		monitors, histories := []*continuity.Monitor{startMonitor()}, c.listHistories("")
+		c.stopNodes(1, 2, 3, 4, 5)
+		c.startNodes(1, 2, 3, 4)
+		time.Sleep(10 * time.Second)
+		monitors, histories = append(monitors, startMonitor()), append(histories, c.listHistories("")...)
+		require.False(t, histories[1].IsComplete, "some partitions wait for node 5")
+		for _, interval := range c.recoverCluster().Intervals {
+			require.Equal(t, "present", interval.Quorum)
+		}
+		for index, monitor := range monitors {
+			require.NoError(t, monitor.Check(t.Context()))
+			require.Equal(t, http.StatusOK, c.verifyHistory(histories[index].History))
+		}
 	})
 }

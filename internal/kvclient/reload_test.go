@@ -2,17 +2,14 @@ package kvclient_test
 
 import (
 	"context"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 func TestOpenClientFollowsARestoreOfEveryDisk(t *testing.T) {
@@ -37,33 +34,6 @@ func TestOpenClientFollowsARestoreOfEveryDisk(t *testing.T) {
 			})
 		}
 	}
-}
-
-func TestRepliesFromBeforeASeenRecoveryAreRefused(t *testing.T) {
-	runWithMockCluster(t, 3, 1, func(t *testing.T, m *mockCluster) {
-		const survivorID = 3
-		var isSurvivorCutOff atomic.Bool
-		var replyCount atomic.Int64
-		m.editWatermark = func(w *pb.Watermark) *pb.Watermark { replyCount.Add(1); return w }
-		m.intercept = func(_ context.Context, nodeID uint64, _ proto.Message) error {
-			if nodeID == survivorID && isSurvivorCutOff.Load() {
-				return &pb.Error{Code: pb.Code_CODE_NOT_OWNER, Message: "not the owner"}
-			}
-			return nil
-		}
-		calls := listCalls(t.Context(), m.newClient(t))
-		m.movePartition(position.Start(), survivorID)
-		m.recoverPartition(position.Start())
-		require.NoError(t, calls["Batch"]())
-		isSurvivorCutOff.Store(true)
-		m.routes.Replace(m.cloneDirectory())
-		require.ErrorIs(t, calls["Get"](), kvclient.ErrUnavailable) // Meanwhile the client takes the routes of the replaced replicas.
-		for name, expected := range map[string]error{"Get": kvclient.ErrUnavailable, "ReadPage": kvclient.ErrUnavailable, "Put": kvclient.ErrOutcomeUnknown} {
-			replyCount.Store(0)
-			require.ErrorIs(t, calls[name](), expected, name)
-			require.NotZero(t, replyCount.Load(), "no replaced replica has answered %s", name)
-		}
-	})
 }
 
 // The parts of a divided request share its ID, so the restored parent would take the second for a duplicate.
@@ -101,12 +71,8 @@ func TestOpenClientFollowsARestoreFromBeforeARecoveryAndAMoveOfEveryReplica(t *t
 	require.NoError(t, getAfterMovedRecovery(t, func(*mockCluster) {}))
 }
 
-func TestRecoveryHoldsWhileOneOfItsNodesIsUnreachable(t *testing.T) {
-	require.ErrorIs(t, getAfterMovedRecovery(t, func(m *mockCluster) { m.servers[5].Close() }), kvclient.ErrUnavailable)
-}
-
 func TestOpenClientFollowsARestoreFromBeforeTheNodesOfARecoveryJoined(t *testing.T) {
-	knownissue.ExpectFailure(t, getAfterMovedRecovery(t, func(m *mockCluster) {
+	require.NoError(t, getAfterMovedRecovery(t, func(m *mockCluster) {
 		for _, nodeID := range []uint64{4, 5, 6} {
 			m.servers[nodeID].Close()
 		}
