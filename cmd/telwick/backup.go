@@ -8,6 +8,7 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
+	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/catalog"
 )
 
@@ -128,13 +129,27 @@ func printExportTable(command *cobra.Command, entries []*catalog.Entry) error {
 		if len(entry.Prefix) > 0 {
 			kind += " (prefix)"
 		}
-		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s", entry.Path, kind, entry.GetState(), formatExportTime(entry.GetFirstTime()),
-			formatExportTime(entry.EndTime), entry.RecordCount, humanize.IBytes(uint64(entry.Size)), cmp.Or(entry.BasePath, "-")))
+		start, end := formatListedRange(entry)
+		rows = append(rows, fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%d\t%s\t%s", entry.Path, kind, entry.GetState(), start, end,
+			entry.RecordCount, humanize.IBytes(uint64(entry.Size)), cmp.Or(entry.BasePath, "-")))
 		if entry.Problem != nil {
 			command.PrintErrf("%s is broken: %v\n", entry.Path, entry.Problem)
 		}
 	}
 	return printTable(command.OutOrStdout(), rows)
+}
+
+// formatListedRange returns times that --at accepts for a continuous backup: whole seconds inside its range, if there is one.
+func formatListedRange(entry *catalog.Entry) (start, end string) {
+	startTime := entry.GetFirstTime()
+	if entry.Recorded != nil && !entry.EndTime.IsZero() {
+		rounded := startTime.Add(time.Second - 1).Truncate(time.Second)
+		if rounded.After(entry.EndTime) {
+			return archive.FormatTime(startTime), archive.FormatTime(entry.EndTime)
+		}
+		startTime = rounded
+	}
+	return formatExportTime(startTime), formatExportTime(entry.EndTime)
 }
 
 func formatExportTime(t time.Time) string {

@@ -33,8 +33,9 @@ With --base, it stores only what differs from an earlier export, which it then n
 With --segment, N processes on any hosts write to one destination. Each exits 0 only once
 manifest.json exists, and exits 3 if another shows no sign of life for --timeout.
 
-With --follow, it appends the changes since --base every 5 s, until it is interrupted. The same
-command resumes after any absence, and --at on import, verify, diff and audit reads any recorded time.`,
+With --follow, it appends the changes since --base up to a new cut every 5 s, until it is interrupted. The same
+command resumes after any absence, and --at on import, verify, diff and audit reads any recorded time.
+While no cut can be made it goes on, and reading those states needs --allow-inconsistent.`,
 		Args: cobra.NoArgs,
 	}
 	flags, control := addJobFlags(command), addControlFlags(command)

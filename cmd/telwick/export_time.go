@@ -11,7 +11,10 @@ import (
 	"github.com/telwick/telwick/internal/job/archive"
 )
 
-const timeFlag = "at"
+const (
+	timeFlag         = "at"
+	inconsistentFlag = "allow-inconsistent"
+)
 
 // timeValue is a flag that holds a time in RFC 3339.
 type timeValue struct{ time time.Time }
@@ -34,9 +37,10 @@ func (v *timeValue) String() string {
 
 func (*timeValue) Type() string { return "TIME" }
 
-// addTimeFlag adds --at, which openExport applies.
+// addTimeFlag adds --at and --allow-inconsistent, which openExport applies.
 func addTimeFlag(command *cobra.Command) {
 	command.Flags().Var(new(timeValue), timeFlag, "read a continuous backup as of this time, in RFC 3339 (default the latest state)")
+	command.Flags().Bool(inconsistentFlag, false, "accept a state of a continuous backup that is not a cut, where that is the newest")
 }
 
 // refuseTimeFlag returns an error if --at was given. reason says why it does not apply.
@@ -59,6 +63,14 @@ func selectState(command *cobra.Command, export *archive.Export) (_ *archive.Exp
 		if err != nil {
 			return nil, err
 		}
+	}
+	if command.Flags().Lookup(timeFlag) == nil {
+		return export, nil // It is a base.
+	}
+	if isAllowed, _ := command.Flags().GetBool(inconsistentFlag); isAllowed {
+		export = export.PreferNewest()
+	} else if err := export.CheckCut(command.Context()); err != nil {
+		return nil, err
 	}
 	if description := export.DescribeState(); description != "" {
 		command.PrintErrln(description)

@@ -60,7 +60,7 @@ func TestMergeOfAStaleStateStaysStale(t *testing.T) {
 	inputPath := changesPath
 	for _, name := range []string{"merged", "merged-again"} {
 		outputPath := filepath.Join(root, "merges", name)
-		f.runCommand(t, 0, "backup", "merge", inputPath, "--output", outputPath)
+		f.runCommand(t, 0, "backup", "merge", inputPath, "--output", outputPath, "--allow-inconsistent")
 		assert.Contains(t, f.runCommand(t, 0, "backup", "list", filepath.Dir(outputPath), "--json"), `"sync_time": "`+syncTime.Format(time.RFC3339))
 		assert.Contains(t, f.runCommand(t, 2, "import", outputPath, "--delete"), "--allow-stale")
 		f.runCommand(t, 0, "import", outputPath, "--delete", "--allow-stale")

@@ -46,7 +46,7 @@ func OpenContinuous(ctx context.Context, store blob.Store) (*Continuous, error) 
 func (c *Continuous) getSegmentCount() int { return max(c.SegmentCount, 1) }
 
 func (c *Continuous) getLog(index int) *roundLog {
-	return &roundLog{store: c.Store, backupTime: c.StartTime, segment: segment.Segment{Index: index, Count: c.SegmentCount}}
+	return &roundLog{store: c.Store, backupTime: c.StartTime, segment: segment.Segment{Index: index, Count: c.SegmentCount}, isOutline: c.IsOutline}
 }
 
 // mapLogs returns the result of read for each segment of c.
@@ -63,62 +63,8 @@ func mapLogs[Result any](ctx context.Context, c *Continuous, read func(context.C
 	return results, readers.Wait()
 }
 
-// RecordedRange describes the states of a continuous backup.
-type RecordedRange struct {
-	// Export.At accepts StartTime, EndTime and every time between them. If one segment ended before
-	// another began, there is no such time.
-	StartTime, EndTime time.Time
-	// The latest state has every write that was acknowledged before SyncTime, and none that was sent after LastTime.
-	SyncTime, LastTime time.Time
-	// RecordCount is the number of records that the rounds store.
-	RecordCount int64
-}
-
-// ReadRange returns ErrUnfinished, with only LastTime and RecordCount, unless every segment has been read once.
-func (c *Continuous) ReadRange(ctx context.Context) (whole RecordedRange, err error) {
-	ranges, err := mapLogs(ctx, c, func(ctx context.Context, log *roundLog) (RecordedRange, error) { return log.readRange(ctx) })
-	if err != nil {
-		return whole, err
-	}
-	whole.EndTime, whole.SyncTime = ranges[0].EndTime, ranges[0].SyncTime
-	for index, r := range ranges {
-		whole = RecordedRange{
-			StartTime: findLater(whole.StartTime, r.StartTime), EndTime: findEarlier(whole.EndTime, r.EndTime),
-			SyncTime: findEarlier(whole.SyncTime, r.SyncTime), LastTime: findLater(whole.LastTime, r.LastTime), RecordCount: whole.RecordCount + r.RecordCount,
-		}
-		if r.SyncTime.IsZero() && err == nil {
-			err = c.newUnfinishedError(index)
-		}
-	}
-	if err != nil {
-		return RecordedRange{LastTime: whole.LastTime, RecordCount: whole.RecordCount}, err
-	}
-	return whole, nil
-}
-
-func (l *roundLog) readRange(ctx context.Context) (r RecordedRange, err error) {
-	lastSequence, err := l.findLastSequence(ctx)
-	if err != nil || lastSequence < 0 {
-		return r, err
-	}
-	last, err := l.readDocument(ctx, l.formatRoundName(lastSequence))
-	if err != nil {
-		return r, err
-	}
-	r = RecordedRange{StartTime: last.EndTime, EndTime: last.EndTime, SyncTime: last.SyncTime, LastTime: last.EndTime, RecordCount: last.RecordCount}
-	err = searchSequences(lastSequence, func(sequence int) (bool, error) {
-		document, err := l.readDocument(ctx, l.formatRoundName(sequence))
-		if err != nil || document.SyncTime.IsZero() {
-			return false, err
-		}
-		r.StartTime = document.EndTime
-		return true, nil
-	})
-	return r, err
-}
-
 func (c *Continuous) newUnfinishedError(index int) error {
-	return fmt.Errorf("%w: segment %s of the continuous backup %s has no whole round yet, so only its base can be restored",
+	return fmt.Errorf("%w: segment %s of the continuous backup %s has no whole round of a common cut yet, so only its base can be restored",
 		ErrUnfinished, c.getLog(index).segment, c.Store)
 }
 
@@ -146,20 +92,25 @@ func (l *roundLog) checkListing(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := l.checkNames(listing, lastSequence, last.Size); err != nil {
+		return err
+	}
 	for sequence := range lastSequence + 1 {
-		if _, isPresent := listing[l.formatRoundName(sequence)]; !isPresent {
-			return newCorruptionError(l.store.String()+"/"+l.formatRoundName(sequence), "the file is missing")
-		}
 		if _, isIndexed := indexes[l.formatIndexName(sequence/groupSize)]; isIndexed && sequence < lastSequence {
 			continue
 		}
-		if len(last.Content) > 0 {
-			_, err = l.readRound(ctx, sequence)
-		} else { // An outline has no content, and its envelope has a checksum.
-			_, err = l.readDocument(ctx, l.formatRoundName(sequence))
-		}
-		if err != nil {
+		if _, err := l.readRound(ctx, sequence); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// checkNames returns ErrCorrupt unless listing has every round up to lastSequence, and expectedSize bytes of their change files.
+func (l *roundLog) checkNames(listing map[string]int64, lastSequence int, expectedSize int64) error {
+	for sequence := range lastSequence + 1 {
+		if _, isPresent := listing[l.formatRoundName(sequence)]; !isPresent {
+			return newCorruptionError(l.store.String()+"/"+l.formatRoundName(sequence), "the file is missing")
 		}
 	}
 	var totalSize int64
@@ -168,8 +119,8 @@ func (l *roundLog) checkListing(ctx context.Context) error {
 			totalSize += size
 		}
 	}
-	if totalSize < last.Size {
-		return newCorruptionError(l.store.String(), "the change files of segment %s have %d bytes, expected %d", l.segment, totalSize, last.Size)
+	if totalSize < expectedSize {
+		return newCorruptionError(l.store.String(), "the change files of segment %s have %d bytes, expected %d", l.segment, totalSize, expectedSize)
 	}
 	return nil
 }

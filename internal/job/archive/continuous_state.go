@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,8 +23,9 @@ const (
 // continuousState is one state of a continuous backup.
 type continuousState struct {
 	*Continuous
-	// lastRounds holds the last round of each segment that the state includes, which is zero if there is none.
-	lastRounds []round
+	// logEnds holds the last round of each segment, newestRounds the last up to requestedTime, and lastRounds
+	// the last that the state includes. A segment without one has the zero round.
+	logEnds, newestRounds, lastRounds []round
 	// requestedTime is zero in the latest state.
 	requestedTime time.Time
 	folds         *foldCache
@@ -35,15 +37,26 @@ func openLatestState(ctx context.Context, store blob.Store) (*Export, error) {
 	if err != nil {
 		return nil, err
 	}
-	lastRounds, err := mapLogs(ctx, backup, func(ctx context.Context, log *roundLog) (round, error) {
+	logEnds, err := backup.readLogEnds(ctx)
+	lastRounds := logEnds
+	if err == nil && ctx.Value(requestedTimeKey{}) == nil {
+		lastRounds, err = backup.selectRounds(ctx, logEnds)
+	}
+	if err != nil {
+		return nil, err
+	}
+	export := &Export{Manifest: Manifest{Header: backup.Header}, Protection: backup.Protection, Store: store, state: &continuousState{Continuous: backup, logEnds: logEnds}}
+	return export.withRounds(logEnds, lastRounds, time.Time{}), nil
+}
+
+func (c *Continuous) readLogEnds(ctx context.Context) ([]round, error) {
+	return mapLogs(ctx, c, func(ctx context.Context, log *roundLog) (round, error) {
 		sequence, err := log.findLastSequence(ctx)
 		if err != nil || sequence < 0 {
 			return round{}, err
 		}
 		return log.readLastRound(ctx, sequence)
 	})
-	export := &Export{Manifest: Manifest{Header: backup.Header}, Protection: backup.Protection, Store: store, state: &continuousState{Continuous: backup}}
-	return export.withRounds(lastRounds, time.Time{}), err
 }
 
 type requestedTimeKey struct{}
@@ -65,7 +78,7 @@ func (l *roundLog) readLastRound(ctx context.Context, lastSequence int) (round, 
 	if corruption == nil || err != nil {
 		return last, err
 	}
-	if t, isRequested := ctx.Value(requestedTimeKey{}).(time.Time); isRequested && !t.After(last.EndTime) && !last.SyncTime.IsZero() {
+	if t, isRequested := ctx.Value(requestedTimeKey{}).(time.Time); isRequested && !t.After(last.EndTime) && last.isWhole() {
 		return last, nil
 	}
 	return round{}, describeLastIntact(corruption, &last)
@@ -75,29 +88,50 @@ func (l *roundLog) readLastRound(ctx context.Context, lastSequence int) (round, 
 // interval, the watermarks of the state there, and the record count of the base as an estimate.
 func (e *Export) IsContinuous() bool { return e.state != nil }
 
-// At returns the last state of the continuous backup e that holds no write sent after t. e must be the latest state.
+// At returns the last state of the continuous backup e that holds no write sent after t: see selectRounds.
 func (e *Export) At(ctx context.Context, t time.Time) (*Export, error) {
 	if !e.IsContinuous() {
 		return nil, newRefusal("--at applies to a continuous backup, and %s is none", e.Store)
 	}
-	if err := e.state.checkWhole(); err != nil {
-		return nil, err
-	}
-	for index, last := range e.state.lastRounds {
+	s := e.state
+	for index, last := range s.logEnds {
 		if t.After(last.EndTime) { // A later commit could still change the answer.
-			return nil, e.state.newRangeError(ctx, t, index)
+			return nil, s.newRangeError(ctx, t, index)
 		}
 	}
-	lastRounds, err := mapLogs(ctx, e.state.Continuous, func(ctx context.Context, log *roundLog) (round, error) {
-		return log.findRoundAt(ctx, t, e.state.lastRounds[log.segment.Index].Sequence)
-	})
+	newestRounds, err := s.findRoundsAt(ctx, t, s.logEnds)
 	if err != nil {
 		return nil, err
 	}
-	if index := slices.IndexFunc(lastRounds, func(r round) bool { return r.SyncTime.IsZero() }); index >= 0 {
-		return nil, e.state.newRangeError(ctx, t, index)
+	lastRounds, err := s.selectRounds(ctx, newestRounds)
+	if err != nil {
+		return nil, err
 	}
-	return e.withRounds(lastRounds, t), nil
+	if index := findUnfinishedSegment(lastRounds); index >= 0 {
+		return nil, s.newRangeError(ctx, t, index)
+	}
+	return e.withRounds(newestRounds, lastRounds, t), nil
+}
+
+// CheckCut refuses a state of a continuous backup that is not a cut, unless release 0.3.0 wrote it. It accepts any other export.
+func (e *Export) CheckCut(ctx context.Context) error {
+	if !e.IsContinuous() || !e.IsFinished() || e.IsConsistent || slices.ContainsFunc(e.state.lastRounds, round.precedesCuts) {
+		return nil
+	}
+	var alternative string
+	if earlier, err := e.state.findLastCut(ctx, e.state.lastRounds); err == nil && isOneCut(earlier) {
+		alternative = fmt.Sprintf(", or --at %s for the last cut before it, which lacks the later writes", FormatTime(earlier[0].EndTime))
+	}
+	return newRefusal("the state of %s at %s was stored without a cut, so a record that moved between keys can be missing or repeated: pass --allow-inconsistent%s",
+		e.Store, FormatTime(cmp.Or(e.state.requestedTime, e.EndTime)), alternative)
+}
+
+// PreferNewest returns e, unless it is a stale cut of a continuous backup: then the newest state of each segment, which may be no cut.
+func (e *Export) PreferNewest() *Export {
+	if !e.IsContinuous() || !e.IsStale() {
+		return e
+	}
+	return e.withRounds(e.state.newestRounds, e.state.newestRounds, e.state.requestedTime)
 }
 
 // findRoundAt returns the last round that ends at t or before, or the zero round. Damage after the next round does not matter.
@@ -123,7 +157,7 @@ func (l *roundLog) findRoundAt(ctx context.Context, t time.Time, lastSequence in
 
 // describeLastIntact adds to cause, which is about the round after intact, the time that can still be restored.
 func describeLastIntact(cause error, intact *round) error {
-	if intact.SyncTime.IsZero() {
+	if !intact.isWhole() {
 		return cause
 	}
 	return fmt.Errorf("%w; the state --at %s precedes it", cause, FormatTime(intact.EndTime))
@@ -161,7 +195,7 @@ func (e *Export) AtSequences(ctx context.Context, sequences []int) (*Export, err
 		}
 		return log.readRound(ctx, sequences[log.segment.Index])
 	})
-	return e.withRounds(lastRounds, e.state.requestedTime), err
+	return e.withRounds(lastRounds, lastRounds, e.state.requestedTime), err
 }
 
 // GetRequestedTime returns the argument of At, or zero.
@@ -172,36 +206,29 @@ func (e *Export) GetRequestedTime() time.Time { return e.state.requestedTime }
 func (e *Export) GetSyncTime() time.Time {
 	switch {
 	case e.IsContinuous():
-		return e.state.lastRounds[e.state.findOldestSegment()].SyncTime
+		return e.state.lastRounds[findOldestSegment(e.state.lastRounds)].SyncTime
 	case e.Merge != nil:
 		return e.Merge.SyncTime
 	}
 	return time.Time{}
 }
 
-func (s *continuousState) findOldestSegment() (oldest int) {
-	for index, last := range s.lastRounds {
-		if last.SyncTime.Before(s.lastRounds[oldest].SyncTime) {
-			oldest = index
-		}
-	}
-	return oldest
-}
-
 func (s *continuousState) checkWhole() error {
-	if oldest := s.findOldestSegment(); s.lastRounds[oldest].SyncTime.IsZero() {
-		return s.newUnfinishedError(oldest)
+	if index := findUnfinishedSegment(s.lastRounds); index >= 0 {
+		return s.newUnfinishedError(index)
 	}
 	return nil
 }
 
 // withRounds returns another state of the backup of e.
-func (e *Export) withRounds(lastRounds []round, requestedTime time.Time) *Export {
+func (e *Export) withRounds(newestRounds, lastRounds []round, requestedTime time.Time) *Export {
 	other := *e
-	other.state = &continuousState{Continuous: e.state.Continuous, lastRounds: lastRounds, requestedTime: requestedTime, folds: newFoldCache()}
-	other.EndTime, other.ManifestSHA256 = time.Time{}, ""
-	for _, last := range lastRounds {
-		other.EndTime = findLater(other.EndTime, last.EndTime)
+	other.state = &continuousState{
+		Continuous: e.state.Continuous, logEnds: e.state.logEnds, newestRounds: newestRounds, lastRounds: lastRounds, requestedTime: requestedTime, folds: newFoldCache(),
+	}
+	other.EndTime, other.ManifestSHA256, other.IsConsistent, other.Cut = findEndTime(lastRounds), "", isOneCut(lastRounds), nil
+	if other.IsConsistent {
+		other.Cut = &Cut{ID: lastRounds[0].CutID, Time: lastRounds[0].SyncTime}
 	}
 	if other.state.checkWhole() == nil {
 		other.ManifestSHA256 = computeDigest(fmt.Appendf(nil, "%s %s %v", e.ClusterID, FormatTime(e.StartTime), other.ListSequences()))
@@ -219,11 +246,17 @@ func (e *Export) DescribeState() string {
 	if !e.IsContinuous() || !e.IsFinished() {
 		return ""
 	}
-	text := fmt.Sprintf("the state of %s has every write acknowledged before %s, and none sent after %s",
-		e.Store, FormatTime(e.GetSyncTime()), FormatTime(e.EndTime))
-	if e.IsStale() {
-		text += fmt.Sprintf("; warning: segment %s was %v behind, because it was stopped or could not keep up",
-			e.state.getLog(e.state.findOldestSegment()).segment, e.getLag().Round(time.Second))
+	text := fmt.Sprintf("the state of %s is the cut of %s", e.Store, FormatTime(e.EndTime))
+	if !e.IsConsistent {
+		text = fmt.Sprintf("the state of %s has every write acknowledged before %s, and none sent after %s", e.Store, FormatTime(e.GetSyncTime()), FormatTime(e.EndTime))
+	}
+	if !e.IsStale() {
+		return text
+	}
+	text += fmt.Sprintf("; warning: segment %s was %v behind, because it was stopped or could not keep up",
+		e.state.getLog(findOldestSegment(e.state.newestRounds)).segment, e.getLag().Round(time.Second))
+	if findEndTime(e.state.newestRounds).After(e.EndTime) {
+		text += "; --allow-inconsistent adds the later writes that the backup has"
 	}
 	return text
 }
@@ -237,7 +270,7 @@ func (e *Export) IsStale() bool {
 }
 
 func (e *Export) getLag() time.Duration {
-	return findLater(e.state.requestedTime, e.EndTime).Sub(e.GetSyncTime())
+	return findLater(e.state.requestedTime, findEndTime(e.state.newestRounds)).Sub(e.GetSyncTime())
 }
 
 // divideState sets the Files of a state, so that each lies in one segment and in one file of the base. It leaves out
@@ -249,7 +282,7 @@ func (e *Export) divideState() {
 	}
 	e.Files = nil
 	for index, last := range e.state.lastRounds {
-		if last.SyncTime.IsZero() {
+		if !last.isWhole() {
 			continue
 		}
 		splitCount := 1

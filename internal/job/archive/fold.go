@@ -81,7 +81,7 @@ func (e *Export) foldChanges(ctx context.Context, interval position.Interval) (f
 	workers.SetLimit(maxConcurrentSubtrees)
 	for index, last := range e.state.lastRounds {
 		log := e.state.getLog(index)
-		if log.segment.Interval().Overlaps(interval) && !last.SyncTime.IsZero() {
+		if log.segment.Interval().Overlaps(interval) && last.isWhole() {
 			f := e.state.folds.getFold(log, last.Sequence, scope.Intersect(log.segment.Interval()))
 			folds = append(folds, f)
 			workers.Go(func() error { return f.build(ctx) })

@@ -38,9 +38,10 @@ type round struct {
 	Run         string `json:"run"`
 	PreviousRun string `json:"previous_run,omitempty"`
 	// The state has every write that was acknowledged before SyncTime, and none that was sent after EndTime.
-	// SyncTime is zero until the whole segment has been read once. EndTime never decreases.
+	// SyncTime is zero until the whole segment has been read once. EndTime rises with each round that changes the state.
 	SyncTime time.Time `json:"sync_time,omitzero"`
 	EndTime  time.Time `json:"end_time,omitzero"`
+	cutHistory
 	// RecordCount and Size, the stored bytes of the change files, include the earlier rounds.
 	RecordCount int64 `json:"record_count"`
 	Size        int64 `json:"size"`
@@ -54,13 +55,32 @@ type round struct {
 	Marks watermark.Marks `json:"watermarks,omitempty"`
 }
 
+// cutHistory is inherited by each round. It is zero in the rounds of release 0.3.0, which reads the others correctly without it.
+type cutHistory struct {
+	// CutID names the last cut that the segment has completed, and CutTime is the EndTime of the round that did.
+	CutID   string    `json:"cut_id,omitempty"`
+	CutTime time.Time `json:"cut_time,omitzero"`
+	// UncutTime is the EndTime of the last round that was read without a cut.
+	UncutTime time.Time `json:"uncut_time,omitzero"`
+}
+
+// isCut reports whether the state equals the cut CutID in the round's segment.
+func (r round) isCut() bool { return r.CutID != "" && r.CutTime.Equal(r.EndTime) }
+
+// isWhole reports whether the segment has been read once.
+func (r round) isWhole() bool { return !r.SyncTime.IsZero() }
+
+// precedesCuts reports whether the last whole round was written by release 0.3.0.
+func (r round) precedesCuts() bool { return r.isWhole() && r.CutID == "" && r.UncutTime.IsZero() }
+
 // roundsDocument is the stored form of one round, or of an index. Its other fields repeat those of the last round.
 type roundsDocument struct {
 	FormatVersion int       `json:"format_version"`
 	SyncTime      time.Time `json:"start_time,omitzero"`
 	EndTime       time.Time `json:"end_time,omitzero"`
-	RecordCount   int64     `json:"record_count"`
-	Size          int64     `json:"size"`
+	cutHistory
+	RecordCount int64 `json:"record_count"`
+	Size        int64 `json:"size"`
 	// Content is a Zstandard frame, with its checksum, of a JSON array of rounds.
 	Content []byte `json:"content"`
 }
@@ -82,6 +102,7 @@ func encodeRounds(rounds []round) []byte {
 	document := roundsDocument{FormatVersion: formatVersion, Content: getRoundsEncoder().EncodeAll(content, nil)}
 	for _, r := range rounds {
 		document.SyncTime, document.EndTime, document.RecordCount, document.Size = r.SyncTime, r.EndTime, r.RecordCount, r.Size
+		document.cutHistory = r.cutHistory
 	}
 	content, _ = json.Marshal(document)
 	return content
@@ -106,6 +127,8 @@ type roundLog struct {
 	store      blob.Store
 	backupTime time.Time
 	segment    segment.Segment
+	// isOutline is true if only the public fields of the rounds can be read.
+	isOutline bool
 }
 
 func (l *roundLog) formatRoundPrefix() string { return fmt.Sprintf("round-%04d-", l.segment.Index) }
@@ -198,8 +221,20 @@ func (l *roundLog) readFile(ctx context.Context, name string, first, count int) 
 	return rounds, err
 }
 
+// readOutline returns the times and the totals of a round.
+func (l *roundLog) readOutline(ctx context.Context, sequence int) (round, error) {
+	d, err := l.readDocument(ctx, l.formatRoundName(sequence))
+	if err != nil {
+		return round{}, err
+	}
+	return round{Sequence: sequence, SyncTime: d.SyncTime, EndTime: d.EndTime, cutHistory: d.cutHistory, RecordCount: d.RecordCount, Size: d.Size}, nil
+}
+
 // readRound falls back on the index, whose rounds have no Marks.
 func (l *roundLog) readRound(ctx context.Context, sequence int) (round, error) {
+	if l.isOutline {
+		return l.readOutline(ctx, sequence)
+	}
 	name := l.formatRoundName(sequence)
 	rounds, err := l.readFile(ctx, name, sequence, 1)
 	if err == nil && rounds[0].Run != "" {

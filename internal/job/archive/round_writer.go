@@ -111,6 +111,9 @@ type bufferedPage struct {
 
 // TakeOver returns the only writer of part. base is the export that the header names.
 func (c *Continuous) TakeOver(ctx context.Context, part segment.Segment, base *Export) (w *RoundWriter, err error) {
+	if err := c.getLog(part.Index).checkListing(ctx); err != nil {
+		return nil, DescribeUnrestorable(err)
+	}
 	w = &RoundWriter{}
 	for range maxTakeoverAttempts {
 		// Reading the whole group again could always take longer than a round of the running writer.
@@ -129,6 +132,23 @@ func (c *Continuous) TakeOver(ctx context.Context, part segment.Segment, base *E
 	return w, w.deleteUncommittedFiles(ctx)
 }
 
+// DescribeUnrestorable adds advice to err if that reports damage to a continuous backup or its base.
+func DescribeUnrestorable(err error) error {
+	if errors.Is(err, ErrCorrupt) {
+		return fmt.Errorf("%w; no later state could be restored, so choose a new --output", err)
+	}
+	return err
+}
+
+// CheckFiles returns ErrCorrupt if the segment lacks a committed round or bytes of its change files. It makes one listing, of nameCount names.
+func (w *RoundWriter) CheckFiles(ctx context.Context) (nameCount int, err error) {
+	listing, err := w.log.store.ListPrefix(ctx, w.log.formatRoundPrefix())
+	if err != nil {
+		return 0, err
+	}
+	return len(listing), w.log.checkNames(listing, w.last.Sequence, w.last.Size)
+}
+
 // claimNextRound commits a round that repeats the last state.
 func (w *RoundWriter) claimNextRound(ctx context.Context, base *Export) error {
 	sequence, err := w.log.findLastSequence(ctx)
@@ -141,10 +161,8 @@ func (w *RoundWriter) claimNextRound(ctx context.Context, base *Export) error {
 		if err == nil {
 			w.group, err = w.log.readGroup(ctx, sequence/groupSize, sequence, w.group...)
 		}
-		if errors.Is(err, ErrCorrupt) {
-			return fmt.Errorf("%w; no later state could be restored, so choose a new --output", err)
-		} else if err != nil {
-			return err
+		if err != nil {
+			return DescribeUnrestorable(err)
 		}
 	}
 	claim := w.startRound()
@@ -172,6 +190,9 @@ func (w *RoundWriter) GetMarks() watermark.Marks { return w.last.Marks }
 // GetSyncTime returns zero, or the time before which the committed state has every acknowledged write.
 func (w *RoundWriter) GetSyncTime() time.Time { return w.last.SyncTime }
 
+// GetEndTime returns zero, or the time after which no write of the committed state was sent.
+func (w *RoundWriter) GetEndTime() time.Time { return w.last.EndTime }
+
 // IsFull reports whether the caller must Commit before it adds another page.
 func (w *RoundWriter) IsFull() bool { return w.buffered.size+w.proofSize >= maxRoundSize }
 
@@ -197,14 +218,39 @@ func (w *RoundWriter) AddPage(p *kvclient.Page) {
 	w.pages = append(w.pages, bufferedPage{p.Interval, slices.Clip(w.buffered.records[firstIndex:]), deletions})
 }
 
-// Commit stores the added pages as the next round, if there are any or syncTime is not zero. endTime must follow the arrival
-// of every page. syncTime is zero unless the pages that were requested after it cover the segment. After an error w must end.
+// GetEndTime returns the time after which no write of the cut was sent. The controller truncates Time to milliseconds.
+func (c Cut) GetEndTime() time.Time { return c.Time.Add(time.Millisecond).UTC() }
+
+// CommitCut stores the added pages, which are of cut, as the next round, if there are any or isWhole. isWhole means that the pages
+// of cut, with those of earlier commits, cover the segment. cut must end after GetEndTime. After an error w must end.
+func (w *RoundWriter) CommitCut(ctx context.Context, cut Cut, isWhole bool) error {
+	if !isWhole {
+		return w.commitPages(ctx, w.startRoundAt(cut.Time), false)
+	}
+	next := w.startRoundAt(cut.GetEndTime())
+	next.SyncTime, next.CutID, next.CutTime = cut.Time.UTC(), cut.ID, next.EndTime
+	return w.commitPages(ctx, next, true)
+}
+
+// Commit is CommitCut for pages that are of no cut. endTime must follow the arrival of every page. syncTime is zero
+// unless the pages that were requested after it cover the segment.
 func (w *RoundWriter) Commit(ctx context.Context, syncTime, endTime time.Time) error {
-	if !w.hasPages && syncTime.IsZero() {
+	next := w.startRoundAt(endTime)
+	next.SyncTime, next.UncutTime = cmp.Or(syncTime, next.SyncTime).UTC(), next.EndTime
+	return w.commitPages(ctx, next, !syncTime.IsZero())
+}
+
+// startRoundAt is startRound with a later EndTime, so that each time selects one state for good.
+func (w *RoundWriter) startRoundAt(endTime time.Time) round {
+	next := w.startRound()
+	next.EndTime = findLater(next.EndTime.Add(time.Nanosecond), endTime.UTC())
+	return next
+}
+
+func (w *RoundWriter) commitPages(ctx context.Context, next round, isWhole bool) error {
+	if !w.hasPages && !isWhole {
 		return nil
 	}
-	next := w.startRound()
-	next.SyncTime, next.EndTime = cmp.Or(syncTime, next.SyncTime).UTC(), findLater(next.EndTime, endTime.UTC())
 	next.Marks = next.Marks.Replace(w.marks.ListMarks())
 	if err := w.writeChangeFile(ctx, &next); errors.Is(err, blob.ErrDiscarded) {
 		return ErrFenced
@@ -227,7 +273,8 @@ func (w *RoundWriter) Commit(ctx context.Context, syncTime, endTime time.Time) e
 func (w *RoundWriter) startRound() round {
 	return round{
 		BackupTime: w.log.backupTime, Segment: w.log.segment.Index, Sequence: w.last.Sequence + 1, Run: w.run, PreviousRun: w.last.Run,
-		SyncTime: w.last.SyncTime, EndTime: w.last.EndTime, RecordCount: w.last.RecordCount, Size: w.last.Size, Marks: w.last.Marks,
+		SyncTime: w.last.SyncTime, EndTime: w.last.EndTime, cutHistory: w.last.cutHistory,
+		RecordCount: w.last.RecordCount, Size: w.last.Size, Marks: w.last.Marks,
 	}
 }
 

@@ -205,7 +205,7 @@ func (s *Summary) readContinuous(ctx context.Context, store blob.Store) error {
 		return err
 	}
 	*s.Recorded, err = backup.ReadRange(ctx)
-	s.Header, s.EndTime, s.RecordCount = backup.Header, s.Recorded.EndTime, s.Recorded.RecordCount
+	s.Header, s.EndTime, s.RecordCount, s.IsConsistent = backup.Header, s.Recorded.EndTime, s.Recorded.RecordCount, s.Recorded.IsConsistent
 	if err != nil && !errors.Is(err, ErrUnfinished) {
 		return err
 	}

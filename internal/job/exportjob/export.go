@@ -30,6 +30,8 @@ const (
 	intervalPerSegment = 5 * time.Millisecond
 	// heartbeatsPerTimeout is the least number of heartbeats within ExportOptions.SilenceTimeout.
 	heartbeatsPerTimeout = 4
+	// Of two clocks that differ by more than maxClockDifference, one is wrong.
+	maxClockDifference = time.Minute
 )
 
 // ErrEmptyExport reports that an export has no record, and therefore no manifest.
@@ -158,14 +160,21 @@ func (e *exporter) fetchWatermarks(ctx context.Context, options continuity.Optio
 // newHeader describes an export of cluster with o that starts now, provided that it can continue the base.
 func (o *ExportOptions) newHeader(ctx context.Context, cluster *kvclient.Client) (archive.Header, error) {
 	clusterID, err := cluster.GetClusterID(ctx)
+	var clock kvclient.Clock
 	if err == nil {
 		err = o.checkBase(ctx, clusterID)
+	}
+	if err == nil {
+		clock, err = cluster.FetchClock(ctx)
+	}
+	if offset := clock.GetOffset(); err == nil && offset.Abs() > maxClockDifference {
+		job.PrintNotice(o.Progress, "warning: the cluster's clock is %v from this host's; the backup records the cluster's times", offset.Round(time.Second))
 	}
 	if err == nil && o.Base != nil {
 		err = o.CheckBaseLink(o.BaseLink)
 	}
 	header := archive.Header{
-		Format: o.Format, ClusterID: clusterID, StartTime: time.Now().UTC(), SegmentCount: o.Segment.Count, Prefix: o.Prefix, Base: o.BaseLink,
+		Format: o.Format, ClusterID: clusterID, StartTime: clock.Now(), SegmentCount: o.Segment.Count, Prefix: o.Prefix, Base: o.BaseLink,
 	}
 	if len(o.Prefix) > 0 {
 		header.Salt = rand.Text()
@@ -176,6 +185,11 @@ func (o *ExportOptions) newHeader(ctx context.Context, cluster *kvclient.Client)
 // prepareManifest fails unless manifest, of a whole export in store, may be written. It sets the link of this
 // process, because the export or its base may have moved since the first session.
 func (o *ExportOptions) prepareManifest(ctx context.Context, cluster *kvclient.Client, store blob.Store, manifest *archive.Manifest) error {
+	clock, err := cluster.FetchClock(ctx)
+	if err != nil {
+		return err
+	}
+	manifest.EndTime = clock.Now() // The parts have the times of their hosts.
 	if err := o.checkHasRecords(ctx, cluster, store, manifest); err != nil || o.Base == nil {
 		return err
 	}
@@ -235,6 +249,7 @@ func checkExportHeader(store blob.Store, existing, requested archive.Header, opt
 	case existing.SegmentCount != requested.SegmentCount:
 		return job.NewInputError("cannot resume the export in %s: it needs --segment I/%d", store, existing.SegmentCount)
 	}
-	scan := kvclient.Checkpoint{ClusterID: existing.ClusterID, Interval: position.All(), StartTime: existing.StartTime}
+	age := requested.StartTime.Sub(existing.StartTime) // Both are from the cluster's clock.
+	scan := kvclient.Checkpoint{ClusterID: existing.ClusterID, Interval: position.All(), StartTime: time.Now().Add(-age)}
 	return scan.Validate(requested.ClusterID, kvclient.ScanOptions{}, options.MaxCheckpointAge)
 }

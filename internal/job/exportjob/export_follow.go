@@ -6,27 +6,35 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"time"
 
-	"github.com/telwick/telwick/internal/encoding/page"
+	"github.com/telwick/telwick/internal/base/interruption"
+	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/blob"
 	"github.com/telwick/telwick/internal/job/progress"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/position"
 )
 
 const (
-	// backupInterval is the time between the starts of two rounds, and between the commits of a longer one.
+	// backupInterval is the time between two rounds, and between the commits of a longer one.
 	backupInterval = 5 * time.Second
+	// cutTimeout outlasts the loss of a node, which therefore causes no round without a cut. After such a round,
+	// outageCutTimeout applies.
+	cutTimeout       = 10 * time.Second
+	outageCutTimeout = 3 * time.Second
+	// After maxLostCutCount cuts in a row were lost during their rounds, one round does without a cut.
+	maxLostCutCount = 3
 	// A round that gets no page for backupInterval starts again, so that an unavailable partition does not delay the
 	// others. After maxRestartCount such rounds one waits for the client's timeout, in case a page is only slow.
 	maxRestartCount = 11
+	// minSearchDuration is how long a round searches records before the next one takes over; see followRound.
+	minSearchDuration = 20 * time.Second
 )
-
-var errRoundStalled = fmt.Errorf("no partition has answered for %v", backupInterval)
 
 // FollowExport appends the changes of options.Segment since options.Base to the continuous backup in store. It
 // returns only with an error, and outlasts any unavailability of the cluster.
@@ -48,111 +56,142 @@ func FollowExport(ctx context.Context, cluster *kvclient.Client, store blob.Stor
 	if err != nil {
 		return err
 	}
-	f := &backupFollower{cluster: cluster, clusterID: header.ClusterID, options: options}
-	f.writer, err = backup.TakeOver(ctx, options.Segment, options.Base)
-	if err != nil {
+	f := &backupFollower{
+		cluster: cluster, options: options, backup: backup, cuts: cutFeed{cluster, options.Prefix}, maxSearchDuration: minSearchDuration, followed: &position.Set{},
+	}
+	if f.writer, err = backup.TakeOver(ctx, options.Segment, options.Base); err != nil {
 		return err
 	}
-	syncTime := cmp.Or(f.writer.GetSyncTime(), options.Base.StartTime)
-	f.meter = progress.StartFollowing(options.Progress, options.Segment.Interval().Fraction(), syncTime, func() string {
+	// The base may have later writes than any cut that precedes this process.
+	f.minCutTime = cmp.Or(f.writer.GetEndTime(), header.StartTime)
+	lag := header.StartTime.Sub(cmp.Or(f.writer.GetSyncTime(), options.Base.StartTime))
+	f.meter = progress.StartFollowing(options.Progress, options.Segment.Interval().Fraction(), time.Now().Add(-lag), func() string {
 		return fmt.Sprintf("%d records read", f.recordCount.Load())
 	})
 	defer f.meter.Stop()
-	return job.RunRounds(ctx, backupInterval, func() (bool, error) { return false, f.runRound(ctx) })
+	for checker := newBackupChecker(f); ; {
+		if err := f.runRound(ctx); err != nil {
+			return err
+		}
+		if err := checker.checkIfDue(ctx); err != nil {
+			return err
+		}
+	}
 }
 
 // backupFollower is one process of a continuous backup.
 type backupFollower struct {
 	cluster     *kvclient.Client
-	clusterID   string
 	options     ExportOptions
+	backup      *archive.Continuous
+	writer      *archive.RoundWriter
+	cuts        cutFeed
 	meter       *progress.Meter
 	recordCount atomic.Int64
-	// restartCount is the number of consecutive rounds that have stalled.
-	restartCount int
 
-	// mutex is held during a commit, which therefore delays the next pages.
-	mutex  sync.Mutex
-	writer *archive.RoundWriter
-	// commitErr ends the use of writer.
-	commitErr error
-	// commitTime and activityTime are the ends of the last commit, and of the last commit or page.
-	commitTime, activityTime time.Time
+	// The other fields pass from one round to the next. The next cut is due at cutDueTime, and must end after the cluster's time minCutTime.
+	cutDueTime, minCutTime time.Time
+	// uncutStartTime is the start of the last round if that had no cut, and otherwise zero.
+	uncutStartTime time.Time
+	// wasSlow is true if the last round took longer than backupInterval.
+	wasSlow bool
+	// restartCount and lostCutCount count the consecutive rounds that have stalled, and that have lost their cut.
+	restartCount, lostCutCount int
+	// followed holds the intervals that the last round has read.
+	followed          *position.Set
+	maxSearchDuration time.Duration
 }
 
-// runRound commits what it has read even if it cannot finish, since any prefix of the pages leaves a valid state.
+// runRound returns nil unless the job must end.
 func (f *backupFollower) runRound(ctx context.Context) error {
-	scan := kvclient.ParallelOptions{
-		ScanOptions: kvclient.ScanOptions{
-			Interval: new(f.options.Segment.Interval()), Prefix: f.options.Prefix, PageBytes: job.PageSize,
-			Changes: &kvclient.ChangeOptions{ClusterID: f.clusterID, Since: f.writer.GetMarks(), Fallback: page.ProofUnchangedVersions},
-		},
-		Workers: f.options.Workers, Limiter: f.options.Limiter,
-	}
-	startTime, saveCtx := time.Now(), context.WithoutCancel(ctx)
-	f.commitTime, f.activityTime = startTime, startTime
-	scanErr, stallErr := job.RunWithCheckpoints(ctx, func(ctx context.Context) error {
-		return f.cluster.ScanParallel(ctx, scan, func(_ context.Context, p *kvclient.Page) error { return f.addPage(saveCtx, p) })
-	}, func() error { return f.checkProgress(saveCtx) })
-	if scanErr == nil {
-		if err := f.commit(saveCtx, startTime); err != nil {
-			return err
+	r, err := f.startRound(ctx)
+	if err == nil {
+		if r.cut != nil {
+			defer f.cuts.keepCut(ctx, *r.cut, r.clock)()
 		}
-		f.restartCount = 0
-		f.meter.FinishRound(startTime)
-		return nil
+		err = r.readPages(ctx)
+		if commitErr := r.commit(context.WithoutCancel(ctx), err == nil); commitErr != nil {
+			return commitErr
+		}
+		f.finishRound(r, err)
 	}
-	if err := f.commit(saveCtx, time.Time{}); err != nil {
+	switch {
+	case err == nil || errors.Is(err, errSearchPostponed):
+		return nil
+	case ctx.Err() != nil || (!errors.Is(err, errRoundStalled) && !errors.Is(err, kvclient.ErrCutLost) && !kvclient.IsRetryable(err)):
 		return err
 	}
-	if ctx.Err() != nil || (stallErr == nil && !kvclient.IsRetryable(scanErr)) {
-		return scanErr
-	}
-	f.restartCount = (f.restartCount + 1) % (maxRestartCount + 1)
-	job.PrintNotice(f.options.Progress, "follow: the round is incomplete, and starts again: %v", cmp.Or(stallErr, scanErr))
+	job.PrintNotice(f.options.Progress, "follow: the round is incomplete, and starts again: %v", err)
 	return nil
 }
 
-func (f *backupFollower) addPage(ctx context.Context, p *kvclient.Page) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.commitErr != nil {
-		return f.commitErr
+// startRound waits until a round is due, and chooses its cut.
+func (f *backupFollower) startRound(ctx context.Context) (r *followRound, err error) {
+	if err := wakeup.Sleep(ctx, min(time.Until(f.cutDueTime), backupInterval)); err != nil {
+		return nil, err
 	}
-	f.writer.AddPage(p)
-	f.activityTime = time.Now()
-	f.recordCount.Add(int64(len(p.Records)))
-	f.meter.Add(p.Interval.Fraction(), len(p.Records))
-	if f.writer.IsFull() {
-		return f.commit(ctx, time.Time{})
+	r = &followRound{backupFollower: f, read: &position.Set{}}
+	if r.clock, err = f.cluster.FetchClock(ctx); err != nil {
+		return nil, err
 	}
-	return nil
+	if endTime := f.writer.GetEndTime(); endTime.Sub(r.clock.Now()) > maxClockDifference {
+		return nil, job.NewInputError("the last round of %s is dated %s, and the time is %s. One of those clocks is wrong, and --at could select no new state: choose a new --output",
+			f.backup.Store, archive.FormatTime(endTime), archive.FormatTime(r.clock.Now()))
+	}
+	if !f.options.AllowInconsistent {
+		cut, err := f.waitForCut(ctx, r.clock)
+		switch isUncut := !f.uncutStartTime.IsZero(); {
+		case err == nil:
+			if isUncut {
+				job.PrintNotice(f.options.Progress, "follow: the rounds have cuts again")
+			}
+			r.cut, f.uncutStartTime = &cut, time.Time{}
+			return r, nil
+		case ctx.Err() != nil:
+			return nil, interruption.GetError(ctx)
+		case !isUncut:
+			job.PrintNotice(f.options.Progress, "follow: continuing without cuts, so reading the next states needs --allow-inconsistent: %v", err)
+		}
+	}
+	err = wakeup.Sleep(ctx, time.Until(f.uncutStartTime.Add(backupInterval)))
+	f.uncutStartTime = time.Now()
+	return r, err
 }
 
-// checkProgress returns errRoundStalled, or else commits the pages of a long round.
-func (f *backupFollower) checkProgress(ctx context.Context) error {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if time.Since(f.activityTime) >= backupInterval && f.restartCount < maxRestartCount {
-		return errRoundStalled
+func (f *backupFollower) waitForCut(ctx context.Context, clock kvclient.Clock) (archive.Cut, error) {
+	if f.lostCutCount == maxLostCutCount {
+		return archive.Cut{}, fmt.Errorf("%d cuts in a row were lost", maxLostCutCount)
 	}
-	if time.Since(f.commitTime) < backupInterval {
-		return nil
+	timeout := cutTimeout
+	if !f.uncutStartTime.IsZero() {
+		timeout = outageCutTimeout
 	}
-	idleTime := time.Since(f.activityTime)
-	err := f.commit(ctx, time.Time{})
-	f.activityTime = time.Now().Add(-idleTime)
-	return err
+	return f.cuts.waitForCut(ctx, cutChoice{clock: clock, after: f.minCutTime, mustSkip: f.wasSlow}, timeout)
 }
 
-// commit requires f.mutex during a scan.
-func (f *backupFollower) commit(ctx context.Context, syncTime time.Time) error {
-	if f.commitErr == nil {
-		f.commitErr = f.writer.Commit(ctx, syncTime, time.Now())
+// finishRound prepares the round after r, whose pages ended with err and are committed.
+func (f *backupFollower) finishRound(r *followRound, err error) {
+	f.minCutTime, f.cutDueTime, f.wasSlow = r.clock.Now(), time.Time{}, time.Since(r.startTime) > backupInterval
+	switch {
+	case r.cut == nil && err == nil:
+		f.meter.FinishRound(r.startTime)
+	case r.cut == nil:
+	case err == nil:
+		f.minCutTime, f.cutDueTime = r.cut.GetEndTime(), r.clock.ToLocal(r.cut.Time.Add(backupInterval))
+		f.meter.FinishRound(r.clock.ToLocal(r.cut.Time))
+	default: // The backlog would fail in the same way, or outdate the intervals that r has read.
+		f.minCutTime = slices.MaxFunc([]time.Time{r.cut.GetEndTime(), f.minCutTime.Add(-maxSharedCutAge)}, time.Time.Compare)
 	}
-	if errors.Is(f.commitErr, archive.ErrFenced) {
-		return fmt.Errorf("%w: %w", job.ErrSuperseded, f.commitErr)
+	restartCount, lostCutCount := 0, 0
+	switch {
+	case errors.Is(err, kvclient.ErrCutLost):
+		lostCutCount = f.lostCutCount + 1
+	case errors.Is(err, errSearchPostponed):
+		if r.read.Fraction() <= f.followed.Fraction() { // The nodes remember too few keys, so only a longer round can finish.
+			f.maxSearchDuration *= 2
+		}
+	case err != nil:
+		restartCount = (f.restartCount + 1) % (maxRestartCount + 1)
 	}
-	f.commitTime, f.activityTime = time.Now(), time.Now()
-	return f.commitErr
+	f.restartCount, f.lostCutCount, f.followed = restartCount, lostCutCount, r.read
 }

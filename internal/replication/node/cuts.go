@@ -26,6 +26,9 @@ const (
 
 func (s *service) registerCutMethods(server *wire.Server) {
 	wire.MethodRunCutStep.Handle(server, s.runCutStep)
+	wire.MethodGetTime.Handle(server, func(context.Context, *pb.Empty) (*pb.NodeTime, error) {
+		return &pb.NodeTime{UnixNs: s.config.Hooks.Now().UnixNano()}, nil
+	})
 	wire.MethodListPins.Handle(server, func(_ context.Context, request *pb.PinRequest) (*pb.PinList, error) {
 		return &pb.PinList{Intervals: pb.EncodeSet(s.pins.ListServed(request.CutId))}, nil
 	})

@@ -31,10 +31,11 @@ func (a *Applier) OpenPin(groupID uint64) (*Pin, error) {
 	return &Pin{Records: records, Watermark: a.state.NewWatermark(), History: r.history.clone(), Recent: recent}, nil
 }
 
+// clone closes the open branch, so that the pin does not trust a mark whose holder has later writes.
 func (h *History) clone() *History {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	cloned := &History{branches: h.branches}
+	cloned := &History{branches: h.listClosedBranches(h.nextVersion.Load())}
 	cloned.nextVersion.Store(h.nextVersion.Load())
 	return cloned
 }
