@@ -10,13 +10,13 @@ import (
 )
 
 // recoverCluster runs `cluster recover` through machines, as a new process.
-func (s *simulation) recoverCluster(ctx context.Context, machines []*machine, options admin.RecoverOptions) (*admin.RecoveryResult, error) {
+func (s *simulation) recoverCluster(ctx context.Context, machines []*machine, options admin.RecoverOptions) error {
 	operator := s.newAdmin("operator-of-recoveries", machines...)
 	defer operator.Close()
 	result, err := operator.RecoverCluster(ctx, options)
 	s.logger.Info("admin recover ended", "result", formatJSON(result), "error", err)
 	if result == nil {
-		return nil, err
+		return err
 	}
 	s.count("admin recover")
 	for _, interval := range result.Intervals {
@@ -26,15 +26,15 @@ func (s *simulation) recoverCluster(ctx context.Context, machines []*machine, op
 		s.count("admin recover --new-cluster-id")
 		s.adoptClusterID(result.ClusterID)
 	}
-	return result, err
+	return err
 }
 
 // recoverWithEitherClusterID follows the runbook: it passes --new-cluster-id if the command asks for it.
 // No client or other operator may be running.
 func (s *simulation) recoverWithEitherClusterID(confirm func(*admin.RecoveryResult) error) error {
-	_, err := s.recoverCluster(s.t.Context(), s.machines, admin.RecoverOptions{Confirm: confirm})
+	err := s.recoverCluster(s.t.Context(), s.machines, admin.RecoverOptions{Confirm: confirm})
 	if pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT) {
-		_, err = s.recoverCluster(s.t.Context(), s.machines, admin.RecoverOptions{Confirm: confirm, CreatesCluster: true})
+		err = s.recoverCluster(s.t.Context(), s.machines, admin.RecoverOptions{Confirm: confirm, CreatesCluster: true})
 	}
 	return err
 }

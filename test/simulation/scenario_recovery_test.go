@@ -52,7 +52,7 @@ func (i *injector) checkRecoveryUnderFaults() error {
 	}
 	commandContext, kill := context.WithTimeout(ctx, pick(i.random, recoveryFaultDuration, drawDuration(i.random, recoveryFaultDuration)))
 	defer kill()
-	_, _ = i.recoverCluster(commandContext, present, options) // Any outcome must be safe.
+	_ = i.recoverCluster(commandContext, present, options) // Any outcome must be safe.
 	actors.Wait()
 	i.network.Heal()
 
@@ -61,7 +61,7 @@ func (i *injector) checkRecoveryUnderFaults() error {
 		if time.Now().After(deadline) {
 			return errors.Join(errors.New("repeated recoveries have not ended the wait"), err)
 		}
-		_, err = i.recoverCluster(i.t.Context(), present, options)
+		err = i.recoverCluster(i.t.Context(), present, options)
 	}
 	absent.start()
 	return nil
@@ -165,7 +165,7 @@ func (i *injector) checkRecoveryBesideRunningPair() error {
 		i.blockLink("operator-of-recoveries", m.name)
 	}
 	time.Sleep(3 * time.Second)
-	if _, err := i.recoverCluster(i.t.Context(), others, admin.RecoverOptions{}); pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT) {
+	if err := i.recoverCluster(i.t.Context(), others, admin.RecoverOptions{}); pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT) {
 		i.count("recoveries refused beside a running pair")
 		return nil
 	} else if err != nil {

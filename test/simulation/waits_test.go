@@ -91,7 +91,7 @@ func (s *simulation) endPermittedWaits() {
 	if !slices.ContainsFunc(status.AwaitedNodeIDs, func(nodeID uint64) bool { return s.mayWaitForNode(status, nodeID) && isDestroyed(nodeID) }) {
 		return
 	}
-	_, _ = s.recoverCluster(s.t.Context(), s.machines, admin.RecoverOptions{Confirm: func(preview *admin.RecoveryResult) error {
+	_ = s.recoverCluster(s.t.Context(), s.machines, admin.RecoverOptions{Confirm: func(preview *admin.RecoveryResult) error {
 		if slices.ContainsFunc(preview.AbsentNodeIDs, func(nodeID uint64) bool { return !isDestroyed(nodeID) }) {
 			return errors.New("a node with an intact disk does not answer")
 		}

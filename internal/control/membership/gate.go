@@ -113,14 +113,12 @@ func (g *deliveryGate) renew(now time.Time) {
 	g.wakeWaiters()
 }
 
-// renewLease reports whether a lease from contactTime is valid, and ends later than the last. Only one goroutine may call it.
-func (g *deliveryGate) renewLease(contactTime time.Time) bool {
-	if now := time.Now(); measureElapsed(contactTime, now) >= min(g.getLeaseAge(now), leaseDuration) {
-		return false
+// renewLease takes a lease from contactTime, if that is valid and ends later than the last. Only one goroutine may call it.
+func (g *deliveryGate) renewLease(contactTime time.Time) {
+	if now := time.Now(); measureElapsed(contactTime, now) < min(g.getLeaseAge(now), leaseDuration) {
+		g.leaseTime.Store(&contactTime)
+		g.wakeWaiters()
 	}
-	g.leaseTime.Store(&contactTime)
-	g.wakeWaiters()
-	return true
 }
 
 func (g *deliveryGate) wakeWaiters() {
