@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/telwick/telwick/client"
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -18,8 +19,12 @@ func init() {
 	scenarios["recovery beside a running pair"] = (*injector).checkRecoveryBesideRunningPair
 }
 
-// recoveryFaultDuration covers the command's surveys, the wait for leases and the last step.
-const recoveryFaultDuration = 45 * time.Second
+const (
+	// recoveryFaultDuration covers the command's surveys, the wait for leases and the last step.
+	recoveryFaultDuration = 45 * time.Second
+	// rebuildTimeout covers the repair of the second replica, without which a rebuilt partition takes no write.
+	rebuildTimeout = client.DefaultTimeout
+)
 
 // checkRecoveryUnderFaults requires that a recovery after a power loss loses nothing and evicts no present
 // node, whatever happens to those nodes and to the command at any step. Clients, splits and moves run meanwhile.
@@ -47,7 +52,7 @@ func (i *injector) checkRecoveryUnderFaults() error {
 	}
 	commandContext, kill := context.WithTimeout(ctx, pick(i.random, recoveryFaultDuration, drawDuration(i.random, recoveryFaultDuration)))
 	defer kill()
-	_, _ = i.recoverCluster(commandContext, present, options) // Any outcome must be safe.
+	_ = i.recoverCluster(commandContext, present, options) // Any outcome must be safe.
 	actors.Wait()
 	i.network.Heal()
 
@@ -56,7 +61,7 @@ func (i *injector) checkRecoveryUnderFaults() error {
 		if time.Now().After(deadline) {
 			return errors.Join(errors.New("repeated recoveries have not ended the wait"), err)
 		}
-		_, err = i.recoverCluster(i.t.Context(), present, options)
+		err = i.recoverCluster(i.t.Context(), present, options)
 	}
 	absent.start()
 	return nil
@@ -122,11 +127,15 @@ func (i *injector) checkRecoveryFromOldDisk() error {
 	if err := i.recoverWithEitherClusterID(i.acceptOnlyAbsent(status, newer)); err != nil && !errors.Is(err, pb.ErrNothingToRecover) {
 		return fmt.Errorf("recover: %w", err)
 	}
-	i.invariants.Restart()
-	if err := i.checkService(failoverTimeout); err != nil {
+	if err := i.checkService(rebuildTimeout); err != nil {
 		return err
 	}
 	i.failDuringChanges(func() { i.startReturning(newer) })
+	// The invariants cannot start in the middle of a move.
+	if _, err := i.freezePlacement(); err != nil {
+		return err
+	}
+	i.invariants.Restart()
 	return nil
 }
 
@@ -156,21 +165,21 @@ func (i *injector) checkRecoveryBesideRunningPair() error {
 		i.blockLink("operator-of-recoveries", m.name)
 	}
 	time.Sleep(3 * time.Second)
-	if _, err := i.recoverCluster(i.t.Context(), others, admin.RecoverOptions{}); pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT) {
+	if err := i.recoverCluster(i.t.Context(), others, admin.RecoverOptions{}); pb.HasCode(err, pb.Code_CODE_INVALID_ARGUMENT) {
 		i.count("recoveries refused beside a running pair")
 		return nil
 	} else if err != nil {
 		return fmt.Errorf("recover: %w", err)
 	}
-	if err := i.checkServiceThrough(others, failoverTimeout); err != nil {
+	for _, m := range pair {
+		m.maySetDataAside.Store(true)
+	}
+	if err := i.checkServiceThrough(others, rebuildTimeout); err != nil {
 		return err
 	}
 	for _, m := range others {
 		i.blockLink(verifierHost, m.name)
 	}
 	_ = i.checkServiceThrough(pair, resumeTimeout) // A refusal is correct.
-	for _, m := range pair {
-		m.distrustDisk()
-	}
 	return nil
 }

@@ -410,7 +410,9 @@ type Descriptor struct {
 	// The partition rejects every write. Both sides of a split inherit it.
 	IsReadOnly bool `protobuf:"varint,21,opt,name=is_read_only,json=isReadOnly,proto3" json:"is_read_only,omitempty"`
 	// The later recoveries of this interval, oldest first. Both sides of a split inherit them.
-	Recoveries    []*RecoveryRecord `protobuf:"bytes,50,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	Recoveries []*RecoveryRecord `protobuf:"bytes,50,rep,name=recoveries,proto3" json:"recoveries,omitempty"`
+	// The last comparisons that have found different replicas, oldest first. Each has raised recovery_epoch. From feature level 2.
+	FailedChecks  []*FailedCheck `protobuf:"bytes,45,rep,name=failed_checks,json=failedChecks,proto3" json:"failed_checks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -522,6 +524,67 @@ func (x *Descriptor) GetRecoveries() []*RecoveryRecord {
 	return nil
 }
 
+func (x *Descriptor) GetFailedChecks() []*FailedCheck {
+	if x != nil {
+		return x.FailedChecks
+	}
+	return nil
+}
+
+// FailedCheck bounds, in Unix milliseconds, when a replica may have served wrong records.
+type FailedCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// AppliedState.check_time before the comparison.
+	CleanTime     int64 `protobuf:"varint,1,opt,name=clean_time,json=cleanTime,proto3" json:"clean_time,omitempty"`
+	Time          int64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FailedCheck) Reset() {
+	*x = FailedCheck{}
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FailedCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FailedCheck) ProtoMessage() {}
+
+func (x *FailedCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FailedCheck.ProtoReflect.Descriptor instead.
+func (*FailedCheck) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *FailedCheck) GetCleanTime() int64 {
+	if x != nil {
+		return x.CleanTime
+	}
+	return 0
+}
+
+func (x *FailedCheck) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 type RecoveryRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of the timeline that the recovery began.
@@ -535,7 +598,7 @@ type RecoveryRecord struct {
 
 func (x *RecoveryRecord) Reset() {
 	*x = RecoveryRecord{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[2]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -547,7 +610,7 @@ func (x *RecoveryRecord) String() string {
 func (*RecoveryRecord) ProtoMessage() {}
 
 func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[2]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -560,7 +623,7 @@ func (x *RecoveryRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryRecord.ProtoReflect.Descriptor instead.
 func (*RecoveryRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RecoveryRecord) GetTimeline() uint64 {
@@ -595,7 +658,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[3]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +670,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[3]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +683,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Move) GetAddedReplicaId() uint64 {
@@ -650,7 +713,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[4]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +725,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[4]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +738,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Route) GetPartition() *Descriptor {
@@ -724,7 +787,7 @@ type Error struct {
 
 func (x *Error) Reset() {
 	*x = Error{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[5]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +799,7 @@ func (x *Error) String() string {
 func (*Error) ProtoMessage() {}
 
 func (x *Error) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[5]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +812,7 @@ func (x *Error) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Error.ProtoReflect.Descriptor instead.
 func (*Error) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Error) GetCode() Code {
@@ -834,7 +897,7 @@ type NodeProcess struct {
 
 func (x *NodeProcess) Reset() {
 	*x = NodeProcess{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[6]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -846,7 +909,7 @@ func (x *NodeProcess) String() string {
 func (*NodeProcess) ProtoMessage() {}
 
 func (x *NodeProcess) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[6]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -859,7 +922,7 @@ func (x *NodeProcess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeProcess.ProtoReflect.Descriptor instead.
 func (*NodeProcess) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *NodeProcess) GetIncarnation() uint64 {
@@ -899,7 +962,7 @@ type Mutation struct {
 
 func (x *Mutation) Reset() {
 	*x = Mutation{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[7]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -911,7 +974,7 @@ func (x *Mutation) String() string {
 func (*Mutation) ProtoMessage() {}
 
 func (x *Mutation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[7]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -924,7 +987,7 @@ func (x *Mutation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mutation.ProtoReflect.Descriptor instead.
 func (*Mutation) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Mutation) GetKey() []byte {
@@ -1001,7 +1064,7 @@ type WriteRequest struct {
 
 func (x *WriteRequest) Reset() {
 	*x = WriteRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[8]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1076,7 @@ func (x *WriteRequest) String() string {
 func (*WriteRequest) ProtoMessage() {}
 
 func (x *WriteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[8]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1089,7 @@ func (x *WriteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteRequest.ProtoReflect.Descriptor instead.
 func (*WriteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *WriteRequest) GetPartitionId() uint64 {
@@ -1137,7 +1200,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[9]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1212,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[9]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1225,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Run) GetStart() []byte {
@@ -1225,7 +1288,7 @@ type Watermark struct {
 
 func (x *Watermark) Reset() {
 	*x = Watermark{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1237,7 +1300,7 @@ func (x *Watermark) String() string {
 func (*Watermark) ProtoMessage() {}
 
 func (x *Watermark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[10]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1250,7 +1313,7 @@ func (x *Watermark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermark.ProtoReflect.Descriptor instead.
 func (*Watermark) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Watermark) GetStart() []byte {
@@ -1338,7 +1401,7 @@ type WriteResponse struct {
 
 func (x *WriteResponse) Reset() {
 	*x = WriteResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1350,7 +1413,7 @@ func (x *WriteResponse) String() string {
 func (*WriteResponse) ProtoMessage() {}
 
 func (x *WriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[11]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1363,7 +1426,7 @@ func (x *WriteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteResponse.ProtoReflect.Descriptor instead.
 func (*WriteResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *WriteResponse) GetBaseVersion() uint64 {
@@ -1412,7 +1475,7 @@ type GetRequest struct {
 
 func (x *GetRequest) Reset() {
 	*x = GetRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1487,7 @@ func (x *GetRequest) String() string {
 func (*GetRequest) ProtoMessage() {}
 
 func (x *GetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[12]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1500,7 @@ func (x *GetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRequest.ProtoReflect.Descriptor instead.
 func (*GetRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *GetRequest) GetPartitionId() uint64 {
@@ -1493,7 +1556,7 @@ type GetResult struct {
 
 func (x *GetResult) Reset() {
 	*x = GetResult{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1568,7 @@ func (x *GetResult) String() string {
 func (*GetResult) ProtoMessage() {}
 
 func (x *GetResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[13]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1581,7 @@ func (x *GetResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResult.ProtoReflect.Descriptor instead.
 func (*GetResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *GetResult) GetVersion() uint64 {
@@ -1550,7 +1613,7 @@ type GetResponse struct {
 
 func (x *GetResponse) Reset() {
 	*x = GetResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1625,7 @@ func (x *GetResponse) String() string {
 func (*GetResponse) ProtoMessage() {}
 
 func (x *GetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[14]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1638,7 @@ func (x *GetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetResponse.ProtoReflect.Descriptor instead.
 func (*GetResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetResponse) GetResults() []*GetResult {
@@ -1637,7 +1700,7 @@ type PageRequest struct {
 
 func (x *PageRequest) Reset() {
 	*x = PageRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1649,7 +1712,7 @@ func (x *PageRequest) String() string {
 func (*PageRequest) ProtoMessage() {}
 
 func (x *PageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[15]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1662,7 +1725,7 @@ func (x *PageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageRequest.ProtoReflect.Descriptor instead.
 func (*PageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PageRequest) GetFrom() []byte {
@@ -1774,7 +1837,7 @@ type ChangeRequest struct {
 
 func (x *ChangeRequest) Reset() {
 	*x = ChangeRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1849,7 @@ func (x *ChangeRequest) String() string {
 func (*ChangeRequest) ProtoMessage() {}
 
 func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[16]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1799,7 +1862,7 @@ func (x *ChangeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeRequest.ProtoReflect.Descriptor instead.
 func (*ChangeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ChangeRequest) GetClusterId() string {
@@ -1863,7 +1926,7 @@ type ChangeClaim struct {
 
 func (x *ChangeClaim) Reset() {
 	*x = ChangeClaim{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1875,7 +1938,7 @@ func (x *ChangeClaim) String() string {
 func (*ChangeClaim) ProtoMessage() {}
 
 func (x *ChangeClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[17]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1888,7 +1951,7 @@ func (x *ChangeClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeClaim.ProtoReflect.Descriptor instead.
 func (*ChangeClaim) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeClaim) GetProof() uint32 {
@@ -1923,7 +1986,7 @@ type KnownSymbols struct {
 
 func (x *KnownSymbols) Reset() {
 	*x = KnownSymbols{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1935,7 +1998,7 @@ func (x *KnownSymbols) String() string {
 func (*KnownSymbols) ProtoMessage() {}
 
 func (x *KnownSymbols) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[18]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1948,7 +2011,7 @@ func (x *KnownSymbols) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KnownSymbols.ProtoReflect.Descriptor instead.
 func (*KnownSymbols) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *KnownSymbols) GetTableId() uint64 {
@@ -1991,7 +2054,7 @@ type PageHeader struct {
 
 func (x *PageHeader) Reset() {
 	*x = PageHeader{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2003,7 +2066,7 @@ func (x *PageHeader) String() string {
 func (*PageHeader) ProtoMessage() {}
 
 func (x *PageHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[19]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2016,7 +2079,7 @@ func (x *PageHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageHeader.ProtoReflect.Descriptor instead.
 func (*PageHeader) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PageHeader) GetError() *Error {
@@ -2107,7 +2170,7 @@ type CachedInterval struct {
 
 func (x *CachedInterval) Reset() {
 	*x = CachedInterval{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2119,7 +2182,7 @@ func (x *CachedInterval) String() string {
 func (*CachedInterval) ProtoMessage() {}
 
 func (x *CachedInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[20]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2132,7 +2195,7 @@ func (x *CachedInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CachedInterval.ProtoReflect.Descriptor instead.
 func (*CachedInterval) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CachedInterval) GetStartHash() uint64 {
@@ -2163,7 +2226,7 @@ type SplitRequest struct {
 
 func (x *SplitRequest) Reset() {
 	*x = SplitRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2175,7 +2238,7 @@ func (x *SplitRequest) String() string {
 func (*SplitRequest) ProtoMessage() {}
 
 func (x *SplitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[21]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2188,7 +2251,7 @@ func (x *SplitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitRequest.ProtoReflect.Descriptor instead.
 func (*SplitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SplitRequest) GetPartitionId() uint64 {
@@ -2222,7 +2285,7 @@ type SplitResponse struct {
 
 func (x *SplitResponse) Reset() {
 	*x = SplitResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2234,7 +2297,7 @@ func (x *SplitResponse) String() string {
 func (*SplitResponse) ProtoMessage() {}
 
 func (x *SplitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[22]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2247,7 +2310,7 @@ func (x *SplitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitResponse.ProtoReflect.Descriptor instead.
 func (*SplitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SplitResponse) GetLeft() *Route {
@@ -2280,7 +2343,7 @@ type MoveRequest struct {
 
 func (x *MoveRequest) Reset() {
 	*x = MoveRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2292,7 +2355,7 @@ func (x *MoveRequest) String() string {
 func (*MoveRequest) ProtoMessage() {}
 
 func (x *MoveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[23]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2305,7 +2368,7 @@ func (x *MoveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveRequest.ProtoReflect.Descriptor instead.
 func (*MoveRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *MoveRequest) GetPartitionId() uint64 {
@@ -2349,7 +2412,7 @@ type ReadOnlyRequest struct {
 
 func (x *ReadOnlyRequest) Reset() {
 	*x = ReadOnlyRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2424,7 @@ func (x *ReadOnlyRequest) String() string {
 func (*ReadOnlyRequest) ProtoMessage() {}
 
 func (x *ReadOnlyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[24]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2437,7 @@ func (x *ReadOnlyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadOnlyRequest.ProtoReflect.Descriptor instead.
 func (*ReadOnlyRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ReadOnlyRequest) GetPartitionId() uint64 {
@@ -2408,7 +2471,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2483,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[25]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2496,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *TransferLeaderRequest) GetPartitionId() uint64 {
@@ -2459,7 +2522,7 @@ type PartitionRequest struct {
 
 func (x *PartitionRequest) Reset() {
 	*x = PartitionRequest{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2471,7 +2534,7 @@ func (x *PartitionRequest) String() string {
 func (*PartitionRequest) ProtoMessage() {}
 
 func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[26]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2484,7 +2547,7 @@ func (x *PartitionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionRequest.ProtoReflect.Descriptor instead.
 func (*PartitionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *PartitionRequest) GetPartitionId() uint64 {
@@ -2531,7 +2594,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2543,7 +2606,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[27]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2556,7 +2619,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplicaReport) GetRoute() *Route {
@@ -2691,7 +2754,7 @@ type ReplicaChecksum struct {
 
 func (x *ReplicaChecksum) Reset() {
 	*x = ReplicaChecksum{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2703,7 +2766,7 @@ func (x *ReplicaChecksum) String() string {
 func (*ReplicaChecksum) ProtoMessage() {}
 
 func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[28]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2716,7 +2779,7 @@ func (x *ReplicaChecksum) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaChecksum.ProtoReflect.Descriptor instead.
 func (*ReplicaChecksum) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplicaChecksum) GetNodeId() uint64 {
@@ -2761,7 +2824,7 @@ type CheckResponse struct {
 
 func (x *CheckResponse) Reset() {
 	*x = CheckResponse{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[29]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2773,7 +2836,7 @@ func (x *CheckResponse) String() string {
 func (*CheckResponse) ProtoMessage() {}
 
 func (x *CheckResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[29]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2786,7 +2849,7 @@ func (x *CheckResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckResponse.ProtoReflect.Descriptor instead.
 func (*CheckResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{29}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CheckResponse) GetIndex() uint64 {
@@ -2825,7 +2888,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2837,7 +2900,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_pb_partition_proto_msgTypes[30]
+	mi := &file_internal_protocol_pb_partition_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2850,7 +2913,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{30}
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{31}
 }
 
 var File_internal_protocol_pb_partition_proto protoreflect.FileDescriptor
@@ -2863,7 +2926,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12*\n" +
 	"\x04role\x18\x03 \x01(\x0e2\x16.telwick.internal.RoleR\x04role\x12$\n" +
-	"\x0eis_forced_lost\x18\x04 \x01(\bR\fisForcedLost\"\xa7\x03\n" +
+	"\x0eis_forced_lost\x18\x04 \x01(\bR\fisForcedLost\"\xeb\x03\n" +
 	"\n" +
 	"Descriptor\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x14\n" +
@@ -2879,7 +2942,12 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"isReadOnly\x12@\n" +
 	"\n" +
 	"recoveries\x182 \x03(\v2 .telwick.internal.RecoveryRecordR\n" +
-	"recoveries\"r\n" +
+	"recoveries\x12B\n" +
+	"\rfailed_checks\x18- \x03(\v2\x1d.telwick.internal.FailedCheckR\ffailedChecks\"@\n" +
+	"\vFailedCheck\x12\x1d\n" +
+	"\n" +
+	"clean_time\x18\x01 \x01(\x03R\tcleanTime\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\"r\n" +
 	"\x0eRecoveryRecord\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x04R\btimeline\x12\x12\n" +
 	"\x04time\x18\x02 \x01(\x03R\x04time\x120\n" +
@@ -3124,7 +3192,7 @@ func file_internal_protocol_pb_partition_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_pb_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_protocol_pb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 31)
+var file_internal_protocol_pb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_protocol_pb_partition_proto_goTypes = []any{
 	(Role)(0),                     // 0: telwick.internal.Role
 	(Quorum)(0),                   // 1: telwick.internal.Quorum
@@ -3133,77 +3201,79 @@ var file_internal_protocol_pb_partition_proto_goTypes = []any{
 	(HeadVerdict)(0),              // 4: telwick.internal.HeadVerdict
 	(*Member)(nil),                // 5: telwick.internal.Member
 	(*Descriptor)(nil),            // 6: telwick.internal.Descriptor
-	(*RecoveryRecord)(nil),        // 7: telwick.internal.RecoveryRecord
-	(*Move)(nil),                  // 8: telwick.internal.Move
-	(*Route)(nil),                 // 9: telwick.internal.Route
-	(*Error)(nil),                 // 10: telwick.internal.Error
-	(*NodeProcess)(nil),           // 11: telwick.internal.NodeProcess
-	(*Mutation)(nil),              // 12: telwick.internal.Mutation
-	(*WriteRequest)(nil),          // 13: telwick.internal.WriteRequest
-	(*Run)(nil),                   // 14: telwick.internal.Run
-	(*Watermark)(nil),             // 15: telwick.internal.Watermark
-	(*WriteResponse)(nil),         // 16: telwick.internal.WriteResponse
-	(*GetRequest)(nil),            // 17: telwick.internal.GetRequest
-	(*GetResult)(nil),             // 18: telwick.internal.GetResult
-	(*GetResponse)(nil),           // 19: telwick.internal.GetResponse
-	(*PageRequest)(nil),           // 20: telwick.internal.PageRequest
-	(*ChangeRequest)(nil),         // 21: telwick.internal.ChangeRequest
-	(*ChangeClaim)(nil),           // 22: telwick.internal.ChangeClaim
-	(*KnownSymbols)(nil),          // 23: telwick.internal.KnownSymbols
-	(*PageHeader)(nil),            // 24: telwick.internal.PageHeader
-	(*CachedInterval)(nil),        // 25: telwick.internal.CachedInterval
-	(*SplitRequest)(nil),          // 26: telwick.internal.SplitRequest
-	(*SplitResponse)(nil),         // 27: telwick.internal.SplitResponse
-	(*MoveRequest)(nil),           // 28: telwick.internal.MoveRequest
-	(*ReadOnlyRequest)(nil),       // 29: telwick.internal.ReadOnlyRequest
-	(*TransferLeaderRequest)(nil), // 30: telwick.internal.TransferLeaderRequest
-	(*PartitionRequest)(nil),      // 31: telwick.internal.PartitionRequest
-	(*ReplicaReport)(nil),         // 32: telwick.internal.ReplicaReport
-	(*ReplicaChecksum)(nil),       // 33: telwick.internal.ReplicaChecksum
-	(*CheckResponse)(nil),         // 34: telwick.internal.CheckResponse
-	(*Empty)(nil),                 // 35: telwick.internal.Empty
-	(CutFailure)(0),               // 36: telwick.internal.CutFailure
-	(*LockChange)(nil),            // 37: telwick.internal.LockChange
-	(*GrantRequest)(nil),          // 38: telwick.internal.GrantRequest
-	(*WriteLock)(nil),             // 39: telwick.internal.WriteLock
+	(*FailedCheck)(nil),           // 7: telwick.internal.FailedCheck
+	(*RecoveryRecord)(nil),        // 8: telwick.internal.RecoveryRecord
+	(*Move)(nil),                  // 9: telwick.internal.Move
+	(*Route)(nil),                 // 10: telwick.internal.Route
+	(*Error)(nil),                 // 11: telwick.internal.Error
+	(*NodeProcess)(nil),           // 12: telwick.internal.NodeProcess
+	(*Mutation)(nil),              // 13: telwick.internal.Mutation
+	(*WriteRequest)(nil),          // 14: telwick.internal.WriteRequest
+	(*Run)(nil),                   // 15: telwick.internal.Run
+	(*Watermark)(nil),             // 16: telwick.internal.Watermark
+	(*WriteResponse)(nil),         // 17: telwick.internal.WriteResponse
+	(*GetRequest)(nil),            // 18: telwick.internal.GetRequest
+	(*GetResult)(nil),             // 19: telwick.internal.GetResult
+	(*GetResponse)(nil),           // 20: telwick.internal.GetResponse
+	(*PageRequest)(nil),           // 21: telwick.internal.PageRequest
+	(*ChangeRequest)(nil),         // 22: telwick.internal.ChangeRequest
+	(*ChangeClaim)(nil),           // 23: telwick.internal.ChangeClaim
+	(*KnownSymbols)(nil),          // 24: telwick.internal.KnownSymbols
+	(*PageHeader)(nil),            // 25: telwick.internal.PageHeader
+	(*CachedInterval)(nil),        // 26: telwick.internal.CachedInterval
+	(*SplitRequest)(nil),          // 27: telwick.internal.SplitRequest
+	(*SplitResponse)(nil),         // 28: telwick.internal.SplitResponse
+	(*MoveRequest)(nil),           // 29: telwick.internal.MoveRequest
+	(*ReadOnlyRequest)(nil),       // 30: telwick.internal.ReadOnlyRequest
+	(*TransferLeaderRequest)(nil), // 31: telwick.internal.TransferLeaderRequest
+	(*PartitionRequest)(nil),      // 32: telwick.internal.PartitionRequest
+	(*ReplicaReport)(nil),         // 33: telwick.internal.ReplicaReport
+	(*ReplicaChecksum)(nil),       // 34: telwick.internal.ReplicaChecksum
+	(*CheckResponse)(nil),         // 35: telwick.internal.CheckResponse
+	(*Empty)(nil),                 // 36: telwick.internal.Empty
+	(CutFailure)(0),               // 37: telwick.internal.CutFailure
+	(*LockChange)(nil),            // 38: telwick.internal.LockChange
+	(*GrantRequest)(nil),          // 39: telwick.internal.GrantRequest
+	(*WriteLock)(nil),             // 40: telwick.internal.WriteLock
 }
 var file_internal_protocol_pb_partition_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.Member.role:type_name -> telwick.internal.Role
 	5,  // 1: telwick.internal.Descriptor.members:type_name -> telwick.internal.Member
-	8,  // 2: telwick.internal.Descriptor.move:type_name -> telwick.internal.Move
-	7,  // 3: telwick.internal.Descriptor.recoveries:type_name -> telwick.internal.RecoveryRecord
-	1,  // 4: telwick.internal.RecoveryRecord.quorum:type_name -> telwick.internal.Quorum
-	6,  // 5: telwick.internal.Route.partition:type_name -> telwick.internal.Descriptor
-	2,  // 6: telwick.internal.Error.code:type_name -> telwick.internal.Code
-	9,  // 7: telwick.internal.Error.routes:type_name -> telwick.internal.Route
-	11, // 8: telwick.internal.Error.later_process:type_name -> telwick.internal.NodeProcess
-	36, // 9: telwick.internal.Error.cut_failure:type_name -> telwick.internal.CutFailure
-	3,  // 10: telwick.internal.Mutation.condition:type_name -> telwick.internal.Condition
-	12, // 11: telwick.internal.WriteRequest.mutations:type_name -> telwick.internal.Mutation
-	14, // 12: telwick.internal.WriteRequest.run:type_name -> telwick.internal.Run
-	37, // 13: telwick.internal.WriteRequest.lock_change:type_name -> telwick.internal.LockChange
-	38, // 14: telwick.internal.WriteRequest.grant_request:type_name -> telwick.internal.GrantRequest
-	15, // 15: telwick.internal.WriteResponse.watermark:type_name -> telwick.internal.Watermark
-	18, // 16: telwick.internal.GetResponse.results:type_name -> telwick.internal.GetResult
-	15, // 17: telwick.internal.GetResponse.watermark:type_name -> telwick.internal.Watermark
-	39, // 18: telwick.internal.GetResponse.locks:type_name -> telwick.internal.WriteLock
-	4,  // 19: telwick.internal.GetResponse.head_verdict:type_name -> telwick.internal.HeadVerdict
-	23, // 20: telwick.internal.PageRequest.known_symbols:type_name -> telwick.internal.KnownSymbols
-	21, // 21: telwick.internal.PageRequest.changes:type_name -> telwick.internal.ChangeRequest
-	10, // 22: telwick.internal.PageHeader.error:type_name -> telwick.internal.Error
-	9,  // 23: telwick.internal.PageHeader.routes:type_name -> telwick.internal.Route
-	15, // 24: telwick.internal.PageHeader.watermark:type_name -> telwick.internal.Watermark
-	25, // 25: telwick.internal.PageHeader.cached_intervals:type_name -> telwick.internal.CachedInterval
-	22, // 26: telwick.internal.PageHeader.changes:type_name -> telwick.internal.ChangeClaim
-	9,  // 27: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
-	9,  // 28: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
-	9,  // 29: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
-	33, // 30: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	9,  // 2: telwick.internal.Descriptor.move:type_name -> telwick.internal.Move
+	8,  // 3: telwick.internal.Descriptor.recoveries:type_name -> telwick.internal.RecoveryRecord
+	7,  // 4: telwick.internal.Descriptor.failed_checks:type_name -> telwick.internal.FailedCheck
+	1,  // 5: telwick.internal.RecoveryRecord.quorum:type_name -> telwick.internal.Quorum
+	6,  // 6: telwick.internal.Route.partition:type_name -> telwick.internal.Descriptor
+	2,  // 7: telwick.internal.Error.code:type_name -> telwick.internal.Code
+	10, // 8: telwick.internal.Error.routes:type_name -> telwick.internal.Route
+	12, // 9: telwick.internal.Error.later_process:type_name -> telwick.internal.NodeProcess
+	37, // 10: telwick.internal.Error.cut_failure:type_name -> telwick.internal.CutFailure
+	3,  // 11: telwick.internal.Mutation.condition:type_name -> telwick.internal.Condition
+	13, // 12: telwick.internal.WriteRequest.mutations:type_name -> telwick.internal.Mutation
+	15, // 13: telwick.internal.WriteRequest.run:type_name -> telwick.internal.Run
+	38, // 14: telwick.internal.WriteRequest.lock_change:type_name -> telwick.internal.LockChange
+	39, // 15: telwick.internal.WriteRequest.grant_request:type_name -> telwick.internal.GrantRequest
+	16, // 16: telwick.internal.WriteResponse.watermark:type_name -> telwick.internal.Watermark
+	19, // 17: telwick.internal.GetResponse.results:type_name -> telwick.internal.GetResult
+	16, // 18: telwick.internal.GetResponse.watermark:type_name -> telwick.internal.Watermark
+	40, // 19: telwick.internal.GetResponse.locks:type_name -> telwick.internal.WriteLock
+	4,  // 20: telwick.internal.GetResponse.head_verdict:type_name -> telwick.internal.HeadVerdict
+	24, // 21: telwick.internal.PageRequest.known_symbols:type_name -> telwick.internal.KnownSymbols
+	22, // 22: telwick.internal.PageRequest.changes:type_name -> telwick.internal.ChangeRequest
+	11, // 23: telwick.internal.PageHeader.error:type_name -> telwick.internal.Error
+	10, // 24: telwick.internal.PageHeader.routes:type_name -> telwick.internal.Route
+	16, // 25: telwick.internal.PageHeader.watermark:type_name -> telwick.internal.Watermark
+	26, // 26: telwick.internal.PageHeader.cached_intervals:type_name -> telwick.internal.CachedInterval
+	23, // 27: telwick.internal.PageHeader.changes:type_name -> telwick.internal.ChangeClaim
+	10, // 28: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
+	10, // 29: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
+	10, // 30: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
+	34, // 31: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_partition_proto_init() }
@@ -3220,7 +3290,7 @@ func file_internal_protocol_pb_partition_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_partition_proto_rawDesc), len(file_internal_protocol_pb_partition_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   31,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
