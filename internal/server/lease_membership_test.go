@@ -74,6 +74,7 @@ func TestAddedNodesThatHoldTheDataOutlastTheInitialOnes(t *testing.T) {
 			c.movePartition(c.partitionID, initialID, c.addNode())
 		}
 		time.Sleep(15 * time.Second)
+		c.writeRecords() // The client, whose endpoints stop, learns of the added nodes.
 		c.stopNodes(c.voterIDs...)
 		c.requireServingAfterLeases()
 	})

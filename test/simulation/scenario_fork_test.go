@@ -152,7 +152,7 @@ func (i *injector) recoverForks(before *admin.Status, isKeyForked bool) error {
 	if !isReported {
 		return nil
 	}
-	if _, err := i.recoverCluster(i.t.Context(), i.machines, admin.RecoverOptions{Confirm: i.acceptOnlyAbsent(before)}); err != nil {
+	if err := i.recoverCluster(i.t.Context(), i.machines, admin.RecoverOptions{Confirm: i.acceptOnlyAbsent(before)}); err != nil {
 		return fmt.Errorf("recover: %w", err)
 	}
 	return nil
