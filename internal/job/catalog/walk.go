@@ -80,7 +80,7 @@ func findEntries(ctx context.Context, rootPath string, root blob.Directory, firs
 			}
 		}
 		if len(level) == 0 { // The links come last, so that each export under the root has its own path.
-			level, links, dependents = append(links, dependents...), nil, nil
+			level, links, dependents = slices.Concat(links, dependents), nil, nil
 		}
 	}
 	for _, entry := range entries {
