@@ -225,3 +225,20 @@ func TestRecoveryLearnsOfAMoveFromTheTombstoneThatItLeft(t *testing.T) {
 		require.Equal(c, recordCount, c.countScannedRecords())
 	})
 }
+
+// The partition that names the node as a voter is replaced by one with another ID, which does not.
+func TestNodeThatLackedItsReplicaIsReadyAfterARecovery(t *testing.T) {
+	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+		addedID := c.spareIDs[3]
+		oldDisk, _ := c.captureImage(addedID)
+		c.movePartition(c.partitionID, c.voterIDs[0], addedID)
+		time.Sleep(5 * time.Second)
+		c.stopNodes(addedID, c.voterIDs[1])
+		c.nodes[addedID-1].config.FS, c.nodes[addedID-1].config.Markers = oldDisk, nil
+		c.restartOnDisks(c.voterIDs[2:], c.nodes[c.voterIDs[2]-1].disk)
+		c.startNodes(addedID)
+		require.Equal(c, []string{"lost"}, listQuorums(c.recoverCluster()))
+		c.waitForRepair()
+		c.waitForReadiness(c.nodes[addedID-1], http.StatusOK)
+	})
+}

@@ -72,3 +72,24 @@ func TestRecoverySucceedsWithoutAUsableMarker(t *testing.T) {
 		c.writeRecords()
 	})
 }
+
+// A run without the marker passes its fence by the answer of node 3, which then has its stamp, or by an exclusion of node 3, which the old disk has too.
+func TestMarkerInAnotherDirectoryVouchesForNoDiskBesideAnExclusion(t *testing.T) {
+	runMinorityLossCluster(t, func(c *recoveryCluster) {
+		node, markers := c.nodes[1], &lineage.MemoryMarkers{}
+		c.restartNode(2, func(node *testNode) { node.config.Markers = markers })
+		c.restartNode(3, func(node *testNode) { node.config.Markers = &lineage.MemoryMarkers{} })
+		c.stopNodes(3)
+		time.Sleep(10 * time.Second)
+		c.stopNodes(2)
+		oldDisk := c.copyDisk(node)
+		node.config.Markers = &lineage.MemoryMarkers{}
+		node.start()
+		_, err := c.store.Put(c.Context(), []byte(lostKey), nil)
+		require.NoError(c, err)
+		c.stopNodes(1, 2)
+		node.config.FS, node.config.Markers = oldDisk, markers
+		c.startNodes(2, 3)
+		require.NoError(c, c.findLostWrite())
+	})
+}

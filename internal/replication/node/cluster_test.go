@@ -120,14 +120,20 @@ func (c *testCluster) IsEvicted(nodeID uint64) bool {
 	return isEvicted == true
 }
 
-func (c *testCluster) ListNodes() []*pb.NodeRecord              { return c.records }
-func (c *testCluster) FindRoutes(position.Interval) []*pb.Route { return nil }
-func (c *testCluster) GetRoute(uint64) *pb.Route                { return c.directoryRoute.Load() }
-func (c *testCluster) GetSplitSize() int64                      { return c.splitSize.Load() }
-func (c *testCluster) IsBalancerOn() bool                       { return true }
-func (c *testCluster) GetFeatureLevel() feature.Level           { return feature.Level(c.featureLevel.Load()) }
-func (c *testCluster) GetWriteLatencyTarget() time.Duration     { return writepolicy.DefaultTarget }
-func (c *testCluster) GetCheckInterval() time.Duration          { return 10 * time.Minute }
+func (c *testCluster) ListNodes() []*pb.NodeRecord          { return c.records }
+func (c *testCluster) GetRoute(uint64) *pb.Route            { return c.directoryRoute.Load() }
+func (c *testCluster) GetSplitSize() int64                  { return c.splitSize.Load() }
+func (c *testCluster) IsBalancerOn() bool                   { return true }
+func (c *testCluster) GetFeatureLevel() feature.Level       { return feature.Level(c.featureLevel.Load()) }
+func (c *testCluster) GetWriteLatencyTarget() time.Duration { return writepolicy.DefaultTarget }
+func (c *testCluster) GetCheckInterval() time.Duration      { return 10 * time.Minute }
+
+func (c *testCluster) FindRoutes(interval position.Interval) []*pb.Route {
+	if route := c.directoryRoute.Load(); route.GetPartition().Interval().Overlaps(interval) {
+		return []*pb.Route{route}
+	}
+	return nil
+}
 
 func (c *testCluster) getTarget(nodeID uint64) wire.Target {
 	address, _ := c.FindAddress(nodeID)

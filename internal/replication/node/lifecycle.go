@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/fence"
@@ -322,6 +324,17 @@ func (m *lifecycleManager) observeRemovalNotice(route *pb.Route, splits []*pb.Sp
 	m.loop.routes.local.MergeRoutes([]*pb.Route{route})
 	r.group.ObserveRemovalNotice(route.Partition, splits)
 	m.loop.runEffects(r)
+}
+
+// hasMissingVoter first forgets the voters of the partitions that a recovery has replaced, which get no later descriptor.
+func (m *lifecycleManager) hasMissingVoter() bool {
+	missing := m.loop.replicas.missing
+	maps.DeleteFunc(missing, func(_ uint64, descriptor *pb.Descriptor) bool {
+		return !descriptor.IsSystem() && slices.ContainsFunc(m.loop.routes.findRoutesAt(descriptor.Interval().Start), func(route *pb.Route) bool {
+			return route.Partition.PartitionId != descriptor.PartitionId && route.Partition.Epoch > descriptor.Epoch
+		})
+	})
+	return len(missing) > 0
 }
 
 // trackMissingVoter notes a voter that waits for a snapshot, as after a restart on an old disk.

@@ -218,7 +218,7 @@ func (n *Node) IsReady() bool {
 	isReady, _ := callLoop(n.executor.ctx, n.executor, func(l *loop, done func(bool, error)) {
 		areReplicasReady := true
 		finish := func() {
-			isReady := areReplicasReady && !l.isDraining && !l.isConnecting() && len(l.replicas.missing) == 0
+			isReady := areReplicasReady && !l.isDraining && !l.isConnecting() && !l.lifecycle.hasMissingVoter()
 			l.replicas.wasReady = l.replicas.wasReady || isReady
 			done(isReady, nil)
 		}

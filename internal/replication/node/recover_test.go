@@ -423,3 +423,15 @@ func TestReplacedRecordsAreQuarantinedOnlyIfTheSnapshotLacksTheirWrites(t *testi
 		})
 	}
 }
+
+func TestMissingVoterOfAReplacedPartitionDoesNotDelayReadiness(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *testCluster) {
+		node, replaced, rebuilt := c.nodes[4], pb.NewDescriptor(7, position.All(), []uint64{1, 2, 4}), pb.NewDescriptor(8, position.All(), []uint64{1})
+		rebuilt.Epoch, rebuilt.Recoveries = 1<<pb.TimelineEpochBits, []*pb.RecoveryRecord{{Timeline: 1}}
+		time.Sleep(10 * time.Second)
+		node.ObserveDescriptors([]*pb.Descriptor{replaced})
+		require.False(t, node.IsReady())
+		c.directoryRoute.Store(&pb.Route{Partition: rebuilt})
+		require.True(t, node.IsReady())
+	})
+}
