@@ -107,3 +107,15 @@ Three tests passed without their fix:
 | `TestCopiedDataDirectoriesReopenOnDisksWithoutAFreeByte`, in 7 of 8 runs, and 3 of 4 with `195fd36` | A store of 45 MiB reopens without ballast, probably by removing obsolete files | The new test beside it. Without its check of the blocks, a node failed to reopen in 2 of 3 runs |
 
 The three new tests of witnesses wait for the renewal in the saved record. With a sleep in its place, each removal made the rebooted voter wait for the dead one for 60 s.
+
+## Versions and forks
+
+Each bug was planted in a copy of the tree, and 12 seeds ran its scenario with `-faults '^crash$'`. Without a bug, 16 seeds passed, with 15 forks among them. `scripts/check-planted-bugs` repeats four such bugs.
+
+| Planted bug | Seeds of 12 that fail |
+| --- | --- |
+| No version jump | 12 |
+| The jump depends only on the number of elections | 12 |
+| Terms count elections, and have no random bits | 6. The lost history must have an election |
+| Appends are not compared with committed entries | 10 |
+| A member ignores the notice of a fork | 12 |
