@@ -90,7 +90,7 @@ func TestClientsOfTheLastReleaseNoticeLostWritesAtEachLevel(t *testing.T) {
 					c.disks.SnapshotDisks(t)
 					c.waitUntilReady(t)
 					writeAndStartReaders()
-					c.restoreDisks(t, released)
+					c.restoreDisks(t)
 				case "recovery":
 					c.disks.LoseWrites(t, writeAndStartReaders)
 				}

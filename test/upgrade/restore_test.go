@@ -56,10 +56,10 @@ func (c restoreCluster) waitUntilReady(t *testing.T) {
 }
 
 // restoreDisks also raises the version counters above the lost values, so that only a head shows the loss.
-func (c restoreCluster) restoreDisks(t *testing.T, b build) {
+func (c restoreCluster) restoreDisks(t *testing.T) {
 	c.disks.RestoreDisks(t)
 	c.waitUntilReady(t)
-	c.importRecords(t, b, "later", 10*restoredRecordCount, 1)
+	c.importRecords(t, getRelease(t, release.Last), "later", 10*restoredRecordCount, 1)
 }
 
 // startReaders returns, for each kind of reader, a function that finishes it and reports whether it has noticed a restore.
@@ -122,7 +122,7 @@ func (c restoreCluster) fetchHTTPHistories(t *testing.T, issuer *localcluster.No
 	}
 }
 
-func (c restoreCluster) checkRestoreIsNoticed(t *testing.T, current build) {
+func (c restoreCluster) checkRestoreIsNoticed(t *testing.T) {
 	readers := c.startReaders(t)
 	var httpChecks []func(int)
 	for _, issuer := range c.Nodes() {
@@ -130,7 +130,7 @@ func (c restoreCluster) checkRestoreIsNoticed(t *testing.T, current build) {
 		requireStatus(http.StatusOK)
 		httpChecks = append(httpChecks, requireStatus)
 	}
-	c.restoreDisks(t, current)
+	c.restoreDisks(t)
 	for name, hasNoticedRestore := range readers {
 		assert.True(t, hasNoticedRestore(), name)
 	}
@@ -167,11 +167,11 @@ func TestReadersNoticeARestoreOfDataOfTheFirstRelease(t *testing.T) {
 		require.NoError(t, err)
 		return !slices.ContainsFunc(watermarks, func(w watermark.Watermark) bool { return !w.IsHeadShared })
 	})
-	c.checkRestoreIsNoticed(t, current)
+	c.checkRestoreIsNoticed(t)
 }
 
 // startMixedCluster returns a cluster with upgradedCount nodes of this build, and writes that its snapshot lacks.
-func startMixedCluster(t *testing.T, upgradedCount int) (c restoreCluster, current build) {
+func startMixedCluster(t *testing.T, upgradedCount int) (c restoreCluster) {
 	released, current := getBuilds(t)
 	c = newRestoreCluster(startCluster(t, released))
 	c.importRecords(t, released, "kept", restoredRecordCount, 1)
@@ -181,19 +181,19 @@ func startMixedCluster(t *testing.T, upgradedCount int) (c restoreCluster, curre
 	c.disks.SnapshotDisks(t)
 	c.waitUntilReady(t)
 	c.importRecords(t, released, "lost", restoredRecordCount, 1)
-	return c, current
+	return c
 }
 
 func TestReadersNoticeARestoreBesideNodesOfTheRelease(t *testing.T) {
 	t.Parallel()
-	c, current := startMixedCluster(t, 1)
-	c.checkRestoreIsNoticed(t, current)
+	c := startMixedCluster(t, 1)
+	c.checkRestoreIsNoticed(t)
 }
 
 func TestReadersNoticeARestoreOfPartitionsWithoutAnUpgradedReplica(t *testing.T) {
 	t.Parallel()
-	c, current := startMixedCluster(t, 0)
-	c.checkRestoreIsNoticed(t, current)
+	c := startMixedCluster(t, 0)
+	c.checkRestoreIsNoticed(t)
 }
 
 func TestFindRollbacksReportsTheLossOfWritesThatAnOldReplicaServedDuringTheScan(t *testing.T) {
@@ -224,7 +224,7 @@ func TestFindRollbacksReportsTheLossOfWritesThatAnOldReplicaServedDuringTheScan(
 		checkpoint = page.Checkpoint()
 		return nil
 	}))
-	c.restoreDisks(t, current)
+	c.restoreDisks(t)
 	intervals, err := store.FindRollbacks(t.Context(), checkpoint)
 	require.NoError(t, err)
 	require.NotEmpty(t, lostPositions)
