@@ -48,7 +48,8 @@ Any set is then safe, so the choice is about availability alone:
 | Count a node after some minutes | Added nodes that hold nothing, and stop together later |
 | Count a node once it holds a replica | Containers that each live long enough to get one |
 | Drop every member that is down | The guard: of three nodes, one that is down for a while leaves two members, and either can then renew alone |
-| **Count it once it holds a replica, in place of one member that is down** | None of these |
+| Count it once it holds a replica, in place of one member that is down | The simulation: the only node of a third zone was empty, so the present members were one zone, and one absent node of four needed a new cluster ID |
+| **Count it after 5 s, in place of one member that is down, unless most members would then hold no data** | None of these |
 
 A change needs a majority of the former set, which half of an even cluster never is. So it is also confirmed if the nodes that lack it hold no replica. The model has no data, and does not cover that rule.
 

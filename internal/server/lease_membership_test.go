@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/server"
 )
 
 // requireServingAfterLeases requires that every partition serves once a lease without renewals would have ended.
@@ -43,7 +46,7 @@ func TestSuccessiveContainersOfOneMachineEndNoLease(t *testing.T) {
 				c.stopNodes(3)
 				for index := range 6 {
 					containerID := c.addNode()
-					if lifetime > 5*time.Second { // Such a container holds a replica, and so counts.
+					if lifetime > 5*time.Second { // Such a container counts for leases.
 						c.movePartition(c.fetchStatus().Partitions[index].ID, 3, containerID)
 					}
 					time.Sleep(lifetime)
@@ -110,4 +113,19 @@ func (c *recoveryCluster) moveReplicasTo(nodeIDs []uint64) {
 		}
 	}
 	c.voterIDs = nodeIDs
+}
+
+func TestAddedNodeWithoutDataCountsForTheGuard(t *testing.T) {
+	zones := []string{"a", "a", "c"}
+	synctest.Test(t, func(t *testing.T) {
+		c := &powerCutCluster{recoveryCluster: &recoveryCluster{testCluster: startClusterOfSize(t, 3, 1, func(config *server.Config) {
+			config.Zone, zones = zones[0], zones[1:]
+		})}}
+		require.NoError(t, c.admin.SetSetting(t.Context(), "balancer", "off"))
+		c.restartNode(c.addNode(), func(node *testNode) { node.config.Zone = "b" })
+		time.Sleep(10 * time.Second)
+		c.rebootNodes([]uint64{1, 2, 3, 4}, []uint64{1, 2, 4})
+		_, err := c.admin.RecoverCluster(t.Context(), admin.RecoverOptions{})
+		require.NoError(t, err, "the present nodes are in two zones")
+	})
 }

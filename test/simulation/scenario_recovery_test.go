@@ -33,6 +33,7 @@ func (i *injector) checkRecoveryUnderFaults() error {
 	if err != nil {
 		return err
 	}
+	time.Sleep(8 * time.Second) // A node that has just joined then counts for the guard.
 	absent := i.pickVoters(before)[0]
 	present := i.listOtherMachines(absent)
 	i.restartAllButOne(absent, pick(i.random, (*machine).cutPower, (*machine).terminateAndReboot))

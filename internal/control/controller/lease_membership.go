@@ -66,27 +66,39 @@ func (c *Controller) isMembershipConfirmedLocked(membership *pb.LeaseMembership,
 		(membership.CanRenew(hasStored) && !slices.ContainsFunc(slices.Collect(maps.Keys(mapHolders())), lacksMembership))
 }
 
-// chooseLeaseMembersLocked returns the successor of the set memberIDs. Any choice is safe. This one counts
-// each machine once, so that the former identities of one machine cannot become half of the cluster.
+// chooseLeaseMembersLocked returns the successor of the set memberIDs. Any choice is safe. With this one, neither
+// the former identities of one machine nor added nodes without data become most of the cluster.
 func (c *Controller) chooseLeaseMembersLocked(memberIDs []uint64, mapHolders func() map[uint64]bool) pb.LeaseSet {
-	var upMembers, downMembers []*pb.NodeRecord
-	addedCount := 0
+	var upMembers, downMembers, emptyCandidates []*pb.NodeRecord
+	// dataMargin is how many more of upMembers hold data than do not.
+	addedCount, dataMargin := 0, 0
 	for _, nodeID := range slices.Sorted(maps.Keys(c.nodes)) {
 		node := c.nodes[nodeID]
 		_, isMember := slices.BinarySearch(memberIDs, nodeID)
-		switch record := node.record; {
+		switch record, hasData := node.record, c.hasDataLocked(node); {
 		case record.IsLost() || record.IsReplaced:
+		case !isMember && (!record.IsActive() || record.IsDown || node.lastReportTime.Sub(node.upTime) < minMemberUptime || !node.hasReported):
+		case !isMember && !hasData:
+			emptyCandidates = append(emptyCandidates, record)
 		case !isMember:
-			if record.IsActive() && !record.IsDown && node.replicaCount > 0 && node.lastReportTime.Sub(node.upTime) >= minMemberUptime {
-				upMembers, addedCount = append(upMembers, record), addedCount+1
-			}
+			upMembers, addedCount, dataMargin = append(upMembers, record), addedCount+1, dataMargin+1
 		case record.IsDispensable() && !mapHolders()[nodeID]:
 		case record.IsDown:
 			downMembers = append(downMembers, record)
+		case hasData:
+			upMembers, dataMargin = append(upMembers, record), dataMargin+1
 		default:
-			upMembers = append(upMembers, record)
+			upMembers, dataMargin = append(upMembers, record), dataMargin-1
 		}
 	}
+	emptyCandidates = emptyCandidates[:min(len(emptyCandidates), max(dataMargin, 0))]
 	// An added node takes the position of one that is down. That one is added again when it returns.
-	return pb.NewLeaseSet(append(upMembers, downMembers[min(addedCount, len(downMembers)):]...))
+	downMembers = downMembers[min(addedCount+len(emptyCandidates), len(downMembers)):]
+	return pb.NewLeaseSet(slices.Concat(upMembers, emptyCandidates, downMembers))
+}
+
+// hasDataLocked reports whether the node had a replica of a data partition at its last report.
+func (c *Controller) hasDataLocked(node *nodeState) bool {
+	isSystemMember := c.table.GetRoute(pb.SystemPartitionID).GetPartition().FindMemberOnNode(node.record.Id) != nil
+	return node.replicaCount > 1 || (node.replicaCount == 1 && !isSystemMember)
 }
