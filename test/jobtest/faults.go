@@ -159,5 +159,7 @@ func (c *TestCluster) LoseWrites(t *testing.T, write func()) {
 		require.NoError(t, nodes[nodeID].Kill())
 	}
 	require.NoError(t, survivor.Start(t.Context()))
-	c.Run(t, 0, "cluster", "recover", "--yes")
+	command := c.NewCommand(t.Context(), "cluster", "recover", "--yes")
+	command.Path = survivor.Binary // An earlier release may have created the cluster.
+	StartCommand(t, command).WaitForExit(t, 0)
 }
