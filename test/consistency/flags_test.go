@@ -155,7 +155,7 @@ func TestExportThatLosesEveryCutStopsAndCanFinishWithOrWithoutOne(t *testing.T) 
 				serve(response, request)
 			})
 			arguments := []string{"export", "--output", location, "--format", format}
-			assert.Regexp(t, "10 cuts in a row were lost.*\n--allow-inconsistent", cluster.Run(t, 3, arguments...).Stderr)
+			assert.Regexp(t, "10 in a row were lost.*was deleted.*\n--allow-inconsistent", cluster.Run(t, 3, arguments...).Stderr)
 			server.SetFault(nil)
 			cluster.ChangeRecords(t, records, 5)
 			cluster.Run(t, 0, append(arguments, flags...)...)
@@ -200,7 +200,7 @@ func TestExportWithoutTheSystemPartitionNeedsAllowInconsistent(t *testing.T) {
 	inconsistent, resumed := newLocation(t), newLocation(t)
 	runExport(0, inconsistent, "--allow-inconsistent")
 	assert.Len(t, jobtest.ReadState(t, inconsistent), len(keys))
-	assert.Regexp(t, "no cut can be made: .+\n--allow-inconsistent", runExport(3, resumed))
+	assert.Regexp(t, "the export has no cut: .+\n--allow-inconsistent", runExport(3, resumed))
 	assert.False(t, jobtest.OpenExport(t, resumed).IsFinished())
 
 	for _, nodeID := range stoppedIDs {

@@ -30,4 +30,7 @@ func TestRestoreThatLosesOnlyWritesOfTheUpdateFailsTheExport(t *testing.T) {
 	cluster.RestoreDisks(t)
 	assert.Contains(t, export.Start(t, 1).WaitForExit(t, 3).Stderr, "restore of every disk")
 	assert.NotEmpty(t, export.ListNames(t, jobtest.UpdateFiles), "they are the only copy of the lost writes")
+	assert.Empty(t, cluster.ReadRecords(t).SelectPrefix("key"))
+	cluster.Run(t, 0, "import", export.Location, "--allow-partial", "--if-absent")
+	assert.NotEmpty(t, cluster.ReadRecords(t).SelectPrefix("key"))
 }

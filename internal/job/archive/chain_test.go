@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -10,15 +11,22 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// The stored chain has a catch-up, then an increment with deleted keys, and then one with unchanged versions.
+// "chain" has a catch-up, then an increment with deleted keys, and then one with unchanged versions. In "updates",
+// a full export and its increment have each lost their cut, and a further increment has stopped after its update.
 func TestStoredChainOpens(t *testing.T) {
 	for night, expected := range map[string]map[string]string{
-		"0": {"a": "0", "b": "0", "c": "0", "d": "0", "e": "0", "f": "0"},
-		"1": {"b": "1", "c": "0", "d": "0", "e": "0", "f": "0"},
-		"2": {"b": "1", "d": "2", "e": "0", "f": "0"},
+		"updates/0":          {"b": "1", "c": "0", "d": "0", "e": "0", "f": "0", "g": "1"},
+		"updates/1":          {"b": "1", "d": "2", "e": "0", "f": "0", "g": "1"},
+		"updates/unfinished": {"b": "1", "d": "2", "e": "3", "f": "3", "g": "1"},
+		"chain/0":            {"a": "0", "b": "0", "c": "0", "d": "0", "e": "0", "f": "0"},
+		"chain/1":            {"b": "1", "c": "0", "d": "0", "e": "0", "f": "0"},
+		"chain/2":            {"b": "1", "d": "2", "e": "0", "f": "0"},
 	} {
-		export, err := OpenComplete(t.Context(), "testdata/chain/"+night, time.Minute)
+		export, err := Open(t.Context(), "testdata/"+night, time.Minute)
 		require.NoError(t, err)
+		isFinished := night != "updates/unfinished"
+		assert.Equal(t, isFinished, export.CheckComplete() == nil, night)
+		assert.Equal(t, isFinished && strings.HasPrefix(night, "updates/"), export.IsConsistent, night)
 		records, cursor := map[string]string{}, export.NewCursor(position.All())
 		for row, err := cursor.Next(t.Context()); row != nil || err != nil; row, err = cursor.Next(t.Context()) {
 			require.NoError(t, err)

@@ -84,6 +84,8 @@ type exporter struct {
 	silence   silenceDetector
 	// updateCount counts the updates that the process has planned.
 	updateCount int
+	// lastCutLoss is the error with which the process last lost a cut, or nil.
+	lastCutLoss error
 	result      ExportResult
 }
 

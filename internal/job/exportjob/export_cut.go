@@ -33,7 +33,7 @@ const (
 
 // newCutError has the exit code 3, whatever the code of cause.
 func newCutError(cause error) error {
-	return errors.New("no cut can be made: " + cause.Error() + "\n" + inconsistentAdvice)
+	return errors.New("the export has no cut: " + cause.Error() + "\n" + inconsistentAdvice)
 }
 
 // fetchNamedCut returns the cut of --cut.

@@ -40,6 +40,7 @@ func (w *partWriter) writePart(ctx context.Context) (*archive.Manifest, error) {
 		case !isReplaceableCutLoss(err, header.Cut):
 			return nil, err
 		default:
+			w.lastCutLoss = err
 			job.PrintNotice(w.options.Progress, "%v; the export continues, and ends with a new cut", err)
 		}
 	}

@@ -12,6 +12,7 @@ import (
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/continuity"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
 )
 
@@ -216,7 +217,8 @@ func (e *exporter) planUpdate(ctx context.Context, result *archive.Result) (err 
 	case e.options.CutID != "":
 		return job.NewInputError("%s has files that are not of --cut %s: choose a new --output", e.store, e.options.CutID)
 	case e.updateCount == maxUpdateCount:
-		return fmt.Errorf("%d cuts in a row were lost before their update was finished\n%s", maxUpdateCount, inconsistentAdvice)
+		return newCutError(fmt.Errorf("%d in a row were lost before their update was finished, which must take less than the setting max-cut-age: %w",
+			maxUpdateCount, cmp.Or(e.lastCutLoss, kvclient.ErrCutLost)))
 	case !e.options.AllowInconsistent:
 		if cut, err = e.createCut(ctx, true); err != nil {
 			return newCutError(err)
