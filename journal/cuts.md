@@ -32,6 +32,9 @@ A prototype of 272 lines on five processes, with 32 moving records, splits, move
 
 Its write p99 on three nodes with 48 replicas each was 8.5 ms without cuts, 8.5 ms with one every 5 s, and 10.2 ms with one every second. With 256 replicas, it was 11.6, 11.1 and 15.8 ms. So pauses have a budget.
 
+The model assumes that a leader's log has every committed entry. After disks are restored across a split, a leader can lack that split, and then refuses reads and writes. The first version let it log a cut,
+which returned its outdated records as a valid state. A pin is a read, so it now has the condition of a read barrier (`TestLeaderWithAnOutdatedLogMakesNoCut`, which failed before).
+
 ## Pins
 
 | Option | Why not, or why |

@@ -197,7 +197,7 @@ type cutRouter struct {
 func (f *pageFetch) routeToPins(ctx context.Context, e *exchange[pageReply]) {
 	f.cutID, _ = parseCutID(f.options.Cut) // The options are valid.
 	router, send := &cutRouter{cutLocator: f.client.getCutLocator(f.cutID), from: f.interval.Start, state: e.state}, e.send
-	e.isOfCut, e.locate = true, func() (*pb.Route, error) { return router.locate(ctx) }
+	e.locate = func() (*pb.Route, error) { return router.locate(ctx) }
 	e.send = func(partitionID uint64, target wire.Target, done func(pageReply, error)) wire.StartedCall {
 		return send(partitionID, target, func(reply pageReply, err error) {
 			router.recordResult(target.NodeID, err)

@@ -109,8 +109,6 @@ type exchange[Response reply] struct {
 	state  *retryState
 	// isLarge is true for a request that is costly to send twice.
 	isLarge bool
-	// isOfCut is true for a page of a cut, which may precede a recovery.
-	isOfCut bool
 	// locate returns the current route, which is nil if none is known, or errMultiplePartitions.
 	locate func() (*pb.Route, error)
 	// send starts one attempt, and calls done exactly once.
@@ -149,9 +147,6 @@ func (e *exchange[Response]) run(ctx context.Context) (response Response, err er
 			attempt := e.finishAttempt(result)
 			if result.err == nil {
 				e.watermark, result.err = decodeWatermark(result.response.GetWatermark(), attempt)
-			}
-			if result.err == nil && e.isOfCut {
-				return result.response, nil
 			}
 			if result.err == nil {
 				e.observeLeader(attempt)

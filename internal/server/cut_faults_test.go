@@ -185,3 +185,13 @@ func TestNewControllerTellsTheNodesOfADeletion(t *testing.T) {
 		require.Zero(t, c.sumMetric("telwick_cut_pins"))
 	})
 }
+
+func TestLeaderWithAnOutdatedLogMakesNoCut(t *testing.T) {
+	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+		c.restoreVotersAcrossSplit()
+		c.waitForOutdatedLog()
+		_, err := c.store.CreateCut(c.Context(), kvclient.CutOptions{})
+		require.ErrorIs(c, err, kvclient.ErrCutUnavailable)
+		require.ErrorContains(c, err, "has no leader")
+	})
+}

@@ -14,7 +14,7 @@ type pauseState struct {
 
 // CanLogCut reports whether the entry of a cut would probably commit, and cover the group's whole span.
 func (g *Group) CanLogCut() bool {
-	return g.isEstablishedLeader() && !g.isTransferringLeadership() && len(g.changes.waiting) == 0
+	return g.canConfirmReads() && !g.isTransferringLeadership() && len(g.changes.waiting) == 0
 }
 
 // PauseProposals keeps writes queued until ResumeProposals. It reports false, and does nothing, unless the replica leads.
@@ -28,8 +28,9 @@ func (g *Group) PauseProposals() (isPaused bool) {
 //
 // In a later term it must not: another leader, which was not paused, may have added entries since the decision.
 func (g *Group) ProposeCut(pauseID uint64) (isProposed bool) {
-	// A split before the entry would leave its right side without a pin, which the controller would learn much later.
-	if len(g.changes.waiting) > 0 {
+	// A pin is a read, so a leader whose log may be outdated makes none. And a split before the entry
+	// would leave its right side without a pin, which the controller would learn much later.
+	if !g.canConfirmReads() || len(g.changes.waiting) > 0 {
 		return false
 	}
 	if !g.pause.isPaused || g.getLeaderTerm() != g.pause.term || g.proposeControl(&pb.Command{CutPauseId: pauseID}) != nil {
