@@ -44,6 +44,10 @@ The prototype's model had its own copy of the rules, no joint configurations and
 | A move, one write, one election | 687,134 | 997,436 |
 | A split and a move, one write | 1,252,993 | 1,442,076 |
 | A restored disk, a split, one write, one election | 274,306 | 33,884 |
+| A restored disk and a move (`-deep`) | 19,883,487 | 2,883,204 |
+
+The two other `-deep` scenarios have not been run to their end. The search and the scripts each caught all four hand-made mutations of the planner: ignoring the start bound,
+preferring the higher epoch, counting nodes in place of replicas, and not tying the sides of a split together.
 
 `BenchmarkPlan` plans 100,000 partitions on 1,000 nodes in about 0.9 s of CPU time, most of it in decoding and finding bounds. Skipping the descriptors that the directory already has changed little, and was reverted.
 
@@ -54,5 +58,7 @@ The prototype's model had its own copy of the rules, no joint configurations and
 - **A learner beside a restored voter counted as `present`.** The learner had applied entries that neither present voter had, which proves a rollback. A converted test of a lost move found that.
 - **A disk with a damaged log end never served after its recovery.** The log kept that evidence until its next write, so the restart that activates a plan counted as a second restore.
 - **Two rebuilt sides overwrote each other's quarantined copy,** because both were named after the replaced replica and the same millisecond.
+- **A replica that differed from the others was left as unowned records,** so the repair's snapshot replaced them without a quarantined copy. It is now a retained span with `is_different`.
+- **A voter that lacked its replica of a replaced partition stayed unready,** waiting for a group that no longer exists.
 - Two defects that were planted in the model are none. Counting only the old voters of a joint configuration is safe, since the entry that ends it needs them too. So is counting a retained span towards the quorum of its own
   former partition with three voters, since the split that it missed was committed by the other two. The planner does neither.

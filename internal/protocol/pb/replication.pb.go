@@ -597,7 +597,9 @@ type RetainedSpan struct {
 	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	// That of the replica that last owned the records, with every request evicted.
-	State         *ReplicaState `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	State *ReplicaState `protobuf:"bytes,3,opt,name=state,proto3" json:"state,omitempty"`
+	// The records differed from those of the other replicas. No recovery continues from them, and they are quarantined before they are deleted.
+	IsDifferent   bool `protobuf:"varint,50,opt,name=is_different,json=isDifferent,proto3" json:"is_different,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -651,6 +653,13 @@ func (x *RetainedSpan) GetState() *ReplicaState {
 		return x.State
 	}
 	return nil
+}
+
+func (x *RetainedSpan) GetIsDifferent() bool {
+	if x != nil {
+		return x.IsDifferent
+	}
+	return false
 }
 
 // RetainedSpans holds disjoint spans.
@@ -1632,11 +1641,12 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\brequests\x18\x03 \x03(\v2\x1f.telwick.internal.RequestRecordR\brequests\x123\n" +
 	"\ahistory\x18\x04 \x01(\v2\x19.telwick.internal.HistoryR\ahistory\x121\n" +
 	"\x05locks\x18\x05 \x03(\v2\x1b.telwick.internal.WriteLockR\x05locks\x126\n" +
-	"\x06splits\x18\x06 \x01(\v2\x1e.telwick.internal.SplitEntriesR\x06splits\"l\n" +
+	"\x06splits\x18\x06 \x01(\v2\x1e.telwick.internal.SplitEntriesR\x06splits\"\x8f\x01\n" +
 	"\fRetainedSpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x124\n" +
-	"\x05state\x18\x03 \x01(\v2\x1e.telwick.internal.ReplicaStateR\x05state\"E\n" +
+	"\x05state\x18\x03 \x01(\v2\x1e.telwick.internal.ReplicaStateR\x05state\x12!\n" +
+	"\fis_different\x182 \x01(\bR\visDifferent\"E\n" +
 	"\rRetainedSpans\x124\n" +
 	"\x05spans\x18\x01 \x03(\v2\x1e.telwick.internal.RetainedSpanR\x05spans\"F\n" +
 	"\fSplitEntries\x126\n" +

@@ -89,8 +89,7 @@ func (a *planApplier) replayIfReplaced(replica storedReplica) error {
 	return a.replay(replica.state, isQuarantined && string(reason) != contradictionReason)
 }
 
-// replay applies the log of state, and those of the right sides of its splits. The wrong records of a different replica
-// are no retained span, so unless they continue, they are quarantined as unowned ones.
+// replay applies the log of state, and those of the right sides of its splits.
 func (a *planApplier) replay(state *statemachine.State, isDifferent bool) error {
 	partitionID := state.Descriptor().PartitionId
 	id := a.findLog(state.Descriptor())
@@ -130,8 +129,9 @@ func (a *planApplier) replay(state *statemachine.State, isDifferent bool) error 
 	if err != nil {
 		return err
 	}
-	if !state.Descriptor().IsSystem() && !isDifferent {
-		a.retained = append(a.retained, state.ExportRetainedSpan())
+	if !state.Descriptor().IsSystem() {
+		span := state.ExportRetainedSpan()
+		span.IsDifferent, a.retained = isDifferent, append(a.retained, span)
 	}
 	for _, right := range rightSides {
 		if err := a.replay(right, isDifferent); err != nil {
@@ -202,7 +202,7 @@ func (a *planApplier) findSource(rebuilt *pb.RebuiltInterval, data *storedData) 
 	}
 	for _, span := range data.retained {
 		// A span that a failed replay has left must not pass for the replica that had a quorum.
-		if rebuilt.Quorum != pb.Quorum_QUORUM_PRESENT && isSource(span.State.Partition, span.Interval()) {
+		if rebuilt.Quorum != pb.Quorum_QUORUM_PRESENT && !span.IsDifferent && isSource(span.State.Partition, span.Interval()) {
 			return statemachine.Import(span.State)
 		}
 	}

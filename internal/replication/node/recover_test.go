@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/telwick/telwick/internal/control/recoveryplan"
 	"github.com/telwick/telwick/internal/protocol/directory"
@@ -20,6 +21,7 @@ import (
 	"github.com/telwick/telwick/internal/protocol/simnet"
 	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/replication/lineage"
+	"github.com/telwick/telwick/internal/replication/raftlog"
 	"github.com/telwick/telwick/internal/replication/statemachine"
 	"github.com/telwick/telwick/internal/storage"
 	"github.com/telwick/telwick/position"
@@ -433,5 +435,81 @@ func TestMissingVoterOfAReplacedPartitionDoesNotDelayReadiness(t *testing.T) {
 		require.False(t, node.IsReady())
 		c.directoryRoute.Store(&pb.Route{Partition: rebuilt})
 		require.True(t, node.IsReady())
+	})
+}
+
+func TestReplacedReplicaThatDiffersIsQuarantinedAndNeverContinues(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		keys := c.putKeys("key", 10)
+		c.requireKeys(keys, 2, 3)
+		c.crashNode(1)
+		c.isolateNode(3)
+		_, err := callReplica(t.Context(), c.nodes[3].executor, firstPartitionID, func(l *loop, r *replica, done func(bool, error)) {
+			l.lifecycle.quarantineReplica(r, "it differs", func() { done(true, nil) })
+		})
+		require.NoError(t, err)
+		rebuilt := c.recoverWithout(nil)[0]
+		require.Equal(t, pb.Quorum_QUORUM_LOST, rebuilt.Quorum)
+		report, err := c.nodes[3].ReportSpans(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, report.Spans)
+		c.addReplicas(rebuilt, 3)
+		c.requireKeys(keys, 3)
+		names, err := c.nodes[3].disk.List("store/" + storage.QuarantineDirectory)
+		require.NoError(t, err)
+		require.NotEmpty(t, names)
+	})
+}
+
+// appendEntries adds normal entries with data to the log of the sealed or stopped first partition.
+func appendEntries(log *raftlog.Log, data ...[]byte) {
+	stored := log.OpenGroup(log.ListGroups()[0])
+	for _, encoded := range data {
+		lastIndex, _ := stored.LastIndex() // Neither call fails.
+		lastTerm, _ := stored.Term(lastIndex)
+		stored.Append(nil, []*raftpb.Entry{{Term: &lastTerm, Index: new(lastIndex + 1), Data: encoded}})
+	}
+}
+
+// restartWithEntries restarts nodeID, which is cut off, with further uncommitted entries.
+func (c *testCluster) restartWithEntries(nodeID uint64, data ...[]byte) {
+	c.crashNode(nodeID)
+	c.nodes[nodeID].beforeStart = func(config Config) { appendEntries(config.Log, data...) }
+	c.startNode(nodeID)
+	time.Sleep(time.Second)
+}
+
+func TestPlanFollowsEveryChangeOfTheDescriptorInALog(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		keys := c.isolateWithKeys()
+		midpoint, _ := position.All().FindMidpoint()
+		c.restartWithEntries(3, pb.Marshal(&pb.Command{FailedCheck: &pb.FailedCheck{Time: 1}}), pb.Marshal(&pb.Command{ReadOnly: &pb.ReadOnlyRequest{Epoch: 2, IsReadOnly: true}}),
+			pb.Marshal(&pb.Command{Split: &pb.Split{Epoch: 3, Position: midpoint.Encode(), RightPartitionId: 9}}))
+		rebuilt := c.recoverWithout([]uint64{1, 2})
+		require.Len(t, rebuilt, 2)
+		c.requireKeys(keys, 3)
+		for _, side := range rebuilt {
+			require.True(t, side.Partition.IsReadOnly)
+			require.Len(t, side.Partition.FailedChecks, 1)
+		}
+	})
+}
+
+func TestIntervalWhoseSourceCannotApplyItsLogWaitsForAnotherRecovery(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *testCluster) {
+		keys := c.isolateWithKeys()
+		c.crashNode(1)
+		c.markers[3] = &lineage.Marker{}
+		c.restartWithEntries(3, []byte("no command"))
+		c.sealNode(2)
+		first := c.recoverWithout(nil)[0]
+		require.Equal(t, pb.Quorum_QUORUM_PRESENT, first.Quorum)
+		require.Equal(t, uint64(3), getSourceID(first))
+		c.crashNode(3)
+		c.startNode(3)
+		require.Nil(t, c.getReport(3, first.Partition.PartitionId))
+		second := c.recoverWithout(nil, c.plan.ListRoutes()...)
+		require.Equal(t, pb.Quorum_QUORUM_LOST, second[0].Quorum)
+		c.requireRebuiltKeys(second, keys)
 	})
 }

@@ -166,7 +166,7 @@ func (p *replacement) copyReplacedSpans() error {
 	descriptor := p.installed.Descriptor()
 	for _, span := range p.retained.listSpans() {
 		former, overlap := span.State.Partition, span.Interval().Intersect(descriptor.Interval())
-		if overlap.IsEmpty() || !isFromBeforeRecovery(former, descriptor) || p.installed.HasWritesOf(statemachine.Import(span.State)) {
+		if overlap.IsEmpty() || !isFromBeforeRecovery(former, descriptor) || (!span.IsDifferent && p.installed.HasWritesOf(statemachine.Import(span.State))) {
 			continue
 		}
 		copied := storage.Span{Keyspace: storage.KeyspaceData, Interval: overlap}

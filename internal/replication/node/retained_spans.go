@@ -56,7 +56,7 @@ func subtractIntervals(spans []*pb.RetainedSpan, intervals []position.Interval) 
 	subtracted := position.NewSet(intervals...)
 	for _, span := range spans {
 		for _, interval := range subtracted.Complement(span.Interval()).Intervals() {
-			remaining = append(remaining, &pb.RetainedSpan{Start: interval.Start.Encode(), End: interval.End.Encode(), State: span.State})
+			remaining = append(remaining, &pb.RetainedSpan{Start: interval.Start.Encode(), End: interval.End.Encode(), State: span.State, IsDifferent: span.IsDifferent})
 		}
 	}
 	return remaining

@@ -105,6 +105,9 @@ func (r *spanReporter) buildReport() (*pb.SealReport, error) {
 		}
 	}
 	for _, retained := range data.retained {
+		if retained.IsDifferent {
+			continue
+		}
 		span := describeState(statemachine.Import(retained.State))
 		span.Start, span.End, span.State = retained.Start, retained.End, pb.SpanState_SPAN_STATE_RETAINED
 		r.addSpan(span)
