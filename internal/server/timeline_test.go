@@ -330,6 +330,20 @@ func TestMinorityWithAnUndecidedPlanContinuesOnlyAsANewCluster(t *testing.T) {
 	})
 }
 
+// The coordinator and node 4 fail, while nodes 2 and 3 keep running.
+func TestRunningHalfWithAnUndecidedPlanContinuesAsANewCluster(t *testing.T) {
+	runPowerCutCluster(t, nil, func(c *powerCutCluster) {
+		_, kill := c.startCommandUntil(1, testhook.RecoveryAfterStore)
+		kill()
+		synctest.Wait() // The others then store the plan too.
+		c.crashAtBreakpoint(1, 4)
+		time.Sleep(time.Minute)
+		require.True(c, c.isSealed(2) && c.isSealed(3))
+		_, err := c.admin.RecoverCluster(c.Context(), admin.RecoverOptions{AbandonsIntervals: true, CreatesCluster: true})
+		require.NoError(c, err)
+	})
+}
+
 func TestNodeThatMissesTheCommitAndALaterRecoverySetsItsDataAside(t *testing.T) {
 	runPowerCutCluster(t, nil, func(c *powerCutCluster) {
 		_, kill := c.startCommandUntil(3, testhook.RecoveryAfterVote)

@@ -10,10 +10,8 @@ import (
 	"time"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
-	"github.com/telwick/telwick/internal/control/loss"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
-	"github.com/telwick/telwick/position"
 )
 
 const (
@@ -41,51 +39,6 @@ type RecoverOptions struct {
 	Confirm func(*RecoveryResult) error
 	// OnStep, unless nil, receives the description of each new step.
 	OnStep func(step string)
-}
-
-// RecoveryResult describes a recovery, or its preview.
-type RecoveryResult struct {
-	AbsentNodeIDs []uint64 `json:"absent_node_ids"`
-	// Intervals holds the data intervals that are rebuilt or abandoned, in position order.
-	Intervals []RecoveredInterval `json:"intervals"`
-	// SystemQuorum is as RecoveredInterval.Quorum, and empty if the system partition is not rebuilt.
-	SystemQuorum string `json:"system_partition_quorum,omitempty"`
-	// NeedsNewClusterID is set in a preview whose absent nodes could still renew a lease.
-	NeedsNewClusterID bool `json:"needs_new_cluster_id,omitempty"`
-	// ClusterID is that of the present nodes after the recovery. A preview has none.
-	ClusterID string `json:"cluster_id,omitempty"`
-}
-
-// RecoveredInterval is an interval that a recovery rebuilds or abandons.
-type RecoveredInterval struct {
-	Start position.Position `json:"start"`
-	End   position.Position `json:"end"`
-	// Quorum is the name of a pb.Quorum.
-	Quorum string `json:"quorum"`
-	// The other fields are those of pb.RebuiltInterval. They are unknown if the coordinator has failed before it answered.
-	LastWriteTime          time.Time `json:"last_write_time,omitzero"`
-	UncommittedKeys        [][]byte  `json:"uncommitted_keys_base64,omitempty"`
-	UncommittedRecordCount uint64    `json:"uncommitted_record_count,omitempty"`
-}
-
-func describePlan(plan *pb.RecoveryPlan, absentNodeIDs []uint64) *RecoveryResult {
-	result := &RecoveryResult{AbsentNodeIDs: append([]uint64{}, absentNodeIDs...), Intervals: []RecoveredInterval{}}
-	for _, rebuilt := range plan.GetIntervals() {
-		if rebuilt.Partition.IsSystem() {
-			result.SystemQuorum = rebuilt.Quorum.Name()
-			continue
-		}
-		bounds := rebuilt.Partition.Interval()
-		interval := RecoveredInterval{
-			Start: bounds.Start, End: bounds.End, Quorum: rebuilt.Quorum.Name(),
-			UncommittedKeys: rebuilt.UncommittedKeys, UncommittedRecordCount: rebuilt.UncommittedRecordCount,
-		}
-		if rebuilt.LastWriteTime != 0 {
-			interval.LastWriteTime = time.UnixMilli(rebuilt.LastWriteTime).UTC()
-		}
-		result.Intervals = append(result.Intervals, interval)
-	}
-	return result
 }
 
 // recoveryCommand follows one recovery, which a node coordinates. See package recovery.
@@ -290,18 +243,6 @@ func (r *recoveryCommand) waitForTimeline(ctx context.Context, outcome *pb.Recov
 		err = newPendingError("the recovery is complete, but the cluster does not serve yet: %v", err)
 	}
 	return result, err
-}
-
-func (result *RecoveryResult) addRecorded(recoveries []loss.Recovery, planTime time.Time) {
-	for _, recorded := range recoveries {
-		switch {
-		case !recorded.Time.Equal(planTime):
-		case recorded.Kind == loss.KindSystemPartition:
-			result.SystemQuorum = recorded.Quorum
-		default:
-			result.Intervals = append(result.Intervals, RecoveredInterval{Start: recorded.Start, End: recorded.End, Quorum: recorded.Quorum})
-		}
-	}
 }
 
 // waitUntilTimelineServes returns the last status, which is nil if no node has answered.

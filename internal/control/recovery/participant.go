@@ -286,8 +286,12 @@ func (p *participant) run(ctx context.Context) error {
 	for takeover := (takeoverState{}); ctx.Err() == nil; {
 		p.lock.Lock()
 		silence := time.Since(*p.contactTime.Load())
-		if current := p.attempt.Load(); current != nil && !p.hasStored(current) && silence >= silenceTimeout {
-			p.leaveAttemptLocked(fmt.Sprintf("node %d, which coordinates it, is silent", current.coordinatorNodeID))
+		if current := p.attempt.Load(); current != nil && silence >= silenceTimeout {
+			if p.hasStored(current) {
+				p.attempt.Store(nil) // Only the stored change remains, as after a restart.
+			} else {
+				p.leaveAttemptLocked(fmt.Sprintf("node %d, which coordinates it, is silent", current.coordinatorNodeID))
+			}
 		}
 		exitErr, change, isIdle := p.exitErr, p.change.Load(), p.attempt.Load() == nil && p.change.Load() == nil
 		p.lock.Unlock()
