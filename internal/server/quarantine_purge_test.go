@@ -55,6 +55,21 @@ func TestDeletedValueLeavesQuarantinedDataWithinPurgeAfter(t *testing.T) {
 	}
 }
 
+// Without Pebble's files, only their keys tell the system partition's block files from the others.
+func TestSystemRecordsOfAStoreWithoutMetadataAreNoLostWrites(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		require.NoError(c, c.admin.SetSetting(c.Context(), "purge-after", shortPurgeAfter.String()))
+		require.NoError(c, c.admin.SetSetting(c.Context(), "dead-after", "10s"))
+		node, values := c.nodes[2], c.putTraceableValues()
+		time.Sleep(2 * shortPurgeAfter) // A purge writes the records to block files.
+		require.NoError(c, node.stop())
+		require.NoError(c, node.disk.RemoveAll("/data/v1/store/pebble"))
+		node.start()
+		c.waitForReadiness(node, http.StatusOK)
+		c.requireErasure(node, values)
+	})
+}
+
 func TestDeletedValueLeavesAQuarantinedReplicaWithinPurgeAfter(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		const quarantineDirectory = "/data/v1/store/set-aside"

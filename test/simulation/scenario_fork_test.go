@@ -21,13 +21,17 @@ func init() {
 	scenarios["old disk with its memory, and the return of the lost history"] = (*injector).checkUndeclaredFork
 }
 
-// callForkedKey makes one call with a new client, which knows no route of another history.
+// callForkedKey makes a call with a new client, which knows no route of another history.
 func (i *injector) callForkedKey(timeout time.Duration, call func(context.Context, *client.Client) error) error {
 	ctx, cancel := context.WithTimeout(i.t.Context(), timeout)
 	defer cancel()
 	c := i.workload.newClient(verifierHost, client.DefaultTimeout, i.machines...)
 	defer c.Close()
-	return call(ctx, c)
+	for {
+		if err := call(ctx, c); !i.workload.isRefusedForWrongClock(ctx, err) {
+			return err
+		}
+	}
 }
 
 func (i *injector) putForkedKey(timeout time.Duration, value string, options ...client.WriteOption) (version uint64, err error) {

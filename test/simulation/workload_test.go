@@ -273,10 +273,15 @@ func (w *workload) writeEveryKey(ctx context.Context, c *client.Client, timeout 
 	defer cancel()
 	for {
 		err := w.writeBatch(ctx, c, slices.Concat(w.stableKeys, w.churnKeys), checker.Put)
-		if ctx.Err() != nil || !errors.Is(err, client.ErrOutcomeUnknown) || !slices.ContainsFunc(w.machines, (*machine).hasWrongClock) {
+		if !w.isRefusedForWrongClock(ctx, err) {
 			return err
 		}
 	}
+}
+
+// isRefusedForWrongClock reports whether a leader with a wrong clock may have caused err, and ctx permits another attempt.
+func (w *workload) isRefusedForWrongClock(ctx context.Context, err error) bool {
+	return ctx.Err() == nil && errors.Is(err, client.ErrOutcomeUnknown) && slices.ContainsFunc(w.machines, (*machine).hasWrongClock)
 }
 
 // checkEveryKey requires that, without faults, a new client and an old one can scan everything and
