@@ -261,8 +261,9 @@ func (m *lifecycleManager) quarantineReplica(r *replica, reason string, done fun
 	})
 	r.apply.afterCommit(func(statemachine.Committed) { done() })
 	// The replica's records may be wrong although they are readable.
-	interval := r.group.Span().Interval
-	r.apply.afterCommit(func(statemachine.Committed) { m.loop.executor.spawn(func() { m.loop.pins.Drop(interval) }) })
+	if span := r.group.Span(); span.Keyspace == storage.KeyspaceData {
+		r.apply.afterCommit(func(statemachine.Committed) { m.loop.executor.spawn(func() { m.loop.pins.Drop(span.Interval) }) })
+	}
 	m.takeOutOfService(r, stateQuarantined, reason)
 }
 
