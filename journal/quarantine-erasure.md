@@ -30,3 +30,15 @@ A replica's JSON Lines file has no history, so a `*.history` file now accompanie
 - **Lost deletes** leave no record. They are the live records from before the shared version that the quarantined data lacks. An erasure that was lost matters most, so the judge merges both sides.
 - **The remainder is committed first,** even if it is empty. A state that is half removed would look damaged, and be judged without its history.
 - **Memory.** `salvage` kept the whole log, up to 128 MiB. Inside a node, that could exceed `--memory`, so the reader now drops the entries that the store has applied.
+
+## Measurements
+
+Three processes on four cores with `--memory 256MiB`, and 600,000 records of 800 bytes. One run each, beside the node's own repair:
+
+| Quarantined state | Erasure after `purge-after` was lowered, with the comparisons | Peak RSS of the node |
+| --- | --- | --- |
+| Intact, without its identity | 2 s | 115 MiB |
+| Without Pebble's files, so that every block file is merged and read | 25 s | 180 MiB |
+
+**False reports.** In 32 seeds of the simulation with corrupted files, 16 quarantined a state, and 9 reported lost writes that did not exist. `IsSystemKey` lacked a new key, so the system partition's records passed for user keys, in `salvage` too.
+After that fix, 2 of 35 such seeds reported any. Both had unreadable metadata and a recovery, where every changed record of the log must count.
