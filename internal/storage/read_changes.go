@@ -31,9 +31,9 @@ const (
 type ChangeOptions struct {
 	// SinceVersion is the least version of a change. It is not 0.
 	SinceVersion uint64
-	// ListWritten returns, in order, at least the keys of interval that were put or deleted with
-	// sinceVersion or more, unless it does not know them.
-	ListWritten func(interval position.Interval, sinceVersion uint64) (written []position.Position, isKnown bool)
+	// ListWritten returns, in order, at least the keys from the start of interval to before end that were put or
+	// deleted with sinceVersion or more, unless it does not know them. end is within interval or its end.
+	ListWritten func(interval position.Interval, sinceVersion uint64) (written []position.Position, end position.Position, isKnown bool)
 	// MayHaveDeletions is false if no key was deleted with sinceVersion or more.
 	MayHaveDeletions func(sinceVersion uint64) bool
 	// Fallback is the proof of a page whose deleted keys are unknown.
@@ -51,16 +51,16 @@ func (v *View) ReadChanges(options PageOptions, changes ChangeOptions) (body *pa
 	b := changeBuilder{view: v, options: options, changes: changes, body: page.NewBody(0), deletions: page.Deletions{Proof: page.ProofDeletedKeys}}
 	b.encoder = acquireSplicer()
 	defer b.encoder.release()
-	written, isKnown := changes.ListWritten(v.span.Interval, changes.SinceVersion)
-	// A list of unchanged keys costs more than any lookups.
-	isKnown = isKnown && (changes.Fallback == page.ProofUnchangedKeys || !v.isSearchCheaper(written))
+	written, end, isKnown := changes.ListWritten(v.span.Interval, changes.SinceVersion)
+	// A search also lists what is unchanged. A follower that paid for every record whenever it is behind would stay behind.
+	isKnown = isKnown && (changes.Fallback == page.ProofUnchangedKeys || !changes.AcceptsUnchanged || !v.isSearchCheaper(written, end))
 	// Versions cost so little that they are sent regardless, which lets their reader check its base.
 	knowsDeletions := isKnown || (changes.Fallback == page.ProofUnchangedKeys && !changes.MayHaveDeletions(changes.SinceVersion))
 	if !knowsDeletions || changes.Fallback == page.ProofNone {
 		b.deletions.Proof = changes.Fallback
 	}
 	if isKnown {
-		next, err = b.addWrittenKeys(written)
+		next, err = b.addWrittenKeys(written, end)
 	} else {
 		next, err = b.searchSegment()
 	}
@@ -79,9 +79,9 @@ func (v *View) ReadChanges(options PageOptions, changes ChangeOptions) (body *pa
 }
 
 // isSearchCheaper reports whether the first segment has more written keys than blocks: a lookup reads a whole block.
-func (v *View) isSearchCheaper(written []position.Position) bool {
+func (v *View) isSearchCheaper(written []position.Position, end position.Position) bool {
 	first := v.segments[0]
-	interval := v.span.Interval.Intersect(first.span.Interval)
+	interval := position.Interval{Start: v.span.Interval.Start, End: end}.Intersect(first.span.Interval)
 	writtenCount, _ := slices.BinarySearchFunc(written, interval.End, position.Position.Compare)
 	if writtenCount <= maxCheapLookupCount || first.file == nil {
 		return false
@@ -108,7 +108,7 @@ type changeBuilder struct {
 	keyData []byte
 }
 
-func (b *changeBuilder) addWrittenKeys(written []position.Position) (next position.Position, err error) {
+func (b *changeBuilder) addWrittenKeys(written []position.Position, end position.Position) (next position.Position, err error) {
 	for i, at := range written {
 		if i == maxPageRows {
 			err = errPageFull
@@ -122,7 +122,7 @@ func (b *changeBuilder) addWrittenKeys(written []position.Position) (next positi
 		}
 		b.view.reader.runner.yieldIfDue()
 	}
-	return b.view.span.Interval.End, nil
+	return end, nil
 }
 
 func (b *changeBuilder) addWrittenKey(at position.Position) (err error) {

@@ -132,21 +132,27 @@ func TestChangePagesMatchTheModel(t *testing.T) {
 	}
 }
 
+func listNoWrites(position.Interval, uint64) (written []position.Position, end position.Position, isKnown bool) {
+	return nil, end, false
+}
+
 func checkRandomChangeScan(t *testing.T, engine *Engine, h *changeModel, random *rand.Rand, step int) {
 	isKnown, prefix := random.IntN(4) == 0, []string{"", "", "a", "{tag}"}[random.IntN(4)]
 	changes := ChangeOptions{
 		SinceVersion: h.nextVersion - []uint64{0, 100, 2000}[random.IntN(3)], Fallback: page.ProofUnchangedKeys + page.Proof(random.IntN(3)),
 		MayHaveDeletions: func(uint64) bool { return true }, AcceptsUnchanged: random.IntN(4) == 0,
-		ListWritten: func(interval position.Interval, sinceVersion uint64) ([]position.Position, bool) {
-			if !isKnown {
-				return nil, false
+		ListWritten: func(interval position.Interval, sinceVersion uint64) ([]position.Position, position.Position, bool) {
+			const maxKeyCount = 500
+			written := h.listWritten(interval, sinceVersion)
+			if len(written) > maxKeyCount {
+				return written[:maxKeyCount], written[maxKeyCount], isKnown
 			}
-			return h.listWritten(interval, sinceVersion), true
+			return written, interval.End, isKnown
 		},
 	}
 	allowedProofs, interval := []page.Proof{changes.Fallback}, position.All()
 	switch {
-	case isKnown && changes.Fallback == page.ProofUnchangedKeys:
+	case isKnown && (changes.Fallback == page.ProofUnchangedKeys || (changes.Fallback == page.ProofUnchangedVersions && !changes.AcceptsUnchanged)):
 		allowedProofs = []page.Proof{page.ProofDeletedKeys}
 	case isKnown && changes.Fallback == page.ProofUnchangedVersions:
 		allowedProofs = append(allowedProofs, page.ProofDeletedKeys)
@@ -180,7 +186,7 @@ func TestChangedRecordsLeaveCompressed(t *testing.T) {
 	defer view.Close()
 	body, _, next, err := view.ReadChanges(PageOptions{KnownCodes: describeKnownCodes(mergeTables(t, engine))}, ChangeOptions{
 		SinceVersion: sinceVersion, Fallback: page.ProofUnchangedVersions, MayHaveDeletions: func(uint64) bool { return true },
-		ListWritten: func(position.Interval, uint64) ([]position.Position, bool) { return nil, false },
+		ListWritten: listNoWrites,
 	})
 	require.NoError(t, err)
 	defer body.Release()
@@ -209,7 +215,7 @@ func TestOnlyRecordsOfTheIntervalMakeAChangePageComplete(t *testing.T) {
 	moveToFiles(t, engine)
 	changes := ChangeOptions{
 		SinceVersion: sinceVersion, Fallback: page.ProofUnchangedVersions, AcceptsUnchanged: true, MayHaveDeletions: func(uint64) bool { return true },
-		ListWritten: func(position.Interval, uint64) ([]position.Position, bool) { return nil, false },
+		ListWritten: listNoWrites,
 	}
 	for interval, expected := range map[position.Interval]page.Proof{unchanged: page.ProofUnchangedVersions, position.Segment(1, 4): page.ProofComplete} {
 		require.Equal(t, expected, scanChanges(t, engine, interval, PageOptions{MaxRecords: 1000}, changes)[0].deletions.Proof)
@@ -228,7 +234,7 @@ func TestListedKeysStayWithinTheirLimit(t *testing.T) {
 	require.NoError(t, batch.Commit())
 	changes := ChangeOptions{
 		SinceVersion: 2, Fallback: page.ProofUnchangedKeys, MayHaveDeletions: func(uint64) bool { return true },
-		ListWritten: func(position.Interval, uint64) ([]position.Position, bool) { return nil, false },
+		ListWritten: listNoWrites,
 	}
 	view, err := engine.OpenView(Span{Keyspace: KeyspaceData, Interval: position.All()})
 	require.NoError(t, err)

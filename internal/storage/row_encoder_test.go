@@ -128,7 +128,7 @@ func (e *encodingTest) requireAllReads() {
 func (e *encodingTest) searchChanges(sinceVersion uint64) (changed []page.Record) {
 	changes := ChangeOptions{
 		SinceVersion: sinceVersion, MayHaveDeletions: func(uint64) bool { return false },
-		ListWritten: func(position.Interval, uint64) ([]position.Position, bool) { return nil, false },
+		ListWritten: listNoWrites,
 	}
 	for unread := allData; !unread.Interval.IsEmpty(); {
 		view, err := e.engine.OpenView(unread)

@@ -86,6 +86,7 @@ func (m *lifecycleManager) createReplica(state *statemachine.State, initial *fen
 	if member == nil {
 		return nil, fmt.Errorf("the stored replica of partition %d does not belong to node %d", descriptor.PartitionId, config.NodeID)
 	}
+	state.SetRecentWriteBudget(m.loop.recentWriteBudget)
 	r := &replica{
 		log:   config.Log.OpenGroup(raftlog.GroupID{PartitionID: descriptor.PartitionId, ReplicaID: member.ReplicaId}),
 		apply: applyState{applier: statemachine.NewApplier(config.Engine, state)},

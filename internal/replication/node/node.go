@@ -74,6 +74,8 @@ type Config struct {
 	// WriteMemory bounds the bytes of the writes that the node has accepted and not answered. It
 	// defaults to 32 MiB.
 	WriteMemory int64
+	// RecentWriteMemory bounds the written keys that the replicas remember for change scans, beyond 16 KiB each. It defaults to 8 MiB.
+	RecentWriteMemory int64
 	// MaxConcurrentGets bounds the get requests that read storage at a time, each of which can take
 	// 4 MiB. It defaults to 64.
 	MaxConcurrentGets int64

@@ -2,9 +2,6 @@ package node
 
 // limitReplicaMemory bounds what the running replica r keeps of earlier writes. An idle leader still ticks for its heartbeats.
 func (l *loop) limitReplicaMemory(r *replica) {
-	if l.config.MaxReplicaCount > 0 {
-		r.apply.applier.LimitRecentWrites(len(l.replicas.ordered), l.config.MaxReplicaCount)
-	}
 	if r.group.IsLeader() && !r.apply.isOnWorker && r.apply.applier.IsEvictionDue(l.environment.Time) {
 		r.group.ProposeEviction()
 	}

@@ -93,12 +93,21 @@ func (t *Table) Add(pauseID uint64, applier *statemachine.Applier) error {
 	if err != nil {
 		return err
 	}
+	if t.isShared(pauseID) { // Any replica may serve the changes since this cut, whichever serves the cut itself.
+		opened.Recent.MarkFollowed()
+	}
 	interval, _ := pb.DecodeInterval(opened.Watermark.Start, opened.Watermark.End) // The descriptor's bounds are valid.
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.pins[pauseID] = append(t.pins[pauseID], pin{opened, interval})
 	t.pinCount++
 	return nil
+}
+
+func (t *Table) isShared(pauseID uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.ContainsFunc(t.update.GetCuts(), func(cut *pb.Cut) bool { return cut.PauseId == pauseID && cut.IsShared })
 }
 
 // findNeeded returns the positions that the current leases need of a pause.
