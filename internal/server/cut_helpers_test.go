@@ -127,6 +127,10 @@ type movers struct {
 }
 
 func (c *testCluster) startMovers(count int) *movers {
+	return c.startPacedMovers(count, time.Millisecond)
+}
+
+func (c *testCluster) startPacedMovers(count int, interval time.Duration) *movers {
 	ctx, cancel := context.WithCancel(c.Context())
 	var running sync.WaitGroup
 	m := &movers{maxLatencies: make([]time.Duration, count), stop: func() {
@@ -146,7 +150,7 @@ func (c *testCluster) startMovers(count int) *movers {
 				if err != nil || c.store.Delete(ctx, formatKey(step-1)) != nil {
 					return
 				}
-				time.Sleep(time.Millisecond)
+				time.Sleep(interval)
 			}
 		})
 	}

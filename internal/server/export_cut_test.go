@@ -48,12 +48,17 @@ func runExport(ctx context.Context, store *kvclient.Client, location string, opt
 	if err != nil {
 		return nil, nil, err
 	}
+	values, err := readExportValues(ctx, export)
+	return export, values, err
+}
+
+func readExportValues(ctx context.Context, export *archive.Export) (map[string]string, error) {
 	values, cursor := map[string]string{}, export.NewCursor(position.All())
 	defer cursor.Close()
 	for {
 		row, err := cursor.Next(ctx)
 		if row == nil {
-			return export, values, err
+			return values, err
 		}
 		values[string(row.Key)] = string(row.Value)
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/test/jobtest"
+	"github.com/telwick/telwick/test/testcluster"
 )
 
 // recordedWrite is a put, or a deletion if its value is empty.
@@ -74,7 +76,7 @@ func (h writeHistory) findViolations(state jobtest.RecordMap, syncTime, endTime 
 		}
 	}
 	for key := range state {
-		if h[key] == nil {
+		if h[key] == nil && !strings.HasPrefix(key, testcluster.MovingPrefix) {
 			violations = append(violations, key+" was never written")
 		}
 	}

@@ -1,6 +1,7 @@
 package continuous
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -45,6 +47,7 @@ func TestContinuousBackupRestoresAnyTimeUnderFaults(t *testing.T) {
 	const maxLag, restoreCount = 15 * time.Second, 20
 	cluster, base, location := jobtest.StartCluster(t, 4, 4), t.TempDir(), t.TempDir()
 	stopWrites := recordWrites(t, cluster)
+	moving := testcluster.StartMovingRecords(t, cluster.Client)
 	jobtest.WaitUntil(t, "the cluster has records", func() bool { return len(cluster.ReadRecords(t)) > 100 })
 	cluster.Run(t, 0, "export", "--output", base)
 	planted := map[string]string{
@@ -75,6 +78,7 @@ func TestContinuousBackupRestoresAnyTimeUnderFaults(t *testing.T) {
 	faults.Stop()
 	faults.RequireEveryFault(t)
 	history := stopWrites()
+	moving.Stop()
 	jobtest.WaitForState(t, location)
 	cluster.Run(t, 0, "diff", location, cluster.GetURL())
 
@@ -83,9 +87,11 @@ func TestContinuousBackupRestoresAnyTimeUnderFaults(t *testing.T) {
 		at := recorded.StartTime.Add(rand.N(recorded.EndTime.Sub(recorded.StartTime)))
 		restored.Run(t, 0, "import", location, "--at", archive.FormatTime(at), "--delete", "--max-deletes", "1000000")
 		records := restored.ReadRecords(t)
+		require.NoError(t, testcluster.CheckMovingRecords(slices.Collect(maps.Keys(records)), testcluster.MoveCounts{}), "at %v", at)
 		require.Empty(t, history.findViolations(records, at.Add(-maxLag), at), "at %v", at)
 		state, err := jobtest.OpenExport(t, location).At(t.Context(), at)
 		require.NoError(t, err)
+		require.True(t, state.IsConsistent)
 		require.Empty(t, history.findViolations(records, state.GetSyncTime(), state.EndTime), state.DescribeState())
 		greatestLag = max(greatestLag, at.Sub(state.GetSyncTime()))
 	}
@@ -245,4 +251,49 @@ func TestImportAtATimeInAGapUndoesNoWriteUnlessAllowed(t *testing.T) {
 	jobtest.AssertSameRecords(t, jobtest.RecordMap{"changed": "new", "created": "new", "deleted": "old"}, cluster.ReadRecords(t))
 	cluster.Run(t, 0, append(arguments, "--delete", "--allow-stale")...)
 	jobtest.AssertSameRecords(t, jobtest.RecordMap{"changed": "old", "deleted": "old"}, cluster.ReadRecords(t))
+}
+
+func TestEveryReaderNeedsAFlagForAStateWithoutACut(t *testing.T) {
+	t.Parallel()
+	cluster, root := jobtest.StartCluster(t, 3, 2), t.TempDir()
+	base, location := cluster.ExportRecords(t, jobtest.RecordMap{"key": "base"}), filepath.Join(root, "changes")
+	listBackup := func() (listed struct {
+		IsConsistent bool `json:"is_consistent"`
+	}) {
+		require.NoError(t, json.Unmarshal([]byte(cluster.Run(t, 0, "backup", "list", root, "--json").Stdout), &[]any{&listed}))
+		return listed
+	}
+	cutTime := archive.FormatTime(cluster.RecordState(t, location, base))
+	assert.True(t, listBackup().IsConsistent)
+	assert.Contains(t, cluster.Run(t, 0, "verify", location).Stderr, "is the cut of "+cutTime)
+	requireListedRangeIsAccepted := func(arguments ...string) {
+		fields := strings.Fields(strings.Split(cluster.Run(t, 0, "backup", "list", root).Stdout, "\n")[1])
+		for _, at := range fields[3:5] {
+			cluster.Run(t, 0, append([]string{"verify", location, "--at", at}, arguments...)...)
+		}
+	}
+	requireListedRangeIsAccepted()
+
+	time.Sleep(2 * time.Second) // The range then has a whole second.
+	cluster.PutRecords(t, jobtest.RecordMap{"key": "uncut"})
+	uncutTime := archive.FormatTime(cluster.RecordState(t, location, base, "--allow-inconsistent"))
+	assert.False(t, listBackup().IsConsistent)
+	requireListedRangeIsAccepted("--allow-inconsistent")
+	holds := jobtest.WriteTemporaryFile(t, "holds.csv", "prefix\nk\n")
+	checkReaders := func(timeArguments ...string) {
+		for _, arguments := range [][]string{
+			{"verify", location}, {"diff", location, cluster.GetURL()}, {"audit", "--holds", holds, "--baseline", location},
+			{"backup", "merge", location, "--output", t.TempDir()}, {"import", location, "--if-absent"},
+		} {
+			arguments = append(arguments, timeArguments...)
+			assert.Contains(t, cluster.Run(t, 2, arguments...).Stderr, "--allow-inconsistent, or --at "+cutTime)
+			assert.Contains(t, cluster.Run(t, 0, append(arguments, "--allow-inconsistent")...).Stderr, "is not a cut")
+		}
+	}
+	checkReaders()
+	cluster.RecordState(t, location, base)
+	assert.True(t, listBackup().IsConsistent)
+	cluster.Run(t, 0, "diff", location, cluster.GetURL())
+	checkReaders("--at", uncutTime)
+	cluster.Run(t, 0, "diff", location, base, "--at", cutTime)
 }

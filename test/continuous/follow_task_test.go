@@ -29,17 +29,22 @@ func startFollowTask(t *testing.T, settingsPath string) *jobtest.RunningCommand 
 	return jobtest.StartCommand(t, task)
 }
 
-func TestFollowTaskSkipsAnExportThatItCannotFollow(t *testing.T) {
-	t.Parallel()
+// formatSettings skips a test that cannot run the task.
+func formatSettings(t *testing.T, cluster *jobtest.TestCluster, root string) string {
 	if runtime.GOOS != "linux" {
 		t.Skip("the runbook needs Linux")
 	}
 	testcluster.RequireTools(t, "jq")
-	cluster, root, recipient := jobtest.StartCluster(t, 3, 1), t.TempDir(), testcluster.GenerateKeyPair(t).Recipient
 	clusterID, err := cluster.Client.GetClusterID(t.Context())
 	require.NoError(t, err)
-	settings := fmt.Sprintf("TELWICK_ENDPOINTS=%q BACKUP_CLUSTER_ID=%q BACKUP_ROOT=%q BACKUP_STATE_DIRECTORY=%q BACKUP_POLL_SECONDS=0.2\n",
+	return fmt.Sprintf("TELWICK_ENDPOINTS=%q BACKUP_CLUSTER_ID=%q BACKUP_ROOT=%q BACKUP_STATE_DIRECTORY=%q BACKUP_POLL_SECONDS=0.2\n",
 		cluster.GetEndpoints(), clusterID, root, t.TempDir())
+}
+
+func TestFollowTaskSkipsAnExportThatItCannotFollow(t *testing.T) {
+	t.Parallel()
+	cluster, root, recipient := jobtest.StartCluster(t, 3, 1), t.TempDir(), testcluster.GenerateKeyPair(t).Recipient
+	settings := formatSettings(t, cluster, root)
 	includedPath := jobtest.WriteTemporaryFile(t, "local.env", "")
 	settingsPath, base := jobtest.WriteTemporaryFile(t, "backup.env", settings+"source "+includedPath+"\n"), filepath.Join(root, "nightly")
 	assert.Contains(t, startFollowTask(t, settingsPath).WaitForExit(t, 3).Stderr, "no full export that this host can follow")
@@ -62,4 +67,24 @@ func TestFollowTaskSkipsAnExportThatItCannotFollow(t *testing.T) {
 	cluster.Run(t, 0, "export", "--output", filepath.Join(root, "encrypted"), "--encrypt-to", recipient)
 	assert.Contains(t, task.WaitForExit(t, 3).Stderr, "skipping "+filepath.Join(root, "refused"))
 	assert.NotContains(t, cluster.ListBackups(t, root), "refused-changes")
+}
+
+func TestFollowTaskReplacesABackupThatHasLostAFile(t *testing.T) {
+	t.Parallel()
+	cluster, root := jobtest.StartCluster(t, 3, 1), t.TempDir()
+	base, settingsPath := filepath.Join(root, "nightly"), jobtest.WriteTemporaryFile(t, "backup.env", formatSettings(t, cluster, root))
+	cluster.PutRecords(t, jobtest.RecordMap{"key": "value"})
+	cluster.Run(t, 0, "export", "--output", base)
+	cluster.PutRecords(t, jobtest.RecordMap{"key": "changed"})
+	cluster.RecordState(t, base+"-changes", base)
+	changeFiles, err := filepath.Glob(filepath.Join(base+"-changes", "*.native"))
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(changeFiles[0]))
+	for range 2 {
+		task := startFollowTask(t, settingsPath)
+		jobtest.WaitForState(t, base+"-changes-2")
+		task.Interrupt(t)
+	}
+	cluster.Run(t, 0, "diff", base+"-changes-2", cluster.GetURL())
+	assert.Equal(t, map[string]string{"nightly": "full finished", "nightly-changes": "continuous broken", "nightly-changes-2": "continuous finished"}, cluster.ListBackups(t, root))
 }

@@ -33,7 +33,7 @@ const (
 	keyCount      = 4000
 	writerCount   = 4
 	segmentCount  = 3
-	// callTimeout is no speed target: 44 busy processes may share two cores with other tests.
+	// callTimeout is no speed target: 47 busy processes may share two cores with other tests.
 	callTimeout = 5 * time.Minute
 )
 
@@ -77,8 +77,12 @@ func readExport(ctx context.Context, directory string) (records []client.Record,
 	if err != nil {
 		return nil, err
 	}
+	return readState(ctx, export)
+}
+
+func readState(ctx context.Context, export *archive.Export) (records []client.Record, err error) {
 	if !export.IsConsistent {
-		return nil, fmt.Errorf("the manifest of %s lacks is_consistent", directory)
+		return nil, fmt.Errorf("%s lacks is_consistent", export.Store)
 	}
 	cursor := export.NewCursor(position.All())
 	defer cursor.Close()
@@ -91,13 +95,23 @@ func readExport(ctx context.Context, directory string) (records []client.Record,
 	}
 }
 
+// progress holds what the workload had written at one moment.
+type progress struct {
+	revisions  [keyCount]uint32
+	moveCounts testcluster.MoveCounts
+}
+
+func (w *workload) getProgress() *progress {
+	p := &progress{moveCounts: w.moving.CountMoves()}
+	for index := range p.revisions {
+		p.revisions[index] = w.acknowledgedRevisions[index].Load()
+	}
+	return p
+}
+
 // runCheckedExport fails unless the export has each key once, with a value that it had during the command, and is a cut.
 func (w *workload) runCheckedExport(ctx context.Context, cluster *testcluster.Cluster, directory string, maxRate, processCount int) error {
-	var minRevisions [keyCount]uint32
-	minMoveCounts := w.moving.CountMoves()
-	for index := range minRevisions {
-		minRevisions[index] = w.acknowledgedRevisions[index].Load()
-	}
+	start := w.getProgress()
 	var processes errgroup.Group
 	for index := range processCount {
 		processes.Go(func() error {
@@ -113,7 +127,13 @@ func (w *workload) runCheckedExport(ctx context.Context, cluster *testcluster.Cl
 	if err != nil {
 		return err
 	}
-	if err := testcluster.CheckMovingRecords(testcluster.ListKeys(records), minMoveCounts); err != nil {
+	return w.checkRecords(directory, records, start)
+}
+
+// checkRecords fails unless records is a cut that has every write of start.
+func (w *workload) checkRecords(directory string, records []client.Record, start *progress) error {
+	minRevisions := &start.revisions
+	if err := testcluster.CheckMovingRecords(testcluster.ListKeys(records), start.moveCounts); err != nil {
 		return fmt.Errorf("%s is not a cut: %w", directory, err)
 	}
 	records = slices.DeleteFunc(records, func(record client.Record) bool { return bytes.HasPrefix(record.Key, []byte(testcluster.MovingPrefix)) })
@@ -151,7 +171,7 @@ func splitAndMovePartitions(ctx context.Context, t *testing.T, cluster *testclus
 	}
 }
 
-func TestFortyExportsAndASegmentedOneAreCutsThroughSplitsMovesAndAKill(t *testing.T) {
+func TestFortyExportsASegmentedOneAndAContinuousBackupAreCutsThroughSplitsMovesAndAKill(t *testing.T) {
 	executable := testcluster.GetBinary(t)
 	// With one processor for each process, pages wait between their read barrier and their view.
 	t.Setenv("GOMAXPROCS", "1")
@@ -167,6 +187,7 @@ func TestFortyExportsAndASegmentedOneAreCutsThroughSplitsMovesAndAKill(t *testin
 	for index := range writerCount {
 		jobs.Go(func() error { return w.overwriteKeys(ctx, writer, index) })
 	}
+	changes := w.startContinuousBackup(ctx, t, cluster, jobs)
 	var exportCount atomic.Int64
 	for index := range jobCount + 1 {
 		maxRate, processCount := 0, 1
@@ -194,6 +215,7 @@ func TestFortyExportsAndASegmentedOneAreCutsThroughSplitsMovesAndAKill(t *testin
 	require.NoError(t, jobs.Wait())
 	t.Logf("%d exports were exact", exportCount.Load())
 
+	t.Run("restore the continuous backup", func(t *testing.T) { requireExactRestore(t, changes) })
 	for _, index := range []int{0, 1, jobCount} {
 		t.Run(fmt.Sprint("restore ", index), func(t *testing.T) { requireExactRestore(t, getDirectory(index)) })
 	}
