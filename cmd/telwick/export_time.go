@@ -64,13 +64,14 @@ func selectState(command *cobra.Command, export *archive.Export) (_ *archive.Exp
 			return nil, err
 		}
 	}
-	if command.Flags().Lookup(timeFlag) == nil {
-		return export, nil // It is a base.
-	}
-	if isAllowed, _ := command.Flags().GetBool(inconsistentFlag); isAllowed {
+	switch isAllowed, _ := command.Flags().GetBool(inconsistentFlag); {
+	case command.Flags().Lookup(timeFlag) == nil: // export is a base, which a continuous backup cannot be.
+	case isAllowed:
 		export = export.PreferNewest()
-	} else if err := export.CheckCut(command.Context()); err != nil {
-		return nil, err
+	default:
+		if err := export.CheckCut(command.Context()); err != nil {
+			return nil, err
+		}
 	}
 	if description := export.DescribeState(); description != "" {
 		command.PrintErrln(description)
