@@ -24,7 +24,7 @@ import (
 const absentNodeID = 5
 
 var recoveryPoints = map[string]testhook.Point{
-	"exclusion": testhook.RecoveryAfterExclusion, "seal": testhook.RecoveryAfterSeal, "store": testhook.RecoveryAfterStore,
+	"exclusion": testhook.RecoveryAfterExclusion, "seal": testhook.RecoveryAfterSeal, "plan": testhook.RecoveryBeforeStore, "store": testhook.RecoveryAfterStore,
 	"vote": testhook.RecoveryAfterVote, "decision": testhook.RecoveryAfterDecision, "apply": testhook.RecoveryAfterApply,
 }
 

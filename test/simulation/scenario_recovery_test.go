@@ -20,8 +20,8 @@ func init() {
 }
 
 const (
-	// recoveryFaultDuration covers the command's surveys, the wait for leases and the last step.
-	recoveryFaultDuration = 45 * time.Second
+	// recoveryLoadDuration covers the command's surveys, the wait for leases and the last step.
+	recoveryLoadDuration = 45 * time.Second
 	// rebuildTimeout covers the repair of the second replica, without which a rebuilt partition takes no write.
 	rebuildTimeout = client.DefaultTimeout
 )
@@ -43,35 +43,43 @@ func (i *injector) checkRecoveryUnderFaults() error {
 	}
 	options := admin.RecoverOptions{Confirm: i.acceptOnlyAbsent(before, absent)}
 
-	ctx, cancel := context.WithTimeout(i.t.Context(), recoveryFaultDuration)
+	ctx, cancel := context.WithTimeout(i.t.Context(), recoveryLoadDuration)
 	defer cancel()
+	faultContext, endFaults := context.WithCancel(i.t.Context())
+	defer endFaults()
 	var actors sync.WaitGroup
 	i.workload.startOperations(ctx, &actors, i.workload.clients[0], 10*i.config.MaxThinkTime)
 	actors.Go(func() { i.runAdministrator(ctx, 5*time.Second) })
 	for _, m := range present[:1+i.random.IntN(len(present))] {
-		actors.Go(func() { i.failAtRecoveryStep(ctx, m) })
+		actors.Go(func() { i.failAtRecoveryStep(faultContext, m) })
 	}
-	commandContext, kill := context.WithTimeout(ctx, pick(i.random, recoveryFaultDuration, drawDuration(i.random, recoveryFaultDuration)))
+	commandContext, kill := context.WithTimeout(ctx, pick(i.random, recoveryLoadDuration, drawDuration(i.random, recoveryLoadDuration)))
 	defer kill()
 	_ = i.recoverCluster(commandContext, present, options) // Any outcome must be safe.
+	err = i.repeatRecovery(present, options)
+	endFaults()
 	actors.Wait()
-	i.network.Heal()
-
-	// A reboot after the recovery can need another.
-	for deadline := time.Now().Add(2 * recoveryTimeout); !errors.Is(err, pb.ErrNothingToRecover) || i.checkService(failoverTimeout) != nil; time.Sleep(time.Second) {
-		if time.Now().After(deadline) {
-			return errors.Join(errors.New("repeated recoveries have not ended the wait"), err)
-		}
-		err = i.recoverCluster(i.t.Context(), present, options)
+	if err == nil {
+		err = i.repeatRecovery(present, options) // A reboot after the recovery can need another.
 	}
 	absent.start()
-	return nil
+	return err
+}
+
+// repeatRecovery runs the command until every partition serves. Each machine's fault can cost one attempt.
+func (i *injector) repeatRecovery(present []*machine, options admin.RecoverOptions) (err error) {
+	for deadline := time.Now().Add(time.Duration(len(present)) * recoveryTimeout); time.Now().Before(deadline); time.Sleep(time.Second) {
+		if err = i.recoverCluster(i.t.Context(), present, options); errors.Is(err, pb.ErrNothingToRecover) && i.checkService(failoverTimeout) == nil {
+			return nil
+		}
+	}
+	return errors.Join(errors.New("repeated recoveries have not ended the wait"), err)
 }
 
 // failAtRecoveryStep crashes m or cuts it off when it reaches a random step of a recovery.
 func (i *injector) failAtRecoveryStep(ctx context.Context, m *machine) {
 	stop := &breakpoint{reachedSignal: make(chan struct{}), resumeSignal: make(chan struct{}), point: pick(i.random,
-		testhook.RecoveryAfterExclusion, testhook.RecoveryAfterSeal, testhook.RecoveryAfterStore, testhook.RecoveryAfterStore,
+		testhook.RecoveryAfterExclusion, testhook.RecoveryAfterSeal, testhook.RecoveryBeforeStore, testhook.RecoveryAfterStore,
 		testhook.RecoveryAfterVote, testhook.RecoveryAfterVote, testhook.RecoveryAfterDecision, testhook.RecoveryAfterApply)}
 	m.process.breakpoint.Store(stop)
 	select {

@@ -34,6 +34,8 @@ const (
 	RecoveryAfterVote
 	RecoveryAfterDecision
 	RecoveryAfterApply
+	// RecoveryBeforeStore follows the arrival of a plan, which other nodes may already store.
+	RecoveryBeforeStore
 	// BeforeCutStep precedes each step of a cut on a node. The next two follow it in a pause, and in its end.
 	BeforeCutStep
 	BeforeCutPause

@@ -246,6 +246,7 @@ func getLeaseWait(reference *pb.ChangeReference) time.Duration {
 }
 
 func (p *participant) handleStore(_ context.Context, change *pb.TimelineChange) (*pb.Empty, error) {
+	p.Hooks.Reach(testhook.RecoveryBeforeStore)
 	return &pb.Empty{}, p.runStep(testhook.RecoveryAfterStore, func() error {
 		current, err := p.findAttempt(change.Reference)
 		switch {

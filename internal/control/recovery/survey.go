@@ -40,8 +40,8 @@ type survey struct {
 	settledAddresses map[string]bool
 }
 
-// surveyNodes asks every known address and endpoints, until a second round finds no further node. The nodes of
-// expectedNodeIDs get longer. It returns a retryable error if a node is still starting.
+// surveyNodes asks every known address and endpoints, until a round finds no further node. The nodes of
+// expectedNodeIDs, which an earlier survey has found, get longer. It returns a retryable error if a node is still starting.
 func (e *environment) surveyNodes(ctx context.Context, isAutomatic bool, endpoints []string, expectedNodeIDs []uint64) (*survey, error) {
 	s := &survey{
 		environment: e, request: &pb.SurveyRequest{ClusterId: e.identity.GetClusterID(), IsAutomatic: isAutomatic},
@@ -50,7 +50,7 @@ func (e *environment) surveyNodes(ctx context.Context, isAutomatic bool, endpoin
 	s.table.Apply(e.relay.Table.Export())
 	endpoints = slices.Concat([]string{e.identity.GetAddress()}, endpoints, e.Seeds, e.relay.Addresses.ListHintedAddresses())
 	for deadline := time.Now().Add(surveyTimeout); ; {
-		knownCount := len(s.answers)
+		knownCount := max(len(s.answers), len(expectedNodeIDs))
 		if err := cmp.Or(s.askAddresses(ctx, endpoints), s.fetchNewestDirectory(ctx)); err != nil {
 			return nil, err
 		}
