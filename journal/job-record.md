@@ -52,6 +52,8 @@ That removed the run IDs, the headroom and each segment's share of the unused li
 - I meant a process to register again if a recovery had lost its takeover. But a suspended predecessor sees exactly the same record. After a loss of system writes every holder is forgotten: an import exits 3 and resumes.
   A copy continues, because its lock shows a successor.
 - A resumed import whose record a restore had removed counted the keys again, and added its checkpoint's count to the same keys, which were back. `TestDeletionsThatTheDestinationLostAreCountedOnce` found it.
+- A takeover of a copy without its checkpoint looked safe, since the lock shows that only this copy has written. But the checkpoint also holds what the copy has seen of its source. A supervisor that restarts a copy
+  after a restore of the source would have deleted the only copy of the lost records. A named copy now keeps those watermarks in its held lock, and its last change of the lock takes a new generation.
 - The checkpoint's claim looked unnecessary, since an outdated checkpoint is safe. But a woken process then discards its successor's progress. A save now asks the record if the file is not as the process left it.
 
 ## What remains

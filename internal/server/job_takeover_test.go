@@ -471,3 +471,38 @@ func TestRestoreAtAnyRequestOfACopyUnlocksNoIncompleteDestination(t *testing.T) 
 		}
 	})
 }
+
+func TestTakeoverWithoutACheckpointKeepsTheWritesThatTheSourceHasLost(t *testing.T) {
+	for name, isKilled := range map[string]bool{"the predecessor was killed": true, "the predecessor has seen the loss": false} {
+		t.Run(name, func(t *testing.T) {
+			runCopyFixture(t, func(c *copyFixture) {
+				source := &recoveryCluster{testCluster: c.source}
+				runCopy := func(ctx context.Context) error {
+					from, to := source.newJobClient(), c.newJobClient()
+					defer from.Close()
+					defer to.Close()
+					_, err := copyjob.Copy(ctx, from, to, copyjob.CopyOptions{
+						JobID: "job", CheckpointPath: filepath.Join(c.TempDir(), "checkpoint"), Follow: true, Delete: true, MaxCheckpointAge: time.Hour,
+					})
+					return err
+				}
+				c.replaceValues(c.keys, "")
+				restoreSource := source.snapshotDisks()
+				ctx, cancel := context.WithCancel(c.Context())
+				defer cancel()
+				result := startInBackground(func() error { return runCopy(ctx) })
+				c.waitUntil("the pass has ended", func() bool { return len(c.readValues()) == len(c.keys) })
+				source.replaceValues([]string{"lost"}, "only copy")
+				c.waitUntil("the write is copied", func() bool { return c.readValues()["lost"] != "" })
+				if isKilled {
+					time.Sleep(5 * time.Second)
+					cancel()
+				}
+				restoreSource()
+				require.Error(c, <-result)
+				require.ErrorContains(c, runCopy(c.newTimeoutContext(time.Minute)), "the source was recovered or restored")
+				require.Equal(c, "only copy", c.readValues()["lost"])
+			})
+		})
+	}
+}

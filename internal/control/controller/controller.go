@@ -144,16 +144,16 @@ func Load(ctx context.Context, config Config) (*Controller, error) {
 	if hasLostChanges {
 		c.lastNodeID += recoveryNodeIDGap
 		if hostVersion > stored.Version || !hasKeptEveryWrite(config, recovery) {
-			recovery.jobPassLossTimeMs = time.Now().UnixMilli()
+			recovery.jobLossTimeMs = time.Now().UnixMilli()
 		}
-		if err := writeRecoveryRecord(ctx, config, recoveryRecord{config.Store.GetSystemRecoveryEpoch(), c.lastNodeID, recovery.jobPassLossTimeMs}); err != nil {
+		if err := writeRecoveryRecord(ctx, config, recoveryRecord{config.Store.GetSystemRecoveryEpoch(), c.lastNodeID, recovery.jobLossTimeMs}); err != nil {
 			return nil, err
 		}
 	}
 	if c.cuts, err = loadCuts(config, c.version, records); err != nil {
 		return nil, err
 	}
-	if c.jobs, err = loadJobRecords(config, records, recovery.jobPassLossTimeMs); err != nil {
+	if c.jobs, err = loadJobRecords(config, records, recovery.jobLossTimeMs); err != nil {
 		return nil, err
 	}
 	config.Publish(missing)

@@ -21,8 +21,8 @@ type recoveryRecord struct {
 	epoch uint64
 	// lastNodeID is the highest ID that a lost join may have taken.
 	lastNodeID uint64
-	// jobPassLossTimeMs is the Unix time up to which updates of job passes may be lost, or 0.
-	jobPassLossTimeMs int64
+	// jobLossTimeMs is the Unix time up to which updates of job records may be lost, or 0.
+	jobLossTimeMs int64
 }
 
 func decodeRecoveryRecord(records []page.Record) (decoded recoveryRecord, err error) {
@@ -31,7 +31,7 @@ func decodeRecoveryRecord(records []page.Record) (decoded recoveryRecord, err er
 			continue
 		}
 		// An earlier build wrote no third field.
-		if _, err := fmt.Sscan(string(record.Value)+" 0", &decoded.epoch, &decoded.lastNodeID, &decoded.jobPassLossTimeMs); err != nil {
+		if _, err := fmt.Sscan(string(record.Value)+" 0", &decoded.epoch, &decoded.lastNodeID, &decoded.jobLossTimeMs); err != nil {
 			return decoded, fmt.Errorf("system record %q: %w", record.Key, err)
 		}
 	}
@@ -50,7 +50,7 @@ func hasKeptEveryWrite(config Config, handled recoveryRecord) bool {
 }
 
 func writeRecoveryRecord(ctx context.Context, config Config, record recoveryRecord) error {
-	mutation := &pb.Mutation{Key: []byte(recoveryKey), Value: fmt.Append(nil, record.epoch, record.lastNodeID, record.jobPassLossTimeMs)}
+	mutation := &pb.Mutation{Key: []byte(recoveryKey), Value: fmt.Append(nil, record.epoch, record.lastNodeID, record.jobLossTimeMs)}
 	if err := config.Store.WriteSystem(ctx, config.Term, []*pb.Mutation{mutation}); err != nil {
 		return fmt.Errorf("record the recovery at epoch %d: %w", record.epoch, err)
 	}

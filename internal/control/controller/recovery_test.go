@@ -81,7 +81,7 @@ func TestOnlyARecoveryWithoutAQuorumMayLoseJobRecords(t *testing.T) {
 			require.NoError(t, err)
 			handled, err := decodeRecoveryRecord(records)
 			require.NoError(t, err)
-			assert.Equal(t, slices.Contains(quorums, lost), handled.jobPassLossTimeMs != 0, name)
+			assert.Equal(t, slices.Contains(quorums, lost), handled.jobLossTimeMs != 0, name)
 		})
 	}
 }

@@ -49,6 +49,8 @@ type destinationLock struct {
 	held *pb.WriteLock
 	// replaced holds, for each attempt until one succeeds, the locks of others that it may have replaced.
 	replaced [][]*pb.WriteLock
+	// isAdopted is true from the takeover of a copy without its checkpoint until the acquisition.
+	isAdopted bool
 }
 
 func (c *copier) newDestinationLock(state *lockState, options CopyOptions) *destinationLock {
@@ -83,8 +85,8 @@ func (l *destinationLock) inspect(ctx context.Context) ([]*pb.WriteLock, error) 
 	return locks, err
 }
 
-// adoptPredecessor continues the copy of the process that holds the segment in the job's record, so a takeover needs no checkpoint.
-// It does not if `cluster unlock` or a later copy has ended that one.
+// adoptPredecessor continues the copy of the process that holds the segment in the job's record, unless `cluster unlock` or a later copy
+// has ended it. So a named job needs no checkpoint for a takeover, and two processes that start together with one checkpoint are one copy.
 func (l *destinationLock) adoptPredecessor(locks []*pb.WriteLock) {
 	previous := l.record.GetUnfinishedState()
 	if previous.GetCopyId() == 0 || l.held.Generation != 0 {
@@ -93,15 +95,14 @@ func (l *destinationLock) adoptPredecessor(locks []*pb.WriteLock) {
 	hasEnded := slices.ContainsFunc(locks, func(lock *pb.WriteLock) bool {
 		return lock.CopyId > previous.CopyId || (lock.CopyId == previous.CopyId && !lock.IsHeld())
 	})
-	isAdopted := l.state.CopyID == 0 && !l.state.PrecedesLocks && !hasEnded
-	if isAdopted {
-		l.state.CopyID = previous.CopyId
+	if l.state.CopyID == 0 && !l.state.PrecedesLocks && !hasEnded && (l.options.JobID != "" || !previous.HasVerifiedLock) {
+		l.state.CopyID, l.isAdopted = previous.CopyId, true
 	}
 	switch {
 	case l.state.CopyID != previous.CopyId:
 	case previous.HasVerifiedLock: // The checkpoint may be from before that.
 		l.state.AssumedEmpty = nil
-	case isAdopted: // The intervals that await their second check are unknown.
+	case l.isAdopted: // The intervals that await their second check are unknown.
 		l.state.AssumedEmpty = position.NewSet(l.listForeignIntervals(locks)...).Complement(l.options.Segment.Interval()).Intervals()
 	}
 }
@@ -215,18 +216,18 @@ func (l *destinationLock) chooseGeneration(locks []*pb.WriteLock) {
 }
 
 // acquire replaces the result of inspect with the chosen generation. It returns ErrConditionFailed if a lock has changed since.
-func (l *destinationLock) acquire(ctx context.Context, locks []*pb.WriteLock) error {
+func (l *destinationLock) acquire(ctx context.Context, locks []*pb.WriteLock, seen *watermark.Set) error {
 	l.replaced = append(l.replaced, slices.DeleteFunc(slices.Clone(locks), l.isOwn))
 	// The first lock decides between two copies that start together.
 	for _, part := range [][]*pb.WriteLock{locks[:1], locks[1:]} {
-		if err := l.cluster.ReplaceLocks(ctx, part, func(*pb.WriteLock) *pb.WriteLock { return l.held }); err != nil {
+		if err := l.cluster.ReplaceLocks(ctx, part, func(lock *pb.WriteLock) *pb.WriteLock { return l.newHeldLock(lock, seen) }); err != nil {
 			return fmt.Errorf("lock the destination: %w", err)
 		}
 	}
 	if err := l.checkEmpty(ctx); err != nil {
 		return err
 	}
-	l.state.PrecedesLocks, l.state.AssumedEmpty, l.replaced = false, nil, nil
+	l.state.PrecedesLocks, l.state.AssumedEmpty, l.replaced, l.isAdopted = false, nil, nil, false
 	return l.record.Update(ctx, func(state *pb.SegmentState) { state.HasVerifiedLock = true })
 }
 
@@ -274,16 +275,18 @@ func (l *destinationLock) check(ctx context.Context) ([]*pb.WriteLock, error) {
 	return locks, nil
 }
 
-// describeSource stores in the held lock what the copy has seen of the source, which the release keeps. cutOver is nil without --follow.
-func (l *destinationLock) describeSource(ctx context.Context, sourceWatermarks *watermark.Set, cutOver *pb.CutOver) error {
+// prepareRelease stores in the held lock what the copy has seen of the source, which the release keeps. cutOver is nil without --follow.
+// It takes the next generation, so that no earlier request can replace that.
+func (l *destinationLock) prepareRelease(ctx context.Context, seen *watermark.Set, cutOver *pb.CutOver) error {
 	locks, err := l.check(ctx)
 	if err != nil {
 		return err
 	}
+	l.held.Generation++
 	return l.cluster.ReplaceLocks(ctx, locks, func(lock *pb.WriteLock) *pb.WriteLock {
-		described := lock.WithState(pb.LockState_LOCK_STATE_HELD)
-		described.SourceWatermarks, described.CutOver = l.encodeSourceHistory(sourceWatermarks, lock.Interval()), cutOver
-		return described
+		next := l.newHeldLock(lock, seen)
+		next.CutOver = cutOver
+		return next
 	})
 }
 

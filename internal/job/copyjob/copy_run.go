@@ -146,7 +146,7 @@ func (r *copyRun) tryLock(ctx context.Context, needsGeneration bool) error {
 	if err := r.takeOver(ctx); err != nil {
 		return err
 	}
-	return r.lock.acquire(ctx, locks)
+	return r.lock.acquire(ctx, locks, r.sourceMonitor.Summarize())
 }
 
 // takeOver saves the checkpoint too, so that it has the copy's ID before any partition does.
@@ -190,31 +190,39 @@ func (r *copyRun) planDeletions(ctx context.Context, isUnguarded bool) error {
 }
 
 // runGeneration returns nil once the destination has everything, and is unlocked.
-func (r *copyRun) runGeneration(ctx context.Context) (err error) {
+func (r *copyRun) runGeneration(ctx context.Context) error {
+	stopStoring := r.startStoringSourceHistory(ctx)
+	cutOver, err := r.copyRecords(ctx)
+	stopStoring()
+	if err == nil {
+		return r.finish(ctx, cutOver)
+	}
+	if _, isRollback := errors.AsType[*continuity.RollbackError](err); isRollback && r.options.JobID != "" {
+		_ = r.lock.storeSourceHistory(ctx, r.sourceMonitor.Summarize()) // It fails if the rollback is the destination's.
+	}
+	return err
+}
+
+// copyRecords returns a cut-over only with --follow.
+func (r *copyRun) copyRecords(ctx context.Context) (*pb.CutOver, error) {
 	if err := r.copyRemaining(ctx); err != nil {
-		return err
+		return nil, err
 	}
-	var cutOver *pb.CutOver
 	if r.follower != nil {
-		cutOver, err = r.follower.run(ctx, r.checkDestination)
-	} else {
-		r.sourceMonitor.MarkUsed(r.options.Segment.Interval()) // Earlier runs have read the rest.
-		err = r.sourceMonitor.Check(ctx)
+		return r.follower.run(ctx, r.checkDestination)
 	}
-	if err != nil {
-		return err
-	}
-	return r.finish(ctx, cutOver)
+	r.sourceMonitor.MarkUsed(r.options.Segment.Interval()) // Earlier runs have read the rest.
+	return nil, r.sourceMonitor.Check(ctx)
 }
 
 // finish commits the end of the copy in its record, after which the controller releases the lock. So an unlocked
 // partition implies a complete copy, whenever the process dies. cutOver is nil without --follow.
 func (r *copyRun) finish(ctx context.Context, cutOver *pb.CutOver) error {
 	// The check finds a restore before this update. One after it loses the update, without which the record refuses the finish.
-	if err := r.record.Update(ctx, func(*pb.SegmentState) {}); err != nil {
+	if err := r.record.Update(ctx, func(state *pb.SegmentState) { state.LockGeneration++ }); err != nil {
 		return err
 	}
-	if err := r.lock.describeSource(ctx, r.sourceMonitor.Summarize(), cutOver); err != nil {
+	if err := r.lock.prepareRelease(ctx, r.sourceMonitor.Summarize(), cutOver); err != nil {
 		return fmt.Errorf("destination: %w", err)
 	}
 	if err := r.checkResult(ctx, cutOver); err != nil {

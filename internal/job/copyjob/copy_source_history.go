@@ -1,11 +1,16 @@
 package copyjob
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
+	"sync"
+	"time"
 
+	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/archive"
 	"github.com/telwick/telwick/internal/job/continuity"
@@ -28,10 +33,50 @@ func (l *destinationLock) encodeSourceHistory(seen *watermark.Set, interval posi
 	return encoded
 }
 
-// checkSourceHistory refuses a source that has lost writes since the finished copy of lock. The
-// destination may hold the only copy of them.
+// newHeldLock returns the lock of this process for the interval of replaced. seen is what it knows of the source.
+func (l *destinationLock) newHeldLock(replaced *pb.WriteLock, seen *watermark.Set) *pb.WriteLock {
+	held := l.held.WithInterval(replaced.Interval())
+	held.SourceWatermarks = l.encodeSourceHistory(seen, replaced.Interval())
+	return held
+}
+
+// storeSourceHistory updates the held lock, from which a successor without the checkpoint learns what the copy has seen of the source.
+func (l *destinationLock) storeSourceHistory(ctx context.Context, seen *watermark.Set) error {
+	locks, err := l.check(ctx)
+	if err != nil {
+		return err
+	}
+	outdated := slices.DeleteFunc(locks, func(lock *pb.WriteLock) bool {
+		return !lock.IsHeld() || bytes.Equal(lock.SourceWatermarks, l.encodeSourceHistory(seen, lock.Interval()))
+	})
+	return l.cluster.ReplaceLocks(ctx, outdated, func(lock *pb.WriteLock) *pb.WriteLock { return l.newHeldLock(lock, seen) })
+}
+
+// startStoringSourceHistory calls storeSourceHistory periodically in a named job, until stop returns.
+func (r *copyRun) startStoringSourceHistory(ctx context.Context) (stop func()) {
+	if r.options.JobID == "" {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	var running sync.WaitGroup
+	running.Go(func() {
+		for delay := minCheckInterval; wakeup.Sleep(ctx, delay) == nil; {
+			startTime := time.Now()
+			_ = r.lock.storeSourceHistory(ctx, r.sourceMonitor.Summarize()) // The copy's own requests find a lost lock or an outage.
+			delay = max(minCheckInterval, checkIntervalFactor*time.Since(startTime))
+		}
+	})
+	return func() {
+		cancel()
+		running.Wait()
+	}
+}
+
+// checkSourceHistory refuses a source that has lost writes since the finished copy of lock, or since
+// the predecessor whose checkpoint this process lacks. The destination may hold the only copy of them.
 func (l *destinationLock) checkSourceHistory(ctx context.Context, lock *pb.WriteLock) error {
-	if l.options.Overwrite || !l.isFinishedCopyOfSource(lock) || len(lock.SourceWatermarks) == 0 {
+	isOfEarlierCopy := l.isFinishedCopyOfSource(lock) || (l.isAdopted && l.isOwn(lock))
+	if l.options.Overwrite || !isOfEarlierCopy || len(lock.SourceWatermarks) == 0 {
 		return nil
 	}
 	var seen watermark.Set
