@@ -1,5 +1,7 @@
 # One extra run of a segment shifted every later pass (partly open)
 
+[Job records](job-record.md) have replaced this mechanism.
+
 - **Found by:** an independent test of the shared record of segments. After a single retry of segment 1/2, valid jobs were refused and one deleted 180 keys under a limit of 100. An import into an empty cluster stopped halfway.
 - **Cause:** a pass ended once every segment had finished. The extra run and the next job's segment 0 completed one, and that offset persisted.
 - **Fix:** an import without a mode flag records no finish, so its segments stay started. For `--delete`, the controller decides when a new run starts:

@@ -1,5 +1,7 @@
 # A copy that failed in its last step left the destination unlocked
 
+[Job records](job-record.md) have replaced this mechanism.
+
 - **Found by:** an independent test of the jobs. A segment exited 3 in the confirmation of its cut-over, and another client could then write to it. An interruption during the release had the same effect.
 - **Cause:** the release is not atomic and precedes the last checks, and no failure undid it.
 - **Fix:** a copy that fails and can resume holds the released locks again, with a higher generation, so that a delayed release fails.

@@ -1,5 +1,7 @@
 # A late request of an import applied although its successor had fenced it
 
+[Job records](job-record.md) have replaced this mechanism.
+
 - **Found by:** a review of [the fence](bug-replaced-import-overwrites-new-writes.md#requests-in-flight), reproduced on a simulated network. The request overwrote a newer value.
 - **Cause:** an evicted fence refuses only the requests that were issued before it. A client whose request has expired adopts that partition's clock, which can lead the clock that dates the fence.
 - **Fix:** an import saves in its checkpoint that it has adopted a clock, before its first request with that clock. Its successor then waits 5 s before it sends the fences.

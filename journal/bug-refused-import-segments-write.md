@@ -1,5 +1,7 @@
 # Segments of a refused import wrote
 
+[Job records](job-record.md) have replaced this mechanism.
+
 - **Found by:** an independent test of the jobs. Without a mode flag, in a cluster whose keys were all in one segment, the other three segments wrote 1,505 records.
 - **Cause:** a segment checked only its own interval, because the others may have written theirs.
 - **First attempt:** it also takes the first key of a few intervals elsewhere, and refuses one that the export lacks. A key that the export has still looked like the work of another segment.

@@ -1,5 +1,7 @@
 # A replaced import continued after its successor had finished
 
+[Job records](job-record.md) have replaced this mechanism.
+
 - **Found by:** an independent test of imports from object storage. A slow `import --delete` was run again, and the second process exited 0. The first then overwrote 3,000 new writes and deleted 500 keys.
 - **Cause:** an import claimed its checkpoint only after it had checked its input, so there was no claim for the second process to remove.
 - **Fix:** it registers at its start, under its checkpoint. It removes every other registration before its first write and before it succeeds.

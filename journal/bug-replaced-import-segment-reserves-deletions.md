@@ -1,5 +1,7 @@
 # A replaced segment of `import --delete` can still reserve deletions (open)
 
+[Job records](job-record.md) have replaced this mechanism.
+
 - **Found by:** a review of [the check before the reservation](bug-replaced-import-overwrites-new-writes.md#a-replaced-segment-reserved-deletions), reproduced on a simulated network.
   A job that needed 20 deletions of `--max-deletes 20` was refused in its second segment. Nothing is lost.
 - **Cause:** a reservation that has passed the check can arrive after that of the successor. Each has a random run ID, so the controller takes the late one for the newer run.

@@ -1,5 +1,7 @@
 # Segments deleted keys in a refused pass
 
+[Job records](job-record.md) have replaced this mechanism.
+
 **Found by** an independent test of the jobs. With swapped clusters and one large surplus tag, seven of eight segments of `copy --delete` deleted 840 keys and
 overwrote 1,732, and only the eighth exited 2. Run in turn, all eight exited 0 with 1,840 keys deleted under `--max-deletes 1000`. `import --delete` shares the code.
 

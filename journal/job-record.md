@@ -14,6 +14,7 @@ Four expected-failure tests showed what lay between them:
 | A copy that died in its last step left some partitions unlocked | The release had no commit point |
 
 `TestImportDeletesOnlySelectedKeysThatTheExportIsKnownToLack` also failed under load, charged with the 40 deletions of an earlier run. It runs one command twice, and the two runs had the same `JobPass`.
+If segment 1 finished before segment 0 started, the controller took segment 0 for the start of the next job. `TestImportIsNotChargedForTheDeletionsOfAnEarlierRunOfItsCommand` has that order.
 The first two losses cannot be fixed without a name from the user: the commands `1/2`, `0/2` are both a valid job, and a trial followed by half of another job.
 
 ## Design
@@ -55,6 +56,18 @@ That removed the run IDs, the headroom and each segment's share of the unused li
 - A takeover of a copy without its checkpoint looked safe, since the lock shows that only this copy has written. But the checkpoint also holds what the copy has seen of its source. A supervisor that restarts a copy
   after a restore of the source would have deleted the only copy of the lost records. A named copy now keeps those watermarks in its held lock, and its last change of the lock takes a new generation.
 - The checkpoint's claim looked unnecessary, since an outdated checkpoint is safe. But a woken process then discards its successor's progress. A save now asks the record if the file is not as the process left it.
+
+## Cost
+
+Three nodes with 12 partitions and the import shared 4 cores of a loaded machine, on a tmpfs. Each cell is the seconds for 1,000,000 records of 350 bytes, in alternating runs.
+
+| Input | Before | After |
+| --- | --- | --- |
+| An export: release 0.3.0, and this one | 4.3, 3.4, 3.1 | 3.1, 3.8, 2.6 |
+| JSON Lines: the same | 11.3, 14.8, 12.0 | 17.1, 13.3, 12.1 |
+| JSON Lines: one build, without and with grants | 14.5, 13.4, 14.4, 12.3 | 13.6, 14.7, 14.7, 11.8 |
+
+The load of the machine hides any difference. An import makes five calls to the controller, and for each partition that it writes to one more, with one Raft entry.
 
 ## What remains
 

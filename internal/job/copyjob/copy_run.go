@@ -194,13 +194,10 @@ func (r *copyRun) runGeneration(ctx context.Context) error {
 	stopStoring := r.startStoringSourceHistory(ctx)
 	cutOver, err := r.copyRecords(ctx)
 	stopStoring()
-	if err == nil {
-		return r.finish(ctx, cutOver)
+	if err != nil {
+		return err
 	}
-	if _, isRollback := errors.AsType[*continuity.RollbackError](err); isRollback && r.options.JobID != "" {
-		_ = r.lock.storeSourceHistory(ctx, r.sourceMonitor.Summarize()) // It fails if the rollback is the destination's.
-	}
-	return err
+	return r.finish(ctx, cutOver)
 }
 
 // copyRecords returns a cut-over only with --follow.
