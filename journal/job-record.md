@@ -14,7 +14,8 @@ Four expected-failure tests showed what lay between them:
 | A copy that died in its last step left some partitions unlocked | The release had no commit point |
 
 `TestImportDeletesOnlySelectedKeysThatTheExportIsKnownToLack` also failed under load, charged with the 40 deletions of an earlier run. It runs one command twice, and the two runs had the same `JobPass`.
-If segment 1 finished before segment 0 started, the controller took segment 0 for the start of the next job. `TestImportIsNotChargedForTheDeletionsOfAnEarlierRunOfItsCommand` has that order.
+If segment 1 finished before segment 0 started, the controller took segment 0 for the start of the next job, and charged that job if its segments overlapped.
+My first guess, two descending runs without the overlap, passes in release 0.3.0. `TestImportIsNotChargedForTheDeletionsOfAnEarlierRunOfItsCommand` has both orders.
 The first two losses cannot be fixed without a name from the user: the commands `1/2`, `0/2` are both a valid job, and a trial followed by half of another job.
 
 ## Design

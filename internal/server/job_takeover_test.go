@@ -318,7 +318,7 @@ func TestSuspendedImportWritesNothingAfterARecoveryLosesItsSuccessor(t *testing.
 	})
 }
 
-// Without IDs, a job whose segments ran in descending order left its deletions to the next run of the same command.
+// Without IDs, a job whose segments had run in descending order left its deletions to the next one, if the segments of that overlapped.
 func TestImportIsNotChargedForTheDeletionsOfAnEarlierRunOfItsCommand(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		export, _ := c.exportRecords()
@@ -343,6 +343,20 @@ func TestImportIsNotChargedForTheDeletionsOfAnEarlierRunOfItsCommand(t *testing.
 			}
 			require.Equal(c, expected, c.readValues())
 		}
+
+		c.replaceValues(extraKeys, "extra")
+		slow, fast := newOptions(), newOptions()
+		slow.JobID, slow.Process, fast.JobID, fast.Process = "overlapping", newJobProcess(1, 2), "overlapping", newJobProcess(0, 2)
+		slow.Limiter = ratelimit.New(1)
+		result := startInBackground(func() error {
+			_, err := c.runImport(export, slow)
+			return err
+		})
+		time.Sleep(2 * time.Second)
+		_, err := c.runImport(export, fast)
+		require.NoError(c, err)
+		require.Empty(c, result, "segment 1 must still be running")
+		require.NoError(c, <-result)
 
 		// Without an ID, neither a finished run nor an abandoned one counts.
 		runImport := func(ctx context.Context, store *kvclient.Client) error {
