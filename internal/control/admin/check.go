@@ -57,6 +57,7 @@ func (c *Client) CheckCluster(ctx context.Context, onProgress func(checkedCount,
 		if err != nil {
 			return nil, err
 		}
+		partitions = slices.DeleteFunc(partitions, Partition.IsAbandoned)
 		var group errgroup.Group
 		group.SetLimit(min(len(c.router.Table.ListNodes())/pb.ReplicationFactor+1, maxConcurrentChecks))
 		var mu sync.Mutex

@@ -129,7 +129,7 @@ func (r *recoveryCommand) skipCoordinator(err error) error {
 func countWaitingPartitions(status *Status) int {
 	count := status.UnavailablePartitionCount
 	for _, partition := range status.Partitions {
-		if len(partition.Replicas) == 0 {
+		if partition.IsAbandoned() {
 			count--
 		}
 	}

@@ -92,6 +92,11 @@ func (r *readOnlyChange) runRound(ctx context.Context) (partitionErr, err error)
 	if err != nil {
 		return nil, err
 	}
+	for _, partition := range partitions {
+		if partition.IsAbandoned() { // It refuses writes in either mode.
+			r.remaining.Remove(position.Interval{Start: partition.Start, End: partition.End})
+		}
+	}
 	partitions = slices.DeleteFunc(partitions, func(partition Partition) bool {
 		return !r.remaining.Overlaps(position.Interval{Start: partition.Start, End: partition.End})
 	})

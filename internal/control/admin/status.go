@@ -115,6 +115,9 @@ type Partition struct {
 	IsUnderReplicated bool `json:"-"`
 }
 
+// IsAbandoned reports whether a recovery has given the partition's interval up, so that it has no replica.
+func (p Partition) IsAbandoned() bool { return len(p.Replicas) == 0 }
+
 // Move describes a move in progress by its node IDs. Either may be 0.
 type Move struct {
 	From uint64 `json:"from"`

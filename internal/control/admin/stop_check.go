@@ -53,8 +53,10 @@ func (c *Client) CheckStop(ctx context.Context, nodeIDs []uint64) ([]StopRisk, e
 	})
 }
 
+// listAllRoutes includes the system partition, and no abandoned interval.
 func listAllRoutes(table *directory.Table) []*pb.Route {
-	return append(table.FindRoutes(position.All()), table.GetRoute(pb.SystemPartitionID))
+	routes := append(table.FindRoutes(position.All()), table.GetRoute(pb.SystemPartitionID))
+	return slices.DeleteFunc(routes, func(route *pb.Route) bool { return route.GetPartition().IsAbandoned() })
 }
 
 // findCaughtUpReplicas returns the replicating voters outside stoppingIDs. Those of a partition that
