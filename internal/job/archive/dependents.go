@@ -21,13 +21,14 @@ var dependentName = regexp.MustCompile(`^dependent-\d+$`)
 
 func formatDependentName(index int) string { return fmt.Sprintf("dependent-%d", index) }
 
-// ReadDependents returns the locations that the back references of base name. They may hold no export any more.
+// ReadDependents returns the locations that the back references of base name. They may hold no export any more. A reference that
+// only another user can read names base itself: no restore needs it, and a prune adds it again.
 func ReadDependents(ctx context.Context, base blob.Directory) (locations []string, err error) {
 	for index := range maxDependentCount {
 		reference, err := readDocument(ctx, base.Store, formatDependentName(index))
 		if errors.Is(err, fs.ErrNotExist) {
 			break
-		} else if err != nil {
+		} else if err != nil && !errors.Is(err, fs.ErrPermission) {
 			return nil, err
 		}
 		location, err := blob.Resolve(base.Location, string(reference))

@@ -92,7 +92,7 @@ func (d directory) ListPrefix(_ context.Context, prefix string) (map[string]int6
 		for _, name := range slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, prefix) }) {
 			if info, err := os.Stat(d.getPath(name)); err == nil {
 				sizes[name] = info.Size()
-			} else if !errors.Is(err, fs.ErrNotExist) {
+			} else if !IsAbsentPath(err) {
 				return nil, err
 			}
 		}

@@ -30,6 +30,11 @@ func OpenDirectory(ctx context.Context, location string, timeout time.Duration) 
 	return Directory{Store: store, Location: location}, err
 }
 
+// IsAbsentPath reports whether err says that a local path leads to no file: it is missing, or passes through a file or a cycle of links.
+func IsAbsentPath(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) || errors.Is(err, syscall.ELOOP)
+}
+
 // Link is a symbolic link.
 type Link struct {
 	Name string
@@ -71,7 +76,7 @@ func (d Directory) ReadContents(ctx context.Context) (contents Contents, err err
 		} else if entry.Type()&fs.ModeSymlink != 0 {
 			if link, err := readLink(path); err == nil {
 				contents.Links = append(contents.Links, link)
-			} else if !errors.Is(err, fs.ErrNotExist) {
+			} else if !IsAbsentPath(err) {
 				return contents, err
 			}
 		}

@@ -125,3 +125,49 @@ func TestConcurrentWritersEachGetOneBackReference(t *testing.T) {
 		require.ElementsMatch(t, expected, actual)
 	})
 }
+
+func TestLinksWithoutATargetHideNoExport(t *testing.T) {
+	t.Parallel()
+	for _, target := range []string{"absent", "note.txt/child", "link"} {
+		for _, directory := range []string{".", "increment"} {
+			r := newTestRoot(t)
+			r.writeChain("expired")
+			r.writeChain("base")
+			r.writeChain("newest")
+			r.expireAll()
+			r.finishExport(r.startExport("increment", "base", archive.Header{}))
+			r.writeFile(directory, "note.txt", "")
+			require.NoError(t, os.Symlink(target, r.getLocation(directory)+"/link"))
+			deletedNames, err := r.prune()
+			require.NoError(t, err, "a link to %s in %s", target, directory)
+			require.Equal(t, []string{"expired", "newest"}, deletedNames, "a link to %s in %s", target, directory)
+			require.NoError(t, r.checkState("increment", []string{"base", "increment"}))
+		}
+	}
+}
+
+func TestUnusableBackReferenceBreaksNoExport(t *testing.T) {
+	t.Parallel()
+	for name, reference := range map[string]struct {
+		content string
+		mode    os.FileMode
+	}{
+		"zeros":           {"\x00\x00\x00", 0o600},
+		"long name":       {strings.Repeat("x", 300), 0o600},
+		"of another user": {"../increment", 0}, // Root can read it.
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			r := newTestRoot(t)
+			r.writeChain("base")
+			r.writeFile("base", "dependent-0", reference.content)
+			require.NoError(t, os.Chmod(r.getLocation("base/dependent-0"), reference.mode))
+			r.finishExport(r.startExport("increment", "base", archive.Header{}))
+			require.NoError(t, r.openExport("base").AddDependent(t.Context(), r.getLocation("increment")))
+			require.Equal(t, map[string]string{"base": StateFinished, "increment": StateFinished}, r.listStates())
+			r.writeChain("newest")
+			r.expireAll()
+			r.requirePruned("base", "increment")
+		})
+	}
+}

@@ -33,6 +33,8 @@ type node struct {
 	path string
 	// isOutside reports that a symbolic link has led out of the root, and isLeaf that the search ends here.
 	isOutside, isLeaf bool
+	// isReferenced reports that only a back reference has led here.
+	isReferenced bool
 	// firstName excludes the children and links whose names sort before it.
 	firstName string
 }
@@ -101,8 +103,8 @@ func readNodes(ctx context.Context, nodes []node) ([]nodeContents, error) {
 		reads.Go(func() (err error) {
 			results[i], err = readNode(ctx, n)
 			switch {
-			case errors.Is(err, fs.ErrNotExist) && !blob.IsURL(n.Location): // It was removed meanwhile. A removed prefix has an empty listing instead.
-			case errors.Is(err, syscall.ENOTDIR): // A file has replaced the export that a back reference names.
+			case blob.IsAbsentPath(err) && !blob.IsURL(n.Location): // It was removed or replaced. A removed prefix has an empty listing instead.
+			case n.isReferenced && (errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.ENAMETOOLONG)): // The reference is damaged.
 			case errors.Is(err, fs.ErrPermission):
 				results[i].entry = n.newEntry(archive.Summary{Problem: err, HasUnknownBase: true})
 			default:
@@ -132,7 +134,9 @@ func (n node) locateDescendants(locations []string) (descendants []node) {
 	for _, location := range locations {
 		path, err := blob.FindRelative(n.Location, location)
 		if directory, isValid := n.OpenDescendant(path); err == nil && isValid && !blob.IsURL(path) {
-			descendants = append(descendants, n.newDescendant(directory, path))
+			descendant := n.newDescendant(directory, path)
+			descendant.isReferenced = true
+			descendants = append(descendants, descendant)
 		}
 	}
 	return descendants
