@@ -122,9 +122,9 @@ func (c *recoveryCluster) newOperator(host string, nodeIDs ...uint64) *admin.Cli
 
 // crashAtBreakpoint stops nodeIDs, and gives each the disk and the marker that it had at the breakpoint.
 func (c *powerCutCluster) crashAtBreakpoint(nodeIDs ...uint64) {
+	// The process runs on until it has stopped, and none of its later messages may arrive.
 	for _, nodeID := range nodeIDs {
-		c.cutOffNodes(nodeID)
-		c.blockHostLinks("command", []uint64{nodeID})
+		c.getHost(nodeID).PowerOff()
 	}
 	synctest.Wait() // No file changes during the copies.
 	var configs []server.Config
@@ -135,10 +135,19 @@ func (c *powerCutCluster) crashAtBreakpoint(nodeIDs ...uint64) {
 		c.nodes[nodeID-1].cancel()
 	}
 	close(c.resumeSignal)
-	c.stopNodes(nodeIDs...)
 	for index, nodeID := range nodeIDs {
-		c.nodes[nodeID-1].config, c.nodes[nodeID-1].disk = configs[index], configs[index].FS.(*faultyDisk)
+		node := c.nodes[nodeID-1]
+		_ = node.stop() // It can fail without its network.
+		node.config, node.disk = configs[index], configs[index].FS.(*faultyDisk)
 	}
+}
+
+// startNodes gives each node a new host, since a crash leaves the former one without power.
+func (c *powerCutCluster) startNodes(nodeIDs ...uint64) {
+	for _, nodeID := range nodeIDs {
+		c.nodes[nodeID-1].config.Network = c.network.StartHost(fmt.Sprint("n", nodeID-1))
+	}
+	c.recoveryCluster.startNodes(nodeIDs...)
 }
 
 func (c *powerCutCluster) isSealed(nodeID uint64) bool {
