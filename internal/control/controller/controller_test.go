@@ -57,6 +57,9 @@ func (s *memoryStore) WriteSystem(_ context.Context, term uint64, mutations []*p
 	}
 	for _, mutation := range slices.Concat(s.uncommitted, mutations) {
 		s.records[string(mutation.Key)] = page.Record{Key: mutation.Key, Value: mutation.Value}
+		if mutation.Delete {
+			delete(s.records, string(mutation.Key))
+		}
 	}
 	s.uncommitted = nil
 	return nil
