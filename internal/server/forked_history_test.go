@@ -2,6 +2,7 @@ package server_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -137,8 +138,9 @@ func TestReplicaIsNotQuarantinedRepeatedlyAfterARestoredMarkerAndAMove(t *testin
 		returningID, restoredID, addedID := c.voterIDs[0], c.voterIDs[1], c.spareIDs[0]
 		// The link to the added replica opens only for a snapshot, so that the returning node wins each election.
 		blockAddedNode := func() { c.blockLinks(fmt.Sprint("n", restoredID-1), fmt.Sprint("n", addedID-1)) }
+		var isHealed atomic.Bool
 		c.nodes[restoredID-1].config.Hooks = &testhook.Hooks{OnPoint: func(point testhook.Point) {
-			if point == testhook.AfterReplace {
+			if point == testhook.AfterReplace && !isHealed.Load() {
 				blockAddedNode()
 			}
 		}}
@@ -150,7 +152,7 @@ func TestReplicaIsNotQuarantinedRepeatedlyAfterARestoredMarkerAndAMove(t *testin
 			c.network.Heal()
 		}
 		require.Empty(c, findFilesWith(c.T, c.nodes[restoredID-1].disk, "/data", []byte(`"key":"after-restore-00"`)), "the replica was quarantined")
-		c.network.Heal()
+		isHealed.Store(true) // The repair after the recovery installs snapshots too.
 		c.requireStopAndRecovery()
 	})
 }
