@@ -1,8 +1,11 @@
 package guards
 
 import (
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -35,7 +38,7 @@ func TestJobIDNamesExactlyOneJob(t *testing.T) {
 		run(0, arguments, "--segment", "1/2", "--max-deletes", "5")
 		destination.putValue(t, []string{"later"}, "later")
 		assert.Contains(t, run(2, arguments, "--segment", "1/2"), "has finished")
-		assert.Contains(t, run(0, arguments, "--segment", "1/2", "--dry-run"), `would be refused: the job "job" has finished`)
+		assert.Equal(t, 1, strings.Count(run(0, arguments, "--segment", "1/2", "--dry-run"), `would be refused: the job "job" has finished`))
 		require.Equal(t, map[string]int{"source": sourceKeyCount, "later": 1}, destination.countValues(t))
 
 		for range 2 {
@@ -56,5 +59,59 @@ func TestJobIDTakesOverWithoutTheCheckpoint(t *testing.T) {
 		destination.putValue(t, testcluster.MakeKeys("photo/", sourceKeyCount), "newest")
 		require.EqualError(t, first.Wait(), "exit status 3")
 		require.Equal(t, map[string]int{"newest": sourceKeyCount}, destination.countValues(t))
+	})
+}
+
+func TestSegmentsOfAJobMustReadTheSameRecords(t *testing.T) {
+	t.Parallel()
+	source, destination := startCluster(t, 1), startCluster(t, 1)
+	// checkSegments runs segment 0 with the arguments first, and then segment 1 with the results of listOthers.
+	checkSegments := func(t *testing.T, first []string, listOthers func() (refused [][]string, accepted []string)) {
+		run := func(expectedCode int, arguments []string, segment string) string {
+			flags := []string{"--overwrite", "--job-id", t.Name(), "--segment", segment}
+			return destination.runCommand(t, expectedCode, slices.Concat([]string{"import"}, arguments, flags)...)
+		}
+		run(0, first, "0/2")
+		refused, accepted := listOthers()
+		for _, other := range refused {
+			assert.Contains(t, run(2, other, "1/2"), "has other parameters")
+		}
+		run(0, accepted, "1/2")
+	}
+	source.putValue(t, []string{"a/1", "b/1"}, "first")
+
+	t.Run("text", func(t *testing.T) {
+		rows := []string{filepath.Join(t.TempDir(), "rows.csv"), "--key-field", "a", "--key-field", "b"}
+		require.NoError(t, os.WriteFile(rows[0], []byte("a,b\n1,2\n"), 0o600))
+		checkSegments(t, rows, func() ([][]string, []string) {
+			return [][]string{append(slices.Clone(rows), "--key-separator", ":"), append(slices.Clone(rows), "--quoting", "none")}, rows
+		})
+	})
+	t.Run("exports of one cut", func(t *testing.T) {
+		cutID, _, err := source.RunCommand(t.Context(), nil, "cut", "create")
+		require.NoError(t, err)
+		first, second := t.TempDir(), t.TempDir()
+		source.runCommand(t, 0, "export", "--cut", strings.TrimSpace(string(cutID)), "--prefix", "a/", "--output", first)
+		source.runCommand(t, 0, "export", "--cut", strings.TrimSpace(string(cutID)), "--prefix", "b/", "--output", second)
+		checkSegments(t, []string{first}, func() ([][]string, []string) { return [][]string{{second}}, []string{first} })
+	})
+	t.Run("continuous backup", func(t *testing.T) {
+		base, changes := t.TempDir(), t.TempDir()
+		source.runCommand(t, 0, "export", "--output", base)
+		// recordValue extends the backup to a state with value, and returns the time of its last state.
+		recordValue := func(value string) string {
+			source.putValue(t, []string{"a/1"}, value)
+			follower := source.startCommand(t, "export", "--follow", "--base", base, "--output", changes)
+			testcluster.WaitUntil(t, "the backup has the value", func() bool {
+				return source.newCommand(t, "diff", changes, "telwick://"+source.getEndpoints()).Run() == nil
+			})
+			killCommand(follower)
+			return regexp.MustCompile(`is the cut of ([^\s;]+)`).FindStringSubmatch(source.runCommand(t, 0, "verify", changes))[1]
+		}
+		firstTime := recordValue("second")
+		checkSegments(t, []string{changes}, func() ([][]string, []string) {
+			recordValue("third")
+			return [][]string{{changes}}, []string{changes, "--at", firstTime}
+		})
 	})
 }

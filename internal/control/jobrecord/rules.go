@@ -107,6 +107,7 @@ func takeOver(record *pb.JobRecord, update *pb.JobUpdate, e environment) (*pb.Jo
 		return nil, newRefusal("the job %q has finished: choose a new --job-id", identity.Id)
 	case identity.IsNamed && !proto.Equal(identity, record.Identity):
 		return nil, newRefusal("the job %q has other parameters: its input, its selection, its mode or its number of segments differs. "+
+			"The input includes the flags for reading text, and the state of a continuous backup, which --at selects. "+
 			"Correct the command, or choose a new --job-id", identity.Id)
 	}
 	record.DefaultDeletionLimit = cmp.Or(record.DefaultDeletionLimit, takeover.DefaultDeletionLimit)

@@ -38,24 +38,34 @@ type importCheckpoint struct {
 	updateProgress func()
 }
 
-// identifyJob selects the record of the import of the input that inputID identifies. Without --job-id, the imports of one
-// input and selection are one job, whatever their mode, host and checkpoint.
-func identifyJob(inputID string, options ImportOptions, checkpointGeneration uint64) writejob.Identity {
-	selection := fmt.Sprintf("import(%s, key=%q, prefix=%q)", inputID, options.Key, options.Prefix)
-	identity := writejob.ChooseIdentity(options.JobID, selection)
-	options.record.Identify(identity, selection+string(options.Mode), &pb.JobTakeover{CheckpointGeneration: checkpointGeneration})
-	return identity
+// inputIdentity tells the inputs of imports apart.
+type inputIdentity struct {
+	// id selects the default checkpoint, and the job without --job-id. Checkpoints store it.
+	id string
+	// describeRecords determines the records that a process reads, which resumes state unless that is nil.
+	// All processes of a named job must agree on it.
+	describeRecords func(state *importState) string
 }
 
-// openImportCheckpoint starts or resumes the import of the input that inputID identifies, and inspects its record.
-func openImportCheckpoint(ctx context.Context, cluster *kvclient.Client, inputID string, options ImportOptions) (*importCheckpoint, error) {
+// inspectJob selects and inspects the record of an import with the checkpoint stored. Without --job-id, the imports
+// of one input and selection are one job, whatever their mode, host and checkpoint.
+func inspectJob(ctx context.Context, input inputIdentity, stored storedCheckpoint, options ImportOptions) (writejob.Identity, error) {
+	selection := fmt.Sprintf(", key=%q, prefix=%q", options.Key, options.Prefix)
+	identity := writejob.ChooseIdentity(options.JobID, "import of "+input.id+selection)
+	parameters := fmt.Sprintf("import of %s%s, mode=%s", input.describeRecords(stored.Import), selection, options.Mode)
+	options.record.Identify(identity, parameters, &pb.JobTakeover{CheckpointGeneration: stored.Generation})
+	return identity, options.applyRefusal(options.record.Inspect(ctx))
+}
+
+// openImportCheckpoint starts or resumes the import of input, and inspects its record.
+func openImportCheckpoint(ctx context.Context, cluster *kvclient.Client, input inputIdentity, options ImportOptions) (*importCheckpoint, error) {
 	scan := kvclient.ScanOptions{Interval: new(options.getInterval())}
 	start, err := cluster.NewCheckpoint(ctx, scan)
 	if err != nil {
 		return nil, err
 	}
 	c := &importCheckpoint{record: options.record, saveLock: chanlock.New()}
-	c.Scan, c.Job = start, fmt.Sprintf("import(%s, key=%q, prefix=%q, if-absent=%t)", inputID, options.Key, options.Prefix, options.Mode == ImportIfAbsent)
+	c.Scan, c.Job = start, fmt.Sprintf("import(%s, key=%q, prefix=%q, if-absent=%t)", input.id, options.Key, options.Prefix, options.Mode == ImportIfAbsent)
 	if !options.Segment.IsWhole() {
 		c.Job += " in segment " + options.Segment.String()
 	}
@@ -64,18 +74,18 @@ func openImportCheckpoint(ctx context.Context, cluster *kvclient.Client, inputID
 	if err != nil {
 		return nil, err
 	}
-	identity := identifyJob(inputID, options, stored.Generation)
-	if err := options.applyRefusal(c.record.Inspect(ctx)); err != nil {
-		return nil, err
-	}
-	if stored.IsResumed && c.record.IsObsolete(stored.Generation) {
+	identity, err := inspectJob(ctx, input, stored, options)
+	switch {
+	case err != nil || !stored.IsResumed:
+	case c.record.IsObsolete(stored.Generation):
 		job.PrintNotice(options.Progress, "ignoring %s, since this import has finished or started again after it was saved", c.file.Path)
-	} else if stored.IsResumed {
+		identity, err = inspectJob(ctx, input, storedCheckpoint{}, options)
+	default:
 		job.PrintNotice(options.Progress, "resuming from %s", c.file.Path)
 		c.storedCheckpoint = stored
 	}
 	c.Identity = identity
-	return c, nil
+	return c, err
 }
 
 // chooseCheckpointPath returns "" if the import has no checkpoint. description determines the default.

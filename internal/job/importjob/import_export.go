@@ -37,15 +37,7 @@ func ImportExport(ctx context.Context, cluster *kvclient.Client, export *archive
 	if export.IsIncremental() && (options.Mode == ImportOverwrite || options.Mode == ImportIfAbsent) {
 		job.PrintNotice(options.Progress, "keys that were deleted since the base of %s stay in the cluster, if it has them; --delete removes them", export.Store)
 	}
-	// An export keeps its identity when it is moved, unless its manifest is lost.
-	inputID := fmt.Sprintf("export of %s at %v", cmp.Or(export.ClusterID, export.Store.String()), export.StartTime.UTC())
-	if export.Merge != nil { // It has the start time of its input.
-		inputID += ", merged at " + archive.FormatTime(export.Merge.Time)
-	}
-	if export.IsContinuous() && !export.GetRequestedTime().IsZero() {
-		inputID += " --at " + archive.FormatTime(export.GetRequestedTime())
-	}
-	checkpoint, err := openImportCheckpoint(ctx, cluster, inputID, options)
+	checkpoint, err := openImportCheckpoint(ctx, cluster, identifyExport(export), options)
 	if err != nil {
 		return result, err
 	}
@@ -71,6 +63,31 @@ func ImportExport(ctx context.Context, cluster *kvclient.Client, export *archive
 		result.HasRecordsElsewhere, err = job.HasSelectedRecord(ctx, r.export, options.getSelectedInterval(), options.isSelected)
 	}
 	return result, err
+}
+
+// identifyExport returns the same identity after export is moved, unless its manifest is lost.
+func identifyExport(export *archive.Export) inputIdentity {
+	exportID := fmt.Sprintf("export of %s at %v", cmp.Or(export.ClusterID, export.Store.String()), export.StartTime.UTC())
+	if export.Merge != nil { // It has the start time of its input.
+		exportID += ", merged at " + archive.FormatTime(export.Merge.Time)
+	}
+	if !export.IsContinuous() {
+		if export.IsConsistent && len(export.Prefix) > 0 { // All exports of one cut have its time.
+			exportID += fmt.Sprintf(" with the prefix %q", export.Prefix)
+		}
+		return inputIdentity{id: exportID, describeRecords: func(*importState) string { return exportID }}
+	}
+	// The backup may grow between the starts of two segments, whose states together would be one that never existed.
+	input := inputIdentity{id: exportID, describeRecords: func(state *importState) string {
+		if state != nil && state.Rounds != nil {
+			return fmt.Sprint(exportID, state.Rounds)
+		}
+		return fmt.Sprint(exportID, export.ListSequences())
+	}}
+	if !export.GetRequestedTime().IsZero() {
+		input.id += " --at " + archive.FormatTime(export.GetRequestedTime())
+	}
+	return input
 }
 
 // restorer is one run of the import of an export.

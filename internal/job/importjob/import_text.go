@@ -57,14 +57,21 @@ func ImportText(ctx context.Context, cluster *kvclient.Client, source io.Reader,
 	return importStream(ctx, cluster, pipeReader, options)
 }
 
+// identifyText adds the options that decide which records the text of inputID has.
+func identifyText(inputID string, options ImportOptions) inputIdentity {
+	dialect := options.Dialect
+	description := fmt.Sprintf("%s %q %d %q %q %t",
+		inputID, options.KeySpec.Separator, dialect.HeaderLine, dialect.Quoting, dialect.RepeatedHeaders, dialect.AllowShortRows)
+	return inputIdentity{id: inputID, describeRecords: func(*importState) string { return description }}
+}
+
 // importStream writes the records of source as it reads them. Only --job-id can relate two such processes.
 func importStream(ctx context.Context, cluster *kvclient.Client, source io.Reader, options ImportOptions) (ImportResult, error) {
 	inputID := "stream"
 	if options.JobID == "" {
 		inputID += " " + rand.Text()
 	}
-	identifyJob(inputID, options, 0)
-	if err := options.applyRefusal(options.record.Inspect(ctx)); err != nil {
+	if _, err := inspectJob(ctx, identifyText(inputID, options), storedCheckpoint{}, options); err != nil {
 		return ImportResult{}, err
 	}
 	monitor := continuity.Start(ctx, cluster, continuity.Options{Interval: options.getInterval(), Advice: "Send the whole input again."})
@@ -183,7 +190,7 @@ func importInput(ctx context.Context, cluster *kvclient.Client, input *textInput
 	}
 	input.notices = nil // The later reads would repeat them.
 	checksum := input.digest.hasher.Sum128()
-	checkpoint, err := openImportCheckpoint(ctx, cluster, fmt.Sprintf("%s with the checksum xxh128:%x", inputKind, checksum.Bytes()), options)
+	checkpoint, err := openImportCheckpoint(ctx, cluster, identifyText(fmt.Sprintf("%s with the checksum xxh128:%x", inputKind, checksum.Bytes()), options), options)
 	if err != nil {
 		return result, err
 	}

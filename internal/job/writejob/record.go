@@ -58,8 +58,9 @@ type RecordOptions struct {
 type Record struct {
 	cluster *kvclient.Client
 	options RecordOptions
-	// levelErr is set only in a dry run.
-	levelErr error
+	// levelErr and hasRefused are set only in a dry run, which goes on without the record after its refusal.
+	levelErr   error
+	hasRefused bool
 	// status is that of the last Inspect, and nil in a dry run that needs no record.
 	status *pb.JobStatus
 
@@ -114,14 +115,15 @@ func (r *Record) Identify(identity Identity, parameters string, takeover *pb.Job
 // Inspect reads the record, and returns the error that a takeover would get.
 func (r *Record) Inspect(ctx context.Context) (err error) {
 	r.status, err = r.preview(ctx, &pb.JobUpdate{Takeover: r.takeover})
+	r.hasRefused = r.hasRefused || (r.options.IsDryRun && IsRefusal(err))
 	return err
 }
 
 // preview sends the state, the takeover and the limit of change. A dry run of a job without an ID needs no system partition.
 func (r *Record) preview(ctx context.Context, change *pb.JobUpdate) (*pb.JobStatus, error) {
-	if r.levelErr != nil {
+	if r.levelErr != nil && !r.hasRefused {
 		return nil, job.NewInputError("%v", r.levelErr)
-	} else if r.options.IsDryRun && r.options.JobID == "" {
+	} else if r.hasRefused || (r.options.IsDryRun && r.options.JobID == "") {
 		return nil, nil
 	}
 	if err := r.updateLock.LockContext(ctx); err != nil {
