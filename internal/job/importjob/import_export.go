@@ -79,10 +79,11 @@ func identifyExport(export *archive.Export) inputIdentity {
 	}
 	// The backup may grow between the starts of two segments, whose states together would be one that never existed.
 	input := inputIdentity{id: exportID, describeRecords: func(state *importState) string {
-		if state != nil && state.Rounds != nil {
-			return fmt.Sprint(exportID, state.Rounds)
+		if state == nil || state.Rounds == nil {
+			state = new(importState)
+			state.selectState(export)
 		}
-		return fmt.Sprint(exportID, export.ListSequences())
+		return exportID + " " + cmp.Or(state.CutID, fmt.Sprint(state.Rounds))
 	}}
 	if !export.GetRequestedTime().IsZero() {
 		input.id += " --at " + archive.FormatTime(export.GetRequestedTime())

@@ -39,6 +39,16 @@ type importState struct {
 	Deletions *writejob.DeletionState `json:"deletions,omitempty"`
 	// Rounds identifies the state of a continuous backup, which may have grown by the time of a resume.
 	Rounds []int `json:"rounds,omitempty"`
+	// CutID is empty unless that state is a cut, which several rounds can share.
+	CutID string `json:"cut_id,omitempty"`
+}
+
+// selectState records export, which is a state of a continuous backup.
+func (s *importState) selectState(export *archive.Export) {
+	s.Rounds = export.ListSequences()
+	if export.Cut != nil {
+		s.CutID = export.Cut.ID
+	}
 }
 
 // getSelectedPrefix returns the prefix of the keys that options select and export can hold. It
@@ -86,7 +96,8 @@ func (r *restorer) prepareState(ctx context.Context) (err error) {
 	if err := r.options.applyRefusal(r.checkStateIsCurrent()); err != nil {
 		return err
 	}
-	state.Rounds, r.export = r.export.ListSequences(), r.export.Focus(r.getReadInterval())
+	state.selectState(r.export)
+	r.export = r.export.Focus(r.getReadInterval())
 	return r.export.CheckChanges(ctx, r.getReadInterval())
 }
 
