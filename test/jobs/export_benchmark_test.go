@@ -8,7 +8,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -97,7 +96,7 @@ func BenchmarkIncrement(b *testing.B) {
 }
 
 // BenchmarkSegmentedExport runs 8 segments with --max-rate, under 0.27 writes a key during the pass. It compares
-// the whole export with its pass, and its size with that of an export of the idle cluster.
+// the whole export with -pass-duration, and its size with that of an export of the idle cluster.
 func BenchmarkSegmentedExport(b *testing.B) {
 	const segmentCount, writesPerKey = 8, 0.27
 	cluster := startLoadedCluster(b)
@@ -107,7 +106,6 @@ func BenchmarkSegmentedExport(b *testing.B) {
 		location := b.TempDir()
 		dataSize := measureExportCost(b, cluster, location)[0]
 		require.NoError(b, os.RemoveAll(location))
-		var passTime time.Duration
 		running, markExited := context.WithCancel(b.Context())
 		startTime, writeCount := time.Now(), 0
 		commands := cluster.StartSegments(b, segmentCount, "export", "--output", location, "--max-rate", fmt.Sprint(maxRate))
@@ -118,10 +116,6 @@ func BenchmarkSegmentedExport(b *testing.B) {
 			}
 		}()
 		for ; running.Err() == nil; time.Sleep(20 * time.Millisecond) {
-			finishedPasses, _ := filepath.Glob(filepath.Join(location, "segment-????.json"))
-			if passTime == 0 && len(finishedPasses) == segmentCount {
-				passTime = time.Since(startTime)
-			}
 			dueCount := int(time.Since(startTime).Seconds()*writesPerKey*maxRate) - writeCount
 			overwritePhotos(b, cluster, dueCount)
 			writeCount += dueCount
@@ -130,9 +124,9 @@ func BenchmarkSegmentedExport(b *testing.B) {
 		for _, command := range commands {
 			command.WaitForExit(b, 0)
 		}
-		fmt.Printf("pass %.1f s, export %.1f s (%.2f times), %.2f times the data, %.3f writes a key during the pass\n",
-			passTime.Seconds(), totalTime.Seconds(), totalTime.Seconds()/passTime.Seconds(),
-			measureBytesPerRecord(b, location)*float64(*recordCount)/dataSize, float64(writeCount)/float64(*recordCount)*passTime.Seconds()/totalTime.Seconds())
+		fmt.Printf("export %.1f s (%.2f times the pass), %.2f times the data, %.3f writes a key during the pass\n",
+			totalTime.Seconds(), totalTime.Seconds()/passDuration.Seconds(),
+			measureBytesPerRecord(b, location)*float64(*recordCount)/dataSize, float64(writeCount)/float64(*recordCount)*passDuration.Seconds()/totalTime.Seconds())
 		require.Contains(b, cluster.Run(b, 0, "verify", location).Stdout, fmt.Sprint(*recordCount))
 		require.NoError(b, os.RemoveAll(location))
 	}
