@@ -67,6 +67,7 @@ with absolute times. The controller chooses a new ID for each attempt: with the 
   So the preparation delays those until the pause ends, and the client's retry finds the earlier ones finished. A hold lasts at most half of the time, or a cut that keeps failing would stop the repair that it waits for.
 - The reply to a pause is empty. Coverage is checked before the pause, since it only saves a useless attempt.
 - The first version sent one message for each interval, sorted all replicas in the preparation too, and polled for pins from 25 ms on. With 200 processes and 10,000 partitions, a cut every 5 s took the controller from 7% to 20% of a core.
+  That machine had a load average of 150 on 32 cores, so its median pause of 107 ms says nothing about the protocol.
   Packed intervals, fewer lists and a wait on the nodes replaced that. [Performance](../docs/performance.md#cuts) has the present figures.
 
 ## Finding pins
@@ -77,4 +78,4 @@ A move replaces one replica at a time, so that is rare. A cut counts as lost onl
 ## Tests
 
 The simulation's ordinary clients write about 100 times a second, and wait for each reply, so a paused node soon blocks them all. The scenario for cuts therefore writes at a fixed rate, and holds one node's steps while that node's partitions split or change their leader.
-Of 12 seeds, these found each planted bug: an early resume 10, an entry after a timeout 6, an entry in a later term 2, an entry in a split's right side 4, and the resume of a late node 9.
+Of 32 seeds, these found each planted bug: an early resume 26, an entry after a timeout 14, an entry in a later term 14, an entry in a split's right side 12, and the resume of a late node 25.
