@@ -1,5 +1,7 @@
 # Continuous backup
 
+[Cuts](continuous-backup-on-cuts.md) later replaced what a state holds, and the nodes' memory of written keys.
+
 ## Problem
 
 A mistake at noon lost the morning's writes. A round of changes every few seconds fixes that, but a day has thousands of rounds, and the reader of
