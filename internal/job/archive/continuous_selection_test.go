@@ -100,7 +100,7 @@ func TestStateIsTheLastCommonCutUnlessLaterPagesHaveNone(t *testing.T) {
 
 // Release 0.3.0 wrote the base and the first rounds of the fixture's two segments. Each later process overwrote the keys a to f, and deleted one.
 func TestStoredRoundsOfEachKindStillRestore(t *testing.T) {
-	latest, err := OpenComplete(t.Context(), "testdata/continuous/changes", testTimeout)
+	latest, err := OpenComplete(t.Context(), "testdata/continuous-cuts/changes", testTimeout)
 	require.NoError(t, err)
 	for at, expected := range map[string]struct {
 		keys, value      string
