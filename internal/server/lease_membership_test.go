@@ -129,3 +129,16 @@ func TestAddedNodeWithoutDataCountsForTheGuard(t *testing.T) {
 		require.NoError(t, err, "the present nodes are in two zones")
 	})
 }
+
+func TestLossOfTheOnlySurvivorDirectlyAfterTheRepairEndsNoLease(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.stopNodes(2, 3)
+		c.recoverCluster()
+		c.addNode()
+		c.addNode()
+		c.requireFullReplication()
+		c.writeRecords() // The client, whose endpoint stops, learns of the added nodes.
+		c.stopNodes(1)
+		c.requireServingAfterLeases()
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -15,7 +16,38 @@ const (
 	membershipReviewInterval = MinReportInterval / 2
 	// minMemberUptime lets the controller notice the failure of the node that a new one replaces.
 	minMemberUptime = minDownTimeout + MinReportInterval
+	// minRedundantMemberCount is the size from which the other members can recover without any one.
+	minRedundantMemberCount = 3
 )
+
+// reviewLeaseMembershipLocked reports whether plans must wait, because a set below minRedundantMemberCount is about to
+// grow. Repairs would otherwise make the cluster look redundant while the loss of one node still ends every lease.
+func (l *planLoop) reviewLeaseMembershipLocked(now time.Time) (isGrowing bool) {
+	if feature.Level(l.table.GetFeatureLevels().GetActive()) < feature.Level2 {
+		return false
+	}
+	committed := l.config.Router.Table.GetLeaseMembership()
+	oldestIDs := pb.LeaseSet(committed.GetFormerMembers()).ListNodeIDs()
+	if len(oldestIDs) == 0 {
+		oldestIDs = pb.LeaseSet(committed.GetMembers()).ListNodeIDs()
+	}
+	isSmall := committed != nil && len(oldestIDs) < minRedundantMemberCount
+	if isSmall || now.Sub(l.membershipReviewTime) >= membershipReviewInterval {
+		l.membershipReviewTime = now
+		l.advanceLeaseMembershipLocked()
+	}
+	if !isSmall {
+		return false
+	}
+	isChanging := len(committed.FormerMembers) > 0 || committed.Compare(l.table.GetLeaseMembership()) < 0
+	for nodeID, node := range l.nodes {
+		isCandidate := node.record.IsActive() && !node.record.IsDown && !slices.Contains(oldestIDs, nodeID)
+		if isCandidate && (!node.hasReported || (isChanging && now.Sub(node.upTime) < minMemberUptime)) {
+			return true
+		}
+	}
+	return false
+}
 
 // advanceLeaseMembershipLocked changes the nodes that a lease counts, in two commits. The first names the
 // new set beside the former one. The second drops the former set, once the first is confirmed.
@@ -23,9 +55,6 @@ const (
 // Counterexample with one commit: nodes 1 and 2 of three add nodes 4 and 5, and node 3 learns of neither.
 // Nodes 2 and 3 then recover without the others, while 1, 4 and 5 renew their leases.
 func (c *Controller) advanceLeaseMembershipLocked() {
-	if feature.Level(c.table.GetFeatureLevels().GetActive()) < feature.Level2 {
-		return
-	}
 	current := c.config.Router.Table.FindLeaseMembership()
 	if current.Compare(c.table.GetLeaseMembership()) < 0 {
 		return // The last change is not yet committed.
@@ -75,9 +104,10 @@ func (c *Controller) chooseLeaseMembersLocked(memberIDs []uint64, mapHolders fun
 	for _, nodeID := range slices.Sorted(maps.Keys(c.nodes)) {
 		node := c.nodes[nodeID]
 		_, isMember := slices.BinarySearch(memberIDs, nodeID)
+		isTooNew := len(memberIDs) >= minRedundantMemberCount && node.lastReportTime.Sub(node.upTime) < minMemberUptime
 		switch record, hasData := node.record, c.hasDataLocked(node); {
 		case record.IsLost() || record.IsReplaced:
-		case !isMember && (!record.IsActive() || record.IsDown || node.lastReportTime.Sub(node.upTime) < minMemberUptime || !node.hasReported):
+		case !isMember && (!record.IsActive() || record.IsDown || isTooNew || !node.hasReported):
 		case !isMember && !hasData:
 			emptyCandidates = append(emptyCandidates, record)
 		case !isMember:

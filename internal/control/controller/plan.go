@@ -84,9 +84,8 @@ func (l *planLoop) captureState(stallDuration time.Duration) (state planner.Stat
 	l.detectFailuresLocked(stallDuration)
 	l.advanceFeatureLevelsLocked()
 	now := time.Now()
-	if now.Sub(l.membershipReviewTime) >= membershipReviewInterval {
-		l.membershipReviewTime = now
-		l.advanceLeaseMembershipLocked()
+	if l.reviewLeaseMembershipLocked(now) {
+		return state, false
 	}
 	advice := l.advisor.Advise(now, l.collectHealthLocked(), setting.DeadAfter.Get(l.table))
 	if !l.isPlanStale && now.Before(l.dueTime) && maps.EqualFunc(advice, l.advice, health.Advice.IsEquivalent) {

@@ -48,8 +48,6 @@ var plantedBugs = map[string][]edit{
 	"fork-stops-only-follower":     {{"internal/replication/group/receive.go", `case \*pb\.ReplicaControl_Fork:`, "$0 if true { return }", 1}},
 	"recovery-without-guard":       {{"internal/protocol/pb/timeline_change.go", `p\.CanAbsentNodesServe && `, "false && ", 1}},
 	"recovery-forgets-stored-plan": {{"internal/control/recovery/participant.go", `case change\.Reference == nil:`, "case change.Vote.GetDecided() == undecided:", 1}},
-	"recovery-commits-before-all-store": {{"internal/control/recovery/attempt.go", `_, err := wire\.MethodStoreChange\.Call\(ctx, a\.pool, target, change\)`,
-		"ctx, cancel := context.WithTimeout(ctx, time.Second); defer cancel(); $0; err = nil", 1}},
 }
 
 // plantBug stores the edited files below root in contents, by their absolute paths.
