@@ -3,6 +3,7 @@ package archive
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -74,7 +75,11 @@ func (m *Manifest) writeWithCopy(ctx context.Context, store blob.Store, listing 
 	if err := writeManifestCopy(ctx, store, content); err != nil {
 		return err
 	}
-	return m.write(ctx, store, listing, content)
+	err := m.write(ctx, store, listing, content)
+	if errors.Is(err, ErrFenced) {
+		deleteRejectedCopy(ctx, store, content)
+	}
+	return err
 }
 
 // write stores content, which encodes m, and deletes the files of listing that it supersedes. listing must be the result of checkFiles.

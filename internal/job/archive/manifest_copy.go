@@ -30,6 +30,14 @@ func writeManifestCopy(ctx context.Context, store blob.Store, content []byte) er
 	return createExclusively(ctx, store, formatManifestCopyName(computeDigest(content)), content)
 }
 
+// deleteRejectedCopy deletes the copy of content if another process has written a different manifest, because the listing of
+// that process may have preceded the copy. A copy that remains only takes space.
+func deleteRejectedCopy(ctx context.Context, store blob.Store, content []byte) {
+	if written, err := readManifest(ctx, store); err == nil && written.ManifestSHA256 != computeDigest(content) {
+		_ = store.Delete(ctx, formatManifestCopyName(computeDigest(content)))
+	}
+}
+
 // readManifestCopy returns the export that the latest intact copy describes, or an error that wraps fs.ErrNotExist.
 func readManifestCopy(ctx context.Context, store blob.Store) (latest *Export, err error) {
 	listing, err := store.ListPrefix(ctx, manifestCopyPrefix)
