@@ -81,11 +81,22 @@ func (w *BatchWriter) NewBatch(size int) *Batch {
 
 // Write applies mutations as one batch.
 func (w *BatchWriter) Write(ctx context.Context, mutations []kvclient.Mutation) error {
+	if err := w.waitForRateLimit(ctx, len(mutations)); err != nil {
+		return err
+	}
 	return w.writeWith(ctx, w.Cluster.Batch, mutations)
+}
+
+func (w *BatchWriter) waitForRateLimit(ctx context.Context, count int) error {
+	if count == 0 {
+		return nil
+	}
+	return w.limiter.Wait(ctx, count, w.GetMaxBatchCount())
 }
 
 type batchFunc func(context.Context, []kvclient.Mutation) (kvclient.BatchResult, error)
 
+// writeWith must follow waitForRateLimit.
 func (w *BatchWriter) writeWith(ctx context.Context, writeBatch batchFunc, mutations []kvclient.Mutation) error {
 	deleteCount, size := 0, 0
 	for _, mutation := range mutations {
@@ -99,6 +110,9 @@ func (w *BatchWriter) writeWith(ctx context.Context, writeBatch batchFunc, mutat
 
 // WriteRun writes run, whose records are in interval.
 func (w *BatchWriter) WriteRun(ctx context.Context, run *kvclient.Run, interval position.Interval) error {
+	if err := w.waitForRateLimit(ctx, run.RecordCount()); err != nil {
+		return err
+	}
 	var options []kvclient.WriteOption
 	if w.IsIfAbsent {
 		options = append(options, kvclient.IfAbsent())
@@ -106,13 +120,10 @@ func (w *BatchWriter) WriteRun(ctx context.Context, run *kvclient.Run, interval 
 	return w.send(ctx, run.RecordCount(), 0, len(run.Encode()), func() (kvclient.BatchResult, error) { return w.Cluster.PutRun(ctx, run, interval, options...) })
 }
 
-// send calls write, which sends size bytes, once the rate limit and the window admit it.
+// send calls write, which sends size bytes, once the window admits it.
 func (w *BatchWriter) send(ctx context.Context, putCount, deleteCount, size int, write func() (kvclient.BatchResult, error)) error {
 	if size == 0 {
 		return nil
-	}
-	if err := w.limiter.Wait(ctx, putCount+deleteCount, w.GetMaxBatchCount()); err != nil {
-		return err
 	}
 	return w.window.send(size, func() error {
 		result, err := write()

@@ -4,9 +4,13 @@ import (
 	"context"
 	"errors"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/telwick/telwick/internal/base/ratelimit"
 	"github.com/telwick/telwick/internal/job/continuity"
 	"github.com/telwick/telwick/internal/kvclient"
 )
@@ -27,4 +31,21 @@ func TestWriteIsRepeatedOnlyAfterAnEarlyUnknownOutcome(t *testing.T) {
 		assert.Equal(t, isRepeated, err == nil, firstErr)
 		assert.Equal(t, isRepeated, writer.GetCounts().Written == 1, firstErr)
 	}
+}
+
+// A successor without the checkpoint cannot tell which counted deletions were sent, and counts the others again.
+func TestDeletionsThatWaitForTheRateLimitAreNotCounted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		budget := newDeletionBudget(&Record{}, nil, DeletionState{})
+		budget.SaveCheckpoint = func() error { return errors.New("the deletion was counted") }
+		reconciler := &Reconciler{Writer: NewBatchWriter(nil, ratelimit.New(1)), Deletions: budget}
+		require.NoError(t, reconciler.Writer.limiter.Wait(t.Context(), 1, 1))
+		batch := reconciler.Writer.NewBatch(0)
+		batch.Add(kvclient.Mutation{Key: []byte("extra"), Delete: true})
+
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(time.Millisecond, cancel)
+		assert.ErrorIs(t, reconciler.deleteKeys(ctx, batch), context.Canceled)
+		assert.Zero(t, budget.GetState().Count)
+	})
 }

@@ -184,6 +184,10 @@ func (r *Reconciler) deleteKeys(ctx context.Context, extra *Batch) error {
 	if err := r.PaceDeletions(ctx, len(extra.Mutations)); err != nil {
 		return err
 	}
+	// The wait precedes the count, because a successor without the checkpoint counts unsent deletions again.
+	if err := r.Writer.waitForRateLimit(ctx, len(extra.Mutations)); err != nil {
+		return err
+	}
 	if err := r.Deletions.reserve(ctx, extra.Mutations); err != nil {
 		return err
 	}
