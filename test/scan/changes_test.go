@@ -106,7 +106,7 @@ func TestChangeScansThroughGateways(t *testing.T) {
 		t.Run(prefix, func(t *testing.T) {
 			t.Parallel()
 			const partitionCount = 3
-			cluster := testcluster.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: partitionCount})
+			cluster := testcluster.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: partitionCount, ExtraArguments: []string{"--memory", "256MiB"}})
 			keys, makeValue := testcluster.MakeKeys(prefix, 300), func(int) []byte { return nil }
 			cluster.PutKeys(t, append(testcluster.MakeKeys("other/", 50), keys...), makeValue)
 			f := &gatewayFollower{read: read, nodes: cluster.Nodes(), prefix: prefix, watermarks: []string{""}}
@@ -121,7 +121,7 @@ func TestChangeScansThroughGateways(t *testing.T) {
 
 			cluster.DeleteKeys(t, keys[10:100])
 			cluster.PutKeys(t, keys[100:105], makeValue)
-			cluster.PutKeys(t, testcluster.MakeKeys(string(make([]byte, 4000)), 600), makeValue) // The replicas forget the earlier writes.
+			cluster.PutKeys(t, testcluster.MakeKeys(string(make([]byte, 4000)), 6000), makeValue) // Each node remembers only 8 MiB of written keys.
 			live := testcluster.SortKeys(keys[100:])
 			result := f.runPass(t)
 			require.Equal(t, live, result.keys)
