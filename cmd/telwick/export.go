@@ -104,6 +104,9 @@ While no cut can be made it goes on, and reading those states needs --allow-inco
 				err = fmt.Errorf("%w, so %s has no %s: check --endpoints and --prefix, or give --allow-empty", err, store, archive.ManifestName)
 				return withExitCode(exitNegative, err)
 			}
+			if options.CutID != "" && errors.Is(err, kvclient.ErrCutLost) {
+				return classifyJobError(err, "This export cannot be completed: start one with a new --output, and with another --cut or none.")
+			}
 			if err != nil {
 				return classifyJobError(err, resumeAdvice)
 			}

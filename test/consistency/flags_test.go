@@ -72,8 +72,8 @@ func TestExportOfANamedCutFailsOnceThatIsLost(t *testing.T) {
 	running := cluster.StartUntil(t, func() bool { return archive.CountRecords(jobtest.OpenExport(t, location).Files) > recordCount },
 		append(arguments, "--cut", cut.ID, "--max-rate", "200", "--workers", "1")...)
 	cluster.DeleteCuts(t)
-	running.WaitForExit(t, 3)
-	cluster.Run(t, 3, append(arguments, "--cut", cut.ID)...)
+	assert.Contains(t, running.WaitForExit(t, 3).Stderr, "cannot be completed")
+	assert.Contains(t, cluster.Run(t, 3, append(arguments, "--cut", cut.ID)...).Stderr, "cannot be completed")
 	assert.False(t, jobtest.OpenExport(t, location).IsFinished())
 }
 
