@@ -51,6 +51,26 @@ func TestFileOfTheFirstReleaseIsReadAndMigrated(t *testing.T) {
 	}
 }
 
+// The fixture is from node 3 of five, in a recovery without nodes 4 and 5.
+func TestFilesOfARecoveryAreRead(t *testing.T) {
+	store, err := Open(Config{FS: vfs.Default, Directory: "testdata/timeline"})
+	require.NoError(t, err)
+	state := store.GetState()
+	assert.Equal(t, uint64(1), state.Timeline.GetNumber())
+	assert.Equal(t, []uint64{1, 2, 3}, state.LeaseMembership.ListNodeIDs())
+	for nodeID, isEvicted := range map[uint64]bool{3: false, 4: true, 5: true, 6: false} {
+		assert.Equal(t, isEvicted, store.IsEvicted(nodeID), "node %d", nodeID)
+	}
+
+	change := &pb.TimelineChange{}
+	require.NoError(t, store.ReadFile("timeline-change", change))
+	assert.True(t, proto.Equal(state.Timeline, change.Timeline))
+	assert.Equal(t, store.GetClusterID(), change.Reference.GetNextClusterId())
+	assert.Equal(t, pb.ChangeOutcome_CHANGE_OUTCOME_COMMIT, change.Vote.GetDecided())
+	require.Len(t, change.Plan.GetIntervals(), 1)
+	assert.Equal(t, uint64(6284801504728224), change.Plan.Intervals[0].Partition.GetPartitionId())
+}
+
 func TestStateSurvivesAPowerLoss(t *testing.T) {
 	fs := vfs.NewCrashableMem()
 	store, err := Open(Config{FS: fs, Directory: "/data/member"})
