@@ -121,7 +121,8 @@ func TestChangeScansThroughGateways(t *testing.T) {
 
 			cluster.DeleteKeys(t, keys[10:100])
 			cluster.PutKeys(t, keys[100:105], makeValue)
-			cluster.PutKeys(t, testcluster.MakeKeys(string(make([]byte, 4000)), 6000), makeValue) // Each node remembers only 8 MiB of written keys.
+			// Each node remembers 8 MiB of the keys written to followed replicas. The tag puts all of these into one.
+			cluster.PutKeys(t, testcluster.MakeKeys("{tag}"+string(make([]byte, 4000)), 3000), makeValue)
 			live := testcluster.SortKeys(keys[100:])
 			result := f.runPass(t)
 			require.Equal(t, live, result.keys)
