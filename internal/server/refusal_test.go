@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -10,10 +11,11 @@ import (
 
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/simnet"
+	"github.com/telwick/telwick/test/knownissue"
 )
 
-// The client also asks a follower once the leader is slow. For some of the sync delays, the leader's refusal overtakes that answer.
-func TestReadOnlyClusterWithSlowSyncsRefusesABatchWithAKnownOutcome(t *testing.T) {
+// findUnknownOutcome sends a batch to a read-only cluster for each sync delay from minDelay to maxDelay, until one has an unknown outcome.
+func findUnknownOutcome(t *testing.T, minDelay, maxDelay time.Duration) (violation error) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startClusterOfSize(t, 3, 16)
 		require.NoError(t, c.admin.SetSetting(t.Context(), "read-only", "on"))
@@ -22,14 +24,32 @@ func TestReadOnlyClusterWithSlowSyncsRefusesABatchWithAKnownOutcome(t *testing.T
 		for index := range 100 {
 			mutations = append(mutations, kvclient.Mutation{Key: fmt.Append(nil, "key", index)})
 		}
-		// With syncs of about 700 ms, leaderships change, and a write that outlasts the commit timeout has an unknown outcome.
-		for delay := 100 * time.Millisecond; delay <= 500*time.Millisecond; delay += 10 * time.Millisecond {
+		for delay := minDelay; delay <= maxDelay; delay += 10 * time.Millisecond {
 			for _, node := range c.nodes {
 				node.disk.syncDelay.Store(int64(delay))
 			}
 			_, err := c.store.Batch(t.Context(), mutations)
+			if errors.Is(err, kvclient.ErrOutcomeUnknown) {
+				violation = fmt.Errorf("syncs of %s: %w", delay, err)
+				return
+			}
 			require.ErrorIs(t, err, kvclient.ErrPermissionDenied, "syncs of %s", delay)
-			require.NotErrorIs(t, err, kvclient.ErrOutcomeUnknown, "syncs of %s", delay)
 		}
 	})
+	return violation
+}
+
+// The client also asks a follower once the leader is slow. For some of the sync delays, the leader's refusal overtakes that answer.
+func TestReadOnlyClusterWithSlowSyncsRefusesABatchWithAKnownOutcome(t *testing.T) {
+	require.NoError(t, findUnknownOutcome(t, 100*time.Millisecond, 500*time.Millisecond))
+}
+
+// From about 700 ms, leaderships change, and a write can outlast the leader's commit timeout.
+func TestBatchHasAKnownOutcomeWithSyncsOfUpToASecond(t *testing.T) {
+	var violation error
+	// The result depends on random timeouts. About one sweep in four has an unknown outcome.
+	for attempt := 0; attempt < 64 && violation == nil; attempt++ {
+		violation = findUnknownOutcome(t, 510*time.Millisecond, 990*time.Millisecond)
+	}
+	knownissue.ExpectFailure(t, violation)
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/position"
 )
 
 func TestRemovedNodeKeepsNoClusterIDBesideAnUnlistedFollowerOfAnUnnamedLeader(t *testing.T) {
@@ -34,6 +35,9 @@ func requireRefusalBesideUnlistedFollower(t *testing.T, choosePartitionID func(*
 		followedID := choosePartitionID(c)
 		c.movePartition(followedID, 2, followerID)
 		require.NoError(c, c.admin.TransferLeader(c.Context(), followedID, leaderID))
+		laterKey := []byte(findTagIn(position.Segment(99, 100))) // It is on the right side of a split.
+		_, err := c.store.Put(c.Context(), laterKey, nil)
+		require.NoError(c, err)
 		require.False(c, slices.Contains(c.getStatusAfter(5 * time.Second).Partitions[0].Replicas, removedID))
 		c.stopNodes(1, 2)
 		followerHost := fmt.Sprint("n", followerID-1)
@@ -46,7 +50,17 @@ func requireRefusalBesideUnlistedFollower(t *testing.T, choosePartitionID func(*
 		c.admin = admin.New(admin.Config{Endpoints: []string{"n2:7400", followerHost + ":7400"}, Network: c.network.StartHost("later-operator")})
 		c.network.Heal()
 		c.cutOffNodes(leaderID, followerID)
-		_, err := c.admin.RecoverCluster(c.Context(), admin.RecoverOptions{})
+		_, err = c.admin.RecoverCluster(c.Context(), admin.RecoverOptions{})
 		require.ErrorContains(c, err, "--new-cluster-id")
+
+		// With the flag, the follower's replica continues, and not the removed one.
+		c.network.Heal()
+		c.stopNodes(leaderID)
+		time.Sleep(10 * time.Second)
+		result, err := c.admin.RecoverCluster(c.Context(), admin.RecoverOptions{CreatesCluster: true, AbandonsIntervals: true})
+		require.NoError(c, err)
+		c.connectClients(result.ClusterID)
+		_, err = c.store.Get(c.Context(), laterKey)
+		require.NoError(c, err)
 	})
 }

@@ -31,6 +31,10 @@ func TestCommandsAgreeOnTheFilesThatAChainNeeds(t *testing.T) {
 	export, err := archive.OpenComplete(t.Context(), increment, testcluster.Timeout)
 	require.NoError(t, err)
 	baseExport, fullExport := export.ListChain()[1], export.ListChain()[2]
+	for _, location := range []string{full, base} {
+		assert.Contains(t, listFiles(t, location, "dependent-"), "dependent-0", "the back reference of the increment")
+	}
+	assert.Empty(t, listFiles(t, increment, "dependent-"))
 
 	for name, test := range map[string]struct {
 		link     *archive.Export
