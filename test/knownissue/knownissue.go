@@ -1,4 +1,4 @@
-// Package knownissue marks the tests of the bugs that README.md lists under "Known issues".
+// Package knownissue marks the tests of the bugs that docs/known-issues.md lists.
 package knownissue
 
 import "testing"
@@ -9,7 +9,7 @@ import "testing"
 func ExpectFailure(t testing.TB, violation error) {
 	t.Helper()
 	if violation == nil {
-		t.Fatal("the expected failure did not occur; if the bug is fixed, assert the promise and remove the known issue from README.md")
+		t.Fatal("the expected failure did not occur; if the bug is fixed, assert the promise and remove the known issue from docs/known-issues.md")
 	}
 	t.Logf("expected failure: %v", violation)
 }
