@@ -24,7 +24,7 @@ func newClusterRecoverCommand() *cobra.Command {
 		Short: "Continue without every node that does not answer; can lose writes",
 		Long: `Continue without every node that does not answer, and wait until every partition
 serves. An interval whose quorum is present loses nothing, unless a disk was
-restored. One whose quorum is lost lacks the writes that only absent nodes hold.
+restored or damaged. One whose quorum is lost lacks the writes that only absent nodes hold.
 The absent nodes never rejoin with their data, so first start every node that can.
 A node runs the recovery, which continues if this command is killed.
 If every partition serves, the command changes nothing and exits 1.`,
@@ -125,7 +125,7 @@ func describeRecoveryResult(result *admin.RecoveryResult) []string {
 func describeEffect(interval admin.RecoveredInterval) string {
 	switch {
 	case interval.Quorum == pb.Quorum_QUORUM_PRESENT.Name():
-		return "no write is lost, unless a disk was restored"
+		return "no write is lost, unless a disk was restored or damaged"
 	case interval.Quorum == pb.Quorum_QUORUM_NONE.Name():
 		return "abandoned: it refuses requests"
 	case interval.LastWriteTime.IsZero():

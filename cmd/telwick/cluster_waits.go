@@ -29,7 +29,7 @@ func describeWaits(status *admin.Status) (lines []string) {
 		}
 	}
 	addLine(downIDs, "Start nodes %s on their data.")
-	remedy, risk := "If the wait does not end, `telwick cluster recover` ends it.", "It loses no acknowledged write, unless a disk was restored or cloned."
+	remedy, risk := "If the wait does not end, `telwick cluster recover` ends it.", "It loses no acknowledged write, unless a disk was restored, cloned or damaged."
 	if len(downIDs) > 0 {
 		remedy = fmt.Sprintf("If nodes %s will never return, `telwick cluster recover` continues without them.", formatIDs(downIDs))
 	}

@@ -17,7 +17,7 @@ func TestStatusAdvisesARecoveryOnlyForAwaitedNodesThatAreDown(t *testing.T) {
 	require.NotContains(t, strings.Join(describeWaits(status), "\n"), "cluster recover")
 	status.AwaitedNodeIDs = []uint64{1, 2, 3}
 	const advice = "If nodes 3 will never return, `telwick cluster recover` continues without them. "
-	require.Contains(t, describeWaits(status), advice+"It loses no acknowledged write, unless a disk was restored or cloned.")
+	require.Contains(t, describeWaits(status), advice+"It loses no acknowledged write, unless a disk was restored, cloned or damaged.")
 	status.AtRiskPartitionIDs = []uint64{7}
 	require.Contains(t, describeWaits(status), advice+"It can lose acknowledged writes of partitions 7.")
 }

@@ -5,7 +5,7 @@ import { formatTime } from "./format.js";
 
 const MAX_RECOVERIES = 100;
 const OUTCOMES = {
-  present: ["quorum present", "up", "no write is lost unless a disk was restored"],
+  present: ["quorum present", "up", "no write is lost unless a disk was restored or damaged"],
   lost: ["quorum lost", "down", "acknowledged writes may be lost"],
   none: ["abandoned", "down", "no replica was present, so reads and writes fail"],
   failed_check: ["failed check", "down", "replicas differed, so earlier exports and reads may have wrong records"],
