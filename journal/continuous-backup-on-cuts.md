@@ -24,8 +24,10 @@ Each round inherits the last cut that its segment completed, and the time of its
 
 - If pages without a cut follow that cut, the reader refuses, and names both choices. Returning the cut would silently drop writes that the backup has.
 - So a failover must cause no such pages. The follower asks for a cut for 10 s first, which also keeps the last cut within the 15 s after which a state is stale.
-- A cut that only the budget of pauses delays is awaited for a minute, and nothing is stored meanwhile. Pages without a cut would make the cuts that other segments obtain in the meantime unusable for this one.
+- A cut that another segment obtains during a round without one is unusable for this segment. So the first version waited up to a minute for a cut that only the budget of pauses delayed, and stored nothing meanwhile.
   With 47 processes on 4 saturated CPUs, a check that waited for one new cut after another saw 5 in about 2 minutes.
+  But the refusal says when the budget admits the next cut, and all segments get the same answer. So each now stores rounds without a cut, except one that would span that time.
+  With pauses of 100 ms on virtual time, three segments share every cut, one in 50 s, and none lags by more than 20 s.
 - The rounds keep format version 2. Their two times stay true, 1 ms apart for a cut, so 0.3.0 reads and resumes them correctly, and a job's host can be rolled back.
 
 A pin trusted a watermark from after its cut, if the page's lower bound preceded the cut and its head did not. The state would then have had later writes under the cut's name.

@@ -50,6 +50,16 @@ In the prototype, four hours of peak writes took a store from 1.4 to 1.7 times i
 
 The prototype suggested a limit of two long cuts. But every export makes a cut, and 40 exports run at once. So the limit is room: one copy of the store for each pause. Requests that wait together share a pause, and so its pins.
 
+**Memory.** The first limit was one pin for each replica that the node admits, over all cuts. A continuous backup keeps six cuts, so a node above a seventh of its replica limit refused further ones, also an export's.
+
+| Option | Why not, or why |
+| --- | --- |
+| An idle replica shares its last pin | Not built. Under hashed writes no replica is idle |
+| A node drops its oldest shared pins by itself | Not built. The controller would list cuts that no segment can read |
+| **Separate limits for shared cuts and the others, each with a minimum for each replica** | Neither kind displaces the other, so a pause serves only one kind. If a node refuses a shared cut, the controller deletes the one that expires first |
+
+The minimums are four and two. By calculation, a pin keeps at most 16 KiB of written keys alive, so six pins fit the 128 KiB of a replica.
+
 **Erasure.** A pin that is made just before a purge keeps the purged file, so stores purge within `purge-after` minus `max-cut-age`. That costs half as many purges again, also without cuts. The alternative was a deadline for each pin,
 from the oldest window whose rewrites are unfinished. It needs a further stored time, and gives cuts a lifetime that users cannot predict.
 
@@ -59,6 +69,9 @@ The first design dropped pins before each final purge. But a final purge also st
 
 Nodes pin only the entries whose leases they have, so a restarted or lagging replica does not pin a cut that has ended. The controller sends the leases itself, as relative times. The directory would have carried them to every client and every node's disk,
 with absolute times. The controller chooses a new ID for each attempt: with the client's ID, a node that missed a lease could have served the pins of a failed attempt.
+
+A cut that a rolling restart had lost stayed listed, and reserved a copy of each store, until it expired. Now each node reserves room only for the cuts of which it has pins,
+and names those in its answer to the leases, so the controller deletes the others. A survey for each listing would have cost every round of every segment a message to each node.
 
 ## Large clusters
 

@@ -66,9 +66,20 @@ type CutOptions struct {
 	IsShort bool
 	// MaxSharedAge, unless it is 0, asks for a short cut that all such callers share: the latest, if it is younger
 	// than this, and otherwise a new one. So the cut may lack writes that preceded the call. The last six shared cuts
-	// of a range remain, each for its TTL. A renewal keeps an older one. Callers must not delete or release them.
+	// of a range remain, each for its TTL. A renewal keeps an older one. If a node lacks memory for a new one, the one that
+	// expires first is deleted. Callers must not delete or release them.
 	MaxSharedAge time.Duration
+	// FailsIfDelayed returns a *CutDelayError instead of waiting until the nodes admit another pause.
+	FailsIfDelayed bool
 }
+
+// CutDelayError reports that no cut can be made within Delay.
+type CutDelayError struct {
+	Delay time.Duration
+	cause error
+}
+
+func (e *CutDelayError) Error() string { return e.cause.Error() }
 
 // CreateCut returns a cut that holds every write that was acknowledged before the call.
 func (c *Client) CreateCut(ctx context.Context, options CutOptions) (Cut, error) {
@@ -85,11 +96,19 @@ func (c *Client) CreateCut(ctx context.Context, options CutOptions) (Cut, error)
 		RequestId: rand.Uint64() | 1, TtlMs: ttlMs, Range: pb.EncodeSet(position.NewSet(interval)), IsShort: options.IsShort, MaxSharedAgeMs: options.MaxSharedAge.Milliseconds(),
 	}
 	isShort := options.IsShort || request.MaxSharedAgeMs > 0
-	// Other short cuts soon make room.
-	record, err := callForCut(ctx, c, wire.MethodCreateCut, request, !isShort)
+	var delay time.Duration
+	record, err := callForCut(ctx, c, wire.MethodCreateCut, request, func(refusal *pb.Error) bool {
+		if options.FailsIfDelayed && refusal.Code == pb.Code_CODE_OVERLOADED {
+			delay = time.Duration(refusal.RetryAfterMs) * time.Millisecond
+			return delay > 0
+		}
+		return refusal.CutFailure == pb.CutFailure_CUT_FAILURE_NO_ROOM && !isShort // Other short cuts soon make room.
+	})
 	switch {
 	case err == nil:
 		return newCut(record), nil
+	case delay > 0:
+		return Cut{}, &CutDelayError{delay, err}
 	case errors.Is(err, ErrDiskFull) && !errors.Is(err, ErrNoRoomForCut):
 		return Cut{}, replaceClass(err, ErrNoRoomForCut)
 	case errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded):
@@ -162,7 +181,7 @@ func ignoreLostCut(err error) error {
 
 // ListCuts returns the cuts, oldest first. A cluster below feature level 2 has none.
 func (c *Client) ListCuts(ctx context.Context) ([]Cut, error) {
-	list, err := callForCut(ctx, c, wire.MethodListCuts, &pb.Empty{}, true)
+	list, err := callForCut(ctx, c, wire.MethodListCuts, &pb.Empty{}, nil)
 	if err != nil && !errors.Is(err, ErrCutsUnsupported) {
 		return nil, err
 	}
@@ -177,24 +196,22 @@ func (c *Client) updateCut(ctx context.Context, id string, update *pb.CutUpdate)
 	if update.CutId, err = parseCutID(id); err != nil {
 		return Cut{}, err
 	}
-	record, err := callForCut(ctx, c, wire.MethodUpdateCut, update, true)
+	record, err := callForCut(ctx, c, wire.MethodUpdateCut, update, nil)
 	if err != nil {
 		return Cut{}, err
 	}
 	return newCut(record), nil
 }
 
-// callForCut returns the controller's answer, with a public error.
+// callForCut returns the controller's answer, with a public error. endsCall, unless nil, selects retryable refusals that are final.
 func callForCut[Request, Response proto.Message](ctx context.Context, c *Client, method wire.Method[Request, Response], request Request,
-	isLackOfRoomFinal bool) (response Response, err error) {
+	endsCall func(*pb.Error) bool) (response Response, err error) {
 	if err := c.checkCutsAreSupported(ctx); err != nil {
 		return response, err
 	}
 	isFinal := func(err error) bool {
-		if pb.GetCutFailure(err) == pb.CutFailure_CUT_FAILURE_NO_ROOM {
-			return isLackOfRoomFinal
-		}
-		return !pb.ToError(err).IsRetryable() && !pb.HasCode(err, pb.Code_CODE_INTERNAL)
+		refusal := pb.ToError(err)
+		return (endsCall != nil && endsCall(refusal)) || (!refusal.IsRetryable() && refusal.Code != pb.Code_CODE_INTERNAL)
 	}
 	response, err = controllerCall[Request, Response]{client: c, method: method, request: request, isFinal: isFinal}.run(ctx)
 	if refusal, isRefusal := err.(*pb.Error); isRefusal && isFinal(refusal) { //nolint:errorlint // The error of a timeout wraps the last refusal.

@@ -88,6 +88,8 @@ const (
 	CutPauseCostMs
 	// CutHoldMs is how long the preparation of a cut delays splits and transfers.
 	CutHoldMs
+	// PinCount is the number of pins for which the node has memory.
+	PinCount
 )
 
 // Hooks holds a simulation's overrides for one node. Every field is optional.

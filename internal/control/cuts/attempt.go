@@ -39,11 +39,13 @@ func (c *Coordinator) runAttempts(ctx context.Context) error {
 	}
 }
 
-// attempt makes the cuts of all requests that have waited, with one pause.
+// attempt makes the cuts of the requests that have waited, with one pause.
 type attempt struct {
 	fanOut  *fanOut
 	pauseID uint64
-	leases  *pb.CutLeases
+	// isShared holds for all cuts or none, since the nodes limit the pauses and pins of each kind separately.
+	isShared bool
+	leases   *pb.CutLeases
 	// pinCount is requiredPinCount, unless the cluster has fewer nodes.
 	pinCount       int
 	cuts           []*attemptedCut
@@ -58,17 +60,24 @@ type attemptedCut struct {
 	err      error
 }
 
-// startAttempt takes the waiting requests. Every write that was acknowledged before one of them precedes the pause.
+// startAttempt takes the waiting requests of the first one's kind. Every write that was acknowledged before one of them precedes the pause.
 func (c *Coordinator) startAttempt() *attempt {
 	a := &attempt{fanOut: c.fanOut, pauseID: rand.Uint64() | 1, pinCount: min(requiredPinCount, len(c.fanOut.listMemberIDs()))}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, r := range c.waiting {
+	waiting := c.waiting
+	c.waiting, a.isShared = nil, len(waiting) > 0 && waiting[0].isShared()
+	for _, r := range waiting {
+		if r.isShared() != a.isShared {
+			c.waiting = append(c.waiting, r)
+			c.attemptSignal.Notify()
+			continue
+		}
 		if existing := c.findExistingLocked(r); existing != nil || r.ctx.Err() != nil {
 			r.finish(existing, r.ctx.Err())
 			continue
 		}
-		index := slices.IndexFunc(a.cuts, func(cut *attemptedCut) bool { return r.isShared() && cut.record.IsShared && cut.interval == r.interval })
+		index := slices.IndexFunc(a.cuts, func(cut *attemptedCut) bool { return a.isShared && cut.interval == r.interval })
 		if index < 0 {
 			record := &pb.Cut{
 				Id: rand.Uint64() | 1, PauseId: a.pauseID, RequestId: r.RequestId, Range: r.Range, IsShort: r.IsShort || r.isShared(), IsShared: r.isShared(),
@@ -78,7 +87,7 @@ func (c *Coordinator) startAttempt() *attempt {
 		}
 		a.cuts[index].requests = append(a.cuts[index].requests, r)
 	}
-	c.waiting, a.leases = nil, c.buildLeasesLocked()
+	a.leases = c.buildLeasesLocked()
 	return a
 }
 
@@ -100,6 +109,9 @@ func (c *Coordinator) finishAttempt(a *attempt) {
 		}
 	}
 	c.attempted = nil
+	if a.isShared && slices.ContainsFunc(a.cuts, func(cut *attemptedCut) bool { return pb.GetCutFailure(cut.err) == pb.CutFailure_CUT_FAILURE_NO_ROOM }) {
+		c.evictSharedLocked() // The client's retry then has room.
+	}
 	if !a.decisionTime.IsZero() { // Otherwise no node has a pin.
 		c.uncommitted.changesLeases = true
 		c.commitSignal.Notify()
@@ -108,16 +120,15 @@ func (c *Coordinator) finishAttempt(a *attempt) {
 
 // run sets the error of each cut that it does not make.
 func (a *attempt) run(ctx context.Context, pauser *pauser) {
-	prepare := &pb.CutStep{Kind: pb.CutStep_KIND_PREPARE, Leases: a.leases, Intervals: pb.EncodeSet(a.listRemaining())}
+	prepare := &pb.CutStep{Kind: pb.CutStep_KIND_PREPARE, Leases: a.leases, Intervals: pb.EncodeSet(a.listRemaining()), IsShared: a.isShared}
 	nodes, failure := separateFailures(a.fanOut.run(ctx, prepare, a.fanOut.omitDownNodes(a.fanOut.listMemberIDs()), stepTimeout))
 	a.checkPreparation(nodes, failure)
 	remaining := a.listRemaining()
 	if remaining.IsEmpty() {
 		return
 	}
-	isShared := !slices.ContainsFunc(a.cuts, func(cut *attemptedCut) bool { return cut.err == nil && !cut.record.IsShared })
 	leaders := selectResults(nodes, func(node *pb.CutStepResult) bool { return hasOverlap(node.Intervals, remaining) })
-	logged, err := pauser.run(ctx, pause{id: a.pauseID, positions: remaining, isShared: isShared}, leaders, &a.decisionTime)
+	logged, err := pauser.run(ctx, pause{id: a.pauseID, positions: remaining, isShared: a.isShared}, leaders, &a.decisionTime)
 	if err != nil {
 		a.failSelected(func(*attemptedCut) error { return err })
 		return
@@ -139,27 +150,31 @@ func (a *attempt) checkPreparation(nodes []*pb.CutStepResult, failure string) {
 		a.checkRoom(nodes, isShort)
 	}
 	a.failSelected(func(cut *attemptedCut) error {
-		for _, node := range nodes {
-			delayMs := node.PauseDelayMs
-			if cut.record.IsShared {
-				delayMs = node.SharedPauseDelayMs
-			}
-			if delay := time.Duration(delayMs) * time.Millisecond; delay > 0 && hasOverlap(node.Intervals, position.NewSet(cut.interval)) {
-				return pb.NewOverloadError(delay, "node %d has spent its share of time in pauses, and admits the next in %v", node.NodeId, delay)
-			}
+		delaying := selectResults(nodes, func(node *pb.CutStepResult) bool {
+			return node.PauseDelayMs > 0 && hasOverlap(node.Intervals, position.NewSet(cut.interval))
+		})
+		if len(delaying) == 0 {
+			return nil
 		}
-		return nil
+		last := slices.MaxFunc(delaying, func(a, b *pb.CutStepResult) int { return cmp.Compare(a.PauseDelayMs, b.PauseDelayMs) })
+		delay := time.Duration(last.PauseDelayMs) * time.Millisecond
+		return pb.NewOverloadError(delay, "node %d has spent its share of time in pauses, and admits the next in %v", last.NodeId, delay)
 	})
 }
 
 // checkRoom fails a cut if two replicas of a position lack room, since the third could not outlast a failure.
+// One suffices for a shared cut, because its failure frees the room.
 func (a *attempt) checkRoom(nodes []*pb.CutStepResult, isShort bool) {
 	getRefusal := (*pb.CutStepResult).GetLongRefusal
 	if isShort {
 		getRefusal = (*pb.CutStepResult).GetShortRefusal
 	}
 	refusing := selectResults(nodes, func(node *pb.CutStepResult) bool { return getRefusal(node) != "" })
-	refused := findCovered(refusing, (*pb.CutStepResult).GetRefusedIntervals, a.pinCount)
+	refusalCount := a.pinCount
+	if a.isShared {
+		refusalCount = 1
+	}
+	refused := findCovered(refusing, (*pb.CutStepResult).GetRefusedIntervals, refusalCount)
 	a.failSelected(func(cut *attemptedCut) error {
 		if cut.record.IsShort != isShort || !refused.Overlaps(cut.interval) {
 			return nil

@@ -266,6 +266,13 @@ func (c *Coordinator) addLocked(added *pb.Cut) {
 	}
 }
 
+// evictSharedLocked deletes the shared cut that expires first. That spares one which a slow reader keeps renewing.
+func (c *Coordinator) evictSharedLocked() {
+	if shared := slices.DeleteFunc(c.listLocked(), func(cut *pb.Cut) bool { return !cut.IsShared }); len(shared) > 0 {
+		c.setLocked(slices.MinFunc(shared, func(a, b *pb.Cut) int { return cmp.Compare(a.ExpiryTimeMs, b.ExpiryTimeMs) }).Id, nil)
+	}
+}
+
 func (c *Coordinator) waitFor(ctx context.Context, signal <-chan struct{}) error {
 	select {
 	case <-signal:

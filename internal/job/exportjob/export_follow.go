@@ -93,8 +93,8 @@ type backupFollower struct {
 	cutDueTime, minCutTime time.Time
 	// uncutStartTime is the start of the last round if that had no cut, and otherwise zero.
 	uncutStartTime time.Time
-	// wasSlow is true if the last round took longer than backupInterval.
-	wasSlow bool
+	// roundDuration is that of the last round.
+	roundDuration time.Duration
 	// restartCount and lostCutCount count the consecutive rounds that have stalled, and that have lost their cut.
 	restartCount, lostCutCount int
 	// followed holds the intervals that the last round has read.
@@ -166,12 +166,12 @@ func (f *backupFollower) waitForCut(ctx context.Context, clock kvclient.Clock) (
 	if !f.uncutStartTime.IsZero() {
 		timeout = outageCutTimeout
 	}
-	return f.cuts.waitForCut(ctx, cutChoice{clock: clock, after: f.minCutTime, mustSkip: f.wasSlow}, timeout)
+	return f.cuts.waitForCut(ctx, cutChoice{clock: clock, after: f.minCutTime, mustSkip: f.roundDuration > backupInterval}, timeout, f.roundDuration)
 }
 
 // finishRound prepares the round after r, whose pages ended with err and are committed.
 func (f *backupFollower) finishRound(r *followRound, err error) {
-	f.minCutTime, f.cutDueTime, f.wasSlow = r.clock.Now(), time.Time{}, time.Since(r.startTime) > backupInterval
+	f.minCutTime, f.cutDueTime, f.roundDuration = r.clock.Now(), time.Time{}, time.Since(r.startTime)
 	switch {
 	case r.cut == nil && err == nil:
 		f.meter.FinishRound(r.startTime)

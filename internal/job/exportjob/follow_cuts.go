@@ -18,9 +18,7 @@ import (
 const (
 	sharedCutTTL = time.Minute
 	// maxSharedCutAge lets the segments that ask for a cut at about the same time share it.
-	maxSharedCutAge = backupInterval - time.Second
-	// maxThrottledWait bounds the wait for a cut that only the nodes' budget of pauses delays.
-	maxThrottledWait = time.Minute
+	maxSharedCutAge  = backupInterval - time.Second
 	cutRetryInterval = 100 * time.Millisecond
 )
 
@@ -41,17 +39,24 @@ type cutChoice struct {
 	mustSkip bool
 }
 
-// waitForCut returns the last error after timeout.
-func (f cutFeed) waitForCut(ctx context.Context, choice cutChoice, timeout time.Duration) (archive.Cut, error) {
-	for startTime := time.Now(); ; {
-		attemptCtx, cancel := context.WithTimeout(ctx, timeout-time.Since(startTime)%timeout)
+// waitForCut returns the last error after timeout. A segment cannot use a cut that is made during its round without one, and
+// then no state has that cut. So it also waits for a cut that the nodes' budget of pauses admits before such a round would end.
+func (f cutFeed) waitForCut(ctx context.Context, choice cutChoice, timeout, roundDuration time.Duration) (archive.Cut, error) {
+	deadline := time.Now().Add(timeout)
+	for uncutEndTime := deadline.Add(outageCutTimeout + roundDuration); ; {
+		attemptCtx, cancel := context.WithDeadline(ctx, deadline)
 		cut, err := f.fetchCut(attemptCtx, choice)
 		cancel()
-		limit := timeout
-		if errors.Is(err, kvclient.ErrOverloaded) {
-			limit = maxThrottledWait
+		if err == nil || errors.Is(err, kvclient.ErrCutsUnsupported) {
+			return cut, err
 		}
-		if err == nil || errors.Is(err, kvclient.ErrCutsUnsupported) || time.Since(startTime)+cutRetryInterval >= limit || wakeup.Sleep(ctx, cutRetryInterval) != nil {
+		retryTime := time.Now().Add(cutRetryInterval)
+		if delayed, isDelayed := errors.AsType[*kvclient.CutDelayError](err); isDelayed {
+			if retryTime = retryTime.Add(delayed.Delay); retryTime.Before(uncutEndTime) && time.Until(deadline) < delayed.Delay+outageCutTimeout {
+				deadline = retryTime.Add(outageCutTimeout)
+			}
+		}
+		if wakeup.Sleep(ctx, min(time.Until(retryTime), time.Until(deadline))) != nil || !retryTime.Before(deadline) {
 			return cut, err
 		}
 	}
@@ -63,7 +68,7 @@ func (f cutFeed) fetchCut(ctx context.Context, choice cutChoice) (archive.Cut, e
 		return cut, err
 	}
 	maxAge := min(max(choice.clock.Now().Sub(choice.after), time.Millisecond), maxSharedCutAge)
-	created, err := f.cluster.CreateCut(ctx, kvclient.CutOptions{TTL: sharedCutTTL, Prefix: f.prefix, MaxSharedAge: maxAge})
+	created, err := f.cluster.CreateCut(ctx, kvclient.CutOptions{TTL: sharedCutTTL, Prefix: f.prefix, MaxSharedAge: maxAge, FailsIfDelayed: true})
 	cut := archive.Cut{ID: created.ID, Time: created.Time}
 	if err == nil && !choice.accepts(cut) {
 		err = fmt.Errorf("the controller's clock shows %s; expected a time from %s to now, which is %s on most nodes",

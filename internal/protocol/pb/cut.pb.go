@@ -551,9 +551,10 @@ type CutStep struct {
 	PauseId   uint64                 `protobuf:"fixed64,2,opt,name=pause_id,json=pauseId,proto3" json:"pause_id,omitempty"`
 	Leases    *CutLeases             `protobuf:"bytes,3,opt,name=leases,proto3" json:"leases,omitempty"`
 	Intervals []byte                 `protobuf:"bytes,4,opt,name=intervals,proto3" json:"intervals,omitempty"`
-	// With PAUSE: when the pause ends by itself, and whether it serves only shared cuts.
+	// With PAUSE: when the pause ends by itself.
 	PauseTimeoutMs uint32 `protobuf:"varint,5,opt,name=pause_timeout_ms,json=pauseTimeoutMs,proto3" json:"pause_timeout_ms,omitempty"`
-	IsShared       bool   `protobuf:"varint,6,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
+	// With PREPARE and PAUSE: whether the cuts are shared. Either all of a pause are, or none.
+	IsShared bool `protobuf:"varint,6,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
 	// With LIST_PINS: how long to wait until each running replica in intervals has its pin.
 	PinTimeoutMs  uint32 `protobuf:"varint,7,opt,name=pin_timeout_ms,json=pinTimeoutMs,proto3" json:"pin_timeout_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -653,13 +654,14 @@ type CutStepResult struct {
 	// After PREPARE: why the node cannot keep the pins of a short or a long cut, or "".
 	ShortRefusal string `protobuf:"bytes,6,opt,name=short_refusal,json=shortRefusal,proto3" json:"short_refusal,omitempty"`
 	LongRefusal  string `protobuf:"bytes,7,opt,name=long_refusal,json=longRefusal,proto3" json:"long_refusal,omitempty"`
-	// After PREPARE: the time until the node's budget admits a pause, and one for shared cuts.
-	PauseDelayMs       int64 `protobuf:"varint,8,opt,name=pause_delay_ms,json=pauseDelayMs,proto3" json:"pause_delay_ms,omitempty"`
-	SharedPauseDelayMs int64 `protobuf:"varint,9,opt,name=shared_pause_delay_ms,json=sharedPauseDelayMs,proto3" json:"shared_pause_delay_ms,omitempty"`
+	// After PREPARE: the time until the node's budget admits the pause.
+	PauseDelayMs int64 `protobuf:"varint,8,opt,name=pause_delay_ms,json=pauseDelayMs,proto3" json:"pause_delay_ms,omitempty"`
 	// After RESUME: how long the pause has lasted.
-	PauseUs       int64 `protobuf:"varint,10,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PauseUs int64 `protobuf:"varint,10,opt,name=pause_us,json=pauseUs,proto3" json:"pause_us,omitempty"`
+	// After SET_LEASES: the pauses of which the node has pins.
+	PinnedPauseIds []uint64 `protobuf:"fixed64,12,rep,packed,name=pinned_pause_ids,json=pinnedPauseIds,proto3" json:"pinned_pause_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CutStepResult) Reset() {
@@ -755,18 +757,18 @@ func (x *CutStepResult) GetPauseDelayMs() int64 {
 	return 0
 }
 
-func (x *CutStepResult) GetSharedPauseDelayMs() int64 {
-	if x != nil {
-		return x.SharedPauseDelayMs
-	}
-	return 0
-}
-
 func (x *CutStepResult) GetPauseUs() int64 {
 	if x != nil {
 		return x.PauseUs
 	}
 	return 0
+}
+
+func (x *CutStepResult) GetPinnedPauseIds() []uint64 {
+	if x != nil {
+		return x.PinnedPauseIds
+	}
+	return nil
 }
 
 // RelayedCutStep asks a node to run step on others, so that no node sends to a thousand.
@@ -1019,7 +1021,7 @@ const file_internal_protocol_pb_cut_proto_rawDesc = "" +
 	"\vKIND_RESUME\x10\x03\x12\x0e\n" +
 	"\n" +
 	"KIND_ABORT\x10\x04\x12\x12\n" +
-	"\x0eKIND_LIST_PINS\x10\x05\"\x92\x03\n" +
+	"\x0eKIND_LIST_PINS\x10\x05\"\x8f\x03\n" +
 	"\rCutStepResult\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\afailure\x18\x02 \x01(\tR\afailure\x12\"\n" +
@@ -1029,10 +1031,11 @@ const file_internal_protocol_pb_cut_proto_rawDesc = "" +
 	"\x11refused_intervals\x18\x05 \x01(\fR\x10refusedIntervals\x12#\n" +
 	"\rshort_refusal\x18\x06 \x01(\tR\fshortRefusal\x12!\n" +
 	"\flong_refusal\x18\a \x01(\tR\vlongRefusal\x12$\n" +
-	"\x0epause_delay_ms\x18\b \x01(\x03R\fpauseDelayMs\x121\n" +
-	"\x15shared_pause_delay_ms\x18\t \x01(\x03R\x12sharedPauseDelayMs\x12\x19\n" +
+	"\x0epause_delay_ms\x18\b \x01(\x03R\fpauseDelayMs\x12\x19\n" +
 	"\bpause_us\x18\n" +
-	" \x01(\x03R\apauseUs\"y\n" +
+	" \x01(\x03R\apauseUs\x12(\n" +
+	"\x10pinned_pause_ids\x18\f \x03(\x06R\x0epinnedPauseIdsJ\x04\b\t\x10\n" +
+	"\"y\n" +
 	"\x0eRelayedCutStep\x12-\n" +
 	"\x04step\x18\x01 \x01(\v2\x19.telwick.internal.CutStepR\x04step\x12\x19\n" +
 	"\bnode_ids\x18\x02 \x03(\x04R\anodeIds\x12\x1d\n" +

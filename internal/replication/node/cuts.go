@@ -19,7 +19,7 @@ import (
 )
 
 const (
-	// defaultMaxPinCount applies without Config.MaxReplicaCount. A pin takes about the memory of a replica.
+	// defaultMaxPinCount applies without Config.MaxReplicaCount.
 	defaultMaxPinCount = 1 << 16
 	pinPollInterval    = 20 * time.Millisecond
 )
@@ -41,7 +41,7 @@ func (s *service) runCutStep(ctx context.Context, step *pb.CutStep) (*pb.CutStep
 	}
 	switch step.Kind {
 	case pb.CutStep_KIND_SET_LEASES:
-		return &pb.CutStepResult{}, nil
+		return &pb.CutStepResult{PinnedPauseIds: s.pins.ListPauseIDs()}, nil
 	case pb.CutStep_KIND_PREPARE:
 		return s.prepareCut(ctx, step)
 	case pb.CutStep_KIND_LIST_PINS:
@@ -68,6 +68,7 @@ func (s *service) runCutStep(ctx context.Context, step *pb.CutStep) (*pb.CutStep
 func (s *service) prepareCut(ctx context.Context, step *pb.CutStep) (*pb.CutStepResult, error) {
 	requested := pb.DecodeSet(step.Intervals)
 	var running, led []position.Interval
+	var replicaCount int
 	result, err := callLoop(ctx, s.executor, func(l *loop, done func(*pb.CutStepResult, error)) {
 		for r := range l.listDataReplicas(requested) {
 			running = append(running, r.group.Span().Interval)
@@ -75,17 +76,18 @@ func (s *service) prepareCut(ctx context.Context, step *pb.CutStep) (*pb.CutStep
 				led = append(led, r.group.Span().Interval)
 			}
 		}
-		delay, sharedDelay := l.pause.budget.getDelays(time.Now())
+		replicaCount = len(slices.Collect(l.listDataReplicas(position.NewSet(position.All()))))
+		delay := l.pause.budget.getDelay(time.Now(), step.IsShared)
 		if len(running) > 0 && delay == 0 {
 			l.cutHold.start(time.Duration(l.config.Hooks.GetSize(testhook.CutHoldMs, maxCutHold.Milliseconds())) * time.Millisecond)
 		}
-		done(&pb.CutStepResult{PauseDelayMs: delay.Milliseconds(), SharedPauseDelayMs: sharedDelay.Milliseconds()}, nil)
+		done(&pb.CutStepResult{PauseDelayMs: delay.Milliseconds()}, nil)
 	})
 	if err != nil {
 		return nil, err
 	}
 	result.Intervals, result.ReplicaCount = pb.EncodeSet(position.NewSet(led...)), uint32(len(running))
-	if result.ShortRefusal, result.LongRefusal = s.checkRoomForPins(len(running), step.Leases); result.LongRefusal != "" {
+	if result.ShortRefusal, result.LongRefusal = s.checkRoomForPins(step, len(running), replicaCount); result.LongRefusal != "" {
 		result.RefusedIntervals = pb.EncodeSet(position.NewSet(running...))
 	}
 	return result, nil
@@ -108,8 +110,8 @@ func (s *service) waitForPins(ctx context.Context, step *pb.CutStep) (*pb.CutSte
 }
 
 // checkRoomForPins returns why the node cannot keep pinCount more pins for a short time, and for a long one.
-func (s *service) checkRoomForPins(pinCount int, leases *pb.CutLeases) (shortRefusal, longRefusal string) {
-	if !s.pins.HasRoom(pinCount) {
+func (s *service) checkRoomForPins(step *pb.CutStep, pinCount, replicaCount int) (shortRefusal, longRefusal string) {
+	if !s.pins.HasRoom(pinCount, step.IsShared, replicaCount) {
 		refusal := fmt.Sprintf("node %d has no memory for %d more pins", s.config.NodeID, pinCount)
 		return refusal, refusal
 	}
@@ -119,8 +121,9 @@ func (s *service) checkRoomForPins(pinCount int, leases *pb.CutLeases) (shortRef
 	}
 	// Under writes, each long pause comes to hold its own copy of the tables, and of the blocks in its range.
 	shares := map[uint64]float64{}
-	for _, cut := range leases.GetCuts() {
-		if !cut.IsShort {
+	for _, cut := range step.Leases.GetCuts() {
+		// A cut that was made and has no pin here, as after a restart, will hold nothing.
+		if isAttempted := cut.TimeMs == 0; !cut.IsShort && (isAttempted || s.pins.CountPins(cut.PauseId) > 0) {
 			shares[cut.PauseId] = max(shares[cut.PauseId], cut.ComputeUnreleased().Fraction())
 		}
 	}

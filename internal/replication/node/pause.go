@@ -45,13 +45,16 @@ func (b *pauseBudget) charge(now time.Time, cost time.Duration) {
 	b.fullTime = b.fullTime.Add(cost * pauseShareDivisor)
 }
 
-// getDelays returns the time until the budget admits a pause, and one for shared cuts.
-func (b *pauseBudget) getDelays(now time.Time) (delay, sharedDelay time.Duration) {
-	const refillDuration = maxPauseBurst * pauseShareDivisor
+// getDelay returns the time until the budget admits a pause.
+func (b *pauseBudget) getDelay(now time.Time, isShared bool) time.Duration {
 	if b.fullTime.Before(now) {
-		return 0, 0
+		return 0
 	}
-	return max(b.fullTime.Sub(now)-refillDuration, 0), max(b.fullTime.Sub(now)-refillDuration/2, 0)
+	refillDuration := maxPauseBurst * pauseShareDivisor
+	if isShared {
+		refillDuration /= 2
+	}
+	return max(b.fullTime.Sub(now)-refillDuration, 0)
 }
 
 // listDataReplicas yields the running replicas of data partitions that overlap positions.

@@ -16,8 +16,14 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// sweepInterval is the longest time for which a pin outlasts its leases. It serves no page meanwhile.
-const sweepInterval = time.Second
+const (
+	// sweepInterval is the longest time for which a pin outlasts its leases. It serves no page meanwhile.
+	sweepInterval = time.Second
+	// A node with any number of replicas admits this many pins for each. The cuts of exports need one, and one that
+	// a failed export has left. A continuous backup needs a cut and the next one, for its fast and its slow segments.
+	minOwnPinsPerReplica    = 2
+	minSharedPinsPerReplica = 4
+)
 
 // Table is safe for concurrent use. Only Add, Drop and Run wait for the store.
 type Table struct {
@@ -28,13 +34,15 @@ type Table struct {
 	// update is the source of leases, or nil.
 	update *pb.CutLeases
 	// leases is keyed by cut ID, and pins by pause ID.
-	leases   map[uint64]lease
-	pins     map[uint64][]pin
-	pinCount int
+	leases map[uint64]lease
+	pins   map[uint64][]pin
+	// replicaCount is that of the last call of HasRoom.
+	replicaCount int
 }
 
 type lease struct {
 	pauseID    uint64
+	isShared   bool
 	expiryTime time.Time
 	unreleased *position.Set
 }
@@ -44,7 +52,8 @@ type pin struct {
 	interval position.Interval
 }
 
-// NewTable returns a table that opens at most maxPinCount pins.
+// NewTable returns a table that opens maxPinCount pins for shared cuts, and as many for the others, so that neither
+// kind displaces the other. Each limit rises to the minimum for the node's replicas.
 func NewTable(maxPinCount int) *Table {
 	return &Table{maxPinCount: maxPinCount, sweepSignal: wakeup.NewSignal(), pins: map[uint64][]pin{}}
 }
@@ -53,7 +62,7 @@ func NewTable(maxPinCount int) *Table {
 func (t *Table) SetLeases(update *pb.CutLeases) {
 	leases, now := map[uint64]lease{}, time.Now()
 	for _, cut := range update.GetCuts() {
-		leases[cut.Id] = lease{cut.PauseId, now.Add(time.Duration(cut.ExpiryTimeMs-update.TimeMs) * time.Millisecond), cut.ComputeUnreleased()}
+		leases[cut.Id] = lease{cut.PauseId, cut.IsShared, now.Add(time.Duration(cut.ExpiryTimeMs-update.TimeMs) * time.Millisecond), cut.ComputeUnreleased()}
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -76,38 +85,56 @@ func (t *Table) DescribeLeases() *pb.CutLeases {
 	return description
 }
 
-// HasRoom reports whether the table admits pinCount more pins.
-func (t *Table) HasRoom(pinCount int) bool {
+// HasRoom reports whether a node with replicaCount replicas admits pinCount more pins of one kind.
+func (t *Table) HasRoom(pinCount int, isShared bool, replicaCount int) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return t.pinCount+pinCount <= t.maxPinCount
+	t.replicaCount = replicaCount
+	return t.hasRoomLocked(pinCount, isShared)
+}
+
+// hasRoomLocked does not count the pins without a lease, which the sweep is closing.
+func (t *Table) hasRoomLocked(pinCount int, isShared bool) bool {
+	isCounted := map[uint64]bool{}
+	for _, l := range t.leases {
+		if l.isShared == isShared && !isCounted[l.pauseID] {
+			pinCount, isCounted[l.pauseID] = pinCount+len(t.pins[l.pauseID]), true
+		}
+	}
+	pinsPerReplica := minOwnPinsPerReplica
+	if isShared {
+		pinsPerReplica = minSharedPinsPerReplica
+	}
+	return pinCount <= max(t.maxPinCount, pinsPerReplica*t.replicaCount)
 }
 
 // Add pins the replica of applier, which has just applied the entry of pauseID. It does nothing if no lease
 // names that pause, as when a restarted or lagging replica applies the entry of a cut that has ended.
 func (t *Table) Add(pauseID uint64, applier *statemachine.Applier) error {
-	if t.findNeeded(pauseID).IsEmpty() || !t.HasRoom(1) {
+	isShared, hasRoom := t.checkPause(pauseID)
+	if !hasRoom || t.findNeeded(pauseID).IsEmpty() {
 		return nil
 	}
 	opened, err := applier.OpenPin(pauseID)
 	if err != nil {
 		return err
 	}
-	if t.isShared(pauseID) { // Any replica may serve the changes since this cut, whichever serves the cut itself.
+	if isShared { // Any replica may serve the changes since this cut, whichever serves the cut itself.
 		opened.Recent.MarkFollowed()
 	}
 	interval, _ := pb.DecodeInterval(opened.Watermark.Start, opened.Watermark.End) // The descriptor's bounds are valid.
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.pins[pauseID] = append(t.pins[pauseID], pin{opened, interval})
-	t.pinCount++
 	return nil
 }
 
-func (t *Table) isShared(pauseID uint64) bool {
+// checkPause returns the kind of a pause's cuts, and whether the table admits another pin of that kind.
+func (t *Table) checkPause(pauseID uint64) (isShared, hasRoom bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return slices.ContainsFunc(t.update.GetCuts(), func(cut *pb.Cut) bool { return cut.PauseId == pauseID && cut.IsShared })
+	isShared = slices.ContainsFunc(t.update.GetCuts(), func(cut *pb.Cut) bool { return cut.PauseId == pauseID && cut.IsShared })
+	return isShared, t.hasRoomLocked(1, isShared)
 }
 
 // findNeeded returns the positions that the current leases need of a pause.
@@ -140,6 +167,9 @@ func (t *Table) listPins(pauseID uint64) []pin {
 
 // CountPins returns the number of replicas that are pinned for a pause.
 func (t *Table) CountPins(pauseID uint64) int { return len(t.listPins(pauseID)) }
+
+// ListPauseIDs returns the pauses that have pins, in order.
+func (t *Table) ListPauseIDs() []uint64 { return slices.Sorted(maps.Keys(t.listPinsByPause())) }
 
 // Find returns the pin of a cut whose replica owned p, or nil. The pin may have been closed.
 func (t *Table) Find(cutID uint64, p position.Position) *statemachine.Pin {
@@ -214,7 +244,6 @@ func (t *Table) forget(pauseID uint64, closed map[*statemachine.Pin]bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	remaining := slices.DeleteFunc(slices.Clone(t.pins[pauseID]), func(p pin) bool { return closed[p.Pin] })
-	t.pinCount -= len(t.pins[pauseID]) - len(remaining)
 	if t.pins[pauseID] = remaining; len(remaining) == 0 {
 		delete(t.pins, pauseID)
 	}
