@@ -53,6 +53,8 @@ func TestChainOfIncrementsRestoresEachNightUnderFaults(t *testing.T) {
 	nights = append(nights, maps.Clone(records))
 
 	cluster.ChangeRecords(t, records, 100)
+	// The earlier increments have made the replicas keep more written keys.
+	cluster.RestartNodes(t)
 	cluster.DeleteKeys(t, testcluster.MakeKeys(strings.Repeat("k", 4000), 2000)...) // The replicas forget the earlier writes.
 	cluster.RewriteEverySegment(t)
 	last, full := getPath(incrementCount+1), t.TempDir()

@@ -127,6 +127,11 @@ func (c *TestCluster) changeDisks(t *testing.T, change func(directory, snapshot 
 	}
 }
 
+// RestartNodes kills every node, and starts it again.
+func (c *TestCluster) RestartNodes(t *testing.T) {
+	c.changeDisks(t, func(string, string) error { return nil })
+}
+
 func (c *TestCluster) SnapshotDisks(t *testing.T) {
 	c.changeDisks(t, func(directory, snapshot string) error { return os.CopyFS(snapshot, os.DirFS(directory)) })
 }
