@@ -3,9 +3,12 @@ package server_test
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -246,6 +249,57 @@ func TestEveryStateStaysACutThroughLostCutsRestartsAndALostNode(t *testing.T) {
 		startTime = time.Now()
 		time.Sleep(20 * time.Second)
 		b.requireCuts(movers, startTime, startTime.Add(10*time.Second), 6*time.Second)
+	})
+}
+
+// TestContinuousBackupRestoresAnyTimeUnderFaults has the same faults on real processes, where the lag depends on the machine.
+func TestEveryStateIsARecentCutUnderFaults(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startCutCluster(t, 4, 4)
+		movers, b := c.startSlowMovers(), c.exportBase()
+		startSegment := func(index int) *runningFollower { return b.startFollower(segment.Segment{Index: index, Count: 2}, 0) }
+		followers := []*runningFollower{startSegment(0), startSegment(1)}
+		time.Sleep(6 * time.Second)
+		startTime, endTime := time.Now(), time.Now().Add(time.Minute)
+		var faults sync.WaitGroup
+		repeat := func(interval time.Duration, step func()) {
+			faults.Go(func() {
+				for ; time.Now().Before(endTime); time.Sleep(interval) {
+					step()
+				}
+			})
+		}
+		var splitCount, moveCount int
+		repeat(200*time.Millisecond, func() {
+			partitions, err := c.admin.ListPartitions(t.Context())
+			if err != nil {
+				return // A node can fail at any moment.
+			}
+			if p := partitions[rand.N(len(partitions))]; splitCount < min(moveCount, 20) {
+				if _, err := c.admin.SplitPartition(t.Context(), p.ID); err == nil {
+					splitCount++
+				}
+			} else if _, err := c.admin.MovePartition(t.Context(), p.ID, p.Replicas[rand.N(3)], 1+2+3+4-p.Replicas[0]-p.Replicas[1]-p.Replicas[2]); err == nil {
+				moveCount++
+			}
+		})
+		repeat(0, func() {
+			time.Sleep(rand.N(6 * time.Second))
+			index := rand.N(2)
+			followers[index].stop()
+			followers[index] = startSegment(index)
+		})
+		for ; time.Now().Before(endTime); time.Sleep(time.Second) {
+			node := c.nodes[rand.N(len(c.nodes))]
+			require.NoError(t, node.stop())
+			time.Sleep(rand.N(time.Second))
+			node.start()
+			c.waitForReadiness(node, http.StatusOK)
+		}
+		faults.Wait()
+		require.Positive(t, min(splitCount, moveCount))
+		time.Sleep(15 * time.Second)
+		b.requireCuts(movers, startTime, endTime, 15*time.Second)
 	})
 }
 

@@ -62,7 +62,7 @@ func TestContinuousBackupRestoresAnyTimeUnderFaults(t *testing.T) {
 		return cluster.StartFollowing(t, location, base, "--segment", fmt.Sprint(index, "/2"))
 	}
 	followers := []*jobtest.RunningCommand{startSegment(0), startSegment(1)}
-	jobtest.WaitForState(t, location)
+	firstCutTime := jobtest.WaitForState(t, location)
 	faults := jobtest.StartFaults(t, cluster, false)
 	for endTime := time.Now().Add(30 * time.Second); time.Now().Before(endTime); time.Sleep(rand.N(6 * time.Second)) {
 		index := rand.N(2)
@@ -79,25 +79,38 @@ func TestContinuousBackupRestoresAnyTimeUnderFaults(t *testing.T) {
 	faults.RequireEveryFault(t)
 	history := stopWrites()
 	moving.Stop()
-	jobtest.WaitForState(t, location)
-	cluster.Run(t, 0, "diff", location, cluster.GetURL())
+	cluster.Run(t, 0, "diff", location, cluster.GetURL(), "--at", archive.FormatTime(jobtest.WaitForState(t, location)))
 
 	recorded, restored, greatestLag := readRecordedRange(t, location), jobtest.StartCluster(t, 3, 2), time.Duration(0)
+	// How soon a cut follows depends on the machine's speed, so TestEveryStateIsARecentCutUnderFaults asserts that on virtual time.
+	// Here, a time without a recent cut must be refused, and then yields the last cut.
 	for range restoreCount {
-		at := recorded.StartTime.Add(rand.N(recorded.EndTime.Sub(recorded.StartTime)))
-		restored.Run(t, 0, "import", location, "--at", archive.FormatTime(at), "--delete", "--max-deletes", "1000000")
+		at := firstCutTime.Add(rand.N(recorded.EndTime.Sub(firstCutTime)))
+		state, err := jobtest.OpenExport(t, location).At(t.Context(), at)
+		require.NoError(t, err)
+		importAt := func(exitCode int) string {
+			return restored.Run(t, exitCode, "import", location, "--at", archive.FormatTime(at), "--delete", "--max-deletes", "1000000").Stderr
+		}
+		if !state.IsConsistent || state.IsStale() {
+			require.Regexp(t, "--allow-(inconsistent|stale)", importAt(2))
+			cutTime, isFound := state.FindLastCutTime(t.Context())
+			t.Logf("the state at %v is stale or has no cut", at)
+			require.True(t, isFound)
+			at = cutTime
+			state, err = state.At(t.Context(), at)
+			require.NoError(t, err)
+		}
+		importAt(0)
 		records := restored.ReadRecords(t)
 		require.NoError(t, testcluster.CheckMovingRecords(slices.Collect(maps.Keys(records)), testcluster.MoveCounts{}), "at %v", at)
 		require.Empty(t, history.findViolations(records, at.Add(-maxLag), at), "at %v", at)
-		state, err := jobtest.OpenExport(t, location).At(t.Context(), at)
-		require.NoError(t, err)
 		require.True(t, state.IsConsistent)
 		require.Empty(t, history.findViolations(records, state.GetSyncTime(), state.EndTime), state.DescribeState())
 		greatestLag = max(greatestLag, at.Sub(state.GetSyncTime()))
 	}
 	t.Logf("%d keys; the greatest lag of %d restores was %v", len(history), restoreCount, greatestLag)
 	for bug, location := range planted {
-		at := jobtest.WaitForState(t, location)
+		at := jobtest.WaitForUncutState(t, location)
 		assert.NotEmpty(t, history.findViolations(readStateAt(t, location, at), at.Add(-maxLag), at), bug)
 	}
 }

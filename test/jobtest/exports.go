@@ -33,27 +33,41 @@ func (c *TestCluster) StartFollowing(t testing.TB, location, base string, argume
 	return StartCommand(t, c.NewCommand(t.Context(), append([]string{"export", "--follow", "--output", location, "--base", base}, arguments...)...))
 }
 
-// WaitForState returns the time of the first state at location that has every write acknowledged before the call.
-func WaitForState(t *testing.T, location string) (endTime time.Time) {
+// findState returns the time of the latest state at location, if that has every write acknowledged before startTime.
+func findState(t testing.TB, location string, startTime time.Time, needsCut bool) (endTime time.Time, isFound bool) {
+	export, err := archive.OpenComplete(t.Context(), location, Timeout)
+	if err != nil || !export.GetSyncTime().After(startTime) || (needsCut && !export.IsConsistent) {
+		return time.Time{}, false
+	}
+	return export.EndTime, true
+}
+
+// WaitForState returns the time of the first cut at location that has every write acknowledged before the call.
+// On a slow machine, the limit on pauses delays that cut, and states without one precede it.
+func WaitForState(t *testing.T, location string) time.Time { return waitForState(t, location, true) }
+
+// WaitForUncutState is WaitForState for a follower that makes no cuts.
+func WaitForUncutState(t *testing.T, location string) time.Time {
+	return waitForState(t, location, false)
+}
+
+func waitForState(t *testing.T, location string, needsCut bool) (endTime time.Time) {
 	startTime := time.Now()
-	WaitUntil(t, "every segment has a new round", func() bool {
-		export, err := archive.OpenComplete(t.Context(), location, Timeout)
-		if err != nil || export.GetSyncTime().Before(startTime) {
+	WaitUntil(t, "every segment has a new round", func() (isFound bool) {
+		if endTime, isFound = findState(t, location, startTime, needsCut); !isFound {
 			time.Sleep(100 * time.Millisecond)
-			return false
 		}
-		endTime = export.EndTime
-		return true
+		return isFound
 	})
 	return endTime
 }
 
-// RecordState runs a follower for one round, and returns the time of its state.
+// RecordState runs a follower until it has stored a new state, and returns its time. That is a cut, unless arguments say otherwise.
 func (c *TestCluster) RecordState(t testing.TB, location, base string, arguments ...string) time.Time {
 	startTime := time.Now()
 	command := c.StartUntil(t, func() bool {
-		export, err := archive.OpenComplete(t.Context(), location, Timeout)
-		return err == nil && export.GetSyncTime().After(startTime)
+		_, isFound := findState(t, location, startTime, !slices.Contains(arguments, "--allow-inconsistent"))
+		return isFound
 	}, append([]string{"export", "--follow", "--output", location, "--base", base}, arguments...)...)
 	require.NoError(t, command.Process.Signal(os.Interrupt))
 	command.WaitForExit(t, 3)

@@ -15,9 +15,17 @@ import (
 	"github.com/telwick/telwick/test/testcluster"
 )
 
+// backupState names an export, or with at a state of a continuous backup.
+type backupState struct {
+	location string
+	at       time.Time
+}
+
 // startContinuousBackup adds a segmented follower to jobs. It checks one new cut after another, until one follows the workload's end.
-func (w *workload) startContinuousBackup(ctx context.Context, t *testing.T, cluster *testcluster.Cluster, jobs *errgroup.Group) (location string) {
+// lastCut is that one once jobs have ended.
+func (w *workload) startContinuousBackup(ctx context.Context, t *testing.T, cluster *testcluster.Cluster, jobs *errgroup.Group) (lastCut *backupState) {
 	base, location := t.TempDir(), t.TempDir()
+	lastCut = &backupState{location: location}
 	require.NoError(t, w.runCheckedExport(ctx, cluster, base, 0, 1))
 	followCtx, stopFollowing := context.WithCancel(ctx)
 	for index := range segmentCount {
@@ -38,6 +46,7 @@ func (w *workload) startContinuousBackup(ctx context.Context, t *testing.T, clus
 			if err != nil {
 				return err
 			}
+			lastCut.at = state.EndTime
 			records, err := readState(ctx, state)
 			if err == nil {
 				err = w.checkRecords(location, records, start)
@@ -48,17 +57,22 @@ func (w *workload) startContinuousBackup(ctx context.Context, t *testing.T, clus
 			}
 		}
 	})
-	return location
+	return lastCut
 }
 
-// waitForCut returns the latest state once that is a cut after startTime.
+// waitForCut returns the last cut once that follows startTime. On a slow machine, states without a cut lie between two cuts.
 func waitForCut(ctx context.Context, location string, startTime time.Time) (*archive.Export, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	for {
 		state, err := archive.OpenComplete(ctx, location, callTimeout)
-		if errors.Is(err, archive.ErrCorrupt) || (err == nil && state.IsConsistent && state.GetSyncTime().After(startTime)) {
-			return state, err
+		if errors.Is(err, archive.ErrCorrupt) {
+			return nil, err
+		}
+		if err == nil {
+			if cutTime, isFound := state.FindLastCutTime(ctx); isFound && cutTime.After(startTime.Add(time.Millisecond)) { // A cut's time has whole milliseconds.
+				return state.At(ctx, cutTime)
+			}
 		}
 		if sleepErr := wakeup.Sleep(ctx, 500*time.Millisecond); sleepErr != nil {
 			return nil, errors.Join(fmt.Errorf("%s has no cut after %v", location, startTime), err, sleepErr)

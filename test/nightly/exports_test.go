@@ -72,8 +72,11 @@ func (w *workload) overwriteKeys(ctx context.Context, store *client.Client, writ
 	return nil
 }
 
-func readExport(ctx context.Context, directory string) (records []client.Record, err error) {
-	export, err := archive.Open(ctx, directory, callTimeout)
+func readExport(ctx context.Context, backup backupState) (records []client.Record, err error) {
+	export, err := archive.Open(ctx, backup.location, callTimeout)
+	if err == nil && !backup.at.IsZero() {
+		export, err = export.At(ctx, backup.at)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -123,7 +126,7 @@ func (w *workload) runCheckedExport(ctx context.Context, cluster *testcluster.Cl
 	if err := processes.Wait(); err != nil {
 		return err
 	}
-	records, err := readExport(ctx, directory)
+	records, err := readExport(ctx, backupState{location: directory})
 	if err != nil {
 		return err
 	}
@@ -187,7 +190,7 @@ func TestFortyExportsASegmentedOneAndAContinuousBackupAreCutsThroughSplitsMovesA
 	for index := range writerCount {
 		jobs.Go(func() error { return w.overwriteKeys(ctx, writer, index) })
 	}
-	changes := w.startContinuousBackup(ctx, t, cluster, jobs)
+	lastCut := w.startContinuousBackup(ctx, t, cluster, jobs)
 	var exportCount atomic.Int64
 	for index := range jobCount + 1 {
 		maxRate, processCount := 0, 1
@@ -215,18 +218,22 @@ func TestFortyExportsASegmentedOneAndAContinuousBackupAreCutsThroughSplitsMovesA
 	require.NoError(t, jobs.Wait())
 	t.Logf("%d exports were exact", exportCount.Load())
 
-	t.Run("restore the continuous backup", func(t *testing.T) { requireExactRestore(t, changes) })
+	t.Run("restore the continuous backup", func(t *testing.T) { requireExactRestore(t, *lastCut) })
 	for _, index := range []int{0, 1, jobCount} {
-		t.Run(fmt.Sprint("restore ", index), func(t *testing.T) { requireExactRestore(t, getDirectory(index)) })
+		t.Run(fmt.Sprint("restore ", index), func(t *testing.T) { requireExactRestore(t, backupState{location: getDirectory(index)}) })
 	}
 }
 
-func requireExactRestore(t *testing.T, directory string) {
-	expected, err := readExport(t.Context(), directory)
+func requireExactRestore(t *testing.T, backup backupState) {
+	expected, err := readExport(t.Context(), backup)
 	require.NoError(t, err)
 	cluster := testcluster.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: 3})
 	for _, command := range []string{"verify", "import"} {
-		_, _, err = cluster.RunCommand(t.Context(), nil, command, directory)
+		arguments := []string{command, backup.location}
+		if !backup.at.IsZero() {
+			arguments = append(arguments, "--at", archive.FormatTime(backup.at))
+		}
+		_, _, err = cluster.RunCommand(t.Context(), nil, arguments...)
 		require.NoError(t, err)
 	}
 	var actual []client.Record

@@ -119,11 +119,20 @@ func (e *Export) CheckCut(ctx context.Context) error {
 		return nil
 	}
 	var alternative string
-	if earlier, err := e.state.findLastCut(ctx, e.state.lastRounds); err == nil && isOneCut(earlier) {
-		alternative = fmt.Sprintf(", or --at %s for the last cut before it, which lacks the later writes", FormatTime(earlier[0].EndTime))
+	if cutTime, isFound := e.FindLastCutTime(ctx); isFound {
+		alternative = fmt.Sprintf(", or --at %s for the last cut before it, which lacks the later writes", FormatTime(cutTime))
 	}
 	return newRefusal("the state of %s at %s was stored without a cut, so a record that moved between keys can be missing or repeated: pass --allow-inconsistent%s",
 		e.Store, FormatTime(cmp.Or(e.state.requestedTime, e.EndTime)), alternative)
+}
+
+// FindLastCutTime returns the argument of At for the last cut up to e, which is a state of a continuous backup.
+func (e *Export) FindLastCutTime(ctx context.Context) (_ time.Time, isFound bool) {
+	rounds, err := e.state.findLastCut(ctx, e.state.lastRounds)
+	if err != nil || !isOneCut(rounds) {
+		return time.Time{}, false
+	}
+	return rounds[0].EndTime, true
 }
 
 // PreferNewest returns e, unless it is a stale cut of a continuous backup: then the newest state of each segment, which may be no cut.
