@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/lineage"
 	"github.com/telwick/telwick/internal/replication/raftlog"
@@ -216,9 +217,22 @@ func recordWrites(span *pb.HeldSpan, entry statemachine.Entry, isCommitted bool)
 			return
 		}
 		span.UncommittedRecordCount += uint64(len(request.Mutations)) + uint64(request.Run.GetRecordCount())
-		for _, mutation := range request.Mutations[:min(len(request.Mutations), maxUncommittedKeyCount-len(span.UncommittedKeys))] {
-			span.UncommittedKeys = append(span.UncommittedKeys, bytes.Clone(mutation.Key))
+		for _, mutation := range request.Mutations {
+			addUncommittedKey(span, mutation.Key)
 		}
+		if request.Run != nil && len(span.UncommittedKeys) < maxUncommittedKeyCount {
+			// The leader has validated the run.
+			_ = new(block.Decoder).VisitRecords(request.Run.Blocks, func(row *block.Row) error {
+				addUncommittedKey(span, row.Key)
+				return nil
+			})
+		}
+	}
+}
+
+func addUncommittedKey(span *pb.HeldSpan, key []byte) {
+	if len(span.UncommittedKeys) < maxUncommittedKeyCount {
+		span.UncommittedKeys = append(span.UncommittedKeys, bytes.Clone(key))
 	}
 }
 
