@@ -28,10 +28,16 @@ func (g *Group) mayHoldSplitBefore(newer *pb.Descriptor) bool {
 	return g.HasUnappliedEntries() && newer.Interval() != g.descriptor.Interval()
 }
 
+// mayHoldLastCopy reports whether the replica has missed the steps before its removal by newer. The directory outlasts
+// a restore or a loss of the later voters, so only a removal notice shows that another replica has the records.
+func (g *Group) mayHoldLastCopy(newer *pb.Descriptor) bool {
+	return !newer.IsSystem() && newer.Epoch > g.descriptor.Epoch+1
+}
+
 // ObserveDescriptor handles a committed descriptor of this partition from elsewhere. A newer one
 // without this replica causes its Removal, or a request for a removal notice.
 func (g *Group) ObserveDescriptor(descriptor *pb.Descriptor) {
-	if g.IsRemovedBy(descriptor) && g.mayHoldSplitBefore(descriptor) {
+	if g.IsRemovedBy(descriptor) && (g.mayHoldSplitBefore(descriptor) || g.mayHoldLastCopy(descriptor)) {
 		g.deferRemoval()
 		for _, member := range descriptor.Members {
 			if member.NodeId != g.environment.NodeID {

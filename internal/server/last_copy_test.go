@@ -1,0 +1,48 @@
+package server_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// The directory shows the restored former voters that they were replaced, and their restored successors have no replica.
+func TestFormerVotersKeepTheLastCopyAfterARestoreOfTheirSuccessors(t *testing.T) {
+	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+		successorDisks := map[uint64]*faultyDisk{}
+		for _, nodeID := range c.spareIDs[:3] {
+			successorDisks[nodeID], _ = c.captureImage(nodeID)
+		}
+		c.restoreVotersAcross(func() {
+			for index, voterID := range c.voterIDs {
+				c.movePartition(c.partitionID, voterID, c.spareIDs[index])
+			}
+			time.Sleep(5 * time.Second) // Every directory then has the moves.
+			c.stopNodes(c.spareIDs[:3]...)
+		})
+		for nodeID, disk := range successorDisks {
+			c.nodes[nodeID-1].config.FS, c.nodes[nodeID-1].config.Markers = disk, nil
+		}
+		c.startNodes(c.spareIDs[:3]...)
+		time.Sleep(time.Minute)
+		require.Equal(c, []string{"lost"}, listQuorums(c.recoverCluster()))
+		c.waitForRepair()
+		require.Equal(c, recordCount, c.countScannedRecords())
+	})
+}
+
+// The node returns after its replica was replaced, and after every later voter has failed.
+func TestReplacedReplicaStaysWhileNoLaterVoterAnswers(t *testing.T) {
+	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+		c.stopNodes(c.voterIDs[0])
+		c.movePartition(c.partitionID, c.voterIDs[0], c.spareIDs[0])
+		time.Sleep(5 * time.Second) // Every directory then has the move.
+		c.stopNodes(c.voterIDs[1], c.voterIDs[2], c.spareIDs[0])
+		c.startNodes(c.voterIDs[0])
+		time.Sleep(time.Minute)
+		require.Equal(c, []string{"lost"}, listQuorums(c.recoverCluster()))
+		c.waitForRepair()
+		require.Equal(c, recordCount, c.countScannedRecords())
+	})
+}
