@@ -46,3 +46,25 @@ func TestReplacedReplicaStaysWhileNoLaterVoterAnswers(t *testing.T) {
 		require.Equal(c, recordCount, c.countScannedRecords())
 	})
 }
+
+// The restored former voters cannot learn of their replacement, and acknowledge a put. Their successors then return.
+func TestWriteOfRestoredFormerVotersIsReportedAfterTheirSuccessorsReturn(t *testing.T) {
+	runRecoveryCluster(t, 6, func(c *recoveryCluster) {
+		c.restoreVotersAcross(func() {
+			for index, voterID := range c.voterIDs {
+				c.movePartition(c.partitionID, voterID, c.spareIDs[index])
+			}
+			c.stopNodes(c.spareIDs...)
+		})
+		time.Sleep(20 * time.Second)
+		c.connectClients(c.fetchStatus().ClusterID)
+		_, err := c.store.Put(c.Context(), []byte("later"), []byte("value"))
+		require.NoError(c, err)
+		c.startNodes(c.spareIDs...)
+		problems := c.getStatusAfter(time.Minute).Problems
+		require.NotEmpty(c, problems)
+		for _, problem := range problems {
+			require.Contains(c, problem.Message, "has quarantined 1 records and 0 deletions that the cluster lacks")
+		}
+	})
+}

@@ -947,8 +947,10 @@ type ReplicaControl struct {
 	HealthReport *HealthReport         `protobuf:"bytes,20,opt,name=health_report,json=healthReport,proto3" json:"health_report,omitempty"`
 	// With removal: the partition's splits. The recipient applies those in its log before it deletes its data.
 	RemovalSplits []*SplitEntry `protobuf:"bytes,21,rep,name=removal_splits,json=removalSplits,proto3" json:"removal_splits,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// With removal: the sender's history, all closed. The recipient quarantines its data if that lacks one of its writes.
+	RemovalBranches []*Branch `protobuf:"bytes,95,rep,name=removal_branches,json=removalBranches,proto3" json:"removal_branches,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ReplicaControl) Reset() {
@@ -1070,6 +1072,13 @@ func (x *ReplicaControl) GetHealthReport() *HealthReport {
 func (x *ReplicaControl) GetRemovalSplits() []*SplitEntry {
 	if x != nil {
 		return x.RemovalSplits
+	}
+	return nil
+}
+
+func (x *ReplicaControl) GetRemovalBranches() []*Branch {
+	if x != nil {
+		return x.RemovalBranches
 	}
 	return nil
 }
@@ -1663,7 +1672,7 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"endVersion\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12*\n" +
 	"\x11first_end_version\x18\x04 \x01(\x04R\x0ffirstEndVersion\x12#\n" +
-	"\rstart_version\x18- \x01(\x04R\fstartVersion\"\xf6\x04\n" +
+	"\rstart_version\x18- \x01(\x04R\fstartVersion\"\xbb\x05\n" +
 	"\x0eReplicaControl\x12,\n" +
 	"\x11fence_probe_nonce\x18\x01 \x01(\x06H\x00R\x0ffenceProbeNonce\x12B\n" +
 	"\ffence_answer\x18\x02 \x01(\v2\x1d.telwick.internal.FenceAnswerH\x00R\vfenceAnswer\x123\n" +
@@ -1674,7 +1683,8 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\x0estamp_response\x18\x0f \x01(\v2\x1f.telwick.internal.StampResponseH\x00R\rstampResponse\x12-\n" +
 	"\x04fork\x18- \x01(\v2\x17.telwick.internal.EmptyH\x00R\x04fork\x12C\n" +
 	"\rhealth_report\x18\x14 \x01(\v2\x1e.telwick.internal.HealthReportR\fhealthReport\x12C\n" +
-	"\x0eremoval_splits\x18\x15 \x03(\v2\x1c.telwick.internal.SplitEntryR\rremovalSplitsB\x06\n" +
+	"\x0eremoval_splits\x18\x15 \x03(\v2\x1c.telwick.internal.SplitEntryR\rremovalSplits\x12C\n" +
+	"\x10removal_branches\x18_ \x03(\v2\x18.telwick.internal.BranchR\x0fremovalBranchesB\x06\n" +
 	"\x04kind\"\xcb\x02\n" +
 	"\vFenceAnswer\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
@@ -1793,16 +1803,17 @@ var file_internal_protocol_pb_replication_proto_depIdxs = []int32{
 	26, // 21: telwick.internal.ReplicaControl.fork:type_name -> telwick.internal.Empty
 	30, // 22: telwick.internal.ReplicaControl.health_report:type_name -> telwick.internal.HealthReport
 	10, // 23: telwick.internal.ReplicaControl.removal_splits:type_name -> telwick.internal.SplitEntry
-	24, // 24: telwick.internal.FenceAnswer.partition:type_name -> telwick.internal.Descriptor
-	31, // 25: telwick.internal.FenceAnswer.stamp:type_name -> telwick.internal.Stamp
-	6,  // 26: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
-	32, // 27: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
-	18, // 28: telwick.internal.SnapshotReply.prefix:type_name -> telwick.internal.StagedPrefix
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	12, // 24: telwick.internal.ReplicaControl.removal_branches:type_name -> telwick.internal.Branch
+	24, // 25: telwick.internal.FenceAnswer.partition:type_name -> telwick.internal.Descriptor
+	31, // 26: telwick.internal.FenceAnswer.stamp:type_name -> telwick.internal.Stamp
+	6,  // 27: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
+	32, // 28: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
+	18, // 29: telwick.internal.SnapshotReply.prefix:type_name -> telwick.internal.StagedPrefix
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_replication_proto_init() }

@@ -7,7 +7,11 @@ import "github.com/telwick/telwick/internal/protocol/pb"
 // split first. Only a removal notice says which entries are committed splits.
 
 func (g *Group) sendRemovalNotice(nodeID, replicaID uint64) {
-	g.controls.send(nodeID, replicaID, &pb.ReplicaControl{Kind: &pb.ReplicaControl_Removal{Removal: g.GetRoute()}, RemovalSplits: g.splits})
+	notice := &pb.ReplicaControl{Kind: &pb.ReplicaControl_Removal{Removal: g.GetRoute()}, RemovalSplits: g.splits}
+	if g.describeHistory != nil && !g.descriptor.IsSystem() {
+		notice.RemovalBranches = g.describeHistory().Branches
+	}
+	g.controls.send(nodeID, replicaID, notice)
 }
 
 // RequestRemovalNotice sends a probe, which a replica that knows of this one's removal answers with a notice.

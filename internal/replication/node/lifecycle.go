@@ -93,7 +93,7 @@ func (m *lifecycleManager) createReplica(state *statemachine.State, initial *fen
 		state: stateCreated,
 	}
 	r.group = group.New(group.Config{
-		Environment: &m.loop.environment, Log: r.log, Fence: initial, Logger: config.Logger,
+		Environment: &m.loop.environment, Log: r.log, Fence: initial, Logger: config.Logger, DescribeHistory: r.describeHistory,
 		Descriptor: descriptor, AppliedIndex: state.AppliedIndex(), AppliedTerm: state.AppliedTerm(), Splits: state.ListSplitEntries(),
 	})
 	return r, m.loop.replicas.add(r)
@@ -314,14 +314,18 @@ func (m *lifecycleManager) observeRoute(route *pb.Route) {
 	}
 }
 
-// observeRemovalNotice is observeRoute with the splits that precede route.
-func (m *lifecycleManager) observeRemovalNotice(route *pb.Route, splits []*pb.SplitEntry) {
+// observeRemovalNotice is observeRoute with the splits that precede the route, and the history of the sender.
+func (m *lifecycleManager) observeRemovalNotice(notice *pb.ReplicaControl) {
+	route, splits := notice.GetRemoval(), notice.RemovalSplits
 	r := m.loop.replicas.find(route.Partition.GetPartitionId())
 	if r == nil {
 		return
 	}
 	if r.hasPermanentDamage() {
 		splits = nil // The replica cannot apply them.
+	}
+	if r.group.IsRemovedBy(route.Partition) && r.apply.applier.HasWritesAbsentFromBranches(notice.RemovalBranches) {
+		r.hasLostWrites = true
 	}
 	m.loop.routes.local.MergeRoutes([]*pb.Route{route})
 	r.group.ObserveRemovalNotice(route.Partition, splits)

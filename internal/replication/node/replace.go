@@ -25,7 +25,7 @@ func (m *lifecycleManager) removeReplica(r *replica, newer *pb.Descriptor) {
 	replacement := m.beginReplacement(r, m.loop.routes.newMissingError(partitionID))
 	// A recovery from another replica may have lost writes that this one holds. That includes
 	// the records of a right side, which its snapshot would replace without a copy.
-	if newer.GetRecoveryEpoch() > r.group.Descriptor().RecoveryEpoch {
+	if r.hasLostWrites || newer.GetRecoveryEpoch() > r.group.Descriptor().RecoveryEpoch {
 		replacement.keepsCopy, replacement.copiesWholeSpan = true, true
 	}
 	replacement.hasMissedEntries = newer.GetEpoch() > r.group.Descriptor().Epoch+1

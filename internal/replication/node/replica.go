@@ -76,6 +76,8 @@ type replica struct {
 	splitRetryTick uint64
 	// scannedRecordCount is updated outside the loop.
 	scannedRecordCount atomic.Int64
+	// hasLostWrites is true if the sender of a removal notice lacks a write of this replica, as after a restore of every former voter.
+	hasLostWrites bool
 }
 
 // setState makes a transition. After one out of stateRunning, no reader opens a view of the replica.
