@@ -68,3 +68,23 @@ func TestWriteOfRestoredFormerVotersIsReportedAfterTheirSuccessorsReturn(t *test
 		}
 	})
 }
+
+// The node misses a split, and its removal from both sides. Only the left side still has other replicas when it returns.
+func TestRightSideOfAMissedSplitStaysWhileNoLaterVoterAnswers(t *testing.T) {
+	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
+		c.stopNodes(c.voterIDs[0])
+		c.splitFirstPartition()
+		rightID := c.fetchStatus().Partitions[1].ID
+		c.movePartition(c.partitionID, c.voterIDs[0], c.spareIDs[3])
+		for index, voterID := range c.voterIDs {
+			c.movePartition(rightID, voterID, c.spareIDs[index])
+		}
+		time.Sleep(5 * time.Second) // Every directory then has the moves.
+		c.stopNodes(c.spareIDs[:3]...)
+		c.startNodes(c.voterIDs[0])
+		time.Sleep(time.Minute)
+		require.Equal(c, []string{"lost"}, listQuorums(c.recoverCluster()))
+		c.waitForRepair()
+		require.Equal(c, recordCount, c.countScannedRecords())
+	})
+}

@@ -147,7 +147,7 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 	n.executor.spawn(func() { l.syncs.run(config.Disk) })
 	n.executor.spawn(func() { lineageManager.Run(n.executor.ctx, lineageClient{n.executor}) })
 	n.executor.spawn((&logTruncator{shared: n.shared}).run)
-	n.executor.spawn(retainedSpanCleaner{n.shared}.run)
+	n.executor.spawn(retainedSpanCleaner{n.shared, router}.run)
 	n.executor.spawn(n.unowned.run)
 	n.executor.spawn(func() { n.pins.Run(n.executor.ctx) })
 	n.executor.spawn(splitter.runSizeEstimates)

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,18 +11,23 @@ import (
 	"github.com/telwick/telwick/internal/base/chanlock"
 	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/protocol/rpc"
+	"github.com/telwick/telwick/internal/protocol/wire"
 	"github.com/telwick/telwick/internal/replication/statemachine"
 	"github.com/telwick/telwick/internal/storage"
 	"github.com/telwick/telwick/position"
 )
 
-const retainedSpanCheckInterval = time.Second
+const (
+	retainedSpanCheckInterval = time.Second
+	laterReplicaTimeout       = 2 * time.Second
+)
 
 var errNotRetained = pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "the node no longer retains the records of the interval")
 
 // retainedSpanStore holds the records that a replica gave up without applying the splits in its span.
 // The node may still be a voter of their right sides, and have the last copy. It also holds those of the replicas that a recovery has replaced. No request reads them.
-// They stay until a snapshot replaces them, a recovery continues from them, or a route lacks the replica.
+// They stay until a snapshot replaces them, a recovery continues from them, or a route lacks the replica and a later one answers.
 //
 // Invariant: no retained span overlaps a stored replica. The store is thread-safe.
 type retainedSpanStore struct {
@@ -93,7 +99,10 @@ func isFromBeforeRecovery(former, newer *pb.Descriptor) bool {
 }
 
 // retainedSpanCleaner deletes the retained records of the intervals of which the node is no member. It runs outside the loop.
-type retainedSpanCleaner struct{ *shared }
+type retainedSpanCleaner struct {
+	*shared
+	router *rpc.Router
+}
 
 func (c retainedSpanCleaner) run() {
 	for wakeup.Sleep(c.executor.ctx, retainedSpanCheckInterval) == nil {
@@ -121,6 +130,8 @@ func (c retainedSpanCleaner) deleteRemovedParts(span *pb.RetainedSpan) {
 				c.config.Logger.Warn("retained records are not deleted", "error", err)
 				continue
 			}
+		} else if !c.hasLaterReplica(part) {
+			continue
 		}
 		err := c.retained.applyReplacement(storage.Replacement{Clear: cleared, PartitionID: statemachine.RetainedSpansID},
 			retainedSpanChange{released: []position.Interval{part.interval}, mustBeRetained: true})
@@ -128,4 +139,15 @@ func (c retainedSpanCleaner) deleteRemovedParts(span *pb.RetainedSpan) {
 			c.executor.fail(fmt.Errorf("delete the retained records in %v: %w", part.interval, err))
 		}
 	}
+}
+
+// hasLaterReplica reports whether a member of part's descriptor has its records. The directory alone does not
+// show that, because it outlasts a restore or a loss of those members.
+func (c retainedSpanCleaner) hasLaterReplica(part spanPart) bool {
+	return slices.ContainsFunc(part.descriptor.Members, func(member *pb.Member) bool {
+		ctx, cancel := context.WithTimeout(c.executor.ctx, laterReplicaTimeout)
+		defer cancel()
+		report, err := rpc.CallNode(ctx, c.router, member.NodeId, wire.MethodGetReplica, &pb.PartitionRequest{PartitionId: part.descriptor.PartitionId})
+		return err == nil && position.NewSet(report.Route.GetPartition().Interval()).Covers(part.interval)
+	})
 }
