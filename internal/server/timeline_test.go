@@ -311,7 +311,7 @@ func TestNodeThatReturnsDuringTheLeaseWaitKeepsItsData(t *testing.T) {
 		defer kill()
 		close(c.resumeSignal)
 		c.startNodes(absentNodeID)
-		require.ErrorContains(c, <-result, "nothing changed")
+		require.ErrorIs(c, <-result, pb.ErrNothingToRecover)
 		c.requireFullReplication()
 		require.Empty(c, c.fetchStatus().Recoveries)
 		require.Empty(c, c.nodes[absentNodeID-1].listQuarantined(c.T))

@@ -186,6 +186,8 @@ func (r *recoveryCommand) followAttempts(onStep func(string)) (*pb.RecoveryProgr
 		switch {
 		case r.ctx.Err() != nil:
 			return nil, fmt.Errorf("the recovery may continue, and `telwick cluster status` shows its outcome: %w", cmp.Or(err, context.Cause(r.ctx)))
+		case err != nil && pb.ToError(err).Message == pb.ErrNothingToRecover.Message:
+			return nil, pb.ErrNothingToRecover // The partitions have resumed since the preview.
 		case err != nil:
 			return nil, err
 		case progress.Timeline != nil:
