@@ -83,6 +83,6 @@ func TestForkIsReportedIfTheReturningReplicaWasRemoved(t *testing.T) {
 		c.putBeforeCrash(true)
 		c.movePartition(c.partitionID, c.voterIDs[0], c.spareIDs[0])
 		c.startNodes(c.voterIDs[0])
-		knownissue.ExpectFailure(c, c.findUnreportedFork())
+		require.NoError(c, c.findUnreportedFork())
 	})
 }
