@@ -25,8 +25,9 @@ A replica's JSON Lines file has no history, so a `*.history` file now accompanie
 
 - **Report at once, erase late.** Erasing at once would take `salvage` from an operator who distrusts the verdict. Three quarters of `purge-after` leave time for the comparisons.
 - **Compare the live replicas first.** The history says that the cluster had a write, not that it can still read it. All three replicas can have damaged blocks.
-- **The end of a log.** A leader that fails under load has entries that its successor replaces. Counting them would raise `lost_writes` after ordinary disk failures. They count only after a recovery.
-  That leaves one gap: both other disks are restored, and this one is quarantined before it has stored the commit index of its last write.
+- **The end of a log counts.** At first, entries beyond the stored commit index counted only after a recovery, so that a leader that fails under load would not raise `lost_writes`.
+  That erased the only copy of an acknowledged write when the other two disks had been restored (`TestQuarantinedDataKeepsTheOnlyCopyOfAWriteWithoutItsCommitIndex`). The disk is the same whether or not
+  a follower had answered, so the write is kept. The cost is a report of unacknowledged writes, unless a retry has stored the same value.
 - **Lost deletes** leave no record. They are the live records from before the shared version that the quarantined data lacks. An erasure that was lost matters most, so the judge merges both sides.
 - **The remainder is committed first,** even if it is empty. A state that is half removed would look damaged, and be judged without its history.
 - **Memory.** `salvage` kept the whole log, up to 128 MiB. Inside a node, that could exceed `--memory`, so the reader now drops the entries that the store has applied.

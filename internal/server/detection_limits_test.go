@@ -122,10 +122,10 @@ func TestQuarantinedDataKeepsTheOnlyCopyOfAWriteWithoutItsCommitIndex(t *testing
 		node.start()
 		time.Sleep(3 * time.Minute)
 		require.Error(c, c.findLostWrite())
-		var violation error
-		if len(findFilesWith(c.T, node.disk, "/data", []byte(lostKey))) == 0 {
-			violation = errors.New("the node has erased the only copy of an acknowledged write")
-		}
-		knownissue.ExpectFailure(c, violation)
+		path := node.listQuarantined(c.T)[0]
+		require.Equal(c, []string{path + "/quarantined-lost-writes.jsonl"}, findFilesWith(c.T, node.disk, path, []byte(lostKey)))
+		problems := c.listLostWriteProblems()
+		require.Len(c, problems, 1)
+		require.Contains(c, problems[0].Message, "1 records and 0 deletions that the cluster lacks in "+path)
 	})
 }

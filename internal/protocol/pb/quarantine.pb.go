@@ -30,8 +30,6 @@ type SpanHistory struct {
 	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	// Oldest first, and all closed. It is empty if the history is unknown.
 	Branches []*Branch `protobuf:"bytes,3,rep,name=branches,proto3" json:"branches,omitempty"`
-	// The writes below this version are known to be committed. The others come from the end of a log.
-	CommittedVersion uint64 `protobuf:"varint,4,opt,name=committed_version,json=committedVersion,proto3" json:"committed_version,omitempty"`
 	// Descriptor.CountRecoveries.
 	RecoveryCount uint64 `protobuf:"varint,5,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
 	PartitionId   uint64 `protobuf:"varint,6,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
@@ -88,13 +86,6 @@ func (x *SpanHistory) GetBranches() []*Branch {
 		return x.Branches
 	}
 	return nil
-}
-
-func (x *SpanHistory) GetCommittedVersion() uint64 {
-	if x != nil {
-		return x.CommittedVersion
-	}
-	return 0
 }
 
 func (x *SpanHistory) GetRecoveryCount() uint64 {
@@ -230,14 +221,13 @@ var File_internal_protocol_pb_quarantine_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_quarantine_proto_rawDesc = "" +
 	"\n" +
-	"%internal/protocol/pb/quarantine.proto\x12\x10telwick.internal\x1a&internal/protocol/pb/replication.proto\"\xe2\x01\n" +
+	"%internal/protocol/pb/quarantine.proto\x12\x10telwick.internal\x1a&internal/protocol/pb/replication.proto\"\xbb\x01\n" +
 	"\vSpanHistory\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x124\n" +
-	"\bbranches\x18\x03 \x03(\v2\x18.telwick.internal.BranchR\bbranches\x12+\n" +
-	"\x11committed_version\x18\x04 \x01(\x04R\x10committedVersion\x12%\n" +
+	"\bbranches\x18\x03 \x03(\v2\x18.telwick.internal.BranchR\bbranches\x12%\n" +
 	"\x0erecovery_count\x18\x05 \x01(\x04R\rrecoveryCount\x12!\n" +
-	"\fpartition_id\x18\x06 \x01(\x04R\vpartitionId\",\n" +
+	"\fpartition_id\x18\x06 \x01(\x04R\vpartitionIdJ\x04\b\x04\x10\x05\",\n" +
 	"\x0eHistoryRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\fR\bposition\"\x91\x01\n" +
 	"\n" +

@@ -47,7 +47,7 @@ func (r *replayer) replayLogs(ctx context.Context, states map[uint64]*statemachi
 	for _, partitionID := range slices.Sorted(maps.Keys(states)) {
 		if state := states[partitionID]; state == nil {
 			r.takeLog(partitionID) // The replica was removed.
-		} else if err := r.replayReplica(ctx, state, state.DescribeHistory().CommittedVersion); err != nil {
+		} else if err := r.replayReplica(ctx, state); err != nil {
 			return err
 		}
 	}
@@ -80,8 +80,7 @@ func findNewestLog(logs []*raftlog.SalvagedGroup, partitionID uint64) (newest *r
 }
 
 // replayReplica applies the entries that follow state, and then those of the partitions that they split off.
-// committedVersion is that of state in a pb.SpanHistory.
-func (r *replayer) replayReplica(ctx context.Context, state *statemachine.State, committedVersion uint64) error {
+func (r *replayer) replayReplica(ctx context.Context, state *statemachine.State) error {
 	r.Owned.Add(state.Span().Interval)
 	partitionID, applier, lastIndex := state.Descriptor().PartitionId, statemachine.NewApplier(r.Engine, state), state.AppliedIndex()
 	log := r.takeLog(partitionID)
@@ -98,19 +97,14 @@ func (r *replayer) replayReplica(ctx context.Context, state *statemachine.State,
 		}
 		lastIndex = entry.GetIndex()
 		right, err := r.applyEntry(ctx, applier, state, statemachine.DecodeEntry(entry))
-		if lastIndex <= log.CommitIndex {
-			committedVersion = state.GetSnapshotOrigin().NextVersion
-		}
 		if err == nil && right != nil {
-			err = r.replayReplica(ctx, right, committedVersion)
+			err = r.replayReplica(ctx, right)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	history := state.DescribeHistory()
-	history.CommittedVersion = committedVersion
-	r.Histories = append(r.Histories, history)
+	r.Histories = append(r.Histories, state.DescribeHistory())
 	return nil
 }
 

@@ -19,8 +19,6 @@ type SalvagedGroup struct {
 	Entries []*raftpb.Entry
 	// ResetIndex is the index at which the log was last created or reset, as for a snapshot, or 0 if that record is gone.
 	ResetIndex uint64
-	// CommitIndex is the last that the log has stored.
-	CommitIndex uint64
 }
 
 // Salvage reads the intact batches of the log at path into memory, changes nothing, and calls
@@ -141,7 +139,6 @@ func (s *salvager) readBatch(records []byte) error {
 		case kindAppend:
 			group.Entries = group.Entries[:sort.Search(len(group.Entries), func(i int) bool { return group.Entries[i].GetIndex() > change.index })]
 		}
-		group.CommitIndex = max(group.CommitIndex, change.state.commit)
 		for i, l := range locations {
 			if index := change.index + 1 + uint64(i); index >= s.getFirstIndex(change.group.PartitionID) {
 				// A reference to records would keep its whole file in memory.

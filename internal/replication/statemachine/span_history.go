@@ -6,14 +6,13 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
-// Describe returns the history of a replica that has descriptor and has applied only committed entries. It is thread-safe.
+// Describe returns the history of a replica that has descriptor. It is thread-safe.
 func (h *History) Describe(descriptor *pb.Descriptor) *pb.SpanHistory {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	headVersion := h.nextVersion.Load()
 	return &pb.SpanHistory{
 		Start: descriptor.Start, End: descriptor.End, PartitionId: descriptor.PartitionId, RecoveryCount: uint64(descriptor.CountRecoveries()),
-		Branches: h.listClosedBranches(headVersion), CommittedVersion: headVersion,
+		Branches: h.listClosedBranches(h.nextVersion.Load()),
 	}
 }
 

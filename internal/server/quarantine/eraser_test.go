@@ -157,30 +157,26 @@ func TestOnlyLostWritesAreReportedAndKept(t *testing.T) {
 		lostDeletions           []string
 	}{
 		"the cluster continues the history": {
-			history: &pb.SpanHistory{Branches: []*pb.Branch{level1, shared}, CommittedVersion: 1010}, branches: []*pb.Branch{level1, longer, later},
+			history: &pb.SpanHistory{Branches: []*pb.Branch{level1, shared}}, branches: []*pb.Branch{level1, longer, later},
 			quarantined: recordMap{"old": {"deleted", 5}, "new": {"replaced", 1009}}, live: recordMap{"new": {"later", 5000}},
 		},
 		"the end of a branch is lost": {
-			history: &pb.SpanHistory{Branches: []*pb.Branch{level1, longer}, CommittedVersion: 1020}, branches: []*pb.Branch{level1, shared, later},
+			history: &pb.SpanHistory{Branches: []*pb.Branch{level1, longer}}, branches: []*pb.Branch{level1, shared, later},
 			quarantined: recordMap{"deleted": {"v", 1009}, "kept": {"v", 6}, "insert": {"v", 1010}, "update": {"new", 1011}, "repeated": {"v", 1012}},
 			live:        recordMap{"kept": {"v", 6}, "update": {"old", 7}, "repeated": {"v", 5000}, "later": {"v", 5001}, "revived": {"v", 8}},
 			lost:        recordMap{"insert": {"v", 1010}, "update": {"new", 1011}}, lostDeletions: []string{"revived"},
 		},
 		"a later branch has used the version of a lost write": {
-			history:     &pb.SpanHistory{Branches: []*pb.Branch{shared, newJumpedBranch(4, 5050, 5051)}, CommittedVersion: 5051},
+			history:     &pb.SpanHistory{Branches: []*pb.Branch{shared, newJumpedBranch(4, 5050, 5051)}},
 			branches:    []*pb.Branch{shared, later},
 			quarantined: recordMap{"key": {"v", 5050}}, lost: recordMap{"key": {"v", 5050}},
 		},
-		"a leader has replaced the end of the log": {
-			history: &pb.SpanHistory{Branches: []*pb.Branch{longer}, CommittedVersion: 1010}, branches: []*pb.Branch{shared, later},
-			quarantined: recordMap{"key": {"v", 1015}},
-		},
 		"a recovery has dropped the end of the log": {
-			history: &pb.SpanHistory{Branches: []*pb.Branch{longer}, CommittedVersion: 1010}, branches: []*pb.Branch{shared, later}, recoveryCount: 1,
+			history: &pb.SpanHistory{Branches: []*pb.Branch{longer}}, branches: []*pb.Branch{shared, later}, recoveryCount: 1,
 			quarantined: recordMap{"key": {"v", 1015}}, lost: recordMap{"key": {"v", 1015}},
 		},
 		"no shared branch has begun with a jump": {
-			history: &pb.SpanHistory{Branches: []*pb.Branch{level1}, CommittedVersion: 100}, branches: []*pb.Branch{level1, later},
+			history: &pb.SpanHistory{Branches: []*pb.Branch{level1}}, branches: []*pb.Branch{level1, later},
 			quarantined: recordMap{"absent": {"v", 5}, "equal": {"v", 6}}, live: recordMap{"equal": {"v", 6}, "other": {"v", 7}}, lost: recordMap{"absent": {"v", 5}},
 		},
 		"the history is unknown": {
@@ -189,7 +185,7 @@ func TestOnlyLostWritesAreReportedAndKept(t *testing.T) {
 			live:        recordMap{"equal": {"v", 6}}, lost: recordMap{"reusable": {"v", 5}, "next": {"v", 1010}},
 		},
 		"the interval is abandoned": {
-			history:     &pb.SpanHistory{Branches: []*pb.Branch{shared}, CommittedVersion: 1010},
+			history:     &pb.SpanHistory{Branches: []*pb.Branch{shared}},
 			quarantined: recordMap{"key": {"v", 1000}}, lost: recordMap{"key": {"v", 1000}},
 		},
 	} {
@@ -249,7 +245,7 @@ func startDivergedTest(t *testing.T) (e *eraserTest, lost recordMap, deletionCou
 			live[key] = storedValue{"later", 9000 + index}
 		}
 	}
-	e = startEraserTest(t, quarantined, &pb.SpanHistory{Branches: []*pb.Branch{newJumpedBranch(1, 1000, 3000)}, CommittedVersion: 3000})
+	e = startEraserTest(t, quarantined, &pb.SpanHistory{Branches: []*pb.Branch{newJumpedBranch(1, 1000, 3000)}})
 	e.live, e.branches = live, []*pb.Branch{newJumpedBranch(1, 1000, 2000), newJumpedBranch(2, 9000, 9100)}
 	return e, lost, deletionCount
 }

@@ -125,14 +125,10 @@ func (j *spanJudge) loadHistory(p position.Position) error {
 
 func (j *spanJudge) isAbandoned() bool { return len(j.live.Branches) == 0 }
 
-// isPartContained reports whether j.live has every acknowledged write of the quarantined history. The end of a log can
-// hold entries that a later leader has replaced. Those count only after a recovery, which can lose acknowledged ones too.
+// isPartContained reports whether j.live has every write of the quarantined history. That includes the end of a log:
+// a write is acknowledged before any replica stores its commit index.
 func (j *spanJudge) isPartContained() bool {
-	requiredVersion := j.quarantined.CommittedVersion
-	if j.live.RecoveryCount != j.quarantined.RecoveryCount {
-		requiredVersion = j.quarantined.Branches[len(j.quarantined.Branches)-1].EndVersion
-	}
-	return j.sharedVersion != 0 && j.sharedVersion >= requiredVersion
+	return j.sharedVersion != 0 && j.sharedVersion >= j.quarantined.Branches[len(j.quarantined.Branches)-1].EndVersion
 }
 
 // isWriteContained reports whether j.live has the write that has given a quarantined record its version.
