@@ -88,3 +88,13 @@ func TestRightSideOfAMissedSplitStaysWhileNoLaterVoterAnswers(t *testing.T) {
 		require.Equal(c, recordCount, c.countScannedRecords())
 	})
 }
+
+// The history that does not continue has writes from before the last one of the other.
+func TestRecoveryOfAForkNamesNoTimeBeforeWhichWritesAreSafe(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.forkHistory(func() {}, func() {})
+		result := c.recoverCluster()
+		require.Equal(c, []string{"lost"}, listQuorums(result))
+		require.Zero(c, result.Intervals[0].LastWriteTime)
+	})
+}

@@ -135,7 +135,10 @@ func (p *planner) rebuild(part *part) *pb.RebuiltInterval {
 			newest = last
 		}
 		if rebuilt.Quorum == pb.Quorum_QUORUM_LOST {
-			rebuilt.LastWriteTime, rebuilt.UncommittedRecordCount = source.WriteTime, source.UncommittedRecordCount
+			if !part.isForked { // The other history has writes from before that time.
+				rebuilt.LastWriteTime = source.WriteTime
+			}
+			rebuilt.UncommittedRecordCount = source.UncommittedRecordCount
 			rebuilt.UncommittedKeys = slices.DeleteFunc(slices.Clone(source.UncommittedKeys), func(key []byte) bool { return !part.interval.Contains(position.OfKey(key)) })
 		}
 	} else if part.isSystem {
