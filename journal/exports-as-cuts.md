@@ -73,4 +73,9 @@ difference was gone. The first guess was that pages of a cut trigger no rewrite.
 ## What went wrong on the way
 
 - The first lease renewed its cut every third of the TTL. Segments that run in turn, each for less than that, would never have renewed it. A part now also renews at its start and its end.
+- "Two processes cannot decide differently" was wrong if only one had `--allow-inconsistent`. One wrote the manifest of the passes and the other that of an update, and each first deleted
+  the files that it did not list. Both orders gave a damaged export with exit 0. Deleting only after the manifest would leave repeated keys for readers of `*.jsonl` after a kill,
+  so the decision now takes the name of the next plan. The cost: once it is taken, a resume also needs the flag.
+- A resume ignored the catch-up of release 0.3.0, and deleted it. If a restore had lost only the writes of that catch-up, the export succeeded and removed their only copy.
+  Its watermarks are now checked with those of the passes, and `import --allow-partial` reads its files.
 - A resumed export failed right after an upgrade of all nodes at once, because the feature level rises a moment later. It now waits 4 s for that.

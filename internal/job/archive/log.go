@@ -131,17 +131,25 @@ func readCheckpoints(ctx context.Context, store blob.Store, listing map[string]i
 			log.last.Watermarks.AddHeadsOf(earlier)
 		}
 	}
-	finishedSegments, err := readDocuments[Manifest](ctx, store, listPartManifests(listing, updateNumber), updateVersion)
-	if err != nil {
+	if err := log.addManifests(ctx, store, listPartManifests(listing, updateNumber)); err != nil {
 		return nil, err
 	}
-	for _, manifest := range finishedSegments {
-		log.header = &manifest.Header
+	return log, nil
+}
+
+// addManifests adds the finished parts whose manifests have names.
+func (l *checkpointLog) addManifests(ctx context.Context, store blob.Store, names []string) error {
+	manifests, err := readDocuments[Manifest](ctx, store, names, updateVersion)
+	if err != nil {
+		return err
+	}
+	for _, manifest := range manifests {
+		l.header = &manifest.Header
 		for _, file := range manifest.Files {
-			log.files = append(log.files, StagedFile{File: file})
+			l.files = append(l.files, StagedFile{File: file})
 		}
 	}
-	return log, nil
+	return nil
 }
 
 // listPartManifests returns their names in the order of the segments.

@@ -91,14 +91,21 @@ func (e *Export) hasLeftoverLog(ctx context.Context) (bool, error) {
 	return false, err
 }
 
-// addUnfinishedUpdates adds the records of the updates to e, which has no manifest. They may be the only copy of writes that
-// the cluster has lost.
+// addUnfinishedUpdates adds the records of the catch-ups and updates to e, which has no manifest. They may be the only copy of
+// writes that the cluster has lost.
 func (e *Export) addUnfinishedUpdates(ctx context.Context, listing map[string]int64) error {
 	lastNumber := 0
 	for name := range listing {
 		lastNumber = max(lastNumber, findUpdateNumber(name))
 	}
+	catchUps, err := readCatchUpLogs(ctx, e.Store, listing)
+	if err != nil {
+		return err
+	}
 	var files []File
+	for _, log := range catchUps {
+		files = append(files, log.selectPresentFiles(listing)...)
+	}
 	for number := 1; number <= lastNumber; number++ {
 		log, _, err := readLog(ctx, e.Store, number)
 		if err != nil {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/telwick/telwick/internal/job/blob"
@@ -54,6 +55,8 @@ type Unfinished struct {
 	whole     *Session
 	// mutex guards whole once its pass is finished.
 	mutex sync.Mutex
+	// knownUpdateNumber is that of the last plan with parts that ReadStatus has read.
+	knownUpdateNumber atomic.Int64
 }
 
 // Join opens the export in store, or starts one. The caller must Close the result.

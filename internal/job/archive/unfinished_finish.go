@@ -15,6 +15,10 @@ type Result struct {
 	Manifest *Manifest
 	// HasGaps is set if JSON Lines parts have stopped because their cut was lost.
 	HasGaps bool
+	// IsFinal is set if a process has ruled out an update, and may be writing Manifest.
+	IsFinal bool
+	// CatchUpWatermarks are those of the catch-ups of an earlier release, whose files the manifest supersedes.
+	CatchUpWatermarks []*watermark.Set
 
 	updateNumber int
 	passID       string
@@ -28,13 +32,14 @@ func (u *Unfinished) ReadResult(ctx context.Context, updateNumber int) (*Result,
 		return nil, err
 	}
 	result := &Result{Manifest: manifest, updateNumber: updateNumber, passID: computePassID(manifest)}
-	var update *Manifest
-	if updateNumber > 0 {
-		if update, err = u.readUpdate(ctx, result); err != nil {
-			return nil, err
-		}
+	update, err := u.readUpdate(ctx, result, updateNumber)
+	if err != nil {
+		return nil, err
 	}
 	listing, err := u.store.List(ctx)
+	if err == nil {
+		result.CatchUpWatermarks, err = u.readCatchUpWatermarks(ctx, listing)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -52,13 +57,21 @@ func (u *Unfinished) ReadResult(ctx context.Context, updateNumber int) (*Result,
 	return result, u.checkPassFiles(manifest.Files, listing)
 }
 
-// readUpdate returns the sum of the parts of the last update, or nil if that follows other passes than those of result.
-func (u *Unfinished) readUpdate(ctx context.Context, result *Result) (*Manifest, error) {
-	plan, err := u.readUpdatePlan(ctx, result.updateNumber)
+// readUpdate returns the sum of the parts of the last update up to number, or nil if there is none, or if it follows other
+// passes than those of result. It sets result.IsFinal.
+func (u *Unfinished) readUpdate(ctx context.Context, result *Result, number int) (*Manifest, error) {
+	if number == 0 {
+		return nil, nil
+	}
+	plan, err := u.readUpdatePlan(ctx, number)
 	if err != nil || plan.PassID != result.passID {
 		return nil, err
 	}
-	update, err := u.joinParts(ctx, result.updateNumber)
+	if plan.IsFinal {
+		result.IsFinal = true
+		return u.readUpdate(ctx, result, number-1)
+	}
+	update, err := u.joinParts(ctx, number)
 	if err == nil {
 		update.Cut = plan.Cut
 	}
@@ -107,7 +120,8 @@ func (u *Unfinished) joinParts(ctx context.Context, updateNumber int) (*Manifest
 	return newManifest(header, files, endTime), nil
 }
 
-// WriteManifest finishes the export with the manifest of a Result. Several processes may call it at once.
+// WriteManifest finishes the export with the manifest of a Result. Several processes may call it at once. Unless the
+// result is a cut, RuleOutUpdate must have returned true.
 func (u *Unfinished) WriteManifest(ctx context.Context, manifest *Manifest) error {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()

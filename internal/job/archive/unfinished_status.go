@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"slices"
@@ -10,7 +11,7 @@ import (
 type Status struct {
 	// IsFinished reports that the manifest exists. The other fields are then meaningless.
 	IsFinished bool
-	// UpdateNumber is that of the last update, or 0.
+	// UpdateNumber is that of the last plan, or 0.
 	UpdateNumber int
 	// Segments is by index.
 	Segments []SegmentStatus
@@ -25,7 +26,7 @@ type SegmentStatus struct {
 	Heartbeat string
 }
 
-// ReadStatus makes two listings, whatever the size of the export. It requires that the process has finished its pass once.
+// ReadStatus makes two listings, whatever the size of the export, and reads the plan of an update once. It requires that the process has finished its pass once.
 func (u *Unfinished) ReadStatus(ctx context.Context) (*Status, error) {
 	listing, err := u.store.ListPrefix(ctx, segmentManifestPrefix)
 	if err != nil {
@@ -40,13 +41,30 @@ func (u *Unfinished) ReadStatus(ctx context.Context) (*Status, error) {
 		number, _ := parseNumber(updatePlanName, name)
 		status.UpdateNumber = max(status.UpdateNumber, number)
 	}
+	hasParts, planErr := u.hasUpdateParts(ctx, status.UpdateNumber)
 	for index := range status.Segments {
 		_, hasPass := listing[partID{segmentIndex: index}.formatManifestName()]
 		_, hasUpdate := listing[partID{index, status.UpdateNumber}.formatManifestName()]
 		status.Segments[index].HasFinishedPass = hasPass || u.whole != nil
-		status.Segments[index].NeedsUpdate = status.UpdateNumber > 0 && !hasUpdate
+		status.Segments[index].NeedsUpdate = hasParts && !hasUpdate
 	}
 	// This comes last, because the writer of the manifest deletes the other files afterwards.
 	status.IsFinished, err = hasFile(ctx, u.store, ManifestName)
-	return status, err
+	if status.IsFinished {
+		return status, nil
+	}
+	return status, cmp.Or(err, planErr)
+}
+
+// hasUpdateParts reports whether number is that of a plan which is not final.
+func (u *Unfinished) hasUpdateParts(ctx context.Context, number int) (bool, error) {
+	if number == 0 || int64(number) == u.knownUpdateNumber.Load() {
+		return number > 0, nil
+	}
+	plan, err := u.readUpdatePlan(ctx, number)
+	if err != nil || plan.IsFinal {
+		return false, err
+	}
+	u.knownUpdateNumber.Store(int64(number))
+	return true, nil
 }

@@ -19,7 +19,9 @@ import (
 // passes, so only the last one counts.
 //
 // Its plan is created only once every part before it is finished, and a finished part never changes unless it loses
-// a file. So every process finds the same next step, which is either the manifest or that plan.
+// a file. So every process finds the same result. If that is no cut, the next step depends on --allow-inconsistent, and the
+// writer of a manifest deletes the files that it does not list. So that writer first takes the name of the next plan with a
+// final plan, which has no parts.
 
 const (
 	updatePlanPrefix = segmentManifestPrefix + "update-"
@@ -54,6 +56,8 @@ type updatePlan struct {
 	Header
 	// PassID changes if a pass is repeated, which voids the update.
 	PassID string `json:"pass_id"`
+	// IsFinal marks the decision to write the manifest of the previous result, in place of an update.
+	IsFinal bool `json:"final,omitempty"`
 }
 
 func computePassID(passes *Manifest) string {
@@ -70,12 +74,40 @@ func (u *Unfinished) PlanUpdate(ctx context.Context, result *Result, cut *Cut, w
 	if result.updateNumber == maxUpdateNumber {
 		return false, newRefusal("the export in %s has lost %d cuts: choose a new --output", u.store, maxUpdateNumber)
 	}
-	plan := updatePlan{Header: u.header, PassID: result.passID}
-	plan.FormatVersion, plan.Cut, plan.Watermarks = updateVersion, cut, watermarks
+	plan := updatePlan{Header: u.header}
+	plan.Cut, plan.Watermarks = cut, watermarks
+	return u.createPlan(ctx, result, plan)
+}
+
+// RuleOutUpdate must precede the manifest of a result that is no cut. It returns false if another process has
+// planned an update or finished the export.
+func (u *Unfinished) RuleOutUpdate(ctx context.Context, result *Result) (isFinal bool, err error) {
+	if result.IsFinal || result.updateNumber == maxUpdateNumber {
+		return true, nil
+	}
+	if err := u.KeepLease(ctx); err != nil { // A process that was taken over leaves the decision to its successor.
+		return false, err
+	}
+	plan := updatePlan{Header: u.header, IsFinal: true}
+	plan.Cut, plan.Watermarks = nil, nil
+	return u.createPlan(ctx, result, plan)
+}
+
+// createPlan reports whether plan has become the one that follows result.
+func (u *Unfinished) createPlan(ctx context.Context, result *Result, plan updatePlan) (bool, error) {
+	plan.FormatVersion, plan.PassID = updateVersion, result.passID
 	content, _ := json.Marshal(plan) // No field can fail.
-	err = createExclusively(ctx, u.store, formatUpdatePlanName(result.updateNumber+1), content)
+	name := formatUpdatePlanName(result.updateNumber + 1)
+	err := createExclusively(ctx, u.store, name, content)
 	if errors.Is(err, ErrFenced) {
 		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	// A finished export has no plans, so the name may have been free for that reason.
+	isFinished, err := hasFile(ctx, u.store, ManifestName)
+	if isFinished {
+		return false, u.store.Delete(ctx, name)
 	}
 	return err == nil, err
 }

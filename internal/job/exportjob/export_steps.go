@@ -185,21 +185,30 @@ func (e *exporter) coordinate(ctx context.Context, updateNumber int) error {
 		return err
 	}
 	manifest := result.Manifest
-	err = continuity.CheckOnce(ctx, e.cluster, continuity.Options{
-		Interval: position.OfPrefix(e.options.Prefix), Saved: manifest.Watermarks, Advice: exportRollbackAdvice,
-	})
+	for _, saved := range append(result.CatchUpWatermarks, manifest.Watermarks) {
+		options := continuity.Options{Interval: position.OfPrefix(e.options.Prefix), Saved: saved, Advice: exportRollbackAdvice}
+		if err := continuity.CheckOnce(ctx, e.cluster, options); err != nil {
+			return err
+		}
+	}
+	isCut := manifest.IsConsistent
 	switch {
-	case err != nil:
-		return err
 	case e.options.AllowInconsistent && !result.HasGaps:
 		manifest.IsConsistent = false
-	case !manifest.IsConsistent:
+	case !isCut && result.IsFinal && !result.HasGaps:
+		return fmt.Errorf("a process with --allow-inconsistent has begun to finish %s without a cut: add --allow-inconsistent, or choose a new --output", e.store)
+	case !isCut:
 		return e.planUpdate(ctx, result)
 	}
 	saveCtx := context.WithoutCancel(ctx)
 	err = e.options.prepareManifest(ctx, e.cluster, e.store, manifest)
 	if errors.Is(err, ErrEmptyExport) {
 		return e.export.RefuseEmpty(saveCtx, err)
+	}
+	if err == nil && !isCut {
+		if isFinal, err := e.export.RuleOutUpdate(saveCtx, result); !isFinal {
+			return err
+		}
 	}
 	if err == nil {
 		err = e.export.WriteManifest(saveCtx, manifest)
