@@ -17,7 +17,7 @@ Three things are left.
 | --- | --- | --- |
 | Did an operator accept a loss? | The recovery epoch | An equality test |
 | Does the partition still have what I saw? | The head | The partition |
-| Was every disk restored before its first answer? | An uptime that covers the start | Any node |
+| Were its disks restored before its first answer? | An uptime that covers the start | A voter of the partition |
 
 `watermark.Set` holds that state without I/O, and `watermark.Monitor` sends the requests. Scans, `FindRollbacks` and the jobs differ only in which rollbacks fail them.
 A check that is still due stays in the set, so a checkpoint can be taken at any moment. The gateway packs heads and witnesses into strings, and Python passes those on.
@@ -39,6 +39,18 @@ So each uptime also has a random ID. A checkpoint or an HTTP history stores the 
 so its restored disk matches its marker, and it is a false witness. A node whose log has not grown therefore saves its lineage record every 5 s (`TestUptimeOutlastsOnlyARestartOfTheProcess`).
 Rejected: a save when a witness is requested, which does nothing for a scan that reaches no node; and asking every node whether its disk was older, which needs a time that a stored history lacks.
 
+**A second counterexample.** Any node was a witness, so a restore of only the three disks of the silent partition passed (`TestHistoryFailsAfterARestoreOfOnlyTheDisksOfAnUnavailablePartition`).
+
+| Option | Result |
+| --- | --- |
+| Store the uptimes of each silent partition's voters | A history has no room for them, and a voter that is cut off at the start gives none |
+| Store a moment of each of the five uptimes: its ID plus its duration | Chosen. The size is unchanged. Any of the five later tells how long ago the start was, and each voter's uptime is compared with that |
+| Require a majority of the voters | It is what excludes every loss. But a partition is usually silent because two of its machines are rebooting, and each such scan would fail |
+
+So one voter suffices. If that voter lacks the write and the other two are restored, all replies are those of a reboot of the two, in which the scan must continue
+(`TestOneVoterThatHasNotRebootedIsAWitnessOfAnUnavailablePartition`). The same holds for a voter whose memory was restored, which is as if paused, and for an idle one whose restored disk equals its present one.
+These are cases of the fault model. The scan has seen none of the lost writes, and returns what a scan that started after the restore would.
+
 ## Other choices
 
 - **Formats.** A history can go from a new gateway to one of 0.3.0, which refuses anything that it cannot encode again. So witnesses travel as heads with version 0, and in the unused end of the page token.
@@ -57,7 +69,7 @@ Rejected: a save when a witness is requested, which does nothing for a scan that
 
 ## Costs and limits
 
-- A reboot of every node, between the start and a partition's first answer, fails the scan although nothing may be lost. The replies are those of a restore. A stored history knows five nodes, so their reboots suffice.
-- A witness is false if its disk was not restored, if its memory was restored too, or if it was idle and was killed within 10 s of the snapshot. Only a loss in partitions without a head is then missed.
+- A reboot of every voter of a partition, between the start and its first answer, fails the scan although nothing may be lost. The replies are those of a restore. A stored history knows five nodes, so their reboots suffice.
+- Any node is still a witness at feature level 1, where a voter may report no uptime, and for a partition that a recovery has just reduced to fewer than three voters. A voter that was added after the restore counts too.
 - A gateway of 0.3.0 ignores witnesses. While one still runs, it passes an incomplete history of a new gateway unless one of its heads is lost.
 - An idle node writes one small file every 5 s.

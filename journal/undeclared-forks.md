@@ -35,4 +35,18 @@ A hypervisor's VM generation ID was left out. We know of no file through which L
 **A wrong guess:** that appends and installed snapshots cover every meeting. A returning leader with a truncated log sends only snapshots, and followers that had split refused those for their overlap before anything was compared.
 The partition hung without a report in 2 of the 36 cases of `TestUndeclaredForkStopsUntilARecovery`. The header of a snapshot is now compared first. An append is also compared at its previous entry, and below the start of the log, where terms can only be lower.
 
-A fork stays unnoticed if the returning replica does not know that its entries were committed, or has been removed. The later history then continues, which is also what a recovery would choose.
+## A write without its commit index
+
+A fork stays unnoticed if the returning replica has not stored that its last entries were committed. Compare two histories of a leader L, a follower F and a stopped third voter:
+
+1. L appends a write, F syncs it, L acknowledges it and loses power. F resumes from an image from before the write.
+2. F is paused. L appends the write, and loses power. F continues.
+
+F's memory and disk are the same in both, and so is L's disk, because L syncs nothing between F's answer and its own. The second is an ordinary failover, in which Raft must replace the entry without an alarm
+(`TestLeaderThatReturnsWithAnUnreplicatedWriteIsNoFork`). So the case is part of the fault model, and only a client that has seen the write notices.
+
+| Option | Result |
+| --- | --- |
+| Sync the commit index before the acknowledgement | It separates the histories, and puts a second sync in sequence into every write |
+| Quarantine every replaced entry | Each failure of a leader under load would report `lost_writes`. Quarantined data does report such entries, because that is rare and they would otherwise be erased |
+| Let a resumed leader notice that a follower has entries of its term that it never appended | Covers only a returning follower, and only until that leader restarts, since a leader sends entries before it syncs them. Not built |

@@ -10,9 +10,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/protocol/feature"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/watermark"
 	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/position"
 )
 
 const (
@@ -24,13 +26,34 @@ const (
 	maxClockDrift = 0.001
 )
 
+// SubtractClockDrift returns the least time that any clock measures while another measures duration.
+func SubtractClockDrift(duration time.Duration) time.Duration {
+	return time.Duration(float64(duration) * (1 - maxClockDrift))
+}
+
 // computeMaxBootTime returns a local time at or after the start of an uptime that a node has just measured as duration.
 func computeMaxBootTime(duration int64) time.Time {
-	return time.Now().Add(-time.Duration(float64(duration) * (1 - maxClockDrift)))
+	return time.Now().Add(-SubtractClockDrift(time.Duration(duration)))
+}
+
+// nodeUptime is an answer to wire.MethodGetUptime, which has just arrived.
+type nodeUptime struct {
+	nodeID, id uint64
+	duration   time.Duration
+	sendTime   time.Time
+}
+
+// locateStart reports whether u covers start, and then returns a local time at or before start.
+func (u nodeUptime) locateStart(start watermark.Start) (startTime time.Time, isCovered bool) {
+	age, isRecorded := start.Witnesses.MeasureAge(u.nodeID, u.id, u.duration)
+	if start.Time.IsZero() {
+		return u.sendTime.Add(-time.Duration(float64(age) * (1 + maxClockDrift))), isRecorded
+	}
+	return start.Time, isRecorded || start.Follows(computeMaxBootTime(int64(u.duration)))
 }
 
 // fetchUptimes asks nodes in order, until collect, which gets one result at a time, returns true. It returns the error of any node.
-func (c *Client) fetchUptimes(ctx context.Context, nodes []*pb.NodeRecord, collect func(watermark.Witness, time.Time) (isEnough bool)) error {
+func (c *Client) fetchUptimes(ctx context.Context, nodes []*pb.NodeRecord, collect func(nodeUptime) (isEnough bool)) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var mu sync.Mutex
@@ -40,13 +63,14 @@ func (c *Client) fetchUptimes(ctx context.Context, nodes []*pb.NodeRecord, colle
 		requests.Go(func() error {
 			callCtx, cancelCall := context.WithTimeout(ctx, uptimeTimeout)
 			defer cancelCall()
+			sendTime := time.Now()
 			uptime, err := wire.MethodGetUptime.Call(callCtx, c.calls, c.getTarget(node), &pb.Empty{})
 			if err != nil {
 				return fmt.Errorf("node %d: %w", node.Id, err)
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if ctx.Err() == nil && collect(watermark.Witness{NodeID: node.Id, UptimeID: uptime.Id}, computeMaxBootTime(uptime.Duration)) {
+			if ctx.Err() == nil && collect(nodeUptime{nodeID: node.Id, id: uptime.Id, duration: time.Duration(uptime.Duration), sendTime: sendTime}) {
 				cancel()
 			}
 			return nil
@@ -67,9 +91,9 @@ func (c *Client) FetchWitnesses(ctx context.Context, startTime time.Time) (witne
 	if index := slices.IndexFunc(nodes, func(node *pb.NodeRecord) bool { return node.Address == c.endpoints[0] }); index > 0 {
 		nodes[0], nodes[index] = nodes[index], nodes[0]
 	}
-	_ = c.fetchUptimes(ctx, nodes, func(witness watermark.Witness, bootTime time.Time) bool { // Any nodes will do.
-		if (watermark.Start{Time: startTime}).Follows(bootTime) {
-			witnesses[count] = witness
+	_ = c.fetchUptimes(ctx, nodes, func(uptime nodeUptime) bool { // Any nodes will do.
+		if _, isCovered := uptime.locateStart(watermark.Start{Time: startTime}); isCovered {
+			witnesses[count] = watermark.NewWitness(uptime.nodeID, uptime.id, max(uptime.duration-time.Since(startTime), 0))
 			count++
 		}
 		return count == len(witnesses)
@@ -80,27 +104,106 @@ func (c *Client) FetchWitnesses(ctx context.Context, startTime time.Time) (witne
 // HasWitness reports whether a node has been up since start, which rules out a restore of every disk. Without
 // start.Time, only start.Witnesses count. It returns false only once each node that counts has answered or is removed.
 func (c *Client) HasWitness(ctx context.Context, start watermark.Start) (hasWitness bool, err error) {
+	startTime, err := c.findStartTime(ctx, start)
+	return !startTime.IsZero(), err
+}
+
+// findStartTime returns a local time at or before start, or zero if HasWitness is false.
+func (c *Client) findStartTime(ctx context.Context, start watermark.Start) (startTime time.Time, err error) {
+	listCandidates := func() []*pb.NodeRecord {
+		return slices.DeleteFunc(c.table.ListNodes(), func(node *pb.NodeRecord) bool {
+			return start.Time.IsZero() && !slices.ContainsFunc(start.Witnesses[:], func(witness watermark.Witness) bool { return witness.NodeID == node.Id })
+		})
+	}
+	err = c.searchUptimes(ctx, listCandidates, func(uptime nodeUptime) bool {
+		located, isCovered := uptime.locateStart(start)
+		if isCovered {
+			startTime = located
+		}
+		return isCovered
+	})
+	return startTime, err
+}
+
+// ListUnwitnessed returns the parts of intervals whose disks may all have been restored since start: every
+// part unless HasWitness, and otherwise the partitions none of whose voters has been up since start.
+func (c *Client) ListUnwitnessed(ctx context.Context, start watermark.Start, intervals []position.Interval) (unwitnessed []position.Interval, err error) {
+	if len(intervals) == 0 {
+		return nil, nil
+	}
+	if start.Time, err = c.findStartTime(ctx, start); err != nil {
+		return nil, err
+	} else if start.Time.IsZero() {
+		return intervals, nil
+	}
+	// Below feature level 2, a voter can run release 0.3.0, which reports no uptime.
+	if c.GetFeatureLevel() < feature.Level2 {
+		return nil, nil
+	}
+	var pending []unwitnessedPart
+	listCandidates := func() []*pb.NodeRecord {
+		pending = c.divideByVoters(intervals)
+		return slices.DeleteFunc(c.table.ListNodes(), func(node *pb.NodeRecord) bool {
+			return !slices.ContainsFunc(pending, func(part unwitnessedPart) bool { return part.hasVoterOn(node.Id) })
+		})
+	}
+	err = c.searchUptimes(ctx, listCandidates, func(uptime nodeUptime) bool {
+		if _, isCovered := uptime.locateStart(start); isCovered {
+			pending = slices.DeleteFunc(pending, func(part unwitnessedPart) bool { return part.hasVoterOn(uptime.nodeID) })
+		}
+		return len(pending) == 0
+	})
+	if err != nil {
+		return nil, err
+	}
+	for _, part := range pending {
+		unwitnessed = append(unwitnessed, part.interval)
+	}
+	return unwitnessed, nil
+}
+
+// unwitnessedPart is a part of one partition.
+type unwitnessedPart struct {
+	interval position.Interval
+	voters   []*pb.Member
+}
+
+func (p unwitnessedPart) hasVoterOn(nodeID uint64) bool {
+	return slices.ContainsFunc(p.voters, func(voter *pb.Member) bool { return voter.NodeId == nodeID })
+}
+
+// divideByVoters omits a partition that a recovery has just rebuilt, since its route no longer names the nodes that had its writes.
+func (c *Client) divideByVoters(intervals []position.Interval) (parts []unwitnessedPart) {
+	for _, interval := range intervals {
+		for part, route := range c.divideByRoute(interval) {
+			if route != nil && len(route.Partition.ListVoters()) >= pb.ReplicationFactor {
+				parts = append(parts, unwitnessedPart{part, route.Partition.ListVoters()})
+			}
+		}
+	}
+	return parts
+}
+
+// searchUptimes repeats fetchUptimes until collect returns true, or each node of one call to listCandidates has answered or is removed.
+func (c *Client) searchUptimes(ctx context.Context, listCandidates func() []*pb.NodeRecord, collect func(nodeUptime) (isEnough bool)) error {
 	for state := c.newRetryState(); ; {
-		nodes := slices.DeleteFunc(c.table.ListNodes(), func(node *pb.NodeRecord) bool {
-			isRecorded := slices.ContainsFunc(start.Witnesses[:], func(witness watermark.Witness) bool { return witness.NodeID == node.Id })
-			return node.IsRemoved() || (start.Time.IsZero() && !isRecorded)
-		})
+		nodes, isEnough := slices.DeleteFunc(listCandidates(), (*pb.NodeRecord).IsRemoved), false
 		shuffle(nodes)
-		err := c.fetchUptimes(ctx, nodes, func(witness watermark.Witness, bootTime time.Time) bool {
-			hasWitness = start.Follows(bootTime) || slices.Contains(start.Witnesses[:], witness)
-			return hasWitness
+		err := c.fetchUptimes(ctx, nodes, func(uptime nodeUptime) bool {
+			isEnough = collect(uptime)
+			return isEnough
 		})
-		if hasWitness || err == nil {
-			return hasWitness, nil
+		if isEnough || err == nil {
+			return nil
 		}
 		state.lastErr = fmt.Errorf("%w: %w", errNoWitness, err)
 		c.refreshDirectory()
 		_ = wakeup.Sleep(ctx, state.backoff.NextDelay(c.budget, err)) // The next line reports an ended ctx.
 		if err := c.checkInterruption(ctx, &state); err != nil {
-			return false, err
+			return err
 		}
 	}
 }
 
 var errNoWitness error = pb.Errorf(pb.Code_CODE_UNAVAILABLE, "a partition was unavailable at the start, so a node that has not rebooted since must "+
-	"rule out a restore of every disk; nodes of release 0.3.0 cannot. Start the silent nodes, or start again")
+	"rule out a restore of its disks; nodes of release 0.3.0 cannot. Start the silent nodes, or start again")

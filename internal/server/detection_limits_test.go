@@ -1,10 +1,7 @@
 package server_test
 
 import (
-	"errors"
 	"fmt"
-	"net/http"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,7 +10,6 @@ import (
 
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/server"
-	"github.com/telwick/telwick/position"
 	"github.com/telwick/telwick/test/knownissue"
 )
 
@@ -26,40 +22,6 @@ func TestRecoveryBesideALogWhoseLastSyncAPowerLossHasDamagedIsNoticed(t *testing
 		require.Error(c, c.findLostWrite())
 		c.startNodes(1)
 		c.waitUntil("the returning node reports the write", func() bool { return len(c.listLostWriteProblems()) > 0 })
-	})
-}
-
-func TestHistoryFailsAfterARestoreOfOnlyTheDisksOfAnUnavailablePartition(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := &recoveryCluster{testCluster: startClusterOfSize(t, 5, 20)}
-		require.NoError(t, c.admin.SetSetting(t.Context(), "balancer", "off"))
-		tag, voterIDs := findTagIn(position.Segment(0, 20)), slices.Sorted(slices.Values(c.fetchStatus().Partitions[0].Replicas))
-		snapshots := map[uint64]*faultyDisk{}
-		for nodeID := uint64(1); nodeID <= 5; nodeID++ {
-			c.captureImage(nodeID) // The node keeps its marker from now on.
-		}
-		synctest.Wait() // No file changes during the copies.
-		for _, nodeID := range voterIDs {
-			snapshots[nodeID] = c.copyDisk(c.nodes[nodeID-1])
-		}
-		_, err := c.store.Put(t.Context(), []byte(tag+"lost"), nil)
-		require.NoError(t, err)
-		c.stopNodes(voterIDs[1:]...)
-		time.Sleep(5 * time.Second)
-		history := c.listHistories("")[0]
-		require.False(t, history.IsComplete)
-		c.stopNodes(voterIDs[0])
-		for nodeID, snapshot := range snapshots {
-			node := c.nodes[nodeID-1]
-			node.disk, node.config.FS, node.config.Markers = snapshot, snapshot, nil
-		}
-		c.startNodes(voterIDs...)
-		c.waitForHealthyPartitions()
-		var violation error
-		if c.verifyHistory(history.History) == http.StatusOK {
-			violation = errors.New("the history from before the restore is verified")
-		}
-		knownissue.ExpectFailure(t, violation)
 	})
 }
 

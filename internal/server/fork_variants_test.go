@@ -1,6 +1,7 @@
 package server_test
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"testing/synctest"
@@ -9,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/replication/lineage"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
 func TestRecoveryOfALostSplitWithALeadingClockKeepsOneHistoryAndACopyOfTheOther(t *testing.T) {
@@ -44,16 +45,23 @@ func (c *recoveryCluster) findUnreportedFork() error {
 // putBeforeCrash puts lostKey on the first two voters, of which the second then resumes from an earlier memory image, beside the third.
 // The first stays down, and has stored the put's commit index only with isCommitStored.
 func (c *recoveryCluster) putBeforeCrash(isCommitStored bool) {
+	c.writeBeforeCrash(func() {
+		_, err := c.store.Put(c.Context(), []byte(lostKey), []byte("value"))
+		require.NoError(c, err)
+		if isCommitStored {
+			c.writeRecords()
+		}
+	})
+}
+
+// writeBeforeCrash is putBeforeCrash with write in place of the put.
+func (c *recoveryCluster) writeBeforeCrash(write func()) {
 	returningID, restoredID, absentID := c.voterIDs[0], c.voterIDs[1], c.voterIDs[2]
 	c.captureImage(absentID) // The node keeps its marker from now on.
 	oldDisk, oldMarkers := c.captureImage(restoredID)
 	c.transferLeadership(c.partitionID, returningID)
 	c.stopNodes(absentID)
-	_, err := c.store.Put(c.Context(), []byte(lostKey), []byte("value"))
-	require.NoError(c, err)
-	if isCommitStored {
-		c.writeRecords()
-	}
+	write()
 	synctest.Wait() // No file changes during the copy.
 	returning, restored := c.nodes[returningID-1], c.nodes[restoredID-1]
 	crashedDisk := c.copyDisk(returning)
@@ -64,18 +72,49 @@ func (c *recoveryCluster) putBeforeCrash(isCommitStored bool) {
 	c.writeRecords()
 }
 
-func TestForkIsReportedIfTheReturningNodeLacksTheCommitIndexOfItsLastWrite(t *testing.T) {
-	for _, isCommitStored := range []bool{true, false} {
-		runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-			c.putBeforeCrash(isCommitStored)
-			c.startNodes(c.voterIDs[0])
-			if violation := c.findUnreportedFork(); isCommitStored {
-				require.NoError(c, violation)
-			} else {
-				knownissue.ExpectFailure(c, violation)
-			}
+func TestForkIsReportedIfTheReturningNodeHasTheCommitIndexOfItsLastWrite(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.putBeforeCrash(true)
+		c.startNodes(c.voterIDs[0])
+		require.NoError(c, c.findUnreportedFork())
+	})
+}
+
+// returnWithUncommittedPut starts the first voter, whose log has lostKey.
+func (c *recoveryCluster) returnWithUncommittedPut() {
+	require.NotEmpty(c, findFilesWith(c.T, c.nodes[c.voterIDs[0]-1].disk, "/data", []byte(lostKey)))
+	c.startNodes(c.voterIDs[0])
+	time.Sleep(2 * time.Minute)
+}
+
+// The nodes have the same state as in the next test, where the put has reached no follower.
+func TestScanNoticesAForkWhoseReturningNodeLacksTheCommitIndexOfItsLastWrite(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		var checkpoint *kvclient.Checkpoint
+		c.writeBeforeCrash(func() {
+			_, err := c.store.Put(c.Context(), []byte(lostKey), []byte("value"))
+			require.NoError(c, err)
+			require.NoError(c, c.store.ScanParallel(c.Context(), kvclient.ParallelOptions{Workers: 1}, func(_ context.Context, page *kvclient.Page) error {
+				checkpoint = page.Checkpoint()
+				return nil
+			}))
 		})
-	}
+		c.returnWithUncommittedPut()
+		c.requireNoticedLoss(checkpoint)
+	})
+}
+
+func TestLeaderThatReturnsWithAnUnreplicatedWriteIsNoFork(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.writeBeforeCrash(func() {
+			c.stopNodes(c.voterIDs[1])
+			_, err := c.store.Put(c.newTimeoutContext(100*time.Millisecond), []byte(lostKey), []byte("value"))
+			require.Error(c, err)
+		})
+		c.returnWithUncommittedPut()
+		require.Empty(c, c.fetchStatus().Problems)
+		require.Error(c, c.findLostWrite())
+	})
 }
 
 func TestForkIsReportedIfTheReturningReplicaWasRemoved(t *testing.T) {

@@ -82,11 +82,14 @@ func (c *fakeCluster) FetchAvailableWatermarks(ctx context.Context, intervals ..
 func (c *fakeCluster) ProbeRandomPartition(context.Context, []position.Interval) bool { return false }
 
 func (c *fakeCluster) FetchWitnesses(context.Context, time.Time) watermark.Witnesses {
-	return watermark.Witnesses{{NodeID: 1, UptimeID: c.rebootCount + 1}}
+	return watermark.Witnesses{{NodeID: 1, Timestamp: c.rebootCount + 1}}
 }
 
-func (c *fakeCluster) HasWitness(ctx context.Context, start watermark.Start) (bool, error) {
-	return start.Witnesses == c.FetchWitnesses(ctx, start.Time), nil
+func (c *fakeCluster) ListUnwitnessed(ctx context.Context, start watermark.Start, intervals []position.Interval) ([]position.Interval, error) {
+	if start.Witnesses == c.FetchWitnesses(ctx, start.Time) {
+		return nil, nil
+	}
+	return intervals, nil
 }
 
 func (c *fakeCluster) ListKnownWatermarks(interval position.Interval) []watermark.Watermark {

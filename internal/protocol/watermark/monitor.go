@@ -31,7 +31,7 @@ type Cluster interface {
 	ProbeRandomPartition(context.Context, []position.Interval) bool
 	VerifyHead(context.Context, position.Position, Head) (Watermark, pb.HeadVerdict, error)
 	FetchWitnesses(ctx context.Context, startTime time.Time) Witnesses
-	HasWitness(context.Context, Start) (bool, error)
+	ListUnwitnessed(context.Context, Start, []position.Interval) ([]position.Interval, error)
 }
 
 // Baseline is the state of a cluster at the start of a scan or a job, as far as the client knows it without a request.
@@ -136,11 +136,14 @@ func (m *Monitor) verifyHead(ctx context.Context, head SeenHead, p position.Posi
 }
 
 func (m *Monitor) findWitness(ctx context.Context, start Start, intervals []position.Interval) error {
-	hasWitness, err := m.cluster.HasWitness(ctx, start)
+	unwitnessed, err := m.cluster.ListUnwitnessed(ctx, start, intervals)
 	if err == nil {
 		m.Update(func(seen *Set) {
+			for _, interval := range unwitnessed {
+				seen.resolveLateAnswer(interval, false)
+			}
 			for _, interval := range intervals {
-				seen.resolveLateAnswer(interval, hasWitness)
+				seen.resolveLateAnswer(interval, true)
 			}
 		})
 	}

@@ -56,7 +56,7 @@ func (c Cause) String() string {
 	return [...]string{
 		CauseRestore:  "its versions went back, as after a restore of every disk",
 		CauseRecovery: "it was recovered after a loss of replicas",
-		CauseReboot:   "it first answered after a reboot of the cluster, which cannot be told from a restore of every disk",
+		CauseReboot:   "it first answered after a reboot of the cluster or of all its voters, which cannot be told from a restore of every disk that holds it",
 	}[c]
 }
 

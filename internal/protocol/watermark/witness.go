@@ -9,20 +9,47 @@ import (
 // MaxWitnessCount leaves a witness when a zone and one further node are down.
 const MaxWitnessCount = 5
 
-// Witness names the uptime of a node; see lineage.Uptime. While that lasts, not every disk has been restored.
+// Witness names a moment in the uptime of a node; see lineage.Uptime. While that uptime lasts, not every disk
+// has been restored, and the node can tell how long ago that moment was.
 type Witness struct {
-	NodeID   uint64 `json:"node_id,omitempty"`
-	UptimeID uint64 `json:"uptime_id,omitempty,string"`
+	NodeID uint64 `json:"node_id,omitempty"`
+	// Timestamp is the random ID of the uptime plus its duration in milliseconds.
+	Timestamp uint64 `json:"timestamp,omitempty,string"`
+}
+
+// NewWitness returns the moment at which the uptime uptimeID of a node had lasted for duration.
+func NewWitness(nodeID, uptimeID uint64, duration time.Duration) Witness {
+	return Witness{NodeID: nodeID, Timestamp: uptimeID + uint64(duration.Milliseconds())}
 }
 
 // Witnesses ends with zero values if there are fewer.
 type Witnesses [MaxWitnessCount]Witness
 
+// Advance returns the same uptimes at a moment that is later by duration.
+func (w Witnesses) Advance(duration time.Duration) Witnesses {
+	for i, witness := range w {
+		if witness != (Witness{}) {
+			w[i] = NewWitness(witness.NodeID, witness.Timestamp, duration)
+		}
+	}
+	return w
+}
+
+// MeasureAge returns an upper bound of the time since the moment of w, if the uptime uptimeID of a node, which has now lasted for duration, is one of w.
+func (w Witnesses) MeasureAge(nodeID, uptimeID uint64, duration time.Duration) (age time.Duration, isWitness bool) {
+	for _, witness := range w {
+		if offset := witness.Timestamp - uptimeID; witness.NodeID == nodeID && offset <= uint64(duration.Milliseconds()) {
+			return duration - time.Duration(offset)*time.Millisecond, true
+		}
+	}
+	return 0, false
+}
+
 // Start identifies the start of a scan or a job without comparing the clocks of two machines.
 type Start struct {
 	// Time is zero in any other process than the one that started.
 	Time time.Time `json:"-"`
-	// Witnesses had their uptime at the start.
+	// Witnesses name the start, or an earlier moment.
 	Witnesses Witnesses `json:"witnesses,omitzero"`
 }
 

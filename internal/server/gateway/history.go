@@ -29,13 +29,18 @@ const (
 var (
 	errLostWrites error = pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION, "the cluster has lost writes that the scan has seen, as after a restore of every disk")
 	errRebooted   error = pb.Errorf(pb.Code_CODE_FAILED_PRECONDITION,
-		"a partition was unavailable at the start of the scan, and the cluster has rebooted since, which cannot be told from a restore of every disk")
+		"a partition was unavailable at the start of the scan, and its nodes or the witnesses have rebooted since, which cannot be told from a restore of every disk that holds it")
 )
 
 // fetchedWitnesses are those that the gateway puts into histories.
 type fetchedWitnesses struct {
 	watermark.Witnesses
-	fetchTime time.Time
+	// startTime is the moment that Witnesses name, and fetchTime that of the last attempt to renew them.
+	startTime, fetchTime time.Time
+}
+
+func (f *fetchedWitnesses) advanceTo(now time.Time) watermark.Witnesses {
+	return f.Advance(kvclient.SubtractClockDrift(max(now.Sub(f.startTime), 0)))
 }
 
 // getWitnesses returns none only if no node has ever answered. One caller at a time renews them.
@@ -43,14 +48,14 @@ func (g *Gateway) getWitnesses(ctx context.Context, store *kvclient.Client) wate
 	cached, now := g.witnesses.Load(), time.Now()
 	if cached == nil {
 		cached = &fetchedWitnesses{}
-	} else if now.Sub(cached.fetchTime) < witnessRenewalInterval || !g.witnesses.CompareAndSwap(cached, &fetchedWitnesses{cached.Witnesses, now}) {
-		return cached.Witnesses
+	} else if now.Sub(cached.fetchTime) < witnessRenewalInterval || !g.witnesses.CompareAndSwap(cached, &fetchedWitnesses{cached.Witnesses, cached.startTime, now}) {
+		return cached.advanceTo(now)
 	}
 	fetched := store.FetchWitnesses(ctx, now)
 	if fetched == (watermark.Witnesses{}) {
-		return cached.Witnesses
+		return cached.advanceTo(now)
 	}
-	g.witnesses.Store(&fetchedWitnesses{fetched, now})
+	g.witnesses.Store(&fetchedWitnesses{fetched, now, now})
 	return fetched
 }
 
@@ -66,13 +71,17 @@ func (g *Gateway) verifyPageHistory(ctx context.Context, text string) error {
 	return g.verifyHistory(ctx, h, position.All(), historyTimeout)
 }
 
-// isCompleteIn reports whether the heads cover the part of h.interval that is in interval.
-func (h seenHistory) isCompleteIn(interval position.Interval) bool {
+// listGaps returns the parts of h.interval that are in interval, and that no head covers.
+func (h seenHistory) listGaps(interval position.Interval) []position.Interval {
 	rest := position.NewSet(h.interval.Intersect(interval))
 	for _, head := range h.heads {
 		rest.Remove(head.Interval)
 	}
-	return rest.IsEmpty()
+	return rest.Intervals()
+}
+
+func (h seenHistory) isCompleteIn(interval position.Interval) bool {
+	return len(h.listGaps(interval)) == 0
 }
 
 // verifyHistory fails if the cluster may have lost writes in interval that preceded h.
@@ -106,7 +115,11 @@ func (g *Gateway) verifyHistory(ctx context.Context, h seenHistory, interval pos
 	defer cancel()
 	hasWitness, witnessErr := store.HasWitness(witnessCtx, watermark.Start{Witnesses: h.witnesses})
 	if hasWitness {
-		return nil
+		unwitnessed, err := store.ListUnwitnessed(witnessCtx, watermark.Start{Witnesses: h.witnesses}, h.listGaps(interval))
+		if len(unwitnessed) > 0 {
+			return errRebooted
+		}
+		return err
 	}
 	if _, err := verifyAvailableHeads(ctx, store, others, timeout); err != nil {
 		return err

@@ -45,8 +45,8 @@ type seenHistory struct {
 // encodeWitnesses returns a head with version 0 for each witness.
 func (h seenHistory) encodeWitnesses(interval position.Interval) (heads []watermark.SeenHead) {
 	for _, witness := range h.witnesses {
-		if witness.UptimeID != 0 {
-			heads = append(heads, watermark.SeenHead{Interval: interval, RecoveryEpoch: witness.NodeID, Head: watermark.Head{BranchID: witness.UptimeID}})
+		if witness.Timestamp != 0 {
+			heads = append(heads, watermark.SeenHead{Interval: interval, RecoveryEpoch: witness.NodeID, Head: watermark.Head{BranchID: witness.Timestamp}})
 		}
 	}
 	return heads
@@ -60,7 +60,7 @@ func (h *seenHistory) addPacked(packed []byte) bool {
 		if head.Version != 0 {
 			h.heads = append(h.heads, head)
 		} else if witnessCount++; witnessCount <= len(h.witnesses) {
-			h.witnesses[witnessCount-1], h.interval = watermark.Witness{NodeID: head.RecoveryEpoch, UptimeID: head.BranchID}, head.Interval
+			h.witnesses[witnessCount-1], h.interval = watermark.Witness{NodeID: head.RecoveryEpoch, Timestamp: head.BranchID}, head.Interval
 		}
 	}
 	return err == nil && len(heads) <= maxRangeHeadCount
