@@ -31,6 +31,12 @@ var (
 	Last = Release{"0.3.0", "eebdd1ab9b233888884532bdccade533e5f2fc8b"}
 )
 
+// These are read before a TestMain can redirect HOME, which would hide the built releases and the caches of Go.
+var (
+	environment                       = os.Environ()
+	cacheDirectory, cacheDirectoryErr = os.UserCacheDir()
+)
+
 // buildMutex keeps parallel tests from building one release twice.
 var buildMutex sync.Mutex
 
@@ -77,9 +83,8 @@ func (r Release) extractSource(directory string) error {
 }
 
 func (r Release) buildBinary() (string, error) {
-	cacheDirectory, err := os.UserCacheDir()
-	if err != nil {
-		return "", err
+	if cacheDirectoryErr != nil {
+		return "", cacheDirectoryErr
 	}
 	binary := filepath.Join(cacheDirectory, "telwick-test", r.Commit+"-"+runtime.GOARCH)
 	if _, err := os.Stat(binary); err == nil {
@@ -103,7 +108,9 @@ func (r Release) buildBinary() (string, error) {
 }
 
 func runCommand(arguments ...string) (string, error) {
-	output, err := exec.Command(arguments[0], arguments[1:]...).CombinedOutput()
+	command := exec.Command(arguments[0], arguments[1:]...)
+	command.Env = environment
+	output, err := command.CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("%s: %w: %s", strings.Join(arguments, " "), err, output)
 	}
