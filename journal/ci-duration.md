@@ -14,6 +14,7 @@ Clusters of real processes also shared one disk, and 6 of the 18 cases in [chanc
 | Static checks side by side; one server executable for all packages | About a minute from a cold cache |
 | Continue after a failed step | One run shows every failure |
 
-Running the race step beside the real-process tests would save about four minutes. It was not tried, because those tests fail by timeout when they are starved.
+The detector slows the recovery tests of `internal/server` about 15 times, so that package alone takes 7 to 8 minutes. It runs at the lowest priority beside the other steps, since starvation cannot fail a test on virtual time.
+The other packages have tests on real time, and keep a step of their own.
 
 A test that needs a disk must not use `t.TempDir`: the one that did skipped itself on a tmpfs. It now uses `/var/tmp`, and a skip fails CI.
