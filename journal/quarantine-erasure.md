@@ -17,7 +17,11 @@ Age, a healthy cluster and a comparison with the live keys all fail as rules, be
 a probability of about 2%. One condition is wrong with a probability of 2^-32, but a range is not one condition. `TestOnlyLostWritesAreReportedAndKept` has that case.
 
 **Versions alone report every old record.** A history keeps 128 branches. A record from before them, or from before feature level 2, lies in none, so each one that was overwritten during the node's absence would be a lost write.
-A shared branch vouches for everything before it. The branch must still follow a jump, so nothing is erased on the evidence of feature level 1 alone.
+A shared branch vouches for everything before it. At first the branch had to follow a jump, and nothing was judged at feature level 1. Every upgraded cluster then reported deleted records as lost.
+A branch ID identifies its writes without a jump too, since it hashes a random client ID. The exception is a recovery or forced loss of release 0.3.0, which skips versions inside a branch. So a jump is required only in a partition with a recovery epoch.
+
+**A log without its store** has no versions. Its records were erased unless the partition had been recovered, which again erased the only copy of a write after a restore.
+Keeping them all would report each deleted key of 128 MiB of log. A closed branch now stores its term and last index, and terms are random, so the live history shows which entries of the log it has.
 
 A replica's JSON Lines file has no history, so a `*.history` file now accompanies it. In the usual case the live history contains the quarantined one, and no record is read.
 

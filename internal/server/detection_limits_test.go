@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/base/testhook"
@@ -25,15 +26,29 @@ func TestRecoveryBesideALogWhoseLastSyncAPowerLossHasDamagedIsNoticed(t *testing
 	})
 }
 
-// quarantineDataOfLevel1 quarantines the state of node 3, deletes one of its records, and waits for purge-after to pass.
-// With raisesLevel, the cluster is at feature level 2 by then.
-func quarantineDataOfLevel1(t *testing.T, raisesLevel bool) (c *recoveryCluster, deletedValue []byte) {
-	c = &recoveryCluster{testCluster: startClusterOfSize(t, 3, 1, func(config *server.Config) {
+func startClusterAtLevel1(t *testing.T) *recoveryCluster {
+	c := &recoveryCluster{testCluster: startClusterOfSize(t, 3, 1, func(config *server.Config) {
 		config.Hooks = &testhook.Hooks{MaxFeatureLevel: func() uint32 { return 1 }}
 	})}
 	require.NoError(t, c.admin.SetSetting(t.Context(), "purge-after", shortPurgeAfter.String()))
 	require.NoError(t, c.admin.SetSetting(t.Context(), "dead-after", "10s"))
-	values := c.putTraceableValues()
+	return c
+}
+
+// quarantineBesideADelete quarantines the state of node 3, deletes one of its records, and waits for purge-after to pass.
+func (c *recoveryCluster) quarantineBesideADelete(corrupt func(*testing.T, vfs.FS)) {
+	c.stopNodes(3)
+	require.NoError(c, c.store.Delete(c.Context(), formatTraceableKey(0)))
+	corrupt(c.T, c.nodes[2].disk)
+	c.startNodes(3)
+	c.waitUntil("the state is quarantined", func() bool { return len(c.nodes[2].listQuarantined(c.T)) > 0 })
+	time.Sleep(2 * shortPurgeAfter)
+}
+
+// quarantineDataOfLevel1 is quarantineBesideADelete for records of feature level 1. With raisesLevel, the cluster is at level 2 by then.
+func quarantineDataOfLevel1(t *testing.T, raisesLevel bool, corruption string) *recoveryCluster {
+	c := startClusterAtLevel1(t)
+	c.putTraceableValues()
 	time.Sleep(2 * time.Second) // Every replica then has the values.
 	if raisesLevel {
 		for nodeID := uint64(1); nodeID <= 3; nodeID++ {
@@ -41,30 +56,33 @@ func quarantineDataOfLevel1(t *testing.T, raisesLevel bool) (c *recoveryCluster,
 		}
 		c.waitUntil("the feature level rises", func() bool { return c.fetchStatus().FeatureLevel == 2 })
 	}
-	c.stopNodes(3)
-	require.NoError(t, c.store.Delete(t.Context(), formatTraceableKey(0)))
-	stateCorruptions["missing identity"](t, c.nodes[2].disk)
-	c.startNodes(3)
-	time.Sleep(2 * shortPurgeAfter)
-	return c, values[0]
+	c.quarantineBesideADelete(stateCorruptions[corruption])
+	return c
 }
 
 func TestDeletedValueLeavesQuarantinedDataAtFeatureLevel1(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, deletedValue := quarantineDataOfLevel1(t, false)
-		var violation error
-		for _, path := range c.nodes[2].listQuarantined(t) {
-			if paths := findFilesWith(t, c.nodes[2].disk, path, deletedValue); len(paths) > 0 {
-				violation = fmt.Errorf("the deleted value is in %v", paths)
-			}
-		}
-		knownissue.ExpectFailure(t, violation)
+		c := quarantineDataOfLevel1(t, false, "missing identity")
+		require.Empty(t, c.nodes[2].listQuarantined(t))
 	})
 }
 
 func TestQuarantinedDataOfFeatureLevel1ReportsNoDeletedRecordAsLost(t *testing.T) {
+	for _, corruption := range []string{"missing identity", "missing store"} {
+		synctest.Test(t, func(t *testing.T) {
+			c := quarantineDataOfLevel1(t, true, corruption)
+			require.Empty(t, c.listLostWriteProblems())
+			require.Empty(t, c.nodes[2].listQuarantined(t))
+		})
+	}
+}
+
+func TestBlockFilesOfFeatureLevel1WithoutAHistoryReportNoDeletedRecordAsLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, _ := quarantineDataOfLevel1(t, true)
+		c := startClusterAtLevel1(t)
+		c.putTraceableValues()
+		time.Sleep(2 * shortPurgeAfter) // A purge writes the records to block files.
+		c.quarantineBesideADelete(func(t *testing.T, fs vfs.FS) { require.NoError(t, fs.RemoveAll("/data/v1/store/pebble")) })
 		var violation error
 		if problems := c.listLostWriteProblems(); len(problems) > 0 {
 			violation = fmt.Errorf("no write was lost, and the status reports: %s", problems[0].Message)
@@ -73,21 +91,28 @@ func TestQuarantinedDataOfFeatureLevel1ReportsNoDeletedRecordAsLost(t *testing.T
 	})
 }
 
+// Without the store, only the log has the write, and it has no versions.
 func TestQuarantinedDataKeepsTheOnlyCopyOfAWriteWithoutItsCommitIndex(t *testing.T) {
-	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
-		require.NoError(c, c.admin.SetSetting(c.Context(), "purge-after", "30s"))
-		require.NoError(c, c.admin.SetSetting(c.Context(), "dead-after", "30s"))
-		c.putBeforeCrash(false)
-		node := c.nodes[c.voterIDs[0]-1]
-		require.NotEmpty(c, findFilesWith(c.T, node.disk, "/data", []byte(lostKey)))
-		stateCorruptions["missing identity"](c.T, node.disk)
-		node.start()
-		time.Sleep(3 * time.Minute)
-		require.Error(c, c.findLostWrite())
-		path := node.listQuarantined(c.T)[0]
-		require.Equal(c, []string{path + "/quarantined-lost-writes.jsonl"}, findFilesWith(c.T, node.disk, path, []byte(lostKey)))
-		problems := c.listLostWriteProblems()
-		require.Len(c, problems, 1)
-		require.Contains(c, problems[0].Message, "1 records and 0 deletions that the cluster lacks in "+path)
-	})
+	for _, corruption := range []string{"missing identity", "missing store"} {
+		t.Run(corruption, func(t *testing.T) {
+			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+				require.NoError(c, c.admin.SetSetting(c.Context(), "dead-after", "30s"))
+				c.putTraceableValues()
+				c.putBeforeCrash(false)
+				require.NoError(c, c.admin.SetSetting(c.Context(), "purge-after", "30s"))
+				require.NoError(c, c.store.Delete(c.Context(), formatTraceableKey(0)))
+				node := c.nodes[c.voterIDs[0]-1]
+				require.NotEmpty(c, findFilesWith(c.T, node.disk, "/data", []byte(lostKey)))
+				stateCorruptions[corruption](c.T, node.disk)
+				node.start()
+				time.Sleep(3 * time.Minute)
+				require.Error(c, c.findLostWrite())
+				path := node.listQuarantined(c.T)[0]
+				require.Equal(c, []string{path + "/quarantined-lost-writes.jsonl"}, findFilesWith(c.T, node.disk, path, []byte(lostKey)))
+				problems := c.listLostWriteProblems()
+				require.Len(c, problems, 1)
+				require.Contains(c, problems[0].Message, "1 records and 0 deletions that the cluster lacks in "+path)
+			})
+		})
+	}
 }

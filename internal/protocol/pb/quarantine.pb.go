@@ -29,10 +29,10 @@ type SpanHistory struct {
 	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	End   []byte                 `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	// Oldest first, and all closed. It is empty if the history is unknown.
-	Branches []*Branch `protobuf:"bytes,3,rep,name=branches,proto3" json:"branches,omitempty"`
-	// Descriptor.CountRecoveries.
-	RecoveryCount uint64 `protobuf:"varint,5,opt,name=recovery_count,json=recoveryCount,proto3" json:"recovery_count,omitempty"`
-	PartitionId   uint64 `protobuf:"varint,6,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	Branches    []*Branch `protobuf:"bytes,3,rep,name=branches,proto3" json:"branches,omitempty"`
+	PartitionId uint64    `protobuf:"varint,6,opt,name=partition_id,json=partitionId,proto3" json:"partition_id,omitempty"`
+	// That of the descriptor.
+	RecoveryEpoch uint64 `protobuf:"varint,7,opt,name=recovery_epoch,json=recoveryEpoch,proto3" json:"recovery_epoch,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,16 +88,16 @@ func (x *SpanHistory) GetBranches() []*Branch {
 	return nil
 }
 
-func (x *SpanHistory) GetRecoveryCount() uint64 {
+func (x *SpanHistory) GetPartitionId() uint64 {
 	if x != nil {
-		return x.RecoveryCount
+		return x.PartitionId
 	}
 	return 0
 }
 
-func (x *SpanHistory) GetPartitionId() uint64 {
+func (x *SpanHistory) GetRecoveryEpoch() uint64 {
 	if x != nil {
-		return x.PartitionId
+		return x.RecoveryEpoch
 	}
 	return 0
 }
@@ -221,13 +221,13 @@ var File_internal_protocol_pb_quarantine_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_quarantine_proto_rawDesc = "" +
 	"\n" +
-	"%internal/protocol/pb/quarantine.proto\x12\x10telwick.internal\x1a&internal/protocol/pb/replication.proto\"\xbb\x01\n" +
+	"%internal/protocol/pb/quarantine.proto\x12\x10telwick.internal\x1a&internal/protocol/pb/replication.proto\"\xc1\x01\n" +
 	"\vSpanHistory\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x124\n" +
-	"\bbranches\x18\x03 \x03(\v2\x18.telwick.internal.BranchR\bbranches\x12%\n" +
-	"\x0erecovery_count\x18\x05 \x01(\x04R\rrecoveryCount\x12!\n" +
-	"\fpartition_id\x18\x06 \x01(\x04R\vpartitionIdJ\x04\b\x04\x10\x05\",\n" +
+	"\bbranches\x18\x03 \x03(\v2\x18.telwick.internal.BranchR\bbranches\x12!\n" +
+	"\fpartition_id\x18\x06 \x01(\x04R\vpartitionId\x12%\n" +
+	"\x0erecovery_epoch\x18\a \x01(\x04R\rrecoveryEpochJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\",\n" +
 	"\x0eHistoryRequest\x12\x1a\n" +
 	"\bposition\x18\x01 \x01(\fR\bposition\"\x91\x01\n" +
 	"\n" +

@@ -855,12 +855,14 @@ type Branch struct {
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The version counter after its writes, or the largest value while the branch is open.
 	EndVersion uint64 `protobuf:"varint,2,opt,name=end_version,json=endVersion,proto3" json:"end_version,omitempty"`
-	// The term of an open branch.
+	// Its Raft term. It is 0 if an earlier release has closed the branch.
 	Term uint64 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	// The version counter after its first request, or 0 if unknown.
 	FirstEndVersion uint64 `protobuf:"varint,4,opt,name=first_end_version,json=firstEndVersion,proto3" json:"first_end_version,omitempty"`
 	// The version counter after the Command.version_jump that began the branch, or 0 if there was none.
-	StartVersion  uint64 `protobuf:"varint,45,opt,name=start_version,json=startVersion,proto3" json:"start_version,omitempty"`
+	StartVersion uint64 `protobuf:"varint,45,opt,name=start_version,json=startVersion,proto3" json:"start_version,omitempty"`
+	// In a closed branch with a term, the last entry that was applied while the branch was open.
+	EndIndex      uint64 `protobuf:"varint,46,opt,name=end_index,json=endIndex,proto3" json:"end_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -926,6 +928,13 @@ func (x *Branch) GetFirstEndVersion() uint64 {
 func (x *Branch) GetStartVersion() uint64 {
 	if x != nil {
 		return x.StartVersion
+	}
+	return 0
+}
+
+func (x *Branch) GetEndIndex() uint64 {
+	if x != nil {
+		return x.EndIndex
 	}
 	return 0
 }
@@ -1665,14 +1674,15 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\"?\n" +
 	"\aHistory\x124\n" +
-	"\bbranches\x18\x01 \x03(\v2\x18.telwick.internal.BranchR\bbranches\"\x9e\x01\n" +
+	"\bbranches\x18\x01 \x03(\v2\x18.telwick.internal.BranchR\bbranches\"\xbb\x01\n" +
 	"\x06Branch\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vend_version\x18\x02 \x01(\x04R\n" +
 	"endVersion\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12*\n" +
 	"\x11first_end_version\x18\x04 \x01(\x04R\x0ffirstEndVersion\x12#\n" +
-	"\rstart_version\x18- \x01(\x04R\fstartVersion\"\xbb\x05\n" +
+	"\rstart_version\x18- \x01(\x04R\fstartVersion\x12\x1b\n" +
+	"\tend_index\x18. \x01(\x04R\bendIndex\"\xbb\x05\n" +
 	"\x0eReplicaControl\x12,\n" +
 	"\x11fence_probe_nonce\x18\x01 \x01(\x06H\x00R\x0ffenceProbeNonce\x12B\n" +
 	"\ffence_answer\x18\x02 \x01(\v2\x1d.telwick.internal.FenceAnswerH\x00R\vfenceAnswer\x123\n" +

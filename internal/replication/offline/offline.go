@@ -27,6 +27,8 @@ type Copy struct {
 	Owned position.Set
 	// Histories holds the parts of Owned whose replica has a readable state.
 	Histories []*pb.SpanHistory
+	// logged holds the applied write entries of the replicas without a state, in the order of their versions.
+	logged []loggedEntry
 }
 
 // IsDamage reports whether problem says something about the data. After any other, another attempt may read more.

@@ -117,11 +117,13 @@ func (r *replayer) replayWithoutState(ctx context.Context, partitionID uint64) e
 	}
 	state := statemachine.Import(&pb.ReplicaState{
 		Partition: &pb.Descriptor{PartitionId: partitionID, Start: position.Start().Encode(), End: position.End().Encode()},
-		Applied:   &pb.AppliedState{NextVersion: UnknownVersion},
+		Applied:   &pb.AppliedState{NextVersion: r.getNextUnknownVersion()},
 	})
 	r.Owned.Add(position.All())
 	r.reportProblem(fmt.Errorf("the state that precedes the log of partition %d is unreadable, so its writes with a condition on the version are skipped", partitionID))
 	applier := statemachine.NewApplier(r.Engine, state)
+	firstLoggedIndex := len(r.logged)
+	defer func() { linkTerms(r.logged[firstLoggedIndex:]) }()
 	for _, stored := range entries {
 		if entry := statemachine.DecodeEntry(stored); len(entry.Command.GetWrites()) > 0 {
 			// The locks are unknown too, and would refuse their holder's writes.
@@ -137,6 +139,7 @@ func (r *replayer) replayWithoutState(ctx context.Context, partitionID uint64) e
 			if _, err := r.applyEntry(ctx, applier, state, entry); err != nil {
 				return err
 			}
+			r.logged = append(r.logged, loggedEntry{term: stored.GetTerm(), index: stored.GetIndex(), endVersion: state.NewWatermark().NextVersion})
 		}
 	}
 	return nil

@@ -11,7 +11,7 @@ func (h *History) Describe(descriptor *pb.Descriptor) *pb.SpanHistory {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	return &pb.SpanHistory{
-		Start: descriptor.Start, End: descriptor.End, PartitionId: descriptor.PartitionId, RecoveryCount: uint64(descriptor.CountRecoveries()),
+		Start: descriptor.Start, End: descriptor.End, PartitionId: descriptor.PartitionId, RecoveryEpoch: descriptor.RecoveryEpoch,
 		Branches: h.listClosedBranches(h.nextVersion.Load()),
 	}
 }
@@ -31,16 +31,19 @@ func DescribeRetainedSpan(span *pb.RetainedSpan) *pb.SpanHistory {
 	return history
 }
 
-// FindSharedVersion returns a version below which a and b have the same writes, or 0 if they provably share none that follows a
-// version jump. Before the first jump, the two may have used the same versions for different writes.
-func FindSharedVersion(a, b *pb.SpanHistory) uint64 {
-	firstJumpIndex := slices.IndexFunc(a.Branches, func(branch *pb.Branch) bool { return branch.StartVersion != 0 })
-	if firstJumpIndex < 0 {
+// FindSharedVersion returns a version below which a and live have the same writes, or 0 if no branch shows that. A recovery
+// or a forced loss of release 0.3.0 can extend a branch over lost versions, so after either only a branch from the first jump on counts.
+func FindSharedVersion(a, live *pb.SpanHistory) uint64 {
+	firstIndex := 0
+	if a.RecoveryEpoch != 0 || live.RecoveryEpoch != 0 {
+		firstIndex = slices.IndexFunc(a.Branches, func(branch *pb.Branch) bool { return branch.StartVersion != 0 })
+	}
+	if firstIndex < 0 {
 		return 0
 	}
-	for _, own := range slices.Backward(a.Branches[firstJumpIndex:]) {
-		if index := slices.IndexFunc(b.Branches, func(other *pb.Branch) bool { return other.Id == own.Id }); index >= 0 {
-			return min(own.EndVersion, b.Branches[index].EndVersion)
+	for _, own := range slices.Backward(a.Branches[firstIndex:]) {
+		if index := slices.IndexFunc(live.Branches, func(other *pb.Branch) bool { return other.Id == own.Id }); index >= 0 {
+			return min(own.EndVersion, live.Branches[index].EndVersion)
 		}
 	}
 	return 0
@@ -52,4 +55,10 @@ func HasUsedVersion(history *pb.SpanHistory, version uint64) bool {
 	return slices.ContainsFunc(history.Branches, func(branch *pb.Branch) bool {
 		return branch.StartVersion != 0 && branch.StartVersion <= version && version < branch.EndVersion
 	})
+}
+
+// HasAppliedEntry reports whether a branch of history shows that its replica has applied the entry at index of term.
+// Terms are random, so it has then also applied every earlier entry of a log with that entry.
+func HasAppliedEntry(history *pb.SpanHistory, term, index uint64) bool {
+	return slices.ContainsFunc(history.Branches, func(branch *pb.Branch) bool { return branch.Term == term && index <= branch.EndIndex })
 }

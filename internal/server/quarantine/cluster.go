@@ -59,7 +59,7 @@ func (c RemoteCluster) FetchHistory(ctx context.Context, p position.Position) (*
 		return nil, err
 	}
 	if descriptor.IsAbandoned() {
-		return &pb.SpanHistory{Start: descriptor.Start, End: descriptor.End, RecoveryCount: uint64(descriptor.CountRecoveries())}, nil
+		return &pb.SpanHistory{Start: descriptor.Start, End: descriptor.End}, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, historyTimeout)
 	defer cancel()

@@ -82,9 +82,7 @@ type itemProgress struct {
 func (e *Eraser) Run(ctx context.Context) {
 	_ = e.removeWorkDirectory() // A crash leaves it. The next use repeats the removal.
 	for wakeup.Sleep(ctx, pollInterval) == nil {
-		if e.Settings.GetFeatureLevel() >= feature.Level2 {
-			e.visitItems(ctx)
-		}
+		e.visitItems(ctx)
 	}
 }
 
@@ -137,13 +135,18 @@ func (e *Eraser) advanceItem(ctx context.Context, listed item, progress *itemPro
 		}
 	}
 	purgeAfter := e.Settings.GetPurgeAfter()
-	if progress.verdict.isInseparable || e.Now().Sub(listed.getTime()) < purgeAfter-purgeAfter/erasureTimeDivisor {
+	if !e.isErasable(progress.verdict) || e.Now().Sub(listed.getTime()) < purgeAfter-purgeAfter/erasureTimeDivisor {
 		return nil
 	}
 	if err := e.checkLiveReplicas(ctx, progress); err != nil {
 		return err
 	}
 	return e.eraseItem(ctx, listed, progress)
+}
+
+// isErasable is false for lost writes at feature level 1, because release 0.3.0 could not salvage their remainder.
+func (e *Eraser) isErasable(v *verdict) bool {
+	return !v.isInseparable && (!v.hasLostWrites() || e.Settings.GetFeatureLevel() >= feature.Level2)
 }
 
 // checkLiveReplicas returns an error unless three equal, readable replicas hold each interval of the item.
@@ -169,7 +172,7 @@ func (e *Eraser) eraseItem(ctx context.Context, listed item, progress *itemProgr
 	if err != nil {
 		return err
 	}
-	if progress.verdict = renewed; renewed.isInseparable {
+	if progress.verdict = renewed; !e.isErasable(renewed) {
 		return nil
 	}
 	if err := writer.commit(); err != nil {

@@ -55,7 +55,8 @@ type eraserTest struct {
 	now           time.Time
 	live          recordMap
 	branches      []*pb.Branch
-	recoveryCount uint64
+	recoveryEpoch uint64
+	featureLevel  feature.Level
 	checkErr      error
 	pageCount     int
 	reports       []*pb.LostWrites
@@ -66,7 +67,7 @@ const partitionCount = 3
 func (e *eraserTest) IsQuarantining() bool                   { return false }
 func (e *eraserTest) SetLostWrites(reports []*pb.LostWrites) { e.reports = reports }
 func (e *eraserTest) GetPurgeAfter() time.Duration           { return testPurgeAfter }
-func (e *eraserTest) GetFeatureLevel() feature.Level         { return feature.Level2 }
+func (e *eraserTest) GetFeatureLevel() feature.Level         { return e.featureLevel }
 
 func locateInterval(p position.Position) position.Interval {
 	index := uint64(0)
@@ -78,7 +79,7 @@ func locateInterval(p position.Position) position.Interval {
 
 func (e *eraserTest) FetchHistory(_ context.Context, p position.Position) (*pb.SpanHistory, error) {
 	history := newUnknownHistory(locateInterval(p))
-	history.Branches, history.RecoveryCount = e.branches, e.recoveryCount
+	history.Branches, history.RecoveryEpoch = e.branches, e.recoveryEpoch
 	return history, nil
 }
 
@@ -109,7 +110,7 @@ func (e *eraserTest) restartEraser(fs vfs.FS) {
 
 // startEraserTest quarantines records, with history unless that is nil.
 func startEraserTest(t *testing.T, records recordMap, history *pb.SpanHistory) *eraserTest {
-	e := &eraserTest{T: t, disk: vfs.NewCrashableMem(), now: time.UnixMilli(1000)}
+	e := &eraserTest{T: t, disk: vfs.NewCrashableMem(), now: time.UnixMilli(1000), featureLevel: feature.Level2}
 	require.NoError(t, durable.CreateDirectory(e.disk, replicaDirectory))
 	e.writeFile(recordsSuffix, records.encode())
 	if history != nil {
@@ -152,7 +153,7 @@ func TestOnlyLostWritesAreReportedAndKept(t *testing.T) {
 	for name, test := range map[string]struct {
 		history                 *pb.SpanHistory
 		branches                []*pb.Branch
-		recoveryCount           uint64
+		recoveryEpoch           uint64
 		quarantined, live, lost recordMap
 		lostDeletions           []string
 	}{
@@ -171,12 +172,20 @@ func TestOnlyLostWritesAreReportedAndKept(t *testing.T) {
 			branches:    []*pb.Branch{shared, later},
 			quarantined: recordMap{"key": {"v", 5050}}, lost: recordMap{"key": {"v", 5050}},
 		},
-		"a recovery has dropped the end of the log": {
-			history: &pb.SpanHistory{Branches: []*pb.Branch{longer}}, branches: []*pb.Branch{shared, later}, recoveryCount: 1,
+		"the cluster lacks the end of the log": {
+			history: &pb.SpanHistory{Branches: []*pb.Branch{longer}}, branches: []*pb.Branch{shared, later},
 			quarantined: recordMap{"key": {"v", 1015}}, lost: recordMap{"key": {"v", 1015}},
 		},
-		"no shared branch has begun with a jump": {
+		"the cluster continues a history without a jump": {
 			history: &pb.SpanHistory{Branches: []*pb.Branch{level1}}, branches: []*pb.Branch{level1, later},
+			quarantined: recordMap{"deleted": {"v", 5}},
+		},
+		"the end of a branch without a jump is lost": {
+			history: &pb.SpanHistory{Branches: []*pb.Branch{{Id: 1, EndVersion: 110}}}, branches: []*pb.Branch{level1, {Id: 9, EndVersion: 200}},
+			quarantined: recordMap{"deleted": {"v", 99}, "reused": {"v", 100}}, lost: recordMap{"reused": {"v", 100}},
+		},
+		"no shared branch has begun with a jump before a recovery": {
+			history: &pb.SpanHistory{Branches: []*pb.Branch{level1}}, branches: []*pb.Branch{level1, later}, recoveryEpoch: 1,
 			quarantined: recordMap{"absent": {"v", 5}, "equal": {"v", 6}}, live: recordMap{"equal": {"v", 6}, "other": {"v", 7}}, lost: recordMap{"absent": {"v", 5}},
 		},
 		"the history is unknown": {
@@ -191,7 +200,7 @@ func TestOnlyLostWritesAreReportedAndKept(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			e := startEraserTest(t, test.quarantined, test.history)
-			e.live, e.branches, e.recoveryCount = test.live, test.branches, test.recoveryCount
+			e.live, e.branches, e.recoveryEpoch = test.live, test.branches, test.recoveryEpoch
 			originals, expectedFiles := e.readFiles(), map[string]string{}
 			requireReport := func(path string) {
 				if len(test.lost) == 0 {
@@ -277,6 +286,15 @@ func TestNothingIsErasedBeforeTheLiveReplicasAreFoundEqual(t *testing.T) {
 	e, _, _ := startDivergedTest(t)
 	originals := e.readFiles()
 	e.checkErr = errors.New("a replica is damaged")
+	e.passDeadline()
+	require.Equal(t, originals, e.readFiles())
+	require.Len(t, e.reports, 1)
+}
+
+func TestDataWithLostWritesIsReportedAndStaysWholeAtFeatureLevel1(t *testing.T) {
+	e, _, _ := startDivergedTest(t)
+	originals := e.readFiles()
+	e.featureLevel = feature.Level1
 	e.passDeadline()
 	require.Equal(t, originals, e.readFiles())
 	require.Len(t, e.reports, 1)

@@ -73,6 +73,8 @@ type spanJudge struct {
 	verdict     *verdict
 	// unreadable holds the intervals in which the absence of a record proves nothing.
 	unreadable position.Set
+	// isLoggedWriteIn is offline.Copy.IsLoggedWriteIn if the records come from a state.
+	isLoggedWriteIn func(history *pb.SpanHistory, version uint64) bool
 
 	// live is the history of the partition at the last record. sharedVersion is FindSharedVersion of the two histories.
 	live          *pb.SpanHistory
@@ -134,8 +136,8 @@ func (j *spanJudge) isPartContained() bool {
 // isWriteContained reports whether j.live has the write that has given a quarantined record its version.
 func (j *spanJudge) isWriteContained(version uint64) bool {
 	switch {
-	case version >= offline.UnknownVersion: // The record comes from a log, and may not be committed.
-		return j.live.RecoveryCount == 0
+	case version >= offline.UnknownVersion:
+		return j.isLoggedWriteIn != nil && j.isLoggedWriteIn(j.live, version)
 	case j.hasHistory():
 		return version < j.sharedVersion || j.isPartContained()
 	}

@@ -163,6 +163,7 @@ func (s *stateSource) listSpans() []*pb.SpanHistory {
 }
 
 func (s *stateSource) visitRecords(ctx context.Context, interval position.Interval, j *spanJudge) error {
+	j.isLoggedWriteIn = s.copy.IsLoggedWriteIn
 	view, err := s.copy.Engine.OpenView(storage.Span{Keyspace: storage.KeyspaceData, Interval: interval})
 	if err != nil {
 		return err

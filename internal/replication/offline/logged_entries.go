@@ -1,0 +1,49 @@
+package offline
+
+import (
+	"sort"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/internal/replication/statemachine"
+)
+
+// loggedEntry is an entry whose writes have versions from UnknownVersion on.
+type loggedEntry struct {
+	term, index uint64
+	// endVersion is the version counter after the entry.
+	endVersion uint64
+	// nextTermOffset is the distance to the first entry of a later term in the same log, or 0 if there is none.
+	nextTermOffset int
+}
+
+// linkTerms sets nextTermOffset in the entries of one log.
+func linkTerms(entries []loggedEntry) {
+	for i := len(entries) - 2; i >= 0; i-- {
+		if next := entries[i+1]; next.term != entries[i].term {
+			entries[i].nextTermOffset = 1
+		} else if next.nextTermOffset != 0 {
+			entries[i].nextTermOffset = next.nextTermOffset + 1
+		}
+	}
+}
+
+// getNextUnknownVersion keeps the versions of different logs apart.
+func (c *Copy) getNextUnknownVersion() uint64 {
+	if len(c.logged) == 0 {
+		return UnknownVersion
+	}
+	return c.logged[len(c.logged)-1].endVersion
+}
+
+// IsLoggedWriteIn reports whether history provably has the entry that has given a record its version, which is at least UnknownVersion.
+func (c *Copy) IsLoggedWriteIn(history *pb.SpanHistory, version uint64) bool {
+	i := sort.Search(len(c.logged), func(i int) bool { return version < c.logged[i].endVersion })
+	for i < len(c.logged) {
+		entry := c.logged[i]
+		if isApplied := statemachine.HasAppliedEntry(history, entry.term, entry.index); isApplied || entry.nextTermOffset == 0 {
+			return isApplied
+		}
+		i += entry.nextTermOffset // The history may no longer have the branch of an old term.
+	}
+	return false
+}
