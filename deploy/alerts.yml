@@ -30,6 +30,13 @@ groups:
         annotations:
           summary: "{{ $value }} partitions lack a replica, and repair has not restored it. Run telwick cluster status."
 
+      - alert: TelwickRepairWithheld
+        expr: max by (job, reason) (telwick_repairs_withheld) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "The repair of {{ $value }} partitions is withheld ({{ $labels.reason }}). telwick cluster status names the remedy."
+
       - alert: TelwickReadOnly
         expr: sum by (job) (telwick_partitions_read_only) > 0
         for: 15m

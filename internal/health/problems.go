@@ -39,6 +39,7 @@ const (
 	KindLostWrites          Kind = "lost_writes"
 	KindDecommissionBlocked Kind = "decommission_blocked"
 	KindUnderReplicated     Kind = "under_replicated"
+	KindRepairWithheld      Kind = "repair_withheld"
 	KindUnavailable         Kind = "unavailable"
 	KindForked              Kind = "forked"
 )

@@ -65,7 +65,15 @@ func (i *instance) registerMetrics() {
 	factory.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "telwick_feature_level", Help: "The cluster's feature level, as this node has stored it.",
 	}, func() float64 { return float64(i.member.GetFeatureLevel()) })
-	i.registry.MustRegister(prometheus.CollectorFunc(i.collectReplicaMetrics), prometheus.CollectorFunc(i.collectHealthMetrics))
+	i.registry.MustRegister(prometheus.CollectorFunc(i.collectReplicaMetrics), prometheus.CollectorFunc(i.collectHealthMetrics),
+		prometheus.CollectorFunc(i.collectRepairMetrics))
+}
+
+func (i *instance) collectRepairMetrics(metrics chan<- prometheus.Metric) {
+	withheld := i.member.GetWithheldRepairs()
+	description := prometheus.NewDesc("telwick_repairs_withheld", "Partitions whose repair this node's controller withholds.", []string{"reason"}, nil)
+	metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(withheld.GetNoRoomPartitionCount()), "no_room")
+	metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, float64(withheld.GetDelayedPartitionCount()), "mass_failure")
 }
 
 // collectReplicaMetrics sums the reports of the replicas, the system partition's included.

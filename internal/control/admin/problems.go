@@ -3,6 +3,7 @@ package admin
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/protocol/pb"
@@ -22,6 +23,7 @@ func (s *statusCollection) findProblems(status *Status) []health.Problem {
 		problems = append(problems, health.Problem{Kind: health.KindUnavailable,
 			Message: "over half of the nodes do not answer, and the others serve only while they reach half of the cluster: start more nodes"})
 	}
+	problems = append(problems, describeWithheldRepairs(s.answers[status.SystemPartition.Leader].GetWithheldRepairs())...)
 	problems = append(problems, reports.FindProblems()...)
 	problems = append(problems, s.findOutdatedNodes()...)
 	for _, node := range status.Nodes {
@@ -41,6 +43,20 @@ func (s *statusCollection) findProblems(status *Status) []health.Problem {
 		for _, lost := range s.answers[node.ID].GetLostWrites() {
 			problems = append(problems, newLostWritesProblem(node.ID, lost))
 		}
+	}
+	return problems
+}
+
+// describeWithheldRepairs accepts nil.
+func describeWithheldRepairs(withheld *pb.WithheldRepairs) (problems []health.Problem) {
+	if count := withheld.GetNoRoomPartitionCount(); count > 0 {
+		problems = append(problems, health.Problem{Kind: health.KindRepairWithheld, Message: fmt.Sprintf(
+			"the repair of %d partitions is withheld, because it would leave too little disk space for puts: start the nodes that are down, or add nodes or space", count)})
+	}
+	if nodeIDs := withheld.GetDelayedNodeIds(); len(nodeIDs) > 0 {
+		problems = append(problems, health.Problem{Kind: health.KindRepairWithheld, Message: fmt.Sprintf(
+			"%d nodes have failed together, so the repair of %d partitions is withheld until they have been down for %v: start them, or run `telwick node declare-lost ID` for each",
+			len(nodeIDs), withheld.DelayedPartitionCount, time.Duration(withheld.DelaySeconds)*time.Second)})
 	}
 	return problems
 }

@@ -14,6 +14,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -64,6 +65,8 @@ type Controller struct {
 	commitSignal  wakeup.Signal
 	planSignal    wakeup.Signal
 	stoppedSignal chan struct{}
+	// withheldRepairs is the outcome of the last plan.
+	withheldRepairs atomic.Pointer[pb.WithheldRepairs]
 
 	mu sync.Mutex
 	// version is the highest directory version known to be in use.

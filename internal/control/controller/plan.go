@@ -47,6 +47,8 @@ type planLoop struct {
 	advisor       *health.Advisor
 	// advice is what the last plan used.
 	advice map[uint64]health.Advice
+	// isDelayed holds the result of findDelayedNodesLocked for the last plan.
+	isDelayed map[uint64]bool
 	// partitionInputs is reused from plan to plan.
 	partitionInputs []planner.Partition
 	// dueTime is when to plan even if no input has changed.
@@ -69,7 +71,9 @@ func (c *Controller) runPlans(ctx context.Context) error {
 		}
 		start := time.Now()
 		if state, isDue := loop.captureState(max(start.Sub(waitStart)-MinReportInterval, 0)); isDue {
-			loop.startActions(ctx, planner.Plan(state))
+			plan := planner.Plan(state)
+			loop.publishWithheldRepairs(state, plan)
+			loop.startActions(ctx, plan.Actions)
 		}
 		if err := wakeup.Sleep(ctx, min(max(minPlanSpacing, time.Since(start)*planSpacingFactor), maxPlanAge)); err != nil {
 			return err
@@ -93,6 +97,7 @@ func (l *planLoop) captureState(stallDuration time.Duration) (state planner.Stat
 	}
 	l.finishDrainsLocked()
 	l.isPlanStale, l.dueTime, l.advice = false, now.Add(maxPlanAge), advice
+	l.isDelayed = l.findDelayedNodesLocked(now)
 
 	hasAllReports, nodeCounts := true, l.countNodesByAddressLocked()
 	for nodeID, node := range l.nodes {
@@ -104,7 +109,8 @@ func (l *planLoop) captureState(stallDuration time.Duration) (state planner.Stat
 		hasAllReports = hasAllReports && (node.hasReported || isDown)
 		nodeAdvice := advice[nodeID]
 		state.Nodes = append(state.Nodes, planner.Node{
-			ID: nodeID, Zone: node.record.Zone, IsDown: isDown, IsEvacuated: node.isDead || !node.record.IsActive(), IsRemoved: node.record.IsRemoved(),
+			ID: nodeID, Zone: node.record.Zone, IsDown: isDown, IsRemoved: node.record.IsRemoved(), IsUnreported: !node.hasReported,
+			IsEvacuated:   (node.isDead && !l.isDelayed[nodeID]) || !node.record.IsActive(),
 			IsProvisional: nodeCounts[node.record.Address] > 1,
 			IsImpaired:    node.isFenced || !node.hasReported || now.Before(node.impairedUntil) || nodeAdvice.IsImpaired,
 			IsDegraded:    nodeAdvice.NeedsRepair, IsFull: nodeAdvice.IsFull, IsBusy: nodeAdvice.IsBusy, CutPeerIDs: nodeAdvice.CutPeerIDs,

@@ -28,12 +28,12 @@ func TestDecommissionedNodeThatStillRunsVotesAndGetsNoReplica(t *testing.T) {
 		require.True(t, isDue)
 		// A late move has given it a replica, without which the partition has no quorum.
 		state.Partitions = []planner.Partition{{ID: 2, NodeIDs: []uint64{1, 4}, LeaderNodeID: 1}}
-		require.NotEmpty(t, planner.Plan(state))
+		require.NotEmpty(t, planner.Plan(state).Actions)
 
 		// The partition lacks a voter, and the only node without one may be wiped at any time.
 		state.Nodes = append(state.Nodes[:2], state.Nodes[3])
 		state.Partitions = []planner.Partition{{ID: 2, NodeIDs: []uint64{1, 2}, LeaderNodeID: 1}}
-		require.Empty(t, planner.Plan(state))
+		require.Empty(t, planner.Plan(state).Actions)
 	})
 }
 

@@ -112,7 +112,7 @@ func Open(config Config) (*Member, error) {
 	m.features = newFeatureGuard(store, m.relay.Table, logger)
 	m.reporter = reporter.New(reporter.Config{
 		Identity: store, Relay: m.relay, Logger: logger,
-		OnRefresh: func() { m.host.CheckLeadership(*m.node.Load()) }, OnFailure: m.observeReportFailure,
+		OnRefresh: func() { m.host.CheckLeadership(*m.node.Load()) }, OnFailure: m.observeReportFailure, GetWithheldRepairs: m.GetWithheldRepairs,
 	})
 	m.host = controller.NewHost(controller.HostConfig{Address: config.Address, Router: m.relay.Router, GetTimeline: func() *pb.Timeline { return store.GetState().Timeline },
 		ReleaseLock: config.ReleaseLock,
@@ -339,6 +339,9 @@ func (m *Member) GetIdentityStore() *identity.Store { return m.identity }
 
 // GetRelay returns the node's copy of the directory.
 func (m *Member) GetRelay() *relay.Relay { return m.relay }
+
+// GetWithheldRepairs returns nil unless the controller runs on this node.
+func (m *Member) GetWithheldRepairs() *pb.WithheldRepairs { return m.host.GetWithheldRepairs() }
 
 // GetDirectoryVersion returns the version of this node's copy of the directory.
 func (m *Member) GetDirectoryVersion() uint64 { return m.relay.Table.GetVersion() }

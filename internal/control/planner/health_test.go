@@ -56,7 +56,7 @@ func TestNothingMovesInAFullCluster(t *testing.T) {
 	for _, n := range s.Nodes {
 		s.fillDisk(n.ID)
 	}
-	assert.Empty(t, Plan(s.State))
+	assert.Empty(t, Plan(s.State).Actions)
 }
 
 func TestDegradedReplicaLeavesItsZoneOnlyIfItIsFull(t *testing.T) {
@@ -118,9 +118,21 @@ func TestAnyDegradedClusterSettles(t *testing.T) {
 		}
 		s.destroyNode(1)
 		s.settle(t)
+		// A withheld repair defers its whole copyset, so the headroom is that for the largest partition.
+		const maxPartitionSize = 256 << 20
 		for _, p := range s.getDataPartitions() {
 			require.Len(t, p.NodeIDs, replicationFactor)
-			hasTarget := slices.ContainsFunc(s.Nodes, func(n Node) bool { return !n.IsDown && !n.IsFull && !slices.Contains(p.NodeIDs, n.ID) })
+			countOtherVoters := func(zone string) (count int) {
+				for _, nodeID := range p.NodeIDs {
+					count += toInt(zone != "" && s.getNode(nodeID).Zone == zone && !s.getNode(nodeID).IsEvacuated)
+				}
+				return count
+			}
+			hasTarget := slices.ContainsFunc(s.Nodes, func(n Node) bool {
+				hasHeadroom := n.CapacityBytes == 0 || n.AvailableBytes > n.CapacityBytes/10+maxPartitionSize
+				return !n.IsDown && !n.IsFull && !slices.Contains(p.NodeIDs, n.ID) && (!n.IsEvacuated || !s.hasRetainedTarget(&p)) &&
+					(hasHeadroom || countOtherVoters(n.Zone) <= countOtherVoters(s.getNode(1).Zone))
+			})
 			require.False(t, hasTarget && slices.Contains(p.NodeIDs, 1), "partition %d is not repaired", p.ID)
 		}
 	})

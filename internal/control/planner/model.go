@@ -29,7 +29,9 @@ type model struct {
 	maxMoves int
 	// movingCount is the number of moves that are planned, or in progress with a quorum.
 	movingCount int
-	actions     []Action
+	// hasWidespreadLoss is the result of that function for the input.
+	hasWidespreadLoss bool
+	actions           []Action
 }
 
 type node struct {
@@ -69,6 +71,8 @@ type copyset struct {
 	isSystem bool
 	// isDeferred means that the best target for these partitions is busy, or that there is none.
 	isDeferred bool
+	// isWithheld means that their repair has no target because the nodes lack room.
+	isWithheld bool
 }
 
 type partition struct {
@@ -110,6 +114,7 @@ func newModel(state State) *model {
 			m.countMove(p, nodesByID[input.Move.RemoveNodeID], nodesByID[input.Move.AddNodeID])
 		}
 	}
+	m.hasWidespreadLoss = hasWidespreadLoss(nodesByID, m.retainedCount)
 	return m
 }
 

@@ -43,9 +43,11 @@ type Node struct {
 	IsBusy bool
 	// IsFull marks a node that is never a target.
 	IsFull bool
+	// IsUnreported marks a node whose room is not known yet.
+	IsUnreported bool
 	// CapacityBytes is 0 if unknown, which counts as the mean capacity with no limit on AvailableBytes.
 	CapacityBytes uint64
-	// AvailableBytes is the room for more replicas. Only a repair that has no other target exceeds it.
+	// AvailableBytes is the room for more replicas. Only the repair of a small failure exceeds it, if it has no other target.
 	AvailableBytes uint64
 	// CutPeerIDs holds the nodes that it cannot reach, and so should share no partition with.
 	CutPeerIDs []uint64
@@ -96,8 +98,16 @@ type Action struct {
 	Reason string
 }
 
-// Plan returns the actions to start now, at most one for each partition.
-func Plan(state State) []Action {
+// Result is the output of Plan.
+type Result struct {
+	// Actions are to start now. There is at most one for each partition.
+	Actions []Action
+	// WithheldRepairCount is the number of partitions that are not repaired because no target has enough room.
+	WithheldRepairCount int
+}
+
+// Plan returns the next steps toward the placement that state calls for.
+func Plan(state State) Result {
 	m := newModel(state)
 	m.planRepairs()
 	m.planDegradedReplacements()
@@ -106,7 +116,7 @@ func Plan(state State) []Action {
 		m.planByteBalance()
 		m.planLeaderBalance()
 	}
-	return m.actions
+	return Result{Actions: m.actions, WithheldRepairCount: m.countWithheldRepairs()}
 }
 
 func countSystemVoters(nodeCount int) int {

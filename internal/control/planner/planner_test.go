@@ -107,10 +107,10 @@ func TestRepairRunsWithoutTheBalancerAndWaitsForEvacuation(t *testing.T) {
 func TestRepairNeedsAQuorumAndATarget(t *testing.T) {
 	s := newSimulation(1, 3, 6)
 	s.destroyNode(1)
-	assert.Empty(t, Plan(State{Nodes: s.Nodes, Partitions: s.Partitions, MaxMovesPerNode: 2}), "no target")
+	assert.Empty(t, Plan(State{Nodes: s.Nodes, Partitions: s.Partitions, MaxMovesPerNode: 2}).Actions, "no target")
 	s.addNodes(1)
 	s.getNode(2).IsDown = true
-	assert.Empty(t, Plan(s.State), "no quorum")
+	assert.Empty(t, Plan(s.State).Actions, "no quorum")
 }
 
 func TestRepairUsesAnImpairedNodeOnlyIfThereIsNoOther(t *testing.T) {
@@ -253,7 +253,7 @@ func TestNodesOfASmallZoneExchangeNoReplicasOverASmallDifference(t *testing.T) {
 	for index := range uint64(3) {
 		state.Partitions = append(state.Partitions, Partition{ID: index + 100, NodeIDs: []uint64{1, 3 + index, 6 + index}, Size: 1 << 20})
 	}
-	for _, action := range Plan(state) {
+	for _, action := range Plan(state).Actions {
 		require.Zero(t, action.Move, action.Reason)
 	}
 }
@@ -264,7 +264,7 @@ func TestRepairReturnsToTheTargetOfAnInterruptedMove(t *testing.T) {
 	for _, targetID := range []uint64{4, 5, 6} {
 		partitions := []Partition{{ID: 2, NodeIDs: []uint64{1, 2, 3}, LeaderNodeID: 2, InterruptedNodeID: targetID}}
 		planTarget := func() uint64 {
-			return Plan(State{Nodes: s.Nodes, Partitions: partitions, MaxMovesPerNode: 2})[0].Move.AddNodeID
+			return Plan(State{Nodes: s.Nodes, Partitions: partitions, MaxMovesPerNode: 2}).Actions[0].Move.AddNodeID
 		}
 		assert.Equal(t, targetID, planTarget())
 		s.getNode(targetID).IsDown = true

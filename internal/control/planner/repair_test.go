@@ -22,7 +22,7 @@ func TestRepairAvoidsABusyTargetWhileAnotherStaysNearTheMean(t *testing.T) {
 		for _, nodeID := range busyNodeIDs {
 			state.Nodes[nodeID-1].IsBusy = true
 		}
-		actions := Plan(state)
+		actions := Plan(state).Actions
 		require.Len(t, actions, 1)
 		return actions[0].Move.AddNodeID
 	}
@@ -51,7 +51,7 @@ func TestNodeInARepairSendsNoBalancingMove(t *testing.T) {
 		state := newRepairState(slices.Repeat([][]uint64{{1, 2, 3}}, 12)...)
 		test.other.ID, test.other.Size = 100, 1<<30
 		state.Partitions, state.IsBalancing = append(state.Partitions, test.other), true
-		hasBalancingMove := slices.ContainsFunc(Plan(state), func(a Action) bool { return a.Move != Move{} && a.PartitionID != test.other.ID })
+		hasBalancingMove := slices.ContainsFunc(Plan(state).Actions, func(a Action) bool { return a.Move != Move{} && a.PartitionID != test.other.ID })
 		require.Equal(t, !test.isRepairing, hasBalancingMove, name)
 	}
 }
@@ -70,7 +70,7 @@ func TestRepairUsesASecondProvisionalVoterOnlyWithoutAnotherHealthyTarget(t *tes
 			state := newRepairState([]uint64{1, 2, 5}, []uint64{1, 2, 4})
 			state.Nodes[1].IsProvisional, state.Nodes[2].IsProvisional, state.Nodes[3] = true, true, test.other
 			state.Partitions[0].InterruptedNodeID = interruptedNodeID
-			actions := Plan(state)
+			actions := Plan(state).Actions
 			require.Len(t, actions, 1, name)
 			require.Equal(t, Move{test.expectedNodeID, 5}, actions[0].Move, name)
 		}

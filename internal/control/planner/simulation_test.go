@@ -93,7 +93,7 @@ func (s *simulation) settle(t require.TestingT) {
 		s.electLeaders()
 		s.measureAvailableBytes()
 		start := time.Now()
-		actions := Plan(s.State)
+		actions := Plan(s.State).Actions
 		s.longestPlan = max(s.longestPlan, time.Since(start))
 		for _, action := range actions {
 			require.NoError(t, s.startAction(action))

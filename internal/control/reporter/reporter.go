@@ -58,7 +58,9 @@ type Config struct {
 	OnRefresh func()
 	// OnFailure is called after each report that was not acknowledged.
 	OnFailure func(error)
-	Logger    *slog.Logger
+	// GetWithheldRepairs supplies StatusReport.WithheldRepairs.
+	GetWithheldRepairs func() *pb.WithheldRepairs
+	Logger             *slog.Logger
 }
 
 // Reporter sends at most one periodic report a second. It is safe for concurrent use.

@@ -11,7 +11,7 @@ func (r *Reporter) collectStatus(node Node) *pb.StatusReport {
 	status.Version, status.Health, status.BlockedPeers = version.Get(), node.GetHealth(), node.ListBlockedPeers()
 	status.CutLeases, status.PinnedBytes = node.DescribeCuts()
 	status.WriteP99Seconds, status.LostWrites = float32(node.GetWriteP99()), node.ListLostWrites()
-	status.Replicas = node.ListContradictedReplicas()
+	status.Replicas, status.WithheldRepairs = node.ListContradictedReplicas(), r.config.GetWithheldRepairs()
 	for _, replica := range node.ListReplicas() {
 		if isReporterOfPartition(replica) || replica.IsFenced {
 			status.Replicas = append(status.Replicas, replica)

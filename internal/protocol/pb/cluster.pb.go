@@ -1468,9 +1468,11 @@ type StatusReport struct {
 	PinnedBytes uint64        `protobuf:"varint,66,opt,name=pinned_bytes,json=pinnedBytes,proto3" json:"pinned_bytes,omitempty"`
 	LostWrites  []*LostWrites `protobuf:"bytes,45,rep,name=lost_writes,json=lostWrites,proto3" json:"lost_writes,omitempty"`
 	// As in MemberState.
-	ClusterName   string `protobuf:"bytes,44,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClusterName string `protobuf:"bytes,44,opt,name=cluster_name,json=clusterName,proto3" json:"cluster_name,omitempty"`
+	// Set only by the node that runs the controller.
+	WithheldRepairs *WithheldRepairs `protobuf:"bytes,85,opt,name=withheld_repairs,json=withheldRepairs,proto3" json:"withheld_repairs,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *StatusReport) Reset() {
@@ -1615,6 +1617,13 @@ func (x *StatusReport) GetClusterName() string {
 	return ""
 }
 
+func (x *StatusReport) GetWithheldRepairs() *WithheldRepairs {
+	if x != nil {
+		return x.WithheldRepairs
+	}
+	return nil
+}
+
 // StoredVersion follows the encoding of a NodeRecord or Route in the system partition. Its field
 // number is one that neither of them uses.
 type StoredVersion struct {
@@ -1666,7 +1675,7 @@ var File_internal_protocol_pb_cluster_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/protocol/pb/cluster.proto\x12\x10telwick.internal\x1a\x1einternal/protocol/pb/cut.proto\x1a$internal/protocol/pb/handshake.proto\x1a!internal/protocol/pb/health.proto\x1a\x1finternal/protocol/pb/loss.proto\x1a$internal/protocol/pb/partition.proto\x1a%internal/protocol/pb/quarantine.proto\x1a#internal/protocol/pb/timeline.proto\"\xe2\x03\n" +
+	"\"internal/protocol/pb/cluster.proto\x12\x10telwick.internal\x1a\x1einternal/protocol/pb/cut.proto\x1a$internal/protocol/pb/handshake.proto\x1a!internal/protocol/pb/health.proto\x1a\x1finternal/protocol/pb/loss.proto\x1a$internal/protocol/pb/partition.proto\x1a%internal/protocol/pb/quarantine.proto\x1a!internal/protocol/pb/repair.proto\x1a#internal/protocol/pb/timeline.proto\"\xe2\x03\n" +
 	"\n" +
 	"NodeRecord\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
@@ -1802,7 +1811,7 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12:\n" +
 	"\fsystem_route\x18\x03 \x01(\v2\x17.telwick.internal.RouteR\vsystemRoute\x12 \n" +
 	"\flease_age_ms\x18\x04 \x01(\rR\n" +
-	"leaseAgeMs\"\x82\a\n" +
+	"leaseAgeMs\"\xd0\a\n" +
 	"\fStatusReport\x120\n" +
 	"\x04node\x18\x01 \x01(\v2\x1c.telwick.internal.NodeRecordR\x04node\x12+\n" +
 	"\x11directory_version\x18\x02 \x01(\x04R\x10directoryVersion\x12;\n" +
@@ -1821,7 +1830,8 @@ const file_internal_protocol_pb_cluster_proto_rawDesc = "" +
 	"\fpinned_bytes\x18B \x01(\x04R\vpinnedBytes\x12=\n" +
 	"\vlost_writes\x18- \x03(\v2\x1c.telwick.internal.LostWritesR\n" +
 	"lostWrites\x12!\n" +
-	"\fcluster_name\x18, \x01(\tR\vclusterName\x1a_\n" +
+	"\fcluster_name\x18, \x01(\tR\vclusterName\x12L\n" +
+	"\x10withheld_repairs\x18U \x01(\v2!.telwick.internal.WithheldRepairsR\x0fwithheldRepairs\x1a_\n" +
 	"\x11BlockedPeersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x124\n" +
 	"\x05value\x18\x02 \x01(\v2\x1e.telwick.internal.HealthReportR\x05value:\x028\x01J\x04\b\x05\x10\x06J\x04\b\x19\x10\x1aJ\x04\b#\x10$J\x04\b$\x10%\"*\n" +
@@ -1882,6 +1892,7 @@ var file_internal_protocol_pb_cluster_proto_goTypes = []any{
 	(*ReplicaReport)(nil),      // 30: telwick.internal.ReplicaReport
 	(*CutLeases)(nil),          // 31: telwick.internal.CutLeases
 	(*LostWrites)(nil),         // 32: telwick.internal.LostWrites
+	(*WithheldRepairs)(nil),    // 33: telwick.internal.WithheldRepairs
 }
 var file_internal_protocol_pb_cluster_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.NodeRecord.membership:type_name -> telwick.internal.Membership
@@ -1917,12 +1928,13 @@ var file_internal_protocol_pb_cluster_proto_depIdxs = []int32{
 	22, // 30: telwick.internal.StatusReport.blocked_peers:type_name -> telwick.internal.StatusReport.BlockedPeersEntry
 	31, // 31: telwick.internal.StatusReport.cut_leases:type_name -> telwick.internal.CutLeases
 	32, // 32: telwick.internal.StatusReport.lost_writes:type_name -> telwick.internal.LostWrites
-	29, // 33: telwick.internal.StatusReport.BlockedPeersEntry.value:type_name -> telwick.internal.HealthReport
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	33, // 33: telwick.internal.StatusReport.withheld_repairs:type_name -> telwick.internal.WithheldRepairs
+	29, // 34: telwick.internal.StatusReport.BlockedPeersEntry.value:type_name -> telwick.internal.HealthReport
+	35, // [35:35] is the sub-list for method output_type
+	35, // [35:35] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_cluster_proto_init() }
@@ -1936,6 +1948,7 @@ func file_internal_protocol_pb_cluster_proto_init() {
 	file_internal_protocol_pb_loss_proto_init()
 	file_internal_protocol_pb_partition_proto_init()
 	file_internal_protocol_pb_quarantine_proto_init()
+	file_internal_protocol_pb_repair_proto_init()
 	file_internal_protocol_pb_timeline_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

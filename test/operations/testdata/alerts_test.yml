@@ -15,6 +15,8 @@ tests:
       - {series: 'telwick_pages_total{instance="busy"}', values: 0+10x30}
       - {series: 'telwick_partitions_under_replicated{job="telwick", instance="first-leader"}', values: 3+0x9 0+0x20}
       - {series: 'telwick_partitions_under_replicated{job="telwick", instance="next-leader"}', values: 0+0x9 3+0x20}
+      - {series: 'telwick_repairs_withheld{job="telwick", instance="controller", reason="no_room"}', values: 0+0x9 30+0x20}
+      - {series: 'telwick_repairs_withheld{job="brief", instance="controller", reason="no_room"}', values: 0+0x19 2 0+0x9}
       - {series: 'telwick_partitions_read_only{job="telwick", instance="first-leader"}', values: 3+0x9 0+0x20}
       - {series: 'telwick_partitions_read_only{job="telwick", instance="next-leader"}', values: 0+0x9 3+0x20}
       - {series: 'telwick_partitions_read_only{job="cut-over", instance="brief"}', values: 0+0x14 3+0x15}
@@ -49,6 +51,7 @@ tests:
         eval_time: 20m
         exp_samples:
           - {labels: '{alertname="TelwickUnderReplicated"}', value: 1}
+          - {labels: '{alertname="TelwickRepairWithheld"}', value: 1}
           - {labels: '{alertname="TelwickReadOnly"}', value: 1}
           - {labels: '{alertname="TelwickLocked"}', value: 1}
           - {labels: '{alertname="TelwickJobLagging"}', value: 1}
