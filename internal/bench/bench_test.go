@@ -149,3 +149,17 @@ func TestResourcesAndCacheGate(t *testing.T) {
 	assert.False(t, report.IsHostQuiet, "2.5% of the servers' CPU time was stolen")
 	assert.Contains(t, report.FailedGates[0], "--min-data-over-cache")
 }
+
+func TestJobOnSeveralScannersFinishesWithItsLastSegment(t *testing.T) {
+	nightly := measurement{duration: time.Minute}
+	nightly.Merge(&workload.Result{JobTimes: map[int]time.Duration{0: 5 * time.Second, 1: 2 * time.Second}})
+	nightly.Merge(&workload.Result{JobTimes: map[int]time.Duration{0: 3 * time.Second, 1: 4 * time.Second}})
+	for finishedSegmentCount, expectedSeconds := range map[int64]float64{2: 0, 4: 5} {
+		nightly.scanners.FinishedJobs = finishedSegmentCount
+		report := &Report{Parameters: *parseConfig(t, "--jobs 2")}
+		report.Parameters.ScannerAddresses = make([]string, 4)
+		report.fill(&measurements{nightly: nightly})
+		assert.Equal(t, []float64{5, 4}, report.JobSeconds)
+		assert.InDelta(t, expectedSeconds, report.LastJobSeconds, 0)
+	}
+}

@@ -85,6 +85,7 @@ func (c *Config) addScanFlags(flags *pflag.FlagSet) {
 	flags.DurationVar(&c.ScanDuration, "scan-duration", 0, "pace each pass to last this long; 0 is unpaced")
 	flags.Float64Var(&c.RecordsPerWrite, "records-per-write", 0, "pace the jobs to scan this many records in all for each write, instead of --scan-duration")
 	flags.BoolVar(&c.SpreadJobs, "spread-jobs", false, "start each job at a different position, as if the jobs had started over a whole pass")
+	flags.BoolVar(&c.SinglePass, "single-pass", false, "run one pass of each job, and end the measured phase with the last job, even before --duration")
 	flags.DurationVar(&c.Stagger, "stagger", 2*time.Second, "time over which the jobs start")
 }
 

@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/telwick/telwick/internal/bench/checker"
@@ -58,16 +59,17 @@ type Report struct {
 	Resources
 	WriteCost WriteCost `json:"write_cost"`
 
-	RecordsPerServerCPUSecond float64 `json:"records_per_server_cpu_second"`
-	RecordsPerTotalCPUSecond  float64 `json:"records_per_total_cpu_second"`
-	RecordsPerSecond          float64 `json:"records_per_second"`
-	RecordsPerSecondPerNode   float64 `json:"records_per_second_per_node"`
-	RecordCount               int64   `json:"records"`
-	PassCount                 int64   `json:"passes"`
-	Seconds                   float64 `json:"seconds"`
-	LastJobSeconds            float64 `json:"last_job_seconds"`
-	MedianPassSeconds         float64 `json:"median_pass_seconds"`
-	LoadSeconds               float64 `json:"load_seconds"`
+	RecordsPerServerCPUSecond float64   `json:"records_per_server_cpu_second"`
+	RecordsPerTotalCPUSecond  float64   `json:"records_per_total_cpu_second"`
+	RecordsPerSecond          float64   `json:"records_per_second"`
+	RecordsPerSecondPerNode   float64   `json:"records_per_second_per_node"`
+	RecordCount               int64     `json:"records"`
+	PassCount                 int64     `json:"passes"`
+	Seconds                   float64   `json:"seconds"`
+	LastJobSeconds            float64   `json:"last_job_seconds"`
+	JobSeconds                []float64 `json:"job_seconds"`
+	MedianPassSeconds         float64   `json:"median_pass_seconds"`
+	LoadSeconds               float64   `json:"load_seconds"`
 
 	ServerCPUSeconds          float64 `json:"server_cpu_seconds"`
 	ServerCoresPerNode        float64 `json:"server_cores_per_node"`
@@ -84,6 +86,7 @@ type Report struct {
 	WorstNodeID                  uint64  `json:"worst_node_id"`
 	LargeWrite                   Latency `json:"large_write_latency"`
 	Read                         Latency `json:"read_latency"`
+	Page                         Latency `json:"page_latency"`
 	Lateness                     Latency `json:"writer_lateness"`
 	Probe                        Latency `json:"probe_latency"`
 	LongestWriteGap              float64 `json:"longest_write_gap_ms"`
@@ -162,7 +165,8 @@ func (r *Report) fillThroughput(m *measurement) {
 	const microsecondsPerSecond, millisecondsPerSecond = 1e6, 1e3
 	nodeCount, recordCount := float64(r.Parameters.NodeCount), float64(m.scanners.Records)
 	r.RecordCount, r.PassCount, r.Seconds = m.scanners.Records, m.PassDuration.Count(), m.duration.Seconds()
-	r.PassCount /= int64(r.Parameters.CountSegments(len(r.Parameters.ScannerAddresses)))
+	segmentCount := r.Parameters.CountSegments(len(r.Parameters.ScannerAddresses))
+	r.PassCount /= int64(segmentCount)
 	r.ServerCPUSeconds, r.PeakResidentBytes = m.servers.CPUSeconds, m.servers.ResidentSize
 	r.ServerCoresPerNode = divide(r.ServerCPUSeconds, r.Seconds*nodeCount)
 	r.RecordsPerServerCPUSecond = divide(recordCount, r.ServerCPUSeconds)
@@ -170,8 +174,12 @@ func (r *Report) fillThroughput(m *measurement) {
 	r.RecordsPerSecond = divide(recordCount, r.Seconds)
 	r.RecordsPerSecondPerNode = divide(r.RecordsPerSecond, nodeCount)
 	r.MedianPassSeconds = m.PassDuration.GetPercentile(50) / millisecondsPerSecond
-	if m.scanners.FinishedJobs == int64(r.Parameters.JobCount) {
-		r.LastJobSeconds = m.LastJobTime.Seconds()
+	r.JobSeconds = make([]float64, r.Parameters.JobCount)
+	for jobIndex, elapsed := range m.JobTimes {
+		r.JobSeconds[jobIndex] = elapsed.Seconds()
+	}
+	if r.Parameters.JobCount > 0 && m.scanners.FinishedJobs == int64(r.Parameters.JobCount*segmentCount) {
+		r.LastJobSeconds = slices.Max(r.JobSeconds)
 	}
 	r.ClientMicrosPerRecord = divide(m.scanners.CPUSeconds*microsecondsPerSecond, recordCount)
 	r.WireBytesPerRecord = divide(m.scanners.PageWireSize, recordCount)
@@ -184,6 +192,7 @@ func (r *Report) fillThroughput(m *measurement) {
 func (r *Report) fillLatency(m *measurement) {
 	r.Write, r.LargeWrite = summarizeLatency(m.WriteLatency), summarizeLatency(m.LargeWriteLatency)
 	r.Read, r.Lateness = summarizeLatency(m.ReadLatency), summarizeLatency(m.Lateness)
+	r.Page = summarizeLatency(m.PageLatency)
 	r.LongestWriteGap = convertToMilliseconds(m.LongestWriteGap)
 	r.WorstNodeID, r.WorstNodeWrite = findWorstNode(m)
 }

@@ -20,6 +20,7 @@ func TestBench(t *testing.T) {
 	require.NoError(t, err)
 	t.Run("quick profile", func(t *testing.T) { testQuickProfile(t, binary) })
 	t.Run("workers on an existing cluster", func(t *testing.T) { testExistingCluster(t, binary) })
+	t.Run("single pass", func(t *testing.T) { testSinglePass(t, binary) })
 	t.Run("reused store", func(t *testing.T) { testReusedStore(t, binary) })
 	for _, name := range []string{"go", "grpc", "http"} {
 		t.Run("links with "+name, func(t *testing.T) { testLinks(t, binary, name) })
@@ -49,6 +50,15 @@ func testQuickProfile(t *testing.T, binary string) {
 	assert.Positive(t, report.Moves)
 	assert.Positive(t, report.Splits)
 	assert.Positive(t, report.Cuts.Pause.P50)
+}
+
+func testSinglePass(t *testing.T, binary string) {
+	report := runNightly(t, binary, 0, "--profile throughput --cores-per-node 0 --keys 20000 --write-rate 200 --jobs 4 --single-pass --duration 1h --stagger 1s "+
+		"--write-only-duration 0s --settle-timeout 0s --max-write-p99 0")
+	assert.EqualValues(t, 4, report.PassCount)
+	assert.Len(t, report.JobSeconds, 4)
+	assert.NotContains(t, report.JobSeconds, 0.0)
+	assert.Positive(t, report.Page.P50)
 }
 
 func testReusedStore(t *testing.T, binary string) {

@@ -51,6 +51,8 @@ type Parameters struct {
 	ScanDuration time.Duration `json:"scan_duration_ns"`
 	// SpreadJobs starts the first pass of the job with index I at I/JobCount of its interval.
 	SpreadJobs bool `json:"spread_jobs"`
+	// SinglePass ends each job after its first pass.
+	SinglePass bool `json:"single_pass"`
 	// Stagger is the time over which the jobs start.
 	Stagger time.Duration `json:"stagger_ns"`
 

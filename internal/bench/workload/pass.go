@@ -18,11 +18,12 @@ type pass struct {
 	layout     Layout
 	clock      clock
 
-	mutex     sync.Mutex
-	pages     []checker.Page
-	returned  bitmap
-	rewritten []Rewritten // By shard.
-	findings  Findings
+	mutex       sync.Mutex
+	pages       []checker.Page
+	returned    bitmap
+	rewritten   []Rewritten // By shard.
+	findings    Findings
+	pageLatency Histogram
 }
 
 func newPass(name string, parameters *Parameters, layout Layout, clock clock) *pass {
@@ -39,6 +40,7 @@ func (p *pass) addPage(page *kvclient.Page) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !p.parameters.IsUnordered {
+		p.pageLatency.Record(time.Duration(window.End - window.Start))
 		p.pages = append(p.pages, checker.Page{Window: window, Interval: page.Interval})
 		p.checkOrder(page)
 	}

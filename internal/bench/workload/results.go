@@ -117,8 +117,11 @@ type Result struct {
 	Errors                                                 []string
 
 	PassDuration Histogram
-	// LastJobTime is when the last job completed its first pass, from the start of the phase.
-	LastJobTime time.Duration
+	// PageLatency is the time from the request of a page to its delivery to the job.
+	PageLatency Histogram
+	// JobTimes holds, by job index, when each job completed its first pass, from the start of the phase.
+	// For a job on several scanners, it is the time of the last segment that is complete.
+	JobTimes map[int]time.Duration
 
 	// AuditedKeys counts the keys of the final read.
 	AuditedKeys int64
@@ -141,9 +144,19 @@ func (r *Result) Merge(other *Result) {
 	r.FailedReads += other.FailedReads
 	r.Errors = appendExamples(r.Errors, other.Errors...)
 	r.PassDuration.Merge(other.PassDuration)
-	r.LastJobTime = max(r.LastJobTime, other.LastJobTime)
+	r.PageLatency.Merge(other.PageLatency)
+	for jobIndex, elapsed := range other.JobTimes {
+		r.recordJobTime(jobIndex, elapsed)
+	}
 	r.AuditedKeys += other.AuditedKeys
 	r.Findings.Merge(other.Findings)
+}
+
+func (r *Result) recordJobTime(jobIndex int, elapsed time.Duration) {
+	if r.JobTimes == nil {
+		r.JobTimes = map[int]time.Duration{}
+	}
+	r.JobTimes[jobIndex] = max(r.JobTimes[jobIndex], elapsed)
 }
 
 func (r *Result) getLeaderLatency(nodeID uint64) *Histogram {

@@ -138,7 +138,9 @@ func (s *scanner) runJob(ctx, stop context.Context, jobIndex int, phaseStart tim
 			return fmt.Errorf("job %d, pass %d: %w", jobIndex, passIndex, err)
 		}
 		unchecked = append(unchecked, parts)
-		passIndex++
+		if passIndex++; s.SinglePass && passIndex > 0 {
+			<-stop.Done()
+		}
 	}
 	return nil
 }
@@ -173,11 +175,12 @@ func (s *scanner) runPass(ctx, stop context.Context, jobIndex, passIndex int, ph
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.result.Findings.Merge(current.findings)
+	s.result.PageLatency.Merge(current.pageLatency)
 	if isComplete && passIndex != remainderPassIndex {
 		s.result.PassDuration.Record(end.Sub(start))
 	}
 	if isComplete && passIndex == 0 {
-		s.result.LastJobTime = max(s.result.LastJobTime, end.Sub(phaseStart))
+		s.result.recordJobTime(jobIndex, end.Sub(phaseStart))
 		s.finishedJobCount.Add(1)
 	}
 	return parts, nil
