@@ -62,6 +62,10 @@ func applyUpdate(record *pb.JobRecord, update *pb.JobUpdate, e environment) (*pb
 	if update.State == nil {
 		return record, verdict, nil
 	}
+	next.DefaultDeletionLimit = cmp.Or(next.DefaultDeletionLimit, update.Takeover.GetDefaultDeletionLimit())
+	if update.DeletionLimit == nil && next.DefaultDeletionLimit == 0 { // The process relies on the limit of a record that is lost.
+		return record, pb.JobVerdict_JOB_VERDICT_FORGOTTEN, nil
+	}
 	segment, state := next.Segments[update.SegmentIndex], proto.CloneOf(update.State)
 	if !isHolder { // The checkpoint may be new, or older than the record.
 		state.DeletionCount = max(state.DeletionCount, segment.State.GetDeletionCount())
@@ -110,7 +114,6 @@ func takeOver(record *pb.JobRecord, update *pb.JobUpdate, e environment) (*pb.Jo
 			"The input includes the flags for reading text, and the state of a continuous backup, which --at selects. "+
 			"Correct the command, or choose a new --job-id", identity.Id)
 	}
-	record.DefaultDeletionLimit = cmp.Or(record.DefaultDeletionLimit, takeover.DefaultDeletionLimit)
 	record.Segments[update.SegmentIndex] = &pb.JobSegment{Generation: e.nextGeneration, ProcessId: update.ProcessId, State: previous.GetState()}
 	return record, nil
 }

@@ -200,7 +200,7 @@ func (s *Store) evaluate(ctx context.Context, update *pb.JobUpdate, storeRecord 
 			storeRecord(key, next)
 		}
 		record := s.records[key]
-		status, refusal = &pb.JobStatus{Verdict: verdict, LastGeneration: s.lastGeneration,
+		status, refusal = &pb.JobStatus{Verdict: verdict, LastGeneration: s.lastGeneration, HasDefaultDeletionLimit: record.GetDefaultDeletionLimit() != 0,
 			FirstGeneration: record.GetFirstGeneration(), Segment: record.GetSegments()[update.SegmentIndex]}, err
 	})
 	if err != nil {

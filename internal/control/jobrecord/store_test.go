@@ -255,6 +255,24 @@ func TestFirstDefaultLimitAppliesToEverySegment(t *testing.T) {
 	})
 }
 
+func TestTakeoverWithoutAnyDeletionLimitIsForgotten(t *testing.T) {
+	runSystem(t, func(s *testSystem) {
+		p := s.startProcess("job", 0)
+		p.DeletionLimit = nil
+		p.requireVerdict(forgotten, &pb.JobTakeover{}, &pb.SegmentState{ReservedDeletionCount: 1})
+		p.requireVerdict(forgotten, &pb.JobTakeover{}, &pb.SegmentState{})
+	})
+}
+
+func TestHolderSuppliesTheDefaultLimitThatItsRecordLacks(t *testing.T) {
+	runSystem(t, func(s *testSystem) {
+		p := s.startProcess("job", 0)
+		require.NoError(s, p.reserve(0))
+		p.DeletionLimit = nil
+		p.requireVerdict(accepted, &pb.JobTakeover{DefaultDeletionLimit: 1000}, &pb.SegmentState{ReservedDeletionCount: 1000})
+	})
+}
+
 // Without IDs, the first schedule was charged for its trial, and the second exceeded its limit.
 func TestEachJobOfAScheduleHasExactlyOneLimit(t *testing.T) {
 	type step struct {

@@ -107,7 +107,7 @@ func (r *restorer) mustCountDeletions() bool {
 
 // getReadInterval returns the part of the export that the run may read. The count of deletions that admits the job covers all segments.
 func (r *restorer) getReadInterval() position.Interval {
-	if r.mustCountDeletions() && !r.options.record.IsAdmitted() {
+	if r.mustCountDeletions() && !r.options.record.HasCountedAllSegments() {
 		return r.options.getSelectedInterval()
 	}
 	return r.checkpoint.Scan.Interval

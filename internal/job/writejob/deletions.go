@@ -110,7 +110,7 @@ func (g *DeletionGuard) planReservation(ctx context.Context, budget *DeletionBud
 	}
 	budget.reservedCount = earlierCount + own.extra
 	return g.Record.RunCheck(ctx, func() error {
-		if g.Record.IsAdmitted() {
+		if g.Record.HasCountedAllSegments() {
 			return g.checkCounts(keyCounts{})
 		}
 		var others keyCounts

@@ -152,6 +152,11 @@ func (r *Record) IsAdmitted() bool {
 	return r.options.JobID != "" && r.status.GetFirstGeneration() != 0
 }
 
+// HasCountedAllSegments reports whether an earlier process of the named job has derived the default limit on deletions.
+func (r *Record) HasCountedAllSegments() bool {
+	return r.IsAdmitted() && r.status.HasDefaultDeletionLimit
+}
+
 // GetUnfinishedState returns the state that an earlier process has left the segment in, or nil if it has not started or has finished.
 func (r *Record) GetUnfinishedState() *pb.SegmentState {
 	if state := r.status.GetSegment().GetState(); !state.GetIsFinished() {
@@ -170,8 +175,10 @@ func (r *Record) isContinued() bool {
 	return r.options.JobID != "" || (r.GetUnfinishedState() != nil && r.takeover.CheckpointGeneration >= r.status.FirstGeneration)
 }
 
-// HasReservation reports whether a takeover inherits the deletions that an earlier process has counted and reserved.
-func (r *Record) HasReservation() bool { return r.isContinued() && r.GetUnfinishedState() != nil }
+// HasReservation reports whether a takeover inherits the deletions that an earlier process has counted and reserved, and their default limit.
+func (r *Record) HasReservation() bool {
+	return r.isContinued() && r.GetUnfinishedState() != nil && r.status.HasDefaultDeletionLimit
+}
 
 // getChargedCount returns the deletions of earlier processes that a takeover inherits.
 func (r *Record) getChargedCount() int64 {

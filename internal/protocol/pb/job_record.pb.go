@@ -536,7 +536,8 @@ type JobTakeover struct {
 	// The generation of the process that saved the checkpoint, or 0.
 	CheckpointGeneration uint64 `protobuf:"varint,1,opt,name=checkpoint_generation,json=checkpointGeneration,proto3" json:"checkpoint_generation,omitempty"`
 	// The process may reopen a job that checkpoint_generation has finished, because that process did not succeed.
-	RepeatsFinish        bool  `protobuf:"varint,2,opt,name=repeats_finish,json=repeatsFinish,proto3" json:"repeats_finish,omitempty"`
+	RepeatsFinish bool `protobuf:"varint,2,opt,name=repeats_finish,json=repeatsFinish,proto3" json:"repeats_finish,omitempty"`
+	// It is 0 unless the process has counted the keys of the whole destination.
 	DefaultDeletionLimit int64 `protobuf:"varint,3,opt,name=default_deletion_limit,json=defaultDeletionLimit,proto3" json:"default_deletion_limit,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -601,9 +602,11 @@ type JobStatus struct {
 	// The record's, or 0 if the job has none.
 	FirstGeneration uint64 `protobuf:"varint,3,opt,name=first_generation,json=firstGeneration,proto3" json:"first_generation,omitempty"`
 	// Absent if the segment has not started.
-	Segment       *JobSegment `protobuf:"bytes,4,opt,name=segment,proto3" json:"segment,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Segment *JobSegment `protobuf:"bytes,4,opt,name=segment,proto3" json:"segment,omitempty"`
+	// A record lacks the default limit if a process that had counted no keys has created it again after a loss.
+	HasDefaultDeletionLimit bool `protobuf:"varint,5,opt,name=has_default_deletion_limit,json=hasDefaultDeletionLimit,proto3" json:"has_default_deletion_limit,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *JobStatus) Reset() {
@@ -664,6 +667,13 @@ func (x *JobStatus) GetSegment() *JobSegment {
 	return nil
 }
 
+func (x *JobStatus) GetHasDefaultDeletionLimit() bool {
+	if x != nil {
+		return x.HasDefaultDeletionLimit
+	}
+	return false
+}
+
 var File_internal_protocol_pb_job_record_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_job_record_proto_rawDesc = "" +
@@ -719,12 +729,13 @@ const file_internal_protocol_pb_job_record_proto_rawDesc = "" +
 	"\vJobTakeover\x123\n" +
 	"\x15checkpoint_generation\x18\x01 \x01(\x04R\x14checkpointGeneration\x12%\n" +
 	"\x0erepeats_finish\x18\x02 \x01(\bR\rrepeatsFinish\x124\n" +
-	"\x16default_deletion_limit\x18\x03 \x01(\x03R\x14defaultDeletionLimit\"\xcf\x01\n" +
+	"\x16default_deletion_limit\x18\x03 \x01(\x03R\x14defaultDeletionLimit\"\x8c\x02\n" +
 	"\tJobStatus\x126\n" +
 	"\averdict\x18\x01 \x01(\x0e2\x1c.telwick.internal.JobVerdictR\averdict\x12'\n" +
 	"\x0flast_generation\x18\x02 \x01(\x04R\x0elastGeneration\x12)\n" +
 	"\x10first_generation\x18\x03 \x01(\x04R\x0ffirstGeneration\x126\n" +
-	"\asegment\x18\x04 \x01(\v2\x1c.telwick.internal.JobSegmentR\asegment*]\n" +
+	"\asegment\x18\x04 \x01(\v2\x1c.telwick.internal.JobSegmentR\asegment\x12;\n" +
+	"\x1ahas_default_deletion_limit\x18\x05 \x01(\bR\x17hasDefaultDeletionLimit*]\n" +
 	"\n" +
 	"JobVerdict\x12\x18\n" +
 	"\x14JOB_VERDICT_ACCEPTED\x10\x00\x12\x1a\n" +
