@@ -58,7 +58,8 @@ A change needs a majority of the former set, which half of an even cluster never
 - The six containers then stopped the **system partition**: it grew to five voters when five IDs existed, and lost its quorum at four. It now grows only while five nodes are up.
 - In the simulation, a rebuilt partition took no write for over 8 s, because its second replica waited behind the third replicas of others. Sole voters are now repaired first.
 - After a recovery to one or two nodes, the repair finished within the 5 s before the new nodes counted. The cluster looked healthy, and the loss of a member then ended every lease, or made the guard refuse.
-  Such a membership now grows at once, and before the repair.
+  Such a membership now grows at once, and before the repair. The first rule counted only nodes, and one of about 1,400 seeds then found the same with three:
+  in the zones a, a and b, the node of b renews by itself. The rule now asks whether any one member does.
 - The simulation finds a recovery without its guard in 14 of 32 seeds. It found a node that forgets its stored plan in 0 of 32, and in 2 of 12 with more crashes during the protocol.
   It **never found** a coordinator that commits 1 s after a failed store (0 of 68 runs), so that planted bug was removed.
 - The planner of moves panicked on a partition that the controller had just dropped.

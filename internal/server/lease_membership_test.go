@@ -142,3 +142,24 @@ func TestLossOfTheOnlySurvivorDirectlyAfterTheRepairEndsNoLease(t *testing.T) {
 		c.requireServingAfterLeases()
 	})
 }
+
+// The only member of zone b can renew a lease by itself, until the node of zone c is a member.
+func TestRecoveryDirectlyAfterARepairToAThirdZoneKeepsTheClusterID(t *testing.T) {
+	zones := []string{"a", "a", "b"}
+	synctest.Test(t, func(t *testing.T) {
+		c := &powerCutCluster{recoveryCluster: &recoveryCluster{testCluster: startClusterOfSize(t, 3, 1, func(config *server.Config) {
+			config.Zone, zones = zones[0], zones[1:]
+		})}}
+		time.Sleep(10 * time.Second)
+		c.nodes[0].config.Zone = "c" // An added node copies this configuration.
+		addedID := c.addNode()
+		c.nodes[0].config.Zone = "a"
+		c.waitUntil("a replica has moved to zone c", func() bool {
+			status := c.fetchStatus()
+			return slices.Contains(status.Partitions[0].Replicas, addedID) && status.MovingPartitionCount == 0
+		})
+		c.rebootNodes([]uint64{1, 2, 3, 4}, []uint64{1, 2, 4})
+		_, err := c.admin.RecoverCluster(t.Context(), admin.RecoverOptions{})
+		require.NoError(t, err, "the present nodes are in two zones")
+	})
+}

@@ -16,32 +16,48 @@ const (
 	membershipReviewInterval = MinReportInterval / 2
 	// minMemberUptime lets the controller notice the failure of the node that a new one replaces.
 	minMemberUptime = minDownTimeout + MinReportInterval
-	// minRedundantMemberCount is the size from which the other members can recover without any one.
+	// minRedundantMemberCount is the least size of a set for which isRedundant holds.
 	minRedundantMemberCount = 3
 )
 
-// reviewLeaseMembershipLocked reports whether plans must wait, because a set below minRedundantMemberCount is about to
-// grow. Repairs would otherwise make the cluster look redundant while the loss of one node still ends every lease.
+// isRedundant reports whether the other members of set can recover without any one, because none renews a lease by itself.
+// In a set of two zones, the only member of one zone does.
+func isRedundant(set pb.LeaseSet) bool {
+	renewsAlone := func(zone *pb.ZoneMembers) bool {
+		return len(zone.NodeIds) == 1 && set.CanRenew(func(nodeID uint64) bool { return nodeID == zone.NodeIds[0] })
+	}
+	return len(set.ListNodeIDs()) >= minRedundantMemberCount && (len(set) != 2 || !slices.ContainsFunc(set, renewsAlone))
+}
+
+// addsRedundancy reports whether set is not redundant, and comes closer to that with the node of record.
+func addsRedundancy(set pb.LeaseSet, record *pb.NodeRecord) bool {
+	isInLargerZone := slices.ContainsFunc(set, func(zone *pb.ZoneMembers) bool { return zone.Zone == record.Zone && len(zone.NodeIds) > 1 })
+	return !isRedundant(set) && (!isInLargerZone || len(set) == 1)
+}
+
+// reviewLeaseMembershipLocked reports whether plans must wait, because a set that is not redundant is about to grow.
+// Repairs would otherwise make the cluster look redundant while the loss of one node still needs a new cluster ID.
 func (l *planLoop) reviewLeaseMembershipLocked(now time.Time) (isGrowing bool) {
 	if feature.Level(l.table.GetFeatureLevels().GetActive()) < feature.Level2 {
 		return false
 	}
 	committed := l.config.Router.Table.GetLeaseMembership()
-	oldestIDs := pb.LeaseSet(committed.GetFormerMembers()).ListNodeIDs()
-	if len(oldestIDs) == 0 {
-		oldestIDs = pb.LeaseSet(committed.GetMembers()).ListNodeIDs()
+	oldest := pb.LeaseSet(committed.GetFormerMembers())
+	if len(oldest) == 0 {
+		oldest = committed.GetMembers()
 	}
-	isSmall := committed != nil && len(oldestIDs) < minRedundantMemberCount
-	if isSmall || now.Sub(l.membershipReviewTime) >= membershipReviewInterval {
+	lacksRedundancy := committed != nil && !isRedundant(oldest)
+	if lacksRedundancy || now.Sub(l.membershipReviewTime) >= membershipReviewInterval {
 		l.membershipReviewTime = now
 		l.advanceLeaseMembershipLocked()
 	}
-	if !isSmall {
+	if !lacksRedundancy {
 		return false
 	}
+	oldestIDs := oldest.ListNodeIDs()
 	isChanging := len(committed.FormerMembers) > 0 || committed.Compare(l.table.GetLeaseMembership()) < 0
 	for nodeID, node := range l.nodes {
-		isCandidate := node.record.IsActive() && !node.record.IsDown && !slices.Contains(oldestIDs, nodeID)
+		isCandidate := node.record.IsActive() && !node.record.IsDown && !slices.Contains(oldestIDs, nodeID) && addsRedundancy(oldest, node.record)
 		if isCandidate && (!node.hasReported || (isChanging && now.Sub(node.upTime) < minMemberUptime)) {
 			return true
 		}
@@ -67,7 +83,7 @@ func (c *Controller) advanceLeaseMembershipLocked() {
 		}
 		return
 	}
-	chosen := c.chooseLeaseMembersLocked(current.ListNodeIDs(), mapHolders)
+	chosen := c.chooseLeaseMembersLocked(current, mapHolders)
 	if len(chosen) > 0 && !slices.EqualFunc(chosen, current.Members, func(a, b *pb.ZoneMembers) bool { return proto.Equal(a, b) }) {
 		next.Members, next.FormerMembers = chosen, current.Members
 	} else if current.Index > 0 {
@@ -95,16 +111,17 @@ func (c *Controller) isMembershipConfirmedLocked(membership *pb.LeaseMembership,
 		(membership.CanRenew(hasStored) && !slices.ContainsFunc(slices.Collect(maps.Keys(mapHolders())), lacksMembership))
 }
 
-// chooseLeaseMembersLocked returns the successor of the set memberIDs. Any choice is safe. With this one, neither
+// chooseLeaseMembersLocked returns the successor of the only set of current. Any choice is safe. With this one, neither
 // the former identities of one machine nor added nodes without data become most of the cluster.
-func (c *Controller) chooseLeaseMembersLocked(memberIDs []uint64, mapHolders func() map[uint64]bool) pb.LeaseSet {
+func (c *Controller) chooseLeaseMembersLocked(current *pb.LeaseMembership, mapHolders func() map[uint64]bool) pb.LeaseSet {
+	memberIDs := current.ListNodeIDs()
 	var upMembers, downMembers, emptyCandidates []*pb.NodeRecord
 	// dataMargin is how many more of upMembers hold data than do not.
 	addedCount, dataMargin := 0, 0
 	for _, nodeID := range slices.Sorted(maps.Keys(c.nodes)) {
 		node := c.nodes[nodeID]
 		_, isMember := slices.BinarySearch(memberIDs, nodeID)
-		isTooNew := len(memberIDs) >= minRedundantMemberCount && node.lastReportTime.Sub(node.upTime) < minMemberUptime
+		isTooNew := !isMember && node.lastReportTime.Sub(node.upTime) < minMemberUptime && !addsRedundancy(current.Members, node.record)
 		switch record, hasData := node.record, c.hasDataLocked(node); {
 		case record.IsLost() || record.IsReplaced:
 		case !isMember && (!record.IsActive() || record.IsDown || isTooNew || !node.hasReported):
