@@ -62,7 +62,9 @@ var edits = []edit{
 	prependStatement("runtime/rand.go", "rand", "if isReplaying() { return drawReplayRandom() }"),
 	prependStatement("runtime/rand.go", "maps_rand", "if true { return mixBits(replay.randomState) }"),
 	{"runtime/select.go", `cheaprandn\(`, "randn(", 1},
-	{"runtime/time.go", `t\.rand = cheaprand\(\)`, "t.rand = uint32(drawReplayRandom())", 1},
+	// A select starts the timers of its channels in address order, so those draw their rank when they are created.
+	{"runtime/time.go", `t\.rand = cheaprand\(\)`, "if !t.isChan { t.rand = uint32(drawReplayRandom()) }", 1},
+	{"runtime/time.go", `t\.isChan = true`, "$0; if isReplaying() { t.rand = uint32(drawReplayRandom()) }", 1},
 
 	// Addresses must not affect the order of map keys, or of select cases on one channel.
 	{"runtime/select.go", `// lock all the channels`, "sortSelectCases(scases, pollorder, lockorder) $0", 1},
