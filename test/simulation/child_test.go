@@ -33,6 +33,10 @@ func simulateSeed(t *testing.T, seed uint64) {
 	cryptotest.SetGlobalRandom(t, seed)
 	// In the bubble, each collision with an existing directory would draw another random number.
 	checkpointDirectory := t.TempDir()
+	if isReplayBuild { // The ID of a copy derives from the path of its checkpoint, so every run needs the same path.
+		t.Chdir(checkpointDirectory)
+		checkpointDirectory = "/proc/self/cwd"
+	}
 	var s *simulation
 	var hasAdvanced atomic.Bool
 	stopWatchdog := detectStandstill(&hasAdvanced)
