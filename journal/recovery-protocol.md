@@ -33,6 +33,7 @@ plan beneath its own, because an abort must not make a node forget a vote.
 | How the protocol crosses timelines | Connections without a node identity, and a check in each handler | An exception in the handshake, which every other message would share |
 | What a node stores | Its own part of the plan | The whole plan: about 10 MB for each of 1,000 nodes (an estimate) |
 | Who takes over | Groups of doubling size by rank, 0.5 s apart | All at once is quadratic. One at a time takes minutes behind a dead zone |
+| Whom the second phase of a takeover asks | The nodes that answered the first | All: with a cut-off coordinator, each phase and the announcement waited 3 s, and the pause lasted 16 s instead of 13 s |
 | A node returns during the wait | The attempt is undone | Evicting it, although it may hold the only copy of a write |
 
 ## The lease's membership

@@ -267,6 +267,20 @@ func TestCutOffOfANodeAtEachStepEndsThePause(t *testing.T) {
 	})
 }
 
+// No node can answer with an abort, so the takeover needs both phases of a ballot.
+func TestCutOffOfTheCoordinatorAfterEveryNodeStoredThePlanEndsThePause(t *testing.T) {
+	runPowerCutCluster(t, nil, func(c *powerCutCluster) {
+		_, kill := c.startCommandUntil(1, testhook.RecoveryAfterStore)
+		kill()
+		synctest.Wait() // The others then store the plan too.
+		c.cutOffNodes(1)
+		close(c.resumeSignal)
+		c.requireNoPause()
+		c.network.Heal()
+		c.finishRecovery()
+	})
+}
+
 func TestCrashOfEveryNodeAtEachStepEndsThePause(t *testing.T) {
 	runAtEachStep(t, func(c *powerCutCluster, nodeID uint64, point testhook.Point) {
 		_, kill := c.startCommandUntil(nodeID, point)

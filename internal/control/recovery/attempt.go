@@ -70,7 +70,7 @@ func (c *coordinator) runAttempt(ctx context.Context, running *command) {
 		running.finish(&pb.RecoveryProgress{ClusterId: a.reference.NextClusterId, Timeline: a.timeline, Plan: a.preview.Plan}, nil)
 	}
 	if decision != nil {
-		announcer.collectVotes(ctx, decision)
+		announcer.collectVotes(ctx, decision, announcer.targets)
 	}
 }
 

@@ -146,19 +146,27 @@ type proposer struct {
 }
 
 // decide sends request and those that follow from it, and returns the decision without announcing it, or nil.
+// The second phase omits the targets that did not answer the first, since each phase would wait callTimeout for an unreachable one.
 func (p *proposer) decide(ctx context.Context, request *pb.VoteRequest) *pb.VoteRequest {
-	for request != nil && !request.IsDecided {
-		request = chooseNextRequest(request, p.collectVotes(ctx, request), len(p.timeline.PresentNodeIds))
+	for targets := p.targets; request != nil && !request.IsDecided; {
+		var votes []*pb.ChangeVote
+		votes, targets = p.collectVotes(ctx, request, targets)
+		request = chooseNextRequest(request, votes, len(p.timeline.PresentNodeIds))
 	}
 	return request
 }
 
-// collectVotes sends request to every node. This one comes last, because a decision makes it close its connections.
-func (p *proposer) collectVotes(ctx context.Context, request *pb.VoteRequest) (votes []*pb.ChangeVote) {
+// collectVotes sends request to targets and to this node. This one comes last, because a decision makes it close its connections.
+func (p *proposer) collectVotes(ctx context.Context, request *pb.VoteRequest, targets []wire.Target) (votes []*pb.ChangeVote, answeringTargets []wire.Target) {
 	request.SenderNodeId, request.SenderAddress = p.identity.GetNodeID(), p.identity.GetAddress()
-	responses, _ := rpc.CallEach(p.targets, func(target wire.Target) (*pb.VoteResponse, error) {
+	responses, errs := rpc.CallEach(targets, func(target wire.Target) (*pb.VoteResponse, error) {
 		return callNode(ctx, p.pool, wire.MethodVote, target, request)
 	})
+	for index, err := range errs {
+		if err == nil {
+			answeringTargets = append(answeringTargets, targets[index])
+		}
+	}
 	if own, err := p.handleVote(ctx, request); err == nil {
 		responses = append(responses, own)
 	}
@@ -170,7 +178,7 @@ func (p *proposer) collectVotes(ctx context.Context, request *pb.VoteRequest) (v
 			p.highestBallot = max(p.highestBallot, response.Vote.PromisedBallot)
 		}
 	}
-	return votes
+	return votes, answeringTargets
 }
 
 // callNode calls method within callTimeout. It repeats the call once, since a connection from before the node's restart fails at its first use.
@@ -221,7 +229,7 @@ func (p *participant) takeOver(ctx context.Context, change *pb.TimelineChange, s
 	decision := taker.decide(ctx, &pb.VoteRequest{Change: change.Reference, Ballot: ballot})
 	switch {
 	case decision != nil:
-		taker.collectVotes(ctx, decision)
+		taker.collectVotes(ctx, decision, taker.targets)
 	case taker.isObsolete:
 		p.lock.Lock()
 		defer p.lock.Unlock()
