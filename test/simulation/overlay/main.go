@@ -62,9 +62,10 @@ var edits = []edit{
 	prependStatement("runtime/rand.go", "rand", "if isReplaying() { return drawReplayRandom() }"),
 	prependStatement("runtime/rand.go", "maps_rand", "if true { return mixBits(replay.randomState) }"),
 	{"runtime/select.go", `cheaprandn\(`, "randn(", 1},
-	// A select starts the timers of its channels in address order, so those draw their rank when they are created.
-	{"runtime/time.go", `t\.rand = cheaprand\(\)`, "if !t.isChan { t.rand = uint32(drawReplayRandom()) }", 1},
-	{"runtime/time.go", `t\.isChan = true`, "$0; if isReplaying() { t.rand = uint32(drawReplayRandom()) }", 1},
+	// A timer draws its rank only once. A select adds its timers to the heap in address order, and the heap's layout
+	// decides whether a stopped timer is added again. Only the timer of a Sleep lacks a rank when it is first added.
+	{"runtime/time.go", `t\.rand = cheaprand\(\)`, "if t.rand == 0 { t.rand = uint32(drawReplayRandom()) | 1 }", 1},
+	{"runtime/time.go", `t\.trace\("new"\)`, "$0; if isReplaying() { t.rand = uint32(drawReplayRandom()) | 1 }", 1},
 
 	// Addresses must not affect the order of map keys, or of select cases on one channel.
 	{"runtime/select.go", `// lock all the channels`, "sortSelectCases(scases, pollorder, lockorder) $0", 1},
