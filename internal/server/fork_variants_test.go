@@ -107,8 +107,13 @@ func TestScanNoticesAForkWhoseReturningNodeLacksTheCommitIndexOfItsLastWrite(t *
 func TestLeaderThatReturnsWithAnUnreplicatedWriteIsNoFork(t *testing.T) {
 	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
 		c.writeBeforeCrash(func() {
-			c.stopNodes(c.voterIDs[1])
-			_, err := c.store.Put(c.newTimeoutContext(100*time.Millisecond), []byte(lostKey), []byte("value"))
+			// The put must reach the leader's log: a new client knows the leader, and a silent follower does not yet end its term.
+			time.Sleep(time.Second)
+			writer := c.newStore()
+			_, err := writer.Get(c.Context(), []byte(lostKey))
+			require.ErrorIs(c, err, kvclient.ErrNotFound)
+			c.cutOffNodes(c.voterIDs[1])
+			_, err = writer.Put(c.newTimeoutContext(100*time.Millisecond), []byte(lostKey), []byte("value"))
 			require.Error(c, err)
 		})
 		c.returnWithUncommittedPut()
