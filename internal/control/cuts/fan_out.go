@@ -3,6 +3,7 @@ package cuts
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"slices"
 	"sync"
@@ -100,8 +101,15 @@ func (f *fanOut) callRelay(ctx context.Context, step *pb.CutStep, group []uint64
 	response, err := rpc.CallNode(ctx, f.router, relayID, wire.MethodRelayCutStep, request)
 	if err != nil || len(response.Results) != len(group) {
 		f.recordRelayFault(relayID)
-		// A step may be repeated. After a timeout, this only yields the failures.
-		return callNodes(ctx, f.router, step, group, timeout)
+		if step.Kind != pb.CutStep_KIND_PAUSE { // After a timeout, this only yields the failures.
+			return callNodes(ctx, f.router, step, group, timeout)
+		}
+		// A pause is sent at most once. The relay's copy could otherwise follow the decision, and begin the pause that logs the cut.
+		failures := make([]*pb.CutStepResult, len(group))
+		for i, nodeID := range group {
+			failures[i] = &pb.CutStepResult{NodeId: nodeID, Failure: fmt.Sprintf("its relay, node %d, failed: %v", relayID, err)}
+		}
+		return failures
 	}
 	slowest := slices.MaxFunc(response.Results, func(a, b *pb.CutStepResult) int { return cmp.Compare(a.RoundTripUs, b.RoundTripUs) })
 	relayDelay := max(time.Since(startTime)-getRoundTrip(slowest), 0)
