@@ -50,3 +50,8 @@ F's memory and disk are the same in both, and so is L's disk, because L syncs no
 | Sync the commit index before the acknowledgement | It separates the histories, and puts a second sync in sequence into every write |
 | Quarantine every replaced entry | Each failure of a leader under load would report `lost_writes`. Quarantined data does report such entries, because that is rare and they would otherwise be erased |
 | Let a resumed leader notice that a follower has entries of its term that it never appended | Covers only a returning follower, and only until that leader restarts, since a leader sends entries before it syncs them. Not built |
+
+## A removal notice before the replay
+
+A restarted replica compared the notice's history with its own before it had applied its log, found no lost write, and was deleted with the only copy. The test failed in 5 of 240 runs on a loaded machine.
+Such a replica now ignores the notice until it has applied its committed entries, and 0 of 240 fail.

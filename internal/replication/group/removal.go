@@ -38,6 +38,12 @@ func (g *Group) mayHoldLastCopy(newer *pb.Descriptor) bool {
 	return !newer.IsSystem() && newer.Epoch > g.descriptor.Epoch+1
 }
 
+// MustApplyBeforeRemoval reports whether the replica may hold the last copy of committed writes that it has yet to apply, as after a restart.
+// Its history lacks those writes, so the caller must ignore a removal notice. CheckMembership requests another.
+func (g *Group) MustApplyBeforeRemoval(newer *pb.Descriptor) bool {
+	return !g.isStopped && g.IsRemovedBy(newer) && g.mayHoldLastCopy(newer) && g.log.HardState().GetCommit() > g.appliedIndex
+}
+
 // ObserveDescriptor handles a committed descriptor of this partition from elsewhere. A newer one
 // without this replica causes its Removal, or a request for a removal notice.
 func (g *Group) ObserveDescriptor(descriptor *pb.Descriptor) {

@@ -328,6 +328,9 @@ func (m *lifecycleManager) observeRemovalNotice(notice *pb.ReplicaControl) {
 		r.hasLostWrites = true
 	}
 	m.loop.routes.local.MergeRoutes([]*pb.Route{route})
+	if r.group.MustApplyBeforeRemoval(route.Partition) {
+		return
+	}
 	r.group.ObserveRemovalNotice(route.Partition, splits)
 	m.loop.runEffects(r)
 }
