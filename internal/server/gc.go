@@ -8,8 +8,9 @@ import (
 
 const (
 	defaultGCPercent = 100
-	// gcPercentStep keeps small changes of the live heap from stopping the world for a new setting.
-	gcPercentStep = 50
+	// Each new setting stops the world, so settings are multiples of gcPercentStep, and rise by at least 1/gcHysteresisDivisor.
+	gcPercentStep       = 50
+	gcHysteresisDivisor = 4
 )
 
 // gcTuner lets at least minHeadroom bytes of garbage accumulate between collections, each of which
@@ -24,7 +25,7 @@ type gcTuner struct {
 func (t *gcTuner) tune() {
 	sample := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}
 	runtimemetrics.Read(sample)
-	if percent := computeGCPercent(t.minHeadroom, sample[0].Value.Uint64()); percent > t.percent+gcPercentStep || percent < t.percent {
+	if percent := computeGCPercent(t.minHeadroom, sample[0].Value.Uint64()); percent > t.percent+t.percent/gcHysteresisDivisor || percent < t.percent {
 		t.percent = percent
 		debug.SetGCPercent(percent)
 	}

@@ -11,3 +11,11 @@ func TestGCPercentRisesOnlyForSmallHeaps(t *testing.T) {
 		require.Equal(t, expected, computeGCPercent(48<<20, liveSize), "live size %d", liveSize)
 	}
 }
+
+func TestGarbageFollowsMemoryAndFitsTheMemoryLimit(t *testing.T) {
+	for memory, expected := range map[int64]int64{MinMemory: 32 << 20, 1 << 30: 224 << 20, 4 << 30: 992 << 20} {
+		plan := planMemory(memory)
+		require.Equal(t, expected, plan.garbage, "memory %d", memory)
+		require.Less(t, plan.garbage+plan.pages+plan.writes+plan.recentWrites+plan.logCache, computeMemoryLimit(memory), "memory %d", memory)
+	}
+}
