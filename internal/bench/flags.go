@@ -21,11 +21,11 @@ var profiles = map[string]string{
 	"throughput": "--nodes=3 --cores-per-node=1 --keys=1000000 --change-interval=5s",
 	"cold":       "--nodes=4 --cores-per-node=1 --keys=3000000 --write-rate=1500 --change-interval=5s --random-values=true --memory-limit=512MiB",
 	"production": "--nodes=4 --cores-per-node=1 --link-mbit=1000 --tls=true --keys=3000000 --memory-limit=256MiB --min-data-over-cache=4 " +
-		"--zipf=0 --rest-duration=30s --age-share=0.125 --warm-up-duration=5s --stagger=20s --change-interval=5s",
+		"--zipf=0 --rest-duration=30s --age-share=0.125 --warm-up-duration=5s --stagger=20s --change-interval=5s --writing-clients=128",
 	"dense": "--nodes=3 --cores-per-node=2 --link-mbit=1000 --tls=true --keys=20000000 --memory-limit=4GiB --write-rate=7500 --records-per-write=37 " +
-		"--zipf=0 --settle-timeout=5m --age-share=0.125 --warm-up-duration=20s --spread-jobs=true --partial-passes=true --change-interval=30s",
+		"--zipf=0 --settle-timeout=5m --age-share=0.125 --warm-up-duration=20s --spread-jobs=true --partial-passes=true --change-interval=30s --writing-clients=128",
 	"night": "--nodes=3 --cores-per-node=1 --link-mbit=1000 --tls=true --keys=222000 --zipf=0 --age-share=0.125 --warm-up-duration=5s " +
-		"--scan-duration=40s --duration=40s --stagger=2s --change-interval=5s",
+		"--scan-duration=40s --duration=40s --stagger=2s --change-interval=5s --writing-clients=128",
 	"writes": "--nodes=3 --cores-per-node=1 --keys=1000000 --jobs=0 --read-rate=0 --write-only-duration=0s --duration=30s",
 	"faults": "--nodes=5 --keys=100000 --write-rate=1000 --conditional-share=0.05 --scan-duration=30s --duration=5m --page-records=200 " +
 		"--write-only-duration=0s --change-interval=2s --operation-timeout=5s --faults=kill,kill-all,restart,pause,old-disk,empty-disk",
@@ -65,6 +65,7 @@ func (c *Config) addWriteFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&c.AgeShare, "age-share", 0, "mean number of overwrites of a key, in batches, before the first phase")
 	flags.Float64Var(&c.WriteRate, "write-rate", Automatic, "open-loop writes per second; -1 means 500 a node")
 	flags.Float64Var(&c.ReadRate, "read-rate", Automatic, "open-loop point reads per second; -1 means a tenth of --write-rate")
+	flags.IntVar(&c.WritingClientCount, "writing-clients", 1, "clients that share the writes and point reads, each with its own connections; every writer has at least one")
 	flags.IntVar(&c.ClosedLoopWriters, "closed-loop-writers", 0, "keep this many writes in flight instead of following --write-rate")
 	flags.Float64Var(&c.ZipfExponent, "zipf", 0.99, "skew of overwrites and reads; 0 is uniform")
 	flags.Float64Var(&c.InsertShare, "insert-share", 0.05, "share of writes that insert a new key")

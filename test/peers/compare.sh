@@ -58,6 +58,8 @@ run_scenario() {
     *)
       command=("$directory/bin/peers" run "${system%-*}" "$directory/install/${system%-*}/bin")
       [[ $system != mongodb-* ]] || flags+=(--scan-compression "${system#*-}")
+      # Their pools stand for a connection pooler: more sessions on one core complete fewer writes.
+      [[ $system == valkey* ]] || flags+=(--writing-clients 1)
       [[ $system != valkey-sharded ]] || flags+=(--sharded)
       # Each server holds as many records, and applies as many writes, as one of Telwick's four.
       [[ $scenario != production ]] || flags+=(--nodes 3 --keys 2250000 --partial-passes --rest-duration 1s)

@@ -30,6 +30,8 @@ type Parameters struct {
 
 	WriteRate float64 `json:"write_rate"`
 	ReadRate  float64 `json:"read_rate"`
+	// WritingClientCount is the number of clients, each with its own connections, that share the writes and point reads.
+	WritingClientCount int `json:"writing_clients"`
 	// ClosedLoopWriters, if not 0, replaces WriteRate with that many writes in flight.
 	ClosedLoopWriters int `json:"closed_loop_writers"`
 	// ZipfExponent is below 1; 0 selects keys uniformly.
