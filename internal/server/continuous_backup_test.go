@@ -26,6 +26,7 @@ import (
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/server"
+	"github.com/telwick/telwick/test/virtualcluster"
 )
 
 // continuousBackup runs followers in the test's process.
@@ -45,7 +46,7 @@ type runningFollower struct {
 func (c *testCluster) exportBase() *continuousBackup {
 	b := &continuousBackup{testCluster: c, basePath: c.TempDir(), location: c.TempDir()}
 	var err error
-	b.base, _, err = runExport(c.Context(), c.store, b.basePath, newExportOptions(archive.FormatNative, 0))
+	b.base, _, err = runExport(c.Context(), c.Store, b.basePath, newExportOptions(archive.FormatNative, 0))
 	require.NoError(c, err)
 	return b
 }
@@ -62,7 +63,7 @@ func (b *continuousBackup) startFollower(part segment.Segment, maxRate float64) 
 		_, err := link.OpenBase(ctx, b.location, time.Minute)
 		return err
 	}
-	f, store := &runningFollower{cancel: cancel, done: make(chan struct{})}, b.newStore()
+	f, store := &runningFollower{cancel: cancel, done: make(chan struct{})}, b.NewStore()
 	go func() {
 		defer close(f.done)
 		f.err = exportjob.FollowExport(ctx, store, output, options)
@@ -122,7 +123,7 @@ func (c *testCluster) writeLongKeys(keyCount int, isDeletion bool) {
 		mutations[index] = kvclient.Mutation{Key: fmt.Appendf(nil, "%60d", index), Delete: isDeletion}
 	}
 	for batch := range slices.Chunk(mutations, 1000) {
-		_, err := c.store.Batch(c.Context(), batch)
+		_, err := c.Store.Batch(c.Context(), batch)
 		require.NoError(c, err)
 	}
 }
@@ -131,18 +132,18 @@ func TestSegmentsThatCannotReadEveryCutStillShareSome(t *testing.T) {
 	for _, roundDuration := range []time.Duration{12 * time.Second, 45 * time.Second} {
 		t.Run(roundDuration.String(), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				const keysPerSegment = recordCount / 3
+				const keysPerSegment = virtualcluster.RecordCount / 3
 				c := startCutCluster(t, 3, 3)
 				movers, b := c.startPacedMovers(2, 2*time.Second), c.exportBase()
 				b.startFollower(segment.Segment{Index: 0, Count: 3}, 0)
 				b.startFollower(segment.Segment{Index: 1, Count: 3}, keysPerSegment/roundDuration.Seconds())
 				b.startFollower(segment.Segment{Index: 2, Count: 3}, 1.3*keysPerSegment/roundDuration.Seconds())
-				cutIDs, overwrites := map[string]bool{}, make([]kvclient.Mutation, recordCount)
+				cutIDs, overwrites := map[string]bool{}, make([]kvclient.Mutation, virtualcluster.RecordCount)
 				for index := range overwrites {
 					overwrites[index].Key = fmt.Append(nil, "key", index)
 				}
 				for endTime := time.Now().Add(25 * roundDuration); time.Now().Before(endTime); time.Sleep(4 * time.Second) {
-					_, err := c.store.Batch(t.Context(), overwrites) // Each round has every key.
+					_, err := c.Store.Batch(t.Context(), overwrites) // Each round has every key.
 					require.NoError(t, err)
 					if state, err := archive.OpenComplete(t.Context(), b.location, time.Minute); err == nil && (!state.IsConsistent || !cutIDs[state.Cut.ID]) {
 						require.True(t, state.IsConsistent)
@@ -172,11 +173,11 @@ func TestFollowerStoresRoundsWithoutCutsAndReturnsToCuts(t *testing.T) {
 				time.Sleep(20 * time.Second)
 				movers.stop()
 
-				status, err := c.admin.GetStatus(t.Context())
+				status, err := c.Admin.GetStatus(t.Context())
 				require.NoError(t, err)
 				lostIDs := status.SystemPartition.Replicas[:2]
 				if lostName == "data partition" {
-					for _, partition := range c.listDataPartitions() {
+					for _, partition := range c.ListDataPartitions() {
 						if ids := slices.DeleteFunc(partition.Replicas, func(id uint64) bool { return slices.Contains(status.SystemPartition.Replicas[:2], id) }); len(ids) >= 2 {
 							lostIDs = ids[:2]
 						}
@@ -184,13 +185,13 @@ func TestFollowerStoresRoundsWithoutCutsAndReturnsToCuts(t *testing.T) {
 				}
 				lossTime := time.Now()
 				for _, id := range lostIDs {
-					require.NoError(t, c.nodes[id-1].stop())
+					require.NoError(t, c.Nodes[id-1].Stop())
 				}
 				time.Sleep(20 * time.Second)
 				var storedKey string
 				for index := 0; storedKey == ""; index++ {
 					ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-					if _, err := c.store.Put(ctx, fmt.Append(nil, "outage", index), []byte("stored")); err == nil {
+					if _, err := c.Store.Put(ctx, fmt.Append(nil, "outage", index), []byte("stored")); err == nil {
 						storedKey = fmt.Sprint("outage", index)
 					}
 					cancel()
@@ -201,7 +202,7 @@ func TestFollowerStoresRoundsWithoutCutsAndReturnsToCuts(t *testing.T) {
 				assert.Regexp(t, "--allow-inconsistent, or --at .* for the last cut", latest.CheckCut(t.Context()))
 
 				for _, id := range lostIDs {
-					c.nodes[id-1].start()
+					c.Nodes[id-1].Start()
 				}
 				time.Sleep(time.Minute)
 				b.requireCuts(movers, startTime, lossTime, 6*time.Second)
@@ -228,21 +229,21 @@ func TestEveryStateStaysACutThroughLostCutsRestartsAndALostNode(t *testing.T) {
 		assert.Contains(t, b.openState(time.Time{}).DescribeState(), "warning: segment 1/2")
 		second = b.startFollower(segment.Segment{Index: 1, Count: 2}, 0)
 		time.Sleep(10 * time.Second)
-		for _, node := range c.nodes {
-			c.restart(node)
+		for _, node := range c.Nodes {
+			c.Restart(node)
 			time.Sleep(2 * time.Second)
 		}
-		require.NoError(t, c.nodes[0].stop())
+		require.NoError(t, c.Nodes[0].Stop())
 		time.Sleep(20 * time.Second)
 		endTime := time.Now()
 		time.Sleep(10 * time.Second)
 		b.requireCuts(movers, startTime, endTime, 15*time.Second)
 
-		c.nodes[0].start()
+		c.Nodes[0].Start()
 		second.stop() // The cuts that it has missed lose their pins.
 		time.Sleep(10 * time.Second)
-		for _, node := range c.nodes {
-			c.restart(node)
+		for _, node := range c.Nodes {
+			c.Restart(node)
 		}
 		b.startFollower(segment.Segment{Index: 1, Count: 2}, 0)
 		time.Sleep(15 * time.Second)
@@ -271,15 +272,15 @@ func TestEveryStateIsARecentCutUnderFaults(t *testing.T) {
 		}
 		var splitCount, moveCount int
 		repeat(200*time.Millisecond, func() {
-			partitions, err := c.admin.ListPartitions(t.Context())
+			partitions, err := c.Admin.ListPartitions(t.Context())
 			if err != nil {
 				return // A node can fail at any moment.
 			}
 			if p := partitions[rand.N(len(partitions))]; splitCount < min(moveCount, 20) {
-				if _, err := c.admin.SplitPartition(t.Context(), p.ID); err == nil {
+				if _, err := c.Admin.SplitPartition(t.Context(), p.ID); err == nil {
 					splitCount++
 				}
-			} else if _, err := c.admin.MovePartition(t.Context(), p.ID, p.Replicas[rand.N(3)], 1+2+3+4-p.Replicas[0]-p.Replicas[1]-p.Replicas[2]); err == nil {
+			} else if _, err := c.Admin.MovePartition(t.Context(), p.ID, p.Replicas[rand.N(3)], 1+2+3+4-p.Replicas[0]-p.Replicas[1]-p.Replicas[2]); err == nil {
 				moveCount++
 			}
 		})
@@ -290,11 +291,11 @@ func TestEveryStateIsARecentCutUnderFaults(t *testing.T) {
 			followers[index] = startSegment(index)
 		})
 		for ; time.Now().Before(endTime); time.Sleep(time.Second) {
-			node := c.nodes[rand.N(len(c.nodes))]
-			require.NoError(t, node.stop())
+			node := c.Nodes[rand.N(len(c.Nodes))]
+			require.NoError(t, node.Stop())
 			time.Sleep(rand.N(time.Second))
-			node.start()
-			c.waitForReadiness(node, http.StatusOK)
+			node.Start()
+			c.WaitForReadiness(node, http.StatusOK)
 		}
 		faults.Wait()
 		require.Positive(t, min(splitCount, moveCount))
@@ -311,7 +312,7 @@ func TestLongSearchStoresTheNewChangesOfTheIntervalsThatItHasFinished(t *testing
 		c.replaceRecords()
 		c.writeLongKeys(5000, true) // The nodes forget the earlier keys.
 		movers, startTime := c.startPacedMovers(2, 5*time.Second), time.Now()
-		b.startFollower(segment.Segment{}, recordCount/searchDuration.Seconds())
+		b.startFollower(segment.Segment{}, virtualcluster.RecordCount/searchDuration.Seconds())
 		time.Sleep(3 * searchDuration)
 		store, err := blob.Open(t.Context(), b.location, time.Minute)
 		require.NoError(t, err)
@@ -337,10 +338,10 @@ func TestFollowerSearchesNoRecordsAfterABurstOnAnyReplica(t *testing.T) {
 			time.Sleep(2 * time.Second)
 			follower.stop()
 			c.writeLongKeys(keyCount, false)
-			require.NoError(t, c.nodes[stoppedIndex].stop())
+			require.NoError(t, c.Nodes[stoppedIndex].Stop())
 			options, changedCount := kvclient.ParallelOptions{Workers: 1}, 0
 			options.Changes = &kvclient.ChangeOptions{ClusterID: b.base.ClusterID, Since: b.openState(time.Time{}).ListMarks(), Fallback: page.ProofUnchangedVersions}
-			require.NoError(t, c.store.ScanParallel(t.Context(), options, func(_ context.Context, p *kvclient.Page) error {
+			require.NoError(t, c.Store.ScanParallel(t.Context(), options, func(_ context.Context, p *kvclient.Page) error {
 				assert.Equal(t, page.ProofDeletedKeys, p.Deletions.Proof)
 				changedCount += len(p.Records)
 				return nil

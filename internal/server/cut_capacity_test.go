@@ -27,7 +27,7 @@ func startFullCluster(t *testing.T) *testCluster {
 }
 
 func (c *testCluster) listCutIDs() (ids []string) {
-	cuts, err := c.store.ListCuts(c.Context())
+	cuts, err := c.Store.ListCuts(c.Context())
 	require.NoError(c, err)
 	for _, cut := range cuts {
 		ids = append(ids, cut.ID)
@@ -46,21 +46,21 @@ func TestExportAndFollowerGetTheirCutsOnFullNodes(t *testing.T) {
 		startTime := time.Now()
 		time.Sleep(40 * time.Second)
 
-		export, values, err := runExport(t.Context(), c.store, t.TempDir(), newExportOptions(archive.FormatNative, 0))
+		export, values, err := runExport(t.Context(), c.Store, t.TempDir(), newExportOptions(archive.FormatNative, 0))
 		require.NoError(t, err)
 		require.True(t, export.IsConsistent)
 		require.Empty(t, export.UpdateFiles, "the export had a cut from its start")
 		movers.requireConsistent(t, values)
 
 		ownCuts := []kvclient.Cut{c.createCut(kvclient.CutOptions{}), c.createCut(kvclient.CutOptions{})}
-		_, err = c.store.CreateCut(t.Context(), kvclient.CutOptions{})
+		_, err = c.Store.CreateCut(t.Context(), kvclient.CutOptions{})
 		require.ErrorIs(t, err, kvclient.ErrNoRoomForCut)
 		time.Sleep(40 * time.Second)
 		b.requireCuts(movers, startTime, time.Now().Add(-10*time.Second), 6*time.Second)
 		for _, cut := range ownCuts {
 			movers.requireConsistent(t, c.readCut(cut.ID))
 		}
-		assert.LessOrEqual(t, c.readMetric(c.nodes[0], "telwick_cut_pins"), 6.0*fullReplicaCount)
+		assert.LessOrEqual(t, c.readMetric(c.Nodes[0], "telwick_cut_pins"), 6.0*fullReplicaCount)
 	})
 }
 
@@ -73,7 +73,7 @@ func TestLeastRecentlyRenewedSharedCutYieldsOnFullNodes(t *testing.T) {
 			ids = append(ids, c.createCut(kvclient.CutOptions{TTL: time.Minute, MaxSharedAge: time.Millisecond}).ID)
 			for _, id := range []string{ids[len(ids)-1], ids[0]} {
 				time.Sleep(time.Second)
-				_, err := c.store.RenewCut(t.Context(), id, time.Minute)
+				_, err := c.Store.RenewCut(t.Context(), id, time.Minute)
 				require.NoError(t, err)
 			}
 		}
@@ -92,50 +92,50 @@ func TestLostCutNeedsNoRoomAndLeavesTheList(t *testing.T) {
 		c.putRandomValues(dataSize)
 		time.Sleep(2 * time.Minute)
 		lost := c.createCut(kvclient.CutOptions{})
-		_, err := c.store.CreateCut(t.Context(), kvclient.CutOptions{})
+		_, err := c.Store.CreateCut(t.Context(), kvclient.CutOptions{})
 		require.ErrorIs(t, err, kvclient.ErrNoRoomForCut)
 		c.replaceRecords()
-		for _, node := range c.nodes[:2] {
-			c.restart(node)
+		for _, node := range c.Nodes[:2] {
+			c.Restart(node)
 			time.Sleep(30 * time.Second)
 			require.Equal(t, []string{lost.ID}, c.listCutIDs())
 		}
-		c.restart(c.nodes[2])
-		later, err := c.store.CreateCut(t.Context(), kvclient.CutOptions{})
+		c.Restart(c.Nodes[2])
+		later, err := c.Store.CreateCut(t.Context(), kvclient.CutOptions{})
 		assert.NoError(t, err)
 		time.Sleep(15 * time.Second)
 		require.Equal(t, []string{later.ID}, c.listCutIDs())
 
-		for _, node := range c.nodes {
-			c.restart(node)
+		for _, node := range c.Nodes {
+			c.Restart(node)
 		}
 		time.Sleep(15 * time.Second)
 		require.Empty(t, c.listCutIDs())
-		require.Empty(t, c.getStatusAfter(0).Cuts)
+		require.Empty(t, c.GetStatusAfter(0).Cuts)
 	})
 }
 
 func TestCutWhosePinsAreOnUnreachableNodesStaysListed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCutCluster(t, 8, 1)
-		systemIDs, partition := c.getStatusAfter(0).SystemPartition.Replicas, c.listDataPartitions()[0]
+		systemIDs, partition := c.GetStatusAfter(0).SystemPartition.Replicas, c.ListDataPartitions()[0]
 		freeIDs := slices.DeleteFunc([]uint64{1, 2, 3, 4, 5, 6, 7, 8}, func(id uint64) bool {
 			return slices.Contains(systemIDs, id) || slices.Contains(partition.Replicas, id)
 		})
 		for _, id := range partition.Replicas {
 			if slices.Contains(systemIDs, id) {
-				_, err := c.admin.MovePartition(t.Context(), partition.ID, id, freeIDs[0])
+				_, err := c.Admin.MovePartition(t.Context(), partition.ID, id, freeIDs[0])
 				require.NoError(t, err)
 				freeIDs = freeIDs[1:]
 			}
 		}
 		expected, cut := c.readCut(""), c.createCut(kvclient.CutOptions{})
-		for _, id := range c.listDataPartitions()[0].Replicas {
+		for _, id := range c.ListDataPartitions()[0].Replicas {
 			c.isolateHost(int(id - 1))
 		}
 		time.Sleep(40 * time.Second)
 		require.Equal(t, []string{cut.ID}, c.listCutIDs())
-		c.network.Heal()
+		c.Network.Heal()
 		require.Equal(t, expected, c.readCut(cut.ID))
 	})
 }

@@ -18,18 +18,19 @@ import (
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/simnet"
 	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/test/virtualcluster"
 )
 
 // isolateHost blocks the links of the node at index in both directions.
 func (c *testCluster) isolateHost(index int) {
 	host := fmt.Sprint("n", index)
-	for otherIndex := range len(c.nodes) + 1 {
+	for otherIndex := range len(c.Nodes) + 1 {
 		other := fmt.Sprint("n", otherIndex)
-		if otherIndex == len(c.nodes) {
+		if otherIndex == len(c.Nodes) {
 			other = "operator"
 		}
-		c.network.Block(host, other)
-		c.network.Block(other, host)
+		c.Network.Block(host, other)
+		c.Network.Block(other, host)
 	}
 }
 
@@ -45,12 +46,12 @@ func TestCutOutlastsTheLossOfAnyOneNode(t *testing.T) {
 				require.Equal(t, expected, c.readCut(cut.ID))
 
 				// One of the cases has a new controller, and each makes a cut without the node.
-				_, err := c.store.RenewCut(t.Context(), cut.ID, time.Hour)
+				_, err := c.Store.RenewCut(t.Context(), cut.ID, time.Hour)
 				require.NoError(t, err)
 				require.Equal(t, c.readCut(""), c.readCut(c.createCut(kvclient.CutOptions{}).ID))
 				time.Sleep(2 * time.Minute)
 				require.Equal(t, expected, c.readCut(cut.ID))
-				c.network.Heal()
+				c.Network.Heal()
 			})
 		})
 	}
@@ -62,20 +63,20 @@ func TestCutOutlastsSplitsAndTheMoveOfEveryReplica(t *testing.T) {
 		expected := c.readCut("")
 		cut := c.createCut(kvclient.CutOptions{})
 		c.replaceRecords()
-		_, err := c.admin.SplitPartition(t.Context(), c.listDataPartitions()[0].ID)
+		_, err := c.Admin.SplitPartition(t.Context(), c.ListDataPartitions()[0].ID)
 		require.NoError(t, err)
 		for nodeID := uint64(4); nodeID <= 6; nodeID++ {
-			c.waitForReadiness(c.addNode(fmt.Sprint("n", nodeID-1), newFaultyDisk()), http.StatusOK)
-			for _, partition := range c.listDataPartitions() {
-				_, err := c.admin.MovePartition(t.Context(), partition.ID, nodeID-3, nodeID)
+			c.WaitForReadiness(c.AddNode(fmt.Sprint("n", nodeID-1), virtualcluster.NewDisk()), http.StatusOK)
+			for _, partition := range c.ListDataPartitions() {
+				_, err := c.Admin.MovePartition(t.Context(), partition.ID, nodeID-3, nodeID)
 				require.NoError(t, err)
 			}
 			require.Equal(t, expected, c.readCut(cut.ID))
 		}
-		require.NoError(t, c.nodes[0].stop())
+		require.NoError(t, c.Nodes[0].Stop())
 		time.Sleep(time.Minute) // The former replicas' files are rewritten.
 
-		store := c.newStore()
+		store := c.NewStore()
 		actual, err := scanValues(t.Context(), store, kvclient.ScanOptions{Cut: cut.ID, PageRecords: 1})
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
@@ -90,10 +91,10 @@ func TestCutServesWithoutTheController(t *testing.T) {
 		expected := c.readCut("")
 		cut := c.createCut(kvclient.CutOptions{})
 		c.replaceRecords()
-		require.NoError(t, c.nodes[0].stop())
-		require.NoError(t, c.nodes[1].stop())
+		require.NoError(t, c.Nodes[0].Stop())
+		require.NoError(t, c.Nodes[1].Stop())
 		require.Equal(t, expected, c.readCut(cut.ID))
-		_, err := c.store.CreateCut(t.Context(), kvclient.CutOptions{})
+		_, err := c.Store.CreateCut(t.Context(), kvclient.CutOptions{})
 		require.ErrorIs(t, err, kvclient.ErrCutUnavailable)
 		require.True(t, kvclient.IsRetryable(err))
 	})
@@ -106,11 +107,11 @@ func TestRollingRestartLosesACut(t *testing.T) {
 		cut := c.createCut(kvclient.CutOptions{})
 		c.replaceRecords()
 		time.Sleep(time.Second)
-		for _, node := range c.nodes[:2] {
-			c.restart(node)
+		for _, node := range c.Nodes[:2] {
+			c.Restart(node)
 			require.Equal(t, expected, c.readCut(cut.ID))
 		}
-		c.restart(c.nodes[2])
+		c.Restart(c.Nodes[2])
 		c.requireCutLost(cut.ID)
 		require.Equal(t, c.readCut(""), c.readCut(c.createCut(kvclient.CutOptions{}).ID))
 	})
@@ -119,18 +120,18 @@ func TestRollingRestartLosesACut(t *testing.T) {
 func TestUnavailablePartitionPreventsACutWithoutAPause(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCutCluster(t, 7, 14)
-		status, err := c.admin.GetStatus(t.Context())
+		status, err := c.Admin.GetStatus(t.Context())
 		require.NoError(t, err)
 		isOutsideSystem := func(nodeID uint64) bool { return !slices.Contains(status.SystemPartition.Replicas, nodeID) }
 		index := slices.IndexFunc(status.Partitions, func(p admin.Partition) bool { return slices.ContainsFunc(p.Replicas, isOutsideSystem) })
 		voters := status.Partitions[index].Replicas
 		first := slices.IndexFunc(voters, isOutsideSystem)
 		for _, nodeID := range []uint64{max(voters[first], voters[(first+1)%3]), min(voters[first], voters[(first+1)%3])} {
-			require.NoError(t, c.nodes[nodeID-1].stop())
-			c.nodes = slices.Delete(c.nodes, int(nodeID-1), int(nodeID))
+			require.NoError(t, c.Nodes[nodeID-1].Stop())
+			c.Nodes = slices.Delete(c.Nodes, int(nodeID-1), int(nodeID))
 		}
 		time.Sleep(5 * time.Second)
-		_, err = c.store.CreateCut(t.Context(), kvclient.CutOptions{})
+		_, err = c.Store.CreateCut(t.Context(), kvclient.CutOptions{})
 		require.ErrorIs(t, err, kvclient.ErrCutUnavailable)
 		require.ErrorContains(t, err, "has no leader")
 		require.Zero(t, c.sumMetric("telwick_cut_pause_duration_seconds_count"))
@@ -141,9 +142,9 @@ func TestUnavailablePartitionPreventsACutWithoutAPause(t *testing.T) {
 func TestCutSucceedsWhileLeadershipsKeepMoving(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCutCluster(t, 5, 40)
-		partitions, expected := c.listDataPartitions(), c.readCut("")
-		c.network.SetConditions(simnet.Conditions{MinDelay: 2 * time.Millisecond, MaxDelay: 5 * time.Millisecond})
-		pool := wire.NewPool(&wire.Dialer{Network: c.network.StartHost("balancer")})
+		partitions, expected := c.ListDataPartitions(), c.readCut("")
+		c.Network.SetConditions(simnet.Conditions{MinDelay: 2 * time.Millisecond, MaxDelay: 5 * time.Millisecond})
+		pool := wire.NewPool(&wire.Dialer{Network: c.Network.StartHost("balancer")})
 		defer pool.Close()
 		var transfers sync.WaitGroup
 		defer transfers.Wait()
@@ -154,7 +155,7 @@ func TestCutSucceedsWhileLeadershipsKeepMoving(t *testing.T) {
 				for step := 0; wakeup.Sleep(ctx, time.Duration(100+index)*time.Millisecond) == nil; step++ {
 					from, to := partition.Replicas[step%3], partition.Replicas[(step+1)%3]
 					request := &pb.TransferLeaderRequest{PartitionId: partition.ID, NodeId: to}
-					_, _ = wire.MethodTransferLeader.Call(ctx, pool, wire.Target{Address: c.nodes[from-1].config.Listen}, request) // Another node may lead.
+					_, _ = wire.MethodTransferLeader.Call(ctx, pool, wire.Target{Address: c.Nodes[from-1].Config.Listen}, request) // Another node may lead.
 				}
 			})
 		}
@@ -162,7 +163,7 @@ func TestCutSucceedsWhileLeadershipsKeepMoving(t *testing.T) {
 		electionCount, startTime := c.sumMetric("telwick_elections_won_total"), time.Now()
 		for range 5 {
 			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-			cut, err := c.store.CreateCut(ctx, kvclient.CutOptions{})
+			cut, err := c.Store.CreateCut(ctx, kvclient.CutOptions{})
 			cancel()
 			require.NoError(t, err)
 			require.Equal(t, expected, c.readCut(cut.ID))
@@ -174,24 +175,14 @@ func TestCutSucceedsWhileLeadershipsKeepMoving(t *testing.T) {
 func TestNewControllerTellsTheNodesOfADeletion(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCutCluster(t, 4, 8)
-		cut, system := c.createCut(kvclient.CutOptions{}), c.getStatusAfter(0).SystemPartition
+		cut, system := c.createCut(kvclient.CutOptions{}), c.GetStatusAfter(0).SystemPartition
 		absentIndex := int(1+2+3+4-system.Replicas[0]-system.Replicas[1]-system.Replicas[2]) - 1
 		c.isolateHost(absentIndex)
 		time.Sleep(10 * time.Second)
-		require.NoError(t, c.store.DeleteCut(t.Context(), cut.ID))
-		c.restart(c.nodes[system.Leader-1])
-		c.network.Heal()
+		require.NoError(t, c.Store.DeleteCut(t.Context(), cut.ID))
+		c.Restart(c.Nodes[system.Leader-1])
+		c.Network.Heal()
 		time.Sleep(20 * time.Second)
 		require.Zero(t, c.sumMetric("telwick_cut_pins"))
-	})
-}
-
-func TestLeaderWithAnOutdatedLogMakesNoCut(t *testing.T) {
-	runRecoveryCluster(t, 7, func(c *recoveryCluster) {
-		c.restoreVotersAcrossSplit()
-		c.waitForOutdatedLog()
-		_, err := c.store.CreateCut(c.Context(), kvclient.CutOptions{})
-		require.ErrorIs(c, err, kvclient.ErrCutUnavailable)
-		require.ErrorContains(c, err, "has no leader")
 	})
 }

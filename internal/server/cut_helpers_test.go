@@ -13,18 +13,18 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/server"
+	"github.com/telwick/telwick/test/virtualcluster"
 )
 
 // startCutCluster returns a cluster that can make cuts, and moves no replica by itself.
 func startCutCluster(t *testing.T, nodeCount, partitionCount int, options ...func(*server.Config)) *testCluster {
 	c := startClusterOfSize(t, nodeCount, partitionCount, options...)
-	require.NoError(t, c.admin.SetSetting(t.Context(), "balancer", "off"))
-	c.waitUntil("the cluster has feature level 2", func() bool {
-		_, err := c.store.GetCut(t.Context(), "0123456789abcdef")
+	require.NoError(t, c.Admin.SetSetting(t.Context(), "balancer", "off"))
+	c.WaitUntil("the cluster has feature level 2", func() bool {
+		_, err := c.Store.GetCut(t.Context(), "0123456789abcdef")
 		return pb.GetCutFailure(err) == pb.CutFailure_CUT_FAILURE_LOST
 	})
 	return c
@@ -32,21 +32,9 @@ func startCutCluster(t *testing.T, nodeCount, partitionCount int, options ...fun
 
 func (c *testCluster) createCut(options kvclient.CutOptions) kvclient.Cut {
 	c.Helper()
-	cut, err := c.store.CreateCut(c.Context(), options)
+	cut, err := c.Store.CreateCut(c.Context(), options)
 	require.NoError(c, err)
 	return cut
-}
-
-// newStore returns a client that knows nothing of any cut.
-func (c *testCluster) newStore() *kvclient.Client {
-	var endpoints []string
-	for _, node := range c.nodes {
-		endpoints = append(endpoints, node.config.Listen)
-	}
-	store, err := kvclient.New(kvclient.Config{Endpoints: endpoints, Network: c.network.StartHost(fmt.Sprint("reader", time.Now().UnixNano()))})
-	require.NoError(c, err)
-	c.Cleanup(func() { _ = store.Close() })
-	return store
 }
 
 func scanValues(ctx context.Context, store *kvclient.Client, options kvclient.ScanOptions) (map[string]string, error) {
@@ -63,34 +51,34 @@ func scanValues(ctx context.Context, store *kvclient.Client, options kvclient.Sc
 // readCut returns the live records if cutID is "".
 func (c *testCluster) readCut(cutID string) map[string]string {
 	c.Helper()
-	values, err := scanValues(c.Context(), c.store, kvclient.ScanOptions{Cut: cutID, PageRecords: 7})
+	values, err := scanValues(c.Context(), c.Store, kvclient.ScanOptions{Cut: cutID, PageRecords: 7})
 	require.NoError(c, err)
 	return values
 }
 
 func (c *testCluster) requireCutLost(cutID string) {
 	c.Helper()
-	_, err := scanValues(c.Context(), c.store, kvclient.ScanOptions{Cut: cutID})
+	_, err := scanValues(c.Context(), c.Store, kvclient.ScanOptions{Cut: cutID})
 	require.ErrorIs(c, err, kvclient.ErrCutLost)
 	require.False(c, kvclient.IsRetryable(err))
 }
 
 // replaceRecords deletes half of the first records, overwrites the others, and adds new ones.
 func (c *testCluster) replaceRecords() {
-	for i := range recordCount {
+	for i := range virtualcluster.RecordCount {
 		key := fmt.Append(nil, "key", i)
 		if i%2 == 0 {
-			require.NoError(c, c.store.Delete(c.Context(), key))
+			require.NoError(c, c.Store.Delete(c.Context(), key))
 			key = fmt.Append(nil, "later", i)
 		}
-		_, err := c.store.Put(c.Context(), key, []byte("later"))
+		_, err := c.Store.Put(c.Context(), key, []byte("later"))
 		require.NoError(c, err)
 	}
 }
 
-func (c *testCluster) readMetric(node *testNode, name string) float64 {
+func (c *testCluster) readMetric(node *virtualcluster.Node, name string) float64 {
 	c.Helper()
-	_, metrics := c.send(node, http.MethodGet, "/metrics")
+	_, metrics := c.Send(node, http.MethodGet, "/metrics")
 	match := regexp.MustCompile(`(?m)^` + name + ` (\S+)$`).FindStringSubmatch(metrics)
 	require.NotNil(c, match, "the node has no metric %s", name)
 	value, err := strconv.ParseFloat(match[1], 64)
@@ -100,23 +88,10 @@ func (c *testCluster) readMetric(node *testNode, name string) float64 {
 
 func (c *testCluster) sumMetric(name string) (sum float64) {
 	c.Helper()
-	for _, node := range c.nodes {
+	for _, node := range c.Nodes {
 		sum += c.readMetric(node, name)
 	}
 	return sum
-}
-
-func (c *testCluster) restart(node *testNode) {
-	require.NoError(c, node.stop())
-	node.start()
-	c.waitForReadiness(node, http.StatusOK)
-}
-
-// listDataPartitions returns the partitions in order.
-func (c *testCluster) listDataPartitions() []admin.Partition {
-	partitions, err := c.admin.ListPartitions(c.Context())
-	require.NoError(c, err)
-	return slices.DeleteFunc(partitions, func(partition admin.Partition) bool { return partition.ID == pb.SystemPartitionID })
 }
 
 // movers are records that keep moving: each puts its next key, and then deletes its previous one.
@@ -140,14 +115,14 @@ func (c *testCluster) startPacedMovers(count int, interval time.Duration) *mover
 	c.Cleanup(m.stop)
 	for mover := range count {
 		formatKey := func(step int) []byte { return fmt.Appendf(nil, "mover/%d/%d", mover, step) }
-		_, err := c.store.Put(ctx, formatKey(0), nil)
+		_, err := c.Store.Put(ctx, formatKey(0), nil)
 		require.NoError(c, err)
 		running.Go(func() {
 			for step := 1; ; step++ {
 				startTime := time.Now()
-				_, err := c.store.Put(ctx, formatKey(step), nil)
+				_, err := c.Store.Put(ctx, formatKey(step), nil)
 				m.maxLatencies[mover] = max(m.maxLatencies[mover], time.Since(startTime))
-				if err != nil || c.store.Delete(ctx, formatKey(step-1)) != nil {
+				if err != nil || c.Store.Delete(ctx, formatKey(step-1)) != nil {
 					return
 				}
 				time.Sleep(interval)

@@ -17,6 +17,7 @@ import (
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/server"
+	"github.com/telwick/telwick/test/virtualcluster"
 )
 
 // stepDelays delays the node at index nodeIndex at a point.
@@ -50,7 +51,7 @@ func TestNodeThatFreezesInAPauseDelaysOtherWritesBriefly(t *testing.T) {
 		delays.set(3, testhook.BeforeCutPause, 5*time.Second)
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
 		defer cancel()
-		_, err := c.store.CreateCut(ctx, kvclient.CutOptions{})
+		_, err := c.Store.CreateCut(ctx, kvclient.CutOptions{})
 		require.ErrorIs(t, err, kvclient.ErrCutUnavailable)
 		delays.set(3, testhook.BeforeCutPause, 0)
 		time.Sleep(500 * time.Millisecond)
@@ -79,12 +80,12 @@ func TestSlowNodePausesFirstAndAlone(t *testing.T) {
 		const delay = 30 * time.Millisecond
 		var delays stepDelays
 		c := startCutCluster(t, 4, 8, delays.configure)
-		status, err := c.admin.GetStatus(t.Context())
+		status, err := c.Admin.GetStatus(t.Context())
 		require.NoError(t, err)
 		slowIndex := status.SystemPartition.Leader % 4
 		delays.set(int64(slowIndex), testhook.BeforeCutStep, delay)
 		c.createCut(kvclient.CutOptions{})
-		for index, node := range c.nodes {
+		for index, node := range c.Nodes {
 			if seconds := c.readMetric(node, "telwick_cut_pause_duration_seconds_sum"); index == int(slowIndex) {
 				require.GreaterOrEqual(t, seconds, delay.Seconds())
 			} else {
@@ -111,11 +112,11 @@ func TestPausesTakeASmallShareOfTheTime(t *testing.T) {
 				var pausedSeconds float64
 				// The first round uses up the burst.
 				for _, length := range []time.Duration{20 * time.Second, duration} {
-					pausedSeconds = -c.readMetric(c.nodes[0], "telwick_cut_pause_duration_seconds_sum")
+					pausedSeconds = -c.readMetric(c.Nodes[0], "telwick_cut_pause_duration_seconds_sum")
 					for startTime := time.Now(); time.Since(startTime) < length; {
 						c.createCut(test.options)
 					}
-					pausedSeconds += c.readMetric(c.nodes[0], "telwick_cut_pause_duration_seconds_sum")
+					pausedSeconds += c.readMetric(c.Nodes[0], "telwick_cut_pause_duration_seconds_sum")
 				}
 				require.InDelta(t, 0.75*test.maxShare, pausedSeconds/duration.Seconds(), 0.25*test.maxShare)
 			})
@@ -130,9 +131,9 @@ func TestNumberOfCutsIsBounded(t *testing.T) {
 		for range 256 {
 			last = c.createCut(kvclient.CutOptions{})
 		}
-		_, err := c.store.CreateCut(t.Context(), kvclient.CutOptions{})
+		_, err := c.Store.CreateCut(t.Context(), kvclient.CutOptions{})
 		require.ErrorIs(t, err, kvclient.ErrNoRoomForCut)
-		require.NoError(t, c.store.DeleteCut(t.Context(), last.ID))
+		require.NoError(t, c.Store.DeleteCut(t.Context(), last.ID))
 		c.createCut(kvclient.CutOptions{})
 	})
 }
@@ -162,7 +163,7 @@ func (c *testCluster) putRandomValues(size int) {
 	for i := range size / valueSize {
 		value := make([]byte, valueSize)
 		_, _ = rand.Read(value)
-		_, err := c.store.Put(c.Context(), fmt.Append(nil, "random", i), value)
+		_, err := c.Store.Put(c.Context(), fmt.Append(nil, "random", i), value)
 		require.NoError(c, err)
 		time.Sleep(50 * time.Millisecond)
 	}
@@ -174,10 +175,10 @@ func TestCutNeverMakesAPutFail(t *testing.T) {
 		c := startCutCluster(t, 3, 2, func(config *server.Config) { config.FS = measuredDisk{config.FS, diskSize} })
 		c.putRandomValues(dataSize)
 		time.Sleep(2 * time.Minute)
-		_, err := c.store.CreateCut(t.Context(), kvclient.CutOptions{})
+		_, err := c.Store.CreateCut(t.Context(), kvclient.CutOptions{})
 		require.ErrorIs(t, err, kvclient.ErrNoRoomForCut)
 		require.ErrorContains(t, err, "copies of its store")
-		status, body := c.send(c.nodes[0], http.MethodPost, "/v1/cuts")
+		status, body := c.Send(c.Nodes[0], http.MethodPost, "/v1/cuts")
 		require.Equal(t, http.StatusServiceUnavailable, status)
 		require.Contains(t, body, `"code":"disk_full"`)
 
@@ -185,15 +186,15 @@ func TestCutNeverMakesAPutFail(t *testing.T) {
 		c.putRandomValues(dataSize / 10)
 		time.Sleep(time.Minute)
 		require.Equal(t, expected, c.readCut(cut.ID))
-		node := c.getStatusAfter(0).Nodes[0]
+		node := c.GetStatusAfter(0).Nodes[0]
 		require.Positive(t, node.PinnedBytes)
-		require.InDelta(t, c.readMetric(c.nodes[0], "telwick_disk_free_bytes")+float64(node.PinnedBytes), node.DiskFreeBytes, 100_000)
+		require.InDelta(t, c.readMetric(c.Nodes[0], "telwick_disk_free_bytes")+float64(node.PinnedBytes), node.DiskFreeBytes, 100_000)
 
 		c.putRandomValues(dataSize)
 		time.Sleep(time.Minute)
 		c.requireCutLost(cut.ID)
 		require.EqualValues(t, 3, c.sumMetric("telwick_cut_evictions_total"))
-		_, metrics := c.send(c.nodes[0], http.MethodGet, "/metrics")
+		_, metrics := c.Send(c.Nodes[0], http.MethodGet, "/metrics")
 		require.NotContains(t, metrics, `telwick_request_errors_total{code="disk_full"}`)
 	})
 }
@@ -204,13 +205,13 @@ func TestDamagedPinLeavesTheReplicaInService(t *testing.T) {
 		c := startCutCluster(t, 3, 1)
 		c.putRandomValues(500_000)
 		time.Sleep(2 * time.Minute)
-		leader := c.nodes[c.listDataPartitions()[0].Leader-1]
-		expected, cut, pinnedNames := c.readCut(""), c.createCut(kvclient.CutOptions{}), listNames(t, leader.disk, blockDirectory, "")
+		leader := c.Nodes[c.ListDataPartitions()[0].Leader-1]
+		expected, cut, pinnedNames := c.readCut(""), c.createCut(kvclient.CutOptions{}), virtualcluster.ListNames(t, leader.Disk, blockDirectory, "")
 		c.putRandomValues(500_000)
 		time.Sleep(2 * time.Minute)
 		for _, name := range pinnedNames {
-			if info, err := leader.disk.Stat(blockDirectory + "/" + name); err == nil && info.Size() > 100_000 {
-				file, err := leader.disk.OpenReadWrite(blockDirectory+"/"+name, vfs.WriteCategoryUnspecified)
+			if info, err := leader.Disk.Stat(blockDirectory + "/" + name); err == nil && info.Size() > 100_000 {
+				file, err := leader.Disk.OpenReadWrite(blockDirectory+"/"+name, vfs.WriteCategoryUnspecified)
 				require.NoError(t, err)
 				_, err = file.WriteAt(make([]byte, 64), 70_000)
 				require.NoError(t, err)
@@ -230,21 +231,21 @@ func TestDeletedValueLeavesEveryDiskWithinPurgeAfterBesideCuts(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				const purgeAfter = 60 * time.Second
 				c := startCutCluster(t, 3, 2)
-				require.NoError(t, c.admin.SetSetting(t.Context(), "purge-after", purgeAfter.String()))
-				require.NoError(t, c.admin.SetSetting(t.Context(), "max-cut-age", maxCutAge))
+				require.NoError(t, c.Admin.SetSetting(t.Context(), "purge-after", purgeAfter.String()))
+				require.NoError(t, c.Admin.SetSetting(t.Context(), "max-cut-age", maxCutAge))
 				for round := range 5 {
-					values := c.putTraceableValues()
+					values := c.PutTraceableValues()
 					time.Sleep(time.Duration(round) * purgeAfter / 7)
 					earlier := c.createCut(kvclient.CutOptions{})
 					for i := range values {
-						require.NoError(t, c.store.Delete(t.Context(), formatTraceableKey(i)))
+						require.NoError(t, c.Store.Delete(t.Context(), virtualcluster.FormatTraceableKey(i)))
 					}
-					require.Contains(t, c.readCut(earlier.ID), string(formatTraceableKey(0)))
+					require.Contains(t, c.readCut(earlier.ID), string(virtualcluster.FormatTraceableKey(0)))
 					// Each later cut holds whatever files still have the values.
 					for deadline := time.Now().Add(purgeAfter); time.Now().Before(deadline); time.Sleep(min(2*time.Second, time.Until(deadline))) {
 						c.createCut(kvclient.CutOptions{})
 					}
-					for _, node := range c.nodes {
+					for _, node := range c.Nodes {
 						require.Zero(t, c.countStoredValues(node, values), "round %d", round)
 					}
 				}
@@ -256,10 +257,10 @@ func TestDeletedValueLeavesEveryDiskWithinPurgeAfterBesideCuts(t *testing.T) {
 func TestDecommissionErasesThePinsOfItsNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCutCluster(t, 4, 4)
-		values := c.putTraceableValues()
+		values := c.PutTraceableValues()
 		expected, cut := c.readCut(""), c.createCut(kvclient.CutOptions{})
-		require.NoError(t, c.admin.Decommission(t.Context(), 4, nil))
-		require.Zero(t, c.countStoredValues(c.nodes[3], values))
+		require.NoError(t, c.Admin.Decommission(t.Context(), 4, nil))
+		require.Zero(t, c.countStoredValues(c.Nodes[3], values))
 		require.Equal(t, expected, c.readCut(cut.ID))
 	})
 }
@@ -267,11 +268,11 @@ func TestDecommissionErasesThePinsOfItsNode(t *testing.T) {
 func TestCutOutlastsTheDeletionOfEveryRecord(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCutCluster(t, 3, 2)
-		c.putTraceableValues()
+		c.PutTraceableValues()
 		time.Sleep(time.Minute)
 		expected, cut := c.readCut(""), c.createCut(kvclient.CutOptions{})
 		for key := range expected {
-			require.NoError(t, c.store.Delete(t.Context(), []byte(key)))
+			require.NoError(t, c.Store.Delete(t.Context(), []byte(key)))
 		}
 		time.Sleep(3 * time.Minute)
 		require.Equal(t, expected, c.readCut(cut.ID))

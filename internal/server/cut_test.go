@@ -30,14 +30,14 @@ func TestCutKeepsItsStateUntilItIsDeleted(t *testing.T) {
 		c.replaceRecords()
 		require.Equal(t, expected, c.readCut(cut.ID))
 		require.NotEqual(t, expected, c.readCut(""))
-		listed, err := c.store.ListCuts(t.Context())
+		listed, err := c.Store.ListCuts(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, []kvclient.Cut{cut}, listed)
 
-		require.NoError(t, c.store.DeleteCut(t.Context(), cut.ID))
+		require.NoError(t, c.Store.DeleteCut(t.Context(), cut.ID))
 		c.requireCutLost(cut.ID)
-		require.NoError(t, c.store.DeleteCut(t.Context(), cut.ID))
-		_, err = c.store.RenewCut(t.Context(), cut.ID, time.Hour)
+		require.NoError(t, c.Store.DeleteCut(t.Context(), cut.ID))
+		_, err = c.Store.RenewCut(t.Context(), cut.ID, time.Hour)
 		require.ErrorIs(t, err, kvclient.ErrCutLost)
 		time.Sleep(2 * time.Second)
 		require.Zero(t, c.sumMetric("telwick_cut_pins"))
@@ -67,7 +67,7 @@ func TestConcurrentCutsSharePauses(t *testing.T) {
 		for i := range cuts {
 			callers.Go(func() {
 				var err error
-				cuts[i], err = c.store.CreateCut(t.Context(), kvclient.CutOptions{})
+				cuts[i], err = c.Store.CreateCut(t.Context(), kvclient.CutOptions{})
 				assert.NoError(t, err)
 			})
 		}
@@ -75,7 +75,7 @@ func TestConcurrentCutsSharePauses(t *testing.T) {
 		require.LessOrEqual(t, c.sumMetric("telwick_cut_pause_duration_seconds_count"), 3.0*3)
 		c.replaceRecords()
 		for _, cut := range cuts[1:] {
-			require.NoError(t, c.store.DeleteCut(t.Context(), cut.ID))
+			require.NoError(t, c.Store.DeleteCut(t.Context(), cut.ID))
 		}
 		time.Sleep(2 * time.Second)
 		require.Equal(t, expected, c.readCut(cuts[0].ID))
@@ -86,15 +86,15 @@ func TestConcurrentCutsSharePauses(t *testing.T) {
 func TestCutExpiresUnlessItIsRenewed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCutCluster(t, 3, 2)
-		require.NoError(t, c.admin.SetSetting(t.Context(), "max-cut-age", "100s"))
+		require.NoError(t, c.Admin.SetSetting(t.Context(), "max-cut-age", "100s"))
 		expected := c.readCut("")
 		abandoned, kept := c.createCut(kvclient.CutOptions{TTL: 6 * time.Second}), c.createCut(kvclient.CutOptions{TTL: 6 * time.Second})
-		defer c.store.KeepCut(t.Context(), kept.ID, 6*time.Second)()
+		defer c.Store.KeepCut(t.Context(), kept.ID, 6*time.Second)()
 		time.Sleep(7 * time.Second)
 		c.requireCutLost(abandoned.ID)
 		time.Sleep(90 * time.Second)
 		require.Equal(t, expected, c.readCut(kept.ID))
-		renewed, err := c.store.RenewCut(t.Context(), kept.ID, time.Hour)
+		renewed, err := c.Store.RenewCut(t.Context(), kept.ID, time.Hour)
 		require.NoError(t, err)
 		require.Equal(t, 100*time.Second, renewed.Expires.Sub(kept.Time))
 		time.Sleep(5 * time.Second)
@@ -107,20 +107,20 @@ func TestReleasedIntervalsLoseTheirPins(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCutCluster(t, 3, 4)
 		first, second := position.Segment(0, 2), position.Segment(1, 2)
-		expected, err := scanValues(t.Context(), c.store, kvclient.ScanOptions{Interval: &second})
+		expected, err := scanValues(t.Context(), c.Store, kvclient.ScanOptions{Interval: &second})
 		require.NoError(t, err)
 		cut := c.createCut(kvclient.CutOptions{})
 		c.replaceRecords()
-		require.NoError(t, c.store.ReleaseCutIntervals(t.Context(), cut.ID, first))
+		require.NoError(t, c.Store.ReleaseCutIntervals(t.Context(), cut.ID, first))
 		time.Sleep(2 * time.Second)
 		require.EqualValues(t, 2*3, c.sumMetric("telwick_cut_pins"))
 		c.requireCutLost(cut.ID)
-		actual, err := scanValues(t.Context(), c.store, kvclient.ScanOptions{Interval: &second, Cut: cut.ID})
+		actual, err := scanValues(t.Context(), c.Store, kvclient.ScanOptions{Interval: &second, Cut: cut.ID})
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 
-		require.NoError(t, c.store.ReleaseCutIntervals(t.Context(), cut.ID, second))
-		_, err = c.store.GetCut(t.Context(), cut.ID)
+		require.NoError(t, c.Store.ReleaseCutIntervals(t.Context(), cut.ID, second))
+		_, err = c.Store.GetCut(t.Context(), cut.ID)
 		require.ErrorIs(t, err, kvclient.ErrCutLost)
 	})
 }
@@ -129,17 +129,17 @@ func TestCutOfATagPausesOnlyItsLeader(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCutCluster(t, 5, 10)
 		prefix := []byte("{user}/")
-		_, err := c.store.Put(t.Context(), []byte("{user}/a"), []byte("earlier"))
+		_, err := c.Store.Put(t.Context(), []byte("{user}/a"), []byte("earlier"))
 		require.NoError(t, err)
 		cut := c.createCut(kvclient.CutOptions{Prefix: prefix})
-		require.NoError(t, c.store.Delete(t.Context(), []byte("{user}/a")))
+		require.NoError(t, c.Store.Delete(t.Context(), []byte("{user}/a")))
 		time.Sleep(time.Second)
 		require.EqualValues(t, 1, c.sumMetric("telwick_cut_pause_duration_seconds_count"))
 		require.EqualValues(t, 3, c.sumMetric("telwick_cut_pins"))
-		actual, err := scanValues(t.Context(), c.store, kvclient.ScanOptions{Prefix: prefix, Cut: cut.ID})
+		actual, err := scanValues(t.Context(), c.Store, kvclient.ScanOptions{Prefix: prefix, Cut: cut.ID})
 		require.NoError(t, err)
 		require.Equal(t, map[string]string{"{user}/a": "earlier"}, actual)
-		_, err = scanValues(t.Context(), c.store, kvclient.ScanOptions{Cut: cut.ID})
+		_, err = scanValues(t.Context(), c.Store, kvclient.ScanOptions{Cut: cut.ID})
 		require.ErrorIs(t, err, kvclient.ErrInvalidArgument)
 	})
 }
@@ -157,7 +157,7 @@ func TestChangesBetweenSharedCutsComeFromTheRecentKeys(t *testing.T) {
 				mutations = append(mutations, kvclient.Mutation{Key: fmt.Appendf(nil, "%060d", i), Value: fmt.Append(nil, round)})
 			}
 			for chunk := range slices.Chunk(mutations, 20) {
-				_, err := c.store.Batch(t.Context(), chunk)
+				_, err := c.Store.Batch(t.Context(), chunk)
 				require.NoError(t, err)
 			}
 			cuts, states = append(cuts, c.createCut(shared)), append(states, c.readCut(""))
@@ -167,7 +167,7 @@ func TestChangesBetweenSharedCutsComeFromTheRecentKeys(t *testing.T) {
 			}
 			time.Sleep(5 * time.Second)
 		}
-		listed, err := c.store.ListCuts(t.Context())
+		listed, err := c.Store.ListCuts(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, cuts[2:], listed)
 		// A follower that is behind has the same fast path.
@@ -179,13 +179,13 @@ func TestChangesBetweenSharedCutsComeFromTheRecentKeys(t *testing.T) {
 func (c *testCluster) requireChangesBetween(earlier, later kvclient.Cut, earlierState, laterState map[string]string) {
 	c.Helper()
 	var since watermark.Collector
-	for p, err := range c.store.ScanPages(c.Context(), kvclient.ScanOptions{Cut: earlier.ID}) {
+	for p, err := range c.Store.ScanPages(c.Context(), kvclient.ScanOptions{Cut: earlier.ID}) {
 		require.NoError(c, err)
 		since.Add(p.Interval, p.Watermark)
 	}
 	actual := maps.Clone(earlierState)
 	options := kvclient.ParallelOptions{ScanOptions: kvclient.ScanOptions{Cut: later.ID}, Workers: 1}
-	_, err := c.store.ScanChanges(c.Context(), options, since.ListMarks(), func(_ context.Context, p *kvclient.Page) error {
+	_, err := c.Store.ScanChanges(c.Context(), options, since.ListMarks(), func(_ context.Context, p *kvclient.Page) error {
 		assert.Equal(c, page.ProofDeletedKeys, p.Deletions.Proof)
 		for _, key := range p.Deletions.Keys {
 			delete(actual, string(key))
@@ -205,11 +205,11 @@ func TestClusterBelowLevel2HasNoCuts(t *testing.T) {
 			config.Hooks = &testhook.Hooks{MaxFeatureLevel: func() uint32 { return 1 }}
 		})
 		time.Sleep(10 * time.Second)
-		_, err := c.store.CreateCut(t.Context(), kvclient.CutOptions{})
+		_, err := c.Store.CreateCut(t.Context(), kvclient.CutOptions{})
 		require.ErrorIs(t, err, kvclient.ErrCutsUnsupported)
-		_, err = scanValues(t.Context(), c.store, kvclient.ScanOptions{Cut: "0123456789abcdef"})
+		_, err = scanValues(t.Context(), c.Store, kvclient.ScanOptions{Cut: "0123456789abcdef"})
 		require.ErrorIs(t, err, kvclient.ErrCutsUnsupported)
-		listed, err := c.store.ListCuts(t.Context())
+		listed, err := c.Store.ListCuts(t.Context())
 		require.NoError(t, err)
 		require.Empty(t, listed)
 	})

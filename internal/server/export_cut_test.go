@@ -24,6 +24,7 @@ import (
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/internal/server"
 	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/test/virtualcluster"
 )
 
 // nearlyFullDisk has only a little more free space than pins must leave.
@@ -77,23 +78,23 @@ func TestFortyExportsAreCutsOnDisksWithoutRoomForALongOne(t *testing.T) {
 		for index := range largeRecordCount {
 			value := make([]byte, 20<<10)
 			rand.Read(value)
-			_, err := c.store.Put(t.Context(), fmt.Append(nil, "large", index), value)
+			_, err := c.Store.Put(t.Context(), fmt.Append(nil, "large", index), value)
 			require.NoError(t, err)
 		}
 		time.Sleep(time.Minute)
-		_, err := c.store.CreateCut(t.Context(), kvclient.CutOptions{})
+		_, err := c.Store.CreateCut(t.Context(), kvclient.CutOptions{})
 		require.ErrorIs(t, err, kvclient.ErrNoRoomForCut)
 
 		movers := c.startMovers(2)
 		var exports errgroup.Group
 		for index := range 40 {
-			store, format := c.newStore(), []archive.Format{archive.FormatNative, archive.FormatJSONLines}[index%2]
+			store, format := c.NewStore(), []archive.Format{archive.FormatNative, archive.FormatJSONLines}[index%2]
 			exports.Go(func() error {
 				export, values, err := runExport(t.Context(), store, t.TempDir(), newExportOptions(format, 100))
 				if err == nil {
 					assert.True(t, export.IsConsistent)
 					assert.Equal(t, format == archive.FormatNative, len(export.UpdateFiles) > 0)
-					assert.GreaterOrEqual(t, len(values), recordCount+largeRecordCount+2)
+					assert.GreaterOrEqual(t, len(values), virtualcluster.RecordCount+largeRecordCount+2)
 					movers.requireConsistent(t, values)
 				}
 				return err
@@ -102,7 +103,7 @@ func TestFortyExportsAreCutsOnDisksWithoutRoomForALongOne(t *testing.T) {
 		}
 		require.NoError(t, exports.Wait())
 		movers.stop()
-		cuts, err := c.store.ListCuts(t.Context())
+		cuts, err := c.Store.ListCuts(t.Context())
 		require.NoError(t, err)
 		assert.Empty(t, cuts)
 	})
@@ -112,20 +113,20 @@ func TestExportFailsAndNamesTheCauseIfNoCutFits(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCutCluster(t, 3, 2)
 		var lastCut kvclient.Cut
-		for cut, err := (kvclient.Cut{}), error(nil); !errors.Is(err, kvclient.ErrNoRoomForCut); cut, err = c.store.CreateCut(t.Context(), kvclient.CutOptions{}) {
+		for cut, err := (kvclient.Cut{}), error(nil); !errors.Is(err, kvclient.ErrNoRoomForCut); cut, err = c.Store.CreateCut(t.Context(), kvclient.CutOptions{}) {
 			require.NoError(t, err)
 			lastCut = cut
 		}
 		locations := map[archive.Format]string{archive.FormatNative: t.TempDir(), archive.FormatJSONLines: t.TempDir()}
 		for format, location := range locations {
-			_, _, err := runExport(t.Context(), c.store, location, newExportOptions(format, 0))
+			_, _, err := runExport(t.Context(), c.Store, location, newExportOptions(format, 0))
 			require.Error(t, err)
 			assert.Regexp(t, "the limit of 256 cuts.*\n--allow-inconsistent", err.Error())
 		}
 		c.replaceRecords()
-		require.NoError(t, c.store.DeleteCut(t.Context(), lastCut.ID))
+		require.NoError(t, c.Store.DeleteCut(t.Context(), lastCut.ID))
 		for format, location := range locations {
-			export, values, err := runExport(t.Context(), c.store, location, newExportOptions(format, 0))
+			export, values, err := runExport(t.Context(), c.Store, location, newExportOptions(format, 0))
 			require.NoError(t, err)
 			assert.True(t, export.IsConsistent)
 			assert.Equal(t, c.readCut(""), values)
@@ -139,17 +140,17 @@ func TestExportRenewsItsCutReleasesWhatItHasStoredAndOutlastsAnExpiry(t *testing
 		c := startCutCluster(t, 3, 8)
 		expected, kept, expired := c.readCut(""), t.TempDir(), t.TempDir()
 		slowOptions := func() exportjob.ExportOptions {
-			return newExportOptions(archive.FormatNative, recordCount/(1.5*cutTTL.Seconds()))
+			return newExportOptions(archive.FormatNative, virtualcluster.RecordCount/(1.5*cutTTL.Seconds()))
 		}
 		interruptedCtx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		_, _, err := runExport(interruptedCtx, c.store, expired, slowOptions())
+		_, _, err := runExport(interruptedCtx, c.Store, expired, slowOptions())
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 
 		var running errgroup.Group
 		startTime := time.Now()
 		running.Go(func() error {
-			export, values, err := runExport(t.Context(), c.newStore(), kept, slowOptions())
+			export, values, err := runExport(t.Context(), c.NewStore(), kept, slowOptions())
 			if err == nil {
 				assert.Empty(t, export.UpdateFiles)
 				assert.Equal(t, expected, values)
@@ -159,14 +160,14 @@ func TestExportRenewsItsCutReleasesWhatItHasStoredAndOutlastsAnExpiry(t *testing
 		time.Sleep(time.Minute)
 		c.replaceRecords()
 		time.Sleep(cutTTL)
-		cuts, err := c.store.ListCuts(t.Context())
+		cuts, err := c.Store.ListCuts(t.Context())
 		require.NoError(t, err)
 		require.Len(t, cuts, 1, "the cut of the interrupted export has expired")
 		c.requireCutLost(cuts[0].ID)
 		require.NoError(t, running.Wait())
 		assert.Greater(t, time.Since(startTime), cutTTL)
 
-		export, values, err := runExport(t.Context(), c.store, expired, newExportOptions(archive.FormatNative, 0))
+		export, values, err := runExport(t.Context(), c.Store, expired, newExportOptions(archive.FormatNative, 0))
 		require.NoError(t, err)
 		assert.NotEmpty(t, export.UpdateFiles)
 		assert.Equal(t, c.readCut(""), values)

@@ -35,19 +35,19 @@ func FuzzPartitionCall(f *testing.F) {
 			c, request := startCluster(t), &pb.Empty{}
 			request.ProtoReflect().SetUnknown(body)
 			method := wire.NewMethod[*pb.Empty, *pb.Empty](1+methodIndex%methodCount, "Fuzzed", wire.RoleAdmin)
-			pool := wire.NewPool(&wire.Dialer{Network: c.nodes[0].config.Network})
+			pool := wire.NewPool(&wire.Dialer{Network: c.Nodes[0].Config.Network})
 			defer pool.Close()
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 			defer cancel()
-			for _, node := range c.nodes {
-				_, _ = method.Call(ctx, pool, wire.Target{Address: node.config.Listen}, request) // Most requests are refused.
+			for _, node := range c.Nodes {
+				_, _ = method.Call(ctx, pool, wire.Target{Address: node.Config.Listen}, request) // Most requests are refused.
 			}
-			report, err := c.admin.CheckCluster(t.Context(), nil)
+			report, err := c.Admin.CheckCluster(t.Context(), nil)
 			require.NoError(t, err)
 			require.Empty(t, report.Differences)
-			for _, node := range c.nodes {
-				require.Empty(t, node.listQuarantined(t))
-				require.NoError(t, node.stop())
+			for _, node := range c.Nodes {
+				require.Empty(t, node.ListQuarantined(t))
+				require.NoError(t, node.Stop())
 			}
 		})
 	})

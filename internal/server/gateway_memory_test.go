@@ -47,45 +47,32 @@ func TestLongBatchLeavesGatewayMemoryForValues(t *testing.T) {
 		defer batch.Wait()
 		batch.Go(func() {
 			// Without a Content-Length, it leases the memory of the largest batch.
-			status, body := c.sendBody(c.nodes[0], http.MethodPost, "/v1/batch", slowReader{strings.NewReader(formatBatch(400_000))})
+			status, body := c.SendBody(c.Nodes[0], http.MethodPost, "/v1/batch", slowReader{strings.NewReader(formatBatch(400_000))})
 			assert.Equal(t, http.StatusOK, status, body)
 		})
 		time.Sleep(time.Second)
-		status, body := c.sendBody(c.nodes[0], http.MethodPut, "/v1/kv/photo", strings.NewReader(strings.Repeat("v", 50_000)))
+		status, body := c.SendBody(c.Nodes[0], http.MethodPut, "/v1/kv/photo", strings.NewReader(strings.Repeat("v", 50_000)))
 		require.Equal(t, http.StatusOK, status, body)
-		status, body = c.send(c.nodes[0], http.MethodGet, "/v1/kv/photo")
+		status, body = c.Send(c.Nodes[0], http.MethodGet, "/v1/kv/photo")
 		require.Equal(t, http.StatusOK, status, body)
 	})
-}
-
-// findTagsByPutStatus returns the tags of a partition with a quorum and of one without, after nodes have stopped.
-func (c *testCluster) findTagsByPutStatus() map[int]string {
-	time.Sleep(10 * time.Second)
-	tagsByStatus := map[int]string{}
-	for i := 0; tagsByStatus[http.StatusOK] == "" || tagsByStatus[http.StatusServiceUnavailable] == ""; i++ {
-		require.Less(c, i, 500, "expected partitions with and without a quorum: %v", tagsByStatus)
-		tag := fmt.Sprintf("{%d}", i)
-		status, _ := c.send(c.nodes[0], http.MethodPut, "/v1/kv/"+tag)
-		tagsByStatus[status] = tag
-	}
-	return tagsByStatus
 }
 
 func TestPartitionWithoutQuorumLeavesGatewayMemoryForOthers(t *testing.T) {
 	for name, send := range map[string]func(c *testCluster, tag string) (int, string){
 		"pages": func(c *testCluster, tag string) (int, string) {
-			return c.send(c.nodes[0], http.MethodGet, "/v1/scan?prefix="+tag)
+			return c.Send(c.Nodes[0], http.MethodGet, "/v1/scan?prefix="+tag)
 		},
 		"puts": func(c *testCluster, tag string) (int, string) {
-			return c.sendBody(c.nodes[0], http.MethodPut, "/v1/kv/"+tag, strings.NewReader(strings.Repeat("v", 1<<20)))
+			return c.SendBody(c.Nodes[0], http.MethodPut, "/v1/kv/"+tag, strings.NewReader(strings.Repeat("v", 1<<20)))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := startClusterOfSize(t, 5, 20)
-				require.NoError(t, c.nodes[3].stop())
-				require.NoError(t, c.nodes[4].stop())
-				tagsByStatus := c.findTagsByPutStatus()
+				require.NoError(t, c.Nodes[3].Stop())
+				require.NoError(t, c.Nodes[4].Stop())
+				tagsByStatus := c.FindTagsByPutStatus()
 				var blocked sync.WaitGroup
 				defer blocked.Wait()
 				for range 16 {
@@ -118,10 +105,10 @@ func (c slowReadConn) Read(buffer []byte) (int, error) {
 func TestSlowGRPCReaderKeepsItsConnection(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, key, expected := startCluster(t), []byte("photo"), bytes.Repeat([]byte("v"), 1<<20)
-		_, err := c.store.Put(t.Context(), key, expected)
+		_, err := c.Store.Put(t.Context(), key, expected)
 		require.NoError(t, err)
-		host := c.network.StartHost("slow-client")
-		store := telwickv1.NewKeyValueClient(c.dialGRPC(c.nodes[0], grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+		host := c.Network.StartHost("slow-client")
+		store := telwickv1.NewKeyValueClient(c.dialGRPC(c.Nodes[0], grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 			conn, err := host.Dial(ctx, address)
 			return slowReadConn{conn}, err
 		})))
@@ -142,11 +129,11 @@ func TestSlowGRPCReaderKeepsItsConnection(t *testing.T) {
 
 // startSlowScanners makes each of 40 scanners read the first page of prefix at about 40 KiB/s.
 func (c *testCluster) startSlowScanners(prefix string) (wait func()) {
-	c.httpClient.Transport.(*http.Transport).DisableCompression = true
+	c.HTTPClient.Transport.(*http.Transport).DisableCompression = true
 	var scanners sync.WaitGroup
 	for range 40 {
 		scanners.Go(func() {
-			response, err := c.httpClient.Get("http://" + c.nodes[0].config.HTTPListen + "/v1/scan?prefix=" + prefix)
+			response, err := c.HTTPClient.Get("http://" + c.Nodes[0].Config.HTTPListen + "/v1/scan?prefix=" + prefix)
 			if assert.NoError(c, err) {
 				defer response.Body.Close()
 				_, err = io.Copy(io.Discard, slowReader{response.Body})
@@ -163,7 +150,7 @@ func TestSlowReaderKeepsItsPageThroughPacketLoss(t *testing.T) {
 	readPage := func(lossDuration time.Duration) (err error) {
 		synctest.Test(t, func(t *testing.T) {
 			c := startCluster(t)
-			_, putErr := c.store.Put(t.Context(), []byte("{tag}"), make([]byte, 1<<20))
+			_, putErr := c.Store.Put(t.Context(), []byte("{tag}"), make([]byte, 1<<20))
 			require.NoError(t, putErr)
 			conn := c.sendPartialRequest("GET /v1/scan?prefix={tag}", 0)
 			response, readErr := http.ReadResponse(bufio.NewReader(conn), nil)
@@ -171,8 +158,8 @@ func TestSlowReaderKeepsItsPageThroughPacketLoss(t *testing.T) {
 			defer response.Body.Close()
 			require.Equal(t, http.StatusOK, response.StatusCode)
 			time.AfterFunc(5*time.Second, func() {
-				c.network.Block("n0", "http-client")
-				time.AfterFunc(lossDuration, c.network.Heal)
+				c.Network.Block("n0", "http-client")
+				time.AfterFunc(lossDuration, c.Network.Heal)
 			})
 			var reader sync.WaitGroup
 			reader.Go(func() { _, err = io.Copy(io.Discard, slowReader{response.Body}) })
@@ -188,17 +175,17 @@ func TestSlowReaderKeepsItsPageThroughPacketLoss(t *testing.T) {
 func TestLargeRecordIsServedBesideSlowScanners(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
-		_, err := c.store.Put(t.Context(), []byte("{tag}"), make([]byte, 1<<20))
+		_, err := c.Store.Put(t.Context(), []byte("{tag}"), make([]byte, 1<<20))
 		require.NoError(t, err)
 		defer c.startSlowScanners("{tag}")()
-		status, body := c.send(c.nodes[0], http.MethodGet, "/v1/scan?prefix={tag}")
+		status, body := c.Send(c.Nodes[0], http.MethodGet, "/v1/scan?prefix={tag}")
 		var violation error
 		if status != http.StatusOK {
 			require.Equal(t, http.StatusTooManyRequests, status, body)
 			violation = errors.New(body)
 		}
 		knownissue.ExpectFailure(t, violation)
-		status, body = c.send(c.nodes[0], http.MethodGet, "/v1/scan?token="+position.End().Token())
+		status, body = c.Send(c.Nodes[0], http.MethodGet, "/v1/scan?token="+position.End().Token())
 		require.Equal(t, http.StatusOK, status, body)
 	})
 }
@@ -211,7 +198,7 @@ func TestSlowScannersLeaveGatewayMemoryForOtherPages(t *testing.T) {
 				c := startCluster(t)
 				putRecords := func(prefix string, count, size int) {
 					for i := range count {
-						_, err := c.store.Put(t.Context(), fmt.Append(nil, prefix, i), make([]byte, size))
+						_, err := c.Store.Put(t.Context(), fmt.Append(nil, prefix, i), make([]byte, size))
 						require.NoError(t, err)
 					}
 				}
@@ -225,7 +212,7 @@ func TestSlowScannersLeaveGatewayMemoryForOtherPages(t *testing.T) {
 				}
 				keys := map[string]bool{}
 				for !page.Done {
-					status, body := c.send(c.nodes[0], http.MethodGet, "/v1/scan?prefix={other}&token="+page.NextToken)
+					status, body := c.Send(c.Nodes[0], http.MethodGet, "/v1/scan?prefix={other}&token="+page.NextToken)
 					require.Equal(t, http.StatusOK, status, body)
 					require.NoError(t, json.Unmarshal([]byte(body), &page))
 					for _, record := range page.Records {

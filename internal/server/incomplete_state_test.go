@@ -14,18 +14,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
-)
 
-func listNames(t *testing.T, fs vfs.FS, directory, namePart string) (matching []string) {
-	names, err := fs.List(directory)
-	require.NoError(t, err)
-	for _, name := range names {
-		if strings.Contains(name, namePart) {
-			matching = append(matching, name)
-		}
-	}
-	return matching
-}
+	"github.com/telwick/telwick/test/virtualcluster"
+)
 
 func TestIncompleteStateIsQuarantinedWholeAndRebuilt(t *testing.T) {
 	truncate := func(fs vfs.FS, path string) error {
@@ -46,19 +37,19 @@ func TestIncompleteStateIsQuarantinedWholeAndRebuilt(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := startCluster(t)
-				node := c.nodes[2]
-				require.NoError(t, node.stop())
-				for _, name := range listNames(t, node.disk, "/data/v1/"+test.directory, test.namePart) {
-					require.NoError(t, test.corruption(node.disk, node.disk.PathJoin("/data/v1", test.directory, name)))
+				node := c.Nodes[2]
+				require.NoError(t, node.Stop())
+				for _, name := range virtualcluster.ListNames(t, node.Disk, "/data/v1/"+test.directory, test.namePart) {
+					require.NoError(t, test.corruption(node.Disk, node.Disk.PathJoin("/data/v1", test.directory, name)))
 				}
-				expectedTables := listNames(t, node.disk, "/data/v1/store/pebble", ".sst")
+				expectedTables := virtualcluster.ListNames(t, node.Disk, "/data/v1/store/pebble", ".sst")
 				require.NotEmpty(t, expectedTables)
-				node.start()
+				node.Start()
 				require.Greater(t, c.requireRepaired(node), uint64(originalNodeID))
-				require.Len(t, node.listQuarantined(t), 1)
-				_, metrics := c.send(node, http.MethodGet, "/metrics")
+				require.Len(t, node.ListQuarantined(t), 1)
+				_, metrics := c.Send(node, http.MethodGet, "/metrics")
 				require.Contains(t, metrics, "\ntelwick_quarantined_paths 1\n")
-				require.ElementsMatch(t, expectedTables, listNames(t, node.disk, node.listQuarantined(t)[0]+"/store/pebble", ".sst"))
+				require.ElementsMatch(t, expectedTables, virtualcluster.ListNames(t, node.Disk, node.ListQuarantined(t)[0]+"/store/pebble", ".sst"))
 			})
 		})
 	}
@@ -67,35 +58,35 @@ func TestIncompleteStateIsQuarantinedWholeAndRebuilt(t *testing.T) {
 func TestUnreadableLogStopsAStartAndDiscardsNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
-		node := c.nodes[2]
-		require.NoError(t, node.stop())
-		node.config.FS = errorfs.Wrap(node.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		node := c.Nodes[2]
+		require.NoError(t, node.Stop())
+		node.Config.FS = errorfs.Wrap(node.Disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if operation.Kind == errorfs.OpFileReadAt && strings.HasSuffix(operation.Path, ".log") {
 				return syscall.EIO
 			}
 			return nil
 		}))
-		node.start()
-		<-node.exited
-		require.ErrorIs(t, node.runError, syscall.EIO)
-		require.ErrorContains(t, node.runError, "log file 1")
-		node.config.FS = node.disk
-		node.start()
+		node.Start()
+		<-node.Exited
+		require.ErrorIs(t, node.RunError, syscall.EIO)
+		require.ErrorContains(t, node.RunError, "log file 1")
+		node.Config.FS = node.Disk
+		node.Start()
 		require.EqualValues(t, originalNodeID, c.requireRepaired(node))
-		require.Empty(t, node.listQuarantined(t))
+		require.Empty(t, node.ListQuarantined(t))
 	})
 }
 
 func TestLogWithoutIdentityOrStoreIsQuarantined(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
-		node := c.nodes[2]
+		node := c.Nodes[2]
 		time.Sleep(time.Second) // A write is acknowledged before its third replica has it.
-		require.NoError(t, errors.Join(node.stop(), node.disk.RemoveAll("/data/v1/member"), node.disk.RemoveAll("/data/v1/store")))
-		node.start()
+		require.NoError(t, errors.Join(node.Stop(), node.Disk.RemoveAll("/data/v1/member"), node.Disk.RemoveAll("/data/v1/store")))
+		node.Start()
 		c.requireRepaired(node)
-		require.Len(t, node.listQuarantined(t), 1)
-		require.NotEmpty(t, findFilesWith(t, node.disk, node.listQuarantined(t)[0]+"/log", []byte("key49")))
+		require.Len(t, node.ListQuarantined(t), 1)
+		require.NotEmpty(t, virtualcluster.FindFilesWith(t, node.Disk, node.ListQuarantined(t)[0]+"/log", []byte("key49")))
 	})
 }
 
@@ -105,28 +96,28 @@ func TestReplicasWhoseBlockFilesAreDeletedAreRebuiltWithoutARead(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := startCluster(t)
-				node, value := c.nodes[2], make([]byte, 512<<10)
+				node, value := c.Nodes[2], make([]byte, 512<<10)
 				_, _ = rand.Read(value)
 				hasValue := func() bool {
-					_, err := node.disk.Stat(directory)
-					return err == nil && len(findFilesWith(t, node.disk, directory, value[:32])) > 0
+					_, err := node.Disk.Stat(directory)
+					return err == nil && len(virtualcluster.FindFilesWith(t, node.Disk, directory, value[:32])) > 0
 				}
-				require.NoError(t, c.admin.SetSetting(t.Context(), "purge-after", "30s")) // A purge writes the records to block files.
+				require.NoError(t, c.Admin.SetSetting(t.Context(), "purge-after", "30s")) // A purge writes the records to block files.
 				for index := range 16 {
-					_, err := c.store.Put(t.Context(), fmt.Append(nil, "key", index), value)
+					_, err := c.Store.Put(t.Context(), fmt.Append(nil, "key", index), value)
 					require.NoError(t, err)
 				}
 				time.Sleep(time.Minute)
-				require.NoError(t, c.admin.SetSetting(t.Context(), "purge-after", "24h"))
+				require.NoError(t, c.Admin.SetSetting(t.Context(), "purge-after", "24h"))
 				time.Sleep(10 * time.Second)
 				require.True(t, hasValue())
-				for _, name := range listNames(t, node.disk, directory, "") {
-					require.NoError(t, node.disk.Remove(directory+"/"+name))
+				for _, name := range virtualcluster.ListNames(t, node.Disk, directory, "") {
+					require.NoError(t, node.Disk.Remove(directory+"/"+name))
 				}
 				if !keepsDirectory {
-					require.NoError(t, node.disk.Remove(directory))
+					require.NoError(t, node.Disk.Remove(directory))
 				}
-				c.waitUntil("a block file has the record again", hasValue)
+				c.WaitUntil("a block file has the record again", hasValue)
 				require.EqualValues(t, originalNodeID, c.requireRepaired(node))
 			})
 		})

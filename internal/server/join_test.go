@@ -13,30 +13,31 @@ import (
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/protocol/wire"
+	"github.com/telwick/telwick/test/virtualcluster"
 )
 
 func TestDiskCopiedBeforeTheJoinDoesNotEvictTheRunningNode(t *testing.T) {
 	for _, isOriginalStopped := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			c := startCluster(t)
-			c.blockLinks("original", "n0", "n1", "n2")
-			original := c.addNode("original", newFaultyDisk())
+			c.BlockLinks("original", "n0", "n1", "n2")
+			original := c.AddNode("original", virtualcluster.NewDisk())
 			time.Sleep(time.Second)
-			require.NoError(t, original.stop())
-			image := c.copyDisk(original)
-			c.network.Heal()
-			original.start()
-			c.waitForReadiness(original, http.StatusOK)
+			require.NoError(t, original.Stop())
+			image := c.CopyDisk(original)
+			c.Network.Heal()
+			original.Start()
+			c.WaitForReadiness(original, http.StatusOK)
 			time.Sleep(10 * time.Second)
 
 			if isOriginalStopped {
-				require.NoError(t, original.stop())
+				require.NoError(t, original.Stop())
 			}
-			c.waitForReadiness(c.addNode("copy", image), http.StatusOK)
+			c.WaitForReadiness(c.AddNode("copy", image), http.StatusOK)
 			if isOriginalStopped {
-				original.start()
+				original.Start()
 			}
-			status := c.getStatusAfter(10 * time.Second)
+			status := c.GetStatusAfter(10 * time.Second)
 			require.Empty(t, status.Problems)
 			require.Len(t, status.Nodes, 5)
 			require.Equal(t, "original:7400", status.Nodes[3].Address)
@@ -44,36 +45,22 @@ func TestDiskCopiedBeforeTheJoinDoesNotEvictTheRunningNode(t *testing.T) {
 	}
 }
 
-// startUninitializedNodes starts a node on each disk that joins only the others, and returns a client of them.
-func (c *testCluster) startUninitializedNodes(hostPrefix string, disks []*faultyDisk) (nodes []*testNode, operator *admin.Client) {
-	var endpoints []string
-	for i := range disks {
-		endpoints = append(endpoints, fmt.Sprintf("%s%d:7400", hostPrefix, i))
-	}
-	for i, disk := range disks {
-		nodes = append(nodes, c.addNode(fmt.Sprint(hostPrefix, i), disk, endpoints...))
-	}
-	operator = admin.New(admin.Config{Endpoints: endpoints, Network: c.network.StartHost(hostPrefix + "-operator")})
-	c.Cleanup(operator.Close)
-	return nodes, operator
-}
-
 func TestInitSucceedsAtNewAddressesAfterAFailedOne(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
-		disks := []*faultyDisk{newFaultyDisk(), newFaultyDisk(), newFaultyDisk(), newFaultyDisk()}
-		nodes, operator := c.startUninitializedNodes("old", disks)
+		disks := []*virtualcluster.Disk{virtualcluster.NewDisk(), virtualcluster.NewDisk(), virtualcluster.NewDisk(), virtualcluster.NewDisk()}
+		nodes, operator := c.StartUninitializedNodes("old", disks)
 		// Whichever node coordinates, it reserves one other.
-		c.blockLinks("old0", "old2", "old3")
-		c.blockLinks("old1", "old2", "old3")
+		c.BlockLinks("old0", "old2", "old3")
+		c.BlockLinks("old1", "old2", "old3")
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
 		defer cancel()
 		require.Error(t, operator.Init(ctx, 1))
 		for _, node := range nodes {
-			require.NoError(t, node.stop())
+			require.NoError(t, node.Stop())
 		}
 
-		_, operator = c.startUninitializedNodes("new", disks)
+		_, operator = c.StartUninitializedNodes("new", disks)
 		require.NoError(t, operator.Init(t.Context(), 1))
 	})
 }
@@ -81,13 +68,13 @@ func TestInitSucceedsAtNewAddressesAfterAFailedOne(t *testing.T) {
 func TestDecommissionedNodeLeavesALossToTheMembers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
-		c.waitForReadiness(c.addNode("n3", newFaultyDisk()), http.StatusOK)
-		require.NoError(t, c.admin.Decommission(t.Context(), 4, func(int) {}))
+		c.WaitForReadiness(c.AddNode("n3", virtualcluster.NewDisk()), http.StatusOK)
+		require.NoError(t, c.Admin.Decommission(t.Context(), 4, func(int) {}))
 		time.Sleep(5 * time.Second)
-		require.NoError(t, c.nodes[0].stop())
-		require.NoError(t, c.nodes[1].stop())
+		require.NoError(t, c.Nodes[0].Stop())
+		require.NoError(t, c.Nodes[1].Stop())
 
-		operator := admin.New(admin.Config{Endpoints: []string{"n3:7400"}, Network: c.network.StartHost("other-operator")})
+		operator := admin.New(admin.Config{Endpoints: []string{"n3:7400"}, Network: c.Network.StartHost("other-operator")})
 		defer operator.Close()
 		require.ErrorContains(t, operator.DeclareLost(t.Context(), 1), "no majority")
 		_, err := operator.RecoverCluster(t.Context(), admin.RecoverOptions{})
@@ -99,13 +86,13 @@ func TestDecommissionedNodeLeavesALossToTheMembers(t *testing.T) {
 func TestOverlappingInitsWithDifferentCoordinatorsDoNotBlockEachOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
-		nodes, operator := c.startUninitializedNodes("new", []*faultyDisk{newFaultyDisk(), newFaultyDisk(), newFaultyDisk()})
+		nodes, operator := c.StartUninitializedNodes("new", []*virtualcluster.Disk{virtualcluster.NewDisk(), virtualcluster.NewDisk(), virtualcluster.NewDisk()})
 		time.Sleep(time.Second)
-		pool := wire.NewPool(&wire.Dialer{Network: c.network.StartHost("second-operator")})
+		pool := wire.NewPool(&wire.Dialer{Network: c.Network.StartHost("second-operator")})
 		defer pool.Close()
 		var coordinator *pb.NodeRecord
 		for _, node := range nodes {
-			description, err := wire.MethodDescribe.Call(t.Context(), pool, wire.Target{Address: node.config.Listen}, &pb.Empty{})
+			description, err := wire.MethodDescribe.Call(t.Context(), pool, wire.Target{Address: node.Config.Listen}, &pb.Empty{})
 			require.NoError(t, err)
 			if description.Node.StoreId >= coordinator.GetStoreId() {
 				coordinator = description.Node
@@ -131,24 +118,24 @@ func TestOverlappingInitsWithDifferentCoordinatorsDoNotBlockEachOther(t *testing
 func TestDiskCopiedBeforeTheInitStartsAnewAtTheFirstAddressOfItsOriginal(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
-		nodes, operator := c.startUninitializedNodes("new", []*faultyDisk{newFaultyDisk(), newFaultyDisk(), newFaultyDisk()})
+		nodes, operator := c.StartUninitializedNodes("new", []*virtualcluster.Disk{virtualcluster.NewDisk(), virtualcluster.NewDisk(), virtualcluster.NewDisk()})
 		first := nodes[0]
 		time.Sleep(time.Second)
-		require.NoError(t, first.stop())
-		image := c.copyDisk(first)
-		first.start()
+		require.NoError(t, first.Stop())
+		image := c.CopyDisk(first)
+		first.Start()
 		require.NoError(t, operator.Init(t.Context(), 1))
-		c.waitForReadiness(first, http.StatusOK)
-		require.NoError(t, first.stop())
-		original := c.addNode("moved", first.disk, first.config.Join...)
-		c.waitForReadiness(original, http.StatusOK)
+		c.WaitForReadiness(first, http.StatusOK)
+		require.NoError(t, first.Stop())
+		original := c.AddNode("moved", first.Disk, first.Config.Join...)
+		c.WaitForReadiness(original, http.StatusOK)
 		time.Sleep(10 * time.Second)
 
-		first.config.FS, first.disk = image, image
-		first.start()
+		first.Config.FS, first.Disk = image, image
+		first.Start()
 		time.Sleep(20 * time.Second)
-		require.Len(t, first.listQuarantined(t), 1)
-		c.waitForReadiness(first, http.StatusOK)
-		c.waitForReadiness(original, http.StatusOK)
+		require.Len(t, first.ListQuarantined(t), 1)
+		c.WaitForReadiness(first, http.StatusOK)
+		c.WaitForReadiness(original, http.StatusOK)
 	})
 }

@@ -6,45 +6,29 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/control/identity"
+	"github.com/telwick/telwick/test/virtualcluster"
 )
-
-// blockLinks drops the traffic between host and each of others, in both directions.
-func (c *testCluster) blockLinks(host string, others ...string) {
-	for _, other := range others {
-		c.network.Block(host, other)
-		c.network.Block(other, host)
-	}
-}
-
-// copyDisk returns a copy of the disk of a stopped node.
-func (c *testCluster) copyDisk(node *testNode) *faultyDisk {
-	disk := newFaultyDisk()
-	_, err := vfs.Clone(node.disk, disk, "/data", "/data")
-	require.NoError(c, err)
-	return disk
-}
 
 func TestCutOffNodeEvictsNoOther(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
-		operator := admin.New(admin.Config{Endpoints: []string{"n2:7400"}, Network: c.network.StartHost("cut-off-operator")})
+		operator := admin.New(admin.Config{Endpoints: []string{"n2:7400"}, Network: c.Network.StartHost("cut-off-operator")})
 		defer operator.Close()
-		c.blockLinks("n2", "n0", "n1")
-		c.blockLinks("cut-off-operator", "n0", "n1")
+		c.BlockLinks("n2", "n0", "n1")
+		c.BlockLinks("cut-off-operator", "n0", "n1")
 		for _, nodeID := range []uint64{1, 2} {
 			require.ErrorContains(t, operator.DeclareLost(t.Context(), nodeID), "no majority")
 		}
 		_, err := operator.RecoverCluster(t.Context(), admin.RecoverOptions{})
 		require.ErrorContains(t, err, "could still renew their leases")
-		c.network.Heal()
-		require.Equal(t, uint64(originalNodeID), c.requireRepaired(c.nodes[2]))
-		for _, node := range c.nodes {
-			require.Empty(t, node.listQuarantined(t))
+		c.Network.Heal()
+		require.Equal(t, uint64(originalNodeID), c.requireRepaired(c.Nodes[2]))
+		for _, node := range c.Nodes {
+			require.Empty(t, node.ListQuarantined(t))
 		}
 	})
 }
@@ -52,37 +36,37 @@ func TestCutOffNodeEvictsNoOther(t *testing.T) {
 func TestNodeThatOnlyOnePeerReachesIsNotDeclaredLost(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
-		c.blockLinks("n2", "n0", "operator")
-		err := c.admin.DeclareLost(t.Context(), originalNodeID)
+		c.BlockLinks("n2", "n0", "operator")
+		err := c.Admin.DeclareLost(t.Context(), originalNodeID)
 		require.ErrorContains(t, err, "node 3 answers at n2:7400")
-		c.network.Heal()
+		c.Network.Heal()
 	})
 }
 
 func TestCutOffOriginalExitsWhenItMeetsAPeerOfItsCopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
-		original := c.nodes[2]
-		require.NoError(t, original.stop())
-		duplicate := &testNode{config: original.config, disk: c.copyDisk(original)}
-		duplicate.config.Listen, duplicate.config.HTTPListen = "copy:7400", "copy:7500"
-		duplicate.config.FS, duplicate.config.Network = duplicate.disk, c.network.StartHost("copy")
-		original.start()
-		c.waitForReadiness(original, http.StatusOK)
-		c.blockLinks("n2", "n0", "n1", "copy")
-		duplicate.start()
-		c.nodes = append(c.nodes, duplicate)
-		c.waitForReadiness(duplicate, http.StatusOK)
+		original := c.Nodes[2]
+		require.NoError(t, original.Stop())
+		duplicate := &virtualcluster.Node{Config: original.Config, Disk: c.CopyDisk(original)}
+		duplicate.Config.Listen, duplicate.Config.HTTPListen = "copy:7400", "copy:7500"
+		duplicate.Config.FS, duplicate.Config.Network = duplicate.Disk, c.Network.StartHost("copy")
+		original.Start()
+		c.WaitForReadiness(original, http.StatusOK)
+		c.BlockLinks("n2", "n0", "n1", "copy")
+		duplicate.Start()
+		c.Nodes = append(c.Nodes, duplicate)
+		c.WaitForReadiness(duplicate, http.StatusOK)
 
 		// The two never reach each other.
-		c.network.Heal()
-		c.blockLinks("n2", "n1", "copy")
+		c.Network.Heal()
+		c.BlockLinks("n2", "n1", "copy")
 		select {
-		case <-original.exited:
+		case <-original.Exited:
 		case <-time.After(30 * time.Second):
 			require.Fail(t, "the original still runs")
 		}
-		require.ErrorContains(t, original.runError, "at n2:7400, is a copy of the data of node 3, which runs at copy:7400")
+		require.ErrorContains(t, original.RunError, "at n2:7400, is a copy of the data of node 3, which runs at copy:7400")
 		require.Equal(t, uint64(originalNodeID), c.requireRepaired(duplicate))
 	})
 }
@@ -91,26 +75,26 @@ func TestOldDiskServesAfterAProcessWhoseClockWasAhead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const futureIncarnation = 1 << 63
 		c := startCluster(t)
-		node := c.nodes[2]
+		node := c.Nodes[2]
 		openIdentity := func() *identity.Store {
-			store, err := identity.Open(identity.Config{FS: node.disk, Directory: "/data/v1/member"})
+			store, err := identity.Open(identity.Config{FS: node.Disk, Directory: "/data/v1/member"})
 			require.NoError(t, err)
 			return store
 		}
-		require.NoError(t, node.stop())
-		oldDisk := c.copyDisk(node)
+		require.NoError(t, node.Stop())
+		oldDisk := c.CopyDisk(node)
 		require.NoError(t, openIdentity().ObserveIncarnation(futureIncarnation))
-		node.start()
-		c.waitForReadiness(node, http.StatusOK)
-		c.writeRecords()
+		node.Start()
+		c.WaitForReadiness(node, http.StatusOK)
+		c.WriteRecords()
 
 		// The peers remember that process across their own restart.
-		for _, stopped := range c.nodes {
-			require.NoError(t, stopped.stop())
+		for _, stopped := range c.Nodes {
+			require.NoError(t, stopped.Stop())
 		}
-		node.disk, node.config.FS = oldDisk, oldDisk
-		for _, started := range c.nodes {
-			started.start()
+		node.Disk, node.Config.FS = oldDisk, oldDisk
+		for _, started := range c.Nodes {
+			started.Start()
 		}
 		require.Equal(t, uint64(originalNodeID), c.requireRepaired(node))
 		require.Greater(t, openIdentity().GetState().Incarnation, uint64(futureIncarnation))
@@ -121,24 +105,24 @@ func TestClientForgetsAnAddressThatTheControllerNeverRecorded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
 		waitForAddress := func(expected string) {
-			c.waitUntil("the client has the address "+expected, func() bool {
-				status, err := c.admin.GetStatus(t.Context())
+			c.WaitUntil("the client has the address "+expected, func() bool {
+				status, err := c.Admin.GetStatus(t.Context())
 				return err == nil && status.Nodes[2].Address == expected
 			})
 		}
-		for _, node := range c.nodes {
-			require.NoError(t, node.stop())
+		for _, node := range c.Nodes {
+			require.NoError(t, node.Stop())
 		}
-		moved := c.nodes[2]
-		moved.config.Advertise = "n2:7401"
-		moved.start()
-		waitForAddress(moved.config.Advertise)
+		moved := c.Nodes[2]
+		moved.Config.Advertise = "n2:7401"
+		moved.Start()
+		waitForAddress(moved.Config.Advertise)
 
-		require.NoError(t, moved.stop())
-		moved.config.Advertise = moved.config.Listen
-		for _, node := range c.nodes {
-			node.start()
+		require.NoError(t, moved.Stop())
+		moved.Config.Advertise = moved.Config.Listen
+		for _, node := range c.Nodes {
+			node.Start()
 		}
-		waitForAddress(moved.config.Listen)
+		waitForAddress(moved.Config.Listen)
 	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/telwick/telwick/internal/kvclient"
 	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/test/virtualcluster"
 )
 
 func TestNoCallFailsWhileOneLinkIsCut(t *testing.T) {
@@ -24,18 +25,18 @@ func TestNoCallFailsWhileOneLinkIsCut(t *testing.T) {
 				require.NoError(t, call(), "link %v", link)
 				maxLatency = max(maxLatency, time.Since(startTime))
 			}
-			c.network.Block(link[0], link[1])
-			c.network.Block(link[1], link[0])
+			c.Network.Block(link[0], link[1])
+			c.Network.Block(link[1], link[0])
 			for i := range 40 {
 				key := fmt.Append(nil, "cut", i)
 				// A second application of the write would fail its condition.
-				requireSuccess(func() error { return getError(c.store.Put(t.Context(), key, nil, kvclient.IfAbsent())) })
-				requireSuccess(func() error { return getError(c.store.Get(t.Context(), key)) })
+				requireSuccess(func() error { return getError(c.Store.Put(t.Context(), key, nil, kvclient.IfAbsent())) })
+				requireSuccess(func() error { return getError(c.Store.Get(t.Context(), key)) })
 				requireSuccess(func() error {
-					return getError(c.store.ReadPage(t.Context(), position.OfKey(key), kvclient.ScanOptions{}))
+					return getError(c.Store.ReadPage(t.Context(), position.OfKey(key), kvclient.ScanOptions{}))
 				})
 				if link[0] != "operator" {
-					for _, node := range c.nodes {
+					for _, node := range c.Nodes {
 						requireSuccess(func() error { return c.sendAndCheck(node, http.MethodPut, "/v1/kv/"+string(key)) })
 						requireSuccess(func() error { return c.sendAndCheck(node, http.MethodGet, "/v1/kv/"+string(key)) })
 						requireSuccess(func() error {
@@ -47,16 +48,16 @@ func TestNoCallFailsWhileOneLinkIsCut(t *testing.T) {
 			}
 			t.Logf("link %v: longest call %v", link, maxLatency)
 			require.Less(t, maxLatency, maxFailoverTime, "link %v", link)
-			c.network.Heal()
+			c.Network.Heal()
 		})
 	}
 }
 
 func getError[Result any](_ Result, err error) error { return err }
 
-func (c *testCluster) sendAndCheck(node *testNode, method, path string) error {
-	if status, body := c.send(node, method, path); status != http.StatusOK {
-		return fmt.Errorf("%s %s on %s: status %d: %s", method, path, node.config.HTTPListen, status, body)
+func (c *testCluster) sendAndCheck(node *virtualcluster.Node, method, path string) error {
+	if status, body := c.Send(node, method, path); status != http.StatusOK {
+		return fmt.Errorf("%s %s on %s: status %d: %s", method, path, node.Config.HTTPListen, status, body)
 	}
 	return nil
 }
@@ -65,9 +66,9 @@ func TestFirstStopCheckAsksThroughAPeer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
 		time.Sleep(5 * time.Second)
-		c.blockLinks("operator", "n2")
-		defer c.network.Heal()
-		risks, err := c.admin.CheckStop(t.Context(), []uint64{2})
+		c.BlockLinks("operator", "n2")
+		defer c.Network.Heal()
+		risks, err := c.Admin.CheckStop(t.Context(), []uint64{2})
 		require.NoError(t, err)
 		require.Empty(t, risks)
 	})

@@ -18,17 +18,17 @@ import (
 func findUnknownOutcome(t *testing.T, minDelay, maxDelay time.Duration) (violation error) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startClusterOfSize(t, 3, 16)
-		require.NoError(t, c.admin.SetSetting(t.Context(), "read-only", "on"))
-		c.network.SetConditions(simnet.Conditions{MinDelay: 15 * time.Millisecond, MaxDelay: 15 * time.Millisecond})
+		require.NoError(t, c.Admin.SetSetting(t.Context(), "read-only", "on"))
+		c.Network.SetConditions(simnet.Conditions{MinDelay: 15 * time.Millisecond, MaxDelay: 15 * time.Millisecond})
 		var mutations []kvclient.Mutation
 		for index := range 100 {
 			mutations = append(mutations, kvclient.Mutation{Key: fmt.Append(nil, "key", index)})
 		}
 		for delay := minDelay; delay <= maxDelay; delay += 10 * time.Millisecond {
-			for _, node := range c.nodes {
-				node.disk.syncDelay.Store(int64(delay))
+			for _, node := range c.Nodes {
+				node.Disk.SyncDelay.Store(int64(delay))
 			}
-			_, err := c.store.Batch(t.Context(), mutations)
+			_, err := c.Store.Batch(t.Context(), mutations)
 			if errors.Is(err, kvclient.ErrOutcomeUnknown) {
 				violation = fmt.Errorf("syncs of %s: %w", delay, err)
 				return

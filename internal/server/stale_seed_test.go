@@ -12,39 +12,33 @@ import (
 
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/protocol/pb"
+	"github.com/telwick/telwick/test/virtualcluster"
 )
 
-// startOtherCluster returns the address of the first node of a new cluster.
-func (c *testCluster) startOtherCluster() string {
-	nodes, operator := c.startUninitializedNodes("other", []*faultyDisk{newFaultyDisk(), newFaultyDisk(), newFaultyDisk()})
-	require.NoError(c, operator.Init(c.Context(), 1))
-	return nodes[0].config.Listen
-}
-
-func (c *testCluster) requireNotJoined(node *testNode) {
+func (c *testCluster) requireNotJoined(node *virtualcluster.Node) {
 	time.Sleep(time.Minute)
-	status, body := c.send(node, http.MethodGet, "/v1/kv/key0")
+	status, body := c.Send(node, http.MethodGet, "/v1/kv/key0")
 	require.Equal(c, http.StatusServiceUnavailable, status, body)
 	require.Contains(c, body, "has not joined a cluster")
 }
 
-func (c *testCluster) requireJoined(node *testNode) {
-	c.waitForReadiness(node, http.StatusOK)
-	status, body := c.send(node, http.MethodGet, "/v1/kv/key0")
+func (c *testCluster) requireJoined(node *virtualcluster.Node) {
+	c.WaitForReadiness(node, http.StatusOK)
+	status, body := c.Send(node, http.MethodGet, "/v1/kv/key0")
 	require.Equal(c, http.StatusOK, status, body)
 }
 
 func TestEmptyNodeJoinsNeitherOfTwoClusters(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
-		node := c.addNode("new", newFaultyDisk(), "n0:7400", "n1:7400", c.startOtherCluster())
+		node := c.AddNode("new", virtualcluster.NewDisk(), "n0:7400", "n1:7400", c.StartOtherCluster())
 		c.requireNotJoined(node)
-		c.blockLinks("new", "n0", "n1")
+		c.BlockLinks("new", "n0", "n1")
 		c.requireNotJoined(node)
-		c.network.Heal()
-		require.NoError(t, node.stop())
-		node.config.Join = node.config.Join[:2]
-		node.start()
+		c.Network.Heal()
+		require.NoError(t, node.Stop())
+		node.Config.Join = node.Config.Join[:2]
+		node.Start()
 		c.requireJoined(node)
 	})
 }
@@ -52,17 +46,17 @@ func TestEmptyNodeJoinsNeitherOfTwoClusters(t *testing.T) {
 func TestNodesThatFindTwoClustersFoundNoThird(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
-		otherAddress := c.startOtherCluster()
+		otherAddress := c.StartOtherCluster()
 		var endpoints []string
 		for _, host := range []string{"new0", "new1", "new2"} {
-			node := c.addNode(host, newFaultyDisk(), "n0:7400", otherAddress)
-			endpoints = append(endpoints, node.config.Listen)
+			node := c.AddNode(host, virtualcluster.NewDisk(), "n0:7400", otherAddress)
+			endpoints = append(endpoints, node.Config.Listen)
 			time.Sleep(5 * time.Second)
-			_, body := c.send(node, http.MethodGet, "/readyz")
+			_, body := c.Send(node, http.MethodGet, "/readyz")
 			assert.Contains(t, body, "--join names two clusters")
 			assert.NotContains(t, body, "cluster init")
 		}
-		operator := admin.New(admin.Config{Endpoints: endpoints, Network: c.network.StartHost("new-operator")})
+		operator := admin.New(admin.Config{Endpoints: endpoints, Network: c.Network.StartHost("new-operator")})
 		defer operator.Close()
 		initErr := operator.Init(t.Context(), 1)
 		require.ErrorContains(t, initErr, "--join names two clusters")
@@ -73,17 +67,17 @@ func TestNodesThatFindTwoClustersFoundNoThird(t *testing.T) {
 func TestOnlyANodeThatKnowsNoClusterAdvisesInit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
-		getReadiness := func(node *testNode) string {
+		getReadiness := func(node *virtualcluster.Node) string {
 			time.Sleep(20 * time.Second)
-			_, body := c.send(node, http.MethodGet, "/readyz")
+			_, body := c.Send(node, http.MethodGet, "/readyz")
 			return body
 		}
-		require.Contains(t, getReadiness(c.addNode("alone", newFaultyDisk(), "alone:7400")), "cluster init")
-		require.NoError(t, c.nodes[1].stop())
-		c.blockLinks("n2", "n0")
-		require.NoError(t, c.nodes[2].disk.RemoveAll("/data/v1"))
-		assert.Contains(t, getReadiness(c.nodes[2]), "waits for an existing cluster", "a node with a former cluster")
-		assert.Contains(t, getReadiness(c.addNode("new", newFaultyDisk(), "n0:7400")), "waits for an existing cluster", "a seed without a quorum")
+		require.Contains(t, getReadiness(c.AddNode("alone", virtualcluster.NewDisk(), "alone:7400")), "cluster init")
+		require.NoError(t, c.Nodes[1].Stop())
+		c.BlockLinks("n2", "n0")
+		require.NoError(t, c.Nodes[2].Disk.RemoveAll("/data/v1"))
+		assert.Contains(t, getReadiness(c.Nodes[2]), "waits for an existing cluster", "a node with a former cluster")
+		assert.Contains(t, getReadiness(c.AddNode("new", virtualcluster.NewDisk(), "n0:7400")), "waits for an existing cluster", "a seed without a quorum")
 	})
 }
 
@@ -103,16 +97,16 @@ func TestQuarantinedNodeRejoinsOnlyItsFormerCluster(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := startCluster(t)
-				node := c.nodes[2]
+				node := c.Nodes[2]
 				time.Sleep(10 * time.Second)
-				require.NoError(t, node.stop())
-				require.NoError(t, damage(node.disk))
-				node.config.Join = []string{"n0:7400", c.startOtherCluster()}
-				c.blockLinks("n2", "n0")
-				node.start()
+				require.NoError(t, node.Stop())
+				require.NoError(t, damage(node.Disk))
+				node.Config.Join = []string{"n0:7400", c.StartOtherCluster()}
+				c.BlockLinks("n2", "n0")
+				node.Start()
 				c.requireNotJoined(node)
-				require.Len(t, node.listQuarantined(t), 1)
-				c.network.Heal()
+				require.Len(t, node.ListQuarantined(t), 1)
+				c.Network.Heal()
 				c.requireJoined(node)
 			})
 		})
@@ -122,15 +116,15 @@ func TestQuarantinedNodeRejoinsOnlyItsFormerCluster(t *testing.T) {
 func TestNodeWhoseStateIsDeletedWhileItRunsRejoinsOnlyItsCluster(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
-		node := c.nodes[2]
-		require.NoError(t, node.stop())
-		node.config.Join = []string{"n0:7400", c.startOtherCluster()}
-		node.start()
+		node := c.Nodes[2]
+		require.NoError(t, node.Stop())
+		node.Config.Join = []string{"n0:7400", c.StartOtherCluster()}
+		node.Start()
 		c.requireJoined(node)
-		c.blockLinks("n2", "n0")
-		require.NoError(t, node.disk.RemoveAll("/data/v1"))
+		c.BlockLinks("n2", "n0")
+		require.NoError(t, node.Disk.RemoveAll("/data/v1"))
 		c.requireNotJoined(node)
-		c.network.Heal()
+		c.Network.Heal()
 		c.requireJoined(node)
 	})
 }

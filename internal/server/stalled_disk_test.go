@@ -14,11 +14,11 @@ func TestStopCheckDoesNotCountANodeWithAStalledDisk(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
 		time.Sleep(5 * time.Second)
-		c.nodes[2].disk.isStalled.Store(true)
-		defer c.nodes[2].disk.isStalled.Store(false)
-		c.writeRecords()
-		require.Equal(t, 2, c.getStatusAfter(2*time.Second).UnderReplicatedPartitionCount)
-		risks, err := c.admin.CheckStop(t.Context(), []uint64{1})
+		c.Nodes[2].Disk.IsStalled.Store(true)
+		defer c.Nodes[2].Disk.IsStalled.Store(false)
+		c.WriteRecords()
+		require.Equal(t, 2, c.GetStatusAfter(2*time.Second).UnderReplicatedPartitionCount)
+		risks, err := c.Admin.CheckStop(t.Context(), []uint64{1})
 		require.NoError(t, err)
 		require.Len(t, risks, 3)
 	})
@@ -28,18 +28,18 @@ func TestStalledDiskOfAnIdleNodeIsReported(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startCluster(t)
 		time.Sleep(3 * time.Minute)
-		c.nodes[2].disk.syncDelay.Store(int64(20 * time.Second))
-		defer c.nodes[2].disk.syncDelay.Store(0)
+		c.Nodes[2].Disk.SyncDelay.Store(int64(20 * time.Second))
+		defer c.Nodes[2].Disk.SyncDelay.Store(0)
 		time.Sleep(13 * time.Second)
-		risks, err := c.admin.CheckStop(t.Context(), []uint64{2})
+		risks, err := c.Admin.CheckStop(t.Context(), []uint64{2})
 		require.NoError(t, err)
 		require.Len(t, risks, 3)
 	})
 }
 
 func (c *testCluster) listElectionCounts() (counts []string) {
-	for _, node := range c.nodes {
-		_, metrics := c.send(node, http.MethodGet, "/metrics")
+	for _, node := range c.Nodes {
+		_, metrics := c.Send(node, http.MethodGet, "/metrics")
 		count := regexp.MustCompile(`(?m)^telwick_elections_won_total \d+`).FindString(metrics)
 		require.NotEmpty(c, count)
 		counts = append(counts, count)
@@ -50,19 +50,19 @@ func (c *testCluster) listElectionCounts() (counts []string) {
 func TestLeadershipsStayWhileEverySyncTakesOverASecond(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startClusterOfSize(t, 3, 6)
-		for _, node := range c.nodes {
-			node.disk.syncDelay.Store(int64(1200 * time.Millisecond))
-			defer node.disk.syncDelay.Store(0)
+		for _, node := range c.Nodes {
+			node.Disk.SyncDelay.Store(int64(1200 * time.Millisecond))
+			defer node.Disk.SyncDelay.Store(0)
 		}
-		c.writeRecords()
+		c.WriteRecords()
 		expectedCounts := c.listElectionCounts()
-		c.writeRecords()
+		c.WriteRecords()
 		require.Equal(t, expectedCounts, c.listElectionCounts())
 
 		// The remaining nodes, which are as slow, must win elections.
-		c.blockLinks("n0", "n1", "n2", "operator")
-		defer c.network.Heal()
-		c.writeRecords()
+		c.BlockLinks("n0", "n1", "n2", "operator")
+		defer c.Network.Heal()
+		c.WriteRecords()
 	})
 }
 
@@ -71,11 +71,11 @@ func TestNodeWhoseDataIsDeletedLeavesServiceAndIsRebuilt(t *testing.T) {
 		t.Run(path, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := startCluster(t)
-				node := c.nodes[2]
-				c.waitForReadiness(node, http.StatusOK)
+				node := c.Nodes[2]
+				c.WaitForReadiness(node, http.StatusOK)
 				time.Sleep(2 * time.Minute) // The store has nothing left to flush.
-				require.NoError(t, node.disk.RemoveAll(path))
-				require.NotEqual(t, "up", c.getStatusAfter(5 * time.Second).Nodes[2].State)
+				require.NoError(t, node.Disk.RemoveAll(path))
+				require.NotEqual(t, "up", c.GetStatusAfter(5 * time.Second).Nodes[2].State)
 				require.NotEqualValues(t, originalNodeID, c.requireRepaired(node))
 			})
 		})

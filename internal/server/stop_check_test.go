@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/test/virtualcluster"
 )
 
 func TestStopCheckPassesUnderWritesToManyPartitions(t *testing.T) {
@@ -25,13 +26,13 @@ func TestStopCheckPassesUnderWritesToManyPartitions(t *testing.T) {
 		for writerIndex := range 4 {
 			writers.Go(func() {
 				for index := 0; wakeup.Sleep(ctx, 5*time.Millisecond) == nil; index++ {
-					_, _ = c.store.Put(ctx, fmt.Append(nil, writerIndex, index), nil) // Only the load matters.
+					_, _ = c.Store.Put(ctx, fmt.Append(nil, writerIndex, index), nil) // Only the load matters.
 				}
 			})
 		}
 		time.Sleep(2 * time.Second)
 		for nodeID := uint64(1); nodeID <= 3; nodeID++ {
-			risks, err := c.admin.CheckStop(t.Context(), []uint64{nodeID})
+			risks, err := c.Admin.CheckStop(t.Context(), []uint64{nodeID})
 			require.NoError(t, err)
 			require.Empty(t, risks)
 		}
@@ -41,26 +42,26 @@ func TestStopCheckPassesUnderWritesToManyPartitions(t *testing.T) {
 func TestStopCheckRefusesToLeaveAMinorityOfTheNodes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startClusterOfSize(t, 3, 5)
-		require.NoError(t, c.admin.SetSetting(t.Context(), "balancer", "off"))
-		partitions, stoppingIDs := c.getStatusAfter(time.Second).Partitions, []uint64{4, 5, 6, 7}
+		require.NoError(t, c.Admin.SetSetting(t.Context(), "balancer", "off"))
+		partitions, stoppingIDs := c.GetStatusAfter(time.Second).Partitions, []uint64{4, 5, 6, 7}
 		for index, nodeID := range stoppingIDs {
-			c.waitForReadiness(c.addNode(fmt.Sprint("added", index), newFaultyDisk()), http.StatusOK)
-			_, err := c.admin.MovePartition(t.Context(), partitions[index].ID, 1, nodeID)
+			c.WaitForReadiness(c.AddNode(fmt.Sprint("added", index), virtualcluster.NewDisk()), http.StatusOK)
+			_, err := c.Admin.MovePartition(t.Context(), partitions[index].ID, 1, nodeID)
 			require.NoError(t, err)
 		}
 		time.Sleep(time.Minute)
 
-		risks, err := c.admin.CheckStop(t.Context(), stoppingIDs[:3])
+		risks, err := c.Admin.CheckStop(t.Context(), stoppingIDs[:3])
 		require.NoError(t, err)
 		require.Empty(t, risks)
-		risks, err = c.admin.CheckStop(t.Context(), stoppingIDs)
+		risks, err = c.Admin.CheckStop(t.Context(), stoppingIDs)
 		require.NoError(t, err)
 		require.Len(t, risks, len(partitions)+1)
 		require.Equal(t, []uint64{2, 3}, risks[0].MinorityNodeIDs)
 
 		for _, nodeID := range stoppingIDs {
-			require.NoError(t, c.nodes[nodeID-1].stop())
+			require.NoError(t, c.Nodes[nodeID-1].Stop())
 		}
-		require.Contains(t, fmt.Sprint(c.getStatusAfter(30*time.Second).Problems), "over half of the nodes do not answer")
+		require.Contains(t, fmt.Sprint(c.GetStatusAfter(30*time.Second).Problems), "over half of the nodes do not answer")
 	})
 }

@@ -10,6 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/test/virtualcluster"
 )
 
 func TestOnlyAPermanentReadErrorOfATableRebuildsTheNode(t *testing.T) {
@@ -29,23 +31,23 @@ func TestOnlyAPermanentReadErrorOfATableRebuildsTheNode(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				c := startCluster(t)
-				node := c.nodes[2]
-				require.NoError(t, node.stop())
-				tableNames, endTime := listNames(t, node.disk, "/data/v1/store/pebble", ".sst"), time.Now().Add(errorDuration)
+				node := c.Nodes[2]
+				require.NoError(t, node.Stop())
+				tableNames, endTime := virtualcluster.ListNames(t, node.Disk, "/data/v1/store/pebble", ".sst"), time.Now().Add(errorDuration)
 				require.NotEmpty(t, tableNames)
-				node.config.FS = errorfs.Wrap(node.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+				node.Config.FS = errorfs.Wrap(node.Disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 					isTableRead := operation.Kind == fault.operation && slices.Contains(tableNames, path.Base(operation.Path))
 					// A new store uses the same names for other files.
-					if isTableRead && time.Now().Before(endTime) && len(node.listQuarantined(t)) == 0 {
+					if isTableRead && time.Now().Before(endTime) && len(node.ListQuarantined(t)) == 0 {
 						return fault.cause
 					}
 					return nil
 				}))
-				node.start()
+				node.Start()
 				require.Equal(t, expectedCount == 0, c.requireRepaired(node) == originalNodeID)
-				require.Len(t, node.listQuarantined(t), expectedCount)
-				for _, directory := range node.listQuarantined(t) {
-					require.ElementsMatch(t, tableNames, listNames(t, node.disk, directory+"/store/pebble", ".sst"))
+				require.Len(t, node.ListQuarantined(t), expectedCount)
+				for _, directory := range node.ListQuarantined(t) {
+					require.ElementsMatch(t, tableNames, virtualcluster.ListNames(t, node.Disk, directory+"/store/pebble", ".sst"))
 				}
 			})
 		})

@@ -14,6 +14,7 @@ import (
 	"github.com/telwick/telwick/internal/control/admin"
 	"github.com/telwick/telwick/internal/health"
 	"github.com/telwick/telwick/internal/server"
+	"github.com/telwick/telwick/test/virtualcluster"
 )
 
 // startClusterWithLostZone returns nodes in three zones, of which it has stopped the third after load.
@@ -23,17 +24,17 @@ func startClusterWithLostZone(t *testing.T, nodeCount, partitionCount int, diskS
 		config.Zone, config.FS = fmt.Sprint("zone", index%3), measuredDisk{config.FS, diskSize}
 		index++
 	})
-	require.NoError(t, c.admin.SetSetting(t.Context(), "dead-after", "10s"))
+	require.NoError(t, c.Admin.SetSetting(t.Context(), "dead-after", "10s"))
 	load(c)
-	var survivors []*testNode
-	for _, node := range c.nodes {
-		if node.config.Zone == "zone2" {
-			require.NoError(t, node.stop())
+	var survivors []*virtualcluster.Node
+	for _, node := range c.Nodes {
+		if node.Config.Zone == "zone2" {
+			require.NoError(t, node.Stop())
 		} else {
 			survivors = append(survivors, node)
 		}
 	}
-	c.nodes = survivors
+	c.Nodes = survivors
 	return c
 }
 
@@ -45,8 +46,8 @@ func findWithheldRepair(status *admin.Status) string {
 }
 
 func (c *testCluster) countWithheldRepairs(reason string) (count int) {
-	for _, node := range c.nodes {
-		_, metrics := c.send(node, http.MethodGet, "/metrics")
+	for _, node := range c.Nodes {
+		_, metrics := c.Send(node, http.MethodGet, "/metrics")
 		_, rest, _ := strings.Cut(metrics, fmt.Sprintf("telwick_repairs_withheld{reason=%q} ", reason))
 		var value int
 		_, err := fmt.Sscan(rest, &value)
@@ -63,16 +64,16 @@ func TestRepairOfALostZoneNeverMakesAPutFail(t *testing.T) {
 		c := startClusterWithLostZone(t, 6, 24, diskSize, func(c *testCluster) { c.putRandomValues(dataSize) })
 		for range 6 {
 			time.Sleep(10 * time.Second)
-			c.writeRecords()
+			c.WriteRecords()
 		}
-		status := c.getStatusAfter(0)
+		status := c.GetStatusAfter(0)
 		require.Contains(t, findWithheldRepair(status), "too little disk space")
 		require.NotZero(t, status.UnderReplicatedPartitionCount)
 		require.Equal(t, status.UnderReplicatedPartitionCount, c.countWithheldRepairs("no_room"))
 
-		c.addNode("spare", newFaultyDisk(), c.nodes[0].config.Listen)
-		c.waitUntil("every partition is repaired", func() bool {
-			status := c.getStatusAfter(time.Second)
+		c.AddNode("spare", virtualcluster.NewDisk(), c.Nodes[0].Config.Listen)
+		c.WaitUntil("every partition is repaired", func() bool {
+			status := c.GetStatusAfter(time.Second)
 			return status.UnderReplicatedPartitionCount == 0 && findWithheldRepair(status) == ""
 		})
 		require.Zero(t, c.countWithheldRepairs("no_room"))
@@ -82,12 +83,12 @@ func TestRepairOfALostZoneNeverMakesAPutFail(t *testing.T) {
 func TestRepairWaitsLongerForNodesThatFailTogether(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startClusterWithLostZone(t, 9, 6, 100<<30, func(*testCluster) {})
-		status := c.getStatusAfter(50 * time.Second)
+		status := c.GetStatusAfter(50 * time.Second)
 		require.Equal(t, 6, status.UnderReplicatedPartitionCount)
 		require.Contains(t, findWithheldRepair(status), "until they have been down for 1m0s")
 		require.Equal(t, 7, c.countWithheldRepairs("mass_failure"), "the system partition is included")
 
-		status = c.getStatusAfter(30 * time.Second)
+		status = c.GetStatusAfter(30 * time.Second)
 		require.Zero(t, status.UnderReplicatedPartitionCount)
 		require.Empty(t, findWithheldRepair(status))
 		require.Zero(t, c.countWithheldRepairs("mass_failure"))

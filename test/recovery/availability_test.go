@@ -1,0 +1,202 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/protocol/simnet"
+	"github.com/telwick/telwick/test/knownissue"
+	"github.com/telwick/telwick/test/virtualcluster"
+)
+
+func (c *recoveryCluster) getHost(nodeID uint64) *simnet.Host {
+	return c.Nodes[nodeID-1].Config.Network.(*simnet.Host)
+}
+
+// transferLeaderToNode1 also tells the client of the new leader.
+func (c *recoveryCluster) transferLeaderToNode1() {
+	require.NoError(c, c.Admin.TransferLeader(c.newTimeoutContext(time.Minute), c.partitionID, 1))
+	c.WriteRecords()
+}
+
+// putRecordsWithin returns an error unless every record is written within timeout.
+func (c *recoveryCluster) putRecordsWithin(timeout time.Duration) error {
+	ctx := c.newTimeoutContext(timeout)
+	for index := range virtualcluster.RecordCount {
+		if _, err := c.Store.Put(ctx, fmt.Append(nil, "key", index), []byte("value")); err != nil {
+			return fmt.Errorf("put with a timeout of %v: %w", timeout, err)
+		}
+	}
+	return nil
+}
+
+// reconnectNode ends the isolation of nodeID, and discards the messages that it has missed.
+func (c *recoveryCluster) reconnectNode(nodeID uint64) {
+	c.Network.ResetConnections(fmt.Sprint("n", nodeID-1))
+	c.Network.Heal()
+}
+
+func TestOneOfThreeNodesReturnsAfterMinutesAsAnotherFails(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.cutOffNodes(3)
+		c.WriteRecords()
+		time.Sleep(2 * time.Minute)
+		c.getHost(1).Kill()
+		c.reconnectNode(3)
+		require.NoError(c, c.putRecordsWithin(5*time.Second))
+	})
+}
+
+func TestLeaderCrashesAfterASplitThatAFollowerHasMissed(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.transferLeaderToNode1()
+		c.BlockLinks("n0", "n2")
+		_, err := c.Admin.SplitPartition(c.Context(), c.partitionID)
+		require.NoError(c, err)
+		c.WriteRecords()
+		c.getHost(1).Kill()
+		c.reconnectNode(1)
+		require.NoError(c, c.putRecordsWithin(time.Second))
+	})
+}
+
+func TestSettingChangesAfterTheControllerLosesPower(t *testing.T) {
+	runRecoveryCluster(t, 5, func(c *recoveryCluster) {
+		c.getHost(c.fetchStatus().SystemPartition.Leader).PowerOff()
+		require.NoError(c, c.Admin.SetSetting(c.newTimeoutContext(5*time.Second), "dead-after", "10m"))
+	})
+}
+
+func TestTwoIntactReplicasServeAfterAllMachinesReboot(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.stopNodes(1, 2, 3)
+		c.startNodes(2, 3)
+		knownissue.ExpectFailure(c, c.putRecordsWithin(20*time.Second))
+		c.startNodes(1)
+		c.WriteRecords()
+	})
+}
+
+func TestTwoRunningReplicasServeAfterAWitnessReboots(t *testing.T) {
+	for name, rebootsWitness := range map[string]bool{"with the reboot": true, "without the reboot": false} {
+		t.Run(name, func(t *testing.T) {
+			runRecoveryCluster(t, 4, func(c *recoveryCluster) {
+				excludedID, failedID, witnessID := c.voterIDs[0], c.voterIDs[1], c.spareIDs[0]
+				c.cutOffNodes(excludedID)
+				time.Sleep(10 * time.Second)
+				c.getHost(failedID).Kill()
+				if rebootsWitness {
+					require.NoError(c, c.Nodes[witnessID-1].Stop())
+					c.startNodes(witnessID)
+				}
+				c.reconnectNode(excludedID)
+				if err := c.putRecordsWithin(20 * time.Second); rebootsWitness {
+					knownissue.ExpectFailure(c, err)
+				} else {
+					require.NoError(c, err)
+				}
+			})
+		})
+	}
+}
+
+func TestWritesResumeWithinASecondBesideAFollowerThatIsFarBehind(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		const valueSize = 64 << 10
+		c.restartNode(3, func(node *virtualcluster.Node) {
+			node.Config.Hooks = &testhook.Hooks{
+				Sizes: map[testhook.Size]int64{testhook.ApplyLagSize: valueSize}, WriteRateLimit: func() float64 { return 256 << 10 },
+			}
+		})
+		c.transferLeaderToNode1()
+		c.BlockLinks("n0", "n2")
+		for index := range 128 {
+			_, err := c.Store.Put(c.Context(), fmt.Append(nil, "large", index), make([]byte, valueSize))
+			require.NoError(c, err)
+		}
+		c.getHost(1).Kill()
+		c.reconnectNode(1)
+		knownissue.ExpectFailure(c, c.putRecordsWithin(time.Second))
+		require.NoError(c, c.putRecordsWithin(time.Minute))
+	})
+}
+
+func TestWriteDuringAFailoverHasAKnownOutcomeWithClockSkew(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		for _, nodeID := range []uint64{2, 3} {
+			c.restartNode(nodeID, func(node *virtualcluster.Node) {
+				node.Config.Hooks = &testhook.Hooks{ClockOffset: func() time.Duration { return -time.Minute }}
+			})
+		}
+		c.transferLeaderToNode1()
+		c.getHost(1).PowerOff()
+		err := c.putRecordsWithin(20 * time.Second)
+		require.True(c, err == nil || errors.Is(err, kvclient.ErrOutcomeUnknown), "unexpected error: %v", err)
+		knownissue.ExpectFailure(c, err)
+		c.WriteRecords()
+	})
+}
+
+func TestWritesResumeWithinThreeSecondsOfABlockedPort(t *testing.T) {
+	var violation error
+	// The result depends on the phase of the node's probes. About 3 of 10 attempts exceed the timeout.
+	for attempt := 0; attempt < 64 && violation == nil; attempt++ {
+		runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+			c.transferLeaderToNode1()
+			time.Sleep(time.Second + time.Duration(attempt%8)*250*time.Millisecond)
+			c.Network.BlockPort(c.Nodes[0].Config.Listen)
+			violation = c.putRecordsWithin(3 * time.Second)
+			c.WriteRecords()
+		})
+	}
+	knownissue.ExpectFailure(t, violation)
+}
+
+func TestNodeWithASlowNetworkLosesItsLeadership(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.transferLeaderToNode1()
+		for _, peer := range []string{"n1", "n2"} {
+			c.Network.LimitLink("n0", peer, simnet.LinkLimits{BytesPerSecond: 128 << 10})
+		}
+		var latency time.Duration
+		for range 60 {
+			time.Sleep(time.Second)
+			startTime := time.Now()
+			_, err := c.Store.Put(c.Context(), []byte("key"), make([]byte, 8<<10))
+			require.NoError(c, err)
+			latency = time.Since(startTime)
+		}
+		var violation error
+		if c.fetchStatus().Partitions[0].Leader == 1 && latency > 50*time.Millisecond {
+			violation = fmt.Errorf("node 1 still leads after a minute, and a put takes %v", latency)
+		}
+		knownissue.ExpectFailure(c, violation)
+	})
+}
+
+func TestLastNodeToRecoverFromASharedSlowdownKeepsItsLeadership(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.transferLeaderToNode1()
+		writeBesideSlowNodes := func(slowNodeCount int, duration time.Duration) {
+			for index, node := range c.Nodes {
+				node.Disk.IsSlow.Store(index < slowNodeCount)
+			}
+			for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(50 * time.Millisecond) {
+				_, err := c.Store.Put(c.Context(), []byte("key"), nil)
+				require.NoError(c, err)
+			}
+		}
+		writeBesideSlowNodes(3, 15*time.Second)
+		writeBesideSlowNodes(1, 15*time.Second)
+		writeBesideSlowNodes(0, 5*time.Second)
+		require.EqualValues(c, 1, c.fetchStatus().Partitions[0].Leader)
+		writeBesideSlowNodes(0, 40*time.Second)
+		require.EqualValues(c, 1, c.fetchStatus().Partitions[0].Leader, "the leadership moved over 5 s after the last slow sync")
+	})
+}

@@ -1,0 +1,119 @@
+package recovery
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/base/testhook"
+	"github.com/telwick/telwick/internal/server"
+	"github.com/telwick/telwick/test/knownissue"
+	"github.com/telwick/telwick/test/virtualcluster"
+)
+
+// The log is the same as if the power had failed during the sync, before the write was acknowledged.
+func TestRecoveryBesideALogWhoseLastSyncAPowerLossHasDamagedIsNoticed(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.zeroLogEnd(true)
+		c.startNodes(2, 3)
+		require.Equal(c, []string{"present"}, listQuorums(c.recoverCluster()))
+		require.Error(c, c.findLostWrite())
+		c.startNodes(1)
+		c.WaitUntil("the returning node reports the write", func() bool { return len(c.listLostWriteProblems()) > 0 })
+	})
+}
+
+func startClusterAtLevel1(t *testing.T) *recoveryCluster {
+	c := &recoveryCluster{testCluster: startClusterOfSize(t, 3, 1, func(config *server.Config) {
+		config.Hooks = &testhook.Hooks{MaxFeatureLevel: func() uint32 { return 1 }}
+	})}
+	require.NoError(t, c.Admin.SetSetting(t.Context(), "purge-after", shortPurgeAfter.String()))
+	require.NoError(t, c.Admin.SetSetting(t.Context(), "dead-after", "10s"))
+	return c
+}
+
+// quarantineBesideADelete quarantines the state of node 3, deletes one of its records, and waits for purge-after to pass.
+func (c *recoveryCluster) quarantineBesideADelete(corrupt func(*testing.T, vfs.FS)) {
+	c.stopNodes(3)
+	require.NoError(c, c.Store.Delete(c.Context(), virtualcluster.FormatTraceableKey(0)))
+	corrupt(c.T, c.Nodes[2].Disk)
+	c.startNodes(3)
+	c.WaitUntil("the state is quarantined", func() bool { return len(c.Nodes[2].ListQuarantined(c.T)) > 0 })
+	time.Sleep(2 * shortPurgeAfter)
+}
+
+// quarantineDataOfLevel1 is quarantineBesideADelete for records of feature level 1. With raisesLevel, the cluster is at level 2 by then.
+func quarantineDataOfLevel1(t *testing.T, raisesLevel bool, corruption string) *recoveryCluster {
+	c := startClusterAtLevel1(t)
+	c.PutTraceableValues()
+	time.Sleep(2 * time.Second) // Every replica then has the values.
+	if raisesLevel {
+		for nodeID := uint64(1); nodeID <= 3; nodeID++ {
+			c.restartNode(nodeID, func(node *virtualcluster.Node) { node.Config.Hooks = nil })
+		}
+		c.WaitUntil("the feature level rises", func() bool { return c.fetchStatus().FeatureLevel == 2 })
+	}
+	c.quarantineBesideADelete(virtualcluster.StateCorruptions[corruption])
+	return c
+}
+
+func TestDeletedValueLeavesQuarantinedDataAtFeatureLevel1(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := quarantineDataOfLevel1(t, false, "missing identity")
+		require.Empty(t, c.Nodes[2].ListQuarantined(t))
+	})
+}
+
+func TestQuarantinedDataOfFeatureLevel1ReportsNoDeletedRecordAsLost(t *testing.T) {
+	for _, corruption := range []string{"missing identity", "missing store"} {
+		synctest.Test(t, func(t *testing.T) {
+			c := quarantineDataOfLevel1(t, true, corruption)
+			require.Empty(t, c.listLostWriteProblems())
+			require.Empty(t, c.Nodes[2].ListQuarantined(t))
+		})
+	}
+}
+
+func TestBlockFilesOfFeatureLevel1WithoutAHistoryReportNoDeletedRecordAsLost(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startClusterAtLevel1(t)
+		c.PutTraceableValues()
+		time.Sleep(2 * shortPurgeAfter) // A purge writes the records to block files.
+		c.quarantineBesideADelete(func(t *testing.T, fs vfs.FS) { require.NoError(t, fs.RemoveAll("/data/v1/store/pebble")) })
+		var violation error
+		if problems := c.listLostWriteProblems(); len(problems) > 0 {
+			violation = fmt.Errorf("no write was lost, and the status reports: %s", problems[0].Message)
+		}
+		knownissue.ExpectFailure(t, violation)
+	})
+}
+
+// Without the store, only the log has the write, and it has no versions.
+func TestQuarantinedDataKeepsTheOnlyCopyOfAWriteWithoutItsCommitIndex(t *testing.T) {
+	for _, corruption := range []string{"missing identity", "missing store"} {
+		t.Run(corruption, func(t *testing.T) {
+			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+				require.NoError(c, c.Admin.SetSetting(c.Context(), "dead-after", "30s"))
+				c.PutTraceableValues()
+				c.putBeforeCrash(false)
+				require.NoError(c, c.Admin.SetSetting(c.Context(), "purge-after", "30s"))
+				require.NoError(c, c.Store.Delete(c.Context(), virtualcluster.FormatTraceableKey(0)))
+				node := c.Nodes[c.voterIDs[0]-1]
+				require.NotEmpty(c, virtualcluster.FindFilesWith(c.T, node.Disk, "/data", []byte(lostKey)))
+				virtualcluster.StateCorruptions[corruption](c.T, node.Disk)
+				node.Start()
+				time.Sleep(3 * time.Minute)
+				require.Error(c, c.findLostWrite())
+				path := node.ListQuarantined(c.T)[0]
+				require.Equal(c, []string{path + "/quarantined-lost-writes.jsonl"}, virtualcluster.FindFilesWith(c.T, node.Disk, path, []byte(lostKey)))
+				problems := c.listLostWriteProblems()
+				require.Len(c, problems, 1)
+				require.Contains(c, problems[0].Message, "1 records and 0 deletions that the cluster lacks in "+path)
+			})
+		})
+	}
+}

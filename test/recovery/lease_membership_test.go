@@ -1,0 +1,166 @@
+package recovery
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/control/admin"
+	"github.com/telwick/telwick/internal/server"
+	"github.com/telwick/telwick/test/virtualcluster"
+)
+
+// requireServingAfterLeases requires that every partition serves once a lease without renewals would have ended.
+func (c *recoveryCluster) requireServingAfterLeases() {
+	time.Sleep(50 * time.Second)
+	require.NoError(c, c.putRecordsWithin(5*time.Second))
+}
+
+func TestFormerIdentitiesOfOneMachineEndNoLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &recoveryCluster{testCluster: startClusterOfSize(t, 3, 12)}
+		require.NoError(t, c.Admin.SetSetting(t.Context(), "max-moves-per-node", "1"))
+		for replacementID := uint64(4); replacementID <= 5; replacementID++ {
+			disk := virtualcluster.NewDisk()
+			disk.SyncDelay.Store(int64(20 * time.Millisecond)) // Each identity then keeps some replicas.
+			c.restartOnDisks([]uint64{3}, disk)
+			c.WaitUntil("a repair to the new identity has finished", func() bool {
+				nodes := c.fetchStatus().Nodes
+				return uint64(len(nodes)) == replacementID && nodes[replacementID-1].ReplicaCount > 1
+			})
+		}
+		c.stopNodes(3)
+		c.requireServingAfterLeases()
+	})
+}
+
+func TestSuccessiveContainersOfOneMachineEndNoLease(t *testing.T) {
+	for _, lifetime := range []time.Duration{3 * time.Second, 20 * time.Second} {
+		t.Run(lifetime.String(), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				c := &recoveryCluster{testCluster: startClusterOfSize(t, 3, 12)}
+				require.NoError(t, c.Admin.SetSetting(t.Context(), "balancer", "off"))
+				c.stopNodes(3)
+				for index := range 6 {
+					containerID := c.addNode()
+					if lifetime > 5*time.Second { // Such a container counts for leases.
+						c.movePartition(c.fetchStatus().Partitions[index].ID, 3, containerID)
+					}
+					time.Sleep(lifetime)
+					c.stopNodes(containerID)
+				}
+				c.requireServingAfterLeases()
+			})
+		})
+	}
+}
+
+func TestAddedNodesWithoutDataThatStopTogetherEndNoLease(t *testing.T) {
+	for _, lifetime := range []time.Duration{3 * time.Second, 10 * time.Minute} {
+		t.Run(lifetime.String(), func(t *testing.T) {
+			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+				addedIDs := []uint64{c.addNode(), c.addNode(), c.addNode(), c.addNode()}
+				time.Sleep(lifetime)
+				c.stopNodes(addedIDs...)
+				c.requireServingAfterLeases()
+			})
+		})
+	}
+}
+
+func TestAddedNodesThatHoldTheDataOutlastTheInitialOnes(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		for _, initialID := range c.voterIDs {
+			c.movePartition(c.partitionID, initialID, c.addNode())
+		}
+		time.Sleep(15 * time.Second)
+		c.WriteRecords() // The client, whose endpoints stop, learns of the added nodes.
+		c.stopNodes(c.voterIDs...)
+		c.requireServingAfterLeases()
+	})
+}
+
+// Three of six nodes can renew a lease, and cannot confirm a change of its membership by their number alone.
+func TestLeaseMembershipShrinksBesideAHalfThatHoldsNothing(t *testing.T) {
+	runRecoveryCluster(t, 6, func(c *recoveryCluster) {
+		systemIDs := c.fetchStatus().SystemPartition.Replicas
+		keptIDs, lostIDs := systemIDs[:3], []uint64{systemIDs[3], systemIDs[4], 21}
+		for _, nodeID := range systemIDs {
+			lostIDs[2] -= nodeID
+		}
+		c.moveReplicasTo(keptIDs)
+		c.stopNodes(lostIDs...)
+		for _, nodeID := range lostIDs {
+			c.declareLoss(nodeID)
+		}
+		time.Sleep(time.Minute)
+		c.stopNodes(keptIDs[0])
+		c.requireServingAfterLeases()
+		c.WaitForReadiness(c.Nodes[keptIDs[1]-1], http.StatusOK)
+	})
+}
+
+// moveReplicasTo makes nodeIDs the voters of the data partition.
+func (c *recoveryCluster) moveReplicasTo(nodeIDs []uint64) {
+	targetIDs := slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID uint64) bool { return slices.Contains(c.voterIDs, nodeID) })
+	for _, voterID := range c.voterIDs {
+		if !slices.Contains(nodeIDs, voterID) {
+			c.movePartition(c.partitionID, voterID, targetIDs[0])
+			targetIDs = targetIDs[1:]
+		}
+	}
+	c.voterIDs = nodeIDs
+}
+
+func TestAddedNodeWithoutDataCountsForTheGuard(t *testing.T) {
+	zones := []string{"a", "a", "c"}
+	synctest.Test(t, func(t *testing.T) {
+		c := &powerCutCluster{recoveryCluster: &recoveryCluster{testCluster: startClusterOfSize(t, 3, 1, func(config *server.Config) {
+			config.Zone, zones = zones[0], zones[1:]
+		})}}
+		require.NoError(t, c.Admin.SetSetting(t.Context(), "balancer", "off"))
+		c.restartNode(c.addNode(), func(node *virtualcluster.Node) { node.Config.Zone = "b" })
+		time.Sleep(10 * time.Second)
+		c.rebootNodes([]uint64{1, 2, 3, 4}, []uint64{1, 2, 4})
+		_, err := c.Admin.RecoverCluster(t.Context(), admin.RecoverOptions{})
+		require.NoError(t, err, "the present nodes are in two zones")
+	})
+}
+
+func TestLossOfTheOnlySurvivorDirectlyAfterTheRepairEndsNoLease(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.stopNodes(2, 3)
+		c.recoverCluster()
+		c.addNode()
+		c.addNode()
+		c.requireFullReplication()
+		c.WriteRecords() // The client, whose endpoint stops, learns of the added nodes.
+		c.stopNodes(1)
+		c.requireServingAfterLeases()
+	})
+}
+
+// The only member of zone b can renew a lease by itself, until the node of zone c is a member.
+func TestRecoveryDirectlyAfterARepairToAThirdZoneKeepsTheClusterID(t *testing.T) {
+	zones := []string{"a", "a", "b"}
+	synctest.Test(t, func(t *testing.T) {
+		c := &powerCutCluster{recoveryCluster: &recoveryCluster{testCluster: startClusterOfSize(t, 3, 1, func(config *server.Config) {
+			config.Zone, zones = zones[0], zones[1:]
+		})}}
+		time.Sleep(10 * time.Second)
+		c.Nodes[0].Config.Zone = "c" // An added node copies this configuration.
+		addedID := c.addNode()
+		c.Nodes[0].Config.Zone = "a"
+		c.WaitUntil("a replica has moved to zone c", func() bool {
+			status := c.fetchStatus()
+			return slices.Contains(status.Partitions[0].Replicas, addedID) && status.MovingPartitionCount == 0
+		})
+		c.rebootNodes([]uint64{1, 2, 3, 4}, []uint64{1, 2, 4})
+		_, err := c.Admin.RecoverCluster(t.Context(), admin.RecoverOptions{})
+		require.NoError(t, err, "the present nodes are in two zones")
+	})
+}

@@ -1,0 +1,86 @@
+package recovery
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/internal/job/continuity"
+	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/test/virtualcluster"
+)
+
+// runAcrossPartialRestore starts a history, a checkpoint and a job while the first partition is unavailable, and then restores
+// its last restoredCount voters. It returns whether each of the three reports a loss. Most nodes are not among the stored witnesses.
+func runAcrossPartialRestore(t *testing.T, restoredCount int) (isReported []bool) {
+	const nodeCount, partitionCount = 12, 20
+	synctest.Test(t, func(t *testing.T) {
+		c := &recoveryCluster{testCluster: startClusterOfSize(t, nodeCount, partitionCount)}
+		require.NoError(t, c.Admin.SetSetting(t.Context(), "balancer", "off"))
+		partitions := c.fetchStatus().Partitions
+		index := 0
+		for slices.Contains(partitions[index].Replicas, 1) { // Node 1 serves the histories.
+			index++
+		}
+		interval, voterIDs := position.Segment(uint64(index), partitionCount), partitions[index].Replicas
+		for nodeID := uint64(1); nodeID <= nodeCount; nodeID++ {
+			c.captureImage(nodeID) // The node keeps its marker from now on.
+		}
+		time.Sleep(time.Minute)
+		synctest.Wait() // No file changes during the copies.
+		restoredIDs, snapshots := voterIDs[len(voterIDs)-restoredCount:], map[uint64]*virtualcluster.Disk{}
+		for _, nodeID := range restoredIDs {
+			snapshots[nodeID] = c.CopyDisk(c.Nodes[nodeID-1])
+		}
+		_, err := c.Store.Put(t.Context(), []byte(findTagIn(interval)+"lost"), nil)
+		require.NoError(t, err)
+		c.stopNodes(voterIDs[1:]...)
+		time.Sleep(5 * time.Second)
+
+		history := c.listHistories("")[0]
+		require.False(t, history.IsComplete)
+		var checkpoint *kvclient.Checkpoint
+		errStopped := errors.New("the handler has stopped the scan")
+		require.ErrorIs(t, c.Store.ScanParallel(t.Context(), kvclient.ParallelOptions{Workers: 1, FetchesInitialWatermarks: true},
+			func(_ context.Context, page *kvclient.Page) error {
+				checkpoint = page.Checkpoint()
+				return errStopped
+			}), errStopped)
+		monitor := continuity.Start(t.Context(), c.Store, continuity.Options{Interval: interval})
+		defer monitor.Stop()
+		monitor.MarkUsed(interval)
+
+		c.stopNodes(voterIDs[0])
+		for nodeID, snapshot := range snapshots {
+			node := c.Nodes[nodeID-1]
+			node.Disk, node.Config.FS, node.Config.Markers = snapshot, snapshot, nil
+		}
+		c.startNodes(voterIDs...)
+		c.waitForHealthyPartitions()
+		status := c.verifyHistory(history.History)
+		require.Contains(t, []int{http.StatusOK, http.StatusPreconditionFailed}, status)
+		rollbacks, err := c.Store.FindRollbacks(t.Context(), checkpoint)
+		require.NoError(t, err)
+		if err = monitor.Check(t.Context()); err != nil {
+			require.ErrorAs(t, err, new(*continuity.RollbackError))
+		}
+		isReported = []bool{status != http.StatusOK, len(rollbacks) > 0, err != nil}
+	})
+	return isReported
+}
+
+func TestHistoryFailsAfterARestoreOfOnlyTheDisksOfAnUnavailablePartition(t *testing.T) {
+	require.Equal(t, []bool{true, true, true}, runAcrossPartialRestore(t, 3))
+}
+
+// The third voter has the write, so nothing is lost.
+func TestOneVoterThatHasNotRebootedIsAWitnessOfAnUnavailablePartition(t *testing.T) {
+	require.Equal(t, []bool{false, false, false}, runAcrossPartialRestore(t, 2))
+}
