@@ -106,6 +106,9 @@ func (r *Report) writeLatencyRows(table io.Writer) {
 			fmt.Fprintf(table, "%s\t%s%s\n", row.name, row.latency, row.suffix)
 		}
 	}
+	if r.SlowWrites.LongestStage != "" {
+		fmt.Fprintf(table, "Slow writes, by stage\t%s\n", r.SlowWrites)
+	}
 }
 
 func (r *Report) writeCheckRows(table io.Writer) {

@@ -102,6 +102,8 @@ type Report struct {
 	RejectedWriteCount           int64   `json:"rejected_writes"`
 	FailedReadCount              int64   `json:"failed_reads"`
 
+	SlowWrites SlowWrites `json:"slow_writes"`
+
 	Disturbances
 	WritesPerKeyPerScan float64 `json:"writes_per_key_per_scan"`
 	ChangesPerScan      float64 `json:"changes_per_scan"`
@@ -192,6 +194,7 @@ func (r *Report) fillThroughput(m *measurement) {
 func (r *Report) fillLatency(m *measurement) {
 	r.Write, r.LargeWrite = summarizeLatency(m.WriteLatency), summarizeLatency(m.LargeWriteLatency)
 	r.Read, r.Lateness = summarizeLatency(m.ReadLatency), summarizeLatency(m.Lateness)
+	r.SlowWrites = summarizeSlowWrites(m)
 	r.Page = summarizeLatency(m.PageLatency)
 	r.LongestWriteGap = convertToMilliseconds(m.LongestWriteGap)
 	r.WorstNodeID, r.WorstNodeWrite = findWorstNode(m)
@@ -240,7 +243,7 @@ func (r *Report) applyGates() {
 	default:
 		r.LatencyGate = gateMissed
 	}
-	require(r.LatencyGate != gateMissed, "the worst node's write p99 of %.1f ms exceeds --max-write-p99", writeP99)
+	require(r.LatencyGate != gateMissed, "the worst node's write p99 of %.1f ms exceeds --max-write-p99"+r.SlowWrites.formatCause(), writeP99)
 	require(r.LatencyGate != gateUnmeasured, "the run measured no write latency, because the writers were %.1f ms late at p99: add writers", r.Lateness.P99)
 	r.HasPassed = len(r.FailedGates) == 0
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/telwick/telwick/internal/base/chanlock"
 	"github.com/telwick/telwick/internal/base/wakeup"
+	"github.com/telwick/telwick/internal/replication/writestage"
 )
 
 const (
@@ -40,6 +41,8 @@ type Usage struct {
 	// These are known only from metrics. FileWrittenSize counts the bytes of write calls, whereas
 	// DiskWrittenSize counts a whole folio of the page cache each time that a part of it becomes dirty.
 	SyncCount, FileWrittenSize int64
+	// SlowWriteCounts is by the longest stage of each write.
+	SlowWriteCounts [writestage.Count]int64
 }
 
 func (u *Usage) add(other Usage, sign int64) {
@@ -49,6 +52,9 @@ func (u *Usage) add(other Usage, sign int64) {
 	u.FileWrittenSize += sign * other.FileWrittenSize
 	u.DiskReadSize += sign * other.DiskReadSize
 	u.DiskWrittenSize += sign * other.DiskWrittenSize
+	for stage, count := range other.SlowWriteCounts {
+		u.SlowWriteCounts[stage] += sign * count
+	}
 }
 
 // usageMeter sums the use of every server process that it has seen, including those that ended.
@@ -179,6 +185,7 @@ func (s *metricsScraper) scrape(ctx context.Context, address string) (name strin
 	usage = Usage{
 		CPUSeconds: getValue("process_cpu_seconds_total"), ResidentSize: int64(getValue("telwick_peak_resident_memory_bytes")),
 		SyncCount: int64(getValue("telwick_disk_sync_duration_seconds")), FileWrittenSize: int64(getValue("telwick_disk_written_bytes_total")),
+		SlowWriteCounts: parseSlowWriteCounts(families[writestage.SlowWritesMetric]),
 	}
 	return fmt.Sprint(address, " ", getValue("process_start_time_seconds")), usage, err
 }

@@ -79,6 +79,16 @@ func (h *Histogram) Merge(other Histogram) { h.getOrCreate().Merge(other.getOrCr
 // Count returns the number of durations.
 func (h *Histogram) Count() int64 { return h.getOrCreate().TotalCount() }
 
+// CountAbove returns the number of durations that exceed limit.
+func (h *Histogram) CountAbove(limit time.Duration) (count int64) {
+	for _, bar := range h.getOrCreate().Distribution() {
+		if bar.From > limit.Microseconds() {
+			count += bar.Count
+		}
+	}
+	return count
+}
+
 // GetPercentile returns the given percentile, from 0 to 100, in milliseconds.
 func (h *Histogram) GetPercentile(percentile float64) float64 {
 	return float64(h.getOrCreate().ValueAtPercentile(percentile)) / 1000

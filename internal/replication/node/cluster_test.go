@@ -19,6 +19,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/internal/admission"
@@ -63,6 +64,7 @@ type testCluster struct {
 type testNode struct {
 	*Node
 	disk                *vfs.MemFS
+	registry            *prometheus.Registry
 	host                *simnet.Host
 	isDiskFull          atomic.Bool
 	storeFreeBytes      atomic.Uint64
@@ -194,12 +196,13 @@ func (c *testCluster) startNode(nodeID uint64, bootstrapped ...*pb.Descriptor) {
 	getIdentity := func() *pb.Identity { return &pb.Identity{ClusterId: "test", NodeId: nodeID, Address: address} }
 	dialer := &wire.Dialer{Network: node.host, Identity: getIdentity}
 	server, pool := wire.NewServer(wire.ServerConfig{Identity: getIdentity}), wire.NewPool(dialer)
+	node.registry = prometheus.NewRegistry()
 	config := Config{
 		NodeID: nodeID, Engine: engine, Log: log, Dialer: dialer, Pool: pool, Scheduler: scheduler, Cluster: c,
 		Disk: disk, ListBlockedNodeIDs: func() []uint64 { return nil }, AreProbesUnanswered: func() bool { return false },
 		Incarnation: rand.Uint64(), Files: files, Marker: c.markers[nodeID],
 		OnFatal: func(err error) { t.Errorf("node %d failed: %v", nodeID, err) }, Logger: logger,
-		Hooks: hooks,
+		Hooks: hooks, Metrics: node.registry,
 	}
 	if node.beforeStart != nil {
 		node.beforeStart(config)

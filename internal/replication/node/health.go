@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/telwick/telwick/internal/replication/group"
 	"github.com/telwick/telwick/internal/replication/liveness"
 	"github.com/telwick/telwick/internal/replication/transport"
+	"github.com/telwick/telwick/internal/replication/writepolicy"
 )
 
 const (
@@ -39,6 +41,8 @@ type healthMonitor struct {
 	loopDelay      time.Duration
 	loggedKinds    []health.Kind
 	stalledPeerIDs []uint64
+	// latencyTarget is the setting write-latency-target at the last tick.
+	latencyTarget time.Duration
 }
 
 // GetHealth returns the node's latest report, or nil. It does not wait for the loop.
@@ -52,6 +56,10 @@ func (n *Node) SetStalledPeerIDs(peerIDs []uint64) {
 // ListBlockedPeers returns the reports of the peers that accept no connections.
 func (n *Node) ListBlockedPeers() health.Reports {
 	return queryLoop(n.executor, func(l *loop) health.Reports { return l.health.ListBlockedPeers() })
+}
+
+func (m *healthMonitor) getLatencyTarget() time.Duration {
+	return cmp.Or(m.latencyTarget, writepolicy.DefaultTarget)
 }
 
 func (m *healthMonitor) recordTickDelay(delay time.Duration) {
@@ -76,6 +84,7 @@ func (m *healthMonitor) logProblems(logger *slog.Logger, nodeID uint64) {
 }
 
 func (l *loop) tickHealth() {
+	l.health.latencyTarget = l.config.Cluster.GetWriteLatencyTarget()
 	sample, tick := l.sampleHealth(), l.environment.Tick
 	if sample.HasWaitingWrites {
 		l.metrics.throttledSeconds.Add(group.TickInterval.Seconds())
