@@ -23,10 +23,8 @@ type Effects struct {
 // Requests asks the caller for later inputs.
 type Requests struct {
 	// SyncID, if not 0, asks for FinishSync(SyncID) once the log is durable as it stands.
-	// SyncEntryCount is the number of new entries that a write may wait for.
-	SyncID         uint64
-	SyncEntryCount int
-	SyncInterval   SyncInterval
+	SyncID      uint64
+	SyncUrgency SyncUrgency
 	// Hedge, if not zero, asks for FlushStandby if IsHedgePending(Hedge) still holds when a follower should have answered.
 	Hedge Hedge
 	// NeedsAdvance asks for Advance. Delaying it batches the inputs in between.

@@ -32,8 +32,8 @@ func formatMessage(received group.Received) string {
 	switch message.GetType() {
 	case raftpb.MsgApp:
 		text += fmt.Sprintf(" entries=%s commit=%d", formatEntries(message.Entries), message.GetCommit())
-		if len(message.Entries) > 0 && len(message.Context) > 0 {
-			text += formatSyncInterval(group.SyncInterval(message.Context[0]))
+		if len(message.Entries) > 0 && !group.IsAwaitedAppend(message) {
+			text += " lazy"
 		}
 	case raftpb.MsgAppResp, raftpb.MsgReadIndexResp:
 		text += fmt.Sprint(" index=", message.GetIndex())
@@ -44,12 +44,7 @@ func formatMessage(received group.Received) string {
 	return text
 }
 
-func formatSyncInterval(interval group.SyncInterval) string {
-	if interval == 0 {
-		return ""
-	}
-	return fmt.Sprint(" interval=", interval.Duration())
-}
+var urgencySuffixes = map[group.SyncUrgency]string{group.SyncWithCycle: " with the cycle", group.SyncLazily: " lazily"}
 
 func formatEntries(entries []*raftpb.Entry) string {
 	if len(entries) == 0 {

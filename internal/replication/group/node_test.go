@@ -195,7 +195,7 @@ func (n *testNode) giveInput(r *testReplica, input func()) {
 func (n *testNode) scheduleRequests(r *testReplica, effects group.Effects) {
 	if effects.SyncID != 0 {
 		n.schedule(stageSync, r, func() {
-			n.trace("storage", r.PartitionID(), "sync entries=%d%s", effects.SyncEntryCount, formatSyncInterval(effects.SyncInterval))
+			n.trace("storage", r.PartitionID(), "sync%s", urgencySuffixes[effects.SyncUrgency])
 			require.NoError(n.cluster.t, n.log.Sync())
 			r.FinishSync(effects.SyncID)
 		})

@@ -26,12 +26,12 @@ const (
 // work that is not paused, and prints the effects. `go test -rewrite` updates the expected output.
 //
 //	start [log-cache=BYTES]            Start nodes 1 to 4, with one partition on the first three
-//	write node=N keys=(K,...) [size=]  Queue one put for each key; the flag "sequential" marks them
+//	write node=N keys=(K,...) [size=]  Queue one put for each key; the flags "sequential" and "held" mark them
 //	read node=N [count=]               Queue read barriers
 //	split node=N                       Split the partition in half; the right side is partition 3
 //	move node=N add=N remove=N         Start a move
 //	transfer node=N to=N               Transfer the leadership
-//	batch node=N interval=             Set the node's sync interval
+//	standby node=N [off]               Allow the node's leaders a standby
 //	hedge node=N                       Report that the time of every hedge has passed
 //	tick [count=]                      Tick every node
 //	pause node=N stage=S               Delay a stage: receive, sync, apply, log-read or snapshot
@@ -114,7 +114,7 @@ func TestEqualInputsGiveEqualEffects(t *testing.T) {
 			lines := []string{
 				fmt.Sprintf("write node=%d keys=(k%d)", nodeID, step), fmt.Sprint("read node=", nodeID), "tick count=3",
 				fmt.Sprintf("pause node=%d stage=%s", nodeID, s), fmt.Sprint("drop node=", nodeID), fmt.Sprint("resume node=", nodeID),
-				fmt.Sprintf("transfer node=%d to=%d", nodeID, otherID), fmt.Sprintf("batch node=%d interval=%d", nodeID, otherID-1), fmt.Sprint("hedge node=", nodeID),
+				fmt.Sprintf("transfer node=%d to=%d", nodeID, otherID), fmt.Sprintf("standby node=%d %s", nodeID, []string{"off", "", ""}[otherID-1]), fmt.Sprint("hedge node=", nodeID),
 				fmt.Sprintf("suspect nodes=(%d) peer=%d", nodeID, nodeID%3+1), fmt.Sprintf("trust nodes=(1,2,3) peer=%d", otherID),
 			}
 			output = append(output, c.runLine(lines[random.IntN(len(lines))]))
@@ -234,8 +234,8 @@ func (n *testNode) runCommand(t *testing.T, command *datadriven.TestData) {
 		clear(n.isPaused)
 	case "drop":
 		n.pending[stageReceive] = nil
-	case "batch":
-		n.environment.SyncInterval = group.SyncInterval(getArgument(t, command, "interval", 0))
+	case "standby":
+		n.environment.AllowsStandby = !command.HasArg("off")
 	case "fence":
 		n.startsFenced = true
 	case "crash":
@@ -254,7 +254,7 @@ func (n *testNode) sendRequest(t *testing.T, r *testReplica, command *datadriven
 	case "write":
 		for _, key := range getArgument(t, command, "keys", []string{}) {
 			write := n.newWrite(r, key, getArgument(t, command, "size", 1))
-			write.IsSequential = command.HasArg("sequential")
+			write.IsSequential, write.IsHeld = command.HasArg("sequential"), command.HasArg("held")
 			r.QueueWrite(write)
 		}
 	case "hedge":

@@ -40,18 +40,15 @@ func (g *Group) scheduleAppend(recipient *remoteReplica, message *raftpb.Message
 	case isCommitUpdate:
 		recipient.pendingCommitUpdate = message
 	case isRepetition && !g.isTransferringLeadership():
-		g.sendAppend(recipient, message, lazySyncInterval)
+		g.sendLazyAppend(recipient, message, FlushLazily)
 	default:
-		g.sendAppend(recipient, message, g.unsynced.getInterval())
+		g.addRaftMessage(recipient, message, FlushAfterRound)
 	}
 }
 
-func (g *Group) sendAppend(recipient *remoteReplica, message *raftpb.Message, interval SyncInterval) {
-	flush := FlushAfterRound
-	if interval == lazySyncInterval {
-		flush = FlushLazily
-	}
-	encodeSyncInterval(message, interval)
+// sendLazyAppend sends an append whose acknowledgement nothing waits for.
+func (g *Group) sendLazyAppend(recipient *remoteReplica, message *raftpb.Message, flush FlushPolicy) {
+	message.Context = lazyContext
 	g.addRaftMessage(recipient, message, flush)
 }
 
@@ -94,8 +91,7 @@ func (g *Group) sendCommitUpdates(flush FlushPolicy) {
 func (g *Group) sendCommitUpdate(recipient *remoteReplica, flush FlushPolicy) {
 	if message := recipient.pendingCommitUpdate; message != nil && message.GetCommit() <= g.syncedIndex {
 		recipient.pendingCommitUpdate = nil
-		encodeSyncInterval(message, lazySyncInterval)
-		g.addRaftMessage(recipient, message, flush)
+		g.sendLazyAppend(recipient, message, flush)
 	}
 	recipient.isCommitUpdateDue = recipient.pendingCommitUpdate != nil
 }

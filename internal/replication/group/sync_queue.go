@@ -12,20 +12,20 @@ type syncQueue struct {
 	// finishedID <= requestedID. The log is durable as it stood at the request finishedID.
 	requestedID, finishedID uint64
 	waiting                 []unsyncedResponses
-	// interval is the shortest of the entries that Raft has taken since its last Ready, if hasInterval.
-	interval    SyncInterval
-	hasInterval bool
+	// urgency is that of the most urgent entry that Raft has taken since its last Ready, if hasUrgency.
+	urgency    SyncUrgency
+	hasUrgency bool
 }
 
-func (q *syncQueue) limitInterval(interval SyncInterval) {
-	if !q.hasInterval || interval < q.interval {
-		q.interval, q.hasInterval = interval, true
+func (q *syncQueue) raiseUrgency(urgency SyncUrgency) {
+	if !q.hasUrgency || urgency < q.urgency {
+		q.urgency, q.hasUrgency = urgency, true
 	}
 }
 
-func (q *syncQueue) getInterval() SyncInterval { return q.interval }
+func (q *syncQueue) getUrgency() SyncUrgency { return q.urgency }
 
-func (q *syncQueue) resetInterval() { q.interval, q.hasInterval = 0, false }
+func (q *syncQueue) resetUrgency() { q.urgency, q.hasUrgency = SyncNow, false }
 
 type unsyncedResponses struct {
 	syncID   uint64

@@ -7,8 +7,8 @@ import (
 	"github.com/telwick/telwick/internal/replication/group"
 )
 
-// hedgeMargin is how long a follower may take beyond the sync interval before the standby is asked.
-const hedgeMargin = 2 * time.Millisecond
+// hedgeDelay is how long a follower may take before the standby is asked.
+const hedgeDelay = 3 * time.Millisecond
 
 // hedgeQueue holds the writes and read barriers that depend on one follower, oldest first. The loop owns it.
 type hedgeQueue struct{ waiting []pendingHedge }
@@ -21,10 +21,9 @@ type pendingHedge struct {
 
 func (q *hedgeQueue) add(pending pendingHedge) { q.waiting = append(q.waiting, pending) }
 
-// runDue calls flushStandby for each replica whose follower is late. It returns when the next will be,
-// or the zero time.
-func (q *hedgeQueue) runDue(now time.Time, flushStandby func(*replica)) (dueTime time.Time) {
-	count := 0
+// runHedges flushes the standby of each replica whose follower is late. It returns when the next will be, or the zero time.
+func (l *loop) runHedges() (dueTime time.Time) {
+	q, now, count := &l.hedges, time.Now(), 0
 	for ; count < len(q.waiting); count++ {
 		pending := q.waiting[count]
 		if !pending.replica.group.IsHedgePending(pending.hedge) {
@@ -34,7 +33,9 @@ func (q *hedgeQueue) runDue(now time.Time, flushStandby func(*replica)) (dueTime
 			dueTime = pending.dueTime
 			break
 		}
-		flushStandby(pending.replica)
+		l.metrics.hedges.Inc()
+		pending.replica.group.FlushStandby()
+		l.runEffects(pending.replica)
 	}
 	q.waiting = slices.Delete(q.waiting, 0, count)
 	return dueTime

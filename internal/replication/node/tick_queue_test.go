@@ -12,7 +12,7 @@ import (
 )
 
 func TestEachReplicaTicksOnceAtItsLastScheduledTick(t *testing.T) {
-	queue, random := tickQueue{maxSliceLength: maxReplicasPerRound}, rand.New(rand.NewPCG(1, 1))
+	queue, random := tickQueue{cycle: &cycle{}, maxSliceLength: maxReplicasPerRound}, rand.New(rand.NewPCG(1, 1))
 	replicas, expectedTicks := make([]replica, 50), map[*replica]uint64{}
 	synctest.Test(t, func(t *testing.T) {
 		for range 10 * group.MaxIdleTicks {
@@ -39,7 +39,7 @@ func TestEachReplicaTicksOnceAtItsLastScheduledTick(t *testing.T) {
 func TestSlowTicksRunInSlicesAndEndWithinTheInterval(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const replicaCount, tickDuration = 400, 100 * time.Microsecond
-		queue, startTime, totalCount := tickQueue{maxSliceLength: maxReplicasPerRound}, time.Now(), 0
+		queue, startTime, totalCount := tickQueue{cycle: &cycle{}, maxSliceLength: maxReplicasPerRound}, time.Now(), 0
 		for range replicaCount {
 			queue.schedule(&replica{}, 1)
 		}

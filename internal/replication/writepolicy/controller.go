@@ -1,7 +1,7 @@
 // Package writepolicy divides the write latency target between batching and bulk writes. It has no I/O and no clock.
 //
-// One rule drives both: 1% of the writes that a node leads may be slow. While bulk writes wait, they get the latency
-// that is left under the target. Otherwise the sync interval gets it, which saves CPU.
+// Small writes wait for a cycle, whose period is about half of the target. While bulk writes wait, the period
+// is short, and they get the latency that is left: 1% of the writes that a node leads may be slow.
 package writepolicy
 
 import (
@@ -12,26 +12,20 @@ import (
 // DefaultTarget is the default write p99 that clients see.
 const DefaultTarget = 10 * time.Millisecond
 
-// MaxTarget keeps the longest sync interval within what an append can express.
+// MaxTarget keeps a cycle well below a tick.
 const MaxTarget = 50 * time.Millisecond
 
-// These are shares of the target.
 const (
-	// leaderShare leaves the rest to the client and its network.
+	// leaderShare of the target leaves the rest to the client and its network.
 	leaderShare = 0.7
-	// A shorter interval than minIntervalShare would add syncs to a disk that is already slow.
-	minIntervalShare, maxIntervalShare = 0.2, 0.5
-	spareIntervalShare                 = 0.25
-	intervalShareStep                  = 0.01
-)
-
-const (
 	// A write that is not slow undoes slowWriteShare of the step of a slow one, so that share is slow at equilibrium.
 	slowWriteShare = 0.01
 	// A write is slow only above slowLatencyFactor times the least recent latency, which no decision can lower.
 	slowLatencyFactor = 2
 	// historyDuration is how long a write of either kind affects the decisions.
 	historyDuration = 5 * time.Second
+	// Latency is spare below half of maxLateBalance.
+	maxLateBalance = 20
 )
 
 // These rates are the bytes per second of the bulk writes that one node leads.
@@ -46,7 +40,7 @@ const (
 
 // Load is the state of a node that is not a write's latency.
 type Load struct {
-	// Target is the write p99 that clients should see. With 0 no sync waits, and bulk writes follow DefaultTarget.
+	// Target is the write p99 that clients should see. With 0 no write waits, and bulk writes follow DefaultTarget.
 	Target time.Duration
 	// HasWaitingBulkWrites is true while the policy, and not the client, limits a load.
 	HasWaitingBulkWrites bool
@@ -56,19 +50,22 @@ type Load struct {
 
 // Decision applies to the writes that a node leads.
 type Decision struct {
-	// SyncInterval is the least time between the starts of two syncs on each replica. Zero starts each at once.
-	SyncInterval       time.Duration
+	// CyclePeriod is the time between two proposals of the writes that are not sequential. With 0 each is proposed at once.
+	CyclePeriod        time.Duration
 	BulkBytesPerSecond float64
 	// BulkWindowSize bounds the bytes of unanswered bulk writes, beyond the first.
 	BulkWindowSize float64
-	// HasSpareLatency is true while the interval could still fall, so that the node may save CPU in other ways too.
+	// HasSpareLatency is true while the writes meet the target without a load, so that the node may save CPU in other ways too.
 	HasSpareLatency bool
 }
 
 // Controller learns the decisions from the latencies of small writes. It is not safe for concurrent use.
 type Controller struct {
-	load                    Load
-	intervalShare, bulkRate float64
+	load     Load
+	period   periodSelector
+	bulkRate float64
+	// lateBalance rises while more than slowWriteShare of the writes exceed the target itself, and otherwise falls.
+	lateBalance float64
 	// baseLatency is the least recent latency.
 	baseLatency time.Duration
 	// writeTime is that of the last small write, and bulkTime when a bulk write last waited.
@@ -76,23 +73,18 @@ type Controller struct {
 }
 
 // NewController returns a controller that has seen no write.
-func NewController() *Controller {
-	return &Controller{intervalShare: (minIntervalShare + maxIntervalShare) / 2, bulkRate: initialBulkRate}
-}
+func NewController() *Controller { return &Controller{bulkRate: initialBulkRate} }
 
-// ObserveWrite takes the latency, on its leader, of a request that its size did not slow.
-func (c *Controller) ObserveWrite(now time.Time, latency time.Duration) {
+// ObserveWrite takes the latency, on its leader, of a request that its size did not slow. holdTime is the part before its cycle.
+func (c *Controller) ObserveWrite(now time.Time, latency, holdTime time.Duration) {
 	// The base rises slowly, so that it follows a disk or a network that has become slower.
 	elapsed := min(now.Sub(c.writeTime), historyDuration)
 	c.baseLatency = min(latency, c.baseLatency+scale(latency, elapsed.Seconds()/historyDuration.Seconds()))
 	c.writeTime = now
+	c.period.observeWrite(elapsed, latency, latency-holdTime)
+	c.lateBalance = min(max(c.lateBalance-c.countSteps(latency, 1), 0), maxLateBalance)
 
-	stepCount := slowWriteShare
-	if latency > max(scale(cmp.Or(c.load.Target, DefaultTarget), leaderShare), slowLatencyFactor*c.baseLatency) {
-		stepCount = slowWriteShare - 1
-	}
-	c.intervalShare = min(max(c.intervalShare+stepCount*intervalShareStep, minIntervalShare), maxIntervalShare)
-	switch {
+	switch stepCount := c.countSteps(latency, leaderShare); {
 	case elapsed == historyDuration || now.Sub(c.bulkTime) >= historyDuration:
 		c.bulkRate = initialBulkRate
 	case stepCount < 0 || (c.load.HasWaitingBulkWrites && !c.load.IsBacklogged):
@@ -100,14 +92,23 @@ func (c *Controller) ObserveWrite(now time.Time, latency time.Duration) {
 	}
 }
 
+// countSteps is negative if latency exceeds targetShare of the target. Its mean is 0 if slowWriteShare of the latencies do.
+func (c *Controller) countSteps(latency time.Duration, targetShare float64) float64 {
+	if latency > max(scale(cmp.Or(c.load.Target, DefaultTarget), targetShare), slowLatencyFactor*c.baseLatency) {
+		return slowWriteShare - 1
+	}
+	return slowWriteShare
+}
+
 // ComputeDecision also keeps load for the writes that follow.
 func (c *Controller) ComputeDecision(now time.Time, load Load) Decision {
 	c.load = load
 	if load.HasWaitingBulkWrites {
-		c.intervalShare, c.bulkTime = minIntervalShare, now
+		c.bulkTime = now
 	}
-	decision := Decision{SyncInterval: scale(load.Target, c.intervalShare), BulkBytesPerSecond: c.bulkRate}
-	decision.HasSpareLatency = load.Target > 0 && c.intervalShare > spareIntervalShare
+	hasBulkLoad := now.Sub(c.bulkTime) < bulkLoadDuration
+	decision := Decision{CyclePeriod: c.period.selectPeriod(load.Target, now.Sub(c.writeTime), hasBulkLoad), BulkBytesPerSecond: c.bulkRate}
+	decision.HasSpareLatency = load.Target > 0 && !hasBulkLoad && c.lateBalance < maxLateBalance/2
 	switch {
 	case now.Sub(c.writeTime) >= historyDuration:
 		decision.BulkBytesPerSecond = maxBulkRate

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 )
 
-// queueModel is one leader with Poisson arrivals. Its disk syncs at the decided interval, one sync at a time, and
+// queueModel is one leader with Poisson arrivals. It proposes once a cycle, its disk runs one sync at a time, and
 // an unpaced load fills its bandwidth as far as the decision allows.
 type queueModel struct {
 	target, roundTripTime, meanSyncTime time.Duration
@@ -27,7 +27,7 @@ type modelResult struct {
 func (m queueModel) run() (result modelResult) {
 	const writeRate, writeCount, warmUpCount = 1500, 90_000, 30_000
 	controller, random, now := NewController(), rand.New(rand.NewPCG(1, 2)), time.Unix(1e9, 0)
-	var syncStart, syncEnd time.Time
+	var cycleStart, syncStart, syncEnd time.Time
 	var latencies []time.Duration
 	for index := range writeCount {
 		now = now.Add(scale(time.Second, random.ExpFloat64()/writeRate))
@@ -37,12 +37,16 @@ func (m queueModel) run() (result modelResult) {
 			if m.bulkCapacity > 0 {
 				slowdown = 1 / max(1-decision.BulkBytesPerSecond/m.bulkCapacity, 0.01)
 			}
-			syncStart = slices.MaxFunc([]time.Time{now, syncEnd, syncStart.Add(decision.SyncInterval)}, time.Time.Compare)
+			cycleStart = now
+			if decision.CyclePeriod > 0 {
+				cycleStart = now.Truncate(decision.CyclePeriod).Add(decision.CyclePeriod)
+			}
+			syncStart = slices.MaxFunc([]time.Time{cycleStart, syncEnd}, time.Time.Compare)
 			syncEnd = syncStart.Add(scale(m.meanSyncTime, slowdown*(0.5+random.ExpFloat64()/2)))
 			result.syncsPerWrite += 1.0 / writeCount
 		}
 		latency := syncEnd.Sub(now) + m.roundTripTime
-		controller.ObserveWrite(now, latency)
+		controller.ObserveWrite(now, latency, max(cycleStart.Sub(now), 0))
 		if index >= warmUpCount {
 			latencies = append(latencies, latency)
 			result.meanBulkRate += decision.BulkBytesPerSecond / (writeCount - warmUpCount)
@@ -94,7 +98,7 @@ func TestLoadBetweenZonesHasARoundTripInFlight(t *testing.T) {
 func TestBacklogSlowsALoadOnlyBesideOtherWrites(t *testing.T) {
 	controller, now, load := NewController(), time.Unix(1e9, 0), Load{Target: DefaultTarget, HasWaitingBulkWrites: true, IsBacklogged: true}
 	assert.EqualValues(t, maxBulkRate, controller.ComputeDecision(now, load).BulkBytesPerSecond)
-	controller.ObserveWrite(now, time.Millisecond)
+	controller.ObserveWrite(now, time.Millisecond, 0)
 	assert.EqualValues(t, backlogBulkRate, controller.ComputeDecision(now, load).BulkBytesPerSecond)
 	assert.EqualValues(t, maxBulkRate, controller.ComputeDecision(now.Add(historyDuration), load).BulkBytesPerSecond)
 }
@@ -106,9 +110,9 @@ func TestLatencyIsSpareOnlyWhileFewWritesAreSlow(t *testing.T) {
 			now = now.Add(time.Millisecond)
 			latency := time.Millisecond
 			if index%slowPeriod == 0 {
-				latency = DefaultTarget
+				latency = DefaultTarget + 1
 			}
-			controller.ObserveWrite(now, latency)
+			controller.ObserveWrite(now, latency, 0)
 		}
 		return controller.ComputeDecision(now, load)
 	}
