@@ -75,6 +75,8 @@ and names those in its answer to the leases, so the controller deletes the other
 
 ## Large clusters
 
+[Cuts at scale](cuts-at-scale.md) has the later changes.
+
 - The pauses need only overlap, so slow nodes pause first. With one node 30 ms slower than three others, those pause for under 10 ms on virtual time.
 - One leadership transfer or split anywhere fails an attempt. With 40 partitions and about 300 transfers a second on virtual time, which stands in for a large cluster that rebalances, no cut succeeded within 3 s.
   So the preparation delays those until the pause ends, and the client's retry finds the earlier ones finished. A hold lasts at most half of the time, or a cut that keeps failing would stop the repair that it waits for.

@@ -147,7 +147,7 @@ func TestFollowerStoresChangesWhileThePauseBudgetDelaysCuts(t *testing.T) {
 		var delays stepDelays
 		c := startCutCluster(t, 3, 3, delays.configure)
 		movers, b := c.startPacedMovers(2, 2*time.Second), c.exportBase()
-		delays.set(0, testhook.BeforeCutStep, 100*time.Millisecond)
+		delays.set(allNodes, testhook.BeforeCutStep, 100*time.Millisecond)
 		for index := range 3 {
 			b.startFollower(segment.Segment{Index: index, Count: 3}, 0)
 			time.Sleep(1700 * time.Millisecond)

@@ -20,7 +20,9 @@ import (
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
-// stepDelays delays the node at index nodeIndex at a point.
+const allNodes = -1
+
+// stepDelays delays the node at index nodeIndex, or allNodes, at a point.
 type stepDelays struct {
 	nodeIndex, point, delay atomic.Int64
 	// startedCount gives each node its index.
@@ -31,7 +33,7 @@ func (d *stepDelays) configure(config *server.Config) {
 	index := d.startedCount
 	d.startedCount++
 	config.Hooks = &testhook.Hooks{OnPoint: func(point testhook.Point) {
-		if index == d.nodeIndex.Load() && int64(point) == d.point.Load() {
+		if selected := d.nodeIndex.Load(); (selected == index || selected == allNodes) && int64(point) == d.point.Load() {
 			time.Sleep(time.Duration(d.delay.Load()))
 		}
 	}}

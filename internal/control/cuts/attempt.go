@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/telwick/telwick/internal/base/wakeup"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
 )
@@ -25,7 +26,7 @@ const (
 )
 
 func (c *Coordinator) runAttempts(ctx context.Context) error {
-	pauser := &pauser{fanOut: c.fanOut}
+	pauser := &pauser{}
 	for {
 		select {
 		case <-c.attemptSignal:
@@ -35,13 +36,14 @@ func (c *Coordinator) runAttempts(ctx context.Context) error {
 		if a := c.startAttempt(); len(a.cuts) > 0 {
 			a.run(ctx, pauser)
 			c.finishAttempt(a)
+			_ = wakeup.Sleep(ctx, time.Until(a.nextHoldTime)) // The loop checks the context.
 		}
 	}
 }
 
 // attempt makes the cuts of the requests that have waited, with one pause.
 type attempt struct {
-	fanOut  *fanOut
+	routing *routing
 	pauseID uint64
 	// isShared holds for all cuts or none, since the nodes limit the pauses and pins of each kind separately.
 	isShared bool
@@ -51,6 +53,8 @@ type attempt struct {
 	cuts           []*attemptedCut
 	decisionTime   time.Time
 	longestPauseUs int64
+	// Before nextHoldTime, the nodes would not delay their splits and transfers for another attempt.
+	nextHoldTime time.Time
 }
 
 type attemptedCut struct {
@@ -62,7 +66,7 @@ type attemptedCut struct {
 
 // startAttempt takes the waiting requests of the first one's kind. Every write that was acknowledged before one of them precedes the pause.
 func (c *Coordinator) startAttempt() *attempt {
-	a := &attempt{fanOut: c.fanOut, pauseID: rand.Uint64() | 1, pinCount: min(requiredPinCount, len(c.fanOut.listMemberIDs()))}
+	a := &attempt{routing: c.fanOut.newRouting(), pauseID: rand.Uint64() | 1, pinCount: min(requiredPinCount, len(c.fanOut.listMemberIDs()))}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	waiting := c.waiting
@@ -105,6 +109,7 @@ func (c *Coordinator) finishAttempt(a *attempt) {
 			c.config.Logger.Debug("an attempt to make a cut failed", "error", cut.err)
 		}
 		for _, r := range cut.requests {
+			r.changes = c.uncommitted
 			r.finish(record, cut.err)
 		}
 	}
@@ -120,18 +125,28 @@ func (c *Coordinator) finishAttempt(a *attempt) {
 
 // run sets the error of each cut that it does not make.
 func (a *attempt) run(ctx context.Context, pauser *pauser) {
-	prepare := &pb.CutStep{Kind: pb.CutStep_KIND_PREPARE, Leases: a.leases, Intervals: pb.EncodeSet(a.listRemaining()), IsShared: a.isShared}
-	nodes, failure := separateFailures(a.fanOut.run(ctx, prepare, a.fanOut.omitDownNodes(a.fanOut.listMemberIDs()), stepTimeout))
-	a.checkPreparation(nodes, failure)
+	startTime, nodeIDs := time.Now(), a.routing.omitDownNodes(a.routing.listMemberIDs())
+	nodes := a.prepare(ctx, nodeIDs)
+	nodeIDs = omitNodes(nodeIDs, selectResults(nodes, func(node *pb.CutStepResult) bool { return node.ReplicaCount == 0 }))
+	logged := a.logCuts(ctx, pauser, nodes)
+	// This ends a failed pause, and the hold of each node that was not resumed.
+	abort := &pb.CutStep{Kind: pb.CutStep_KIND_ABORT, PauseId: a.pauseID}
+	a.routing.runUntil(ctx, abort, omitNodes(nodeIDs, logged), stepTimeout, func([]*pb.CutStepResult) bool { return true })
+	a.nextHoldTime = time.Now().Add(time.Since(startTime))
+	a.waitForPins(ctx, nodeIDs)
+}
+
+// logCuts returns the results of the nodes that it has resumed.
+func (a *attempt) logCuts(ctx context.Context, pauser *pauser, nodes []*pb.CutStepResult) []*pb.CutStepResult {
 	remaining := a.listRemaining()
 	if remaining.IsEmpty() {
-		return
+		return nil
 	}
 	leaders := selectResults(nodes, func(node *pb.CutStepResult) bool { return hasOverlap(node.Intervals, remaining) })
-	logged, err := pauser.run(ctx, pause{id: a.pauseID, positions: remaining, isShared: a.isShared}, leaders, &a.decisionTime)
+	logged, err := pauser.run(ctx, pause{routing: a.routing, id: a.pauseID, positions: remaining, isShared: a.isShared}, leaders, &a.decisionTime)
 	if err != nil {
 		a.failSelected(func(*attemptedCut) error { return err })
-		return
+		return nil
 	}
 	for _, result := range logged {
 		a.longestPauseUs = max(a.longestPauseUs, result.PauseUs)
@@ -140,50 +155,7 @@ func (a *attempt) run(ctx context.Context, pauser *pauser) {
 	if answers, failure := separateFailures(logged); failure == "" {
 		a.failUncovered(findCovered(answers, (*pb.CutStepResult).GetIntervals, 1), "changed its leader or its bounds during the pause", "")
 	}
-	a.waitForPins(ctx, listNodeIDs(selectResults(nodes, func(node *pb.CutStepResult) bool { return node.ReplicaCount > 0 })))
-}
-
-// checkPreparation fails the cuts for which a pause would be in vain, or is not due.
-func (a *attempt) checkPreparation(nodes []*pb.CutStepResult, failure string) {
-	a.failUncovered(findCovered(nodes, (*pb.CutStepResult).GetIntervals, 1), "has no leader, or is changing its leader or its bounds", failure)
-	for _, isShort := range []bool{true, false} {
-		a.checkRoom(nodes, isShort)
-	}
-	a.failSelected(func(cut *attemptedCut) error {
-		delaying := selectResults(nodes, func(node *pb.CutStepResult) bool {
-			return node.PauseDelayMs > 0 && hasOverlap(node.Intervals, position.NewSet(cut.interval))
-		})
-		if len(delaying) == 0 {
-			return nil
-		}
-		last := slices.MaxFunc(delaying, func(a, b *pb.CutStepResult) int { return cmp.Compare(a.PauseDelayMs, b.PauseDelayMs) })
-		delay := time.Duration(last.PauseDelayMs) * time.Millisecond
-		return pb.NewOverloadError(delay, "node %d has spent its share of time in pauses, and admits the next in %v", last.NodeId, delay)
-	})
-}
-
-// checkRoom fails a cut if two replicas of a position lack room, since the third could not outlast a failure.
-// One suffices for a shared cut, because its failure frees the room.
-func (a *attempt) checkRoom(nodes []*pb.CutStepResult, isShort bool) {
-	getRefusal := (*pb.CutStepResult).GetLongRefusal
-	if isShort {
-		getRefusal = (*pb.CutStepResult).GetShortRefusal
-	}
-	refusing := selectResults(nodes, func(node *pb.CutStepResult) bool { return getRefusal(node) != "" })
-	refusalCount := a.pinCount
-	if a.isShared {
-		refusalCount = 1
-	}
-	refused := findCovered(refusing, (*pb.CutStepResult).GetRefusedIntervals, refusalCount)
-	a.failSelected(func(cut *attemptedCut) error {
-		if cut.record.IsShort != isShort || !refused.Overlaps(cut.interval) {
-			return nil
-		}
-		index := slices.IndexFunc(refusing, func(node *pb.CutStepResult) bool {
-			return hasOverlap(node.RefusedIntervals, position.NewSet(cut.interval))
-		})
-		return pb.NewCutError(pb.CutFailure_CUT_FAILURE_NO_ROOM, "%s", getRefusal(refusing[index]))
-	})
+	return logged
 }
 
 func (a *attempt) waitForPins(ctx context.Context, nodeIDs []uint64) {
@@ -191,9 +163,17 @@ func (a *attempt) waitForPins(ctx context.Context, nodeIDs []uint64) {
 	for round := 1; !remaining.IsEmpty(); round++ {
 		timeout := firstPinTimeout << (round - 1)
 		step := &pb.CutStep{Kind: pb.CutStep_KIND_LIST_PINS, PauseId: a.pauseID, Intervals: pb.EncodeSet(remaining), PinTimeoutMs: uint32(timeout.Milliseconds())}
-		answers, failure := separateFailures(a.fanOut.run(ctx, step, nodeIDs, timeout+stepTimeout))
-		pinned := findCovered(answers, (*pb.CutStepResult).GetIntervals, a.pinCount)
-		if round == pinRoundCount || !slices.ContainsFunc(remaining.Intervals(), func(i position.Interval) bool { return !pinned.Covers(i) }) {
+		var pinned *position.Set
+		checkedCount := -1
+		isComplete := func(results []*pb.CutStepResult) bool {
+			if len(results) != checkedCount {
+				pinned, checkedCount = findCovered(results, (*pb.CutStepResult).GetIntervals, a.pinCount), len(results)
+			}
+			return !slices.ContainsFunc(remaining.Intervals(), func(i position.Interval) bool { return !pinned.Covers(i) })
+		}
+		results := a.routing.runUntil(ctx, step, nodeIDs, timeout+stepTimeout, isComplete)
+		answers, failure := separateFailures(results)
+		if isComplete(results) || round == pinRoundCount {
 			a.failUncovered(pinned, fmt.Sprintf("has fewer than %d pins", a.pinCount), failure)
 			return
 		}
@@ -230,6 +210,6 @@ func (a *attempt) failUncovered(covered *position.Set, problem, nodeFailure stri
 			return nil
 		}
 		gap := covered.Complement(cut.interval).Intervals()[0]
-		return pb.NewCutError(pb.CutFailure_CUT_FAILURE_NOT_MADE, "partition %d %s", a.fanOut.router.Table.Locate(gap.Start).GetPartition().GetPartitionId(), problem)
+		return pb.NewCutError(pb.CutFailure_CUT_FAILURE_NOT_MADE, "partition %d %s", a.routing.router.Table.Locate(gap.Start).GetPartition().GetPartitionId(), problem)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
@@ -29,7 +30,7 @@ type changeSet struct {
 	// A nil cut is a deletion.
 	cuts                     map[uint64]*pb.Cut
 	changesLeases, isAwaited bool
-	// doneSignal is closed when the changes are durable, and the nodes that answer have them.
+	// doneSignal is closed when the changes are durable, and the nodes that answer promptly have them.
 	doneSignal chan struct{}
 }
 
@@ -58,8 +59,10 @@ func (c *Coordinator) commit(ctx context.Context, change func()) error {
 }
 
 func (c *Coordinator) runCommits(ctx context.Context) error {
-	// missedNodeIDs may lack the latest leases.
-	var missedNodeIDs []uint64
+	var senders sync.WaitGroup
+	defer senders.Wait()
+	// Each node needs the leases of surveySequence, or later ones.
+	var surveySequence uint64
 	var surveyTime time.Time
 	for c.commitSignal.Notify(); c.commitSignal.Wait(ctx, leaseRetryInterval) == nil; {
 		c.mutex.Lock()
@@ -73,32 +76,51 @@ func (c *Coordinator) runCommits(ctx context.Context) error {
 		}
 		isSurvey := changes.changesLeases || (len(leases.Cuts) > 0 && time.Since(surveyTime) >= surveyInterval)
 		if isSurvey {
-			missedNodeIDs, surveyTime = c.fanOut.listMemberIDs(), time.Now()
+			surveySequence, surveyTime = leases.Sequence, time.Now()
 		}
-		sentCount := len(missedNodeIDs)
-		if sentCount > 0 {
-			var answers []*pb.CutStepResult
-			if answers, missedNodeIDs = c.sendLeases(ctx, leases, missedNodeIDs); isSurvey {
-				c.deleteLostCuts(leases, answers, missedNodeIDs)
+		nodeIDs := c.listUnconfirmedNodes(surveySequence)
+		// The answer of a slow node delays neither this commit nor the next.
+		signalDone := sync.OnceFunc(func() { close(changes.doneSignal) })
+		senders.Go(func() {
+			defer signalDone()
+			if answers := c.sendLeases(ctx, leases, nodeIDs, signalDone); isSurvey {
+				c.deleteLostCuts(leases, answers, omitNodes(nodeIDs, answers))
 			}
-		}
-		close(changes.doneSignal)
-		_ = wakeup.Sleep(ctx, time.Duration(sentCount)*commitSpacingPerNode) // The loop checks the context.
+		})
+		<-changes.doneSignal
+		_ = wakeup.Sleep(ctx, time.Duration(len(nodeIDs))*commitSpacingPerNode) // The loop checks the context.
 	}
 	return ctx.Err()
 }
 
-// sendLeases also returns the members among nodeIDs that have not confirmed them.
-func (c *Coordinator) sendLeases(ctx context.Context, leases *pb.CutLeases, nodeIDs []uint64) (answers []*pb.CutStepResult, missedNodeIDs []uint64) {
-	step := &pb.CutStep{Kind: pb.CutStep_KIND_SET_LEASES, Leases: leases}
-	answers, _ = separateFailures(c.fanOut.run(ctx, step, c.fanOut.omitDownNodes(nodeIDs), leaseTimeout))
-	hasAnswered := map[uint64]bool{}
-	for _, answer := range answers {
-		hasAnswered[answer.NodeId] = true
+// listUnconfirmedNodes returns the members that may lack the leases of sequence.
+func (c *Coordinator) listUnconfirmedNodes(sequence uint64) []uint64 {
+	memberIDs := c.fanOut.listMemberIDs()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.DeleteFunc(memberIDs, func(nodeID uint64) bool { return c.confirmedSequences[nodeID] >= sequence })
+}
+
+// sendLeases calls onPromptAnswers while only slow nodes are missing.
+func (c *Coordinator) sendLeases(ctx context.Context, leases *pb.CutLeases, nodeIDs []uint64, onPromptAnswers func()) []*pb.CutStepResult {
+	if len(nodeIDs) == 0 {
+		return nil
 	}
-	return answers, slices.DeleteFunc(nodeIDs, func(nodeID uint64) bool {
-		return hasAnswered[nodeID] || c.config.Router.Table.GetNode(nodeID).IsRemoved()
-	})
+	step := &pb.CutStep{Kind: pb.CutStep_KIND_SET_LEASES, Leases: leases}
+	confirm := func(results []*pb.CutStepResult) []*pb.CutStepResult {
+		answers, _ := separateFailures(results)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		for _, answer := range answers {
+			c.confirmedSequences[answer.NodeId] = max(c.confirmedSequences[answer.NodeId], leases.Sequence)
+		}
+		return answers
+	}
+	return confirm(c.fanOut.newRouting().runUntil(ctx, step, c.fanOut.omitDownNodes(nodeIDs), leaseTimeout, func(results []*pb.CutStepResult) bool {
+		confirm(results)
+		onPromptAnswers()
+		return false
+	}))
 }
 
 // deleteLostCuts deletes the cuts among leases of which no node has a pin. One node that is down does not delay that:

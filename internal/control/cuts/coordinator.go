@@ -9,7 +9,8 @@
 //
 // Invariant: in every log that has the cut's entry, the earlier entries were created before the decision, and the
 // later ones after it. A deposed leader, a split or a timeout can leave an interval without a pin, which fails the
-// attempt, but cannot make a pin wrong. Pause IDs and cut IDs are never used twice, so attempts never mix.
+// attempt, but cannot make a pin wrong. Pause IDs and cut IDs are never used twice, so attempts never mix,
+// and no node is sent a pause twice.
 package cuts
 
 import (
@@ -71,7 +72,9 @@ type Coordinator struct {
 	attempted     []*pb.Cut
 	waiting       []*request
 	leaseSequence uint64
-	uncommitted   *changeSet
+	// confirmedSequences holds the latest leaseSequence that each node has confirmed.
+	confirmedSequences map[uint64]uint64
+	uncommitted        *changeSet
 }
 
 // request is a call of Create.
@@ -84,6 +87,8 @@ type request struct {
 	cut  *pb.Cut
 	err  error
 	done chan struct{}
+	// changes stores cut, unless that existed before.
+	changes *changeSet
 }
 
 func (r *request) isShared() bool { return r.MaxSharedAgeMs > 0 }
@@ -96,7 +101,7 @@ func (r *request) finish(cut *pb.Cut, err error) {
 // Load returns the coordinator for the records of the system partition.
 func Load(config Config, records []page.Record) (*Coordinator, error) {
 	c := &Coordinator{
-		config: config, fanOut: newFanOut(config.Router), cuts: map[uint64]*pb.Cut{}, uncommitted: newChangeSet(),
+		config: config, fanOut: newFanOut(config.Router), cuts: map[uint64]*pb.Cut{}, confirmedSequences: map[uint64]uint64{}, uncommitted: newChangeSet(),
 		attemptSignal: wakeup.NewSignal(), commitSignal: wakeup.NewSignal(), stoppedSignal: make(chan struct{}),
 	}
 	for _, record := range records {
@@ -141,6 +146,9 @@ func (c *Coordinator) Create(ctx context.Context, received *pb.CutRequest) (cut 
 	}
 	if err := c.waitFor(ctx, r.done); err != nil || r.err != nil {
 		return nil, cmp.Or(err, r.err)
+	}
+	if r.changes != nil {
+		return r.cut, c.waitFor(ctx, r.changes.doneSignal)
 	}
 	return r.cut, c.commit(ctx, func() {})
 }
@@ -215,7 +223,7 @@ func omitReleased(cut *pb.Cut) *pb.Cut {
 	return cut
 }
 
-// Update returns a cut once update is durable and the nodes that answer have it. It refuses a cut that does not exist.
+// Update returns a cut once update is durable and the nodes that answer promptly have it. It refuses a cut that does not exist.
 func (c *Coordinator) Update(ctx context.Context, update *pb.CutUpdate) (cut *pb.Cut, err error) {
 	if err := c.checkFeatureLevel(); err != nil {
 		return nil, err

@@ -1,9 +1,9 @@
 package cuts
 
 import (
-	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -15,19 +15,33 @@ import (
 )
 
 const (
-	// Up to maxDirectCount nodes get a step from the controller. More get it through one relay for each group of √n.
+	// A cluster of up to maxDirectCount nodes gets each step from the controller. A larger one has a relay for each group of √n.
 	maxDirectCount = 16
-	// A relay that adds more than maxRelayDelay, or fails, is replaced.
-	maxRelayDelay = 20 * time.Millisecond
+	// A node is slow if its round trip exceeds twice the median by slowMargin. The slowest maxSlowCount are remembered.
+	slowMargin   = 5 * time.Millisecond
+	maxSlowCount = 32
+	// slowNodeTimeout is how long a step that can do without the slow nodes waits for them, after the others have answered.
+	slowNodeTimeout = 20 * time.Millisecond
 )
 
-// fanOut runs a step on many nodes. It is safe for concurrent use.
+// fanOut remembers which nodes delay a step. It is safe for concurrent use.
 type fanOut struct {
 	router *rpc.Router
 
 	mutex sync.Mutex
-	// relayFaultTimes holds when each node last was a failed or slow relay.
+	// relayFaultTimes holds when each node last was slow, or failed as a relay.
 	relayFaultTimes map[uint64]time.Time
+	// slowNodeIDs were slow or failed in the last preparation.
+	slowNodeIDs []uint64
+}
+
+// routing says how the steps of one attempt reach each node. A pause thus uses the connections that the preparation has opened.
+type routing struct {
+	*fanOut
+	// relayIDs has no entry for a node that the controller calls itself.
+	relayIDs map[uint64]uint64
+	// A slow node has no relay, whose answer for the whole group it would delay.
+	isSlow map[uint64]bool
 }
 
 func newFanOut(router *rpc.Router) *fanOut {
@@ -70,39 +84,79 @@ func (f *fanOut) omitDownNodes(nodeIDs []uint64) []uint64 {
 	return slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID uint64) bool { return f.router.Table.GetNode(nodeID).GetIsDown() })
 }
 
+// newRouting groups nodes by their index among all members, so that a relay keeps its connections from cut to cut.
+func (f *fanOut) newRouting() *routing {
+	r, memberIDs := &routing{fanOut: f, relayIDs: map[uint64]uint64{}, isSlow: map[uint64]bool{}}, f.listMemberIDs()
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, nodeID := range f.slowNodeIDs {
+		r.isSlow[nodeID] = true
+	}
+	if len(memberIDs) <= maxDirectCount {
+		return r
+	}
+	compareRelays := func(a, b uint64) int { return f.relayFaultTimes[a].Compare(f.relayFaultTimes[b]) }
+	for group := range slices.Chunk(memberIDs, int(math.Sqrt(float64(len(memberIDs))))+1) {
+		if group = slices.DeleteFunc(f.omitDownNodes(group), func(nodeID uint64) bool { return r.isSlow[nodeID] }); len(group) > 0 {
+			relayID := slices.MinFunc(group, compareRelays)
+			for _, nodeID := range group {
+				r.relayIDs[nodeID] = relayID
+			}
+		}
+	}
+	return r
+}
+
 // run returns a result for each of nodeIDs, in no particular order.
-func (f *fanOut) run(ctx context.Context, step *pb.CutStep, nodeIDs []uint64, timeout time.Duration) []*pb.CutStepResult {
-	if len(nodeIDs) <= maxDirectCount {
-		return callNodes(ctx, f.router, step, nodeIDs, timeout)
-	}
-	results, _ := rpc.CallEach(f.divideNodes(nodeIDs), func(group []uint64) ([]*pb.CutStepResult, error) {
-		return f.callRelay(ctx, step, group, timeout), nil
-	})
-	return slices.Concat(results...)
+func (r *routing) run(ctx context.Context, step *pb.CutStep, nodeIDs []uint64, timeout time.Duration) []*pb.CutStepResult {
+	return r.runUntil(ctx, step, nodeIDs, timeout, func([]*pb.CutStepResult) bool { return false })
 }
 
-// divideNodes groups nodes by their index among all members, so that a relay keeps its connections from step to step.
-func (f *fanOut) divideNodes(nodeIDs []uint64) [][]uint64 {
-	memberIDs := f.listMemberIDs()
-	groupSize := int(math.Sqrt(float64(len(memberIDs)))) + 1
-	groups := make([][]uint64, len(memberIDs)/groupSize+1)
+// runUntil is run, but omits the slow nodes that have not answered once the results suffice. Their calls go on until the timeout.
+// isSufficient is called only while such nodes, and no others, are missing.
+func (r *routing) runUntil(ctx context.Context, step *pb.CutStep, nodeIDs []uint64, timeout time.Duration,
+	isSufficient func([]*pb.CutStepResult) bool) []*pb.CutStepResult {
+	ordinaryAnswers, slowAnswers := make(chan []*pb.CutStepResult, len(nodeIDs)), make(chan []*pb.CutStepResult, len(nodeIDs))
+	groups, slowCount := map[uint64][]uint64{}, 0
 	for _, nodeID := range nodeIDs {
-		index, _ := slices.BinarySearch(memberIDs, nodeID)
-		groups[index/groupSize] = append(groups[index/groupSize], nodeID)
+		answers := ordinaryAnswers
+		if relayID := r.relayIDs[nodeID]; relayID != 0 {
+			groups[relayID] = append(groups[relayID], nodeID)
+			continue
+		} else if r.isSlow[nodeID] {
+			answers, slowCount = slowAnswers, slowCount+1
+		}
+		go func() { answers <- callNodes(ctx, r.router, step, []uint64{nodeID}, timeout) }()
 	}
-	return slices.DeleteFunc(groups, func(group []uint64) bool { return len(group) == 0 })
+	for relayID, group := range groups {
+		go func() { ordinaryAnswers <- r.callRelay(ctx, relayID, step, group, timeout) }()
+	}
+	results := make([]*pb.CutStepResult, 0, len(nodeIDs))
+	for len(results) < len(nodeIDs)-slowCount {
+		results = append(results, <-ordinaryAnswers...)
+	}
+	timer := time.NewTimer(slowNodeTimeout)
+	defer timer.Stop()
+	for hasTimedOut := false; len(results) < len(nodeIDs) && (!hasTimedOut || len(slowAnswers) > 0 || !isSufficient(results)); {
+		select {
+		case answer := <-slowAnswers:
+			results = append(results, answer...)
+		case <-timer.C:
+			hasTimedOut = true
+		}
+	}
+	return results
 }
 
-func (f *fanOut) callRelay(ctx context.Context, step *pb.CutStep, group []uint64, timeout time.Duration) []*pb.CutStepResult {
-	ctx, cancel := context.WithTimeout(ctx, timeout+timeout/4)
+func (f *fanOut) callRelay(ctx context.Context, relayID uint64, step *pb.CutStep, group []uint64, timeout time.Duration) []*pb.CutStepResult {
+	relayCtx, cancel := context.WithTimeout(ctx, timeout+timeout/4)
 	defer cancel()
-	relayID, startTime := f.chooseRelay(group), time.Now()
-	request := &pb.RelayedCutStep{Step: step, NodeIds: group, TimeoutUs: timeout.Microseconds()}
-	response, err := rpc.CallNode(ctx, f.router, relayID, wire.MethodRelayCutStep, request)
+	request, startTime := &pb.RelayedCutStep{Step: step, NodeIds: group, TimeoutUs: timeout.Microseconds()}, time.Now()
+	response, err := rpc.CallNode(relayCtx, f.router, relayID, wire.MethodRelayCutStep, request)
 	if err != nil || len(response.Results) != len(group) {
 		f.recordRelayFault(relayID)
-		if step.Kind != pb.CutStep_KIND_PAUSE { // After a timeout, this only yields the failures.
-			return callNodes(ctx, f.router, step, group, timeout)
+		if step.Kind != pb.CutStep_KIND_PAUSE {
+			return callNodes(ctx, f.router, step, group, max(timeout-time.Since(startTime), timeout/8))
 		}
 		// A pause is sent at most once. The relay's copy could otherwise follow the decision, and begin the pause that logs the cut.
 		failures := make([]*pb.CutStepResult, len(group))
@@ -111,25 +165,51 @@ func (f *fanOut) callRelay(ctx context.Context, step *pb.CutStep, group []uint64
 		}
 		return failures
 	}
-	slowest := slices.MaxFunc(response.Results, func(a, b *pb.CutStepResult) int { return cmp.Compare(a.RoundTripUs, b.RoundTripUs) })
-	relayDelay := max(time.Since(startTime)-getRoundTrip(slowest), 0)
+	relayDelay := max(time.Since(startTime)-getRoundTrip(slices.MaxFunc(response.Results, compareRoundTrips)), 0)
 	for _, result := range response.Results {
 		result.RoundTripUs += relayDelay.Microseconds()
 	}
 	// The fault of a node that the relay cannot reach may be the relay's.
-	if _, failure := separateFailures(response.Results); relayDelay > maxRelayDelay || (failure != "" && step.Kind == pb.CutStep_KIND_PREPARE) {
+	if _, failure := separateFailures(response.Results); failure != "" && step.Kind == pb.CutStep_KIND_PREPARE {
 		f.recordRelayFault(relayID)
 	}
 	return response.Results
 }
 
-// chooseRelay returns the node of group whose last fault as a relay is the oldest.
-func (f *fanOut) chooseRelay(group []uint64) uint64 {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return slices.MinFunc(group, func(a, b uint64) int {
-		return cmp.Or(f.relayFaultTimes[a].Compare(f.relayFaultTimes[b]), cmp.Compare(a, b))
-	})
+// recordPreparation selects the slow nodes of the next routing among nodeIDs. Those without an answer are slow at once, and no relays.
+func (r *routing) recordPreparation(nodeIDs []uint64, answers []*pb.CutStepResult) {
+	slowNodeIDs := omitNodes(nodeIDs, answers)
+	for _, nodeID := range slowNodeIDs {
+		r.isSlow[nodeID] = true
+	}
+	maps.DeleteFunc(r.relayIDs, func(nodeID, relayID uint64) bool { return r.isSlow[nodeID] || r.isSlow[relayID] })
+	for _, tier := range slices.Backward(divideByRoundTrip(answers)[1:]) {
+		slowNodeIDs = append(slowNodeIDs, listNodeIDs(tier)...)
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.slowNodeIDs = slowNodeIDs[:min(len(slowNodeIDs), maxSlowCount)]
+	for _, nodeID := range slowNodeIDs {
+		r.relayFaultTimes[nodeID] = time.Now()
+	}
+}
+
+// divideByRoundTrip returns the answers of the nodes that are not slow, and then tiers of the others, in each of which
+// the round trips differ by less than a factor of two. All are in ascending order, and only the first can be empty.
+func divideByRoundTrip(answers []*pb.CutStepResult) [][]*pb.CutStepResult {
+	tiers := [][]*pb.CutStepResult{nil}
+	if len(answers) == 0 {
+		return tiers
+	}
+	answers = slices.SortedFunc(slices.Values(answers), compareRoundTrips)
+	limit := 2*getRoundTrip(answers[(len(answers)-1)/2]) + slowMargin
+	for _, answer := range answers {
+		if getRoundTrip(answer) >= limit {
+			tiers, limit = append(tiers, nil), 2*getRoundTrip(answer)
+		}
+		tiers[len(tiers)-1] = append(tiers[len(tiers)-1], answer)
+	}
+	return tiers
 }
 
 func (f *fanOut) recordRelayFault(nodeID uint64) {

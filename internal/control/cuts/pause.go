@@ -1,7 +1,6 @@
 package cuts
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -12,18 +11,16 @@ import (
 
 const (
 	// The replies to a pause may take minReplyTimeout more than roundTripFactor round trips of the preparation.
-	// Each failure in a row doubles that, up to maxReplyTimeout, or maxSlowReplyTimeout for the slow nodes.
-	minReplyTimeout     = 40 * time.Millisecond
-	roundTripFactor     = 3
-	maxReplyTimeout     = 400 * time.Millisecond
-	maxSlowReplyTimeout = time.Second
-	maxDoublingCount    = 3
-	// A node is slow if its round trip exceeds twice the median by slowMargin.
-	slowMargin = 5 * time.Millisecond
+	// Each failure doubles that, up to maxReplyTimeout, until a pause is answered promptly.
+	minReplyTimeout  = 40 * time.Millisecond
+	roundTripFactor  = 3
+	maxReplyTimeout  = time.Second
+	maxDoublingCount = 3
 )
 
 // pause describes one pause.
 type pause struct {
+	routing   *routing
 	id        uint64
 	positions *position.Set
 	isShared  bool
@@ -31,50 +28,53 @@ type pause struct {
 
 // pauser runs the steps during which writes wait.
 type pauser struct {
-	fanOut *fanOut
-	// failureCount counts the pauses in a row that a node has not answered.
-	failureCount int
+	// doublingCount rises with each pause that a node has not answered.
+	doublingCount int
+}
+
+// pauseTier holds the nodes that pause together.
+type pauseTier struct {
+	step         *pb.CutStep
+	nodeIDs      []uint64
+	replyTimeout time.Duration
 }
 
 // run pauses and resumes leaders, which are results of the preparation, and returns the results of the resumption.
+// After an error, the caller must end the pause.
 //
-// The pauses need only overlap. So the slow nodes pause first, and the others only once those have replied:
-// a slow or dead node then delays no write of another node.
+// The pauses need only overlap. So the slowest nodes pause first, and each tier only once the one before it has replied:
+// a slow or dead node then delays no write of a faster node.
 func (p *pauser) run(ctx context.Context, current pause, leaders []*pb.CutStepResult, decisionTime *time.Time) ([]*pb.CutStepResult, error) {
-	slices.SortFunc(leaders, func(a, b *pb.CutStepResult) int { return cmp.Compare(a.RoundTripUs, b.RoundTripUs) })
-	threshold := 2*getRoundTrip(leaders[(len(leaders)-1)/2]) + slowMargin
-	fastCount, _ := slices.BinarySearchFunc(leaders, threshold, func(r *pb.CutStepResult, t time.Duration) int { return cmp.Compare(getRoundTrip(r), t) })
-	fastTimeout := min(p.computeReplyTimeout(leaders[fastCount-1]), maxReplyTimeout)
-	slowTimeout := min(p.computeReplyTimeout(leaders[len(leaders)-1]), maxSlowReplyTimeout)
-
-	pausedCount, failure := len(leaders)-fastCount, p.pauseNodes(ctx, current, leaders[fastCount:], slowTimeout, 2*(slowTimeout+fastTimeout))
-	if failure == "" {
-		pausedCount, failure = len(leaders), p.pauseNodes(ctx, current, leaders[:fastCount], fastTimeout, 2*fastTimeout)
+	tiers, nodeIDs := p.buildTiers(current, leaders), listNodeIDs(leaders)
+	var startTime time.Time
+	for _, tier := range slices.Backward(tiers) {
+		startTime = time.Now()
+		if _, failure := separateFailures(current.routing.run(ctx, tier.step, tier.nodeIDs, tier.replyTimeout)); failure != "" {
+			p.doublingCount = min(p.doublingCount+1, maxDoublingCount)
+			return nil, pb.NewCutError(pb.CutFailure_CUT_FAILURE_NOT_MADE, "a pause failed: %s", failure)
+		}
 	}
-	nodeIDs := listNodeIDs(leaders[len(leaders)-pausedCount:])
-	if failure != "" {
-		p.failureCount++
-		p.fanOut.run(ctx, &pb.CutStep{Kind: pb.CutStep_KIND_ABORT, PauseId: current.id}, nodeIDs, slowTimeout)
-		return nil, pb.NewCutError(pb.CutFailure_CUT_FAILURE_NOT_MADE, "a pause failed: %s", failure)
+	*decisionTime = time.Now()
+	if decisionTime.Sub(startTime) < minReplyTimeout/2 { // Otherwise the next pause would probably fail with the shortest timeout.
+		p.doublingCount = 0
 	}
-	p.failureCount, *decisionTime = 0, time.Now()
-	return p.fanOut.run(ctx, &pb.CutStep{Kind: pb.CutStep_KIND_RESUME, PauseId: current.id}, nodeIDs, stepTimeout), nil
+	return current.routing.run(ctx, &pb.CutStep{Kind: pb.CutStep_KIND_RESUME, PauseId: current.id}, nodeIDs, stepTimeout), nil
 }
 
-// pauseNodes returns "" if all of nodes have replied. Each resumes by itself after pauseTimeout, without an entry.
-func (p *pauser) pauseNodes(ctx context.Context, current pause, nodes []*pb.CutStepResult, replyTimeout, pauseTimeout time.Duration) (failure string) {
-	step := &pb.CutStep{
-		Kind: pb.CutStep_KIND_PAUSE, PauseId: current.id, Intervals: pb.EncodeSet(current.positions), IsShared: current.isShared,
-		PauseTimeoutMs: uint32(pauseTimeout.Milliseconds()),
+// buildTiers returns the fastest tier first. A node resumes by itself, without an entry, after twice the timeouts that can follow its pause.
+func (p *pauser) buildTiers(current pause, leaders []*pb.CutStepResult) (tiers []pauseTier) {
+	var totalTimeout time.Duration
+	for index, nodes := range divideByRoundTrip(leaders) {
+		step := &pb.CutStep{Kind: pb.CutStep_KIND_PAUSE, PauseId: current.id, Intervals: pb.EncodeSet(current.positions), IsShared: current.isShared}
+		roundTrip := getRoundTrip(nodes[len(nodes)-1])
+		if index > 0 {
+			// A write to a slow node waits about this long without any cut. If it counted, one such node would ration the cuts of all.
+			step.UnchargedPauseUs = 2 * roundTrip.Microseconds()
+		}
+		replyTimeout := min((minReplyTimeout+roundTripFactor*roundTrip)<<p.doublingCount, maxReplyTimeout)
+		totalTimeout += replyTimeout
+		step.PauseTimeoutMs = uint32(2 * totalTimeout.Milliseconds())
+		tiers = append(tiers, pauseTier{step, listNodeIDs(nodes), replyTimeout})
 	}
-	_, failure = separateFailures(p.fanOut.run(ctx, step, listNodeIDs(nodes), replyTimeout))
-	return failure
-}
-
-func (p *pauser) computeReplyTimeout(slowest *pb.CutStepResult) time.Duration {
-	return (minReplyTimeout + roundTripFactor*getRoundTrip(slowest)) << min(p.failureCount, maxDoublingCount)
-}
-
-func getRoundTrip(result *pb.CutStepResult) time.Duration {
-	return time.Duration(result.RoundTripUs) * time.Microsecond
+	return tiers
 }

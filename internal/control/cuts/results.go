@@ -1,8 +1,10 @@
 package cuts
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
@@ -28,6 +30,21 @@ func listNodeIDs(results []*pb.CutStepResult) []uint64 {
 	}
 	return nodeIDs
 }
+
+// omitNodes returns those of nodeIDs that have none of results.
+func omitNodes(nodeIDs []uint64, results []*pb.CutStepResult) []uint64 {
+	hasResult := make(map[uint64]bool, len(results))
+	for _, result := range results {
+		hasResult[result.NodeId] = true
+	}
+	return slices.DeleteFunc(slices.Clone(nodeIDs), func(nodeID uint64) bool { return hasResult[nodeID] })
+}
+
+func getRoundTrip(result *pb.CutStepResult) time.Duration {
+	return time.Duration(result.RoundTripUs) * time.Microsecond
+}
+
+func compareRoundTrips(a, b *pb.CutStepResult) int { return cmp.Compare(a.RoundTripUs, b.RoundTripUs) }
 
 func selectResults(results []*pb.CutStepResult, isSelected func(*pb.CutStepResult) bool) []*pb.CutStepResult {
 	return slices.DeleteFunc(slices.Clone(results), func(result *pb.CutStepResult) bool { return !isSelected(result) })

@@ -36,6 +36,7 @@ const (
 	bugEntryAfterTimeout bug = "a leader logs the cut after its pause has timed out"
 	bugEntryInLaterTerm  bug = "a leader that was elected during the pause logs the cut"
 	bugResumeOfLateNode  bug = "a node that paused after the decision is resumed"
+	bugRepeatedPause     bug = "a second copy of the pause reaches a node after the decision"
 	bugEntryInRightSide  bug = "the right side of a split logs the cut in place of its parent"
 )
 
@@ -110,6 +111,13 @@ func (s *modelState) addLeader(added modelLeader) {
 	s.leaders[index], s.newest[added.partition] = added, int8(index)
 }
 
+func (s *modelState) pauseLeaders(node int8) {
+	for i := range s.leaders {
+		l := &s.leaders[i]
+		l.isEligible = l.isEligible || (l.isUsed && l.node == node)
+	}
+}
+
 // action describes a step lazily, since only the trace of a wrong cut is printed.
 type action struct {
 	format        string
@@ -170,12 +178,13 @@ func (x *search) visitCutSteps(s modelState) {
 	}
 	for node := range int8(modelNodeCount) {
 		next, phase := s, s.phases[node]
+		if repeated := s; x.bug == bugRepeatedPause && phase == phasePaused && s.isDecided {
+			repeated.pauseLeaders(node)
+			x.visit(action{format: "node %d pauses again", first: node}, repeated)
+		}
 		switch phase {
 		case phaseRunning:
-			for i := range next.leaders {
-				l := &next.leaders[i]
-				l.isEligible = l.isEligible || (l.isUsed && l.node == node)
-			}
+			next.pauseLeaders(node)
 			// Without loss of generality, the controller counts the reply of every node that pauses before its decision.
 			next.phases[node], next.isReplyCounted[node] = phasePaused, !s.isDecided
 			x.visit(action{format: "node %d pauses", first: node}, next)
@@ -278,7 +287,7 @@ func TestSearchFindsNoWrongCut(t *testing.T) {
 }
 
 func TestSearchFindsEachPlantedBug(t *testing.T) {
-	for _, planted := range []bug{bugEarlyResume, bugEntryAfterTimeout, bugEntryInLaterTerm, bugResumeOfLateNode, bugEntryInRightSide} {
+	for _, planted := range []bug{bugEarlyResume, bugEntryAfterTimeout, bugEntryInLaterTerm, bugResumeOfLateNode, bugRepeatedPause, bugEntryInRightSide} {
 		x := searchStates(planted)
 		t.Logf("%s: %s", planted, strings.Join(x.wrongTrace, "; "))
 		require.NotEmpty(t, x.wrongTrace, planted)

@@ -97,7 +97,7 @@ const (
 	CutStep_KIND_PAUSE CutStep_Kind = 2
 	// Logs the cut, and ends the pause.
 	CutStep_KIND_RESUME CutStep_Kind = 3
-	// Ends the pause without an entry.
+	// Ends the pause, if any, without an entry, and the delay of splits and transfers.
 	CutStep_KIND_ABORT     CutStep_Kind = 4
 	CutStep_KIND_LIST_PINS CutStep_Kind = 5
 )
@@ -556,9 +556,11 @@ type CutStep struct {
 	// With PREPARE and PAUSE: whether the cuts are shared. Either all of a pause are, or none.
 	IsShared bool `protobuf:"varint,6,opt,name=is_shared,json=isShared,proto3" json:"is_shared,omitempty"`
 	// With LIST_PINS: how long to wait until each running replica in intervals has its pin.
-	PinTimeoutMs  uint32 `protobuf:"varint,7,opt,name=pin_timeout_ms,json=pinTimeoutMs,proto3" json:"pin_timeout_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PinTimeoutMs uint32 `protobuf:"varint,7,opt,name=pin_timeout_ms,json=pinTimeoutMs,proto3" json:"pin_timeout_ms,omitempty"`
+	// With PAUSE: how much of the pause does not count against the node's budget.
+	UnchargedPauseUs int64 `protobuf:"varint,8,opt,name=uncharged_pause_us,json=unchargedPauseUs,proto3" json:"uncharged_pause_us,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CutStep) Reset() {
@@ -636,6 +638,13 @@ func (x *CutStep) GetIsShared() bool {
 func (x *CutStep) GetPinTimeoutMs() uint32 {
 	if x != nil {
 		return x.PinTimeoutMs
+	}
+	return 0
+}
+
+func (x *CutStep) GetUnchargedPauseUs() int64 {
+	if x != nil {
+		return x.UnchargedPauseUs
 	}
 	return 0
 }
@@ -1004,7 +1013,7 @@ const file_internal_protocol_pb_cut_proto_rawDesc = "" +
 	"\x12controller_version\x18\x01 \x01(\x04R\x11controllerVersion\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x17\n" +
 	"\atime_ms\x18\x03 \x01(\x03R\x06timeMs\x12)\n" +
-	"\x04cuts\x18\x04 \x03(\v2\x15.telwick.internal.CutR\x04cuts\"\x8c\x03\n" +
+	"\x04cuts\x18\x04 \x03(\v2\x15.telwick.internal.CutR\x04cuts\"\xba\x03\n" +
 	"\aCutStep\x122\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1e.telwick.internal.CutStep.KindR\x04kind\x12\x19\n" +
 	"\bpause_id\x18\x02 \x01(\x06R\apauseId\x123\n" +
@@ -1012,7 +1021,8 @@ const file_internal_protocol_pb_cut_proto_rawDesc = "" +
 	"\tintervals\x18\x04 \x01(\fR\tintervals\x12(\n" +
 	"\x10pause_timeout_ms\x18\x05 \x01(\rR\x0epauseTimeoutMs\x12\x1b\n" +
 	"\tis_shared\x18\x06 \x01(\bR\bisShared\x12$\n" +
-	"\x0epin_timeout_ms\x18\a \x01(\rR\fpinTimeoutMs\"r\n" +
+	"\x0epin_timeout_ms\x18\a \x01(\rR\fpinTimeoutMs\x12,\n" +
+	"\x12uncharged_pause_us\x18\b \x01(\x03R\x10unchargedPauseUs\"r\n" +
 	"\x04Kind\x12\x13\n" +
 	"\x0fKIND_SET_LEASES\x10\x00\x12\x10\n" +
 	"\fKIND_PREPARE\x10\x01\x12\x0e\n" +

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// maxCutHold covers the preparation of a thousand nodes, a quick retry of it, and the pause.
-	maxCutHold          = 500 * time.Millisecond
+	// maxCutHold covers a preparation that waits for a silent node, and the pause. The controller ends a hold as soon as it can.
+	maxCutHold          = 2 * time.Second
 	cutHoldPollInterval = 10 * time.Millisecond
 )
 

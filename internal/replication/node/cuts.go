@@ -55,13 +55,24 @@ func (s *service) runCutStep(ctx context.Context, step *pb.CutStep) (*pb.CutStep
 		})
 	case pb.CutStep_KIND_RESUME, pb.CutStep_KIND_ABORT:
 		s.config.Hooks.Reach(testhook.BeforeCutResume)
-		return callLoop(ctx, s.executor, func(l *loop, done func(*pb.CutStepResult, error)) {
-			logged, duration := l.endPause(step.PauseId, step.Kind == pb.CutStep_KIND_RESUME)
-			l.cutHold.end()
-			done(&pb.CutStepResult{Intervals: pb.EncodeSet(position.NewSet(logged...)), PauseUs: duration.Microseconds()}, nil)
-		})
+		return s.finishPause(ctx, step)
 	}
 	return nil, pb.Errorf(pb.Code_CODE_INVALID_ARGUMENT, "the step of a cut has the unknown kind %d", step.Kind)
+}
+
+// finishPause encodes its result outside the loop, which has yet to propose the writes that have waited.
+func (s *service) finishPause(ctx context.Context, step *pb.CutStep) (*pb.CutStepResult, error) {
+	var logged []position.Interval
+	duration, err := callLoop(ctx, s.executor, func(l *loop, done func(time.Duration, error)) {
+		var duration time.Duration
+		logged, duration = l.endPause(step.PauseId, step.Kind == pb.CutStep_KIND_RESUME)
+		l.cutHold.end()
+		done(duration, nil)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.CutStepResult{Intervals: pb.EncodeSet(position.NewSet(logged...)), PauseUs: duration.Microseconds()}, nil
 }
 
 // prepareCut answers from the loop, so that the controller learns whether a pause would be answered promptly.

@@ -19,6 +19,8 @@ const (
 	maxPauseBurst     = 2 * time.Second
 	// maxPauseCost keeps a suspension of the process within a pause from preventing cuts for hours.
 	maxPauseCost = 500 * time.Millisecond
+	// maxOwnCutDelay bounds the wait of a cut that is not shared, whose client has a timeout. Pauses of up to 50 ms never reach it.
+	maxOwnCutDelay = 5 * time.Second
 )
 
 // writePause stops the proposals of a node's leaders while the controller makes a cut.
@@ -27,9 +29,11 @@ type writePause struct {
 	id        uint64
 	isShared  bool
 	startTime time.Time
-	timer     *time.Timer
-	replicas  []*replica
-	budget    pauseBudget
+	// unchargedDuration is the part of the pause that does not count against the budget.
+	unchargedDuration time.Duration
+	timer             *time.Timer
+	replicas          []*replica
+	budget            pauseBudget
 }
 
 // pauseBudget is a token bucket of paused time. The zero value is full.
@@ -42,7 +46,7 @@ func (b *pauseBudget) charge(now time.Time, cost time.Duration) {
 	if b.fullTime.Before(now) {
 		b.fullTime = now
 	}
-	b.fullTime = b.fullTime.Add(cost * pauseShareDivisor)
+	b.fullTime = now.Add(min(b.fullTime.Sub(now)+cost*pauseShareDivisor, maxPauseBurst*pauseShareDivisor+maxOwnCutDelay))
 }
 
 // getDelay returns the time until the budget admits a pause.
@@ -74,6 +78,7 @@ func (l *loop) startPause(step *pb.CutStep, positions *position.Set) {
 	pause := &l.pause
 	l.endPause(pause.id, false)
 	pause.id, pause.isShared, pause.startTime = step.PauseId, step.IsShared, time.Now()
+	pause.unchargedDuration = time.Duration(step.UnchargedPauseUs) * time.Microsecond
 	for r := range l.listDataReplicas(positions) {
 		if r.group.PauseProposals() {
 			pause.replicas = append(pause.replicas, r)
@@ -109,7 +114,7 @@ func (l *loop) endPause(pauseID uint64, logsCut bool) (logged []position.Interva
 	}
 	duration = time.Since(pause.startTime)
 	l.metrics.pauseSeconds.Observe(duration.Seconds())
-	cost := duration
+	cost := max(duration-pause.unchargedDuration, 0)
 	if pause.isShared {
 		cost *= sharedPauseFactor
 	}

@@ -11,8 +11,8 @@ import (
 
 const cutInterval = 5 * time.Second
 
-// measureCuts makes cuts as a continuous backup does. The first opens the connections, and is reported by itself.
-func (c *cluster) measureCuts() {
+// measureCuts makes cuts as a continuous backup does. The first opens the connections or meets a fault, and is reported by itself.
+func (c *cluster) measureCuts(name string) {
 	store, err := kvclient.New(kvclient.Config{Endpoints: c.Endpoints()[:1], Timeout: 2 * time.Minute})
 	require.NoError(c.b, err)
 	defer store.Close()
@@ -27,9 +27,17 @@ func (c *cluster) measureCuts() {
 			time.Sleep(cutInterval - time.Since(startTime))
 		}
 	})
-	c.report("first-cut-ms", creations[0])
-	c.reportDistribution("cut", "ms", creations[1:])
-	c.reportDistribution("cut-longest-pause", "ms", pauses[1:])
-	c.report("cuts-controller-%core", percentages[0])
-	c.reportDistribution("cuts-node", "%core", percentages[1:])
+	c.report("first-"+name+"-ms", creations[0])
+	c.reportDistribution(name, "ms", creations[1:])
+	c.reportDistribution(name+"-longest-pause", "ms", pauses[1:])
+	c.report(name+"-controller-%core", percentages[0])
+	c.reportDistribution(name+"-node", "%core", percentages[1:])
+}
+
+// measureCutsBesideSuspendedNode suspends the last node, which has no replica of the system partition.
+func (c *cluster) measureCutsBesideSuspendedNode() {
+	node := c.Nodes()[len(c.Nodes())-1]
+	require.NoError(c.b, node.Pause())
+	c.measureCuts("cut-beside-suspended-node")
+	require.NoError(c.b, node.Resume())
 }

@@ -35,6 +35,7 @@ var (
 	maxMoveTime    = flag.Duration("max-move-time", 10*time.Minute, "time after which the measurement of a rebalance or a repair ends unfinished")
 	zoneDowntime   = flag.Duration("zone-downtime", 15*time.Second, "time for which a zone is down before its restart; 0 skips the restarts")
 	cutCount       = flag.Int("cuts", 10, "number of cuts to make after the measurement at idle")
+	suspendsNode   = flag.Bool("suspend-node", false, "repeat the cuts while one node is suspended")
 	losesZone      = flag.Bool("lose-zone", true, "finish by killing one zone of three, and waiting for the repair")
 )
 
@@ -67,7 +68,10 @@ func BenchmarkControlPlane(b *testing.B) {
 
 	c.measureIdle()
 	if *cutCount > 0 {
-		c.measureCuts()
+		c.measureCuts("cut")
+	}
+	if *cutCount > 0 && *suspendsNode {
+		c.measureCutsBesideSuspendedNode()
 	}
 	c.reportDurations("client-start", c.measureClientStart)
 	c.reportDurations("status", func(int) { c.getStatus() })

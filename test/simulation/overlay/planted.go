@@ -15,12 +15,12 @@ const (
 
 // plantedBugs holds edits of the repository's files, each of which breaks cuts, recoveries, versions or the stop of a fork. The simulation must find them all.
 var plantedBugs = map[string][]edit{
-	"early-resume": {{controllerPausePath, `\tpausedCount, failure :=`, `
+	"early-resume": {{controllerPausePath, `\tvar startTime time\.Time`, `
 		if *decisionTime = time.Now(); len(leaders) > 0 {
 			var results []*pb.CutStepResult
-			for i := range leaders {
-				p.pauseNodes(ctx, current, leaders[i:i+1], slowTimeout, 2*slowTimeout)
-				results = append(results, p.fanOut.run(ctx, &pb.CutStep{Kind: pb.CutStep_KIND_RESUME, PauseId: current.id}, listNodeIDs(leaders[i:i+1]), stepTimeout)...)
+			for i := range nodeIDs {
+				current.routing.run(ctx, tiers[len(tiers)-1].step, nodeIDs[i:i+1], tiers[len(tiers)-1].replyTimeout)
+				results = append(results, current.routing.run(ctx, &pb.CutStep{Kind: pb.CutStep_KIND_RESUME, PauseId: current.id}, nodeIDs[i:i+1], stepTimeout)...)
 			}
 			return results, nil
 		}
@@ -31,7 +31,7 @@ var plantedBugs = map[string][]edit{
 		{groupCutPath, `!g\.pause\.isPaused \|\| `, "", 1},
 	},
 	"entry-in-later-term": {{groupCutPath, `g\.getLeaderTerm\(\) != g\.pause\.term`, "g.getLeaderTerm() == 0", 1}},
-	"resume-of-late-node": {{controllerPausePath, `if failure != "" \{`, `if failure != "" && pausedCount < len(leaders) {`, 1}},
+	"resume-of-late-node": {{controllerPausePath, `failure != "" \{`, `failure != "" && tier.step != tiers[0].step {`, 1}},
 	"entry-in-right-side": {
 		{nodePausePath, `\tpause\.timer\.Stop\(\)`, `$0
 		for r := range l.listDataReplicas(position.NewSet(position.All())) {
