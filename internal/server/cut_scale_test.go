@@ -47,7 +47,7 @@ func runRelayedCluster(t *testing.T, test func(c *relayedCluster)) {
 				}
 			}}
 		})
-		status := c.getStatusAfter(time.Second)
+		status := c.GetStatusAfter(time.Second)
 		for _, node := range status.Nodes {
 			nodeIDs[node.Address].Store(node.ID)
 		}
@@ -57,7 +57,7 @@ func runRelayedCluster(t *testing.T, test func(c *relayedCluster)) {
 			}
 		}
 		slices.Sort(c.ordinaryNodeIDs)
-		c.network.SetConditions(simnet.Conditions{MinDelay: 200 * time.Microsecond, MaxDelay: 500 * time.Microsecond})
+		c.Network.SetConditions(simnet.Conditions{MinDelay: 200 * time.Microsecond, MaxDelay: 500 * time.Microsecond})
 		test(c)
 	})
 }
@@ -68,16 +68,16 @@ func (c *relayedCluster) setDelays(delays map[uint64]time.Duration) {
 
 // startTransfers moves the leadership of each partition about once in each interval, to any replica but avoidedNodeID.
 func (c *testCluster) startTransfers(interval time.Duration, avoidedNodeID uint64) (stop func()) {
-	pool := wire.NewPool(&wire.Dialer{Network: c.network.StartHost("balancer")})
+	pool := wire.NewPool(&wire.Dialer{Network: c.Network.StartHost("balancer")})
 	ctx, cancel := context.WithCancel(c.Context())
 	var transfers sync.WaitGroup
-	for _, partition := range c.listDataPartitions() {
+	for _, partition := range c.ListDataPartitions() {
 		replicas := slices.DeleteFunc(partition.Replicas, func(nodeID uint64) bool { return nodeID == avoidedNodeID })
 		transfers.Go(func() {
 			for step := 0; wakeup.Sleep(ctx, interval/2+rand.N(interval)) == nil; step++ {
 				from, to := replicas[step%len(replicas)], replicas[(step+1)%len(replicas)]
 				request := &pb.TransferLeaderRequest{PartitionId: partition.ID, NodeId: to}
-				_, _ = wire.MethodTransferLeader.Call(ctx, pool, wire.Target{Address: c.nodes[from-1].config.Listen}, request) // Another node may lead.
+				_, _ = wire.MethodTransferLeader.Call(ctx, pool, wire.Target{Address: c.Nodes[from-1].Config.Listen}, request) // Another node may lead.
 			}
 		})
 	}
@@ -93,7 +93,7 @@ func (c *relayedCluster) measureCuts(count int, interval time.Duration, options 
 	options.TTL = time.Second
 	for range count {
 		startTime := time.Now()
-		for _, err := c.store.CreateCut(c.Context(), options); err != nil; _, err = c.store.CreateCut(c.Context(), options) {
+		for _, err := c.Store.CreateCut(c.Context(), options); err != nil; _, err = c.Store.CreateCut(c.Context(), options) {
 			require.Less(c, time.Since(startTime), 3*time.Minute, "%v", err)
 		}
 		durations = append(durations, time.Since(startTime).Round(time.Millisecond))
@@ -104,7 +104,7 @@ func (c *relayedCluster) measureCuts(count int, interval time.Duration, options 
 }
 
 func (c *relayedCluster) readMeanPause(nodeID uint64) time.Duration {
-	node := c.nodes[nodeID-1]
+	node := c.Nodes[nodeID-1]
 	count := c.readMetric(node, "telwick_cut_pause_duration_seconds_count")
 	require.Positive(c, count)
 	mean := time.Duration(c.readMetric(node, "telwick_cut_pause_duration_seconds_sum") / count * float64(time.Second))
@@ -143,9 +143,9 @@ func TestCutsNeedOnePauseEachDuringTransfersBesideASlowNode(t *testing.T) {
 		defer c.startTransfers(time.Duration(*cutPartitionCount)*time.Second/300, 0)()
 		durations := c.measureCuts(cutCount, 3*time.Second, kvclient.CutOptions{})
 		pauseCount := c.sumMetric("telwick_cut_pause_duration_seconds_count")
-		c.Logf("pauses for each node: %.1f", pauseCount/float64(len(c.nodes)))
+		c.Logf("pauses for each node: %.1f", pauseCount/float64(len(c.Nodes)))
 		require.Less(c, slices.Max(durations), 3*time.Second)
-		require.LessOrEqual(c, pauseCount, float64(cutCount*len(c.nodes)))
+		require.LessOrEqual(c, pauseCount, float64(cutCount*len(c.Nodes)))
 	})
 }
 
@@ -153,9 +153,9 @@ func TestCutsNeedOnePauseEachDuringTransfersBesideASlowNode(t *testing.T) {
 func TestUnresponsiveNodeDelaysOnlyOneCut(t *testing.T) {
 	runRelayedCluster(t, func(c *relayedCluster) {
 		unresponsive := c.ordinaryNodeIDs[0]
-		for _, partition := range c.listDataPartitions() {
+		for _, partition := range c.ListDataPartitions() {
 			if partition.Leader == unresponsive {
-				require.NoError(c, c.admin.TransferLeader(c.Context(), partition.ID, partition.Replicas[(slices.Index(partition.Replicas, unresponsive)+1)%3]))
+				require.NoError(c, c.Admin.TransferLeader(c.Context(), partition.ID, partition.Replicas[(slices.Index(partition.Replicas, unresponsive)+1)%3]))
 			}
 		}
 		c.setDelays(map[uint64]time.Duration{unresponsive: 10 * time.Second})
@@ -172,7 +172,7 @@ func TestCutsResumeSoonAfterANodeIsLost(t *testing.T) {
 		defer c.startTransfers(time.Duration(*cutPartitionCount)*time.Second/300, lost)()
 		c.createCut(kvclient.CutOptions{})
 		c.isolateHost(int(lost - 1))
-		defer c.network.Heal()
+		defer c.Network.Heal()
 		durations := c.measureCuts(5, 2*time.Second, kvclient.CutOptions{})
 		// The second cut waits for as long as the first has delayed the transfers.
 		require.Less(c, slices.Max(durations[:2]), 4*time.Second)
@@ -185,8 +185,8 @@ func TestCutWaitsForASlowFollowerIfTheOtherIsDown(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var delays stepDelays
 		c := startCutCluster(t, 3, 1, delays.configure)
-		leader := c.listDataPartitions()[0].Leader
-		require.NoError(t, c.nodes[leader%3].stop())
+		leader := c.ListDataPartitions()[0].Leader
+		require.NoError(t, c.Nodes[leader%3].Stop())
 		delays.set(int64(leader+1)%3, testhook.BeforeCutStep, 300*time.Millisecond)
 		time.Sleep(10 * time.Second)
 		for range 3 {
