@@ -81,7 +81,7 @@ func TestSmallRequestWaitsBehindLargeOneUntilItIsCancelled(t *testing.T) {
 		enqueueRequest(ctx, s, 1, 10, func(err error) { large <- err })
 		enqueueRequest(t.Context(), s, 2, 5, func(err error) { small <- err })
 		require.Empty(t, small)
-		require.True(t, s.IsMemoryContended())
+		require.True(t, held.IsContended())
 		cancel()
 		require.ErrorIs(t, <-large, context.Canceled)
 		require.NoError(t, <-small)

@@ -22,13 +22,20 @@ const (
 	ClassRepair
 	ClassCompaction
 	ClassCheck
+	// ClassListing is a small page for which a user waits.
+	ClassListing
 	classCount
 )
 
-func (c Class) String() string { return [classCount]string{"page", "repair", "compaction", "check"}[c] }
+func (c Class) String() string {
+	return [classCount]string{"page", "repair", "compaction", "check", "listing"}[c]
+}
 
 // DefaultMemoryBudget applies when Config.MemoryBudget is 0.
 const DefaultMemoryBudget = 32 << 20
+
+// ListingMemoryDivisor divides a memory budget of pages into the further budget of listings.
+const ListingMemoryDivisor = 4
 
 // extraPageSlotCount pages beyond one for each worker are in progress, so that the disk and the link have work too.
 const extraPageSlotCount = 3
@@ -56,6 +63,7 @@ type Config struct {
 // Scheduler admits all background work of one node. It is safe for concurrent use.
 type Scheduler struct {
 	memory, pageSlots *fairSemaphore
+	listingMemory     *fairSemaphore
 	runQueue          runQueue
 	backlogSource     atomic.Pointer[func() Backlog]
 	hasLateRewrites   atomic.Bool
@@ -76,10 +84,11 @@ func New(config Config) *Scheduler {
 	coreCount := min(runtime.GOMAXPROCS(0), runtime.NumCPU())
 	workerCount := cmp.Or(config.WorkerCount, max(coreCount-1, 1))
 	s := &Scheduler{
-		memory:    newFairSemaphore(cmp.Or(config.MemoryBudget, DefaultMemoryBudget), maxWaitingPages),
-		pageSlots: newFairSemaphore(int64(workerCount+extraPageSlotCount), maxWaitingPages),
-		senders:   newFairSemaphore(1, maxWaitingSenders),
-		pacer:     newPacer(),
+		memory:        newFairSemaphore(cmp.Or(config.MemoryBudget, DefaultMemoryBudget), maxWaitingPages),
+		listingMemory: newFairSemaphore(cmp.Or(config.MemoryBudget, DefaultMemoryBudget)/ListingMemoryDivisor, maxWaitingPages),
+		pageSlots:     newFairSemaphore(int64(workerCount+extraPageSlotCount), maxWaitingPages),
+		senders:       newFairSemaphore(1, maxWaitingSenders),
+		pacer:         newPacer(),
 		// A fixed count does not depend on the machine, so that a simulation replays.
 		hasReservedCore: config.WorkerCount > 0 || coreCount > 1,
 	}
@@ -103,6 +112,7 @@ func New(config Config) *Scheduler {
 func (s *Scheduler) Close() {
 	s.memory.close()
 	s.pageSlots.close()
+	s.listingMemory.close()
 	s.runQueue.close()
 	s.senders.close()
 	if s.processors != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
@@ -32,7 +33,8 @@ type waiterQueue struct {
 }
 
 type waiter struct {
-	size int64
+	size        int64
+	enqueueTime time.Time
 	// result receives one value when another goroutine dequeues the waiter: nil if it was granted.
 	result chan error
 }
@@ -91,7 +93,7 @@ func (s *fairSemaphore) acquireOrEnqueue(key uint64, size int64) (*waiter, error
 		s.queuesByKey[key] = queue
 		s.queues = append(s.queues, queue)
 	}
-	w := &waiter{size: size, result: make(chan error, 1)}
+	w := &waiter{size: size, enqueueTime: time.Now(), result: make(chan error, 1)}
 	queue.waiters = append(queue.waiters, w)
 	s.waiterCount++
 	if s.waiterCount > s.maxWaiterCount {
@@ -174,4 +176,14 @@ func (s *fairSemaphore) getUsage() (used int64, waiterCount int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.used, s.waiterCount
+}
+
+func (s *fairSemaphore) getLongestWait() (longest time.Duration) {
+	now := time.Now()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, queue := range s.queues {
+		longest = max(longest, now.Sub(queue.waiters[0].enqueueTime))
+	}
+	return longest
 }

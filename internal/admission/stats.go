@@ -4,7 +4,7 @@ import "time"
 
 // Stats describes a scheduler at one moment.
 type Stats struct {
-	// GrantedMemory is the used part of the memory budget, in bytes.
+	// GrantedMemory is the used part of the memory budgets of pages and listings, in bytes.
 	GrantedMemory int64
 	// WaitingPageCount wait for a slot or for memory, and WaitingSliceCount for the CPU.
 	WaitingPageCount, WaitingSliceCount int
@@ -19,7 +19,9 @@ func (s *Scheduler) GetStats() Stats {
 	stats := Stats{SendRateLimit: s.pacer.getLimit()}
 	stats.GrantedMemory, stats.WaitingPageCount = s.memory.getUsage()
 	_, slotWaiterCount := s.pageSlots.getUsage()
-	stats.WaitingPageCount += slotWaiterCount
+	listingMemory, listingWaiterCount := s.listingMemory.getUsage()
+	stats.GrantedMemory += listingMemory
+	stats.WaitingPageCount += slotWaiterCount + listingWaiterCount
 	stats.BusyTimes, stats.WaitingSliceCount = s.runQueue.getUsage()
 	return stats
 }

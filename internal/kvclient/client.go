@@ -101,8 +101,10 @@ type Client struct {
 	clockOffsetMs atomic.Int64
 	pageBuffers   sync.Pool
 	symbolTables  symbolTableCache
-	buffers       *bufferpool.Pool
-	counters      counters
+	// A listing takes far less time than another page, so their latencies are kept apart.
+	pageHealth, listingHealth pageHealth
+	buffers                   *bufferpool.Pool
+	counters                  counters
 
 	// lifetime ends on Close, or when an endpoint of a second cluster answers. Calls fail with its cause.
 	lifetime    context.Context

@@ -113,8 +113,8 @@ type exchange[Response reply] struct {
 	locate func() (*pb.Route, error)
 	// send starts one attempt, and calls done exactly once.
 	send func(partitionID uint64, target wire.Target, done func(Response, error)) wire.StartedCall
-	// isReceiving, if not nil, reports whether a response is arriving, which outlasts the deadline.
-	isReceiving func() bool
+	// page is nil unless kind is kindPage.
+	page *pageFetch
 
 	// watermark is that of the response that run has returned.
 	watermark watermark.Watermark
@@ -158,7 +158,8 @@ func (e *exchange[Response]) run(ctx context.Context) (response Response, err er
 				delay, err = e.startAttempt(ctx)
 			}
 		case <-timer.C:
-			if e.isReceiving != nil && time.Until(e.state.deadline) <= 0 && e.isReceiving() {
+			if extension := e.page.getTimerExtension(e.state.deadline, e.awaitedNodeID != 0); extension > 0 {
+				timer.Reset(extension)
 				continue
 			}
 			if index := slices.IndexFunc(e.pending, e.isInTransit); index >= 0 {
@@ -224,7 +225,7 @@ func (e *exchange[Response]) startAttempt(ctx context.Context) (time.Duration, e
 		}
 		return silentHedgeDelay, nil
 	}
-	target, delay := c.health.chooseReplica(e.kind, e.isLarge, candidates)
+	target, delay := e.chooseReplica(candidates)
 	results := e.results
 	attempt := pendingAttempt{target: target, route: route, startTime: time.Now(), hedgeDelay: delay}
 	e.awaitedNodeID = target.NodeID
@@ -234,6 +235,13 @@ func (e *exchange[Response]) startAttempt(ctx context.Context) (time.Duration, e
 	})
 	e.pending = append(e.pending, attempt)
 	return delay, nil
+}
+
+func (e *exchange[Response]) chooseReplica(candidates []candidate) (wire.Target, time.Duration) {
+	if e.page != nil {
+		return e.page.chooseReplica(candidates)
+	}
+	return e.client.health.chooseReplica(e.kind, e.isLarge, candidates)
 }
 
 func (e *exchange[Response]) handleSilentNode(nodeID uint64) {

@@ -19,10 +19,6 @@ const (
 	unreachablePeriod = time.Second
 	// healthSampleLifetime is how long silence, a failed read or a page latency counts against a node.
 	healthSampleLifetime = 3 * time.Second
-	// A replica is slow if its page latency exceeds slowFactor times the best alternative plus
-	// slowMargin. Both are generous, because a second replica needs its own cache space.
-	slowFactor = 4
-	slowMargin = 25 * time.Millisecond
 
 	// hedgeDelay is how long an attempt may go unanswered before another replica is asked too.
 	hedgeDelay = time.Second
@@ -42,9 +38,6 @@ type nodeState struct {
 	firstAbandonTime time.Time
 	// refusesReadsUntil keeps each later page from paying for the same refusal.
 	refusesReadsUntil time.Time
-	// pageLatency is a moving average, valid until pageLatencyUntil.
-	pageLatency      time.Duration
-	pageLatencyUntil time.Time
 	// callLatency is that of the last write or get, which ended at callTime.
 	callLatency time.Duration
 	callTime    time.Time
@@ -54,9 +47,6 @@ type nodeState struct {
 type nodeHealth struct {
 	mu    sync.Mutex
 	nodes map[uint64]nodeState
-	// typicalPageLatency stands in for nodes with no recent page. It falls quickly and rises
-	// slowly, so that a slow node does not become the norm.
-	typicalPageLatency time.Duration
 }
 
 // recordResult notes how an attempt of kind on nodeID ended, after latency.
@@ -70,28 +60,13 @@ func (h *nodeHealth) recordResult(nodeID uint64, kind requestKind, latency time.
 	switch {
 	case err == nil:
 		state.unreachableUntil, state.silentUntil, state.firstAbandonTime = time.Time{}, time.Time{}, time.Time{}
-		if kind == kindPage {
-			h.addPageLatency(&state, latency, now)
-		} else {
+		if kind != kindPage {
 			state.callLatency, state.callTime = latency, now
 		}
 	case wire.IsNotSent(err):
 		state.unreachableUntil = now.Add(unreachablePeriod)
 	}
 	h.nodes[nodeID] = state
-}
-
-func (h *nodeHealth) addPageLatency(state *nodeState, latency time.Duration, now time.Time) {
-	if now.After(state.pageLatencyUntil) {
-		state.pageLatency = latency
-	}
-	state.pageLatency += (latency - state.pageLatency) / 4
-	state.pageLatencyUntil = now.Add(healthSampleLifetime)
-	if latency < h.typicalPageLatency {
-		h.typicalPageLatency += (latency - h.typicalPageLatency) / 4
-	} else {
-		h.typicalPageLatency += (latency - h.typicalPageLatency) / 32
-	}
 }
 
 // recordTimeout notes that nodeID has left an attempt unanswered for its hedge delay.
@@ -140,6 +115,8 @@ type candidate struct {
 	isLeader bool
 	// failureCount counts the failures of this request on the node.
 	failureCount int
+	// isSlow is set only for a page, by pageHealth.markSlow.
+	isSlow bool
 }
 
 // chooseReplica returns the best of candidates, and how long to wait for its answer alone.
@@ -148,39 +125,24 @@ func (h *nodeHealth) chooseReplica(kind requestKind, isLarge bool, candidates []
 	now := time.Now()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	bestLatency := h.getPageLatency(candidates[0].node.Id, now)
-	for _, c := range candidates[1:] {
-		bestLatency = min(bestLatency, h.getPageLatency(c.node.Id, now))
-	}
 	computeRank := func(c candidate) [4]int {
 		state := h.nodes[c.node.Id]
 		// Only the leader can serve a write, however slow it is.
 		hasFailed := now.Before(state.silentUntil) || now.Before(state.refusesReadsUntil)
 		isDegraded := kind != kindWrite && (c.node.IsDown || hasFailed || c.target.ProxyAddress != "")
-		isSlow := kind == kindPage && h.getPageLatency(c.node.Id, now) > slowFactor*bestLatency+slowMargin
-		return [4]int{toInt(now.Before(state.unreachableUntil)), c.failureCount, toInt(isDegraded || isSlow), toInt(!c.isLeader)}
+		return [4]int{toInt(now.Before(state.unreachableUntil)), c.failureCount, toInt(isDegraded || c.isSlow), toInt(!c.isLeader)}
 	}
 	chosen := slices.MinFunc(candidates, func(a, b candidate) int {
 		rankA, rankB := computeRank(a), computeRank(b)
 		return slices.Compare(rankA[:], rankB[:])
 	}).target
 	switch {
-	case kind == kindPage:
-		// On a saturated cluster every page is late, and hedging would only add load.
-		return chosen, max(hedgeDelay, 2*slowFactor*max(bestLatency, h.typicalPageLatency))
 	case now.Before(h.nodes[chosen.NodeID].silentUntil):
 		return chosen, silentHedgeDelay
 	case !isLarge && now.Sub(h.nodes[chosen.NodeID].callTime) < healthSampleLifetime:
 		return chosen, min(silentHedgeDelay+h.nodes[chosen.NodeID].callLatency, hedgeDelay)
 	}
 	return chosen, hedgeDelay
-}
-
-func (h *nodeHealth) getPageLatency(nodeID uint64, now time.Time) time.Duration {
-	if state := h.nodes[nodeID]; now.Before(state.pageLatencyUntil) {
-		return state.pageLatency
-	}
-	return h.typicalPageLatency
 }
 
 func toInt(condition bool) int {

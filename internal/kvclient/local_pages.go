@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"context"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -14,15 +15,23 @@ type LocalPages interface {
 	ReadPage(ctx context.Context, request *pb.PageRequest, allocate func(size int) []byte) (*pb.PageHeader, error)
 }
 
+// findLocal returns nil unless target is in this process.
+func (c *Client) findLocal(target wire.Target) LocalPages {
+	if c.findLocalPages == nil {
+		return nil
+	}
+	return c.findLocalPages(target)
+}
+
 // requestPage fills in header and the body of buffer.
 func (f *pageFetch) requestPage(ctx context.Context, target wire.Target, request *pb.PageRequest, header *pb.PageHeader, buffer *pageBuffer) error {
-	c := f.client
-	var local LocalPages
-	if c.findLocalPages != nil {
-		local = c.findLocalPages(target)
-	}
+	local, startTime := f.client.findLocal(target), time.Now()
+	buffer.connectTime = 0
 	if local == nil {
-		return c.pageConns.use(ctx, target, func(conn *wire.Conn) error { return f.readReply(conn, request, header, buffer) })
+		return f.client.pageConns.use(ctx, target, func(conn *wire.Conn) error {
+			buffer.connectTime = time.Since(startTime)
+			return f.readReply(conn, target.NodeID, request, header, buffer)
+		})
 	}
 	received, err := local.ReadPage(ctx, request, func(size int) []byte { return f.allocateBody(buffer, size) })
 	if err == nil {

@@ -354,8 +354,15 @@ func (m *mockCluster) servePage(ctx context.Context, nodeID uint64, conn *wire.C
 		Next: next.Encode(), BodySize: uint32(len(body))}, body)
 }
 
-// buildPage counts filtered keys as work, and so gives empty pages that advance.
 func (m *mockCluster) buildPage(interval position.Interval, request *pb.PageRequest) ([]byte, position.Position) {
+	body, next := m.buildBody(interval, request)
+	defer body.Release()
+	encoded, _ := body.Encode()
+	return encoded, next
+}
+
+// buildBody counts filtered keys as work, and so gives empty pages that advance.
+func (m *mockCluster) buildBody(interval position.Interval, request *pb.PageRequest) (*page.Body, position.Position) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.sorted == nil {
@@ -372,15 +379,13 @@ func (m *mockCluster) buildPage(interval position.Interval, request *pb.PageRequ
 		next = position.FindSeparator(m.sorted[limit-1], m.sorted[limit])
 	}
 	body := page.NewBody(0)
-	defer body.Release()
 	for _, p := range m.sorted[first:limit] {
 		if record := m.records[p]; bytes.HasPrefix(record.Key, request.Prefix) {
 			body.AppendRow(p.Hash(), record.Key, record.Value, record.Version)
 		}
 	}
 	body.Seal()
-	encoded, _ := body.Encode()
-	return encoded, next
+	return body, next
 }
 
 // writePage computes the checksum last, so that it does not expose a header that a test has changed.

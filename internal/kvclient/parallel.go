@@ -187,7 +187,7 @@ func (j *scanJob) readPages(ctx context.Context, pages *pageSequence) error {
 				return err
 			}
 			backoff, p.job = retry.Backoff{}, j
-			j.adjustReaders(time.Since(startTime))
+			j.adjustReaders(time.Since(startTime), p.serviceTime)
 			isActive = j.tasks.advance(task, p.Interval.End, p.estimateStoredSize())
 			p.IsContinued = isActive
 			if err := j.deliverPage(ctx, pages, p); err != nil {
@@ -198,9 +198,9 @@ func (j *scanJob) readPages(ctx context.Context, pages *pageSequence) error {
 	return nil
 }
 
-func (j *scanJob) adjustReaders(pageLatency time.Duration) {
+func (j *scanJob) adjustReaders(pageLatency, serviceTime time.Duration) {
 	if j.readers != nil {
-		j.tasks.setReaderCount(j.readers.observePage(pageLatency, j.hints.getRoundTripTime()))
+		j.tasks.setReaderCount(j.readers.observePage(pageLatency, serviceTime, j.hints.getRoundTripTime()))
 	}
 }
 

@@ -16,10 +16,10 @@ const (
 	// the round trip.
 	readersPerNode  = 3
 	pageServiceTime = 5 * time.Millisecond
-	// targetPageLatency is what a page may take beyond two round trips. A longer time shows a queue,
-	// at the nodes or on the client's link, that more readers would only lengthen.
-	targetPageLatency = 150 * time.Millisecond
-	minReaderWindow   = 100 * time.Millisecond
+	// targetWaitTime is what a page may take beyond two round trips and twice the service time that its node reports.
+	// A longer time shows a queue, at the nodes, on the client's link or for its CPU, that more readers would only lengthen.
+	targetWaitTime  = 150 * time.Millisecond
+	minReaderWindow = 100 * time.Millisecond
 )
 
 // readerController chooses the number of readers of a job, by Little's law; see journal/shared-scans.md.
@@ -31,9 +31,9 @@ type readerController struct {
 	mu    sync.Mutex
 	count int
 	// A window of measurement lasts for about one page of each reader.
-	windowStart                time.Time
-	pageCount                  int
-	latencySum, handlerTimeSum time.Duration
+	windowStart                                time.Time
+	pageCount                                  int
+	latencySum, serviceTimeSum, handlerTimeSum time.Duration
 }
 
 func newReaderController(table *directory.Table, isRateLimited, hasLongVisits bool) *readerController {
@@ -63,21 +63,22 @@ func (c *readerController) computeMinCountLocked(elapsed time.Duration) int {
 	return min(max(pagesPerSecond, twiceInHandlers+1, minAutomaticReaders), DefaultWorkers)
 }
 
-// observePage returns the number of readers after a page whose read took latency.
-func (c *readerController) observePage(latency, roundTripTime time.Duration) int {
+// observePage returns the number of readers after a page whose read took latency, of which serviceTime would remain without any queue.
+func (c *readerController) observePage(latency, serviceTime, roundTripTime time.Duration) int {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.pageCount++
 	c.latencySum += latency
+	c.serviceTimeSum += min(serviceTime, latency)
 	elapsed := time.Since(c.windowStart)
 	if c.pageCount < max(c.count, DefaultWorkers) || elapsed < minReaderWindow {
 		return c.count
 	}
 	// Readers that wait for a handler or for the rate limit have no request in flight.
 	twiceInFlight := int(2 * c.latencySum / elapsed)
-	atTargetLatency := int(time.Duration(c.pageCount) * (targetPageLatency + 2*roundTripTime) / elapsed)
+	atTargetLatency := int((time.Duration(c.pageCount)*(targetWaitTime+2*roundTripTime) + 2*c.serviceTimeSum) / elapsed)
 	clusterLimit := len(c.table.ListNodes()) * (readersPerNode + int(roundTripTime/pageServiceTime))
 	c.count = max(min(twiceInFlight+1, atTargetLatency+1, clusterLimit, MaxAutomaticReaders), c.computeMinCountLocked(elapsed))
-	c.windowStart, c.pageCount, c.latencySum, c.handlerTimeSum = time.Now(), 0, 0, 0
+	c.windowStart, c.pageCount, c.latencySum, c.serviceTimeSum, c.handlerTimeSum = time.Now(), 0, 0, 0, 0
 	return c.count
 }

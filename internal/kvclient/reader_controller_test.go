@@ -1,7 +1,6 @@
 package kvclient
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -10,11 +9,11 @@ import (
 
 	"github.com/telwick/telwick/internal/protocol/directory"
 	"github.com/telwick/telwick/internal/protocol/pb"
-	"github.com/telwick/telwick/test/knownissue"
 )
 
-// simulateReaderCount returns the readers of an unpaced job on 450 nodes whose pages take latency at any count of readers.
-func simulateReaderCount(t *testing.T, latency time.Duration) int {
+// simulateReaderCount returns the readers of an unpaced job on 450 nodes whose pages take serviceTime, and
+// waitPerReader more for each reader.
+func simulateReaderCount(t *testing.T, serviceTime, waitPerReader time.Duration) int {
 	const nodeCount, pageCount, roundTripTime = 450, 1000, 2 * time.Millisecond
 	table, update := directory.New(), &pb.DirectoryUpdate{Version: 1}
 	for index := range uint64(nodeCount) {
@@ -25,18 +24,21 @@ func simulateReaderCount(t *testing.T, latency time.Duration) int {
 	synctest.Test(t, func(*testing.T) {
 		controller := newReaderController(table, false, false)
 		for range pageCount {
+			latency := serviceTime + time.Duration(count)*waitPerReader
 			time.Sleep(latency / time.Duration(count))
-			count = controller.observePage(latency, roundTripTime)
+			count = controller.observePage(latency, serviceTime, roundTripTime)
 		}
 	})
 	return count
 }
 
 func TestSlowPagesWithoutAQueueKeepTheDefaultReaders(t *testing.T) {
-	require.Equal(t, MaxAutomaticReaders, simulateReaderCount(t, 50*time.Millisecond))
-	var violation error
-	if count := simulateReaderCount(t, 260*time.Millisecond); count < DefaultWorkers {
-		violation = fmt.Errorf("the job has %d readers, expected at least %d", count, DefaultWorkers)
+	for _, serviceTime := range []time.Duration{50 * time.Millisecond, 260 * time.Millisecond, 3 * time.Second} {
+		require.Equal(t, MaxAutomaticReaders, simulateReaderCount(t, serviceTime, 0), "service time %v", serviceTime)
 	}
-	knownissue.ExpectFailure(t, violation)
+}
+
+func TestReadersThatWaitForEachOtherAreReduced(t *testing.T) {
+	require.LessOrEqual(t, simulateReaderCount(t, 5*time.Millisecond, 800*time.Millisecond), minAutomaticReaders)
+	require.InDelta(t, 20, simulateReaderCount(t, 260*time.Millisecond, 20*time.Millisecond), 4)
 }

@@ -320,6 +320,58 @@ func (HeadVerdict) EnumDescriptor() ([]byte, []int) {
 	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{4}
 }
 
+// ListingMode says whether a page may use the node's budget for listings. See PageRequest.MayBeListing.
+type ListingMode int32
+
+const (
+	// A page that exceeds the bounds of a listing waits with the pages of jobs.
+	ListingMode_LISTING_MODE_UNSPECIFIED ListingMode = 0
+	// Such a page is refused with TOO_LARGE.
+	ListingMode_LISTING_MODE_ONLY  ListingMode = 1
+	ListingMode_LISTING_MODE_NEVER ListingMode = 2
+)
+
+// Enum value maps for ListingMode.
+var (
+	ListingMode_name = map[int32]string{
+		0: "LISTING_MODE_UNSPECIFIED",
+		1: "LISTING_MODE_ONLY",
+		2: "LISTING_MODE_NEVER",
+	}
+	ListingMode_value = map[string]int32{
+		"LISTING_MODE_UNSPECIFIED": 0,
+		"LISTING_MODE_ONLY":        1,
+		"LISTING_MODE_NEVER":       2,
+	}
+)
+
+func (x ListingMode) Enum() *ListingMode {
+	p := new(ListingMode)
+	*p = x
+	return p
+}
+
+func (x ListingMode) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (ListingMode) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_pb_partition_proto_enumTypes[5].Descriptor()
+}
+
+func (ListingMode) Type() protoreflect.EnumType {
+	return &file_internal_protocol_pb_partition_proto_enumTypes[5]
+}
+
+func (x ListingMode) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use ListingMode.Descriptor instead.
+func (ListingMode) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_pb_partition_proto_rawDescGZIP(), []int{5}
+}
+
 type Member struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Raft ID. It is never reused within a partition.
@@ -1693,9 +1745,12 @@ type PageRequest struct {
 	// Lets the node answer with a change page. It may always answer with a complete one.
 	Changes *ChangeRequest `protobuf:"bytes,20,opt,name=changes,proto3" json:"changes,omitempty"`
 	// Unless it is 0, the page comes from the node's pin of this cut.
-	CutId         uint64 `protobuf:"fixed64,65,opt,name=cut_id,json=cutId,proto3" json:"cut_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CutId uint64 `protobuf:"fixed64,65,opt,name=cut_id,json=cutId,proto3" json:"cut_id,omitempty"`
+	// Unless it is 0, the node sends a header with is_queued this often while the page waits behind others.
+	NoticeIntervalMs uint32      `protobuf:"varint,110,opt,name=notice_interval_ms,json=noticeIntervalMs,proto3" json:"notice_interval_ms,omitempty"`
+	ListingMode      ListingMode `protobuf:"varint,111,opt,name=listing_mode,json=listingMode,proto3,enum=telwick.internal.ListingMode" json:"listing_mode,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *PageRequest) Reset() {
@@ -1817,6 +1872,20 @@ func (x *PageRequest) GetCutId() uint64 {
 		return x.CutId
 	}
 	return 0
+}
+
+func (x *PageRequest) GetNoticeIntervalMs() uint32 {
+	if x != nil {
+		return x.NoticeIntervalMs
+	}
+	return 0
+}
+
+func (x *PageRequest) GetListingMode() ListingMode {
+	if x != nil {
+		return x.ListingMode
+	}
+	return ListingMode_LISTING_MODE_UNSPECIFIED
 }
 
 // ChangeRequest holds the watermark of a page's interval. See kvclient.ChangeOptions.
@@ -2048,8 +2117,15 @@ type PageHeader struct {
 	Changes *ChangeClaim `protobuf:"bytes,20,opt,name=changes,proto3" json:"changes,omitempty"`
 	// The node knows that no key of the page's interval was deleted since the request's watermark.
 	HasNoDeletions bool `protobuf:"varint,21,opt,name=has_no_deletions,json=hasNoDeletions,proto3" json:"has_no_deletions,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Nanoseconds that the page has waited behind others. With cached_intervals, the longest wait of any queued page.
+	QueueTime int64 `protobuf:"varint,110,opt,name=queue_time,json=queueTime,proto3" json:"queue_time,omitempty"`
+	// Estimated nanoseconds from the request to the last byte, without queue_time and waits for the client.
+	// It is 0 only from release 0.3.0, which sends no notices either.
+	ServiceTime int64 `protobuf:"varint,111,opt,name=service_time,json=serviceTime,proto3" json:"service_time,omitempty"`
+	// Marks a notice, which has only queue_time. Another header follows.
+	IsQueued      bool `protobuf:"varint,112,opt,name=is_queued,json=isQueued,proto3" json:"is_queued,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PageHeader) Reset() {
@@ -2155,6 +2231,27 @@ func (x *PageHeader) GetChanges() *ChangeClaim {
 func (x *PageHeader) GetHasNoDeletions() bool {
 	if x != nil {
 		return x.HasNoDeletions
+	}
+	return false
+}
+
+func (x *PageHeader) GetQueueTime() int64 {
+	if x != nil {
+		return x.QueueTime
+	}
+	return 0
+}
+
+func (x *PageHeader) GetServiceTime() int64 {
+	if x != nil {
+		return x.ServiceTime
+	}
+	return 0
+}
+
+func (x *PageHeader) GetIsQueued() bool {
+	if x != nil {
+		return x.IsQueued
 	}
 	return false
 }
@@ -3040,7 +3137,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\aresults\x18\x01 \x03(\v2\x1b.telwick.internal.GetResultR\aresults\x129\n" +
 	"\twatermark\x18\x02 \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\x121\n" +
 	"\x05locks\x18\x03 \x03(\v2\x1b.telwick.internal.WriteLockR\x05locks\x12@\n" +
-	"\fhead_verdict\x18\x04 \x01(\x0e2\x1d.telwick.internal.HeadVerdictR\vheadVerdict\"\xd3\x03\n" +
+	"\fhead_verdict\x18\x04 \x01(\x0e2\x1d.telwick.internal.HeadVerdictR\vheadVerdict\"\xc3\x04\n" +
 	"\vPageRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\fR\x04from\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
@@ -3055,7 +3152,9 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x16lists_cached_intervals\x18\r \x01(\bR\x14listsCachedIntervals\x12C\n" +
 	"\rknown_symbols\x18\x0f \x03(\v2\x1e.telwick.internal.KnownSymbolsR\fknownSymbols\x129\n" +
 	"\achanges\x18\x14 \x01(\v2\x1f.telwick.internal.ChangeRequestR\achanges\x12\x15\n" +
-	"\x06cut_id\x18A \x01(\x06R\x05cutIdJ\x04\b\x0e\x10\x0f\"\x97\x02\n" +
+	"\x06cut_id\x18A \x01(\x06R\x05cutId\x12,\n" +
+	"\x12notice_interval_ms\x18n \x01(\rR\x10noticeIntervalMs\x12@\n" +
+	"\flisting_mode\x18o \x01(\x0e2\x1d.telwick.internal.ListingModeR\vlistingModeJ\x04\b\x0e\x10\x0f\"\x97\x02\n" +
 	"\rChangeRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12%\n" +
@@ -3071,7 +3170,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\bversions\x18\x03 \x03(\x04R\bversions\"?\n" +
 	"\fKnownSymbols\x12\x19\n" +
 	"\btable_id\x18\x01 \x01(\x06R\atableId\x12\x14\n" +
-	"\x05codes\x18\x02 \x01(\fR\x05codes\"\xd7\x03\n" +
+	"\x05codes\x18\x02 \x01(\fR\x05codes\"\xb6\x04\n" +
 	"\n" +
 	"PageHeader\x12-\n" +
 	"\x05error\x18\x01 \x01(\v2\x17.telwick.internal.ErrorR\x05error\x12\x1d\n" +
@@ -3085,7 +3184,11 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\bchecksum\x18\x0f \x01(\x06R\bchecksum\x12K\n" +
 	"\x10cached_intervals\x18\r \x03(\v2 .telwick.internal.CachedIntervalR\x0fcachedIntervals\x127\n" +
 	"\achanges\x18\x14 \x01(\v2\x1d.telwick.internal.ChangeClaimR\achanges\x12(\n" +
-	"\x10has_no_deletions\x18\x15 \x01(\bR\x0ehasNoDeletions\"J\n" +
+	"\x10has_no_deletions\x18\x15 \x01(\bR\x0ehasNoDeletions\x12\x1d\n" +
+	"\n" +
+	"queue_time\x18n \x01(\x03R\tqueueTime\x12!\n" +
+	"\fservice_time\x18o \x01(\x03R\vserviceTime\x12\x1b\n" +
+	"\tis_queued\x18p \x01(\bR\bisQueued\"J\n" +
 	"\x0eCachedInterval\x12\x1d\n" +
 	"\n" +
 	"start_hash\x18\x01 \x01(\x06R\tstartHash\x12\x19\n" +
@@ -3177,7 +3280,11 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\vHeadVerdict\x12\x18\n" +
 	"\x14HEAD_VERDICT_UNKNOWN\x10\x00\x12\x1a\n" +
 	"\x16HEAD_VERDICT_CONTAINED\x10\x01\x12\x15\n" +
-	"\x11HEAD_VERDICT_LOST\x10\x02B1Z/github.com/telwick/telwick/internal/protocol/pbb\x06proto3"
+	"\x11HEAD_VERDICT_LOST\x10\x02*Z\n" +
+	"\vListingMode\x12\x1c\n" +
+	"\x18LISTING_MODE_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11LISTING_MODE_ONLY\x10\x01\x12\x16\n" +
+	"\x12LISTING_MODE_NEVER\x10\x02B1Z/github.com/telwick/telwick/internal/protocol/pbb\x06proto3"
 
 var (
 	file_internal_protocol_pb_partition_proto_rawDescOnce sync.Once
@@ -3191,7 +3298,7 @@ func file_internal_protocol_pb_partition_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_pb_partition_proto_rawDescData
 }
 
-var file_internal_protocol_pb_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
+var file_internal_protocol_pb_partition_proto_enumTypes = make([]protoimpl.EnumInfo, 6)
 var file_internal_protocol_pb_partition_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_protocol_pb_partition_proto_goTypes = []any{
 	(Role)(0),                     // 0: telwick.internal.Role
@@ -3199,81 +3306,83 @@ var file_internal_protocol_pb_partition_proto_goTypes = []any{
 	(Code)(0),                     // 2: telwick.internal.Code
 	(Condition)(0),                // 3: telwick.internal.Condition
 	(HeadVerdict)(0),              // 4: telwick.internal.HeadVerdict
-	(*Member)(nil),                // 5: telwick.internal.Member
-	(*Descriptor)(nil),            // 6: telwick.internal.Descriptor
-	(*FailedCheck)(nil),           // 7: telwick.internal.FailedCheck
-	(*RecoveryRecord)(nil),        // 8: telwick.internal.RecoveryRecord
-	(*Move)(nil),                  // 9: telwick.internal.Move
-	(*Route)(nil),                 // 10: telwick.internal.Route
-	(*Error)(nil),                 // 11: telwick.internal.Error
-	(*NodeProcess)(nil),           // 12: telwick.internal.NodeProcess
-	(*Mutation)(nil),              // 13: telwick.internal.Mutation
-	(*WriteRequest)(nil),          // 14: telwick.internal.WriteRequest
-	(*Run)(nil),                   // 15: telwick.internal.Run
-	(*Watermark)(nil),             // 16: telwick.internal.Watermark
-	(*WriteResponse)(nil),         // 17: telwick.internal.WriteResponse
-	(*GetRequest)(nil),            // 18: telwick.internal.GetRequest
-	(*GetResult)(nil),             // 19: telwick.internal.GetResult
-	(*GetResponse)(nil),           // 20: telwick.internal.GetResponse
-	(*PageRequest)(nil),           // 21: telwick.internal.PageRequest
-	(*ChangeRequest)(nil),         // 22: telwick.internal.ChangeRequest
-	(*ChangeClaim)(nil),           // 23: telwick.internal.ChangeClaim
-	(*KnownSymbols)(nil),          // 24: telwick.internal.KnownSymbols
-	(*PageHeader)(nil),            // 25: telwick.internal.PageHeader
-	(*CachedInterval)(nil),        // 26: telwick.internal.CachedInterval
-	(*SplitRequest)(nil),          // 27: telwick.internal.SplitRequest
-	(*SplitResponse)(nil),         // 28: telwick.internal.SplitResponse
-	(*MoveRequest)(nil),           // 29: telwick.internal.MoveRequest
-	(*ReadOnlyRequest)(nil),       // 30: telwick.internal.ReadOnlyRequest
-	(*TransferLeaderRequest)(nil), // 31: telwick.internal.TransferLeaderRequest
-	(*PartitionRequest)(nil),      // 32: telwick.internal.PartitionRequest
-	(*ReplicaReport)(nil),         // 33: telwick.internal.ReplicaReport
-	(*ReplicaChecksum)(nil),       // 34: telwick.internal.ReplicaChecksum
-	(*CheckResponse)(nil),         // 35: telwick.internal.CheckResponse
-	(*Empty)(nil),                 // 36: telwick.internal.Empty
-	(CutFailure)(0),               // 37: telwick.internal.CutFailure
-	(*LockChange)(nil),            // 38: telwick.internal.LockChange
-	(*GrantRequest)(nil),          // 39: telwick.internal.GrantRequest
-	(*WriteLock)(nil),             // 40: telwick.internal.WriteLock
+	(ListingMode)(0),              // 5: telwick.internal.ListingMode
+	(*Member)(nil),                // 6: telwick.internal.Member
+	(*Descriptor)(nil),            // 7: telwick.internal.Descriptor
+	(*FailedCheck)(nil),           // 8: telwick.internal.FailedCheck
+	(*RecoveryRecord)(nil),        // 9: telwick.internal.RecoveryRecord
+	(*Move)(nil),                  // 10: telwick.internal.Move
+	(*Route)(nil),                 // 11: telwick.internal.Route
+	(*Error)(nil),                 // 12: telwick.internal.Error
+	(*NodeProcess)(nil),           // 13: telwick.internal.NodeProcess
+	(*Mutation)(nil),              // 14: telwick.internal.Mutation
+	(*WriteRequest)(nil),          // 15: telwick.internal.WriteRequest
+	(*Run)(nil),                   // 16: telwick.internal.Run
+	(*Watermark)(nil),             // 17: telwick.internal.Watermark
+	(*WriteResponse)(nil),         // 18: telwick.internal.WriteResponse
+	(*GetRequest)(nil),            // 19: telwick.internal.GetRequest
+	(*GetResult)(nil),             // 20: telwick.internal.GetResult
+	(*GetResponse)(nil),           // 21: telwick.internal.GetResponse
+	(*PageRequest)(nil),           // 22: telwick.internal.PageRequest
+	(*ChangeRequest)(nil),         // 23: telwick.internal.ChangeRequest
+	(*ChangeClaim)(nil),           // 24: telwick.internal.ChangeClaim
+	(*KnownSymbols)(nil),          // 25: telwick.internal.KnownSymbols
+	(*PageHeader)(nil),            // 26: telwick.internal.PageHeader
+	(*CachedInterval)(nil),        // 27: telwick.internal.CachedInterval
+	(*SplitRequest)(nil),          // 28: telwick.internal.SplitRequest
+	(*SplitResponse)(nil),         // 29: telwick.internal.SplitResponse
+	(*MoveRequest)(nil),           // 30: telwick.internal.MoveRequest
+	(*ReadOnlyRequest)(nil),       // 31: telwick.internal.ReadOnlyRequest
+	(*TransferLeaderRequest)(nil), // 32: telwick.internal.TransferLeaderRequest
+	(*PartitionRequest)(nil),      // 33: telwick.internal.PartitionRequest
+	(*ReplicaReport)(nil),         // 34: telwick.internal.ReplicaReport
+	(*ReplicaChecksum)(nil),       // 35: telwick.internal.ReplicaChecksum
+	(*CheckResponse)(nil),         // 36: telwick.internal.CheckResponse
+	(*Empty)(nil),                 // 37: telwick.internal.Empty
+	(CutFailure)(0),               // 38: telwick.internal.CutFailure
+	(*LockChange)(nil),            // 39: telwick.internal.LockChange
+	(*GrantRequest)(nil),          // 40: telwick.internal.GrantRequest
+	(*WriteLock)(nil),             // 41: telwick.internal.WriteLock
 }
 var file_internal_protocol_pb_partition_proto_depIdxs = []int32{
 	0,  // 0: telwick.internal.Member.role:type_name -> telwick.internal.Role
-	5,  // 1: telwick.internal.Descriptor.members:type_name -> telwick.internal.Member
-	9,  // 2: telwick.internal.Descriptor.move:type_name -> telwick.internal.Move
-	8,  // 3: telwick.internal.Descriptor.recoveries:type_name -> telwick.internal.RecoveryRecord
-	7,  // 4: telwick.internal.Descriptor.failed_checks:type_name -> telwick.internal.FailedCheck
+	6,  // 1: telwick.internal.Descriptor.members:type_name -> telwick.internal.Member
+	10, // 2: telwick.internal.Descriptor.move:type_name -> telwick.internal.Move
+	9,  // 3: telwick.internal.Descriptor.recoveries:type_name -> telwick.internal.RecoveryRecord
+	8,  // 4: telwick.internal.Descriptor.failed_checks:type_name -> telwick.internal.FailedCheck
 	1,  // 5: telwick.internal.RecoveryRecord.quorum:type_name -> telwick.internal.Quorum
-	6,  // 6: telwick.internal.Route.partition:type_name -> telwick.internal.Descriptor
+	7,  // 6: telwick.internal.Route.partition:type_name -> telwick.internal.Descriptor
 	2,  // 7: telwick.internal.Error.code:type_name -> telwick.internal.Code
-	10, // 8: telwick.internal.Error.routes:type_name -> telwick.internal.Route
-	12, // 9: telwick.internal.Error.later_process:type_name -> telwick.internal.NodeProcess
-	37, // 10: telwick.internal.Error.cut_failure:type_name -> telwick.internal.CutFailure
+	11, // 8: telwick.internal.Error.routes:type_name -> telwick.internal.Route
+	13, // 9: telwick.internal.Error.later_process:type_name -> telwick.internal.NodeProcess
+	38, // 10: telwick.internal.Error.cut_failure:type_name -> telwick.internal.CutFailure
 	3,  // 11: telwick.internal.Mutation.condition:type_name -> telwick.internal.Condition
-	13, // 12: telwick.internal.WriteRequest.mutations:type_name -> telwick.internal.Mutation
-	15, // 13: telwick.internal.WriteRequest.run:type_name -> telwick.internal.Run
-	38, // 14: telwick.internal.WriteRequest.lock_change:type_name -> telwick.internal.LockChange
-	39, // 15: telwick.internal.WriteRequest.grant_request:type_name -> telwick.internal.GrantRequest
-	16, // 16: telwick.internal.WriteResponse.watermark:type_name -> telwick.internal.Watermark
-	19, // 17: telwick.internal.GetResponse.results:type_name -> telwick.internal.GetResult
-	16, // 18: telwick.internal.GetResponse.watermark:type_name -> telwick.internal.Watermark
-	40, // 19: telwick.internal.GetResponse.locks:type_name -> telwick.internal.WriteLock
+	14, // 12: telwick.internal.WriteRequest.mutations:type_name -> telwick.internal.Mutation
+	16, // 13: telwick.internal.WriteRequest.run:type_name -> telwick.internal.Run
+	39, // 14: telwick.internal.WriteRequest.lock_change:type_name -> telwick.internal.LockChange
+	40, // 15: telwick.internal.WriteRequest.grant_request:type_name -> telwick.internal.GrantRequest
+	17, // 16: telwick.internal.WriteResponse.watermark:type_name -> telwick.internal.Watermark
+	20, // 17: telwick.internal.GetResponse.results:type_name -> telwick.internal.GetResult
+	17, // 18: telwick.internal.GetResponse.watermark:type_name -> telwick.internal.Watermark
+	41, // 19: telwick.internal.GetResponse.locks:type_name -> telwick.internal.WriteLock
 	4,  // 20: telwick.internal.GetResponse.head_verdict:type_name -> telwick.internal.HeadVerdict
-	24, // 21: telwick.internal.PageRequest.known_symbols:type_name -> telwick.internal.KnownSymbols
-	22, // 22: telwick.internal.PageRequest.changes:type_name -> telwick.internal.ChangeRequest
-	11, // 23: telwick.internal.PageHeader.error:type_name -> telwick.internal.Error
-	10, // 24: telwick.internal.PageHeader.routes:type_name -> telwick.internal.Route
-	16, // 25: telwick.internal.PageHeader.watermark:type_name -> telwick.internal.Watermark
-	26, // 26: telwick.internal.PageHeader.cached_intervals:type_name -> telwick.internal.CachedInterval
-	23, // 27: telwick.internal.PageHeader.changes:type_name -> telwick.internal.ChangeClaim
-	10, // 28: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
-	10, // 29: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
-	10, // 30: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
-	34, // 31: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	25, // 21: telwick.internal.PageRequest.known_symbols:type_name -> telwick.internal.KnownSymbols
+	23, // 22: telwick.internal.PageRequest.changes:type_name -> telwick.internal.ChangeRequest
+	5,  // 23: telwick.internal.PageRequest.listing_mode:type_name -> telwick.internal.ListingMode
+	12, // 24: telwick.internal.PageHeader.error:type_name -> telwick.internal.Error
+	11, // 25: telwick.internal.PageHeader.routes:type_name -> telwick.internal.Route
+	17, // 26: telwick.internal.PageHeader.watermark:type_name -> telwick.internal.Watermark
+	27, // 27: telwick.internal.PageHeader.cached_intervals:type_name -> telwick.internal.CachedInterval
+	24, // 28: telwick.internal.PageHeader.changes:type_name -> telwick.internal.ChangeClaim
+	11, // 29: telwick.internal.SplitResponse.left:type_name -> telwick.internal.Route
+	11, // 30: telwick.internal.SplitResponse.right:type_name -> telwick.internal.Route
+	11, // 31: telwick.internal.ReplicaReport.route:type_name -> telwick.internal.Route
+	35, // 32: telwick.internal.CheckResponse.replicas:type_name -> telwick.internal.ReplicaChecksum
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_partition_proto_init() }
@@ -3289,7 +3398,7 @@ func file_internal_protocol_pb_partition_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_pb_partition_proto_rawDesc), len(file_internal_protocol_pb_partition_proto_rawDesc)),
-			NumEnums:      5,
+			NumEnums:      6,
 			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,

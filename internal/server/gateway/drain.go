@@ -60,7 +60,7 @@ func (b trackedBody) Read(buffer []byte) (int, error) {
 func (g *Gateway) WaitForRequests(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, transferTimeout)
 	defer cancel()
-	budgets := []*budget{g.pageMemory, g.bodyMemory, g.batchMemory}
+	budgets := []*budget{g.pageMemory, g.listingMemory, g.bodyMemory, g.batchMemory}
 	hasUsers := func(b *budget) bool { return b.userCount.Load() > 0 }
 	startTime := time.Now()
 	for lastBusyTime := startTime; time.Since(lastBusyTime) < drainIdlePeriod && wakeup.Sleep(ctx, drainPollInterval) == nil; {

@@ -45,10 +45,10 @@ type Config struct {
 
 // Gateway is the service behind both interfaces.
 type Gateway struct {
-	getClient              func() (*kvclient.Client, error)
-	getScheduler           func() (*admission.Scheduler, error)
-	findRoutes             func(position.Interval) ([]*pb.Route, error)
-	pageMemory, bodyMemory *budget
+	getClient                             func() (*kvclient.Client, error)
+	getScheduler                          func() (*admission.Scheduler, error)
+	findRoutes                            func(position.Interval) ([]*pb.Route, error)
+	pageMemory, listingMemory, bodyMemory *budget
 	// batchMemory is separate from bodyMemory because leaders may admit a batch for longer than memoryWaitTimeout.
 	batchMemory *budget
 	buffers     *bufferpool.Pool
@@ -63,10 +63,11 @@ type Gateway struct {
 func New(config Config) *Gateway {
 	metrics, connectionLimit := newMetrics(config.Metrics), int64(config.Connections.GetLimit())
 	return &Gateway{
-		getClient:    config.GetClient,
-		getScheduler: config.GetScheduler,
-		findRoutes:   config.FindRoutes,
-		pageMemory:   newBudget(config.MemoryBudget, connectionLimit, metrics.abortedTransfers),
+		getClient:     config.GetClient,
+		getScheduler:  config.GetScheduler,
+		findRoutes:    config.FindRoutes,
+		pageMemory:    newBudget(config.MemoryBudget, connectionLimit, metrics.abortedTransfers),
+		listingMemory: newBudget(config.MemoryBudget/admission.ListingMemoryDivisor, connectionLimit, metrics.abortedTransfers),
 		// A gRPC request that waits may already have sent a window of data.
 		bodyMemory:  newBudget(config.MemoryBudget, config.MemoryBudget/grpcStreamWindowSize, metrics.abortedTransfers),
 		batchMemory: newBudget(config.MemoryBudget, config.MemoryBudget/grpcStreamWindowSize, metrics.abortedTransfers),
@@ -80,6 +81,7 @@ func New(config Config) *Gateway {
 // Close fails the requests that wait for memory.
 func (g *Gateway) Close() {
 	g.pageMemory.close()
+	g.listingMemory.close()
 	g.bodyMemory.close()
 	g.batchMemory.close()
 }

@@ -29,7 +29,7 @@ func (g *Gateway) newScanStream(method grpc.MethodDesc) grpc.StreamDesc {
 		if reply.coding != nil {
 			codingName = reply.coding.Name
 		}
-		conn.paceNextBytes(reply.scheduler, len(*reply.body))
+		conn.paceNextBytes(reply.scheduler, reply.class, len(*reply.body))
 		return grpcinternal.WriteResponse(ctx, leaseResponseBuffer(g.buffers, reply.body, reply.lease, conn), codingName)
 	}}
 }

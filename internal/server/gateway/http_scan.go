@@ -59,7 +59,7 @@ func (g *Gateway) servePage(response http.ResponseWriter, request *http.Request,
 		response.Header().Set("Content-Encoding", reply.coding.Name)
 	}
 	if conn != nil {
-		conn.paceNextBytes(reply.scheduler, len(*reply.body))
+		conn.paceNextBytes(reply.scheduler, reply.class, len(*reply.body))
 	}
 	writeLeasedBody(response, conn, jsonContentType, *reply.body, reply.lease)
 	return nil

@@ -14,6 +14,8 @@ const maxTLSRecordSize = 17 << 10
 // gRPC writes the responses of all calls from one goroutine, after their handlers have returned.
 type bulkState struct {
 	scheduler atomic.Pointer[admission.Scheduler]
+	// class is the admission.Class of the last page.
+	class atomic.Uint32
 	// unadmittedSize is the part of the connection's pages that the scheduler has not admitted.
 	unadmittedSize atomic.Int64
 	isMarked       atomic.Bool
@@ -26,12 +28,13 @@ type bulkState struct {
 func (c *countedConn) isLoopback() bool { return wire.IsLoopback(wire.GetSocket(c.Conn)) }
 
 // paceNextBytes precedes the writing of a page of size bytes.
-func (c *countedConn) paceNextBytes(scheduler *admission.Scheduler, size int) {
+func (c *countedConn) paceNextBytes(scheduler *admission.Scheduler, class admission.Class, size int) {
 	if c.isLoopback() {
 		return
 	}
 	c.setBulk(true)
 	c.bulk.scheduler.Store(scheduler)
+	c.bulk.class.Store(uint32(class))
 	c.bulk.unadmittedSize.Add(int64(size))
 }
 
@@ -66,7 +69,7 @@ func (b *bulkState) admitStep() {
 	size := min(int(b.unadmittedSize.Load()), scheduler.GetSendStepSize())
 	scheduler.YieldIfDue()
 	// It fails only when the node stops or reopens its data, which ends all pacing.
-	_ = scheduler.WaitToSend(context.Background(), admission.ClassPage, size)
+	_ = scheduler.WaitToSend(context.Background(), admission.Class(b.class.Load()), size)
 	b.unadmittedSize.Add(int64(-size))
 	b.admittedSize += size
 }

@@ -40,7 +40,7 @@ func TestOnlyPagesToOtherHostsWaitForTheLink(t *testing.T) {
 				return time.Since(startTime)
 			}
 			minDuration := time.Duration(float64(len(page)/2) / scheduler.GetSendRate() * float64(time.Second))
-			conn.paceNextBytes(scheduler, len(page))
+			conn.paceNextBytes(scheduler, admission.ClassPage, len(page))
 			require.Equal(t, isPaced, measureWrite() > minDuration, "page to %s", remoteIP)
 			require.Zero(t, measureWrite(), "a value after the page")
 			require.True(t, bytes.Equal(bytes.Repeat(page, 2), socket.written.Bytes()))

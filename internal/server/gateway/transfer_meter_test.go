@@ -59,7 +59,7 @@ func TestWaitForTheSendLimitIsNotChargedToThePeer(t *testing.T) {
 		// Other connections have used the send limit for longer than the waiter waits.
 		require.True(t, scheduler.TryToSend(int(2*memoryWaitTimeout.Seconds()*scheduler.GetSendRate())))
 		conn := &countedConn{Conn: &recordingConn{remoteIP: net.IPv4(192, 0, 2, 2)}}
-		conn.paceNextBytes(scheduler, testCapacity)
+		conn.paceNextBytes(scheduler, admission.ClassPage, testCapacity)
 		require.False(t, isAbortedForWaiter(t, conn, conn.Write))
 	})
 }

@@ -11,7 +11,7 @@ import (
 
 // sendCachedIntervals needs no read barrier, because its reply is only a hint.
 func (c *connection) sendCachedIntervals(ctx context.Context) error {
-	header := &pb.PageHeader{ClusterId: c.ClusterID}
+	header := &pb.PageHeader{ClusterId: c.ClusterID, QueueTime: int64(c.Scheduler.GetPageQueueTime()), ServiceTime: 1}
 	err := c.Scheduler.Run(ctx, admission.ClassPage, func() {
 		for _, interval := range c.ListCachedIntervals() {
 			header.CachedIntervals = append(header.CachedIntervals, &pb.CachedInterval{StartHash: interval.Start.Hash(), EndHash: interval.End.Hash()})

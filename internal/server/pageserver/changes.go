@@ -1,6 +1,7 @@
 package pageserver
 
 import (
+	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/position"
@@ -10,6 +11,9 @@ import (
 func (b *pageBuild) readPage() (body *page.Body, deletions page.Deletions, next position.Position, routes []*pb.Route, err error) {
 	options := buildPageOptions(b.request)
 	options.IsLocal = b.isLocal
+	if b.class == admission.ClassListing {
+		limitToListing(&options)
+	}
 	since := b.request.Changes
 	if !isTrusted(since, b.ClusterID, b.reader.GetWatermark()) || !b.reader.Continues(since) {
 		body, next, routes, err = b.reader.ReadPage(b.interval, options)

@@ -56,21 +56,20 @@ func (l *Local) ReadPage(ctx context.Context, request *pb.PageRequest, allocate 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(l.lifetime, cancel)()
-	b := pageBuild{server: l.server, request: request, interval: interval, isLocal: true}
+	b := pageBuild{server: l.server, request: request, interval: interval, isLocal: true, isAbandoned: func() bool { return ctx.Err() != nil }}
 	defer b.release()
-	err = b.waitForAdmission(ctx, func() bool { return ctx.Err() != nil })
-	if err == nil {
-		runErr := l.server.Scheduler.Run(ctx, admission.ClassPage, func() { header, err = b.buildAndCopy(allocate) })
-		err = cmp.Or(runErr, err)
-	}
+	err = b.serve(ctx, func(ctx context.Context) (err error) {
+		runErr := l.server.Scheduler.Run(ctx, b.class, func() { header, err = b.buildAndCopy(allocate) })
+		return cmp.Or(runErr, err)
+	})
 	switch {
 	case err == nil:
-		l.server.metrics.countPage(b.body)
+		b.countSentPage()
 		return header, nil
 	case ctx.Err() != nil:
 		return nil, admission.ErrClosed
 	}
-	l.server.metrics.countRefusal(pb.ToError(err).Code)
+	l.server.metrics.countRefusal(err)
 	return nil, pb.ToError(err)
 }
 

@@ -1,18 +1,19 @@
 package pageserver
 
 import (
+	"errors"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/telwick/telwick/internal/admission"
-	"github.com/telwick/telwick/internal/encoding/page"
 	"github.com/telwick/telwick/internal/protocol/pb"
 )
 
 type metrics struct {
-	pages, records, bytes, redirects, stalledClients prometheus.Counter
-	refusals                                         *prometheus.CounterVec
-	admissionSeconds                                 prometheus.Histogram
+	pages, listings, records, bytes, redirects, stalledClients prometheus.Counter
+	refusals                                                   *prometheus.CounterVec
+	admissionSeconds                                           prometheus.Histogram
 }
 
 func newMetrics(s *server) *metrics {
@@ -25,6 +26,7 @@ func newMetrics(s *server) *metrics {
 	registerSchedulerMetrics(factory, s.Scheduler)
 	return &metrics{
 		pages:          newCounter("telwick_pages_total", "Pages sent in full."),
+		listings:       newCounter("telwick_listings_total", "Pages that were sent as listings, ahead of those of jobs."),
 		records:        newCounter("telwick_page_records_total", "Records in the pages sent, estimated."),
 		bytes:          newCounter("telwick_page_bytes_total", "Wire bytes of the pages sent."),
 		redirects:      newCounter("telwick_page_redirects_total", "Page requests for a position that this node does not own."),
@@ -59,16 +61,20 @@ func registerSchedulerMetrics(factory promauto.Factory, scheduler *admission.Sch
 	}
 }
 
-func (m *metrics) countPage(body *page.Body) {
-	m.pages.Inc()
-	m.records.Add(float64(body.RecordCount()))
-	m.bytes.Add(float64(body.Size()))
+func (b *pageBuild) countSentPage() {
+	b.metrics.pages.Inc()
+	b.metrics.records.Add(float64(b.body.RecordCount()))
+	b.metrics.bytes.Add(float64(b.body.Size()))
+	if b.class == admission.ClassListing {
+		b.metrics.listings.Inc()
+	}
 }
 
-func (m *metrics) countRefusal(code pb.Code) {
-	if code == pb.Code_CODE_NOT_OWNER {
+func (m *metrics) countRefusal(cause error) {
+	switch code := pb.ToError(cause).Code; {
+	case code == pb.Code_CODE_NOT_OWNER:
 		m.redirects.Inc()
-		return
+	case !errors.Is(cause, errExceedsListing):
+		m.refusals.WithLabelValues(code.FormatLabel()).Inc()
 	}
-	m.refusals.WithLabelValues(code.FormatLabel()).Inc()
 }

@@ -34,22 +34,21 @@ type response struct {
 // pacer nor the client makes it wait, a page is sent while it is still in the CPU's cache.
 func (r *response) buildAndSend(ctx context.Context) error {
 	for {
-		if err := r.Scheduler.Run(ctx, admission.ClassPage, r.runSteps); err != nil || r.err != nil {
+		if err := r.Scheduler.Run(ctx, r.class, r.runSteps); err != nil || r.err != nil {
 			return errors.Join(err, r.err)
 		}
 		if r.isBlocked {
-			r.slot.Release()
+			r.releaseSlot()
 			r.err = r.waitForClient()
 		}
 		switch {
 		case r.err != nil:
 			return r.err
 		case r.transfer.IsDone():
-			r.metrics.countPage(r.body)
 			return nil
 		case !r.isBlocked:
 			size := r.getStepSize()
-			if err := r.Scheduler.WaitToSend(ctx, admission.ClassPage, size); err != nil {
+			if err := r.Scheduler.WaitToSend(ctx, r.class, size); err != nil {
 				return err
 			}
 			r.addTokens(size)
@@ -106,12 +105,14 @@ func (r *response) build() error {
 // waitForClient waits until the client has taken some of the page. A client that stops reading
 // keeps its memory only while nobody else needs it.
 func (r *response) waitForClient() error {
-	for start := time.Now(); ; {
+	start := time.Now()
+	defer func() { r.clientWaitTime += time.Since(start) }()
+	for {
 		err := errors.Join(r.conn.SetWriteDeadline(time.Now().Add(stallTimeout)), r.transfer.Wait())
 		if !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		}
-		if r.Scheduler.IsMemoryContended() || time.Since(start) >= maxStallTime {
+		if r.memory.IsContended() || time.Since(start) >= maxStallTime {
 			r.metrics.stalledClients.Inc()
 			return err
 		}

@@ -32,7 +32,9 @@ var largeValue = []byte(strings.Repeat("v", limits.MaxValueSize))
 type mockReplica struct {
 	readShare           float64
 	barrierErr, readErr error
-	lastOptions         atomic.Pointer[storage.PageOptions]
+	// readPage, unless it is nil, replaces that record.
+	readPage    func(position.Interval, storage.PageOptions) (*page.Body, position.Position)
+	lastOptions atomic.Pointer[storage.PageOptions]
 }
 
 func (m *mockReplica) waitForBarrier(context.Context, position.Position) (*mockReplica, error) {
@@ -44,6 +46,10 @@ func (*mockReplica) GetWatermark() *pb.Watermark { return nil }
 func (m *mockReplica) ReadPage(interval position.Interval, options storage.PageOptions) (*page.Body, position.Position, []*pb.Route, error) {
 	if m.lastOptions.Store(&options); m.readErr != nil {
 		return nil, position.Position{}, nil, m.readErr
+	}
+	if m.readPage != nil {
+		body, next := m.readPage(interval, options)
+		return body, next, nil, nil
 	}
 	body := page.NewBody(0)
 	body.AppendRow(position.HashKey([]byte("key")), []byte("key"), largeValue, 1)
