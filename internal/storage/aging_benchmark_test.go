@@ -142,7 +142,7 @@ func (l *agingLoad) applyWrites() {
 			l.model.overwriteRecord(batch, index, keys[i])
 		}
 		batch.SetMetadata(1+l.random.Uint64N(replicaCount), "applied", keys[0])
-		if err := encodeAndCommit(batch); err != nil {
+		if err := batch.Commit(); err != nil {
 			l.b.Fatal(err)
 		}
 		l.writeCount += batchSize

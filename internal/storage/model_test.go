@@ -75,7 +75,7 @@ func (m *engineMachine) Write(t *rapid.T) {
 		batch.Put(KeyspaceSystem, at.Hash(), []byte(at.Key()), []byte("other keyspace"), m.version)
 	}
 	batch.SetMetadata(testPartitionID, "version", encodeVersion(m.version))
-	require.NoError(t, rapid.SampledFrom([]func(*Batch) error{encodeAndCommit, (*Batch).Commit}).Draw(t, "commit")(batch))
+	require.NoError(t, batch.Commit())
 	m.history[m.version] = maps.Clone(m.expected)
 }
 

@@ -2,20 +2,17 @@ package storage
 
 import (
 	"slices"
-	"sync/atomic"
 	"time"
 
-	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/encoding/symbols"
-	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/internal/storage/deltastore"
 )
 
 const (
 	// A shorter value seldom repays deltastore.EncodedRowOverhead.
 	minEncodedValueSize = 32
-	// maxInlineEncodingSize bounds the bytes of values that a commit encodes by itself, to about 0.3 ms.
-	maxInlineEncodingSize = 32 << 10
+	// maxEncodingSize bounds the bytes of values that a commit encodes, to about 0.5 ms.
+	maxEncodingSize = 128 << 10
 )
 
 // rowEncoder encodes the value of a new row with the symbol table of its segment's file, so that pages and
@@ -25,37 +22,19 @@ type rowEncoder struct {
 	matchers *matcherCache
 }
 
-// acquireFile returns the file of the segment of row, or nil if row is not to be encoded.
-func (e *rowEncoder) acquireFile(row *batchRow) *blockfile.File {
+// findTable returns the table for row, or nil. It does no I/O.
+func (e *rowEncoder) findTable(row *batchRow) *symbols.Table {
 	if row.Table != nil || row.keyspace != KeyspaceData || row.ValueSize < minEncodedValueSize || row.ValueSize > e.reader.maxSymbolValueSize {
 		return nil
 	}
-	table := e.reader.table
-	table.mutex.RLock()
-	defer table.mutex.RUnlock()
-	file := table.locateSegment(row.keyspace, row.Hash, row.Key).file
-	file.Acquire()
-	return file
-}
-
-// findLoadedTable returns the table for row, or nil. It is not known if finding it would need I/O.
-func (e *rowEncoder) findLoadedTable(row *batchRow) (table *symbols.Table, isKnown bool) {
-	file := e.acquireFile(row)
-	if file == nil {
-		return nil, true
-	}
-	defer file.Release()
-	return file.GetLoadedTable()
-}
-
-// loadTable returns the table for row, or nil.
-func (e *rowEncoder) loadTable(row *batchRow) *symbols.Table {
-	file := e.acquireFile(row)
+	segments := e.reader.table
+	segments.mutex.RLock()
+	defer segments.mutex.RUnlock()
+	file := segments.locateSegment(row.keyspace, row.Hash, row.Key).file
 	if file == nil {
 		return nil
 	}
-	defer file.Release()
-	table, _ := file.LoadTable() // The readers of the file report an error.
+	table, _ := file.GetLoadedTable()
 	return table
 }
 
@@ -69,11 +48,8 @@ type encodingPass struct {
 	buffer []byte
 }
 
-// encodeRow encodes the value of row, unless fileTable is nil or that saves nothing.
+// encodeRow encodes the value of row, unless that saves nothing.
 func (p *encodingPass) encodeRow(row *batchRow, fileTable *symbols.Table) {
-	if fileTable == nil {
-		return
-	}
 	if previous := p.matcher; fileTable != p.fileTable {
 		p.fileTable = fileTable
 		p.table, p.matcher = p.matchers.findMatcher(fileTable, time.Now())
@@ -94,84 +70,15 @@ func (p *encodingPass) encodeRow(row *batchRow, fileTable *symbols.Table) {
 	}
 }
 
-// encodeInline encodes raw rows up to maxInlineEncodingSize, without I/O.
-func (e *rowEncoder) encodeInline(rows []batchRow) {
-	if len(rows) == 0 {
-		return
-	}
+// encodeRows encodes raw rows up to maxEncodingSize, without I/O, and returns rows.
+func (e *rowEncoder) encodeRows(rows []batchRow) []batchRow {
 	pass := encodingPass{matchers: e.matchers}
-	for i, size := 0, 0; i < len(rows) && size < maxInlineEncodingSize; i++ {
-		if row := &rows[i]; row.Table == nil {
-			table, _ := e.findLoadedTable(row)
-			pass.encodeRow(row, table)
-			size += int(computeRowWork(&row.Row))
+	for i, size := 0, 0; i < len(rows) && size < maxEncodingSize; i++ {
+		if table := e.findTable(&rows[i]); table != nil {
+			pass.encodeRow(&rows[i], table)
+			size += rows[i].ValueSize
 		}
 	}
-}
-
-// EncodingTask encodes copies of the rows of a batch, which stays usable meanwhile. The commit takes the
-// rows that are ready, and cancels the rest.
-type EncodingTask struct {
-	encoder *rowEncoder
-	// encodeRows owns the rows from finishedCount on, and the batch the others.
-	rows                  []batchRow
-	finishedCount         atomic.Int32
-	isCancelled, hasEnded atomic.Bool
-}
-
-// NewEncodingTask returns a task for the rows of the batch, or nil if it has one already or needs none. It does
-// no I/O. The keys and values must stay unchanged until the task has run, even after a commit.
-func (b *Batch) NewEncodingTask() *EncodingTask {
-	if b.encoding != nil || len(b.rows) == 0 {
-		return nil
-	}
-	for i := range b.rows {
-		if table, isKnown := b.encoder.findLoadedTable(&b.rows[i]); table != nil || !isKnown {
-			b.encoding = &EncodingTask{encoder: b.encoder, rows: slices.Clone(b.rows)}
-			break
-		}
-	}
-	return b.encoding
-}
-
-// IsEncoding reports whether the batch has a task that has not ended.
-func (b *Batch) IsEncoding() bool { return b.encoding != nil && !b.encoding.hasEnded.Load() }
-
-// RunEncodingTasks does tasks, which belong to one engine, in one background slice. Any goroutine may call it.
-func RunEncodingTasks(tasks ...*EncodingTask) {
-	reader := tasks[0].encoder.reader
-	// An error means that the store has stopped.
-	_ = reader.runner.runSlice(reader.deltas.Context(), KeyspaceData, admission.ClassCompaction, func() error {
-		pass := encodingPass{matchers: tasks[0].encoder.matchers}
-		for _, task := range tasks {
-			task.encodeRows(&pass)
-		}
-		return nil
-	})
-	for _, task := range tasks {
-		task.hasEnded.Store(true)
-	}
-}
-
-func (t *EncodingTask) encodeRows(pass *encodingPass) {
-	rows := selectLastRows(t.rows)
-	for i := 0; i < len(rows) && !t.isCancelled.Load(); i++ {
-		pass.encodeRow(&rows[i], t.encoder.loadTable(&rows[i]))
-		t.finishedCount.Store(int32(i + 1))
-		t.encoder.reader.runner.yieldIfDue()
-	}
-}
-
-// prepareRows returns the rows to commit, in position order and as far as possible encoded.
-func (b *Batch) prepareRows() []batchRow {
-	if task := b.encoding; task != nil {
-		task.isCancelled.Store(true)
-		for _, row := range task.rows[:task.finishedCount.Load()] {
-			b.rows[row.index] = row
-		}
-	}
-	rows := selectLastRows(b.rows)
-	b.encoder.encodeInline(rows)
 	return rows
 }
 

@@ -68,15 +68,14 @@ func (e *encodingTest) putPhotos(batch *Batch, firstIndex, count uint64) *Batch 
 	return batch
 }
 
-func encodeAndCommit(batch *Batch) error {
-	if task := batch.NewEncodingTask(); task != nil {
-		RunEncodingTasks(task)
-	}
+// commitEncoded commits batch after the files have loaded their tables.
+func (e *encodingTest) commitEncoded(batch *Batch) error {
+	e.engine.table.loadSymbolTables()
 	return batch.Commit()
 }
 
 func (e *encodingTest) commitPhotos(firstIndex, count uint64) {
-	require.NoError(e, encodeAndCommit(e.putPhotos(e.engine.NewBatch(), firstIndex, count)))
+	require.NoError(e, e.commitEncoded(e.putPhotos(e.engine.NewBatch(), firstIndex, count)))
 }
 
 func (e *encodingTest) countEncodedRows() (rowCount int) {
@@ -171,7 +170,7 @@ func TestIncompressibleShortAndLargeValuesStayRaw(t *testing.T) {
 	for index, value := range [][]byte{nil, []byte(frequentValue), newWriteHistory().generateBytes(1000), bytes.Repeat([]byte(frequentValue), 6000)} {
 		e.putValue(batch, uint64(index), value)
 	}
-	require.NoError(t, encodeAndCommit(batch))
+	require.NoError(t, e.commitEncoded(batch))
 	require.Zero(t, e.countEncodedRows())
 	e.requireAllReads()
 
@@ -179,32 +178,15 @@ func TestIncompressibleShortAndLargeValuesStayRaw(t *testing.T) {
 	newWriteHistory().insertRecords(t, e.engine, 800)
 	moveToFiles(t, e.engine)
 	require.Equal(t, []*symbols.Table{nil}, slices.Compact(listTables(t, e.engine)))
-	require.Nil(t, e.putPhotos(batch, 0, 10).NewEncodingTask())
+	e.commitPhotos(0, 10)
+	require.Zero(t, e.countEncodedRows())
 }
 
-func TestCommitTakesAnyPartOfAnEncodingTask(t *testing.T) {
+func TestCommitEncodesABoundedSize(t *testing.T) {
 	e := startEncodingTest(t, vfs.NewMem())
-	listTables(t, e.engine)
-	batch := e.putPhotos(e.engine.NewBatch(), 0, 100)
-	unstarted := batch.NewEncodingTask()
-	require.NoError(t, batch.Commit())
-	require.InDelta(t, maxInlineEncodingSize>>10, e.countEncodedRows(), 3)
-	RunEncodingTasks(unstarted)
-
-	var workers sync.WaitGroup
-	for round := range 40 {
-		task := e.putPhotos(e.putPhotos(batch, 0, 60), 30, 60).NewEncodingTask()
-		workers.Go(func() { RunEncodingTasks(task) })
-		if round%4 == 0 {
-			workers.Wait()
-		}
-		// These replace rows that the task has.
-		e.putPhotos(batch, 50, uint64(round))
-		e.expected.delete(batch, position.OfKey(photo.AppendKey(nil, uint64(round))))
-		require.NoError(t, batch.Commit())
-		requireContents(t, e.engine, e.expected)
-	}
-	workers.Wait()
+	e.commitPhotos(0, 300)
+	require.InDelta(t, maxEncodingSize>>10, e.countEncodedRows(), 15)
+	e.requireAllReads()
 }
 
 func TestRowKeepsASymbolThatNoFileHas(t *testing.T) {
@@ -215,7 +197,7 @@ func TestRowKeepsASymbolThatNoFileHas(t *testing.T) {
 	require.NotContains(t, string(slices.Concat(readFileContents(t, e.engine)...)), frequentValue)
 	batch := e.engine.NewBatch()
 	e.putValue(batch, 0, bytes.Repeat([]byte(frequentValue), 10))
-	require.NoError(t, encodeAndCommit(batch))
+	require.NoError(t, e.commitEncoded(batch))
 	e.restartStore()
 	require.Equal(t, 1, e.countEncodedRows())
 	e.requireAllReads()
@@ -286,7 +268,7 @@ func TestSymbolOfDeletedRowsLeavesPagesAtOnceAndTheDiskInTime(t *testing.T) {
 			e := startEncodingTest(t, vfs.NewMem())
 			batch := e.engine.NewBatch()
 			e.putValue(batch, 0, bytes.Repeat([]byte(frequentValue), 10))
-			require.NoError(t, errors.Join(encodeAndCommit(batch), e.engine.Flush()))
+			require.NoError(t, errors.Join(e.commitEncoded(batch), e.engine.Flush()))
 			require.Equal(t, 1, e.countEncodedRows())
 			deleteFrequentValues(t, e.engine, e.expected)
 			require.NotContains(t, string(slices.Concat(encodePages(t, e.engine, PageOptions{})...)), frequentValue)
@@ -321,7 +303,7 @@ func TestLostSymbolsComeFromFilesOrFailTheRead(t *testing.T) {
 	batch, lost := e.engine.NewBatch(), position.OfKey(photo.AppendKey(nil, 0))
 	e.putValue(batch, 0, bytes.Repeat([]byte(frequentValue), 10))
 	e.putValue(batch, 1, photo.AppendValue(nil, 2, 1))
-	require.NoError(t, errors.Join(encodeAndCommit(batch), e.engine.Flush()))
+	require.NoError(t, errors.Join(e.commitEncoded(batch), e.engine.Flush()))
 	require.Equal(t, 2, e.countEncodedRows())
 	tableNames := listRowTables(t, e.engine)
 	require.Len(t, tableNames, 2, "symbols and rows have separate tables")

@@ -15,7 +15,7 @@ import (
 	"github.com/telwick/telwick/position"
 )
 
-// applierTest is an applier whose store has a symbol table, so that its batches can be sealed.
+// applierTest is an applier whose store has a symbol table.
 type applierTest struct {
 	*Applier
 	t      *testing.T
@@ -51,12 +51,6 @@ func (a *applierTest) applyPut(photoIndex uint64, condition pb.Condition) (versi
 	return 0
 }
 
-func (a *applierTest) sealPut(photoIndex uint64) (version uint64, task *storage.EncodingTask) {
-	version, task = a.applyPut(photoIndex, pb.Condition_CONDITION_NONE), a.SealBatch()
-	require.NotNil(a.t, task)
-	return version, task
-}
-
 func (a *applierTest) getStoredVersion(photoIndex uint64) uint64 {
 	_, version, err := a.reader.Get(photo.AppendKey(nil, photoIndex))
 	require.NoError(a.t, err)
@@ -73,41 +67,18 @@ func (a *applierTest) requireStoredState(expected *pb.ReplicaState) {
 
 func (a *applierTest) exportState() *pb.ReplicaState { return proto.CloneOf(a.state.Export()) }
 
-func (a *applierTest) commitEncoded(task *storage.EncodingTask) {
-	storage.RunEncodingTasks(task)
-	for isCommitted := false; !isCommitted; { // Maintenance may hold the commit lock.
-		var err error
-		isCommitted, err = a.TryCommitEncoded()
-		require.NoError(a.t, err)
-	}
-}
-
-func TestSealedBatchesCommitInOrderWithTheirOwnState(t *testing.T) {
+func TestPendingBatchCommitsWithItsState(t *testing.T) {
 	a := startApplierTest(t)
 	initialState := a.exportState()
-	_, firstTask := a.sealPut(1000)
-	secondVersion, secondTask := a.sealPut(1000)
-	secondState := a.exportState()
-	thirdVersion, _ := a.sealPut(1001)
-	lastVersion := a.applyPut(1001, pb.Condition_CONDITION_NONE)
-	require.Greater(t, lastVersion, thirdVersion)
-
-	a.commitEncoded(secondTask)
+	a.applyPut(1000, pb.Condition_CONDITION_NONE)
+	lastVersion := a.applyPut(1000, pb.Condition_CONDITION_NONE)
+	require.Zero(t, a.applyPut(1000, pb.Condition_CONDITION_ABSENT), "a condition sees the pending batch")
 	a.requireStoredState(initialState)
-	a.commitEncoded(firstTask)
-	a.requireStoredState(secondState)
-	require.Equal(t, secondVersion, a.getStoredVersion(1000))
-	require.Zero(t, a.getStoredVersion(1001))
+	require.Zero(t, a.getStoredVersion(1000))
 
 	require.NoError(t, a.Commit())
 	a.requireStoredState(a.exportState())
-	require.Equal(t, lastVersion, a.getStoredVersion(1001))
-}
-
-func TestConditionSeesASealedBatch(t *testing.T) {
-	a := startApplierTest(t)
-	a.sealPut(1000)
-	require.Zero(t, a.applyPut(1000, pb.Condition_CONDITION_ABSENT))
+	require.Equal(t, lastVersion, a.getStoredVersion(1000))
 }
 
 func TestOnlyAGetOfAnUncommittedKeyCommits(t *testing.T) {
@@ -119,11 +90,11 @@ func TestOnlyAGetOfAnUncommittedKeyCommits(t *testing.T) {
 			require.NoError(t, err)
 		}
 	}
-	sealedVersion, _ := a.sealPut(1000)
+	firstVersion := a.applyPut(1000, pb.Condition_CONDITION_NONE)
 	commitKey(1001)
 	require.Zero(t, a.getStoredVersion(1000))
 	commitKey(1000)
-	require.Equal(t, sealedVersion, a.getStoredVersion(1000))
+	require.Equal(t, firstVersion, a.getStoredVersion(1000))
 	pendingVersion := a.applyPut(1001, pb.Condition_CONDITION_NONE)
 	commitKey(1001)
 	require.Equal(t, pendingVersion, a.getStoredVersion(1001))

@@ -33,6 +33,8 @@ type File struct {
 	// referenceCount counts segments (in the table, retired or staged), views and bodies.
 	referenceCount atomic.Int32
 	contents       atomic.Pointer[fileContents]
+	// writtenTable is nil unless this process has written the file with symbol blocks.
+	writtenTable *symbols.Table
 	// suspectOffset is 1 more than the offset of the last range that failed to be sent, or 0.
 	suspectOffset atomic.Int64
 	isRewritten   atomic.Bool
@@ -97,12 +99,12 @@ func (f *File) GetLoadedIndex() *Index {
 	return nil
 }
 
-// GetLoadedTable is LoadTable, unless that would need I/O.
+// GetLoadedTable is LoadTable, unless that would need I/O. The table of a new file needs none.
 func (f *File) GetLoadedTable() (table *symbols.Table, isLoaded bool) {
 	if contents := f.contents.Load(); contents != nil {
 		return contents.table, true
 	}
-	return nil, false
+	return f.writtenTable, f.writtenTable != nil
 }
 
 // open returns the index and the symbol table. It holds no lock during I/O, so callers may race.

@@ -211,6 +211,9 @@ func (w *Writer) finishUnsynced() (*File, vfs.File, error) {
 	file, handle, totals := w.file, w.handle, w.index.getTotals()
 	file.IndexChecksum, file.IndexOffset, file.IndexSize = xxh3.Hash(encodedIndex), totals.Offset+tableSize, uint32(len(encodedIndex))
 	file.BlockCount, file.RecordCount, file.RawSize = uint32(w.index.GetBlockCount()), totals.RecordOffset, totals.RawOffset
+	if w.hasSymbolBlocks {
+		file.writtenTable = w.files.tables.share(w.table)
+	}
 	w.reset()
 	return file, handle, nil
 }
