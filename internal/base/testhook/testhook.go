@@ -49,6 +49,8 @@ type Size uint8
 const (
 	// LogRetainedSize is the bytes of Raft log kept for lagging followers.
 	LogRetainedSize Size = iota
+	// LogAbsenceSize is the most bytes of Raft log kept for an absent node.
+	LogAbsenceSize
 	// LogCacheSize is the bytes of Raft entries kept in memory.
 	LogCacheSize
 	// MemtableSize is the bytes of one memtable.

@@ -179,6 +179,7 @@ func (c *testCluster) startNode(nodeID uint64, bootstrapped ...*pb.Descriptor) {
 			(*hook)(point)
 		}
 	}}
+	hooks.Sizes = map[testhook.Size]int64{testhook.LogAbsenceSize: 1} // Tests stop a node to make it need a snapshot.
 	hooks.WriteRateLimit = func() float64 { return cmp.Or(float64(node.writeRateLimit.Load()), math.Inf(1)) }
 	engine, err := storage.Open(storage.Options{FS: fullStoreFS{fs, &node.storeFreeBytes}, Directory: "store", MemorySize: 16 << 20, Scheduler: scheduler, Hooks: hooks, Logger: logger})
 	require.NoError(t, err)

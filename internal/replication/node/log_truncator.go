@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/telwick/telwick/internal/base/limits"
+	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/replication/raftlog"
 	"github.com/telwick/telwick/internal/replication/statemachine"
 )
@@ -33,6 +35,7 @@ type logTruncator struct {
 	pinnedRoundCount int
 	// reportedAddress is the log's start at the last call of reportReclaim. The loop owns it.
 	reportedAddress int64
+	absences        absenceTracker
 }
 
 func (t *logTruncator) run() {
@@ -122,8 +125,7 @@ func (t *logTruncator) reportReclaim() {
 		t.reportedAddress = t.config.Log.GetStartAddress()
 		indexes := map[uint64]uint64{}
 		for _, r := range l.replicas.ordered {
-			firstIndex, _ := r.log.FirstIndex() // It never fails.
-			indexes[r.group.PartitionID()] = firstIndex - 1
+			indexes[r.group.PartitionID()] = r.log.GetStoredBaseIndex()
 		}
 		return indexes
 	})
@@ -144,17 +146,21 @@ func (t *logTruncator) recordPinnedRound(address int64) (roundCount int) {
 	return t.pinnedRoundCount
 }
 
-// retainForFollowers keeps the entries that followers are about to need. At a high write rate, each
-// snapshot would otherwise be older than the log when it is installed.
+// retainForFollowers keeps the entries that followers are about to need, and those that absent nodes miss. At a high
+// write rate, each snapshot would otherwise be older than the log when it is installed.
 func (t *logTruncator) retainForFollowers(l *loop) {
+	log, addresses := t.config.Log, t.absences.update(l)
+	t.metrics.archivedLogBytes.Set(float64(log.GetArchivedSize()))
 	if t.config.Disk.IsFull() {
-		t.config.Log.RetainEntries(func(func(*raftlog.Group, uint64) bool) {}, raftlog.RetentionLimits{})
+		log.RetainEntries(raftlog.Retention{})
 		return
 	}
 	totalBytes, freeBytes := t.config.Disk.GetSpace()
-	spareSize := int64(freeBytes-min(freeBytes, limits.ComputeDiskReserve(totalBytes))) + t.config.Log.GetSize()
-	t.config.Log.RetainEntries(l.listNeededEntries, raftlog.RetentionLimits{
-		Size: spareSize / spareSizeDivisor, EntryCount: int(t.config.WriteMemory / writeMemoryPerEntry),
+	spareSize := int64(freeBytes) - int64(limits.ComputeDiskReserve(totalBytes)) + log.GetSize() + log.GetArchivedSize()
+	minAddress := log.GetStartAddress() + log.GetSize() - t.config.Hooks.GetSize(testhook.LogAbsenceSize, math.MaxInt64)
+	log.RetainEntries(raftlog.Retention{
+		NeededIndexes: l.listNeededEntries, AbsenceAddresses: slices.DeleteFunc(addresses, func(address int64) bool { return address < minAddress }),
+		MaxSize: spareSize / spareSizeDivisor, MaxEntryCount: int(t.config.WriteMemory / writeMemoryPerEntry),
 	})
 }
 

@@ -107,7 +107,7 @@ func TestLoopDoesNotWaitForEntriesThatAreNotCached(t *testing.T) {
 			w.watchNode(nodeID)
 		}
 		c.requireKeys(keys, 1, 2, 3)
-		require.GreaterOrEqual(t, w.logReadCount.Load(), int64(30))
+		require.GreaterOrEqual(t, w.logReadCount.Load(), int64(4), "three replays and one catch-up")
 	})
 }
 

@@ -296,7 +296,7 @@ func TestLogIsReclaimedDuringSlowSizeEstimate(t *testing.T) {
 		time.Sleep(15 * time.Second)
 		load.stop()
 		require.True(t, isEstimating.Load())
-		require.Less(t, queryLoop(node.executor, func(l *loop) int64 { return l.config.Log.GetSize() }), int64(6<<20))
+		require.Less(t, queryLoop(node.executor, func(l *loop) int64 { return l.config.Log.GetSize() + l.config.Log.GetArchivedSize() }), int64(6<<20))
 	})
 }
 

@@ -102,7 +102,7 @@ func TestLogOutlastsASlowSnapshot(t *testing.T) {
 				for _, nodeID := range []uint64{1, 3} {
 					node := c.nodes[nodeID]
 					c.waitUntil("the log is truncated", func() bool {
-						return queryLoop(node.executor, func(l *loop) int64 { return l.config.Log.GetSize() }) < 2<<20
+						return queryLoop(node.executor, func(l *loop) int64 { return l.config.Log.GetSize() + l.config.Log.GetArchivedSize() }) < 2<<20
 					})
 				}
 			})

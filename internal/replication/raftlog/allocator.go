@@ -3,7 +3,10 @@ package raftlog
 import (
 	"errors"
 	"log/slog"
+	"os"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/telwick/telwick/internal/base/wakeup"
@@ -29,15 +32,18 @@ type allocator struct {
 
 	mu       sync.Mutex
 	released []*logFile
+	// freedSequence is the last log file that has left the archive.
+	freedSequence atomic.Uint64
 
 	// The goroutine owns the fields below.
 	request *fileRequest
-	// retiring holds the closed log files that still have their names, oldest first.
-	retiring  []*logFile
-	spares    []*logFile
-	spareSize int64
-	// retiredSequence is the last log file that has lost its name, or 0.
-	retiredSequence uint64
+	// These are oldest first. retiring holds the log files that still have their names, and archived those that may still be read.
+	retiring, archived, spares []*logFile
+	// leftoverSequences names the spare files of the previous process.
+	leftoverSequences []uint64
+	spareSize         int64
+	// firstNamedSequence is the first log file that still has its name.
+	firstNamedSequence uint64
 }
 
 type fileRequest struct {
@@ -45,12 +51,15 @@ type fileRequest struct {
 	capacity int64
 }
 
-func startAllocator(files directory, expiry *expiry, maxSpareSize int64, logger *slog.Logger) *allocator {
+func startAllocator(files directory, expiry *expiry, leftoverSequences []uint64, maxSpareSize int64, logger *slog.Logger) *allocator {
 	a := &allocator{
-		files: files, expiry: expiry, maxSpareSize: maxSpareSize, logger: logger,
+		files: files, expiry: expiry, leftoverSequences: leftoverSequences, maxSpareSize: maxSpareSize, logger: logger,
 		requests: make(chan fileRequest, 1), prepared: make(chan *logFile, 1),
 		wakeups: wakeup.NewSignal(), stopping: make(chan struct{}), stopped: make(chan struct{}),
 	}
+	a.firstNamedSequence = expiry.firstFileSequence
+	a.publishFirstFile()
+	a.wakeups.Notify()
 	go a.run()
 	return a
 }
@@ -61,14 +70,20 @@ func (a *allocator) stop() error {
 	if len(a.prepared) > 0 {
 		a.released = append(a.released, <-a.prepared)
 	}
-	return closeFiles(a.released)
+	return closeFiles(slices.Concat(a.released, a.retiring, a.archived))
 }
 
-// recycle takes over log files that the log no longer needs, oldest first. It does not block.
+// recycle takes over log files that a replay no longer needs, oldest first. It does not block.
 func (a *allocator) recycle(logFiles []*logFile) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.released = append(a.released, logFiles...)
+	a.wakeups.Notify()
+}
+
+// freeThrough permits closing the recycled log files up to sequence. It does not block.
+func (a *allocator) freeThrough(sequence uint64) {
+	a.freedSequence.Store(sequence)
 	a.wakeups.Notify()
 }
 
@@ -84,40 +99,65 @@ func (a *allocator) run() {
 		case <-a.wakeups:
 		case <-retry:
 		}
-		if err := errors.Join(a.retireReleased(), a.removeSealedSpares(), a.prepareRequested()); err != nil {
+		if err := errors.Join(a.retireReleased(), a.freeArchived(), a.removeSealedSpares(), a.prepareRequested(), a.removeLeftover()); err != nil {
 			a.logger.Warn("raft log file allocation failed; retrying", "error", err)
 			retry = time.After(allocatorRetryDelay)
 		}
+		a.publishFirstFile()
 	}
 }
 
-// retireReleased turns released log files into spare files. It syncs the directory after each one,
+// retireReleased gives released log files the names of spare files. It syncs the directory after each one,
 // so that a crash leaves no gap in the sequence.
 func (a *allocator) retireReleased() error {
 	a.mu.Lock()
-	released := a.released
-	a.released = nil
+	a.retiring, a.released = append(a.retiring, a.released...), nil
 	a.mu.Unlock()
-	a.retiring = append(a.retiring, released...)
-	err := closeFiles(released)
-	for len(a.retiring) > 0 && err == nil {
+	for len(a.retiring) > 0 {
 		oldest := a.retiring[0]
-		sparePath := a.files.getPath(oldest.sequence, spareSuffix)
-		if err := a.files.rename(a.files.getPath(oldest.sequence, fileSuffix), sparePath); err != nil {
+		if err := a.files.rename(a.files.getPath(oldest.sequence, fileSuffix), a.files.getPath(oldest.sequence, spareSuffix)); err != nil {
 			return err
 		}
-		a.retiring, a.retiredSequence = a.retiring[1:], oldest.sequence
-		if a.spareSize+oldest.capacity > a.maxSpareSize {
+		a.retiring, a.archived, a.firstNamedSequence = a.retiring[1:], append(a.archived, oldest), oldest.sequence+1
+	}
+	return nil
+}
+
+// freeArchived turns the freed files into spare files. It removes at most one, because a request must not wait for gigabytes.
+func (a *allocator) freeArchived() (err error) {
+	for err == nil && len(a.archived) > 0 && a.archived[0].sequence <= a.freedSequence.Load() {
+		oldest := a.archived[0]
+		a.archived, err = a.archived[1:], oldest.file.Close()
+		if err == nil && a.spareSize+oldest.capacity > a.maxSpareSize {
 			// A file that cannot be removed stays a spare, so that it expires.
-			err = a.files.fs.Remove(sparePath)
-			if err == nil {
-				continue
+			if err = a.removeSpare(oldest.sequence); err == nil {
+				a.wakeups.Notify()
+				return nil
 			}
 		}
 		a.spares = append(a.spares, oldest)
 		a.spareSize += oldest.capacity
 	}
 	return err
+}
+
+func (a *allocator) removeLeftover() error {
+	if len(a.leftoverSequences) == 0 {
+		return nil
+	}
+	if err := a.removeSpare(a.leftoverSequences[0]); err != nil {
+		return err
+	}
+	a.leftoverSequences = a.leftoverSequences[1:]
+	a.wakeups.Notify()
+	return nil
+}
+
+func (a *allocator) removeSpare(sequence uint64) error {
+	if err := a.files.fs.Remove(a.files.getPath(sequence, spareSuffix)); !errors.Is(err, os.ErrNotExist) {
+		return err
+	}
+	return nil
 }
 
 func (a *allocator) prepareRequested() error {

@@ -1,10 +1,6 @@
 package raftlog
 
-import (
-	"errors"
-	"os"
-	"sync"
-)
+import "sync"
 
 // expiry gives the log's files an age limit, although they are reused and so keep old entries.
 //
@@ -106,15 +102,24 @@ func (l *Log) isOldestFileExpired() bool {
 func (a *allocator) removeSealedSpares() error {
 	_, sealedSequence := a.expiry.getSequences()
 	for len(a.spares) > 0 && a.spares[0].sequence <= sealedSequence {
-		if err := a.files.fs.Remove(a.files.getPath(a.spares[0].sequence, spareSuffix)); err != nil && !errors.Is(err, os.ErrNotExist) {
+		if err := a.removeSpare(a.spares[0].sequence); err != nil {
 			return err
 		}
 		a.dropFirstSpare()
 	}
-	if len(a.spares) > 0 {
-		a.expiry.setFirstFile(a.spares[0].sequence)
-	} else if a.retiredSequence > 0 {
-		a.expiry.setFirstFile(a.retiredSequence + 1)
-	}
 	return nil
+}
+
+// publishFirstFile updates the sequence of the oldest file that exists.
+func (a *allocator) publishFirstFile() {
+	sequence := a.firstNamedSequence
+	switch {
+	case len(a.leftoverSequences) > 0:
+		sequence = a.leftoverSequences[0]
+	case len(a.spares) > 0:
+		sequence = a.spares[0].sequence
+	case len(a.archived) > 0:
+		sequence = a.archived[0].sequence
+	}
+	a.expiry.setFirstFile(sequence)
 }

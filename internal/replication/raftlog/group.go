@@ -23,6 +23,8 @@ type Group struct {
 	baseSequence uint64
 	// locations[i] finds entry baseIndex+1+i. Addresses increase with i.
 	locations []location
+	// archivedCount is the number of first locations that are in the archive, and so precede the stored base.
+	archivedCount int
 	// cached is a suffix of the entries, and includes all that are not synced.
 	cached              []*raftpb.Entry
 	durableAppliedIndex uint64
@@ -31,6 +33,9 @@ type Group struct {
 
 // FirstIndex returns the index of the first entry. It never fails.
 func (g *Group) FirstIndex() (uint64, error) { return g.baseIndex + 1, nil }
+
+// GetStoredBaseIndex returns the index before the first entry that a restart keeps.
+func (g *Group) GetStoredBaseIndex() uint64 { return g.baseIndex + uint64(g.archivedCount) }
 
 // LastIndex returns the index of the last entry, or FirstIndex-1 if there is none. It never fails.
 func (g *Group) LastIndex() (uint64, error) { return g.getLastIndex(), nil }
@@ -106,7 +111,7 @@ func (g *Group) SetCompleteSequence(sequence uint64) { g.state.completeSequence 
 // Append atomically stores state, unless it is nil, and entries, which replace all entries from
 // their first index on. It retains the entries, not the slice. It panics if they leave a gap.
 func (g *Group) Append(state *raftpb.HardState, entries []*raftpb.Entry) {
-	for len(entries) > 0 && entries[0].GetIndex() <= g.baseIndex {
+	for len(entries) > 0 && entries[0].GetIndex() <= g.GetStoredBaseIndex() {
 		entries = entries[1:]
 	}
 	if state == nil && len(entries) == 0 {
@@ -133,7 +138,7 @@ func (g *Group) Append(state *raftpb.HardState, entries []*raftpb.Entry) {
 func (g *Group) Reset(index, term uint64, state *raftpb.HardState) {
 	g.setHardState(state)
 	g.baseIndex, g.baseTerm, g.durableAppliedIndex = index, term, index
-	g.locations, g.cached = nil, nil
+	g.locations, g.cached, g.archivedCount = nil, nil, 0
 	g.writeBase(kindReset, nil)
 }
 
@@ -142,7 +147,7 @@ func (g *Group) Drop() {
 	if g.isDropped {
 		return
 	}
-	g.locations, g.cached = nil, nil
+	g.locations, g.cached, g.archivedCount = nil, nil, 0
 	if g.baseSequence != 0 {
 		g.writeRecord(record{kind: kindDrop}, nil)
 	}
@@ -166,12 +171,12 @@ func (g *Group) discardAfter(index uint64) {
 	g.cached = slices.Delete(g.cached, max(len(g.cached)-discardedCount, 0), len(g.cached))
 }
 
-// discardFirst advances the base over count entries.
+// discardFirst advances the base over count archived entries.
 func (g *Group) discardFirst(count int) {
 	if count == 0 {
 		return
 	}
-	g.baseIndex += uint64(count)
+	g.baseIndex, g.archivedCount = g.baseIndex+uint64(count), g.archivedCount-count
 	g.baseTerm = g.locations[count-1].term
 	g.locations = g.locations[count:]
 	if len(g.locations) == 0 {
@@ -181,7 +186,9 @@ func (g *Group) discardFirst(count int) {
 }
 
 func (g *Group) writeBase(kind recordKind, entries []*raftpb.Entry) {
-	g.writeRecord(record{kind: kind, index: g.baseIndex, logTerm: g.baseTerm}, entries)
+	index := g.GetStoredBaseIndex()
+	term, _ := g.Term(index) // The base always has a term.
+	g.writeRecord(record{kind: kind, index: index, logTerm: term}, entries)
 	g.baseSequence = g.log.getLastFile().sequence
 }
 

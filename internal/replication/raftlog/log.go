@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -39,6 +40,8 @@ type Options struct {
 	Directory string
 	// RetainedSize is how many of the newest bytes are kept for lagging followers.
 	RetainedSize int64
+	// MaxArchivedFiles bounds the released log files that stay open for followers. 0 is no limit.
+	MaxArchivedFiles int
 	// CacheSize bounds the memory of cached entries. Unsynced entries are cached beyond it.
 	CacheSize int64
 	Logger    *slog.Logger
@@ -51,6 +54,9 @@ type Log struct {
 	// neededSize is how many of the newest bytes RetainEntries has found in use.
 	neededSize int64
 	groups     map[GroupID]*Group
+	// archivedFiles precedes logFiles, in sequence order. The allocator closes them.
+	archivedFiles    []*logFile
+	maxArchivedFiles int
 	// logFiles is in sequence order and never empty. The last one receives new batches.
 	logFiles  []*logFile
 	cache     entryCache
@@ -68,17 +74,22 @@ type Log struct {
 func Open(options Options) (*Log, error) {
 	files := directory{fs: cmp.Or(options.FS, vfs.Default), path: options.Directory}
 	l := &Log{
-		retainedSize: cmp.Or(options.RetainedSize, DefaultRetainedSize),
-		groups:       map[GroupID]*Group{},
-		cache:        entryCache{capacity: cmp.Or(options.CacheSize, DefaultCacheSize)},
+		retainedSize:     cmp.Or(options.RetainedSize, DefaultRetainedSize),
+		maxArchivedFiles: cmp.Or(options.MaxArchivedFiles, math.MaxInt),
+		groups:           map[GroupID]*Group{},
+		cache:            entryCache{capacity: cmp.Or(options.CacheSize, DefaultCacheSize)},
 	}
 	end, err := l.replayLog(files)
+	var leftoverSequences []uint64
+	if err == nil {
+		leftoverSequences, err = files.listSequences(spareSuffix)
+	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open raft log in %s: %w", files.path, err), closeFiles(l.logFiles))
 	}
 	l.expiry = &expiry{firstFileSequence: l.logFiles[0].sequence, lastFileSequence: l.getLastFile().sequence}
 	l.reclaimAddress = end.address
-	l.allocator = startAllocator(files, l.expiry, l.retainedSize, cmp.Or(options.Logger, slog.Default()))
+	l.allocator = startAllocator(files, l.expiry, leftoverSequences, l.retainedSize, cmp.Or(options.Logger, slog.Default()))
 	l.writer = newWriter(l.getLastFile(), end, l.allocator, files.openWrittenFile())
 	return l, nil
 }
@@ -134,7 +145,7 @@ func (l *Log) Sync() error { return l.writer.sync() }
 // refusing proposals and messages while the disk is slow.
 func (l *Log) GetUnsyncedSize() int64 { return l.writer.endAddress - l.writer.syncedAddress.Load() }
 
-// GetSize returns the bytes of all log files that are in use.
+// GetSize returns the bytes of the log files that a restart would replay.
 func (l *Log) GetSize() int64 { return l.writer.endAddress - l.logFiles[0].startAddress }
 
 // GetStartAddress returns a number that increases whenever a log file is released.
@@ -144,13 +155,17 @@ func (l *Log) getLastFile() *logFile { return l.logFiles[len(l.logFiles)-1] }
 
 // findFile returns the log file that holds address.
 func (l *Log) findFile(address int64) *logFile {
-	index, isStart := slices.BinarySearchFunc(l.logFiles, address, func(s *logFile, address int64) int {
+	files := l.logFiles
+	if address < l.GetStartAddress() {
+		files = l.archivedFiles
+	}
+	index, isStart := slices.BinarySearchFunc(files, address, func(s *logFile, address int64) int {
 		return cmp.Compare(s.startAddress, address)
 	})
 	if !isStart {
 		index--
 	}
-	return l.logFiles[index]
+	return files[index]
 }
 
 // rotateIfFull asks for the next log file when the last is half full, and switches to it when the

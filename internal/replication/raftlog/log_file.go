@@ -39,17 +39,6 @@ type logFile struct {
 	startAddress int64
 }
 
-func (s *logFile) readPayload(l location) ([]byte, error) {
-	payload, offset := make([]byte, l.size), l.address-s.startAddress
-	if size, err := s.file.ReadAt(payload, offset); size < len(payload) {
-		return nil, fmt.Errorf("log file %d at offset %d: %w", s.sequence, offset, err)
-	}
-	if computeChecksum(payload) != l.checksum {
-		return nil, fmt.Errorf("%w: checksum mismatch in log file %d at offset %d", ErrCorrupt, s.sequence, offset)
-	}
-	return payload, nil
-}
-
 func closeFiles(logFiles []*logFile) (err error) {
 	for _, s := range logFiles {
 		err = errors.Join(err, s.file.Close())

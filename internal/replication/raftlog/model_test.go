@@ -172,6 +172,8 @@ func (r *modelRun) step() {
 		require.NoError(r.t, r.history[len(r.history)-1].compare(r.log))
 	case choice < 15:
 		firstSequence := r.log.logFiles[0].sequence
+		// The archive grows and shrinks at random.
+		r.log.RetainEntries(newAbsenceRetention(r.log.getArchiveAddress(min(len(r.log.archivedFiles), int(r.random.ExpFloat64()/2)))))
 		reclaimWithRewrites(r.t, r.log)
 		r.releaseCount += int(r.log.logFiles[0].sequence - firstSequence)
 	case choice < 45:

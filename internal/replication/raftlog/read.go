@@ -2,10 +2,16 @@ package raftlog
 
 import (
 	"fmt"
-	"slices"
+	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
+
+// The entries of all groups are interleaved. One call reads up to maxSpanSize bytes, across gaps of up to maxSpanGap,
+// which take less time to copy than another call, and far less than another request to the disk.
+const maxSpanSize, maxSpanGap = 256 << 10, 32 << 10
+
+var spanBuffers = sync.Pool{New: func() any { return new([maxSpanSize]byte) }}
 
 // IsCached reports whether the entries from index on are in memory.
 func (g *Group) IsCached(index uint64) bool {
@@ -58,14 +64,47 @@ func (r *Read) GetMemorySize() int64 {
 // between that call and the end of this one.
 func (r *Read) Run() ([]*raftpb.Entry, error) {
 	entries := make([]*raftpb.Entry, 0, len(r.stored)+len(r.cached))
-	for i, stored := range r.stored {
-		index := r.firstIndex + uint64(i)
-		payload, err := stored.logFile.readPayload(stored.location)
-		if err != nil {
-			return nil, fmt.Errorf("read entry %d of partition %d: %w", index, r.group.id.PartitionID, err)
+	buffer := spanBuffers.Get().(*[maxSpanSize]byte)
+	defer spanBuffers.Put(buffer)
+	for len(entries) < len(r.stored) {
+		var err error
+		if entries, err = r.readSpan(entries, buffer[:]); err != nil {
+			return nil, fmt.Errorf("read entry %d of partition %d: %w", r.firstIndex+uint64(len(entries)), r.group.id.PartitionID, err)
 		}
-		entries = append(entries, decodeEntry(index, stored.location.term, payload))
 	}
-	r.entries = slices.Concat(entries, r.cached)
-	return r.entries, nil
+	entries = append(entries, r.cached...)
+	r.entries = entries
+	return entries, nil
+}
+
+// readSpan appends to entries the next stored ones that one call of the file covers.
+func (r *Read) readSpan(entries []*raftpb.Entry, buffer []byte) ([]*raftpb.Entry, error) {
+	remaining := r.stored[len(entries):]
+	file, start := remaining[0].logFile, remaining[0].location.address
+	count, end, payloadSize := 0, start, 0
+	for _, next := range remaining {
+		nextEnd := next.location.address + int64(next.location.size)
+		if count > 0 && (next.logFile != file || next.location.address-end > maxSpanGap || nextEnd-start > maxSpanSize) {
+			break
+		}
+		count, end, payloadSize = count+1, nextEnd, payloadSize+int(next.location.size)
+	}
+	payloads := make([]byte, payloadSize)
+	span := payloads
+	if count > 1 {
+		span = buffer[:end-start]
+	}
+	if size, err := file.file.ReadAt(span, start-file.startAddress); size < len(span) {
+		return entries, fmt.Errorf("log file %d at offset %d: %w", file.sequence, start-file.startAddress, err)
+	}
+	for _, stored := range remaining[:count] {
+		l := stored.location
+		payload := payloads[:l.size:l.size]
+		payloads = payloads[copy(payload, span[l.address-start:]):]
+		if computeChecksum(payload) != l.checksum {
+			return entries, fmt.Errorf("%w: checksum mismatch in log file %d at offset %d", ErrCorrupt, file.sequence, l.address-file.startAddress)
+		}
+		entries = append(entries, decodeEntry(r.firstIndex+uint64(len(entries)), l.term, payload))
+	}
+	return entries, nil
 }

@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -12,43 +11,8 @@ import (
 // this fraction of the log, which bounds write amplification.
 const maxRewriteDivisor = 4
 
-// RetainEntries can always keep minRetentionFactor times Options.RetainedSize, and never over maxRetentionFactor times.
-const minRetentionFactor, maxRetentionFactor = 4, 32
-
-// RetentionLimits bounds a log that RetainEntries lets grow beyond minRetentionFactor.
-type RetentionLimits struct {
-	Size       int64
-	EntryCount int
-}
-
-// RetainEntries makes a reclamation that follows at once keep the entries of each group of needed from its index on.
-// It skips an index that is discarded or too old for limits, so that one slow follower costs no other its entries.
-// Expired log files are never kept. Each call releases a bounded part of the entries that are no longer
-// needed, because freeing gigabytes at once delays syncs.
-func (l *Log) RetainEntries(needed iter.Seq2[*Group, uint64], limits RetentionLimits) {
-	l.neededSize = max(min(l.neededSize-l.retainedSize/2, limits.Size), 0)
-	if len(l.logFiles) == 1 || l.logFiles[1].startAddress > l.writer.endAddress-l.retainedSize {
-		return // No file is due, so no group needs a visit.
-	}
-	entryCount := 1
-	for _, group := range l.groups {
-		entryCount += len(group.locations)
-	}
-	maxSize := min(limits.Size, l.GetSize()/int64(entryCount)*int64(limits.EntryCount), maxRetentionFactor*l.retainedSize)
-	maxSize = max(maxSize, minRetentionFactor*l.retainedSize)
-	for group, index := range needed {
-		if index <= group.baseIndex || index > group.getLastIndex() {
-			continue
-		}
-		size := l.writer.endAddress - group.locations[index-group.baseIndex-1].address
-		if size <= maxSize {
-			l.neededSize = max(l.neededSize, size)
-		}
-	}
-}
-
-// ReclaimApplied releases the log files that are expired or beyond Options.RetainedSize; they are
-// freed after the next Sync. It reports true if it needs newer SetDurableApplied values to go on.
+// ReclaimApplied releases the log files that are expired or beyond Options.RetainedSize; unless the archive
+// keeps them, they are freed after the next Sync. It reports true if it needs newer SetDurableApplied values to go on.
 func (l *Log) ReclaimApplied() (needsFlush bool) { return l.reclaim(0, nil) }
 
 // Reclaim is ReclaimApplied, except that a group that applies nothing does not pin the log: its
@@ -64,7 +28,8 @@ func (l *Log) getMaxRewriteSize() int64 { return max(l.GetSize(), l.retainedSize
 
 func (l *Log) reclaim(maxRewriteSize int64, reads []*Read) (needsFlush bool) {
 	// Rotations and rewrites add to the log, so the limit is fixed first.
-	limitAddress := l.writer.endAddress - max(l.retainedSize, l.neededSize)
+	limitAddress := l.writer.endAddress - l.retainedSize
+	defer l.trimArchive(l.writer.endAddress - l.neededSize)
 	l.rotateIfFull()
 	l.rotateIfSealed()
 	l.cache.evict(l.writer.syncedAddress.Load())
@@ -101,7 +66,7 @@ func (l *Log) releaseOldestFile(rewrites map[*Group][]*raftpb.Entry) {
 	}
 	l.writer.add(record{kind: kindRelease, index: next.sequence}, nil, nil)
 	l.writer.release(oldest)
-	l.logFiles = slices.Delete(l.logFiles, 0, 1)
+	l.archivedFiles, l.logFiles = append(l.archivedFiles, oldest), slices.Delete(l.logFiles, 0, 1)
 }
 
 // relocateFromFilesBefore writes the records after which a replay needs no log file before next.
@@ -109,14 +74,13 @@ func (l *Log) releaseOldestFile(rewrites map[*Group][]*raftpb.Entry) {
 func (g *Group) relocateFromFilesBefore(next *logFile, unapplied []*raftpb.Entry) {
 	oldCount, appliedCount := g.countBefore(next.startAddress), g.countDurableApplied()
 	if oldCount <= appliedCount {
-		if oldCount > 0 || (g.baseSequence != 0 && g.baseSequence < next.sequence) {
-			g.discardFirst(oldCount)
+		if oldCount > g.archivedCount || (g.baseSequence != 0 && g.baseSequence < next.sequence) {
+			g.archivedCount = oldCount
 			g.writeBase(kindTruncate, nil)
 		}
 		return
 	}
-	g.discardFirst(appliedCount)
-	g.locations, g.cached = nil, nil
+	g.locations, g.cached, g.archivedCount = g.locations[:appliedCount], nil, appliedCount
 	g.writeBase(kindReset, unapplied)
 }
 
@@ -130,5 +94,5 @@ func (g *Group) countBefore(address int64) int {
 
 // countDurableApplied returns the number of entries that may be discarded.
 func (g *Group) countDurableApplied() int {
-	return int(min(max(g.durableAppliedIndex, g.baseIndex), g.getLastIndex()) - g.baseIndex)
+	return int(min(max(g.durableAppliedIndex, g.GetStoredBaseIndex()), g.getLastIndex()) - g.baseIndex)
 }

@@ -12,6 +12,9 @@ import (
 	"github.com/telwick/telwick/internal/base/durable"
 )
 
+// maxSparesRemovedAtOpen covers the spare files of a log without an archive. The allocator removes the others.
+const maxSparesRemovedAtOpen = 32
+
 // logReplay rebuilds the groups from the log files, oldest first.
 //
 // Released log files are gone, so a group's records can start in the middle of its log, and refer
@@ -89,7 +92,7 @@ func (r *logReplay) rewriteLastBatch(last *logFile) error {
 	return durable.WriteAt(last.file, r.lastBatch, r.end.address-last.startAddress-int64(len(r.lastBatch)))
 }
 
-// prepareDirectory removes spare files, creates the first log file of a new log, and returns the
+// prepareDirectory removes the newest spare files, creates the first log file of a new log, and returns the
 // sequences of the log files.
 func prepareDirectory(files directory, initialCapacity int64) ([]uint64, error) {
 	if err := durable.EnsureDurableDirectory(files.fs, files.path); err != nil {
@@ -99,7 +102,7 @@ func prepareDirectory(files directory, initialCapacity int64) ([]uint64, error) 
 	if err != nil {
 		return nil, err
 	}
-	for _, sequence := range spares {
+	for _, sequence := range spares[max(len(spares)-maxSparesRemovedAtOpen, 0):] {
 		if err := files.fs.Remove(files.getPath(sequence, spareSuffix)); err != nil {
 			return nil, err
 		}
