@@ -25,7 +25,7 @@ type Requests struct {
 	// SyncID, if not 0, asks for FinishSync(SyncID) once the log is durable as it stands.
 	SyncID      uint64
 	SyncUrgency SyncUrgency
-	// Hedge, if not zero, asks for FlushStandby if IsHedgePending(Hedge) still holds when a follower should have answered.
+	// Hedge, if not zero, asks for RunHedge if IsHedgePending(Hedge) still holds when a follower should have answered.
 	Hedge Hedge
 	// NeedsAdvance asks for Advance. Delaying it batches the inputs in between.
 	NeedsAdvance bool

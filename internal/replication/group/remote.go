@@ -26,6 +26,12 @@ type remoteReplica struct {
 	awaitedIndex uint64
 	// matchIndex is the index in the last acknowledgement from the replica.
 	matchIndex uint64
+	// isReplicating is true from an acknowledgement of new entries until a sign that the replica or its link has failed.
+	isReplicating bool
+	// isReadAwaited is true from a heartbeat for a read barrier until the replica answers one.
+	isReadAwaited bool
+	isStandby     bool
+	held          standbyQueue
 	// tickMatchIndex is Raft's match index of the replica at the leader's previous tick.
 	tickMatchIndex uint64
 	// lagTicks is how long the leader has seen the replica behind.
@@ -44,6 +50,11 @@ type remoteReplica struct {
 	hasSentFenceProbe bool
 	isSendingSnapshot bool
 	snapshotRetryTick uint64
+}
+
+// isCurrent reports whether the replica would acknowledge a new entry at once.
+func (r *remoteReplica) isCurrent(commitIndex uint64) bool {
+	return r.isReplicating && r.matchIndex+MaxCaughtUpLag >= commitIndex
 }
 
 func (r *remoteReplica) recordAppend(message *raftpb.Message) {
@@ -88,6 +99,8 @@ type remoteReplicaSet struct {
 	replicas []*remoteReplica
 	// deferredAppendResponse is the newest answer to the leader's appends, while apply lags.
 	deferredAppendResponse *raftpb.Message
+	// standbyResumeTick is the first tick at which a follower may be a standby.
+	standbyResumeTick uint64
 }
 
 // find returns the replica, or nil. Current members are usually the last elements.
@@ -121,5 +134,6 @@ func (s *remoteReplicaSet) resetReplication() {
 	for _, remote := range s.replicas {
 		remote.pendingCommitUpdate, remote.lagTicks = nil, 0
 		remote.matchIndex, remote.sentIndex, remote.firstSentIndex = 0, 0, 0
+		remote.isReplicating, remote.isStandby, remote.held = false, false, standbyQueue{}
 	}
 }

@@ -25,14 +25,14 @@ const (
 // TestScripts runs the files in testdata. Each command gives inputs, runs every node until it has no
 // work that is not paused, and prints the effects. `go test -rewrite` updates the expected output.
 //
-//	start [log-cache=BYTES]            Start nodes 1 to 4, with one partition on the first three
+//	start [log-cache=BYTES] [voters=3] Start one partition on the first nodes, and one more node
 //	write node=N keys=(K,...) [size=]  Queue one put for each key; the flags "sequential" and "held" mark them
 //	read node=N [count=]               Queue read barriers
 //	split node=N                       Split the partition in half; the right side is partition 3
 //	move node=N add=N remove=N         Start a move
 //	transfer node=N to=N               Transfer the leadership
-//	standby node=N [off]               Allow the node's leaders a standby
-//	hedge node=N                       Report that the time of every hedge has passed
+//	standby node=N [off]               Allow the node's leaders standbys, and end its demotions
+//	hedge node=N                       Report that the time of every hedge has passed, and demote the late followers
 //	tick [count=]                      Tick every node
 //	pause node=N stage=S               Delay a stage: receive, sync, apply, log-read or snapshot
 //	resume node=N                      End the node's delays
@@ -176,7 +176,7 @@ func (c *testCluster) runCommand(t *testing.T, command *datadriven.TestData) str
 	c.shownCategories = getArgument(t, command, "show", []string{"events", "messages", "storage"})
 	switch command.Cmd {
 	case "start":
-		c.startNodes(getArgument(t, command, "log-cache", int64(0)))
+		c.startNodes(getArgument(t, command, "log-cache", int64(0)), getArgument(t, command, "voters", uint64(3)))
 	case "tick":
 		for range getArgument(t, command, "count", 1) {
 			for _, n := range c.nodes {
@@ -195,13 +195,17 @@ func (c *testCluster) runCommand(t *testing.T, command *datadriven.TestData) str
 	return c.output.String()
 }
 
-func (c *testCluster) startNodes(logCacheSize int64) {
+func (c *testCluster) startNodes(logCacheSize int64, voterCount uint64) {
 	c.nodes = nil
-	for nodeID := uint64(1); nodeID <= 4; nodeID++ {
+	for nodeID := uint64(1); nodeID <= voterCount+1; nodeID++ {
 		c.nodes = append(c.nodes, newTestNode(c, nodeID, logCacheSize))
 	}
-	for _, n := range c.nodes[:3] {
-		n.startReplica(statemachine.New(pb.NewDescriptor(firstPartitionID, position.All(), []uint64{1, 2, 3})), nil)
+	var voterIDs []uint64
+	for _, n := range c.nodes[:voterCount] {
+		voterIDs = append(voterIDs, n.environment.NodeID)
+	}
+	for _, n := range c.nodes[:voterCount] {
+		n.startReplica(statemachine.New(pb.NewDescriptor(firstPartitionID, position.All(), voterIDs)), nil)
 	}
 }
 
@@ -235,7 +239,7 @@ func (n *testNode) runCommand(t *testing.T, command *datadriven.TestData) {
 	case "drop":
 		n.pending[stageReceive] = nil
 	case "standby":
-		n.environment.AllowsStandby = !command.HasArg("off")
+		n.environment.AllowsStandby, n.lateNodeIDs = !command.HasArg("off"), nil
 	case "fence":
 		n.startsFenced = true
 	case "crash":
@@ -258,8 +262,12 @@ func (n *testNode) sendRequest(t *testing.T, r *testReplica, command *datadriven
 			r.QueueWrite(write)
 		}
 	case "hedge":
-		if slices.ContainsFunc(r.hedges, r.IsHedgePending) {
-			r.FlushStandby()
+		for _, hedge := range r.hedges {
+			if r.IsHedgePending(hedge) {
+				n.lateNodeIDs = append(n.lateNodeIDs, r.ListAwaitedFollowers(hedge)...)
+				n.trace("replies", r.PartitionID(), "late: %v", r.ListAwaitedFollowers(hedge))
+				r.RunHedge(hedge)
+			}
 		}
 		r.hedges = nil
 	case "read":

@@ -10,8 +10,8 @@ import (
 // sendRaftMessage sends or delays message.
 func (g *Group) sendRaftMessage(message *raftpb.Message) {
 	recipient := g.remotes.find(message.GetTo())
-	if recipient == g.standby.getStandby() {
-		isDeferred := g.deferToStandby(message)
+	if recipient.isStandby {
+		isDeferred := g.deferToStandby(recipient, message)
 		if isDeferred {
 			return
 		}
@@ -120,6 +120,7 @@ func (g *Group) addRaftMessage(recipient *remoteReplica, message *raftpb.Message
 	if message.GetCommit() > g.syncedIndex {
 		message.Commit = new(g.syncedIndex)
 	}
+	recipient.isReadAwaited = recipient.isReadAwaited || isReadHeartbeat(message)
 	g.fence.markMissingEvidence(message, g.unsynced.finishedID)
 	addressed := envelope.Envelope{PartitionID: g.partitionID, FromReplicaID: g.replicaID, ToReplicaID: recipient.replicaID, Raft: message}
 	g.effects.Messages = append(g.effects.Messages, Message{addressed, recipient.nodeID, flush})
@@ -143,7 +144,7 @@ func (s *controlSender) sendFenceProbe(nodeID, replicaID, nonce uint64) {
 // ReportUnreachable reports that a Raft message to the replica was dropped.
 func (g *Group) ReportUnreachable(replicaID uint64) {
 	if remote := g.remotes.find(replicaID); remote != nil {
-		remote.firstSentIndex = 0
+		remote.firstSentIndex, remote.isReplicating = 0, false
 	}
 	g.raft.ReportUnreachable(replicaID)
 }

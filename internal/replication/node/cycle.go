@@ -161,6 +161,7 @@ func (l *loop) decideWrites(now time.Time) {
 		IsBacklogged:         l.config.Scheduler.GetBacklog() >= admission.BacklogSlowsRepair,
 	})
 	l.environment.AllowsStandby = target > 0
+	l.hedges.setTarget(target)
 	l.cycle.period = l.writeDecision.CyclePeriod
 	l.heldWrites.setOpen(l.cycle.period > 0)
 }

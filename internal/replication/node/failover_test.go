@@ -70,7 +70,7 @@ func TestSilentFollowerDelaysOneWriteByTheHedgeOnly(t *testing.T) {
 			for range 20 {
 				startTime := time.Now()
 				c.putKeys("after", 1)
-				require.Less(t, time.Since(startTime), hedgeDelay+time.Millisecond)
+				require.Less(t, time.Since(startTime), 4*time.Millisecond)
 				time.Sleep(group.TickInterval / 2)
 			}
 			c.nodes[followerID].host.SetPaused(false)
