@@ -121,3 +121,10 @@ func TestLatencyIsSpareOnlyWhileFewWritesAreSlow(t *testing.T) {
 	assert.False(t, controller.ComputeDecision(now, Load{}).HasSpareLatency, "with a target of 0")
 	assert.False(t, controller.ComputeDecision(now, Load{Target: DefaultTarget, HasWaitingBulkWrites: true}).HasSpareLatency, "beside a load")
 }
+
+func TestSlowerCommitsShortenTheCycle(t *testing.T) {
+	for _, syncTime := range []time.Duration{500 * time.Microsecond, 2 * time.Millisecond} {
+		actual := queueModel{target: DefaultTarget, meanSyncTime: syncTime, roundTripTime: 500 * time.Microsecond}.run()
+		assert.Less(t, actual.p99, DefaultTarget, "sync time %v", syncTime)
+	}
+}
