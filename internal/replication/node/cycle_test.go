@@ -164,10 +164,10 @@ func TestSequentialWritesAndGetsDoNotWaitForTheCycle(t *testing.T) {
 			assert.Greater(t, latencies[len(latencies)/2], testPeriod/2, "the median of the other writes")
 		})
 		for key := range slices.Values(slices.Repeat(c.ledKeys[1], 50)) {
-			assert.LessOrEqual(t, c.timePut(1, key, true), testCommitTime+testSyncTime)
+			assert.LessOrEqual(t, c.timePut(1, key, true), testPeriod/3)
 			startTime := time.Now()
 			c.getValue(1, key)
-			assert.LessOrEqual(t, time.Since(startTime), testCommitTime+testSyncTime)
+			assert.LessOrEqual(t, time.Since(startTime), testPeriod/3)
 		}
 		load.Wait()
 	})
@@ -176,7 +176,7 @@ func TestSequentialWritesAndGetsDoNotWaitForTheCycle(t *testing.T) {
 func TestOneCallerWithoutTheSequentialMarkDoesNotWaitForACycle(t *testing.T) {
 	runCycleCluster(t, func(t *testing.T, c *cycleCluster) {
 		for range 1000 {
-			require.LessOrEqual(t, c.timePut(1, c.ledKeys[1][0], false), testCommitTime+testSyncTime)
+			require.LessOrEqual(t, c.timePut(1, c.ledKeys[1][0], false), testPeriod/3)
 		}
 	})
 }

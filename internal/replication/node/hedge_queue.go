@@ -61,7 +61,7 @@ func (q *hedgeQueue) startTimers(now time.Time) {
 }
 
 func (l *loop) isLateFollower(nodeID uint64) bool {
-	return l.hedges.late.Contains(l.environment.RoundTime, nodeID)
+	return l.hedges.late.Contains(l.environment.RoundTime, nodeID) || l.health.IsDegraded(nodeID)
 }
 
 // runHedges replaces the followers that are late. It returns when the next will be, or the zero time.
