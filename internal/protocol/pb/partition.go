@@ -56,6 +56,12 @@ func (d *Descriptor) FindMember(replicaID uint64) *Member {
 	return nil
 }
 
+// HasReplica reports whether replicaID is a member on nodeID. Two histories of a partition can give one ID to different nodes.
+func (d *Descriptor) HasReplica(replicaID, nodeID uint64) bool {
+	member := d.FindMember(replicaID)
+	return member != nil && member.NodeId == nodeID
+}
+
 // FindMemberOnNode returns the member on nodeID, or nil.
 func (d *Descriptor) FindMemberOnNode(nodeID uint64) *Member {
 	for _, member := range d.GetMembers() {

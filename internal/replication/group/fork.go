@@ -42,7 +42,7 @@ func (g *Group) isContradictedBy(id fence.EntryID) bool {
 func (g *Group) IsContradictedBySnapshot(snapshot *statemachine.State, lacksAppliedWrites bool) bool {
 	descriptor, id := snapshot.Descriptor(), fence.EntryID{Term: snapshot.AppliedTerm(), Index: snapshot.AppliedIndex()}
 	lacksAppliedEntries := id.Index >= g.commitIndex && (lacksAppliedWrites || descriptor.Epoch < g.descriptor.Epoch)
-	return descriptor.FindMember(g.replicaID) != nil && (lacksAppliedEntries || g.isContradictedBy(id))
+	return g.IsMemberOf(descriptor) && (lacksAppliedEntries || g.isContradictedBy(id))
 }
 
 // AnnounceFork tells the other members that this replica stops because it has met another history.

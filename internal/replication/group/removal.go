@@ -22,9 +22,19 @@ func (g *Group) RequestRemovalNotice(nodeID, replicaID uint64) {
 // HasUnappliedEntries reports whether the log continues after the applied entry.
 func (g *Group) HasUnappliedEntries() bool { return g.log.getLastIndex() > g.appliedIndex }
 
-// IsRemovedBy reports whether descriptor, which may be nil, shows the removal of the replica. Replica IDs are never reused.
+// IsRemovedBy reports whether descriptor, which may be nil, shows the removal of the replica. One history never reuses a replica ID.
 func (g *Group) IsRemovedBy(descriptor *pb.Descriptor) bool {
-	return descriptor.GetEpoch() > g.descriptor.Epoch && descriptor.FindMember(g.replicaID) == nil
+	return descriptor.GetEpoch() > g.descriptor.Epoch && !g.IsMemberOf(descriptor)
+}
+
+// IsMemberOf reports whether descriptor has this replica.
+func (g *Group) IsMemberOf(descriptor *pb.Descriptor) bool {
+	return descriptor.HasReplica(g.replicaID, g.environment.NodeID)
+}
+
+// isOnAnotherNode reports whether descriptor has replicaID on another node than nodeID, which shows two histories.
+func isOnAnotherNode(descriptor *pb.Descriptor, replicaID, nodeID uint64) bool {
+	return descriptor.FindMember(replicaID) != nil && !descriptor.HasReplica(replicaID, nodeID)
 }
 
 // mayHoldSplitBefore reports whether the log may hold an unapplied split that precedes newer.
@@ -32,10 +42,10 @@ func (g *Group) mayHoldSplitBefore(newer *pb.Descriptor) bool {
 	return g.HasUnappliedEntries() && newer.Interval() != g.descriptor.Interval()
 }
 
-// mayHoldLastCopy reports whether the replica has missed the steps before its removal by newer. The directory outlasts
-// a restore or a loss of the later voters, so only a removal notice shows that another replica has the records.
+// mayHoldLastCopy reports whether the replica has missed the steps before its removal by newer, or has another history.
+// The directory outlasts a restore or a loss of the later voters, so only a removal notice shows that another replica has the records.
 func (g *Group) mayHoldLastCopy(newer *pb.Descriptor) bool {
-	return !newer.IsSystem() && newer.Epoch > g.descriptor.Epoch+1
+	return !newer.IsSystem() && (newer.Epoch > g.descriptor.Epoch+1 || isOnAnotherNode(newer, g.replicaID, g.environment.NodeID))
 }
 
 // MustApplyBeforeRemoval reports whether the replica may hold the last copy of committed writes that it has yet to apply, as after a restart.

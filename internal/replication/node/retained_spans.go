@@ -118,7 +118,7 @@ func (c retainedSpanCleaner) deleteRemovedParts(span *pb.RetainedSpan) {
 	for _, part := range c.routes.listParts(former, span.Interval()) {
 		// Until repair has ended, a second recovery may need the records.
 		isReplaced := isFromBeforeRecovery(former, part.descriptor)
-		if part.descriptor.FindMember(replicaID) != nil || (isReplaced && len(part.descriptor.ListVoters()) < pb.ReplicationFactor) {
+		if part.descriptor.HasReplica(replicaID, c.config.NodeID) || (isReplaced && len(part.descriptor.ListVoters()) < pb.ReplicationFactor) {
 			continue
 		}
 		cleared := storage.Span{Keyspace: storage.KeyspaceData, Interval: part.interval}

@@ -45,7 +45,7 @@ func (s tombstoneSet) checkMembership(descriptor *pb.Descriptor, nodeID uint64, 
 	for _, route := range knownRoutes {
 		if route.Partition.Epoch > descriptor.Epoch {
 			newer = append(newer, route)
-			isRemoved = isRemoved || route.Partition.FindMember(replicaID) == nil
+			isRemoved = isRemoved || !route.Partition.HasReplica(replicaID, nodeID)
 		}
 	}
 	if !isRemoved {

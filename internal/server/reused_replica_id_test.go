@@ -1,0 +1,91 @@
+package server_test
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/telwick/telwick/test/knownissue"
+)
+
+// reuseReplicaID moves one voter in each of two histories, so that both targets get one replica ID. It returns the stopped
+// target of the lost history, which is the only node with the keys "before-restore".
+func (c *recoveryCluster) reuseReplicaID() (outdatedID uint64) {
+	systemIDs := c.fetchStatus().SystemPartition.Replicas
+	index := slices.IndexFunc(c.spareIDs, func(nodeID uint64) bool { return !slices.Contains(systemIDs, nodeID) })
+	outdatedID = c.spareIDs[index]
+	c.spareIDs = slices.Delete(c.spareIDs, index, index+1)
+	restoredIDs, oldDisks := slices.Concat(c.voterIDs, c.spareIDs), map[uint64]*faultyDisk{}
+	c.stopNodes(restoredIDs...)
+	for _, nodeID := range restoredIDs {
+		oldDisks[nodeID] = c.copyDisk(c.nodes[nodeID-1])
+	}
+	c.startNodes(restoredIDs...)
+	c.waitForHealthyPartitions()
+	c.movePartition(c.partitionID, c.voterIDs[2], outdatedID)
+	c.putHistoryKeys("before-restore")
+	time.Sleep(time.Second)
+	c.stopNodes(outdatedID)
+	c.stopNodes(restoredIDs...)
+	for nodeID, disk := range oldDisks {
+		c.nodes[nodeID-1].disk, c.nodes[nodeID-1].config.FS = disk, disk
+	}
+	c.startNodes(restoredIDs...)
+	c.connectOperator("later-operator", c.nodes[c.voterIDs[0]-1].config.Listen, c.nodes[c.voterIDs[1]-1].config.Listen)
+	c.connectClients(c.getStatusAfter(30 * time.Second).ClusterID)
+	c.movePartition(c.partitionID, c.voterIDs[2], c.spareIDs[0])
+	c.putHistoryKeys("after-restore")
+	return outdatedID
+}
+
+// findUnreadyNode starts a stopped node, and reboots it a minute later.
+func (c *recoveryCluster) findUnreadyNode(nodeID uint64) error {
+	c.startNodes(nodeID)
+	time.Sleep(time.Minute)
+	c.stopNodes(nodeID)
+	c.nodes[nodeID-1].config.Markers = nil
+	c.startNodes(nodeID)
+	time.Sleep(time.Minute)
+	if status, body := c.send(c.nodes[nodeID-1], http.MethodGet, "/readyz"); status != http.StatusOK {
+		return fmt.Errorf("/readyz of node %d answers %d: %s", nodeID, status, body)
+	}
+	return nil
+}
+
+func (c *recoveryCluster) requireQuarantinedLostHistory(nodeID uint64) {
+	require.NoError(c, c.findMissingHistoryKey("after-restore"))
+	c.requireQuarantinedHistoryKeys(nodeID, "before-restore")
+	require.Len(c, c.listLostWriteProblems(), 1)
+}
+
+func TestReplicaIsQuarantinedIfALaterEpochHasItsIDOnAnotherNode(t *testing.T) {
+	for name, raiseEpoch := range map[string]func(*recoveryCluster){
+		"split": (*recoveryCluster).splitFirstPartition,
+		"move":  func(c *recoveryCluster) { c.movePartition(c.partitionID, c.voterIDs[1], c.spareIDs[1]) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runRecoveryCluster(t, 9, func(c *recoveryCluster) {
+				outdatedID := c.reuseReplicaID()
+				raiseEpoch(c)
+				require.NoError(c, c.findUnreadyNode(outdatedID))
+				c.requireQuarantinedLostHistory(outdatedID)
+			})
+		})
+	}
+}
+
+func TestReplicaIsQuarantinedIfAnEqualEpochHasItsIDOnAnotherNode(t *testing.T) {
+	runRecoveryCluster(t, 9, func(c *recoveryCluster) {
+		outdatedID := c.reuseReplicaID()
+		knownissue.ExpectFailure(c, c.findUnreadyNode(outdatedID))
+
+		c.splitFirstPartition()
+		c.waitForReadiness(c.nodes[outdatedID-1], http.StatusOK)
+		time.Sleep(time.Minute)
+		c.requireQuarantinedLostHistory(outdatedID)
+	})
+}
