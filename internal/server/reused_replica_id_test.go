@@ -89,3 +89,13 @@ func TestReplicaIsQuarantinedIfAnEqualEpochHasItsIDOnAnotherNode(t *testing.T) {
 		c.requireQuarantinedLostHistory(outdatedID)
 	})
 }
+
+// The removal notice races with the replay of the log that holds the lost writes.
+func TestRemovedReplicaQuarantinesTheLostWritesInItsLog(t *testing.T) {
+	runRecoveryCluster(t, 9, func(c *recoveryCluster) {
+		outdatedID := c.reuseReplicaID()
+		c.movePartition(c.partitionID, c.spareIDs[0], c.spareIDs[1])
+		require.NoError(c, c.findUnreadyNode(outdatedID))
+		c.requireQuarantinedLostHistory(outdatedID)
+	})
+}
