@@ -164,3 +164,37 @@ func TestRecoveryDirectlyAfterARepairToAThirdZoneKeepsTheClusterID(t *testing.T)
 		require.NoError(t, err, "the present nodes are in two zones")
 	})
 }
+
+// A repair of little data is faster than a change of the membership, which needs two of the three former nodes.
+func TestFailureDirectlyAfterARepairEndsNoLease(t *testing.T) {
+	for name, replaceNode := range map[string]func(c *recoveryCluster, nodeID uint64){
+		"empty disk": func(c *recoveryCluster, nodeID uint64) {
+			c.restartOnDisks([]uint64{nodeID}, newFaultyDisk())
+		},
+		"declared lost": func(c *recoveryCluster, nodeID uint64) {
+			c.stopNodes(nodeID)
+			c.declareLoss(nodeID)
+			c.addNode()
+		},
+		"decommissioned": func(c *recoveryCluster, nodeID uint64) {
+			c.addNode()
+			require.NoError(c, c.admin.Decommission(c.Context(), nodeID, func(int) {}))
+			c.stopNodes(nodeID)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+				time.Sleep(10 * time.Second)
+				controllerID := c.fetchStatus().SystemPartition.Leader
+				replacedID := controllerID%3 + 1
+				replaceNode(c, replacedID)
+				c.waitUntil("every replica has left the replaced node", func() bool {
+					status := c.fetchStatus()
+					return status.MovingPartitionCount == 0 && !slices.Contains(slices.Concat(status.Partitions[0].Replicas, status.SystemPartition.Replicas), replacedID)
+				})
+				c.stopNodes(controllerID)
+				c.requireServingAfterLeases()
+			})
+		})
+	}
+}

@@ -16,6 +16,8 @@ const (
 	membershipReviewInterval = MinReportInterval / 2
 	// minMemberUptime lets the controller notice the failure of the node that a new one replaces.
 	minMemberUptime = minDownTimeout + MinReportInterval
+	// maxMembershipWait bounds the delay of repairs by a node that reports, but cannot store the membership.
+	maxMembershipWait = 10 * time.Second
 	// minRedundantMemberCount is the least size of a set for which isRedundant holds.
 	minRedundantMemberCount = 3
 )
@@ -35,30 +37,57 @@ func addsRedundancy(set pb.LeaseSet, record *pb.NodeRecord) bool {
 	return !isRedundant(set) && (!isInLargerZone || len(set) == 1)
 }
 
-// reviewLeaseMembershipLocked reports whether plans must wait, because a set that is not redundant is about to grow.
-// Repairs would otherwise make the cluster look redundant while the loss of one node still needs a new cluster ID.
-func (l *planLoop) reviewLeaseMembershipLocked(now time.Time) (isGrowing bool) {
-	if feature.Level(l.table.GetFeatureLevels().GetActive()) < feature.Level2 {
-		return false
+// toleratesFailure reports whether the available members of set renew a lease without any one of them.
+func toleratesFailure(set pb.LeaseSet, isAvailable func(nodeID uint64) bool) bool {
+	memberIDs := set.ListNodeIDs()
+	availableIDs := slices.DeleteFunc(slices.Clone(memberIDs), func(nodeID uint64) bool { return !isAvailable(nodeID) })
+	if 2*(len(availableIDs)-1) >= len(memberIDs) {
+		return true
 	}
+	return len(availableIDs) > 0 && !slices.ContainsFunc(availableIDs, func(failedID uint64) bool {
+		return !set.CanRenew(func(nodeID uint64) bool { return nodeID != failedID && isAvailable(nodeID) })
+	})
+}
+
+func (c *Controller) isUpLocked(nodeID uint64) bool {
+	node := c.nodes[nodeID]
+	return node != nil && !node.record.IsDown && !node.record.IsLost() && !node.record.IsReplaced
+}
+
+// isAvailableLocked is isUpLocked, but false for a node that is being decommissioned.
+func (c *Controller) isAvailableLocked(nodeID uint64) bool {
+	return c.isUpLocked(nodeID) && c.nodes[nodeID].record.IsActive()
+}
+
+// reviewLeaseMembershipLocked reports whether plans must wait for a change of the membership. Repairs would otherwise
+// make the cluster look redundant while the loss of one node still ends every lease, or needs a new cluster ID.
+func (l *planLoop) reviewLeaseMembershipLocked(now time.Time) (mustWait bool) {
 	committed := l.config.Router.Table.GetLeaseMembership()
-	oldest := pb.LeaseSet(committed.GetFormerMembers())
-	if len(oldest) == 0 {
-		oldest = committed.GetMembers()
-	}
-	lacksRedundancy := committed != nil && !isRedundant(oldest)
-	if lacksRedundancy || now.Sub(l.membershipReviewTime) >= membershipReviewInterval {
+	lacksRedundancy := slices.ContainsFunc([]pb.LeaseSet{committed.GetMembers(), committed.GetFormerMembers()}, func(set pb.LeaseSet) bool {
+		return len(set) > 0 && (!isRedundant(set) || !toleratesFailure(set, l.isAvailableLocked))
+	})
+	isDue := lacksRedundancy || now.Sub(l.membershipReviewTime) >= membershipReviewInterval
+	if isDue && feature.Level(l.table.GetFeatureLevels().GetActive()) >= feature.Level2 {
 		l.membershipReviewTime = now
 		l.advanceLeaseMembershipLocked()
 	}
-	if !lacksRedundancy {
+	if !lacksRedundancy || !l.isMembershipChangingLocked(committed) {
+		l.membershipWaitTime = now
 		return false
 	}
-	oldestIDs := oldest.ListNodeIDs()
-	isChanging := len(committed.FormerMembers) > 0 || committed.Compare(l.table.GetLeaseMembership()) < 0
-	for nodeID, node := range l.nodes {
-		isCandidate := node.record.IsActive() && !node.record.IsDown && !slices.Contains(oldestIDs, nodeID) && addsRedundancy(oldest, node.record)
-		if isCandidate && (!node.hasReported || (isChanging && now.Sub(node.upTime) < minMemberUptime)) {
+	return now.Sub(l.membershipWaitTime) < maxMembershipWait
+}
+
+// isMembershipChangingLocked reports whether committed is about to get a successor, without a repair.
+func (c *Controller) isMembershipChangingLocked(committed *pb.LeaseMembership) bool {
+	if newest := c.table.GetLeaseMembership(); len(newest.GetFormerMembers()) > 0 {
+		return isConfirmedBy(newest, c.isUpLocked, c.table.MapReplicaHolders)
+	} else if committed.Compare(newest) < 0 {
+		return true
+	}
+	memberIDs := committed.ListNodeIDs()
+	for nodeID, node := range c.nodes {
+		if !node.hasReported && c.isAvailableLocked(nodeID) && !slices.Contains(memberIDs, nodeID) {
 			return true
 		}
 	}
@@ -78,7 +107,10 @@ func (c *Controller) advanceLeaseMembershipLocked() {
 	mapHolders := sync.OnceValue(c.table.MapReplicaHolders)
 	next := &pb.LeaseMembership{TimelineNumber: current.TimelineNumber, Index: current.Index + 1, Members: current.Members}
 	if len(current.FormerMembers) > 0 {
-		if c.isMembershipConfirmedLocked(current, mapHolders) {
+		hasStored := func(nodeID uint64) bool {
+			return c.nodes[nodeID] != nil && c.nodes[nodeID].storedMembershipIndex >= current.Index
+		}
+		if isConfirmedBy(current, hasStored, mapHolders) {
 			c.setLeaseMembershipLocked(next)
 		}
 		return
@@ -100,12 +132,9 @@ func (c *Controller) setLeaseMembershipLocked(membership *pb.LeaseMembership) {
 		"node_count", len(pb.LeaseSet(membership.Members).ListNodeIDs()), "is_confirmed", len(membership.FormerMembers) == 0)
 }
 
-// isMembershipConfirmedLocked reports whether no node can serve without having stored membership. That is so
+// isConfirmedBy reports whether no node can serve without having stored membership. That is so
 // if the other nodes cannot renew a lease, or hold no replica. The nodes of any recovery then include one that has it.
-func (c *Controller) isMembershipConfirmedLocked(membership *pb.LeaseMembership, mapHolders func() map[uint64]bool) bool {
-	hasStored := func(nodeID uint64) bool {
-		return c.nodes[nodeID] != nil && c.nodes[nodeID].storedMembershipIndex >= membership.Index
-	}
+func isConfirmedBy(membership *pb.LeaseMembership, hasStored func(nodeID uint64) bool, mapHolders func() map[uint64]bool) bool {
 	lacksMembership := func(nodeID uint64) bool { return !hasStored(nodeID) }
 	return membership.BlocksLeases(hasStored) ||
 		(membership.CanRenew(hasStored) && !slices.ContainsFunc(slices.Collect(maps.Keys(mapHolders())), lacksMembership))
@@ -118,10 +147,18 @@ func (c *Controller) chooseLeaseMembersLocked(current *pb.LeaseMembership, mapHo
 	var upMembers, downMembers, emptyCandidates []*pb.NodeRecord
 	// dataMargin is how many more of upMembers hold data than do not.
 	addedCount, dataMargin := 0, 0
+	// vacancyCount new nodes need no minMemberUptime, because the members that they replace are known.
+	vacancyCount := 0
+	if !toleratesFailure(current.Members, c.isAvailableLocked) {
+		vacancyCount = len(slices.DeleteFunc(slices.Clone(memberIDs), c.isAvailableLocked))
+	}
 	for _, nodeID := range slices.Sorted(maps.Keys(c.nodes)) {
 		node := c.nodes[nodeID]
 		_, isMember := slices.BinarySearch(memberIDs, nodeID)
 		isTooNew := !isMember && node.lastReportTime.Sub(node.upTime) < minMemberUptime && !addsRedundancy(current.Members, node.record)
+		if isTooNew && vacancyCount > 0 && node.hasReported && c.isAvailableLocked(nodeID) {
+			isTooNew, vacancyCount = false, vacancyCount-1
+		}
 		switch record, hasData := node.record, c.hasDataLocked(node); {
 		case record.IsLost() || record.IsReplaced:
 		case !isMember && (!record.IsActive() || record.IsDown || isTooNew || !node.hasReported):

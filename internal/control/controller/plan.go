@@ -55,13 +55,15 @@ type planLoop struct {
 	dueTime time.Time
 	// membershipReviewTime is that of the last advanceLeaseMembershipLocked.
 	membershipReviewTime time.Time
+	// membershipWaitTime is when plans last had no change of the lease's membership to wait for.
+	membershipWaitTime time.Time
 	// The total size has been near referenceSize since referenceTime.
 	referenceSize float64
 	referenceTime time.Time
 }
 
 func (c *Controller) runPlans(ctx context.Context) error {
-	loop := &planLoop{Controller: c, advisor: health.NewAdvisor(), referenceTime: time.Now(),
+	loop := &planLoop{Controller: c, advisor: health.NewAdvisor(), referenceTime: time.Now(), membershipWaitTime: time.Now(),
 		actionLimiter: rate.NewLimiter(maxActionsPerSecond, maxActionsPerSecond)}
 	defer loop.actions.Wait()
 	for {
