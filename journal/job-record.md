@@ -43,7 +43,10 @@ A restart, a restore, a recovery, an election and the right side of a split all 
 | Every import opens every partition | One line of input would need every partition, and a Raft entry in each. Only a process with an unfinished predecessor does so now |
 | The record in the directory's commit, as the passes were | Each commit is a message to every node, and they are 120 ms apart among 600 nodes. A confirmation follows every election and split, so the records have their own group commit |
 | The process releases the copy's lock too, to save a poll | After a restore to the middle of the run, it would unlock an incomplete copy. The controller's record is restored with the data |
-| The exact deletion count in the record | It needs the hashes of the unacknowledged deletions, up to 1 MB for a segment. They stay in the checkpoint |
+| The hashes of the unacknowledged deletions only in the checkpoint | The first design, since they could take 1 MB for a segment. A takeover on another host counted them twice: a job with 8 extra keys needed a limit of 16 |
+| A range and a checksum for each unacknowledged batch | Small, but a batch can apply in part, and a range within one tag needs keys |
+| **The hashes in the record too** | Chosen. A job has at most 16,384 deletions in flight, so its record grows by at most 256 KiB |
+| Compare the streams of segments by a checksum at their end | Needs no disk space, but refuses only after the writes. A segment now copies its stream to a temporary file first |
 
 A deletion is counted in the checkpoint, then in the record, and then sent. A takeover uses the higher count: the latest checkpoint is exact, and an older or missing one is covered by the record.
 That removed the run IDs, the headroom and each segment's share of the unused limit.

@@ -2,7 +2,9 @@ package recovery
 
 import (
 	"context"
+	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +12,7 @@ import (
 
 	"github.com/telwick/telwick/internal/base/ratelimit"
 	"github.com/telwick/telwick/internal/job/copyjob"
+	"github.com/telwick/telwick/internal/job/importjob"
 	"github.com/telwick/telwick/internal/job/writejob"
 	"github.com/telwick/telwick/internal/kvclient"
 )
@@ -47,5 +50,65 @@ func TestResumedCopyKeepsTheDefaultDeletionLimitIfARestoreLosesItsRecord(t *test
 			}
 			require.Equal(c, expected, c.readValues(), "after %d writes", writeCount)
 		}
+	})
+}
+
+// The first process stalls at each of its requests in turn, and so also between the count of its deletions and their request.
+func TestTakeoverWithoutACheckpointCountsEachDeletionOnce(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.splitEveryPartition()
+		export, _ := c.exportRecords()
+		expected, extraKeys := c.readValues(), strings.Split("a b c d e f g h", " ")
+		for writeCount := 0; ; writeCount++ {
+			c.replaceValues(extraKeys, "extra")
+			newOptions := func(maxDeletes int) importjob.ImportOptions {
+				options := c.newImportOptions(importjob.ImportDelete)
+				options.JobID, options.Workers, options.MaxDeletes = fmt.Sprint("job", writeCount), 1, new(int64(maxDeletes))
+				return options
+			}
+			store, network := c.newStallingClient()
+			network.stallAfter(writeCount)
+			ctx, cancel := context.WithCancel(c.Context())
+			result := startInBackground(func() error {
+				defer store.Close()
+				_, err := importjob.ImportExport(ctx, store, export, newOptions(len(extraKeys)))
+				return err
+			})
+			if !network.waitForStall(c.T, result) {
+				cancel()
+				break
+			}
+			time.Sleep(time.Second)
+			_, err := c.runImport(export, newOptions(len(extraKeys)-1))
+			require.True(c, writejob.IsRefusal(err), "after %d writes: %v", writeCount, err)
+			if _, err := c.runImport(export, newOptions(len(extraKeys))); err != nil {
+				require.ErrorContains(c, err, "has finished", "after %d writes", writeCount)
+			}
+			require.Equal(c, expected, c.readValues(), "after %d writes", writeCount)
+			cancel()
+			network.resume()
+			<-result
+		}
+	})
+}
+
+func TestSegmentsOfOneJobRefuseDifferentStreams(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		importStream := func(index int, value string) error {
+			var lines strings.Builder
+			for keyIndex := range 50 {
+				fmt.Fprintf(&lines, "{\"key\":\"stream%d\",\"value\":%q}\n", keyIndex, value)
+			}
+			options := c.newImportOptions(importjob.ImportDefault)
+			options.JobID, options.Process = "job", newJobProcess(index, 2)
+			_, err := importjob.ImportText(c.Context(), c.store, strings.NewReader(lines.String()), options)
+			return err
+		}
+		require.NoError(c, importStream(0, "first"))
+		expected := c.readValues()
+		require.ErrorContains(c, importStream(1, "second"), "has other parameters")
+		require.Equal(c, expected, c.readValues())
+		require.NoError(c, importStream(1, "first"))
+		require.Len(c, c.readValues(), recordCount+50)
 	})
 }

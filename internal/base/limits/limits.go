@@ -19,3 +19,6 @@ const (
 
 // MaxSegmentCount is the most segments of one job.
 const MaxSegmentCount = 4096
+
+// MaxUnacknowledgedDeletionCount bounds the key hashes in the record of one job. Each segment has an equal share.
+const MaxUnacknowledgedDeletionCount = 1 << 15

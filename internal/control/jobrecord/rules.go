@@ -39,6 +39,8 @@ func validateUpdate(update *pb.JobUpdate) error {
 		return newRefusal("the segment %d/%d is out of range", update.SegmentIndex, identity.SegmentCount)
 	case !isCount(state.GetDeletionCount()) || !isCount(state.GetReservedDeletionCount()):
 		return newRefusal("the deletion count %d or the reserved count %d is out of range", state.DeletionCount, state.ReservedDeletionCount)
+	case len(state.GetUnacknowledgedKeyHashes()) > limits.MaxUnacknowledgedDeletionCount/int(identity.SegmentCount):
+		return newRefusal("the segment has %d unacknowledged deletions, which exceeds its share", len(state.UnacknowledgedKeyHashes))
 	}
 	return nil
 }
@@ -67,8 +69,8 @@ func applyUpdate(record *pb.JobRecord, update *pb.JobUpdate, e environment) (*pb
 		return record, pb.JobVerdict_JOB_VERDICT_FORGOTTEN, nil
 	}
 	segment, state := next.Segments[update.SegmentIndex], proto.CloneOf(update.State)
-	if !isHolder { // The checkpoint may be new, or older than the record.
-		state.DeletionCount = max(state.DeletionCount, segment.State.GetDeletionCount())
+	if !isHolder && state.DeletionCount < segment.State.GetDeletionCount() { // The checkpoint may be new, or older than the record.
+		state.DeletionCount, state.UnacknowledgedKeyHashes = segment.State.DeletionCount, segment.State.UnacknowledgedKeyHashes
 	}
 	if err := checkDeletions(next, update, state, e); err != nil {
 		return record, verdict, err
@@ -76,7 +78,7 @@ func applyUpdate(record *pb.JobRecord, update *pb.JobUpdate, e environment) (*pb
 	segment.State, segment.Sequence, segment.LossTimeMs = state, update.Sequence, e.lossTimeMs
 	segment.FinishGeneration, segment.IsLockReleased = 0, false
 	if state.IsFinished {
-		segment.FinishGeneration = e.nextGeneration
+		segment.FinishGeneration, state.UnacknowledgedKeyHashes = e.nextGeneration, nil
 	}
 	next.UpdateTimeMs = e.timeMs
 	return next, verdict, nil

@@ -27,10 +27,11 @@ const (
 	// obsoleteKeyPrefix starts the keys under which release 0.3.0 has stored the state of segmented jobs.
 	obsoleteKeyPrefix = "job-pass/"
 
-	// A record expires maxRecordAge after its last update. The two counts bound the records, and their segments together.
+	// A record expires maxRecordAge after its last update. The others bound all records together, when one is added.
 	maxRecordAge         = 30 * 24 * time.Hour
 	maxRecordCount       = 1024
 	maxTotalSegmentCount = 1 << 16
+	maxTotalSize         = 32 << 20
 
 	// maxBatchCount bounds the requests that share one write.
 	maxBatchCount = 256
@@ -213,7 +214,7 @@ func (s *Store) evaluate(ctx context.Context, update *pb.JobUpdate, storeRecord 
 func (s *Store) setRecord(key string, record *pb.JobRecord) {
 	isNew := s.records[key] == nil
 	delete(s.records, key)
-	for isNew && (len(s.records) >= maxRecordCount || s.countSegments()+int(record.Identity.SegmentCount) > maxTotalSegmentCount) {
+	for isNew && (len(s.records) >= maxRecordCount || s.countSegments()+int(record.Identity.SegmentCount) > maxTotalSegmentCount || s.measureSize() > maxTotalSize) {
 		s.removeRecord(slices.MinFunc(slices.Collect(maps.Keys(s.records)), s.compareForEviction))
 	}
 	s.records[key], s.changedKeys[key] = record, true
@@ -232,6 +233,13 @@ func (s *Store) countSegments() (count int) {
 		count += int(record.Identity.SegmentCount)
 	}
 	return count
+}
+
+func (s *Store) measureSize() (size int) {
+	for _, record := range s.records {
+		size += proto.Size(record)
+	}
+	return size
 }
 
 // compareForEviction orders finished jobs first, and among those the ones with a derived ID, which no user can repeat by mistake.

@@ -27,7 +27,8 @@ import (
 // ImportText writes the selected records of JSON Lines or CSV to cluster, with the result of
 // writing them in the order of their lines.
 //
-// A source that passes isResumable or has key fields is checked completely before the first write.
+// A source that passes isResumable or has key fields is checked completely before the first write. So is
+// that of a segment, whose checksum must equal that of the other segments.
 // Any other source is read once, so an error in it can follow writes.
 func ImportText(ctx context.Context, cluster *kvclient.Client, source io.Reader, options ImportOptions) (ImportResult, error) {
 	if err := options.startProcess(ctx, cluster); err != nil {
@@ -51,7 +52,7 @@ func ImportText(ctx context.Context, cluster *kvclient.Client, source io.Reader,
 		_, err := io.Copy(pipeWriter, source)
 		pipeWriter.CloseWithError(err)
 	}()
-	if len(options.KeySpec.Fields) > 0 {
+	if len(options.KeySpec.Fields) > 0 || options.Segment.GetProcessCount() > 1 {
 		return importSpooled(ctx, cluster, pipeReader, options)
 	}
 	return importStream(ctx, cluster, pipeReader, options)
@@ -153,7 +154,7 @@ func CreateSpoolFile() (*os.File, error) {
 	return file, nil
 }
 
-// importSpooled copies source to a temporary file, so that its keys are checked before the first write.
+// importSpooled copies source to a temporary file, so that it is checked before the first write.
 func importSpooled(ctx context.Context, cluster *kvclient.Client, source io.Reader, options ImportOptions) (ImportResult, error) {
 	file, err := CreateSpoolFile()
 	if err != nil {

@@ -33,7 +33,6 @@ func TestWriteIsRepeatedOnlyAfterAnEarlyUnknownOutcome(t *testing.T) {
 	}
 }
 
-// A successor without the checkpoint cannot tell which counted deletions were sent, and counts the others again.
 func TestDeletionsThatWaitForTheRateLimitAreNotCounted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget := newDeletionBudget(&Record{}, nil, DeletionState{})

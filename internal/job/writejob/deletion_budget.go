@@ -1,6 +1,7 @@
 package writejob
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"maps"
@@ -9,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/zeebo/xxh3"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/telwick/telwick/internal/base/chanlock"
 	"github.com/telwick/telwick/internal/kvclient"
@@ -24,6 +26,16 @@ type DeletionState struct {
 	// Unacknowledged holds the key hashes of the counted deletions that may not have applied. Repeating one is not counted again.
 	Unacknowledged []byte `json:"unacknowledged,omitempty"`
 }
+
+// keyState describes the deletion of one key.
+type keyState uint8
+
+const (
+	keyNotCounted keyState = iota
+	// keyInherited was counted by an earlier process, which may not have deleted the key.
+	keyInherited
+	keyInFlight
+)
 
 // DeletionBudget counts the deletions of a segment in the job's record, which enforces the limit: a source can lose keys
 // after they were counted. It is safe for concurrent use.
@@ -42,9 +54,13 @@ type DeletionBudget struct {
 	// ignoresEarlierCount is set if the deletions of earlier processes may be lost.
 	ignoresEarlierCount bool
 
+	// inFlight admits maxInFlightCount deletions, so that the record has room for their hashes, and for as many of a predecessor.
+	inFlight         *semaphore.Weighted
+	maxInFlightCount int
+
 	mutex          sync.Mutex
 	count          int64
-	unacknowledged map[uint64]bool
+	unacknowledged map[uint64]keyState
 	// changeCount numbers the changes of count.
 	changeCount uint64
 
@@ -57,11 +73,32 @@ type DeletionBudget struct {
 func NewUnlimitedBudget() *DeletionBudget { return &DeletionBudget{} }
 
 func newDeletionBudget(record *Record, maxDeletes *int64, saved DeletionState) *DeletionBudget {
-	b := &DeletionBudget{record: record, maxDeletes: maxDeletes, count: saved.Count, unacknowledged: map[uint64]bool{}, commitLock: chanlock.New()}
+	b := &DeletionBudget{record: record, maxDeletes: maxDeletes, count: saved.Count, unacknowledged: map[uint64]keyState{}, commitLock: chanlock.New()}
+	b.maxInFlightCount = record.getMaxUnacknowledgedCount() / 2
+	b.inFlight = semaphore.NewWeighted(int64(b.maxInFlightCount))
 	for rest := saved.Unacknowledged; len(rest) >= keyHashSize; rest = rest[keyHashSize:] {
-		b.unacknowledged[binary.BigEndian.Uint64(rest)] = true
+		b.unacknowledged[binary.BigEndian.Uint64(rest)] = keyInherited
 	}
 	return b
+}
+
+// mergeState adds the deletions that the record has of earlier processes. stored may be nil.
+func (b *DeletionBudget) mergeState(stored *pb.SegmentState) {
+	if stored.GetDeletionCount() <= b.count {
+		return // The checkpoint is at least as new.
+	}
+	b.count = stored.GetDeletionCount()
+	for _, hash := range stored.GetUnacknowledgedKeyHashes() {
+		b.unacknowledged[hash] = keyInherited
+	}
+}
+
+// listRecordedHashes returns the hashes for the record, which are at least those of this process. It requires b.mutex.
+func (b *DeletionBudget) listRecordedHashes() []uint64 {
+	hashes := slices.SortedFunc(maps.Keys(b.unacknowledged), func(first, second uint64) int {
+		return cmp.Or(cmp.Compare(b.unacknowledged[second], b.unacknowledged[first]), cmp.Compare(first, second))
+	})
+	return hashes[:min(len(hashes), b.record.getMaxUnacknowledgedCount())]
 }
 
 // fillTakeover adds the reservation of b to update. If b is nil, no limit applies to what earlier processes have deleted.
@@ -70,28 +107,51 @@ func (b *DeletionBudget) fillTakeover(update *pb.JobUpdate) {
 		update.DeletionLimit = new(int64(math.MaxInt64))
 		return
 	}
-	update.State.DeletionCount, update.State.ReservedDeletionCount = b.count, b.reservedCount
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	update.State.DeletionCount, update.State.ReservedDeletionCount, update.State.UnacknowledgedKeyHashes = b.count, b.reservedCount, b.listRecordedHashes()
 	update.DeletionLimit, update.Takeover.DefaultDeletionLimit = b.maxDeletes, b.defaultLimit
 }
 
-// adoptCount takes the count with which the record has accepted a takeover. b may be nil.
-func (b *DeletionBudget) adoptCount(ctx context.Context, count int64) error {
+// adoptTakeover takes the state with which the record has accepted a takeover. b may be nil.
+func (b *DeletionBudget) adoptTakeover(ctx context.Context, accepted *pb.SegmentState) error {
 	switch {
 	case b == nil:
 	case b.ignoresEarlierCount:
 		b.ignoresEarlierCount = false
 		return b.ResetCount(ctx)
 	default:
-		b.count = count
+		b.mergeState(accepted)
+	}
+	return nil
+}
+
+// sendDeletions calls write with each part of deletions that the limit admits.
+func (b *DeletionBudget) sendDeletions(ctx context.Context, deletions []kvclient.Mutation, write func([]kvclient.Mutation) error) error {
+	if b.record == nil {
+		return write(deletions)
+	}
+	for part := range slices.Chunk(deletions, b.maxInFlightCount) {
+		if err := b.inFlight.Acquire(ctx, int64(len(part))); err != nil {
+			return err
+		}
+		err := b.reserve(ctx, part)
+		if err == nil {
+			err = write(part)
+		}
+		if err == nil {
+			b.markAcknowledged(part)
+		}
+		b.inFlight.Release(int64(len(part)))
+		if err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
 // reserve admits all of deletions or none.
 func (b *DeletionBudget) reserve(ctx context.Context, deletions []kvclient.Mutation) error {
-	if b.record == nil {
-		return nil
-	}
 	newHashes, changeCount := b.addDeletions(deletions)
 	if err := b.commitLock.LockContext(ctx); err != nil {
 		b.removeDeletions(newHashes)
@@ -102,11 +162,11 @@ func (b *DeletionBudget) reserve(ctx context.Context, deletions []kvclient.Mutat
 		return nil
 	}
 	b.mutex.Lock()
-	count, changeCount := b.count, b.changeCount
+	count, hashes, changeCount := b.count, b.listRecordedHashes(), b.changeCount
 	b.mutex.Unlock()
 	err := b.SaveCheckpoint()
 	if err == nil {
-		err = b.record.Update(ctx, func(state *pb.SegmentState) { state.DeletionCount = count })
+		err = b.record.Update(ctx, func(state *pb.SegmentState) { state.DeletionCount, state.UnacknowledgedKeyHashes = count, hashes })
 	}
 	if IsRefusal(err) {
 		b.removeDeletions(newHashes)
@@ -120,9 +180,11 @@ func (b *DeletionBudget) addDeletions(deletions []kvclient.Mutation) (newHashes 
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	for _, deletion := range deletions {
-		if hash := xxh3.Hash(deletion.Key); !b.unacknowledged[hash] {
-			b.unacknowledged[hash], newHashes = true, append(newHashes, hash)
+		hash := xxh3.Hash(deletion.Key)
+		if b.unacknowledged[hash] == keyNotCounted {
+			newHashes = append(newHashes, hash)
 		}
+		b.unacknowledged[hash] = keyInFlight
 	}
 	b.count += int64(len(newHashes))
 	b.changeCount++
@@ -154,7 +216,7 @@ func (b *DeletionBudget) ResetCount(ctx context.Context) error {
 	b.count = 0
 	clear(b.unacknowledged)
 	b.mutex.Unlock()
-	return b.record.Update(ctx, func(state *pb.SegmentState) { state.DeletionCount = 0 })
+	return b.record.Update(ctx, func(state *pb.SegmentState) { state.DeletionCount, state.UnacknowledgedKeyHashes = 0, nil })
 }
 
 // GetState returns the state for a checkpoint.

@@ -19,7 +19,7 @@ func makeDeletions(keys string) (deletions []kvclient.Mutation) {
 }
 
 func TestResumedBudgetCountsOnlyTheDeletionsThatAreNotPending(t *testing.T) {
-	budget := newDeletionBudget(nil, nil, DeletionState{Count: 4})
+	budget := newDeletionBudget(&Record{}, nil, DeletionState{Count: 4})
 	budget.addDeletions(makeDeletions("ab"))
 	budget.markAcknowledged(makeDeletions("ab"))
 	budget.addDeletions(makeDeletions("cde"))
@@ -27,7 +27,7 @@ func TestResumedBudgetCountsOnlyTheDeletionsThatAreNotPending(t *testing.T) {
 	budget.removeDeletions(refused)
 	require.EqualValues(t, 9, budget.GetState().Count)
 
-	budget = newDeletionBudget(nil, nil, *budget.GetState())
+	budget = newDeletionBudget(&Record{}, nil, *budget.GetState())
 	budget.addDeletions(makeDeletions("def"))
 	assert.EqualValues(t, 10, budget.GetState().Count, "only f is new")
 	budget.addDeletions(makeDeletions("a"))

@@ -63,6 +63,7 @@ func (g *DeletionGuard) checkCounts(counts keyCounts) error {
 // ResumeBudget returns the budget of a process for which Record.HasReservation is true. It counts no keys.
 func (g *DeletionGuard) ResumeBudget(saved DeletionState) (*DeletionBudget, error) {
 	budget := newDeletionBudget(g.Record, g.MaxDeletes, saved)
+	budget.mergeState(g.Record.getInheritedState())
 	budget.reservedCount = g.Record.GetUnfinishedState().GetReservedDeletionCount()
 	return budget, g.checkCounts(keyCounts{})
 }
@@ -77,7 +78,9 @@ func (g *DeletionGuard) PlanBudget(ctx context.Context, saved *DeletionState, ha
 		saved = &DeletionState{}
 	}
 	budget := newDeletionBudget(g.Record, g.MaxDeletes, *saved)
-	budget.ignoresEarlierCount = hasLostWrites
+	if budget.ignoresEarlierCount = hasLostWrites; !hasLostWrites {
+		budget.mergeState(g.Record.getInheritedState())
+	}
 	own, err := g.countKeys(ctx, "count deletions", g.Scope, g.Segment, budget.unacknowledged)
 	if err != nil {
 		return nil, err
@@ -106,7 +109,7 @@ func (g *DeletionGuard) ReportRefusal(ctx context.Context, differences Differenc
 func (g *DeletionGuard) planReservation(ctx context.Context, budget *DeletionBudget, own keyCounts) error {
 	earlierCount := budget.count
 	if !budget.ignoresEarlierCount {
-		earlierCount = max(earlierCount, g.Record.getChargedCount())
+		earlierCount = max(earlierCount, g.Record.getInheritedState().GetDeletionCount())
 	}
 	budget.reservedCount = earlierCount + own.extra
 	return g.Record.RunCheck(ctx, func() error {
@@ -128,8 +131,8 @@ func (g *DeletionGuard) planReservation(ctx context.Context, budget *DeletionBud
 	})
 }
 
-// countKeys leaves out the extra keys whose hashes are in isCounted.
-func (g *DeletionGuard) countKeys(ctx context.Context, phase string, scope *position.Set, part segment.Segment, isCounted map[uint64]bool) (keyCounts, error) {
+// countKeys leaves out the extra keys whose hashes are in unacknowledged.
+func (g *DeletionGuard) countKeys(ctx context.Context, phase string, scope *position.Set, part segment.Segment, unacknowledged map[uint64]keyState) (keyCounts, error) {
 	intervals := job.SplitScope(scope, part, g.WorkerCount)
 	meter := job.StartMeter(g.Progress, phase, part, intervals...)
 	defer meter.Stop()
@@ -145,7 +148,7 @@ func (g *DeletionGuard) countKeys(ctx context.Context, phase string, scope *posi
 		}
 		return job.MergeCursors(ctx, g.Source.NewCursor(interval, scan), existing, func(sourceRow, existingRow *page.Row) error {
 			tracker.Advance(cmp.Or(sourceRow, existingRow))
-			if sourceRow == nil && isCounted[xxh3.Hash(existingRow.Key)] {
+			if sourceRow == nil && unacknowledged[xxh3.Hash(existingRow.Key)] != keyNotCounted {
 				return nil
 			}
 			if existingRow != nil {

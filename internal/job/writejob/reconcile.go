@@ -184,18 +184,13 @@ func (r *Reconciler) deleteKeys(ctx context.Context, extra *Batch) error {
 	if err := r.PaceDeletions(ctx, len(extra.Mutations)); err != nil {
 		return err
 	}
-	// The wait precedes the count, because a successor without the checkpoint counts unsent deletions again.
+	// The wait precedes the count, so that a waiting batch takes no room in the job's record.
 	if err := r.Writer.waitForRateLimit(ctx, len(extra.Mutations)); err != nil {
 		return err
 	}
-	if err := r.Deletions.reserve(ctx, extra.Mutations); err != nil {
-		return err
-	}
-	if err := r.Writer.writeWith(ctx, r.Writer.Cluster.WriteBulkBatch, extra.Mutations); err != nil {
-		return err
-	}
-	r.Deletions.markAcknowledged(extra.Mutations)
-	return nil
+	return r.Deletions.sendDeletions(ctx, extra.Mutations, func(deletions []kvclient.Mutation) error {
+		return r.Writer.writeWith(ctx, r.Writer.Cluster.WriteBulkBatch, deletions)
+	})
 }
 
 // MaxRepairCount bounds the recoveries of its destination that one run of a job outlasts.

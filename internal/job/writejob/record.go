@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/telwick/telwick/internal/base/chanlock"
+	"github.com/telwick/telwick/internal/base/limits"
 	"github.com/telwick/telwick/internal/job"
 	"github.com/telwick/telwick/internal/job/segment"
 	"github.com/telwick/telwick/internal/kvclient"
@@ -180,12 +181,17 @@ func (r *Record) HasReservation() bool {
 	return r.isContinued() && r.GetUnfinishedState() != nil && r.status.HasDefaultDeletionLimit
 }
 
-// getChargedCount returns the deletions of earlier processes that a takeover inherits.
-func (r *Record) getChargedCount() int64 {
+// getInheritedState returns the state with the deletions of earlier processes that a takeover inherits, or nil.
+func (r *Record) getInheritedState() *pb.SegmentState {
 	if !r.isContinued() {
-		return 0
+		return nil
 	}
-	return r.status.GetSegment().GetState().GetDeletionCount()
+	return r.status.GetSegment().GetState()
+}
+
+// getMaxUnacknowledgedCount returns how many key hashes the record has room for in this segment.
+func (r *Record) getMaxUnacknowledgedCount() int {
+	return limits.MaxUnacknowledgedDeletionCount / r.options.Segment.GetProcessCount()
 }
 
 // RunCheck returns the result of check, which decides from the last Inspect. A refusal holds only if the record
@@ -216,7 +222,7 @@ func (r *Record) TakeOver(ctx context.Context, state *pb.SegmentState, budget *D
 	if err != nil {
 		return 0, err
 	}
-	return status.Segment.Generation, budget.adoptCount(ctx, status.Segment.State.DeletionCount)
+	return status.Segment.Generation, budget.adoptTakeover(ctx, status.Segment.State)
 }
 
 // Update changes the state of the segment, if this process still holds it.

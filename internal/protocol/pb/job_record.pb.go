@@ -337,8 +337,10 @@ type SegmentState struct {
 	LockGeneration uint64 `protobuf:"varint,5,opt,name=lock_generation,json=lockGeneration,proto3" json:"lock_generation,omitempty"`
 	// A process of copy_id has taken the whole lock, and has checked the destination afterwards.
 	HasVerifiedLock bool `protobuf:"varint,6,opt,name=has_verified_lock,json=hasVerifiedLock,proto3" json:"has_verified_lock,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The hashes of the keys whose deletion is counted and may not have applied. A successor does not count those again.
+	UnacknowledgedKeyHashes []uint64 `protobuf:"fixed64,86,rep,packed,name=unacknowledged_key_hashes,json=unacknowledgedKeyHashes,proto3" json:"unacknowledged_key_hashes,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *SegmentState) Reset() {
@@ -411,6 +413,13 @@ func (x *SegmentState) GetHasVerifiedLock() bool {
 		return x.HasVerifiedLock
 	}
 	return false
+}
+
+func (x *SegmentState) GetUnacknowledgedKeyHashes() []uint64 {
+	if x != nil {
+		return x.UnacknowledgedKeyHashes
+	}
+	return nil
 }
 
 // JobUpdate replaces the state of one segment. It is idempotent.
@@ -705,7 +714,7 @@ const file_internal_protocol_pb_job_record_proto_rawDesc = "" +
 	"lossTimeMs\x124\n" +
 	"\x05state\x18\x05 \x01(\v2\x1e.telwick.internal.SegmentStateR\x05state\x12+\n" +
 	"\x11finish_generation\x18\x06 \x01(\x04R\x10finishGeneration\x12(\n" +
-	"\x10is_lock_released\x18\a \x01(\bR\x0eisLockReleased\"\xfc\x01\n" +
+	"\x10is_lock_released\x18\a \x01(\bR\x0eisLockReleased\"\xb8\x02\n" +
 	"\fSegmentState\x12%\n" +
 	"\x0edeletion_count\x18\x01 \x01(\x03R\rdeletionCount\x126\n" +
 	"\x17reserved_deletion_count\x18\x02 \x01(\x03R\x15reservedDeletionCount\x12\x1f\n" +
@@ -713,7 +722,8 @@ const file_internal_protocol_pb_job_record_proto_rawDesc = "" +
 	"isFinished\x12\x17\n" +
 	"\acopy_id\x18\x04 \x01(\x06R\x06copyId\x12'\n" +
 	"\x0flock_generation\x18\x05 \x01(\x04R\x0elockGeneration\x12*\n" +
-	"\x11has_verified_lock\x18\x06 \x01(\bR\x0fhasVerifiedLock\"\xb4\x03\n" +
+	"\x11has_verified_lock\x18\x06 \x01(\bR\x0fhasVerifiedLock\x12:\n" +
+	"\x19unacknowledged_key_hashes\x18V \x03(\x06R\x17unacknowledgedKeyHashes\"\xb4\x03\n" +
 	"\tJobUpdate\x129\n" +
 	"\bidentity\x18\x01 \x01(\v2\x1d.telwick.internal.JobIdentityR\bidentity\x12#\n" +
 	"\rsegment_index\x18\x02 \x01(\rR\fsegmentIndex\x12\x1d\n" +
