@@ -15,6 +15,7 @@ import (
 	"github.com/telwick/telwick/internal/job/importjob"
 	"github.com/telwick/telwick/internal/job/writejob"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/test/virtualcluster"
 )
 
 // A resumed copy counts no keys, so it has no default limit for a record that its own takeover creates.
@@ -101,7 +102,7 @@ func TestSegmentsOfOneJobRefuseDifferentStreams(t *testing.T) {
 			}
 			options := c.newImportOptions(importjob.ImportDefault)
 			options.JobID, options.Process = "job", newJobProcess(index, 2)
-			_, err := importjob.ImportText(c.Context(), c.store, strings.NewReader(lines.String()), options)
+			_, err := importjob.ImportText(c.Context(), c.Store, strings.NewReader(lines.String()), options)
 			return err
 		}
 		require.NoError(c, importStream(0, "first"))
@@ -109,6 +110,6 @@ func TestSegmentsOfOneJobRefuseDifferentStreams(t *testing.T) {
 		require.ErrorContains(c, importStream(1, "second"), "has other parameters")
 		require.Equal(c, expected, c.readValues())
 		require.NoError(c, importStream(1, "first"))
-		require.Len(c, c.readValues(), recordCount+50)
+		require.Len(c, c.readValues(), virtualcluster.RecordCount+50)
 	})
 }

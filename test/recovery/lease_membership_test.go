@@ -169,7 +169,7 @@ func TestRecoveryDirectlyAfterARepairToAThirdZoneKeepsTheClusterID(t *testing.T)
 func TestFailureDirectlyAfterARepairEndsNoLease(t *testing.T) {
 	for name, replaceNode := range map[string]func(c *recoveryCluster, nodeID uint64){
 		"empty disk": func(c *recoveryCluster, nodeID uint64) {
-			c.restartOnDisks([]uint64{nodeID}, newFaultyDisk())
+			c.restartOnDisks([]uint64{nodeID}, virtualcluster.NewDisk())
 		},
 		"declared lost": func(c *recoveryCluster, nodeID uint64) {
 			c.stopNodes(nodeID)
@@ -178,7 +178,7 @@ func TestFailureDirectlyAfterARepairEndsNoLease(t *testing.T) {
 		},
 		"decommissioned": func(c *recoveryCluster, nodeID uint64) {
 			c.addNode()
-			require.NoError(c, c.admin.Decommission(c.Context(), nodeID, func(int) {}))
+			require.NoError(c, c.Admin.Decommission(c.Context(), nodeID, func(int) {}))
 			c.stopNodes(nodeID)
 		},
 	} {
@@ -188,7 +188,7 @@ func TestFailureDirectlyAfterARepairEndsNoLease(t *testing.T) {
 				controllerID := c.fetchStatus().SystemPartition.Leader
 				replacedID := controllerID%3 + 1
 				replaceNode(c, replacedID)
-				c.waitUntil("every replica has left the replaced node", func() bool {
+				c.WaitUntil("every replica has left the replaced node", func() bool {
 					status := c.fetchStatus()
 					return status.MovingPartitionCount == 0 && !slices.Contains(slices.Concat(status.Partitions[0].Replicas, status.SystemPartition.Replicas), replacedID)
 				})

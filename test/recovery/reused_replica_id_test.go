@@ -1,4 +1,4 @@
-package server_test
+package recovery
 
 import (
 	"fmt"
@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/telwick/telwick/test/knownissue"
+	"github.com/telwick/telwick/test/virtualcluster"
 )
 
 // reuseReplicaID moves one voter in each of two histories, so that both targets get one replica ID. It returns the stopped
@@ -19,10 +20,10 @@ func (c *recoveryCluster) reuseReplicaID() (outdatedID uint64) {
 	index := slices.IndexFunc(c.spareIDs, func(nodeID uint64) bool { return !slices.Contains(systemIDs, nodeID) })
 	outdatedID = c.spareIDs[index]
 	c.spareIDs = slices.Delete(c.spareIDs, index, index+1)
-	restoredIDs, oldDisks := slices.Concat(c.voterIDs, c.spareIDs), map[uint64]*faultyDisk{}
+	restoredIDs, oldDisks := slices.Concat(c.voterIDs, c.spareIDs), map[uint64]*virtualcluster.Disk{}
 	c.stopNodes(restoredIDs...)
 	for _, nodeID := range restoredIDs {
-		oldDisks[nodeID] = c.copyDisk(c.nodes[nodeID-1])
+		oldDisks[nodeID] = c.CopyDisk(c.Nodes[nodeID-1])
 	}
 	c.startNodes(restoredIDs...)
 	c.waitForHealthyPartitions()
@@ -32,11 +33,11 @@ func (c *recoveryCluster) reuseReplicaID() (outdatedID uint64) {
 	c.stopNodes(outdatedID)
 	c.stopNodes(restoredIDs...)
 	for nodeID, disk := range oldDisks {
-		c.nodes[nodeID-1].disk, c.nodes[nodeID-1].config.FS = disk, disk
+		c.Nodes[nodeID-1].Disk, c.Nodes[nodeID-1].Config.FS = disk, disk
 	}
 	c.startNodes(restoredIDs...)
-	c.connectOperator("later-operator", c.nodes[c.voterIDs[0]-1].config.Listen, c.nodes[c.voterIDs[1]-1].config.Listen)
-	c.connectClients(c.getStatusAfter(30 * time.Second).ClusterID)
+	c.connectOperator("later-operator", c.Nodes[c.voterIDs[0]-1].Config.Listen, c.Nodes[c.voterIDs[1]-1].Config.Listen)
+	c.connectClients(c.GetStatusAfter(30 * time.Second).ClusterID)
 	c.movePartition(c.partitionID, c.voterIDs[2], c.spareIDs[0])
 	c.putHistoryKeys("after-restore")
 	return outdatedID
@@ -47,10 +48,10 @@ func (c *recoveryCluster) findUnreadyNode(nodeID uint64) error {
 	c.startNodes(nodeID)
 	time.Sleep(time.Minute)
 	c.stopNodes(nodeID)
-	c.nodes[nodeID-1].config.Markers = nil
+	c.Nodes[nodeID-1].Config.Markers = nil
 	c.startNodes(nodeID)
 	time.Sleep(time.Minute)
-	if status, body := c.send(c.nodes[nodeID-1], http.MethodGet, "/readyz"); status != http.StatusOK {
+	if status, body := c.Send(c.Nodes[nodeID-1], http.MethodGet, "/readyz"); status != http.StatusOK {
 		return fmt.Errorf("/readyz of node %d answers %d: %s", nodeID, status, body)
 	}
 	return nil
@@ -84,7 +85,7 @@ func TestReplicaIsQuarantinedIfAnEqualEpochHasItsIDOnAnotherNode(t *testing.T) {
 		knownissue.ExpectFailure(c, c.findUnreadyNode(outdatedID))
 
 		c.splitFirstPartition()
-		c.waitForReadiness(c.nodes[outdatedID-1], http.StatusOK)
+		c.WaitForReadiness(c.Nodes[outdatedID-1], http.StatusOK)
 		time.Sleep(time.Minute)
 		c.requireQuarantinedLostHistory(outdatedID)
 	})
