@@ -70,6 +70,6 @@ These are cases of the fault model. The scan has seen none of the lost writes, a
 ## Costs and limits
 
 - A reboot of every voter of a partition, between the start and its first answer, fails the scan although nothing may be lost. The replies are those of a restore. A stored history knows five nodes, so their reboots suffice.
-- Any node is still a witness at feature level 1, where a voter may report no uptime, and for a partition that a recovery has just reduced to fewer than three voters. A voter that was added after the restore counts too.
+- Any node is still a witness for a partition with a voter of 0.3.0. That voter reports no uptime, so its restart, which must fail no call of an upgrade, and its restore give the same replies. So it is for a partition that a recovery has just reduced to fewer than three voters. A voter that was added after the restore counts too.
 - A gateway of 0.3.0 ignores witnesses. While one still runs, it passes an incomplete history of a new gateway unless one of its heads is lost.
 - An idle node writes one small file every 5 s.

@@ -136,10 +136,6 @@ func (c *Client) ListUnwitnessed(ctx context.Context, start watermark.Start, int
 	} else if start.Time.IsZero() {
 		return intervals, nil
 	}
-	// Below feature level 2, a voter can run release 0.3.0, which reports no uptime.
-	if c.GetFeatureLevel() < feature.Level2 {
-		return nil, nil
-	}
 	var pending []unwitnessedPart
 	listCandidates := func() []*pb.NodeRecord {
 		pending = c.divideByVoters(intervals)
@@ -173,10 +169,14 @@ func (p unwitnessedPart) hasVoterOn(nodeID uint64) bool {
 }
 
 // divideByVoters omits a partition that a recovery has just rebuilt, since its route no longer names the nodes that had its writes.
+// It also omits one with a voter of release 0.3.0, which reports no uptime.
 func (c *Client) divideByVoters(intervals []position.Interval) (parts []unwitnessedPart) {
+	lacksUptime := func(voter *pb.Member) bool {
+		return c.GetFeatureLevel() < feature.Level2 && feature.Level(c.table.GetNode(voter.NodeId).GetSupportedFeatureLevel()) < feature.Level2
+	}
 	for _, interval := range intervals {
 		for part, route := range c.divideByRoute(interval) {
-			if route != nil && len(route.Partition.ListVoters()) >= pb.ReplicationFactor {
+			if route != nil && len(route.Partition.ListVoters()) >= pb.ReplicationFactor && !slices.ContainsFunc(route.Partition.ListVoters(), lacksUptime) {
 				parts = append(parts, unwitnessedPart{part, route.Partition.ListVoters()})
 			}
 		}

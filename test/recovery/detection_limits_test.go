@@ -27,10 +27,12 @@ func TestRecoveryBesideALogWhoseLastSyncAPowerLossHasDamagedIsNoticed(t *testing
 	})
 }
 
+func limitToLevel1(config *server.Config) {
+	config.Hooks = &testhook.Hooks{MaxFeatureLevel: func() uint32 { return 1 }}
+}
+
 func startClusterAtLevel1(t *testing.T) *recoveryCluster {
-	c := &recoveryCluster{testCluster: startClusterOfSize(t, 3, 1, func(config *server.Config) {
-		config.Hooks = &testhook.Hooks{MaxFeatureLevel: func() uint32 { return 1 }}
-	})}
+	c := &recoveryCluster{testCluster: startClusterOfSize(t, 3, 1, limitToLevel1)}
 	require.NoError(t, c.Admin.SetSetting(t.Context(), "purge-after", shortPurgeAfter.String()))
 	require.NoError(t, c.Admin.SetSetting(t.Context(), "dead-after", "10s"))
 	return c

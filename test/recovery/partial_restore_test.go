@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -13,20 +14,23 @@ import (
 
 	"github.com/telwick/telwick/internal/job/continuity"
 	"github.com/telwick/telwick/internal/kvclient"
+	"github.com/telwick/telwick/internal/server"
 	"github.com/telwick/telwick/position"
+	"github.com/telwick/telwick/test/knownissue"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
 // runAcrossPartialRestore starts a history, a checkpoint and a job while the first partition is unavailable, and then restores
 // its last restoredCount voters. It returns whether each of the three reports a loss. Most nodes are not among the stored witnesses.
-func runAcrossPartialRestore(t *testing.T, restoredCount int) (isReported []bool) {
+func runAcrossPartialRestore(t *testing.T, restoredCount int, options ...func(*server.Config)) (isReported []bool) {
 	const nodeCount, partitionCount = 12, 20
 	synctest.Test(t, func(t *testing.T) {
-		c := &recoveryCluster{testCluster: startClusterOfSize(t, nodeCount, partitionCount)}
+		c := &recoveryCluster{testCluster: startClusterOfSize(t, nodeCount, partitionCount, options...)}
 		require.NoError(t, c.Admin.SetSetting(t.Context(), "balancer", "off"))
 		partitions := c.fetchStatus().Partitions
 		index := 0
-		for slices.Contains(partitions[index].Replicas, 1) { // Node 1 serves the histories.
+		// Node 1 serves the histories, and the last one may hold the feature level.
+		for slices.Contains(partitions[index].Replicas, 1) || slices.Contains(partitions[index].Replicas, nodeCount) {
 			index++
 		}
 		interval, voterIDs := position.Segment(uint64(index), partitionCount), partitions[index].Replicas
@@ -78,6 +82,25 @@ func runAcrossPartialRestore(t *testing.T, restoredCount int) (isReported []bool
 
 func TestHistoryFailsAfterARestoreOfOnlyTheDisksOfAnUnavailablePartition(t *testing.T) {
 	require.Equal(t, []bool{true, true, true}, runAcrossPartialRestore(t, 3))
+}
+
+func TestHistoryFailsAfterARestoreOfOnlyTheDisksOfAnUnavailablePartitionAtFeatureLevel1(t *testing.T) {
+	holdLevel := func(config *server.Config) {
+		if config.Listen == "n11:7400" {
+			limitToLevel1(config)
+		}
+	}
+	require.Equal(t, []bool{true, true, true}, runAcrossPartialRestore(t, 3, holdLevel))
+	require.Equal(t, []bool{false, false, false}, runAcrossPartialRestore(t, 2, holdLevel))
+}
+
+// Such a voter stands for one of release 0.3.0, which reports no uptime.
+func TestHistoryFailsAfterARestoreOfAnUnavailablePartitionWithAVoterOfTheLastRelease(t *testing.T) {
+	var violation error
+	if isReported := runAcrossPartialRestore(t, 3, limitToLevel1); slices.Contains(isReported, false) {
+		violation = fmt.Errorf("the history, the checkpoint and the job report the restore: %v", isReported)
+	}
+	knownissue.ExpectFailure(t, violation)
 }
 
 // The third voter has the write, so nothing is lost.
