@@ -88,7 +88,7 @@ func TestTakeoverWithoutACheckpointCountsEachDeletionOnce(t *testing.T) {
 			require.Equal(c, expected, c.readValues(), "after %d writes", writeCount)
 			cancel()
 			network.resume()
-			<-result
+			require.False(c, writejob.IsRefusal(<-result))
 		}
 	})
 }
