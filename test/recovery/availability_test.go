@@ -122,8 +122,7 @@ func TestWritesResumeWithinASecondBesideAFollowerThatIsFarBehind(t *testing.T) {
 		}
 		c.getHost(1).Kill()
 		c.reconnectNode(1)
-		knownissue.ExpectFailure(c, c.putRecordsWithin(time.Second))
-		require.NoError(c, c.putRecordsWithin(time.Minute))
+		require.NoError(c, c.putRecordsWithin(time.Second))
 	})
 }
 

@@ -51,13 +51,15 @@ type raftStorage struct {
 	confState *raftpb.ConfState
 	// confChangeBound is at least the index of every configuration change in the log.
 	confChangeBound uint64
+	// commitIndex is that of the last Append with a hard state.
+	commitIndex uint64
 
 	access logAccess
 	// loaded holds the result of a LogRead, during FinishLogRead.
 	loaded []*raftpb.Entry
 	// sendCount counts the results that Raft has got for sending.
 	sendCount uint64
-	// hasSendMiss is true if a follower may need entries that are not in memory.
+	// hasSendMiss is true if a follower may need entries that take a LogRead.
 	hasSendMiss bool
 	// applyMiss is the read that the last Ready needed, if its High is not 0.
 	applyMiss        LogRead
@@ -74,7 +76,7 @@ func (s *raftStorage) Snapshot() (*raftpb.Snapshot, error) {
 
 func (s *raftStorage) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	isLoaded := len(s.loaded) > 0 && s.loaded[0].GetIndex() == low
-	isInMemory := isLoaded || s.IsCached(low)
+	isInMemory := isLoaded || (s.IsCached(low) && (s.access != accessToSend || !s.isCatchUp(low)))
 	switch {
 	case s.access == accessRefused:
 		return nil, raft.ErrCompacted
@@ -101,6 +103,7 @@ func (s *raftStorage) Append(state *raftpb.HardState, entries []*raftpb.Entry) {
 			s.confChangeBound = entry.GetIndex()
 		}
 	}
+	s.commitIndex = max(s.commitIndex, state.GetCommit())
 	s.Log.Append(state, entries)
 }
 

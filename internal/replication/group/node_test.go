@@ -241,7 +241,7 @@ func (n *testNode) handleEvent(r *testReplica, event group.Event) {
 		n.schedule(stageLogRead, r, func() {
 			entries, err := r.log.PrepareRead(event.Low, event.High, event.MaxSize).Run()
 			require.NoError(n.cluster.t, err)
-			n.trace("storage", r.PartitionID(), "read %s to %s", formatEntries(entries), event.Purpose)
+			n.trace("storage", r.PartitionID(), "read %s to %s%s", formatEntries(entries), event.Purpose, map[bool]string{true: " in the background"}[event.IsBackground])
 			r.FinishLogRead(event, entries)
 		})
 	}

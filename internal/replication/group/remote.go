@@ -37,10 +37,10 @@ type remoteReplica struct {
 	// lagTicks is how long the leader has seen the replica behind.
 	lagTicks uint64
 	// resendTick is the first tick at which a heartbeat response may make Raft send stored entries.
-	resendTick   uint64
-	isReadingLog bool
-	// These are the bounds of the last LogRead for the replica.
-	lastReadLow, lastReadHigh uint64
+	resendTick uint64
+	// These are true while a LogRead for the replica is in progress.
+	isReadingInForeground, isReadingInBackground bool
+	catchUp                                      catchUpPeriod
 
 	// hasPassedFence is true if the replica has sent a Raft message since its last snapshot or probe.
 	hasPassedFence bool

@@ -54,7 +54,7 @@ func (g *Group) sendLazyAppend(recipient *remoteReplica, message *raftpb.Message
 
 func (g *Group) sendAcknowledgement(leader *remoteReplica, message *raftpb.Message) {
 	// To Raft a deferred response is a slow network. Apply needs none, so the lag always ends.
-	if g.isApplyLagging() {
+	if g.mustDeferAcknowledgement() {
 		g.remotes.deferredAppendResponse = message
 		return
 	}

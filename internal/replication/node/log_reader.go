@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/protocol/pb"
 	"github.com/telwick/telwick/internal/replication/group"
 )
@@ -16,15 +17,18 @@ const (
 	logReadMemoryDivisor = 4
 	// minLogReadSize is the least that a read is charged, which bounds the number of reservations.
 	minLogReadSize = 16 << 10
+	// maxBackgroundSize bounds the bulk entries that one node has not acknowledged. Its loop may take them all in one round.
+	maxBackgroundSize = 192 << 10
 	// sendReservationTicks ends the reservation of entries that a follower does not acknowledge. They
 	// have been lost, or are within the bound of the transport's queue.
 	sendReservationTicks = group.TicksPerSecond
 )
 
-// logReader reads the log entries that are not cached, outside the loop. It bounds their memory for
+// logReader reads the log entries that are not cached or are for a follower that catches up, outside the loop. It bounds their memory for
 // the node as a whole, from the read until they are applied or their follower has acknowledged them.
 type logReader struct {
 	executor   *executor
+	scheduler  *admission.Scheduler
 	runEffects func(*replica)
 	// The queues are separate, so that a stalled store does not keep followers from catching up.
 	sends, applies logReadQueue
@@ -47,11 +51,14 @@ type logRead struct {
 	// size and startTick are set at the start of the read, and lastIndex at its end.
 	size                 int64
 	startTick, lastIndex uint64
-	isFinished           bool
+	// isRunning is true while the log is read. A background read is finished once the link has room for its entries.
+	isRunning, isFinished bool
 }
 
-func newLogReader(executor *executor, capacity int64, runEffects func(*replica)) *logReader {
-	return &logReader{executor: executor, runEffects: runEffects, sends: logReadQueue{capacity: capacity}, applies: logReadQueue{capacity: capacity}}
+func newLogReader(executor *executor, scheduler *admission.Scheduler, capacity int64, runEffects func(*replica)) *logReader {
+	return &logReader{
+		executor: executor, scheduler: scheduler, runEffects: runEffects, sends: logReadQueue{capacity: capacity}, applies: logReadQueue{capacity: capacity},
+	}
 }
 
 func (r *logReader) add(replica *replica, request group.LogRead) {
@@ -83,27 +90,37 @@ func (r *logReader) startFromQueue(queue *logReadQueue, tick uint64) {
 	}
 }
 
-// takeNext removes and returns the first waiting read that may start, or nil. One node gets only
-// half of the capacity, so that a slow follower does not delay the catch-up of others.
+// takeNext removes and returns the first waiting read that may start, or nil. Background reads come last. They, and any
+// one node, get only half of the capacity, so that a slow follower does not delay the catch-up of others.
 func (q *logReadQueue) takeNext() *logRead {
-	reservedSize, runningCount, nodeSizes := int64(0), 0, map[uint64]int64{}
+	reservedSize, backgroundSize, runningCount, nodeSizes := int64(0), int64(0), 0, map[uint64]int64{}
 	for _, read := range q.reserved {
 		reservedSize += read.size
 		nodeSizes[read.followerNodeID] += read.size
-		if !read.isFinished {
+		if read.request.IsBackground {
+			backgroundSize += read.size
+		}
+		if read.isRunning {
 			runningCount++
 		}
 	}
 	if reservedSize >= q.capacity || runningCount >= maxConcurrentLogReads {
 		return nil
 	}
-	for i, read := range q.waiting {
-		if read.followerNodeID == 0 || nodeSizes[read.followerNodeID] < q.capacity/2 {
-			q.waiting = slices.Delete(q.waiting, i, i+1)
-			return read
-		}
+	index := slices.IndexFunc(q.waiting, func(read *logRead) bool {
+		return !read.request.IsBackground && (read.followerNodeID == 0 || nodeSizes[read.followerNodeID] < q.capacity/2)
+	})
+	if index < 0 && backgroundSize < q.capacity/2 {
+		index = slices.IndexFunc(q.waiting, func(read *logRead) bool {
+			return read.request.IsBackground && nodeSizes[read.followerNodeID] < min(maxBackgroundSize, q.capacity/2)
+		})
 	}
-	return nil
+	if index < 0 {
+		return nil
+	}
+	read := q.waiting[index]
+	q.waiting = slices.Delete(q.waiting, index, index+1)
+	return read
 }
 
 func (read *logRead) isInUse(tick uint64) bool {
@@ -112,8 +129,12 @@ func (read *logRead) isInUse(tick uint64) bool {
 }
 
 func (r *logReader) startRead(read *logRead, tick uint64) {
-	prepared := read.replica.log.PrepareRead(read.request.Low, read.request.High, read.request.MaxSize)
-	read.size, read.startTick = max(prepared.GetMemorySize(), minLogReadSize), tick
+	request := read.request
+	if request.IsBackground {
+		request.MaxSize = min(request.MaxSize, uint64(r.scheduler.GetSendStepSize()))
+	}
+	prepared := read.replica.log.PrepareRead(request.Low, request.High, request.MaxSize)
+	read.size, read.startTick, read.isRunning = max(prepared.GetMemorySize(), minLogReadSize), tick, true
 	r.runningCount++
 	r.executor.spawn(func() {
 		entries, err := prepared.Run()
@@ -121,7 +142,16 @@ func (r *logReader) startRead(read *logRead, tick uint64) {
 			r.executor.fail(fmt.Errorf("read the Raft log: %w", err))
 			return
 		}
-		r.executor.post(func(*loop) { r.finishRead(read, entries) })
+		r.executor.post(func(*loop) {
+			read.isRunning = false
+			if !request.IsBackground {
+				r.finishRead(read, entries)
+			}
+			r.endRead()
+		})
+		if request.IsBackground && r.scheduler.WaitToSend(r.executor.ctx, admission.ClassRepair, int(prepared.GetSize())) == nil {
+			r.executor.post(func(*loop) { r.finishRead(read, entries) })
+		}
 	})
 }
 
@@ -129,7 +159,6 @@ func (r *logReader) finishRead(read *logRead, entries []*raftpb.Entry) {
 	read.isFinished, read.lastIndex = true, read.request.Low+uint64(len(entries))-1
 	read.replica.group.FinishLogRead(read.request, entries)
 	r.runEffects(read.replica)
-	r.endRead()
 }
 
 func (r *logReader) endRead() {

@@ -55,6 +55,9 @@ func (g *Group) PrepareRead(low, high, maxSize uint64) *Read {
 	return read
 }
 
+// GetSize returns about the encoded bytes of the entries.
+func (r *Read) GetSize() int64 { return r.size }
+
 // GetMemorySize returns about the bytes that the result of Run takes.
 func (r *Read) GetMemorySize() int64 {
 	return r.size + int64(len(r.stored)+len(r.cached))*cachedEntryOverhead
