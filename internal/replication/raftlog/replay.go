@@ -80,8 +80,12 @@ func (l *Log) replayLog(files directory) (logEnd, error) {
 	last := l.getLastFile()
 	l.hasLostBatches = errors.Is(files.checkSyncedEnd(last.sequence, r.end.address-last.startAddress), ErrCorrupt)
 	// New records go into this log file, so an earlier release must refuse it.
-	if _, err := last.file.WriteAt(encodeFileHeader(last.sequence, last.marker), 0); err != nil {
+	header := encodeFileHeader(last.sequence, last.marker)
+	if _, err := last.file.WriteAt(header, 0); err != nil {
 		return logEnd{}, err
+	}
+	if r.end.address-last.startAddress < blockSize {
+		copy(r.end.lastBlock, header)
 	}
 	return r.end, r.rewriteLastBatch(last)
 }
@@ -171,6 +175,7 @@ func (r *logReplay) replayFile(s *logFile, data []byte) (err error) {
 	}
 	if lastBatchOffset > 0 {
 		r.lastBatch = append(r.lastBatch[:0], data[lastBatchOffset:offset]...)
+		r.end.lastBlock = slices.Clone(data[offset-offset%blockSize : offset])
 	}
 	// A later batch, even a torn one, proves that the batch at offset had been synced.
 	if bytes.Contains(data[min(offset+1, len(data)):], binary.LittleEndian.AppendUint64(nil, s.marker)) {

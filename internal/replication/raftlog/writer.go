@@ -28,8 +28,10 @@ type writer struct {
 	logFile    *logFile
 	endAddress int64
 
-	// The syncing goroutine owns lastChecksum, syncing and written.
+	// The syncing goroutine owns lastChecksum, lastBlock, syncing and written.
 	lastChecksum uint32
+	// lastBlock holds the bytes of the block that the last batch ends in, up to that end.
+	lastBlock []byte
 	syncing      []pendingBatch
 	written      *writtenFile
 
@@ -46,18 +48,22 @@ type writer struct {
 
 type pendingBatch struct {
 	logFile *logFile
-	address int64
-	data    []byte
+	// data starts at address, the start of a block. Its first prefixSize bytes precede the batch, and are filled in by writeBatch.
+	address    int64
+	prefixSize int
+	data       []byte
 }
 
 // logEnd describes the end of the last intact batch.
 type logEnd struct {
 	address  int64
 	checksum uint32
+	// lastBlock is writer.lastBlock.
+	lastBlock []byte
 }
 
 func newWriter(last *logFile, end logEnd, allocator *allocator, written *writtenFile) *writer {
-	w := &writer{allocator: allocator, logFile: last, endAddress: end.address, lastChecksum: end.checksum, written: written}
+	w := &writer{allocator: allocator, logFile: last, endAddress: end.address, lastChecksum: end.checksum, lastBlock: end.lastBlock, written: written}
 	w.setSyncedEnd(last, end.address)
 	return w
 }
@@ -89,8 +95,9 @@ func (w *writer) openBatchLocked() *pendingBatch {
 			data = w.spareBuffers[last]
 			w.spareBuffers = slices.Delete(w.spareBuffers, last, last+1)
 		}
-		data = slices.Grow(data[:0], batchHeaderSize)[:batchHeaderSize]
-		w.pending = append(w.pending, pendingBatch{logFile: w.logFile, address: w.endAddress, data: data})
+		prefixSize := int((w.endAddress - w.logFile.startAddress) % blockSize)
+		data = slices.Grow(data[:0], prefixSize+batchHeaderSize)[:prefixSize+batchHeaderSize]
+		w.pending = append(w.pending, pendingBatch{logFile: w.logFile, address: w.endAddress - int64(prefixSize), prefixSize: prefixSize, data: data})
 	}
 	return &w.pending[len(w.pending)-1]
 }
@@ -154,11 +161,20 @@ func (w *writer) sync() error {
 	return nil
 }
 
+// writeBatch writes whole blocks, as a direct write must, and as spares the kernel a read of an uncached block.
+// The first block repeats bytes that are already durable, so each of its sectors holds them after a torn write too.
 func (w *writer) writeBatch(batch *pendingBatch) error {
-	w.lastChecksum = finishBatch(batch.data, batch.logFile.marker, w.lastChecksum)
 	offset, size := batch.address-batch.logFile.startAddress, int64(len(batch.data))
-	// Without padding, the kernel would read the last block if it is not cached.
-	batch.data = append(batch.data, make([]byte, roundUpToBlock(offset+size)-offset-size)...)
+	if offset+int64(batch.prefixSize) == fileHeaderSize {
+		w.lastBlock = encodeFileHeader(batch.logFile.sequence, batch.logFile.marker)
+	}
+	if len(w.lastBlock) != batch.prefixSize {
+		panic(fmt.Sprintf("a batch starts at byte %d of its block, but lastBlock has %d bytes", batch.prefixSize, len(w.lastBlock)))
+	}
+	copy(batch.data, w.lastBlock)
+	w.lastChecksum = finishBatch(batch.data[batch.prefixSize:], batch.logFile.marker, w.lastChecksum)
+	w.lastBlock = append(w.lastBlock[:0], batch.data[size-size%blockSize:]...)
+	batch.data = append(batch.data, make([]byte, roundUpToBlock(size)-size)...)
 	if err := durable.WriteAt(batch.logFile.file, batch.data, offset); err != nil {
 		return fmt.Errorf("write raft log file %d at offset %d: %w", batch.logFile.sequence, offset, err)
 	}
