@@ -44,7 +44,8 @@ func TestStatusPageShowsASlowDisk(t *testing.T) {
 	t.Parallel()
 	testcluster.RequireTools(t, "strace")
 	// With -D, the traced command keeps its process ID.
-	tracer := []string{"strace", "-D", "-f", "--seccomp-bpf", "-o", os.DevNull, "--trace=fdatasync", "--inject=fdatasync:delay_exit=80ms"}
+	tracer := []string{"strace", "-D", "-f", "--seccomp-bpf", "-o", os.DevNull,
+		"--trace=fdatasync,io_uring_setup", "--inject=io_uring_setup:error=EPERM", "--inject=fdatasync:delay_exit=80ms"}
 	if output, err := exec.Command(tracer[0], append(tracer[1:], "true")...).CombinedOutput(); err != nil || len(output) > 0 {
 		t.Skipf("strace cannot delay syncs: %v %s", err, output)
 	}

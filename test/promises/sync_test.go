@@ -16,8 +16,8 @@ import (
 	"github.com/telwick/telwick/test/testcluster"
 )
 
-// SIGKILL keeps the page cache, and the simulation replaces the file system, so only this test
-// shows that an acknowledgement waits for the real system call. Every majority has a delayed node.
+// SIGKILL keeps the page cache, and the simulation replaces the file system, so only this test and those of
+// test/logwrite, which need root, show that an acknowledgement waits for a real sync. Every majority has a delayed node.
 func TestAcknowledgementWaitsForSyncOnMajority(t *testing.T) {
 	const syncDelay = 200 * time.Millisecond
 	cluster := testcluster.Start(t, localcluster.Config{NodeCount: 3, PartitionCount: 3})
@@ -33,10 +33,11 @@ func TestAcknowledgementWaitsForSyncOnMajority(t *testing.T) {
 	}
 }
 
-// delaySyncs makes each fdatasync of node return after delay, or skips the test if strace cannot.
+// delaySyncs makes each fdatasync of node return after delay, or skips the test if strace cannot. It refuses
+// the writes of io_uring, which it could not delay.
 func delaySyncs(t *testing.T, node *localcluster.Node, delay time.Duration) {
 	tracer := exec.CommandContext(t.Context(), "strace", "-f", "-p", fmt.Sprint(node.PID()), "-o", os.DevNull,
-		"-e", "trace=fdatasync", "-e", fmt.Sprint("inject=fdatasync:delay_exit=", delay.Microseconds()))
+		"-e", "trace=fdatasync,io_uring_enter", "-e", "inject=io_uring_enter:error=EPERM", "-e", fmt.Sprint("inject=fdatasync:delay_exit=", delay.Microseconds()))
 	messages, err := tracer.StderrPipe()
 	require.NoError(t, err)
 	if err := tracer.Start(); err != nil {

@@ -5,3 +5,10 @@
 // and every uncached read. These calls hand their processor over first if they are going to wait.
 // journal/background-scheduler.md has the measurements.
 package blockingio
+
+import "sync/atomic"
+
+var ringWriteCount atomic.Uint64
+
+// GetRingWriteCount returns the number of writes that this process has made through io_uring.
+func GetRingWriteCount() uint64 { return ringWriteCount.Load() }

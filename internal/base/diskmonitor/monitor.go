@@ -18,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/telwick/telwick/internal/base/blockingio"
 	"github.com/telwick/telwick/internal/base/limits"
 )
 
@@ -59,6 +60,8 @@ func New(fs vfs.FS, directory string, registerer prometheus.Registerer, logger *
 		}),
 		writtenBytes: factory.NewCounter(prometheus.CounterOpts{Name: "telwick_disk_written_bytes_total", Help: "Bytes written to the data directory."}),
 	}
+	factory.NewCounterFunc(prometheus.CounterOpts{Name: "telwick_disk_io_uring_writes_total", Help: "Syncs of the log that used io_uring."},
+		func() float64 { return float64(blockingio.GetRingWriteCount()) })
 	m.space.measure()
 	addGauge := func(name, help string, getValue func() float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/telwick/telwick/internal/base/durable"
+	"github.com/telwick/telwick/internal/base/osfs"
 )
 
 const (
@@ -90,7 +91,7 @@ func (d directory) listSequences(suffix string) ([]uint64, error) {
 // createFile makes an empty, durable log file. It reuses the spare file of sparePath if there
 // is one, and fills the part of capacity that the file lacks with zeros.
 func (d directory) createFile(sparePath string, sequence uint64, capacity int64) (*logFile, error) {
-	file, err := d.fs.OpenReadWrite(sparePath, vfs.WriteCategoryUnspecified)
+	file, err := d.fs.OpenReadWrite(sparePath, osfs.LogWrite)
 	if err != nil {
 		return nil, err
 	}

@@ -7,9 +7,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/telwick/telwick/internal/base/durable"
+	"github.com/telwick/telwick/internal/base/osfs"
 )
 
 // maxSparesRemovedAtOpen covers the spare files of a log without an archive. The allocator removes the others.
@@ -48,7 +47,7 @@ func (l *Log) replayLog(files directory) (logEnd, error) {
 		if expected := sequences[0] + uint64(i); sequence != expected {
 			return logEnd{}, newMissingFileError(expected)
 		}
-		file, err := files.fs.OpenReadWrite(files.getPath(sequence, fileSuffix), vfs.WriteCategoryUnspecified)
+		file, err := files.fs.OpenReadWrite(files.getPath(sequence, fileSuffix), osfs.LogWrite)
 		if err != nil {
 			return logEnd{}, err
 		}
@@ -81,7 +80,7 @@ func (l *Log) replayLog(files directory) (logEnd, error) {
 	l.hasLostBatches = errors.Is(files.checkSyncedEnd(last.sequence, r.end.address-last.startAddress), ErrCorrupt)
 	// New records go into this log file, so an earlier release must refuse it.
 	header := encodeFileHeader(last.sequence, last.marker)
-	if _, err := last.file.WriteAt(header, 0); err != nil {
+	if err := durable.WriteAt(last.file, header, 0); err != nil {
 		return logEnd{}, err
 	}
 	if r.end.address-last.startAddress < blockSize {

@@ -32,8 +32,8 @@ type writer struct {
 	lastChecksum uint32
 	// lastBlock holds the bytes of the block that the last batch ends in, up to that end.
 	lastBlock []byte
-	syncing      []pendingBatch
-	written      *writtenFile
+	syncing   []pendingBatch
+	written   *writtenFile
 
 	syncedAddress  atomic.Int64
 	syncedPosition atomic.Uint64

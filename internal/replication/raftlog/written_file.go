@@ -10,6 +10,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/telwick/telwick/internal/base/osfs"
 )
 
 // writtenFileName is a file that names the last log file with a durable batch: its sequence (8 bytes), a
@@ -40,7 +42,7 @@ type writtenBounds struct {
 }
 
 func (d directory) openWrittenFile() *writtenFile {
-	file, err := d.fs.OpenReadWrite(d.fs.PathJoin(d.path, writtenFileName), vfs.WriteCategoryUnspecified)
+	file, err := d.fs.OpenReadWrite(d.fs.PathJoin(d.path, writtenFileName), osfs.WriteAfterSync)
 	if err != nil {
 		return &writtenFile{}
 	}

@@ -1,0 +1,2 @@
+// Package logwrite tests each way of writing the Raft log, on real processes and block devices.
+package logwrite
