@@ -59,6 +59,26 @@ func BenchmarkReads(b *testing.B) {
 			require.NoError(b, err)
 		}
 	})
+	benchmarkPages(b, engine)
+}
+
+// BenchmarkAgedPages has 1/8 of the records in deltas, so that nearly every block needs a splice.
+func BenchmarkAgedPages(b *testing.B) {
+	engine, err := Open(Options{Directory: b.TempDir()})
+	require.NoError(b, err)
+	defer engine.Close()
+	putPhotos(b, engine, 1, 1)
+	moveToFiles(b, engine)
+	engine.compactor.lock.Lock()
+	defer engine.compactor.lock.Unlock()
+	putPhotos(b, engine, 8, 2)
+	for _, cacheSize := range []int64{128 << 10, 128 << 20} {
+		engine.reader.splices = newSpliceCache(cacheSize)
+		b.Run(fmt.Sprintf("cacheKiB=%d", cacheSize>>10), func(b *testing.B) { benchmarkPages(b, engine) })
+	}
+}
+
+func benchmarkPages(b *testing.B, engine *Engine) {
 	for _, options := range []PageOptions{{}, {KeysOnly: true}, {MaxRecords: 10}, {MaxRecords: 100}, {MaxRecords: 1000}} {
 		b.Run(fmt.Sprintf("Page/keysOnly=%t/maxRecords=%d", options.KeysOnly, options.MaxRecords), func(b *testing.B) {
 			options.KnownCodes = describeKnownCodes(mergeTables(b, engine))

@@ -28,6 +28,8 @@ type Pin struct {
 	span     Span
 	groupID  uint64
 	openTime time.Time
+	// id and commitCount are those of its views.
+	id, commitCount uint64
 
 	mutex sync.Mutex
 	// segments is immutable, and has a gap wherever the pin has released one. It is empty once rows is closed.
@@ -43,11 +45,13 @@ func (e *Engine) OpenPin(span Span, groupID uint64) (*Pin, error) {
 	if len(segments) == 0 {
 		return nil, fmt.Errorf("open pin: %v is empty", span)
 	}
+	commitCount := e.table.commitCount.Load()
 	rows, err := e.deltas.OpenPin()
 	if err != nil {
 		return nil, err
 	}
 	p := &Pin{set: e.pins, span: span, groupID: groupID, openTime: time.Now(), segments: segments, rows: rows}
+	p.id, p.commitCount = e.pins.lastID.Add(1), commitCount
 	e.pins.add(p)
 	return p, nil
 }
@@ -70,7 +74,7 @@ func (p *Pin) OpenView(interval position.Interval) (*View, error) {
 		return nil, err
 	}
 	span := Span{Keyspace: p.span.Keyspace, Interval: interval.Intersect(held)}
-	view := &View{reader: p.set.reader, span: span, segments: p.segments[first:gapIndex], rows: rows, isOfPin: true}
+	view := &View{reader: p.set.reader, span: span, segments: p.segments[first:gapIndex], rows: rows, pinID: p.id, commitCount: p.commitCount, hasCommitCount: true}
 	acquireFiles(view.segments)
 	return view, nil
 }
@@ -138,6 +142,7 @@ func (e *Engine) HoldsPinnedFiles() bool {
 type pinSet struct {
 	reader                               *recordReader
 	heldBytes, tableBytes, obsoleteBytes atomic.Int64
+	lastID                               atomic.Uint64
 	// hasClosedPin means that Pebble may have tables that only a flush removes.
 	hasClosedPin atomic.Bool
 

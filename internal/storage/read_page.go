@@ -121,7 +121,7 @@ type pageBuilder struct {
 }
 
 func (b *pageBuilder) canSendBlocks() bool {
-	return b.segment.file != nil && !b.options.KeysOnly && !b.options.ValueDigests && len(b.options.Prefix) == 0 &&
+	return b.segment.file != nil && (b.options.KeysOnly || !b.options.ValueDigests) && len(b.options.Prefix) == 0 &&
 		b.options.MaxRecords >= minBlockPageRecords && int64(b.options.MaxBytes) >= minBlockPageBlocks*b.view.reader.sizes.Block
 }
 

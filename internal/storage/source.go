@@ -110,6 +110,12 @@ func (s *blockSource) openBlock(blockIndex int) error {
 	return s.wrapError(s.reader.OpenBlock(blockIndex))
 }
 
+// openKeySection is openBlock without reading the values.
+func (s *blockSource) openKeySection(blockIndex int) error {
+	s.current, s.rows = blockIndex, nil
+	return s.wrapError(s.reader.OpenKeySection(blockIndex))
+}
+
 func (s *blockSource) enterBlock(blockIndex int) error {
 	s.current, s.rows, s.hasValues, s.hasCheckedValues = blockIndex, nil, false, false
 	rows, err := s.reader.ReadKeys(blockIndex)

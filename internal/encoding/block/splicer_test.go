@@ -56,11 +56,15 @@ func TestSplicerMatchesModelBetweenAnyEncodings(t *testing.T) {
 		source.Table, splicer.Table = tables[rapid.IntRange(0, 1).Draw(t, "source")], tables[rapid.IntRange(0, 2).Draw(t, "target")]
 		var usage symbols.Usage
 		splicer.AddedUsage, splicer.CopiedUsage = &usage, &usage
+		splicer.OmitsValues, splicer.StoresRawKeys = rapid.Bool().Draw(t, "omitsValues"), rapid.Bool().Draw(t, "storesRawKeys")
 		repeatCounts := []int{0, 1, 50}
 		if source.Table == nil {
 			repeatCounts = append(repeatCounts, MaxSymbolValueSize/2)
 		}
 		data := encodeSymbolBlock(source.Table, drawRows("old", 1, repeatCounts, position.All()))
+		if header, _ := ParseHeader(data); splicer.OmitsValues {
+			data = slices.Clip(data[:header.KeySectionSize()])
+		}
 		require.NoError(t, source.Open(data))
 		require.NoError(t, splicer.Start(nil, &source, data, interval))
 		for _, row := range drawRows("new", 0, []int{0, 1, 50, MaxSymbolValueSize}, interval) {
@@ -72,6 +76,9 @@ func TestSplicerMatchesModelBetweenAnyEncodings(t *testing.T) {
 		var expected, actual []string
 		for _, at := range slices.SortedFunc(maps.Keys(live), position.Position.Compare) {
 			if row := live[at]; row.Version != 0 && interval.Contains(at) {
+				if splicer.OmitsValues {
+					row.Value = nil
+				}
 				expected = append(expected, formatRow(&row))
 			}
 		}

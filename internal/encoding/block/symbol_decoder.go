@@ -134,10 +134,15 @@ func (d *Decoder) decodeSymbolValues(rows []Row, first int) error {
 
 // markSymbols adds the codes of the records in [first, limit) to usage. It requires CheckValues.
 func (d *Decoder) markSymbols(usage *symbols.Usage, first, limit int) {
+	d.markKeySymbols(usage, first, limit)
 	for i := first; i < limit; i++ {
-		e, next := &d.entries[i], &d.entries[i+1]
-		markStored(usage, d.getStoredKey(i), int(next.rawKeyOffset-e.rawKeyOffset))
-		markStored(usage, d.getStoredValue(i), int(next.rawValueOffset-e.rawValueOffset))
+		markStored(usage, d.getStoredValue(i), int(d.entries[i+1].rawValueOffset-d.entries[i].rawValueOffset))
+	}
+}
+
+func (d *Decoder) markKeySymbols(usage *symbols.Usage, first, limit int) {
+	for i := first; i < limit; i++ {
+		markStored(usage, d.getStoredKey(i), int(d.entries[i+1].rawKeyOffset-d.entries[i].rawKeyOffset))
 	}
 }
 

@@ -38,6 +38,7 @@ type File struct {
 	// suspectOffset is 1 more than the offset of the last range that failed to be sent, or 0.
 	suspectOffset atomic.Int64
 	isRewritten   atomic.Bool
+	writeStamps   atomic.Pointer[WriteStamps]
 }
 
 type fileContents struct {
