@@ -37,15 +37,15 @@ In a prototype, 20 of 20 exports without a cut were inconsistent under splits, m
 | Finish as inconsistent, exit 1, and let the user take an increment | The prototype. It needs no code for segments, but every rolling restart fails a night's backup |
 | Rewrite each data file with its changes | Needs no new format, and would serve JSON Lines too. The writer of an encrypted export cannot read its files |
 | One process updates every segment | That was the first catch-up of segments, and took 72 s after a pass of 10 s ([shared-catch-up.md](shared-catch-up.md)). So the shares, the heartbeats and the division of the rate stay |
-| Stack each update on the previous one | Keeps the work of an update that loses its cut. But a reader needs a layer for each, and a lost file voids every layer above it |
 | Keep the update in the log of the segment, and reopen a finished segment for it | One log and one lease. But a process that was paused can then start an update, and delete files, while another writes a manifest that lists them |
-| **Each update starts from the passes, and has its own logs** | Chosen. One layer, and the same steps for both formats |
+| Each update starts from the passes, and has its own logs | The first choice: one layer, and the same steps for both formats. But each update has more changes than the last, so after one has outlasted `max-cut-age`, none finishes |
+| **Stack each native update on the previous one, with its own logs** | Chosen. An update that loses its cut reads on, like a pass, so the updates shrink by the ratio of the write rate to the export's. A reader needs a layer for each, and a lost file voids every layer above it |
 
-A part that loses its cut *finishes*, with gaps, and a plan is created only once every part is finished. The next step then follows from files that never change,
+A part that loses its cut *finishes*, for JSON Lines with gaps, and a plan is created only once every part is finished. The next step then follows from files that never change,
 so two processes cannot decide differently. Each file records the cut that all of its pages are from, and `is_consistent` is computed from those, not from the
 path that the code has taken. That covers segments from separate directories, a pass of an earlier release, and a file that was exported again, with no case of their own.
 
-The cost: an update that takes longer than cuts survive never finishes. For JSON Lines that is a whole pass. The command stops after 10 attempts.
+The cost: JSON Lines have no layers, so a pass that takes longer than cuts survive never finishes. The command stops after 10 attempts.
 
 ## One lifecycle
 

@@ -136,7 +136,7 @@ func formatExportResult(result exportjob.ExportResult, part segment.Segment) str
 
 func formatExportCounts(manifest *archive.Manifest, scope string) string {
 	if len(manifest.UpdateFiles) > 0 {
-		scope += fmt.Sprintf(", and %d of the update to a later cut", archive.CountRecords(manifest.UpdateFiles))
+		scope += fmt.Sprintf(", and %d of the update to a later cut", archive.CountRecords(manifest.ListUpdateFiles()))
 	}
 	if !manifest.IsIncremental() {
 		return fmt.Sprintf("%d records%s", manifest.RecordCount, scope)

@@ -86,7 +86,7 @@ func AssertFinishedExport(t *testing.T, location string, records RecordMap) {
 	assert.True(t, export.IsConsistent)
 	listing, err := export.Store.List(t.Context())
 	require.NoError(t, err)
-	assert.Len(t, listing, len(export.Files)+len(export.UpdateFiles)+2, "the manifest and its copy")
+	assert.Len(t, listing, len(export.Files)+len(export.ListUpdateFiles())+2, "the manifest and its copy")
 	AssertSameRecords(t, records, ReadExport(t, export, export.Files))
 }
 

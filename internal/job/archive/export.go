@@ -181,10 +181,13 @@ func (e *Export) CheckComplete() error {
 		return fmt.Errorf("%w: %s has no %s, and lacks %.3g%% of the order", ErrUnfinished, e.Store, ManifestName, 100*missing.Fraction())
 	case !missing.IsEmpty() && !e.IsOutline:
 		return newCorruptionError(ManifestName, "no file holds the interval %s", FormatInterval(missing.Intervals()[0]))
-	case len(e.UpdateFiles) > 0 && !e.IsOutline && !FindMissing(e.UpdateFiles).IsEmpty():
-		return newCorruptionError(ManifestName, "no update file holds the interval %s", FormatInterval(FindMissing(e.UpdateFiles).Intervals()[0]))
 	case e.countListedRecords() != e.RecordCount:
 		return newCorruptionError(ManifestName, "its files have %d records, expected %d", e.countListedRecords(), e.RecordCount)
+	}
+	for _, files := range e.listUpdates() {
+		if missing := FindMissing(files); !missing.IsEmpty() && !e.IsOutline {
+			return newCorruptionError(ManifestName, "no update file holds the interval %s", FormatInterval(missing.Intervals()[0]))
+		}
 	}
 	return nil
 }

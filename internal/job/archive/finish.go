@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/telwick/telwick/internal/job/blob"
@@ -32,10 +33,11 @@ func sumDeletedKeys(files []File) *int64 {
 func (m *Manifest) HasRecords(ctx context.Context, store blob.Store, base *Export) (bool, error) {
 	// The writer may have no key for the files of the pass, so it cannot tell if an update has deleted all of their records.
 	isPassKept := len(m.UpdateFiles) == 0 || m.Files[0].EncryptedSize > 0
+	earlierCount := m.RecordCount + CountRecords(slices.Concat(m.EarlierUpdates...))
 	switch {
-	case CountRecords(m.UpdateFiles) > 0 || (m.RecordCount > 0 && isPassKept):
+	case CountRecords(m.UpdateFiles) > 0 || (earlierCount > 0 && isPassKept):
 		return true, nil
-	case m.RecordCount == 0 && base == nil:
+	case earlierCount == 0 && base == nil:
 		return false, nil
 	}
 	cursor := (&Export{Manifest: *m, Store: store, base: base}).WithoutValues().NewCursor(position.All())

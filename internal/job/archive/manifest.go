@@ -5,7 +5,6 @@
 package archive
 
 import (
-	"cmp"
 	"encoding/json"
 	"fmt"
 	"regexp"
@@ -86,11 +85,13 @@ type Manifest struct {
 	IsConsistent bool      `json:"is_consistent"`
 	EndTime      time.Time `json:"end_time"`
 	RecordCount  int64     `json:"record_count"`
-	// DeletedKeyCount is the sum over Files and UpdateFiles, if each has one.
+	// DeletedKeyCount is the sum over Files and the files of the updates, if each has one.
 	DeletedKeyCount *int64 `json:"deleted_key_count,omitempty"`
 	// Files is in position order.
 	Files []File `json:"files"`
-	// UpdateFiles is empty, or covers the order with change files that apply after Files.
+	// EarlierUpdates holds the files of each update that has lost its cut. They apply in order, between Files and UpdateFiles.
+	EarlierUpdates [][]File `json:"earlier_updates,omitempty"`
+	// UpdateFiles is empty, or covers the order with change files that apply last.
 	UpdateFiles []File `json:"update_files,omitempty"`
 	// CatchUpFiles, in position order, are those of an earlier release's catch-up.
 	CatchUpFiles []File `json:"catch_up_files,omitempty"`
@@ -179,7 +180,12 @@ func (m *Manifest) validate(name string) error {
 	if m.IsOutline {
 		return nil
 	}
-	return cmp.Or(validateFiles(name, m.Files), validateFiles(name, m.UpdateFiles), validateFiles(name, m.CatchUpFiles))
+	for _, files := range append(m.listUpdates(), m.Files, m.CatchUpFiles) {
+		if err := validateFiles(name, files); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func validateFiles(name string, files []File) error {

@@ -22,6 +22,8 @@ type Result struct {
 
 	updateNumber int
 	passID       string
+	// baseNumbers holds the native updates in Manifest.
+	baseNumbers []int
 }
 
 // ReadResult requires that every pass is finished, and every part of the update with updateNumber, which is the last one or 0.
@@ -32,7 +34,7 @@ func (u *Unfinished) ReadResult(ctx context.Context, updateNumber int) (*Result,
 		return nil, err
 	}
 	result := &Result{Manifest: manifest, updateNumber: updateNumber, passID: computePassID(manifest)}
-	update, err := u.readUpdate(ctx, result, updateNumber)
+	updates, err := u.readUpdates(ctx, result, updateNumber)
 	if err != nil {
 		return nil, err
 	}
@@ -44,12 +46,18 @@ func (u *Unfinished) ReadResult(ctx context.Context, updateNumber int) (*Result,
 		return nil, err
 	}
 	lastFiles := manifest.Files
-	if update != nil {
-		manifest.Watermarks, manifest.EndTime = update.Watermarks, findLater(manifest.EndTime, update.EndTime)
+	if len(updates) > 0 {
+		last := updates[len(updates)-1]
+		manifest.Watermarks, manifest.EndTime = last.Watermarks, findLater(manifest.EndTime, last.EndTime)
 	}
-	if update != nil && FindMissing(update.Files).IsEmpty() && findLostFile(update.Files, listing) == nil {
-		manifest.applyUpdate(update)
-		lastFiles = update.Files
+	for _, update := range updates {
+		if !FindMissing(update.Files).IsEmpty() || findLostFile(update.Files, listing) != nil {
+			break // That also voids the later ones.
+		}
+		manifest.applyUpdate(update.Manifest)
+		if lastFiles = update.Files; manifest.Format == FormatNative {
+			result.baseNumbers = append(result.baseNumbers, update.number)
+		}
 	}
 	result.HasGaps = !FindMissing(manifest.Files).IsEmpty()
 	manifest.IsConsistent = manifest.Cut != nil && !result.HasGaps &&
@@ -57,9 +65,9 @@ func (u *Unfinished) ReadResult(ctx context.Context, updateNumber int) (*Result,
 	return result, u.checkPassFiles(manifest.Files, listing)
 }
 
-// readUpdate returns the sum of the parts of the last update up to number, or nil if there is none, or if it follows other
-// passes than those of result. It sets result.IsFinal.
-func (u *Unfinished) readUpdate(ctx context.Context, result *Result, number int) (*Manifest, error) {
+// readUpdates returns the last update up to number, after those on which it builds. It returns none if that one follows
+// other passes than those of result. It sets result.IsFinal.
+func (u *Unfinished) readUpdates(ctx context.Context, result *Result, number int) (updates []joinedUpdate, err error) {
 	if number == 0 {
 		return nil, nil
 	}
@@ -67,25 +75,38 @@ func (u *Unfinished) readUpdate(ctx context.Context, result *Result, number int)
 	if err != nil || plan.PassID != result.passID {
 		return nil, err
 	}
+	previousNumber := slices.Max(append(plan.BaseNumbers, 0))
 	if plan.IsFinal {
-		result.IsFinal = true
-		return u.readUpdate(ctx, result, number-1)
+		result.IsFinal, previousNumber = true, number-1
+	} else if previousNumber >= number {
+		return nil, newCorruptionError(formatUpdatePlanName(number), "it builds on update %d", previousNumber)
 	}
-	update, err := u.joinParts(ctx, number)
-	if err == nil {
-		update.Cut = plan.Cut
+	if updates, err = u.readUpdates(ctx, result, previousNumber); err != nil || plan.IsFinal {
+		return updates, err
 	}
-	return update, err
+	joined, err := u.joinParts(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	joined.Cut = plan.Cut
+	return append(updates, joinedUpdate{joined, number}), nil
 }
 
-// applyUpdate takes the manifest of an update that covers the order.
+// joinedUpdate is the sum of the parts of the update with number.
+type joinedUpdate struct {
+	*Manifest
+	number int
+}
+
+// applyUpdate takes the manifest of an update that covers the interval of m.
 func (m *Manifest) applyUpdate(update *Manifest) {
 	m.Cut = update.Cut
 	if m.Format == FormatJSONLines {
 		m.Files, m.RecordCount = update.Files, update.RecordCount
 		return
 	}
-	m.FormatVersion, m.UpdateFiles, m.DeletedKeyCount = updateVersion, update.Files, sumDeletedKeys(slices.Concat(m.Files, update.Files))
+	m.FormatVersion, m.EarlierUpdates, m.UpdateFiles = updateVersion, m.listUpdates(), update.Files
+	m.DeletedKeyCount = sumDeletedKeys(m.listOwnFiles())
 }
 
 func (u *Unfinished) listManifestNames(updateNumber int) []string {

@@ -15,8 +15,8 @@ import (
 )
 
 // An update brings the passes, which have not all read one cut, up to a cut that was made after them. A native
-// update has the changes since the passes, and one of JSON Lines has every record. Each update starts from the
-// passes, so only the last one counts.
+// update has the changes since the previous one, which has read on without its cut, or else since the passes. So
+// updates get shorter until one fits into the life of a cut. One of JSON Lines has every record, and only the last counts.
 //
 // Its plan is created only once every part before it is finished, and a finished part never changes unless it loses
 // a file. So every process finds the same result. If that is no cut, the next step depends on --allow-inconsistent, and the
@@ -56,6 +56,8 @@ type updatePlan struct {
 	Header
 	// PassID changes if a pass is repeated, which voids the update.
 	PassID string `json:"pass_id"`
+	// BaseNumbers holds the updates whose files precede those of this one, in order.
+	BaseNumbers []int `json:"base_updates,omitempty"`
 	// IsFinal marks the decision to write the manifest of the previous result, in place of an update.
 	IsFinal bool `json:"final,omitempty"`
 }
@@ -74,7 +76,7 @@ func (u *Unfinished) PlanUpdate(ctx context.Context, result *Result, cut *Cut, w
 	if result.updateNumber == maxUpdateNumber {
 		return false, newRefusal("the export in %s has lost %d cuts: choose a new --output", u.store, maxUpdateNumber)
 	}
-	plan := updatePlan{Header: u.header}
+	plan := updatePlan{Header: u.header, BaseNumbers: result.baseNumbers}
 	plan.Cut, plan.Watermarks = cut, watermarks
 	return u.createPlan(ctx, result, plan)
 }
@@ -128,8 +130,31 @@ func (u *Unfinished) StartUpdate(ctx context.Context, number, segmentIndex int) 
 	return u.startPart(ctx, partID{segmentIndex, number}, header)
 }
 
-// OpenPass returns the state of one segment after its pass, or a *LostFileError. base is nil for a full export.
-func (u *Unfinished) OpenPass(ctx context.Context, segmentIndex int, base *Export) (*Export, error) {
+// OpenStateBefore returns the state of one segment before the native update with number, or a *LostFileError. base is nil for a full export.
+func (u *Unfinished) OpenStateBefore(ctx context.Context, number, segmentIndex int, base *Export) (*Export, error) {
+	state, err := u.openPass(ctx, segmentIndex, base)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := u.readUpdatePlan(ctx, number)
+	if err != nil {
+		return nil, err
+	}
+	var names []string
+	for _, baseNumber := range plan.BaseNumbers {
+		names = append(names, partID{segmentIndex, baseNumber}.formatManifestName())
+	}
+	parts, err := readDocuments[Manifest](ctx, u.store, names, updateVersion)
+	if err != nil {
+		return nil, err
+	}
+	for _, part := range parts {
+		state.applyUpdate(part)
+	}
+	return state, nil
+}
+
+func (u *Unfinished) openPass(ctx context.Context, segmentIndex int, base *Export) (*Export, error) {
 	pass := &Export{Store: u.store, base: base}
 	if u.whole != nil {
 		pass.Manifest = *u.buildWholePass()
@@ -148,12 +173,23 @@ func (u *Unfinished) OpenPass(ctx context.Context, segmentIndex int, base *Expor
 	return pass, u.checkPassFiles(pass.Files, listing)
 }
 
+// listUpdates returns the files of each update, in the order in which they apply.
+func (m *Manifest) listUpdates() [][]File {
+	if len(m.UpdateFiles) == 0 {
+		return nil
+	}
+	return append(slices.Clone(m.EarlierUpdates), m.UpdateFiles)
+}
+
+// ListUpdateFiles returns the files of all updates.
+func (m *Manifest) ListUpdateFiles() []File { return slices.Concat(m.listUpdates()...) }
+
 // listOwnFiles returns the files that an increment needs of m, which excludes a catch-up.
-func (m *Manifest) listOwnFiles() []File { return slices.Concat(m.Files, m.UpdateFiles) }
+func (m *Manifest) listOwnFiles() []File { return slices.Concat(m.Files, m.ListUpdateFiles()) }
 
 // listAllFiles returns every data file of m.
 func (m *Manifest) listAllFiles() []File {
-	return slices.Concat(m.Files, m.UpdateFiles, m.CatchUpFiles)
+	return slices.Concat(m.listOwnFiles(), m.CatchUpFiles)
 }
 
 // ListMarks returns the watermarks from which an increment of m starts.

@@ -24,15 +24,15 @@ type partWriter struct {
 	monitor *continuity.Monitor
 }
 
-// writePart finishes the part. If its cut is lost, a native pass goes on without one, since an update needs it as its base. Any
-// other part then stops, because the next update replaces it. An error ends the session.
+// writePart finishes the part. If its cut is lost, a native part goes on without one, as the base of the next update. One
+// of JSON Lines then stops, because the next update replaces it. An error ends the session.
 func (w *partWriter) writePart(ctx context.Context) (*archive.Manifest, error) {
 	header := &w.session.Header
 	w.monitor = continuity.Start(ctx, w.cluster, continuity.Options{
 		Interval: w.session.GetSegment().Interval(), Saved: continuity.GetSavedWatermarks(header.Watermarks), Advice: exportRollbackAdvice,
 	})
 	defer w.monitor.Stop()
-	needsLiveRead := w.options.AllowInconsistent || (!w.isUpdate && header.Format == archive.FormatNative)
+	needsLiveRead := w.options.AllowInconsistent || header.Format == archive.FormatNative
 	if header.Cut != nil && !w.options.AllowInconsistent {
 		switch err := w.writeFiles(ctx, header.Cut); {
 		case err == nil:

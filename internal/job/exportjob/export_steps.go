@@ -164,7 +164,7 @@ func (e *exporter) updateAtSharedRate(ctx context.Context, status *archive.Statu
 func (e *exporter) updateSegment(ctx context.Context, updateNumber, index int) (err error) {
 	writer := &partWriter{exporter: e, isUpdate: true}
 	if e.options.Format == archive.FormatNative {
-		if writer.earlier, err = e.export.OpenPass(ctx, index, e.options.Base); err != nil {
+		if writer.earlier, err = e.export.OpenStateBefore(ctx, updateNumber, index, e.options.Base); err != nil {
 			return err
 		}
 	}
@@ -219,7 +219,7 @@ func (e *exporter) coordinate(ctx context.Context, updateNumber int) error {
 	return err
 }
 
-// planUpdate makes a cut after every page of the passes, so that the changes since their watermarks lead to it.
+// planUpdate makes a cut after every page of the earlier parts, so that the changes since their watermarks lead to it.
 func (e *exporter) planUpdate(ctx context.Context, result *archive.Result) (err error) {
 	var cut *archive.Cut
 	switch {
