@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -11,7 +10,6 @@ import (
 
 	"github.com/telwick/telwick/internal/base/testhook"
 	"github.com/telwick/telwick/internal/server"
-	"github.com/telwick/telwick/test/knownissue"
 	"github.com/telwick/telwick/test/virtualcluster"
 )
 
@@ -26,6 +24,8 @@ func TestRecoveryBesideALogWhoseLastSyncAPowerLossHasDamagedIsNoticed(t *testing
 		c.WaitUntil("the returning node reports the write", func() bool { return len(c.listLostWriteProblems()) > 0 })
 	})
 }
+
+const unprovenWarning = "may be no lost writes"
 
 func limitToLevel1(config *server.Config) {
 	config.Hooks = &testhook.Hooks{MaxFeatureLevel: func() uint32 { return 1 }}
@@ -80,17 +80,29 @@ func TestQuarantinedDataOfFeatureLevel1ReportsNoDeletedRecordAsLost(t *testing.T
 	}
 }
 
-func TestBlockFilesOfFeatureLevel1WithoutAHistoryReportNoDeletedRecordAsLost(t *testing.T) {
+// The disks are the same as if a restore of the other two had lost the put, and a put of a key that is now deleted had taken its version.
+func TestBlockFilesOfFeatureLevel1WithoutAHistoryReportADeletedRecordAsUnproven(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startClusterAtLevel1(t)
 		c.PutTraceableValues()
 		time.Sleep(2 * shortPurgeAfter) // A purge writes the records to block files.
 		c.quarantineBesideADelete(func(t *testing.T, fs vfs.FS) { require.NoError(t, fs.RemoveAll("/data/v1/store/pebble")) })
-		var violation error
-		if problems := c.listLostWriteProblems(); len(problems) > 0 {
-			violation = fmt.Errorf("no write was lost, and the status reports: %s", problems[0].Message)
+		requireUnprovenRecord := func() {
+			problems := c.listLostWriteProblems()
+			require.Len(t, problems, 1)
+			require.Regexp(t, "1 records and 0 deletions.*"+unprovenWarning, problems[0].Message)
 		}
-		knownissue.ExpectFailure(t, violation)
+		requireUnprovenRecord()
+
+		for _, node := range c.Nodes {
+			node.Config.Hooks = nil
+			c.Restart(node)
+		}
+		time.Sleep(5 * shortPurgeAfter)
+		require.Empty(t, virtualcluster.ListNames(t, c.Nodes[2].Disk, c.Nodes[2].ListQuarantined(t)[0], "store"), "the data is not erased")
+		c.Restart(c.Nodes[2])
+		time.Sleep(time.Minute)
+		requireUnprovenRecord()
 	})
 }
 

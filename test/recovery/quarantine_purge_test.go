@@ -117,6 +117,7 @@ func TestQuarantinedDataKeepsTheOnlyCopyOfAWriteInAHealthyCluster(t *testing.T) 
 		for range 2 {
 			problems := c.listLostWriteProblems()
 			require.Len(c, problems, 1)
+			require.NotContains(c, problems[0].Message, unprovenWarning)
 			require.Contains(c, problems[0].Message, "1 records and 1 deletions that the cluster lacks in "+path)
 			c.restartNode(3, func(*virtualcluster.Node) {})
 			time.Sleep(5 * time.Second)

@@ -66,8 +66,12 @@ func newLostWritesProblem(nodeID uint64, lost *pb.LostWrites) health.Problem {
 	if lost.IsInseparable {
 		content = "records that the cluster may lack"
 	}
-	return health.NewProblem(health.KindLostWrites, nodeID, "has quarantined %s in %s; restore what you need (see `telwick salvage --help`), and then delete that path",
-		content, lost.Path)
+	warning := ""
+	if lost.IsUnproven {
+		warning = "they may be no lost writes, but records that clients have since deleted or changed, so check each key; "
+	}
+	return health.NewProblem(health.KindLostWrites, nodeID, "has quarantined %s in %s; %srestore what you need (see `telwick salvage --help`), and then delete that path",
+		content, lost.Path, warning)
 }
 
 func findPartitionProblems(status *Status) []health.Problem {

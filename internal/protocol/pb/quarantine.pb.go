@@ -155,6 +155,8 @@ type LostWrites struct {
 	DeletionCount uint64                 `protobuf:"varint,3,opt,name=deletion_count,json=deletionCount,proto3" json:"deletion_count,omitempty"`
 	// A part may hold lost writes that the node cannot count, so it erases nothing of the data.
 	IsInseparable bool `protobuf:"varint,4,opt,name=is_inseparable,json=isInseparable,proto3" json:"is_inseparable,omitempty"`
+	// No history shows whether some of the records were lost, or have since been deleted or changed.
+	IsUnproven    bool `protobuf:"varint,5,opt,name=is_unproven,json=isUnproven,proto3" json:"is_unproven,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -217,6 +219,13 @@ func (x *LostWrites) GetIsInseparable() bool {
 	return false
 }
 
+func (x *LostWrites) GetIsUnproven() bool {
+	if x != nil {
+		return x.IsUnproven
+	}
+	return false
+}
+
 var File_internal_protocol_pb_quarantine_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_quarantine_proto_rawDesc = "" +
@@ -229,13 +238,15 @@ const file_internal_protocol_pb_quarantine_proto_rawDesc = "" +
 	"\fpartition_id\x18\x06 \x01(\x04R\vpartitionId\x12%\n" +
 	"\x0erecovery_epoch\x18\a \x01(\x04R\rrecoveryEpochJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06\",\n" +
 	"\x0eHistoryRequest\x12\x1a\n" +
-	"\bposition\x18\x01 \x01(\fR\bposition\"\x91\x01\n" +
+	"\bposition\x18\x01 \x01(\fR\bposition\"\xb2\x01\n" +
 	"\n" +
 	"LostWrites\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\x04R\vrecordCount\x12%\n" +
 	"\x0edeletion_count\x18\x03 \x01(\x04R\rdeletionCount\x12%\n" +
-	"\x0eis_inseparable\x18\x04 \x01(\bR\risInseparableB1Z/github.com/telwick/telwick/internal/protocol/pbb\x06proto3"
+	"\x0eis_inseparable\x18\x04 \x01(\bR\risInseparable\x12\x1f\n" +
+	"\vis_unproven\x18\x05 \x01(\bR\n" +
+	"isUnprovenB1Z/github.com/telwick/telwick/internal/protocol/pbb\x06proto3"
 
 var (
 	file_internal_protocol_pb_quarantine_proto_rawDescOnce sync.Once

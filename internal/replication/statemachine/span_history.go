@@ -57,6 +57,11 @@ func HasUsedVersion(history *pb.SpanHistory, version uint64) bool {
 	})
 }
 
+// FollowsFirstJump reports whether version is in the part of history for which HasUsedVersion is exact.
+func FollowsFirstJump(history *pb.SpanHistory, version uint64) bool {
+	return slices.ContainsFunc(history.Branches, func(branch *pb.Branch) bool { return branch.StartVersion != 0 && branch.StartVersion <= version })
+}
+
 // HasAppliedEntry reports whether a branch of history shows that its replica has applied the entry at index of term.
 // Terms are random, so it has then also applied every earlier entry of a log with that entry.
 func HasAppliedEntry(history *pb.SpanHistory, term, index uint64) bool {

@@ -115,7 +115,7 @@ func (e *Eraser) publishLostWrites() {
 	var reports []*pb.LostWrites
 	for _, stem := range slices.Sorted(maps.Keys(e.progress)) {
 		if v := e.progress[stem].verdict; v != nil && v.hasLostWrites() {
-			reports = append(reports, &pb.LostWrites{Path: v.path, RecordCount: v.recordCount, DeletionCount: v.deletionCount, IsInseparable: v.isInseparable})
+			reports = append(reports, &pb.LostWrites{Path: v.path, RecordCount: v.recordCount, DeletionCount: v.deletionCount, IsInseparable: v.isInseparable, IsUnproven: v.isUnproven})
 		}
 	}
 	e.Node.SetLostWrites(reports)
@@ -131,7 +131,7 @@ func (e *Eraser) advanceItem(ctx context.Context, listed item, progress *itemPro
 			return err
 		}
 		if progress.verdict = v; v.hasLostWrites() {
-			e.Logger.Error("quarantined data holds writes that the cluster lacks", "path", v.path, "records", v.recordCount, "deletions", v.deletionCount)
+			e.Logger.Error("quarantined data holds writes that the cluster lacks", "path", v.path, "records", v.recordCount, "deletions", v.deletionCount, "is_unproven", v.isUnproven)
 		}
 	}
 	purgeAfter := e.Settings.GetPurgeAfter()
@@ -175,7 +175,7 @@ func (e *Eraser) eraseItem(ctx context.Context, listed item, progress *itemProgr
 	if progress.verdict = renewed; !e.isErasable(renewed) {
 		return nil
 	}
-	if err := writer.commit(); err != nil {
+	if err := writer.commit(renewed.isUnproven); err != nil {
 		return err
 	}
 	e.Logger.Info("quarantined data erased", "path", listed.getPath(), "kept_records", renewed.recordCount, "kept_deletions", renewed.deletionCount)

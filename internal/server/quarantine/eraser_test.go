@@ -156,6 +156,7 @@ func TestOnlyLostWritesAreReportedAndKept(t *testing.T) {
 		recoveryEpoch           uint64
 		quarantined, live, lost recordMap
 		lostDeletions           []string
+		isUnproven              bool
 	}{
 		"the cluster continues the history": {
 			history: &pb.SpanHistory{Branches: []*pb.Branch{level1, shared}}, branches: []*pb.Branch{level1, longer, later},
@@ -185,13 +186,16 @@ func TestOnlyLostWritesAreReportedAndKept(t *testing.T) {
 			quarantined: recordMap{"deleted": {"v", 99}, "reused": {"v", 100}}, lost: recordMap{"reused": {"v", 100}},
 		},
 		"no shared branch has begun with a jump before a recovery": {
-			history: &pb.SpanHistory{Branches: []*pb.Branch{level1}}, branches: []*pb.Branch{level1, later}, recoveryEpoch: 1,
+			history: &pb.SpanHistory{Branches: []*pb.Branch{level1}}, branches: []*pb.Branch{level1, later}, recoveryEpoch: 1, isUnproven: true,
 			quarantined: recordMap{"absent": {"v", 5}, "equal": {"v", 6}}, live: recordMap{"equal": {"v", 6}, "other": {"v", 7}}, lost: recordMap{"absent": {"v", 5}},
 		},
 		"the history is unknown": {
-			branches:    []*pb.Branch{level1, shared, later},
+			branches: []*pb.Branch{level1, shared, later}, isUnproven: true,
 			quarantined: recordMap{"reusable": {"v", 5}, "first": {"v", 1000}, "last": {"v", 1009}, "next": {"v", 1010}, "equal": {"v", 6}},
 			live:        recordMap{"equal": {"v", 6}}, lost: recordMap{"reusable": {"v", 5}, "next": {"v", 1010}},
+		},
+		"the history is unknown, and the version follows a jump": {
+			branches: []*pb.Branch{level1, shared, later}, quarantined: recordMap{"next": {"v", 1010}}, lost: recordMap{"next": {"v", 1010}},
 		},
 		"the interval is abandoned": {
 			history:     &pb.SpanHistory{Branches: []*pb.Branch{shared}},
@@ -209,6 +213,7 @@ func TestOnlyLostWritesAreReportedAndKept(t *testing.T) {
 				}
 				require.Len(t, e.reports, 1)
 				require.Equal(t, fmt.Sprint(path, len(test.lost), len(test.lostDeletions)), fmt.Sprint(e.reports[0].Path, e.reports[0].RecordCount, e.reports[0].DeletionCount))
+				require.Equal(t, test.isUnproven, e.reports[0].IsUnproven)
 			}
 			e.now = e.now.Add(testPurgeAfter / 2)
 			e.eraser.visitItems(t.Context())
@@ -222,6 +227,9 @@ func TestOnlyLostWritesAreReportedAndKept(t *testing.T) {
 					deletions = jsonl.AppendKey(deletions, []byte(key), test.live[key].version)
 				}
 				expectedFiles = map[string]string{"-lost-writes.jsonl": string(test.lost.encode()), deletionsSuffix: string(deletions)}
+			}
+			if test.isUnproven {
+				expectedFiles[unprovenSuffix] = ""
 			}
 			for range 2 {
 				e.passDeadline()

@@ -19,6 +19,8 @@ type verdict struct {
 	recordCount, deletionCount uint64
 	// isInseparable is true if records that only `salvage` reads may be lost writes.
 	isInseparable bool
+	// isUnproven is true if the cluster may have had some of the records, and deleted or changed them.
+	isUnproven bool
 	// isRemainder is true if the item holds nothing but its lost writes.
 	isRemainder bool
 	// intervals holds the parts of the item for which live replicas exist.
@@ -144,6 +146,11 @@ func (j *spanJudge) isWriteContained(version uint64) bool {
 	return statemachine.HasUsedVersion(j.live, version)
 }
 
+// isWriteProvenLost reports whether j.live, for which isWriteContained is false, reaches back to that write.
+func (j *spanJudge) isWriteProvenLost(version uint64) bool {
+	return j.isAbandoned() || j.sharedVersion != 0 || (!j.hasHistory() && version < offline.UnknownVersion && statemachine.FollowsFirstJump(j.live, version))
+}
+
 // judgeRecord takes the next quarantined record.
 func (j *spanJudge) judgeRecord(record page.Record) error {
 	p := position.OfKey(record.Key)
@@ -162,6 +169,7 @@ func (j *spanJudge) judgeRecord(record page.Record) error {
 		return err
 	}
 	j.verdict.recordCount++
+	j.verdict.isUnproven = j.verdict.isUnproven || !j.isWriteProvenLost(record.Version)
 	return j.sink.addRecord(record)
 }
 

@@ -16,20 +16,22 @@ import (
 const (
 	// deletionsSuffix names a file with the lines of a keys-only scan. It does not end in .jsonl, so that no import of *.jsonl reads it.
 	deletionsSuffix = "-lost-deletions.keys"
+	// unprovenSuffix names an empty file that stores verdict.isUnproven.
+	unprovenSuffix  = "-lost-writes.unproven"
 	temporarySuffix = offline.LostWritesSuffix + ".tmp"
 	flushSize       = 1 << 20
 )
 
 func listRemainderPaths(stem string) []string {
-	return []string{stem + temporarySuffix, stem + deletionsSuffix, stem + offline.LostWritesSuffix}
+	return []string{stem + temporarySuffix, stem + deletionsSuffix, stem + unprovenSuffix, stem + offline.LostWritesSuffix}
 }
 
 // remainderWriter is the lostWriteSink that writes a remainder. The remainder exists once the file of its records has its final name.
 type remainderWriter struct {
-	fs                 vfs.FS
-	stem               string
-	records, deletions lineFile
-	isCommitted        bool
+	fs                                 vfs.FS
+	stem                               string
+	records, deletions, unprovenMarker lineFile
+	isCommitted                        bool
 }
 
 // lineFile is created at its first flush.
@@ -40,7 +42,8 @@ type lineFile struct {
 }
 
 func newRemainderWriter(fs vfs.FS, stem string) *remainderWriter {
-	return &remainderWriter{fs: fs, stem: stem, records: lineFile{path: stem + temporarySuffix}, deletions: lineFile{path: stem + deletionsSuffix}}
+	return &remainderWriter{fs: fs, stem: stem, records: lineFile{path: stem + temporarySuffix}, deletions: lineFile{path: stem + deletionsSuffix},
+		unprovenMarker: lineFile{path: stem + unprovenSuffix}}
 }
 
 func (w *remainderWriter) addRecord(record page.Record) error {
@@ -74,7 +77,12 @@ func (f *lineFile) flush(fs vfs.FS) (err error) {
 	return errors.Join(err, f.file.Sync())
 }
 
-func (w *remainderWriter) commit() error {
+func (w *remainderWriter) commit(isUnproven bool) error {
+	if isUnproven {
+		if err := w.unprovenMarker.flush(w.fs); err != nil {
+			return err
+		}
+	}
 	directory := w.fs.PathDir(w.stem)
 	if err := errors.Join(w.deletions.flush(w.fs), w.records.flush(w.fs), durable.SyncDirectory(w.fs, directory)); err != nil {
 		return err
@@ -86,7 +94,7 @@ func (w *remainderWriter) commit() error {
 
 // close removes the files of a remainder that is not committed.
 func (w *remainderWriter) close() {
-	for _, f := range []lineFile{w.records, w.deletions} {
+	for _, f := range []lineFile{w.records, w.deletions, w.unprovenMarker} {
 		if f.file == nil {
 			continue
 		}
@@ -104,7 +112,8 @@ func readRemainder(fs vfs.FS, stem string) (*verdict, error) {
 	if errors.Is(deletionErr, os.ErrNotExist) {
 		deletionErr = nil
 	}
-	return &verdict{recordCount: recordCount, deletionCount: deletionCount, isRemainder: true},
+	_, markerErr := fs.Stat(stem + unprovenSuffix)
+	return &verdict{recordCount: recordCount, deletionCount: deletionCount, isUnproven: !errors.Is(markerErr, os.ErrNotExist), isRemainder: true},
 		errors.Join(recordErr, deletionErr, durable.SyncDirectory(fs, fs.PathDir(stem)))
 }
 

@@ -30,7 +30,7 @@ const (
 // of a replica, the Unix nanoseconds of unowned records, and the suffix.
 var replicaFileName = regexp.MustCompile(`^(partition-(\d+)-replica-\d+-(\d+)|unowned-[0-9a-f]{16}-(\d+))(\.jsonl|-recent\.jsonl|-.*\.blocks|` +
 	regexp.QuoteMeta(storage.QuarantineHistorySuffix) + "|" + regexp.QuoteMeta(offline.LostWritesSuffix) + "|" +
-	regexp.QuoteMeta(temporarySuffix) + "|" + regexp.QuoteMeta(deletionsSuffix) + `)$`)
+	regexp.QuoteMeta(temporarySuffix) + "|" + regexp.QuoteMeta(deletionsSuffix) + "|" + regexp.QuoteMeta(unprovenSuffix) + `)$`)
 
 // replicaItem is the files that storage.Engine.Quarantine has written for one replica. It is its own recordSource.
 type replicaItem struct {
