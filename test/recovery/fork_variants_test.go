@@ -131,3 +131,17 @@ func TestForkIsReportedIfTheReturningReplicaWasRemoved(t *testing.T) {
 		require.NoError(c, c.findUnreportedFork())
 	})
 }
+
+// No later write syncs the log, so the leader must store the commit index by itself.
+func TestForkIsReportedIfTheReturningNodeWasIdleAfterItsLastWrite(t *testing.T) {
+	runRecoveryCluster(t, 3, func(c *recoveryCluster) {
+		c.writeBeforeCrash(func() {
+			time.Sleep(time.Minute) // The other voter's failure causes no further entry.
+			_, err := c.Store.Put(c.Context(), []byte(lostKey), []byte("value"))
+			require.NoError(c, err)
+			time.Sleep(2 * time.Second)
+		})
+		c.startNodes(c.voterIDs[0])
+		require.NoError(c, c.findUnreportedFork())
+	})
+}
