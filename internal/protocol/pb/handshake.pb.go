@@ -270,7 +270,10 @@ type Handshake struct {
 	// its connection limit keeps the clients that started first, so all nodes keep the same ones.
 	ClientStartTime int64 `protobuf:"varint,6,opt,name=client_start_time,json=clientStartTime,proto3" json:"client_start_time,omitempty"`
 	// From an administrative client, which uses the connections that a node reserves for operators.
-	IsOperator    bool `protobuf:"varint,7,opt,name=is_operator,json=isOperator,proto3" json:"is_operator,omitempty"`
+	IsOperator bool `protobuf:"varint,7,opt,name=is_operator,json=isOperator,proto3" json:"is_operator,omitempty"`
+	// From a client: the connection carries only small writes that are not sequential. The node may leave
+	// its input unread until its next cycle, and may refuse it.
+	IsWriter      bool `protobuf:"varint,100,opt,name=is_writer,json=isWriter,proto3" json:"is_writer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -354,6 +357,13 @@ func (x *Handshake) GetIsOperator() bool {
 	return false
 }
 
+func (x *Handshake) GetIsWriter() bool {
+	if x != nil {
+		return x.IsWriter
+	}
+	return false
+}
+
 var File_internal_protocol_pb_handshake_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_handshake_proto_rawDesc = "" +
@@ -374,7 +384,7 @@ const file_internal_protocol_pb_handshake_proto_rawDesc = "" +
 	"\x0efeature_levels\x183 \x01(\v2\x1f.telwick.internal.FeatureLevelsR\rfeatureLevels\x12'\n" +
 	"\x0ftimeline_number\x187 \x01(\x04R\x0etimelineNumber\x12\x1f\n" +
 	"\vtimeline_id\x188 \x01(\x06R\n" +
-	"timelineId\"\xbe\x02\n" +
+	"timelineId\"\xdb\x02\n" +
 	"\tHandshake\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x126\n" +
 	"\bidentity\x18\x02 \x01(\v2\x1a.telwick.internal.IdentityR\bidentity\x123\n" +
@@ -383,7 +393,8 @@ const file_internal_protocol_pb_handshake_proto_rawDesc = "" +
 	"\x05error\x18\x05 \x01(\v2\x17.telwick.internal.ErrorR\x05error\x12*\n" +
 	"\x11client_start_time\x18\x06 \x01(\x03R\x0fclientStartTime\x12\x1f\n" +
 	"\vis_operator\x18\a \x01(\bR\n" +
-	"isOperatorJ\x04\b\x0f\x10\x10*i\n" +
+	"isOperator\x12\x1b\n" +
+	"\tis_writer\x18d \x01(\bR\bisWriterJ\x04\b\x0f\x10\x10*i\n" +
 	"\aChannel\x12\x10\n" +
 	"\fCHANNEL_CALL\x10\x00\x12\x10\n" +
 	"\fCHANNEL_PAGE\x10\x01\x12\x10\n" +

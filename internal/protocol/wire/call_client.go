@@ -36,15 +36,17 @@ type pendingCall struct {
 
 // clientConn is the client's end of a CALL connection. It takes requests while it dials.
 type clientConn struct {
-	pool     *Pool
-	key      poolKey
-	cancel   context.CancelCauseFunc
-	hasInput atomic.Bool
+	pool                  *Pool
+	key                   poolKey
+	cancel                context.CancelCauseFunc
+	hasInput, isConnected atomic.Bool
 	// lastInputDelay is the time from startTime to the last input, or 0 before the first.
 	lastInputDelay atomic.Int64
 	startTime      time.Time
-	// lastUse is guarded by the pool's mutex.
-	lastUse uint64
+	// The next fields are guarded by the pool's mutex. deferrableCount counts the writes that lacked a writer connection.
+	lastUse         uint64
+	deferrableCount int
+	writerDialTime  time.Time
 
 	mu          sync.Mutex
 	sender      *Sender // nil until the handshake is complete
@@ -74,6 +76,7 @@ func (c *clientConn) run(ctx context.Context) {
 		c.sender, c.isWatching = sender, true
 		c.watchdog = time.AfterFunc(pingInterval, c.checkLiveness)
 		c.mu.Unlock()
+		c.isConnected.Store(true)
 		sender.Flush()
 		err = conn.ReadFrames(c)
 		if !stop() {

@@ -58,7 +58,12 @@ func (s *Server) serveCalls(ctx context.Context, conn *Conn) {
 	c := &serverConn{server: s, ctx: ctx, conn: conn, cancels: map[uint64]context.CancelFunc{}}
 	c.sender = NewSender(conn, c.takeOutput)
 	_ = conn.SetReadDeadline(time.Now().Add(serverIdleTimeout))
-	err := conn.ReadFrames(c)
+	var err error
+	if conn.isWriter {
+		err = s.readWriterFrames(conn, c)
+	} else {
+		err = conn.ReadFrames(c)
+	}
 	c.releaseFrame()
 	c.mu.Lock()
 	c.countOutputLocked()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -50,7 +51,10 @@ func (d *Dialer) isOrdinaryClient() bool {
 // setPriority fills in the fields of request that acquireSlot reads.
 func (d *Dialer) setPriority(request *pb.Handshake) {
 	request.ClientStartTime, request.IsOperator = d.getStartTime(), d.Priority == PriorityOperator
-	if d.Priority == PriorityGateway {
+	switch {
+	case request.IsWriter: // Every other connection may displace it.
+		request.ClientStartTime, request.IsOperator = math.MaxInt64, false
+	case d.Priority == PriorityGateway:
 		request.ClientStartTime = 1
 	}
 }
@@ -68,12 +72,15 @@ func (s *Server) acquireSlot(conn *Conn, request *pb.Handshake) error {
 	case request.ClientStartTime == 0:
 		priority = -now
 	}
+	if request.IsWriter && limiter.CountSlots() >= limiter.GetLimit()/2 {
+		return pb.NewOverloadError(0, "the node takes no writer connection beyond half of its limit of %d", limiter.GetLimit())
+	}
 	slot := limiter.TryAcquire(conn, priority)
 	if slot == nil {
 		return pb.NewOverloadError(s.redials.reserveDelay(redialSpacing), "the node has reached its limit of %d %s connections", limiter.GetLimit(), className)
 	}
 	conn.socket.replaceSlot(slot)
-	conn.budget, conn.buffers = budget, &budget.buffers
+	conn.budget, conn.buffers, conn.isWriter = budget, &budget.buffers, request.IsWriter
 	return nil
 }
 

@@ -109,7 +109,7 @@ func (d *Dialer) startConn(stream net.Conn, target Target, channel pb.Channel) (
 	}
 	conn := newConn(s, secure)
 	conn.buffers = &d.buffers
-	request := &pb.Handshake{Version: protocolVersion, Identity: getIdentity(d.Identity), Channel: channel, ExpectedNodeId: target.NodeID}
+	request := &pb.Handshake{Version: protocolVersion, Identity: getIdentity(d.Identity), Channel: channel, ExpectedNodeId: target.NodeID, IsWriter: target.isWriter}
 	d.setPriority(request)
 	// A listener that rejects the certificate may reset the connection before this write. Its
 	// alert explains more than the write error does, so read in any case.

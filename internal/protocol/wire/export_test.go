@@ -20,3 +20,28 @@ func ExchangeHandshakes(stream net.Conn, request *pb.Handshake) (*pb.Handshake, 
 	}
 	return conn.readHandshake()
 }
+
+// CountPolledWriters returns the number of connections that ReadWriters reads.
+func (s *Server) CountPolledWriters() int {
+	s.writers.readMu.Lock()
+	defer s.writers.readMu.Unlock()
+	return len(s.writers.readers)
+}
+
+// CountWriterConns returns the number of writer connections that are up.
+func (p *Pool) CountWriterConns() (count int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, conn := range p.writerConns {
+		if conn.isConnected.Load() {
+			count++
+		}
+	}
+	return count
+}
+
+// EncodeWriteFrame returns the frame of a call of MethodWrite.
+func EncodeWriteFrame(request *pb.WriteRequest) []byte {
+	frame, _ := appendCallFrame(nil, MethodWrite.id, 1, request)
+	return frame
+}

@@ -100,4 +100,6 @@ type Target struct {
 	NodeID uint64
 	// ProxyAddress, unless empty, is the node through which to reach NodeID; see Proxy.
 	ProxyAddress string
+	// isWriter asks for a writer connection.
+	isWriter bool
 }

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// maxPoolConnections admits one connection to each node of the largest supported cluster.
+	// maxPoolConnections admits one connection to each node of the largest supported cluster. As many writer connections may be added.
 	maxPoolConnections = 1024
 	poolIdleTimeout    = time.Minute
 )
@@ -26,9 +26,9 @@ var errPoolClosed = notSentError{pb.Errorf(pb.Code_CODE_UNAVAILABLE, "the connec
 // maxIdleBatchSize bounds the large request buffers that a Pool keeps between uses.
 const maxIdleBatchSize = 4 << 20
 
-// Pool keeps one CALL connection for each target, and one for its large requests.
-// It dials on demand, and drops a connection that
-// is idle, that stays silent while calls wait, or that is the least recently used of too many.
+// Pool keeps one CALL connection for each target, one for its large requests, and a writer connection.
+// It dials on demand, and drops a connection that is idle,
+// that stays silent while calls wait, or that is the least recently used of too many.
 type Pool struct {
 	dialer     *Dialer
 	ctx        context.Context
@@ -37,9 +37,9 @@ type Pool struct {
 	// largeBatches spares a bulk load an allocation for each request.
 	largeBatches *bufferpool.Pool
 
-	mu       sync.Mutex
-	conns    map[poolKey]*clientConn
-	useCount uint64
+	mu                 sync.Mutex
+	conns, writerConns map[poolKey]*clientConn
+	useCount           uint64
 }
 
 // poolKey includes the local identity, because the server learns it only in the handshake and it
@@ -53,7 +53,7 @@ type poolKey struct {
 
 // NewPool returns an empty pool.
 func NewPool(dialer *Dialer) *Pool {
-	p := &Pool{dialer: dialer, conns: map[poolKey]*clientConn{}, largeBatches: bufferpool.New(maxIdleBatchSize)}
+	p := &Pool{dialer: dialer, conns: map[poolKey]*clientConn{}, writerConns: map[poolKey]*clientConn{}, largeBatches: bufferpool.New(maxIdleBatchSize)}
 	p.ctx, p.cancel = context.WithCancelCause(context.Background())
 	return p
 }
@@ -88,6 +88,15 @@ func (p *Pool) start(target Target, methodID uint8, request proto.Message, isLar
 	finish func([]byte, error)) (conn *clientConn, callID uint64, err error) {
 	identity := getIdentity(p.dialer.Identity)
 	key := poolKey{target, identity.GetClusterId(), identity.GetNodeId(), isLarge}
+	if isDeferrable(request) {
+		conn = p.findWriterConn(key)
+	}
+	if conn != nil {
+		callID, err = conn.start(methodID, request, timeout, finish)
+		if !errors.Is(err, errRetired) {
+			return conn, callID, err
+		}
+	}
 	// A new connection dials only after it has the request, so the second attempt cannot find its
 	// own connection retired, and a refusal reaches the caller.
 	for range 2 {
@@ -120,18 +129,22 @@ func (p *Pool) getConn(key poolKey) (conn *clientConn, dial func(), err error) {
 		if len(p.conns) >= maxPoolConnections && !p.evictLocked() {
 			return nil, nil, notSentError{pb.NewOverloadError(overloadDelay, "every connection of the pool has calls in progress")}
 		}
-		ctx, cancel := context.WithCancelCause(p.ctx)
-		created := &clientConn{pool: p, key: key, cancel: cancel, startTime: time.Now(), calls: map[uint64]pendingCall{}}
-		p.conns[key], conn = created, created
-		p.goroutines.Add(1)
-		dial = func() {
-			defer p.goroutines.Done()
-			created.run(ctx)
-		}
+		conn, dial = p.addConnLocked(key)
 	}
 	p.useCount++
 	conn.lastUse = p.useCount
 	return conn, dial, nil
+}
+
+func (p *Pool) addConnLocked(key poolKey) (conn *clientConn, dial func()) {
+	ctx, cancel := context.WithCancelCause(p.ctx)
+	conn = &clientConn{pool: p, key: key, cancel: cancel, startTime: time.Now(), calls: map[uint64]pendingCall{}}
+	p.selectConns(key)[key] = conn
+	p.goroutines.Add(1)
+	return conn, func() {
+		defer p.goroutines.Done()
+		conn.run(ctx)
+	}
 }
 
 func (p *Pool) evictLocked() bool {
@@ -148,7 +161,14 @@ func (p *Pool) evictLocked() bool {
 func (p *Pool) remove(conn *clientConn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.conns[conn.key] == conn {
-		delete(p.conns, conn.key)
+	if conns := p.selectConns(conn.key); conns[conn.key] == conn {
+		delete(conns, conn.key)
 	}
+}
+
+func (p *Pool) selectConns(key poolKey) map[poolKey]*clientConn {
+	if key.target.isWriter {
+		return p.writerConns
+	}
+	return p.conns
 }

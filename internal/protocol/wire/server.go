@@ -46,6 +46,7 @@ type Server struct {
 	grpc         *grpcListener
 	methods      [256]atomic.Pointer[methodHandler]
 	replies      replyBatcher
+	writers      writerSet
 	certificates CertificateMonitor
 
 	clientBudget, reservedBudget callBudget
@@ -140,6 +141,7 @@ func (s *Server) Close() {
 	s.cancel()
 	s.mu.Unlock()
 	s.goroutines.Wait()
+	s.writers.close()
 }
 
 // startStream waits until there is a slot for one more handshake.

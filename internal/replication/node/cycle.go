@@ -58,10 +58,10 @@ func (h *heldWrites) setOpen(isOpen bool) {
 	h.isOpen = isOpen
 }
 
-func (h *heldWrites) isEmpty() bool {
+func (h *heldWrites) getCount() int {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return len(h.writes) == 0
+	return len(h.writes)
 }
 
 // take exchanges the writes for the empty spare. If it returns any, or if isContinued, the loop must schedule another cycle.
@@ -82,6 +82,10 @@ type cycle struct {
 	// hasAwaitedAppend is true if this round will sync for a peer.
 	hasAwaitedAppend bool
 	spare            []*clientWrite
+	// readTime is when the writer connections were last read or deferred, or the zero time unless they are deferred.
+	readTime time.Time
+	// The writer connections are not deferred before resumeTime.
+	resumeTime time.Time
 }
 
 func (c *cycle) getSkewTolerance() time.Duration { return c.period / skewDivisor }
@@ -117,7 +121,8 @@ func (c *cycle) findIdleTime(earliest time.Time, duration time.Duration) time.Ti
 // runCycle gives the groups the held writes if their cycle has started. It returns the next start, or the zero time.
 func (l *loop) runCycle() (startTime time.Time) {
 	c, now := &l.cycle, time.Now()
-	if c.startTime.IsZero() && !l.heldWrites.isEmpty() {
+	defer l.updateWriterDeferral(now)
+	if c.startTime.IsZero() && l.heldWrites.getCount() > 0 {
 		c.schedule(now, l.config.Hooks.Now(), 0)
 	}
 	isDue := c.isDue(now)
@@ -127,6 +132,7 @@ func (l *loop) runCycle() (startTime time.Time) {
 	}
 	c.startTime, c.emptyCount = time.Time{}, c.emptyCount+1
 	isContinued := c.period > 0 && c.emptyCount < maxEmptyCycles
+	now = l.readWriters(now)
 	writes := l.heldWrites.take(c.spare, isContinued)
 	if len(writes) > 0 {
 		c.emptyCount = 0
@@ -147,6 +153,7 @@ func (l *loop) runCycle() (startTime time.Time) {
 // failHeldWrites answers the held writes of a node that stops.
 func (l *loop) failHeldWrites() {
 	l.heldWrites.setOpen(false)
+	l.server.DeferWriters(false)
 	for _, w := range l.heldWrites.take(nil, false) {
 		w.finish(nil, errStopped)
 	}

@@ -1,0 +1,50 @@
+package wire
+
+import (
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/telwick/telwick/internal/protocol/pb"
+)
+
+// A pool sends the writes that a leader would hold for its cycle on a writer connection (see writer_set.go). No call waits
+// for that connection: until it is up, and if the node refuses it, the writes use the ordinary one.
+
+const (
+	// A leader does not hold a request of much more than maxDeferredSize.
+	maxDeferredSize = 16 << 10
+	// A client with fewer than minDeferredCount such writes is spared the handshake.
+	minDeferredCount     = 8
+	writerRedialInterval = time.Minute
+)
+
+func isDeferrable(request proto.Message) bool {
+	write, _ := request.(*pb.WriteRequest)
+	return len(write.GetMutations()) > 0 && !write.IsSequential && !write.IsBulk && proto.Size(write) <= maxDeferredSize
+}
+
+// findWriterConn returns the writer connection beside the one for key, or nil if that is not up. It dials one when that is due.
+func (p *Pool) findWriterConn(key poolKey) *clientConn {
+	if key.localNodeID != 0 || key.target.ProxyAddress != "" {
+		return nil
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	ordinary := p.conns[key]
+	key.target.isWriter = true
+	switch conn := p.writerConns[key]; {
+	case conn != nil && conn.isConnected.Load():
+		return conn
+	case conn != nil || ordinary == nil || !ordinary.isConnected.Load():
+		return nil
+	}
+	ordinary.deferrableCount++
+	if ordinary.deferrableCount >= minDeferredCount && time.Since(ordinary.writerDialTime) >= writerRedialInterval &&
+		len(p.writerConns) < maxPoolConnections && p.ctx.Err() == nil {
+		ordinary.deferrableCount, ordinary.writerDialTime = 0, time.Now()
+		_, dial := p.addConnLocked(key)
+		go dial()
+	}
+	return nil
+}
