@@ -148,11 +148,3 @@ func (w *directWriter) tryWrite(f *logFile, data []byte, offset int64) (isDone b
 	}
 	return isDone, err
 }
-
-// WriteAt does not wake the runtime's monitor thread for a file of the category WriteAfterSync.
-func (f *logFile) WriteAt(data []byte, offset int64) (int, error) {
-	if f.category == WriteAfterSync && blockingio.WriteCached(f.Fd(), data, offset) == len(data) {
-		return len(data), nil
-	}
-	return f.file.WriteAt(data, offset)
-}

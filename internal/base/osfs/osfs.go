@@ -12,7 +12,7 @@ const (
 	// LogWrite is the category of a file whose durable writes of whole blocks may bypass the page cache. Such a write
 	// syncs only its own range.
 	LogWrite vfs.DiskWriteCategory = "log"
-	// WriteAfterSync is the category of a small file that is overwritten only just after a sync, which shows that the
-	// disk responds. The write then keeps its processor.
-	WriteAfterSync vfs.DiskWriteCategory = "after-sync"
+	// MappedWrite is the category of a small file that is overwritten often and never synced. A write is a copy to memory.
+	// After each writeback one write faults, and holds its processor meanwhile, so writes should follow a sign that the disk responds.
+	MappedWrite vfs.DiskWriteCategory = "mapped"
 )

@@ -42,7 +42,7 @@ type writtenBounds struct {
 }
 
 func (d directory) openWrittenFile() *writtenFile {
-	file, err := d.fs.OpenReadWrite(d.fs.PathJoin(d.path, writtenFileName), osfs.WriteAfterSync)
+	file, err := d.fs.OpenReadWrite(d.fs.PathJoin(d.path, writtenFileName), osfs.MappedWrite)
 	if err != nil {
 		return &writtenFile{}
 	}
