@@ -154,7 +154,7 @@ func (g *Group) finishDescriptorChange() {
 	g.effects.NeedsAdvance = true
 	g.move.reset(g.environment.Tick, g.commitIndex)
 	g.FlushStandby()
-	g.sendCommitUpdates(FlushAfterRound)
+	g.sendCommitUpdates()
 	if leader := g.descriptor.FindMember(g.leaderID); leader.GetRole() == pb.Role_ROLE_LEARNER && !g.IsLeader() {
 		g.forgetLeader()
 	}

@@ -1,7 +1,5 @@
 package group
 
-import "slices"
-
 // Hedge identifies the entries and the read barrier that only the active followers have been sent. Either may be 0.
 type Hedge struct{ Index, ReadRequestID uint64 }
 
@@ -10,8 +8,7 @@ func (g *Group) IsHedgeSynced(hedge Hedge) bool { return g.syncedIndex >= hedge.
 
 // IsHedgePending reports whether a standby could still complete what hedge identifies.
 func (g *Group) IsHedgePending(hedge Hedge) bool {
-	return (g.commitIndex < hedge.Index || g.isReadAwaited(hedge)) &&
-		slices.ContainsFunc(g.remotes.replicas, func(remote *remoteReplica) bool { return remote.isStandby })
+	return (g.commitIndex < hedge.Index || g.isReadAwaited(hedge)) && g.remotes.hasStandby()
 }
 
 func (g *Group) isReadAwaited(hedge Hedge) bool {
@@ -27,6 +24,15 @@ func (g *Group) ListAwaitedFollowers(hedge Hedge) (nodeIDs []uint64) {
 		}
 	}
 	return nodeIDs
+}
+
+// ListActiveFollowers yields the nodes of the followers that the leader relies on.
+func (g *Group) ListActiveFollowers(yield func(nodeID uint64) bool) {
+	for _, remote := range g.remotes.replicas {
+		if !remote.isStandby && remote.isCurrent(g.commitIndex) && !yield(remote.nodeID) {
+			return
+		}
+	}
 }
 
 // RunHedge sends the standbys their messages. A follower that lacks the entries of hedge is not relied on until its next acknowledgement.

@@ -32,7 +32,7 @@ func (g *Group) hasPendingWork() bool {
 		return g.isLeaderSuspected()
 	}
 	return g.heartbeat.hasActivity || g.heartbeat.isRequested || g.environment.MustTransferLeadership || g.mayHaveLostDescriptor() ||
-		slices.ContainsFunc(g.remotes.replicas, func(remote *remoteReplica) bool { return remote.pendingCommitUpdate != nil })
+		slices.ContainsFunc(g.remotes.replicas, func(remote *remoteReplica) bool { return remote.commitUpdate.message != nil })
 }
 
 // getIdleHeartbeatTick returns the first tick after tick at which an idle leader sends a heartbeat.

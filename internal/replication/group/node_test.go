@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -48,7 +47,6 @@ type testNode struct {
 	isPaused     map[stage]bool
 	isCrashed    bool
 	startsFenced bool
-	lateNodeIDs  []uint64
 	// suspicionTicks holds the tick since which each suspected node has been silent.
 	suspicionTicks map[uint64]uint64
 }
@@ -78,7 +76,7 @@ func newTestNode(c *testCluster, nodeID uint64, logCacheSize int64) *testNode {
 		FeatureLevel: feature.Newest,
 		NodeID:       nodeID, MaxUncommittedSize: 32 << 20, MaxApplyLagSize: 4 << 20, Peers: n, Directory: n,
 		Random: rand.New(rand.NewPCG(nodeID, 0)), Time: scriptTime,
-		Lineage: newLineage(nodeID), IsLate: func(nodeID uint64) bool { return slices.Contains(n.lateNodeIDs, nodeID) },
+		Lineage: newLineage(nodeID),
 	}
 	var err error
 	n.log, err = raftlog.Open(raftlog.Options{FS: vfs.NewMem(), Directory: "log", CacheSize: logCacheSize})

@@ -18,10 +18,7 @@ type remoteReplica struct {
 	sentIndex, sentCommitIndex uint64
 	// firstSentIndex is the first entry of Raft's last append with entries, or 0 after a sign of a lost message.
 	firstSentIndex uint64
-	// pendingCommitUpdate only advances the replica's commit index, so the next append can replace it.
-	pendingCommitUpdate *raftpb.Message
-	// isCommitUpdateDue is true if pendingCommitUpdate waits only for the leader's sync.
-	isCommitUpdateDue bool
+	commitUpdate   commitUpdate
 	// awaitedIndex, unless 0, is the last entry for whose acknowledgement the replica waits.
 	awaitedIndex uint64
 	// matchIndex is the index in the last acknowledgement from the replica.
@@ -59,7 +56,7 @@ func (r *remoteReplica) isCurrent(commitIndex uint64) bool {
 
 func (r *remoteReplica) recordAppend(message *raftpb.Message) {
 	r.sentIndex = message.GetIndex() + uint64(len(message.Entries))
-	r.sentCommitIndex, r.pendingCommitUpdate = message.GetCommit(), nil
+	r.sentCommitIndex = message.GetCommit()
 }
 
 // omitRepeatedEntries removes from a repeated append the entries that were sent already. Raft repeats an
@@ -113,6 +110,10 @@ func (s *remoteReplicaSet) find(replicaID uint64) *remoteReplica {
 	return nil
 }
 
+func (s *remoteReplicaSet) hasStandby() bool {
+	return slices.ContainsFunc(s.replicas, func(remote *remoteReplica) bool { return remote.isStandby })
+}
+
 func (s *remoteReplicaSet) findOrAdd(replicaID, nodeID uint64) *remoteReplica {
 	remote := s.find(replicaID)
 	if remote == nil {
@@ -132,7 +133,7 @@ func (s *remoteReplicaSet) addMembers(descriptor *pb.Descriptor) {
 func (s *remoteReplicaSet) resetReplication() {
 	s.deferredAppendResponse = nil
 	for _, remote := range s.replicas {
-		remote.pendingCommitUpdate, remote.lagTicks = nil, 0
+		remote.commitUpdate, remote.lagTicks = commitUpdate{}, 0
 		remote.matchIndex, remote.sentIndex, remote.firstSentIndex = 0, 0, 0
 		remote.isReplicating, remote.isStandby, remote.held = false, false, standbyQueue{}
 	}

@@ -239,7 +239,7 @@ func (n *testNode) runCommand(t *testing.T, command *datadriven.TestData) {
 	case "drop":
 		n.pending[stageReceive] = nil
 	case "standby":
-		n.environment.AllowsStandby, n.lateNodeIDs = !command.HasArg("off"), nil
+		n.environment.AllowsStandby, n.environment.LateNodeIDs = !command.HasArg("off"), nil
 	case "fence":
 		n.startsFenced = true
 	case "crash":
@@ -264,7 +264,7 @@ func (n *testNode) sendRequest(t *testing.T, r *testReplica, command *datadriven
 	case "hedge":
 		for _, hedge := range r.hedges {
 			if r.IsHedgePending(hedge) {
-				n.lateNodeIDs = append(n.lateNodeIDs, r.ListAwaitedFollowers(hedge)...)
+				n.environment.LateNodeIDs = append(n.environment.LateNodeIDs, r.ListAwaitedFollowers(hedge)...)
 				n.trace("replies", r.PartitionID(), "late: %v", r.ListAwaitedFollowers(hedge))
 				r.RunHedge(hedge)
 			}

@@ -21,27 +21,33 @@ func (g *Group) sendRaftMessage(message *raftpb.Message) {
 		g.scheduleAppend(recipient, message)
 	case message.GetType() == raftpb.MsgAppResp && !message.GetReject():
 		g.sendAcknowledgement(recipient, message)
+	case isReadHeartbeat(message) && g.canDelayCommitUpdate(recipient):
+		g.addRaftMessage(recipient, message, FlushAfterRound)
 	default:
 		g.sendCommitUpdate(recipient, FlushLazily)
 		g.addRaftMessage(recipient, message, FlushAfterRound)
 	}
 }
 
-// scheduleAppend delays the empty appends, for which no write waits. After each commit, Raft sends one
-// that carries the commit index. It is kept until the next append replaces it, another message needs
-// it, or the tick. After each heartbeat, Raft sends one that only finds out whether others were lost.
+// scheduleAppend delays the empty appends, for which no write waits: a commitUpdate, or the one that follows
+// each heartbeat and only finds out whether others were lost.
 func (g *Group) scheduleAppend(recipient *remoteReplica, message *raftpb.Message) {
 	recipient.omitRepeatedEntries(message)
 	isEmpty := len(message.Entries) == 0
 	isCommitUpdate := isEmpty && message.GetCommit() > recipient.sentCommitIndex
 	isRepetition := isEmpty && message.GetIndex() == recipient.sentIndex
 	recipient.recordAppend(message)
-	switch {
-	case isCommitUpdate:
-		recipient.pendingCommitUpdate = message
-	case isRepetition && !g.isTransferringLeadership():
+	if isCommitUpdate {
+		recipient.commitUpdate.replace(message, g.environment.Tick)
+		return
+	}
+	if isRepetition && recipient.matchIndex >= message.GetIndex() && g.canDelayCommitUpdate(recipient) {
+		return
+	}
+	g.limitCommitIndex(recipient, message)
+	if isRepetition && !g.isTransferringLeadership() {
 		g.sendLazyAppend(recipient, message, FlushLazily)
-	default:
+	} else {
 		g.addRaftMessage(recipient, message, FlushAfterRound)
 	}
 }
@@ -53,6 +59,10 @@ func (g *Group) sendLazyAppend(recipient *remoteReplica, message *raftpb.Message
 }
 
 func (g *Group) sendAcknowledgement(leader *remoteReplica, message *raftpb.Message) {
+	// The answer to a commitUpdate can be for an earlier entry.
+	if deferred := g.remotes.deferredAppendResponse; deferred.GetIndex() > message.GetIndex() && deferred.GetTerm() == message.GetTerm() {
+		message = deferred
+	}
 	// To Raft a deferred response is a slow network. Apply needs none, so the lag always ends.
 	if g.mustDeferAcknowledgement() {
 		g.remotes.deferredAppendResponse = message
@@ -76,33 +86,6 @@ func (g *Group) isApplyLagging() bool {
 func (g *Group) releaseAppendResponse() {
 	if message := g.remotes.deferredAppendResponse; message != nil {
 		g.sendRaftMessage(message)
-	}
-}
-
-func (g *Group) sendCommitUpdates(flush FlushPolicy) {
-	if !g.IsLeader() {
-		return
-	}
-	for _, recipient := range g.remotes.replicas {
-		g.sendCommitUpdate(recipient, flush)
-	}
-}
-
-func (g *Group) sendCommitUpdate(recipient *remoteReplica, flush FlushPolicy) {
-	if message := recipient.pendingCommitUpdate; message != nil && message.GetCommit() <= g.syncedIndex {
-		recipient.pendingCommitUpdate = nil
-		g.sendLazyAppend(recipient, message, flush)
-	}
-	recipient.isCommitUpdateDue = recipient.pendingCommitUpdate != nil
-}
-
-// advanceSyncedIndex sends the commit updates that have waited for the leader's own sync.
-func (g *Group) advanceSyncedIndex(index uint64) {
-	g.syncedIndex = index
-	for _, recipient := range g.remotes.replicas {
-		if recipient.isCommitUpdateDue {
-			g.sendCommitUpdate(recipient, FlushAfterRound)
-		}
 	}
 }
 

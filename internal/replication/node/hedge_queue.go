@@ -18,13 +18,14 @@ type hedgeQueue struct {
 	// unsynced waits for the leader's sync, and then moves to writes.
 	unsynced, writes, reads []pendingHedge
 	late                    writepolicy.LateFollowers
+	degradedIDs             []uint64
 }
 
 type pendingHedge struct {
 	replica *replica
 	hedge   group.Hedge
-	// time is when the hedge is due, or in hedgeQueue.unsynced when it was added.
-	time time.Time
+	// dueTime is not set in hedgeQueue.unsynced.
+	startTime, dueTime time.Time
 }
 
 func (p *pendingHedge) isPending() bool {
@@ -37,10 +38,10 @@ func (q *hedgeQueue) setTarget(target time.Duration) {
 
 func (q *hedgeQueue) add(r *replica, hedge group.Hedge, now time.Time) {
 	if hedge.Index != 0 {
-		q.unsynced = append(q.unsynced, pendingHedge{r, group.Hedge{Index: hedge.Index}, now})
+		q.unsynced = append(q.unsynced, pendingHedge{r, group.Hedge{Index: hedge.Index}, now, time.Time{}})
 	}
 	if hedge.ReadRequestID != 0 {
-		q.reads = append(q.reads, pendingHedge{r, group.Hedge{ReadRequestID: hedge.ReadRequestID}, now.Add(2 * q.margin)})
+		q.reads = append(q.reads, pendingHedge{r, group.Hedge{ReadRequestID: hedge.ReadRequestID}, now, now.Add(2 * q.margin)})
 	}
 }
 
@@ -48,27 +49,48 @@ func (q *hedgeQueue) add(r *replica, hedge group.Hedge, now time.Time) {
 func (q *hedgeQueue) startTimers(now time.Time) {
 	count := 0
 	for _, pending := range q.unsynced {
-		if pending.isPending() {
-			if !pending.replica.group.IsHedgeSynced(pending.hedge) {
-				break
-			}
-			pending.time = now.Add(q.margin + min(now.Sub(pending.time), 2*q.margin))
+		isPending := pending.isPending()
+		if isPending && !pending.replica.group.IsHedgeSynced(pending.hedge) {
+			break
+		}
+		if isPending {
+			pending.dueTime = now.Add(q.margin + min(now.Sub(pending.startTime), 2*q.margin))
 			q.writes = append(q.writes, pending)
+		} else {
+			q.observeAnswers(&pending, now)
 		}
 		count++
 	}
 	q.unsynced = slices.Delete(q.unsynced, 0, count)
 }
 
-func (l *loop) isLateFollower(nodeID uint64) bool {
-	return l.hedges.late.Contains(l.environment.RoundTime, nodeID) || l.health.IsDegraded(nodeID)
+// observeAnswers takes a hedge that is no longer pending.
+func (q *hedgeQueue) observeAnswers(finished *pendingHedge, now time.Time) {
+	if q.late.IsEmpty() || finished.hedge == (group.Hedge{}) {
+		return
+	}
+	for nodeID := range finished.replica.group.ListActiveFollowers {
+		q.late.ObserveAnswer(finished.startTime, now, nodeID, finished.hedge.Index != 0)
+	}
+}
+
+// updateDegradedNodes runs in each tick.
+func (l *loop) updateDegradedNodes() {
+	l.hedges.degradedIDs = l.hedges.degradedIDs[:0]
+	for nodeID := range l.peers.Neighbors {
+		if l.health.IsDegraded(nodeID) {
+			l.hedges.degradedIDs = append(l.hedges.degradedIDs, nodeID)
+		}
+	}
 }
 
 // runHedges replaces the followers that are late. It returns when the next will be, or the zero time.
 func (l *loop) runHedges() (dueTime time.Time) {
 	now := time.Now()
 	l.hedges.startTimers(now)
-	return getEarlierTime(l.runDueHedges(&l.hedges.writes, now), l.runDueHedges(&l.hedges.reads, now))
+	dueTime = getEarlierTime(l.runDueHedges(&l.hedges.writes, now), l.runDueHedges(&l.hedges.reads, now))
+	l.environment.LateNodeIDs = l.hedges.late.AppendDemoted(append(l.environment.LateNodeIDs[:0], l.hedges.degradedIDs...), now)
+	return dueTime
 }
 
 func (l *loop) runDueHedges(queue *[]pendingHedge, now time.Time) (dueTime time.Time) {
@@ -76,14 +98,15 @@ func (l *loop) runDueHedges(queue *[]pendingHedge, now time.Time) (dueTime time.
 	for ; count < len(*queue); count++ {
 		pending := &(*queue)[count]
 		if !pending.isPending() {
+			l.hedges.observeAnswers(pending, now)
 			continue
 		}
-		if now.Before(pending.time) {
-			dueTime = pending.time
+		if now.Before(pending.dueTime) {
+			dueTime = pending.dueTime
 			break
 		}
 		for _, nodeID := range pending.replica.group.ListAwaitedFollowers(pending.hedge) {
-			l.replaceFollower(nodeID, now)
+			l.replaceFollower(nodeID, now, pending.hedge.Index != 0)
 		}
 		l.runHedge(pending)
 	}
@@ -92,9 +115,9 @@ func (l *loop) runDueHedges(queue *[]pendingHedge, now time.Time) (dueTime time.
 }
 
 // replaceFollower demotes the node, and hedges everything that waits for it in any partition.
-func (l *loop) replaceFollower(nodeID uint64, now time.Time) {
+func (l *loop) replaceFollower(nodeID uint64, now time.Time, isWrite bool) {
 	q := &l.hedges
-	isAdded := q.late.Add(now, nodeID)
+	isAdded := q.late.Add(now, nodeID, isWrite)
 	if !isAdded {
 		return
 	}

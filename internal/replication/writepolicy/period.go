@@ -3,8 +3,8 @@ package writepolicy
 import "time"
 
 // periodShares are the periods of a cycle as shares of the target, longest first. They are few, so that nodes with similar
-// loads have the same period. None gives whole milliseconds, with which the kernel's tick would sample one phase of the cycle.
-var periodShares = [...]float64{0.49, 0.33, 0.22}
+// loads have the same period, and have small ratios, so that different ones share starts. None gives whole milliseconds, with which the kernel's tick would sample one phase of the cycle.
+var periodShares = [...]float64{0.492, 0.328, 0.246}
 
 const (
 	// A period and commitTimeFactor times the median commit time, which stand for the tail, must fit into cycleShare of the target.
