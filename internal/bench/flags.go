@@ -64,6 +64,8 @@ func (c *Config) addWriteFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&c.RandomValues, "random-values", false, "write incompressible values instead of photo metadata")
 	flags.Float64Var(&c.AgeShare, "age-share", 0, "mean number of overwrites of a key, in batches, before the first phase")
 	flags.Float64Var(&c.WriteRate, "write-rate", Automatic, "open-loop writes per second; -1 means 500 a node")
+	flags.Float64Var(&c.ListingRate, "listing-rate", 0, "open-loop listings per second, each of the 50 records of one tag")
+	flags.StringVar(&c.ListingInterface, "listing-interface", workload.InterfaceGo, "interface of the listings: go, grpc or http")
 	flags.Float64Var(&c.ReadRate, "read-rate", Automatic, "open-loop point reads per second; -1 means a tenth of --write-rate")
 	flags.IntVar(&c.WritingClientCount, "writing-clients", 1, "clients that share the writes and point reads, each with its own connections; every writer has at least one")
 	flags.IntVar(&c.ClosedLoopWriters, "closed-loop-writers", 0, "keep this many writes in flight instead of following --write-rate")

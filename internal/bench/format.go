@@ -101,6 +101,8 @@ func (r *Report) writeLatencyRows(table io.Writer) {
 		{"  bare probe", r.Probe, ""},
 		{"Point-read latency", r.Read, ""},
 		{"  without scans", r.ReadWithoutScans, ""},
+		{"Listing latency", r.Listing, ""},
+		{"  without scans", r.ListingWithoutScans, ""},
 	} {
 		if row.latency.Count > 0 {
 			fmt.Fprintf(table, "%s\t%s%s\n", row.name, row.latency, row.suffix)

@@ -65,6 +65,9 @@ func (r *run) loadKeys(ctx context.Context) (seconds float64, err error) {
 	if err == nil {
 		err = forEachWorker(ctx, r.workers.writers, (*workload.Remote).LoadDeletedRun)
 	}
+	if err == nil && r.ListingRate > 0 {
+		err = r.workers.writers[0].LoadListings(ctx)
+	}
 	seconds = time.Since(start).Seconds()
 	if err == nil && r.target.FinishLoad != nil {
 		err = r.target.FinishLoad(ctx)

@@ -86,6 +86,8 @@ type Report struct {
 	WorstNodeID                  uint64  `json:"worst_node_id"`
 	LargeWrite                   Latency `json:"large_write_latency"`
 	Read                         Latency `json:"read_latency"`
+	Listing                      Latency `json:"listing_latency"`
+	ListingWithoutScans          Latency `json:"listing_latency_without_scans"`
 	Page                         Latency `json:"page_latency"`
 	Lateness                     Latency `json:"writer_lateness"`
 	Probe                        Latency `json:"probe_latency"`
@@ -129,7 +131,7 @@ func (r *Report) fill(phases *measurements) {
 	bulkLoad, writeOnly, nightly := &phases.bulkLoad, &phases.writeOnly, &phases.nightly
 	r.fillThroughput(nightly)
 	r.fillLatency(nightly)
-	r.WriteWithoutScans = summarizeLatency(writeOnly.WriteLatency)
+	r.WriteWithoutScans, r.ListingWithoutScans = summarizeLatency(writeOnly.WriteLatency), summarizeLatency(writeOnly.ListingLatency)
 	r.fillResources(nightly)
 	if r.Parameters.JobCount == 0 {
 		r.WriteCost = computeWriteCost(nightly)
@@ -195,7 +197,7 @@ func (r *Report) fillLatency(m *measurement) {
 	r.Write, r.LargeWrite = summarizeLatency(m.WriteLatency), summarizeLatency(m.LargeWriteLatency)
 	r.Read, r.Lateness = summarizeLatency(m.ReadLatency), summarizeLatency(m.Lateness)
 	r.SlowWrites = summarizeSlowWrites(m)
-	r.Page = summarizeLatency(m.PageLatency)
+	r.Page, r.Listing = summarizeLatency(m.PageLatency), summarizeLatency(m.ListingLatency)
 	r.LongestWriteGap = convertToMilliseconds(m.LongestWriteGap)
 	r.WorstNodeID, r.WorstNodeWrite = findWorstNode(m)
 }

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
@@ -24,6 +25,7 @@ func TestBench(t *testing.T) {
 	t.Run("reused store", func(t *testing.T) { testReusedStore(t, binary) })
 	for _, name := range []string{"go", "grpc", "http"} {
 		t.Run("links with "+name, func(t *testing.T) { testLinks(t, binary, name) })
+		t.Run("listings with "+name, func(t *testing.T) { testListings(t, binary, name) })
 	}
 }
 
@@ -50,6 +52,15 @@ func testQuickProfile(t *testing.T, binary string) {
 	assert.Positive(t, report.Moves)
 	assert.Positive(t, report.Splits)
 	assert.Positive(t, report.Cuts.Pause.P50)
+}
+
+func testListings(t *testing.T, binary, listingInterface string) {
+	const keyCount, jobCount = 2000, 2
+	report := runNightly(t, binary, 0, fmt.Sprintf("--profile throughput --cores-per-node 0 --keys %d --write-rate 0 --jobs %d --single-pass --stagger 1s "+
+		"--write-only-duration 500ms --settle-timeout 0s --max-write-p99 0 --listing-rate 100 --listing-interface %s", keyCount, jobCount, listingInterface))
+	assert.Positive(t, report.Listing.Count)
+	assert.Positive(t, report.ListingWithoutScans.Count)
+	assert.EqualValues(t, jobCount*keyCount, report.RecordCount, "jobs do not count the records of listings")
 }
 
 func testSinglePass(t *testing.T, binary string) {

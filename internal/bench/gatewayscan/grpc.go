@@ -31,6 +31,7 @@ func newGRPCReader(address string, tlsConfig *tls.Config, compression string, di
 func (r grpcReader) readPage(ctx context.Context, request pageRequest, page *kvclient.Page) (continuation, error) {
 	response, err := telwickv1.NewKeyValueClient(r).Scan(ctx, &telwickv1.ScanRequest{
 		Token: request.interval.Start.Token(), End: request.interval.End.Token(), Limit: uint32(request.maxRecords), MaxBytes: uint32(request.maxSize),
+		Prefix: request.prefix,
 	})
 	if code := status.Code(err); code == codes.Unavailable || code == codes.ResourceExhausted {
 		return continuation{}, errors.Join(errRetryable, err)

@@ -51,6 +51,9 @@ func (r httpReader) readPage(ctx context.Context, request pageRequest, page *kvc
 			query.Set(name, strconv.Itoa(limit))
 		}
 	}
+	if len(request.prefix) > 0 {
+		query.Set("prefix", string(request.prefix))
+	}
 	pageURL := r.scanURL
 	pageURL.RawQuery = query.Encode()
 	httpRequest, err := http.NewRequestWithContext(ctx, http.MethodGet, pageURL.String(), nil)

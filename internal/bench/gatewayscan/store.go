@@ -32,6 +32,7 @@ const (
 type pageRequest struct {
 	interval            position.Interval
 	maxRecords, maxSize int
+	prefix              []byte
 }
 
 // continuation tells where a scan goes on. address may be empty.
@@ -138,7 +139,7 @@ func (s *store) ScanParallel(ctx context.Context, options kvclient.ParallelOptio
 	group.SetLimit(workerCount)
 	segmentCount := workerCount * segmentsPerWorker
 	for _, index := range rand.Perm(segmentCount) {
-		request := pageRequest{whole.Intersect(position.Segment(uint64(index), uint64(segmentCount))), options.PageRecords, options.PageBytes}
+		request := pageRequest{whole.Intersect(position.Segment(uint64(index), uint64(segmentCount))), options.PageRecords, options.PageBytes, nil}
 		group.Go(func() error {
 			return s.scanSegment(ctx, request, func(page *kvclient.Page) error {
 				return errors.Join(handle(ctx, page), limiter.WaitN(ctx, min(len(page.Records), maxPageRecords)))
@@ -146,6 +147,13 @@ func (s *store) ScanParallel(ctx context.Context, options kvclient.ParallelOptio
 		})
 	}
 	return group.Wait()
+}
+
+// ReadPage makes one attempt on a random node, as through a load balancer. It honours the prefix and the page limits of options.
+func (s *store) ReadPage(ctx context.Context, from position.Position, options kvclient.ScanOptions) (*kvclient.Page, error) {
+	page, request := &kvclient.Page{}, pageRequest{position.Interval{Start: from, End: position.End()}, options.PageRecords, options.PageBytes, options.Prefix}
+	_, err := s.readPage(ctx, s.readers[rand.N(len(s.readers))], request, page)
+	return page, err
 }
 
 // scanSegment starts on a random node, and on another after a failure.

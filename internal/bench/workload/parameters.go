@@ -30,6 +30,9 @@ type Parameters struct {
 
 	WriteRate float64 `json:"write_rate"`
 	ReadRate  float64 `json:"read_rate"`
+	// ListingRate is in listings per second, which use ListingInterface.
+	ListingRate      float64 `json:"listing_rate"`
+	ListingInterface string  `json:"listing_interface"`
 	// WritingClientCount is the number of clients, each with its own connections, that share the writes and point reads.
 	WritingClientCount int `json:"writing_clients"`
 	// ClosedLoopWriters, if not 0, replaces WriteRate with that many writes in flight.
@@ -102,7 +105,8 @@ func NewLayout(keyCount, writerCount int) Layout {
 func (l Layout) IsLeftover(key []byte) (isLeftover, isForeign bool) {
 	index, ok := photo.ParseKey(key)
 	if !ok {
-		return isInDeletedRun(key), !isInDeletedRun(key)
+		isOwn := isInDeletedRun(key) || isListedKey(key)
+		return isOwn, !isOwn
 	}
 	shard, offset := int(index)/l.shardSize, int(index)%l.shardSize
 	return shard >= l.shardCount || offset >= l.countLoadedKeys(shard), false

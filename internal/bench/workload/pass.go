@@ -34,8 +34,8 @@ func newPass(name string, parameters *Parameters, layout Layout, clock clock) *p
 	}
 }
 
-// addPage verifies the records of page. It is safe for concurrent use.
-func (p *pass) addPage(page *kvclient.Page) {
+// addPage verifies and counts the records of page, except those of listings. It is safe for concurrent use.
+func (p *pass) addPage(page *kvclient.Page) (recordCount int) {
 	window := checker.Window{Start: int64(page.RequestTime.Sub(p.clock.origin)), End: p.clock.read()}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -45,8 +45,12 @@ func (p *pass) addPage(page *kvclient.Page) {
 		p.checkOrder(page)
 	}
 	for index := range page.Records {
-		p.addRecord(&page.Records[index])
+		if record := &page.Records[index]; !isListedKey(record.Key) {
+			p.addRecord(record)
+			recordCount++
+		}
 	}
+	return recordCount
 }
 
 func (p *pass) checkOrder(page *kvclient.Page) {

@@ -82,6 +82,12 @@ func (r *Remote) LoadDeletedRun(ctx context.Context) error {
 	return err
 }
 
+// LoadListings makes a writer load the records that listings read.
+func (r *Remote) LoadListings(ctx context.Context) error {
+	_, err := call[bool](ctx, r, "LoadListings", true)
+	return err
+}
+
 // StartPhase starts the worker's writes or jobs.
 func (r *Remote) StartPhase(ctx context.Context) error {
 	_, err := call[bool](ctx, r, "StartPhase", false)

@@ -116,8 +116,8 @@ func (h *Histogram) getOrCreate() *hdrhistogram.Histogram {
 // for failed operations too.
 type Result struct {
 	// WriteLatency excludes the writes of large values.
-	WriteLatency, LargeWriteLatency, ReadLatency Histogram
-	WriteLatencyByLeader                         map[uint64]Histogram
+	WriteLatency, LargeWriteLatency, ReadLatency, ListingLatency Histogram
+	WriteLatencyByLeader                                         map[uint64]Histogram
 	// Lateness is the delay from the scheduled time of a write to its call.
 	Lateness Histogram
 	// LongestWriteGap is the longest time in which one writer had no write acknowledged.
@@ -143,6 +143,7 @@ func (r *Result) Merge(other *Result) {
 	r.WriteLatency.Merge(other.WriteLatency)
 	r.LargeWriteLatency.Merge(other.LargeWriteLatency)
 	r.ReadLatency.Merge(other.ReadLatency)
+	r.ListingLatency.Merge(other.ListingLatency)
 	for nodeID, latency := range other.WriteLatencyByLeader {
 		r.getLeaderLatency(nodeID).Merge(latency)
 	}

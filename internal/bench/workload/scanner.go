@@ -155,8 +155,7 @@ func (s *scanner) runPass(ctx, stop context.Context, jobIndex, passIndex int, ph
 	}
 	start := time.Now()
 	err := s.stores[jobIndex].ScanParallel(stop, s.createOptions(interval), func(_ context.Context, page *kvclient.Page) error {
-		current.addPage(page)
-		s.recordCount.Add(int64(len(page.Records)))
+		s.recordCount.Add(int64(current.addPage(page)))
 		return nil
 	})
 	end, isComplete := time.Now(), err == nil

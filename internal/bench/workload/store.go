@@ -29,7 +29,7 @@ const (
 	InterfaceChanges = "changes"
 )
 
-// StoreOptions describes one client. Only Timeout is set unless it serves a job.
+// StoreOptions describes one client. Only Timeout is set unless it serves a job or listings.
 type StoreOptions struct {
 	// Timeout is how long a call may go without progress.
 	Timeout                        time.Duration
