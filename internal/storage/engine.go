@@ -129,7 +129,7 @@ func openParts(options Options, openDeltas func(deltastore.Options) (*deltastore
 	e.pins.registerMetrics(options.Metrics)
 	runner := sliceRunner{scheduler: options.Scheduler, deltas: e.deltas}
 	e.reader = &recordReader{table: e.table, deltas: e.deltas, files: e.files, runner: runner, sizes: e.sizes, metrics: metrics}
-	e.reader.splices = newSpliceCache(min(options.MemorySize/8, maxSpliceCacheSize))
+	e.reader.splices = newSpliceCache(min(options.MemorySize/4, maxSpliceCacheSize))
 	e.reader.maxSymbolValueSize = int(options.Hooks.GetSize(testhook.SymbolValueSize, block.MaxSymbolValueSize))
 	e.purger.reader, e.pins.reader = e.reader, e.reader
 	e.ingester = newIngester(e.reader, unsyncedFiles, &options, metrics)

@@ -18,7 +18,7 @@ const (
 	defaultMemorySize   = 256 << 20
 	defaultSegmentSize  = 48 << 20
 	defaultMaxOpenFiles = 2048
-	maxSpliceCacheSize  = 32 << 20
+	maxSpliceCacheSize  = 128 << 20
 	minMemtableSize     = 4 << 20
 	maxMemtableSize     = 64 << 20
 )
@@ -105,7 +105,7 @@ func (o *Options) buildDeltaOptions(sizes compaction.Sizes) deltastore.Options {
 	return deltastore.Options{
 		FS: o.FS, Directory: o.FS.PathJoin(o.Directory, deltaDirectory), Scheduler: o.Scheduler, OnFatal: o.OnFatal, Logger: o.Logger,
 		MaxOpenTables: o.MaxOpenFiles / 4,
-		// The other half of the memory is for the record cache, block indexes and buffers.
+		// A quarter of the memory is for spliced blocks, and the rest for the record cache, block indexes and buffers.
 		CacheSize: o.Hooks.GetSize(testhook.TableCacheSize, max(o.MemorySize/2, 3*minMemtableSize)), MemtableSize: sizes.Memtable,
 	}
 }
