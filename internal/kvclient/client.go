@@ -105,6 +105,7 @@ type Client struct {
 	pageHealth, listingHealth pageHealth
 	buffers                   *bufferpool.Pool
 	counters                  counters
+	values                    valueEncoder
 
 	// lifetime ends on Close, or when an endpoint of a second cluster answers. Calls fail with its cause.
 	lifetime    context.Context

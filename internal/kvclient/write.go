@@ -149,13 +149,14 @@ func (c *Client) sendWriteRequest(ctx context.Context, request *pb.WriteRequest,
 	if request.LockChange.IsUnlock() {
 		method = wire.MethodUnlock
 	}
+	values := c.encodeValues(request)
 	for renewalCount := 0; ; renewalCount++ {
 		request.ClientId, request.Sequence, request.IssuedAt = c.id, id.sequence, id.issuedAtMs
 		e := exchange[*pb.WriteResponse]{
 			client: c, kind: kindWrite, state: state, locate: locate, isLarge: request.IsBulk || proto.Size(request) > 2*maxRequestSize,
 			send: func(partitionID uint64, target wire.Target, done func(*pb.WriteResponse, error)) wire.StartedCall {
 				request.PartitionId, request.GrantToken = partitionID, state.getGrantToken(partitionID)
-				return method.Start(c.calls, target, request, c.getAttemptTimeout(), done)
+				return c.startWrite(method, target, request, values, done)
 			},
 		}
 		response, err := runWithGrant(ctx, &e, request)

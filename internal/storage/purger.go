@@ -50,7 +50,9 @@ type purger struct {
 	writeTimes oldestWriteTime
 	// Pebble has no table with rows of an epoch before erasedEpochLimit.
 	erasedEpochLimit deltastore.Epoch
-	eraseRetryTime   time.Time
+	// Pebble has no metadata that was replaced before the window with this last epoch expired.
+	erasedMetadataEpoch deltastore.Epoch
+	eraseRetryTime      time.Time
 	// finalPurge is set when a span loses all its records, and when an existing store is opened, until the
 	// store is purged. startedFinalPurge is its value when the store was last found empty.
 	finalPurge        atomic.Pointer[finalPurge]
@@ -150,9 +152,24 @@ func (p *purger) eraseExpiredEpochs(droppedEpochLimit deltastore.Epoch) error {
 	return nil
 }
 
+// eraseReplacedMetadata removes the former symbol tables of partitions when a window expires. It waits for no rewrite.
+func (p *purger) eraseReplacedMetadata() error {
+	epoch := deltastore.Epoch(p.schedule.Expired.Epoch)
+	if epoch <= p.erasedMetadataEpoch || time.Now().Before(p.eraseRetryTime) {
+		return nil
+	}
+	if err := p.deltas.CompactMetadata(); err != nil {
+		p.eraseRetryTime = time.Now().Add(rewriteRetryDelay)
+		return err
+	}
+	p.erasedMetadataEpoch = epoch
+	return nil
+}
+
 // finishFinalPurge ends a final purge of which nothing remains to remove.
 func (p *purger) finishFinalPurge() {
-	isErased := p.erasedEpochLimit == deltastore.Epoch(p.schedule.Expired.Epoch) && !p.deltas.HasFailedRemovals() && !p.files.HasFailedRemovals()
+	expiredEpoch := deltastore.Epoch(p.schedule.Expired.Epoch)
+	isErased := p.erasedEpochLimit == expiredEpoch && p.erasedMetadataEpoch == expiredEpoch && !p.deltas.HasFailedRemovals() && !p.files.HasFailedRemovals()
 	if isErased && areEmpty(p.table.listKeyspace(KeyspaceData)) && !p.log.HasExpiredFiles() {
 		p.finalPurge.CompareAndSwap(p.startedFinalPurge, nil)
 	}

@@ -15,27 +15,36 @@ const (
 	maxEncodingSize = 128 << 10
 )
 
-// rowEncoder encodes the value of a new row with the symbol table of its segment's file, so that pages and
-// the next rewrite copy it. Any row may stay raw, which only costs time and space. It is safe for concurrent use.
+// rowEncoder gives a new row the symbol table of its segment's file, so that pages and the next rewrite copy it. Most rows arrive
+// with that table. Any row may stay as it is, which only costs time and space. It is safe for concurrent use.
 type rowEncoder struct {
 	reader   *recordReader
 	matchers *matcherCache
 }
 
-// findTable returns the table for row, or nil. It does no I/O.
+// findTable returns the table for row, or nil if row is to stay as it is. It does no I/O.
 func (e *rowEncoder) findTable(row *batchRow) *symbols.Table {
-	if row.Table != nil || row.keyspace != KeyspaceData || row.ValueSize < minEncodedValueSize || row.ValueSize > e.reader.maxSymbolValueSize {
+	if row.keyspace != KeyspaceData || row.ValueSize < minEncodedValueSize || row.ValueSize > e.reader.maxSymbolValueSize {
 		return nil
 	}
+	table, isLoaded := e.findFileTable(row)
+	if !isLoaded && row.Table == nil {
+		return e.reader.getSharedTableSource().GetTable()
+	}
+	if table != nil && row.Table != nil && table.ID() == row.Table.ID() {
+		return nil
+	}
+	return table
+}
+
+func (e *rowEncoder) findFileTable(row *batchRow) (table *symbols.Table, isLoaded bool) {
 	segments := e.reader.table
 	segments.mutex.RLock()
 	defer segments.mutex.RUnlock()
-	file := segments.locateSegment(row.keyspace, row.Hash, row.Key).file
-	if file == nil {
-		return nil
+	if file := segments.locateSegment(row.keyspace, row.Hash, row.Key).file; file != nil {
+		return file.GetLoadedTable()
 	}
-	table, _ := file.GetLoadedTable()
-	return table
+	return nil, true
 }
 
 // encodingPass encodes a sequence of rows, most of which share their table.
@@ -45,10 +54,10 @@ type encodingPass struct {
 	fileTable, table *symbols.Table
 	matcher          *symbols.Matcher
 	// buffer is the unused rest of the memory of the encoded values.
-	buffer []byte
+	buffer, decodedValue []byte
 }
 
-// encodeRow encodes the value of row, unless that saves nothing.
+// encodeRow encodes the value of row, which may have codes of another table, unless that saves nothing.
 func (p *encodingPass) encodeRow(row *batchRow, fileTable *symbols.Table) {
 	if previous := p.matcher; fileTable != p.fileTable {
 		p.fileTable = fileTable
@@ -57,20 +66,21 @@ func (p *encodingPass) encodeRow(row *batchRow, fileTable *symbols.Table) {
 			p.matcher.Prefetch()
 		}
 	}
-	if p.matcher == nil {
+	raw := row.Row
+	if p.matcher == nil || raw.DecodeValue(&p.decodedValue) != nil {
 		return
 	}
 	// Each row needs spare capacity of its raw size, and keeps only its encoded size.
 	if cap(p.buffer) < row.ValueSize+symbols.EncodeSlack {
 		p.buffer = make([]byte, 0, 4*row.ValueSize+symbols.EncodeSlack)
 	}
-	encoded, isSmaller := p.matcher.AppendEncoded(p.buffer, row.Value)
+	encoded, isSmaller := p.matcher.AppendEncoded(p.buffer, raw.Value)
 	if isSmaller && len(encoded)+deltastore.EncodedRowOverhead < row.ValueSize {
 		row.Value, row.Table, p.buffer = slices.Clip(encoded), p.table, encoded[len(encoded):]
 	}
 }
 
-// encodeRows encodes raw rows up to maxEncodingSize, without I/O, and returns rows.
+// encodeRows gives up to maxEncodingSize bytes of values the tables of their files, without I/O, and returns rows.
 func (e *rowEncoder) encodeRows(rows []batchRow) []batchRow {
 	pass := encodingPass{matchers: e.matchers}
 	for i, size := 0, 0; i < len(rows) && size < maxEncodingSize; i++ {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/telwick/telwick/internal/base/durable"
 	"github.com/telwick/telwick/internal/encoding/block"
+	"github.com/telwick/telwick/internal/encoding/symbols"
 	"github.com/telwick/telwick/internal/storage/blockfile"
 	"github.com/telwick/telwick/internal/storage/deltastore"
 	"github.com/telwick/telwick/internal/storage/storeerr"
@@ -101,6 +102,12 @@ func (o *SalvageOptions) openCopy(name string, openDeltas func(deltastore.Option
 		}
 	}
 	return engine, nil
+}
+
+// ListSymbolTables returns the symbols that the readable block files of the source have.
+func (o *SalvageOptions) ListSymbolTables() []*symbols.Table {
+	paths, _ := o.listBlockFiles() // The opening of the store has reported an error.
+	return slices.Collect(maps.Values(o.salvageTables(paths)))
 }
 
 func (o *SalvageOptions) salvageTables(paths []string) blockfile.SalvagedTables {

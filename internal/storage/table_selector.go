@@ -7,6 +7,7 @@ import (
 	"github.com/telwick/telwick/internal/admission"
 	"github.com/telwick/telwick/internal/encoding/block"
 	"github.com/telwick/telwick/internal/encoding/symbols"
+	"github.com/telwick/telwick/position"
 )
 
 const (
@@ -17,6 +18,8 @@ const (
 	// A rewrite copies the records of a file that keeps its table, and otherwise encodes them at about
 	// ten times the cost. So another encoding must save 1/minSwitchGainDivisor of the size.
 	minSwitchGainDivisor = 20
+	// The shared table also spares each replica the encoding of each write, so another must save 1/sharedGainDivisor.
+	sharedGainDivisor = 10
 	// The number of segments' bytes between two trainings doubles up to maxTrainingInterval. It has that
 	// value at once if a table in use beats column blocks.
 	maxTrainingInterval = 128
@@ -46,12 +49,12 @@ func (t *tableSelector) selectTable(view *View, fileBytes int64) (selected *symb
 		return nil, newUnreadableError(view.span.Interval, err)
 	}
 	trialSize := min(trialSampleSize, fileBytes/4)
-	rows, err := view.sampleRecords(trialSize)
+	rows, err := view.sampleRecords(view.span.Interval, trialSize, sizes.Segment)
 	if err != nil || len(rows) == 0 {
 		return nil, err
 	}
-	trial := encodingTrial{view: view, rows: rows}
-	if err := trial.start(current, t.latest); err != nil {
+	trial := newEncodingTrial(view.reader, view.span.Keyspace, rows)
+	if err := t.enterKnownTables(trial, current); err != nil {
 		return nil, err
 	}
 	if current != nil && trial.best != nil && trial.best.ID() == current.ID() {
@@ -69,40 +72,52 @@ func (t *tableSelector) selectTable(view *View, fileBytes int64) (selected *symb
 		return trial.best, nil
 	}
 	t.rewrittenBytes, t.trainingInterval = 0, min(2*t.trainingInterval+1, maxTrainingInterval)
-	err = t.trainTable(&trial, trialSize)
+	// The new table learns from the records after those of the trial.
+	rows, err = view.sampleRecords(view.span.Interval, trialSize+symbols.SampleSize, sizes.Segment)
+	if err != nil {
+		return nil, err
+	}
+	trained, err := trial.trainTable(rows[len(trial.rows):])
+	if err == nil && trial.best == trained {
+		t.latest = trained
+	}
 	return trial.best, err
 }
 
-// trainTable enters a new table in trial. It learns from the records after those of the trial.
-func (t *tableSelector) trainTable(trial *encodingTrial, trialSize int64) error {
-	rows, err := trial.view.sampleRecords(trialSize + symbols.SampleSize)
-	if err != nil {
-		return err
+// enterKnownTables enters column blocks, the shared table, latest and current, which is the file's table or nil.
+func (t *tableSelector) enterKnownTables(trial *encodingTrial, current *symbols.Table) error {
+	err := trial.enterColumns()
+	var shared, latest *symbols.Table
+	if trial.isCompressible {
+		latest = t.latest
 	}
-	var samples [][]byte
-	for _, row := range rows[len(trial.rows):] {
-		samples = append(samples, row.Key, row.Value)
+	switch source := trial.reader.getSharedTableSource(); {
+	case trial.keyspace != KeyspaceData:
+	case trial.isCompressible:
+		shared = source.WaitForTable(trial.reader.deltas.Context())
+	case current != nil:
+		shared = source.GetTable()
 	}
-	return trial.runSlice(func() {
-		trained := symbols.Train(samples, trial.view.reader.runner.yieldIfDue)
-		trial.enterTable(trained, false)
-		if trial.best == trained {
-			t.latest = trained
-		}
-	})
+	if shared != nil {
+		err = errors.Join(err, trial.enterTable(shared.Extend(current).Extend(latest), sharedGainDivisor))
+	}
+	if current != nil {
+		err = errors.Join(err, trial.enterTable(current.Extend(t.latest), minSwitchGainDivisor))
+	}
+	return errors.Join(err, trial.enterTable(latest, 0))
 }
 
-// sampleRecords returns copies of the first records that a symbol block admits, up to about size bytes.
-// The order is that of hashes, so they are a random sample, except within a tag.
-func (v *View) sampleRecords(size int64) (rows []block.Row, err error) {
+// sampleRecords returns copies of the first records in interval that a symbol block admits, up to about size bytes, from
+// remainingWork bytes of rows. The order is that of hashes, so they are a random sample, except within a tag.
+func (v *View) sampleRecords(interval position.Interval, size, remainingWork int64) (rows []block.Row, err error) {
 	errComplete := errors.New("sample is complete")
-	c := v.openCursor(v.span.Interval)
+	c := v.openCursor(interval)
 	copyRecord := c.visitRecords(func(row *block.Row) error {
-		rows = append(rows, block.Row{Hash: row.Hash, Record: block.Record{Key: bytes.Clone(row.Key), Value: bytes.Clone(row.Value), Version: row.Version}})
+		record := block.Record{Key: bytes.Clone(row.Key), Value: bytes.Clone(row.Value), Version: row.Version}
+		rows = append(rows, block.Row{Hash: row.Hash, Record: record, ValueSize: row.ValueSize})
 		size -= computeRowWork(row)
 		return nil
 	})
-	remainingWork := v.reader.sizes.Segment
 	err = c.walk(v.reader.deltas.Context(), walker{class: admission.ClassCompaction, visit: func(row *block.Row) error {
 		if size <= 0 || remainingWork <= 0 {
 			return errComplete
@@ -117,65 +132,4 @@ func (v *View) sampleRecords(size int64) (rows []block.Row, err error) {
 		err = nil
 	}
 	return rows, err
-}
-
-// encodingTrial finds the smallest encoding of rows.
-type encodingTrial struct {
-	view    *View
-	rows    []block.Row
-	encoder block.Encoder
-	output  []byte
-	// best is nil for column blocks.
-	best           *symbols.Table
-	bestSize       int
-	isCompressible bool
-}
-
-func (t *encodingTrial) runSlice(work func()) error {
-	reader := t.view.reader
-	return reader.runner.runSlice(reader.deltas.Context(), t.view.span.Keyspace, admission.ClassCompaction, func() error {
-		work()
-		return nil
-	})
-}
-
-// start enters column blocks, the current table of the file and latest. Both tables may be nil.
-func (t *encodingTrial) start(current, latest *symbols.Table) error {
-	t.encoder = block.Encoder{Codec: blockCodec, TargetSize: int(t.view.reader.sizes.Block)}
-	return t.runSlice(func() {
-		var uncompressedSize int
-		t.bestSize, uncompressedSize = t.measureSize(nil)
-		t.isCompressible = t.bestSize < uncompressedSize*7/8
-		if current != nil {
-			t.enterTable(current.Extend(latest), true)
-		}
-		if latest != nil && t.isCompressible && (current == nil || current.ID() != latest.ID()) {
-			t.enterTable(latest, false)
-		}
-	})
-}
-
-func (t *encodingTrial) enterTable(table *symbols.Table, isCurrent bool) {
-	size, _ := t.measureSize(table)
-	if isCurrent {
-		size -= size / minSwitchGainDivisor
-	}
-	if size < t.bestSize {
-		t.best, t.bestSize = table, size
-	}
-}
-
-func (t *encodingTrial) measureSize(table *symbols.Table) (size, uncompressedSize int) {
-	const hashSize = 8
-	t.encoder.Table = table
-	for i, row := range t.rows {
-		t.encoder.Add(row.Hash, row.Key, row.Value, row.Version)
-		if i+1 == len(t.rows) || !t.encoder.CanAdd(t.rows[i+1].Key, t.rows[i+1].Value) {
-			var header block.Header
-			t.output, header = t.encoder.Finish(t.output[:0])
-			size, uncompressedSize = size+header.Size(), uncompressedSize+header.RawSize()+hashSize*header.RecordCount
-		}
-		t.view.reader.runner.yieldIfDue()
-	}
-	return size, uncompressedSize
 }

@@ -41,6 +41,7 @@ var requiredCounters = []string{
 	"telwick_storage_key_filters_total rebuilt",
 	"telwick_storage_key_filters_total dropped",
 	"telwick_storage_rows_total encoded",
+	"telwick_encoded_writes_total kept", "telwick_encoded_writes_total decoded", "telwick_encoded_writes_total refused",
 	"telwick_write_throttled_seconds_total",
 	"failed syncs",
 	"complete scans",

@@ -70,6 +70,10 @@ const (
 	EpochSize
 	// SymbolValueSize is the size of the largest value in a symbol block.
 	SymbolValueSize
+	// SharedTableLifetimeMs is the time for which the symbol table of encoded writes is used after its sample.
+	SharedTableLifetimeMs
+	// SharedTableSavings is the bytes that a partition could have saved before it logs that table.
+	SharedTableSavings
 	// BulkWriteSize makes a write of that size a bulk write, although its client has not marked it.
 	BulkWriteSize
 	// PreloadSize is the bytes from which a value is sent ahead of its entry.

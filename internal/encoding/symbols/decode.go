@@ -62,3 +62,26 @@ func (t *Table) Decode(dst, encoded []byte) bool {
 	}
 	return offset == size
 }
+
+// HasSymbolsOf reports whether the table has every symbol of encoded, which then decodes equally with any
+// table of the same ID that has them.
+func (t *Table) HasSymbolsOf(encoded []byte) bool {
+	isPresent := byte(1)
+	check := func(code uint64) { isPresent &= t.decodable[code&codeMask/8] >> (code % 8) }
+	for len(encoded) > 0 {
+		var low, high uint64
+		if len(encoded) >= groupSize {
+			low, high = loadGroup(encoded)
+			encoded = encoded[groupSize:]
+		} else {
+			low, high = loadPartialGroup(encoded)
+			encoded = nil
+		}
+		for range groupCodeCount / 2 {
+			check(low)
+			check(high)
+			low, high = low>>codeBits, high>>codeBits
+		}
+	}
+	return isPresent != 0
+}

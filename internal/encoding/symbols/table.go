@@ -38,6 +38,8 @@ type Table struct {
 	// data ends with maxSymbolSize bytes of padding.
 	data  []byte
 	codes Set
+	// decodable is codes with the literals.
+	decodable Set
 	// matcher is several times larger than the table, so it lasts only while it is in use.
 	matcher atomic.Pointer[weak.Pointer[Matcher]]
 }
@@ -59,6 +61,10 @@ func (t *Table) addSymbol(code int, symbol []byte) {
 // seal follows the last addSymbol.
 func (t *Table) seal() {
 	t.data = append(t.data, make([]byte, maxSymbolSize)...)
+	t.decodable = t.codes
+	for code := range literalCount {
+		t.decodable.add(code)
+	}
 }
 
 func (t *Table) getSymbol(code int) []byte {

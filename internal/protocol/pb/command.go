@@ -147,6 +147,10 @@ func (s *writeStorage) decodeField(f field) bool {
 		r.OtherPartKeys = append(r.OtherPartKeys, f.bytes)
 	case 76<<3 | fixed64Tag:
 		r.GrantToken = f.integer
+	case 105<<3 | fixed64Tag:
+		r.TableId = f.integer
+	case 106<<3 | fixed64Tag:
+		r.ValueChecksum = f.integer
 	default:
 		return false
 	}
@@ -167,6 +171,8 @@ func (m *Mutation) decodeField(f field) bool {
 		m.ExpectedVersion = f.integer
 	case 6<<3 | varintTag:
 		m.Ordinal = uint32(f.integer)
+	case 105<<3 | varintTag:
+		m.RawSize = uint32(f.integer)
 	default:
 		return false
 	}

@@ -70,6 +70,7 @@ func TestDecodeFieldHandlesEveryFieldOfAWrite(t *testing.T) {
 	populate(t, expected.ProtoReflect())
 	expected.Split, expected.CheckId, expected.ForcedLostReplicaId, expected.ReadOnly = nil, 0, 0, nil
 	expected.CheckTime, expected.EvictsRequests, expected.CutPauseId, expected.FailedCheck = 0, false, 0, nil
+	expected.SharedTable = nil
 	require.True(t, decodeFields(Marshal(expected), storage.decodeField), "decodeField lacks a field of %v", expected)
 	require.True(t, proto.Equal(expected, actual), "expected %v, actual %v", expected, actual)
 }

@@ -20,6 +20,8 @@ const (
 	CommandFailedCheck
 	// CommandForcedLoss records the forced loss of a replica.
 	CommandForcedLoss
+	// CommandSharedTable replaces the symbol table of encoded writes.
+	CommandSharedTable
 )
 
 // Kind returns the action of c. A proposer sets the fields of only one.
@@ -39,6 +41,8 @@ func (c *Command) Kind() CommandKind {
 		return CommandCheck
 	case c.CutPauseId != 0:
 		return CommandCut
+	case c.SharedTable != nil:
+		return CommandSharedTable
 	}
 	return CommandWrites
 }

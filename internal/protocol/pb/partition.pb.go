@@ -833,8 +833,10 @@ type Error struct {
 	CutFailure     CutFailure `protobuf:"varint,65,opt,name=cut_failure,json=cutFailure,proto3,enum=telwick.internal.CutFailure" json:"cut_failure,omitempty"`
 	// With FAILED_PRECONDITION: the leader does not know WriteRequest.grant_token.
 	IsGrantMissing bool `protobuf:"varint,75,opt,name=is_grant_missing,json=isGrantMissing,proto3" json:"is_grant_missing,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// With FAILED_PRECONDITION: the write had no effect, and can succeed with plain values.
+	IsTableUnusable bool `protobuf:"varint,105,opt,name=is_table_unusable,json=isTableUnusable,proto3" json:"is_table_unusable,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -937,6 +939,13 @@ func (x *Error) GetIsGrantMissing() bool {
 	return false
 }
 
+func (x *Error) GetIsTableUnusable() bool {
+	if x != nil {
+		return x.IsTableUnusable
+	}
+	return false
+}
+
 // NodeProcess is one process of a node, as another node knows it.
 type NodeProcess struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1007,7 +1016,9 @@ type Mutation struct {
 	ExpectedVersion uint64                 `protobuf:"varint,5,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
 	// The index in the request as first sent. Ordinals increase, and are below
 	// limits.MaxBatchMutations.
-	Ordinal       uint32 `protobuf:"varint,6,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
+	Ordinal uint32 `protobuf:"varint,6,opt,name=ordinal,proto3" json:"ordinal,omitempty"`
+	// Unless it is 0, value holds codes of WriteRequest.table_id for this many bytes.
+	RawSize       uint32 `protobuf:"varint,105,opt,name=raw_size,json=rawSize,proto3" json:"raw_size,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1084,6 +1095,13 @@ func (x *Mutation) GetOrdinal() uint32 {
 	return 0
 }
 
+func (x *Mutation) GetRawSize() uint32 {
+	if x != nil {
+		return x.RawSize
+	}
+	return 0
+}
+
 // WriteRequest applies mutations to one partition in order, atomically and at most once.
 // A retry keeps client_id, sequence, issued_at and each ordinal. After a split, the client divides
 // the mutations among the new owners and keeps those fields in every part.
@@ -1109,7 +1127,11 @@ type WriteRequest struct {
 	OtherPartKeys [][]byte      `protobuf:"bytes,11,rep,name=other_part_keys,json=otherPartKeys,proto3" json:"other_part_keys,omitempty"`
 	GrantRequest  *GrantRequest `protobuf:"bytes,75,opt,name=grant_request,json=grantRequest,proto3" json:"grant_request,omitempty"`
 	// Unless it is 0, only the leader that has issued this token, and not revoked it, proposes the request. The leader clears it too.
-	GrantToken    uint64 `protobuf:"fixed64,76,opt,name=grant_token,json=grantToken,proto3" json:"grant_token,omitempty"`
+	GrantToken uint64 `protobuf:"fixed64,76,opt,name=grant_token,json=grantToken,proto3" json:"grant_token,omitempty"`
+	// The ID of the symbol table of the encoded values, or 0. From feature level 2.
+	TableId uint64 `protobuf:"fixed64,105,opt,name=table_id,json=tableId,proto3" json:"table_id,omitempty"`
+	// The XXH3 of the last encoded value before its encoding, seeded with the result for the previous ones or 0. The leader clears it too.
+	ValueChecksum uint64 `protobuf:"fixed64,106,opt,name=value_checksum,json=valueChecksum,proto3" json:"value_checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1231,6 +1253,20 @@ func (x *WriteRequest) GetGrantRequest() *GrantRequest {
 func (x *WriteRequest) GetGrantToken() uint64 {
 	if x != nil {
 		return x.GrantToken
+	}
+	return 0
+}
+
+func (x *WriteRequest) GetTableId() uint64 {
+	if x != nil {
+		return x.TableId
+	}
+	return 0
+}
+
+func (x *WriteRequest) GetValueChecksum() uint64 {
+	if x != nil {
+		return x.ValueChecksum
 	}
 	return 0
 }
@@ -1446,7 +1482,9 @@ type WriteResponse struct {
 	FailedOrdinals []uint32   `protobuf:"varint,2,rep,packed,name=failed_ordinals,json=failedOrdinals,proto3" json:"failed_ordinals,omitempty"`
 	Watermark      *Watermark `protobuf:"bytes,3,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// The answer to a grant request.
-	GrantToken    uint64 `protobuf:"fixed64,75,opt,name=grant_token,json=grantToken,proto3" json:"grant_token,omitempty"`
+	GrantToken uint64 `protobuf:"fixed64,75,opt,name=grant_token,json=grantToken,proto3" json:"grant_token,omitempty"`
+	// The ID of the symbol table with which the client should encode values, or 0.
+	SharedTableId uint64 `protobuf:"fixed64,105,opt,name=shared_table_id,json=sharedTableId,proto3" json:"shared_table_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1505,6 +1543,13 @@ func (x *WriteResponse) GetWatermark() *Watermark {
 func (x *WriteResponse) GetGrantToken() uint64 {
 	if x != nil {
 		return x.GrantToken
+	}
+	return 0
+}
+
+func (x *WriteResponse) GetSharedTableId() uint64 {
+	if x != nil {
+		return x.SharedTableId
 	}
 	return 0
 }
@@ -3055,7 +3100,7 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x05Route\x12:\n" +
 	"\tpartition\x18\x01 \x01(\v2\x1c.telwick.internal.DescriptorR\tpartition\x12$\n" +
 	"\x0eleader_node_id\x18\x02 \x01(\x04R\fleaderNodeId\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\xc3\x03\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xef\x03\n" +
 	"\x05Error\x12*\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x16.telwick.internal.CodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +
@@ -3068,18 +3113,20 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x0flocked_ordinals\x18\x10 \x03(\rR\x0elockedOrdinals\x12=\n" +
 	"\vcut_failure\x18A \x01(\x0e2\x1c.telwick.internal.CutFailureR\n" +
 	"cutFailure\x12(\n" +
-	"\x10is_grant_missing\x18K \x01(\bR\x0eisGrantMissing\"l\n" +
+	"\x10is_grant_missing\x18K \x01(\bR\x0eisGrantMissing\x12*\n" +
+	"\x11is_table_unusable\x18i \x01(\bR\x0fisTableUnusable\"l\n" +
 	"\vNodeProcess\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12!\n" +
-	"\fis_connected\x18\x03 \x01(\bR\visConnected\"\xca\x01\n" +
+	"\fis_connected\x18\x03 \x01(\bR\visConnected\"\xe5\x01\n" +
 	"\bMutation\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x16\n" +
 	"\x06delete\x18\x03 \x01(\bR\x06delete\x129\n" +
 	"\tcondition\x18\x04 \x01(\x0e2\x1b.telwick.internal.ConditionR\tcondition\x12)\n" +
 	"\x10expected_version\x18\x05 \x01(\x04R\x0fexpectedVersion\x12\x18\n" +
-	"\aordinal\x18\x06 \x01(\rR\aordinal\"\x9e\x04\n" +
+	"\aordinal\x18\x06 \x01(\rR\aordinal\x12\x19\n" +
+	"\braw_size\x18i \x01(\rR\arawSize\"\xe0\x04\n" +
 	"\fWriteRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\x06R\bclientId\x12\x1a\n" +
@@ -3096,7 +3143,9 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\x0fother_part_keys\x18\v \x03(\fR\rotherPartKeys\x12C\n" +
 	"\rgrant_request\x18K \x01(\v2\x1e.telwick.internal.GrantRequestR\fgrantRequest\x12\x1f\n" +
 	"\vgrant_token\x18L \x01(\x06R\n" +
-	"grantToken\"\x85\x01\n" +
+	"grantToken\x12\x19\n" +
+	"\btable_id\x18i \x01(\x06R\atableId\x12%\n" +
+	"\x0evalue_checksum\x18j \x01(\x06R\rvalueChecksum\"\x85\x01\n" +
 	"\x03Run\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x16\n" +
@@ -3114,13 +3163,14 @@ const file_internal_protocol_pb_partition_proto_rawDesc = "" +
 	"\fhead_version\x18\a \x01(\x04R\vheadVersion\x12$\n" +
 	"\x0eis_head_shared\x18\b \x01(\bR\fisHeadShared\x12(\n" +
 	"\x10min_recovery_age\x18\t \x01(\x03R\x0eminRecoveryAge\x12\x16\n" +
-	"\x06uptime\x18< \x01(\x03R\x06uptime\"\xb7\x01\n" +
+	"\x06uptime\x18< \x01(\x03R\x06uptime\"\xdf\x01\n" +
 	"\rWriteResponse\x12!\n" +
 	"\fbase_version\x18\x01 \x01(\x04R\vbaseVersion\x12'\n" +
 	"\x0ffailed_ordinals\x18\x02 \x03(\rR\x0efailedOrdinals\x129\n" +
 	"\twatermark\x18\x03 \x01(\v2\x1b.telwick.internal.WatermarkR\twatermark\x12\x1f\n" +
 	"\vgrant_token\x18K \x01(\x06R\n" +
-	"grantToken\"\xdc\x01\n" +
+	"grantToken\x12&\n" +
+	"\x0fshared_table_id\x18i \x01(\x06R\rsharedTableId\"\xdc\x01\n" +
 	"\n" +
 	"GetRequest\x12!\n" +
 	"\fpartition_id\x18\x01 \x01(\x04R\vpartitionId\x12\x12\n" +

@@ -100,7 +100,9 @@ type Command struct {
 	VersionJump uint64       `protobuf:"varint,45,opt,name=version_jump,json=versionJump,proto3" json:"version_jump,omitempty"`
 	FailedCheck *FailedCheck `protobuf:"bytes,46,opt,name=failed_check,json=failedCheck,proto3" json:"failed_check,omitempty"`
 	// Each replica pins its state at this entry, for the cuts of this pause. From feature level 2.
-	CutPauseId    uint64 `protobuf:"fixed64,65,opt,name=cut_pause_id,json=cutPauseId,proto3" json:"cut_pause_id,omitempty"`
+	CutPauseId uint64 `protobuf:"fixed64,65,opt,name=cut_pause_id,json=cutPauseId,proto3" json:"cut_pause_id,omitempty"`
+	// Replaces the table of encoded writes. From feature level 2.
+	SharedTable   *SharedTable `protobuf:"bytes,105,opt,name=shared_table,json=sharedTable,proto3" json:"shared_table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -224,6 +226,13 @@ func (x *Command) GetCutPauseId() uint64 {
 		return x.CutPauseId
 	}
 	return 0
+}
+
+func (x *Command) GetSharedTable() *SharedTable {
+	if x != nil {
+		return x.SharedTable
+	}
+	return nil
 }
 
 type Split struct {
@@ -515,6 +524,7 @@ type ReplicaState struct {
 	History       *History               `protobuf:"bytes,4,opt,name=history,proto3" json:"history,omitempty"`
 	Locks         []*WriteLock           `protobuf:"bytes,5,rep,name=locks,proto3" json:"locks,omitempty"`
 	Splits        *SplitEntries          `protobuf:"bytes,6,opt,name=splits,proto3" json:"splits,omitempty"`
+	SharedTable   *SharedTable           `protobuf:"bytes,105,opt,name=shared_table,json=sharedTable,proto3" json:"shared_table,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -587,6 +597,13 @@ func (x *ReplicaState) GetLocks() []*WriteLock {
 func (x *ReplicaState) GetSplits() *SplitEntries {
 	if x != nil {
 		return x.Splits
+	}
+	return nil
+}
+
+func (x *ReplicaState) GetSharedTable() *SharedTable {
+	if x != nil {
+		return x.SharedTable
 	}
 	return nil
 }
@@ -1613,7 +1630,7 @@ var File_internal_protocol_pb_replication_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\n" +
-	"&internal/protocol/pb/replication.proto\x12\x10telwick.internal\x1a!internal/protocol/pb/health.proto\x1a\"internal/protocol/pb/lineage.proto\x1a\x1finternal/protocol/pb/lock.proto\x1a$internal/protocol/pb/partition.proto\"\xa9\x04\n" +
+	"&internal/protocol/pb/replication.proto\x12\x10telwick.internal\x1a!internal/protocol/pb/health.proto\x1a\"internal/protocol/pb/lineage.proto\x1a\x1finternal/protocol/pb/lock.proto\x1a$internal/protocol/pb/partition.proto\x1a'internal/protocol/pb/shared_table.proto\"\xeb\x04\n" +
 	"\aCommand\x12\x1f\n" +
 	"\vproposal_id\x18\x01 \x01(\x04R\n" +
 	"proposalId\x12\x12\n" +
@@ -1630,7 +1647,8 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\fversion_jump\x18- \x01(\x04R\vversionJump\x12@\n" +
 	"\ffailed_check\x18. \x01(\v2\x1d.telwick.internal.FailedCheckR\vfailedCheck\x12 \n" +
 	"\fcut_pause_id\x18A \x01(\x06R\n" +
-	"cutPauseId\"g\n" +
+	"cutPauseId\x12@\n" +
+	"\fshared_table\x18i \x01(\v2\x1d.telwick.internal.SharedTableR\vsharedTable\"g\n" +
 	"\x05Split\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bposition\x18\x02 \x01(\fR\bposition\x12,\n" +
@@ -1652,14 +1670,15 @@ const file_internal_protocol_pb_replication_proto_rawDesc = "" +
 	"\fbase_version\x18\x04 \x01(\x04R\vbaseVersion\x12'\n" +
 	"\x0ffailed_ordinals\x18\x05 \x03(\rR\x0efailedOrdinals\"I\n" +
 	"\fRequestChunk\x129\n" +
-	"\arecords\x18\x01 \x03(\v2\x1f.telwick.internal.RequestRecordR\arecords\"\xe1\x02\n" +
+	"\arecords\x18\x01 \x03(\v2\x1f.telwick.internal.RequestRecordR\arecords\"\xa3\x03\n" +
 	"\fReplicaState\x12:\n" +
 	"\tpartition\x18\x01 \x01(\v2\x1c.telwick.internal.DescriptorR\tpartition\x128\n" +
 	"\aapplied\x18\x02 \x01(\v2\x1e.telwick.internal.AppliedStateR\aapplied\x12;\n" +
 	"\brequests\x18\x03 \x03(\v2\x1f.telwick.internal.RequestRecordR\brequests\x123\n" +
 	"\ahistory\x18\x04 \x01(\v2\x19.telwick.internal.HistoryR\ahistory\x121\n" +
 	"\x05locks\x18\x05 \x03(\v2\x1b.telwick.internal.WriteLockR\x05locks\x126\n" +
-	"\x06splits\x18\x06 \x01(\v2\x1e.telwick.internal.SplitEntriesR\x06splits\"\x8f\x01\n" +
+	"\x06splits\x18\x06 \x01(\v2\x1e.telwick.internal.SplitEntriesR\x06splits\x12@\n" +
+	"\fshared_table\x18i \x01(\v2\x1d.telwick.internal.SharedTableR\vsharedTable\"\x8f\x01\n" +
 	"\fRetainedSpan\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x124\n" +
@@ -1778,52 +1797,55 @@ var file_internal_protocol_pb_replication_proto_goTypes = []any{
 	(*WriteRequest)(nil),      // 21: telwick.internal.WriteRequest
 	(*ReadOnlyRequest)(nil),   // 22: telwick.internal.ReadOnlyRequest
 	(*FailedCheck)(nil),       // 23: telwick.internal.FailedCheck
-	(*Descriptor)(nil),        // 24: telwick.internal.Descriptor
-	(*WriteLock)(nil),         // 25: telwick.internal.WriteLock
-	(*Empty)(nil),             // 26: telwick.internal.Empty
-	(*Route)(nil),             // 27: telwick.internal.Route
-	(*StampRequest)(nil),      // 28: telwick.internal.StampRequest
-	(*StampResponse)(nil),     // 29: telwick.internal.StampResponse
-	(*HealthReport)(nil),      // 30: telwick.internal.HealthReport
-	(*Stamp)(nil),             // 31: telwick.internal.Stamp
-	(*Error)(nil),             // 32: telwick.internal.Error
+	(*SharedTable)(nil),       // 24: telwick.internal.SharedTable
+	(*Descriptor)(nil),        // 25: telwick.internal.Descriptor
+	(*WriteLock)(nil),         // 26: telwick.internal.WriteLock
+	(*Empty)(nil),             // 27: telwick.internal.Empty
+	(*Route)(nil),             // 28: telwick.internal.Route
+	(*StampRequest)(nil),      // 29: telwick.internal.StampRequest
+	(*StampResponse)(nil),     // 30: telwick.internal.StampResponse
+	(*HealthReport)(nil),      // 31: telwick.internal.HealthReport
+	(*Stamp)(nil),             // 32: telwick.internal.Stamp
+	(*Error)(nil),             // 33: telwick.internal.Error
 }
 var file_internal_protocol_pb_replication_proto_depIdxs = []int32{
 	21, // 0: telwick.internal.Command.writes:type_name -> telwick.internal.WriteRequest
 	2,  // 1: telwick.internal.Command.split:type_name -> telwick.internal.Split
 	22, // 2: telwick.internal.Command.read_only:type_name -> telwick.internal.ReadOnlyRequest
 	23, // 3: telwick.internal.Command.failed_check:type_name -> telwick.internal.FailedCheck
-	4,  // 4: telwick.internal.RequestChunk.records:type_name -> telwick.internal.RequestRecord
-	24, // 5: telwick.internal.ReplicaState.partition:type_name -> telwick.internal.Descriptor
-	3,  // 6: telwick.internal.ReplicaState.applied:type_name -> telwick.internal.AppliedState
-	4,  // 7: telwick.internal.ReplicaState.requests:type_name -> telwick.internal.RequestRecord
-	11, // 8: telwick.internal.ReplicaState.history:type_name -> telwick.internal.History
-	25, // 9: telwick.internal.ReplicaState.locks:type_name -> telwick.internal.WriteLock
-	9,  // 10: telwick.internal.ReplicaState.splits:type_name -> telwick.internal.SplitEntries
-	6,  // 11: telwick.internal.RetainedSpan.state:type_name -> telwick.internal.ReplicaState
-	7,  // 12: telwick.internal.RetainedSpans.spans:type_name -> telwick.internal.RetainedSpan
-	10, // 13: telwick.internal.SplitEntries.entries:type_name -> telwick.internal.SplitEntry
-	12, // 14: telwick.internal.History.branches:type_name -> telwick.internal.Branch
-	14, // 15: telwick.internal.ReplicaControl.fence_answer:type_name -> telwick.internal.FenceAnswer
-	26, // 16: telwick.internal.ReplicaControl.missing:type_name -> telwick.internal.Empty
-	27, // 17: telwick.internal.ReplicaControl.removal:type_name -> telwick.internal.Route
-	0,  // 18: telwick.internal.ReplicaControl.health:type_name -> telwick.internal.NodeHealth
-	28, // 19: telwick.internal.ReplicaControl.stamp_request:type_name -> telwick.internal.StampRequest
-	29, // 20: telwick.internal.ReplicaControl.stamp_response:type_name -> telwick.internal.StampResponse
-	26, // 21: telwick.internal.ReplicaControl.fork:type_name -> telwick.internal.Empty
-	30, // 22: telwick.internal.ReplicaControl.health_report:type_name -> telwick.internal.HealthReport
-	10, // 23: telwick.internal.ReplicaControl.removal_splits:type_name -> telwick.internal.SplitEntry
-	12, // 24: telwick.internal.ReplicaControl.removal_branches:type_name -> telwick.internal.Branch
-	24, // 25: telwick.internal.FenceAnswer.partition:type_name -> telwick.internal.Descriptor
-	31, // 26: telwick.internal.FenceAnswer.stamp:type_name -> telwick.internal.Stamp
-	6,  // 27: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
-	32, // 28: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
-	18, // 29: telwick.internal.SnapshotReply.prefix:type_name -> telwick.internal.StagedPrefix
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	24, // 4: telwick.internal.Command.shared_table:type_name -> telwick.internal.SharedTable
+	4,  // 5: telwick.internal.RequestChunk.records:type_name -> telwick.internal.RequestRecord
+	25, // 6: telwick.internal.ReplicaState.partition:type_name -> telwick.internal.Descriptor
+	3,  // 7: telwick.internal.ReplicaState.applied:type_name -> telwick.internal.AppliedState
+	4,  // 8: telwick.internal.ReplicaState.requests:type_name -> telwick.internal.RequestRecord
+	11, // 9: telwick.internal.ReplicaState.history:type_name -> telwick.internal.History
+	26, // 10: telwick.internal.ReplicaState.locks:type_name -> telwick.internal.WriteLock
+	9,  // 11: telwick.internal.ReplicaState.splits:type_name -> telwick.internal.SplitEntries
+	24, // 12: telwick.internal.ReplicaState.shared_table:type_name -> telwick.internal.SharedTable
+	6,  // 13: telwick.internal.RetainedSpan.state:type_name -> telwick.internal.ReplicaState
+	7,  // 14: telwick.internal.RetainedSpans.spans:type_name -> telwick.internal.RetainedSpan
+	10, // 15: telwick.internal.SplitEntries.entries:type_name -> telwick.internal.SplitEntry
+	12, // 16: telwick.internal.History.branches:type_name -> telwick.internal.Branch
+	14, // 17: telwick.internal.ReplicaControl.fence_answer:type_name -> telwick.internal.FenceAnswer
+	27, // 18: telwick.internal.ReplicaControl.missing:type_name -> telwick.internal.Empty
+	28, // 19: telwick.internal.ReplicaControl.removal:type_name -> telwick.internal.Route
+	0,  // 20: telwick.internal.ReplicaControl.health:type_name -> telwick.internal.NodeHealth
+	29, // 21: telwick.internal.ReplicaControl.stamp_request:type_name -> telwick.internal.StampRequest
+	30, // 22: telwick.internal.ReplicaControl.stamp_response:type_name -> telwick.internal.StampResponse
+	27, // 23: telwick.internal.ReplicaControl.fork:type_name -> telwick.internal.Empty
+	31, // 24: telwick.internal.ReplicaControl.health_report:type_name -> telwick.internal.HealthReport
+	10, // 25: telwick.internal.ReplicaControl.removal_splits:type_name -> telwick.internal.SplitEntry
+	12, // 26: telwick.internal.ReplicaControl.removal_branches:type_name -> telwick.internal.Branch
+	25, // 27: telwick.internal.FenceAnswer.partition:type_name -> telwick.internal.Descriptor
+	32, // 28: telwick.internal.FenceAnswer.stamp:type_name -> telwick.internal.Stamp
+	6,  // 29: telwick.internal.SnapshotHeader.state:type_name -> telwick.internal.ReplicaState
+	33, // 30: telwick.internal.SnapshotReply.error:type_name -> telwick.internal.Error
+	18, // 31: telwick.internal.SnapshotReply.prefix:type_name -> telwick.internal.StagedPrefix
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_pb_replication_proto_init() }
@@ -1835,6 +1857,7 @@ func file_internal_protocol_pb_replication_proto_init() {
 	file_internal_protocol_pb_lineage_proto_init()
 	file_internal_protocol_pb_lock_proto_init()
 	file_internal_protocol_pb_partition_proto_init()
+	file_internal_protocol_pb_shared_table_proto_init()
 	file_internal_protocol_pb_replication_proto_msgTypes[12].OneofWrappers = []any{
 		(*ReplicaControl_FenceProbeNonce)(nil),
 		(*ReplicaControl_FenceAnswer)(nil),

@@ -62,7 +62,10 @@ func (r *WriteRequest) validateMutations() error {
 		if mutation.Condition < Condition_CONDITION_NONE || mutation.Condition > Condition_CONDITION_VERSION {
 			return Errorf(Code_CODE_INVALID_ARGUMENT, "mutation %d has the unknown condition %d", i, mutation.Condition)
 		}
-		size += len(mutation.Key) + len(mutation.Value)
+		if err := r.validateEncoding(mutation); err != nil {
+			return err
+		}
+		size += len(mutation.Key) + mutation.GetValueSize()
 	}
 	if size > limits.MaxWriteRequestSize {
 		return Errorf(Code_CODE_TOO_LARGE, "write request has %d bytes; the limit is %d", size, limits.MaxWriteRequestSize)

@@ -143,6 +143,7 @@ func Start(config Config, server *wire.Server) (*Node, error) {
 		GetFeatureLevel: config.Cluster.GetFeatureLevel,
 		Router:          router, GetInterval: config.Cluster.GetCheckInterval, SetAlarm: n.alarms.setDifference, CheckCount: n.metrics.checks, Logger: config.Logger,
 	}
+	n.sharedTables.start(n.service, router, server)
 	n.executor.spawn(l.run)
 	n.executor.spawn(func() { l.syncs.run(config.Disk) })
 	n.executor.spawn(func() { lineageManager.Run(n.executor.ctx, lineageClient{n.executor}) })

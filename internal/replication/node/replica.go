@@ -51,6 +51,7 @@ type replica struct {
 	summary      replicaSummary
 	startBarrier startBarrier
 	recoveryAge  recoveryAge
+	tableDemand  tableDemand
 
 	// state changes only in setState, at stateTick.
 	state            replicaState

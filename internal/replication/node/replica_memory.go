@@ -5,4 +5,7 @@ func (l *loop) limitReplicaMemory(r *replica) {
 	if r.group.IsLeader() && !r.apply.isOnWorker && r.apply.applier.IsEvictionDue(l.environment.Time) {
 		r.group.ProposeEviction()
 	}
+	if r.group.IsLeader() {
+		l.removeExpiredTable(r)
+	}
 }

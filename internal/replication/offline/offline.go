@@ -62,6 +62,9 @@ func Open(ctx context.Context, options Options) (*Copy, error) {
 		return 0
 	})
 	r := replayer{Copy: Copy{Engine: engine}, logs: logs, reportProblem: options.OnProblem}
+	if isCorrupt {
+		r.tables = newTableFinder(options, logs, states)
+	}
 	r.addRetainedSpans(retained)
 	return r.finish(r.replayLogs(ctx, states, isCorrupt))
 }
@@ -74,6 +77,7 @@ func OpenMerged(ctx context.Context, options Options) (*Copy, error) {
 		return nil, err
 	}
 	r := replayer{Copy: Copy{Engine: engine}, logs: raftlog.Salvage(options.FS, options.LogDirectory, func(error) {}), reportProblem: options.OnProblem}
+	r.tables = newTableFinder(options, r.logs, nil)
 	return r.finish(r.replayLogs(ctx, nil, true))
 }
 

@@ -24,6 +24,8 @@ type replayer struct {
 	// logs holds the logs that are not applied yet.
 	logs          []*raftlog.SalvagedGroup
 	reportProblem func(error)
+	// tables is nil if the node's state is intact. A write that the state cannot decode was then refused.
+	tables *tableFinder
 }
 
 // finish returns the copy, or closes it after err.
@@ -148,6 +150,11 @@ func (r *replayer) replayWithoutState(ctx context.Context, partitionID uint64) e
 // applyEntry returns the right side of a split. It skips an entry that needs an unreadable record.
 func (r *replayer) applyEntry(ctx context.Context, applier *statemachine.Applier, state *statemachine.State,
 	entry statemachine.Entry) (*statemachine.State, error) {
+	if r.tables != nil {
+		if err := r.tables.decodeWrites(entry); err != nil {
+			r.reportProblem(fmt.Errorf("entry %d of partition %d: %w", entry.Raft.GetIndex(), state.Descriptor().PartitionId, err))
+		}
+	}
 	result, err := applier.Apply([]statemachine.Entry{entry}, statemachine.NoReplicaID)
 	if errors.Is(err, statemachine.ErrCommit) {
 		return nil, err

@@ -48,6 +48,9 @@ func (t *SizeTracker) GetSize() (size int64, isEstimated bool) { return t.size, 
 // RecordEntry counts an applied entry.
 func (t *SizeTracker) RecordEntry(entry statemachine.Entry) {
 	t.writtenSize += int64(len(entry.Raft.Data))
+	for _, request := range entry.Command.GetWrites() {
+		t.writtenSize += int64(request.ComputeSavedSize())
+	}
 	if entry.HasRun() {
 		t.writtenSize += limits.MaxWriteRequestSize
 	}

@@ -25,6 +25,7 @@ const (
 	historyName    = "history"
 	locksName      = "locks"
 	splitsName     = "splits"
+	tableName      = "shared_table"
 	// A chunk's name ends with the big-endian number of records ever added up to its end.
 	chunkNamePrefix = "requests/"
 )
@@ -73,6 +74,10 @@ func (s *State) encodeChanges(setMetadata func(name string, value []byte)) {
 		setMetadata(locksName, pb.Marshal(&pb.WriteLocks{Locks: s.locks.list}))
 		s.locks.isChanged = false
 	}
+	if s.table.isChanged {
+		setMetadata(tableName, pb.Marshal(s.GetSharedTable().Export()))
+		s.table.isChanged = false
+	}
 	setMetadata(appliedName, pb.Marshal(s.applied))
 	for table := &s.requests; table.storedCount < table.recordCount; {
 		start := s.applied.EvictedCount + uint64(table.storedCount)
@@ -94,9 +99,10 @@ func Load(metadata map[string][]byte) (*State, error) {
 	}
 	exported := &pb.ReplicaState{Partition: &pb.Descriptor{}, Applied: &pb.AppliedState{}, History: &pb.History{}, Splits: &pb.SplitEntries{}}
 	var locks pb.WriteLocks
+	exported.SharedTable = &pb.SharedTable{}
 	err := errors.Join(proto.Unmarshal(metadata[descriptorName], exported.Partition), proto.Unmarshal(metadata[appliedName], exported.Applied),
 		proto.Unmarshal(metadata[historyName], exported.History), proto.Unmarshal(metadata[locksName], &locks),
-		proto.Unmarshal(metadata[splitsName], exported.Splits))
+		proto.Unmarshal(metadata[splitsName], exported.Splits), proto.Unmarshal(metadata[tableName], exported.SharedTable))
 	exported.Locks = locks.Locks
 	if err != nil {
 		return nil, fmt.Errorf("decode replica state: %w: %w", storage.ErrCorrupt, err)
@@ -106,7 +112,7 @@ func Load(metadata map[string][]byte) (*State, error) {
 		return nil, fmt.Errorf("decode the deduplication table of partition %d: %w: %w", exported.Partition.PartitionId, storage.ErrCorrupt, err)
 	}
 	s := Import(exported)
-	s.isDescriptorStored, s.requests = true, requests
+	s.isDescriptorStored, s.table.isChanged, s.requests = true, false, requests
 	return s, nil
 }
 

@@ -19,7 +19,7 @@ const (
 // ExportRetainedSpan describes the state's records for the time after the replica has given them up.
 // It evicts every request, so a retry of one expires, and never applies twice.
 func (s *State) ExportRetainedSpan() *pb.RetainedSpan {
-	exported := s.Export()
+	exported := s.exportWithoutTable()
 	for _, request := range exported.Requests {
 		exported.Applied.EvictedCount++
 		exported.Applied.EvictionFloor = max(exported.Applied.EvictionFloor, request.IssuedAt)

@@ -54,6 +54,9 @@ func (s *State) executeWrite(batch *storage.Batch, request *pb.WriteRequest, com
 	if rejection := s.checkWriteAccess(request); rejection != nil {
 		return writeResult{rejection: rejection}, nil //nolint:nilerr // A rejection is an outcome.
 	}
+	if rejection := s.table.checkRequest(request); rejection != nil {
+		return writeResult{rejection: rejection}, nil //nolint:nilerr // A rejection is an outcome.
+	}
 	var failedOrdinals []uint32
 	var err error
 	//exhaustive:enforce
@@ -127,6 +130,8 @@ func (s *State) applyMutations(batch *storage.Batch, request *pb.WriteRequest) (
 			failedOrdinals = append(failedOrdinals, mutation.Ordinal)
 		case mutation.Delete:
 			batch.Delete(s.span.Keyspace, hash, mutation.Key)
+		case mutation.RawSize != 0:
+			batch.PutEncoded(s.span.Keyspace, hash, mutation.Key, storage.EncodedValue{Codes: mutation.Value, Size: int(mutation.RawSize), Table: s.GetSharedTable().Table}, version)
 		default:
 			batch.Put(s.span.Keyspace, hash, mutation.Key, mutation.Value, version)
 		}

@@ -56,6 +56,14 @@ func (s *Store) ReadDurableMetadata(name string) (map[uint64][]byte, error) {
 	return values, errors.Join(err, s.Err())
 }
 
+// CompactMetadata flushes, and compacts the metadata. No table keeps the values that were replaced or deleted before.
+func (s *Store) CompactMetadata() error {
+	if err := s.Flush(); err != nil {
+		return err
+	}
+	return s.compactRange([]byte{prefixMetadata}, []byte{prefixMetadata + 1})
+}
+
 func (s *Store) visitMetadata(options pebble.IterOptions, visit func(partitionID uint64, name, value []byte)) error {
 	return s.visitPrefix(prefixMetadata, options, func(key, value []byte) error {
 		if len(key) < metadataNameOffset {
